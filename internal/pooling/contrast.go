@@ -1,0 +1,50 @@
+package pooling
+
+import "math"
+
+// Contrast compares two therapies using only the sites that gave both, so that a difference
+// between sites cannot appear as a difference between therapies.
+type Contrast struct {
+	// Difference is the weighted mean of the within-site differences of response rates.
+	Difference float64
+	// Variance is the variance of Difference; it is +Inf when no site gave both therapies.
+	Variance float64
+}
+
+// Z returns Difference in standard deviations, and 0 when no site gave both therapies.
+func (c Contrast) Z() float64 {
+	return c.Difference / math.Sqrt(c.Variance)
+}
+
+// InteractionShare is the part of τ² that is assumed specific to a therapy at a site. It does not
+// cancel in a within-site difference, and it caps the weight of a large site.
+const InteractionShare = 0.25
+
+// CompareWithinSites returns the contrast of therapy first minus therapy second. The weights are
+// Mantel-Haenszel weights with a random effect; they do not depend on a site's own outcomes.
+func (r *Result) CompareWithinSites(sites []Counts, first, second int) Contrast {
+	rate := clamp((r.Estimates[first].Mean()+r.Estimates[second].Mean())/2, MinWorkingRate, MaxWorkingRate)
+	v := float64(rate * (1 - rate))
+	interaction := float64(float64(2*InteractionShare*r.TauSquared) * float64(v*v))
+	var weightedSum, weightSum float64
+	for index := range sites {
+		site := &sites[index]
+		r1, r2 := float64(site.Responders[first]), float64(site.Responders[second])
+		n1, n2 := r1+float64(site.NonResponders[first]), r2+float64(site.NonResponders[second])
+		if n1 <= 0 || n2 <= 0 {
+			continue
+		}
+		// The difference r1/n1 − r2/n2 and its variance are both scaled by powers of n1·n2.
+		product := float64(n1 * n2)
+		scaledVariance := float64(v*(n1+n2)) + float64(interaction*product)
+		if site.NoiseVariance != 0 {
+			scaledVariance += float64(float64((1-float64(2*v))*site.NoiseVariance) * (n1/n2 + n2/n1))
+		}
+		weightedSum += (float64(r1*n2) - float64(r2*n1)) / scaledVariance
+		weightSum += product / scaledVariance
+	}
+	if weightSum == 0 {
+		return Contrast{Variance: math.Inf(1)}
+	}
+	return Contrast{Difference: weightedSum / weightSum, Variance: 1 / weightSum}
+}
