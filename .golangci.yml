@@ -1,0 +1,83 @@
+version: "2"
+
+run:
+  tests: true
+  allow-parallel-runners: true
+
+linters:
+  default: standard
+  enable:
+    - bodyclose
+    - copyloopvar
+    - depguard
+    - durationcheck
+    - errname
+    - errorlint
+    - gocritic
+    - intrange
+    - misspell
+    - nilerr
+    - nolintlint
+    - predeclared
+    - revive
+    - unconvert
+    - usestdlibvars
+    - wastedassign
+  settings:
+    depguard:
+      rules:
+        patient-records-stay-at-sites:
+          files:
+            - "**/internal/coordinator/**"
+            - "**/internal/store/**"
+            - "**/internal/wire/**"
+            - "**/internal/transport/**"
+            - "**/internal/node/**"
+            - "**/client/**"
+          deny:
+            - pkg: tolvera.example/oncopool/internal/site
+              desc: patient records must have no import path out of the site process
+        pure-packages:
+          list-mode: lax
+          files:
+            - "**/internal/profile/**"
+            - "**/internal/evidence/**"
+            - "**/internal/pooling/**"
+            - "**/internal/answer/**"
+            - "**/internal/gather/**"
+            - "!$test"
+          allow:
+            - tolvera.example/oncopool/internal/profile
+            - tolvera.example/oncopool/internal/evidence
+            - tolvera.example/oncopool/internal/pooling
+            - tolvera.example/oncopool/internal/answer
+            - tolvera.example/oncopool/internal/gather
+          deny:
+            - pkg: tolvera.example/oncopool/
+              desc: a pure package imports only other pure packages
+            - pkg: os
+              desc: a pure package does no I/O
+            - pkg: net
+              desc: a pure package does no I/O
+            - pkg: log
+              desc: a pure package does no I/O
+            - pkg: syscall
+              desc: a pure package does no I/O
+    errcheck:
+      exclude-functions:
+        - (net/http.ResponseWriter).Write
+        - (*text/tabwriter.Writer).Write
+    nolintlint:
+      require-explanation: true
+      require-specific: true
+  exclusions:
+    presets:
+      - std-error-handling
+
+formatters:
+  enable:
+    - gofmt
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0

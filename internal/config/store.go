@@ -1,0 +1,22 @@
+package config
+
+import "errors"
+
+// Store is the configuration file of a store node.
+type Store struct {
+	Node
+	// ListenAddress accepts mutual-TLS connections from coordinators, operators
+	// and the other store nodes.
+	ListenAddress string `toml:"listen_address"`
+}
+
+// LoadStore reads and validates a store node's configuration file.
+func LoadStore(path string) (*Store, error) {
+	store := &Store{}
+	return store, loadFile(path, store)
+}
+
+// Validate reports every invalid setting.
+func (s *Store) Validate() error {
+	return errors.Join(s.Node.Validate(), validateAddress("listen_address", s.ListenAddress))
+}
