@@ -1,0 +1,84 @@
+// Package kv defines what coordinators need from the replicated store: write-once
+// values, compare-and-swap registers and a local mirror of the directory registers.
+package kv
+
+import (
+	"context"
+	"errors"
+)
+
+// DirectoryPrefix starts the key of every register that each client mirrors.
+const DirectoryPrefix = "directory/"
+
+// ErrNotFound reports that no value was saved under a key when the read began.
+// Any other error leaves the outcome of a read or a write unknown.
+var ErrNotFound = errors.New("no value is saved under this key")
+
+// Value is the content of a write-once key. Nobody modifies it after passing or receiving it.
+type Value struct {
+	Body []byte
+	// Chunks are the parts that repeat between values. The store keeps each distinct chunk once.
+	Chunks [][]byte
+}
+
+// Register is the state of a mutable key. Version is 0 before the first write
+// and grows by 1 with each. Registers and values have separate key spaces.
+type Register struct {
+	Version uint64
+	Data    []byte
+}
+
+// Directory is an immutable copy of the committed registers under DirectoryPrefix, by full key.
+type Directory struct {
+	Registers map[string]Register
+}
+
+// Client is a linearizable client of the store. Methods retry until ctx is done.
+type Client interface {
+	// Begin starts the write of key without blocking, so that the round trips that need
+	// no value overlap with computing it. The write is abandoned when ctx is done.
+	Begin(ctx context.Context, key string) Write
+	// Get returns the value saved under key, or ErrNotFound.
+	Get(ctx context.Context, key string) (Value, error)
+	// ReadRegister returns the current state of key.
+	ReadRegister(ctx context.Context, key string) (Register, error)
+	// CompareAndSwap stores data if the version of key is expectedVersion. At most one
+	// caller gets isSwapped for a version. Without it, current is the newer state.
+	CompareAndSwap(ctx context.Context, key string, expectedVersion uint64, data []byte) (current Register, isSwapped bool, err error)
+	// SyncDirectory returns a directory that holds every write that completed before the
+	// call. Concurrent calls share round trips, and no register's version ever decreases.
+	// It returns the same pointer until something changes.
+	SyncDirectory(ctx context.Context) (*Directory, error)
+	// GetNodeStatus reports each store node's reachability without blocking.
+	GetNodeStatus() []NodeStatus
+}
+
+// Write is a started write of one write-once key.
+type Write interface {
+	// AwaitExisting waits for the first round trip. It returns the value that is already
+	// saved, or ErrNotFound if it saw none, which Commit may still find.
+	AwaitExisting(ctx context.Context) (Value, error)
+	// Commit proposes value and returns the value that is durably saved under the key,
+	// which is another one if another writer came first. Call it at most once.
+	Commit(ctx context.Context, value Value) (Value, error)
+}
+
+// NodeStatus is a client's view of one store node.
+type NodeStatus struct {
+	Name        string
+	IsReachable bool
+}
+
+// UpdateRegister applies update to the data of key until a swap succeeds. The data is
+// empty before the first write. An update that returns nil data leaves key unchanged.
+func UpdateRegister(ctx context.Context, client Client, key string, update func(data []byte) ([]byte, error)) (Register, error) {
+	current, err := client.ReadRegister(ctx, key)
+	for isSwapped := false; err == nil && !isSwapped; {
+		var data []byte
+		if data, err = update(current.Data); data == nil || err != nil {
+			break
+		}
+		current, isSwapped, err = client.CompareAndSwap(ctx, key, current.Version, data)
+	}
+	return current, err
+}

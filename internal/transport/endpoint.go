@@ -1,0 +1,231 @@
+// Package transport carries length-prefixed frames between nodes over mutual TLS.
+//
+// Sending never blocks: frames are appended to a bounded buffer, and one write
+// carries every frame that has queued up. A peer's identity comes from its
+// certificate only.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// Role is the kind of certificate holder.
+type Role string
+
+// The roles that a certificate can name.
+const (
+	RoleSite        Role = "site"
+	RoleCoordinator Role = "coordinator"
+	RoleStore       Role = "store"
+	RoleOperator    Role = "operator"
+)
+
+// Identity is what a certificate says about its holder.
+type Identity struct {
+	Role   Role
+	Name   string
+	Region string
+}
+
+// Peer is a node that can be dialed.
+type Peer struct {
+	Name    string
+	Address string
+}
+
+// Credentials supplies a node's TLS configuration. Each handshake calls it, so
+// a renewed certificate takes effect without a restart.
+type Credentials interface {
+	// Identity returns the identity in the node's own certificate.
+	Identity() Identity
+	// ServerTLSConfig returns a configuration that requires and verifies a client certificate.
+	ServerTLSConfig() *tls.Config
+	// ClientTLSConfig returns a configuration that accepts only the certificate of peerName.
+	ClientTLSConfig(peerName string) *tls.Config
+	// Identify returns the identity in a verified certificate.
+	Identify(certificate *x509.Certificate) (Identity, error)
+}
+
+// DialFunc opens the byte stream under a connection.
+type DialFunc func(ctx context.Context, peer Peer) (net.Conn, error)
+
+// DialTCP is the DialFunc of a node that uses no proxy.
+func DialTCP(ctx context.Context, peer Peer) (net.Conn, error) {
+	var dialer net.Dialer
+	return dialer.DialContext(ctx, "tcp", peer.Address)
+}
+
+// AcceptFunc authorizes a new connection and returns its handler. It runs before
+// any frame is read: it may send, but it must not wait for the result of a call.
+type AcceptFunc func(*Conn) (Handler, error)
+
+// Endpoint opens and accepts the connections of one node.
+type Endpoint struct {
+	Credentials Credentials
+	// Dial defaults to DialTCP.
+	Dial DialFunc
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+
+	mutex       sync.Mutex
+	connections map[*Conn]struct{}
+	checkPeer   func(*Conn) error
+}
+
+// SetPeerCheck applies checkPeer to every open and future connection, and
+// closes each one for which it returns an error.
+func (e *Endpoint) SetPeerCheck(checkPeer func(*Conn) error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.checkPeer = checkPeer
+	for conn := range e.connections {
+		if err := checkPeer(conn); err != nil {
+			conn.Close(err)
+		}
+	}
+}
+
+// Serve accepts connections until ctx is done. It then closes listener and
+// every accepted connection, and returns after their handlers have returned.
+func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, accept AcceptFunc) error {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	for {
+		stream, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return err
+		}
+		if err != nil {
+			e.getLogger().Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		connections.Go(func() {
+			conn, handler, err := e.open(ctx, tls.Server(stream, e.Credentials.ServerTLSConfig()), accept)
+			if err != nil {
+				e.getLogger().Warn("connection rejected", "remote_address", stream.RemoteAddr().String(), "error", err)
+				return
+			}
+			e.run(ctx, conn, handler)
+		})
+	}
+}
+
+// Connect opens one connection to peer. It stays open until ctx is done, it is
+// closed or it fails.
+func (e *Endpoint) Connect(ctx context.Context, peer Peer, accept AcceptFunc) (*Conn, error) {
+	conn, handler, err := e.dial(ctx, peer, accept)
+	if err != nil {
+		return nil, err
+	}
+	go e.run(ctx, conn, handler)
+	return conn, nil
+}
+
+func (e *Endpoint) dial(ctx context.Context, peer Peer, accept AcceptFunc) (*Conn, Handler, error) {
+	dial := e.Dial
+	if dial == nil {
+		dial = DialTCP
+	}
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	stream, err := dial(dialContext, peer)
+	cancel()
+	if err != nil {
+		return nil, Handler{}, fmt.Errorf("dial %s at %s: %w", peer.Name, peer.Address, err)
+	}
+	conn, handler, err := e.open(ctx, tls.Client(stream, e.Credentials.ClientTLSConfig(peer.Name)), accept)
+	if err != nil {
+		return nil, Handler{}, fmt.Errorf("connect to %s at %s: %w", peer.Name, peer.Address, err)
+	}
+	return conn, handler, nil
+}
+
+// open completes the handshake and authorizes the peer. It closes stream on failure.
+func (e *Endpoint) open(ctx context.Context, stream *tls.Conn, accept AcceptFunc) (*Conn, Handler, error) {
+	conn, err := e.authenticate(ctx, stream)
+	if err != nil {
+		_ = stream.NetConn().Close()
+		return nil, Handler{}, err
+	}
+	var handler Handler
+	if err = e.register(conn); err == nil && accept != nil {
+		handler, err = accept(conn)
+	}
+	if err != nil {
+		e.unregister(conn)
+		conn.reject(err)
+		return nil, Handler{}, err
+	}
+	return conn, handler, nil
+}
+
+func (e *Endpoint) authenticate(ctx context.Context, stream *tls.Conn) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := stream.HandshakeContext(ctx); err != nil {
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	certificates := stream.ConnectionState().PeerCertificates
+	if len(certificates) == 0 {
+		return nil, errors.New("peer presented no certificate")
+	}
+	identity, err := e.Credentials.Identify(certificates[0])
+	if err != nil {
+		return nil, err
+	}
+	return newConn(stream, identity, certificates[0]), nil
+}
+
+func (e *Endpoint) run(ctx context.Context, conn *Conn, handler Handler) {
+	defer e.unregister(conn)
+	stop := context.AfterFunc(ctx, func() { conn.Close(ErrClosed) })
+	defer stop()
+	conn.run(handler)
+}
+
+func (e *Endpoint) register(conn *Conn) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.checkPeer != nil {
+		if err := e.checkPeer(conn); err != nil {
+			return err
+		}
+	}
+	if e.connections == nil {
+		e.connections = map[*Conn]struct{}{}
+	}
+	e.connections[conn] = struct{}{}
+	return nil
+}
+
+func (e *Endpoint) unregister(conn *Conn) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.connections, conn)
+}
+
+func (e *Endpoint) getLogger() *slog.Logger {
+	if e.Logger == nil {
+		return slog.Default()
+	}
+	return e.Logger
+}

@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	heartbeatInterval = 2 * time.Second
+	// maxSilentIntervals counts intervals instead of elapsed time, so a process
+	// that was itself paused does not close its connections when it resumes.
+	maxSilentIntervals = 5
+)
+
+var errPeerSilent = errors.New("peer sent nothing for 10 s")
+
+// heartbeat measures a connection's round trip and detects a silent peer.
+type heartbeat struct {
+	openedAt   time.Time
+	frameCount atomic.Uint64
+	roundTrip  atomic.Int64
+
+	// Used by the reading goroutine only.
+	samples     [4]time.Duration
+	sampleCount int
+
+	// Used by sendHeartbeat only, whose runs do not overlap.
+	lastFrameCount  uint64
+	silentIntervals int
+}
+
+// RoundTrip returns the shortest recent round trip, or 0 before the first measurement.
+func (c *Conn) RoundTrip() time.Duration { return time.Duration(c.heartbeat.roundTrip.Load()) }
+
+// FrameCount returns how many frames were received. It stops growing while the peer is silent.
+func (c *Conn) FrameCount() uint64 { return c.heartbeat.frameCount.Load() }
+
+func (c *Conn) sendHeartbeat() {
+	h := &c.heartbeat
+	h.silentIntervals++
+	if frameCount := c.FrameCount(); frameCount != h.lastFrameCount {
+		h.lastFrameCount, h.silentIntervals = frameCount, 0
+	}
+	if h.silentIntervals >= maxSilentIntervals {
+		c.Close(errPeerSilent)
+	}
+	if c.Err() != nil {
+		return
+	}
+	_ = c.Send(kindPing, binary.AppendVarint(nil, int64(time.Since(h.openedAt))))
+	time.AfterFunc(heartbeatInterval, c.sendHeartbeat)
+}
+
+func (h *heartbeat) recordPong(payload []byte) error {
+	sentAt, byteCount := binary.Varint(payload)
+	if byteCount <= 0 {
+		return errors.New("malformed pong")
+	}
+	h.samples[h.sampleCount%len(h.samples)] = max(time.Since(h.openedAt)-time.Duration(sentAt), 1)
+	h.sampleCount++
+	h.roundTrip.Store(int64(slices.Min(h.samples[:min(h.sampleCount, len(h.samples))])))
+	return nil
+}

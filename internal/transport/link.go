@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	dialTimeout    = 2 * time.Second
+	minRedialDelay = 50 * time.Millisecond
+	maxRedialDelay = time.Second
+)
+
+// Link keeps one connection to a peer open, and redials with jittered backoff.
+type Link struct {
+	peer    Peer
+	current atomic.Pointer[Conn]
+	done    chan struct{}
+}
+
+// StartLink keeps a connection to peer until ctx is done. It calls accept, which
+// may be nil, for each new connection.
+func (e *Endpoint) StartLink(ctx context.Context, peer Peer, accept AcceptFunc) *Link {
+	link := &Link{peer: peer, done: make(chan struct{})}
+	go link.run(ctx, e, accept)
+	return link
+}
+
+// Peer returns the node that the link dials.
+func (l *Link) Peer() Peer { return l.peer }
+
+// Conn returns the open connection, or nil while there is none.
+func (l *Link) Conn() *Conn { return l.current.Load() }
+
+// Done is closed after the link's context is done and its last handler has returned.
+func (l *Link) Done() <-chan struct{} { return l.done }
+
+func (l *Link) run(ctx context.Context, endpoint *Endpoint, accept AcceptFunc) {
+	defer close(l.done)
+	delay := minRedialDelay
+	isFailureLogged := false
+	for {
+		conn, handler, err := endpoint.dial(ctx, l.peer, accept)
+		if err == nil {
+			connectedAt := time.Now()
+			l.current.Store(conn)
+			endpoint.run(ctx, conn, handler)
+			l.current.Store(nil)
+			err = conn.Err()
+			if time.Since(connectedAt) > maxRedialDelay {
+				delay, isFailureLogged = minRedialDelay, false
+			}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if !isFailureLogged && delay == maxRedialDelay {
+			endpoint.getLogger().Warn("peer is unreachable", "peer", l.peer.Name, "error", err)
+			isFailureLogged = true
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay/2 + rand.N(delay/2)): //nolint:gosec // Jitter needs no secrecy.
+		}
+		delay = min(2*delay, maxRedialDelay)
+	}
+}
