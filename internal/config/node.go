@@ -52,7 +52,10 @@ func (n *Node) Validate() error {
 		requireValue("credentials_dir", n.CredentialsDir),
 		requireValue("data_dir", n.DataDir),
 		validateAddress("admin_address", n.AdminAddress),
-		ValidateProxyURL(n.ProxyURL),
+	}
+	if n.ProxyURL != "" {
+		_, err := ParseProxyURL(n.ProxyURL)
+		problems = append(problems, err)
 	}
 	if n.MaxProcs < 0 || n.GCPercent < 0 {
 		problems = append(problems, fmt.Errorf("max_procs %d and gc_percent %d must not be negative", n.MaxProcs, n.GCPercent))
@@ -63,14 +66,12 @@ func (n *Node) Validate() error {
 	return errors.Join(problems...)
 }
 
-// ValidateProxyURL accepts an empty value or the URL of an HTTP proxy. The error
-// omits the value, which can hold a password.
-func ValidateProxyURL(proxyURL string) error {
-	if proxyURL == "" {
-		return nil
+// ParseProxyURL parses the URL of an HTTP proxy. The error omits the value,
+// which can hold a password.
+func ParseProxyURL(proxyURL string) (*url.URL, error) {
+	parsed, err := url.Parse(proxyURL)
+	if err != nil || parsed.Scheme != "http" || parsed.Port() == "" {
+		return nil, errors.New("the proxy URL must have the form http://[USER:PASSWORD@]HOST:PORT")
 	}
-	if parsed, err := url.Parse(proxyURL); err != nil || parsed.Scheme != "http" || parsed.Port() == "" {
-		return errors.New("proxy_url must have the form http://[USER:PASSWORD@]HOST:PORT")
-	}
-	return nil
+	return parsed, nil
 }
