@@ -1,0 +1,82 @@
+// Package audit records what a site released, to whom and for which query.
+//
+// A first release is recorded by the ledger, in the same fsync as its charge.
+// Replays and the privacy officer's actions are recorded by Log.
+package audit
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tolvera.example/oncopool/internal/varint"
+)
+
+// Kind classifies an Event.
+type Kind string
+
+// The kinds of Event.
+const (
+	KindRelease Kind = "release"
+	KindReplay  Kind = "replay"
+	KindAction  Kind = "officer_action"
+)
+
+// Release describes a packet and the profile that it answered.
+type Release struct {
+	ID              [16]byte
+	EvidenceVersion uint64
+	PatientCount    uint64
+	Profile         string
+}
+
+// Request identifies who asked for a packet.
+type Request struct {
+	Time      time.Time
+	QueryHash [16]byte
+	Requester string
+}
+
+// Event is one row of the audit log. An action has only Time and Action.
+type Event struct {
+	Kind Kind
+	Request
+	Release
+	Cost   uint64
+	Action string
+}
+
+// AppendFirstRelease appends the encoding of a KindRelease event.
+func AppendFirstRelease(buffer []byte, event *Event) []byte {
+	buffer = binary.AppendVarint(buffer, event.Time.UnixMilli())
+	buffer = varint.AppendBytes(append(buffer, event.QueryHash[:]...), event.Requester)
+	return binary.AppendUvarint(appendRelease(buffer, &event.Release), event.Cost)
+}
+
+// ReadFirstRelease is the inverse of AppendFirstRelease.
+func ReadFirstRelease(reader *varint.Reader) (Event, error) {
+	request := Request{Time: time.UnixMilli(reader.ReadInt()), QueryHash: readHash(reader), Requester: string(reader.ReadBytes())}
+	event := Event{Kind: KindRelease, Request: request, Release: readRelease(reader), Cost: reader.ReadUint()}
+	return event, getReadError(reader)
+}
+
+// getReadError reports a failed read, which also empties reader.
+func getReadError(reader *varint.Reader) error {
+	if reader.Len() > 0 {
+		return nil
+	}
+	return reader.Finish()
+}
+
+func readHash(reader *varint.Reader) (hash [16]byte) {
+	copy(hash[:], reader.ReadFixed(16))
+	return hash
+}
+
+func readRelease(reader *varint.Reader) Release {
+	return Release{ID: readHash(reader), EvidenceVersion: reader.ReadUint(), PatientCount: reader.ReadUint(), Profile: string(reader.ReadBytes())}
+}
+
+func appendRelease(buffer []byte, release *Release) []byte {
+	buffer = binary.AppendUvarint(append(buffer, release.ID[:]...), release.EvidenceVersion)
+	return varint.AppendBytes(binary.AppendUvarint(buffer, release.PatientCount), release.Profile)
+}

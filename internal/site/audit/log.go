@@ -1,0 +1,251 @@
+package audit
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/site/segment"
+	"tolvera.example/oncopool/internal/varint"
+)
+
+const (
+	// flushDelay bounds the replay records that a killed process loses.
+	flushDelay = 250 * time.Millisecond
+	// maxBufferSize bounds the records that wait for a slow or failed disk.
+	maxBufferSize = 4 << 20
+	// maxSegmentSize also bounds the dictionaries, which restart with each segment.
+	maxSegmentSize = 16 << 20
+)
+
+// Record tags. A replay refers by index to a requester and a release that were
+// defined since the last tagReset, and takes the time of the last tagTime. It is
+// about 20 bytes long, of which 16 are the query hash.
+const (
+	tagReset = iota
+	tagTime
+	tagRequester
+	tagRelease
+	tagReplay
+	tagAction
+)
+
+// Subject is a Release together with its index in one Log's dictionary, which
+// saves a lookup per replay.
+type Subject struct {
+	Release
+	generation, index uint64
+}
+
+// Writer is the part of segment.Writer that a Log uses.
+type Writer interface {
+	Append(payload []byte) error
+	Rotate() error
+	Close() error
+}
+
+// Log buffers replay records and writes them behind the replies.
+type Log struct {
+	flushMutex  sync.Mutex // guards the next three fields; taken before mutex
+	writer      Writer
+	unwritten   []byte
+	isRotateDue bool
+
+	mutex        sync.Mutex
+	buffer       []byte
+	segmentSize  int
+	generation   uint64
+	releaseCount uint64
+	requesters   map[string]uint64
+	lastMillis   int64
+	timer        *time.Timer
+	isTimerArmed bool
+	err          error
+}
+
+// NewLog returns a Log that owns writer.
+func NewLog(writer Writer) *Log {
+	log := &Log{writer: writer}
+	log.timer = time.AfterFunc(flushDelay, func() { _ = log.Flush() }) // GetError reports the failure
+	log.isTimerArmed = true
+	log.resetDictionaries()
+	return log
+}
+
+func (l *Log) resetDictionaries() {
+	l.generation++
+	l.segmentSize, l.releaseCount, l.lastMillis = 0, 0, -1
+	l.requesters = map[string]uint64{}
+	l.buffer = append(l.buffer, tagReset)
+}
+
+// RecordReplay buffers a replay record. It returns false if the log cannot be
+// written; the packet must then not be sent.
+func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte, subject *Subject) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.err != nil || len(l.buffer) >= maxBufferSize {
+		return false
+	}
+	l.beginRecord(now)
+	buffer := l.buffer
+	requesterIndex, isDefined := l.requesters[string(requester)]
+	if !isDefined {
+		requesterIndex = uint64(len(l.requesters))
+		l.requesters[string(requester)] = requesterIndex
+		buffer = varint.AppendBytes(append(buffer, tagRequester), requester)
+	}
+	if subject.generation != l.generation {
+		subject.generation, subject.index = l.generation, l.releaseCount
+		l.releaseCount++
+		buffer = appendRelease(append(buffer, tagRelease), &subject.Release)
+	}
+	buffer = binary.AppendUvarint(append(buffer, tagReplay), requesterIndex)
+	buffer = binary.AppendUvarint(buffer, subject.index)
+	l.buffer = append(buffer, queryHash[:]...)
+	return true
+}
+
+// RecordAction durably records an action of the privacy officer.
+func (l *Log) RecordAction(now time.Time, action string) error {
+	l.mutex.Lock()
+	l.beginRecord(now)
+	l.buffer = varint.AppendBytes(append(l.buffer, tagAction), action)
+	l.mutex.Unlock()
+	return l.flush(true)
+}
+
+func (l *Log) beginRecord(now time.Time) {
+	l.armTimer()
+	if millis := now.UnixMilli(); millis != l.lastMillis {
+		l.lastMillis = millis
+		l.buffer = binary.AppendVarint(append(l.buffer, tagTime), millis)
+	}
+}
+
+func (l *Log) armTimer() {
+	if !l.isTimerArmed {
+		l.isTimerArmed = true
+		l.timer.Reset(flushDelay)
+	}
+}
+
+// Flush writes the buffered records, without an fsync. After an error it keeps
+// them and retries on a timer.
+func (l *Log) Flush() error { return l.flush(false) }
+
+func (l *Log) flush(shouldRotate bool) error {
+	l.flushMutex.Lock()
+	defer l.flushMutex.Unlock()
+	if l.writer == nil {
+		return errClosed
+	}
+	err := l.writeUnwritten()
+	if err == nil {
+		l.mutex.Lock()
+		l.isTimerArmed = false
+		l.unwritten, l.buffer = l.buffer, l.unwritten
+		l.segmentSize += len(l.unwritten)
+		if shouldRotate || l.segmentSize >= maxSegmentSize {
+			l.isRotateDue = true
+			l.resetDictionaries()
+		}
+		l.mutex.Unlock()
+		err = l.writeUnwritten()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.err = err; err != nil {
+		l.isTimerArmed = false
+		l.armTimer()
+	}
+	return err
+}
+
+func (l *Log) writeUnwritten() error {
+	if len(l.unwritten) > 0 {
+		if err := l.writer.Append(l.unwritten); err != nil {
+			return err
+		}
+		l.unwritten = l.unwritten[:0]
+	}
+	if l.isRotateDue {
+		if err := l.writer.Rotate(); err != nil {
+			return err
+		}
+		l.isRotateDue = false
+	}
+	return nil
+}
+
+// GetError returns the write error that currently blocks the log, or nil.
+func (l *Log) GetError() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.err
+}
+
+var errClosed = errors.New("the audit log is closed")
+
+// Close rejects further records and makes the earlier ones durable.
+func (l *Log) Close() error {
+	l.flushMutex.Lock()
+	defer l.flushMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.timer.Stop()
+	l.err = errClosed
+	l.unwritten = append(l.unwritten, l.buffer...)
+	err := errors.Join(l.writeUnwritten(), l.writer.Close())
+	l.writer = nil
+	return err
+}
+
+// ReadLog calls visit for each event that a Log wrote to directory, oldest
+// first. It returns the paths of segments with a damaged end.
+func ReadLog(directory string, visit func(*Event) error) (damagedPaths []string, err error) {
+	var parser logParser
+	return segment.Read(directory, func(payload []byte) error { return parser.parseFrame(payload, visit) })
+}
+
+type logParser struct {
+	time       time.Time
+	requesters []string
+	releases   []Release
+}
+
+func (p *logParser) parseFrame(payload []byte, visit func(*Event) error) error {
+	reader := varint.NewReader(payload)
+	var event Event
+	for reader.Len() > 0 {
+		event = Event{Request: Request{Time: p.time}}
+		switch reader.ReadUint() {
+		case tagReset:
+			*p = logParser{}
+		case tagTime:
+			p.time = time.UnixMilli(reader.ReadInt())
+		case tagRequester:
+			p.requesters = append(p.requesters, string(reader.ReadBytes()))
+		case tagRelease:
+			p.releases = append(p.releases, readRelease(&reader))
+		case tagReplay:
+			requesterIndex, releaseIndex := reader.ReadUint(), reader.ReadUint()
+			if requesterIndex >= uint64(len(p.requesters)) || releaseIndex >= uint64(len(p.releases)) {
+				return varint.ErrMalformed
+			}
+			event.Kind, event.QueryHash = KindReplay, readHash(&reader)
+			event.Requester, event.Release = p.requesters[requesterIndex], p.releases[releaseIndex]
+		case tagAction:
+			event.Kind, event.Action = KindAction, string(reader.ReadBytes())
+		default:
+			return varint.ErrMalformed
+		}
+		if event.Kind != "" && getReadError(&reader) == nil {
+			if err := visit(&event); err != nil {
+				return err
+			}
+		}
+	}
+	return reader.Finish()
+}

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"time"
+
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/segment"
+	"tolvera.example/oncopool/internal/varint"
+)
+
+const (
+	secondsPerDay    = 24 * 60 * 60
+	forecastDayCount = 30
+)
+
+// History is the state that a journal's records add up to. A record is the
+// points spent so far, as a varint, followed by the audit event.
+type History struct {
+	requesterPoints map[string]uint64
+	dailyPoints     map[int64]uint64 // by Unix day
+	released        map[[16]byte]struct{}
+	spent           uint64
+}
+
+// NewHistory returns the History of an empty journal.
+func NewHistory() *History {
+	return &History{requesterPoints: map[string]uint64{}, dailyPoints: map[int64]uint64{}, released: map[[16]byte]struct{}{}}
+}
+
+// AddFrame applies the records of one Commit.
+func (h *History) AddFrame(payload []byte) error {
+	return parseFrame(payload, func(event *audit.Event, spent uint64) error {
+		h.released[event.ID] = struct{}{}
+		h.spent = max(h.spent, spent)
+		h.addCost(event)
+		return nil
+	})
+}
+
+func (h *History) addCost(event *audit.Event) {
+	if event.Cost > 0 {
+		h.requesterPoints[event.Requester] += event.Cost
+		h.dailyPoints[event.Time.Unix()/secondsPerDay] += event.Cost
+	}
+}
+
+// computeDailyRate returns the mean points per day over the last forecastDayCount
+// days, or over the days since the first charge if those are fewer.
+func (h *History) computeDailyRate(now time.Time) float64 {
+	today := now.Unix() / secondsPerDay
+	var points uint64
+	dayCount := int64(1)
+	for day, dayPoints := range h.dailyPoints {
+		if today-day < forecastDayCount {
+			points += dayPoints
+		}
+		dayCount = max(dayCount, min(today-day+1, forecastDayCount))
+	}
+	return float64(points) / float64(dayCount)
+}
+
+// ReadEvents calls visit for each first release in directory, oldest first. It
+// returns the paths of segments with a damaged end.
+func ReadEvents(directory string, visit func(*audit.Event) error) (damagedPaths []string, err error) {
+	return segment.Read(directory, func(payload []byte) error {
+		return parseFrame(payload, func(event *audit.Event, _ uint64) error { return visit(event) })
+	})
+}
+
+func parseFrame(payload []byte, visit func(event *audit.Event, spent uint64) error) error {
+	reader := varint.NewReader(payload)
+	var event audit.Event
+	for reader.Len() > 0 {
+		spent := reader.ReadUint()
+		var err error
+		if event, err = audit.ReadFirstRelease(&reader); err != nil {
+			return err
+		}
+		if err := visit(&event, spent); err != nil {
+			return err
+		}
+	}
+	return nil
+}

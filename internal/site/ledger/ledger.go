@@ -1,0 +1,312 @@
+// Package ledger spends a site's disclosure budget.
+//
+// Two records protect the budget. The store holds a Reservation, an upper bound
+// of the points that any process of this site has spent; it survives the loss or
+// rollback of the site's disk. The local journal lists the packets that were
+// paid for; it makes replays free and is the audit record of first releases.
+//
+// A Ledger starts no goroutine and reads no clock of its own. Its owner calls
+// Commit and Reserve when CommitSignal and ReserveSignal fire, so a simulation
+// can drive the same code through any schedule.
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/site/audit"
+)
+
+const (
+	// costNumerator makes a packet of n patients cost costNumerator / n points.
+	costNumerator = 30
+	// maxPendingCount bounds the charges that wait for a block or an fsync.
+	maxPendingCount = 8192
+	// maxBlockWait is the age at which a charge that waits for a block is dropped
+	// unpaid: its query has ended by then.
+	maxBlockWait = 3 * time.Second
+)
+
+// ComputeCost returns the points that the first release of a packet costs.
+func ComputeCost(patientCount uint64) uint64 { return costNumerator / max(patientCount, 1) }
+
+// Outcome is the result of a Charge.
+type Outcome int
+
+const (
+	// Unavailable means that the site must stay silent. It is late, not over budget.
+	Unavailable Outcome = iota
+	// Released means that the charge and its audit record are durable.
+	Released
+	// Replayed means that another request paid for the packet. The caller
+	// records the replay.
+	Replayed
+	// OverBudget means that the cost exceeds what remains of the limit.
+	OverBudget
+	// OverShare means that the cost exceeds what remains of the requester's share.
+	OverShare
+)
+
+// Charge asks for permission to send a packet.
+type Charge struct {
+	audit.Request
+	audit.Release
+	// IsLimited subjects the requester to Limits.RequesterPoints.
+	IsLimited bool
+	// Done is called exactly once, with no lock held, and must not block.
+	Done func(Outcome)
+
+	outcome Outcome
+}
+
+// Limits are cumulative numbers of points.
+type Limits struct {
+	SitePoints      uint64
+	RequesterPoints uint64
+}
+
+// Journal is the part of segment.Writer that a Ledger uses.
+type Journal interface {
+	Append(payload []byte) error
+	Sync() error
+}
+
+// Options are the dependencies of a Ledger.
+type Options struct {
+	History  *History
+	Journal  Journal
+	Register Register
+	// Owner is random, and distinguishes this process from a clone.
+	Owner [16]byte
+	Now   func() time.Time
+}
+
+// Errors of GetStatus, Acquire and Reserve.
+var (
+	ErrNotAcquired = errors.New("the budget has not been recovered from the store")
+	ErrFenced      = errors.New("another process has started with this site's identity")
+	ErrClosed      = errors.New("the site is stopping")
+)
+
+// Ledger is safe for concurrent use, except that calls of Commit must not overlap.
+type Ledger struct {
+	// CommitSignal and ReserveSignal receive a value when Commit or Reserve has work.
+	CommitSignal, ReserveSignal chan struct{}
+
+	options Options
+
+	// registerMutex serializes the calls to the store, and guards the register as
+	// last seen, which is valid unless isStale. It is taken before mutex.
+	registerMutex sync.Mutex
+	stored        Reservation
+	storedVersion uint64
+	isStale       bool
+
+	mutex sync.Mutex
+	// stateErr is nil only while this process may spend.
+	stateErr error
+	diskErr  error
+	limits   Limits
+	epoch    uint64
+	// Invariant while stateErr is nil: spent <= reserved <= the store's Reserved.
+	spent, reserved uint64
+	// history.released holds only durable releases; its sums of points also
+	// count the uncommitted ones.
+	history *History
+	// uncommitted holds the releases that are paid for but not durable, each with
+	// the charges that wait for it. records and recordIDs hold those that no
+	// Commit is writing.
+	uncommitted    map[[16]byte][]*Charge
+	records        []byte
+	recordIDs      [][16]byte
+	blocked        []*Charge // within the limit, but beyond the reservation
+	pendingCount   int
+	blockWaitCount uint64
+}
+
+// New returns a Ledger that spends nothing until Acquire succeeds.
+func New(options Options) *Ledger {
+	return &Ledger{
+		CommitSignal:  make(chan struct{}, 1),
+		ReserveSignal: make(chan struct{}, 1),
+		options:       options,
+		isStale:       true,
+		stateErr:      ErrNotAcquired,
+		history:       options.History,
+		uncommitted:   map[[16]byte][]*Charge{},
+	}
+}
+
+// SetLimits replaces the limits. It refunds nothing.
+func (l *Ledger) SetLimits(limits Limits) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.limits = limits
+	sendSignal(l.ReserveSignal)
+}
+
+// IsReleased reports whether the packet's first release is durable.
+func (l *Ledger) IsReleased(releaseID [16]byte) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	_, isReleased := l.history.released[releaseID]
+	return isReleased
+}
+
+// Submit decides charge, now or after a Commit or Reserve.
+func (l *Ledger) Submit(charge *Charge) {
+	l.mutex.Lock()
+	isDecided := l.admit(charge)
+	l.mutex.Unlock()
+	if isDecided {
+		charge.Done(charge.outcome)
+	}
+}
+
+// admit sets charge.outcome and returns true, or queues charge and returns false.
+func (l *Ledger) admit(charge *Charge) (isDecided bool) {
+	cost := ComputeCost(charge.PatientCount)
+	_, isReleased := l.history.released[charge.ID]
+	waiters, isPaid := l.uncommitted[charge.ID]
+	switch {
+	case l.stateErr != nil:
+		charge.outcome = Unavailable
+	case isReleased:
+		charge.outcome = Replayed
+	case !isPaid && cost > 0 && l.spent+cost > l.limits.SitePoints:
+		charge.outcome = OverBudget
+	case !isPaid && cost > 0 && charge.IsLimited && l.history.requesterPoints[charge.Requester]+cost > l.limits.RequesterPoints:
+		charge.outcome = OverShare
+	case l.diskErr != nil || l.pendingCount >= maxPendingCount:
+		charge.outcome = Unavailable
+	case isPaid:
+		charge.outcome = Replayed
+		l.uncommitted[charge.ID] = append(waiters, charge)
+		l.pendingCount++
+		return false
+	case l.spent+cost > l.reserved:
+		l.blocked = append(l.blocked, charge)
+		l.blockWaitCount++
+		l.pendingCount++
+		sendSignal(l.ReserveSignal)
+		return false
+	default:
+		l.pay(charge, cost)
+		return false
+	}
+	return true
+}
+
+func (l *Ledger) pay(charge *Charge, cost uint64) {
+	event := audit.Event{Request: charge.Request, Release: charge.Release, Cost: cost}
+	l.spent += cost
+	l.history.addCost(&event)
+	l.records = audit.AppendFirstRelease(binary.AppendUvarint(l.records, l.spent), &event)
+	l.recordIDs = append(l.recordIDs, charge.ID)
+	charge.outcome = Released
+	l.uncommitted[charge.ID] = []*Charge{charge}
+	l.pendingCount++
+	sendSignal(l.CommitSignal)
+	if cost > 0 && l.isReservationLow() {
+		sendSignal(l.ReserveSignal)
+	}
+}
+
+// Commit writes and syncs every queued charge at once, and only then reports
+// their outcomes. After an error the charges stay paid and no new one is
+// admitted until a later Commit succeeds, so a failing disk drains no budget.
+func (l *Ledger) Commit() error {
+	l.mutex.Lock()
+	records, releaseIDs := l.records, l.recordIDs
+	l.records, l.recordIDs = nil, nil
+	l.mutex.Unlock()
+	if len(records) == 0 {
+		return nil
+	}
+	err := l.options.Journal.Append(records)
+	if err == nil {
+		err = l.options.Journal.Sync()
+	}
+
+	l.mutex.Lock()
+	if l.diskErr = err; err != nil {
+		l.records, l.recordIDs = append(records, l.records...), append(releaseIDs, l.recordIDs...)
+	}
+	var decided []*Charge
+	for _, releaseID := range releaseIDs {
+		decided = append(decided, l.uncommitted[releaseID]...)
+		if err == nil {
+			l.history.released[releaseID] = struct{}{}
+			delete(l.uncommitted, releaseID)
+		} else {
+			l.uncommitted[releaseID] = nil
+		}
+	}
+	l.pendingCount -= len(decided)
+	l.mutex.Unlock()
+	for _, charge := range decided {
+		if err != nil {
+			charge.outcome = Unavailable
+		}
+		charge.Done(charge.outcome)
+	}
+	return err
+}
+
+// retryBlocked decides again the charges that wait for a block.
+func (l *Ledger) retryBlocked() {
+	now := l.options.Now()
+	l.mutex.Lock()
+	blocked := l.blocked
+	l.blocked = nil
+	l.pendingCount -= len(blocked)
+	var decided []*Charge
+	for _, charge := range blocked {
+		charge.outcome = Unavailable
+		if now.Sub(charge.Time) > maxBlockWait || l.admit(charge) {
+			decided = append(decided, charge)
+		}
+	}
+	l.mutex.Unlock()
+	for _, charge := range decided {
+		charge.Done(charge.outcome)
+	}
+}
+
+// Status is a snapshot of a Ledger.
+type Status struct {
+	Limits
+	// Spent includes forfeited blocks, and never decreases across processes.
+	Spent, Reserved uint64
+	// Epoch counts the processes that have acquired the budget.
+	Epoch uint64
+	// BlockWaitCount counts the charges that had to wait for a block.
+	BlockWaitCount uint64
+	DiskErr        error
+}
+
+// GetStatus returns an error while this process cannot establish Spent.
+func (l *Ledger) GetStatus() (Status, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return Status{
+		Limits: l.limits, Spent: l.spent, Reserved: l.reserved, Epoch: l.epoch,
+		BlockWaitCount: l.blockWaitCount, DiskErr: l.diskErr,
+	}, l.stateErr
+}
+
+// GetDailyRate returns the points per day that recent first releases cost.
+func (l *Ledger) GetDailyRate() float64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.history.computeDailyRate(l.options.Now())
+}
+
+func sendSignal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+)
+
+// A block is 1/blockDivisor of the remaining budget, within minBlock and
+// maxBlock. It is what a crash forfeits. See journal/budget-ledger.md.
+const (
+	blockDivisor = 50
+	minBlock     = 10 // the cost of the smallest packet
+	maxBlock     = 5000
+)
+
+// Reservation is the site's budget register in the store.
+type Reservation struct {
+	// Owner is the only process that may change Reserved without forfeiting it.
+	Owner [16]byte
+	Epoch uint64
+	// Reserved is at least the points that all processes of the site have spent.
+	Reserved uint64
+}
+
+// Register is a linearizable compare-and-swap register. An absent register has
+// the zero value and version 0. A CompareAndSwap that returns an error may still
+// take effect, also after it has returned.
+type Register interface {
+	Load(ctx context.Context) (Reservation, uint64, error)
+	CompareAndSwap(ctx context.Context, expectedVersion uint64, value Reservation) (uint64, error)
+}
+
+// Acquire fences every earlier process of the site and counts all that they
+// reserved as spent. The journal cannot justify a lower figure: it may be a
+// snapshot from the middle of a block. The caller retries after an error;
+// after a success, Acquire changes nothing.
+func (l *Ledger) Acquire(ctx context.Context) error {
+	l.registerMutex.Lock()
+	defer l.registerMutex.Unlock()
+	if _, err := l.GetStatus(); !errors.Is(err, ErrNotAcquired) {
+		return err
+	}
+	if err := l.load(ctx); err != nil {
+		return err
+	}
+	if l.stored.Owner != l.options.Owner {
+		// The journal exceeds the register only if the store was restored from a backup.
+		reserved := max(l.stored.Reserved, l.history.spent)
+		if err := l.swap(ctx, Reservation{l.options.Owner, l.stored.Epoch + 1, reserved}); err != nil {
+			return err
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.epoch, l.spent, l.reserved, l.stateErr = l.stored.Epoch, l.stored.Reserved, l.stored.Reserved, nil
+	sendSignal(l.ReserveSignal)
+	return nil
+}
+
+// Reserve extends the reservation if it is low, and resumes the charges that
+// waited for it. The caller retries after an error other than ErrFenced.
+func (l *Ledger) Reserve(ctx context.Context) error {
+	l.registerMutex.Lock()
+	defer l.registerMutex.Unlock()
+	defer l.retryBlocked()
+	if l.isStale {
+		if err := l.verify(ctx); err != nil {
+			return err
+		}
+	}
+	l.mutex.Lock()
+	target, err := l.computeTarget(), l.stateErr
+	l.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	if target > l.stored.Reserved {
+		if err := l.swap(ctx, Reservation{l.options.Owner, l.epoch, target}); err != nil {
+			return err
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.reserved = l.stored.Reserved
+	return nil
+}
+
+// computeTarget returns the reservation that covers the blocked charges and
+// one more block, or the current reservation if that is sufficient.
+func (l *Ledger) computeTarget() uint64 {
+	if len(l.blocked) == 0 && !l.isReservationLow() {
+		return l.reserved
+	}
+	target := l.spent + l.computeBlock()
+	counted := map[[16]byte]bool{}
+	for _, charge := range l.blocked {
+		if !counted[charge.ID] {
+			counted[charge.ID] = true
+			target += ComputeCost(charge.PatientCount)
+		}
+	}
+	return max(l.reserved, min(target, l.limits.SitePoints))
+}
+
+func (l *Ledger) computeBlock() uint64 {
+	remaining := l.limits.SitePoints - min(l.spent, l.limits.SitePoints)
+	return min(max(remaining/blockDivisor, minBlock), maxBlock, remaining)
+}
+
+// isReservationLow reports whether a quarter of the block is spent. The other
+// three quarters serve queries during the round trip to the store.
+func (l *Ledger) isReservationLow() bool {
+	return 4*(l.reserved-l.spent) < 3*l.computeBlock()
+}
+
+// Verify reads the register, and returns ErrFenced if a later process owns it.
+func (l *Ledger) Verify(ctx context.Context) error {
+	l.registerMutex.Lock()
+	defer l.registerMutex.Unlock()
+	return l.verify(ctx)
+}
+
+func (l *Ledger) verify(ctx context.Context) error {
+	if _, err := l.GetStatus(); errors.Is(err, ErrFenced) || errors.Is(err, ErrNotAcquired) {
+		return err
+	}
+	if err := l.load(ctx); err != nil {
+		return err
+	}
+	isOwner := l.stored.Owner == l.options.Owner
+	if !isOwner && l.stored.Epoch >= l.epoch {
+		l.setStateError(ErrFenced)
+		return ErrFenced
+	}
+	if !isOwner || l.stored.Reserved < l.reserved { // the store was restored from a backup
+		return l.swap(ctx, Reservation{l.options.Owner, l.epoch, max(l.reserved, l.stored.Reserved)})
+	}
+	return nil
+}
+
+// Close stops spending and returns the unspent part of the block. If it fails
+// and is not retried, the next start forfeits that part.
+func (l *Ledger) Close(ctx context.Context) error {
+	l.registerMutex.Lock()
+	defer l.registerMutex.Unlock()
+	if _, err := l.GetStatus(); errors.Is(err, ErrFenced) || errors.Is(err, ErrNotAcquired) {
+		return nil
+	}
+	l.setStateError(ErrClosed)
+	l.mutex.Lock()
+	l.reserved = l.spent
+	l.mutex.Unlock()
+	if l.isStale {
+		if err := l.verify(ctx); err != nil {
+			return err
+		}
+	}
+	// The swap is made even if Reserved is unchanged: it invalidates an earlier
+	// swap that timed out and could still take effect.
+	return l.swap(ctx, Reservation{l.options.Owner, l.epoch, l.reserved})
+}
+
+func (l *Ledger) setStateError(err error) {
+	l.mutex.Lock()
+	l.stateErr = err
+	l.mutex.Unlock()
+	l.retryBlocked()
+}
+
+func (l *Ledger) load(ctx context.Context) (err error) {
+	l.stored, l.storedVersion, err = l.options.Register.Load(ctx)
+	l.isStale = err != nil
+	return err
+}
+
+func (l *Ledger) swap(ctx context.Context, value Reservation) (err error) {
+	l.stored = value
+	l.storedVersion, err = l.options.Register.CompareAndSwap(ctx, l.storedVersion, value)
+	l.isStale = err != nil
+	return err
+}

@@ -1,0 +1,218 @@
+// Package segment stores checksummed frames in a directory of append-only files.
+//
+// A Writer never modifies a file that an earlier process wrote. A frame torn by
+// a crash therefore ends its own segment and hides nothing that came later.
+package segment
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+const (
+	fileHeader      = "oncopool segment 1\n"
+	fileSuffix      = ".log"
+	frameHeaderSize = 8 // payload length and CRC-32C, little-endian
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Writer appends frames to the newest segment. It is not safe for concurrent use.
+type Writer struct {
+	directory    string
+	number       uint64
+	file         *os.File
+	offset       int64
+	syncedOffset int64
+	frame        []byte
+}
+
+// Create starts a new segment in directory. It first syncs the previous one, so
+// that every frame that Read returns afterwards is durable.
+func Create(directory string) (*Writer, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	numbers, err := listSegments(directory)
+	if err != nil {
+		return nil, err
+	}
+	writer := &Writer{directory: directory}
+	previousPath := filepath.Dir(directory) // makes a new directory's own entry durable
+	if len(numbers) > 0 {
+		writer.number = numbers[len(numbers)-1]
+		previousPath = formatPath(directory, writer.number)
+	}
+	if err := SyncPath(previousPath); err != nil {
+		return nil, err
+	}
+	return writer, writer.openNext()
+}
+
+func (w *Writer) openNext() error {
+	path := formatPath(w.directory, w.number+1)
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := SyncPath(w.directory); err != nil {
+		return errors.Join(err, file.Close(), os.Remove(path))
+	}
+	w.number++
+	w.file, w.offset, w.syncedOffset = file, 0, 0
+	return nil
+}
+
+// Append writes payload as one frame, which is durable once Sync returns nil.
+// After an error the next frame overwrites the failed one.
+func (w *Writer) Append(payload []byte) error {
+	frame := w.frame[:0]
+	if w.offset == 0 {
+		frame = append(frame, fileHeader...)
+	}
+	frame = binary.LittleEndian.AppendUint32(frame, uint32(len(payload)))
+	frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(payload, checksumTable))
+	w.frame = append(frame, payload...)
+	if _, err := w.file.WriteAt(w.frame, w.offset); err != nil {
+		return err
+	}
+	w.offset += int64(len(w.frame))
+	return nil
+}
+
+// Sync makes the appended frames durable. After an error the caller must append
+// them again: the kernel may have dropped their pages and marked them clean.
+func (w *Writer) Sync() error {
+	if err := w.file.Sync(); err != nil {
+		w.offset = w.syncedOffset
+		return err
+	}
+	w.syncedOffset = w.offset
+	return nil
+}
+
+// Rotate syncs the current segment and starts the next.
+func (w *Writer) Rotate() error {
+	previous := w.file
+	if err := previous.Sync(); err != nil {
+		return err
+	}
+	if err := w.openNext(); err != nil {
+		return err
+	}
+	return previous.Close()
+}
+
+// Close syncs and closes the current segment.
+func (w *Writer) Close() error {
+	return errors.Join(w.file.Sync(), w.file.Close())
+}
+
+// Read calls visit for each intact frame, oldest first; payload is valid only
+// during the call. It returns the paths of segments that end in a damaged frame.
+func Read(directory string, visit func(payload []byte) error) (damagedPaths []string, err error) {
+	numbers, err := listSegments(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, number := range numbers {
+		path := formatPath(directory, number)
+		isIntact, err := readFile(path, visit)
+		if err != nil {
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		}
+		if !isIntact {
+			damagedPaths = append(damagedPaths, path)
+		}
+	}
+	return damagedPaths, nil
+}
+
+func readFile(path string, visit func(payload []byte) error) (isIntact bool, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return false, err
+	}
+	remaining := info.Size() - int64(len(fileHeader))
+	if remaining < 0 {
+		return info.Size() == 0, nil
+	}
+	reader := bufio.NewReaderSize(file, 64<<10)
+	buffer := make([]byte, len(fileHeader))
+	if _, err := io.ReadFull(reader, buffer); err != nil {
+		return false, err
+	}
+	if header := string(buffer); header != fileHeader {
+		if strings.HasPrefix(header, "oncopool segment ") && header[len(header)-1] == '\n' {
+			return false, fmt.Errorf("unsupported format %q, expected %q", header, fileHeader)
+		}
+		return false, nil
+	}
+	for remaining >= frameHeaderSize {
+		var header [frameHeaderSize]byte
+		if _, err := io.ReadFull(reader, header[:]); err != nil {
+			return false, err
+		}
+		size := int64(binary.LittleEndian.Uint32(header[:]))
+		remaining -= frameHeaderSize + size
+		if size == 0 || remaining < 0 { // zeros would pass the checksum
+			return false, nil
+		}
+		if int64(cap(buffer)) < size {
+			buffer = make([]byte, size)
+		}
+		payload := buffer[:size]
+		if _, err := io.ReadFull(reader, payload); err != nil {
+			return false, err
+		}
+		if crc32.Checksum(payload, checksumTable) != binary.LittleEndian.Uint32(header[4:]) {
+			return false, nil
+		}
+		if err := visit(payload); err != nil {
+			return false, err
+		}
+	}
+	return remaining == 0, nil
+}
+
+// SyncPath calls fsync on a file or directory.
+func SyncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func formatPath(directory string, number uint64) string {
+	return filepath.Join(directory, fmt.Sprintf("%010d%s", number, fileSuffix))
+}
+
+// listSegments returns the segment numbers in ascending order.
+func listSegments(directory string) ([]uint64, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	var numbers []uint64
+	for _, entry := range entries {
+		name, isSegment := strings.CutSuffix(entry.Name(), fileSuffix)
+		if number, err := strconv.ParseUint(name, 10, 64); isSegment && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, nil
+}
