@@ -1,0 +1,81 @@
+package profile
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/agnivade/levenshtein"
+)
+
+const (
+	maxTermLength      = 128 // bytes of one cancer type, gene, variant or therapy
+	maxSuggestionCount = 5
+)
+
+// FieldError reports a term that was rejected. A term is never corrected
+// silently: Suggestions holds what the user may have meant.
+type FieldError struct {
+	Field       string // JSON path within the profile, such as "biomarkers[0].gene"
+	Message     string
+	Suggestions []string
+}
+
+// Error returns the field, the message and the suggestions on one line.
+func (e *FieldError) Error() string {
+	if len(e.Suggestions) == 0 {
+		return e.Field + ": " + e.Message
+	}
+	return e.Field + ": " + e.Message + " (did you mean " + strings.Join(e.Suggestions, ", ") + "?)"
+}
+
+func newFieldError(field string, suggestions []string, format string, arguments ...any) *FieldError {
+	return &FieldError{Field: field, Message: fmt.Sprintf(format, arguments...), Suggestions: suggestions}
+}
+
+// quoteTerm quotes user input for a message, truncated to maxTermLength bytes.
+func quoteTerm(term string) string {
+	if len(term) > maxTermLength {
+		term = term[:maxTermLength] + "..."
+	}
+	return strconv.Quote(term)
+}
+
+// findSuggestions returns the canonical terms whose spellings are nearest to
+// input. spellings maps each spelling, in the letter case of input, to its term.
+func findSuggestions(input string, spellings map[string]string) []string {
+	if len(input) > maxTermLength {
+		return nil
+	}
+	maxDistance := min(1+len(input)/4, 3)
+	distances := map[string]int{}
+	for spelling, term := range spellings {
+		distance := maxDistance + 1
+		if difference := len(spelling) - len(input); difference <= maxDistance && -difference <= maxDistance {
+			distance = levenshtein.ComputeDistance(input, spelling)
+		}
+		switch {
+		case distance == 2 && isPermutation(input, spelling):
+			distance = 0 // a transposition is the most likely typing error
+		case distance > maxDistance && len(input) >= 3 && strings.Contains(spelling, input):
+			distance = maxDistance + len(spelling)
+		case distance > maxDistance:
+			continue
+		}
+		if previous, exists := distances[term]; !exists || distance < previous {
+			distances[term] = distance
+		}
+	}
+	var suggestions []string
+	for term := range distances {
+		suggestions = append(suggestions, term)
+	}
+	slices.SortFunc(suggestions, func(a, b string) int { return cmp.Or(distances[a]-distances[b], strings.Compare(a, b)) })
+	return suggestions[:min(len(suggestions), maxSuggestionCount)]
+}
+
+func isPermutation(a, b string) bool {
+	return slices.Equal(slices.Sorted(slices.Values([]byte(a))), slices.Sorted(slices.Values([]byte(b))))
+}

@@ -1,0 +1,194 @@
+package profile
+
+import (
+	_ "embed"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+)
+
+var (
+	//go:embed cancer_types.txt
+	builtinCancerTypes string // one "CODE name" per line, indented by one space per level
+	//go:embed genes.txt
+	builtinGenes string // words of the form SYMBOL or SYMBOL=ALIAS=ALIAS
+)
+
+// cancerTypeAbbreviations maps an abbreviation to the one code that means the same.
+var cancerTypeAbbreviations = map[string]string{
+	"GBM": "GB", "CRC": "COADREAD", "KIRC": "CCRCC", "KIRP": "PRCC", "KICH": "CHRCC", "LIHC": "HCC", "UVM": "UM",
+	"LAML": "AML", "DLBC": "DLBCLNOS", "DLBCL": "DLBCLNOS", "PDAC": "PAAD", "HNSCC": "HNSC", "CLL": "CLLSLL",
+	"BREAST CANCER": "BREAST", "LUNG CANCER": "LUNG", "COLORECTAL CANCER": "COADREAD", "PROSTATE CANCER": "PROSTATE",
+}
+
+// inexactCancerTypes maps a term without an equivalent code to the codes to suggest.
+var inexactCancerTypes = map[string]string{
+	"LGG": "DIFG ASTR ODG", "OV": "HGSOC OVARY", "SARC": "SOFT_TISSUE", "PCPG": "PHC PGNG", "MESO": "PLMESO PEMESO",
+	"THCA": "THPA THYROID", "TNBC": "BREAST", "GASTRIC CANCER": "STAD", "OVARIAN CANCER": "OVARY HGSOC",
+}
+
+// BuiltinVocabulary returns the common cancer types and genes.
+func BuiltinVocabulary() *Vocabulary { return builtinVocabulary() }
+
+var builtinVocabulary = sync.OnceValue(func() *Vocabulary {
+	return newVocabulary(parseBuiltinCancerTypes(), nil)
+})
+
+// LoadVocabulary returns the built-in vocabulary with its cancer types replaced
+// by oncoTreeJSON (OncoTree's nested format) and its genes extended by aliasCSV
+// (columns symbol and aliases, the latter joined by "|"). Either may be nil.
+func LoadVocabulary(oncoTreeJSON, aliasCSV io.Reader) (*Vocabulary, error) {
+	cancerTypes := BuiltinVocabulary().cancerTypes
+	var aliases map[string][]string
+	var err error
+	if oncoTreeJSON != nil {
+		if cancerTypes, err = parseOncoTree(oncoTreeJSON); err != nil {
+			return nil, fmt.Errorf("OncoTree table: %w", err)
+		}
+	}
+	if aliasCSV != nil {
+		if aliases, err = parseAliasTable(aliasCSV); err != nil {
+			return nil, fmt.Errorf("gene alias table: %w", err)
+		}
+	}
+	return newVocabulary(cancerTypes, aliases), nil
+}
+
+// newVocabulary builds the lookup tables. A spelling of higher priority
+// overwrites one of lower priority, so an alias never shadows a symbol or a code.
+func newVocabulary(cancerTypes map[string]cancerType, aliasesBySymbol map[string][]string) *Vocabulary {
+	v := &Vocabulary{cancerTypes, map[string]string{}, map[string]string{}, map[string][]string{}}
+	codesByName := map[string][]string{}
+	for code, entry := range cancerTypes {
+		name := strings.ToUpper(entry.name)
+		codesByName[name] = append(codesByName[name], code)
+	}
+	for name, codes := range codesByName {
+		if len(codes) == 1 && name != "" {
+			v.cancerTypeSpellings[name] = codes[0]
+		}
+	}
+	for abbreviation, code := range cancerTypeAbbreviations {
+		if _, exists := cancerTypes[code]; exists {
+			v.cancerTypeSpellings[abbreviation] = code
+		}
+	}
+	for code := range cancerTypes {
+		v.cancerTypeSpellings[code] = code
+	}
+
+	symbols := slices.Sorted(maps.Keys(aliasesBySymbol))
+	symbolsByAlias := map[string][]string{}
+	for _, symbol := range symbols {
+		for _, alias := range aliasesBySymbol[symbol] {
+			symbolsByAlias[alias] = slices.Compact(append(symbolsByAlias[alias], symbol))
+		}
+	}
+	for alias, aliasSymbols := range symbolsByAlias {
+		if len(aliasSymbols) == 1 {
+			v.geneSpellings[alias] = aliasSymbols[0]
+		} else {
+			v.ambiguousAliases[alias] = aliasSymbols
+		}
+	}
+	for word := range strings.FieldsSeq(builtinGenes) {
+		spellings := strings.Split(word, "=")
+		symbols = append(symbols, spellings[0])
+		for _, alias := range spellings[1:] {
+			v.geneSpellings[alias] = spellings[0]
+		}
+	}
+	for _, symbol := range slices.AppendSeq(symbols, maps.Keys(markerVariants)) {
+		v.geneSpellings[symbol] = symbol
+	}
+	return v
+}
+
+func parseBuiltinCancerTypes() map[string]cancerType {
+	cancerTypes := map[string]cancerType{}
+	var lineage []string
+	for line := range strings.Lines(builtinCancerTypes) {
+		depth := len(line) - len(strings.TrimLeft(line, " "))
+		code, name, _ := strings.Cut(strings.TrimSpace(line), " ")
+		lineage = slices.Concat([]string{code}, lineage[len(lineage)-depth:])
+		cancerTypes[code] = cancerType{name, slices.Clip(lineage)}
+	}
+	return cancerTypes
+}
+
+type oncoTreeNode struct {
+	Name     string                  `json:"name"`
+	Children map[string]oncoTreeNode `json:"children"`
+}
+
+func parseOncoTree(reader io.Reader) (map[string]cancerType, error) {
+	var roots map[string]oncoTreeNode
+	if err := json.NewDecoder(reader).Decode(&roots); err != nil {
+		return nil, fmt.Errorf("expected the nested JSON format: %w", err)
+	}
+	tissues := roots["TISSUE"].Children
+	if len(tissues) == 0 {
+		return nil, errors.New("expected a root named TISSUE that has children")
+	}
+	cancerTypes := map[string]cancerType{}
+	return cancerTypes, addOncoTreeNodes(cancerTypes, tissues, nil)
+}
+
+// maxOncoTreeDepth bounds the length of a lineage. The published tree has 6 levels.
+const maxOncoTreeDepth = 16
+
+func addOncoTreeNodes(cancerTypes map[string]cancerType, nodes map[string]oncoTreeNode, ancestors []string) error {
+	for code, node := range nodes {
+		code = strings.ToUpper(code)
+		if _, exists := cancerTypes[code]; exists || code == "" || strings.ContainsAny(code, "|;") {
+			return fmt.Errorf("code %s is repeated or malformed", quoteTerm(code))
+		}
+		if len(ancestors) == maxOncoTreeDepth {
+			return fmt.Errorf("code %s is nested deeper than %d levels", quoteTerm(code), maxOncoTreeDepth)
+		}
+		lineage := slices.Clip(slices.Concat([]string{code}, ancestors))
+		cancerTypes[code] = cancerType{node.Name, lineage}
+		if err := addOncoTreeNodes(cancerTypes, node.Children, lineage); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func parseAliasTable(reader io.Reader) (map[string][]string, error) {
+	rows, err := csv.NewReader(reader).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	findColumn := func(name string) int {
+		if len(rows) == 0 {
+			return -1
+		}
+		return slices.IndexFunc(rows[0], func(header string) bool { return strings.EqualFold(strings.Trim(header, "\ufeff "), name) })
+	}
+	symbolColumn, aliasColumn := findColumn("symbol"), findColumn("aliases")
+	if symbolColumn < 0 || aliasColumn < 0 {
+		return nil, errors.New("expected a comma-separated header with the columns symbol and aliases")
+	}
+	aliasesBySymbol := map[string][]string{}
+	for index, row := range rows[1:] {
+		symbol := strings.ToUpper(strings.TrimSpace(row[symbolColumn]))
+		if !isWellFormedSymbol(symbol) {
+			return nil, fmt.Errorf("row %d: malformed symbol %s", index+2, quoteTerm(symbol))
+		}
+		aliases := aliasesBySymbol[symbol]
+		for alias := range strings.SplitSeq(strings.ToUpper(row[aliasColumn]), "|") {
+			if alias = strings.TrimSpace(alias); alias != "" {
+				aliases = append(aliases, alias)
+			}
+		}
+		aliasesBySymbol[symbol] = aliases
+	}
+	return aliasesBySymbol, nil
+}

@@ -1,0 +1,116 @@
+package profile
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// MaxTherapyCount is the most therapies that a network can define.
+const MaxTherapyCount = 64
+
+// Therapy is one of a network's therapies.
+type Therapy struct {
+	Name        string   `json:"name"`
+	TargetGenes []string `json:"target_genes,omitempty"`
+	// Prerequisites are alternatives: the therapy suits a tumor that meets any of them.
+	Prerequisites []Biomarker `json:"prerequisites,omitempty"`
+}
+
+// DefaultTherapies returns the therapies of a network that configures none.
+func DefaultTherapies() []Therapy {
+	return []Therapy{
+		{Name: "platinum"},
+		{Name: "taxane"},
+		{Name: "fluoropyrimidine"},
+		{Name: "anti_pd1"},
+		{Name: "anti_vegf"},
+		{Name: "egfr_inhibitor", TargetGenes: []string{"EGFR"}},
+		{Name: "alk_inhibitor", TargetGenes: []string{"ALK"}},
+		{Name: "braf_mek_inhibitor", TargetGenes: []string{"BRAF"}},
+		{Name: "her2_therapy", TargetGenes: []string{"ERBB2"}},
+		{Name: "parp_inhibitor", TargetGenes: []string{"BRCA1", "BRCA2"}},
+		{Name: "kras_inhibitor", TargetGenes: []string{"KRAS"}},
+		{Name: "endocrine", Prerequisites: []Biomarker{{"ER", "positive"}, {"PR", "positive"}}},
+	}
+}
+
+// ParseTherapies reads one therapy per line: its name, then its target genes and
+// any "requires=GENE:variant,GENE:variant", separated by spaces. "#" starts a comment.
+func ParseTherapies(reader io.Reader) ([]Therapy, error) {
+	var therapies []Therapy
+	scanner := bufio.NewScanner(reader)
+	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		line, _, _ := strings.Cut(strings.TrimPrefix(scanner.Text(), "\ufeff"), "#")
+		words := strings.Fields(line)
+		if len(words) == 0 {
+			continue
+		}
+		therapy, err := parseTherapy(words)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		case slices.ContainsFunc(therapies, func(other Therapy) bool { return foldTherapyName(other.Name) == foldTherapyName(therapy.Name) }):
+			return nil, fmt.Errorf("line %d: therapy %q is listed twice", lineNumber, therapy.Name)
+		case len(therapies) == MaxTherapyCount:
+			return nil, fmt.Errorf("line %d: more than %d therapies", lineNumber, MaxTherapyCount)
+		}
+		therapies = append(therapies, therapy)
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, err
+	}
+	if len(therapies) == 0 {
+		return nil, errors.New("no therapy is listed")
+	}
+	return therapies, nil
+}
+
+func parseTherapy(words []string) (Therapy, error) {
+	therapy := Therapy{Name: words[0]}
+	const nameCharacters = "abcdefghijklmnopqrstuvwxyz0123456789_-+./"
+	if len(therapy.Name) > maxTermLength || strings.Trim(strings.ToLower(therapy.Name), nameCharacters) != "" {
+		return Therapy{}, fmt.Errorf("therapy name %s must be at most %d letters, digits and _-+./", quoteTerm(therapy.Name), maxTermLength)
+	}
+	for _, word := range words[1:] {
+		list, isPrerequisite := strings.CutPrefix(word, "requires=")
+		for item := range strings.SplitSeq(strings.TrimSuffix(list, ","), ",") {
+			input := SplitBiomarker(item)
+			biomarker, err := BuiltinVocabulary().NormalizeBiomarker(input.Gene, input.Variant)
+			switch {
+			case err != nil:
+				return Therapy{}, err
+			case isPrerequisite:
+				therapy.Prerequisites = append(therapy.Prerequisites, biomarker)
+			case biomarker.Variant != "":
+				return Therapy{}, fmt.Errorf("target %s must be a gene without a variant", quoteTerm(item))
+			default:
+				therapy.TargetGenes = append(therapy.TargetGenes, biomarker.Gene)
+			}
+		}
+	}
+	return therapy, nil
+}
+
+// foldTherapyName removes the differences of letter case and separators from name.
+func foldTherapyName(name string) string {
+	return separatorRemover.Replace(strings.ToLower(strings.TrimSpace(name)))
+}
+
+// drugClasses maps a drug to the default therapy that contains it. It only feeds suggestions.
+var drugClasses = parseSpellings(`
+platinum cisplatin carboplatin oxaliplatin
+taxane paclitaxel docetaxel cabazitaxel
+fluoropyrimidine fluorouracil 5fu capecitabine
+anti_pd1 pembrolizumab nivolumab cemiplimab dostarlimab
+anti_vegf bevacizumab ramucirumab
+egfr_inhibitor osimertinib erlotinib gefitinib afatinib cetuximab panitumumab
+alk_inhibitor alectinib crizotinib lorlatinib brigatinib
+braf_mek_inhibitor dabrafenib trametinib vemurafenib encorafenib
+her2_therapy trastuzumab pertuzumab neratinib tucatinib lapatinib
+parp_inhibitor olaparib niraparib rucaparib talazoparib
+kras_inhibitor sotorasib adagrasib
+endocrine tamoxifen letrozole anastrozole exemestane fulvestrant`)

@@ -1,0 +1,91 @@
+package profile
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Saved answers contain the results of this file, and verification recomputes
+// them. A change to a rule or a message needs a new answer method version.
+
+// Codes of a Warning.
+const (
+	WarningTargetInContext         = "target_gene_in_context"
+	WarningPriorTherapy            = "prior_therapy"
+	WarningNoTargetedTherapy       = "no_targeted_therapy"
+	WarningPrerequisiteNotMet      = "prerequisite_not_met"
+	WarningPrerequisiteUnconfirmed = "prerequisite_unconfirmed"
+)
+
+// Warning is a caveat on an answer that follows from the profile.
+type Warning struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Therapy string `json:"therapy,omitempty"`
+	Gene    string `json:"gene,omitempty"`
+}
+
+// IsRuledOut reports whether the canonical profile p meets none of the therapy's
+// prerequisites and explicitly contradicts one. Untested is not a contradiction.
+func (t Therapy) IsRuledOut(p Profile) bool {
+	isMet, isContradicted := t.checkPrerequisites(p)
+	return !isMet && isContradicted
+}
+
+func (t Therapy) checkPrerequisites(p Profile) (isMet, isContradicted bool) {
+	for _, prerequisite := range t.Prerequisites {
+		for _, finding := range slices.Concat(p.Biomarkers, p.Context) {
+			isMet = isMet || finding.Matches(prerequisite)
+			isContradicted = isContradicted || (finding.Gene == prerequisite.Gene && finding.IsAlteration() != prerequisite.IsAlteration())
+		}
+	}
+	return isMet || len(t.Prerequisites) == 0, isContradicted
+}
+
+// FindWarnings returns the warnings, in a fixed order, for the canonical profile p
+// and the names of the therapies in its answer's ranking.
+func FindWarnings(p Profile, therapies []Therapy, rankedNames []string) []Warning {
+	var warnings []Warning
+	for _, therapy := range therapies {
+		warnings = therapy.appendWarnings(warnings, p, slices.Contains(rankedNames, therapy.Name))
+	}
+	for index, biomarker := range p.Biomarkers {
+		_, isMarker := markerVariants[biomarker.Gene]
+		isRepeated := index > 0 && p.Biomarkers[0].Gene == biomarker.Gene && p.Biomarkers[0].IsAlteration()
+		isTargeted := slices.ContainsFunc(therapies, func(t Therapy) bool { return slices.Contains(t.TargetGenes, biomarker.Gene) })
+		if biomarker.IsAlteration() && !isMarker && !isRepeated && !isTargeted {
+			warnings = append(warnings, Warning{Code: WarningNoTargetedTherapy, Gene: biomarker.Gene, Message: fmt.Sprintf(
+				"No therapy in this network targets %s. A targeted drug or trial may exist outside this comparison.", biomarker.Gene)})
+		}
+	}
+	return warnings
+}
+
+func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []Warning {
+	addWarning := func(code, gene, format string, arguments ...any) {
+		warnings = append(warnings, Warning{Code: code, Therapy: t.Name, Gene: gene, Message: fmt.Sprintf(format, arguments...)})
+	}
+	for _, gene := range t.TargetGenes {
+		isAltered := func(b Biomarker) bool { return b.Gene == gene && b.IsAlteration() }
+		if slices.ContainsFunc(p.Context, isAltered) && !slices.ContainsFunc(p.Biomarkers, isAltered) {
+			addWarning(WarningTargetInContext, gene,
+				"%s targets %s, which is only in the context, so this answer does not reflect it. Query again with %s as a matched biomarker.", t.Name, gene, gene)
+		}
+	}
+	if isRanked && slices.Contains(p.PriorTherapies, t.Name) {
+		addWarning(WarningPriorTherapy, "", "%s has already failed for this patient. Its response rate does not describe retreatment.", t.Name)
+	}
+	if isMet, isContradicted := t.checkPrerequisites(p); !isMet {
+		var alternatives []string
+		for _, prerequisite := range t.Prerequisites {
+			alternatives = append(alternatives, prerequisite.String())
+		}
+		if required := strings.Join(alternatives, " or "); isContradicted {
+			addWarning(WarningPrerequisiteNotMet, "", "%s is not ranked: it requires %s, which the profile contradicts.", t.Name, required)
+		} else if isRanked {
+			addWarning(WarningPrerequisiteUnconfirmed, "", "%s has the prerequisite %s, which the profile does not state. Check it if it applies to this cancer type.", t.Name, required)
+		}
+	}
+	return warnings
+}
