@@ -1,0 +1,269 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"tolvera.example/oncopool/internal/varint"
+)
+
+// Version is the first field of every request. A node refuses any other.
+const Version = 1
+
+// The kinds of the frames that a store node receives.
+const (
+	// KindRequest is a call from a client: a Request, with a Reply as result.
+	KindRequest = iota
+	// KindLearn is a message from a client: the entries that it saw chosen.
+	KindLearn
+	// KindPull and KindFetch are the calls by which a node copies a peer's log.
+	KindPull
+	KindFetch
+)
+
+// decoder reads the fields of a message. Every slice that it returns aliases the input.
+type decoder struct{ varint.Reader }
+
+func newDecoder(data []byte) decoder { return decoder{varint.NewReader(data)} }
+
+// readCount reads the length of a list whose elements take at least minElementBytes each,
+// so that a corrupt length cannot cause a large allocation.
+func (d *decoder) readCount(minElementBytes int) int {
+	count := d.ReadUint()
+	if count > uint64(d.Len()/minElementBytes) {
+		d.ReadFixed(uint64(d.Len()) + 1)
+		return 0
+	}
+	return int(count)
+}
+
+func appendCount(buffer []byte, count int) []byte { return binary.AppendUvarint(buffer, uint64(count)) }
+
+func appendFlags(buffer []byte, flags ...bool) []byte {
+	var packed byte
+	for index, isSet := range flags {
+		if isSet {
+			packed |= 1 << index
+		}
+	}
+	return append(buffer, packed)
+}
+
+func appendVector(buffer []byte, vector Vector) []byte {
+	buffer = appendCount(buffer, len(vector))
+	for _, element := range vector {
+		buffer = binary.AppendUvarint(buffer, element)
+	}
+	return buffer
+}
+
+func (d *decoder) readVector() (vector Vector) {
+	if count := d.readCount(1); count > 0 {
+		vector = make(Vector, count)
+	}
+	for index := range vector {
+		vector[index] = d.ReadUint()
+	}
+	return vector
+}
+
+func appendBallot(buffer []byte, ballot Ballot) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(buffer, ballot.Epoch), ballot.Round), ballot.ProposerID)
+}
+
+func (d *decoder) readBallot() Ballot {
+	return Ballot{Epoch: d.ReadUint(), Round: d.ReadUint(), ProposerID: d.ReadUint()}
+}
+
+func appendPosition(buffer []byte, position Position) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, position.SessionID), position.Index)
+}
+
+func (d *decoder) readPosition() Position {
+	return Position{SessionID: d.ReadUint(), Index: d.ReadUint()}
+}
+
+// AppendHeader appends the encoding of header.
+func AppendHeader(buffer []byte, header Header) []byte {
+	return appendFlags(appendBallot(buffer, header.Ballot), header.IsVote, header.IsChosen)
+}
+
+func (d *decoder) readHeader() Header {
+	ballot, flags := d.readBallot(), d.ReadUint()
+	return Header{Ballot: ballot, IsVote: flags&1 != 0, IsChosen: flags&2 != 0}
+}
+
+// ParseHeader decodes what AppendHeader wrote.
+func ParseHeader(data []byte) (Header, error) {
+	d := newDecoder(data)
+	header := d.readHeader()
+	return header, d.Finish()
+}
+
+// AppendValue appends the encoding of value.
+func AppendValue(buffer []byte, value *Value) []byte {
+	buffer = appendCount(varint.AppendBytes(buffer, value.Body), len(value.Hashes))
+	for index := range value.Hashes {
+		buffer = append(buffer, value.Hashes[index][:]...)
+	}
+	buffer = appendFlags(buffer, value.Chunks != nil)
+	for _, chunk := range value.Chunks {
+		if chunk == nil {
+			buffer = append(buffer, 0)
+		} else {
+			buffer = append(appendCount(buffer, len(chunk)+1), chunk...)
+		}
+	}
+	return buffer
+}
+
+func (d *decoder) readValue() Value {
+	value := Value{Body: d.ReadBytes()}
+	if count := d.readCount(len(Hash{})); count > 0 {
+		value.Hashes = make([]Hash, count)
+	}
+	for index := range value.Hashes {
+		copy(value.Hashes[index][:], d.ReadFixed(uint64(len(Hash{}))))
+	}
+	if d.ReadUint() != 0 {
+		value.Chunks = make([][]byte, len(value.Hashes))
+	}
+	for index := range value.Chunks {
+		if length := d.ReadUint(); length > 0 {
+			value.Chunks[index] = d.ReadFixed(length - 1)
+		}
+	}
+	return value
+}
+
+// ParseValue decodes what AppendValue wrote. The result aliases data.
+func ParseValue(data []byte) (Value, error) {
+	d := newDecoder(data)
+	value := d.readValue()
+	return value, d.Finish()
+}
+
+// AppendEntry appends the encoding of entry. A list of entries is their concatenation.
+func AppendEntry(buffer []byte, entry Entry) []byte {
+	return appendBallot(varint.AppendBytes(buffer, entry.Key), entry.Ballot)
+}
+
+// ParseEntries decodes a list of entries.
+func ParseEntries(data []byte) ([]Entry, error) {
+	d := newDecoder(data)
+	var entries []Entry
+	for d.Len() > 0 {
+		entry := Entry{Key: Key(d.ReadBytes()), Ballot: d.readBallot()}
+		if entry.Key == "" {
+			return nil, errors.New("entry has an empty key")
+		}
+		entries = append(entries, entry)
+	}
+	return entries, d.Finish()
+}
+
+// AppendRequest appends the encoding of request.
+func AppendRequest(buffer []byte, request *Request) []byte {
+	buffer = appendVector(append(buffer, Version, byte(request.Operation)), request.Vector)
+	buffer = appendBallot(varint.AppendBytes(buffer, request.Key), request.Ballot)
+	buffer = appendPosition(appendFlags(buffer, request.IsValueRequested), request.Position)
+	return AppendValue(buffer, &request.Value)
+}
+
+// ParseRequest decodes and validates a request to a store of nodeCount nodes. The body
+// and the chunks of its value alias data.
+func ParseRequest(data []byte, nodeCount int) (*Request, error) {
+	d := newDecoder(data)
+	if version := d.ReadUint(); version != Version {
+		return nil, fmt.Errorf("request has protocol version %d, expected %d", version, Version)
+	}
+	request := &Request{
+		Operation: Operation(d.ReadUint()), Vector: d.readVector(), Key: Key(d.ReadBytes()), Ballot: d.readBallot(),
+		IsValueRequested: d.ReadUint() != 0, Position: d.readPosition(), Value: d.readValue(),
+	}
+	if err := d.Finish(); err != nil {
+		return nil, fmt.Errorf("request: %w", err)
+	}
+	return request, request.validate(nodeCount)
+}
+
+func (r *Request) validate(nodeCount int) error {
+	if len(r.Vector) != nodeCount+1 {
+		return fmt.Errorf("request is for a store of %d nodes, but this store has %d", len(r.Vector)-1, nodeCount)
+	}
+	if r.Operation == OperationSyncDirectory {
+		return nil
+	}
+	if r.Key == "" {
+		return errors.New("request has an empty key")
+	}
+	isProposal := r.Operation == OperationPrepare || r.Operation == OperationAccept
+	isValid := r.Operation == OperationPublish && r.Key.Space() == SpaceDirectory
+	if isProposal || r.Operation == OperationRead {
+		isValid = r.Key.Space() == SpaceValue || r.Key.Space() == SpaceRegister
+	}
+	if !isValid {
+		return fmt.Errorf("operation %d is not defined for key space %q", r.Operation, r.Key.Space())
+	}
+	if isProposal && r.Ballot.Epoch != r.Vector.Epoch() {
+		return fmt.Errorf("ballot has epoch %d, but its vector has epoch %d", r.Ballot.Epoch, r.Vector.Epoch())
+	}
+	return CheckLimits(r.Key.Name(), r.Value.Body, r.Value.Chunks)
+}
+
+// CheckLimits returns an error if a key name or a value is too large for the store.
+func CheckLimits(name string, body []byte, chunks [][]byte) error {
+	byteCount := len(body)
+	for _, chunk := range chunks {
+		byteCount += len(chunk)
+	}
+	switch {
+	case len(name) > MaxKeyBytes:
+		return fmt.Errorf("key of %d bytes exceeds the limit of %d", len(name), MaxKeyBytes)
+	case len(chunks) > MaxChunkCount:
+		return fmt.Errorf("value with %d chunks exceeds the limit of %d", len(chunks), MaxChunkCount)
+	case byteCount > MaxValueBytes:
+		return fmt.Errorf("value of %d bytes exceeds the limit of %d", byteCount, MaxValueBytes)
+	}
+	return nil
+}
+
+// AppendReply appends the encoding of reply.
+func AppendReply(buffer []byte, reply *Reply) []byte {
+	buffer = appendVector(append(buffer, byte(reply.Status)), reply.Vector)
+	buffer = appendPosition(AppendHeader(appendBallot(buffer, reply.Promised), reply.Header), reply.Position)
+	buffer = appendFlags(buffer, reply.IsTruncated, reply.Value != nil)
+	if reply.Value != nil {
+		buffer = AppendValue(buffer, reply.Value)
+	}
+	buffer = appendCount(buffer, len(reply.Directory))
+	for _, entry := range reply.Directory {
+		buffer = varint.AppendBytes(binary.AppendUvarint(varint.AppendBytes(buffer, entry.Name), entry.Version), entry.Data)
+	}
+	return buffer
+}
+
+// ParseReply decodes a reply from a store of nodeCount nodes. The result aliases data.
+func ParseReply(data []byte, nodeCount int) (*Reply, error) {
+	d := newDecoder(data)
+	reply := &Reply{
+		Status: Status(d.ReadUint()), Vector: d.readVector(), Promised: d.readBallot(),
+		Header: d.readHeader(), Position: d.readPosition(),
+	}
+	flags := d.ReadUint()
+	reply.IsTruncated = flags&1 != 0
+	if flags&2 != 0 {
+		reply.Value = new(d.readValue())
+	}
+	for range d.readCount(3) {
+		reply.Directory = append(reply.Directory, DirectoryEntry{Name: string(d.ReadBytes()), Version: d.ReadUint(), Data: d.ReadBytes()})
+	}
+	if err := d.Finish(); err != nil {
+		return nil, fmt.Errorf("reply: %w", err)
+	}
+	if reply.Status == StatusStaleVector && len(reply.Vector) != nodeCount+1 {
+		return nil, fmt.Errorf("reply is from a store of %d nodes, expected %d", len(reply.Vector)-1, nodeCount)
+	}
+	return reply, nil
+}
