@@ -1,0 +1,87 @@
+package synth
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// WriteCases writes month 0 of every site to directory/REGION/SITE.csv, in parallel.
+func (network *Network) WriteCases(directory string) error {
+	return WriteCaseFiles(directory, network.Sites, 0)
+}
+
+// WriteCaseFiles writes the given month of sites to directory/REGION/SITE.csv, in parallel.
+func WriteCaseFiles(directory string, sites []Site, month int) error {
+	if month < 0 || month > MaxMonth {
+		return fmt.Errorf("month %d is outside 0 to %d", month, MaxMonth)
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, site := range sites {
+		group.Go(func() error { return site.writeCaseFile(site.GetCasePath(directory), month) })
+	}
+	return group.Wait()
+}
+
+// GetCasePath returns the path of the site's case file under directory.
+func (site *Site) GetCasePath(directory string) string {
+	return filepath.Join(directory, site.Region, site.Name+".csv")
+}
+
+// writeCaseFile renames a finished file into position, so that an interrupted
+// run leaves no truncated case file.
+func (site *Site) writeCaseFile(path string, month int) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		return err
+	}
+	file, err := os.Create(path + ".partial")
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(site.WriteCSV(file, month), file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return os.Rename(file.Name(), path)
+}
+
+// WriteCSV writes the site's export of the given month in the case file format.
+func (site *Site) WriteCSV(output io.Writer, month int) error {
+	writer := bufio.NewWriterSize(output, 1<<18)
+	rows := []byte("patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n")
+	for patient := range site.GeneratePatients(month) {
+		for _, course := range patient.Courses {
+			rows = appendRow(rows, patient, course)
+		}
+		if _, err := writer.Write(rows); err != nil {
+			return err
+		}
+		rows = rows[:0]
+	}
+	return writer.Flush()
+}
+
+func appendRow(row []byte, patient *Patient, course Course) []byte {
+	row = strconv.AppendInt(append(row, 'P'), int64(patient.Number), 10)
+	row = append(append(row, ','), patient.CancerType...)
+	row = append(append(append(row, ','), patient.Stage...), ',')
+	if course.Line != 0 {
+		row = strconv.AppendInt(row, int64(course.Line), 10)
+	}
+	row = append(append(row, ','), course.Therapy...)
+	row = append(append(append(row, ','), course.Outcome...), ',')
+	for index, biomarker := range patient.Biomarkers {
+		if index > 0 {
+			row = append(row, ';')
+		}
+		row = append(append(append(row, biomarker.Gene...), ':'), biomarker.Variant...)
+	}
+	return append(row, '\n')
+}
