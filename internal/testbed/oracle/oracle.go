@@ -1,0 +1,245 @@
+// Package oracle counts the matching courses of a case file in the plainest
+// way, as the reference for the packets of a site. It shares no code with the site.
+package oracle
+
+import (
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/profile"
+)
+
+var columnNames = []string{"patient_id", "cancer_type", "stage", "line", "therapy", "outcome", "biomarkers"}
+
+// Counts is the content of an exact packet. The slices follow the therapy order.
+type Counts struct {
+	PatientCount              int32
+	Responders, NonResponders []int32
+}
+
+// Equal reports whether every count is the same.
+func (c Counts) Equal(other Counts) bool {
+	return c.PatientCount == other.PatientCount && slices.Equal(c.Responders, other.Responders) && slices.Equal(c.NonResponders, other.NonResponders)
+}
+
+// criterion is one condition of a profile. Exactly one field is set.
+type criterion struct {
+	cancerType string
+	biomarker  profile.Biomarker
+	stage      string
+	line       int
+}
+
+type row struct {
+	patient, therapy, line int
+	isResponder            bool
+	hasTargetAlteration    bool    // in a target gene of therapy
+	criteria               []int32 // every criterion that the row meets
+}
+
+// Cases is a parsed case file. Count is safe for concurrent use.
+type Cases struct {
+	definition     *profile.Definition
+	rows           []row // by patient, then line with unknown last, then file order
+	patientIndexes map[string]int
+	criterionIDs   map[criterion]int32
+	rowsOf         [][]int32 // by criterion id
+	// parsedFields caches parseField by column and text.
+	parsedFields [7]map[string]parsedField
+}
+
+type parsedField struct {
+	criteria    []int32
+	line        int
+	alteredGene string
+}
+
+// ReadCases parses a comma-separated case file.
+func ReadCases(input io.Reader, definition *profile.Definition) (*Cases, error) {
+	reader := csv.NewReader(input)
+	reader.ReuseRecord = true
+	header, err := reader.Read()
+	if err != nil {
+		return nil, fmt.Errorf("read header: %w", err)
+	}
+	cases := &Cases{definition: definition, patientIndexes: map[string]int{}, criterionIDs: map[criterion]int32{}}
+	columns := make([]int, len(columnNames))
+	for index, name := range columnNames {
+		if columns[index] = slices.Index(header, name); columns[index] < 0 {
+			return nil, fmt.Errorf("header has no column %q", name)
+		}
+		cases.parsedFields[index] = map[string]parsedField{}
+	}
+	fields := make([]string, len(columns))
+	for {
+		record, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		for index, column := range columns {
+			fields[index] = record[column]
+		}
+		if err := cases.addRow(fields); err != nil {
+			rowNumber, _ := reader.FieldPos(0)
+			return nil, fmt.Errorf("row %d: %w", rowNumber, err)
+		}
+	}
+	const unknownLineRank = 4
+	slices.SortStableFunc(cases.rows, func(a, b row) int {
+		return cmp.Or(cmp.Compare(a.patient, b.patient), cmp.Compare(cmp.Or(a.line, unknownLineRank), cmp.Or(b.line, unknownLineRank)))
+	})
+	cases.rowsOf = make([][]int32, len(cases.criterionIDs))
+	for index, row := range cases.rows {
+		for _, id := range row.criteria {
+			cases.rowsOf[id] = append(cases.rowsOf[id], int32(index)) //nolint:gosec // A case file has far fewer than 2^31 rows.
+		}
+	}
+	return cases, nil
+}
+
+// Indexes into columnNames.
+const (
+	patientColumn = iota
+	cancerTypeColumn
+	stageColumn
+	lineColumn
+	therapyColumn
+	outcomeColumn
+	biomarkersColumn
+)
+
+func (c *Cases) addRow(fields []string) error {
+	patient, isKnown := c.patientIndexes[fields[patientColumn]]
+	if !isKnown {
+		patient = len(c.patientIndexes)
+		c.patientIndexes[strings.Clone(fields[patientColumn])] = patient
+	}
+	therapy := slices.IndexFunc(c.definition.Therapies, func(t profile.Therapy) bool { return t.Name == fields[therapyColumn] })
+	outcome := slices.Index([]string{"CR", "PR", "SD", "PD"}, fields[outcomeColumn])
+	if therapy < 0 || outcome < 0 {
+		return fmt.Errorf("unknown therapy %q or outcome %q", fields[therapyColumn], fields[outcomeColumn])
+	}
+	added := row{patient: patient, therapy: therapy, isResponder: outcome < 2, criteria: make([]int32, 0, 12)}
+	addField := func(column int, text string) error {
+		if text == "" {
+			return nil
+		}
+		parsed, err := c.parseField(column, text)
+		added.criteria = append(added.criteria, parsed.criteria...)
+		added.line = max(added.line, parsed.line)
+		added.hasTargetAlteration = added.hasTargetAlteration || slices.Contains(c.definition.Therapies[therapy].TargetGenes, parsed.alteredGene)
+		return err
+	}
+	err := errors.Join(addField(cancerTypeColumn, fields[cancerTypeColumn]), addField(stageColumn, fields[stageColumn]), addField(lineColumn, fields[lineColumn]))
+	for item := range strings.SplitSeq(fields[biomarkersColumn], ";") {
+		err = errors.Join(err, addField(biomarkersColumn, item))
+	}
+	c.rows = append(c.rows, added)
+	return err
+}
+
+// parseField returns the criteria that text meets. For biomarkersColumn, text is one item.
+func (c *Cases) parseField(column int, text string) (parsedField, error) {
+	parsed, isCached := c.parsedFields[column][text]
+	if isCached {
+		return parsed, nil
+	}
+	text = strings.Clone(text)
+	var criteria []criterion
+	var err error
+	switch vocabulary := c.definition.Vocabulary; column {
+	case cancerTypeColumn:
+		var code string
+		code, err = vocabulary.NormalizeCancerType(text)
+		for _, ancestor := range vocabulary.Lineage(code) {
+			criteria = append(criteria, criterion{cancerType: ancestor})
+		}
+	case stageColumn:
+		criteria = []criterion{{}}
+		criteria[0].stage, err = profile.NormalizeStage(text)
+	case lineColumn:
+		parsed.line, err = profile.NormalizeLine(text)
+		criteria = []criterion{{line: parsed.line}}
+	default:
+		gene, variant, _ := strings.Cut(text, ":")
+		var biomarker profile.Biomarker
+		biomarker, err = vocabulary.NormalizeBiomarker(gene, variant)
+		for _, matched := range profile.MatchedCriteria(biomarker) {
+			criteria = append(criteria, criterion{biomarker: matched})
+		}
+		if biomarker.IsAlteration() {
+			parsed.alteredGene = biomarker.Gene
+		}
+	}
+	for _, met := range criteria {
+		if _, isKnown := c.criterionIDs[met]; !isKnown {
+			c.criterionIDs[met] = int32(len(c.criterionIDs)) //nolint:gosec // Bounded by the file's size.
+		}
+		parsed.criteria = append(parsed.criteria, c.criterionIDs[met])
+	}
+	c.parsedFields[column][text] = parsed
+	return parsed, err
+}
+
+// Count returns the counts for a canonical profile over every patient except omittedPatientIDs.
+// Its slices are nil when no patient matches.
+func (c *Cases) Count(query profile.Profile, omittedPatientIDs []string) Counts {
+	criteria := []criterion{{cancerType: query.CancerType}, {stage: query.Stage}, {line: query.Line}}
+	for _, biomarker := range query.Biomarkers {
+		criteria = append(criteria, criterion{biomarker: biomarker})
+	}
+	var required []int32
+	for _, condition := range criteria {
+		if id, isKnown := c.criterionIDs[condition]; isKnown && condition != (criterion{}) {
+			required = append(required, id)
+		} else if condition != (criterion{}) {
+			return Counts{}
+		}
+	}
+	slices.SortFunc(required, func(a, b int32) int { return cmp.Compare(len(c.rowsOf[a]), len(c.rowsOf[b])) })
+	isOmitted := make(map[int]bool, len(omittedPatientIDs))
+	for _, id := range omittedPatientIDs {
+		if patient, isKnown := c.patientIndexes[id]; isKnown {
+			isOmitted[patient] = true
+		}
+	}
+
+	var counts Counts
+	var countedTherapies uint64 // of lastPatient
+	lastPatient := -1
+	for _, index := range c.rowsOf[required[0]] {
+		row := &c.rows[index]
+		if slices.ContainsFunc(required[1:], func(id int32) bool { return !slices.Contains(row.criteria, id) }) ||
+			isOmitted[row.patient] || row.hasTargetAlteration && !namesTargetGene(query, c.definition.Therapies[row.therapy]) {
+			continue
+		}
+		if counts.PatientCount == 0 {
+			counts.Responders, counts.NonResponders = make([]int32, len(c.definition.Therapies)), make([]int32, len(c.definition.Therapies))
+		}
+		if row.patient != lastPatient {
+			lastPatient, countedTherapies = row.patient, 0
+			counts.PatientCount++
+		}
+		switch {
+		case countedTherapies&(1<<row.therapy) != 0:
+		case row.isResponder:
+			counts.Responders[row.therapy]++
+		default:
+			counts.NonResponders[row.therapy]++
+		}
+		countedTherapies |= 1 << row.therapy
+	}
+	return counts
+}
+
+func namesTargetGene(query profile.Profile, therapy profile.Therapy) bool {
+	return slices.ContainsFunc(query.Biomarkers, func(b profile.Biomarker) bool { return slices.Contains(therapy.TargetGenes, b.Gene) })
+}

@@ -1,0 +1,56 @@
+package oracle
+
+import (
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/profile"
+)
+
+const header = "patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n"
+
+func TestCountAppliesEveryMatchingRule(t *testing.T) {
+	definition := &profile.Definition{
+		Therapies:  []profile.Therapy{{Name: "platinum"}, {Name: "egfr_inhibitor", TargetGenes: []string{"EGFR"}}},
+		Vocabulary: profile.BuiltinVocabulary(),
+	}
+	cases, err := ReadCases(strings.NewReader(header+`a,LUAD,IV,,platinum,PD,EGFR:L858R
+b,LUAD,IV,1,egfr_inhibitor,PR,EGFR:L858R;EGFR:T790M
+a,LUAD,IV,2,platinum,CR,EGFR:L858R
+a,LUAD,IV,2,platinum,SD,EGFR:L858R
+c,LUSC,,1,egfr_inhibitor,PD,EGFR:wildtype
+d,COAD,III,3,platinum,SD,
+`), definition)
+	if err != nil {
+		t.Fatal(err)
+	}
+	egfr := []profile.Biomarker{{Gene: "EGFR"}}
+	for name, test := range map[string]struct {
+		query    profile.Profile
+		omitted  []string
+		expected Counts
+	}{
+		"lowest line, then file order": {profile.Profile{Biomarkers: egfr}, nil, Counts{2, []int32{1, 1}, []int32{0, 0}}},
+		"ancestor and target genes":    {profile.Profile{CancerType: "NSCLC"}, nil, Counts{2, []int32{1, 0}, []int32{0, 1}}},
+		"unknown stage meets nothing":  {profile.Profile{CancerType: "NSCLC", Stage: "IV"}, nil, Counts{1, []int32{1, 0}, []int32{0, 0}}},
+		"line":                         {profile.Profile{Biomarkers: egfr, Line: 1}, nil, Counts{1, []int32{0, 1}, []int32{0, 0}}},
+		"omitted patient":              {profile.Profile{Biomarkers: egfr}, []string{"b"}, Counts{1, []int32{1, 0}, []int32{0, 0}}},
+		"no match":                     {profile.Profile{CancerType: "PAAD"}, nil, Counts{}},
+	} {
+		if actual := cases.Count(test.query, test.omitted); !actual.Equal(test.expected) {
+			t.Errorf("%s: counts are %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestReadCasesNamesTheInvalidRowOrColumn(t *testing.T) {
+	for input, expected := range map[string]string{
+		"patient_id\n":                       `"cancer_type"`,
+		header + "a,LUAD,IV,1,aspirin,PR,\n": "row 2",
+		header + "a,LUAD,X,1,platinum,PR,\n": "row 2",
+	} {
+		if _, err := ReadCases(strings.NewReader(input), profile.DefaultDefinition()); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error for %q is %v, expected it to contain %s", input, err, expected)
+		}
+	}
+}
