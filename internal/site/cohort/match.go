@@ -1,0 +1,113 @@
+package cohort
+
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/profile"
+)
+
+// Query is a profile in terms of one Index. A zero field means "any".
+type Query struct {
+	cancerType uint16
+	stratum    uint16
+	criteria   [2]uint32 // descending, so a single criterion comes first
+}
+
+// Resolve converts a canonical profile to a Query. It returns false if the
+// profile is malformed or certainly matches fewer than MinPatientCount patients.
+func (x *Index) Resolve(p profile.Profile) (Query, bool) {
+	var query Query
+	cancerType, isKnown := x.cancerTypeOf[p.CancerType]
+	stage := slices.Index(stages, p.Stage)
+	if !isKnown || stage < 0 || p.Line < 0 || p.Line > lineMask || len(p.Biomarkers) > len(query.criteria) {
+		return Query{}, false
+	}
+	query.cancerType, query.stratum = cancerType, uint16(stage<<stageShift|p.Line)
+	for index, biomarker := range p.Biomarkers {
+		if query.criteria[index] = x.criterionOf[hashCriterion(biomarker)]; query.criteria[index] == 0 {
+			return Query{}, false
+		}
+	}
+	query.criteria = [2]uint32{max(query.criteria[0], query.criteria[1]), min(query.criteria[0], query.criteria[1])}
+	if query.criteria[0] == query.criteria[1] {
+		query.criteria[1] = 0
+	}
+	return query, query.cancerType != 0 || query.criteria[0] != 0
+}
+
+// Match appends to rows the courses that query counts, sorted by patient: for
+// each patient and therapy the first row that meets every criterion and the
+// target-gene rule. It may append nothing if they are of fewer than
+// MinPatientCount patients.
+func (x *Index) Match(rows []Row, query Query) []Row {
+	postings := x.findPostings(query.cancerType, query.criteria[0])
+	var others []posting
+	if query.criteria[1] != 0 {
+		if others = x.findPostings(query.cancerType, query.criteria[1]); len(others) < len(postings) {
+			postings, others = others, postings
+		}
+	}
+	stratum, mask := uint32(query.stratum), getStratumMask(uint32(query.stratum))
+	namedTherapies := x.getNamedTherapies(query)
+	for _, candidate := range postings {
+		if candidate&mask != stratum {
+			continue
+		}
+		if query.criteria[1] != 0 {
+			if others = skipBelow(others, candidate); len(others) == 0 {
+				break
+			} else if others[0] != candidate {
+				continue
+			}
+		}
+		if row := x.Rows[candidate>>stratumBitCount]; row.passesTargetRule(namedTherapies) {
+			rows = appendCounted(rows, row)
+		}
+	}
+	return rows
+}
+
+func (x *Index) getNamedTherapies(query Query) uint64 {
+	return x.namedTherapies[query.criteria[0]] | x.namedTherapies[query.criteria[1]]
+}
+
+// getStratumMask returns the bits of the fields that stratum specifies.
+func getStratumMask(stratum uint32) uint32 {
+	var mask uint32
+	if stratum&stageMask != 0 {
+		mask |= stageMask
+	}
+	if stratum&lineMask != 0 {
+		mask |= lineMask
+	}
+	return mask
+}
+
+// skipBelow drops the leading postings below target, by exponential search.
+func skipBelow(postings []posting, target posting) []posting {
+	step := 1
+	for step <= len(postings) && postings[step-1] < target {
+		postings = postings[step:]
+		step *= 2
+	}
+	for step /= 2; step > 0; step /= 2 {
+		if step <= len(postings) && postings[step-1] < target {
+			postings = postings[step:]
+		}
+	}
+	return postings
+}
+
+// passesTargetRule reports whether the course can match a profile that names a
+// target gene of the therapies in the bit mask namedTherapies.
+func (r Row) passesTargetRule(namedTherapies uint64) bool {
+	return r.Attributes&targetAlteredBit == 0 || namedTherapies>>r.Attributes.GetTherapy()&1 != 0
+}
+
+// appendCounted appends row unless its patient and therapy are already counted.
+func appendCounted(rows []Row, row Row) []Row {
+	if last := len(rows) - 1; last >= 0 && rows[last].Patient == row.Patient && rows[last].Attributes.GetTherapy() == row.Attributes.GetTherapy() {
+		return rows
+	}
+	return append(rows, row)
+}
