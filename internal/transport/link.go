@@ -17,13 +17,14 @@ const (
 type Link struct {
 	peer    Peer
 	current atomic.Pointer[Conn]
+	wake    chan struct{}
 	done    chan struct{}
 }
 
 // StartLink keeps a connection to peer until ctx is done. It calls accept, which
 // may be nil, for each new connection.
 func (e *Endpoint) StartLink(ctx context.Context, peer Peer, accept AcceptFunc) *Link {
-	link := &Link{peer: peer, done: make(chan struct{})}
+	link := &Link{peer: peer, wake: make(chan struct{}, 1), done: make(chan struct{})}
 	go link.run(ctx, e, accept)
 	return link
 }
@@ -33,6 +34,14 @@ func (l *Link) Peer() Peer { return l.peer }
 
 // Conn returns the open connection, or nil while there is none.
 func (l *Link) Conn() *Conn { return l.current.Load() }
+
+// Redial ends the current backoff, for a caller that knows the peer is up again.
+func (l *Link) Redial() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
 
 // Done is closed after the link's context is done and its last handler has returned.
 func (l *Link) Done() <-chan struct{} { return l.done }
@@ -63,6 +72,7 @@ func (l *Link) run(ctx context.Context, endpoint *Endpoint, accept AcceptFunc) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-l.wake:
 		case <-time.After(delay/2 + rand.N(delay/2)): //nolint:gosec // Jitter needs no secrecy.
 		}
 		delay = min(2*delay, maxRedialDelay)

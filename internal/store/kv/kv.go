@@ -3,8 +3,10 @@
 package kv
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 )
 
 // DirectoryPrefix starts the key of every register that each client mirrors.
@@ -19,6 +21,11 @@ type Value struct {
 	Body []byte
 	// Chunks are the parts that repeat between values. The store keeps each distinct chunk once.
 	Chunks [][]byte
+}
+
+// Equal reports whether v and other have the same content.
+func (v Value) Equal(other Value) bool {
+	return bytes.Equal(v.Body, other.Body) && slices.EqualFunc(v.Chunks, other.Chunks, bytes.Equal)
 }
 
 // Register is the state of a mutable key. Version is 0 before the first write

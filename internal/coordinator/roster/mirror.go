@@ -1,0 +1,158 @@
+package roster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/internal/store/kv"
+)
+
+const (
+	// pollInterval keeps an idle coordinator's roster current, so that a query rarely waits for a catalog.
+	pollInterval         = time.Second
+	storeTimeout         = 10 * time.Second
+	retryDelay           = 100 * time.Millisecond
+	maxConcurrentFetches = 32
+)
+
+// Mirror follows the store's directory.
+type Mirror struct {
+	store    kv.Client
+	logger   *slog.Logger
+	current  atomic.Pointer[snapshot]
+	isLoaded atomic.Bool
+	// offers passes a directory that the current roster lacks to Run.
+	offers chan *kv.Directory
+}
+
+// snapshot is a roster that holds every registration in source.
+type snapshot struct {
+	roster   *Roster
+	source   *kv.Directory
+	replaced chan struct{}
+}
+
+// NewMirror returns a mirror with an empty roster. Run fills it.
+func NewMirror(store kv.Client, logger *slog.Logger) *Mirror {
+	mirror := &Mirror{store: store, logger: logger, offers: make(chan *kv.Directory)}
+	mirror.current.Store(&snapshot{roster: newRoster(map[string]*Site{}), replaced: make(chan struct{})})
+	return mirror
+}
+
+// GetRoster returns the latest loaded roster, which may be outdated.
+func (m *Mirror) GetRoster() *Roster { return m.current.Load().roster }
+
+// IsLoaded reports whether the mirror has loaded the directory at least once.
+func (m *Mirror) IsLoaded() bool { return m.isLoaded.Load() }
+
+// SyncRoster returns a roster that holds every registration that completed before the call.
+// It returns the same pointer until a registration changes.
+func (m *Mirror) SyncRoster(ctx context.Context) (*Roster, error) {
+	directory, err := m.store.SyncDirectory(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the roster: %w", err)
+	}
+	for {
+		current := m.current.Load()
+		if current.source == directory || len(current.roster.findNewerRegisters(directory)) == 0 {
+			return current.roster, nil
+		}
+		select {
+		case m.offers <- directory:
+		case <-current.replaced:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("load the catalogs: %w", ctx.Err())
+		}
+	}
+}
+
+// Run loads rosters until ctx is done, and calls onChange with each new one.
+func (m *Mirror) Run(ctx context.Context, onChange func(*Roster)) {
+	poll := time.NewTimer(0)
+	defer poll.Stop()
+	for {
+		var directory *kv.Directory
+		select {
+		case <-ctx.Done():
+			return
+		case directory = <-m.offers:
+		case <-poll.C:
+		}
+		previous := m.GetRoster()
+		if err := m.load(ctx, directory); err != nil {
+			if ctx.Err() == nil {
+				m.logger.Warn("roster is not current", "error", err)
+			}
+			time.Sleep(retryDelay)
+		} else if roster := m.GetRoster(); roster != previous {
+			onChange(roster)
+		}
+		poll.Reset(pollInterval)
+	}
+}
+
+// load publishes a snapshot of directory, or of the store's directory if that is nil.
+func (m *Mirror) load(ctx context.Context, directory *kv.Directory) (err error) {
+	if directory == nil {
+		syncContext, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		if directory, err = m.store.SyncDirectory(syncContext); err != nil {
+			return err
+		}
+	}
+	previous := m.current.Load()
+	if previous.source == directory {
+		return nil
+	}
+	roster := previous.roster
+	if newer := roster.findNewerRegisters(directory); len(newer) > 0 {
+		if roster, err = m.applyRegisters(ctx, roster, newer); err != nil {
+			return err
+		}
+	}
+	m.current.Store(&snapshot{roster: roster, source: directory, replaced: make(chan struct{})})
+	m.isLoaded.Store(true)
+	close(previous.replaced)
+	return nil
+}
+
+func (m *Mirror) applyRegisters(ctx context.Context, previous *Roster, registers map[string]kv.Register) (*Roster, error) {
+	byName := maps.Clone(previous.byName)
+	for name, register := range registers {
+		registration, err := decodeRegistration(register.Data)
+		if err != nil {
+			return nil, fmt.Errorf("site %s: %w", name, err)
+		}
+		byName[name] = &Site{Name: name, Registration: registration, registerVersion: register.Version}
+	}
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(maxConcurrentFetches)
+	for name := range registers {
+		site, old := byName[name], previous.byName[name]
+		switch {
+		case site.HasLeft:
+		case old != nil && !old.HasLeft && old.CatalogDigest == site.CatalogDigest:
+			site.Catalog = old.Catalog
+		default:
+			fetches.Go(func() error { return m.fetchCatalog(ctx, site) })
+		}
+	}
+	return newRoster(byName), fetches.Wait()
+}
+
+func (m *Mirror) fetchCatalog(ctx context.Context, site *Site) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	value, err := m.store.Get(ctx, catalogKeyPrefix+site.CatalogDigest)
+	if err != nil {
+		return fmt.Errorf("read the catalog of site %s: %w", site.Name, err)
+	}
+	site.Catalog = value.Body
+	return site.Catalog.Validate()
+}
