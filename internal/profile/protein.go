@@ -122,6 +122,11 @@ func parseProteinChange(text string) (change proteinChange, ok bool) {
 		change.kind = frameshift
 		_, ok = parseSequence(first, false)
 		return change, ok || first == "-"
+	case rest == "DEL" && !hasResidue: // older form: ELREA746del
+		if _, ok = parseSequence(first, false); ok {
+			change.kind, change.end = deletion, start+len(first)-1
+			change.firstResidue, change.lastResidue = first[:1], first[len(first)-1:]
+		}
 	case strings.HasPrefix(rest, "_") || strings.HasPrefix(rest, "-"):
 		ok = (hasResidue || first == "") && change.parseRange(rest[1:], isThreeLetter)
 	case hasResidue:
@@ -133,6 +138,10 @@ func parseProteinChange(text string) (change proteinChange, ok bool) {
 // parseRange parses the second location of a range and the edit that follows it.
 func (c *proteinChange) parseRange(text string, isThreeLetter bool) bool {
 	last, end, rest := cutLocation(text)
+	if end == c.start && c.firstResidue == "" && last == "" && rest != "" && isResidue(rest[0]) { // older form: 3741_3741Q>QQ
+		c.firstResidue = rest[:1]
+		return strings.HasPrefix(rest[1:], ">") && c.parseInFrameEdit(rest[1:], false)
+	}
 	if end <= c.start {
 		return false
 	}
