@@ -1,0 +1,71 @@
+package disclosure
+
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+// Membership tells which patients are in the packets of a Version. Creating one
+// costs time linear in the number of patients. It is safe for concurrent use.
+type Membership struct {
+	version *Version
+	// patientIDs maps a patient index to its id.
+	patientIDs map[uint32]string
+}
+
+// NewMembership returns the Membership of the given patients. A version holds no
+// patient ids, so it can only report on ids that the caller supplies.
+func (v *Version) NewMembership(patientIDs ...string) *Membership {
+	hasher := cohort.NewHasher(v.key)
+	idOf := make(map[uint64]string, len(patientIDs))
+	for _, patientID := range patientIDs {
+		idOf[hasher.GetPseudonym(patientID)] = patientID
+	}
+	m := &Membership{version: v, patientIDs: map[uint32]string{}}
+	for patient, pseudonym := range v.stored.Table.Pseudonyms {
+		if patientID, isListed := idOf[pseudonym]; isListed {
+			m.patientIDs[uint32(patient)] = patientID
+		}
+	}
+	return m
+}
+
+// ListIncluded returns those of the patients that the packet for p counts.
+func (m *Membership) ListIncluded(p profile.Profile) []string {
+	_, released := m.matchProfile(p)
+	return m.listPatientIDs(released)
+}
+
+// ListOmitted returns those of the patients that match p but are not in its
+// packet. It may return nothing if fewer than DefaultFloor patients match.
+func (m *Membership) ListOmitted(p profile.Profile) []string {
+	matched, released := m.matchProfile(p)
+	return m.listPatientIDs(slices.DeleteFunc(matched, func(row cohort.Row) bool {
+		_, isReleased := slices.BinarySearchFunc(released, row.Patient, func(row cohort.Row, patient uint32) int {
+			return int(row.Patient) - int(patient)
+		})
+		return isReleased
+	}))
+}
+
+func (m *Membership) matchProfile(p profile.Profile) (matched, released []cohort.Row) {
+	query, isMatchable := m.version.index.Resolve(p)
+	if !isMatchable {
+		return nil, nil
+	}
+	matched = m.version.index.Match(nil, query)
+	released, _ = m.version.selectReleasedRows(slices.Clone(matched))
+	return matched, released
+}
+
+func (m *Membership) listPatientIDs(rows []cohort.Row) []string {
+	var patientIDs []string
+	for _, row := range rows {
+		if patientID, isListed := m.patientIDs[row.Patient]; isListed {
+			patientIDs = append(patientIDs, patientID)
+		}
+	}
+	return slices.Compact(patientIDs)
+}

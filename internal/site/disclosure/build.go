@@ -1,0 +1,141 @@
+package disclosure
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+// DefaultFloor is the default and the lowest value of Policy.Floor.
+const DefaultFloor = cohort.MinPatientCount
+
+// minKeyLength is the shortest accepted secret key, in bytes.
+const minKeyLength = 16
+
+// Policy holds the settings that a site's privacy officer controls.
+type Policy struct {
+	// Floor is the fewest patients in a packet. 0 means DefaultFloor.
+	Floor int
+}
+
+// BuildInput is the argument of Build and Rebuild.
+type BuildInput struct {
+	// Number is the new evidence version. It must exceed that of Previous.
+	Number uint64
+	// Courses is the site's complete export. Rebuild ignores it.
+	Courses []cohort.Course
+	// Previous is the site's latest version, or nil for the first one. It carries
+	// the history of everything that the site has made releasable.
+	Previous   *Version
+	Definition *profile.Definition
+	// Key is the site's secret. It must be the same for every version.
+	Key    []byte
+	Policy Policy
+	// Withdrawn holds the pseudonyms (GetPseudonym) of the patients to exclude, in
+	// addition to those that Previous excludes.
+	Withdrawn []uint64
+}
+
+// GetPseudonym returns the keyed hash that stands for patientID at a site.
+func GetPseudonym(key []byte, patientID string) uint64 {
+	return cohort.NewHasher(key).GetPseudonym(patientID)
+}
+
+// Build computes an evidence version from an export.
+func Build(input BuildInput) (*Version, error) {
+	stored, err := newStoredVersion(input)
+	if err != nil {
+		return nil, err
+	}
+	courses := input.Courses
+	if len(stored.Withdrawn) > 0 {
+		hasher := cohort.NewHasher(input.Key)
+		courses = slices.DeleteFunc(slices.Clone(courses), func(course cohort.Course) bool {
+			return stored.isWithdrawn(hasher.GetPseudonym(course.PatientID))
+		})
+	}
+	var previousTable *cohort.Table
+	if input.Previous != nil {
+		previousTable = input.Previous.stored.Table
+	}
+	if stored.Table, stored.Changes, err = cohort.Build(courses, input.Definition, input.Key, previousTable); err != nil {
+		return nil, err
+	}
+	return finishVersion(stored, input)
+}
+
+// Rebuild computes an evidence version from the courses of input.Previous, to
+// apply withdrawals or a new policy without the export.
+func Rebuild(input BuildInput) (*Version, error) {
+	if input.Previous == nil {
+		return nil, errors.New("a rebuild requires a previous evidence version")
+	}
+	if err := input.Previous.stored.checkDefinition(input.Definition); err != nil {
+		return nil, err
+	}
+	stored, err := newStoredVersion(input)
+	if err != nil {
+		return nil, err
+	}
+	if stored.Table, err = input.Previous.stored.Table.RemovePatients(stored.isWithdrawn); err != nil {
+		return nil, err
+	}
+	stored.Changes.Unchanged = stored.Table.CountPatients()
+	stored.Changes.Removed = input.Previous.PatientCount() - stored.Changes.Unchanged
+	return finishVersion(stored, input)
+}
+
+// newStoredVersion validates input and returns everything that does not depend on the courses.
+func newStoredVersion(input BuildInput) (*storedVersion, error) {
+	input.Policy.Floor = cmp.Or(input.Policy.Floor, DefaultFloor)
+	switch {
+	case input.Number == 0:
+		return nil, errors.New("evidence version number must be at least 1")
+	case input.Policy.Floor < DefaultFloor:
+		return nil, fmt.Errorf("floor %d is below the minimum of %d", input.Policy.Floor, DefaultFloor)
+	case len(input.Key) < minKeyLength:
+		return nil, fmt.Errorf("site key has %d bytes, expected at least %d", len(input.Key), minKeyLength)
+	}
+	stored := &storedVersion{
+		DefinitionDigest: input.Definition.Digest(),
+		KeyDigest:        deriveKey(input.Key, keyDigestPurpose),
+		Policy:           input.Policy,
+		Withdrawn:        slices.Clone(input.Withdrawn),
+	}
+	if previous := input.Previous; previous != nil {
+		if err := previous.stored.checkKey(input.Key); err != nil {
+			return nil, err
+		}
+		if input.Number <= previous.Number() {
+			return nil, fmt.Errorf("evidence version %d does not exceed the previous version %d", input.Number, previous.Number())
+		}
+		stored.Numbers = slices.Clone(previous.stored.Numbers)
+		stored.Withdrawn = append(stored.Withdrawn, previous.stored.Withdrawn...)
+	}
+	stored.Numbers = append(stored.Numbers, input.Number)
+	slices.Sort(stored.Withdrawn)
+	stored.Withdrawn = slices.Compact(stored.Withdrawn)
+	return stored, nil
+}
+
+func finishVersion(stored *storedVersion, input BuildInput) (*Version, error) {
+	return newVersion(stored, input.Key)
+}
+
+// Purposes of the keys derived from the site's secret.
+const (
+	keyDigestPurpose = "key digest"
+	releaseIDPurpose = "release id"
+)
+
+func deriveKey(key []byte, purpose string) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write([]byte("disclosure:" + purpose))
+	return mac.Sum(nil)
+}

@@ -1,0 +1,183 @@
+package disclosure
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+// This file is a reference implementation of matching that works on the courses
+// as imported and shares no code with package cohort.
+
+var (
+	testDefinition = profile.DefaultDefinition()
+	testKey        = []byte("0123456789abcdef0123456789abcdef")
+)
+
+func matchesProfile(course cohort.Course, p profile.Profile) bool {
+	if p.CancerType != "" && !slices.Contains(testDefinition.Vocabulary.Lineage(course.CancerType), p.CancerType) ||
+		p.Stage != "" && p.Stage != course.Stage || p.Line != 0 && p.Line != course.Line {
+		return false
+	}
+	for _, criterion := range p.Biomarkers {
+		if !slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool { return b.Matches(criterion) }) {
+			return false
+		}
+	}
+	targetGenes := testDefinition.Therapies[findTherapy(course.Therapy)].TargetGenes
+	isTarget := func(b profile.Biomarker) bool { return slices.Contains(targetGenes, b.Gene) }
+	return slices.ContainsFunc(p.Biomarkers, isTarget) ||
+		!slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool { return isTarget(b) && b.IsAlteration() })
+}
+
+func findTherapy(name string) int {
+	return slices.IndexFunc(testDefinition.Therapies, func(therapy profile.Therapy) bool { return therapy.Name == name })
+}
+
+// selectCounted returns, per patient, the indexes of the courses that p counts.
+// Only the courses at the candidate indexes are considered.
+func selectCounted(courses []cohort.Course, candidates []int, p profile.Profile) map[string][]int {
+	counted := map[string][]int{}
+	for _, index := range candidates {
+		course := courses[index]
+		if !matchesProfile(course, p) {
+			continue
+		}
+		indexes := counted[course.PatientID]
+		position := slices.IndexFunc(indexes, func(other int) bool { return courses[other].Therapy == course.Therapy })
+		if position < 0 {
+			counted[course.PatientID] = append(indexes, index)
+		} else if otherLine := courses[indexes[position]].Line; course.Line != 0 && (otherLine == 0 || course.Line < otherLine) {
+			indexes[position] = index
+		}
+	}
+	return counted
+}
+
+// listProfiles returns every canonical profile that some course meets, with the
+// indexes of those courses.
+func listProfiles(courses []cohort.Course) map[string][]int {
+	candidates := map[string][]int{}
+	for index, course := range courses {
+		var criteria []profile.Biomarker
+		for _, biomarker := range course.Biomarkers {
+			criteria = append(criteria, profile.MatchedCriteria(biomarker)...)
+		}
+		slices.SortFunc(criteria, profile.CompareBiomarkers)
+		criteria = slices.Compact(criteria)
+		selections := [][]profile.Biomarker{nil}
+		for position, first := range criteria {
+			selections = append(selections, []profile.Biomarker{first})
+			for _, second := range criteria[position+1:] {
+				if !first.Matches(second) && !second.Matches(first) {
+					selections = append(selections, []profile.Biomarker{first, second})
+				}
+			}
+		}
+		for _, cancerType := range append([]string{""}, testDefinition.Vocabulary.Lineage(course.CancerType)...) {
+			for _, biomarkers := range selections {
+				for _, stage := range slices.Compact([]string{"", course.Stage}) {
+					for _, line := range slices.Compact([]int{0, course.Line}) {
+						if cancerType != "" || biomarkers != nil {
+							key := profile.Profile{CancerType: cancerType, Biomarkers: biomarkers, Stage: stage, Line: line}.Key()
+							candidates[key] = append(candidates[key], index)
+						}
+					}
+				}
+			}
+		}
+	}
+	return candidates
+}
+
+func parseKey(t testing.TB, key string) profile.Profile {
+	t.Helper()
+	p, err := profile.ParseKey(key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+// checkCounts fails unless packet holds exactly the counts of the counted courses.
+func checkCounts(t testing.TB, p profile.Profile, packet evidence.Packet, courses []cohort.Course, counted map[string][]int) {
+	t.Helper()
+	responders, nonResponders := make([]int32, len(testDefinition.Therapies)), make([]int32, len(testDefinition.Therapies))
+	for _, indexes := range counted {
+		for _, index := range indexes {
+			if courses[index].Responded {
+				responders[findTherapy(courses[index].Therapy)]++
+			} else {
+				nonResponders[findTherapy(courses[index].Therapy)]++
+			}
+		}
+	}
+	if int(packet.PatientCount) != len(counted) || !slices.Equal(packet.Responders, responders) || !slices.Equal(packet.NonResponders, nonResponders) {
+		t.Fatalf("%v: got %+v, expected %d patients, responders %v, non-responders %v", p, packet, len(counted), responders, nonResponders)
+	}
+}
+
+// generateCourses returns the courses of patients firstPatient onwards. The value
+// sets are small, so that profiles overlap densely, and the rows of a patient
+// differ in every column, including the cancer type.
+func generateCourses(random *rand.Rand, firstPatient, patientCount int) []cohort.Course {
+	biomarkers := parseBiomarkers("EGFR:L858R", "EGFR:E746_A750del", "EGFR:wildtype", "KRAS:G12C", "KRAS:G12D", "TP53:R273H", "ERBB2:amp", "BRCA2:loss")
+	var courses []cohort.Course
+	for patient := firstPatient; patient < firstPatient+patientCount; patient++ {
+		var course cohort.Course
+		for index := range 1 + random.IntN(3) {
+			if index == 0 || random.IntN(5) == 0 {
+				course = cohort.Course{
+					PatientID:  fmt.Sprintf("patient-%d", patient),
+					CancerType: pickRandom(random, "LUAD", "LUAD", "LUSC", "COAD"),
+					Stage:      pickRandom(random, "", "III", "IV", "IV"),
+				}
+				for range random.IntN(4) {
+					course.Biomarkers = append(course.Biomarkers, pickRandom(random, biomarkers...))
+				}
+			}
+			course.Line, course.Responded = random.IntN(4), random.IntN(2) == 0
+			course.Therapy = pickRandom(random, "platinum", "taxane", "egfr_inhibitor", "parp_inhibitor")
+			courses = append(courses, course)
+		}
+	}
+	random.Shuffle(len(courses), func(i, j int) { courses[i], courses[j] = courses[j], courses[i] })
+	return courses
+}
+
+func pickRandom[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+func parseBiomarkers(texts ...string) []profile.Biomarker {
+	var biomarkers []profile.Biomarker
+	for _, text := range texts {
+		biomarkers = append(biomarkers, profile.SplitBiomarker(text))
+	}
+	return biomarkers
+}
+
+func listPatientIDs(courses []cohort.Course) []string {
+	var patientIDs []string
+	for _, course := range courses {
+		patientIDs = append(patientIDs, course.PatientID)
+	}
+	return patientIDs
+}
+
+// buildVersion builds the version after previous, which can be nil.
+func buildVersion(t testing.TB, previous *Version, courses []cohort.Course) *Version {
+	t.Helper()
+	input := BuildInput{Number: 1, Courses: courses, Previous: previous, Definition: testDefinition, Key: testKey}
+	if previous != nil {
+		input.Number = previous.Number() + 1
+	}
+	version, err := Build(input)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return version
+}
