@@ -1,0 +1,199 @@
+// Package client is the Go client of the oncopool HTTP API. It fails over
+// between coordinators and retries a query under the same id, so a query has
+// one answer however many attempts it takes.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+const (
+	// MaxTimeout is the longest and the default timeout of a query, and the timeout of a read.
+	MaxTimeout = 3 * time.Second
+	// DefaultHedgeDelay is above the latency of nearly every answer, and leaves
+	// the next coordinator enough time for a full gather.
+	DefaultHedgeDelay = 600 * time.Millisecond
+
+	// maxIdleConnections covers 5,000 queries/s at 400 ms to a single coordinator.
+	maxIdleConnections = 2048
+)
+
+// Options configures a Client.
+type Options struct {
+	// URLs are the coordinators' base URLs. The first one that works is used.
+	URLs  []string
+	Token string
+	// RootCAs verifies https coordinators. Nil means the system's authorities.
+	RootCAs *x509.CertPool
+	// HTTPClient replaces the default client, which reuses connections and applies RootCAs.
+	HTTPClient *http.Client
+	// HedgeDelay is how long a coordinator may be silent before the request also
+	// goes to another one. Zero means DefaultHedgeDelay.
+	HedgeDelay time.Duration
+	// OnAttempt observes each finished HTTP request. Calls are concurrent, and the
+	// call for a canceled hedge can come after its method has returned.
+	OnAttempt func(Attempt)
+}
+
+// Attempt is one HTTP request to one coordinator.
+type Attempt struct {
+	QueryID    string
+	Method     string
+	URL        string // of the coordinator
+	Path       string
+	Start, End time.Time
+	Status     int // 0 if no complete response arrived
+	Body       []byte
+	Err        error // nil only for status 200; a *Problem for another status
+}
+
+// Response is a successful response.
+type Response struct {
+	// Body holds the exact bytes that the coordinator sent.
+	Body []byte
+	// URL is the coordinator that sent them.
+	URL string
+	// AttemptCount includes retries and hedges.
+	AttemptCount int
+}
+
+// DecodeAnswer parses the response of Submit or GetAnswer.
+func (r *Response) DecodeAnswer() (*Answer, error) { return decodeJSON[Answer](r, nil) }
+
+// DecodePackets parses the response of GetPackets.
+func (r *Response) DecodePackets() (*Packets, error) { return decodeJSON[Packets](r, nil) }
+
+func decodeJSON[T any](response *Response, err error) (*T, error) {
+	if err != nil {
+		return nil, err
+	}
+	document := new(T)
+	if err := json.Unmarshal(response.Body, document); err != nil {
+		return nil, fmt.Errorf("decode the response of %s: %w", response.URL, err)
+	}
+	return document, nil
+}
+
+// Client calls a network's coordinators. It is safe for concurrent use.
+type Client struct {
+	options      Options
+	coordinators []*coordinator
+	firstIndex   int
+}
+
+// New returns a client. It refuses plain HTTP to a host other than loopback,
+// which would expose the token.
+func New(options Options) (*Client, error) {
+	if len(options.URLs) == 0 {
+		return nil, errors.New("at least one coordinator URL is required")
+	}
+	options.HedgeDelay = cmp.Or(options.HedgeDelay, DefaultHedgeDelay)
+	if options.HTTPClient == nil {
+		options.HTTPClient = &http.Client{
+			Transport: &http.Transport{
+				Proxy:               http.ProxyFromEnvironment,
+				TLSClientConfig:     &tls.Config{RootCAs: options.RootCAs},
+				TLSHandshakeTimeout: MaxTimeout,
+				DialContext:         (&net.Dialer{Timeout: MaxTimeout}).DialContext,
+				MaxIdleConnsPerHost: maxIdleConnections,
+				IdleConnTimeout:     time.Minute,
+			},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		}
+	}
+	client := &Client{options: options}
+	for _, baseURL := range options.URLs {
+		if err := CheckURL(baseURL); err != nil {
+			return nil, err
+		}
+		client.coordinators = append(client.coordinators, &coordinator{url: strings.TrimRight(baseURL, "/")})
+	}
+	return client, nil
+}
+
+// CheckURL returns an error unless rawURL can carry credentials: it must be
+// https, or http on loopback.
+func CheckURL(rawURL string) error {
+	parsed, err := url.Parse(rawURL)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return fmt.Errorf("URL %q must have the form https://HOST:PORT", rawURL)
+	}
+	if host := parsed.Hostname(); parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return fmt.Errorf("URL %q must use https; plain HTTP is allowed on loopback only", rawURL)
+	}
+	return nil
+}
+
+// StartAt returns a client that prefers the coordinator at index, modulo their
+// number. It shares connections and failure state with c, and is cheap to create.
+func (c *Client) StartAt(index int) *Client {
+	derived, count := *c, len(c.coordinators)
+	derived.firstIndex = (index%count + count) % count
+	return &derived
+}
+
+// CloseIdleConnections closes the connections that are kept for reuse.
+func (c *Client) CloseIdleConnections() { c.options.HTTPClient.CloseIdleConnections() }
+
+// NewQueryID returns a random query id.
+func NewQueryID() string { return "q-" + strings.ToLower(rand.Text()) }
+
+// Submit returns the saved answer of query. After ErrUnavailable the answer may
+// or may not be saved: submit the same id again.
+func (c *Client) Submit(ctx context.Context, query Query) (*Response, error) {
+	if query.Timeout < 0 || query.Timeout > MaxTimeout {
+		return nil, fmt.Errorf("timeout %v must be between 0 and %v", query.Timeout, MaxTimeout)
+	}
+	if query.ID == "" {
+		query.ID = NewQueryID()
+	}
+	encodeBody := func(remaining time.Duration) ([]byte, error) {
+		return json.Marshal(struct {
+			QueryID   string  `json:"query_id"`
+			TimeoutMS int64   `json:"timeout_ms"`
+			Profile   Profile `json:"profile"`
+		}{query.ID, max(remaining.Round(time.Millisecond).Milliseconds(), 1), query.Profile})
+	}
+	return c.call(ctx, request{query.ID, http.MethodPost, "/v1/queries", encodeBody}, cmp.Or(query.Timeout, MaxTimeout))
+}
+
+// GetAnswer returns the saved answer of queryID. A *Problem with status 404
+// means that it is certainly not saved.
+func (c *Client) GetAnswer(ctx context.Context, queryID string) (*Response, error) {
+	return c.call(ctx, newReadRequest(queryID, ""), MaxTimeout)
+}
+
+// GetPackets returns the packets document of queryID. It needs the auditor role.
+func (c *Client) GetPackets(ctx context.Context, queryID string) (*Response, error) {
+	return c.call(ctx, newReadRequest(queryID, "/packets"), MaxTimeout)
+}
+
+// GetStatus returns one coordinator's view of the network.
+func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
+	return decodeJSON[NetworkStatus](c.call(ctx, request{method: http.MethodGet, path: "/v1/status"}, MaxTimeout))
+}
+
+// GetSession describes the holder of the client's token.
+func (c *Client) GetSession(ctx context.Context) (*Session, error) {
+	return decodeJSON[Session](c.call(ctx, request{method: http.MethodGet, path: "/v1/session"}, MaxTimeout))
+}
+
+func newReadRequest(queryID, suffix string) request {
+	segment := url.PathEscape(queryID)
+	if segment == "." || segment == ".." { // valid ids that a server would resolve as path segments
+		segment = strings.Repeat("%2E", len(segment))
+	}
+	return request{queryID: queryID, method: http.MethodGet, path: "/v1/queries/" + segment + suffix}
+}

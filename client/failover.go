@@ -1,0 +1,218 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// ErrUnavailable reports that no coordinator gave a final response in time. The
+// error also wraps the last failure.
+var ErrUnavailable = errors.New("no coordinator answered in time")
+
+const (
+	maxConcurrentAttempts = 3
+	// The first failures are retried elsewhere at once. Later ones back off from
+	// retryDelay, so that an overloaded network is not sent more load.
+	immediateRetryCount = 2
+	retryDelay          = 50 * time.Millisecond
+	// transitAllowance lets a response that was sent at the deadline arrive.
+	transitAllowance = 250 * time.Millisecond
+	probeInterval    = time.Second
+	maxResponseBytes = 64 << 20
+)
+
+type request struct {
+	queryID, method, path string
+	encodeBody            func(remaining time.Duration) ([]byte, error) // nil without a body
+}
+
+// coordinator is the health of one coordinator, shared by all calls.
+type coordinator struct {
+	url       string
+	isSuspect atomic.Bool // set by a failure and cleared by a final response
+	isProbing atomic.Bool
+}
+
+// attemptState is what one call knows about a coordinator that it has tried.
+type attemptState struct {
+	isPending bool
+	number    int       // of the latest attempt at this coordinator within the call
+	retryAt   time.Time // from Retry-After
+}
+
+type attemptResult struct {
+	target *coordinator
+	Attempt
+}
+
+// isFinal reports whether another coordinator would give the same response.
+func (a *Attempt) isFinal() bool { return a.Status != 0 && a.Status < http.StatusInternalServerError }
+
+// call sends r until one coordinator gives a final response or timeout expires.
+func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*Response, error) {
+	deadline := time.Now().Add(timeout)
+	if callerDeadline, exists := ctx.Deadline(); exists && callerDeadline.Before(deadline) {
+		deadline = callerDeadline
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(transitAllowance))
+	defer cancel()
+	results := make(chan attemptResult, maxConcurrentAttempts)
+	states := map[*coordinator]attemptState{}
+	var attemptCount, pendingCount int
+	var lastFailure error
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+			remaining := time.Until(deadline)
+			if remaining <= 0 || pendingCount == maxConcurrentAttempts {
+				continue
+			}
+			target := c.selectCoordinator(states)
+			if target == nil {
+				timer.Reset(retryDelay)
+				continue
+			}
+			attemptCount++
+			pendingCount++
+			states[target] = attemptState{isPending: true, number: attemptCount}
+			go func() { results <- attemptResult{target, c.sendObserved(ctx, target, r, remaining)} }()
+			timer.Reset(c.options.HedgeDelay)
+		case result := <-results:
+			pendingCount--
+			if result.isFinal() {
+				markOvertaken(states, result.target)
+				if result.Err != nil {
+					return nil, result.Err
+				}
+				return &Response{Body: result.Body, URL: result.URL, AttemptCount: attemptCount}, nil
+			}
+			if ctx.Err() != nil {
+				continue // the attempt was canceled, which says nothing about its coordinator
+			}
+			result.target.isSuspect.Store(true)
+			lastFailure = result.Err
+			state := attemptState{number: states[result.target].number}
+			if problem, ok := errors.AsType[*Problem](result.Err); ok {
+				state.retryAt = time.Now().Add(problem.RetryAfter)
+			}
+			states[result.target] = state
+			timer.Reset(computeRetryDelay(attemptCount - pendingCount))
+		case <-ctx.Done():
+			if lastFailure == nil || errors.Is(ctx.Err(), context.Canceled) {
+				lastFailure = ctx.Err()
+			}
+			return nil, fmt.Errorf("%w (%s %s, query id %q, %d attempts): %w", ErrUnavailable, r.method, r.path, r.queryID, attemptCount, lastFailure)
+		}
+	}
+}
+
+func computeRetryDelay(failureCount int) time.Duration {
+	if failureCount <= immediateRetryCount {
+		return 0
+	}
+	return retryDelay << min(failureCount-immediateRetryCount-1, 3)
+}
+
+// markOvertaken marks the coordinators that started before winner and are still
+// silent. A slow query does not mark them: a hedge's gather closes later than the original's.
+func markOvertaken(states map[*coordinator]attemptState, winner *coordinator) {
+	winner.isSuspect.Store(false)
+	for target, state := range states {
+		if state.isPending && state.number < states[winner].number {
+			target.isSuspect.Store(true)
+		}
+	}
+}
+
+// selectCoordinator returns the coordinator for a call's next attempt: a healthy
+// one, else a suspect one, else the one that it tried longest ago. It returns nil
+// if each one is pending or has asked to wait.
+func (c *Client) selectCoordinator(states map[*coordinator]attemptState) *coordinator {
+	var fallback *coordinator
+	count, now := len(c.coordinators), time.Now()
+	for step := range count {
+		// Neighbors in the list tend to share a region, so alternate between its two halves.
+		target := c.coordinators[(c.firstIndex+step/2+step%2*((count+1)/2))%count]
+		state := states[target]
+		if state.number == 0 && !target.isSuspect.Load() {
+			return target
+		}
+		if state.number == 0 {
+			c.startProbe(target)
+		}
+		if !state.isPending && !now.Before(state.retryAt) && (fallback == nil || state.number < states[fallback].number) {
+			fallback = target
+		}
+	}
+	return fallback
+}
+
+// startProbe tests a suspect coordinator in the background, so that no query
+// waits to find out whether it has recovered. Status 404 for an unused id shows
+// that it reaches the store.
+func (c *Client) startProbe(target *coordinator) {
+	if !target.isProbing.CompareAndSwap(false, true) {
+		return
+	}
+	time.AfterFunc(probeInterval, func() {
+		defer target.isProbing.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), MaxTimeout)
+		defer cancel()
+		if attempt := c.send(ctx, target, newReadRequest(NewQueryID(), ""), MaxTimeout); attempt.isFinal() {
+			target.isSuspect.Store(false)
+		}
+	})
+}
+
+func (c *Client) sendObserved(ctx context.Context, target *coordinator, r request, remaining time.Duration) Attempt {
+	attempt := c.send(ctx, target, r, remaining)
+	if c.options.OnAttempt != nil {
+		c.options.OnAttempt(attempt)
+	}
+	return attempt
+}
+
+func (c *Client) send(ctx context.Context, target *coordinator, r request, remaining time.Duration) Attempt {
+	attempt := Attempt{QueryID: r.queryID, Method: r.method, URL: target.url, Path: r.path, Start: time.Now()}
+	attempt.Status, attempt.Body, attempt.Err = c.exchange(ctx, target.url, r, remaining)
+	attempt.End = time.Now()
+	return attempt
+}
+
+func (c *Client) exchange(ctx context.Context, baseURL string, r request, remaining time.Duration) (status int, body []byte, err error) {
+	if r.encodeBody != nil {
+		if body, err = r.encodeBody(remaining); err != nil {
+			return 0, nil, err
+		}
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, baseURL+r.path, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, err
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
+	httpRequest.Header.Set("Content-Type", "application/json")
+	response, err := c.options.HTTPClient.Do(httpRequest)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseBytes)+bytes.MinRead))
+	if _, err := buffer.ReadFrom(io.LimitReader(response.Body, maxResponseBytes+1)); err != nil {
+		return 0, nil, fmt.Errorf("read the response of %s: %w", baseURL, err)
+	}
+	if body = buffer.Bytes(); len(body) > maxResponseBytes {
+		return 0, nil, fmt.Errorf("the response of %s exceeds %d bytes", baseURL, maxResponseBytes)
+	}
+	if response.StatusCode != http.StatusOK {
+		return response.StatusCode, body, parseProblem(response, body)
+	}
+	return response.StatusCode, body, nil
+}

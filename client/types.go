@@ -1,0 +1,161 @@
+package client
+
+import (
+	"time"
+
+	"tolvera.example/oncopool/internal/profile"
+)
+
+// Profile describes one tumor. Sites match on CancerType, Biomarkers (at most two),
+// Stage and Line. Context and PriorTherapies only add warnings to the answer.
+type Profile = profile.Profile
+
+// Biomarker is a gene or marker, and optionally its variant.
+type Biomarker = profile.Biomarker
+
+// Query is a profile to submit.
+type Query struct {
+	// ID is generated if it is empty. It must match [A-Za-z0-9._:-]{1,128}.
+	ID      string
+	Profile Profile
+	// Timeout covers every attempt. Zero means MaxTimeout.
+	Timeout time.Duration
+}
+
+// Values of Answer.Status.
+const (
+	StatusSuggestion           = "suggestion"
+	StatusInsufficientEvidence = "insufficient_evidence"
+)
+
+// Answer is the saved result of a query.
+type Answer struct {
+	QueryID               string           `json:"query_id"`
+	CreatedAt             time.Time        `json:"created_at"`
+	Profile               Profile          `json:"profile" doc:"The profile in canonical form."`
+	Status                string           `json:"status" enum:"suggestion,insufficient_evidence"`
+	Message               string           `json:"message"`
+	Reasons               []string         `json:"reasons" doc:"Why the evidence is insufficient; empty for a suggestion." enum:"site_coverage,evidence_coverage,budget_exhausted,decisive_site_missing,too_few_sites,too_few_patients,no_clear_benefit"`
+	Ranking               []RankedTherapy  `json:"ranking" doc:"Best first; empty when the evidence is insufficient."`
+	Separation            string           `json:"separation" doc:"For a suggestion, clear or close: how far the leader is ahead of every rival."`
+	ReversalPossible      []string         `json:"reversal_possible" doc:"The factors (sites, stage, line) that could reverse the order."`
+	MissingCouldChangeTop bool             `json:"missing_could_change_top"`
+	Warnings              []Warning        `json:"warnings"`
+	Coverage              Coverage         `json:"coverage"`
+	ClosedBy              string           `json:"closed_by" enum:"complete,stable,deadline"`
+	EvidenceAge           *EvidenceAge     `json:"evidence_age,omitempty"`
+	Regions               []RegionCoverage `json:"regions"`
+	Included              []IncludedSite   `json:"included"`
+	Abstained             []string         `json:"abstained" doc:"Sites with too few matching patients to release a packet."`
+	Refused               []UnheardSite    `json:"refused"`
+	Missing               []UnheardSite    `json:"missing"`
+	Method                map[string]any   `json:"method" doc:"The version and every constant of the pooling method."`
+	PacketsSHA256         string           `json:"packets_sha256" doc:"Hex SHA-256 of the packets document."`
+}
+
+// RankedTherapy is one therapy's pooled result.
+type RankedTherapy struct {
+	Therapy        string  `json:"therapy"`
+	ResponseRate   float64 `json:"response_rate" doc:"An observed rate, not a causal effect."`
+	Lower          float64 `json:"lower" doc:"Lower bound of the 95% interval."`
+	Upper          float64 `json:"upper" doc:"Upper bound of the 95% interval."`
+	PatientCount   int     `json:"patient_count"`
+	SiteCount      int     `json:"site_count"`
+	TiedWithLeader bool    `json:"tied_with_leader"`
+}
+
+// Warning is a caveat on an answer.
+type Warning struct {
+	Code    string `json:"code"`
+	Therapy string `json:"therapy,omitempty"`
+	Message string `json:"message"`
+}
+
+// Coverage is the share of the network that an answer heard from.
+type Coverage struct {
+	Site             float64 `json:"site" doc:"Share of the enrolled sites that were included or abstained."`
+	Evidence         float64 `json:"evidence" doc:"Estimated share of the matching patients that were heard."`
+	RequiredSite     float64 `json:"required_site"`
+	RequiredEvidence float64 `json:"required_evidence"`
+}
+
+// EvidenceAge is the range of the included sites' import times.
+type EvidenceAge struct {
+	Oldest time.Time `json:"oldest"`
+	Newest time.Time `json:"newest"`
+}
+
+// RegionCoverage counts one region's sites by their part in an answer.
+type RegionCoverage struct {
+	Region    string `json:"region"`
+	Enrolled  int    `json:"enrolled"`
+	Included  int    `json:"included"`
+	Abstained int    `json:"abstained"`
+	Refused   int    `json:"refused"`
+	Missing   int    `json:"missing"`
+}
+
+// IncludedSite is a site whose packet was pooled.
+type IncludedSite struct {
+	Site            string `json:"site"`
+	EvidenceVersion uint64 `json:"evidence_version"`
+}
+
+// UnheardSite is a site that refused or did not reply.
+type UnheardSite struct {
+	Site         string `json:"site"`
+	Region       string `json:"region"`
+	Reason       string `json:"reason"`
+	MayHoldCases bool   `json:"may_hold_cases"`
+}
+
+// Packets is the document that auditors read. The server's document also holds
+// every other input of the answer, so verification needs Response.Body.
+type Packets struct {
+	_         struct{} `additionalProperties:"true"`
+	QueryID   string   `json:"query_id"`
+	Therapies []string `json:"therapies"`
+	Packets   []Packet `json:"packets"`
+}
+
+// Packet is one site's release. Its arrays follow Packets.Therapies.
+type Packet struct {
+	Site            string    `json:"site"`
+	EvidenceVersion uint64    `json:"evidence_version"`
+	ReleaseID       string    `json:"release_id"`
+	PatientCount    int       `json:"patient_count"`
+	Responders      []int     `json:"responders"`
+	NonResponders   []int     `json:"non_responders"`
+	StdError        []float64 `json:"std_error"`
+	NoiseVariance   int       `json:"noise_variance"`
+}
+
+// NetworkStatus is one coordinator's view of the network.
+type NetworkStatus struct {
+	Sites        []SiteStatus `json:"sites"`
+	Coordinators []NodeStatus `json:"coordinators"`
+	Stores       []NodeStatus `json:"stores"`
+}
+
+// SiteStatus describes an enrolled site.
+type SiteStatus struct {
+	Name            string    `json:"name"`
+	Region          string    `json:"region"`
+	EvidenceVersion uint64    `json:"evidence_version"`
+	ImportedAt      time.Time `json:"imported_at"`
+	Online          bool      `json:"online"`
+}
+
+// NodeStatus describes a coordinator or a store node.
+type NodeStatus struct {
+	Name      string `json:"name"`
+	Reachable bool   `json:"reachable"`
+}
+
+// Session describes the holder of a token.
+type Session struct {
+	Subject   string    `json:"subject"`
+	Hospital  string    `json:"hospital"`
+	Role      string    `json:"role" enum:"clinician,auditor"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
