@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// Saved answers contain the results of this file, and verification recomputes
-// them. A change to a rule or a message needs a new answer method version.
+// The packets document records the results of this file, so a change to a rule
+// or a message does not affect saved answers or their verification.
 
 // Codes of a Warning.
 const (

@@ -1,0 +1,168 @@
+// Package answer turns the replies of a gather into a decision, renders the answer and packets
+// documents, stores them compactly and verifies them. It does no I/O and reads no clock.
+//
+// docs/method.md specifies every operation and field. Saved answers must stay verifiable, so a
+// change to a result or to a rendered byte needs a new MethodVersion next to the existing code.
+package answer
+
+import (
+	"time"
+
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/pooling"
+	"tolvera.example/oncopool/internal/profile"
+)
+
+// Inputs is everything that an answer depends on.
+type Inputs struct {
+	QueryID  string
+	Hospital string
+	// CreatedAt is recorded in whole seconds.
+	CreatedAt time.Time
+	Profile   profile.Profile
+	// Therapies gives the order of the counts in each packet. A decoded record has only their names.
+	Therapies []profile.Therapy
+	// Sites holds every enrolled site once, sorted by name.
+	Sites []evidence.SiteResult
+}
+
+// Values of Decision.Status.
+const (
+	StatusSuggestion           = "suggestion"
+	StatusInsufficientEvidence = "insufficient_evidence"
+)
+
+// Values of Decision.Reasons, in the order in which an answer lists them.
+const (
+	ReasonSiteCoverage        = "site_coverage"
+	ReasonEvidenceCoverage    = "evidence_coverage"
+	ReasonBudgetExhausted     = "budget_exhausted"
+	ReasonDecisiveSiteMissing = "decisive_site_missing"
+	ReasonTooFewSites         = "too_few_sites"
+	ReasonTooFewPatients      = "too_few_patients"
+	ReasonNoClearBenefit      = "no_clear_benefit"
+)
+
+// Values of Decision.Separation. An escalation has SeparationNone.
+const (
+	SeparationClear = "clear"
+	SeparationClose = "close"
+	SeparationNone  = "none"
+)
+
+// RankedTherapy is one entry of a ranking. Rates are rounded to millionths.
+type RankedTherapy struct {
+	Therapy                    string
+	ResponseRate, Lower, Upper float64
+	PatientCount, SiteCount    int64
+	// IsTiedWithLeader is set for a rival that the evidence does not separate from the leader.
+	IsTiedWithLeader bool
+}
+
+// Decision is the outcome of the method for one set of replies.
+type Decision struct {
+	Status string
+	// Reasons is empty for a suggestion, and Ranking for an escalation.
+	Reasons    []string
+	Ranking    []RankedTherapy
+	Separation string
+	// ReversalPossible names the confounders that could explain the leader's advantage.
+	ReversalPossible      []string
+	MissingCouldChangeTop bool
+	Warnings              []profile.Warning
+	// SiteCoverage and EvidenceCoverage are rounded to millionths.
+	SiteCoverage, EvidenceCoverage float64
+	// ShouldWait reports that the sites with CanReply could cure a coverage or change the result.
+	// It is not stored.
+	ShouldWait bool
+
+	guidance guidance
+}
+
+// Decide applies the method to inputs.
+func Decide(inputs *Inputs) *Decision {
+	decision := decide(inputs, newGuidance(inputs))
+	rankedNames := make([]string, len(decision.Ranking))
+	for rank, entry := range decision.Ranking {
+		rankedNames[rank] = entry.Therapy
+	}
+	decision.Warnings = profile.FindWarnings(inputs.Profile, inputs.Therapies, rankedNames)
+	return decision
+}
+
+func decide(inputs *Inputs, guidance guidance) *Decision {
+	coverage, counts := tallySites(inputs.Sites)
+	pooled := pooling.Pool(counts, len(inputs.Therapies))
+	ranking := newRanking(&pooled, guidance.excluded)
+	decision := &Decision{
+		Status:           StatusInsufficientEvidence,
+		Separation:       SeparationNone,
+		SiteCoverage:     coverage.computeSiteCoverage(0),
+		EvidenceCoverage: coverage.computeEvidenceCoverage(coverage.unheard),
+		guidance:         guidance,
+	}
+
+	isSiteCoverageLow := decision.SiteCoverage < RequiredSiteCoverage
+	isEvidenceCoverageLow := decision.EvidenceCoverage < RequiredEvidenceCoverage
+	isDecisiveSiteMissing := ranking.isDisplaceable(&coverage, coverage.unheard)
+	hasTooFewSites := len(counts) < MinContributingSites
+	for _, check := range [...]struct {
+		reason    string
+		isFailing bool
+	}{
+		{ReasonSiteCoverage, isSiteCoverageLow},
+		{ReasonEvidenceCoverage, isEvidenceCoverageLow},
+		{ReasonBudgetExhausted, coverage.hasBudgetRefusal &&
+			(isSiteCoverageLow || isEvidenceCoverageLow || isDecisiveSiteMissing || hasTooFewSites)},
+		{ReasonDecisiveSiteMissing, isDecisiveSiteMissing},
+		{ReasonTooFewSites, hasTooFewSites},
+		{ReasonTooFewPatients, len(ranking.order) == 0},
+		{ReasonNoClearBenefit, len(ranking.order) > 0 && !ranking.hasBenefit()},
+	} {
+		if check.isFailing {
+			decision.Reasons = append(decision.Reasons, check.reason)
+		}
+	}
+
+	if len(decision.Reasons) == 0 {
+		decision.Status = StatusSuggestion
+		decision.MissingCouldChangeTop = ranking.isUnstable(&coverage, coverage.unheard)
+		decision.ShouldWait = ranking.isUnstable(&coverage, coverage.pending)
+		decision.describeRanking(inputs, &ranking, counts)
+		return decision
+	}
+	if isSiteCoverageLow {
+		decision.ShouldWait = coverage.computeSiteCoverage(coverage.pendingSiteCount) >= RequiredSiteCoverage
+		return decision
+	}
+	decision.ShouldWait = coverage.pending.bound > 0 && (coverage.estimatePatients(coverage.pending) >= 1 ||
+		isEvidenceCoverageLow && coverage.computeEvidenceCoverage(coverage.lost) >= RequiredEvidenceCoverage ||
+		isDecisiveSiteMissing && !ranking.isDisplaceable(&coverage, coverage.lost))
+	return decision
+}
+
+// describeRanking sets the ranking, the separation and the possible reversals of a suggestion.
+func (d *Decision) describeRanking(inputs *Inputs, ranking *ranking, counts []pooling.Counts) {
+	d.ReversalPossible = findPossibleReversals(&inputs.Profile, d.guidance.targeted, ranking, counts)
+	d.Separation = SeparationClear
+	if len(d.ReversalPossible) > 0 {
+		d.Separation = SeparationClose
+	}
+	d.Ranking = make([]RankedTherapy, len(ranking.order))
+	for rank, therapy := range ranking.order {
+		estimate := &ranking.pooled.Estimates[therapy]
+		lower, upper := estimate.Interval()
+		d.Ranking[rank] = RankedTherapy{
+			Therapy:          inputs.Therapies[therapy].Name,
+			ResponseRate:     roundToMillionths(estimate.Mean()),
+			Lower:            roundToMillionths(lower),
+			Upper:            roundToMillionths(upper),
+			PatientCount:     estimate.PatientCount,
+			SiteCount:        int64(estimate.SiteCount),
+			IsTiedWithLeader: rank > 0 && ranking.isTiedWithLeader(therapy),
+		}
+		if d.Ranking[rank].IsTiedWithLeader {
+			d.Separation = SeparationClose
+		}
+	}
+}
