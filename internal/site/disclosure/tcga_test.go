@@ -43,7 +43,8 @@ func TestTCGACounts(t *testing.T) {
 	}{
 		{profile.Profile{CancerType: "BLCA"}, 7, map[string]counts{"gemcitabine": {26, 44}, "cisplatin": {21, 36}, "carboplatin": {4, 13}}},
 		{profile.Profile{CancerType: "STAD"}, 8, map[string]counts{"fluorouracil": {42, 66}, "capecitabine": {13, 18}, "etoposide": {12, 15}}},
-		{profile.Profile{CancerType: "DIFG", Biomarkers: parseBiomarkers("IDH1:R132H")}, 8, map[string]counts{"temozolomide": {4, 49}}},
+		// 49 of these patients are coded DIFG and 2 are coded GB, a descendant.
+		{profile.Profile{CancerType: "DIFG", Biomarkers: parseBiomarkers("IDH1:R132H")}, 8, map[string]counts{"temozolomide": {4, 51}}},
 		{profile.Profile{CancerType: "PAAD", Biomarkers: parseBiomarkers("KRAS")}, 6, map[string]counts{"gemcitabine": {11, 31}, "fluorouracil": {1, 6}}},
 		{profile.Profile{CancerType: "LUAD", Biomarkers: parseBiomarkers("EGFR:L858R")}, 0, nil},
 	} {
