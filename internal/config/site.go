@@ -13,6 +13,9 @@ import (
 // MinFloor is the lowest number of patients that a site releases a packet for.
 const MinFloor = 3
 
+// SecretFileName is the name of a generated SecretFile in the credentials directory.
+const SecretFileName = "secret"
+
 const secretSize = 32
 
 // Site is the configuration file of a hospital's site.

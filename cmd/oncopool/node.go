@@ -1,0 +1,54 @@
+package main
+
+import (
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/testbed/fault"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+const allowFaultsFlag = "allow-faults"
+
+// addConfigFlag adds the required --config flag and returns its value.
+func addConfigFlag(command *cobra.Command) *string {
+	path := command.Flags().String("config", "", "the node's configuration `file`")
+	markRequired(command, "config")
+	return path
+}
+
+// addNodeFlags adds the flags of a command that calls runNode, and returns the value of --config.
+func addNodeFlags(command *cobra.Command) *string {
+	command.Flags().Bool(allowFaultsFlag, false, "apply the [faults] table of the configuration; for test clusters only")
+	return addConfigFlag(command)
+}
+
+func markRequired(command *cobra.Command, flagNames ...string) {
+	for _, name := range flagNames {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// runNode runs one role until the command's context is done.
+func runNode(command *cobra.Command, settings *config.Node, role transport.Role, runRole node.RoleFunc) error {
+	options := node.Options{Config: settings, Role: role, LogOutput: os.Stderr}
+	if isAllowed, _ := command.Flags().GetBool(allowFaultsFlag); isAllowed {
+		options.InjectFaults = injectFaults
+	}
+	return node.Run(command.Context(), options, runRole)
+}
+
+func injectFaults(faults *config.Faults, runtime *node.Runtime) {
+	roundTrips := map[string]time.Duration{}
+	for peerName, roundTrip := range faults.RoundTrips {
+		roundTrips[peerName] = time.Duration(roundTrip)
+	}
+	runtime.Endpoint.Dial = fault.AddRoundTrips(runtime.Endpoint.Dial, roundTrips)
+	if faults.StallProbability > 0 {
+		runtime.ReplyDelay = fault.NewReplyDelay(faults.StallProbability, time.Duration(faults.StallDuration))
+	}
+}
