@@ -42,7 +42,7 @@ func RoundUpToBound(patientCount int) int32 {
 	if patientCount < MinPatientCount {
 		return 0
 	}
-	return 1 << bits.Len(uint(min(patientCount, MaxPatientCount)-1)) //nolint:gosec // Positive.
+	return 1 << bits.Len(uint(min(patientCount, MaxPatientCount)-1))
 }
 
 // BuildCatalog returns the catalog of the keys with at least MinPatientCount patients.
@@ -122,6 +122,6 @@ func hashCatalogKey(key CatalogKey) uint64 {
 }
 
 // encodeBound returns 0 for the bound 0, and n+1 for the bound 2^n.
-func encodeBound(bound int32) byte { return byte(bits.Len32(uint32(bound))) } //nolint:gosec // Not negative.
+func encodeBound(bound int32) byte { return byte(bits.Len32(uint32(bound))) }
 
 func decodeBound(code byte) int32 { return int32(1) << code >> 1 }

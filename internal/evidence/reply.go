@@ -165,7 +165,7 @@ func readPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
 	packet.EvidenceVersion = reader.ReadUint()
 	copy(packet.ReleaseID[:], reader.ReadFixed(uint64(len(packet.ReleaseID))))
 	packet.PatientCount, packet.NoiseVariance = readCount(reader), readCount(reader)
-	if count := reader.ReadUint(); count != uint64(therapyCount) { //nolint:gosec // therapyCount is positive.
+	if count := reader.ReadUint(); count != uint64(therapyCount) {
 		return fmt.Errorf("packet has %d therapies, expected %d", count, therapyCount)
 	}
 	mask := reader.ReadUint()
@@ -184,7 +184,7 @@ func readPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
 
 // readCount saturates, so that an oversized count fails validation instead of wrapping around.
 func readCount(reader *varint.Reader) int32 {
-	return int32(min(max(reader.ReadInt(), math.MinInt32), math.MaxInt32)) //nolint:gosec // Clamped.
+	return int32(min(max(reader.ReadInt(), math.MinInt32), math.MaxInt32))
 }
 
 // Validate returns an error if no set of patients can have the packet's counts.

@@ -162,7 +162,7 @@ func (c *Conn) reject(cause error) {
 }
 
 func appendHeader(buffer []byte, kind Kind, length int) []byte {
-	return append(binary.BigEndian.AppendUint32(buffer, uint32(length)), byte(kind)) //nolint:gosec // Bounded by MaxPayloadBytes.
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(length)), byte(kind))
 }
 
 func (c *Conn) run(handler Handler) {

@@ -73,7 +73,7 @@ func (l *Link) run(ctx context.Context, endpoint *Endpoint, accept AcceptFunc) {
 		case <-ctx.Done():
 			return
 		case <-l.wake:
-		case <-time.After(delay/2 + rand.N(delay/2)): //nolint:gosec // Jitter needs no secrecy.
+		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
 		delay = min(2*delay, maxRedialDelay)
 	}

@@ -50,7 +50,7 @@ func (r *Reader) ReadUint() uint64 {
 // ReadInt reads what binary.AppendVarint wrote.
 func (r *Reader) ReadInt() int64 {
 	zigzag := r.ReadUint()
-	return int64(zigzag>>1) ^ -int64(zigzag&1) //nolint:gosec // Both operands fit in 63 bits.
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
 }
 
 // ReadBytes reads what AppendBytes wrote.

@@ -19,7 +19,7 @@ const maxDelayedWrites = 512
 // probability, independently for each call, and 0 otherwise.
 func NewReplyDelay(probability float64, duration time.Duration) func() time.Duration {
 	return func() time.Duration {
-		if rand.Float64() < probability { //nolint:gosec // Fault injection needs no secrecy.
+		if rand.Float64() < probability {
 			return duration
 		}
 		return 0

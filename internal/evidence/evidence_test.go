@@ -1,0 +1,115 @@
+package evidence
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/profile"
+)
+
+func newValidReply() Reply {
+	return Reply{State: Included, CatalogBound: 8, Packet: Packet{
+		EvidenceVersion: 4, ReleaseID: ReleaseID{1, 2}, PatientCount: 5,
+		Responders: []int32{1, 0, 3}, NonResponders: []int32{2, 0, 0},
+	}}
+}
+
+func TestReplyRoundTrip(t *testing.T) {
+	noisy := newValidReply()
+	noisy.Packet.NoiseVariance, noisy.Packet.Responders[1] = 1, -2
+	for _, reply := range []Reply{newValidReply(), noisy, {State: Abstained}, {State: Refused, Reason: ReasonPaused, CatalogBound: MaxPatientCount}} {
+		parsed, err := ParseReply(AppendReply(nil, &reply), 3)
+		if err != nil || !reflect.DeepEqual(parsed, reply) {
+			t.Errorf("parsed %+v, error %v, expected %+v", parsed, err, reply)
+		}
+	}
+}
+
+func TestParseReplyRejectsImpossibleReplies(t *testing.T) {
+	for expected, modify := range map[string]func(*Reply){
+		"patient_count 2":           func(r *Reply) { r.Packet.PatientCount = 2 },
+		"evidence_version":          func(r *Reply) { r.Packet.EvidenceVersion = 0 },
+		"-1 responders":             func(r *Reply) { r.Packet.Responders[1] = -1 },
+		"9 responders":              func(r *Reply) { r.Packet.Responders[1] = 9 },
+		"cannot cover 7":            func(r *Reply) { r.Packet.PatientCount = 7 },
+		"noise_variance -1":         func(r *Reply) { r.Packet.NoiseVariance = -1 },
+		"2 therapies, expected 3":   func(r *Reply) { r.Packet.Responders = r.Packet.Responders[:2] },
+		"unknown reply state 0":     func(r *Reply) { r.State = Missing },
+		"unknown refusal reason 4":  func(r *Reply) { r.State, r.Reason = Refused, ReasonOffline },
+		"catalog bound code 27 exc": func(r *Reply) { r.CatalogBound = 4 * MaxPatientCount },
+	} {
+		reply := newValidReply()
+		modify(&reply)
+		if _, err := ParseReply(AppendReply(nil, &reply), 3); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected one with %q", err, expected)
+		}
+	}
+}
+
+func FuzzParseReply(f *testing.F) {
+	reply := newValidReply()
+	f.Add(AppendReply(nil, &reply))
+	f.Add([]byte{byte(Abstained), 0})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed, err := ParseReply(data, 3)
+		if err != nil {
+			return
+		}
+		if again, err := ParseReply(AppendReply(nil, &parsed), 3); err != nil || !reflect.DeepEqual(again, parsed) {
+			t.Fatalf("re-encoded %+v as %+v, error %v", parsed, again, err)
+		}
+	})
+}
+
+func TestCatalogBound(t *testing.T) {
+	egfr, kras := profile.Biomarker{Gene: "EGFR"}, profile.Biomarker{Gene: "KRAS", Variant: "G12C"}
+	catalog := BuildCatalog(map[CatalogKey]int{
+		{CancerType: "LUAD"}: 1025, {CancerType: "LUAD", Biomarker: egfr}: 16, {CancerType: "LUAD", Biomarker: kras}: 3,
+		{Biomarker: egfr}: 17, {CancerType: "COAD"}: 2,
+	})
+	if err := catalog.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		profile  profile.Profile
+		expected int32
+	}{
+		{profile.Profile{CancerType: "LUAD", Stage: "IV"}, 2048},
+		{profile.Profile{CancerType: "LUAD", Biomarkers: []profile.Biomarker{egfr}}, 16},
+		{profile.Profile{CancerType: "LUAD", Biomarkers: []profile.Biomarker{egfr, kras}}, 4},
+		{profile.Profile{Biomarkers: []profile.Biomarker{egfr}}, 32},
+		{profile.Profile{Biomarkers: []profile.Biomarker{egfr, kras}}, 0},
+		{profile.Profile{CancerType: "COAD"}, 0},
+	} {
+		if bound := catalog.Bound(test.profile); bound != test.expected {
+			t.Errorf("bound of %s = %d, expected %d", test.profile.Key(), bound, test.expected)
+		}
+	}
+}
+
+func TestLargeCatalogFindsEveryKey(t *testing.T) {
+	counts := map[CatalogKey]int{}
+	for index := range 20000 {
+		counts[CatalogKey{CancerType: fmt.Sprint("T", index)}] = index
+	}
+	catalog := BuildCatalog(counts)
+	for key, count := range counts {
+		if bound := catalog.Bound(profile.Profile{CancerType: key.CancerType}); bound != RoundUpToBound(count) {
+			t.Fatalf("bound of %d patients = %d", count, bound)
+		}
+	}
+}
+
+func FuzzCatalog(f *testing.F) {
+	f.Add([]byte(BuildCatalog(map[CatalogKey]int{{CancerType: "LUAD"}: 9, {CancerType: "COAD"}: 3})))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if Catalog(data).Validate() != nil {
+			return
+		}
+		if bound := Catalog(data).Bound(profile.Profile{CancerType: "LUAD"}); bound < 0 || bound > MaxPatientCount {
+			t.Fatalf("bound = %d", bound)
+		}
+	})
+}
