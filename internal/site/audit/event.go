@@ -23,7 +23,9 @@ const (
 
 // Release describes a packet and the profile that it answered.
 type Release struct {
-	ID              [16]byte
+	ID [16]byte
+	// EvidenceVersion is the version that the site served. The packet names an older
+	// one if it has not changed since then.
 	EvidenceVersion uint64
 	PatientCount    uint64
 	Profile         string

@@ -1,6 +1,7 @@
 package disclosure
 
 import (
+	"maps"
 	"slices"
 
 	"tolvera.example/oncopool/internal/profile"
@@ -31,6 +32,9 @@ func (v *Version) NewMembership(patientIDs ...string) *Membership {
 	}
 	return m
 }
+
+// ListKnown returns those of the patients that the version has a pseudonym for, sorted.
+func (m *Membership) ListKnown() []string { return slices.Sorted(maps.Values(m.patientIDs)) }
 
 // ListIncluded returns those of the patients that the packet for p counts.
 func (m *Membership) ListIncluded(p profile.Profile) []string {

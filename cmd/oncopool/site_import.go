@@ -1,0 +1,60 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/site"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use:   "import PATH",
+		Short: "Publish an export as the site's next evidence version",
+		Long: "Import reads a complete export and stores it as the next evidence version. A running site switches\n" +
+			"to it at once, and a stopped one when it starts. If the import fails, the previous version stays in use.",
+		Args: cobra.ExactArgs(1),
+	}
+	var options site.ImportOptions
+	flags := command.Flags()
+	flags.StringVar(&options.Reader.Format, "format", "", "the export's format")
+	flags.BoolVar(&options.IsDryRun, "dry-run", false, "preview the added, changed and removed patients, and store nothing")
+	flags.BoolVar(&options.ConfirmRemovals, "confirm-removals", false, "accept an export that lacks more than 10% of the patients")
+	flags.BoolVar(&options.ConfirmRekeyedIDs, "confirm-rekeyed-ids", false, "accept an export in which more than 10% of the patient ids were replaced")
+	flags.BoolVar(&options.DiscardGuardHistory, "discard-guard-history", false,
+		"publish although the record of earlier releases is lost; new packets may then differ from earlier ones by one patient")
+	isJSON := flags.Bool("json", false, "print the report as JSON")
+	setSiteAction(command, addConfigFlag(command), func(cfg *config.Site, arguments []string) error {
+		network, err := config.LoadNetwork(cfg.NetworkFile)
+		if err != nil {
+			return err
+		}
+		definition, err := network.Definition()
+		if err != nil {
+			return err
+		}
+		bar := progressbar.NewOptions(site.ImportStageCount+1, progressbar.OptionSetWriter(os.Stderr), progressbar.OptionClearOnFinish(),
+			progressbar.OptionSetPredictTime(false), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
+		options.Path = arguments[0]
+		options.OnStage = func(name string) {
+			bar.Describe(name)
+			_ = bar.Add(1)
+		}
+		report, err := site.Import(command.Context(), cfg, definition, options)
+		_ = bar.Finish()
+		switch {
+		case report == nil:
+			return err
+		case *isJSON:
+			return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(report))
+		}
+		report.WriteText(command.OutOrStdout())
+		return err
+	})
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/site"
+)
+
+func init() {
+	addOfficerCommand(&cobra.Command{Use: "status", Short: "Show the running site's mode, evidence, policy and budget"},
+		func(*site.Command, []string) error { return nil })
+	for _, command := range []struct {
+		name, description string
+		mode              site.Mode
+	}{
+		{"enable", "Publish the catalog and start answering", site.ModeEnabled},
+		{"pause", "Refuse every query, and stay on the roster", site.ModePaused},
+		{"leave", "Leave the roster; saved answers remain", site.ModeLeft},
+	} {
+		addOfficerCommand(&cobra.Command{Use: command.name, Short: command.description}, func(request *site.Command, _ []string) error {
+			request.Mode = command.mode
+			return nil
+		})
+	}
+	addOfficerCommand(&cobra.Command{Use: "floor PATIENTS", Short: "Set the fewest patients that a packet may hold", Args: cobra.ExactArgs(1)},
+		func(request *site.Command, arguments []string) (err error) {
+			request.Floor, err = parseCount[int]("PATIENTS", arguments[0])
+			return err
+		})
+	addOfficerCommand(&cobra.Command{Use: "noise VARIANCE", Short: "Set the variance of the noise in each count; 0 is exact", Args: cobra.ExactArgs(1)},
+		func(request *site.Command, arguments []string) (err error) {
+			request.NoiseVariance, err = parseCount[int32]("VARIANCE", arguments[0])
+			return err
+		})
+	addBudgetCommand()
+	addWithdrawCommand()
+}
+
+// addOfficerCommand adds a command that sends what fillRequest sets to the running site, and prints its status.
+func addOfficerCommand(command *cobra.Command, fillRequest func(request *site.Command, arguments []string) error) {
+	if command.Args == nil {
+		command.Args = cobra.NoArgs
+	}
+	isJSON := command.Flags().Bool("json", false, "print the status as JSON")
+	setSiteAction(command, addConfigFlag(command), func(cfg *config.Site, arguments []string) error {
+		var request site.Command
+		if err := fillRequest(&request, arguments); err != nil {
+			return err
+		}
+		request.IsReadOnly = !request.HasChanges()
+		status, err := site.SendCommand(command.Context(), cfg, request)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(status)
+		}
+		status.WriteText(command.OutOrStdout())
+		return nil
+	})
+}
+
+func addBudgetCommand() {
+	command := &cobra.Command{Use: "budget", Short: "Show the disclosure budget and its forecast, or set it"}
+	limit := command.Flags().String("limit", "", "set the cumulative limit to `POINTS`, or to \"default\"")
+	share := command.Flags().String("requester-share", "", "set the `PERCENT` of the limit that one requester may spend")
+	addOfficerCommand(command, func(request *site.Command, _ []string) error {
+		var limitErr, shareErr error
+		if request.ResetBudgetLimit = *limit == "default"; *limit != "" && !request.ResetBudgetLimit {
+			request.BudgetLimit, limitErr = parseCount[uint64]("--limit", *limit)
+		}
+		if *share != "" {
+			request.RequesterSharePercent, shareErr = parseCount[uint64]("--requester-share", strings.TrimSuffix(*share, "%"))
+		}
+		return cmp.Or(limitErr, shareErr)
+	})
+}
+
+func addWithdrawCommand() {
+	command := &cobra.Command{
+		Use:   "withdraw [PATIENT_ID...]",
+		Short: "Exclude patients from every later packet, permanently",
+		Long:  "Withdraw takes patient ids as arguments, or one per line on standard input, which keeps them out of the process list.",
+	}
+	allowUnknown := command.Flags().Bool("allow-unknown", false, "accept ids that the site has never imported")
+	setSiteAction(command, addConfigFlag(command), func(cfg *config.Site, patientIDs []string) error {
+		if len(patientIDs) == 0 {
+			input, err := io.ReadAll(command.InOrStdin())
+			if err != nil {
+				return err
+			}
+			patientIDs = strings.FieldsFunc(strings.TrimPrefix(string(input), "\uFEFF"), func(character rune) bool { return character == '\n' || character == '\r' })
+		}
+		status, err := site.Withdraw(command.Context(), cfg, patientIDs, *allowUnknown)
+		if err == nil {
+			status.WriteText(command.OutOrStdout())
+		}
+		return err
+	})
+}
+
+func parseCount[Count int | int32 | uint64](name, text string) (*Count, error) {
+	value, err := strconv.ParseUint(text, 10, 63)
+	if count := Count(value); err == nil && uint64(count) == value {
+		return &count, nil
+	}
+	return nil, fmt.Errorf("%s %q is not a whole number in range", name, text)
+}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/site"
+	"tolvera.example/oncopool/internal/site/audit"
+)
+
+func init() {
+	addAuditCommand()
+
+	catalog := &cobra.Command{Use: "catalog", Short: "Print the catalog of the newest evidence version, as it leaves the hospital", Args: cobra.NoArgs}
+	setSiteAction(catalog, addConfigFlag(catalog), func(cfg *config.Site, _ []string) error {
+		return site.WriteCatalog(catalog.OutOrStdout(), cfg)
+	})
+
+	backup := &cobra.Command{Use: "backup FILE", Short: "Write the site's evidence, ledger and audit log to a file", Args: cobra.ExactArgs(1)}
+	setSiteAction(backup, addConfigFlag(backup), func(cfg *config.Site, arguments []string) error {
+		number, err := site.Backup(backup.Context(), cfg, arguments[0])
+		if err == nil {
+			fmt.Fprintf(backup.OutOrStdout(), "Wrote evidence version %d to %s. It holds patient data.\nA restore also needs %s, which it does not hold.\n",
+				number, arguments[0], cfg.SecretFile)
+		}
+		return err
+	})
+
+	restore := &cobra.Command{Use: "restore FILE", Short: "Restore the stopped site's data_dir from a backup", Args: cobra.ExactArgs(1)}
+	setSiteAction(restore, addConfigFlag(restore), func(cfg *config.Site, arguments []string) error {
+		number, replacedDirectory, err := site.Restore(restore.Context(), cfg, arguments[0])
+		if err == nil {
+			fmt.Fprintf(restore.OutOrStdout(), "Restored evidence version %d.\n", number)
+		}
+		if replacedDirectory != "" {
+			fmt.Fprintf(restore.OutOrStdout(), "The previous content of data_dir is in %s.\n", replacedDirectory)
+		}
+		return err
+	})
+}
+
+func addAuditCommand() {
+	command := &cobra.Command{Use: "audit", Short: "Export the audit log as CSV", Args: cobra.NoArgs}
+	var filter site.AuditFilter
+	flags := command.Flags()
+	flags.StringVar(&filter.Requester, "requester", "", "only the packets sent to `HOSPITAL/SUBJECT`, or to anyone at HOSPITAL")
+	flags.StringVar(&filter.PatientID, "patient", "", "only the packets that counted the patient with this `id`")
+	flags.StringVar(&filter.QueryID, "query-id", "", "only the packets sent for the query with this `id`")
+	since := flags.String("since", "", "only from this `date` (YYYY-MM-DD, in UTC) or RFC 3339 time")
+	until := flags.String("until", "", "only through this `date`, or before this RFC 3339 time")
+	setSiteAction(command, addConfigFlag(command), func(cfg *config.Site, _ []string) error {
+		var sinceErr, untilErr error
+		filter.Since, sinceErr = parsePeriodBound("--since", *since, 0)
+		filter.Until, untilErr = parsePeriodBound("--until", *until, 1)
+		if err := cmp.Or(sinceErr, untilErr); err != nil {
+			return err
+		}
+		writer := audit.NewCSVWriter(command.OutOrStdout())
+		damagedPaths, err := site.ExportAudit(command.Context(), cfg, filter, writer.WriteEvent)
+		for _, path := range damagedPaths {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: %s ends in an incomplete or damaged record; nothing after it was read from that file\n", path)
+		}
+		return errors.Join(err, writer.Flush())
+	})
+}
+
+// parsePeriodBound returns the zero time for "", and adds dayOffset to a date without a time.
+func parsePeriodBound(flagName, text string, dayOffset int) (time.Time, error) {
+	if date, err := time.Parse(time.DateOnly, text); err == nil {
+		return date.AddDate(0, 0, dayOffset), nil
+	}
+	bound, err := time.Parse(time.RFC3339, text)
+	if err != nil && text != "" {
+		return bound, fmt.Errorf("%s %q is neither YYYY-MM-DD nor an RFC 3339 time", flagName, text)
+	}
+	return bound, nil
+}

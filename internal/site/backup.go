@@ -1,0 +1,172 @@
+package site
+
+import (
+	"archive/zip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/site/segment"
+)
+
+const (
+	// A backup is a ZIP archive whose comment is this prefix and the site's name.
+	backupCommentPrefix  = "oncopool site backup 1 "
+	restoreDirectoryName = "restoring"
+)
+
+// backupEntries are the entries of data_dir that a backup holds. The head is
+// last, because moving it into place commits a restore.
+var backupEntries = []string{evidenceDirectoryName, ledgerDirectoryName, auditDirectoryName, settingsFileName, headFileName}
+
+// Backup writes the site's evidence versions, ledger, audit log and settings to
+// path, and returns the newest version's number. The site may be running.
+func Backup(ctx context.Context, cfg *config.Site, path string) (uint64, error) {
+	lock, err := lockImports(ctx, cfg)
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	number, err := checkDataDirectory(cfg, cfg.DataDir)
+	if err != nil {
+		return 0, err
+	}
+	if _, err := SendCommand(ctx, cfg, Command{IsReadOnly: true}); err != nil && !errors.Is(err, ErrNotRunning) {
+		return 0, err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Cleanup() //nolint:errcheck // It does nothing after a successful replace.
+	archive := zip.NewWriter(file)
+	source := os.DirFS(cfg.DataDir)
+	err = fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
+		topName, _, _ := strings.Cut(name, "/")
+		if name != "." && !slices.Contains(backupEntries, topName) {
+			return nil
+		}
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return errors.Join(addToArchive(archive, source, name), ctx.Err())
+	})
+	if err := errors.Join(err, archive.SetComment(backupCommentPrefix+cfg.Name), archive.Close()); err != nil {
+		return 0, err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return 0, err
+	}
+	return number, segment.SyncPath(filepath.Dir(path))
+}
+
+func addToArchive(archive *zip.Writer, source fs.FS, name string) error {
+	input, err := source.Open(name)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	output, err := archive.Create(name)
+	if err == nil {
+		_, err = io.Copy(output, input)
+	}
+	return err
+}
+
+// checkDataDirectory returns the number of the newest version in directory, if
+// that version is intact and was built with the site's secret.
+func checkDataDirectory(cfg *config.Site, directory string) (uint64, error) {
+	relocated := *cfg
+	relocated.DataDir = directory
+	versions, err := newVersionStore(&relocated, nil)
+	if err != nil {
+		return 0, err
+	}
+	version, err := versions.openNewest()
+	if err != nil {
+		return 0, err
+	}
+	return version.Number(), nil
+}
+
+// Restore fills the stopped site's data_dir from a backup. It deletes nothing:
+// what data_dir held moves to the subdirectory that it returns, or "" if nothing.
+func Restore(ctx context.Context, cfg *config.Site, path string) (number uint64, replacedDirectory string, err error) {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return 0, "", fmt.Errorf("open the backup %s: %w", path, err)
+	}
+	defer archive.Close()
+	if expected := backupCommentPrefix + cfg.Name; archive.Comment != expected {
+		return 0, "", fmt.Errorf("%s is labelled %q, expected %q", path, archive.Comment, expected)
+	}
+	nodeLock, err := node.LockDirectory(cfg.DataDir, node.LockFileName)
+	if err != nil {
+		return 0, "", fmt.Errorf("stop the site before a restore: %w", err)
+	}
+	defer nodeLock.Close()
+	importLock, err := lockImports(ctx, cfg)
+	if err != nil {
+		return 0, "", err
+	}
+	defer importLock.Close()
+
+	staging := filepath.Join(cfg.DataDir, restoreDirectoryName)
+	defer os.RemoveAll(staging)
+	if err := extractArchive(archive, staging); err != nil {
+		return 0, "", fmt.Errorf("extract the backup %s: %w", path, err)
+	}
+	if number, err = checkDataDirectory(cfg, staging); err != nil {
+		return 0, "", fmt.Errorf("check the backup %s: %w", path, err)
+	}
+	if replacedDirectory, err = os.MkdirTemp(cfg.DataDir, "replaced-"); err != nil {
+		return 0, "", err
+	}
+	if err := moveEntries(slices.Backward(backupEntries), cfg.DataDir, replacedDirectory); err != nil {
+		return 0, "", err
+	}
+	if os.Remove(replacedDirectory) == nil { // it was empty
+		replacedDirectory = ""
+	}
+	return number, replacedDirectory, moveEntries(slices.All(backupEntries), staging, cfg.DataDir)
+}
+
+// extractArchive writes durable files that only their owner can read.
+func extractArchive(archive fs.FS, directory string) error {
+	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
+		return err
+	}
+	if err := os.CopyFS(directory, archive); err != nil {
+		return err
+	}
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		mode := fs.FileMode(0o600)
+		if entry.IsDir() {
+			mode = 0o700
+		}
+		return errors.Join(os.Chmod(path, mode), segment.SyncPath(path))
+	})
+}
+
+func moveEntries(names iter.Seq2[int, string], source, target string) error {
+	for _, name := range names {
+		if err := os.Rename(filepath.Join(source, name), filepath.Join(target, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return errors.Join(segment.SyncPath(target), segment.SyncPath(source))
+}

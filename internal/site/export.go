@@ -1,0 +1,141 @@
+package site
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/ledger"
+)
+
+// AuditFilter selects the events that meet every field that is set.
+type AuditFilter struct {
+	// Requester is "HOSPITAL/SUBJECT", or "HOSPITAL" for all of its requesters.
+	Requester string
+	// Since is inclusive and Until exclusive.
+	Since, Until time.Time
+	QueryID      string
+	// PatientID selects the packets that counted the patient.
+	PatientID string
+}
+
+// ExportAudit calls visit for the selected events, in order of time. It works with
+// the site running or stopped, and returns the paths of log files with a damaged end.
+func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visit func(*audit.Event) error) (damagedPaths []string, err error) {
+	versions, err := newVersionStore(cfg, nil)
+	if err != nil {
+		return nil, err
+	}
+	// A running site writes its buffered replays when it handles a command.
+	if _, err := SendCommand(ctx, cfg, Command{IsReadOnly: true}); err != nil && !errors.Is(err, ErrNotRunning) {
+		return nil, err
+	}
+	queryDigest := sha256.Sum256([]byte(filter.QueryID))
+	patient := patientFilter{versions: versions, patientID: strings.TrimSpace(filter.PatientID)}
+	damagedPaths, err = readAuditEvents(cfg.DataDir, func(event *audit.Event) error {
+		switch {
+		case event.Time.Before(filter.Since), !filter.Until.IsZero() && !event.Time.Before(filter.Until),
+			filter.Requester != "" && event.Requester != filter.Requester && !strings.HasPrefix(event.Requester, filter.Requester+"/"),
+			filter.QueryID != "" && event.QueryHash != [16]byte(queryDigest[:]):
+			return ctx.Err()
+		case filter.PatientID != "":
+			if isIncluded, err := patient.isIncluded(event); !isIncluded {
+				return err
+			}
+		}
+		return errors.Join(visit(event), ctx.Err())
+	})
+	if err == nil && filter.PatientID != "" && !patient.hasMatched {
+		err = patient.checkKnown()
+	}
+	return damagedPaths, err
+}
+
+// readAuditEvents merges the ledger's first releases into the audit log's events.
+func readAuditEvents(dataDirectory string, visit func(*audit.Event) error) (damagedPaths []string, err error) {
+	var damagedLedgerPaths []string
+	var ledgerErr error
+	nextRelease, stop := iter.Pull(func(yield func(*audit.Event) bool) {
+		damagedLedgerPaths, ledgerErr = ledger.ReadEvents(filepath.Join(dataDirectory, ledgerDirectoryName), func(event *audit.Event) error {
+			if !yield(event) {
+				return context.Canceled
+			}
+			return nil
+		})
+	})
+	defer stop()
+	release, hasRelease := nextRelease()
+	visitReleases := func(limit *audit.Event) error {
+		for ; hasRelease && (limit == nil || !release.Time.After(limit.Time)); release, hasRelease = nextRelease() {
+			if err := visit(release); err != nil {
+				return err
+			}
+		}
+		return ledgerErr
+	}
+	damagedPaths, err = audit.ReadLog(filepath.Join(dataDirectory, auditDirectoryName), func(event *audit.Event) error {
+		if err := visitReleases(event); err != nil {
+			return err
+		}
+		return visit(event)
+	})
+	if err == nil {
+		err = visitReleases(nil)
+	}
+	return append(damagedPaths, damagedLedgerPaths...), err
+}
+
+// patientFilter recomputes whether a packet counted one patient, from the
+// evidence version that served it. The log itself names no patient.
+type patientFilter struct {
+	versions   *versionStore
+	patientID  string
+	hasMatched bool
+
+	// The open version: events arrive in order of version, except around a switch.
+	number     uint64
+	membership *disclosure.Membership
+	byProfile  map[string]bool
+}
+
+func (f *patientFilter) isIncluded(event *audit.Event) (bool, error) {
+	if event.Kind == audit.KindAction {
+		return false, nil
+	}
+	if event.EvidenceVersion != f.number {
+		version, err := f.versions.openWithAnyDefinition(event.EvidenceVersion)
+		if err != nil {
+			return false, fmt.Errorf("the export by patient needs evidence version %d: %w", event.EvidenceVersion, err)
+		}
+		f.number, f.membership, f.byProfile = event.EvidenceVersion, version.NewMembership(f.patientID), map[string]bool{}
+	}
+	isIncluded, isKnown := f.byProfile[event.Profile]
+	if !isKnown {
+		asked, err := profile.ParseKey(event.Profile)
+		if err != nil {
+			return false, err
+		}
+		isIncluded = len(f.membership.ListIncluded(asked)) > 0
+		f.byProfile[event.Profile] = isIncluded
+	}
+	f.hasMatched = f.hasMatched || isIncluded
+	return isIncluded, nil
+}
+
+// checkKnown keeps a mistyped id from reading as "never released".
+func (f *patientFilter) checkKnown() error {
+	unknownIndexes, err := f.versions.findUnknownPatients([]string{f.patientID})
+	if err == nil && len(unknownIndexes) > 0 {
+		err = fmt.Errorf("%w: no evidence version holds the patient id", ErrUnknownPatient)
+	}
+	return err
+}

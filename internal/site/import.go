@@ -1,0 +1,170 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/importer"
+)
+
+// maxRemovedPercent is the share of patients that a refresh may remove without confirmation.
+const maxRemovedPercent = 10
+
+// Errors of Import that an ImportOptions field overrides.
+var (
+	ErrMassRemoval = errors.New("the export removes many patients")
+	ErrRekeyedIDs  = errors.New("the export's patient ids seem to have been re-keyed")
+	ErrHistoryLost = errors.New("the differencing guard's history is lost")
+)
+
+const historyLostAdvice = "restore a current backup, or run `oncopool site import --discard-guard-history` while the site runs"
+
+// ImportOptions is the argument of Import.
+type ImportOptions struct {
+	Path string
+	// Reader configures the importer. Import sets its Definition.
+	Reader importer.Options
+	// IsDryRun computes the report and stores nothing.
+	IsDryRun            bool
+	ConfirmRemovals     bool
+	ConfirmRekeyedIDs   bool
+	DiscardGuardHistory bool
+	// OnStage, if set, receives the name of each of ImportStageCount stages as it begins.
+	OnStage func(name string)
+}
+
+// ImportStageCount is the number of stages of a complete Import.
+const ImportStageCount = 4
+
+// ImportReport describes the version that Import built.
+type ImportReport struct {
+	EvidenceVersion uint64 `json:"evidence_version"`
+	PatientCount    int    `json:"patient_count"`
+	CourseCount     int    `json:"course_count"`
+	// WithdrawnCount is the number of patients in the export that stay excluded.
+	WithdrawnCount int            `json:"withdrawn_count"`
+	Changes        cohort.Changes `json:"changes"`
+	IsStored       bool           `json:"is_stored"`
+	// PendingReason says why a stored version is not being served yet.
+	PendingReason string           `json:"pending_reason,omitempty"`
+	Export        *importer.Result `json:"-"`
+}
+
+// Import stores an export as the site's next evidence version. A running site
+// registers and serves it before Import returns, and a stopped one when it
+// starts. After an error the previous version stays in use; the report is not
+// nil if only a confirmation is missing.
+func Import(ctx context.Context, cfg *config.Site, definition *profile.Definition, options ImportOptions) (*ImportReport, error) {
+	if options.OnStage == nil {
+		options.OnStage = func(string) {}
+	}
+	versions, err := newVersionStore(cfg, definition)
+	if err != nil {
+		return nil, err
+	}
+	options.OnStage("reading the export")
+	options.Reader.Definition = definition
+	export, err := importer.Read(options.Path, options.Reader)
+	if err != nil {
+		return nil, err
+	}
+	report, err := buildVersion(ctx, versions, export, &options)
+	if err != nil || !report.IsStored {
+		return report, err
+	}
+	options.OnStage("publishing")
+	status, err := SendCommand(ctx, cfg, Command{})
+	if err != nil {
+		report.PendingReason = err.Error()
+	} else if status.EvidenceVersion < report.EvidenceVersion {
+		report.PendingReason = status.Problem
+	}
+	return report, nil
+}
+
+func buildVersion(ctx context.Context, versions *versionStore, export *importer.Result, options *ImportOptions) (*ImportReport, error) {
+	lock, err := lockImports(ctx, versions.cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	options.OnStage("building the version")
+	current, err := readLocalSettings(versions.cfg)
+	if err != nil {
+		return nil, err
+	}
+	head, previous, err := openPrevious(versions, current.Published, options.DiscardGuardHistory)
+	if err != nil {
+		return nil, err
+	}
+	input := versions.newBuildInput(&head, previous, &current)
+	input.Courses = export.Courses
+	version, err := disclosure.Build(input)
+	if err != nil {
+		return nil, err
+	}
+	report := &ImportReport{
+		EvidenceVersion: version.Number(), PatientCount: version.PatientCount(), CourseCount: version.CourseCount(),
+		WithdrawnCount: export.PatientCount - version.PatientCount(), Changes: version.Changes(), Export: export,
+	}
+	if err := checkChanges(report.Changes, options); err != nil || options.IsDryRun {
+		return report, err
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	options.OnStage("writing the version")
+	head.ImportedAt = time.Now().Unix()
+	if _, err := versions.commit(head, version, &current); err != nil {
+		return nil, err
+	}
+	report.IsStored = true
+	return report, nil
+}
+
+// openPrevious returns the version that holds the guard's history, or nil for a
+// first import. published comes from data_dir, where a running site copies it
+// from the store; the site repeats this check before it serves a version.
+func openPrevious(versions *versionStore, published versionName, canDiscardHistory bool) (versionHead, *disclosure.Version, error) {
+	head, err := versions.readHead()
+	var previous *disclosure.Version
+	if number := head.getName().Number; number > 0 {
+		previous, err = versions.openWithAnyDefinition(number)
+	}
+	if !head.isDescendantOf(published) {
+		err = errors.Join(err, describeLostVersion(&head, published))
+		head.Lineage = append(head.Lineage, published)
+	}
+	if err != nil && !canDiscardHistory {
+		return head, nil, fmt.Errorf("%w: %w; %s", ErrHistoryLost, err, historyLostAdvice)
+	}
+	return head, previous, nil
+}
+
+func describeLostVersion(head *versionHead, published versionName) error {
+	if number := head.getName().Number; number > 0 {
+		return fmt.Errorf("the site published evidence version %d, and version %d on this disk was not built on it", published.Number, number)
+	}
+	return fmt.Errorf("the site published evidence version %d, and this disk holds no version", published.Number)
+}
+
+func checkChanges(changes cohort.Changes, options *ImportOptions) error {
+	previousCount := changes.Removed + changes.Unchanged + changes.Extended + changes.Corrected
+	if changes.Removed < config.MinFloor || 100*changes.Removed <= maxRemovedPercent*previousCount {
+		return nil
+	}
+	if isRekeyed := 2*changes.Added >= changes.Removed; isRekeyed && !options.ConfirmRekeyedIDs {
+		return fmt.Errorf("%w: %d of %d ids are gone and %d are new. Withdrawals and the differencing guard follow the id, "+
+			"so export with the earlier ids, or pass --confirm-rekeyed-ids", ErrRekeyedIDs, changes.Removed, previousCount, changes.Added)
+	} else if !isRekeyed && !options.ConfirmRemovals {
+		return fmt.Errorf("%w: %d of %d are gone, more than %d%%. An export must be complete, not an increment; "+
+			"pass --confirm-removals if this is intended", ErrMassRemoval, changes.Removed, previousCount, maxRemovedPercent)
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package site
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// metrics count asks. No label holds a profile, a requester or a patient.
+type metrics struct {
+	firstReleases, replays, abstentions, refusals, unansweredAsks prometheus.Counter
+	cacheMisses                                                   prometheus.Counter
+	commitSeconds                                                 prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	asks := factory.NewCounterVec(prometheus.CounterOpts{Name: "oncopool_site_asks_total", Help: "Asks received, by outcome."}, []string{"outcome"})
+	return &metrics{
+		firstReleases:  asks.WithLabelValues("released"),
+		replays:        asks.WithLabelValues("replayed"),
+		abstentions:    asks.WithLabelValues("abstained"),
+		refusals:       asks.WithLabelValues("refused"),
+		unansweredAsks: asks.WithLabelValues("unanswered"),
+		cacheMisses:    factory.NewCounter(prometheus.CounterOpts{Name: "oncopool_site_reply_cache_misses_total", Help: "Replies computed from the evidence version."}),
+		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "oncopool_site_ledger_commit_seconds", Help: "Duration of the ledger's group commits.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
+		}),
+	}
+}
+
+// registerGauges exports the site's status. A value that is not known yet is 0.
+func (s *site) registerGauges(registerer prometheus.Registerer) {
+	factory := promauto.With(registerer)
+	addGauge := func(name, help string, getValue func(Status) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "oncopool_site_" + name, Help: help}, func() float64 { return getValue(s.getStatus()) })
+	}
+	addBudgetGauge := func(name, help string, getValue func(*Budget) float64) {
+		addGauge("budget_"+name, help, func(status Status) float64 {
+			if status.Budget == nil {
+				return 0
+			}
+			return getValue(status.Budget)
+		})
+	}
+	addGauge("evidence_version", "The evidence version being served.", func(status Status) float64 { return float64(status.EvidenceVersion) })
+	addGauge("attached_streams", "Streams that receive asks.", func(status Status) float64 { return float64(status.AttachedStreamCount) })
+	addBudgetGauge("limit_points", "The cumulative disclosure limit.", func(budget *Budget) float64 { return float64(budget.Limit) })
+	addBudgetGauge("spent_points", "Points spent or forfeited.", func(budget *Budget) float64 { return float64(budget.Spent) })
+	addBudgetGauge("daily_points", "Mean points per day over the last 30 days.", func(budget *Budget) float64 { return budget.DailyPoints })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "oncopool_site_block_waits_total", Help: "First releases that waited for a budget reservation."}, func() float64 {
+		status, _ := s.ledger.GetStatus() // the count is valid in every state
+		return float64(status.BlockWaitCount)
+	})
+}

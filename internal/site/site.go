@@ -1,0 +1,181 @@
+// Package site runs a hospital's process: it publishes evidence versions,
+// answers the coordinators' asks within the disclosure budget, and carries out
+// the privacy officer's commands.
+package site
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/site/segment"
+)
+
+// returnTimeout bounds how long a stopping site tries to return its budget block.
+const returnTimeout = 2500 * time.Millisecond
+
+type site struct {
+	responder
+	cfg              *config.Site
+	logger           *slog.Logger
+	versions         *versionStore
+	definitionDigest string
+	streams          *streams
+	settingsRegister *sealedRegister[settings]
+	reconcileSignal  chan struct{}
+	// view is the outcome of the last reconciliation.
+	view atomic.Pointer[siteView]
+
+	// reconcileMutex guards the fields below, and every change of responder.current.
+	reconcileMutex  sync.Mutex
+	settings        settings
+	settingsVersion uint64
+	// loaded is the newest version on disk, or nil. It may not be registered.
+	loaded *openVersion
+}
+
+// Run serves the site until ctx is done. Every start is a recovery: the site
+// answers only after it has compared its disk with the store.
+func Run(ctx context.Context, cfg *config.Site, runtime node.Runtime) error {
+	journal, err := segment.Create(filepath.Join(cfg.DataDir, ledgerDirectoryName))
+	if err != nil {
+		return err
+	}
+	auditWriter, err := segment.Create(filepath.Join(cfg.DataDir, auditDirectoryName))
+	if err != nil {
+		return errors.Join(err, journal.Close())
+	}
+	auditLog := audit.NewLog(auditWriter)
+	s, err := newSite(cfg, runtime, journal, auditLog)
+	if err == nil {
+		err = s.serve(ctx, runtime.Network)
+	}
+	return errors.Join(err, journal.Close(), auditLog.Close())
+}
+
+func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, auditLog *audit.Log) (*site, error) {
+	versions, err := newVersionStore(cfg, runtime.Definition)
+	if err != nil {
+		return nil, err
+	}
+	history := ledger.NewHistory()
+	damagedPaths, err := segment.Read(filepath.Join(cfg.DataDir, ledgerDirectoryName), history.AddFrame)
+	if err != nil {
+		return nil, err
+	}
+	if len(damagedPaths) > 0 {
+		runtime.Logger.Warn("ledger segments end in an incomplete record, as after a power loss", "paths", damagedPaths)
+	}
+	s := &site{
+		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), replyDelay: runtime.ReplyDelay},
+		cfg:       cfg, logger: runtime.Logger, versions: versions, reconcileSignal: make(chan struct{}, 1),
+		definitionDigest: runtime.Definition.Digest(),
+	}
+	if s.settings, err = readLocalSettings(cfg); err != nil {
+		s.logger.Warn("the local copy of the settings is unreadable; using the store's", "error", err)
+	}
+	s.streams = &streams{
+		endpoint: runtime.Endpoint, logger: runtime.Logger, changed: make(chan struct{}),
+		onAsk: s.handleAsk, onMismatch: s.requestReconcile,
+	}
+	s.settingsRegister = newSettingsRegister(s.streams, versions.secret)
+	options := ledger.Options{History: history, Journal: journal, Register: newBudgetRegister(s.streams, versions.secret), Now: time.Now}
+	rand.Read(options.Owner[:])
+	s.ledger = ledger.New(options)
+	s.view.Store(&siteView{err: ledger.ErrNotAcquired})
+
+	s.registerGauges(runtime.Metrics)
+	runtime.Admin.HandleFunc("GET /v1/budget", s.serveBudget)
+	runtime.SetReadinessCheck(s.checkReadiness)
+	return s, nil
+}
+
+func (s *site) serve(ctx context.Context, network *config.Network) error {
+	listener, err := listenForCommands(s.cfg.DataDir)
+	if err != nil {
+		return err
+	}
+	// The streams outlive ctx, because they carry the return of the block.
+	streamContext, closeStreams := context.WithCancel(context.WithoutCancel(ctx))
+	var streamTask, tasks sync.WaitGroup
+	defer streamTask.Wait()
+	defer closeStreams()
+	region := network.FindRegion(s.cfg.Region)
+	streamTask.Go(func() { s.streams.run(streamContext, region, network.FindRegion(region.BackupRegion)) })
+
+	tasks.Go(func() { s.serveCommands(ctx, listener) })
+	tasks.Go(func() { s.runReconciliations(ctx) })
+	tasks.Go(func() { s.runOnSignal(ctx, "ledger commit", s.ledger.CommitSignal, s.commitLedger) })
+	tasks.Go(func() { s.runOnSignal(ctx, "budget reservation", s.ledger.ReserveSignal, s.reserveBudget) })
+	tasks.Wait()
+
+	s.current.Store(nil)
+	s.returnBlock(streamContext)
+	return s.ledger.Commit()
+}
+
+// runOnSignal calls work after each signal, and repeats it until it succeeds.
+func (s *site) runOnSignal(ctx context.Context, name string, signal <-chan struct{}, work func(context.Context) error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-signal:
+		}
+		var backoff retryBackoff
+		for err := work(ctx); err != nil && ctx.Err() == nil; err = work(ctx) {
+			if backoff.delay == 0 {
+				s.logger.Warn(name+" failed; retrying", "error", err)
+			}
+			if !backoff.wait(ctx.Done()) {
+				return
+			}
+		}
+	}
+}
+
+func (s *site) commitLedger(context.Context) error {
+	start := time.Now()
+	err := s.ledger.Commit()
+	s.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+	return err
+}
+
+func (s *site) reserveBudget(ctx context.Context) error {
+	err := s.ledger.Reserve(ctx)
+	if errors.Is(err, ledger.ErrFenced) {
+		s.requestReconcile()
+		return nil
+	}
+	return err
+}
+
+func (s *site) returnBlock(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, returnTimeout)
+	defer cancel()
+	// Without a stream there is nothing to wait for.
+	go func() {
+		s.streams.waitUntil(ctx.Done(), func() bool { return len(s.streams.open) == 0 })
+		cancel()
+	}()
+	var backoff retryBackoff
+	for {
+		err := s.ledger.Close(ctx)
+		if err == nil || errors.Is(err, ledger.ErrFenced) {
+			return
+		}
+		if !backoff.wait(ctx.Done()) {
+			s.logger.Warn("the budget block was not returned; the next start forfeits it", "error", err)
+			return
+		}
+	}
+}

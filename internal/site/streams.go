@@ -1,0 +1,246 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+const (
+	// backupStartDelay is how long the site waits for a coordinator of its own
+	// region before it dials the backup region.
+	backupStartDelay = 500 * time.Millisecond
+	// backupStopDelay lets the gathers on the backup streams end after the site's
+	// own region has returned.
+	backupStopDelay = 5 * time.Second
+	// storeCallTimeout ends a small call, such as one to a paused coordinator.
+	storeCallTimeout = 2 * time.Second
+	// uploadTimeout ends a call that carries a catalog or the settings.
+	uploadTimeout = 10 * time.Second
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+)
+
+var errNoCoordinator = errors.New("no coordinator is reachable")
+
+type stream struct {
+	conn       *transport.Conn
+	isBackup   bool
+	isAttached bool
+}
+
+// streams keeps the site's outbound connections. An open stream carries store
+// calls; it also carries asks once it is attached.
+type streams struct {
+	endpoint *transport.Endpoint
+	logger   *slog.Logger
+	onAsk    func(conn *transport.Conn, payload []byte) error
+	// onMismatch reports that a coordinator's view of the registration differs from the site's.
+	onMismatch func()
+
+	mutex sync.Mutex
+	// open is in the order in which store calls try the streams.
+	open []*stream
+	// attachRequest is nil while the site does not answer.
+	attachRequest *wire.AttachRequest
+	attachErr     error
+	changed       chan struct{} // closed and replaced by update
+}
+
+// update applies change under the lock and wakes the callers of waitUntil.
+func (s *streams) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// waitUntil returns true once condition holds under the lock, or false when done is closed.
+func (s *streams) waitUntil(done <-chan struct{}, condition func() bool) bool {
+	for {
+		s.mutex.Lock()
+		isMet, changed := condition(), s.changed
+		s.mutex.Unlock()
+		if isMet {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-done:
+			return false
+		}
+	}
+}
+
+// waitWithTimeout is waitUntil that also gives up after timeout.
+func (s *streams) waitWithTimeout(ctx context.Context, timeout time.Duration, condition func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return s.waitUntil(ctx.Done(), condition)
+}
+
+// run keeps streams to region until ctx is done, and to backup, which may be
+// nil, while region has no usable stream.
+func (s *streams) run(ctx context.Context, region, backup *config.Region) {
+	defer s.dialRegion(ctx, region, false)()
+	isRegionUp := func() bool {
+		return slices.ContainsFunc(s.open, func(candidate *stream) bool {
+			return !candidate.isBackup && (candidate.isAttached || s.attachRequest == nil)
+		})
+	}
+	isRegionDown := func() bool { return !isRegionUp() }
+	for backup != nil && s.waitUntil(ctx.Done(), isRegionDown) && ctx.Err() == nil {
+		if s.waitWithTimeout(ctx, backupStartDelay, isRegionUp) || ctx.Err() != nil {
+			continue
+		}
+		s.logger.Warn("dialing the backup region", "backup_region", backup.Name)
+		closeBackup := s.dialRegion(ctx, backup, true)
+		for isFlapping := true; isFlapping; {
+			isFlapping = s.waitUntil(ctx.Done(), isRegionUp) && s.waitWithTimeout(ctx, backupStopDelay, isRegionDown)
+		}
+		closeBackup()
+	}
+	<-ctx.Done()
+}
+
+// dialRegion starts a link to each coordinator, and returns a function that closes them.
+func (s *streams) dialRegion(ctx context.Context, region *config.Region, isBackup bool) (closeLinks func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var links []*transport.Link
+	for _, coordinator := range region.Coordinators {
+		peer := transport.Peer{Name: coordinator.Name, Address: coordinator.Address}
+		links = append(links, s.endpoint.StartLink(ctx, peer, func(conn *transport.Conn) (transport.Handler, error) {
+			return s.accept(ctx, &stream{conn: conn, isBackup: isBackup})
+		}))
+	}
+	return func() {
+		cancel()
+		for _, link := range links {
+			<-link.Done()
+		}
+	}
+}
+
+func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler, error) {
+	if peer := opened.conn.Peer(); peer.Role != transport.RoleCoordinator {
+		return transport.Handler{}, fmt.Errorf("%s has role %s, expected %s", peer.Name, peer.Role, transport.RoleCoordinator)
+	}
+	// A random position spreads the sites' store calls over the coordinators.
+	s.update(func() { s.open = slices.Insert(s.open, rand.N(len(s.open)+1), opened) })
+	go s.attach(ctx, opened)
+	return transport.Handler{
+		OnMessage: func(kind transport.Kind, payload []byte) error {
+			if kind != wire.KindAsk {
+				return fmt.Errorf("unexpected message of kind %d", kind)
+			}
+			return s.onAsk(opened.conn, payload)
+		},
+		OnClose: func(error) {
+			s.update(func() { s.open = slices.DeleteFunc(s.open, func(other *stream) bool { return other == opened }) })
+		},
+	}, nil
+}
+
+// attach requests asks on a stream as soon as the site answers, and retries until it gets them.
+func (s *streams) attach(ctx context.Context, opened *stream) {
+	var request *wire.AttachRequest
+	var backoff retryBackoff
+	for s.waitUntil(opened.conn.Done(), func() bool { request = s.attachRequest; return request != nil }) {
+		callContext, cancel := context.WithTimeout(ctx, uploadTimeout)
+		registration, err := wire.Call[wire.Registration](callContext, opened.conn, wire.KindAttach, request)
+		cancel()
+		if opened.conn.Err() != nil {
+			return
+		}
+		s.update(func() {
+			opened.isAttached, s.attachErr = err == nil, err
+			if s.attachRequest == nil {
+				opened.conn.Close(nil)
+			}
+		})
+		if err != nil || registration.Incarnation != request.Incarnation || registration.EvidenceVersion != request.EvidenceVersion {
+			s.onMismatch()
+		}
+		if err == nil || !backoff.wait(opened.conn.Done()) {
+			return
+		}
+	}
+}
+
+// setAttachRequest sets what new streams attach with. Nil closes the attached
+// streams, so that coordinators do not wait for a site that will not answer.
+func (s *streams) setAttachRequest(request *wire.AttachRequest) {
+	s.update(func() {
+		s.attachRequest = request
+		for _, opened := range s.open {
+			if request == nil && opened.isAttached {
+				opened.conn.Close(nil)
+			}
+		}
+	})
+}
+
+// countStreams returns the numbers of open and attached streams, and the error of the last attach.
+func (s *streams) countStreams() (openCount, attachedCount int, attachErr error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, opened := range s.open {
+		if opened.isAttached {
+			attachedCount++
+		}
+	}
+	return len(s.open), attachedCount, s.attachErr
+}
+
+// callStore makes one store call. After an error the next call tries another stream first.
+func callStore[Result any](ctx context.Context, s *streams, timeout time.Duration, kind transport.Kind, request any) (Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var chosen *stream
+	if !s.waitUntil(ctx.Done(), func() bool {
+		if len(s.open) > 0 {
+			chosen = s.open[0]
+		}
+		return chosen != nil
+	}) {
+		return *new(Result), errNoCoordinator
+	}
+	result, err := wire.Call[Result](ctx, chosen.conn, kind, request)
+	if err != nil {
+		s.update(func() {
+			if len(s.open) > 0 && s.open[0] == chosen {
+				s.open = append(s.open[1:], chosen)
+			}
+		})
+		return result, fmt.Errorf("store call through %s: %w", chosen.conn.Peer().Name, err)
+	}
+	return result, nil
+}
+
+// retryBackoff is a jittered exponential delay. Its zero value starts at minRetryDelay.
+type retryBackoff struct{ delay time.Duration }
+
+func (b *retryBackoff) nextDelay() time.Duration {
+	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
+	return b.delay/2 + rand.N(b.delay/2)
+}
+
+// wait sleeps for the next delay, and returns false if done is closed first.
+func (b *retryBackoff) wait(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return false
+	case <-time.After(b.nextDelay()):
+		return true
+	}
+}
