@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/google/renameio/v2"
+	"tolvera.example/oncopool/internal/durable"
 )
 
 // MinFloor is the lowest number of patients that a site releases a packet for.
@@ -60,7 +60,7 @@ func (s *Site) CreateSecret() error {
 	}
 	secret := make([]byte, secretSize)
 	rand.Read(secret)
-	return renameio.WriteFile(s.SecretFile, secret, 0o600)
+	return durable.WriteFile(s.SecretFile, secret, 0o600)
 }
 
 // ReadSecret returns the content of SecretFile.

@@ -2,30 +2,91 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tolvera.example/oncopool/internal/authority"
 	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/transport"
 )
 
-const reloadInterval = 10 * time.Second
+// maintenanceInterval bounds how long a revoked peer stays connected.
+const maintenanceInterval = 5 * time.Second
 
-// maintainCredentials picks up credential files that were replaced on disk.
-func maintainCredentials(ctx context.Context, shared Runtime) {
-	ticker := time.NewTicker(reloadInterval)
+// maintainCredentials keeps the credentials and the shared files in
+// sharedFilesDir current, and disconnects revoked peers, until ctx is done.
+func maintainCredentials(ctx context.Context, shared Runtime, sharedFilesDir string) {
+	maintainer := &maintainer{Runtime: shared, sharedFilesDir: sharedFilesDir}
+	if address := shared.Network.AuthorityAddress; address != "" {
+		maintainer.client = authority.NewClient(address, shared.Endpoint.Dial, shared.Credentials)
+		defer maintainer.client.Close()
+		factory := promauto.With(shared.Metrics)
+		maintainer.lastContact = factory.NewGauge(prometheus.GaugeOpts{
+			Name: "oncopool_authority_last_contact_timestamp_seconds", Help: "When the node last fetched the revocation list.",
+		})
+		maintainer.restartNeeded = factory.NewGauge(prometheus.GaugeOpts{
+			Name: "oncopool_restart_needed", Help: "1 if the network's files changed after the node started.",
+		})
+	}
+	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	for {
-		closeRevokedConnections(shared)
+	for hasFailed := false; ; {
+		err := maintainer.refresh(ctx)
+		if err != nil && !hasFailed && ctx.Err() == nil {
+			shared.Logger.Warn("credentials are not being refreshed", "error", err)
+		}
+		hasFailed = err != nil
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		if err := shared.Credentials.Reload(); err != nil {
-			shared.Logger.Warn("credentials were not reloaded", "error", err)
+	}
+}
+
+type maintainer struct {
+	Runtime
+	sharedFilesDir string
+	// The remaining fields are nil in a network without an authority.
+	client        *authority.Client
+	lastContact   prometheus.Gauge
+	restartNeeded prometheus.Gauge
+}
+
+func (m *maintainer) refresh(ctx context.Context) error {
+	previous := m.Credentials.KeyPair().Leaf
+	reloadError := m.Credentials.Reload()
+	closeRevokedConnections(m.Runtime)
+	if m.client == nil {
+		return reloadError
+	}
+	if !m.Credentials.KeyPair().Leaf.Equal(previous) {
+		// The open connection presents the previous certificate.
+		m.client.Close()
+	}
+	changedNames, err := m.client.Update(ctx, m.sharedFilesDir)
+	// A list that could not be stored is still in force.
+	closeRevokedConnections(m.Runtime)
+	// Coordinators reload the token file by themselves.
+	if slices.ContainsFunc(changedNames, func(name string) bool { return name != authority.TokenFileName }) {
+		m.Logger.Warn("the network's files changed; restart the node to apply them", "files", changedNames)
+		m.restartNeeded.Set(1)
+	}
+	if err != nil {
+		return errors.Join(reloadError, err)
+	}
+	m.lastContact.SetToCurrentTime()
+	if time.Now().After(m.Credentials.GetRenewalTime()) {
+		if err = m.client.Renew(ctx); err == nil {
+			m.Logger.Info("certificate renewed", "expires_at", m.Credentials.KeyPair().Leaf.NotAfter)
 		}
 	}
+	return errors.Join(reloadError, err)
 }
 
 func closeRevokedConnections(shared Runtime) {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -86,7 +87,7 @@ func Run(ctx context.Context, options Options, runRole RoleFunc) error {
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	background.Go(func() { maintainCredentials(ctx, shared) })
+	background.Go(func() { maintainCredentials(ctx, shared, filepath.Dir(settings.NetworkFile)) })
 
 	shared.Logger.Info("starting", "version", GetVersion(), "pid", os.Getpid(), "has_faults", settings.Faults != nil)
 	if err := runRole(ctx, shared); err != nil {

@@ -20,8 +20,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -50,6 +49,8 @@ type Request struct {
 	// Hosts are the DNS names and IP addresses under which HTTPS clients reach the holder.
 	Hosts    []string
 	Lifetime time.Duration
+	// Renews is the certificate that the new one replaces, or nil.
+	Renews *x509.Certificate
 }
 
 // GenerateKey returns a new P-256 key, which browsers also accept.
@@ -100,6 +101,9 @@ func (a *Authority) Sign(request Request, publicKey crypto.PublicKey) (*x509.Cer
 		NotBefore: time.Now().Add(-clockSkew), NotAfter: time.Now().Add(request.Lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
+	if request.Renews != nil {
+		template.Subject.SerialNumber = GetEnrolmentID(request.Renews).String()
+	}
 	if identity.Role != transport.RoleSite && identity.Role != transport.RoleOperator {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{serverName}
@@ -127,13 +131,13 @@ func (a *Authority) IssueCredentials(directory string, request Request) (*x509.C
 	return certificate, WriteCredentials(directory, a.Certificate, certificate, key)
 }
 
-// SignRevocations returns a PEM revocation list. A node accepts it only if
-// number exceeds that of the list it holds.
-func (a *Authority) SignRevocations(number int64, serialNumbers []*big.Int) ([]byte, error) {
+// SignRevocations returns a PEM list that revokes enrolmentIDs. A node accepts
+// it only if number exceeds that of the list it holds.
+func (a *Authority) SignRevocations(number int64, enrolmentIDs []*big.Int) ([]byte, error) {
 	template := &x509.RevocationList{Number: big.NewInt(number), ThisUpdate: time.Now(), NextUpdate: a.Certificate.NotAfter}
-	for _, serialNumber := range serialNumbers {
+	for _, enrolmentID := range enrolmentIDs {
 		template.RevokedCertificateEntries = append(template.RevokedCertificateEntries,
-			x509.RevocationListEntry{SerialNumber: serialNumber, RevocationTime: template.ThisUpdate})
+			x509.RevocationListEntry{SerialNumber: enrolmentID, RevocationTime: template.ThisUpdate})
 	}
 	encoded, err := x509.CreateRevocationList(rand.Reader, template, a.Certificate, a.key)
 	return pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: encoded}), err
@@ -178,5 +182,5 @@ func writeKeyPair(path string, certificate *x509.Certificate, key crypto.Signer)
 		return err
 	}
 	data := append(EncodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...)
-	return renameio.WriteFile(path, data, 0o600)
+	return durable.WriteFile(path, data, 0o600)
 }

@@ -39,12 +39,17 @@ type Credentials struct {
 	updateMutex sync.Mutex
 }
 
-// WriteCredentials creates a credentials directory.
-func WriteCredentials(directory string, root, certificate *x509.Certificate, key crypto.Signer) error {
+// WriteRoot creates a credentials directory that holds only the root certificate.
+func WriteRoot(directory string, root *x509.Certificate) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(directory, CAFileName), EncodeCertificate(root), 0o644); err != nil {
+	return renameio.WriteFile(filepath.Join(directory, CAFileName), EncodeCertificate(root), 0o644)
+}
+
+// WriteCredentials creates a complete credentials directory.
+func WriteCredentials(directory string, root, certificate *x509.Certificate, key crypto.Signer) error {
+	if err := WriteRoot(directory, root); err != nil {
 		return err
 	}
 	return writeKeyPair(filepath.Join(directory, KeyPairFileName), certificate, key)
@@ -56,8 +61,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	credentials := &Credentials{directory: directory, root: root, roots: x509.NewCertPool()}
-	credentials.roots.AddCert(root)
+	credentials := &Credentials{directory: directory, root: root, roots: NewPool(root)}
 	credentials.revocations.Store(&revocationList{})
 	if err := credentials.Reload(); err != nil {
 		return nil, err
@@ -143,9 +147,22 @@ func (c *Credentials) ServerTLSConfig() *tls.Config {
 
 // ClientTLSConfig returns a configuration that accepts only the certificate of peerName.
 func (c *Credentials) ClientTLSConfig(peerName string) *tls.Config {
+	settings := NewClientTLSConfig(c.roots, peerName)
+	settings.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.KeyPair(), nil }
+	return settings
+}
+
+// NewPool returns a pool that holds only root.
+func NewPool(root *x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	pool.AddCert(root)
+	return pool
+}
+
+// NewClientTLSConfig is ClientTLSConfig for a client that has no certificate.
+func NewClientTLSConfig(roots *x509.CertPool, peerName string) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, RootCAs: c.roots, ServerName: serverName,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.KeyPair(), nil },
+		MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: serverName,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if name := state.PeerCertificates[0].Subject.CommonName; name != peerName {
 				return fmt.Errorf("the peer's certificate names %q; expected %q", name, peerName)

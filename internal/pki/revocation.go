@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/big"
 	"os"
 	"path/filepath"
 
@@ -16,13 +17,23 @@ import (
 var ErrRevoked = errors.New("certificate is revoked")
 
 type revocationList struct {
-	number        int64
-	serialNumbers map[string]bool
+	number       int64
+	enrolmentIDs map[string]bool
+}
+
+// GetEnrolmentID returns the serial number of the first certificate in a chain
+// of renewals, which the later ones carry in their subject. Revoking it revokes
+// the whole chain, also renewals that the authority has no record of.
+func GetEnrolmentID(certificate *x509.Certificate) *big.Int {
+	if id, isRenewal := new(big.Int).SetString(certificate.Subject.SerialNumber, 10); isRenewal {
+		return id
+	}
+	return certificate.SerialNumber
 }
 
 // CheckRevocation returns an error that wraps ErrRevoked for a revoked certificate.
 func (c *Credentials) CheckRevocation(certificate *x509.Certificate) error {
-	if c.revocations.Load().serialNumbers[certificate.SerialNumber.String()] {
+	if c.revocations.Load().enrolmentIDs[GetEnrolmentID(certificate).String()] {
 		return fmt.Errorf("%s: %w", certificate.Subject.CommonName, ErrRevoked)
 	}
 	return nil
@@ -73,9 +84,9 @@ func (c *Credentials) adoptRevocations(data []byte) (isNewer bool, err error) {
 	if parsed.Number == nil || parsed.Number.Int64() <= c.GetRevocationNumber() {
 		return false, nil
 	}
-	list := &revocationList{number: parsed.Number.Int64(), serialNumbers: map[string]bool{}}
+	list := &revocationList{number: parsed.Number.Int64(), enrolmentIDs: map[string]bool{}}
 	for _, entry := range parsed.RevokedCertificateEntries {
-		list.serialNumbers[entry.SerialNumber.String()] = true
+		list.enrolmentIDs[entry.SerialNumber.String()] = true
 	}
 	c.revocations.Store(list)
 	return true, nil

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"tolvera.example/oncopool/internal/testbed/localcluster"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+)
+
+func init() {
+	command := &cobra.Command{Use: "cluster", Short: "Run a whole network as local processes"}
+	command.AddCommand(newClusterUpCommand(), newClusterPlanCommand())
+	rootCommand.AddCommand(command)
+}
+
+func newClusterUpCommand() *cobra.Command {
+	var start localcluster.StartOptions
+	command := &cobra.Command{
+		Use:   "up --dir DIR (--cases CASES_DIR | --sites N --regions N)",
+		Short: "Create or resume a cluster, and run it until SIGINT or SIGTERM",
+		Long: "Starts one process per site, two coordinators per region and the store nodes, and writes DIR/cluster.json\n" +
+			"when every site is answering. On an existing DIR it resumes, and omitted flags keep their earlier values.",
+		Example: "  oncopool cluster up --dir /tmp/pool --sites 12 --regions 3 --max-cases 5000",
+		Args:    cobra.NoArgs,
+	}
+	flags := command.Flags()
+	options := addClusterFlags(command, &start.Directory)
+	flags.StringVar(&options.CasesDir, "cases", "", "`directory` that holds REGION/SITE.csv")
+	flags.StringVar(&start.Host, "host", "", "run only this host's share of a cluster from 'cluster plan'")
+	flags.DurationVar(&start.ReadyTimeout, "ready-timeout", 0, "how long to wait while no further node becomes ready (default 30s, or 5m with --host)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := applyStoredOptions(flags, start.Directory, options); err != nil {
+			return err
+		}
+		startedAt := time.Now()
+		cluster, err := startCluster(command, *options, start)
+		if cluster == nil {
+			return err
+		}
+		defer cluster.Stop()
+		output := command.OutOrStdout()
+		fmt.Fprintf(output, "Ready in %.1f s: %s/%s\n", time.Since(startedAt).Seconds(), start.Directory, manifest.FileName)
+		fmt.Fprintf(output, "Try: oncopool status --cluster %s\nPress Ctrl-C to stop.\n", start.Directory)
+		<-command.Context().Done()
+		fmt.Fprintln(output, "Stopping")
+		return nil
+	}
+	return command
+}
+
+func newClusterPlanCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "plan --dir DIR --hosts A,B,C --sites N --regions N",
+		Short: "Write the configuration of a synthetic cluster that spans several hosts",
+		Args:  cobra.NoArgs,
+	}
+	options := addClusterFlags(command, &directory)
+	hosts := command.Flags().StringSlice("hosts", nil, "names or IP addresses of the hosts")
+	basePort := command.Flags().Int("base-port", 10000, "first of the consecutive ports")
+	markRequired(command, "hosts", "sites", "regions")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		options.HasBudget = command.Flags().Changed("budget")
+		if err := localcluster.WritePlan(directory, *options, *hosts, *basePort); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Copy %s to each host and run there: oncopool cluster up --dir %[1]s --host HOST\n", directory)
+		return nil
+	}
+	return command
+}
+
+func addClusterFlags(command *cobra.Command, directory *string) *localcluster.Options {
+	options := localcluster.NewOptions()
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(directory, "dir", "", "`directory` of the cluster's configuration, data and logs")
+	markRequired(command, "dir")
+	flags.IntVar(&options.SiteCount, "sites", 0, "number of synthetic sites")
+	flags.IntVar(&options.RegionCount, "regions", 0, "number of regions of the synthetic sites")
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the synthetic cases and of --offline-share")
+	flags.IntVar(&options.MaxCaseCount, "max-cases", 0, "patients at the largest synthetic site (default 200000)")
+	flags.IntVar(&options.StoreCount, "stores", options.StoreCount, "number of store nodes: 3 or 5")
+	flags.StringVar(&options.StoreEngine, "store-engine", options.StoreEngine, "raft or paxos")
+	addDefinitionFlags(flags, &options.TherapiesFile, &options.OncoTreeFile, &options.GeneAliasesFile)
+	flags.Int64Var(&options.Budget, "budget", 0, "every site's disclosure limit in `points` (default 25 per patient)")
+	flags.Float64Var(&options.StallProbability, "stall-probability", 0, "probability that a site's reply is delayed")
+	flags.DurationVar(&options.StallDuration, "stall-duration", options.StallDuration, "delay of a stalled reply")
+	flags.DurationVar(&options.MaxRegionRTT, "max-region-rtt", 0, "round trip between the most distant regions")
+	flags.Float64Var(&options.OfflineShare, "offline-share", 0, "share of sites that are stopped after they register")
+	flags.IntVar(&options.SiteProcs, "site-procs", options.SiteProcs, "GOMAXPROCS of each site; 0 uses every core")
+	flags.IntVar(&options.CoordinatorProcs, "coordinator-procs", options.CoordinatorProcs, "GOMAXPROCS of each coordinator")
+	flags.IntVar(&options.StoreProcs, "store-procs", options.StoreProcs, "GOMAXPROCS of each store node")
+	return &options
+}
+
+func addDefinitionFlags(flags *pflag.FlagSet, therapiesFile, oncoTreeFile, geneAliasesFile *string) {
+	flags.StringVar(therapiesFile, "therapies", "", "`file` with one therapy per line, followed by its target genes")
+	flags.StringVar(oncoTreeFile, "oncotree", "", "OncoTree JSON `file` that replaces the built-in cancer types")
+	flags.StringVar(geneAliasesFile, "gene-aliases", "", "CSV `file` of genes and their aliases")
+}
+
+// applyStoredOptions replaces the default of each omitted flag with the value
+// that the cluster in directory last ran with.
+func applyStoredOptions(flags *pflag.FlagSet, directory string, options *localcluster.Options) error {
+	stored, err := localcluster.ReadOptions(directory)
+	if err != nil {
+		return err
+	}
+	if stored != nil {
+		given := map[string]string{}
+		flags.Visit(func(flag *pflag.Flag) { given[flag.Name] = flag.Value.String() })
+		*options = *stored
+		for name, value := range given {
+			if err := flags.Set(name, value); err != nil {
+				return err
+			}
+		}
+	}
+	options.HasBudget = options.HasBudget || flags.Changed("budget")
+	return nil
+}
+
+// startCluster returns no cluster and no error if a signal interrupts the start.
+func startCluster(command *cobra.Command, options localcluster.Options, start localcluster.StartOptions) (*localcluster.Cluster, error) {
+	var err error
+	if start.Executable, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	start.Progress = command.ErrOrStderr()
+	cluster, err := localcluster.Start(command.Context(), options, start)
+	if command.Context().Err() != nil {
+		err = nil
+	}
+	return cluster, err
+}

@@ -1,0 +1,167 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/internal/authority"
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+var networkCommand = &cobra.Command{Use: "network", Short: "Create a network, and admit or revoke its nodes"}
+
+func init() {
+	networkCommand.AddCommand(
+		newNetworkInitCommand(), newNetworkServeCommand(),
+		newNetworkAddCommand(transport.RoleStore), newNetworkAddCommand(transport.RoleCoordinator), newNetworkAddCommand(transport.RoleSite),
+		newNetworkInviteCommand(), newNetworkListCommand(), newNetworkRevokeCommand())
+	rootCommand.AddCommand(networkCommand)
+}
+
+func addAuthorityDirFlag(command *cobra.Command) *string {
+	path := command.Flags().String("dir", "", "the authority's `directory`")
+	markRequired(command, "dir")
+	return path
+}
+
+// setAuthorityAction makes command open the directory in --dir and call run.
+func setAuthorityAction(command *cobra.Command, run func(directory *authority.Directory, arguments []string) error) *cobra.Command {
+	path := addAuthorityDirFlag(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		directory, err := authority.Open(*path)
+		if err != nil {
+			return err
+		}
+		return run(directory, arguments)
+	}
+	return command
+}
+
+func newNetworkInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "init NAME --dir DIR --authority HOST:PORT", Short: "Create a network's root key and shared files", Args: cobra.ExactArgs(1),
+	}
+	var network config.Network
+	path, flags := addAuthorityDirFlag(command), command.Flags()
+	flags.StringVar(&network.AuthorityAddress, "authority", "", "`HOST:PORT` under which nodes reach 'network serve'")
+	flags.StringVar(&network.StoreEngine, "store-engine", config.DefaultStoreEngine, "raft or paxos")
+	addDefinitionFlags(flags, &network.TherapiesFile, &network.OncoTreeFile, &network.GeneAliasesFile)
+	lifetime := flags.Duration("certificate-lifetime", authority.DefaultCertificateLifetime, "validity of node certificates")
+	markRequired(command, "authority")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		network.Name = arguments[0]
+		if err := authority.Create(*path, network, *lifetime); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Created network %s in %s. Back up this directory: it holds the root key.\n"+
+			"Next: add 3 or 5 store nodes and the coordinators, then run `oncopool network serve --dir %[2]s`.\n", network.Name, *path)
+		return nil
+	}
+	return command
+}
+
+func newNetworkServeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "serve --dir DIR", Short: "Serve enrolments, certificate renewals and revocations", Args: cobra.NoArgs}
+	address := command.Flags().String("listen", "", "`HOST:PORT` to listen on (default the port of the authority address, on every interface)")
+	return setAuthorityAction(command, func(directory *authority.Directory, _ []string) error {
+		if *address == "" {
+			network, err := config.LoadNetwork(directory.GetNetworkFile())
+			if err != nil {
+				return err
+			}
+			_, port, _ := net.SplitHostPort(network.AuthorityAddress)
+			*address = net.JoinHostPort("", port)
+		}
+		listener, err := net.Listen("tcp", *address)
+		if err != nil {
+			return err
+		}
+		return directory.Serve(command.Context(), listener, slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("role", "authority"))
+	})
+}
+
+func newNetworkAddCommand(role transport.Role) *cobra.Command {
+	command := &cobra.Command{
+		Use:   fmt.Sprintf("add-%s NAME --dir DIR --region REGION", role),
+		Short: fmt.Sprintf("Admit a %s and print its single-use enrolment token", role), Args: cobra.ExactArgs(1),
+	}
+	added, flags := authority.NewMember{Identity: transport.Identity{Role: role}}, command.Flags()
+	flags.StringVar(&added.Region, "region", "", "the node's region")
+	markRequired(command, "region")
+	if role != transport.RoleSite {
+		flags.StringVar(&added.Address, "address", "", "`HOST:PORT` under which other nodes reach the node")
+		markRequired(command, "address")
+	}
+	if role == transport.RoleCoordinator {
+		flags.StringVar(&added.APIURL, "api-url", "", "https://HOST:PORT under which clinicians reach the API")
+		flags.StringVar(&added.BackupRegion, "backup-region", "", "region that serves this region's sites while its coordinators are down")
+		markRequired(command, "api-url")
+	}
+	lifetime := flags.Duration("valid-for", authority.DefaultTokenLifetime, "validity of the token")
+	return setAuthorityAction(command, func(directory *authority.Directory, arguments []string) error {
+		added.Name = arguments[0]
+		token, err := directory.AddMember(added, *lifetime)
+		if err != nil {
+			return err
+		}
+		return printEnrolmentToken(command, added.Name, token)
+	})
+}
+
+func newNetworkInviteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "invite NAME --dir DIR", Short: "Print a new token for a node that lost its key or whose token expired", Args: cobra.ExactArgs(1),
+		Long: "Prints a new single-use token. When it is used, the node's earlier certificates are revoked.",
+	}
+	lifetime := command.Flags().Duration("valid-for", authority.DefaultTokenLifetime, "validity of the token")
+	return setAuthorityAction(command, func(directory *authority.Directory, arguments []string) error {
+		token, err := directory.Invite(arguments[0], *lifetime)
+		if err != nil {
+			return err
+		}
+		return printEnrolmentToken(command, arguments[0], token)
+	})
+}
+
+func printEnrolmentToken(command *cobra.Command, name string, token []byte) error {
+	fmt.Fprintf(command.ErrOrStderr(), "Send the token to the host of %s over a private channel, and run `oncopool enrol` there.\n", name)
+	_, err := command.OutOrStdout().Write(token)
+	return err
+}
+
+func newNetworkListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list --dir DIR", Short: "List the admitted nodes and the state of their credentials", Args: cobra.NoArgs}
+	return setAuthorityAction(command, func(directory *authority.Directory, _ []string) error {
+		members, err := directory.ListMembers()
+		if err != nil {
+			return err
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tROLE\tREGION\tSTATE")
+		for _, member := range members {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", member.Name, member.Role, member.Region, member.DescribeState())
+		}
+		return table.Flush()
+	})
+}
+
+func newNetworkRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "revoke NAME --dir DIR", Short: "Revoke a node's certificates and token", Args: cobra.ExactArgs(1),
+		Long: "Every node that reaches the authority disconnects the revoked node within seconds.\n" +
+			"A revoked site stays on the roster, as missing, until `network remove`.",
+	}
+	return setAuthorityAction(command, func(directory *authority.Directory, arguments []string) error {
+		if err := directory.Revoke(arguments[0]); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Revoked %s. This takes effect through `oncopool network serve`, which must be running.\n", arguments[0])
+		return nil
+	})
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/node"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use: "test-connection --config FILE", Short: "Check that the site reaches its coordinators and the authority", Args: cobra.NoArgs,
+	}
+	configFile := addConfigFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings, err := config.LoadSite(*configFile)
+		if err != nil {
+			return err
+		}
+		results, err := node.CheckSiteConnectivity(command.Context(), &settings.Node)
+		if err != nil {
+			return err
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "PEER\tPURPOSE\tADDRESS\tRESULT")
+		failureCount := 0
+		for _, result := range results {
+			outcome := fmt.Sprintf("ok, %d ms", result.Duration.Milliseconds())
+			if result.Err != nil {
+				outcome = "FAILED: " + result.Err.Error()
+				failureCount++
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", result.Name, result.Purpose, result.Address, outcome)
+		}
+		if err := table.Flush(); err != nil || failureCount == 0 {
+			return err
+		}
+		return fmt.Errorf("%d of %d connections failed; the site needs outbound TCP to each address, or proxy_url in %s", failureCount, len(results), *configFile)
+	}
+	siteCommand.AddCommand(command)
+}

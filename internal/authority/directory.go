@@ -1,0 +1,180 @@
+// Package authority admits nodes to a network. It keeps the root key and the
+// list of members, redeems single-use tokens, renews certificates, and hands
+// out the revocation list and the shared files. It is not on the query path.
+package authority
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/big"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/durable"
+	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+// Names in an authority directory.
+const (
+	// OperatorDirName holds credentials with the operator role.
+	OperatorDirName = "operator"
+	// TokenFileName holds the hashes of API tokens. Coordinators receive a copy.
+	TokenFileName = "tokens.json"
+
+	rootKeyFileName  = "root.pem"
+	registryFileName = "members.json"
+	lockFileName     = "members.lock"
+)
+
+const (
+	registryFormatVersion = 1
+	// serviceName is the name in the service's certificate.
+	serviceName = "authority"
+	// DefaultCertificateLifetime lets a node stay offline for 60 days, since it
+	// renews after a third of the lifetime.
+	DefaultCertificateLifetime = 90 * 24 * time.Hour
+	minCertificateLifetime     = 30 * time.Second
+)
+
+// Directory is an authority's files. Several processes can use it at once.
+type Directory struct {
+	path string
+	root *pki.Authority
+}
+
+// registry is the content of members.json.
+type registry struct {
+	Version             int             `json:"version"`
+	CertificateLifetime config.Duration `json:"certificate_lifetime"`
+	// RevocationNumber grows with each change of RevokedIDs.
+	RevocationNumber int64              `json:"revocation_number"`
+	RevokedIDs       []*big.Int         `json:"revoked_enrolment_ids"`
+	Members          map[string]*Member `json:"members"`
+}
+
+// Create sets up the authority of a new network in path. network needs no
+// regions or store nodes yet; its definition files are copied.
+func Create(path string, network config.Network, certificateLifetime time.Duration) error {
+	network.Version = config.FormatVersion
+	if err := network.Validate(); err != nil {
+		return err
+	}
+	if network.AuthorityAddress == "" {
+		return errors.New("authority_address is required")
+	}
+	if certificateLifetime < minCertificateLifetime || certificateLifetime > pki.AuthorityLifetime {
+		return fmt.Errorf("certificate lifetime %v must be between %v and %v", certificateLifetime, minCertificateLifetime, pki.AuthorityLifetime)
+	}
+	if _, err := os.Stat(filepath.Join(path, rootKeyFileName)); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("%s already holds a network's root key", path), err)
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	if err := network.CopyDefinitionFiles(path); err != nil {
+		return err
+	}
+	network.UseCopiedDefinitionFiles()
+	root, err := pki.NewAuthority(network.Name)
+	if err != nil {
+		return err
+	}
+	// The operator's key lies beside the root key, so a shorter lifetime would protect nothing.
+	operator := transport.Identity{Role: transport.RoleOperator, Name: OperatorDirName, Region: network.Name}
+	_, issueError := root.IssueCredentials(filepath.Join(path, OperatorDirName), pki.Request{Identity: operator, Lifetime: pki.AuthorityLifetime})
+	directory := &Directory{path: path}
+	err = errors.Join(
+		issueError,
+		renameio.WriteFile(filepath.Join(path, pki.CAFileName), pki.EncodeCertificate(root.Certificate), 0o644),
+		config.WriteFile(directory.GetNetworkFile(), &network),
+		directory.writeRegistry(&registry{
+			Version: registryFormatVersion, CertificateLifetime: config.Duration(certificateLifetime),
+			RevocationNumber: time.Now().UnixMilli(), Members: map[string]*Member{},
+		}))
+	if err != nil {
+		return err
+	}
+	return root.WriteFile(filepath.Join(path, rootKeyFileName))
+}
+
+// Open loads the authority that Create set up in path.
+func Open(path string) (*Directory, error) {
+	root, err := pki.LoadAuthority(filepath.Join(path, rootKeyFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no network; create one with `oncopool network init`", path)
+	}
+	return &Directory{path: path, root: root}, err
+}
+
+// GetNetworkFile returns the path of the network file.
+func (d *Directory) GetNetworkFile() string { return filepath.Join(d.path, config.NetworkFileName) }
+
+// GetOperatorDir returns the path of the operator's credentials.
+func (d *Directory) GetOperatorDir() string { return filepath.Join(d.path, OperatorDirName) }
+
+func (d *Directory) readRegistry() (*registry, error) {
+	path := filepath.Join(d.path, registryFileName)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	state := &registry{}
+	if err := json.Unmarshal(data, state); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if state.Version != registryFormatVersion {
+		return nil, fmt.Errorf("%s: version is %d; this program reads version %d", path, state.Version, registryFormatVersion)
+	}
+	return state, nil
+}
+
+// writeRegistry returns after the rename is durable, so that a power loss
+// neither revives a token nor forgets a certificate.
+func (d *Directory) writeRegistry(state *registry) error {
+	data, err := json.MarshalIndent(state, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(d.path, registryFileName), data, 0o600)
+}
+
+// updateRegistry stores the changes that change makes, unless it fails.
+func (d *Directory) updateRegistry(change func(*registry) error) error {
+	lock := flock.New(filepath.Join(d.path, lockFileName))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	state, err := d.readRegistry()
+	if err != nil {
+		return err
+	}
+	if err := change(state); err != nil {
+		return err
+	}
+	return d.writeRegistry(state)
+}
+
+// editNetwork rewrites the network file. The caller holds the registry's lock.
+func (d *Directory) editNetwork(change func(*config.Network) error) error {
+	network, err := config.LoadNetwork(d.GetNetworkFile())
+	if err != nil {
+		return err
+	}
+	if err := change(network); err != nil {
+		return err
+	}
+	if err := network.CopyDefinitionFiles(d.path); err != nil {
+		return err
+	}
+	network.UseCopiedDefinitionFiles()
+	return config.WriteFile(d.GetNetworkFile(), network)
+}

@@ -1,0 +1,125 @@
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/internal/durable"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+// launch initializes the new nodes, starts all nodes, waits for them and writes the manifest.
+func (c *Cluster) launch(ctx context.Context) error {
+	c.Manifest.Tokens = c.plan.Tokens
+	c.isResume = !slices.ContainsFunc(c.processes, func(p *process) bool { return !p.isInitialized() })
+	stores, coordinators, sites := c.listProcesses(manifest.RoleStore), c.listProcesses(manifest.RoleCoordinator), c.listProcesses(manifest.RoleSite)
+	c.report("Starting %d store nodes, %d coordinators and %d sites in %s", len(stores), len(coordinators), len(sites), c.directory)
+
+	err := startProcesses(ctx, stores, func(ctx context.Context, p *process) error { return p.runSubcommand(ctx, "init") })
+	if err != nil {
+		return err
+	}
+	if err := startProcesses(ctx, coordinators, func(context.Context, *process) error { return nil }); err != nil {
+		return err
+	}
+	if err := c.startSites(ctx, sites); err != nil {
+		return err
+	}
+	if err := c.waitUntilReady(ctx, c.processes, probeReadiness); err != nil {
+		return err
+	}
+
+	offlineSites := slices.DeleteFunc(sites, func(p *process) bool { return !p.Offline })
+	stopProcesses(offlineSites)
+	for _, p := range offlineSites {
+		p.PID = 0
+	}
+	return c.Manifest.Write(c.directory)
+}
+
+func (c *Cluster) startSites(ctx context.Context, sites []*process) error {
+	newSites := slices.DeleteFunc(slices.Clone(sites), (*process).isInitialized)
+	if len(newSites) > 0 && c.Manifest.Synthetic != nil {
+		startedAt := time.Now()
+		if err := c.writeSyntheticCases(newSites); err != nil {
+			return err
+		}
+		c.report("Generated the cases of %d sites in %.1f s", len(newSites), time.Since(startedAt).Seconds())
+	}
+	// Starting with the largest imports keeps every core busy until the end.
+	sizes := map[*process]int64{}
+	for _, p := range newSites {
+		if info, err := os.Stat(p.caseFile); err == nil {
+			sizes[p] = info.Size()
+		}
+	}
+	slices.SortStableFunc(sites, func(a, b *process) int { return cmp.Compare(sizes[b], sizes[a]) })
+	startedAt := time.Now()
+	err := startProcesses(ctx, sites, func(ctx context.Context, p *process) error { return p.runSubcommand(ctx, "import", p.caseFile) })
+	if err == nil && len(newSites) > 0 {
+		c.report("Imported %d sites in %.1f s", len(newSites), time.Since(startedAt).Seconds())
+	}
+	return err
+}
+
+func (c *Cluster) writeSyntheticCases(sites []*process) error {
+	network, err := newSyntheticNetwork(c.plan.Options.Topology)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, p := range sites {
+		names = append(names, p.Name)
+	}
+	selected, err := network.SelectSites(names)
+	if err != nil {
+		return err
+	}
+	return synth.WriteCaseFiles(c.Manifest.CasesDir, selected, 0)
+}
+
+// startProcesses starts each process, after initialize if the node has never run.
+func startProcesses(ctx context.Context, processes []*process, initialize func(context.Context, *process) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, p := range processes {
+		group.Go(func() error {
+			if err := groupContext.Err(); err != nil {
+				return err
+			}
+			if !p.isInitialized() {
+				// The node has never run, so any data is from an interrupted initialization.
+				if err := os.RemoveAll(p.DataDir); err != nil {
+					return err
+				}
+				if err := initialize(groupContext, p); err != nil {
+					return err
+				}
+				// If a power loss removed the marker, the next run would delete the node's data.
+				if err := durable.WriteFile(p.getMarkerPath(), nil, 0o600); err != nil {
+					return err
+				}
+			}
+			return p.start()
+		})
+	}
+	err := group.Wait()
+	return cmp.Or(ctx.Err(), err)
+}
+
+func (p *process) getMarkerPath() string {
+	return filepath.Join(filepath.Dir(p.ConfigFile), initializedFileName)
+}
+
+func (p *process) isInitialized() bool {
+	_, err := os.Stat(p.getMarkerPath())
+	return !os.IsNotExist(err)
+}

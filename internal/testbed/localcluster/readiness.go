@@ -1,0 +1,73 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/internal/node"
+)
+
+const maxConcurrentProbes = 16
+
+// probeFunc returns nil once a node has reached the awaited state.
+type probeFunc func(ctx context.Context, client *http.Client, p *process) error
+
+func probeReadiness(ctx context.Context, client *http.Client, p *process) error {
+	return node.ProbeReadiness(ctx, client, p.AdminURL)
+}
+
+// waitUntilReady probes processes until each has passed or failed. A node fails when
+// it exits, when it needs an operator, or when no node has passed for readyTimeout.
+// On a resume failed nodes are recorded in the manifest; otherwise the first is an error.
+func (c *Cluster) waitUntilReady(ctx context.Context, processes []*process, probe probeFunc) error {
+	client := &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+	pending := slices.Clone(processes)
+	for lastProgress := time.Now(); len(pending) > 0; {
+		causes := make([]error, len(pending))
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentProbes)
+		for index, p := range pending {
+			group.Go(func() error { causes[index] = probe(ctx, client, p); return nil })
+		}
+		_ = group.Wait()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if slices.Contains(causes, nil) {
+			lastProgress = time.Now()
+		}
+		var remaining []*process
+		for index, p := range pending {
+			cause := causes[index]
+			switch {
+			case p.hasExited():
+				cause = p.addLogTail(fmt.Errorf("the process ended (%v)", p.exitError)) //nolint:errorlint // exitError can be nil.
+			case cause == nil:
+				continue
+			case errors.Is(cause, node.ErrNeedsOperator):
+				cause = fmt.Errorf("%s: %w", p.Name, cause)
+			case time.Since(lastProgress) > c.readyTimeout:
+				cause = p.addLogTail(fmt.Errorf("not ready after %v without progress: %w", c.readyTimeout, cause))
+			default:
+				remaining = append(remaining, p)
+				continue
+			}
+			if !c.isResume {
+				return cause
+			}
+			c.Manifest.Unrecovered = append(c.Manifest.Unrecovered, p.Name)
+			c.report("Did not recover: %v", cause)
+		}
+		if pending = remaining; len(pending) > 0 {
+			// A longer list is probed less often, which bounds the cost of polling.
+			time.Sleep(pollInterval + time.Duration(len(pending))*time.Millisecond)
+		}
+	}
+	return nil
+}
