@@ -1,0 +1,78 @@
+package raftstore
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/kv/kvtest"
+)
+
+const benchmarkRoundTrip = 80 * time.Millisecond
+
+// startDistantCluster starts 5 nodes and 8 clients, all 80 ms from each other.
+func startDistantCluster(b *testing.B) (*testCluster, []kv.Client) {
+	c := newCluster(b, 5)
+	c.roundTrip = benchmarkRoundTrip
+	c.start(c.nodes...)
+	var clients []kv.Client
+	for range 8 {
+		clients = append(clients, c.newClient())
+	}
+	c.awaitReady(c.nodes...)
+	for _, client := range clients {
+		c.put(client, "warm-up")
+		_, err := client.SyncDirectory(b.Context())
+		c.check(err)
+	}
+	return c, clients
+}
+
+func readProcessCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkWrites reports the CPU of all nodes and clients. Run it with -benchtime 1x.
+func BenchmarkWrites(b *testing.B) {
+	for _, newPercent := range []int{10, 100} {
+		for _, rate := range []int{200, 1000, 2500, 5000, 10000} {
+			b.Run(fmt.Sprintf("new=%d/rate=%d", newPercent, rate), func(b *testing.B) {
+				_, clients := startDistantCluster(b)
+				load := kvtest.Load{WritesPerSecond: rate, Duration: 10 * time.Second, GatherDelay: 100 * time.Millisecond, NewValueShare: float64(newPercent) / 100}
+				cpuBefore := readProcessCPU()
+				load.Run(b, clients)
+				b.ReportMetric((readProcessCPU()-cpuBefore).Seconds()*1000/load.Duration.Seconds()/float64(rate), "cpu-ms/write")
+			})
+		}
+	}
+}
+
+// BenchmarkFailover harms one node after 2 s of load. Run it with -benchtime 1x.
+func BenchmarkFailover(b *testing.B) {
+	for _, victim := range []string{"leader", "follower"} {
+		for _, action := range []string{"stop", "pause"} {
+			b.Run(action+"-"+victim, func(b *testing.B) {
+				c, clients := startDistantCluster(b)
+				node, followers := c.awaitLeader()
+				if victim == "follower" {
+					node = followers[0]
+				}
+				harmed := make(chan error)
+				time.AfterFunc(2*time.Second, func() {
+					defer close(harmed)
+					if action == "stop" {
+						harmed <- node.stop()
+					} else {
+						c.isolate(node)
+					}
+				})
+				kvtest.Load{WritesPerSecond: 200, Duration: 10 * time.Second, GatherDelay: 100 * time.Millisecond, NewValueShare: 1}.Run(b, clients)
+				c.check(<-harmed)
+			})
+		}
+	}
+}
