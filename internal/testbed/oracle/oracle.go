@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -23,8 +24,12 @@ type Counts struct {
 }
 
 // Equal reports whether every count is the same.
-func (c Counts) Equal(other Counts) bool {
+func (c *Counts) Equal(other Counts) bool {
 	return c.PatientCount == other.PatientCount && slices.Equal(c.Responders, other.Responders) && slices.Equal(c.NonResponders, other.NonResponders)
+}
+
+func (c *Counts) String() string {
+	return fmt.Sprintf("{%d patients, responders %v, non-responders %v}", c.PatientCount, c.Responders, c.NonResponders)
 }
 
 // criterion is one condition of a profile. Exactly one field is set.
@@ -188,6 +193,9 @@ func (c *Cases) parseField(column int, text string) (parsedField, error) {
 	c.parsedFields[column][text] = parsed
 	return parsed, err
 }
+
+// ListPatientIDs returns every distinct patient_id, in no order.
+func (c *Cases) ListPatientIDs() []string { return slices.Collect(maps.Keys(c.patientIndexes)) }
 
 // Count returns the counts for a canonical profile over every patient except omittedPatientIDs.
 // Its slices are nil when no patient matches.

@@ -1,0 +1,65 @@
+package fault
+
+import (
+	"fmt"
+	"os"
+	"sync"
+
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+// ReleaseTrace records each distinct packet that reaches a coordinator, also the
+// late and the unsaved ones, so that a test can count budget without the sites'
+// ledgers. A line is "SITE RELEASE_ID PATIENT_COUNT".
+type ReleaseTrace struct {
+	therapyCount int
+
+	mutex  sync.Mutex
+	file   *os.File
+	isSeen map[evidence.ReleaseID]bool
+}
+
+// OpenReleaseTrace appends to the file at path.
+func OpenReleaseTrace(path string, therapyCount int) (*ReleaseTrace, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	return &ReleaseTrace{therapyCount: therapyCount, file: file, isSeen: map[evidence.ReleaseID]bool{}}, err
+}
+
+// Close closes the file.
+func (t *ReleaseTrace) Close() error { return t.file.Close() }
+
+// WrapHandler returns handler with each packet of site recorded before it is handled.
+// A nil trace returns handler unchanged.
+func (t *ReleaseTrace) WrapHandler(site string, handler transport.Handler) transport.Handler {
+	if t == nil {
+		return handler
+	}
+	onMessage := handler.OnMessage
+	handler.OnMessage = func(kind transport.Kind, payload []byte) error {
+		if _, encoded, err := wire.SplitReply(payload); kind == wire.KindReply && err == nil {
+			if reply, err := evidence.ParseReply(encoded, t.therapyCount); err == nil && reply.State == evidence.Included {
+				if err := t.recordPacket(site, &reply.Packet); err != nil {
+					return err
+				}
+			}
+		}
+		return onMessage(kind, payload)
+	}
+	return handler
+}
+
+// recordPacket writes without a buffer, so that a killed coordinator loses no line.
+func (t *ReleaseTrace) recordPacket(site string, packet *evidence.Packet) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isSeen[packet.ReleaseID] {
+		return nil
+	}
+	if _, err := fmt.Fprintf(t.file, "%s %x %d\n", site, packet.ReleaseID[:], packet.PatientCount); err != nil {
+		return fmt.Errorf("release trace: %w", err)
+	}
+	t.isSeen[packet.ReleaseID] = true
+	return nil
+}

@@ -1,0 +1,128 @@
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"math"
+	"slices"
+
+	"tolvera.example/oncopool/internal/testbed/oracle"
+)
+
+// The documented limits, repeated here so that a change in the product fails the check.
+const (
+	requiredSiteCoverage     = 0.8
+	requiredEvidenceCoverage = 0.9
+	packetFloor              = 3
+	minRankedPatientCount    = 5
+	minRankedSiteCount       = 2
+	minContributingSiteCount = 3
+)
+
+// checkAnswer checks what the answer document shows by itself.
+func checkAnswer(answer *Answer, truth *Truth, violations *Violations) {
+	id := answer.QueryID
+	listCounts := make(map[string]int, len(answer.Included)+len(answer.Abstained))
+	for _, included := range answer.Included {
+		listCounts[included.Site]++
+	}
+	for _, site := range answer.Abstained {
+		listCounts[site]++
+	}
+	for _, absent := range slices.Concat(answer.Refused, answer.Missing) {
+		listCounts[absent.Site]++
+		if absent.Reason == "invalid_reply" {
+			violations.Addf(PromiseCountedOnce, id, "site %s sent an invalid reply", absent.Site)
+		}
+	}
+	for site, count := range listCounts {
+		if count > 1 {
+			violations.Addf(PromiseCountedOnce, id, "site %s is listed %d times", site, count)
+		}
+	}
+	if truth != nil {
+		checkRoster(answer, listCounts, truth, violations)
+	}
+
+	siteCoverage := float64(len(answer.Included)+len(answer.Abstained)) / float64(max(len(listCounts), 1))
+	if math.Abs(siteCoverage-answer.Coverage.Site) > 1e-6 {
+		violations.Addf(PromiseCoverage, id, "coverage.site is %v, but the site lists give %v", answer.Coverage.Site, siteCoverage)
+	}
+	if !answer.IsSuggestion() {
+		if answer.Status != statusEscalation || answer.Message != escalationMessage || len(answer.Ranking) > 0 || len(answer.Reasons) == 0 {
+			violations.Addf(PromiseCoverage, id, "malformed escalation: status %q, message %q, %d ranked therapies, reasons %v",
+				answer.Status, answer.Message, len(answer.Ranking), answer.Reasons)
+		}
+		return
+	}
+	if siteCoverage < requiredSiteCoverage || answer.Coverage.Evidence < requiredEvidenceCoverage ||
+		len(answer.Included) < minContributingSiteCount || len(answer.Ranking) == 0 {
+		violations.Addf(PromiseCoverage, id, "suggestion with site coverage %v, evidence coverage %v, %d included sites and %d ranked therapies",
+			siteCoverage, answer.Coverage.Evidence, len(answer.Included), len(answer.Ranking))
+	}
+	for _, ranked := range answer.Ranking {
+		if ranked.PatientCount < minRankedPatientCount || ranked.SiteCount < minRankedSiteCount {
+			violations.Addf(PromiseDisclosure, id, "%s is ranked on %d patients at %d sites", ranked.Therapy, ranked.PatientCount, ranked.SiteCount)
+		}
+	}
+}
+
+// checkRoster compares the answer's site lists with the case files.
+func checkRoster(answer *Answer, listCounts map[string]int, truth *Truth, violations *Violations) {
+	id, expected := answer.QueryID, truth.profiles[answer.Profile.Key()]
+	for site := range truth.siteIndexes {
+		if listCounts[site] == 0 {
+			violations.Addf(PromiseCoverage, id, "enrolled site %s is in no list", site)
+		}
+	}
+	if len(listCounts) > len(truth.siteIndexes) {
+		violations.Addf(PromiseCountedOnce, id, "%d sites are listed, but %d are enrolled", len(listCounts), len(truth.siteIndexes))
+	}
+	for _, site := range answer.Abstained {
+		if !slices.Contains(truth.getVersions(expected, site), nil) {
+			violations.Addf(PromiseCountedOnce, id, "site %s abstained, but its cases match %s", site, answer.Profile.Key())
+		}
+	}
+	for _, missing := range answer.Missing {
+		if !missing.MayHoldCases && !slices.Contains(truth.getVersions(expected, missing.Site), nil) {
+			violations.Addf(PromiseCoverage, id, "missing site %s has may_hold_cases false, but its cases match %s", missing.Site, answer.Profile.Key())
+		}
+	}
+}
+
+// checkPackets compares the packets with the answer and with the case files.
+func checkPackets(answer *Answer, document *PacketsDocument, packetsJSON []byte, truth *Truth, violations *Violations) {
+	id := answer.QueryID
+	if digest := sha256.Sum256(packetsJSON); hex.EncodeToString(digest[:]) != answer.PacketsSHA256 || document.QueryID != id {
+		violations.Addf(PromiseSaved, id, "the packets of query %q have digest %x, but the answer has %s", document.QueryID, digest, answer.PacketsSHA256)
+	}
+	if len(document.Packets) != len(answer.Included) {
+		violations.Addf(PromiseCountedOnce, id, "%d packets for %d included sites", len(document.Packets), len(answer.Included))
+		return
+	}
+	var expected *profileTruth
+	if truth != nil {
+		expected = truth.profiles[answer.Profile.Key()]
+	}
+	for index, packet := range document.Packets {
+		if included := answer.Included[index]; packet.Site != included.Site || packet.EvidenceVersion != included.EvidenceVersion {
+			violations.Addf(PromiseCountedOnce, id, "packet %d is from %s version %d, but the answer lists %s version %d",
+				index, packet.Site, packet.EvidenceVersion, included.Site, included.EvidenceVersion)
+		}
+		if packet.PatientCount < packetFloor {
+			violations.Addf(PromiseDisclosure, id, "the packet of %s has %d patients", packet.Site, packet.PatientCount)
+		}
+		if expected == nil {
+			continue
+		}
+		// A packet keeps the number of the version that its newest course came with,
+		// so any version from that one on can have served it.
+		versions := truth.getVersions(expected, packet.Site)
+		versions = versions[min(packet.EvidenceVersion-1, uint64(len(versions))):]
+		actual := oracle.Counts{PatientCount: packet.PatientCount, Responders: packet.Responders, NonResponders: packet.NonResponders}
+		if !slices.ContainsFunc(versions, func(counts *oracle.Counts) bool { return counts != nil && counts.Equal(actual) }) {
+			violations.Addf(PromiseCountedOnce, id, "the packet of %s version %d for %s has counts %v, but the case files give %v",
+				packet.Site, packet.EvidenceVersion, answer.Profile.Key(), &actual, versions)
+		}
+	}
+}

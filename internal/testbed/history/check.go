@@ -1,0 +1,232 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/profile"
+)
+
+const (
+	// readsPerCore hides the network delay of the reads.
+	readsPerCore = 16
+	// finalReadTimeout is how long the cluster may stay unavailable for a read of the check.
+	finalReadTimeout = 30 * time.Second
+)
+
+// Outage is a period, on the recorder's clock, in which a site's process was certainly not running.
+// End is 0 while it lasts.
+type Outage struct {
+	Site       string
+	Start, End time.Duration
+}
+
+// CheckOptions describes the cluster that a history was recorded on.
+type CheckOptions struct {
+	Definition *profile.Definition
+	// CaseFiles may be nil, which skips the comparison with the case files and
+	// counts every escalation that a live site could have changed as needless.
+	CaseFiles CaseFiles
+	// SampleShare is the share of the answers whose packets are checked, up to 1.
+	// Every answer is re-read, and every possibly needless escalation is examined.
+	SampleShare float64
+	// DownNodes names the nodes that were down at some time. An escalation that
+	// only their replies would have cured is not needless.
+	DownNodes []string
+	Outages   []Outage
+}
+
+// Verdict is what the check found out about one saved answer.
+type Verdict struct {
+	ClosedBy     string
+	IsSuggestion bool
+	// IsSettled is set when the answer says that its missing sites cannot change it.
+	IsSettled bool
+	// IsRefused is set when a site refused for its budget.
+	IsRefused bool
+	// IsNeedless is set for an escalation that the replies of live sites would have cured.
+	IsNeedless bool
+	// IsPacketChecked is set when the packets were read and checked.
+	IsPacketChecked bool
+}
+
+// Result is the outcome of a check.
+type Result struct {
+	Violations *Violations
+	// Verdicts holds the saved answers by query id.
+	Verdicts map[string]Verdict
+	// OmittedShare is Truth.GetOmittedShare, or 0 without case files.
+	OmittedShare float64
+	HasCaseFiles bool
+	Elapsed      time.Duration
+}
+
+type checker struct {
+	options    CheckOptions
+	recorder   *Recorder
+	truth      *Truth
+	violations *Violations
+}
+
+// Check reads every query id of the history once more and checks all
+// operations. No request may be in progress. An error means that the check
+// could not finish; broken promises are in the result.
+func Check(ctx context.Context, recorder *Recorder, options CheckOptions) (*Result, error) {
+	start := time.Now()
+	operationsByID := map[string][]*Operation{}
+	var profiles []profile.Profile
+	for _, operation := range recorder.ListOperations() {
+		operationsByID[operation.QueryID] = append(operationsByID[operation.QueryID], operation)
+		if operation.Kind == Submit {
+			profiles = append(profiles, operation.Profile)
+		}
+	}
+	result := &Result{Violations: NewViolations(), Verdicts: make(map[string]Verdict, len(operationsByID))}
+	c := &checker{options: options, recorder: recorder, violations: result.Violations}
+	if options.CaseFiles != nil {
+		var err error
+		if c.truth, err = ComputeTruth(ctx, options.CaseFiles, options.Definition, profiles); err != nil {
+			return nil, fmt.Errorf("count the case files: %w", err)
+		}
+		result.HasCaseFiles, result.OmittedShare = true, c.truth.GetOmittedShare()
+	}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readsPerCore * runtime.GOMAXPROCS(0))
+	for _, id := range slices.Sorted(maps.Keys(operationsByID)) {
+		group.Go(func() error {
+			verdict, err := c.checkQuery(ctx, id, operationsByID[id])
+			if verdict != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				result.Verdicts[id] = *verdict
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	result.Elapsed = time.Since(start)
+	return result, err
+}
+
+// readUntilCertain repeats a read until it returns 200 or 404.
+func (c *checker) readUntilCertain(ctx context.Context, kind Kind, id string) (*Operation, []byte, error) {
+	const retryDelay = 100 * time.Millisecond
+	deadline := time.Now().Add(finalReadTimeout)
+	for ctx.Err() == nil {
+		operation := &Operation{Kind: kind, QueryID: id}
+		body := c.recorder.send(ctx, operation)
+		if operation.StatusCode == http.StatusOK || operation.StatusCode == http.StatusNotFound {
+			return operation, body, nil
+		}
+		if time.Now().After(deadline) || operation.StatusCode == http.StatusUnauthorized || operation.StatusCode == http.StatusForbidden {
+			return nil, nil, fmt.Errorf("read query %s: %w", id, operation.Err)
+		}
+		time.Sleep(retryDelay)
+	}
+	return nil, nil, ctx.Err()
+}
+
+// checkQuery returns nil for an id without a well-formed saved answer.
+func (c *checker) checkQuery(ctx context.Context, id string, operations []*Operation) (*Verdict, error) {
+	finalRead, answerJSON, err := c.readUntilCertain(ctx, Read, id)
+	if err != nil {
+		return nil, err
+	}
+	if operations = append(operations, finalRead); !isLinearizable(operations) {
+		c.violations.Addf(PromiseSaved, id, "no write-once register gives these results: %v", operations[max(0, len(operations)-10):])
+	}
+	if finalRead.StatusCode != http.StatusOK {
+		return nil, nil
+	}
+	var saved Answer
+	if err := json.Unmarshal(answerJSON, &saved); err != nil || saved.QueryID != id {
+		c.violations.Addf(PromiseSaved, id, "the answer has query_id %q (parse error: %v)", saved.QueryID, err)
+		return nil, nil
+	}
+	if !c.checkSubmissions(&saved, operations) {
+		return nil, nil
+	}
+	checkAnswer(&saved, c.truth, c.violations)
+
+	verdict := c.newVerdict(&saved)
+	isSampled := float64(xxhash.Sum64String(id)) <= c.options.SampleShare*math.MaxUint64
+	if !isSampled && !verdict.IsNeedless {
+		return verdict, nil
+	}
+	packetsRead, packetsJSON, err := c.readUntilCertain(ctx, readPackets, id)
+	if err != nil {
+		return nil, err
+	}
+	var packets PacketsDocument
+	if err := errors.Join(packetsRead.Err, json.Unmarshal(packetsJSON, &packets)); err != nil {
+		c.violations.Addf(PromiseSaved, id, "the packets are unreadable: %v", err)
+		return verdict, nil
+	}
+	verdict.IsPacketChecked = true
+	checkPackets(&saved, &packets, packetsJSON, c.truth, c.violations)
+	if err := answer.Verify(answerJSON, packetsJSON); err != nil {
+		c.violations.Addf(PromiseCountedOnce, id, "%v", err)
+	} else if verdict.IsNeedless && c.truth != nil {
+		decision, err := decideWithAllReplies(&saved, &packets, packetsJSON, c.truth, c.options.DownNodes)
+		if err != nil {
+			return nil, err
+		}
+		verdict.IsNeedless = decision.Status == answer.StatusSuggestion
+	}
+	return verdict, nil
+}
+
+// newVerdict sets IsNeedless for every escalation that misses a live site that could matter.
+func (c *checker) newVerdict(saved *Answer) *Verdict {
+	isSiteCoverageLow := saved.Coverage.Site < requiredSiteCoverage
+	couldMatter := func(site AbsentSite) bool { return site.MayHoldCases || isSiteCoverageLow }
+	verdict := &Verdict{ClosedBy: saved.ClosedBy, IsSuggestion: saved.IsSuggestion(), IsSettled: !saved.MissingCouldChangeTop}
+	verdict.IsRefused = slices.ContainsFunc(saved.Refused, func(site AbsentSite) bool { return site.Reason != "paused" })
+	if !verdict.IsSuggestion {
+		verdict.IsSettled = !slices.ContainsFunc(saved.Missing, couldMatter)
+		verdict.IsNeedless = slices.ContainsFunc(saved.Missing, func(site AbsentSite) bool {
+			return couldMatter(site) && !slices.Contains(c.options.DownNodes, site.Site)
+		})
+	}
+	return verdict
+}
+
+// checkSubmissions reports whether the answer's profile was submitted under its id. It also
+// checks that no site contributed that was down from the first submission until the answer was seen.
+func (c *checker) checkSubmissions(saved *Answer, operations []*Operation) bool {
+	firstSubmitted, firstSeen := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
+	for _, operation := range operations {
+		if operation.Kind == Submit && operation.Profile.Key() == saved.Profile.Key() {
+			firstSubmitted = min(firstSubmitted, operation.Start)
+		}
+		if operation.StatusCode == http.StatusOK {
+			firstSeen = min(firstSeen, operation.End)
+		}
+	}
+	if firstSubmitted > firstSeen {
+		c.violations.Addf(PromiseSaved, saved.QueryID, "the answer has profile %s, which had not been submitted under this id", saved.Profile.Key())
+		return false
+	}
+	for _, outage := range c.options.Outages {
+		if outage.Start < firstSubmitted && firstSeen < cmp.Or(outage.End, math.MaxInt64) &&
+			!slices.ContainsFunc(saved.Missing, func(site AbsentSite) bool { return site.Site == outage.Site }) {
+			c.violations.Addf(PromiseDisclosure, saved.QueryID, "site %s is not missing, but it was down from %v to %v", outage.Site, outage.Start, outage.End)
+		}
+	}
+	return true
+}

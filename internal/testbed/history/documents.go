@@ -1,0 +1,77 @@
+package history
+
+import "tolvera.example/oncopool/internal/profile"
+
+// The types of this file are written from the documented JSON formats, apart
+// from the product's own, so that a wrong field name fails the check.
+
+const (
+	statusSuggestion  = "suggestion"
+	statusEscalation  = "insufficient_evidence"
+	escalationMessage = "insufficient evidence, escalate"
+)
+
+// Answer is the documented part of an answer.
+type Answer struct {
+	QueryID string          `json:"query_id"`
+	Profile profile.Profile `json:"profile"`
+	Status  string          `json:"status"`
+	Message string          `json:"message"`
+	Reasons []string        `json:"reasons"`
+	Ranking []struct {
+		Therapy      string  `json:"therapy"`
+		ResponseRate float64 `json:"response_rate"`
+		Lower        float64 `json:"lower"`
+		Upper        float64 `json:"upper"`
+		PatientCount int     `json:"patient_count"`
+		SiteCount    int     `json:"site_count"`
+	} `json:"ranking"`
+	MissingCouldChangeTop bool `json:"missing_could_change_top"`
+	Coverage              struct {
+		Site     float64 `json:"site"`
+		Evidence float64 `json:"evidence"`
+	} `json:"coverage"`
+	ClosedBy string `json:"closed_by"`
+	Included []struct {
+		Site            string `json:"site"`
+		EvidenceVersion uint64 `json:"evidence_version"`
+	} `json:"included"`
+	Abstained     []string     `json:"abstained"`
+	Refused       []AbsentSite `json:"refused"`
+	Missing       []AbsentSite `json:"missing"`
+	PacketsSHA256 string       `json:"packets_sha256"`
+}
+
+// AbsentSite is an element of Answer.Refused or Answer.Missing.
+type AbsentSite struct {
+	Site         string `json:"site"`
+	Reason       string `json:"reason"`
+	MayHoldCases bool   `json:"may_hold_cases"`
+}
+
+// PacketsDocument is the documented part of the packets of an answer.
+type PacketsDocument struct {
+	QueryID string   `json:"query_id"`
+	Packets []Packet `json:"packets"`
+}
+
+// Packet is one site's counts.
+type Packet struct {
+	Site            string  `json:"site"`
+	EvidenceVersion uint64  `json:"evidence_version"`
+	ReleaseID       string  `json:"release_id"`
+	PatientCount    int32   `json:"patient_count"`
+	Responders      []int32 `json:"responders"`
+	NonResponders   []int32 `json:"non_responders"`
+}
+
+// IsSuggestion reports whether the answer ranks therapies.
+func (a *Answer) IsSuggestion() bool { return a.Status == statusSuggestion }
+
+// GetLeader returns the best therapy, or "" for an escalation.
+func (a *Answer) GetLeader() string {
+	if len(a.Ranking) == 0 {
+		return ""
+	}
+	return a.Ranking[0].Therapy
+}

@@ -1,0 +1,157 @@
+package load
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"tolvera.example/oncopool/internal/testbed/history"
+)
+
+// Keys of Report.Misses.
+const (
+	MissError              = "error"
+	MissBudgetRefusal      = "budget_refusal"
+	MissNeedlessEscalation = "needless_escalation"
+)
+
+// Report is the result of a run and of its check.
+type Report struct {
+	Rate            float64 `json:"rate"`
+	DurationSeconds float64 `json:"duration_s"`
+	Seed            uint64  `json:"seed"`
+
+	Overall Latency `json:"overall"`
+	// Settled covers the answers that their missing sites cannot change, the errors and the needless escalations.
+	Settled    Latency            `json:"settled"`
+	ByClass    map[string]Latency `json:"by_class"`
+	ByClosedBy map[string]Latency `json:"by_closed_by"`
+	Windows    []Window           `json:"windows"`
+
+	SuggestionCount int            `json:"suggestion_count"`
+	EscalationCount int            `json:"escalation_count"`
+	Misses          map[string]int `json:"misses"`
+	// Errors counts the failed queries by HTTP status; "0" is no response.
+	Errors     map[string]int `json:"errors"`
+	FirstError string         `json:"first_error,omitempty"`
+	// MaxSendLagMillis is the longest time by which the generator was late. Latencies include it.
+	MaxSendLagMillis float64 `json:"max_send_lag_ms"`
+
+	// CPUMillisPerQuery sums Usage over the cluster's roles, without the generator.
+	CPUMillisPerQuery float64              `json:"cpu_ms_per_query"`
+	Usage             map[string]RoleUsage `json:"usage"`
+	SiteAskCount      float64              `json:"site_ask_count"`
+	RepeatedAskCount  float64              `json:"repeated_ask_count"`
+	DownNodes         []string             `json:"down_nodes"`
+
+	Check CheckSummary `json:"check"`
+}
+
+// Window covers the queries scheduled from StartSeconds until the next window.
+type Window struct {
+	StartSeconds float64 `json:"start_s"`
+	Overall      Latency `json:"overall"`
+	Settled      Latency `json:"settled"`
+}
+
+// CheckSummary says how much was checked and what was found.
+type CheckSummary struct {
+	RereadCount int `json:"reread_count"`
+	// VerifiedCount answers were recomputed from their packets, which were also
+	// compared with the case files if HasCaseFiles is set.
+	VerifiedCount int                 `json:"verified_count"`
+	HasCaseFiles  bool                `json:"has_case_files"`
+	OmittedShare  float64             `json:"guard_omitted_share"`
+	Seconds       float64             `json:"seconds"`
+	Violations    *history.Violations `json:"violations"`
+}
+
+// latencyGroups accumulates one Latency per key.
+type latencyGroups[Key comparable] map[Key]*latencyGroup
+
+func (groups latencyGroups[Key]) getGroup(key Key) *latencyGroup {
+	if groups[key] == nil {
+		groups[key] = &latencyGroup{}
+	}
+	return groups[key]
+}
+
+func (groups latencyGroups[Key]) summarize() map[Key]Latency {
+	summaries := map[Key]Latency{}
+	for key, group := range groups {
+		summaries[key] = group.summarize()
+	}
+	return summaries
+}
+
+// NewReport summarizes run. windowLength must be positive.
+func NewReport(run *Run, result *history.Result, windowLength time.Duration) *Report {
+	report := &Report{
+		Rate: run.Options.Rate, DurationSeconds: run.Options.Duration.Seconds(), Seed: run.Options.Seed,
+		Misses: map[string]int{MissError: 0, MissBudgetRefusal: 0, MissNeedlessEscalation: 0}, Errors: map[string]int{},
+		Usage: run.usage, SiteAskCount: run.asks.total, RepeatedAskCount: run.asks.repeated, DownNodes: run.DownNodes,
+		Check: CheckSummary{
+			RereadCount: len(result.Verdicts), HasCaseFiles: result.HasCaseFiles, OmittedShare: result.OmittedShare,
+			Seconds: result.Elapsed.Seconds(), Violations: result.Violations,
+		},
+	}
+	for role, usage := range run.usage {
+		if role != roleLoad {
+			report.CPUMillisPerQuery += usage.CPUMillisPerQuery
+		}
+	}
+	for _, verdict := range result.Verdicts {
+		if verdict.IsPacketChecked {
+			report.Check.VerifiedCount++
+		}
+	}
+	var overall, settled latencyGroup
+	byClass, byClosedBy := latencyGroups[string]{}, latencyGroups[string]{}
+	windows, settledWindows := latencyGroups[time.Duration]{}, latencyGroups[time.Duration]{}
+	for _, query := range run.Queries {
+		verdict, isSaved := result.Verdicts[query.Operation.QueryID]
+		isAnswered := isSaved && query.Operation.StatusCode == http.StatusOK
+		isMiss := report.countOutcome(query, verdict, isAnswered)
+		windowStart := (query.Scheduled - run.Start).Truncate(windowLength)
+		groups := []*latencyGroup{&overall, byClass.getGroup(string(query.Class)), windows.getGroup(windowStart)}
+		if isAnswered {
+			groups = append(groups, byClosedBy.getGroup(verdict.ClosedBy))
+		}
+		if !isAnswered || verdict.IsSettled || verdict.IsNeedless {
+			groups = append(groups, &settled, settledWindows.getGroup(windowStart))
+		}
+		for _, group := range groups {
+			group.addQuery(query.Operation.End-query.Scheduled, isMiss)
+		}
+	}
+	report.Overall, report.Settled = overall.summarize(), settled.summarize()
+	report.ByClass, report.ByClosedBy = byClass.summarize(), byClosedBy.summarize()
+	for start := time.Duration(0); start < run.Options.Duration; start += windowLength {
+		report.Windows = append(report.Windows, Window{start.Seconds(), windows.getGroup(start).summarize(), settledWindows.getGroup(start).summarize()})
+	}
+	return report
+}
+
+func (r *Report) countOutcome(query Query, verdict history.Verdict, isAnswered bool) (isMiss bool) {
+	r.MaxSendLagMillis = max(r.MaxSendLagMillis, toMilliseconds(query.Operation.Start-query.Scheduled))
+	if !isAnswered {
+		r.Misses[MissError]++
+		r.Errors[strconv.Itoa(query.Operation.StatusCode)]++
+		if r.FirstError == "" && query.Operation.Err != nil {
+			r.FirstError = query.Operation.Err.Error()
+		}
+		return true
+	}
+	if verdict.IsSuggestion {
+		r.SuggestionCount++
+	} else {
+		r.EscalationCount++
+	}
+	switch {
+	case verdict.IsRefused:
+		r.Misses[MissBudgetRefusal]++
+	case verdict.IsNeedless:
+		r.Misses[MissNeedlessEscalation]++
+	}
+	return verdict.IsRefused || verdict.IsNeedless
+}

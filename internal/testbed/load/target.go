@@ -1,0 +1,114 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/testbed/history"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+// Target is a cluster to load. A manifest supplies every field that is empty.
+type Target struct {
+	// Manifest is nil for a cluster that `cluster up` did not start.
+	Manifest    *manifest.Manifest
+	URLs        []string
+	Tokens      manifest.Tokens
+	CAFile      string
+	NetworkFile string // empty selects the default therapies and vocabulary
+	CasesDir    string // empty skips the comparison with case files
+	DownSites   []string
+}
+
+func (t *Target) getManifest() *manifest.Manifest { return cmp.Or(t.Manifest, &manifest.Manifest{}) }
+
+// NewRecorder returns a recorder that spreads its requests over the target's coordinators.
+func (t *Target) NewRecorder() (*history.Recorder, error) {
+	cluster := t.getManifest()
+	options := client.Options{URLs: t.URLs, Token: cmp.Or(t.Tokens.Clinician, cluster.Tokens.Clinician)}
+	if len(options.URLs) == 0 {
+		options.URLs = cluster.ListAPIURLs()
+	}
+	if path := cmp.Or(t.CAFile, cluster.CAFile); path != "" {
+		certificates, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if options.RootCAs = x509.NewCertPool(); !options.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", path)
+		}
+	}
+	return history.NewRecorder(options, cmp.Or(t.Tokens.Auditor, cluster.Tokens.Auditor))
+}
+
+// NewCheckOptions loads the target's definition and lists its case files.
+func (t *Target) NewCheckOptions() (options history.CheckOptions, err error) {
+	cluster, network := t.getManifest(), &config.Network{}
+	if path := cmp.Or(t.NetworkFile, cluster.NetworkFile); path != "" {
+		if network, err = config.LoadNetwork(path); err != nil {
+			return options, err
+		}
+	}
+	options = history.CheckOptions{SampleShare: 1, DownNodes: t.DownSites}
+	if options.Definition, err = network.Definition(); err != nil {
+		return options, err
+	}
+	if directory := cmp.Or(t.CasesDir, cluster.CasesDir); directory != "" {
+		if err := writeAbsentCases(cluster, directory); err != nil {
+			return options, err
+		}
+		options.CaseFiles, err = history.FindCaseFiles(directory)
+	}
+	return options, err
+}
+
+// writeAbsentCases generates the case files of the synthetic sites that run on other hosts.
+func writeAbsentCases(cluster *manifest.Manifest, directory string) error {
+	if cluster.Synthetic == nil {
+		return nil
+	}
+	network, err := synth.NewNetwork(synth.Options(*cluster.Synthetic))
+	if err != nil {
+		return err
+	}
+	return synth.WriteCaseFiles(directory, slices.DeleteFunc(network.Sites, func(site synth.Site) bool {
+		_, err := os.Stat(site.GetCasePath(directory))
+		return err == nil
+	}), 0)
+}
+
+// Benchmark sends traffic to the target and checks the history. sampleShare is
+// history.CheckOptions.SampleShare. The caller must look at the report's violations.
+func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare float64, windowLength time.Duration) (*Report, error) {
+	if !(sampleShare >= 0 && sampleShare <= 1) || windowLength < time.Second {
+		return nil, fmt.Errorf("the check's sample share %v must be between 0 and 1, and the window %v at least 1s", sampleShare, windowLength)
+	}
+	checkOptions, err := t.NewCheckOptions()
+	if err != nil {
+		return nil, err
+	}
+	recorder, err := t.NewRecorder()
+	if err != nil {
+		return nil, err
+	}
+	defer recorder.CloseIdleConnections()
+	options.Nodes = t.getManifest().Nodes
+	run, err := Send(ctx, recorder, options)
+	if err != nil {
+		return nil, err
+	}
+	checkOptions.SampleShare, checkOptions.DownNodes = sampleShare, slices.Concat(checkOptions.DownNodes, run.DownNodes)
+	result, err := history.Check(ctx, recorder, checkOptions)
+	if err != nil {
+		return nil, fmt.Errorf("the check could not finish: %w", err)
+	}
+	return NewReport(run, result, windowLength), nil
+}

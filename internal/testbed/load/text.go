@@ -1,0 +1,90 @@
+package load
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// WriteText prints the report. Its last line holds the headline figures.
+func (r *Report) WriteText(output io.Writer) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d queries at %g/s for %gs with seed %d; the generator was at most %g ms late.\n\n",
+		r.Overall.Count, r.Rate, r.DurationSeconds, r.Seed, r.MaxSendLagMillis)
+	r.writeLatencyTable(&text)
+	fmt.Fprintf(&text, "\n%d suggestions, %d escalations. Misses: %d errors, %d budget refusals, %d needless escalations.\n",
+		r.SuggestionCount, r.EscalationCount, r.Misses[MissError], r.Misses[MissBudgetRefusal], r.Misses[MissNeedlessEscalation])
+	if r.FirstError != "" {
+		fmt.Fprintf(&text, "Errors by HTTP status: %v. The first: %s\n", r.Errors, r.FirstError)
+	}
+	if len(r.DownNodes) > 0 {
+		fmt.Fprintf(&text, "Down during the run: %s\n", strings.Join(r.DownNodes, " "))
+	}
+	if r.SiteAskCount > 0 {
+		fmt.Fprintf(&text, "%.0f requests to sites, of which %.0f (%.2f%%) were repeats.\n", r.SiteAskCount, r.RepeatedAskCount, 100*r.RepeatedAskCount/r.SiteAskCount)
+	}
+	r.writeUsageTable(&text)
+	fmt.Fprintf(&text, "\nChecked in %.1fs: %d answers re-read, %d recomputed from their packets", r.Check.Seconds, r.Check.RereadCount, r.Check.VerifiedCount)
+	if r.Check.HasCaseFiles {
+		fmt.Fprintf(&text, " and compared with the case files (the differencing guard omits %.2f%% of the matching patients).\n", 100*r.Check.OmittedShare)
+	} else {
+		text.WriteString("; no case files were given to compare them with.\n")
+	}
+	violationCount := 0
+	for _, count := range r.Check.Violations.Counts {
+		violationCount += count
+	}
+	fmt.Fprintf(&text, "p50_ms=%s p99_ms=%s max_ms=%.1f misses=%d violations=%d cpu_ms_per_query=%.2f\n",
+		formatPercentile(r.Overall, r.Overall.P50), formatPercentile(r.Overall, r.Overall.P99), r.Overall.Max, r.Overall.MissCount, violationCount, r.CPUMillisPerQuery)
+	_, err := io.WriteString(output, text.String())
+	return err
+}
+
+func newTable(text *strings.Builder) *tabwriter.Writer {
+	return tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+}
+
+func (r *Report) writeLatencyTable(text *strings.Builder) {
+	table := newTable(text)
+	fmt.Fprintln(table, "queries\tcount\tmisses\tp50 ms\tp99 ms\tmax ms\tsettled p99 ms")
+	writeRow := func(name string, latency Latency, settledP99 string) {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%.1f\t%s\n", name, latency.Count, latency.MissCount,
+			formatPercentile(latency, latency.P50), formatPercentile(latency, latency.P99), latency.Max, settledP99)
+	}
+	writeRow("all", r.Overall, "")
+	writeRow("settled", r.Settled, "")
+	for _, class := range slices.Sorted(maps.Keys(r.ByClass)) {
+		writeRow("class "+class, r.ByClass[class], "")
+	}
+	for _, closedBy := range slices.Sorted(maps.Keys(r.ByClosedBy)) {
+		writeRow("closed by "+closedBy, r.ByClosedBy[closedBy], "")
+	}
+	for _, window := range r.Windows {
+		writeRow(fmt.Sprintf("from %gs", window.StartSeconds), window.Overall, formatPercentile(window.Settled, window.Settled.P99))
+	}
+	_ = table.Flush() // A strings.Builder does not fail.
+}
+
+func (r *Report) writeUsageTable(text *strings.Builder) {
+	table := newTable(text)
+	fmt.Fprintln(table, "\nrole\tprocesses\tCPU ms/query\tmean RSS MB\tmax RSS MB")
+	for _, role := range slices.Sorted(maps.Keys(r.Usage)) {
+		usage := r.Usage[role]
+		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.0f\t%.0f\n", role, usage.ProcessCount, usage.CPUMillisPerQuery, usage.MeanRSSMB, usage.MaxRSSMB)
+	}
+	_ = table.Flush() // A strings.Builder does not fail.
+}
+
+func formatPercentile(latency Latency, percentile *float64) string {
+	switch {
+	case latency.Count == 0:
+		return "-"
+	case percentile == nil:
+		return "miss"
+	default:
+		return fmt.Sprintf("%.1f", *percentile)
+	}
+}
