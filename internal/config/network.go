@@ -30,6 +30,9 @@ type Network struct {
 	GeneAliasesFile string      `toml:"gene_aliases_file,omitempty"`
 	Regions         []Region    `toml:"regions,omitempty"`
 	Stores          []StorePeer `toml:"stores,omitempty"`
+
+	OIDCIssuers     []OIDCIssuer    `toml:"oidc_issuers,omitempty"`
+	RequesterLimits RequesterLimits `toml:"requester_limits,omitempty"`
 }
 
 // Region is a group of sites and the coordinators that they connect to.
@@ -81,13 +84,17 @@ func (n *Network) ListCoordinators() []CoordinatorPeer {
 }
 
 func (n *Network) getPaths() []*string {
-	return []*string{&n.TherapiesFile, &n.OncoTreeFile, &n.GeneAliasesFile}
+	paths := []*string{&n.TherapiesFile, &n.OncoTreeFile, &n.GeneAliasesFile}
+	for index := range n.OIDCIssuers {
+		paths = append(paths, &n.OIDCIssuers[index].ClientSecretFile)
+	}
+	return paths
 }
 
 // Validate reports every invalid setting. A network that is still being set up,
 // with nodes missing, is valid; see ValidateComplete.
 func (n *Network) Validate() error {
-	problems := []error{validateVersion(n.Version), ValidateName("name", n.Name)}
+	problems := []error{validateVersion(n.Version), ValidateName("name", n.Name), n.validateIdentity()}
 	if n.StoreEngine != StoreEngineRaft && n.StoreEngine != StoreEnginePaxos {
 		problems = append(problems, fmt.Errorf("store_engine %q must be %q or %q", n.StoreEngine, StoreEngineRaft, StoreEnginePaxos))
 	}

@@ -1,0 +1,131 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4/jwt"
+
+	"tolvera.example/oncopool/internal/config"
+)
+
+const (
+	maxJWTLength    = 16 << 10
+	providerTimeout = 10 * time.Second
+)
+
+// issuer is one hospital's OpenID Connect provider.
+type issuer struct {
+	config.OIDCIssuer
+	clientSecret string
+	httpClient   *http.Client
+	// provider is discovered on first use, so that one hospital's outage does not stop a coordinator.
+	provider atomic.Pointer[oidc.Provider]
+}
+
+func newIssuer(settings config.OIDCIssuer) (*issuer, error) {
+	i := &issuer{OIDCIssuer: settings, httpClient: &http.Client{Timeout: providerTimeout}}
+	if settings.ClientSecretFile != "" {
+		secret, err := os.ReadFile(settings.ClientSecretFile)
+		if err != nil {
+			return nil, fmt.Errorf("client_secret_file of issuer %q: %w", settings.Name, err)
+		}
+		i.clientSecret = strings.TrimSpace(string(secret))
+	}
+	return i, nil
+}
+
+func (i *issuer) discoverProvider(ctx context.Context) (*oidc.Provider, error) {
+	if provider := i.provider.Load(); provider != nil {
+		return provider, nil
+	}
+	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, i.httpClient), i.URL)
+	if err != nil {
+		return nil, fmt.Errorf("discover issuer %q: %w", i.Name, err)
+	}
+	i.provider.CompareAndSwap(nil, provider)
+	return i.provider.Load(), nil
+}
+
+func (a *Authenticator) verifyJWT(ctx context.Context, rawToken string) (Session, error) {
+	// The unverified claim only selects the keys. A token cannot name its own provider.
+	var claims struct {
+		Issuer string `json:"iss"`
+	}
+	parts := strings.SplitN(rawToken, ".", 4)
+	payload, err := base64.RawURLEncoding.DecodeString(parts[1])
+	if len(rawToken) > maxJWTLength || len(parts) != 3 || err != nil || json.Unmarshal(payload, &claims) != nil {
+		return Session{}, fmt.Errorf("%w: it is not a JWT of at most %d bytes", ErrInvalidToken, maxJWTLength)
+	}
+	index := slices.IndexFunc(a.issuers, func(i *issuer) bool { return i.URL == claims.Issuer })
+	if index < 0 {
+		return Session{}, fmt.Errorf("%w: issuer %.200q is not configured", ErrInvalidToken, claims.Issuer)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	token, err := a.issuers[index].verifyToken(ctx, rawToken)
+	if err != nil {
+		return Session{}, err
+	}
+	return a.issuers[index].mapToSession(token)
+}
+
+// verifyToken checks the signature, issuer, validity period and audience of rawToken.
+func (i *issuer) verifyToken(ctx context.Context, rawToken string) (*oidc.IDToken, error) {
+	provider, err := i.discoverProvider(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The library checks one audience and there can be two, so they are checked below.
+	token, err := provider.Verifier(&oidc.Config{SkipClientIDCheck: true}).Verify(ctx, rawToken)
+	if err != nil {
+		if expired, ok := errors.AsType[*oidc.TokenExpiredError](err); ok {
+			return nil, fmt.Errorf("%w: it expired at %s", ErrInvalidToken, expired.Expiry.UTC().Format(time.RFC3339))
+		}
+		if strings.Contains(err.Error(), "fetching keys") { // the library has no error type for this
+			return nil, fmt.Errorf("issuer %q: %w", i.Name, err)
+		}
+		return nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
+	}
+	if !slices.Contains(token.Audience, i.ClientID) && (i.APIAudience == "" || !slices.Contains(token.Audience, i.APIAudience)) {
+		return nil, fmt.Errorf("%w: its audience %q is another application", ErrInvalidToken, token.Audience)
+	}
+	return token, nil
+}
+
+// mapToSession takes the hospital from the issuer's configuration, never from a claim.
+func (i *issuer) mapToSession(token *oidc.IDToken) (Session, error) {
+	var claims map[string]json.RawMessage
+	if err := token.Claims(&claims); err != nil || token.Subject == "" {
+		return Session{}, fmt.Errorf("%w: it has no subject", ErrInvalidToken)
+	}
+	groupsClaim := cmp.Or(i.GroupsClaim, "groups")
+	var groups jwt.Audience // decodes one string or a list of them
+	if encoded, exists := claims[groupsClaim]; exists && json.Unmarshal(encoded, &groups) != nil {
+		return Session{}, fmt.Errorf("%w: claim %q is not a list of strings", ErrNoAccess, groupsClaim)
+	}
+	session := Session{Principal{Subject: i.Name + ":" + token.Subject, Hospital: i.Hospital}, token.Expiry.UTC()}
+	switch {
+	case slices.ContainsFunc(i.ClinicianGroups, groups.Contains):
+		session.Role = RoleClinician
+	case slices.ContainsFunc(i.AuditorGroups, groups.Contains):
+		session.Role = RoleAuditor
+	default:
+		return Session{}, fmt.Errorf("%w: claim %q holds no clinician or auditor group of issuer %q", ErrNoAccess, groupsClaim, i.Name)
+	}
+	if err := session.Validate(); err != nil {
+		return Session{}, fmt.Errorf("%w: %w", ErrInvalidToken, err)
+	}
+	return session, nil
+}

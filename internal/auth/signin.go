@@ -1,0 +1,78 @@
+package auth
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+)
+
+// SignIn is the state of one browser sign-in by authorization code and PKCE. The
+// browser keeps it, because coordinators hold no state.
+type SignIn struct {
+	Issuer       string `json:"issuer"`
+	State        string `json:"state"`
+	Nonce        string `json:"nonce"`
+	CodeVerifier string `json:"code_verifier"`
+}
+
+func (a *Authenticator) configureSignIn(ctx context.Context, issuerName, redirectURL string) (*issuer, *oauth2.Config, error) {
+	index := slices.IndexFunc(a.issuers, func(i *issuer) bool { return i.Name == issuerName })
+	if index < 0 {
+		return nil, nil, fmt.Errorf("issuer %.200q is not configured", issuerName)
+	}
+	i := a.issuers[index]
+	provider, err := i.discoverProvider(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	return i, &oauth2.Config{
+		ClientID: i.ClientID, ClientSecret: i.clientSecret, Endpoint: provider.Endpoint(),
+		RedirectURL: redirectURL, Scopes: append([]string{oidc.ScopeOpenID}, i.Scopes...),
+	}, nil
+}
+
+// BeginSignIn returns the provider's URL to send the browser to, and the state that FinishSignIn needs.
+func (a *Authenticator) BeginSignIn(ctx context.Context, issuerName, redirectURL string) (string, SignIn, error) {
+	_, settings, err := a.configureSignIn(ctx, issuerName, redirectURL)
+	if err != nil {
+		return "", SignIn{}, err
+	}
+	signIn := SignIn{Issuer: issuerName, State: rand.Text(), Nonce: rand.Text(), CodeVerifier: oauth2.GenerateVerifier()}
+	return settings.AuthCodeURL(signIn.State, oidc.Nonce(signIn.Nonce), oauth2.S256ChallengeOption(signIn.CodeVerifier)), signIn, nil
+}
+
+// FinishSignIn exchanges the provider's code for an ID token, which is then the
+// browser's bearer token. state is the value that the provider returned.
+func (a *Authenticator) FinishSignIn(ctx context.Context, signIn SignIn, redirectURL, state, code string) (string, error) {
+	if state == "" || state != signIn.State {
+		return "", fmt.Errorf("%w: this browser did not start the sign-in; sign in again", ErrNoAccess)
+	}
+	i, settings, err := a.configureSignIn(ctx, signIn.Issuer, redirectURL)
+	if err != nil {
+		return "", err
+	}
+	response, err := settings.Exchange(oidc.ClientContext(ctx, i.httpClient), code, oauth2.VerifierOption(signIn.CodeVerifier))
+	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
+		// The provider's description can quote the client secret, so only the code is reported.
+		return "", fmt.Errorf("%w: issuer %q refused the authorization code with error %q; sign in again", ErrNoAccess, i.Name, refusal.ErrorCode)
+	} else if err != nil {
+		return "", fmt.Errorf("exchange the authorization code with issuer %q: %w", i.Name, err)
+	}
+	rawToken, _ := response.Extra("id_token").(string)
+	token, err := i.verifyToken(ctx, rawToken)
+	if err != nil {
+		return "", err
+	}
+	if token.Nonce != signIn.Nonce {
+		return "", fmt.Errorf("%w: its nonce belongs to another sign-in", ErrInvalidToken)
+	}
+	if _, err := a.Authenticate(ctx, rawToken); err != nil {
+		return "", err
+	}
+	return rawToken, nil
+}

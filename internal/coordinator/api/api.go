@@ -1,0 +1,189 @@
+// Package api serves a coordinator's HTTP API and its OpenAPI description.
+package api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/coordinator/quota"
+	"tolvera.example/oncopool/internal/coordinator/readlog"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/store/kv"
+)
+
+// Errors of a Backend.
+var (
+	// ErrNotFound means that the query id is certainly not saved.
+	ErrNotFound = errors.New("no answer is saved under this query id")
+	// ErrUnavailable wraps a temporary failure, after which the client retries with the same query id.
+	ErrUnavailable = errors.New("temporarily unavailable")
+)
+
+// maxBodyBytes is several times the largest valid request.
+const maxBodyBytes = 64 << 10
+
+// Query is an authorized request with a canonical profile.
+type Query struct {
+	ID        string
+	Principal auth.Principal
+	Profile   profile.Profile
+	// Timeout is the time that remains to gather and save.
+	Timeout time.Duration
+}
+
+// Backend computes, saves and reads answers.
+type Backend interface {
+	// Submit returns the record that is saved under query.ID, which can be an earlier query's.
+	Submit(ctx context.Context, query Query) (*answer.Record, error)
+	// Get returns the saved record of queryID, or ErrNotFound.
+	Get(ctx context.Context, queryID string) (*answer.Record, error)
+	// IsKnownGene reports whether some site's catalog holds gene.
+	IsKnownGene(gene string) bool
+	GetStatus() client.NetworkStatus
+}
+
+// Options configures NewHandler. Only TokenFile is optional.
+type Options struct {
+	// Name is the coordinator's name.
+	Name       string
+	Backend    Backend
+	Definition *profile.Definition
+	// Store holds issued tokens, requester limits and the log of auditors' reads.
+	Store kv.Client
+	// Network supplies the OpenID Connect issuers and the requester limits.
+	Network   *config.Network
+	TokenFile string
+	Logger    *slog.Logger
+}
+
+type server struct {
+	Options
+	api           huma.API
+	authenticator *auth.Authenticator
+	limiter       *quota.Limiter
+	readLog       *readlog.Writer
+}
+
+// NewHandler returns the handler of /v1/, /auth/ and /openapi*. Its background work ends when ctx is done.
+func NewHandler(ctx context.Context, options Options) (http.Handler, error) {
+	authenticator, err := auth.NewAuthenticator(ctx, options.Store, options.TokenFile, options.Network.OIDCIssuers)
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	s := &server{
+		Options:       options,
+		api:           humago.New(mux, newHumaConfig()),
+		authenticator: authenticator,
+		limiter:       quota.NewLimiter(options.Store, options.Network.RequesterLimits),
+		readLog:       readlog.NewWriter(options.Store, options.Name),
+	}
+	s.registerQueryOperations()
+	s.registerLookupOperations()
+	s.registerSignIn(mux)
+	mux.HandleFunc("/", s.serveUnknownRoute(mux))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		// Every body is JSON, also from curl without a Content-Type. No cookie
+		// authorizes a request, so a cross-site form gains nothing from this.
+		r.Header.Del("Content-Type")
+		mux.ServeHTTP(w, r)
+	}), nil
+}
+
+func newHumaConfig() huma.Config {
+	settings := huma.DefaultConfig("oncopool", "1")
+	settings.Info.Description = "Submit a tumor profile and receive a saved ranking of therapies, pooled across hospitals. " +
+		"Any coordinator serves any request. After status 503, retry with the same query_id."
+	// The documentation page would load scripts from another host, and the hooks would add "$schema" to responses.
+	settings.DocsPath, settings.SchemasPath, settings.CreateHooks = "", "", nil
+	settings.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"bearer": {
+		Type: "http", Scheme: "bearer", Description: "A token from `oncopool token issue`, or a JWT from the hospital's OpenID Connect provider.",
+	}}
+	return settings
+}
+
+// access is the authorization rule of an operation.
+type access struct {
+	role auth.Role // empty for either role
+	// isLocal marks an operation that returns no evidence and stays available during a store outage.
+	isLocal bool
+}
+
+type sessionKey struct{}
+
+func getSession(ctx context.Context) *auth.Session { return ctx.Value(sessionKey{}).(*auth.Session) }
+
+// register adds an operation that needs a bearer token. The token is checked before the body is read.
+func register[I, O any](s *server, rule access, operation huma.Operation, handler func(context.Context, *I) (*O, error)) {
+	operation.Security = []map[string][]string{{"bearer": {}}}
+	operation.Errors = append(operation.Errors, http.StatusUnauthorized, http.StatusForbidden, http.StatusServiceUnavailable)
+	operation.MaxBodyBytes = maxBodyBytes
+	operation.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
+		request, writer := humago.Unwrap(ctx)
+		session, err := s.authorizeRequest(request, rule)
+		if err != nil {
+			s.convertError(err).write(writer)
+			return
+		}
+		next(huma.WithValue(ctx, sessionKey{}, &session))
+	}}
+	huma.Register(s.api, operation, func(ctx context.Context, input *I) (*O, error) {
+		output, err := handler(ctx, input)
+		if err != nil {
+			return nil, s.convertError(err)
+		}
+		return output, nil
+	})
+}
+
+func (s *server) authorizeRequest(request *http.Request, rule access) (auth.Session, error) {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || token == "" {
+		return auth.Session{}, newProblem(http.StatusUnauthorized, "Authorization: the header must be \"Bearer TOKEN\"")
+	}
+	authenticate := s.authenticator.Authenticate
+	if rule.isLocal {
+		authenticate = s.authenticator.AuthenticateFromCache
+	}
+	session, err := authenticate(request.Context(), token)
+	if err != nil {
+		return auth.Session{}, markUnavailable(err)
+	}
+	if rule.role != "" && session.Role != rule.role {
+		return auth.Session{}, newProblem(http.StatusForbidden, "this request needs the %s role, and the token has the %s role", rule.role, session.Role)
+	}
+	return session, nil
+}
+
+// describeDocument returns the OpenAPI response of an operation that writes the exact bytes of a T.
+func describeDocument[T any](s *server, description string) map[string]*huma.Response {
+	schema := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[T](), true, "")
+	return map[string]*huma.Response{"200": {Description: description, Content: map[string]*huma.MediaType{"application/json": {Schema: schema}}}}
+}
+
+func (s *server) serveUnknownRoute(mux *http.ServeMux) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		for _, method := range [...]string{http.MethodGet, http.MethodPost} {
+			if _, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
+				w.Header().Set("Allow", method)
+				newProblem(http.StatusMethodNotAllowed, "this path accepts only %s", method).write(w)
+				return
+			}
+		}
+		newProblem(http.StatusNotFound, "unknown path; /openapi.json lists the operations").write(w)
+	}
+}

@@ -1,0 +1,99 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/profile"
+)
+
+type interpretationRequest struct {
+	Profile profileInput `json:"profile"`
+}
+
+type interpretation struct {
+	Profile        profile.Profile  `json:"profile" doc:"The canonical form, as a query would use it."`
+	Description    string           `json:"description" doc:"The matched criteria on one line."`
+	CancerTypeName string           `json:"cancer_type_name,omitempty"`
+	Warnings       []client.Warning `json:"warnings" doc:"The warnings that do not depend on the ranking."`
+	Broader        []broaderProfile `json:"broader" doc:"Profiles with one criterion removed or generalized, to offer after an escalation."`
+}
+
+type broaderProfile struct {
+	Description string          `json:"description"`
+	Profile     profile.Profile `json:"profile"`
+}
+
+type completionInput struct {
+	Kind  string `path:"kind" enum:"cancer_types,genes,variants,therapies"`
+	Text  string `query:"q" maxLength:"128" doc:"What the user has typed."`
+	Gene  string `query:"gene" maxLength:"128" doc:"The gene whose variants to complete."`
+	Limit int    `query:"limit" default:"20" minimum:"1" maximum:"2000"`
+}
+
+type completions struct {
+	Terms []profile.Term `json:"terms"`
+}
+
+// registerLookupOperations adds the operations that ask no site and spend no budget.
+func (s *server) registerLookupOperations() {
+	local := access{isLocal: true}
+	register(s, local, huma.Operation{
+		OperationID: "interpretProfile", Method: http.MethodPost, Path: "/v1/interpretations", Summary: "Show how a profile is interpreted",
+		Description: "Returns the canonical form, or the error that a query would get. No site is asked and nothing is saved.",
+		Errors:      []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge},
+	}, s.interpretProfile)
+	register(s, local, huma.Operation{
+		OperationID: "completeTerm", Method: http.MethodGet, Path: "/v1/vocabulary/{kind}", Summary: "Complete a term of the vocabulary",
+	}, s.completeTerm)
+	register(s, local, huma.Operation{
+		OperationID: "getStatus", Method: http.MethodGet, Path: "/v1/status", Summary: "Read this coordinator's view of the network",
+	}, func(context.Context, *struct{}) (*output[client.NetworkStatus], error) {
+		return &output[client.NetworkStatus]{s.Backend.GetStatus()}, nil
+	})
+	register(s, local, huma.Operation{
+		OperationID: "getSession", Method: http.MethodGet, Path: "/v1/session", Summary: "Describe the holder of the token",
+	}, func(ctx context.Context, _ *struct{}) (*output[client.Session], error) {
+		session := getSession(ctx)
+		return &output[client.Session]{client.Session{
+			Subject: session.Subject, Hospital: session.Hospital, Role: string(session.Role), ExpiresAt: session.ExpiresAt,
+		}}, nil
+	})
+}
+
+func (s *server) interpretProfile(_ context.Context, input *struct{ Body interpretationRequest }) (*output[interpretation], error) {
+	canonical, err := s.normalizeProfile(&input.Body.Profile)
+	if err != nil {
+		return nil, err
+	}
+	vocabulary := s.Definition.Vocabulary
+	result := interpretation{
+		Profile: canonical, Description: canonical.String(), CancerTypeName: vocabulary.GetCancerTypeName(canonical.CancerType),
+		Warnings: []client.Warning{}, Broader: []broaderProfile{},
+	}
+	for _, warning := range profile.FindWarnings(canonical, s.Definition.Therapies, nil) {
+		result.Warnings = append(result.Warnings, client.Warning{Code: warning.Code, Therapy: warning.Therapy, Message: warning.Message})
+	}
+	for _, broader := range vocabulary.ListBroaderProfiles(canonical) {
+		result.Broader = append(result.Broader, broaderProfile{broader.String(), broader})
+	}
+	return &output[interpretation]{result}, nil
+}
+
+func (s *server) completeTerm(_ context.Context, input *completionInput) (*output[completions], error) {
+	var terms []profile.Term
+	switch vocabulary := s.Definition.Vocabulary; input.Kind {
+	case "cancer_types":
+		terms = vocabulary.CompleteCancerType(input.Text)
+	case "genes":
+		terms = vocabulary.CompleteGene(input.Text)
+	case "variants":
+		terms = vocabulary.CompleteVariant(input.Gene, input.Text)
+	case "therapies":
+		terms = s.Definition.CompleteTherapy(input.Text)
+	}
+	return &output[completions]{completions{terms[:min(len(terms), input.Limit)]}}, nil
+}

@@ -1,0 +1,152 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/coordinator/quota"
+)
+
+type queryPath struct {
+	QueryID string `path:"query_id" pattern:"^[A-Za-z0-9._:-]+$" maxLength:"128"`
+}
+
+// documentOutput writes a saved document without re-encoding it.
+type documentOutput struct {
+	ContentType   string `header:"Content-Type" hidden:"true"`
+	ContentLength int    `header:"Content-Length" hidden:"true"`
+	Body          []byte
+}
+
+func newDocumentOutput(document []byte) *documentOutput {
+	return &documentOutput{"application/json", len(document), document}
+}
+
+// output is a response that huma encodes.
+type output[T any] struct{ Body T }
+
+type verification struct {
+	Verified bool   `json:"verified" doc:"Whether the packets reproduce the answer byte for byte."`
+	Message  string `json:"message"`
+}
+
+func (s *server) registerQueryOperations() {
+	register(s, access{role: auth.RoleClinician}, huma.Operation{
+		OperationID: "submitQuery", Method: http.MethodPost, Path: "/v1/queries", Summary: "Submit a profile",
+		Description: "Responds after the answer is saved. A saved query_id with the same canonical profile returns the saved answer; " +
+			"with another profile, or from another hospital, it returns 409.",
+		Responses: describeDocument[client.Answer](s, "The saved answer."),
+		Errors:    []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests},
+	}, s.submitQuery)
+	register(s, access{}, huma.Operation{
+		OperationID: "getAnswer", Method: http.MethodGet, Path: "/v1/queries/{query_id}", Summary: "Read a saved answer",
+		Description: "For clinicians of the submitting hospital, and for auditors.",
+		Responses:   describeDocument[client.Answer](s, "The same bytes as the submission returned."), Errors: []int{http.StatusNotFound},
+	}, s.getAnswer)
+	register(s, access{role: auth.RoleAuditor}, huma.Operation{
+		OperationID: "getPackets", Method: http.MethodGet, Path: "/v1/queries/{query_id}/packets", Summary: "Read an answer's packets (auditors)",
+		Responses: describeDocument[client.Packets](s, "Every input of the answer; the same bytes every time."), Errors: []int{http.StatusNotFound},
+	}, s.getPackets)
+	register(s, access{role: auth.RoleAuditor}, huma.Operation{
+		OperationID: "verifyAnswer", Method: http.MethodPost, Path: "/v1/queries/{query_id}/verification",
+		Summary:     "Recompute an answer from its packets (auditors)",
+		Description: "The coordinator recomputes. `oncopool verify` does the same without trusting it.", Errors: []int{http.StatusNotFound},
+	}, s.verifyAnswer)
+}
+
+func (s *server) submitQuery(ctx context.Context, input *struct{ Body queryRequest }) (*documentOutput, error) {
+	query := Query{ID: input.Body.QueryID, Principal: getSession(ctx).Principal, Timeout: client.MaxTimeout}
+	if query.ID == "" {
+		query.ID = client.NewQueryID()
+	}
+	if input.Body.TimeoutMS != 0 {
+		query.Timeout = time.Duration(input.Body.TimeoutMS) * time.Millisecond
+	}
+	var err error
+	if query.Profile, err = s.normalizeProfile(&input.Body.Profile); err != nil {
+		return nil, err
+	}
+	record, err := s.submitWithinLimits(ctx, query)
+	switch {
+	case err != nil:
+		return nil, err
+	case record.Inputs.Hospital != query.Principal.Hospital:
+		return nil, newProblem(http.StatusConflict, "query_id: another hospital has used %q; choose another id", query.ID)
+	case !record.Inputs.Profile.Equal(query.Profile):
+		return nil, newProblem(http.StatusConflict, "query_id: %q is saved with a different profile; choose another id", query.ID)
+	}
+	return newDocumentOutput(record.AnswerJSON()), nil
+}
+
+// submitWithinLimits counts the profile before any site is asked, because asking spends budget.
+func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.Record, error) {
+	if query.Principal.Unlimited {
+		return s.Backend.Submit(ctx, query)
+	}
+	deadline := time.Now().Add(query.Timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := s.limiter.Admit(ctx, query.Principal.Requester(), query.Profile.Key())
+	if _, isExceeded := errors.AsType[*quota.ExceededError](err); isExceeded {
+		// A saved answer discloses nothing new, so the limit does not apply to it.
+		if record, getError := s.Backend.Get(ctx, query.ID); !errors.Is(getError, ErrNotFound) {
+			return record, getError
+		}
+	}
+	if err != nil {
+		return nil, markUnavailable(err)
+	}
+	query.Timeout = time.Until(deadline)
+	return s.Backend.Submit(ctx, query)
+}
+
+// readRecord returns a record that the caller may read. An auditor's read is logged first.
+func (s *server) readRecord(ctx context.Context, queryID, documentName string) (*answer.Record, error) {
+	record, err := s.Backend.Get(ctx, queryID)
+	if err != nil {
+		return nil, err
+	}
+	if session := getSession(ctx); session.Role == auth.RoleAuditor {
+		if err := s.readLog.Append(ctx, session.Requester(), queryID, documentName); err != nil {
+			return nil, markUnavailable(err)
+		}
+	} else if record.Inputs.Hospital != session.Hospital {
+		return nil, newProblem(http.StatusForbidden, "query_id: %q belongs to another hospital", queryID)
+	}
+	return record, nil
+}
+
+func (s *server) getAnswer(ctx context.Context, input *queryPath) (*documentOutput, error) {
+	record, err := s.readRecord(ctx, input.QueryID, "answer")
+	if err != nil {
+		return nil, err
+	}
+	return newDocumentOutput(record.AnswerJSON()), nil
+}
+
+func (s *server) getPackets(ctx context.Context, input *queryPath) (*documentOutput, error) {
+	record, err := s.readRecord(ctx, input.QueryID, "packets")
+	if err != nil {
+		return nil, err
+	}
+	return newDocumentOutput(record.PacketsJSON()), nil
+}
+
+func (s *server) verifyAnswer(ctx context.Context, input *queryPath) (*output[verification], error) {
+	record, err := s.readRecord(ctx, input.QueryID, "verification")
+	if err != nil {
+		return nil, err
+	}
+	result := verification{Verified: true, Message: "the packets reproduce the answer byte for byte"}
+	if err := answer.Verify(record.AnswerJSON(), record.PacketsJSON()); err != nil {
+		result = verification{Message: err.Error()}
+	}
+	return &output[verification]{result}, nil
+}

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"encoding/json"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tolvera.example/oncopool/internal/profile"
+)
+
+// queryRequest is the body of POST /v1/queries.
+type queryRequest struct {
+	QueryID   string       `json:"query_id,omitempty" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"128" doc:"Generated if absent. Choose one to make retries safe. It is stored, so do not put a patient identifier in it."`
+	TimeoutMS int          `json:"timeout_ms,omitempty" minimum:"1" maximum:"3000" doc:"Defaults to 3000. A retry passes what is left."`
+	Profile   profileInput `json:"profile"`
+}
+
+// profileInput is a profile as a clinician writes it.
+type profileInput struct {
+	CancerType     string              `json:"cancer_type,omitempty" example:"LUAD" doc:"An OncoTree code or name, which also matches its descendants. Optional if there is a biomarker."`
+	Biomarkers     []profile.Biomarker `json:"biomarkers,omitempty" doc:"At most 2. A case must match all of them."`
+	Stage          textOrInteger       `json:"stage,omitempty" doc:"I to IV, also written as IVB or 4."`
+	Line           textOrInteger       `json:"line,omitempty" doc:"Line of therapy: 1, 2, or 3 for third and later."`
+	Context        []profile.Biomarker `json:"context,omitempty" doc:"The report's other findings. They add warnings and are not sent to sites."`
+	PriorTherapies []string            `json:"prior_therapies,omitempty" doc:"Network therapies that have failed. They add warnings and are not sent to sites."`
+}
+
+// textOrInteger is a JSON string or integer, kept as text.
+type textOrInteger string
+
+func (textOrInteger) Schema(huma.Registry) *huma.Schema {
+	return &huma.Schema{OneOf: []*huma.Schema{{Type: huma.TypeString}, {Type: huma.TypeInteger}}}
+}
+
+func (t *textOrInteger) UnmarshalJSON(data []byte) error {
+	if text := string(data); text != "null" && !strings.HasPrefix(text, `"`) {
+		*t = textOrInteger(text)
+		return nil
+	}
+	return json.Unmarshal(data, (*string)(t))
+}
+
+func (s *server) normalizeProfile(input *profileInput) (profile.Profile, error) {
+	line, err := profile.NormalizeLine(string(input.Line))
+	if err != nil {
+		return profile.Profile{}, err
+	}
+	return s.Definition.NormalizeProfile(profile.Profile{
+		CancerType: input.CancerType, Biomarkers: input.Biomarkers, Stage: string(input.Stage), Line: line,
+		Context: input.Context, PriorTherapies: input.PriorTherapies,
+	}, s.Backend.IsKnownGene)
+}

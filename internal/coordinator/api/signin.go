@@ -1,0 +1,107 @@
+package api
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/auth"
+)
+
+const (
+	callbackPath        = "/auth/callback"
+	signInCookieName    = "oncopool_sign_in"
+	signInCookieSeconds = 600
+)
+
+type issuerList struct {
+	Issuers []issuerEntry `json:"issuers"`
+}
+
+type issuerEntry struct {
+	Name      string `json:"name"`
+	Hospital  string `json:"hospital"`
+	SignInURL string `json:"sign_in_url" doc:"Send the browser here. It returns to /#token=TOKEN or /#error=MESSAGE."`
+}
+
+// registerSignIn adds the browser sign-in, which needs no token.
+func (s *server) registerSignIn(mux *http.ServeMux) {
+	list := issuerList{Issuers: []issuerEntry{}}
+	for _, issuer := range s.Network.OIDCIssuers {
+		list.Issuers = append(list.Issuers, issuerEntry{issuer.Name, issuer.Hospital, "/auth/login?issuer=" + url.QueryEscape(issuer.Name)})
+	}
+	huma.Register(s.api, huma.Operation{
+		OperationID: "listIssuers", Method: http.MethodGet, Path: "/auth/issuers", Summary: "List the providers that a browser can sign in with",
+	}, func(context.Context, *struct{}) (*output[issuerList], error) { return &output[issuerList]{list}, nil })
+	mux.HandleFunc("GET /auth/login", s.beginSignIn)
+	mux.HandleFunc("GET "+callbackPath, s.finishSignIn)
+}
+
+// getCallbackURL can use the Host header because a provider redirects only to registered URLs.
+func getCallbackURL(r *http.Request) string {
+	if plainURL := "http://" + r.Host + callbackPath; r.TLS == nil && client.CheckURL(plainURL) == nil {
+		return plainURL
+	}
+	return "https://" + r.Host + callbackPath
+}
+
+func setSignInCookie(w http.ResponseWriter, r *http.Request, value string, maxAge int) {
+	http.SetCookie(w, &http.Cookie{
+		Name: signInCookieName, Value: value, Path: callbackPath, MaxAge: maxAge,
+		HttpOnly: true, Secure: strings.HasPrefix(getCallbackURL(r), "https:"), SameSite: http.SameSiteLaxMode,
+	})
+}
+
+// redirectToPage passes one value to the web page in the URL fragment, which browsers send to no server.
+func redirectToPage(w http.ResponseWriter, name, value string) {
+	w.Header().Set("Location", "/#"+url.Values{name: {value}}.Encode())
+	w.WriteHeader(http.StatusSeeOther)
+}
+
+func (s *server) beginSignIn(w http.ResponseWriter, r *http.Request) {
+	providerURL, signIn, err := s.authenticator.BeginSignIn(r.Context(), r.URL.Query().Get("issuer"), getCallbackURL(r))
+	var encoded []byte
+	if err == nil {
+		encoded, err = json.Marshal(signIn)
+	}
+	if err != nil {
+		redirectToPage(w, "error", err.Error())
+		return
+	}
+	setSignInCookie(w, r, base64.RawURLEncoding.EncodeToString(encoded), signInCookieSeconds)
+	http.Redirect(w, r, providerURL, http.StatusSeeOther)
+}
+
+func (s *server) finishSignIn(w http.ResponseWriter, r *http.Request) {
+	setSignInCookie(w, r, "", -1)
+	parameters := r.URL.Query()
+	if parameters.Has("error") {
+		redirectToPage(w, "error", "the provider refused the sign-in: "+parameters.Get("error"))
+		return
+	}
+	token, err := s.authenticator.FinishSignIn(r.Context(), readSignInCookie(r), getCallbackURL(r), parameters.Get("state"), parameters.Get("code"))
+	if err != nil {
+		redirectToPage(w, "error", err.Error())
+		return
+	}
+	redirectToPage(w, "token", token)
+}
+
+// readSignInCookie returns the zero SignIn, which matches no state, if the cookie is absent or malformed.
+func readSignInCookie(r *http.Request) (signIn auth.SignIn) {
+	cookie, err := r.Cookie(signInCookieName)
+	if err != nil {
+		return auth.SignIn{}
+	}
+	encoded, err := base64.RawURLEncoding.DecodeString(cookie.Value)
+	if err != nil || json.Unmarshal(encoded, &signIn) != nil {
+		return auth.SignIn{}
+	}
+	return signIn
+}

@@ -1,0 +1,173 @@
+// Package readlog is the durable log of auditors' reads. Each coordinator appends
+// batches to its own gapless sequence of write-once keys in the store.
+package readlog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/store/kv"
+)
+
+const (
+	formatVersion = 1
+	// writersKey is the register that lists the coordinators that have a sequence.
+	writersKey   = "auditor-read/writers"
+	writeTimeout = 3 * time.Second
+)
+
+// Read is one auditor's access to one query.
+type Read struct {
+	Time        time.Time `json:"time"`
+	Auditor     string    `json:"auditor"`
+	QueryID     string    `json:"query_id"`
+	Document    string    `json:"document"` // answer, packets or verification
+	Coordinator string    `json:"coordinator"`
+}
+
+// document is the stored form of a batch, and of the list of writers.
+type document struct {
+	Version int      `json:"version"`
+	Reads   []Read   `json:"reads,omitempty"`
+	Writers []string `json:"writers,omitempty"`
+}
+
+func parseDocument(data []byte) (document, error) {
+	parsed := document{Version: formatVersion}
+	if len(data) == 0 {
+		return parsed, nil
+	}
+	if err := json.Unmarshal(data, &parsed); err != nil {
+		return parsed, fmt.Errorf("auditor read log: %w", err)
+	}
+	if parsed.Version != formatVersion {
+		return parsed, fmt.Errorf("auditor read log: version is %d; this program reads version %d", parsed.Version, formatVersion)
+	}
+	return parsed, nil
+}
+
+func formatBatchKey(coordinator string, index uint64) string {
+	return fmt.Sprintf("auditor-read/%s/%d", coordinator, index)
+}
+
+// Writer appends one coordinator's reads. It is safe for concurrent use.
+type Writer struct {
+	store       kv.Client
+	coordinator string
+
+	mutex      sync.Mutex
+	pending    *batch
+	isFlushing bool
+
+	// Only the flushing goroutine uses these. Every key below nextIndex is written.
+	isRegistered bool
+	nextIndex    uint64
+}
+
+type batch struct {
+	reads []Read
+	done  chan struct{}
+	err   error
+}
+
+// NewWriter returns the writer of the named coordinator.
+func NewWriter(store kv.Client, coordinator string) *Writer {
+	return &Writer{store: store, coordinator: coordinator}
+}
+
+// Append returns nil once the read is durable. Concurrent calls share a write.
+// After an error the read may still be logged.
+func (w *Writer) Append(ctx context.Context, auditor, queryID, documentName string) error {
+	w.mutex.Lock()
+	if w.pending == nil {
+		w.pending = &batch{done: make(chan struct{})}
+	}
+	joined := w.pending
+	joined.reads = append(joined.reads, Read{time.Now().UTC(), auditor, queryID, documentName, w.coordinator})
+	if !w.isFlushing {
+		w.isFlushing = true
+		go w.flushBatches()
+	}
+	w.mutex.Unlock()
+	select {
+	case <-joined.done:
+		return joined.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (w *Writer) flushBatches() {
+	for {
+		w.mutex.Lock()
+		next := w.pending
+		w.pending, w.isFlushing = nil, next != nil
+		w.mutex.Unlock()
+		if next == nil {
+			return
+		}
+		next.err = w.writeBatch(next.reads)
+		close(next.done)
+	}
+}
+
+func (w *Writer) writeBatch(reads []Read) error {
+	ctx, cancel := context.WithTimeout(context.Background(), writeTimeout)
+	defer cancel()
+	body, err := json.Marshal(document{Version: formatVersion, Reads: reads})
+	if err == nil && !w.isRegistered {
+		err = w.register(ctx)
+	}
+	for err == nil {
+		var saved kv.Value
+		if saved, err = w.store.Begin(ctx, formatBatchKey(w.coordinator, w.nextIndex)).Commit(ctx, kv.Value{Body: body}); err != nil {
+			break
+		}
+		w.nextIndex++
+		if saved.Equal(kv.Value{Body: body}) {
+			return nil
+		}
+		err = w.seekEnd(ctx) // an earlier process of this name, or a write that timed out, took the key
+	}
+	return fmt.Errorf("log the auditor's read: %w", err)
+}
+
+func (w *Writer) register(ctx context.Context) error {
+	_, err := kv.UpdateRegister(ctx, w.store, writersKey, func(data []byte) ([]byte, error) {
+		list, err := parseDocument(data)
+		if err != nil || slices.Contains(list.Writers, w.coordinator) {
+			return nil, err
+		}
+		list.Writers = append(list.Writers, w.coordinator)
+		return json.Marshal(list)
+	})
+	w.isRegistered = err == nil
+	return err
+}
+
+// seekEnd advances nextIndex to the first free key by exponential search. An
+// interrupted search keeps its progress.
+func (w *Writer) seekEnd(ctx context.Context) error {
+	for step, isGrowing := uint64(1), true; step > 0; {
+		_, err := w.store.Get(ctx, formatBatchKey(w.coordinator, w.nextIndex+step-1))
+		switch {
+		case err == nil:
+			w.nextIndex += step
+		case errors.Is(err, kv.ErrNotFound):
+			isGrowing = false
+		default:
+			return err
+		}
+		if isGrowing {
+			step *= 2
+		} else {
+			step /= 2
+		}
+	}
+	return nil
+}

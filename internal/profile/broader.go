@@ -1,0 +1,42 @@
+package profile
+
+import "slices"
+
+// ListBroaderProfiles returns the canonical profiles that relax one criterion of
+// the canonical profile p, the least change first. A biomarker that is generalized or
+// removed moves to the context, so that its warnings remain.
+func (v *Vocabulary) ListBroaderProfiles(p Profile) []Profile {
+	var profiles []Profile
+	addProfile := func(relax func(*Profile)) {
+		candidate := p
+		relax(&candidate)
+		canonical, err := v.NormalizeProfile(candidate, func(string) bool { return true })
+		hasSameKey := func(other Profile) bool { return other.Key() == canonical.Key() }
+		if err == nil && !hasSameKey(p) && !slices.ContainsFunc(profiles, hasSameKey) {
+			profiles = append(profiles, canonical)
+		}
+	}
+	replaceBiomarker := func(index int, replacement ...Biomarker) {
+		addProfile(func(c *Profile) {
+			c.Biomarkers = slices.Replace(slices.Clone(p.Biomarkers), index, index+1, replacement...)
+			c.Context = append(slices.Clone(p.Context), p.Biomarkers[index])
+		})
+	}
+	addProfile(func(c *Profile) { c.Line = 0 })
+	addProfile(func(c *Profile) { c.Stage = "" })
+	for index, biomarker := range p.Biomarkers {
+		if _, isMarker := markerVariants[biomarker.Gene]; !isMarker {
+			for _, criterion := range MatchedCriteria(biomarker)[1:] {
+				replaceBiomarker(index, criterion)
+			}
+		}
+	}
+	if lineage := v.Lineage(p.CancerType); len(lineage) > 1 {
+		addProfile(func(c *Profile) { c.CancerType = lineage[1] })
+	}
+	for index := range p.Biomarkers {
+		replaceBiomarker(index)
+	}
+	addProfile(func(c *Profile) { c.CancerType = "" })
+	return profiles
+}
