@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/coordinator"
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/raftstore/raftclient"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+func init() {
+	coordinatorCommand := &cobra.Command{Use: "coordinator", Short: "Run a regional coordinator"}
+	coordinatorCommand.AddCommand(newCoordinatorRunCommand())
+	rootCommand.AddCommand(coordinatorCommand)
+}
+
+func newCoordinatorRunCommand() *cobra.Command {
+	command := &cobra.Command{Use: "run", Short: "Run a coordinator", Args: cobra.NoArgs}
+	configPath := addNodeFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings, err := config.LoadCoordinator(*configPath)
+		if err != nil {
+			return err
+		}
+		return runNode(command, &settings.Node, transport.RoleCoordinator, func(ctx context.Context, runtime node.Runtime) error {
+			return coordinator.Run(ctx, settings, runtime, func(ctx context.Context) kv.Client {
+				return raftclient.New(ctx, runtime.Endpoint, listStorePeers(runtime.Network))
+			})
+		})
+	}
+	return command
+}

@@ -1,0 +1,123 @@
+// Package coordinator runs a coordinator: the entry for queries, the relay for
+// its region's sites, and the HTTP API. It has no durable state.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/entry"
+	"tolvera.example/oncopool/internal/coordinator/relay"
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+const (
+	// drainTimeout lets the queries in flight finish at shutdown.
+	drainTimeout   = 3 * time.Second
+	requestTimeout = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 32 << 10
+)
+
+// StoreDialer returns a client of the store that lives until ctx is done.
+type StoreDialer func(ctx context.Context) kv.Client
+
+// Run serves until ctx is done and the queries in flight have finished.
+func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime, dialStore StoreDialer) error {
+	peerListener, err := net.Listen("tcp", settings.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	defer peerListener.Close()
+	apiListener, err := node.ListenAPI(settings, runtime.Credentials)
+	if err != nil {
+		return fmt.Errorf("api_address: %w", err)
+	}
+	defer apiListener.Close()
+
+	// The connections outlive ctx, because draining queries need them.
+	connectionContext, closeConnections := context.WithCancel(context.WithoutCancel(ctx))
+	defer closeConnections()
+	store := dialStore(connectionContext)
+	mirror := roster.NewMirror(store, runtime.Logger)
+	siteRelay := relay.New(store, runtime.Definition.Digest(), runtime.Metrics)
+	queryEntry := entry.Start(connectionContext, entry.Options{
+		Store: store, Mirror: mirror, Therapies: runtime.Definition.Therapies, Endpoint: runtime.Endpoint,
+		Peers: listPeers(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
+	})
+	handler, err := api.NewHandler(connectionContext, api.Options{
+		Name: runtime.Credentials.Identity().Name, Backend: queryEntry, Definition: runtime.Definition, Store: store,
+		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	runtime.SetReadinessCheck(queryEntry.CheckReady)
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		mirror.Run(connectionContext, siteRelay.FenceStreams)
+		return nil
+	})
+	tasks.Go(func() error {
+		return runtime.Endpoint.Serve(connectionContext, peerListener, func(conn *transport.Conn) (transport.Handler, error) {
+			switch peer := conn.Peer(); peer.Role {
+			case transport.RoleSite:
+				return siteRelay.AcceptSite(connectionContext, conn), nil
+			case transport.RoleCoordinator:
+				queryEntry.RedialPeer(peer.Name)
+				return siteRelay.AcceptEntry(conn), nil
+			default:
+				return transport.Handler{}, fmt.Errorf("%s has the role %s; a coordinator accepts sites and coordinators", peer.Name, peer.Role)
+			}
+		})
+	})
+	tasks.Go(func() error {
+		defer closeConnections()
+		return serveAPI(ctx, apiListener, handler, runtime.Logger)
+	})
+	return tasks.Wait()
+}
+
+func listPeers(network *config.Network) []entry.Peer {
+	var peers []entry.Peer
+	for _, region := range network.Regions {
+		for rank, coordinator := range region.Coordinators {
+			peers = append(peers, entry.Peer{Peer: transport.Peer{Name: coordinator.Name, Address: coordinator.Address}, Rank: rank})
+		}
+	}
+	return peers
+}
+
+// serveAPI serves until ctx is done, and then waits for the requests in flight.
+func serveAPI(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	server := &http.Server{
+		Handler: handler, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	failure := make(chan error, 1)
+	go func() { failure <- server.Serve(listener) }()
+	select {
+	case err := <-failure:
+		return fmt.Errorf("serve the API: %w", err)
+	case <-ctx.Done():
+	}
+	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if err := server.Shutdown(drainContext); errors.Is(err, context.DeadlineExceeded) {
+		return server.Close()
+	}
+	return nil
+}

@@ -1,0 +1,254 @@
+// Package entry is the half of a coordinator that takes a query: it gathers every
+// site's reply through the relays, decides, and saves the answer before returning it.
+package entry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/gather"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+const (
+	answerKeyPrefix = "answer/"
+	// minGatherTime is the least time in which the sites are asked at all.
+	minGatherTime = 100 * time.Millisecond
+	readTimeout   = 2500 * time.Millisecond
+)
+
+// Options holds an entry's dependencies.
+type Options struct {
+	Store     kv.Client
+	Mirror    *roster.Mirror
+	Therapies []profile.Therapy
+	Endpoint  *transport.Endpoint
+	// Peers lists every coordinator, this one included.
+	Peers   []Peer
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Entry implements api.Backend.
+type Entry struct {
+	store     kv.Client
+	mirror    *roster.Mirror
+	therapies []profile.Therapy
+	logger    *slog.Logger
+	metrics   *metrics
+	router    *router
+	peers     []Peer
+	links     map[string]*transport.Link
+	startedAt time.Time
+	// invalidReplyLog keeps a faulty site from flooding the log.
+	invalidReplyLog rate.Sometimes
+
+	mutex       sync.Mutex
+	queries     map[uint64]*query
+	lastQueryID uint64
+	admission   gather.Admission
+}
+
+// Start returns an entry that stays connected to its peers until ctx is done.
+func Start(ctx context.Context, options Options) *Entry {
+	e := &Entry{
+		store: options.Store, mirror: options.Mirror, therapies: options.Therapies, logger: options.Logger,
+		metrics: newMetrics(options.Metrics), peers: options.Peers, links: map[string]*transport.Link{},
+		startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, queries: map[uint64]*query{},
+	}
+	ownRank := 0
+	for _, peer := range options.Peers {
+		if peer.Name == options.Endpoint.Credentials.Identity().Name {
+			ownRank = peer.Rank
+		}
+	}
+	e.router = newRouter(ownRank)
+	for _, peer := range options.Peers {
+		e.links[peer.Name] = options.Endpoint.StartLink(ctx, peer.Peer, func(conn *transport.Conn) (transport.Handler, error) {
+			return e.acceptRelay(conn, peer)
+		})
+	}
+	return e
+}
+
+// RedialPeer ends the backoff of the link to a coordinator that is known to be up.
+func (e *Entry) RedialPeer(name string) {
+	if link := e.links[name]; link != nil && link.Conn() == nil {
+		link.Redial()
+	}
+}
+
+// CheckReady returns why the entry cannot take queries yet, or nil.
+func (e *Entry) CheckReady() error {
+	if !e.mirror.IsLoaded() {
+		return errors.New("the roster is not loaded: no store quorum has answered yet")
+	}
+	// A new process gives its links as long as a site gets before it counts as offline.
+	if relayCount := e.router.countRelays(); relayCount < len(e.peers) && e.readClock() < offlineDelay {
+		return fmt.Errorf("connected to %d of %d coordinators", relayCount, len(e.peers))
+	}
+	return nil
+}
+
+// Submit returns the answer that is saved under the query's id, and computes and saves one if there is none.
+func (e *Entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record, error) {
+	if !e.tryAdmit() {
+		e.metrics.countResult(resultOverloaded)
+		return nil, fmt.Errorf("%w: the coordinator is overloaded", api.ErrUnavailable)
+	}
+	defer e.release()
+	ctx, cancel := context.WithTimeout(ctx, submitted.Timeout)
+	defer cancel()
+	startedAt := e.readClock()
+	record, err := e.answerQuery(ctx, &submitted, startedAt)
+	if err != nil {
+		e.metrics.countResult(resultUnavailable)
+		return nil, fmt.Errorf("%w: %w", api.ErrUnavailable, err)
+	}
+	e.metrics.countResult(record.Decision.Status)
+	e.metrics.queryDuration.Observe((e.readClock() - startedAt).Seconds())
+	return record, nil
+}
+
+func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt time.Duration) (*answer.Record, error) {
+	write := e.store.Begin(ctx, answerKeyPrefix+submitted.ID)
+	// Two thirds of the time are for the gather, and the rest for the save.
+	gatherTime := submitted.Timeout * 2 / 3
+	var q *query
+	var startError error
+	if gatherTime < minGatherTime {
+		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites", submitted.Timeout.Milliseconds())
+	} else if q, startError = e.startOnCurrentRoster(ctx, submitted, startedAt+gatherTime); startError == nil {
+		defer q.stop()
+	}
+	switch existing, err := write.AwaitExisting(ctx); {
+	case err == nil:
+		return answer.DecodeRecord(existing.Body, existing.Chunks)
+	case startError != nil:
+		return nil, startError
+	case !errors.Is(err, kv.ErrNotFound):
+		return nil, fmt.Errorf("read the store: %w", err)
+	}
+	record, err := q.awaitClose(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return saveRecord(ctx, write, record)
+}
+
+// startOnCurrentRoster asks the sites while the store confirms the roster, and asks
+// them again if it was outdated, so that no site is judged by an old catalog.
+func (e *Entry) startOnCurrentRoster(ctx context.Context, submitted *api.Query, deadline time.Duration) (*query, error) {
+	if !e.mirror.IsLoaded() {
+		return nil, e.CheckReady()
+	}
+	q := e.startQuery(submitted, e.mirror.GetRoster(), deadline)
+	confirmed, err := e.mirror.SyncRoster(ctx)
+	if err == nil && confirmed == q.routes.roster {
+		return q, nil
+	}
+	q.stop()
+	if err != nil {
+		return nil, err
+	}
+	return e.startQuery(submitted, confirmed, deadline), nil
+}
+
+// saveRecord returns the record that the store keeps, which is another entry's if that one came first.
+func saveRecord(ctx context.Context, write kv.Write, record *answer.Record) (*answer.Record, error) {
+	var proposed kv.Value
+	proposed.Body, proposed.Chunks = record.Encode()
+	saved, err := write.Commit(ctx, proposed)
+	if err != nil {
+		return nil, fmt.Errorf("save the answer: %w", err)
+	}
+	if saved.Equal(proposed) {
+		return record, nil
+	}
+	return answer.DecodeRecord(saved.Body, saved.Chunks)
+}
+
+// Get returns the saved answer of queryID.
+func (e *Entry) Get(ctx context.Context, queryID string) (*answer.Record, error) {
+	if !e.tryAdmit() {
+		return nil, fmt.Errorf("%w: the coordinator is overloaded", api.ErrUnavailable)
+	}
+	defer e.release()
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	saved, err := e.store.Get(ctx, answerKeyPrefix+queryID)
+	if errors.Is(err, kv.ErrNotFound) {
+		return nil, api.ErrNotFound
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: read the store: %w", api.ErrUnavailable, err)
+	}
+	return answer.DecodeRecord(saved.Body, saved.Chunks)
+}
+
+// IsKnownGene reports whether some site's catalog holds gene.
+func (e *Entry) IsKnownGene(gene string) bool { return e.mirror.GetRoster().HoldsGene(gene) }
+
+// readClock returns the monotonic time since the entry started.
+func (e *Entry) readClock() time.Duration { return time.Since(e.startedAt) }
+
+func (e *Entry) addQuery(q *query) uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.lastQueryID++
+	e.queries[e.lastQueryID] = q
+	return e.lastQueryID
+}
+
+func (e *Entry) findQuery(id uint64) *query {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.queries[id]
+}
+
+func (e *Entry) removeQuery(id uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.queries, id)
+}
+
+func (e *Entry) tryAdmit() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.admission.TryAdmit(e.readClock())
+}
+
+func (e *Entry) release() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.admission.Release()
+}
+
+func (e *Entry) recordLatency(isCongested bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.admission.RecordLatency(e.readClock(), isCongested)
+}
+
+func (e *Entry) isCongested() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.admission.IsCongested(e.readClock())
+}
+
+func (e *Entry) reportInvalidReply(siteName string, cause error) {
+	e.metrics.invalidReplyCount.WithLabelValues(siteName).Inc()
+	e.invalidReplyLog.Do(func() { e.logger.Warn("reply is invalid and was excluded", "site", siteName, "error", cause) })
+}

@@ -1,0 +1,81 @@
+package entry
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+// unresponsiveSlack is added to a relay's expected response time before queries avoid it.
+const unresponsiveSlack = 150 * time.Millisecond
+
+// Peer is a coordinator that can relay for the entry, which includes the entry's own process.
+type Peer struct {
+	transport.Peer
+	// Rank is the coordinator's index within its region.
+	Rank int
+}
+
+// relayConn is one connection to a peer.
+type relayConn struct {
+	conn *transport.Conn
+	peer Peer
+	// sites is the peer's last presence, and nil before the first. router.mutex guards it.
+	sites []string
+	// unansweredSince is the clock reading of the oldest request that no message has followed, or 0.
+	unansweredSince atomic.Int64
+	replyLatency    atomic.Int64
+}
+
+func (r *relayConn) getReplyLatency() time.Duration { return time.Duration(r.replyLatency.Load()) }
+
+func (r *relayConn) isUnresponsive(now time.Duration) bool {
+	since := time.Duration(r.unansweredSince.Load())
+	return since != 0 && now-since > r.conn.RoundTrip()+2*r.getReplyLatency()+unresponsiveSlack
+}
+
+// acceptRelay returns the handler of a new connection to peer.
+func (e *Entry) acceptRelay(conn *transport.Conn, peer Peer) (transport.Handler, error) {
+	if role := conn.Peer().Role; role != transport.RoleCoordinator {
+		return transport.Handler{}, fmt.Errorf("%s has the role %s, expected %s", peer.Name, role, transport.RoleCoordinator)
+	}
+	relay := &relayConn{conn: conn, peer: peer}
+	return transport.Handler{
+		OnMessage: func(kind transport.Kind, payload []byte) error {
+			relay.unansweredSince.Store(0)
+			return e.receiveMessage(relay, kind, payload)
+		},
+		OnClose: func(error) { e.router.removeRelay(relay, e.readClock()) },
+	}, nil
+}
+
+func (e *Entry) receiveMessage(relay *relayConn, kind transport.Kind, payload []byte) error {
+	switch kind {
+	case wire.KindPresence:
+		var presence wire.Presence
+		if err := wire.Unmarshal(payload, &presence); err != nil {
+			return err
+		}
+		e.router.setPresence(relay, presence.Sites, e.readClock())
+		return nil
+	case wire.KindReplies, wire.KindOverloaded:
+		replies, err := wire.ParseReplies(payload)
+		if err != nil {
+			return fmt.Errorf("replies: %w", err)
+		}
+		relay.replyLatency.Store(int64(replies.ReplyLatency))
+		q := e.findQuery(replies.AskID)
+		if q == nil {
+			return nil
+		}
+		if kind == wire.KindOverloaded {
+			q.recordOverload()
+			return nil
+		}
+		return q.mergeReplies(relay, replies.Items)
+	}
+	return fmt.Errorf("unexpected message of kind %d from a relay", kind)
+}

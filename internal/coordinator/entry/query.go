@@ -1,0 +1,244 @@
+package entry
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/gather"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+const (
+	// checkInterval is how often an open gather looks for new routes to its pending sites.
+	checkInterval = 50 * time.Millisecond
+	// congestionDelay is the queueing delay on the way to half of the relays that means overload.
+	congestionDelay = 400 * time.Millisecond
+	// minFairWait is the shortest wait for late sites after which an escalation is saved.
+	minFairWait = time.Second
+	// maxTimerLateness is how late a timer may fire before the process counts as stalled.
+	maxTimerLateness = 500 * time.Millisecond
+)
+
+// query is one gather at the entry.
+type query struct {
+	entry      *Entry
+	id         uint64
+	inputs     *answer.Inputs
+	encodedAsk []byte
+	// routes is the plan of the first requests.
+	routes    *routes
+	timing    gather.Timing
+	startedAt time.Duration
+	// changed wakes awaitClose when a reply may let the gather close.
+	changed chan struct{}
+
+	mutex    sync.Mutex
+	gather   *gather.Gather
+	isClosed bool
+	// respondedRelays have sent at least one message about the query.
+	respondedRelays []*relayConn
+	// hedges holds the relays, other than the planned one, through which each site was asked.
+	hedges       map[int][]*relayConn
+	isOverloaded bool
+}
+
+// startQuery sends the query to every site of sites. The caller must call stop.
+func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline time.Duration) *query {
+	now := e.readClock()
+	q := &query{
+		entry: e, routes: e.router.getRoutes(sites, now), startedAt: now, changed: make(chan struct{}, 1),
+		inputs: &answer.Inputs{
+			QueryID: submitted.ID, Hospital: submitted.Principal.Hospital, CreatedAt: time.Now(),
+			Profile: submitted.Profile, Therapies: e.therapies, Sites: make([]evidence.SiteResult, len(sites.Sites)),
+		},
+	}
+	q.timing = gather.NewTiming(q.routes.roundTrip, q.routes.replyLatency, deadline-now)
+	for index, site := range sites.Sites {
+		result := &q.inputs.Sites[index]
+		result.Name, result.Region, result.ImportedAt = site.Name, site.Region, site.ImportedAt
+	}
+	probe := evidence.NewCatalogProbe(submitted.Profile)
+	q.gather = gather.New(q.inputs, func(index int) int32 { return sites.Sites[index].Catalog.LookUp(probe) })
+	for index, isOffline := range q.routes.isOffline {
+		q.gather.SetOffline(index, isOffline)
+	}
+	q.id = e.addQuery(q)
+	digest := sha256.Sum256([]byte(submitted.ID))
+	q.encodedAsk = wire.AppendAsk(nil, &wire.Ask{
+		ID: q.id, QueryHash: wire.QueryHash(digest[:]), IsUnlimited: submitted.Principal.Unlimited,
+		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
+	})
+	q.sendRequests(q.routes.requests, now)
+	return q
+}
+
+// stop discards the replies that arrive from now on.
+func (q *query) stop() { q.entry.removeQuery(q.id) }
+
+// sendRequests ignores a failure: a relay that does not respond is replaced by hedgePending.
+func (q *query) sendRequests(requests []request, now time.Duration) {
+	prefix := wire.AppendGatherPrefix(nil, q.startedAt+q.timing.Deadline-now, q.encodedAsk)
+	for _, planned := range requests {
+		planned.relay.unansweredSince.CompareAndSwap(0, int64(now))
+		_ = planned.relay.conn.Send(wire.KindGather, prefix, planned.targets)
+	}
+}
+
+func (q *query) recordOverload() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isOverloaded = true
+	q.entry.recordLatency(true)
+}
+
+func (q *query) mergeReplies(relay *relayConn, items []byte) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		return nil
+	}
+	elapsed := q.entry.readClock() - q.startedAt
+	if !slices.Contains(q.respondedRelays, relay) {
+		q.respondedRelays = append(q.respondedRelays, relay)
+		if len(q.respondedRelays) == (len(q.routes.requests)+1)/2 {
+			q.entry.recordLatency(elapsed > q.routes.roundTrip+congestionDelay)
+		}
+	}
+	err := wire.VisitSiteReplies(items, q.mergeReply)
+	if q.gather.CountPending() == 0 || elapsed >= q.timing.FirstRound {
+		select {
+		case q.changed <- struct{}{}:
+		default:
+		}
+	}
+	return err
+}
+
+func (q *query) mergeReply(targetIndex uint64, encoded []byte) {
+	if targetIndex >= uint64(len(q.inputs.Sites)) {
+		return
+	}
+	index := int(targetIndex)
+	reply, err := evidence.ParseReply(encoded, len(q.inputs.Therapies))
+	if err != nil {
+		q.entry.reportInvalidReply(q.inputs.Sites[index].Name, err)
+		q.gather.MergeInvalid(index)
+		return
+	}
+	q.gather.Merge(index, &reply)
+}
+
+// awaitClose returns the answer once the gather closes. It returns an error instead
+// of an escalation that this coordinator's own trouble may have caused.
+func (q *query) awaitClose(ctx context.Context) (*answer.Record, error) {
+	waitStartedAt := q.entry.readClock()
+	timer := time.NewTimer(q.timing.Deadline)
+	defer timer.Stop()
+	isStalled := false
+	for now := waitStartedAt; ; {
+		if decision, closedBy := q.tryClose(now); decision != nil {
+			if err := q.checkFairness(decision, closedBy, now-waitStartedAt, isStalled); err != nil {
+				return nil, err
+			}
+			return answer.NewRecord(q.inputs, decision, closedBy), nil
+		}
+		nextCheckAt := q.startedAt + q.getNextCheck(now-q.startedAt)
+		timer.Reset(nextCheckAt - now)
+		select {
+		case <-q.changed:
+		case <-timer.C:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("gather: %w", ctx.Err())
+		}
+		now = q.entry.readClock()
+		isStalled = isStalled || now-nextCheckAt > maxTimerLateness
+	}
+}
+
+func (q *query) getNextCheck(elapsed time.Duration) time.Duration {
+	switch {
+	case elapsed < q.timing.FirstRound:
+		return q.timing.FirstRound
+	case elapsed < q.timing.Stable:
+		return min(elapsed+checkInterval, q.timing.Stable)
+	}
+	return min(elapsed+checkInterval, q.timing.Deadline)
+}
+
+func (q *query) tryClose(now time.Duration) (*answer.Decision, string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	elapsed := now - q.startedAt
+	decision, closedBy := q.gather.TryClose(q.timing, elapsed)
+	q.isClosed = decision != nil
+	if !q.isClosed && elapsed >= q.timing.FirstRound {
+		q.hedgePending(now)
+	}
+	return decision, closedBy
+}
+
+// hedgePending asks each pending site through a relay that has not asked it yet. A relay that has
+// responded repeats its own asks, so its sites get a second route only after the stable grace.
+func (q *query) hedgePending(now time.Duration) {
+	current := q.entry.router.getRoutes(q.routes.roster, now)
+	isPastGrace := now-q.startedAt >= q.timing.Stable
+	var requests []request
+	for index, candidates := range current.candidates {
+		q.gather.SetOffline(index, current.isOffline[index])
+		if !q.gather.IsPending(index) {
+			continue
+		}
+		planned := q.routes.candidates[index]
+		planned = planned[:min(len(planned), 1)]
+		if !isPastGrace && len(planned) > 0 && slices.Contains(q.respondedRelays, planned[0]) {
+			continue
+		}
+		for _, relay := range candidates {
+			if !slices.Contains(planned, relay) && !slices.Contains(q.hedges[index], relay) {
+				if q.hedges == nil {
+					q.hedges = map[int][]*relayConn{}
+				}
+				q.hedges[index] = append(q.hedges[index], relay)
+				requests = addTarget(requests, relay, index, current.roster.Sites[index])
+				q.entry.metrics.hedgedAskCount.Inc()
+				break
+			}
+		}
+	}
+	if len(requests) > 0 {
+		q.sendRequests(requests, now)
+	}
+}
+
+// checkFairness returns an error for an escalation that a retry elsewhere or later may not repeat.
+func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited time.Duration, isStalled bool) error {
+	if decision.Status != answer.StatusInsufficientEvidence {
+		return nil
+	}
+	now := q.entry.readClock()
+	if responsiveCount := q.entry.router.getRoutes(q.routes.roster, now).responsiveCount; 2*responsiveCount < len(q.entry.peers) &&
+		slices.ContainsFunc(q.inputs.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Missing }) {
+		return fmt.Errorf("this coordinator reaches only %d of %d coordinators", responsiveCount, len(q.entry.peers))
+	}
+	if closedBy != gather.ClosedByDeadline {
+		return nil
+	}
+	if waited < minFairWait {
+		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", waited.Milliseconds())
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isOverloaded || isStalled || q.entry.isCongested() {
+		return errors.New("the network is overloaded")
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package entry
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+const (
+	// offlineDelay is how long a site without a stream is still waited for. It covers
+	// a restart of the site, and its move to the backup region.
+	offlineDelay = 3 * time.Second
+	// maxRoutesAge bounds how long routes miss a change that only time brings about:
+	// a site becoming offline, or a relay becoming unresponsive.
+	maxRoutesAge = 200 * time.Millisecond
+)
+
+// router knows which relays have a stream of each site.
+type router struct {
+	// rank makes an entry prefer the coordinator with its own index in every region.
+	rank int
+
+	mutex  sync.Mutex
+	relays map[*relayConn]struct{}
+	// lastSeenAt is when each site last had a stream or, failing that, first appeared in a roster.
+	lastSeenAt map[string]time.Duration
+	current    *routes
+}
+
+// routes is an immutable plan for reaching the sites of one roster. Slices follow roster.Sites.
+type routes struct {
+	roster  *roster.Roster
+	builtAt time.Duration
+	// candidates holds the relays that have a stream of each site, best first.
+	candidates [][]*relayConn
+	isOffline  []bool
+	// requests asks every site that has a stream through its best relay.
+	requests []request
+	// roundTrip and replyLatency are the longest among the relays of requests.
+	roundTrip    time.Duration
+	replyLatency time.Duration
+	// responsiveCount is the number of connected relays that are not unresponsive.
+	responsiveCount int
+}
+
+// request is the encoded list of sites that one relay is to ask.
+type request struct {
+	relay   *relayConn
+	targets []byte
+}
+
+func newRouter(rank int) *router {
+	return &router{rank: rank, relays: map[*relayConn]struct{}{}, lastSeenAt: map[string]time.Duration{}}
+}
+
+func (r *router) setPresence(relay *relayConn, sites []string, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.markSitesSeen(relay, now)
+	relay.sites, r.relays[relay] = sites, struct{}{}
+}
+
+func (r *router) removeRelay(relay *relayConn, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.markSitesSeen(relay, now)
+	delete(r.relays, relay)
+}
+
+// markSitesSeen runs before the sites of relay change, and invalidates the routes.
+func (r *router) markSitesSeen(relay *relayConn, now time.Duration) {
+	for _, name := range relay.sites {
+		r.lastSeenAt[name] = now
+	}
+	r.current = nil
+}
+
+func (r *router) countRelays() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.relays)
+}
+
+func (r *router) getRoutes(sites *roster.Roster, now time.Duration) *routes {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.current == nil || r.current.roster != sites || now-r.current.builtAt > maxRoutesAge {
+		r.current = r.buildRoutes(sites, now)
+	}
+	return r.current
+}
+
+func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
+	built := &routes{
+		roster: sites, builtAt: now,
+		candidates: make([][]*relayConn, len(sites.Sites)), isOffline: make([]bool, len(sites.Sites)),
+	}
+	var relays []*relayConn
+	relays, built.responsiveCount = r.sortRelays(now)
+	for _, relay := range relays {
+		for _, name := range relay.sites {
+			if index, isEnrolled := sites.FindIndex(name); isEnrolled {
+				built.candidates[index] = append(built.candidates[index], relay)
+			}
+		}
+	}
+	for index, site := range sites.Sites {
+		if len(built.candidates[index]) > 0 {
+			built.requests = addTarget(built.requests, built.candidates[index][0], index, site)
+			continue
+		}
+		if _, isKnown := r.lastSeenAt[site.Name]; !isKnown {
+			r.lastSeenAt[site.Name] = now
+		}
+		built.isOffline[index] = now-r.lastSeenAt[site.Name] >= offlineDelay
+	}
+	for _, planned := range built.requests {
+		built.roundTrip = max(built.roundTrip, planned.relay.conn.RoundTrip())
+		built.replyLatency = max(built.replyLatency, planned.relay.getReplyLatency())
+	}
+	return built
+}
+
+// sortRelays returns the responsive relays first, and among them those of the entry's own rank.
+func (r *router) sortRelays(now time.Duration) (relays []*relayConn, responsiveCount int) {
+	penalties := make(map[*relayConn]int, len(r.relays))
+	for relay := range r.relays {
+		relays = append(relays, relay)
+		if relay.isUnresponsive(now) {
+			penalties[relay] += 2
+		} else {
+			responsiveCount++
+		}
+		if relay.peer.Rank != r.rank {
+			penalties[relay]++
+		}
+	}
+	slices.SortFunc(relays, func(a, b *relayConn) int {
+		return cmp.Or(cmp.Compare(penalties[a], penalties[b]), cmp.Compare(a.peer.Name, b.peer.Name))
+	})
+	return relays, responsiveCount
+}
+
+// addTarget adds site to the request of relay.
+func addTarget(requests []request, relay *relayConn, siteIndex int, site *roster.Site) []request {
+	index := len(requests) - 1
+	for index >= 0 && requests[index].relay != relay {
+		index--
+	}
+	if index < 0 {
+		index, requests = len(requests), append(requests, request{relay: relay})
+	}
+	target := wire.Target{Index: uint64(siteIndex), Incarnation: site.Incarnation, Name: []byte(site.Name)}
+	requests[index].targets = wire.AppendTarget(requests[index].targets, target)
+	return requests
+}

@@ -1,0 +1,149 @@
+// Package relay is the regional half of a coordinator. It holds the streams of
+// its sites, asks them on behalf of entry coordinators, and asks late ones again.
+package relay
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/gather"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+// Relay serves the connections that sites and entry coordinators open.
+type Relay struct {
+	store            kv.Client
+	definitionDigest string
+	askCount         prometheus.Counter
+	repeatedAskCount prometheus.Counter
+
+	mutex        sync.Mutex
+	streams      map[string]*stream
+	entries      map[*transport.Conn]struct{}
+	scatters     map[uint64]*scatter
+	lastAskID    uint64
+	replyLatency gather.LatencyEstimate
+}
+
+// stream is the connection of an attached site.
+type stream struct {
+	conn        *transport.Conn
+	name        string
+	incarnation uint64
+	repeats     gather.RepeatBudget
+}
+
+// New returns a relay that attaches only the sites with definitionDigest.
+func New(store kv.Client, definitionDigest string, registry prometheus.Registerer) *Relay {
+	metrics := promauto.With(registry)
+	r := &Relay{
+		store: store, definitionDigest: definitionDigest,
+		streams: map[string]*stream{}, entries: map[*transport.Conn]struct{}{}, scatters: map[uint64]*scatter{},
+		askCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "oncopool_site_asks_total", Help: "Requests sent to sites, repeated ones included.",
+		}),
+		repeatedAskCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "oncopool_site_repeated_asks_total", Help: "Requests sent again to a late site.",
+		}),
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "oncopool_attached_sites", Help: "Sites with a stream to this coordinator."}, func() float64 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return float64(len(r.streams))
+	})
+	return r
+}
+
+// AcceptEntry returns the handler of a connection from an entry coordinator.
+func (r *Relay) AcceptEntry(conn *transport.Conn) transport.Handler {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.entries[conn] = struct{}{}
+	sendPresence(conn, r.encodePresence())
+	var request wire.Gather
+	return transport.Handler{
+		OnMessage: func(kind transport.Kind, payload []byte) error {
+			if kind != wire.KindGather {
+				return fmt.Errorf("unexpected message of kind %d from a coordinator", kind)
+			}
+			if err := wire.ParseGather(payload, &request); err != nil {
+				return fmt.Errorf("gather request: %w", err)
+			}
+			r.startScatter(conn, &request, time.Now())
+			return nil
+		},
+		OnClose: func(error) {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			delete(r.entries, conn)
+		},
+	}
+}
+
+// FenceStreams closes the stream of each site that has left or was started again elsewhere.
+func (r *Relay) FenceStreams(current *roster.Roster) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for name, attached := range r.streams {
+		site := current.FindSite(name)
+		if site != nil && (site.Incarnation > attached.incarnation || site.Incarnation == attached.incarnation && site.HasLeft) {
+			attached.conn.Close(fmt.Errorf("site %s has left or has a newer process", name))
+		}
+	}
+}
+
+func (r *Relay) addStream(conn *transport.Conn, incarnation uint64) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// A connection that closes after this check is removed by its OnClose.
+	if err := conn.Err(); err != nil {
+		return err
+	}
+	name := conn.Peer().Name
+	if old := r.streams[name]; old != nil && old.conn != conn {
+		if old.incarnation > incarnation {
+			return fmt.Errorf("incarnation %d of site %s is already attached", old.incarnation, name)
+		}
+		old.conn.Close(fmt.Errorf("site %s opened a newer stream", name))
+	}
+	r.streams[name] = &stream{conn: conn, name: name, incarnation: incarnation}
+	r.replyLatency.Initialize(conn.RoundTrip())
+	r.broadcastPresence()
+	return nil
+}
+
+func (r *Relay) removeStream(conn *transport.Conn) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if attached := r.streams[conn.Peer().Name]; attached != nil && attached.conn == conn {
+		delete(r.streams, attached.name)
+		r.broadcastPresence()
+	}
+}
+
+func (r *Relay) encodePresence() []byte {
+	return wire.Marshal(wire.Presence{Sites: slices.Collect(maps.Keys(r.streams))})
+}
+
+func (r *Relay) broadcastPresence() {
+	presence := r.encodePresence()
+	for conn := range r.entries {
+		sendPresence(conn, presence)
+	}
+}
+
+// sendPresence closes a connection that cannot take the message; the entry gets the presence when it reconnects.
+func sendPresence(conn *transport.Conn, presence []byte) {
+	if err := conn.Send(wire.KindPresence, presence); err != nil {
+		conn.Close(err)
+	}
+}

@@ -1,0 +1,135 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+const (
+	siteCallTimeout = 5 * time.Second
+	// maxConcurrentSiteCalls bounds the store calls of one stream.
+	maxConcurrentSiteCalls = 8
+	// maxReplyBytes is above the size of a packet with the most therapies. A longer reply
+	// is truncated, so that it fails validation at the entry without being relayed whole.
+	maxReplyBytes = 1024
+	// siteQueueLimit holds about the asks of one deadline at full capacity.
+	siteQueueLimit = 512 << 10
+)
+
+// AcceptSite returns the handler of a connection from a site. Its store calls end when ctx is done.
+func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.Handler {
+	conn.SetQueueLimit(siteQueueLimit)
+	callSlots := make(chan struct{}, maxConcurrentSiteCalls)
+	return transport.Handler{
+		OnMessage: func(kind transport.Kind, payload []byte) error {
+			askID, reply, err := wire.SplitReply(payload)
+			if kind != wire.KindReply || err != nil {
+				return fmt.Errorf("unexpected or malformed message of kind %d from a site", kind)
+			}
+			r.receiveReply(conn, askID, reply[:min(len(reply), maxReplyBytes)])
+			return nil
+		},
+		OnCall: func(call transport.Call, payload []byte) {
+			select {
+			case callSlots <- struct{}{}:
+			default:
+				call.Fail(fmt.Errorf("more than %d concurrent calls", maxConcurrentSiteCalls))
+				return
+			}
+			go func(request []byte) {
+				ctx, cancel := context.WithTimeout(ctx, siteCallTimeout)
+				defer cancel()
+				result, err := r.serveSiteCall(ctx, conn, call.Kind, request)
+				<-callSlots
+				if err != nil {
+					call.Fail(err)
+					return
+				}
+				call.Respond(wire.Marshal(result))
+			}(append([]byte(nil), payload...))
+		},
+		OnClose: func(error) { r.removeStream(conn) },
+	}
+}
+
+func (r *Relay) serveSiteCall(ctx context.Context, conn *transport.Conn, kind transport.Kind, payload []byte) (any, error) {
+	site := conn.Peer()
+	switch kind {
+	case wire.KindAttach:
+		var request wire.AttachRequest
+		if err := wire.Unmarshal(payload, &request); err != nil {
+			return nil, err
+		}
+		return r.attachSite(ctx, conn, &request)
+	case wire.KindRegister:
+		var request wire.RegisterRequest
+		if err := wire.Unmarshal(payload, &request); err != nil {
+			return nil, err
+		}
+		if err := r.checkDefinition(request.DefinitionDigest); err != nil {
+			return nil, err
+		}
+		return roster.Register(ctx, r.store, site, &request)
+	case wire.KindReadRegistration:
+		return roster.ReadRegistration(ctx, r.store, site.Name)
+	case wire.KindReadRegister, wire.KindSwapRegister:
+		// A RegisterName decodes as a SwapRequest without version and data.
+		var request wire.SwapRequest
+		if err := wire.Unmarshal(payload, &request); err != nil {
+			return nil, err
+		}
+		return r.accessRegister(ctx, site.Name, &request, kind == wire.KindSwapRegister)
+	}
+	return nil, fmt.Errorf("unknown call of kind %d", kind)
+}
+
+func (r *Relay) checkDefinition(digest string) error {
+	if digest != r.definitionDigest {
+		return fmt.Errorf("the site's therapies or vocabulary (digest %.64s) differ from the network's (digest %s)", digest, r.definitionDigest)
+	}
+	return nil
+}
+
+func (r *Relay) attachSite(ctx context.Context, conn *transport.Conn, request *wire.AttachRequest) (wire.Registration, error) {
+	if err := r.checkDefinition(request.DefinitionDigest); err != nil {
+		return wire.Registration{}, err
+	}
+	registration, err := roster.ReadRegistration(ctx, r.store, conn.Peer().Name)
+	switch {
+	case err != nil:
+	case registration.EvidenceVersion == 0 || registration.HasLeft:
+		err = errors.New("the site is not enrolled: it has registered no evidence version, or it has left")
+	case request.Incarnation != registration.Incarnation:
+		err = fmt.Errorf("incarnation %d is not the registered incarnation %d", request.Incarnation, registration.Incarnation)
+	case request.EvidenceVersion != registration.EvidenceVersion:
+		err = fmt.Errorf("evidence version %d is not the registered version %d", request.EvidenceVersion, registration.EvidenceVersion)
+	default:
+		err = r.addStream(conn, request.Incarnation)
+	}
+	return registration, err
+}
+
+// accessRegister reads or swaps a register in the key space of siteName, which no other site can reach.
+func (r *Relay) accessRegister(ctx context.Context, siteName string, request *wire.SwapRequest, isSwap bool) (wire.RegisterState, error) {
+	if len(request.Name) > wire.MaxRegisterNameBytes || len(request.Data) > wire.MaxRegisterDataBytes {
+		return wire.RegisterState{}, fmt.Errorf("a register has a name of at most %d bytes and data of at most %d bytes",
+			wire.MaxRegisterNameBytes, wire.MaxRegisterDataBytes)
+	}
+	key := "site/" + siteName + "/" + request.Name
+	var register kv.Register
+	var isSwapped bool
+	var err error
+	if isSwap {
+		register, isSwapped, err = r.store.CompareAndSwap(ctx, key, request.ExpectedVersion, request.Data)
+	} else {
+		register, err = r.store.ReadRegister(ctx, key)
+	}
+	return wire.RegisterState{Version: register.Version, Data: register.Data, IsSwapped: isSwapped}, err
+}
