@@ -46,8 +46,13 @@ func openDatabase(fileSystem vfs.FS, directory string, mode openMode, logger *sl
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		WALMinSyncInterval:         func() time.Duration { return minSyncInterval },
 		Logger:                     d,
+	}
+	if mode == readOnly {
+		// The read returns the error too. Without a listener, Pebble would end the process.
+		options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	} else {
 		// Pebble retries a failed flush or compaction forever, while writes stall behind it.
-		EventListener: &pebble.EventListener{BackgroundError: d.Fail},
+		options.EventListener = &pebble.EventListener{BackgroundError: d.Fail}
 	}
 	for index := range options.Levels {
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)

@@ -29,6 +29,8 @@ func (s *Server) accept(conn *transport.Conn) (transport.Handler, error) {
 	switch peer := conn.Peer(); {
 	case peer.Role == transport.RoleCoordinator || peer.Role == transport.RoleOperator:
 		return transport.Handler{OnCall: s.handleClientCall, OnMessage: s.handleClientMessage}, nil
+	case peer.Role == transport.RoleStore && peer.Name == s.options.Name:
+		return transport.Handler{OnCall: s.handleBackupCall}, nil
 	case peer.Role == transport.RoleStore && slices.Contains(s.members, peer.Name):
 		return transport.Handler{OnCall: s.handlePeerCall}, nil
 	default:
@@ -92,6 +94,20 @@ func (s *Server) handlePeerCall(call transport.Call, payload []byte) {
 	if err != nil {
 		call.Fail(err)
 	}
+}
+
+func (s *Server) handleBackupCall(call transport.Call, _ []byte) {
+	if call.Kind != protocol.KindCheckpoint {
+		call.Fail(fmt.Errorf("unexpected call of kind %d", call.Kind))
+		return
+	}
+	s.enqueue(s.peerCalls, call, func() {
+		if err := s.createCheckpoint(); err != nil {
+			call.Fail(err)
+		} else {
+			call.Respond(nil)
+		}
+	})
 }
 
 func (s *Server) servePull(call transport.Call, request *acceptor.PullRequest) {

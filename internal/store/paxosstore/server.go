@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -50,7 +51,7 @@ func (o *Options) normalize() (members []string, err error) {
 }
 
 func (o *Options) getDatabasePath() string {
-	return o.FileSystem.PathJoin(o.DataDirectory, databaseName)
+	return filepath.Join(o.DataDirectory, databaseName)
 }
 
 // Initialize makes the data directory that of a founding node of a new store. Without it on

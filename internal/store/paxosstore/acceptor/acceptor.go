@@ -115,8 +115,8 @@ func (a *Acceptor) HandleRequest(request *protocol.Request) (reply *protocol.Rep
 	a.mutex.Lock()
 	reply, header := a.execute(request)
 	writeCount = a.getRequiredWriteCount(header)
-	if request.Operation == protocol.OperationPublish {
-		writeCount = a.writeCount.Load()
+	if request.Operation == protocol.OperationPublish || len(reply.Directory) > 0 {
+		writeCount = max(writeCount, a.directory.writeCount)
 	}
 	a.mutex.Unlock()
 
@@ -183,18 +183,20 @@ func (a *Acceptor) execute(request *protocol.Request) (*protocol.Reply, storedHe
 	if refusal := a.admit(request.Vector); refusal != nil {
 		return refusal, storedHeader{}
 	}
-	if request.Operation == protocol.OperationSyncDirectory {
+	switch request.Operation {
+	case protocol.OperationSyncDirectory:
 		return a.listDirectory(request.Position), storedHeader{}
+	case protocol.OperationPublish:
+		return a.publish(request.Directory), storedHeader{}
+	default:
+		return a.vote(request)
 	}
+}
+
+// vote executes a prepare or an accept.
+func (a *Acceptor) vote(request *protocol.Request) (*protocol.Reply, storedHeader) {
 	key, ballot := request.Key, request.Ballot
 	header := a.getHeader(key)
-	if request.Operation == protocol.OperationPublish {
-		if header.isReplacedBy(key, ballot) {
-			a.storeRecord(key, header, protocol.Header{Ballot: ballot}, &protocol.Value{Body: request.Value.Body})
-		}
-		return &protocol.Reply{Status: protocol.StatusOK}, storedHeader{}
-	}
-
 	promised := a.promises[key]
 	if promised.IsBelow(header.Ballot) {
 		promised = header.Ballot

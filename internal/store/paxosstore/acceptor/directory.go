@@ -8,7 +8,11 @@ import (
 )
 
 // directoryIndex holds the records of protocol.SpaceDirectory in memory, in log order.
-type directoryIndex struct{ records []directoryRecord }
+type directoryIndex struct {
+	records []directoryRecord
+	// writeCount must be durable before the node reports that it holds a record.
+	writeCount uint64
+}
 
 type directoryRecord struct {
 	logIndex uint64
@@ -36,6 +40,17 @@ func (d *directoryIndex) replace(previousLogIndex, logIndex uint64, entry protoc
 		d.records = slices.Delete(d.records, index, index+1)
 	}
 	d.records = append(d.records, directoryRecord{logIndex, entry})
+}
+
+// publish stores the entries that are newer than the node's. The caller holds the mutex.
+func (a *Acceptor) publish(entries []protocol.DirectoryEntry) *protocol.Reply {
+	for _, entry := range entries {
+		key, ballot := protocol.NewKey(protocol.SpaceDirectory, entry.Name), protocol.Ballot{Round: entry.Version}
+		if header := a.getHeader(key); header.isReplacedBy(key, ballot) {
+			a.storeRecord(key, header, protocol.Header{Ballot: ballot}, &protocol.Value{Body: entry.Data})
+		}
+	}
+	return &protocol.Reply{Status: protocol.StatusOK}
 }
 
 // listDirectory returns the entries that a client at position lacks. The caller holds the mutex.

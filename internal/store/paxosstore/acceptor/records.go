@@ -164,6 +164,7 @@ func (a *Acceptor) storeRecord(key protocol.Key, previous storedHeader, header p
 	}
 	a.apply(writes)
 	if key.Space() == protocol.SpaceDirectory {
+		a.directory.writeCount = a.writeCount.Load()
 		a.directory.replace(previous.logIndex, stored.logIndex, protocol.DirectoryEntry{Name: key.Name(), Version: header.Ballot.Round, Data: bytes.Clone(value.Body)})
 	}
 	return true

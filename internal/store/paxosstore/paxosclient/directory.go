@@ -30,6 +30,8 @@ type directorySync struct {
 
 // sharedRound is one round and its callers, who read isComplete after done is closed.
 type sharedRound struct {
+	round      *proposer.Round
+	timeout    *time.Timer
 	done       chan struct{}
 	isEnded    bool
 	isComplete bool
@@ -79,38 +81,50 @@ func (d *directorySync) joinRound() *sharedRound {
 // startRound sends the round's requests. The caller holds the mutex.
 func (d *directorySync) startRound(shared *sharedRound) {
 	d.nextStartAt = time.Now().Add(minRoundInterval)
-	round := d.mirror.NewRound(d.client.getVector())
-	timeout := time.AfterFunc(attemptTimeout, func() {
+	shared.round = d.mirror.NewRound(d.client.getVector())
+	// The callers start another round, and a late reply to this one still advances the mirror.
+	shared.timeout = time.AfterFunc(2*attemptTimeout, func() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		shared.end(false)
 	})
-	receive := func(nodeIndex int, reply *protocol.Reply) {
-		status := round.Receive(nodeIndex, reply)
-		if status == proposer.RoundPending || shared.isEnded {
-			return
+	d.broadcast(shared)
+}
+
+func (d *directorySync) broadcast(shared *sharedRound) {
+	for nodeIndex := range d.client.links {
+		request := shared.round.GetRequestFor(nodeIndex)
+		operation := request.Operation
+		isSent := d.client.call(nodeIndex, &request, func(reply *protocol.Reply) {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.receive(shared, operation, nodeIndex, reply)
+		})
+		if !isSent {
+			d.receive(shared, operation, nodeIndex, &protocol.Reply{Status: protocol.StatusUnavailable})
 		}
+	}
+}
+
+func (d *directorySync) receive(shared *sharedRound, operation protocol.Operation, nodeIndex int, reply *protocol.Reply) {
+	switch shared.round.Receive(operation, nodeIndex, reply) {
+	case proposer.RoundPending:
+	case proposer.RoundContinues:
+		d.broadcast(shared)
+	case proposer.RoundComplete:
+		shared.end(true)
+	case proposer.RoundFailed:
 		if reply.Status == protocol.StatusUnavailable {
 			d.nextStartAt = time.Now().Add(unavailableRoundInterval)
 		}
-		timeout.Stop()
-		shared.end(status == proposer.RoundComplete)
-	}
-	for nodeIndex := range d.client.links {
-		isSent := d.client.call(nodeIndex, new(round.GetRequestFor(nodeIndex)), func(reply *protocol.Reply) {
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			receive(nodeIndex, reply)
-		})
-		if !isSent {
-			receive(nodeIndex, &protocol.Reply{Status: protocol.StatusUnavailable})
-		}
+		shared.end(false)
 	}
 }
 
 func (s *sharedRound) end(isComplete bool) {
 	if !s.isEnded {
 		s.isEnded, s.isComplete = true, isComplete
+		s.timeout.Stop()
 		close(s.done)
 	}
 }

@@ -217,10 +217,8 @@ func (p *Proposal) accept(value *protocol.Value) Step {
 
 // publish makes a directory register visible to every later Mirror round before it is returned.
 func (p *Proposal) publish() Step {
-	return p.send(&protocol.Request{
-		Operation: protocol.OperationPublish, Key: protocol.NewKey(protocol.SpaceDirectory, p.key.Name()),
-		Ballot: protocol.Ballot{Round: p.result.Register.Version}, Value: protocol.Value{Body: p.result.Register.Data},
-	})
+	entry := protocol.DirectoryEntry{Name: p.key.Name(), Version: p.result.Register.Version, Data: p.result.Register.Data}
+	return p.send(&protocol.Request{Operation: protocol.OperationPublish, Directory: []protocol.DirectoryEntry{entry}})
 }
 
 func (p *Proposal) evaluate() Step {

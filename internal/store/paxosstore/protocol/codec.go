@@ -20,6 +20,8 @@ const (
 	// KindPull and KindFetch are the calls by which a node copies a peer's log.
 	KindPull
 	KindFetch
+	// KindCheckpoint is the call by which a backup, with the node's own certificate, freezes its files.
+	KindCheckpoint
 )
 
 // decoder reads the fields of a message. Every slice that it returns aliases the input.
@@ -163,16 +165,30 @@ func ParseEntries(data []byte) ([]Entry, error) {
 	return entries, d.Finish()
 }
 
+func appendDirectory(buffer []byte, entries []DirectoryEntry) []byte {
+	buffer = appendCount(buffer, len(entries))
+	for _, entry := range entries {
+		buffer = varint.AppendBytes(binary.AppendUvarint(varint.AppendBytes(buffer, entry.Name), entry.Version), entry.Data)
+	}
+	return buffer
+}
+
+func (d *decoder) readDirectory() (entries []DirectoryEntry) {
+	for range d.readCount(3) {
+		entries = append(entries, DirectoryEntry{Name: string(d.ReadBytes()), Version: d.ReadUint(), Data: d.ReadBytes()})
+	}
+	return entries
+}
+
 // AppendRequest appends the encoding of request.
 func AppendRequest(buffer []byte, request *Request) []byte {
 	buffer = appendVector(append(buffer, Version, byte(request.Operation)), request.Vector)
 	buffer = appendBallot(varint.AppendBytes(buffer, request.Key), request.Ballot)
 	buffer = appendPosition(appendFlags(buffer, request.IsValueRequested), request.Position)
-	return AppendValue(buffer, &request.Value)
+	return appendDirectory(AppendValue(buffer, &request.Value), request.Directory)
 }
 
-// ParseRequest decodes and validates a request to a store of nodeCount nodes. The body
-// and the chunks of its value alias data.
+// ParseRequest decodes and validates a request to a store of nodeCount nodes. Its byte slices alias data.
 func ParseRequest(data []byte, nodeCount int) (*Request, error) {
 	d := newDecoder(data)
 	if version := d.ReadUint(); version != Version {
@@ -180,7 +196,7 @@ func ParseRequest(data []byte, nodeCount int) (*Request, error) {
 	}
 	request := &Request{
 		Operation: Operation(d.ReadUint()), Vector: d.readVector(), Key: Key(d.ReadBytes()), Ballot: d.readBallot(),
-		IsValueRequested: d.ReadUint() != 0, Position: d.readPosition(), Value: d.readValue(),
+		IsValueRequested: d.ReadUint() != 0, Position: d.readPosition(), Value: d.readValue(), Directory: d.readDirectory(),
 	}
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("request: %w", err)
@@ -192,22 +208,24 @@ func (r *Request) validate(nodeCount int) error {
 	if len(r.Vector) != nodeCount+1 {
 		return fmt.Errorf("request is for a store of %d nodes, but this store has %d", len(r.Vector)-1, nodeCount)
 	}
-	if r.Operation == OperationSyncDirectory {
+	switch r.Operation {
+	case OperationSyncDirectory, OperationPublish:
+		for _, entry := range r.Directory {
+			if err := CheckLimits(entry.Name, entry.Data, nil); err != nil {
+				return err
+			}
+		}
 		return nil
+	case OperationPrepare, OperationAccept:
+		if r.Ballot.Epoch != r.Vector.Epoch() {
+			return fmt.Errorf("ballot has epoch %d, but its vector has epoch %d", r.Ballot.Epoch, r.Vector.Epoch())
+		}
+	case OperationRead:
+	default:
+		return fmt.Errorf("request has the unknown operation %d", r.Operation)
 	}
-	if r.Key == "" {
-		return errors.New("request has an empty key")
-	}
-	isProposal := r.Operation == OperationPrepare || r.Operation == OperationAccept
-	isValid := r.Operation == OperationPublish && r.Key.Space() == SpaceDirectory
-	if isProposal || r.Operation == OperationRead {
-		isValid = r.Key.Space() == SpaceValue || r.Key.Space() == SpaceRegister
-	}
-	if !isValid {
-		return fmt.Errorf("operation %d is not defined for key space %q", r.Operation, r.Key.Space())
-	}
-	if isProposal && r.Ballot.Epoch != r.Vector.Epoch() {
-		return fmt.Errorf("ballot has epoch %d, but its vector has epoch %d", r.Ballot.Epoch, r.Vector.Epoch())
+	if r.Key == "" || r.Key.Space() != SpaceValue && r.Key.Space() != SpaceRegister {
+		return fmt.Errorf("key %q names neither a value nor a register", r.Key)
 	}
 	return CheckLimits(r.Key.Name(), r.Value.Body, r.Value.Chunks)
 }
@@ -237,11 +255,7 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 	if reply.Value != nil {
 		buffer = AppendValue(buffer, reply.Value)
 	}
-	buffer = appendCount(buffer, len(reply.Directory))
-	for _, entry := range reply.Directory {
-		buffer = varint.AppendBytes(binary.AppendUvarint(varint.AppendBytes(buffer, entry.Name), entry.Version), entry.Data)
-	}
-	return buffer
+	return appendDirectory(buffer, reply.Directory)
 }
 
 // ParseReply decodes a reply from a store of nodeCount nodes. The result aliases data.
@@ -256,9 +270,7 @@ func ParseReply(data []byte, nodeCount int) (*Reply, error) {
 	if flags&2 != 0 {
 		reply.Value = new(d.readValue())
 	}
-	for range d.readCount(3) {
-		reply.Directory = append(reply.Directory, DirectoryEntry{Name: string(d.ReadBytes()), Version: d.ReadUint(), Data: d.ReadBytes()})
-	}
+	reply.Directory = d.readDirectory()
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("reply: %w", err)
 	}

@@ -143,7 +143,7 @@ const (
 	OperationPrepare
 	// OperationAccept asks for a durable vote for Value at Ballot.
 	OperationAccept
-	// OperationPublish durably stores a chosen version of a directory register.
+	// OperationPublish durably stores the chosen register versions in Directory.
 	OperationPublish
 	// OperationSyncDirectory returns the directory records from Position on.
 	OperationSyncDirectory
@@ -165,6 +165,7 @@ type Request struct {
 	IsValueRequested bool
 	Value            Value
 	Position         Position
+	Directory        []DirectoryEntry
 }
 
 // Status is the outcome of a Request at one node.
