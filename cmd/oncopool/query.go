@@ -1,0 +1,108 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/answertext"
+	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/profile"
+)
+
+func init() {
+	rootCommand.AddCommand(newQueryCommand(), newGetCommand())
+}
+
+func newQueryCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "query", Short: "Submit a tumor profile and print its saved answer", Args: cobra.NoArgs,
+		Example: `  oncopool query --cluster DIR --cancer-type LUAD --biomarker EGFR:L858R --stage IV --line 2
+  oncopool query --cluster DIR --cancer-type IDC --biomarker HER2:amp --context ER:negative --prior-therapy taxane`,
+	}
+	connection, flags := addConnectionFlags(command), command.Flags()
+	var query client.Query
+	flags.StringVar(&query.Profile.CancerType, "cancer-type", "", "OncoTree `code` or name, such as LUAD or NSCLC")
+	biomarkers := flags.StringSlice("biomarker", nil, "`GENE[:variant]` to match; at most two")
+	contextBiomarkers := flags.StringSlice("context", nil, "another `GENE[:variant]` of the report; it adds warnings and is not matched")
+	flags.StringVar(&query.Profile.Stage, "stage", "", "`stage`, I to IV")
+	line := flags.String("line", "", "`line` of therapy: 1, 2, or 3 for third and later")
+	flags.StringSliceVar(&query.Profile.PriorTherapies, "prior-therapy", nil, "a `therapy` that has already failed")
+	flags.StringVar(&query.ID, "query-id", "", "`id` to save the answer under (default: random)")
+	flags.DurationVar(&query.Timeout, "timeout", client.MaxTimeout, "time for all attempts")
+	isJSON := flags.Bool("json", false, "print the answer document")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		query.Profile.Biomarkers, query.Profile.Context = splitBiomarkers(*biomarkers), splitBiomarkers(*contextBiomarkers)
+		if query.Profile.Line, err = profile.NormalizeLine(*line); err != nil {
+			return err
+		}
+		if query.ID == "" {
+			query.ID = client.NewQueryID()
+		}
+		apiClient, err := connection.newClient(auth.RoleClinician)
+		if err != nil {
+			return err
+		}
+		response, err := apiClient.Submit(command.Context(), query)
+		if errors.Is(err, client.ErrUnavailable) {
+			return fmt.Errorf("%w\nrun the command again with --query-id %s", err, query.ID)
+		} else if err != nil {
+			return err
+		}
+		return printResponse(command.OutOrStdout(), response, *isJSON)
+	}
+	return command
+}
+
+func splitBiomarkers(items []string) (biomarkers []profile.Biomarker) {
+	for _, item := range items {
+		biomarkers = append(biomarkers, profile.SplitBiomarker(item))
+	}
+	return biomarkers
+}
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get QUERY_ID", Short: "Print a saved answer", Args: cobra.ExactArgs(1)}
+	connection := addConnectionFlags(command)
+	isJSON := command.Flags().Bool("json", false, "print the answer document")
+	isPackets := command.Flags().Bool("packets", false, "print the packets document; needs the auditor role")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		role, read := auth.RoleClinician, (*client.Client).GetAnswer
+		if *isPackets {
+			role, read = auth.RoleAuditor, (*client.Client).GetPackets
+		}
+		apiClient, err := connection.newClient(role)
+		if err != nil {
+			return err
+		}
+		response, err := read(apiClient, command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		return printResponse(command.OutOrStdout(), response, *isJSON || *isPackets)
+	}
+	return command
+}
+
+// printResponse writes an answer as text, or a document as its exact bytes. Only
+// a terminal gets a newline after them, so that a redirected copy has the same digest.
+func printResponse(output io.Writer, response *client.Response, isJSON bool) error {
+	if isJSON {
+		document := response.Body
+		if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+			document = append(document, '\n')
+		}
+		_, err := output.Write(document)
+		return err
+	}
+	answer, err := response.DecodeAnswer()
+	if err != nil {
+		return err
+	}
+	return answertext.Write(output, answer)
+}

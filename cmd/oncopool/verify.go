@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/auth"
+)
+
+func init() {
+	rootCommand.AddCommand(newVerifyCommand())
+}
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify (QUERY_ID | --answer FILE --packets FILE)",
+		Short: "Recompute an answer from its packets; exit 0 only if it is identical",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	connection := addConnectionFlags(command)
+	answerFile := command.Flags().String("answer", "", "`file` from get --json")
+	packetsFile := command.Flags().String("packets", "", "`file` from get --packets")
+	command.MarkFlagsRequiredTogether("answer", "packets")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		var answerJSON, packetsJSON []byte
+		switch {
+		case (len(arguments) == 1) == (*answerFile != ""):
+			return errors.New("give either QUERY_ID, or --answer and --packets")
+		case len(arguments) == 1:
+			answerJSON, packetsJSON, err = fetchDocuments(command.Context(), connection, arguments[0])
+		default:
+			if answerJSON, err = os.ReadFile(*answerFile); err == nil {
+				packetsJSON, err = os.ReadFile(*packetsFile)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if err := answer.Verify(answerJSON, packetsJSON); err != nil {
+			return err
+		}
+		verified, err := (&client.Response{Body: answerJSON}).DecodeAnswer()
+		if err != nil {
+			return err
+		}
+		if len(arguments) == 1 && verified.QueryID != arguments[0] {
+			return fmt.Errorf("%w: the coordinator returned the answer of query %q", answer.ErrMismatch, verified.QueryID)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "verified: the packets of %d sites reproduce the answer of query %q byte for byte\n",
+			len(verified.Included), verified.QueryID)
+		return err
+	}
+	return command
+}
+
+func fetchDocuments(ctx context.Context, connection *connectionFlags, queryID string) (answerJSON, packetsJSON []byte, err error) {
+	apiClient, err := connection.newClient(auth.RoleAuditor)
+	if err != nil {
+		return nil, nil, err
+	}
+	answerResponse, err := apiClient.GetAnswer(ctx, queryID)
+	if err != nil {
+		return nil, nil, err
+	}
+	packetsResponse, err := apiClient.GetPackets(ctx, queryID)
+	if err != nil {
+		return nil, nil, err
+	}
+	return answerResponse.Body, packetsResponse.Body, nil
+}
