@@ -41,7 +41,7 @@ const (
 	// DefaultCertificateLifetime lets a node stay offline for 60 days, since it
 	// renews after a third of the lifetime.
 	DefaultCertificateLifetime = 90 * 24 * time.Hour
-	minCertificateLifetime     = 30 * time.Second
+	minCertificateLifetime     = 15 * time.Second
 )
 
 // Directory is an authority's files. Several processes can use it at once.

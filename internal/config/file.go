@@ -15,6 +15,7 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
 )
 
 // FormatVersion is the value of the version key in every configuration file.
@@ -54,7 +55,7 @@ func loadFile(path string, target document) error {
 		return fmt.Errorf("read configuration: %w", err)
 	}
 	defer file.Close()
-	if err := toml.NewDecoder(file).DisallowUnknownFields().Decode(target); err != nil {
+	if err := toml.NewDecoder(unicode.UTF8BOM.NewDecoder().Reader(file)).DisallowUnknownFields().Decode(target); err != nil {
 		return fmt.Errorf("%s: %w", path, describeDecodeError(err))
 	}
 	for _, field := range target.getPaths() {
@@ -81,7 +82,7 @@ func describeDecodeError(err error) error {
 }
 
 // WriteFile validates a *Network, *Site, *Coordinator or *Store and writes it
-// to path atomically.
+// to path atomically. Only the owner can read it, since proxy_url can hold a password.
 func WriteFile(path string, content document) error {
 	if err := content.Validate(); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -90,7 +91,7 @@ func WriteFile(path string, content document) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, data, 0o644)
+	return renameio.WriteFile(path, data, 0o600)
 }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)

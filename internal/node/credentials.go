@@ -15,12 +15,12 @@ import (
 	"tolvera.example/oncopool/internal/transport"
 )
 
-// maintenanceInterval bounds how long a revoked peer stays connected.
-const maintenanceInterval = 5 * time.Second
+// defaultMaintenanceInterval bounds how long a revoked peer stays connected.
+const defaultMaintenanceInterval = 5 * time.Second
 
 // maintainCredentials keeps the credentials and the shared files in
 // sharedFilesDir current, and disconnects revoked peers, until ctx is done.
-func maintainCredentials(ctx context.Context, shared Runtime, sharedFilesDir string) {
+func maintainCredentials(ctx context.Context, shared Runtime, sharedFilesDir string, interval time.Duration) {
 	maintainer := &maintainer{Runtime: shared, sharedFilesDir: sharedFilesDir}
 	if address := shared.Network.AuthorityAddress; address != "" {
 		maintainer.client = authority.NewClient(address, shared.Endpoint.Dial, shared.Credentials)
@@ -33,7 +33,7 @@ func maintainCredentials(ctx context.Context, shared Runtime, sharedFilesDir str
 			Name: "oncopool_restart_needed", Help: "1 if the network's files changed after the node started.",
 		})
 	}
-	ticker := time.NewTicker(maintenanceInterval)
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for hasFailed := false; ; {
 		err := maintainer.refresh(ctx)

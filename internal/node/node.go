@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -56,6 +57,9 @@ type Options struct {
 	// InjectFaults applies Config.Faults. When it is nil, Run refuses a
 	// configuration that has faults.
 	InjectFaults func(faults *config.Faults, runtime *Runtime)
+
+	// maintenanceInterval replaces defaultMaintenanceInterval in tests.
+	maintenanceInterval time.Duration
 }
 
 // Run prepares the runtime and calls runRole.
@@ -87,7 +91,8 @@ func Run(ctx context.Context, options Options, runRole RoleFunc) error {
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	background.Go(func() { maintainCredentials(ctx, shared, filepath.Dir(settings.NetworkFile)) })
+	interval := cmp.Or(options.maintenanceInterval, defaultMaintenanceInterval)
+	background.Go(func() { maintainCredentials(ctx, shared, filepath.Dir(settings.NetworkFile), interval) })
 
 	shared.Logger.Info("starting", "version", GetVersion(), "pid", os.Getpid(), "has_faults", settings.Faults != nil)
 	if err := runRole(ctx, shared); err != nil {

@@ -189,10 +189,12 @@ func (e *Endpoint) authenticate(ctx context.Context, stream *tls.Conn) (*Conn, e
 		return nil, errors.New("peer presented no certificate")
 	}
 	identity, err := e.Credentials.Identify(certificates[0])
+	conn := newConn(stream, identity, certificates[0])
 	if err != nil {
+		conn.reject(err)
 		return nil, err
 	}
-	return newConn(stream, identity, certificates[0]), nil
+	return conn, nil
 }
 
 func (e *Endpoint) run(ctx context.Context, conn *Conn, handler Handler) {

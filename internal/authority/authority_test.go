@@ -1,0 +1,289 @@
+package authority
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/proxy/proxytest"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireError(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error = %v; expected it to contain %q", err, expected)
+	}
+}
+
+type fixture struct {
+	*Directory
+	t       *testing.T
+	address string
+}
+
+// newEmptyFixture serves a network without nodes.
+func newEmptyFixture(t *testing.T) *fixture {
+	listener, path := must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir()
+	network := config.Network{Name: "pool", StoreEngine: config.DefaultStoreEngine, AuthorityAddress: listener.Addr().String()}
+	network.TherapiesFile = filepath.Join(t.TempDir(), "mine.txt")
+	requireNoError(t, os.WriteFile(network.TherapiesFile, []byte("gemcitabine\ncisplatin\n"), 0o600))
+	requireNoError(t, Create(path, network, time.Hour))
+	requireError(t, Create(path, network, time.Hour), "already holds")
+	f := &fixture{Directory: must(Open(path)), t: t, address: network.AuthorityAddress}
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- f.Serve(ctx, listener, slog.New(slog.DiscardHandler)) }()
+	t.Cleanup(func() { cancel(); requireNoError(t, <-done) })
+	return f
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := newEmptyFixture(t)
+	f.addCoordinator("north-c0", "north")
+	f.addStores()
+	return f
+}
+
+func (f *fixture) addStores() {
+	for index := range 3 {
+		identity := transport.Identity{Role: transport.RoleStore, Name: fmt.Sprint("store-", index), Region: "north"}
+		must(f.AddMember(NewMember{Identity: identity, Address: identity.Name + ".invalid:7200"}, time.Hour))
+	}
+}
+
+func (f *fixture) addCoordinator(name, region string) []byte {
+	identity := transport.Identity{Role: transport.RoleCoordinator, Name: name, Region: region}
+	return must(f.AddMember(NewMember{Identity: identity, Address: name + ".invalid:7100", APIURL: "https://" + name + ".invalid"}, time.Hour))
+}
+
+func (f *fixture) addSite(name, region string) ([]byte, error) {
+	return f.AddMember(NewMember{Identity: transport.Identity{Role: transport.RoleSite, Name: name, Region: region}}, time.Hour)
+}
+
+func (f *fixture) enrol(token []byte, directory string) (*Enrolment, error) {
+	return Enrol(f.t.Context(), EnrolOptions{Token: token, Directory: directory, AdminAddress: "127.0.0.1:0"})
+}
+
+// connect enrols a node and returns its client and directory.
+func (f *fixture) connect(token []byte) (*Client, string) {
+	directory := f.t.TempDir()
+	must(f.enrol(token, directory))
+	client := NewClient(f.address, transport.DialTCP, must(pki.LoadCredentials(filepath.Join(directory, credentialsDirName))))
+	f.t.Cleanup(client.Close)
+	return client, directory
+}
+
+// updateUntil repeats an update while the service may still hand out an older snapshot.
+func (f *fixture) updateUntil(client *Client, directory string, isDone func(changedNames []string) bool) {
+	f.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !isDone(must(client.Update(f.t.Context(), directory))); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.t.Fatal("the update did not arrive")
+		}
+	}
+}
+
+func TestEnrolWritesAUsableSiteThroughAProxy(t *testing.T) {
+	f, proxy, directory := newFixture(t), proxytest.Start(t), t.TempDir()
+	pasted := "Dear colleague,\r\n" + strings.ReplaceAll(string(must(f.addSite("st-mary", "north"))), "\n", "\r\n") + "Regards\r\n"
+	enrolment := must(Enrol(t.Context(), EnrolOptions{Token: []byte(pasted), Directory: directory, AdminAddress: "127.0.0.1:0", ProxyURL: proxy.URL}))
+	site := must(config.LoadSite(enrolment.ConfigFile))
+	expected := transport.Identity{Role: transport.RoleSite, Name: "st-mary", Region: "north"}
+	if identity := must(pki.LoadCredentials(site.CredentialsDir)).Identity(); identity != expected || site.Region != "north" {
+		t.Errorf("identity = %+v in region %q", identity, site.Region)
+	}
+	if site.StartEnabled || site.ProxyURL != proxy.URL || proxy.TunnelCount.Load() != 1 {
+		t.Errorf("site = %+v after %d tunnels", site, proxy.TunnelCount.Load())
+	}
+	if mode := must(os.Stat(enrolment.ConfigFile)).Mode().Perm(); mode != 0o600 {
+		t.Errorf("the file with the proxy password has mode %o", mode)
+	}
+	must(site.ReadSecret())
+	if therapies := must(must(config.LoadNetwork(site.NetworkFile)).Definition()).Therapies; len(therapies) != 2 {
+		t.Errorf("therapies = %v", therapies)
+	}
+}
+
+func TestEnrolConfiguresServers(t *testing.T) {
+	f := newFixture(t)
+	coordinator := must(config.LoadCoordinator(must(f.enrol(f.addCoordinator("south-c0", "south"), t.TempDir())).ConfigFile))
+	if coordinator.ListenAddress != ":7100" || coordinator.APIAddress != ":443" {
+		t.Errorf("coordinator = %+v", coordinator)
+	}
+	requireNoError(t, must(pki.LoadCredentials(coordinator.CredentialsDir)).KeyPair().Leaf.VerifyHostname("south-c0.invalid"))
+	network := must(config.LoadNetwork(coordinator.NetworkFile))
+	if network.FindRegion("north").BackupRegion != "south" || network.FindRegion("south").BackupRegion != "north" {
+		t.Errorf("regions = %+v", network.Regions)
+	}
+	store := must(config.LoadStore(must(f.enrol(must(f.Invite("store-1", time.Hour)), t.TempDir())).ConfigFile))
+	if store.ListenAddress != ":7200" {
+		t.Errorf("store = %+v", store)
+	}
+}
+
+func TestTokenWorksOnce(t *testing.T) {
+	f := newFixture(t)
+	token := must(f.addSite("st-mary", "north"))
+	var successCount atomic.Int32
+	var group sync.WaitGroup
+	for range 8 {
+		group.Go(func() {
+			if _, err := f.enrol(token, t.TempDir()); err == nil {
+				successCount.Add(1)
+			} else if !strings.Contains(err.Error(), "already used") {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	if successCount.Load() != 1 {
+		t.Errorf("%d enrolments succeeded", successCount.Load())
+	}
+	parsed, _, _ := parseToken(token)
+	if bytes.Contains(must(os.ReadFile(filepath.Join(f.path, registryFileName))), []byte(parsed.Secret)) {
+		t.Error("the registry holds the token's secret")
+	}
+}
+
+func TestUnusableTokensAreRefused(t *testing.T) {
+	f := newFixture(t)
+	replaced := must(f.addSite("st-mary", "north"))
+	expired := must(f.Invite("st-mary", time.Nanosecond))
+	revoked := must(f.addSite("st-luke", "north"))
+	requireNoError(t, f.Revoke("st-luke"))
+	for _, test := range []struct {
+		token    []byte
+		expected string
+	}{{replaced, "withdrawn"}, {revoked, "withdrawn"}, {expired, "expired"}, {expired[:200], "BEGIN ONCOPOOL"}} {
+		_, err := f.enrol(test.token, t.TempDir())
+		requireError(t, err, test.expected)
+	}
+}
+
+func TestFailedEnrolmentKeepsTheToken(t *testing.T) {
+	f := newEmptyFixture(t)
+	token, directory := f.addCoordinator("north-c0", "north"), t.TempDir()
+	_, err := f.enrol(token, directory)
+	requireError(t, err, "lists 0 store nodes")
+	f.addStores()
+	_, otherDirectory := f.connect(must(f.addSite("st-mary", "north")))
+	_, err = f.enrol(token, otherDirectory)
+	requireError(t, err, "belongs to st-mary")
+	_, err = Enrol(t.Context(), EnrolOptions{Token: token, Directory: directory, AdminAddress: "9464"})
+	requireError(t, err, "admin_address")
+	must(f.enrol(token, directory))
+}
+
+func TestInvalidMembersChangeNothing(t *testing.T) {
+	f := newFixture(t)
+	for _, test := range [][3]string{
+		{"Store-0", "north", "is taken"}, {"authority", "north", "is taken"}, {"st mary", "north", "must be 1 to 64"}, {"st-mary", "west", "has no coordinator"},
+	} {
+		_, err := f.addSite(test[0], test[1])
+		requireError(t, err, test[2])
+	}
+	requireError(t, f.RemoveCoordinator("north-c0"), "last coordinator")
+	requireError(t, f.Revoke("nobody"), `no node named "nobody"`)
+	if members := must(f.ListMembers()); len(members) != 4 || !strings.HasPrefix(members[0].DescribeState(), "invited") {
+		t.Errorf("members = %+v", members)
+	}
+}
+
+func TestRenewalAndRevocation(t *testing.T) {
+	f := newFixture(t)
+	site, siteDirectory := f.connect(must(f.addSite("st-mary", "north")))
+	coordinator, coordinatorDirectory := f.connect(f.addCoordinator("north-c1", "north"))
+	requireError(t, site.Renew(t.Context()), "the next renewal is possible at")
+	requireNoError(t, f.updateMember("st-mary", func(_ *registry, member *Member) error {
+		member.IssuedAt = member.IssuedAt.Add(-time.Hour)
+		return nil
+	}))
+	first := site.credentials.KeyPair().Leaf
+	requireNoError(t, site.Renew(t.Context()))
+	renewed := must(pki.LoadCredentials(filepath.Join(siteDirectory, credentialsDirName))).KeyPair().Leaf
+	if bytes.Equal(renewed.RawSubjectPublicKeyInfo, first.RawSubjectPublicKeyInfo) {
+		t.Error("the renewal kept the key")
+	}
+
+	requireNoError(t, f.Revoke("st-mary"))
+	requireError(t, site.Renew(t.Context()), "revoked")
+	f.addCoordinator("north-c2", "north")
+	f.updateUntil(coordinator, coordinatorDirectory, func(names []string) bool { return slices.Contains(names, config.NetworkFileName) })
+	if coordinator.credentials.CheckRevocation(first) == nil || coordinator.credentials.CheckRevocation(renewed) == nil {
+		t.Error("a certificate of the revoked site is still accepted")
+	}
+	if names := must(site.Update(t.Context(), siteDirectory)); len(names) != 0 || !errors.Is(site.credentials.CheckRevocation(renewed), pki.ErrRevoked) {
+		t.Errorf("the revoked site received %v, or not its revocation", names)
+	}
+}
+
+func TestSecondEnrolmentRevokesTheFirstAndKeepsTheSecret(t *testing.T) {
+	f := newFixture(t)
+	site, directory := f.connect(must(f.addSite("st-mary", "north")))
+	secretFile := filepath.Join(directory, credentialsDirName, config.SecretFileName)
+	secret, first := must(os.ReadFile(secretFile)), site.credentials.KeyPair().Leaf
+	must(f.enrol(must(f.Invite("st-mary", time.Hour)), directory))
+	requireNoError(t, site.credentials.Reload())
+	f.updateUntil(site, directory, func([]string) bool { return site.credentials.CheckRevocation(first) != nil })
+	requireNoError(t, site.credentials.CheckRevocation(site.credentials.KeyPair().Leaf))
+	if !bytes.Equal(secret, must(os.ReadFile(secretFile))) {
+		t.Error("the site's secret changed")
+	}
+}
+
+func TestOnlyCoordinatorsReceiveTokenHashes(t *testing.T) {
+	f := newFixture(t)
+	requireNoError(t, os.WriteFile(filepath.Join(f.path, TokenFileName), []byte("{}"), 0o600))
+	_, siteDirectory := f.connect(must(f.addSite("st-mary", "north")))
+	_, coordinatorDirectory := f.connect(f.addCoordinator("north-c1", "north"))
+	must(os.Stat(filepath.Join(coordinatorDirectory, TokenFileName)))
+	if _, err := os.Stat(filepath.Join(siteDirectory, TokenFileName)); err == nil {
+		t.Error("a site received the token file")
+	}
+}
+
+func TestUpdateNeedsACertificate(t *testing.T) {
+	f := newFixture(t)
+	client := newClient(f.address, transport.DialTCP, pki.NewClientTLSConfig(pki.NewPool(f.root.Certificate), serviceName))
+	defer client.Close()
+	requireError(t, client.post(t.Context(), updatePath, updateRequest{}, &update{}), "client certificate is required")
+	requireError(t, client.post(t.Context(), enrolPath, certificateRequest{CSR: []byte("x")}, &update{}), "invalid csr")
+	requireError(t, client.post(t.Context(), enrolPath, certificateRequest{CSR: make([]byte, maxRequestBytes)}, &update{}), "too large")
+}
+
+func FuzzParseToken(f *testing.F) {
+	f.Add([]byte("-----BEGIN " + tokenBlockType + "-----\neyJ2ZXJzaW9uIjoxfQ==\n-----END " + tokenBlockType + "-----\n"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if token, root, err := parseToken(text); err == nil && (token.Version != tokenFormatVersion || root == nil) {
+			t.Errorf("accepted %+v", token)
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package pki_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"math/big"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/pki/pkitest"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+var (
+	siteIdentity        = transport.Identity{Role: transport.RoleSite, Name: "st_Mary.2", Region: "north"}
+	coordinatorIdentity = transport.Identity{Role: transport.RoleCoordinator, Name: "north-c0", Region: "north"}
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// runHandshake returns the client's identity as the server sees it, and the errors of both sides.
+func runHandshake(client, server *pki.Credentials, peerName string) (transport.Identity, error) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	clientStream := must(net.Dial("tcp", listener.Addr().String()))
+	defer clientStream.Close()
+	serverStream := tls.Server(must(listener.Accept()), server.ServerTLSConfig())
+	defer serverStream.Close()
+	clientError := make(chan error)
+	go func() { clientError <- tls.Client(clientStream, client.ClientTLSConfig(peerName)).Handshake() }()
+	if err := errors.Join(serverStream.Handshake(), <-clientError); err != nil {
+		return transport.Identity{}, err
+	}
+	return server.Identify(serverStream.ConnectionState().PeerCertificates[0])
+}
+
+func TestHandshake(t *testing.T) {
+	issuer := pkitest.New(t)
+	site, coordinator := issuer.NewCredentials(siteIdentity), issuer.NewCredentials(coordinatorIdentity)
+	if identity, err := runHandshake(site, coordinator, "north-c0"); err != nil || identity != siteIdentity {
+		t.Fatalf("identity = %+v, %v", identity, err)
+	}
+	expiredDirectory := t.TempDir()
+	must(issuer.Authority.IssueCredentials(expiredDirectory, pki.Request{Identity: siteIdentity, Lifetime: -time.Minute}))
+	for name, test := range map[string]struct {
+		client, server     *pki.Credentials
+		peerName, expected string
+	}{
+		"another coordinator": {site, coordinator, "north-c1", `expected "north-c1"`},
+		"a site as server":    {coordinator, site, siteIdentity.Name, "failed to verify certificate"},
+		"another network":     {pkitest.New(t).NewCredentials(siteIdentity), coordinator, "north-c0", "unknown authority"},
+		"an expired client":   {must(pki.LoadCredentials(expiredDirectory)), coordinator, "north-c0", "expired"},
+	} {
+		if _, err := runHandshake(test.client, test.server, test.peerName); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%s: error = %v; expected %q", name, err, test.expected)
+		}
+	}
+}
+
+func TestRevocationCoversRenewalsAndIsNotRolledBack(t *testing.T) {
+	issuer := pkitest.New(t)
+	directory := issuer.WriteCredentials(coordinatorIdentity)
+	site, coordinator := issuer.NewCredentials(siteIdentity), must(pki.LoadCredentials(directory))
+	enrolmentID := pki.GetEnrolmentID(site.KeyPair().Leaf)
+	for range 2 {
+		key := must(pki.GenerateKey())
+		request := pki.Request{Identity: siteIdentity, Lifetime: time.Hour, Renews: site.KeyPair().Leaf}
+		if err := site.ReplaceKeyPair(must(issuer.Authority.Sign(request, key.Public())), key); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := coordinator.ApplyRevocations(must(pkitest.New(t).Authority.SignRevocations(9, []*big.Int{enrolmentID}))); err == nil {
+		t.Error("a list from another network was accepted")
+	}
+	must(runHandshake(site, coordinator, "north-c0"))
+
+	newer, older := must(issuer.Authority.SignRevocations(2, []*big.Int{enrolmentID})), must(issuer.Authority.SignRevocations(1, nil))
+	if err := errors.Join(coordinator.ApplyRevocations(newer), coordinator.ApplyRevocations(older)); err != nil {
+		t.Fatal(err)
+	}
+	for _, server := range []*pki.Credentials{coordinator, must(pki.LoadCredentials(directory))} {
+		if _, err := runHandshake(site, server, "north-c0"); !errors.Is(err, pki.ErrRevoked) {
+			t.Errorf("error = %v; expected ErrRevoked", err)
+		}
+	}
+	must(runHandshake(issuer.NewCredentials(siteIdentity), coordinator, "north-c0"))
+}
+
+func TestReloadAcceptsOnlyTheSameIdentity(t *testing.T) {
+	issuer := pkitest.New(t)
+	directory := issuer.WriteCredentials(siteIdentity)
+	credentials := must(pki.LoadCredentials(directory))
+	renewed := must(issuer.Authority.IssueCredentials(directory, pki.Request{Identity: siteIdentity, Lifetime: 3 * time.Hour}))
+	if err := credentials.Reload(); err != nil || !credentials.KeyPair().Leaf.Equal(renewed) {
+		t.Fatalf("the renewed certificate was not loaded: %v", err)
+	}
+	if remaining := time.Until(credentials.GetRenewalTime()); remaining < 50*time.Minute || remaining > time.Hour {
+		t.Errorf("renewal is due in %v; expected a third of 3 h", remaining)
+	}
+	must(issuer.Authority.IssueCredentials(directory, pki.Request{Identity: coordinatorIdentity, Lifetime: time.Hour}))
+	if err := credentials.Reload(); err == nil || !credentials.KeyPair().Leaf.Equal(renewed) {
+		t.Errorf("another identity replaced the certificate; error = %v", err)
+	}
+	if mode := must(os.Stat(filepath.Join(directory, pki.KeyPairFileName))).Mode().Perm(); mode != 0o600 {
+		t.Errorf("the key's mode is %o", mode)
+	}
+}
