@@ -9,7 +9,6 @@ import (
 	"tolvera.example/oncopool/internal/coordinator"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/store/kv"
-	"tolvera.example/oncopool/internal/store/raftstore/raftclient"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -29,7 +28,7 @@ func newCoordinatorRunCommand() *cobra.Command {
 		}
 		return runNode(command, &settings.Node, transport.RoleCoordinator, func(ctx context.Context, runtime node.Runtime) error {
 			return coordinator.Run(ctx, settings, runtime, func(ctx context.Context) kv.Client {
-				return raftclient.New(ctx, runtime.Endpoint, listStorePeers(runtime.Network))
+				return newStoreClient(ctx, runtime.Endpoint, runtime.Network)
 			})
 		})
 	}

@@ -90,9 +90,6 @@ func IssueToken(ctx context.Context, store kv.Client, principal Principal, now t
 	})
 }
 
-// GetTokenID returns the ID of token's record.
-func GetTokenID(token string) string { return TokenRecord{SHA256: hashToken(token)}.ID() }
-
 // RevokeToken ends the validity of the token with id. wasIssued is false if the
 // registry held no such token; the revocation then applies to token files.
 func RevokeToken(ctx context.Context, store kv.Client, id string) (wasIssued bool, err error) {

@@ -112,6 +112,6 @@ func writeNodeConfig(directory string, role transport.Role, shared config.Node) 
 		return config.WriteFile(path, &config.Store{Node: shared, ListenAddress: listenAddress})
 	}
 	return config.WriteFile(path, &config.Coordinator{
-		Node: shared, ListenAddress: listenAddress, APIAddress: net.JoinHostPort("", cmp.Or(apiURL.Port(), "443")), TokenFile: TokenFileName,
+		Node: shared, ListenAddress: listenAddress, APIAddress: net.JoinHostPort("", cmp.Or(apiURL.Port(), "443")),
 	})
 }

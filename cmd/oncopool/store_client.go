@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/internal/authority"
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/raftstore/raftclient"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+// newStoreClient returns a client of network's store that runs until ctx is done.
+func newStoreClient(ctx context.Context, endpoint *transport.Endpoint, network *config.Network) kv.Client {
+	return raftclient.New(ctx, endpoint, listStorePeers(network))
+}
+
+// setStoreAction makes command connect to the store with the operator's
+// credentials in --dir and call run. defaultTimeout is the default of --timeout.
+func setStoreAction(command *cobra.Command, defaultTimeout time.Duration, run func(ctx context.Context, store kv.Client, arguments []string) error) *cobra.Command {
+	directory := command.Flags().String("dir", "", "the `directory` of the network's authority or of a local cluster")
+	markRequired(command, "dir")
+	timeout := command.Flags().Duration("timeout", defaultTimeout, "time to wait for the store")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		network, err := config.LoadNetwork(filepath.Join(*directory, config.NetworkFileName))
+		if err != nil {
+			return err
+		}
+		credentials, err := pki.LoadCredentials(filepath.Join(*directory, authority.OperatorDirName))
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		endpoint := &transport.Endpoint{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}
+		err = run(ctx, newStoreClient(ctx, endpoint, network), arguments)
+		if errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("the store did not finish within --timeout %v, so a change may or may not have been made: %w", *timeout, err)
+		}
+		return err
+	}
+	return command
+}
