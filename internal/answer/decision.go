@@ -50,7 +50,7 @@ const (
 	SeparationNone  = "none"
 )
 
-// RankedTherapy is one entry of a ranking. Rates are rounded to millionths.
+// RankedTherapy is one entry of a ranking. Its figures are coarsened; see DescribeEstimate.
 type RankedTherapy struct {
 	Therapy                    string
 	ResponseRate, Lower, Upper float64
@@ -70,7 +70,7 @@ type Decision struct {
 	ReversalPossible      []string
 	MissingCouldChangeTop bool
 	Warnings              []profile.Warning
-	// SiteCoverage and EvidenceCoverage are rounded to millionths.
+	// SiteCoverage is rounded to millionths, and EvidenceCoverage down to hundredths.
 	SiteCoverage, EvidenceCoverage float64
 	// ShouldWait reports that the sites with CanReply could cure a coverage or change the result.
 	// It is not stored.
@@ -98,7 +98,7 @@ func decide(inputs *Inputs, guidance guidance) *Decision {
 		Status:           StatusInsufficientEvidence,
 		Separation:       SeparationNone,
 		SiteCoverage:     coverage.computeSiteCoverage(0),
-		EvidenceCoverage: coverage.computeEvidenceCoverage(coverage.unheard),
+		EvidenceCoverage: coarsenEvidenceCoverage(coverage.computeEvidenceCoverage(coverage.unheard)),
 		guidance:         guidance,
 	}
 
@@ -150,17 +150,8 @@ func (d *Decision) describeRanking(inputs *Inputs, ranking *ranking, counts []po
 	}
 	d.Ranking = make([]RankedTherapy, len(ranking.order))
 	for rank, therapy := range ranking.order {
-		estimate := &ranking.pooled.Estimates[therapy]
-		lower, upper := estimate.Interval()
-		d.Ranking[rank] = RankedTherapy{
-			Therapy:          inputs.Therapies[therapy].Name,
-			ResponseRate:     roundToMillionths(estimate.Mean()),
-			Lower:            roundToMillionths(lower),
-			Upper:            roundToMillionths(upper),
-			PatientCount:     estimate.PatientCount,
-			SiteCount:        int64(estimate.SiteCount),
-			IsTiedWithLeader: rank > 0 && ranking.isTiedWithLeader(therapy),
-		}
+		d.Ranking[rank] = DescribeEstimate(inputs.Therapies[therapy].Name, &ranking.pooled.Estimates[therapy])
+		d.Ranking[rank].IsTiedWithLeader = rank > 0 && ranking.isTiedWithLeader(therapy)
 		if d.Ranking[rank].IsTiedWithLeader {
 			d.Separation = SeparationClose
 		}
