@@ -36,6 +36,8 @@ type Faults struct {
 	StallDuration    Duration `toml:"stall_duration,omitempty"`
 	// RoundTrips is the delay added to dialed connections, by the peer's name.
 	RoundTrips map[string]Duration `toml:"round_trips,omitempty"`
+	// ReleaseTraceFile is the absolute path at which a coordinator lists the packets that it receives.
+	ReleaseTraceFile string `toml:"release_trace_file,omitempty"`
 }
 
 func (n *Node) getPaths() []*string {

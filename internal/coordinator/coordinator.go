@@ -20,6 +20,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/testbed/fault"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -46,6 +47,14 @@ func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime
 		return fmt.Errorf("api_address: %w", err)
 	}
 	defer apiListener.Close()
+
+	var releaseTrace *fault.ReleaseTrace
+	if faults := settings.Faults; faults != nil && faults.ReleaseTraceFile != "" {
+		if releaseTrace, err = fault.OpenReleaseTrace(faults.ReleaseTraceFile, len(runtime.Definition.Therapies)); err != nil {
+			return fmt.Errorf("faults.release_trace_file: %w", err)
+		}
+		defer releaseTrace.Close()
+	}
 
 	// The connections outlive ctx, because draining queries need them.
 	connectionContext, closeConnections := context.WithCancel(context.WithoutCancel(ctx))
@@ -75,7 +84,7 @@ func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime
 		return runtime.Endpoint.Serve(connectionContext, peerListener, func(conn *transport.Conn) (transport.Handler, error) {
 			switch peer := conn.Peer(); peer.Role {
 			case transport.RoleSite:
-				return siteRelay.AcceptSite(connectionContext, conn), nil
+				return releaseTrace.WrapHandler(peer.Name, siteRelay.AcceptSite(connectionContext, conn)), nil
 			case transport.RoleCoordinator:
 				queryEntry.RedialPeer(peer.Name)
 				return siteRelay.AcceptEntry(conn), nil

@@ -28,7 +28,7 @@ const (
 	finalReadTimeout = 30 * time.Second
 )
 
-// Outage is a period, on the recorder's clock, in which a site's process was certainly not running.
+// Outage is a period, on the recorder's clock, in which a site was down.
 // End is 0 while it lasts.
 type Outage struct {
 	Site       string
@@ -44,10 +44,12 @@ type CheckOptions struct {
 	// SampleShare is the share of the answers whose packets are checked, up to 1.
 	// Every answer is re-read, and every possibly needless escalation is examined.
 	SampleShare float64
-	// DownNodes names the nodes that were down at some time. An escalation that
-	// only their replies would have cured is not needless.
+	// An escalation is not needless if only the replies of these sites would have cured it:
+	// those in DownNodes, and those with a period in Downtimes that overlaps the query.
 	DownNodes []string
-	Outages   []Outage
+	Downtimes []Outage
+	// Outages are the periods in which a site certainly could not answer.
+	Outages []Outage
 }
 
 // Verdict is what the check found out about one saved answer.
@@ -163,7 +165,8 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 	}
 	checkAnswer(&saved, c.truth, c.violations)
 
-	verdict := c.newVerdict(&saved)
+	downSites := c.listDownSites(operations[:len(operations)-1])
+	verdict := newVerdict(&saved, downSites)
 	isSampled := float64(xxhash.Sum64String(id)) <= c.options.SampleShare*math.MaxUint64
 	if !isSampled && !verdict.IsNeedless {
 		return verdict, nil
@@ -182,7 +185,7 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 	if err := answer.Verify(answerJSON, packetsJSON); err != nil {
 		c.violations.Addf(PromiseCountedOnce, id, "%v", err)
 	} else if verdict.IsNeedless && c.truth != nil {
-		decision, err := decideWithAllReplies(&saved, &packets, packetsJSON, c.truth, c.options.DownNodes)
+		decision, err := decideWithAllReplies(&saved, &packets, packetsJSON, c.truth, downSites)
 		if err != nil {
 			return nil, err
 		}
@@ -191,8 +194,19 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 	return verdict, nil
 }
 
+func (c *checker) listDownSites(operations []*Operation) []string {
+	sites := slices.Clip(c.options.DownNodes)
+	first := slices.MinFunc(operations, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
+	for _, downtime := range c.options.Downtimes {
+		if downtime.Start <= first.End && first.Start <= downtime.End {
+			sites = append(sites, downtime.Site)
+		}
+	}
+	return sites
+}
+
 // newVerdict sets IsNeedless for every escalation that misses a live site that could matter.
-func (c *checker) newVerdict(saved *Answer) *Verdict {
+func newVerdict(saved *Answer, downSites []string) *Verdict {
 	isSiteCoverageLow := saved.Coverage.Site < requiredSiteCoverage
 	couldMatter := func(site AbsentSite) bool { return site.MayHoldCases || isSiteCoverageLow }
 	verdict := &Verdict{ClosedBy: saved.ClosedBy, IsSuggestion: saved.IsSuggestion(), IsSettled: !saved.MissingCouldChangeTop}
@@ -200,7 +214,7 @@ func (c *checker) newVerdict(saved *Answer) *Verdict {
 	if !verdict.IsSuggestion {
 		verdict.IsSettled = !slices.ContainsFunc(saved.Missing, couldMatter)
 		verdict.IsNeedless = slices.ContainsFunc(saved.Missing, func(site AbsentSite) bool {
-			return couldMatter(site) && !slices.Contains(c.options.DownNodes, site.Site)
+			return couldMatter(site) && !slices.Contains(downSites, site.Site)
 		})
 	}
 	return verdict

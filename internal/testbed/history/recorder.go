@@ -89,6 +89,16 @@ func (r *Recorder) ListOperations() []*Operation {
 	return slices.Clone(r.operations)
 }
 
+// GetRecentOperation returns the operation that finished age operations before the latest, or nil.
+func (r *Recorder) GetRecentOperation(age int) *Operation {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if age >= len(r.operations) {
+		return nil
+	}
+	return r.operations[len(r.operations)-1-age]
+}
+
 // CloseIdleConnections releases the recorder's sockets.
 func (r *Recorder) CloseIdleConnections() {
 	r.clinician.CloseIdleConnections()

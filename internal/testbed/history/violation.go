@@ -24,6 +24,9 @@ const (
 	PromiseCoverage Promise = "coverage"
 	// PromiseDisclosure: nothing under the floors is released, and no packet comes from a coordinator's memory.
 	PromiseDisclosure Promise = "disclosure"
+	// PromiseAvailable: a client that retries gets its saved answer within 3 s while the
+	// faults are tolerated ones, and overload is refused instead of being saved as escalations.
+	PromiseAvailable Promise = "available"
 )
 
 const maxExamplesPerPromise = 10

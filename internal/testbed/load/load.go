@@ -81,6 +81,18 @@ func Send(ctx context.Context, recorder *history.Recorder, options Options) (*Ru
 	return run, ctx.Err()
 }
 
+// SelectPeriod returns the part of the run that was scheduled from start until end, without resource use.
+func (r *Run) SelectPeriod(start, end time.Duration) *Run {
+	period := &Run{Options: r.Options, Start: start}
+	period.Options.Duration = end - start
+	for _, query := range r.Queries {
+		if start <= query.Scheduled && query.Scheduled < end {
+			period.Queries = append(period.Queries, query)
+		}
+	}
+	return period
+}
+
 // waitForSendTime returns false if the run has been stopped.
 func waitForSendTime(ctx context.Context, delay time.Duration, stop <-chan struct{}) bool {
 	select {

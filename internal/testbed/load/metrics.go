@@ -18,8 +18,6 @@ type askCounts struct{ total, repeated float64 }
 
 // scrapeAskCounts returns the counters of the coordinators that respond, by name.
 func scrapeAskCounts(ctx context.Context, nodes []manifest.Node) map[string]askCounts {
-	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
-	defer cancel()
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	counts := map[string]askCounts{}
@@ -28,7 +26,7 @@ func scrapeAskCounts(ctx context.Context, nodes []manifest.Node) map[string]askC
 			continue
 		}
 		group.Go(func() {
-			if sums, err := scrapeCounters(ctx, node.AdminURL); err == nil {
+			if sums, err := ScrapeMetrics(ctx, node.AdminURL); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				counts[node.Name] = askCounts{sums["oncopool_site_asks_total"], sums["oncopool_site_repeated_asks_total"]}
@@ -39,8 +37,10 @@ func scrapeAskCounts(ctx context.Context, nodes []manifest.Node) map[string]askC
 	return counts
 }
 
-// scrapeCounters returns each counter of a node, summed over its labels.
-func scrapeCounters(ctx context.Context, adminURL string) (map[string]float64, error) {
+// ScrapeMetrics returns each counter and gauge of a node, summed over its labels.
+func ScrapeMetrics(ctx context.Context, adminURL string) (map[string]float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, adminURL+"/metrics", nil)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func scrapeCounters(ctx context.Context, adminURL string) (map[string]float64, e
 	sums := map[string]float64{}
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
-			sums[name] += metric.GetCounter().GetValue()
+			sums[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 		}
 	}
 	return sums, err

@@ -38,7 +38,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		violationCount += count
 	}
 	fmt.Fprintf(&text, "p50_ms=%s p99_ms=%s max_ms=%.1f misses=%d violations=%d cpu_ms_per_query=%.2f\n",
-		formatPercentile(r.Overall, r.Overall.P50), formatPercentile(r.Overall, r.Overall.P99), r.Overall.Max, r.Overall.MissCount, violationCount, r.CPUMillisPerQuery)
+		r.Overall.formatP50(), r.Overall.FormatP99(), r.Overall.Max, r.Overall.MissCount, violationCount, r.CPUMillisPerQuery)
 	_, err := io.WriteString(output, text.String())
 	return err
 }
@@ -52,7 +52,7 @@ func (r *Report) writeLatencyTable(text *strings.Builder) {
 	fmt.Fprintln(table, "queries\tcount\tmisses\tp50 ms\tp99 ms\tmax ms\tsettled p99 ms")
 	writeRow := func(name string, latency Latency, settledP99 string) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%.1f\t%s\n", name, latency.Count, latency.MissCount,
-			formatPercentile(latency, latency.P50), formatPercentile(latency, latency.P99), latency.Max, settledP99)
+			latency.formatP50(), latency.FormatP99(), latency.Max, settledP99)
 	}
 	writeRow("all", r.Overall, "")
 	writeRow("settled", r.Settled, "")
@@ -63,7 +63,7 @@ func (r *Report) writeLatencyTable(text *strings.Builder) {
 		writeRow("closed by "+closedBy, r.ByClosedBy[closedBy], "")
 	}
 	for _, window := range r.Windows {
-		writeRow(fmt.Sprintf("from %gs", window.StartSeconds), window.Overall, formatPercentile(window.Settled, window.Settled.P99))
+		writeRow(fmt.Sprintf("from %gs", window.StartSeconds), window.Overall, window.Settled.FormatP99())
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
 }
@@ -78,9 +78,14 @@ func (r *Report) writeUsageTable(text *strings.Builder) {
 	_ = table.Flush() // A strings.Builder does not fail.
 }
 
-func formatPercentile(latency Latency, percentile *float64) string {
+// FormatP99 returns P99 as a number, "miss", or "-" for an empty group.
+func (l Latency) FormatP99() string { return l.formatPercentile(l.P99) }
+
+func (l Latency) formatP50() string { return l.formatPercentile(l.P50) }
+
+func (l Latency) formatPercentile(percentile *float64) string {
 	switch {
-	case latency.Count == 0:
+	case l.Count == 0:
 		return "-"
 	case percentile == nil:
 		return "miss"

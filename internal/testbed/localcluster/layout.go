@@ -31,10 +31,11 @@ const (
 
 // Names under nodes/NAME.
 const (
-	configFileName     = "node.toml"
-	logFileName        = "node.log"
-	credentialsDirName = "credentials"
-	dataDirName        = "data"
+	configFileName       = "node.toml"
+	logFileName          = "node.log"
+	releaseTraceFileName = "releases.txt"
+	credentialsDirName   = "credentials"
+	dataDirName          = "data"
 	// initializedFileName marks a node whose data was created. It is outside the
 	// data directory, so a resume never initializes a wiped node as a new one.
 	initializedFileName = "initialized"
@@ -214,6 +215,9 @@ func (p *plan) writeNodeConfig(directory string, node *plannedNode) error {
 		return config.WriteFile(path, &config.Store{Node: shared, ListenAddress: p.getListenAddress(node, peerPort)})
 	case manifest.RoleCoordinator:
 		shared.MaxProcs = p.Options.CoordinatorProcs
+		if p.Options.TraceReleases {
+			shared.Faults.ReleaseTraceFile = getNodePath(directory, node.Name, releaseTraceFileName)
+		}
 		return config.WriteFile(path, &config.Coordinator{
 			Node: shared, ListenAddress: p.getListenAddress(node, peerPort), APIAddress: p.getListenAddress(node, apiPort),
 			TokenFile: filepath.Join("..", "..", tokenFileName),

@@ -39,6 +39,8 @@ type Options struct {
 	MaxRegionRTT     time.Duration `json:"max-region-rtt"`
 	// OfflineShare is the share of sites that are stopped after they register.
 	OfflineShare float64 `json:"offline-share"`
+	// TraceReleases makes each coordinator list the packets that it receives, for the budget check of fault tests.
+	TraceReleases bool `json:"trace-releases"`
 	// The Go processor count of each role's processes.
 	SiteProcs        int `json:"site-procs"`
 	CoordinatorProcs int `json:"coordinator-procs"`
@@ -80,4 +82,6 @@ func (o *Options) validate() error {
 	return nil
 }
 
-func (o *Options) hasFaults() bool { return o.StallProbability > 0 || o.MaxRegionRTT > 0 }
+func (o *Options) hasFaults() bool {
+	return o.StallProbability > 0 || o.MaxRegionRTT > 0 || o.TraceReleases
+}

@@ -1,0 +1,115 @@
+package endtoend
+
+import (
+	"encoding/json"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/testbed/faultrun"
+	"tolvera.example/oncopool/internal/testbed/history"
+	"tolvera.example/oncopool/internal/testbed/load"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+func TestRareVariantAtThreeSmallSites(t *testing.T) {
+	c := startCluster(t, newSmallOptions())
+	network, err := synth.NewNetwork(synth.Options(*c.Manifest.Synthetic))
+	requireNoError(t, err)
+	planted := network.Planted[0]
+	holder := planted.Sites[0]
+	requireSuggestion := func(condition string, answer *history.Answer) {
+		t.Helper()
+		if answer.GetLeader() != planted.Therapy || len(answer.Included) != len(planted.Sites) {
+			t.Fatalf("%s: expected %s from %v, got %+v", condition, planted.Therapy, planted.Sites, answer)
+		}
+	}
+	requireSuggestion("all holders up", c.submit(planted.Profile))
+
+	requireNoError(t, c.SignalNode(t.Context(), holder, syscall.SIGSTOP))
+	resumed := make(chan error)
+	time.AfterFunc(time.Second, func() { resumed <- c.SignalNode(t.Context(), holder, syscall.SIGCONT) })
+	answer := c.submit(planted.Profile)
+	requireNoError(t, <-resumed)
+	requireSuggestion("one holder a second late", answer)
+
+	requireNoError(t, c.SignalNode(t.Context(), holder, syscall.SIGKILL))
+	answer = c.submit(planted.Profile)
+	isNamed := slices.ContainsFunc(answer.Missing, func(site history.AbsentSite) bool { return site.Site == holder && site.MayHoldCases })
+	if answer.Message != "insufficient evidence, escalate" || !isNamed || !slices.Contains(answer.Reasons, "evidence_coverage") {
+		t.Fatalf("%s offline: expected an escalation that names it, got %+v", holder, answer)
+	}
+
+	requireNoError(t, c.StartNode(holder))
+	requireNoError(t, faultrun.WaitUntilReady(t.Context(), c.findNode(holder)))
+	requireSuggestion("the holder restarted", c.submit(planted.Profile))
+	c.checkHistory()
+}
+
+func TestConcurrentNarrowQueriesExhaustASmallBudgetWithoutOverspending(t *testing.T) {
+	const budget, clientCount, queriesPerClient = 100, 16, 25
+	options := newSmallOptions()
+	options.HasBudget, options.Budget = true, budget
+	c := startCluster(t, options)
+
+	traffic := synth.NewTraffic(1)
+	var group sync.WaitGroup
+	for range clientCount {
+		var profiles []profile.Profile
+		for len(profiles) < queriesPerClient {
+			if query := traffic.DrawQuery(); len(query.Profile.Biomarkers) > 0 && query.Class != synth.ClassFirstSeen {
+				profiles = append(profiles, query.Profile)
+			}
+		}
+		group.Go(func() {
+			for _, query := range profiles {
+				c.submit(query)
+			}
+		})
+	}
+	group.Wait()
+
+	refusedCount := 0
+	for _, verdict := range c.checkHistory().Verdicts {
+		if verdict.IsRefused {
+			refusedCount++
+		}
+	}
+	sent, err := faultrun.ReadSentPackets(c.Manifest)
+	requireNoError(t, err)
+	violations := history.NewViolations()
+	var highestCost uint64
+	for _, site := range c.Manifest.ListNodes(manifest.RoleSite) {
+		reading, err := faultrun.ReadBudget(t.Context(), site)
+		requireNoError(t, err)
+		history.CheckBudget(site.Name, sent, history.SiteBudget{Readings: []history.Budget{reading}}, violations)
+		highestCost = max(highestCost, sent.ComputeCost(site.Name))
+	}
+	requireNoError(t, violations.Err())
+	t.Logf("%d of %d answers have a refusal; the highest cost of one site's packets is %d of %d points", refusedCount, clientCount*queriesPerClient, highestCost, budget)
+	if refusedCount == 0 || highestCost > budget || highestCost <= budget-10 {
+		t.Errorf("expected refusals, and a site that came within one packet of its budget")
+	}
+}
+
+func TestLoadCommandChecksEveryAnswer(t *testing.T) {
+	const queryCount = 100
+	options := newSmallOptions()
+	options.StallProbability, options.MaxRegionRTT = 0.01, 20*time.Millisecond
+	c := startCluster(t, options)
+	var report load.Report
+	requireNoError(t, json.Unmarshal(c.runCommand("load", "--rate", "50", "--duration", "2s", "--json"), &report))
+	if report.Overall.Count != queryCount || report.Overall.MissCount > 0 || report.SuggestionCount == 0 || report.EscalationCount == 0 {
+		t.Errorf("expected %d queries with no miss and both statuses, got %+v", queryCount, report)
+	}
+	if check := report.Check; check.VerifiedCount != queryCount || !check.HasCaseFiles || check.OmittedShare > 0.2 {
+		t.Errorf("expected %d answers compared with case files that the guard mostly keeps, got %+v", queryCount, check)
+	}
+	if expected := float64(queryCount * options.SiteCount); report.SiteAskCount < expected {
+		t.Errorf("sites got %v requests, expected at least %v: every query goes to every site", report.SiteAskCount, expected)
+	}
+}
