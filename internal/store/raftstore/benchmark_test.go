@@ -76,3 +76,24 @@ func BenchmarkFailover(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkReplacement wipes a follower that holds 1 GiB, and runs a load while it
+// catches up. Run it with -benchtime 1x.
+func BenchmarkReplacement(b *testing.B) {
+	c, clients := startDistantCluster(b)
+	kvtest.Load{WritesPerSecond: 2500, Duration: 28 * time.Second, NewValueShare: 1}.Run(b, clients)
+	_, followers := c.awaitLeader()
+	c.stop(followers[0])
+	c.wipe(followers[0])
+	c.start(followers[0])
+	startedAt, catchUp := time.Now(), make(chan time.Duration, 1)
+	go func() {
+		for followers[0].CheckReadiness() != nil && b.Context().Err() == nil {
+			time.Sleep(tickInterval)
+		}
+		catchUp <- time.Since(startedAt)
+	}()
+	kvtest.Load{WritesPerSecond: 200, Duration: 25 * time.Second, GatherDelay: 100 * time.Millisecond, NewValueShare: 1}.Run(b, clients)
+	c.awaitReady(followers[0])
+	b.ReportMetric((<-catchUp).Seconds(), "catch-up-s")
+}

@@ -30,6 +30,10 @@ const (
 	// diskStallTicks is how long a leader's own log may lack a committed entry.
 	diskStallTicks = 40
 
+	// batchSpacing is the least time between two batches of proposals, each of which
+	// costs 16 messages and 5 fsyncs. A proposal to an idle leader does not wait.
+	batchSpacing = 4 * time.Millisecond
+
 	eventQueueLength = 1024
 	maxMessageBytes  = 1 << 20
 	maxInflightBytes = 32 << 20
@@ -94,8 +98,9 @@ func (c *consensus) post(event func()) bool { return sendUnlessStopped(c.node.ct
 
 func (c *consensus) run() error {
 	defer close(c.stopped)
+	// proposals is nil for batchSpacing after each batch.
+	proposals, batchTimer := c.proposals, time.NewTimer(batchSpacing)
 	for ticker := time.Tick(tickInterval); ; {
-		var proposals []command
 		select {
 		case <-ticker:
 			c.tick()
@@ -103,8 +108,12 @@ func (c *consensus) run() error {
 			event()
 		case responses := <-c.storageResponses:
 			c.deliverResponses(responses)
-		case proposal := <-c.proposals:
-			proposals = append(proposals, proposal)
+		case proposal := <-proposals:
+			c.propose(appendQueued([]command{proposal}, proposals))
+			proposals = nil
+			batchTimer.Reset(batchSpacing)
+		case <-batchTimer.C:
+			proposals = c.proposals
 		case <-c.node.ctx.Done():
 			return nil
 		}
@@ -114,7 +123,6 @@ func (c *consensus) run() error {
 		for range len(c.storageResponses) {
 			c.deliverResponses(<-c.storageResponses)
 		}
-		c.propose(appendQueued(proposals, c.proposals))
 		c.processReady()
 	}
 }
