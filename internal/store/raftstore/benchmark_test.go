@@ -1,13 +1,18 @@
 package raftstore
 
 import (
+	"crypto/rand"
 	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
+	"tolvera.example/oncopool/internal/store/raftstore/protocol"
 )
 
 const benchmarkRoundTrip = 80 * time.Millisecond
@@ -96,4 +101,35 @@ func BenchmarkReplacement(b *testing.B) {
 	kvtest.Load{WritesPerSecond: 200, Duration: 25 * time.Second, GatherDelay: 100 * time.Millisecond, NewValueShare: 1}.Run(b, clients)
 	c.awaitReady(followers[0])
 	b.ReportMetric((<-catchUp).Seconds(), "catch-up-s")
+}
+
+// BenchmarkApplyToLargeState times the apply worker's work for one new value in a
+// state of 500,000 values.
+func BenchmarkApplyToLargeState(b *testing.B) {
+	disk := newTestDisk(vfs.Default)
+	disk.directory = b.TempDir()
+	state, err := openState(disk, 1)
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer state.release()
+	var index uint64
+	applyValues := func(count int) {
+		var entries []*raftpb.Entry
+		for range count {
+			index++
+			put := protocol.Put{Key: rand.Text(), Body: make([]byte, 1500)}
+			_, _ = rand.Read(put.Body)
+			entries = append(entries, &raftpb.Entry{Index: new(index), Data: command{operation: operationPut, payload: put.Append(nil)}.encode()})
+		}
+		if _, err := state.apply(entries); err != nil {
+			b.Fatal(err)
+		}
+	}
+	for range 5000 {
+		applyValues(100)
+	}
+	for b.Loop() {
+		applyValues(1)
+	}
 }

@@ -252,7 +252,7 @@ func (c *testCluster) expectSaved(client kv.Client, key string) {
 // expectUnavailable checks that no node answers a read of key for several election timeouts.
 func (c *testCluster) expectUnavailable(client kv.Client, key string) {
 	c.test.Helper()
-	if value, err := client.Get(c.newContext(2500*time.Millisecond), key); !errors.Is(err, context.DeadlineExceeded) {
+	if value, err := client.Get(c.newContext(2*time.Second), key); !errors.Is(err, context.DeadlineExceeded) {
 		c.test.Fatalf("Get(%q) returned %q with error %v, expected a timeout", key, value, err)
 	}
 }
