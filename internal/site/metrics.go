@@ -14,7 +14,7 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
-	asks := factory.NewCounterVec(prometheus.CounterOpts{Name: "oncopool_site_asks_total", Help: "Asks received, by outcome."}, []string{"outcome"})
+	asks := factory.NewCounterVec(prometheus.CounterOpts{Name: "oncopool_site_replies_total", Help: "Asks received, by outcome."}, []string{"outcome"})
 	return &metrics{
 		firstReleases:  asks.WithLabelValues("released"),
 		replays:        asks.WithLabelValues("replayed"),

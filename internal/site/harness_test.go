@@ -1,0 +1,400 @@
+package site
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/coordinator/relay"
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/pki/pkitest"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+const (
+	testTimeout  = 30 * time.Second
+	testSiteName = "hospital"
+)
+
+var testDefinition = sync.OnceValue(profile.DefaultDefinition)
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+type synchronizedBuffer struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (b *synchronizedBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.Write(data)
+}
+
+func (b *synchronizedBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.String()
+}
+
+// testNetwork has an in-memory store and three coordinators, whose store calls
+// are the real relay's: c0 and c1 in the site's region, and c2 in its backup region.
+type testNetwork struct {
+	t       testing.TB
+	issuer  *pkitest.Issuer
+	store   *kvmemory.Store
+	network *config.Network
+	cfg     *config.Site
+	// output holds every payload and log line that the site emitted.
+	output synchronizedBuffer
+
+	mutex        sync.Mutex
+	conns        map[string]*transport.Conn
+	replyByAskID map[uint64]chan []byte
+	lastAskID    atomic.Uint64
+}
+
+func newTestNetwork(t testing.TB) *testNetwork {
+	n := &testNetwork{
+		t: t, issuer: pkitest.New(t), store: kvmemory.New(),
+		conns: map[string]*transport.Conn{}, replyByAskID: map[uint64]chan []byte{},
+	}
+	directory := t.TempDir()
+	n.cfg = &config.Site{
+		Node:  config.Node{Name: testSiteName, Region: "home", DataDir: filepath.Join(directory, "data")},
+		Floor: config.MinFloor, SecretFile: filepath.Join(directory, "secret"), StartEnabled: true,
+	}
+	check(t, n.cfg.CreateSecret())
+	n.network = &config.Network{Regions: []config.Region{
+		{Name: "home", BackupRegion: "away", Coordinators: []config.CoordinatorPeer{n.startCoordinator("c0"), n.startCoordinator("c1")}},
+		{Name: "away", Coordinators: []config.CoordinatorPeer{n.startCoordinator("c2")}},
+	}}
+	return n
+}
+
+func (n *testNetwork) startCoordinator(name string) config.CoordinatorPeer {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(n.t, err)
+	endpoint := n.issuer.NewEndpoint(transport.Identity{Role: transport.RoleCoordinator, Name: name, Region: "home"})
+	siteRelay := relay.New(n.store, testDefinition().Digest(), prometheus.NewRegistry())
+	ctx := n.t.Context()
+	var server sync.WaitGroup
+	n.t.Cleanup(server.Wait)
+	server.Go(func() {
+		_ = endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
+			handler := siteRelay.AcceptSite(ctx, conn)
+			relayCall := handler.OnCall
+			handler.OnMessage = n.receiveReply
+			handler.OnCall = func(call transport.Call, payload []byte) {
+				_, _ = n.output.Write(payload)
+				if call.Kind == wire.KindAttach {
+					n.mutex.Lock()
+					n.conns[name] = conn
+					n.mutex.Unlock()
+				}
+				relayCall(call, payload)
+			}
+			return handler, nil
+		})
+	})
+	return config.CoordinatorPeer{Name: name, Address: listener.Addr().String()}
+}
+
+func (n *testNetwork) receiveReply(_ transport.Kind, payload []byte) error {
+	askID, reply, err := wire.SplitReply(payload)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if channel := n.replyByAskID[askID]; channel != nil {
+		_, _ = n.output.Write(payload)
+		delete(n.replyByAskID, askID)
+		channel <- bytes.Clone(reply)
+	}
+	return err
+}
+
+// getConn returns the stream that last asked to attach to a coordinator, or nil if it is closed.
+func (n *testNetwork) getConn(coordinator string) *transport.Conn {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if conn := n.conns[coordinator]; conn != nil && conn.Err() == nil {
+		return conn
+	}
+	return nil
+}
+
+type testAsk struct {
+	coordinator, profileKey, queryID string
+	// requester is limited to its share; "" is an unlimited one.
+	requester string
+}
+
+func (n *testNetwork) startAsk(request testAsk) <-chan []byte {
+	digest := sha256.Sum256([]byte(request.queryID))
+	ask := wire.Ask{
+		ID: n.lastAskID.Add(1), QueryHash: wire.QueryHash(digest[:]), ProfileKey: []byte(request.profileKey),
+		Requester: []byte(request.requester), IsUnlimited: request.requester == "",
+	}
+	channel := make(chan []byte, 1)
+	n.mutex.Lock()
+	n.replyByAskID[ask.ID] = channel
+	n.mutex.Unlock()
+	if conn := n.getConn(cmp.Or(request.coordinator, "c0")); conn != nil {
+		_ = conn.Send(wire.KindAsk, wire.AppendAsk(nil, &ask))
+	}
+	return channel
+}
+
+func (n *testNetwork) awaitReply(channel <-chan []byte) evidence.Reply {
+	n.t.Helper()
+	select {
+	case encoded := <-channel:
+		reply, err := evidence.ParseReply(encoded, len(testDefinition().Therapies))
+		check(n.t, err)
+		return reply
+	case <-time.After(testTimeout):
+		n.t.Fatal("the site did not reply")
+		return evidence.Reply{}
+	}
+}
+
+func (n *testNetwork) askProfile(profileKey string) evidence.Reply {
+	n.t.Helper()
+	return n.awaitReply(n.startAsk(testAsk{profileKey: profileKey}))
+}
+
+func (n *testNetwork) expectPatientCount(profileKey string, expected int32) evidence.Packet {
+	n.t.Helper()
+	reply := n.askProfile(profileKey)
+	if reply.Packet.PatientCount != expected || expected == 0 && reply.State != evidence.Abstained {
+		n.t.Fatalf("%s: got %+v, expected %d patients", profileKey, reply, expected)
+	}
+	return reply.Packet
+}
+
+func (n *testNetwork) readRegistration() wire.Registration {
+	registration, err := roster.ReadRegistration(n.t.Context(), n.store, testSiteName)
+	check(n.t, err)
+	return registration
+}
+
+// getGroupKey returns the profile that matches exactly one group of formatCases.
+func getGroupKey(group int) string { return fmt.Sprintf("LUAD|TP53:R%dH||", 100+group) }
+
+func getPatientID(group, index int) string { return fmt.Sprintf("MRN-%03d-%03d", group, index) }
+
+// formatCases returns a case file with one group of patients per size.
+func formatCases(groupSizes ...int) string {
+	var text strings.Builder
+	text.WriteString("patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n")
+	for group, size := range groupSizes {
+		for index := range size {
+			fmt.Fprintf(&text, "%s,LUAD,IV,1,platinum,%s,TP53:R%dH\n", getPatientID(group, index), []string{"PR", "PD"}[index%2], 100+group)
+		}
+	}
+	return text.String()
+}
+
+func (n *testNetwork) tryImport(cases string, options ImportOptions) (*ImportReport, error) {
+	options.Path = filepath.Join(n.t.TempDir(), "cases.csv")
+	check(n.t, os.WriteFile(options.Path, []byte(cases), 0o600))
+	return Import(n.t.Context(), n.cfg, testDefinition(), options)
+}
+
+func (n *testNetwork) importCases(cases string) *ImportReport {
+	n.t.Helper()
+	report, err := n.tryImport(cases, ImportOptions{})
+	check(n.t, err)
+	return report
+}
+
+func (n *testNetwork) sendCommand(command Command) Status {
+	n.t.Helper()
+	status, err := SendCommand(n.t.Context(), n.cfg, command)
+	check(n.t, err)
+	return status
+}
+
+func (n *testNetwork) listEvents(filter AuditFilter) (events []audit.Event) {
+	n.t.Helper()
+	_, err := ExportAudit(n.t.Context(), n.cfg, filter, func(event *audit.Event) error {
+		events = append(events, *event)
+		return nil
+	})
+	check(n.t, err)
+	return events
+}
+
+// takeSnapshot copies data_dir, and returns the copy's path.
+func (n *testNetwork) takeSnapshot() string {
+	snapshot := filepath.Join(n.t.TempDir(), "snapshot")
+	check(n.t, os.CopyFS(snapshot, os.DirFS(n.cfg.DataDir)))
+	return snapshot
+}
+
+// restoreSnapshot replaces data_dir with snapshot, or with an empty directory if it is "".
+func (n *testNetwork) restoreSnapshot(snapshot string) {
+	check(n.t, os.RemoveAll(n.cfg.DataDir))
+	check(n.t, os.Mkdir(n.cfg.DataDir, 0o700))
+	if snapshot != "" {
+		check(n.t, os.CopyFS(n.cfg.DataDir, os.DirFS(snapshot)))
+	}
+}
+
+// testSite is one call of Run.
+type testSite struct {
+	t              testing.TB
+	runtime        node.Runtime
+	checkReadiness func() error
+	stop           func()
+
+	mutex        sync.Mutex
+	blockedPeers map[string]bool
+	sockets      map[string][]net.Conn
+}
+
+// launchSite starts the site and does not wait for it to be ready.
+func (n *testNetwork) launchSite(cfg *config.Site, replyDelay func() time.Duration) *testSite {
+	s := &testSite{t: n.t, blockedPeers: map[string]bool{}, sockets: map[string][]net.Conn{}}
+	checks := make(chan func() error, 1)
+	s.runtime = node.Runtime{
+		Logger: slog.New(slog.NewJSONHandler(&n.output, &slog.HandlerOptions{Level: slog.LevelDebug})), Metrics: prometheus.NewRegistry(),
+		Admin: http.NewServeMux(), SetReadinessCheck: func(check func() error) { checks <- check },
+		Endpoint: n.issuer.NewEndpoint(transport.Identity{Role: transport.RoleSite, Name: cfg.Name, Region: cfg.Region}),
+		Network:  n.network, Definition: testDefinition(), ReplyDelay: replyDelay,
+	}
+	s.runtime.Endpoint.Dial = s.dial
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- Run(ctx, cfg, s.runtime) }()
+	select {
+	case s.checkReadiness = <-checks:
+	case err := <-result:
+		n.t.Fatal(err)
+	}
+	s.stop = sync.OnceFunc(func() {
+		cancel()
+		check(n.t, <-result)
+	})
+	n.t.Cleanup(s.stop)
+	return s
+}
+
+func (n *testNetwork) startSite() *testSite {
+	n.t.Helper()
+	s := n.launchSite(n.cfg, nil)
+	s.waitUntilReady()
+	return s
+}
+
+func (s *testSite) waitUntilReady() {
+	s.t.Helper()
+	waitUntil(s.t, "the site is ready on two streams", func() bool {
+		return s.checkReadiness() == nil && s.readMetric("oncopool_site_attached_streams") >= 2
+	})
+}
+
+func (s *testSite) waitForProblem(text string) {
+	s.t.Helper()
+	waitUntil(s.t, "the site reports: "+text, func() bool {
+		err := s.checkReadiness()
+		return errors.Is(err, node.ErrNeedsOperator) && strings.Contains(err.Error(), text)
+	})
+}
+
+func (s *testSite) dial(ctx context.Context, peer transport.Peer) (net.Conn, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.blockedPeers[peer.Name] {
+		return nil, errors.New("partitioned")
+	}
+	socket, err := transport.DialTCP(ctx, peer)
+	if err == nil {
+		s.sockets[peer.Name] = append(s.sockets[peer.Name], socket)
+	}
+	return socket, err
+}
+
+func (s *testSite) setBlocked(isBlocked bool, peerNames ...string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, name := range peerNames {
+		s.blockedPeers[name] = isBlocked
+		for _, socket := range s.sockets[name] {
+			socket.Close()
+		}
+	}
+}
+
+// crash stops the site without letting it return its block.
+func (s *testSite) crash() {
+	s.setBlocked(true, "c0", "c1", "c2")
+	s.stop()
+}
+
+// tryGetBudget returns nil for status 503.
+func (s *testSite) tryGetBudget() (budget *Budget) {
+	recorder := httptest.NewRecorder()
+	s.runtime.Admin.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/budget", nil))
+	if recorder.Code != http.StatusServiceUnavailable {
+		check(s.t, json.Unmarshal(recorder.Body.Bytes(), &budget))
+	}
+	return budget
+}
+
+func (s *testSite) getBudget() (budget *Budget) {
+	s.t.Helper()
+	waitUntil(s.t, "the budget is known", func() bool { budget = s.tryGetBudget(); return budget != nil })
+	return budget
+}
+
+// readMetric returns the sum of a gauge's or counter's series.
+func (s *testSite) readMetric(name string) (sum float64) {
+	families, err := s.runtime.Metrics.Gather()
+	check(s.t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			for _, metric := range family.GetMetric() {
+				sum += metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
+			}
+		}
+	}
+	return sum
+}

@@ -1,0 +1,223 @@
+package site
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/ledger"
+)
+
+func TestNewSiteIsPausedUntilEnabled(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.cfg.StartEnabled = false
+	n.importCases(formatCases(5))
+	s := n.launchSite(n.cfg, nil)
+	s.waitForProblem("site enable")
+	if status := n.sendCommand(Command{}); status.Mode != ModePaused || n.readRegistration().EvidenceVersion != 0 {
+		t.Fatalf("got %+v and %+v, expected a paused site that published nothing", status, n.readRegistration())
+	}
+	var catalog strings.Builder
+	check(t, WriteCatalog(&catalog, n.cfg))
+	if !strings.Contains(strings.Join(strings.Fields(catalog.String()), " "), "LUAD TP53:R100H 8") {
+		t.Errorf("unexpected catalog:\n%s", &catalog)
+	}
+
+	n.sendCommand(Command{Mode: ModeEnabled})
+	s.waitUntilReady()
+	n.expectPatientCount(getGroupKey(0), 5)
+
+	n.sendCommand(Command{Mode: ModePaused})
+	if reply := n.askProfile(getGroupKey(0)); reply.Reason != evidence.ReasonPaused || reply.CatalogBound != 8 {
+		t.Errorf("got %+v, expected a refusal", reply)
+	}
+	n.sendCommand(Command{Mode: ModeLeft})
+	waitUntil(t, "the streams are closed", func() bool { return n.getConn("c0") == nil && n.getConn("c1") == nil })
+	if !n.readRegistration().HasLeft {
+		t.Error("the site is still on the roster")
+	}
+
+	n.sendCommand(Command{Mode: ModeEnabled})
+	s.waitUntilReady()
+	n.expectPatientCount(getGroupKey(0), 5)
+}
+
+func TestOfficerSettingsSurviveARestoredDisk(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(4, 40))
+	s := n.startSite()
+	n.expectPatientCount(getGroupKey(0), 4)
+	n.sendCommand(Command{Floor: new(5)})
+	n.expectPatientCount(getGroupKey(0), 0)
+	snapshot := n.takeSnapshot()
+	n.sendCommand(Command{Mode: ModePaused, BudgetLimit: new(uint64(200)), RequesterSharePercent: new(uint64(25))})
+	s.crash()
+
+	n.restoreSnapshot(snapshot)
+	s = n.launchSite(n.cfg, nil)
+	s.waitForProblem("paused")
+	status := n.sendCommand(Command{Mode: ModeEnabled})
+	var text strings.Builder
+	if status.WriteText(&text); !strings.Contains(text.String(), "floor 5") || !strings.Contains(text.String(), "of 200 points spent; one requester may spend 50") {
+		t.Errorf("unexpected status:\n%s", &text)
+	}
+	if status := n.sendCommand(Command{ResetBudgetLimit: true}); status.Budget.Limit != 25*44 {
+		t.Errorf("got %+v, expected the default limit", status.Budget)
+	}
+}
+
+func TestInvalidOrUnsavedCommandsChangeNothing(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(5))
+	if _, err := SendCommand(t.Context(), n.cfg, Command{Mode: ModePaused}); !errors.Is(err, ErrNotRunning) {
+		t.Errorf("got %v, expected ErrNotRunning", err)
+	}
+	n.startSite()
+	for _, command := range []Command{{Mode: "off"}, {Floor: new(2)}, {NoiseVariance: new(int32(101))}, {RequesterSharePercent: new(uint64(0))}} {
+		if _, err := SendCommand(t.Context(), n.cfg, command); err == nil {
+			t.Errorf("%+v was accepted", command)
+		}
+	}
+	if _, err := Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0), "mistyped"}, false); !errors.Is(err, ErrUnknownPatient) {
+		t.Errorf("got %v, expected ErrUnknownPatient", err)
+	}
+	n.store.SetFailure(errors.New("no quorum"))
+	if _, err := SendCommand(t.Context(), n.cfg, Command{Mode: ModePaused}); err == nil {
+		t.Error("a command was confirmed without the store")
+	}
+	n.store.SetFailure(nil)
+	n.expectPatientCount(getGroupKey(0), 5)
+}
+
+func TestWithdrawalSurvivesImportsAndRestores(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	cases := formatCases(3, 12)
+	n.importCases(cases)
+	s := n.startSite()
+	n.expectPatientCount(getGroupKey(0), 3)
+	n.expectPatientCount(getGroupKey(1), 12)
+	snapshot := n.takeSnapshot()
+	withdrawnIDs := []string{getPatientID(0, 0), " " + getPatientID(1, 0), getPatientID(1, 1), getPatientID(1, 2)}
+	_, err := Withdraw(t.Context(), n.cfg, withdrawnIDs, false)
+	check(t, err)
+	withdrawnAt := time.Now().Add(time.Millisecond)
+	expectExcluded := func() {
+		t.Helper()
+		n.expectPatientCount(getGroupKey(0), 0)
+		n.expectPatientCount(getGroupKey(1), 9)
+	}
+	expectExcluded()
+	if report := n.importCases(cases); report.WithdrawnCount != 4 {
+		t.Errorf("got %+v, expected 4 withdrawn patients", report)
+	}
+	expectExcluded()
+
+	for _, disk := range []string{snapshot, ""} {
+		s.crash()
+		n.restoreSnapshot(disk)
+		s = n.launchSite(n.cfg, nil)
+		s.waitForProblem("published evidence version")
+		_, err = n.tryImport(cases, ImportOptions{DiscardGuardHistory: true, ConfirmRemovals: true})
+		check(t, err)
+		s.waitUntilReady()
+		expectExcluded()
+		if disk != "" && len(n.listEvents(AuditFilter{PatientID: getPatientID(1, 0), Since: withdrawnAt})) != 0 {
+			t.Error("the audit log has a packet with a withdrawn patient")
+		}
+	}
+}
+
+// The withdrawal is in the store and no version was published under it, so the
+// old disk is not behind.
+func TestWithdrawalWhilePausedAppliesToARestoredDisk(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(3, 40))
+	s := n.startSite()
+	snapshot := n.takeSnapshot()
+	n.sendCommand(Command{Mode: ModePaused})
+	_, err := Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0)}, false)
+	check(t, err)
+	s.crash()
+	n.restoreSnapshot(snapshot)
+	n.importCases(formatCases(3, 40)) // knows of no withdrawal
+	s = n.launchSite(n.cfg, nil)
+	s.waitForProblem("paused")
+	n.sendCommand(Command{Mode: ModeEnabled})
+	s.waitUntilReady()
+	n.expectPatientCount(getGroupKey(0), 0)
+}
+
+func TestCorrectedPatientsAreNeverReplayed(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(10))
+	n.startSite()
+	before := n.expectPatientCount(getGroupKey(0), 10)
+	n.importCases(strings.Replace(formatCases(10), "PR", "PD", 1))
+	if reply := n.askProfile(getGroupKey(0)); reply.Packet.ReleaseID == before.ReleaseID {
+		t.Errorf("%+v was replayed after a correction", reply.Packet)
+	}
+}
+
+func TestAuditExportFilters(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(5, 40, 2))
+	n.startSite()
+	for _, ask := range []testAsk{
+		{profileKey: getGroupKey(0), requester: "north/ada", queryID: "q1"},
+		{profileKey: getGroupKey(0), requester: "north/adam", queryID: "q2"},
+		{profileKey: getGroupKey(1), requester: "northwest/eve", queryID: "q3"},
+		{profileKey: getGroupKey(2), requester: "north/ada", queryID: "abstained"},
+	} {
+		n.awaitReply(n.startAsk(ask))
+	}
+	n.sendCommand(Command{BudgetLimit: new(uint64(99))})
+	events := n.listEvents(AuditFilter{})
+	if len(events) != 4 || events[0].Kind != audit.KindRelease || events[0].Cost != 6 || events[3].Action != "budget limit 99" {
+		t.Fatalf("unexpected events %+v", events)
+	}
+	for filter, expectedCount := range map[AuditFilter]int{
+		{Requester: "north/ada"}: 1, {Requester: "north"}: 2, {QueryID: "q2"}: 1, {QueryID: "abstained"}: 0,
+		{PatientID: getPatientID(0, 4)}: 2, {PatientID: getPatientID(1, 0)}: 1, {PatientID: getPatientID(2, 0)}: 0,
+		{Since: events[0].Time}: 4, {Until: events[0].Time}: 0, {Since: time.Now().Add(time.Hour)}: 0,
+	} {
+		if count := len(n.listEvents(filter)); count != expectedCount {
+			t.Errorf("%+v selects %d events, expected %d", filter, count, expectedCount)
+		}
+	}
+	if _, err := ExportAudit(t.Context(), n.cfg, AuditFilter{PatientID: "mistyped"}, nil); !errors.Is(err, ErrUnknownPatient) {
+		t.Errorf("got %v, expected ErrUnknownPatient", err)
+	}
+}
+
+func TestForecastWarnsBeforeTheBudgetRunsOut(t *testing.T) {
+	for _, test := range []struct {
+		spent       uint64
+		dailyPoints float64
+		warning     string
+	}{{100, 0, ""}, {100, 30, ""}, {100, 31, "30 days"}, {801, 1, "20%"}, {1200, 0, "exhausted"}} {
+		budget := forecastBudget(ledger.Status{Limits: ledger.Limits{SitePoints: 1000}, Spent: test.spent}, test.dailyPoints)
+		if !strings.Contains(budget.Warning, test.warning) || (test.warning == "") != (budget.Warning == "") {
+			t.Errorf("%+v: got warning %q", test, budget.Warning)
+		}
+	}
+}
+
+func TestMergeKeepsLaterSettingsAndEveryWithdrawal(t *testing.T) {
+	older, newer := settings{Revision: 1, Floor: 3, Withdrawn: []uint64{1, 5}}, settings{Revision: 2, Floor: 7, Withdrawn: []uint64{3, 5}}
+	expected := settings{Revision: 2, Floor: 7, Withdrawn: []uint64{1, 3, 5}}
+	for _, merged := range []settings{mergeSettings(older, newer), mergeSettings(newer, older)} {
+		if !merged.isEqual(&expected) {
+			t.Errorf("got %+v, expected %+v", merged, expected)
+		}
+	}
+}
