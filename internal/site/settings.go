@@ -10,11 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/site/ledger"
-	"tolvera.example/oncopool/internal/site/segment"
 	"tolvera.example/oncopool/internal/wire"
 )
 
@@ -151,9 +149,5 @@ func readStateFile[Value any](path string) (Value, error) {
 
 // writeStateFile replaces path atomically and durably.
 func writeStateFile[Value any](path string, value Value) error {
-	directory := filepath.Dir(path)
-	if err := renameio.WriteFile(path, wire.Marshal(stateFile[Value]{fileFormat, value}), 0o600, renameio.WithTempDir(directory)); err != nil {
-		return err
-	}
-	return segment.SyncPath(directory)
+	return durable.WriteFile(path, wire.Marshal(stateFile[Value]{fileFormat, value}), 0o600)
 }

@@ -1,0 +1,195 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/site/audit"
+)
+
+// fixture is a Ledger on a journal and a register that fail on demand.
+type fixture struct {
+	*Ledger
+	t         *testing.T
+	now       time.Time
+	diskErr   error
+	storeErr  error
+	frames    [][]byte
+	syncCount int
+	register  Reservation
+	version   uint64
+	outcomes  []Outcome
+}
+
+func (f *fixture) Append(payload []byte) error {
+	if f.diskErr == nil {
+		f.frames = append(f.frames, payload)
+	}
+	return f.diskErr
+}
+
+func (f *fixture) Sync() error { f.syncCount++; return nil }
+
+func (f *fixture) Load(context.Context) (Reservation, uint64, error) {
+	return f.register, f.version, f.storeErr
+}
+
+func (f *fixture) CompareAndSwap(_ context.Context, expectedVersion uint64, value Reservation) (uint64, error) {
+	if f.storeErr != nil || expectedVersion != f.version {
+		return 0, errInjected
+	}
+	f.register = value
+	f.version++
+	return f.version, nil
+}
+
+func (f *fixture) check(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) start(owner, limit uint64) {
+	disk := simulatedDisk{frames: f.frames}
+	f.Ledger = New(Options{History: disk.readHistory(), Journal: f, Register: f, Owner: newID(owner), Now: func() time.Time { return f.now }})
+	f.SetLimits(Limits{SitePoints: limit})
+	f.check(f.Acquire(f.t.Context()))
+	f.check(f.Reserve(f.t.Context()))
+}
+
+func newFixture(t *testing.T, limit uint64) *fixture {
+	f := &fixture{t: t, now: time.Unix(1e9, 0)}
+	f.start(1, limit)
+	return f
+}
+
+// submit asks for packets of 3 patients, which cost 10 points each.
+func (f *fixture) submit(packetNumbers ...uint64) {
+	for _, number := range packetNumbers {
+		f.Submit(&Charge{
+			Request: audit.Request{Time: f.now}, Release: audit.Release{ID: newID(number), PatientCount: 3},
+			Done: func(outcome Outcome) { f.outcomes = append(f.outcomes, outcome) },
+		})
+	}
+}
+
+// expect checks the points spent, and the outcomes since the last call.
+func (f *fixture) expect(spent uint64, outcomes ...Outcome) {
+	f.t.Helper()
+	if status, _ := f.GetStatus(); status.Spent != spent || !slices.Equal(f.outcomes, outcomes) {
+		f.t.Fatalf("got %d spent and outcomes %v, expected %d and %v", status.Spent, f.outcomes, spent, outcomes)
+	}
+	f.outcomes = nil
+}
+
+func TestCostFallsWithPatientCount(t *testing.T) {
+	for patientCount, expected := range map[uint64]uint64{3: 10, 4: 7, 15: 2, 16: 1, 30: 1, 31: 0} {
+		if cost := ComputeCost(patientCount); cost != expected {
+			t.Errorf("%d patients cost %d, expected %d", patientCount, cost, expected)
+		}
+	}
+}
+
+func TestOneSyncCommitsEveryQueuedCharge(t *testing.T) {
+	f := newFixture(t, 10_000)
+	f.submit(1, 2, 1, 3)
+	f.expect(30)
+	f.check(f.Commit())
+	f.expect(30, Released, Replayed, Released, Released)
+	f.submit(2)
+	f.check(f.Commit())
+	f.expect(30, Replayed)
+	if f.syncCount != 1 {
+		t.Errorf("%d syncs, expected 1", f.syncCount)
+	}
+}
+
+func TestFailedDiskSendsNothingAndDrainsNothing(t *testing.T) {
+	f := newFixture(t, 10_000)
+	f.submit(1)
+	f.check(f.Commit())
+	f.expect(10, Released)
+	f.diskErr = errInjected
+	f.submit(2)
+	for range 2 {
+		if f.Commit() == nil {
+			t.Fatal("the commit succeeded")
+		}
+	}
+	f.submit(2, 3, 1)
+	f.expect(20, Unavailable, Unavailable, Unavailable, Replayed)
+	f.diskErr = nil
+	f.check(f.Commit())
+	f.submit(2)
+	f.expect(20, Replayed)
+}
+
+func TestChargeThatOutlivesItsQueryIsNotPaid(t *testing.T) {
+	f := newFixture(t, 100)
+	f.submit(1, 2)
+	f.check(f.Commit())
+	f.expect(10, Released)
+	f.now = f.now.Add(maxBlockWait + 1)
+	f.submit(3)
+	f.check(f.Reserve(t.Context()))
+	f.check(f.Commit())
+	f.expect(20, Unavailable, Released)
+}
+
+func TestPendingChargesAreBounded(t *testing.T) {
+	f := newFixture(t, 100)
+	for range maxPendingCount + 1 {
+		f.submit(1)
+	}
+	f.expect(10, Unavailable)
+}
+
+func TestRestoredStoreRefundsNothing(t *testing.T) {
+	f := newFixture(t, 10_000)
+	f.submit(1, 2, 3)
+	f.check(f.Commit())
+	f.outcomes = nil
+	reserved := f.register.Reserved
+	f.register, f.version = Reservation{}, 0
+	f.check(f.Verify(t.Context()))
+	if f.register.Reserved != reserved {
+		t.Errorf("a running site rewrote %+v, expected %d reserved", f.register, reserved)
+	}
+	f.register, f.version = Reservation{}, 0
+	f.start(2, 10_000)
+	f.expect(30)
+}
+
+func TestFencedLedgerStopsReplaying(t *testing.T) {
+	f := newFixture(t, 10_000)
+	f.submit(1)
+	f.check(f.Commit())
+	original := f.Ledger
+	f.start(2, 10_000)
+	f.Ledger = original
+	if err := f.Verify(t.Context()); !errors.Is(err, ErrFenced) {
+		t.Fatalf("got %v, expected ErrFenced", err)
+	}
+	f.submit(1, 2)
+	f.expect(10, Released, Unavailable, Unavailable)
+}
+
+func TestDailyRateCoversTheLastThirtyDays(t *testing.T) {
+	f := newFixture(t, 10_000)
+	f.submit(1, 2, 3, 4)
+	for _, step := range []struct {
+		elapsedDays  time.Duration
+		packetNumber uint64
+		expected     float64
+	}{{1, 5, 50.0 / 2}, {29, 6, 20.0 / 30}} {
+		f.now = f.now.Add(step.elapsedDays * 24 * time.Hour)
+		f.submit(step.packetNumber)
+		if rate := f.GetDailyRate(); rate != step.expected {
+			t.Errorf("got %v points a day, expected %v", rate, step.expected)
+		}
+	}
+}
