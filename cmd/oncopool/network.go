@@ -1,16 +1,20 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/authority"
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -20,7 +24,7 @@ func init() {
 	networkCommand.AddCommand(
 		newNetworkInitCommand(), newNetworkServeCommand(),
 		newNetworkAddCommand(transport.RoleStore), newNetworkAddCommand(transport.RoleCoordinator), newNetworkAddCommand(transport.RoleSite),
-		newNetworkInviteCommand(), newNetworkListCommand(), newNetworkRevokeCommand())
+		newNetworkInviteCommand(), newNetworkListCommand(), newNetworkRevokeCommand(), newNetworkRemoveCommand())
 	rootCommand.AddCommand(networkCommand)
 }
 
@@ -162,6 +166,25 @@ func newNetworkRevokeCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Revoked %s. This takes effect through `oncopool network serve`, which must be running.\n", arguments[0])
+		return nil
+	})
+}
+
+func newNetworkRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "remove NAME --dir DIR", Short: "Revoke a site or coordinator and take it out of the network", Args: cobra.ExactArgs(1),
+		Long: "A removed site no longer counts toward coverage; saved answers keep its packets.\n" +
+			"A removed coordinator is deleted from the network file. A store node is replaced, not removed.",
+	}
+	return setStoreAction(command, 15*time.Second, func(ctx context.Context, store kv.Client, arguments []string) error {
+		directory, err := authority.Open(command.Flag("dir").Value.String())
+		if err != nil {
+			return err
+		}
+		if err := directory.Remove(arguments[0], func() error { return roster.Remove(ctx, store, arguments[0]) }); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Removed %s.\n", arguments[0])
 		return nil
 	})
 }

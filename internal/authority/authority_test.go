@@ -210,7 +210,8 @@ func TestInvalidMembersChangeNothing(t *testing.T) {
 		_, err := f.addSite(test[0], test[1])
 		requireError(t, err, test[2])
 	}
-	requireError(t, f.RemoveCoordinator("north-c0"), "last coordinator")
+	requireError(t, f.Remove("north-c0", nil), "last coordinator")
+	requireError(t, f.Remove("store-0", nil), "is a store node")
 	requireError(t, f.Revoke("nobody"), `no node named "nobody"`)
 	if members := must(f.ListMembers()); len(members) != 4 || !strings.HasPrefix(members[0].DescribeState(), "invited") {
 		t.Errorf("members = %+v", members)

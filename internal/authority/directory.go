@@ -117,9 +117,6 @@ func Open(path string) (*Directory, error) {
 // GetNetworkFile returns the path of the network file.
 func (d *Directory) GetNetworkFile() string { return filepath.Join(d.path, config.NetworkFileName) }
 
-// GetOperatorDir returns the path of the operator's credentials.
-func (d *Directory) GetOperatorDir() string { return filepath.Join(d.path, OperatorDirName) }
-
 func (d *Directory) readRegistry() (*registry, error) {
 	path := filepath.Join(d.path, registryFileName)
 	data, err := os.ReadFile(path)

@@ -142,12 +142,33 @@ func (d *Directory) Revoke(name string) error {
 	})
 }
 
-// RemoveCoordinator revokes a coordinator and takes it out of the network file.
-func (d *Directory) RemoveCoordinator(name string) error {
+// Remove revokes a site or coordinator and takes it out of the network. For a site it
+// calls removeFromRoster, and keeps the name taken: the store holds its budget under it.
+func (d *Directory) Remove(name string, removeFromRoster func() error) error {
+	state, err := d.readRegistry()
+	if err != nil {
+		return err
+	}
+	member, err := state.getMember(name)
+	switch {
+	case err != nil:
+		return err
+	case member.Role == transport.RoleStore:
+		return fmt.Errorf("%s is a store node, which cannot be removed; to replace it use `oncopool network invite`", name)
+	case member.Role == transport.RoleCoordinator:
+		return d.removeCoordinator(name)
+	}
+	if err := d.Revoke(name); err != nil {
+		return err
+	}
+	if err := removeFromRoster(); err != nil {
+		return fmt.Errorf("%s is revoked but still on the roster; repeat the command when the store is reachable: %w", name, err)
+	}
+	return nil
+}
+
+func (d *Directory) removeCoordinator(name string) error {
 	return d.updateMember(name, func(state *registry, member *Member) error {
-		if member.Role != transport.RoleCoordinator {
-			return fmt.Errorf("%s has the role %s, not coordinator", name, member.Role)
-		}
 		state.revoke(member)
 		delete(state.Members, name)
 		return d.editNetwork(func(network *config.Network) error {
@@ -169,15 +190,6 @@ func (d *Directory) ListMembers() ([]*Member, error) {
 	return slices.SortedFunc(maps.Values(state.Members), func(a, b *Member) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Name, b.Name))
 	}), nil
-}
-
-// GetMember returns the named member.
-func (d *Directory) GetMember(name string) (*Member, error) {
-	state, err := d.readRegistry()
-	if err != nil {
-		return nil, err
-	}
-	return state.getMember(name)
 }
 
 func (r *registry) getMember(name string) (*Member, error) {

@@ -82,3 +82,18 @@ func decodeRegistration(data []byte) (wire.Registration, error) {
 	}
 	return registration, err
 }
+
+// Remove takes a site off the roster on the operator's behalf. It raises the
+// incarnation, so a running process of the site is fenced.
+func Remove(ctx context.Context, store kv.Client, siteName string) error {
+	_, err := kv.UpdateRegister(ctx, store, siteKeyPrefix+siteName, func(data []byte) ([]byte, error) {
+		registration, err := decodeRegistration(data)
+		if err != nil || len(data) == 0 || registration.HasLeft {
+			return nil, err
+		}
+		registration.HasLeft = true
+		registration.Incarnation++
+		return wire.Marshal(registration), nil
+	})
+	return err
+}

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"tolvera.example/oncopool/internal/authority"
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/pki"
@@ -190,7 +191,7 @@ func (c *Cluster) describe(start StartOptions) {
 	if start.Host != "" {
 		c.readyTimeout = cmp.Or(start.ReadyTimeout, multiHostReadyTimeout)
 	}
-	operatorDir := filepath.Join(c.directory, operatorDirName)
+	operatorDir := filepath.Join(c.directory, authority.OperatorDirName)
 	c.Manifest = &manifest.Manifest{
 		Nodes: make([]manifest.Node, len(c.plan.Nodes)), NetworkFile: filepath.Join(c.directory, config.NetworkFileName),
 		CAFile: filepath.Join(operatorDir, pki.CAFileName), OperatorCredentialsDir: operatorDir,

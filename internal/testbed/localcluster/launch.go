@@ -36,6 +36,9 @@ func (c *Cluster) launch(ctx context.Context) error {
 	if err := c.waitUntilReady(ctx, c.processes, probeReadiness); err != nil {
 		return err
 	}
+	if err := c.waitUntilReady(ctx, c.listRecovered(manifest.RoleCoordinator), c.newRoutingProbe(c.listRecovered(manifest.RoleSite))); err != nil {
+		return err
+	}
 
 	offlineSites := slices.DeleteFunc(sites, func(p *process) bool { return !p.Offline })
 	stopProcesses(offlineSites)

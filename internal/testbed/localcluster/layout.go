@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/authority"
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/testbed/manifest"
@@ -24,7 +25,6 @@ const (
 	lockFileName    = "cluster.lock"
 	tokenFileName   = "tokens.json"
 	rootKeyFileName = "root.pem"
-	operatorDirName = "operator"
 	casesDirName    = "cases"
 	nodesDirName    = "nodes"
 )
@@ -117,20 +117,20 @@ func (p *plan) issueTokens(directory string) error {
 }
 
 func (p *plan) issueCredentials(directory string) error {
-	authority, err := pki.NewAuthority(networkName)
+	root, err := pki.NewAuthority(networkName)
 	if err != nil {
 		return err
 	}
-	if err := authority.WriteFile(filepath.Join(directory, rootKeyFileName)); err != nil {
+	if err := root.WriteFile(filepath.Join(directory, rootKeyFileName)); err != nil {
 		return err
 	}
 	operator := transport.Identity{Role: transport.RoleOperator, Name: "operator", Region: p.Regions[0]}
-	if _, err := authority.IssueCredentials(filepath.Join(directory, operatorDirName), pki.Request{Identity: operator, Lifetime: credentialLifetime}); err != nil {
+	if _, err := root.IssueCredentials(filepath.Join(directory, authority.OperatorDirName), pki.Request{Identity: operator, Lifetime: credentialLifetime}); err != nil {
 		return err
 	}
 	return p.forEachNode(func(node *plannedNode) error {
 		credentialsDir := getNodePath(directory, node.Name, credentialsDirName)
-		_, err := authority.IssueCredentials(credentialsDir, pki.Request{
+		_, err := root.IssueCredentials(credentialsDir, pki.Request{
 			Identity: transport.Identity{Role: transport.Role(node.Role), Name: node.Name, Region: node.Region},
 			Hosts:    []string{node.Host}, Lifetime: credentialLifetime,
 		})

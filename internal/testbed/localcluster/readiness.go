@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,30 +11,68 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/pki"
 )
 
 const maxConcurrentProbes = 16
 
 // probeFunc returns nil once a node has reached the awaited state.
-type probeFunc func(ctx context.Context, client *http.Client, p *process) error
+type probeFunc func(ctx context.Context, httpClient *http.Client, p *process) error
 
-func probeReadiness(ctx context.Context, client *http.Client, p *process) error {
-	return node.ProbeReadiness(ctx, client, p.AdminURL)
+func probeReadiness(ctx context.Context, httpClient *http.Client, p *process) error {
+	return node.ProbeReadiness(ctx, httpClient, p.AdminURL)
+}
+
+// newRoutingProbe returns a probe that passes once a coordinator can reach every
+// one of sites. A site is ready before all coordinators have heard of it.
+func (c *Cluster) newRoutingProbe(sites []*process) probeFunc {
+	return func(ctx context.Context, httpClient *http.Client, coordinator *process) error {
+		apiClient, err := client.New(client.Options{URLs: []string{coordinator.APIURL}, Token: c.Manifest.Tokens.Auditor, HTTPClient: httpClient})
+		if err != nil {
+			return err
+		}
+		view, err := apiClient.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		isOnline := map[string]bool{}
+		for _, site := range view.Sites {
+			isOnline[site.Name] = site.Online
+		}
+		for _, site := range sites {
+			if !isOnline[site.Name] && !site.hasExited() {
+				return fmt.Errorf("site %s is not reachable from this coordinator", site.Name)
+			}
+		}
+		return nil
+	}
+}
+
+// listRecovered returns the processes of role that have not failed to become ready.
+func (c *Cluster) listRecovered(role string) []*process {
+	return slices.DeleteFunc(c.listProcesses(role), func(p *process) bool { return slices.Contains(c.Manifest.Unrecovered, p.Name) })
 }
 
 // waitUntilReady probes processes until each has passed or failed. A node fails when
 // it exits, when it needs an operator, or when no node has passed for readyTimeout.
 // On a resume failed nodes are recorded in the manifest; otherwise the first is an error.
 func (c *Cluster) waitUntilReady(ctx context.Context, processes []*process, probe probeFunc) error {
-	client := &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+	root, err := pki.ReadCertificate(c.Manifest.CAFile)
+	if err != nil {
+		return err
+	}
+	httpClient := &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{
+		DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: pki.NewPool(root)},
+	}}
 	pending := slices.Clone(processes)
 	for lastProgress := time.Now(); len(pending) > 0; {
 		causes := make([]error, len(pending))
 		var group errgroup.Group
 		group.SetLimit(maxConcurrentProbes)
 		for index, p := range pending {
-			group.Go(func() error { causes[index] = probe(ctx, client, p); return nil })
+			group.Go(func() error { causes[index] = probe(ctx, httpClient, p); return nil })
 		}
 		_ = group.Wait()
 		if ctx.Err() != nil {

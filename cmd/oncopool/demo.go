@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/internal/testbed/demo"
+	"tolvera.example/oncopool/internal/testbed/localcluster"
+)
+
+func init() {
+	command := &cobra.Command{Use: "demo", Short: "Start a small synthetic network and show two answers", Args: cobra.NoArgs}
+	shouldExit := command.Flags().Bool("exit", false, "stop after the two answers instead of serving")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		directory, err := os.MkdirTemp("", "oncopool-demo-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(directory)
+		cluster, err := startCluster(command, demo.NewOptions(), localcluster.StartOptions{Directory: directory})
+		if cluster == nil {
+			return err
+		}
+		defer cluster.Stop()
+		output := command.OutOrStdout()
+		if err := demo.Run(command.Context(), cluster.Manifest, output); err != nil || *shouldExit {
+			return err
+		}
+		fmt.Fprintf(output, "\nThe network keeps running. Open %s in a browser and sign in with the token\n  %s\nor, in another terminal:\n"+
+			"  %[3]s query --cluster %[4]s --cancer-type SKCM --biomarker BRAF:V600E\n  %[3]s status --cluster %[4]s\n"+
+			"Press Ctrl-C to stop it and delete its files.\n",
+			cluster.Manifest.ListAPIURLs()[0], cluster.Manifest.Tokens.Clinician, cluster.Manifest.Nodes[0].Command[0], directory)
+		<-command.Context().Done()
+		return nil
+	}
+	rootCommand.AddCommand(command)
+}

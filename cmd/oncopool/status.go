@@ -1,0 +1,56 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/status"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+)
+
+func init() {
+	command := &cobra.Command{
+		Use: "status (--cluster DIR | --url URL)", Short: "Show each node's health and each site's evidence version", Args: cobra.NoArgs,
+		Long: "Shows the network as one coordinator sees it. With --cluster it also asks every node for its readiness.",
+	}
+	connection := addConnectionFlags(command)
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	isCheck := command.Flags().Bool("check", false, "exit with status 1 if any node is unhealthy")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		apiClient, err := connection.newClient(auth.RoleAuditor)
+		if err != nil {
+			return err
+		}
+		// The nodes of a local cluster can be listed even if no coordinator answers.
+		view, viewError := apiClient.GetStatus(command.Context())
+		if viewError != nil {
+			if connection.clusterDirectory == "" {
+				return viewError
+			}
+			view = &client.NetworkStatus{}
+		}
+		rows := status.ListRows(view)
+		if connection.clusterDirectory != "" {
+			cluster, err := manifest.Read(connection.clusterDirectory)
+			if err != nil {
+				return err
+			}
+			rows = status.AddReadiness(command.Context(), rows, cluster.Nodes)
+		}
+		if *isJSON {
+			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"nodes": rows})
+		} else {
+			err = status.WriteTable(command.OutOrStdout(), rows)
+		}
+		if count := status.CountProblems(rows); err == nil && *isCheck && count > 0 {
+			err = fmt.Errorf("%d of %d nodes are unhealthy", count, len(rows))
+		}
+		return errors.Join(viewError, err)
+	}
+	rootCommand.AddCommand(command)
+}
