@@ -10,13 +10,19 @@ import (
 
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/store/paxosstore"
+	"tolvera.example/oncopool/internal/store/paxosstore/acceptor"
 	"tolvera.example/oncopool/internal/store/raftstore"
 	"tolvera.example/oncopool/internal/transport"
 )
 
+// backupLockFileName keeps two backups of one node from sharing its checkpoint directory.
+const backupLockFileName = "backup.lock"
+
 func init() {
-	storeCommand := &cobra.Command{Use: "store", Short: "Run a node of the replicated answer store"}
-	storeCommand.AddCommand(newStoreInitCommand(), newStoreRunCommand())
+	storeCommand := &cobra.Command{Use: "store", Short: "Run, back up or restore a node of the replicated answer store"}
+	storeCommand.AddCommand(newStoreInitCommand(), newStoreRunCommand(), newStoreBackupCommand(), newStoreRestoreCommand())
 	rootCommand.AddCommand(storeCommand)
 }
 
@@ -28,8 +34,53 @@ func newStoreInitCommand() *cobra.Command {
 			"A node that replaces a lost one needs no init: it copies the data from the others.",
 		Args: cobra.NoArgs,
 	}
+	return setStoreDirectoryAction(command, node.LockFileName, func(settings *config.Store, options paxosstore.Options, _ []string) error {
+		if network, err := config.LoadNetwork(settings.NetworkFile); err == nil && network.StoreEngine == config.StoreEngineRaft {
+			return raftstore.Init(raftstore.Options{Directory: settings.DataDir, Members: options.Nodes})
+		}
+		return paxosstore.Initialize(options)
+	})
+}
+
+func newStoreBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup OUTPUT_DIRECTORY",
+		Short: "Copy a consistent state of a running node to a new directory",
+		Long:  "Copy a consistent state of a running node to a new directory, and verify the copy. Run it on the node's host.",
+		Args:  cobra.ExactArgs(1),
+	}
+	return setStoreDirectoryAction(command, backupLockFileName, func(settings *config.Store, options paxosstore.Options, arguments []string) error {
+		credentials, err := pki.LoadCredentials(settings.CredentialsDir)
+		if err != nil {
+			return err
+		}
+		if err := paxosstore.Backup(command.Context(), options, &transport.Endpoint{Credentials: credentials}, arguments[0]); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote and verified the backup of %s in %s.\n", settings.Name, arguments[0])
+		return err
+	})
+}
+
+func newStoreRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore BACKUP_DIRECTORY",
+		Short: "Copy a node's backup into its empty data directory",
+		Args:  cobra.ExactArgs(1),
+	}
+	return setStoreDirectoryAction(command, node.LockFileName, func(settings *config.Store, options paxosstore.Options, arguments []string) error {
+		if err := paxosstore.Restore(options, arguments[0]); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(command.OutOrStdout(), "Restored %s. When it starts, it copies newer data from the other nodes.\n", settings.Name)
+		return err
+	})
+}
+
+// setStoreDirectoryAction makes command load --config and call run under a lock in the data directory.
+func setStoreDirectoryAction(command *cobra.Command, lockFileName string, run func(settings *config.Store, options paxosstore.Options, arguments []string) error) *cobra.Command {
 	configPath := addConfigFlag(command)
-	command.RunE = func(*cobra.Command, []string) error {
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		settings, err := config.LoadStore(*configPath)
 		if err != nil {
 			return err
@@ -38,12 +89,12 @@ func newStoreInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		lock, err := node.LockDirectory(settings.DataDir, node.LockFileName)
+		lock, err := node.LockDirectory(settings.DataDir, lockFileName)
 		if err != nil {
 			return err
 		}
 		defer lock.Close()
-		return raftstore.Init(raftstore.Options{Directory: settings.DataDir, Members: listStorePeers(network)})
+		return run(settings, newStoreOptions(settings, network), arguments)
 	}
 	return command
 }
@@ -51,8 +102,8 @@ func newStoreInitCommand() *cobra.Command {
 func newStoreRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Run a store node", Args: cobra.NoArgs}
 	configPath := addNodeFlags(command)
-	recoveryNodeCount := command.Flags().Int("recover-with", 0,
-		"finish a cold start with this `count` of nodes instead of all; loses any answer that only the absent nodes still hold")
+	absentNodes := command.Flags().StringSlice("recover-without", nil,
+		"finish a cold start without these `nodes`; can lose answers unless the disks of all other nodes are current")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		settings, err := config.LoadStore(*configPath)
 		if err != nil {
@@ -64,28 +115,34 @@ func newStoreRunCommand() *cobra.Command {
 				return err
 			}
 			defer listener.Close()
-			return runRaftStore(ctx, runtime, listener, settings.DataDir, *recoveryNodeCount)
+			if runtime.Network.StoreEngine == config.StoreEngineRaft {
+				return runRaftStore(ctx, runtime, listener, settings.DataDir, len(runtime.Network.Stores)-len(*absentNodes))
+			}
+			options := newStoreOptions(settings, runtime.Network)
+			options.AbsentNodes, options.Logger, options.Metrics = *absentNodes, runtime.Logger, runtime.Metrics
+			return runStore(ctx, runtime, listener, options)
 		})
 	}
 	return command
 }
 
-func runRaftStore(ctx context.Context, runtime node.Runtime, listener net.Listener, directory string, recoveryNodeCount int) error {
-	store, err := raftstore.Open(raftstore.Options{
-		Directory: directory, Members: listStorePeers(runtime.Network), RecoveryNodeCount: recoveryNodeCount,
-		Endpoint: runtime.Endpoint, Logger: runtime.Logger, Metrics: runtime.Metrics,
-	})
+func runStore(ctx context.Context, runtime node.Runtime, listener net.Listener, options paxosstore.Options) error {
+	server, err := paxosstore.Open(options)
 	if err != nil {
 		return err
 	}
 	runtime.SetReadinessCheck(func() error {
-		err := store.CheckReadiness()
-		if errors.Is(err, raftstore.ErrNotInitialized) {
+		err := server.CheckReady()
+		if errors.Is(err, acceptor.ErrTooFewDisks) {
 			return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 		}
 		return err
 	})
-	return store.Run(ctx, listener)
+	return errors.Join(server.Run(ctx, runtime.Endpoint, listener), server.Close())
+}
+
+func newStoreOptions(settings *config.Store, network *config.Network) paxosstore.Options {
+	return paxosstore.Options{Name: settings.Name, Nodes: listStorePeers(network), DataDirectory: settings.DataDir}
 }
 
 func listStorePeers(network *config.Network) []transport.Peer {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -76,6 +77,8 @@ func (d *database) Get(key []byte) (value []byte) {
 }
 
 func (d *database) Apply(writes []acceptor.Write) {
+	// Pebble searches its memtable from the previous key of a batch, so adjacent keys are cheap.
+	slices.SortStableFunc(writes, func(left, right acceptor.Write) int { return bytes.Compare(left.Key, right.Key) })
 	batch := d.pebble.NewBatch()
 	for _, write := range writes {
 		if write.Value == nil {

@@ -8,13 +8,11 @@ package acceptor
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"tolvera.example/oncopool/internal/store/paxosstore/cache"
 	"tolvera.example/oncopool/internal/store/paxosstore/protocol"
 )
 
@@ -22,7 +20,7 @@ import (
 type Limits struct {
 	// PromiseCount is the number of outstanding promises at which all are discarded.
 	PromiseCount int
-	// CacheEntryCount is the size of the header cache and of the chunk hash cache.
+	// CacheEntryCount is the generation size of the header cache and of the chunk hash cache.
 	CacheEntryCount int
 	// PageEntryCount is the most log entries in one PullReply.
 	PageEntryCount int
@@ -62,12 +60,11 @@ type Acceptor struct {
 	nextLogIndex       uint64
 	// promises holds the promises above their key's accepted ballot. They are not stored:
 	// after a restart or a change of the vector, only ballots of a higher epoch are executed.
-	promises      map[protocol.Key]protocol.Ballot
-	headerCache   *simplelru.LRU[protocol.Key, storedHeader]
-	chunkCache    *simplelru.LRU[protocol.Hash, struct{}]
-	contentBuffer []byte
-	directory     directoryIndex
-	recovery      recovery
+	promises    map[protocol.Key]protocol.Ballot
+	headerCache *cache.Cache[protocol.Key, storedHeader]
+	chunkCache  *cache.Cache[protocol.Hash, struct{}]
+	directory   directoryIndex
+	recovery    recovery
 	// isCursorAtHead is set for each peer whose latest page ended at the head of its log.
 	isCursorAtHead []bool
 }
@@ -85,13 +82,9 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 	a := &Acceptor{
 		options: options, selfIndex: slices.Index(options.Members, options.Name), storage: storage, metadata: state,
 		nextLogIndex: 1, promises: map[protocol.Key]protocol.Ballot{}, isCursorAtHead: make([]bool, len(options.Members)),
-		recovery: recovery{peers: make([]peerState, len(options.Members))},
-	}
-	if a.headerCache, err = simplelru.NewLRU[protocol.Key, storedHeader](options.Limits.CacheEntryCount, nil); err == nil {
-		a.chunkCache, err = simplelru.NewLRU[protocol.Hash, struct{}](options.Limits.CacheEntryCount, nil)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cache of %d entries: %w", options.Limits.CacheEntryCount, err)
+		recovery:    recovery{peers: make([]peerState, len(options.Members))},
+		headerCache: cache.New[protocol.Key, storedHeader](options.Limits.CacheEntryCount),
+		chunkCache:  cache.New[protocol.Hash, struct{}](options.Limits.CacheEntryCount),
 	}
 	if lastKey := storage.GetLastKey([]byte{prefixLog}, []byte{prefixLog + 1}); lastKey != nil {
 		a.nextLogIndex = binary.BigEndian.Uint64(lastKey[1:]) + 1
@@ -241,9 +234,7 @@ func (a *Acceptor) Learn(entries []protocol.Entry) {
 			delete(a.promises, entry.Key)
 		}
 	}
-	if len(writes) > 0 {
-		a.apply(writes)
-	}
+	a.apply(writes)
 }
 
 // mergeVector raises the node's vector to cover vector. The caller holds the mutex.

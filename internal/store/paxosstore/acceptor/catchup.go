@@ -146,13 +146,19 @@ func (a *Acceptor) OpenPage(request *PullRequest, reply *PullReply) (*Page, erro
 	return page, nil
 }
 
-// isMissing reads the disk outside the mutex, and leaves the caches to recent keys.
+// isMissing reads the disk outside the mutex, and adds nothing to the caches.
 func (a *Acceptor) isMissing(entry protocol.Entry) bool {
+	var header storedHeader
+	var isCached bool
+	isChunk := entry.Key.Space() == protocol.SpaceChunk
 	a.mutex.Lock()
-	header, isCached := a.headerCache.Peek(entry.Key)
-	isCachedChunk := entry.Key.Space() == protocol.SpaceChunk && a.chunkCache.Contains(protocol.Hash([]byte(entry.Key.Name())))
+	if isChunk {
+		_, isCached = a.chunkCache.Get(protocol.Hash([]byte(entry.Key.Name())))
+	} else {
+		header, isCached = a.headerCache.Get(entry.Key)
+	}
 	a.mutex.Unlock()
-	if isCachedChunk {
+	if isCached && isChunk {
 		return false
 	}
 	if !isCached {

@@ -13,8 +13,8 @@ import (
 type Storage interface {
 	// Get returns a copy of the value of key, or nil.
 	Get(key []byte) []byte
-	// Apply makes writes visible atomically. They are durable after the next sync,
-	// and a crash loses only a suffix of the calls.
+	// Apply makes writes visible atomically, and may reorder those of different keys. They are
+	// durable after the next sync, and a crash loses only a suffix of the calls.
 	Apply(writes []Write)
 	// Scan visits a snapshot of the keys in [lower, upper) in order, until visit returns false.
 	// The arguments of visit are valid until it returns.
@@ -87,7 +87,7 @@ func (a *Acceptor) getHeader(key protocol.Key) storedHeader {
 	header, isCached := a.headerCache.Get(key)
 	if !isCached {
 		header = a.loadHeader(key)
-		a.headerCache.Add(key, header)
+		a.headerCache.Set(key, header)
 	}
 	return header
 }
@@ -134,54 +134,65 @@ func (a *Acceptor) hasChunk(hash protocol.Hash) bool {
 	}
 	isStored := a.loadHeader(newChunkKey(hash)).logIndex != 0
 	if isStored {
-		a.chunkCache.Add(hash, struct{}{})
+		a.chunkCache.Set(hash, struct{}{})
 	}
 	return isStored
 }
 
-// storeRecord replaces the record of key, after storing the chunks that are new. It returns
-// false if a chunk is neither stored nor intact in value. The caller holds the mutex.
+// storeRecord replaces the record of key, after the chunks that are new. It returns false
+// if a chunk is neither stored nor intact in value. The caller holds the mutex.
 func (a *Acceptor) storeRecord(key protocol.Key, previous storedHeader, header protocol.Header, value *protocol.Value) bool {
+	var writes []Write
+	isComplete := true
 	for index, hash := range value.Hashes {
 		if a.hasChunk(hash) {
 			continue
 		}
-		if value.Chunks == nil || protocol.HashChunk(value.Chunks[index]) != hash {
-			return false
+		if isComplete = value.Chunks != nil && protocol.HashChunk(value.Chunks[index]) == hash; !isComplete {
+			break
 		}
-		a.storeRecord(newChunkKey(hash), storedHeader{}, protocol.Header{}, &protocol.Value{Body: value.Chunks[index]})
+		writes = a.appendRecord(writes, newChunkKey(hash), protocol.Header{}, &protocol.Value{Body: value.Chunks[index]})
 	}
-	stored := storedHeader{Header: header, logIndex: a.nextLogIndex}
-	a.nextLogIndex++
-	a.contentBuffer = protocol.AppendValue(a.contentBuffer[:0], &protocol.Value{Body: value.Body, Hashes: value.Hashes})
-	writes := []Write{
-		a.setHeader(key, stored),
-		{encodeIndexKey(prefixLog, stored.logIndex), protocol.AppendEntry(nil, protocol.Entry{Key: key, Ballot: header.Ballot})},
-		{encodeIndexKey(prefixContent, stored.logIndex), a.contentBuffer},
-	}
-	if previous.logIndex != 0 {
-		writes = append(writes, Write{Key: encodeIndexKey(prefixLog, previous.logIndex)}, Write{Key: encodeIndexKey(prefixContent, previous.logIndex)})
+	if isComplete {
+		writes = a.appendRecord(writes, key, header, &protocol.Value{Body: value.Body, Hashes: value.Hashes})
+		if previous.logIndex != 0 {
+			writes = append(writes, Write{Key: encodeIndexKey(prefixLog, previous.logIndex)}, Write{Key: encodeIndexKey(prefixContent, previous.logIndex)})
+		}
 	}
 	a.apply(writes)
-	if key.Space() == protocol.SpaceDirectory {
+	if isComplete && key.Space() == protocol.SpaceDirectory {
 		a.directory.writeCount = a.writeCount.Load()
-		a.directory.replace(previous.logIndex, stored.logIndex, protocol.DirectoryEntry{Name: key.Name(), Version: header.Ballot.Round, Data: bytes.Clone(value.Body)})
+		a.directory.replace(previous.logIndex, a.nextLogIndex-1, protocol.DirectoryEntry{Name: key.Name(), Version: header.Ballot.Round, Data: bytes.Clone(value.Body)})
 	}
-	return true
+	return isComplete
+}
+
+// appendRecord appends the writes that put a record at the head of the log. The caller applies them.
+func (a *Acceptor) appendRecord(writes []Write, key protocol.Key, header protocol.Header, value *protocol.Value) []Write {
+	logIndex := a.nextLogIndex
+	a.nextLogIndex++
+	const framingBytes = 32
+	return append(writes,
+		a.setHeader(key, storedHeader{Header: header, logIndex: logIndex}),
+		Write{encodeIndexKey(prefixLog, logIndex), protocol.AppendEntry(make([]byte, 0, len(key)+framingBytes), protocol.Entry{Key: key, Ballot: header.Ballot})},
+		Write{encodeIndexKey(prefixContent, logIndex), protocol.AppendValue(make([]byte, 0, len(value.Body)+len(value.Hashes)*len(protocol.Hash{})+framingBytes), value)},
+	)
 }
 
 // setHeader updates the caches and returns the write that the caller must apply.
 func (a *Acceptor) setHeader(key protocol.Key, header storedHeader) Write {
 	if key.Space() == protocol.SpaceChunk {
-		a.chunkCache.Add(protocol.Hash([]byte(key.Name())), struct{}{})
+		a.chunkCache.Set(protocol.Hash([]byte(key.Name())), struct{}{})
 	} else {
-		a.headerCache.Add(key, header)
+		a.headerCache.Set(key, header)
 	}
 	return Write{encodeHeaderKey(key), protocol.AppendHeader(binary.AppendUvarint(make([]byte, 0, 32), header.logIndex), header.Header)}
 }
 
 // apply writes to storage. The caller holds the mutex.
 func (a *Acceptor) apply(writes []Write) {
-	a.storage.Apply(writes)
-	a.writeCount.Add(1)
+	if len(writes) > 0 {
+		a.storage.Apply(writes)
+		a.writeCount.Add(1)
+	}
 }

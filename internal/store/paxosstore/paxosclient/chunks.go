@@ -3,6 +3,7 @@ package paxosclient
 import (
 	"sync"
 
+	"tolvera.example/oncopool/internal/store/paxosstore/cache"
 	"tolvera.example/oncopool/internal/store/paxosstore/protocol"
 )
 
@@ -12,15 +13,18 @@ const chunksPerGeneration = 1 << 16
 // nodeSet has bit i set if it contains the node at index i.
 type nodeSet uint8
 
-// chunkIndex remembers which nodes have acknowledged the recently used chunks. It is a
-// hint: a node that lacks an omitted chunk says so. It keeps two generations of plain maps
-// instead of an LRU list, because they hold no pointers for the garbage collector to scan.
+func (s nodeSet) contains(nodeIndex int) bool { return s&(1<<nodeIndex) != 0 }
+
+// chunkIndex remembers which nodes have acknowledged the recently used chunks.
+// It is a hint: a node that lacks an omitted chunk says so.
 type chunkIndex struct {
-	mutex             sync.Mutex
-	current, previous map[protocol.Hash]nodeSet
+	mutex   sync.Mutex
+	holders *cache.Cache[protocol.Hash, nodeSet]
 }
 
-func newChunkIndex() *chunkIndex { return &chunkIndex{current: map[protocol.Hash]nodeSet{}} }
+func newChunkIndex() *chunkIndex {
+	return &chunkIndex{holders: cache.New[protocol.Hash, nodeSet](chunksPerGeneration)}
+}
 
 // getHolders returns the nodes that hold each of hashes.
 func (c *chunkIndex) getHolders(hashes []protocol.Hash) []nodeSet {
@@ -31,32 +35,27 @@ func (c *chunkIndex) getHolders(hashes []protocol.Hash) []nodeSet {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index, hash := range hashes {
-		var isCurrent bool
-		if holders[index], isCurrent = c.current[hash]; !isCurrent {
-			holders[index] = c.previous[hash]
-		}
+		holders[index], _ = c.holders.Get(hash)
 	}
 	return holders
 }
 
-func (c *chunkIndex) addHolder(hashes []protocol.Hash, nodeIndex int) {
-	if len(hashes) == 0 {
-		return
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.current) >= chunksPerGeneration {
-		c.current, c.previous = map[protocol.Hash]nodeSet{}, c.current
-	}
-	for _, hash := range hashes {
-		c.current[hash] |= 1 << nodeIndex
+// addHolder records that a node holds hashes. knownHolders is what getHolders returned for them.
+func (c *chunkIndex) addHolder(hashes []protocol.Hash, knownHolders []nodeSet, nodeIndex int) {
+	for index, hash := range hashes {
+		if !knownHolders[index].contains(nodeIndex) {
+			c.mutex.Lock()
+			holders, _ := c.holders.Get(hash)
+			c.holders.Set(hash, holders|1<<nodeIndex)
+			c.mutex.Unlock()
+		}
 	}
 }
 
 // omitHeldChunks returns chunks with nil in place of each that the node holds, or nil if it holds all.
 func omitHeldChunks(chunks [][]byte, holders []nodeSet, nodeIndex int) (remaining [][]byte) {
 	for index, chunk := range chunks {
-		if holders[index]&(1<<nodeIndex) != 0 {
+		if holders[index].contains(nodeIndex) {
 			continue
 		}
 		if remaining == nil {

@@ -102,9 +102,13 @@ func (w *write) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
 		w.operation.abort(err)
 		return kv.Value{}, err
 	}
-	proposed := &protocol.Value{Body: value.Body, Hashes: make([]protocol.Hash, len(value.Chunks)), Chunks: value.Chunks}
+	proposed := &protocol.Value{Body: value.Body, Hashes: make([]protocol.Hash, len(value.Chunks)), Chunks: slices.Clone(value.Chunks)}
 	for index, chunk := range value.Chunks {
 		proposed.Hashes[index] = protocol.HashChunk(chunk)
+		if chunk == nil {
+			// On the wire, nil stands for an omitted chunk.
+			proposed.Chunks[index] = []byte{}
+		}
 	}
 	w.operation.propose(proposed)
 	return convertValue(w.operation.wait(ctx))

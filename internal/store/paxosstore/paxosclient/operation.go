@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,7 +107,7 @@ func (o *operation) broadcast(request *protocol.Request) {
 		c.sendChosen(nodeIndex, chosenEntries)
 		variant := o.proposal.GetRequestFor(request, nodeIndex)
 		variant.Value.Chunks = omitHeldChunks(request.Value.Chunks, holders, nodeIndex)
-		if !c.call(nodeIndex, &variant, func(reply *protocol.Reply) { o.receiveFirst(request, nodeIndex, reply) }) {
+		if !c.call(nodeIndex, &variant, func(reply *protocol.Reply) { o.receive(request, holders, nodeIndex, reply) }) {
 			unreachableNodes = append(unreachableNodes, nodeIndex)
 		}
 	}
@@ -116,19 +117,17 @@ func (o *operation) broadcast(request *protocol.Request) {
 	}
 }
 
-// receiveFirst sends request again with every chunk if the node lacks one that was omitted.
-func (o *operation) receiveFirst(request *protocol.Request, nodeIndex int, reply *protocol.Reply) {
-	isResent := reply.Status == protocol.StatusMissingChunks &&
-		o.client.call(nodeIndex, request, func(reply *protocol.Reply) { o.receive(request, nodeIndex, reply) })
-	if !isResent {
-		o.receive(request, nodeIndex, reply)
+func (o *operation) receive(request *protocol.Request, holders []nodeSet, nodeIndex int, reply *protocol.Reply) {
+	if reply.Status == protocol.StatusMissingChunks && slices.ContainsFunc(holders, func(set nodeSet) bool { return set.contains(nodeIndex) }) {
+		// The hint was wrong, so the request goes out once more with every chunk.
+		noHolders := make([]nodeSet, len(holders))
+		if o.client.call(nodeIndex, request, func(reply *protocol.Reply) { o.receive(request, noHolders, nodeIndex, reply) }) {
+			return
+		}
 	}
-}
-
-func (o *operation) receive(request *protocol.Request, nodeIndex int, reply *protocol.Reply) {
 	isOK := reply.Status == protocol.StatusOK
 	if isOK {
-		o.client.heldChunks.addHolder(request.Value.Hashes, nodeIndex)
+		o.client.heldChunks.addHolder(request.Value.Hashes, holders, nodeIndex)
 	}
 	o.advance(func(proposal *proposer.Proposal) proposer.Step {
 		if isOK && !o.hasReply {
