@@ -20,8 +20,15 @@ import (
 	"tolvera.example/oncopool/internal/site/segment"
 )
 
-// returnTimeout bounds how long a stopping site tries to return its budget block.
-const returnTimeout = 2500 * time.Millisecond
+const (
+	// returnTimeout bounds how long a stopping site tries to return its budget block.
+	returnTimeout = 2500 * time.Millisecond
+	// The pause after a commit is a multiple of the commit's duration: a few
+	// milliseconds on an idle disk, and enough to keep a shared disk out of
+	// saturation. See journal/budget-ledger.md.
+	commitPauseFactor = 8
+	maxCommitPause    = 50 * time.Millisecond
+)
 
 type site struct {
 	responder
@@ -143,10 +150,14 @@ func (s *site) runOnSignal(ctx context.Context, name string, signal <-chan struc
 	}
 }
 
+// commitLedger pauses after the commit, so that the next one carries more charges.
+// A charge that finds the ledger idle is committed at once.
 func (s *site) commitLedger(context.Context) error {
 	start := time.Now()
 	err := s.ledger.Commit()
-	s.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+	duration := time.Since(start)
+	s.metrics.commitSeconds.Observe(duration.Seconds())
+	time.Sleep(min(commitPauseFactor*duration, maxCommitPause))
 	return err
 }
 
