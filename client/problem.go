@@ -10,7 +10,7 @@ import (
 )
 
 // Problem is an RFC 9457 error response. Find it with errors.As.
-type Problem struct {
+type Problem struct { //nolint:errname // the RFC's term, and the name of its OpenAPI schema
 	Title  string         `json:"title"`
 	Status int            `json:"status"`
 	Detail string         `json:"detail" doc:"The whole cause, including each field and its suggestions."`

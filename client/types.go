@@ -59,17 +59,13 @@ type RankedTherapy struct {
 	ResponseRate   float64 `json:"response_rate" doc:"An observed rate, not a causal effect."`
 	Lower          float64 `json:"lower" doc:"Lower bound of the 95% interval."`
 	Upper          float64 `json:"upper" doc:"Upper bound of the 95% interval."`
-	PatientCount   int     `json:"patient_count"`
+	PatientCount   int     `json:"patient_count" doc:"Rounded, so that a difference between answers does not reveal a patient."`
 	SiteCount      int     `json:"site_count"`
 	TiedWithLeader bool    `json:"tied_with_leader"`
 }
 
 // Warning is a caveat on an answer.
-type Warning struct {
-	Code    string `json:"code"`
-	Therapy string `json:"therapy,omitempty"`
-	Message string `json:"message"`
-}
+type Warning = profile.Warning
 
 // Coverage is the share of the network that an answer heard from.
 type Coverage struct {

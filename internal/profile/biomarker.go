@@ -83,7 +83,7 @@ func findClasses(b Biomarker) []string {
 	// A substitution of its last base destroys the splice donor.
 	case b.Gene == "MET" && change.kind == splice && isWithin(963, 1028),
 		b.Gene == "MET" && change.kind == substitution && change.firstResidue == "D" &&
-			(change.start == 1010 || change.start == 1028) && strings.Contains("HNY", change.sequence):
+			(change.start == 1010 || change.start == 1028) && strings.ContainsAny(change.sequence, "HNY"):
 		return []string{"exon14skip"}
 	case change.kind == frameshift && (change.sequence != "" || change.stopOffset != ""):
 		shortForm := proteinChange{kind: frameshift, firstResidue: change.firstResidue, start: change.start}

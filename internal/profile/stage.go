@@ -52,7 +52,7 @@ func NormalizeLine(text string) (int, error) {
 		return 0, nil
 	}
 	line, isOpenRange := strings.CutSuffix(line, "+")
-	line = strings.Trim(strings.TrimPrefix(strings.TrimSuffix(line, "LINE"), "LINE"), " -")
+	line = strings.TrimSpace(strings.TrimPrefix(strings.TrimSuffix(strings.TrimSuffix(line, "-LINE"), "LINE"), "LINE"))
 	for index, ordinal := range [...]string{"FIRST", "SECOND", "THIRD", "FOURTH", "FIFTH"} {
 		if line == ordinal {
 			line = strconv.Itoa(index + 1)

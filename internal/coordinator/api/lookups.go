@@ -72,10 +72,7 @@ func (s *server) interpretProfile(_ context.Context, input *struct{ Body interpr
 	vocabulary := s.Definition.Vocabulary
 	result := interpretation{
 		Profile: canonical, Description: canonical.String(), CancerTypeName: vocabulary.GetCancerTypeName(canonical.CancerType),
-		Warnings: []client.Warning{}, Broader: []broaderProfile{},
-	}
-	for _, warning := range profile.FindWarnings(canonical, s.Definition.Therapies, nil) {
-		result.Warnings = append(result.Warnings, client.Warning{Code: warning.Code, Therapy: warning.Therapy, Message: warning.Message})
+		Warnings: append([]client.Warning{}, profile.FindWarnings(canonical, s.Definition.Therapies, nil)...), Broader: []broaderProfile{},
 	}
 	for _, broader := range vocabulary.ListBroaderProfiles(canonical) {
 		result.Broader = append(result.Broader, broaderProfile{broader.String(), broader})

@@ -23,10 +23,11 @@ const (
 	unavailableRetryDelay = time.Second
 )
 
-// These package variables are huma's only means to replace its error type and to declare arrays non-null.
+// huma has these settings only as package variables.
 func init() {
 	huma.NewError = newValidationProblem
 	huma.DefaultArrayNullable = false
+	huma.ValidateStrictCasing = true // otherwise "TIMEOUT_MS" after "timeout_ms" is decoded but not validated
 }
 
 // problem adds what huma needs of an error to client.Problem.

@@ -62,12 +62,14 @@ func (s *server) registerQueryOperations() {
 }
 
 func (s *server) submitQuery(ctx context.Context, input *struct{ Body queryRequest }) (*documentOutput, error) {
-	query := Query{ID: input.Body.QueryID, Principal: getSession(ctx).Principal, Timeout: client.MaxTimeout}
-	if query.ID == "" {
+	query := Query{Principal: getSession(ctx).Principal, Timeout: client.MaxTimeout}
+	if input.Body.QueryID != nil {
+		query.ID = *input.Body.QueryID
+	} else {
 		query.ID = client.NewQueryID()
 	}
-	if input.Body.TimeoutMS != 0 {
-		query.Timeout = time.Duration(input.Body.TimeoutMS) * time.Millisecond
+	if input.Body.TimeoutMS != nil {
+		query.Timeout = time.Duration(*input.Body.TimeoutMS) * time.Millisecond
 	}
 	var err error
 	if query.Profile, err = s.normalizeProfile(&input.Body.Profile); err != nil {

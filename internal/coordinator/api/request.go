@@ -9,10 +9,11 @@ import (
 	"tolvera.example/oncopool/internal/profile"
 )
 
-// queryRequest is the body of POST /v1/queries.
+// queryRequest is the body of POST /v1/queries. huma validates the last of repeated
+// members; with pointers, the decoder keeps that one too when it is null.
 type queryRequest struct {
-	QueryID   string       `json:"query_id,omitempty" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"128" doc:"Generated if absent. Choose one to make retries safe. It is stored, so do not put a patient identifier in it."`
-	TimeoutMS int          `json:"timeout_ms,omitempty" minimum:"1" maximum:"3000" doc:"Defaults to 3000. A retry passes what is left."`
+	QueryID   *string      `json:"query_id,omitempty" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"128" doc:"Generated if absent. Choose one to make retries safe. It is stored, so do not put a patient identifier in it."`
+	TimeoutMS *int         `json:"timeout_ms,omitempty" minimum:"1" maximum:"3000" doc:"Defaults to 3000. A retry passes what is left."`
 	Profile   profileInput `json:"profile"`
 }
 

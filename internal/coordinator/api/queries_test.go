@@ -1,0 +1,212 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/coordinator/quota"
+	"tolvera.example/oncopool/internal/coordinator/readlog"
+)
+
+func TestSavedAnswerIsReturnedByteForByte(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	submitted := f.expect(200, f.clinician, postQuery, formatQuery("q:1", "p.(Val600Glu)"), `"variant":"V600E"`, `"status":"suggestion"`)
+	record := f.backend.records["q:1"]
+	for index, body := range []*bytes.Buffer{
+		submitted.Body,
+		f.expect(200, f.colleague, postQuery, formatQuery("q:1", "v600e")).Body,
+		f.expect(200, f.colleague, "GET /v1/queries/q:1", "").Body,
+		f.expect(200, f.auditor, "GET /v1/queries/q%3A1", "").Body,
+	} {
+		if !bytes.Equal(body.Bytes(), record.AnswerJSON()) {
+			t.Errorf("response %d is %s", index, body)
+		}
+	}
+	if body := f.expect(200, f.auditor, "GET /v1/queries/q:1/packets", "").Body; !bytes.Equal(body.Bytes(), record.PacketsJSON()) {
+		t.Errorf("packets are %s", body)
+	}
+	f.expect(200, f.auditor, "POST /v1/queries/q:1/verification", "", `"verified":true`)
+	record.Inputs.Sites[5].Packet.ReleaseID[0]++
+	f.expect(200, f.auditor, "POST /v1/queries/q:1/verification", "", `"verified":false`)
+}
+
+func TestDefaultsAndTimeoutReachBackend(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	f.expect(200, f.gateway, postQuery, `{"profile": {"cancer_type": "luad", "stage": 4, "line": "2L"}}`)
+	f.expect(200, f.gateway, postQuery, `{"timeout_ms": 1500, "profile": {"biomarkers": [{"gene": "cataloged1"}], "stage": null}}`)
+	// A repeated member must not carry a value past validation.
+	f.expect(200, f.gateway, postQuery, `{"query_id": "a/b", "query_id": null, "timeout_ms": 9999, "timeout_ms": null, "profile": {"cancer_type": "GB"}}`)
+	var actual []string
+	for _, query := range f.backend.scattered {
+		actual = append(actual, fmt.Sprint(query.ID[:2], " ", query.Profile.Key(), " ", query.Timeout))
+	}
+	if expected := []string{"q- LUAD||IV|2 3s", "q- |CATALOGED1|| 1.5s", "q- GB||| 3s"}; !slices.Equal(actual, expected) {
+		t.Errorf("queries are %q, expected %q", actual, expected)
+	}
+}
+
+func TestAccessRules(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	f.expect(200, f.clinician, postQuery, formatQuery("q", "V600E"))
+	f.expect(409, f.clinician, postQuery, formatQuery("q", "V600K"), "different profile")
+	f.expect(409, f.clinician, postQuery, strings.Replace(formatQuery("q", "V600E"), "]", `], "prior_therapies": ["taxane"]`, 1), "different profile")
+	for _, variant := range []string{"V600E", "V600K"} { // the response must not tell whether the profile was guessed
+		f.expect(409, f.outsider, postQuery, formatQuery("q", variant), "another hospital")
+	}
+	f.expect(403, f.outsider, "GET /v1/queries/q", "")
+	f.expect(403, f.auditor, postQuery, formatQuery("other", "V600E"), "clinician role")
+	f.expect(403, f.clinician, "GET /v1/queries/q/packets", "", "auditor role")
+	f.expect(403, f.clinician, "POST /v1/queries/q/verification", "")
+	f.expect(404, f.clinician, "GET /v1/queries/absent", "", "query_id")
+	f.expect(404, f.clinician, "GET /v1/absent", "", "unknown path")
+	f.expect(405, f.clinician, "DELETE /v1/queries/q", "")
+	for _, route := range []string{
+		postQuery, "GET /v1/queries/q", "GET /v1/queries/q/packets", "POST /v1/queries/q/verification",
+		"GET /v1/status", "GET /v1/session", "POST /v1/interpretations", "GET /v1/vocabulary/genes",
+	} {
+		for _, token := range []string{"", "wrong", f.clinician + "A"} {
+			if response := f.expect(401, token, route, "{", "Authorization"); response.Header().Get("WWW-Authenticate") == "" {
+				t.Errorf("%s: WWW-Authenticate is absent", route)
+			}
+		}
+	}
+}
+
+func TestInvalidRequestNamesField(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	const valid = `"profile": {"cancer_type": "LUAD"}`
+	for body, expected := range map[string]string{
+		`{}`:                                   "profile",
+		`{"profile": {}}`:                      `"field":"profile.cancer_type"`,
+		`{"profile": {"cancer_type": "LAUD"}}`: `"suggestions":["LUAD"`,
+		`{"profile": {"cancer_type": "<b>"}}`:  `"field":"profile.cancer_type"`,
+		`{"profile": {"cancer_type": "LUAD", "age": 4}}`:       `"field":"profile.age"`,
+		`{"profile": {"cancer_type": "LUAD", "line": 0}}`:      `"field":"profile.line"`,
+		`{"profile": {"cancer_type": "LUAD", "line": -1}}`:     `"field":"profile.line"`,
+		`{"profile": {"biomarkers": [{"gene": "EGRF"}]}}`:      `"field":"profile.biomarkers[0].gene"`,
+		`{"profile": {"biomarkers": "EGFR"}}`:                  `"field":"profile.biomarkers"`,
+		`{"query_id": "", ` + valid + `}`:                      `"field":"query_id"`,
+		`{"query_id": "a/b", ` + valid + `}`:                   `"field":"query_id"`,
+		`{"timeout_ms": 3001, ` + valid + `}`:                  `"field":"timeout_ms"`,
+		`{"timeout_ms": 0, ` + valid + `}`:                     `"field":"timeout_ms"`,
+		`{"timeout_ms": 1, "TIMEOUT_MS": 9999, ` + valid + `}`: `"field":"TIMEOUT_MS"`,
+		formatQuery(strings.Repeat("a", 129), "V600E"):         `"field":"query_id"`,
+	} {
+		f.expect(422, f.clinician, postQuery, body, expected)
+	}
+	for _, body := range []string{"", "{", "{} {}", strings.Repeat("[", 20000)} {
+		f.expect(400, f.clinician, postQuery, body, "body")
+	}
+	f.expect(413, f.clinician, postQuery, strings.Repeat(" ", maxBodyBytes+1), fmt.Sprint(maxBodyBytes))
+	if len(f.backend.scattered) != 0 {
+		t.Errorf("invalid queries reached the sites: %v", f.backend.scattered)
+	}
+}
+
+func TestBackendFailureIsNeverNotFound(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	f.backend.failure = fmt.Errorf("%w: no quorum", ErrUnavailable)
+	for _, route := range []string{postQuery, "GET /v1/queries/q"} {
+		if response := f.expect(503, f.clinician, route, formatQuery("q", "V600E"), "no quorum"); response.Header().Get("Retry-After") != "1" {
+			t.Errorf("%s: Retry-After is %q", route, response.Header().Get("Retry-After"))
+		}
+	}
+	f.backend.failure = errors.New("corrupt record")
+	f.expect(500, f.clinician, "GET /v1/queries/q", "", "internal error")
+}
+
+func TestEnumerationStopsAtRequesterLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, config.Network{})
+		enumerate := func(token, idPrefix string) (scatteredCount int) {
+			f.backend.scattered = nil
+			for codon := 1; codon <= 2*quota.DefaultProfilesPerDay; codon++ {
+				f.send(token, postQuery, formatQuery(fmt.Sprint(idPrefix, codon), fmt.Sprintf("A%dV", codon)))
+			}
+			return len(f.backend.scattered)
+		}
+		if count := enumerate(f.clinician, "a"); count != quota.DefaultProfilesPerDay {
+			t.Errorf("%d profiles reached the sites, expected %d", count, quota.DefaultProfilesPerDay)
+		}
+		if response := f.expect(429, f.clinician, postQuery, formatQuery("new", "V600E"), "150 distinct profiles"); response.Header().Get("Retry-After") != "86400" {
+			t.Errorf("Retry-After is %q", response.Header().Get("Retry-After"))
+		}
+		f.expect(200, f.clinician, postQuery, formatQuery("respelled", "p.Ala1Val"))
+		f.expect(200, f.colleague, postQuery, formatQuery("saved", "V600E"))
+		f.expect(200, f.clinician, postQuery, formatQuery("saved", "V600E"))
+		if count := enumerate(f.gateway, "g"); count != 2*quota.DefaultProfilesPerDay {
+			t.Errorf("only %d profiles of an unlimited token reached the sites", count)
+		}
+		time.Sleep(24 * time.Hour)
+		f.expect(200, f.clinician, postQuery, formatQuery("new", "V600E"))
+
+		f.backend.scattered = nil
+		f.store.SetFailure(errors.New("no quorum"))
+		f.expect(503, f.clinician, postQuery, formatQuery("uncounted", "V600K"), "profile count")
+		if len(f.backend.scattered) != 0 {
+			t.Error("a profile that was not counted reached the sites")
+		}
+	})
+}
+
+func TestAuditorReadsNothingUnlogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, config.Network{})
+		f.expect(200, f.clinician, postQuery, formatQuery("q", "V600E"))
+		f.expect(200, f.clinician, "GET /v1/queries/q", "")
+		routes := []string{"GET /v1/queries/q", "GET /v1/queries/q/packets", "POST /v1/queries/q/verification"}
+		for _, route := range routes {
+			f.expect(200, f.auditor, route, "")
+		}
+		var actual []string
+		err := readlog.Export(t.Context(), f.store, func(read readlog.Read) error {
+			actual = append(actual, fmt.Sprintln(read.Auditor, read.QueryID, read.Document, read.Time.Equal(time.Now())))
+			return nil
+		})
+		slices.Sort(actual)
+		if expected := "west/c q answer true\nwest/c q packets true\nwest/c q verification true\n"; err != nil || strings.Join(actual, "") != expected {
+			t.Errorf("log is %q, %v", actual, err)
+		}
+		f.store.SetFailure(errors.New("no quorum"))
+		for _, route := range routes {
+			f.expect(503, f.auditor, route, "", "log the auditor's read")
+		}
+	})
+}
+
+func FuzzSubmitQuery(fuzz *testing.F) {
+	fuzz.Add(formatQuery("q", "V600E"))
+	fuzz.Add(`{"timeout_ms": 5, "profile": {"stage": 4, "line": "2", "cancer_type": "GB", "context": [{"gene": "ER-"}], "prior_therapies": ["taxane"]}}`)
+	f := newFixture(fuzz, config.Network{})
+	fuzz.Fuzz(func(t *testing.T, body string) {
+		clear(f.backend.records)
+		f.backend.scattered = nil
+		if response := f.send(f.gateway, postQuery, body); response.Code >= http.StatusInternalServerError {
+			t.Fatalf("response is %d %s", response.Code, response.Body)
+		}
+		for _, query := range f.backend.scattered {
+			if query.ID == "" || len(query.ID) > 128 || strings.ContainsAny(query.ID, "/ \n") || query.Timeout <= 0 || query.Timeout > 3*time.Second {
+				t.Fatalf("the backend received %+v", query)
+			}
+		}
+	})
+}
+
+// BenchmarkSubmitQuery measures the handler alone: the backend returns a saved record.
+func BenchmarkSubmitQuery(b *testing.B) {
+	f := newFixture(b, config.Network{})
+	body := formatQuery("q", "V600E")
+	for b.Loop() {
+		if response := f.send(f.clinician, postQuery, body); response.Code != http.StatusOK {
+			b.Fatal(response.Body)
+		}
+	}
+}

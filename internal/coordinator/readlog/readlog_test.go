@@ -1,0 +1,97 @@
+package readlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+)
+
+func exportQueryIDs(t *testing.T, store kv.Client) (queryIDs []string) {
+	t.Helper()
+	if err := Export(t.Context(), store, func(read Read) error {
+		queryIDs = append(queryIDs, read.QueryID)
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return queryIDs
+}
+
+func TestEveryReadIsExportedOnceAcrossRestarts(t *testing.T) {
+	store := kvmemory.New()
+	var expected []string
+	for restartIndex := range 20 {
+		writer := NewWriter(store, "c0")
+		for readIndex := range restartIndex {
+			expected = append(expected, fmt.Sprint(restartIndex, "-", readIndex))
+			if err := writer.Append(t.Context(), "h/a", expected[len(expected)-1], "packets"); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if actual := exportQueryIDs(t, store); !slices.Equal(actual, expected) {
+		t.Errorf("export is %q, expected %q", actual, expected)
+	}
+}
+
+func TestConcurrentWritersLoseNothing(t *testing.T) {
+	store := kvmemory.New()
+	writers := []*Writer{NewWriter(store, "c0"), NewWriter(store, "c0"), NewWriter(store, "c1")}
+	var expected []string
+	var group sync.WaitGroup
+	for index := range 600 {
+		queryID := fmt.Sprintf("%03d", index)
+		expected = append(expected, queryID)
+		group.Go(func() {
+			if err := writers[index%len(writers)].Append(t.Context(), "h/a", queryID, "answer"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	if actual := slices.Sorted(slices.Values(exportQueryIDs(t, store))); !slices.Equal(actual, expected) {
+		t.Errorf("export has %d reads, expected each of %d once", len(actual), len(expected))
+	}
+}
+
+// uncertainStore reports the failure of each write, whether or not it persists.
+type uncertainStore struct {
+	kv.Client
+	isPersisted bool
+}
+
+type uncertainWrite struct {
+	kv.Write
+	isPersisted bool
+}
+
+func (s uncertainStore) Begin(ctx context.Context, key string) kv.Write {
+	return uncertainWrite{s.Client.Begin(ctx, key), s.isPersisted}
+}
+
+func (w uncertainWrite) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
+	if w.isPersisted {
+		_, _ = w.Write.Commit(ctx, value)
+	}
+	return kv.Value{}, errors.New("timeout")
+}
+
+func TestFailedWriteLeavesNoGap(t *testing.T) {
+	store := kvmemory.New()
+	writer := NewWriter(store, "c0")
+	for index, current := range []kv.Client{uncertainStore{store, false}, store, uncertainStore{store, true}, store} {
+		writer.store = current
+		if err := writer.Append(t.Context(), "h/a", fmt.Sprint(index), "answer"); (err == nil) != (index%2 == 1) {
+			t.Fatalf("append %d: error is %v", index, err)
+		}
+	}
+	if actual := exportQueryIDs(t, store); !slices.Equal(actual, []string{"1", "2", "3"}) {
+		t.Errorf("export is %q", actual)
+	}
+}

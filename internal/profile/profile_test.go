@@ -1,0 +1,142 @@
+package profile
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// splitList parses space-separated biomarkers without normalizing them.
+func splitList(text string) (biomarkers []Biomarker) {
+	for item := range strings.FieldsSeq(text) {
+		biomarkers = append(biomarkers, SplitBiomarker(item))
+	}
+	return biomarkers
+}
+
+func TestWholeReportIsNormalized(t *testing.T) {
+	actual, err := DefaultDefinition().NormalizeProfile(Profile{
+		CancerType: "lung adenocarcinoma", Stage: "IVB", Line: 5,
+		Biomarkers:     splitList("tp53 EGFR:p.Leu858Arg"),
+		Context:        splitList("TMB-H HER2:amplified EGFR:L858R RB1:loss ERBB2:amp MSS"),
+		PriorTherapies: []string{"Platinum", "anti-PD1", "platinum"},
+	}, nil)
+	expected := Profile{
+		CancerType: "LUAD", Stage: "IV", Line: 3, Biomarkers: splitList("EGFR:L858R TP53"),
+		Context: splitList("ERBB2:amp MSI:stable RB1:loss TMB:high"), PriorTherapies: []string{"anti_pd1", "platinum"},
+	}
+	if err != nil || !actual.Equal(expected) {
+		t.Fatalf("profile is %#v, %v", actual, err)
+	}
+	if key := actual.Key(); key != "LUAD|EGFR:L858R;TP53|IV|3" {
+		t.Errorf("key is %q; it must hold the matched fields and no others", key)
+	}
+	if actual.Context = nil; actual.Equal(expected) {
+		t.Error("Equal ignores the context")
+	}
+}
+
+func TestEquivalentCriteriaShareOneKey(t *testing.T) {
+	for input, expected := range map[string]string{
+		"EGFR EGFR:L858R":                  "|EGFR:L858R||",
+		"EGFR:L858R EGFR:l858r":            "|EGFR:L858R||",
+		"EGFR:exon19del EGFR:E746_A750del": "|EGFR:E746_A750del||",
+		"EGFR:T790M EGFR:L858R":            "|EGFR:L858R;EGFR:T790M||",
+	} {
+		actual, err := BuiltinVocabulary().NormalizeProfile(Profile{Biomarkers: splitList(input)}, nil)
+		if err != nil || actual.Key() != expected {
+			t.Errorf("%s: key is %q, %v; expected %q", input, actual.Key(), err, expected)
+		}
+	}
+}
+
+func TestInvalidProfileNamesFieldAndSuggests(t *testing.T) {
+	for _, test := range []struct {
+		input                  Profile
+		field, firstSuggestion string
+	}{
+		{Profile{}, "cancer_type", ""},
+		{Profile{CancerType: "LAUD"}, "cancer_type", "LUAD"},
+		{Profile{CancerType: "LGG"}, "cancer_type", "DIFG"},
+		{Profile{CancerType: "pancreatic cancer"}, "cancer_type", "PANCREAS"},
+		{Profile{CancerType: "LUAD", Stage: "V"}, "stage", "I"},
+		{Profile{CancerType: "LUAD", Line: -1}, "line", ""},
+		{Profile{Biomarkers: splitList("KRAS EGRF:L858R")}, "biomarkers[1].gene", "EGFR"},
+		{Profile{Biomarkers: splitList("KRAS TP53 STK11")}, "biomarkers", ""},
+		{Profile{CancerType: "LUAD", Context: splitList("ALK:fusoin")}, "context[0].variant", "fusion"},
+		{Profile{CancerType: "LUAD", Context: make([]Biomarker, MaxContextCount+1)}, "context", ""},
+		{Profile{CancerType: "LUAD", PriorTherapies: []string{"Osimertinib"}}, "prior_therapies[0]", "egfr_inhibitor"},
+	} {
+		_, err := DefaultDefinition().NormalizeProfile(test.input, nil)
+		invalid, ok := errors.AsType[*FieldError](err)
+		if !ok || invalid.Field != test.field || append(invalid.Suggestions, "")[0] != test.firstSuggestion {
+			t.Errorf("%v: error is %v; expected field %s and suggestion %q", test.input, err, test.field, test.firstSuggestion)
+		}
+	}
+}
+
+func TestUnlistedQueryGeneNeedsCatalog(t *testing.T) {
+	input := Profile{Biomarkers: splitList("zzz9:A1V")}
+	if _, err := BuiltinVocabulary().NormalizeProfile(input, func(string) bool { return false }); err == nil {
+		t.Error("a gene that no site holds was accepted")
+	}
+	if actual, err := BuiltinVocabulary().NormalizeProfile(input, func(gene string) bool { return gene == "ZZZ9" }); err != nil || actual.Key() != "|ZZZ9:A1V||" {
+		t.Errorf("key is %q, %v", actual.Key(), err)
+	}
+}
+
+func TestNormalizeStage(t *testing.T) {
+	for text, expected := range map[string]string{"IVB": "IV", "4": "IV", "stage iiia1": "III", "Stage 2b": "II", "IS": "I", " ": "", "Unknown": ""} {
+		if actual, err := NormalizeStage(text); err != nil || actual != expected {
+			t.Errorf("stage %q is %q, %v; expected %q", text, actual, err, expected)
+		}
+	}
+	for _, text := range []string{"0", "5", "IIII", "III/IV", "T4", "IVX", "stage"} {
+		if actual, err := NormalizeStage(text); err == nil {
+			t.Errorf("stage %q was accepted as %q", text, actual)
+		}
+	}
+}
+
+func TestNormalizeLine(t *testing.T) {
+	for text, expected := range map[string]int{"1": 1, "2L": 2, "2nd": 2, "second-line": 2, "3+": 3, "3L+": 3, "7": 3, "12": 3, "2.0": 2, "": 0} {
+		if actual, err := NormalizeLine(text); err != nil || actual != expected {
+			t.Errorf("line %q is %d, %v; expected %d", text, actual, err, expected)
+		}
+	}
+	for _, text := range []string{"0", "-1", "2+", "1.5", "2024", "adjuvant"} {
+		if actual, err := NormalizeLine(text); err == nil {
+			t.Errorf("line %q was accepted as %d", text, actual)
+		}
+	}
+}
+
+func TestBroaderProfilesRelaxOneCriterion(t *testing.T) {
+	original := Profile{CancerType: "LUAD", Biomarkers: splitList("EGFR:E746_A750del"), Stage: "IV"}
+	var keys []string
+	for _, broader := range BuiltinVocabulary().ListBroaderProfiles(original) {
+		keys = append(keys, broader.Key())
+		if !slices.Contains(slices.Concat(broader.Biomarkers, broader.Context), original.Biomarkers[0]) {
+			t.Errorf("%v has lost the finding", broader)
+		}
+	}
+	expected := []string{
+		"LUAD|EGFR:E746_A750del||", "LUAD|EGFR:exon19del|IV|", "LUAD|EGFR|IV|", "NSCLC|EGFR:E746_A750del|IV|", "LUAD||IV|", "|EGFR:E746_A750del|IV|",
+	}
+	if !slices.Equal(keys, expected) {
+		t.Errorf("broader profiles are %q, expected %q", keys, expected)
+	}
+}
+
+func FuzzParseKey(f *testing.F) {
+	for _, key := range []string{"LUAD|EGFR:L858R;TP53|IV|2", "|ALK:EML4::ALK||", "|||", "LUAD|A;B;C||", "LUAD|||0", "LUAD|A:||", "LUAD||V|", "A||||"} {
+		f.Add(key)
+	}
+	f.Fuzz(func(t *testing.T, key string) {
+		parsed, err := ParseKey(key)
+		if err == nil && (parsed.Key() != key || len(parsed.Biomarkers) > MaxBiomarkerCount || parsed.Line > MaxLine) {
+			t.Fatalf("key %q parses to %#v", key, parsed)
+		}
+	})
+}

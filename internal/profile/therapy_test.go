@@ -1,0 +1,86 @@
+package profile
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestParseTherapies(t *testing.T) {
+	actual, err := ParseTherapies(strings.NewReader("\ufeff# comment\r\ncisplatin\r\n\r\nparp  brca1, BRCA2 # both\nher2\tHER2\nendocrine requires=ER:positive,PR+\n"))
+	expected := []Therapy{
+		{Name: "cisplatin"}, {Name: "parp", TargetGenes: []string{"BRCA1", "BRCA2"}}, {Name: "her2", TargetGenes: []string{"ERBB2"}},
+		{Name: "endocrine", Prerequisites: splitList("ER:positive PR:positive")},
+	}
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("therapies are %v, %v", actual, err)
+	}
+	var tooMany strings.Builder
+	for index := range MaxTherapyCount + 1 {
+		fmt.Fprintln(&tooMany, "drug"+fmt.Sprint(index))
+	}
+	for text, expectedError := range map[string]string{
+		"":                        "no therapy",
+		"anti_pd1\nAnti-PD1":      "line 2",
+		"a<b":                     "therapy name",
+		"drug EGFR:L858R":         "without a variant",
+		"drug requires=ER:sortof": "unknown ER result",
+		tooMany.String():          "more than 64",
+	} {
+		if _, err := ParseTherapies(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expectedError) {
+			t.Errorf("%.30q: error is %v, expected %q", text, err, expectedError)
+		}
+	}
+}
+
+func TestPrerequisites(t *testing.T) {
+	therapies := DefaultTherapies()
+	endocrine := therapies[len(therapies)-1]
+	for findings, expected := range map[string]bool{
+		"": false, "ERBB2:negative": false, "ER:positive": false, "ER:negative PR:positive": false, "ER:negative": true, "ER:negative PR:negative": true,
+	} {
+		for _, p := range []Profile{{Biomarkers: splitList(findings)}, {Context: splitList(findings)}} {
+			if endocrine.IsRuledOut(p) != expected {
+				t.Errorf("%#v: IsRuledOut is %t", p, !expected)
+			}
+		}
+	}
+}
+
+func TestFindWarnings(t *testing.T) {
+	for _, test := range []struct{ biomarkers, context, prior, ranked, expected string }{
+		{"EGFR:L858R", "TP53 KRAS:wildtype", "", "egfr_inhibitor", ""},
+		{"EGFR:L858R", "EGFR:T790M", "", "", ""},
+		{"KRAS:wildtype", "BRAF:V600E", "", "", "target_gene_in_context:braf_mek_inhibitor"},
+		{"", "", "platinum taxane", "platinum anti_pd1", "prior_therapy:platinum"},
+		{"RET:M918T RET:fusion", "", "", "", "no_targeted_therapy:"},
+		{"MSI:high RET:wildtype", "", "", "", ""},
+		{"", "ER:negative", "", "", "prerequisite_not_met:endocrine"},
+		{"", "", "", "endocrine", "prerequisite_unconfirmed:endocrine"},
+		{"", "ER:positive", "", "endocrine", ""},
+	} {
+		p := Profile{Biomarkers: splitList(test.biomarkers), Context: splitList(test.context), PriorTherapies: strings.Fields(test.prior)}
+		var actual []string
+		for _, warning := range FindWarnings(p, DefaultTherapies(), strings.Fields(test.ranked)) {
+			actual = append(actual, warning.Code+":"+warning.Therapy)
+		}
+		if !slices.Equal(actual, strings.Fields(test.expected)) {
+			t.Errorf("%+v: warnings are %q", test, actual)
+		}
+	}
+}
+
+func FuzzParseTherapies(f *testing.F) {
+	f.Add("parp BRCA1 BRCA2\nendocrine requires=ER:positive,PR:positive # comment\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		therapies, _ := ParseTherapies(strings.NewReader(text))
+		definition := Definition{therapies, BuiltinVocabulary()}
+		for _, therapy := range therapies {
+			if name, err := definition.NormalizeTherapy(strings.ToUpper(therapy.Name)); err != nil || name != therapy.Name {
+				t.Fatalf("therapy %q resolves to %q, %v", therapy.Name, name, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,177 @@
+package profile
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func mustNormalize(t *testing.T, text string) Biomarker {
+	t.Helper()
+	input := SplitBiomarker(text)
+	biomarker, err := BuiltinVocabulary().NormalizeBiomarker(input.Gene, input.Variant)
+	if err != nil {
+		t.Fatalf("NormalizeBiomarker(%q): %v", text, err)
+	}
+	return biomarker
+}
+
+// biomarkerSpellings maps a canonical biomarker to its other spellings.
+var biomarkerSpellings = map[string][]string{
+	"BRAF:V600E":              {"BRAF:p.V600E", "BRAF:p.Val600Glu", "BRAF:p.(Val600Glu)", "braf v600e", " BRAF : VAL600GLU ", "B-RAF:p.(V600E)"},
+	"TP53:R213*":              {"TP53:p.Arg213Ter", "p53:p.Arg213*", "TP53:R213Ter"},
+	"APC:Y628Tfs*3":           {"APC:p.Tyr628ThrfsTer3", "APC:Y628TfsX3", "APC:p.(Tyr628Thrfs*3)"},
+	"APC:Y628fs":              {"APC:p.Tyr628fs"},
+	"APC:Y628Ffs*3":           {"APC:p.Tyr628PhefsTer3"},
+	"EGFR:E746_A750del":       {"EGFR:p.Glu746_Ala750del", "EGFR:E746_A750delELREA", "EGFR:E746-A750del", "EGFR:ELREA746del"},
+	"EGFR:L747_P753delinsS":   {"EGFR:p.Leu747_Pro753delinsSer", "EGFR:L747_P753>S", "EGFR:747_753LREATSP>S"},
+	"EGFR:A767_V769dup":       {"EGFR:A767_V769dupASV", "EGFR:p.Ala767_Val769dup"},
+	"ERBB2:A775_G776insYVMA":  {"HER2:p.Ala775_Gly776insTyrValMetAla"},
+	"ERBB2:A775_G776insALA":   {"ERBB2:p.Ala775_Gly776insAlaLeuAla"},
+	"VHL:X155_splice":         {"VHL:p.X155_splice", "VHL:V155_splice"},
+	"BAP1:M1?":                {"BAP1:p.Met1?"},
+	"ATM:*761Sext*7":          {"ATM:p.Ter761SerextTer7"},
+	"EGFR:exon19del":          {"EGFR exon 19 deletion", "EGFR:Ex19del", "EGFR:del19"},
+	"MET:exon14skip":          {"MET exon 14 skipping"},
+	"ERBB2:amp":               {"HER2 amplification", "her-2:AMP"},
+	"ERBB2:positive":          {"HER2+", "HER2 positive", "HER2:+"},
+	"ER:negative":             {"ER-", "er neg"},
+	"ESR1:D538G":              {"ER:D538G"},
+	"MSI:high":                {"MSI-H", "MSI:H", "msi high", "MSI:MSI-H"},
+	"MSI:stable":              {"MSS", "MSI:MSS"},
+	"TMB:high":                {"TMB-High"},
+	"KRAS:wildtype":           {"KRAS wild-type", "KRAS:WT", "KRAS wild type"},
+	"ALK:EML4::ALK":           {"ALK:EML4-ALK", "ALK EML4-ALK fusion", "ALK:eml4--alk"},
+	"FGFR3:FGFR3::TACC3":      {"FGFR3:FGFR3-TACC3 Fusion"},
+	"CDKN2A:loss":             {"CDKN2A homozygous deletion"},
+	"KRAS":                    {"kras", "KRAS:"},
+	"NOTINVOCABULARY1:fusion": {"NotInVocabulary1 rearrangement"},
+}
+
+func TestSpellingsShareOneCanonicalForm(t *testing.T) {
+	for expected, spellings := range biomarkerSpellings {
+		for _, spelling := range append(spellings, expected) {
+			if actual := mustNormalize(t, spelling).String(); actual != expected {
+				t.Errorf("%q is %q, expected %q", spelling, actual, expected)
+			}
+		}
+	}
+}
+
+func TestInvalidBiomarkersAreRejected(t *testing.T) {
+	for _, test := range []struct{ gene, variant, field, suggestion string }{
+		{"ALK", "fusoin", "variant", "fusion"},
+		{"TP53", "R213X", "variant", "R213*"},
+		{"BRAF", "V600", "variant", ""},
+		{"BRAF", "c.1799T>A", "variant", ""},
+		{"BRAF", "V600B", "variant", ""},
+		{"BRAF", "V0600E", "variant", ""},
+		{"BRAF", "mutant", "variant", ""},
+		{"BRAF", "untested", "variant", ""},
+		{"EGFR", "A750_E746del", "variant", ""},
+		{"EGFR", "E746_A750delEL", "variant", ""},
+		{"EGFR", "E746_A750ins" + strings.Repeat("A", 200), "variant", ""},
+		{"FLT3", "FLT3-ITD", "variant", ""},
+		{"ROS1", "EML4-ALK", "variant", ""},
+		{"MSI", "V600E", "variant", "high"},
+		{"ER", "amp", "variant", "positive"},
+		{"EML4::ALK", "", "gene", "ALK"},
+		{"", "V600E", "gene", ""},
+		{"A|B", "", "gene", ""},
+	} {
+		_, err := BuiltinVocabulary().NormalizeBiomarker(test.gene, test.variant)
+		invalid, ok := errors.AsType[*FieldError](err)
+		if !ok || invalid.Field != test.field || (test.suggestion != "" && !slices.Contains(invalid.Suggestions, test.suggestion)) {
+			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}
+
+func TestMatchedCriteria(t *testing.T) {
+	// Each value lists the variants that the key matches besides itself; "-" is the gene alone.
+	for text, expected := range map[string]string{
+		"BRAF:V600E":             "-",
+		"KRAS":                   "",
+		"KRAS:wildtype":          "",
+		"ERBB2:negative":         "",
+		"ERBB2:low":              "",
+		"MSI:stable":             "",
+		"TP53:R213*":             "truncating -",
+		"APC:Y628Tfs*3":          "Y628fs truncating -",
+		"APC:Y628fs":             "truncating -",
+		"VHL:X155_splice":        "truncating -",
+		"ATM:T515_F516ins*":      "truncating -",
+		"ATM:*837Y":              "-",
+		"EGFR:E746_A750del":      "exon19del -",
+		"EGFR:L747_P753delinsS":  "exon19del -",
+		"EGFR:L747P":             "-",
+		"EGFR:E709_T710delinsD":  "-",
+		"EGFR:K745_E746insIPVAI": "-",
+		"EGFR:A767_V769dup":      "exon20ins -",
+		"EGFR:D770delinsGY":      "exon20ins -",
+		"EGFR:T790M":             "-",
+		"ERBB2:A775_G776insYVMA": "exon20ins -",
+		"KIT:E746_A750del":       "-",
+		"MET:X1010_splice":       "exon14skip -",
+		"MET:D1010H":             "exon14skip -",
+		"MET:X400_splice":        "truncating -",
+		"ALK:EML4::ALK":          "fusion -",
+		"ERBB2:amp":              "positive -",
+		"ER:positive":            "-",
+	} {
+		finding := mustNormalize(t, text)
+		expectedCriteria := []Biomarker{finding}
+		for _, variant := range strings.Fields(expected) {
+			expectedCriteria = append(expectedCriteria, Biomarker{finding.Gene, strings.TrimPrefix(variant, "-")})
+		}
+		if actual := MatchedCriteria(finding); !slices.Equal(actual, expectedCriteria) {
+			t.Errorf("%s matches %v, expected %v", text, actual, expectedCriteria)
+		}
+	}
+}
+
+// FuzzNormalizeBiomarker checks what indexes rely on: normalization is idempotent,
+// survives a profile key, and class membership is transitive.
+func FuzzNormalizeBiomarker(f *testing.F) {
+	for _, spellings := range biomarkerSpellings {
+		for _, spelling := range spellings {
+			input := SplitBiomarker(spelling)
+			f.Add(input.Gene, input.Variant)
+		}
+	}
+	vocabulary := BuiltinVocabulary()
+	f.Fuzz(func(t *testing.T, gene, variant string) {
+		canonical, err := vocabulary.NormalizeBiomarker(gene, variant)
+		if err != nil {
+			return
+		}
+		for _, criterion := range MatchedCriteria(canonical) {
+			if again, err := vocabulary.NormalizeBiomarker(criterion.Gene, criterion.Variant); err != nil || again != criterion {
+				t.Fatalf("criterion %q of %q normalizes to %q, %v", criterion, canonical, again, err)
+			}
+			original := Profile{Biomarkers: []Biomarker{criterion}}
+			if parsed, err := ParseKey(original.Key()); err != nil || !parsed.Equal(original) {
+				t.Fatalf("key %q parses to %+v, %v", original.Key(), parsed, err)
+			}
+			for _, broader := range MatchedCriteria(criterion) {
+				if !canonical.Matches(broader) {
+					t.Fatalf("%q matches %q but not its class %q", canonical, criterion, broader)
+				}
+			}
+		}
+	})
+}
+
+func BenchmarkNormalizeBiomarker(b *testing.B) {
+	vocabulary := BuiltinVocabulary()
+	for _, variant := range []string{"V600E", "Y628Tfs*3", "fusion", "p.(Val600Glu)"} {
+		b.Run(variant, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := vocabulary.NormalizeBiomarker("BRAF", variant); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
