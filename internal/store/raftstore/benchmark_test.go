@@ -46,10 +46,11 @@ func BenchmarkWrites(b *testing.B) {
 	for _, newPercent := range []int{10, 100} {
 		for _, rate := range []int{200, 1000, 2500, 5000, 10000} {
 			b.Run(fmt.Sprintf("new=%d/rate=%d", newPercent, rate), func(b *testing.B) {
-				_, clients := startDistantCluster(b)
+				c, clients := startDistantCluster(b)
 				load := kvtest.Load{WritesPerSecond: rate, Duration: 10 * time.Second, GatherDelay: 100 * time.Millisecond, NewValueShare: float64(newPercent) / 100}
-				cpuBefore := readProcessCPU()
+				cpuBefore, termBefore := readProcessCPU(), c.nodes[0].view.Load().term
 				load.Run(b, clients)
+				b.ReportMetric(float64(c.nodes[0].view.Load().term-termBefore), "elections")
 				b.ReportMetric((readProcessCPU()-cpuBefore).Seconds()*1000/load.Duration.Seconds()/float64(rate), "cpu-ms/write")
 			})
 		}

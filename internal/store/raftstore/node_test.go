@@ -3,6 +3,7 @@ package raftstore
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -257,13 +258,10 @@ func TestCalls(t *testing.T) {
 		expectStatus(t, protocol.StatusConflict, protocol.KindSwap, first.Append(nil))
 	})
 	t.Run("StoredChunksAreNotReplicatedAgain", func(t *testing.T) {
-		value := kv.Value{Chunks: [][]byte{bytes.Repeat([]byte("c"), 10_000)}}
+		data := bytes.Repeat([]byte("c"), 10_000)
 		for _, key := range []string{"first", "second"} {
-			_, err := kvtest.Put(ctx, c.newClient(), key, value)
-			c.check(err)
-			for _, node := range c.nodes {
-				c.waitUntil("the write is applied", func() bool { return node.awaitReadBarrier() == nil })
-			}
+			put := protocol.Put{Key: key, Chunks: []protocol.Chunk{{Hash: sha256.Sum256(data), Data: data}}}
+			expectStatus(t, protocol.StatusOK, protocol.KindPut, put.Append(nil))
 		}
 		lastIndex := leader.storage.log.getLastPosition().Index
 		entries, err := leader.storage.log.Entries(lastIndex, lastIndex+1, 0)

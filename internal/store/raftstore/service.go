@@ -168,7 +168,7 @@ func (s *service) readDirectory(payload []byte) ([]byte, error) {
 	return encodeResult(protocol.StatusOK, wire.Marshal(page)), err
 }
 
-// putValue replicates a value without the chunks that are already applied. Every
+// putValue replicates a value without the chunks that are known to be applied. Every
 // node applies those before this entry, because it will follow them in the log.
 func (s *service) putValue(payload []byte) ([]byte, error) {
 	put, err := protocol.ParsePut(payload)
@@ -177,7 +177,7 @@ func (s *service) putValue(payload []byte) ([]byte, error) {
 	}
 	for index := range put.Chunks {
 		chunk := &put.Chunks[index]
-		isStored, err := s.hasChunk(chunk.Hash)
+		isStored, err := s.isChunkStored(chunk)
 		switch {
 		case err != nil:
 			return nil, err
@@ -190,15 +190,26 @@ func (s *service) putValue(payload []byte) ([]byte, error) {
 		}
 	}
 	result, err := s.node.replicate(operationPut, put.Append(make([]byte, 0, len(payload))))
-	if err == nil && result.isConflict {
+	if err != nil {
+		return nil, err
+	}
+	if result.isConflict {
 		return s.readValue(protocol.StatusConflict, put.Key)
 	}
-	return encodeResult(protocol.StatusOK, nil), err
+	for _, chunk := range put.Chunks {
+		if !chunk.IsOmitted {
+			s.knownChunks.Add(chunk.Hash, struct{}{})
+		}
+	}
+	return encodeResult(protocol.StatusOK, nil), nil
 }
 
-func (s *service) hasChunk(hash protocol.Hash) (bool, error) {
-	if _, isKnown := s.knownChunks.Get(hash); isKnown {
-		return true, nil
+// isChunkStored reads the database only for an omitted chunk. A chunk that is sent
+// is usually new, and writing it again under the same key is harmless.
+func (s *service) isChunkStored(chunk *protocol.Chunk) (bool, error) {
+	hash := chunk.Hash
+	if _, isKnown := s.knownChunks.Get(hash); isKnown || !chunk.IsOmitted {
+		return isKnown, nil
 	}
 	state := s.node.storage.acquireState()
 	defer state.release()
