@@ -84,7 +84,7 @@ func startCluster(t *testing.T, options localcluster.Options) *testCluster {
 	return c
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,127 @@
+package endtoend
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/gather"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/importer"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+const (
+	// cohortCount bounds the import time. In a larger network, cohorts repeat under other release ids.
+	cohortCount = 400
+	// answersPerMonth spreads 450 million answers over 10 years. Each site refreshes once a month.
+	answersPerMonth = 3_750_000
+	// One site in offlinePeriod is offline, and another one after every answersPerOutage answers.
+	offlinePeriod    = 50
+	answersPerOutage = 100_000
+	lateProbability  = 0.0004
+)
+
+// answerSource computes the records of synthetic traffic as a coordinator would, without the sites' processes.
+type answerSource struct {
+	definition *profile.Definition
+	sites      []synth.Site
+	versions   []*disclosure.Version
+	// replies caches the replies of the cohorts to each recurring profile.
+	replies sync.Map
+
+	mutex       sync.Mutex
+	traffic     *synth.Traffic
+	answerCount int
+}
+
+func newAnswerSource(b *testing.B, siteCount int) *answerSource {
+	network, err := synth.NewNetwork(synth.Options{SiteCount: siteCount, RegionCount: max(1, siteCount*3/40), Seed: 1})
+	requireNoError(b, err)
+	s := &answerSource{
+		definition: profile.DefaultDefinition(), sites: network.Sites, traffic: synth.NewTraffic(1),
+		versions: make([]*disclosure.Version, min(siteCount, cohortCount)),
+	}
+	directory := b.TempDir()
+	requireNoError(b, synth.WriteCaseFiles(directory, s.sites[:len(s.versions)], 0))
+	var imports errgroup.Group
+	imports.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range s.versions {
+		imports.Go(func() error {
+			export, err := importer.Read(s.sites[index].GetCasePath(directory), importer.Options{Definition: s.definition})
+			if err == nil {
+				s.versions[index], err = disclosure.Build(disclosure.BuildInput{Number: 1, Courses: export.Courses, Definition: s.definition, Key: fmt.Appendf(nil, "%32d", index)})
+			}
+			return err
+		})
+	}
+	requireNoError(b, imports.Wait())
+	return s
+}
+
+func (s *answerSource) getReplies(query synth.Query) []evidence.Reply {
+	if replies, isCached := s.replies.Load(query.Profile.Key()); isCached {
+		return replies.([]evidence.Reply)
+	}
+	replies := make([]evidence.Reply, len(s.versions))
+	for index, version := range s.versions {
+		replies[index] = evidence.Reply{State: evidence.Abstained, CatalogBound: version.Catalog().Bound(query.Profile)}
+		if packet, isReleased := version.Release(query.Profile); isReleased {
+			replies[index].State, replies[index].Packet = evidence.Included, packet
+		}
+	}
+	if query.Class != synth.ClassFirstSeen {
+		s.replies.Store(query.Profile.Key(), replies)
+	}
+	return replies
+}
+
+// formatQueryID returns the random-looking id of the answer at answerIndex.
+func formatQueryID(answerIndex int) string {
+	random := rand.New(rand.NewPCG(uint64(answerIndex), 0))
+	return fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64())
+}
+
+// createAnswer returns the next query id and its stored form. A refresh changes every packet of its site.
+func (s *answerSource) createAnswer() (string, kv.Value) {
+	s.mutex.Lock()
+	query, answerIndex := s.traffic.DrawQuery(), s.answerCount
+	s.answerCount++
+	s.mutex.Unlock()
+
+	replies := s.getReplies(query)
+	inputs := &answer.Inputs{
+		QueryID: formatQueryID(answerIndex), Hospital: "hospital", CreatedAt: time.Now(), Profile: query.Profile,
+		Therapies: s.definition.Therapies, Sites: make([]evidence.SiteResult, len(s.sites)),
+	}
+	for index, site := range s.sites {
+		phase := int(xxhash.Sum64String(site.Name) % answersPerMonth)
+		month := (answerIndex + phase) / answersPerMonth
+		result := evidence.SiteResult{Name: site.Name, Region: site.Region, ImportedAt: 1_800_000_000 + int64(month*answersPerMonth-phase), Reply: replies[index%len(replies)]}
+		switch {
+		case (phase+(answerIndex+phase)/answersPerOutage)%offlinePeriod == 0:
+			result.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline, CatalogBound: result.CatalogBound}
+		case rand.Float64() < lateProbability:
+			result.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonLate, CatalogBound: result.CatalogBound}
+		case result.State == evidence.Included:
+			result.Packet.EvidenceVersion += uint64(month)
+			salt := binary.BigEndian.AppendUint64(result.Packet.ReleaseID[:], uint64(index)<<32|uint64(month))
+			binary.BigEndian.PutUint64(result.Packet.ReleaseID[:], xxhash.Sum64(salt))
+			binary.BigEndian.PutUint64(result.Packet.ReleaseID[8:], xxhash.Sum64(salt[1:]))
+		}
+		inputs.Sites[index] = result
+	}
+	body, chunks := answer.NewRecord(inputs, answer.Decide(inputs), gather.ClosedByComplete).Encode()
+	return inputs.QueryID, kv.Value{Body: body, Chunks: chunks}
+}

@@ -1,0 +1,185 @@
+package endtoend
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/kv/kvtest"
+	"tolvera.example/oncopool/internal/store/paxosstore/paxosclient"
+	"tolvera.example/oncopool/internal/testbed/fault"
+	"tolvera.example/oncopool/internal/testbed/localcluster"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+var (
+	historyAnswerCount = flag.Int("history-answers", 1_000_000, "answers that BenchmarkStoreHistory saves")
+	historySiteCount   = flag.Int("history-sites", 400, "sites in each answer of BenchmarkStoreHistory")
+)
+
+const (
+	storeRoundTrip = 80 * time.Millisecond
+	// probeInterval gives 200 operations per second.
+	probeInterval   = 5 * time.Millisecond
+	probeDuration   = 15 * time.Second
+	fillWriterCount = 128
+)
+
+// BenchmarkStoreHistory fills five store processes with answers. It then measures their size,
+// re-reads from restarted nodes, and new writes while one node is replaced. Pass -benchtime 1x.
+func BenchmarkStoreHistory(b *testing.B) {
+	source := newAnswerSource(b, *historySiteCount)
+	options := newSmallOptions()
+	options.RegionCount, options.StoreCount, options.MaxRegionRTT, options.StoreEngine = 5, 5, storeRoundTrip, config.StoreEnginePaxos
+	cluster, err := localcluster.Start(b.Context(), options, localcluster.StartOptions{Directory: b.TempDir(), Executable: *executable, Progress: b.Output()})
+	requireNoError(b, err)
+	b.Cleanup(cluster.Stop)
+	stores := cluster.Manifest.ListNodes(manifest.RoleStore)
+	fillStore(b, connectToStore(b, cluster.Manifest, 0), source)
+
+	// restart returns how long the node took to vote again.
+	restart := func(store manifest.Node, isReplaced bool) time.Duration {
+		requireNoError(b, cluster.SignalNode(b.Context(), store.Name, syscall.SIGKILL))
+		if isReplaced {
+			requireNoError(b, os.RemoveAll(store.DataDir))
+		}
+		startedAt := time.Now()
+		requireNoError(b, cluster.StartNode(store.Name))
+		for node.ProbeReadiness(b.Context(), http.DefaultClient, store.AdminURL) != nil {
+			time.Sleep(20 * time.Millisecond)
+		}
+		return time.Since(startedAt)
+	}
+	for _, store := range stores {
+		b.Logf("restart of %s: %v", store.Name, restart(store, false))
+	}
+	client := connectToStore(b, cluster.Manifest, storeRoundTrip)
+	probeStore(b, "re-read", func() { time.Sleep(probeDuration) }, func(ctx context.Context) (time.Time, error) {
+		queryID, startedAt := formatQueryID(rand.IntN(*historyAnswerCount)), time.Now()
+		value, err := client.Get(ctx, queryID)
+		if err != nil {
+			return startedAt, err
+		}
+		record, err := answer.DecodeRecord(value.Body, value.Chunks)
+		if err == nil && record.Inputs.QueryID != queryID {
+			err = fmt.Errorf("query %s has the answer of %s", queryID, record.Inputs.QueryID)
+		}
+		return startedAt, err
+	})
+	b.ReportMetric(float64(measureDirectory(b, stores[0].DataDir))/float64(source.answerCount), "disk-bytes/answer")
+
+	saveAnswer := func(ctx context.Context) (time.Time, error) {
+		queryID, value := source.createAnswer()
+		write := client.Begin(ctx, queryID)
+		time.Sleep(storeRoundTrip * 5 / 4)
+		gatheredAt := time.Now()
+		_, err := write.Commit(ctx, value)
+		return gatheredAt, err
+	}
+	probeStore(b, "write", func() { time.Sleep(probeDuration) }, saveAnswer)
+	probeStore(b, "write-in-catch-up", func() { b.ReportMetric(restart(stores[0], true).Seconds(), "catch-up-s") }, saveAnswer)
+}
+
+func connectToStore(b *testing.B, cluster *manifest.Manifest, roundTrip time.Duration) kv.Client {
+	network, err := config.LoadNetwork(cluster.NetworkFile)
+	requireNoError(b, err)
+	credentials, err := pki.LoadCredentials(cluster.OperatorCredentialsDir)
+	requireNoError(b, err)
+	var peers []transport.Peer
+	roundTrips := map[string]time.Duration{}
+	for _, store := range network.Stores {
+		peers, roundTrips[store.Name] = append(peers, transport.Peer{Name: store.Name, Address: store.Address}), roundTrip
+	}
+	client := paxosclient.New(b.Context(), &transport.Endpoint{Credentials: credentials, Dial: fault.AddRoundTrips(transport.DialTCP, roundTrips)}, peers)
+	_, err = client.SyncDirectory(b.Context())
+	requireNoError(b, err)
+	return client
+}
+
+func fillStore(b *testing.B, client kv.Client, source *answerSource) {
+	var startedCount, bodyBytes, chunkBytes atomic.Int64
+	var writers errgroup.Group
+	startedAt := time.Now()
+	for range fillWriterCount {
+		writers.Go(func() error {
+			for startedCount.Add(1) <= int64(*historyAnswerCount) {
+				queryID, value := source.createAnswer()
+				bodyBytes.Add(int64(len(value.Body)))
+				for _, chunk := range value.Chunks {
+					chunkBytes.Add(int64(len(chunk)))
+				}
+				if _, err := kvtest.Put(b.Context(), client, queryID, value); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	requireNoError(b, writers.Wait())
+	answerCount := float64(*historyAnswerCount)
+	b.ReportMetric(answerCount/time.Since(startedAt).Seconds(), "fill-answers/s")
+	b.ReportMetric(float64(bodyBytes.Load())/answerCount, "body-bytes/answer")
+	b.ReportMetric(float64(chunkBytes.Load())/answerCount, "chunk-bytes/answer")
+}
+
+// probeStore starts an operation every probeInterval while during runs, and reports
+// the time from the instant that each operation returns until its end.
+func probeStore(b *testing.B, name string, during func(), operate func(context.Context) (time.Time, error)) {
+	var mutex sync.Mutex
+	var waits []time.Duration
+	var operations errgroup.Group
+	ctx, stop := context.WithCancel(b.Context())
+	operations.Go(func() error {
+		for next := time.Now(); ctx.Err() == nil; next = next.Add(probeInterval) {
+			time.Sleep(time.Until(next))
+			operations.Go(func() error {
+				startedAt, err := operate(b.Context())
+				mutex.Lock()
+				defer mutex.Unlock()
+				waits = append(waits, time.Since(startedAt))
+				return err
+			})
+		}
+		return nil
+	})
+	during()
+	stop()
+	requireNoError(b, operations.Wait())
+	slices.Sort(waits)
+	for unit, index := range map[string]int{"p50": len(waits) / 2, "p99": len(waits) * 99 / 100, "max": len(waits) - 1} {
+		b.ReportMetric(waits[index].Seconds()*1000, name+"-"+unit+"-ms")
+	}
+}
+
+func measureDirectory(b *testing.B, directory string) (byteCount int64) {
+	requireNoError(b, filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		// A compaction can delete a file during the walk.
+		if info, err := entry.Info(); err == nil {
+			byteCount += info.Size()
+		}
+		return nil
+	}))
+	return byteCount
+}
