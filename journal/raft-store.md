@@ -45,7 +45,7 @@ That is structural: detection, pre-vote, vote and resend all precede the write's
 | 100%, on the disk (2 runs, before the last change below) | 2,500 | 1,398 to 2,696 | 46 to 48% time out | 6.5 ms |
 | 100%, on tmpfs | 2,500 | 170 | 307 | 5.2 ms |
 
-The tails above 500 ms at 5,000/s came with load averages of 70 to 90. With all-new values the machine's disk took about 1 GB/s for
+The tails above 500 ms at 5,000/s came with load averages of 70 to 90. The 1,788 ms run had the rejected Bloom filter change. With all-new values the machine's disk took about 1 GB/s for
 0.2 GB/s of replicated payload. Past capacity the store refuses calls, but still works on those whose client has given up, so goodput falls.
 
 `Replacement`: a wiped follower caught up in 6.7 s while new writes at 200/s kept a p99 of 192 ms. The fill had timeouts, so
