@@ -236,6 +236,7 @@ func TestRenewalAndRevocation(t *testing.T) {
 
 	requireNoError(t, f.Revoke("st-mary"))
 	requireError(t, site.Renew(t.Context()), "revoked")
+	requireError(t, must(pki.LoadCredentials(filepath.Join(f.path, OperatorDirName))).CheckRevocation(renewed), "revoked")
 	f.addCoordinator("north-c2", "north")
 	f.updateUntil(coordinator, coordinatorDirectory, func(names []string) bool { return slices.Contains(names, config.NetworkFileName) })
 	if coordinator.credentials.CheckRevocation(first) == nil || coordinator.credentials.CheckRevocation(renewed) == nil {
@@ -260,15 +261,26 @@ func TestSecondEnrolmentRevokesTheFirstAndKeepsTheSecret(t *testing.T) {
 	}
 }
 
-func TestOnlyCoordinatorsReceiveTokenHashes(t *testing.T) {
+func TestHandEditsOfTheNetworkFile(t *testing.T) {
 	f := newFixture(t)
-	requireNoError(t, os.WriteFile(filepath.Join(f.path, TokenFileName), []byte("{}"), 0o600))
-	_, siteDirectory := f.connect(must(f.addSite("st-mary", "north")))
-	_, coordinatorDirectory := f.connect(f.addCoordinator("north-c1", "north"))
-	must(os.Stat(filepath.Join(coordinatorDirectory, TokenFileName)))
-	if _, err := os.Stat(filepath.Join(siteDirectory, TokenFileName)); err == nil {
-		t.Error("a site received the token file")
+	editNetwork := func(change func(*config.Network)) {
+		requireNoError(t, config.EditNetwork(f.GetNetworkFile(), func(network *config.Network) error { change(network); return nil }))
 	}
+	editNetwork(func(network *config.Network) {
+		network.OIDCIssuers = []config.OIDCIssuer{{
+			Name: "idp", URL: "https://idp.invalid", Hospital: "st-mary", ClientID: "pool", ClientSecretFile: "idp.secret", ClinicianGroups: []string{"oncology"},
+		}}
+	})
+	_, directory := f.connect(f.addCoordinator("north-c1", "north"))
+	network := must(config.LoadNetwork(filepath.Join(directory, config.NetworkFileName)))
+	if path := network.OIDCIssuers[0].ClientSecretFile; path != filepath.Join(directory, "idp.secret") {
+		t.Errorf("client_secret_file = %q; expected it to stay relative", path)
+	}
+
+	requireNoError(t, os.WriteFile(filepath.Join(f.path, "other.txt"), []byte("gemcitabine\n"), 0o600))
+	editNetwork(func(network *config.Network) { network.TherapiesFile = "other.txt" })
+	_, err := f.enrol(must(f.addSite("st-mary", "north")), t.TempDir())
+	requireError(t, err, "must be stored as")
 }
 
 func TestUpdateNeedsACertificate(t *testing.T) {

@@ -26,8 +26,6 @@ import (
 const (
 	// OperatorDirName holds credentials with the operator role.
 	OperatorDirName = "operator"
-	// TokenFileName holds the hashes of API tokens. Coordinators receive a copy.
-	TokenFileName = "tokens.json"
 
 	rootKeyFileName  = "root.pem"
 	registryFileName = "members.json"
@@ -154,24 +152,17 @@ func (d *Directory) updateRegistry(change func(*registry) error) error {
 	if err != nil {
 		return err
 	}
+	previousNumber := state.RevocationNumber
 	if err := change(state); err != nil {
 		return err
 	}
-	return d.writeRegistry(state)
-}
-
-// editNetwork rewrites the network file. The caller holds the registry's lock.
-func (d *Directory) editNetwork(change func(*config.Network) error) error {
-	network, err := config.LoadNetwork(d.GetNetworkFile())
+	if err := d.writeRegistry(state); err != nil || state.RevocationNumber == previousNumber {
+		return err
+	}
+	// Operator commands run no updates, and must not trust a revoked store node.
+	revocations, err := d.root.SignRevocations(state.RevocationNumber, state.RevokedIDs)
 	if err != nil {
 		return err
 	}
-	if err := change(network); err != nil {
-		return err
-	}
-	if err := network.CopyDefinitionFiles(d.path); err != nil {
-		return err
-	}
-	network.UseCopiedDefinitionFiles()
-	return config.WriteFile(d.GetNetworkFile(), network)
+	return renameio.WriteFile(filepath.Join(d.path, OperatorDirName, pki.RevocationsFileName), revocations, 0o644)
 }

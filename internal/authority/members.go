@@ -79,7 +79,7 @@ func (d *Directory) AddMember(added NewMember, tokenLifetime time.Duration) (tok
 		if token, err = d.issueToken(member, tokenLifetime); err != nil {
 			return err
 		}
-		return d.editNetwork(func(network *config.Network) error { return addToNetwork(network, added) })
+		return config.EditNetwork(d.GetNetworkFile(), func(network *config.Network) error { return addToNetwork(network, added) })
 	})
 	return token, err
 }
@@ -171,7 +171,7 @@ func (d *Directory) removeCoordinator(name string) error {
 	return d.updateMember(name, func(state *registry, member *Member) error {
 		state.revoke(member)
 		delete(state.Members, name)
-		return d.editNetwork(func(network *config.Network) error {
+		return config.EditNetwork(d.GetNetworkFile(), func(network *config.Network) error {
 			removeFromNetwork(network, name)
 			if region := network.FindRegion(member.Region); region != nil && len(region.Coordinators) == 0 {
 				return fmt.Errorf("%s is the last coordinator of region %s; add another first, or only revoke it", name, member.Region)

@@ -5,13 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 
 	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/pki"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 // snapshot is what the service hands out, as of one reading of the directory.
@@ -57,7 +54,7 @@ func (d *Directory) readSnapshot(previous *snapshot) (*snapshot, error) {
 
 // listSharedFileNames returns the network file last, after the files that it names.
 func listSharedFileNames() []string {
-	return append(config.DefinitionFileNames[:], TokenFileName, config.NetworkFileName)
+	return append(config.DefinitionFileNames[:], config.NetworkFileName)
 }
 
 func (d *Directory) validateSharedFiles() error {
@@ -66,7 +63,7 @@ func (d *Directory) validateSharedFiles() error {
 		return err
 	}
 	_, err = network.Definition()
-	return errors.Join(err, network.ValidateComplete())
+	return errors.Join(err, network.ValidateComplete(), network.CheckDefinitionFileNames(d.path))
 }
 
 // buildUpdate returns what the holder of certificate lacks. A revoked node gets
@@ -79,9 +76,6 @@ func (s *snapshot) buildUpdate(certificate *x509.Certificate, held updateRequest
 	if s.filesError != nil || held.FilesDigest == s.filesDigest || s.registry.isRevoked(certificate) {
 		return result
 	}
-	result.Files, result.FilesDigest = maps.Clone(s.files), s.filesDigest
-	if identity, _ := pki.ParseIdentity(certificate); identity.Role != transport.RoleCoordinator {
-		delete(result.Files, TokenFileName)
-	}
+	result.Files, result.FilesDigest = s.files, s.filesDigest
 	return result
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,12 +20,27 @@ const NetworkFileName = "network.toml"
 // and GeneAliasesFile beside a generated network file.
 var DefinitionFileNames = [...]string{"therapies.txt", "oncotree.json", "gene-aliases.csv"}
 
+func (n *Network) getDefinitionPaths() []*string {
+	return []*string{&n.TherapiesFile, &n.OncoTreeFile, &n.GeneAliasesFile}
+}
+
+// CheckDefinitionFileNames returns an error unless each definition file of a
+// loaded network has its standard name, which is the only one that nodes receive.
+func (n *Network) CheckDefinitionFileNames(directory string) error {
+	for index, path := range n.getDefinitionPaths() {
+		if expected, err := filepath.Abs(filepath.Join(directory, DefinitionFileNames[index])); *path != "" && *path != expected {
+			return errors.Join(fmt.Errorf("%s must be stored as %s to reach the nodes", *path, expected), err)
+		}
+	}
+	return nil
+}
+
 // CopyDefinitionFiles validates the definition's files and copies them into directory.
 func (n *Network) CopyDefinitionFiles(directory string) error {
 	if _, err := n.Definition(); err != nil {
 		return err
 	}
-	for index, path := range n.getPaths() {
+	for index, path := range n.getDefinitionPaths() {
 		if *path == "" {
 			continue
 		}
@@ -42,7 +58,7 @@ func (n *Network) CopyDefinitionFiles(directory string) error {
 // UseCopiedDefinitionFiles points each definition file that is set at its copy
 // beside the network file.
 func (n *Network) UseCopiedDefinitionFiles() {
-	for index, path := range n.getPaths() {
+	for index, path := range n.getDefinitionPaths() {
 		if *path != "" {
 			*path = DefinitionFileNames[index]
 		}
@@ -52,11 +68,11 @@ func (n *Network) UseCopiedDefinitionFiles() {
 // Definition loads the therapies and the vocabulary that the network pins.
 func (n *Network) Definition() (*profile.Definition, error) {
 	var readers [3]io.Reader
-	for index, path := range []string{n.TherapiesFile, n.OncoTreeFile, n.GeneAliasesFile} {
-		if path == "" {
+	for index, path := range n.getDefinitionPaths() {
+		if *path == "" {
 			continue
 		}
-		data, err := os.ReadFile(path)
+		data, err := os.ReadFile(*path)
 		if err != nil {
 			return nil, fmt.Errorf("load the network's definition: %w", err)
 		}

@@ -50,13 +50,8 @@ func loadFile(path string, target document) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.Open(absolutePath)
-	if err != nil {
-		return fmt.Errorf("read configuration: %w", err)
-	}
-	defer file.Close()
-	if err := toml.NewDecoder(unicode.UTF8BOM.NewDecoder().Reader(file)).DisallowUnknownFields().Decode(target); err != nil {
-		return fmt.Errorf("%s: %w", path, describeDecodeError(err))
+	if err := decodeFile(path, target); err != nil {
+		return err
 	}
 	for _, field := range target.getPaths() {
 		if *field != "" && !filepath.IsAbs(*field) {
@@ -65,6 +60,18 @@ func loadFile(path string, target document) error {
 	}
 	if err := target.Validate(); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func decodeFile(path string, target document) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("read configuration: %w", err)
+	}
+	defer file.Close()
+	if err := toml.NewDecoder(unicode.UTF8BOM.NewDecoder().Reader(file)).DisallowUnknownFields().Decode(target); err != nil {
+		return fmt.Errorf("%s: %w", path, describeDecodeError(err))
 	}
 	return nil
 }

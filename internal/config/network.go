@@ -65,6 +65,19 @@ func LoadNetwork(path string) (*Network, error) {
 	return network, loadFile(path, network)
 }
 
+// EditNetwork applies change to a network file. Paths stay as they are written;
+// comments are lost.
+func EditNetwork(path string, change func(*Network) error) error {
+	network := &Network{}
+	if err := decodeFile(path, network); err != nil {
+		return err
+	}
+	if err := change(network); err != nil {
+		return err
+	}
+	return WriteFile(path, network)
+}
+
 // FindRegion returns the named region, or nil.
 func (n *Network) FindRegion(name string) *Region {
 	index := slices.IndexFunc(n.Regions, func(region Region) bool { return region.Name == name })
@@ -84,7 +97,7 @@ func (n *Network) ListCoordinators() []CoordinatorPeer {
 }
 
 func (n *Network) getPaths() []*string {
-	paths := []*string{&n.TherapiesFile, &n.OncoTreeFile, &n.GeneAliasesFile}
+	paths := n.getDefinitionPaths()
 	for index := range n.OIDCIssuers {
 		paths = append(paths, &n.OIDCIssuers[index].ClientSecretFile)
 	}

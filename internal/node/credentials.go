@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,17 +21,22 @@ const defaultMaintenanceInterval = 5 * time.Second
 // maintainCredentials keeps the credentials and the shared files in
 // sharedFilesDir current, and disconnects revoked peers, until ctx is done.
 func maintainCredentials(ctx context.Context, shared Runtime, sharedFilesDir string, interval time.Duration) {
-	maintainer := &maintainer{Runtime: shared, sharedFilesDir: sharedFilesDir}
+	factory := promauto.With(shared.Metrics)
+	maintainer := &maintainer{
+		Runtime: shared, sharedFilesDir: sharedFilesDir,
+		lastContact: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "oncopool_authority_last_contact_timestamp_seconds",
+			Help: "When the node last fetched the revocation list; NaN in a network without an authority.",
+		}),
+		restartNeeded: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "oncopool_restart_needed", Help: "1 if the network's files changed after the node started.",
+		}),
+	}
 	if address := shared.Network.AuthorityAddress; address != "" {
 		maintainer.client = authority.NewClient(address, shared.Endpoint.Dial, shared.Credentials)
 		defer maintainer.client.Close()
-		factory := promauto.With(shared.Metrics)
-		maintainer.lastContact = factory.NewGauge(prometheus.GaugeOpts{
-			Name: "oncopool_authority_last_contact_timestamp_seconds", Help: "When the node last fetched the revocation list.",
-		})
-		maintainer.restartNeeded = factory.NewGauge(prometheus.GaugeOpts{
-			Name: "oncopool_restart_needed", Help: "1 if the network's files changed after the node started.",
-		})
+	} else {
+		maintainer.lastContact.Set(math.NaN())
 	}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
@@ -52,10 +57,10 @@ func maintainCredentials(ctx context.Context, shared Runtime, sharedFilesDir str
 type maintainer struct {
 	Runtime
 	sharedFilesDir string
-	// The remaining fields are nil in a network without an authority.
-	client        *authority.Client
-	lastContact   prometheus.Gauge
-	restartNeeded prometheus.Gauge
+	lastContact    prometheus.Gauge
+	restartNeeded  prometheus.Gauge
+	// client is nil in a network without an authority.
+	client *authority.Client
 }
 
 func (m *maintainer) refresh(ctx context.Context) error {
@@ -72,8 +77,7 @@ func (m *maintainer) refresh(ctx context.Context) error {
 	changedNames, err := m.client.Update(ctx, m.sharedFilesDir)
 	// A list that could not be stored is still in force.
 	closeRevokedConnections(m.Runtime)
-	// Coordinators reload the token file by themselves.
-	if slices.ContainsFunc(changedNames, func(name string) bool { return name != authority.TokenFileName }) {
+	if len(changedNames) > 0 {
 		m.Logger.Warn("the network's files changed; restart the node to apply them", "files", changedNames)
 		m.restartNeeded.Set(1)
 	}

@@ -73,3 +73,10 @@ func (r portReservation) release() {
 	}
 	clear(r)
 }
+
+// ReservePorts returns count free ports that no cluster takes until release is called.
+func ReservePorts(count int) (ports []int, release func(), err error) {
+	reservation := portReservation{}
+	ports, err = reservation.allocate(count)
+	return ports, reservation.release, err
+}

@@ -1,0 +1,85 @@
+# Alert rules for nodes that Prometheus scrapes under job="oncopool".
+# docs/operations.md says what to do about each alert.
+groups:
+  - name: oncopool-nodes
+    rules:
+      - alert: OncopoolNodeDown
+        expr: up{job="oncopool"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+      - alert: OncopoolNodeNotReady
+        expr: oncopool_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; its /readyz names the cause"
+      - alert: OncopoolCertificateExpiring
+        expr: oncopool_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days; renewal is failing"
+      - alert: OncopoolAuthorityUnreachable
+        expr: time() - oncopool_authority_last_contact_timestamp_seconds > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the authority and receives no revocations"
+      - alert: OncopoolRestartNeeded
+        expr: oncopool_restart_needed == 1
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: "The network's files changed; restart {{ $labels.instance }}"
+
+  - name: oncopool-store
+    rules:
+      # True when at most 3 of 5, or 2 of 3, store nodes are ready. The total is the
+      # number of store nodes that were scraped in the last day.
+      - alert: OncopoolStoreAtRisk
+        expr: >-
+          count(count by (name) (last_over_time(oncopool_node_info{role="store"}[1d])))
+          - 2 * (sum(oncopool_ready and on (instance) oncopool_node_info{role="store"}) or vector(0)) > -2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The store has no quorum, or loses it with one more node"
+
+  - name: oncopool-queries
+    rules:
+      - alert: OncopoolQueriesFailing
+        expr: >-
+          sum(rate(oncopool_queries_total{result=~"overloaded|unavailable"}[5m]))
+          / sum(rate(oncopool_queries_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of queries get 503"
+      - alert: OncopoolQueriesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(oncopool_query_duration_seconds_bucket[5m]))) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slowest 1% of queries take more than 1 s"
+      - alert: OncopoolCoordinatorWithoutSites
+        expr: oncopool_attached_sites == 0 and max_over_time(oncopool_attached_sites[1d]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No site is connected to {{ $labels.instance }} any more"
+
+  - name: oncopool-sites
+    rules:
+      - alert: OncopoolSiteBudgetLow
+        expr: oncopool_site_budget_spent_points > 0.8 * oncopool_site_budget_limit_points
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has spent more than 80% of its disclosure budget"
+      - alert: OncopoolSiteRefusing
+        expr: increase(oncopool_site_replies_total{outcome="refused"}[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses queries: it is paused, or a budget is exhausted"

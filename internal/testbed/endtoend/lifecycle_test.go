@@ -1,0 +1,114 @@
+package endtoend
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+)
+
+func (s *shell) startClusterUp(flags string) (*daemon, *manifest.Manifest) {
+	s.t.Helper()
+	up := s.start("cluster up --dir cluster " + flags)
+	if !pollUntil(func() bool { return strings.Contains(up.readLog(), "Ready in") }) {
+		s.t.Fatal("the cluster did not become ready")
+	}
+	cluster, err := manifest.Read(s.getPath("cluster"))
+	requireNoError(s.t, err)
+	return up, cluster
+}
+
+func isRunning(entry manifest.Node) bool {
+	return node.FindLockHolder(entry.DataDir, node.LockFileName) != 0
+}
+
+func TestDemo(t *testing.T) {
+	output := newShell(t).run("demo --exit")
+	if !strings.Contains(output, "egfr_inhibitor ranks first") || !strings.Contains(output, "insufficient evidence, escalate") {
+		t.Errorf("output:\n%s", output)
+	}
+}
+
+func TestClusterUpStopsAndResumes(t *testing.T) {
+	s := newShell(t)
+	up, cluster := s.startClusterUp("--sites 4 --regions 2 --max-cases 1000 --stores 3 --max-region-rtt 4ms --store-engine " + *storeEngine)
+	s.requireFailure("cluster up --dir cluster", "in use by process")
+	answer := s.run("query --cluster cluster --query-id first --cancer-type LUAD --json")
+	requireAlertMetrics(t, cluster)
+
+	site := cluster.ListNodes(manifest.RoleSite)[0]
+	requireNoError(t, syscall.Kill(site.PID, syscall.SIGKILL))
+	s.waitForOutput("status --cluster cluster", "3 of 4 sites")
+	s.requireFailure("status --cluster cluster --check", "not responding")
+	restarted := s.start(strings.Join(site.Command[1:], " "))
+	s.waitForOutput("status --cluster cluster", "4 of 4 sites")
+	requireNoError(t, syscall.Kill(cluster.ListNodes(manifest.RoleSite)[1].PID, syscall.SIGSTOP))
+	if exitCode := up.stop(syscall.SIGTERM); exitCode != 0 || slices.ContainsFunc(cluster.Nodes, isRunning) {
+		t.Fatalf("exit code %d, or a node is still running", exitCode)
+	}
+	<-restarted.exited
+	s.requireFailure("status --cluster cluster", "writes it once the cluster is ready")
+	s.requireFailure("cluster up --dir cluster --sites 5", "created with --sites 4, not 5")
+
+	// The resume finds a site wiped and one of its ports taken.
+	requireNoError(t, os.RemoveAll(site.DataDir))
+	listener, err := net.Listen("tcp", strings.TrimPrefix(site.AdminURL, "http://"))
+	requireNoError(t, err)
+	defer listener.Close()
+	up, resumed := s.startClusterUp("")
+	if !slices.Equal(resumed.Unrecovered, []string{site.Name}) || !strings.Contains(up.readLog(), "Did not recover: "+site.Name) {
+		t.Errorf("unrecovered = %v", resumed.Unrecovered)
+	}
+	if resumed.Tokens != cluster.Tokens || !slices.Contains(resumed.Nodes[0].Command, "--allow-faults") {
+		t.Error("the resume changed the tokens or dropped the faults")
+	}
+	if reread := s.run("get first --cluster cluster --json"); reread != answer {
+		t.Errorf("the answer changed from %s to %s", answer, reread)
+	}
+	if runtime.GOOS == "linux" {
+		up.stop(syscall.SIGKILL)
+		if !pollUntil(func() bool { return !slices.ContainsFunc(resumed.Nodes, isRunning) }) {
+			t.Error("a node outlived its killed parent")
+		}
+	}
+}
+
+func TestClusterUpReportsABadCaseFile(t *testing.T) {
+	s := newShell(t)
+	s.writeFile("cases/north/st-mary.csv", "patient_id,cancer_type\n1,LUAD\n")
+	s.requireFailure("cluster up --dir cluster --cases cases --stores 3", "st-mary: site import failed")
+	if node.FindLockHolder(s.getPath("cluster/nodes/store-0/data"), node.LockFileName) != 0 {
+		t.Error("a store node outlived the failed start")
+	}
+	s.writeFile("cases/north/st-mary.csv", "patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n1,LUAD,IV,1,platinum,PR,\n")
+	s.startClusterUp("--offline-share 1")
+	s.waitForOutput("status --cluster cluster", "3 of 3 store nodes, 2 of 2 coordinators, 0 of 1 sites")
+}
+
+// requireAlertMetrics checks that some node exports each metric that an alert rule reads.
+func requireAlertMetrics(t *testing.T, cluster *manifest.Manifest) {
+	var exported strings.Builder
+	for _, entry := range cluster.Nodes {
+		response, err := http.Get(entry.AdminURL + "/metrics")
+		requireNoError(t, err)
+		_, err = io.Copy(&exported, response.Body)
+		response.Body.Close()
+		requireNoError(t, err)
+	}
+	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
+	requireNoError(t, err)
+	for _, name := range regexp.MustCompile(`oncopool_\w+`).FindAllString(string(rules), -1) {
+		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(exported.String()) {
+			t.Errorf("no node exports %s, which an alert rule reads", name)
+		}
+	}
+}
