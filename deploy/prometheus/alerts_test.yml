@@ -3,12 +3,12 @@ rule_files: [alerts.yml]
 tests:
   - name: three store nodes, one of which stops being ready after 5 minutes
     input_series:
-      - {series: 'oncopool_node_info{instance="a", name="a", role="store"}', values: 1x10}
-      - {series: 'oncopool_node_info{instance="b", name="b", role="store"}', values: 1x10}
-      - {series: 'oncopool_node_info{instance="c", name="c", role="store"}', values: 1x4 stale}
-      - {series: 'oncopool_ready{instance="a"}', values: 1x10}
-      - {series: 'oncopool_ready{instance="b"}', values: 1x10}
-      - {series: 'oncopool_ready{instance="c"}', values: 1x4 stale}
+      - {series: 'oncopool_node_info{instance="a", name="a", role="store"}', values: 1+0x10}
+      - {series: 'oncopool_node_info{instance="b", name="b", role="store"}', values: 1+0x10}
+      - {series: 'oncopool_node_info{instance="c", name="c", role="store"}', values: 1+0x4 stale}
+      - {series: 'oncopool_ready{instance="a"}', values: 1+0x10}
+      - {series: 'oncopool_ready{instance="b"}', values: 1+0x10}
+      - {series: 'oncopool_ready{instance="c"}', values: 1+0x4 stale}
     alert_rule_test:
       - {eval_time: 4m, alertname: OncopoolStoreAtRisk, exp_alerts: []}
       - eval_time: 8m
@@ -19,7 +19,7 @@ tests:
   - name: one query in ten fails from the tenth minute
     input_series:
       - {series: 'oncopool_queries_total{result="suggestion"}', values: 0+90x20}
-      - {series: 'oncopool_queries_total{result="unavailable"}', values: 0x9 10+10x10}
+      - {series: 'oncopool_queries_total{result="unavailable"}', values: 0+0x9 10+10x10}
     alert_rule_test:
       - {eval_time: 9m, alertname: OncopoolQueriesFailing, exp_alerts: []}
       - eval_time: 20m
