@@ -38,6 +38,7 @@ type Answer struct {
 	Reasons               []string         `json:"reasons" doc:"Why the evidence is insufficient; empty for a suggestion." enum:"site_coverage,evidence_coverage,budget_exhausted,decisive_site_missing,too_few_sites,too_few_patients,no_clear_benefit"`
 	Ranking               []RankedTherapy  `json:"ranking" doc:"Best first; empty when the evidence is insufficient."`
 	Separation            string           `json:"separation" doc:"For a suggestion, clear or close: how far the leader is ahead of every rival."`
+	ReorderedWithinSites  bool             `json:"reordered_within_sites" doc:"Comparisons within sites moved the leader above a therapy with a better pooled rate."`
 	ReversalPossible      []string         `json:"reversal_possible" doc:"The factors (sites, stage, line) that could reverse the order."`
 	MissingCouldChangeTop bool             `json:"missing_could_change_top"`
 	Warnings              []Warning        `json:"warnings"`

@@ -20,16 +20,24 @@ const (
 	minRankedSites = 2
 	// minRivalCount is the effective course count from which a therapy could overtake the leader.
 	minRivalCount = 3
-	// Evidence is sparse below this total effective course count.
-	sparseCount = 30
-	// maxAddedCourses caps the search for courses that displace the leader of sparse evidence.
-	maxAddedCourses = 60
+	// Evidence is sparse below a total effective course count of sparseCount, or of rareCount when
+	// fewer than rareSiteCount sites contribute.
+	sparseCount   = 30
+	rareCount     = 100
+	rareSiteCount = 10
+	// The share of a catalog bound that matches is estimated from H + estimateZ·√H + estimateOffset patients.
+	estimateZ      = 2
+	estimateOffset = 3
 	// tieZ is the advantage, in combined standard deviations, that separates the leader from a rival.
 	tieZ = 1
 	// missingZ is the shift, in its own standard deviations, that missing patients may cause.
 	missingZ = 3
-	// withinSiteZ is the advantage that the within-site comparison must show.
-	withinSiteZ = 0.5
+	// A within-site comparison supports the leader from confirmingZ. It replaces the leader if it has
+	// the other sign and is more than disagreementZ from the pooled difference.
+	confirmingZ   = 1
+	disagreementZ = 2
+	// maxChallengeDeviation keeps a comparison at a handful of sites from replacing the leader.
+	maxChallengeDeviation = 0.15
 
 	// The odds ratios that an imbalance in stage or line is assumed able to produce.
 	stageOddsRatio         = 3
@@ -57,16 +65,20 @@ var methodJSON = func() []byte {
 		{"interval_z", pooling.IntervalZ},
 		{"score_z", pooling.ScoreZ},
 		{"min_beta", pooling.MinBeta},
-		{"interaction_share", pooling.InteractionShare},
 		{"min_contributing_sites", MinContributingSites},
 		{"min_ranked_count", minRankedCount},
 		{"min_ranked_sites", minRankedSites},
 		{"min_rival_count", minRivalCount},
 		{"sparse_count", sparseCount},
-		{"max_added_courses", maxAddedCourses},
+		{"rare_count", rareCount},
+		{"rare_site_count", rareSiteCount},
+		{"estimate_z", estimateZ},
+		{"estimate_offset", estimateOffset},
 		{"tie_z", tieZ},
 		{"missing_z", missingZ},
-		{"within_site_z", withinSiteZ},
+		{"confirming_z", confirmingZ},
+		{"disagreement_z", disagreementZ},
+		{"max_challenge_deviation", maxChallengeDeviation},
 		{"stage_odds_ratio", stageOddsRatio},
 		{"line_odds_ratio", lineOddsRatio},
 		{"targeted_stage_odds_ratio", targetedStageOddsRatio},

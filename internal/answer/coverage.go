@@ -30,10 +30,8 @@ type coverage struct {
 	hasBudgetRefusal       bool
 }
 
-// tallySites returns the coverage of sites and the counts of the included ones.
-func tallySites(sites []evidence.SiteResult) (coverage, []pooling.Counts) {
+func tallySites(sites []evidence.SiteResult) coverage {
 	c := coverage{enrolledSiteCount: len(sites)}
-	includedCount := 0
 	for index := range sites {
 		site := &sites[index]
 		switch {
@@ -42,7 +40,6 @@ func tallySites(sites []evidence.SiteResult) (coverage, []pooling.Counts) {
 			c.heardBound += int64(site.CatalogBound)
 			if site.State == evidence.Included {
 				c.heardPatientCount += int64(site.Packet.PatientCount)
-				includedCount++
 			}
 		case site.State == evidence.Missing && site.CanReply:
 			c.pendingSiteCount++
@@ -54,7 +51,12 @@ func tallySites(sites []evidence.SiteResult) (coverage, []pooling.Counts) {
 			c.unheard.add(site)
 		}
 	}
-	counts := make([]pooling.Counts, 0, includedCount)
+	return c
+}
+
+// ListCounts returns the counts of the included sites, in order.
+func ListCounts(sites []evidence.SiteResult) []pooling.Counts {
+	counts := make([]pooling.Counts, 0, len(sites))
 	for index := range sites {
 		if packet := &sites[index].Packet; sites[index].State == evidence.Included {
 			counts = append(counts, pooling.Counts{
@@ -62,7 +64,7 @@ func tallySites(sites []evidence.SiteResult) (coverage, []pooling.Counts) {
 			})
 		}
 	}
-	return c, counts
+	return counts
 }
 
 // computeSiteCoverage returns the site coverage once extraSiteCount more sites have been heard.
@@ -80,7 +82,7 @@ func (c *coverage) estimatePatients(absent holders) float64 {
 		return float64(absent.bound)
 	}
 	heard := float64(c.heardPatientCount)
-	return float64(float64(absent.bound) * min(1, (heard+float64(2*math.Sqrt(heard))+3)/float64(c.heardBound)))
+	return float64(float64(absent.bound) * min(1, (heard+float64(estimateZ*math.Sqrt(heard))+estimateOffset)/float64(c.heardBound)))
 }
 
 // computeEvidenceCoverage returns the evidence coverage without the sites of absent.
@@ -90,4 +92,13 @@ func (c *coverage) computeEvidenceCoverage(absent holders) float64 {
 	}
 	heard := float64(c.heardPatientCount)
 	return roundToMillionths(heard / (heard + c.estimatePatients(absent)))
+}
+
+// isEvidenceCoverageAttainable reports whether the evidence coverage would be met if every pending
+// site sent as many patients as its catalog allows.
+func (c *coverage) isEvidenceCoverageAttainable() bool {
+	best := *c
+	best.heardPatientCount += c.pending.bound
+	best.heardBound += c.pending.bound
+	return best.computeEvidenceCoverage(c.lost) >= RequiredEvidenceCoverage
 }

@@ -6,10 +6,10 @@
 package answer
 
 import (
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/pooling"
 	"tolvera.example/oncopool/internal/profile"
 )
 
@@ -66,6 +66,8 @@ type Decision struct {
 	Reasons    []string
 	Ranking    []RankedTherapy
 	Separation string
+	// IsReorderedWithinSites reports that comparisons within sites moved a therapy above the best score.
+	IsReorderedWithinSites bool
 	// ReversalPossible names the confounders that could explain the leader's advantage.
 	ReversalPossible      []string
 	MissingCouldChangeTop bool
@@ -91,9 +93,8 @@ func Decide(inputs *Inputs) *Decision {
 }
 
 func decide(inputs *Inputs, guidance guidance) *Decision {
-	coverage, counts := tallySites(inputs.Sites)
-	pooled := pooling.Pool(counts, len(inputs.Therapies))
-	ranking := newRanking(&pooled, guidance.excluded)
+	coverage := tallySites(inputs.Sites)
+	ranking := newRanking(ListCounts(inputs.Sites), len(inputs.Therapies), guidance.excluded)
 	decision := &Decision{
 		Status:           StatusInsufficientEvidence,
 		Separation:       SeparationNone,
@@ -105,7 +106,7 @@ func decide(inputs *Inputs, guidance guidance) *Decision {
 	isSiteCoverageLow := decision.SiteCoverage < RequiredSiteCoverage
 	isEvidenceCoverageLow := decision.EvidenceCoverage < RequiredEvidenceCoverage
 	isDecisiveSiteMissing := ranking.isDisplaceable(&coverage, coverage.unheard)
-	hasTooFewSites := len(counts) < MinContributingSites
+	hasTooFewSites := len(ranking.counts) < MinContributingSites
 	for _, check := range [...]struct {
 		reason    string
 		isFailing bool
@@ -124,35 +125,47 @@ func decide(inputs *Inputs, guidance guidance) *Decision {
 		}
 	}
 
-	if len(decision.Reasons) == 0 {
-		decision.Status = StatusSuggestion
-		decision.MissingCouldChangeTop = ranking.isUnstable(&coverage, coverage.unheard)
-		decision.ShouldWait = ranking.isUnstable(&coverage, coverage.pending)
-		decision.describeRanking(inputs, &ranking, counts)
-		return decision
-	}
-	if isSiteCoverageLow {
+	switch {
+	case len(decision.Reasons) == 0:
+		check := ranking.checkWithinSites()
+		decision.setSuggestion(inputs, ranking, &check)
+		decision.MissingCouldChangeTop = ranking.isUnstable(&check, &coverage, coverage.unheard)
+		decision.ShouldWait = ranking.isUnstable(&check, &coverage, coverage.pending)
+	case isSiteCoverageLow:
 		decision.ShouldWait = coverage.computeSiteCoverage(coverage.pendingSiteCount) >= RequiredSiteCoverage
-		return decision
+	case len(ranking.counts)+coverage.pending.siteCount >= MinContributingSites && coverage.pending.bound > 0 && coverage.isEvidenceCoverageAttainable():
+		decision.ShouldWait = coverage.estimatePatients(coverage.pending) >= 1 ||
+			isEvidenceCoverageLow && coverage.computeEvidenceCoverage(coverage.lost) >= RequiredEvidenceCoverage ||
+			isDecisiveSiteMissing && !ranking.isDisplaceable(&coverage, coverage.lost)
 	}
-	decision.ShouldWait = coverage.pending.bound > 0 && (coverage.estimatePatients(coverage.pending) >= 1 ||
-		isEvidenceCoverageLow && coverage.computeEvidenceCoverage(coverage.lost) >= RequiredEvidenceCoverage ||
-		isDecisiveSiteMissing && !ranking.isDisplaceable(&coverage, coverage.lost))
 	return decision
 }
 
-// describeRanking sets the ranking, the separation and the possible reversals of a suggestion.
-func (d *Decision) describeRanking(inputs *Inputs, ranking *ranking, counts []pooling.Counts) {
-	d.ReversalPossible = findPossibleReversals(&inputs.Profile, d.guidance.targeted, ranking, counts)
+// setSuggestion sets the status, the ranking, the possible reversals and the separation.
+func (d *Decision) setSuggestion(inputs *Inputs, r *ranking, check *withinSiteCheck) {
+	d.Status, d.IsReorderedWithinSites = StatusSuggestion, check.isReversed()
+	order := r.order
+	if check.isReversed() {
+		order = slices.DeleteFunc(slices.Clone(order), func(therapy int) bool { return therapy == check.challenger })
+		order = slices.Insert(order, 0, check.challenger)
+	}
+	leader := order[0]
+	d.Ranking = make([]RankedTherapy, len(order))
+	for rank, therapy := range order {
+		d.Ranking[rank] = DescribeEstimate(inputs.Therapies[therapy].Name, &r.pooled.Estimates[therapy])
+		d.Ranking[rank].IsTiedWithLeader = rank > 0 && r.isTied(leader, therapy)
+	}
+
+	if check.isReversed() || !check.isConfirmed {
+		d.ReversalPossible = append(d.ReversalPossible, ReversalSites)
+	}
+	d.ReversalPossible = appendCaseMixReversals(d.ReversalPossible, &inputs.Profile, d.guidance.targeted.contains(leader), &r.pooled, order)
 	d.Separation = SeparationClear
 	if len(d.ReversalPossible) > 0 {
 		d.Separation = SeparationClose
 	}
-	d.Ranking = make([]RankedTherapy, len(ranking.order))
-	for rank, therapy := range ranking.order {
-		d.Ranking[rank] = DescribeEstimate(inputs.Therapies[therapy].Name, &ranking.pooled.Estimates[therapy])
-		d.Ranking[rank].IsTiedWithLeader = rank > 0 && ranking.isTiedWithLeader(therapy)
-		if d.Ranking[rank].IsTiedWithLeader {
+	for rival := range r.scores {
+		if r.isRival(rival, leader) && r.isTied(leader, rival) {
 			d.Separation = SeparationClose
 		}
 	}

@@ -40,8 +40,8 @@ func decodeRecord(body []byte, chunks [][]byte) (*Record, error) {
 		PriorTherapies: readList(&reader, readText),
 	}
 	decision := readDecision(&reader)
-	if decision.Status == StatusSuggestion && len(decision.Ranking) == 0 {
-		return nil, errors.New("suggestion has no ranking")
+	if decision.Status == StatusSuggestion && len(decision.Ranking) == 0 || decision.IsReorderedWithinSites && len(decision.Ranking) < 2 {
+		return nil, fmt.Errorf("ranking of %d therapies is too short", len(decision.Ranking))
 	}
 	if err := decodeRoster(chunks[0], inputs); err != nil {
 		return nil, fmt.Errorf("roster: %w", err)
@@ -68,8 +68,8 @@ func readDecision(reader *varint.Reader) *Decision {
 		}),
 		Status: readText(reader), Separation: readText(reader),
 		Reasons: readList(reader, readText), ReversalPossible: readList(reader, readText),
-		MissingCouldChangeTop: reader.ReadUint() != 0,
-		SiteCoverage:          readRate(reader), EvidenceCoverage: readRate(reader),
+		IsReorderedWithinSites: reader.ReadUint() != 0, MissingCouldChangeTop: reader.ReadUint() != 0,
+		SiteCoverage: readRate(reader), EvidenceCoverage: readRate(reader),
 		Ranking: readList(reader, func(reader *varint.Reader) RankedTherapy {
 			return RankedTherapy{
 				Therapy: readText(reader), ResponseRate: readRate(reader), Lower: readRate(reader), Upper: readRate(reader),

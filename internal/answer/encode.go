@@ -86,7 +86,8 @@ func appendDecision(buffer []byte, d *Decision) []byte {
 	})
 	buffer = appendTexts(buffer, d.Status, d.Separation)
 	buffer = appendList(appendList(buffer, d.Reasons, varint.AppendBytes), d.ReversalPossible, varint.AppendBytes)
-	buffer = appendMillionths(appendFlag(buffer, d.MissingCouldChangeTop), d.SiteCoverage, d.EvidenceCoverage)
+	buffer = appendFlag(appendFlag(buffer, d.IsReorderedWithinSites), d.MissingCouldChangeTop)
+	buffer = appendMillionths(buffer, d.SiteCoverage, d.EvidenceCoverage)
 	return appendList(buffer, d.Ranking, func(buffer []byte, entry RankedTherapy) []byte {
 		buffer = appendMillionths(appendTexts(buffer, entry.Therapy), entry.ResponseRate, entry.Lower, entry.Upper)
 		buffer = binary.AppendVarint(binary.AppendVarint(buffer, entry.PatientCount), entry.SiteCount)

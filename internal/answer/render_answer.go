@@ -25,6 +25,7 @@ func (r *Record) appendAnswer(buffer []byte, packetsDigest [sha256.Size]byte) []
 	buffer = appendStringsMember(buffer, "reasons", decision.Reasons)
 	buffer = appendRanking(appendKey(buffer, "ranking"), decision.Ranking)
 	buffer = appendStringMember(buffer, "separation", decision.Separation)
+	buffer = strconv.AppendBool(appendKey(buffer, "reordered_within_sites"), decision.IsReorderedWithinSites)
 	buffer = appendStringsMember(buffer, "reversal_possible", decision.ReversalPossible)
 	buffer = strconv.AppendBool(appendKey(buffer, "missing_could_change_top"), decision.MissingCouldChangeTop)
 	buffer = appendWarnings(appendKey(buffer, "warnings"), decision.Warnings)
@@ -52,7 +53,9 @@ func (d *Decision) formatMessage() string {
 		return EscalationMessage
 	}
 	message := d.Ranking[0].Therapy + " ranks first on observed response rates, which are not proof of benefit"
-	if slices.ContainsFunc(d.Ranking, func(entry RankedTherapy) bool { return entry.IsTiedWithLeader }) {
+	if d.IsReorderedWithinSites {
+		message += "; it did better within sites than " + d.Ranking[1].Therapy + ", whose pooled rate is raised by where it was given"
+	} else if slices.ContainsFunc(d.Ranking, func(entry RankedTherapy) bool { return entry.IsTiedWithLeader }) {
 		message += "; another therapy is tied with it"
 	}
 	if len(d.ReversalPossible) > 0 {

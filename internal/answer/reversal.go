@@ -1,6 +1,8 @@
 package answer
 
 import (
+	"math"
+
 	"tolvera.example/oncopool/internal/pooling"
 	"tolvera.example/oncopool/internal/profile"
 )
@@ -12,45 +14,65 @@ const (
 	ReversalLine  = "line"
 )
 
-// findPossibleReversals returns the confounders that could explain the leader's advantage over a
-// ranked rival (Simpson's paradox).
-func findPossibleReversals(p *profile.Profile, targeted therapySet, r *ranking, counts []pooling.Counts) []string {
-	leader := r.order[0]
-	// Packets are not stratified, so stage and line get a sensitivity bound instead of a test.
+// withinSiteCheck compares the therapy with the best score with each other ranked one, within sites.
+type withinSiteCheck struct {
+	// A rival's strength, in standard deviations, is positive if it did better within sites and
+	// the pooled difference disagrees with that by more than chance explains. challenger has the
+	// greatest, which is strength. Both values are -Inf without enough rivals.
+	challenger             int
+	strength, nextStrength float64
+	// isConfirmed reports that the comparisons support the advantage over every rival that is not tied.
+	isConfirmed bool
+}
+
+func (r *ranking) checkWithinSites() withinSiteCheck {
+	best := r.order[0]
+	check := withinSiteCheck{strength: math.Inf(-1), nextStrength: math.Inf(-1), isConfirmed: true}
+	for _, rival := range r.order[1:] {
+		contrast := r.pooled.CompareWithinSites(r.counts, best, rival)
+		z := contrast.Difference / contrast.Deviation
+		// A tie is reported as a tie; it needs no confounder to reverse.
+		if z < confirmingZ && !r.isTied(best, rival) {
+			check.isConfirmed = false
+		}
+		if contrast.Deviation > maxChallengeDeviation {
+			continue
+		}
+		pooledZ := (r.pooled.Estimates[best].Mean() - r.pooled.Estimates[rival].Mean()) / contrast.Deviation
+		if strength := min(-z, pooledZ-z-disagreementZ); strength > check.strength {
+			check.challenger, check.strength, check.nextStrength = rival, strength, check.strength
+		} else {
+			check.nextStrength = max(check.nextStrength, strength)
+		}
+	}
+	return check
+}
+
+// isReversed reports whether the challenger takes the lead.
+func (c *withinSiteCheck) isReversed() bool { return c.strength > 0 }
+
+// appendCaseMixReversals appends stage and line, where p leaves them open, if an imbalance in them
+// could explain the advantage of order[0] over another ranked therapy (Simpson's paradox). Packets
+// are not stratified, so this is a sensitivity bound and not a test.
+func appendCaseMixReversals(confounders []string, p *profile.Profile, isLeaderTargeted bool, pooled *pooling.Result, order []int) []string {
 	stageBias, lineBias := float64(stageOddsRatio), float64(lineOddsRatio)
-	if targeted.contains(leader) {
+	if isLeaderTargeted {
 		stageBias, lineBias = targetedStageOddsRatio, targetedLineOddsRatio
 	}
-	if p.Stage != "" {
-		stageBias = 1
+	bias, withOpenFactors := 1.0, confounders
+	if p.Stage == "" {
+		bias, withOpenFactors = stageBias, append(withOpenFactors, ReversalStage)
 	}
-	if p.Line != 0 {
-		lineBias = 1
+	if p.Line == 0 {
+		bias, withOpenFactors = float64(bias*lineBias), append(withOpenFactors, ReversalLine)
 	}
-	bias := float64(stageBias * lineBias)
-
-	var isSiteMixPossible, isCaseMixPossible bool
-	leaderRate := r.pooled.Estimates[leader].Mean()
-	for _, rival := range r.order[1:] {
-		rivalRate := r.pooled.Estimates[rival].Mean()
+	// The leader's score stands for its rate, which allows for sampling error.
+	leaderRate := pooled.Estimates[order[0]].Score()
+	for _, rival := range order[1:] {
+		rivalRate := pooled.Estimates[rival].Mean()
 		if float64(leaderRate*(1-rivalRate)) < float64(bias*float64(rivalRate*(1-leaderRate))) {
-			isCaseMixPossible = true
+			return withOpenFactors
 		}
-		// A tie is reported as a tie; it needs no confounder to reverse.
-		if !isSiteMixPossible && !r.isTiedWithLeader(rival) {
-			isSiteMixPossible = r.pooled.CompareWithinSites(counts, leader, rival).Z() < withinSiteZ
-		}
-	}
-
-	var confounders []string
-	if isSiteMixPossible {
-		confounders = append(confounders, ReversalSites)
-	}
-	if isCaseMixPossible && p.Stage == "" {
-		confounders = append(confounders, ReversalStage)
-	}
-	if isCaseMixPossible && p.Line == 0 {
-		confounders = append(confounders, ReversalLine)
 	}
 	return confounders
 }

@@ -7,25 +7,17 @@ import "math"
 type Contrast struct {
 	// Difference is the weighted mean of the within-site differences of response rates.
 	Difference float64
-	// Variance is the variance of Difference; it is +Inf when no site gave both therapies.
-	Variance float64
+	// Deviation is the standard deviation of Difference; it is +Inf when no site gave both therapies.
+	Deviation float64
 }
-
-// Z returns Difference in standard deviations, and 0 when no site gave both therapies.
-func (c Contrast) Z() float64 {
-	return c.Difference / math.Sqrt(c.Variance)
-}
-
-// InteractionShare is the part of τ² that is assumed specific to a therapy at a site. It does not
-// cancel in a within-site difference, and it caps the weight of a large site.
-const InteractionShare = 0.25
 
 // CompareWithinSites returns the contrast of therapy first minus therapy second. The weights are
 // Mantel-Haenszel weights with a random effect; they do not depend on a site's own outcomes.
 func (r *Result) CompareWithinSites(sites []Counts, first, second int) Contrast {
 	rate := clamp((r.Estimates[first].Mean()+r.Estimates[second].Mean())/2, MinWorkingRate, MaxWorkingRate)
 	v := float64(rate * (1 - rate))
-	interaction := float64(float64(2*InteractionShare*r.TauSquared) * float64(v*v))
+	// All of τ² is taken as specific to a therapy at a site, so none of it cancels in the difference.
+	interaction := float64(float64(2*r.TauSquared) * float64(v*v))
 	var weightedSum, weightSum float64
 	for index := range sites {
 		site := &sites[index]
@@ -44,7 +36,7 @@ func (r *Result) CompareWithinSites(sites []Counts, first, second int) Contrast 
 		weightSum += product / scaledVariance
 	}
 	if weightSum == 0 {
-		return Contrast{Variance: math.Inf(1)}
+		return Contrast{Deviation: math.Inf(1)}
 	}
-	return Contrast{Difference: weightedSum / weightSum, Variance: 1 / weightSum}
+	return Contrast{Difference: weightedSum / weightSum, Deviation: math.Sqrt(1 / weightSum)}
 }

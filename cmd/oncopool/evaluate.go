@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/internal/testbed/answergen"
+	"tolvera.example/oncopool/internal/testbed/evaluation"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+func init() {
+	var options evaluation.Options
+	var referenceDirectory, documentDirectory string
+	command := &cobra.Command{
+		Use:   "evaluate",
+		Short: "Score the pooling method and the closing rule against simulated ground truth",
+		Long:  "Prints the results as Markdown tables, and fails if a target is missed. The same flags give the same results.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if documentDirectory != "" {
+				const documentCount = 1000
+				return answergen.WriteDocuments(documentDirectory, options.Seed, documentCount)
+			}
+			if referenceDirectory != "" {
+				options.Reference = os.DirFS(referenceDirectory)
+			}
+			options.OnProgress = func(step string) { command.PrintErrf("running the %s study\n", step) }
+			report, err := evaluation.Run(options)
+			if err != nil {
+				return err
+			}
+			fmt.Fprint(command.OutOrStdout(), report.FormatMarkdown())
+			if misses := report.ListMisses(); len(misses) > 0 {
+				return fmt.Errorf("%d of %d targets missed", len(misses), len(report.Checks))
+			}
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
+	flags.StringSliceVar(&options.Studies, "studies", evaluation.Studies, "studies to run")
+	flags.BoolVar(&options.IsTuning, "tuning", false, "use the generator on which the constants were chosen, not the held-out ones")
+	flags.IntVar(&options.TrialCount, "trials", 2000, "trials per regime")
+	flags.IntVar(&options.QueryCount, "queries", 100_000, "simulated queries per scenario")
+	flags.IntVar(&options.SiteCount, "sites", 400, "sites of the simulated network")
+	flags.IntVar(&options.MaxCaseCount, "max-cases", synth.DefaultMaxCaseCount, "patients at its largest site")
+	flags.StringVar(&referenceDirectory, "reference", "", "`directory` with reference.csv and real data sets to compare with")
+	flags.StringVar(&documentDirectory, "write-documents", "", "instead of the studies, write 1,000 varied answers with their packets to `directory`")
+	rootCommand.AddCommand(command)
+}

@@ -1,0 +1,148 @@
+// Package answergen generates varied inputs of answers. It draws only integers, so a seed gives
+// the same inputs on every processor.
+package answergen
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/profile"
+)
+
+var profiles = []profile.Profile{
+	{CancerType: "LUAD"},
+	{CancerType: "LUAD", Stage: "IV", Line: 1},
+	{CancerType: "LUAD", Biomarkers: []profile.Biomarker{{Gene: "EGFR", Variant: "L858R"}}},
+	{Biomarkers: []profile.Biomarker{{Gene: "EGFR"}, {Gene: "TP53", Variant: "R213*"}}, Line: 2},
+	{
+		CancerType: "IDC", Biomarkers: []profile.Biomarker{{Gene: "ER", Variant: "negative"}}, Stage: "III", Line: 3,
+		Context: []profile.Biomarker{{Gene: "EGFR", Variant: "Q3741>QQ"}}, PriorTherapies: []string{"therapy_2"},
+	},
+}
+
+func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+// Shape fixes the size of generated inputs.
+type Shape struct {
+	SiteCount, TherapyCount int
+	// MaxPatientCount bounds a site's matching patients; a site with fewer than the floor abstains.
+	MaxPatientCount int
+	// UnheardPercent is the probability that a site is missing or refuses.
+	UnheardPercent int
+	// FilterFactor is the ratio of the patients under a catalog key to those that match.
+	FilterFactor  int
+	NoiseVariance int32
+	// IsConfounded sends therapy 0 to the sites with good outcomes and therapy 1 to the others.
+	IsConfounded bool
+}
+
+// DrawShape returns a shape, from an empty network to 400 sites.
+func DrawShape(random *rand.Rand) Shape {
+	shape := Shape{
+		SiteCount:       choose(random, 0, 2, 3, 4, 6, 8, 12, 12, 30, 30, 60, 60, 400),
+		TherapyCount:    choose(random, 1, 2, 2, 3, 3, 12, 12, 12, profile.MaxTherapyCount),
+		MaxPatientCount: choose(random, 4, 6, 12, 12, 40, 300, 2000),
+		UnheardPercent:  choose(random, 0, 3, 3, 10, 30),
+		FilterFactor:    choose(random, 1, 1, 8),
+		NoiseVariance:   choose[int32](random, 0, 0, 0, 0, 1, 2),
+		IsConfounded:    random.IntN(4) == 0,
+	}
+	if shape.SiteCount < 10 && random.IntN(10) == 0 {
+		shape.MaxPatientCount = 30_000
+	}
+	return shape
+}
+
+// DrawInputs returns valid inputs of the given shape.
+func DrawInputs(random *rand.Rand, shape Shape) *answer.Inputs {
+	inputs := &answer.Inputs{
+		QueryID: fmt.Sprintf("query-%08x", random.Uint32()), Hospital: choose(random, "r01-s001", `Hôpital "Nord" <a&b>\`+"\n"),
+		CreatedAt: time.Unix(1_800_000_000+random.Int64N(1e7), 0).UTC(), Profile: choose(random, profiles...),
+	}
+	percentRates := make([]int, shape.TherapyCount)
+	for index := range percentRates {
+		percentRates[index] = choose(random, random.IntN(40), random.IntN(101))
+		inputs.Therapies = append(inputs.Therapies, profile.Therapy{Name: fmt.Sprint("therapy_", index)})
+	}
+	inputs.Therapies[0].TargetGenes = []string{"EGFR"}
+	inputs.Therapies[len(percentRates)/2].Prerequisites = []profile.Biomarker{{Gene: "ER", Variant: "positive"}}
+
+	for index := range shape.SiteCount {
+		patientCount := random.IntN(shape.MaxPatientCount + 1)
+		site := evidence.SiteResult{
+			Name: fmt.Sprintf("r%02d-s%03d", index/14, index%14), Region: fmt.Sprintf("r%02d", index/14), ImportedAt: 1_790_000_000 + int64(index*7919%1000),
+			Reply: evidence.Reply{State: evidence.Abstained, CatalogBound: evidence.RoundUpToBound(patientCount * shape.FilterFactor)},
+		}
+		switch isUnheard := random.IntN(100) < shape.UnheardPercent; {
+		case isUnheard && random.IntN(3) == 0:
+			site.State, site.Reason = evidence.Refused, choose(random, evidence.ReasonBudgetExhausted, evidence.ReasonPaused, evidence.ReasonRequesterLimit)
+		case isUnheard:
+			site.State, site.Reason = evidence.Missing, choose(random, evidence.ReasonOffline, evidence.ReasonLate, evidence.ReasonInvalidReply)
+		case patientCount >= evidence.MinPatientCount:
+			site.State, site.Packet = evidence.Included, drawPacket(random, &shape, patientCount, percentRates)
+		}
+		inputs.Sites = append(inputs.Sites, site)
+	}
+	return inputs
+}
+
+func drawPacket(random *rand.Rand, shape *Shape, patientCount int, percentRates []int) evidence.Packet {
+	packet := evidence.Packet{
+		EvidenceVersion: 1 + random.Uint64N(200), PatientCount: int32(patientCount), NoiseVariance: shape.NoiseVariance,
+		Responders: make([]int32, len(percentRates)), NonResponders: make([]int32, len(percentRates)),
+	}
+	for index := range packet.ReleaseID {
+		packet.ReleaseID[index] = byte(random.Uint32())
+	}
+	siteShift, preferred := random.IntN(21)-10, random.IntN(2)
+	if shape.IsConfounded {
+		siteShift = 30 - 60*preferred
+	}
+	for range patientCount {
+		therapy := random.IntN(1 + random.IntN(len(percentRates)))
+		if shape.IsConfounded && random.IntN(4) > 0 {
+			therapy = preferred % len(percentRates)
+		}
+		if random.IntN(100) < percentRates[therapy]+siteShift {
+			packet.Responders[therapy]++
+		} else {
+			packet.NonResponders[therapy]++
+		}
+	}
+	// The difference of two coin flips has variance 1/2.
+	for range 2 * shape.NoiseVariance {
+		for therapy := range percentRates {
+			packet.Responders[therapy] += random.Int32N(2) - random.Int32N(2)
+			packet.NonResponders[therapy] += random.Int32N(2) - random.Int32N(2)
+		}
+	}
+	return packet
+}
+
+// DrawRecord returns the record with the given index in the sequence of seed.
+func DrawRecord(seed uint64, index int) *answer.Record {
+	random := rand.New(rand.NewPCG(seed, uint64(index)))
+	inputs := DrawInputs(random, DrawShape(random))
+	return answer.NewRecord(inputs, answer.Decide(inputs), choose(random, "complete", "stable", "deadline"))
+}
+
+// WriteDocuments writes NNNN.answer.json and NNNN.packets.json for count records to directory.
+func WriteDocuments(directory string, seed uint64, count int) error {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return err
+	}
+	for index := range count {
+		record := DrawRecord(seed, index)
+		for kind, document := range map[string][]byte{"answer": record.AnswerJSON(), "packets": record.PacketsJSON()} {
+			if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("%04d.%s.json", index, kind)), document, 0o600); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+// Package evaluation scores the decision and closing code against simulated ground truth and
+// against the answer from all sites. docs/evaluation.md describes the studies and their results.
+package evaluation
+
+import (
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+// The studies of an evaluation.
+const (
+	StudyCalibration = "calibration"
+	StudyClosing     = "closing"
+	StudyConfounding = "confounding"
+)
+
+// Studies lists every study.
+var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding}
+
+// Options selects the studies and their size. Equal options give equal reports.
+type Options struct {
+	Seed    uint64
+	Studies []string
+	// IsTuning selects the generator on which the constants were chosen, instead of the held-out ones.
+	IsTuning bool
+	// TrialCount is the number of trials per regime, and QueryCount of queries per scenario.
+	TrialCount, QueryCount int
+	// SiteCount and MaxCaseCount size the network of the closing study.
+	SiteCount, MaxCaseCount int
+	// Reference, if not nil, holds real data sets and their reference fits.
+	Reference fs.FS
+	// OnProgress, if not nil, receives the name of each step as it starts.
+	OnProgress func(step string)
+}
+
+const (
+	minSiteCount   = 10
+	maxCount       = 1_000_000
+	sitesPerRegion = 13
+	// Each drawn profile is simulated with this many independent sets of faults.
+	queriesPerDraw = 5
+	// targetRuleSiteCount sizes the two networks that compare answers with and without target genes.
+	targetRuleSiteCount = 40
+)
+
+func (o *Options) validate() error {
+	for _, study := range o.Studies {
+		if !slices.Contains(Studies, study) {
+			return fmt.Errorf("study %q is not one of %q", study, Studies)
+		}
+	}
+	if o.TrialCount < 1 || o.TrialCount > maxCount || o.QueryCount < queriesPerDraw || o.QueryCount > maxCount {
+		return fmt.Errorf("trial count %d must be 1 to %d, and query count %d must be %d to %d", o.TrialCount, maxCount, o.QueryCount, queriesPerDraw, maxCount)
+	}
+	if o.SiteCount < minSiteCount {
+		return fmt.Errorf("site count %d is below %d", o.SiteCount, minSiteCount)
+	}
+	return nil
+}
+
+// Run runs the studies of options.
+func Run(options Options) (*Report, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	m := newHeldOutModel()
+	if options.IsTuning {
+		m = newTuningModel()
+	}
+	report := &Report{}
+	if options.Reference != nil {
+		if err := runReference(options.Reference, report); err != nil {
+			return nil, fmt.Errorf("reference data: %w", err)
+		}
+	}
+	for _, study := range options.Studies {
+		if options.OnProgress != nil {
+			options.OnProgress(study)
+		}
+		var err error
+		switch study {
+		case StudyCalibration:
+			runCalibration(m, &options, report)
+		case StudyClosing:
+			err = runClosingStudy(m, &options, report)
+		case StudyConfounding:
+			err = runConfoundingStudy(m, &options, report)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s study: %w", study, err)
+		}
+	}
+	return report, nil
+}
+
+func (o *Options) newNetwork(siteCount int) (*synth.Network, error) {
+	return synth.NewNetwork(synth.Options{SiteCount: siteCount, RegionCount: max(1, siteCount/sitesPerRegion), Seed: o.Seed, MaxCaseCount: o.MaxCaseCount})
+}
+
+func runClosingStudy(m *model, options *Options, report *Report) error {
+	network, err := options.newNetwork(options.SiteCount)
+	if err != nil {
+		return err
+	}
+	var w *workload
+	if drawCount := options.QueryCount / queriesPerDraw; options.IsTuning {
+		w = newModelWorkload(m, network.Sites, options.Seed, drawCount)
+	} else if w, err = newCohortWorkload(network, profile.DefaultDefinition(), options.Seed, drawCount); err != nil {
+		return err
+	}
+	w.plantRareVariants(m, options.Seed, options.TrialCount)
+	runClosing(w, options, report)
+	runPlanted(w, options, report)
+	return nil
+}
+
+func runConfoundingStudy(m *model, options *Options, report *Report) error {
+	runSiteConfounding(m, options, report)
+	runCaseMix(options, report)
+	if options.IsTuning {
+		return nil
+	}
+	network, err := options.newNetwork(min(options.SiteCount, targetRuleSiteCount))
+	if err != nil {
+		return err
+	}
+	withRule, err := newCohortWorkload(network, profile.DefaultDefinition(), options.Seed, options.QueryCount/queriesPerDraw)
+	if err != nil {
+		return err
+	}
+	untargeted := &profile.Definition{Therapies: profile.DefaultTherapies(), Vocabulary: profile.BuiltinVocabulary()}
+	for index := range untargeted.Therapies {
+		untargeted.Therapies[index].TargetGenes = nil
+	}
+	withoutRule, err := newCohortWorkload(network, untargeted, options.Seed, options.QueryCount/queriesPerDraw)
+	if err != nil {
+		return err
+	}
+	runTargetGeneRule(withRule, withoutRule, report)
+	return nil
+}

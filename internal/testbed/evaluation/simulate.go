@@ -1,0 +1,152 @@
+package evaluation
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/gather"
+)
+
+// The simulated network has the delays and stalls of the peak load.
+const (
+	maxRegionRoundTrip = 80 * time.Millisecond
+	siteRoundTrip      = 20 * time.Millisecond
+	stallProbability   = 0.01
+	gatherDeadline     = 2 * time.Second
+	lateDelay          = time.Second
+)
+
+var timing = gather.NewTiming(maxRegionRoundTrip, siteRoundTrip, gatherDeadline)
+
+// fault is a site's condition during one query.
+type fault int
+
+const (
+	noFault  fault = iota
+	offline        // known to have no stream
+	paused         // connected but silent
+	refusing       // over budget
+	late           // replies after lateDelay
+)
+
+type arrival struct {
+	siteIndex int
+	at        time.Duration
+	reply     *evidence.Reply
+}
+
+// simulation is one query with the arrival time of each reply.
+type simulation struct {
+	workload *workload
+	query    *query
+	faults   []fault
+	arrivals []arrival
+}
+
+func newSimulation(w *workload, q *query, faults []fault, random *rand.Rand) *simulation {
+	s := &simulation{workload: w, query: q, faults: faults, arrivals: make([]arrival, 0, len(faults))}
+	for index, siteFault := range faults {
+		regionRoundTrip := time.Duration(xxhash.Sum64String(w.sites[index].Region) % uint64(maxRegionRoundTrip))
+		next := arrival{index, regionRoundTrip + siteRoundTrip, &q.replies[index]}
+		for repeatCount := 0; random.Float64() < stallProbability; repeatCount++ {
+			next.at += gather.GetRepeatDelay(siteRoundTrip, repeatCount)
+		}
+		switch {
+		case siteFault == offline || siteFault == paused:
+			continue
+		case siteFault == late:
+			next.at += lateDelay
+		case siteFault == refusing && next.reply.State == evidence.Included:
+			next.reply = &evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, CatalogBound: next.reply.CatalogBound}
+		}
+		s.arrivals = append(s.arrivals, next)
+	}
+	slices.SortFunc(s.arrivals, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+	return s
+}
+
+// closingRule returns the decision if the gather closes at elapsed, and nil otherwise.
+type closingRule struct {
+	name     string
+	tryClose func(g *gather.Gather, inputs *answer.Inputs, elapsed time.Duration) *answer.Decision
+	// usesCatalogs is false for a rule that takes every missing site to hold nothing.
+	usesCatalogs bool
+}
+
+var productRule = closingRule{"this method", func(g *gather.Gather, _ *answer.Inputs, elapsed time.Duration) *answer.Decision {
+	decision, _ := g.TryClose(timing, elapsed)
+	return decision
+}, true}
+
+var baselineRules = []closingRule{
+	{"wait for all sites", func(g *gather.Gather, _ *answer.Inputs, elapsed time.Duration) *answer.Decision {
+		if g.CountPending() > 0 && elapsed < timing.Deadline {
+			return nil
+		}
+		decision, _ := g.TryClose(timing, timing.Deadline)
+		return decision
+	}, true},
+	{"fixed cut-off", func(g *gather.Gather, inputs *answer.Inputs, elapsed time.Duration) *answer.Decision {
+		if g.CountPending() > 0 && elapsed < timing.Stable {
+			return nil
+		}
+		heard := *inputs
+		heard.Sites = slices.DeleteFunc(slices.Clone(inputs.Sites), func(site evidence.SiteResult) bool { return !isHeard(&site) })
+		return answer.Decide(&heard)
+	}, false},
+	{"site-count coverage", func(g *gather.Gather, _ *answer.Inputs, elapsed time.Duration) *answer.Decision {
+		decision, _ := g.TryClose(timing, elapsed)
+		return decision
+	}, false},
+}
+
+func isHeard(site *evidence.SiteResult) bool {
+	return site.State == evidence.Included || site.State == evidence.Abstained
+}
+
+// outcome is a closed gather.
+type outcome struct {
+	inputs   *answer.Inputs
+	decision *answer.Decision
+	closedAt time.Duration
+}
+
+// run drives a gather as an entry coordinator does: it tries to close at each of the timing's
+// times, and after each reply.
+func (s *simulation) run(rule *closingRule) outcome {
+	inputs := s.workload.newInputs(s.query)
+	g := gather.New(inputs, func(siteIndex int) int32 {
+		if !rule.usesCatalogs {
+			return 0
+		}
+		return s.query.replies[siteIndex].CatalogBound
+	})
+	for index, siteFault := range s.faults {
+		g.SetOffline(index, siteFault == offline)
+	}
+	arrivals, timers := s.arrivals, []time.Duration{timing.FirstRound, timing.Stable, timing.Deadline}
+	for {
+		elapsed := timers[0]
+		if len(arrivals) > 0 && arrivals[0].at <= elapsed {
+			elapsed = arrivals[0].at
+		} else {
+			timers = timers[1:]
+		}
+		for ; len(arrivals) > 0 && arrivals[0].at <= elapsed; arrivals = arrivals[1:] {
+			reply := *arrivals[0].reply
+			if reply.State == evidence.Refused && !rule.usesCatalogs {
+				reply.CatalogBound = 0
+			}
+			g.Merge(arrivals[0].siteIndex, &reply)
+		}
+		if decision := rule.tryClose(g, inputs, elapsed); decision != nil {
+			return outcome{inputs, decision, elapsed}
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package evaluation
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+// query is a profile with the reply that each site would give.
+type query struct {
+	profile profile.Profile
+	replies []evidence.Reply
+	// allSites is the decision with every site heard.
+	allSites *answer.Decision
+}
+
+// workload is a network and its traffic.
+type workload struct {
+	name      string
+	sites     []synth.Site
+	therapies []profile.Therapy
+	// traffic repeats a query as often as it is asked.
+	traffic []*query
+	// planted holds rare variants that only a few small sites have.
+	planted []*query
+}
+
+func (w *workload) newInputs(q *query) *answer.Inputs {
+	inputs := &answer.Inputs{Profile: q.profile, Therapies: w.therapies, Sites: make([]evidence.SiteResult, len(w.sites))}
+	for index, site := range w.sites {
+		inputs.Sites[index] = evidence.SiteResult{Name: site.Name, Region: site.Region, Reply: q.replies[index]}
+	}
+	return inputs
+}
+
+func (w *workload) decideWithAllSites(queries []*query) {
+	for index, decision := range mapInParallel(len(queries), func(index int) *answer.Decision { return answer.Decide(w.newInputs(queries[index])) }) {
+		queries[index].allSites = decision
+	}
+}
+
+// newCohortWorkload generates patients and traffic with package synth, and passes each site's cases
+// through the real import: matching, target-gene rule, floor, differencing guard and catalog.
+func newCohortWorkload(network *synth.Network, definition *profile.Definition, seed uint64, drawCount int) (*workload, error) {
+	w := &workload{name: "patient-level", sites: network.Sites, therapies: definition.Therapies}
+	var distinct []*query
+	queryByKey := map[string]*query{}
+	var err error
+	addQuery := func(p profile.Profile) *query {
+		canonical, normalizeErr := definition.NormalizeProfile(p, nil)
+		err = errors.Join(err, normalizeErr)
+		key := canonical.Key()
+		if queryByKey[key] == nil {
+			queryByKey[key] = &query{profile: canonical, replies: make([]evidence.Reply, len(w.sites))}
+			distinct = append(distinct, queryByKey[key])
+		}
+		return queryByKey[key]
+	}
+	traffic := synth.NewTraffic(seed)
+	for range drawCount {
+		w.traffic = append(w.traffic, addQuery(traffic.DrawQuery().Profile))
+	}
+	for _, planted := range network.Planted {
+		w.planted = append(w.planted, addQuery(planted.Profile))
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(mapInParallel(len(w.sites), func(index int) error {
+		version, err := buildVersion(&w.sites[index], definition)
+		if err != nil {
+			return fmt.Errorf("site %s: %w", w.sites[index].Name, err)
+		}
+		for _, q := range distinct {
+			reply := evidence.Reply{State: evidence.Abstained, CatalogBound: version.Catalog().Bound(q.profile)}
+			if packet, isReleased := version.Release(q.profile); isReleased {
+				reply.State, reply.Packet = evidence.Included, packet
+			}
+			q.replies[index] = reply
+		}
+		return nil
+	})...)
+	if err != nil {
+		return nil, err
+	}
+	w.decideWithAllSites(distinct)
+	return w, nil
+}
+
+func buildVersion(site *synth.Site, definition *profile.Definition) (*disclosure.Version, error) {
+	var courses []cohort.Course
+	for patient := range site.GeneratePatients(0) {
+		patientID, biomarkers := strconv.Itoa(patient.Number), slices.Clone(patient.Biomarkers)
+		for _, course := range patient.Courses {
+			courses = append(courses, cohort.Course{
+				PatientID: patientID, CancerType: patient.CancerType, Stage: patient.Stage, Line: course.Line,
+				Therapy: course.Therapy, Responded: course.Outcome == "CR" || course.Outcome == "PR", Biomarkers: biomarkers,
+			})
+		}
+	}
+	return disclosure.Build(disclosure.BuildInput{Number: 1, Courses: courses, Definition: definition, Key: make([]byte, 32)})
+}
+
+// newModelWorkload draws profiles from m, with 10 to 50,000 cases under their catalog key. Half of
+// them have a filter, such as a stage or a second biomarker, that the catalog does not see.
+func newModelWorkload(m *model, sites []synth.Site, seed uint64, drawCount int) *workload {
+	w := &workload{name: m.name, sites: sites, therapies: therapies}
+	sizes := make([]float64, len(sites))
+	for index, site := range sites {
+		sizes[index] = float64(site.CaseCount)
+	}
+	cumulativeSizes := accumulate(sizes)
+	w.traffic = mapInParallel(drawCount, func(index int) *query {
+		random := newRandom(seed, m.name, "traffic", index)
+		matchShare := min(1, drawLogUniform(0.03, 30, random))
+		keyCounts, caseCounts := make([]int, len(sites)), make([]int, len(sites))
+		for range int(drawLogUniform(10, 50_000, random)) {
+			site := drawIndex(cumulativeSizes, random)
+			keyCounts[site]++
+			if random.Float64() < matchShare {
+				caseCounts[site]++
+			}
+		}
+		q := m.drawQuery(&regime{tau: 0.3, therapyCount: 4 + random.IntN(9)}, caseCounts, random)
+		for site, keyCount := range keyCounts {
+			q.replies[site].CatalogBound = evidence.RoundUpToBound(keyCount)
+		}
+		return q
+	})
+	w.decideWithAllSites(w.traffic)
+	return w
+}
+
+// plantRareVariants adds count variants, each with 3 to 12 cases at 3 to 8 sites.
+func (w *workload) plantRareVariants(m *model, seed uint64, count int) {
+	planted := mapInParallel(count, func(index int) *query {
+		random := newRandom(seed, m.name, "planted", index)
+		caseCounts := make([]int, len(w.sites))
+		for _, site := range random.Perm(len(w.sites))[:3+random.IntN(6)] {
+			caseCounts[site] = 3 + random.IntN(10)
+		}
+		return m.drawQuery(&regime{tau: 0.3, therapyCount: 2 + random.IntN(3)}, caseCounts, random)
+	})
+	w.decideWithAllSites(planted)
+	w.planted = append(w.planted, planted...)
+}
+
+func (m *model) drawQuery(r *regime, caseCounts []int, random *rand.Rand) *query {
+	q := &query{profile: stratifiedProfile}
+	for _, site := range m.drawOutcomes(r, caseCounts, random).sites {
+		q.replies = append(q.replies, site.Reply)
+	}
+	return q
+}
