@@ -4,6 +4,7 @@
 package dependencies
 
 import (
+	_ "github.com/RoaringBitmap/roaring/v2"
 	_ "github.com/agnivade/levenshtein"
 	_ "github.com/anishathalye/porcupine"
 	_ "github.com/cespare/xxhash/v2"
@@ -19,7 +20,6 @@ import (
 	_ "github.com/klauspost/compress/zstd"
 	_ "github.com/pelletier/go-toml/v2"
 	_ "github.com/prometheus/client_golang/prometheus/promhttp"
-	_ "github.com/RoaringBitmap/roaring/v2"
 	_ "github.com/schollz/progressbar/v3"
 	_ "github.com/spf13/cobra"
 	_ "go.etcd.io/bbolt"

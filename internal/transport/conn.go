@@ -70,7 +70,9 @@ type Conn struct {
 	mutex      sync.Mutex
 	queue      []byte
 	queueLimit int
-	cause      error
+	// writeInterval is the shortest time between two writes.
+	writeInterval time.Duration
+	cause         error
 }
 
 func newConn(stream *tls.Conn, peer Identity, certificate *x509.Certificate) *Conn {
@@ -102,6 +104,14 @@ func (c *Conn) SetQueueLimit(byteCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queueLimit = byteCount
+}
+
+// SetWriteInterval makes the connection write at most once per interval. A frame on an
+// idle connection is still written at once; on a busy one, frames share a write.
+func (c *Conn) SetWriteInterval(interval time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.writeInterval = interval
 }
 
 // Send queues one message whose payload is the concatenation of parts, and never
@@ -185,6 +195,7 @@ func (c *Conn) writeFrames() {
 		}
 		c.mutex.Lock()
 		batch, c.queue = c.queue, batch[:0]
+		interval := c.writeInterval
 		c.mutex.Unlock()
 		if _, err := c.stream.Write(batch); err != nil {
 			c.Close(err)
@@ -193,6 +204,7 @@ func (c *Conn) writeFrames() {
 		if cap(batch) > maxRetainedBufferBytes {
 			batch = nil
 		}
+		time.Sleep(interval)
 	}
 }
 

@@ -67,7 +67,9 @@ func ParseAsk(payload []byte) (Ask, error) {
 }
 
 // AppendReplyPrefix appends the part of a KindReply payload that precedes the reply.
-func AppendReplyPrefix(buffer []byte, askID uint64) []byte { return binary.AppendUvarint(buffer, askID) }
+func AppendReplyPrefix(buffer []byte, askID uint64) []byte {
+	return binary.AppendUvarint(buffer, askID)
+}
 
 // SplitReply returns the ask id and the encoded reply of a KindReply payload.
 func SplitReply(payload []byte) (askID uint64, reply []byte, err error) {

@@ -21,11 +21,14 @@ const (
 	maxReplyBytes = 1024
 	// siteQueueLimit holds about the asks of one deadline at full capacity.
 	siteQueueLimit = 512 << 10
+	// siteWriteInterval bounds how often a busy stream wakes its site.
+	siteWriteInterval = 20 * time.Millisecond
 )
 
 // AcceptSite returns the handler of a connection from a site. Its store calls end when ctx is done.
 func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.Handler {
 	conn.SetQueueLimit(siteQueueLimit)
+	conn.SetWriteInterval(siteWriteInterval)
 	callSlots := make(chan struct{}, maxConcurrentSiteCalls)
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
