@@ -18,7 +18,7 @@ const answerTimeout = 3 * time.Second
 // FaultResult is one injected fault. Its times are on the recorder's clock.
 type FaultResult struct {
 	Fault
-	// The fault lasts from Start until Undone. Every node is ready at Ready, and the next fault begins at End.
+	// The fault lasts from Start until Undone. Every node is ready at Ready, and the cluster has settled at End.
 	Start, Undone, Ready, End time.Duration
 	// Report covers the steady queries that were scheduled from Start until End.
 	Report *load.Report

@@ -112,6 +112,8 @@ func (r *runner) injectFaults() (results []FaultResult) {
 			return nil
 		}
 		result.End = r.recorder.GetTime()
+		// Otherwise the next fault would be blamed for, or would excuse, a failure of this one.
+		r.recorder.WaitForInFlight()
 		for _, site := range r.affectedSites {
 			r.check.Downtimes = append(r.check.Downtimes, history.Outage{Site: site, Start: result.Start, End: result.End})
 		}

@@ -57,6 +57,8 @@ type Recorder struct {
 	mutex        sync.Mutex
 	requestCount int
 	operations   []*Operation
+	// inFlight counts the operations that began since the last WaitForInFlight.
+	inFlight *sync.WaitGroup
 }
 
 // NewRecorder starts the recorder's clock. options.Token must be a clinician's.
@@ -67,7 +69,7 @@ func NewRecorder(options client.Options, auditorToken string) (*Recorder, error)
 	}
 	options.Token = auditorToken
 	auditor, err := client.New(options)
-	return &Recorder{clinician: clinician, auditor: auditor, origin: time.Now()}, err
+	return &Recorder{clinician: clinician, auditor: auditor, origin: time.Now(), inFlight: &sync.WaitGroup{}}, err
 }
 
 // GetTime reads the recorder's clock.
@@ -80,6 +82,15 @@ func (r *Recorder) Record(ctx context.Context, operation *Operation) []byte {
 	defer r.mutex.Unlock()
 	r.operations = append(r.operations, operation)
 	return body
+}
+
+// WaitForInFlight returns when the operations that have begun have their results. Calls must not overlap.
+func (r *Recorder) WaitForInFlight() {
+	r.mutex.Lock()
+	earlier := r.inFlight
+	r.inFlight = &sync.WaitGroup{}
+	r.mutex.Unlock()
+	earlier.Wait()
 }
 
 // ListOperations returns the finished operations.
@@ -108,8 +119,10 @@ func (r *Recorder) CloseIdleConnections() {
 func (r *Recorder) send(ctx context.Context, operation *Operation) []byte {
 	r.mutex.Lock()
 	r.requestCount++
-	firstIndex := r.requestCount
+	firstIndex, inFlight := r.requestCount, r.inFlight
+	inFlight.Add(1)
 	r.mutex.Unlock()
+	defer inFlight.Done()
 
 	var response *client.Response
 	operation.Start = r.GetTime()

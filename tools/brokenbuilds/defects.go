@@ -1,0 +1,85 @@
+package main
+
+// patch replaces the only occurrence of original in the file at path.
+type patch struct{ path, original, replacement string }
+
+// defect is one deliberately broken build.
+type defect struct {
+	name string
+	// conditions make a rare situation frequent. A build with them alone must pass.
+	conditions []patch
+	bug        []patch
+	faults     string
+	// promise is the one that the checker must report as violated.
+	promise string
+}
+
+var defects = []defect{
+	{
+		name: "double-merge", faults: "kill-coordinator", promise: "counted_once",
+		// Every request to a relay is retried at once.
+		conditions: []patch{{
+			"internal/coordinator/entry/query.go",
+			"q.sendRequests(q.routes.requests, now)",
+			"q.sendRequests(q.routes.requests, now); q.sendRequests(q.routes.requests, now)",
+		}},
+		bug: []patch{{
+			"internal/gather/gather.go",
+			"if site.State == evidence.Missing || isPreferred(reply, &site.Reply) {",
+			`if site.State == evidence.Included && reply.State == evidence.Included {
+				site.Packet.PatientCount += reply.Packet.PatientCount
+				for therapy := range site.Packet.Responders {
+					site.Packet.Responders[therapy] += reply.Packet.Responders[therapy]
+					site.Packet.NonResponders[therapy] += reply.Packet.NonResponders[therapy]
+				}
+			} else if site.State == evidence.Missing || isPreferred(reply, &site.Reply) {`,
+		}},
+	},
+	{
+		name: "send-before-fsync", faults: "kill-all-sites,kill-all-sites", promise: "budget",
+		// Records stay in memory for the length of a slow fsync, so a kill loses them as a power loss would.
+		conditions: []patch{{
+			"internal/site/ledger/ledger.go",
+			"err := l.options.Journal.Append(records)",
+			"time.Sleep(100 * time.Millisecond); err := l.options.Journal.Append(records)",
+		}},
+		bug: []patch{{
+			"internal/site/ledger/ledger.go",
+			"l.pay(charge, cost)\n\t\treturn false",
+			"l.pay(charge, cost); l.uncommitted[charge.ID] = nil; l.pendingCount--; return true",
+		}},
+	},
+	{
+		name: "reply-before-save", faults: "kill-all-stores,kill-all-stores", promise: "saved",
+		bug: []patch{{
+			"internal/coordinator/entry/entry.go",
+			"saved, err := write.Commit(ctx, proposed)",
+			`ctx, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
+			defer cancel()
+			saved, err := write.Commit(ctx, proposed)
+			if ctx.Err() != nil { return record, nil }`,
+		}},
+	},
+	{
+		name: "vote-from-empty-disk", faults: "wipe-store-in-cold-start", promise: "saved",
+		// A store node trusts its disk and skips recovery.
+		bug: []patch{{
+			"internal/store/raftstore/consensus.go",
+			"n.view.Store(&view{recoveryErr: errAwaitingPeers, replaced: make(chan struct{})})",
+			"c.recovery = recovery{hasFloor: true, isComplete: true}; n.view.Store(&view{replaced: make(chan struct{})})",
+		}, {
+			"internal/store/paxosstore/acceptor/recovery.go",
+			"case progress.recoveredCount >= protocol.GetQuorumSize(len(r.peers)):",
+			"case len(r.peers)-len(progress.silentPeers) >= protocol.GetQuorumSize(len(r.peers)):",
+		}},
+	},
+	{
+		name: "forgotten-block", faults: "restore-site", promise: "budget",
+		// A starting site trusts its journal instead of forfeiting its reservation.
+		bug: []patch{{
+			"internal/site/ledger/reservation.go",
+			"reserved := max(l.stored.Reserved, l.history.spent)",
+			"reserved := l.history.spent",
+		}},
+	},
+}
