@@ -124,9 +124,10 @@ func lockImports(ctx context.Context, cfg *config.Site) (*flock.Flock, error) {
 
 // newBuildInput returns the input, without courses, of the version that follows head.
 func (v *versionStore) newBuildInput(head *versionHead, previous *disclosure.Version, current *settings) disclosure.BuildInput {
+	rules := current.computeRules(v.cfg)
 	input := disclosure.BuildInput{
 		Previous: previous, Definition: v.definition, Key: v.secret, Withdrawn: current.Withdrawn,
-		Policy: disclosure.Policy{Floor: current.computeRules(v.cfg).Floor},
+		Policy: disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance},
 	}
 	for _, name := range head.Lineage {
 		input.Number = max(input.Number, name.Number)

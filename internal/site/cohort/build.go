@@ -2,11 +2,7 @@ package cohort
 
 import (
 	"cmp"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"hash"
 	"math"
 	"slices"
 	"strings"
@@ -15,48 +11,6 @@ import (
 
 	"tolvera.example/oncopool/internal/profile"
 )
-
-// Hasher computes the keyed hashes of patient ids and courses. It is not safe
-// for concurrent use.
-type Hasher struct {
-	mac    hash.Hash
-	buffer []byte
-}
-
-// NewHasher returns a Hasher under the site's secret key.
-func NewHasher(key []byte) *Hasher { return &Hasher{mac: hmac.New(sha256.New, key)} }
-
-// GetPseudonym returns the keyed hash that stands for patientID in a Table.
-func (h *Hasher) GetPseudonym(patientID string) uint64 {
-	h.buffer = append(append(h.buffer[:0], "patient:"...), patientID...)
-	return h.hashBuffer()
-}
-
-// getFingerprint hashes a course. It does not depend on the order of biomarkers.
-func (h *Hasher) getFingerprint(pseudonym uint64, attributes Attributes, cancerType string, biomarkerHash uint64) uint64 {
-	h.buffer = append(h.buffer[:0], "course:"...)
-	h.buffer = binary.LittleEndian.AppendUint64(h.buffer, pseudonym)
-	h.buffer = binary.LittleEndian.AppendUint64(h.buffer, biomarkerHash)
-	h.buffer = binary.LittleEndian.AppendUint16(h.buffer, uint16(attributes))
-	h.buffer = append(h.buffer, cancerType...)
-	return h.hashBuffer()
-}
-
-func (h *Hasher) hashBuffer() uint64 {
-	h.mac.Reset()
-	h.mac.Write(h.buffer)
-	h.buffer = h.mac.Sum(h.buffer[:0])
-	return binary.LittleEndian.Uint64(h.buffer)
-}
-
-// Changes counts how the patients of a table differ from the previous table's.
-type Changes struct {
-	Added     int `json:"added"`
-	Extended  int `json:"extended"`  // every earlier course is unchanged, and there are new ones
-	Corrected int `json:"corrected"` // an earlier course changed or is gone
-	Removed   int `json:"removed"`
-	Unchanged int `json:"unchanged"`
-}
 
 // biomarkerInfo caches what one distinct biomarker contributes to a row.
 type biomarkerInfo struct {
@@ -84,7 +38,7 @@ func Build(courses []Course, definition *profile.Definition, key []byte, previou
 		return nil, Changes{}, fmt.Errorf("course count %d exceeds the limit of %d", len(courses), MaxCourseCount)
 	}
 	b := &builder{
-		table:       &Table{CancerTypes: []string{""}, Lineages: [][]uint16{{0}}, RowCriteriaOffsets: []uint32{0}},
+		table:       &Table{CancerTypes: []string{""}, Lineages: [][]uint16{{0}}},
 		vocabulary:  definition.Vocabulary,
 		hasher:      NewHasher(key),
 		therapies:   map[string]int{},
@@ -110,6 +64,9 @@ func Build(courses []Course, definition *profile.Definition, key []byte, previou
 	}
 	b.sortRows()
 	b.dropRareCriteria()
+	if pairCount := b.table.countPairs(); pairCount > MaxPairCount {
+		return nil, Changes{}, fmt.Errorf("the courses have %d pairs of biomarker criteria, above the limit of %d: restrict the export to a gene panel", pairCount, MaxPairCount)
+	}
 	return b.table, inheritGenerations(b.table.Rows, previousRows), nil
 }
 
@@ -169,6 +126,11 @@ func (b *builder) assignPatients(courses []Course) []uint32 {
 
 func (b *builder) appendCourses(courses []Course) error {
 	patients := b.assignPatients(courses)
+	biomarkerCount := 0
+	for index := range courses {
+		biomarkerCount += len(courses[index].Biomarkers)
+	}
+	b.table.reserveRows(len(courses), 3*biomarkerCount) // a variant, its class and its gene
 	var criteria []uint32
 	var biomarkerHashes []uint64
 	for index, course := range courses {
@@ -280,8 +242,7 @@ func (b *builder) sortRows() {
 	}
 	slices.Sort(keys)
 	t := b.table
-	t.Rows, t.RowCancerTypes = make([]Row, 0, len(keys)), make([]uint16, 0, len(keys))
-	t.RowCriteria, t.RowCriteriaOffsets = make([]uint32, 0, len(unsorted.RowCriteria)), make([]uint32, 1, len(keys)+1)
+	t.reserveRows(len(keys), len(unsorted.RowCriteria))
 	for _, key := range keys {
 		index := uint32(key % (1 << rowIndexBitCount))
 		t.appendRow(unsorted.Rows[index], unsorted.RowCancerTypes[index], unsorted.getRowCriteria(index))
@@ -324,7 +285,7 @@ func (b *builder) dropRareCriteria() {
 	}
 	t.CriterionNames = names.String()
 
-	var rowCriteria []uint32
+	rowCriteria := make([]uint32, 0, len(t.RowCriteria))
 	offsets := make([]uint32, 1, len(t.Rows)+1)
 	for index := range t.Rows {
 		for _, criterion := range t.getRowCriteria(uint32(index)) {

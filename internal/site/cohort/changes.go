@@ -1,8 +1,17 @@
 package cohort
 
-// SplitPatient splits rows, which are sorted by patient and not empty, after the
+// Changes counts how the patients of a table differ from the previous table's.
+type Changes struct {
+	Added     int `json:"added"`
+	Extended  int `json:"extended"`  // every earlier course is unchanged, and there are new ones
+	Corrected int `json:"corrected"` // an earlier course changed or is gone
+	Removed   int `json:"removed"`
+	Unchanged int `json:"unchanged"`
+}
+
+// splitPatient splits rows, which are sorted by patient and not empty, after the
 // rows of their first patient.
-func SplitPatient(rows []Row) (first, rest []Row) {
+func splitPatient(rows []Row) (first, rest []Row) {
 	end := 1
 	for end < len(rows) && rows[end].Patient == rows[0].Patient {
 		end++
@@ -18,14 +27,14 @@ func inheritGenerations(rows, previousRows []Row) Changes {
 		var current, previous []Row
 		switch {
 		case len(previousRows) == 0 || (len(rows) > 0 && rows[0].Patient < previousRows[0].Patient):
-			_, rows = SplitPatient(rows)
+			_, rows = splitPatient(rows)
 			changes.Added++
 		case len(rows) == 0 || previousRows[0].Patient < rows[0].Patient:
-			_, previousRows = SplitPatient(previousRows)
+			_, previousRows = splitPatient(previousRows)
 			changes.Removed++
 		default:
-			current, rows = SplitPatient(rows)
-			previous, previousRows = SplitPatient(previousRows)
+			current, rows = splitPatient(rows)
+			previous, previousRows = splitPatient(previousRows)
 			switch {
 			case !inheritPatientGenerations(current, previous):
 				changes.Corrected++

@@ -20,6 +20,8 @@ type postingList struct {
 	start, end   uint32
 	patientCount uint32
 	cancerType   uint16
+	// ownerType is the first cancer type with the same postings.
+	ownerType uint16
 }
 
 // Index finds the courses that a profile counts. It is immutable and safe for
@@ -99,9 +101,9 @@ func (x *Index) appendLists(rowIndexes []uint32, groups []postingGroup) {
 			// An ancestor often has the same rows as a descendant, and shares its postings.
 			siblings := x.lists[firstList:]
 			twin := slices.IndexFunc(siblings, func(list postingList) bool { return slices.Equal(x.getPostings(list), group.postings) })
-			list := postingList{uint32(len(x.postings)), uint32(len(x.postings) + len(group.postings)), group.patientCount, cancerType}
+			list := postingList{uint32(len(x.postings)), uint32(len(x.postings) + len(group.postings)), group.patientCount, cancerType, cancerType}
 			if twin >= 0 {
-				list.start, list.end = siblings[twin].start, siblings[twin].end
+				list.start, list.end, list.ownerType = siblings[twin].start, siblings[twin].end, siblings[twin].ownerType
 			} else {
 				x.postings = append(x.postings, group.postings...)
 			}
@@ -130,15 +132,16 @@ func (x *Index) getLists(criterion uint32) []postingList {
 
 func (x *Index) getPostings(list postingList) []posting { return x.postings[list.start:list.end] }
 
-func (x *Index) findPostings(cancerType uint16, criterion uint32) []posting {
+// findList returns an empty list if fewer than MinPatientCount patients match.
+func (x *Index) findList(cancerType uint16, criterion uint32) postingList {
 	lists := x.getLists(criterion)
 	position, isFound := slices.BinarySearchFunc(lists, cancerType, func(list postingList, cancerType uint16) int {
 		return int(list.cancerType) - int(cancerType)
 	})
 	if !isFound {
-		return nil
+		return postingList{}
 	}
-	return x.getPostings(lists[position])
+	return lists[position]
 }
 
 // Holding is the number of patients of a cancer type that meet a criterion.

@@ -1,7 +1,10 @@
 package cohort
 
 import (
+	"encoding/binary"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tolvera.example/oncopool/internal/profile"
 )
@@ -10,7 +13,15 @@ import (
 type Query struct {
 	cancerType uint16
 	stratum    uint16
-	criteria   [2]uint32 // descending, so a single criterion comes first
+	criteria   [2]uint32 // the rarer one first
+}
+
+// GetHash returns a uniform hash of the query that is stable for its Table.
+func (q Query) GetHash() uint64 {
+	var encoded [12]byte
+	binary.LittleEndian.PutUint32(encoded[:], uint32(q.cancerType)<<16|uint32(q.stratum))
+	binary.LittleEndian.PutUint64(encoded[4:], uint64(q.criteria[0])<<32|uint64(q.criteria[1]))
+	return xxhash.Sum64(encoded[:])
 }
 
 // Resolve converts a canonical profile to a Query. It returns false if the
@@ -22,17 +33,21 @@ func (x *Index) Resolve(p profile.Profile) (Query, bool) {
 	if !isKnown || stage < 0 || p.Line < 0 || p.Line > lineMask || len(p.Biomarkers) > len(query.criteria) {
 		return Query{}, false
 	}
-	query.cancerType, query.stratum = cancerType, uint16(stage<<stageShift|p.Line)
+	query.stratum = uint16(stage<<stageShift | p.Line)
 	for index, biomarker := range p.Biomarkers {
 		if query.criteria[index] = x.criterionOf[hashCriterion(biomarker)]; query.criteria[index] == 0 {
 			return Query{}, false
 		}
 	}
-	query.criteria = [2]uint32{max(query.criteria[0], query.criteria[1]), min(query.criteria[0], query.criteria[1])}
-	if query.criteria[0] == query.criteria[1] {
+	if first, second := query.criteria[0], query.criteria[1]; second == first {
 		query.criteria[1] = 0
+	} else if second != 0 && second < first {
+		query.criteria = [2]uint32{second, first}
 	}
-	return query, query.cancerType != 0 || query.criteria[0] != 0
+	// Cancer types with the same rows resolve to one query, as in ListMatches.
+	list := x.findList(cancerType, query.criteria[0])
+	query.cancerType = list.ownerType
+	return query, list.patientCount > 0 && (cancerType != 0 || query.criteria[0] != 0)
 }
 
 // Match appends to rows the courses that query counts, sorted by patient: for
@@ -40,10 +55,10 @@ func (x *Index) Resolve(p profile.Profile) (Query, bool) {
 // target-gene rule. It may append nothing if they are of fewer than
 // MinPatientCount patients.
 func (x *Index) Match(rows []Row, query Query) []Row {
-	postings := x.findPostings(query.cancerType, query.criteria[0])
+	postings := x.getPostings(x.findList(query.cancerType, query.criteria[0]))
 	var others []posting
 	if query.criteria[1] != 0 {
-		if others = x.findPostings(query.cancerType, query.criteria[1]); len(others) < len(postings) {
+		if others = x.getPostings(x.findList(query.cancerType, query.criteria[1])); len(others) < len(postings) {
 			postings, others = others, postings
 		}
 	}

@@ -14,6 +14,10 @@ const (
 	MaxCourseCount = 20_000_000
 	// MaxBiomarkerCount is the largest supported biomarker list of one course.
 	MaxBiomarkerCount = 2000
+	// MaxPairCount limits the sum, over the courses, of the pairs of releasable
+	// criteria that a course meets. Each pair is a profile that the differencing
+	// guard must rule on, so its time and memory are proportional to this sum.
+	MaxPairCount = 200_000_000
 )
 
 // Course is one row of a case file, in canonical form.
@@ -51,6 +55,9 @@ func (a Attributes) GetTherapy() int { return int(a>>stratumBitCount) % therapyI
 
 // IsResponder reports whether the best response was CR or PR.
 func (a Attributes) IsResponder() bool { return a&respondedBit != 0 }
+
+// GetResultCode identifies the therapy, line and outcome. It is below 2^16.
+func (a Attributes) GetResultCode() uint64 { return uint64(a &^ (stageMask | targetAlteredBit)) }
 
 // getStratum returns the stage and line bits.
 func (a Attributes) getStratum() uint32 { return uint32(a) % stratumCount }
@@ -124,13 +131,28 @@ func (t *Table) RemovePatients(isRemoved func(pseudonym uint64) bool) (*Table, e
 	if next.Generation, err = getNextGeneration(t); err != nil {
 		return nil, err
 	}
-	next.Rows, next.RowCancerTypes, next.RowCriteria, next.RowCriteriaOffsets = nil, nil, nil, []uint32{0}
+	next.reserveRows(len(t.Rows), len(t.RowCriteria))
 	for index, row := range t.Rows {
 		if !isRemoved(t.Pseudonyms[row.Patient]) {
 			next.appendRow(row, t.RowCancerTypes[index], t.getRowCriteria(uint32(index)))
 		}
 	}
 	return &next, nil
+}
+
+func (t *Table) countPairs() int {
+	pairCount := 0
+	for index := range uint32(len(t.Rows)) {
+		criterionCount := len(t.getRowCriteria(index))
+		pairCount += criterionCount * (criterionCount - 1) / 2
+	}
+	return pairCount
+}
+
+// reserveRows replaces the rows with empty slices of the given capacities.
+func (t *Table) reserveRows(rowCount, criterionCount int) {
+	t.Rows, t.RowCancerTypes = make([]Row, 0, rowCount), make([]uint16, 0, rowCount)
+	t.RowCriteria, t.RowCriteriaOffsets = make([]uint32, 0, criterionCount), make([]uint32, 1, rowCount+1)
 }
 
 func (t *Table) appendRow(row Row, cancerType uint16, criteria []uint32) {

@@ -60,7 +60,10 @@ func (m *Membership) matchProfile(p profile.Profile) (matched, released []cohort
 		return nil, nil
 	}
 	matched = m.version.index.Match(nil, query)
-	released, _ = m.version.selectReleasedRows(slices.Clone(matched))
+	released, generation := m.version.selectReleasedRows(slices.Clone(matched))
+	if _, isReleased := m.version.newPacket(m.version.newTally(released, generation)); !isReleased {
+		return matched, nil
+	}
 	return matched, released
 }
 

@@ -8,12 +8,16 @@ import (
 	"fmt"
 	"slices"
 
+	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // DefaultFloor is the default and the lowest value of Policy.Floor.
 const DefaultFloor = cohort.MinPatientCount
+
+// broadCourseCount is the number of matched courses from which a profile's tally is precomputed.
+const broadCourseCount = 32
 
 // minKeyLength is the shortest accepted secret key, in bytes.
 const minKeyLength = 16
@@ -22,6 +26,12 @@ const minKeyLength = 16
 type Policy struct {
 	// Floor is the fewest patients in a packet. 0 means DefaultFloor.
 	Floor int
+	// NoiseVariance is the variance of the keyed integer noise added to each count.
+	// The default of 0 gives exact counts: a variance of 1 makes a single packet much
+	// less informative about one patient, but costs most answers that rest on a few
+	// small sites. Set it where exact small counts may not leave the hospital.
+	// journal/noise.md has the figures.
+	NoiseVariance int32
 }
 
 // BuildInput is the argument of Build and Rebuild.
@@ -99,6 +109,8 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		return nil, errors.New("evidence version number must be at least 1")
 	case input.Policy.Floor < DefaultFloor:
 		return nil, fmt.Errorf("floor %d is below the minimum of %d", input.Policy.Floor, DefaultFloor)
+	case input.Policy.NoiseVariance < 0 || input.Policy.NoiseVariance > evidence.MaxNoiseVariance:
+		return nil, fmt.Errorf("noise variance %d is outside 0 to %d", input.Policy.NoiseVariance, evidence.MaxNoiseVariance)
 	case len(input.Key) < minKeyLength:
 		return nil, fmt.Errorf("site key has %d bytes, expected at least %d", len(input.Key), minKeyLength)
 	}
@@ -116,6 +128,9 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 			return nil, fmt.Errorf("evidence version %d does not exceed the previous version %d", input.Number, previous.Number())
 		}
 		stored.Numbers = slices.Clone(previous.stored.Numbers)
+		if stored.NoiseGeneration = previous.stored.NoiseGeneration; previous.Policy().NoiseVariance != input.Policy.NoiseVariance {
+			stored.NoiseGeneration = uint16(len(stored.Numbers))
+		}
 		stored.Withdrawn = append(stored.Withdrawn, previous.stored.Withdrawn...)
 	}
 	stored.Numbers = append(stored.Numbers, input.Number)
@@ -124,14 +139,40 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 	return stored, nil
 }
 
+// finishVersion passes every profile through the differencing guard, and
+// precomputes the tallies of the broad ones.
 func finishVersion(stored *storedVersion, input BuildInput) (*Version, error) {
-	return newVersion(stored, input.Key)
+	version, err := newVersion(stored, input.Key)
+	if err != nil {
+		return nil, err
+	}
+	g, err := newGuard(stored, input.Previous)
+	if err != nil {
+		return nil, err
+	}
+	var tallies recordBuilder
+	var released []cohort.Row
+	var record []byte
+	for query, matched := range version.index.ListMatches() {
+		r := g.ruleOn(matched)
+		if len(matched) >= broadCourseCount {
+			released = r.appendReleased(released[:0], matched)
+			t := version.newTally(released, r.generation)
+			record = t.appendRecord(record[:0])
+			tallies.addRecord(query.GetHash(), record)
+		}
+	}
+	stored.Exceptions, stored.Tallies = g.exceptions.buildTable(), tallies.buildTable()
+	retired := g.history.listRetired()
+	version.loadRetired = func() ([]sketch, error) { return retired, nil }
+	return version, nil
 }
 
 // Purposes of the keys derived from the site's secret.
 const (
 	keyDigestPurpose = "key digest"
 	releaseIDPurpose = "release id"
+	noisePurpose     = "noise"
 )
 
 func deriveKey(key []byte, purpose string) []byte {

@@ -7,6 +7,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,8 +18,12 @@ import (
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
-// An evidence file is fileHeader, a gob of storedVersion, and the SHA-256 of both.
-const fileHeader = "oncopool evidence 1\n"
+// An evidence file is fileHeader, a gob stream, and the SHA-256 of both. The stream
+// holds a storedVersion and then the retired sketches in batches, the last one empty.
+const (
+	fileHeader       = "oncopool evidence 2\n"
+	retiredBatchSize = 1 << 16
+)
 
 var (
 	// ErrCorrupt means that an evidence file is damaged or in another format.
@@ -41,6 +46,13 @@ type storedVersion struct {
 	// Withdrawn holds sorted pseudonyms.
 	Withdrawn []uint64
 	Table     *cohort.Table
+	// NoiseGeneration is the generation that last changed Policy.NoiseVariance.
+	NoiseGeneration uint16
+	// Exceptions maps the hashCourses of a matched set to its ruling, unless that is
+	// the default. Profiles that match the same courses share a record.
+	Exceptions recordTable
+	// Tallies maps the hash of each broad query to its tally.
+	Tallies recordTable
 }
 
 func (s *storedVersion) isWithdrawn(pseudonym uint64) bool {
@@ -65,14 +77,16 @@ func (s *storedVersion) checkDefinition(definition *profile.Definition) error {
 // WriteFile stores the version at path. The file is replaced atomically, and both
 // it and its directory entry are durable when WriteFile returns nil.
 func (v *Version) WriteFile(path string) error {
-	content := bytes.NewBufferString(fileHeader)
-	if err := gob.NewEncoder(content).Encode(v.stored); err != nil {
-		return fmt.Errorf("encode evidence version %d: %w", v.Number(), err)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
 	}
-	checksum := sha256.Sum256(content.Bytes())
-	content.Write(checksum[:])
-	if err := renameio.WriteFile(path, content.Bytes(), 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after a failure.
+	if err := v.encode(file); err != nil {
 		return fmt.Errorf("write evidence version %d: %w", v.Number(), err)
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
 	}
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
@@ -81,15 +95,36 @@ func (v *Version) WriteFile(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
+func (v *Version) encode(output io.Writer) error {
+	retired, err := v.loadRetired()
+	if err != nil {
+		return err
+	}
+	checksum := sha256.New()
+	body := io.MultiWriter(output, checksum)
+	if _, err := io.WriteString(body, fileHeader); err != nil {
+		return err
+	}
+	encoder := gob.NewEncoder(body)
+	if err := encoder.Encode(v.stored); err != nil {
+		return err
+	}
+	for _, batch := range append(slices.Collect(slices.Chunk(retired, retiredBatchSize)), []sketch{}) {
+		if err := encoder.Encode(batch); err != nil {
+			return err
+		}
+	}
+	_, err = output.Write(checksum.Sum(nil))
+	return err
+}
+
 // Open loads the version at path. A nil definition skips the comparison with the
 // definition of the import; use that only to obtain BuildInput.Previous or to
-// audit an old version.
+// audit an old version. The file must stay unchanged while the result is used as
+// BuildInput.Previous or written elsewhere.
 func Open(path string, definition *profile.Definition, key []byte) (*Version, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	stored, err := decodeFile(content)
+	stored := &storedVersion{}
+	checksum, err := readFile(path, func(decoder *gob.Decoder) error { return decoder.Decode(stored) })
 	if err == nil {
 		err = stored.checkKey(key)
 	}
@@ -99,20 +134,65 @@ func Open(path string, definition *profile.Definition, key []byte) (*Version, er
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return newVersion(stored, key)
+	version, err := newVersion(stored, key)
+	if err != nil {
+		return nil, err
+	}
+	version.loadRetired = func() ([]sketch, error) { return readRetired(path, checksum) }
+	return version, nil
 }
 
-func decodeFile(content []byte) (*storedVersion, error) {
-	if len(content) < len(fileHeader)+sha256.Size || !bytes.HasPrefix(content, []byte(fileHeader)) {
+func readRetired(path string, expectedChecksum []byte) ([]sketch, error) {
+	var retired []sketch
+	checksum, err := readFile(path, func(decoder *gob.Decoder) error {
+		err := decoder.Decode(&storedVersion{})
+		for err == nil {
+			var batch []sketch
+			if err = decoder.Decode(&batch); len(batch) == 0 {
+				break
+			}
+			retired = append(retired, batch...)
+		}
+		return err
+	})
+	if err == nil && !bytes.Equal(checksum, expectedChecksum) {
+		err = fmt.Errorf("%w: it changed after it was opened", ErrCorrupt)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the differencing guard's history from %s: %w", path, err)
+	}
+	return retired, nil
+}
+
+// readFile verifies the header and checksum of an evidence file, passes its gob
+// stream to decode, and returns the checksum.
+func readFile(path string, decode func(*gob.Decoder) error) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	bodySize := info.Size() - sha256.Size
+	header := make([]byte, len(fileHeader))
+	if _, err := file.ReadAt(header, 0); err != nil || string(header) != fileHeader || bodySize < int64(len(header)) {
 		return nil, fmt.Errorf("%w: expected the header %q and a checksum", ErrCorrupt, fileHeader)
 	}
-	body, checksum := content[:len(content)-sha256.Size], content[len(content)-sha256.Size:]
-	if sha256.Sum256(body) != [sha256.Size]byte(checksum) {
+	actual, expected := sha256.New(), make([]byte, sha256.Size)
+	if _, err := io.CopyN(actual, file, bodySize); err != nil {
+		return nil, err
+	}
+	if _, err := io.ReadFull(file, expected); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(actual.Sum(nil), expected) {
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
 	}
-	stored := &storedVersion{}
-	if err := gob.NewDecoder(bytes.NewReader(body[len(fileHeader):])).Decode(stored); err != nil {
+	if err := decode(gob.NewDecoder(io.NewSectionReader(file, int64(len(header)), bodySize-int64(len(header))))); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return stored, nil
+	return expected, nil
 }

@@ -19,16 +19,7 @@ var (
 	testKey        = []byte("0123456789abcdef0123456789abcdef")
 )
 
-func matchesProfile(course cohort.Course, p profile.Profile) bool {
-	if p.CancerType != "" && !slices.Contains(testDefinition.Vocabulary.Lineage(course.CancerType), p.CancerType) ||
-		p.Stage != "" && p.Stage != course.Stage || p.Line != 0 && p.Line != course.Line {
-		return false
-	}
-	for _, criterion := range p.Biomarkers {
-		if !slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool { return b.Matches(criterion) }) {
-			return false
-		}
-	}
+func passesTargetRule(course *cohort.Course, p profile.Profile) bool {
 	targetGenes := testDefinition.Therapies[findTherapy(course.Therapy)].TargetGenes
 	isTarget := func(b profile.Biomarker) bool { return slices.Contains(targetGenes, b.Gene) }
 	return slices.ContainsFunc(p.Biomarkers, isTarget) ||
@@ -40,12 +31,12 @@ func findTherapy(name string) int {
 }
 
 // selectCounted returns, per patient, the indexes of the courses that p counts.
-// Only the courses at the candidate indexes are considered.
+// candidates holds the indexes of the courses that meet the criteria of p.
 func selectCounted(courses []cohort.Course, candidates []int, p profile.Profile) map[string][]int {
 	counted := map[string][]int{}
 	for _, index := range candidates {
-		course := courses[index]
-		if !matchesProfile(course, p) {
+		course := &courses[index]
+		if !passesTargetRule(course, p) {
 			continue
 		}
 		indexes := counted[course.PatientID]

@@ -11,7 +11,7 @@ import (
 
 const tcgaDirectory = "../../../../shared/data/tcga"
 
-func TestTCGACounts(t *testing.T) {
+func TestTCGACountsWithoutTheGuard(t *testing.T) {
 	file, err := os.Open(filepath.Join(tcgaDirectory, "therapies.txt"))
 	if err != nil {
 		t.Skipf("the TCGA case files are absent: %v", err)
@@ -33,7 +33,7 @@ func TestTCGACounts(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		versions = append(versions, version)
+		versions = append(versions, removeGuard(version))
 	}
 	type counts struct{ responders, treated int32 }
 	for _, test := range []struct {

@@ -20,8 +20,12 @@ type Version struct {
 	index         *cohort.Index
 	key           []byte
 	releaseCipher cipher.Block
+	noise         *noiseSource // nil for exact counts
 	patientCount  int
 	catalog       evidence.Catalog
+	// loadRetired returns the releases that only earlier versions use. Serving does
+	// not need them, so an opened Version leaves them in its file.
+	loadRetired func() ([]sketch, error)
 }
 
 func newVersion(stored *storedVersion, key []byte) (*Version, error) {
@@ -35,6 +39,11 @@ func newVersion(stored *storedVersion, key []byte) (*Version, error) {
 		key:           slices.Clone(key),
 		releaseCipher: releaseCipher,
 		patientCount:  stored.Table.CountPatients(),
+	}
+	if variance := stored.Policy.NoiseVariance; variance > 0 {
+		if v.noise, err = newNoiseSource(deriveKey(key, noisePurpose), variance); err != nil {
+			return nil, err
+		}
 	}
 	v.catalog = evidence.BuildCatalog(v.ListCatalog())
 	return v, nil
@@ -74,11 +83,14 @@ var rowBuffers = sync.Pool{New: func() any { return new([]cohort.Row) }}
 
 // Release returns the packet for a canonical profile, or false if the site
 // abstains. The same set of courses always gives the same packet, under the
-// evidence version that first released it.
+// evidence version that first released it with the current noise variance.
 func (v *Version) Release(p profile.Profile) (evidence.Packet, bool) {
 	query, isMatchable := v.index.Resolve(p)
 	if !isMatchable {
 		return evidence.Packet{}, false
+	}
+	if record, isBroad := v.stored.Tallies.findRecord(query.GetHash()); isBroad {
+		return v.newPacket(parseTally(record, v.countTherapies()))
 	}
 	buffer := rowBuffers.Get().(*[]cohort.Row)
 	defer rowBuffers.Put(buffer)
@@ -87,45 +99,54 @@ func (v *Version) Release(p profile.Profile) (evidence.Packet, bool) {
 	if len(rows) == 0 {
 		return evidence.Packet{}, false
 	}
-	return v.newPacket(rows, generation), true
+	return v.newPacket(v.newTally(rows, generation))
 }
 
+func (v *Version) countTherapies() int { return len(v.stored.Table.TargetGenes) }
+
 // selectReleasedRows returns the part of the matched rows that the site releases,
-// none if it abstains, and the generation that first released it.
+// none if it abstains, and the generation that first released it. It overwrites matched.
 func (v *Version) selectReleasedRows(matched []cohort.Row) ([]cohort.Row, uint16) {
 	if cohort.CountPatients(matched) < v.stored.Policy.Floor {
 		return nil, 0
 	}
-	var generation uint16
-	for _, row := range matched {
-		generation = max(generation, row.Generation)
+	record, isException := v.stored.Exceptions.findRecord(hashCourses(matched))
+	if !isException {
+		return matched, getDefaultRuling(matched).generation
 	}
-	return matched, generation
+	r := parseRuling(record)
+	return r.appendReleased(matched[:0], matched), r.generation
 }
 
-func (v *Version) newPacket(rows []cohort.Row, generation uint16) evidence.Packet {
-	therapyCount := len(v.stored.Table.TargetGenes)
-	counts := make([]int32, 2*therapyCount)
-	packet := evidence.Packet{
-		EvidenceVersion: v.stored.Numbers[generation],
-		PatientCount:    int32(cohort.CountPatients(rows)),
-		Responders:      counts[:therapyCount:therapyCount],
-		NonResponders:   counts[therapyCount:],
+// newPacket returns the packet of t, or false if its patient count, before or after
+// noise, is below the floor. The packet takes over t.counts.
+func (v *Version) newPacket(t tally) (evidence.Packet, bool) {
+	floor := v.stored.Policy.Floor
+	if int(t.patientCount) < floor {
+		return evidence.Packet{}, false
 	}
-	var courseHash uint64
-	for _, row := range rows {
-		courseHash += row.GetHash()
-		if row.Attributes.IsResponder() {
-			packet.Responders[row.Attributes.GetTherapy()]++
-		} else {
-			packet.NonResponders[row.Attributes.GetTherapy()]++
+	if v.noise != nil {
+		if v.noise.addTo(&t); int(t.patientCount) < floor {
+			return evidence.Packet{}, false
 		}
 	}
-	// One AES block is a pseudorandom function of the course set and its version.
-	var block [aes.BlockSize]byte
-	binary.LittleEndian.PutUint64(block[:], courseHash)
-	binary.LittleEndian.PutUint64(block[8:], packet.EvidenceVersion)
-	v.releaseCipher.Encrypt(block[:], block[:])
-	packet.ReleaseID = block
-	return packet
+	therapyCount := v.countTherapies()
+	packet := evidence.Packet{
+		EvidenceVersion: v.stored.Numbers[max(t.generation, v.stored.NoiseGeneration)],
+		PatientCount:    t.patientCount,
+		Responders:      t.counts[:therapyCount:therapyCount],
+		NonResponders:   t.counts[therapyCount:],
+		NoiseVariance:   v.stored.Policy.NoiseVariance,
+	}
+	packet.ReleaseID = encryptPair(v.releaseCipher, t.courseHash, packet.EvidenceVersion)
+	return packet, true
+}
+
+// encryptPair is a pseudorandom function of two integers: one AES block.
+func encryptPair(block cipher.Block, first, second uint64) [aes.BlockSize]byte {
+	var result [aes.BlockSize]byte
+	binary.LittleEndian.PutUint64(result[:], first)
+	binary.LittleEndian.PutUint64(result[8:], second)
+	block.Encrypt(result[:], result[:])
+	return result
 }

@@ -6,29 +6,24 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"tolvera.example/oncopool/internal/profile"
 )
 
-func TestPacketsEqualReferenceCounts(t *testing.T) {
-	for seed := range uint64(20) {
-		courses := generateCourses(rand.New(rand.NewPCG(seed, 0)), 0, 10+10*int(seed))
-		version := buildVersion(t, nil, courses)
-		for key, candidates := range listProfiles(courses) {
-			p := parseKey(t, key)
-			counted := selectCounted(courses, candidates, p)
-			packet, isReleased := version.Release(p)
-			if isReleased != (len(counted) >= DefaultFloor) {
-				t.Fatalf("%v: isReleased = %v with %d patients", p, isReleased, len(counted))
-			}
-			if isReleased {
-				checkCounts(t, p, packet, courses, counted)
-				if bound := version.Catalog().Bound(p); bound < packet.PatientCount {
-					t.Fatalf("%v: catalog bound %d is below the patient count %d", p, bound, packet.PatientCount)
-				}
-			}
+// removeGuard returns version without its exceptions and precomputed tallies.
+func removeGuard(version *Version) *Version {
+	version.stored.Exceptions, version.stored.Tallies = recordTable{}, recordTable{}
+	return version
+}
+
+func TestMatchingEqualsTheReference(t *testing.T) {
+	for seed := range uint64(10) {
+		courses := generateCourses(rand.New(rand.NewPCG(seed, 0)), 0, 10+20*int(seed))
+		if kept := newReleaseChecker(t).addVersion(removeGuard(buildVersion(t, nil, courses)), courses); kept.keptMatches != kept.matches {
+			t.Fatalf("seed %d: %v, expected all", seed, kept)
 		}
 	}
 }
@@ -65,13 +60,17 @@ func TestFileRoundTrip(t *testing.T) {
 	if strings.Contains(string(content), "patient-") {
 		t.Error("the file contains a patient id")
 	}
-	for _, length := range []int{0, len(fileHeader), len(content) - 1} {
-		if _, err := decodeFile(content[:length]); !errors.Is(err, ErrCorrupt) {
-			t.Errorf("truncation to %d bytes: got %v, expected ErrCorrupt", length, err)
+	flipped := slices.Clone(content)
+	flipped[len(flipped)/2] ^= 1
+	for _, damaged := range [][]byte{nil, content[:len(fileHeader)], content[:len(content)-1], flipped} {
+		if err := os.WriteFile(path, damaged, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Open(path, testDefinition, testKey); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("damaged file of %d bytes: got %v, expected ErrCorrupt", len(damaged), err)
 		}
 	}
-	content[len(content)/2] ^= 1
-	if _, err := decodeFile(content); !errors.Is(err, ErrCorrupt) {
-		t.Errorf("flipped bit: got %v, expected ErrCorrupt", err)
+	if _, err := Build(BuildInput{Number: 2, Courses: courses, Previous: opened, Definition: testDefinition, Key: testKey}); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("build on a damaged history: got %v, expected ErrCorrupt", err)
 	}
 }

@@ -1,0 +1,115 @@
+package disclosure
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"testing"
+
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+// generateExport returns the export of a synthetic site in the given month.
+func generateExport(t testing.TB, patientCount, month int) []cohort.Course {
+	t.Helper()
+	network, err := synth.NewNetwork(synth.Options{SiteCount: 1, RegionCount: 1, Seed: 1, MaxCaseCount: patientCount})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var courses []cohort.Course
+	for patient := range network.Sites[0].GeneratePatients(month) {
+		patientID, biomarkers := strconv.Itoa(patient.Number), slices.Clone(patient.Biomarkers)
+		for _, course := range patient.Courses {
+			courses = append(courses, cohort.Course{
+				PatientID: patientID, CancerType: patient.CancerType, Stage: patient.Stage, Line: course.Line,
+				Therapy: course.Therapy, Responded: course.Outcome == "CR" || course.Outcome == "PR", Biomarkers: biomarkers,
+			})
+		}
+	}
+	return courses
+}
+
+func runAtSizes(b *testing.B, run func(b *testing.B, patientCount int)) {
+	for _, patientCount := range []int{20_000, 200_000, 2_000_000} {
+		b.Run(fmt.Sprintf("patients=%d", patientCount), func(b *testing.B) { run(b, patientCount) })
+	}
+}
+
+func BenchmarkBuild(b *testing.B) {
+	runAtSizes(b, func(b *testing.B, patientCount int) {
+		courses := generateExport(b, patientCount, 0)
+		var version *Version
+		for b.Loop() {
+			version = buildVersion(b, nil, courses)
+		}
+		b.ReportMetric(float64(len(version.stored.Exceptions.Hashes)), "exceptions")
+		b.ReportMetric(float64(len(version.stored.Tallies.Hashes)), "tallies")
+	})
+}
+
+func BenchmarkRefresh(b *testing.B) {
+	runAtSizes(b, func(b *testing.B, patientCount int) {
+		previous, courses := buildVersion(b, nil, generateExport(b, patientCount, 0)), generateExport(b, patientCount, 1)
+		var retired []sketch
+		for b.Loop() {
+			retired, _ = buildVersion(b, previous, courses).loadRetired()
+		}
+		b.ReportMetric(float64(len(retired)), "retired")
+	})
+}
+
+func BenchmarkOpen(b *testing.B) {
+	runAtSizes(b, func(b *testing.B, patientCount int) {
+		path := filepath.Join(b.TempDir(), "evidence")
+		if err := buildVersion(b, nil, generateExport(b, patientCount, 0)).WriteFile(path); err != nil {
+			b.Fatal(err)
+		}
+		heapBefore := measureHeap()
+		var version *Version
+		for b.Loop() {
+			var err error
+			if version, err = Open(path, testDefinition, testKey); err != nil {
+				b.Fatal(err)
+			}
+		}
+		b.ReportMetric((measureHeap()-heapBefore)/1e6, "heap-MB")
+		runtime.KeepAlive(version)
+		info, err := os.Stat(path)
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(float64(info.Size())/1e6, "file-MB")
+	})
+}
+
+func measureHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+func BenchmarkRelease(b *testing.B) {
+	profiles := map[synth.Class][]profile.Profile{}
+	traffic := synth.NewTraffic(1)
+	for range 200_000 {
+		query := traffic.DrawQuery()
+		profiles[query.Class] = append(profiles[query.Class], query.Profile)
+	}
+	runAtSizes(b, func(b *testing.B, patientCount int) {
+		version := buildVersion(b, nil, generateExport(b, patientCount, 0))
+		for _, class := range []synth.Class{synth.ClassCommon, synth.ClassRare, synth.ClassFirstSeen} {
+			b.Run(string(class), func(b *testing.B) {
+				selected := profiles[class]
+				for index := 0; b.Loop(); index++ {
+					version.Release(selected[index%len(selected)])
+				}
+			})
+		}
+	})
+}

@@ -1,0 +1,201 @@
+package disclosure
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+// releaseChecker audits a series of versions by brute force. It finds the profiles
+// and their courses with the reference matcher, and compares explicit patient lists.
+// From the product it takes only packets and the claimed members of each, and it
+// verifies that claim against the packet's counts.
+type releaseChecker struct {
+	t        testing.TB
+	exports  map[uint64]*export
+	releases []*checkedRelease
+	byID     map[evidence.ReleaseID]*checkedRelease
+	// Patient ids and contributions are interned, so that comparisons are of integers.
+	numbers map[string]int
+}
+
+type export struct {
+	courses    []cohort.Course
+	candidates map[string][]int
+	// histories maps a patient to the whole content of each of the patient's courses.
+	histories map[string][]int
+	// results holds a hash of the therapy, line and outcome of each course.
+	results []int
+}
+
+type checkedRelease struct {
+	profile profile.Profile
+	packet  evidence.Packet
+	// patients is sorted, and contributions identifies the counted courses of each.
+	patients, contributions []int
+}
+
+// keptCounts measures what the guard costs in one version.
+type keptCounts struct {
+	matches, keptMatches           int
+	profiles, keptProfiles         int
+	rareVariants, keptRareVariants int // one variant, no stage or line, 3 or 4 patients
+	// shareSum adds up each profile's share of kept patients.
+	shareSum float64
+}
+
+func (k keptCounts) getMatchShare() float64 { return float64(k.keptMatches) / float64(k.matches) }
+
+func (k keptCounts) String() string {
+	return fmt.Sprintf("kept %.2f%% of %d matches, %.2f%% of the mean profile, %.2f%% of %d profiles, %d of %d rare variants",
+		100*k.getMatchShare(), k.matches, 100*k.shareSum/float64(k.profiles),
+		100*float64(k.keptProfiles)/float64(k.profiles), k.profiles, k.keptRareVariants, k.rareVariants)
+}
+
+func newReleaseChecker(t testing.TB) *releaseChecker {
+	return &releaseChecker{t: t, exports: map[uint64]*export{}, byID: map[evidence.ReleaseID]*checkedRelease{}, numbers: map[string]int{}}
+}
+
+func (c *releaseChecker) internText(text string) int {
+	if _, isKnown := c.numbers[text]; !isKnown {
+		c.numbers[text] = len(c.numbers)
+	}
+	return c.numbers[text]
+}
+
+// addVersion asks version for every profile of courses, the export that it was built
+// from. Each packet must hold the exact counts, in the export of the packet's evidence
+// version, of patients who match now and have not been corrected since.
+func (c *releaseChecker) addVersion(version *Version, courses []cohort.Course) keptCounts {
+	current := &export{courses: courses, candidates: listProfiles(courses), histories: map[string][]int{}}
+	for _, course := range courses {
+		current.histories[course.PatientID] = append(current.histories[course.PatientID], c.internText(fmt.Sprint(course)))
+		current.results = append(current.results, int(xxhash.Sum64String(fmt.Sprint(course.Therapy, course.Line, course.Responded))))
+	}
+	c.exports[version.Number()] = current
+	membership := version.NewMembership(listPatientIDs(courses)...)
+	var kept keptCounts
+	for key, candidates := range current.candidates {
+		p := parseKey(c.t, key)
+		packet, isReleased := version.Release(p)
+		matched := selectCounted(courses, candidates, p)
+		if isReleased {
+			c.addRelease(p, packet, membership.ListIncluded(p), matched, current)
+			if bound := version.Catalog().Bound(p); bound < packet.PatientCount || int(packet.PatientCount) < version.Policy().Floor {
+				c.t.Fatalf("%v: patient count %d is below the floor or above the catalog bound %d", p, packet.PatientCount, bound)
+			}
+		}
+		if len(matched) >= version.Policy().Floor {
+			kept.addProfile(p, len(matched), int(packet.PatientCount))
+		}
+	}
+	return kept
+}
+
+func (k *keptCounts) addProfile(p profile.Profile, matchedCount, releasedCount int) {
+	k.matches += matchedCount
+	k.keptMatches += releasedCount
+	k.shareSum += float64(releasedCount) / float64(matchedCount)
+	k.profiles++
+	k.keptProfiles += min(releasedCount, 1)
+	if len(p.Biomarkers) == 1 && p.Biomarkers[0].Variant != "" && p.Stage == "" && p.Line == 0 && matchedCount <= 4 {
+		k.rareVariants++
+		k.keptRareVariants += min(releasedCount, 1)
+	}
+}
+
+func (c *releaseChecker) addRelease(p profile.Profile, packet evidence.Packet, included []string, matched map[string][]int, current *export) {
+	origin := c.exports[packet.EvidenceVersion]
+	originMatched := matched
+	if origin != current {
+		originMatched = selectCounted(origin.courses, origin.candidates[p.Key()], p)
+	}
+	counted, contributionOf := map[string][]int{}, map[int]int{}
+	for _, patientID := range included {
+		if matched[patientID] == nil || originMatched[patientID] == nil {
+			c.t.Fatalf("%v: the packet holds patient %s, who does not match", p, patientID)
+		}
+		for _, content := range origin.histories[patientID] {
+			if origin != current && !slices.Contains(current.histories[patientID], content) {
+				c.t.Fatalf("%v: a packet of version %d is replayed with the corrected patient %s", p, packet.EvidenceVersion, patientID)
+			}
+		}
+		counted[patientID] = originMatched[patientID]
+		contribution := 0
+		for _, index := range counted[patientID] {
+			contribution += origin.results[index]
+		}
+		contributionOf[c.internText(patientID)] = contribution
+	}
+	checkCounts(c.t, p, packet, origin.courses, counted)
+
+	r := &checkedRelease{profile: p, packet: packet, patients: slices.Sorted(maps.Keys(contributionOf))}
+	for _, patient := range r.patients {
+		r.contributions = append(r.contributions, contributionOf[patient])
+	}
+	if earlier := c.byID[packet.ReleaseID]; earlier == nil {
+		c.byID[packet.ReleaseID], c.releases = r, append(c.releases, r)
+	} else if !reflect.DeepEqual(earlier.packet, packet) || !slices.Equal(earlier.patients, r.patients) || !slices.Equal(earlier.contributions, r.contributions) {
+		c.t.Fatalf("%v and %v share a release id but differ", earlier.profile, p)
+	}
+}
+
+// findViolations returns the pairs of releases that differ in 1 or 2 patients, or in
+// the courses of 1 or 2 patients. Such sets of at least 3 patients share a patient,
+// so it compares every pair that does and whose sizes are within 2.
+func (c *releaseChecker) findViolations() []string {
+	slices.SortFunc(c.releases, func(a, b *checkedRelease) int { return len(a.patients) - len(b.patients) })
+	var violations []string
+	releasesOf := map[int][]int{}
+	lastCompared := make([]int, len(c.releases))
+	for index, r := range c.releases {
+		for _, patient := range r.patients {
+			for _, otherIndex := range slices.Backward(releasesOf[patient]) {
+				other := c.releases[otherIndex]
+				if len(other.patients) < len(r.patients)-2 {
+					break
+				}
+				if lastCompared[otherIndex] != index+1 && isViolation(r, other) {
+					violations = append(violations, fmt.Sprintf("%v (version %d, %d patients) and %v (version %d, %d patients)",
+						r.profile, r.packet.EvidenceVersion, len(r.patients), other.profile, other.packet.EvidenceVersion, len(other.patients)))
+				}
+				lastCompared[otherIndex] = index + 1
+			}
+			releasesOf[patient] = append(releasesOf[patient], index)
+		}
+	}
+	return violations
+}
+
+func isViolation(a, b *checkedRelease) bool {
+	patientDistance, changedCount := 0, 0
+	for i, j := 0, 0; (i < len(a.patients) || j < len(b.patients)) && patientDistance < 3; {
+		switch {
+		case j == len(b.patients) || (i < len(a.patients) && a.patients[i] < b.patients[j]):
+			i, patientDistance = i+1, patientDistance+1
+		case i == len(a.patients) || b.patients[j] < a.patients[i]:
+			j, patientDistance = j+1, patientDistance+1
+		default:
+			if a.contributions[i] != b.contributions[j] {
+				changedCount++
+			}
+			i, j = i+1, j+1
+		}
+	}
+	return patientDistance == 1 || patientDistance == 2 || (patientDistance == 0 && (changedCount == 1 || changedCount == 2))
+}
+
+func (c *releaseChecker) requireNoViolations() {
+	c.t.Helper()
+	if violations := c.findViolations(); len(violations) > 0 {
+		c.t.Fatalf("%d pairs of releases are too near, such as %s", len(violations), violations[0])
+	}
+}

@@ -1,0 +1,88 @@
+package disclosure
+
+import (
+	"encoding/binary"
+	"maps"
+	"math/bits"
+	"slices"
+)
+
+// recordTable is an immutable, pointer-free map from a uniform 64-bit hash to a
+// byte string. The fields are exported for encoding/gob.
+type recordTable struct {
+	// Hashes is sorted. Offsets is parallel to it and points into Records.
+	Hashes  []uint64
+	Offsets []uint32
+	// Records holds each record after its length as a uvarint.
+	Records []byte
+}
+
+func (t *recordTable) findRecord(hash uint64) ([]byte, bool) {
+	count := len(t.Hashes)
+	if count == 0 {
+		return nil, false
+	}
+	// Two steps of interpolation search end within a few entries of the hash.
+	estimatePosition := func(hash uint64) int {
+		position, _ := bits.Mul64(hash, uint64(count))
+		return int(position)
+	}
+	position := estimatePosition(hash)
+	position = min(max(2*position-estimatePosition(t.Hashes[position]), 0), count-1)
+	for position > 0 && t.Hashes[position] > hash {
+		position--
+	}
+	for position < count-1 && t.Hashes[position] < hash {
+		position++
+	}
+	if t.Hashes[position] != hash {
+		return nil, false
+	}
+	return getRecord(t.Records, t.Offsets[position]), true
+}
+
+func getRecord(records []byte, offset uint32) []byte {
+	record := records[offset:]
+	length := cutUvarint(&record)
+	return record[:length]
+}
+
+// cutUvarint removes a uvarint from the start of a record that this package wrote.
+func cutUvarint(record *[]byte) uint64 {
+	value, length := binary.Uvarint(*record)
+	*record = (*record)[length:]
+	return value
+}
+
+// recordBuilder collects the content of a recordTable. Its zero value is empty.
+type recordBuilder struct {
+	offsetOf map[uint64]uint32
+	records  []byte
+}
+
+func (b *recordBuilder) findRecord(hash uint64) ([]byte, bool) {
+	if offset, isFound := b.offsetOf[hash]; isFound {
+		return getRecord(b.records, offset), true
+	}
+	return nil, false
+}
+
+// addRecord does nothing if hash already has a record.
+func (b *recordBuilder) addRecord(hash uint64, record []byte) {
+	if _, isFound := b.offsetOf[hash]; isFound {
+		return
+	}
+	if b.offsetOf == nil {
+		b.offsetOf = map[uint64]uint32{}
+	}
+	b.offsetOf[hash] = uint32(len(b.records))
+	b.records = append(binary.AppendUvarint(b.records, uint64(len(record))), record...)
+}
+
+func (b *recordBuilder) buildTable() recordTable {
+	table := recordTable{Hashes: slices.Sorted(maps.Keys(b.offsetOf)), Offsets: make([]uint32, len(b.offsetOf)), Records: b.records}
+	for position, hash := range table.Hashes {
+		table.Offsets[position] = b.offsetOf[hash]
+	}
+	return table
+}

@@ -1,0 +1,49 @@
+package disclosure
+
+import (
+	"encoding/binary"
+
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+// tally holds the exact counts of a release. patientCount is 0 for an abstention.
+type tally struct {
+	courseHash   uint64
+	generation   uint16
+	patientCount int32
+	// counts holds the responders by therapy and then the non-responders.
+	counts []int32
+}
+
+func (v *Version) newTally(rows []cohort.Row, generation uint16) tally {
+	therapyCount := v.countTherapies()
+	t := tally{hashCourses(rows), generation, int32(cohort.CountPatients(rows)), make([]int32, 2*therapyCount)}
+	for _, row := range rows {
+		position := row.Attributes.GetTherapy()
+		if !row.Attributes.IsResponder() {
+			position += therapyCount
+		}
+		t.counts[position]++
+	}
+	return t
+}
+
+func (t *tally) appendRecord(record []byte) []byte {
+	record = binary.LittleEndian.AppendUint64(record, t.courseHash)
+	record = binary.AppendUvarint(binary.AppendUvarint(record, uint64(t.generation)), uint64(t.patientCount))
+	for _, count := range t.counts {
+		record = binary.AppendUvarint(record, uint64(count))
+	}
+	return record
+}
+
+func parseTally(record []byte, therapyCount int) tally {
+	t := tally{courseHash: binary.LittleEndian.Uint64(record), counts: make([]int32, 2*therapyCount)}
+	record = record[8:]
+	t.generation = uint16(cutUvarint(&record))
+	t.patientCount = int32(cutUvarint(&record))
+	for position := range t.counts {
+		t.counts[position] = int32(cutUvarint(&record))
+	}
+	return t
+}
