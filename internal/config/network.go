@@ -12,7 +12,7 @@ const (
 	StoreEngineRaft  = "raft"
 	StoreEnginePaxos = "paxos"
 	// DefaultStoreEngine is the engine of a new network.
-	DefaultStoreEngine = StoreEngineRaft
+	DefaultStoreEngine = StoreEnginePaxos
 )
 
 // Network is the file that every node shares. It lists no sites: the roster is

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tolvera.example/oncopool/internal/store/paxosstore/acceptor"
 	"tolvera.example/oncopool/internal/store/paxosstore/protocol"
 	"tolvera.example/oncopool/internal/transport"
@@ -37,9 +39,10 @@ func (p *puller) run(ctx context.Context) {
 		conn := p.link.Conn()
 		if conn != nil {
 			err := p.copyLog(ctx, conn)
-			if remote, isRemote := errors.AsType[*transport.RemoteError](err); isRemote && remote.Message != lastFailure {
-				lastFailure = remote.Message
-				p.server.logger.Warn("peer refused to send its log", "peer", p.link.Peer().Name, "error", err)
+			// The link reports a lost connection.
+			if err != nil && conn.Err() == nil && ctx.Err() == nil && !errors.Is(err, acceptor.ErrPageOutdated) && err.Error() != lastFailure {
+				lastFailure = err.Error()
+				p.server.logger.Warn("cannot copy the peer's log", "peer", p.link.Peer().Name, "error", err)
 			}
 		}
 		interval := pullInterval
@@ -69,7 +72,7 @@ func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
 		if err != nil {
 			return err
 		}
-		fetch := page.NewFetchRequest()
+		fetch := page.NewFetchRequest(nil)
 		if isBulk := !reply.IsAtHead() || fetch != nil && len(fetch.Keys) >= bulkFetchKeyCount; isBulk && !p.hasBulkSlot {
 			hasWaited, err := p.acquireBulkSlot(ctx)
 			if err != nil {
@@ -91,15 +94,26 @@ func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
 
 func (p *puller) fetchPage(ctx context.Context, conn *transport.Conn, page *acceptor.Page) error {
 	s := p.server
-	for request := page.NewFetchRequest(); request != nil; request = page.NewFetchRequest() {
-		reply, err := callPeer[acceptor.FetchReply](ctx, conn, protocol.KindFetch, request)
-		if err == nil {
-			err = page.ApplyFetch(&reply)
+	// Each iteration stores one reply while it fetches the next.
+	var reply *acceptor.FetchReply
+	for request := page.NewFetchRequest(nil); request != nil || reply != nil; request = page.NewFetchRequest(reply) {
+		var nextReply *acceptor.FetchReply
+		var steps errgroup.Group
+		if request != nil {
+			steps.Go(func() error {
+				fetched, err := callPeer[acceptor.FetchReply](ctx, conn, protocol.KindFetch, request)
+				nextReply = &fetched
+				s.metrics.fetchedRecords.Add(float64(len(fetched.Records)))
+				return err
+			})
 		}
-		if err != nil {
+		if reply != nil {
+			steps.Go(func() error { return page.ApplyFetch(reply) })
+		}
+		if err := steps.Wait(); err != nil {
 			return err
 		}
-		s.metrics.fetchedRecords.Add(float64(len(reply.Records)))
+		reply = nextReply
 	}
 	wasRecovered := s.acceptor.IsRecovered()
 	page.Finish()

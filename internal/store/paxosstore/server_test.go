@@ -120,6 +120,24 @@ func TestPausedNodeGetsMissedValue(t *testing.T) {
 	c.waitUntil("the node holds the value", func() bool { return lagging.database.Get([]byte("hvanswer")) != nil })
 }
 
+func TestReplacedNodeCopiesSeveralFetches(t *testing.T) {
+	c := startCluster(t, 3)
+	value := kv.Value{Body: []byte("body")}
+	for index := range 10_000 {
+		value.Chunks = append(value.Chunks, fmt.Append(nil, index))
+	}
+	_, err := kvtest.Put(c.newContext(testTimeout), c.newClient(), "answer", value)
+	c.check(err)
+	for _, node := range c.nodes {
+		c.wipe(node)
+		c.start(node)
+		c.awaitReady(node)
+	}
+	if saved, err := c.newClient().Get(c.newContext(testTimeout), "answer"); err != nil || !kvtest.IsEqual(saved, value) {
+		t.Errorf("after every node was replaced, Get returned %d chunks with error %v", len(saved.Chunks), err)
+	}
+}
+
 func TestRepeatedChunkIsSentAndStoredOnce(t *testing.T) {
 	c := startCluster(t, 3)
 	client, ctx := c.newClient(), c.newContext(testTimeout)

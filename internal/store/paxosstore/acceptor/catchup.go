@@ -9,6 +9,8 @@ import (
 	"tolvera.example/oncopool/internal/store/paxosstore/protocol"
 )
 
+const maxFetchKeyCount = 4096
+
 // ErrPageOutdated reports that the peer restarted or replaced a record while a Page
 // was fetched. The caller pulls again.
 var ErrPageOutdated = errors.New("the peer's log changed during the fetch")
@@ -167,12 +169,17 @@ func (a *Acceptor) isMissing(entry protocol.Entry) bool {
 	return header.isReplacedBy(entry.Key, entry.Ballot)
 }
 
-// NewFetchRequest returns the request for the records that are still missing, or nil.
-func (p *Page) NewFetchRequest() *FetchRequest {
-	if len(p.missingKeys) == 0 {
+// NewFetchRequest returns the request for the next missing records, or nil if there are none. It skips
+// those of unappliedReply, which may be nil, so that the peer reads while this node writes.
+func (p *Page) NewFetchRequest(unappliedReply *FetchReply) *FetchRequest {
+	keys := p.missingKeys
+	if unappliedReply != nil {
+		keys = keys[min(len(keys), len(unappliedReply.Records)):]
+	}
+	if len(keys) == 0 {
 		return nil
 	}
-	return &FetchRequest{Keys: p.missingKeys}
+	return &FetchRequest{Keys: keys[:min(len(keys), maxFetchKeyCount)]}
 }
 
 // ApplyFetch stores the records of reply.

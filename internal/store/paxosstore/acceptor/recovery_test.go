@@ -50,7 +50,7 @@ func (s *script) startPull(reader, peer int) (*acceptor.Page, int) {
 	request := s.nodes[reader].NewPullRequest(peer)
 	reply, _, err := s.nodes[peer].HandlePull(request)
 	page := must(s.nodes[reader].OpenPage(request, must(reply, err)))
-	for fetch := page.NewFetchRequest(); fetch != nil; fetch = page.NewFetchRequest() {
+	for fetch := page.NewFetchRequest(nil); fetch != nil; fetch = page.NewFetchRequest(nil) {
 		must(0, page.ApplyFetch(s.nodes[peer].HandleFetch(fetch)))
 	}
 	return page, len(must(protocol.ParseEntries(reply.Entries)))

@@ -170,7 +170,7 @@ func (p *puller) pull() {
 }
 
 func (p *puller) fetch(page *acceptor.Page, isAtHead bool) {
-	request := page.NewFetchRequest()
+	request := page.NewFetchRequest(nil)
 	if request == nil {
 		page.Finish()
 		p.runAfterSync(p.run.GetWriteCount(), func() {})
