@@ -113,10 +113,11 @@ func TestWrongClocksGrantBoundedResets(t *testing.T) {
 		limiters := []*Limiter{NewLimiter(store, smallLimits), NewLimiter(store, smallLimits), NewLimiter(store, smallLimits)}
 		limiters[0].readClock = func() time.Time { return time.Now().Add(-365 * day) }
 		limiters[2].readClock = func() time.Time { return time.Now().Add(365 * day) }
-		// Stopping one short of the limit at each clock is what defeats a history that is pruned by age.
-		admittedCount := 0
-		for round := range 300 {
-			admittedCount += countAdmitted(t, 1+round/3%2*(smallLimits.ProfilesPerDay-2), limiters[round%3])
+		// Stop one short of the limit at the right clock, then make the fast one write.
+		// If it pruned entries by age, every round would get a new allowance.
+		admittedCount := countAdmitted(t, 30, limiters[0])
+		for round := range 50 {
+			admittedCount += countAdmitted(t, max(smallLimits.ProfilesPerDay-1-round, 1), limiters[1]) + countAdmitted(t, 1, limiters[2])
 		}
 		if maxCount := len(limiters) * smallLimits.ProfilesPerDay; admittedCount > maxCount {
 			t.Errorf("%d profiles were admitted, expected at most %d", admittedCount, maxCount)

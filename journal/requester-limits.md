@@ -1,0 +1,49 @@
+# Requester limits
+
+## Problem
+
+A site's budget caps what it releases in total, but one account could spend it all, or list a site's profiles one by one.
+The limit must hold over 60 stateless coordinators, survive restarts and wrong clocks, and let a tumor board work.
+
+## Which profiles count
+
+The plan was to count only "narrow" profiles. I counted, on 16 synthetic sites of 131 to 10,755 courses and 20,000
+synthetic queries, the profiles that match 3 to 30 patients at some site, which is when a release costs budget.
+
+| option | finding |
+|---|---|
+| By syntax: exempt profiles with no biomarker, or with one and no stage or line | Unsound. 1,067 of the 1,068 such profiles that any site could answer cost budget somewhere. |
+| By result: count a profile if some packet was small | Exempts 1 of 3,258 profiles, and learns the result only after the budget is spent. |
+| By catalog, before the scatter | Not built. Catalogs have no stage or line, and by the row above it would exempt almost nothing. |
+| **Count every distinct profile** | Chosen. Sound, and the simplest. |
+
+## The numbers
+
+A morning of 120 queries has 90 distinct profiles on average and at most 101 (200 seeds), so the daily limit is 150.
+A daily limit alone was too weak: a site of 1,861 courses has 9,562 profiles with 3 or more patients, which is 64 days at
+150 a day. The second limit, 1,000 per 30 days, makes that 9 months. It admits 22 mornings of 60 queries (at most 765
+distinct) but not of 120 (1,265 on average). No limit that serves honest use protects a site of 131 courses, which has 400
+profiles; there the site's own share per requester is the protection.
+
+## Clocks
+
+| option | result |
+|---|---|
+| A counter per calendar day | Rejected on paper: every wrong date is a new allowance. |
+| Timestamps, pruned by age | A fast clock erases what the others count. With a limit of 10 and three clocks, 65 profiles were admitted. |
+| Restamp entries that lie in the future | Rejected on paper: the fast clock then sees them as old again, without end. |
+| **The last 1,000 admissions in commit order, pruned by count** | Chosen. A profile is admitted if the entry 150 positions back is a day old. At most one allowance per distinct clock: no more than 30 in the same test. |
+
+Its cost is that entries from a fast clock block the account until an operator runs `token reset-limit`. A running
+process reads its start time plus the monotonic clock, so only a start with a wrong clock causes that.
+
+My first two tests of this passed with pruning by age too: they filled a limit, which jams the faulty design as well. The
+exploit has to stop one short of it. Removing the protection on purpose showed that. Skipping the
+limiter admits 300 of 300 profiles, and a register per coordinator admits 1,000 of 1,000; tests fail for both.
+
+## Latency
+
+The count must be durable before the scatter. Each coordinator caches the register's version, so a new profile costs one
+compare-and-swap and a repeat costs nothing. Waiting profiles of one requester share a swap: 120 at once take two round
+trips in place of 120. On a local cluster, 400 concurrent new profiles through 4 coordinators were admitted up to
+exactly 150. A burst of one requester over many coordinators still serializes on the register, one round trip each.
