@@ -2,6 +2,7 @@
 rule_files: [alerts.yml]
 tests:
   - name: three store nodes, one of which stops being ready after 5 minutes
+    interval: 1m
     input_series:
       - {series: 'oncopool_node_info{instance="a", name="a", role="store"}', values: 1+0x10}
       - {series: 'oncopool_node_info{instance="b", name="b", role="store"}', values: 1+0x10}
@@ -17,6 +18,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The store has no quorum, or loses it with one more node"}
   - name: one query in ten fails from the tenth minute
+    interval: 1m
     input_series:
       - {series: 'oncopool_queries_total{result="suggestion"}', values: 0+90x20}
       - {series: 'oncopool_queries_total{result="unavailable"}', values: 0+0x9 10+10x10}
