@@ -142,7 +142,7 @@ func runStore(ctx context.Context, runtime node.Runtime, listener net.Listener, 
 }
 
 func newStoreOptions(settings *config.Store, network *config.Network) paxosstore.Options {
-	return paxosstore.Options{Name: settings.Name, Nodes: listStorePeers(network), DataDirectory: settings.DataDir}
+	return paxosstore.Options{Name: settings.Name, Nodes: listStorePeers(network), DataDirectory: settings.DataDir, CacheBytes: int64(settings.CacheMiB) << 20}
 }
 
 func listStorePeers(network *config.Network) []transport.Peer {

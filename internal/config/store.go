@@ -8,6 +8,8 @@ type Store struct {
 	// ListenAddress accepts mutual-TLS connections from coordinators, operators
 	// and the other store nodes.
 	ListenAddress string `toml:"listen_address"`
+	// CacheMiB is the size of the database's block cache. Zero selects 256.
+	CacheMiB uint32 `toml:"cache_mib,omitempty"`
 }
 
 // LoadStore reads and validates a store node's configuration file.

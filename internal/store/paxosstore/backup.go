@@ -89,7 +89,7 @@ func copyDatabase(options Options, members []string, source, target string) erro
 
 // verifyDatabase reads every block, which checks its checksum.
 func verifyDatabase(options Options, members []string, directory string) error {
-	database, err := openDatabase(options.FileSystem, directory, readOnly, options.Logger)
+	database, err := openDatabase(options, directory, readOnly)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package paxosstore
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -10,15 +12,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tolvera.example/oncopool/internal/store/paxosstore/acceptor"
 )
 
 const (
 	// databaseName is the subdirectory of the data directory that Pebble owns.
-	databaseName = "registers"
-	cacheBytes   = 256 << 20
+	databaseName      = "registers"
+	defaultCacheBytes = 256 << 20
 	// memTableBytes also bounds the write-ahead log that a restart replays.
 	memTableBytes = 32 << 20
 	// minSyncInterval makes a busy node share each fsync between more votes. An idle node syncs at once.
@@ -38,11 +39,11 @@ const (
 	readOnly
 )
 
-func openDatabase(fileSystem vfs.FS, directory string, mode openMode, logger *slog.Logger) (*database, error) {
-	d := &database{logger: logger}
+func openDatabase(settings Options, directory string, mode openMode) (*database, error) {
+	d := &database{logger: settings.Logger}
 	options := &pebble.Options{
-		FS: fileSystem, ReadOnly: mode == readOnly, FormatMajorVersion: pebble.FormatValueSeparation,
-		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4,
+		FS: settings.FileSystem, ReadOnly: mode == readOnly, FormatMajorVersion: pebble.FormatValueSeparation,
+		CacheSize: cmp.Or(settings.CacheBytes, defaultCacheBytes), MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		WALMinSyncInterval:         func() time.Duration { return minSyncInterval },
@@ -55,9 +56,11 @@ func openDatabase(fileSystem vfs.FS, directory string, mode openMode, logger *sl
 		// Pebble retries a failed flush or compaction forever, while writes stall behind it.
 		options.EventListener = &pebble.EventListener{BackgroundError: d.Fail}
 	}
+	// Every new key is a lookup that misses. Pebble does not use a filter at the last level.
 	for index := range options.Levels {
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
 	}
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	var err error
 	if d.pebble, err = pebble.Open(directory, options); err != nil {
 		return nil, fmt.Errorf("open the database in %s: %w", directory, err)
@@ -65,15 +68,14 @@ func openDatabase(fileSystem vfs.FS, directory string, mode openMode, logger *sl
 	return d, nil
 }
 
-// Get uses an iterator, because Pebble's own Get ignores the Bloom filters of the lowest
-// level, and every new key is a lookup that misses.
-func (d *database) Get(key []byte) (value []byte) {
-	d.iterate(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) {
-		if iterator.SeekPrefixGE(key) {
-			value = bytes.Clone(iterator.Value())
-		}
-	})
-	return value
+func (d *database) Get(key []byte) []byte {
+	value, closer, err := d.pebble.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	d.check(err)
+	defer closer.Close()
+	return bytes.Clone(value)
 }
 
 func (d *database) Apply(writes []acceptor.Write) {

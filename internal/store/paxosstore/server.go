@@ -28,6 +28,8 @@ type Options struct {
 	// Nodes lists all 3 or 5 nodes, including this one.
 	Nodes         []transport.Peer
 	DataDirectory string
+	// CacheBytes is the size of the block cache. Zero selects the default.
+	CacheBytes int64
 	// AbsentNodes names the nodes that a cold start does not wait for. It can lose
 	// saved values unless the disks of all other nodes are intact.
 	AbsentNodes []string
@@ -61,7 +63,7 @@ func Initialize(options Options) error {
 	if err != nil {
 		return err
 	}
-	database, err := openDatabase(options.FileSystem, options.getDatabasePath(), createIfMissing, options.Logger)
+	database, err := openDatabase(options, options.getDatabasePath(), createIfMissing)
 	if err != nil {
 		return err
 	}
@@ -98,7 +100,7 @@ func Open(options Options) (*Server, error) {
 		options: options, members: members, logger: options.Logger, bulkSlot: semaphore.NewWeighted(1),
 		reads: make(chan func(), maxQueuedReads), peerCalls: make(chan func(), maxQueuedPeerCalls),
 	}
-	if s.database, err = openDatabase(options.FileSystem, options.getDatabasePath(), createIfMissing, s.logger); err != nil {
+	if s.database, err = openDatabase(options, options.getDatabasePath(), createIfMissing); err != nil {
 		return nil, err
 	}
 	s.acceptor, err = acceptor.Open(s.database, acceptor.Options{

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -84,6 +85,11 @@ func TestColdStartWaitsForEveryNodeUnlessOperatorExcludesIt(t *testing.T) {
 	c.start(running...)
 	c.waitUntil("the node names the missing peer", func() bool { return strings.HasSuffix(running[0].CheckReady().Error(), "[store-4]") })
 	c.expectUnavailable("answer")
+	client := c.newClient()
+	c.waitUntil("the client's error names the causes", func() bool {
+		_, err := client.Get(c.newContext(100*time.Millisecond), "answer")
+		return strings.HasSuffix(err.Error(), "store-3: recovering; store-4: not connected")
+	})
 
 	c.stop(running...)
 	for _, node := range running {
@@ -203,7 +209,7 @@ func TestOversizedInputIsRefused(t *testing.T) {
 func TestFailedSyncStopsProcess(t *testing.T) {
 	if os.Getenv("STORE_TEST_FAILING_DISK") != "" {
 		failure := &errorfs.Toggle{Injector: errorfs.ErrInjected}
-		database, err := openDatabase(errorfs.Wrap(vfs.NewMem(), failure), "/data", createIfMissing, slog.Default())
+		database, err := openDatabase(Options{FileSystem: errorfs.Wrap(vfs.NewMem(), failure), Logger: slog.Default()}, "/data", createIfMissing)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -6,6 +6,7 @@ package paxosclient
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -28,6 +29,8 @@ const (
 	learnDelay = 100 * time.Millisecond
 )
 
+var errRecovering = errors.New("recovering")
+
 // Client implements kv.Client.
 type Client struct {
 	links       []*transport.Link
@@ -36,8 +39,8 @@ type Client struct {
 	getSlots    chan struct{}
 	bufferPool  sync.Pool
 	nearestNode atomic.Int32
-	// lastFailure explains a timeout to the caller.
-	lastFailure atomic.Pointer[error]
+	// failures holds why each node's latest call failed, or nil. It explains a timeout.
+	failures []atomic.Pointer[error]
 
 	mutex  sync.Mutex
 	vector protocol.Vector
@@ -51,7 +54,7 @@ var _ kv.Client = (*Client)(nil)
 func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Peer) *Client {
 	c := &Client{
 		heldChunks: newChunkIndex(), getSlots: make(chan struct{}, maxConcurrentGets), vector: protocol.NewVector(len(nodes)),
-		bufferPool: sync.Pool{New: func() any { return new([]byte) }},
+		failures: make([]atomic.Pointer[error], len(nodes)), bufferPool: sync.Pool{New: func() any { return new([]byte) }},
 	}
 	c.directory.client, c.directory.mirror = c, proposer.NewMirror(len(nodes))
 	for _, node := range slices.SortedFunc(slices.Values(nodes), func(left, right transport.Peer) int { return strings.Compare(left.Name, right.Name) }) {
@@ -195,10 +198,15 @@ func (c *Client) getVector() protocol.Vector {
 
 // explain returns the error of an operation whose ctx is done.
 func (c *Client) explain(ctx context.Context) error {
-	if failure := c.lastFailure.Load(); failure != nil {
-		return fmt.Errorf("no reply from a quorum of store nodes: %w (latest failure: %v)", ctx.Err(), *failure) //nolint:errorlint // The failure may belong to another operation.
+	var causes strings.Builder
+	for index, link := range c.links {
+		if link.Conn() == nil {
+			fmt.Fprintf(&causes, "; %s: not connected", link.Peer().Name)
+		} else if failure := c.failures[index].Load(); failure != nil {
+			fmt.Fprintf(&causes, "; %s: %v", link.Peer().Name, *failure)
+		}
 	}
-	return fmt.Errorf("no reply from a quorum of store nodes: %w", ctx.Err())
+	return fmt.Errorf("no reply from a quorum of store nodes: %w%s", ctx.Err(), causes.String())
 }
 
 // call sends request to one node. It returns false if it cannot. Otherwise onReply runs
@@ -216,9 +224,14 @@ func (c *Client) call(nodeIndex int, request *protocol.Request, onReply func(*pr
 		if err == nil {
 			reply, err = protocol.ParseReply(bytes.Clone(payload), len(c.links))
 		}
+		if err == nil && reply.Status == protocol.StatusUnavailable {
+			err = errRecovering
+		}
 		if err != nil {
-			c.lastFailure.Store(new(fmt.Errorf("%s: %w", conn.Peer().Name, err)))
+			c.failures[nodeIndex].Store(new(err))
 			reply = &protocol.Reply{Status: protocol.StatusUnavailable}
+		} else {
+			c.failures[nodeIndex].Store(nil)
 		}
 		if reply.Status == protocol.StatusStaleVector {
 			c.mutex.Lock()
