@@ -65,7 +65,8 @@ type DialFunc func(ctx context.Context, peer Peer) (net.Conn, error)
 // DialTCP is the DialFunc of a node that uses no proxy.
 func DialTCP(ctx context.Context, peer Peer) (net.Conn, error) {
 	var dialer net.Dialer
-	return dialer.DialContext(ctx, "tcp", peer.Address)
+	conn, err := dialer.DialContext(ctx, "tcp", peer.Address)
+	return wrapSocket(conn), err
 }
 
 // AcceptFunc authorizes a new connection and returns its handler. It runs before
@@ -120,7 +121,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, accept Acce
 			continue
 		}
 		connections.Go(func() {
-			conn, handler, err := e.open(ctx, tls.Server(stream, e.Credentials.ServerTLSConfig()), accept)
+			conn, handler, err := e.open(ctx, tls.Server(wrapSocket(stream), e.Credentials.ServerTLSConfig()), accept)
 			if err != nil {
 				e.getLogger().Warn("connection rejected", "remote_address", stream.RemoteAddr().String(), "error", err)
 				return
