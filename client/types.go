@@ -37,6 +37,7 @@ type Answer struct {
 	Message               string           `json:"message"`
 	Reasons               []string         `json:"reasons" doc:"Why the evidence is insufficient; empty for a suggestion." enum:"site_coverage,evidence_coverage,budget_exhausted,decisive_site_missing,too_few_sites,too_few_patients,no_clear_benefit"`
 	Ranking               []RankedTherapy  `json:"ranking" doc:"Best first; empty when the evidence is insufficient."`
+	Withheld              []string         `json:"withheld" doc:"Therapies that scored best but are not ranked: the profile lacks their target and few matching patients received them."`
 	Separation            string           `json:"separation" doc:"For a suggestion, clear or close: how far the leader is ahead of every rival."`
 	ReorderedWithinSites  bool             `json:"reordered_within_sites" doc:"Comparisons within sites moved the leader above a therapy with a better pooled rate."`
 	ReversalPossible      []string         `json:"reversal_possible" doc:"The factors (sites, stage, line) that could reverse the order."`

@@ -18,6 +18,8 @@ const (
 	// A therapy is ranked from this effective course count and this many sites.
 	minRankedCount = 5
 	minRankedSites = 2
+	// minOffTargetPercent is the share of the courses from which an off-target therapy can lead.
+	minOffTargetPercent = 20
 	// minRivalCount is the effective course count from which a therapy could overtake the leader.
 	minRivalCount = 3
 	// Evidence is sparse below a total effective course count of sparseCount, or of rareCount when
@@ -36,11 +38,13 @@ const (
 	// the other sign and is more than disagreementZ from the pooled difference.
 	confirmingZ   = 1
 	disagreementZ = 2
+	// minDisagreementVariance is the floor of that disagreement's variance, relative to the comparison's.
+	minDisagreementVariance = 0.25
 	// maxChallengeDeviation keeps a comparison at a handful of sites from replacing the leader.
 	maxChallengeDeviation = 0.15
 
 	// The odds ratios that an imbalance in stage or line is assumed able to produce.
-	stageOddsRatio         = 3
+	stageOddsRatio         = 4
 	lineOddsRatio          = 4
 	targetedStageOddsRatio = 1.4
 	targetedLineOddsRatio  = 1.6
@@ -68,6 +72,7 @@ var methodJSON = func() []byte {
 		{"min_contributing_sites", MinContributingSites},
 		{"min_ranked_count", minRankedCount},
 		{"min_ranked_sites", minRankedSites},
+		{"min_off_target_percent", minOffTargetPercent},
 		{"min_rival_count", minRivalCount},
 		{"sparse_count", sparseCount},
 		{"rare_count", rareCount},
@@ -78,6 +83,7 @@ var methodJSON = func() []byte {
 		{"missing_z", missingZ},
 		{"confirming_z", confirmingZ},
 		{"disagreement_z", disagreementZ},
+		{"min_disagreement_variance", minDisagreementVariance},
 		{"max_challenge_deviation", maxChallengeDeviation},
 		{"stage_odds_ratio", stageOddsRatio},
 		{"line_odds_ratio", lineOddsRatio},

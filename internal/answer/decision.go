@@ -66,6 +66,9 @@ type Decision struct {
 	Reasons    []string
 	Ranking    []RankedTherapy
 	Separation string
+	// Withheld names the therapies that scored best but are not ranked, because the profile lacks
+	// their target and few of the matching patients received them.
+	Withheld []string
 	// IsReorderedWithinSites reports that comparisons within sites moved a therapy above the best score.
 	IsReorderedWithinSites bool
 	// ReversalPossible names the confounders that could explain the leader's advantage.
@@ -94,12 +97,13 @@ func Decide(inputs *Inputs) *Decision {
 
 func decide(inputs *Inputs, guidance guidance) *Decision {
 	coverage := tallySites(inputs.Sites)
-	ranking := newRanking(ListCounts(inputs.Sites), len(inputs.Therapies), guidance.excluded)
+	ranking := newRanking(ListCounts(inputs.Sites), len(inputs.Therapies), guidance)
 	decision := &Decision{
 		Status:           StatusInsufficientEvidence,
 		Separation:       SeparationNone,
 		SiteCoverage:     coverage.computeSiteCoverage(0),
 		EvidenceCoverage: coarsenEvidenceCoverage(coverage.computeEvidenceCoverage(coverage.unheard)),
+		Withheld:         ranking.withheld.listNames(inputs.Therapies),
 		guidance:         guidance,
 	}
 

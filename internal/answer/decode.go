@@ -62,12 +62,12 @@ func decodeRecord(body []byte, chunks [][]byte) (*Record, error) {
 
 func readDecision(reader *varint.Reader) *Decision {
 	return &Decision{
-		guidance: guidance{excluded: therapySet(reader.ReadUint()), targeted: therapySet(reader.ReadUint())},
+		guidance: guidance{excluded: therapySet(reader.ReadUint()), targeted: therapySet(reader.ReadUint()), offTarget: therapySet(reader.ReadUint())},
 		Warnings: readList(reader, func(reader *varint.Reader) profile.Warning {
 			return profile.Warning{Code: readText(reader), Therapy: readText(reader), Gene: readText(reader), Message: readText(reader)}
 		}),
 		Status: readText(reader), Separation: readText(reader),
-		Reasons: readList(reader, readText), ReversalPossible: readList(reader, readText),
+		Reasons: readList(reader, readText), ReversalPossible: readList(reader, readText), Withheld: readList(reader, readText),
 		IsReorderedWithinSites: reader.ReadUint() != 0, MissingCouldChangeTop: reader.ReadUint() != 0,
 		SiteCoverage: readRate(reader), EvidenceCoverage: readRate(reader),
 		Ranking: readList(reader, func(reader *varint.Reader) RankedTherapy {

@@ -80,12 +80,16 @@ func (r *Record) appendHeader(buffer []byte) []byte {
 }
 
 func appendDecision(buffer []byte, d *Decision) []byte {
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(d.guidance.excluded)), uint64(d.guidance.targeted))
+	for _, set := range [...]therapySet{d.guidance.excluded, d.guidance.targeted, d.guidance.offTarget} {
+		buffer = binary.AppendUvarint(buffer, uint64(set))
+	}
 	buffer = appendList(buffer, d.Warnings, func(buffer []byte, w profile.Warning) []byte {
 		return appendTexts(buffer, w.Code, w.Therapy, w.Gene, w.Message)
 	})
 	buffer = appendTexts(buffer, d.Status, d.Separation)
-	buffer = appendList(appendList(buffer, d.Reasons, varint.AppendBytes), d.ReversalPossible, varint.AppendBytes)
+	for _, texts := range [...][]string{d.Reasons, d.ReversalPossible, d.Withheld} {
+		buffer = appendList(buffer, texts, varint.AppendBytes)
+	}
 	buffer = appendFlag(appendFlag(buffer, d.IsReorderedWithinSites), d.MissingCouldChangeTop)
 	buffer = appendMillionths(buffer, d.SiteCoverage, d.EvidenceCoverage)
 	return appendList(buffer, d.Ranking, func(buffer []byte, entry RankedTherapy) []byte {

@@ -9,6 +9,8 @@ type guidance struct {
 	excluded therapySet
 	// targeted holds the therapies with a target gene that a matched biomarker alters.
 	targeted therapySet
+	// offTarget holds the other therapies that have target genes.
+	offTarget therapySet
 }
 
 func newGuidance(inputs *Inputs) guidance {
@@ -20,6 +22,7 @@ func newGuidance(inputs *Inputs) guidance {
 				g.targeted.addIf(index, biomarker.Gene == gene && biomarker.IsAlteration())
 			}
 		}
+		g.offTarget.addIf(index, len(therapy.TargetGenes) > 0 && !g.targeted.contains(index))
 	}
 	return g
 }

@@ -26,14 +26,14 @@ func DescribeEstimate(therapy string, estimate *pooling.Estimate) RankedTherapy 
 	}
 	roundToStep := func(rate float64) float64 { return math.Floor(float64(rate*stepCount)+0.5) / stepCount }
 	lower, upper := estimate.Interval()
-	siteCount := int64(estimate.SiteCount)
+	patientCount := (max(estimate.PatientCount, 0) + patientCountStep/2) / patientCountStep * patientCountStep
 	return RankedTherapy{
 		Therapy:      therapy,
 		ResponseRate: roundToStep(estimate.Mean()),
 		Lower:        roundToStep(lower),
 		Upper:        roundToStep(upper),
-		PatientCount: max((max(estimate.PatientCount, 0)+patientCountStep/2)/patientCountStep*patientCountStep, siteCount),
-		SiteCount:    siteCount,
+		PatientCount: patientCount,
+		SiteCount:    min(int64(estimate.SiteCount), patientCount),
 	}
 }
 

@@ -12,26 +12,46 @@ import (
 type ranking struct {
 	counts   []pooling.Counts
 	pooled   pooling.Result
-	excluded therapySet
+	guidance guidance
+	// withheld holds the off-target therapies that would have led.
+	withheld therapySet
 	// scores is indexed by therapy.
 	scores []float64
 	// order holds the indexes of the ranked therapies, best first.
 	order []int
 }
 
-func newRanking(counts []pooling.Counts, therapyCount int, excluded therapySet) *ranking {
+func newRanking(counts []pooling.Counts, therapyCount int, guidance guidance) *ranking {
 	r := &ranking{
-		counts: counts, pooled: pooling.Pool(counts, therapyCount), excluded: excluded,
+		counts: counts, pooled: pooling.Pool(counts, therapyCount), guidance: guidance,
 		scores: make([]float64, therapyCount), order: make([]int, 0, therapyCount),
 	}
 	for therapy := range therapyCount {
 		r.scores[therapy] = r.pooled.Estimates[therapy].Score()
-		if !excluded.contains(therapy) && IsRankable(&r.pooled.Estimates[therapy]) {
+		if !guidance.excluded.contains(therapy) && IsRankable(&r.pooled.Estimates[therapy]) {
 			r.order = append(r.order, therapy)
 		}
 	}
 	slices.SortStableFunc(r.order, func(a, b int) int { return cmp.Compare(r.scores[b], r.scores[a]) })
+	for len(r.order) > 0 && r.isOffTargetMinority(r.order[0]) {
+		r.withheld.addIf(r.order[0], true)
+		r.order = r.order[1:]
+	}
 	return r
+}
+
+// isOffTargetMinority reports whether therapy targets a gene that the profile does not alter, and
+// has a small share of the courses. Its patients were then probably chosen for an alteration that
+// is not among its configured targets, as ROS1 fusions are for an ALK inhibitor.
+func (r *ranking) isOffTargetMinority(therapy int) bool {
+	if !r.guidance.offTarget.contains(therapy) {
+		return false
+	}
+	var courseCount int64
+	for index := range r.pooled.Estimates {
+		courseCount += r.pooled.Estimates[index].PatientCount
+	}
+	return 100*r.pooled.Estimates[therapy].PatientCount < minOffTargetPercent*courseCount
 }
 
 // IsRankable reports whether a therapy has enough evidence to be ranked.
@@ -46,7 +66,7 @@ func (r *ranking) hasBenefit() bool {
 
 // isRival reports whether therapy, ranked or not, has enough evidence to be compared with leader.
 func (r *ranking) isRival(therapy, leader int) bool {
-	return therapy != leader && !r.excluded.contains(therapy) && r.pooled.Estimates[therapy].EffectiveCount >= minRivalCount
+	return therapy != leader && !(r.guidance.excluded | r.withheld).contains(therapy) && r.pooled.Estimates[therapy].EffectiveCount >= minRivalCount
 }
 
 // computeCombinedDeviation returns the standard deviation of the difference of two therapies' rates.

@@ -21,9 +21,10 @@ func (r *Record) appendAnswer(buffer []byte, packetsDigest [sha256.Size]byte) []
 	buffer = appendTime(appendKey(buffer, "created_at"), r.Inputs.CreatedAt.Unix())
 	buffer = appendProfile(appendKey(buffer, "profile"), &r.Inputs.Profile)
 	buffer = appendStringMember(buffer, "status", decision.Status)
-	buffer = appendStringMember(buffer, "message", decision.formatMessage())
+	buffer = appendStringMember(buffer, "message", decision.formatMessage(&r.Inputs.Profile))
 	buffer = appendStringsMember(buffer, "reasons", decision.Reasons)
 	buffer = appendRanking(appendKey(buffer, "ranking"), decision.Ranking)
+	buffer = appendStringsMember(buffer, "withheld", decision.Withheld)
 	buffer = appendStringMember(buffer, "separation", decision.Separation)
 	buffer = strconv.AppendBool(appendKey(buffer, "reordered_within_sites"), decision.IsReorderedWithinSites)
 	buffer = appendStringsMember(buffer, "reversal_possible", decision.ReversalPossible)
@@ -48,18 +49,23 @@ var stateNames = [...]string{
 	evidence.Missing: "missing", evidence.Included: "included", evidence.Abstained: "abstained", evidence.Refused: "refused",
 }
 
-func (d *Decision) formatMessage() string {
+func (d *Decision) formatMessage(p *profile.Profile) string {
 	if d.Status != StatusSuggestion {
 		return EscalationMessage
 	}
 	message := d.Ranking[0].Therapy + " ranks first on observed response rates, which are not proof of benefit"
 	if d.IsReorderedWithinSites {
-		message += "; it did better within sites than " + d.Ranking[1].Therapy + ", whose pooled rate is raised by where it was given"
+		message += "; it did better than " + d.Ranking[1].Therapy + " at the sites that gave both"
 	} else if slices.ContainsFunc(d.Ranking, func(entry RankedTherapy) bool { return entry.IsTiedWithLeader }) {
 		message += "; another therapy is tied with it"
 	}
 	if len(d.ReversalPossible) > 0 {
 		message += "; differences in " + strings.Join(d.ReversalPossible, " or ") + " could reverse the order"
+	} else if p.Stage == "" || p.Line == 0 {
+		message += "; giving both stage and line would compare more similar patients"
+	}
+	for _, therapy := range d.Withheld {
+		message += "; " + therapy + " is not ranked, because the profile lacks its target and few matching patients received it"
 	}
 	if d.MissingCouldChangeTop {
 		message += "; sites that were not heard could change the order"

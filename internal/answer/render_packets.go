@@ -19,6 +19,7 @@ func (r *Record) appendPackets(buffer []byte) []byte {
 	buffer = appendStringsMember(buffer, "therapies", allTherapies.listNames(inputs.Therapies))
 	buffer = appendStringsMember(buffer, "excluded_therapies", guidance.excluded.listNames(inputs.Therapies))
 	buffer = appendStringsMember(buffer, "targeted_therapies", guidance.targeted.listNames(inputs.Therapies))
+	buffer = appendStringsMember(buffer, "off_target_therapies", guidance.offTarget.listNames(inputs.Therapies))
 	buffer = appendWarnings(appendKey(buffer, "warnings"), r.Decision.Warnings)
 
 	buffer = append(buffer, `,"sites":[`...)

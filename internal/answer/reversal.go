@@ -35,11 +35,14 @@ func (r *ranking) checkWithinSites() withinSiteCheck {
 		if z < confirmingZ && !r.isTied(best, rival) {
 			check.isConfirmed = false
 		}
-		if contrast.Deviation > maxChallengeDeviation {
+		if contrast.Deviation > maxChallengeDeviation || r.isOffTargetMinority(rival) {
 			continue
 		}
 		pooledZ := (r.pooled.Estimates[best].Mean() - r.pooled.Estimates[rival].Mean()) / contrast.Deviation
-		if strength := min(-z, pooledZ-z-disagreementZ); strength > check.strength {
+		// Hausman's test: the two estimates share their data, so their variances subtract.
+		ratio := r.computeCombinedDeviation(best, rival) / contrast.Deviation
+		spread := math.Sqrt(max(1-float64(ratio*ratio), minDisagreementVariance))
+		if strength := min(-z, pooledZ-z-float64(disagreementZ*spread)); strength > check.strength {
 			check.challenger, check.strength, check.nextStrength = rival, strength, check.strength
 		} else {
 			check.nextStrength = max(check.nextStrength, strength)

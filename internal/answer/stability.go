@@ -55,7 +55,7 @@ func (r *ranking) isDisplaceable(c *coverage, absent holders) bool {
 	isDisplacedBy := func(rival int, successCount int32) bool {
 		clear(added.Responders)
 		added.Responders[rival], added.NonResponders[leader] = successCount, courseCount-successCount
-		changed := newRanking(counts, therapyCount, r.excluded)
+		changed := newRanking(counts, therapyCount, r.guidance)
 		return len(changed.order) == 0 || changed.order[0] != leader || !changed.hasBenefit()
 	}
 	if isDisplacedBy(leader, 0) {

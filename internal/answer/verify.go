@@ -55,18 +55,19 @@ func compareDocuments(name string, actual, expected []byte) error {
 }
 
 type packetsDocument struct {
-	QueryID           string            `json:"query_id"`
-	MethodVersion     int               `json:"method_version"`
-	Hospital          string            `json:"hospital"`
-	CreatedAt         time.Time         `json:"created_at"`
-	ClosedBy          string            `json:"closed_by"`
-	Profile           profile.Profile   `json:"profile"`
-	Therapies         []string          `json:"therapies"`
-	ExcludedTherapies []string          `json:"excluded_therapies"`
-	TargetedTherapies []string          `json:"targeted_therapies"`
-	Warnings          []profile.Warning `json:"warnings"`
-	Sites             []siteEntry       `json:"sites"`
-	Packets           []packetEntry     `json:"packets"`
+	QueryID            string            `json:"query_id"`
+	MethodVersion      int               `json:"method_version"`
+	Hospital           string            `json:"hospital"`
+	CreatedAt          time.Time         `json:"created_at"`
+	ClosedBy           string            `json:"closed_by"`
+	Profile            profile.Profile   `json:"profile"`
+	Therapies          []string          `json:"therapies"`
+	ExcludedTherapies  []string          `json:"excluded_therapies"`
+	TargetedTherapies  []string          `json:"targeted_therapies"`
+	OffTargetTherapies []string          `json:"off_target_therapies"`
+	Warnings           []profile.Warning `json:"warnings"`
+	Sites              []siteEntry       `json:"sites"`
+	Packets            []packetEntry     `json:"packets"`
 }
 
 type siteEntry struct {
@@ -101,6 +102,7 @@ func (d *packetsDocument) recompute() (*Record, error) {
 		inputs.Therapies = append(inputs.Therapies, profile.Therapy{Name: name})
 		guidance.excluded.addIf(index, slices.Contains(d.ExcludedTherapies, name))
 		guidance.targeted.addIf(index, slices.Contains(d.TargetedTherapies, name))
+		guidance.offTarget.addIf(index, slices.Contains(d.OffTargetTherapies, name))
 	}
 	packets := d.Packets
 	for index, entry := range d.Sites {

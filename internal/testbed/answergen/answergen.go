@@ -69,6 +69,7 @@ func DrawInputs(random *rand.Rand, shape Shape) *answer.Inputs {
 		percentRates[index] = choose(random, random.IntN(40), random.IntN(101))
 		inputs.Therapies = append(inputs.Therapies, profile.Therapy{Name: fmt.Sprint("therapy_", index)})
 	}
+	inputs.Therapies[len(percentRates)*2/3].TargetGenes = []string{"ALK"}
 	inputs.Therapies[0].TargetGenes = []string{"EGFR"}
 	inputs.Therapies[len(percentRates)/2].Prerequisites = []profile.Biomarker{{Gene: "ER", Variant: "positive"}}
 

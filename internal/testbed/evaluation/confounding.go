@@ -32,8 +32,9 @@ var siteConfoundingRegimes = []regime{
 
 type siteConfoundingScore struct {
 	plain, withinSite, method average
-	// warned and wrongAndClear are shares of the suggestions.
-	warned, wrongAndClear average
+	// These are shares of the suggestions. A leader is reversed if another therapy is truly better
+	// at the included sites; one that is only wrong can be the best at those, by chance.
+	warned, wrongAndClear, reversedAndClear average
 }
 
 // runSiteConfounding compares three rankings on how often their leader is the truly best therapy.
@@ -55,22 +56,24 @@ func runSiteConfounding(m *model, options *Options, report *Report) {
 			score.withinSite.addEvent(findWithinSiteLeader(counts, &pooled, rankable) == best)
 			score.method.addEvent(leader == best)
 			score.warned.addEvent(slices.Contains(decision.ReversalPossible, answer.ReversalSites))
-			score.wrongAndClear.addEvent(leader != best && decision.Separation == answer.SeparationClear)
+			isClear := decision.Separation == answer.SeparationClear
+			score.wrongAndClear.addEvent(isClear && leader != best)
+			score.reversedAndClear.addEvent(isClear && leader != floats.MaxIdx(t.siteRateSums))
 		}
 		return score
 	})
 	table := report.addTable("Confounding by site: suggestions whose leader is the best therapy ("+m.name+" model)",
-		"confounding", "plain pooling", "within-site only", "this method", "warns of `sites`", "wrong and `clear`")
+		"confounding", "plain pooling", "within-site only", "this method", "warns of `sites`", "wrong and `clear`", "worse at these sites and `clear`")
 	worstShare := 0.0
 	for index, score := range scores {
 		r := &siteConfoundingRegimes[index]
 		table.addRow(r.name, score.plain.formatPercent(1), score.withinSite.formatPercent(1), score.method.formatPercent(1),
-			score.warned.formatPercent(1), score.wrongAndClear.formatPercent(1))
+			score.warned.formatPercent(1), score.wrongAndClear.formatPercent(1), score.reversedAndClear.formatPercent(1))
 		if r.channeling > 0 {
-			worstShare = max(worstShare, score.wrongAndClear.computePercent())
+			worstShare = max(worstShare, score.reversedAndClear.computePercent())
 		}
 	}
-	report.requireAtMost("wrong and `clear` in the worst case of confounding by site, %", worstShare, 5)
+	report.requireAtMost("worse at these sites and `clear` in the worst case of confounding by site, %", worstShare, 5)
 }
 
 // caseMix is a case of confounding by a stratum that the profile leaves open. The worse therapy goes

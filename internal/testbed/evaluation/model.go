@@ -97,6 +97,8 @@ type regime struct {
 	maxSiteCaseCount int
 	// dominantShare is the share of the cases at site 0, and outlierShift is added to its log odds.
 	dominantShare, outlierShift float64
+	// isOutlierSignRandom negates outlierShift in half of the trials.
+	isOutlierSignRandom bool
 	// therapyCount is the number of therapies in use; 0 means all.
 	therapyCount int
 	// adjustRates, if set, modifies the therapies' rates.
@@ -114,6 +116,8 @@ type trial struct {
 	sites []evidence.SiteResult
 	// trueRates holds each therapy's mean response rate over the population of sites.
 	trueRates []float64
+	// siteRateSums holds the sum of each therapy's true rates over the included sites.
+	siteRateSums []float64
 }
 
 func (m *model) drawTrial(r *regime, random *rand.Rand) *trial {
@@ -153,11 +157,15 @@ func (m *model) drawOutcomes(r *regime, caseCounts []int, random *rand.Rand) *tr
 	if r.adjustRates != nil {
 		r.adjustRates(rates)
 	}
-	t := &trial{sites: make([]evidence.SiteResult, len(caseCounts)), trueRates: make([]float64, usedCount)}
+	t := &trial{sites: make([]evidence.SiteResult, len(caseCounts)), trueRates: make([]float64, usedCount), siteRateSums: make([]float64, usedCount)}
 	for therapy, rate := range rates {
 		for _, effect := range m.effectQuantiles {
 			t.trueRates[therapy] += computeRate(computeLogOdds(rate)+r.tau*effect) / float64(len(m.effectQuantiles))
 		}
+	}
+	outlierShift := r.outlierShift
+	if r.isOutlierSignRandom && random.IntN(2) == 0 {
+		outlierShift = -outlierShift
 	}
 	order := sortDescending(rates)
 	siteRates, siteUsage := make([]float64, usedCount), make([]float64, usedCount)
@@ -170,9 +178,10 @@ func (m *model) drawOutcomes(r *regime, caseCounts []int, random *rand.Rand) *tr
 		for therapy := range usedCount {
 			logOdds := computeLogOdds(rates[therapy]) + r.tau*m.combineEffects(shared, m.drawEffect(random))
 			if site == 0 {
-				logOdds += r.outlierShift
+				logOdds += outlierShift
 			}
 			siteRates[therapy] = computeRate(logOdds)
+			t.siteRateSums[therapy] += siteRates[therapy]
 			siteUsage[therapy] = usage[therapy] * math.Exp(m.practiceDeviation*random.NormFloat64())
 		}
 		siteUsage[order[0]] *= math.Exp(-r.channeling * shared)
