@@ -13,7 +13,7 @@ func TestCheckAvailabilityExcusesOnlyUntoleratedFaults(t *testing.T) {
 		{Fault: Fault{Name: "outage"}, Start: 20 * time.Second, End: 30 * time.Second},
 	}
 	for name, test := range map[string]struct {
-		start, end  time.Duration // seconds
+		start, end  int // seconds
 		statusCode  int
 		isViolation bool
 	}{
@@ -25,7 +25,7 @@ func TestCheckAvailabilityExcusesOnlyUntoleratedFaults(t *testing.T) {
 		"server error in an outage": {21, 22, 500, true},
 	} {
 		violations := history.NewViolations()
-		operation := &history.Operation{Start: test.start * time.Second, End: test.end * time.Second, StatusCode: test.statusCode}
+		operation := &history.Operation{Start: time.Duration(test.start) * time.Second, End: time.Duration(test.end) * time.Second, StatusCode: test.statusCode}
 		checkAvailability([]*history.Operation{operation}, faults, violations)
 		if err := violations.Err(); (err != nil) != test.isViolation {
 			t.Errorf("%s: the violations are %v", name, err)

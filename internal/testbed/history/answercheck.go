@@ -115,14 +115,11 @@ func checkPackets(answer *Answer, document *PacketsDocument, packetsJSON []byte,
 		if expected == nil {
 			continue
 		}
-		// A packet keeps the number of the version that its newest course came with,
-		// so any version from that one on can have served it.
-		versions := truth.getVersions(expected, packet.Site)
-		versions = versions[min(packet.EvidenceVersion-1, uint64(len(versions))):]
+		candidates := truth.listCandidates(expected, packet.Site, packet.EvidenceVersion)
 		actual := oracle.Counts{PatientCount: packet.PatientCount, Responders: packet.Responders, NonResponders: packet.NonResponders}
-		if !slices.ContainsFunc(versions, func(counts *oracle.Counts) bool { return counts != nil && counts.Equal(actual) }) {
+		if !slices.ContainsFunc(candidates, func(counts *oracle.Counts) bool { return counts.Equal(actual) }) {
 			violations.Addf(PromiseCountedOnce, id, "the packet of %s version %d for %s has counts %v, but the case files give %v",
-				packet.Site, packet.EvidenceVersion, answer.Profile.Key(), &actual, versions)
+				packet.Site, packet.EvidenceVersion, answer.Profile.Key(), &actual, candidates)
 		}
 	}
 }

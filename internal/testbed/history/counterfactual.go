@@ -38,7 +38,7 @@ func decideWithAllReplies(actual *Answer, packets *PacketsDocument, packetsJSON 
 		case site.State == "refused" || len(versions) == 0 || slices.Contains(downNodes, site.Site):
 			reply.State = evidence.Missing
 		case versions[len(versions)-1] != nil:
-			counts := versions[len(versions)-1]
+			counts := versions[len(versions)-1].current
 			reply.State = evidence.Included
 			reply.Packet = evidence.Packet{PatientCount: counts.PatientCount, Responders: counts.Responders, NonResponders: counts.NonResponders}
 		}

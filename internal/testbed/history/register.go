@@ -21,7 +21,7 @@ type registerState struct {
 var registerModel = porcupine.Model{
 	Init: func() any { return registerState{} },
 	Step: func(state, input, _ any) (bool, any) {
-		return stepRegister(state.(registerState), input.(*Operation)) //nolint:forcetypeassert,errcheck // isLinearizable supplies these types.
+		return stepRegister(state.(registerState), input.(*Operation)) //nolint:forcetypeassert // isLinearizable supplies these types.
 	},
 }
 
@@ -79,7 +79,7 @@ func removeImpliedEvents(events []porcupine.Operation) []porcupine.Operation {
 	type extremes struct{ firstReturn, firstCall, lastCall int }
 	groups := map[result]*extremes{}
 	for index, event := range events {
-		operation := event.Input.(*Operation) //nolint:forcetypeassert,errcheck // isLinearizable supplies this type.
+		operation := event.Input.(*Operation) //nolint:forcetypeassert // isLinearizable supplies this type.
 		key := result{operation.Kind, operation.StatusCode, operation.Profile.Key(), operation.Digest}
 		group := groups[key]
 		if group == nil {

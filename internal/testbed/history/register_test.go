@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"net/http"
 	"testing"
 	"time"
 
@@ -53,7 +54,7 @@ func TestRemovingImpliedEventsKeepsTheVerdict(t *testing.T) {
 				newSubmit(start, end, "A", 200, 7), newSubmit(start, end, "A", 503, 0), newSubmit(start, end, "B", 503, 0),
 				newSubmit(start, end, "B", 409, 0), newRead(start, end, 200, 7), newRead(start, end, 404, 0),
 			}).Draw(t, "operation")
-			if operation.StatusCode == 503 {
+			if operation.StatusCode == http.StatusServiceUnavailable {
 				end = math.MaxInt64
 			}
 			operations = append(operations, operation)

@@ -38,7 +38,7 @@ func FindCaseFiles(directory string) (CaseFiles, error) {
 // that the differencing guard omits, and their share is reported.
 type Truth struct {
 	definition  *profile.Definition
-	siteIndexes map[string][2]int // the range of a site's versions in profileTruth.counts
+	siteIndexes map[string][2]int // the range of a site's versions in profileTruth.packets
 	profiles    map[string]*profileTruth
 
 	matchedCount, omittedCount atomic.Int64
@@ -46,7 +46,14 @@ type Truth struct {
 
 type profileTruth struct {
 	profile profile.Profile
-	counts  []*oracle.Counts // nil where the site abstains
+	packets []*expectedPacket // nil where the site abstains
+}
+
+// expectedPacket is what one evidence version releases for one profile. A replay of an
+// earlier version's packet counts the same patients in that version's case file.
+type expectedPacket struct {
+	current  oracle.Counts
+	replayed []oracle.Counts // by earlier version
 }
 
 // ComputeTruth counts profiles, which must be canonical, in every case file.
@@ -59,7 +66,7 @@ func ComputeTruth(ctx context.Context, files CaseFiles, definition *profile.Defi
 	}
 	for _, query := range profiles {
 		if key := query.Key(); truth.profiles[key] == nil {
-			truth.profiles[key] = &profileTruth{query, make([]*oracle.Counts, versionCount)}
+			truth.profiles[key] = &profileTruth{query, make([]*expectedPacket, versionCount)}
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -67,6 +74,7 @@ func ComputeTruth(ctx context.Context, files CaseFiles, definition *profile.Defi
 	for site, paths := range files {
 		group.Go(func() (err error) {
 			var version *disclosure.Version
+			exports := make([]*oracle.Cases, len(paths))
 			for index, path := range paths {
 				if ctx.Err() != nil {
 					return ctx.Err()
@@ -74,9 +82,10 @@ func ComputeTruth(ctx context.Context, files CaseFiles, definition *profile.Defi
 				if version, err = buildVersion(path, definition, version); err != nil {
 					return err
 				}
-				if err := truth.countProfiles(path, version, truth.siteIndexes[site][0]+index); err != nil {
-					return fmt.Errorf("%s: %w", path, err)
+				if exports[index], err = readCases(path, definition); err != nil {
+					return err
 				}
+				truth.countProfiles(exports[:index+1], version, truth.siteIndexes[site][0]+index)
 			}
 			return nil
 		})
@@ -97,41 +106,66 @@ func buildVersion(path string, definition *profile.Definition, previous *disclos
 	return disclosure.Build(input)
 }
 
-func (t *Truth) countProfiles(path string, version *disclosure.Version, versionIndex int) error {
+func readCases(path string, definition *profile.Definition) (*oracle.Cases, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
-	cases, err := oracle.ReadCases(file, t.definition)
+	cases, err := oracle.ReadCases(file, definition)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	membership := version.NewMembership(cases.ListPatientIDs()...)
+	return cases, nil
+}
+
+// countProfiles fills in what version releases. exports holds its case file last, after the earlier ones.
+func (t *Truth) countProfiles(exports []*oracle.Cases, version *disclosure.Version, versionIndex int) {
+	latest := exports[len(exports)-1]
+	membership := version.NewMembership(latest.ListPatientIDs()...)
 	var matchedCount, releasedCount int64
 	for _, expected := range t.profiles {
-		counts := cases.Count(expected.profile, nil)
+		counts := latest.Count(expected.profile, nil)
 		if counts.PatientCount < packetFloor {
 			continue
 		}
 		matchedCount += int64(counts.PatientCount)
 		if omitted := membership.ListOmitted(expected.profile); len(omitted) > 0 {
-			counts = cases.Count(expected.profile, omitted)
+			counts = latest.Count(expected.profile, omitted)
 		}
-		if counts.PatientCount >= packetFloor {
-			releasedCount += int64(counts.PatientCount)
-			expected.counts[versionIndex] = new(counts)
+		if counts.PatientCount < packetFloor {
+			continue
 		}
+		releasedCount += int64(counts.PatientCount)
+		packet := &expectedPacket{current: counts}
+		for _, earlier := range exports[:len(exports)-1] {
+			packet.replayed = append(packet.replayed, earlier.CountOnly(expected.profile, membership.ListIncluded(expected.profile)))
+		}
+		expected.packets[versionIndex] = packet
 	}
 	t.matchedCount.Add(matchedCount)
 	t.omittedCount.Add(matchedCount - releasedCount)
-	return nil
 }
 
-// getVersions returns the expected counts of site by evidence version, or none for an unknown site.
-func (t *Truth) getVersions(expected *profileTruth, site string) []*oracle.Counts {
+// getVersions returns the expected packets of site by serving version, or none for an unknown site.
+func (t *Truth) getVersions(expected *profileTruth, site string) []*expectedPacket {
 	indexes := t.siteIndexes[site]
-	return expected.counts[indexes[0]:indexes[1]]
+	return expected.packets[indexes[0]:indexes[1]]
+}
+
+// listCandidates returns the counts that a packet of site with the given evidence_version may have.
+func (t *Truth) listCandidates(expected *profileTruth, site string, evidenceVersion uint64) (candidates []*oracle.Counts) {
+	for _, packet := range t.getVersions(expected, site) {
+		if packet == nil {
+			continue
+		}
+		if replayedCount := uint64(len(packet.replayed)); evidenceVersion-1 == replayedCount {
+			candidates = append(candidates, &packet.current)
+		} else if evidenceVersion-1 < replayedCount {
+			candidates = append(candidates, &packet.replayed[evidenceVersion-1])
+		}
+	}
+	return candidates
 }
 
 // GetOmittedShare returns the share of the matching patients, over distinct profiles and

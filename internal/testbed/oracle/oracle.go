@@ -200,6 +200,15 @@ func (c *Cases) ListPatientIDs() []string { return slices.Collect(maps.Keys(c.pa
 // Count returns the counts for a canonical profile over every patient except omittedPatientIDs.
 // Its slices are nil when no patient matches.
 func (c *Cases) Count(query profile.Profile, omittedPatientIDs []string) Counts {
+	return c.countRows(query, omittedPatientIDs, false)
+}
+
+// CountOnly is Count over the given patients alone.
+func (c *Cases) CountOnly(query profile.Profile, patientIDs []string) Counts {
+	return c.countRows(query, patientIDs, true)
+}
+
+func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isListedCounted bool) Counts {
 	criteria := []criterion{{cancerType: query.CancerType}, {stage: query.Stage}, {line: query.Line}}
 	for _, biomarker := range query.Biomarkers {
 		criteria = append(criteria, criterion{biomarker: biomarker})
@@ -213,10 +222,10 @@ func (c *Cases) Count(query profile.Profile, omittedPatientIDs []string) Counts 
 		}
 	}
 	slices.SortFunc(required, func(a, b int32) int { return cmp.Compare(len(c.rowsOf[a]), len(c.rowsOf[b])) })
-	isOmitted := make(map[int]bool, len(omittedPatientIDs))
-	for _, id := range omittedPatientIDs {
+	isListed := make(map[int]bool, len(listedPatientIDs))
+	for _, id := range listedPatientIDs {
 		if patient, isKnown := c.patientIndexes[id]; isKnown {
-			isOmitted[patient] = true
+			isListed[patient] = true
 		}
 	}
 
@@ -226,7 +235,7 @@ func (c *Cases) Count(query profile.Profile, omittedPatientIDs []string) Counts 
 	for _, index := range c.rowsOf[required[0]] {
 		row := &c.rows[index]
 		if slices.ContainsFunc(required[1:], func(id int32) bool { return !slices.Contains(row.criteria, id) }) ||
-			isOmitted[row.patient] || row.hasTargetAlteration && !namesTargetGene(query, c.definition.Therapies[row.therapy]) {
+			isListed[row.patient] != isListedCounted || row.hasTargetAlteration && !namesTargetGene(query, c.definition.Therapies[row.therapy]) {
 			continue
 		}
 		if counts.PatientCount == 0 {

@@ -15,9 +15,8 @@ import (
 const (
 	// DefaultMaxCaseCount gives site sizes from 2,000 to 200,000 with a mean of about 43,000.
 	DefaultMaxCaseCount = 200_000
-	// MaxSiteCount and MaxSiteCaseCount bound Options.
-	MaxSiteCount     = 10_000
-	MaxSiteCaseCount = 10_000_000
+	maxSiteCount        = 10_000
+	maxSiteCaseCount    = 10_000_000
 
 	sizeRatio        = 100 // largest site / smallest site
 	minCaseCount     = 100
@@ -64,12 +63,12 @@ type PlantedVariant struct {
 func NewNetwork(options Options) (*Network, error) {
 	maxCaseCount := cmp.Or(options.MaxCaseCount, DefaultMaxCaseCount)
 	switch {
-	case options.SiteCount < 1 || options.SiteCount > MaxSiteCount:
-		return nil, fmt.Errorf("site count %d is outside 1 to %d", options.SiteCount, MaxSiteCount)
+	case options.SiteCount < 1 || options.SiteCount > maxSiteCount:
+		return nil, fmt.Errorf("site count %d is outside 1 to %d", options.SiteCount, maxSiteCount)
 	case options.RegionCount < 1 || options.RegionCount > options.SiteCount:
 		return nil, fmt.Errorf("region count %d is outside 1 to the site count %d", options.RegionCount, options.SiteCount)
-	case maxCaseCount < minCaseCount || maxCaseCount > MaxSiteCaseCount:
-		return nil, fmt.Errorf("maximum case count %d is outside %d to %d", maxCaseCount, minCaseCount, MaxSiteCaseCount)
+	case maxCaseCount < minCaseCount || maxCaseCount > maxSiteCaseCount:
+		return nil, fmt.Errorf("maximum case count %d is outside %d to %d", maxCaseCount, minCaseCount, maxSiteCaseCount)
 	}
 	random := rand.New(rand.NewPCG(options.Seed, 1))
 	regionSeeds := make([]uint64, options.RegionCount)
