@@ -1,0 +1,55 @@
+package status
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+)
+
+func TestTableCombinesTheCoordinatorsViewWithReadiness(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch request.URL.Path {
+		case "/paused/readyz":
+			http.Error(response, "the site is paused", http.StatusServiceUnavailable)
+		case "/broken/readyz":
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	defer server.Close()
+	importedAt := time.Date(2026, time.March, 4, 5, 0, 0, 0, time.UTC)
+	rows := ListRows(&client.NetworkStatus{
+		Stores:       []client.NodeStatus{{Name: "store-0", Reachable: true}, {Name: "store-1"}},
+		Coordinators: []client.NodeStatus{{Name: "north-c0", Reachable: true}},
+		Sites: []client.SiteStatus{
+			{Name: "st-mary", Region: "north", EvidenceVersion: 4, ImportedAt: importedAt, Online: true},
+			{Name: "st-luke", Region: "north", EvidenceVersion: 1, ImportedAt: importedAt},
+		},
+	})
+	rows = AddReadiness(t.Context(), rows, []manifest.Node{
+		{Name: "north-c0", Region: "north", AdminURL: server.URL + "/broken"},
+		{Name: "st-luke", Region: "north", AdminURL: server.URL + "/ready"},
+		{Name: "st-anne", Role: manifest.RoleSite, Region: "south", AdminURL: server.URL + "/paused"},
+	})
+	var output strings.Builder
+	if err := WriteTable(&output, rows); err != nil {
+		t.Fatal(err)
+	}
+	const expected = `NAME      ROLE         REGION  EVIDENCE VERSION  IMPORTED    HEALTH
+store-0   store        -       -                 -           ok
+store-1   store        -       -                 -           unreachable
+north-c0  coordinator  north   -                 -           not responding
+st-mary   site         north   4                 2026-03-04  ok
+st-luke   site         north   1                 2026-03-04  offline
+st-anne   site         south   -                 -           not ready: the site is paused
+
+Healthy: 1 of 2 store nodes, 0 of 1 coordinators, 1 of 3 sites
+`
+	if output.String() != expected || CountProblems(rows) != 4 {
+		t.Errorf("%d problems in:\n%s", CountProblems(rows), output.String())
+	}
+}
