@@ -3,11 +3,8 @@ package main
 import (
 	"encoding/json"
 	"errors"
-	"os"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/site"
@@ -23,7 +20,7 @@ func init() {
 	}
 	var options site.ImportOptions
 	flags := command.Flags()
-	flags.StringVar(&options.Reader.Format, "format", "", "the export's format")
+	addExportFlags(command, &options.Reader)
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "preview the added, changed and removed patients, and store nothing")
 	flags.BoolVar(&options.ConfirmRemovals, "confirm-removals", false, "accept an export that lacks more than 10% of the patients")
 	flags.BoolVar(&options.ConfirmRekeyedIDs, "confirm-rekeyed-ids", false, "accept an export in which more than 10% of the patient ids were replaced")
@@ -39,12 +36,15 @@ func init() {
 		if err != nil {
 			return err
 		}
-		bar := progressbar.NewOptions(site.ImportStageCount+1, progressbar.OptionSetWriter(os.Stderr), progressbar.OptionClearOnFinish(),
-			progressbar.OptionSetPredictTime(false), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))))
+		const readStepCount = 40
+		bar := newImportProgressBar(command.Context(), &options.Reader, readStepCount)
+		stageCount := 0
 		options.Path = arguments[0]
 		options.OnStage = func(name string) {
 			bar.Describe(name)
-			_ = bar.Add(1)
+			if stageCount++; stageCount > 1 {
+				_ = bar.Set(readStepCount + (100-readStepCount)*(stageCount-2)/(site.ImportStageCount-1))
+			}
 		}
 		report, err := site.Import(command.Context(), cfg, definition, options)
 		_ = bar.Finish()

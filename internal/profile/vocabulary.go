@@ -44,6 +44,19 @@ func (v *Vocabulary) Lineage(cancerType string) []string { return v.cancerTypes[
 // GetCancerTypeName returns the full name of a canonical code, or "" for an unknown code.
 func (v *Vocabulary) GetCancerTypeName(code string) string { return v.cancerTypes[code].name }
 
+// IsCancerTypeName reports whether text is a cancer type's name of several words,
+// rather than a code, an abbreviation or an organ.
+func (v *Vocabulary) IsCancerTypeName(text string) bool {
+	spelling := strings.ToUpper(strings.TrimSpace(text))
+	code, found := v.cancerTypeSpellings[spelling]
+	return found && strings.Contains(spelling, " ") && (len(v.Lineage(code)) > 1 || strings.HasSuffix(spelling, " CANCER"))
+}
+
+// IsListedGene reports whether text is a symbol, alias or marker of the vocabulary, in any letter case.
+func (v *Vocabulary) IsListedGene(text string) bool {
+	return v.geneSpellings[strings.ToUpper(text)] != ""
+}
+
 // normalizeGene returns the symbol for upper-case text.
 func (v *Vocabulary) normalizeGene(text string, isKnownGene func(string) bool) (string, *FieldError) {
 	if symbol, found := v.geneSpellings[text]; found {

@@ -52,8 +52,10 @@ type ImportReport struct {
 	Changes        cohort.Changes `json:"changes"`
 	IsStored       bool           `json:"is_stored"`
 	// PendingReason says why a stored version is not being served yet.
-	PendingReason string           `json:"pending_reason,omitempty"`
-	Export        *importer.Result `json:"-"`
+	PendingReason string `json:"pending_reason,omitempty"`
+	// Dropped and Notes are those of importer.Result.
+	Dropped []importer.Remark `json:"dropped,omitempty"`
+	Notes   []importer.Remark `json:"notes,omitempty"`
 }
 
 // Import stores an export as the site's next evidence version. A running site
@@ -73,6 +75,9 @@ func Import(ctx context.Context, cfg *config.Site, definition *profile.Definitio
 	export, err := importer.Read(options.Path, options.Reader)
 	if err != nil {
 		return nil, err
+	}
+	if err := export.CheckImportable(); err != nil {
+		return nil, fmt.Errorf("%s: %w; `oncopool site check` prints the details", options.Path, err)
 	}
 	report, err := buildVersion(ctx, versions, export, &options)
 	if err != nil || !report.IsStored {
@@ -111,7 +116,8 @@ func buildVersion(ctx context.Context, versions *versionStore, export *importer.
 	}
 	report := &ImportReport{
 		EvidenceVersion: version.Number(), PatientCount: version.PatientCount(), CourseCount: version.CourseCount(),
-		WithdrawnCount: export.PatientCount - version.PatientCount(), Changes: version.Changes(), Export: export,
+		WithdrawnCount: export.PatientCount - version.PatientCount(), Changes: version.Changes(),
+		Dropped: export.Dropped, Notes: export.Notes,
 	}
 	if err := checkChanges(report.Changes, options); err != nil || options.IsDryRun {
 		return report, err

@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/importer"
 )
 
 // WriteText prints the report for an operator.
@@ -18,6 +19,7 @@ func (r *ImportReport) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "Evidence version %d: %d patients, %d courses\n", r.EvidenceVersion, r.PatientCount, r.CourseCount)
 	fmt.Fprintf(output, "Patients: %d added, %d with new courses, %d corrected, %d removed, %d unchanged, %d withdrawn and left out\n",
 		r.Changes.Added, r.Changes.Extended, r.Changes.Corrected, r.Changes.Removed, r.Changes.Unchanged, r.WithdrawnCount)
+	importer.WriteRemarks(output, r.Dropped, r.Notes)
 	switch {
 	case !r.IsStored:
 		fmt.Fprintln(output, "Nothing was stored.")

@@ -1,30 +1,27 @@
 package importer
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
-	"tolvera.example/oncopool/internal/profile"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
+
+	"tolvera.example/oncopool/internal/mapping"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
-// Column indexes of a record, in the order of columnNames.
-const (
-	columnPatientID = iota
-	columnCancerType
-	columnStage
-	columnLine
-	columnTherapy
-	columnOutcome
-	columnBiomarkers
-	columnCount
-)
+// maxHeaderRow is the last row that can be the header.
+const maxHeaderRow = 50
 
-var columnNames = [columnCount]string{"patient_id", "cancer_type", "stage", "line", "therapy", "outcome", "biomarkers"}
+var expectedHeader = strings.Join(mapping.ColumnNames[:columnSetting], ",")
 
 // RowError is an invalid value in an export.
 type RowError struct {
@@ -40,63 +37,180 @@ func (e *RowError) Error() string {
 
 func (e *RowError) Unwrap() error { return e.Err }
 
-func readCSV(input io.Reader, definition *profile.Definition) ([]cohort.Course, error) {
-	reader := csv.NewReader(input)
-	reader.ReuseRecord = true
-	header, err := reader.Read()
-	if errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("file is empty, expected the header %s", strings.Join(columnNames[:], ","))
-	} else if err != nil {
-		return nil, err
-	}
-	positions, err := findColumns(header)
-	if err != nil {
-		return nil, err
-	}
-	parser := newCourseParser(definition)
-	var courses []cohort.Course
-	for {
-		fields, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		if len(courses) == cohort.MaxCourseCount {
-			return nil, fmt.Errorf("row count exceeds the limit of %d", cohort.MaxCourseCount)
-		}
-		var record [columnCount]string
-		for column, position := range positions {
-			record[column] = strings.TrimSpace(fields[position])
-		}
-		course, column, err := parser.parseCourse(record)
-		if err != nil {
-			row, _ := reader.FieldPos(0)
-			return nil, &RowError{Row: row, Column: columnNames[column], Err: err}
-		}
-		courses = append(courses, course)
-	}
-	if len(courses) == 0 {
-		return nil, errors.New("file has a header but no rows")
-	}
-	return courses, nil
+// layout locates the header and the columns of a case file.
+type layout struct {
+	separator    rune
+	headerRow    int
+	bodyOffset   int
+	foldedHeader []string
+	positions    [columnCount]int
+	// unnamedPositions follow the biomarkers, so an unquoted separator in that list can move values there.
+	unnamedPositions []int
 }
 
-// findColumns returns the position of each column in header. Its errors do not
-// quote the header, which is a patient's row if the file has none.
-func findColumns(header []string) (positions [columnCount]int, err error) {
-	for index, name := range header {
-		header[index] = strings.ToLower(strings.TrimSpace(name))
+func readCaseFile(path string, files *inputFiles, terms *mapping.Mapping, result *Result) error {
+	if err := files.addSizes(path); err != nil {
+		return err
 	}
-	for column, name := range columnNames {
-		position := slices.Index(header, name)
-		if position < 0 {
-			return positions, fmt.Errorf("row 1: column %s is missing, expected the header %s", name, strings.Join(columnNames[:], ","))
-		}
-		if slices.Contains(header[position+1:], name) {
-			return positions, fmt.Errorf("row 1: column %s appears twice", name)
-		}
-		positions[column] = position
+	return files.readFile(path, func(input io.Reader) error { return readCSV(input, terms, result) })
+}
+
+func readCSV(input io.Reader, terms *mapping.Mapping, result *Result) error {
+	limited := &io.LimitedReader{R: input, N: MaxRowSize}
+	buffered := bufio.NewReaderSize(limited, readBufferSize)
+	head, err := buffered.Peek(readBufferSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
 	}
-	return positions, nil
+	var body io.Reader = buffered
+	if !bytes.Contains(head, []byte("\n")) { // Excel's "CSV (Macintosh)" ends lines with CR.
+		head, body = bytes.ReplaceAll(head, []byte("\r"), []byte("\n")), transform.NewReader(buffered, carriageReturnMapper)
+	}
+	table, err := findLayout(head, terms)
+	if err != nil {
+		return err
+	}
+	_, _ = buffered.Discard(table.bodyOffset) // the bytes are buffered
+	reader, parser := newCSVReader(body, table.separator), newCourseParser(terms)
+	for {
+		limited.N = MaxRowSize + readBufferSize
+		fields, err := reader.Read()
+		if limited.N == 0 {
+			return fmt.Errorf("a row after %s exceeds the limit of %d MiB; check for an unclosed quote",
+				formatCount(len(result.Courses)+len(result.Dropped), "data row"), MaxRowSize>>20)
+		} else if errors.Is(err, io.EOF) {
+			break
+		} else if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
+			return fmt.Errorf("row %d: %w", table.headerRow+syntax.StartLine, syntax.Err)
+		} else if err != nil {
+			return err
+		}
+		line, _ := reader.FieldPos(0)
+		if err := table.addRow(table.headerRow+line, fields, parser, result); err != nil {
+			return err
+		}
+	}
+	if len(result.Courses)+len(result.Dropped) == 0 {
+		return errors.New("file has a header but no rows")
+	}
+	return result.CheckImportable()
+}
+
+var carriageReturnMapper = runes.Map(func(r rune) rune {
+	if r == '\r' {
+		return '\n'
+	}
+	return r
+})
+
+func newCSVReader(input io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(input)
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
+	reader.TrimLeadingSpace = separator != '\t' // it would also trim the separators of empty fields
+	return reader
+}
+
+// findLayout selects the row and the separator that give the most known columns.
+// Its errors do not quote the row, which is a patient's if the file has no header.
+func findLayout(head []byte, terms *mapping.Mapping) (*layout, error) {
+	if len(bytes.TrimSpace(head)) == 0 {
+		return nil, fmt.Errorf("file is empty, expected the header %s", expectedHeader)
+	}
+	var best *layout
+	var bestErr error
+	bestCount, row, offset := 0, 0, 0
+	for line := range bytes.Lines(head) {
+		if row, offset = row+1, offset+len(line); row > maxHeaderRow || (best != nil && bestErr == nil) {
+			break
+		}
+		for _, separator := range ",;\t|" {
+			header, _ := newCSVReader(bytes.NewReader(line), separator).Read() // a title need not be valid CSV
+			candidate := &layout{separator: separator, headerRow: row, bodyOffset: offset, foldedHeader: foldHeader(header)}
+			if foundCount, err := candidate.findColumns(terms); foundCount > bestCount {
+				best, bestCount, bestErr = candidate, foundCount, err
+			}
+		}
+	}
+	if best == nil {
+		return nil, fmt.Errorf("no header in the first %d rows, expected %s; save a workbook as CSV, and name other columns in [columns] of a mapping file",
+			maxHeaderRow, expectedHeader)
+	}
+	if bestErr != nil {
+		return nil, fmt.Errorf("row %d: %w", best.headerRow, bestErr)
+	}
+	return best, nil
+}
+
+func (l *layout) findColumns(terms *mapping.Mapping) (foundCount int, err error) {
+	var missingNames []string
+	for column, name := range mapping.ColumnNames {
+		names := listColumnNames(terms, column)
+		position, repeatedErr := findColumn(l.foldedHeader, names...)
+		l.positions[column], err = position, errors.Join(err, repeatedErr)
+		if position != absentColumn {
+			foundCount++
+		} else if isRequired := column < columnSetting || terms.Columns[name] != ""; isRequired && !isDeclaredAbsent(terms, column) {
+			missingNames = append(missingNames, strconv.Quote(names[0]))
+		}
+	}
+	if len(missingNames) > 0 {
+		return foundCount, fmt.Errorf(`the header lacks %s, expected %s; [columns] in a mapping file can name another column, or "" for none`,
+			strings.Join(missingNames, ", "), expectedHeader)
+	}
+	for position, name := range l.foldedHeader {
+		if name == "" && position > max(l.positions[columnBiomarkers], 0) {
+			l.unnamedPositions = append(l.unnamedPositions, position)
+		}
+	}
+	return foundCount, err
+}
+
+func (l *layout) addRow(row int, fields []string, parser *courseParser, result *Result) error {
+	if !slices.ContainsFunc(fields, hasText) {
+		return nil
+	}
+	if err := l.checkFieldCount(fields); err != nil {
+		return fmt.Errorf("row %d: %w", row, err)
+	}
+	var values record
+	for column, position := range l.positions {
+		if position != absentColumn {
+			values[column] = strings.TrimSpace(fields[position])
+		}
+	}
+	parsed, column, err := parser.parseRecord(&values)
+	if err != nil && slices.Equal(foldHeader(fields), l.foldedHeader) {
+		parsed.dropReason = "the row repeats the header"
+	} else if err != nil {
+		return &RowError{Row: row, Column: mapping.ColumnNames[column], Err: err}
+	}
+	if parsed.dropReason == "" {
+		return result.addCourse(parsed.course, parsed.isCombination)
+	}
+	if len(result.Dropped) >= cohort.MaxCourseCount {
+		return fmt.Errorf("row count exceeds the limit of %d", cohort.MaxCourseCount)
+	}
+	result.addDropped("row "+strconv.Itoa(row), parsed.dropReason)
+	return nil
+}
+
+func hasText(field string) bool { return strings.TrimSpace(field) != "" }
+
+// checkFieldCount refuses a row whose values may be under the wrong columns.
+func (l *layout) checkFieldCount(fields []string) error {
+	namedCount := len(l.foldedHeader)
+	for namedCount > 0 && l.foldedHeader[namedCount-1] == "" {
+		namedCount--
+	}
+	if len(fields) < namedCount {
+		return fmt.Errorf("%s, but the header has %d; remove the row if it is a total or a comment", formatCount(len(fields), "field"), namedCount)
+	}
+	isShifted := slices.ContainsFunc(fields[namedCount:], hasText) || (len(fields) > len(l.foldedHeader) && l.positions[columnBiomarkers] != namedCount-1)
+	for _, position := range l.unnamedPositions {
+		isShifted = isShifted || (position < len(fields) && hasText(fields[position]))
+	}
+	if isShifted {
+		return fmt.Errorf("a field has no column name in the header; put a value that contains the separator %q in double quotes", l.separator)
+	}
+	return nil
 }

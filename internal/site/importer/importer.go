@@ -4,45 +4,80 @@ package importer
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 
+	"tolvera.example/oncopool/internal/mapping"
 	"tolvera.example/oncopool/internal/profile"
-	"tolvera.example/oncopool/internal/site/cohort"
 )
 
-// FormatCSV is the case file format: one row per treatment course.
-const FormatCSV = "csv"
+// Formats of an export.
+const (
+	FormatCSV        = "csv"        // the case file: one row per treatment course
+	FormatCBioPortal = "cbioportal" // a study directory
+	FormatFHIR       = "fhir"       // mCODE resources, as a file or a directory of bundles or NDJSON
+)
 
 // Options is the argument of Read.
 type Options struct {
-	// Format names the export's format. Empty means FormatCSV.
+	// Format names the export's format. If it is empty, the path decides.
 	Format     string
 	Definition *profile.Definition
+	// MappingFile is optional.
+	MappingFile string
+	// OnProgress, if set, is called as the export is read. Its error aborts Read.
+	OnProgress func(readByteCount, totalByteCount int64) error
 }
 
-// Result is the content of an export.
-type Result struct {
-	// Courses is in file order. Courses can share a Biomarkers slice.
-	Courses      []cohort.Course
-	PatientCount int
-}
-
-// Read parses the export at path. Its errors never quote a patient id.
+// Read parses the export at path. Its errors never quote a patient id. A result
+// can be incomplete: call CheckImportable before publishing it.
 func Read(path string, options Options) (*Result, error) {
-	if options.Format != "" && options.Format != FormatCSV {
-		return nil, fmt.Errorf("format %q is not supported, expected %q", options.Format, FormatCSV)
-	}
-	file, err := os.Open(path)
+	terms, err := mapping.Load(options.MappingFile, options.Definition)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	courses, err := readCSV(file, options.Definition)
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Format: strings.ToLower(options.Format)}
+	if result.Format == "" {
+		result.Format = selectFormat(path, info.IsDir())
+	}
+	files := &inputFiles{onProgress: options.OnProgress}
+	switch {
+	case result.Format == FormatCSV && info.IsDir():
+		err = fmt.Errorf("the path is a directory, but format %s expects one file", FormatCSV)
+	case result.Format == FormatCSV:
+		err = readCaseFile(path, files, terms, result)
+	case result.Format == FormatCBioPortal:
+		err = readStudy(path, files, terms, result)
+	case result.Format == FormatFHIR:
+		err = readFHIR(path, files, terms, result)
+	default:
+		return nil, fmt.Errorf("format %q is not supported, expected %s, %s or %s", options.Format, FormatCSV, FormatCBioPortal, FormatFHIR)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	patientIDs := make(map[string]struct{}, len(courses))
-	for _, course := range courses {
-		patientIDs[course.PatientID] = struct{}{}
-	}
-	return &Result{Courses: courses, PatientCount: len(patientIDs)}, nil
+	result.countPatients()
+	return result, nil
 }
+
+func selectFormat(path string, isDirectory bool) string {
+	if !isDirectory {
+		if hasFHIRExtension(path) {
+			return FormatFHIR
+		}
+		return FormatCSV
+	}
+	entries, _ := os.ReadDir(path) // the format's reader reports the error
+	for _, entry := range entries {
+		if strings.HasPrefix(strings.ToLower(entry.Name()), "data_clinical") {
+			return FormatCBioPortal
+		}
+	}
+	return FormatFHIR
+}
+
+func getExtension(path string) string { return strings.ToLower(filepath.Ext(path)) }

@@ -1,0 +1,136 @@
+package mcode
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/mapping"
+)
+
+// resource is the union of the elements that this package reads from FHIR R4 resources.
+type resource struct {
+	ResourceType string
+	ID           string
+	Meta         struct {
+		Profile     []string
+		LastUpdated string
+	}
+	Extension []struct {
+		URL                  string
+		ValueCodeableConcept concept
+		ValueDateTime        string
+	}
+	Status  string
+	Code    concept
+	Subject reference
+
+	// Condition
+	ClinicalStatus, VerificationStatus concept
+	OnsetDateTime, RecordedDate        string
+	Stage                              []struct{ Summary concept }
+
+	// Observation and MedicationAdministration
+	EffectiveDateTime, EffectiveInstant, Issued string
+	EffectivePeriod                             struct{ Start, End string }
+	Focus                                       []reference
+	ValueCodeableConcept                        concept
+	ValueString                                 string
+	Interpretation                              []concept
+	Component                                   []struct {
+		Code, ValueCodeableConcept concept
+		ValueString                string
+	}
+
+	// MedicationRequest and MedicationAdministration
+	Intent, AuthoredOn        string
+	DoNotPerform              bool
+	MedicationCodeableConcept concept
+	MedicationReference       reference
+	ReasonReference           []reference
+}
+
+type reference struct{ Reference, Display string }
+
+type coding struct{ System, Code, Display string }
+
+type concept struct {
+	Coding []coding
+	Text   string
+}
+
+func (c concept) hasCode(codes ...string) bool {
+	return slices.ContainsFunc(c.Coding, func(item coding) bool { return slices.Contains(codes, item.Code) })
+}
+
+// semanticTag matches the suffix of a SNOMED CT fully specified name.
+var semanticTag = regexp.MustCompile(` \((disorder|finding|qualifier value|morphologic abnormality|product|substance)\)$`)
+
+func (c concept) toTerm() mapping.Term {
+	var term mapping.Term
+	addName := func(name string) {
+		if name = semanticTag.ReplaceAllString(strings.TrimSpace(name), ""); name != "" {
+			term.Names = append(term.Names, name)
+		}
+	}
+	for _, item := range c.Coding {
+		if item.Code != "" {
+			term.Codes = append(term.Codes, item.Code)
+		}
+		if strings.Contains(strings.ToLower(item.System), "oncotree") {
+			addName(item.Code)
+		}
+		addName(item.Display)
+	}
+	addName(c.Text)
+	return term
+}
+
+func (r *resource) hasProfile(namePrefix string) bool {
+	return slices.ContainsFunc(r.Meta.Profile, func(url string) bool { return strings.Contains(url, "/"+namePrefix) })
+}
+
+func (r *resource) getExtension(name string) (value concept, dateTime string) {
+	for _, extension := range r.Extension {
+		if strings.HasSuffix(extension.URL, "/"+name) {
+			return extension.ValueCodeableConcept, extension.ValueDateTime
+		}
+	}
+	return concept{}, ""
+}
+
+// listComponents returns the values of the components that have one of codes.
+func (r *resource) listComponents(codes ...string) []concept {
+	var values []concept
+	for _, component := range r.Component {
+		if component.Code.hasCode(codes...) {
+			value := component.ValueCodeableConcept
+			value.Text = cmp.Or(value.Text, component.ValueString)
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+// getDate returns the clinically relevant date of the resource.
+func (r *resource) getDate() string {
+	_, assertedDate := r.getExtension("condition-assertedDate")
+	return truncateToDate(cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start, r.Issued,
+		r.AuthoredOn, r.OnsetDateTime, assertedDate, r.RecordedDate))
+}
+
+func truncateToDate(dateTime string) string {
+	date, _, _ := strings.Cut(dateTime, "T")
+	return date
+}
+
+// isVoid reports whether the resource records something that was retracted or did not occur.
+func (r *resource) isVoid() bool {
+	switch r.Status {
+	case "entered-in-error", "cancelled", "draft", "not-done", "registered": //nolint:misspell // FHIR's spelling
+		return true
+	}
+	return r.DoNotPerform || r.Intent == "proposal" || r.Intent == "plan" || r.Intent == "option" ||
+		r.VerificationStatus.hasCode("entered-in-error", "refuted", "unconfirmed", "provisional", "differential")
+}

@@ -1,0 +1,64 @@
+package importer
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Size limits, in bytes.
+const (
+	MaxExportSize   = 64 << 30  // the files of one export together
+	MaxRowSize      = 1 << 20   // one row of a table
+	MaxResourceSize = 64 << 20  // one line of an NDJSON file
+	MaxBundleSize   = 256 << 20 // one JSON file
+)
+
+const readBufferSize = 64 << 10
+
+// inputFiles opens the files of one export and reports the progress over all of them.
+type inputFiles struct {
+	onProgress                    func(readByteCount, totalByteCount int64) error
+	readByteCount, totalByteCount int64
+}
+
+// addSizes adds the files at paths to the total size of the export.
+func (f *inputFiles) addSizes(paths ...string) error {
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		if f.totalByteCount += info.Size(); f.totalByteCount > MaxExportSize {
+			return fmt.Errorf("export size exceeds the limit of %d GiB", MaxExportSize>>30)
+		}
+	}
+	return nil
+}
+
+// readFile calls read with the text of the file: UTF-8, or what its byte-order mark declares.
+func (f *inputFiles) readFile(path string, read func(io.Reader) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return read(transform.NewReader(&progressReader{f, file}, unicode.BOMOverride(transform.Nop)))
+}
+
+type progressReader struct {
+	files *inputFiles
+	file  io.Reader
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.file.Read(buffer)
+	r.files.readByteCount += int64(byteCount)
+	if err == nil && r.files.onProgress != nil {
+		err = r.files.onProgress(r.files.readByteCount, r.files.totalByteCount)
+	}
+	return byteCount, err
+}
