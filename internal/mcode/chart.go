@@ -176,6 +176,9 @@ func (c *Collector) addDose(chart *Chart, origin Origin, item *resource) {
 	})
 }
 
+// productNamePattern finds the ingredient in an RxNorm product name such as "50 ML cisplatin 1 MG/ML Injection".
+var productNamePattern = regexp.MustCompile(`(?i)^(?:[\d.]+ (?:ML|HR) )?(\D+?) [\d.]+ (?:MG|MCG|UNT)\b`)
+
 func (c *Collector) getDrug(item *resource) mapping.Term {
 	code := item.MedicationCodeableConcept
 	if medication := c.resources[c.resolveReference(item.MedicationReference)]; medication != nil {
@@ -183,6 +186,11 @@ func (c *Collector) getDrug(item *resource) mapping.Term {
 	}
 	code.Text = cmp.Or(code.Text, item.MedicationReference.Display)
 	drug := code.toTerm()
+	for _, name := range drug.Names {
+		if match := productNamePattern.FindStringSubmatch(name); match != nil && !strings.Contains(name, " / ") {
+			drug.Names = append(drug.Names, match[1])
+		}
+	}
 	if len(drug.Codes)+len(drug.Names) == 0 {
 		drug.Codes = []string{item.MedicationReference.Reference}
 	}

@@ -32,7 +32,7 @@ type RowError struct {
 }
 
 func (e *RowError) Error() string {
-	return fmt.Sprintf("row %d, column %s: %v", e.Row, e.Column, e.Err)
+	return fmt.Sprintf("row %d, column %s: %s", e.Row, e.Column, strings.TrimPrefix(e.Err.Error(), e.Column+": "))
 }
 
 func (e *RowError) Unwrap() error { return e.Err }
