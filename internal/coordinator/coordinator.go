@@ -104,7 +104,7 @@ func listPeers(network *config.Network) []entry.Peer {
 	var peers []entry.Peer
 	for _, region := range network.Regions {
 		for rank, coordinator := range region.Coordinators {
-			peers = append(peers, entry.Peer{Peer: transport.Peer{Name: coordinator.Name, Address: coordinator.Address}, Rank: rank})
+			peers = append(peers, entry.Peer{Peer: transport.Peer{Name: coordinator.Name, Address: coordinator.Address}, Region: region.Name, Rank: rank})
 		}
 	}
 	return peers

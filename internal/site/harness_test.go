@@ -75,8 +75,8 @@ func (b *synchronizedBuffer) String() string {
 	return b.buffer.String()
 }
 
-// testNetwork has an in-memory store and three coordinators, whose store calls
-// are the real relay's: c0 and c1 in the site's region, and c2 in its backup region.
+// testNetwork has an in-memory store and four coordinators, whose store calls
+// are the real relay's: c0 and c1 in the site's region, and c2 and c3 in its backup region.
 type testNetwork struct {
 	t       testing.TB
 	issuer  *pkitest.Issuer
@@ -105,7 +105,7 @@ func newTestNetwork(t testing.TB) *testNetwork {
 	check(t, n.cfg.CreateSecret())
 	n.network = &config.Network{Regions: []config.Region{
 		{Name: "home", BackupRegion: "away", Coordinators: []config.CoordinatorPeer{n.startCoordinator("c0"), n.startCoordinator("c1")}},
-		{Name: "away", Coordinators: []config.CoordinatorPeer{n.startCoordinator("c2")}},
+		{Name: "away", Coordinators: []config.CoordinatorPeer{n.startCoordinator("c2"), n.startCoordinator("c3")}},
 	}}
 	return n
 }
@@ -326,8 +326,8 @@ func (n *testNetwork) startSite() *testSite {
 
 func (s *testSite) waitUntilReady() {
 	s.t.Helper()
-	waitUntil(s.t, "the site is ready on two streams", func() bool {
-		return s.checkReadiness() == nil && s.readMetric("oncopool_site_attached_streams") >= 2
+	waitUntil(s.t, "the site is ready on three streams", func() bool {
+		return s.checkReadiness() == nil && s.readMetric("oncopool_site_attached_streams") == 3
 	})
 }
 
@@ -365,7 +365,7 @@ func (s *testSite) setBlocked(isBlocked bool, peerNames ...string) {
 
 // crash stops the site without letting it return its block.
 func (s *testSite) crash() {
-	s.setBlocked(true, "c0", "c1", "c2")
+	s.setBlocked(true, "c0", "c1", "c2", "c3")
 	s.stop()
 }
 

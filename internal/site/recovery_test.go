@@ -187,15 +187,17 @@ func TestSiteMovesToTheBackupRegionAndBack(t *testing.T) {
 	n := newTestNetwork(t)
 	n.importCases(formatCases(slices.Repeat([]int{3}, 10)...))
 	s := n.startSite()
+	hasOnlyStandby := func() bool { return (n.getConn("c2") == nil) != (n.getConn("c3") == nil) }
+	waitUntil(t, "the site has one standby stream", hasOnlyStandby)
 	s.setBlocked(true, "c0", "c1")
-	waitUntil(t, "the site attaches to the backup region", func() bool { return n.getConn("c2") != nil && s.checkReadiness() == nil })
+	waitUntil(t, "the site attaches to the backup region", func() bool { return n.getConn("c2") != nil && n.getConn("c3") != nil && s.checkReadiness() == nil })
 	for group := range 10 { // needs new blocks
-		if reply := n.awaitReply(n.startAsk(testAsk{coordinator: "c2", profileKey: getGroupKey(group)})); reply.State != evidence.Included {
+		if reply := n.awaitReply(n.startAsk(testAsk{coordinator: []string{"c2", "c3"}[group%2], profileKey: getGroupKey(group)})); reply.State != evidence.Included {
 			t.Fatalf("got %+v through the backup region", reply)
 		}
 	}
 	s.setBlocked(false, "c0")
-	waitUntil(t, "the site leaves the backup region", func() bool { return n.getConn("c2") == nil })
+	waitUntil(t, "the site leaves the backup region", hasOnlyStandby)
 	n.expectPatientCount(getGroupKey(0), 3)
 }
 

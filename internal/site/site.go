@@ -117,7 +117,7 @@ func (s *site) serve(ctx context.Context, network *config.Network) error {
 	defer streamTask.Wait()
 	defer closeStreams()
 	region := network.FindRegion(s.cfg.Region)
-	streamTask.Go(func() { s.streams.run(streamContext, region, network.FindRegion(region.BackupRegion)) })
+	streamTask.Go(func() { s.streams.run(streamContext, s.cfg.Name, region, network.FindRegion(region.BackupRegion)) })
 
 	tasks.Go(func() { s.serveCommands(ctx, listener) })
 	tasks.Go(func() { s.runReconciliations(ctx) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// backupStartDelay is how long the site waits for a coordinator of its own
-	// region before it dials the backup region.
+	// region before it dials every coordinator of the backup region.
 	backupStartDelay = 500 * time.Millisecond
 	// backupStopDelay lets the gathers on the backup streams end after the site's
 	// own region has returned.
@@ -89,22 +90,30 @@ func (s *streams) waitWithTimeout(ctx context.Context, timeout time.Duration, co
 	return s.waitUntil(ctx.Done(), condition)
 }
 
-// run keeps streams to region until ctx is done, and to backup, which may be
-// nil, while region has no usable stream.
-func (s *streams) run(ctx context.Context, region, backup *config.Region) {
-	defer s.dialRegion(ctx, region, false)()
+// run keeps streams to the coordinators of region until ctx is done. If backup is
+// not nil it also keeps a standby stream to one of its coordinators, through which
+// queries reach the site as soon as region falls silent, and dials the others
+// while region has no usable stream.
+func (s *streams) run(ctx context.Context, siteName string, region, backup *config.Region) {
+	defer s.dialCoordinators(ctx, region.Coordinators, false)()
+	var others []config.CoordinatorPeer
+	if backup != nil {
+		index := int(crc32.ChecksumIEEE([]byte(siteName)) % uint32(len(backup.Coordinators)))
+		defer s.dialCoordinators(ctx, backup.Coordinators[index:index+1], true)()
+		others = slices.Concat(backup.Coordinators[:index], backup.Coordinators[index+1:])
+	}
 	isRegionUp := func() bool {
 		return slices.ContainsFunc(s.open, func(candidate *stream) bool {
 			return !candidate.isBackup && (candidate.isAttached || s.attachRequest == nil)
 		})
 	}
 	isRegionDown := func() bool { return !isRegionUp() }
-	for backup != nil && s.waitUntil(ctx.Done(), isRegionDown) && ctx.Err() == nil {
+	for len(others) > 0 && s.waitUntil(ctx.Done(), isRegionDown) && ctx.Err() == nil {
 		if s.waitWithTimeout(ctx, backupStartDelay, isRegionUp) || ctx.Err() != nil {
 			continue
 		}
-		s.logger.Warn("dialing the backup region", "backup_region", backup.Name)
-		closeBackup := s.dialRegion(ctx, backup, true)
+		s.logger.Warn("no coordinator of the site's region is reachable", "backup_region", backup.Name)
+		closeBackup := s.dialCoordinators(ctx, others, true)
 		for isFlapping := true; isFlapping; {
 			isFlapping = s.waitUntil(ctx.Done(), isRegionUp) && s.waitWithTimeout(ctx, backupStopDelay, isRegionDown)
 		}
@@ -113,11 +122,11 @@ func (s *streams) run(ctx context.Context, region, backup *config.Region) {
 	<-ctx.Done()
 }
 
-// dialRegion starts a link to each coordinator, and returns a function that closes them.
-func (s *streams) dialRegion(ctx context.Context, region *config.Region, isBackup bool) (closeLinks func()) {
+// dialCoordinators starts a link to each coordinator, and returns a function that closes them.
+func (s *streams) dialCoordinators(ctx context.Context, coordinators []config.CoordinatorPeer, isBackup bool) (closeLinks func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var links []*transport.Link
-	for _, coordinator := range region.Coordinators {
+	for _, coordinator := range coordinators {
 		peer := transport.Peer{Name: coordinator.Name, Address: coordinator.Address}
 		links = append(links, s.endpoint.StartLink(ctx, peer, func(conn *transport.Conn) (transport.Handler, error) {
 			return s.accept(ctx, &stream{conn: conn, isBackup: isBackup})
@@ -135,8 +144,17 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 	if peer := opened.conn.Peer(); peer.Role != transport.RoleCoordinator {
 		return transport.Handler{}, fmt.Errorf("%s has role %s, expected %s", peer.Name, peer.Role, transport.RoleCoordinator)
 	}
-	// A random position spreads the sites' store calls over the coordinators.
-	s.update(func() { s.open = slices.Insert(s.open, rand.N(len(s.open)+1), opened) })
+	s.update(func() {
+		// Store calls prefer the site's own region, and spread over its coordinators.
+		index := len(s.open)
+		if !opened.isBackup {
+			index = rand.N(2)
+			if len(s.open) == 0 || s.open[0].isBackup {
+				index = 0
+			}
+		}
+		s.open = slices.Insert(s.open, index, opened)
+	})
 	go s.attach(ctx, opened)
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {

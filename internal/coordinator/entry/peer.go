@@ -15,6 +15,7 @@ const unresponsiveSlack = 150 * time.Millisecond
 // Peer is a coordinator that can relay for the entry, which includes the entry's own process.
 type Peer struct {
 	transport.Peer
+	Region string
 	// Rank is the coordinator's index within its region.
 	Rank int
 }

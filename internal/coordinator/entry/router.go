@@ -101,10 +101,15 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 	}
 	var relays []*relayConn
 	relays, built.responsiveCount = r.sortRelays(now)
-	for _, relay := range relays {
-		for _, name := range relay.sites {
-			if index, isEnrolled := sites.FindIndex(name); isEnrolled {
-				built.candidates[index] = append(built.candidates[index], relay)
+	for _, tier := range [][]*relayConn{relays[:built.responsiveCount], relays[built.responsiveCount:]} {
+		// Within a tier, a site's own region comes before its standby stream to the backup region.
+		for _, isOwnRegion := range []bool{true, false} {
+			for _, relay := range tier {
+				for _, name := range relay.sites {
+					if index, isEnrolled := sites.FindIndex(name); isEnrolled && (sites.Sites[index].Region == relay.peer.Region) == isOwnRegion {
+						built.candidates[index] = append(built.candidates[index], relay)
+					}
+				}
 			}
 		}
 	}
