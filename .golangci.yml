@@ -45,6 +45,7 @@ linters:
             - "**/internal/pooling/**"
             - "**/internal/answer/**"
             - "**/internal/gather/**"
+            - "**/internal/varint/**"
             - "!$test"
           allow:
             - tolvera.example/oncopool/internal/profile
@@ -52,6 +53,7 @@ linters:
             - tolvera.example/oncopool/internal/pooling
             - tolvera.example/oncopool/internal/answer
             - tolvera.example/oncopool/internal/gather
+            - tolvera.example/oncopool/internal/varint
           deny:
             - pkg: tolvera.example/oncopool/
               desc: a pure package imports only other pure packages
