@@ -37,30 +37,33 @@ type siteConfoundingScore struct {
 	warned, wrongAndClear, reversedAndClear average
 }
 
+func scoreSiteConfounding(m *model, r *regime, options *Options) (score siteConfoundingScore) {
+	random := newRandom(options.Seed, m.name, r.name)
+	for range options.TrialCount {
+		t := m.drawTrial(r, random)
+		decision := t.decide()
+		leader, best := getLeader(decision, therapies), floats.MaxIdx(t.trueRates)
+		if leader < 0 {
+			continue
+		}
+		counts := t.listCounts()
+		pooled := pooling.Pool(counts, len(therapies))
+		rankable := listRankable(&pooled)
+		score.plain.addEvent(findPlainLeader(&pooled, rankable) == best)
+		score.withinSite.addEvent(findWithinSiteLeader(counts, &pooled, rankable) == best)
+		score.method.addEvent(leader == best)
+		score.warned.addEvent(slices.Contains(decision.ReversalPossible, answer.ReversalSites))
+		isClear := decision.Separation == answer.SeparationClear
+		score.wrongAndClear.addEvent(isClear && leader != best)
+		score.reversedAndClear.addEvent(isClear && leader != floats.MaxIdx(t.siteRateSums))
+	}
+	return score
+}
+
 // runSiteConfounding compares three rankings on how often their leader is the truly best therapy.
 func runSiteConfounding(m *model, options *Options, report *Report) {
-	scores := mapInParallel(len(siteConfoundingRegimes), func(index int) (score siteConfoundingScore) {
-		r := &siteConfoundingRegimes[index]
-		random := newRandom(options.Seed, m.name, r.name)
-		for range options.TrialCount {
-			t := m.drawTrial(r, random)
-			decision := t.decide()
-			leader, best := getLeader(decision, therapies), floats.MaxIdx(t.trueRates)
-			if leader < 0 {
-				continue
-			}
-			counts := t.listCounts()
-			pooled := pooling.Pool(counts, len(therapies))
-			rankable := listRankable(&pooled)
-			score.plain.addEvent(findPlainLeader(&pooled, rankable) == best)
-			score.withinSite.addEvent(findWithinSiteLeader(counts, &pooled, rankable) == best)
-			score.method.addEvent(leader == best)
-			score.warned.addEvent(slices.Contains(decision.ReversalPossible, answer.ReversalSites))
-			isClear := decision.Separation == answer.SeparationClear
-			score.wrongAndClear.addEvent(isClear && leader != best)
-			score.reversedAndClear.addEvent(isClear && leader != floats.MaxIdx(t.siteRateSums))
-		}
-		return score
+	scores := mapInParallel(len(siteConfoundingRegimes), func(index int) siteConfoundingScore {
+		return scoreSiteConfounding(m, &siteConfoundingRegimes[index], options)
 	})
 	table := report.addTable("Confounding by site: suggestions whose leader is the best therapy ("+m.name+" model)",
 		"confounding", "plain pooling", "within-site only", "this method", "warns of `sites`", "wrong and `clear`", "worse at these sites and `clear`")

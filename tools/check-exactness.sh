@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# Checks that pooling and answers are bit-identical on amd64 without and with FMA, and on arm64.
+# The arm64 run needs qemu-aarch64 (Debian package qemu-user) and is skipped, with a message, without it.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+packages=(./internal/pooling ./internal/answer)
+tests='Frozen|TestSavedRecordsStayReadable'
+
+for target in "GOARCH=amd64 GOAMD64=v3" "GOARCH=arm64 GOARM64=v8.0"; do
+  # shellcheck disable=SC2086 # $target is two assignments.
+  assembly=$(env $target go build -gcflags=-S "${packages[@]}" 2>&1)
+  grep -q SQRT <<<"$assembly" || { echo "$target: the compiler printed no assembly" >&2; exit 1; }
+  if grep -E '[[:space:]]V?FN?M(ADD|SUB)' <<<"$assembly"; then
+    echo "$target: fused multiply-add in the lines above; wrap each product in float64()" >&2
+    exit 1
+  fi
+  echo "$target: no fused multiply-add"
+done
+
+for level in v1 v3; do
+  if [[ $(go env GOHOSTARCH) != amd64 ]] || { [[ $level == v3 ]] && ! grep -qw avx2 /proc/cpuinfo; }; then
+    echo "SKIPPED GOAMD64=$level: this processor cannot run it"
+    continue
+  fi
+  echo "GOAMD64=$level"
+  GOAMD64=$level go test -count=1 -run "$tests" "${packages[@]}"
+done
+
+if command -v qemu-aarch64 >/dev/null; then
+  echo "arm64 under qemu-aarch64"
+  GOARCH=arm64 go test -count=1 -exec qemu-aarch64 -run "$tests" "${packages[@]}"
+else
+  echo "SKIPPED arm64: qemu-aarch64 is not installed"
+fi
