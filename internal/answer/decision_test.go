@@ -115,7 +115,7 @@ func TestDecide(t *testing.T) {
 		{"rare variant, holder late", newInputs(egfrProfile, newHolders(2), others, newUnheard(1, late, 16)), "[evidence_coverage decisive_site_missing too_few_sites waits]"},
 		{"rare variant, holder offline", newInputs(egfrProfile, newHolders(2), others, newUnheard(1, offline, 16)), "[evidence_coverage decisive_site_missing too_few_sites]"},
 		{"a late holder cannot make three", newInputs(egfrProfile, others, newUnheard(1, late, 16)), "[evidence_coverage too_few_sites too_few_patients]"},
-		{"rare variant, covered but decisive", newInputs(stratifiedProfile, newIncluded(5, 4, 3, 2, 3), others, newUnheard(1, offline, 4)), "[decisive_site_missing]"},
+		{"rare variant, covered but decisive", newInputs(stratifiedProfile, newIncluded(5, 4, 3, 4, 3, 0, 0, 0, 2), others, newUnheard(1, offline, 4)), "[decisive_site_missing]"},
 
 		{"reversal across sites", newInputs(stratifiedProfile, newIncluded(20, 70, 30, 8, 2), newIncluded(20, 1, 9, 20, 80)), "[taxane =platinum close sites reordered]"},
 		{"no site gave both", newInputs(stratifiedProfile, newIncluded(20, 14, 6), newIncluded(20, 0, 0, 4, 16)), "[platinum taxane close sites]"},
