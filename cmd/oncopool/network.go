@@ -54,7 +54,6 @@ func newNetworkInitCommand() *cobra.Command {
 	var network config.Network
 	path, flags := addAuthorityDirFlag(command), command.Flags()
 	flags.StringVar(&network.AuthorityAddress, "authority", "", "`HOST:PORT` under which nodes reach 'network serve'")
-	flags.StringVar(&network.StoreEngine, "store-engine", config.DefaultStoreEngine, "raft or paxos")
 	addDefinitionFlags(flags, &network.TherapiesFile, &network.OncoTreeFile, &network.GeneAliasesFile)
 	lifetime := flags.Duration("certificate-lifetime", authority.DefaultCertificateLifetime, "validity of node certificates")
 	markRequired(command, "authority")

@@ -11,9 +11,8 @@ import (
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/pki"
-	"tolvera.example/oncopool/internal/store/paxosstore"
-	"tolvera.example/oncopool/internal/store/paxosstore/acceptor"
-	"tolvera.example/oncopool/internal/store/raftstore"
+	"tolvera.example/oncopool/internal/store"
+	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -34,11 +33,8 @@ func newStoreInitCommand() *cobra.Command {
 			"A node that replaces a lost one needs no init: it copies the data from the others.",
 		Args: cobra.NoArgs,
 	}
-	return setStoreDirectoryAction(command, node.LockFileName, func(settings *config.Store, options paxosstore.Options, _ []string) error {
-		if network, err := config.LoadNetwork(settings.NetworkFile); err == nil && network.StoreEngine == config.StoreEngineRaft {
-			return raftstore.Init(raftstore.Options{Directory: settings.DataDir, Members: options.Nodes})
-		}
-		return paxosstore.Initialize(options)
+	return setStoreDirectoryAction(command, node.LockFileName, func(_ *config.Store, options store.Options, _ []string) error {
+		return store.Initialize(options)
 	})
 }
 
@@ -49,12 +45,12 @@ func newStoreBackupCommand() *cobra.Command {
 		Long:  "Copy a consistent state of a running node to a new directory, and verify the copy. Run it on the node's host.",
 		Args:  cobra.ExactArgs(1),
 	}
-	return setStoreDirectoryAction(command, backupLockFileName, func(settings *config.Store, options paxosstore.Options, arguments []string) error {
+	return setStoreDirectoryAction(command, backupLockFileName, func(settings *config.Store, options store.Options, arguments []string) error {
 		credentials, err := pki.LoadCredentials(settings.CredentialsDir)
 		if err != nil {
 			return err
 		}
-		if err := paxosstore.Backup(command.Context(), options, &transport.Endpoint{Credentials: credentials}, arguments[0]); err != nil {
+		if err := store.Backup(command.Context(), options, &transport.Endpoint{Credentials: credentials}, arguments[0]); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote and verified the backup of %s in %s.\n", settings.Name, arguments[0])
@@ -68,8 +64,8 @@ func newStoreRestoreCommand() *cobra.Command {
 		Short: "Copy a node's backup into its empty data directory",
 		Args:  cobra.ExactArgs(1),
 	}
-	return setStoreDirectoryAction(command, node.LockFileName, func(settings *config.Store, options paxosstore.Options, arguments []string) error {
-		if err := paxosstore.Restore(options, arguments[0]); err != nil {
+	return setStoreDirectoryAction(command, node.LockFileName, func(settings *config.Store, options store.Options, arguments []string) error {
+		if err := store.Restore(options, arguments[0]); err != nil {
 			return err
 		}
 		_, err := fmt.Fprintf(command.OutOrStdout(), "Restored %s. When it starts, it copies newer data from the other nodes.\n", settings.Name)
@@ -78,7 +74,7 @@ func newStoreRestoreCommand() *cobra.Command {
 }
 
 // setStoreDirectoryAction makes command load --config and call run under a lock in the data directory.
-func setStoreDirectoryAction(command *cobra.Command, lockFileName string, run func(settings *config.Store, options paxosstore.Options, arguments []string) error) *cobra.Command {
+func setStoreDirectoryAction(command *cobra.Command, lockFileName string, run func(settings *config.Store, options store.Options, arguments []string) error) *cobra.Command {
 	configPath := addConfigFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		settings, err := config.LoadStore(*configPath)
@@ -115,9 +111,6 @@ func newStoreRunCommand() *cobra.Command {
 				return err
 			}
 			defer listener.Close()
-			if runtime.Network.StoreEngine == config.StoreEngineRaft {
-				return runRaftStore(ctx, runtime, listener, settings.DataDir, len(runtime.Network.Stores)-len(*absentNodes))
-			}
 			options := newStoreOptions(settings, runtime.Network)
 			options.AbsentNodes, options.Logger, options.Metrics = *absentNodes, runtime.Logger, runtime.Metrics
 			return runStore(ctx, runtime, listener, options)
@@ -126,8 +119,8 @@ func newStoreRunCommand() *cobra.Command {
 	return command
 }
 
-func runStore(ctx context.Context, runtime node.Runtime, listener net.Listener, options paxosstore.Options) error {
-	server, err := paxosstore.Open(options)
+func runStore(ctx context.Context, runtime node.Runtime, listener net.Listener, options store.Options) error {
+	server, err := store.Open(options)
 	if err != nil {
 		return err
 	}
@@ -141,14 +134,14 @@ func runStore(ctx context.Context, runtime node.Runtime, listener net.Listener, 
 	return errors.Join(server.Run(ctx, runtime.Endpoint, listener), server.Close())
 }
 
-func newStoreOptions(settings *config.Store, network *config.Network) paxosstore.Options {
-	return paxosstore.Options{Name: settings.Name, Nodes: listStorePeers(network), DataDirectory: settings.DataDir, CacheBytes: int64(settings.CacheMiB) << 20}
+func newStoreOptions(settings *config.Store, network *config.Network) store.Options {
+	return store.Options{Name: settings.Name, Nodes: listStorePeers(network), DataDirectory: settings.DataDir, CacheBytes: int64(settings.CacheMiB) << 20}
 }
 
 func listStorePeers(network *config.Network) []transport.Peer {
 	var peers []transport.Peer
-	for _, store := range network.Stores {
-		peers = append(peers, transport.Peer{Name: store.Name, Address: store.Address})
+	for _, peer := range network.Stores {
+		peers = append(peers, transport.Peer{Name: peer.Name, Address: peer.Address})
 	}
 	return peers
 }

@@ -14,17 +14,13 @@ import (
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/store/kv"
-	"tolvera.example/oncopool/internal/store/paxosstore/paxosclient"
-	"tolvera.example/oncopool/internal/store/raftstore/raftclient"
+	"tolvera.example/oncopool/internal/store/storeclient"
 	"tolvera.example/oncopool/internal/transport"
 )
 
 // newStoreClient returns a client of network's store that runs until ctx is done.
 func newStoreClient(ctx context.Context, endpoint *transport.Endpoint, network *config.Network) kv.Client {
-	if network.StoreEngine == config.StoreEngineRaft {
-		return raftclient.New(ctx, endpoint, listStorePeers(network))
-	}
-	return paxosclient.New(ctx, endpoint, listStorePeers(network))
+	return storeclient.New(ctx, endpoint, listStorePeers(network))
 }
 
 // setStoreAction makes command connect to the store with the operator's

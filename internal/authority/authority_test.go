@@ -52,7 +52,7 @@ type fixture struct {
 // newEmptyFixture serves a network without nodes.
 func newEmptyFixture(t *testing.T) *fixture {
 	listener, path := must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir()
-	network := config.Network{Name: "pool", StoreEngine: config.DefaultStoreEngine, AuthorityAddress: listener.Addr().String()}
+	network := config.Network{Name: "pool", AuthorityAddress: listener.Addr().String()}
 	network.TherapiesFile = filepath.Join(t.TempDir(), "mine.txt")
 	requireNoError(t, os.WriteFile(network.TherapiesFile, []byte("gemcitabine\ncisplatin\n"), 0o600))
 	requireNoError(t, Create(path, network, time.Hour))

@@ -125,7 +125,7 @@ func TestCreateSecretNeverReplacesTheSecret(t *testing.T) {
 
 func newValidNetwork() *Network {
 	return &Network{
-		Version: FormatVersion, Name: "pool", StoreEngine: DefaultStoreEngine,
+		Version: FormatVersion, Name: "pool",
 		Regions: []Region{{Name: "north", Coordinators: []CoordinatorPeer{{Name: "c0", Address: "c0:1", APIURL: "https://c0"}}}},
 		Stores:  []StorePeer{{"s0", "north", "s0:1"}, {"s1", "north", "s1:1"}, {"s2", "north", "s2:1"}},
 	}
@@ -147,7 +147,6 @@ func TestNetworkValidation(t *testing.T) {
 		`backup_region "north"`:          func(n *Network) { n.Regions[0].BackupRegion = "north" },
 		`backup_region "south"`:          func(n *Network) { n.Regions[0].BackupRegion = "south" },
 		`api_url "c0:443"`:               func(n *Network) { n.Regions[0].Coordinators[0].APIURL = "c0:443" },
-		`store_engine "etcd"`:            func(n *Network) { n.StoreEngine = "etcd" },
 		"lists 2 store nodes":            func(n *Network) { n.Stores = n.Stores[:2] },
 		"lists no coordinator":           func(n *Network) { n.Regions[0].Coordinators = nil },
 	} {

@@ -7,20 +7,11 @@ import (
 	"slices"
 )
 
-// Values of Network.StoreEngine.
-const (
-	StoreEngineRaft  = "raft"
-	StoreEnginePaxos = "paxos"
-	// DefaultStoreEngine is the engine of a new network.
-	DefaultStoreEngine = StoreEnginePaxos
-)
-
 // Network is the file that every node shares. It lists no sites: the roster is
 // in the store.
 type Network struct {
-	Version     int    `toml:"version"`
-	Name        string `toml:"name"`
-	StoreEngine string `toml:"store_engine"`
+	Version int    `toml:"version"`
+	Name    string `toml:"name"`
 	// AuthorityAddress is where nodes enrol, renew certificates and receive
 	// revocations. Empty means that the network has no online authority.
 	AuthorityAddress string `toml:"authority_address,omitempty"`
@@ -108,9 +99,6 @@ func (n *Network) getPaths() []*string {
 // with nodes missing, is valid; see ValidateComplete.
 func (n *Network) Validate() error {
 	problems := []error{validateVersion(n.Version), ValidateName("name", n.Name), n.validateIdentity()}
-	if n.StoreEngine != StoreEngineRaft && n.StoreEngine != StoreEnginePaxos {
-		problems = append(problems, fmt.Errorf("store_engine %q must be %q or %q", n.StoreEngine, StoreEngineRaft, StoreEnginePaxos))
-	}
 	if n.AuthorityAddress != "" {
 		problems = append(problems, validateAddress("authority_address", n.AuthorityAddress))
 	}

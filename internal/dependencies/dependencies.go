@@ -23,7 +23,6 @@ import (
 	_ "github.com/schollz/progressbar/v3"
 	_ "github.com/spf13/cobra"
 	_ "go.etcd.io/bbolt"
-	_ "go.etcd.io/raft/v3"
 	_ "golang.org/x/sync/errgroup"
 	_ "golang.org/x/sys/unix"
 	_ "golang.org/x/text/encoding/unicode"

@@ -68,7 +68,7 @@ type testNetwork struct {
 
 func newTestNetwork(t *testing.T, certificateLifetime time.Duration) *testNetwork {
 	listener, path := must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir()
-	settings := config.Network{Name: "pool", StoreEngine: config.DefaultStoreEngine, AuthorityAddress: listener.Addr().String()}
+	settings := config.Network{Name: "pool", AuthorityAddress: listener.Addr().String()}
 	if err := authority.Create(path, settings, certificateLifetime); err != nil {
 		t.Fatal(err)
 	}

@@ -64,11 +64,7 @@ var defects = []defect{
 		name: "vote-from-empty-disk", faults: "wipe-store-in-cold-start", promise: "saved",
 		// A store node trusts its disk and skips recovery.
 		bug: []patch{{
-			"internal/store/raftstore/consensus.go",
-			"n.view.Store(&view{recoveryErr: errAwaitingPeers, replaced: make(chan struct{})})",
-			"c.recovery = recovery{hasFloor: true, isComplete: true}; n.view.Store(&view{replaced: make(chan struct{})})",
-		}, {
-			"internal/store/paxosstore/acceptor/recovery.go",
+			"internal/store/acceptor/recovery.go",
 			"case progress.recoveredCount >= protocol.GetQuorumSize(len(r.peers)):",
 			"case len(r.peers)-len(progress.silentPeers) >= protocol.GetQuorumSize(len(r.peers)):",
 		}},

@@ -5,7 +5,7 @@
 //
 //	go run ./tools/brokenbuilds [TEST_FLAG...]
 //
-// Run it in the repository's root. The flags, such as -store-engine, go to TestFaultSchedule.
+// Run it in the repository's root. The flags, such as -rate, go to TestFaultSchedule.
 package main
 
 import (

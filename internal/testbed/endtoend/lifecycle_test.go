@@ -40,7 +40,7 @@ func TestDemo(t *testing.T) {
 
 func TestClusterUpStopsAndResumes(t *testing.T) {
 	s := newShell(t)
-	up, cluster := s.startClusterUp("--sites 4 --regions 2 --max-cases 1000 --stores 3 --max-region-rtt 4ms --store-engine " + *storeEngine)
+	up, cluster := s.startClusterUp("--sites 4 --regions 2 --max-cases 1000 --stores 3 --max-region-rtt 4ms")
 	s.requireFailure("cluster up --dir cluster", "in use by process")
 	answer := s.run("query --cluster cluster --query-id first --cancer-type LUAD --json")
 	requireAlertMetrics(t, cluster)

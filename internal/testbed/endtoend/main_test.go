@@ -20,9 +20,8 @@ import (
 )
 
 var (
-	executable  = flag.String("executable", "", "absolute path of the oncopool binary to test; by default it is built")
-	storeEngine = flag.String("store-engine", config.DefaultStoreEngine, "raft or paxos")
-	keptDir     = flag.String("keep", "", "absolute path of a directory in which the clusters' files and logs stay")
+	executable = flag.String("executable", "", "absolute path of the oncopool binary to test; by default it is built")
+	keptDir    = flag.String("keep", "", "absolute path of a directory in which the clusters' files and logs stay")
 )
 
 func TestMain(m *testing.M) {
@@ -73,7 +72,7 @@ func startCluster(t *testing.T, options localcluster.Options) *testCluster {
 	if *keptDir != "" {
 		c.directory = filepath.Join(*keptDir, t.Name())
 	}
-	options.StoreEngine, options.TraceReleases = *storeEngine, true
+	options.TraceReleases = true
 	var err error
 	c.Cluster, err = localcluster.Start(t.Context(), options, localcluster.StartOptions{Directory: c.directory, Executable: *executable, Progress: t.Output()})
 	requireNoError(t, err)

@@ -31,7 +31,7 @@ func TestOperatorSetsUpANetwork(t *testing.T) {
 	stores, coordinators := []string{"store-0", "store-1", "store-2"}, []string{"north-c0", "north-c1"}
 	connection := " --token-file api.token --ca-file authority/ca.pem"
 
-	s.run("network init pool --dir authority --store-engine " + *storeEngine + " --authority " + takeAddress())
+	s.run("network init pool --dir authority --authority " + takeAddress())
 	for _, name := range stores {
 		s.writeFile(name+".token", s.run("network add-store "+name+" --dir authority --region north --address "+takeAddress()))
 	}

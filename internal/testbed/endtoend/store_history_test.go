@@ -24,7 +24,7 @@ import (
 	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
-	"tolvera.example/oncopool/internal/store/paxosstore/paxosclient"
+	"tolvera.example/oncopool/internal/store/storeclient"
 	"tolvera.example/oncopool/internal/testbed/fault"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
@@ -49,7 +49,7 @@ const (
 func BenchmarkStoreHistory(b *testing.B) {
 	source := newAnswerSource(b, *historySiteCount)
 	options := newSmallOptions()
-	options.RegionCount, options.StoreCount, options.MaxRegionRTT, options.StoreEngine = 5, 5, storeRoundTrip, config.StoreEnginePaxos
+	options.RegionCount, options.StoreCount, options.MaxRegionRTT = 5, 5, storeRoundTrip
 	cluster, err := localcluster.Start(b.Context(), options, localcluster.StartOptions{Directory: b.TempDir(), Executable: *executable, Progress: b.Output()})
 	requireNoError(b, err)
 	b.Cleanup(cluster.Stop)
@@ -109,7 +109,7 @@ func connectToStore(b *testing.B, cluster *manifest.Manifest, roundTrip time.Dur
 	for _, store := range network.Stores {
 		peers, roundTrips[store.Name] = append(peers, transport.Peer{Name: store.Name, Address: store.Address}), roundTrip
 	}
-	client := paxosclient.New(b.Context(), &transport.Endpoint{Credentials: credentials, Dial: fault.AddRoundTrips(transport.DialTCP, roundTrips)}, peers)
+	client := storeclient.New(b.Context(), &transport.Endpoint{Credentials: credentials, Dial: fault.AddRoundTrips(transport.DialTCP, roundTrips)}, peers)
 	_, err = client.SyncDirectory(b.Context())
 	requireNoError(b, err)
 	return client

@@ -38,20 +38,11 @@ func (r *runner) shuffleNodes(role string) []manifest.Node {
 
 func selectAllStores(r *runner) []manifest.Node { return r.shuffleNodes(manifest.RoleStore) }
 
-// selectStoreMinority returns the most store nodes that may be lost, the leader among them.
+// selectStoreMinority returns the most store nodes that may be lost.
 func selectStoreMinority(r *runner) []manifest.Node {
 	stores := selectAllStores(r)
-	if index := slices.IndexFunc(stores, func(store manifest.Node) bool {
-		metrics, err := load.ScrapeMetrics(r.ctx, store.AdminURL)
-		return err == nil && metrics["oncopool_store_is_leader"] == 1
-	}); index >= 0 {
-		stores[0], stores[index] = stores[index], stores[0]
-	}
 	return stores[:len(stores)/2]
 }
-
-// selectStoreLeader returns any store node if the store has no leader.
-func selectStoreLeader(r *runner) []manifest.Node { return selectStoreMinority(r)[:1] }
 
 func selectStoreMajority(r *runner) []manifest.Node {
 	stores := selectAllStores(r)
@@ -64,9 +55,9 @@ func selectRegionCoordinators(r *runner) []manifest.Node {
 	return slices.DeleteFunc(coordinators, func(target manifest.Node) bool { return target.Region != region })
 }
 
-// selectOneOfEach returns a site, a coordinator and the store's leader.
+// selectOneOfEach returns a site, a coordinator and a store node.
 func selectOneOfEach(r *runner) []manifest.Node {
-	return slices.Concat(r.shuffleNodes(manifest.RoleSite)[:1], r.shuffleNodes(manifest.RoleCoordinator)[:1], selectStoreLeader(r))
+	return slices.Concat(r.shuffleNodes(manifest.RoleSite)[:1], r.shuffleNodes(manifest.RoleCoordinator)[:1], selectAllStores(r)[:1])
 }
 
 // newOutageFaults returns the faults kill-NAME and pause-NAME.
@@ -94,7 +85,6 @@ func ListFaults() []Fault {
 		newOutageFaults("coordinator", true, selectRandom(manifest.RoleCoordinator, 1)),
 		newOutageFaults("region", true, selectRegionCoordinators),
 		newOutageFaults("store", true, selectRandom(manifest.RoleStore, 1)),
-		newOutageFaults("store-leader", true, selectStoreLeader),
 		newOutageFaults("store-minority", true, selectStoreMinority),
 		newOutageFaults("one-of-each", true, selectOneOfEach),
 		newOutageFaults("store-majority", false, selectStoreMajority),
@@ -143,14 +133,14 @@ func killAllSites(r *runner) {
 }
 
 func wipeStore(r *runner) {
-	store := selectStoreLeader(r)[0]
+	store := selectAllStores(r)[0]
 	r.kill(store)
 	r.wipe(store)
 	r.start(store)
 }
 
 func restoreStore(r *runner) {
-	store := selectStoreLeader(r)[0]
+	store := selectAllStores(r)[0]
 	snapshotPath := r.takeSnapshot(store)
 	r.hold()
 	r.kill(store)

@@ -165,7 +165,7 @@ func (p *plan) configure(directory string) error {
 
 func (p *plan) buildNetwork() *config.Network {
 	network := &config.Network{
-		Version: config.FormatVersion, Name: networkName, StoreEngine: p.Options.StoreEngine,
+		Version: config.FormatVersion, Name: networkName,
 		TherapiesFile: p.Options.TherapiesFile, OncoTreeFile: p.Options.OncoTreeFile, GeneAliasesFile: p.Options.GeneAliasesFile,
 	}
 	network.UseCopiedDefinitionFiles()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
 )
 
 const maxSiteCount = 2000
@@ -21,7 +20,6 @@ type Topology struct {
 	Seed         uint64 `json:"seed"`
 	MaxCaseCount int    `json:"max-cases"`
 	StoreCount   int    `json:"stores"`
-	StoreEngine  string `json:"store-engine"`
 	// These files are copied into the cluster directory.
 	TherapiesFile   string `json:"therapies"`
 	OncoTreeFile    string `json:"oncotree"`
@@ -50,7 +48,7 @@ type Options struct {
 // NewOptions returns the defaults. The caller must set CasesDir, or SiteCount and RegionCount.
 func NewOptions() Options {
 	return Options{
-		Topology:      Topology{Seed: 1, StoreCount: 5, StoreEngine: config.DefaultStoreEngine},
+		Topology:      Topology{Seed: 1, StoreCount: 5},
 		StallDuration: 5 * time.Second, SiteProcs: 1, CoordinatorProcs: 2, StoreProcs: 4,
 	}
 }

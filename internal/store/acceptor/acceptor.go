@@ -1,0 +1,253 @@
+// Package acceptor is the state machine of one store node: Paxos votes for each key,
+// copying of peers' logs, and recovery. It has no clock, network or randomness, and
+// reaches its disk through Storage, so a simulation runs it deterministically.
+//
+// A method that produces a reply also returns a write count. The caller sends the
+// reply only after that many Storage.Apply calls are durable.
+package acceptor
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tolvera.example/oncopool/internal/store/cache"
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// Limits bounds the memory and the messages of an Acceptor.
+type Limits struct {
+	// PromiseCount is the number of outstanding promises at which all are discarded.
+	PromiseCount int
+	// CacheEntryCount is the generation size of the header cache and of the chunk hash cache.
+	CacheEntryCount int
+	// PageEntryCount is the most log entries in one PullReply.
+	PageEntryCount int
+	// ReplyBytes is the size at which a FetchReply or a list of directory entries is cut off.
+	ReplyBytes int
+	// SessionCount is how many runs of a node a peer can miss and still resume its log.
+	SessionCount int
+}
+
+// DefaultLimits returns the limits of a production node.
+func DefaultLimits() Limits {
+	return Limits{PromiseCount: 1 << 18, CacheEntryCount: 1 << 17, PageEntryCount: 1 << 15, ReplyBytes: 8 << 20, SessionCount: 32}
+}
+
+// Options configures one run of a node.
+type Options struct {
+	Name string
+	// Members names every node, in the order that all nodes and clients use.
+	Members []string
+	// AbsentMembers are the nodes that a cold start does not wait for, by an operator's decision.
+	AbsentMembers []string
+	// SessionID is random and not zero.
+	SessionID uint64
+	Limits    Limits
+}
+
+// Acceptor is one run of a store node. It is safe for concurrent use.
+type Acceptor struct {
+	options    Options
+	selfIndex  int
+	storage    Storage
+	writeCount atomic.Uint64
+
+	mutex              sync.Mutex
+	metadata           *metadata
+	metadataWriteCount uint64
+	nextLogIndex       uint64
+	// promises holds the promises above their key's accepted ballot. They are not stored:
+	// after a restart or a change of the vector, only ballots of a higher epoch are executed.
+	promises    map[protocol.Key]protocol.Ballot
+	headerCache *cache.Cache[protocol.Key, storedHeader]
+	chunkCache  *cache.Cache[protocol.Hash, struct{}]
+	directory   directoryIndex
+	recovery    recovery
+	// isCursorAtHead is set for each peer whose latest page ended at the head of its log.
+	isCursorAtHead []bool
+}
+
+// Open starts a run of the node on storage, which may be empty or rolled back. The
+// node executes no client request until it has recovered through NewPullRequest.
+func Open(storage Storage, options Options) (*Acceptor, error) {
+	state, err := loadMetadata(storage, options.Name, options.Members)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkAbsentMembers(options); err != nil {
+		return nil, err
+	}
+	a := &Acceptor{
+		options: options, selfIndex: slices.Index(options.Members, options.Name), storage: storage, metadata: state,
+		nextLogIndex: 1, promises: map[protocol.Key]protocol.Ballot{}, isCursorAtHead: make([]bool, len(options.Members)),
+		recovery:    recovery{peers: make([]peerState, len(options.Members))},
+		headerCache: cache.New[protocol.Key, storedHeader](options.Limits.CacheEntryCount),
+		chunkCache:  cache.New[protocol.Hash, struct{}](options.Limits.CacheEntryCount),
+	}
+	if lastKey := storage.GetLastKey([]byte{prefixLog}, []byte{prefixLog + 1}); lastKey != nil {
+		a.nextLogIndex = binary.BigEndian.Uint64(lastKey[1:]) + 1
+	}
+	a.loadDirectory()
+	state.Sessions = append(state.Sessions, Session{ID: options.SessionID, FirstLogIndex: a.nextLogIndex})
+	state.Sessions = state.Sessions[max(0, len(state.Sessions)-options.Limits.SessionCount):]
+	a.saveMetadata()
+	return a, nil
+}
+
+// GetWriteCount returns the number of completed Storage.Apply calls.
+func (a *Acceptor) GetWriteCount() uint64 { return a.writeCount.Load() }
+
+// HandleRequest executes a request that passed protocol.ParseRequest.
+func (a *Acceptor) HandleRequest(request *protocol.Request) (reply *protocol.Reply, writeCount uint64) {
+	if request.Operation == protocol.OperationRead {
+		// Loading the header outside the mutex keeps a cold read from delaying votes.
+		return a.handleRead(request)
+	}
+	a.mutex.Lock()
+	reply, header := a.execute(request)
+	writeCount = a.getRequiredWriteCount(header)
+	if request.Operation == protocol.OperationPublish || len(reply.Directory) > 0 {
+		writeCount = max(writeCount, a.directory.writeCount)
+	}
+	a.mutex.Unlock()
+
+	if header.logIndex != 0 && (request.Operation == protocol.OperationPrepare || header.isFinal(request.Key)) {
+		content := a.loadContent(request.Key, header)
+		if content == nil {
+			// A higher ballot has been accepted since, which makes the promise useless.
+			return &protocol.Reply{Status: protocol.StatusUnavailable}, 0
+		}
+		reply.Value = a.decodeContent(request.Key, content)
+	}
+	return reply, writeCount
+}
+
+// getRequiredWriteCount returns what must be durable before header is reported: the
+// vector, and a vote that a client could count toward a quorum.
+func (a *Acceptor) getRequiredWriteCount(header storedHeader) uint64 {
+	if header.IsVote && !header.IsChosen {
+		return a.writeCount.Load()
+	}
+	return a.metadataWriteCount
+}
+
+// admit returns the refusal of a request with vector, or nil if the node may execute it.
+func (a *Acceptor) admit(vector protocol.Vector) *protocol.Reply {
+	a.mergeVector(vector)
+	if !a.recovery.isComplete {
+		return &protocol.Reply{Status: protocol.StatusUnavailable}
+	}
+	if !vector.Covers(a.metadata.Vector) {
+		return &protocol.Reply{Status: protocol.StatusStaleVector, Vector: a.metadata.Vector}
+	}
+	return nil
+}
+
+func (a *Acceptor) handleRead(request *protocol.Request) (*protocol.Reply, uint64) {
+	a.mutex.Lock()
+	reply := a.admit(request.Vector)
+	a.mutex.Unlock()
+	if reply != nil {
+		return reply, 0
+	}
+	reply = &protocol.Reply{Status: protocol.StatusOK}
+	var header storedHeader
+	if request.IsValueRequested {
+		var content []byte
+		if header, content = a.loadRecord(request.Key); content != nil {
+			reply.Value = a.decodeContent(request.Key, content)
+		}
+	} else {
+		header = a.loadHeader(request.Key)
+	}
+	reply.Header = header.Header
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return reply, a.getRequiredWriteCount(header)
+}
+
+// execute returns the reply without its value, and the header that the reply reports.
+func (a *Acceptor) execute(request *protocol.Request) (*protocol.Reply, storedHeader) {
+	if len(a.promises) >= a.options.Limits.PromiseCount {
+		a.mergeVector(a.metadata.Vector.Increment(len(a.options.Members)))
+	}
+	if refusal := a.admit(request.Vector); refusal != nil {
+		return refusal, storedHeader{}
+	}
+	switch request.Operation {
+	case protocol.OperationSyncDirectory:
+		return a.listDirectory(request.Position), storedHeader{}
+	case protocol.OperationPublish:
+		return a.publish(request.Directory), storedHeader{}
+	default:
+		return a.vote(request)
+	}
+}
+
+// vote executes a prepare or an accept.
+func (a *Acceptor) vote(request *protocol.Request) (*protocol.Reply, storedHeader) {
+	key, ballot := request.Key, request.Ballot
+	header := a.getHeader(key)
+	promised := a.promises[key]
+	if promised.IsBelow(header.Ballot) {
+		promised = header.Ballot
+	}
+	if header.isFinal(key) || ballot.IsBelow(promised) {
+		return &protocol.Reply{Status: protocol.StatusRejected, Promised: promised, Header: header.Header}, header
+	}
+	switch {
+	case request.Operation == protocol.OperationPrepare:
+		a.promises[key] = ballot
+		return &protocol.Reply{Status: protocol.StatusOK, Header: header.Header}, header
+	case header.isReplacedBy(key, ballot):
+		if !a.storeRecord(key, header, protocol.Header{Ballot: ballot, IsVote: true}, &request.Value) {
+			return &protocol.Reply{Status: protocol.StatusMissingChunks}, storedHeader{}
+		}
+		header = a.getHeader(key)
+	case !header.IsVote:
+		header.IsVote = true
+		a.apply([]Write{a.setHeader(key, header)})
+	}
+	delete(a.promises, key)
+	return &protocol.Reply{Status: protocol.StatusOK, Header: header.Header}, header
+}
+
+// Learn marks the ballots of entries as chosen, so that one node can answer a read.
+// The marks are an optimization and need no sync.
+func (a *Acceptor) Learn(entries []protocol.Entry) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var writes []Write
+	for _, entry := range entries {
+		if space := entry.Key.Space(); space != protocol.SpaceValue && space != protocol.SpaceRegister {
+			continue
+		}
+		header := a.getHeader(entry.Key)
+		if header.logIndex == 0 || header.IsChosen || header.Ballot != entry.Ballot {
+			continue
+		}
+		header.IsChosen = true
+		writes = append(writes, a.setHeader(entry.Key, header))
+		if header.isFinal(entry.Key) {
+			delete(a.promises, entry.Key)
+		}
+	}
+	a.apply(writes)
+}
+
+// mergeVector raises the node's vector to cover vector. The caller holds the mutex.
+func (a *Acceptor) mergeVector(vector protocol.Vector) {
+	if a.metadata.Vector.Covers(vector) {
+		return
+	}
+	a.metadata.Vector = a.metadata.Vector.Merge(vector)
+	a.saveMetadata()
+	clear(a.promises)
+	a.recovery.restartCollection()
+	if a.metadata.Vector[a.selfIndex] != a.recovery.incarnation {
+		// Another run of this node took a higher incarnation, so this one must recover again.
+		a.recovery.incarnation, a.recovery.isComplete = 0, false
+	}
+}

@@ -1,0 +1,243 @@
+package acceptor
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+const maxFetchKeyCount = 4096
+
+// ErrPageOutdated reports that the peer restarted or replaced a record while a Page
+// was fetched. The caller pulls again.
+var ErrPageOutdated = errors.New("the peer's log changed during the fetch")
+
+// PullRequest asks a peer for the next entries of its log. It is encoded as CBOR.
+type PullRequest struct {
+	Version int
+	Members []string
+	Vector  protocol.Vector
+	Cursor  Cursor
+
+	peerIndex    int
+	collectionID uint64
+}
+
+// PullReply is one page of a peer's log. It is encoded as CBOR.
+type PullReply struct {
+	Vector protocol.Vector
+	Status PeerStatus
+	// Entries is a list of protocol.Entry.
+	Entries []byte
+	// Cursor follows Entries.
+	Cursor Cursor
+	// PeerCursors are the peer's own cursors from before it read the page.
+	PeerCursors []Cursor
+}
+
+// FetchRequest asks a peer for its records of Keys. It is encoded as CBOR.
+type FetchRequest struct{ Keys [][]byte }
+
+// FetchReply holds the records of a prefix of the requested keys. It is encoded as CBOR.
+type FetchReply struct {
+	SessionID uint64
+	Records   []FetchedRecord
+}
+
+// FetchedRecord is an encoded protocol.Header and an encoded protocol.Value without chunks.
+type FetchedRecord struct {
+	_       struct{} `cbor:",toarray"`
+	Header  []byte
+	Content []byte
+}
+
+// NewPullRequest returns the request for the next page of the log of the peer at peerIndex.
+func (a *Acceptor) NewPullRequest(peerIndex int) *PullRequest {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return &PullRequest{
+		Version: protocol.Version, Members: a.options.Members, Vector: a.metadata.Vector, Cursor: a.metadata.Cursors[peerIndex],
+		peerIndex: peerIndex, collectionID: a.recovery.collectionID,
+	}
+}
+
+// HandlePull returns a page of the log. A node that has not recovered answers too, because
+// a cold start merges the disks of such nodes.
+func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCount uint64, err error) {
+	if request.Version != protocol.Version {
+		return nil, 0, fmt.Errorf("pull has protocol version %d, expected %d", request.Version, protocol.Version)
+	}
+	if !slices.Equal(request.Members, a.options.Members) || len(request.Vector) != len(request.Members)+1 {
+		return nil, 0, fmt.Errorf("pull is for a store of nodes %v, but this store has %v", request.Members, a.options.Members)
+	}
+	a.mutex.Lock()
+	// From here on the node votes for no ballot that was prepared under an older vector.
+	a.mergeVector(request.Vector)
+	reply = &PullReply{
+		Vector: a.metadata.Vector, Status: a.getOwnStatus(),
+		Cursor: request.Cursor.resume(a.metadata.Sessions), PeerCursors: slices.Clone(a.metadata.Cursors),
+	}
+	a.mutex.Unlock()
+
+	cursor := &reply.Cursor
+	entryCount, isAtHead := 0, true
+	a.storage.Scan(encodeIndexKey(prefixLog, cursor.Next), []byte{prefixLog + 1}, func(key, entry []byte) bool {
+		if isAtHead = entryCount < a.options.Limits.PageEntryCount; isAtHead {
+			reply.Entries = append(reply.Entries, entry...)
+			cursor.Next = binary.BigEndian.Uint64(key[1:]) + 1
+			entryCount++
+		}
+		return isAtHead
+	})
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if cursor.Head = a.nextLogIndex; isAtHead {
+		cursor.Head, cursor.Complete = cursor.Next, cursor.Next
+	}
+	return reply, a.writeCount.Load(), nil
+}
+
+// IsAtHead reports whether the page ends at the head of the peer's log.
+func (r *PullReply) IsAtHead() bool { return r.Cursor.Next == r.Cursor.Head }
+
+// HandleFetch returns current records. A copy is no vote, so the reply needs no sync.
+func (a *Acceptor) HandleFetch(request *FetchRequest) *FetchReply {
+	reply := &FetchReply{SessionID: a.options.SessionID}
+	byteCount := 0
+	for _, key := range request.Keys {
+		header, content := a.loadRecord(protocol.Key(key))
+		reply.Records = append(reply.Records, FetchedRecord{Header: protocol.AppendHeader(nil, header.Header), Content: content})
+		if byteCount += len(content); byteCount >= a.options.Limits.ReplyBytes {
+			break
+		}
+	}
+	return reply
+}
+
+// Page is a page of a peer's log that is being copied. The caller exchanges
+// NewFetchRequest and ApplyFetch until no request is left, then calls Finish.
+// It may abandon a page at any point.
+type Page struct {
+	acceptor    *Acceptor
+	request     *PullRequest
+	reply       *PullReply
+	missingKeys [][]byte
+}
+
+// OpenPage finds the entries of reply that are newer than the node's records.
+func (a *Acceptor) OpenPage(request *PullRequest, reply *PullReply) (*Page, error) {
+	entries, err := protocol.ParseEntries(reply.Entries)
+	if err != nil {
+		return nil, fmt.Errorf("log page: %w", err)
+	}
+	if len(reply.Vector) != len(request.Vector) || len(reply.PeerCursors) != len(request.Members) {
+		return nil, fmt.Errorf("log page is from a store of %d nodes, expected %d", len(reply.PeerCursors), len(request.Members))
+	}
+	page := &Page{acceptor: a, request: request, reply: reply}
+	for _, entry := range entries {
+		if entry.Key.Space() == protocol.SpaceChunk && len(entry.Key.Name()) != len(protocol.Hash{}) {
+			return nil, fmt.Errorf("log page has the malformed chunk key %q", entry.Key)
+		}
+		if a.isMissing(entry) {
+			page.missingKeys = append(page.missingKeys, []byte(entry.Key))
+		}
+	}
+	return page, nil
+}
+
+// isMissing reads the disk outside the mutex, and adds nothing to the caches.
+func (a *Acceptor) isMissing(entry protocol.Entry) bool {
+	var header storedHeader
+	var isCached bool
+	isChunk := entry.Key.Space() == protocol.SpaceChunk
+	a.mutex.Lock()
+	if isChunk {
+		_, isCached = a.chunkCache.Get(protocol.Hash([]byte(entry.Key.Name())))
+	} else {
+		header, isCached = a.headerCache.Get(entry.Key)
+	}
+	a.mutex.Unlock()
+	if isCached && isChunk {
+		return false
+	}
+	if !isCached {
+		header = a.loadHeader(entry.Key)
+	}
+	return header.isReplacedBy(entry.Key, entry.Ballot)
+}
+
+// NewFetchRequest returns the request for the next missing records, or nil if there are none. It skips
+// those of unappliedReply, which may be nil, so that the peer reads while this node writes.
+func (p *Page) NewFetchRequest(unappliedReply *FetchReply) *FetchRequest {
+	keys := p.missingKeys
+	if unappliedReply != nil {
+		keys = keys[min(len(keys), len(unappliedReply.Records)):]
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	return &FetchRequest{Keys: keys[:min(len(keys), maxFetchKeyCount)]}
+}
+
+// ApplyFetch stores the records of reply.
+func (p *Page) ApplyFetch(reply *FetchReply) error {
+	if reply.SessionID != p.reply.Status.SessionID {
+		return ErrPageOutdated
+	}
+	if len(reply.Records) == 0 || len(reply.Records) > len(p.missingKeys) {
+		return fmt.Errorf("fetch of %d keys returned %d records", len(p.missingKeys), len(reply.Records))
+	}
+	for _, record := range reply.Records {
+		if err := p.acceptor.copyRecord(protocol.Key(p.missingKeys[0]), record); err != nil {
+			return err
+		}
+		p.missingKeys = p.missingKeys[1:]
+	}
+	return nil
+}
+
+func (a *Acceptor) copyRecord(key protocol.Key, record FetchedRecord) error {
+	header, headerErr := protocol.ParseHeader(record.Header)
+	value, valueErr := protocol.ParseValue(record.Content)
+	if err := errors.Join(headerErr, valueErr); err != nil {
+		return fmt.Errorf("fetched record of key %q: %w", key, err)
+	}
+	header.IsVote = false
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	// A chunk precedes its first use in the log, so it can be missing only
+	// for a record that was written after the page was read.
+	if previous := a.loadHeader(key); previous.isReplacedBy(key, header.Ballot) && !a.storeRecord(key, previous, header, &value) {
+		return ErrPageOutdated
+	}
+	return nil
+}
+
+// Finish advances the cursor past the page, and advances recovery.
+func (p *Page) Finish() {
+	a, peerIndex := p.acceptor, p.request.peerIndex
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	cursors := a.metadata.Cursors
+	isChanged := len(p.reply.Entries) > 0 || !slices.Equal(cursors[peerIndex].Sessions, p.reply.Cursor.Sessions)
+	cursors[peerIndex], a.isCursorAtHead[peerIndex] = p.reply.Cursor, p.reply.IsAtHead()
+	if p.reply.IsAtHead() {
+		// The node now holds all that the peer held, so the peer's cursors are valid here too.
+		// Adopting them lets an empty node read one whole log instead of four.
+		for index, cursor := range p.reply.PeerCursors {
+			if index != a.selfIndex && !a.isCursorAtHead[index] && cursors[index].Next < cursor.Next {
+				cursors[index], isChanged = cursor, true
+			}
+		}
+	}
+	if isChanged {
+		a.apply(a.metadata.encode())
+	}
+	a.mergeVector(p.reply.Vector)
+	if p.reply.IsAtHead() && p.request.collectionID == a.recovery.collectionID {
+		a.collectPeer(peerIndex, p.reply.Status)
+	}
+}

@@ -1,0 +1,89 @@
+package acceptor
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+// storageFormat is the version of the layout in records.go and of metadata.
+const storageFormat = 1
+
+// ErrAlreadyInitialized reports an Initialize of a node that is a member of a store.
+var ErrAlreadyInitialized = errors.New("the data directory already belongs to a store")
+
+// metadata is the durable state of a node other than its records.
+type metadata struct {
+	Format  int
+	Name    string
+	Members []string
+	// IsInitialized is set by Initialize and by a completed recovery, so it is clear on a wiped disk.
+	IsInitialized bool
+	Vector        protocol.Vector
+	// Sessions lists the latest runs that wrote this disk, oldest first.
+	Sessions []Session
+	// Cursors records how much of each peer's log this disk holds.
+	Cursors []Cursor
+}
+
+// Initialize marks storage as a founding member of a new store. The caller syncs it.
+func Initialize(storage Storage, name string, members []string) error {
+	state, err := loadMetadata(storage, name, members)
+	if err != nil {
+		return err
+	}
+	if state.IsInitialized {
+		return ErrAlreadyInitialized
+	}
+	state.IsInitialized = true
+	storage.Apply(state.encode())
+	return nil
+}
+
+// Verify returns an error unless storage holds the complete state of the node called name.
+func Verify(storage Storage, name string, members []string) error {
+	state, err := loadMetadata(storage, name, members)
+	if err == nil && !state.IsInitialized {
+		return errors.New("the data is not from a node that was initialized or had recovered")
+	}
+	return err
+}
+
+func loadMetadata(storage Storage, name string, members []string) (*metadata, error) {
+	if !slices.Contains(members, name) {
+		return nil, fmt.Errorf("node %q is not one of the store nodes %v", name, members)
+	}
+	data := storage.Get([]byte{prefixMetadata})
+	if data == nil {
+		return &metadata{
+			Format: storageFormat, Name: name, Members: members,
+			Vector: protocol.NewVector(len(members)), Cursors: make([]Cursor, len(members)),
+		}, nil
+	}
+	state := &metadata{}
+	switch err := wire.Unmarshal(data, state); {
+	case err != nil:
+		return nil, err
+	case state.Format != storageFormat:
+		return nil, fmt.Errorf("the data has format %d, but this build reads format %d", state.Format, storageFormat)
+	case state.Name != name:
+		// The records state which ballots their node voted for, so they cannot change owner.
+		return nil, fmt.Errorf("the data belongs to node %q, not to %q", state.Name, name)
+	case !slices.Equal(state.Members, members):
+		return nil, fmt.Errorf("the data belongs to a store of nodes %v, but the configuration lists %v", state.Members, members)
+	}
+	return state, nil
+}
+
+func (m *metadata) encode() []Write {
+	return []Write{{Key: []byte{prefixMetadata}, Value: wire.Marshal(m)}}
+}
+
+// saveMetadata writes the metadata, and holds back every reply until it is durable.
+func (a *Acceptor) saveMetadata() {
+	a.apply(a.metadata.encode())
+	a.metadataWriteCount = a.writeCount.Load()
+}

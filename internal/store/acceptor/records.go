@@ -1,0 +1,198 @@
+package acceptor
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// Storage is an ordered map on disk, safe for concurrent use. An implementation
+// stops the process instead of returning from a failed read or write.
+type Storage interface {
+	// Get returns a copy of the value of key, or nil.
+	Get(key []byte) []byte
+	// Apply makes writes visible atomically, and may reorder those of different keys. They are
+	// durable after the next sync, and a crash loses only a suffix of the calls.
+	Apply(writes []Write)
+	// Scan visits a snapshot of the keys in [lower, upper) in order, until visit returns false.
+	// The arguments of visit are valid until it returns.
+	Scan(lower, upper []byte, visit func(key, value []byte) bool)
+	// GetLastKey returns a copy of the highest key in [lower, upper), or nil.
+	GetLastKey(lower, upper []byte) []byte
+	// Fail stops the process because stored data is corrupt.
+	Fail(cause error)
+}
+
+// Write sets Key to Value, or deletes Key if Value is nil.
+type Write struct{ Key, Value []byte }
+
+// The first byte of a storage key. Each record has a header, a log entry and content.
+// Only the small headers are in random order; the rest is appended, so that
+// compactions seldom rewrite it. Replacing a record deletes its old entry and content.
+const (
+	prefixMetadata = 'a' // -> metadata
+	prefixHeader   = 'h' // protocol.Key -> log index, protocol.Header
+	prefixLog      = 'l' // log index -> protocol.Entry
+	prefixContent  = 'v' // log index -> protocol.Value without chunks
+)
+
+const logIndexBytes = 8
+
+// storedHeader is a header and the log index of its record. Index 0 means no record.
+type storedHeader struct {
+	protocol.Header
+	logIndex uint64
+}
+
+// isReplacedBy reports whether a record of key at ballot is newer than this one.
+func (h storedHeader) isReplacedBy(key protocol.Key, ballot protocol.Ballot) bool {
+	return h.logIndex == 0 || !h.isFinal(key) && h.Ballot.IsBelow(ballot)
+}
+
+// isFinal reports whether the record is the chosen value of a write-once key.
+func (h storedHeader) isFinal(key protocol.Key) bool {
+	return h.IsChosen && key.Space() == protocol.SpaceValue
+}
+
+func encodeIndexKey(prefix byte, logIndex uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 1+logIndexBytes), prefix), logIndex)
+}
+
+func encodeHeaderKey(key protocol.Key) []byte {
+	return append(append(make([]byte, 0, 1+len(key)), prefixHeader), key...)
+}
+
+func newChunkKey(hash protocol.Hash) protocol.Key {
+	return protocol.NewKey(protocol.SpaceChunk, string(hash[:]))
+}
+
+// loadHeader reads from storage. It needs no lock.
+func (a *Acceptor) loadHeader(key protocol.Key) storedHeader {
+	data := a.storage.Get(encodeHeaderKey(key))
+	if data == nil {
+		return storedHeader{}
+	}
+	logIndex, length := binary.Uvarint(data)
+	header, err := protocol.ParseHeader(data[max(length, 0):])
+	if err != nil || length <= 0 {
+		a.storage.Fail(fmt.Errorf("the header of key %q is malformed", key))
+	}
+	return storedHeader{Header: header, logIndex: logIndex}
+}
+
+// getHeader is loadHeader behind a cache. The caller holds the mutex.
+func (a *Acceptor) getHeader(key protocol.Key) storedHeader {
+	header, isCached := a.headerCache.Get(key)
+	if !isCached {
+		header = a.loadHeader(key)
+		a.headerCache.Set(key, header)
+	}
+	return header
+}
+
+// loadContent returns the encoded value of the record of key that header describes,
+// or nil if that record has been replaced. It needs no lock.
+func (a *Acceptor) loadContent(key protocol.Key, header storedHeader) []byte {
+	content := a.storage.Get(encodeIndexKey(prefixContent, header.logIndex))
+	if content == nil && a.loadHeader(key).logIndex == header.logIndex {
+		a.storage.Fail(fmt.Errorf("key %q has no content at log index %d", key, header.logIndex))
+	}
+	return content
+}
+
+// loadRecord returns the current record of key. It needs no lock.
+func (a *Acceptor) loadRecord(key protocol.Key) (header storedHeader, content []byte) {
+	for content == nil {
+		if header = a.loadHeader(key); header.logIndex == 0 {
+			break
+		}
+		content = a.loadContent(key, header)
+	}
+	return header, content
+}
+
+// decodeContent parses stored content and attaches its chunks. It needs no lock.
+func (a *Acceptor) decodeContent(key protocol.Key, content []byte) *protocol.Value {
+	value, err := protocol.ParseValue(content)
+	if err != nil {
+		a.storage.Fail(fmt.Errorf("the content of key %q: %w", key, err))
+	}
+	for _, hash := range value.Hashes {
+		chunkKey := newChunkKey(hash)
+		_, chunk := a.loadRecord(chunkKey)
+		value.Chunks = append(value.Chunks, a.decodeContent(chunkKey, chunk).Body)
+	}
+	return &value
+}
+
+// hasChunk reports whether the chunk is stored. The caller holds the mutex.
+func (a *Acceptor) hasChunk(hash protocol.Hash) bool {
+	if _, isCached := a.chunkCache.Get(hash); isCached {
+		return true
+	}
+	isStored := a.loadHeader(newChunkKey(hash)).logIndex != 0
+	if isStored {
+		a.chunkCache.Set(hash, struct{}{})
+	}
+	return isStored
+}
+
+// storeRecord replaces the record of key, after the chunks that are new. It returns false
+// if a chunk is neither stored nor intact in value. The caller holds the mutex.
+func (a *Acceptor) storeRecord(key protocol.Key, previous storedHeader, header protocol.Header, value *protocol.Value) bool {
+	var writes []Write
+	isComplete := true
+	for index, hash := range value.Hashes {
+		if a.hasChunk(hash) {
+			continue
+		}
+		if isComplete = value.Chunks != nil && protocol.HashChunk(value.Chunks[index]) == hash; !isComplete {
+			break
+		}
+		writes = a.appendRecord(writes, newChunkKey(hash), protocol.Header{}, &protocol.Value{Body: value.Chunks[index]})
+	}
+	if isComplete {
+		writes = a.appendRecord(writes, key, header, &protocol.Value{Body: value.Body, Hashes: value.Hashes})
+		if previous.logIndex != 0 {
+			writes = append(writes, Write{Key: encodeIndexKey(prefixLog, previous.logIndex)}, Write{Key: encodeIndexKey(prefixContent, previous.logIndex)})
+		}
+	}
+	a.apply(writes)
+	if isComplete && key.Space() == protocol.SpaceDirectory {
+		a.directory.writeCount = a.writeCount.Load()
+		a.directory.replace(previous.logIndex, a.nextLogIndex-1, protocol.DirectoryEntry{Name: key.Name(), Version: header.Ballot.Round, Data: bytes.Clone(value.Body)})
+	}
+	return isComplete
+}
+
+// appendRecord appends the writes that put a record at the head of the log. The caller applies them.
+func (a *Acceptor) appendRecord(writes []Write, key protocol.Key, header protocol.Header, value *protocol.Value) []Write {
+	logIndex := a.nextLogIndex
+	a.nextLogIndex++
+	const framingBytes = 32
+	return append(writes,
+		a.setHeader(key, storedHeader{Header: header, logIndex: logIndex}),
+		Write{encodeIndexKey(prefixLog, logIndex), protocol.AppendEntry(make([]byte, 0, len(key)+framingBytes), protocol.Entry{Key: key, Ballot: header.Ballot})},
+		Write{encodeIndexKey(prefixContent, logIndex), protocol.AppendValue(make([]byte, 0, len(value.Body)+len(value.Hashes)*len(protocol.Hash{})+framingBytes), value)},
+	)
+}
+
+// setHeader updates the caches and returns the write that the caller must apply.
+func (a *Acceptor) setHeader(key protocol.Key, header storedHeader) Write {
+	if key.Space() == protocol.SpaceChunk {
+		a.chunkCache.Set(protocol.Hash([]byte(key.Name())), struct{}{})
+	} else {
+		a.headerCache.Set(key, header)
+	}
+	return Write{encodeHeaderKey(key), protocol.AppendHeader(binary.AppendUvarint(make([]byte, 0, 32), header.logIndex), header.Header)}
+}
+
+// apply writes to storage. The caller holds the mutex.
+func (a *Acceptor) apply(writes []Write) {
+	if len(writes) > 0 {
+		a.storage.Apply(writes)
+		a.writeCount.Add(1)
+	}
+}

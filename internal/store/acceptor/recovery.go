@@ -1,0 +1,165 @@
+package acceptor
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// ErrTooFewDisks reports a cold start in which a saved value may be on none of the disks.
+var ErrTooFewDisks = errors.New("cannot recover")
+
+// PeerStatus is what a node reports about itself with each page of its log.
+type PeerStatus struct {
+	SessionID     uint64
+	IsRecovered   bool
+	IsInitialized bool
+}
+
+// recovery is the progress of one run toward voting. It consists of two collections.
+// A collection copies enough peers' logs up to their heads while the vector is unchanged.
+// The first finds the node's previous incarnation. The second announces the next one,
+// which ends every ballot of the earlier runs, and then copies the votes for those ballots.
+type recovery struct {
+	// incarnation is 0 until the first collection ends.
+	incarnation uint64
+	isComplete  bool
+	// collectionID changes whenever the pages requested so far stop counting.
+	collectionID uint64
+	// isConfirming is set in a cold start, while every peer is asked a second time.
+	isConfirming bool
+	peers        []peerState
+}
+
+type peerState struct {
+	// status is zero until the peer's log is copied in this collection.
+	status      PeerStatus
+	isConfirmed bool
+}
+
+func (r *recovery) restartCollection() {
+	r.collectionID++
+	r.isConfirming = false
+	clear(r.peers)
+}
+
+func checkAbsentMembers(options Options) error {
+	for _, name := range options.AbsentMembers {
+		if name == options.Name || !slices.Contains(options.Members, name) {
+			return fmt.Errorf("absent node %q is not another of the store nodes %v", name, options.Members)
+		}
+	}
+	if limit := len(options.Members) - protocol.GetQuorumSize(len(options.Members)); len(options.AbsentMembers) > limit {
+		return fmt.Errorf("%d absent nodes leave no quorum: at most %d of %d can be absent", len(options.AbsentMembers), limit, len(options.Members))
+	}
+	return nil
+}
+
+func (a *Acceptor) getOwnStatus() PeerStatus {
+	return PeerStatus{SessionID: a.options.SessionID, IsRecovered: a.recovery.isComplete, IsInitialized: a.metadata.IsInitialized}
+}
+
+// collectPeer records that the node holds the peer's whole log. The caller holds the mutex.
+func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus) {
+	r := &a.recovery
+	if r.isComplete {
+		return
+	}
+	if previous := r.peers[peerIndex].status; r.isConfirming && previous != status && previous != (PeerStatus{}) {
+		// A peer that restarted or recovered may have had other data between the two pages.
+		r.collectionID++
+		r.isConfirming = false
+		for index := range r.peers {
+			r.peers[index].isConfirmed = false
+		}
+	}
+	r.peers[peerIndex] = peerState{status: status, isConfirmed: r.isConfirming}
+
+	switch progress := a.getProgress(); {
+	case progress.recoveredCount >= protocol.GetQuorumSize(len(r.peers)):
+		a.finishCollection()
+	case len(progress.silentPeers) > 0 || !progress.hasInitializedQuorum:
+	case !r.isConfirming:
+		// Two equal statuses from each peer show an instant at which all of them held what was
+		// copied. Without that, a lost disk could move from peer to peer ahead of the pages.
+		r.collectionID++
+		r.isConfirming = true
+	case progress.unconfirmedCount == 0:
+		a.finishCollection()
+	}
+}
+
+func (a *Acceptor) finishCollection() {
+	if a.recovery.incarnation == 0 {
+		vector := a.metadata.Vector.Increment(a.selfIndex)
+		a.recovery.incarnation = vector[a.selfIndex]
+		a.mergeVector(vector)
+		return
+	}
+	a.recovery.isComplete, a.metadata.IsInitialized = true, true
+	a.options.AbsentMembers = nil
+	a.saveMetadata()
+}
+
+// progress summarizes the current collection.
+type progress struct {
+	recoveredCount       int
+	unconfirmedCount     int
+	silentPeers          []string
+	uninitializedNodes   []string
+	hasInitializedQuorum bool
+}
+
+func (a *Acceptor) getProgress() progress {
+	var result progress
+	initializedCount := 0
+	for index, peer := range a.recovery.peers {
+		name := a.options.Members[index]
+		if index == a.selfIndex {
+			peer = peerState{status: a.getOwnStatus(), isConfirmed: true}
+		}
+		if peer.status.IsRecovered {
+			result.recoveredCount++
+		}
+		switch {
+		case slices.Contains(a.options.AbsentMembers, name):
+			continue
+		case peer.status == PeerStatus{}:
+			result.silentPeers = append(result.silentPeers, name)
+		case peer.status.IsInitialized:
+			initializedCount++
+		default:
+			result.uninitializedNodes = append(result.uninitializedNodes, name)
+		}
+		if !peer.isConfirmed {
+			result.unconfirmedCount++
+		}
+	}
+	result.hasInitializedQuorum = initializedCount >= protocol.GetQuorumSize(len(a.recovery.peers))
+	return result
+}
+
+// CheckRecovered returns nil once the node votes, and until then an error that says what it waits for.
+func (a *Acceptor) CheckRecovered() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.recovery.isComplete {
+		return nil
+	}
+	progress, quorumSize := a.getProgress(), protocol.GetQuorumSize(len(a.options.Members))
+	if len(progress.silentPeers) == 0 && !progress.hasInitializedQuorum {
+		return fmt.Errorf("%w: nodes %v are empty, but %d nodes must hold data: restore backups, or run `oncopool store init` on the empty nodes to start without their data",
+			ErrTooFewDisks, progress.uninitializedNodes, quorumSize)
+	}
+	return fmt.Errorf("recovering: needs the logs of %d recovered peers or of all peers; has %d recovered, and waits for %v",
+		quorumSize, progress.recoveredCount, progress.silentPeers)
+}
+
+// IsRecovered reports whether the node votes.
+func (a *Acceptor) IsRecovered() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.recovery.isComplete
+}

@@ -1,0 +1,199 @@
+package acceptor_test
+
+import (
+	"errors"
+
+	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// node is a simulated store process and its disk.
+type node struct {
+	*simulation
+	index int
+	disk  *memoryDisk
+	// acceptor is nil while the node is down.
+	acceptor *acceptor.Acceptor
+	// The lengths of the disk's journal when the run began and when it was last synced.
+	startLength, syncedLength int
+	// backups holds the journals of all earlier runs. Any prefix of one can be restored.
+	backups [][][]acceptor.Write
+	// hasLostDisk is set from a wipe or a rollback until the recovered state is durable.
+	hasLostDisk       bool
+	isRecoverySkipped bool
+	limits            acceptor.Limits
+	// The longest fsync, and the longest interval between the pulls of a recovered node.
+	syncLimit, pullLimit int64
+}
+
+func newNode(s *simulation, index int) *node {
+	n := &node{
+		simulation: s, index: index, disk: newMemoryDisk(nil), syncLimit: pick[int64](s, 3, 3, 30), pullLimit: pick[int64](s, 300, 1500),
+		limits: acceptor.Limits{
+			PromiseCount: pick(s, 6, 1000), CacheEntryCount: pick(s, 1, 100), PageEntryCount: pick(s, 4, 1000),
+			ReplyBytes: pick(s, 60, 1<<20), SessionCount: pick(s, 2, 32),
+		},
+	}
+	if err := acceptor.Initialize(n.disk, s.members[index], s.members); err != nil {
+		panic(err)
+	}
+	n.syncedLength = len(n.disk.journal)
+	return n
+}
+
+func (n *node) start() {
+	n.startLength = len(n.disk.journal)
+	isEmpty := n.startLength == 0
+	var err error
+	n.acceptor, err = acceptor.Open(n.disk, acceptor.Options{Name: n.members[n.index], Members: n.members, SessionID: n.random.Uint64() | 1, Limits: n.limits})
+	if err != nil {
+		panic(err)
+	}
+	n.isRecoverySkipped = n.defect == votesFromEmptyDisk && isEmpty || n.defect == votesFromOldDisk && n.hasLostDisk && !isEmpty
+	for _, peer := range n.nodes {
+		if peer != n {
+			(&puller{node: n, run: n.acceptor, peer: peer}).pull()
+		}
+	}
+}
+
+// crash loses some unsynced writes, and may wipe or roll back the disk.
+func (n *node) crash() {
+	if n.acceptor == nil {
+		return
+	}
+	n.crashCount++
+	n.acceptor = nil
+	journal := n.disk.journal
+	n.backups = append(n.backups, journal)
+	journal = journal[:pick(n.simulation, n.syncedLength, n.syncedLength+n.random.IntN(len(journal)-n.syncedLength+1))]
+	if n.random.IntN(2) == 0 && n.canLoseDisk(n) {
+		backup := pick(n.simulation, n.backups...)
+		journal, n.hasLostDisk = pick(n.simulation, nil, backup[:n.random.IntN(len(backup)+1)]), true
+	}
+	n.disk, n.syncedLength = newMemoryDisk(journal), len(journal)
+	n.schedule(1+n.random.Int64N(pick[int64](n.simulation, 5, 5, 100)), n.start)
+}
+
+// runAfterSync calls run once the first writeCount writes of this run are durable.
+func (n *node) runAfterSync(writeCount uint64, run func()) {
+	if n.startLength+int(writeCount) <= n.syncedLength {
+		run()
+		return
+	}
+	current, length, isRecovered := n.acceptor, len(n.disk.journal), n.acceptor.IsRecovered()
+	if n.defect == repliesBeforeSync {
+		run()
+		run = func() {}
+	}
+	n.schedule(1+n.random.Int64N(n.syncLimit), func() {
+		if n.acceptor == current {
+			n.syncedLength, n.hasLostDisk = max(n.syncedLength, length), n.hasLostDisk && !isRecovered
+			run()
+		}
+	})
+}
+
+// call carries a request to the node and its reply back, both in their wire encoding.
+func (n *node) call(from int, request protocol.Request, onReply func(*protocol.Reply)) {
+	payload := protocol.AppendRequest(nil, &request)
+	n.send(from, n.index, func() {
+		reply, writeCount := &protocol.Reply{Status: protocol.StatusUnavailable}, uint64(0)
+		if n.acceptor != nil {
+			if n.isRecoverySkipped {
+				n.acceptor.SkipRecovery(request.Vector)
+			}
+			reply, writeCount = n.acceptor.HandleRequest(must(protocol.ParseRequest(payload, len(n.nodes))))
+		}
+		parsed := must(protocol.ParseReply(protocol.AppendReply(nil, reply), len(n.nodes)))
+		respond := func() {
+			n.send(n.index, from, func() { onReply(parsed) })
+			if reply.Status == protocol.StatusOK && request.Ballot != (protocol.Ballot{}) {
+				n.crashAfterReply(n)
+			}
+		}
+		if n.acceptor == nil {
+			respond()
+		} else {
+			n.runAfterSync(writeCount, respond)
+		}
+	})
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// puller copies one peer's log for one run of a node.
+type puller struct {
+	*node
+	run  *acceptor.Acceptor
+	peer *node
+	// callID identifies the only call or timer that may continue the puller.
+	callID int
+}
+
+// guard returns continuation, made to run at most once and only if nothing else continued the puller.
+func (p *puller) guard(callID int, continuation func()) func() {
+	return func() {
+		if p.acceptor == p.run && p.callID == callID {
+			p.callID++
+			continuation()
+		}
+	}
+}
+
+// callPeer runs serve at the peer, and pulls again if no reply arrives in time.
+func (p *puller) callPeer(serve func() (onReply func(), writeCount uint64)) {
+	callID := p.callID
+	p.schedule(pick[int64](p.simulation, 50, 50, 50, 400), p.guard(callID, p.pull))
+	p.send(p.index, p.peer.index, func() {
+		if p.peer.acceptor != nil {
+			onReply, writeCount := serve()
+			p.peer.runAfterSync(writeCount, func() { p.send(p.peer.index, p.index, p.guard(callID, onReply)) })
+		}
+	})
+}
+
+func (p *puller) pull() {
+	request := p.run.NewPullRequest(p.peer.index)
+	p.callPeer(func() (func(), uint64) {
+		reply, writeCount, err := p.peer.acceptor.HandlePull(request)
+		if err != nil {
+			panic(err)
+		}
+		return func() { p.fetch(must(p.run.OpenPage(request, reply)), reply.IsAtHead()) }, writeCount
+	})
+}
+
+func (p *puller) fetch(page *acceptor.Page, isAtHead bool) {
+	request := page.NewFetchRequest(nil)
+	if request == nil {
+		page.Finish()
+		p.runAfterSync(p.run.GetWriteCount(), func() {})
+		delay := int64(1)
+		if isAtHead && p.run.IsRecovered() && !p.isRecoverySkipped {
+			delay += p.random.Int64N(p.pullLimit)
+		} else if isAtHead {
+			delay += p.random.Int64N(pick[int64](p.simulation, 5, 40))
+		}
+		p.schedule(delay, p.guard(p.callID, p.pull))
+		return
+	}
+	p.callPeer(func() (func(), uint64) {
+		reply := p.peer.acceptor.HandleFetch(request)
+		return func() {
+			switch err := page.ApplyFetch(reply); {
+			case errors.Is(err, acceptor.ErrPageOutdated):
+				p.pull()
+			case err != nil:
+				panic(err)
+			default:
+				p.fetch(page, isAtHead)
+			}
+		}, 0
+	})
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// startClusterWithBackup saves "before", backs node 0 up, and saves "after".
+func startClusterWithBackup(t *testing.T) (c *testCluster, backupDirectory string) {
+	c = newCluster(t, 3)
+	c.useRealDisks()
+	c.create()
+	client, node := c.newClient(), c.nodes[0]
+	c.put(client, "before")
+	c.waitUntil("the node holds the value", func() bool { return node.database.Get([]byte("hvbefore")) != nil })
+	c.check(node.database.pebble.Flush())
+	backupDirectory = filepath.Join(t.TempDir(), "backup")
+	c.check(Backup(t.Context(), node.options, node.endpoint, backupDirectory))
+	c.put(client, "after")
+	return c, backupDirectory
+}
+
+func TestRestoredNodeCatchesUp(t *testing.T) {
+	c, backupDirectory := startClusterWithBackup(t)
+	node := c.nodes[0]
+	c.wipe(node)
+	c.check(Restore(node.options, backupDirectory))
+	c.start(node)
+	c.awaitReady(node)
+	if node.database.Get([]byte("hvafter")) == nil {
+		t.Error("the node is ready without the value that was saved after its backup")
+	}
+}
+
+func TestOneBackupRestoresLostStore(t *testing.T) {
+	c, backupDirectory := startClusterWithBackup(t)
+	c.wipe(c.nodes...)
+	c.check(Restore(c.nodes[0].options, backupDirectory))
+	c.check(Initialize(c.nodes[1].options))
+	c.start(c.nodes...)
+	c.awaitReady(c.nodes...)
+	c.stop(c.nodes[0])
+	c.expectSaved("before")
+}
+
+func TestRestoreRefusesUnsafeInput(t *testing.T) {
+	c, backupDirectory := startClusterWithBackup(t)
+	expectRefusal := func(node *testNode, directory, expectedError string) {
+		t.Helper()
+		if err := Restore(node.options, directory); !strings.Contains(fmt.Sprint(err), expectedError) {
+			t.Errorf("Restore returned %v, expected %q", err, expectedError)
+		}
+	}
+	c.stop(c.nodes...)
+	expectRefusal(c.nodes[0], backupDirectory, "already exists")
+	c.wipe(c.nodes...)
+	expectRefusal(c.nodes[1], backupDirectory, `belongs to node "store-0"`)
+	expectRefusal(c.nodes[0], t.TempDir(), "holds no store database")
+
+	tables, err := filepath.Glob(filepath.Join(backupDirectory, "*.sst"))
+	c.check(err)
+	for _, table := range tables {
+		content, err := os.ReadFile(table)
+		c.check(err)
+		content[10] ^= 0xff
+		c.check(os.WriteFile(table, content, 0o600))
+	}
+	expectRefusal(c.nodes[0], backupDirectory, "checksum")
+	if entries, _ := os.ReadDir(c.nodes[0].options.DataDirectory); len(entries) != 0 {
+		t.Errorf("the refused restores left %v", entries)
+	}
+}

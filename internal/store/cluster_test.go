@@ -1,0 +1,241 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tolvera.example/oncopool/internal/pki/pkitest"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/kv/kvtest"
+	"tolvera.example/oncopool/internal/store/storeclient"
+	"tolvera.example/oncopool/internal/testbed/fault"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+// testTimeout only ends a test that would otherwise hang.
+const testTimeout = time.Minute
+
+// testCluster runs nodes in the test's process, on loopback sockets.
+type testCluster struct {
+	test   testing.TB
+	issuer *pkitest.Issuer
+	nodes  []*testNode
+	peers  []transport.Peer
+	// roundTrip is the delay on every connection.
+	roundTrip time.Duration
+	// clientBytes counts what the clients have sent.
+	clientBytes atomic.Int64
+}
+
+type testNode struct {
+	*Server
+	options  Options
+	endpoint *transport.Endpoint
+	// address is nil while the node is stopped.
+	address  atomic.Pointer[string]
+	isPaused atomic.Bool
+	stop     func()
+}
+
+// newCluster returns stopped nodes with empty in-memory disks, which can lose unsynced writes.
+func newCluster(test testing.TB, nodeCount int) *testCluster {
+	c := &testCluster{test: test, issuer: pkitest.New(test)}
+	for index := range nodeCount {
+		c.peers = append(c.peers, transport.Peer{Name: fmt.Sprint("store-", index)})
+	}
+	for _, peer := range c.peers {
+		logger := slog.New(slog.NewTextHandler(test.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
+		c.nodes = append(c.nodes, &testNode{
+			options:  Options{Name: peer.Name, Nodes: c.peers, DataDirectory: "/data", FileSystem: vfs.NewCrashableMem(), Logger: logger},
+			endpoint: c.newEndpoint(transport.RoleStore, peer.Name), stop: func() {},
+		})
+	}
+	return c
+}
+
+func startCluster(test testing.TB, nodeCount int) *testCluster {
+	c := newCluster(test, nodeCount)
+	c.create()
+	return c
+}
+
+func (c *testCluster) useRealDisks() {
+	for _, node := range c.nodes {
+		node.options.FileSystem, node.options.DataDirectory = nil, c.test.TempDir()
+	}
+}
+
+// create initializes and starts every node.
+func (c *testCluster) create() {
+	for _, node := range c.nodes {
+		c.check(Initialize(node.options))
+	}
+	c.start(c.nodes...)
+	c.awaitReady(c.nodes...)
+}
+
+func (c *testCluster) check(err error) {
+	c.test.Helper()
+	if err != nil {
+		c.test.Fatal(err)
+	}
+}
+
+func (c *testCluster) findNode(name string) *testNode {
+	if index := slices.IndexFunc(c.peers, func(peer transport.Peer) bool { return peer.Name == name }); index >= 0 {
+		return c.nodes[index]
+	}
+	return nil
+}
+
+func (c *testCluster) newEndpoint(role transport.Role, name string) *transport.Endpoint {
+	endpoint := c.issuer.NewEndpoint(transport.Identity{Role: role, Name: name, Region: "test"})
+	endpoint.Dial = func(ctx context.Context, peer transport.Peer) (net.Conn, error) {
+		receiver := c.findNode(peer.Name)
+		address := receiver.address.Load()
+		if address == nil {
+			return nil, errors.New("node is not running")
+		}
+		peer.Address = *address
+		stream, err := fault.AddRoundTrips(transport.DialTCP, map[string]time.Duration{peer.Name: c.roundTrip})(ctx, peer)
+		if err != nil {
+			return nil, err
+		}
+		return &pausableConn{Conn: stream, cluster: c, sender: c.findNode(name), receiver: receiver}, nil
+	}
+	return endpoint
+}
+
+// pausableConn holds writes back while a node at either end is paused. sender is nil for a client.
+type pausableConn struct {
+	net.Conn
+	cluster          *testCluster
+	sender, receiver *testNode
+	isClosed         atomic.Bool
+}
+
+func (p *pausableConn) Write(data []byte) (int, error) {
+	for !p.isClosed.Load() && (p.receiver.isPaused.Load() || p.sender != nil && p.sender.isPaused.Load()) {
+		time.Sleep(5 * time.Millisecond)
+	}
+	if p.sender == nil {
+		p.cluster.clientBytes.Add(int64(len(data)))
+	}
+	return p.Conn.Write(data)
+}
+
+func (p *pausableConn) Close() error {
+	p.isClosed.Store(true)
+	return p.Conn.Close()
+}
+
+func (c *testCluster) start(nodes ...*testNode) {
+	for _, node := range nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		c.check(err)
+		server, err := Open(node.options)
+		c.check(err)
+		ctx, cancel := context.WithCancel(context.Background())
+		result := make(chan error, 1)
+		go func() { result <- server.Run(ctx, node.endpoint, listener) }()
+		node.address.Store(new(listener.Addr().String()))
+		node.Server, node.stop = server, sync.OnceFunc(func() {
+			node.address.Store(nil)
+			cancel()
+			err := <-result
+			if disk, isInMemory := node.options.FileSystem.(*vfs.MemFS); isInMemory {
+				node.options.FileSystem = disk.CrashClone(vfs.CrashCloneCfg{})
+			}
+			if err := errors.Join(err, server.Close()); err != nil {
+				c.test.Error(err)
+			}
+		})
+		c.test.Cleanup(node.stop)
+	}
+}
+
+// stop ends nodes. An in-memory disk loses its unsynced writes, as in a power loss.
+func (c *testCluster) stop(nodes ...*testNode) {
+	var stopping sync.WaitGroup
+	for _, node := range nodes {
+		stopping.Go(node.stop)
+	}
+	stopping.Wait()
+}
+
+// wipe stops nodes and gives them empty disks.
+func (c *testCluster) wipe(nodes ...*testNode) {
+	c.stop(nodes...)
+	for _, node := range nodes {
+		if node.options.FileSystem == nil {
+			node.options.DataDirectory = c.test.TempDir()
+		} else {
+			node.options.FileSystem = vfs.NewCrashableMem()
+		}
+	}
+}
+
+// snapshotDisk returns a function that stops the node and rolls its disk back to the present.
+func (c *testCluster) snapshotDisk(node *testNode) (rollBack func()) {
+	snapshot := node.options.FileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	return func() {
+		c.stop(node)
+		node.options.FileSystem = snapshot
+	}
+}
+
+func (c *testCluster) waitUntil(description string, isSatisfied func() bool) {
+	c.test.Helper()
+	for deadline := time.Now().Add(testTimeout); !isSatisfied(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.test.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+func (c *testCluster) awaitReady(nodes ...*testNode) {
+	c.test.Helper()
+	for _, node := range nodes {
+		c.waitUntil(node.options.Name+" is ready", func() bool { return node.CheckReady() == nil })
+	}
+}
+
+func (c *testCluster) newClient() kv.Client {
+	return storeclient.New(c.test.Context(), c.newEndpoint(transport.RoleCoordinator, "client"), c.peers)
+}
+
+func (c *testCluster) newContext(timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(c.test.Context(), timeout)
+	c.test.Cleanup(cancel)
+	return ctx
+}
+
+func (c *testCluster) put(client kv.Client, key string) {
+	c.test.Helper()
+	_, err := kvtest.Put(c.newContext(testTimeout), client, key, kvtest.NewValue(key))
+	c.check(err)
+}
+
+func (c *testCluster) expectSaved(key string) {
+	c.test.Helper()
+	if value, err := c.newClient().Get(c.newContext(testTimeout), key); err != nil || !kvtest.IsEqual(value, kvtest.NewValue(key)) {
+		c.test.Fatalf("Get(%q) returned %q with error %v", key, value, err)
+	}
+}
+
+func (c *testCluster) expectUnavailable(key string) {
+	c.test.Helper()
+	if value, err := c.newClient().Get(c.newContext(400*time.Millisecond), key); !errors.Is(err, context.DeadlineExceeded) {
+		c.test.Fatalf("Get(%q) returned %q with error %v, expected a timeout", key, value, err)
+	}
+}

@@ -1,0 +1,147 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"tolvera.example/oncopool/internal/store/acceptor"
+)
+
+const (
+	// databaseName is the subdirectory of the data directory that Pebble owns.
+	databaseName      = "registers"
+	defaultCacheBytes = 256 << 20
+	// memTableBytes also bounds the write-ahead log that a restart replays.
+	memTableBytes = 32 << 20
+	// minSyncInterval makes a busy node share each fsync between more votes. An idle node syncs at once.
+	minSyncInterval = 2 * time.Millisecond
+)
+
+// database implements acceptor.Storage on Pebble.
+type database struct {
+	pebble *pebble.DB
+	logger *slog.Logger
+}
+
+type openMode int
+
+const (
+	createIfMissing openMode = iota
+	readOnly
+)
+
+func openDatabase(settings Options, directory string, mode openMode) (*database, error) {
+	d := &database{logger: settings.Logger}
+	options := &pebble.Options{
+		FS: settings.FileSystem, ReadOnly: mode == readOnly, FormatMajorVersion: pebble.FormatValueSeparation,
+		CacheSize: cmp.Or(settings.CacheBytes, defaultCacheBytes), MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
+		WALMinSyncInterval:         func() time.Duration { return minSyncInterval },
+		Logger:                     d,
+	}
+	if mode == readOnly {
+		// The read returns the error too. Without a listener, Pebble would end the process.
+		options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	} else {
+		// Pebble retries a failed flush or compaction forever, while writes stall behind it.
+		options.EventListener = &pebble.EventListener{BackgroundError: d.Fail}
+	}
+	// Every new key is a lookup that misses. Pebble does not use a filter at the last level.
+	for index := range options.Levels {
+		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	var err error
+	if d.pebble, err = pebble.Open(directory, options); err != nil {
+		return nil, fmt.Errorf("open the database in %s: %w", directory, err)
+	}
+	return d, nil
+}
+
+func (d *database) Get(key []byte) []byte {
+	value, closer, err := d.pebble.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	d.check(err)
+	defer closer.Close()
+	return bytes.Clone(value)
+}
+
+func (d *database) Apply(writes []acceptor.Write) {
+	// Pebble searches its memtable from the previous key of a batch, so adjacent keys are cheap.
+	slices.SortStableFunc(writes, func(left, right acceptor.Write) int { return bytes.Compare(left.Key, right.Key) })
+	batch := d.pebble.NewBatch()
+	for _, write := range writes {
+		if write.Value == nil {
+			d.check(batch.Delete(write.Key, nil))
+		} else {
+			d.check(batch.Set(write.Key, write.Value, nil))
+		}
+	}
+	d.check(batch.Commit(pebble.NoSync))
+	d.check(batch.Close())
+}
+
+func (d *database) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
+	d.iterate(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}, func(iterator *pebble.Iterator) {
+		for isValid := iterator.First(); isValid; {
+			isValid = visit(iterator.Key(), iterator.Value()) && iterator.Next()
+		}
+	})
+}
+
+func (d *database) GetLastKey(lower, upper []byte) (key []byte) {
+	d.iterate(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}, func(iterator *pebble.Iterator) {
+		if iterator.Last() {
+			key = bytes.Clone(iterator.Key())
+		}
+	})
+	return key
+}
+
+func (d *database) iterate(options *pebble.IterOptions, use func(*pebble.Iterator)) {
+	iterator, err := d.pebble.NewIter(options)
+	d.check(err)
+	use(iterator)
+	d.check(iterator.Close())
+}
+
+// sync makes every completed Apply durable.
+func (d *database) sync() { d.check(d.pebble.LogData(nil, pebble.Sync)) }
+
+func (d *database) check(err error) {
+	if err != nil {
+		d.Fail(err)
+	}
+}
+
+// Fail ends the process. After a failed write or fsync the state of the disk is unknown,
+// and the next start is a recovery that repairs it from the peers.
+func (d *database) Fail(cause error) {
+	d.logger.Error("stopping because the disk failed", "error", cause)
+	os.Exit(1)
+}
+
+// Infof, Errorf and Fatalf implement pebble.Logger.
+func (d *database) Infof(format string, arguments ...any) {
+	d.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (d *database) Errorf(format string, arguments ...any) {
+	d.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+func (d *database) Fatalf(format string, arguments ...any) {
+	d.Fail(fmt.Errorf(format, arguments...))
+}

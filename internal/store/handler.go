@@ -1,0 +1,144 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+const (
+	sendQueueBytes  = 32 << 20
+	readWorkerCount = 16
+	maxQueuedReads  = 1 << 15
+	// A peer has one call outstanding, and another after each timeout.
+	peerWorkerCount    = 4
+	maxQueuedPeerCalls = 16
+)
+
+var errOverloaded = errors.New("the store node is overloaded")
+
+// accept authorizes a connection. Store nodes may only copy the log, and the other roles may only use it.
+func (s *Server) accept(conn *transport.Conn) (transport.Handler, error) {
+	conn.SetQueueLimit(sendQueueBytes)
+	switch peer := conn.Peer(); {
+	case peer.Role == transport.RoleCoordinator || peer.Role == transport.RoleOperator:
+		return transport.Handler{OnCall: s.handleClientCall, OnMessage: s.handleClientMessage}, nil
+	case peer.Role == transport.RoleStore && peer.Name == s.options.Name:
+		return transport.Handler{OnCall: s.handleBackupCall}, nil
+	case peer.Role == transport.RoleStore && slices.Contains(s.members, peer.Name):
+		return transport.Handler{OnCall: s.handlePeerCall}, nil
+	default:
+		return transport.Handler{}, fmt.Errorf("%s %q may not call the store", peer.Role, peer.Name)
+	}
+}
+
+// handleClientCall votes on the connection's goroutine, which saves a handoff and slows a
+// sender while the disk stalls. Reads may be cold and large, so workers execute them.
+func (s *Server) handleClientCall(call transport.Call, payload []byte) {
+	if call.Kind != protocol.KindRequest {
+		call.Fail(fmt.Errorf("unexpected call of kind %d", call.Kind))
+		return
+	}
+	request, err := protocol.ParseRequest(payload, len(s.members))
+	switch {
+	case err != nil:
+		call.Fail(err)
+	case s.syncer.isFull():
+		s.refuse(call)
+	case request.Operation == protocol.OperationRead:
+		s.enqueue(s.reads, call, func() { s.execute(call, request) })
+	default:
+		s.execute(call, request)
+	}
+}
+
+func (s *Server) execute(call transport.Call, request *protocol.Request) {
+	reply, writeCount := s.acceptor.HandleRequest(request)
+	s.metrics.requests[request.Operation].Inc()
+	s.syncer.respond(call, protocol.AppendReply(make([]byte, 0, 48), reply), writeCount)
+}
+
+func (s *Server) handleClientMessage(kind transport.Kind, payload []byte) error {
+	if kind != protocol.KindLearn {
+		return fmt.Errorf("unexpected message of kind %d", kind)
+	}
+	entries, err := protocol.ParseEntries(payload)
+	if err == nil {
+		s.acceptor.Learn(entries)
+	}
+	return err
+}
+
+func (s *Server) handlePeerCall(call transport.Call, payload []byte) {
+	var err error
+	switch call.Kind {
+	case protocol.KindPull:
+		var request acceptor.PullRequest
+		if err = wire.Unmarshal(payload, &request); err == nil {
+			s.enqueue(s.peerCalls, call, func() { s.servePull(call, &request) })
+		}
+	case protocol.KindFetch:
+		var request acceptor.FetchRequest
+		if err = wire.Unmarshal(payload, &request); err == nil {
+			s.enqueue(s.peerCalls, call, func() { call.Respond(wire.Marshal(s.acceptor.HandleFetch(&request))) })
+		}
+	default:
+		err = fmt.Errorf("unexpected call of kind %d", call.Kind)
+	}
+	if err != nil {
+		call.Fail(err)
+	}
+}
+
+func (s *Server) handleBackupCall(call transport.Call, _ []byte) {
+	if call.Kind != protocol.KindCheckpoint {
+		call.Fail(fmt.Errorf("unexpected call of kind %d", call.Kind))
+		return
+	}
+	s.enqueue(s.peerCalls, call, func() {
+		if err := s.createCheckpoint(); err != nil {
+			call.Fail(err)
+		} else {
+			call.Respond(nil)
+		}
+	})
+}
+
+func (s *Server) servePull(call transport.Call, request *acceptor.PullRequest) {
+	reply, writeCount, err := s.acceptor.HandlePull(request)
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	s.syncer.respond(call, wire.Marshal(reply), writeCount)
+}
+
+func (s *Server) enqueue(queue chan<- func(), call transport.Call, task func()) {
+	select {
+	case queue <- task:
+	default:
+		s.refuse(call)
+	}
+}
+
+func (s *Server) refuse(call transport.Call) {
+	s.metrics.refusals.Inc()
+	call.Fail(errOverloaded)
+}
+
+func runTasks(ctx context.Context, queue <-chan func()) {
+	for {
+		select {
+		case task := <-queue:
+			task()
+		case <-ctx.Done():
+			return
+		}
+	}
+}

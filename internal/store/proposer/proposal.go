@@ -1,0 +1,340 @@
+// Package proposer holds the client's state machines: a Proposal for each operation on a
+// key, and the Mirror of the directory. It has no clock, network or randomness, so a
+// simulation runs it deterministically. Nothing in it is safe for concurrent use.
+package proposer
+
+import (
+	"strings"
+
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// Step is what the caller of a Proposal does next. The zero Step means to keep waiting.
+type Step struct {
+	// Request is sent to every node, through Proposal.GetRequestFor. The caller passes each reply or
+	// failure to Receive, and calls Retry if neither a further request nor a result follows in time.
+	Request *protocol.Request
+	// ShouldBackOff asks for Retry after a random delay of a few round trips. Replies still count meanwhile.
+	ShouldBackOff bool
+	// Chosen is an entry that the nodes should learn, in their own time.
+	Chosen *protocol.Entry
+	// IsIdle is set when a write has finished its first round trip and waits for Propose.
+	IsIdle bool
+	// Result ends the proposal.
+	Result *Result
+}
+
+// Result is the outcome of a Proposal.
+type Result struct {
+	// Value is the chosen value of a write-once key, or nil if there is none.
+	Value     *protocol.Value
+	Register  kv.Register
+	IsSwapped bool
+	Err       error
+}
+
+// Options configures a Proposal.
+type Options struct {
+	// ID is random, not zero and used by no other proposal.
+	ID     uint64
+	Vector protocol.Vector
+	// SourceIndex is the node that is first asked for the content of a write-once value.
+	SourceIndex int
+}
+
+// Proposal is one linearizable operation on one key.
+type Proposal struct {
+	key         protocol.Key
+	id          uint64
+	vector      protocol.Vector
+	sourceIndex int
+	isRead      bool
+	// ownValue is nil in a write until Propose. swap is nil unless the operation is one.
+	ownValue *protocol.Value
+	swap     *swap
+
+	// request is the only request whose replies count. It is nil once the proposal has ended.
+	request *protocol.Request
+	replies []*protocol.Reply
+	// proposed is the value of the latest accept request.
+	proposed *protocol.Value
+	// ballot is that of the latest prepare. rival is the highest ballot that any node reported.
+	ballot, rival protocol.Ballot
+	isBackingOff  bool
+	retryCount    int
+	// unresolvedReadCount counts the reads that found a ballot which may or may not be chosen.
+	unresolvedReadCount int
+	// result is held back while a directory register is published.
+	result *Result
+}
+
+func newProposal(key protocol.Key, options Options) *Proposal {
+	return &Proposal{
+		key: key, id: options.ID, vector: options.Vector, sourceIndex: options.SourceIndex,
+		replies: make([]*protocol.Reply, len(options.Vector)-1),
+	}
+}
+
+// NewRead returns the read of a write-once value or of a register.
+func NewRead(key protocol.Key, options Options) *Proposal {
+	p := newProposal(key, options)
+	p.isRead = true
+	return p
+}
+
+// NewWrite returns the write of a write-once value. It prepares a ballot and waits for Propose.
+func NewWrite(name string, options Options) *Proposal {
+	return newProposal(protocol.NewKey(protocol.SpaceValue, name), options)
+}
+
+// NewSwap returns a compare-and-swap of a register.
+func NewSwap(name string, expectedVersion uint64, data []byte, options Options) *Proposal {
+	p := newProposal(protocol.NewKey(protocol.SpaceRegister, name), options)
+	p.swap = &swap{expectedVersion: expectedVersion, data: data}
+	return p
+}
+
+// Start returns the first request. It also restarts the current phase under a newer vector.
+func (p *Proposal) Start() Step {
+	switch {
+	case p.result != nil:
+		return p.publish()
+	case p.isRead && p.unresolvedReadCount < 2:
+		// An unresolved ballot usually belongs to a live writer, which a write-back would preempt.
+		return p.send(&protocol.Request{Operation: protocol.OperationRead, Key: p.key})
+	}
+	return p.prepare()
+}
+
+// Retry starts another attempt, after a timeout or a backoff.
+func (p *Proposal) Retry() Step {
+	if p.request == nil {
+		return Step{}
+	}
+	p.retryCount++
+	if counts := countReplies(p.replies); p.request.Operation == protocol.OperationRead {
+		if counts.reportCount >= p.getQuorumSize() && !counts.isChosen {
+			p.unresolvedReadCount++
+		}
+		p.selectSource(counts.highest)
+	}
+	return p.Start()
+}
+
+// GetRetryCount returns the number of calls of Retry.
+func (p *Proposal) GetRetryCount() int { return p.retryCount }
+
+// Propose supplies the value of a write. vector is the newest one that the caller knows.
+func (p *Proposal) Propose(value *protocol.Value, vector protocol.Vector) Step {
+	if p.request == nil {
+		return Step{}
+	}
+	p.ownValue, p.retryCount = value, 0
+	if !p.vector.Covers(vector) {
+		p.vector = p.vector.Merge(vector)
+		return p.prepare()
+	}
+	if counts := countReplies(p.replies); counts.okCount < p.getQuorumSize() && p.isStalled(counts) {
+		return p.prepare()
+	}
+	return p.evaluate()
+}
+
+// GetRequestFor returns the variant of request for the node at nodeIndex.
+func (p *Proposal) GetRequestFor(request *protocol.Request, nodeIndex int) protocol.Request {
+	variant := *request
+	variant.IsValueRequested = request.Operation == protocol.OperationRead && (nodeIndex == p.sourceIndex || !p.isWriteOnce())
+	return variant
+}
+
+// Receive takes the reply of the node at nodeIndex to request. A failed call is a reply with StatusUnavailable.
+func (p *Proposal) Receive(request *protocol.Request, nodeIndex int, reply *protocol.Reply) Step {
+	switch {
+	case p.request == nil:
+		return Step{}
+	case p.isWriteOnce() && reply.Header.IsChosen && reply.Value != nil:
+		return p.finish(reply.Value)
+	case request != p.request || p.replies[nodeIndex] != nil:
+		return Step{}
+	case reply.Status == protocol.StatusStaleVector:
+		p.vector = p.vector.Merge(reply.Vector)
+		return p.Start()
+	}
+	p.replies[nodeIndex] = reply
+	for _, ballot := range [...]protocol.Ballot{reply.Promised, reply.Header.Ballot} {
+		if p.rival.IsBelow(ballot) {
+			p.rival = ballot
+		}
+	}
+	return p.evaluate()
+}
+
+func (p *Proposal) isWriteOnce() bool { return p.key.Space() == protocol.SpaceValue }
+
+func (p *Proposal) isAwaitingValue() bool { return p.isWriteOnce() && !p.isRead && p.ownValue == nil }
+
+func (p *Proposal) getQuorumSize() int { return protocol.GetQuorumSize(len(p.replies)) }
+
+// isStalled reports whether waiting for the remaining replies, which may never come, is not enough.
+func (p *Proposal) isStalled(counts tally) bool {
+	return counts.reportCount >= p.getQuorumSize() || counts.failureCount > len(p.replies)-p.getQuorumSize()
+}
+
+func (p *Proposal) send(request *protocol.Request) Step {
+	request.Vector = p.vector
+	p.request, p.isBackingOff = request, false
+	clear(p.replies)
+	return Step{Request: request}
+}
+
+// prepare starts a ballot above every earlier one of this proposal. A write without a value uses
+// round 0, so it preempts no write that has one. The first attempt ignores its rivals: equal
+// rounds are decided by the ID, whereas outbidding at once would let no proposer finish.
+func (p *Proposal) prepare() Step {
+	ballot := protocol.Ballot{Epoch: p.vector.Epoch(), Round: 1, ProposerID: p.id}
+	switch {
+	case p.isAwaitingValue():
+		ballot.Round = 0
+	case p.swap != nil:
+		ballot.Round = (min(p.swap.expectedVersion, maxBaseVersion) + 1) * roundsPerVersion
+	}
+	if p.retryCount > 0 && !p.isAwaitingValue() && p.rival.Epoch == ballot.Epoch {
+		ballot.Round = max(ballot.Round, p.rival.Round+1)
+	}
+	// A ballot under which no value was proposed may be prepared again.
+	if p.ballot.Epoch == ballot.Epoch && !p.isAwaitingValue() {
+		ballot.Round = max(ballot.Round, p.ballot.Round+1)
+	}
+	p.ballot = ballot
+	return p.send(&protocol.Request{Operation: protocol.OperationPrepare, Key: p.key, Ballot: ballot})
+}
+
+func (p *Proposal) accept(value *protocol.Value) Step {
+	p.proposed = value
+	return p.send(&protocol.Request{Operation: protocol.OperationAccept, Key: p.key, Ballot: p.ballot, Value: *value})
+}
+
+// publish makes a directory register visible to every later Mirror round before it is returned.
+func (p *Proposal) publish() Step {
+	entry := protocol.DirectoryEntry{Name: p.key.Name(), Version: p.result.Register.Version, Data: p.result.Register.Data}
+	return p.send(&protocol.Request{Operation: protocol.OperationPublish, Directory: []protocol.DirectoryEntry{entry}})
+}
+
+func (p *Proposal) evaluate() Step {
+	counts, quorumSize := countReplies(p.replies), p.getQuorumSize()
+	isChosen := counts.reportCount >= quorumSize && counts.isChosen
+	switch p.request.Operation {
+	case protocol.OperationRead:
+		switch {
+		case counts.emptyCount >= quorumSize:
+			return p.finish(nil)
+		case isChosen && counts.value != nil:
+			return p.finish(counts.value)
+		case isChosen && p.replies[p.sourceIndex] != nil:
+			p.selectSource(counts.highest)
+			return p.Start()
+		}
+	case protocol.OperationPrepare:
+		switch {
+		case isChosen && p.isDecidedBy(counts.value):
+			return p.finish(counts.value)
+		case p.isAwaitingValue():
+			// A ballot that is not yet known as chosen usually is after a short wait.
+			if counts.emptyCount >= quorumSize || counts.reportCount >= quorumSize && p.retryCount >= 2 {
+				return Step{IsIdle: true}
+			}
+		case counts.okCount >= quorumSize:
+			return p.proposeOver(counts.promisedValue)
+		}
+	case protocol.OperationAccept:
+		if counts.okCount >= quorumSize {
+			chosen := &protocol.Entry{Key: p.key, Ballot: p.ballot}
+			step := p.finish(p.proposed)
+			step.Chosen = chosen
+			return step
+		}
+		if p.ballot.Round == 0 && counts.reportCount >= quorumSize {
+			return p.prepare()
+		}
+	default:
+		if counts.okCount >= quorumSize {
+			return p.end(p.result)
+		}
+	}
+	if p.isBackingOff || !p.isStalled(counts) {
+		return Step{}
+	}
+	p.isBackingOff = true
+	return Step{ShouldBackOff: true}
+}
+
+// selectSource moves to the next node that reported ballot, or else to the next node.
+func (p *Proposal) selectSource(ballot protocol.Ballot) {
+	for offset := 1; offset <= len(p.replies); offset++ {
+		index := (p.sourceIndex + offset) % len(p.replies)
+		if reply := p.replies[index]; reply != nil && isReport(reply) && reply.Header.Ballot == ballot {
+			p.sourceIndex = index
+			return
+		}
+	}
+	p.sourceIndex = (p.sourceIndex + 1) % len(p.replies)
+}
+
+// isDecidedBy reports whether a chosen value ends the proposal without a write.
+func (p *Proposal) isDecidedBy(chosen *protocol.Value) bool {
+	if p.swap == nil {
+		return true
+	}
+	state, err := decodeRegister(chosen)
+	// Below the expected version, an earlier attempt could still be chosen unless it is overwritten.
+	return err != nil || state.Version > p.swap.expectedVersion || state.Version < p.swap.expectedVersion && !p.swap.isProposed
+}
+
+// proposeOver proposes under a promised ballot. previous is the value of the highest ballot that the quorum held.
+func (p *Proposal) proposeOver(previous *protocol.Value) Step {
+	if p.swap != nil {
+		state, err := decodeRegister(previous)
+		if err != nil {
+			return p.end(&Result{Err: err})
+		}
+		if state.Version == p.swap.expectedVersion {
+			state = p.swap.apply(state, p.id)
+		}
+		if previous != nil || p.swap.isProposed {
+			return p.accept(state.encode())
+		}
+	}
+	switch {
+	case previous != nil:
+		return p.accept(previous)
+	case p.ownValue != nil:
+		return p.accept(p.ownValue)
+	}
+	return p.finish(nil)
+}
+
+// finish takes the chosen value, or nil if none was chosen when the proposal started.
+func (p *Proposal) finish(chosen *protocol.Value) Step {
+	if p.isWriteOnce() {
+		return p.end(&Result{Value: chosen})
+	}
+	state, err := decodeRegister(chosen)
+	result := &Result{Register: state.Register, Err: err}
+	if p.swap != nil && err == nil {
+		result.IsSwapped, result.Err = p.swap.getOutcome(state, p.id)
+	}
+	if result.IsSwapped {
+		result.Register = kv.Register{Version: p.swap.expectedVersion + 1, Data: p.swap.data}
+	}
+	if state.Version == 0 || !strings.HasPrefix(p.key.Name(), kv.DirectoryPrefix) {
+		return p.end(result)
+	}
+	p.result = result
+	return p.publish()
+}
+
+func (p *Proposal) end(result *Result) Step {
+	p.request = nil
+	return Step{Result: result}
+}

@@ -1,0 +1,105 @@
+package proposer
+
+import (
+	"errors"
+	"testing"
+
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// The simulation in package acceptor checks safety. These tests count round trips.
+
+var (
+	testOptions = Options{ID: 5, Vector: protocol.Vector{1, 1, 1, 1, 1, 0}}
+	testValue   = &protocol.Value{Body: []byte("value")}
+	rivalBallot = protocol.Ballot{Epoch: 5, Round: 1, ProposerID: 9}
+)
+
+// deliver passes replies from the nodes in order, and returns the last step.
+func deliver(p *Proposal, request *protocol.Request, replies ...protocol.Reply) (step Step) {
+	for index := range replies {
+		step = p.Receive(request, index, &replies[index])
+	}
+	return step
+}
+
+func deliverToQuorum(p *Proposal, request *protocol.Request, reply protocol.Reply) Step {
+	return deliver(p, request, reply, reply, reply)
+}
+
+func expectRequest(t *testing.T, step Step, operation protocol.Operation) *protocol.Request {
+	t.Helper()
+	if step.Request == nil || step.Request.Operation != operation {
+		t.Fatalf("got step %+v with request %+v, expected operation %d", step, step.Request, operation)
+	}
+	return step.Request
+}
+
+func TestCommitTakesOneRoundTrip(t *testing.T) {
+	p, granted := NewWrite("id", testOptions), protocol.Reply{Status: protocol.StatusOK}
+	if step := deliverToQuorum(p, expectRequest(t, p.Start(), protocol.OperationPrepare), granted); !step.IsIdle {
+		t.Fatalf("got step %+v after the promises", step)
+	}
+	step := deliverToQuorum(p, expectRequest(t, p.Propose(testValue, testOptions.Vector), protocol.OperationAccept), granted)
+	if step.Result == nil || step.Result.Value != testValue || step.Chosen == nil {
+		t.Errorf("got step %+v after the votes", step)
+	}
+}
+
+func TestReadOfChosenValueNeedsOneNode(t *testing.T) {
+	p := NewRead("vid", testOptions)
+	step := deliver(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: rivalBallot, IsChosen: true}, Value: testValue})
+	if step.Result == nil || step.Result.Value != testValue {
+		t.Errorf("got step %+v", step)
+	}
+}
+
+func TestReadCountsVotesButNotCopies(t *testing.T) {
+	reply := protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: rivalBallot, IsVote: true}, Value: testValue}
+	p := NewRead("vid", testOptions)
+	if step := deliverToQuorum(p, p.Start().Request, reply); step.Result == nil {
+		t.Errorf("got step %+v after three votes", step)
+	}
+	reply.Header.IsVote = false
+	p = NewRead("vid", testOptions)
+	step := p.Start()
+	for range 2 {
+		if step = deliverToQuorum(p, expectRequest(t, step, protocol.OperationRead), reply); !step.ShouldBackOff {
+			t.Fatalf("got step %+v after three copies", step)
+		}
+		step = p.Retry()
+	}
+	expectRequest(t, deliverToQuorum(p, expectRequest(t, step, protocol.OperationPrepare), reply), protocol.OperationAccept)
+}
+
+func TestReadAsksHolderWhenSourceLacksValue(t *testing.T) {
+	p, holder := NewRead("vid", testOptions), protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: rivalBallot, IsChosen: true}}
+	request := expectRequest(t, deliver(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK}, holder, holder), protocol.OperationRead)
+	for index := range 5 {
+		if isRequested := p.GetRequestFor(request, index).IsValueRequested; isRequested != (index == 1) {
+			t.Errorf("the value is requested from node %d: %t", index, isRequested)
+		}
+	}
+}
+
+func TestSwapFindsItsOutcomeAfterRetry(t *testing.T) {
+	for _, test := range []struct {
+		name              string
+		state             registerState
+		expectedIsSwapped bool
+		expectedErr       error
+	}{
+		{"completed by a rival", registerState{kv.Register{Version: 2}, []uint64{testOptions.ID, 9}}, true, nil},
+		{"lost to a rival", registerState{kv.Register{Version: 2}, []uint64{8, 9}}, false, nil},
+		{"too long ago", registerState{kv.Register{Version: 3}, []uint64{8, 9}}, false, ErrOutcomeUnknown},
+	} {
+		p := NewSwap("register", 0, []byte("data"), testOptions)
+		expectRequest(t, deliverToQuorum(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK}), protocol.OperationAccept)
+		chosen := protocol.Reply{Status: protocol.StatusRejected, Header: protocol.Header{Ballot: rivalBallot, IsChosen: true}, Value: test.state.encode()}
+		result := deliverToQuorum(p, p.Retry().Request, chosen).Result
+		if result == nil || result.IsSwapped != test.expectedIsSwapped || !errors.Is(result.Err, test.expectedErr) {
+			t.Errorf("%s: got %+v", test.name, result)
+		}
+	}
+}

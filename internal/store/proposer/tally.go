@@ -1,0 +1,66 @@
+package proposer
+
+import "tolvera.example/oncopool/internal/store/protocol"
+
+// tally summarizes the replies to one request.
+type tally struct {
+	okCount      int
+	failureCount int
+	// reportCount counts the replies that report a header, and emptyCount those with no record.
+	reportCount int
+	emptyCount  int
+	// highest is the highest reported ballot, and value its value if a reply carried it.
+	highest protocol.Ballot
+	value   *protocol.Value
+	// isChosen is set if the replies prove that highest is chosen.
+	isChosen bool
+	// promisedValue is the value of the highest ballot among the replies with StatusOK.
+	promisedValue *protocol.Value
+}
+
+// countReplies takes one reply for each node, which is nil while the node is silent.
+func countReplies(replies []*protocol.Reply) tally {
+	var result tally
+	var highestPromised protocol.Ballot
+	for _, reply := range replies {
+		if reply == nil {
+			continue
+		}
+		if !isReport(reply) {
+			result.failureCount++
+			continue
+		}
+		ballot := reply.Header.Ballot
+		result.reportCount++
+		if ballot == (protocol.Ballot{}) {
+			result.emptyCount++
+		}
+		if result.highest.IsBelow(ballot) {
+			result.highest = ballot
+		}
+		if reply.Status == protocol.StatusOK {
+			result.okCount++
+			if highestPromised.IsBelow(ballot) {
+				highestPromised, result.promisedValue = ballot, reply.Value
+			}
+		}
+	}
+	voteCount := 0
+	for _, reply := range replies {
+		if reply == nil || !isReport(reply) || reply.Header.Ballot != result.highest {
+			continue
+		}
+		if reply.Header.IsVote {
+			voteCount++
+		}
+		if reply.Value != nil {
+			result.value = reply.Value
+		}
+		result.isChosen = result.isChosen || reply.Header.IsChosen || voteCount >= protocol.GetQuorumSize(len(replies))
+	}
+	return result
+}
+
+func isReport(reply *protocol.Reply) bool {
+	return reply.Status == protocol.StatusOK || reply.Status == protocol.StatusRejected
+}

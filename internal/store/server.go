@@ -1,0 +1,164 @@
+// Package store is the process of one store node. It connects the state machine
+// of package acceptor to Pebble, to clients and to the other nodes.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+// Options configures a node.
+type Options struct {
+	Name string
+	// Nodes lists all 3 or 5 nodes, including this one.
+	Nodes         []transport.Peer
+	DataDirectory string
+	// CacheBytes is the size of the block cache. Zero selects the default.
+	CacheBytes int64
+	// AbsentNodes names the nodes that a cold start does not wait for. It can lose
+	// saved values unless the disks of all other nodes are intact.
+	AbsentNodes []string
+	// FileSystem defaults to the operating system's, and Logger to slog.Default. Metrics may be nil.
+	FileSystem vfs.FS
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
+}
+
+// normalize fills in the defaults and sorts the nodes. It returns their names.
+func (o *Options) normalize() (members []string, err error) {
+	if len(o.Nodes) != 3 && len(o.Nodes) != 5 {
+		return nil, fmt.Errorf("the store has %d nodes, expected 3 or 5", len(o.Nodes))
+	}
+	o.FileSystem, o.Logger = cmp.Or(o.FileSystem, vfs.Default), cmp.Or(o.Logger, slog.Default())
+	o.Nodes = slices.SortedFunc(slices.Values(o.Nodes), func(left, right transport.Peer) int { return cmp.Compare(left.Name, right.Name) })
+	for _, node := range o.Nodes {
+		members = append(members, node.Name)
+	}
+	return members, nil
+}
+
+func (o *Options) getDatabasePath() string {
+	return filepath.Join(o.DataDirectory, databaseName)
+}
+
+// Initialize makes the data directory that of a founding node of a new store. Without it on
+// a quorum, empty nodes wait for peers with data. It needs no other node.
+func Initialize(options Options) error {
+	members, err := options.normalize()
+	if err != nil {
+		return err
+	}
+	database, err := openDatabase(options, options.getDatabasePath(), createIfMissing)
+	if err != nil {
+		return err
+	}
+	if err = acceptor.Initialize(database, options.Name, members); err == nil {
+		database.sync()
+	}
+	return errors.Join(err, database.pebble.Close())
+}
+
+// Server is one run of a node.
+type Server struct {
+	options   Options
+	members   []string
+	logger    *slog.Logger
+	acceptor  *acceptor.Acceptor
+	syncer    *syncer
+	metrics   *metrics
+	reads     chan func()
+	peerCalls chan func()
+	bulkSlot  *semaphore.Weighted
+
+	// closeMutex guards database for the callers that Run does not wait for. It is nil after Close.
+	closeMutex sync.RWMutex
+	database   *database
+}
+
+// Open opens the node's data directory, which may be empty or restored from a backup.
+func Open(options Options) (*Server, error) {
+	members, err := options.normalize()
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		options: options, members: members, logger: options.Logger, bulkSlot: semaphore.NewWeighted(1),
+		reads: make(chan func(), maxQueuedReads), peerCalls: make(chan func(), maxQueuedPeerCalls),
+	}
+	if s.database, err = openDatabase(options, options.getDatabasePath(), createIfMissing); err != nil {
+		return nil, err
+	}
+	s.acceptor, err = acceptor.Open(s.database, acceptor.Options{
+		Name: options.Name, Members: members, AbsentMembers: options.AbsentNodes, SessionID: rand.Uint64() | 1, Limits: acceptor.DefaultLimits(),
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), s.Close())
+	}
+	s.metrics = newMetrics(options.Metrics, s)
+	s.syncer = &syncer{
+		getWriteCount: s.acceptor.GetWriteCount, sync: s.database.sync, observeSync: s.metrics.syncSeconds.Observe, wake: make(chan struct{}, 1),
+	}
+	return s, nil
+}
+
+// Run recovers the node and serves the connections of listener until ctx is done.
+func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener net.Listener) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	workers.Go(func() { s.syncer.run(ctx) })
+	for range readWorkerCount {
+		workers.Go(func() { runTasks(ctx, s.reads) })
+	}
+	for range peerWorkerCount {
+		workers.Go(func() { runTasks(ctx, s.peerCalls) })
+	}
+	for index, node := range s.options.Nodes {
+		if node.Name != s.options.Name {
+			peer := &puller{server: s, peerIndex: index, link: endpoint.StartLink(ctx, node, nil)}
+			workers.Go(func() {
+				peer.run(ctx)
+				<-peer.link.Done()
+			})
+		}
+	}
+	return endpoint.Serve(ctx, listener, s.accept)
+}
+
+// CheckReady returns nil once the node votes, and until then what it waits for.
+// The error wraps acceptor.ErrTooFewDisks if waiting cannot help.
+func (s *Server) CheckReady() error { return s.acceptor.CheckRecovered() }
+
+// Close closes the database. Run must have returned.
+func (s *Server) Close() error {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	database := s.database
+	s.database = nil
+	return database.pebble.Close()
+}
+
+func (s *Server) getDiskBytes() uint64 {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.database == nil {
+		return 0
+	}
+	return s.database.pebble.Metrics().DiskSpaceUsage()
+}

@@ -1,0 +1,275 @@
+// Package storeclient is the kv.Client of the store. It runs the state machines
+// of package proposer over one connection to each node. Every request goes to all nodes
+// and the first quorum decides, so a slow or dead minority delays nothing.
+package storeclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/proposer"
+	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+const (
+	sendQueueBytes = 16 << 20
+	// maxConcurrentGets bounds the value bytes that a node queues for this client.
+	maxConcurrentGets = 128
+	// learnDelay is how long chosen entries wait for a request to share a write with.
+	learnDelay = 100 * time.Millisecond
+)
+
+var errRecovering = errors.New("recovering")
+
+// Client implements kv.Client.
+type Client struct {
+	links       []*transport.Link
+	heldChunks  *chunkIndex
+	directory   directorySync
+	getSlots    chan struct{}
+	bufferPool  sync.Pool
+	nearestNode atomic.Int32
+	// failures holds why each node's latest call failed, or nil. It explains a timeout.
+	failures []atomic.Pointer[error]
+
+	mutex  sync.Mutex
+	vector protocol.Vector
+	// chosenEntries is the payload of the next protocol.KindLearn message.
+	chosenEntries []byte
+}
+
+var _ kv.Client = (*Client)(nil)
+
+// New returns a client that keeps a connection to each of nodes until ctx is done.
+func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Peer) *Client {
+	c := &Client{
+		heldChunks: newChunkIndex(), getSlots: make(chan struct{}, maxConcurrentGets), vector: protocol.NewVector(len(nodes)),
+		failures: make([]atomic.Pointer[error], len(nodes)), bufferPool: sync.Pool{New: func() any { return new([]byte) }},
+	}
+	c.directory.client, c.directory.mirror = c, proposer.NewMirror(len(nodes))
+	for _, node := range slices.SortedFunc(slices.Values(nodes), func(left, right transport.Peer) int { return strings.Compare(left.Name, right.Name) }) {
+		c.links = append(c.links, endpoint.StartLink(ctx, node, func(conn *transport.Conn) (transport.Handler, error) {
+			conn.SetQueueLimit(sendQueueBytes)
+			return transport.Handler{}, nil
+		}))
+	}
+	return c
+}
+
+// Begin implements kv.Client. It sends the prepare, so that Commit takes one round trip.
+func (c *Client) Begin(ctx context.Context, key string) kv.Write {
+	o := c.newOperation(proposer.NewWrite(key, c.newOptions()))
+	if err := protocol.CheckLimits(key, nil, nil); err != nil {
+		o.abort(err)
+	} else {
+		o.start()
+	}
+	return &write{operation: o, key: key, stopWatching: context.AfterFunc(ctx, func() { o.abort(c.explain(ctx)) })}
+}
+
+type write struct {
+	operation    *operation
+	key          string
+	stopWatching func() bool
+}
+
+func (w *write) AwaitExisting(ctx context.Context) (kv.Value, error) {
+	o := w.operation
+	select {
+	case <-o.idle:
+	case <-o.done:
+	case <-ctx.Done():
+		return kv.Value{}, o.client.explain(ctx)
+	}
+	select {
+	case <-o.done:
+		return convertValue(o.result)
+	default:
+		return kv.Value{}, kv.ErrNotFound
+	}
+}
+
+func (w *write) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
+	defer w.stopWatching()
+	if err := protocol.CheckLimits(w.key, value.Body, value.Chunks); err != nil {
+		w.operation.abort(err)
+		return kv.Value{}, err
+	}
+	proposed := &protocol.Value{Body: value.Body, Hashes: make([]protocol.Hash, len(value.Chunks)), Chunks: slices.Clone(value.Chunks)}
+	for index, chunk := range value.Chunks {
+		proposed.Hashes[index] = protocol.HashChunk(chunk)
+		if chunk == nil {
+			// On the wire, nil stands for an omitted chunk.
+			proposed.Chunks[index] = []byte{}
+		}
+	}
+	w.operation.propose(proposed)
+	return convertValue(w.operation.wait(ctx))
+}
+
+func convertValue(result *proposer.Result) (kv.Value, error) {
+	switch {
+	case result.Err != nil:
+		return kv.Value{}, result.Err
+	case result.Value == nil:
+		return kv.Value{}, kv.ErrNotFound
+	}
+	return kv.Value{Body: result.Value.Body, Chunks: result.Value.Chunks}, nil
+}
+
+// Get implements kv.Client.
+func (c *Client) Get(ctx context.Context, key string) (kv.Value, error) {
+	if err := protocol.CheckLimits(key, nil, nil); err != nil {
+		return kv.Value{}, err
+	}
+	select {
+	case c.getSlots <- struct{}{}:
+		defer func() { <-c.getSlots }()
+	case <-ctx.Done():
+		return kv.Value{}, c.explain(ctx)
+	}
+	return convertValue(c.run(ctx, proposer.NewRead(protocol.NewKey(protocol.SpaceValue, key), c.newOptions())))
+}
+
+// ReadRegister implements kv.Client.
+func (c *Client) ReadRegister(ctx context.Context, key string) (kv.Register, error) {
+	if err := protocol.CheckLimits(key, nil, nil); err != nil {
+		return kv.Register{}, err
+	}
+	result := c.run(ctx, proposer.NewRead(protocol.NewKey(protocol.SpaceRegister, key), c.newOptions()))
+	return result.Register, result.Err
+}
+
+// CompareAndSwap implements kv.Client.
+func (c *Client) CompareAndSwap(ctx context.Context, key string, expectedVersion uint64, data []byte) (kv.Register, bool, error) {
+	if len(data) > protocol.MaxRegisterBytes {
+		return kv.Register{}, false, fmt.Errorf("register data of %d bytes exceeds the limit of %d", len(data), protocol.MaxRegisterBytes)
+	}
+	if err := protocol.CheckLimits(key, nil, nil); err != nil {
+		return kv.Register{}, false, err
+	}
+	result := c.run(ctx, proposer.NewSwap(key, expectedVersion, data, c.newOptions()))
+	return result.Register, result.IsSwapped, result.Err
+}
+
+// SyncDirectory implements kv.Client.
+func (c *Client) SyncDirectory(ctx context.Context) (*kv.Directory, error) {
+	return c.directory.sync(ctx)
+}
+
+// GetNodeStatus implements kv.Client.
+func (c *Client) GetNodeStatus() []kv.NodeStatus {
+	statuses := make([]kv.NodeStatus, len(c.links))
+	for index, link := range c.links {
+		statuses[index] = kv.NodeStatus{Name: link.Peer().Name, IsReachable: link.Conn() != nil}
+	}
+	return statuses
+}
+
+func (c *Client) run(ctx context.Context, proposal *proposer.Proposal) *proposer.Result {
+	if ctx.Err() != nil {
+		return &proposer.Result{Err: c.explain(ctx)}
+	}
+	o := c.newOperation(proposal)
+	o.start()
+	return o.wait(ctx)
+}
+
+func (c *Client) newOptions() proposer.Options {
+	// The top bit is clear so that the ID takes 9 bytes as a varint.
+	return proposer.Options{ID: rand.Uint64()>>1 | 1, Vector: c.getVector(), SourceIndex: int(c.nearestNode.Load())}
+}
+
+func (c *Client) getVector() protocol.Vector {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.vector
+}
+
+// explain returns the error of an operation whose ctx is done.
+func (c *Client) explain(ctx context.Context) error {
+	var causes strings.Builder
+	for index, link := range c.links {
+		if link.Conn() == nil {
+			fmt.Fprintf(&causes, "; %s: not connected", link.Peer().Name)
+		} else if failure := c.failures[index].Load(); failure != nil {
+			fmt.Fprintf(&causes, "; %s: %v", link.Peer().Name, *failure)
+		}
+	}
+	return fmt.Errorf("no reply from a quorum of store nodes: %w%s", ctx.Err(), causes.String())
+}
+
+// call sends request to one node. It returns false if it cannot. Otherwise onReply runs
+// once on another goroutine, with StatusUnavailable if the call fails.
+func (c *Client) call(nodeIndex int, request *protocol.Request, onReply func(*protocol.Reply)) bool {
+	conn := c.links[nodeIndex].Conn()
+	if conn == nil {
+		return false
+	}
+	buffer := c.bufferPool.Get().(*[]byte)
+	defer c.bufferPool.Put(buffer)
+	*buffer = protocol.AppendRequest((*buffer)[:0], request)
+	return conn.StartCall(protocol.KindRequest, *buffer, func(payload []byte, err error) {
+		var reply *protocol.Reply
+		if err == nil {
+			reply, err = protocol.ParseReply(bytes.Clone(payload), len(c.links))
+		}
+		if err == nil && reply.Status == protocol.StatusUnavailable {
+			err = errRecovering
+		}
+		if err != nil {
+			c.failures[nodeIndex].Store(new(err))
+			reply = &protocol.Reply{Status: protocol.StatusUnavailable}
+		} else {
+			c.failures[nodeIndex].Store(nil)
+		}
+		if reply.Status == protocol.StatusStaleVector {
+			c.mutex.Lock()
+			c.vector = c.vector.Merge(reply.Vector)
+			c.mutex.Unlock()
+		}
+		onReply(reply)
+	}) == nil
+}
+
+// announceChosen queues entry for the nodes.
+func (c *Client) announceChosen(entry protocol.Entry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.chosenEntries == nil {
+		time.AfterFunc(learnDelay, c.flushChosen)
+	}
+	c.chosenEntries = protocol.AppendEntry(c.chosenEntries, entry)
+}
+
+func (c *Client) flushChosen() {
+	entries := c.takeChosen()
+	for nodeIndex := range c.links {
+		c.sendChosen(nodeIndex, entries)
+	}
+}
+
+func (c *Client) takeChosen() []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entries := c.chosenEntries
+	c.chosenEntries = nil
+	return entries
+}
+
+// sendChosen ignores failures: a read of an unmarked record counts votes instead.
+func (c *Client) sendChosen(nodeIndex int, entries []byte) {
+	if conn := c.links[nodeIndex].Conn(); conn != nil && entries != nil {
+		_ = conn.Send(protocol.KindLearn, entries)
+	}
+}

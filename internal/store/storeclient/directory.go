@@ -1,0 +1,130 @@
+package storeclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/proposer"
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+const (
+	// minRoundInterval bounds the rate of rounds. An idle client starts one at once.
+	minRoundInterval = 10 * time.Millisecond
+	// unavailableRoundInterval replaces it after a round that found no quorum.
+	unavailableRoundInterval = 50 * time.Millisecond
+)
+
+// directorySync shares the rounds of a Mirror between callers. A caller may only join a round
+// that has not been sent. Rounds overlap, so a call takes one round trip and not two.
+type directorySync struct {
+	client *Client
+
+	mutex       sync.Mutex
+	mirror      *proposer.Mirror
+	nextRound   *sharedRound
+	nextStartAt time.Time
+}
+
+// sharedRound is one round and its callers, who read isComplete after done is closed.
+type sharedRound struct {
+	round      *proposer.Round
+	timeout    *time.Timer
+	done       chan struct{}
+	isEnded    bool
+	isComplete bool
+}
+
+func (d *directorySync) sync(ctx context.Context) (*kv.Directory, error) {
+	for ctx.Err() == nil {
+		shared := d.joinRound()
+		select {
+		case <-shared.done:
+			if shared.isComplete {
+				return d.getDirectory(), nil
+			}
+		case <-ctx.Done():
+		}
+	}
+	return nil, d.client.explain(ctx)
+}
+
+func (d *directorySync) getDirectory() *kv.Directory {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.mirror.GetDirectory()
+}
+
+func (d *directorySync) joinRound() *sharedRound {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.nextRound != nil {
+		return d.nextRound
+	}
+	shared := &sharedRound{done: make(chan struct{})}
+	if delay := time.Until(d.nextStartAt); delay > 0 {
+		d.nextRound = shared
+		time.AfterFunc(delay, func() {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.nextRound = nil
+			d.startRound(shared)
+		})
+	} else {
+		d.startRound(shared)
+	}
+	return shared
+}
+
+// startRound sends the round's requests. The caller holds the mutex.
+func (d *directorySync) startRound(shared *sharedRound) {
+	d.nextStartAt = time.Now().Add(minRoundInterval)
+	shared.round = d.mirror.NewRound(d.client.getVector())
+	// The callers start another round, and a late reply to this one still advances the mirror.
+	shared.timeout = time.AfterFunc(2*attemptTimeout, func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		shared.end(false)
+	})
+	d.broadcast(shared)
+}
+
+func (d *directorySync) broadcast(shared *sharedRound) {
+	for nodeIndex := range d.client.links {
+		request := shared.round.GetRequestFor(nodeIndex)
+		operation := request.Operation
+		isSent := d.client.call(nodeIndex, &request, func(reply *protocol.Reply) {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.receive(shared, operation, nodeIndex, reply)
+		})
+		if !isSent {
+			d.receive(shared, operation, nodeIndex, &protocol.Reply{Status: protocol.StatusUnavailable})
+		}
+	}
+}
+
+func (d *directorySync) receive(shared *sharedRound, operation protocol.Operation, nodeIndex int, reply *protocol.Reply) {
+	switch shared.round.Receive(operation, nodeIndex, reply) {
+	case proposer.RoundPending:
+	case proposer.RoundContinues:
+		d.broadcast(shared)
+	case proposer.RoundComplete:
+		shared.end(true)
+	case proposer.RoundFailed:
+		if reply.Status == protocol.StatusUnavailable {
+			d.nextStartAt = time.Now().Add(unavailableRoundInterval)
+		}
+		shared.end(false)
+	}
+}
+
+func (s *sharedRound) end(isComplete bool) {
+	if !s.isEnded {
+		s.isEnded, s.isComplete = true, isComplete
+		s.timeout.Stop()
+		close(s.done)
+	}
+}

@@ -1,0 +1,162 @@
+package storeclient
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/store/proposer"
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+const (
+	// attemptTimeout ends an attempt for which too few nodes have replied or failed. Streams
+	// lose no frames, so it only matters when a node fails while two others are silent.
+	attemptTimeout = time.Second
+	minRoundTrip   = 2 * time.Millisecond
+	maxBackoff     = 700 * time.Millisecond
+	backoffGrowth  = 1.5
+)
+
+// operation runs one Proposal on the goroutines that read the connections.
+type operation struct {
+	client *Client
+	// idle is closed when a write waits for its value. done is closed once result is set.
+	idle, done chan struct{}
+	result     *proposer.Result
+
+	mutex    sync.Mutex
+	proposal *proposer.Proposal
+	timer    *time.Timer
+	// retryAt is zero while no retry is due. It tells a timer that was stopped too late from a live one.
+	retryAt  time.Time
+	sentAt   time.Time
+	isIdle   bool
+	hasReply bool
+}
+
+func (c *Client) newOperation(proposal *proposer.Proposal) *operation {
+	return &operation{client: c, proposal: proposal, idle: make(chan struct{}), done: make(chan struct{})}
+}
+
+func (o *operation) start() { o.advance((*proposer.Proposal).Start) }
+
+func (o *operation) propose(value *protocol.Value) {
+	vector := o.client.getVector()
+	o.advance(func(proposal *proposer.Proposal) proposer.Step { return proposal.Propose(value, vector) })
+}
+
+func (o *operation) abort(cause error) {
+	o.advance(func(*proposer.Proposal) proposer.Step { return proposer.Step{Result: &proposer.Result{Err: cause}} })
+}
+
+func (o *operation) wait(ctx context.Context) *proposer.Result {
+	select {
+	case <-o.done:
+	case <-ctx.Done():
+		o.abort(o.client.explain(ctx))
+	}
+	return o.result
+}
+
+// advance applies event to the proposal unless the operation has ended.
+func (o *operation) advance(event func(*proposer.Proposal) proposer.Step) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.result == nil {
+		o.execute(event(o.proposal))
+	}
+}
+
+func (o *operation) execute(step proposer.Step) {
+	if step.Chosen != nil {
+		o.client.announceChosen(*step.Chosen)
+	}
+	switch {
+	case step.Result != nil:
+		o.cancelRetry()
+		o.result, o.proposal = step.Result, nil
+		close(o.done)
+	case step.Request != nil:
+		o.broadcast(step.Request)
+	case step.ShouldBackOff:
+		// The delay exceeds the two round trips in which a rival prepares and commits.
+		roundTrip := max(time.Since(o.sentAt), minRoundTrip)
+		factor := math.Pow(backoffGrowth, float64(min(o.proposal.GetRetryCount(), 12)))
+		limit := min(time.Duration(4*factor*float64(roundTrip)), maxBackoff)
+		o.scheduleRetry(limit/2 + rand.N(limit/2))
+	case step.IsIdle:
+		o.cancelRetry()
+		if !o.isIdle {
+			o.isIdle = true
+			close(o.idle)
+		}
+	}
+}
+
+func (o *operation) broadcast(request *protocol.Request) {
+	c := o.client
+	o.sentAt, o.hasReply = time.Now(), false
+	o.scheduleRetry(attemptTimeout << min(o.proposal.GetRetryCount(), 2))
+	holders, chosenEntries := c.heldChunks.getHolders(request.Value.Hashes), c.takeChosen()
+	var unreachableNodes []int
+	for nodeIndex := range c.links {
+		c.sendChosen(nodeIndex, chosenEntries)
+		variant := o.proposal.GetRequestFor(request, nodeIndex)
+		variant.Value.Chunks = omitHeldChunks(request.Value.Chunks, holders, nodeIndex)
+		if !c.call(nodeIndex, &variant, func(reply *protocol.Reply) { o.receive(request, holders, nodeIndex, reply) }) {
+			unreachableNodes = append(unreachableNodes, nodeIndex)
+		}
+	}
+	for _, nodeIndex := range unreachableNodes {
+		// A failure alone never ends a proposal or starts another request.
+		o.execute(o.proposal.Receive(request, nodeIndex, &protocol.Reply{Status: protocol.StatusUnavailable}))
+	}
+}
+
+func (o *operation) receive(request *protocol.Request, holders []nodeSet, nodeIndex int, reply *protocol.Reply) {
+	if reply.Status == protocol.StatusMissingChunks && slices.ContainsFunc(holders, func(set nodeSet) bool { return set.contains(nodeIndex) }) {
+		// The hint was wrong, so the request goes out once more with every chunk.
+		noHolders := make([]nodeSet, len(holders))
+		if o.client.call(nodeIndex, request, func(reply *protocol.Reply) { o.receive(request, noHolders, nodeIndex, reply) }) {
+			return
+		}
+	}
+	isOK := reply.Status == protocol.StatusOK
+	if isOK {
+		o.client.heldChunks.addHolder(request.Value.Hashes, holders, nodeIndex)
+	}
+	o.advance(func(proposal *proposer.Proposal) proposer.Step {
+		if isOK && !o.hasReply {
+			o.hasReply = true
+			o.client.nearestNode.Store(int32(nodeIndex))
+		}
+		return proposal.Receive(request, nodeIndex, reply)
+	})
+}
+
+func (o *operation) scheduleRetry(delay time.Duration) {
+	o.retryAt = time.Now().Add(delay)
+	if o.timer != nil {
+		o.timer.Reset(delay)
+		return
+	}
+	o.timer = time.AfterFunc(delay, func() {
+		o.advance(func(proposal *proposer.Proposal) proposer.Step {
+			if o.retryAt.IsZero() || time.Now().Before(o.retryAt) {
+				return proposer.Step{}
+			}
+			return proposal.Retry()
+		})
+	})
+}
+
+func (o *operation) cancelRetry() {
+	o.retryAt = time.Time{}
+	if o.timer != nil {
+		o.timer.Stop()
+	}
+}
