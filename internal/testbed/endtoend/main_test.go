@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/load"
