@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"tolvera.example/oncopool/internal/profile"
 )
 
@@ -53,7 +55,7 @@ type Cases struct {
 	rows           []row // by patient, then line with unknown last, then file order
 	patientIndexes map[string]int
 	criterionIDs   map[criterion]int32
-	rowsOf         [][]int32 // by criterion id
+	rowsOf         []*roaring.Bitmap // by criterion id
 	// parsedFields caches parseField by column and text.
 	parsedFields [7]map[string]parsedField
 }
@@ -101,10 +103,12 @@ func ReadCases(input io.Reader, definition *profile.Definition) (*Cases, error) 
 	slices.SortStableFunc(cases.rows, func(a, b row) int {
 		return cmp.Or(cmp.Compare(a.patient, b.patient), cmp.Compare(cmp.Or(a.line, unknownLineRank), cmp.Or(b.line, unknownLineRank)))
 	})
-	cases.rowsOf = make([][]int32, len(cases.criterionIDs))
+	for range cases.criterionIDs {
+		cases.rowsOf = append(cases.rowsOf, roaring.New())
+	}
 	for index, row := range cases.rows {
 		for _, id := range row.criteria {
-			cases.rowsOf[id] = append(cases.rowsOf[id], int32(index)) //nolint:gosec // A case file has far fewer than 2^31 rows.
+			cases.rowsOf[id].AddInt(index)
 		}
 	}
 	return cases, nil
@@ -213,15 +217,14 @@ func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isLi
 	for _, biomarker := range query.Biomarkers {
 		criteria = append(criteria, criterion{biomarker: biomarker})
 	}
-	var required []int32
+	var required []*roaring.Bitmap
 	for _, condition := range criteria {
 		if id, isKnown := c.criterionIDs[condition]; isKnown && condition != (criterion{}) {
-			required = append(required, id)
+			required = append(required, c.rowsOf[id])
 		} else if condition != (criterion{}) {
 			return Counts{}
 		}
 	}
-	slices.SortFunc(required, func(a, b int32) int { return cmp.Compare(len(c.rowsOf[a]), len(c.rowsOf[b])) })
 	isListed := make(map[int]bool, len(listedPatientIDs))
 	for _, id := range listedPatientIDs {
 		if patient, isKnown := c.patientIndexes[id]; isKnown {
@@ -232,10 +235,9 @@ func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isLi
 	var counts Counts
 	var countedTherapies uint64 // of lastPatient
 	lastPatient := -1
-	for _, index := range c.rowsOf[required[0]] {
+	for _, index := range roaring.FastAnd(required...).ToArray() {
 		row := &c.rows[index]
-		if slices.ContainsFunc(required[1:], func(id int32) bool { return !slices.Contains(row.criteria, id) }) ||
-			isListed[row.patient] != isListedCounted || row.hasTargetAlteration && !namesTargetGene(query, c.definition.Therapies[row.therapy]) {
+		if isListed[row.patient] != isListedCounted || row.hasTargetAlteration && !namesTargetGene(query, c.definition.Therapies[row.therapy]) {
 			continue
 		}
 		if counts.PatientCount == 0 {
