@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
-	"strconv"
 	"testing"
 
 	"tolvera.example/oncopool/internal/profile"
@@ -21,17 +19,7 @@ func generateExport(t testing.TB, patientCount, month int) []cohort.Course {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var courses []cohort.Course
-	for patient := range network.Sites[0].GeneratePatients(month) {
-		patientID, biomarkers := strconv.Itoa(patient.Number), slices.Clone(patient.Biomarkers)
-		for _, course := range patient.Courses {
-			courses = append(courses, cohort.Course{
-				PatientID: patientID, CancerType: patient.CancerType, Stage: patient.Stage, Line: course.Line,
-				Therapy: course.Therapy, Responded: course.Outcome == "CR" || course.Outcome == "PR", Biomarkers: biomarkers,
-			})
-		}
-	}
-	return courses
+	return network.Sites[0].ListCourses(month)
 }
 
 func runAtSizes(b *testing.B, run func(b *testing.B, patientCount int)) {

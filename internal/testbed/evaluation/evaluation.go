@@ -16,10 +16,11 @@ const (
 	StudyCalibration = "calibration"
 	StudyClosing     = "closing"
 	StudyConfounding = "confounding"
+	StudyPrivacy     = "privacy"
 )
 
 // Studies lists every study.
-var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding}
+var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy}
 
 // Options selects the studies and their size. Equal options give equal reports.
 type Options struct {
@@ -89,6 +90,8 @@ func Run(options Options) (*Report, error) {
 			err = runClosingStudy(m, &options, report)
 		case StudyConfounding:
 			err = runConfoundingStudy(m, &options, report)
+		case StudyPrivacy:
+			err = runPrivacyStudy(&options, report)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s study: %w", study, err)

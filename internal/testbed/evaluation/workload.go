@@ -4,13 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"strconv"
 
 	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/profile"
-	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
@@ -76,16 +73,12 @@ func newCohortWorkload(network *synth.Network, definition *profile.Definition, s
 		return nil, err
 	}
 	err = errors.Join(mapInParallel(len(w.sites), func(index int) error {
-		version, err := buildVersion(&w.sites[index], definition)
+		version, err := disclosure.Build(disclosure.BuildInput{Number: 1, Courses: w.sites[index].ListCourses(0), Definition: definition, Key: make([]byte, 32)})
 		if err != nil {
 			return fmt.Errorf("site %s: %w", w.sites[index].Name, err)
 		}
 		for _, q := range distinct {
-			reply := evidence.Reply{State: evidence.Abstained, CatalogBound: version.Catalog().Bound(q.profile)}
-			if packet, isReleased := version.Release(q.profile); isReleased {
-				reply.State, reply.Packet = evidence.Included, packet
-			}
-			q.replies[index] = reply
+			q.replies[index] = askVersion(version, q.profile)
 		}
 		return nil
 	})...)
@@ -96,18 +89,12 @@ func newCohortWorkload(network *synth.Network, definition *profile.Definition, s
 	return w, nil
 }
 
-func buildVersion(site *synth.Site, definition *profile.Definition) (*disclosure.Version, error) {
-	var courses []cohort.Course
-	for patient := range site.GeneratePatients(0) {
-		patientID, biomarkers := strconv.Itoa(patient.Number), slices.Clone(patient.Biomarkers)
-		for _, course := range patient.Courses {
-			courses = append(courses, cohort.Course{
-				PatientID: patientID, CancerType: patient.CancerType, Stage: patient.Stage, Line: course.Line,
-				Therapy: course.Therapy, Responded: course.Outcome == "CR" || course.Outcome == "PR", Biomarkers: biomarkers,
-			})
-		}
+func askVersion(version *disclosure.Version, p profile.Profile) evidence.Reply {
+	reply := evidence.Reply{State: evidence.Abstained, CatalogBound: version.Catalog().Bound(p)}
+	if packet, isReleased := version.Release(p); isReleased {
+		reply.State, reply.Packet = evidence.Included, packet
 	}
-	return disclosure.Build(disclosure.BuildInput{Number: 1, Courses: courses, Definition: definition, Key: make([]byte, 32)})
+	return reply
 }
 
 // newModelWorkload draws profiles from m, with 10 to 50,000 cases under their catalog key. Half of

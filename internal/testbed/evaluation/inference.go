@@ -1,0 +1,200 @@
+package evaluation
+
+import (
+	"cmp"
+	"slices"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/coordinator/quota"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/pooling"
+	"tolvera.example/oncopool/internal/profile"
+)
+
+// exposure is a profile whose packet counts the target's course.
+type exposure struct {
+	profile profile.Profile
+	// packet is the one with exact counts.
+	packet evidence.Packet
+}
+
+// listExposures returns the exposures of t with distinct packets, smallest first, up
+// to a requester's daily limit.
+func listExposures(exact *policyNetwork, t *target) []exposure {
+	var criteria []profile.Biomarker
+	for _, biomarker := range t.course.Biomarkers {
+		criteria = append(criteria, profile.MatchedCriteria(biomarker)...)
+	}
+	selections := [][]profile.Biomarker{nil}
+	for index, first := range criteria {
+		selections = append(selections, []profile.Biomarker{first})
+		for _, second := range criteria[index+1:] {
+			if first.Gene != second.Gene {
+				selections = append(selections, []profile.Biomarker{first, second})
+			}
+		}
+	}
+	version := exact.versions[t.site]
+	membership, therapy := version.NewMembership(t.course.PatientID), t.findTherapy(exact)
+	var exposures []exposure
+	for _, cancerType := range append(slices.Clone(exact.definition.Vocabulary.Lineage(t.course.CancerType)), "") {
+		for _, biomarkers := range selections {
+			for _, stage := range slices.Compact([]string{t.course.Stage, ""}) {
+				for _, line := range slices.Compact([]int{t.course.Line, 0}) {
+					p := profile.Profile{CancerType: cancerType, Biomarkers: biomarkers, Stage: stage, Line: line}
+					packet, isReleased := version.Release(p)
+					isRepeat := slices.ContainsFunc(exposures, func(e exposure) bool { return e.packet.ReleaseID == packet.ReleaseID })
+					if isReleased && !isRepeat && packet.PatientCount <= maxExposureSize && countCourses(&packet, therapy) > 0 && len(membership.ListIncluded(p)) > 0 {
+						exposures = append(exposures, exposure{p, packet})
+					}
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(exposures, func(a, b exposure) int { return cmp.Compare(a.packet.PatientCount, b.packet.PatientCount) })
+	return exposures[:min(len(exposures), quota.DefaultProfilesPerDay)]
+}
+
+// maxExposureSize leaves out packets too large to tell anything about one patient.
+const maxExposureSize = 200
+
+func (t *target) findTherapy(n *policyNetwork) int {
+	return slices.IndexFunc(n.definition.Therapies, func(therapy profile.Therapy) bool { return therapy.Name == t.course.Therapy })
+}
+
+func countCourses(packet *evidence.Packet, therapy int) int32 {
+	return packet.Responders[therapy] + packet.NonResponders[therapy]
+}
+
+// runPacketInference scores an observer of packets who knows every outcome at the
+// site except the target's, and subtracts them.
+func runPacketInference(networks []*policyNetwork, targets []target, report *Report) {
+	table := report.addTable("Outcomes guessed from packets by an observer who knows all other outcomes", "policy", "from one packet", "from all the target's packets")
+	exposures := mapInParallel(len(targets), func(index int) []exposure { return listExposures(networks[0], &targets[index]) })
+	for _, n := range networks {
+		var fromOne, fromAll average
+		for index := range targets {
+			t := &targets[index]
+			therapy, sign := t.findTherapy(n), int32(-1)
+			if t.course.Responded {
+				sign = 1
+			}
+			var residuals []int32
+			var sum int32
+			for _, e := range exposures[index] {
+				if packet, isReleased := n.versions[t.site].Release(e.profile); isReleased {
+					others := e.packet.Responders[therapy] - e.packet.NonResponders[therapy] - sign
+					residuals = append(residuals, packet.Responders[therapy]-packet.NonResponders[therapy]-others)
+					sum += residuals[len(residuals)-1]
+				}
+			}
+			if len(residuals) > 0 { // A tie goes to the commoner outcome, no response.
+				fromOne.addEvent((residuals[0] > 0) == t.course.Responded)
+				fromAll.addEvent((sum > 0) == t.course.Responded)
+			}
+		}
+		table.addRow(n.name, fromOne.formatPercent(1), fromAll.formatPercent(1))
+	}
+}
+
+// describeUnrounded returns the figures that an answer would show without coarsening.
+func describeUnrounded(therapy string, estimate *pooling.Estimate) answer.RankedTherapy {
+	lower, upper := estimate.Interval()
+	return answer.RankedTherapy{
+		Therapy: therapy, ResponseRate: estimate.Mean(), Lower: lower, Upper: upper,
+		PatientCount: estimate.PatientCount, SiteCount: int64(estimate.SiteCount),
+	}
+}
+
+// attackResult sums the shifts of the shown rate and interval when the target's site
+// returns. A positive sum suggests a response.
+type attackResult struct {
+	// proven covers the pairs of answers whose patient counts differ by exactly 1, and
+	// known those in which the target is in fact its site's only course of the therapy.
+	proven, known, all float64
+}
+
+// attackAnswers compares, for each exposure, the answers with and without the target's
+// site. Every other site is heard in both, which is the attacker's best case: repeating
+// a profile until the other sites' states agree does not count against the limit.
+func attackAnswers(n *policyNetwork, t *target, exposures []exposure, isUnrounded bool) attackResult {
+	therapy := t.findTherapy(n)
+	getFigures := func(inputs *answer.Inputs) (answer.RankedTherapy, bool) {
+		ranking := answer.Decide(inputs).Ranking
+		rank := slices.IndexFunc(ranking, func(entry answer.RankedTherapy) bool { return entry.Therapy == t.course.Therapy })
+		switch {
+		case rank < 0:
+			return answer.RankedTherapy{}, false
+		case isUnrounded:
+			return describeUnrounded(t.course.Therapy, &pooling.Pool(answer.ListCounts(inputs.Sites), len(inputs.Therapies)).Estimates[therapy]), true
+		}
+		return ranking[rank], true
+	}
+	var result attackResult
+	for _, e := range exposures {
+		inputs := n.askSites(e.profile)
+		with, isRankedWith := getFigures(inputs)
+		site := &inputs.Sites[t.site]
+		site.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline, CatalogBound: site.CatalogBound}
+		without, isRankedWithout := getFigures(inputs)
+		if !isRankedWith || !isRankedWithout {
+			continue
+		}
+		shift := (with.ResponseRate - without.ResponseRate) + (with.Lower - without.Lower) + (with.Upper - without.Upper)
+		result.all += shift
+		if countCourses(&e.packet, therapy) == 1 {
+			result.known += shift
+		}
+		if with.PatientCount-without.PatientCount == 1 {
+			result.proven += shift
+		}
+	}
+	return result
+}
+
+// isolationScore counts the targets for which a sum of shifts gives a verdict, and the right verdicts.
+type isolationScore struct{ isolated, right average }
+
+func (s *isolationScore) addVerdict(shift float64, hasResponded bool) {
+	const roundingError = 1e-9
+	hasVerdict := max(shift, -shift) > roundingError
+	if s.isolated.addEvent(hasVerdict); hasVerdict {
+		s.right.addEvent((shift > 0) == hasResponded)
+	}
+}
+
+func (s *isolationScore) formatCell() string {
+	return s.isolated.formatPercent(1) + " (right: " + s.right.formatPercent(0) + ")"
+}
+
+// runAnswerInference scores a holder of a clinician token who knows the target's site,
+// attributes and therapy, and who asks while that site is online and offline.
+func runAnswerInference(networks []*policyNetwork, targets []target, report *Report) {
+	table := report.addTable("Outcomes inferred from pooled answers across an outage of the patient's site", "figures shown",
+		"isolated by the answers alone", "isolated with the site's case list", "best guess is right")
+	exposures := mapInParallel(len(targets), func(index int) []exposure { return listExposures(networks[0], &targets[index]) })
+	var prior average
+	for _, t := range targets {
+		prior.addEvent(!t.course.Responded)
+	}
+	table.addRow("none: always guess no response", "", "", prior.formatPercent(1))
+	addRow := func(name string, n *policyNetwork, isUnrounded bool) (provenPercent float64) {
+		var proven, known isolationScore
+		var guessed average
+		for index, result := range mapInParallel(len(targets), func(index int) attackResult {
+			return attackAnswers(n, &targets[index], exposures[index], isUnrounded)
+		}) {
+			hasResponded := targets[index].course.Responded
+			proven.addVerdict(result.proven, hasResponded)
+			known.addVerdict(result.known, hasResponded)
+			guessed.addEvent((result.all > 1e-9) == hasResponded)
+		}
+		table.addRow(name, proven.formatCell(), known.formatCell(), guessed.formatPercent(1))
+		return proven.isolated.computePercent()
+	}
+	report.requireAtLeast("patients isolated by unrounded answers alone (control), %", addRow("unrounded", networks[0], true), 10)
+	report.requireAtMost("patients isolated by the shown answers alone, %", addRow("rounded (default)", networks[0], false), 1)
+	for _, n := range networks[1:] {
+		addRow("rounded, "+n.name, n, false)
+	}
+}
