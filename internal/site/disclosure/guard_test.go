@@ -208,16 +208,19 @@ func TestPacketIsReplayedUntilThreePatientsChange(t *testing.T) {
 }
 
 func TestUnchangedExportGivesTheSamePackets(t *testing.T) {
-	random := rand.New(rand.NewPCG(7, 0))
-	courses := generateCourses(random, 0, 80)
-	version := buildVersion(t, nil, courses)
-	courses = mutateCourses(random, courses, 1000)
-	version = buildVersion(t, version, courses)
-	repeated := buildVersion(t, version, courses)
-	for key := range listProfiles(courses) {
-		expected, _ := version.Release(parseKey(t, key))
-		if actual, _ := repeated.Release(parseKey(t, key)); !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("%s: got %+v, expected %+v", key, actual, expected)
+	t.Parallel()
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		courses := generateCourses(random, 0, 150)
+		version := buildVersion(t, nil, courses)
+		courses = mutateCourses(random, courses, 1000)
+		version = buildVersion(t, version, courses)
+		repeated := buildVersion(t, version, courses)
+		for key := range listProfiles(courses) {
+			expected, _ := version.Release(parseKey(t, key))
+			if actual, _ := repeated.Release(parseKey(t, key)); !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("seed %d, %s: got %+v, expected %+v", seed, key, actual, expected)
+			}
 		}
 	}
 }
