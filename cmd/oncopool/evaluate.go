@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -41,7 +42,7 @@ func init() {
 	}
 	flags := command.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
-	flags.StringSliceVar(&options.Studies, "studies", evaluation.Studies, "studies to run")
+	flags.StringSliceVar(&options.Studies, "studies", evaluation.DefaultStudies, "studies to run, of "+strings.Join(evaluation.Studies, ", "))
 	flags.BoolVar(&options.IsTuning, "tuning", false, "use the generator on which the constants were chosen, not the held-out ones")
 	flags.IntVar(&options.TrialCount, "trials", 2000, "trials per regime")
 	flags.IntVar(&options.QueryCount, "queries", 100_000, "simulated queries per scenario")

@@ -75,11 +75,9 @@ func (g *guard) ruleOn(matched []cohort.Row) ruling {
 	if record, isRuled := g.exceptions.findRecord(courseHash); isRuled {
 		return parseRuling(record)
 	}
-	var omitted []uint32
-	released := g.history.findRelease(courseHash)
-	if released == nil {
-		var isKept bool
-		if released, omitted, isKept = g.keepPreviousRuling(matched); !isKept {
+	released, omitted, isKept := g.keepPreviousRuling(matched)
+	if !isKept {
+		if released = g.history.findRelease(courseHash); released == nil {
 			released, omitted = g.searchRelease(matched)
 		}
 	}

@@ -22,6 +22,9 @@ const (
 // Studies lists every study.
 var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy}
 
+// DefaultStudies omits the privacy study, which holds three imports of the whole network in memory.
+var DefaultStudies = []string{StudyCalibration, StudyClosing, StudyConfounding}
+
 // Options selects the studies and their size. Equal options give equal reports.
 type Options struct {
 	Seed    uint64
