@@ -47,7 +47,7 @@ func injectFaults(faults *config.Faults, runtime *node.Runtime) {
 	for peerName, roundTrip := range faults.RoundTrips {
 		roundTrips[peerName] = time.Duration(roundTrip)
 	}
-	runtime.Endpoint.Dial = fault.AddRoundTrips(runtime.Endpoint.Dial, roundTrips)
+	runtime.Endpoint.WrapStream = fault.AddRoundTrips(roundTrips)
 	if faults.StallProbability > 0 {
 		runtime.ReplyDelay = fault.NewReplyDelay(faults.StallProbability, time.Duration(faults.StallDuration))
 	}

@@ -34,7 +34,7 @@ type Faults struct {
 	// StallProbability is the chance that a reply is delayed by StallDuration.
 	StallProbability float64  `toml:"stall_probability,omitempty"`
 	StallDuration    Duration `toml:"stall_duration,omitempty"`
-	// RoundTrips is the delay added to dialed connections, by the peer's name.
+	// RoundTrips is the delay added to dialed connections and to sites' streams, by the peer's name.
 	RoundTrips map[string]Duration `toml:"round_trips,omitempty"`
 	// ReleaseTraceFile is the absolute path at which a coordinator lists the packets that it receives.
 	ReleaseTraceFile string `toml:"release_trace_file,omitempty"`

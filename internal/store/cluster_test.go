@@ -107,7 +107,10 @@ func (c *testCluster) newEndpoint(role transport.Role, name string) *transport.E
 			return nil, errors.New("node is not running")
 		}
 		peer.Address = *address
-		stream, err := fault.AddRoundTrips(transport.DialTCP, map[string]time.Duration{peer.Name: c.roundTrip})(ctx, peer)
+		stream, err := transport.DialTCP(ctx, peer)
+		if err == nil {
+			stream = fault.DelayWrites(stream, c.roundTrip)
+		}
 		if err != nil {
 			return nil, err
 		}

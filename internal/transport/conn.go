@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"time"
 )
@@ -59,13 +60,14 @@ type Handler struct {
 
 // Conn is an authenticated connection. It is safe for concurrent use.
 type Conn struct {
-	stream      *tls.Conn
-	peer        Identity
-	certificate *x509.Certificate
-	wakeWriter  chan struct{}
-	done        chan struct{}
-	heartbeat   heartbeat
-	calls       pendingCalls
+	// stream carries the plaintext, and socket is the connection under TLS.
+	stream, socket net.Conn
+	peer           Identity
+	certificate    *x509.Certificate
+	wakeWriter     chan struct{}
+	done           chan struct{}
+	heartbeat      heartbeat
+	calls          pendingCalls
 
 	mutex      sync.Mutex
 	queue      []byte
@@ -77,7 +79,7 @@ type Conn struct {
 
 func newConn(stream *tls.Conn, peer Identity, certificate *x509.Certificate) *Conn {
 	return &Conn{
-		stream: stream, peer: peer, certificate: certificate, queueLimit: defaultQueueLimit,
+		stream: stream, socket: stream.NetConn(), peer: peer, certificate: certificate, queueLimit: defaultQueueLimit,
 		wakeWriter: make(chan struct{}, 1), done: make(chan struct{}),
 		heartbeat: heartbeat{openedAt: time.Now()},
 	}
@@ -157,8 +159,9 @@ func (c *Conn) Close(cause error) {
 	}
 	c.cause, c.queue = cause, nil
 	close(c.done)
-	// Closing the TLS layer would write an alert, which blocks on a peer that does not read.
-	_ = c.stream.NetConn().Close()
+	// The socket goes first: the TLS layer writes an alert, which blocks on a peer that does not read.
+	_ = c.socket.Close()
+	_ = c.stream.Close()
 }
 
 // reject tells the peer why it is not accepted. The writer must not have started.

@@ -78,6 +78,8 @@ type Endpoint struct {
 	Credentials Credentials
 	// Dial defaults to DialTCP.
 	Dial DialFunc
+	// WrapStream, if set, wraps each authenticated stream. Test clusters inject delay with it.
+	WrapStream func(peer Identity, isDialed bool, stream net.Conn) net.Conn
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
@@ -121,7 +123,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, accept Acce
 			continue
 		}
 		connections.Go(func() {
-			conn, handler, err := e.open(ctx, tls.Server(wrapSocket(stream), e.Credentials.ServerTLSConfig()), accept)
+			conn, handler, err := e.open(ctx, tls.Server(wrapSocket(stream), e.Credentials.ServerTLSConfig()), false, accept)
 			if err != nil {
 				e.getLogger().Warn("connection rejected", "remote_address", stream.RemoteAddr().String(), "error", err)
 				return
@@ -153,7 +155,7 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, accept AcceptFunc) (*Con
 	if err != nil {
 		return nil, Handler{}, fmt.Errorf("dial %s at %s: %w", peer.Name, peer.Address, err)
 	}
-	conn, handler, err := e.open(ctx, tls.Client(stream, e.Credentials.ClientTLSConfig(peer.Name)), accept)
+	conn, handler, err := e.open(ctx, tls.Client(stream, e.Credentials.ClientTLSConfig(peer.Name)), true, accept)
 	if err != nil {
 		return nil, Handler{}, fmt.Errorf("connect to %s at %s: %w", peer.Name, peer.Address, err)
 	}
@@ -161,11 +163,14 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, accept AcceptFunc) (*Con
 }
 
 // open completes the handshake and authorizes the peer. It closes stream on failure.
-func (e *Endpoint) open(ctx context.Context, stream *tls.Conn, accept AcceptFunc) (*Conn, Handler, error) {
+func (e *Endpoint) open(ctx context.Context, stream *tls.Conn, isDialed bool, accept AcceptFunc) (*Conn, Handler, error) {
 	conn, err := e.authenticate(ctx, stream)
 	if err != nil {
 		_ = stream.NetConn().Close()
 		return nil, Handler{}, err
+	}
+	if e.WrapStream != nil {
+		conn.stream = e.WrapStream(conn.peer, isDialed, stream)
 	}
 	var handler Handler
 	if err = e.register(conn); err == nil && accept != nil {

@@ -109,7 +109,7 @@ func connectToStore(b *testing.B, cluster *manifest.Manifest, roundTrip time.Dur
 	for _, store := range network.Stores {
 		peers, roundTrips[store.Name] = append(peers, transport.Peer{Name: store.Name, Address: store.Address}), roundTrip
 	}
-	client := storeclient.New(b.Context(), &transport.Endpoint{Credentials: credentials, Dial: fault.AddRoundTrips(transport.DialTCP, roundTrips)}, peers)
+	client := storeclient.New(b.Context(), &transport.Endpoint{Credentials: credentials, WrapStream: fault.AddRoundTrips(roundTrips)}, peers)
 	_, err = client.SyncDirectory(b.Context())
 	requireNoError(b, err)
 	return client

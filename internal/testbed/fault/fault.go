@@ -3,7 +3,6 @@ package fault
 
 import (
 	"bytes"
-	"context"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -26,21 +25,25 @@ func NewReplyDelay(probability float64, duration time.Duration) func() time.Dura
 	}
 }
 
-// AddRoundTrips returns a DialFunc that adds roundTrips[peer.Name] to each
-// connection. The dialing side's writes carry the whole round trip, which a
-// request and its reply cannot tell apart from half of it in each direction.
-func AddRoundTrips(dial transport.DialFunc, roundTrips map[string]time.Duration) transport.DialFunc {
-	return func(ctx context.Context, peer transport.Peer) (net.Conn, error) {
-		stream, err := dial(ctx, peer)
-		if err != nil || roundTrips[peer.Name] <= 0 {
-			return stream, err
+// DelayWrites adds roundTrip to stream. One side's writes carry the whole round trip,
+// which a request and its reply cannot tell apart from half of it in each direction.
+func DelayWrites(stream net.Conn, roundTrip time.Duration) net.Conn {
+	if roundTrip <= 0 {
+		return stream
+	}
+	conn := &delayedConn{Conn: stream, delay: roundTrip, writes: make(chan delayedWrite, maxDelayedWrites), closed: make(chan struct{})}
+	go conn.deliverWrites()
+	return conn
+}
+
+// AddRoundTrips returns a transport.Endpoint.WrapStream that adds roundTrips[peer.Name] to each stream
+// that the node dials, and to each site's stream. One timer at a coordinator delays the asks to all its sites.
+func AddRoundTrips(roundTrips map[string]time.Duration) func(transport.Identity, bool, net.Conn) net.Conn {
+	return func(peer transport.Identity, isDialed bool, stream net.Conn) net.Conn {
+		if !isDialed && peer.Role != transport.RoleSite {
+			return stream
 		}
-		conn := &delayedConn{
-			Conn: stream, delay: roundTrips[peer.Name],
-			writes: make(chan delayedWrite, maxDelayedWrites), closed: make(chan struct{}),
-		}
-		go conn.deliverWrites()
-		return conn, nil
+		return DelayWrites(stream, roundTrips[peer.Name])
 	}
 }
 

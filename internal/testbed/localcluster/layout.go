@@ -239,18 +239,16 @@ func (p *plan) buildFaults(node *plannedNode) *config.Faults {
 		return nil
 	}
 	faults := &config.Faults{RoundTrips: map[string]config.Duration{}}
-	isSite := node.Role == manifest.RoleSite
-	if isSite {
+	if node.Role == manifest.RoleSite {
 		faults.StallProbability, faults.StallDuration = p.Options.StallProbability, config.Duration(p.Options.StallDuration)
+		return faults
 	}
-	backupRegion := p.getBackupRegion(node.Region)
 	for _, peer := range p.Nodes {
 		var roundTrip time.Duration
 		switch {
-		case peer.Role == manifest.RoleSite:
-		case !isSite:
+		case peer.Role != manifest.RoleSite:
 			roundTrip = p.getRoundTrip(node.Region, peer.Region)
-		case peer.Role == manifest.RoleCoordinator && (peer.Region == node.Region || peer.Region == backupRegion):
+		case node.Role == manifest.RoleCoordinator && (peer.Region == node.Region || p.getBackupRegion(peer.Region) == node.Region):
 			roundTrip = p.getRoundTrip(node.Region, peer.Region) + p.Options.MaxRegionRTT/4
 		}
 		if roundTrip > 0 {

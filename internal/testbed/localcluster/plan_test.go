@@ -39,7 +39,10 @@ func TestPlanOfTheFullNetwork(t *testing.T) {
 	if len(p.Nodes) != 465 || len(p.selectOfflineSites()) != 8 {
 		t.Fatalf("%d nodes, %d offline", len(p.Nodes), len(p.selectOfflineSites()))
 	}
-	storeRegions := map[string]bool{}
+	storeRegions, roundTrips := map[string]bool{}, map[string]map[string]config.Duration{}
+	for _, node := range p.Nodes {
+		roundTrips[node.Name] = p.buildFaults(&node).RoundTrips
+	}
 	for _, node := range p.Nodes {
 		faults := p.buildFaults(&node)
 		if node.Role == manifest.RoleStore {
@@ -49,9 +52,9 @@ func TestPlanOfTheFullNetwork(t *testing.T) {
 			t.Fatalf("%s has the stall probability %v", node.Name, faults.StallProbability)
 		}
 		if node.Role == manifest.RoleSite {
-			own, backup := faults.RoundTrips[node.Region+"-c1"], faults.RoundTrips[p.getBackupRegion(node.Region)+"-c0"]
-			if time.Duration(own) != 20*time.Millisecond || backup <= own || len(faults.RoundTrips) != 4 {
-				t.Fatalf("%s has the round trips %v", node.Name, faults.RoundTrips)
+			own, backup := roundTrips[node.Region+"-c1"][node.Name], roundTrips[p.getBackupRegion(node.Region)+"-c0"][node.Name]
+			if time.Duration(own) != 20*time.Millisecond || backup <= own || len(faults.RoundTrips) != 0 {
+				t.Fatalf("%s has the round trips %v and %v, and adds %v", node.Name, own, backup, faults.RoundTrips)
 			}
 			continue
 		}
