@@ -2,8 +2,14 @@
 
 package localcluster
 
-import "syscall"
+import (
+	"os/exec"
+	"syscall"
+)
 
 // newChildAttributes puts a child in its own process group, so that Ctrl-C reaches
 // only the parent. If the parent is killed, the next Start stops its children.
 func newChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// startWithTimerSlack starts command. Only Linux has a timer slack.
+func startWithTimerSlack(command *exec.Cmd) error { return command.Start() }

@@ -62,7 +62,7 @@ func (p *process) start() error {
 		return err
 	}
 	defer log.Close()
-	if err := command.Start(); err != nil {
+	if err := startWithTimerSlack(command); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.child, p.PID, p.exited = command.Process, command.Process.Pid, make(chan struct{})
