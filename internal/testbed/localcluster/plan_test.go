@@ -154,7 +154,9 @@ func TestPortsOfStoppedNodesStayReserved(t *testing.T) {
 	}
 	all := append(must(second.allocate(1000)), ports...)
 	slices.Sort(all)
-	if len(slices.Compact(all)) != 1100 || all[0] < firstPort || all[1099] >= 32768 {
+	firstEphemeral, lastEphemeral := readEphemeralRange()
+	isEphemeral := func(port int) bool { return firstEphemeral <= port && port <= lastEphemeral }
+	if len(slices.Compact(all)) != 1100 || all[0] < firstPort || slices.ContainsFunc(all, isEphemeral) {
 		t.Errorf("ports overlap or are outside the range: %v", all)
 	}
 	defer must(listenLoopback(ports[0])).Close()

@@ -4,18 +4,29 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"slices"
 	"strconv"
 )
 
-// Ports come from a range below the ephemeral ports of Linux and macOS, so that
-// no outbound connection takes the port of a stopped node. The range is divided
+// Ports come from outside the ephemeral range, so that no outbound connection
+// takes the port of a node that is not running. They are divided
 // into blocks. A cluster owns a block while it listens on the block's first
 // port, which keeps other clusters off the ports of its stopped nodes.
 const (
 	firstPort     = 16384
 	portBlockSize = 32
-	blockCount    = 16384 / portBlockSize
+	blockCount    = (65536 - firstPort) / portBlockSize
 )
+
+// readEphemeralRange returns Linux's setting, or a range that covers the defaults of other systems.
+func readEphemeralRange() (first, last int) {
+	content, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(content), &first, &last); err != nil {
+		return 32768, 65535
+	}
+	return first, last
+}
 
 // portReservation holds the listener of each owned block, by its first port.
 type portReservation map[int]net.Listener
@@ -52,7 +63,15 @@ func (r portReservation) reserveAll(ports []int) bool {
 // cluster seldom takes the ports of a stopped one.
 func (r portReservation) allocate(count int) ([]int, error) {
 	var ports []int
-	for _, block := range rand.Perm(blockCount) {
+	firstEphemeral, lastEphemeral := readEphemeralRange()
+	countEphemeral := func(block int) int {
+		start := firstPort + block*portBlockSize
+		return max(0, min(start+portBlockSize-1, lastEphemeral)-max(start, firstEphemeral)+1)
+	}
+	blocks := rand.Perm(blockCount)
+	// Ephemeral ports are the last resort, for a system that leaves too few others.
+	slices.SortStableFunc(blocks, func(a, b int) int { return countEphemeral(a) - countEphemeral(b) })
+	for _, block := range blocks {
 		for offset := 1; offset < portBlockSize; offset++ {
 			if port := firstPort + block*portBlockSize + offset; r.reserve(port) {
 				ports = append(ports, port)
