@@ -103,7 +103,8 @@ func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte,
 	}
 	buffer = binary.AppendUvarint(append(buffer, tagReplay), requesterIndex)
 	buffer = binary.AppendUvarint(buffer, subject.index)
-	l.buffer = append(buffer, queryHash[:]...)
+	buffer = append(buffer, queryHash[:]...)
+	l.buffer = buffer
 	return true
 }
 

@@ -182,14 +182,28 @@ func TestDailyRateCoversTheLastThirtyDays(t *testing.T) {
 	f := newFixture(t, 10_000)
 	f.submit(1, 2, 3, 4)
 	for _, step := range []struct {
-		elapsedDays  time.Duration
+		elapsedDays  int
 		packetNumber uint64
 		expected     float64
 	}{{1, 5, 50.0 / 2}, {29, 6, 20.0 / 30}} {
-		f.now = f.now.Add(step.elapsedDays * 24 * time.Hour)
+		f.now = f.now.UTC().AddDate(0, 0, step.elapsedDays)
 		f.submit(step.packetNumber)
 		if rate := f.GetDailyRate(); rate != step.expected {
 			t.Errorf("got %v points a day, expected %v", rate, step.expected)
+		}
+	}
+}
+
+// BenchmarkLoadMillionReleases is the part of a restart that grows with the journal.
+func BenchmarkLoadMillionReleases(b *testing.B) {
+	var frame []byte
+	for number := range uint64(1_000_000) {
+		event := audit.Event{Request: audit.Request{Requester: "hospital/clinician"}, Release: audit.Release{ID: newID(number), Profile: "LUAD|EGFR:L858R|IV|2"}, Cost: number % 2}
+		frame = audit.AppendFirstRelease(append(frame, 0), &event)
+	}
+	for b.Loop() {
+		if err := NewHistory().AddFrame(frame); err != nil {
+			b.Fatal(err)
 		}
 	}
 }

@@ -80,7 +80,8 @@ func (w *Writer) Append(payload []byte) error {
 	}
 	frame = binary.LittleEndian.AppendUint32(frame, uint32(len(payload)))
 	frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(payload, checksumTable))
-	w.frame = append(frame, payload...)
+	frame = append(frame, payload...)
+	w.frame = frame
 	if _, err := w.file.WriteAt(w.frame, w.offset); err != nil {
 		return err
 	}
