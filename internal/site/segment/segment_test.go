@@ -95,7 +95,7 @@ func FuzzRead(f *testing.F) {
 		check(t, os.WriteFile(formatPath(directory, 1), content, 0o600))
 		payloads, damagedPaths, err := readFrames(directory)
 		size := len(fileHeader) + frameHeaderSize*len(payloads) + len(strings.Join(payloads, ""))
-		if err == nil && len(content) > 0 && (len(damagedPaths) == 0) != (size == len(content)) {
+		if err == nil && len(content) > 0 && (len(damagedPaths) == 0) != (size == len(content) && strings.HasPrefix(string(content), fileHeader)) {
 			t.Errorf("frames of %d bytes were read from %d bytes, with damage %q", size, len(content), damagedPaths)
 		}
 	})
