@@ -1,0 +1,86 @@
+# Budget ledger
+
+## Problem
+
+A site must never send packets worth more than its limit, although its disk can come back empty or as any earlier snapshot, and a
+copy of it can run at the same time. The check is on the query path: in a cold burst at 200 queries/s, 35% of asks were first
+releases.
+
+## Two records
+
+The store holds `{owner, epoch, reserved}`, an upper bound of what all processes of the site have spent. The local journal lists the
+packets that were paid for. A start takes the register by compare-and-swap and counts all of `reserved` as spent. A clean shutdown
+swaps `reserved` down to what it spent, so the next start needs no "was it clean" flag, which a snapshot could carry too.
+
+Rejected: trusting the journal when it agrees with the store. The simulation keeps this as a defect, and it overspent in 208 of 500
+schedules.
+
+Details that are easy to lose:
+
+- The shutdown swaps even when the value is unchanged. That invalidates an earlier swap that timed out and could still land.
+- A start syncs the previous journal file. A killed process can leave a written, unsynced record, which its successor would replay
+  for free before a power loss removes it.
+- After a disk error the batch stays paid and nothing new is admitted. Paying again on each retry would let a full disk drain the budget.
+- A fenced process stays up and silent. If it exited, two supervised copies would fence each other, at one block a round.
+- The limit, mode and withdrawals are in a second, encrypted register. A local-first write with a later merge was considered and
+  dropped: an unconfirmed change on a fenced copy could override a confirmed one. The price is that a change needs the store.
+
+## Block size
+
+A block is 2% of the remainder, between 10 and 5,000 points, topped up when a quarter is spent. The request also covers the charges
+that are waiting and is capped at the limit, so the last point can be spent. Only this size was measured, on 12 sites at 80 ms, from idle:
+
+| rate | first releases | waited for a block |
+|---|---|---|
+| 200/s for 10 s | 8,035 | 0 |
+| 5,000/s for 4 s | 36,294 | 58, all at the 2,000-patient site |
+
+Doubling the block would double the cost of a crash to help one site for a few seconds, so it stayed.
+
+## fsync
+
+One fsync covers the charge and its audit record, because they are one record. The measurements below are from a stand-alone program
+with 400 writers on one ext4 disk, three alternating runs each, on a busy 32-core machine.
+
+Wrong guess: overwriting a preallocated file and calling fdatasync would avoid the file system's journal and be much cheaper.
+
+| | 1 writer | 400 writers | CPU each, 400 writers |
+|---|---|---|---|
+| append + fsync | 2,450 to 2,690/s | 14,500 to 16,400/s | 330 to 440 µs |
+| overwrite + fdatasync | 3,530 to 4,190/s | 14,400 to 16,400/s | 320 to 410 µs |
+
+It gains nothing where it matters, and was not built. The table shows the real problem: 400 sites at 70 first releases a second ask
+for 28,000 fsyncs a second, which saturates the disk and burns 6 to 7 cores. A pause after each commit, of k times its duration and
+at most 50 ms, makes batches larger only when the disk is slow:
+
+| k | p99 wait at 70/s per writer | cores | p99 wait at 700/s | cores |
+|---|---|---|---|---|
+| 0 | 92 to 109 ms | 6.1 to 7.5 | 202 to 212 ms | 5.4 to 7.7 |
+| 2 | 40 to 54 | 3.6 to 4.1 | 107 to 114 | 4.3 to 4.9 |
+| 4 | 56 to 65 | 3.1 to 3.4 | 80 to 122 | 3.8 to 4.2 |
+| 8 | 70 to 74 | 2.5 to 2.9 | 86 to 91 | 3.1 to 3.3 |
+| 16 | 64 to 72 | 1.8 to 2.2 | 81 to 93 | 2.8 to 3.1 |
+
+8 was chosen: near the least CPU, and a pause of about 3 ms on a disk of the site's own.
+
+## Simulation
+
+The ledger starts no goroutine. The simulation runs the real code on one goroutine, and its disk and store run further random steps
+inside each operation. It counts points from the packets sent. 5,000 schedules (90,226 starts, 217,098 distinct packets) take 2.4 s
+and found no violation in the ledger.
+
+| planted defect | detected, of 500 schedules | overspent |
+|---|---|---|
+| send before fsync | 261 | 0 |
+| forgotten block after a restore | 291 | 208 |
+| no fsync at start | 3 | 0 |
+| unconditional swap | 240 | 116 |
+
+A send before the fsync never overspends, because the forfeited block covers it. A checker that only adds up points cannot see it.
+It shows as a sent packet that is missing from the journal after a power loss.
+
+## The default limit
+
+A simulated year of 9 million queries with monthly refreshes met no refusal at 40 sites. Spending grows far more slowly than size:
+14,805 points at 2,000 patients (27% of the limit) and 149,014 at 200,000 (2.7%). At 1 point per patient, the smallest site alone
+refused 10% of all queries.
