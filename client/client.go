@@ -144,6 +144,9 @@ func (c *Client) StartAt(index int) *Client {
 	return &derived
 }
 
+// GetPreferredURL returns the base URL of the coordinator that is tried first.
+func (c *Client) GetPreferredURL() string { return c.coordinators[c.firstIndex].url }
+
 // CloseIdleConnections closes the connections that are kept for reuse.
 func (c *Client) CloseIdleConnections() { c.options.HTTPClient.CloseIdleConnections() }
 

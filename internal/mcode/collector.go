@@ -89,7 +89,7 @@ func (c *Collector) addEntries(encoded json.RawMessage, depth int) error {
 		Resource json.RawMessage
 	}
 	if encoded != nil && json.Unmarshal(encoded, &entries) != nil {
-		return errors.New("Bundle.entry must be an array of entries")
+		return errors.New("entry must be an array of objects")
 	}
 	for index, entry := range entries {
 		if entry.Resource == nil {

@@ -128,7 +128,7 @@ func truncateToDate(dateTime string) string {
 // isVoid reports whether the resource records something that was retracted or did not occur.
 func (r *resource) isVoid() bool {
 	switch r.Status {
-	case "entered-in-error", "cancelled", "draft", "not-done", "registered": //nolint:misspell // FHIR's spelling
+	case "entered-in-error", "cancelled", "draft", "not-done", "registered":
 		return true
 	}
 	return r.DoNotPerform || r.Intent == "proposal" || r.Intent == "plan" || r.Intent == "option" ||

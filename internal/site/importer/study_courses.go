@@ -119,13 +119,14 @@ func (s *study) parseCourse(parser *courseParser, row clinicalRow, commonBiomark
 		}
 	}
 	parsed, column, err := parser.parseRecord(&values)
-	if missing, ok := errors.AsType[*mapping.MissingError](err); ok {
+	switch missing, isMissing := errors.AsType[*mapping.MissingError](err); {
+	case isMissing:
 		return parsedRecord{dropReason: s.result.addMissingMapping(missing)}, nil
-	} else if errors.Is(err, errEmptyValue) && column == columnCancerType && len(samples) == 0 {
+	case errors.Is(err, errEmptyValue) && column == columnCancerType && len(samples) == 0:
 		return parsedRecord{dropReason: "the patient has no tumor sample, so the cancer type is unknown"}, nil
-	} else if errors.Is(err, errEmptyValue) {
+	case errors.Is(err, errEmptyValue):
 		return parsedRecord{dropReason: mapping.ColumnNames[column] + " is empty"}, nil
-	} else if err != nil {
+	case err != nil:
 		return parsed, fmt.Errorf("column %s: %w", mapping.ColumnNames[column], err)
 	}
 	biomarkers = append(biomarkers, parsed.course.Biomarkers...)

@@ -1,0 +1,112 @@
+package importer
+
+import (
+	"maps"
+	"os"
+	"strings"
+	"testing"
+)
+
+const (
+	patientFile  = "data_clinical_patient.txt"
+	sampleFile   = "data_clinical_sample.txt"
+	mutationFile = "data_mutations.txt"
+	studyMapping = "columns.outcome = 'BOR'\ndefaults.therapy = 'taxane'\n"
+)
+
+// newStudyFiles returns a small study with overrides applied. "|" stands for a tab.
+func newStudyFiles(overrides map[string]string) map[string]string {
+	files := map[string]string{
+		patientFile: "#Patient|Response\nPATIENT_ID|BOR\nsecret1|PR\nsecret2|PD\nsecret3|NE\nsecret4|SD\n",
+		sampleFile: "SAMPLE_ID|PATIENT_ID|CANCER_TYPE|ONCOTREE_CODE|SAMPLE_TYPE|MSI_TYPE\nn1|secret1|||Matched Normal\n" +
+			"t1|secret1|Lung Cancer|NSCLC|Primary\nt1b|secret1|Lung Cancer|LUAD|Metastasis\nt2|secret2||COAD|Primary|Instable\nt3|secret3||COAD\n",
+		mutationFile: "#version 2.4\nHugo_Symbol|Tumor_Sample_Barcode|HGVSp_Short|Variant_Classification|Mutation_Status\n" +
+			"EGFR|t1|p.L858R|Missense_Mutation\nEGFR|t1b|p.T790M\nDNMT3A|n1|p.R882H\nKRAS|t2|p.G12G|Silent\nTERT|t2||5'Flank\nAPC|t2||Splice_Site\n" +
+			"BRAF|t2|p.V600E||UNCALLED\nTP53|unlisted|p.R175H\n",
+		"data_cna.txt": "Hugo_Symbol|Entrez_Gene_Id|t1|t2\nMET|4233|2|1\nPTEN|5728|NA|-2\n",
+		"data_sv.txt":  "Sample_Id|Site1_Hugo_Symbol|Site2_Hugo_Symbol\nt1b|EML4|ALK\n",
+	}
+	maps.Copy(files, overrides)
+	for name, content := range files {
+		files[name] = strings.ReplaceAll(content, "|", "\t")
+	}
+	return files
+}
+
+func TestReadStudy(t *testing.T) {
+	const secondCourse = "\nsecret2 COAD /0 taxane false [APC MSI:high PTEN:loss TERT:promoter]"
+	result, err := readFiles(t, newStudyFiles(nil), "", studyMapping+"cbioportal.samples = 'all'")
+	requireCourses(t, result, err, "secret1 LUAD /0 taxane true [ALK:fusion EGFR:L858R EGFR:T790M EML4:fusion MET:amp]"+secondCourse)
+	result, err = readFiles(t, newStudyFiles(nil), "", studyMapping+"cbioportal.samples = 'first'")
+	requireCourses(t, result, err, "secret1 NSCLC /0 taxane true [EGFR:L858R MET:amp]"+secondCourse)
+	requireNoError(t, result.CheckImportable())
+	requireRemark(t, result.Dropped, patientFile+" row 5", "not evaluable")
+	requireRemark(t, result.Dropped, patientFile+" row 6", "no tumor sample")
+	for row, reason := range map[string]string{"5": "normal sample", "6": "synonymous", "8": "unspecified", "9": "as present", "10": "not in the clinical"} {
+		requireRemark(t, result.Notes, mutationFile+" row "+row, reason)
+	}
+}
+
+func TestReadStudyWithCourseFile(t *testing.T) {
+	files := newStudyFiles(map[string]string{"courses.txt": "PATIENT_ID|AGENT|LINE|RESPONSE\nsecret3|Oxaliplatin|1|CR\nsecret3|taxane|2|PD\nsecret2|Newdrug|1|PD\n"})
+	result, err := readFiles(t, files, "", "columns = {therapy = 'AGENT', outcome = 'RESPONSE'}\ndrugs.oxaliplatin = 'platinum'\n"+
+		"cbioportal = {course_file = 'courses.txt', samples = 'first'}")
+	requireCourses(t, result, err, "secret3 COAD /1 platinum true []\nsecret3 COAD /2 taxane false []")
+	requireRemark(t, result.Dropped, patientFile+" row 3", "no row in the course file")
+	requireError(t, result.CheckImportable(), `[drugs] "Newdrug"`)
+}
+
+func TestSeveralTumorSamplesNeedAChoice(t *testing.T) {
+	result, err := readFiles(t, newStudyFiles(nil), "", studyMapping)
+	requireNoError(t, err)
+	requireError(t, result.CheckImportable(), `[cbioportal] "samples"`)
+}
+
+func TestInvalidStudyNamesTheCause(t *testing.T) {
+	for expected, overrides := range map[string]map[string]string{
+		"row 3: the patient id repeats":   {patientFile: "PATIENT_ID|BOR\nsecret|PR\nsecret|PD\n"},
+		"row 2: 3 fields":                 {patientFile: "PATIENT_ID|BOR\nsecret|x|PR\n"},
+		"lacks the column patient_id":     {patientFile: "PATIENT_ID,BOR\nsecret,PR\n"},
+		"no clinical file has":            {patientFile: "PATIENT_ID|BR\nsecret|PR\n"},
+		"hold the same kind of data":      {"data_mutations_extended.txt": ""},
+		"data_mutations.txt: file has no": {mutationFile: ""},
+		"not discrete":                    {"data_cna.txt": "Hugo_Symbol|t1\nMET|0.37\n"},
+	} {
+		_, err := readFiles(t, newStudyFiles(overrides), "", studyMapping)
+		requireError(t, err, expected)
+	}
+}
+
+func TestSUMMITSample(t *testing.T) {
+	var text strings.Builder
+	NewReport(readSharedExport(t, "cbioportal/summit-biliary", "")).WriteText(&text)
+	for _, expected := range []string{`"outcome" = "Best Overall Response (BOR)"`, `"therapy" = ""`, `"samples" = ""`, "would be refused"} {
+		if !strings.Contains(text.String(), expected) {
+			t.Errorf("the report without a mapping lacks %q:\n%s", expected, &text)
+		}
+	}
+	report := NewReport(readSharedExport(t, "cbioportal/summit-biliary", "summit-mapping.toml"))
+	if !report.CanImport || report.PatientCount != 19 || report.ResponderCount != 4 || len(report.Dropped) != 6 || len(report.Notes) != 0 {
+		t.Errorf("got %+v, expected 19 evaluable patients of 25, with 4 responders", report)
+	}
+}
+
+func TestManualShowsTheTestedMapping(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/import.md")
+	requireNoError(t, err)
+	example, err := os.ReadFile("../../../docs/examples/summit-mapping.toml")
+	requireNoError(t, err)
+	if !strings.Contains(string(manual), string(example)) {
+		t.Error("docs/import.md differs from docs/examples/summit-mapping.toml")
+	}
+}
+
+func FuzzReadStudy(f *testing.F) {
+	seed := newStudyFiles(nil)
+	f.Add(seed[patientFile], seed[sampleFile], seed[mutationFile], seed["data_cna.txt"])
+	f.Fuzz(func(t *testing.T, patients, samples, mutations, copyNumbers string) {
+		files := map[string]string{patientFile: patients, sampleFile: samples, mutationFile: mutations, "data_cna.txt": copyNumbers}
+		result, err := readFiles(t, files, "", studyMapping+"cbioportal.samples = 'all'")
+		checkFuzzResult(t, result, err)
+	})
+}
