@@ -135,7 +135,7 @@ func newAnswerCard(webURL string, subject tumor, answer *client.Answer) card {
 	paragraphs = append(paragraphs, describeTumor(subject),
 		fmt.Sprintf("Sites: %d included, %d abstained, %d refused, %d missing. These are observed response rates, not proof of benefit.",
 			len(answer.Included), len(answer.Abstained), len(answer.Refused), len(answer.Missing)))
-	return newCard(summary, paragraphs...).withLink("Open the saved answer", webURL, url.Values{"query_id": {answer.QueryID}})
+	return newCard(summary, paragraphs...).withLink("Open the saved answer", webURL, url.Values{"query": {answer.QueryID}})
 }
 
 func formatRanking(ranking []client.RankedTherapy) string {

@@ -62,6 +62,11 @@ func (c *Collector) addDocument(document []byte, fullURL string, depth int) erro
 	if parsed.ResourceType == "Observation" && !isUsedObservation(parsed) {
 		return nil
 	}
+	for _, date := range []string{parsed.getDate(), truncateToDate(parsed.EffectivePeriod.End)} {
+		if !isValidDate(date) {
+			return fmt.Errorf("%s: date %.32q is not a FHIR date, expected YYYY-MM-DD", envelope.ResourceType, date)
+		}
+	}
 	if id, isContained := strings.CutPrefix(parsed.MedicationReference.Reference, "#"); isContained {
 		parsed.MedicationCodeableConcept = findContainedCode(envelope.Contained, id)
 	}

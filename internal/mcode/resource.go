@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"tolvera.example/oncopool/internal/mapping"
 )
@@ -123,6 +124,12 @@ func (r *resource) getDate() string {
 func truncateToDate(dateTime string) string {
 	date, _, _ := strings.Cut(dateTime, "T")
 	return date
+}
+
+// isValidDate reports whether date is empty, YYYY, YYYY-MM or YYYY-MM-DD.
+func isValidDate(date string) bool {
+	_, err := time.Parse(time.DateOnly[:min(len(date), len(time.DateOnly))], date)
+	return err == nil && slices.Contains([]int{0, 4, 7, 10}, len(date))
 }
 
 // isVoid reports whether the resource records something that was retracted or did not occur.

@@ -1,16 +1,20 @@
 package profile
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // MaxTherapyCount is the most therapies that a network can define.
 const MaxTherapyCount = 64
+
+const maxTherapiesFileSize = 256 << 10
 
 // Therapy is one of a network's therapies.
 type Therapy struct {
@@ -42,9 +46,16 @@ func DefaultTherapies() []Therapy {
 // any "requires=GENE:variant,GENE:variant", separated by spaces. "#" starts a comment.
 func ParseTherapies(reader io.Reader) ([]Therapy, error) {
 	var therapies []Therapy
-	scanner := bufio.NewScanner(reader)
-	for lineNumber := 1; scanner.Scan(); lineNumber++ {
-		line, _, _ := strings.Cut(strings.TrimPrefix(scanner.Text(), "\ufeff"), "#")
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), maxTherapiesFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxTherapiesFileSize {
+		return nil, fmt.Errorf("file size exceeds the limit of %d KiB", maxTherapiesFileSize>>10)
+	}
+	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n") {
+		lineNumber := index + 1
+		line, _, _ = strings.Cut(line, "#")
 		words := strings.Fields(line)
 		if len(words) == 0 {
 			continue
@@ -59,9 +70,6 @@ func ParseTherapies(reader io.Reader) ([]Therapy, error) {
 			return nil, fmt.Errorf("line %d: more than %d therapies", lineNumber, MaxTherapyCount)
 		}
 		therapies = append(therapies, therapy)
-	}
-	if err := scanner.Err(); err != nil {
-		return nil, err
 	}
 	if len(therapies) == 0 {
 		return nil, errors.New("no therapy is listed")
@@ -87,6 +95,9 @@ func parseTherapy(words []string) (Therapy, error) {
 				therapy.Prerequisites = append(therapy.Prerequisites, biomarker)
 			case biomarker.Variant != "":
 				return Therapy{}, fmt.Errorf("target %s must be a gene without a variant", quoteTerm(item))
+			case !BuiltinVocabulary().IsListedGene(item) && item != strings.ToUpper(item):
+				return Therapy{}, fmt.Errorf("target %s is not a known gene; write one therapy per line, without spaces in its name, "+
+					"and an unlisted gene in upper case", quoteTerm(item))
 			default:
 				therapy.TargetGenes = append(therapy.TargetGenes, biomarker.Gene)
 			}

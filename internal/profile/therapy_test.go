@@ -84,3 +84,15 @@ func FuzzParseTherapies(f *testing.F) {
 		}
 	})
 }
+
+func TestParseTherapiesDoesNotReadATherapyAsAGene(t *testing.T) {
+	therapies, err := ParseTherapies(strings.NewReader("platinum\rtaxane\r"))
+	if err != nil || len(therapies) != 2 || therapies[0].TargetGenes != nil {
+		t.Errorf("got %v, %v for CR line ends, expected two therapies", therapies, err)
+	}
+	for _, text := range []string{"platinum taxane", "Hormone Therapy"} {
+		if _, err := ParseTherapies(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "one therapy per line") {
+			t.Errorf("%q: got %v, expected an error", text, err)
+		}
+	}
+}

@@ -11,15 +11,14 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/text/runes"
-	"golang.org/x/text/transform"
-
 	"tolvera.example/oncopool/internal/mapping"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
-// maxHeaderRow is the last row that can be the header.
-const maxHeaderRow = 50
+const (
+	maxHeaderRow = 50 // the last row that can be the header
+	minRowSize   = 24 // in bytes; it bounds the estimate of the row count
+)
 
 var expectedHeader = strings.Join(mapping.ColumnNames[:columnSetting], ",")
 
@@ -52,26 +51,25 @@ func readCaseFile(path string, files *inputFiles, terms *mapping.Mapping, result
 	if err := files.addSizes(path); err != nil {
 		return err
 	}
-	return files.readFile(path, func(input io.Reader) error { return readCSV(input, terms, result) })
+	return files.readFile(path, func(input io.Reader) error { return readCSV(input, files.totalByteCount, terms, result) })
 }
 
-func readCSV(input io.Reader, terms *mapping.Mapping, result *Result) error {
+func readCSV(input io.Reader, fileSize int64, terms *mapping.Mapping, result *Result) error {
 	limited := &io.LimitedReader{R: input, N: MaxRowSize}
 	buffered := bufio.NewReaderSize(limited, readBufferSize)
 	head, err := buffered.Peek(readBufferSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	var body io.Reader = buffered
-	if !bytes.Contains(head, []byte("\n")) { // Excel's "CSV (Macintosh)" ends lines with CR.
-		head, body = bytes.ReplaceAll(head, []byte("\r"), []byte("\n")), transform.NewReader(buffered, carriageReturnMapper)
-	}
 	table, err := findLayout(head, terms)
 	if err != nil {
 		return err
 	}
+	// Growing the slice row by row would copy and scan it several times.
+	meanRowSize := max(len(head)/(1+bytes.Count(head, []byte("\n"))), minRowSize)
+	result.Courses = make([]cohort.Course, 0, min(fileSize/int64(meanRowSize)*9/8, cohort.MaxCourseCount))
 	_, _ = buffered.Discard(table.bodyOffset) // the bytes are buffered
-	reader, parser := newCSVReader(body, table.separator), newCourseParser(terms)
+	reader, parser := newCSVReader(buffered, table.separator), newCourseParser(terms)
 	for {
 		limited.N = MaxRowSize + readBufferSize
 		fields, err := reader.Read()
@@ -95,13 +93,6 @@ func readCSV(input io.Reader, terms *mapping.Mapping, result *Result) error {
 	}
 	return result.CheckImportable()
 }
-
-var carriageReturnMapper = runes.Map(func(r rune) rune {
-	if r == '\r' {
-		return '\n'
-	}
-	return r
-})
 
 func newCSVReader(input io.Reader, separator rune) *csv.Reader {
 	reader := csv.NewReader(input)

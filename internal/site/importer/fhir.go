@@ -36,7 +36,10 @@ func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Re
 			addFile = addNDJSONFile
 		}
 		if err := files.readFile(path, func(input io.Reader) error { return addFile(collector, input) }); err != nil {
-			return fmt.Errorf("%s: %w", filepath.Base(path), err)
+			if path != root {
+				err = fmt.Errorf("%s: %w", filepath.Base(path), err)
+			}
+			return err
 		}
 	}
 	charts, orphanKeys := collector.ListCharts()

@@ -1,6 +1,9 @@
 package importer
 
 import (
+	"bufio"
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -46,7 +49,24 @@ func (f *inputFiles) readFile(path string, read func(io.Reader) error) error {
 		return err
 	}
 	defer file.Close()
-	return read(transform.NewReader(&progressReader{f, file}, unicode.BOMOverride(transform.Nop)))
+	text := bufio.NewReaderSize(transform.NewReader(&progressReader{f, file}, unicode.BOMOverride(transform.Nop)), readBufferSize)
+	head, err := text.Peek(readBufferSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if bytes.ContainsRune(head, '\r') && !bytes.ContainsRune(head, '\n') {
+		return read(carriageReturnReader{text})
+	}
+	return read(text)
+}
+
+// carriageReturnReader reads a file whose lines end with CR, as Excel's "Macintosh" formats write them.
+type carriageReturnReader struct{ input io.Reader }
+
+func (r carriageReturnReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.input.Read(buffer)
+	copy(buffer, bytes.ReplaceAll(buffer[:byteCount], []byte("\r"), []byte("\n")))
+	return byteCount, err
 }
 
 type progressReader struct {

@@ -59,7 +59,7 @@ func readStudyTable(path string, files *inputFiles, newRowHandler rowHandlerFact
 		var handleRow func(studyRow) error
 		scanner := bufio.NewScanner(input)
 		scanner.Buffer(make([]byte, readBufferSize), MaxRowSize)
-		row := studyRow{table: table}
+		row, dataRowCount := studyRow{table: table}, 0
 		for row.number = 1; scanner.Scan(); row.number++ {
 			row.fields = strings.Split(scanner.Text(), "\t")
 			for position, field := range row.fields {
@@ -73,6 +73,7 @@ func readStudyTable(path string, files *inputFiles, newRowHandler rowHandlerFact
 			case slices.ContainsFunc(row.fields[min(len(table.header), len(row.fields)):], hasText):
 				err = fmt.Errorf("%d fields, but the header has %d", len(row.fields), len(table.header))
 			default:
+				dataRowCount++
 				err = handleRow(row)
 			}
 			if err != nil {
@@ -82,8 +83,8 @@ func readStudyTable(path string, files *inputFiles, newRowHandler rowHandlerFact
 		switch err := scanner.Err(); {
 		case errors.Is(err, bufio.ErrTooLong):
 			return fmt.Errorf("%s: row size exceeds the limit of %d MiB", row.getLocation(), MaxRowSize>>20)
-		case err == nil && handleRow == nil:
-			return fmt.Errorf("%s: file has no header", table.fileName)
+		case err == nil && dataRowCount == 0:
+			return fmt.Errorf("%s: file has no data row; export it again, or remove it if that is expected", table.fileName)
 		default:
 			return err
 		}

@@ -47,6 +47,20 @@ func TestReadStudy(t *testing.T) {
 	}
 }
 
+func TestStudyLineEndsDoNotChangeTheCourses(t *testing.T) {
+	const mappingText = studyMapping + "cbioportal.samples = 'all'"
+	expected, err := readFiles(t, newStudyFiles(nil), "", mappingText)
+	requireNoError(t, err)
+	for _, lineEnd := range []string{"\r", "\r\n"} {
+		files := newStudyFiles(nil)
+		for name, content := range files {
+			files[name] = strings.ReplaceAll(content, "\n", lineEnd)
+		}
+		result, err := readFiles(t, files, "", mappingText)
+		requireCourses(t, result, err, formatCourses(expected))
+	}
+}
+
 func TestReadStudyWithCourseFile(t *testing.T) {
 	files := newStudyFiles(map[string]string{"courses.txt": "PATIENT_ID|AGENT|LINE|RESPONSE\nsecret3|Oxaliplatin|1|CR\nsecret3|taxane|2|PD\nsecret2|Newdrug|1|PD\n"})
 	result, err := readFiles(t, files, "", "columns = {therapy = 'AGENT', outcome = 'RESPONSE'}\ndrugs.oxaliplatin = 'platinum'\n"+
@@ -69,7 +83,7 @@ func TestInvalidStudyNamesTheCause(t *testing.T) {
 		"lacks the column patient_id":     {patientFile: "PATIENT_ID,BOR\nsecret,PR\n"},
 		"no clinical file has":            {patientFile: "PATIENT_ID|BR\nsecret|PR\n"},
 		"hold the same kind of data":      {"data_mutations_extended.txt": ""},
-		"data_mutations.txt: file has no": {mutationFile: ""},
+		"data_mutations.txt: file has no": {mutationFile: "Hugo_Symbol|Tumor_Sample_Barcode|HGVSp\n"},
 		"not discrete":                    {"data_cna.txt": "Hugo_Symbol|t1\nMET|0.37\n"},
 	} {
 		_, err := readFiles(t, newStudyFiles(overrides), "", studyMapping)
