@@ -66,11 +66,18 @@ func countCourses(packet *evidence.Packet, therapy int) int32 {
 	return packet.Responders[therapy] + packet.NonResponders[therapy]
 }
 
-// runPacketInference scores an observer of packets who knows every outcome at the
-// site except the target's, and subtracts them.
+// runPacketInference scores two observers of packets. One knows only the target's attributes
+// and therapy. The other knows every outcome at the site except the target's, and subtracts them.
 func runPacketInference(networks []*policyNetwork, targets []target, report *Report) {
+	var unanimous average
+	for index := range targets {
+		therapy := targets[index].findTherapy(networks[0])
+		unanimous.addEvent(slices.ContainsFunc(targets[index].exposures, func(e exposure) bool {
+			return min(e.packet.Responders[therapy], e.packet.NonResponders[therapy]) == 0
+		}))
+	}
+	report.addTable("Outcomes read from one exact packet, because all courses of the therapy had the same one", "targets").addRow(unanimous.formatPercent(1))
 	table := report.addTable("Outcomes guessed from packets by an observer who knows all other outcomes", "policy", "from one packet", "from all the target's packets")
-	exposures := mapInParallel(len(targets), func(index int) []exposure { return listExposures(networks[0], &targets[index]) })
 	for _, n := range networks {
 		var fromOne, fromAll average
 		for index := range targets {
@@ -81,7 +88,7 @@ func runPacketInference(networks []*policyNetwork, targets []target, report *Rep
 			}
 			var residuals []int32
 			var sum int32
-			for _, e := range exposures[index] {
+			for _, e := range t.exposures {
 				if packet, isReleased := n.versions[t.site].Release(e.profile); isReleased {
 					others := e.packet.Responders[therapy] - e.packet.NonResponders[therapy] - sign
 					residuals = append(residuals, packet.Responders[therapy]-packet.NonResponders[therapy]-others)
@@ -117,7 +124,7 @@ type attackResult struct {
 // attackAnswers compares, for each exposure, the answers with and without the target's
 // site. Every other site is heard in both, which is the attacker's best case: repeating
 // a profile until the other sites' states agree does not count against the limit.
-func attackAnswers(n *policyNetwork, t *target, exposures []exposure, isUnrounded bool) attackResult {
+func attackAnswers(n *policyNetwork, t *target, isUnrounded bool) attackResult {
 	therapy := t.findTherapy(n)
 	getFigures := func(inputs *answer.Inputs) (answer.RankedTherapy, bool) {
 		ranking := answer.Decide(inputs).Ranking
@@ -131,7 +138,7 @@ func attackAnswers(n *policyNetwork, t *target, exposures []exposure, isUnrounde
 		return ranking[rank], true
 	}
 	var result attackResult
-	for _, e := range exposures {
+	for _, e := range t.exposures {
 		inputs := n.askSites(e.profile)
 		with, isRankedWith := getFigures(inputs)
 		site := &inputs.Sites[t.site]
@@ -152,11 +159,13 @@ func attackAnswers(n *policyNetwork, t *target, exposures []exposure, isUnrounde
 	return result
 }
 
+// roundingError is the largest sum of shifts that counts as zero.
+const roundingError = 1e-9
+
 // isolationScore counts the targets for which a sum of shifts gives a verdict, and the right verdicts.
 type isolationScore struct{ isolated, right average }
 
 func (s *isolationScore) addVerdict(shift float64, hasResponded bool) {
-	const roundingError = 1e-9
 	hasVerdict := max(shift, -shift) > roundingError
 	if s.isolated.addEvent(hasVerdict); hasVerdict {
 		s.right.addEvent((shift > 0) == hasResponded)
@@ -172,7 +181,6 @@ func (s *isolationScore) formatCell() string {
 func runAnswerInference(networks []*policyNetwork, targets []target, report *Report) {
 	table := report.addTable("Outcomes inferred from pooled answers across an outage of the patient's site", "figures shown",
 		"isolated by the answers alone", "isolated with the site's case list", "best guess is right")
-	exposures := mapInParallel(len(targets), func(index int) []exposure { return listExposures(networks[0], &targets[index]) })
 	var prior average
 	for _, t := range targets {
 		prior.addEvent(!t.course.Responded)
@@ -182,12 +190,12 @@ func runAnswerInference(networks []*policyNetwork, targets []target, report *Rep
 		var proven, known isolationScore
 		var guessed average
 		for index, result := range mapInParallel(len(targets), func(index int) attackResult {
-			return attackAnswers(n, &targets[index], exposures[index], isUnrounded)
+			return attackAnswers(n, &targets[index], isUnrounded)
 		}) {
 			hasResponded := targets[index].course.Responded
 			proven.addVerdict(result.proven, hasResponded)
 			known.addVerdict(result.known, hasResponded)
-			guessed.addEvent((result.all > 1e-9) == hasResponded)
+			guessed.addEvent((result.all > roundingError) == hasResponded)
 		}
 		table.addRow(name, proven.formatCell(), known.formatCell(), guessed.formatPercent(1))
 		return proven.isolated.computePercent()

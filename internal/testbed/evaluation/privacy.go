@@ -33,11 +33,12 @@ func (n *policyNetwork) askSites(p profile.Profile) *answer.Inputs {
 
 // target is a course whose outcome an attacker tries to infer.
 type target struct {
-	site   int
-	course cohort.Course
+	site      int
+	course    cohort.Course
+	exposures []exposure
 }
 
-// buildPolicyNetworks imports every site under each policy, and draws about targetCount courses uniformly.
+// buildPolicyNetworks imports every site under each policy, and draws targetCount courses uniformly.
 func buildPolicyNetworks(network *synth.Network, seed uint64, targetCount int) ([]*policyNetwork, []target, error) {
 	definition := profile.DefaultDefinition()
 	var networks []*policyNetwork
@@ -71,6 +72,11 @@ func buildPolicyNetworks(network *synth.Network, seed uint64, targetCount int) (
 			})
 			if err != nil {
 				return err
+			}
+		}
+		for index := range targets {
+			if targets[index].site == site {
+				targets[index].exposures = listExposures(networks[0], &targets[index])
 			}
 		}
 		return nil
