@@ -144,8 +144,8 @@ func (c *Collector) addCondition(chart *Chart, origin Origin, item *resource) {
 			diagnosis.Codes = append([]string{code + "+" + morphology}, diagnosis.Codes...)
 		}
 	}
-	// Servers often omit meta.profile, so a diagnosis that translates is also a primary cancer.
-	if !item.hasProfile("mcode-primary-cancer-condition") && !c.isCancer(diagnosis) {
+	// Servers often omit meta.profile, so the diagnosis itself also identifies a primary cancer.
+	if !item.hasProfile("mcode-primary-cancer-condition") && !slices.ContainsFunc(item.Code.Coding, isMalignancyCode) && !c.isCancer(diagnosis) {
 		return
 	}
 	cancer := &Cancer{Origin: origin, Diagnosis: diagnosis, IsActive: !item.ClinicalStatus.hasCode("inactive", "remission", "resolved")}
@@ -153,6 +153,11 @@ func (c *Collector) addCondition(chart *Chart, origin Origin, item *resource) {
 		cancer.stage = cmp.Or(parseStageGroup(stage.Summary), cancer.stage)
 	}
 	chart.Cancers = append(chart.Cancers, cancer)
+}
+
+// isMalignancyCode reports whether code is in the ICD-10 block of malignant neoplasms.
+func isMalignancyCode(code coding) bool {
+	return strings.Contains(code.System, "icd-10") && strings.HasPrefix(code.Code, "C")
 }
 
 func (c *Collector) isCancer(diagnosis mapping.Term) bool {
@@ -166,8 +171,10 @@ func (c *Collector) isCancer(diagnosis mapping.Term) bool {
 
 func (c *Collector) addDose(chart *Chart, origin Origin, item *resource) {
 	drug := c.getDrug(item)
-	if _, isMapped := mapping.Lookup(c.mapping.Drugs, drug); !isMapped && len(origin.CancerKeys) == 0 && !item.hasProfile("mcode-cancer-related-medication") {
-		return
+	if len(origin.CancerKeys) == 0 && !item.hasProfile("mcode-cancer-related-medication") {
+		if therapy, err := c.mapping.ResolveDrug(drug); err != nil || therapy == mapping.Ignore {
+			return
+		}
 	}
 	intent, _ := item.getExtension("mcode-procedure-intent")
 	chart.Doses = append(chart.Doses, Dose{

@@ -77,6 +77,19 @@ func TestReferencesSelectAmongCancersAndSupportiveDrugsAreIgnored(t *testing.T) 
 	requireCourses(t, result, err, fhir.PatientID+" LUAD /0 platinum true []")
 }
 
+func TestResourcesWithoutProfilesAreRecognized(t *testing.T) {
+	newCondition := func(code string) fhir.Object {
+		return fhir.NewCancer(code, "").With("meta", nil).With("code", fhir.Object{"coding": []fhir.Object{{"system": "http://hl7.org/fhir/sid/icd-10-cm", "code": code}}})
+	}
+	files := map[string]string{"a.json": string(fhir.NewBundle(newCondition("C34.9"), newCondition("C79.31"), newCondition("I10"), response,
+		fhir.NewAdministration("2020-01-10", "Taxane").With("meta", nil), fhir.NewAdministration("2020-03-01", "aspirin").With("meta", nil)).Encode())}
+	result, err := readFiles(t, files, "", "")
+	requireNoError(t, err)
+	requireError(t, result.CheckImportable(), `lacks 1 key, such as [diagnoses] "C34.9"`)
+	result, err = readFiles(t, files, "", `diagnoses."C34.9" = "LUNG"`)
+	requireCourses(t, result, err, fhir.PatientID+" LUNG /0 taxane true []")
+}
+
 func TestTruncatedNDJSONNamesTheLine(t *testing.T) {
 	_, err := readFiles(t, map[string]string{"a.ndjson": string(lungCancer.Encode()) + "\n{\"id\": \"secret"}, "", "")
 	requireError(t, err, "a.ndjson: line 2: invalid JSON")
