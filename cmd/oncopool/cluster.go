@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"time"
@@ -32,6 +33,7 @@ func newClusterUpCommand() *cobra.Command {
 	options := addClusterFlags(command, &start.Directory)
 	flags.StringVar(&options.CasesDir, "cases", "", "`directory` that holds REGION/SITE.csv")
 	flags.StringVar(&start.Host, "host", "", "run only this host's share of a cluster from 'cluster plan'")
+	flags.StringVar(&start.Executable, "node-binary", "", "absolute `path` of the program that runs the nodes (default: this one)")
 	flags.DurationVar(&start.ReadyTimeout, "ready-timeout", 0, "how long to wait while no further node becomes ready (default 30s, or 5m with --host)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := applyStoredOptions(flags, start.Directory, options); err != nil {
@@ -127,10 +129,11 @@ func applyStoredOptions(flags *pflag.FlagSet, directory string, options *localcl
 
 // startCluster returns no cluster and no error if a signal interrupts the start.
 func startCluster(command *cobra.Command, options localcluster.Options, start localcluster.StartOptions) (*localcluster.Cluster, error) {
-	var err error
-	if start.Executable, err = os.Executable(); err != nil {
+	executable, err := os.Executable()
+	if err != nil {
 		return nil, err
 	}
+	start.Executable = cmp.Or(start.Executable, executable)
 	start.Progress = command.ErrOrStderr()
 	cluster, err := localcluster.Start(command.Context(), options, start)
 	if command.Context().Err() != nil {

@@ -37,6 +37,14 @@ type StoreDialer func(ctx context.Context) kv.Client
 
 // Run serves until ctx is done and the queries in flight have finished.
 func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime, dialStore StoreDialer) error {
+	return RunWithBackend(ctx, settings, runtime, dialStore, func(backend api.Backend, _ kv.Client, _ *roster.Mirror) api.Backend { return backend })
+}
+
+// BackendWrapper returns the backend that the API uses in place of the coordinator's own.
+type BackendWrapper func(api.Backend, kv.Client, *roster.Mirror) api.Backend
+
+// RunWithBackend is Run with another way to gather, for benchmarks/alternatives.
+func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime node.Runtime, dialStore StoreDialer, wrapBackend BackendWrapper) error {
 	peerListener, err := net.Listen("tcp", settings.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
@@ -67,7 +75,7 @@ func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime
 		Peers: listPeers(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	handler, err := api.NewHandler(connectionContext, api.Options{
-		Name: runtime.Credentials.Identity().Name, Backend: queryEntry, Definition: runtime.Definition, Store: store,
+		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(queryEntry, store, mirror), Definition: runtime.Definition, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger,
 	})
 	if err != nil {

@@ -64,11 +64,11 @@ func (r *responder) handleAsk(conn *transport.Conn, payload []byte) error {
 		r.metrics.unansweredAsks.Inc()
 		return nil
 	}
-	r.answerAsk(conn, &ask)
+	r.answerAsk(streamWriter{conn}, &ask)
 	return nil
 }
 
-func (r *responder) answerAsk(conn *transport.Conn, ask *wire.Ask) {
+func (r *responder) answerAsk(writer ReplyWriter, ask *wire.Ask) {
 	cache := r.current.Load()
 	var reply *cachedReply
 	if cache != nil {
@@ -78,13 +78,13 @@ func (r *responder) answerAsk(conn *transport.Conn, ask *wire.Ask) {
 	case reply == nil:
 		r.metrics.unansweredAsks.Inc()
 	case reply.state == evidence.Abstained:
-		r.sendReply(conn, ask.ID, reply.encoded, r.metrics.abstentions)
+		r.sendReply(writer, ask.ID, reply.encoded, r.metrics.abstentions)
 	case reply.state == evidence.Refused:
-		r.sendReply(conn, ask.ID, reply.encoded, r.metrics.refusals)
+		r.sendReply(writer, ask.ID, reply.encoded, r.metrics.refusals)
 	case !reply.isReleased.Load():
-		r.chargeAndSend(conn, *ask, cache, reply)
+		r.chargeAndSend(writer, *ask, cache, reply)
 	case r.auditLog.RecordReplay(time.Now(), (*[16]byte)(&ask.QueryHash), ask.Requester, &reply.subject):
-		r.sendReply(conn, ask.ID, reply.encoded, r.metrics.replays)
+		r.sendReply(writer, ask.ID, reply.encoded, r.metrics.replays)
 	default:
 		r.metrics.unansweredAsks.Inc()
 	}
@@ -135,11 +135,11 @@ func (r *responder) buildReply(cache *replyCache, profileKey string) *cachedRepl
 }
 
 // chargeAndSend sends a packet for the first time, once the ledger allows it.
-func (r *responder) chargeAndSend(conn *transport.Conn, ask wire.Ask, cache *replyCache, reply *cachedReply) {
+func (r *responder) chargeAndSend(writer ReplyWriter, ask wire.Ask, cache *replyCache, reply *cachedReply) {
 	ask.Requester, ask.ProfileKey = bytes.Clone(ask.Requester), bytes.Clone(ask.ProfileKey)
 	refuse := func(reason evidence.Reason) {
 		refusal := evidence.Reply{State: evidence.Refused, Reason: reason, CatalogBound: reply.catalogBound}
-		r.sendReply(conn, ask.ID, evidence.AppendReply(nil, &refusal), r.metrics.refusals)
+		r.sendReply(writer, ask.ID, evidence.AppendReply(nil, &refusal), r.metrics.refusals)
 	}
 	r.ledger.Submit(&ledger.Charge{
 		Request:   audit.Request{Time: time.Now(), QueryHash: ask.QueryHash, Requester: string(ask.Requester)},
@@ -151,9 +151,9 @@ func (r *responder) chargeAndSend(conn *transport.Conn, ask wire.Ask, cache *rep
 				reply.isReleased.Store(true)
 				// A withdrawal or a pause during the fsync also stops this packet.
 				if outcome == ledger.Released && r.current.Load() == cache {
-					r.sendReply(conn, ask.ID, reply.encoded, r.metrics.firstReleases)
+					r.sendReply(writer, ask.ID, reply.encoded, r.metrics.firstReleases)
 				} else {
-					r.answerAsk(conn, &ask)
+					r.answerAsk(writer, &ask)
 				}
 			case ledger.OverBudget:
 				refuse(evidence.ReasonBudgetExhausted)
@@ -166,19 +166,27 @@ func (r *responder) chargeAndSend(conn *transport.Conn, ask wire.Ask, cache *rep
 	})
 }
 
-func (r *responder) sendReply(conn *transport.Conn, askID uint64, encoded []byte, counter prometheus.Counter) {
+func (r *responder) sendReply(writer ReplyWriter, askID uint64, encoded []byte, counter prometheus.Counter) {
 	counter.Inc()
 	if r.replyDelay != nil {
 		if delay := r.replyDelay(); delay > 0 {
-			time.AfterFunc(delay, func() { writeReply(conn, askID, encoded) })
+			time.AfterFunc(delay, func() { writer.WriteReply(askID, encoded) })
 			return
 		}
 	}
-	writeReply(conn, askID, encoded)
+	writer.WriteReply(askID, encoded)
 }
 
-// writeReply drops the reply if the stream is closed or full; the coordinator asks again.
-func writeReply(conn *transport.Conn, askID uint64, encoded []byte) {
+// ReplyWriter takes the reply to an ask. WriteReply must not block or modify encoded.
+type ReplyWriter interface {
+	WriteReply(askID uint64, encoded []byte)
+}
+
+// streamWriter has the size of a pointer, so its conversion to ReplyWriter does not allocate.
+type streamWriter struct{ conn *transport.Conn }
+
+// WriteReply drops the reply if the stream is closed or full; the coordinator asks again.
+func (w streamWriter) WriteReply(askID uint64, encoded []byte) {
 	var prefix [binary.MaxVarintLen64]byte
-	_ = conn.Send(wire.KindReply, wire.AppendReplyPrefix(prefix[:0], askID), encoded)
+	_ = w.conn.Send(wire.KindReply, wire.AppendReplyPrefix(prefix[:0], askID), encoded)
 }

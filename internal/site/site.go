@@ -18,6 +18,7 @@ import (
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/segment"
+	"tolvera.example/oncopool/internal/wire"
 )
 
 const (
@@ -53,6 +54,14 @@ type site struct {
 // Run serves the site until ctx is done. Every start is a recovery: the site
 // answers only after it has compared its disk with the store.
 func Run(ctx context.Context, cfg *config.Site, runtime node.Runtime) error {
+	return RunWithTransport(ctx, cfg, runtime, func(AskFunc) error { return nil })
+}
+
+// AskFunc answers ask at once, later or never. It does not block, and does not retain ask.
+type AskFunc func(writer ReplyWriter, ask *wire.Ask)
+
+// RunWithTransport is Run with a further source of asks, for benchmarks/alternatives.
+func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtime, startTransport func(AskFunc) error) error {
 	journal, err := segment.Create(filepath.Join(cfg.DataDir, ledgerDirectoryName))
 	if err != nil {
 		return err
@@ -63,6 +72,9 @@ func Run(ctx context.Context, cfg *config.Site, runtime node.Runtime) error {
 	}
 	auditLog := audit.NewLog(auditWriter)
 	s, err := newSite(cfg, runtime, journal, auditLog)
+	if err == nil {
+		err = startTransport(s.answerAsk)
+	}
 	if err == nil {
 		err = s.serve(ctx, runtime.Network)
 	}
