@@ -1,0 +1,210 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/gather"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/varint"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+const (
+	answerKeyPrefix = "answer/"
+	maxPlanAge      = time.Second
+	checkInterval   = 50 * time.Millisecond
+)
+
+// entry replaces Submit of the product's backend, and makes the same store calls.
+type entry struct {
+	api.Backend
+	store    kv.Client
+	mirror   *roster.Mirror
+	topology *topology
+	relay    *relay
+	plan     atomic.Pointer[plan]
+	// replyLatency is the last estimate that a relay returned.
+	replyLatency atomic.Int64
+}
+
+// plan lists the online sites of a roster by region.
+type plan struct {
+	roster   *roster.Roster
+	builtAt  time.Time
+	isOnline []bool
+	names    map[string][]string
+	// roundTrip is the longest to a relay.
+	roundTrip time.Duration
+}
+
+// query is one gather.
+type query struct {
+	plan       *plan
+	encodedAsk []byte
+	// completed receives a value when no site is pending.
+	completed chan struct{}
+
+	mutex    sync.Mutex
+	inputs   *answer.Inputs
+	gather   *gather.Gather
+	isClosed bool
+}
+
+func (e *entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, submitted.Timeout)
+	defer cancel()
+	record, err := e.answerQuery(ctx, &submitted)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", api.ErrUnavailable, err)
+	}
+	return record, nil
+}
+
+func (e *entry) answerQuery(ctx context.Context, submitted *api.Query) (*answer.Record, error) {
+	startedAt := time.Now()
+	write := e.store.Begin(ctx, answerKeyPrefix+submitted.ID)
+	// The calls carry no deadline: gRPC would send it in a header that HPACK cannot reuse, and start a timer for it.
+	callContext, cancelCalls := context.WithCancel(context.Background())
+	defer cancelCalls()
+	q := e.startQuery(callContext, submitted)
+	if confirmed, err := e.mirror.SyncRoster(ctx); err != nil {
+		return nil, err
+	} else if confirmed != q.plan.roster {
+		q = e.startQuery(callContext, submitted)
+	}
+	if existing, err := write.AwaitExisting(ctx); err == nil {
+		return answer.DecodeRecord(existing.Body, existing.Chunks)
+	} else if !errors.Is(err, kv.ErrNotFound) {
+		return nil, fmt.Errorf("read the store: %w", err)
+	}
+	record := q.awaitClose(startedAt, gather.NewTiming(q.plan.roundTrip, time.Duration(e.replyLatency.Load()), submitted.Timeout*2/3))
+	cancelCalls()
+	var proposed kv.Value
+	proposed.Body, proposed.Chunks = record.Encode()
+	saved, err := write.Commit(ctx, proposed)
+	if err != nil {
+		return nil, fmt.Errorf("save the answer: %w", err)
+	}
+	if saved.Equal(proposed) {
+		return record, nil
+	}
+	return answer.DecodeRecord(saved.Body, saved.Chunks)
+}
+
+func (e *entry) getPlan() *plan {
+	sites := e.mirror.GetRoster()
+	if current := e.plan.Load(); current != nil && current.roster == sites && time.Since(current.builtAt) < maxPlanAge {
+		return current
+	}
+	built := &plan{roster: sites, builtAt: time.Now(), isOnline: make([]bool, len(sites.Sites)), names: map[string][]string{}}
+	for _, site := range e.GetStatus().Sites {
+		if index, isEnrolled := sites.FindIndex(site.Name); isEnrolled && site.Online {
+			built.isOnline[index] = true
+			built.names[site.Region] = append(built.names[site.Region], site.Name)
+			built.roundTrip = max(built.roundTrip, e.topology.getRegionRoundTrip(site.Region))
+		}
+	}
+	e.plan.Store(built)
+	return built
+}
+
+func (e *entry) startQuery(ctx context.Context, submitted *api.Query) *query {
+	q := &query{plan: e.getPlan(), completed: make(chan struct{}, 1)}
+	sites := q.plan.roster.Sites
+	q.inputs = &answer.Inputs{
+		QueryID: submitted.ID, Hospital: submitted.Principal.Hospital, CreatedAt: time.Now(),
+		Profile: submitted.Profile, Therapies: e.topology.Definition.Therapies, Sites: make([]evidence.SiteResult, len(sites)),
+	}
+	probe := evidence.NewCatalogProbe(submitted.Profile)
+	q.gather = gather.New(q.inputs, func(index int) int32 { return sites[index].Catalog.LookUp(probe) })
+	for index, site := range sites {
+		result := &q.inputs.Sites[index]
+		result.Name, result.Region, result.ImportedAt = site.Name, site.Region, site.ImportedAt
+		q.gather.SetOffline(index, !q.plan.isOnline[index])
+	}
+	digest := sha256.Sum256([]byte(submitted.ID))
+	q.encodedAsk = wire.AppendAsk(nil, &wire.Ask{
+		QueryHash: wire.QueryHash(digest[:]), IsUnlimited: submitted.Principal.Unlimited,
+		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
+	})
+	for region, names := range q.plan.names {
+		go e.gatherRegion(ctx, q, region, names)
+	}
+	return q
+}
+
+// gatherRegion calls the relay of region until the named sites have replied or ctx is done.
+func (e *entry) gatherRegion(ctx context.Context, q *query, region string, names []string) {
+	callRelay := e.relay.carrier.callRelay
+	if e.topology.isDirect {
+		callRelay = e.relay.serveCall
+	}
+	for len(names) > 0 && ctx.Err() == nil {
+		result, err := callRelay(ctx, region, appendRequest(make([]byte, 0, 512), q.encodedAsk, names))
+		if err != nil {
+			time.Sleep(checkInterval)
+			continue
+		}
+		reader := varint.NewReader(result)
+		e.replyLatency.Store(reader.ReadInt() * int64(time.Microsecond))
+		names = q.mergeReplies(names, reader.ReadRest())
+	}
+}
+
+// mergeReplies returns those of names that items has no reply of.
+func (q *query) mergeReplies(names []string, items []byte) (pendingNames []string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		return nil
+	}
+	pendingNames = slices.Clone(names)
+	for reader := varint.NewReader(items); reader.Len() > 0; {
+		nameIndex, encoded := reader.ReadUint(), reader.ReadBytes()
+		if nameIndex >= uint64(len(names)) {
+			break
+		}
+		pendingNames[nameIndex] = ""
+		index, _ := q.plan.roster.FindIndex(names[nameIndex])
+		if reply, err := evidence.ParseReply(encoded, len(q.inputs.Therapies)); err == nil {
+			q.gather.Merge(index, &reply)
+		} else {
+			q.gather.MergeInvalid(index)
+		}
+	}
+	if q.gather.CountPending() == 0 {
+		select {
+		case q.completed <- struct{}{}:
+		default:
+		}
+	}
+	return slices.DeleteFunc(pendingNames, func(name string) bool { return name == "" })
+}
+
+func (q *query) awaitClose(startedAt time.Time, timing gather.Timing) *answer.Record {
+	// A relay returns its region's replies together, so one late site keeps its whole region pending until timing.Stable.
+	for wait := timing.Stable - time.Since(startedAt); ; wait = checkInterval {
+		select {
+		case <-q.completed:
+		case <-time.After(wait):
+		}
+		q.mutex.Lock()
+		decision, closedBy := q.gather.TryClose(timing, time.Since(startedAt))
+		q.isClosed = decision != nil
+		q.mutex.Unlock()
+		if decision != nil {
+			return answer.NewRecord(q.inputs, decision, closedBy)
+		}
+	}
+}
