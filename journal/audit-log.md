@@ -36,3 +36,7 @@ later row after one flipped bit. The fuzzer's one finding was in its own propert
 Logging the members of each packet would put patient-level data in the log, and thousands of ids in a row. A row holds the profile
 and the version that served it, and the export recomputes membership from that version. Old versions therefore stay on disk. An id
 that no version holds is an error, because an empty export would read as "never released".
+
+## A bug that the tests found
+
+The race detector, on a slow run, caught the flush timer firing against the unlocked end of the log's constructor. It now holds the lock.

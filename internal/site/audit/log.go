@@ -67,6 +67,8 @@ type Log struct {
 // NewLog returns a Log that owns writer.
 func NewLog(writer Writer) *Log {
 	log := &Log{writer: writer}
+	log.mutex.Lock() // the timer may fire before NewLog returns
+	defer log.mutex.Unlock()
 	log.timer = time.AfterFunc(flushDelay, func() { _ = log.Flush() }) // GetError reports the failure
 	log.isTimerArmed = true
 	log.resetDictionaries()
