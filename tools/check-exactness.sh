@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Checks that pooling and answers are bit-identical on amd64 without and with FMA, and on arm64.
 # The arm64 run needs qemu-aarch64 (Debian package qemu-user) and is skipped, with a message, without it.
+# So is the recomputation by tools/verify_answer.py without Python 3.10 or later.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -32,4 +33,19 @@ if command -v qemu-aarch64 >/dev/null; then
   GOARCH=arm64 go test -count=1 -exec qemu-aarch64 -run "$tests" "${packages[@]}"
 else
   echo "SKIPPED arm64: qemu-aarch64 is not installed"
+fi
+
+if python3 -c 'import sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null; then
+  documents=$(mktemp -d)
+  trap 'rm -rf "$documents"' EXIT
+  go run ./cmd/oncopool evaluate --write-documents "$documents"
+  python3 tools/verify_answer.py "$documents"
+
+  sed 's/"enrolled":/&1/' "$documents/0003.answer.json" >"$documents/altered.json"
+  if python3 tools/verify_answer.py "$documents/altered.json" "$documents/0003.packets.json" >/dev/null 2>&1; then
+    echo "tools/verify_answer.py accepted an answer with an altered enrolled count" >&2
+    exit 1
+  fi
+else
+  echo "SKIPPED tools/verify_answer.py: Python 3.10 or later is not installed"
 fi
