@@ -28,10 +28,11 @@ func init() {
 		if err := demo.Run(command.Context(), cluster.Manifest, output); err != nil || *shouldExit {
 			return err
 		}
-		fmt.Fprintf(output, "\nThe network keeps running. Open %s in a browser and sign in with the token\n  %s\nor, in another terminal:\n"+
+		fmt.Fprintf(output, "\nThe network keeps running. These links open its web page, signed in:\n  clinician  %s\n  auditor    %s\nOr, in another terminal:\n"+
 			"  %[3]s query --cluster %[4]s --cancer-type SKCM --biomarker BRAF:V600E\n  %[3]s status --cluster %[4]s\n"+
 			"Press Ctrl-C to stop it and delete its files.\n",
-			cluster.Manifest.ListAPIURLs()[0], cluster.Manifest.Tokens.Clinician, cluster.Manifest.Nodes[0].Command[0], directory)
+			demo.FormatLink(cluster.Manifest, cluster.Manifest.Tokens.Clinician), demo.FormatLink(cluster.Manifest, cluster.Manifest.Tokens.Auditor),
+			cluster.Manifest.Nodes[0].Command[0], directory)
 		<-command.Context().Done()
 		return nil
 	}

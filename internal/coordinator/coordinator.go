@@ -1,5 +1,5 @@
 // Package coordinator runs a coordinator: the entry for queries, the relay for
-// its region's sites, and the HTTP API. It has no durable state.
+// its region's sites, the HTTP API and the web page. It has no durable state.
 package coordinator
 
 import (
@@ -18,6 +18,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/coordinator/web"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/fault"
@@ -74,10 +75,14 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		Store: store, Mirror: mirror, Therapies: runtime.Definition.Therapies, Endpoint: runtime.Endpoint,
 		Peers: listPeers(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
-	handler, err := api.NewHandler(connectionContext, api.Options{
+	apiHandler, err := api.NewHandler(connectionContext, api.Options{
 		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(queryEntry, store, mirror), Definition: runtime.Definition, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger,
 	})
+	if err != nil {
+		return err
+	}
+	handler, err := web.NewHandler(apiHandler)
 	if err != nil {
 		return err
 	}

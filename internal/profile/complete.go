@@ -13,7 +13,7 @@ type Term struct {
 	Label string `json:"label,omitempty"`
 }
 
-// CompleteCancerType returns the cancer types whose code or name contains text, best first.
+// CompleteCancerType returns the cancer types whose code or name contains every word of text, best first.
 func (v *Vocabulary) CompleteCancerType(text string) []Term {
 	terms := findCompletions(strings.ToUpper(text), v.cancerTypeSpellings)
 	for index := range terms {
@@ -59,12 +59,14 @@ func (d *Definition) CompleteTherapy(text string) []Term {
 	return findCompletions(strings.ToLower(text), spellings)
 }
 
-// findCompletions orders an exact match first, then prefixes, then other substrings.
+// findCompletions returns the terms with a spelling that contains every word of text:
+// an exact match first, then prefixes, then the others.
 func findCompletions(text string, spellings map[string]string) []Term {
 	text = strings.TrimSpace(text)
+	words := strings.Fields(text)
 	var matches []string
 	for spelling := range spellings {
-		if strings.Contains(spelling, text) {
+		if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(spelling, word) }) {
 			matches = append(matches, spelling)
 		}
 	}

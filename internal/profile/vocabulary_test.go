@@ -81,12 +81,13 @@ func TestDigestCoversEverythingThatAffectsMatching(t *testing.T) {
 func TestCompletionPutsBestMatchFirst(t *testing.T) {
 	definition := DefaultDefinition()
 	for expected, terms := range map[Term][]Term{
-		{"LUAD", "Lung Adenocarcinoma"}:   definition.Vocabulary.CompleteCancerType("lung adenoc"),
-		{"ERBB2", "HER2"}:                 definition.Vocabulary.CompleteGene("her2"),
-		{"MET", ""}:                       definition.Vocabulary.CompleteGene("met"),
-		{"exon14skip", ""}:                definition.Vocabulary.CompleteVariant("met", "exon"),
-		{"stable", ""}:                    definition.Vocabulary.CompleteVariant("MSI", "s"),
-		{"egfr_inhibitor", "osimertinib"}: definition.CompleteTherapy("Osi"),
+		{"LUAD", "Lung Adenocarcinoma"}:         definition.Vocabulary.CompleteCancerType("lung adenoc"),
+		{"NSCLC", "Non-Small Cell Lung Cancer"}: definition.Vocabulary.CompleteCancerType("lung non small"),
+		{"ERBB2", "HER2"}:                       definition.Vocabulary.CompleteGene("her2"),
+		{"MET", ""}:                             definition.Vocabulary.CompleteGene("met"),
+		{"exon14skip", ""}:                      definition.Vocabulary.CompleteVariant("met", "exon"),
+		{"stable", ""}:                          definition.Vocabulary.CompleteVariant("MSI", "s"),
+		{"egfr_inhibitor", "osimertinib"}:       definition.CompleteTherapy("Osi"),
 	} {
 		if len(terms) == 0 || terms[0] != expected {
 			t.Errorf("terms are %v, expected %v first", terms, expected)

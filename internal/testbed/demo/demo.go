@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/url"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/answertext"
@@ -33,6 +34,13 @@ var steps = []struct {
 	},
 }
 
+func formatQueryID(stepIndex int) string { return fmt.Sprint("demo-", stepIndex+1) }
+
+// FormatLink returns the URL that signs in to the web page with token and opens the first answer of Run.
+func FormatLink(cluster *manifest.Manifest, token string) string {
+	return cluster.ListAPIURLs()[0] + "/#" + url.Values{"query": {formatQueryID(0)}, "token": {token}}.Encode()
+}
+
 // Run submits the demo's profiles to cluster and prints the answers.
 func Run(ctx context.Context, cluster *manifest.Manifest, output io.Writer) error {
 	apiClient, err := client.New(client.Options{URLs: cluster.ListAPIURLs(), Token: cluster.Tokens.Clinician})
@@ -43,7 +51,7 @@ func Run(ctx context.Context, cluster *manifest.Manifest, output io.Writer) erro
 	fmt.Fprintln(output, "All patients in this demo are synthetic.")
 	for index, step := range steps {
 		fmt.Fprintf(output, "\n=== %d. %s ===\n\n", index+1, step.title)
-		response, err := apiClient.Submit(ctx, client.Query{Profile: step.profile})
+		response, err := apiClient.Submit(ctx, client.Query{ID: formatQueryID(index), Profile: step.profile})
 		if err != nil {
 			return err
 		}

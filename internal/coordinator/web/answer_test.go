@@ -1,0 +1,188 @@
+package web
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/profile"
+)
+
+func newLungProfile() profile.Profile {
+	return profile.Profile{CancerType: "LUAD", Biomarkers: []profile.Biomarker{{Gene: "EGFR", Variant: "L858R"}}, Stage: "IV", Line: 2}
+}
+
+func TestPlotShowsAnswerFiguresAndTies(t *testing.T) {
+	replies := newScenario()
+	replies.responders = []int32{15, 5, 4, 3, 6, 15}
+	c := startCoordinator(t, replies, profile.DefaultDefinition())
+	ranking := c.saveAnswer(newLungProfile()).Decision.Ranking
+	b := c.openSignedIn(auth.RoleClinician, "query=q1")
+	b.waitForText(".verdict", "Platinum and EGFR inhibitor are tied for first", "observed response rates, not proof of benefit")
+	b.waitUntil(`[...document.querySelectorAll("td.rank")].map((cell) => cell.innerText).join() === "1=,1=,3,4,5,6"`)
+	for index, entry := range ranking {
+		row := fmt.Sprintf(".forest tbody tr:nth-child(%d)", index+1)
+		b.waitForText(row, fmt.Sprintf("%.0f%% %.0f–%.0f%% ≈%d %d", 100*entry.ResponseRate, 100*entry.Lower, 100*entry.Upper, entry.PatientCount, entry.SiteCount))
+		b.waitUntil(`(() => {
+			const [plot, range, marker] = [" svg", " .range", " rect"].map((part) => document.querySelector(%q + part).getBoundingClientRect());
+			const isAt = (x, rate) => Math.abs(x - plot.left - rate * plot.width) < 1.5;
+			return isAt(range.left, %v) && isAt(range.right, %v) && isAt(marker.left + marker.width / 2, %v);
+		})()`, row, entry.Lower, entry.Upper, entry.ResponseRate)
+	}
+	b.waitForText(".coverage", "Sites heard 95%", "39 days", "1 site not heard that may hold matching cases Offline: site-000 (r00)", "r00 5/6 r01 6/6")
+	b.waitUntil(`location.href === %[1]q && document.querySelector("#permanent-link").href === %[1]q && !document.querySelector(".audit")`, c.url+"/#query=q1")
+	b.saveScreenshot("tie")
+}
+
+func TestEveryCaveatAndReasonHasText(t *testing.T) {
+	c := startCoordinator(t, newScenario(), profile.DefaultDefinition())
+	record := c.saveAnswer(newLungProfile())
+	b := c.openSignedIn(auth.RoleClinician, "")
+	renderChanged := func(changes string) {
+		b.evaluate(fmt.Sprintf(`import("/assets/answer.js").then((view) => document.querySelector("#result").replaceChildren(view.renderAnswer({...%s, %s})))`,
+			record.AnswerJSON(), changes))
+	}
+	renderChanged(`separation: "close", reversal_possible: ["sites", "line"], reordered_within_sites: true, missing_could_change_top: true, withheld: ["alk_inhibitor"]`)
+	b.waitForText("#answer", "uncertain lead", "differences in the hospitals that gave each therapy or line of therapy",
+		"did better than Platinum at the sites that gave both", "not heard could change the order", "ALK inhibitor is not ranked")
+	renderChanged(`separation: "close"`)
+	b.waitForText(".caveats", "may be as good as the first")
+	renderChanged(fmt.Sprintf(`status: "insufficient_evidence", ranking: [], reasons: %s`, quoteScript([]string{
+		answer.ReasonSiteCoverage, answer.ReasonEvidenceCoverage, answer.ReasonBudgetExhausted, answer.ReasonDecisiveSiteMissing,
+		answer.ReasonTooFewSites, answer.ReasonTooFewPatients, answer.ReasonNoClearBenefit,
+	})))
+	b.waitUntil(`[...document.querySelectorAll(".escalation li")].filter((item) => /^[A-Z][^_]+\.$/.test(item.innerText)).length === 7`)
+}
+
+func TestEscalationOffersBroaderProfile(t *testing.T) {
+	c := startCoordinator(t, scenario{siteCount: 24, regionCount: 4, responders: newScenario().responders}, profile.DefaultDefinition())
+	tumor := newLungProfile()
+	tumor.Line = profile.MaxLine
+	c.saveAnswer(tumor)
+	b := c.openSignedIn(auth.RoleClinician, "query=q1")
+	b.waitForText(".verdict", "Insufficient evidence, escalate", "No site that was heard has enough matching patients")
+	b.waitForText(".next-steps button", "Any line of therapy")
+	b.saveScreenshot("escalation")
+	b.click(".next-steps button")
+	b.waitForText(".verdict", "EGFR inhibitor ranks first")
+	c.expectSubmittedProfiles("LUAD|EGFR:L858R|IV|3 [] []", "LUAD|EGFR:L858R|IV| [] []")
+	b.waitUntil(`document.forms[0].elements.line.value === ""`)
+	b.evaluate("history.back()")
+	b.waitForText(".verdict", "Insufficient evidence, escalate")
+}
+
+func TestEscalationOffersRetryWithNewQueryID(t *testing.T) {
+	replies := newScenario()
+	replies.offlineCount = 12
+	c := startCoordinator(t, replies, profile.DefaultDefinition())
+	c.saveAnswer(newLungProfile())
+	b := c.openSignedIn(auth.RoleClinician, "query=q1")
+	b.waitForText("#answer", "Only 50% of the network's sites were heard, and 80% are required", "12 sites not heard", "2 more sites", "Ask again")
+	b.saveScreenshot("outage")
+	c.update(func() { c.scenario = newScenario() })
+	b.click(".next-steps button")
+	b.waitForText(".verdict", "ranks first") // the old id would return the saved escalation
+}
+
+func TestLargeAnswerPrintsOnOnePage(t *testing.T) {
+	definition := profile.DefaultDefinition()
+	replies := scenario{siteCount: 2000, regionCount: 100, offlineCount: 40, refusedCount: 30, responders: slices.Repeat([]int32{5}, profile.MaxTherapyCount)}
+	replies.responders[5] = 15
+	for len(definition.Therapies) < profile.MaxTherapyCount {
+		definition.Therapies = append(definition.Therapies, profile.Therapy{Name: fmt.Sprint("therapy_", len(definition.Therapies))})
+	}
+	c := startCoordinator(t, replies, definition)
+	tumor := newLungProfile()
+	tumor.Biomarkers = append(tumor.Biomarkers, profile.Biomarker{Gene: "TP53", Variant: "R273H"})
+	tumor.Context = []profile.Biomarker{{Gene: "ALK", Variant: "fusion"}, {Gene: "BRAF", Variant: "V600E"}, {Gene: "ERBB2", Variant: "amp"}, {Gene: "KRAS", Variant: "G12C"}}
+	tumor.PriorTherapies = []string{"egfr_inhibitor", "platinum", "taxane"}
+	leader := c.saveAnswer(tumor).Decision.Ranking[0]
+	b := c.openSignedIn(auth.RoleClinician, "query=q1")
+	b.waitUntil(`document.querySelectorAll(".interval").length === 64 && document.querySelectorAll(".caveats li").length === 9`)
+	b.waitForText(".leading", "EGFR inhibitor already failed", fmt.Sprintf("%.1f–%.1f%%", 100*leader.Lower, 100*leader.Upper))
+	b.evaluate(`document.querySelectorAll("details").forEach((details) => (details.open = true))`)
+	for name, paper := range map[string]chromedp.PaperSize{"a4": chromedp.PaperA4, "letter": chromedp.PaperLetter} {
+		document, err := chromedp.Run(b.ctx, chromedp.PrintToPDF(chromedp.PDFPaper(paper)))
+		requireNoError(t, err)
+		b.saveArtifact(name+".pdf", document)
+		if pageCount := len(regexp.MustCompile(`/Type\s*/Page\b`).FindAll(document, -1)); pageCount != 1 {
+			t.Errorf("the PDF on %s paper has %d pages, expected 1", name, pageCount)
+		}
+	}
+}
+
+func TestAuditorReadsPacketsAndVerifies(t *testing.T) {
+	c := startCoordinator(t, newScenario(), profile.DefaultDefinition())
+	record := c.saveAnswer(newLungProfile())
+	b := c.openSignedIn(auth.RoleAuditor, "")
+	b.fillInput("#query-id", "unused")
+	b.waitForText(".failure", "No answer is saved under this id")
+	b.fillInput("#query-id", "q1")
+	b.click("#verify")
+	b.waitForText("#verification", "Verified.")
+	b.click("#show-packets")
+	b.waitForText("#packets tbody tr", "site-001 3 120 7 / 20 5 / 20 4 / 20 3 / 20 6 / 20 15 / 20 0")
+	b.waitUntil(`!document.querySelector("#submit")`)
+	b.saveScreenshot("audit")
+
+	b.evaluate(`(window.downloads = [], URL.createObjectURL = (blob) => (blob.text().then((text) => downloads.push(text)), ""), HTMLAnchorElement.prototype.click = () => {})`)
+	for index, document := range [][]byte{record.AnswerJSON(), record.PacketsJSON()} {
+		b.click(fmt.Sprintf(".audit button:nth-child(%d)", 3+index))
+		b.waitUntil(`downloads[%d] === %s`, index, quoteScript(string(document)))
+	}
+
+	// The rendered answer is cached, so this changes only the packets document.
+	c.update(func() { record.Inputs.Sites[1].Packet.Responders[0]++ })
+	b.run(chromedp.Reload())
+	b.click("#verify")
+	b.waitForText("#verification", "Verification failed")
+}
+
+func TestNetworkStatusShowsOutages(t *testing.T) {
+	c := startCoordinator(t, newScenario(), profile.DefaultDefinition())
+	b := c.openSignedIn(auth.RoleClinician, "")
+	b.click(`nav a[href="#network"]`)
+	b.waitForText("#network", "Sites online 23 of 24", "Store nodes reachable 2 of 3", "store-1 unreachable", "site-000 offline 3")
+	b.saveScreenshot("network")
+	c.update(func() { c.scenario.offlineCount = 0 })
+	b.click(".network header button")
+	b.waitForText("#network", "Sites online 24 of 24")
+}
+
+func TestMarkupStaysText(t *testing.T) {
+	const markup = `"><img/src=x/onerror=document.title=1><b>$&`
+	replies, definition := newScenario(), profile.DefaultDefinition()
+	replies.namePrefix, definition.Therapies[5].Name = markup, markup
+	c := startCoordinator(t, replies, definition)
+	tumor := newLungProfile()
+	tumor.Context, tumor.PriorTherapies = []profile.Biomarker{{Gene: markup}}, []string{markup}
+	c.saveAnswer(tumor)
+	b := c.openSignedIn(auth.RoleClinician, "query=q1")
+	expectText := func(selectors ...string) {
+		t.Helper()
+		for _, selector := range selectors {
+			b.waitForText(selector, strings.TrimPrefix(markup, `"`)) // error messages escape the quote
+		}
+		b.waitUntil(`!document.querySelector("main img, main b") && document.title.endsWith("oncopool")`)
+	}
+	expectText(".verdict", ".caveats", ".forest", ".unheard", ".regions", "#answer .unmatched", "#finding-items")
+	b.evaluate(`location.hash = ""`)
+	b.waitForText("h1", "How did patients")
+	b.fillInput("#finding", markup)
+	expectText("#finding-items")
+	b.fillInput("#cancer-type", markup)
+	expectText("#cancer-type-error")
+	b.evaluate(`location.hash = "network"`)
+	expectText("#network")
+	b.evaluate(fmt.Sprintf(`location.hash = new URLSearchParams({token: %q, query: "q1"})`, c.issueToken(auth.RoleAuditor)))
+	b.click("#show-packets")
+	expectText("#packets thead", "#packets tbody")
+	b.evaluate(fmt.Sprintf(`location.hash = new URLSearchParams({error: %q})`, markup))
+	expectText(".sign-in [role=alert]")
+}

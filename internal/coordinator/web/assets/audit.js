@@ -1,0 +1,60 @@
+// The auditor's section of an answer. Packets are read only on request, because each read is logged.
+
+import { getPacketsText, verifyAnswer } from "./api.js";
+import { createAlert, createButton, createTable, html, setChildren } from "./dom.js";
+import { formatTherapy } from "./format.js";
+
+async function computeDigest(text) {
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
+  return [...new Uint8Array(digest)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+function downloadText(fileName, text) {
+  const url = URL.createObjectURL(new Blob([text], { type: "application/json" }));
+  html.a({ href: url, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(url), 60_000);
+}
+
+function renderPackets({ therapies, packets }) {
+  if (packets.length === 0) return html.p("No site released a packet for this query.");
+  const countCourses = (packet, index) => packet.responders[index] + packet.non_responders[index];
+  const hasCounts = (packet, index) => packet.responders[index] !== 0 || packet.non_responders[index] !== 0;
+  const indexes = [...therapies.keys()].filter((index) => packets.some((packet) => hasCounts(packet, index)));
+  return [
+    html.p({ class: "hint" }, "Each cell is responders / treated. Therapies that no site reported are omitted."),
+    createTable("Packets", ["Site", "Version", "Patients", ...indexes.map((index) => formatTherapy(therapies[index])), "Noise variance", "Release id"],
+      packets.map((packet) => [
+        packet.site, packet.evidence_version, packet.patient_count,
+        ...indexes.map((index) => (hasCounts(packet, index) ? `${packet.responders[index]} / ${countCourses(packet, index)}` : "–")),
+        packet.noise_variance, html.code(packet.release_id),
+      ])),
+  ];
+}
+
+export function renderAudit(answer, answerText) {
+  const status = html.div({ id: "verification", role: "status" });
+  const packetsArea = html.div({ id: "packets" });
+  let packetsText;
+  const loadPackets = async () => (packetsText ??= await getPacketsText(answer.query_id));
+  const createAction = (label, run, attributes) =>
+    createButton(label, () => run().catch((error) => setChildren(status, createAlert(error.message))), attributes);
+
+  async function runVerification() {
+    setChildren(status, html.p("Verifying…"));
+    const [result, digest] = await Promise.all([verifyAnswer(answer.query_id), loadPackets().then(computeDigest)]);
+    if (!result.verified) throw new Error(`Verification failed: ${result.message}`);
+    if (digest !== answer.packets_sha256) throw new Error(`Verification failed: the packets have the SHA-256 ${digest}, which is not the answer's.`);
+    setChildren(status, html.p({ class: "notice success" }, html.strong("Verified. "),
+      "The coordinator reproduced the answer byte for byte, and this browser confirmed the packets' SHA-256."));
+  }
+
+  return html.section({ class: "card audit screen-only" }, html.h2("Audit"),
+    html.p({ class: "hint" }, "Packets are confidential and can reveal patients' outcomes. Each read is logged."),
+    html.div({ class: "actions" },
+      createAction("Verify", runVerification, { id: "verify", class: "primary" }),
+      createAction("Show packets", async () => setChildren(packetsArea, renderPackets(JSON.parse(await loadPackets()))), { id: "show-packets" }),
+      createAction("Download answer", async () => downloadText("answer.json", answerText)),
+      createAction("Download packets", async () => downloadText("packets.json", await loadPackets()))),
+    status, packetsArea,
+    html.p({ class: "hint" }, "To recompute without trusting the coordinator: ", html.code("oncopool verify --answer answer.json --packets packets.json")));
+}

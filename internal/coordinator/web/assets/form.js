@@ -1,0 +1,181 @@
+// The profile form. The coordinator interprets every term; this file only separates gene from variant.
+
+import { interpretProfile, listTerms } from "./api.js";
+import { createCombobox } from "./combobox.js";
+import { createAlert, createButton, html, setChildren } from "./dom.js";
+import { createChoiceField, createField, createListField } from "./fields.js";
+import { formatBiomarker, formatTherapy, formatWarning, listCriteria } from "./format.js";
+
+const maxMatchedCount = 2;
+
+/** Splits at the first space or colon, except within a fusion such as "EML4::ALK". */
+export function splitBiomarker(text) {
+  const match = /^([^\s:]+)(?!::)[\s:]+(.*)$/.exec(text);
+  return match ? { gene: match[1], variant: match[2] } : { gene: text };
+}
+
+async function listFindingOptions(text) {
+  if (/[,;]/.test(text)) return [];
+  const { gene, variant } = splitBiomarker(text);
+  if (variant === undefined) return (await listTerms("genes", gene)).map((term) => ({ ...term, isPrefix: true }));
+  const options = (await listTerms("variants", variant, gene)).map((term) => ({ value: `${gene} ${term.value}` }));
+  return variant === "" ? [{ value: gene, label: "any alteration, or type a change" }, ...options] : options;
+}
+
+export function renderUnmatchedFields({ context, prior_therapies: priorTherapies }) {
+  return [
+    context && html.p({ class: "unmatched" }, html.span("Context, not matched: "), context.map(formatBiomarker).join(", ")),
+    priorTherapies && html.p({ class: "unmatched" }, html.span("Prior therapies: "), priorTherapies.map(formatTherapy).join(", ")),
+  ];
+}
+
+/** onSubmit receives the canonical profile. onEdit is called after each change by the user. */
+export function createProfileForm({ onSubmit, onEdit }) {
+  let requestNumber = 0;
+  let isErrorDeferred = false; // an incomplete cancer type is no error until the user leaves or commits it
+  const cancerType = createField({ label: "Cancer type", hint: "OncoTree name or code. Includes its subtypes." }, createCombobox({
+    id: "cancer-type", placeholder: "e.g. lung adenocarcinoma", listOptions: (text) => listTerms("cancer_types", text), onCommit: handleEdit,
+  }));
+  const findings = createListField({
+    id: "finding", label: "Findings", hint: "Enter the whole report. Up to two are matched; the rest are context.", placeholder: "e.g. BRAF V600E, MSI-H",
+    listOptions: listFindingOptions, formatItem: formatBiomarker, renderControls: renderMatchControl, onChange: handleEdit,
+    createItem: (text) => ({ ...splitBiomarker(text), isMatched: listFindings(true).length < maxMatchedCount }),
+  });
+  const priorTherapies = createListField({
+    id: "prior-therapy", label: "Prior therapies", hint: "Those that have failed. They only add warnings.", placeholder: "Drug or class",
+    listOptions: (text) => listTerms("therapies", text), createItem: (name) => ({ name }), formatItem: (item) => item.name, onChange: handleEdit,
+  });
+  const preview = html.div({ id: "interpretation", class: "interpretation", role: "status" });
+  // With no button of type submit, Enter in a field cannot send a partial profile, which would spend budget.
+  const submitButton = createButton("Ask the network", submitForm, { id: "submit", class: "primary" });
+  const form = html.form({ class: "card profile-form", "aria-labelledby": "form-title", onkeydown: handleKey },
+    html.h2({ id: "form-title" }, "Tumor profile"), cancerType.element, findings.element,
+    html.div({ class: "choice-fields", onchange: handleEdit },
+      createChoiceField("stage", "Stage", { I: "I", II: "II", III: "III", IV: "IV" }), createChoiceField("line", "Line of therapy", { 1: "1", 2: "2", 3: "3+" })),
+    priorTherapies.element, preview,
+    html.div({ class: "actions" }, submitButton, createButton("Clear", clearForm)));
+  cancerType.input.addEventListener("input", () => {
+    onEdit();
+    updatePreview({ isTyping: true });
+  });
+  cancerType.input.addEventListener("blur", () => {
+    if (isErrorDeferred) updatePreview();
+  });
+
+  function listFindings(isMatched) {
+    return findings.items.filter((item) => item.isMatched === isMatched);
+  }
+
+  function renderMatchControl(item) {
+    return html.label({ class: "match" }, html.input({
+      type: "checkbox", checked: item.isMatched, "aria-label": `Match ${formatBiomarker(item)}`,
+      onchange(event) {
+        item.isMatched = event.target.checked;
+        handleEdit();
+      },
+    }), "Match");
+  }
+
+  function readProfile() {
+    const toBiomarker = ({ gene, variant }) => ({ gene, variant });
+    return {
+      cancer_type: cancerType.input.value.trim(), biomarkers: listFindings(true).map(toBiomarker), context: listFindings(false).map(toBiomarker),
+      stage: form.elements.stage.value, line: form.elements.line.value, prior_therapies: priorTherapies.items.map((item) => item.name),
+    };
+  }
+
+  function setProfile(profile) {
+    cancerType.input.value = profile.cancer_type ?? "";
+    findings.input.value = priorTherapies.input.value = "";
+    const toItems = (biomarkers = [], isMatched) => biomarkers.map((biomarker) => ({ ...biomarker, isMatched }));
+    findings.setItems([...toItems(profile.biomarkers, true), ...toItems(profile.context, false)]);
+    priorTherapies.setItems((profile.prior_therapies ?? []).map((name) => ({ name })));
+    // Assigning "" to a RadioNodeList's value has no effect in Chromium.
+    for (const radio of form.querySelectorAll("[type=radio]")) radio.checked = radio.value === String(profile[radio.name] ?? "");
+    updatePreview();
+  }
+
+  function clearForm() {
+    setProfile({});
+    onEdit();
+    cancerType.input.focus();
+  }
+
+  function showPreview(...children) {
+    for (const field of [cancerType, findings, priorTherapies]) field.clearError();
+    setChildren(preview, html.h3("Interpreted as"), children);
+  }
+
+  /** Shows an error at its field, and returns the field. */
+  function showFieldError(fieldError) {
+    const [, name, index, member = "name"] = /^profile\.(\w+)(?:\[(\d+)\])?(?:\.(\w+))?/.exec(fieldError.field) ?? [];
+    if (name === "cancer_type") {
+      cancerType.showError(fieldError, (suggestion) => {
+        cancerType.input.value = suggestion;
+        handleEdit();
+      });
+      return cancerType;
+    }
+    const field = name === "prior_therapies" ? priorTherapies : findings;
+    const item = (field === findings ? listFindings(name === "biomarkers") : field.items)[index];
+    field.markInvalid(item);
+    field.showError(fieldError, (suggestion) => {
+      item[member] = suggestion;
+      field.setItems(field.items);
+      handleEdit();
+    });
+    return field;
+  }
+
+  function showFailure(error, { isTyping, isSubmitting }) {
+    const [fieldError] = error.fieldErrors ?? [];
+    if (!fieldError) return showPreview(createAlert(error.message));
+    if (isTyping && fieldError.field === "profile.cancer_type") return showPreview(html.p({ class: "hint" }, "Choose a cancer type from the list."));
+    showPreview(html.p({ class: "hint" }, "Correct the marked field."));
+    const field = showFieldError(fieldError);
+    if (isSubmitting) field.input.focus();
+  }
+
+  /** Returns the canonical profile, or undefined if the form is invalid or was edited meanwhile. */
+  async function updatePreview(state = {}) {
+    const number = ++requestNumber;
+    const profile = readProfile();
+    isErrorDeferred = Boolean(state.isTyping);
+    if (!state.isSubmitting && !profile.cancer_type && findings.items.length === 0) {
+      return showPreview(html.p({ class: "hint" }, "Enter a cancer type or a finding."));
+    }
+    try {
+      const result = await interpretProfile(profile);
+      if (number !== requestNumber) return undefined;
+      showPreview(html.p({ class: "criteria" }, listCriteria(result.profile, result.cancer_type_name).join(" · ")),
+        renderUnmatchedFields(result.profile), result.warnings.map((warning) => html.p({ class: "preview-warning" }, formatWarning(warning))));
+      return result.profile;
+    } catch (error) {
+      if (number === requestNumber) showFailure(error, state);
+      return undefined;
+    }
+  }
+
+  function handleEdit() {
+    onEdit();
+    updatePreview();
+  }
+
+  function handleKey(event) {
+    if (event.key !== "Enter" || !(event.ctrlKey || event.metaKey)) return;
+    event.preventDefault();
+    submitForm();
+  }
+
+  async function submitForm() {
+    // Moving the focus fires the blur listener now, so that its request cannot supersede the one below.
+    submitButton.focus();
+    findings.commitInput();
+    priorTherapies.commitInput();
+    const profile = await updatePreview({ isSubmitting: true });
+    if (profile) onSubmit(profile);
+  }
+
+  updatePreview();
+  return { element: form, setProfile, focus: () => cancerType.input.focus() };
+}

@@ -1,0 +1,65 @@
+// Text forms of the API's values.
+
+const abbreviations = new Map([
+  ...["egfr", "alk", "braf", "mek", "her2", "parp", "kras", "vegf"].map((word) => [word, word.toUpperCase()]), ["pd1", "PD-1"],
+]);
+
+/** "egfr_inhibitor" becomes "EGFR inhibitor". */
+export function formatTherapy(name) {
+  const text = name.split("_").map((word) => abbreviations.get(word) ?? word).join(" ").replace(/^anti /, "anti-").replace("BRAF MEK", "BRAF/MEK");
+  return text.charAt(0).toUpperCase() + text.slice(1);
+}
+
+export function formatWarning({ message, therapy }) {
+  return therapy ? message.replace(therapy, () => formatTherapy(therapy)) : message;
+}
+
+export function formatBiomarker({ gene, variant }) {
+  return variant ? `${gene} ${variant}` : gene;
+}
+
+/** Returns the matched criteria of a canonical profile. */
+export function listCriteria(profile, cancerTypeName) {
+  return [
+    cancerTypeName ? `${cancerTypeName} (${profile.cancer_type})` : profile.cancer_type ?? "Any cancer type",
+    ...(profile.biomarkers ?? []).map((biomarker) => formatBiomarker(biomarker) + (biomarker.variant ? "" : " (any alteration)")),
+    profile.stage && `stage ${profile.stage}`,
+    profile.line && `line ${profile.line}${profile.line === 3 ? " or later" : ""}`,
+  ].filter(Boolean);
+}
+
+/** Rounds down, so that a coverage below its requirement never prints as equal to it. */
+export function formatCoverage(share) {
+  return `${Math.floor(100 * share + 1e-9)}%`;
+}
+
+export function formatCount(count, noun) {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+export function formatList(items, type = "conjunction") {
+  return new Intl.ListFormat("en-GB", { type }).format(items);
+}
+
+export function formatDate(time) {
+  return new Date(time).toLocaleDateString("en-GB", { day: "numeric", month: "short", year: "numeric" });
+}
+
+export function formatTime(time) {
+  return `${formatDate(time)}, ${new Date(time).toLocaleTimeString("en-GB", { hour: "2-digit", minute: "2-digit", timeZoneName: "short" })}`;
+}
+
+export function formatAge(time, referenceTime) {
+  const dayCount = Math.floor((new Date(referenceTime) - new Date(time)) / 86_400_000);
+  return dayCount < 1 ? "under 1 day" : formatCount(dayCount, "day");
+}
+
+export function groupBy(items, getKey) {
+  const groups = new Map();
+  for (const item of items) {
+    const key = getKey(item);
+    if (!groups.has(key)) groups.set(key, []);
+    groups.get(key).push(item);
+  }
+  return [...groups];
+}

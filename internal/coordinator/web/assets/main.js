@@ -1,0 +1,99 @@
+// Session and routing. The URL fragment selects the view: #query=ID, #network, a profile for the form, or nothing.
+// It can also carry token=TOKEN or error=MESSAGE, which are removed from the URL at once.
+
+import { clearToken, getSession, hasToken, setToken } from "./api.js";
+import { createButton, html, setChildren } from "./dom.js";
+import { splitBiomarker } from "./form.js";
+import { createNetworkView } from "./network.js";
+import { createSignInView } from "./signin.js";
+import { createWorkspace } from "./workspace.js";
+
+const returnHashKey = "oncopool.returnHash";
+const maxErrorLength = 300;
+const [main, navigation, account] = ["main", "navigation", "account"].map((id) => document.getElementById(id));
+let session;
+let workspace;
+
+function showView(view, title) {
+  document.title = `${title} · oncopool`;
+  main.replaceChildren(view);
+}
+
+function showSignIn(errorMessage) {
+  session = workspace = undefined;
+  navigation.replaceChildren();
+  account.replaceChildren();
+  showView(createSignInView(errorMessage, signIn, () => sessionStorage.setItem(returnHashKey, location.hash)), "Sign in");
+  main.querySelector("h1").focus();
+}
+
+function signIn(token) {
+  setToken(token);
+  startSession();
+}
+
+function signOut() {
+  clearToken();
+  history.replaceState(null, "", "/");
+  showSignIn();
+}
+
+async function startSession() {
+  try {
+    session = await getSession();
+  } catch (error) {
+    if (!error.isTransient) clearToken();
+    showSignIn(`Sign-in failed. ${error.message.replace(/^Authorization: ./, (prefix) => prefix.at(-1).toUpperCase())}`);
+    return;
+  }
+  workspace = createWorkspace(session);
+  setChildren(account, html.span(html.bdi(session.subject), " · ", html.bdi(session.hospital), " ", html.span({ class: "tag" }, session.role)),
+    createButton("Sign out", signOut, { id: "sign-out" }));
+  showRoute();
+}
+
+function readLinkedProfile(route) {
+  const [cancerType, stage, line] = ["cancer_type", "stage", "line"].map((name) => route.get(name) ?? "");
+  const [biomarkers, context] = ["biomarker", "context"].map((name) => route.getAll(name).map(splitBiomarker));
+  return { cancer_type: cancerType, biomarkers, stage, line, context, prior_therapies: route.getAll("prior_therapy") };
+}
+
+function showRoute() {
+  const route = new URLSearchParams(location.hash.slice(1));
+  const isNetwork = route.has("network");
+  const queryLabel = session.role === "clinician" ? "New query" : "Audit";
+  setChildren(navigation, html.a({ href: "#", "aria-current": !isNetwork && "page" }, queryLabel), html.a({ href: "#network", "aria-current": isNetwork && "page" }, "Network"));
+  if (isNetwork) {
+    showView(createNetworkView(), "Network status");
+    main.querySelector("h1").focus();
+  } else {
+    showView(workspace.element, "Query");
+    if (route.get("query")) workspace.openAnswer(route.get("query"));
+    else if (session.role === "clinician" && (route.has("cancer_type") || route.has("biomarker"))) workspace.prefillForm(readLinkedProfile(route));
+    else workspace.showIntroduction();
+  }
+}
+
+function handleLocation() {
+  const route = new URLSearchParams(location.hash.slice(1));
+  const [token, errorMessage] = [route.get("token"), route.get("error")];
+  if (token !== null || errorMessage !== null) {
+    route.delete("token");
+    route.delete("error");
+    history.replaceState(null, "", `/${route.toString() ? `#${route}` : sessionStorage.getItem(returnHashKey) ?? ""}`);
+    sessionStorage.removeItem(returnHashKey);
+  }
+  if (token !== null) signIn(token);
+  else if (errorMessage !== null) showSignIn(`Sign-in failed: ${errorMessage.slice(0, maxErrorLength)}`);
+  else if (session) showRoute();
+  else if (hasToken()) startSession();
+  else showSignIn();
+}
+
+addEventListener("hashchange", handleLocation);
+addEventListener("unauthorized", () => {
+  if (!session) return;
+  clearToken();
+  showSignIn("Your session has expired or was revoked. Sign in again.");
+});
+handleLocation();

@@ -1,0 +1,22 @@
+// The sign-in view.
+
+import { listIssuers } from "./api.js";
+import { createAlert, createTitle, html, setChildren } from "./dom.js";
+
+/** onToken receives a typed token. onLeave is called before the browser goes to a provider. */
+export function createSignInView(errorMessage, onToken, onLeave) {
+  const issuerList = html.div({ class: "issuers" });
+  const renderIssuer = (issuer) => html.a({ class: "button primary", href: issuer.sign_in_url, onclick: onLeave }, `Sign in with ${issuer.hospital} (${issuer.name})`);
+  listIssuers().then((issuers) => issuers.map(renderIssuer), (error) => createAlert(error.message)).then((children) => setChildren(issuerList, children));
+  const input = html.input({ id: "token", type: "password", required: true, autocomplete: "off", "aria-describedby": "token-hint" });
+  const handleSubmit = (event) => {
+    event.preventDefault();
+    onToken(input.value.trim());
+  };
+  return html.section({ class: "card sign-in" }, createTitle("Sign in"),
+    html.p("Ask the alliance's hospitals how patients with a similar tumor responded. No patient record leaves its hospital."),
+    errorMessage && createAlert(errorMessage), issuerList,
+    html.form({ class: "field", onsubmit: handleSubmit }, html.label({ for: "token" }, "Access token"),
+      html.p({ id: "token-hint", class: "hint" }, "From the operator. Kept until you close this tab."),
+      html.div({ class: "input-row" }, input, html.button("Sign in"))));
+}

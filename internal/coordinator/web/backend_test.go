@@ -1,0 +1,173 @@
+package web
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+)
+
+// scenario describes the replies of the sites to a query.
+type scenario struct {
+	siteCount, regionCount int
+	// offlineCount sites are missing and may hold cases, and refusedCount further sites refuse.
+	offlineCount, refusedCount int
+	// responders holds, per therapy, the responders among the 20 patients of each site.
+	responders []int32
+	namePrefix string
+}
+
+// newScenario returns sites at which egfr_inhibitor leads clearly.
+func newScenario() scenario {
+	return scenario{siteCount: 24, regionCount: 4, offlineCount: 1, responders: []int32{7, 5, 4, 3, 6, 15}}
+}
+
+func (s scenario) listSites(query api.Query, therapyCount int) []evidence.SiteResult {
+	packet := evidence.Packet{
+		EvidenceVersion: 3, PatientCount: int32(20 * len(s.responders)), Responders: make([]int32, therapyCount), NonResponders: make([]int32, therapyCount),
+	}
+	for therapy, count := range s.responders {
+		packet.Responders[therapy], packet.NonResponders[therapy] = count, 20-count
+	}
+	sites := make([]evidence.SiteResult, s.siteCount)
+	for index := range sites {
+		reply := evidence.Reply{State: evidence.Included, CatalogBound: 2048, Packet: packet}
+		switch {
+		case index < s.offlineCount:
+			reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline, CatalogBound: 64}
+		case index < s.offlineCount+s.refusedCount:
+			reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, CatalogBound: 64}
+		case index%5 == 0 || query.Profile.Line == profile.MaxLine: // no site has enough third-line patients
+			reply = evidence.Reply{State: evidence.Abstained}
+		}
+		sites[index] = evidence.SiteResult{
+			Name: fmt.Sprintf("%ssite-%03d", s.namePrefix, index), Region: fmt.Sprintf("%sr%02d", s.namePrefix, index%s.regionCount),
+			ImportedAt: time.Now().Add(-time.Duration(40-index%30)*24*time.Hour - time.Hour).Unix(), Reply: reply,
+		}
+	}
+	return sites
+}
+
+// fakeBackend replaces the sites and the store of answers. The API and the method are real.
+type fakeBackend struct {
+	mutex      sync.Mutex
+	therapies  []profile.Therapy
+	scenario   scenario
+	records    map[string]*answer.Record
+	queries    []api.Query
+	errorCount int // of the next submissions that fail with 503 after saving
+}
+
+func (b *fakeBackend) update(change func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	change()
+}
+
+func (b *fakeBackend) listQueries() []api.Query {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Clone(b.queries)
+}
+
+func (b *fakeBackend) Submit(_ context.Context, query api.Query) (*answer.Record, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.queries = append(b.queries, query)
+	if b.records[query.ID] == nil {
+		inputs := &answer.Inputs{
+			QueryID: query.ID, Hospital: query.Principal.Hospital, CreatedAt: time.Now(), Profile: query.Profile,
+			Therapies: b.therapies, Sites: b.scenario.listSites(query, len(b.therapies)),
+		}
+		b.records[query.ID] = answer.NewRecord(inputs, answer.Decide(inputs), "complete")
+	}
+	if b.errorCount > 0 {
+		b.errorCount--
+		return nil, api.ErrUnavailable
+	}
+	return b.records[query.ID], nil
+}
+
+func (b *fakeBackend) Get(_ context.Context, queryID string) (*answer.Record, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.records[queryID] == nil {
+		return nil, api.ErrNotFound
+	}
+	return b.records[queryID], nil
+}
+
+func (*fakeBackend) IsKnownGene(string) bool { return false }
+
+func (b *fakeBackend) GetStatus() client.NetworkStatus {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	status := client.NetworkStatus{
+		Coordinators: []client.NodeStatus{{Name: "r00-c0", Reachable: true}, {Name: "r00-c1", Reachable: true}},
+		Stores:       []client.NodeStatus{{Name: "store-0", Reachable: true}, {Name: "store-1"}, {Name: "store-2", Reachable: true}},
+	}
+	for _, site := range b.scenario.listSites(api.Query{}, len(b.therapies)) {
+		status.Sites = append(status.Sites, client.SiteStatus{
+			Name: site.Name, Region: site.Region, EvidenceVersion: 3, ImportedAt: time.Unix(site.ImportedAt, 0), Online: site.State != evidence.Missing,
+		})
+	}
+	return status
+}
+
+// testCoordinator serves the page and the API on a loopback port.
+type testCoordinator struct {
+	*fakeBackend
+	t     *testing.T
+	store *kvmemory.Store
+	url   string
+}
+
+func startCoordinator(t *testing.T, replies scenario, definition *profile.Definition, issuers ...config.OIDCIssuer) *testCoordinator {
+	c := &testCoordinator{
+		fakeBackend: &fakeBackend{therapies: definition.Therapies, scenario: replies, records: map[string]*answer.Record{}}, t: t, store: kvmemory.New(),
+	}
+	apiHandler, err := api.NewHandler(t.Context(), api.Options{
+		Name: "c0", Backend: c.fakeBackend, Definition: definition, Store: c.store,
+		Network: &config.Network{OIDCIssuers: issuers}, Logger: slog.New(slog.DiscardHandler),
+	})
+	requireNoError(t, err)
+	handler, err := NewHandler(apiHandler)
+	requireNoError(t, err)
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	c.url = server.URL
+	return c
+}
+
+func (c *testCoordinator) issueToken(role auth.Role) string {
+	token, _, err := auth.IssueToken(c.t.Context(), c.store, auth.Principal{Subject: "board", Hospital: "north", Role: role}, time.Now(), time.Hour)
+	requireNoError(c.t, err)
+	return token
+}
+
+// saveAnswer saves the answer to a canonical profile under the query id "q1".
+func (c *testCoordinator) saveAnswer(tumor profile.Profile) *answer.Record {
+	record, err := c.Submit(c.t.Context(), api.Query{ID: "q1", Principal: auth.Principal{Hospital: "north"}, Profile: tumor})
+	requireNoError(c.t, err)
+	return record
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,190 @@
+package web
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"tolvera.example/oncopool/internal/auth"
+)
+
+var screenshotDirectory = flag.String("screenshots", "", "write screenshots and PDF files to this directory")
+
+const (
+	waitTimeout  = 60 * time.Second
+	pollInterval = 10 * time.Millisecond
+)
+
+var (
+	browserContext context.Context
+	stopBrowser    = func() {}
+)
+
+func TestMain(m *testing.M) {
+	m.Run()
+	stopBrowser()
+}
+
+func findBrowser() string {
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	return ""
+}
+
+// startBrowser starts the browser that all tests share. chromedp adds --no-sandbox only for root.
+var startBrowser = sync.OnceValue(func() error {
+	allocatorContext, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(findBrowser()), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))...)
+	browserContext, _ = chromedp.NewContext(allocatorContext)
+	stopBrowser = func() {
+		_ = chromedp.Cancel(browserContext) // stop kills the process if this fails
+		stop()
+	}
+	return chromedp.Do(browserContext)
+})
+
+// tab is a browser tab with its own session storage.
+type tab struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// openTab navigates to url. The test fails on any uncaught exception or policy violation in the tab.
+func openTab(t *testing.T, url string) *tab {
+	if findBrowser() == "" {
+		t.Skip("no chromium, chromium-browser or google-chrome is on PATH")
+	}
+	requireNoError(t, startBrowser())
+	ctx, closeTab := chromedp.NewContext(browserContext)
+	messages, isDone := chromedp.Console(ctx), make(chan struct{})
+	go func() {
+		defer close(isDone)
+		for message, err := range messages {
+			if err != nil {
+				return
+			}
+			// The browser logs every response with an error status, which several tests provoke.
+			isError := message.Type == chromedp.ConsoleError && !strings.HasPrefix(message.Text, "Failed to load resource")
+			if isError || message.Type == chromedp.ConsoleException {
+				t.Errorf("console %s at %s:%d: %s", message.Type, message.URL, message.Line+1, message.Text)
+			}
+		}
+	}()
+	t.Cleanup(func() {
+		closeTab()
+		<-isDone
+	})
+	b := &tab{t, ctx}
+	b.run(chromedp.EmulateViewport(1360, 900), chromedp.Navigate(url))
+	return b
+}
+
+// openSignedIn opens the fragment route with a new token, and waits for the session.
+func (c *testCoordinator) openSignedIn(role auth.Role, route string) *tab {
+	b := openTab(c.t, c.url+"/#token="+c.issueToken(role)+"&"+route)
+	b.waitForText("#account", string(role))
+	return b
+}
+
+func (b *tab) run(actions ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, waitTimeout)
+	defer cancel()
+	requireNoError(b.t, chromedp.Do(ctx, actions...))
+}
+
+func quoteScript(value any) []byte {
+	encoded, _ := json.Marshal(value) // strings and slices of strings always encode
+	return encoded
+}
+
+// waitUntil waits until the JavaScript expression is truthy. It tolerates a navigation in between.
+func (b *tab) waitUntil(format string, arguments ...any) {
+	b.t.Helper()
+	expression := fmt.Sprintf(format, arguments...)
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+		isTrue, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
+		if isTrue {
+			return
+		}
+		if time.Now().After(deadline) {
+			b.t.Fatalf("timeout waiting for %s; last error: %v; page:\n%s", expression, err, b.evaluate(`document.body.innerText.replace(/\s+/g, " ")`))
+		}
+	}
+}
+
+func (b *tab) evaluate(expression string) string {
+	b.t.Helper()
+	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
+	requireNoError(b.t, err)
+	return result
+}
+
+// waitForText waits until the visible text of selector's element, with whitespace collapsed, contains every part.
+func (b *tab) waitForText(selector string, parts ...string) {
+	b.t.Helper()
+	b.waitUntil(`%s.every((part) => document.querySelector(%s)?.innerText.replace(/\s+/g, " ").includes(part))`, quoteScript(parts), quoteScript(selector))
+}
+
+func (b *tab) typeKeys(keys ...string) {
+	b.t.Helper()
+	b.run(chromedp.KeyEvent(strings.Join(keys, "")))
+}
+
+// pressTabUntil presses Tab until the focused element matches selector.
+func (b *tab) pressTabUntil(selector string) {
+	b.t.Helper()
+	const maxPressCount = 50
+	for range maxPressCount {
+		b.typeKeys(kb.Tab)
+		if b.evaluate(fmt.Sprintf("document.activeElement.matches(%s)", quoteScript(selector))) == "true" {
+			return
+		}
+	}
+	b.t.Fatalf("%d presses of Tab did not reach %s", maxPressCount, selector)
+}
+
+// waitForOption waits until the focused combobox has loaded its options and the first contains text.
+func (b *tab) waitForOption(text string) {
+	b.t.Helper()
+	b.waitForText("[aria-expanded=true]:focus + [role=listbox]:not([aria-busy]) [role=option]", text)
+}
+
+func (b *tab) click(selector string) {
+	b.t.Helper()
+	b.run(chromedp.Click(chromedp.CSS(selector)))
+}
+
+func (b *tab) fillInput(selector, text string) {
+	b.t.Helper()
+	b.click(selector)
+	b.typeKeys(text, kb.Enter)
+}
+
+func (b *tab) saveArtifact(fileName string, content []byte) {
+	if *screenshotDirectory != "" {
+		requireNoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, fileName), content, 0o600))
+	}
+}
+
+func (b *tab) saveScreenshot(name string) {
+	if *screenshotDirectory != "" {
+		image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+		requireNoError(b.t, err)
+		b.saveArtifact(name+".png", image)
+	}
+}

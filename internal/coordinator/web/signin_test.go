@@ -1,0 +1,55 @@
+package web
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/oauth2-proxy/mockoidc"
+
+	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/profile"
+)
+
+func TestOIDCSignInReturnsToPermanentLink(t *testing.T) {
+	provider, err := mockoidc.Run()
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = provider.Server.Close() })
+	secretFile := filepath.Join(t.TempDir(), "secret")
+	requireNoError(t, os.WriteFile(secretFile, []byte(provider.ClientSecret), 0o600))
+	c := startCoordinator(t, newScenario(), profile.DefaultDefinition(), config.OIDCIssuer{
+		Name: "sso", URL: provider.Issuer(), Hospital: "north", ClientID: provider.ClientID, ClientSecretFile: secretFile,
+		Scopes: []string{"groups"}, ClinicianGroups: []string{"oncology"},
+	})
+	c.saveAnswer(newLungProfile())
+	provider.QueueUser(&mockoidc.MockUser{Subject: "u0", Groups: []string{"billing"}})
+	provider.QueueUser(&mockoidc.MockUser{Subject: "<b>u1</b>", Groups: []string{"oncology"}})
+
+	b := openTab(t, c.url+"/#query=q1")
+	b.click(".issuers a")
+	b.waitForText(".sign-in", "no clinician or auditor group", "Sign in with north")
+	b.saveScreenshot("sign-in")
+	b.click(".issuers a")
+	b.waitForText("#account", "sso:", "u1", "north")
+	b.waitForText(".verdict", "ranks first")
+	b.waitUntil(`location.hash === "#query=q1" && !document.querySelector("b")`)
+
+	b.click("#sign-out")
+	b.waitForText("h1", "Sign in")
+	b.waitUntil(`sessionStorage.length === 0 && !document.querySelector("#answer")`)
+}
+
+func TestInvalidTokenReturnsToSignIn(t *testing.T) {
+	c := startCoordinator(t, newScenario(), profile.DefaultDefinition())
+	c.saveAnswer(newLungProfile())
+	b := openTab(t, c.url+"/#token=%E2%80%9Cunknown%E2%80%9D")
+	b.waitForText(".sign-in [role=alert]", "Sign-in failed", "token")
+	b.fillInput("#token", " "+c.issueToken(auth.RoleClinician)+" ")
+	b.waitForText("#account", "clinician")
+
+	b.evaluate(`(sessionStorage.setItem("oncopool.token", "onc_REVOKED"), location.hash = "query=q1")`)
+	b.waitForText(".sign-in [role=alert]", "expired or was revoked")
+	b.fillInput("#token", c.issueToken(auth.RoleClinician))
+	b.waitForText(".verdict", "ranks first")
+}

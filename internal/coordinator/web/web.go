@@ -1,0 +1,76 @@
+// Package web serves the web page. The page is static, and calls the HTTP API with the user's token.
+package web
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"embed"
+	"fmt"
+	"net/http"
+	"path"
+	"time"
+)
+
+//go:embed assets
+var assetFiles embed.FS
+
+// contentSecurityPolicy allows only this origin's files. Its Trusted Types directives
+// make the browser refuse any string that a script passes to an HTML parser.
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+// contentTypes replaces package mime, whose table depends on the host's configuration.
+var contentTypes = map[string]string{
+	".html": "text/html; charset=utf-8", ".css": "text/css; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".svg": "image/svg+xml",
+}
+
+type asset struct {
+	content           []byte
+	contentType, etag string
+}
+
+// NewHandler serves the page at / and its files under /assets/, and passes every other request to api.
+func NewHandler(api http.Handler) (http.Handler, error) {
+	assets, err := loadAssets()
+	if err != nil {
+		return nil, fmt.Errorf("load the web page: %w", err)
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		file := assets[r.URL.Path]
+		if file == nil || (r.Method != http.MethodGet && r.Method != http.MethodHead) {
+			api.ServeHTTP(w, r)
+			return
+		}
+		header := w.Header()
+		header.Set("Content-Type", file.contentType)
+		header.Set("ETag", file.etag)
+		header.Set("Cache-Control", "no-cache") // revalidation keeps the modules of two releases from mixing
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("Cross-Origin-Opener-Policy", "same-origin")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("X-Content-Type-Options", "nosniff")
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file.content))
+	}), nil
+}
+
+// loadAssets returns the embedded files by URL path.
+func loadAssets() (map[string]*asset, error) {
+	entries, err := assetFiles.ReadDir("assets")
+	if err != nil {
+		return nil, err
+	}
+	assets := map[string]*asset{}
+	for _, entry := range entries {
+		name := path.Join("assets", entry.Name())
+		content, err := assetFiles.ReadFile(name)
+		if err != nil {
+			return nil, err
+		}
+		urlPath := "/" + name
+		if entry.Name() == "index.html" {
+			urlPath = "/"
+		}
+		assets[urlPath] = &asset{content, contentTypes[path.Ext(name)], fmt.Sprintf(`"%x"`, sha256.Sum256(content))}
+	}
+	return assets, nil
+}

@@ -1,0 +1,56 @@
+package web
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+func newTestHandler(t testing.TB) http.Handler {
+	handler, err := NewHandler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) }))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return handler
+}
+
+func TestEveryAssetHasPolicyAndRevalidates(t *testing.T) {
+	handler := newTestHandler(t)
+	assets, err := loadAssets()
+	if err != nil || assets["/"] == nil {
+		t.Fatalf("loadAssets returned no page; error: %v", err)
+	}
+	for path := range assets {
+		request, response := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+		handler.ServeHTTP(response, request)
+		header := response.Header()
+		if response.Code != http.StatusOK || header.Get("Content-Type") == "" || !strings.HasPrefix(header.Get("Content-Security-Policy"), "default-src 'none'") {
+			t.Errorf("%s: status %d, headers %v", path, response.Code, header)
+		}
+		request.Header.Set("If-None-Match", header.Get("ETag"))
+		response = httptest.NewRecorder()
+		if handler.ServeHTTP(response, request); response.Code != http.StatusNotModified {
+			t.Errorf("%s with its ETag: status %d, expected 304", path, response.Code)
+		}
+	}
+}
+
+func TestOtherRequestsReachAPI(t *testing.T) {
+	handler := newTestHandler(t)
+	for _, route := range []string{"POST /", "POST /v1/queries", "GET /auth/issuers", "GET /assets/", "GET /assets/../web.go"} {
+		method, path, _ := strings.Cut(route, " ")
+		response := httptest.NewRecorder()
+		if handler.ServeHTTP(response, httptest.NewRequest(method, path, nil)); response.Code != http.StatusTeapot {
+			t.Errorf("%s: status %d, expected the API's", route, response.Code)
+		}
+	}
+}
+
+// BenchmarkPassThrough measures what the page adds to an API request.
+func BenchmarkPassThrough(b *testing.B) {
+	handler, request, response := newTestHandler(b), httptest.NewRequest(http.MethodPost, "/v1/queries", nil), httptest.NewRecorder()
+	for b.Loop() {
+		handler.ServeHTTP(response, request)
+	}
+}

@@ -1,0 +1,38 @@
+# The web page
+
+## Problem
+
+A clinician needs the answer in a browser, from any coordinator, with no outside asset and no build step. Coordinators have
+no durable state, and the page must not slow the API.
+
+## Options
+
+These were weighed, not built twice.
+
+| decision | chosen | rejected |
+|---|---|---|
+| Rendering | Static ES modules that call the public API. | Server templates need a cookie session, and so CSRF defenses on an API that has none today. Completion would need scripts anyway. |
+| Token | Session storage, per tab. | Local storage outlives the user on a shared ward computer. The cost is a sign-in in each new tab. |
+| Routes | The URL fragment. | A path or query string puts linked profiles in proxy logs. |
+| Forest plot | A table with one small SVG per row, in percent coordinates. | One large SVG scales its text with the width and hides the figures from screen readers. Positioned boxes need inline styles or style scripting. |
+| Findings | Kept as typed, with one interpretation of the whole profile after each edit. | Interpreting each finding as it is added makes the list depend on the order of responses. |
+
+The handler adds one map lookup to an API request: 29 ns per request in `BenchmarkPassThrough`, on a loaded 32-core machine.
+
+## Bugs
+
+- Assigning `""` to a radio group's value does nothing in Chromium. After the one-click broader profile, the form kept line 3
+  beside an answer for any line, and the next submission would have used it.
+- Enter in the cancer type field submitted a query with no biomarker, although the `keydown` was cancelled. The test driver
+  sends the character as a separate event, so a physical keyboard may not do this, but Enter on a checkbox or radio button would.
+  The form now has no button of type `submit`.
+- Suspected from reading the code: a `change` event after Enter would request a second interpretation, and rebuild the suggestion
+  buttons in the middle of a click. A test did not reproduce it. The field now requests one at blur only if an error was deferred.
+
+## Found by looking at the output
+
+- Whole percents printed the interval of 30,880 patients as "25–25%". A row now prints tenths when the answer has them.
+- "Without line 3 or later" read as an exclusion. It is now "Any line of therapy".
+- In print, `~` looked like a minus sign. It is now `≈`.
+- A rate of 24% ranked below one of 22%, which is right, because the order uses a lower bound. The caption now says so.
+- "non small" completed to nothing, because the name has a hyphen. Completion now matches each word.
