@@ -116,8 +116,8 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 func listPeers(network *config.Network) []entry.Peer {
 	var peers []entry.Peer
 	for _, region := range network.Regions {
-		for rank, coordinator := range region.Coordinators {
-			peers = append(peers, entry.Peer{Peer: transport.Peer{Name: coordinator.Name, Address: coordinator.Address}, Region: region.Name, Rank: rank})
+		for _, coordinator := range region.Coordinators {
+			peers = append(peers, entry.Peer{Peer: transport.Peer{Name: coordinator.Name, Address: coordinator.Address}, Region: region.Name})
 		}
 	}
 	return peers

@@ -66,15 +66,8 @@ func Start(ctx context.Context, options Options) *Entry {
 	e := &Entry{
 		store: options.Store, mirror: options.Mirror, therapies: options.Therapies, logger: options.Logger,
 		metrics: newMetrics(options.Metrics), peers: options.Peers, links: map[string]*transport.Link{},
-		startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, queries: map[uint64]*query{},
+		router: newRouter(), startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, queries: map[uint64]*query{},
 	}
-	ownRank := 0
-	for _, peer := range options.Peers {
-		if peer.Name == options.Endpoint.Credentials.Identity().Name {
-			ownRank = peer.Rank
-		}
-	}
-	e.router = newRouter(ownRank)
 	for _, peer := range options.Peers {
 		e.links[peer.Name] = options.Endpoint.StartLink(ctx, peer.Peer, func(conn *transport.Conn) (transport.Handler, error) {
 			return e.acceptRelay(conn, peer)

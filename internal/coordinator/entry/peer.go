@@ -16,8 +16,6 @@ const unresponsiveSlack = 150 * time.Millisecond
 type Peer struct {
 	transport.Peer
 	Region string
-	// Rank is the coordinator's index within its region.
-	Rank int
 }
 
 // relayConn is one connection to a peer.

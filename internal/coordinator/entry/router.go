@@ -2,6 +2,7 @@ package entry
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -21,9 +22,6 @@ const (
 
 // router knows which relays have a stream of each site.
 type router struct {
-	// rank makes an entry prefer the coordinator with its own index in every region.
-	rank int
-
 	mutex  sync.Mutex
 	relays map[*relayConn]struct{}
 	// lastSeenAt is when each site last had a stream or, failing that, first appeared in a roster.
@@ -53,8 +51,8 @@ type request struct {
 	targets []byte
 }
 
-func newRouter(rank int) *router {
-	return &router{rank: rank, relays: map[*relayConn]struct{}{}, lastSeenAt: map[string]time.Duration{}}
+func newRouter() *router {
+	return &router{relays: map[*relayConn]struct{}{}, lastSeenAt: map[string]time.Duration{}}
 }
 
 func (r *router) setPresence(relay *relayConn, sites []string, now time.Duration) {
@@ -130,24 +128,18 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 	return built
 }
 
-// sortRelays returns the responsive relays first, and among them those of the entry's own rank.
+// sortRelays returns the responsive relays first, and then sorts by name. Every entry thus prefers
+// the same relay in a region, and a site receives its asks in one stream of batches instead of two.
 func (r *router) sortRelays(now time.Duration) (relays []*relayConn, responsiveCount int) {
-	penalties := make(map[*relayConn]int, len(r.relays))
-	for relay := range r.relays {
-		relays = append(relays, relay)
+	var unresponsive []*relayConn
+	for _, relay := range slices.SortedFunc(maps.Keys(r.relays), func(a, b *relayConn) int { return cmp.Compare(a.peer.Name, b.peer.Name) }) {
 		if relay.isUnresponsive(now) {
-			penalties[relay] += 2
+			unresponsive = append(unresponsive, relay)
 		} else {
-			responsiveCount++
-		}
-		if relay.peer.Rank != r.rank {
-			penalties[relay]++
+			relays = append(relays, relay)
 		}
 	}
-	slices.SortFunc(relays, func(a, b *relayConn) int {
-		return cmp.Or(cmp.Compare(penalties[a], penalties[b]), cmp.Compare(a.peer.Name, b.peer.Name))
-	})
-	return relays, responsiveCount
+	return append(relays, unresponsive...), len(relays)
 }
 
 // addTarget adds site to the request of relay.
