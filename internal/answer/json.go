@@ -25,23 +25,38 @@ func roundToMillionths(value float64) float64 { return fromMillionths(toMilliont
 func appendRate(buffer []byte, value float64) []byte {
 	millionths := toMillionths(value)
 	buffer = appendInt(buffer, millionths/million)
-	fraction := millionths % million
-	if fraction != 0 {
-		buffer = append(buffer, '.')
+	fraction := uint32(millionths % million)
+	if fraction == 0 {
+		return buffer
 	}
-	for unit := int64(million / 10); fraction != 0; unit /= 10 {
-		buffer = append(buffer, byte('0'+fraction/unit))
-		fraction %= unit
+	high, low := &threeDigits[fraction/1000], &threeDigits[fraction%1000]
+	buffer = append(buffer, '.', high[0], high[1], high[2], low[0], low[1], low[2])
+	for buffer[len(buffer)-1] == '0' {
+		buffer = buffer[:len(buffer)-1]
 	}
 	return buffer
 }
 
 func appendInt[T int | int32 | int64](buffer []byte, value T) []byte {
-	if value >= 0 && value < 10 {
-		return append(buffer, byte('0'+value))
+	if value < 0 || value >= T(len(threeDigits)) {
+		return strconv.AppendInt(buffer, int64(value), 10)
 	}
-	return strconv.AppendInt(buffer, int64(value), 10)
+	switch digits := &threeDigits[value]; {
+	case value < 10:
+		return append(buffer, digits[2])
+	case value < 100:
+		return append(buffer, digits[1], digits[2])
+	default:
+		return append(buffer, digits[0], digits[1], digits[2])
+	}
 }
+
+var threeDigits = func() (digits [1000][3]byte) {
+	for value := range digits {
+		digits[value] = [3]byte{byte('0' + value/100), byte('0' + value/10%10), byte('0' + value%10)}
+	}
+	return digits
+}()
 
 // appendTime appends an RFC 3339 time in UTC.
 func appendTime(buffer []byte, unixSeconds int64) []byte {
@@ -52,7 +67,13 @@ func appendTime(buffer []byte, unixSeconds int64) []byte {
 func appendString(buffer []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"
 	buffer = append(buffer, '"')
-	for _, character := range text {
+	// Names, which are most of the text, are copied whole.
+	plainLength := 0
+	for plainLength < len(text) && isNameByte[text[plainLength]] {
+		plainLength++
+	}
+	buffer = append(buffer, text[:plainLength]...)
+	for _, character := range text[plainLength:] {
 		switch {
 		case character == '"' || character == '\\':
 			buffer = append(buffer, '\\', byte(character))
@@ -64,6 +85,13 @@ func appendString(buffer []byte, text string) []byte {
 	}
 	return append(buffer, '"')
 }
+
+var isNameByte = func() (table [256]bool) {
+	for _, character := range []byte("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_") {
+		table[character] = true
+	}
+	return table
+}()
 
 // appendSeparator appends a comma unless buffer ends with the start of an array or an object.
 func appendSeparator(buffer []byte) []byte {

@@ -62,8 +62,11 @@ func appendPacket(buffer []byte, site *evidence.SiteResult) []byte {
 }
 
 func appendCounts(buffer []byte, counts []int32) []byte {
-	for _, count := range counts {
-		buffer = appendInt(appendSeparator(buffer), count)
+	for index, count := range counts {
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = appendInt(buffer, count)
 	}
 	return buffer
 }
