@@ -25,7 +25,7 @@ func roundToMillionths(value float64) float64 { return fromMillionths(toMilliont
 func appendRate(buffer []byte, value float64) []byte {
 	millionths := toMillionths(value)
 	buffer = appendInt(buffer, millionths/million)
-	fraction := uint32(millionths % million)
+	fraction := uint64(millionths) % million
 	if fraction == 0 {
 		return buffer
 	}
