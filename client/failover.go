@@ -37,6 +37,8 @@ type coordinator struct {
 	url       string
 	isSuspect atomic.Bool // set by a failure and cleared by a final response
 	isProbing atomic.Bool
+	// responseCount grows with each final response, to any call.
+	responseCount atomic.Uint64
 }
 
 // attemptState is what one call knows about a coordinator that it has tried.
@@ -66,6 +68,9 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 	states := map[*coordinator]attemptState{}
 	var attemptCount, pendingCount int
 	var lastFailure error
+	// watched is the coordinator of the latest attempt while that is pending.
+	var watched *coordinator
+	var watchedResponseCount uint64
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -75,11 +80,18 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			if remaining <= 0 || pendingCount == maxConcurrentAttempts {
 				continue
 			}
+			// A coordinator that completes other calls is slow, not lost, and a hedge would only add load.
+			if watched != nil && watched.responseCount.Load() != watchedResponseCount {
+				watchedResponseCount = watched.responseCount.Load()
+				timer.Reset(c.options.HedgeDelay / 2)
+				continue
+			}
 			target := c.selectCoordinator(states)
 			if target == nil {
 				timer.Reset(retryDelay)
 				continue
 			}
+			watched, watchedResponseCount = target, target.responseCount.Load()
 			attemptCount++
 			pendingCount++
 			states[target] = attemptState{isPending: true, number: attemptCount}
@@ -87,7 +99,11 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			timer.Reset(c.options.HedgeDelay)
 		case result := <-results:
 			pendingCount--
+			if result.target == watched {
+				watched = nil
+			}
 			if result.isFinal() {
+				result.target.responseCount.Add(1)
 				markOvertaken(states, result.target)
 				if result.Err != nil {
 					return nil, result.Err
