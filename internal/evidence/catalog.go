@@ -99,13 +99,34 @@ func (c Catalog) Bound(p profile.Profile) int32 { return c.LookUp(NewCatalogProb
 func (c Catalog) LookUp(probe CatalogProbe) int32 {
 	bound := int32(MaxPatientCount)
 	for _, hash := range probe {
-		index := sort.Search(c.countEntries(), func(index int) bool { return c.getEntry(index) >= hash })
+		index := c.findEntry(hash)
 		if index == c.countEntries() || c.getEntry(index)&^boundCodeMask != hash {
 			return 0
 		}
 		bound = min(bound, decodeBound(byte(c.getEntry(index)&boundCodeMask)))
 	}
 	return bound
+}
+
+// findEntry returns the index of the first entry that is at least hash. Hashes are uniform, so
+// two interpolations come within a few entries of it; a binary search would miss the cache a dozen times.
+func (c Catalog) findEntry(hash uint64) int {
+	const windowSize = 16
+	count := c.countEntries()
+	if count == 0 {
+		return 0
+	}
+	entriesPerHash := float64(count) / (1 << (8 * entryBytes))
+	guess := min(int(float64(hash)*entriesPerHash), count-1)
+	guess += int((float64(hash) - float64(c.getEntry(guess))) * entriesPerHash)
+	low, high := min(max(guess-windowSize, 0), count), min(max(guess+windowSize, 0), count)
+	if low > 0 && c.getEntry(low-1) >= hash {
+		low = 0
+	}
+	if high < count && c.getEntry(high) < hash {
+		high = count
+	}
+	return low + sort.Search(high-low, func(offset int) bool { return c.getEntry(low+offset) >= hash })
 }
 
 func (c Catalog) countEntries() int { return len(c) / entryBytes }

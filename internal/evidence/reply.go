@@ -128,6 +128,17 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 	return buffer
 }
 
+// PeekState returns the state of a reply that AppendReply encoded.
+func PeekState(data []byte) State { return State(data[0]) }
+
+// PeekReply decodes a packet's reply that AppendReply encoded, except for the counts by therapy.
+func PeekReply(data []byte) Reply {
+	reply := Reply{State: PeekState(data), CatalogBound: decodeBound(data[1])}
+	reader := varint.NewReader(data[2:])
+	readPacketHeader(&reader, &reply.Packet)
+	return reply
+}
+
 // ParseReply decodes and validates a site's reply. The result does not alias data.
 func ParseReply(data []byte, therapyCount int) (Reply, error) {
 	reader := varint.NewReader(data)
@@ -161,10 +172,14 @@ func ParseReply(data []byte, therapyCount int) (Reply, error) {
 	return reply, nil
 }
 
-func readPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
+func readPacketHeader(reader *varint.Reader, packet *Packet) {
 	packet.EvidenceVersion = reader.ReadUint()
 	copy(packet.ReleaseID[:], reader.ReadFixed(uint64(len(packet.ReleaseID))))
 	packet.PatientCount, packet.NoiseVariance = readCount(reader), readCount(reader)
+}
+
+func readPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
+	readPacketHeader(reader, packet)
 	if count := reader.ReadUint(); count != uint64(therapyCount) {
 		return fmt.Errorf("packet has %d therapies, expected %d", count, therapyCount)
 	}

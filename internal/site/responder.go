@@ -3,7 +3,6 @@ package site
 import (
 	"bytes"
 	"encoding/binary"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,12 +16,8 @@ import (
 	"tolvera.example/oncopool/internal/wire"
 )
 
-const (
-	// cacheGenerationSize bounds the reply cache, which holds two generations.
-	cacheGenerationSize = 16384
-	// maxAskSize bounds what one ask adds to the cache and the audit log.
-	maxAskSize = 2048
-)
+// maxAskSize bounds what one ask adds to the cache and the audit log.
+const maxAskSize = 2048
 
 // responder answers asks on the goroutines that read the streams. A replay takes
 // one cache lookup and one buffered audit record, and allocates nothing.
@@ -33,25 +28,6 @@ type responder struct {
 	replyDelay func() time.Duration // nil without injected faults
 	// current is nil while the site does not answer.
 	current atomic.Pointer[replyCache]
-}
-
-// replyCache holds the encoded replies of one registered evidence version.
-type replyCache struct {
-	version  *openVersion
-	isPaused bool
-
-	mutex sync.Mutex
-	// When recent is full it replaces older. A hit in older moves to recent.
-	recent, older map[string]*cachedReply
-}
-
-type cachedReply struct {
-	encoded      []byte
-	state        evidence.State
-	catalogBound int32
-	// isReleased is set once the ledger holds the packet's durable charge.
-	isReleased atomic.Bool
-	subject    audit.Subject
 }
 
 // handleAsk returns an error only for a malformed frame.
@@ -70,88 +46,101 @@ func (r *responder) handleAsk(conn *transport.Conn, payload []byte) error {
 
 func (r *responder) answerAsk(writer ReplyWriter, ask *wire.Ask) {
 	cache := r.current.Load()
-	var reply *cachedReply
-	if cache != nil {
-		reply = r.findReply(cache, ask.ProfileKey)
+	if cache == nil {
+		r.metrics.unansweredAsks.Inc()
+		return
 	}
-	switch {
-	case reply == nil:
-		r.metrics.unansweredAsks.Inc()
-	case reply.state == evidence.Abstained:
-		r.sendReply(writer, ask.ID, reply.encoded, r.metrics.abstentions)
-	case reply.state == evidence.Refused:
-		r.sendReply(writer, ask.ID, reply.encoded, r.metrics.refusals)
-	case !reply.isReleased.Load():
-		r.chargeAndSend(writer, *ask, cache, reply)
-	case r.auditLog.RecordReplay(time.Now(), (*[16]byte)(&ask.QueryHash), ask.Requester, &reply.subject):
-		r.sendReply(writer, ask.ID, reply.encoded, r.metrics.replays)
+	entry, outcome := r.prepareReply(cache, ask)
+	switch outcome {
+	case r.metrics.unansweredAsks:
+		outcome.Inc()
+	case r.metrics.firstReleases:
+		r.chargeAndSend(writer, *ask, cache, entry)
 	default:
-		r.metrics.unansweredAsks.Inc()
+		r.sendReply(writer, ask.ID, entry.getReply(), outcome)
 	}
 }
 
-// findReply returns nil if profileKey is not a profile's key.
-func (r *responder) findReply(cache *replyCache, profileKey []byte) *cachedReply {
+// prepareReply returns the entry of the ask's profile and the counter of what is to be done with it.
+// It records a replay in the audit log.
+func (r *responder) prepareReply(cache *replyCache, ask *wire.Ask) (cacheEntry, prometheus.Counter) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if reply := cache.recent[string(profileKey)]; reply != nil {
-		return reply
-	}
-	reply := cache.older[string(profileKey)]
-	if reply == nil {
+	entry := cache.find(ask.ProfileKey)
+	if entry == nil {
 		r.metrics.cacheMisses.Inc()
-		if reply = r.buildReply(cache, string(profileKey)); reply == nil {
-			return nil
+		if entry = r.addReply(cache, ask.ProfileKey); entry == nil {
+			return nil, r.metrics.unansweredAsks
 		}
 	}
-	if cache.recent == nil || len(cache.recent) >= cacheGenerationSize {
-		cache.older, cache.recent = cache.recent, map[string]*cachedReply{}
+	switch state := evidence.PeekState(entry.getReply()); {
+	case state == evidence.Abstained:
+		return entry, r.metrics.abstentions
+	case state == evidence.Refused:
+		return entry, r.metrics.refusals
+	case !entry.isReleased():
+		return entry, r.metrics.firstReleases
 	}
-	cache.recent[reply.subject.Profile] = reply
-	return reply
+	getRelease := func() audit.Release {
+		release, _ := cache.describeEntry(entry)
+		return release
+	}
+	if !r.auditLog.RecordReplay(time.Now(), (*[16]byte)(&ask.QueryHash), ask.Requester, (*audit.Reference)(entry.getAuditReference()), getRelease) {
+		return nil, r.metrics.unansweredAsks
+	}
+	return entry, r.metrics.replays
 }
 
-func (r *responder) buildReply(cache *replyCache, profileKey string) *cachedReply {
-	asked, err := profile.ParseKey(profileKey)
+// addReply returns nil if profileKey is not a profile's key.
+func (r *responder) addReply(cache *replyCache, profileKey []byte) cacheEntry {
+	asked, err := profile.ParseKey(string(profileKey))
 	if err != nil {
 		return nil
 	}
 	reply := evidence.Reply{State: evidence.Abstained, CatalogBound: cache.version.Catalog().Bound(asked)}
-	cached := &cachedReply{catalogBound: reply.CatalogBound}
-	cached.subject.Profile = profileKey
 	if cache.isPaused {
 		reply.State, reply.Reason = evidence.Refused, evidence.ReasonPaused
 	} else if packet, hasPacket := cache.version.Release(asked); hasPacket {
 		reply.State, reply.Packet = evidence.Included, packet
-		cached.subject.Release = audit.Release{
-			ID: packet.ReleaseID, EvidenceVersion: cache.version.Number(),
-			PatientCount: uint64(packet.PatientCount), Profile: profileKey,
-		}
-		cached.isReleased.Store(r.ledger.IsReleased(packet.ReleaseID))
 	}
 	var buffer [128]byte
-	cached.state, cached.encoded = reply.State, bytes.Clone(evidence.AppendReply(buffer[:0], &reply))
-	return cached
+	entry := cache.add(profileKey, evidence.AppendReply(buffer[:0], &reply))
+	if reply.State == evidence.Included && r.ledger.IsReleased(reply.Packet.ReleaseID) {
+		entry.markReleased()
+	}
+	return entry
+}
+
+// describeEntry returns the audit record's view of an entry that holds a packet, and its catalog bound.
+func (c *replyCache) describeEntry(entry cacheEntry) (audit.Release, int32) {
+	reply := evidence.PeekReply(entry.getReply())
+	return audit.Release{
+		ID: reply.Packet.ReleaseID, EvidenceVersion: c.version.Number(),
+		PatientCount: uint64(reply.Packet.PatientCount), Profile: string(entry.getKey()),
+	}, reply.CatalogBound
 }
 
 // chargeAndSend sends a packet for the first time, once the ledger allows it.
-func (r *responder) chargeAndSend(writer ReplyWriter, ask wire.Ask, cache *replyCache, reply *cachedReply) {
-	ask.Requester, ask.ProfileKey = bytes.Clone(ask.Requester), bytes.Clone(ask.ProfileKey)
+func (r *responder) chargeAndSend(writer ReplyWriter, ask wire.Ask, cache *replyCache, entry cacheEntry) {
+	ask.Requester, ask.ProfileKey = bytes.Clone(ask.Requester), entry.getKey()
+	release, catalogBound := cache.describeEntry(entry)
 	refuse := func(reason evidence.Reason) {
-		refusal := evidence.Reply{State: evidence.Refused, Reason: reason, CatalogBound: reply.catalogBound}
+		refusal := evidence.Reply{State: evidence.Refused, Reason: reason, CatalogBound: catalogBound}
 		r.sendReply(writer, ask.ID, evidence.AppendReply(nil, &refusal), r.metrics.refusals)
 	}
 	r.ledger.Submit(&ledger.Charge{
 		Request:   audit.Request{Time: time.Now(), QueryHash: ask.QueryHash, Requester: string(ask.Requester)},
-		Release:   reply.subject.Release,
+		Release:   release,
 		IsLimited: !ask.IsUnlimited,
 		Done: func(outcome ledger.Outcome) {
 			switch outcome {
 			case ledger.Released, ledger.Replayed:
-				reply.isReleased.Store(true)
+				cache.mutex.Lock()
+				entry.markReleased()
+				cache.mutex.Unlock()
 				// A withdrawal or a pause during the fsync also stops this packet.
 				if outcome == ledger.Released && r.current.Load() == cache {
-					r.sendReply(writer, ask.ID, reply.encoded, r.metrics.firstReleases)
+					r.sendReply(writer, ask.ID, entry.getReply(), r.metrics.firstReleases)
 				} else {
 					r.answerAsk(writer, &ask)
 				}

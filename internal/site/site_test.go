@@ -259,7 +259,7 @@ func TestReplyCacheIsBoundedAndEvictionCostsNothing(t *testing.T) {
 	n.importCases(formatCases(3))
 	s := n.startSite()
 	first := n.expectPatientCount(getGroupKey(0), 3)
-	for index := range 2*cacheGenerationSize + 1 {
+	for index := range maxCacheEntries + 1 {
 		if channel := n.startAsk(testAsk{profileKey: getGroupKey(1 + index)}); index%1024 == 0 {
 			n.awaitReply(channel)
 		}

@@ -38,6 +38,10 @@ func (r *Reader) Finish() error {
 
 // ReadUint reads what binary.AppendUvarint wrote.
 func (r *Reader) ReadUint() uint64 {
+	if data := r.data; len(data) > 0 && data[0] < 0x80 {
+		r.data = data[1:]
+		return uint64(data[0])
+	}
 	value, byteCount := binary.Uvarint(r.data)
 	if byteCount <= 0 {
 		r.fail()

@@ -71,19 +71,19 @@ func (w *memoryWriter) visitEvents(t testing.TB, visit func(*Event)) {
 func TestReplaysSurviveRotation(t *testing.T) {
 	writer := newMemoryWriter()
 	log := NewLog(writer)
-	subjects := make([]Subject, 300)
-	for index := range subjects {
-		subjects[index].Release = Release{ID: [16]byte{byte(index)}, EvidenceVersion: 2, PatientCount: uint64(index), Profile: fmt.Sprint("LUAD|", index)}
+	releases, references := make([]Release, 300), make([]Reference, 300)
+	for index := range releases {
+		releases[index] = Release{ID: [16]byte{byte(index)}, EvidenceVersion: 2, PatientCount: uint64(index), Profile: fmt.Sprint("LUAD|", index)}
 	}
 	requesters := []string{"north/ada", "", "south/bo"}
 	getEvent := func(index int) Event {
 		request := Request{testTime.Add(time.Duration(index/5) * time.Millisecond), [16]byte{byte(index), byte(index >> 8)}, requesters[index%3]}
-		return Event{Kind: KindReplay, Request: request, Release: subjects[index*7%300].Release}
+		return Event{Kind: KindReplay, Request: request, Release: releases[index*7%300]}
 	}
 	const eventCount = 900_000
 	for index := range eventCount {
 		event := getEvent(index)
-		if !log.RecordReplay(event.Time, &event.QueryHash, []byte(event.Requester), &subjects[index*7%300]) {
+		if !log.RecordReplay(event.Time, &event.QueryHash, []byte(event.Requester), &references[index*7%300], func() Release { return event.Release }) {
 			t.Fatalf("replay %d was refused", index)
 		}
 		if index%50_000 == 0 {
@@ -106,7 +106,7 @@ func TestReplaysSurviveRotation(t *testing.T) {
 func TestFailedDiskStopsReplaysAndLosesNoRecord(t *testing.T) {
 	writer := newMemoryWriter()
 	log := NewLog(writer)
-	record := func() bool { return log.RecordReplay(testTime, &[16]byte{}, nil, &Subject{}) }
+	record := func() bool { return log.RecordReplay(testTime, &[16]byte{}, nil, &Reference{}, getEmptyRelease) }
 	writer.setError(errors.New("no space left"))
 	acceptedCount := 0
 	for ; record(); acceptedCount++ {
@@ -130,8 +130,8 @@ func TestSlowDiskBoundsTheBuffer(t *testing.T) {
 	writer := newMemoryWriter()
 	writer.Lock()
 	log := NewLog(writer)
-	var subject Subject
-	for count := 0; log.RecordReplay(testTime, &[16]byte{}, nil, &subject); count++ {
+	var reference Reference
+	for count := 0; log.RecordReplay(testTime, &[16]byte{}, nil, &reference, getEmptyRelease); count++ {
 		if count > 2*maxBufferSize/16 {
 			t.Fatalf("%d records were buffered", count)
 		}
@@ -186,3 +186,5 @@ func FuzzParseRecords(f *testing.F) {
 		}
 	})
 }
+
+func getEmptyRelease() Release { return Release{} }

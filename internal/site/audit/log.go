@@ -31,12 +31,9 @@ const (
 	tagAction
 )
 
-// Subject is a Release together with its index in one Log's dictionary, which
-// saves a lookup per replay.
-type Subject struct {
-	Release
-	generation, index uint64
-}
+// Reference is where a caller keeps a release's index in one Log's dictionary, and the
+// dictionary's generation. It saves a lookup per replay. The zero value refers to nothing.
+type Reference [8]byte
 
 // Writer is the part of segment.Writer that a Log uses.
 type Writer interface {
@@ -55,8 +52,8 @@ type Log struct {
 	mutex        sync.Mutex
 	buffer       []byte
 	segmentSize  int
-	generation   uint64
-	releaseCount uint64
+	generation   uint32
+	releaseCount uint32
 	requesters   map[string]uint64
 	lastMillis   int64
 	timer        *time.Timer
@@ -83,8 +80,8 @@ func (l *Log) resetDictionaries() {
 }
 
 // RecordReplay buffers a replay record. It returns false if the log cannot be
-// written; the packet must then not be sent.
-func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte, subject *Subject) bool {
+// written; the packet must then not be sent. It calls getRelease if reference is outdated.
+func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte, reference *Reference, getRelease func() Release) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.err != nil || len(l.buffer) >= maxBufferSize {
@@ -98,13 +95,16 @@ func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte,
 		l.requesters[string(requester)] = requesterIndex
 		buffer = varint.AppendBytes(append(buffer, tagRequester), requester)
 	}
-	if subject.generation != l.generation {
-		subject.generation, subject.index = l.generation, l.releaseCount
+	generation, index := reference[:4], reference[4:]
+	if binary.LittleEndian.Uint32(generation) != l.generation {
+		binary.LittleEndian.PutUint32(generation, l.generation)
+		binary.LittleEndian.PutUint32(index, l.releaseCount)
 		l.releaseCount++
-		buffer = appendRelease(append(buffer, tagRelease), &subject.Release)
+		release := getRelease()
+		buffer = appendRelease(append(buffer, tagRelease), &release)
 	}
 	buffer = binary.AppendUvarint(append(buffer, tagReplay), requesterIndex)
-	buffer = binary.AppendUvarint(buffer, subject.index)
+	buffer = binary.AppendUvarint(buffer, uint64(binary.LittleEndian.Uint32(index)))
 	buffer = append(buffer, queryHash[:]...)
 	l.buffer = buffer
 	return true

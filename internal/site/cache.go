@@ -1,0 +1,101 @@
+package site
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"sync"
+)
+
+const (
+	// A slot is a tag from the key's hash above an arena offset. Offset 0 marks an empty slot.
+	cacheOffsetBits = 22
+	cacheArenaBytes = 1 << cacheOffsetBits
+	cacheSlotCount  = 1 << 16
+	maxCacheEntries = cacheSlotCount * 3 / 4
+
+	// An entry is its header, its profile key and its encoded reply.
+	entryKeyLengthOffset   = 0
+	entryReplyLengthOffset = 2
+	entryReleasedOffset    = 4
+	entryReferenceOffset   = 5
+	entryHeaderBytes       = 13
+)
+
+var cacheSeed = maphash.MakeSeed()
+
+// replyCache holds the encoded replies of one registered evidence version, and starts
+// again empty when it is full. A site's memory is cold whenever it wakes, so the cache
+// is laid out for a hit to touch two places: a slot and the entry.
+type replyCache struct {
+	version  *openVersion
+	isPaused bool
+
+	// mutex guards the fields below and the header of every entry.
+	mutex      sync.Mutex
+	slots      []uint32
+	arena      []byte
+	entryCount int
+}
+
+// cacheEntry is a view of the arena. Its key and reply never change.
+type cacheEntry []byte
+
+func (e cacheEntry) getKey() []byte {
+	return e[entryHeaderBytes:][:binary.LittleEndian.Uint16(e[entryKeyLengthOffset:])]
+}
+
+func (e cacheEntry) getReply() []byte {
+	length := binary.LittleEndian.Uint16(e[entryReplyLengthOffset:])
+	return e[entryHeaderBytes+len(e.getKey()):][:length:length]
+}
+
+// isReleased is set once the ledger is known to hold the packet's durable charge.
+func (e cacheEntry) isReleased() bool { return e[entryReleasedOffset] != 0 }
+
+func (e cacheEntry) markReleased() { e[entryReleasedOffset] = 1 }
+
+// getAuditReference returns the storage of the entry's audit.Reference.
+func (e cacheEntry) getAuditReference() *[8]byte { return (*[8]byte)(e[entryReferenceOffset:]) }
+
+// probe returns the entry of key or, if there is none, the empty slot for it and the slot's tag.
+func (c *replyCache) probe(key []byte) (entry cacheEntry, slot *uint32, tag uint32) {
+	hash := maphash.Bytes(cacheSeed, key)
+	tag = uint32(hash>>32) &^ (cacheArenaBytes - 1)
+	for index := hash; ; index++ {
+		slot = &c.slots[index%cacheSlotCount]
+		if *slot == 0 {
+			return nil, slot, tag
+		}
+		if *slot&^(cacheArenaBytes-1) == tag {
+			if entry = c.arena[*slot%cacheArenaBytes:]; string(entry.getKey()) == string(key) {
+				return entry, slot, tag
+			}
+		}
+	}
+}
+
+// find returns nil if key has no entry.
+func (c *replyCache) find(key []byte) cacheEntry {
+	if c.slots == nil {
+		return nil
+	}
+	entry, _, _ := c.probe(key)
+	return entry
+}
+
+// add stores the reply of a key that has no entry.
+func (c *replyCache) add(key, reply []byte) cacheEntry {
+	if c.slots == nil || c.entryCount == maxCacheEntries || len(c.arena)+entryHeaderBytes+len(key)+len(reply) > cacheArenaBytes {
+		// The old arena is not reused, because replies that wait to be sent still refer to it.
+		c.slots, c.arena, c.entryCount = make([]uint32, cacheSlotCount), make([]byte, 1, cacheArenaBytes), 0
+	}
+	_, slot, tag := c.probe(key)
+	offset := len(c.arena)
+	var header [entryHeaderBytes]byte
+	binary.LittleEndian.PutUint16(header[entryKeyLengthOffset:], uint16(len(key)))
+	binary.LittleEndian.PutUint16(header[entryReplyLengthOffset:], uint16(len(reply)))
+	c.arena = append(append(append(c.arena, header[:]...), key...), reply...)
+	*slot = tag | uint32(offset)
+	c.entryCount++
+	return c.arena[offset:]
+}
