@@ -145,27 +145,33 @@ func TestLatencyEstimateResistsRareLateReplies(t *testing.T) {
 	}
 }
 
-func TestAdmissionShrinksUnderCongestionAndRecovers(t *testing.T) {
-	var admission Admission
-	countAdmitted := func(now time.Duration) (count int) {
-		for count <= MaxConcurrency && admission.TryAdmit(now) {
+func TestWindowGrowsWhenUsedShrinksUnderCongestionAndRecovers(t *testing.T) {
+	var window Window
+	countEntered := func(now time.Duration) (count int) {
+		for count <= MaxWindowSize && window.TryEnter(now) {
 			count++
 		}
 		return count
 	}
-	if count := countAdmitted(0); count != MaxConcurrency {
-		t.Fatalf("admitted %d queries at first", count)
+	if count := countEntered(0); count != initialWindowSize {
+		t.Fatalf("%d queries entered at first", count)
+	}
+	for range 10 {
+		window.RecordLatency(0, false)
+	}
+	if count := countEntered(0); count != 10 {
+		t.Fatalf("%d more queries entered after 10 prompt ones", count)
 	}
 	for step := range 20 {
-		admission.RecordLatency(time.Duration(step)*decreaseInterval, true)
+		window.RecordLatency(time.Duration(step)*decreaseInterval, true)
 	}
-	for range MaxConcurrency {
-		admission.Release()
+	for range initialWindowSize + 10 {
+		window.Leave()
 	}
-	if count := countAdmitted(20 * decreaseInterval); count != minConcurrency {
-		t.Fatalf("admitted %d queries under congestion", count)
+	if count := countEntered(20 * decreaseInterval); count != minWindowSize {
+		t.Fatalf("%d queries entered under congestion", count)
 	}
-	if count := countAdmitted(20*decreaseInterval + recoveryTime); count != MaxConcurrency-minConcurrency {
-		t.Fatalf("admitted %d more queries after the recovery time", count)
+	if count := countEntered(20*decreaseInterval + recoveryTime); count != initialWindowSize-minWindowSize {
+		t.Fatalf("%d more queries entered after the recovery time", count)
 	}
 }

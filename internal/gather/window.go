@@ -3,52 +3,57 @@ package gather
 import "time"
 
 const (
-	// MaxConcurrency bounds the queries in flight at one entry, and so its memory.
-	MaxConcurrency = 1024
-	minConcurrency = 8
+	// initialWindowSize is small, because every coordinator may admit this many at once to the same sites.
+	initialWindowSize = 48
+	minWindowSize     = 4
+	// MaxWindowSize is the most that a window grows to.
+	MaxWindowSize = 1024
 	// decreaseInterval is about one query's latency, so that one decrease takes effect before the next.
 	decreaseInterval = 250 * time.Millisecond
-	// recoveryTime after the last congested query, the limit is MaxConcurrency again.
+	// recoveryTime after the last congested query, the window is at least its initial size again.
 	recoveryTime = 2 * time.Second
 )
 
-// Admission limits the queries in flight at an entry. Congestion lowers the limit
-// multiplicatively, and each prompt query raises it a little. Times are read from
-// one monotonic clock. The zero value admits MaxConcurrency queries.
-type Admission struct {
-	inFlightCount int
-	limit         float64
-	decreasedAt   time.Duration
-	recoversAt    time.Duration
+// Window limits the queries that an entry has in progress, as TCP's congestion window limits
+// packets. Times are read from one monotonic clock. The zero value has the initial size.
+type Window struct {
+	usedCount   int
+	size        float64
+	decreasedAt time.Duration
+	recoversAt  time.Duration
 }
 
-// TryAdmit reports whether one more query may start. If so, the caller must call Release.
-func (a *Admission) TryAdmit(now time.Duration) bool {
-	if !a.IsCongested(now) {
-		a.limit = MaxConcurrency
+// TryEnter reports whether one more query may start. If so, the caller must call Leave.
+func (w *Window) TryEnter(now time.Duration) bool {
+	if !w.IsCongested(now) && (w.size < initialWindowSize || w.usedCount == 0) {
+		w.size = initialWindowSize
 	}
-	if float64(a.inFlightCount) >= a.limit {
+	if float64(w.usedCount) >= w.size {
 		return false
 	}
-	a.inFlightCount++
+	w.usedCount++
 	return true
 }
 
-// Release ends an admitted query.
-func (a *Admission) Release() { a.inFlightCount-- }
+// Leave ends a query's use of the window.
+func (w *Window) Leave() { w.usedCount-- }
 
-// RecordLatency records whether a query met queues on the way to most sites.
-func (a *Admission) RecordLatency(now time.Duration, isCongested bool) {
-	if !isCongested {
-		a.limit = min(a.limit+2/a.limit, MaxConcurrency)
-		return
+// RecordLatency records whether a query met long queues. A window that is at least half used doubles
+// with each round of prompt queries, or grows by one soon after congestion, which shrinks it.
+func (w *Window) RecordLatency(now time.Duration, isCongested bool) {
+	switch {
+	case isCongested:
+		if !w.IsCongested(now) || now-w.decreasedAt >= decreaseInterval {
+			w.size, w.decreasedAt = max(0.7*w.size, minWindowSize), now
+		}
+		w.recoversAt = now + recoveryTime
+	case 2*float64(w.usedCount) < w.size:
+	case w.IsCongested(now):
+		w.size = min(w.size+1/w.size, MaxWindowSize)
+	default:
+		w.size = min(w.size+1, MaxWindowSize)
 	}
-	if !a.IsCongested(now) || now-a.decreasedAt >= decreaseInterval {
-		a.limit = max(0.7*min(a.limit, float64(a.inFlightCount)), minConcurrency)
-		a.decreasedAt = now
-	}
-	a.recoversAt = now + recoveryTime
 }
 
 // IsCongested reports whether a query was congested within the recovery time.
-func (a *Admission) IsCongested(now time.Duration) bool { return now < a.recoversAt }
+func (w *Window) IsCongested(now time.Duration) bool { return now < w.recoversAt }

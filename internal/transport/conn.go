@@ -72,9 +72,8 @@ type Conn struct {
 	mutex      sync.Mutex
 	queue      []byte
 	queueLimit int
-	// writeInterval is the shortest time between two writes.
-	writeInterval time.Duration
-	cause         error
+	pacing     Pacing
+	cause      error
 }
 
 func newConn(stream *tls.Conn, peer Identity, certificate *x509.Certificate) *Conn {
@@ -108,12 +107,20 @@ func (c *Conn) SetQueueLimit(byteCount int) {
 	c.queueLimit = byteCount
 }
 
-// SetWriteInterval makes the connection write at most once per interval. A frame on an
-// idle connection is still written at once; on a busy one, frames share a write.
-func (c *Conn) SetWriteInterval(interval time.Duration) {
+// Pacing limits how often a connection writes. A write costs both processes far more than a
+// frame, so a busy connection lets frames share one. An idle connection writes at once.
+type Pacing struct {
+	// Interval is the time between the writes of a busy connection.
+	Interval time.Duration
+	// Burst is how many further writes may follow one without waiting.
+	Burst int
+}
+
+// SetPacing replaces the default, which is to write as soon as the previous write has returned.
+func (c *Conn) SetPacing(pacing Pacing) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.writeInterval = interval
+	c.pacing = pacing
 }
 
 // Send queues one message whose payload is the concatenation of parts, and never
@@ -190,6 +197,8 @@ func (c *Conn) run(handler Handler) {
 
 func (c *Conn) writeFrames() {
 	var batch []byte
+	// pacedUntil advances by one interval with each write, and never lags the clock.
+	var pacedUntil time.Duration
 	for {
 		select {
 		case <-c.wakeWriter:
@@ -198,7 +207,7 @@ func (c *Conn) writeFrames() {
 		}
 		c.mutex.Lock()
 		batch, c.queue = c.queue, batch[:0]
-		interval := c.writeInterval
+		pacing := c.pacing
 		c.mutex.Unlock()
 		if _, err := c.stream.Write(batch); err != nil {
 			c.Close(err)
@@ -207,7 +216,11 @@ func (c *Conn) writeFrames() {
 		if cap(batch) > maxRetainedBufferBytes {
 			batch = nil
 		}
-		time.Sleep(interval)
+		if pacing.Interval > 0 {
+			now := time.Since(c.heartbeat.openedAt)
+			pacedUntil = max(pacedUntil, now) + pacing.Interval
+			time.Sleep(pacedUntil - now - time.Duration(pacing.Burst)*pacing.Interval)
+		}
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/gather"
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/transport"
@@ -49,6 +48,7 @@ type Entry struct {
 	logger    *slog.Logger
 	metrics   *metrics
 	router    *router
+	admitter  *admitter
 	peers     []Peer
 	links     map[string]*transport.Link
 	startedAt time.Time
@@ -56,9 +56,8 @@ type Entry struct {
 	invalidReplyLog rate.Sometimes
 
 	mutex       sync.Mutex
-	queries     map[uint64]*query
+	inboxes     map[uint64]*inbox
 	lastQueryID uint64
-	admission   gather.Admission
 }
 
 // Start returns an entry that stays connected to its peers until ctx is done.
@@ -66,8 +65,9 @@ func Start(ctx context.Context, options Options) *Entry {
 	e := &Entry{
 		store: options.Store, mirror: options.Mirror, therapies: options.Therapies, logger: options.Logger,
 		metrics: newMetrics(options.Metrics), peers: options.Peers, links: map[string]*transport.Link{},
-		router: newRouter(), startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, queries: map[uint64]*query{},
+		router: newRouter(), startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, inboxes: map[uint64]*inbox{},
 	}
+	e.admitter = &admitter{readClock: e.readClock}
 	for _, peer := range options.Peers {
 		e.links[peer.Name] = options.Endpoint.StartLink(ctx, peer.Peer, func(conn *transport.Conn) (transport.Handler, error) {
 			return e.acceptRelay(conn, peer)
@@ -97,15 +97,16 @@ func (e *Entry) CheckReady() error {
 
 // Submit returns the answer that is saved under the query's id, and computes and saves one if there is none.
 func (e *Entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record, error) {
-	if !e.tryAdmit() {
-		e.metrics.countResult(resultOverloaded)
-		return nil, fmt.Errorf("%w: the coordinator is overloaded", api.ErrUnavailable)
-	}
-	defer e.release()
 	ctx, cancel := context.WithTimeout(ctx, submitted.Timeout)
 	defer cancel()
 	startedAt := e.readClock()
-	record, err := e.answerQuery(ctx, &submitted, startedAt)
+	slot, err := e.admitter.admit(ctx, submitted.Timeout)
+	if err != nil {
+		e.metrics.countResult(resultOverloaded)
+		return nil, err
+	}
+	defer slot.release()
+	record, err := e.answerQuery(ctx, &submitted, startedAt, slot)
 	if err != nil {
 		e.metrics.countResult(resultUnavailable)
 		return nil, fmt.Errorf("%w: %w", api.ErrUnavailable, err)
@@ -115,7 +116,7 @@ func (e *Entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record
 	return record, nil
 }
 
-func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt time.Duration) (*answer.Record, error) {
+func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt time.Duration, slot *admissionSlot) (*answer.Record, error) {
 	write := e.store.Begin(ctx, answerKeyPrefix+submitted.ID)
 	// Two thirds of the time are for the gather, and the rest for the save.
 	gatherTime := submitted.Timeout * 2 / 3
@@ -134,11 +135,16 @@ func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt
 	case !errors.Is(err, kv.ErrNotFound):
 		return nil, fmt.Errorf("read the store: %w", err)
 	}
-	record, err := q.awaitClose(ctx)
+	record, err := q.awaitClose(ctx, slot)
 	if err != nil {
 		return nil, err
 	}
-	return saveRecord(ctx, write, record)
+	closedAt := e.readClock()
+	record, err = saveRecord(ctx, write, record)
+	if e.readClock()-closedAt > q.routes.roundTrip+congestedSaveDelay {
+		e.admitter.recordLatency(true)
+	}
+	return record, err
 }
 
 // startOnCurrentRoster asks the sites while the store confirms the roster, and asks
@@ -175,12 +181,13 @@ func saveRecord(ctx context.Context, write kv.Write, record *answer.Record) (*an
 
 // Get returns the saved answer of queryID.
 func (e *Entry) Get(ctx context.Context, queryID string) (*answer.Record, error) {
-	if !e.tryAdmit() {
-		return nil, fmt.Errorf("%w: the coordinator is overloaded", api.ErrUnavailable)
-	}
-	defer e.release()
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	slot, err := e.admitter.admit(ctx, readTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer slot.release()
 	saved, err := e.store.Get(ctx, answerKeyPrefix+queryID)
 	if errors.Is(err, kv.ErrNotFound) {
 		return nil, api.ErrNotFound
@@ -197,48 +204,24 @@ func (e *Entry) IsKnownGene(gene string) bool { return e.mirror.GetRoster().Hold
 // readClock returns the monotonic time since the entry started.
 func (e *Entry) readClock() time.Duration { return time.Since(e.startedAt) }
 
-func (e *Entry) addQuery(q *query) uint64 {
+func (e *Entry) addInbox(added *inbox) uint64 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.lastQueryID++
-	e.queries[e.lastQueryID] = q
+	e.inboxes[e.lastQueryID] = added
 	return e.lastQueryID
 }
 
-func (e *Entry) findQuery(id uint64) *query {
+func (e *Entry) findInbox(id uint64) *inbox {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.queries[id]
+	return e.inboxes[id]
 }
 
-func (e *Entry) removeQuery(id uint64) {
+func (e *Entry) removeInbox(id uint64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	delete(e.queries, id)
-}
-
-func (e *Entry) tryAdmit() bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.admission.TryAdmit(e.readClock())
-}
-
-func (e *Entry) release() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.admission.Release()
-}
-
-func (e *Entry) recordLatency(isCongested bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.admission.RecordLatency(e.readClock(), isCongested)
-}
-
-func (e *Entry) isCongested() bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.admission.IsCongested(e.readClock())
+	delete(e.inboxes, id)
 }
 
 func (e *Entry) reportInvalidReply(siteName string, cause error) {

@@ -41,6 +41,7 @@ func (e *Entry) acceptRelay(conn *transport.Conn, peer Peer) (transport.Handler,
 	if role := conn.Peer().Role; role != transport.RoleCoordinator {
 		return transport.Handler{}, fmt.Errorf("%s has the role %s, expected %s", peer.Name, role, transport.RoleCoordinator)
 	}
+	conn.SetPacing(wire.GatherPacing)
 	relay := &relayConn{conn: conn, peer: peer}
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
@@ -66,15 +67,14 @@ func (e *Entry) receiveMessage(relay *relayConn, kind transport.Kind, payload []
 			return fmt.Errorf("replies: %w", err)
 		}
 		relay.replyLatency.Store(int64(replies.ReplyLatency))
-		q := e.findQuery(replies.AskID)
-		if q == nil {
-			return nil
-		}
 		if kind == wire.KindOverloaded {
-			q.recordOverload()
+			e.admitter.recordLatency(true)
 			return nil
 		}
-		return q.mergeReplies(relay, replies.Items)
+		if target := e.findInbox(replies.AskID); target != nil {
+			return target.add(relay, replies.Items, e.readClock(), e.admitter)
+		}
+		return nil
 	}
 	return fmt.Errorf("unexpected message of kind %d from a relay", kind)
 }

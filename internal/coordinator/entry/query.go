@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"tolvera.example/oncopool/internal/answer"
@@ -20,58 +19,40 @@ import (
 const (
 	// checkInterval is how often an open gather looks for new routes to its pending sites.
 	checkInterval = 50 * time.Millisecond
-	// congestionDelay is the queueing delay on the way to half of the relays that means overload.
-	congestionDelay = 400 * time.Millisecond
 	// minFairWait is the shortest wait for late sites after which an escalation is saved.
 	minFairWait = time.Second
 	// maxTimerLateness is how late a timer may fire before the process counts as stalled.
 	maxTimerLateness = 500 * time.Millisecond
 )
 
-// query is one gather at the entry.
+// query is one gather at the entry. Only inbox is shared with the goroutines that read the relays.
 type query struct {
 	entry      *Entry
+	submitted  *api.Query
 	id         uint64
-	inputs     *answer.Inputs
 	encodedAsk []byte
 	// routes is the plan of the first requests.
 	routes    *routes
 	timing    gather.Timing
 	startedAt time.Duration
-	// changed wakes awaitClose when a reply may let the gather close.
-	changed chan struct{}
+	inbox     *inbox
 
-	mutex    sync.Mutex
-	gather   *gather.Gather
-	isClosed bool
-	// respondedRelays have sent at least one message about the query.
-	respondedRelays []*relayConn
+	// inputs and gather are nil until the gather may close, so that
+	// the replies are decoded, pooled and rendered while they are in the cache.
+	inputs *answer.Inputs
+	gather *gather.Gather
 	// hedges holds the relays, other than the planned one, through which each site was asked.
-	hedges       map[int][]*relayConn
-	isOverloaded bool
+	hedges   map[int][]*relayConn
+	hedgedAt time.Duration
 }
 
 // startQuery sends the query to every site of sites. The caller must call stop.
 func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline time.Duration) *query {
 	now := e.readClock()
-	q := &query{
-		entry: e, routes: e.router.getRoutes(sites, now), startedAt: now, changed: make(chan struct{}, 1),
-		inputs: &answer.Inputs{
-			QueryID: submitted.ID, Hospital: submitted.Principal.Hospital, CreatedAt: time.Now(),
-			Profile: submitted.Profile, Therapies: e.therapies, Sites: make([]evidence.SiteResult, len(sites.Sites)),
-		},
-	}
+	q := &query{entry: e, submitted: submitted, routes: e.router.getRoutes(sites, now), startedAt: now}
 	q.timing = gather.NewTiming(q.routes.roundTrip, q.routes.replyLatency, deadline-now)
-	for index, site := range sites.Sites {
-		result := &q.inputs.Sites[index]
-		result.Name, result.Region, result.ImportedAt = site.Name, site.Region, site.ImportedAt
-	}
-	probe := evidence.NewCatalogProbe(submitted.Profile)
-	q.gather = gather.New(q.inputs, func(index int) int32 { return sites.Sites[index].Catalog.LookUp(probe) })
-	for index, isOffline := range q.routes.isOffline {
-		q.gather.SetOffline(index, isOffline)
-	}
-	q.id = e.addQuery(q)
+	q.inbox = newInbox(q.routes, now, now+q.timing.FirstRound)
+	q.id = e.addInbox(q.inbox)
 	digest := sha256.Sum256([]byte(submitted.ID))
 	q.encodedAsk = wire.AppendAsk(nil, &wire.Ask{
 		ID: q.id, QueryHash: wire.QueryHash(digest[:]), IsUnlimited: submitted.Principal.Unlimited,
@@ -82,7 +63,7 @@ func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline 
 }
 
 // stop discards the replies that arrive from now on.
-func (q *query) stop() { q.entry.removeQuery(q.id) }
+func (q *query) stop() { q.entry.removeInbox(q.id) }
 
 // sendRequests ignores a failure: a relay that does not respond is replaced by hedgePending.
 func (q *query) sendRequests(requests []request, now time.Duration) {
@@ -93,59 +74,38 @@ func (q *query) sendRequests(requests []request, now time.Duration) {
 	}
 }
 
-func (q *query) recordOverload() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.isOverloaded = true
-	q.entry.recordLatency(true)
+func (q *query) startGather() {
+	sites := q.routes.roster.Sites
+	q.inputs = &answer.Inputs{
+		QueryID: q.submitted.ID, Hospital: q.submitted.Principal.Hospital, CreatedAt: time.Now(),
+		Profile: q.submitted.Profile, Therapies: q.entry.therapies, Sites: slices.Clone(q.routes.roster.EmptyResults),
+	}
+	probe := evidence.NewCatalogProbe(q.submitted.Profile)
+	q.gather = gather.New(q.inputs, func(index int) int32 { return sites[index].Catalog.LookUp(probe) })
+	for index, isOffline := range q.routes.isOffline {
+		q.gather.SetOffline(index, isOffline)
+	}
 }
 
-func (q *query) mergeReplies(relay *relayConn, items []byte) error {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.isClosed {
-		return nil
-	}
-	elapsed := q.entry.readClock() - q.startedAt
-	if !slices.Contains(q.respondedRelays, relay) {
-		q.respondedRelays = append(q.respondedRelays, relay)
-		if len(q.respondedRelays) == (len(q.routes.requests)+1)/2 {
-			q.entry.recordLatency(elapsed > q.routes.roundTrip+congestionDelay)
-		}
-	}
-	err := wire.VisitSiteReplies(items, q.mergeReply)
-	if q.gather.CountPending() == 0 || elapsed >= q.timing.FirstRound {
-		select {
-		case q.changed <- struct{}{}:
-		default:
-		}
-	}
-	return err
-}
-
-func (q *query) mergeReply(targetIndex uint64, encoded []byte) {
-	if targetIndex >= uint64(len(q.inputs.Sites)) {
-		return
-	}
-	index := int(targetIndex)
+func (q *query) mergeReply(siteIndex int, encoded []byte) {
 	reply, err := evidence.ParseReply(encoded, len(q.inputs.Therapies))
 	if err != nil {
-		q.entry.reportInvalidReply(q.inputs.Sites[index].Name, err)
-		q.gather.MergeInvalid(index)
+		q.entry.reportInvalidReply(q.inputs.Sites[siteIndex].Name, err)
+		q.gather.MergeInvalid(siteIndex)
 		return
 	}
-	q.gather.Merge(index, &reply)
+	q.gather.Merge(siteIndex, &reply)
 }
 
 // awaitClose returns the answer once the gather closes. It returns an error instead
 // of an escalation that this coordinator's own trouble may have caused.
-func (q *query) awaitClose(ctx context.Context) (*answer.Record, error) {
+func (q *query) awaitClose(ctx context.Context, slot *admissionSlot) (*answer.Record, error) {
 	waitStartedAt := q.entry.readClock()
 	timer := time.NewTimer(q.timing.Deadline)
 	defer timer.Stop()
 	isStalled := false
 	for now := waitStartedAt; ; {
-		if decision, closedBy := q.tryClose(now); decision != nil {
+		if decision, closedBy := q.tryClose(now, slot); decision != nil {
 			if err := q.checkFairness(decision, closedBy, now-waitStartedAt, isStalled); err != nil {
 				return nil, err
 			}
@@ -154,7 +114,7 @@ func (q *query) awaitClose(ctx context.Context) (*answer.Record, error) {
 		nextCheckAt := q.startedAt + q.getNextCheck(now-q.startedAt)
 		timer.Reset(nextCheckAt - now)
 		select {
-		case <-q.changed:
+		case <-q.inbox.changed:
 		case <-timer.C:
 		case <-ctx.Done():
 			return nil, fmt.Errorf("gather: %w", ctx.Err())
@@ -174,23 +134,34 @@ func (q *query) getNextCheck(elapsed time.Duration) time.Duration {
 	return min(elapsed+checkInterval, q.timing.Deadline)
 }
 
-func (q *query) tryClose(now time.Duration) (*answer.Decision, string) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decision, string) {
 	elapsed := now - q.startedAt
+	if elapsed < q.timing.FirstRound && !q.inbox.isFull() {
+		return nil, ""
+	}
+	if q.gather == nil {
+		q.startGather()
+	}
+	q.inbox.drain(q.mergeReply)
 	decision, closedBy := q.gather.TryClose(q.timing, elapsed)
-	q.isClosed = decision != nil
-	if !q.isClosed && elapsed >= q.timing.FirstRound {
-		q.hedgePending(now)
+	if decision == nil && elapsed >= q.timing.FirstRound && now-q.hedgedAt >= checkInterval {
+		progress := q.inbox.getProgress()
+		if elapsed >= q.timing.Stable && progress.hasHalf {
+			slot.leaveWindow()
+		}
+		q.hedgedAt = now
+		q.hedgePending(now, progress)
 	}
 	return decision, closedBy
 }
 
 // hedgePending asks each pending site through a relay that has not asked it yet. A relay that has
 // responded repeats its own asks, so its sites get a second route only after the stable grace.
-func (q *query) hedgePending(now time.Duration) {
+func (q *query) hedgePending(now time.Duration, progress progress) {
 	current := q.entry.router.getRoutes(q.routes.roster, now)
 	isPastGrace := now-q.startedAt >= q.timing.Stable
+	// When most relays are late the cause is load, which a second request would only add to.
+	isSlowEverywhere := q.entry.admitter.isCongested() || len(q.routes.requests) > 2 && !progress.hasHalf
 	var requests []request
 	for index, candidates := range current.candidates {
 		q.gather.SetOffline(index, current.isOffline[index])
@@ -199,7 +170,7 @@ func (q *query) hedgePending(now time.Duration) {
 		}
 		planned := q.routes.candidates[index]
 		planned = planned[:min(len(planned), 1)]
-		if !isPastGrace && len(planned) > 0 && slices.Contains(q.respondedRelays, planned[0]) {
+		if len(planned) > 0 && planned[0].conn.Err() == nil && (isSlowEverywhere || !isPastGrace && slices.Contains(progress.respondedRelays, planned[0])) {
 			continue
 		}
 		for _, relay := range candidates {
@@ -235,9 +206,7 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited
 	if waited < minFairWait {
 		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", waited.Milliseconds())
 	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.isOverloaded || isStalled || q.entry.isCongested() {
+	if isStalled || q.entry.admitter.isCongested() {
 		return errors.New("the network is overloaded")
 	}
 	return nil

@@ -38,6 +38,8 @@ type routes struct {
 	isOffline  []bool
 	// requests asks every site that has a stream through its best relay.
 	requests []request
+	// reachableCount is the number of sites in requests.
+	reachableCount int
 	// roundTrip and replyLatency are the longest among the relays of requests.
 	roundTrip    time.Duration
 	replyLatency time.Duration
@@ -114,6 +116,7 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 	for index, site := range sites.Sites {
 		if len(built.candidates[index]) > 0 {
 			built.requests = addTarget(built.requests, built.candidates[index][0], index, site)
+			built.reachableCount++
 			continue
 		}
 		if _, isKnown := r.lastSeenAt[site.Name]; !isKnown {

@@ -26,18 +26,21 @@ type Relay struct {
 	askCount         prometheus.Counter
 	repeatedAskCount prometheus.Counter
 
-	mutex        sync.Mutex
-	streams      map[string]*stream
-	entries      map[*transport.Conn]struct{}
-	scatters     map[uint64]*scatter
+	mutex   sync.Mutex
+	streams map[string]*stream
+	entries map[*transport.Conn]struct{}
+	// scatters is indexed by the ask id modulo its length.
+	scatters     []*scatter
 	lastAskID    uint64
+	replyCount   uint64
 	replyLatency gather.LatencyEstimate
 }
 
-// stream is the connection of an attached site.
+// stream is a site's connection. Relay.mutex guards it.
 type stream struct {
 	conn        *transport.Conn
 	name        string
+	isAttached  bool
 	incarnation uint64
 	repeats     gather.RepeatBudget
 }
@@ -47,7 +50,7 @@ func New(store kv.Client, definitionDigest string, registry prometheus.Registere
 	metrics := promauto.With(registry)
 	r := &Relay{
 		store: store, definitionDigest: definitionDigest,
-		streams: map[string]*stream{}, entries: map[*transport.Conn]struct{}{}, scatters: map[uint64]*scatter{},
+		streams: map[string]*stream{}, entries: map[*transport.Conn]struct{}{}, scatters: make([]*scatter, maxScatterCount),
 		askCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "oncopool_site_asks_total", Help: "Requests sent to sites, repeated ones included.",
 		}),
@@ -67,6 +70,7 @@ func New(store kv.Client, definitionDigest string, registry prometheus.Registere
 func (r *Relay) AcceptEntry(conn *transport.Conn) transport.Handler {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	conn.SetPacing(wire.RepliesPacing)
 	r.entries[conn] = struct{}{}
 	sendPresence(conn, r.encodePresence())
 	var request wire.Gather
@@ -101,31 +105,33 @@ func (r *Relay) FenceStreams(current *roster.Roster) {
 	}
 }
 
-func (r *Relay) addStream(conn *transport.Conn, incarnation uint64) error {
+func (r *Relay) addStream(added *stream, incarnation uint64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// A connection that closes after this check is removed by its OnClose.
-	if err := conn.Err(); err != nil {
+	if err := added.conn.Err(); err != nil {
 		return err
 	}
-	name := conn.Peer().Name
-	if old := r.streams[name]; old != nil && old.conn != conn {
+	name := added.name
+	if old := r.streams[name]; old != nil && old != added {
 		if old.incarnation > incarnation {
 			return fmt.Errorf("incarnation %d of site %s is already attached", old.incarnation, name)
 		}
+		old.isAttached = false
 		old.conn.Close(fmt.Errorf("site %s opened a newer stream", name))
 	}
-	r.streams[name] = &stream{conn: conn, name: name, incarnation: incarnation}
-	r.replyLatency.Initialize(conn.RoundTrip())
+	added.isAttached, added.incarnation, r.streams[name] = true, incarnation, added
+	r.replyLatency.Initialize(added.conn.RoundTrip())
 	r.broadcastPresence()
 	return nil
 }
 
-func (r *Relay) removeStream(conn *transport.Conn) {
+func (r *Relay) removeStream(removed *stream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if attached := r.streams[conn.Peer().Name]; attached != nil && attached.conn == conn {
-		delete(r.streams, attached.name)
+	if removed.isAttached {
+		removed.isAttached = false
+		delete(r.streams, removed.name)
 		r.broadcastPresence()
 	}
 }

@@ -1,7 +1,7 @@
 package relay
 
 import (
-	"slices"
+	"sync"
 	"time"
 
 	"tolvera.example/oncopool/internal/gather"
@@ -9,70 +9,100 @@ import (
 	"tolvera.example/oncopool/internal/wire"
 )
 
-// maxScatterCount bounds the gathers that one relay holds.
-const maxScatterCount = 20000
+const (
+	// maxScatterCount bounds the gathers that one relay starts while an earlier one is still open.
+	maxScatterCount = 1 << 15
+	// latencySampleInterval is the number of replies per reading of the clock.
+	latencySampleInterval = 4
+)
 
 // scatter is one entry's request to some of the relay's sites. Relay.mutex guards it.
 type scatter struct {
-	id         uint64
-	entry      *transport.Conn
-	encodedAsk []byte
-	startedAt  time.Time
-	deadline   time.Time
-	timer      *time.Timer
-	pending    []target
-	// repeatCount is the number of times that the timer has fired. Until then replies are
-	// collected into one message; afterwards each late reply is forwarded at once.
-	repeatCount int
+	id      uint64
+	pending []target
 	// message is the KindReplies payload under construction.
 	message     []byte
 	prefixBytes int
+	// repeatCount is the number of times that the timer has fired. Until then replies are
+	// collected into one message; afterwards each late reply is forwarded at once.
+	repeatCount int
+	entry       *transport.Conn
+	encodedAsk  []byte
+	startedAt   time.Time
+	deadline    time.Time
+	timer       *time.Timer
 }
 
 type target struct {
-	name        string
+	// asked is the only stream whose reply counts for the target. It is nil until the site is asked.
+	asked       *stream
 	index       uint64
 	incarnation uint64
+	name        string
 }
 
+// freeScatters keeps finished scatters for the sake of their buffers.
+var freeScatters = sync.Pool{New: func() any { return new(scatter) }}
+
 func (r *Relay) startScatter(entry *transport.Conn, request *wire.Gather, now time.Time) {
+	s := freeScatters.Get().(*scatter)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	message := wire.AppendRepliesPrefix(make([]byte, 0, 64*len(request.Targets)), request.Ask.ID, r.replyLatency.Get())
-	if len(r.scatters) >= maxScatterCount {
-		_ = entry.Send(wire.KindOverloaded, message)
+	s.message = wire.AppendRepliesPrefix(s.message[:0], request.Ask.ID, r.replyLatency.Get())
+	r.lastAskID++
+	if r.scatters[r.lastAskID%maxScatterCount] != nil {
+		_ = entry.Send(wire.KindOverloaded, s.message)
 		return
 	}
-	r.lastAskID++
-	request.Ask.ID = r.lastAskID
-	s := &scatter{
-		id: r.lastAskID, entry: entry, encodedAsk: wire.AppendAsk(make([]byte, 0, 128), &request.Ask),
-		startedAt: now, deadline: now.Add(request.Remaining),
-		pending: make([]target, len(request.Targets)), message: message, prefixBytes: len(message),
+	id := r.lastAskID
+	request.Ask.ID = id
+	*s = scatter{
+		id: id, entry: entry, encodedAsk: wire.AppendAsk(s.encodedAsk[:0], &request.Ask), startedAt: now,
+		deadline: now.Add(request.Remaining), pending: s.pending[:0], message: s.message, prefixBytes: len(s.message),
 	}
 	askCount := 0
-	for index, requested := range request.Targets {
-		s.pending[index] = target{index: requested.Index, incarnation: requested.Incarnation}
-		attached := r.streams[string(requested.Name)]
-		if attached == nil {
-			s.pending[index].name = string(requested.Name)
-			continue
-		}
-		s.pending[index].name = attached.name
-		if attached.incarnation >= requested.Incarnation && attached.conn.Send(wire.KindAsk, s.encodedAsk) == nil {
+	for _, requested := range request.Targets {
+		added := target{index: requested.Index, incarnation: requested.Incarnation}
+		if attached := r.streams[string(requested.Name)]; attached == nil {
+			added.name = string(requested.Name)
+		} else if added.name = attached.name; s.askSite(&added, attached) {
 			askCount++
 		}
+		s.pending = append(s.pending, added)
 	}
 	r.askCount.Add(float64(askCount))
-	r.scatters[s.id] = s
-	s.timer = time.AfterFunc(gather.GetRepeatDelay(r.replyLatency.Get(), 0), func() { r.repeatAsks(s) })
+	r.scatters[id%maxScatterCount] = s
+	s.timer = time.AfterFunc(gather.GetRepeatDelay(r.replyLatency.Get(), 0), func() { r.repeatAsks(id) })
+}
+
+// askSite does not ask a process that is older than the one in the entry's roster.
+func (s *scatter) askSite(pending *target, attached *stream) (isSent bool) {
+	if attached.incarnation < pending.incarnation {
+		return false
+	}
+	pending.asked = attached
+	return attached.conn.Send(wire.KindAsk, s.encodedAsk) == nil
+}
+
+func (r *Relay) findScatter(id uint64) *scatter {
+	if s := r.scatters[id%maxScatterCount]; s != nil && s.id == id {
+		return s
+	}
+	return nil
+}
+
+func (r *Relay) finishScatter(s *scatter) {
+	s.timer.Stop()
+	r.scatters[s.id%maxScatterCount] = nil
+	freeScatters.Put(s)
 }
 
 // repeatAsks forwards the replies that have arrived, and asks the late sites again.
-func (r *Relay) repeatAsks(s *scatter) {
+func (r *Relay) repeatAsks(id uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.scatters[s.id] == nil {
+	s := r.findScatter(id)
+	if s == nil {
 		return
 	}
 	if s.repeatCount == 0 {
@@ -80,13 +110,12 @@ func (r *Relay) repeatAsks(s *scatter) {
 	}
 	remaining := time.Until(s.deadline)
 	if remaining <= 0 {
-		delete(r.scatters, s.id)
+		r.finishScatter(s)
 		return
 	}
-	for _, late := range s.pending {
-		attached := r.streams[late.name]
-		if attached != nil && attached.incarnation >= late.incarnation && attached.repeats.TrySpend() &&
-			attached.conn.Send(wire.KindAsk, s.encodedAsk) == nil {
+	for index := range s.pending {
+		late := &s.pending[index]
+		if attached := r.streams[late.name]; attached != nil && attached.repeats.TrySpend() && s.askSite(late, attached) {
 			r.askCount.Inc()
 			r.repeatedAskCount.Inc()
 		}
@@ -95,34 +124,34 @@ func (r *Relay) repeatAsks(s *scatter) {
 	s.timer.Reset(min(gather.GetRepeatDelay(r.replyLatency.Get(), s.repeatCount), remaining))
 }
 
-// receiveReply adds a reply to its scatter. The site is the one in the certificate of conn.
-func (r *Relay) receiveReply(conn *transport.Conn, askID uint64, reply []byte) {
+// receiveReply adds a reply to its scatter. The site is the one in the certificate of the stream.
+func (r *Relay) receiveReply(source *stream, askID uint64, reply []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	attached := r.streams[conn.Peer().Name]
-	if attached == nil || attached.conn != conn {
+	source.repeats.RecordReply()
+	s := r.findScatter(askID)
+	if s == nil || !source.isAttached {
 		return
 	}
-	attached.repeats.RecordReply()
-	s := r.scatters[askID]
-	if s == nil {
-		return
+	index := 0
+	for index < len(s.pending) && s.pending[index].asked != source {
+		index++
 	}
-	index := slices.IndexFunc(s.pending, func(pending target) bool { return pending.name == attached.name })
-	if index < 0 || attached.incarnation < s.pending[index].incarnation {
+	if index == len(s.pending) {
 		return
 	}
 	s.message = wire.AppendSiteReply(s.message, s.pending[index].index, reply)
 	s.pending[index] = s.pending[len(s.pending)-1]
 	s.pending = s.pending[:len(s.pending)-1]
-	if len(s.pending) == 0 {
-		s.timer.Stop()
-		delete(r.scatters, askID)
+	if r.replyCount++; r.replyCount%latencySampleInterval == 0 {
+		r.replyLatency.Record(time.Since(s.startedAt))
 	}
 	if len(s.pending) == 0 || s.repeatCount > 0 {
 		s.forwardReplies()
 	}
-	r.replyLatency.Record(time.Since(s.startedAt))
+	if len(s.pending) == 0 {
+		r.finishScatter(s)
+	}
 }
 
 // forwardReplies ignores a failure: the entry then asks the sites through another coordinator.

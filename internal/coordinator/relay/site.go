@@ -21,14 +21,13 @@ const (
 	maxReplyBytes = 1024
 	// siteQueueLimit holds about the asks of one deadline at full capacity.
 	siteQueueLimit = 512 << 10
-	// siteWriteInterval bounds how often a busy stream wakes its site.
-	siteWriteInterval = 20 * time.Millisecond
 )
 
 // AcceptSite returns the handler of a connection from a site. Its store calls end when ctx is done.
 func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.Handler {
 	conn.SetQueueLimit(siteQueueLimit)
-	conn.SetWriteInterval(siteWriteInterval)
+	conn.SetPacing(wire.AskPacing)
+	opened := &stream{conn: conn, name: conn.Peer().Name}
 	callSlots := make(chan struct{}, maxConcurrentSiteCalls)
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
@@ -36,7 +35,7 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 			if kind != wire.KindReply || err != nil {
 				return fmt.Errorf("unexpected or malformed message of kind %d from a site", kind)
 			}
-			r.receiveReply(conn, askID, reply[:min(len(reply), maxReplyBytes)])
+			r.receiveReply(opened, askID, reply[:min(len(reply), maxReplyBytes)])
 			return nil
 		},
 		OnCall: func(call transport.Call, payload []byte) {
@@ -49,7 +48,7 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 			go func(request []byte) {
 				ctx, cancel := context.WithTimeout(ctx, siteCallTimeout)
 				defer cancel()
-				result, err := r.serveSiteCall(ctx, conn, call.Kind, request)
+				result, err := r.serveSiteCall(ctx, opened, call.Kind, request)
 				<-callSlots
 				if err != nil {
 					call.Fail(err)
@@ -58,19 +57,19 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 				call.Respond(wire.Marshal(result))
 			}(append([]byte(nil), payload...))
 		},
-		OnClose: func(error) { r.removeStream(conn) },
+		OnClose: func(error) { r.removeStream(opened) },
 	}
 }
 
-func (r *Relay) serveSiteCall(ctx context.Context, conn *transport.Conn, kind transport.Kind, payload []byte) (any, error) {
-	site := conn.Peer()
+func (r *Relay) serveSiteCall(ctx context.Context, opened *stream, kind transport.Kind, payload []byte) (any, error) {
+	site := opened.conn.Peer()
 	switch kind {
 	case wire.KindAttach:
 		var request wire.AttachRequest
 		if err := wire.Unmarshal(payload, &request); err != nil {
 			return nil, err
 		}
-		return r.attachSite(ctx, conn, &request)
+		return r.attachSite(ctx, opened, &request)
 	case wire.KindRegister:
 		var request wire.RegisterRequest
 		if err := wire.Unmarshal(payload, &request); err != nil {
@@ -100,11 +99,11 @@ func (r *Relay) checkDefinition(digest string) error {
 	return nil
 }
 
-func (r *Relay) attachSite(ctx context.Context, conn *transport.Conn, request *wire.AttachRequest) (wire.Registration, error) {
+func (r *Relay) attachSite(ctx context.Context, opened *stream, request *wire.AttachRequest) (wire.Registration, error) {
 	if err := r.checkDefinition(request.DefinitionDigest); err != nil {
 		return wire.Registration{}, err
 	}
-	registration, err := roster.ReadRegistration(ctx, r.store, conn.Peer().Name)
+	registration, err := roster.ReadRegistration(ctx, r.store, opened.name)
 	switch {
 	case err != nil:
 	case registration.EvidenceVersion == 0 || registration.HasLeft:
@@ -114,7 +113,7 @@ func (r *Relay) attachSite(ctx context.Context, conn *transport.Conn, request *w
 	case request.EvidenceVersion != registration.EvidenceVersion:
 		err = fmt.Errorf("evidence version %d is not the registered version %d", request.EvidenceVersion, registration.EvidenceVersion)
 	default:
-		err = r.addStream(conn, request.Incarnation)
+		err = r.addStream(opened, request.Incarnation)
 	}
 	return registration, err
 }

@@ -31,6 +31,8 @@ type Site struct {
 type Roster struct {
 	// Sites is sorted by name, and has no site that has left.
 	Sites []*Site
+	// EmptyResults follows Sites. A gather starts from a copy of it.
+	EmptyResults []evidence.SiteResult
 
 	// byName also holds the sites that have left.
 	byName map[string]*Site
@@ -49,6 +51,7 @@ func newRoster(byName map[string]*Site) *Roster {
 	roster.indexByName = make(map[string]int, len(roster.Sites))
 	for index, site := range roster.Sites {
 		roster.indexByName[site.Name] = index
+		roster.EmptyResults = append(roster.EmptyResults, evidence.SiteResult{Name: site.Name, Region: site.Region, ImportedAt: site.ImportedAt})
 	}
 	return roster
 }

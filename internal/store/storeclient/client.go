@@ -29,6 +29,9 @@ const (
 	learnDelay = 100 * time.Millisecond
 )
 
+// requestPacing lets the requests of a busy client share writes, and so their replies too.
+var requestPacing = transport.Pacing{Interval: 10 * time.Millisecond, Burst: 8}
+
 var errRecovering = errors.New("recovering")
 
 // Client implements kv.Client.
@@ -60,6 +63,7 @@ func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Pe
 	for _, node := range slices.SortedFunc(slices.Values(nodes), func(left, right transport.Peer) int { return strings.Compare(left.Name, right.Name) }) {
 		c.links = append(c.links, endpoint.StartLink(ctx, node, func(conn *transport.Conn) (transport.Handler, error) {
 			conn.SetQueueLimit(sendQueueBytes)
+			conn.SetPacing(requestPacing)
 			return transport.Handler{}, nil
 		}))
 	}

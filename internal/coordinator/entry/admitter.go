@@ -1,0 +1,137 @@
+package entry
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/gather"
+)
+
+const (
+	// maxRequestCount bounds the requests that an entry holds, queued or running, and so its memory.
+	maxRequestCount = 2048
+	// maxQueueWait is how long a burst may wait for the window to grow.
+	maxQueueWait = 600 * time.Millisecond
+	// minCongestedTimeout keeps late retries, which would probably expire, out of a congested network.
+	minCongestedTimeout = 2 * time.Second
+
+	// These delays beyond the longest round trip mean overload: until half of
+	// the relays have responded, and until the answer is saved.
+	congestedGatherDelay = 350 * time.Millisecond
+	congestedSaveDelay   = 600 * time.Millisecond
+)
+
+var errOverloaded = fmt.Errorf("%w: the coordinator is overloaded", api.ErrUnavailable)
+
+// admitter admits requests to the entry's window. When the window is full, a request
+// waits briefly if the network is healthy, and is refused at once if it is congested.
+type admitter struct {
+	readClock func() time.Duration
+
+	mutex        sync.Mutex
+	window       gather.Window
+	requestCount int
+	// queue holds a channel for each waiting request, which is closed when the request has entered the window.
+	queue []chan struct{}
+}
+
+// admissionSlot is an admitted request. One goroutine uses it, and must call release.
+type admissionSlot struct {
+	admitter   *admitter
+	isInWindow bool
+}
+
+func (a *admitter) admit(ctx context.Context, timeout time.Duration) (*admissionSlot, error) {
+	entered, err := a.enqueue(timeout)
+	if err != nil {
+		return nil, err
+	}
+	slot := &admissionSlot{admitter: a, isInWindow: true}
+	if entered == nil {
+		return slot, nil
+	}
+	select {
+	case <-entered:
+		return slot, nil
+	case <-ctx.Done():
+	case <-time.After(min(maxQueueWait, timeout/4)):
+	}
+	slot.isInWindow = !a.dequeue(entered)
+	slot.release()
+	return nil, errOverloaded
+}
+
+// enqueue returns a nil channel if the request has entered the window at once.
+func (a *admitter) enqueue(timeout time.Duration) (chan struct{}, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	now := a.readClock()
+	isCongested := a.window.IsCongested(now)
+	if a.requestCount >= maxRequestCount || isCongested && timeout < minCongestedTimeout {
+		return nil, errOverloaded
+	}
+	var entered chan struct{}
+	if len(a.queue) > 0 || !a.window.TryEnter(now) {
+		if isCongested {
+			return nil, errOverloaded
+		}
+		entered = make(chan struct{})
+		a.queue = append(a.queue, entered)
+	}
+	a.requestCount++
+	return entered, nil
+}
+
+// dequeue returns false if the request has entered the window meanwhile.
+func (a *admitter) dequeue(entered chan struct{}) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	index := slices.Index(a.queue, entered)
+	if index >= 0 {
+		a.queue = slices.Delete(a.queue, index, index+1)
+	}
+	return index >= 0
+}
+
+func (a *admitter) fillWindow() {
+	for len(a.queue) > 0 && a.window.TryEnter(a.readClock()) {
+		close(a.queue[0])
+		a.queue = a.queue[1:]
+	}
+}
+
+func (a *admitter) recordLatency(isCongested bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.window.RecordLatency(a.readClock(), isCongested)
+	a.fillWindow()
+}
+
+func (a *admitter) isCongested() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.window.IsCongested(a.readClock())
+}
+
+// leaveWindow makes room for another request. A query that only waits for a few late sites is no load.
+func (s *admissionSlot) leaveWindow() {
+	if !s.isInWindow {
+		return
+	}
+	s.isInWindow = false
+	s.admitter.mutex.Lock()
+	defer s.admitter.mutex.Unlock()
+	s.admitter.window.Leave()
+	s.admitter.fillWindow()
+}
+
+func (s *admissionSlot) release() {
+	s.leaveWindow()
+	s.admitter.mutex.Lock()
+	defer s.admitter.mutex.Unlock()
+	s.admitter.requestCount--
+}

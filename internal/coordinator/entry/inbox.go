@@ -1,0 +1,105 @@
+package entry
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/wire"
+)
+
+// itemBuffers holds the storage of drained inboxes.
+var itemBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// inbox collects one query's replies, still encoded, from the goroutines that read the relays.
+type inbox struct {
+	routes    *routes
+	startedAt time.Duration
+	// changed fires for the last awaited reply, and for every message from wakesAt on.
+	changed chan struct{}
+	wakesAt time.Duration
+
+	mutex      sync.Mutex
+	items      *[]byte
+	hasReplied []bool
+	replyCount int
+	progress   progress
+}
+
+// progress is which relays have sent at least one message about a query.
+type progress struct {
+	respondedRelays []*relayConn
+	// hasHalf is set once they are half as many as the planned ones.
+	hasHalf bool
+}
+
+func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
+	return &inbox{
+		routes: planned, startedAt: startedAt, wakesAt: wakesAt, changed: make(chan struct{}, 1),
+		hasReplied: make([]bool, len(planned.roster.Sites)),
+		progress:   progress{respondedRelays: make([]*relayConn, 0, len(planned.requests))},
+	}
+}
+
+// add stores the items of a KindReplies message, and tells admission how long half of the relays took.
+func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission *admitter) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	isInRoster := true
+	err := wire.VisitSiteReplies(items, func(siteIndex uint64, _ []byte) {
+		if isInRoster = isInRoster && siteIndex < uint64(len(b.hasReplied)); isInRoster && !b.hasReplied[siteIndex] {
+			b.hasReplied[siteIndex] = true
+			b.replyCount++
+		}
+	})
+	if err != nil || !isInRoster {
+		return fmt.Errorf("replies are malformed or name a site beyond the roster of %d", len(b.hasReplied))
+	}
+	if b.items == nil {
+		b.items = itemBuffers.Get().(*[]byte)
+	}
+	*b.items = append(*b.items, items...)
+	if p := &b.progress; !slices.Contains(p.respondedRelays, relay) {
+		p.respondedRelays = append(p.respondedRelays, relay)
+		if !p.hasHalf && 2*len(p.respondedRelays) >= len(b.routes.requests) {
+			p.hasHalf = true
+			admission.recordLatency(now-b.startedAt > b.routes.roundTrip+congestedGatherDelay)
+		}
+	}
+	if b.replyCount >= b.routes.reachableCount || now >= b.wakesAt {
+		select {
+		case b.changed <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// isFull reports whether as many sites have replied as were asked at first.
+func (b *inbox) isFull() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.replyCount >= b.routes.reachableCount
+}
+
+func (b *inbox) getProgress() progress {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.progress
+}
+
+// drain passes each reply that arrived since the last call to visit, which must not keep it.
+func (b *inbox) drain(visit func(siteIndex int, reply []byte)) {
+	b.mutex.Lock()
+	items := b.items
+	b.items = nil
+	b.mutex.Unlock()
+	if items == nil {
+		return
+	}
+	// add has validated the items.
+	_ = wire.VisitSiteReplies(*items, func(siteIndex uint64, reply []byte) { visit(int(siteIndex), reply) })
+	*items = (*items)[:0]
+	itemBuffers.Put(items)
+}
