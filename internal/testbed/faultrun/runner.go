@@ -178,7 +178,7 @@ func (r *runner) checkRun(steady *load.Run, result *Result) error {
 	}
 	for _, report := range slices.Concat(result.Overloads, result.listReports(overloadName)) {
 		if count := report.Misses[load.MissNeedlessEscalation]; count > 0 {
-			checked.Violations.Addf(history.PromiseAvailable, overloadName, "%d needless escalations were saved", count)
+			checked.Violations.Addf(history.PromiseAvailable, overloadName, "%d needless escalations were saved: %q", count, report.NeedlessExamples)
 		}
 	}
 	return nil

@@ -62,6 +62,8 @@ type Verdict struct {
 	IsRefused bool
 	// IsNeedless is set for an escalation that the replies of live sites would have cured.
 	IsNeedless bool
+	// Missing is set for a needless escalation.
+	Missing []AbsentSite
 	// IsPacketChecked is set when the packets were read and checked.
 	IsPacketChecked bool
 }
@@ -190,6 +192,9 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 			return nil, err
 		}
 		verdict.IsNeedless = decision.Status == answer.StatusSuggestion
+	}
+	if verdict.IsNeedless {
+		verdict.Missing = saved.Missing
 	}
 	return verdict, nil
 }

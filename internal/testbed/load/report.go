@@ -1,6 +1,7 @@
 package load
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -34,6 +35,8 @@ type Report struct {
 	// Errors counts the failed queries by HTTP status; "0" is no response.
 	Errors     map[string]int `json:"errors"`
 	FirstError string         `json:"first_error,omitempty"`
+	// NeedlessExamples describes the first needless escalations.
+	NeedlessExamples []string `json:"needless_examples,omitempty"`
 	// MaxSendLagMillis is the longest time by which the generator was late. Latencies include it.
 	MaxSendLagMillis float64 `json:"max_send_lag_ms"`
 
@@ -151,7 +154,11 @@ func (r *Report) countOutcome(query Query, verdict history.Verdict, isAnswered b
 	case verdict.IsRefused:
 		r.Misses[MissBudgetRefusal]++
 	case verdict.IsNeedless:
-		r.Misses[MissNeedlessEscalation]++
+		const maxExampleCount, maxSiteCount = 3, 10
+		if r.Misses[MissNeedlessEscalation]++; len(r.NeedlessExamples) < maxExampleCount {
+			r.NeedlessExamples = append(r.NeedlessExamples, fmt.Sprintf("%s at %.1fs, closed by %s with %d missing sites: %v", query.Operation.QueryID,
+				query.Scheduled.Seconds(), verdict.ClosedBy, len(verdict.Missing), verdict.Missing[:min(len(verdict.Missing), maxSiteCount)]))
+		}
 	}
 	return verdict.IsRefused || verdict.IsNeedless
 }

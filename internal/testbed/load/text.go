@@ -20,6 +20,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.FirstError != "" {
 		fmt.Fprintf(&text, "Errors by HTTP status: %v. The first: %s\n", r.Errors, r.FirstError)
 	}
+	for _, example := range r.NeedlessExamples {
+		fmt.Fprintf(&text, "Needless: %s\n", example)
+	}
 	if len(r.DownNodes) > 0 {
 		fmt.Fprintf(&text, "Down during the run: %s\n", strings.Join(r.DownNodes, " "))
 	}
