@@ -1,5 +1,7 @@
 # Raft store
 
+The code was removed after commit `27f77fa`; [store-design.md](store-design.md) says why.
+
 **Problem.** Keep write-once answers on five nodes up to 80 ms apart, survive wiped and restored disks, and fail over within
 a query's 3 s. This is the Raft candidate: etcd's library with asynchronous storage, and two Pebble databases per node.
 It has 3159 lines of product code (503 of them the client) and 1060 of tests, besides the shared `kvtest` package.

@@ -72,7 +72,7 @@ func BenchmarkWrites(b *testing.B) {
 
 // BenchmarkFailover injects one fault after 2 s of load.
 func BenchmarkFailover(b *testing.B) {
-	for _, action := range []string{"stop", "pause", "restart"} {
+	for _, action := range []string{"none", "stop", "pause", "restart"} {
 		b.Run(action, func(b *testing.B) {
 			c, clients := startDistantCluster(b, 8)
 			var loading sync.WaitGroup
@@ -82,7 +82,7 @@ func BenchmarkFailover(b *testing.B) {
 			})
 			time.Sleep(2 * time.Second)
 			node := c.nodes[0]
-			if node.isPaused.Store(action == "pause"); action != "pause" {
+			if node.isPaused.Store(action == "pause"); action == "stop" || action == "restart" {
 				c.stop(node)
 			}
 			if action == "restart" {
