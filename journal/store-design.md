@@ -41,7 +41,7 @@ from a lost disk also needed reasoning outside its library, so that difference w
 
 - **Lost promises.** The direct way is to fsync each promise and copy promises during recovery. Ordering ballots by the sum of the crash
   vector makes a recovery one promise over all keys, so promises stay in memory. The price: each restart sends the writes in flight back
-  to their prepare (p99 170 to 245 ms instead of 90). Two restarts at once do it twice, which is the likely cause of the 783 ms above.
+  to their prepare (p99 170 to 245 ms instead of 90). Two restarts at once gave 249 to 254 ms.
 - **Avoiding that price** was worked out and not built. A node could refuse only ballots from before its own recovery, and proposers discard the
   replies of old incarnations. But a restored backup can then bring back a vote that a later promise contradicted, so votes would also have to expire.
 - **A single epoch counter** instead of a vector failed on paper: an unfinished recovery lets two runs of one node share an epoch.
@@ -64,6 +64,9 @@ from a lost disk also needed reasoning outside its library, so that difference w
   The unmodified protocol passed 200,000 schedules with 1.8 million crashes.
 - Tails of 135 to 350 ms under a stop or a pause looked like a failover cost. A run without a fault had them too, also on tmpfs, and they vanished with 16
   processors. The five nodes of the benchmark share one process and flush at the same moment.
+- The 783 ms after two kills and restarts was first blamed on ballots that are invalidated twice. The benchmark without sites does not show it. Of 36 such faults on real
+  processes, 33 had a p99 of 295 to 472 ms, and three had 710 to 783 ms. Those three were on the shared disk at a load average above 100, and none of 14 on tmpfs
+  was slow. A stalled fsync on one of the three remaining nodes would fit, but the cause was not established.
 
 ## CPU and catch-up
 

@@ -72,7 +72,7 @@ func BenchmarkWrites(b *testing.B) {
 
 // BenchmarkFailover injects one fault after 2 s of load.
 func BenchmarkFailover(b *testing.B) {
-	for _, action := range []string{"none", "stop", "pause", "restart"} {
+	for _, action := range []string{"none", "stop", "pause", "restart", "restart-two"} {
 		b.Run(action, func(b *testing.B) {
 			c, clients := startDistantCluster(b, 8)
 			var loading sync.WaitGroup
@@ -81,14 +81,20 @@ func BenchmarkFailover(b *testing.B) {
 				kvtest.Load{WritesPerSecond: 200, Duration: 10 * time.Second, GatherDelay: 100 * time.Millisecond, NewValueShare: 1}.Run(b, clients)
 			})
 			time.Sleep(2 * time.Second)
-			node := c.nodes[0]
-			if node.isPaused.Store(action == "pause"); action == "stop" || action == "restart" {
-				c.stop(node)
+			nodes := c.nodes[:1]
+			if action == "restart-two" {
+				nodes = c.nodes[:2]
 			}
-			if action == "restart" {
+			switch action {
+			case "pause":
+				nodes[0].isPaused.Store(true)
+			case "stop":
+				c.stop(nodes...)
+			case "restart", "restart-two":
+				c.stop(nodes...)
 				startedAt := time.Now()
-				c.start(node)
-				c.awaitReady(node)
+				c.start(nodes...)
+				c.awaitReady(nodes...)
 				recovery := time.Since(startedAt)
 				loading.Wait()
 				b.ReportMetric(recovery.Seconds(), "recovery-s")
