@@ -15,14 +15,11 @@ import (
 
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/coordinator/api"
-	"tolvera.example/oncopool/internal/coordinator/entry"
-	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/web"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/fault"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 const (
@@ -69,14 +66,9 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	connectionContext, closeConnections := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeConnections()
 	store := dialStore(connectionContext)
-	mirror := roster.NewMirror(store, runtime.Logger)
-	siteRelay := relay.New(store, runtime.Definition.Digest(), runtime.Metrics)
-	queryEntry := entry.Start(connectionContext, entry.Options{
-		Store: store, Mirror: mirror, Therapies: runtime.Definition.Therapies, Endpoint: runtime.Endpoint,
-		Peers: listPeers(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
-	})
+	parts := startServices(connectionContext, store, runtime)
 	apiHandler, err := api.NewHandler(connectionContext, api.Options{
-		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(queryEntry, store, mirror), Definition: runtime.Definition, Store: store,
+		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(parts.entry, store, parts.mirror), Definition: runtime.Definition, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger,
 	})
 	if err != nil {
@@ -86,41 +78,15 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	if err != nil {
 		return err
 	}
-	runtime.SetReadinessCheck(queryEntry.CheckReady)
+	runtime.SetReadinessCheck(parts.entry.CheckReady)
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error {
-		mirror.Run(connectionContext, siteRelay.FenceStreams)
-		return nil
-	})
-	tasks.Go(func() error {
-		return runtime.Endpoint.Serve(connectionContext, peerListener, func(conn *transport.Conn) (transport.Handler, error) {
-			switch peer := conn.Peer(); peer.Role {
-			case transport.RoleSite:
-				return releaseTrace.WrapHandler(peer.Name, siteRelay.AcceptSite(connectionContext, conn)), nil
-			case transport.RoleCoordinator:
-				queryEntry.RedialPeer(peer.Name)
-				return siteRelay.AcceptEntry(conn), nil
-			default:
-				return transport.Handler{}, fmt.Errorf("%s has the role %s; a coordinator accepts sites and coordinators", peer.Name, peer.Role)
-			}
-		})
-	})
+	tasks.Go(func() error { return parts.servePeers(connectionContext, peerListener, releaseTrace) })
 	tasks.Go(func() error {
 		defer closeConnections()
 		return serveAPI(ctx, apiListener, handler, runtime.Logger)
 	})
 	return tasks.Wait()
-}
-
-func listPeers(network *config.Network) []entry.Peer {
-	var peers []entry.Peer
-	for _, region := range network.Regions {
-		for _, coordinator := range region.Coordinators {
-			peers = append(peers, entry.Peer{Peer: transport.Peer{Name: coordinator.Name, Address: coordinator.Address}, Region: region.Name})
-		}
-	}
-	return peers
 }
 
 // serveAPI serves until ctx is done, and then waits for the requests in flight.

@@ -3,7 +3,6 @@ package entry
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,14 +15,8 @@ import (
 	"tolvera.example/oncopool/internal/wire"
 )
 
-const (
-	// checkInterval is how often an open gather looks for new routes to its pending sites.
-	checkInterval = 50 * time.Millisecond
-	// minFairWait is the shortest wait for late sites after which an escalation is saved.
-	minFairWait = time.Second
-	// maxTimerLateness is how late a timer may fire before the process counts as stalled.
-	maxTimerLateness = 500 * time.Millisecond
-)
+// checkInterval is how often an open gather looks for new routes to its pending sites.
+const checkInterval = 50 * time.Millisecond
 
 // query is one gather at the entry. Only inbox is shared with the goroutines that read the relays.
 type query struct {
@@ -153,61 +146,4 @@ func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decisi
 		q.hedgePending(now, progress)
 	}
 	return decision, closedBy
-}
-
-// hedgePending asks each pending site through a relay that has not asked it yet. A relay that has
-// responded repeats its own asks, so its sites get a second route only after the stable grace.
-func (q *query) hedgePending(now time.Duration, progress progress) {
-	current := q.entry.router.getRoutes(q.routes.roster, now)
-	isPastGrace := now-q.startedAt >= q.timing.Stable
-	// When most relays are late the cause is load, which a second request would only add to.
-	isSlowEverywhere := q.entry.admitter.isCongested() || len(q.routes.requests) > 2 && !progress.hasHalf
-	var requests []request
-	for index, candidates := range current.candidates {
-		q.gather.SetOffline(index, current.isOffline[index])
-		if !q.gather.IsPending(index) {
-			continue
-		}
-		planned := q.routes.candidates[index]
-		planned = planned[:min(len(planned), 1)]
-		if len(planned) > 0 && planned[0].conn.Err() == nil && (isSlowEverywhere || !isPastGrace && slices.Contains(progress.respondedRelays, planned[0])) {
-			continue
-		}
-		for _, relay := range candidates {
-			if !slices.Contains(planned, relay) && !slices.Contains(q.hedges[index], relay) {
-				if q.hedges == nil {
-					q.hedges = map[int][]*relayConn{}
-				}
-				q.hedges[index] = append(q.hedges[index], relay)
-				requests = addTarget(requests, relay, index, current.roster.Sites[index])
-				q.entry.metrics.hedgedAskCount.Inc()
-				break
-			}
-		}
-	}
-	if len(requests) > 0 {
-		q.sendRequests(requests, now)
-	}
-}
-
-// checkFairness returns an error for an escalation that a retry elsewhere or later may not repeat.
-func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited time.Duration, isStalled bool) error {
-	if decision.Status != answer.StatusInsufficientEvidence {
-		return nil
-	}
-	now := q.entry.readClock()
-	if responsiveCount := q.entry.router.getRoutes(q.routes.roster, now).responsiveCount; 2*responsiveCount < len(q.entry.peers) &&
-		slices.ContainsFunc(q.inputs.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Missing }) {
-		return fmt.Errorf("this coordinator reaches only %d of %d coordinators", responsiveCount, len(q.entry.peers))
-	}
-	if closedBy != gather.ClosedByDeadline {
-		return nil
-	}
-	if waited < minFairWait {
-		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", waited.Milliseconds())
-	}
-	if isStalled || q.entry.admitter.isCongested() {
-		return errors.New("the network is overloaded")
-	}
-	return nil
 }

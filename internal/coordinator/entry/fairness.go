@@ -1,0 +1,41 @@
+package entry
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/gather"
+)
+
+const (
+	// minFairWait is the shortest wait for late sites after which an escalation is saved.
+	minFairWait = time.Second
+	// maxTimerLateness is how late a timer may fire before the process counts as stalled.
+	maxTimerLateness = 500 * time.Millisecond
+)
+
+// checkFairness returns an error for an escalation that a retry elsewhere or later may not repeat.
+func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited time.Duration, isStalled bool) error {
+	if decision.Status != answer.StatusInsufficientEvidence {
+		return nil
+	}
+	now := q.entry.readClock()
+	if responsiveCount := q.entry.router.getRoutes(q.routes.roster, now).responsiveCount; 2*responsiveCount < len(q.entry.peers) &&
+		slices.ContainsFunc(q.inputs.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Missing }) {
+		return fmt.Errorf("this coordinator reaches only %d of %d coordinators", responsiveCount, len(q.entry.peers))
+	}
+	if closedBy != gather.ClosedByDeadline {
+		return nil
+	}
+	if waited < minFairWait {
+		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", waited.Milliseconds())
+	}
+	if isStalled || q.entry.admitter.isCongested() {
+		return errors.New("the network is overloaded")
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/coordinator/entry"
+	"tolvera.example/oncopool/internal/coordinator/relay"
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/testbed/fault"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+// services is a coordinator without its HTTP API.
+type services struct {
+	endpoint *transport.Endpoint
+	mirror   *roster.Mirror
+	relay    *relay.Relay
+	entry    *entry.Entry
+}
+
+// startServices dials the other coordinators until ctx is done. The caller must call servePeers.
+func startServices(ctx context.Context, store kv.Client, runtime node.Runtime) *services {
+	mirror := roster.NewMirror(store, runtime.Logger)
+	return &services{
+		endpoint: runtime.Endpoint, mirror: mirror,
+		relay: relay.New(store, runtime.Definition.Digest(), runtime.Metrics),
+		entry: entry.Start(ctx, entry.Options{
+			Store: store, Mirror: mirror, Therapies: runtime.Definition.Therapies, Endpoint: runtime.Endpoint,
+			Peers: listPeers(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
+		}),
+	}
+}
+
+// servePeers follows the roster and serves sites and coordinators until ctx is done. releaseTrace may be nil.
+func (s *services) servePeers(ctx context.Context, listener net.Listener, releaseTrace *fault.ReleaseTrace) error {
+	var mirroring sync.WaitGroup
+	defer mirroring.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	mirroring.Go(func() { s.mirror.Run(ctx, s.relay.FenceStreams) })
+	return s.endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
+		switch peer := conn.Peer(); peer.Role {
+		case transport.RoleSite:
+			return releaseTrace.WrapHandler(peer.Name, s.relay.AcceptSite(ctx, conn)), nil
+		case transport.RoleCoordinator:
+			s.entry.RedialPeer(peer.Name)
+			return s.relay.AcceptEntry(conn), nil
+		default:
+			return transport.Handler{}, fmt.Errorf("%s has the role %s; a coordinator accepts sites and coordinators", peer.Name, peer.Role)
+		}
+	})
+}
+
+func listPeers(network *config.Network) []entry.Peer {
+	var peers []entry.Peer
+	for _, region := range network.Regions {
+		for _, coordinator := range region.Coordinators {
+			peers = append(peers, entry.Peer{Peer: transport.Peer{Name: coordinator.Name, Address: coordinator.Address}, Region: region.Name})
+		}
+	}
+	return peers
+}
