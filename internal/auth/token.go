@@ -13,7 +13,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/google/renameio/v2"
+	"tolvera.example/oncopool/internal/durable"
 )
 
 // Role is what a principal may do. Nobody has both: a person who could choose
@@ -105,7 +105,7 @@ func WriteTokenFile(path string, records []TokenRecord) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(data, '\n'), 0o600)
+	return durable.WriteFile(path, append(data, '\n'), 0o600)
 }
 
 // LoadTokenFile reads and validates the token file at path.

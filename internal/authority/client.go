@@ -17,8 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/transport"
 )
@@ -84,7 +83,7 @@ func (u *update) apply(credentials *pki.Credentials, directory string) (changedN
 		if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, data) {
 			continue
 		}
-		if err := renameio.WriteFile(path, data, 0o644); err != nil {
+		if err := durable.WriteFile(path, data, 0o644); err != nil {
 			return changedNames, err
 		}
 		changedNames = append(changedNames, name)

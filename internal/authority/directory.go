@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/durable"
@@ -74,7 +73,7 @@ func Create(path string, network config.Network, certificateLifetime time.Durati
 	if _, err := os.Stat(filepath.Join(path, rootKeyFileName)); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s already holds a network's root key", path), err)
 	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.MkdirAll(path); err != nil {
 		return err
 	}
 	if err := network.CopyDefinitionFiles(path); err != nil {
@@ -91,7 +90,7 @@ func Create(path string, network config.Network, certificateLifetime time.Durati
 	directory := &Directory{path: path}
 	err = errors.Join(
 		issueError,
-		renameio.WriteFile(filepath.Join(path, pki.CAFileName), pki.EncodeCertificate(root.Certificate), 0o644),
+		durable.WriteFile(filepath.Join(path, pki.CAFileName), pki.EncodeCertificate(root.Certificate), 0o644),
 		config.WriteFile(directory.GetNetworkFile(), &network),
 		directory.writeRegistry(&registry{
 			Version: registryFormatVersion, CertificateLifetime: config.Duration(certificateLifetime),
@@ -164,5 +163,5 @@ func (d *Directory) updateRegistry(change func(*registry) error) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(d.path, OperatorDirName, pki.RevocationsFileName), revocations, 0o644)
+	return durable.WriteFile(filepath.Join(d.path, OperatorDirName, pki.RevocationsFileName), revocations, 0o644)
 }

@@ -8,8 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/profile"
 )
 
@@ -48,7 +47,7 @@ func (n *Network) CopyDefinitionFiles(directory string) error {
 		if err != nil {
 			return err
 		}
-		if err := renameio.WriteFile(filepath.Join(directory, DefinitionFileNames[index]), data, 0o644); err != nil {
+		if err := durable.WriteFile(filepath.Join(directory, DefinitionFileNames[index]), data, 0o644); err != nil {
 			return err
 		}
 	}

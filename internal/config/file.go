@@ -13,9 +13,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
-	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"tolvera.example/oncopool/internal/durable"
 )
 
 // FormatVersion is the value of the version key in every configuration file.
@@ -98,7 +100,7 @@ func WriteFile(path string, content document) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, data, 0o600)
+	return durable.WriteFile(path, data, 0o600)
 }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)

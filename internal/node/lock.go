@@ -8,12 +8,14 @@ import (
 	"strconv"
 
 	"github.com/gofrs/flock"
+
+	"tolvera.example/oncopool/internal/durable"
 )
 
 // LockDirectory creates directory, takes an exclusive lock on fileName in it and
 // records the process id there. The lock ends with Close or with the process.
 func LockDirectory(directory, fileName string) (io.Closer, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.MkdirAll(directory); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(directory, fileName))

@@ -5,14 +5,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -41,10 +39,10 @@ type Credentials struct {
 
 // WriteRoot creates a credentials directory that holds only the root certificate.
 func WriteRoot(directory string, root *x509.Certificate) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.MkdirAll(directory); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, CAFileName), EncodeCertificate(root), 0o644)
+	return durable.WriteFile(filepath.Join(directory, CAFileName), EncodeCertificate(root), 0o644)
 }
 
 // WriteCredentials creates a complete credentials directory.

@@ -10,7 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"tolvera.example/oncopool/internal/durable"
 )
 
 // ErrRevoked reports a certificate that is on the revocation list.
@@ -51,7 +51,7 @@ func (c *Credentials) ApplyRevocations(data []byte) error {
 	if !isNewer {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(c.directory, RevocationsFileName), data, 0o644)
+	return durable.WriteFile(filepath.Join(c.directory, RevocationsFileName), data, 0o644)
 }
 
 func (c *Credentials) reloadRevocations() error {

@@ -16,8 +16,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/site/segment"
 )
 
 const (
@@ -68,7 +68,7 @@ func Backup(ctx context.Context, cfg *config.Site, path string) (uint64, error) 
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return 0, err
 	}
-	return number, segment.SyncPath(filepath.Dir(path))
+	return number, durable.SyncPath(filepath.Dir(path))
 }
 
 func addToArchive(archive *zip.Writer, source fs.FS, name string) error {
@@ -158,7 +158,7 @@ func extractArchive(archive fs.FS, directory string) error {
 		if entry.IsDir() {
 			mode = 0o700
 		}
-		return errors.Join(os.Chmod(path, mode), segment.SyncPath(path))
+		return errors.Join(os.Chmod(path, mode), durable.SyncPath(path))
 	})
 }
 
@@ -168,5 +168,5 @@ func moveEntries(names iter.Seq2[int, string], source, target string) error {
 			return err
 		}
 	}
-	return errors.Join(segment.SyncPath(target), segment.SyncPath(source))
+	return errors.Join(durable.SyncPath(target), durable.SyncPath(source))
 }

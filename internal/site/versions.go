@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -14,9 +12,9 @@ import (
 	"github.com/gofrs/flock"
 
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/site/disclosure"
-	"tolvera.example/oncopool/internal/site/segment"
 )
 
 // The entries of data_dir.
@@ -112,7 +110,7 @@ func (v *versionStore) openNewest() (*disclosure.Version, error) {
 
 // lockImports waits until no other process builds a version. Closing the result unlocks.
 func lockImports(ctx context.Context, cfg *config.Site) (*flock.Flock, error) {
-	if err := os.MkdirAll(cfg.DataDir, 0o700); err != nil {
+	if err := durable.MkdirAll(cfg.DataDir); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(cfg.DataDir, importLockFileName))
@@ -141,14 +139,10 @@ func (v *versionStore) commit(head versionHead, version *disclosure.Version, cur
 	name := versionName{Number: version.Number()}
 	rand.Read(name.ID[:])
 	head.Lineage, head.Rules = append(slices.Clip(head.Lineage), name), current.computeRules(v.cfg)
-	if err := os.MkdirAll(filepath.Dir(v.getPath(name.Number)), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(v.getPath(name.Number))); err != nil {
 		return nil, err
 	}
 	if err := version.WriteFile(v.getPath(name.Number)); err != nil {
-		return nil, err
-	}
-	// Both directories may be new. The site's user need not be able to read the parent.
-	if err := errors.Join(segment.SyncPath(v.cfg.DataDir), segment.SyncPath(filepath.Dir(v.cfg.DataDir))); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return nil, err
 	}
 	return &openVersion{version, head}, writeStateFile(filepath.Join(v.cfg.DataDir, headFileName), head)

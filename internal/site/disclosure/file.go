@@ -14,6 +14,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
@@ -88,11 +89,7 @@ func (v *Version) WriteFile(path string) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.SyncPath(filepath.Dir(path))
 }
 
 func (v *Version) encode(output io.Writer) error {

@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"tolvera.example/oncopool/internal/durable"
 )
 
 const (
@@ -38,7 +40,7 @@ type Writer struct {
 // Create starts a new segment in directory. It first syncs the previous one, so
 // that every frame that Read returns afterwards is durable.
 func Create(directory string) (*Writer, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.MkdirAll(directory); err != nil {
 		return nil, err
 	}
 	numbers, err := listSegments(directory)
@@ -46,13 +48,11 @@ func Create(directory string) (*Writer, error) {
 		return nil, err
 	}
 	writer := &Writer{directory: directory}
-	previousPath := filepath.Dir(directory) // makes a new directory's own entry durable
 	if len(numbers) > 0 {
 		writer.number = numbers[len(numbers)-1]
-		previousPath = formatPath(directory, writer.number)
-	}
-	if err := SyncPath(previousPath); err != nil {
-		return nil, err
+		if err := durable.SyncPath(formatPath(directory, writer.number)); err != nil {
+			return nil, err
+		}
 	}
 	return writer, writer.openNext()
 }
@@ -63,7 +63,7 @@ func (w *Writer) openNext() error {
 	if err != nil {
 		return err
 	}
-	if err := SyncPath(w.directory); err != nil {
+	if err := durable.SyncPath(w.directory); err != nil {
 		return errors.Join(err, file.Close(), os.Remove(path))
 	}
 	w.number++
@@ -187,15 +187,6 @@ func readFile(path string, visit func(payload []byte) error) (isIntact bool, err
 		}
 	}
 	return remaining == 0, nil
-}
-
-// SyncPath calls fsync on a file or directory.
-func SyncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 func formatPath(directory string, number uint64) string {
