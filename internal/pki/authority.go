@@ -140,7 +140,7 @@ func (a *Authority) SignRevocations(number int64, enrolmentIDs []*big.Int) ([]by
 			x509.RevocationListEntry{SerialNumber: enrolmentID, RevocationTime: template.ThisUpdate})
 	}
 	encoded, err := x509.CreateRevocationList(rand.Reader, template, a.Certificate, a.key)
-	return pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: encoded}), err
+	return encodeRevocations(encoded), err
 }
 
 // ComputeFingerprint returns the hex SHA-256 of a certificate.

@@ -20,7 +20,7 @@ const (
 	CAFileName = "ca.pem"
 	// KeyPairFileName holds the node's certificate and private key.
 	KeyPairFileName = "node.pem"
-	// RevocationsFileName holds the newest revocation list, if there is one.
+	// RevocationsFileName holds the revocation lists in force, if there are any.
 	RevocationsFileName = "revocations.pem"
 )
 

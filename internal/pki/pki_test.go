@@ -96,6 +96,26 @@ func TestRevocationCoversRenewalsAndIsNotRolledBack(t *testing.T) {
 	must(runHandshake(issuer.NewCredentials(siteIdentity), coordinator, "north-c0"))
 }
 
+func TestRestoredAuthorityCannotUndoRevocation(t *testing.T) {
+	issuer := pkitest.New(t)
+	directory := issuer.WriteCredentials(coordinatorIdentity)
+	site, coordinator := issuer.NewCredentials(siteIdentity).KeyPair().Leaf, must(pki.LoadCredentials(directory))
+	// The lists after the first come from an authority whose backup predates it.
+	for index, enrolmentIDs := range [][]*big.Int{{pki.GetEnrolmentID(site)}, {big.NewInt(7)}, {big.NewInt(7), big.NewInt(8)}} {
+		if err := coordinator.ApplyRevocations(must(issuer.Authority.SignRevocations(int64(index+1), enrolmentIDs))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, credentials := range []*pki.Credentials{coordinator, must(pki.LoadCredentials(directory))} {
+		if err := credentials.CheckRevocation(site); !errors.Is(err, pki.ErrRevoked) || credentials.GetRevocationNumber() != 3 {
+			t.Errorf("error = %v at list %d; expected ErrRevoked at list 3", err, credentials.GetRevocationNumber())
+		}
+	}
+	if listCount := strings.Count(string(must(os.ReadFile(filepath.Join(directory, pki.RevocationsFileName)))), "BEGIN"); listCount != 2 {
+		t.Errorf("%d lists are stored; expected the first and the newest", listCount)
+	}
+}
+
 func TestReloadAcceptsOnlyTheSameIdentity(t *testing.T) {
 	issuer := pkitest.New(t)
 	directory := issuer.WriteCredentials(siteIdentity)

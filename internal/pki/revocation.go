@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tolvera.example/oncopool/internal/durable"
 )
@@ -16,9 +17,39 @@ import (
 // ErrRevoked reports a certificate that is on the revocation list.
 var ErrRevoked = errors.New("certificate is revoked")
 
+// revocationList is the union of the signed lists that a node has received. An authority that
+// was restored from a backup omits the later revocations from its next list, and they must hold.
 type revocationList struct {
 	number       int64
 	enrolmentIDs map[string]bool
+	// sources holds the newest list, after each earlier one that revokes something else.
+	sources []*x509.RevocationList
+}
+
+// merge returns the union of r and newer.
+func (r *revocationList) merge(newer *x509.RevocationList) *revocationList {
+	merged := &revocationList{number: newer.Number.Int64(), enrolmentIDs: map[string]bool{}}
+	for _, source := range slices.Backward(append(slices.Clip(r.sources), newer)) {
+		previousCount := len(merged.enrolmentIDs)
+		for _, entry := range source.RevokedCertificateEntries {
+			merged.enrolmentIDs[entry.SerialNumber.String()] = true
+		}
+		if source == newer || len(merged.enrolmentIDs) > previousCount {
+			merged.sources = slices.Insert(merged.sources, 0, source)
+		}
+	}
+	return merged
+}
+
+func (r *revocationList) encode() (data []byte) {
+	for _, source := range r.sources {
+		data = append(data, encodeRevocations(source.Raw)...)
+	}
+	return data
+}
+
+func encodeRevocations(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: der})
 }
 
 // GetEnrolmentID returns the serial number of the first certificate in a chain
@@ -51,7 +82,7 @@ func (c *Credentials) ApplyRevocations(data []byte) error {
 	if !isNewer {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(c.directory, RevocationsFileName), data, 0o644)
+	return durable.WriteFile(filepath.Join(c.directory, RevocationsFileName), c.revocations.Load().encode(), 0o644)
 }
 
 func (c *Credentials) reloadRevocations() error {
@@ -69,25 +100,25 @@ func (c *Credentials) reloadRevocations() error {
 	return nil
 }
 
+// adoptRevocations merges the PEM lists in data, which are ordered by number.
 func (c *Credentials) adoptRevocations(data []byte) (isNewer bool, err error) {
-	block, _ := pem.Decode(data)
+	block, rest := pem.Decode(data)
 	if block == nil {
 		return false, errors.New("the revocation list is not in PEM form")
 	}
-	parsed, err := x509.ParseRevocationList(block.Bytes)
-	if err == nil {
-		err = parsed.CheckSignatureFrom(c.root)
-	}
-	if err != nil {
-		return false, fmt.Errorf("invalid revocation list: %w", err)
-	}
-	if parsed.Number == nil || parsed.Number.Int64() <= c.GetRevocationNumber() {
-		return false, nil
-	}
-	list := &revocationList{number: parsed.Number.Int64(), enrolmentIDs: map[string]bool{}}
-	for _, entry := range parsed.RevokedCertificateEntries {
-		list.enrolmentIDs[entry.SerialNumber.String()] = true
+	list := c.revocations.Load()
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		parsed, err := x509.ParseRevocationList(block.Bytes)
+		if err == nil {
+			err = parsed.CheckSignatureFrom(c.root)
+		}
+		if err != nil {
+			return false, fmt.Errorf("invalid revocation list: %w", err)
+		}
+		if parsed.Number != nil && parsed.Number.Int64() > list.number {
+			list, isNewer = list.merge(parsed), true
+		}
 	}
 	c.revocations.Store(list)
-	return true, nil
+	return isNewer, nil
 }
