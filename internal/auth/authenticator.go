@@ -61,7 +61,7 @@ func NewAuthenticator(ctx context.Context, store kv.Client, tokenFile string, is
 		a.fileTokens = indexTokens(records)
 	}
 	for _, settings := range issuers {
-		issuer, err := newIssuer(settings)
+		issuer, err := newIssuer(ctx, settings)
 		if err != nil {
 			return nil, err
 		}

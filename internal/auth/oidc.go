@@ -16,8 +16,11 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4/jwt"
+	"golang.org/x/oauth2"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/jwks"
 )
 
 const (
@@ -31,11 +34,19 @@ type issuer struct {
 	clientSecret string
 	httpClient   *http.Client
 	// provider is discovered on first use, so that one hospital's outage does not stop a coordinator.
-	provider atomic.Pointer[oidc.Provider]
+	provider atomic.Pointer[provider]
+	// lifetime ends the refreshing of the provider's keys.
+	lifetime context.Context
 }
 
-func newIssuer(settings config.OIDCIssuer) (*issuer, error) {
-	i := &issuer{OIDCIssuer: settings, httpClient: &http.Client{Timeout: providerTimeout}}
+// provider is the result of a discovery.
+type provider struct {
+	endpoint oauth2.Endpoint
+	keySet   *jwks.Remote
+}
+
+func newIssuer(ctx context.Context, settings config.OIDCIssuer) (*issuer, error) {
+	i := &issuer{OIDCIssuer: settings, httpClient: jwks.NewHTTPClient(providerTimeout), lifetime: ctx}
 	if settings.ClientSecretFile != "" {
 		secret, err := os.ReadFile(settings.ClientSecretFile)
 		if err != nil {
@@ -46,15 +57,28 @@ func newIssuer(settings config.OIDCIssuer) (*issuer, error) {
 	return i, nil
 }
 
-func (i *issuer) discoverProvider(ctx context.Context) (*oidc.Provider, error) {
-	if provider := i.provider.Load(); provider != nil {
-		return provider, nil
+func (i *issuer) discoverProvider(ctx context.Context) (*provider, error) {
+	if known := i.provider.Load(); known != nil {
+		return known, nil
 	}
-	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, i.httpClient), i.URL)
+	var metadata struct {
+		KeySetURL string `json:"jwks_uri"`
+	}
+	document, err := oidc.NewProvider(oidc.ClientContext(ctx, i.httpClient), i.URL)
+	if err == nil {
+		// The library accepts plain HTTP, which would expose the code and the client secret.
+		err = errors.Join(document.Claims(&metadata), client.CheckURL(document.Endpoint().AuthURL), client.CheckURL(document.Endpoint().TokenURL))
+	}
+	var keySet *jwks.Remote
+	if err == nil {
+		keySet, err = jwks.NewRemote(metadata.KeySetURL, i.httpClient)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("discover issuer %q: %w", i.Name, err)
 	}
-	i.provider.CompareAndSwap(nil, provider)
+	if i.provider.CompareAndSwap(nil, &provider{document.Endpoint(), keySet}) {
+		go keySet.RefreshPeriodically(i.lifetime)
+	}
 	return i.provider.Load(), nil
 }
 
@@ -87,21 +111,32 @@ func (i *issuer) verifyToken(ctx context.Context, rawToken string) (*oidc.IDToke
 	if err != nil {
 		return nil, err
 	}
-	// The library checks one audience and there can be two, so they are checked below.
-	token, err := provider.Verifier(&oidc.Config{SkipClientIDCheck: true}).Verify(ctx, rawToken)
+	token, err := jwks.Verify(ctx, provider.keySet, i.URL, rawToken, time.Now())
 	if err != nil {
 		if expired, ok := errors.AsType[*oidc.TokenExpiredError](err); ok {
 			return nil, fmt.Errorf("%w: it expired at %s", ErrInvalidToken, expired.Expiry.UTC().Format(time.RFC3339))
 		}
-		if strings.Contains(err.Error(), "fetching keys") { // the library has no error type for this
+		if errors.Is(err, jwks.ErrUnavailable) {
 			return nil, fmt.Errorf("issuer %q: %w", i.Name, err)
 		}
 		return nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
 	}
-	if !slices.Contains(token.Audience, i.ClientID) && (i.APIAudience == "" || !slices.Contains(token.Audience, i.APIAudience)) {
-		return nil, fmt.Errorf("%w: its audience %q is another application", ErrInvalidToken, token.Audience)
+	return token, i.checkAudience(token)
+}
+
+// checkAudience accepts an access token for the API, and an ID token that was issued to this client.
+func (i *issuer) checkAudience(token *oidc.IDToken) error {
+	var claims struct {
+		AuthorizedParty string `json:"azp"`
 	}
-	return token, nil
+	switch {
+	case i.APIAudience != "" && slices.Contains(token.Audience, i.APIAudience):
+	case !slices.Contains(token.Audience, i.ClientID):
+		return fmt.Errorf("%w: its audience %q is another application", ErrInvalidToken, token.Audience)
+	case token.Claims(&claims) != nil || claims.AuthorizedParty != "" && claims.AuthorizedParty != i.ClientID:
+		return fmt.Errorf("%w: its azp %q is another application, and its audience is not api_audience", ErrInvalidToken, claims.AuthorizedParty)
+	}
+	return nil
 }
 
 // mapToSession takes the hospital from the issuer's configuration, never from a claim.

@@ -62,7 +62,7 @@ func TestJWTClaims(t *testing.T) {
 		"clinician":                {role: RoleClinician},
 		"auditor, as one string":   {overrides: jwt.MapClaims{"groups": "audit"}, role: RoleAuditor},
 		"both groups":              {overrides: jwt.MapClaims{"groups": []string{"audit", "oncology"}}, role: RoleClinician},
-		"API audience":             {overrides: jwt.MapClaims{"aud": []string{"other", "oncopool-api"}}, role: RoleClinician},
+		"API audience":             {overrides: jwt.MapClaims{"aud": []string{"other", "oncopool-api"}, "azp": "other"}, role: RoleClinician},
 		"claims cannot grant more": {overrides: jwt.MapClaims{"hospital": "south", "unlimited": true, "role": "auditor"}, role: RoleClinician},
 		"no mapped group":          {overrides: jwt.MapClaims{"groups": []string{"staff"}}, err: ErrNoAccess},
 		"blocked":                  {overrides: jwt.MapClaims{"sub": "blocked"}, err: ErrNoAccess},
@@ -71,6 +71,8 @@ func TestJWTClaims(t *testing.T) {
 		"not yet valid":            {overrides: jwt.MapClaims{"nbf": time.Now().Add(time.Hour).Unix()}, err: ErrInvalidToken},
 		"no subject":               {overrides: jwt.MapClaims{"sub": ""}, err: ErrInvalidToken},
 		"other audience":           {overrides: jwt.MapClaims{"aud": "other"}, err: ErrInvalidToken},
+		"issued to this client":    {overrides: jwt.MapClaims{"azp": north.ClientID}, role: RoleClinician},
+		"issued to another client": {overrides: jwt.MapClaims{"aud": []string{"other", north.ClientID}, "azp": "other"}, err: ErrInvalidToken},
 		"other hospital's issuer":  {overrides: jwt.MapClaims{"iss": south.Issuer(), "aud": south.ClientID}, err: ErrInvalidToken},
 		"unconfigured issuer":      {overrides: jwt.MapClaims{"iss": north.Issuer() + "/other"}, err: ErrInvalidToken},
 	} {
@@ -100,10 +102,7 @@ func TestProviderOutageIsNotAnInvalidToken(t *testing.T) {
 	_, err := authenticator.issuers[0].discoverProvider(t.Context())
 	requireSuccess(t, err)
 	checkUndecided("fetching the keys")
-	for range 2 { // the first call can still share the failed fetch
-		_, err = authenticator.Authenticate(t.Context(), token)
-	}
-	requireSuccess(t, err)
+	checkToken(t, token, nil, authenticator)
 	requireSuccess(t, provider.Server.Close())
 	checkToken(t, token, nil, authenticator) // the keys are cached
 }

@@ -31,7 +31,7 @@ func (a *Authenticator) configureSignIn(ctx context.Context, issuerName, redirec
 		return nil, nil, err
 	}
 	return i, &oauth2.Config{
-		ClientID: i.ClientID, ClientSecret: i.clientSecret, Endpoint: provider.Endpoint(),
+		ClientID: i.ClientID, ClientSecret: i.clientSecret, Endpoint: provider.endpoint,
 		RedirectURL: redirectURL, Scopes: append([]string{oidc.ScopeOpenID}, i.Scopes...),
 	}, nil
 }

@@ -3,7 +3,6 @@ package cdshooks
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,9 +14,8 @@ import (
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
-	"github.com/go-jose/go-jose/v4"
 
-	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/jwks"
 )
 
 const (
@@ -33,42 +31,36 @@ const (
 
 var errTooManyTokens = fmt.Errorf("the count of unexpired tokens exceeds the limit of %d", MaxLiveTokenCount)
 
-// signingAlgorithms holds only asymmetric algorithms, as CDS Hooks requires.
-var signingAlgorithms = []string{oidc.ES384, oidc.RS384, oidc.ES256, oidc.ES512, oidc.RS256, oidc.RS512, oidc.PS256, oidc.PS384, oidc.PS512}
-
 // LoadKeySet returns the CDS client's public keys from a JWK Set file or URL. A
 // token's own jku header is never followed.
 func LoadKeySet(ctx context.Context, location string) (oidc.KeySet, error) {
 	if strings.Contains(location, "://") {
-		if err := client.CheckURL(location); err != nil {
+		keySet, err := jwks.NewRemote(location, jwks.NewHTTPClient(keySetTimeout))
+		if err != nil {
 			return nil, err
 		}
-		return oidc.NewRemoteKeySet(oidc.ClientContext(ctx, &http.Client{
-			Timeout: keySetTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		}), location), nil
+		go keySet.RefreshPeriodically(ctx)
+		return keySet, nil
 	}
 	data, err := os.ReadFile(location)
 	if err != nil {
 		return nil, err
 	}
-	var document jose.JSONWebKeySet
-	if err := json.Unmarshal(data, &document); err != nil || len(document.Keys) == 0 {
-		return nil, errors.Join(fmt.Errorf(`%s is not a JWK Set of the form {"keys": [...]} with at least one key`, location), err)
+	keySet, err := jwks.Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", location, err)
 	}
-	keySet := &oidc.StaticKeySet{}
-	for index, key := range document.Keys {
-		if !key.IsPublic() {
-			return nil, fmt.Errorf("%s: keys[%d] is a private or symmetric key, expected a public key", location, index)
-		}
-		keySet.PublicKeys = append(keySet.PublicKeys, key.Key)
+	if len(keySet.PublicKeys) == 0 {
+		return nil, fmt.Errorf("%s holds no usable signing key", location)
 	}
 	return keySet, nil
 }
 
 // authenticator verifies the JWTs of one CDS client and accepts each of them once.
 type authenticator struct {
-	verifier *oidc.IDTokenVerifier
-	getTime  func() time.Time
+	issuer  string
+	keySet  oidc.KeySet
+	getTime func() time.Time
 	// startTime is the earliest valid iat. The jti values of an earlier process are unknown.
 	startTime time.Time
 
@@ -79,9 +71,8 @@ type authenticator struct {
 
 func newAuthenticator(issuer string, keySet oidc.KeySet, getTime func() time.Time) *authenticator {
 	return &authenticator{
-		// The audience differs by endpoint, so verifyRequest checks it.
-		verifier: oidc.NewVerifier(issuer, keySet, &oidc.Config{SkipClientIDCheck: true, SupportedSigningAlgs: signingAlgorithms, Now: getTime}),
-		getTime:  getTime, startTime: getTime().Truncate(time.Second), expiryTimes: map[[sha256.Size]byte]time.Time{},
+		issuer: issuer, keySet: keySet,
+		getTime: getTime, startTime: getTime().Truncate(time.Second), expiryTimes: map[[sha256.Size]byte]time.Time{},
 	}
 }
 
@@ -91,7 +82,10 @@ func (a *authenticator) verifyRequest(request *http.Request, audience string) er
 	if !strings.EqualFold(scheme, "Bearer") {
 		return errors.New("the Authorization header must be Bearer followed by the CDS client's JWT")
 	}
-	token, err := a.verifier.Verify(request.Context(), strings.TrimSpace(rawToken))
+	token, err := jwks.Verify(request.Context(), a.keySet, a.issuer, strings.TrimSpace(rawToken), a.getTime())
+	if errors.Is(err, jwks.ErrUnavailable) {
+		return err
+	}
 	if err != nil {
 		return fmt.Errorf("invalid JWT: %w", err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/jwks"
 	"tolvera.example/oncopool/internal/mapping"
 )
 
@@ -99,6 +100,8 @@ func (s *service) addEndpoint(mux *http.ServeMux, method, path string, handle fu
 		switch {
 		case errors.Is(err, errTooManyTokens):
 			status = http.StatusTooManyRequests
+		case errors.Is(err, jwks.ErrUnavailable):
+			status = http.StatusServiceUnavailable
 		case err != nil:
 			status = http.StatusUnauthorized
 			writer.Header().Set("WWW-Authenticate", "Bearer")

@@ -1,0 +1,161 @@
+// Package jwks verifies JWTs against a JWK Set. It replaces oidc.RemoteKeySet, which
+// trusts a withdrawn key until the process ends, and fetches once per invalid token.
+package jwks
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"tolvera.example/oncopool/client"
+)
+
+const (
+	// RefreshInterval is how long a withdrawn key stays valid while its URL is reachable.
+	RefreshInterval = time.Minute
+	// minFetchInterval bounds the load that invalid tokens put on the URL.
+	minFetchInterval = 250 * time.Millisecond
+	maxDocumentBytes = 1 << 20
+	maxRedirectCount = 5
+)
+
+// ErrUnavailable reports that a token could not be checked, because the keys could not be fetched.
+var ErrUnavailable = errors.New("the signing keys are unavailable")
+
+// signingAlgorithms holds only asymmetric algorithms.
+var signingAlgorithms = []string{oidc.ES256, oidc.ES384, oidc.ES512, oidc.RS256, oidc.RS384, oidc.RS512, oidc.PS256, oidc.PS384, oidc.PS512, oidc.EdDSA}
+
+// NewHTTPClient returns a client that follows no redirect to plain HTTP outside loopback.
+func NewHTTPClient(timeout time.Duration) *http.Client {
+	return &http.Client{Timeout: timeout, CheckRedirect: func(request *http.Request, earlier []*http.Request) error {
+		if len(earlier) > maxRedirectCount {
+			return fmt.Errorf("more than %d redirects", maxRedirectCount)
+		}
+		return client.CheckURL(request.URL.String())
+	}}
+}
+
+// Verify checks the signature, iss, exp and nbf of rawToken at time now. The caller checks aud.
+func Verify(ctx context.Context, keySet oidc.KeySet, issuer, rawToken string, now time.Time) (*oidc.IDToken, error) {
+	recorder := &errorRecorder{keySet: keySet}
+	settings := &oidc.Config{SkipClientIDCheck: true, SupportedSigningAlgs: signingAlgorithms, Now: func() time.Time { return now }}
+	token, err := oidc.NewVerifier(issuer, recorder, settings).Verify(ctx, rawToken)
+	if errors.Is(recorder.err, ErrUnavailable) {
+		return nil, recorder.err
+	}
+	return token, err
+}
+
+// errorRecorder keeps the key set's error, which the verifier reduces to text.
+type errorRecorder struct {
+	keySet oidc.KeySet
+	err    error
+}
+
+func (r *errorRecorder) VerifySignature(ctx context.Context, rawToken string) (payload []byte, err error) {
+	payload, r.err = r.keySet.VerifySignature(ctx, rawToken)
+	return payload, r.err
+}
+
+// Parse returns the signing keys of a JWK Set. It skips keys of an unknown type, as RFC 7517 section 5 asks.
+func Parse(data []byte) (*oidc.StaticKeySet, error) {
+	var document struct{ Keys []json.RawMessage }
+	if err := json.Unmarshal(data, &document); err != nil || document.Keys == nil {
+		return nil, errors.New(`it is not a JWK Set of the form {"keys": [...]}`)
+	}
+	keySet := &oidc.StaticKeySet{}
+	for index, encoded := range document.Keys {
+		var key jose.JSONWebKey
+		if json.Unmarshal(encoded, &key) != nil || key.Use == "enc" {
+			continue
+		}
+		if !key.IsPublic() {
+			return nil, fmt.Errorf("keys[%d] is a private or symmetric key, expected a public key", index)
+		}
+		keySet.PublicKeys = append(keySet.PublicKeys, key.Key)
+	}
+	return keySet, nil
+}
+
+// Remote is the oidc.KeySet at a URL. It keeps its keys while the URL is unreachable.
+type Remote struct {
+	url        string
+	httpClient *http.Client
+	limiter    *rate.Limiter
+	fetches    singleflight.Group
+	keys       atomic.Pointer[oidc.StaticKeySet]
+}
+
+// NewRemote returns the key set at url, which it fetches on first use.
+func NewRemote(url string, httpClient *http.Client) (*Remote, error) {
+	r := &Remote{url: url, httpClient: httpClient, limiter: rate.NewLimiter(rate.Every(minFetchInterval), 1)}
+	r.keys.Store(&oidc.StaticKeySet{})
+	return r, client.CheckURL(url)
+}
+
+// RefreshPeriodically fetches the keys every RefreshInterval until ctx is done.
+func (r *Remote) RefreshPeriodically(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(RefreshInterval):
+			_ = r.refresh(ctx) // VerifySignature reports the failure if it needs a new key
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// VerifySignature implements oidc.KeySet. It fetches the keys again if none of them verifies rawToken.
+func (r *Remote) VerifySignature(ctx context.Context, rawToken string) ([]byte, error) {
+	if payload, err := r.keys.Load().VerifySignature(ctx, rawToken); err == nil {
+		return payload, nil
+	}
+	if err := r.refresh(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrUnavailable, r.url, err)
+	}
+	return r.keys.Load().VerifySignature(ctx, rawToken)
+}
+
+// refresh shares one fetch between concurrent callers. The fetch outlives a caller whose ctx is done.
+func (r *Remote) refresh(ctx context.Context) error {
+	results := r.fetches.DoChan("", func() (any, error) {
+		time.Sleep(r.limiter.Reserve().Delay())
+		return nil, r.fetchKeys()
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *Remote) fetchKeys() error {
+	response, err := r.httpClient.Get(r.url)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("status is %d, expected 200", response.StatusCode)
+	}
+	data, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxDocumentBytes))
+	if err != nil {
+		return err
+	}
+	keys, err := Parse(data)
+	if err == nil {
+		r.keys.Store(keys)
+	}
+	return err
+}

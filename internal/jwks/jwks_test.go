@@ -1,0 +1,121 @@
+package jwks
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const issuerURL = "https://sso.example"
+
+// provider is an in-memory http.RoundTripper that serves one key, or status 500 if it has none.
+type provider struct {
+	mutex      sync.Mutex
+	key        *ecdsa.PrivateKey
+	fetchCount int
+}
+
+func (p *provider) RoundTrip(*http.Request) (*http.Response, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.fetchCount++
+	recorder := httptest.NewRecorder()
+	if p.key == nil {
+		recorder.WriteHeader(http.StatusInternalServerError)
+		return recorder.Result(), nil
+	}
+	err := json.NewEncoder(recorder).Encode(map[string][]any{"keys": {map[string]string{"kty": "unknown"}, jose.JSONWebKey{Key: p.key.Public()}}})
+	return recorder.Result(), err
+}
+
+func (p *provider) setKey(key *ecdsa.PrivateKey) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.key = key
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func generateKey() *ecdsa.PrivateKey { return must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) }
+
+// startRemote returns a function that verifies a token signed by a key.
+func startRemote(t *testing.T, source *provider) func(*ecdsa.PrivateKey) error {
+	keySet := must(NewRemote(issuerURL+"/keys", &http.Client{Transport: source}))
+	go keySet.RefreshPeriodically(t.Context())
+	return func(key *ecdsa.PrivateKey) error {
+		claims := jwt.MapClaims{"iss": issuerURL, "exp": time.Now().Add(time.Hour).Unix()}
+		_, err := Verify(t.Context(), keySet, issuerURL, must(jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(key)), time.Now())
+		return err
+	}
+}
+
+func TestWithdrawnKeyExpiresAndOutageKeepsKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := generateKey(), generateKey(), generateKey()
+		source := &provider{key: first}
+		verifyToken := startRemote(t, source)
+		if err := verifyToken(first); err != nil {
+			t.Fatal(err)
+		}
+		source.setKey(second)
+		time.Sleep(RefreshInterval + time.Second)
+		if err := verifyToken(first); err == nil || errors.Is(err, ErrUnavailable) {
+			t.Errorf("withdrawn key: error = %v; expected an invalid signature", err)
+		}
+		source.setKey(nil)
+		time.Sleep(3 * RefreshInterval)
+		if err := verifyToken(second); err != nil {
+			t.Errorf("known key during an outage: %v", err)
+		}
+		if err := verifyToken(third); !errors.Is(err, ErrUnavailable) {
+			t.Errorf("unknown key during an outage: error = %v; expected ErrUnavailable", err)
+		}
+		source.setKey(third)
+		if err := verifyToken(third); err != nil {
+			t.Errorf("new key: %v", err)
+		}
+	})
+}
+
+func TestInvalidTokensArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, unknownKey := &provider{key: generateKey()}, generateKey()
+		verifyToken, startedAt := startRemote(t, source), time.Now()
+		for range 20 {
+			if verifyToken(unknownKey) == nil {
+				t.Fatal("a token of an unknown key was accepted")
+			}
+		}
+		if limit := 1 + int(time.Since(startedAt)/minFetchInterval); source.fetchCount > limit {
+			t.Errorf("fetch count = %d; expected at most %d", source.fetchCount, limit)
+		}
+	})
+}
+
+func TestPlainHTTPIsRefused(t *testing.T) {
+	const plainURL = "http://sso.example/keys"
+	_, urlError := NewRemote(plainURL, nil)
+	redirectError := NewHTTPClient(time.Second).CheckRedirect(httptest.NewRequest(http.MethodGet, plainURL, nil), nil)
+	for _, err := range []error{urlError, redirectError} {
+		if err == nil || !strings.Contains(err.Error(), "must use https") {
+			t.Errorf("error = %v; expected a refusal of plain HTTP", err)
+		}
+	}
+}
