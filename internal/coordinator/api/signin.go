@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	callbackPath        = "/auth/callback"
+	// callbackPath is followed by the issuer's name. With one path for all, a provider could send the
+	// browser on to another provider and be handed that one's code (RFC 9700, section 4.4).
+	callbackPath        = "/auth/callback/"
 	signInCookieName    = "oncopool_sign_in"
 	signInCookieSeconds = 600
 )
@@ -40,21 +42,25 @@ func (s *server) registerSignIn(mux *http.ServeMux) {
 		OperationID: "listIssuers", Method: http.MethodGet, Path: "/auth/issuers", Summary: "List the providers that a browser can sign in with",
 	}, func(context.Context, *struct{}) (*output[issuerList], error) { return &output[issuerList]{list}, nil })
 	mux.HandleFunc("GET /auth/login", s.beginSignIn)
-	mux.HandleFunc("GET "+callbackPath, s.finishSignIn)
+	mux.HandleFunc("GET "+callbackPath+"{issuer}", s.finishSignIn)
 }
 
-// getCallbackURL can use the Host header because a provider redirects only to registered URLs.
-func getCallbackURL(r *http.Request) string {
-	if plainURL := "http://" + r.Host + callbackPath; r.TLS == nil && client.CheckURL(plainURL) == nil {
+// getOrigin can use the Host header because a provider redirects only to registered URLs.
+func getOrigin(r *http.Request) string {
+	if plainURL := "http://" + r.Host; r.TLS == nil && client.CheckURL(plainURL) == nil {
 		return plainURL
 	}
-	return "https://" + r.Host + callbackPath
+	return "https://" + r.Host
+}
+
+func getCallbackURL(r *http.Request, issuerName string) string {
+	return getOrigin(r) + callbackPath + url.PathEscape(issuerName)
 }
 
 func setSignInCookie(w http.ResponseWriter, r *http.Request, value string, maxAge int) {
 	http.SetCookie(w, &http.Cookie{
 		Name: signInCookieName, Value: value, Path: callbackPath, MaxAge: maxAge,
-		HttpOnly: true, Secure: strings.HasPrefix(getCallbackURL(r), "https:"), SameSite: http.SameSiteLaxMode,
+		HttpOnly: true, Secure: strings.HasPrefix(getOrigin(r), "https:"), SameSite: http.SameSiteLaxMode,
 	})
 }
 
@@ -65,7 +71,8 @@ func redirectToPage(w http.ResponseWriter, name, value string) {
 }
 
 func (s *server) beginSignIn(w http.ResponseWriter, r *http.Request) {
-	providerURL, signIn, err := s.authenticator.BeginSignIn(r.Context(), r.URL.Query().Get("issuer"), getCallbackURL(r))
+	issuerName := r.URL.Query().Get("issuer")
+	providerURL, signIn, err := s.authenticator.BeginSignIn(r.Context(), issuerName, getCallbackURL(r, issuerName))
 	var encoded []byte
 	if err == nil {
 		encoded, err = json.Marshal(signIn)
@@ -85,7 +92,12 @@ func (s *server) finishSignIn(w http.ResponseWriter, r *http.Request) {
 		redirectToPage(w, "error", "the provider refused the sign-in: "+parameters.Get("error"))
 		return
 	}
-	token, err := s.authenticator.FinishSignIn(r.Context(), readSignInCookie(r), getCallbackURL(r), parameters.Get("state"), parameters.Get("code"))
+	signIn := readSignInCookie(r)
+	if signIn.Issuer != r.PathValue("issuer") {
+		redirectToPage(w, "error", "this browser did not start the sign-in with this provider; sign in again")
+		return
+	}
+	token, err := s.authenticator.FinishSignIn(r.Context(), signIn, getCallbackURL(r, signIn.Issuer), parameters.Get("state"), parameters.Get("code"))
 	if err != nil {
 		redirectToPage(w, "error", err.Error())
 		return

@@ -87,9 +87,9 @@ func TestAlteredSignInGivesNoToken(t *testing.T) {
 	b := newBrowser(t)
 	for _, test := range []struct{ group, path, parameter, expectedError string }{
 		{"billing", "", "", "no clinician or auditor group"},
-		{"oncology", callbackPath, "state", "did not start the sign-in"},
-		{"oncology", callbackPath, "code", "refused the authorization code"},
-		{"oncology", callbackPath, "error", "provider refused"},
+		{"oncology", callbackPath + "sso", "state", "did not start the sign-in"},
+		{"oncology", callbackPath + "sso", "code", "refused the authorization code"},
+		{"oncology", callbackPath + "sso", "error", "provider refused"},
 		{"oncology", mockoidc.AuthorizationEndpoint, "nonce", "nonce"},
 		{"oncology", mockoidc.AuthorizationEndpoint, "code_challenge", "refused the authorization code"},
 	} {
@@ -103,10 +103,21 @@ func TestAlteredSignInGivesNoToken(t *testing.T) {
 		}
 	}
 	for route, expectedError := range map[string]string{
-		"GET /auth/callback?code=c&state=": "did+not+start", "GET /auth/callback?code=c&state=s": "did+not+start", "GET /auth/login?issuer=other": "not+configured",
+		"GET /auth/callback/sso?code=c&state=": "did+not+start", "GET /auth/callback/sso?code=c&state=s": "did+not+start", "GET /auth/login?issuer=other": "not+configured",
 	} {
 		if location := b.send("", route, "").Header().Get("Location"); !strings.HasPrefix(location, "/#error=") || !strings.Contains(location, expectedError) {
 			t.Errorf("%s redirects to %q", route, location)
 		}
+	}
+}
+
+func TestCodeFromAnotherProviderIsNotExchanged(t *testing.T) {
+	fragment := newBrowser(t).signIn("u1", "oncology", func(_ url.Values, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, callbackPath) {
+			request.URL.Path = callbackPath + "other"
+		}
+	})
+	if fragment.Has("token") || !strings.Contains(fragment.Get("error"), "with this provider") {
+		t.Errorf("fragment is %v; expected an error that names the provider", fragment)
 	}
 }
