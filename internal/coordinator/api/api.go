@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"reflect"
 	"strings"
 	"time"
@@ -100,8 +101,19 @@ func NewHandler(ctx context.Context, options Options) (http.Handler, error) {
 		// Every body is JSON, also from curl without a Content-Type. No cookie
 		// authorizes a request, so a cross-site form gains nothing from this.
 		r.Header.Del("Content-Type")
+		escapeDotID(r.URL)
 		mux.ServeHTTP(w, r)
 	}), nil
+}
+
+// escapeDotID protects the valid query ids "." and "..". ServeMux would resolve
+// them as path segments and redirect to a 404, although the answer is saved.
+func escapeDotID(target *url.URL) {
+	const prefix = "/v1/queries/"
+	rest, isQueryPath := strings.CutPrefix(target.Path, prefix)
+	if id, _, _ := strings.Cut(rest, "/"); isQueryPath && (id == "." || id == "..") {
+		target.RawPath = prefix + strings.Repeat("%2E", len(id)) + rest[len(id):]
+	}
 }
 
 func newHumaConfig() huma.Config {

@@ -62,6 +62,10 @@ func (p *problem) write(w http.ResponseWriter) {
 
 // newValidationProblem converts huma's own errors. It does not echo the request's values.
 func newValidationProblem(status int, message string, causes ...error) huma.StatusError {
+	if status == http.StatusRequestTimeout || message == "cannot read request body" {
+		// huma reports a late body as 408, and a truncated one as 500.
+		return newProblem(http.StatusBadRequest, "body: it is incomplete, or did not arrive within 5 s")
+	}
 	result := newProblem(status, "%s", message)
 	var details []string
 	for _, cause := range causes[:min(len(causes), maxFieldProblemCount)] {

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -207,6 +211,27 @@ func BenchmarkSubmitQuery(b *testing.B) {
 	for b.Loop() {
 		if response := f.send(f.clinician, postQuery, body); response.Code != http.StatusOK {
 			b.Fatal(response.Body)
+		}
+	}
+}
+
+func TestDotIDsCanBeRead(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	for _, queryID := range []string{".", ".."} {
+		saved := f.expect(200, f.colleague, postQuery, formatQuery(queryID, "V600E")).Body.String()
+		f.expect(200, f.colleague, "GET /v1/queries/"+queryID, "", saved)
+		f.expect(200, f.auditor, "GET /v1/queries/"+queryID+"/packets", "")
+	}
+}
+
+func TestIncompleteBodyIsBadRequest(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	for _, cause := range []error{io.ErrUnexpectedEOF, os.ErrDeadlineExceeded} {
+		request, response := httptest.NewRequest(http.MethodPost, "/v1/queries", iotest.ErrReader(cause)), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+f.colleague)
+		f.handlers[0].ServeHTTP(response, request)
+		if response.Code != http.StatusBadRequest {
+			t.Errorf("%v: response is %d %s; expected 400", cause, response.Code, response.Body)
 		}
 	}
 }
