@@ -22,6 +22,9 @@ var prefetchTemplates = map[string]string{
 	"observations": "Observation?patient={{context.patientId}}&code=" + strings.Join(mcode.ListObservationCodes(), ","),
 }
 
+// incompleteIssueCodes are the FHIR issue types with which a server warns that it has omitted results.
+var incompleteIssueCodes = []string{"incomplete", "suppressed", "timeout", "too-costly"}
+
 // hookRequest is the body of a service call. It omits fhirAuthorization, which is never used.
 type hookRequest struct {
 	Hook         string `json:"hook"`
@@ -97,9 +100,20 @@ func (r *hookRequest) readChart(terms *mapping.Mapping) (*mcode.Chart, error) {
 // checkPrefetch says why document is not a complete search result, or returns "".
 func checkPrefetch(document json.RawMessage, isPresent bool) string {
 	type link struct{ Relation string }
+	type issue struct{ Severity, Code string }
+	type entry struct {
+		Resource struct{ Issue []issue } // only an OperationOutcome has issues
+	}
+	isIncomplete := func(item entry) bool {
+		return slices.ContainsFunc(item.Resource.Issue, func(found issue) bool {
+			return found.Severity == "fatal" || found.Severity == "error" || slices.Contains(incompleteIssueCodes, found.Code)
+		})
+	}
 	var bundle struct {
 		ResourceType string
 		Link         []link
+		Total        int
+		Entry        []entry
 	}
 	switch {
 	case !isPresent:
@@ -108,6 +122,10 @@ func checkPrefetch(document json.RawMessage, isPresent bool) string {
 		return "is not a Bundle"
 	case slices.Contains(bundle.Link, link{"next"}):
 		return "has further pages" // An unseen page may hold the decisive variant.
+	case bundle.Total > len(bundle.Entry):
+		return fmt.Sprintf("has %d of %d results", len(bundle.Entry), bundle.Total)
+	case slices.ContainsFunc(bundle.Entry, isIncomplete):
+		return "has an OperationOutcome that reports a failed or partial search"
 	}
 	return ""
 }

@@ -86,6 +86,8 @@ func TestInvalidCallNamesTheCause(t *testing.T) {
 		{call.With("prefetch", nil).Encode(), 412, "prefetch.conditions is missing"},
 		{withObservations(fhir.Object{"resourceType": "OperationOutcome"}), 412, "prefetch.observations is not a Bundle"},
 		{withObservations(fhir.NewBundle().With("link", []fhir.Object{{"relation": "next"}})), 412, "further pages"},
+		{withObservations(fhir.NewBundle(lungFindings[1]).With("total", 2)), 412, "has 1 of 2 results"},
+		{withObservations(fhir.NewBundle(fhir.Object{"resourceType": "OperationOutcome", "issue": []fhir.Object{{"severity": "warning", "code": "incomplete"}}})), 412, "partial search"},
 		{withObservations(fhir.NewBundle(lungFindings[1].With("subject", fhir.Object{"reference": "Patient/other"}))), 412, "subject"},
 		{withObservations(fhir.NewBundle(lungFindings[1].With("code", 5))), 400, "Code is a JSON number"},
 		{call.With("hook", orderSelectHook).Encode(), 400, "hook is"},
