@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -240,10 +241,14 @@ func (c *Conn) readFrames(handler Handler) error {
 			payload = make([]byte, length, max(length, 1024))
 		}
 		payload = payload[:length]
-		if _, err := io.ReadFull(reader, payload); err != nil {
-			return err
+		// Each part counts, so that a long frame on a slow link is not taken for silence.
+		for part := range slices.Chunk(payload, readBufferBytes) {
+			c.heartbeat.readCount.Add(1)
+			if _, err := io.ReadFull(reader, part); err != nil {
+				return err
+			}
 		}
-		c.heartbeat.frameCount.Add(1)
+		c.heartbeat.readCount.Add(1)
 		if err := c.dispatch(handler, Kind(header[4]), payload); err != nil {
 			return err
 		}

@@ -19,30 +19,28 @@ var errPeerSilent = errors.New("peer sent nothing for 10 s")
 
 // heartbeat measures a connection's round trip and detects a silent peer.
 type heartbeat struct {
-	openedAt   time.Time
-	frameCount atomic.Uint64
-	roundTrip  atomic.Int64
+	openedAt time.Time
+	// readCount stops growing while the peer is silent.
+	readCount atomic.Uint64
+	roundTrip atomic.Int64
 
 	// Used by the reading goroutine only.
 	samples     [4]time.Duration
 	sampleCount int
 
 	// Used by sendHeartbeat only, whose runs do not overlap.
-	lastFrameCount  uint64
+	lastReadCount   uint64
 	silentIntervals int
 }
 
 // RoundTrip returns the shortest recent round trip, or 0 before the first measurement.
 func (c *Conn) RoundTrip() time.Duration { return time.Duration(c.heartbeat.roundTrip.Load()) }
 
-// FrameCount returns how many frames were received. It stops growing while the peer is silent.
-func (c *Conn) FrameCount() uint64 { return c.heartbeat.frameCount.Load() }
-
 func (c *Conn) sendHeartbeat() {
 	h := &c.heartbeat
 	h.silentIntervals++
-	if frameCount := c.FrameCount(); frameCount != h.lastFrameCount {
-		h.lastFrameCount, h.silentIntervals = frameCount, 0
+	if readCount := h.readCount.Load(); readCount != h.lastReadCount {
+		h.lastReadCount, h.silentIntervals = readCount, 0
 	}
 	if h.silentIntervals >= maxSilentIntervals {
 		c.Close(errPeerSilent)
