@@ -10,7 +10,13 @@ kind=${1:?$usage}
 rate=${2:?$usage}
 shift 2
 root=$(realpath "$(dirname "$0")/../..")
-export ALTERNATIVE="-kind $kind ${TUNING:-}" ONCOPOOL="$root/bin/oncopool"
+# The best settings in journal/transport-alternatives.md. A later flag overrides an earlier one.
+write_interval=10ms
+if [ "$kind" = grpc ]; then
+  write_interval=20ms
+fi
+export CLUSTER_FLAGS="--node-binary $root/bin/alternatives --coordinator-procs 1 ${CLUSTER_FLAGS:-}"
+export ALTERNATIVE="-kind $kind -write-interval $write_interval ${TUNING:-}" ONCOPOOL="$root/bin/oncopool"
 go build -C "$root" -o "$ONCOPOOL" ./cmd/oncopool
 go build -C "$root/benchmarks/alternatives" -o "$root/bin/alternatives" .
-CLUSTER_FLAGS="--node-binary $root/bin/alternatives ${CLUSTER_FLAGS:-}" exec "$root/tools/benchmark.sh" "$ONCOPOOL" --rate "$rate" "$@"
+exec "$root/tools/benchmark.sh" "$ONCOPOOL" --rate "$rate" "$@"
