@@ -39,7 +39,13 @@ func Backup(ctx context.Context, options Options, endpoint *transport.Endpoint, 
 		return fmt.Errorf("create a checkpoint: %w", err)
 	}
 	checkpoint := filepath.Join(options.DataDirectory, checkpointName)
-	return errors.Join(copyDatabase(options, members, checkpoint, outputDirectory), options.FileSystem.RemoveAll(checkpoint))
+	err = copyDatabase(options.FileSystem, checkpoint, outputDirectory, func(directory string) error {
+		if err := verifyDatabase(options, members, directory); err != nil {
+			return err
+		}
+		return writeChecksums(options.FileSystem, directory)
+	})
+	return errors.Join(err, options.FileSystem.RemoveAll(checkpoint))
 }
 
 // Restore copies a backup of the node into its data directory, which must hold no database.
@@ -49,12 +55,16 @@ func Restore(options Options, backupDirectory string) error {
 	if err != nil {
 		return err
 	}
-	return copyDatabase(options, members, backupDirectory, options.getDatabasePath())
+	return copyDatabase(options.FileSystem, backupDirectory, options.getDatabasePath(), func(directory string) error {
+		if err := consumeChecksums(options.FileSystem, directory); err != nil {
+			return err
+		}
+		return verifyDatabase(options, members, directory)
+	})
 }
 
-// copyDatabase creates target only if the whole copy is durable, intact and from this node.
-func copyDatabase(options Options, members []string, source, target string) error {
-	fileSystem := options.FileSystem
+// copyDatabase creates target only if the whole copy is durable and finishCopy has accepted it.
+func copyDatabase(fileSystem vfs.FS, source, target string, finishCopy func(directory string) error) error {
 	target = filepath.Clean(target)
 	if _, err := fileSystem.Stat(target); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s already exists; move it away first", target), err)
@@ -72,7 +82,10 @@ func copyDatabase(options Options, members []string, source, target string) erro
 		_, err = vfs.Clone(fileSystem, fileSystem, source, partial, vfs.CloneSync)
 	}
 	if err == nil {
-		err = verifyDatabase(options, members, partial)
+		err = finishCopy(partial)
+	}
+	if err == nil {
+		err = syncDirectory(fileSystem, partial)
 	}
 	if err == nil {
 		err = fileSystem.Rename(partial, target)
@@ -80,11 +93,15 @@ func copyDatabase(options Options, members []string, source, target string) erro
 	if err != nil {
 		return errors.Join(fmt.Errorf("copy %s: %w", source, err), fileSystem.RemoveAll(partial))
 	}
-	parent, err := fileSystem.OpenDir(filepath.Dir(target))
+	return syncDirectory(fileSystem, filepath.Dir(target))
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // verifyDatabase reads every block, which checks its checksum.

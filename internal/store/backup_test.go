@@ -73,3 +73,26 @@ func TestRestoreRefusesUnsafeInput(t *testing.T) {
 		t.Errorf("the refused restores left %v", entries)
 	}
 }
+
+// Pebble takes a short last log or manifest for the trace of a crash, and opens without the missing records.
+func TestRestoreRefusesIncompleteBackup(t *testing.T) {
+	c, backupDirectory := startClusterWithBackup(t)
+	c.wipe(c.nodes...)
+	entries, err := os.ReadDir(backupDirectory)
+	c.check(err)
+	for _, entry := range entries {
+		path := filepath.Join(backupDirectory, entry.Name())
+		content, err := os.ReadFile(path)
+		c.check(err)
+		if len(content) == 0 {
+			continue
+		}
+		c.check(os.WriteFile(path, content[:len(content)-1], 0o600))
+		if err := Restore(c.nodes[0].options, backupDirectory); err == nil {
+			t.Errorf("Restore accepted a truncated %s", entry.Name())
+			c.wipe(c.nodes[0])
+		}
+		c.check(os.WriteFile(path, content, 0o600))
+	}
+	c.check(Restore(c.nodes[0].options, backupDirectory))
+}
