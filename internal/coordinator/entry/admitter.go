@@ -111,10 +111,11 @@ func (a *admitter) recordLatency(isCongested bool) {
 	a.fillWindow()
 }
 
-func (a *admitter) isCongested() bool {
+// isCongestedSince reports whether the window was congested at the clock reading since, or later.
+func (a *admitter) isCongestedSince(since time.Duration) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.window.IsCongested(a.readClock())
+	return a.window.IsCongested(since)
 }
 
 // leaveWindow makes room for another request. A query that only waits for a few late sites is no load.

@@ -34,7 +34,7 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited
 	if waited < minFairWait {
 		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", waited.Milliseconds())
 	}
-	if isStalled || q.entry.admitter.isCongested() {
+	if isStalled || q.entry.admitter.isCongestedSince(q.startedAt) {
 		return errors.New("the network is overloaded")
 	}
 	return nil

@@ -10,8 +10,11 @@ import (
 func (q *query) hedgePending(now time.Duration, progress progress) {
 	current := q.entry.router.getRoutes(q.routes.roster, now)
 	isPastGrace := now-q.startedAt >= q.timing.Stable
-	// When most relays are late the cause is load, which a second request would only add to.
-	isSlowEverywhere := q.entry.admitter.isCongested() || len(q.routes.requests) > 2 && !progress.hasHalf
+	// A second request would only add to the load that delays the first. When most relays
+	// are late the cause is load too, unless the ones that were asked send nothing at all.
+	isCongested := q.entry.admitter.isCongestedSince(now)
+	areMostRelaysLate := len(q.routes.requests) > 2 && !progress.hasHalf
+	isResponsive := func(relay *relayConn) bool { return relay.conn.Err() == nil && !relay.isUnresponsive(now) }
 	var requests []request
 	for index, candidates := range current.candidates {
 		q.gather.SetOffline(index, current.isOffline[index])
@@ -20,7 +23,10 @@ func (q *query) hedgePending(now time.Duration, progress progress) {
 		}
 		planned := q.routes.candidates[index]
 		planned = planned[:min(len(planned), 1)]
-		if len(planned) > 0 && planned[0].conn.Err() == nil && (isSlowEverywhere || !isPastGrace && slices.Contains(progress.respondedRelays, planned[0])) {
+		if len(planned) > 0 && planned[0].conn.Err() == nil && (isCongested || !isPastGrace && slices.Contains(progress.respondedRelays, planned[0])) {
+			continue
+		}
+		if areMostRelaysLate && (slices.ContainsFunc(planned, isResponsive) || slices.ContainsFunc(q.hedges[index], isResponsive)) {
 			continue
 		}
 		for _, relay := range candidates {
