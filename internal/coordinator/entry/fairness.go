@@ -18,9 +18,10 @@ const (
 	maxTimerLateness = 500 * time.Millisecond
 )
 
-// checkFairness returns an error for an escalation that a retry elsewhere or later may not repeat.
+// checkFairness returns an error for an answer that a retry elsewhere or later may not repeat: an
+// escalation, or a suggestion that late sites could change, after a gather that gave them no fair chance.
 func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited time.Duration, isStalled bool) error {
-	if decision.Status != answer.StatusInsufficientEvidence {
+	if decision.Status != answer.StatusInsufficientEvidence && !decision.ShouldWait {
 		return nil
 	}
 	now := q.entry.readClock()
@@ -33,6 +34,10 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited
 	}
 	if waited < minFairWait {
 		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", waited.Milliseconds())
+	}
+	// Relays with a backlog longer than the deadline respond only to closed queries, which measure no latency.
+	if len(q.routes.requests) > 0 && !q.inbox.getProgress().hasHalf {
+		q.entry.admitter.recordLatency(true)
 	}
 	if isStalled || q.entry.admitter.isCongestedSince(q.startedAt) {
 		return errors.New("the network is overloaded")

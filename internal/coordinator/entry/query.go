@@ -91,7 +91,7 @@ func (q *query) mergeReply(siteIndex int, encoded []byte) {
 }
 
 // awaitClose returns the answer once the gather closes. It returns an error instead
-// of an escalation that this coordinator's own trouble may have caused.
+// of an answer that this coordinator's own trouble may have caused.
 func (q *query) awaitClose(ctx context.Context, slot *admissionSlot) (*answer.Record, error) {
 	waitStartedAt := q.entry.readClock()
 	timer := time.NewTimer(q.timing.Deadline)
