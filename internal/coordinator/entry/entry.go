@@ -150,9 +150,6 @@ func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt
 // startOnCurrentRoster asks the sites while the store confirms the roster, and asks
 // them again if it was outdated, so that no site is judged by an old catalog.
 func (e *Entry) startOnCurrentRoster(ctx context.Context, submitted *api.Query, deadline time.Duration) (*query, error) {
-	if !e.mirror.IsLoaded() {
-		return nil, e.CheckReady()
-	}
 	q := e.startQuery(submitted, e.mirror.GetRoster(), deadline)
 	confirmed, err := e.mirror.SyncRoster(ctx)
 	if err == nil && confirmed == q.routes.roster {

@@ -9,6 +9,7 @@ import (
 // responded repeats its own asks, so its sites get a second route only after the stable grace.
 func (q *query) hedgePending(now time.Duration, progress progress) {
 	current := q.entry.router.getRoutes(q.routes.roster, now)
+	q.markOfflineSites(current)
 	isPastGrace := now-q.startedAt >= q.timing.Stable
 	// A second request would only add to the load that delays the first. When most relays
 	// are late the cause is load too, unless the ones that were asked send nothing at all.
@@ -17,7 +18,6 @@ func (q *query) hedgePending(now time.Duration, progress progress) {
 	isResponsive := func(relay *relayConn) bool { return relay.conn.Err() == nil && !relay.isUnresponsive(now) }
 	var requests []request
 	for index, candidates := range current.candidates {
-		q.gather.SetOffline(index, current.isOffline[index])
 		if !q.gather.IsPending(index) {
 			continue
 		}

@@ -75,7 +75,15 @@ func (q *query) startGather() {
 	}
 	probe := evidence.NewCatalogProbe(q.submitted.Profile)
 	q.gather = gather.New(q.inputs, func(index int) int32 { return sites[index].Catalog.LookUp(probe) })
-	for index, isOffline := range q.routes.isOffline {
+	q.markOfflineSites(q.routes)
+}
+
+// markOfflineSites marks none right after an outage of the store, during which no site could attach.
+func (q *query) markOfflineSites(current *routes) {
+	if q.entry.mirror.GetTimeSinceOutage() < offlineDelay {
+		return
+	}
+	for index, isOffline := range current.isOffline {
 		q.gather.SetOffline(index, isOffline)
 	}
 }

@@ -24,7 +24,7 @@ const (
 type router struct {
 	mutex  sync.Mutex
 	relays map[*relayConn]struct{}
-	// lastSeenAt is when each site last had a stream or, failing that, first appeared in a roster.
+	// lastSeenAt is when each site last had a stream.
 	lastSeenAt map[string]time.Duration
 	current    *routes
 }
@@ -119,10 +119,8 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 			built.reachableCount++
 			continue
 		}
-		if _, isKnown := r.lastSeenAt[site.Name]; !isKnown {
-			r.lastSeenAt[site.Name] = now
-		}
-		built.isOffline[index] = now-r.lastSeenAt[site.Name] >= offlineDelay
+		// A site attaches after it registers, so a new registration restarts the delay.
+		built.isOffline[index] = min(now-r.lastSeenAt[site.Name], time.Since(site.LoadedAt)) >= offlineDelay
 	}
 	for _, planned := range built.requests {
 		built.roundTrip = max(built.roundTrip, planned.relay.conn.RoundTrip())

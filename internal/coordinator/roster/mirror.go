@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	storeTimeout         = 10 * time.Second
 	retryDelay           = 100 * time.Millisecond
 	maxConcurrentFetches = 32
+	// minOutageDuration is the time without a successful read of the directory that counts as an outage.
+	minOutageDuration = 3 * pollInterval
 )
 
 // Mirror follows the store's directory.
@@ -29,6 +32,10 @@ type Mirror struct {
 	isLoaded atomic.Bool
 	// offers passes a directory that the current roster lacks to Run.
 	offers chan *kv.Directory
+
+	mutex         sync.Mutex
+	syncedAt      time.Time
+	outageEndedAt time.Time
 }
 
 // snapshot is a roster that holds every registration in source.
@@ -51,10 +58,32 @@ func (m *Mirror) GetRoster() *Roster { return m.current.Load().roster }
 // IsLoaded reports whether the mirror has loaded the directory at least once.
 func (m *Mirror) IsLoaded() bool { return m.isLoaded.Load() }
 
+// GetTimeSinceOutage returns the time since the store first responded, or responded again after an outage.
+func (m *Mirror) GetTimeSinceOutage() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Since(m.outageEndedAt)
+}
+
+func (m *Mirror) syncDirectory(ctx context.Context) (*kv.Directory, error) {
+	directory, err := m.store.SyncDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(m.syncedAt) >= minOutageDuration {
+		m.outageEndedAt = now
+	}
+	m.syncedAt = now
+	return directory, nil
+}
+
 // SyncRoster returns a roster that holds every registration that completed before the call.
 // It returns the same pointer until a registration changes.
 func (m *Mirror) SyncRoster(ctx context.Context) (*Roster, error) {
-	directory, err := m.store.SyncDirectory(ctx)
+	directory, err := m.syncDirectory(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the roster: %w", err)
 	}
@@ -102,7 +131,7 @@ func (m *Mirror) load(ctx context.Context, directory *kv.Directory) (err error) 
 	if directory == nil {
 		syncContext, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
-		if directory, err = m.store.SyncDirectory(syncContext); err != nil {
+		if directory, err = m.syncDirectory(syncContext); err != nil {
 			return err
 		}
 	}
@@ -129,7 +158,7 @@ func (m *Mirror) applyRegisters(ctx context.Context, previous *Roster, registers
 		if err != nil {
 			return nil, fmt.Errorf("site %s: %w", name, err)
 		}
-		byName[name] = &Site{Name: name, Registration: registration, registerVersion: register.Version}
+		byName[name] = &Site{Name: name, Registration: registration, LoadedAt: time.Now(), registerVersion: register.Version}
 	}
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxConcurrentFetches)

@@ -5,6 +5,7 @@ package roster
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/profile"
@@ -23,6 +24,8 @@ type Site struct {
 	Name string
 	wire.Registration
 	Catalog evidence.Catalog
+	// LoadedAt is when this process read the registration.
+	LoadedAt time.Time
 
 	registerVersion uint64
 }
