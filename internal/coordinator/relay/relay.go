@@ -29,6 +29,8 @@ type Relay struct {
 	mutex   sync.Mutex
 	streams map[string]*stream
 	entries map[*transport.Conn]struct{}
+	// roster is the last one passed to FenceStreams, and nil before that.
+	roster *roster.Roster
 	// scatters is indexed by the ask id modulo its length.
 	scatters     []*scatter
 	lastAskID    uint64
@@ -97,12 +99,22 @@ func (r *Relay) AcceptEntry(conn *transport.Conn) transport.Handler {
 func (r *Relay) FenceStreams(current *roster.Roster) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.roster = current
 	for name, attached := range r.streams {
-		site := current.FindSite(name)
-		if site != nil && (site.Incarnation > attached.incarnation || site.Incarnation == attached.incarnation && site.HasLeft) {
-			attached.conn.Close(fmt.Errorf("site %s has left or has a newer process", name))
+		if err := r.checkIncarnation(name, attached.incarnation); err != nil {
+			attached.conn.Close(err)
 		}
 	}
+}
+
+func (r *Relay) checkIncarnation(siteName string, incarnation uint64) error {
+	if r.roster == nil {
+		return nil
+	}
+	if site := r.roster.FindSite(siteName); site != nil && (site.Incarnation > incarnation || site.Incarnation == incarnation && site.HasLeft) {
+		return fmt.Errorf("site %s has left or has a newer process than incarnation %d", siteName, incarnation)
+	}
+	return nil
 }
 
 func (r *Relay) addStream(added *stream, incarnation uint64) error {
@@ -113,6 +125,10 @@ func (r *Relay) addStream(added *stream, incarnation uint64) error {
 		return err
 	}
 	name := added.name
+	// The roster may have changed since the caller read the registration.
+	if err := r.checkIncarnation(name, incarnation); err != nil {
+		return err
+	}
 	if old := r.streams[name]; old != nil && old != added {
 		if old.incarnation > incarnation {
 			return fmt.Errorf("incarnation %d of site %s is already attached", old.incarnation, name)
