@@ -20,8 +20,9 @@ const (
 	minCongestedTimeout = 2 * time.Second
 
 	// These delays beyond the longest round trip mean overload: until half of
-	// the relays have responded, and until the answer is saved.
+	// the relays have responded, until half of the sites have replied, and until the answer is saved.
 	congestedGatherDelay = 350 * time.Millisecond
+	congestedSiteDelay   = 600 * time.Millisecond
 	congestedSaveDelay   = 600 * time.Millisecond
 )
 

@@ -6,11 +6,16 @@ import (
 )
 
 // hedgePending asks each pending site through a relay that has not asked it yet. A relay that has
-// responded repeats its own asks, so its sites get a second route only after the stable grace.
+// responded repeats its own asks, so its sites get a second route only after a grace.
 func (q *query) hedgePending(now time.Duration, progress progress) {
 	current := q.entry.router.getRoutes(q.routes.roster, now)
 	q.markOfflineSites(current)
-	isPastGrace := now-q.startedAt >= q.timing.Stable
+	grace := q.timing.Stable
+	if q.areMostSitesPending() {
+		// The sites are probably overloaded, and this leaves time to detect it.
+		grace = max(grace, q.timing.Deadline/2)
+	}
+	isPastGrace := now-q.startedAt >= grace
 	// A second request would only add to the load that delays the first. When most relays
 	// are late the cause is load too, unless the ones that were asked send nothing at all.
 	isCongested := q.entry.admitter.isCongestedSince(now)

@@ -42,11 +42,11 @@ func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
 	}
 }
 
-// add stores the items of a KindReplies message, and tells admission how long half of the relays took.
+// add stores the items of a KindReplies message, and tells admission how long half of the relays and half of the sites took.
 func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission *admitter) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	isInRoster := true
+	isInRoster, hadHalfOfSites := true, b.hasHalfOfSites()
 	err := wire.VisitSiteReplies(items, func(siteIndex uint64, _ []byte) {
 		if isInRoster = isInRoster && siteIndex < uint64(len(b.hasReplied)); isInRoster && !b.hasReplied[siteIndex] {
 			b.hasReplied[siteIndex] = true
@@ -60,11 +60,18 @@ func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission
 		b.items = itemBuffers.Get().(*[]byte)
 	}
 	*b.items = append(*b.items, items...)
+	delay := now - b.startedAt - b.routes.roundTrip
+	// A relay also responds when its sites do not, so only their replies may grow the window.
+	if !hadHalfOfSites && b.hasHalfOfSites() && (delay <= congestedGatherDelay || delay > congestedSiteDelay) {
+		admission.recordLatency(delay > congestedSiteDelay)
+	}
 	if p := &b.progress; !slices.Contains(p.respondedRelays, relay) {
 		p.respondedRelays = append(p.respondedRelays, relay)
 		if !p.hasHalf && 2*len(p.respondedRelays) >= len(b.routes.requests) {
 			p.hasHalf = true
-			admission.recordLatency(now-b.startedAt > b.routes.roundTrip+congestedGatherDelay)
+			if delay > congestedGatherDelay {
+				admission.recordLatency(true)
+			}
 		}
 	}
 	if b.replyCount >= b.routes.reachableCount || now >= b.wakesAt {
@@ -75,6 +82,8 @@ func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission
 	}
 	return nil
 }
+
+func (b *inbox) hasHalfOfSites() bool { return 2*b.replyCount >= b.routes.reachableCount }
 
 // isFull reports whether as many sites have replied as were asked at first.
 func (b *inbox) isFull() bool {

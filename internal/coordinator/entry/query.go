@@ -135,6 +135,10 @@ func (q *query) getNextCheck(elapsed time.Duration) time.Duration {
 	return min(elapsed+checkInterval, q.timing.Deadline)
 }
 
+func (q *query) areMostSitesPending() bool {
+	return 2*q.gather.CountPending() > q.routes.reachableCount
+}
+
 func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decision, string) {
 	elapsed := now - q.startedAt
 	if elapsed < q.timing.FirstRound && !q.inbox.isFull() {
@@ -147,7 +151,7 @@ func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decisi
 	decision, closedBy := q.gather.TryClose(q.timing, elapsed)
 	if decision == nil && elapsed >= q.timing.FirstRound && now-q.hedgedAt >= checkInterval {
 		progress := q.inbox.getProgress()
-		if elapsed >= q.timing.Stable && progress.hasHalf {
+		if elapsed >= q.timing.Stable && !q.areMostSitesPending() {
 			slot.leaveWindow()
 		}
 		q.hedgedAt = now
