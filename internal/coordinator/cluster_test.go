@@ -1,0 +1,249 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tolvera.example/oncopool/internal/answer"
+	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/pki/pkitest"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+const (
+	regionCount    = 3
+	sitesPerRegion = 4
+	siteCount      = regionCount * sitesPerRegion
+	queryTimeout   = 3 * time.Second
+	gatherDeadline = 2 * time.Second
+	// promptLatency is the latency target with faults. All durations are on the fake clock of testing/synctest.
+	promptLatency = 500 * time.Millisecond
+	// offlineTime is longer than a site without a stream is waited for.
+	offlineTime = 4 * time.Second
+)
+
+// cluster is real coordinators, scripted sites and a store on an in-memory network.
+type cluster struct {
+	t       *testing.T
+	ctx     context.Context
+	issuer  *pkitest.Issuer
+	store   *remoteStore
+	network config.Network
+	// coordinators holds r0-c0, r0-c1, r1-c0 and so on, and sites r0-s0 to r2-s3.
+	coordinators []*testCoordinator
+	sites        []*scriptedSite
+	lastQueryID  atomic.Int64
+}
+
+// runCluster runs test on a cluster in which every stream is attached. The
+// synctest bubble fails the test if a goroutine outlives the cluster.
+func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
+	t.Helper()
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute)
+		defer cancel()
+		c := &cluster{t: t, ctx: ctx, issuer: pkitest.New(t), store: &remoteStore{Client: kvmemory.New()}}
+		c.addNodes()
+		for _, coordinator := range c.coordinators {
+			coordinator.start()
+		}
+		for _, site := range c.sites {
+			site.start()
+		}
+		time.Sleep(2 * offlineTime)
+		test(t, c)
+	})
+}
+
+func (c *cluster) addNodes() {
+	for regionIndex := range regionCount {
+		region := config.Region{Name: fmt.Sprint("r", regionIndex)}
+		for index := range 2 {
+			name := fmt.Sprint(region.Name, "-c", index)
+			region.Coordinators = append(region.Coordinators, config.CoordinatorPeer{Name: name})
+			c.coordinators = append(c.coordinators, &testCoordinator{testNode: c.newNode(transport.RoleCoordinator, name, region.Name)})
+		}
+		c.network.Regions = append(c.network.Regions, region)
+	}
+	for index := range siteCount {
+		c.sites = append(c.sites, c.newSite(index/sitesPerRegion, index%sitesPerRegion))
+	}
+}
+
+// newSite returns a stopped site whose standby is a coordinator of the next region.
+func (c *cluster) newSite(regionIndex, index int) *scriptedSite {
+	region := c.network.Regions[regionIndex].Name
+	return &scriptedSite{
+		testNode: c.newNode(transport.RoleSite, fmt.Sprint(region, "-s", index), region),
+		routes:   append(slices.Clone(c.coordinators[2*regionIndex:2*regionIndex+2]), c.coordinators[(regionIndex+1)%regionCount*2+index%2]),
+		version:  1, patientCounts: patientCountsByIndex[index%sitesPerRegion], onAsk: receivedAsk.sendReply, attempts: map[wire.QueryHash]int{},
+	}
+}
+
+// testNode is a host with credentials and at most one current process.
+type testNode struct {
+	host
+	cluster  *cluster
+	identity transport.Identity
+	endpoint *transport.Endpoint
+	kill     context.CancelFunc
+}
+
+func (c *cluster) newNode(role transport.Role, name, region string) *testNode {
+	n := &testNode{cluster: c, identity: transport.Identity{Role: role, Name: name, Region: region}}
+	n.endpoint = c.issuer.NewEndpoint(n.identity)
+	n.endpoint.Credentials = x25519Credentials{n.endpoint.Credentials}
+	n.endpoint.Dial = func(_ context.Context, peer transport.Peer) (net.Conn, error) {
+		index := slices.IndexFunc(c.coordinators, func(other *testCoordinator) bool { return other.identity.Name == peer.Name })
+		return n.dial(&c.coordinators[index].host, peer)
+	}
+	return n
+}
+
+// x25519Credentials skips the post-quantum key exchange, which would dominate the CPU time of the tests.
+type x25519Credentials struct{ transport.Credentials }
+
+func (c x25519Credentials) ClientTLSConfig(peerName string) *tls.Config {
+	settings := c.Credentials.ClientTLSConfig(peerName).Clone()
+	settings.CurvePreferences = []tls.CurveID{tls.X25519}
+	return settings
+}
+
+func (n *testNode) startProcess() (ctx context.Context) {
+	ctx, n.kill = context.WithCancel(n.cluster.ctx)
+	return ctx
+}
+
+func (n *testNode) getPeer() transport.Peer { return transport.Peer{Name: n.identity.Name} }
+
+// connect opens a connection that discards the messages it receives.
+func (n *testNode) connect(coordinator *testCoordinator) *transport.Conn {
+	conn, err := n.endpoint.Connect(n.cluster.ctx, coordinator.getPeer(), func(*transport.Conn) (transport.Handler, error) {
+		return transport.Handler{OnMessage: func(transport.Kind, []byte) error { return nil }}, nil
+	})
+	if err != nil {
+		n.cluster.t.Fatal(err)
+	}
+	return conn
+}
+
+type testCoordinator struct {
+	*testNode
+	*services
+}
+
+func (c *testCoordinator) start() {
+	ctx, listener := c.startProcess(), c.listen()
+	started := startServices(ctx, c.cluster.store, node.Runtime{
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Endpoint: c.testNode.endpoint, Network: &c.cluster.network, Definition: definition,
+	})
+	c.services = started
+	go func() {
+		if err := started.servePeers(ctx, listener, nil); err != nil {
+			c.cluster.t.Error(err)
+		}
+	}()
+}
+
+// outcome is the result of one Submit.
+type outcome struct {
+	queryID string
+	record  *answer.Record
+	err     error
+	latency time.Duration
+}
+
+func (c *cluster) newQuery(asked profile.Profile) api.Query {
+	return api.Query{
+		ID: fmt.Sprint("query-", c.lastQueryID.Add(1)), Profile: asked, Timeout: queryTimeout,
+		Principal: auth.Principal{Subject: "clinician", Hospital: "r0-s0"},
+	}
+}
+
+// startQuery submits query to the coordinator at entryIndex without waiting.
+func (c *cluster) startQuery(entryIndex int, query api.Query) <-chan outcome {
+	result, backend, startedAt := make(chan outcome, 1), c.coordinators[entryIndex].entry, time.Now()
+	go func() {
+		record, err := backend.Submit(c.ctx, query)
+		result <- outcome{queryID: query.ID, record: record, err: err, latency: time.Since(startedAt)}
+	}()
+	return result
+}
+
+// submit sends a new query to r0-c1.
+func (c *cluster) submit(asked profile.Profile) outcome { return <-c.startQuery(1, c.newQuery(asked)) }
+
+// expectation describes an answer.
+type expectation struct {
+	status, closedBy string
+	// missing holds the reason of every missing site, by index.
+	missing    map[int]evidence.Reason
+	maxLatency time.Duration
+}
+
+func (c *cluster) requireAnswer(actual outcome, expected expectation) {
+	c.t.Helper()
+	if actual.err != nil {
+		c.t.Fatalf("Submit failed after %v: %v", actual.latency, actual.err)
+	}
+	record := actual.record
+	if record.Decision.Status != expected.status || record.ClosedBy != expected.closedBy || actual.latency > expected.maxLatency {
+		c.t.Fatalf("%s %v closed by %s after %v, expected %+v", record.Decision.Status, record.Decision.Reasons, record.ClosedBy, actual.latency, expected)
+	}
+	for index, site := range record.Inputs.Sites {
+		if reason, isMissing := expected.missing[index]; isMissing != (site.State == evidence.Missing) || site.Reason != reason {
+			c.t.Fatalf("site %s has state %d and reason %q, expected reason %q", site.Name, site.State, site.Reason, reason)
+		}
+	}
+	if err := answer.Verify(record.AnswerJSON(), record.PacketsJSON()); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// requireFullAnswer requires a suggestion without a missing site that may hold cases.
+func (c *cluster) requireFullAnswer(actual outcome, maxLatency time.Duration) {
+	c.t.Helper()
+	missing := map[int]evidence.Reason{}
+	for index := 0; actual.record != nil && index < len(actual.record.Inputs.Sites); index++ {
+		if site := actual.record.Inputs.Sites[index]; site.State == evidence.Missing && site.CatalogBound == 0 {
+			missing[index] = evidence.ReasonLate
+		}
+	}
+	c.requireAnswer(actual, expectation{answer.StatusSuggestion, "complete", missing, maxLatency})
+}
+
+// requireUnavailable requires a 503 within the timeout, and that the store holds no answer.
+func (c *cluster) requireUnavailable(actual outcome) {
+	c.t.Helper()
+	if actual.record != nil {
+		c.t.Fatalf("saved %s %v, closed by %s; expected ErrUnavailable", actual.record.Decision.Status, actual.record.Decision.Reasons, actual.record.ClosedBy)
+	}
+	if !errors.Is(actual.err, api.ErrUnavailable) || actual.latency > queryTimeout {
+		c.t.Fatalf("error %v after %v, expected ErrUnavailable within %v", actual.err, actual.latency, queryTimeout)
+	}
+	if _, err := c.store.Client.Get(c.ctx, "answer/"+actual.queryID); !errors.Is(err, kv.ErrNotFound) {
+		c.t.Fatalf("reading %s returned %v, expected ErrNotFound", actual.queryID, err)
+	}
+}

@@ -1,0 +1,146 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+func requireErrorText(t *testing.T, err error, expectedText string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Errorf("error is %v, expected one with %q", err, expectedText)
+	}
+}
+
+func TestMissingSiteIsJudgedByItsCurrentCatalog(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		site := c.sites[emptySite]
+		site.setAskHandler(ignoreAsk)
+		missing := markMissing(evidence.ReasonLate, emptySite)
+		c.requireAnswer(c.submit(rareProfile), expectation{suggestion, "complete", missing, promptLatency})
+		site.register(func() { site.version, site.patientCounts = 2, map[string]int{"PAAD": 500} })
+		c.requireAnswer(c.submit(rareProfile), expectation{escalation, "deadline", missing, queryTimeout})
+	})
+}
+
+func TestQueryUsesTheRosterOfItsStart(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		added := c.newSite(regionCount-1, sitesPerRegion)
+		added.start()
+		saved := c.submit(rareProfile)
+		c.requireFullAnswer(saved, promptLatency)
+		if sites := saved.record.Inputs.Sites; len(sites) != siteCount+1 || sites[siteCount].State != evidence.Included {
+			t.Errorf("the answer lacks the new site: %s", saved.record.AnswerJSON())
+		}
+		if err := roster.Remove(c.ctx, c.store.Client, added.identity.Name); err != nil {
+			t.Fatal(err)
+		}
+		saved = c.submit(rareProfile)
+		c.requireFullAnswer(saved, promptLatency)
+		if len(saved.record.Inputs.Sites) != siteCount {
+			t.Errorf("the answer lists the removed site: %s", saved.record.AnswerJSON())
+		}
+	})
+}
+
+func TestOlderIncarnationIsNotHeard(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		// The newer process has registered and has no stream, while the older one keeps replying and reattaching.
+		site := c.sites[rareHolder]
+		site.register(func() { site.incarnation++ })
+		c.requireAnswer(c.submit(rareProfile), expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), queryTimeout})
+		time.Sleep(offlineTime)
+		c.requireAnswer(c.submit(rareProfile), expectation{escalation, "complete", markMissing(evidence.ReasonOffline, rareHolder), promptLatency})
+		site.start()
+		time.Sleep(promptLatency)
+		c.requireFullAnswer(c.submit(rareProfile), promptLatency)
+	})
+}
+
+func TestAttachThatOverlapsFencingIsRefused(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		site, coordinator := c.sites[rareHolder], c.coordinators[2]
+		site.kill()
+		conn := site.connect(coordinator)
+		// The relay learns of incarnation 2 while its read of incarnation 1 is returning from the store.
+		time.AfterFunc(2*defaultHostDelay+storeRoundTrip*3/4, func() {
+			site.register(func() { site.incarnation++ })
+			mirror := roster.NewMirror(c.store.Client, site.endpoint.Logger)
+			mirror.Run(c.ctx, coordinator.relay.FenceStreams)
+		})
+		_, err := wire.Call[wire.Registration](c.ctx, conn, wire.KindAttach, wire.AttachRequest{Incarnation: 1, EvidenceVersion: 1, DefinitionDigest: definitionDigest})
+		requireErrorText(t, err, "newer process")
+	})
+}
+
+func TestAttachRequiresTheRegisteredState(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.sites[0].publishVersion()
+		conn := c.sites[0].connect(c.coordinators[0])
+		for expectedText, request := range map[string]wire.AttachRequest{
+			"differ from the network's":      {Incarnation: 1, EvidenceVersion: 2, DefinitionDigest: "other"},
+			"not the registered incarnation": {Incarnation: 0, EvidenceVersion: 2, DefinitionDigest: definitionDigest},
+			"not the registered version":     {Incarnation: 1, EvidenceVersion: 1, DefinitionDigest: definitionDigest},
+		} {
+			_, err := wire.Call[wire.Registration](c.ctx, conn, wire.KindAttach, request)
+			requireErrorText(t, err, expectedText)
+		}
+
+		conn = c.newNode(transport.RoleSite, "r0-s9", "r0").connect(c.coordinators[0])
+		attach := wire.AttachRequest{Incarnation: 1, EvidenceVersion: 1, DefinitionDigest: definitionDigest}
+		_, err := wire.Call[wire.Registration](c.ctx, conn, wire.KindAttach, attach)
+		requireErrorText(t, err, "not enrolled")
+		register := wire.RegisterRequest{Incarnation: 1, EvidenceVersion: 1, Catalog: evidence.BuildCatalog(nil), DefinitionDigest: "other"}
+		_, err = wire.Call[wire.RegisterResult](c.ctx, conn, wire.KindRegister, register)
+		requireErrorText(t, err, "differ from the network's")
+		register.DefinitionDigest = definitionDigest
+		if result, err := wire.Call[wire.RegisterResult](c.ctx, conn, wire.KindRegister, register); err != nil || !result.IsAccepted {
+			t.Fatalf("register returned %+v, %v", result, err)
+		}
+		if registration, err := wire.Call[wire.Registration](c.ctx, conn, wire.KindAttach, attach); err != nil || registration.Region != "r0" {
+			t.Errorf("attach returned %+v, %v; expected the region of the certificate", registration, err)
+		}
+	})
+}
+
+func TestSiteReachesOnlyItsOwnRegisters(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		owner, other := c.sites[0].connect(c.coordinators[0]), c.sites[1].connect(c.coordinators[0])
+		swapRegister := func(conn *transport.Conn, name, data string) (wire.RegisterState, error) {
+			return wire.Call[wire.RegisterState](c.ctx, conn, wire.KindSwapRegister, wire.SwapRequest{Name: name, Data: []byte(data)})
+		}
+		if state, err := swapRegister(owner, "budget", "owner"); err != nil || !state.IsSwapped {
+			t.Fatalf("swap returned %+v, %v", state, err)
+		}
+		for _, name := range []string{"budget", "../r0-s0/budget", "site/r0-s0/budget", "directory/site/r0-s0"} {
+			// A swap from version 0 succeeds only on a register that nobody has written.
+			if state, err := swapRegister(other, name, "other"); err != nil || !state.IsSwapped {
+				t.Errorf("swap of %q returned %+v, %v; expected a new register", name, state, err)
+			}
+		}
+		if state, err := wire.Call[wire.RegisterState](c.ctx, owner, wire.KindReadRegister, wire.RegisterName{Name: "budget"}); err != nil || string(state.Data) != "owner" {
+			t.Errorf("the owner read %+v, %v", state, err)
+		}
+		_, err := swapRegister(owner, strings.Repeat("n", wire.MaxRegisterNameBytes+1), "")
+		requireErrorText(t, err, "at most")
+	})
+}
+
+func TestPeerOutsideItsRoleIsDisconnected(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		store := c.newNode(transport.RoleStore, "store-0", "r0").connect(c.coordinators[0])
+		site := c.sites[0].connect(c.coordinators[0])
+		sendGathers(t, site, c.sites[1].identity.Name, 1)
+		time.Sleep(promptLatency)
+		requireErrorText(t, store.Err(), "accepts sites and coordinators")
+		if site.Err() == nil || c.sites[1].askCount.Load() > 0 {
+			t.Errorf("a site's gather request caused %d asks, and left the error %v", c.sites[1].askCount.Load(), site.Err())
+		}
+	})
+}

@@ -1,0 +1,162 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+// attachRetryDelay is within the backoff of a real site whose attach calls keep failing.
+const attachRetryDelay = time.Second
+
+var (
+	definition       = profile.DefaultDefinition()
+	definitionDigest = definition.Digest()
+
+	// commonProfile has a clear leader that no small site can change.
+	commonProfile = profile.Profile{CancerType: "LUAD"}
+	// rareProfile is held by the first site of each region, and needs all three.
+	rareProfile = profile.Profile{CancerType: "PAAD"}
+	// tiedProfile has two equal therapies, so any site can change the leader.
+	tiedProfile = profile.Profile{CancerType: "COAD"}
+
+	// patientCountsByIndex holds the patients of each site of a region: two large sites, a small one and an empty one.
+	patientCountsByIndex = [sitesPerRegion]map[string]int{
+		{"LUAD": 200, "COAD": 200, "PAAD": 24}, {"LUAD": 200, "COAD": 200}, {"LUAD": 4, "COAD": 60}, {},
+	}
+)
+
+// receivedAsk is an ask at a scripted site.
+type receivedAsk struct {
+	conn *transport.Conn
+	id   uint64
+	// attempt counts the earlier asks of the same query, over every stream.
+	attempt int
+	reply   evidence.Reply
+}
+
+func (a receivedAsk) sendBytes(encoded []byte) {
+	_ = a.conn.Send(wire.KindReply, wire.AppendReplyPrefix(nil, a.id), encoded)
+}
+
+func (a receivedAsk) sendReply() { a.sendBytes(evidence.AppendReply(nil, &a.reply)) }
+
+func (a receivedAsk) sendReplyAfter(delay time.Duration) { time.AfterFunc(delay, a.sendReply) }
+
+func ignoreAsk(receivedAsk) {}
+
+// scriptedSite keeps streams as a site does, and passes each ask to a function that the test sets.
+type scriptedSite struct {
+	*testNode
+	// routes holds the coordinators of the site's region, and then its standby.
+	routes   []*testCoordinator
+	askCount atomic.Int64
+
+	mutex         sync.Mutex
+	incarnation   uint64
+	version       uint64
+	patientCounts map[string]int
+	onAsk         func(receivedAsk)
+	attempts      map[wire.QueryHash]int
+}
+
+func (s *scriptedSite) setAskHandler(onAsk func(receivedAsk)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.onAsk = onAsk
+}
+
+// buildReply returns the reply of one evidence version. Each version has its own release id and counts.
+func buildReply(siteName string, version uint64, cancerType string, patientCount int) evidence.Reply {
+	if patientCount == 0 {
+		return evidence.Reply{State: evidence.Abstained}
+	}
+	digest := sha256.Sum256(fmt.Append(nil, siteName, version, cancerType))
+	half := int32(patientCount / 2)
+	responders, nonResponders := make([]int32, len(definition.Therapies)), make([]int32, len(definition.Therapies))
+	responders[0], responders[1] = half*5/6, half/6
+	if cancerType == tiedProfile.CancerType {
+		responders[1] = responders[0]
+	}
+	nonResponders[0], nonResponders[1] = half-responders[0], half-responders[1]-int32(version%2)
+	responders[1] += int32(version % 2)
+	return evidence.Reply{State: evidence.Included, CatalogBound: evidence.RoundUpToBound(patientCount), Packet: evidence.Packet{
+		EvidenceVersion: version, ReleaseID: evidence.ReleaseID(digest[:]), PatientCount: 2 * half, Responders: responders, NonResponders: nonResponders,
+	}}
+}
+
+// register publishes the site's state after change, directly in the store.
+func (s *scriptedSite) register(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+	counts := map[evidence.CatalogKey]int{}
+	for cancerType, patientCount := range s.patientCounts {
+		counts[evidence.CatalogKey{CancerType: cancerType}] = patientCount
+	}
+	request := &wire.RegisterRequest{Incarnation: s.incarnation, EvidenceVersion: s.version, Catalog: evidence.BuildCatalog(counts)}
+	if result, err := roster.Register(context.Background(), s.cluster.store.Client, s.identity, request); err != nil || !result.IsAccepted {
+		s.cluster.t.Errorf("register %s: %+v, %v", s.identity.Name, result, err)
+	}
+}
+
+func (s *scriptedSite) publishVersion() { s.register(func() { s.version++ }) }
+
+func (s *scriptedSite) getVersion() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version
+}
+
+// start runs a new incarnation of the site.
+func (s *scriptedSite) start() {
+	var incarnation uint64
+	s.register(func() { s.incarnation++; incarnation = s.incarnation })
+	ctx := s.startProcess()
+	for _, route := range s.routes {
+		s.endpoint.StartLink(ctx, route.getPeer(), func(conn *transport.Conn) (transport.Handler, error) {
+			go s.attach(ctx, conn, incarnation)
+			return transport.Handler{OnMessage: func(_ transport.Kind, payload []byte) error { return s.receiveAsk(conn, payload) }}, nil
+		})
+	}
+}
+
+func (s *scriptedSite) attach(ctx context.Context, conn *transport.Conn, incarnation uint64) {
+	for {
+		request := wire.AttachRequest{Incarnation: incarnation, EvidenceVersion: s.getVersion(), DefinitionDigest: definitionDigest}
+		if _, err := wire.Call[wire.Registration](ctx, conn, wire.KindAttach, request); err == nil || !sleepUnlessDone(attachRetryDelay, conn.Done()) {
+			return
+		}
+	}
+}
+
+func (s *scriptedSite) receiveAsk(conn *transport.Conn, payload []byte) error {
+	ask, err := wire.ParseAsk(payload)
+	if err != nil {
+		return err
+	}
+	asked, err := profile.ParseKey(string(ask.ProfileKey))
+	if err != nil {
+		return err
+	}
+	s.askCount.Add(1)
+	s.mutex.Lock()
+	received := receivedAsk{
+		conn: conn, id: ask.ID, attempt: s.attempts[ask.QueryHash],
+		reply: buildReply(s.identity.Name, s.version, asked.CancerType, s.patientCounts[asked.CancerType]),
+	}
+	s.attempts[ask.QueryHash]++
+	onAsk := s.onAsk
+	s.mutex.Unlock()
+	onAsk(received)
+	return nil
+}
