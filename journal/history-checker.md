@@ -1,0 +1,58 @@
+# Checking every answer, and what the fault tests found
+
+## Problem
+
+A latency figure or a fault test says nothing unless the answers were right. At capacity that is 300,000 answers a minute, each
+with 25 KB of answer and 130 KB of packets, from a generator that shares its 32 cores with the cluster.
+
+Unless stated, figures are from a 32-core machine with a load average of 50 to 170 from other work, so waits are inflated.
+
+## Decisions
+
+**When to check.** Parsing during the run would compete with the cluster, and keeping the bodies takes 7.5 GB a minute. The
+generator keeps a 64-bit hash. Afterwards it reads each id again; equal hashes make the second copy stand for the first, and that
+read is itself the test of durability. The generator then used 0.3 to 0.6 ms of CPU per query at 2,000 to 3,000 queries/s.
+
+**Counts under the differencing guard.** Options:
+
+| option | verdict |
+|---|---|
+| accept any packet up to the exact counts | not built: it passes a site that drops patients, or outcomes of one kind |
+| a second, naive guard | not built: it would repeat the whole algorithm, for every profile of every site |
+| ask the site's code which patients it omits, and count the rest with a separate matcher | chosen: counts must be equal, and the omitted share is reported (0.05% at 400 sites, 3.8% on TCGA) |
+
+The first version assumed that a replayed packet equals the serving version's counts. It does not: it lacks the courses that its
+patients gained later. The expectation is now the packet's own export, restricted to the serving version's patients.
+
+The first matcher scanned the rows of the rarest criterion: 3.4 s for a site of 43,000 patients and the profiles of 300,000
+queries. Intersecting bitmaps made it 1.9 s (`BenchmarkComputeTruth`), of which 0.6 s builds the guard.
+
+**Linearizability.** Porcupine's search is exponential in concurrent operations, and one id is sent 100 times at once. A
+write-once register changes once, so of the calls with equal results only three extremes matter. A property test compares the
+reduced history with the full one (300,000 random histories agreed).
+
+**Budget.** The ledger cannot vouch for itself, and saved answers omit late and unsaved packets. Coordinators therefore list
+what they receive. Comparing the cost with the limit alone cannot catch a forgotten block unless the budget runs out, so it is
+also compared with the reported `spent`. A send before fsync cannot overspend at all, because every start forfeits the block;
+it shows only as a packet that is missing from the site's log. A kill keeps the page cache, so that test holds records in memory
+for a 100 ms commit, in the control build too.
+
+**Needless escalations.** An escalation is recomputed with the true packets of the missing sites that were not down. Counting
+every escalation with a late site would count correct ones: about a tenth of the traffic escalates with every site present.
+
+## Bugs that the tests found
+
+| finding | cause | outcome |
+|---|---|---|
+| With both coordinators of a region paused for 3 s, 22 of 412 queries were saved as needless escalations (40 sites) | A paused peer is silent, not closed. Sites dialed the backup region only after 10 s without heartbeats. | Each site keeps a standby stream to its backup region: 0 of 7,971. |
+| Raft store: 3 queries got 503 with one site, one coordinator and the leader paused | They waited 2 s for the site, and a second, unprovoked election fell into their last second. | The leaderless store passed the same schedule and replaced it. Settled p99 with the leader, or any node, paused: 565 ms against 261 ms. |
+| A cluster on 2 cores, sent 5,000 queries/s for 8 s, saved 1 to 140 needless escalations per run (4 runs) and needed 4 to over 12 s to recover | In the cases examined, a whole region's sites were `late`: its relays had a backlog while half of the others were prompt, so the entry saw no congestion. Sites also logged timeouts of their budget reservations. | With admission through a window: none in 2 runs, and the median was back to normal 3 s after the load. An entry still saves an escalation at the deadline when a site's relays never responded, if it sees no other congestion. |
+| A paused coordinator or region raises the settled p99 to about 770 ms with 16 coordinators | Queries that entered there wait for the client's 600 ms hedge. | Open. The share of such queries falls with the number of coordinators. |
+
+A wrong guess: the overload collapse looked like retry amplification, since the client repeats a refused call about 12 times.
+A limit of 50 such retries per second, shared by a client's calls, changed neither the errors (509 and 604 of 1,200 steady
+queries, against 178 and 659) nor the recovery, and was dropped.
+
+Two bugs were in the runner. It recorded a killed clone as an outage of a site that did not exist, which gave false violations.
+And it began a fault while queries of the previous one were in flight, so that a store outage could excuse their failure; it now
+waits for them.
