@@ -38,7 +38,7 @@ it shows only as a packet that is missing from the site's log. A kill keeps the 
 for a 100 ms commit, in the control build too.
 
 **Needless escalations.** An escalation is recomputed with the true packets of the missing sites that were not down. Counting
-every escalation with a late site would count correct ones: about a tenth of the traffic escalates with every site present.
+every escalation with a late site would count correct ones: at 400 sites about a tenth of the traffic escalates rightly.
 
 ## Bugs that the tests found
 

@@ -26,7 +26,7 @@ func scrapeAskCounts(ctx context.Context, nodes []manifest.Node) map[string]askC
 			continue
 		}
 		group.Go(func() {
-			if sums, err := ScrapeMetrics(ctx, node.AdminURL); err == nil {
+			if sums, err := scrapeCounters(ctx, node.AdminURL); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				counts[node.Name] = askCounts{sums["oncopool_site_asks_total"], sums["oncopool_site_repeated_asks_total"]}
@@ -37,8 +37,8 @@ func scrapeAskCounts(ctx context.Context, nodes []manifest.Node) map[string]askC
 	return counts
 }
 
-// ScrapeMetrics returns each counter and gauge of a node, summed over its labels.
-func ScrapeMetrics(ctx context.Context, adminURL string) (map[string]float64, error) {
+// scrapeCounters returns each counter of a node, summed over its labels.
+func scrapeCounters(ctx context.Context, adminURL string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, adminURL+"/metrics", nil)
@@ -54,7 +54,7 @@ func ScrapeMetrics(ctx context.Context, adminURL string) (map[string]float64, er
 	sums := map[string]float64{}
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
-			sums[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			sums[name] += metric.GetCounter().GetValue()
 		}
 	}
 	return sums, err
