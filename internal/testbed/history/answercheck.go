@@ -19,9 +19,9 @@ const (
 	minContributingSiteCount = 3
 )
 
-// checkAnswer checks what the answer document shows by itself.
-func checkAnswer(answer *Answer, truth *Truth, violations *Violations) {
-	id := answer.QueryID
+// checkAnswer checks what the answer document shows by itself. operations are those of its query id.
+func (c *checker) checkAnswer(answer *Answer, operations []*Operation) {
+	id, truth, violations := answer.QueryID, c.truth, c.violations
 	listCounts := make(map[string]int, len(answer.Included)+len(answer.Abstained))
 	for _, included := range answer.Included {
 		listCounts[included.Site]++
@@ -40,8 +40,9 @@ func checkAnswer(answer *Answer, truth *Truth, violations *Violations) {
 			violations.Addf(PromiseCountedOnce, id, "site %s is listed %d times", site, count)
 		}
 	}
+	c.changes.addAnswer(id, listCounts, operations)
 	if truth != nil {
-		checkRoster(answer, listCounts, truth, violations)
+		c.checkRoster(answer, listCounts)
 	}
 
 	siteCoverage := float64(len(answer.Included)+len(answer.Abstained)) / float64(max(len(listCounts), 1))
@@ -68,10 +69,11 @@ func checkAnswer(answer *Answer, truth *Truth, violations *Violations) {
 }
 
 // checkRoster compares the answer's site lists with the case files.
-func checkRoster(answer *Answer, listCounts map[string]int, truth *Truth, violations *Violations) {
+func (c *checker) checkRoster(answer *Answer, listCounts map[string]int) {
+	truth, violations := c.truth, c.violations
 	id, expected := answer.QueryID, truth.profiles[answer.Profile.Key()]
 	for site := range truth.siteIndexes {
-		if listCounts[site] == 0 {
+		if listCounts[site] == 0 && c.changes.changeBySite[site] == nil {
 			violations.Addf(PromiseCoverage, id, "enrolled site %s is in no list", site)
 		}
 	}

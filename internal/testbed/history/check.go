@@ -50,6 +50,8 @@ type CheckOptions struct {
 	Downtimes []Outage
 	// Outages are the periods in which a site certainly could not answer.
 	Outages []Outage
+	// RosterChanges names the only sites that an answer may omit, before they join or after they leave.
+	RosterChanges RosterChanges
 }
 
 // Verdict is what the check found out about one saved answer.
@@ -83,6 +85,7 @@ type checker struct {
 	options    CheckOptions
 	recorder   *Recorder
 	truth      *Truth
+	changes    *changeChecker
 	violations *Violations
 }
 
@@ -100,7 +103,7 @@ func Check(ctx context.Context, recorder *Recorder, options CheckOptions) (*Resu
 		}
 	}
 	result := &Result{Violations: NewViolations(), Verdicts: make(map[string]Verdict, len(operationsByID))}
-	c := &checker{options: options, recorder: recorder, violations: result.Violations}
+	c := &checker{options: options, recorder: recorder, changes: newChangeChecker(options.RosterChanges), violations: result.Violations}
 	if options.CaseFiles != nil {
 		var err error
 		if c.truth, err = ComputeTruth(ctx, options.CaseFiles, options.Definition, profiles); err != nil {
@@ -123,6 +126,7 @@ func Check(ctx context.Context, recorder *Recorder, options CheckOptions) (*Resu
 		})
 	}
 	err := group.Wait()
+	c.changes.reportViolations(c.violations)
 	result.Elapsed = time.Since(start)
 	return result, err
 }
@@ -165,7 +169,7 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 	if !c.checkSubmissions(&saved, operations) {
 		return nil, nil
 	}
-	checkAnswer(&saved, c.truth, c.violations)
+	c.checkAnswer(&saved, operations)
 
 	downSites := c.listDownSites(operations[:len(operations)-1])
 	verdict := newVerdict(&saved, downSites)

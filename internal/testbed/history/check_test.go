@@ -129,6 +129,12 @@ func TestCheckFindsEachKindOfViolation(t *testing.T) {
 			changeInputs: func(inputs *answer.Inputs) { inputs.Sites[0].Packet.EvidenceVersion = 2 }, violation: "the case files give"},
 		"dropped site": {
 			changeInputs: func(inputs *answer.Inputs) { inputs.Sites = slices.Delete(inputs.Sites, 0, 1) }, violation: "s0 is in no list"},
+		"site that joined later": {
+			changeInputs: func(inputs *answer.Inputs) { inputs.Sites = slices.Delete(inputs.Sites, 0, 1) },
+			options:      CheckOptions{RosterChanges: RosterChanges{Joined: []string{"s0"}}}},
+		"dropped site while another joins": {
+			changeInputs: func(inputs *answer.Inputs) { inputs.Sites = slices.Delete(inputs.Sites, 0, 1) },
+			options:      CheckOptions{RosterChanges: RosterChanges{Joined: []string{"s1"}}}, violation: "s0 is in no list"},
 		"another profile": {
 			changeInputs: func(inputs *answer.Inputs) { inputs.Profile.Stage = "IV" }, violation: "had not been submitted"},
 		"false abstention": {changeInputs: setFirstReply(evidence.Reply{State: evidence.Abstained}), violation: "abstained, but"},

@@ -101,9 +101,17 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	}
 	defer recorder.CloseIdleConnections()
 	options.Nodes = t.getManifest().Nodes
+	rosterBefore, err := recorder.ReadRoster(ctx)
+	if err != nil {
+		return nil, err
+	}
 	run, err := Send(ctx, recorder, options)
 	if err != nil {
 		return nil, err
+	}
+	// An overloaded cluster still gets its report; every site is then expected in every answer.
+	if rosterAfter, err := recorder.ReadRoster(ctx); err == nil {
+		checkOptions.RosterChanges = history.CompareRosters(rosterBefore, rosterAfter)
 	}
 	checkOptions.SampleShare, checkOptions.DownNodes = sampleShare, slices.Concat(checkOptions.DownNodes, run.DownNodes)
 	result, err := history.Check(ctx, recorder, checkOptions)
