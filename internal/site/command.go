@@ -114,6 +114,12 @@ func (s *site) executeCommand(ctx context.Context, command *Command) error {
 	if err := command.validate(s.cfg); err != nil {
 		return err
 	}
+	// Otherwise the next import would publish a catalog that nobody has reviewed.
+	if command.Mode == ModeEnabled {
+		if head, err := s.versions.readHead(); err == nil && head.getName().Number == 0 {
+			return fmt.Errorf("%w, and review `oncopool site catalog` before you enable it", errNoEvidence)
+		}
+	}
 	var change func(*settings) error
 	if action := command.describeAction(); action != "" {
 		// The log records the attempt. A full disk must not prevent a pause.
@@ -125,6 +131,9 @@ func (s *site) executeCommand(ctx context.Context, command *Command) error {
 	var err error
 	for range commandAttemptCount {
 		if err = s.reconcile(ctx, change); err == nil {
+			if command.Mode == ModeEnabled {
+				s.streams.waitForAttachment(ctx)
+			}
 			return nil
 		}
 	}

@@ -27,6 +27,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/pki/pkitest"
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/site/audit"
@@ -282,6 +283,7 @@ func (n *testNetwork) restoreSnapshot(snapshot string) {
 type testSite struct {
 	t              testing.TB
 	runtime        node.Runtime
+	credentialsDir string
 	checkReadiness func() error
 	stop           func()
 
@@ -294,11 +296,14 @@ type testSite struct {
 func (n *testNetwork) launchSite(cfg *config.Site, replyDelay func() time.Duration) *testSite {
 	s := &testSite{t: n.t, blockedPeers: map[string]bool{}, sockets: map[string][]net.Conn{}}
 	checks := make(chan func() error, 1)
+	s.credentialsDir = n.issuer.WriteCredentials(transport.Identity{Role: transport.RoleSite, Name: cfg.Name, Region: cfg.Region})
+	credentials, err := pki.LoadCredentials(s.credentialsDir)
+	check(n.t, err)
 	s.runtime = node.Runtime{
 		Logger: slog.New(slog.NewJSONHandler(&n.output, &slog.HandlerOptions{Level: slog.LevelDebug})), Metrics: prometheus.NewRegistry(),
 		Admin: http.NewServeMux(), SetReadinessCheck: func(check func() error) { checks <- check },
-		Endpoint: n.issuer.NewEndpoint(transport.Identity{Role: transport.RoleSite, Name: cfg.Name, Region: cfg.Region}),
-		Network:  n.network, Definition: testDefinition(), ReplyDelay: replyDelay,
+		Endpoint: &transport.Endpoint{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}, Credentials: credentials,
+		Network: n.network, Definition: testDefinition(), ReplyDelay: replyDelay,
 	}
 	s.runtime.Endpoint.Dial = s.dial
 	ctx, cancel := context.WithCancel(context.Background())

@@ -4,18 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"path/filepath"
 	"runtime/debug"
 	"time"
 
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/wire"
 )
 
 // reconcileInterval is the mean time between reconciliations that nothing asked for.
 const reconcileInterval = time.Minute
+
+// errRemoved does not wrap node.ErrNeedsOperator, so that the site keeps retrying and notices a new enrolment.
+var errRemoved = errors.New("the network's operator removed the site; ask for a new token and run `oncopool enrol` again")
 
 // siteView is what a reconciliation publishes to the goroutines that report status.
 type siteView struct {
@@ -175,12 +180,12 @@ func (s *site) publish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	status, err := s.ledger.GetStatus()
+	incarnation, err := s.resolveIncarnation(ctx, registered)
 	if err != nil {
 		return err
 	}
 	request := wire.RegisterRequest{
-		Incarnation: status.Epoch, DefinitionDigest: s.definitionDigest,
+		Incarnation: incarnation, DefinitionDigest: s.definitionDigest,
 		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt,
 		HasLeft: registered.HasLeft || s.settings.getMode(s.cfg) == ModeLeft,
 	}
@@ -212,6 +217,25 @@ func (s *site) publish(ctx context.Context) error {
 	}
 	return prepareErr
 }
+
+// resolveIncarnation returns the incarnation under which this process registers.
+// `network remove` raises the registered one, so that the site cannot undo the
+// removal before its revocation arrives. Only a new enrolment readmits it.
+func (s *site) resolveIncarnation(ctx context.Context, registered wire.Registration) (uint64, error) {
+	status, err := s.ledger.GetStatus()
+	if err != nil || !registered.HasLeft || registered.Incarnation <= status.Epoch {
+		return status.Epoch, err
+	}
+	if s.getEnrolmentID().Cmp(s.attachedEnrolmentID.Load()) == 0 {
+		s.stopAnswering()
+		return 0, errRemoved
+	}
+	return registered.Incarnation, s.ledger.RaiseEpoch(ctx, registered.Incarnation)
+}
+
+func (s *site) getEnrolmentID() *big.Int { return pki.GetEnrolmentID(s.credentials.KeyPair().Leaf) }
+
+func (s *site) recordEnrolmentID() { s.attachedEnrolmentID.Store(s.getEnrolmentID()) }
 
 // prepareVersion makes s.loaded a version that may be served under the current
 // settings. If the site is enabled, it records that version as published.

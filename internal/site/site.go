@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"math/big"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/segment"
@@ -35,6 +37,7 @@ type site struct {
 	responder
 	cfg              *config.Site
 	logger           *slog.Logger
+	credentials      *pki.Credentials
 	versions         *versionStore
 	definitionDigest string
 	streams          *streams
@@ -42,6 +45,8 @@ type site struct {
 	reconcileSignal  chan struct{}
 	// view is the outcome of the last reconciliation.
 	view atomic.Pointer[siteView]
+	// attachedEnrolmentID is the enrolment under which the site started or last attached a stream.
+	attachedEnrolmentID atomic.Pointer[big.Int]
 
 	// reconcileMutex guards the fields below, and every change of responder.current.
 	reconcileMutex  sync.Mutex
@@ -97,14 +102,15 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	s := &site{
 		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), replyDelay: runtime.ReplyDelay},
 		cfg:       cfg, logger: runtime.Logger, versions: versions, reconcileSignal: make(chan struct{}, 1),
-		definitionDigest: runtime.Definition.Digest(),
+		definitionDigest: runtime.Definition.Digest(), credentials: runtime.Credentials,
 	}
+	s.recordEnrolmentID()
 	if s.settings, err = readLocalSettings(cfg); err != nil {
 		s.logger.Warn("the local copy of the settings is unreadable; using the store's", "error", err)
 	}
 	s.streams = &streams{
 		endpoint: runtime.Endpoint, logger: runtime.Logger, changed: make(chan struct{}),
-		onAsk: s.handleAsk, onMismatch: s.requestReconcile,
+		onAsk: s.handleAsk, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile,
 	}
 	s.settingsRegister = newSettingsRegister(s.streams, versions.secret)
 	options := ledger.Options{History: history, Journal: journal, Register: newBudgetRegister(s.streams, versions.secret), Now: time.Now}

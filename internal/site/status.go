@@ -115,6 +115,7 @@ func forecastBudget(status ledger.Status, dailyPoints float64) *Budget {
 		budget.DaysLeft = new(remaining / dailyPoints)
 	}
 	switch {
+	case budget.Limit == 0 && budget.Spent == 0: // the default limit before the first import
 	case remaining == 0:
 		budget.Warning = "the disclosure budget is exhausted"
 	case 100*remaining < warningPercent*float64(budget.Limit):

@@ -45,6 +45,7 @@ type streams struct {
 	endpoint *transport.Endpoint
 	logger   *slog.Logger
 	onAsk    func(conn *transport.Conn, payload []byte) error
+	onAttach func()
 	// onMismatch reports that a coordinator's view of the registration differs from the site's.
 	onMismatch func()
 
@@ -180,6 +181,9 @@ func (s *streams) attach(ctx context.Context, opened *stream) {
 		if opened.conn.Err() != nil {
 			return
 		}
+		if err == nil {
+			s.onAttach()
+		}
 		s.update(func() {
 			opened.isAttached, s.attachErr = err == nil, err
 			if s.attachRequest == nil {
@@ -208,6 +212,13 @@ func (s *streams) setAttachRequest(request *wire.AttachRequest) {
 	})
 }
 
+// waitForAttachment returns when every open stream is attached, or after storeCallTimeout.
+func (s *streams) waitForAttachment(ctx context.Context) {
+	s.waitWithTimeout(ctx, storeCallTimeout, func() bool {
+		return len(s.open) > 0 && !slices.ContainsFunc(s.open, func(opened *stream) bool { return !opened.isAttached })
+	})
+}
+
 // countStreams returns the numbers of open and attached streams, and the error of the last attach.
 func (s *streams) countStreams() (openCount, attachedCount int, attachErr error) {
 	s.mutex.Lock()
@@ -226,8 +237,9 @@ func callStore[Result any](ctx context.Context, s *streams, timeout time.Duratio
 	defer cancel()
 	var chosen *stream
 	if !s.waitUntil(ctx.Done(), func() bool {
-		if len(s.open) > 0 {
-			chosen = s.open[0]
+		// A closed stream stays listed until its OnClose has run.
+		if index := slices.IndexFunc(s.open, func(opened *stream) bool { return opened.conn.Err() == nil }); index >= 0 {
+			chosen = s.open[index]
 		}
 		return chosen != nil
 	}) {

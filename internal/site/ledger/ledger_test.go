@@ -178,6 +178,21 @@ func TestFencedLedgerStopsReplaying(t *testing.T) {
 	f.expect(10, Released, Unavailable, Unavailable)
 }
 
+func TestRaisedEpochKeepsTheReservationAndCanBeFenced(t *testing.T) {
+	f := newFixture(t, 10_000)
+	original, expected := f.Ledger, f.register
+	expected.Epoch = 5
+	f.check(f.RaiseEpoch(t.Context(), 5))
+	f.check(f.RaiseEpoch(t.Context(), 3))
+	if status, _ := f.GetStatus(); f.register != expected || status.Epoch != 5 {
+		t.Fatalf("got register %+v and epoch %d, expected %+v", f.register, status.Epoch, expected)
+	}
+	f.start(2, 10_000)
+	if err := original.RaiseEpoch(t.Context(), 9); !errors.Is(err, ErrFenced) || f.register.Epoch != 6 {
+		t.Fatalf("got %v and epoch %d, expected ErrFenced and 6", err, f.register.Epoch)
+	}
+}
+
 func TestDailyRateCoversTheLastThirtyDays(t *testing.T) {
 	f := newFixture(t, 10_000)
 	f.submit(1, 2, 3, 4)

@@ -138,6 +138,22 @@ func (l *Ledger) verify(ctx context.Context) error {
 	return nil
 }
 
+// RaiseEpoch makes the epoch at least minEpoch, and keeps the reservation.
+func (l *Ledger) RaiseEpoch(ctx context.Context, minEpoch uint64) error {
+	l.registerMutex.Lock()
+	defer l.registerMutex.Unlock()
+	if err := l.verify(ctx); err != nil || l.epoch >= minEpoch {
+		return err
+	}
+	if err := l.swap(ctx, Reservation{l.options.Owner, minEpoch, l.stored.Reserved}); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.epoch = minEpoch
+	return nil
+}
+
 // Close stops spending and returns the unspent part of the block. If it fails
 // and is not retried, the next start forfeits that part.
 func (l *Ledger) Close(ctx context.Context) error {

@@ -1,0 +1,64 @@
+package site
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/pki"
+)
+
+func TestRemovedSiteRejoinsOnlyAfterANewEnrolment(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(5))
+	s := n.startSite()
+	n.expectPatientCount(getGroupKey(0), 5)
+	spent := s.getBudget().Spent
+
+	// The second round removes the site under the enrolment that readmitted it.
+	for range 2 {
+		check(t, roster.Remove(t.Context(), n.store, testSiteName))
+		_, err := SendCommand(t.Context(), n.cfg, Command{Mode: ModeEnabled})
+		if err == nil || !strings.Contains(err.Error(), errRemoved.Error()) || !n.readRegistration().HasLeft {
+			t.Fatalf("got %v and %+v, expected a site that stays removed", err, n.readRegistration())
+		}
+
+		enrolledDir := n.issuer.WriteCredentials(s.runtime.Credentials.Identity())
+		check(t, os.Rename(filepath.Join(enrolledDir, pki.KeyPairFileName), filepath.Join(s.credentialsDir, pki.KeyPairFileName)))
+		check(t, s.runtime.Credentials.Reload())
+		waitUntil(t, "the site is on the roster", func() bool { return !n.readRegistration().HasLeft })
+		s.waitUntilReady()
+		n.expectPatientCount(getGroupKey(0), 5)
+	}
+	if budget := s.getBudget(); budget.Spent != spent {
+		t.Errorf("%d points are spent, expected %d", budget.Spent, spent)
+	}
+	incarnation := n.readRegistration().Incarnation
+	s.stop()
+	n.startSite()
+	if next := n.readRegistration().Incarnation; next <= incarnation {
+		t.Errorf("the next process has incarnation %d, expected more than %d", next, incarnation)
+	}
+}
+
+func TestEnableNeedsEvidenceAndReturnsWhenTheSiteAnswers(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.cfg.StartEnabled = false
+	s := n.launchSite(n.cfg, nil)
+	s.waitForProblem("site enable")
+	status, err := SendCommand(t.Context(), n.cfg, Command{Mode: ModeEnabled})
+	if err == nil || status.Mode != ModePaused || status.Budget.Warning != "" {
+		t.Fatalf("got %v, %+v and %+v, expected an error and a paused site without a warning", err, status, status.Budget)
+	}
+	n.importCases(formatCases(5))
+	if registration := n.readRegistration(); registration.EvidenceVersion != 0 {
+		t.Fatalf("got %+v, expected that the import published nothing", registration)
+	}
+	if status := n.sendCommand(Command{Mode: ModeEnabled}); status.AttachedStreamCount == 0 {
+		t.Errorf("got %+v, expected attached streams", status)
+	}
+}
