@@ -59,6 +59,8 @@ func (f *connectionFlags) newClient(role auth.Role) (*client.Client, error) {
 	switch {
 	case len(options.URLs) == 0:
 		return nil, errors.New("give --cluster DIR or --url URL")
+	case strings.HasPrefix(options.Token, "-----BEGIN"):
+		return nil, errors.New("the token is an enrolment token or a key; `oncopool token issue` prints an API token")
 	case len(strings.Fields(options.Token)) != 1:
 		return nil, errors.New("give one token, in the file of --token-file or in $" + tokenVariable)
 	}

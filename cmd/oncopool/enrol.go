@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -28,7 +30,13 @@ func init() {
 		if options.Token, err = os.ReadFile(*tokenFile); err != nil {
 			return err
 		}
+		if err := checkOwner(options.Directory); err != nil {
+			return err
+		}
 		enrolment, err := authority.Enrol(command.Context(), options)
+		if _, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && options.ProxyURL == "" {
+			return fmt.Errorf("%w; check that `oncopool network serve` runs, and pass --proxy if this host needs an HTTP proxy", err)
+		}
 		if err != nil {
 			return err
 		}

@@ -34,11 +34,18 @@ func addAuthorityDirFlag(command *cobra.Command) *string {
 	return path
 }
 
+func openAuthority(path string) (*authority.Directory, error) {
+	if err := checkOwner(path); err != nil {
+		return nil, err
+	}
+	return authority.Open(path)
+}
+
 // setAuthorityAction makes command open the directory in --dir and call run.
 func setAuthorityAction(command *cobra.Command, run func(directory *authority.Directory, arguments []string) error) *cobra.Command {
 	path := addAuthorityDirFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		directory, err := authority.Open(*path)
+		directory, err := openAuthority(*path)
 		if err != nil {
 			return err
 		}
@@ -176,7 +183,7 @@ func newNetworkRemoveCommand() *cobra.Command {
 			"A removed coordinator is deleted from the network file. A store node is replaced, not removed.",
 	}
 	return setStoreAction(command, 15*time.Second, func(ctx context.Context, store kv.Client, arguments []string) error {
-		directory, err := authority.Open(command.Flag("dir").Value.String())
+		directory, err := openAuthority(command.Flag("dir").Value.String())
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,9 @@ func markRequired(command *cobra.Command, flagNames ...string) {
 
 // runNode runs one role until the command's context is done.
 func runNode(command *cobra.Command, settings *config.Node, role transport.Role, runRole node.RoleFunc) error {
+	if err := checkOwner(settings.CredentialsDir); err != nil {
+		return err
+	}
 	options := node.Options{Config: settings, Role: role, LogOutput: os.Stderr}
 	if isAllowed, _ := command.Flags().GetBool(allowFaultsFlag); isAllowed {
 		options.InjectFaults = injectFaults

@@ -60,8 +60,17 @@ func addAuditCommand() {
 		if err := cmp.Or(sinceErr, untilErr); err != nil {
 			return err
 		}
-		writer := audit.NewCSVWriter(command.OutOrStdout())
-		damagedPaths, err := site.ExportAudit(command.Context(), cfg, filter, writer.WriteEvent)
+		if !filter.Until.IsZero() && !filter.Since.Before(filter.Until) {
+			return fmt.Errorf("the period from --since %q to --until %q is empty", *since, *until)
+		}
+		writer, rowCount := audit.NewCSVWriter(command.OutOrStdout()), 0
+		damagedPaths, err := site.ExportAudit(command.Context(), cfg, filter, func(event *audit.Event) error {
+			rowCount++
+			return writer.WriteEvent(event)
+		})
+		if err == nil && rowCount == 0 && filter.Requester != "" {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: no row matches; --requester %q must be a HOSPITAL or HOSPITAL/SUBJECT as in the requester column\n", filter.Requester)
+		}
 		for _, path := range damagedPaths {
 			fmt.Fprintf(command.ErrOrStderr(), "warning: %s ends in an incomplete or damaged record; nothing after it was read from that file\n", path)
 		}

@@ -27,6 +27,9 @@ func setSiteAction(command *cobra.Command, configPath *string, action func(cfg *
 		if err != nil {
 			return err
 		}
+		if err := checkOwner(cfg.CredentialsDir); err != nil {
+			return err
+		}
 		return action(cfg, arguments)
 	}
 	siteCommand.AddCommand(command)

@@ -38,7 +38,8 @@ func init() {
 		if err := table.Flush(); err != nil || failureCount == 0 {
 			return err
 		}
-		return fmt.Errorf("%d of %d connections failed; the site needs outbound TCP to each address, or proxy_url in %s", failureCount, len(results), *configFile)
+		return fmt.Errorf("%d of %d connections failed; the site needs outbound TCP to each address, or proxy_url in %s, "+
+			"and a new enrolment token if its own certificate is revoked or expired", failureCount, len(results), *configFile)
 	}
 	siteCommand.AddCommand(command)
 }

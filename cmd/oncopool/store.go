@@ -33,8 +33,12 @@ func newStoreInitCommand() *cobra.Command {
 			"A node that replaces a lost one needs no init: it copies the data from the others.",
 		Args: cobra.NoArgs,
 	}
-	return setStoreDirectoryAction(command, node.LockFileName, func(_ *config.Store, options store.Options, _ []string) error {
-		return store.Initialize(options)
+	return setStoreDirectoryAction(command, node.LockFileName, func(settings *config.Store, options store.Options, _ []string) error {
+		if err := store.Initialize(options); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(command.OutOrStdout(), "Initialized %s. It becomes ready when all store nodes run.\n", settings.Name)
+		return err
 	})
 }
 
@@ -79,6 +83,9 @@ func setStoreDirectoryAction(command *cobra.Command, lockFileName string, run fu
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		settings, err := config.LoadStore(*configPath)
 		if err != nil {
+			return err
+		}
+		if err := checkOwner(settings.CredentialsDir); err != nil {
 			return err
 		}
 		network, err := config.LoadNetwork(settings.NetworkFile)

@@ -65,18 +65,19 @@ func TestLoadSiteResolvesPathsAndDefaults(t *testing.T) {
 
 func TestLoadSiteNamesTheInvalidSetting(t *testing.T) {
 	for expected, content := range map[string]string{
-		`line 9: unknown key "flor"`:           validSite + "flor = 5\n",
-		`unknown key "faults.stall"`:           validSite + "[faults]\nstall = 1\n",
-		"floor 2 must be at least 3":           validSite + "floor = 2\n",
-		"budget_limit -1":                      validSite + "budget_limit = -1\n",
-		"line 9":                               validSite + "floor = \"five\"\n",
-		`"5 minutes" is not`:                   validSite + "[faults]\nstall_duration = \"5 minutes\"\n",
-		"faults.stall_probability NaN":         validSite + "[faults]\nstall_probability = nan\n",
-		"proxy URL must have the form":         validSite + "proxy_url = \"socks5://user:hunter2@proxy:1080\"\n",
-		"version is 2":                         strings.Replace(validSite, "version = 1", "version = 2", 1),
-		`name "../x"`:                          strings.Replace(validSite, "st-mary", "../x", 1),
-		`admin_address "127.0.0.1:99999" must`: strings.Replace(validSite, "9464", "99999", 1),
-		"data_dir is required":                 strings.Replace(validSite, `"data"`, `""`, 1),
+		`line 9: unknown key "flor"`:                               validSite + "flor = 5\n",
+		`a site's node.toml: line 9: unknown key "listen_address"`: validSite + "listen_address = \":7200\"\n",
+		`unknown key "faults.stall"`:                               validSite + "[faults]\nstall = 1\n",
+		"floor 2 must be at least 3":                               validSite + "floor = 2\n",
+		"budget_limit -1":                                          validSite + "budget_limit = -1\n",
+		"line 9":                                                   validSite + "floor = \"five\"\n",
+		`"5 minutes" is not`:                                       validSite + "[faults]\nstall_duration = \"5 minutes\"\n",
+		"faults.stall_probability NaN":                             validSite + "[faults]\nstall_probability = nan\n",
+		"proxy URL must have the form":                             validSite + "proxy_url = \"socks5://user:hunter2@proxy:1080\"\n",
+		"version is 2":                                             strings.Replace(validSite, "version = 1", "version = 2", 1),
+		`name "../x"`:                                              strings.Replace(validSite, "st-mary", "../x", 1),
+		`admin_address "127.0.0.1:99999" must`:                     strings.Replace(validSite, "9464", "99999", 1),
+		"data_dir is required":                                     strings.Replace(validSite, `"data"`, `""`, 1),
 	} {
 		t.Run(expected, func(t *testing.T) {
 			_, err := LoadSite(writeTestFile(t, "site.toml", content))

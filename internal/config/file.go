@@ -73,9 +73,22 @@ func decodeFile(path string, target document) error {
 	}
 	defer file.Close()
 	if err := toml.NewDecoder(unicode.UTF8BOM.NewDecoder().Reader(file)).DisallowUnknownFields().Decode(target); err != nil {
-		return fmt.Errorf("%s: %w", path, describeDecodeError(err))
+		return fmt.Errorf("%s, read as %s: %w", path, describeDocument(target), describeDecodeError(err))
 	}
 	return nil
+}
+
+// describeDocument names the kind of file, which explains the unknown keys in a file of another kind.
+func describeDocument(target document) string {
+	switch target.(type) {
+	case *Site:
+		return "a site's node.toml"
+	case *Coordinator:
+		return "a coordinator's node.toml"
+	case *Store:
+		return "a store node's node.toml"
+	}
+	return "a network file"
 }
 
 func describeDecodeError(err error) error {
