@@ -48,6 +48,10 @@ func (p *pauseState) awaitResume(done <-chan struct{}) bool {
 }
 
 func sleepUnlessDone(duration time.Duration, done <-chan struct{}) bool {
+	// The race detector crashes when goroutines of one bubble run timers that have already expired.
+	if duration <= 0 {
+		return true
+	}
 	select {
 	case <-time.After(duration):
 		return true
