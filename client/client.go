@@ -183,6 +183,12 @@ func (c *Client) GetPackets(ctx context.Context, queryID string) (*Response, err
 	return c.call(ctx, newReadRequest(queryID, "/packets"), MaxTimeout)
 }
 
+// InterpretProfile returns the canonical form of input and its broader profiles. It asks no site.
+func (c *Client) InterpretProfile(ctx context.Context, input Profile) (*Interpretation, error) {
+	encodeBody := func(time.Duration) ([]byte, error) { return json.Marshal(map[string]Profile{"profile": input}) }
+	return decodeJSON[Interpretation](c.call(ctx, request{method: http.MethodPost, path: "/v1/interpretations", encodeBody: encodeBody}, MaxTimeout))
+}
+
 // GetStatus returns one coordinator's view of the network.
 func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
 	return decodeJSON[NetworkStatus](c.call(ctx, request{method: http.MethodGet, path: "/v1/status"}, MaxTimeout))

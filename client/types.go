@@ -157,3 +157,18 @@ type Session struct {
 	Role      string    `json:"role" enum:"clinician,auditor"`
 	ExpiresAt time.Time `json:"expires_at"`
 }
+
+// Interpretation is how a coordinator reads a profile.
+type Interpretation struct {
+	Profile        Profile          `json:"profile" doc:"The canonical form, as a query would use it."`
+	Description    string           `json:"description" doc:"The matched criteria on one line."`
+	CancerTypeName string           `json:"cancer_type_name,omitempty"`
+	Warnings       []Warning        `json:"warnings" doc:"The warnings that do not depend on the ranking."`
+	Broader        []BroaderProfile `json:"broader" doc:"Profiles with one criterion removed or generalized, to offer after an escalation."`
+}
+
+// BroaderProfile relaxes one criterion of a profile.
+type BroaderProfile struct {
+	Description string  `json:"description"`
+	Profile     Profile `json:"profile"`
+}

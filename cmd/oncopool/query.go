@@ -28,7 +28,7 @@ func newQueryCommand() *cobra.Command {
 	connection, flags := addConnectionFlags(command), command.Flags()
 	var query client.Query
 	flags.StringVar(&query.Profile.CancerType, "cancer-type", "", "OncoTree `code` or name, such as LUAD or NSCLC")
-	biomarkers := flags.StringSlice("biomarker", nil, "`GENE[:variant]` to match; at most two")
+	biomarkers := flags.StringSlice("biomarker", nil, "`GENE[:variant]` to match; at most two, and the others with --context")
 	contextBiomarkers := flags.StringSlice("context", nil, "another `GENE[:variant]` of the report; it adds warnings and is not matched")
 	flags.StringVar(&query.Profile.Stage, "stage", "", "`stage`, I to IV")
 	line := flags.String("line", "", "`line` of therapy: 1, 2, or 3 for third and later")
@@ -54,9 +54,26 @@ func newQueryCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
-		return printResponse(command.OutOrStdout(), response, *isJSON)
+		if err := printResponse(command.OutOrStdout(), response, *isJSON); err != nil || *isJSON {
+			return err
+		}
+		return printBroaderProfiles(command, apiClient, response)
 	}
 	return command
+}
+
+// printBroaderProfiles lists the flags of the broader profiles after an escalation that they could resolve.
+func printBroaderProfiles(command *cobra.Command, apiClient *client.Client, response *client.Response) error {
+	answer, err := response.DecodeAnswer()
+	if err != nil || !answertext.NeedsBroaderProfile(answer) {
+		return err
+	}
+	interpretation, err := apiClient.InterpretProfile(command.Context(), answer.Profile)
+	if err != nil {
+		command.PrintErrln("Broader profiles are unavailable:", err) // the answer is complete without them
+		return nil
+	}
+	return answertext.WriteBroaderProfiles(command.OutOrStdout(), interpretation.Broader)
 }
 
 func splitBiomarkers(items []string) (biomarkers []profile.Biomarker) {

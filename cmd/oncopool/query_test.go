@@ -28,6 +28,10 @@ func serveSavedAnswer(t *testing.T) (url string, record *answer.Record, submitte
 	record, submitted = answer.NewRecord(inputs, answer.Decide(inputs), "complete"), make(chan profile.Profile, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var body struct{ Profile profile.Profile }
+		if r.URL.Path == "/v1/interpretations" {
+			w.Write([]byte(`{"broader": [{"profile": {"cancer_type": "NSCLC", "biomarkers": [{"gene": "EGFR"}], "line": 2}}]}`))
+			return
+		}
 		if json.NewDecoder(r.Body).Decode(&body) == nil {
 			submitted <- body.Profile
 		}
@@ -60,6 +64,9 @@ func TestQueryCommandSendsFlagsAsProfile(t *testing.T) {
 		"--stage", "IVB", "--line", "2nd", "--context", "TP53,MSI:high", "--prior-therapy", "platinum")
 	if err != nil || !strings.Contains(output, answer.EscalationMessage) {
 		t.Fatalf("output is %q, %v", output, err)
+	}
+	if !strings.HasSuffix(output, "  --cancer-type NSCLC --biomarker EGFR --line 2\n") {
+		t.Errorf("output %q lacks the broader profile", output)
 	}
 	expected := profile.Profile{
 		CancerType: "luad", Biomarkers: []profile.Biomarker{{Gene: "EGFR", Variant: "exon 19 deletion"}}, Stage: "IVB", Line: 2,

@@ -13,6 +13,8 @@ import (
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
+const testResultsUsage = "give the synthetic patients receptor status, PD-L1, MSI, TMB and fusion partners"
+
 func init() {
 	var options synth.Options
 	var outputDirectory string
@@ -63,6 +65,7 @@ func init() {
 	flags.IntVar(&options.RegionCount, "regions", 3, "number of regions")
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
 	flags.IntVar(&options.MaxCaseCount, "max-cases", synth.DefaultMaxCaseCount, "patients at the largest site; the smallest has a hundredth of it")
+	flags.BoolVar(&options.HasTestResults, "test-results", false, testResultsUsage)
 	flags.StringSliceVar(&siteNames, "only", nil, "write only these sites or regions")
 	flags.IntVar(&month, "month", 0, "write the export after this many monthly refreshes")
 	flags.IntVar(&queryCount, "queries", 0, "also write a trace of this many queries")

@@ -88,10 +88,15 @@ type Decision struct {
 func Decide(inputs *Inputs) *Decision {
 	decision := decide(inputs, newGuidance(inputs))
 	rankedNames := make([]string, len(decision.Ranking))
+	var leaderNames []string
 	for rank, entry := range decision.Ranking {
 		rankedNames[rank] = entry.Therapy
+		if rank == 0 || entry.IsTiedWithLeader {
+			leaderNames = append(leaderNames, entry.Therapy)
+		}
 	}
-	decision.Warnings = profile.FindWarnings(inputs.Profile, inputs.Therapies, rankedNames)
+	decision.Warnings = append(profile.FindWarnings(inputs.Profile, inputs.Therapies, rankedNames),
+		profile.FindLeaderWarnings(inputs.Profile, inputs.Therapies, leaderNames)...)
 	return decision
 }
 

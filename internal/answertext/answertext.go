@@ -53,6 +53,10 @@ func Write(writer io.Writer, answer *client.Answer) error {
 		fmt.Fprintf(text, "\nWarning: %s\n", warning.Message)
 	}
 	writeCoverage(text, answer)
+	return writePrintable(writer, text)
+}
+
+func writePrintable(writer io.Writer, text *bytes.Buffer) error {
 	_, err := writer.Write(bytes.Map(func(r rune) rune {
 		if r != '\n' && !unicode.IsPrint(r) {
 			return unicode.ReplacementChar

@@ -3,9 +3,11 @@ package profile
 import "slices"
 
 // ListBroaderProfiles returns the canonical profiles that relax one criterion of
-// the canonical profile p, the least change first. A biomarker that is generalized or
-// removed moves to the context, so that its warnings remain.
-func (v *Vocabulary) ListBroaderProfiles(p Profile) []Profile {
+// the canonical profile p, the least change first. A biomarker that no therapy
+// targets is relaxed and removed before one that a therapy does. A biomarker that is
+// generalized or removed moves to the context, so that its warnings remain.
+func (d *Definition) ListBroaderProfiles(p Profile) []Profile {
+	v := d.Vocabulary
 	var profiles []Profile
 	addProfile := func(relax func(*Profile)) {
 		candidate := p
@@ -24,12 +26,22 @@ func (v *Vocabulary) ListBroaderProfiles(p Profile) []Profile {
 	}
 	addProfile(func(c *Profile) { c.Line = 0 })
 	addProfile(func(c *Profile) { c.Stage = "" })
-	for index, biomarker := range p.Biomarkers {
-		if _, isMarker := markerVariants[biomarker.Gene]; !isMarker {
-			for _, criterion := range MatchedCriteria(biomarker)[1:] {
+	generalizeBiomarker := func(index int) {
+		if _, isMarker := markerVariants[p.Biomarkers[index].Gene]; !isMarker {
+			for _, criterion := range MatchedCriteria(p.Biomarkers[index])[1:] {
 				replaceBiomarker(index, criterion)
 			}
 		}
+	}
+	isTarget := func(b Biomarker) bool { return b.IsAlteration() && isTargetGene(d.Therapies, b.Gene) }
+	for index, biomarker := range p.Biomarkers {
+		if !isTarget(biomarker) && slices.ContainsFunc(p.Biomarkers, isTarget) {
+			generalizeBiomarker(index)
+			replaceBiomarker(index)
+		}
+	}
+	for index := range p.Biomarkers {
+		generalizeBiomarker(index)
 	}
 	if lineage := v.Lineage(p.CancerType); len(lineage) > 1 {
 		addProfile(func(c *Profile) { c.CancerType = lineage[1] })

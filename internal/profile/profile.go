@@ -123,6 +123,10 @@ func (v *Vocabulary) NormalizeProfile(input Profile, isKnownGene func(string) bo
 	}
 	canonical := Profile{Line: min(input.Line, MaxLine), PriorTherapies: input.PriorTherapies}
 	var err error
+	hasNegativeReceptors := isTripleNegative(input.CancerType)
+	if hasNegativeReceptors {
+		input.CancerType = "BREAST"
+	}
 	if strings.TrimSpace(input.CancerType) != "" {
 		if canonical.CancerType, err = v.NormalizeCancerType(input.CancerType); err != nil {
 			return Profile{}, err
@@ -143,6 +147,9 @@ func (v *Vocabulary) NormalizeProfile(input Profile, isKnownGene func(string) bo
 	canonical.Context = slices.DeleteFunc(canonical.Context, func(b Biomarker) bool { return slices.Contains(canonical.Biomarkers, b) })
 	if len(canonical.Context) == 0 {
 		canonical.Context = nil
+	}
+	if hasNegativeReceptors {
+		return addTripleNegativeFindings(canonical)
 	}
 	return canonical, nil
 }

@@ -115,7 +115,7 @@ func TestNormalizeLine(t *testing.T) {
 func TestBroaderProfilesRelaxOneCriterion(t *testing.T) {
 	original := Profile{CancerType: "LUAD", Biomarkers: splitList("EGFR:E746_A750del"), Stage: "IV"}
 	var keys []string
-	for _, broader := range BuiltinVocabulary().ListBroaderProfiles(original) {
+	for _, broader := range DefaultDefinition().ListBroaderProfiles(original) {
 		keys = append(keys, broader.Key())
 		if !slices.Contains(slices.Concat(broader.Biomarkers, broader.Context), original.Biomarkers[0]) {
 			t.Errorf("%v has lost the finding", broader)

@@ -42,6 +42,10 @@ func DefaultTherapies() []Therapy {
 	}
 }
 
+func isTargetGene(therapies []Therapy, gene string) bool {
+	return slices.ContainsFunc(therapies, func(t Therapy) bool { return slices.Contains(t.TargetGenes, gene) })
+}
+
 // ParseTherapies reads one therapy per line: its name, then its target genes and
 // any "requires=GENE:variant,GENE:variant", separated by spaces. "#" starts a comment.
 func ParseTherapies(reader io.Reader) ([]Therapy, error) {

@@ -56,6 +56,7 @@ func TestFindWarnings(t *testing.T) {
 		{"KRAS:wildtype", "BRAF:V600E", "", "", "target_gene_in_context:braf_mek_inhibitor"},
 		{"", "", "platinum taxane", "platinum anti_pd1", "prior_therapy:platinum"},
 		{"RET:M918T RET:fusion", "", "", "", "no_targeted_therapy:"},
+		{"CD274:high", "", "", "anti_pd1", ""},
 		{"MSI:high RET:wildtype", "", "", "", ""},
 		{"", "ER:negative", "", "", "prerequisite_not_met:endocrine"},
 		{"", "", "", "endocrine", "prerequisite_unconfirmed:endocrine"},
@@ -93,6 +94,17 @@ func TestParseTherapiesDoesNotReadATherapyAsAGene(t *testing.T) {
 	for _, text := range []string{"platinum taxane", "Hormone Therapy"} {
 		if _, err := ParseTherapies(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "one therapy per line") {
 			t.Errorf("%q: got %v, expected an error", text, err)
+		}
+	}
+}
+
+func TestLeaderWithoutItsTargetIsWarnedAbout(t *testing.T) {
+	for findings, expectedCount := range map[string]int{"CD274:high": 1, "ALK:negative": 1, "ALK:fusion": 0} {
+		for _, p := range []Profile{{Biomarkers: splitList(findings)}, {Context: splitList(findings)}} {
+			warnings := FindLeaderWarnings(p, DefaultTherapies(), []string{"anti_pd1", "alk_inhibitor"})
+			if len(warnings) != expectedCount || (expectedCount > 0 && warnings[0].Therapy != "alk_inhibitor") {
+				t.Errorf("%#v: warnings are %v, expected %d for alk_inhibitor", p, warnings, expectedCount)
+			}
 		}
 	}
 }

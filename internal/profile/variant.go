@@ -84,6 +84,7 @@ func (v *Vocabulary) normalizeBiomarker(gene, variant string, isKnownGene func(s
 	if compound, found := compoundBiomarkers[gene]; found && variant == "" {
 		return compound, nil
 	}
+	gene, variant = v.splitJoinedBiomarker(gene, variant)
 	symbol, err := v.normalizeGene(gene, isKnownGene)
 	if err != nil || variant == "" {
 		return Biomarker{Gene: symbol}, err
@@ -131,6 +132,12 @@ func (v *Vocabulary) normalizeVariant(gene, variant string) (string, *FieldError
 	}
 	if fusion, ok := parseFusion(gene, variant); ok {
 		return fusion, nil
+	}
+	if change, ok := parseAnnotatedChange(variant); ok {
+		return change.String(), nil
+	}
+	if status, err := parseStainingScore(gene, spelling); status != "" || err != nil {
+		return status, err
 	}
 	suggestions := findSuggestions(spelling, classSpellings)
 	if codon, found := strings.CutSuffix(strings.ToUpper(variant), "X"); found && isCanonicalSubstitution(codon+"*") {

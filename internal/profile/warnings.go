@@ -12,6 +12,7 @@ import (
 // Codes of a Warning.
 const (
 	WarningTargetInContext         = "target_gene_in_context"
+	WarningTargetUnconfirmed       = "target_unconfirmed"
 	WarningPriorTherapy            = "prior_therapy"
 	WarningNoTargetedTherapy       = "no_targeted_therapy"
 	WarningPrerequisiteNotMet      = "prerequisite_not_met"
@@ -34,6 +35,10 @@ func (t Therapy) IsRuledOut(p Profile) bool {
 }
 
 func (t Therapy) checkPrerequisites(p Profile) (isMet, isContradicted bool) {
+	// Endocrine therapy of prostate cancer acts on the androgen receptor, not on ER or PR.
+	if t.requiresHormoneReceptor() && getTissue(p.CancerType) == "PROSTATE" {
+		return true, false
+	}
 	for _, prerequisite := range t.Prerequisites {
 		for _, finding := range slices.Concat(p.Biomarkers, p.Context) {
 			isMet = isMet || finding.Matches(prerequisite)
@@ -41,6 +46,22 @@ func (t Therapy) checkPrerequisites(p Profile) (isMet, isContradicted bool) {
 		}
 	}
 	return isMet || len(t.Prerequisites) == 0, isContradicted
+}
+
+// requiresHormoneReceptor reports whether t has prerequisites and all are ER or PR results.
+func (t Therapy) requiresHormoneReceptor() bool {
+	return len(t.Prerequisites) > 0 && !slices.ContainsFunc(t.Prerequisites, func(b Biomarker) bool { return receptorGenes[b.Gene] == "" })
+}
+
+// receptorTestedTissues are those whose reports state ER and PR. "" is any or an unlisted cancer type.
+var receptorTestedTissues = []string{"", "BREAST", "OVARY", "UTERUS"}
+
+// getTissue returns the root of a built-in cancer type's lineage, or "" for another code.
+func getTissue(cancerType string) string {
+	if lineage := BuiltinVocabulary().Lineage(cancerType); len(lineage) > 0 {
+		return lineage[len(lineage)-1]
+	}
+	return ""
 }
 
 // FindWarnings returns the warnings, in a fixed order, for the canonical profile p
@@ -52,11 +73,27 @@ func FindWarnings(p Profile, therapies []Therapy, rankedNames []string) []Warnin
 	}
 	for index, biomarker := range p.Biomarkers {
 		_, isMarker := markerVariants[biomarker.Gene]
+		isMarker = isMarker || biomarker.Gene == "CD274" // like MSI, PD-L1 predicts the response to a therapy without target genes
 		isRepeated := index > 0 && p.Biomarkers[0].Gene == biomarker.Gene && p.Biomarkers[0].IsAlteration()
-		isTargeted := slices.ContainsFunc(therapies, func(t Therapy) bool { return slices.Contains(t.TargetGenes, biomarker.Gene) })
-		if biomarker.IsAlteration() && !isMarker && !isRepeated && !isTargeted {
+		if biomarker.IsAlteration() && !isMarker && !isRepeated && !isTargetGene(therapies, biomarker.Gene) {
 			warnings = append(warnings, Warning{Code: WarningNoTargetedTherapy, Gene: biomarker.Gene, Message: fmt.Sprintf(
 				"No therapy in this network targets %s. A targeted drug or trial may exist outside this comparison.", biomarker.Gene)})
+		}
+	}
+	return warnings
+}
+
+// FindLeaderWarnings returns a warning for each of leaderNames, the therapies ranked or
+// tied first, that has target genes of which the canonical profile p alters none.
+func FindLeaderWarnings(p Profile, therapies []Therapy, leaderNames []string) []Warning {
+	var warnings []Warning
+	for _, therapy := range therapies {
+		isTarget := func(b Biomarker) bool { return b.IsAlteration() && slices.Contains(therapy.TargetGenes, b.Gene) }
+		if len(therapy.TargetGenes) > 0 && slices.Contains(leaderNames, therapy.Name) &&
+			!slices.ContainsFunc(p.Biomarkers, isTarget) && !slices.ContainsFunc(p.Context, isTarget) {
+			warnings = append(warnings, Warning{Code: WarningTargetUnconfirmed, Therapy: therapy.Name, Message: fmt.Sprintf(
+				"%s targets %s, and the profile states no such alteration. Its patients may have been selected by another finding.",
+				therapy.Name, strings.Join(therapy.TargetGenes, " or "))})
 		}
 	}
 	return warnings
@@ -83,8 +120,8 @@ func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []
 		}
 		if required := strings.Join(alternatives, " or "); isContradicted {
 			addWarning(WarningPrerequisiteNotMet, "", "%s is not ranked: it requires %s, which the profile contradicts.", t.Name, required)
-		} else if isRanked {
-			addWarning(WarningPrerequisiteUnconfirmed, "", "%s has the prerequisite %s, which the profile does not state. Check it if it applies to this cancer type.", t.Name, required)
+		} else if isRanked && (!t.requiresHormoneReceptor() || slices.Contains(receptorTestedTissues, getTissue(p.CancerType))) {
+			addWarning(WarningPrerequisiteUnconfirmed, "", "%s has the prerequisite %s, which the profile does not state. Add the result as a finding.", t.Name, required)
 		}
 	}
 	return warnings

@@ -14,19 +14,6 @@ type interpretationRequest struct {
 	Profile profileInput `json:"profile"`
 }
 
-type interpretation struct {
-	Profile        profile.Profile  `json:"profile" doc:"The canonical form, as a query would use it."`
-	Description    string           `json:"description" doc:"The matched criteria on one line."`
-	CancerTypeName string           `json:"cancer_type_name,omitempty"`
-	Warnings       []client.Warning `json:"warnings" doc:"The warnings that do not depend on the ranking."`
-	Broader        []broaderProfile `json:"broader" doc:"Profiles with one criterion removed or generalized, to offer after an escalation."`
-}
-
-type broaderProfile struct {
-	Description string          `json:"description"`
-	Profile     profile.Profile `json:"profile"`
-}
-
 type completionInput struct {
 	Kind  string `path:"kind" enum:"cancer_types,genes,variants,therapies"`
 	Text  string `query:"q" maxLength:"128" doc:"What the user has typed."`
@@ -64,20 +51,19 @@ func (s *server) registerLookupOperations() {
 	})
 }
 
-func (s *server) interpretProfile(_ context.Context, input *struct{ Body interpretationRequest }) (*output[interpretation], error) {
+func (s *server) interpretProfile(_ context.Context, input *struct{ Body interpretationRequest }) (*output[client.Interpretation], error) {
 	canonical, err := s.normalizeProfile(&input.Body.Profile)
 	if err != nil {
 		return nil, err
 	}
-	vocabulary := s.Definition.Vocabulary
-	result := interpretation{
-		Profile: canonical, Description: canonical.String(), CancerTypeName: vocabulary.GetCancerTypeName(canonical.CancerType),
-		Warnings: append([]client.Warning{}, profile.FindWarnings(canonical, s.Definition.Therapies, nil)...), Broader: []broaderProfile{},
+	result := client.Interpretation{
+		Profile: canonical, Description: canonical.String(), CancerTypeName: s.Definition.Vocabulary.GetCancerTypeName(canonical.CancerType),
+		Warnings: append([]client.Warning{}, profile.FindWarnings(canonical, s.Definition.Therapies, nil)...), Broader: []client.BroaderProfile{},
 	}
-	for _, broader := range vocabulary.ListBroaderProfiles(canonical) {
-		result.Broader = append(result.Broader, broaderProfile{broader.String(), broader})
+	for _, broader := range s.Definition.ListBroaderProfiles(canonical) {
+		result.Broader = append(result.Broader, client.BroaderProfile{Description: broader.String(), Profile: broader})
 	}
-	return &output[interpretation]{result}, nil
+	return &output[client.Interpretation]{result}, nil
 }
 
 func (s *server) completeTerm(_ context.Context, input *completionInput) (*output[completions], error) {

@@ -123,7 +123,7 @@ func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt
 	var q *query
 	var startError error
 	if gatherTime < minGatherTime {
-		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites", submitted.Timeout.Milliseconds())
+		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites, which takes at least %d", submitted.Timeout.Milliseconds(), minGatherTime.Milliseconds()*3/2)
 	} else if q, startError = e.startOnCurrentRoster(ctx, submitted, startedAt+gatherTime); startError == nil {
 		defer q.stop()
 	}

@@ -96,16 +96,16 @@ func TestUnknownTermsBlockSubmissionAndOfferSuggestions(t *testing.T) {
 
 	b.evaluate(`(() => {
 		const clipboardData = new DataTransfer();
-		clipboardData.setData("text", "KRAS G12C\r\n\r\nTMB-H\nkras g12c\nEML4-ALK fusion\n");
+		clipboardData.setData("text", "KRAS G12C\r\n\r\nTMB-H\nkras g12c\nEML4-ALK fusion\nRET-ALK fusion\n");
 		document.activeElement.dispatchEvent(new ClipboardEvent("paste", { clipboardData }));
 	})()`)
-	b.waitForText("#finding-items .invalid", "EML4-ALK fusion")
+	b.waitForText("#finding-items .invalid", "RET-ALK fusion")
 	b.saveScreenshot("suggestions")
 	b.click("#finding-error button:last-child")
 	b.waitForText("#interpretation", "TMB high")
 	b.click("#submit")
 	b.waitForText("#answer", "ranks first")
-	c.expectSubmittedProfiles("LUAD|EGFR:L858R;KRAS:G12C|| [ALK:fusion TMB:high] []")
+	c.expectSubmittedProfiles("LUAD|EGFR:L858R;KRAS:G12C|| [ALK:EML4::ALK ALK:fusion TMB:high] []")
 }
 
 func TestLinkFillsFormWithoutSubmitting(t *testing.T) {

@@ -92,7 +92,7 @@ func TestInvalidCaseFileNamesTheCause(t *testing.T) {
 		prefix + "secret,LUAD,IV,1,platinum,PR,?":                       "row 3, column biomarkers",
 		prefix + "secret,LUAD,IV,1,platinum,PR,EGFR:L858R;T790M":        "a variant without a gene",
 		prefix + "secret,LUAD,IV,1,platinum,PR,negative":                "a variant without a gene",
-		prefix + "secret,LUAD,IV,1,platinum,PR,EML4-ALK fusion":         "joins the gene",
+		prefix + "secret,LUAD,IV,1,platinum,PR,EML4-KRAS fusion":        "joins the gene",
 		prefix + "secret,LUAD,IV,1,platinum,PR,BRAF_V600E":              "joins the gene",
 		prefix + "secret,LUAD":                                          "row 3: 2 fields",
 		prefix + `secret,"LUAD`:                                         "row 3: extraneous or missing",

@@ -16,7 +16,8 @@ import (
 // NewOptions returns a cluster that starts in a few seconds on two cores.
 func NewOptions() localcluster.Options {
 	options := localcluster.NewOptions()
-	options.SiteCount, options.RegionCount, options.MaxCaseCount, options.StoreCount = 8, 2, 10_000, 3
+	options.SiteCount, options.RegionCount, options.MaxCaseCount, options.StoreCount = 8, 2, 60_000, 3
+	options.HasTestResults = true
 	return options
 }
 

@@ -200,6 +200,7 @@ func (c *Cluster) describe(start StartOptions) {
 	if options.CasesDir == "" {
 		c.Manifest.Synthetic = &manifest.Synthetic{
 			SiteCount: options.SiteCount, RegionCount: options.RegionCount, Seed: options.Seed, MaxCaseCount: options.MaxCaseCount,
+			HasTestResults: options.HasTestResults,
 		}
 	}
 	isOffline := c.plan.selectOfflineSites()

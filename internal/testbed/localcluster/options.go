@@ -13,12 +13,13 @@ const maxSiteCount = 2000
 // Topology holds the options that are fixed when a cluster is created.
 type Topology struct {
 	// CasesDir holds REGION/SITE.csv. When it is empty, cases are synthetic.
-	CasesDir     string `json:"cases"`
-	SiteCount    int    `json:"sites"`
-	RegionCount  int    `json:"regions"`
-	Seed         uint64 `json:"seed"`
-	MaxCaseCount int    `json:"max-cases"`
-	StoreCount   int    `json:"stores"`
+	CasesDir       string `json:"cases"`
+	SiteCount      int    `json:"sites"`
+	RegionCount    int    `json:"regions"`
+	Seed           uint64 `json:"seed"`
+	MaxCaseCount   int    `json:"max-cases"`
+	HasTestResults bool   `json:"test-results"`
+	StoreCount     int    `json:"stores"`
 	// These files are copied into the cluster directory.
 	TherapiesFile   string `json:"therapies"`
 	OncoTreeFile    string `json:"oncotree"`
@@ -61,8 +62,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--sites %d must be between 1 and %d", o.SiteCount, maxSiteCount)
 	case isSynthetic && (o.RegionCount < 1 || o.RegionCount > o.SiteCount):
 		return fmt.Errorf("--regions %d must be between 1 and --sites %d", o.RegionCount, o.SiteCount)
-	case !isSynthetic && o.MaxCaseCount != 0:
-		return errors.New("--max-cases applies to synthetic sites, not to --cases")
+	case !isSynthetic && (o.MaxCaseCount != 0 || o.HasTestResults):
+		return errors.New("--max-cases and --test-results apply to synthetic sites, not to --cases")
 	case o.StoreCount != 3 && o.StoreCount != 5:
 		return fmt.Errorf("--stores %d must be 3 or 5", o.StoreCount)
 	case o.Budget < 0:

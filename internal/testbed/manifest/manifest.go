@@ -51,10 +51,11 @@ type Tokens struct {
 
 // Synthetic holds the parameters that the cases were generated from.
 type Synthetic struct {
-	SiteCount    int    `json:"site_count"`
-	RegionCount  int    `json:"region_count"`
-	Seed         uint64 `json:"seed"`
-	MaxCaseCount int    `json:"max_case_count,omitempty"`
+	SiteCount      int    `json:"site_count"`
+	RegionCount    int    `json:"region_count"`
+	Seed           uint64 `json:"seed"`
+	MaxCaseCount   int    `json:"max_case_count,omitempty"`
+	HasTestResults bool   `json:"has_test_results,omitempty"`
 }
 
 // Node describes one process.

@@ -31,6 +31,10 @@ type Options struct {
 	// MaxCaseCount is the size of the largest site; 0 means DefaultMaxCaseCount.
 	// Sizes are log-uniform from a hundredth of it, and at least 100.
 	MaxCaseCount int
+	// HasTestResults adds receptor status, PD-L1, MSI, TMB and fusion partners, so that a person's
+	// questions find patients. It is off by default because Traffic asks for none of them and the
+	// published measurements use the default cohort (journal/report-notation.md).
+	HasTestResults bool
 }
 
 // Network describes the sites. Cases are generated on demand, for any site alone.
@@ -47,6 +51,7 @@ type Site struct {
 
 	regionIndex      int
 	seed, regionSeed uint64
+	hasTestResults   bool
 	plantedIndexes   []int // into plantedTable
 }
 
@@ -90,6 +95,7 @@ func NewNetwork(options Options) (*Network, error) {
 			Region:      region,
 			CaseCount:   int(math.Round(smallest * math.Pow(float64(maxCaseCount)/smallest, quantile))),
 			regionIndex: regionIndex, seed: random.Uint64(), regionSeed: regionSeeds[regionIndex],
+			hasTestResults: options.HasTestResults,
 		})
 	}
 	network.plantVariants()

@@ -66,6 +66,7 @@ type Course struct {
 type patientGenerator struct {
 	model             *patientModel
 	regionIndex       int
+	hasTestResults    bool
 	cancerTypeWeights []float64
 	practice          [therapyCount]float64
 	oddsRatios        [therapyCount]float64
@@ -85,7 +86,7 @@ func newAverageGenerator() *patientGenerator {
 
 func (site *Site) newGenerator() *patientGenerator {
 	generator := newAverageGenerator()
-	generator.regionIndex = site.regionIndex
+	generator.regionIndex, generator.hasTestResults = site.regionIndex, site.hasTestResults
 	regionRandom, siteRandom := rand.New(rand.NewPCG(site.regionSeed, 2)), rand.New(rand.NewPCG(site.seed, 3))
 	for index := range generator.cancerTypeWeights {
 		generator.cancerTypeWeights[index] *= drawLogNormal(regionRandom, regionalMixDeviation) * drawLogNormal(siteRandom, siteMixDeviation)
@@ -108,6 +109,9 @@ func (generator *patientGenerator) drawPatient(patient *Patient, random *rand.Ra
 	patient.Biomarkers, patient.driverCount = generator.model.drawBiomarkers(patient.Biomarkers[:0], cancerType, random, generator.regionIndex)
 
 	uses := cancerType.getTherapyUses(patient.Biomarkers[:patient.driverCount])
+	if generator.hasTestResults {
+		addTestResults(patient, &uses, random)
+	}
 	var weights [therapyCount]float64
 	for therapy, use := range uses {
 		weights[therapy] = use.weight * generator.practice[therapy]

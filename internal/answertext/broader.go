@@ -1,0 +1,57 @@
+package answertext
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/client"
+)
+
+// NeedsBroaderProfile reports whether answer escalates for lack of matching patients or of a clear result among them.
+func NeedsBroaderProfile(answer *client.Answer) bool {
+	return slices.ContainsFunc(answer.Reasons, func(reason string) bool {
+		return reason == "too_few_sites" || reason == "too_few_patients" || reason == "no_clear_benefit"
+	})
+}
+
+// WriteBroaderProfiles writes each profile as the flags of the query command.
+func WriteBroaderProfiles(writer io.Writer, profiles []client.BroaderProfile) error {
+	if len(profiles) == 0 {
+		return nil
+	}
+	text := bytes.NewBufferString("\nBroader profiles:\n")
+	for _, broader := range profiles {
+		p := broader.Profile
+		text.WriteByte(' ')
+		writeFlag(text, "cancer-type", p.CancerType)
+		for _, biomarker := range p.Biomarkers {
+			writeFlag(text, "biomarker", biomarker.String())
+		}
+		writeFlag(text, "stage", p.Stage)
+		if p.Line != 0 {
+			writeFlag(text, "line", fmt.Sprint(p.Line))
+		}
+		var context []string
+		for _, biomarker := range p.Context {
+			context = append(context, biomarker.String())
+		}
+		writeFlag(text, "context", strings.Join(context, ","))
+		writeFlag(text, "prior-therapy", strings.Join(p.PriorTherapies, ","))
+		text.WriteByte('\n')
+	}
+	return writePrintable(writer, text)
+}
+
+// writeFlag writes nothing for an empty value, and quotes a value that a POSIX shell would interpret, such as R213*.
+func writeFlag(text *bytes.Buffer, name, value string) {
+	const literalCharacters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789_-+./:,"
+	if strings.Trim(value, literalCharacters) != "" {
+		value = "'" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+	}
+	if value != "" {
+		fmt.Fprintf(text, " --%s %s", name, value)
+	}
+}
