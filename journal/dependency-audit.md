@@ -49,7 +49,6 @@ The store's simulation also passed 20,000 schedules from the unused seed 7700001
 ## Left as they are
 
 - A certificate's expiry is checked at the handshake only, because renewal keeps connections open. Revocation closes them.
-- An authenticated site can make a coordinator allocate 32 MiB per connection, and its connections are not counted.
 - A file-by-file copy of a running store node can have a gap behind its cursors. The manual allows only backups and atomic snapshots.
 - Replay rows of the audit log are not synced, so a power loss drops those that the kernel has not written.
 - A requester's share of a site's budget rolls back with the site's disk. The site's total does not.

@@ -144,3 +144,29 @@ func TestPeerOutsideItsRoleIsDisconnected(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectionsOfOneSiteAreLimited(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		openConnection := func(siteIndex int) *transport.Conn {
+			conn := c.sites[siteIndex].connect(c.coordinators[0])
+			time.Sleep(promptLatency)
+			return conn
+		}
+		var last *transport.Conn
+		for range maxSiteConnectionCount - 1 { // the site's stream is the first
+			if last = openConnection(0); last.Err() != nil {
+				t.Fatal(last.Err())
+			}
+		}
+		requireErrorText(t, openConnection(0).Err(), "which is the limit")
+		if err := openConnection(1).Err(); err != nil {
+			t.Errorf("another site's connection failed: %v", err)
+		}
+		c.requireFullAnswer(c.submit(rareProfile), promptLatency)
+		last.Close(nil)
+		time.Sleep(promptLatency)
+		if err := openConnection(0).Err(); err != nil {
+			t.Errorf("a closed connection still counts: %v", err)
+		}
+	})
+}

@@ -44,10 +44,20 @@ func (s *services) servePeers(ctx context.Context, listener net.Listener, releas
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	mirroring.Go(func() { s.mirror.Run(ctx, s.relay.FenceStreams) })
+	connections := siteConnections{counts: map[string]int{}}
 	return s.endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
 		switch peer := conn.Peer(); peer.Role {
 		case transport.RoleSite:
-			return releaseTrace.WrapHandler(peer.Name, s.relay.AcceptSite(ctx, conn)), nil
+			if err := connections.add(peer.Name); err != nil {
+				return transport.Handler{}, err
+			}
+			handler := releaseTrace.WrapHandler(peer.Name, s.relay.AcceptSite(ctx, conn))
+			removeStream := handler.OnClose
+			handler.OnClose = func(cause error) {
+				removeStream(cause)
+				connections.remove(peer.Name)
+			}
+			return handler, nil
 		case transport.RoleCoordinator:
 			s.entry.RedialPeer(peer.Name)
 			return s.relay.AcceptEntry(conn), nil

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 )
@@ -237,14 +236,19 @@ func (c *Conn) readFrames(handler Handler) error {
 		if length > MaxPayloadBytes {
 			return fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, MaxPayloadBytes)
 		}
-		if cap(payload) < length || cap(payload) > maxRetainedBufferBytes {
-			payload = make([]byte, length, max(length, 1024))
+		if cap(payload) > maxRetainedBufferBytes {
+			payload = nil
 		}
-		payload = payload[:length]
-		// Each part counts, so that a long frame on a slow link is not taken for silence.
-		for part := range slices.Chunk(payload, readBufferBytes) {
+		for payload = payload[:0]; len(payload) < length; {
+			start, end := len(payload), min(len(payload)+readBufferBytes, length)
+			if cap(payload) < end {
+				// The buffer follows the bytes that have arrived, not the length that the header claims.
+				payload = append(make([]byte, 0, max(min(4*end, length), 1024)), payload...)
+			}
+			payload = payload[:end]
+			// Each part counts, so that a long frame on a slow link is not taken for silence.
 			c.heartbeat.readCount.Add(1)
-			if _, err := io.ReadFull(reader, part); err != nil {
+			if _, err := io.ReadFull(reader, payload[start:]); err != nil {
 				return err
 			}
 		}
