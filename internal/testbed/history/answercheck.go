@@ -77,8 +77,10 @@ func (c *checker) checkRoster(answer *Answer, listCounts map[string]int) {
 			violations.Addf(PromiseCoverage, id, "enrolled site %s is in no list", site)
 		}
 	}
-	if len(listCounts) > len(truth.siteIndexes) {
-		violations.Addf(PromiseCountedOnce, id, "%d sites are listed, but %d are enrolled", len(listCounts), len(truth.siteIndexes))
+	for site := range listCounts {
+		if _, isEnrolled := truth.siteIndexes[site]; !isEnrolled {
+			violations.Addf(PromiseCountedOnce, id, "site %s is listed, but it is not enrolled", site)
+		}
 	}
 	for _, site := range answer.Abstained {
 		if !slices.Contains(truth.getVersions(expected, site), nil) {

@@ -135,6 +135,12 @@ func TestCheckFindsEachKindOfViolation(t *testing.T) {
 		"dropped site while another joins": {
 			changeInputs: func(inputs *answer.Inputs) { inputs.Sites = slices.Delete(inputs.Sites, 0, 1) },
 			options:      CheckOptions{RosterChanges: RosterChanges{Joined: []string{"s1"}}}, violation: "s0 is in no list"},
+		"unknown site instead of one that joins": {
+			changeInputs: func(inputs *answer.Inputs) {
+				setFirstReply(evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonPaused})(inputs)
+				inputs.Sites[0].Name = "a0"
+			},
+			options: CheckOptions{RosterChanges: RosterChanges{Joined: []string{"s0"}}}, violation: "a0 is listed, but it is not enrolled"},
 		"another profile": {
 			changeInputs: func(inputs *answer.Inputs) { inputs.Profile.Stage = "IV" }, violation: "had not been submitted"},
 		"false abstention": {changeInputs: setFirstReply(evidence.Reply{State: evidence.Abstained}), violation: "abstained, but"},

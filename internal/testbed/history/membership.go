@@ -26,10 +26,13 @@ func (r *Recorder) ReadRoster(ctx context.Context) ([]string, error) {
 	return names, nil
 }
 
-// CompareRosters returns the changes from the roster before a history to the one after it.
-func CompareRosters(before, after []string) RosterChanges {
+// CompareRosters returns the changes of expectedSites from the roster before a history to the
+// one after it. Both rosters come from the system under test, so they excuse no other site.
+func CompareRosters(before, after, expectedSites []string) RosterChanges {
 	subtract := func(names, excluded []string) []string {
-		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			return slices.Contains(excluded, name) || !slices.Contains(expectedSites, name)
+		})
 	}
 	return RosterChanges{Joined: subtract(after, before), Left: subtract(before, after)}
 }
@@ -63,7 +66,9 @@ func newChangeChecker(changes RosterChanges) *changeChecker {
 func (c *changeChecker) addAnswer(queryID string, listCounts map[string]int, operations []*Operation) {
 	start, end := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
 	for _, operation := range operations {
-		start = min(start, operation.Start)
+		if operation.Kind == Submit {
+			start = min(start, operation.Start)
+		}
 		if operation.StatusCode == http.StatusOK {
 			end = min(end, operation.End)
 		}

@@ -26,6 +26,8 @@ type Target struct {
 	NetworkFile string // empty selects the default therapies and vocabulary
 	CasesDir    string // empty skips the comparison with case files
 	DownSites   []string
+	// ChangingSites may each join or leave the roster once during the load.
+	ChangingSites []string
 }
 
 func (t *Target) getManifest() *manifest.Manifest { return cmp.Or(t.Manifest, &manifest.Manifest{}) }
@@ -111,7 +113,7 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	}
 	// An overloaded cluster still gets its report; every site is then expected in every answer.
 	if rosterAfter, err := recorder.ReadRoster(ctx); err == nil {
-		checkOptions.RosterChanges = history.CompareRosters(rosterBefore, rosterAfter)
+		checkOptions.RosterChanges = history.CompareRosters(rosterBefore, rosterAfter, t.ChangingSites)
 	}
 	checkOptions.SampleShare, checkOptions.DownNodes = sampleShare, slices.Concat(checkOptions.DownNodes, run.DownNodes)
 	result, err := history.Check(ctx, recorder, checkOptions)
