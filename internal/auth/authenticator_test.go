@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 var clinician = Principal{Subject: "subject", Hospital: "north", Role: RoleClinician}
@@ -19,15 +20,8 @@ var clinician = Principal{Subject: "subject", Hospital: "north", Role: RoleClini
 func startAuthenticator(t *testing.T, store kv.Client, tokenFile string, issuers ...config.OIDCIssuer) *Authenticator {
 	t.Helper()
 	authenticator, err := NewAuthenticator(t.Context(), store, tokenFile, issuers)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return authenticator
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func checkToken(t *testing.T, token string, expectedError error, authenticators ...*Authenticator) {
@@ -45,7 +39,7 @@ func TestIssuedTokenWorksAtOnceAndExpires(t *testing.T) {
 		first, second := startAuthenticator(t, store, ""), startAuthenticator(t, store, "")
 		synctest.Wait()
 		token, _, err := IssueToken(t.Context(), store, clinician, time.Now(), time.Minute)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if session, err := first.Authenticate(t.Context(), token); err != nil || session.Principal != clinician {
 			t.Errorf("session is %+v, %v", session, err)
 		}
@@ -55,7 +49,7 @@ func TestIssuedTokenWorksAtOnceAndExpires(t *testing.T) {
 		checkToken(t, token, ErrInvalidToken, first, second)
 
 		_, _, err = IssueToken(t.Context(), store, clinician, time.Now(), time.Minute)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if registry, err := ReadRegistry(t.Context(), store); err != nil || len(registry.Tokens) != 1 {
 			t.Errorf("the expired token was kept: %+v, %v", registry, err)
 		}
@@ -66,15 +60,15 @@ func TestRevocationAndBlockReachEveryCoordinator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, tokenFile := kvmemory.New(), filepath.Join(t.TempDir(), "tokens.json")
 		fileToken, fileRecord := GenerateToken(clinician, time.Now().Add(time.Hour))
-		requireSuccess(t, WriteTokenFile(tokenFile, []TokenRecord{fileRecord}))
+		require.NoError(t, WriteTokenFile(tokenFile, []TokenRecord{fileRecord}))
 		issuedToken, issuedRecord, err := IssueToken(t.Context(), store, clinician, time.Now(), time.Hour)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		all := []*Authenticator{startAuthenticator(t, store, tokenFile), startAuthenticator(t, store, tokenFile)}
 		for token, record := range map[string]TokenRecord{fileToken: fileRecord, issuedToken: issuedRecord} {
-			requireSuccess(t, SetBlocked(t.Context(), store, "north/subject", true))
+			require.NoError(t, SetBlocked(t.Context(), store, "north/subject", true))
 			time.Sleep(MaxRevocationDelay)
 			checkToken(t, token, ErrNoAccess, all...)
-			requireSuccess(t, SetBlocked(t.Context(), store, "north/subject", false))
+			require.NoError(t, SetBlocked(t.Context(), store, "north/subject", false))
 			time.Sleep(MaxRevocationDelay)
 			checkToken(t, token, nil, all...)
 			if wasIssued, err := RevokeToken(t.Context(), store, record.ID()); err != nil || wasIssued != (token == issuedToken) {
@@ -90,7 +84,7 @@ func TestPartitionedCoordinatorStopsAcceptingTokens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, failure := kvmemory.New(), errors.New("no quorum")
 		token, _, err := IssueToken(t.Context(), store, clinician, time.Now(), time.Hour)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		authenticator := startAuthenticator(t, store, "")
 		synctest.Wait()
 		store.SetFailure(failure)
@@ -107,7 +101,7 @@ func TestPartitionedCoordinatorStopsAcceptingTokens(t *testing.T) {
 func TestStoredRecordsDoNotRevealTokens(t *testing.T) {
 	store := kvmemory.New()
 	token, record, err := IssueToken(t.Context(), store, clinician, time.Now(), time.Hour)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	register, err := store.ReadRegister(t.Context(), registryKey)
 	if err != nil || strings.Contains(string(register.Data), strings.TrimPrefix(token, tokenPrefix)) {
 		t.Errorf("register is %s, %v", register.Data, err)
@@ -133,7 +127,7 @@ func TestInvalidOperatorInputIsRejected(t *testing.T) {
 	}
 	for _, content := range []string{"", `{"version": 2}`, `{"version": 1, "tokens": [{"sha256": "ab"}]}`} {
 		path := filepath.Join(t.TempDir(), "tokens.json")
-		requireSuccess(t, os.WriteFile(path, []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		if _, err := LoadTokenFile(path); err == nil {
 			t.Errorf("token file %q was accepted", content)
 		}

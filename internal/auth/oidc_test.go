@@ -14,18 +14,19 @@ import (
 
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // startProvider runs an OpenID Connect provider with its own key, and returns its settings for hospital.
 func startProvider(t *testing.T, hospital string) (*mockoidc.MockOIDC, config.OIDCIssuer) {
 	t.Helper()
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	provider, err := mockoidc.NewServer(key)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
-	requireSuccess(t, provider.Start(listener, nil))
+	require.NoError(t, err)
+	require.NoError(t, provider.Start(listener, nil))
 	t.Cleanup(func() { _ = provider.Server.Close() })
 	return provider, config.OIDCIssuer{
 		Name: hospital + "-sso", URL: provider.Issuer(), Hospital: hospital, ClientID: provider.ClientID, APIAudience: "oncopool-api",
@@ -44,7 +45,7 @@ func newClaims(provider *mockoidc.MockOIDC, overrides jwt.MapClaims) jwt.MapClai
 func signToken(t *testing.T, provider *mockoidc.MockOIDC, overrides jwt.MapClaims) string {
 	t.Helper()
 	token, err := provider.Keypair.SignJWT(newClaims(provider, overrides))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return token
 }
 
@@ -52,7 +53,7 @@ func TestJWTClaims(t *testing.T) {
 	north, northSettings := startProvider(t, "north")
 	south, southSettings := startProvider(t, "south")
 	store := kvmemory.New()
-	requireSuccess(t, SetBlocked(t.Context(), store, "north/north-sso:blocked", true))
+	require.NoError(t, SetBlocked(t.Context(), store, "north/north-sso:blocked", true))
 	authenticator := startAuthenticator(t, store, "", southSettings, northSettings)
 	for name, test := range map[string]struct {
 		overrides jwt.MapClaims
@@ -83,7 +84,7 @@ func TestJWTClaims(t *testing.T) {
 		}
 	}
 	unsigned, err := jwt.NewWithClaims(jwt.SigningMethodNone, newClaims(north, nil)).SignedString(jwt.UnsafeAllowNoneSignatureType)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for _, token := range []string{unsigned, ".", "a.b.c", "a.b.c.d.e"} {
 		checkToken(t, token, ErrInvalidToken, authenticator)
 	}
@@ -100,9 +101,9 @@ func TestProviderOutageIsNotAnInvalidToken(t *testing.T) {
 	}
 	checkUndecided("discovery")
 	_, err := authenticator.issuers[0].discoverProvider(t.Context())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	checkUndecided("fetching the keys")
 	checkToken(t, token, nil, authenticator)
-	requireSuccess(t, provider.Server.Close())
+	require.NoError(t, provider.Server.Close())
 	checkToken(t, token, nil, authenticator) // the keys are cached
 }

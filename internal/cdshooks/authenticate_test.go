@@ -10,6 +10,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	fhir "tolvera.example/oncopool/internal/mcode/mcodetest"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestInvalidTokenIsRefusedBeforeAnyQuery(t *testing.T) {
@@ -60,7 +61,7 @@ func TestTokenIDIsRememberedUntilItExpires(t *testing.T) {
 	now := time.Now()
 	a := newAuthenticator(testIssuer, nil, func() time.Time { return now })
 	expiry := now.Add(5 * time.Minute)
-	requireNoError(t, a.consumeTokenID("a", expiry))
+	require.NoError(t, a.consumeTokenID("a", expiry))
 	for _, now = range []time.Time{expiry.Add(-2 * sweepInterval), expiry, expiry.Add(2 * sweepInterval)} {
 		if a.consumeTokenID("a", expiry) == nil {
 			t.Errorf("the token was accepted again %v after its expiry", now.Sub(expiry))
@@ -77,9 +78,9 @@ func TestLoadKeySet(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { http.ServeFile(writer, request, path) }))
 	defer server.Close()
 	keySet, err := LoadKeySet(t.Context(), server.URL+"/keys")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = keySet.VerifySignature(t.Context(), signToken(t, jose.SigningKey{Algorithm: jose.ES384, Key: key}, "", nil))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := LoadKeySet(t.Context(), writeKeySet(t, key)); err == nil || !strings.Contains(err.Error(), "private") {
 		t.Errorf("got %v for a private key, expected a refusal", err)
 	}

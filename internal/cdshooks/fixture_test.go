@@ -26,6 +26,7 @@ import (
 	"tolvera.example/oncopool/internal/mapping"
 	fhir "tolvera.example/oncopool/internal/mcode/mcodetest"
 	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const (
@@ -55,20 +56,13 @@ type fixture struct {
 
 func generateKey(t testing.TB) *ecdsa.PrivateKey {
 	key, err := ecdsa.GenerateKey(elliptic.P384(), rand.Reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return key
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func writeKeySet(t testing.TB, key any) string {
 	path := filepath.Join(t.TempDir(), "jwks.json")
-	requireNoError(t, os.WriteFile(path, fhir.Object{"keys": []jose.JSONWebKey{{Key: key, KeyID: "1"}}}.Encode(), 0o600))
+	require.NoError(t, os.WriteFile(path, fhir.Object{"keys": []jose.JSONWebKey{{Key: key, KeyID: "1"}}}.Encode(), 0o600))
 	return path
 }
 
@@ -89,13 +83,13 @@ func newFixture(t testing.TB) *fixture {
 	options := Options{BaseURL: testBaseURL, WebURL: "https://pool.example/", Issuer: testIssuer, Logger: slog.New(slog.DiscardHandler)}
 	var err error
 	options.Client, err = client.New(client.Options{URLs: []string{coordinator.URL}, Token: "token"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.KeySet, err = LoadKeySet(t.Context(), writeKeySet(t, f.key.Public()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.Mapping, err = mapping.Parse(strings.NewReader(testMapping), profile.DefaultDefinition())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.handler, err = NewHandler(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return f
 }
 
@@ -112,9 +106,9 @@ func signToken(t testing.TB, key jose.SigningKey, path string, overrides fhir.Ob
 	maps.Copy(claims, overrides)
 	maps.DeleteFunc(claims, func(_ string, value any) bool { return value == nil })
 	signer, err := jose.NewSigner(key, (&jose.SignerOptions{}).WithType("JWT"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	token, err := jwt.Signed(signer).Claims(claims).Serialize()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return token
 }
 

@@ -13,12 +13,13 @@ import (
 	"tolvera.example/oncopool/client"
 	fhir "tolvera.example/oncopool/internal/mcode/mcodetest"
 	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestDiscoveryListsCallableServices(t *testing.T) {
 	f := newFixture(t)
 	var document struct{ Services []descriptor }
-	requireNoError(t, json.Unmarshal(f.sendRequest(http.MethodGet, discoveryPath, f.signToken(discoveryPath, nil), nil).Body.Bytes(), &document))
+	require.NoError(t, json.Unmarshal(f.sendRequest(http.MethodGet, discoveryPath, f.signToken(discoveryPath, nil), nil).Body.Bytes(), &document))
 	if len(document.Services) != 2 {
 		t.Fatalf("got %+v, expected two services", document)
 	}
@@ -143,7 +144,7 @@ func readSharedObject(t *testing.T, name string) fhir.Object {
 		t.Skipf("the public examples are absent: %v", err)
 	}
 	var object fhir.Object
-	requireNoError(t, json.Unmarshal(data, &object))
+	require.NoError(t, json.Unmarshal(data, &object))
 	return object
 }
 

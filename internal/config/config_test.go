@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const validSite = `version = 1
@@ -27,13 +29,6 @@ func writeTestFile(t *testing.T, name, content string) string {
 		t.Fatal(err)
 	}
 	return path
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error = %v; expected it to contain %q", err, expected)
-	}
 }
 
 func TestLoadSiteResolvesPathsAndDefaults(t *testing.T) {
@@ -81,7 +76,7 @@ func TestLoadSiteNamesTheInvalidSetting(t *testing.T) {
 	} {
 		t.Run(expected, func(t *testing.T) {
 			_, err := LoadSite(writeTestFile(t, "site.toml", content))
-			requireError(t, err, expected)
+			require.ErrorContains(t, err, expected)
 			if strings.Contains(err.Error(), "hunter2") {
 				t.Errorf("the error reveals the proxy password: %v", err)
 			}
@@ -121,7 +116,7 @@ func TestCreateSecretNeverReplacesTheSecret(t *testing.T) {
 		t.Errorf("secrets = %x", secrets)
 	}
 	_, err := (&Site{SecretFile: writeTestFile(t, "secret", "short")}).ReadSecret()
-	requireError(t, err, "has 5 bytes")
+	require.ErrorContains(t, err, "has 5 bytes")
 }
 
 func newValidNetwork() *Network {
@@ -153,7 +148,7 @@ func TestNetworkValidation(t *testing.T) {
 	} {
 		network := newValidNetwork()
 		damage(network)
-		requireError(t, validate(network), expected)
+		require.ErrorContains(t, validate(network), expected)
 	}
 }
 

@@ -7,16 +7,10 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/transport"
 	"tolvera.example/oncopool/internal/wire"
 )
-
-func requireErrorText(t *testing.T, err error, expectedText string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expectedText) {
-		t.Errorf("error is %v, expected one with %q", err, expectedText)
-	}
-}
 
 func TestMissingSiteIsJudgedByItsCurrentCatalog(t *testing.T) {
 	runCluster(t, func(_ *testing.T, c *cluster) {
@@ -75,7 +69,7 @@ func TestAttachThatOverlapsFencingIsRefused(t *testing.T) {
 			mirror.Run(c.ctx, coordinator.relay.FenceStreams)
 		})
 		_, err := wire.Call[wire.Registration](c.ctx, conn, wire.KindAttach, wire.AttachRequest{Incarnation: 1, EvidenceVersion: 1, DefinitionDigest: definitionDigest})
-		requireErrorText(t, err, "newer process")
+		require.ErrorContains(t, err, "newer process")
 	})
 }
 
@@ -89,16 +83,16 @@ func TestAttachRequiresTheRegisteredState(t *testing.T) {
 			"not the registered version":     {Incarnation: 1, EvidenceVersion: 1, DefinitionDigest: definitionDigest},
 		} {
 			_, err := wire.Call[wire.Registration](c.ctx, conn, wire.KindAttach, request)
-			requireErrorText(t, err, expectedText)
+			require.ErrorContains(t, err, expectedText)
 		}
 
 		conn = c.newNode(transport.RoleSite, "r0-s9", "r0").connect(c.coordinators[0])
 		attach := wire.AttachRequest{Incarnation: 1, EvidenceVersion: 1, DefinitionDigest: definitionDigest}
 		_, err := wire.Call[wire.Registration](c.ctx, conn, wire.KindAttach, attach)
-		requireErrorText(t, err, "not enrolled")
+		require.ErrorContains(t, err, "not enrolled")
 		register := wire.RegisterRequest{Incarnation: 1, EvidenceVersion: 1, Catalog: evidence.BuildCatalog(nil), DefinitionDigest: "other"}
 		_, err = wire.Call[wire.RegisterResult](c.ctx, conn, wire.KindRegister, register)
-		requireErrorText(t, err, "differ from the network's")
+		require.ErrorContains(t, err, "differ from the network's")
 		register.DefinitionDigest = definitionDigest
 		if result, err := wire.Call[wire.RegisterResult](c.ctx, conn, wire.KindRegister, register); err != nil || !result.IsAccepted {
 			t.Fatalf("register returned %+v, %v", result, err)
@@ -128,7 +122,7 @@ func TestSiteReachesOnlyItsOwnRegisters(t *testing.T) {
 			t.Errorf("the owner read %+v, %v", state, err)
 		}
 		_, err := swapRegister(owner, strings.Repeat("n", wire.MaxRegisterNameBytes+1), "")
-		requireErrorText(t, err, "at most")
+		require.ErrorContains(t, err, "at most")
 	})
 }
 
@@ -138,7 +132,7 @@ func TestPeerOutsideItsRoleIsDisconnected(t *testing.T) {
 		site := c.sites[0].connect(c.coordinators[0])
 		sendGathers(t, site, c.sites[1].identity.Name, 1)
 		time.Sleep(promptLatency)
-		requireErrorText(t, store.Err(), "accepts sites and coordinators")
+		require.ErrorContains(t, store.Err(), "accepts sites and coordinators")
 		if site.Err() == nil || c.sites[1].askCount.Load() > 0 {
 			t.Errorf("a site's gather request caused %d asks, and left the error %v", c.sites[1].askCount.Load(), site.Err())
 		}
@@ -158,7 +152,7 @@ func TestConnectionsOfOneSiteAreLimited(t *testing.T) {
 				t.Fatal(last.Err())
 			}
 		}
-		requireErrorText(t, openConnection(0).Err(), "which is the limit")
+		require.ErrorContains(t, openConnection(0).Err(), "which is the limit")
 		if err := openConnection(1).Err(); err != nil {
 			t.Errorf("another site's connection failed: %v", err)
 		}

@@ -16,6 +16,8 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/golang-jwt/jwt/v5"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const issuerURL = "https://sso.example"
@@ -46,22 +48,17 @@ func (p *provider) setKey(key *ecdsa.PrivateKey) {
 	p.key = key
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
+func generateKey() *ecdsa.PrivateKey {
+	return require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 }
-
-func generateKey() *ecdsa.PrivateKey { return must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) }
 
 // startRemote returns a function that verifies a token signed by a key.
 func startRemote(t *testing.T, source *provider) func(*ecdsa.PrivateKey) error {
-	keySet := must(NewRemote(issuerURL+"/keys", &http.Client{Transport: source}))
+	keySet := require.Value(NewRemote(issuerURL+"/keys", &http.Client{Transport: source}))
 	go keySet.RefreshPeriodically(t.Context())
 	return func(key *ecdsa.PrivateKey) error {
 		claims := jwt.MapClaims{"iss": issuerURL, "exp": time.Now().Add(time.Hour).Unix()}
-		_, err := Verify(t.Context(), keySet, issuerURL, must(jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(key)), time.Now())
+		_, err := Verify(t.Context(), keySet, issuerURL, require.Value(jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(key)), time.Now())
 		return err
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/segment"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/testbed/synth"
 	"tolvera.example/oncopool/internal/transport"
 	"tolvera.example/oncopool/internal/wire"
@@ -17,14 +18,14 @@ import (
 
 func (n *testNetwork) importSyntheticSite(caseCount int) {
 	network, err := synth.NewNetwork(synth.Options{SiteCount: 1, RegionCount: 1, Seed: 1})
-	check(n.t, err)
+	require.NoError(n.t, err)
 	network.Sites[0].CaseCount = caseCount
 	file, err := os.Create(filepath.Join(n.t.TempDir(), "cases.csv"))
-	check(n.t, err)
-	check(n.t, network.Sites[0].WriteCSV(file, 0))
-	check(n.t, file.Close())
+	require.NoError(n.t, err)
+	require.NoError(n.t, network.Sites[0].WriteCSV(file, 0))
+	require.NoError(n.t, file.Close())
 	_, err = Import(n.t.Context(), n.cfg, testDefinition(), ImportOptions{Path: file.Name()})
-	check(n.t, err)
+	require.NoError(n.t, err)
 }
 
 // newReplayLoop returns a function that handles the next of askCount asks of
@@ -44,19 +45,19 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 
 	history := ledger.NewHistory()
 	_, err := segment.Read(filepath.Join(n.cfg.DataDir, ledgerDirectoryName), history.AddFrame)
-	check(t, err)
+	require.NoError(t, err)
 	writer, err := segment.Create(t.TempDir())
-	check(t, err)
+	require.NoError(t, err)
 	r := &responder{ledger: ledger.New(ledger.Options{History: history}), auditLog: audit.NewLog(writer), metrics: newMetrics(prometheus.NewRegistry())}
-	t.Cleanup(func() { check(t, r.auditLog.Close()) })
+	t.Cleanup(func() { require.NoError(t, r.auditLog.Close()) })
 	versions, err := newVersionStore(n.cfg, testDefinition())
-	check(t, err)
+	require.NoError(t, err)
 	version, err := versions.openNewest()
-	check(t, err)
+	require.NoError(t, err)
 	r.current.Store(&replyCache{version: &openVersion{Version: version}})
 	peer := n.network.Regions[0].Coordinators[0]
 	conn, err := warm.runtime.Endpoint.Connect(t.Context(), transport.Peer{Name: peer.Name, Address: peer.Address}, nil)
-	check(t, err)
+	require.NoError(t, err)
 	conn.SetQueueLimit(1 << 30)
 	index := 0
 	handleNext := func() {

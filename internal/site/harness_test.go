@@ -32,6 +32,7 @@ import (
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/transport"
 	"tolvera.example/oncopool/internal/wire"
 )
@@ -42,22 +43,6 @@ const (
 )
 
 var testDefinition = sync.OnceValue(profile.DefaultDefinition)
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
 
 type synchronizedBuffer struct {
 	mutex  sync.Mutex
@@ -103,7 +88,7 @@ func newTestNetwork(t testing.TB) *testNetwork {
 		Node:  config.Node{Name: testSiteName, Region: "home", DataDir: filepath.Join(directory, "data")},
 		Floor: config.MinFloor, SecretFile: filepath.Join(directory, "secret"), StartEnabled: true,
 	}
-	check(t, n.cfg.CreateSecret())
+	require.NoError(t, n.cfg.CreateSecret())
 	n.network = &config.Network{Regions: []config.Region{
 		{Name: "home", BackupRegion: "away", Coordinators: []config.CoordinatorPeer{n.startCoordinator("c0"), n.startCoordinator("c1")}},
 		{Name: "away", Coordinators: []config.CoordinatorPeer{n.startCoordinator("c2"), n.startCoordinator("c3")}},
@@ -113,7 +98,7 @@ func newTestNetwork(t testing.TB) *testNetwork {
 
 func (n *testNetwork) startCoordinator(name string) config.CoordinatorPeer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(n.t, err)
+	require.NoError(n.t, err)
 	endpoint := n.issuer.NewEndpoint(transport.Identity{Role: transport.RoleCoordinator, Name: name, Region: "home"})
 	siteRelay := relay.New(n.store, testDefinition().Digest(), prometheus.NewRegistry())
 	ctx := n.t.Context()
@@ -188,7 +173,7 @@ func (n *testNetwork) awaitReply(channel <-chan []byte) evidence.Reply {
 	select {
 	case encoded := <-channel:
 		reply, err := evidence.ParseReply(encoded, len(testDefinition().Therapies))
-		check(n.t, err)
+		require.NoError(n.t, err)
 		return reply
 	case <-time.After(testTimeout):
 		n.t.Fatal("the site did not reply")
@@ -212,7 +197,7 @@ func (n *testNetwork) expectPatientCount(profileKey string, expected int32) evid
 
 func (n *testNetwork) readRegistration() wire.Registration {
 	registration, err := roster.ReadRegistration(n.t.Context(), n.store, testSiteName)
-	check(n.t, err)
+	require.NoError(n.t, err)
 	return registration
 }
 
@@ -235,21 +220,21 @@ func formatCases(groupSizes ...int) string {
 
 func (n *testNetwork) tryImport(cases string, options ImportOptions) (*ImportReport, error) {
 	options.Path = filepath.Join(n.t.TempDir(), "cases.csv")
-	check(n.t, os.WriteFile(options.Path, []byte(cases), 0o600))
+	require.NoError(n.t, os.WriteFile(options.Path, []byte(cases), 0o600))
 	return Import(n.t.Context(), n.cfg, testDefinition(), options)
 }
 
 func (n *testNetwork) importCases(cases string) *ImportReport {
 	n.t.Helper()
 	report, err := n.tryImport(cases, ImportOptions{})
-	check(n.t, err)
+	require.NoError(n.t, err)
 	return report
 }
 
 func (n *testNetwork) sendCommand(command Command) Status {
 	n.t.Helper()
 	status, err := SendCommand(n.t.Context(), n.cfg, command)
-	check(n.t, err)
+	require.NoError(n.t, err)
 	return status
 }
 
@@ -259,23 +244,23 @@ func (n *testNetwork) listEvents(filter AuditFilter) (events []audit.Event) {
 		events = append(events, *event)
 		return nil
 	})
-	check(n.t, err)
+	require.NoError(n.t, err)
 	return events
 }
 
 // takeSnapshot copies data_dir, and returns the copy's path.
 func (n *testNetwork) takeSnapshot() string {
 	snapshot := filepath.Join(n.t.TempDir(), "snapshot")
-	check(n.t, os.CopyFS(snapshot, os.DirFS(n.cfg.DataDir)))
+	require.NoError(n.t, os.CopyFS(snapshot, os.DirFS(n.cfg.DataDir)))
 	return snapshot
 }
 
 // restoreSnapshot replaces data_dir with snapshot, or with an empty directory if it is "".
 func (n *testNetwork) restoreSnapshot(snapshot string) {
-	check(n.t, os.RemoveAll(n.cfg.DataDir))
-	check(n.t, os.Mkdir(n.cfg.DataDir, 0o700))
+	require.NoError(n.t, os.RemoveAll(n.cfg.DataDir))
+	require.NoError(n.t, os.Mkdir(n.cfg.DataDir, 0o700))
 	if snapshot != "" {
-		check(n.t, os.CopyFS(n.cfg.DataDir, os.DirFS(snapshot)))
+		require.NoError(n.t, os.CopyFS(n.cfg.DataDir, os.DirFS(snapshot)))
 	}
 }
 
@@ -298,7 +283,7 @@ func (n *testNetwork) launchSite(cfg *config.Site, replyDelay func() time.Durati
 	checks := make(chan func() error, 1)
 	s.credentialsDir = n.issuer.WriteCredentials(transport.Identity{Role: transport.RoleSite, Name: cfg.Name, Region: cfg.Region})
 	credentials, err := pki.LoadCredentials(s.credentialsDir)
-	check(n.t, err)
+	require.NoError(n.t, err)
 	s.runtime = node.Runtime{
 		Logger: slog.New(slog.NewJSONHandler(&n.output, &slog.HandlerOptions{Level: slog.LevelDebug})), Metrics: prometheus.NewRegistry(),
 		Admin: http.NewServeMux(), SetReadinessCheck: func(check func() error) { checks <- check },
@@ -316,7 +301,7 @@ func (n *testNetwork) launchSite(cfg *config.Site, replyDelay func() time.Durati
 	}
 	s.stop = sync.OnceFunc(func() {
 		cancel()
-		check(n.t, <-result)
+		require.NoError(n.t, <-result)
 	})
 	n.t.Cleanup(s.stop)
 	return s
@@ -331,14 +316,14 @@ func (n *testNetwork) startSite() *testSite {
 
 func (s *testSite) waitUntilReady() {
 	s.t.Helper()
-	waitUntil(s.t, "the site is ready on three streams", func() bool {
+	require.WaitUntil(s.t, testTimeout, "the site is ready on three streams", func() bool {
 		return s.checkReadiness() == nil && s.readMetric("oncopool_site_attached_streams") == 3
 	})
 }
 
 func (s *testSite) waitForProblem(text string) {
 	s.t.Helper()
-	waitUntil(s.t, "the site reports: "+text, func() bool {
+	require.WaitUntil(s.t, testTimeout, "the site reports: "+text, func() bool {
 		err := s.checkReadiness()
 		return errors.Is(err, node.ErrNeedsOperator) && strings.Contains(err.Error(), text)
 	})
@@ -379,21 +364,21 @@ func (s *testSite) tryGetBudget() (budget *Budget) {
 	recorder := httptest.NewRecorder()
 	s.runtime.Admin.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/budget", nil))
 	if recorder.Code != http.StatusServiceUnavailable {
-		check(s.t, json.Unmarshal(recorder.Body.Bytes(), &budget))
+		require.NoError(s.t, json.Unmarshal(recorder.Body.Bytes(), &budget))
 	}
 	return budget
 }
 
 func (s *testSite) getBudget() (budget *Budget) {
 	s.t.Helper()
-	waitUntil(s.t, "the budget is known", func() bool { budget = s.tryGetBudget(); return budget != nil })
+	require.WaitUntil(s.t, testTimeout, "the budget is known", func() bool { budget = s.tryGetBudget(); return budget != nil })
 	return budget
 }
 
 // readMetric returns the sum of a gauge's or counter's series.
 func (s *testSite) readMetric(name string) (sum float64) {
 	families, err := s.runtime.Metrics.Gather()
-	check(s.t, err)
+	require.NoError(s.t, err)
 	for _, family := range families {
 		if family.GetName() == name {
 			for _, metric := range family.GetMetric() {

@@ -8,6 +8,7 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestRemovedSiteRejoinsOnlyAfterANewEnrolment(t *testing.T) {
@@ -20,16 +21,16 @@ func TestRemovedSiteRejoinsOnlyAfterANewEnrolment(t *testing.T) {
 
 	// The second round removes the site under the enrolment that readmitted it.
 	for range 2 {
-		check(t, roster.Remove(t.Context(), n.store, testSiteName))
+		require.NoError(t, roster.Remove(t.Context(), n.store, testSiteName))
 		_, err := SendCommand(t.Context(), n.cfg, Command{Mode: ModeEnabled})
 		if err == nil || !strings.Contains(err.Error(), errRemoved.Error()) || !n.readRegistration().HasLeft {
 			t.Fatalf("got %v and %+v, expected a site that stays removed", err, n.readRegistration())
 		}
 
 		enrolledDir := n.issuer.WriteCredentials(s.runtime.Credentials.Identity())
-		check(t, os.Rename(filepath.Join(enrolledDir, pki.KeyPairFileName), filepath.Join(s.credentialsDir, pki.KeyPairFileName)))
-		check(t, s.runtime.Credentials.Reload())
-		waitUntil(t, "the site is on the roster", func() bool { return !n.readRegistration().HasLeft })
+		require.NoError(t, os.Rename(filepath.Join(enrolledDir, pki.KeyPairFileName), filepath.Join(s.credentialsDir, pki.KeyPairFileName)))
+		require.NoError(t, s.runtime.Credentials.Reload())
+		require.WaitUntil(t, testTimeout, "the site is on the roster", func() bool { return !n.readRegistration().HasLeft })
 		s.waitUntilReady()
 		n.expectPatientCount(getGroupKey(0), 5)
 	}

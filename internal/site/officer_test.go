@@ -9,6 +9,7 @@ import (
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestNewSiteIsPausedUntilEnabled(t *testing.T) {
@@ -22,7 +23,7 @@ func TestNewSiteIsPausedUntilEnabled(t *testing.T) {
 		t.Fatalf("got %+v and %+v, expected a paused site that published nothing", status, n.readRegistration())
 	}
 	var catalog strings.Builder
-	check(t, WriteCatalog(&catalog, n.cfg))
+	require.NoError(t, WriteCatalog(&catalog, n.cfg))
 	if !strings.Contains(strings.Join(strings.Fields(catalog.String()), " "), "LUAD TP53:R100H 8") {
 		t.Errorf("unexpected catalog:\n%s", &catalog)
 	}
@@ -36,7 +37,7 @@ func TestNewSiteIsPausedUntilEnabled(t *testing.T) {
 		t.Errorf("got %+v, expected a refusal", reply)
 	}
 	n.sendCommand(Command{Mode: ModeLeft})
-	waitUntil(t, "the streams are closed", func() bool { return n.getConn("c0") == nil && n.getConn("c1") == nil })
+	require.WaitUntil(t, testTimeout, "the streams are closed", func() bool { return n.getConn("c0") == nil && n.getConn("c1") == nil })
 	if !n.readRegistration().HasLeft {
 		t.Error("the site is still on the roster")
 	}
@@ -106,7 +107,7 @@ func TestWithdrawalSurvivesImportsAndRestores(t *testing.T) {
 	snapshot := n.takeSnapshot()
 	withdrawnIDs := []string{getPatientID(0, 0), " " + getPatientID(1, 0), getPatientID(1, 1), getPatientID(1, 2)}
 	_, err := Withdraw(t.Context(), n.cfg, withdrawnIDs, false)
-	check(t, err)
+	require.NoError(t, err)
 	withdrawnAt := time.Now().Add(time.Millisecond)
 	expectExcluded := func() {
 		t.Helper()
@@ -125,7 +126,7 @@ func TestWithdrawalSurvivesImportsAndRestores(t *testing.T) {
 		s = n.launchSite(n.cfg, nil)
 		s.waitForProblem("published evidence version")
 		_, err = n.tryImport(cases, ImportOptions{DiscardGuardHistory: true, ConfirmRemovals: true})
-		check(t, err)
+		require.NoError(t, err)
 		s.waitUntilReady()
 		expectExcluded()
 		if disk != "" && len(n.listEvents(AuditFilter{PatientID: getPatientID(1, 0), Since: withdrawnAt})) != 0 {
@@ -144,7 +145,7 @@ func TestWithdrawalWhilePausedAppliesToARestoredDisk(t *testing.T) {
 	snapshot := n.takeSnapshot()
 	n.sendCommand(Command{Mode: ModePaused})
 	_, err := Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0)}, false)
-	check(t, err)
+	require.NoError(t, err)
 	s.crash()
 	n.restoreSnapshot(snapshot)
 	n.importCases(formatCases(3, 40)) // knows of no withdrawal

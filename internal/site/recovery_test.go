@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestCrashForfeitsTheBlockAndCleanShutdownReturnsIt(t *testing.T) {
@@ -23,7 +24,7 @@ func TestCrashForfeitsTheBlockAndCleanShutdownReturnsIt(t *testing.T) {
 	s.stop()
 
 	s = n.startSite()
-	waitUntil(t, "a block is reserved", func() bool { return s.getBudget().Reserved > 10 })
+	require.WaitUntil(t, testTimeout, "a block is reserved", func() bool { return s.getBudget().Reserved > 10 })
 	before := s.getBudget()
 	if before.Spent != 10 || before.Reserved != 10+9990/50 {
 		t.Fatalf("got %+v after a clean shutdown, expected 10 spent and 2%% of the rest reserved", before)
@@ -74,7 +75,7 @@ func TestBudgetIsUnknownWithoutTheStore(t *testing.T) {
 	n.startSite().stop()
 	n.store.SetFailure(errors.New("no quorum"))
 	s := n.launchSite(n.cfg, nil)
-	waitUntil(t, "the site reports the store", func() bool { return strings.Contains(s.checkReadiness().Error(), "no quorum") })
+	require.WaitUntil(t, testTimeout, "the site reports the store", func() bool { return strings.Contains(s.checkReadiness().Error(), "no quorum") })
 	if budget := s.tryGetBudget(); budget != nil || errors.Is(s.checkReadiness(), node.ErrNeedsOperator) {
 		t.Errorf("got %+v and %v, expected 503 and a temporary error", budget, s.checkReadiness())
 	}
@@ -95,7 +96,7 @@ func TestOldOrEmptyDiskDoesNotAnswerUntilItHasCaughtUp(t *testing.T) {
 			expected := n.expectPatientCount(getGroupKey(0), 10)
 			backupPath := filepath.Join(t.TempDir(), "backup.zip")
 			_, err := Backup(t.Context(), n.cfg, backupPath)
-			check(t, err)
+			require.NoError(t, err)
 			before := s.getBudget()
 			s.crash()
 
@@ -113,7 +114,7 @@ func TestOldOrEmptyDiskDoesNotAnswerUntilItHasCaughtUp(t *testing.T) {
 			s.stop()
 
 			number, replacedDirectory, err := Restore(t.Context(), n.cfg, backupPath)
-			check(t, err)
+			require.NoError(t, err)
 			if _, err := os.Stat(filepath.Join(replacedDirectory, headFileName)); number != 2 || err != nil {
 				t.Errorf("restored version %d; the replaced head: %v", number, err)
 			}
@@ -136,7 +137,7 @@ func TestLostHistoryIsDiscardedOnlyByCommand(t *testing.T) {
 	s := n.launchSite(n.cfg, nil)
 	s.waitForProblem("--discard-guard-history")
 	report, err := n.tryImport(formatCases(11), ImportOptions{DiscardGuardHistory: true})
-	check(t, err)
+	require.NoError(t, err)
 	s.waitUntilReady()
 	if packet := n.expectPatientCount(getGroupKey(0), 11); packet.EvidenceVersion != 3 || report.PendingReason != "" {
 		t.Errorf("got %+v and %+v, expected version 3", packet, report)
@@ -147,7 +148,7 @@ func TestCorruptEvidenceIsReportedAndNotServed(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)
 	n.importCases(formatCases(5))
-	check(t, os.Truncate(filepath.Join(n.cfg.DataDir, evidenceDirectoryName, "00000001.evidence"), 100))
+	require.NoError(t, os.Truncate(filepath.Join(n.cfg.DataDir, evidenceDirectoryName, "00000001.evidence"), 100))
 	n.launchSite(n.cfg, nil).waitForProblem("corrupt")
 	if _, err := n.tryImport(formatCases(5), ImportOptions{}); !errors.Is(err, ErrHistoryLost) {
 		t.Errorf("got %v, expected ErrHistoryLost", err)
@@ -163,7 +164,7 @@ func TestCloneFencesTheOriginal(t *testing.T) {
 	n.importCases(formatCases(3, 3, 40))
 	original := n.startSite()
 	n.expectPatientCount(getGroupKey(0), 3)
-	waitUntil(t, "a block is reserved", func() bool { return original.getBudget().Reserved > 20 })
+	require.WaitUntil(t, testTimeout, "a block is reserved", func() bool { return original.getBudget().Reserved > 20 })
 	reserved := original.getBudget().Reserved
 	cloneConfig := *n.cfg
 	cloneConfig.DataDir = n.takeSnapshot()
@@ -188,16 +189,16 @@ func TestSiteMovesToTheBackupRegionAndBack(t *testing.T) {
 	n.importCases(formatCases(slices.Repeat([]int{3}, 10)...))
 	s := n.startSite()
 	hasOnlyStandby := func() bool { return (n.getConn("c2") == nil) != (n.getConn("c3") == nil) }
-	waitUntil(t, "the site has one standby stream", hasOnlyStandby)
+	require.WaitUntil(t, testTimeout, "the site has one standby stream", hasOnlyStandby)
 	s.setBlocked(true, "c0", "c1")
-	waitUntil(t, "the site attaches to the backup region", func() bool { return n.getConn("c2") != nil && n.getConn("c3") != nil && s.checkReadiness() == nil })
+	require.WaitUntil(t, testTimeout, "the site attaches to the backup region", func() bool { return n.getConn("c2") != nil && n.getConn("c3") != nil && s.checkReadiness() == nil })
 	for group := range 10 { // needs new blocks
 		if reply := n.awaitReply(n.startAsk(testAsk{coordinator: []string{"c2", "c3"}[group%2], profileKey: getGroupKey(group)})); reply.State != evidence.Included {
 			t.Fatalf("got %+v through the backup region", reply)
 		}
 	}
 	s.setBlocked(false, "c0")
-	waitUntil(t, "the site leaves the backup region", hasOnlyStandby)
+	require.WaitUntil(t, testTimeout, "the site leaves the backup region", hasOnlyStandby)
 	n.expectPatientCount(getGroupKey(0), 3)
 }
 
@@ -207,7 +208,7 @@ func TestRestoreRefusesAWrongBackup(t *testing.T) {
 	n.importCases(formatCases(5))
 	backupPath := filepath.Join(t.TempDir(), "backup.zip")
 	_, err := Backup(t.Context(), n.cfg, backupPath)
-	check(t, err)
+	require.NoError(t, err)
 	n.importCases(formatCases(10))
 	expectRefusal := func(cfg *config.Site, path, cause string) {
 		t.Helper()
@@ -217,14 +218,14 @@ func TestRestoreRefusesAWrongBackup(t *testing.T) {
 	}
 	otherName, otherSecret := *n.cfg, *n.cfg
 	otherName.Name, otherSecret.SecretFile = "other", filepath.Join(t.TempDir(), "secret")
-	check(t, otherSecret.CreateSecret())
+	require.NoError(t, otherSecret.CreateSecret())
 	expectRefusal(&otherName, backupPath, "labelled")
 	expectRefusal(&otherSecret, backupPath, "another site key")
 	expectRefusal(n.cfg, n.cfg.SecretFile, "not a valid zip")
 	lock, err := node.LockDirectory(n.cfg.DataDir, node.LockFileName)
-	check(t, err)
+	require.NoError(t, err)
 	expectRefusal(n.cfg, backupPath, "stop the site")
-	check(t, lock.Close())
+	require.NoError(t, lock.Close())
 	n.startSite()
 	n.expectPatientCount(getGroupKey(0), 10)
 }

@@ -13,6 +13,7 @@ import (
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func TestRepeatsGiveOnePacketAndOneCharge(t *testing.T) {
 		{Biomarkers: []profile.Biomarker{{Gene: "TP53", Variant: "r100h"}, {Gene: "TP53"}}},
 	} {
 		canonical, err := testDefinition().Vocabulary.NormalizeProfile(spelling, func(string) bool { return true })
-		check(t, err)
+		require.NoError(t, err)
 		profileKeys = append(profileKeys, canonical.Key())
 	}
 	var first evidence.Packet
@@ -126,7 +127,7 @@ func TestSiteWithoutABlockIsLateAndStillReplays(t *testing.T) {
 	n.importCases(formatCases(3, 3, 3, 3))
 	s := n.startSite()
 	n.expectPatientCount(getGroupKey(0), 3)
-	waitUntil(t, "a block is reserved", func() bool { return s.getBudget().Reserved == 20 })
+	require.WaitUntil(t, testTimeout, "a block is reserved", func() bool { return s.getBudget().Reserved == 20 })
 	n.store.SetFailure(errors.New("no quorum"))
 	n.expectPatientCount(getGroupKey(1), 3)
 	blocked := n.startAsk(testAsk{profileKey: getGroupKey(2)})
@@ -137,7 +138,7 @@ func TestSiteWithoutABlockIsLateAndStillReplays(t *testing.T) {
 	default:
 	}
 	n.store.SetFailure(nil)
-	waitUntil(t, "the reservation resumes", func() bool { return s.getBudget().Reserved > 20 })
+	require.WaitUntil(t, testTimeout, "the reservation resumes", func() bool { return s.getBudget().Reserved > 20 })
 	n.expectPatientCount(getGroupKey(2), 3)
 }
 
@@ -186,7 +187,7 @@ func TestImportSwitchesVersionsWithoutDroppingAnAsk(t *testing.T) {
 			t.Fatalf("got %+v while version %d is registered", packet, registered)
 		}
 	}
-	check(t, <-imported)
+	require.NoError(t, <-imported)
 	n.expectPatientCount(getGroupKey(0), 50)
 }
 
@@ -201,7 +202,7 @@ func TestVersionIsNotServedUntilItIsRegistered(t *testing.T) {
 	}
 	n.expectPatientCount(getGroupKey(0), 31)
 	n.store.SetFailure(nil)
-	waitUntil(t, "version 2 is served", func() bool { return n.askProfile(getGroupKey(0)).Packet.PatientCount == 40 })
+	require.WaitUntil(t, testTimeout, "version 2 is served", func() bool { return n.askProfile(getGroupKey(0)).Packet.PatientCount == 40 })
 }
 
 func TestRefusedImportLeavesThePreviousVersion(t *testing.T) {
@@ -221,7 +222,7 @@ func TestRefusedImportLeavesThePreviousVersion(t *testing.T) {
 		t.Errorf("got %+v and %v, expected ErrMassRemoval of 20", report, err)
 	}
 	report, err := n.tryImport(strings.Replace(formatCases(19, 25), "PR", "SD", 1), ImportOptions{IsDryRun: true})
-	check(t, err)
+	require.NoError(t, err)
 	var text strings.Builder
 	if report.WriteText(&text); !strings.Contains(text.String(), "5 added, 0 with new courses, 1 corrected, 1 removed, 38 unchanged") || report.IsStored {
 		t.Errorf("unexpected preview:\n%s", &text)
@@ -230,7 +231,7 @@ func TestRefusedImportLeavesThePreviousVersion(t *testing.T) {
 		t.Errorf("got %+v, expected version 1", packet)
 	}
 	_, err = n.tryImport(formatCases(20), ImportOptions{ConfirmRemovals: true})
-	check(t, err)
+	require.NoError(t, err)
 	n.expectPatientCount(getGroupKey(1), 0)
 }
 
@@ -284,7 +285,7 @@ func TestNoPatientIDLeavesTheSite(t *testing.T) {
 	}
 	withdrawnID := getPatientID(1, 0)
 	status, err := Withdraw(t.Context(), n.cfg, []string{withdrawnID}, false)
-	check(t, err)
+	require.NoError(t, err)
 	_, unknownErr := Withdraw(t.Context(), n.cfg, []string{"MRN-mistyped"}, false)
 	_, rowErr := n.tryImport(cases+"MRN-bad,LUAD,IX,1,platinum,PR,\n", ImportOptions{})
 	_, rekeyedErr := n.tryImport(strings.ReplaceAll(cases, "MRN", "MRN-new"), ImportOptions{})
@@ -293,7 +294,7 @@ func TestNoPatientIDLeavesTheSite(t *testing.T) {
 	}
 	n.askProfile(getGroupKey(1))
 	families, err := s.runtime.Metrics.Gather()
-	check(t, err)
+	require.NoError(t, err)
 	budget, events := s.getBudget(), n.listEvents(AuditFilter{})
 	s.stop()
 	n.restoreSnapshot("")
@@ -305,7 +306,7 @@ func TestNoPatientIDLeavesTheSite(t *testing.T) {
 		t.Fatal("the log or the messages were not recorded")
 	}
 	local, err := readLocalSettings(n.cfg)
-	check(t, err)
+	require.NoError(t, err)
 	for _, secret := range []string{"MRN", ",platinum,", string(wire.Marshal(local.Withdrawn[0])), fmt.Sprint(local.Withdrawn[0])} {
 		if strings.Contains(output, secret) {
 			t.Errorf("the site emitted %q", secret)

@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
@@ -45,7 +46,7 @@ func drawYear(t *testing.T, queryCount int) (months [monthCount][]monthlyQuery) 
 			index, isListed := indexByKey[drawn.Key()]
 			if !isListed {
 				canonical, err := testDefinition().NormalizeProfile(drawn, nil)
-				check(t, err)
+				require.NoError(t, err)
 				index, indexByKey[drawn.Key()] = len(months[month]), len(months[month])
 				months[month] = append(months[month], monthlyQuery{profile: canonical})
 			}
@@ -128,7 +129,7 @@ func measureRefusedShare(t *testing.T, sites []synth.Site, cfg *config.Site, mon
 			return err
 		})
 	}
-	check(t, group.Wait())
+	require.NoError(t, group.Wait())
 	var refusedCount, queryCount int
 	for month, queries := range months {
 		isRefused := make([]bool, len(queries))
@@ -154,7 +155,7 @@ func measureRefusedShare(t *testing.T, sites []synth.Site, cfg *config.Site, mon
 func TestDefaultBudgetServesAYearOfHonestQueries(t *testing.T) {
 	t.Parallel()
 	network, err := synth.NewNetwork(synth.Options{SiteCount: *yearSiteCount, RegionCount: 1, Seed: 1, MaxCaseCount: *yearMaxCaseCount})
-	check(t, err)
+	require.NoError(t, err)
 	sites := slices.SortedFunc(slices.Values(network.Sites), func(a, b synth.Site) int { return a.CaseCount - b.CaseCount })
 	months := drawYear(t, *yearQueryCount)
 	if share := measureRefusedShare(t, sites, &config.Site{}, &months); share >= 0.001 {

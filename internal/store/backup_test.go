@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // startClusterWithBackup saves "before", backs node 0 up, and saves "after".
@@ -15,10 +17,10 @@ func startClusterWithBackup(t *testing.T) (c *testCluster, backupDirectory strin
 	c.create()
 	client, node := c.newClient(), c.nodes[0]
 	c.put(client, "before")
-	c.waitUntil("the node holds the value", func() bool { return node.database.Get([]byte("hvbefore")) != nil })
-	c.check(node.database.pebble.Flush())
+	require.WaitUntil(c.test, testTimeout, "the node holds the value", func() bool { return node.database.Get([]byte("hvbefore")) != nil })
+	require.NoError(c.test, node.database.pebble.Flush())
 	backupDirectory = filepath.Join(t.TempDir(), "backup")
-	c.check(Backup(t.Context(), node.options, node.endpoint, backupDirectory))
+	require.NoError(c.test, Backup(t.Context(), node.options, node.endpoint, backupDirectory))
 	c.put(client, "after")
 	return c, backupDirectory
 }
@@ -27,7 +29,7 @@ func TestRestoredNodeCatchesUp(t *testing.T) {
 	c, backupDirectory := startClusterWithBackup(t)
 	node := c.nodes[0]
 	c.wipe(node)
-	c.check(Restore(node.options, backupDirectory))
+	require.NoError(c.test, Restore(node.options, backupDirectory))
 	c.start(node)
 	c.awaitReady(node)
 	if node.database.Get([]byte("hvafter")) == nil {
@@ -38,8 +40,8 @@ func TestRestoredNodeCatchesUp(t *testing.T) {
 func TestOneBackupRestoresLostStore(t *testing.T) {
 	c, backupDirectory := startClusterWithBackup(t)
 	c.wipe(c.nodes...)
-	c.check(Restore(c.nodes[0].options, backupDirectory))
-	c.check(Initialize(c.nodes[1].options))
+	require.NoError(c.test, Restore(c.nodes[0].options, backupDirectory))
+	require.NoError(c.test, Initialize(c.nodes[1].options))
 	c.start(c.nodes...)
 	c.awaitReady(c.nodes...)
 	c.stop(c.nodes[0])
@@ -61,12 +63,12 @@ func TestRestoreRefusesUnsafeInput(t *testing.T) {
 	expectRefusal(c.nodes[0], t.TempDir(), "holds no store database")
 
 	tables, err := filepath.Glob(filepath.Join(backupDirectory, "*.sst"))
-	c.check(err)
+	require.NoError(c.test, err)
 	for _, table := range tables {
 		content, err := os.ReadFile(table)
-		c.check(err)
+		require.NoError(c.test, err)
 		content[10] ^= 0xff
-		c.check(os.WriteFile(table, content, 0o600))
+		require.NoError(c.test, os.WriteFile(table, content, 0o600))
 	}
 	expectRefusal(c.nodes[0], backupDirectory, "checksum")
 	if entries, _ := os.ReadDir(c.nodes[0].options.DataDirectory); len(entries) != 0 {
@@ -79,20 +81,20 @@ func TestRestoreRefusesIncompleteBackup(t *testing.T) {
 	c, backupDirectory := startClusterWithBackup(t)
 	c.wipe(c.nodes...)
 	entries, err := os.ReadDir(backupDirectory)
-	c.check(err)
+	require.NoError(c.test, err)
 	for _, entry := range entries {
 		path := filepath.Join(backupDirectory, entry.Name())
 		content, err := os.ReadFile(path)
-		c.check(err)
+		require.NoError(c.test, err)
 		if len(content) == 0 {
 			continue
 		}
-		c.check(os.WriteFile(path, content[:len(content)-1], 0o600))
+		require.NoError(c.test, os.WriteFile(path, content[:len(content)-1], 0o600))
 		if err := Restore(c.nodes[0].options, backupDirectory); err == nil {
 			t.Errorf("Restore accepted a truncated %s", entry.Name())
 			c.wipe(c.nodes[0])
 		}
-		c.check(os.WriteFile(path, content, 0o600))
+		require.NoError(c.test, os.WriteFile(path, content, 0o600))
 	}
-	c.check(Restore(c.nodes[0].options, backupDirectory))
+	require.NoError(c.test, Restore(c.nodes[0].options, backupDirectory))
 }

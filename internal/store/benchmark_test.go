@@ -12,6 +12,7 @@ import (
 
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // The benchmarks of this file run for a fixed time. Pass -benchtime 1x.
@@ -45,7 +46,7 @@ func runConcurrently(c *testCluster, count int, run func(index int) error) time.
 		})
 	}
 	callers.Wait()
-	c.check(errors.Join(errs...))
+	require.NoError(c.test, errors.Join(errs...))
 	return slices.Max(durations)
 }
 

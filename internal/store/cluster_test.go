@@ -19,6 +19,7 @@ import (
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
 	"tolvera.example/oncopool/internal/store/storeclient"
 	"tolvera.example/oncopool/internal/testbed/fault"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -78,17 +79,10 @@ func (c *testCluster) useRealDisks() {
 // create initializes and starts every node.
 func (c *testCluster) create() {
 	for _, node := range c.nodes {
-		c.check(Initialize(node.options))
+		require.NoError(c.test, Initialize(node.options))
 	}
 	c.start(c.nodes...)
 	c.awaitReady(c.nodes...)
-}
-
-func (c *testCluster) check(err error) {
-	c.test.Helper()
-	if err != nil {
-		c.test.Fatal(err)
-	}
 }
 
 func (c *testCluster) findNode(name string) *testNode {
@@ -145,9 +139,9 @@ func (p *pausableConn) Close() error {
 func (c *testCluster) start(nodes ...*testNode) {
 	for _, node := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		c.check(err)
+		require.NoError(c.test, err)
 		server, err := Open(node.options)
-		c.check(err)
+		require.NoError(c.test, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error, 1)
 		go func() { result <- server.Run(ctx, node.endpoint, listener) }()
@@ -197,19 +191,10 @@ func (c *testCluster) snapshotDisk(node *testNode) (rollBack func()) {
 	}
 }
 
-func (c *testCluster) waitUntil(description string, isSatisfied func() bool) {
-	c.test.Helper()
-	for deadline := time.Now().Add(testTimeout); !isSatisfied(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.test.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 func (c *testCluster) awaitReady(nodes ...*testNode) {
 	c.test.Helper()
 	for _, node := range nodes {
-		c.waitUntil(node.options.Name+" is ready", func() bool { return node.CheckReady() == nil })
+		require.WaitUntil(c.test, testTimeout, node.options.Name+" is ready", func() bool { return node.CheckReady() == nil })
 	}
 }
 
@@ -226,7 +211,7 @@ func (c *testCluster) newContext(timeout time.Duration) context.Context {
 func (c *testCluster) put(client kv.Client, key string) {
 	c.test.Helper()
 	_, err := kvtest.Put(c.newContext(testTimeout), client, key, kvtest.NewValue(key))
-	c.check(err)
+	require.NoError(c.test, err)
 }
 
 func (c *testCluster) expectSaved(key string) {

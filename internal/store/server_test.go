@@ -19,6 +19,7 @@ import (
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
 	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -83,10 +84,10 @@ func TestColdStartWaitsForEveryNodeUnlessOperatorExcludesIt(t *testing.T) {
 	c.stop(c.nodes...)
 	running := c.nodes[:4]
 	c.start(running...)
-	c.waitUntil("the node names the missing peer", func() bool { return strings.HasSuffix(running[0].CheckReady().Error(), "[store-4]") })
+	require.WaitUntil(c.test, testTimeout, "the node names the missing peer", func() bool { return strings.HasSuffix(running[0].CheckReady().Error(), "[store-4]") })
 	c.expectUnavailable("answer")
 	client := c.newClient()
-	c.waitUntil("the client's error names the causes", func() bool {
+	require.WaitUntil(c.test, testTimeout, "the client's error names the causes", func() bool {
 		_, err := client.Get(c.newContext(100*time.Millisecond), "answer")
 		return strings.HasSuffix(err.Error(), "store-3: recovering; store-4: not connected")
 	})
@@ -101,13 +102,13 @@ func TestColdStartWaitsForEveryNodeUnlessOperatorExcludesIt(t *testing.T) {
 
 func TestEmptyMajorityNeedsInitialize(t *testing.T) {
 	c := newCluster(t, 3)
-	c.check(Initialize(c.nodes[0].options))
+	require.NoError(c.test, Initialize(c.nodes[0].options))
 	c.start(c.nodes...)
-	c.waitUntil("the node asks for an operator", func() bool { return errors.Is(c.nodes[0].CheckReady(), acceptor.ErrTooFewDisks) })
+	require.WaitUntil(c.test, testTimeout, "the node asks for an operator", func() bool { return errors.Is(c.nodes[0].CheckReady(), acceptor.ErrTooFewDisks) })
 	c.expectUnavailable("answer")
 
 	c.stop(c.nodes[1])
-	c.check(Initialize(c.nodes[1].options))
+	require.NoError(c.test, Initialize(c.nodes[1].options))
 	c.start(c.nodes[1])
 	c.awaitReady(c.nodes...)
 	c.stop(c.nodes[2])
@@ -123,7 +124,7 @@ func TestPausedNodeGetsMissedValue(t *testing.T) {
 	c.put(c.newClient(), "answer")
 	// The client's connection to the node was never established, so only a peer can deliver the value.
 	lagging.isPaused.Store(false)
-	c.waitUntil("the node holds the value", func() bool { return lagging.database.Get([]byte("hvanswer")) != nil })
+	require.WaitUntil(c.test, testTimeout, "the node holds the value", func() bool { return lagging.database.Get([]byte("hvanswer")) != nil })
 }
 
 func TestReplacedNodeCopiesSeveralFetches(t *testing.T) {
@@ -133,7 +134,7 @@ func TestReplacedNodeCopiesSeveralFetches(t *testing.T) {
 		value.Chunks = append(value.Chunks, fmt.Append(nil, index))
 	}
 	_, err := kvtest.Put(c.newContext(testTimeout), c.newClient(), "answer", value)
-	c.check(err)
+	require.NoError(c.test, err)
 	for _, node := range c.nodes {
 		c.wipe(node)
 		c.start(node)
@@ -151,7 +152,7 @@ func TestRepeatedChunkIsSentAndStoredOnce(t *testing.T) {
 	const valueCount = 100
 	for index := range valueCount {
 		_, err := kvtest.Put(ctx, client, fmt.Sprint(index), value)
-		c.check(err)
+		require.NoError(c.test, err)
 	}
 	// A node that is slower than the quorum gets the chunk until it has acknowledged it.
 	if sentBytes, limit := c.clientBytes.Load(), int64(valueCount*len(c.nodes)*100_000/2); sentBytes > limit {

@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/auth"
 	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func newLungProfile() profile.Profile {
@@ -110,7 +111,7 @@ func TestLargeAnswerPrintsOnOnePage(t *testing.T) {
 	b.evaluate(`document.querySelectorAll("details").forEach((details) => (details.open = true))`)
 	for name, paper := range map[string]chromedp.PaperSize{"a4": chromedp.PaperA4, "letter": chromedp.PaperLetter} {
 		document, err := chromedp.Run(b.ctx, chromedp.PrintToPDF(chromedp.PDFPaper(paper)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		b.saveArtifact(name+".pdf", document)
 		if pageCount := len(regexp.MustCompile(`/Type\s*/Page\b`).FindAll(document, -1)); pageCount != 1 {
 			t.Errorf("the PDF on %s paper has %d pages, expected 1", name, pageCount)

@@ -18,6 +18,7 @@ import (
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // scenario describes the replies of the sites to a query.
@@ -143,9 +144,9 @@ func startCoordinator(t *testing.T, replies scenario, definition *profile.Defini
 		Name: "c0", Backend: c.fakeBackend, Definition: definition, Store: c.store,
 		Network: &config.Network{OIDCIssuers: issuers}, Logger: slog.New(slog.DiscardHandler),
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	handler, err := NewHandler(apiHandler)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	c.url = server.URL
@@ -154,20 +155,13 @@ func startCoordinator(t *testing.T, replies scenario, definition *profile.Defini
 
 func (c *testCoordinator) issueToken(role auth.Role) string {
 	token, _, err := auth.IssueToken(c.t.Context(), c.store, auth.Principal{Subject: "board", Hospital: "north", Role: role}, time.Now(), time.Hour)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return token
 }
 
 // saveAnswer saves the answer to a canonical profile under the query id "q1".
 func (c *testCoordinator) saveAnswer(tumor profile.Profile) *answer.Record {
 	record, err := c.Submit(c.t.Context(), api.Query{ID: "q1", Principal: auth.Principal{Hospital: "north"}, Profile: tumor})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return record
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

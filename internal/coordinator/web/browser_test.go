@@ -17,6 +17,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "write screenshots and PDF files to this directory")
@@ -68,7 +69,7 @@ func openTab(t *testing.T, url string) *tab {
 	if findBrowser() == "" {
 		t.Skip("no chromium, chromium-browser or google-chrome is on PATH")
 	}
-	requireNoError(t, startBrowser())
+	require.NoError(t, startBrowser())
 	ctx, closeTab := chromedp.NewContext(browserContext)
 	messages, isDone := chromedp.Console(ctx), make(chan struct{})
 	go func() {
@@ -104,7 +105,7 @@ func (b *tab) run(actions ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, waitTimeout)
 	defer cancel()
-	requireNoError(b.t, chromedp.Do(ctx, actions...))
+	require.NoError(b.t, chromedp.Do(ctx, actions...))
 }
 
 func quoteScript(value any) []byte {
@@ -130,7 +131,7 @@ func (b *tab) waitUntil(format string, arguments ...any) {
 func (b *tab) evaluate(expression string) string {
 	b.t.Helper()
 	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
-	requireNoError(b.t, err)
+	require.NoError(b.t, err)
 	return result
 }
 
@@ -177,14 +178,14 @@ func (b *tab) fillInput(selector, text string) {
 
 func (b *tab) saveArtifact(fileName string, content []byte) {
 	if *screenshotDirectory != "" {
-		requireNoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, fileName), content, 0o600))
+		require.NoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, fileName), content, 0o600))
 	}
 }
 
 func (b *tab) saveScreenshot(name string) {
 	if *screenshotDirectory != "" {
 		image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-		requireNoError(b.t, err)
+		require.NoError(b.t, err)
 		b.saveArtifact(name+".png", image)
 	}
 }

@@ -10,14 +10,15 @@ import (
 	"tolvera.example/oncopool/internal/auth"
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestOIDCSignInReturnsToPermanentLink(t *testing.T) {
 	provider, err := mockoidc.Run()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = provider.Server.Close() })
 	secretFile := filepath.Join(t.TempDir(), "secret")
-	requireNoError(t, os.WriteFile(secretFile, []byte(provider.ClientSecret), 0o600))
+	require.NoError(t, os.WriteFile(secretFile, []byte(provider.ClientSecret), 0o600))
 	c := startCoordinator(t, newScenario(), profile.DefaultDefinition(), config.OIDCIssuer{
 		Name: "sso", URL: provider.Issuer(), Hospital: "north", ClientID: provider.ClientID, ClientSecretFile: secretFile,
 		Scopes: []string{"groups"}, ClinicianGroups: []string{"oncology"},

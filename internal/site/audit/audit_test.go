@@ -11,17 +11,11 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/site/segment"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/varint"
 )
 
 var testTime = time.UnixMilli(1_700_000_000_000)
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // memoryWriter holds the frames of each segment. Locking it simulates a slow disk.
 type memoryWriter struct {
@@ -63,7 +57,7 @@ func (w *memoryWriter) visitEvents(t testing.TB, visit func(*Event)) {
 	for _, frames := range w.segments {
 		var parser logParser
 		for _, frame := range frames {
-			check(t, parser.parseFrame(frame, func(event *Event) error { visit(event); return nil }))
+			require.NoError(t, parser.parseFrame(frame, func(event *Event) error { visit(event); return nil }))
 		}
 	}
 }
@@ -87,10 +81,10 @@ func TestReplaysSurviveRotation(t *testing.T) {
 			t.Fatalf("replay %d was refused", index)
 		}
 		if index%50_000 == 0 {
-			check(t, log.Flush())
+			require.NoError(t, log.Flush())
 		}
 	}
-	check(t, log.Close())
+	require.NoError(t, log.Close())
 	index := 0
 	writer.visitEvents(t, func(event *Event) {
 		if expected := getEvent(index); *event != expected {
@@ -119,7 +113,7 @@ func TestFailedDiskStopsReplaysAndLosesNoRecord(t *testing.T) {
 	for !record() { // the log retries by itself
 		time.Sleep(5 * time.Millisecond)
 	}
-	check(t, log.Close())
+	require.NoError(t, log.Close())
 	writer.visitEvents(t, func(*Event) { acceptedCount-- })
 	if acceptedCount != -1 || record() {
 		t.Errorf("%d accepted records are missing, or a closed log accepts records", acceptedCount+1)
@@ -137,16 +131,16 @@ func TestSlowDiskBoundsTheBuffer(t *testing.T) {
 		}
 	}
 	writer.Unlock()
-	check(t, log.Close())
+	require.NoError(t, log.Close())
 }
 
 func TestActionIsWrittenBeforeItReturns(t *testing.T) {
 	directory := t.TempDir()
 	writer, err := segment.Create(directory)
-	check(t, err)
+	require.NoError(t, err)
 	log := NewLog(writer)
 	defer log.Close()
-	check(t, log.RecordAction(testTime, "floor 5"))
+	require.NoError(t, log.RecordAction(testTime, "floor 5"))
 	var events []Event
 	_, err = ReadLog(directory, func(event *Event) error { events = append(events, *event); return nil })
 	if expected := (Event{Kind: KindAction, Request: Request{Time: testTime}, Action: "floor 5"}); err != nil || !slices.Equal(events, []Event{expected}) {
@@ -160,10 +154,10 @@ func TestCSVKeepsTextAsText(t *testing.T) {
 	} {
 		var output strings.Builder
 		writer := NewCSVWriter(&output)
-		check(t, writer.WriteEvent(&Event{Kind: KindReplay, Request: Request{Time: testTime, Requester: requester}, Release: Release{Profile: requester}}))
-		check(t, writer.Flush())
+		require.NoError(t, writer.WriteEvent(&Event{Kind: KindReplay, Request: Request{Time: testTime, Requester: requester}, Release: Release{Profile: requester}}))
+		require.NoError(t, writer.Flush())
 		rows, err := csv.NewReader(strings.NewReader(output.String())).ReadAll()
-		check(t, err)
+		require.NoError(t, err)
 		if row := rows[1]; row[0] != "2023-11-14T22:13:20.000Z" || row[2] != expected || row[4] != expected {
 			t.Errorf("got %q, expected %q", row, expected)
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const (
@@ -26,7 +27,7 @@ func readCaseText(t testing.TB, content, mappingText string) (*Result, error) {
 func TestCaseFileVariantsGiveTheSameCourses(t *testing.T) {
 	const clean = testHeader + testRows
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for name, content := range map[string]string{
 		"clean":              clean,
 		"byte-order mark":    "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
@@ -61,7 +62,7 @@ func TestDroppedRowsAndCombinationsAreReported(t *testing.T) {
 	header := strings.TrimSpace(testHeader) + ",setting,regimen\n"
 	result, err := readCaseText(t, "Title\n"+header+"a,LUAD,,,platinum,NED,,Adjuvant,\nb,LUAD,,,platinum,NE,,,\nc,LUAD,,,platinum,,,,\n"+header+
 		"d,LUAD,,,platinum,CR,,neoadjuvant,cisplatin + pemetrexed\ne,COAD,,,platinum,PD,,metastatic,mFOLFOX6\nd,LUAD,,,platinum,SD,,,cisplatin\n", "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for location, reason := range map[string]string{"row 3": "adjuvant", "row 4": "not evaluable", "row 5": "missing", "row 6": "repeats the header"} {
 		requireRemark(t, result.Dropped, location, reason)
 	}
@@ -111,7 +112,7 @@ func writeLargeCaseFile(t testing.TB, rowCount int) string {
 		fmt.Fprintf(&content, "p%d,LUAD,IV,%d,platinum,PR,EGFR:L858R;TP53:R%dH\n", index/2, 1+index%2, 1+index/2%300)
 	}
 	path := filepath.Join(t.TempDir(), "cases.csv")
-	requireNoError(t, os.WriteFile(path, []byte(content.String()), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(content.String()), 0o600))
 	return path
 }
 
@@ -138,7 +139,7 @@ func BenchmarkReadCaseFile(b *testing.B) {
 	path := writeLargeCaseFile(b, rowCount)
 	for b.Loop() {
 		_, err := Read(path, Options{Definition: profile.DefaultDefinition()})
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	fhir "tolvera.example/oncopool/internal/mcode/mcodetest"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const fhirMapping = `drugs = {cisplatin = "platinum", carboplatin = "platinum", docetaxel = "taxane", pemetrexed = "other", prednisone = "ignore"}`
@@ -84,7 +85,7 @@ func TestResourcesWithoutProfilesAreRecognized(t *testing.T) {
 	files := map[string]string{"a.json": string(fhir.NewBundle(newCondition("C34.9"), newCondition("C79.31"), newCondition("I10"), response,
 		fhir.NewAdministration("2020-01-10", "Taxane").With("meta", nil), fhir.NewAdministration("2020-03-01", "aspirin").With("meta", nil)).Encode())}
 	result, err := readFiles(t, files, "", "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireError(t, result.CheckImportable(), `lacks 1 key, such as [diagnoses] "C34.9"`)
 	result, err = readFiles(t, files, "", `diagnoses."C34.9" = "LUNG"`)
 	requireCourses(t, result, err, fhir.PatientID+" LUNG /0 taxane true []")
@@ -97,7 +98,7 @@ func TestTruncatedNDJSONNamesTheLine(t *testing.T) {
 
 func TestReportKeepsControlCharactersFromTheTerminal(t *testing.T) {
 	result, err := readResources(t, fhir.NewAdministration("2020-01-10", "x\x1b[2J"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var text strings.Builder
 	if NewReport(result).WriteText(&text); strings.Contains(text.String(), "\x1b") || !strings.Contains(text.String(), "[2J") {
 		t.Errorf("got %q", &text)

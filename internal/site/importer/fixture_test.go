@@ -9,6 +9,7 @@ import (
 
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // readFiles writes files to a directory and reads the export at name in it, with the mapping entries in mappingText.
@@ -16,18 +17,11 @@ func readFiles(t testing.TB, files map[string]string, name, mappingText string) 
 	t.Helper()
 	directory := t.TempDir()
 	options := Options{Definition: profile.DefaultDefinition(), MappingFile: filepath.Join(t.TempDir(), "mapping.toml")}
-	requireNoError(t, os.WriteFile(options.MappingFile, []byte("version = 1\n"+mappingText), 0o600))
+	require.NoError(t, os.WriteFile(options.MappingFile, []byte("version = 1\n"+mappingText), 0o600))
 	for fileName, content := range files {
-		requireNoError(t, os.WriteFile(filepath.Join(directory, fileName), []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, fileName), []byte(content), 0o600))
 	}
 	return Read(filepath.Join(directory, name), options)
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireError(t *testing.T, err error, expected string) {
@@ -48,7 +42,7 @@ func formatCourses(result *Result) string {
 
 func requireCourses(t *testing.T, result *Result, err error, expected string) {
 	t.Helper()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := formatCourses(result); actual != expected {
 		t.Errorf("got\n%s\nexpected\n%s\ndropped: %v", actual, expected, result.Dropped)
 	}
@@ -75,7 +69,7 @@ func readSharedExport(t *testing.T, name, mappingName string) *Result {
 		options.MappingFile = filepath.Join("../../../docs/examples", mappingName)
 	}
 	result, err := Read(path, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return result
 }
 
@@ -83,6 +77,6 @@ func readSharedExport(t *testing.T, name, mappingName string) *Result {
 func checkFuzzResult(t *testing.T, result *Result, err error) {
 	if err == nil && result.CheckImportable() == nil {
 		_, _, err := cohort.Build(result.Courses, profile.DefaultDefinition(), []byte("key"), nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }

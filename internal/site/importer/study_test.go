@@ -5,6 +5,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const (
@@ -39,7 +41,7 @@ func TestReadStudy(t *testing.T) {
 	requireCourses(t, result, err, "secret1 LUAD /0 taxane true [ALK:fusion EGFR:L858R EGFR:T790M EML4:fusion MET:amp]"+secondCourse)
 	result, err = readFiles(t, newStudyFiles(nil), "", studyMapping+"cbioportal.samples = 'first'")
 	requireCourses(t, result, err, "secret1 NSCLC /0 taxane true [EGFR:L858R MET:amp]"+secondCourse)
-	requireNoError(t, result.CheckImportable())
+	require.NoError(t, result.CheckImportable())
 	requireRemark(t, result.Dropped, patientFile+" row 5", "not evaluable")
 	requireRemark(t, result.Dropped, patientFile+" row 6", "no tumor sample")
 	for row, reason := range map[string]string{"5": "normal sample", "6": "synonymous", "8": "unspecified", "9": "as present", "10": "not in the clinical"} {
@@ -50,7 +52,7 @@ func TestReadStudy(t *testing.T) {
 func TestStudyLineEndsDoNotChangeTheCourses(t *testing.T) {
 	const mappingText = studyMapping + "cbioportal.samples = 'all'"
 	expected, err := readFiles(t, newStudyFiles(nil), "", mappingText)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, lineEnd := range []string{"\r", "\r\n"} {
 		files := newStudyFiles(nil)
 		for name, content := range files {
@@ -72,7 +74,7 @@ func TestReadStudyWithCourseFile(t *testing.T) {
 
 func TestSeveralTumorSamplesNeedAChoice(t *testing.T) {
 	result, err := readFiles(t, newStudyFiles(nil), "", studyMapping)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireError(t, result.CheckImportable(), `[cbioportal] "samples"`)
 }
 
@@ -107,9 +109,9 @@ func TestSUMMITSample(t *testing.T) {
 
 func TestManualShowsTheTestedMapping(t *testing.T) {
 	manual, err := os.ReadFile("../../../docs/import.md")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	example, err := os.ReadFile("../../../docs/examples/summit-mapping.toml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !strings.Contains(string(manual), string(example)) {
 		t.Error("docs/import.md differs from docs/examples/summit-mapping.toml")
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // fixture is a Ledger on a journal and a register that fail on demand.
@@ -46,19 +47,12 @@ func (f *fixture) CompareAndSwap(_ context.Context, expectedVersion uint64, valu
 	return f.version, nil
 }
 
-func (f *fixture) check(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
 func (f *fixture) start(owner, limit uint64) {
 	disk := simulatedDisk{frames: f.frames}
 	f.Ledger = New(Options{History: disk.readHistory(), Journal: f, Register: f, Owner: newID(owner), Now: func() time.Time { return f.now }})
 	f.SetLimits(Limits{SitePoints: limit})
-	f.check(f.Acquire(f.t.Context()))
-	f.check(f.Reserve(f.t.Context()))
+	require.NoError(f.t, f.Acquire(f.t.Context()))
+	require.NoError(f.t, f.Reserve(f.t.Context()))
 }
 
 func newFixture(t *testing.T, limit uint64) *fixture {
@@ -98,10 +92,10 @@ func TestOneSyncCommitsEveryQueuedCharge(t *testing.T) {
 	f := newFixture(t, 10_000)
 	f.submit(1, 2, 1, 3)
 	f.expect(30)
-	f.check(f.Commit())
+	require.NoError(f.t, f.Commit())
 	f.expect(30, Released, Replayed, Released, Released)
 	f.submit(2)
-	f.check(f.Commit())
+	require.NoError(f.t, f.Commit())
 	f.expect(30, Replayed)
 	if f.syncCount != 1 {
 		t.Errorf("%d syncs, expected 1", f.syncCount)
@@ -111,7 +105,7 @@ func TestOneSyncCommitsEveryQueuedCharge(t *testing.T) {
 func TestFailedDiskSendsNothingAndDrainsNothing(t *testing.T) {
 	f := newFixture(t, 10_000)
 	f.submit(1)
-	f.check(f.Commit())
+	require.NoError(f.t, f.Commit())
 	f.expect(10, Released)
 	f.diskErr = errInjected
 	f.submit(2)
@@ -123,7 +117,7 @@ func TestFailedDiskSendsNothingAndDrainsNothing(t *testing.T) {
 	f.submit(2, 3, 1)
 	f.expect(20, Unavailable, Unavailable, Unavailable, Replayed)
 	f.diskErr = nil
-	f.check(f.Commit())
+	require.NoError(f.t, f.Commit())
 	f.submit(2)
 	f.expect(20, Replayed)
 }
@@ -131,12 +125,12 @@ func TestFailedDiskSendsNothingAndDrainsNothing(t *testing.T) {
 func TestChargeThatOutlivesItsQueryIsNotPaid(t *testing.T) {
 	f := newFixture(t, 100)
 	f.submit(1, 2)
-	f.check(f.Commit())
+	require.NoError(f.t, f.Commit())
 	f.expect(10, Released)
 	f.now = f.now.Add(maxBlockWait + 1)
 	f.submit(3)
-	f.check(f.Reserve(t.Context()))
-	f.check(f.Commit())
+	require.NoError(f.t, f.Reserve(t.Context()))
+	require.NoError(f.t, f.Commit())
 	f.expect(20, Unavailable, Released)
 }
 
@@ -151,11 +145,11 @@ func TestPendingChargesAreBounded(t *testing.T) {
 func TestRestoredStoreRefundsNothing(t *testing.T) {
 	f := newFixture(t, 10_000)
 	f.submit(1, 2, 3)
-	f.check(f.Commit())
+	require.NoError(f.t, f.Commit())
 	f.outcomes = nil
 	reserved := f.register.Reserved
 	f.register, f.version = Reservation{}, 0
-	f.check(f.Verify(t.Context()))
+	require.NoError(f.t, f.Verify(t.Context()))
 	if f.register.Reserved != reserved {
 		t.Errorf("a running site rewrote %+v, expected %d reserved", f.register, reserved)
 	}
@@ -167,7 +161,7 @@ func TestRestoredStoreRefundsNothing(t *testing.T) {
 func TestFencedLedgerStopsReplaying(t *testing.T) {
 	f := newFixture(t, 10_000)
 	f.submit(1)
-	f.check(f.Commit())
+	require.NoError(f.t, f.Commit())
 	original := f.Ledger
 	f.start(2, 10_000)
 	f.Ledger = original
@@ -182,8 +176,8 @@ func TestRaisedEpochKeepsTheReservationAndCanBeFenced(t *testing.T) {
 	f := newFixture(t, 10_000)
 	original, expected := f.Ledger, f.register
 	expected.Epoch = 5
-	f.check(f.RaiseEpoch(t.Context(), 5))
-	f.check(f.RaiseEpoch(t.Context(), 3))
+	require.NoError(f.t, f.RaiseEpoch(t.Context(), 5))
+	require.NoError(f.t, f.RaiseEpoch(t.Context(), 3))
 	if status, _ := f.GetStatus(); f.register != expected || status.Epoch != 5 {
 		t.Fatalf("got register %+v and epoch %d, expected %+v", f.register, status.Epoch, expected)
 	}

@@ -5,22 +5,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
-)
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"tolvera.example/oncopool/internal/testbed/require"
+)
 
 func writeSegment(t testing.TB, directory string, payloads ...string) {
 	writer, err := Create(directory)
-	check(t, err)
+	require.NoError(t, err)
 	for _, payload := range payloads {
-		check(t, writer.Append([]byte(payload)))
+		require.NoError(t, writer.Append([]byte(payload)))
 	}
-	check(t, writer.Close())
+	require.NoError(t, writer.Close())
 }
 
 func readFrames(directory string) (payloads, damagedPaths []string, err error) {
@@ -37,14 +32,14 @@ func TestDamageEndsOnlyItsOwnSegment(t *testing.T) {
 	writeSegment(t, directory, "third")
 	path := formatPath(directory, 1)
 	intact, err := os.ReadFile(path)
-	check(t, err)
+	require.NoError(t, err)
 	secondOffset := len(fileHeader) + frameHeaderSize + len("first")
 	for offset := secondOffset + 1; offset < len(intact); offset++ {
 		flipped := slices.Clone(intact)
 		flipped[offset] ^= 1
 		zeroed := append(slices.Clone(intact[:offset]), make([]byte, 64)...)
 		for _, content := range [][]byte{intact[:offset], flipped, zeroed} {
-			check(t, os.WriteFile(path, content, 0o600))
+			require.NoError(t, os.WriteFile(path, content, 0o600))
 			payloads, damagedPaths, err := readFrames(directory)
 			if err != nil || !slices.Equal(payloads, []string{"first", "third"}) || !slices.Equal(damagedPaths, []string{path}) {
 				t.Fatalf("content %q: got %q, %q and %v", content, payloads, damagedPaths, err)
@@ -56,20 +51,20 @@ func TestDamageEndsOnlyItsOwnSegment(t *testing.T) {
 func TestFramesAfterAFailedSyncAreWrittenAgain(t *testing.T) {
 	directory := t.TempDir()
 	writer, err := Create(directory)
-	check(t, err)
-	check(t, writer.Append([]byte("durable")))
-	check(t, writer.Sync())
-	check(t, writer.Append([]byte("dropped")))
-	check(t, writer.file.Close())
+	require.NoError(t, err)
+	require.NoError(t, writer.Append([]byte("durable")))
+	require.NoError(t, writer.Sync())
+	require.NoError(t, writer.Append([]byte("dropped")))
+	require.NoError(t, writer.file.Close())
 	if writer.Sync() == nil || writer.Append([]byte("failed")) == nil {
 		t.Fatal("a closed file accepted a sync or a write")
 	}
 	writer.file, err = os.OpenFile(formatPath(directory, 1), os.O_WRONLY, 0)
-	check(t, err)
-	check(t, writer.Append([]byte("rewritten")))
-	check(t, writer.Rotate())
-	check(t, writer.Append([]byte("rotated")))
-	check(t, writer.Close())
+	require.NoError(t, err)
+	require.NoError(t, writer.Append([]byte("rewritten")))
+	require.NoError(t, writer.Rotate())
+	require.NoError(t, writer.Append([]byte("rotated")))
+	require.NoError(t, writer.Close())
 	payloads, damagedPaths, err := readFrames(directory)
 	if err != nil || len(damagedPaths) > 0 || !slices.Equal(payloads, []string{"durable", "rewritten", "rotated"}) {
 		t.Errorf("got %q, %q and %v", payloads, damagedPaths, err)
@@ -78,7 +73,7 @@ func TestFramesAfterAFailedSyncAreWrittenAgain(t *testing.T) {
 
 func TestLaterFormatIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	check(t, os.WriteFile(formatPath(directory, 1), []byte("oncopool segment 2\n"), 0o600))
+	require.NoError(t, os.WriteFile(formatPath(directory, 1), []byte("oncopool segment 2\n"), 0o600))
 	if _, _, err := readFrames(directory); err == nil || !strings.Contains(err.Error(), "unsupported format") {
 		t.Errorf("got %v, expected an unsupported format", err)
 	}
@@ -88,11 +83,11 @@ func FuzzRead(f *testing.F) {
 	directory := f.TempDir()
 	writeSegment(f, directory, "first", "second")
 	intact, err := os.ReadFile(formatPath(directory, 1))
-	check(f, err)
+	require.NoError(f, err)
 	f.Add(intact)
 	f.Add([]byte(fileHeader + "\xff\xff\xff\xff\x00\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		check(t, os.WriteFile(formatPath(directory, 1), content, 0o600))
+		require.NoError(t, os.WriteFile(formatPath(directory, 1), content, 0o600))
 		payloads, damagedPaths, err := readFrames(directory)
 		size := len(fileHeader) + frameHeaderSize*len(payloads) + len(strings.Join(payloads, ""))
 		if err == nil && len(content) > 0 && (len(damagedPaths) == 0) != (size == len(content) && strings.HasPrefix(string(content), fileHeader)) {

@@ -7,6 +7,7 @@ import (
 
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/wire"
 )
 
@@ -42,18 +43,18 @@ func newScript(pageEntryCount int) *script {
 func (s *script) start(index int, disk *memoryDisk) {
 	s.sessionID++
 	s.disks[index] = disk
-	s.nodes[index] = must(acceptor.Open(disk, acceptor.Options{Name: s.members[index], Members: s.members, SessionID: s.sessionID, Limits: s.limits}))
+	s.nodes[index] = require.Value(acceptor.Open(disk, acceptor.Options{Name: s.members[index], Members: s.members, SessionID: s.sessionID, Limits: s.limits}))
 }
 
 // startPull copies one page, and returns it unfinished with the number of its entries.
 func (s *script) startPull(reader, peer int) (*acceptor.Page, int) {
 	request := s.nodes[reader].NewPullRequest(peer)
 	reply, _, err := s.nodes[peer].HandlePull(request)
-	page := must(s.nodes[reader].OpenPage(request, must(reply, err)))
+	page := require.Value(s.nodes[reader].OpenPage(request, require.Value(reply, err)))
 	for fetch := page.NewFetchRequest(nil); fetch != nil; fetch = page.NewFetchRequest(nil) {
-		must(0, page.ApplyFetch(s.nodes[peer].HandleFetch(fetch)))
+		require.Value(0, page.ApplyFetch(s.nodes[peer].HandleFetch(fetch)))
 	}
-	return page, len(must(protocol.ParseEntries(reply.Entries)))
+	return page, len(require.Value(protocol.ParseEntries(reply.Entries)))
 }
 
 // pull copies one page from each of peers, and returns the number of entries that it read.

@@ -5,6 +5,7 @@ import (
 
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // node is a simulated store process and its disk.
@@ -103,9 +104,9 @@ func (n *node) call(from int, request protocol.Request, onReply func(*protocol.R
 			if n.isRecoverySkipped {
 				n.acceptor.SkipRecovery(request.Vector)
 			}
-			reply, writeCount = n.acceptor.HandleRequest(must(protocol.ParseRequest(payload, len(n.nodes))))
+			reply, writeCount = n.acceptor.HandleRequest(require.Value(protocol.ParseRequest(payload, len(n.nodes))))
 		}
-		parsed := must(protocol.ParseReply(protocol.AppendReply(nil, reply), len(n.nodes)))
+		parsed := require.Value(protocol.ParseReply(protocol.AppendReply(nil, reply), len(n.nodes)))
 		respond := func() {
 			n.send(n.index, from, func() { onReply(parsed) })
 			if reply.Status == protocol.StatusOK && request.Ballot != (protocol.Ballot{}) {
@@ -118,13 +119,6 @@ func (n *node) call(from int, request protocol.Request, onReply func(*protocol.R
 			n.runAfterSync(writeCount, respond)
 		}
 	})
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 // puller copies one peer's log for one run of a node.
@@ -165,7 +159,7 @@ func (p *puller) pull() {
 		if err != nil {
 			panic(err)
 		}
-		return func() { p.fetch(must(p.run.OpenPage(request, reply)), reply.IsAtHead()) }, writeCount
+		return func() { p.fetch(require.Value(p.run.OpenPage(request, reply)), reply.IsAtHead()) }, writeCount
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/importer"
 	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
@@ -48,13 +49,13 @@ type answerSource struct {
 
 func newAnswerSource(b *testing.B, siteCount int) *answerSource {
 	network, err := synth.NewNetwork(synth.Options{SiteCount: siteCount, RegionCount: max(1, siteCount*3/40), Seed: 1})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	s := &answerSource{
 		definition: profile.DefaultDefinition(), sites: network.Sites, traffic: synth.NewTraffic(1),
 		versions: make([]*disclosure.Version, min(siteCount, cohortCount)),
 	}
 	directory := b.TempDir()
-	requireNoError(b, synth.WriteCaseFiles(directory, s.sites[:len(s.versions)], 0))
+	require.NoError(b, synth.WriteCaseFiles(directory, s.sites[:len(s.versions)], 0))
 	var imports errgroup.Group
 	imports.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range s.versions {
@@ -66,7 +67,7 @@ func newAnswerSource(b *testing.B, siteCount int) *answerSource {
 			return err
 		})
 	}
-	requireNoError(b, imports.Wait())
+	require.NoError(b, imports.Wait())
 	return s
 }
 

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // shell runs the binary as an operator would, in one working directory.
@@ -62,8 +64,8 @@ func (s *shell) requireFailure(commandLine, expected string) {
 
 func (s *shell) writeFile(name, content string) {
 	s.t.Helper()
-	requireNoError(s.t, os.MkdirAll(filepath.Dir(s.getPath(name)), 0o700))
-	requireNoError(s.t, os.WriteFile(s.getPath(name), []byte(content), 0o600))
+	require.NoError(s.t, os.MkdirAll(filepath.Dir(s.getPath(name)), 0o700))
+	require.NoError(s.t, os.WriteFile(s.getPath(name), []byte(content), 0o600))
 }
 
 // daemon is a command that runs in the background until stop or the end of the test.
@@ -76,11 +78,11 @@ type daemon struct {
 func (s *shell) start(commandLine string) *daemon {
 	s.t.Helper()
 	log, err := os.CreateTemp(s.directory, "*.log")
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	defer log.Close()
 	d := &daemon{Cmd: s.newCommand(commandLine), logFile: log.Name(), exited: make(chan struct{})}
 	d.Stdout, d.Stderr = log, log
-	requireNoError(s.t, d.Start())
+	require.NoError(s.t, d.Start())
 	go func() {
 		_ = d.Wait() // stop returns the exit code.
 		close(d.exited)

@@ -11,6 +11,7 @@ import (
 
 	"tolvera.example/oncopool/internal/testbed/faultrun"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 var (
@@ -33,9 +34,9 @@ func runFaults(t *testing.T, clusterOptions localcluster.Options, options faultr
 	c := startCluster(t, clusterOptions)
 	options.ScratchDirectory, options.Logf = filepath.Join(c.directory, "scratch"), t.Logf
 	result, err := faultrun.Run(t.Context(), c.Cluster, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Log(result)
-	requireNoError(t, result.Violations.Err())
+	require.NoError(t, result.Violations.Err())
 	for _, fault := range result.Faults {
 		if fault.IsTolerated && fault.Report.SuggestionCount+fault.Report.EscalationCount == 0 {
 			t.Errorf("no query was answered during %s, so the run shows nothing about it", fault.Name)
@@ -46,7 +47,7 @@ func runFaults(t *testing.T, clusterOptions localcluster.Options, options faultr
 func TestShortFaultSchedule(t *testing.T) {
 	faults, err := faultrun.FindFaults("kill-one-of-each", "pause-coordinator", "kill-region", "duplicate-id", "restore-site",
 		"import-version", "clone-site", "wipe-store", "kill-all-stores", "restore-store-in-cold-start")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	runFaults(t, newSmallOptions(), faultrun.Options{
 		Faults: faults, Rate: 30, HoldDuration: time.Second, SettleDuration: 500 * time.Millisecond, Seed: 1, SampleShare: 1,
 	})
@@ -61,7 +62,7 @@ func TestFaultSchedule(t *testing.T) {
 	if *faultNames != "all" {
 		var err error
 		round, err = faultrun.FindFaults(strings.Split(*faultNames, ",")...)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	faults, random := slices.Clone(round), rand.New(rand.NewPCG(*seed, 0))
 	for range *roundCount - 1 {

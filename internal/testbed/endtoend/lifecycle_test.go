@@ -14,6 +14,7 @@ import (
 
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func (s *shell) startClusterUp(flags string) (*daemon, *manifest.Manifest) {
@@ -23,7 +24,7 @@ func (s *shell) startClusterUp(flags string) (*daemon, *manifest.Manifest) {
 		s.t.Fatal("the cluster did not become ready")
 	}
 	cluster, err := manifest.Read(s.getPath("cluster"))
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return up, cluster
 }
 
@@ -46,12 +47,12 @@ func TestClusterUpStopsAndResumes(t *testing.T) {
 	requireAlertMetrics(t, cluster)
 
 	site := cluster.ListNodes(manifest.RoleSite)[0]
-	requireNoError(t, syscall.Kill(site.PID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(site.PID, syscall.SIGKILL))
 	s.waitForOutput("status --cluster cluster", "3 of 4 sites")
 	s.requireFailure("status --cluster cluster --check", "not responding")
 	restarted := s.start(strings.Join(site.Command[1:], " "))
 	s.waitForOutput("status --cluster cluster", "4 of 4 sites")
-	requireNoError(t, syscall.Kill(cluster.ListNodes(manifest.RoleSite)[1].PID, syscall.SIGSTOP))
+	require.NoError(t, syscall.Kill(cluster.ListNodes(manifest.RoleSite)[1].PID, syscall.SIGSTOP))
 	if exitCode := up.stop(syscall.SIGTERM); exitCode != 0 || slices.ContainsFunc(cluster.Nodes, isRunning) {
 		t.Fatalf("exit code %d, or a node is still running", exitCode)
 	}
@@ -60,9 +61,9 @@ func TestClusterUpStopsAndResumes(t *testing.T) {
 	s.requireFailure("cluster up --dir cluster --sites 5", "created with --sites 4, not 5")
 
 	// The resume finds a site wiped and one of its ports taken.
-	requireNoError(t, os.RemoveAll(site.DataDir))
+	require.NoError(t, os.RemoveAll(site.DataDir))
 	listener, err := net.Listen("tcp", strings.TrimPrefix(site.AdminURL, "http://"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	up, resumed := s.startClusterUp("")
 	if !slices.Equal(resumed.Unrecovered, []string{site.Name}) || !strings.Contains(up.readLog(), "Did not recover: "+site.Name) {
@@ -99,13 +100,13 @@ func requireAlertMetrics(t *testing.T, cluster *manifest.Manifest) {
 	var exported strings.Builder
 	for _, entry := range cluster.Nodes {
 		response, err := http.Get(entry.AdminURL + "/metrics")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = io.Copy(&exported, response.Body)
 		response.Body.Close()
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`oncopool_\w+`).FindAllString(string(rules), -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(exported.String()) {
 			t.Errorf("no node exports %s, which an alert rule reads", name)

@@ -16,6 +16,7 @@ import (
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 var (
@@ -74,19 +75,12 @@ func startCluster(t *testing.T, options localcluster.Options) *testCluster {
 	options.TraceReleases = true
 	var err error
 	c.Cluster, err = localcluster.Start(t.Context(), options, localcluster.StartOptions{Directory: c.directory, Executable: *executable, Progress: t.Output()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(c.Stop)
 	c.recorder, err = (&load.Target{Manifest: c.Manifest}).NewRecorder()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(c.recorder.CloseIdleConnections)
 	return c
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // submit may be called from any goroutine. After a failure it returns an empty answer.
@@ -105,10 +99,10 @@ func (c *testCluster) submit(query profile.Profile) *history.Answer {
 func (c *testCluster) checkHistory() *history.Result {
 	c.t.Helper()
 	options, err := (&load.Target{Manifest: c.Manifest}).NewCheckOptions()
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	result, err := history.Check(c.t.Context(), c.recorder, options)
-	requireNoError(c.t, err)
-	requireNoError(c.t, result.Violations.Err())
+	require.NoError(c.t, err)
+	require.NoError(c.t, result.Violations.Err())
 	return result
 }
 

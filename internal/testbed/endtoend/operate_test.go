@@ -12,13 +12,14 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/proxy/proxytest"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // TestOperatorSetsUpANetwork follows docs/operations.md.
 func TestOperatorSetsUpANetwork(t *testing.T) {
 	s := newShell(t)
 	ports, release, err := localcluster.ReservePorts(8)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(release)
 	takeAddress := func() string {
 		address := net.JoinHostPort("127.0.0.1", fmt.Sprint(ports[0]))
@@ -74,7 +75,7 @@ func TestOperatorSetsUpANetwork(t *testing.T) {
 	requireSites := func(expectedIncluded, expectedMissing []string) {
 		t.Helper()
 		var answer client.Answer
-		requireNoError(t, json.Unmarshal([]byte(s.run("query --json --biomarker TP53"+connection)), &answer))
+		require.NoError(t, json.Unmarshal([]byte(s.run("query --json --biomarker TP53"+connection)), &answer))
 		var included, missing []string
 		for _, site := range answer.Included {
 			included = append(included, site.Site)

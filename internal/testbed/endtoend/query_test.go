@@ -13,13 +13,14 @@ import (
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
 func TestRareVariantAtThreeSmallSites(t *testing.T) {
 	c := startCluster(t, newSmallOptions())
 	network, err := synth.NewNetwork(synth.Options(*c.Manifest.Synthetic))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	planted := network.Planted[0]
 	holder := planted.Sites[0]
 	requireSuggestion := func(condition string, answer *history.Answer) {
@@ -30,22 +31,22 @@ func TestRareVariantAtThreeSmallSites(t *testing.T) {
 	}
 	requireSuggestion("all holders up", c.submit(planted.Profile))
 
-	requireNoError(t, c.SignalNode(t.Context(), holder, syscall.SIGSTOP))
+	require.NoError(t, c.SignalNode(t.Context(), holder, syscall.SIGSTOP))
 	resumed := make(chan error)
 	time.AfterFunc(time.Second, func() { resumed <- c.SignalNode(t.Context(), holder, syscall.SIGCONT) })
 	answer := c.submit(planted.Profile)
-	requireNoError(t, <-resumed)
+	require.NoError(t, <-resumed)
 	requireSuggestion("one holder a second late", answer)
 
-	requireNoError(t, c.SignalNode(t.Context(), holder, syscall.SIGKILL))
+	require.NoError(t, c.SignalNode(t.Context(), holder, syscall.SIGKILL))
 	answer = c.submit(planted.Profile)
 	isNamed := slices.ContainsFunc(answer.Missing, func(site history.AbsentSite) bool { return site.Site == holder && site.MayHoldCases })
 	if answer.Message != "insufficient evidence, escalate" || !isNamed || !slices.Contains(answer.Reasons, "evidence_coverage") {
 		t.Fatalf("%s offline: expected an escalation that names it, got %+v", holder, answer)
 	}
 
-	requireNoError(t, c.StartNode(holder))
-	requireNoError(t, faultrun.WaitUntilReady(t.Context(), c.findNode(holder)))
+	require.NoError(t, c.StartNode(holder))
+	require.NoError(t, faultrun.WaitUntilReady(t.Context(), c.findNode(holder)))
 	requireSuggestion("the holder restarted", c.submit(planted.Profile))
 	c.checkHistory()
 }
@@ -80,16 +81,16 @@ func TestConcurrentNarrowQueriesExhaustASmallBudgetWithoutOverspending(t *testin
 		}
 	}
 	sent, err := faultrun.ReadSentPackets(c.Manifest)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	violations := history.NewViolations()
 	var highestCost uint64
 	for _, site := range c.Manifest.ListNodes(manifest.RoleSite) {
 		reading, err := faultrun.ReadBudget(t.Context(), site)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		history.CheckBudget(site.Name, sent, history.SiteBudget{Readings: []history.Budget{reading}}, violations)
 		highestCost = max(highestCost, sent.ComputeCost(site.Name))
 	}
-	requireNoError(t, violations.Err())
+	require.NoError(t, violations.Err())
 	t.Logf("%d of %d answers have a refusal; the highest cost of one site's packets is %d of %d points", refusedCount, clientCount*queriesPerClient, highestCost, budget)
 	if refusedCount == 0 || highestCost > budget || highestCost <= budget-10 {
 		t.Errorf("expected refusals, and a site that came within one packet of its budget")
@@ -102,7 +103,7 @@ func TestLoadCommandChecksEveryAnswer(t *testing.T) {
 	options.StallProbability, options.MaxRegionRTT = 0.01, 20*time.Millisecond
 	c := startCluster(t, options)
 	var report load.Report
-	requireNoError(t, json.Unmarshal(c.runCommand("load", "--rate", "50", "--duration", "2s", "--json"), &report))
+	require.NoError(t, json.Unmarshal(c.runCommand("load", "--rate", "50", "--duration", "2s", "--json"), &report))
 	if report.Overall.Count != queryCount || report.Overall.MissCount > 0 || report.SuggestionCount == 0 || report.EscalationCount == 0 {
 		t.Errorf("expected %d queries with no miss and both statuses, got %+v", queryCount, report)
 	}

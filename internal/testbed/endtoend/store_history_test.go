@@ -28,6 +28,7 @@ import (
 	"tolvera.example/oncopool/internal/testbed/fault"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -51,19 +52,19 @@ func BenchmarkStoreHistory(b *testing.B) {
 	options := newSmallOptions()
 	options.RegionCount, options.StoreCount, options.MaxRegionRTT = 5, 5, storeRoundTrip
 	cluster, err := localcluster.Start(b.Context(), options, localcluster.StartOptions{Directory: b.TempDir(), Executable: *executable, Progress: b.Output()})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.Cleanup(cluster.Stop)
 	stores := cluster.Manifest.ListNodes(manifest.RoleStore)
 	fillStore(b, connectToStore(b, cluster.Manifest, 0), source)
 
 	// restart returns how long the node took to vote again.
 	restart := func(store manifest.Node, isReplaced bool) time.Duration {
-		requireNoError(b, cluster.SignalNode(b.Context(), store.Name, syscall.SIGKILL))
+		require.NoError(b, cluster.SignalNode(b.Context(), store.Name, syscall.SIGKILL))
 		if isReplaced {
-			requireNoError(b, os.RemoveAll(store.DataDir))
+			require.NoError(b, os.RemoveAll(store.DataDir))
 		}
 		startedAt := time.Now()
-		requireNoError(b, cluster.StartNode(store.Name))
+		require.NoError(b, cluster.StartNode(store.Name))
 		for node.ProbeReadiness(b.Context(), http.DefaultClient, store.AdminURL) != nil {
 			time.Sleep(20 * time.Millisecond)
 		}
@@ -101,9 +102,9 @@ func BenchmarkStoreHistory(b *testing.B) {
 
 func connectToStore(b *testing.B, cluster *manifest.Manifest, roundTrip time.Duration) kv.Client {
 	network, err := config.LoadNetwork(cluster.NetworkFile)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	credentials, err := pki.LoadCredentials(cluster.OperatorCredentialsDir)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	var peers []transport.Peer
 	roundTrips := map[string]time.Duration{}
 	for _, store := range network.Stores {
@@ -111,7 +112,7 @@ func connectToStore(b *testing.B, cluster *manifest.Manifest, roundTrip time.Dur
 	}
 	client := storeclient.New(b.Context(), &transport.Endpoint{Credentials: credentials, WrapStream: fault.AddRoundTrips(roundTrips)}, peers)
 	_, err = client.SyncDirectory(b.Context())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return client
 }
 
@@ -134,7 +135,7 @@ func fillStore(b *testing.B, client kv.Client, source *answerSource) {
 			return nil
 		})
 	}
-	requireNoError(b, writers.Wait())
+	require.NoError(b, writers.Wait())
 	answerCount := float64(*historyAnswerCount)
 	b.ReportMetric(answerCount/time.Since(startedAt).Seconds(), "fill-answers/s")
 	b.ReportMetric(float64(bodyBytes.Load())/answerCount, "body-bytes/answer")
@@ -163,7 +164,7 @@ func probeStore(b *testing.B, name string, during func(), operate func(context.C
 	})
 	during()
 	stop()
-	requireNoError(b, operations.Wait())
+	require.NoError(b, operations.Wait())
 	slices.Sort(waits)
 	for unit, index := range map[string]int{"p50": len(waits) / 2, "p99": len(waits) * 99 / 100, "max": len(waits) - 1} {
 		b.ReportMetric(waits[index].Seconds()*1000, name+"-"+unit+"-ms")
@@ -171,7 +172,7 @@ func probeStore(b *testing.B, name string, during func(), operate func(context.C
 }
 
 func measureDirectory(b *testing.B, directory string) (byteCount int64) {
-	requireNoError(b, filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+	require.NoError(b, filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/oracle"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const tcgaDirectory = "../../../../shared/data/tcga"
@@ -37,14 +38,14 @@ func TestTCGAPacketsMatchTheReferenceCounts(t *testing.T) {
 	options.CasesDir, options.TherapiesFile, options.StoreCount = tcgaDirectory+"/cases", tcgaDirectory+"/therapies.txt", 3
 	c := startCluster(t, options)
 	check, err := (&load.Target{Manifest: c.Manifest}).NewCheckOptions()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var sites []*oracle.Cases
 	for _, paths := range check.CaseFiles {
 		file, err := os.Open(paths[0])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		cases, err := oracle.ReadCases(file, check.Definition)
-		requireNoError(t, err)
-		requireNoError(t, file.Close())
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
 		sites = append(sites, cases)
 	}
 	for _, reference := range tcgaReferences {

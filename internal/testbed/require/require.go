@@ -1,0 +1,45 @@
+// Package require holds the assertions that the tests of several packages share.
+// Each one ends the test when it fails.
+package require
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+const pollInterval = 2 * time.Millisecond
+
+// NoError fails the test if err is not nil.
+func NoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// ErrorContains fails the test unless err is an error whose text contains expected.
+func ErrorContains(t testing.TB, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error = %v; expected it to contain %q", err, expected)
+	}
+}
+
+// Value returns value, and panics if err is not nil. It wraps a call with two results.
+func Value[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// WaitUntil polls condition, and fails the test if it is still false after timeout.
+func WaitUntil(t testing.TB, timeout time.Duration, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %v while waiting until %s", timeout, description)
+		}
+	}
+}
