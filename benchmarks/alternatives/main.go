@@ -23,7 +23,6 @@ import (
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/site"
 	"tolvera.example/oncopool/internal/store/kv"
-	"tolvera.example/oncopool/internal/store/storeclient"
 	"tolvera.example/oncopool/internal/testbed/fault"
 	"tolvera.example/oncopool/internal/transport"
 )
@@ -120,14 +119,7 @@ func runCoordinator(ctx context.Context, configPath string, t tuning) error {
 			return err
 		}
 		close(siteRelay.started)
-		dialStore := func(ctx context.Context) kv.Client {
-			var peers []transport.Peer
-			for _, peer := range network.Network.Stores {
-				peers = append(peers, transport.Peer{Name: peer.Name, Address: peer.Address})
-			}
-			return storeclient.New(ctx, network.Endpoint, peers)
-		}
-		return coordinator.RunWithBackend(ctx, settings, network.Runtime, dialStore, func(product api.Backend, store kv.Client, mirror *roster.Mirror) api.Backend {
+		return coordinator.RunWithBackend(ctx, settings, network.Runtime, func(product api.Backend, store kv.Client, mirror *roster.Mirror) api.Backend {
 			return &entry{Backend: product, store: store, mirror: mirror, topology: network, relay: siteRelay}
 		})
 	})

@@ -8,7 +8,6 @@ import (
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/coordinator"
 	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -27,9 +26,7 @@ func newCoordinatorRunCommand() *cobra.Command {
 			return err
 		}
 		return runNode(command, &settings.Node, transport.RoleCoordinator, func(ctx context.Context, runtime node.Runtime) error {
-			return coordinator.Run(ctx, settings, runtime, func(ctx context.Context) kv.Client {
-				return newStoreClient(ctx, runtime.Endpoint, runtime.Network)
-			})
+			return coordinator.Run(ctx, settings, runtime)
 		})
 	}
 	return command

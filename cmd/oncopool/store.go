@@ -142,13 +142,5 @@ func runStore(ctx context.Context, runtime node.Runtime, listener net.Listener, 
 }
 
 func newStoreOptions(settings *config.Store, network *config.Network) store.Options {
-	return store.Options{Name: settings.Name, Nodes: listStorePeers(network), DataDirectory: settings.DataDir, CacheBytes: int64(settings.CacheMiB) << 20}
-}
-
-func listStorePeers(network *config.Network) []transport.Peer {
-	var peers []transport.Peer
-	for _, peer := range network.Stores {
-		peers = append(peers, transport.Peer{Name: peer.Name, Address: peer.Address})
-	}
-	return peers
+	return store.Options{Name: settings.Name, Nodes: network.ListStorePeers(), DataDirectory: settings.DataDir, CacheBytes: int64(settings.CacheMiB) << 20}
 }

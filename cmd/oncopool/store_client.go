@@ -18,11 +18,6 @@ import (
 	"tolvera.example/oncopool/internal/transport"
 )
 
-// newStoreClient returns a client of network's store that runs until ctx is done.
-func newStoreClient(ctx context.Context, endpoint *transport.Endpoint, network *config.Network) kv.Client {
-	return storeclient.New(ctx, endpoint, listStorePeers(network))
-}
-
 // setStoreAction makes command connect to the store with the operator's
 // credentials in --dir and call run. defaultTimeout is the default of --timeout.
 func setStoreAction(command *cobra.Command, defaultTimeout time.Duration, run func(ctx context.Context, store kv.Client, arguments []string) error) *cobra.Command {
@@ -41,7 +36,7 @@ func setStoreAction(command *cobra.Command, defaultTimeout time.Duration, run fu
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		endpoint := &transport.Endpoint{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}
-		err = run(ctx, newStoreClient(ctx, endpoint, network), arguments)
+		err = run(ctx, storeclient.New(ctx, endpoint, network.ListStorePeers()), arguments)
 		if errors.Is(err, context.DeadlineExceeded) {
 			return fmt.Errorf("the store did not finish within --timeout %v, so a change may or may not have been made: %w", *timeout, err)
 		}

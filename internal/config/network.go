@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+
+	"tolvera.example/oncopool/internal/transport"
 )
 
 // Network is the file that every node shares. It lists no sites: the roster is
@@ -76,6 +78,15 @@ func (n *Network) FindRegion(name string) *Region {
 		return nil
 	}
 	return &n.Regions[index]
+}
+
+// ListStorePeers returns the names and addresses of the store nodes, in file order.
+func (n *Network) ListStorePeers() []transport.Peer {
+	var peers []transport.Peer
+	for _, store := range n.Stores {
+		peers = append(peers, transport.Peer{Name: store.Name, Address: store.Address})
+	}
+	return peers
 }
 
 // ListCoordinators returns the coordinators of every region, in file order.

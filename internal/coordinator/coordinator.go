@@ -19,6 +19,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/web"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/storeclient"
 	"tolvera.example/oncopool/internal/testbed/fault"
 )
 
@@ -30,19 +31,16 @@ const (
 	maxHeaderBytes = 32 << 10
 )
 
-// StoreDialer returns a client of the store that lives until ctx is done.
-type StoreDialer func(ctx context.Context) kv.Client
-
 // Run serves until ctx is done and the queries in flight have finished.
-func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime, dialStore StoreDialer) error {
-	return RunWithBackend(ctx, settings, runtime, dialStore, func(backend api.Backend, _ kv.Client, _ *roster.Mirror) api.Backend { return backend })
+func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime) error {
+	return RunWithBackend(ctx, settings, runtime, func(backend api.Backend, _ kv.Client, _ *roster.Mirror) api.Backend { return backend })
 }
 
 // BackendWrapper returns the backend that the API uses in place of the coordinator's own.
 type BackendWrapper func(api.Backend, kv.Client, *roster.Mirror) api.Backend
 
 // RunWithBackend is Run with another way to gather, for benchmarks/alternatives.
-func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime node.Runtime, dialStore StoreDialer, wrapBackend BackendWrapper) error {
+func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime node.Runtime, wrapBackend BackendWrapper) error {
 	peerListener, err := net.Listen("tcp", settings.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
@@ -65,7 +63,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	// The connections outlive ctx, because draining queries need them.
 	connectionContext, closeConnections := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeConnections()
-	store := dialStore(connectionContext)
+	store := storeclient.New(connectionContext, runtime.Endpoint, runtime.Network.ListStorePeers())
 	parts := startServices(connectionContext, store, runtime)
 	apiHandler, err := api.NewHandler(connectionContext, api.Options{
 		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(parts.entry, store, parts.mirror), Definition: runtime.Definition, Store: store,

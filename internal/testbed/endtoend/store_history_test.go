@@ -105,12 +105,11 @@ func connectToStore(b *testing.B, cluster *manifest.Manifest, roundTrip time.Dur
 	require.NoError(b, err)
 	credentials, err := pki.LoadCredentials(cluster.OperatorCredentialsDir)
 	require.NoError(b, err)
-	var peers []transport.Peer
 	roundTrips := map[string]time.Duration{}
 	for _, store := range network.Stores {
-		peers, roundTrips[store.Name] = append(peers, transport.Peer{Name: store.Name, Address: store.Address}), roundTrip
+		roundTrips[store.Name] = roundTrip
 	}
-	client := storeclient.New(b.Context(), &transport.Endpoint{Credentials: credentials, WrapStream: fault.AddRoundTrips(roundTrips)}, peers)
+	client := storeclient.New(b.Context(), &transport.Endpoint{Credentials: credentials, WrapStream: fault.AddRoundTrips(roundTrips)}, network.ListStorePeers())
 	_, err = client.SyncDirectory(b.Context())
 	require.NoError(b, err)
 	return client
