@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +10,6 @@ import (
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/store"
-	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -97,7 +94,7 @@ func setStoreDirectoryAction(command *cobra.Command, lockFileName string, run fu
 			return err
 		}
 		defer lock.Close()
-		return run(settings, newStoreOptions(settings, network), arguments)
+		return run(settings, store.NewOptions(settings, network), arguments)
 	}
 	return command
 }
@@ -113,34 +110,8 @@ func newStoreRunCommand() *cobra.Command {
 			return err
 		}
 		return runNode(command, &settings.Node, transport.RoleStore, func(ctx context.Context, runtime node.Runtime) error {
-			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
-			if err != nil {
-				return err
-			}
-			defer listener.Close()
-			options := newStoreOptions(settings, runtime.Network)
-			options.AbsentNodes, options.Logger, options.Metrics = *absentNodes, runtime.Logger, runtime.Metrics
-			return runStore(ctx, runtime, listener, options)
+			return store.Run(ctx, settings, runtime, *absentNodes)
 		})
 	}
 	return command
-}
-
-func runStore(ctx context.Context, runtime node.Runtime, listener net.Listener, options store.Options) error {
-	server, err := store.Open(options)
-	if err != nil {
-		return err
-	}
-	runtime.SetReadinessCheck(func() error {
-		err := server.CheckReady()
-		if errors.Is(err, acceptor.ErrTooFewDisks) {
-			return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
-		}
-		return err
-	})
-	return errors.Join(server.Run(ctx, runtime.Endpoint, listener), server.Close())
-}
-
-func newStoreOptions(settings *config.Store, network *config.Network) store.Options {
-	return store.Options{Name: settings.Name, Nodes: network.ListStorePeers(), DataDirectory: settings.DataDir, CacheBytes: int64(settings.CacheMiB) << 20}
 }
