@@ -127,18 +127,8 @@ func runCoordinator(ctx context.Context, configPath string, t tuning) error {
 
 func runNode(ctx context.Context, settings *config.Node, role transport.Role, t tuning, runRole func(context.Context, *topology) error) error {
 	settings.GCPercent = t.gcPercent
-	roundTrips := map[string]time.Duration{}
-	injectFaults := func(faults *config.Faults, runtime *node.Runtime) {
-		for peerName, roundTrip := range faults.RoundTrips {
-			roundTrips[peerName] = time.Duration(roundTrip)
-		}
-		runtime.Endpoint.WrapStream = fault.AddRoundTrips(roundTrips)
-		if faults.StallProbability > 0 {
-			runtime.ReplyDelay = fault.NewReplyDelay(faults.StallProbability, time.Duration(faults.StallDuration))
-		}
-	}
-	options := node.Options{Config: settings, Role: role, LogOutput: os.Stderr, InjectFaults: injectFaults}
+	options := node.Options{Config: settings, Role: role, LogOutput: os.Stderr, InjectFaults: fault.Inject}
 	return node.Run(ctx, options, func(ctx context.Context, runtime node.Runtime) error {
-		return runRole(ctx, newTopology(runtime, t, roundTrips))
+		return runRole(ctx, newTopology(runtime, t, fault.GetRoundTrips(settings.Faults)))
 	})
 }

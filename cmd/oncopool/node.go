@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -40,18 +39,7 @@ func runNode(command *cobra.Command, settings *config.Node, role transport.Role,
 	}
 	options := node.Options{Config: settings, Role: role, LogOutput: os.Stderr}
 	if isAllowed, _ := command.Flags().GetBool(allowFaultsFlag); isAllowed {
-		options.InjectFaults = injectFaults
+		options.InjectFaults = fault.Inject
 	}
 	return node.Run(command.Context(), options, runRole)
-}
-
-func injectFaults(faults *config.Faults, runtime *node.Runtime) {
-	roundTrips := map[string]time.Duration{}
-	for peerName, roundTrip := range faults.RoundTrips {
-		roundTrips[peerName] = time.Duration(roundTrip)
-	}
-	runtime.Endpoint.WrapStream = fault.AddRoundTrips(roundTrips)
-	if faults.StallProbability > 0 {
-		runtime.ReplyDelay = fault.NewReplyDelay(faults.StallProbability, time.Duration(faults.StallDuration))
-	}
 }

@@ -1,0 +1,27 @@
+package fault
+
+import (
+	"time"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/node"
+)
+
+// Inject applies the network delays and reply stalls of faults to runtime. It is a node.Options.InjectFaults.
+func Inject(faults *config.Faults, runtime *node.Runtime) {
+	runtime.Endpoint.WrapStream = AddRoundTrips(GetRoundTrips(faults))
+	if faults.StallProbability > 0 {
+		runtime.ReplyDelay = NewReplyDelay(faults.StallProbability, time.Duration(faults.StallDuration))
+	}
+}
+
+// GetRoundTrips returns the injected round trips by peer name. faults can be nil.
+func GetRoundTrips(faults *config.Faults) map[string]time.Duration {
+	roundTrips := map[string]time.Duration{}
+	if faults != nil {
+		for peerName, roundTrip := range faults.RoundTrips {
+			roundTrips[peerName] = time.Duration(roundTrip)
+		}
+	}
+	return roundTrips
+}
