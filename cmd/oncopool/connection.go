@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +10,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 
@@ -65,12 +65,9 @@ func (f *connectionFlags) newClient(role auth.Role) (*client.Client, error) {
 		return nil, errors.New("give one token, in the file of --token-file or in $" + tokenVariable)
 	}
 	if caFile != "" {
-		certificates, err := os.ReadFile(caFile)
-		if err != nil {
+		var err error
+		if options.RootCAs, err = pki.LoadPool(caFile); err != nil {
 			return nil, fmt.Errorf("--ca-file: %w", err)
-		}
-		if options.RootCAs = x509.NewCertPool(); !options.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("--ca-file: %s holds no PEM certificate", caFile)
 		}
 	}
 	return client.New(options)

@@ -47,12 +47,12 @@ func (r *Record) Encode() (body []byte, chunks [][]byte) {
 		}
 	}
 	body = appendList(body, unheardIndexes, func(buffer []byte, index int) []byte {
-		return append(appendCount(buffer, index), byte(sites[index].State), byte(sites[index].Reason))
+		return append(varint.AppendCount(buffer, index), byte(sites[index].State), byte(sites[index].Reason))
 	})
 
 	chunks = append(make([][]byte, 0, 1+maxSegmentCount), r.encodeRoster())
 	segmentSiteCount := max(minSegmentSiteCount, (len(sites)+maxSegmentCount-1)/maxSegmentCount)
-	body = appendCount(body, segmentSiteCount)
+	body = varint.AppendCount(body, segmentSiteCount)
 	var segment []byte
 	for start := 0; start < len(sites); start += segmentSiteCount {
 		segment = appendSegment(segment[:0], sites[start:min(start+segmentSiteCount, len(sites))])
@@ -70,7 +70,7 @@ func (r *Record) appendHeader(buffer []byte) []byte {
 	inputs, p := r.Inputs, &r.Inputs.Profile
 	buffer = appendTexts(append(buffer, recordFormat, MethodVersion), inputs.QueryID, inputs.Hospital, r.ClosedBy)
 	buffer = binary.AppendVarint(buffer, inputs.CreatedAt.Unix())
-	buffer = appendCount(appendTexts(buffer, p.CancerType, p.Stage), p.Line)
+	buffer = varint.AppendCount(appendTexts(buffer, p.CancerType, p.Stage), p.Line)
 	for _, biomarkers := range [...][]profile.Biomarker{p.Biomarkers, p.Context} {
 		buffer = appendList(buffer, biomarkers, func(buffer []byte, b profile.Biomarker) []byte {
 			return appendTexts(buffer, b.Gene, b.Variant)
@@ -104,9 +104,9 @@ func (r *Record) encodeRoster() []byte {
 	sites := r.Inputs.Sites
 	buffer := make([]byte, 0, 512+typicalSiteBytes*len(sites))
 	buffer = appendList(buffer, allTherapies.listNames(r.Inputs.Therapies), varint.AppendBytes)
-	buffer = appendCount(appendList(buffer, r.regions, varint.AppendBytes), len(sites))
+	buffer = varint.AppendCount(appendList(buffer, r.regions, varint.AppendBytes), len(sites))
 	for index := range sites {
-		buffer = appendCount(varint.AppendBytes(buffer, sites[index].Name), r.regionIndexes[index])
+		buffer = varint.AppendCount(varint.AppendBytes(buffer, sites[index].Name), r.regionIndexes[index])
 		buffer = binary.AppendVarint(buffer, sites[index].ImportedAt)
 	}
 	return buffer
@@ -122,17 +122,13 @@ func appendSegment(buffer []byte, sites []evidence.SiteResult) []byte {
 			}
 			reply = &evidence.Reply{State: evidence.Abstained, CatalogBound: reply.CatalogBound}
 		}
-		buffer = varint.AppendBytes(appendCount(buffer, offset), evidence.AppendReply(scratch[:0], reply))
+		buffer = varint.AppendBytes(varint.AppendCount(buffer, offset), evidence.AppendReply(scratch[:0], reply))
 	}
 	return buffer
 }
 
-func appendCount(buffer []byte, count int) []byte {
-	return binary.AppendUvarint(buffer, uint64(count))
-}
-
 func appendList[T any](buffer []byte, items []T, appendItem func([]byte, T) []byte) []byte {
-	buffer = appendCount(buffer, len(items))
+	buffer = varint.AppendCount(buffer, len(items))
 	for _, item := range items {
 		buffer = appendItem(buffer, item)
 	}

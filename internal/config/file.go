@@ -73,7 +73,7 @@ func decodeFile(path string, target document) error {
 	}
 	defer file.Close()
 	if err := toml.NewDecoder(unicode.UTF8BOM.NewDecoder().Reader(file)).DisallowUnknownFields().Decode(target); err != nil {
-		return fmt.Errorf("%s, read as %s: %w", path, describeDocument(target), describeDecodeError(err))
+		return fmt.Errorf("%s, read as %s: %w", path, describeDocument(target), DescribeDecodeError(err))
 	}
 	return nil
 }
@@ -91,7 +91,8 @@ func describeDocument(target document) string {
 	return "a network file"
 }
 
-func describeDecodeError(err error) error {
+// DescribeDecodeError adds the line number to an error of the TOML decoder.
+func DescribeDecodeError(err error) error {
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := strict.Errors[0].Position()
 		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(strict.Errors[0].Key(), "."))

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/profile"
 )
 
@@ -92,7 +93,11 @@ func Parse(input io.Reader, definition *profile.Definition) (*Mapping, error) {
 	}
 	m := &Mapping{}
 	if err := toml.NewDecoder(strings.NewReader(string(text))).DisallowUnknownFields().Decode(m); err != nil {
-		return nil, describeDecodeError(err)
+		err = config.DescribeDecodeError(err)
+		if _, isSyntaxError := errors.AsType[*toml.DecodeError](err); isSyntaxError {
+			err = fmt.Errorf(`%w; expected TOML of the form "key" = "value"`, err)
+		}
+		return nil, err
 	}
 	m.Definition = definition
 	if m.Version != FormatVersion {
@@ -113,18 +118,6 @@ func Parse(input io.Reader, definition *profile.Definition) (*Mapping, error) {
 		return nil, err
 	}
 	return m, nil
-}
-
-func describeDecodeError(err error) error {
-	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := strict.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(strict.Errors[0].Key(), "."))
-	}
-	if decode, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := decode.Position()
-		return fmt.Errorf(`line %d: %w; expected TOML of the form "key" = "value"`, line, err)
-	}
-	return err
 }
 
 func normalizeColumnKeys(tableName string, table *map[string]string, validNames []string) error {

@@ -10,6 +10,9 @@ import (
 // ErrMalformed reports input that ends inside a field or has bytes after the last one.
 var ErrMalformed = errors.New("input is truncated or has trailing bytes")
 
+// AppendCount appends count, which must not be negative, as an unsigned varint.
+func AppendCount(buffer []byte, count int) []byte { return binary.AppendUvarint(buffer, uint64(count)) }
+
 // AppendBytes appends the length of data and then data.
 func AppendBytes[T ~string | ~[]byte](buffer []byte, data T) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)

@@ -40,8 +40,6 @@ func (d *decoder) readCount(minElementBytes int) int {
 	return int(count)
 }
 
-func appendCount(buffer []byte, count int) []byte { return binary.AppendUvarint(buffer, uint64(count)) }
-
 func appendFlags(buffer []byte, flags ...bool) []byte {
 	var packed byte
 	for index, isSet := range flags {
@@ -53,7 +51,7 @@ func appendFlags(buffer []byte, flags ...bool) []byte {
 }
 
 func appendVector(buffer []byte, vector Vector) []byte {
-	buffer = appendCount(buffer, len(vector))
+	buffer = varint.AppendCount(buffer, len(vector))
 	for _, element := range vector {
 		buffer = binary.AppendUvarint(buffer, element)
 	}
@@ -105,7 +103,7 @@ func ParseHeader(data []byte) (Header, error) {
 
 // AppendValue appends the encoding of value.
 func AppendValue(buffer []byte, value *Value) []byte {
-	buffer = appendCount(varint.AppendBytes(buffer, value.Body), len(value.Hashes))
+	buffer = varint.AppendCount(varint.AppendBytes(buffer, value.Body), len(value.Hashes))
 	for index := range value.Hashes {
 		buffer = append(buffer, value.Hashes[index][:]...)
 	}
@@ -114,7 +112,7 @@ func AppendValue(buffer []byte, value *Value) []byte {
 		if chunk == nil {
 			buffer = append(buffer, 0)
 		} else {
-			buffer = append(appendCount(buffer, len(chunk)+1), chunk...)
+			buffer = append(varint.AppendCount(buffer, len(chunk)+1), chunk...)
 		}
 	}
 	return buffer
@@ -166,7 +164,7 @@ func ParseEntries(data []byte) ([]Entry, error) {
 }
 
 func appendDirectory(buffer []byte, entries []DirectoryEntry) []byte {
-	buffer = appendCount(buffer, len(entries))
+	buffer = varint.AppendCount(buffer, len(entries))
 	for _, entry := range entries {
 		buffer = varint.AppendBytes(binary.AppendUvarint(varint.AppendBytes(buffer, entry.Name), entry.Version), entry.Data)
 	}

@@ -3,7 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"crypto/x509"
 	"fmt"
 	"os"
 	"slices"
@@ -11,6 +10,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/synth"
@@ -40,12 +40,9 @@ func (t *Target) NewRecorder() (*history.Recorder, error) {
 		options.URLs = cluster.ListAPIURLs()
 	}
 	if path := cmp.Or(t.CAFile, cluster.CAFile); path != "" {
-		certificates, err := os.ReadFile(path)
-		if err != nil {
+		var err error
+		if options.RootCAs, err = pki.LoadPool(path); err != nil {
 			return nil, err
-		}
-		if options.RootCAs = x509.NewCertPool(); !options.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", path)
 		}
 	}
 	return history.NewRecorder(options, cmp.Or(t.Tokens.Auditor, cluster.Tokens.Auditor))
