@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,6 +17,23 @@ import (
 func WriteFile(path string, data []byte, mode os.FileMode) error {
 	// By default renameio stages the content in os.TempDir, where a crash would leave keys behind.
 	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return SyncPath(filepath.Dir(path))
+}
+
+// WriteStream is WriteFile for the content that write produces. Only the owner
+// can read the file. If write fails, path stays as it was.
+func WriteStream(path string, write func(io.Writer) error) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after a failure.
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	return SyncPath(filepath.Dir(path))

@@ -1,6 +1,9 @@
 package durable
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,5 +37,21 @@ func TestWriteFileStaysInItsPrivateDirectory(t *testing.T) {
 	}
 	if err := MkdirAll(path); err == nil {
 		t.Error("MkdirAll accepted the path of a regular file")
+	}
+}
+
+func TestFailedStreamLeavesTheFileUnchanged(t *testing.T) {
+	path, errWrite := filepath.Join(t.TempDir(), "file"), errors.New("write failed")
+	for _, result := range []error{nil, errWrite} {
+		if err := WriteStream(path, func(output io.Writer) error {
+			fmt.Fprint(output, result)
+			return result
+		}); !errors.Is(err, result) {
+			t.Fatalf("error = %v, expected %v", err, result)
+		}
+	}
+	entries, _ := os.ReadDir(filepath.Dir(path))
+	if content, err := os.ReadFile(path); string(content) != "<nil>" || len(entries) != 1 {
+		t.Errorf("content = %q (%v) in %d files, expected the first write in one file", content, err, len(entries))
 	}
 }

@@ -13,8 +13,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/node"
@@ -45,14 +43,16 @@ func Backup(ctx context.Context, cfg *config.Site, path string) (uint64, error) 
 	if _, err := SendCommand(ctx, cfg, Command{IsReadOnly: true}); err != nil && !errors.Is(err, ErrNotRunning) {
 		return 0, err
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
-	if err != nil {
+	if err := durable.WriteStream(path, func(output io.Writer) error { return writeArchive(ctx, cfg, output) }); err != nil {
 		return 0, err
 	}
-	defer file.Cleanup() //nolint:errcheck // It does nothing after a successful replace.
-	archive := zip.NewWriter(file)
+	return number, nil
+}
+
+func writeArchive(ctx context.Context, cfg *config.Site, output io.Writer) error {
+	archive := zip.NewWriter(output)
 	source := os.DirFS(cfg.DataDir)
-	err = fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
+	err := fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
 		topName, _, _ := strings.Cut(name, "/")
 		if name != "." && !slices.Contains(backupEntries, topName) {
 			return nil
@@ -62,13 +62,7 @@ func Backup(ctx context.Context, cfg *config.Site, path string) (uint64, error) 
 		}
 		return errors.Join(addToArchive(archive, source, name), ctx.Err())
 	})
-	if err := errors.Join(err, archive.SetComment(backupCommentPrefix+cfg.Name), archive.Close()); err != nil {
-		return 0, err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return 0, err
-	}
-	return number, durable.SyncPath(filepath.Dir(path))
+	return errors.Join(err, archive.SetComment(backupCommentPrefix+cfg.Name), archive.Close())
 }
 
 func addToArchive(archive *zip.Writer, source fs.FS, name string) error {

@@ -9,10 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
-
-	"github.com/google/renameio/v2"
 
 	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/profile"
@@ -78,18 +75,10 @@ func (s *storedVersion) checkDefinition(definition *profile.Definition) error {
 // WriteFile stores the version at path. The file is replaced atomically, and both
 // it and its directory entry are durable when WriteFile returns nil.
 func (v *Version) WriteFile(path string) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after a failure.
-	if err := v.encode(file); err != nil {
+	if err := durable.WriteStream(path, v.encode); err != nil {
 		return fmt.Errorf("write evidence version %d: %w", v.Number(), err)
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return durable.SyncPath(filepath.Dir(path))
+	return nil
 }
 
 func (v *Version) encode(output io.Writer) error {
