@@ -101,12 +101,6 @@ func addClusterFlags(command *cobra.Command, directory *string) *localcluster.Op
 	return &options
 }
 
-func addDefinitionFlags(flags *pflag.FlagSet, therapiesFile, oncoTreeFile, geneAliasesFile *string) {
-	flags.StringVar(therapiesFile, "therapies", "", "`file` with one therapy per line, followed by its target genes")
-	flags.StringVar(oncoTreeFile, "oncotree", "", "OncoTree JSON `file` that replaces the built-in cancer types")
-	flags.StringVar(geneAliasesFile, "gene-aliases", "", "CSV `file` of genes and their aliases")
-}
-
 // applyStoredOptions replaces the default of each omitted flag with the value
 // that the cluster in directory last ran with.
 func applyStoredOptions(flags *pflag.FlagSet, directory string, options *localcluster.Options) error {

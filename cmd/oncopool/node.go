@@ -13,23 +13,10 @@ import (
 
 const allowFaultsFlag = "allow-faults"
 
-// addConfigFlag adds the required --config flag and returns its value.
-func addConfigFlag(command *cobra.Command) *string {
-	path := command.Flags().String("config", "", "the node's configuration `file`")
-	markRequired(command, "config")
-	return path
-}
-
 // addNodeFlags adds the flags of a command that calls runNode, and returns the value of --config.
 func addNodeFlags(command *cobra.Command) *string {
 	command.Flags().Bool(allowFaultsFlag, false, "apply the [faults] table of the configuration; for test clusters only")
 	return addConfigFlag(command)
-}
-
-func markRequired(command *cobra.Command, flagNames ...string) {
-	for _, name := range flagNames {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
 }
 
 // runNode runs one role until the command's context is done.

@@ -27,8 +27,8 @@ func init() {
 	flags.BoolVar(&options.DiscardGuardHistory, "discard-guard-history", false,
 		"publish although the record of earlier releases is lost; new packets may then differ from earlier ones by one patient")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
-	setSiteAction(command, addConfigFlag(command), func(cfg *config.Site, arguments []string) error {
-		network, err := config.LoadNetwork(cfg.NetworkFile)
+	setSiteAction(command, addConfigFlag(command), func(settings *config.Site, arguments []string) error {
+		network, err := config.LoadNetwork(settings.NetworkFile)
 		if err != nil {
 			return err
 		}
@@ -46,7 +46,7 @@ func init() {
 				_ = bar.Set(readStepCount + (100-readStepCount)*(stageCount-2)/(site.ImportStageCount-1))
 			}
 		}
-		report, err := site.Import(command.Context(), cfg, definition, options)
+		report, err := site.Import(command.Context(), settings, definition, options)
 		_ = bar.Finish()
 		switch {
 		case report == nil:

@@ -50,13 +50,13 @@ func addOfficerCommand(command *cobra.Command, fillRequest func(request *site.Co
 		command.Args = cobra.NoArgs
 	}
 	isJSON := command.Flags().Bool("json", false, "print the status as JSON")
-	setSiteAction(command, addConfigFlag(command), func(cfg *config.Site, arguments []string) error {
+	setSiteAction(command, addConfigFlag(command), func(settings *config.Site, arguments []string) error {
 		var request site.Command
 		if err := fillRequest(&request, arguments); err != nil {
 			return err
 		}
 		request.IsReadOnly = !request.HasChanges()
-		status, err := site.SendCommand(command.Context(), cfg, request)
+		status, err := site.SendCommand(command.Context(), settings, request)
 		if err != nil {
 			return err
 		}
@@ -91,7 +91,7 @@ func addWithdrawCommand() {
 		Long:  "Withdraw takes patient ids as arguments, or one per line on standard input, which keeps them out of the process list.",
 	}
 	allowUnknown := command.Flags().Bool("allow-unknown", false, "accept ids that the site has never imported")
-	setSiteAction(command, addConfigFlag(command), func(cfg *config.Site, patientIDs []string) error {
+	setSiteAction(command, addConfigFlag(command), func(settings *config.Site, patientIDs []string) error {
 		if len(patientIDs) == 0 {
 			input, err := io.ReadAll(command.InOrStdin())
 			if err != nil {
@@ -99,7 +99,7 @@ func addWithdrawCommand() {
 			}
 			patientIDs = strings.FieldsFunc(strings.TrimPrefix(string(input), "\uFEFF"), func(character rune) bool { return character == '\n' || character == '\r' })
 		}
-		status, err := site.Withdraw(command.Context(), cfg, patientIDs, *allowUnknown)
+		status, err := site.Withdraw(command.Context(), settings, patientIDs, *allowUnknown)
 		if err == nil {
 			status.WriteText(command.OutOrStdout())
 		}

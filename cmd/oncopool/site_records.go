@@ -17,23 +17,23 @@ func init() {
 	addAuditCommand()
 
 	catalog := &cobra.Command{Use: "catalog", Short: "Print the catalog of the newest evidence version, as it leaves the hospital", Args: cobra.NoArgs}
-	setSiteAction(catalog, addConfigFlag(catalog), func(cfg *config.Site, _ []string) error {
-		return site.WriteCatalog(catalog.OutOrStdout(), cfg)
+	setSiteAction(catalog, addConfigFlag(catalog), func(settings *config.Site, _ []string) error {
+		return site.WriteCatalog(catalog.OutOrStdout(), settings)
 	})
 
 	backup := &cobra.Command{Use: "backup FILE", Short: "Write the site's evidence, ledger and audit log to a file", Args: cobra.ExactArgs(1)}
-	setSiteAction(backup, addConfigFlag(backup), func(cfg *config.Site, arguments []string) error {
-		number, err := site.Backup(backup.Context(), cfg, arguments[0])
+	setSiteAction(backup, addConfigFlag(backup), func(settings *config.Site, arguments []string) error {
+		number, err := site.Backup(backup.Context(), settings, arguments[0])
 		if err == nil {
 			fmt.Fprintf(backup.OutOrStdout(), "Wrote evidence version %d to %s. It holds patient data.\nA restore also needs %s, which it does not hold.\n",
-				number, arguments[0], cfg.SecretFile)
+				number, arguments[0], settings.SecretFile)
 		}
 		return err
 	})
 
 	restore := &cobra.Command{Use: "restore FILE", Short: "Restore the stopped site's data_dir from a backup", Args: cobra.ExactArgs(1)}
-	setSiteAction(restore, addConfigFlag(restore), func(cfg *config.Site, arguments []string) error {
-		number, replacedDirectory, err := site.Restore(restore.Context(), cfg, arguments[0])
+	setSiteAction(restore, addConfigFlag(restore), func(settings *config.Site, arguments []string) error {
+		number, replacedDirectory, err := site.Restore(restore.Context(), settings, arguments[0])
 		if err == nil {
 			fmt.Fprintf(restore.OutOrStdout(), "Restored evidence version %d.\n", number)
 		}
@@ -53,7 +53,7 @@ func addAuditCommand() {
 	flags.StringVar(&filter.QueryID, "query-id", "", "only the packets sent for the query with this `id`")
 	since := flags.String("since", "", "only from this `date` (YYYY-MM-DD, in UTC) or RFC 3339 time")
 	until := flags.String("until", "", "only through this `date`, or before this RFC 3339 time")
-	setSiteAction(command, addConfigFlag(command), func(cfg *config.Site, _ []string) error {
+	setSiteAction(command, addConfigFlag(command), func(settings *config.Site, _ []string) error {
 		var sinceErr, untilErr error
 		filter.Since, sinceErr = parsePeriodBound("--since", *since, 0)
 		filter.Until, untilErr = parsePeriodBound("--until", *until, 1)
@@ -64,7 +64,7 @@ func addAuditCommand() {
 			return fmt.Errorf("the period from --since %q to --until %q is empty", *since, *until)
 		}
 		writer, rowCount := audit.NewCSVWriter(command.OutOrStdout()), 0
-		damagedPaths, err := site.ExportAudit(command.Context(), cfg, filter, func(event *audit.Event) error {
+		damagedPaths, err := site.ExportAudit(command.Context(), settings, filter, func(event *audit.Event) error {
 			rowCount++
 			return writer.WriteEvent(event)
 		})

@@ -1,10 +1,7 @@
 package main
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -49,14 +46,7 @@ func init() {
 			if queryCount <= 0 {
 				return nil
 			}
-			var trace bytes.Buffer
-			traffic, encoder := synth.NewTraffic(options.Seed), json.NewEncoder(&trace)
-			for range queryCount {
-				if err := encoder.Encode(traffic.DrawQuery()); err != nil {
-					return err
-				}
-			}
-			return os.WriteFile(filepath.Join(outputDirectory, "queries.ndjson"), trace.Bytes(), 0o600)
+			return synth.WriteQueryTrace(filepath.Join(outputDirectory, "queries.ndjson"), options.Seed, queryCount)
 		},
 	}
 	flags := command.Flags()
@@ -69,6 +59,6 @@ func init() {
 	flags.StringSliceVar(&siteNames, "only", nil, "write only these sites or regions")
 	flags.IntVar(&month, "month", 0, "write the export after this many monthly refreshes")
 	flags.IntVar(&queryCount, "queries", 0, "also write a trace of this many queries")
-	cobra.CheckErr(command.MarkFlagRequired("out"))
+	markRequired(command, "out")
 	rootCommand.AddCommand(command)
 }

@@ -1,9 +1,12 @@
 package synth
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 
@@ -147,4 +150,16 @@ func (generator *patientGenerator) drawProfile(random *rand.Rand) profile.Profil
 		drawn.Line = patient.Courses[len(patient.Courses)-1].Line
 	}
 	return drawn
+}
+
+// WriteQueryTrace writes the first queryCount queries of NewTraffic(seed) to path as JSON lines.
+func WriteQueryTrace(path string, seed uint64, queryCount int) error {
+	var trace bytes.Buffer
+	traffic, encoder := NewTraffic(seed), json.NewEncoder(&trace)
+	for range queryCount {
+		if err := encoder.Encode(traffic.DrawQuery()); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(path, trace.Bytes(), 0o600)
 }

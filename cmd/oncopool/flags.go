@@ -1,0 +1,51 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/importer"
+)
+
+func markRequired(command *cobra.Command, flagNames ...string) {
+	for _, name := range flagNames {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// addConfigFlag adds the required --config flag and returns its value.
+func addConfigFlag(command *cobra.Command) *string {
+	path := command.Flags().String("config", "", "the node's configuration `file`")
+	markRequired(command, "config")
+	return path
+}
+
+func addDefinitionFlags(flags *pflag.FlagSet, therapiesFile, oncoTreeFile, geneAliasesFile *string) {
+	flags.StringVar(therapiesFile, "therapies", "", "`file` with one therapy per line, followed by its target genes")
+	flags.StringVar(oncoTreeFile, "oncotree", "", "OncoTree JSON `file` that replaces the built-in cancer types")
+	flags.StringVar(geneAliasesFile, "gene-aliases", "", "CSV `file` of genes and their aliases")
+}
+
+// addDefinitionLoaderFlags adds the flags that select the therapies and the vocabulary, and returns their loader.
+func addDefinitionLoaderFlags(command *cobra.Command) func() (*profile.Definition, error) {
+	networkFile := command.Flags().String("network", "", "network `file` that names the therapies and vocabulary (default: the built-in ones)")
+	therapiesFile := command.Flags().String("therapies", "", "`file` with one therapy per line, each followed by its target genes")
+	command.MarkFlagsMutuallyExclusive("network", "therapies")
+	return func() (*profile.Definition, error) {
+		if *networkFile == "" {
+			return (&config.Network{TherapiesFile: *therapiesFile}).Definition()
+		}
+		network, err := config.LoadNetwork(*networkFile)
+		if err != nil {
+			return nil, err
+		}
+		return network.Definition()
+	}
+}
+
+func addExportFlags(command *cobra.Command, options *importer.Options) {
+	command.Flags().StringVar(&options.Format, "format", "", "csv, cbioportal or fhir (default: by the path)")
+	command.Flags().StringVar(&options.MappingFile, "mapping", "", "TOML `file` that translates the export's columns, drugs, diagnoses and outcomes")
+}
