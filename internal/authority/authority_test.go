@@ -280,3 +280,32 @@ func FuzzParseToken(f *testing.F) {
 		}
 	})
 }
+
+func TestRestoredAuthorityRevokesLaterEnrolments(t *testing.T) {
+	f := newFixture(t)
+	registryPath := filepath.Join(f.path, registryFileName)
+	coordinator, coordinatorDirectory := f.connect(f.addCoordinator("north-c1", "north"))
+	for _, name := range []string{"invited-before-backup", "added-after-backup"} {
+		backup := must(os.ReadFile(registryPath))
+		token := must(f.addSite(name, "north"))
+		if name == "invited-before-backup" {
+			backup = must(os.ReadFile(registryPath))
+		}
+		site, _ := f.connect(token)
+		certificate := site.credentials.KeyPair().Leaf
+		requireNoError(t, os.WriteFile(registryPath, backup, 0o600))
+		time.Sleep(10 * time.Millisecond) // the revocation number has a resolution of 1 ms
+		if name == "added-after-backup" {
+			requireError(t, f.Revoke(name), "add the node again")
+			must(f.addSite(name, "north"))
+		}
+		requireNoError(t, f.Revoke(name))
+		f.updateUntil(coordinator, coordinatorDirectory, func([]string) bool { return coordinator.credentials.CheckRevocation(certificate) != nil })
+
+		readmitted, _ := f.connect(must(f.Invite(name, time.Hour)))
+		newestNumber := must(f.readRegistry()).RevocationNumber
+		f.updateUntil(coordinator, coordinatorDirectory, func([]string) bool { return coordinator.credentials.GetRevocationNumber() == newestNumber })
+		requireNoError(t, coordinator.credentials.CheckRevocation(readmitted.credentials.KeyPair().Leaf))
+		requireNoError(t, coordinator.credentials.CheckRevocation(coordinator.credentials.KeyPair().Leaf))
+	}
+}

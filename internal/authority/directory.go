@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/big"
 	"os"
 	"path/filepath"
 	"time"
@@ -51,9 +50,9 @@ type Directory struct {
 type registry struct {
 	Version             int             `json:"version"`
 	CertificateLifetime config.Duration `json:"certificate_lifetime"`
-	// RevocationNumber grows with each change of RevokedIDs.
+	// RevocationNumber grows with each change of RevokedIDs, and orders the enrolments of a name.
 	RevocationNumber int64              `json:"revocation_number"`
-	RevokedIDs       []*big.Int         `json:"revoked_enrolment_ids"`
+	RevokedIDs       pki.RevokedIDs     `json:"revoked_enrolment_ids"`
 	Members          map[string]*Member `json:"members"`
 }
 

@@ -194,7 +194,7 @@ func (d *Directory) ListMembers() ([]*Member, error) {
 
 func (r *registry) getMember(name string) (*Member, error) {
 	if r.Members[name] == nil {
-		return nil, fmt.Errorf("%w: the network has no node named %q", errRefused, name)
+		return nil, fmt.Errorf("%w: the network has no node named %q; if this directory was restored from a backup, add the node again first", errRefused, name)
 	}
 	return r.Members[name], nil
 }
@@ -209,12 +209,11 @@ func (d *Directory) updateMember(name string, change func(*registry, *Member) er
 	})
 }
 
+// revoke also covers the enrolments of member that a registry from a backup does not record.
 func (r *registry) revoke(member *Member) {
-	if member.EnrolmentID != nil {
-		r.RevokedIDs = append(r.RevokedIDs, member.EnrolmentID)
-		// Taking the clock keeps the number growing after a restore from a backup.
-		r.RevocationNumber = max(r.RevocationNumber+1, time.Now().UnixMilli())
-	}
+	// Taking the clock keeps the number growing after a restore from a backup.
+	r.RevocationNumber = max(r.RevocationNumber+1, time.Now().UnixMilli())
+	r.RevokedIDs.Add(pki.NewEnrolmentID(member.Name, r.RevocationNumber))
 	*member = Member{Name: member.Name, Role: member.Role, Region: member.Region, IsRevoked: true}
 }
 
@@ -255,11 +254,6 @@ func (d *Directory) renew(current *x509.Certificate, publicKey crypto.PublicKey)
 	return certificate, err
 }
 
-func (r *registry) isRevoked(certificate *x509.Certificate) bool {
-	id := pki.GetEnrolmentID(certificate)
-	return slices.ContainsFunc(r.RevokedIDs, func(revoked *big.Int) bool { return revoked.Cmp(id) == 0 })
-}
-
 func (d *Directory) sign(state *registry, member *Member, renews *x509.Certificate, publicKey crypto.PublicKey) (*x509.Certificate, error) {
 	network, err := config.LoadNetwork(d.GetNetworkFile())
 	if err != nil {
@@ -268,6 +262,9 @@ func (d *Directory) sign(state *registry, member *Member, renews *x509.Certifica
 	request := pki.Request{
 		Identity: transport.Identity{Role: member.Role, Name: member.Name, Region: member.Region},
 		Lifetime: time.Duration(state.CertificateLifetime), Renews: renews,
+	}
+	if renews == nil {
+		request.SerialNumber = pki.NewEnrolmentID(member.Name, state.RevocationNumber+1)
 	}
 	if _, apiURL := findAddresses(network, member.Name); apiURL != nil {
 		request.Hosts = []string{apiURL.Hostname()}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/pki"
 )
 
 // snapshot is what the service hands out, as of one reading of the directory.
@@ -73,7 +74,7 @@ func (s *snapshot) buildUpdate(certificate *x509.Certificate, held updateRequest
 	if held.RevocationNumber < s.registry.RevocationNumber {
 		result.Revocations = s.revocations
 	}
-	if s.filesError != nil || held.FilesDigest == s.filesDigest || s.registry.isRevoked(certificate) {
+	if s.filesError != nil || held.FilesDigest == s.filesDigest || s.registry.RevokedIDs.Contains(pki.GetEnrolmentID(certificate)) {
 		return result
 	}
 	result.Files, result.FilesDigest = s.files, s.filesDigest

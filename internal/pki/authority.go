@@ -51,6 +51,8 @@ type Request struct {
 	Lifetime time.Duration
 	// Renews is the certificate that the new one replaces, or nil.
 	Renews *x509.Certificate
+	// SerialNumber is the result of NewEnrolmentID for a first certificate. Nil selects a random one.
+	SerialNumber *big.Int
 }
 
 // GenerateKey returns a new P-256 key, which browsers also accept.
@@ -95,6 +97,7 @@ func (a *Authority) WriteFile(path string) error { return writeKeyPair(path, a.C
 func (a *Authority) Sign(request Request, publicKey crypto.PublicKey) (*x509.Certificate, error) {
 	identity := request.Identity
 	template := &x509.Certificate{
+		SerialNumber: request.SerialNumber,
 		Subject: pkix.Name{
 			CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}, Locality: []string{identity.Region},
 		},

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,20 +20,20 @@ var ErrRevoked = errors.New("certificate is revoked")
 // was restored from a backup omits the later revocations from its next list, and they must hold.
 type revocationList struct {
 	number       int64
-	enrolmentIDs map[string]bool
+	enrolmentIDs RevokedIDs
 	// sources holds the newest list, after each earlier one that revokes something else.
 	sources []*x509.RevocationList
 }
 
 // merge returns the union of r and newer.
 func (r *revocationList) merge(newer *x509.RevocationList) *revocationList {
-	merged := &revocationList{number: newer.Number.Int64(), enrolmentIDs: map[string]bool{}}
+	merged := &revocationList{number: newer.Number.Int64()}
 	for _, source := range slices.Backward(append(slices.Clip(r.sources), newer)) {
-		previousCount := len(merged.enrolmentIDs)
+		isNeeded := source == newer
 		for _, entry := range source.RevokedCertificateEntries {
-			merged.enrolmentIDs[entry.SerialNumber.String()] = true
+			isNeeded = merged.enrolmentIDs.Add(entry.SerialNumber) || isNeeded
 		}
-		if source == newer || len(merged.enrolmentIDs) > previousCount {
+		if isNeeded {
 			merged.sources = slices.Insert(merged.sources, 0, source)
 		}
 	}
@@ -52,19 +51,9 @@ func encodeRevocations(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: der})
 }
 
-// GetEnrolmentID returns the serial number of the first certificate in a chain
-// of renewals, which the later ones carry in their subject. Revoking it revokes
-// the whole chain, also renewals that the authority has no record of.
-func GetEnrolmentID(certificate *x509.Certificate) *big.Int {
-	if id, isRenewal := new(big.Int).SetString(certificate.Subject.SerialNumber, 10); isRenewal {
-		return id
-	}
-	return certificate.SerialNumber
-}
-
 // CheckRevocation returns an error that wraps ErrRevoked for a revoked certificate.
 func (c *Credentials) CheckRevocation(certificate *x509.Certificate) error {
-	if c.revocations.Load().enrolmentIDs[GetEnrolmentID(certificate).String()] {
+	if c.revocations.Load().enrolmentIDs.Contains(GetEnrolmentID(certificate)) {
 		return fmt.Errorf("%s: %w", certificate.Subject.CommonName, ErrRevoked)
 	}
 	return nil
