@@ -23,7 +23,7 @@ func init() {
 	tokenCommand := &cobra.Command{Use: "token", Short: "Manage access to the HTTP API"}
 	tokenCommand.AddCommand(newTokenIssueCommand(), newTokenListCommand(), newTokenRevokeCommand(), newTokenResetLimitCommand(),
 		newTokenBlockCommand("block", "Refuse every token of a requester, including OpenID Connect tokens", true),
-		newTokenBlockCommand("unblock", "Accept a blocked requester's tokens again", false), newAuditorReadsCommand())
+		newTokenBlockCommand("unblock", "Accept a blocked requester's tokens again", false), newTokenResumeCommand(), newAuditorReadsCommand())
 	rootCommand.AddCommand(tokenCommand)
 }
 
@@ -92,6 +92,25 @@ func newTokenBlockCommand(name, summary string, isBlocked bool) *cobra.Command {
 			return err
 		}
 		command.PrintErrf("%s is %sed at every coordinator within %v.\n", arguments[0], name, auth.MaxRevocationDelay)
+		return nil
+	})
+}
+
+func newTokenResumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "resume", Short: "Resume API access after a restore of the store, and delete every issued token", Args: cobra.NoArgs,
+		Long: "A restored store lacks the revocations and blocks given after its backup, so coordinators refuse every token.\n" +
+			"Repeat each `token block` first. Then run this command, and issue new tokens.",
+	}
+	return setStoreAction(command, tokenCommandTimeout, func(ctx context.Context, store kv.Client, _ []string) error {
+		deleted, err := auth.ResumeAccess(ctx, store)
+		if err != nil {
+			return err
+		}
+		for _, record := range deleted {
+			fmt.Fprintf(command.OutOrStdout(), "Deleted token %s of %s %s.\n", record.ID(), record.Role, record.Requester())
+		}
+		command.PrintErrf("Access resumes within %v. Issue new tokens to those who should still have one.\n", auth.MaxRevocationDelay)
 		return nil
 	})
 }

@@ -20,6 +20,9 @@ var (
 	ErrNoAccess     = errors.New("access denied")
 )
 
+// ErrSuspended refuses every token while the registry may lack revocations and blocks.
+var ErrSuspended = errors.New("access is suspended because the store was restored from a backup; the network's operator must run `oncopool token resume`")
+
 const (
 	refreshInterval = time.Second
 	// MaxRevocationDelay is the oldest registry that Authenticate relies on. Reading
@@ -44,6 +47,7 @@ type registrySnapshot struct {
 	*Registry
 	tokens          map[string]Session // by hash
 	registerVersion uint64
+	storeRestoreID  uint64
 	// readAt is the start of the read, so the snapshot holds every earlier write. It is zero before the first read.
 	readAt time.Time
 }
@@ -110,6 +114,7 @@ func (a *Authenticator) refreshRegistry(ctx context.Context) error {
 		}
 		next.tokens, next.registerVersion = indexTokens(next.Tokens), register.Version
 	}
+	next.storeRestoreID = max(next.storeRestoreID, getRestoreID(directory))
 	if readAt.After(next.readAt) {
 		next.readAt = readAt
 	}
@@ -138,6 +143,9 @@ func (a *Authenticator) AuthenticateFromCache(ctx context.Context, token string)
 	}
 	if err != nil {
 		return Session{}, err
+	}
+	if snapshot := a.snapshot.Load(); snapshot.RestoreID < snapshot.storeRestoreID {
+		return Session{}, ErrSuspended
 	}
 	if !time.Now().Before(session.ExpiresAt) {
 		return Session{}, fmt.Errorf("%w: it expired at %s", ErrInvalidToken, session.ExpiresAt.Format(time.RFC3339))

@@ -26,6 +26,8 @@ type Registry struct {
 	RevokedIDs []string `json:"revoked_ids"`
 	// BlockedRequesters lose access with every token, including their provider's JWTs.
 	BlockedRequesters []string `json:"blocked_requesters"`
+	// RestoreID is the version of kv.RestoreKey at the last ResumeAccess.
+	RestoreID uint64 `json:"restore_id,omitempty"`
 }
 
 func parseRegistry(data []byte) (*Registry, error) {
@@ -79,8 +81,15 @@ func IssueToken(ctx context.Context, store kv.Client, principal Principal, now t
 	if lifetime < time.Second {
 		return "", TokenRecord{}, fmt.Errorf("lifetime %v must be at least 1s", lifetime)
 	}
+	directory, err := store.SyncDirectory(ctx)
+	if err != nil {
+		return "", TokenRecord{}, err
+	}
 	token, record := GenerateToken(principal, now.Add(lifetime))
 	return token, record, updateRegistry(ctx, store, func(registry *Registry) error {
+		if registry.RestoreID < getRestoreID(directory) {
+			return ErrSuspended
+		}
 		registry.Tokens = slices.DeleteFunc(registry.Tokens, func(other TokenRecord) bool { return !now.Before(other.ExpiresAt) })
 		if len(registry.Tokens) >= maxIssuedTokenCount {
 			return fmt.Errorf("%d tokens are valid, which is the limit; use OpenID Connect for people", maxIssuedTokenCount)
@@ -88,6 +97,25 @@ func IssueToken(ctx context.Context, store kv.Client, principal Principal, now t
 		registry.Tokens = append(registry.Tokens, record)
 		return nil
 	})
+}
+
+func getRestoreID(directory *kv.Directory) uint64 { return directory.Registers[kv.RestoreKey].Version }
+
+// ResumeAccess ends the suspension that follows a restore of the store. It deletes every
+// issued token, since any of them may have been revoked after the backup, and returns them.
+func ResumeAccess(ctx context.Context, store kv.Client) (deleted []TokenRecord, err error) {
+	directory, err := store.SyncDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = updateRegistry(ctx, store, func(registry *Registry) error {
+		if registry.RestoreID >= getRestoreID(directory) {
+			return errors.New("access is not suspended, and no token was deleted")
+		}
+		deleted, registry.Tokens, registry.RestoreID = registry.Tokens, nil, getRestoreID(directory)
+		return nil
+	})
+	return deleted, err
 }
 
 // RevokeToken ends the validity of the token with id. wasIssued is false if the

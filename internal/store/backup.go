@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,7 +60,12 @@ func Restore(options Options, backupDirectory string) error {
 		if err := consumeChecksums(options.FileSystem, directory); err != nil {
 			return err
 		}
-		return verifyDatabase(options, members, directory)
+		if err := verifyDatabase(options, members, directory); err != nil {
+			return err
+		}
+		return updateDatabase(options, directory, func(storage acceptor.Storage) error {
+			return acceptor.MarkRestored(storage, options.Name, members, uint64(time.Now().UnixMilli()))
+		})
 	})
 }
 

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"tolvera.example/oncopool/internal/auth"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -97,4 +100,61 @@ func TestRestoreRefusesIncompleteBackup(t *testing.T) {
 		require.NoError(c.test, os.WriteFile(path, content, 0o600))
 	}
 	require.NoError(c.test, Restore(c.nodes[0].options, backupDirectory))
+}
+
+func TestRestoreDoesNotUndoTokenRevocation(t *testing.T) {
+	c := newCluster(t, 3)
+	c.useRealDisks()
+	c.create()
+	node, principal := c.nodes[0], auth.Principal{Subject: "subject", Hospital: "north", Role: auth.RoleClinician}
+	expectResult := func(token string, expectedError error) {
+		t.Helper()
+		authenticator, err := auth.NewAuthenticator(t.Context(), c.newClient(), "", nil)
+		require.NoError(t, err)
+		c.waitUntil(fmt.Sprint("Authenticate returns ", expectedError), func() bool {
+			_, err := authenticator.Authenticate(t.Context(), token)
+			return errors.Is(err, expectedError)
+		})
+	}
+	issueToken := func() (token, id string) {
+		token, record, err := auth.IssueToken(t.Context(), c.newClient(), principal, time.Now(), time.Hour)
+		require.NoError(t, err)
+		return token, record.ID()
+	}
+	startStore := func() {
+		c.start(c.nodes...)
+		c.awaitReady(c.nodes...)
+	}
+	revokedToken, revokedID := issueToken()
+	validToken, _ := issueToken()
+	c.stop(c.nodes...)
+	startStore() // a cold start copies every write to every node
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, Backup(t.Context(), node.options, node.endpoint, backupDirectory))
+	_, err := auth.RevokeToken(t.Context(), c.newClient(), revokedID)
+	require.NoError(t, err)
+
+	// With a majority of intact disks nothing is lost, and tokens stay valid.
+	c.stop(c.nodes[1:]...)
+	c.wipe(node)
+	require.NoError(t, Restore(node.options, backupDirectory))
+	startStore()
+	expectResult(validToken, nil)
+	expectResult(revokedToken, auth.ErrInvalidToken)
+
+	for range 2 {
+		c.wipe(c.nodes...)
+		require.NoError(t, Restore(node.options, backupDirectory))
+		require.NoError(t, Initialize(c.nodes[1].options))
+		require.NoError(t, Initialize(c.nodes[2].options))
+		startStore()
+		expectResult(revokedToken, auth.ErrSuspended)
+		_, err = auth.ResumeAccess(t.Context(), c.newClient())
+		require.NoError(t, err)
+		expectResult(revokedToken, auth.ErrInvalidToken)
+		newToken, _ := issueToken()
+		c.stop(c.nodes...)
+		startStore()
+		expectResult(newToken, nil)
+	}
 }

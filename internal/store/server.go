@@ -63,11 +63,18 @@ func Initialize(options Options) error {
 	if err != nil {
 		return err
 	}
-	database, err := openDatabase(options, options.getDatabasePath(), createIfMissing)
+	return updateDatabase(options, options.getDatabasePath(), func(storage acceptor.Storage) error {
+		return acceptor.Initialize(storage, options.Name, members)
+	})
+}
+
+// updateDatabase durably applies update to the database of a stopped node.
+func updateDatabase(options Options, directory string, update func(acceptor.Storage) error) error {
+	database, err := openDatabase(options, directory, createIfMissing)
 	if err != nil {
 		return err
 	}
-	if err = acceptor.Initialize(database, options.Name, members); err == nil {
+	if err = update(database); err == nil {
 		database.sync()
 	}
 	return errors.Join(err, database.pebble.Close())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/wire"
 )
@@ -22,7 +23,10 @@ type metadata struct {
 	Members []string
 	// IsInitialized is set by Initialize and by a completed recovery, so it is clear on a wiped disk.
 	IsInitialized bool
-	Vector        protocol.Vector
+	// IsFounding is set by Initialize, and RestoreID by MarkRestored. A completed recovery clears both.
+	IsFounding bool
+	RestoreID  uint64
+	Vector     protocol.Vector
 	// Sessions lists the latest runs that wrote this disk, oldest first.
 	Sessions []Session
 	// Cursors records how much of each peer's log this disk holds.
@@ -38,7 +42,21 @@ func Initialize(storage Storage, name string, members []string) error {
 	if state.IsInitialized {
 		return ErrAlreadyInitialized
 	}
-	state.IsInitialized = true
+	state.IsInitialized, state.IsFounding = true, true
+	storage.Apply(state.encode())
+	return nil
+}
+
+// MarkRestored records that storage is a copy of a backup. restoreID is the current
+// time in any unit. The caller syncs storage.
+func MarkRestored(storage Storage, name string, members []string, restoreID uint64) error {
+	state, err := loadMetadata(storage, name, members)
+	if err != nil {
+		return err
+	}
+	// The backup's own entry covers a clock that is behind an earlier restore.
+	previous := (&Acceptor{storage: storage}).loadHeader(protocol.NewKey(protocol.SpaceDirectory, kv.RestoreKey))
+	state.RestoreID = max(restoreID, previous.Ballot.Round+1)
 	storage.Apply(state.encode())
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -16,6 +17,8 @@ type PeerStatus struct {
 	SessionID     uint64
 	IsRecovered   bool
 	IsInitialized bool
+	IsFounding    bool
+	RestoreID     uint64
 }
 
 // recovery is the progress of one run toward voting. It consists of two collections.
@@ -58,7 +61,10 @@ func checkAbsentMembers(options Options) error {
 }
 
 func (a *Acceptor) getOwnStatus() PeerStatus {
-	return PeerStatus{SessionID: a.options.SessionID, IsRecovered: a.recovery.isComplete, IsInitialized: a.metadata.IsInitialized}
+	return PeerStatus{
+		SessionID: a.options.SessionID, IsRecovered: a.recovery.isComplete,
+		IsInitialized: a.metadata.IsInitialized, IsFounding: a.metadata.IsFounding, RestoreID: a.metadata.RestoreID,
+	}
 }
 
 // collectPeer records that the node holds the peer's whole log. The caller holds the mutex.
@@ -98,7 +104,12 @@ func (a *Acceptor) finishCollection() {
 		a.mergeVector(vector)
 		return
 	}
+	if progress := a.getProgress(); progress.restoreID != 0 && progress.intactCount < protocol.GetQuorumSize(len(a.options.Members)) {
+		// The writes after the backup may be on no disk. Each later node writes this entry too, or copies it.
+		a.publish([]protocol.DirectoryEntry{{Name: kv.RestoreKey, Version: progress.restoreID}})
+	}
 	a.recovery.isComplete, a.metadata.IsInitialized = true, true
+	a.metadata.IsFounding, a.metadata.RestoreID = false, 0
 	a.options.AbsentMembers = nil
 	a.saveMetadata()
 }
@@ -110,6 +121,10 @@ type progress struct {
 	silentPeers          []string
 	uninitializedNodes   []string
 	hasInitializedQuorum bool
+	// intactCount is the number of disks that are neither empty, newly initialized nor from a backup.
+	intactCount int
+	// restoreID is the highest among the disks.
+	restoreID uint64
 }
 
 func (a *Acceptor) getProgress() progress {
@@ -123,6 +138,10 @@ func (a *Acceptor) getProgress() progress {
 		if peer.status.IsRecovered {
 			result.recoveredCount++
 		}
+		if peer.status.IsInitialized && !peer.status.IsFounding && peer.status.RestoreID == 0 {
+			result.intactCount++
+		}
+		result.restoreID = max(result.restoreID, peer.status.RestoreID)
 		switch {
 		case slices.Contains(a.options.AbsentMembers, name):
 			continue

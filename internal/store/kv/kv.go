@@ -12,6 +12,10 @@ import (
 // DirectoryPrefix starts the key of every register that each client mirrors.
 const DirectoryPrefix = "directory/"
 
+// RestoreKey is the directory entry that the store itself writes when it starts from a backup and may
+// have lost writes. Its version identifies the restore and grows with each. Only SyncDirectory returns it.
+const RestoreKey = DirectoryPrefix + "restore"
+
 // ErrNotFound reports that no value was saved under a key when the read began.
 // Any other error leaves the outcome of a read or a write unknown.
 var ErrNotFound = errors.New("no value is saved under this key")
