@@ -17,8 +17,8 @@ import (
 
 const (
 	registerFormat = 1
-	// sealedSizeStep hides the number of withdrawn patients in a register's size.
-	sealedSizeStep = 2048
+	// settingsSizeStep hides the number of withdrawn patients in the register's size.
+	settingsSizeStep = 2048
 )
 
 var errSwapConflict = errors.New("the register changed since it was read")
@@ -30,6 +30,8 @@ type sealedRegister[Value any] struct {
 	name    string
 	timeout time.Duration
 	aead    cipher.AEAD
+	// sizeStep is the multiple to which the value is padded, or 0.
+	sizeStep int
 }
 
 type sealedValue[Value any] struct {
@@ -39,11 +41,11 @@ type sealedValue[Value any] struct {
 }
 
 func newBudgetRegister(streams *streams, secret []byte) ledger.Register {
-	return &sealedRegister[ledger.Reservation]{streams, "budget", storeCallTimeout, newRegisterCipher(secret)}
+	return &sealedRegister[ledger.Reservation]{streams, "budget", storeCallTimeout, newRegisterCipher(secret), 0}
 }
 
 func newSettingsRegister(streams *streams, secret []byte) *sealedRegister[settings] {
-	return &sealedRegister[settings]{streams, "settings", uploadTimeout, newRegisterCipher(secret)}
+	return &sealedRegister[settings]{streams, "settings", uploadTimeout, newRegisterCipher(secret), settingsSizeStep}
 }
 
 func newRegisterCipher(secret []byte) cipher.AEAD {
@@ -83,8 +85,8 @@ func (r *sealedRegister[Value]) Load(ctx context.Context) (value Value, version 
 // CompareAndSwap returns the new version. After an error its outcome is unknown.
 func (r *sealedRegister[Value]) CompareAndSwap(ctx context.Context, expectedVersion uint64, value Value) (uint64, error) {
 	sealed := sealedValue[Value]{Format: registerFormat, Value: value}
-	if size := len(wire.Marshal(sealed)); size > sealedSizeStep/16 { // the budget register is smaller and changes often
-		sealed.Padding = make([]byte, sealedSizeStep-size%sealedSizeStep)
+	if r.sizeStep > 0 {
+		sealed.Padding = make([]byte, r.sizeStep-len(wire.Marshal(sealed))%r.sizeStep)
 	}
 	data := r.aead.Seal(nil, nil, wire.Marshal(sealed), []byte(r.name))
 	request := wire.SwapRequest{Name: r.name, ExpectedVersion: expectedVersion, Data: data}

@@ -16,15 +16,15 @@ const (
 // History is the state that a journal's records add up to. A record is the
 // points spent so far, as a varint, followed by the audit event.
 type History struct {
-	requesterPoints map[string]uint64
-	dailyPoints     map[int64]uint64 // by Unix day
+	requesterPoints map[uint64]uint64 // by hashRequester
+	dailyPoints     map[int64]uint64  // by Unix day
 	released        map[[16]byte]struct{}
 	spent           uint64
 }
 
 // NewHistory returns the History of an empty journal.
 func NewHistory() *History {
-	return &History{requesterPoints: map[string]uint64{}, dailyPoints: map[int64]uint64{}, released: map[[16]byte]struct{}{}}
+	return &History{requesterPoints: map[uint64]uint64{}, dailyPoints: map[int64]uint64{}, released: map[[16]byte]struct{}{}}
 }
 
 // AddFrame applies the records of one Commit.
@@ -39,7 +39,7 @@ func (h *History) AddFrame(payload []byte) error {
 
 func (h *History) addCost(event *audit.Event) {
 	if event.Cost > 0 {
-		h.requesterPoints[event.Requester] += event.Cost
+		h.requesterPoints[hashRequester(event.Requester)] += event.Cost
 		h.dailyPoints[event.Time.Unix()/secondsPerDay] += event.Cost
 	}
 }

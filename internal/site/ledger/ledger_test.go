@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -156,6 +157,46 @@ func TestRestoredStoreRefundsNothing(t *testing.T) {
 	f.register, f.version = Reservation{}, 0
 	f.start(2, 10_000)
 	f.expect(30)
+}
+
+func TestRequesterShareSurvivesLostJournal(t *testing.T) {
+	const sitePoints, sharePoints = 10_000, 1000
+	f := newFixture(t, sitePoints)
+	var packetNumber uint64
+	// spendShare returns the points that requester spends before a refusal, up to maxPoints.
+	spendShare := func(requester string, maxPoints uint64) (points uint64) {
+		f.SetLimits(Limits{SitePoints: sitePoints, RequesterPoints: sharePoints})
+		for outcome := Released; outcome == Released && points < maxPoints; {
+			packetNumber++
+			f.Submit(&Charge{
+				Request: audit.Request{Time: f.now, Requester: requester}, Release: audit.Release{ID: newID(packetNumber), PatientCount: 3},
+				IsLimited: true, Done: func(decided Outcome) { outcome = decided },
+			})
+			f.check(f.Reserve(t.Context()))
+			f.check(f.Commit())
+			if outcome == Released {
+				points += 10
+			}
+		}
+		return points
+	}
+	for index := range 2 * topRequesterCount {
+		spendShare(fmt.Sprint("north/light-", index), 10)
+	}
+	if points := spendShare("north/heavy", sitePoints); points != sharePoints {
+		t.Fatalf("spent %d points, expected %d", points, sharePoints)
+	}
+	f.frames = nil
+	f.start(2, sitePoints)
+	if points := spendShare("north/heavy", sitePoints); points >= sitePoints/blockDivisor {
+		t.Errorf("spent %d more points after a crash with a lost journal, expected less than a block", points)
+	}
+	f.check(f.Close(t.Context()))
+	f.frames = nil
+	f.start(3, sitePoints)
+	if heavy, other := spendShare("north/heavy", sitePoints), spendShare("south/new", sitePoints); heavy != 0 || other != sharePoints {
+		t.Errorf("after a clean stop and a lost journal the requesters spent %d and %d points, expected 0 and %d", heavy, other, sharePoints)
+	}
 }
 
 func TestFencedLedgerStopsReplaying(t *testing.T) {

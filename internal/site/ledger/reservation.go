@@ -20,6 +20,8 @@ type Reservation struct {
 	Epoch uint64
 	// Reserved is at least the points that all processes of the site have spent.
 	Reserved uint64
+	// TopRequesters keeps the requesters' shares from rolling back with the disk. It lags by less than a block.
+	TopRequesters TopRequesters
 }
 
 // Register is a linearizable compare-and-swap register. An absent register has
@@ -46,7 +48,7 @@ func (l *Ledger) Acquire(ctx context.Context) error {
 	if l.stored.Owner != l.options.Owner {
 		// The journal exceeds the register only if the store was restored from a backup.
 		reserved := max(l.stored.Reserved, l.history.spent)
-		if err := l.swap(ctx, Reservation{l.options.Owner, l.stored.Epoch + 1, reserved}); err != nil {
+		if err := l.swap(ctx, l.stored.Epoch+1, reserved); err != nil {
 			return err
 		}
 	}
@@ -75,7 +77,7 @@ func (l *Ledger) Reserve(ctx context.Context) error {
 		return err
 	}
 	if target > l.stored.Reserved {
-		if err := l.swap(ctx, Reservation{l.options.Owner, l.epoch, target}); err != nil {
+		if err := l.swap(ctx, l.epoch, target); err != nil {
 			return err
 		}
 	}
@@ -133,7 +135,7 @@ func (l *Ledger) verify(ctx context.Context) error {
 		return ErrFenced
 	}
 	if !isOwner || l.stored.Reserved < l.reserved { // the store was restored from a backup
-		return l.swap(ctx, Reservation{l.options.Owner, l.epoch, max(l.reserved, l.stored.Reserved)})
+		return l.swap(ctx, l.epoch, max(l.reserved, l.stored.Reserved))
 	}
 	return nil
 }
@@ -145,7 +147,7 @@ func (l *Ledger) RaiseEpoch(ctx context.Context, minEpoch uint64) error {
 	if err := l.verify(ctx); err != nil || l.epoch >= minEpoch {
 		return err
 	}
-	if err := l.swap(ctx, Reservation{l.options.Owner, minEpoch, l.stored.Reserved}); err != nil {
+	if err := l.swap(ctx, minEpoch, l.stored.Reserved); err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -173,7 +175,7 @@ func (l *Ledger) Close(ctx context.Context) error {
 	}
 	// The swap is made even if Reserved is unchanged: it invalidates an earlier
 	// swap that timed out and could still take effect.
-	return l.swap(ctx, Reservation{l.options.Owner, l.epoch, l.reserved})
+	return l.swap(ctx, l.epoch, l.reserved)
 }
 
 func (l *Ledger) setStateError(err error) {
@@ -189,9 +191,12 @@ func (l *Ledger) load(ctx context.Context) (err error) {
 	return err
 }
 
-func (l *Ledger) swap(ctx context.Context, value Reservation) (err error) {
-	l.stored = value
-	l.storedVersion, err = l.options.Register.CompareAndSwap(ctx, l.storedVersion, value)
+func (l *Ledger) swap(ctx context.Context, epoch, reserved uint64) (err error) {
+	l.mutex.Lock()
+	l.history.mergeTopRequesters(&l.stored.TopRequesters)
+	l.stored = Reservation{l.options.Owner, epoch, reserved, l.history.listTopRequesters()}
+	l.mutex.Unlock()
+	l.storedVersion, err = l.options.Register.CompareAndSwap(ctx, l.storedVersion, l.stored)
 	l.isStale = err != nil
 	return err
 }

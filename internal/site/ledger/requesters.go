@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// topRequesterCount bounds the size of a Reservation. A requester outside of
+// it has spent at most 1/33 of the site's points.
+const topRequesterCount = 32
+
+// RequesterTotal is the points that one requester has spent.
+type RequesterTotal struct {
+	_      struct{} `cbor:",toarray"`
+	Hash   uint64
+	Points uint64
+}
+
+// TopRequesters holds the highest totals in descending order, and then zero values.
+type TopRequesters [topRequesterCount]RequesterTotal
+
+// hashRequester need not resist collisions: two requesters with one hash would share a limit.
+func hashRequester(requester string) uint64 { return xxhash.Sum64String(requester) }
+
+func (h *History) listTopRequesters() (top TopRequesters) {
+	for hash, points := range h.requesterPoints {
+		total := RequesterTotal{Hash: hash, Points: points}
+		index, _ := slices.BinarySearchFunc(top[:], total, func(left, right RequesterTotal) int {
+			return cmp.Or(cmp.Compare(right.Points, left.Points), cmp.Compare(left.Hash, right.Hash))
+		})
+		if index < len(top) {
+			copy(top[index+1:], top[index:])
+			top[index] = total
+		}
+	}
+	return top
+}
+
+// mergeTopRequesters restores the totals that a journal from an old disk lacks.
+func (h *History) mergeTopRequesters(top *TopRequesters) {
+	for _, total := range top {
+		if total.Points > h.requesterPoints[total.Hash] {
+			h.requesterPoints[total.Hash] = total.Points
+		}
+	}
+}
