@@ -46,10 +46,11 @@ Pebble to decide which damage is an error. For the mix-up, the `iss` parameter o
 
 The store's simulation also passed 20,000 schedules from the unused seed 7700001, with 181,432 crashes.
 
+Later changes limit a site's connections, grow a frame's buffer as its bytes arrive, sync the audit log's replay rows, and keep
+requesters' shares across a rollback (`rollback-of-revocations.md`).
+
 ## Left as they are
 
 - A certificate's expiry is checked at the handshake only, because renewal keeps connections open. Revocation closes them.
 - A file-by-file copy of a running store node can have a gap behind its cursors. The manual allows only backups and atomic snapshots.
-- Replay rows of the audit log are not synced, so a power loss drops those that the kernel has not written.
-- A requester's share of a site's budget rolls back with the site's disk. The site's total does not.
 - A clinician who knows a site's other patients and sees it go offline isolates 21% of targets. Noise only lowers that to 13%, at the cost in `noise.md`.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tolvera.example/oncopool/internal/site/segment"
@@ -20,8 +21,10 @@ var testTime = time.UnixMilli(1_700_000_000_000)
 // memoryWriter holds the frames of each segment. Locking it simulates a slow disk.
 type memoryWriter struct {
 	sync.Mutex
-	segments [][][]byte
-	err      error
+	segments  [][][]byte
+	err       error
+	syncErr   error
+	syncTimes []time.Time
 }
 
 func newMemoryWriter() *memoryWriter { return &memoryWriter{segments: make([][][]byte, 1)} }
@@ -40,6 +43,13 @@ func (w *memoryWriter) Rotate() error {
 	defer w.Unlock()
 	w.segments = append(w.segments, nil)
 	return nil
+}
+
+func (w *memoryWriter) SyncWithoutRewind() error {
+	w.Lock()
+	defer w.Unlock()
+	w.syncTimes = append(w.syncTimes, time.Now())
+	return w.syncErr
 }
 
 func (w *memoryWriter) Close() error { return nil }
@@ -95,6 +105,49 @@ func TestReplaysSurviveRotation(t *testing.T) {
 	if index != eventCount || len(writer.segments) != 2 {
 		t.Errorf("read %d of %d events from %d segments", index, eventCount, len(writer.segments))
 	}
+}
+
+func TestReplaysAreSyncedOnlyWhileThereAreNewOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer := newMemoryWriter()
+		log := NewLog(writer)
+		time.Sleep(time.Minute)
+		previous := time.Now()
+		for range 600 {
+			log.RecordReplay(time.Now(), &[16]byte{}, nil, &Reference{}, getEmptyRelease)
+			time.Sleep(100 * time.Millisecond)
+		}
+		lastRecordTime := time.Now().Add(-100 * time.Millisecond)
+		time.Sleep(time.Hour)
+		check(t, log.Close())
+		for _, syncTime := range writer.syncTimes {
+			if interval := syncTime.Sub(previous); interval < syncDelay || interval > syncDelay+maxSyncJitter+2*flushDelay {
+				t.Errorf("a sync came after %v", interval)
+			}
+			previous = syncTime
+		}
+		if previous.Before(lastRecordTime) {
+			t.Errorf("the last sync was %v before the last record", lastRecordTime.Sub(previous))
+		}
+	})
+}
+
+func TestFailedSyncStartsNewSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer, reference := newMemoryWriter(), &Reference{}
+		writer.syncErr = errors.New("input/output error")
+		log := NewLog(writer)
+		log.RecordReplay(time.Now(), &[16]byte{}, nil, reference, getEmptyRelease)
+		time.Sleep(time.Minute)
+		log.RecordReplay(time.Now(), &[16]byte{}, nil, reference, getEmptyRelease)
+		check(t, log.Close())
+		writer.segments = writer.segments[1:]
+		eventCount := 0
+		writer.visitEvents(t, func(*Event) { eventCount++ })
+		if eventCount != 1 {
+			t.Errorf("%d events are readable without the failed segment, expected 1", eventCount)
+		}
+	})
 }
 
 func TestFailedDiskStopsReplaysAndLosesNoRecord(t *testing.T) {

@@ -3,6 +3,7 @@ package audit
 import (
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 const (
 	// flushDelay bounds the replay records that a killed process loses.
 	flushDelay = 250 * time.Millisecond
+	// A written record is synced after syncDelay plus a random part of maxSyncJitter, which
+	// bounds what a power loss drops. The jitter spreads the sites that share a disk.
+	syncDelay     = 10 * time.Second
+	maxSyncJitter = 3 * time.Second
 	// maxBufferSize bounds the records that wait for a slow or failed disk.
 	maxBufferSize = 4 << 20
 	// maxSegmentSize also bounds the dictionaries, which restart with each segment.
@@ -38,16 +43,18 @@ type Reference [8]byte
 // Writer is the part of segment.Writer that a Log uses.
 type Writer interface {
 	Append(payload []byte) error
+	SyncWithoutRewind() error
 	Rotate() error
 	Close() error
 }
 
 // Log buffers replay records and writes them behind the replies.
 type Log struct {
-	flushMutex  sync.Mutex // guards the next three fields; taken before mutex
+	flushMutex  sync.Mutex // guards the next four fields; taken before mutex
 	writer      Writer
 	unwritten   []byte
 	isRotateDue bool
+	syncTimer   *time.Timer // nil while no sync is due
 
 	mutex        sync.Mutex
 	buffer       []byte
@@ -150,6 +157,9 @@ func (l *Log) flush(shouldRotate bool) error {
 		l.isTimerArmed = false
 		l.unwritten, l.buffer = l.buffer, l.unwritten
 		l.segmentSize += len(l.unwritten)
+		if hasRecords := len(l.unwritten) > 0 && l.lastMillis >= 0; hasRecords && l.syncTimer == nil {
+			l.syncTimer = time.AfterFunc(syncDelay+rand.N(maxSyncJitter), l.syncSegment)
+		}
 		if shouldRotate || l.segmentSize >= maxSegmentSize {
 			l.isRotateDue = true
 			l.resetDictionaries()
@@ -164,6 +174,18 @@ func (l *Log) flush(shouldRotate bool) error {
 		l.armTimer()
 	}
 	return err
+}
+
+// syncSegment makes the written records durable. Replays continue into the buffer meanwhile.
+func (l *Log) syncSegment() {
+	l.flushMutex.Lock()
+	l.syncTimer = nil
+	hasFailed := l.writer != nil && l.writer.SyncWithoutRewind() != nil
+	l.flushMutex.Unlock()
+	if hasFailed {
+		// The kernel may have dropped pages, so later records go to a new segment. GetError reports a further failure.
+		_ = l.flush(true)
+	}
 }
 
 func (l *Log) writeUnwritten() error {
@@ -198,6 +220,9 @@ func (l *Log) Close() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.timer.Stop()
+	if l.syncTimer != nil {
+		l.syncTimer.Stop()
+	}
 	l.err = errClosed
 	l.unwritten = append(l.unwritten, l.buffer...)
 	err := errors.Join(l.writeUnwritten(), l.writer.Close())
