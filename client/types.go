@@ -142,11 +142,13 @@ type SiteStatus struct {
 	EvidenceVersion uint64    `json:"evidence_version"`
 	ImportedAt      time.Time `json:"imported_at"`
 	Online          bool      `json:"online"`
+	Paused          bool      `json:"paused" doc:"Whether the site's privacy officer has paused it, so that it refuses every query."`
 }
 
 // NodeStatus describes a coordinator or a store node.
 type NodeStatus struct {
 	Name      string `json:"name"`
+	Region    string `json:"region"`
 	Reachable bool   `json:"reachable"`
 }
 

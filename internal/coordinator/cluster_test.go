@@ -77,6 +77,7 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 }
 
 func (c *cluster) addNodes() {
+	c.network.Stores = []config.StorePeer{{Name: "memory", Region: "r1"}}
 	for regionIndex := range regionCount {
 		region := config.Region{Name: fmt.Sprint("r", regionIndex)}
 		for index := range 2 {

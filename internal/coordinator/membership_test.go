@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -161,6 +163,36 @@ func TestConnectionsOfOneSiteAreLimited(t *testing.T) {
 		time.Sleep(promptLatency)
 		if err := openConnection(0).Err(); err != nil {
 			t.Errorf("a closed connection still counts: %v", err)
+		}
+	})
+}
+
+func TestStatusShowsRegionsAndPausedSites(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		request := &wire.RegisterRequest{Incarnation: 1, EvidenceVersion: 1, IsPaused: true}
+		if result, err := roster.Register(c.ctx, c.store, c.sites[1].identity, request); err != nil || !result.IsAccepted {
+			t.Fatalf("register returned %+v, %v", result, err)
+		}
+		time.Sleep(offlineTime)
+		status := c.coordinators[0].entry.GetStatus()
+		if status.Sites[0].Paused || !status.Sites[1].Paused || status.Coordinators[5].Region != "r2" || status.Stores[0].Region != "r1" {
+			t.Errorf("status = %+v", status)
+		}
+	})
+}
+
+func TestGeneIsUndecidedBeforeTheRosterLoads(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		coordinator := c.coordinators[0]
+		coordinator.kill()
+		time.Sleep(promptLatency)
+		coordinator.start()
+		if _, err := coordinator.entry.IsKnownGene("UNLISTED1"); !errors.Is(err, api.ErrUnavailable) {
+			t.Errorf("error = %v before the first load, expected ErrUnavailable", err)
+		}
+		time.Sleep(offlineTime)
+		if isKnown, err := coordinator.entry.IsKnownGene("UNLISTED1"); isKnown || err != nil {
+			t.Errorf("IsKnownGene returned %t, %v after the first load", isKnown, err)
 		}
 	})
 }

@@ -32,7 +32,7 @@ func startServices(ctx context.Context, store kv.Client, runtime node.Runtime) *
 		relay: relay.New(store, runtime.Definition.Digest(), runtime.Metrics),
 		entry: entry.Start(ctx, entry.Options{
 			Store: store, Mirror: mirror, Therapies: runtime.Definition.Therapies, Endpoint: runtime.Endpoint,
-			Peers: listPeers(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
+			Peers: listPeers(runtime.Network), StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 		}),
 	}
 }
@@ -75,4 +75,12 @@ func listPeers(network *config.Network) []entry.Peer {
 		}
 	}
 	return peers
+}
+
+func mapStoreRegions(network *config.Network) map[string]string {
+	regions := map[string]string{}
+	for _, store := range network.Stores {
+		regions[store.Name] = store.Region
+	}
+	return regions
 }

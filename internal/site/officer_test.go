@@ -222,3 +222,15 @@ func TestMergeKeepsLaterSettingsAndEveryWithdrawal(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseIsRegistered(t *testing.T) {
+	n := newTestNetwork(t)
+	n.importCases(formatCases(5))
+	n.startSite()
+	for _, mode := range []Mode{ModePaused, ModeEnabled} {
+		n.sendCommand(Command{Mode: mode})
+		if registration := n.readRegistration(); registration.IsPaused != (mode == ModePaused) {
+			t.Errorf("registration = %+v in mode %s", registration, mode)
+		}
+	}
+}

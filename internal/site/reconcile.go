@@ -187,7 +187,7 @@ func (s *site) publish(ctx context.Context) error {
 	request := wire.RegisterRequest{
 		Incarnation: incarnation, DefinitionDigest: s.definitionDigest,
 		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt,
-		HasLeft: registered.HasLeft || s.settings.getMode(s.cfg) == ModeLeft,
+		HasLeft: registered.HasLeft || s.settings.getMode(s.cfg) == ModeLeft, IsPaused: s.settings.getMode(s.cfg) == ModePaused,
 	}
 	prepareErr := s.prepareVersion(ctx)
 	canServe := prepareErr == nil && s.settings.getMode(s.cfg) != ModeLeft
@@ -198,7 +198,8 @@ func (s *site) publish(ctx context.Context) error {
 		}
 	}
 	// A site that cannot serve also registers its incarnation, which cuts off a clone.
-	isChanged := request.Catalog != nil || request.Incarnation != registered.Incarnation || request.HasLeft != registered.HasLeft
+	isChanged := request.Catalog != nil || request.Incarnation != registered.Incarnation ||
+		request.HasLeft != registered.HasLeft || request.IsPaused != registered.IsPaused
 	if isChanged && request.EvidenceVersion > 0 {
 		if err := s.register(ctx, &request); err != nil {
 			return errors.Join(prepareErr, err)

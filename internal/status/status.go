@@ -41,7 +41,7 @@ func ListRows(view *client.NetworkStatus) []Row {
 	var rows []Row
 	addPeers := func(role string, peers []client.NodeStatus) {
 		for _, peer := range peers {
-			row := Row{Name: peer.Name, Role: role}
+			row := Row{Name: peer.Name, Role: role, Region: peer.Region}
 			if !peer.Reachable {
 				row.Problem = "unreachable"
 			}
@@ -54,6 +54,8 @@ func ListRows(view *client.NetworkStatus) []Row {
 		row := Row{Name: site.Name, Role: manifest.RoleSite, Region: site.Region, EvidenceVersion: site.EvidenceVersion, ImportedAt: site.ImportedAt}
 		if !site.Online {
 			row.Problem = "offline"
+		} else if site.Paused {
+			row.Problem = "paused"
 		}
 		rows = append(rows, row)
 	}

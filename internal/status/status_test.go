@@ -23,10 +23,11 @@ func TestTableCombinesTheCoordinatorsViewWithReadiness(t *testing.T) {
 	defer server.Close()
 	importedAt := time.Date(2026, time.March, 4, 5, 0, 0, 0, time.UTC)
 	rows := ListRows(&client.NetworkStatus{
-		Stores:       []client.NodeStatus{{Name: "store-0", Reachable: true}, {Name: "store-1"}},
+		Stores:       []client.NodeStatus{{Name: "store-0", Region: "south", Reachable: true}, {Name: "store-1"}},
 		Coordinators: []client.NodeStatus{{Name: "north-c0", Reachable: true}},
 		Sites: []client.SiteStatus{
 			{Name: "st-mary", Region: "north", EvidenceVersion: 4, ImportedAt: importedAt, Online: true},
+			{Name: "st-paul", Region: "north", EvidenceVersion: 2, ImportedAt: importedAt, Online: true, Paused: true},
 			{Name: "st-luke", Region: "north", EvidenceVersion: 1, ImportedAt: importedAt},
 		},
 	})
@@ -40,16 +41,17 @@ func TestTableCombinesTheCoordinatorsViewWithReadiness(t *testing.T) {
 		t.Fatal(err)
 	}
 	const expected = `NAME      ROLE         REGION  EVIDENCE VERSION  IMPORTED    HEALTH
-store-0   store        -       -                 -           ok
+store-0   store        south   -                 -           ok
 store-1   store        -       -                 -           unreachable
 north-c0  coordinator  north   -                 -           not responding
 st-mary   site         north   4                 2026-03-04  ok
+st-paul   site         north   2                 2026-03-04  paused
 st-luke   site         north   1                 2026-03-04  offline
 st-anne   site         south   -                 -           not ready: the site is paused
 
-Healthy: 1 of 2 store nodes, 0 of 1 coordinators, 1 of 3 sites
+Healthy: 1 of 2 store nodes, 0 of 1 coordinators, 1 of 4 sites
 `
-	if output.String() != expected || CountProblems(rows) != 4 {
+	if output.String() != expected || CountProblems(rows) != 5 {
 		t.Errorf("%d problems in:\n%s", CountProblems(rows), output.String())
 	}
 }

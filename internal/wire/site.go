@@ -101,6 +101,8 @@ type Registration struct {
 	CatalogDigest string
 	// HasLeft removes the site from the roster.
 	HasLeft bool
+	// IsPaused is for status displays. Queries go to a paused site too.
+	IsPaused bool
 }
 
 // RegisterRequest publishes an evidence version or a new incarnation, or leaves
@@ -111,8 +113,9 @@ type RegisterRequest struct {
 	ImportedAt       int64
 	DefinitionDigest string
 	// Catalog may be nil when EvidenceVersion is already registered.
-	Catalog []byte
-	HasLeft bool
+	Catalog  []byte
+	HasLeft  bool
+	IsPaused bool
 }
 
 // RegisterResult is the site's registration after a RegisterRequest. The request is not

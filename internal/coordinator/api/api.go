@@ -50,8 +50,9 @@ type Backend interface {
 	Submit(ctx context.Context, query Query) (*answer.Record, error)
 	// Get returns the saved record of queryID, or ErrNotFound.
 	Get(ctx context.Context, queryID string) (*answer.Record, error)
-	// IsKnownGene reports whether some site's catalog holds gene.
-	IsKnownGene(gene string) bool
+	// IsKnownGene reports whether some site's catalog holds gene. It returns
+	// ErrUnavailable until the catalogs are loaded.
+	IsKnownGene(gene string) (bool, error)
 	GetStatus() client.NetworkStatus
 }
 

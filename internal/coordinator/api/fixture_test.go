@@ -47,7 +47,7 @@ func (b *fakeBackend) Get(_ context.Context, queryID string) (*answer.Record, er
 	return b.records[queryID], b.failure
 }
 
-func (*fakeBackend) IsKnownGene(gene string) bool { return gene == "CATALOGED1" }
+func (b *fakeBackend) IsKnownGene(gene string) (bool, error) { return gene == "CATALOGED1", b.failure }
 
 func (*fakeBackend) GetStatus() client.NetworkStatus {
 	return client.NetworkStatus{Sites: []client.SiteStatus{{Name: "s00", Online: true}}}

@@ -235,3 +235,13 @@ func TestIncompleteBodyIsBadRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestUnlistedGeneIsRetriedWhileCatalogsAreNotLoaded(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	const body = `{"profile": {"biomarkers": [{"gene": "UNLISTED1"}]}}`
+	f.expect(http.StatusUnprocessableEntity, f.clinician, postQuery, body)
+	f.backend.failure = ErrUnavailable
+	f.expect(http.StatusServiceUnavailable, f.clinician, postQuery, body)
+	f.expect(http.StatusServiceUnavailable, f.clinician, "POST /v1/interpretations", body)
+	f.expect(http.StatusOK, f.clinician, "POST /v1/interpretations", `{"profile": {"biomarkers": [{"gene": "EGFR"}]}}`)
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"strings"
 
@@ -47,8 +48,14 @@ func (s *server) normalizeProfile(input *profileInput) (profile.Profile, error) 
 	if err != nil {
 		return profile.Profile{}, err
 	}
-	return s.Definition.NormalizeProfile(profile.Profile{
+	var lookupErr error
+	canonical, err := s.Definition.NormalizeProfile(profile.Profile{
 		CancerType: input.CancerType, Biomarkers: input.Biomarkers, Stage: string(input.Stage), Line: line,
 		Context: input.Context, PriorTherapies: input.PriorTherapies,
-	}, s.Backend.IsKnownGene)
+	}, func(gene string) bool {
+		isKnown, err := s.Backend.IsKnownGene(gene)
+		lookupErr = cmp.Or(lookupErr, err)
+		return isKnown
+	})
+	return canonical, cmp.Or(lookupErr, err)
 }

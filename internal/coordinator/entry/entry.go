@@ -35,23 +35,26 @@ type Options struct {
 	Therapies []profile.Therapy
 	Endpoint  *transport.Endpoint
 	// Peers lists every coordinator, this one included.
-	Peers   []Peer
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	Peers []Peer
+	// StoreRegions holds the region of each store node, by name.
+	StoreRegions map[string]string
+	Logger       *slog.Logger
+	Metrics      prometheus.Registerer
 }
 
 // Entry implements api.Backend.
 type Entry struct {
-	store     kv.Client
-	mirror    *roster.Mirror
-	therapies []profile.Therapy
-	logger    *slog.Logger
-	metrics   *metrics
-	router    *router
-	admitter  *admitter
-	peers     []Peer
-	links     map[string]*transport.Link
-	startedAt time.Time
+	store        kv.Client
+	mirror       *roster.Mirror
+	therapies    []profile.Therapy
+	logger       *slog.Logger
+	metrics      *metrics
+	router       *router
+	admitter     *admitter
+	peers        []Peer
+	storeRegions map[string]string
+	links        map[string]*transport.Link
+	startedAt    time.Time
 	// invalidReplyLog keeps a faulty site from flooding the log.
 	invalidReplyLog rate.Sometimes
 
@@ -64,7 +67,7 @@ type Entry struct {
 func Start(ctx context.Context, options Options) *Entry {
 	e := &Entry{
 		store: options.Store, mirror: options.Mirror, therapies: options.Therapies, logger: options.Logger,
-		metrics: newMetrics(options.Metrics), peers: options.Peers, links: map[string]*transport.Link{},
+		metrics: newMetrics(options.Metrics), peers: options.Peers, storeRegions: options.StoreRegions, links: map[string]*transport.Link{},
 		router: newRouter(), startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, inboxes: map[uint64]*inbox{},
 	}
 	e.admitter = &admitter{readClock: e.readClock}
@@ -196,7 +199,12 @@ func (e *Entry) Get(ctx context.Context, queryID string) (*answer.Record, error)
 }
 
 // IsKnownGene reports whether some site's catalog holds gene.
-func (e *Entry) IsKnownGene(gene string) bool { return e.mirror.GetRoster().HoldsGene(gene) }
+func (e *Entry) IsKnownGene(gene string) (bool, error) {
+	if !e.mirror.IsLoaded() {
+		return false, fmt.Errorf("%w: gene %q is not in the vocabulary, and the sites' catalogs are not loaded yet", api.ErrUnavailable, gene)
+	}
+	return e.mirror.GetRoster().HoldsGene(gene), nil
+}
 
 // readClock returns the monotonic time since the entry started.
 func (e *Entry) readClock() time.Duration { return time.Since(e.startedAt) }

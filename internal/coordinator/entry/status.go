@@ -13,14 +13,14 @@ func (e *Entry) GetStatus() client.NetworkStatus {
 	for index, site := range current.roster.Sites {
 		status.Sites[index] = client.SiteStatus{
 			Name: site.Name, Region: site.Region, EvidenceVersion: site.EvidenceVersion,
-			ImportedAt: time.Unix(site.ImportedAt, 0).UTC(), Online: len(current.candidates[index]) > 0,
+			ImportedAt: time.Unix(site.ImportedAt, 0).UTC(), Online: len(current.candidates[index]) > 0, Paused: site.IsPaused,
 		}
 	}
 	for _, peer := range e.peers {
-		status.Coordinators = append(status.Coordinators, client.NodeStatus{Name: peer.Name, Reachable: e.links[peer.Name].Conn() != nil})
+		status.Coordinators = append(status.Coordinators, client.NodeStatus{Name: peer.Name, Region: peer.Region, Reachable: e.links[peer.Name].Conn() != nil})
 	}
 	for _, store := range e.store.GetNodeStatus() {
-		status.Stores = append(status.Stores, client.NodeStatus{Name: store.Name, Reachable: store.IsReachable})
+		status.Stores = append(status.Stores, client.NodeStatus{Name: store.Name, Region: e.storeRegions[store.Name], Reachable: store.IsReachable})
 	}
 	return status
 }

@@ -43,7 +43,7 @@ func Register(ctx context.Context, store kv.Client, site transport.Identity, req
 		}
 		next := wire.Registration{
 			Format: registrationFormat, Region: site.Region, Incarnation: request.Incarnation, HasLeft: request.HasLeft,
-			EvidenceVersion: request.EvidenceVersion, ImportedAt: request.ImportedAt, CatalogDigest: catalogDigest,
+			EvidenceVersion: request.EvidenceVersion, ImportedAt: request.ImportedAt, CatalogDigest: catalogDigest, IsPaused: request.IsPaused,
 		}
 		if next.CatalogDigest == "" && next.EvidenceVersion == current.EvidenceVersion {
 			next.CatalogDigest = current.CatalogDigest

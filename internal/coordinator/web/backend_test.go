@@ -111,7 +111,7 @@ func (b *fakeBackend) Get(_ context.Context, queryID string) (*answer.Record, er
 	return b.records[queryID], nil
 }
 
-func (*fakeBackend) IsKnownGene(string) bool { return false }
+func (*fakeBackend) IsKnownGene(string) (bool, error) { return false, nil }
 
 func (b *fakeBackend) GetStatus() client.NetworkStatus {
 	b.mutex.Lock()

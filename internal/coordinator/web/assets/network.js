@@ -24,7 +24,7 @@ function renderRegion([region, sites], isOpen) {
   return html.details({ class: "region", open: isOpen || !isComplete },
     html.summary(html.strong(region), renderState(isComplete, `${onlineCount} of ${sites.length} online`)),
     createTable(`Sites of ${region}`, ["Site", "State", "Evidence version", "Imported", "Age"], sites.map((site) => [
-      site.name, renderState(site.online, site.online ? "online" : "offline"), site.evidence_version,
+      site.name, renderState(site.online && !site.paused, site.online ? (site.paused ? "paused" : "online") : "offline"), site.evidence_version,
       formatDate(site.imported_at), formatAge(site.imported_at, Date.now()),
     ])));
 }
