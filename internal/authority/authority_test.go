@@ -286,26 +286,26 @@ func TestRestoredAuthorityRevokesLaterEnrolments(t *testing.T) {
 	registryPath := filepath.Join(f.path, registryFileName)
 	coordinator, coordinatorDirectory := f.connect(f.addCoordinator("north-c1", "north"))
 	for _, name := range []string{"invited-before-backup", "added-after-backup"} {
-		backup := must(os.ReadFile(registryPath))
-		token := must(f.addSite(name, "north"))
+		backup := require.Value(os.ReadFile(registryPath))
+		token := require.Value(f.addSite(name, "north"))
 		if name == "invited-before-backup" {
-			backup = must(os.ReadFile(registryPath))
+			backup = require.Value(os.ReadFile(registryPath))
 		}
 		site, _ := f.connect(token)
 		certificate := site.credentials.KeyPair().Leaf
-		requireNoError(t, os.WriteFile(registryPath, backup, 0o600))
+		require.NoError(t, os.WriteFile(registryPath, backup, 0o600))
 		time.Sleep(10 * time.Millisecond) // the revocation number has a resolution of 1 ms
 		if name == "added-after-backup" {
-			requireError(t, f.Revoke(name), "add the node again")
-			must(f.addSite(name, "north"))
+			require.ErrorContains(t, f.Revoke(name), "add the node again")
+			require.Value(f.addSite(name, "north"))
 		}
-		requireNoError(t, f.Revoke(name))
+		require.NoError(t, f.Revoke(name))
 		f.updateUntil(coordinator, coordinatorDirectory, func([]string) bool { return coordinator.credentials.CheckRevocation(certificate) != nil })
 
-		readmitted, _ := f.connect(must(f.Invite(name, time.Hour)))
-		newestNumber := must(f.readRegistry()).RevocationNumber
+		readmitted, _ := f.connect(require.Value(f.Invite(name, time.Hour)))
+		newestNumber := require.Value(f.readRegistry()).RevocationNumber
 		f.updateUntil(coordinator, coordinatorDirectory, func([]string) bool { return coordinator.credentials.GetRevocationNumber() == newestNumber })
-		requireNoError(t, coordinator.credentials.CheckRevocation(readmitted.credentials.KeyPair().Leaf))
-		requireNoError(t, coordinator.credentials.CheckRevocation(coordinator.credentials.KeyPair().Leaf))
+		require.NoError(t, coordinator.credentials.CheckRevocation(readmitted.credentials.KeyPair().Leaf))
+		require.NoError(t, coordinator.credentials.CheckRevocation(coordinator.credentials.KeyPair().Leaf))
 	}
 }

@@ -111,7 +111,7 @@ func TestRestoreDoesNotUndoTokenRevocation(t *testing.T) {
 		t.Helper()
 		authenticator, err := auth.NewAuthenticator(t.Context(), c.newClient(), "", nil)
 		require.NoError(t, err)
-		c.waitUntil(fmt.Sprint("Authenticate returns ", expectedError), func() bool {
+		require.WaitUntil(t, time.Minute, fmt.Sprint("Authenticate returns ", expectedError), func() bool {
 			_, err := authenticator.Authenticate(t.Context(), token)
 			return errors.Is(err, expectedError)
 		})

@@ -119,7 +119,7 @@ func TestReplaysAreSyncedOnlyWhileThereAreNewOnes(t *testing.T) {
 		}
 		lastRecordTime := time.Now().Add(-100 * time.Millisecond)
 		time.Sleep(time.Hour)
-		check(t, log.Close())
+		require.NoError(t, log.Close())
 		for _, syncTime := range writer.syncTimes {
 			if interval := syncTime.Sub(previous); interval < syncDelay || interval > syncDelay+maxSyncJitter+2*flushDelay {
 				t.Errorf("a sync came after %v", interval)
@@ -140,7 +140,7 @@ func TestFailedSyncStartsNewSegment(t *testing.T) {
 		log.RecordReplay(time.Now(), &[16]byte{}, nil, reference, getEmptyRelease)
 		time.Sleep(time.Minute)
 		log.RecordReplay(time.Now(), &[16]byte{}, nil, reference, getEmptyRelease)
-		check(t, log.Close())
+		require.NoError(t, log.Close())
 		writer.segments = writer.segments[1:]
 		eventCount := 0
 		writer.visitEvents(t, func(*Event) { eventCount++ })

@@ -172,8 +172,8 @@ func TestRequesterShareSurvivesLostJournal(t *testing.T) {
 				Request: audit.Request{Time: f.now, Requester: requester}, Release: audit.Release{ID: newID(packetNumber), PatientCount: 3},
 				IsLimited: true, Done: func(decided Outcome) { outcome = decided },
 			})
-			f.check(f.Reserve(t.Context()))
-			f.check(f.Commit())
+			require.NoError(t, f.Reserve(t.Context()))
+			require.NoError(t, f.Commit())
 			if outcome == Released {
 				points += 10
 			}
@@ -191,7 +191,7 @@ func TestRequesterShareSurvivesLostJournal(t *testing.T) {
 	if points := spendShare("north/heavy", sitePoints); points >= sitePoints/blockDivisor {
 		t.Errorf("spent %d more points after a crash with a lost journal, expected less than a block", points)
 	}
-	f.check(f.Close(t.Context()))
+	require.NoError(t, f.Close(t.Context()))
 	f.frames = nil
 	f.start(3, sitePoints)
 	if heavy, other := spendShare("north/heavy", sitePoints), spendShare("south/new", sitePoints); heavy != 0 || other != sharePoints {
