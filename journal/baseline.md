@@ -8,7 +8,7 @@ main job end to end, with the Raft store and without the differencing guard. Its
 
 ## What it took to hold 200 queries/s
 
-The design assumed about 16 µs per site exchange. The first run at 400 sites used 330 to 390 µs, or 27 to 31 of 32 cores, although a
+The initial estimate was about 16 µs per site exchange. The first run at 400 sites used 330 to 390 µs, or 27 to 31 of 32 cores, although a
 replay itself takes 0.6 µs. Nearly all of it was waking 460 processes whose caches are cold. One change went into the baseline:
 a coordinator writes to a busy site at most every 20 ms.
 

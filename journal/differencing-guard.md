@@ -35,11 +35,11 @@ I planned a parallel pipeline, expecting 3 million sets and 5 s or more. One cor
   two packets differed in one outcome. The brute-force checker found one such pair on random histories. Distance now uses
   therapy, line and outcome. As a side effect, re-annotating every patient no longer costs every packet 3 patients.
 - **An unchanged export changed a packet.** A set that kept an older packet could later become another profile's release,
-  and the next import found that release first. The previous ruling now comes first. One seed never showed this; I ran 20
-  only because disabling the rule that keeps rulings failed no test.
+  and the next import found that release first. The previous decision now comes first. One seed never showed this; I ran 20
+  only because disabling the rule that keeps decisions failed no test.
 
 Each of these changes fails at least one test: no course comparison for equal patients; no retired releases; scanning only
-the first position; no priority for single variants; no kept rulings; ignoring the target-gene rule when skipping an
+the first position; no priority for single variants; no kept decisions; ignoring the target-gene rule when skipping an
 implied pair. After the first fix, 600 random histories of 6 versions passed the checker; after the second, 150.
 
 ## Order

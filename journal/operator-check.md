@@ -32,7 +32,7 @@ Certificates lasted 6 minutes. There was no injected delay and no systemd. The n
 ## Readmission
 
 `network remove` raises the registered incarnation above the process's epoch, so that the site cannot register again in the seconds
-before its revocation arrives. A restart raises the epoch, which is why it cured the problem.
+before its revocation arrives. A restart raises the epoch, which is why it fixed the problem.
 
 - Raising the epoch whenever the registration is ahead would undo every removal within those seconds. Rejected.
 - Raising it after any change of certificate would take a renewal for a readmission. Rejected.

@@ -68,7 +68,7 @@ func init() {
 	flags.StringVar(&target.CAFile, "ca-file", "", "certificate authority of https URLs")
 	flags.StringVar(&target.NetworkFile, "network", "", "network file, if the therapies or the vocabulary are not the defaults")
 	flags.StringVar(&target.CasesDir, "cases", "", "directory with REGION/SITE.csv of every enrolled site")
-	flags.StringSliceVar(&target.DownSites, "down", nil, "sites on other hosts that are down; an escalation that only they would cure is no miss")
+	flags.StringSliceVar(&target.DownSites, "down", nil, "sites on other hosts that are down; an escalation that only they would prevent is no miss")
 	flags.StringSliceVar(&target.ChangingSites, "changing", nil, "sites that join or leave the roster during the load; every answer must list all others")
 	flags.Float64Var(&options.Rate, "rate", 200, "queries per second")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the timed phase")

@@ -77,7 +77,7 @@ type Decision struct {
 	Warnings              []profile.Warning
 	// SiteCoverage is rounded to millionths, and EvidenceCoverage down to hundredths.
 	SiteCoverage, EvidenceCoverage float64
-	// ShouldWait reports that the sites with CanReply could cure a coverage or change the result.
+	// ShouldWait reports that the sites with CanReply could make a coverage sufficient or change the result.
 	// It is not stored.
 	ShouldWait bool
 

@@ -103,7 +103,7 @@ func TestDecide(t *testing.T) {
 		{"site coverage curable", newInputs(stratifiedProfile, common, newUnheard(11, late, 0)), "[site_coverage waits]"},
 		{"large site offline", newInputs(stratifiedProfile, common, newUnheard(1, offline, 512)), "[evidence_coverage]"},
 		{"large site late", newInputs(stratifiedProfile, common, newUnheard(1, late, 512)), "[evidence_coverage waits]"},
-		{"a late site cannot cure a large offline one", newInputs(stratifiedProfile, common, newUnheard(1, offline, 512), newUnheard(1, late, 64)), "[evidence_coverage]"},
+		{"a late site cannot offset a large offline one", newInputs(stratifiedProfile, common, newUnheard(1, offline, 512), newUnheard(1, late, 64)), "[evidence_coverage]"},
 		{"large site over budget", newInputs(stratifiedProfile, common, newUnheard(1, overBudget, 512)), "[evidence_coverage budget_exhausted]"},
 		{"small site over budget", newInputs(stratifiedProfile, common, newUnheard(1, overBudget, 4)), "[platinum taxane clear]"},
 		{"a filter lowers the estimate", newInputs(stratifiedProfile, common, newAbstained(20, 512), newUnheard(1, offline, 512)), "[platinum taxane clear]"},

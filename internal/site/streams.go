@@ -84,7 +84,7 @@ func (s *streams) waitUntil(done <-chan struct{}, condition func() bool) bool {
 	}
 }
 
-// waitWithTimeout is waitUntil that also gives up after timeout.
+// waitWithTimeout is waitUntil that also returns false after timeout.
 func (s *streams) waitWithTimeout(ctx context.Context, timeout time.Duration, condition func() bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

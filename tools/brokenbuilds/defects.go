@@ -45,8 +45,8 @@ var defects = []defect{
 		}},
 		bug: []patch{{
 			"internal/site/ledger/ledger.go",
-			"l.pay(charge, cost)\n\t\treturn false",
-			"l.pay(charge, cost); l.uncommitted[charge.ID] = nil; l.pendingCount--; return true",
+			"l.applyCharge(charge, cost)\n\t\treturn false",
+			"l.applyCharge(charge, cost); l.uncommitted[charge.ID] = nil; l.pendingCount--; return true",
 		}},
 	},
 	{

@@ -154,10 +154,10 @@ func finishVersion(stored *storedVersion, input BuildInput) (*Version, error) {
 	var released []cohort.Row
 	var record []byte
 	for query, matched := range version.index.ListMatches() {
-		r := g.ruleOn(matched)
+		d := g.decideRelease(matched)
 		if len(matched) >= broadCourseCount {
-			released = r.appendReleased(released[:0], matched)
-			t := version.newTally(released, r.generation)
+			released = d.appendReleased(released[:0], matched)
+			t := version.newTally(released, d.generation)
 			record = t.appendRecord(record[:0])
 			tallies.addRecord(query.GetHash(), record)
 		}

@@ -46,7 +46,7 @@ type storedVersion struct {
 	Table     *cohort.Table
 	// NoiseGeneration is the generation that last changed Policy.NoiseVariance.
 	NoiseGeneration uint16
-	// Exceptions maps the hashCourses of a matched set to its ruling, unless that is
+	// Exceptions maps the hashCourses of a matched set to its decision, unless that is
 	// the default. Profiles that match the same courses share a record.
 	Exceptions recordTable
 	// Tallies maps the hash of each broad query to its tally.

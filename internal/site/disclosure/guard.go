@@ -66,54 +66,54 @@ func (g *guard) loadHistory(previous *Version) error {
 	return nil
 }
 
-// ruleOn decides what to release for matched, and records it if it is an exception.
-func (g *guard) ruleOn(matched []cohort.Row) ruling {
+// decideRelease decides what to release for matched, and records it if it is an exception.
+func (g *guard) decideRelease(matched []cohort.Row) decision {
 	if cohort.CountPatients(matched) < g.floor {
-		return ruling{isAbstention: true}
+		return decision{isAbstention: true}
 	}
 	courseHash := hashCourses(matched)
 	if record, isRuled := g.exceptions.findRecord(courseHash); isRuled {
-		return parseRuling(record)
+		return parseDecision(record)
 	}
-	released, omitted, isKept := g.keepPreviousRuling(matched)
+	released, omitted, isKept := g.keepPreviousDecision(matched)
 	if !isKept {
 		if released = g.history.findRelease(courseHash); released == nil {
 			released, omitted = g.searchRelease(matched)
 		}
 	}
-	r := ruling{isAbstention: released == nil, omitted: omitted}
+	d := decision{isAbstention: released == nil, omitted: omitted}
 	if released != nil {
-		released.isCurrent, r.generation = true, released.Generation
-		if released.CourseHash == courseHash && r.generation == getDefaultRuling(matched).generation {
-			return r
+		released.isCurrent, d.generation = true, released.Generation
+		if released.CourseHash == courseHash && d.generation == getDefaultDecision(matched).generation {
+			return d
 		}
 	}
-	g.record = r.appendRecord(g.record[:0])
+	g.record = d.appendRecord(g.record[:0])
 	g.exceptions.addRecord(courseHash, g.record)
-	return r
+	return d
 }
 
-// keepPreviousRuling returns the previous generation's exception for matched if
+// keepPreviousDecision returns the previous generation's exception for matched if
 // matched is unchanged, or has only grown and by fewer than minDistance patients
 // since that release. A set that held a corrected or removed patient has another
 // hash and finds no exception.
-func (g *guard) keepPreviousRuling(matched []cohort.Row) (released *release, omitted []uint32, isKept bool) {
+func (g *guard) keepPreviousDecision(matched []cohort.Row) (released *release, omitted []uint32, isKept bool) {
 	if len(g.previous.Hashes) == 0 {
 		return nil, nil, false
 	}
-	g.rows = (&ruling{generation: g.generation - 1}).appendReleased(g.rows[:0], matched)
+	g.rows = (&decision{generation: g.generation - 1}).appendReleased(g.rows[:0], matched)
 	isUnchanged := len(g.rows) == len(matched)
 	record, isFound := g.previous.findRecord(hashCourses(g.rows))
-	r := parseRuling(record)
-	if r.isAbstention {
+	d := parseDecision(record)
+	if d.isAbstention {
 		return nil, nil, isFound && isUnchanged
 	}
-	g.rows = slices.DeleteFunc(append(g.rows[:0], matched...), func(row cohort.Row) bool { return row.Generation <= r.generation })
+	g.rows = slices.DeleteFunc(append(g.rows[:0], matched...), func(row cohort.Row) bool { return row.Generation <= d.generation })
 	if !isUnchanged && cohort.CountPatients(g.rows) >= minDistance {
 		return nil, nil, false
 	}
-	g.rows = r.appendReleased(g.rows[:0], matched)
-	return g.history.findRelease(hashCourses(g.rows)), r.omitted, true
+	g.rows = d.appendReleased(g.rows[:0], matched)
+	return g.history.findRelease(hashCourses(g.rows)), d.omitted, true
 }
 
 // searchRelease returns an existing or new release that is matched without the
@@ -123,7 +123,7 @@ func (g *guard) searchRelease(matched []cohort.Row) (*release, []uint32) {
 	for probeIndex := 0; probeIndex < len(g.queue); probeIndex++ { //nolint:intrange // The queue grows.
 		omitted, rows := g.queue[probeIndex], matched
 		if len(omitted) > 0 {
-			g.rows = (&ruling{generation: g.generation, omitted: omitted}).appendReleased(g.rows[:0], matched)
+			g.rows = (&decision{generation: g.generation, omitted: omitted}).appendReleased(g.rows[:0], matched)
 			rows = g.rows
 			if existing := g.history.findRelease(hashCourses(rows)); existing != nil {
 				return existing, omitted
@@ -149,12 +149,12 @@ func (g *guard) canReplay(rows []cohort.Row, c *conflict) bool {
 	if c.missingCount > 0 || int(c.release.PatientCount) < g.floor {
 		return false
 	}
-	g.subset = (&ruling{generation: c.release.Generation, omitted: c.getExtra()}).appendReleased(g.subset[:0], rows)
+	g.subset = (&decision{generation: c.release.Generation, omitted: c.getExtra()}).appendReleased(g.subset[:0], rows)
 	if hashCourses(g.subset) != c.release.CourseHash {
 		return false
 	}
 	replayedCount := len(g.subset)
-	if g.subset = (&ruling{generation: g.generation, omitted: c.getExtra()}).appendReleased(g.subset[:0], rows); len(g.subset) == replayedCount {
+	if g.subset = (&decision{generation: g.generation, omitted: c.getExtra()}).appendReleased(g.subset[:0], rows); len(g.subset) == replayedCount {
 		return true
 	}
 	s := newSketch(g.subset, g.generation)

@@ -112,10 +112,10 @@ func (v *Version) selectReleasedRows(matched []cohort.Row) ([]cohort.Row, uint16
 	}
 	record, isException := v.stored.Exceptions.findRecord(hashCourses(matched))
 	if !isException {
-		return matched, getDefaultRuling(matched).generation
+		return matched, getDefaultDecision(matched).generation
 	}
-	r := parseRuling(record)
-	return r.appendReleased(matched[:0], matched), r.generation
+	d := parseDecision(record)
+	return d.appendReleased(matched[:0], matched), d.generation
 }
 
 // newPacket returns the packet of t, or false if its patient count, before or after

@@ -3,7 +3,7 @@
 // Two records protect the budget. The store holds a Reservation, an upper bound
 // of the points that any process of this site has spent; it survives the loss or
 // rollback of the site's disk. The local journal lists the packets that were
-// paid for; it makes replays free and is the audit record of first releases.
+// charged; it makes replays free and is the audit record of first releases.
 //
 // A Ledger starts no goroutine and reads no clock of its own. Its owner calls
 // Commit and Reserve when CommitSignal and ReserveSignal fire, so a simulation
@@ -40,7 +40,7 @@ const (
 	Unavailable Outcome = iota
 	// Released means that the charge and its audit record are durable.
 	Released
-	// Replayed means that another request paid for the packet. The caller
+	// Replayed means that another request was charged for the packet. The caller
 	// records the replay.
 	Replayed
 	// OverBudget means that the cost exceeds what remains of the limit.
@@ -115,7 +115,7 @@ type Ledger struct {
 	// history.released holds only durable releases; its sums of points also
 	// count the uncommitted ones.
 	history *History
-	// uncommitted holds the releases that are paid for but not durable, each with
+	// uncommitted holds the releases that are charged but not durable, each with
 	// the charges that wait for it. records and recordIDs hold those that no
 	// Commit is writing.
 	uncommitted    map[[16]byte][]*Charge
@@ -193,13 +193,13 @@ func (l *Ledger) admit(charge *Charge) (isDecided bool) {
 		sendSignal(l.ReserveSignal)
 		return false
 	default:
-		l.pay(charge, cost)
+		l.applyCharge(charge, cost)
 		return false
 	}
 	return true
 }
 
-func (l *Ledger) pay(charge *Charge, cost uint64) {
+func (l *Ledger) applyCharge(charge *Charge, cost uint64) {
 	event := audit.Event{Request: charge.Request, Release: charge.Release, Cost: cost}
 	l.spent += cost
 	l.history.addCost(&event)
@@ -215,7 +215,7 @@ func (l *Ledger) pay(charge *Charge, cost uint64) {
 }
 
 // Commit writes and syncs every queued charge at once, and only then reports
-// their outcomes. After an error the charges stay paid and no new one is
+// their outcomes. After an error the charges stay applied and no new one is
 // admitted until a later Commit succeeds, so a failing disk drains no budget.
 func (l *Ledger) Commit() error {
 	l.mutex.Lock()

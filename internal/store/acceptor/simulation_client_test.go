@@ -131,7 +131,7 @@ type operation struct {
 func (c *client) runProposal(proposal *proposer.Proposal, in input) *operation {
 	o := &operation{client: c, proposal: proposal, input: in, historyIndex: c.recordCall(in)}
 	if c.isFaulty() && c.random.IntN(3) > 0 {
-		// The caller gives up, possibly between two phases. The outcome stays unknown.
+		// The caller times out, possibly between two phases. The outcome stays unknown.
 		c.schedule(1+c.random.Int64N(300), o.end)
 	}
 	o.execute(proposal.Start())

@@ -59,10 +59,10 @@ type Proposal struct {
 	replies []*protocol.Reply
 	// proposed is the value of the latest accept request.
 	proposed *protocol.Value
-	// ballot is that of the latest prepare. rival is the highest ballot that any node reported.
-	ballot, rival protocol.Ballot
-	isBackingOff  bool
-	retryCount    int
+	// ballot is that of the latest prepare. highestSeen is the highest ballot that any node reported.
+	ballot, highestSeen protocol.Ballot
+	isBackingOff        bool
+	retryCount          int
 	// unresolvedReadCount counts the reads that found a ballot which may or may not be chosen.
 	unresolvedReadCount int
 	// result is held back while a directory register is published.
@@ -163,8 +163,8 @@ func (p *Proposal) Receive(request *protocol.Request, nodeIndex int, reply *prot
 	}
 	p.replies[nodeIndex] = reply
 	for _, ballot := range [...]protocol.Ballot{reply.Promised, reply.Header.Ballot} {
-		if p.rival.IsBelow(ballot) {
-			p.rival = ballot
+		if p.highestSeen.IsBelow(ballot) {
+			p.highestSeen = ballot
 		}
 	}
 	return p.evaluate()
@@ -189,7 +189,7 @@ func (p *Proposal) send(request *protocol.Request) Step {
 }
 
 // prepare starts a ballot above every earlier one of this proposal. A write without a value uses
-// round 0, so it preempts no write that has one. The first attempt ignores its rivals: equal
+// round 0, so it preempts no write that has one. The first attempt ignores other proposers: equal
 // rounds are decided by the ID, whereas outbidding at once would let no proposer finish.
 func (p *Proposal) prepare() Step {
 	ballot := protocol.Ballot{Epoch: p.vector.Epoch(), Round: 1, ProposerID: p.id}
@@ -199,8 +199,8 @@ func (p *Proposal) prepare() Step {
 	case p.swap != nil:
 		ballot.Round = (min(p.swap.expectedVersion, maxBaseVersion) + 1) * roundsPerVersion
 	}
-	if p.retryCount > 0 && !p.isAwaitingValue() && p.rival.Epoch == ballot.Epoch {
-		ballot.Round = max(ballot.Round, p.rival.Round+1)
+	if p.retryCount > 0 && !p.isAwaitingValue() && p.highestSeen.Epoch == ballot.Epoch {
+		ballot.Round = max(ballot.Round, p.highestSeen.Round+1)
 	}
 	// A ballot under which no value was proposed may be prepared again.
 	if p.ballot.Epoch == ballot.Epoch && !p.isAwaitingValue() {
@@ -259,7 +259,7 @@ func (p *Proposal) evaluate() Step {
 		}
 	default:
 		if counts.okCount >= quorumSize {
-			return p.end(p.result)
+			return p.setResult(p.result)
 		}
 	}
 	if p.isBackingOff || !p.isStalled(counts) {
@@ -296,7 +296,7 @@ func (p *Proposal) proposeOver(previous *protocol.Value) Step {
 	if p.swap != nil {
 		state, err := decodeRegister(previous)
 		if err != nil {
-			return p.end(&Result{Err: err})
+			return p.setResult(&Result{Err: err})
 		}
 		if state.Version == p.swap.expectedVersion {
 			state = p.swap.apply(state, p.id)
@@ -317,7 +317,7 @@ func (p *Proposal) proposeOver(previous *protocol.Value) Step {
 // finish takes the chosen value, or nil if none was chosen when the proposal started.
 func (p *Proposal) finish(chosen *protocol.Value) Step {
 	if p.isWriteOnce() {
-		return p.end(&Result{Value: chosen})
+		return p.setResult(&Result{Value: chosen})
 	}
 	state, err := decodeRegister(chosen)
 	result := &Result{Register: state.Register, Err: err}
@@ -328,13 +328,13 @@ func (p *Proposal) finish(chosen *protocol.Value) Step {
 		result.Register = kv.Register{Version: p.swap.expectedVersion + 1, Data: p.swap.data}
 	}
 	if state.Version == 0 || !strings.HasPrefix(p.key.Name(), kv.DirectoryPrefix) {
-		return p.end(result)
+		return p.setResult(result)
 	}
 	p.result = result
 	return p.publish()
 }
 
-func (p *Proposal) end(result *Result) Step {
+func (p *Proposal) setResult(result *Result) Step {
 	p.request = nil
 	return Step{Result: result}
 }

@@ -13,7 +13,7 @@ import (
 var (
 	testOptions = Options{ID: 5, Vector: protocol.Vector{1, 1, 1, 1, 1, 0}}
 	testValue   = &protocol.Value{Body: []byte("value")}
-	rivalBallot = protocol.Ballot{Epoch: 5, Round: 1, ProposerID: 9}
+	otherBallot = protocol.Ballot{Epoch: 5, Round: 1, ProposerID: 9}
 )
 
 // deliver passes replies from the nodes in order, and returns the last step.
@@ -49,14 +49,14 @@ func TestCommitTakesOneRoundTrip(t *testing.T) {
 
 func TestReadOfChosenValueNeedsOneNode(t *testing.T) {
 	p := NewRead("vid", testOptions)
-	step := deliver(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: rivalBallot, IsChosen: true}, Value: testValue})
+	step := deliver(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: otherBallot, IsChosen: true}, Value: testValue})
 	if step.Result == nil || step.Result.Value != testValue {
 		t.Errorf("got step %+v", step)
 	}
 }
 
 func TestReadCountsVotesButNotCopies(t *testing.T) {
-	reply := protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: rivalBallot, IsVote: true}, Value: testValue}
+	reply := protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: otherBallot, IsVote: true}, Value: testValue}
 	p := NewRead("vid", testOptions)
 	if step := deliverToQuorum(p, p.Start().Request, reply); step.Result == nil {
 		t.Errorf("got step %+v after three votes", step)
@@ -74,7 +74,7 @@ func TestReadCountsVotesButNotCopies(t *testing.T) {
 }
 
 func TestReadAsksHolderWhenSourceLacksValue(t *testing.T) {
-	p, holder := NewRead("vid", testOptions), protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: rivalBallot, IsChosen: true}}
+	p, holder := NewRead("vid", testOptions), protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: otherBallot, IsChosen: true}}
 	request := expectRequest(t, deliver(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK}, holder, holder), protocol.OperationRead)
 	for index := range 5 {
 		if isRequested := p.GetRequestFor(request, index).IsValueRequested; isRequested != (index == 1) {
@@ -90,13 +90,13 @@ func TestSwapFindsItsOutcomeAfterRetry(t *testing.T) {
 		expectedIsSwapped bool
 		expectedErr       error
 	}{
-		{"completed by a rival", registerState{kv.Register{Version: 2}, []uint64{testOptions.ID, 9}}, true, nil},
-		{"lost to a rival", registerState{kv.Register{Version: 2}, []uint64{8, 9}}, false, nil},
+		{"completed by another proposer", registerState{kv.Register{Version: 2}, []uint64{testOptions.ID, 9}}, true, nil},
+		{"lost to another proposer", registerState{kv.Register{Version: 2}, []uint64{8, 9}}, false, nil},
 		{"too long ago", registerState{kv.Register{Version: 3}, []uint64{8, 9}}, false, ErrOutcomeUnknown},
 	} {
 		p := NewSwap("register", 0, []byte("data"), testOptions)
 		expectRequest(t, deliverToQuorum(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK}), protocol.OperationAccept)
-		chosen := protocol.Reply{Status: protocol.StatusRejected, Header: protocol.Header{Ballot: rivalBallot, IsChosen: true}, Value: test.state.encode()}
+		chosen := protocol.Reply{Status: protocol.StatusRejected, Header: protocol.Header{Ballot: otherBallot, IsChosen: true}, Value: test.state.encode()}
 		result := deliverToQuorum(p, p.Retry().Request, chosen).Result
 		if result == nil || result.IsSwapped != test.expectedIsSwapped || !errors.Is(result.Err, test.expectedErr) {
 			t.Errorf("%s: got %+v", test.name, result)

@@ -83,7 +83,7 @@ func (o *operation) execute(step proposer.Step) {
 	case step.Request != nil:
 		o.broadcast(step.Request)
 	case step.ShouldBackOff:
-		// The delay exceeds the two round trips in which a rival prepares and commits.
+		// The delay exceeds the two round trips in which another proposer prepares and commits.
 		roundTrip := max(time.Since(o.sentAt), minRoundTrip)
 		factor := math.Pow(backoffGrowth, float64(min(o.proposal.GetRetryCount(), 12)))
 		limit := min(time.Duration(4*factor*float64(roundTrip)), maxBackoff)

@@ -86,7 +86,7 @@ type verdict struct {
 	isChanged, isUpgraded bool
 }
 
-func (s *simulation) judge(result outcome) verdict {
+func (s *simulation) classifyOutcome(result outcome) verdict {
 	leader, expectedLeader := getLeader(result.decision, s.workload.therapies), getLeader(s.query.allSites, s.workload.therapies)
 	v := verdict{
 		hasWaited: result.closedAt >= timing.Deadline, isSuggestion: leader >= 0, isFlagged: result.decision.MissingCouldChangeTop,
@@ -143,7 +143,7 @@ func simulateTraffic(w *workload, sc *scenario, rule *closingRule, seed uint64, 
 		faults := make([]fault, len(w.sites))
 		sc.setFaults(faults, w.sites, random)
 		s := newSimulation(w, w.traffic[index%len(w.traffic)], faults, random)
-		return s.judge(s.run(rule))
+		return s.classifyOutcome(s.run(rule))
 	})
 }
 
@@ -244,7 +244,7 @@ func simulateHolderFaults(w *workload, plantedIndex int, rule *closingRule, seed
 			faults := make([]fault, len(w.sites))
 			faults[holder] = holderFault
 			s := newSimulation(w, q, faults, random)
-			results[holderFault] = append(results[holderFault], s.judge(s.run(rule)))
+			results[holderFault] = append(results[holderFault], s.classifyOutcome(s.run(rule)))
 		}
 	}
 	return results

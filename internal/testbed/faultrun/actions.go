@@ -49,7 +49,7 @@ func (r *runner) sleep(duration time.Duration) {
 	}
 }
 
-func (r *runner) hold() { r.sleep(r.options.HoldDuration) }
+func (r *runner) holdFault() { r.sleep(r.options.HoldDuration) }
 
 func (r *runner) signal(signal syscall.Signal, nodes []manifest.Node) {
 	r.forEach(nodes, func(target manifest.Node) error { return r.cluster.SignalNode(r.ctx, target.Name, signal) })

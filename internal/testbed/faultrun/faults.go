@@ -66,13 +66,13 @@ func newOutageFaults(name string, isTolerated bool, selectNodes selector) []Faul
 		{"kill-" + name, isTolerated, func(r *runner) {
 			nodes := selectNodes(r)
 			r.kill(nodes...)
-			r.hold()
+			r.holdFault()
 			r.start(nodes...)
 		}},
 		{"pause-" + name, isTolerated, func(r *runner) {
 			nodes := selectNodes(r)
 			r.pause(nodes...)
-			r.hold()
+			r.holdFault()
 			r.resume(nodes...)
 		}},
 	}
@@ -142,7 +142,7 @@ func wipeStore(r *runner) {
 func restoreStore(r *runner) {
 	store := selectAllStores(r)[0]
 	snapshotPath := r.takeSnapshot(store)
-	r.hold()
+	r.holdFault()
 	r.kill(store)
 	r.restore(store, snapshotPath)
 	r.start(store)
@@ -160,7 +160,7 @@ func loseAcknowledgingStore(r *runner, isRestored bool) {
 		snapshotPath = r.takeSnapshot(victim)
 	}
 	r.kill(minority...)
-	r.hold()
+	r.holdFault()
 	r.kill(majority...)
 	if isRestored {
 		r.restore(victim, snapshotPath)
@@ -168,7 +168,7 @@ func loseAcknowledgingStore(r *runner, isRestored bool) {
 		r.wipe(victim)
 	}
 	r.start(stores[:len(minority)+1]...)
-	r.hold()
+	r.holdFault()
 	r.start(majority[1:]...)
 }
 
@@ -179,7 +179,7 @@ func (r *runner) runOnUnusableDisk(site manifest.Node, replaceDisk func()) {
 	backupPath := r.copyData(site)
 	replaceDisk()
 	r.startUnusable(site)
-	r.hold()
+	r.holdFault()
 	r.kill(site)
 	r.restore(site, backupPath)
 	r.start(site)
@@ -201,7 +201,7 @@ func restoreSiteToOldVersion(r *runner) {
 func restoreSite(r *runner) {
 	site := r.shuffleNodes(manifest.RoleSite)[0]
 	snapshotPath := r.takeSnapshot(site)
-	r.hold()
+	r.holdFault()
 	r.kill(site)
 	r.restore(site, snapshotPath)
 	r.start(site)
@@ -213,7 +213,7 @@ func cloneSite(r *runner) {
 	site := r.shuffleNodes(manifest.RoleSite)[0]
 	clone := r.addClone(site)
 	r.start(clone)
-	r.hold()
+	r.holdFault()
 	r.kill(clone, site)
 	r.start(site)
 }

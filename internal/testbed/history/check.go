@@ -44,7 +44,7 @@ type CheckOptions struct {
 	// SampleShare is the share of the answers whose packets are checked, up to 1.
 	// Every answer is re-read, and every possibly needless escalation is examined.
 	SampleShare float64
-	// An escalation is not needless if only the replies of these sites would have cured it:
+	// An escalation is not needless if only the replies of these sites would have prevented it:
 	// those in DownNodes, and those with a period in Downtimes that overlaps the query.
 	DownNodes []string
 	Downtimes []Outage
@@ -62,7 +62,7 @@ type Verdict struct {
 	IsSettled bool
 	// IsRefused is set when a site refused for its budget.
 	IsRefused bool
-	// IsNeedless is set for an escalation that the replies of live sites would have cured.
+	// IsNeedless is set for an escalation that the replies of live sites would have prevented.
 	IsNeedless bool
 	// Missing is set for a needless escalation.
 	Missing []AbsentSite
