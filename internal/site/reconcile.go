@@ -4,23 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"math/rand/v2"
 	"path/filepath"
 	"runtime/debug"
 	"time"
 
 	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/site/ledger"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 // reconcileInterval is the mean time between reconciliations that nothing asked for.
 const reconcileInterval = time.Minute
-
-// errRemoved does not wrap node.ErrNeedsOperator, so that the site keeps retrying and notices a new enrolment.
-var errRemoved = errors.New("the network's operator removed the site; ask for a new token and run `oncopool enrol` again")
 
 // siteView is what a reconciliation publishes to the goroutines that report status.
 type siteView struct {
@@ -170,114 +164,6 @@ func (s *site) loadHead() error {
 	if err == nil {
 		s.loaded = opened
 		debug.FreeOSMemory()
-	}
-	return err
-}
-
-// publish registers the newest version under the current settings, and then serves it.
-func (s *site) publish(ctx context.Context) error {
-	registered, err := callStore[wire.Registration](ctx, s.streams, storeCallTimeout, wire.KindReadRegistration, nil)
-	if err != nil {
-		return err
-	}
-	incarnation, err := s.resolveIncarnation(ctx, registered)
-	if err != nil {
-		return err
-	}
-	request := wire.RegisterRequest{
-		Incarnation: incarnation, DefinitionDigest: s.definitionDigest,
-		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt,
-		HasLeft: registered.HasLeft || s.settings.getMode(s.cfg) == ModeLeft, IsPaused: s.settings.getMode(s.cfg) == ModePaused,
-	}
-	prepareErr := s.prepareVersion(ctx)
-	canServe := prepareErr == nil && s.settings.getMode(s.cfg) != ModeLeft
-	if canServe && s.settings.getMode(s.cfg) == ModeEnabled {
-		request.EvidenceVersion, request.ImportedAt, request.HasLeft = s.loaded.Number(), s.loaded.head.ImportedAt, false
-		if request.EvidenceVersion != registered.EvidenceVersion || registered.HasLeft {
-			request.Catalog = s.loaded.Catalog()
-		}
-	}
-	// A site that cannot serve also registers its incarnation, which cuts off a clone.
-	isChanged := request.Catalog != nil || request.Incarnation != registered.Incarnation ||
-		request.HasLeft != registered.HasLeft || request.IsPaused != registered.IsPaused
-	if isChanged && request.EvidenceVersion > 0 {
-		if err := s.register(ctx, &request); err != nil {
-			return errors.Join(prepareErr, err)
-		}
-	}
-	if request.HasLeft {
-		s.stopAnswering()
-	} else if canServe && request.EvidenceVersion == s.loaded.Number() {
-		s.serveVersion(s.loaded)
-		s.streams.setAttachRequest(&wire.AttachRequest{
-			Incarnation: request.Incarnation, EvidenceVersion: request.EvidenceVersion, DefinitionDigest: request.DefinitionDigest,
-		})
-	}
-	if s.settings.getMode(s.cfg) == ModeLeft {
-		return nil
-	}
-	return prepareErr
-}
-
-// resolveIncarnation returns the incarnation under which this process registers.
-// `network remove` raises the registered one, so that the site cannot undo the
-// removal before its revocation arrives. Only a new enrolment readmits it.
-func (s *site) resolveIncarnation(ctx context.Context, registered wire.Registration) (uint64, error) {
-	status, err := s.ledger.GetStatus()
-	if err != nil || !registered.HasLeft || registered.Incarnation <= status.Epoch {
-		return status.Epoch, err
-	}
-	if s.getEnrolmentID().Cmp(s.attachedEnrolmentID.Load()) == 0 {
-		s.stopAnswering()
-		return 0, errRemoved
-	}
-	return registered.Incarnation, s.ledger.RaiseEpoch(ctx, registered.Incarnation)
-}
-
-func (s *site) getEnrolmentID() *big.Int { return pki.GetEnrolmentID(s.credentials.KeyPair().Leaf) }
-
-func (s *site) recordEnrolmentID() { s.attachedEnrolmentID.Store(s.getEnrolmentID()) }
-
-// prepareVersion makes s.loaded a version that may be served under the current
-// settings. If the site is enabled, it records that version as published.
-func (s *site) prepareVersion(ctx context.Context) error {
-	if err := s.loadHead(); err != nil {
-		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
-	}
-	var head versionHead
-	if s.loaded != nil {
-		head = s.loaded.head
-	}
-	if !head.isDescendantOf(s.settings.Published) {
-		return fmt.Errorf("%w: %w; %s", node.ErrNeedsOperator, describeLostVersion(&head, s.settings.Published), historyLostAdvice)
-	}
-	if s.loaded == nil {
-		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, errNoEvidence)
-	}
-	if head.Rules != s.settings.computeRules(s.cfg) {
-		rebuilt, err := s.versions.rebuild(ctx, &s.settings)
-		if err != nil {
-			return fmt.Errorf("apply the officer's settings to evidence version %d: %w", s.loaded.Number(), err)
-		}
-		s.loaded = rebuilt
-		debug.FreeOSMemory()
-	}
-	changed := s.settings
-	changed.MaxPatientCount = max(changed.MaxPatientCount, uint64(s.loaded.PatientCount()))
-	if changed.getMode(s.cfg) == ModeEnabled {
-		changed.Published = s.loaded.head.getName()
-	}
-	if changed.isEqual(&s.settings) {
-		return nil
-	}
-	return s.saveSettings(ctx, changed)
-}
-
-func (s *site) register(ctx context.Context, request *wire.RegisterRequest) error {
-	result, err := callStore[wire.RegisterResult](ctx, s.streams, uploadTimeout, wire.KindRegister, request)
-	if err == nil && !result.IsAccepted {
-		err = fmt.Errorf("the store holds evidence version %d of incarnation %d, and refused version %d of incarnation %d",
-			result.Registration.EvidenceVersion, result.Registration.Incarnation, request.EvidenceVersion, request.Incarnation)
 	}
 	return err
 }

@@ -2,22 +2,15 @@ package faultrun
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/manifest"
-	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
 const (
@@ -27,7 +20,7 @@ const (
 	stopDelay = 100 * time.Millisecond
 )
 
-// The methods of this file are the steps of a fault. After the first error, which
+// The methods of this file and of disk.go are the steps of a fault. After the first error, which
 // they keep in runner.err, they do nothing.
 
 func (r *runner) forEach(nodes []manifest.Node, action func(manifest.Node) error) {
@@ -135,103 +128,3 @@ func WaitUntilReady(ctx context.Context, target manifest.Node) error {
 }
 
 var adminClient = &http.Client{Timeout: time.Second}
-
-func (r *runner) newScratchPath() string {
-	r.scratchCount++
-	return filepath.Join(r.options.ScratchDirectory, strconv.Itoa(r.scratchCount))
-}
-
-// takeSnapshot copies the data directory of a running node, as a file system snapshot would.
-func (r *runner) takeSnapshot(target manifest.Node) (snapshotPath string) {
-	r.pause(target)
-	snapshotPath = r.copyData(target)
-	r.resume(target)
-	return snapshotPath
-}
-
-// copyData copies the data directory of a node that is not running.
-func (r *runner) copyData(target manifest.Node) (copyPath string) {
-	if copyPath = r.newScratchPath(); r.err == nil {
-		r.err = copyDirectory(target.DataDir, copyPath)
-	}
-	return copyPath
-}
-
-// wipe empties the disk of a node that is not running.
-func (r *runner) wipe(target manifest.Node) {
-	if r.isDiskReplaced[target.Name] = true; r.err == nil {
-		r.err = os.RemoveAll(target.DataDir)
-	}
-}
-
-// restore replaces the disk of a node that is not running, and consumes the snapshot.
-func (r *runner) restore(target manifest.Node, snapshotPath string) {
-	if r.wipe(target); r.err == nil {
-		r.err = errors.Join(copyDirectory(snapshotPath, target.DataDir), os.RemoveAll(snapshotPath))
-	}
-}
-
-// copyDirectory skips sockets, which os.CopyFS refuses.
-func copyDirectory(source, destination string) error {
-	return filepath.WalkDir(source, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		copyPath := filepath.Join(destination, path[len(source):])
-		if entry.IsDir() {
-			return os.MkdirAll(copyPath, 0o700)
-		}
-		if !entry.Type().IsRegular() {
-			return nil
-		}
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		return os.WriteFile(copyPath, content, 0o600)
-	})
-}
-
-// addClone returns a stopped node with the identity of site and a snapshot of its disk.
-func (r *runner) addClone(site manifest.Node) manifest.Node {
-	clone := site
-	clone.DataDir, clone.ConfigFile = r.takeSnapshot(site), r.newScratchPath()
-	clone.Name, clone.LogFile = site.Name+"-clone-"+filepath.Base(clone.DataDir), r.newScratchPath()
-	clone.Command = slices.Clone(site.Command)
-	clone.Command[slices.Index(clone.Command, site.ConfigFile)] = clone.ConfigFile
-	r.isDiskReplaced[site.Name] = true
-	r.forEach([]manifest.Node{site}, func(manifest.Node) error {
-		settings, err := config.LoadSite(site.ConfigFile)
-		if err != nil {
-			return err
-		}
-		settings.DataDir, settings.AdminAddress = clone.DataDir, "127.0.0.1:0"
-		r.cluster.AddNode(clone)
-		return config.WriteFile(clone.ConfigFile, settings)
-	})
-	clone.Role = "" // A clone has no outages or budget readings of its own.
-	return clone
-}
-
-// importNextMonth publishes a site's next monthly export as its next evidence version.
-func (r *runner) importNextMonth(site manifest.Node) {
-	r.forEach([]manifest.Node{site}, func(manifest.Node) error {
-		if r.cluster.Manifest.Synthetic == nil {
-			return errors.New("a new evidence version needs a synthetic cluster")
-		}
-		network, err := synth.NewNetwork(synth.Options(*r.cluster.Manifest.Synthetic))
-		if err != nil {
-			return err
-		}
-		sites, err := network.SelectSites([]string{site.Name})
-		if err != nil {
-			return err
-		}
-		directory, month := r.newScratchPath(), len(r.check.CaseFiles[site.Name])
-		if err := synth.WriteCaseFiles(directory, sites, month); err != nil {
-			return err
-		}
-		r.check.CaseFiles[site.Name] = append(r.check.CaseFiles[site.Name], sites[0].GetCasePath(directory))
-		return r.cluster.ImportCases(r.ctx, site.Name, sites[0].GetCasePath(directory))
-	})
-}
