@@ -20,12 +20,17 @@ import (
 func (s *shell) startClusterUp(flags string) (*daemon, *manifest.Manifest) {
 	s.t.Helper()
 	up := s.start("cluster up --dir cluster " + flags)
+	return up, s.waitForCluster(up)
+}
+
+func (s *shell) waitForCluster(up *daemon) *manifest.Manifest {
+	s.t.Helper()
 	if !pollUntil(func() bool { return strings.Contains(up.readLog(), "Ready in") }) {
 		s.t.Fatal("the cluster did not become ready")
 	}
 	cluster, err := manifest.Read(s.getPath("cluster"))
 	require.NoError(s.t, err)
-	return up, cluster
+	return cluster
 }
 
 func isRunning(entry manifest.Node) bool {

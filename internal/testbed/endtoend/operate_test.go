@@ -15,6 +15,15 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
+func (s *shell) startAuthority(listenAddress string) *daemon {
+	s.t.Helper()
+	authority := s.start("network serve --dir authority --listen=" + listenAddress)
+	if !pollUntil(func() bool { return strings.Contains(authority.readLog(), "serving") }) {
+		s.t.Fatal("the authority did not start")
+	}
+	return authority
+}
+
 // TestOperatorSetsUpANetwork follows docs/operations.md.
 func TestOperatorSetsUpANetwork(t *testing.T) {
 	s := newShell(t)
@@ -41,10 +50,7 @@ func TestOperatorSetsUpANetwork(t *testing.T) {
 		connection += " --url " + apiURL
 		s.writeFile(name+".token", s.run("network add-coordinator "+name+" --dir authority --region north --api-url "+apiURL+" --address "+takeAddress()))
 	}
-	authority := s.start("network serve --dir authority")
-	if !pollUntil(func() bool { return strings.Contains(authority.readLog(), "serving") }) {
-		t.Fatal("the authority did not start")
-	}
+	s.startAuthority("")
 	for _, name := range stores {
 		enrol(name, "")
 		s.run("store init --config " + name + "/node.toml")

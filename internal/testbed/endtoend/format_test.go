@@ -1,0 +1,223 @@
+package endtoend
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/authority"
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/testbed/localcluster"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/require"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+const (
+	fixtureDirectory = "testdata/formats"
+	expectedFileName = "expected.json"
+	// fixtureSite has a withdrawal, changed settings, several evidence versions and a backup.
+	fixtureSite     = "r01-s001"
+	fixtureSiteFlag = " --config cluster/nodes/" + fixtureSite + "/node.toml"
+)
+
+// expectedState is what the release that wrote a fixture read from it.
+type expectedState struct {
+	Queries []savedQuery
+	// The tokens are in the store's registry.
+	ValidToken, RevokedToken, BlockedToken string
+	// Outputs holds the standard output of each of exportCommands.
+	Outputs map[string]string
+	// SpentPoints holds each site's spent budget, by name.
+	SpentPoints map[string]uint64
+	// RequesterProfileCount is the number of profiles that the holder of ValidToken has asked for.
+	RequesterProfileCount int
+}
+
+type savedQuery struct{ ID, Flags, Answer, Packets string }
+
+// exportCommands print stored data without changing it.
+var exportCommands = []string{
+	"site audit" + fixtureSiteFlag, "site catalog" + fixtureSiteFlag, "token list --dir cluster", "token auditor-reads --dir cluster",
+}
+
+// forEachFixture runs test in a fresh copy of each fixture.
+func forEachFixture(t *testing.T, test func(*shell, *expectedState)) {
+	paths, err := filepath.Glob(filepath.Join(fixtureDirectory, "*.zip"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("%s holds no fixture: %v", fixtureDirectory, err)
+	}
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".zip"), func(t *testing.T) {
+			s := newShell(t)
+			archive, err := zip.OpenReader(path)
+			require.NoError(t, err)
+			defer archive.Close()
+			require.NoError(t, os.CopyFS(s.directory, archive))
+			require.NoError(t, filepath.WalkDir(s.directory, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o700) }))
+			content, err := os.ReadFile(s.getPath(expectedFileName))
+			require.NoError(t, err)
+			var expected expectedState
+			require.NoError(t, json.Unmarshal(content, &expected))
+			test(s, &expected)
+		})
+	}
+}
+
+func (s *shell) fetchBody(url, token string, expectedStatus int) string {
+	s.t.Helper()
+	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, url, nil)
+	require.NoError(s.t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(s.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != expectedStatus {
+		s.t.Fatalf("GET %s returned %d, expected %d: %s %v", url, response.StatusCode, expectedStatus, body, err)
+	}
+	return string(body)
+}
+
+func (s *shell) readQuery(cluster *manifest.Manifest, id, flags string) savedQuery {
+	s.t.Helper()
+	url := cluster.ListAPIURLs()[0] + "/v1/queries/" + id
+	return savedQuery{id, flags, s.fetchBody(url, cluster.Tokens.Clinician, http.StatusOK), s.fetchBody(url+"/packets", cluster.Tokens.Auditor, http.StatusOK)}
+}
+
+func (s *shell) readSpentPoints(cluster *manifest.Manifest) map[string]uint64 {
+	s.t.Helper()
+	points := map[string]uint64{}
+	for _, site := range cluster.ListNodes(manifest.RoleSite) {
+		var budget struct{ Spent uint64 }
+		require.NoError(s.t, json.Unmarshal([]byte(s.fetchBody(site.AdminURL+"/v1/budget", "", http.StatusOK)), &budget))
+		points[site.Name] = budget.Spent
+	}
+	return points
+}
+
+func (s *shell) requireEqual(description string, actual, expected any) {
+	s.t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		s.t.Fatalf("%s is\n%+v\nexpected\n%+v", description, actual, expected)
+	}
+}
+
+// requireQueries requires that the saved documents are unchanged and verify, and
+// that the sites replay the same packets at no cost.
+func (s *shell) requireQueries(cluster *manifest.Manifest, expected *expectedState) {
+	s.t.Helper()
+	spentPoints := s.readSpentPoints(cluster)
+	for _, saved := range expected.Queries {
+		s.requireEqual("query "+saved.ID, s.readQuery(cluster, saved.ID, saved.Flags), saved)
+		s.run("verify " + saved.ID + " --cluster cluster")
+		s.run("query --cluster cluster --query-id again-" + saved.ID + " " + saved.Flags)
+		var original, replayed client.Packets
+		require.NoError(s.t, json.Unmarshal([]byte(saved.Packets), &original))
+		require.NoError(s.t, json.Unmarshal([]byte(s.readQuery(cluster, "again-"+saved.ID, saved.Flags).Packets), &replayed))
+		s.requireEqual("the replay of "+saved.ID, replayed.Packets, original.Packets)
+	}
+	s.requireEqual("the spent budget after replays", s.readSpentPoints(cluster), spentPoints)
+}
+
+func TestStoredFormatsResume(t *testing.T) {
+	forEachFixture(t, func(s *shell, expected *expectedState) {
+		_, cluster := s.startClusterUp("")
+		for commandLine, output := range expected.Outputs {
+			s.requireEqual("the output of "+commandLine, s.run(commandLine), output)
+		}
+		s.requireEqual("the spent budget", s.readSpentPoints(cluster), expected.SpentPoints)
+		s.requireQueries(cluster, expected)
+		sessionURL := cluster.ListAPIURLs()[0] + "/v1/session"
+		s.fetchBody(sessionURL, expected.ValidToken, http.StatusOK)
+		s.fetchBody(sessionURL, expected.RevokedToken, http.StatusUnauthorized)
+		s.fetchBody(sessionURL, expected.BlockedToken, http.StatusForbidden)
+		output, err := s.newCommand("token reset-limit local/valid --dir cluster").CombinedOutput()
+		if err != nil || !strings.Contains(string(output), fmt.Sprintf("Cleared %d profiles", expected.RequesterProfileCount)) {
+			s.t.Errorf("reset-limit printed %q: %v", output, err)
+		}
+
+		// The next version builds on the stored guard history and settings.
+		s.run("site import cluster/cases/r01/" + fixtureSite + ".csv" + fixtureSiteFlag)
+		catalogCommand := "site catalog" + fixtureSiteFlag
+		_, catalog, _ := strings.Cut(s.run(catalogCommand), "\n")
+		_, expectedCatalog, _ := strings.Cut(expected.Outputs[catalogCommand], "\n")
+		s.requireEqual("the catalog after an import of the same cases", catalog, expectedCatalog)
+	})
+}
+
+func TestStoredFormatsRestore(t *testing.T) {
+	forEachFixture(t, func(s *shell, expected *expectedState) {
+		for _, name := range []string{"store-0", "store-1", "store-2", fixtureSite} {
+			require.NoError(s.t, os.RemoveAll(s.getPath("cluster/nodes/"+name+"/data")))
+		}
+		s.run("store restore store-backup --config cluster/nodes/store-0/node.toml")
+		s.run("store init --config cluster/nodes/store-1/node.toml")
+		s.run("site restore site-backup.zip" + fixtureSiteFlag)
+		auditCommand := "site audit" + fixtureSiteFlag
+		s.requireEqual("the restored audit log", s.run(auditCommand), expected.Outputs[auditCommand])
+
+		up := s.start("cluster up --dir cluster")
+		s.waitForOutput("token resume --dir cluster --timeout 2s", "of clinician local/valid")
+		cluster := s.waitForCluster(up)
+		s.requireQueries(cluster, expected)
+		s.fetchBody(cluster.ListAPIURLs()[0]+"/v1/session", expected.ValidToken, http.StatusUnauthorized)
+	})
+}
+
+func TestStoredAuthorityServes(t *testing.T) {
+	forEachFixture(t, func(s *shell, _ *expectedState) {
+		address := s.reserveAddress()
+		require.NoError(s.t, config.EditNetwork(s.getPath("authority/network.toml"), func(network *config.Network) error {
+			network.AuthorityAddress = address
+			return nil
+		}))
+		s.startAuthority(address)
+		loadCredentials := func(name string) *pki.Credentials {
+			site, err := config.LoadSite(s.getPath(name + "/node.toml"))
+			require.NoError(s.t, err)
+			credentials, err := pki.LoadCredentials(site.CredentialsDir)
+			require.NoError(s.t, err)
+			return credentials
+		}
+		s.enrolSite("added")
+		added, enrolled := loadCredentials("added"), loadCredentials("enrolled")
+		if added.CheckRevocation(loadCredentials("revoked").KeyPair().Leaf) == nil {
+			s.t.Error("the revoked site is accepted")
+		}
+		require.NoError(s.t, added.CheckRevocation(enrolled.KeyPair().Leaf))
+
+		s.run("network revoke enrolled --dir authority")
+		updater := authority.NewClient(address, transport.DialTCP, enrolled)
+		defer updater.Close()
+		if !pollUntil(func() bool {
+			_, err := updater.Update(s.t.Context(), s.getPath("enrolled"))
+			require.NoError(s.t, err)
+			return enrolled.CheckRevocation(enrolled.KeyPair().Leaf) != nil
+		}) {
+			s.t.Error("the revocation did not reach the enrolled site")
+		}
+	})
+}
+
+func (s *shell) reserveAddress() string {
+	ports, release, err := localcluster.ReservePorts(1)
+	require.NoError(s.t, err)
+	s.t.Cleanup(release)
+	return fmt.Sprint("127.0.0.1:", ports[0])
+}
+
+func (s *shell) enrolSite(name string) {
+	s.writeFile(name+".token", s.run("network add-site "+name+" --dir authority --region north"))
+	s.run("enrol --token-file " + name + ".token --dir " + name)
+}
