@@ -13,8 +13,8 @@ import (
 	"tolvera.example/oncopool/internal/mcode"
 )
 
-// MaxRequestSize is the size limit of a request body, in bytes.
-const MaxRequestSize = 16 << 20
+// maxRequestSize is the size limit of a request body, in bytes.
+const maxRequestSize = 16 << 20
 
 // prefetchTemplates holds the data that both services require. They never call the FHIR server.
 var prefetchTemplates = map[string]string{
@@ -50,9 +50,9 @@ func newStatusError(status int, format string, arguments ...any) error {
 }
 
 func decodeRequest(writer http.ResponseWriter, request *http.Request, hook string) (*hookRequest, error) {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, MaxRequestSize))
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestSize))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, newStatusError(http.StatusRequestEntityTooLarge, "request size exceeds the limit of %d MiB", MaxRequestSize>>20)
+		return nil, newStatusError(http.StatusRequestEntityTooLarge, "request size exceeds the limit of %d MiB", maxRequestSize>>20)
 	}
 	call := &hookRequest{}
 	if err == nil {

@@ -94,7 +94,7 @@ func TestInvalidCallNamesTheCause(t *testing.T) {
 		{call.With("hook", orderSelectHook).Encode(), 400, "hook is"},
 		{call.With("context", nil).Encode(), 400, "context.patientId"},
 		{[]byte("{"), 400, "not a CDS Hooks request"},
-		{bytes.Repeat([]byte(" "), MaxRequestSize+1), 413, "limit of 16 MiB"},
+		{bytes.Repeat([]byte(" "), maxRequestSize+1), 413, "limit of 16 MiB"},
 	} {
 		if response := f.postCall(profilePath, test.body); response.Code != test.status || !strings.Contains(response.Body.String(), test.detail) {
 			t.Errorf("got %d %s, expected %d with %q", response.Code, response.Body, test.status, test.detail)

@@ -15,8 +15,8 @@ import (
 	"tolvera.example/oncopool/internal/mapping"
 )
 
-// MaxBundleDepth is the limit on bundles nested in bundles.
-const MaxBundleDepth = 4
+// maxBundleDepth is the limit on bundles nested in bundles.
+const maxBundleDepth = 4
 
 // Collector accumulates resources in any order, and keeps only those that a chart uses.
 type Collector struct {
@@ -86,8 +86,8 @@ func (r *resource) getUpdateTime() time.Time {
 }
 
 func (c *Collector) addEntries(encoded json.RawMessage, depth int) error {
-	if depth > MaxBundleDepth {
-		return fmt.Errorf("bundle nesting exceeds the limit of %d levels", MaxBundleDepth)
+	if depth > maxBundleDepth {
+		return fmt.Errorf("bundle nesting exceeds the limit of %d levels", maxBundleDepth)
 	}
 	var entries []struct {
 		FullURL  string

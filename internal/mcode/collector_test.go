@@ -93,7 +93,7 @@ func TestNewestCopyOfAResourceWins(t *testing.T) {
 
 func TestAddDocumentNamesTheCause(t *testing.T) {
 	nested := fhir.NewBundle()
-	for range MaxBundleDepth {
+	for range maxBundleDepth {
 		nested = fhir.NewBundle(nested)
 	}
 	for document, expected := range map[string]string{

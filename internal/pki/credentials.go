@@ -107,7 +107,7 @@ func (c *Credentials) checkOwnCertificate(certificate *x509.Certificate) error {
 	if err := certificate.CheckSignatureFrom(c.root); err != nil {
 		return fmt.Errorf("the certificate is not signed by %s: %w", CAFileName, err)
 	}
-	identity, err := ParseIdentity(certificate)
+	identity, err := parseIdentity(certificate)
 	switch {
 	case err != nil:
 		return err
@@ -189,11 +189,11 @@ func (c *Credentials) Identify(certificate *x509.Certificate) (transport.Identit
 	if err := c.CheckRevocation(certificate); err != nil {
 		return transport.Identity{}, err
 	}
-	return ParseIdentity(certificate)
+	return parseIdentity(certificate)
 }
 
-// ParseIdentity returns the identity in a certificate's subject, without verifying it.
-func ParseIdentity(certificate *x509.Certificate) (transport.Identity, error) {
+// parseIdentity returns the identity in a certificate's subject, without verifying it.
+func parseIdentity(certificate *x509.Certificate) (transport.Identity, error) {
 	subject := certificate.Subject
 	if subject.CommonName == "" || len(subject.OrganizationalUnit) != 1 || len(subject.Locality) != 1 {
 		return transport.Identity{}, fmt.Errorf("certificate subject %q lacks a name, role or region", subject)

@@ -216,7 +216,7 @@ func (c *testCluster) put(client kv.Client, key string) {
 
 func (c *testCluster) expectSaved(key string) {
 	c.test.Helper()
-	if value, err := c.newClient().Get(c.newContext(testTimeout), key); err != nil || !kvtest.IsEqual(value, kvtest.NewValue(key)) {
+	if value, err := c.newClient().Get(c.newContext(testTimeout), key); err != nil || !value.Equal(kvtest.NewValue(key)) {
 		c.test.Fatalf("Get(%q) returned %q with error %v", key, value, err)
 	}
 }

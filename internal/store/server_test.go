@@ -140,7 +140,7 @@ func TestReplacedNodeCopiesSeveralFetches(t *testing.T) {
 		c.start(node)
 		c.awaitReady(node)
 	}
-	if saved, err := c.newClient().Get(c.newContext(testTimeout), "answer"); err != nil || !kvtest.IsEqual(saved, value) {
+	if saved, err := c.newClient().Get(c.newContext(testTimeout), "answer"); err != nil || !saved.Equal(value) {
 		t.Errorf("after every node was replaced, Get returned %d chunks with error %v", len(saved.Chunks), err)
 	}
 }

@@ -14,7 +14,7 @@ func BenchmarkComputeTruth(b *testing.B) {
 		b.Fatal(err)
 	}
 	directory := b.TempDir()
-	if err := network.WriteCases(directory); err != nil {
+	if err := synth.WriteCaseFiles(directory, network.Sites, 0); err != nil {
 		b.Fatal(err)
 	}
 	files, err := FindCaseFiles(directory)
@@ -26,7 +26,7 @@ func BenchmarkComputeTruth(b *testing.B) {
 		profiles[index] = traffic.DrawQuery().Profile
 	}
 	for b.Loop() {
-		if _, err := ComputeTruth(b.Context(), files, profile.DefaultDefinition(), profiles); err != nil {
+		if _, err := computeTruth(b.Context(), files, profile.DefaultDefinition(), profiles); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -75,7 +75,7 @@ type Result struct {
 	Violations *Violations
 	// Verdicts holds the saved answers by query id.
 	Verdicts map[string]Verdict
-	// OmittedShare is Truth.GetOmittedShare, or 0 without case files.
+	// OmittedShare is Truth.getOmittedShare, or 0 without case files.
 	OmittedShare float64
 	HasCaseFiles bool
 	Elapsed      time.Duration
@@ -106,10 +106,10 @@ func Check(ctx context.Context, recorder *Recorder, options CheckOptions) (*Resu
 	c := &checker{options: options, recorder: recorder, changes: newChangeChecker(options.RosterChanges), violations: result.Violations}
 	if options.CaseFiles != nil {
 		var err error
-		if c.truth, err = ComputeTruth(ctx, options.CaseFiles, options.Definition, profiles); err != nil {
+		if c.truth, err = computeTruth(ctx, options.CaseFiles, options.Definition, profiles); err != nil {
 			return nil, fmt.Errorf("count the case files: %w", err)
 		}
-		result.HasCaseFiles, result.OmittedShare = true, c.truth.GetOmittedShare()
+		result.HasCaseFiles, result.OmittedShare = true, c.truth.getOmittedShare()
 	}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)

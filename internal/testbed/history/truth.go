@@ -56,8 +56,8 @@ type expectedPacket struct {
 	replayed []oracle.Counts // by earlier version
 }
 
-// ComputeTruth counts profiles, which must be canonical, in every case file.
-func ComputeTruth(ctx context.Context, files CaseFiles, definition *profile.Definition, profiles []profile.Profile) (*Truth, error) {
+// computeTruth counts profiles, which must be canonical, in every case file.
+func computeTruth(ctx context.Context, files CaseFiles, definition *profile.Definition, profiles []profile.Profile) (*Truth, error) {
 	truth := &Truth{definition: definition, siteIndexes: map[string][2]int{}, profiles: map[string]*profileTruth{}}
 	versionCount := 0
 	for site, paths := range files {
@@ -168,8 +168,8 @@ func (t *Truth) listCandidates(expected *profileTruth, site string, evidenceVers
 	return candidates
 }
 
-// GetOmittedShare returns the share of the matching patients, over distinct profiles and
+// getOmittedShare returns the share of the matching patients, over distinct profiles and
 // sites that reach the floor, that the differencing guard omits.
-func (t *Truth) GetOmittedShare() float64 {
+func (t *Truth) getOmittedShare() float64 {
 	return float64(t.omittedCount.Load()) / float64(max(t.matchedCount.Load(), 1))
 }

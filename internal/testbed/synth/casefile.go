@@ -13,11 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// WriteCases writes month 0 of every site to directory/REGION/SITE.csv, in parallel.
-func (network *Network) WriteCases(directory string) error {
-	return WriteCaseFiles(directory, network.Sites, 0)
-}
-
 // WriteCaseFiles writes the given month of sites to directory/REGION/SITE.csv, in parallel.
 func WriteCaseFiles(directory string, sites []Site, month int) error {
 	if month < 0 || month > MaxMonth {
@@ -56,7 +51,7 @@ func (site *Site) writeCaseFile(path string, month int) error {
 func (site *Site) WriteCSV(output io.Writer, month int) error {
 	writer := bufio.NewWriterSize(output, 1<<18)
 	rows := []byte("patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n")
-	for patient := range site.GeneratePatients(month) {
+	for patient := range site.generatePatients(month) {
 		for _, course := range patient.Courses {
 			rows = appendRow(rows, patient, course)
 		}

@@ -10,7 +10,7 @@ import (
 // ListCourses returns the site's export of the given month as an import reads it from the case file.
 func (site *Site) ListCourses(month int) []cohort.Course {
 	var courses []cohort.Course
-	for patient := range site.GeneratePatients(month) {
+	for patient := range site.generatePatients(month) {
 		patientID, biomarkers := "P"+strconv.Itoa(patient.Number), slices.Clone(patient.Biomarkers)
 		for _, course := range patient.Courses {
 			courses = append(courses, cohort.Course{

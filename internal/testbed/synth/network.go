@@ -114,7 +114,7 @@ func (network *Network) plantVariants() {
 	for plantedIndex, row := range plantedTable {
 		planted := PlantedVariant{
 			Profile: profile.Profile{CancerType: row.cancerType, Biomarkers: []profile.Biomarker{{Gene: row.gene, Variant: row.variant}}},
-			Therapy: TherapyNames[row.therapy],
+			Therapy: therapyNames[row.therapy],
 		}
 		for offset := range plantedSiteCount {
 			site := &network.Sites[(plantedIndex*plantedSiteCount+offset)%candidateCount]

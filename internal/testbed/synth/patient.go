@@ -122,7 +122,7 @@ func (generator *patientGenerator) drawPatient(patient *Patient, random *rand.Ra
 		therapy := drawWeightedIndex(random, weights[:])
 		weights[therapy] /= 5 // a repeated therapy is possible but less likely
 		course := Course{
-			Line: lineIndex + 1, Therapy: TherapyNames[therapy],
+			Line: lineIndex + 1, Therapy: therapyNames[therapy],
 			TrueResponseRate: scaleOdds(uses[therapy].responseRate, stageOddsRatios[stageIndex]*lineOddsRatios[lineIndex]),
 		}
 		course.Outcome = drawOutcome(random, scaleOdds(course.TrueResponseRate, generator.oddsRatios[therapy]))
@@ -147,10 +147,10 @@ func drawOutcome(random *rand.Rand, responseRate float64) string {
 	}
 }
 
-// GeneratePatients yields the site's export of the given month, 0 being the
+// generatePatients yields the site's export of the given month, 0 being the
 // first. Each later month adds patients and courses, withdraws a few patients
 // and corrects a few outcomes. The yielded value is reused between iterations.
-func (site *Site) GeneratePatients(month int) iter.Seq[*Patient] {
+func (site *Site) generatePatients(month int) iter.Seq[*Patient] {
 	return func(yield func(*Patient) bool) {
 		patient := &Patient{}
 		for _, plantedIndex := range site.plantedIndexes {
@@ -177,9 +177,9 @@ func (site *Site) GeneratePatients(month int) iter.Seq[*Patient] {
 
 func setPlantedPatient(patient *Patient, plantedIndex, courseIndex int) {
 	row, planted := plantedTable[plantedIndex], plantedCourses[courseIndex]
-	course := Course{Line: 2, Therapy: TherapyNames[platinum], Outcome: planted.outcome, TrueResponseRate: 0.25}
+	course := Course{Line: 2, Therapy: therapyNames[platinum], Outcome: planted.outcome, TrueResponseRate: 0.25}
 	if planted.isTargeted {
-		course.Therapy, course.TrueResponseRate = TherapyNames[row.therapy], 5.0/6
+		course.Therapy, course.TrueResponseRate = therapyNames[row.therapy], 5.0/6
 	}
 	patient.CancerType, patient.Stage = row.cancerType, "IV"
 	patient.Biomarkers = append(patient.Biomarkers[:0], profile.Biomarker{Gene: row.gene, Variant: row.variant})

@@ -45,7 +45,7 @@ func TestInvalidOptionsAreRejected(t *testing.T) {
 func TestSiteGeneratedAloneEqualsItsFileInTheNetwork(t *testing.T) {
 	options := Options{SiteCount: 6, RegionCount: 2, Seed: 7, MaxCaseCount: 1000}
 	directory := t.TempDir()
-	if err := newTestNetwork(t, options).WriteCases(directory); err != nil {
+	if err := WriteCaseFiles(directory, newTestNetwork(t, options).Sites, 0); err != nil {
 		t.Fatal(err)
 	}
 	for _, seed := range []uint64{7, 8} {
@@ -74,7 +74,7 @@ func TestPlantedVariantsOccurOnlyAtTheirSites(t *testing.T) {
 	for _, planted := range network.Planted {
 		var holders []string
 		for _, site := range network.Sites {
-			for patient := range site.GeneratePatients(0) {
+			for patient := range site.generatePatients(0) {
 				if slices.Contains(patient.Biomarkers, planted.Profile.Biomarkers[0]) {
 					holders = append(holders, site.Name)
 					break
@@ -92,7 +92,7 @@ func TestOutcomesFollowTheGroundTruth(t *testing.T) {
 	var courseCount, treatedCount, responderCount, trueRateSum float64
 	variantCounts := map[profile.Biomarker]int{}
 	for _, site := range network.Sites {
-		for patient := range site.GeneratePatients(0) {
+		for patient := range site.generatePatients(0) {
 			for _, biomarker := range patient.Biomarkers {
 				variantCounts[biomarker]++
 			}
@@ -131,14 +131,14 @@ func TestOutcomesFollowTheGroundTruth(t *testing.T) {
 func TestRefreshKeepsMostPatientsAndHasEveryKindOfChange(t *testing.T) {
 	site := newTestNetwork(t, Options{SiteCount: 1, RegionCount: 1, Seed: 1, MaxCaseCount: 20_000}).Sites[0]
 	previous := map[int][]Course{}
-	for patient := range site.GeneratePatients(0) {
+	for patient := range site.generatePatients(0) {
 		previous[patient.Number] = slices.Clone(patient.Courses)
 	}
 	if len(previous) != site.CaseCount {
 		t.Fatalf("month 0 has %d patients, expected %d", len(previous), site.CaseCount)
 	}
 	changeCounts := map[string]int{}
-	for patient := range site.GeneratePatients(3) {
+	for patient := range site.generatePatients(3) {
 		courses, isKnown := previous[patient.Number]
 		delete(previous, patient.Number)
 		switch {
@@ -189,8 +189,8 @@ func TestTrafficIsSkewedAndFirstSeenProfilesNeverRepeat(t *testing.T) {
 func TestGeneratedValuesAreCanonicalInTheBuiltinVocabulary(t *testing.T) {
 	vocabulary := profile.BuiltinVocabulary()
 	for index, therapy := range profile.DefaultTherapies() {
-		if therapy.Name != TherapyNames[index] {
-			t.Errorf("therapy %d is %s, expected %s", index, TherapyNames[index], therapy.Name)
+		if therapy.Name != therapyNames[index] {
+			t.Errorf("therapy %d is %s, expected %s", index, therapyNames[index], therapy.Name)
 		}
 	}
 	for child, parent := range parentCancerTypes {

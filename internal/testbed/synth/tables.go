@@ -3,7 +3,7 @@ package synth
 // The tables approximate published frequencies of sequenced advanced cancers
 // and published response rates. They are for synthetic data only.
 
-// Indexes into TherapyNames.
+// Indexes into therapyNames.
 const (
 	platinum = iota
 	taxane
@@ -20,8 +20,8 @@ const (
 	therapyCount
 )
 
-// TherapyNames lists the default therapies in network order.
-var TherapyNames = [therapyCount]string{
+// therapyNames lists the default therapies in network order.
+var therapyNames = [therapyCount]string{
 	"platinum", "taxane", "fluoropyrimidine", "anti_pd1", "anti_vegf", "egfr_inhibitor",
 	"alk_inhibitor", "braf_mek_inhibitor", "her2_therapy", "parp_inhibitor", "kras_inhibitor", "endocrine",
 }

@@ -35,7 +35,7 @@ func TestTestResultsAreCanonicalAndAffectTherapies(t *testing.T) {
 
 func TestDefaultCohortHasNoTestResults(t *testing.T) {
 	site := newTestNetwork(t, Options{SiteCount: 1, RegionCount: 1, Seed: 1, MaxCaseCount: 5000}).Sites[0]
-	for patient := range site.GeneratePatients(0) {
+	for patient := range site.generatePatients(0) {
 		if slices.Contains(patient.Biomarkers, msiHigh) {
 			t.Fatalf("patient %d has %s", patient.Number, msiHigh)
 		}

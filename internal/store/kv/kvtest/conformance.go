@@ -46,11 +46,6 @@ func Run(t *testing.T, startStore func(t *testing.T) (newClient func() kv.Client
 	}
 }
 
-// IsEqual reports whether two values have the same content. Nil equals empty.
-func IsEqual(a, b kv.Value) bool {
-	return bytes.Equal(a.Body, b.Body) && slices.EqualFunc(a.Chunks, b.Chunks, bytes.Equal)
-}
-
 // Put writes value under key and returns the saved value.
 func Put(ctx context.Context, client kv.Client, key string, value kv.Value) (kv.Value, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -66,7 +61,7 @@ func NewValue(text string) kv.Value {
 func expectValue(t *testing.T, expected kv.Value) func(kv.Value, error) {
 	return func(actual kv.Value, err error) {
 		t.Helper()
-		if err != nil || !IsEqual(actual, expected) {
+		if err != nil || !actual.Equal(expected) {
 			t.Fatalf("got value %.40q with error %v, expected %.40q", actual, err, expected)
 		}
 	}

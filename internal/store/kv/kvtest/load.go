@@ -84,7 +84,7 @@ func saveAnswer(ctx context.Context, client kv.Client, key string, value kv.Valu
 	}
 	time.Sleep(time.Until(gatheredAt))
 	saved, err := write.Commit(ctx, value)
-	if err == nil && !IsEqual(saved, value) {
+	if err == nil && !saved.Equal(value) {
 		return fmt.Errorf("key %s holds another value", key)
 	}
 	return err

@@ -131,7 +131,7 @@ func describeRegister(register kv.Register) state {
 }
 
 func describeValue(value kv.Value) state {
-	if !IsEqual(value, NewValue(string(value.Body))) {
+	if !value.Equal(NewValue(string(value.Body))) {
 		return state{version: 1, data: fmt.Sprintf("corrupt: %q", value)}
 	}
 	return state{version: 1, data: string(value.Body)}
