@@ -30,7 +30,9 @@ const (
 	// milliseconds on an idle disk, and enough to keep a shared disk out of
 	// saturation. See journal/budget-ledger.md.
 	commitPauseFactor = 8
-	maxCommitPause    = 50 * time.Millisecond
+	// commitPausePerCharge lengthens the pause when many charges arrive together.
+	commitPausePerCharge = 15 * time.Millisecond
+	maxCommitPause       = 75 * time.Millisecond
 )
 
 type site struct {
@@ -171,11 +173,11 @@ func (s *site) runOnSignal(ctx context.Context, name string, signal <-chan struc
 // commitLedger pauses after the commit, so that the next one carries more charges.
 // A charge that finds the ledger idle is committed at once.
 func (s *site) commitLedger(context.Context) error {
-	start := time.Now()
+	start, chargeCount := time.Now(), s.ledger.CountPending()
 	err := s.ledger.Commit()
 	duration := time.Since(start)
 	s.metrics.commitSeconds.Observe(duration.Seconds())
-	time.Sleep(min(commitPauseFactor*duration, maxCommitPause))
+	time.Sleep(min(max(commitPauseFactor*duration, time.Duration(chargeCount-1)*commitPausePerCharge), maxCommitPause))
 	return err
 }
 
