@@ -144,7 +144,9 @@ func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt
 	}
 	closedAt := e.readClock()
 	record, err = saveRecord(ctx, write, record)
-	if e.readClock()-closedAt > q.routes.roundTrip+congestedSaveDelay {
+	saveTime := e.readClock() - closedAt
+	e.metrics.saveDuration.Observe(saveTime.Seconds())
+	if saveTime > q.routes.roundTrip+congestedSaveDelay {
 		e.admitter.recordLatency(true)
 	}
 	return record, err

@@ -36,7 +36,7 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited
 		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", waited.Milliseconds())
 	}
 	// Relays with a backlog longer than the deadline respond only to closed queries, which measure no latency.
-	if len(q.routes.requests) > 0 && !q.inbox.getProgress().hasHalf {
+	if len(q.routes.requests) > 0 && !q.inbox.hasHalfOfRelays() {
 		q.entry.admitter.recordLatency(true)
 	}
 	if isStalled || q.entry.admitter.isCongestedSince(q.startedAt) {

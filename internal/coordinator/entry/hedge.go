@@ -5,22 +5,21 @@ import (
 	"time"
 )
 
-// hedgePending asks each pending site through a relay that has not asked it yet. A relay that has
-// responded repeats its own asks, so its sites get a second route only after a grace.
-func (q *query) hedgePending(now time.Duration, progress progress) {
+// hedgePending asks each pending site through the relays that have not asked it yet. A relay that is
+// sending anything repeats its own asks, so its sites get a second route only after a grace: a second request
+// wakes a second stream at each site, and under load that delays every other query.
+func (q *query) hedgePending(now time.Duration) {
 	current := q.entry.router.getRoutes(q.routes.roster, now)
 	q.markOfflineSites(current)
-	grace := q.timing.Stable
+	grace := 2 * q.timing.Stable
 	if q.areMostSitesPending() {
 		// The sites are probably overloaded, and this leaves time to detect it.
 		grace = max(grace, q.timing.Deadline/2)
 	}
 	isPastGrace := now-q.startedAt >= grace
-	// A second request would only add to the load that delays the first. When most relays
-	// are late the cause is load too, unless the ones that were asked send nothing at all.
 	isCongested := q.entry.admitter.isCongestedSince(now)
-	areMostRelaysLate := len(q.routes.requests) > 2 && !progress.hasHalf
-	isResponsive := func(relay *relayConn) bool { return relay.conn.Err() == nil && !relay.isUnresponsive(now) }
+	isOpen := func(relay *relayConn) bool { return relay.conn.Err() == nil }
+	isResponsive := func(relay *relayConn) bool { return isOpen(relay) && !relay.isUnresponsive(now) }
 	var requests []request
 	for index, candidates := range current.candidates {
 		if !q.gather.IsPending(index) {
@@ -28,10 +27,8 @@ func (q *query) hedgePending(now time.Duration, progress progress) {
 		}
 		planned := q.routes.candidates[index]
 		planned = planned[:min(len(planned), 1)]
-		if len(planned) > 0 && planned[0].conn.Err() == nil && (isCongested || !isPastGrace && slices.Contains(progress.respondedRelays, planned[0])) {
-			continue
-		}
-		if areMostRelaysLate && (slices.ContainsFunc(planned, isResponsive) || slices.ContainsFunc(q.hedges[index], isResponsive)) {
+		if isCongested && slices.ContainsFunc(planned, isOpen) ||
+			!isPastGrace && (slices.ContainsFunc(planned, isResponsive) || slices.ContainsFunc(q.hedges[index], isResponsive)) {
 			continue
 		}
 		for _, relay := range candidates {
@@ -42,7 +39,6 @@ func (q *query) hedgePending(now time.Duration, progress progress) {
 				q.hedges[index] = append(q.hedges[index], relay)
 				requests = addTarget(requests, relay, index, current.roster.Sites[index])
 				q.entry.metrics.hedgedAskCount.Inc()
-				break
 			}
 		}
 	}

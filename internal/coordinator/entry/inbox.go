@@ -24,21 +24,15 @@ type inbox struct {
 	items      *[]byte
 	hasReplied []bool
 	replyCount int
-	progress   progress
-}
-
-// progress is which relays have sent at least one message about a query.
-type progress struct {
+	// respondedRelays have sent at least one message about the query.
 	respondedRelays []*relayConn
-	// hasHalf is set once they are half as many as the planned ones.
-	hasHalf bool
 }
 
 func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
 	return &inbox{
 		routes: planned, startedAt: startedAt, wakesAt: wakesAt, changed: make(chan struct{}, 1),
-		hasReplied: make([]bool, len(planned.roster.Sites)),
-		progress:   progress{respondedRelays: make([]*relayConn, 0, len(planned.requests))},
+		hasReplied:      make([]bool, len(planned.roster.Sites)),
+		respondedRelays: make([]*relayConn, 0, len(planned.requests)),
 	}
 }
 
@@ -65,13 +59,10 @@ func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission
 	if !hadHalfOfSites && b.hasHalfOfSites() && (delay <= congestedGatherDelay || delay > congestedSiteDelay) {
 		admission.recordLatency(delay > congestedSiteDelay)
 	}
-	if p := &b.progress; !slices.Contains(p.respondedRelays, relay) {
-		p.respondedRelays = append(p.respondedRelays, relay)
-		if !p.hasHalf && 2*len(p.respondedRelays) >= len(b.routes.requests) {
-			p.hasHalf = true
-			if delay > congestedGatherDelay {
-				admission.recordLatency(true)
-			}
+	if !slices.Contains(b.respondedRelays, relay) {
+		b.respondedRelays = append(b.respondedRelays, relay)
+		if len(b.respondedRelays) == (len(b.routes.requests)+1)/2 && delay > congestedGatherDelay {
+			admission.recordLatency(true)
 		}
 	}
 	if b.replyCount >= b.routes.reachableCount || now >= b.wakesAt {
@@ -92,10 +83,11 @@ func (b *inbox) isFull() bool {
 	return b.replyCount >= b.routes.reachableCount
 }
 
-func (b *inbox) getProgress() progress {
+// hasHalfOfRelays reports whether half as many relays have responded as were asked at first.
+func (b *inbox) hasHalfOfRelays() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.progress
+	return 2*len(b.respondedRelays) >= max(len(b.routes.requests), 1)
 }
 
 // drain passes each reply that arrived since the last call to visit, which must not keep it.

@@ -14,6 +14,7 @@ const (
 type metrics struct {
 	queryCount        *prometheus.CounterVec
 	queryDuration     prometheus.Histogram
+	saveDuration      prometheus.Histogram
 	hedgedAskCount    prometheus.Counter
 	invalidReplyCount *prometheus.CounterVec
 }
@@ -27,6 +28,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		queryDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "oncopool_query_duration_seconds", Help: "Time from admission to the saved answer.",
 			Buckets: []float64{0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 1, 2, 3},
+		}),
+		saveDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "oncopool_save_duration_seconds", Help: "Time from the decision to the saved answer.",
+			Buckets: []float64{0.01, 0.05, 0.1, 0.2, 0.5, 1},
 		}),
 		hedgedAskCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "oncopool_hedged_asks_total", Help: "Sites asked through a second coordinator.",

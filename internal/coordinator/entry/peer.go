@@ -10,7 +10,7 @@ import (
 )
 
 // unresponsiveSlack is added to a relay's expected response time before queries avoid it.
-const unresponsiveSlack = 150 * time.Millisecond
+const unresponsiveSlack = 60 * time.Millisecond
 
 // Peer is a coordinator that can relay for the entry, which includes the entry's own process.
 type Peer struct {

@@ -150,12 +150,11 @@ func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decisi
 	q.inbox.drain(q.mergeReply)
 	decision, closedBy := q.gather.TryClose(q.timing, elapsed)
 	if decision == nil && elapsed >= q.timing.FirstRound && now-q.hedgedAt >= checkInterval {
-		progress := q.inbox.getProgress()
 		if elapsed >= q.timing.Stable && !q.areMostSitesPending() {
 			slot.leaveWindow()
 		}
 		q.hedgedAt = now
-		q.hedgePending(now, progress)
+		q.hedgePending(now)
 	}
 	return decision, closedBy
 }
