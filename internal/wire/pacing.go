@@ -10,9 +10,9 @@ import (
 // batches of its asks, so they need none. See journal/batching.md.
 var (
 	// AskPacing is for a coordinator's writes to a site.
-	AskPacing = transport.Pacing{Interval: 20 * time.Millisecond}
+	AskPacing = transport.Pacing{Interval: 40 * time.Millisecond, Burst: 2}
 	// GatherPacing is for an entry's writes to a relay.
-	GatherPacing = transport.Pacing{Interval: 30 * time.Millisecond, Burst: 4}
+	GatherPacing = transport.Pacing{Interval: 40 * time.Millisecond, Burst: 2}
 	// RepliesPacing is for a relay's writes to an entry.
-	RepliesPacing = transport.Pacing{Interval: 30 * time.Millisecond, Burst: 4}
+	RepliesPacing = transport.Pacing{Interval: 40 * time.Millisecond, Burst: 2}
 )
