@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 	"unicode"
@@ -110,16 +109,9 @@ func WriteTokenFile(path string, records []TokenRecord) error {
 
 // LoadTokenFile reads and validates the token file at path.
 func LoadTokenFile(path string) ([]TokenRecord, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
 	var file tokenFile
-	if err := json.Unmarshal(data, &file); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if file.Version != formatVersion {
-		return nil, fmt.Errorf("%s: version is %d; this program reads version %d", path, file.Version, formatVersion)
+	if err := durable.ReadJSON(path, formatVersion, &file); err != nil {
+		return nil, err
 	}
 	for index, record := range file.Tokens {
 		if err := record.validate(); err != nil {

@@ -114,17 +114,9 @@ func Open(path string) (*Directory, error) {
 func (d *Directory) GetNetworkFile() string { return filepath.Join(d.path, config.NetworkFileName) }
 
 func (d *Directory) readRegistry() (*registry, error) {
-	path := filepath.Join(d.path, registryFileName)
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
 	state := &registry{}
-	if err := json.Unmarshal(data, state); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if state.Version != registryFormatVersion {
-		return nil, fmt.Errorf("%s: version is %d; this program reads version %d", path, state.Version, registryFormatVersion)
+	if err := durable.ReadJSON(filepath.Join(d.path, registryFileName), registryFormatVersion, state); err != nil {
+		return nil, err
 	}
 	return state, nil
 }

@@ -1,4 +1,5 @@
-// Package durable writes files and directories that must survive a power loss.
+// Package durable writes files and directories that must survive a power loss,
+// and reads those that hold versioned JSON.
 package durable
 
 import (

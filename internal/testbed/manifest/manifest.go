@@ -7,10 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"tolvera.example/oncopool/internal/durable"
 )
 
 // FileName is the manifest's name inside the cluster directory.
@@ -79,20 +80,13 @@ type Node struct {
 
 // Read loads the manifest of the cluster in directory.
 func Read(directory string) (*Manifest, error) {
-	path := filepath.Join(directory, FileName)
-	data, err := os.ReadFile(path)
+	manifest := &Manifest{}
+	err := durable.ReadJSON(filepath.Join(directory, FileName), formatVersion, manifest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; `oncopool cluster up --dir %s` writes it once the cluster is ready", err, directory)
 	}
 	if err != nil {
 		return nil, err
-	}
-	manifest := &Manifest{}
-	if err := json.Unmarshal(data, manifest); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if manifest.Version != formatVersion {
-		return nil, fmt.Errorf("%s: version is %d; this program reads version %d", path, manifest.Version, formatVersion)
 	}
 	return manifest, nil
 }
