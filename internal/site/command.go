@@ -2,29 +2,15 @@ package site
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"net"
 	"strings"
-	"sync"
-	"syscall"
 	"time"
 
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/evidence"
 )
 
-const (
-	maxCommandSize      = 4 << 20
-	commandReadTimeout  = 10 * time.Second
-	commandAttemptCount = 3
-)
-
-// ErrNotRunning reports that no site process uses the configured data_dir.
-var ErrNotRunning = errors.New("the site is not running")
+const commandAttemptCount = 3
 
 // Command is a request of the site's own operating-system user. A zero field
 // changes nothing, so the zero Command only makes the site publish its newest version.
@@ -41,69 +27,6 @@ type Command struct {
 	NoiseVariance         *int32
 	// Withdrawn holds pseudonyms; see Withdraw.
 	Withdrawn []uint64
-}
-
-type commandResult struct {
-	Status Status
-	Error  string
-}
-
-// SendCommand has the running site carry out command. If it returns nil, the
-// change is in the store and in effect. Repeating a command is safe.
-func SendCommand(ctx context.Context, cfg *config.Site, command Command) (Status, error) {
-	conn, err := dialForCommands(ctx, cfg.DataDir)
-	if err != nil {
-		return Status{}, err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	var result commandResult
-	if err = json.NewEncoder(conn).Encode(command); err == nil {
-		err = json.NewDecoder(conn).Decode(&result)
-	}
-	if err != nil {
-		return Status{}, fmt.Errorf("the site did not confirm the command: %w", err)
-	}
-	if result.Error != "" {
-		return result.Status, errors.New(result.Error)
-	}
-	return result.Status, nil
-}
-
-func (s *site) serveCommands(ctx context.Context, listener *net.UnixListener) {
-	context.AfterFunc(ctx, func() { listener.Close() })
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
-	var backoff retryBackoff
-	for {
-		conn, err := listener.AcceptUnix()
-		if err == nil {
-			handlers.Go(func() { s.handleCommand(ctx, conn) })
-		} else if !backoff.wait(ctx.Done()) {
-			return
-		}
-	}
-}
-
-func (s *site) handleCommand(ctx context.Context, conn *net.UnixConn) {
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	var command Command
-	err := checkPeerUser(conn)
-	if err == nil {
-		_ = conn.SetReadDeadline(time.Now().Add(commandReadTimeout))
-		err = json.NewDecoder(io.LimitReader(conn, maxCommandSize)).Decode(&command)
-	}
-	if err != nil {
-		s.logger.Warn("command rejected", "error", err)
-		return
-	}
-	var result commandResult
-	if err := s.executeCommand(ctx, &command); err != nil {
-		result.Error = err.Error()
-	}
-	result.Status = s.getStatus()
-	_ = json.NewEncoder(conn).Encode(result)
 }
 
 func (s *site) executeCommand(ctx context.Context, command *Command) error {
@@ -206,11 +129,4 @@ func assignIfSet[Value any](field, value *Value) {
 	if value != nil {
 		*field = *value
 	}
-}
-
-func translateDialError(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
-		return ErrNotRunning
-	}
-	return err
 }
