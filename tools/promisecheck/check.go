@@ -1,0 +1,331 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// Constants of the documented promises.
+const (
+	statusSuggestion         = "suggestion"
+	statusEscalation         = "insufficient_evidence"
+	escalationMessage        = "insufficient evidence, escalate"
+	requiredSiteCoverage     = 0.8
+	requiredEvidenceCoverage = 0.9
+	patientFloor             = 3
+	minRankedPatientCount    = 5
+	minRankedSiteCount       = 2
+)
+
+func computeCost(patientCount int) int64 { return int64(30 / max(patientCount, 1)) }
+
+type checkInput struct {
+	sites, stores            []string
+	requests                 []*request
+	calls                    []*call
+	answers                  []*answerSummary
+	packets                  []*packetsSummary
+	releases, tracedReleases []*release
+	budgets                  []*budgetSample
+	faults                   []fault
+}
+
+func (in *checkInput) add(e *event) {
+	switch {
+	case e.Request != nil:
+		in.requests = append(in.requests, e.Request)
+	case e.Call != nil:
+		in.calls = append(in.calls, e.Call)
+	case e.Answer != nil:
+		in.answers = append(in.answers, e.Answer)
+	case e.Packets != nil:
+		in.packets = append(in.packets, e.Packets)
+	case e.Release != nil:
+		in.releases = append(in.releases, e.Release)
+	case e.Budget != nil:
+		in.budgets = append(in.budgets, e.Budget)
+	}
+}
+
+// violations maps the name of a check to a description of each violation.
+type violations map[string][]string
+
+func (v violations) add(check, format string, arguments ...any) {
+	v[check] = append(v[check], fmt.Sprintf(format, arguments...))
+}
+
+// A queryHistory is everything that was recorded about one query id.
+type queryHistory struct {
+	requests []*request
+	answer   *answerSummary
+	// The answer was computed between the start of the first submission and the end of the first 200 or 409.
+	firstSubmitTime, savedTime int64
+}
+
+func groupByQuery(in *checkInput) map[string]*queryHistory {
+	histories := map[string]*queryHistory{}
+	for _, r := range in.requests {
+		history := histories[r.QueryID]
+		if history == nil {
+			history = &queryHistory{firstSubmitTime: math.MaxInt64, savedTime: math.MaxInt64}
+			histories[r.QueryID] = history
+		}
+		history.requests = append(history.requests, r)
+		if r.Operation == operationSubmit {
+			history.firstSubmitTime = min(history.firstSubmitTime, r.Start)
+		}
+		if r.Status == http.StatusOK || r.Status == http.StatusConflict {
+			history.savedTime = min(history.savedTime, r.End)
+		}
+	}
+	for _, answer := range in.answers {
+		if history := histories[answer.QueryID]; history != nil && history.answer == nil {
+			history.answer = answer
+		}
+	}
+	return histories
+}
+
+func checkPromises(in *checkInput) violations {
+	found, histories := violations{}, groupByQuery(in)
+	for id, history := range histories {
+		checkRegister(found, id, history)
+	}
+	for _, answer := range in.answers {
+		checkAnswer(found, answer)
+	}
+	for _, packets := range in.packets {
+		if history := histories[packets.QueryID]; history != nil && history.answer != nil {
+			checkPackets(found, history.answer, packets)
+		}
+	}
+	checkAcrossAnswers(found, in)
+	checkBudgets(found, in)
+	checkDownNodes(found, in, histories)
+	checkAvailability(found, in)
+	return found
+}
+
+// checkRegister checks that the requests on one id are linearizable for a write-once register.
+func checkRegister(found violations, id string, history *queryHistory) {
+	var answerDigest string
+	hasFinalRead, isProfileSubmitted := false, false
+	for _, r := range history.requests {
+		hasSavedProfile := history.answer != nil && r.Profile == history.answer.Profile
+		isProfileSubmitted = isProfileSubmitted || hasSavedProfile && r.Start <= history.savedTime
+		hasFinalRead = hasFinalRead || r.IsFinalRead && (r.Status == http.StatusOK || r.Status == http.StatusNotFound)
+		switch r.Status {
+		case 0, http.StatusServiceUnavailable, http.StatusTooManyRequests:
+		case http.StatusNotFound:
+			if r.Start > history.savedTime || r.Operation == operationSubmit {
+				found.add("saved/lost", "%s: 404 from %s at %d, saved by %d", id, r.Coordinator, r.Start, history.savedTime)
+			}
+		case http.StatusConflict:
+			if hasSavedProfile {
+				found.add("saved/conflict", "%s: 409 from %s for the saved profile %s", id, r.Coordinator, r.Profile)
+			}
+		case http.StatusOK:
+			switch r.Operation {
+			case operationVerify:
+				if r.Detail != "true" {
+					found.add("once/verification", "%s: %s does not reproduce the answer", id, r.Coordinator)
+				}
+			case operationSubmit, operationRead:
+				if answerDigest = cmp.Or(answerDigest, r.Digest); r.Digest != answerDigest {
+					found.add("saved/changed", "%s: bodies %s and %s", id, answerDigest, r.Digest)
+				}
+				if r.Operation == operationSubmit && !hasSavedProfile {
+					found.add("saved/profile", "%s: 200 for profile %s, which is not the saved one", id, r.Profile)
+				}
+			}
+		default:
+			found.add("available/status", "%s: %s at %s returned %d: %s", id, r.Operation, r.Coordinator, r.Status, r.Detail)
+		}
+	}
+	if !hasFinalRead {
+		found.add("saved/unreadable", "%s: no final read returned 200 or 404", id)
+	}
+	if history.answer != nil && (!isProfileSubmitted || history.answer.BodyQueryID != id) {
+		found.add("saved/foreign", "%s: the answer has id %s and profile %s", id, history.answer.BodyQueryID, history.answer.Profile)
+	}
+}
+
+func countStates(states string, selected ...byte) (count int) {
+	for _, state := range selected {
+		count += strings.Count(states, string(state))
+	}
+	return count
+}
+
+func checkAnswer(found violations, answer *answerSummary) {
+	id := answer.QueryID
+	if countStates(answer.States, stateUnlisted, stateRepeated)+answer.UnknownSiteCount > 0 {
+		found.add("once/roster", "%s: states %s and %d unknown sites", id, answer.States, answer.UnknownSiteCount)
+	}
+	siteCoverage := float64(countStates(answer.States, stateIncluded, stateAbstained)) / float64(len(answer.States))
+	if math.Abs(siteCoverage-answer.SiteCoverage) > 1e-6 {
+		found.add("coverage/site", "%s: coverage.site is %v, expected %v", id, answer.SiteCoverage, siteCoverage)
+	}
+	if answer.Status != statusSuggestion {
+		if answer.Status != statusEscalation || answer.Message != escalationMessage || len(answer.Ranking) > 0 || len(answer.Reasons) == 0 {
+			found.add("coverage/escalation", "%s: status %q, message %q, reasons %q, ranking %v", id, answer.Status, answer.Message, answer.Reasons, answer.Ranking)
+		}
+		return
+	}
+	includedCount := countStates(answer.States, stateIncluded)
+	if siteCoverage < requiredSiteCoverage || answer.EvidenceCoverage < requiredEvidenceCoverage || includedCount < 3 {
+		found.add("coverage/suggestion", "%s: suggestion from %d sites at coverages %v and %v", id, includedCount, siteCoverage, answer.EvidenceCoverage)
+	}
+	for _, therapy := range answer.Ranking {
+		if therapy.PatientCount < minRankedPatientCount || therapy.SiteCount < minRankedSiteCount {
+			found.add("disclosure/ranking", "%s: %+v", id, therapy)
+		}
+	}
+}
+
+// checkPackets recomputes the answer's counts and evidence coverage by the formulas of docs/method.md.
+func checkPackets(found violations, answer *answerSummary, packets *packetsSummary) {
+	id := answer.QueryID
+	if packets.Digest != answer.PacketsDigest {
+		found.add("saved/packets", "%s: packets have digest %s, the answer names %s", id, packets.Digest, answer.PacketsDigest)
+	}
+	for index := range len(packets.States) {
+		if state := packets.States[index]; state == stateRepeated || (state == stateIncluded) != (answer.States[index] == stateIncluded) {
+			found.add("once/packets", "%s: site %d is %c in the packets and %c in the answer", id, index, state, answer.States[index])
+		}
+	}
+	for _, therapy := range answer.Ranking {
+		if expected := (packets.Courses[therapy.Therapy] + 2) / 5 * 5; therapy.PatientCount != expected {
+			found.add("once/sum", "%s: %s has patient_count %d, expected %d", id, therapy.Therapy, therapy.PatientCount, expected)
+		}
+	}
+	heard, unheard, expected := float64(packets.PatientCount), float64(packets.UnheardBound), 1.0
+	if packets.HeardBound > 0 {
+		unheard *= min(1, (heard+2*math.Sqrt(heard)+3)/float64(packets.HeardBound))
+	}
+	if unheard > 0 {
+		expected = heard / (heard + unheard)
+	}
+	// The answer rounds down to hundredths.
+	if difference := expected - answer.EvidenceCoverage; difference < -1e-6 || difference > 0.01 {
+		found.add("coverage/evidence", "%s: coverage.evidence is %v, expected %v", id, answer.EvidenceCoverage, expected)
+	}
+}
+
+// checkAcrossAnswers uses the answers to one profile as each other's oracle. It skips sites whose evidence changed.
+func checkAcrossAnswers(found violations, in *checkInput) {
+	holders, isRefreshed := map[string][]bool{}, make([]bool, len(in.sites))
+	for _, answer := range in.answers {
+		if holders[answer.Profile] == nil {
+			holders[answer.Profile] = make([]bool, len(in.sites))
+		}
+		for index := range in.sites {
+			if answer.States[index] == stateIncluded {
+				holders[answer.Profile][index] = true
+			}
+		}
+		for _, index := range answer.RefreshedSites {
+			if index < len(in.sites) {
+				isRefreshed[index] = true
+			}
+		}
+	}
+	for _, answer := range in.answers {
+		for index, isHolder := range holders[answer.Profile] {
+			if state := answer.States[index]; isHolder && !isRefreshed[index] && (state == stateAbstained || state == stateMissingNoCases) {
+				found.add("coverage/holder", "%s: %s is %c, but has sent a packet for %s", answer.QueryID, in.sites[index], state, answer.Profile)
+			}
+		}
+	}
+}
+
+func checkBudgets(found violations, in *checkInput) {
+	releases, samples := map[string][]*release{}, map[string][]*budgetSample{}
+	firstSeen := map[[2]string]*release{}
+	slices.SortStableFunc(in.releases, func(a, b *release) int { return cmp.Compare(a.Time, b.Time) })
+	for _, r := range slices.Concat(in.releases, in.tracedReleases) {
+		earlier := firstSeen[[2]string{r.Site, r.ID}]
+		switch {
+		case r.PatientCount < patientFloor:
+			found.add("disclosure/floor", "%s: release %s has %d patients", r.Site, r.ID, r.PatientCount)
+		case earlier == nil:
+			firstSeen[[2]string{r.Site, r.ID}] = r
+			releases[r.Site] = append(releases[r.Site], r)
+		case r.PatientCount != earlier.PatientCount || r.CountsDigest != "" && r.CountsDigest != earlier.CountsDigest:
+			found.add("disclosure/replay", "%s: release %s has two contents", r.Site, r.ID)
+		}
+	}
+	slices.SortStableFunc(in.budgets, func(a, b *budgetSample) int { return cmp.Compare(a.Start, b.Start) })
+	for _, sample := range in.budgets {
+		samples[sample.Site] = append(samples[sample.Site], sample)
+	}
+	for _, site := range in.sites {
+		checkSiteBudget(found, site, releases[site], samples[site])
+	}
+}
+
+// checkSiteBudget expects samples and releases in time order, followed by the traced releases. These have no time, and count
+// against the last sample.
+func checkSiteBudget(found violations, site string, releases []*release, samples []*budgetSample) {
+	if len(samples) == 0 {
+		found.add("budget/unreadable", "%s: /v1/budget never returned 200", site)
+	}
+	var cost int64
+	for index, sample := range samples {
+		for len(releases) > 0 && (index == len(samples)-1 || releases[0].Time != 0 && releases[0].Time < sample.Start) {
+			cost, releases = cost+computeCost(releases[0].PatientCount), releases[1:]
+		}
+		if index > 0 && sample.Spent < samples[index-1].Spent {
+			found.add("budget/decreased", "%s: spent fell from %d to %d at %d", site, samples[index-1].Spent, sample.Spent, sample.Start)
+		}
+		if max(sample.Spent, cost) > sample.Limit {
+			found.add("budget/exceeded", "%s: spent %d and cost %d at %d, limit %d", site, sample.Spent, cost, sample.Start, sample.Limit)
+		}
+		if cost > sample.Spent {
+			found.add("budget/uncharged", "%s: releases cost %d, but spent is %d at %d", site, cost, sample.Spent, sample.Start)
+		}
+	}
+}
+
+// checkDownNodes checks that a node that was down while an answer was computed took no part in it.
+func checkDownNodes(found violations, in *checkInput, histories map[string]*queryHistory) {
+	outages := slices.DeleteFunc(slices.Clone(in.faults), func(f fault) bool { return f.Down == "" })
+	for id, history := range histories {
+		if history.answer == nil {
+			continue
+		}
+		downStores := map[string]bool{}
+		for _, outage := range outages {
+			if outage.Start > history.firstSubmitTime || outage.End < history.savedTime {
+				continue
+			}
+			if slices.Contains(in.stores, outage.Down) {
+				downStores[outage.Down] = true
+			} else if index, isSite := slices.BinarySearch(in.sites, outage.Down); isSite {
+				if state := history.answer.States[index]; state != stateMissingHolder && state != stateMissingNoCases {
+					found.add("disclosure/cached", "%s: %s was down, but is listed as %c", id, outage.Down, state)
+				}
+			}
+		}
+		if len(downStores) > len(in.stores)/2 {
+			found.add("saved/quorum", "%s: answered while %d store nodes were down", id, len(downStores))
+		}
+	}
+}
+
+func checkAvailability(found violations, in *checkInput) {
+	for _, c := range in.calls {
+		if c.isTimely() {
+			continue
+		}
+		if !slices.ContainsFunc(in.faults, func(f fault) bool { return f.MayFail && f.Start <= c.End && c.Start <= f.End }) {
+			found.add("available/deadline", "%s: status %d after %d ms from %d", c.QueryID, c.Status, c.End-c.Start, c.Start)
+		}
+	}
+}
+
+func (c *call) isTimely() bool { return c.Status != 0 && c.End-c.Start <= callTimeout.Milliseconds() }

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"maps"
+	"slices"
+	"testing"
+)
+
+// buildValidInput returns one query on five sites that breaks no promise.
+func buildValidInput() *checkInput {
+	in := &checkInput{
+		sites: []string{"s0", "s1", "s2", "s3", "s4"}, stores: []string{"store-0", "store-1", "store-2"},
+		requests: []*request{
+			{Operation: operationSubmit, QueryID: "q", Profile: "LUAD", Start: 100, End: 200, Status: 200, Digest: "body"},
+			{Operation: operationRead, QueryID: "q", Start: 150, End: 250, Status: 404},
+			{Operation: operationSubmit, QueryID: "q", Profile: "PAAD", Start: 300, End: 400, Status: 409},
+			{Operation: operationVerify, QueryID: "q", Start: 300, End: 400, Status: 200, Detail: "true"},
+			{Operation: operationRead, QueryID: "q", Start: 500, End: 600, Status: 200, Digest: "body", IsFinalRead: true},
+		},
+		calls: []*call{{QueryID: "q", Start: 100, End: 200, Status: 200}, {QueryID: "q", Start: 10000, End: 13000}},
+		answers: []*answerSummary{{
+			QueryID: "q", BodyQueryID: "q", Profile: "LUAD", Status: statusSuggestion, States: "iiiam", SiteCoverage: 0.8, EvidenceCoverage: 1,
+			Ranking: []rankedTherapy{{Therapy: "platinum", PatientCount: 10, SiteCount: 3}}, PacketsDigest: "packets",
+		}},
+		packets:        []*packetsSummary{{QueryID: "q", Digest: "packets", States: "iii..", Courses: map[string]int{"platinum": 9}, PatientCount: 9, HeardBound: 12}},
+		releases:       []*release{{Site: "s0", ID: "first", PatientCount: 3, CountsDigest: "counts", Time: 400}},
+		tracedReleases: []*release{{Site: "s0", ID: "first", PatientCount: 3}, {Site: "s0", ID: "late", PatientCount: 6}},
+		budgets:        []*budgetSample{{Site: "s0", Start: 300, Limit: 20}, {Site: "s0", Start: 500, Limit: 20, Spent: 10}},
+		faults: []fault{
+			{Down: "s4", End: 1000}, {Down: "s0", Start: 150, End: 1000}, {Down: "store-0", End: 1000}, {MayFail: true, Start: 12000, End: 20000},
+		},
+	}
+	for _, site := range in.sites {
+		in.budgets = append(in.budgets, &budgetSample{Site: site, Start: 700, Limit: 20, Spent: 15})
+	}
+	return in
+}
+
+func TestValidHistoryPasses(t *testing.T) {
+	if found := checkPromises(buildValidInput()); len(found) > 0 {
+		t.Fatalf("violations = %v, expected none", found)
+	}
+}
+
+func TestEachCheckCanFail(t *testing.T) {
+	for check, corrupt := range map[string]func(*checkInput){
+		"saved/lost":       func(in *checkInput) { in.requests[1].Start = 201 },
+		"saved/changed":    func(in *checkInput) { in.requests[4].Digest = "other" },
+		"saved/conflict":   func(in *checkInput) { in.requests[2].Profile = "LUAD" },
+		"saved/profile":    func(in *checkInput) { in.requests[2].Status, in.requests[2].Digest = 200, "body" },
+		"saved/unreadable": func(in *checkInput) { in.requests[4].Status = 503 },
+		"saved/foreign":    func(in *checkInput) { in.answers[0].BodyQueryID = "other" },
+		"saved/packets":    func(in *checkInput) { in.packets[0].Digest = "other" },
+		"saved/quorum":     func(in *checkInput) { in.faults[0].Down = "store-1" },
+
+		"once/roster":       func(in *checkInput) { in.answers[0].States, in.faults[0].Down = "iiia2", "" },
+		"once/packets":      func(in *checkInput) { in.packets[0].States = "ii2.." },
+		"once/sum":          func(in *checkInput) { in.answers[0].Ranking[0].PatientCount = 15 },
+		"once/verification": func(in *checkInput) { in.requests[3].Detail = "false" },
+
+		"budget/decreased":  func(in *checkInput) { in.budgets[1].Spent = 16 },
+		"budget/exceeded":   func(in *checkInput) { in.budgets[2].Spent = 21 },
+		"budget/uncharged":  func(in *checkInput) { in.budgets[2].Spent = 14 },
+		"budget/unreadable": func(in *checkInput) { in.budgets = in.budgets[:len(in.budgets)-1] },
+
+		"coverage/site":       func(in *checkInput) { in.answers[0].SiteCoverage = 1 },
+		"coverage/evidence":   func(in *checkInput) { in.packets[0].UnheardBound = 4 },
+		"coverage/suggestion": func(in *checkInput) { in.answers[0].States, in.answers[0].SiteCoverage = "iiimm", 0.6 },
+		"coverage/escalation": func(in *checkInput) { in.answers[0].Status = statusEscalation },
+		"coverage/holder": func(in *checkInput) {
+			other := *in.answers[0]
+			other.QueryID, other.States = "other", "iiiai"
+			other.SiteCoverage = 1
+			in.answers = append(in.answers, &other)
+		},
+
+		"disclosure/floor":   func(in *checkInput) { in.tracedReleases[1].PatientCount = 2 },
+		"disclosure/ranking": func(in *checkInput) { in.answers[0].Ranking[0].SiteCount = 1 },
+		"disclosure/replay":  func(in *checkInput) { in.tracedReleases[0].PatientCount = 4 },
+		"disclosure/cached":  func(in *checkInput) { in.faults[1].Start = 50 },
+
+		"available/deadline": func(in *checkInput) { in.faults[3].MayFail = false },
+		"available/status":   func(in *checkInput) { in.requests[1].Status = 500 },
+	} {
+		t.Run(check, func(t *testing.T) {
+			in := buildValidInput()
+			corrupt(in)
+			if failed := slices.Collect(maps.Keys(checkPromises(in))); !slices.Equal(failed, []string{check}) {
+				t.Fatalf("failed checks = %q, expected only %q", failed, check)
+			}
+		})
+	}
+}
+
+func TestBudgetIsComparedAtEachSample(t *testing.T) {
+	in := buildValidInput()
+	in.budgets[1].Spent = 9
+	if found := checkPromises(in); len(found["budget/uncharged"]) != 1 {
+		t.Fatalf("violations = %v, expected budget/uncharged once", found)
+	}
+}
+
+func TestSummariesMarkRepeatedAndUnlistedSites(t *testing.T) {
+	sites := []string{"s0", "s1", "s2", "s3"}
+	answer, err := summarizeAnswer("q", []byte(`{"included": [{"site": "s0"}, {"site": "s1", "evidence_version": 2}], "abstained": ["s0", "other"],
+		"missing": [{"site": "s3", "may_hold_cases": true}]}`), sites)
+	if err != nil || answer.States != "2i.M" || answer.UnknownSiteCount != 1 || !slices.Equal(answer.RefreshedSites, []int{1}) {
+		t.Errorf("answer = %+v, err = %v", answer, err)
+	}
+	packet := `{"site": "s1", "patient_count": 3, "responders": [1], "non_responders": [2]}`
+	packets, releases, err := summarizePackets("q", []byte(`{"therapies": ["platinum"], "packets": [`+packet+`,`+packet+`]}`), sites)
+	if err != nil || packets.States != ".2.." || packets.Courses["platinum"] != 6 || len(releases) != 2 {
+		t.Errorf("packets = %+v, releases = %v, err = %v", packets, releases, err)
+	}
+}

@@ -1,0 +1,193 @@
+package main
+
+import (
+	"bufio"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// historyVersion is the format in the first line of a history file.
+const historyVersion = 1
+
+// An event is one line of a history. Exactly one field is set. All times are Unix milliseconds of the recorder's clock.
+type event struct {
+	Version int             `json:"version,omitempty"`
+	Request *request        `json:"request,omitempty"`
+	Call    *call           `json:"call,omitempty"`
+	Answer  *answerSummary  `json:"answer,omitempty"`
+	Packets *packetsSummary `json:"packets,omitempty"`
+	Release *release        `json:"release,omitempty"`
+	Budget  *budgetSample   `json:"budget,omitempty"`
+}
+
+const (
+	operationSubmit      = "submit"
+	operationRead        = "read"
+	operationReadPackets = "packets"
+	operationVerify      = "verify"
+)
+
+// A request is one HTTP exchange. Status is 0 without a complete response.
+type request struct {
+	Operation   string `json:"op"`
+	QueryID     string `json:"id"`
+	Profile     string `json:"profile,omitempty"`
+	Coordinator string `json:"to"`
+	Start       int64  `json:"start"`
+	End         int64  `json:"end"`
+	Status      int    `json:"status"`
+	Digest      string `json:"digest,omitempty"`
+	Detail      string `json:"detail,omitempty"`
+	IsFinalRead bool   `json:"final,omitempty"`
+}
+
+// A call is one submission with its retries, from the scheduled send time. Status is 0 without a final response.
+type call struct {
+	QueryID string `json:"id"`
+	Start   int64  `json:"start"`
+	End     int64  `json:"end"`
+	Status  int    `json:"status"`
+}
+
+// A release is a packet, recorded at the time when it was first read.
+type release struct {
+	Site         string `json:"site"`
+	ID           string `json:"id"`
+	PatientCount int    `json:"patients"`
+	CountsDigest string `json:"counts"`
+	Time         int64  `json:"time"`
+}
+
+type budgetSample struct {
+	Site  string `json:"site"`
+	Start int64  `json:"start"`
+	Limit int64  `json:"limit"`
+	Spent int64  `json:"spent"`
+}
+
+// A fault is an interval that the fault injector reports.
+type fault struct {
+	Name    string `json:"name"` // groups the latency statistics
+	Down    string `json:"down"` // a node that was dead or paused throughout
+	MayFail bool   `json:"may_fail"`
+	Start   int64  `json:"start"`
+	End     int64  `json:"end"`
+}
+
+type manifest struct {
+	Tokens struct{ Clinician, Auditor string }
+	Nodes  []struct {
+		Name, Role string
+		AdminURL   string `json:"admin_url"`
+		APIURL     string `json:"api_url"`
+	}
+}
+
+func readManifest(path string) (*manifest, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var network manifest
+	if err := json.Unmarshal(content, &network); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &network, nil
+}
+
+func (m *manifest) listNames(role string) []string {
+	var names []string
+	for _, node := range m.Nodes {
+		if node.Role == role {
+			names = append(names, node.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+type historyWriter struct {
+	mutex      sync.Mutex
+	file       *os.File
+	compressor *gzip.Writer
+	err        error
+}
+
+func createHistory(path string) (*historyWriter, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	writer := &historyWriter{file: file, compressor: gzip.NewWriter(file)}
+	writer.writeEvent(event{Version: historyVersion})
+	return writer, nil
+}
+
+// writeEvent keeps the first error for Close.
+func (w *historyWriter) writeEvent(e event) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err == nil {
+		w.err = json.NewEncoder(w.compressor).Encode(e)
+	}
+}
+
+func (w *historyWriter) Close() error {
+	return errors.Join(w.err, w.compressor.Close(), w.file.Close())
+}
+
+// readLines decompresses a path that ends in ".gz".
+func readLines(path string, visit func([]byte) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var reader io.Reader = file
+	if strings.HasSuffix(path, ".gz") {
+		if reader, err = gzip.NewReader(file); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	scanner := bufio.NewScanner(reader)
+	scanner.Buffer(nil, 1<<20)
+	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		if err := visit(scanner.Bytes()); err != nil {
+			return fmt.Errorf("%s:%d: %w", path, lineNumber, err)
+		}
+	}
+	return scanner.Err()
+}
+
+func readJSONLines[T any](path string, visit func(*T)) error {
+	return readLines(path, func(line []byte) error {
+		value := new(T)
+		if err := json.Unmarshal(line, value); err != nil {
+			return err
+		}
+		if e, isEvent := any(value).(*event); isEvent && e.Version > historyVersion {
+			return fmt.Errorf("history version is %d, expected %d", e.Version, historyVersion)
+		}
+		visit(value)
+		return nil
+	})
+}
+
+// readReleaseTrace reads lines of the form "SITE RELEASE_ID PATIENT_COUNT".
+func readReleaseTrace(path string) ([]*release, error) {
+	var releases []*release
+	err := readLines(path, func(line []byte) error {
+		r := new(release)
+		releases = append(releases, r)
+		_, err := fmt.Sscan(string(line), &r.Site, &r.ID, &r.PatientCount)
+		return err
+	})
+	return releases, err
+}

@@ -1,0 +1,198 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A state string has one of these characters for each site of the manifest, in the order of their names.
+const (
+	stateUnlisted       = '.'
+	stateRepeated       = '2'
+	stateIncluded       = 'i'
+	stateAbstained      = 'a'
+	stateRefused        = 'r'
+	stateMissingHolder  = 'M' // may_hold_cases is true
+	stateMissingNoCases = 'm'
+)
+
+// digestLength is the number of hexadecimal digits of SHA-256 that a history keeps.
+const digestLength = 12
+
+func computeDigest(content []byte) string {
+	sum := sha256.Sum256(content)
+	return hex.EncodeToString(sum[:digestLength/2])
+}
+
+type tumorProfile struct {
+	CancerType string `json:"cancer_type"`
+	Biomarkers []struct{ Gene, Variant string }
+	Stage      string
+	Line       int
+}
+
+func (p *tumorProfile) formatKey() string {
+	var biomarkers []string
+	for _, biomarker := range p.Biomarkers {
+		biomarkers = append(biomarkers, biomarker.Gene+":"+biomarker.Variant)
+	}
+	slices.Sort(biomarkers)
+	return fmt.Sprintf("%s|%s|%s|%d", p.CancerType, strings.Join(biomarkers, ";"), p.Stage, p.Line)
+}
+
+type rankedTherapy struct {
+	Therapy      string `json:"therapy"`
+	PatientCount int    `json:"patient_count"`
+	SiteCount    int    `json:"site_count"`
+}
+
+// An answerSummary holds what the checks need of one distinct answer body.
+type answerSummary struct {
+	QueryID          string          `json:"id"`
+	BodyQueryID      string          `json:"body_id"`
+	Profile          string          `json:"profile"`
+	Status           string          `json:"status"`
+	Message          string          `json:"message,omitempty"` // of an escalation
+	Reasons          []string        `json:"reasons,omitempty"`
+	Ranking          []rankedTherapy `json:"ranking,omitempty"`
+	SiteCoverage     float64         `json:"site_coverage"`
+	EvidenceCoverage float64         `json:"evidence_coverage"`
+	States           string          `json:"states"`
+	UnknownSiteCount int             `json:"unknown_sites,omitempty"`
+	RefreshedSites   []int           `json:"refreshed,omitempty"` // indexes of sites with an evidence version above 1
+	PacketsDigest    string          `json:"packets_digest"`
+}
+
+// A packetsSummary holds what the checks need of one distinct packets document.
+type packetsSummary struct {
+	QueryID      string         `json:"id"`
+	Digest       string         `json:"digest"`
+	States       string         `json:"states"` // stateIncluded for each packet
+	Courses      map[string]int `json:"courses"`
+	PatientCount int            `json:"patients"`
+	HeardBound   int            `json:"heard_bound"`
+	UnheardBound int            `json:"unheard_bound"`
+}
+
+type stateBuilder struct {
+	sites        []string
+	states       []byte
+	unknownCount int
+}
+
+func newStateBuilder(sites []string) *stateBuilder {
+	return &stateBuilder{sites: sites, states: bytes.Repeat([]byte{stateUnlisted}, len(sites))}
+}
+
+func (b *stateBuilder) setState(site string, state byte) (index int) {
+	index, isKnown := slices.BinarySearch(b.sites, site)
+	switch {
+	case !isKnown:
+		b.unknownCount++
+	case b.states[index] != stateUnlisted:
+		b.states[index] = stateRepeated
+	default:
+		b.states[index] = state
+	}
+	return index
+}
+
+func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummary, error) {
+	var document struct {
+		QueryID                    string `json:"query_id"`
+		Profile                    tumorProfile
+		Status, Message            string
+		Reasons, Abstained         []string
+		Ranking                    []rankedTherapy
+		Coverage                   struct{ Site, Evidence float64 }
+		PacketsSHA256              string `json:"packets_sha256"`
+		Included, Refused, Missing []struct {
+			Site            string
+			EvidenceVersion int  `json:"evidence_version"`
+			MayHoldCases    bool `json:"may_hold_cases"`
+		}
+	}
+	if err := json.Unmarshal(body, &document); err != nil {
+		return nil, err
+	}
+	summary := &answerSummary{
+		QueryID: queryID, BodyQueryID: document.QueryID, Profile: document.Profile.formatKey(), Status: document.Status,
+		Reasons: document.Reasons, Ranking: document.Ranking, SiteCoverage: document.Coverage.Site,
+		EvidenceCoverage: document.Coverage.Evidence, PacketsDigest: fmt.Sprintf("%.*s", digestLength, document.PacketsSHA256),
+	}
+	if document.Status != statusSuggestion {
+		summary.Message = document.Message
+	}
+	builder := newStateBuilder(sites)
+	for _, site := range document.Included {
+		if index := builder.setState(site.Site, stateIncluded); site.EvidenceVersion > 1 {
+			summary.RefreshedSites = append(summary.RefreshedSites, index)
+		}
+	}
+	for _, site := range document.Abstained {
+		builder.setState(site, stateAbstained)
+	}
+	for _, site := range document.Refused {
+		builder.setState(site.Site, stateRefused)
+	}
+	for _, site := range document.Missing {
+		if site.MayHoldCases {
+			builder.setState(site.Site, stateMissingHolder)
+		} else {
+			builder.setState(site.Site, stateMissingNoCases)
+		}
+	}
+	summary.States, summary.UnknownSiteCount = string(builder.states), builder.unknownCount
+	return summary, nil
+}
+
+func summarizePackets(queryID string, body []byte, sites []string) (*packetsSummary, []release, error) {
+	var document struct {
+		Therapies []string
+		Sites     []struct {
+			State        string
+			CatalogBound int `json:"catalog_bound"`
+		}
+		Packets []struct {
+			Site          string
+			ReleaseID     string `json:"release_id"`
+			PatientCount  int    `json:"patient_count"`
+			Responders    []int
+			NonResponders []int `json:"non_responders"`
+		}
+	}
+	if err := json.Unmarshal(body, &document); err != nil {
+		return nil, nil, err
+	}
+	summary := &packetsSummary{QueryID: queryID, Digest: computeDigest(body), Courses: map[string]int{}}
+	for _, site := range document.Sites {
+		if site.State == "included" || site.State == "abstained" {
+			summary.HeardBound += site.CatalogBound
+		} else {
+			summary.UnheardBound += site.CatalogBound
+		}
+	}
+	builder := newStateBuilder(sites)
+	var releases []release
+	for _, packet := range document.Packets {
+		if len(packet.Responders) != len(document.Therapies) || len(packet.NonResponders) != len(document.Therapies) {
+			return nil, nil, fmt.Errorf("packet of %s does not have %d therapies", packet.Site, len(document.Therapies))
+		}
+		builder.setState(packet.Site, stateIncluded)
+		summary.PatientCount += packet.PatientCount
+		for index, therapy := range document.Therapies {
+			summary.Courses[therapy] += packet.Responders[index] + packet.NonResponders[index]
+		}
+		releases = append(releases, release{
+			Site: packet.Site, ID: packet.ReleaseID, PatientCount: packet.PatientCount,
+			CountsDigest: computeDigest(fmt.Append(nil, packet.PatientCount, packet.Responders, packet.NonResponders)),
+		})
+	}
+	summary.States = string(builder.states)
+	return summary, releases, nil
+}
