@@ -1,0 +1,68 @@
+# An independent check under faults
+
+## Problem
+
+The project's own checker shares code and assumptions with the product, and its runner has no partitions, power loss, full disks
+or clock jumps. `tools/promisecheck` was written from the documents alone, before reading either, and run on eleven machines.
+Its README lists the promises, and docs/failures.md the setup.
+
+## Choices
+
+| question | chosen | rejected |
+|---|---|---|
+| linearizability | three rules for a write-once register: one body, no 404 after a 200 or 409, and 409 only for another profile | Porcupine, which the other checker uses |
+| what to keep | a digest per response, and one character per site for each distinct answer: about 100 compressed bytes per request | whole bodies, at 16 KB and more each |
+| oracle for "may hold cases" | other answers to the same profile | matching the case files again, which needs the guard's rulings |
+| budget | the cost of distinct release ids against every poll, and the coordinators' traces against the last poll | the site's ledger |
+| losing attempts of a call | left running, since a late 200 is evidence | cancelling them |
+
+Process and disk faults came from a seeded schedule, machine faults from a second one. Wipes and rollbacks hit only two chosen store
+nodes in each phase, which is the store's stated limit. In the cold starts, answers first reached a bare majority, two of those three disks
+lost them, and the third node started last.
+
+## Runs
+
+| | first | second |
+|---|---|---|
+| product | 8bb4967 | 4cbd3d4, with new seeds and data |
+| requests; submissions with retries | 974,387; 173,334 | 627,848; 108,506 |
+| faults: process and disk; machine | 182; 53 | 133; 46 |
+| packets documents; budget polls | 20,469; 327,420 | 12,075; 204,503 |
+| sites that exhausted their budget | 52 | 52 |
+| violations of the five promises | 0 | 0 |
+| failed calls with one process or disk fault at a time | 0 of about 40,000 | 0 of about 20,000 |
+| failed calls with one whole host faulty | **1** | 0 |
+
+The second run added rollbacks of store nodes to older snapshots and of sites to older evidence versions, and left out the phase with
+one loss of quorum at a time. Every node was ready at the end of both runs, without `--recover-without`.
+
+## Findings
+
+None was fixed in code; docs/failures.md states each.
+
+1. **One call missed 3 s while one host could not receive.** The check reported it as `available/deadline`. The answer was saved within
+   364 ms, but the call's three attempts had all gone to that host, which ran 6 of the 60 coordinators: a chance of about 1 in 1,700 until
+   the client has seen them fail. The promise covers one node, and this host ran 47. The second run's 0 is chance, not a fix. The
+   recorder only imitates the Go client's policy. A fourth attempt would make it rarer, at the cost of more load whenever a gather waits.
+2. **A delayed request can save an escalation just after a partition heals.** In a 14 s partition, requests waited in TCP buffers.
+   They arrived at the heal with their original `timeout_ms`, after their clients had given up, and were saved with up to 313 sites
+   missing. This keeps every promise, but a client that retries the id later gets that escalation forever. Two ids were traced; about 270 from those seconds were escalations in the
+   first run, and about 90 in the second. A coordinator cannot tell a request's age without a clock reading from the client.
+3. **In a split, the side with the store's majority saves escalations at once**: 1,190 and 1,076 in 6 s with half the sites unreachable.
+   That is the coverage rule, and those ids too stay escalations.
+4. **Auditors' first reads contend.** In the first 8 s of the first run, 42 packet reads and verifications got 503 with a healthy store
+   majority. By the source, each coordinator adds itself to one register on its first logged read, and here all 60 did so at once.
+   It happens once in a coordinator's life.
+5. **"Overloaded" is also said when the cause is a fault.** Some 503s during partitions, a full disk and the death of all sites name
+   overload, although the machines were half idle. The status and the client's action are right.
+
+## Wrong guesses
+
+- The first checker read a member `identical` from the verification response, whose shape the API page does not give. It is `verified`.
+- A 6 s full disk was expected to stop the store node every time. It exited in 4 of 11 fills, and ran on through the others.
+- The fault injector met its own full disk during some wipes and restores. `site restore` failed with the cause and worked when repeated.
+
+## Not covered
+
+Packets against case files, overload, the authority, withdrawals, requester limits, torn writes and corrupt disks, faults longer than 14 s,
+and sites above 20,000 patients. Calls may fail throughout the overlapping faults, so those test safety only.
