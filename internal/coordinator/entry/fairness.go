@@ -44,3 +44,16 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited
 	}
 	return nil
 }
+
+// isPrematureEscalation reports whether an escalation should keep waiting for its late sites although
+// they are unlikely to cure it. Under load many sites are late at once, and then one of them often would.
+func (q *query) isPrematureEscalation(decision *answer.Decision, elapsed time.Duration) bool {
+	const (
+		medianReplyTimeFactor = 3
+		// One site in this many may be late, and one more, without load being the likely cause.
+		sitesPerLateSite = 40
+	)
+	return decision.Status == answer.StatusInsufficientEvidence &&
+		(q.entry.admitter.isCongestedSince(q.startedAt) ||
+			elapsed < medianReplyTimeFactor*q.inbox.getMedianReplyTime() || q.gather.CountPending() > 1+len(q.inputs.Sites)/sitesPerLateSite)
+}

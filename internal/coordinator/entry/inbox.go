@@ -24,6 +24,8 @@ type inbox struct {
 	items      *[]byte
 	hasReplied []bool
 	replyCount int
+	// medianReplyTime is how long half of the sites took, and 0 until then.
+	medianReplyTime time.Duration
 	// respondedRelays have sent at least one message about the query.
 	respondedRelays []*relayConn
 }
@@ -55,9 +57,12 @@ func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission
 	}
 	*b.items = append(*b.items, items...)
 	delay := now - b.startedAt - b.routes.roundTrip
-	// A relay also responds when its sites do not, so only their replies may grow the window.
-	if !hadHalfOfSites && b.hasHalfOfSites() && (delay <= congestedGatherDelay || delay > congestedSiteDelay) {
-		admission.recordLatency(delay > congestedSiteDelay)
+	if !hadHalfOfSites && b.hasHalfOfSites() {
+		b.medianReplyTime = now - b.startedAt
+		// A relay also responds when its sites do not, so only their replies may grow the window.
+		if delay <= congestedGatherDelay || delay > congestedSiteDelay {
+			admission.recordLatency(delay > congestedSiteDelay)
+		}
 	}
 	if !slices.Contains(b.respondedRelays, relay) {
 		b.respondedRelays = append(b.respondedRelays, relay)
@@ -81,6 +86,12 @@ func (b *inbox) isFull() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.replyCount >= b.routes.reachableCount
+}
+
+func (b *inbox) getMedianReplyTime() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.medianReplyTime
 }
 
 // hasHalfOfRelays reports whether half as many relays have responded as were asked at first.

@@ -149,6 +149,9 @@ func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decisi
 	}
 	q.inbox.drain(q.mergeReply)
 	decision, closedBy := q.gather.TryClose(q.timing, elapsed)
+	if closedBy == gather.ClosedByStable && q.isPrematureEscalation(decision, elapsed) {
+		decision, closedBy = nil, ""
+	}
 	if decision == nil && elapsed >= q.timing.FirstRound && now-q.hedgedAt >= checkInterval {
 		if elapsed >= q.timing.Stable && !q.areMostSitesPending() {
 			slot.leaveWindow()
