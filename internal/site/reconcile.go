@@ -11,6 +11,7 @@ import (
 
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/transport"
 )
 
 // reconcileInterval is the mean time between reconciliations that nothing asked for.
@@ -34,14 +35,14 @@ func (s *site) runReconciliations(ctx context.Context) {
 	s.reconcileMutex.Lock()
 	_ = s.loadHead() // overlaps the first dial; reconcile repeats it and reports an error
 	s.reconcileMutex.Unlock()
-	var backoff retryBackoff
+	backoff := transport.Backoff{MaxDelay: maxRetryDelay}
 	var lastWarning string
 	for {
 		delay := reconcileInterval/2 + rand.N(reconcileInterval)
 		if err := s.reconcile(ctx, nil); err != nil && !errors.Is(err, node.ErrNeedsOperator) {
-			delay = backoff.nextDelay()
+			delay = backoff.NextDelay()
 		} else {
-			backoff = retryBackoff{}
+			backoff.Reset()
 		}
 		if budget := s.getBudget(); budget != nil && budget.Warning != lastWarning {
 			if lastWarning = budget.Warning; lastWarning != "" {

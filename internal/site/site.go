@@ -20,6 +20,7 @@ import (
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/segment"
+	"tolvera.example/oncopool/internal/transport"
 	"tolvera.example/oncopool/internal/wire"
 )
 
@@ -158,12 +159,12 @@ func (s *site) runOnSignal(ctx context.Context, name string, signal <-chan struc
 			return
 		case <-signal:
 		}
-		var backoff retryBackoff
+		backoff := transport.Backoff{MaxDelay: maxRetryDelay}
 		for err := work(ctx); err != nil && ctx.Err() == nil; err = work(ctx) {
-			if backoff.delay == 0 {
+			if backoff.IsFirst() {
 				s.logger.Warn(name+" failed; retrying", "error", err)
 			}
-			if !backoff.wait(ctx.Done()) {
+			if !backoff.Wait(ctx.Done()) {
 				return
 			}
 		}
@@ -198,13 +199,13 @@ func (s *site) returnBlock(ctx context.Context) {
 		s.streams.waitUntil(ctx.Done(), func() bool { return len(s.streams.open) == 0 })
 		cancel()
 	}()
-	var backoff retryBackoff
+	backoff := transport.Backoff{MaxDelay: maxRetryDelay}
 	for {
 		err := s.ledger.Close(ctx)
 		if err == nil || errors.Is(err, ledger.ErrFenced) {
 			return
 		}
-		if !backoff.wait(ctx.Done()) {
+		if !backoff.Wait(ctx.Done()) {
 			s.logger.Warn("the budget block was not returned; the next start forfeits it", "error", err)
 			return
 		}

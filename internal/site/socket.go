@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/transport"
 )
 
 const (
@@ -54,12 +55,12 @@ func (s *site) serveCommands(ctx context.Context, listener *net.UnixListener) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	var backoff retryBackoff
+	backoff := transport.Backoff{MaxDelay: maxRetryDelay}
 	for {
 		conn, err := listener.AcceptUnix()
 		if err == nil {
 			handlers.Go(func() { s.handleCommand(ctx, conn) })
-		} else if !backoff.wait(ctx.Done()) {
+		} else if !backoff.Wait(ctx.Done()) {
 			return
 		}
 	}

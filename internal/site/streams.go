@@ -27,7 +27,6 @@ const (
 	storeCallTimeout = 2 * time.Second
 	// uploadTimeout ends a call that carries a catalog or the settings.
 	uploadTimeout = 10 * time.Second
-	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
 )
 
@@ -173,7 +172,7 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 // attach requests asks on a stream as soon as the site answers, and retries until it gets them.
 func (s *streams) attach(ctx context.Context, opened *stream) {
 	var request *wire.AttachRequest
-	var backoff retryBackoff
+	backoff := transport.Backoff{MaxDelay: maxRetryDelay}
 	for s.waitUntil(opened.conn.Done(), func() bool { request = s.attachRequest; return request != nil }) {
 		callContext, cancel := context.WithTimeout(ctx, uploadTimeout)
 		registration, err := wire.Call[wire.Registration](callContext, opened.conn, wire.KindAttach, request)
@@ -193,7 +192,7 @@ func (s *streams) attach(ctx context.Context, opened *stream) {
 		if err != nil || registration.Incarnation != request.Incarnation || registration.EvidenceVersion != request.EvidenceVersion {
 			s.onMismatch()
 		}
-		if err == nil || !backoff.wait(opened.conn.Done()) {
+		if err == nil || !backoff.Wait(opened.conn.Done()) {
 			return
 		}
 	}
@@ -255,22 +254,4 @@ func callStore[Result any](ctx context.Context, s *streams, timeout time.Duratio
 		return result, fmt.Errorf("store call through %s: %w", chosen.conn.Peer().Name, err)
 	}
 	return result, nil
-}
-
-// retryBackoff is a jittered exponential delay. Its zero value starts at minRetryDelay.
-type retryBackoff struct{ delay time.Duration }
-
-func (b *retryBackoff) nextDelay() time.Duration {
-	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
-	return b.delay/2 + rand.N(b.delay/2)
-}
-
-// wait sleeps for the next delay, and returns false if done is closed first.
-func (b *retryBackoff) wait(done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return false
-	case <-time.After(b.nextDelay()):
-		return true
-	}
 }

@@ -2,14 +2,12 @@ package transport
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 )
 
 const (
 	dialTimeout    = 2 * time.Second
-	minRedialDelay = 50 * time.Millisecond
 	maxRedialDelay = time.Second
 )
 
@@ -48,7 +46,7 @@ func (l *Link) Done() <-chan struct{} { return l.done }
 
 func (l *Link) run(ctx context.Context, endpoint *Endpoint, accept AcceptFunc) {
 	defer close(l.done)
-	delay := minRedialDelay
+	backoff := Backoff{MaxDelay: maxRedialDelay}
 	isFailureLogged := false
 	for {
 		conn, handler, err := endpoint.dial(ctx, l.peer, accept)
@@ -59,13 +57,15 @@ func (l *Link) run(ctx context.Context, endpoint *Endpoint, accept AcceptFunc) {
 			l.current.Store(nil)
 			err = conn.Err()
 			if time.Since(connectedAt) > maxRedialDelay {
-				delay, isFailureLogged = minRedialDelay, false
+				backoff.Reset()
+				isFailureLogged = false
 			}
 		}
 		if ctx.Err() != nil {
 			return
 		}
-		if !isFailureLogged && delay == maxRedialDelay {
+		delay := backoff.NextDelay()
+		if !isFailureLogged && backoff.delay == maxRedialDelay {
 			endpoint.getLogger().Warn("peer is unreachable", "peer", l.peer.Name, "error", err)
 			isFailureLogged = true
 		}
@@ -73,8 +73,7 @@ func (l *Link) run(ctx context.Context, endpoint *Endpoint, accept AcceptFunc) {
 		case <-ctx.Done():
 			return
 		case <-l.wake:
-		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-time.After(delay):
 		}
-		delay = min(2*delay, maxRedialDelay)
 	}
 }
