@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/authority"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/transport"
 )
 
@@ -30,7 +31,7 @@ func init() {
 		if options.Token, err = os.ReadFile(*tokenFile); err != nil {
 			return err
 		}
-		if err := checkOwner(options.Directory); err != nil {
+		if err := node.CheckOwner(options.Directory); err != nil {
 			return err
 		}
 		enrolment, err := authority.Enrol(command.Context(), options)

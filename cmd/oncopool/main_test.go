@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/node"
 )
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -36,13 +37,10 @@ func TestMistypedSubcommandFails(t *testing.T) {
 }
 
 func TestRootIsRefusedAnotherUsersDirectory(t *testing.T) {
-	requireErrorText(t, compareUserIDs("site", 1000, rootUserID), "sudo -u '#1000'")
-	requireErrorText(t, compareUserIDs("site", rootUserID, rootUserID), "")
-	requireErrorText(t, compareUserIDs("site", rootUserID, 1000), "")
 	directory := t.TempDir()
-	requireErrorText(t, checkOwner(directory), "")
-	requireErrorText(t, checkOwner(filepath.Join(directory, "absent")), "")
-	if os.Geteuid() == rootUserID && os.Chown(directory, 1000, 1000) == nil {
+	requireErrorText(t, node.CheckOwner(directory), "")
+	requireErrorText(t, node.CheckOwner(filepath.Join(directory, "absent")), "")
+	if os.Geteuid() == 0 && os.Chown(directory, 1000, 1000) == nil {
 		_, err := openAuthority(directory)
 		requireErrorText(t, err, "belongs to user id 1000")
 	}

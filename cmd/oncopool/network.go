@@ -14,6 +14,7 @@ import (
 	"tolvera.example/oncopool/internal/authority"
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/transport"
 )
@@ -35,7 +36,7 @@ func addAuthorityDirFlag(command *cobra.Command) *string {
 }
 
 func openAuthority(path string) (*authority.Directory, error) {
-	if err := checkOwner(path); err != nil {
+	if err := node.CheckOwner(path); err != nil {
 		return nil, err
 	}
 	return authority.Open(path)

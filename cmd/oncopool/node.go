@@ -21,7 +21,7 @@ func addNodeFlags(command *cobra.Command) *string {
 
 // runNode runs one role until the command's context is done.
 func runNode(command *cobra.Command, settings *config.Node, role transport.Role, runRole node.RoleFunc) error {
-	if err := checkOwner(settings.CredentialsDir); err != nil {
+	if err := node.CheckOwner(settings.CredentialsDir); err != nil {
 		return err
 	}
 	options := node.Options{Config: settings, Role: role, LogOutput: os.Stderr}

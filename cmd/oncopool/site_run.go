@@ -27,7 +27,7 @@ func setSiteAction(command *cobra.Command, configPath *string, action func(setti
 		if err != nil {
 			return err
 		}
-		if err := checkOwner(settings.CredentialsDir); err != nil {
+		if err := node.CheckOwner(settings.CredentialsDir); err != nil {
 			return err
 		}
 		return action(settings, arguments)

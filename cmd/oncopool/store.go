@@ -82,7 +82,7 @@ func setStoreDirectoryAction(command *cobra.Command, lockFileName string, run fu
 		if err != nil {
 			return err
 		}
-		if err := checkOwner(settings.CredentialsDir); err != nil {
+		if err := node.CheckOwner(settings.CredentialsDir); err != nil {
 			return err
 		}
 		network, err := config.LoadNetwork(settings.NetworkFile)

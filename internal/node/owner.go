@@ -1,4 +1,4 @@
-package main
+package node
 
 import (
 	"fmt"
@@ -8,10 +8,10 @@ import (
 
 const rootUserID = 0
 
-// checkOwner refuses root the use of another user's directory: the files that a
+// CheckOwner refuses root the use of another user's directory: the files that a
 // command writes would be unreadable for the node. The command itself reports a
 // directory that is absent or inaccessible.
-func checkOwner(directory string) error {
+func CheckOwner(directory string) error {
 	if info, err := os.Stat(directory); err == nil {
 		return compareUserIDs(directory, int(info.Sys().(*syscall.Stat_t).Uid), os.Geteuid())
 	}
