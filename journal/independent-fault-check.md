@@ -12,7 +12,7 @@ Its README lists the promises, and docs/failures.md the setup.
 |---|---|---|
 | linearizability | three rules for a write-once register: one body, no 404 after a 200 or 409, and 409 only for another profile | Porcupine, which the other checker uses |
 | what to keep | a digest per response, and one character per site for each distinct answer: about 100 compressed bytes per request | whole bodies, at 16 KB and more each |
-| oracle for "may hold cases" | other answers to the same profile | matching the case files again, which needs the guard's rulings |
+| oracle for "may hold cases" | other answers to the same profile | matching the case files again, which needs the guard's decisions |
 | budget | the cost of distinct release ids against every poll, and the coordinators' traces against the last poll | the site's ledger |
 | losing attempts of a call | left running, since a late 200 is evidence | cancelling them |
 

@@ -21,31 +21,11 @@ import (
 	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/pki/pkitest"
 	"tolvera.example/oncopool/internal/proxy/proxytest"
+	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/transport"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error = %v; expected it to contain %q", err, expected)
-	}
-}
-
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isDone(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
+const testTimeout = time.Minute
 
 // runUntilCleanup runs a blocking function until the test ends.
 func runUntilCleanup(t *testing.T, run func(context.Context) error) {
@@ -67,16 +47,16 @@ type testNetwork struct {
 }
 
 func newTestNetwork(t *testing.T, certificateLifetime time.Duration) *testNetwork {
-	listener, path := must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir()
+	listener, path := require.Value(net.Listen("tcp", "127.0.0.1:0")), t.TempDir()
 	settings := config.Network{Name: "pool", AuthorityAddress: listener.Addr().String()}
 	if err := authority.Create(path, settings, certificateLifetime); err != nil {
 		t.Fatal(err)
 	}
-	network := &testNetwork{authority: must(authority.Open(path)), coordinatorListener: must(net.Listen("tcp", "127.0.0.1:0")), proxy: proxytest.Start(t)}
+	network := &testNetwork{authority: require.Value(authority.Open(path)), coordinatorListener: require.Value(net.Listen("tcp", "127.0.0.1:0")), proxy: proxytest.Start(t)}
 	t.Cleanup(func() { network.coordinatorListener.Close() })
 	addMember := func(role transport.Role, name, address string) []byte {
 		identity := transport.Identity{Role: role, Name: name, Region: "north"}
-		return must(network.authority.AddMember(authority.NewMember{Identity: identity, Address: address, APIURL: "https://c0.invalid"}, time.Hour))
+		return require.Value(network.authority.AddMember(authority.NewMember{Identity: identity, Address: address, APIURL: "https://c0.invalid"}, time.Hour))
 	}
 	for index := range 3 {
 		addMember(transport.RoleStore, fmt.Sprint("s", index), fmt.Sprintf("s%d.invalid:1", index))
@@ -87,10 +67,10 @@ func newTestNetwork(t *testing.T, certificateLifetime time.Duration) *testNetwor
 	})
 	enrol := func(token []byte, proxyURL string) string {
 		options := authority.EnrolOptions{Token: token, Directory: t.TempDir(), AdminAddress: "127.0.0.1:0", ProxyURL: proxyURL}
-		return must(authority.Enrol(t.Context(), options)).ConfigFile
+		return require.Value(authority.Enrol(t.Context(), options)).ConfigFile
 	}
-	network.coordinator = &must(config.LoadCoordinator(enrol(coordinatorToken, ""))).Node
-	network.site = &must(config.LoadSite(enrol(siteToken, network.proxy.URL))).Node
+	network.coordinator = &require.Value(config.LoadCoordinator(enrol(coordinatorToken, ""))).Node
+	network.site = &require.Value(config.LoadSite(enrol(siteToken, network.proxy.URL))).Node
 	return network
 }
 
@@ -145,9 +125,9 @@ func TestRunRefusesAWrongSetup(t *testing.T) {
 	}
 	withFaults, renamed := *network.site, *network.site
 	withFaults.Faults, renamed.Name = &config.Faults{}, "st-luke"
-	requireError(t, run(withFaults, transport.RoleSite), "--allow-faults")
-	requireError(t, run(renamed, transport.RoleSite), "Name:st-mary")
-	requireError(t, run(*network.site, transport.RoleStore), "Role:site")
+	require.ErrorContains(t, run(withFaults, transport.RoleSite), "--allow-faults")
+	require.ErrorContains(t, run(renamed, transport.RoleSite), "Name:st-mary")
+	require.ErrorContains(t, run(*network.site, transport.RoleStore), "Role:site")
 
 	if err := run(*network.site, transport.RoleSite); err != nil {
 		t.Fatal(err)
@@ -156,7 +136,7 @@ func TestRunRefusesAWrongSetup(t *testing.T) {
 		t.Errorf("a released lock has the holder %d", pid)
 	}
 	startNode(t, network.site, transport.RoleSite)
-	requireError(t, run(*network.site, transport.RoleSite), fmt.Sprint("in use by process ", os.Getpid()))
+	require.ErrorContains(t, run(*network.site, transport.RoleSite), fmt.Sprint("in use by process ", os.Getpid()))
 }
 
 func TestAdminEndpoints(t *testing.T) {
@@ -187,9 +167,9 @@ func TestRevocationClosesOpenConnections(t *testing.T) {
 			network := newTestNetwork(t, time.Hour)
 			runtimes := map[string]Runtime{"c0": network.startCoordinator(t), "st-mary": startNode(t, network.site, transport.RoleSite)}
 			peer := transport.Peer{Name: "c0", Address: network.coordinatorListener.Addr().String()}
-			conn := must(runtimes["st-mary"].Endpoint.Connect(t.Context(), peer, nil))
-			waitUntil(t, "the connection works", func() bool { return conn.RoundTrip() > 0 })
-			for _, result := range must(CheckSiteConnectivity(t.Context(), network.site)) {
+			conn := require.Value(runtimes["st-mary"].Endpoint.Connect(t.Context(), peer, nil))
+			require.WaitUntil(t, testTimeout, "the connection works", func() bool { return conn.RoundTrip() > 0 })
+			for _, result := range require.Value(CheckSiteConnectivity(t.Context(), network.site)) {
 				if result.Err != nil {
 					t.Errorf("%s: %v", result.Name, result.Err)
 				}
@@ -202,12 +182,12 @@ func TestRevocationClosesOpenConnections(t *testing.T) {
 			if err := network.authority.Revoke(revokedName); err != nil {
 				t.Fatal(err)
 			}
-			waitUntil(t, "the connection is closed", func() bool { return conn.Err() != nil })
-			waitUntil(t, "the revoked node reports it", func() bool {
+			require.WaitUntil(t, testTimeout, "the connection is closed", func() bool { return conn.Err() != nil })
+			require.WaitUntil(t, testTimeout, "the revoked node reports it", func() bool {
 				_, body := getAdminPage(runtimes[revokedName], "/readyz")
 				return strings.Contains(body, "revoked")
 			})
-			requireError(t, checkPeer(t.Context(), runtimes["st-mary"].Endpoint, peer), "revoked")
+			require.ErrorContains(t, checkPeer(t.Context(), runtimes["st-mary"].Endpoint, peer), "revoked")
 		})
 	}
 }
@@ -215,19 +195,19 @@ func TestRevocationClosesOpenConnections(t *testing.T) {
 func TestCertificateRenewsWhileConnected(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t, 15*time.Second)
-	first := must(pki.LoadCredentials(network.coordinator.CredentialsDir)).KeyPair().Leaf
+	first := require.Value(pki.LoadCredentials(network.coordinator.CredentialsDir)).KeyPair().Leaf
 	coordinator, site := network.startCoordinator(t), startNode(t, network.site, transport.RoleSite)
 	peer := transport.Peer{Name: "c0", Address: network.coordinatorListener.Addr().String()}
-	conn := must(site.Endpoint.Connect(t.Context(), peer, nil))
-	waitUntil(t, "the certificate is renewed", func() bool { return !coordinator.Credentials.KeyPair().Leaf.Equal(first) })
-	if later := must(site.Endpoint.Connect(t.Context(), peer, nil)); later.Certificate().Equal(first) || conn.Err() != nil {
+	conn := require.Value(site.Endpoint.Connect(t.Context(), peer, nil))
+	require.WaitUntil(t, testTimeout, "the certificate is renewed", func() bool { return !coordinator.Credentials.KeyPair().Leaf.Equal(first) })
+	if later := require.Value(site.Endpoint.Connect(t.Context(), peer, nil)); later.Certificate().Equal(first) || conn.Err() != nil {
 		t.Errorf("a new connection saw the old certificate, or the open one failed: %v", conn.Err())
 	}
 }
 
 func TestListenAPI(t *testing.T) {
 	directory := pkitest.New(t).WriteCredentials(transport.Identity{Role: transport.RoleCoordinator, Name: "c0", Region: "north"})
-	credentials, keyPairFile := must(pki.LoadCredentials(directory)), filepath.Join(directory, pki.KeyPairFileName)
+	credentials, keyPairFile := require.Value(pki.LoadCredentials(directory)), filepath.Join(directory, pki.KeyPairFileName)
 	for _, test := range []struct {
 		settings config.Coordinator
 		usesTLS  bool
@@ -236,7 +216,7 @@ func TestListenAPI(t *testing.T) {
 		{config.Coordinator{APIAddress: ":0"}, true},
 		{config.Coordinator{APIAddress: "127.0.0.1:0", APICertificateFile: keyPairFile, APIKeyFile: keyPairFile}, true},
 	} {
-		listener := must(ListenAPI(&test.settings, credentials))
+		listener := require.Value(ListenAPI(&test.settings, credentials))
 		server := &http.Server{Handler: http.NotFoundHandler(), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0)}
 		go func() { _ = server.Serve(listener) }()
 		_, port, _ := net.SplitHostPort(listener.Addr().String())

@@ -18,6 +18,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
@@ -193,20 +194,13 @@ func (p *plan) selectOfflineSites() map[string]bool {
 
 // readPlan returns nil if directory holds no cluster.
 func readPlan(directory string) (*plan, error) {
-	path := filepath.Join(directory, planFileName)
-	data, err := os.ReadFile(path)
+	p := &plan{}
+	err := durable.ReadJSON(filepath.Join(directory, planFileName), planFormatVersion, p)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, err
-	}
-	p := &plan{}
-	if err := json.Unmarshal(data, p); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if p.Version != planFormatVersion {
-		return nil, fmt.Errorf("%s: version is %d; this program reads version %d", path, p.Version, planFormatVersion)
 	}
 	return p, nil
 }

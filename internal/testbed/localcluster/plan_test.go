@@ -4,27 +4,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error = %v; expected it to contain %q", err, expected)
-	}
-}
 
 func newSyntheticOptions(siteCount, regionCount int) Options {
 	options := NewOptions()
@@ -35,7 +21,7 @@ func newSyntheticOptions(siteCount, regionCount int) Options {
 func TestPlanOfTheFullNetwork(t *testing.T) {
 	options := newSyntheticOptions(400, 30)
 	options.MaxRegionRTT, options.StallProbability, options.OfflineShare = 80*time.Millisecond, 0.01, 0.02
-	p := must(newPlan(options, nil))
+	p := require.Value(newPlan(options, nil))
 	if len(p.Nodes) != 465 || len(p.selectOfflineSites()) != 8 {
 		t.Fatalf("%d nodes, %d offline", len(p.Nodes), len(p.selectOfflineSites()))
 	}
@@ -75,17 +61,17 @@ func TestPlanFromCaseFiles(t *testing.T) {
 	options := NewOptions()
 	options.CasesDir = t.TempDir()
 	_, err := newPlan(options, nil)
-	requireError(t, err, "holds 0 files named REGION/SITE.csv")
+	require.ErrorContains(t, err, "holds 0 files named REGION/SITE.csv")
 	addFile := func(path string) {
 		path = filepath.Join(options.CasesDir, path)
 		_ = os.MkdirAll(filepath.Dir(path), 0o700)
-		must(os.Create(path)).Close()
+		require.Value(os.Create(path)).Close()
 	}
 	for _, path := range []string{"north/a.csv", "north/._a.csv", "north/notes.txt", "south/B.CSV"} {
 		addFile(path)
 	}
 	var names []string
-	for _, node := range must(newPlan(options, nil)).Nodes[4:] {
+	for _, node := range require.Value(newPlan(options, nil)).Nodes[4:] {
 		names = append(names, node.Name)
 	}
 	if expected := []string{"store-4", "north-c0", "north-c1", "south-c0", "south-c1", "a", "B"}; !slices.Equal(names, expected) {
@@ -93,7 +79,7 @@ func TestPlanFromCaseFiles(t *testing.T) {
 	}
 	addFile("south/a.csv")
 	_, err = newPlan(options, nil)
-	requireError(t, err, `"a" is used in region north and again in region south`)
+	require.ErrorContains(t, err, `"a" is used in region north and again in region south`)
 }
 
 func TestOptionsValidation(t *testing.T) {
@@ -108,24 +94,24 @@ func TestOptionsValidation(t *testing.T) {
 	} {
 		options := newSyntheticOptions(4, 2)
 		damage(&options)
-		requireError(t, options.validate(), expected)
+		require.ErrorContains(t, options.validate(), expected)
 	}
 }
 
 func TestPlanForSeveralHostsCanBeMoved(t *testing.T) {
 	original, moved := filepath.Join(t.TempDir(), "plan"), filepath.Join(t.TempDir(), "moved")
 	options, hosts := newSyntheticOptions(6, 3), []string{"a.invalid", "b.invalid", "c.invalid"}
-	requireError(t, WritePlan(original, options, hosts, 16380), "--base-port 16380")
+	require.ErrorContains(t, WritePlan(original, options, hosts, 16380), "--base-port 16380")
 	if err := WritePlan(original, options, hosts, 10000); err != nil {
 		t.Fatal(err)
 	}
-	requireError(t, WritePlan(original, options, hosts, 10000), "already holds")
+	require.ErrorContains(t, WritePlan(original, options, hosts, 10000), "already holds")
 	if err := os.Rename(original, moved); err != nil {
 		t.Fatal(err)
 	}
-	p := must(readPlan(moved))
-	requireError(t, p.checkCompatibility(options.Topology, ""), "must be one of")
-	requireError(t, p.checkCompatibility(newSyntheticOptions(7, 3).Topology, hosts[0]), "created with --sites 6, not 7")
+	p := require.Value(readPlan(moved))
+	require.ErrorContains(t, p.checkCompatibility(options.Topology, ""), "must be one of")
+	require.ErrorContains(t, p.checkCompatibility(newSyntheticOptions(7, 3).Topology, hosts[0]), "created with --sites 6, not 7")
 
 	processCount := 0
 	for _, host := range hosts {
@@ -133,8 +119,8 @@ func TestPlanForSeveralHostsCanBeMoved(t *testing.T) {
 		cluster.describe(StartOptions{Host: host})
 		processCount += len(cluster.processes)
 		coordinator := cluster.listProcesses(manifest.RoleCoordinator)[0]
-		settings := must(config.LoadCoordinator(coordinator.ConfigFile))
-		must(config.LoadNetwork(settings.NetworkFile))
+		settings := require.Value(config.LoadCoordinator(coordinator.ConfigFile))
+		require.Value(config.LoadNetwork(settings.NetworkFile))
 		if coordinator.APIURL != "https://"+host+settings.APIAddress || settings.DataDir != coordinator.DataDir {
 			t.Errorf("%+v does not match %+v", coordinator.Node, settings)
 		}
@@ -148,18 +134,18 @@ func TestPortsOfStoppedNodesStayReserved(t *testing.T) {
 	first, second := portReservation{}, portReservation{}
 	defer first.release()
 	defer second.release()
-	ports := must(first.allocate(100))
+	ports := require.Value(first.allocate(100))
 	if second.reserveAll(ports[50:51]) {
 		t.Error("a second cluster reserved a port of the first")
 	}
-	all := append(must(second.allocate(1000)), ports...)
+	all := append(require.Value(second.allocate(1000)), ports...)
 	slices.Sort(all)
 	firstEphemeral, lastEphemeral := readEphemeralRange()
 	isEphemeral := func(port int) bool { return firstEphemeral <= port && port <= lastEphemeral }
 	if len(slices.Compact(all)) != 1100 || all[0] < firstPort || slices.ContainsFunc(all, isEphemeral) {
 		t.Errorf("ports overlap or are outside the range: %v", all)
 	}
-	defer must(listenLoopback(ports[0])).Close()
+	defer require.Value(listenLoopback(ports[0])).Close()
 	if first.reserveAll(ports) {
 		t.Error("a port that is in use was reserved")
 	}
