@@ -118,7 +118,8 @@ func New(options Options) (*Client, error) {
 		if err := CheckURL(baseURL); err != nil {
 			return nil, err
 		}
-		client.coordinators = append(client.coordinators, &coordinator{url: strings.TrimRight(baseURL, "/")})
+		parsed, _ := url.Parse(baseURL) // CheckURL has parsed it
+		client.coordinators = append(client.coordinators, &coordinator{url: strings.TrimRight(baseURL, "/"), host: strings.ToLower(parsed.Hostname())})
 	}
 	return client, nil
 }

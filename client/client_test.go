@@ -153,6 +153,24 @@ func TestPausedCoordinatorCostsOneHedgeUntilItRecovers(t *testing.T) {
 	})
 }
 
+func TestHedgeGoesToAnotherHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		simulated := &network{behaviors: map[string]behavior{}}
+		options := client.Options{HTTPClient: &http.Client{Transport: simulated}}
+		for port := range 5 {
+			address := fmt.Sprint("unreachable:", 8000+port)
+			simulated.behaviors[address] = behavior{delay: time.Hour}
+			options.URLs = append(options.URLs, "https://"+address)
+		}
+		options.URLs = append(options.URLs, "https://healthy:8000")
+		apiClient, err := client.New(options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkSubmit(t, apiClient, "healthy:8000", client.DefaultHedgeDelay)
+	})
+}
+
 func TestSlowQueryMarksNoCoordinator(t *testing.T) {
 	slow := behavior{delay: 2 * time.Second}
 	simulate(t, []behavior{slow, slow, slow, slow, slow}, func(t *testing.T, apiClient *client.Client, simulated *network) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ type request struct {
 // coordinator is the health of one coordinator, shared by all calls.
 type coordinator struct {
 	url       string
+	host      string      // of url, without the port
 	isSuspect atomic.Bool // set by a failure and cleared by a final response
 	isProbing atomic.Bool
 	// responseCount grows with each final response, to any call.
@@ -146,27 +148,39 @@ func markOvertaken(states map[*coordinator]attemptState, winner *coordinator) {
 	}
 }
 
-// selectCoordinator returns the coordinator for a call's next attempt: a healthy
-// one, else a suspect one, else the one that it tried longest ago. It returns nil
-// if each one is pending or has asked to wait.
+// selectCoordinator returns the coordinator for a call's next attempt: an untried one
+// on the host that the call has tried least, healthy before suspect, else the one that
+// it tried longest ago. It returns nil if each one is pending or has asked to wait.
 func (c *Client) selectCoordinator(states map[*coordinator]attemptState) *coordinator {
-	var fallback *coordinator
+	triedCountByHost := map[string]int{}
+	for tried := range states {
+		triedCountByHost[tried.host]++
+	}
+	var untried, oldest *coordinator
+	var untriedRank int
 	count, now := len(c.coordinators), time.Now()
 	for step := range count {
 		// Neighbors in the list tend to share a region, so alternate between its two halves.
 		target := c.coordinators[(c.firstIndex+step/2+step%2*((count+1)/2))%count]
-		state := states[target]
-		if state.number == 0 && !target.isSuspect.Load() {
+		if state, isTried := states[target]; isTried {
+			if !state.isPending && !now.Before(state.retryAt) && (oldest == nil || state.number < states[oldest].number) {
+				oldest = target
+			}
+			continue
+		}
+		rank := 2 * triedCountByHost[target.host]
+		if target.isSuspect.Load() {
+			c.startProbe(target)
+			rank++
+		}
+		if rank == 0 {
 			return target
 		}
-		if state.number == 0 {
-			c.startProbe(target)
-		}
-		if !state.isPending && !now.Before(state.retryAt) && (fallback == nil || state.number < states[fallback].number) {
-			fallback = target
+		if untried == nil || rank < untriedRank {
+			untried, untriedRank = target, rank
 		}
 	}
-	return fallback
+	return cmp.Or(untried, oldest)
 }
 
 // startProbe tests a suspect coordinator in the background, so that no query
