@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,16 +16,11 @@ const exportConcurrency = 32
 
 // Export calls visit for every logged read, by coordinator name and then in commit order.
 func Export(ctx context.Context, store kv.Client, visit func(Read) error) error {
-	register, err := store.ReadRegister(ctx, writersKey)
+	coordinators, err := listWriters(ctx, store)
 	if err != nil {
 		return err
 	}
-	list, err := parseDocument(register.Data)
-	if err != nil {
-		return err
-	}
-	slices.Sort(list.Writers)
-	for _, coordinator := range list.Writers {
+	for _, coordinator := range coordinators {
 		for firstIndex, isEnd := uint64(0), false; !isEnd; firstIndex += exportConcurrency {
 			var reads []Read
 			if reads, isEnd, err = fetchBatches(ctx, store, coordinator, firstIndex); err != nil {
@@ -38,6 +34,24 @@ func Export(ctx context.Context, store kv.Client, visit func(Read) error) error 
 		}
 	}
 	return nil
+}
+
+// listWriters returns the sorted names of the coordinators that have a sequence.
+func listWriters(ctx context.Context, store kv.Client) (coordinators []string, err error) {
+	directory, err := store.SyncDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for key, register := range directory.Registers {
+		if coordinator, isWriter := strings.CutPrefix(key, writerKeyPrefix); isWriter {
+			if _, err := parseDocument(register.Data); err != nil {
+				return nil, err
+			}
+			coordinators = append(coordinators, coordinator)
+		}
+	}
+	slices.Sort(coordinators)
+	return coordinators, nil
 }
 
 func fetchBatches(ctx context.Context, store kv.Client, coordinator string, firstIndex uint64) (reads []Read, isEnd bool, err error) {

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,9 +15,9 @@ import (
 
 const (
 	formatVersion = 1
-	// writersKey is the register that lists the coordinators that have a sequence.
-	writersKey   = "auditor-read/writers"
-	writeTimeout = 3 * time.Second
+	// writerKeyPrefix starts one register per coordinator that has a sequence, so that no two write the same key.
+	writerKeyPrefix = kv.DirectoryPrefix + "auditor-read/"
+	writeTimeout    = 3 * time.Second
 )
 
 // Read is one auditor's access to one query.
@@ -30,18 +29,14 @@ type Read struct {
 	Coordinator string    `json:"coordinator"`
 }
 
-// document is the stored form of a batch, and of the list of writers.
+// document is the stored form of a batch, and of a writer's register, which has no reads.
 type document struct {
-	Version int      `json:"version"`
-	Reads   []Read   `json:"reads,omitempty"`
-	Writers []string `json:"writers,omitempty"`
+	Version int    `json:"version"`
+	Reads   []Read `json:"reads,omitempty"`
 }
 
 func parseDocument(data []byte) (document, error) {
-	parsed := document{Version: formatVersion}
-	if len(data) == 0 {
-		return parsed, nil
-	}
+	var parsed document
 	if err := json.Unmarshal(data, &parsed); err != nil {
 		return parsed, fmt.Errorf("auditor read log: %w", err)
 	}
@@ -138,13 +133,11 @@ func (w *Writer) writeBatch(reads []Read) error {
 }
 
 func (w *Writer) register(ctx context.Context) error {
-	_, err := kv.UpdateRegister(ctx, w.store, writersKey, func(data []byte) ([]byte, error) {
-		list, err := parseDocument(data)
-		if err != nil || slices.Contains(list.Writers, w.coordinator) {
-			return nil, err
+	_, err := kv.UpdateRegister(ctx, w.store, writerKeyPrefix+w.coordinator, func(data []byte) ([]byte, error) {
+		if len(data) > 0 {
+			return nil, nil
 		}
-		list.Writers = append(list.Writers, w.coordinator)
-		return json.Marshal(list)
+		return json.Marshal(document{Version: formatVersion})
 	})
 	w.isRegistered = err == nil
 	return err

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
@@ -94,4 +96,36 @@ func TestFailedWriteLeavesNoGap(t *testing.T) {
 	if actual := exportQueryIDs(t, store); !slices.Equal(actual, []string{"1", "2", "3"}) {
 		t.Errorf("export is %q", actual)
 	}
+}
+
+// delayedStore adds a round trip between regions to each swap.
+type delayedStore struct{ kv.Client }
+
+func (s delayedStore) CompareAndSwap(ctx context.Context, key string, expectedVersion uint64, data []byte) (kv.Register, bool, error) {
+	time.Sleep(80 * time.Millisecond)
+	return s.Client.CompareAndSwap(ctx, key, expectedVersion, data)
+}
+
+func TestFirstReadsOfAllCoordinatorsDoNotContend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, startedAt := delayedStore{kvmemory.New()}, time.Now()
+		var expected []string
+		var group sync.WaitGroup
+		for index := range 60 {
+			name := fmt.Sprintf("c%02d", index)
+			expected = append(expected, name)
+			group.Go(func() {
+				if err := NewWriter(store, name).Append(t.Context(), "h/a", name, "answer"); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		group.Wait()
+		if elapsed := time.Since(startedAt); elapsed > 100*time.Millisecond {
+			t.Errorf("the reads took %v on the fake clock, expected one swap", elapsed)
+		}
+		if actual := exportQueryIDs(t, store); !slices.Equal(actual, expected) {
+			t.Errorf("export is %q, expected %q", actual, expected)
+		}
+	})
 }
