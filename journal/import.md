@@ -46,3 +46,8 @@ Reading the old code found more of the kind: `none`, `T790M` and `EML4-ALK` were
 The mCODE sample showed that one drug has a code per strength, so the first report asked for doxorubicin twice. Keys now also match a product's ingredient.
 
 The first fuzz runs made about 5 executions in 15 s, because the fuzzer spent the time minimizing. Use `-fuzzminimizetime 1x`.
+
+## A hospital without cases
+
+A case file with only a header was an error, which stopped `cluster up --cases` and kept a new hospital from enrolling. It now imports
+as 0 patients. The check for mass removal ignored fewer than 3 removals, so it also had to refuse any export that empties a site.

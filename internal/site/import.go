@@ -162,7 +162,8 @@ func describeLostVersion(head *versionHead, published versionName) error {
 
 func checkChanges(changes cohort.Changes, options *ImportOptions) error {
 	previousCount := changes.Removed + changes.Unchanged + changes.Extended + changes.Corrected
-	if changes.Removed < config.MinFloor || 100*changes.Removed <= maxRemovedPercent*previousCount {
+	isEmptied := changes.Removed > 0 && changes.Removed == previousCount && changes.Added == 0
+	if !isEmptied && (changes.Removed < config.MinFloor || 100*changes.Removed <= maxRemovedPercent*previousCount) {
 		return nil
 	}
 	if isRekeyed := 2*changes.Added >= changes.Removed; isRekeyed && !options.ConfirmRekeyedIDs {

@@ -88,9 +88,6 @@ func readCSV(input io.Reader, fileSize int64, terms *mapping.Mapping, result *Re
 			return err
 		}
 	}
-	if len(result.Courses)+len(result.Dropped) == 0 {
-		return errors.New("file has a header but no rows")
-	}
 	return result.CheckImportable()
 }
 

@@ -47,6 +47,16 @@ func TestCaseFileVariantsGiveTheSameCourses(t *testing.T) {
 	}
 }
 
+func TestHeaderOnlyCaseFileHasNoPatients(t *testing.T) {
+	for _, content := range []string{testHeader, strings.TrimSpace(testHeader), testHeader + ",,,,,,\n\n"} {
+		result, err := readCaseText(t, content, "")
+		require.NoError(t, err)
+		if report := NewReport(result); !report.CanImport || report.PatientCount != 0 || report.CourseCount != 0 {
+			t.Errorf("%q: got %+v, expected an importable export of 0 patients", content, report)
+		}
+	}
+}
+
 func TestCaseFileWithMapping(t *testing.T) {
 	result, err := readCaseText(t, "MRN,Dx,Drug,Result\n7,C34.9,Cisplatin,shrunk\n7,C34.9,Doxorubicin,?\n", `
 columns = {patient_id = "MRN", cancer_type = "Dx", therapy = "Drug", outcome = "Result", line = "", biomarkers = ""}
@@ -76,7 +86,6 @@ func TestInvalidCaseFileNamesTheCause(t *testing.T) {
 	semicolons := strings.ReplaceAll(testHeader+testRows, ",", ";")
 	for content, expected := range map[string]string{
 		"":                                "file is empty",
-		testHeader:                        "no rows",
 		"secret,LUAD,IV,1,platinum,PR,\n": "no header",
 		testHeader + "secret,LUAD,,,platinum,NE,":      "no usable course",
 		strings.Replace(prefix, "stage", "stadium", 1): `row 1: the header lacks "stage"`,

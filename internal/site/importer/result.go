@@ -47,7 +47,8 @@ func (r *Result) CheckImportable() error {
 		first := r.MissingMappings[0]
 		return fmt.Errorf("the mapping lacks %s, such as [%s] %q", formatCount(len(r.MissingMappings), "key"), first.Table, first.Key)
 	}
-	if len(r.Courses) > 0 {
+	// A header without rows states that there are no cases. Another format without courses is more likely a wrong export.
+	if len(r.Courses) > 0 || r.Format == FormatCSV && len(r.Dropped) == 0 {
 		return nil
 	}
 	if len(r.Dropped) == 0 {

@@ -100,6 +100,14 @@ func TestClusterUpReportsABadCaseFile(t *testing.T) {
 	s.waitForOutput("status --cluster cluster", "3 of 3 store nodes, 2 of 2 coordinators, 0 of 1 sites")
 }
 
+func TestClusterUpEnrolsASiteWithoutCases(t *testing.T) {
+	s := newShell(t)
+	s.writeFile("cases/north/st-mary.csv", "patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n")
+	s.waitForOutput("site check cases/north/st-mary.csv", "0 courses of 0 patients")
+	s.startClusterUp("--cases cases --stores 3")
+	s.waitForOutput("query --cluster cluster --cancer-type LUAD --json", `"abstained":["st-mary"]`)
+}
+
 // requireAlertMetrics checks that some node exports each metric that an alert rule reads.
 func requireAlertMetrics(t *testing.T, cluster *manifest.Manifest) {
 	var exported strings.Builder
