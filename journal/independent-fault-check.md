@@ -38,7 +38,7 @@ one loss of quorum at a time. Every node was ready at the end of both runs, with
 
 ## Findings
 
-None was fixed in code; docs/failures.md states each.
+All but the third were fixed after the two runs; see [Fixes](#fixes).
 
 1. **One call missed 3 s while one host could not receive.** The check reported it as `available/deadline`. The answer was saved within
    364 ms, but the call's three attempts had all gone to that host, which ran 6 of the 60 coordinators: a chance of about 1 in 1,700 until
@@ -55,6 +55,17 @@ None was fixed in code; docs/failures.md states each.
    It happens once in a coordinator's life.
 5. **"Overloaded" is also said when the cause is a fault.** Some 503s during partitions, a full disk and the death of all sites name
    overload, although the machines were half idle. The status and the client's action are right.
+
+## Fixes
+
+Each has a test on a fake clock. The runs on eleven machines were not repeated.
+
+| finding | fix | rejected |
+|---|---|---|
+| 1 | The Go client prefers the host that the call has tried least. With five coordinators on a silent host and one elsewhere, the call now succeeds after one hedge delay. | Avoiding only hosts with a pending attempt: a host that refuses connections never has one, so it would get every retry. |
+| 2 | An entry that has reached a majority records when it last reached fewer than half, and for 5 s after that returns 503 for an escalation with missing sites. It records this as each relay returns, so an idle entry notices too. An entry on the larger side, or one that sent nothing during a partition shorter than the 10 s stream timeout, is not covered. | Reusing the router's test for an unresponsive relay: its 60 ms of slack would turn one burst of load into 5 s of refusals. A relay counts after 1 s of silence. |
+| 4 | One directory register per coordinator, which the export lists. Sixty first reads take one swap each. The unreleased format fixture was written again. | Backoff on the shared register, which still needs 60 swaps in sequence. |
+| 5 | A 503 names what was measured (late relays, late sites, a slow save, a stall, a full queue) and the possible reasons. | Guessing between load and a fault, which look the same to the entry. |
 
 ## Wrong guesses
 

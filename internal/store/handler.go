@@ -21,7 +21,7 @@ const (
 	maxQueuedPeerCalls = 16
 )
 
-var errOverloaded = errors.New("the store node is overloaded")
+var errQueueFull = errors.New("the store node's request queue is full (a slow or full disk, or load)")
 
 // accept authorizes a connection. Store nodes may only copy the log, and the other roles may only use it.
 func (s *Server) accept(conn *transport.Conn) (transport.Handler, error) {
@@ -129,7 +129,7 @@ func (s *Server) enqueue(queue chan<- func(), call transport.Call, task func()) 
 
 func (s *Server) refuse(call transport.Call) {
 	s.metrics.refusals.Inc()
-	call.Fail(errOverloaded)
+	call.Fail(errQueueFull)
 }
 
 func runTasks(ctx context.Context, queue <-chan func()) {

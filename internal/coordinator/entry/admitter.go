@@ -19,14 +19,28 @@ const (
 	// minCongestedTimeout keeps late retries, which would probably expire, out of a congested network.
 	minCongestedTimeout = 2 * time.Second
 
-	// These delays beyond the longest round trip mean overload: until half of
+	// These delays beyond the longest round trip mean congestion: until half of
 	// the relays have responded, until half of the sites have replied, and until the answer is saved.
 	congestedGatherDelay = 350 * time.Millisecond
 	congestedSiteDelay   = 600 * time.Millisecond
 	congestedSaveDelay   = 600 * time.Millisecond
 )
 
-var errOverloaded = fmt.Errorf("%w: the coordinator is overloaded", api.ErrUnavailable)
+// congestionCause is the observation that shrank the window. The entry cannot
+// tell load from a fault, so each text names what it measured and the possible reasons.
+type congestionCause string
+
+const (
+	causeSlowRelays congestionCause = "half of the relaying coordinators respond late or not at all (a network fault, or load)"
+	causeSlowSites  congestionCause = "half of the sites reply late (a network fault, slow disks, or load)"
+	causeSlowSave   congestionCause = "the store saves late or not at all (a network fault, a slow or full disk, or load)"
+	causeFullRelay  congestionCause = "a relaying coordinator is at its limit of open queries"
+)
+
+var (
+	errRequestLimit = fmt.Errorf("%w: this coordinator is at its limit of %d open requests", api.ErrUnavailable, maxRequestCount)
+	errWindowFull   = fmt.Errorf("%w: earlier requests are still waiting for the sites or the store", api.ErrUnavailable)
+)
 
 // admitter admits requests to the entry's window. When the window is full, a request
 // waits briefly if the network is healthy, and is refused at once if it is congested.
@@ -36,6 +50,7 @@ type admitter struct {
 	mutex        sync.Mutex
 	window       gather.Window
 	requestCount int
+	lastCause    congestionCause
 	// queue holds a channel for each waiting request, which is closed when the request has entered the window.
 	queue []chan struct{}
 }
@@ -63,7 +78,7 @@ func (a *admitter) admit(ctx context.Context, timeout time.Duration) (*admission
 	}
 	slot.isInWindow = !a.dequeue(entered)
 	slot.release()
-	return nil, errOverloaded
+	return nil, errWindowFull
 }
 
 // enqueue returns a nil channel if the request has entered the window at once.
@@ -72,13 +87,16 @@ func (a *admitter) enqueue(timeout time.Duration) (chan struct{}, error) {
 	defer a.mutex.Unlock()
 	now := a.readClock()
 	isCongested := a.window.IsCongested(now)
-	if a.requestCount >= maxRequestCount || isCongested && timeout < minCongestedTimeout {
-		return nil, errOverloaded
+	if a.requestCount >= maxRequestCount {
+		return nil, errRequestLimit
+	}
+	if isCongested && timeout < minCongestedTimeout {
+		return nil, a.newCongestionError()
 	}
 	var entered chan struct{}
 	if len(a.queue) > 0 || !a.window.TryEnter(now) {
 		if isCongested {
-			return nil, errOverloaded
+			return nil, a.newCongestionError()
 		}
 		entered = make(chan struct{})
 		a.queue = append(a.queue, entered)
@@ -105,11 +123,30 @@ func (a *admitter) fillWindow() {
 	}
 }
 
-func (a *admitter) recordLatency(isCongested bool) {
+func (a *admitter) recordPromptGather() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.window.RecordLatency(a.readClock(), isCongested)
+	a.window.RecordLatency(a.readClock(), false)
 	a.fillWindow()
+}
+
+func (a *admitter) recordCongestion(cause congestionCause) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.lastCause = cause
+	a.window.RecordLatency(a.readClock(), true)
+	a.fillWindow()
+}
+
+func (a *admitter) getCongestionCause() congestionCause {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.lastCause
+}
+
+// newCongestionError requires a.mutex.
+func (a *admitter) newCongestionError() error {
+	return fmt.Errorf("%w: this coordinator limits new requests because %s", api.ErrUnavailable, a.lastCause)
 }
 
 // isCongestedSince reports whether the window was congested at the clock reading since, or later.

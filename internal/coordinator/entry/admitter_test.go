@@ -68,7 +68,7 @@ func TestFullWindowRefusesAfterABoundedWait(t *testing.T) {
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
 		requireRefusal(canceled, testTimeout, 0)
-		a.recordLatency(true)
+		a.recordCongestion(causeSlowSites)
 		requireRefusal(t.Context(), testTimeout, 0)
 
 		for _, slot := range slots {

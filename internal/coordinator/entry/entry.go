@@ -68,7 +68,7 @@ func Start(ctx context.Context, options Options) *Entry {
 	e := &Entry{
 		store: options.Store, mirror: options.Mirror, therapies: options.Therapies, logger: options.Logger,
 		metrics: newMetrics(options.Metrics), peers: options.Peers, storeRegions: options.StoreRegions, links: map[string]*transport.Link{},
-		router: newRouter(), startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, inboxes: map[uint64]*inbox{},
+		router: newRouter(len(options.Peers)), startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, inboxes: map[uint64]*inbox{},
 	}
 	e.admitter = &admitter{readClock: e.readClock}
 	for _, peer := range options.Peers {
@@ -147,7 +147,7 @@ func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt
 	saveTime := e.readClock() - closedAt
 	e.metrics.saveDuration.Observe(saveTime.Seconds())
 	if saveTime > q.routes.roundTrip+congestedSaveDelay {
-		e.admitter.recordLatency(true)
+		e.admitter.recordCongestion(causeSlowSave)
 	}
 	return record, err
 }

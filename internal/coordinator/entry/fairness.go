@@ -1,7 +1,6 @@
 package entry
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -24,10 +23,10 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited
 	if decision.Status != answer.StatusInsufficientEvidence && !decision.ShouldWait {
 		return nil
 	}
-	now := q.entry.readClock()
-	if responsiveCount := q.entry.router.getRoutes(q.routes.roster, now).responsiveCount; 2*responsiveCount < len(q.entry.peers) &&
-		slices.ContainsFunc(q.inputs.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Missing }) {
-		return fmt.Errorf("this coordinator reaches only %d of %d coordinators", responsiveCount, len(q.entry.peers))
+	if slices.ContainsFunc(q.inputs.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Missing }) {
+		if err := q.checkIsolation(); err != nil {
+			return err
+		}
 	}
 	if closedBy != gather.ClosedByDeadline {
 		return nil
@@ -37,10 +36,25 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited
 	}
 	// Relays with a backlog longer than the deadline respond only to closed queries, which measure no latency.
 	if len(q.routes.requests) > 0 && !q.inbox.hasHalfOfRelays() {
-		q.entry.admitter.recordLatency(true)
+		q.entry.admitter.recordCongestion(causeSlowRelays)
 	}
-	if isStalled || q.entry.admitter.isCongestedSince(q.startedAt) {
-		return errors.New("the network is overloaded")
+	if isStalled {
+		return fmt.Errorf("this coordinator stalled for more than %v while it waited for late sites", maxTimerLateness)
+	}
+	if q.entry.admitter.isCongestedSince(q.startedAt) {
+		return fmt.Errorf("sites are late, and %s", q.entry.admitter.getCongestionCause())
+	}
+	return nil
+}
+
+// checkIsolation returns an error if the entry reaches fewer than half of the coordinators, or recently did.
+func (q *query) checkIsolation() error {
+	now, peerCount := q.entry.readClock(), len(q.entry.peers)
+	if responsiveCount := q.entry.router.getRoutes(q.routes.roster, now).responsiveCount; 2*responsiveCount < peerCount {
+		return fmt.Errorf("this coordinator reaches only %d of %d coordinators", responsiveCount, peerCount)
+	}
+	if q.entry.router.wasRecentlyIsolated(now) {
+		return fmt.Errorf("sites are missing, and this coordinator reached fewer than half of the %d coordinators within the last %v", peerCount, isolationRecoveryTime)
 	}
 	return nil
 }

@@ -18,10 +18,12 @@ func TestDeadlineIsUnfairAfterAStallOrEarlierCongestion(t *testing.T) {
 		"congestion that just ended": {wasCongested: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			e := &Entry{router: newRouter(), startedAt: time.Now()}
+			e := &Entry{router: newRouter(0), startedAt: time.Now()}
 			e.admitter = &admitter{readClock: e.readClock}
 			q := &query{entry: e, routes: e.router.getRoutes(&roster.Roster{}, 0), inputs: &answer.Inputs{}}
-			e.admitter.recordLatency(test.wasCongested)
+			if test.wasCongested {
+				e.admitter.recordCongestion(causeSlowSites)
+			}
 			const waited = 2*time.Second + time.Millisecond
 			time.Sleep(waited)
 			err := q.checkFairness(&answer.Decision{Status: answer.StatusInsufficientEvidence}, gather.ClosedByDeadline, waited, test.isStalled)

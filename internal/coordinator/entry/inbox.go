@@ -60,14 +60,16 @@ func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission
 	if !hadHalfOfSites && b.hasHalfOfSites() {
 		b.medianReplyTime = now - b.startedAt
 		// A relay also responds when its sites do not, so only their replies may grow the window.
-		if delay <= congestedGatherDelay || delay > congestedSiteDelay {
-			admission.recordLatency(delay > congestedSiteDelay)
+		if delay <= congestedGatherDelay {
+			admission.recordPromptGather()
+		} else if delay > congestedSiteDelay {
+			admission.recordCongestion(causeSlowSites)
 		}
 	}
 	if !slices.Contains(b.respondedRelays, relay) {
 		b.respondedRelays = append(b.respondedRelays, relay)
 		if len(b.respondedRelays) == (len(b.routes.requests)+1)/2 && delay > congestedGatherDelay {
-			admission.recordLatency(true)
+			admission.recordCongestion(causeSlowRelays)
 		}
 	}
 	if b.replyCount >= b.routes.reachableCount || now >= b.wakesAt {

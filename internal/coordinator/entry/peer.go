@@ -45,7 +45,7 @@ func (e *Entry) acceptRelay(conn *transport.Conn, peer Peer) (transport.Handler,
 	relay := &relayConn{conn: conn, peer: peer}
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
-			relay.unansweredSince.Store(0)
+			e.router.markResponsive(relay, e.readClock())
 			return e.receiveMessage(relay, kind, payload)
 		},
 		OnClose: func(error) { e.router.removeRelay(relay, e.readClock()) },
@@ -68,7 +68,7 @@ func (e *Entry) receiveMessage(relay *relayConn, kind transport.Kind, payload []
 		}
 		relay.replyLatency.Store(int64(replies.ReplyLatency))
 		if kind == wire.KindOverloaded {
-			e.admitter.recordLatency(true)
+			e.admitter.recordCongestion(causeFullRelay)
 			return nil
 		}
 		if target := e.findInbox(replies.AskID); target != nil {

@@ -27,6 +27,7 @@ type router struct {
 	// lastSeenAt is when each site last had a stream.
 	lastSeenAt map[string]time.Duration
 	current    *routes
+	isolation  isolation
 }
 
 // routes is an immutable plan for reaching the sites of one roster. Slices follow roster.Sites.
@@ -53,15 +54,17 @@ type request struct {
 	targets []byte
 }
 
-func newRouter() *router {
-	return &router{relays: map[*relayConn]struct{}{}, lastSeenAt: map[string]time.Duration{}}
+func newRouter(peerCount int) *router {
+	return &router{relays: map[*relayConn]struct{}{}, lastSeenAt: map[string]time.Duration{}, isolation: isolation{peerCount: peerCount}}
 }
 
 func (r *router) setPresence(relay *relayConn, sites []string, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.markSitesSeen(relay, now)
+	r.updateIsolation(now)
 	relay.sites, r.relays[relay] = sites, struct{}{}
+	r.updateIsolation(now)
 }
 
 func (r *router) removeRelay(relay *relayConn, now time.Duration) {
