@@ -41,7 +41,7 @@ func NewTiming(relayRoundTrip, replyLatency, deadline time.Duration) Timing {
 	firstRound := relayRoundTrip + repeatDelay + firstRoundSlack
 	return Timing{
 		FirstRound: min(firstRound, deadline),
-		Stable:     min(max(firstRound+2*repeatDelay, minStableGrace), deadline),
+		Stable:     min(max(firstRound+repeatDelay+replyLatency, minStableGrace), deadline),
 		Deadline:   deadline,
 	}
 }

@@ -63,11 +63,12 @@ func (q *query) checkIsolation() error {
 // they are unlikely to cure it. Under load many sites are late at once, and then one of them often would.
 func (q *query) isPrematureEscalation(decision *answer.Decision, elapsed time.Duration) bool {
 	const (
-		medianReplyTimeFactor = 3
+		// An escalation waits this many times the median reply's delay beyond the first round.
+		excessDelayFactor = 4
 		// One site in this many may be late, and one more, without load being the likely cause.
 		sitesPerLateSite = 40
 	)
 	return decision.Status == answer.StatusInsufficientEvidence &&
 		(q.entry.admitter.isCongestedSince(q.startedAt) ||
-			elapsed < medianReplyTimeFactor*q.inbox.getMedianReplyTime() || q.gather.CountPending() > 1+len(q.inputs.Sites)/sitesPerLateSite)
+			elapsed < q.timing.Stable+excessDelayFactor*(q.inbox.getMedianReplyTime()-q.timing.FirstRound) || q.gather.CountPending() > 1+len(q.inputs.Sites)/sitesPerLateSite)
 }
