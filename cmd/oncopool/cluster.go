@@ -63,12 +63,14 @@ func newClusterPlanCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	options := addClusterFlags(command, &directory)
-	hosts := command.Flags().StringSlice("hosts", nil, "names or IP addresses of the hosts")
+	var placement localcluster.Placement
+	command.Flags().StringSliceVar(&placement.Hosts, "hosts", nil, "names or IP addresses of the hosts")
+	command.Flags().StringSliceVar(&placement.StoreHosts, "store-hosts", nil, "hosts of the store nodes (default: the first of --hosts)")
 	basePort := command.Flags().Int("base-port", 10000, "first of the consecutive ports")
 	markRequired(command, "hosts", "sites", "regions")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.HasBudget = command.Flags().Changed("budget")
-		if err := localcluster.WritePlan(directory, *options, *hosts, *basePort); err != nil {
+		if err := localcluster.WritePlan(directory, *options, placement, *basePort); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Copy %s to each host and run there: oncopool cluster up --dir %[1]s --host HOST\n", directory)

@@ -127,7 +127,7 @@ func (c *Cluster) prepare(options Options, start StartOptions) error {
 	}
 	isNew := c.plan == nil
 	if isNew {
-		if c.plan, err = newPlan(options, nil); err != nil {
+		if c.plan, err = newPlan(options, Placement{}); err != nil {
 			return err
 		}
 	}

@@ -54,8 +54,8 @@ func getNodePath(directory, nodeName, fileName string) string {
 
 // WritePlan creates a synthetic cluster that spans hosts, with consecutive ports
 // from basePort. After directory is copied to each host, Start runs its share.
-func WritePlan(directory string, options Options, hosts []string, basePort int) error {
-	if len(hosts) == 0 || options.CasesDir != "" {
+func WritePlan(directory string, options Options, placement Placement, basePort int) error {
+	if len(placement.Hosts) == 0 || options.CasesDir != "" {
 		return errors.New("a cluster on several hosts needs --hosts, --sites and --regions")
 	}
 	if err := options.validate(); err != nil {
@@ -64,7 +64,7 @@ func WritePlan(directory string, options Options, hosts []string, basePort int) 
 	if existing, err := readPlan(directory); existing != nil || err != nil {
 		return errors.Join(fmt.Errorf("%s already holds a cluster", directory), err)
 	}
-	p, err := newPlan(options, hosts)
+	p, err := newPlan(options, placement)
 	if err != nil {
 		return err
 	}

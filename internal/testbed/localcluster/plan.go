@@ -65,25 +65,37 @@ func (n *plannedNode) getAddress(portIndex int) string {
 	return net.JoinHostPort(n.Host, strconv.Itoa(n.Ports[portIndex]))
 }
 
+// Placement assigns nodes to hosts. Its zero value puts every node on loopback.
+type Placement struct {
+	// Hosts take whole regions in turn.
+	Hosts []string
+	// StoreHosts take the store nodes in turn. If it is empty, Hosts do.
+	StoreHosts []string
+}
+
 // newPlan lists the nodes: store nodes, coordinators, then sites. Their ports are 0.
-func newPlan(options Options, hosts []string) (*plan, error) {
+func newPlan(options Options, placement Placement) (*plan, error) {
 	sites, err := listSites(options.Topology)
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{Version: planFormatVersion, Options: options, Hosts: hosts}
+	p := &plan{Version: planFormatVersion, Options: options, Hosts: slices.Concat(placement.Hosts, placement.StoreHosts)}
 	for _, site := range sites {
 		p.Regions = append(p.Regions, site.Region)
 	}
 	slices.Sort(p.Regions)
 	p.Regions = slices.Compact(p.Regions)
+	hosts, storeHosts := placement.Hosts, placement.StoreHosts
 	if len(hosts) == 0 {
 		hosts = []string{loopbackHost}
+	}
+	if len(storeHosts) == 0 {
+		storeHosts = hosts
 	}
 	for index := range options.StoreCount {
 		p.Nodes = append(p.Nodes, plannedNode{
 			Name: fmt.Sprintf("store-%d", index), Role: manifest.RoleStore, Ports: make([]int, peerPort+1),
-			Region: p.Regions[index*len(p.Regions)/options.StoreCount], Host: hosts[index%len(hosts)],
+			Region: p.Regions[index*len(p.Regions)/options.StoreCount], Host: storeHosts[index%len(storeHosts)],
 		})
 	}
 	for regionIndex, region := range p.Regions {

@@ -21,7 +21,7 @@ func newSyntheticOptions(siteCount, regionCount int) Options {
 func TestPlanOfTheFullNetwork(t *testing.T) {
 	options := newSyntheticOptions(400, 30)
 	options.MaxRegionRTT, options.StallProbability, options.OfflineShare = 80*time.Millisecond, 0.01, 0.02
-	p := require.Value(newPlan(options, nil))
+	p := require.Value(newPlan(options, Placement{}))
 	if len(p.Nodes) != 465 || len(p.selectOfflineSites()) != 8 {
 		t.Fatalf("%d nodes, %d offline", len(p.Nodes), len(p.selectOfflineSites()))
 	}
@@ -60,7 +60,7 @@ func TestPlanOfTheFullNetwork(t *testing.T) {
 func TestPlanFromCaseFiles(t *testing.T) {
 	options := NewOptions()
 	options.CasesDir = t.TempDir()
-	_, err := newPlan(options, nil)
+	_, err := newPlan(options, Placement{})
 	require.ErrorContains(t, err, "holds 0 files named REGION/SITE.csv")
 	addFile := func(path string) {
 		path = filepath.Join(options.CasesDir, path)
@@ -71,14 +71,14 @@ func TestPlanFromCaseFiles(t *testing.T) {
 		addFile(path)
 	}
 	var names []string
-	for _, node := range require.Value(newPlan(options, nil)).Nodes[4:] {
+	for _, node := range require.Value(newPlan(options, Placement{})).Nodes[4:] {
 		names = append(names, node.Name)
 	}
 	if expected := []string{"store-4", "north-c0", "north-c1", "south-c0", "south-c1", "a", "B"}; !slices.Equal(names, expected) {
 		t.Errorf("names = %v; expected %v", names, expected)
 	}
 	addFile("south/a.csv")
-	_, err = newPlan(options, nil)
+	_, err = newPlan(options, Placement{})
 	require.ErrorContains(t, err, `"a" is used in region north and again in region south`)
 }
 
@@ -101,11 +101,11 @@ func TestOptionsValidation(t *testing.T) {
 func TestPlanForSeveralHostsCanBeMoved(t *testing.T) {
 	original, moved := filepath.Join(t.TempDir(), "plan"), filepath.Join(t.TempDir(), "moved")
 	options, hosts := newSyntheticOptions(6, 3), []string{"a.invalid", "b.invalid", "c.invalid"}
-	require.ErrorContains(t, WritePlan(original, options, hosts, 16380), "--base-port 16380")
-	if err := WritePlan(original, options, hosts, 10000); err != nil {
+	require.ErrorContains(t, WritePlan(original, options, Placement{Hosts: hosts}, 16380), "--base-port 16380")
+	if err := WritePlan(original, options, Placement{Hosts: hosts}, 10000); err != nil {
 		t.Fatal(err)
 	}
-	require.ErrorContains(t, WritePlan(original, options, hosts, 10000), "already holds")
+	require.ErrorContains(t, WritePlan(original, options, Placement{Hosts: hosts}, 10000), "already holds")
 	if err := os.Rename(original, moved); err != nil {
 		t.Fatal(err)
 	}
@@ -127,6 +127,19 @@ func TestPlanForSeveralHostsCanBeMoved(t *testing.T) {
 	}
 	if processCount != len(p.Nodes) {
 		t.Errorf("the hosts run %d of %d nodes", processCount, len(p.Nodes))
+	}
+}
+
+func TestStoreHostsRunOnlyStoreNodes(t *testing.T) {
+	options := newSyntheticOptions(6, 3)
+	p := require.Value(newPlan(options, Placement{Hosts: []string{"a.invalid", "b.invalid"}, StoreHosts: []string{"store.invalid"}}))
+	for _, node := range p.Nodes {
+		if (node.Role == manifest.RoleStore) != (node.Host == "store.invalid") {
+			t.Errorf("%s node %s is on host %s", node.Role, node.Name, node.Host)
+		}
+	}
+	if err := p.checkCompatibility(options.Topology, "store.invalid"); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -1,0 +1,94 @@
+# Growth to 2,000 sites, and more machines
+
+## Problem
+
+The goal is 2,000 sites in 100 regions at 1,000 queries/s with p99 of at most 500 ms, on separate machines. Until these runs, no
+more than 400 sites had run together. On one machine those cost 19 cores at 1,000/s, which suggested 24 machines of 8 cores. That was wrong.
+
+## Method
+
+- Virtual machines with 8 AMD EPYC cores and 32 GiB. Their speeds can differ by a factor of 2. Traffic between them passes through
+  a tunnel in user space, which uses their cores, with an MTU of 60,000 bytes.
+- The machines form five groups on a ring, with 40 ms between neighbours and 80 ms between the others. The network adds this delay, not the
+  product. Each group has one store node, and region *i* is in group *i* mod 5, so 40% of all pairs of regions are 80 ms apart.
+- `cluster plan --max-region-rtt 80ms --stall-probability 0.01 --offline-share 0.02 --coordinator-procs 2`, and `--store-procs 6` with
+  `--store-hosts`. Then the injected delay between regions was removed from each `node.toml`. The 20 ms between a coordinator and a site stayed.
+- One to six machines without added delay run `load` at once, each with its own seed. A row gives the worst generator's p50 and p99;
+  the p99 of all queries together is no higher. CPU is from `/proc` on every host, and leaves out the generators and the tunnel.
+- Every saved answer was re-read. "Recomputed" counts those that were also verified from their packets. **No check found a violation.**
+- Without case files the check counts an escalation as needless whenever a live site that may hold cases is missing, so that count is an upper bound.
+- The runs of each layout are listed in order, on one cluster. Only the first has cold caches.
+
+## 2,000 sites
+
+| hosts | rate, seconds | p50, p99 ms | errors, needless | CPU ms per query | recomputed |
+|---|---|---|---|---|---|
+| 25, stores among them | 1,000, 30 | miss, miss | 23,315, 22 of 29,400 | 92 | 16,067 |
+| | 1,000, 10 | 2,192, miss | 2,713, 17 | 84 | 24 |
+| | 500, 10 | 311, 424 | 0, 0 | 103 | 0 |
+| 25 + 5 for stores | 1,000, 20 | 2,116, miss | 157, 888 of 19,600 | 108 | 1,817 |
+| | 700, 15 | 320, 440 | 0, 0 | 93 | 555 |
+| | 600, 15 | 305, 409 | 0, 0 | 96 | 485 |
+| 50 + 5 for stores | 1,000, 30 | 325, 459 | 0, 3 | 81 | all; 750 also against the case files |
+| | 1,000, 30 | 298, 396 | 0, 0 | 75 | all |
+| | 1,000, 30 | 299, 484 | 0, 0 | 71 | all |
+
+In the two rows with "of", one more generator sent 20/s, and its comparison with the case files was abandoned. That comparison takes
+267 s on 8 cores for the 116 million rows. The network was ready 33 s after its start on 25 hosts, with generation and imports.
+
+1. **First failure.** Saves timed out. A store node's host received about 90 MB/s on top of its four regions' packets, and its tunnel dropped some.
+   An answer is 111 KB encoded, and each of the 200 coordinators sees only 5 queries/s, so it probably knows few of the chunks that a node already holds.
+   `cluster plan` gained `--store-hosts`. By itself that cut the errors from 79% to 0.8%.
+2. **Second failure.** The guess that only the store was short was wrong: p50 stayed at 2.1 s. Each region host moved about 40,000 packets/s each way.
+   Its tunnel's process used 91 to 96% of a core, and the busiest host 7 of 8 cores. A query costs one exchange with each of 100 relays, and with 40,000
+   pairs of coordinators almost no write is shared. Overload also feeds itself, since late sites are asked through second relays: sites got
+   about 5,700 asks per query, against 2,000 at 700/s.
+3. **Twice the hosts** met the goal with no change to the product. The busiest then used 4 of 8 cores. Of the 147 to 166 busy cores, the product used 71 to 81.
+   Counts between 25 and 50 hosts were not tried, nor a network without the tunnel.
+
+The first 3 s of the cold run had a p99 of 442 to 535 ms. The third run's last 3 s had 690 ms at one generator, and its longest query took
+1,091 ms; the cause was not found. The 3 possibly needless escalations were in the first 1.2 s, for rare variants of which no site had sent a packet.
+
+## 100 and 400 sites
+
+| sites, regions | hosts | rate, seconds | p50, p99 ms | errors, needless | CPU ms per query | recomputed |
+|---|---|---|---|---|---|---|
+| 100, 10 | 5, stores among them | 1,000, 30 | 287, 386 | 0, 0 | 7.8 | all, against the case files |
+| 400, 30 | 5, stores among them | 1,000, 30 | 369, 922 | 0, 0 | 17.6 | all, against the case files |
+| | | 2,000, 10 | 683, 1,324 | 0, 7 | 10.3 | 444 |
+| | | 3,000, 10 | miss, miss | 16,982, 534 | 8.0 | 878 |
+| | | 2,500, 10 | 1,561, miss | 341, 64 | 9.0 | 578 |
+| | 5 + 5 for stores | 500, 10 | 299, 411 | 0, 2 | 32.3 | 122 |
+| | | 1,000, 10 | 312, 501 | 0, 0 | 20.0 | 189 |
+| | | 2,000, 10 | 1,466, miss | 904, 48 | 13.2 | 454 |
+| | | 3,000, 10 | 2,837, miss | 14,192, 69 | 8.9 | 397 |
+| | 10 + 5 | 1,000, 30 | 283, 380 | 0, 0 | 21.5 | all |
+| | | 2,000, 10 | 310, 397 | 0, 0 | 13.6 | 384 |
+| | | 3,000, 10 | 314, 405 | 0, 0 | 9.9 | 597 |
+| | | 4,000, 10 | 311, 398 | 0, 0 | 8.0 | 771 |
+| | | 5,000, 10 | 321, 415 | 0, 0 | 7.1 | 1,026 |
+| | | 7,000, 10 | 366, 670 | 0, 8 | 5.9 | 1,401 |
+| | | 9,000, 10 | 2,332, miss | 23,628, 399 | 5.8 | 1,857 |
+| | 15 + 5 | 2,000, 10 | 335, 446 | 0, 4 | 15.1 | 407 |
+| | | 5,000, 10 | 347, 457 | 0, 0 | 8.4 | 995 |
+| | | 7,000, 10 | 331, 458 | 0, 0 | 6.5 | 1,422 |
+| | | 9,000, 10 | 357, 735 | 0, 12 | 5.6 | 1,761 |
+| | | 5,000, 30 | 306, 389 | 0, 0 | 7.3 | 29,721 |
+
+The step from 5 to 10 hosts gains far more than twice. Most of the cost is per write and per wake-up, and paced connections stop adding
+those at about 2,000/s: on 10 hosts the product used 21 cores at 1,000/s, 27 at 2,000/s and 36 at 5,000/s. Five hosts cannot pay the fixed part.
+
+| sites, at 1,000/s | CPU ms per query: sites, coordinators, stores | mean RSS in MB: coordinator, store node |
+|---|---|---|
+| 100 | 1.7, 4.0, 2.1 | 57, 181 |
+| 400 | 6.2, 11.1, 4.1 | 105, 369 |
+| 2,000, first run | 31.5, 44.3, 5.4 | 321, 953 |
+
+CPU grows by about 38 µs per site and query, and a coordinator by about 0.14 MB per site. Under overload one reached 650 MB.
+
+## Not done
+
+- Overload at 2,000 sites degrades sharply: 25 hosts served 700/s at p99 440 ms, and 1,000/s at p50 2.1 s with up to 4.5% needless escalations.
+  An entry admits 48 queries at first, and each of 200 has only about 2 open at the goal's rate, so admission probably reacts late.
+- Fewer packets would need fewer entries, or a tier between the entry and the relays. Fewer bytes to the store would need hashes to be
+  sent before chunks, which costs a new profile one more round trip. Neither was built.
