@@ -4,19 +4,16 @@ package mcode
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tolvera.example/oncopool/internal/mapping"
 )
-
-// maxBundleDepth is the limit on bundles nested in bundles.
-const maxBundleDepth = 4
 
 // Collector accumulates resources in any order, and keeps only those that a chart uses.
 type Collector struct {
@@ -32,44 +29,37 @@ func NewCollector(m *mapping.Mapping) *Collector {
 }
 
 // AddDocument adds the JSON of one resource or of a Bundle.
-func (c *Collector) AddDocument(document []byte) error { return c.addDocument(document, "", 0) }
+func (c *Collector) AddDocument(document []byte) error {
+	_, err := c.AddDocuments([][]byte{document})
+	return err
+}
 
-func (c *Collector) addDocument(document []byte, fullURL string, depth int) error {
-	// Elements of the same name have other types in other resources, so the type is decoded first.
-	var envelope struct {
-		ResourceType, ID, TransactionTime string
-		Entry, Contained                  json.RawMessage
+// AddDocuments decodes documents on every processor and adds them in order.
+// With an error it returns the index of the first invalid document.
+func (c *Collector) AddDocuments(documents [][]byte) (invalidIndex int, err error) {
+	entries, errs := make([][]entry, len(documents)), make([]error, len(documents))
+	workerCount := min(runtime.GOMAXPROCS(0), len(documents))
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for index := worker; index < len(documents); index += workerCount {
+				entries[index], errs[index] = decodeDocument(documents[index], "", 0)
+			}
+		})
 	}
-	if err := json.Unmarshal(document, &envelope); err != nil {
-		return describeJSONError(document, err)
-	}
-	switch envelope.ResourceType {
-	case "":
-		if envelope.TransactionTime != "" {
-			return nil // the manifest of a bulk export
+	workers.Wait()
+	for index, err := range errs {
+		if err != nil {
+			return index, err
 		}
-		return errors.New("resourceType is missing, expected a FHIR resource or Bundle")
-	case "Bundle":
-		return c.addEntries(envelope.Entry, depth+1)
-	case "Patient", "Condition", "Observation", "Medication", "MedicationRequest", "MedicationAdministration":
-	default:
-		return nil
-	}
-	parsed := &resource{}
-	if err := json.Unmarshal(document, parsed); err != nil {
-		return fmt.Errorf("%s: %w", envelope.ResourceType, describeJSONError(document, err))
-	}
-	if parsed.ResourceType == "Observation" && !isUsedObservation(parsed) {
-		return nil
-	}
-	for _, date := range []string{parsed.getDate(), truncateToDate(parsed.EffectivePeriod.End)} {
-		if !isValidDate(date) {
-			return fmt.Errorf("%s: date %.32q is not a FHIR date, expected YYYY-MM-DD", envelope.ResourceType, date)
+		for _, item := range entries[index] {
+			c.addResource(item.resource, item.fullURL)
 		}
 	}
-	if id, isContained := strings.CutPrefix(parsed.MedicationReference.Reference, "#"); isContained {
-		parsed.MedicationCodeableConcept = findContainedCode(envelope.Contained, id)
-	}
+	return 0, nil
+}
+
+func (c *Collector) addResource(parsed *resource, fullURL string) {
 	key := parsed.ResourceType + "/" + cmp.Or(parsed.ID, fullURL, fmt.Sprint("#", len(c.resources)))
 	if fullURL != "" {
 		c.keysByURL[fullURL] = key
@@ -77,54 +67,11 @@ func (c *Collector) addDocument(document []byte, fullURL string, depth int) erro
 	if previous := c.resources[key]; previous == nil || !parsed.getUpdateTime().Before(previous.getUpdateTime()) {
 		c.resources[key] = parsed
 	}
-	return nil
 }
 
 func (r *resource) getUpdateTime() time.Time {
 	updateTime, _ := time.Parse(time.RFC3339, r.Meta.LastUpdated) // the zero time if it is absent
 	return updateTime
-}
-
-func (c *Collector) addEntries(encoded json.RawMessage, depth int) error {
-	if depth > maxBundleDepth {
-		return fmt.Errorf("bundle nesting exceeds the limit of %d levels", maxBundleDepth)
-	}
-	var entries []struct {
-		FullURL  string
-		Resource json.RawMessage
-	}
-	if encoded != nil && json.Unmarshal(encoded, &entries) != nil {
-		return errors.New("entry must be an array of objects")
-	}
-	for index, entry := range entries {
-		if entry.Resource == nil {
-			continue
-		}
-		if err := c.addDocument(entry.Resource, entry.FullURL, depth); err != nil {
-			return fmt.Errorf("entry[%d]: %w", index, err)
-		}
-	}
-	return nil
-}
-
-// findContainedCode returns the code of the contained Medication id, or the empty concept.
-func findContainedCode(encoded json.RawMessage, id string) concept {
-	var contained []resource
-	_ = json.Unmarshal(encoded, &contained) // a type mismatch in another resource leaves the Medication decoded
-	if index := slices.IndexFunc(contained, func(item resource) bool { return item.ID == id }); index >= 0 {
-		return contained[index].Code
-	}
-	return concept{}
-}
-
-func describeJSONError(document []byte, err error) error {
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return fmt.Errorf("%s is a JSON %s, which FHIR R4 does not allow there", cmp.Or(mismatch.Field, "the document"), mismatch.Value)
-	}
-	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("invalid JSON at byte %d of %d: %w", syntax.Offset, len(document), err)
-	}
-	return err
 }
 
 // resolveReference returns the "Type/id" key of a relative, absolute or versioned reference.

@@ -89,19 +89,31 @@ func addJSONFile(collector *mcode.Collector, input io.Reader) error {
 	return collector.AddDocument(document)
 }
 
+// ndjsonBatchSize is the number of bytes whose lines are decoded in parallel.
+const ndjsonBatchSize = 1 << 20
+
 func addNDJSONFile(collector *mcode.Collector, input io.Reader) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, readBufferSize), MaxResourceSize)
 	lineNumber := 1
-	for ; scanner.Scan(); lineNumber++ {
-		if line := bytes.TrimSpace(scanner.Bytes()); len(line) > 0 {
-			if err := collector.AddDocument(line); err != nil && scanner.Err() == nil {
-				return fmt.Errorf("line %d: %w", lineNumber, err)
+	for {
+		var lines [][]byte
+		var lineNumbers []int
+		// After a read error the scanner returns an incomplete last line, which is not decoded.
+		for byteCount := 0; byteCount < ndjsonBatchSize && scanner.Scan() && scanner.Err() == nil; lineNumber++ {
+			if line := bytes.TrimSpace(scanner.Bytes()); len(line) > 0 {
+				lines, lineNumbers = append(lines, bytes.Clone(line)), append(lineNumbers, lineNumber)
+				byteCount += len(line)
 			}
 		}
+		if index, err := collector.AddDocuments(lines); err != nil {
+			return fmt.Errorf("line %d: %w", lineNumbers[index], err)
+		}
+		if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+			return fmt.Errorf("line %d: resource size exceeds the limit of %d MiB", lineNumber, MaxResourceSize>>20)
+		}
+		if len(lines) == 0 || scanner.Err() != nil {
+			return scanner.Err()
+		}
 	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("line %d: resource size exceeds the limit of %d MiB", lineNumber, MaxResourceSize>>20)
-	}
-	return scanner.Err()
 }

@@ -127,3 +127,18 @@ func FuzzReadFHIR(f *testing.F) {
 		checkFuzzResult(t, result, err)
 	})
 }
+
+func TestNDJSONKeepsItsOrderAndLineNumbersAcrossBatches(t *testing.T) {
+	// An array in subject is invalid in a resource of a chart, and is ignored in any other.
+	paddingLine := `{"subject": [], "resourceType": "Encounter", "type": "` + strings.Repeat("x", ndjsonBatchSize/10) + "\"}\n\n"
+	lines := string(lungCancer.Encode()) + "\n" + string(firstDose.Encode()) + "\n" + string(response.Encode()) + "\n" + strings.Repeat(paddingLine, 25) +
+		string(response.With("valueCodeableConcept", fhir.NewConcept("x", "Stable disease")).Encode()) + "\n"
+	result, err := readFiles(t, map[string]string{"a.ndjson": lines}, "a.ndjson", fhirMapping)
+	requireCourses(t, result, err, fhir.PatientID+" LUAD /0 platinum false []")
+
+	lines += string(response.With("code", 5).Encode()) + "\n{\n"
+	const expected = "line 55: Observation: Code is a JSON number"
+	if _, err = readFiles(t, map[string]string{"a.ndjson": lines}, "a.ndjson", fhirMapping); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("got %v, expected an error with %q", err, expected)
+	}
+}

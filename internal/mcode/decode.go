@@ -1,0 +1,108 @@
+package mcode
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// maxBundleDepth is the limit on bundles nested in bundles.
+const maxBundleDepth = 4
+
+// entry is a decoded resource, with its fullUrl if it is in a Bundle.
+type entry struct {
+	resource *resource
+	fullURL  string
+}
+
+// decodeDocument returns the resources that a chart uses from the JSON of one resource or of a Bundle.
+func decodeDocument(document []byte, fullURL string, depth int) ([]entry, error) {
+	var envelope struct {
+		resource
+		TransactionTime  string
+		Entry, Contained json.RawMessage
+	}
+	// Elements of the same name have other types in other resources. Unmarshal continues
+	// after such a mismatch, which is an error only in a resource type that a chart uses.
+	err := json.Unmarshal(document, &envelope)
+	if err != nil && envelope.ResourceType == "" {
+		return nil, describeJSONError(document, err)
+	}
+	switch envelope.ResourceType {
+	case "":
+		if envelope.TransactionTime != "" {
+			return nil, nil // the manifest of a bulk export
+		}
+		return nil, errors.New("resourceType is missing, expected a FHIR resource or Bundle")
+	case "Bundle":
+		return decodeEntries(envelope.Entry, depth+1)
+	case "Patient", "Condition", "Observation", "Medication", "MedicationRequest", "MedicationAdministration":
+	default:
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", envelope.ResourceType, describeJSONError(document, err))
+	}
+	if envelope.ResourceType == "Observation" && !isUsedObservation(&envelope.resource) {
+		return nil, nil
+	}
+	parsed := envelope.resource // a copy, so that the raw members are not retained
+	for _, date := range []string{parsed.getDate(), truncateToDate(parsed.EffectivePeriod.End)} {
+		if !isValidDate(date) {
+			return nil, fmt.Errorf("%s: date %.32q is not a FHIR date, expected YYYY-MM-DD", envelope.ResourceType, date)
+		}
+	}
+	if id, isContained := strings.CutPrefix(parsed.MedicationReference.Reference, "#"); isContained {
+		parsed.MedicationCodeableConcept = findContainedCode(envelope.Contained, id)
+	}
+	return []entry{{&parsed, fullURL}}, nil
+}
+
+func decodeEntries(encoded json.RawMessage, depth int) ([]entry, error) {
+	if depth > maxBundleDepth {
+		return nil, fmt.Errorf("bundle nesting exceeds the limit of %d levels", maxBundleDepth)
+	}
+	var items []struct {
+		FullURL  string
+		Resource json.RawMessage
+	}
+	if encoded != nil && json.Unmarshal(encoded, &items) != nil {
+		return nil, errors.New("entry must be an array of objects")
+	}
+	var entries []entry
+	for index, item := range items {
+		if item.Resource == nil {
+			continue
+		}
+		decoded, err := decodeDocument(item.Resource, item.FullURL, depth)
+		if err != nil {
+			return nil, fmt.Errorf("entry[%d]: %w", index, err)
+		}
+		entries = append(entries, decoded...)
+	}
+	return entries, nil
+}
+
+// findContainedCode returns the code of the contained Medication id, or the empty concept.
+func findContainedCode(encoded json.RawMessage, id string) concept {
+	var contained []resource
+	_ = json.Unmarshal(encoded, &contained) // a type mismatch in another resource leaves the Medication decoded
+	if index := slices.IndexFunc(contained, func(item resource) bool { return item.ID == id }); index >= 0 {
+		return contained[index].Code
+	}
+	return concept{}
+}
+
+func describeJSONError(document []byte, err error) error {
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		field := strings.TrimPrefix(mismatch.Field, "resource.") // the name of the embedded struct
+		return fmt.Errorf("%s is a JSON %s, which FHIR R4 does not allow there", cmp.Or(field, "the document"), mismatch.Value)
+	}
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("invalid JSON at byte %d of %d: %w", syntax.Offset, len(document), err)
+	}
+	return err
+}
