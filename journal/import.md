@@ -51,3 +51,19 @@ The first fuzz runs made about 5 executions in 15 s, because the fuzzer spent th
 
 A case file with only a header was an error, which stopped `cluster up --cases` and kept a new hospital from enrolling. It now imports
 as 0 patients. The check for mass removal ignored fewer than 3 removals, so it also had to refuse any export that empties a site.
+
+## FHIR was the slowest path
+
+Timing every path besides the query (`tools/paths`) found no growth worse than linear, and one outlier: a bulk export of 50,000 patients (458 MB)
+took 28 to 34 s to check, against 0.5 s as CSV. Each line was unmarshalled twice, first for its type, on one core. It is now unmarshalled once, and
+batches of 1 MiB are decoded in parallel and added in order, so that the newest duplicate and the first error do not depend on scheduling.
+
+| `site check`, `GOMAXPROCS=3` | old | new |
+|---|---|---|
+| 2,000 patients, alternately, on 3 cores that another job also used | 1.21, 0.99, 1.27 s | 0.69, 0.80, 0.88 s |
+| the same, on any core | 1.00, 1.05 s; 1.1 to 1.2 s of CPU | 0.62, 0.58 s; 1.1 s of CPU |
+| 50,000 patients, three runs of the old and then three of the new | 28 to 34 s; 1,516 MiB | 12 to 16 s; 1,706 MiB |
+
+The reports were identical for 2,000 patients. The old runs at 50,000 shared their cores with a browser test, so that row overstates the gain.
+The two changes were not timed separately. The CPU time fell by 5 to 25%, so most of the gain is from the parallelism. Memory is not improved:
+every used resource stays a full struct until the charts are built.
