@@ -36,9 +36,17 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 	traffic := synth.NewTraffic(1)
 	payloads := make([][]byte, askCount)
 	warm := n.startSite()
+	// Asks go out in batches, because each first release waits for the ledger's next group commit.
+	const batchSize = 100
+	var replies []<-chan []byte
 	for index := range payloads {
 		key := traffic.DrawQuery().Profile.Key()
-		n.askProfile(key)
+		if replies = append(replies, n.startAsk(testAsk{profileKey: key})); len(replies) == batchSize || index == askCount-1 {
+			for _, reply := range replies {
+				n.awaitReply(reply)
+			}
+			replies = nil
+		}
 		payloads[index] = wire.AppendAsk(nil, &wire.Ask{ID: uint64(1<<30 + index), Requester: []byte("hospital/clinician"), ProfileKey: []byte(key)})
 	}
 	warm.stop()
