@@ -126,6 +126,16 @@ func TestIsolatedEntrySavesNothing(t *testing.T) {
 	})
 }
 
+func TestSiteThatNoRelayAskedCausesNoSavedEscalation(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		// The holder of the second region is healthy, but its relays and its standby do not respond.
+		for _, route := range c.sites[sitesPerRegion].routes {
+			route.pause()
+		}
+		c.requireUnavailable(<-c.startQuery(1, c.newQuery(rareProfile)))
+	})
+}
+
 func TestShortTimeoutSavesNothingThatALateSiteCouldChange(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		submitWithTimeout := func(query api.Query, timeout time.Duration) outcome {

@@ -44,6 +44,9 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited
 	if q.entry.admitter.isCongestedSince(q.startedAt) {
 		return fmt.Errorf("sites are late, and %s", q.entry.admitter.getCongestionCause())
 	}
+	if siteName := q.findUnaskedSite(); siteName != "" {
+		return fmt.Errorf("no coordinator that has a stream of site %s responded in time", siteName)
+	}
 	return nil
 }
 
@@ -71,4 +74,22 @@ func (q *query) isPrematureEscalation(decision *answer.Decision, elapsed time.Du
 	return decision.Status == answer.StatusInsufficientEvidence &&
 		(q.entry.admitter.isCongestedSince(q.startedAt) ||
 			elapsed < q.timing.Stable+excessDelayFactor*(q.inbox.getMedianReplyTime()-q.timing.FirstRound) || q.gather.CountPending() > 1+len(q.inputs.Sites)/sitesPerLateSite)
+}
+
+// findUnaskedSite returns the name of a pending site whose open relays all failed to respond in time
+// to have asked it, or "". The site may be healthy, and its relays overloaded.
+func (q *query) findUnaskedSite() string {
+	limit := q.startedAt + q.timing.Deadline*3/4
+	isOpen := func(relay *relayConn) bool { return relay.conn.Err() == nil }
+	hasResponded := func(relay *relayConn) bool { return q.inbox.hasRespondedBy(relay, limit) }
+	for index, candidates := range q.routes.candidates {
+		if !q.gather.IsPending(index) {
+			continue
+		}
+		asked := slices.Concat(candidates[:min(len(candidates), 1)], q.hedges[index])
+		if slices.ContainsFunc(asked, isOpen) && !slices.ContainsFunc(asked, hasResponded) {
+			return q.inputs.Sites[index].Name
+		}
+	}
+	return ""
 }

@@ -28,6 +28,8 @@ type inbox struct {
 	medianReplyTime time.Duration
 	// respondedRelays have sent at least one message about the query.
 	respondedRelays []*relayConn
+	// respondedAt holds the time of each one's first message.
+	respondedAt []time.Duration
 }
 
 func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
@@ -35,6 +37,7 @@ func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
 		routes: planned, startedAt: startedAt, wakesAt: wakesAt, changed: make(chan struct{}, 1),
 		hasReplied:      make([]bool, len(planned.roster.Sites)),
 		respondedRelays: make([]*relayConn, 0, len(planned.requests)),
+		respondedAt:     make([]time.Duration, 0, len(planned.requests)),
 	}
 }
 
@@ -67,7 +70,7 @@ func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission
 		}
 	}
 	if !slices.Contains(b.respondedRelays, relay) {
-		b.respondedRelays = append(b.respondedRelays, relay)
+		b.respondedRelays, b.respondedAt = append(b.respondedRelays, relay), append(b.respondedAt, now)
 		if len(b.respondedRelays) == (len(b.routes.requests)+1)/2 && delay > congestedGatherDelay {
 			admission.recordCongestion(causeSlowRelays)
 		}
@@ -94,6 +97,14 @@ func (b *inbox) getMedianReplyTime() time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.medianReplyTime
+}
+
+// hasRespondedBy reports whether relay sent a message about the query at or before limit.
+func (b *inbox) hasRespondedBy(relay *relayConn, limit time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index := slices.Index(b.respondedRelays, relay)
+	return index >= 0 && b.respondedAt[index] <= limit
 }
 
 // hasHalfOfRelays reports whether half as many relays have responded as were asked at first.
