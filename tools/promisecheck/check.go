@@ -118,6 +118,12 @@ func checkRegister(found violations, id string, history *queryHistory) {
 		hasSavedProfile := history.answer != nil && r.Profile == history.answer.Profile
 		isProfileSubmitted = isProfileSubmitted || hasSavedProfile && r.Start <= history.savedTime
 		hasFinalRead = hasFinalRead || r.IsFinalRead && (r.Status == http.StatusOK || r.Status == http.StatusNotFound)
+		if r.Operation == operationReadPacketsAsClinician {
+			if r.Status != 0 && r.Status != http.StatusForbidden && r.Status != http.StatusServiceUnavailable {
+				found.add("disclosure/role", "%s: %s returned %d to a clinician's read of the packets, expected 403", id, r.Coordinator, r.Status)
+			}
+			continue
+		}
 		switch r.Status {
 		case 0, http.StatusServiceUnavailable, http.StatusTooManyRequests:
 		case http.StatusNotFound:
@@ -165,6 +171,9 @@ func checkAnswer(found violations, answer *answerSummary) {
 	id := answer.QueryID
 	if countStates(answer.States, stateUnlisted, stateRepeated)+answer.UnknownSiteCount > 0 {
 		found.add("once/roster", "%s: states %s and %d unknown sites", id, answer.States, answer.UnknownSiteCount)
+	}
+	if !slices.Contains([]string{"complete", "stable", "deadline"}, answer.ClosedBy) || answer.ClosedBy == "complete" && answer.LateHolderCount > 0 {
+		found.add("coverage/closed", "%s: closed_by is %q with %d late sites that may hold cases", id, answer.ClosedBy, answer.LateHolderCount)
 	}
 	siteCoverage := float64(countStates(answer.States, stateIncluded, stateAbstained)) / float64(len(answer.States))
 	if math.Abs(siteCoverage-answer.SiteCoverage) > 1e-6 {

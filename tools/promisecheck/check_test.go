@@ -16,11 +16,12 @@ func buildValidInput() *checkInput {
 			{Operation: operationSubmit, QueryID: "q", Profile: "PAAD", Start: 300, End: 400, Status: 409},
 			{Operation: operationVerify, QueryID: "q", Start: 300, End: 400, Status: 200, Detail: "true"},
 			{Operation: operationRead, QueryID: "q", Start: 500, End: 600, Status: 200, Digest: "body", IsFinalRead: true},
+			{Operation: operationReadPacketsAsClinician, QueryID: "q", Start: 300, End: 400, Status: 403},
 		},
 		calls: []*call{{QueryID: "q", Start: 100, End: 200, Status: 200}, {QueryID: "q", Start: 10000, End: 13000}},
 		answers: []*answerSummary{{
 			QueryID: "q", BodyQueryID: "q", Profile: "LUAD", Status: statusSuggestion, States: "iiiam", SiteCoverage: 0.8, EvidenceCoverage: 1,
-			Ranking: []rankedTherapy{{Therapy: "platinum", PatientCount: 10, SiteCount: 3}}, PacketsDigest: "packets",
+			Ranking: []rankedTherapy{{Therapy: "platinum", PatientCount: 10, SiteCount: 3}}, PacketsDigest: "packets", ClosedBy: "complete",
 		}},
 		packets:        []*packetsSummary{{QueryID: "q", Digest: "packets", States: "iii..", Courses: map[string]int{"platinum": 9}, PatientCount: 9, HeardBound: 12}},
 		releases:       []*release{{Site: "s0", ID: "first", PatientCount: 3, CountsDigest: "counts", Time: 400}},
@@ -67,6 +68,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		"coverage/evidence":   func(in *checkInput) { in.packets[0].UnheardBound = 4 },
 		"coverage/suggestion": func(in *checkInput) { in.answers[0].States, in.answers[0].SiteCoverage = "iiimm", 0.6 },
 		"coverage/escalation": func(in *checkInput) { in.answers[0].Status = statusEscalation },
+		"coverage/closed":     func(in *checkInput) { in.answers[0].LateHolderCount = 1 },
 		"coverage/holder": func(in *checkInput) {
 			other := *in.answers[0]
 			other.QueryID, other.States = "other", "iiiai"
@@ -77,6 +79,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		"disclosure/floor":   func(in *checkInput) { in.tracedReleases[1].PatientCount = 2 },
 		"disclosure/ranking": func(in *checkInput) { in.answers[0].Ranking[0].SiteCount = 1 },
 		"disclosure/replay":  func(in *checkInput) { in.tracedReleases[0].PatientCount = 4 },
+		"disclosure/role":    func(in *checkInput) { in.requests[5].Status = 200 },
 		"disclosure/cached":  func(in *checkInput) { in.faults[1].Start = 50 },
 
 		"available/deadline": func(in *checkInput) { in.faults[3].MayFail = false },
@@ -103,8 +106,8 @@ func TestBudgetIsComparedAtEachSample(t *testing.T) {
 func TestSummariesMarkRepeatedAndUnlistedSites(t *testing.T) {
 	sites := []string{"s0", "s1", "s2", "s3"}
 	answer, err := summarizeAnswer("q", []byte(`{"included": [{"site": "s0"}, {"site": "s1", "evidence_version": 2}], "abstained": ["s0", "other"],
-		"missing": [{"site": "s3", "may_hold_cases": true}]}`), sites)
-	if err != nil || answer.States != "2i.M" || answer.UnknownSiteCount != 1 || !slices.Equal(answer.RefreshedSites, []int{1}) {
+		"missing": [{"site": "s3", "reason": "late", "may_hold_cases": true}]}`), sites)
+	if err != nil || answer.States != "2i.M" || answer.UnknownSiteCount != 1 || answer.LateHolderCount != 1 || !slices.Equal(answer.RefreshedSites, []int{1}) {
 		t.Errorf("answer = %+v, err = %v", answer, err)
 	}
 	packet := `{"site": "s1", "patient_count": 3, "responders": [1], "non_responders": [2]}`

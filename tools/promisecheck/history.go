@@ -32,6 +32,8 @@ const (
 	operationRead        = "read"
 	operationReadPackets = "packets"
 	operationVerify      = "verify"
+
+	operationReadPacketsAsClinician = "clinician-packets"
 )
 
 // A request is one HTTP exchange. Status is 0 without a complete response.

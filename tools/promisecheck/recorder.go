@@ -10,30 +10,17 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"os"
+	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-// The retry policy of docs/api.md.
-const (
-	callTimeout         = 3 * time.Second
-	hedgeDelay          = 600 * time.Millisecond
-	retryDelay          = 100 * time.Millisecond
-	maxInFlightCount    = 3
-	avoidanceDuration   = 5 * time.Second
-	requestTimeout      = 5 * time.Second
-	immediateRetryCount = 2
-)
+const requestTimeout = 5 * time.Second
 
 // statusMalformed is recorded for a response with status 200 whose body cannot be parsed.
 const statusMalformed = -1
-
-type coordinator struct {
-	name, url  string
-	avoidUntil atomic.Int64
-}
 
 type recorder struct {
 	network      *manifest
@@ -73,7 +60,11 @@ func newRecorder(clusterPath, caPath, outputPath string) (*recorder, error) {
 	r := &recorder{network: network, sites: network.listNames("site"), client: &http.Client{Transport: transport, Timeout: requestTimeout}}
 	for _, node := range network.Nodes {
 		if node.Role == "coordinator" {
-			r.coordinators = append(r.coordinators, &coordinator{name: node.Name, url: node.APIURL})
+			apiURL, err := url.Parse(node.APIURL)
+			if err != nil {
+				return nil, fmt.Errorf("%s: api_url of %s: %w", clusterPath, node.Name, err)
+			}
+			r.coordinators = append(r.coordinators, &coordinator{name: node.Name, url: node.APIURL, host: apiURL.Hostname()})
 		}
 	}
 	if len(r.coordinators) == 0 {
@@ -87,66 +78,66 @@ func (r *recorder) pickAnyCoordinator() *coordinator {
 	return r.coordinators[rand.N(len(r.coordinators))]
 }
 
-// pickHealthyCoordinator prefers a coordinator that has not failed recently and is not in excluded.
-func (r *recorder) pickHealthyCoordinator(excluded map[*coordinator]bool) *coordinator {
-	for range 20 {
-		if candidate := r.pickAnyCoordinator(); !excluded[candidate] && candidate.avoidUntil.Load() < getTime() {
-			return candidate
-		}
-	}
-	return r.pickAnyCoordinator()
+// A response has status 0 if none arrived completely.
+type response struct {
+	status     int
+	body       []byte
+	retryAfter time.Duration
 }
 
-func (c *coordinator) markFailed() { c.avoidUntil.Store(getTime() + avoidanceDuration.Milliseconds()) }
-
-func (r *recorder) exchange(method, url, token string, body []byte) (status int, responseBody []byte) {
+func (r *recorder) exchange(method, url, token string, body []byte) response {
 	httpRequest, err := http.NewRequest(method, url, bytes.NewReader(body))
 	if err != nil {
-		return 0, nil
+		return response{}
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
 	if token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := r.client.Do(httpRequest)
+	httpResponse, err := r.client.Do(httpRequest)
 	if err != nil {
-		return 0, nil
+		return response{}
 	}
-	defer response.Body.Close()
-	if responseBody, err = io.ReadAll(response.Body); err != nil {
-		return 0, nil
+	defer httpResponse.Body.Close()
+	responseBody, err := io.ReadAll(httpResponse.Body)
+	if err != nil {
+		return response{}
 	}
-	return response.StatusCode, responseBody
+	seconds, _ := strconv.Atoi(httpResponse.Header.Get("Retry-After")) // 0 without the header
+	return response{httpResponse.StatusCode, responseBody, time.Duration(seconds) * time.Second}
 }
 
-// sendRequest sends and records one request. It returns the status.
-func (r *recorder) sendRequest(target *coordinator, record request, body []byte) int {
+// sendRequest sends and records one request.
+func (r *recorder) sendRequest(target *coordinator, record request, body []byte) response {
 	method, url, token := http.MethodGet, target.url+"/v1/queries/"+record.QueryID, r.network.Tokens.Clinician
 	switch record.Operation {
 	case operationSubmit:
 		method, url = http.MethodPost, target.url+"/v1/queries"
 	case operationReadPackets:
 		url, token = url+"/packets", r.network.Tokens.Auditor
+	case operationReadPacketsAsClinician:
+		url += "/packets"
 	case operationVerify:
 		method, url, token = http.MethodPost, url+"/verification", r.network.Tokens.Auditor
 	}
 	record.Coordinator, record.Start = target.name, getTime()
-	status, response := r.exchange(method, url, token, body)
-	record.Status, record.End = status, getTime()
-	switch status {
+	received := r.exchange(method, url, token, body)
+	record.Status, record.End = received.status, getTime()
+	switch received.status {
 	case http.StatusOK:
-		if err := r.recordBody(&record, response); err != nil {
+		if err := r.recordBody(&record, received.body); err != nil {
 			record.Status, record.Detail = statusMalformed, err.Error()
 		}
-	case http.StatusNotFound, http.StatusConflict:
+	case http.StatusForbidden, http.StatusNotFound, http.StatusConflict:
 	default:
-		target.markFailed()
+		target.isSuspect.Store(true)
 		var problem struct{ Detail string }
-		_ = json.Unmarshal(response, &problem) // The detail is only for diagnosis.
+		_ = json.Unmarshal(received.body, &problem) // The detail is only for diagnosis.
 		record.Detail = problem.Detail
 	}
 	r.history.writeEvent(event{Request: &record})
-	return record.Status
+	received.status = record.Status
+	return received
 }
 
 func (r *recorder) isFirstSeen(key string) bool {
@@ -160,6 +151,9 @@ func (r *recorder) recordBody(record *request, body []byte) error {
 		err := json.Unmarshal(body, &verification)
 		record.Detail = fmt.Sprint(verification.Verified)
 		return err
+	}
+	if record.Operation == operationReadPacketsAsClinician {
+		return nil
 	}
 	record.Digest = computeDigest(body)
 	if !r.isFirstSeen(record.QueryID + record.Digest) {
@@ -181,53 +175,9 @@ func (r *recorder) recordBody(record *request, body []byte) error {
 	return err
 }
 
-func (r *recorder) submitOnce(target *coordinator, q query, timeout time.Duration) int {
+func (r *recorder) submitOnce(target *coordinator, q query, timeout time.Duration) response {
 	body := fmt.Appendf(nil, `{"query_id":%q,"timeout_ms":%d,"profile":%s}`, q.id, cmp.Or(max(timeout.Milliseconds(), 0), 1), q.profile)
 	return r.sendRequest(target, request{Operation: operationSubmit, QueryID: q.id, Profile: q.key}, body)
-}
-
-// submitWithRetries records one call. Attempts that lose are not cancelled, so their responses are recorded too.
-func (r *recorder) submitWithRetries(q query, scheduled time.Time) {
-	type result struct {
-		target *coordinator
-		status int
-	}
-	record := call{QueryID: q.id, Start: scheduled.UnixMilli()}
-	defer func() {
-		record.End = getTime()
-		r.history.writeEvent(event{Call: &record})
-	}()
-	deadline := scheduled.Add(callTimeout)
-	expired, nextAttempt := time.After(time.Until(deadline)), time.After(0)
-	results, inFlight := make(chan result, maxInFlightCount), map[*coordinator]bool{}
-	var first *coordinator
-	for inFlightCount, failureCount := 0, 0; ; {
-		select {
-		case <-expired:
-			return
-		case <-nextAttempt:
-			if nextAttempt = time.After(hedgeDelay); inFlightCount == maxInFlightCount {
-				continue
-			}
-			target := r.pickHealthyCoordinator(inFlight)
-			inFlight[target], first = true, cmp.Or(first, target)
-			inFlightCount++
-			r.pending.Go(func() { results <- result{target, r.submitOnce(target, q, time.Until(deadline))} })
-		case finished := <-results:
-			inFlightCount--
-			if finished.status == http.StatusOK || finished.status == http.StatusConflict {
-				if record.Status = finished.status; finished.target != first {
-					first.markFailed()
-				}
-				return
-			}
-			if failureCount++; failureCount <= immediateRetryCount {
-				nextAttempt = time.After(0)
-			} else {
-				nextAttempt = time.After(time.Duration(min(failureCount-immediateRetryCount, 4)) * retryDelay)
-			}
-		}
-	}
 }
 
 // pollBudgets reads every site's budget once a second, one request at a time for each site, and a last time after stop closes.
@@ -244,7 +194,7 @@ func (r *recorder) pollBudgets(stop <-chan struct{}) {
 				case <-time.After(time.Second/2 + rand.N(time.Second)):
 				}
 				sample := budgetSample{Site: node.Name, Start: getTime()}
-				if status, body := r.exchange(http.MethodGet, node.AdminURL+"/v1/budget", "", nil); status == http.StatusOK && json.Unmarshal(body, &sample) == nil {
+				if received := r.exchange(http.MethodGet, node.AdminURL+"/v1/budget", "", nil); received.status == http.StatusOK && json.Unmarshal(received.body, &sample) == nil {
 					r.history.writeEvent(event{Budget: &sample})
 				}
 			}

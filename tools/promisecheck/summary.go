@@ -66,6 +66,8 @@ type answerSummary struct {
 	UnknownSiteCount int             `json:"unknown_sites,omitempty"`
 	RefreshedSites   []int           `json:"refreshed,omitempty"` // indexes of sites with an evidence version above 1
 	PacketsDigest    string          `json:"packets_digest"`
+	ClosedBy         string          `json:"closed_by"`
+	LateHolderCount  int             `json:"late_holders,omitempty"` // missing sites with reason "late" and may_hold_cases
 }
 
 // A packetsSummary holds what the checks need of one distinct packets document.
@@ -107,12 +109,13 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 		QueryID                    string `json:"query_id"`
 		Profile                    tumorProfile
 		Status, Message            string
+		ClosedBy                   string `json:"closed_by"`
 		Reasons, Abstained         []string
 		Ranking                    []rankedTherapy
 		Coverage                   struct{ Site, Evidence float64 }
 		PacketsSHA256              string `json:"packets_sha256"`
 		Included, Refused, Missing []struct {
-			Site            string
+			Site, Reason    string
 			EvidenceVersion int  `json:"evidence_version"`
 			MayHoldCases    bool `json:"may_hold_cases"`
 		}
@@ -121,7 +124,7 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 		return nil, err
 	}
 	summary := &answerSummary{
-		QueryID: queryID, BodyQueryID: document.QueryID, Profile: document.Profile.formatKey(), Status: document.Status,
+		QueryID: queryID, BodyQueryID: document.QueryID, Profile: document.Profile.formatKey(), Status: document.Status, ClosedBy: document.ClosedBy,
 		Reasons: document.Reasons, Ranking: document.Ranking, SiteCoverage: document.Coverage.Site,
 		EvidenceCoverage: document.Coverage.Evidence, PacketsDigest: fmt.Sprintf("%.*s", digestLength, document.PacketsSHA256),
 	}
@@ -143,6 +146,9 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 	for _, site := range document.Missing {
 		if site.MayHoldCases {
 			builder.setState(site.Site, stateMissingHolder)
+			if site.Reason == "late" {
+				summary.LateHolderCount++
+			}
 		} else {
 			builder.setState(site.Site, stateMissingNoCases)
 		}

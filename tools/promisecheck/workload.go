@@ -14,6 +14,7 @@ const (
 	duplicateCount     = 100
 	rereadWorkerCount  = 400
 	rereadAttemptCount = 10
+	rereadDelay        = 100 * time.Millisecond
 )
 
 type workloadOptions struct {
@@ -109,6 +110,8 @@ func (r *recorder) startRevisit(earlier, rival query, draw float64) {
 			r.sendRequest(target, request{Operation: operationVerify, QueryID: earlier.id}, nil)
 		case draw < 0.3:
 			r.sendRequest(target, request{Operation: operationReadPackets, QueryID: earlier.id}, nil)
+		case draw < 0.31:
+			r.sendRequest(target, request{Operation: operationReadPacketsAsClinician, QueryID: earlier.id}, nil)
 		default:
 			r.sendRequest(target, request{Operation: operationRead, QueryID: earlier.id}, nil)
 		}
@@ -123,11 +126,11 @@ func (r *recorder) rereadAll(historyPaths []string) error {
 		workers.Go(func() {
 			for id := range ids {
 				for range rereadAttemptCount {
-					status := r.sendRequest(r.pickHealthyCoordinator(nil), request{Operation: operationRead, QueryID: id, IsFinalRead: true}, nil)
+					status := r.sendRequest(r.selectCoordinator(nil), request{Operation: operationRead, QueryID: id, IsFinalRead: true}, nil).status
 					if status == http.StatusOK || status == http.StatusNotFound {
 						break
 					}
-					time.Sleep(retryDelay)
+					time.Sleep(rereadDelay)
 				}
 			}
 		})
