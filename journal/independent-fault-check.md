@@ -22,23 +22,24 @@ lost them, and the third node started last.
 
 ## Runs
 
-| | first | second |
-|---|---|---|
-| product | 8bb4967 | 4cbd3d4, with new seeds and data |
-| requests; submissions with retries | 974,387; 173,334 | 627,848; 108,506 |
-| faults: process and disk; machine | 182; 53 | 133; 46 |
-| packets documents; budget polls | 20,469; 327,420 | 12,075; 204,503 |
-| sites that exhausted their budget | 52 | 52 |
-| violations of the five promises | 0 | 0 |
-| failed calls with one process or disk fault at a time | 0 of about 40,000 | 0 of about 20,000 |
-| failed calls with one whole host faulty | **1** | 0 |
+| | first | second | third |
+|---|---|---|---|
+| product | 8bb4967 | 4cbd3d4, with new seeds and data | 492c1ff, with new seeds and data |
+| requests; submissions with retries | 974,387; 173,334 | 627,848; 108,506 | 1,032,430; 170,140 |
+| faults: process and disk; machine | 182; 53 | 133; 46 | 193; 55 |
+| packets documents; budget polls | 20,469; 327,420 | 12,075; 204,503 | 17,990; 319,371 |
+| sites that exhausted their budget | 52 | 52 | 57 |
+| violations of the five promises | 0 | 0 | 0 |
+| failed calls with one process or disk fault at a time | 0 of about 40,000 | 0 of about 20,000 | 0 of 41,760 |
+| failed calls with one whole host faulty | **1** | 0 | **2** |
+| failed calls under overlapping faults | 27% | 27% | 45% |
 
 The second run added rollbacks of store nodes to older snapshots and of sites to older evidence versions, and left out the phase with
-one loss of quorum at a time. Every node was ready at the end of both runs, without `--recover-without`.
+one loss of quorum at a time. The third had every phase. Every node was ready at the end of each run, without `--recover-without`.
 
 ## Findings
 
-All but the third were fixed after the two runs; see [Fixes](#fixes).
+These are from the first two runs. All but the third were fixed afterwards; see [Fixes](#fixes).
 
 1. **One call missed 3 s while one host could not receive.** The check reported it as `available/deadline`. The answer was saved within
    364 ms, but the call's three attempts had all gone to that host, which ran 6 of the 60 coordinators: a chance of about 1 in 1,700 until
@@ -58,7 +59,7 @@ All but the third were fixed after the two runs; see [Fixes](#fixes).
 
 ## Fixes
 
-Each has a test on a fake clock. The runs on eleven machines were not repeated.
+Each has a test on a fake clock. [The third run](#the-third-run) tested them on eleven machines.
 
 | finding | fix | rejected |
 |---|---|---|
@@ -66,6 +67,34 @@ Each has a test on a fake clock. The runs on eleven machines were not repeated.
 | 2 | An entry that has reached a majority records when it last reached fewer than half, and for 5 s after that returns 503 for an escalation with missing sites. It records this as each relay returns, so an idle entry notices too. An entry on the larger side, or one that sent nothing during a partition shorter than the 10 s stream timeout, is not covered. | Reusing the router's test for an unresponsive relay: its 60 ms of slack would turn one burst of load into 5 s of refusals. A relay counts after 1 s of silence. |
 | 4 | One directory register per coordinator, which the export lists. Sixty first reads take one swap each. The unreleased format fixture was written again. | Backoff on the shared register, which still needs 60 swaps in sequence. |
 | 5 | A 503 names what was measured (late relays, late sites, a slow save, a stall, a full queue) and the possible reasons. | Guessing between load and a fault, which look the same to the entry. |
+
+## The third run
+
+It followed the fixes, with seed 7351 for the data and 73511 to 73514 for the phases. The recorder first got the documented retry policy:
+the least tried host, `Retry-After`, a backoff of 50 to 400 ms, and probes in place of a fixed 5 s of avoidance. A comparison with the README
+and the architecture page added two checks, `disclosure/role` and `coverage/closed`. Neither failed. That no patient record leaves a site,
+and the rules of a fair gather, still have no check here.
+
+| earlier finding | third run |
+|---|---|
+| 1, every attempt on one host | Neither of the two failed calls had this cause. |
+| 2, escalations after a heal | Of the ids from the 14 s partition and the next 6 s, 4 were saved as coverage escalations, against 95 in the second run by the same count. Three lack exactly the 120 sites of the smaller side, so they fit an entry on the larger side, which the fix does not cover. After the four shorter partitions, 9 calls that began within 1 s of the heal were escalations (39 or 40 sites missing), and none that began later. Another 585 began before such a heal and were answered after it with an escalation. |
+| 4, auditors' first reads | 2 packet reads and no verification got 503 in the first 210 s, against 42 in 8 s. |
+
+**The check failed `available/deadline` twice**, in about 23,000 calls with one host faulty. Both calls began within 0.8 s of the start of the
+fault, and sent their first attempt to that host. The hedge went to a healthy host with 2.4 s left, waited for the faulty host's 40 sites, and was refused
+as an unfair gather after 1.6 s. Later attempts had less time still.
+
+- In a partition, the hedge's entry had seen a slow save, which counts as congestion. Nothing was saved.
+- In a pause, the hedge's entry counted only 889 ms of waiting, because it counts from the end of the store's prepare and not from its request to
+  the sites. The first attempt's suggestion was found by a later read, so it was probably half written, and the prepare backed off against it: that
+  read took 765 ms, while nine in ten took under 130 ms. This was inferred from the history and the source, not traced.
+
+The promise covers one node and a host ran 47, but the check was left as strict as it was.
+
+More calls failed under the overlapping faults than before. The schedule and the retry policy both differ, so the runs do not compare directly.
+Store nodes often needed over 6 s to recover there, and one that was rolled back needed 29 s. After 16 s its `/readyz` still named all four peers as
+awaited. The share of the failures that slow recovery caused was not measured.
 
 ## Wrong guesses
 
