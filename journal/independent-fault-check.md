@@ -96,6 +96,17 @@ More calls failed under the overlapping faults than before. The schedule and the
 Store nodes often needed over 6 s to recover there, and one that was rolled back needed 29 s. After 16 s its `/readyz` still named all four peers as
 awaited. The share of the failures that slow recovery caused was not measured.
 
+## A short fourth run
+
+Commit 3f3f646 changed the rules of a fair gather during the third run, so five host faults and the split were repeated on 7794284, with seeds 7352
+and 73521: 93,708 requests in 86 s. The five promises held. The other phases were not repeated.
+
+- `available/deadline` failed twice again, in about 14,000 calls. Both calls began within 0.3 s before a fault, with a first attempt at that host, and their
+  hedges counted 865 and 756 ms of waiting. That makes three of the four misses with one cause, which is not fixed. Counting the wait from the
+  request to the sites is the untested candidate.
+- The split now refuses where it saved escalations: 1,084 failed calls and 4 escalations, against 84 and 1,051 in the third run. Another 40 calls
+  that began just before it failed too. This largely removes finding 3, and a retry of those ids can succeed.
+
 ## Wrong guesses
 
 - The first checker read a member `identical` from the verification response, whose shape the API page does not give. It is `verified`.
