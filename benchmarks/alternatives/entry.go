@@ -12,6 +12,7 @@ import (
 
 	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/api"
+	productentry "tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/gather"
@@ -90,16 +91,7 @@ func (e *entry) answerQuery(ctx context.Context, submitted *api.Query) (*answer.
 	}
 	record := q.awaitClose(startedAt, gather.NewTiming(q.plan.roundTrip, time.Duration(e.replyLatency.Load()), submitted.Timeout*2/3))
 	cancelCalls()
-	var proposed kv.Value
-	proposed.Body, proposed.Chunks = record.Encode()
-	saved, err := write.Commit(ctx, proposed)
-	if err != nil {
-		return nil, fmt.Errorf("save the answer: %w", err)
-	}
-	if saved.Equal(proposed) {
-		return record, nil
-	}
-	return answer.DecodeRecord(saved.Body, saved.Chunks)
+	return productentry.SaveRecord(ctx, write, record)
 }
 
 func (e *entry) getPlan() *plan {

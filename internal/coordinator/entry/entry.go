@@ -143,7 +143,7 @@ func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt
 		return nil, err
 	}
 	closedAt := e.readClock()
-	record, err = saveRecord(ctx, write, record)
+	record, err = SaveRecord(ctx, write, record)
 	saveTime := e.readClock() - closedAt
 	e.metrics.saveDuration.Observe(saveTime.Seconds())
 	if saveTime > q.routes.roundTrip+congestedSaveDelay {
@@ -167,8 +167,8 @@ func (e *Entry) startOnCurrentRoster(ctx context.Context, submitted *api.Query, 
 	return e.startQuery(submitted, confirmed, deadline), nil
 }
 
-// saveRecord returns the record that the store keeps, which is another entry's if that one came first.
-func saveRecord(ctx context.Context, write kv.Write, record *answer.Record) (*answer.Record, error) {
+// SaveRecord returns the record that the store keeps, which is another entry's if that one came first.
+func SaveRecord(ctx context.Context, write kv.Write, record *answer.Record) (*answer.Record, error) {
 	var proposed kv.Value
 	proposed.Body, proposed.Chunks = record.Encode()
 	saved, err := write.Commit(ctx, proposed)

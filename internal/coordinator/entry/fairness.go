@@ -80,14 +80,13 @@ func (q *query) isPrematureEscalation(decision *answer.Decision, elapsed time.Du
 // to have asked it, or "". The site may be healthy, and its relays overloaded.
 func (q *query) findUnaskedSite() string {
 	limit := q.startedAt + q.timing.Deadline*3/4
-	isOpen := func(relay *relayConn) bool { return relay.conn.Err() == nil }
 	hasResponded := func(relay *relayConn) bool { return q.inbox.hasRespondedBy(relay, limit) }
-	for index, candidates := range q.routes.candidates {
+	for index := range q.routes.candidates {
 		if !q.gather.IsPending(index) {
 			continue
 		}
-		asked := slices.Concat(candidates[:min(len(candidates), 1)], q.hedges[index])
-		if slices.ContainsFunc(asked, isOpen) && !slices.ContainsFunc(asked, hasResponded) {
+		asked := slices.Concat(q.routes.listPlannedRelays(index), q.hedges[index])
+		if slices.ContainsFunc(asked, (*relayConn).isOpen) && !slices.ContainsFunc(asked, hasResponded) {
 			return q.inputs.Sites[index].Name
 		}
 	}

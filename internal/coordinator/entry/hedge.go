@@ -18,16 +18,14 @@ func (q *query) hedgePending(now time.Duration) {
 	}
 	isPastGrace := now-q.startedAt >= grace
 	isCongested := q.entry.admitter.isCongestedSince(now)
-	isOpen := func(relay *relayConn) bool { return relay.conn.Err() == nil }
-	isResponsive := func(relay *relayConn) bool { return isOpen(relay) && !relay.isUnresponsive(now) }
+	isResponsive := func(relay *relayConn) bool { return relay.isOpen() && !relay.isUnresponsive(now) }
 	var requests []request
 	for index, candidates := range current.candidates {
 		if !q.gather.IsPending(index) {
 			continue
 		}
-		planned := q.routes.candidates[index]
-		planned = planned[:min(len(planned), 1)]
-		if isCongested && slices.ContainsFunc(planned, isOpen) ||
+		planned := q.routes.listPlannedRelays(index)
+		if isCongested && slices.ContainsFunc(planned, (*relayConn).isOpen) ||
 			!isPastGrace && (slices.ContainsFunc(planned, isResponsive) || slices.ContainsFunc(q.hedges[index], isResponsive)) {
 			continue
 		}

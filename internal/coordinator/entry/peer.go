@@ -29,6 +29,8 @@ type relayConn struct {
 	replyLatency    atomic.Int64
 }
 
+func (r *relayConn) isOpen() bool { return r.conn.Err() == nil }
+
 func (r *relayConn) getReplyLatency() time.Duration { return time.Duration(r.replyLatency.Load()) }
 
 func (r *relayConn) isUnresponsive(now time.Duration) bool {
