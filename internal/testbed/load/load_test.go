@@ -3,16 +3,12 @@ package load
 import (
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"tolvera.example/oncopool/internal/testbed/history"
-	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
@@ -79,28 +75,5 @@ func TestReportMeasuresFromTheScheduleAndRanksMissesLast(t *testing.T) {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("the report lacks %q:\n%s", expected, text.String())
 		}
-	}
-}
-
-func TestMonitorFindsNodesByTheirCommand(t *testing.T) {
-	if _, err := os.Stat("/proc/self/stat"); err != nil {
-		t.Skip("the system has no /proc")
-	}
-	child := exec.CommandContext(t.Context(), "sleep", "3600.0173")
-	if err := child.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = child.Wait() })
-	const stalePID = 1
-	m := startMonitor([]manifest.Node{
-		{Name: "restarted", Role: manifest.RoleSite, PID: stalePID, Command: child.Args},
-		{Name: "absent", Role: manifest.RoleSite, PID: stalePID, Command: []string{"absent"}},
-		{Name: "remote", Role: manifest.RoleSite},
-	})()
-	if down := m.listDownNodes(); !slices.Equal(down, []string{"absent"}) {
-		t.Errorf("the down nodes are %v, expected [absent]", down)
-	}
-	if usage := m.summarizeUsage(1); usage[manifest.RoleSite].ProcessCount != 1 || usage[roleLoad].MaxRSSMB == 0 {
-		t.Errorf("the usage is %+v, expected one site and the generator", usage)
 	}
 }

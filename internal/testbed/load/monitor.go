@@ -1,11 +1,15 @@
 package load
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"maps"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -32,27 +36,42 @@ type processUsage struct {
 	firstCPU, lastCPU, peak float64        // seconds, seconds and bytes
 }
 
-// monitor samples /proc. It finds a node by its command line, so that it also
-// follows a node that was restarted. Without /proc it reports nothing.
+// monitor samples /proc. It finds a node by the manifest's pid, which survives the exec
+// of a wrapper script, and by its arguments, which survive a restart. A node that is down
+// excuses escalations, so a failed read never marks one. Without /proc it reports nothing.
 type monitor struct {
-	nodesByCommand map[string]*manifest.Node
-	processes      map[int]*processUsage
-	isDown         map[string]bool // seen stopped or absent at least once
+	procDirectory    string
+	nodesByPID       map[int]*manifest.Node
+	nodesByArguments map[string]*manifest.Node
+	processes        map[int]*processUsage
+	isDown           map[string]bool // seen stopped or absent at least once
 }
 
-// startMonitor samples until the returned function is called.
-func startMonitor(nodes []manifest.Node) (stop func() *monitor) {
+func newMonitor(procDirectory string, nodes []manifest.Node) *monitor {
 	m := &monitor{
-		nodesByCommand: map[string]*manifest.Node{}, isDown: map[string]bool{},
+		procDirectory: procDirectory, isDown: map[string]bool{},
+		nodesByPID: map[int]*manifest.Node{}, nodesByArguments: map[string]*manifest.Node{},
 		processes: map[int]*processUsage{os.Getpid(): {node: &manifest.Node{Role: roleLoad}}},
 	}
 	for index, node := range nodes {
 		if node.Offline {
 			m.isDown[node.Name] = true
 		} else if node.PID != 0 {
-			m.nodesByCommand[strings.Join(node.Command, "\x00")] = &nodes[index]
+			m.nodesByPID[node.PID], m.nodesByArguments[joinArguments(node.Command)] = &nodes[index], &nodes[index]
 		}
 	}
+	delete(m.nodesByArguments, "")
+	return m
+}
+
+// joinArguments omits the executable, which a wrapper script replaces.
+func joinArguments(command []string) string {
+	return strings.Join(command[min(1, len(command)):], "\x00")
+}
+
+// startMonitor samples until the returned function is called.
+func startMonitor(nodes []manifest.Node) (stop func() *monitor) {
+	m := newMonitor(procfs.DefaultMountPoint, nodes)
 	m.sampleProcesses()
 	for _, usage := range m.processes {
 		usage.firstCPU = usage.lastCPU
@@ -77,34 +96,63 @@ func startMonitor(nodes []manifest.Node) (stop func() *monitor) {
 }
 
 func (m *monitor) sampleProcesses() {
-	processes, err := procfs.AllProcs()
+	filesystem, err := procfs.NewFS(m.procDirectory)
 	if err != nil {
 		return
 	}
-	isRunning := map[string]bool{}
+	processes, err := filesystem.AllProcs()
+	if err != nil {
+		return
+	}
+	mayBeRunning, isStopped, hasUnidentifiedProcess := map[string]bool{}, map[string]bool{}, false
 	for _, process := range processes {
-		usage := m.processes[process.PID]
-		if usage == nil {
-			command, err := process.CmdLine()
-			if err != nil {
-				continue
+		usage, err := m.identifyProcess(process)
+		if err != nil {
+			isOtherUser := errors.Is(err, fs.ErrPermission) && m.nodesByPID[process.PID] == nil
+			if !isProcessGone(err) && !isOtherUser {
+				hasUnidentifiedProcess = true // It may be any node that was restarted.
 			}
-			usage = &processUsage{node: m.nodesByCommand[strings.Join(command, "\x00")]}
-			m.processes[process.PID] = usage
+			continue
 		}
 		if usage.node == nil {
 			continue
 		}
-		if stat, err := process.Stat(); err == nil && stat.State != "Z" {
+		switch stat, err := process.Stat(); {
+		case isProcessGone(err) || err == nil && (stat.State == "Z" || stat.State == "X"):
+		case err != nil:
+			mayBeRunning[usage.node.Name] = true
+		default:
 			usage.lastCPU, usage.peak = stat.CPUTime(), max(usage.peak, float64(stat.ResidentMemory()))
-			isRunning[usage.node.Name] = isRunning[usage.node.Name] || stat.State != "T"
+			if stat.State == "T" {
+				isStopped[usage.node.Name] = true
+			} else {
+				mayBeRunning[usage.node.Name] = true
+			}
 		}
 	}
-	for _, node := range m.nodesByCommand {
-		if !isRunning[node.Name] {
+	for _, node := range m.nodesByPID {
+		if !mayBeRunning[node.Name] && (isStopped[node.Name] || !hasUnidentifiedProcess) {
 			m.isDown[node.Name] = true
 		}
 	}
+}
+
+// identifyProcess returns the record of process, and creates it on the first call.
+func (m *monitor) identifyProcess(process procfs.Proc) (*processUsage, error) {
+	if usage := m.processes[process.PID]; usage != nil {
+		return usage, nil
+	}
+	command, err := process.CmdLine()
+	if err != nil {
+		return nil, err
+	}
+	usage := &processUsage{node: cmp.Or(m.nodesByArguments[joinArguments(command)], m.nodesByPID[process.PID])}
+	m.processes[process.PID] = usage
+	return usage, nil
+}
+
+func isProcessGone(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ESRCH)
 }
 
 func (m *monitor) listDownNodes() []string { return slices.Sorted(maps.Keys(m.isDown)) }
