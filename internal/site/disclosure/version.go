@@ -61,6 +61,9 @@ func (v *Version) CourseCount() int { return len(v.stored.Table.Rows) }
 // Policy returns the policy that the version was built with.
 func (v *Version) Policy() Policy { return v.stored.Policy }
 
+// ListWithdrawn returns the sorted pseudonyms that the version excludes. Callers must not modify them.
+func (v *Version) ListWithdrawn() []uint64 { return v.stored.Withdrawn }
+
 // Changes returns how the patients differ from those of the previous version.
 func (v *Version) Changes() cohort.Changes { return v.stored.Changes }
 

@@ -26,7 +26,7 @@ func BenchmarkComputeTruth(b *testing.B) {
 		profiles[index] = traffic.DrawQuery().Profile
 	}
 	for b.Loop() {
-		if _, err := computeTruth(b.Context(), files, profile.DefaultDefinition(), profiles); err != nil {
+		if _, err := computeTruth(b.Context(), &CheckOptions{CaseFiles: files, Definition: profile.DefaultDefinition()}, profiles); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -41,6 +41,9 @@ type CheckOptions struct {
 	// CaseFiles may be nil, which skips the comparison with the case files and
 	// counts every escalation that a live site could have changed as needless.
 	CaseFiles CaseFiles
+	// Policies describes, by site, the evidence versions that were built from its one case
+	// file. A site without an entry has the default floor and no withdrawn patient.
+	Policies map[string]SitePolicy
 	// SampleShare is the share of the answers whose packets are checked, up to 1.
 	// Every answer is re-read, and every possibly needless escalation is examined.
 	SampleShare float64
@@ -106,7 +109,7 @@ func Check(ctx context.Context, recorder *Recorder, options CheckOptions) (*Resu
 	c := &checker{options: options, recorder: recorder, changes: newChangeChecker(options.RosterChanges), violations: result.Violations}
 	if options.CaseFiles != nil {
 		var err error
-		if c.truth, err = computeTruth(ctx, options.CaseFiles, options.Definition, profiles); err != nil {
+		if c.truth, err = computeTruth(ctx, &options, profiles); err != nil {
 			return nil, fmt.Errorf("count the case files: %w", err)
 		}
 		result.HasCaseFiles, result.OmittedShare = true, c.truth.getOmittedShare()

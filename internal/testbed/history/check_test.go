@@ -113,6 +113,36 @@ func setFirstReply(reply evidence.Reply) func(*answer.Inputs) {
 	return func(inputs *answer.Inputs) { inputs.Sites[0].Reply = reply }
 }
 
+// newPolicyOptions gives site s0 a version 2 with policy.
+func newPolicyOptions(firstServedVersion int, policy VersionPolicy) CheckOptions {
+	return CheckOptions{Policies: map[string]SitePolicy{"s0": {[]VersionPolicy{{Floor: packetFloor}, policy}, firstServedVersion}}}
+}
+
+func TestCheckFollowsFloorsAndWithdrawals(t *testing.T) {
+	abstain := setFirstReply(evidence.Reply{State: evidence.Abstained})
+	withdrawal := VersionPolicy{Floor: packetFloor, IsWithdrawn: func(patientID string) bool { return patientID < "a3" }}
+	removePatients := func(siteIndex int, patientCount int32) func(*answer.Inputs) {
+		return func(inputs *answer.Inputs) {
+			packet := &inputs.Sites[siteIndex].Packet
+			packet.EvidenceVersion, packet.PatientCount, packet.Responders[0] = 2, 12-patientCount, 6-patientCount
+		}
+	}
+	for name, test := range map[string]checkerTest{
+		"abstention under the floor":     {changeInputs: abstain, options: newPolicyOptions(2, VersionPolicy{Floor: 13})},
+		"abstention at the floor":        {changeInputs: abstain, options: newPolicyOptions(2, VersionPolicy{Floor: 12}), violation: "abstained, but"},
+		"replay at the floor":            {options: newPolicyOptions(2, VersionPolicy{Floor: 12})},
+		"packet under the floor":         {options: newPolicyOptions(2, VersionPolicy{Floor: 13}), violation: "the case files give"},
+		"floor raised during the run":    {options: newPolicyOptions(1, VersionPolicy{Floor: 13})},
+		"packet without the withdrawn":   {changeInputs: removePatients(0, 3), options: newPolicyOptions(2, withdrawal)},
+		"packet with withdrawn patients": {options: newPolicyOptions(2, withdrawal), violation: "the case files give"},
+		"withdrawal during the run":      {options: newPolicyOptions(1, withdrawal)},
+		"one more patient is dropped":    {changeInputs: removePatients(0, 4), options: newPolicyOptions(2, withdrawal), violation: "the case files give"},
+		"another site drops patients":    {changeInputs: removePatients(1, 3), options: newPolicyOptions(1, withdrawal), violation: "packet of s1"},
+	} {
+		t.Run(name, test.run)
+	}
+}
+
 func TestCheckFindsEachKindOfViolation(t *testing.T) {
 	late := setFirstReply(evidence.Reply{Reason: evidence.ReasonLate, CatalogBound: 16})
 	for name, test := range map[string]checkerTest{

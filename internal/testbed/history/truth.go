@@ -2,43 +2,22 @@ package history
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"path/filepath"
 	"runtime"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/site/disclosure"
-	"tolvera.example/oncopool/internal/site/importer"
 	"tolvera.example/oncopool/internal/testbed/oracle"
 )
-
-// CaseFiles maps each enrolled site to the case files of its evidence versions, from version 1.
-type CaseFiles map[string][]string
-
-// FindCaseFiles lists directory/REGION/SITE.csv as version 1 of each site.
-func FindCaseFiles(directory string) (CaseFiles, error) {
-	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.csv"))
-	if err != nil || len(paths) == 0 {
-		return nil, fmt.Errorf("directory %s holds no REGION/SITE.csv", directory)
-	}
-	files := CaseFiles{}
-	for _, path := range paths {
-		files[strings.TrimSuffix(filepath.Base(path), ".csv")] = []string{path}
-	}
-	return files, nil
-}
 
 // Truth holds the packet that each site must give for each profile. Counts come
 // from package oracle. The site's code supplies only the ids of the patients
 // that the differencing guard omits, and their share is reported.
 type Truth struct {
 	definition  *profile.Definition
-	siteIndexes map[string][2]int // the range of a site's versions in profileTruth.packets
+	siteIndexes map[string][2]int // the range of a site's served versions in profileTruth.packets
 	profiles    map[string]*profileTruth
 
 	matchedCount, omittedCount atomic.Int64
@@ -57,35 +36,38 @@ type expectedPacket struct {
 }
 
 // computeTruth counts profiles, which must be canonical, in every case file.
-func computeTruth(ctx context.Context, files CaseFiles, definition *profile.Definition, profiles []profile.Profile) (*Truth, error) {
-	truth := &Truth{definition: definition, siteIndexes: map[string][2]int{}, profiles: map[string]*profileTruth{}}
-	versionCount := 0
-	for site, paths := range files {
-		truth.siteIndexes[site] = [2]int{versionCount, versionCount + len(paths)}
-		versionCount += len(paths)
+func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile.Profile) (*Truth, error) {
+	truth := &Truth{definition: options.Definition, siteIndexes: map[string][2]int{}, profiles: map[string]*profileTruth{}}
+	sourcesBySite, servedCount := map[string][]versionSource{}, 0
+	for site := range options.CaseFiles {
+		sources, firstServedIndex := options.listVersionSources(site)
+		sourcesBySite[site], truth.siteIndexes[site] = sources, [2]int{servedCount, servedCount + len(sources) - firstServedIndex}
+		servedCount = truth.siteIndexes[site][1]
 	}
 	for _, query := range profiles {
 		if key := query.Key(); truth.profiles[key] == nil {
-			truth.profiles[key] = &profileTruth{query, make([]*expectedPacket, versionCount)}
+			truth.profiles[key] = &profileTruth{query, make([]*expectedPacket, servedCount)}
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for site, paths := range files {
+	for site, sources := range sourcesBySite {
 		group.Go(func() (err error) {
 			var version *disclosure.Version
-			exports := make([]*oracle.Cases, len(paths))
-			for index, path := range paths {
+			exports, indexes := make([]*oracle.Cases, len(sources)), truth.siteIndexes[site]
+			for index, source := range sources {
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
-				if version, err = buildVersion(path, definition, version); err != nil {
+				if version, err = source.buildVersion(options.Definition, version); err != nil {
 					return err
 				}
-				if exports[index], err = readCases(path, definition); err != nil {
+				if exports[index], err = source.readCases(options.Definition); err != nil {
 					return err
 				}
-				truth.countProfiles(exports[:index+1], version, truth.siteIndexes[site][0]+index)
+				if versionIndex := indexes[1] - len(sources) + index; versionIndex >= indexes[0] {
+					truth.countProfiles(exports[:index+1], version, source.Floor, versionIndex)
+				}
 			}
 			return nil
 		})
@@ -93,47 +75,21 @@ func computeTruth(ctx context.Context, files CaseFiles, definition *profile.Defi
 	return truth, group.Wait()
 }
 
-func buildVersion(path string, definition *profile.Definition, previous *disclosure.Version) (*disclosure.Version, error) {
-	export, err := importer.Read(path, importer.Options{Definition: definition})
-	if err != nil {
-		return nil, err
-	}
-	// The omitted patients do not depend on the key.
-	input := disclosure.BuildInput{Number: 1, Courses: export.Courses, Previous: previous, Definition: definition, Key: make([]byte, 32)}
-	if previous != nil {
-		input.Number = previous.Number() + 1
-	}
-	return disclosure.Build(input)
-}
-
-func readCases(path string, definition *profile.Definition) (*oracle.Cases, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	cases, err := oracle.ReadCases(file, definition)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return cases, nil
-}
-
 // countProfiles fills in what version releases. exports holds its case file last, after the earlier ones.
-func (t *Truth) countProfiles(exports []*oracle.Cases, version *disclosure.Version, versionIndex int) {
+func (t *Truth) countProfiles(exports []*oracle.Cases, version *disclosure.Version, floor, versionIndex int) {
 	latest := exports[len(exports)-1]
 	membership := version.NewMembership(latest.ListPatientIDs()...)
 	var matchedCount, releasedCount int64
 	for _, expected := range t.profiles {
 		counts := latest.Count(expected.profile, nil)
-		if counts.PatientCount < packetFloor {
+		if int(counts.PatientCount) < floor {
 			continue
 		}
 		matchedCount += int64(counts.PatientCount)
 		if omitted := membership.ListOmitted(expected.profile); len(omitted) > 0 {
 			counts = latest.Count(expected.profile, omitted)
 		}
-		if counts.PatientCount < packetFloor {
+		if int(counts.PatientCount) < floor {
 			continue
 		}
 		releasedCount += int64(counts.PatientCount)

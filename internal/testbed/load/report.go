@@ -67,6 +67,8 @@ type CheckSummary struct {
 	OmittedShare  float64             `json:"guard_omitted_share"`
 	Seconds       float64             `json:"seconds"`
 	Violations    *history.Violations `json:"violations"`
+	// Notes names the sites that do not have the default policy or their first evidence version.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // latencyGroups accumulates one Latency per key.

@@ -100,6 +100,10 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	}
 	defer recorder.CloseIdleConnections()
 	options.Nodes = t.getManifest().Nodes
+	localSites, err := listLocalSites(t.getManifest())
+	if err != nil {
+		return nil, err
+	}
 	rosterBefore, err := recorder.ReadRoster(ctx)
 	if err != nil {
 		return nil, err
@@ -113,9 +117,13 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 		checkOptions.RosterChanges = history.CompareRosters(rosterBefore, rosterAfter, t.ChangingSites)
 	}
 	checkOptions.SampleShare, checkOptions.DownNodes = sampleShare, slices.Concat(checkOptions.DownNodes, run.DownNodes)
+	var notes []string
+	checkOptions.Policies, notes = readPolicies(localSites)
 	result, err := history.Check(ctx, recorder, checkOptions)
 	if err != nil {
 		return nil, fmt.Errorf("the check could not finish: %w", err)
 	}
-	return NewReport(run, result, windowLength), nil
+	report := NewReport(run, result, windowLength)
+	report.Check.Notes = notes
+	return report, nil
 }

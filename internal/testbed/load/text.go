@@ -36,6 +36,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	} else {
 		text.WriteString("; no case files were given to compare them with.\n")
 	}
+	for _, note := range r.Check.Notes {
+		fmt.Fprintf(&text, "Note: %s.\n", note)
+	}
 	violationCount := 0
 	for _, count := range r.Check.Violations.Counts {
 		violationCount += count

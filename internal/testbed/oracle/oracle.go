@@ -68,6 +68,11 @@ type parsedField struct {
 
 // ReadCases parses a comma-separated case file.
 func ReadCases(input io.Reader, definition *profile.Definition) (*Cases, error) {
+	return ReadCasesExcept(input, definition, nil)
+}
+
+// ReadCasesExcept is ReadCases without the patients for whom isExcluded, which may be nil, returns true.
+func ReadCasesExcept(input io.Reader, definition *profile.Definition, isExcluded func(patientID string) bool) (*Cases, error) {
 	reader := csv.NewReader(input)
 	reader.ReuseRecord = true
 	header, err := reader.Read()
@@ -93,6 +98,9 @@ func ReadCases(input io.Reader, definition *profile.Definition) (*Cases, error) 
 		}
 		for index, column := range columns {
 			fields[index] = record[column]
+		}
+		if isExcluded != nil && isExcluded(fields[patientColumn]) {
+			continue
 		}
 		if err := cases.addRow(fields); err != nil {
 			rowNumber, _ := reader.FieldPos(0)

@@ -1,0 +1,66 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/site/disclosure"
+)
+
+// VersionPolicy is what the privacy officer had set when an evidence version was built.
+type VersionPolicy struct {
+	disclosure.Policy
+	IsWithdrawn func(patientID string) bool
+	// HasNewExport is set for a version after the first whose import changed a patient.
+	HasNewExport bool
+}
+
+// ReadNewestVersionNumber returns the newest evidence version in data_dir, or 0 if there is none.
+func ReadNewestVersionNumber(cfg *config.Site) (uint64, error) {
+	head, err := (&versionStore{cfg: cfg}).readHead()
+	return head.getName().Number, err
+}
+
+// ListVersionPolicies returns the policy of each evidence version in data_dir, from version 1.
+// The last one comes from the settings, so that a checker can detect a version that ignores them.
+func ListVersionPolicies(cfg *config.Site) ([]VersionPolicy, error) {
+	versions, err := newVersionStore(cfg, nil)
+	if err != nil {
+		return nil, err
+	}
+	head, headErr := versions.readHead()
+	current, settingsErr := readLocalSettings(cfg)
+	newestNumber := head.getName().Number
+	if err := errors.Join(headErr, settingsErr); err != nil || newestNumber == 0 {
+		return nil, err
+	}
+	rules := current.computeRules(cfg)
+	if head.Rules != rules {
+		return nil, fmt.Errorf("evidence version %d was not built under the current settings", newestNumber)
+	}
+	newPredicate := func(withdrawn []uint64) func(string) bool {
+		return func(patientID string) bool {
+			if len(withdrawn) == 0 {
+				return false
+			}
+			_, isFound := slices.BinarySearch(withdrawn, disclosure.GetPseudonym(versions.secret, patientID))
+			return isFound
+		}
+	}
+	policies := make([]VersionPolicy, newestNumber)
+	previousWithdrawnCount := 0
+	for index := 0; index < len(policies) && newestNumber > 1; index++ {
+		version, err := versions.openWithAnyDefinition(uint64(index + 1))
+		if err != nil {
+			return nil, err
+		}
+		changes, withdrawn := version.Changes(), version.ListWithdrawn()
+		isChanged := changes.Added+changes.Extended+changes.Corrected > 0 || changes.Removed > len(withdrawn)-previousWithdrawnCount
+		policies[index], previousWithdrawnCount = VersionPolicy{version.Policy(), newPredicate(withdrawn), index > 0 && isChanged}, len(withdrawn)
+	}
+	newest := &policies[newestNumber-1]
+	newest.Policy, newest.IsWithdrawn = disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance}, newPredicate(current.Withdrawn)
+	return policies, nil
+}

@@ -1,0 +1,98 @@
+package history
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/importer"
+	"tolvera.example/oncopool/internal/testbed/oracle"
+)
+
+// CaseFiles maps each enrolled site to the case files of its evidence versions, from version 1.
+type CaseFiles map[string][]string
+
+// FindCaseFiles lists directory/REGION/SITE.csv as version 1 of each site.
+func FindCaseFiles(directory string) (CaseFiles, error) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.csv"))
+	if err != nil || len(paths) == 0 {
+		return nil, fmt.Errorf("directory %s holds no REGION/SITE.csv", directory)
+	}
+	files := CaseFiles{}
+	for _, path := range paths {
+		files[strings.TrimSuffix(filepath.Base(path), ".csv")] = []string{path}
+	}
+	return files, nil
+}
+
+// SitePolicy describes the evidence versions of a site that has one case file.
+type SitePolicy struct {
+	// Versions starts with version 1.
+	Versions []VersionPolicy
+	// FirstServedVersion is the version at the start of the history. A reply that
+	// only an earlier version gives, such as a packet with a withdrawn patient, is a violation.
+	FirstServedVersion int
+}
+
+// VersionPolicy is what a privacy officer had set for one evidence version.
+type VersionPolicy struct {
+	Floor int
+	// IsWithdrawn may be nil.
+	IsWithdrawn func(patientID string) bool
+}
+
+// versionSource is what one evidence version was built from.
+type versionSource struct {
+	VersionPolicy
+	path string
+}
+
+// listVersionSources returns the versions of site from version 1, and the index of the first that may have served.
+func (o *CheckOptions) listVersionSources(site string) (sources []versionSource, firstServedIndex int) {
+	if policy, hasPolicy := o.Policies[site]; hasPolicy {
+		for _, version := range policy.Versions {
+			sources = append(sources, versionSource{version, o.CaseFiles[site][0]})
+		}
+		return sources, policy.FirstServedVersion - 1
+	}
+	for _, path := range o.CaseFiles[site] {
+		sources = append(sources, versionSource{VersionPolicy{Floor: packetFloor}, path})
+	}
+	return sources, 0
+}
+
+func (s *versionSource) buildVersion(definition *profile.Definition, previous *disclosure.Version) (*disclosure.Version, error) {
+	export, err := importer.Read(s.path, importer.Options{Definition: definition})
+	if err != nil {
+		return nil, err
+	}
+	// The omitted patients do not depend on the key.
+	input := disclosure.BuildInput{
+		Number: 1, Courses: export.Courses, Previous: previous, Definition: definition, Key: make([]byte, 32), Policy: disclosure.Policy{Floor: s.Floor},
+	}
+	if previous != nil {
+		input.Number = previous.Number() + 1
+	}
+	for _, course := range export.Courses {
+		if s.IsWithdrawn != nil && s.IsWithdrawn(course.PatientID) {
+			input.Withdrawn = append(input.Withdrawn, disclosure.GetPseudonym(input.Key, course.PatientID))
+		}
+	}
+	return disclosure.Build(input)
+}
+
+func (s *versionSource) readCases(definition *profile.Definition) (*oracle.Cases, error) {
+	file, err := os.Open(s.path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	cases, err := oracle.ReadCasesExcept(file, definition, s.IsWithdrawn)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.path, err)
+	}
+	return cases, nil
+}
