@@ -17,6 +17,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -91,6 +93,7 @@ type Client struct {
 	options      Options
 	coordinators []*coordinator
 	firstIndex   int
+	retryBudget  *rate.Limiter
 }
 
 // New returns a client. It refuses plain HTTP to a host other than loopback,
@@ -113,7 +116,7 @@ func New(options Options) (*Client, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
 	}
-	client := &Client{options: options}
+	client := &Client{options: options, retryBudget: rate.NewLimiter(retriesPerSecond, maxRetryBurst)}
 	for _, baseURL := range options.URLs {
 		if err := CheckURL(baseURL); err != nil {
 			return nil, err

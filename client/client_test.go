@@ -119,6 +119,37 @@ func checkSubmissions(t *testing.T, simulated *network, expected ...submission) 
 	}
 }
 
+func TestRetriesAreLimitedOnlyWhileMostCoordinatorsFail(t *testing.T) {
+	const callCount = 5000
+	refusing := behavior{status: 503, delay: 10 * time.Millisecond, retryAfter: "1"}
+	for name, test := range map[string]struct {
+		behaviors                          []behavior
+		expectedFailureCount, maxSentCount int
+	}{
+		"one of two": {[]behavior{refusing, {}}, 0, 2 * callCount},
+		"all":        {[]behavior{refusing, refusing, refusing, refusing}, callCount, callCount * 3 / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, test.behaviors, func(t *testing.T, apiClient *client.Client, simulated *network) {
+				var calls sync.WaitGroup
+				var failureCount atomic.Int64
+				for index := range callCount {
+					calls.Go(func() {
+						if _, err := apiClient.StartAt(index).Submit(t.Context(), client.Query{}); errors.Is(err, client.ErrUnavailable) {
+							failureCount.Add(1)
+						}
+					})
+					time.Sleep(100 * time.Microsecond)
+				}
+				calls.Wait()
+				if sentCount := len(simulated.takeSubmissions()); int(failureCount.Load()) != test.expectedFailureCount || sentCount > test.maxSentCount {
+					t.Errorf("%d calls failed and %d requests were sent, expected %d and at most %d", failureCount.Load(), sentCount, test.expectedFailureCount, test.maxSentCount)
+				}
+			})
+		})
+	}
+}
+
 func TestFailoverKeepsIDAndPassesRemainingTime(t *testing.T) {
 	behaviors := []behavior{{status: 503, delay: 100 * time.Millisecond, retryAfter: "1"}, {}, {isDown: true}, {}}
 	simulate(t, behaviors, func(t *testing.T, apiClient *client.Client, simulated *network) {

@@ -20,6 +20,10 @@ const (
 	// retryDelay, so that an overloaded network is not sent more load.
 	immediateRetryCount = 2
 	retryDelay          = 50 * time.Millisecond
+	// While most coordinators fail, all calls share a budget of retries and hedges.
+	retriesPerSecond = 100
+	maxRetryBurst    = 500
+	failureMemory    = 2 * time.Second
 	// transitAllowance lets a response that was sent at the deadline arrive.
 	transitAllowance = 250 * time.Millisecond
 	probeInterval    = time.Second
@@ -37,6 +41,8 @@ type coordinator struct {
 	host      string      // of url, without the port
 	isSuspect atomic.Bool // set by a failure and cleared by a final response
 	isProbing atomic.Bool
+	// failedAt is the time of the latest failure or hedge, and nil before the first.
+	failedAt atomic.Pointer[time.Time]
 	// responseCount grows with each final response, to any call.
 	responseCount atomic.Uint64
 }
@@ -86,10 +92,19 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 				timer.Reset(c.options.HedgeDelay / 2)
 				continue
 			}
+			if watched != nil {
+				watched.failedAt.Store(new(time.Now()))
+			}
 			target := c.selectCoordinator(states)
 			if target == nil {
 				timer.Reset(retryDelay)
 				continue
+			}
+			if attemptCount > 0 && c.areMostFailing() && !c.retryBudget.Allow() {
+				if pendingCount > 0 {
+					continue
+				}
+				return nil, newUnavailableError(r, attemptCount, lastFailure)
 			}
 			watched, watchedResponseCount = target, target.responseCount.Load()
 			attemptCount++
@@ -114,6 +129,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 				continue // the attempt was canceled, which says nothing about its coordinator
 			}
 			result.target.isSuspect.Store(true)
+			result.target.failedAt.Store(new(time.Now()))
 			lastFailure = result.Err
 			state := attemptState{number: states[result.target].number}
 			if problem, ok := errors.AsType[*Problem](result.Err); ok {
@@ -125,9 +141,25 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			if lastFailure == nil || errors.Is(ctx.Err(), context.Canceled) {
 				lastFailure = ctx.Err()
 			}
-			return nil, fmt.Errorf("%w (%s %s, query id %q, %d attempts): %w", ErrUnavailable, r.method, r.path, r.queryID, attemptCount, lastFailure)
+			return nil, newUnavailableError(r, attemptCount, lastFailure)
 		}
 	}
+}
+
+func newUnavailableError(r request, attemptCount int, cause error) error {
+	return fmt.Errorf("%w (%s %s, query id %q, %d attempts): %w", ErrUnavailable, r.method, r.path, r.queryID, attemptCount, cause)
+}
+
+// areMostFailing reports whether over half of the coordinators have failed or been silent within
+// failureMemory. Retries then multiply an overload instead of finding a healthy coordinator.
+func (c *Client) areMostFailing() bool {
+	failingCount, limit := 0, time.Now().Add(-failureMemory)
+	for _, target := range c.coordinators {
+		if failedAt := target.failedAt.Load(); failedAt != nil && failedAt.After(limit) {
+			failingCount++
+		}
+	}
+	return 2*failingCount > len(c.coordinators)
 }
 
 func computeRetryDelay(failureCount int) time.Duration {

@@ -89,7 +89,7 @@ func (e *entry) answerQuery(ctx context.Context, submitted *api.Query) (*answer.
 	} else if !errors.Is(err, kv.ErrNotFound) {
 		return nil, fmt.Errorf("read the store: %w", err)
 	}
-	record := q.awaitClose(startedAt, gather.NewTiming(q.plan.roundTrip, time.Duration(e.replyLatency.Load()), submitted.Timeout*2/3))
+	record := q.awaitClose(startedAt, gather.NewTiming(q.plan.roundTrip, time.Duration(e.replyLatency.Load()), gather.GetDeadline(submitted.Timeout)))
 	cancelCalls()
 	return productentry.SaveRecord(ctx, write, record)
 }

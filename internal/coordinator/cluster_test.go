@@ -152,12 +152,14 @@ func (n *testNode) connect(coordinator *testCoordinator) *transport.Conn {
 type testCoordinator struct {
 	*testNode
 	*services
+	registry *prometheus.Registry
 }
 
 func (c *testCoordinator) start() {
 	ctx, listener := c.startProcess(), c.listen()
+	c.registry = prometheus.NewRegistry()
 	started := startServices(ctx, c.cluster.store, node.Runtime{
-		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Logger: slog.New(slog.DiscardHandler), Metrics: c.registry,
 		Endpoint: c.testNode.endpoint, Network: &c.cluster.network, Definition: definition,
 	})
 	c.services = started

@@ -7,8 +7,6 @@ import (
 
 	"tolvera.example/oncopool/internal/transport"
 	"tolvera.example/oncopool/internal/wire"
-
-	"tolvera.example/oncopool/internal/evidence"
 )
 
 // sendGathers asks the relay of conn for the reply of siteName, gatherCount times.
@@ -135,40 +133,4 @@ func TestEntryThatDoesNotReadBlocksNobody(t *testing.T) {
 			c.requireFullAnswer(c.submit(rareProfile), 200*time.Millisecond)
 		}
 	})
-}
-
-func TestEscalationWaitsLongerWhenLateSitesSuggestLoad(t *testing.T) {
-	for name, test := range map[string]struct {
-		lateSites  []int
-		replyDelay time.Duration
-		closedBy   string
-		minLatency time.Duration
-	}{
-		"one late site":      {[]int{rareHolder}, 0, "stable", 0},
-		"several late sites": {[]int{rareHolder, emptySite}, 0, "deadline", gatherDeadline},
-		"slow replies":       {[]int{rareHolder}, 250 * time.Millisecond, "stable", 750 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, func(t *testing.T, c *cluster) {
-				// No other site has a packet, so the late holder cannot cure the escalation.
-				for _, site := range c.sites {
-					site.setAskHandler(func(ask receivedAsk) {
-						ask.reply = evidence.Reply{State: evidence.Abstained}
-						ask.sendReplyAfter(test.replyDelay)
-					})
-				}
-				for _, index := range test.lateSites {
-					c.sites[index].setAskHandler(ignoreAsk)
-				}
-				startedAt := time.Now()
-				c.requireAnswer(c.submit(rareProfile), expectation{
-					status: escalation, closedBy: test.closedBy, missing: markMissing(evidence.ReasonLate, test.lateSites...),
-					maxLatency: test.minLatency + 400*time.Millisecond,
-				})
-				if latency := time.Since(startedAt); latency < test.minLatency {
-					t.Errorf("closed after %v, expected at least %v", latency, test.minLatency)
-				}
-			})
-		})
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/evidence"
@@ -153,6 +155,30 @@ func TestSiteCannotReplyForAnotherSite(t *testing.T) {
 		c.requireAnswer(saved, expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), queryTimeout})
 		if state := saved.record.Inputs.Sites[emptySite].State; state != evidence.Abstained {
 			t.Errorf("the second reply of one ask changed the site's state to %d", state)
+		}
+	})
+}
+
+func TestReplyToAnotherSitesAskIsCounted(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		const metricName = "oncopool_unrequested_replies_total"
+		relay, conn := c.coordinators[2], c.coordinators[5].connect(c.coordinators[2])
+		c.sites[rareHolder].setAskHandler(ignoreAsk)
+		c.sites[emptySite].setAskHandler(func(ask receivedAsk) {
+			ask.sendReply()
+			ask.sendReply()
+			ask.id--
+			ask.sendReply()
+		})
+		c.submit(commonProfile)
+		if count, err := testutil.GatherAndCount(relay.registry, metricName); count != 0 || err != nil {
+			t.Fatalf("a duplicate reply gave %d series and the error %v", count, err)
+		}
+		sendGathers(t, conn, c.sites[rareHolder].identity.Name, 1)
+		sendGathers(t, conn, c.sites[emptySite].identity.Name, 1)
+		time.Sleep(promptLatency)
+		if count, err := testutil.GatherAndCount(relay.registry, metricName); count != 1 || err != nil {
+			t.Errorf("a reply to another site's ask gave %d series and the error %v", count, err)
 		}
 	})
 }

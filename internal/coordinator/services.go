@@ -29,7 +29,7 @@ func startServices(ctx context.Context, store kv.Client, runtime node.Runtime) *
 	mirror := roster.NewMirror(store, runtime.Logger)
 	return &services{
 		endpoint: runtime.Endpoint, mirror: mirror,
-		relay: relay.New(store, runtime.Definition.Digest(), runtime.Metrics),
+		relay: relay.New(store, runtime.Definition.Digest(), runtime.Logger, runtime.Metrics),
 		entry: entry.Start(ctx, entry.Options{
 			Store: store, Mirror: mirror, Therapies: runtime.Definition.Therapies, Endpoint: runtime.Endpoint,
 			Peers: listPeers(runtime.Network), StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,

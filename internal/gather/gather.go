@@ -22,6 +22,9 @@ const (
 	firstRoundSlack = 25 * time.Millisecond
 	// minStableGrace lets a reply that is merely slow arrive on a network without delay.
 	minStableGrace = 200 * time.Millisecond
+	// maxStableGrace, beyond the round trip to the relays, keeps slow replies from stretching the wait for a silent site.
+	maxStableGrace = 240 * time.Millisecond
+	maxDeadline    = 2 * time.Second
 )
 
 // Timing holds the closing times of a gather, measured from its start.
@@ -29,11 +32,14 @@ type Timing struct {
 	// FirstRound is when every relay should have forwarded its prompt replies. Before it,
 	// a gather closes only when no site can still reply.
 	FirstRound time.Duration
-	// Stable is when late sites have had three attempts. From then on the gather closes
+	// Stable is when late sites have had three attempts, or maxStableGrace has passed. From then on the gather closes
 	// if they cannot plausibly change the result.
 	Stable   time.Duration
 	Deadline time.Duration
 }
+
+// GetDeadline returns the part of a query's timeout that is for the gather. The rest is for the save.
+func GetDeadline(timeout time.Duration) time.Duration { return min(timeout*3/4, maxDeadline) }
 
 // NewTiming returns the timing for the longest round trip to a relay and the latency of sites' replies.
 func NewTiming(relayRoundTrip, replyLatency, deadline time.Duration) Timing {
@@ -41,7 +47,7 @@ func NewTiming(relayRoundTrip, replyLatency, deadline time.Duration) Timing {
 	firstRound := relayRoundTrip + repeatDelay + firstRoundSlack
 	return Timing{
 		FirstRound: min(firstRound, deadline),
-		Stable:     min(max(firstRound+repeatDelay+replyLatency, minStableGrace), deadline),
+		Stable:     min(max(min(firstRound+repeatDelay+replyLatency, relayRoundTrip+maxStableGrace), firstRound, minStableGrace), deadline),
 		Deadline:   deadline,
 	}
 }

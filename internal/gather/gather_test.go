@@ -171,7 +171,7 @@ func TestWindowGrowsWhenUsedShrinksUnderCongestionAndRecovers(t *testing.T) {
 	if count := countEntered(20 * decreaseInterval); count != minWindowSize {
 		t.Fatalf("%d queries entered under congestion", count)
 	}
-	if count := countEntered(20*decreaseInterval + recoveryTime); count != initialWindowSize-minWindowSize {
+	if count := countEntered(20*decreaseInterval + RecoveryTime); count != initialWindowSize-minWindowSize {
 		t.Fatalf("%d more queries entered after the recovery time", count)
 	}
 }

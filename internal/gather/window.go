@@ -10,8 +10,8 @@ const (
 	MaxWindowSize = 1024
 	// decreaseInterval is about one query's latency, so that one decrease takes effect before the next.
 	decreaseInterval = 250 * time.Millisecond
-	// recoveryTime after the last congested query, the window is at least its initial size again.
-	recoveryTime = 2 * time.Second
+	// RecoveryTime after the last congested query, the window is at least its initial size again.
+	RecoveryTime = 2 * time.Second
 )
 
 // Window limits the queries that an entry has in progress, as TCP's congestion window limits
@@ -28,12 +28,15 @@ func (w *Window) TryEnter(now time.Duration) bool {
 	if !w.IsCongested(now) && (w.size < initialWindowSize || w.usedCount == 0) {
 		w.size = initialWindowSize
 	}
-	if float64(w.usedCount) >= w.size {
+	if w.IsFull() {
 		return false
 	}
 	w.usedCount++
 	return true
 }
+
+// IsFull reports whether the window at its present size has no room.
+func (w *Window) IsFull() bool { return float64(w.usedCount) >= w.size }
 
 // Leave ends a query's use of the window.
 func (w *Window) Leave() { w.usedCount-- }
@@ -46,7 +49,7 @@ func (w *Window) RecordLatency(now time.Duration, isCongested bool) {
 		if !w.IsCongested(now) || now-w.decreasedAt >= decreaseInterval {
 			w.size, w.decreasedAt = max(0.7*w.size, minWindowSize), now
 		}
-		w.recoversAt = now + recoveryTime
+		w.recoversAt = now + RecoveryTime
 	case 2*float64(w.usedCount) < w.size:
 	case w.IsCongested(now):
 		w.size = min(w.size+1/w.size, MaxWindowSize)

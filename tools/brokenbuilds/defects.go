@@ -20,8 +20,8 @@ var defects = []defect{
 		// Every request to a relay is retried at once.
 		conditions: []patch{{
 			"internal/coordinator/entry/query.go",
-			"q.sendRequests(q.routes.requests, now)",
-			"q.sendRequests(q.routes.requests, now); q.sendRequests(q.routes.requests, now)",
+			"q.sendRequests(q.routes.requests, q.id, now)",
+			"q.sendRequests(q.routes.requests, q.id, now); q.sendRequests(q.routes.requests, q.id, now)",
 		}},
 		bug: []patch{{
 			"internal/gather/gather.go",

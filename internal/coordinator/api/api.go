@@ -46,6 +46,8 @@ type Query struct {
 
 // Backend computes, saves and reads answers.
 type Backend interface {
+	// CheckCapacity returns ErrUnavailable if Submit and Get would refuse a request at once.
+	CheckCapacity() error
 	// Submit returns the record that is saved under query.ID, which can be an earlier query's.
 	Submit(ctx context.Context, query Query) (*answer.Record, error)
 	// Get returns the saved record of queryID, or ErrNotFound.
@@ -147,6 +149,13 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 	operation.MaxBodyBytes = maxBodyBytes
 	operation.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
 		request, writer := humago.Unwrap(ctx)
+		// An overloaded coordinator spends nothing on a request that it will refuse.
+		if !rule.isLocal {
+			if err := s.Backend.CheckCapacity(); err != nil {
+				s.convertError(err).write(writer)
+				return
+			}
+		}
 		session, err := s.authorizeRequest(request, rule)
 		if err != nil {
 			s.convertError(err).write(writer)

@@ -22,10 +22,11 @@ import (
 
 // fakeBackend pools fixed packets and saves the first record of each id.
 type fakeBackend struct {
-	mutex     sync.Mutex
-	records   map[string]*answer.Record
-	scattered []Query // the queries that would have reached the sites
-	failure   error
+	capacityErr error
+	mutex       sync.Mutex
+	records     map[string]*answer.Record
+	scattered   []Query // the queries that would have reached the sites
+	failure     error
 }
 
 func (b *fakeBackend) Submit(_ context.Context, query Query) (*answer.Record, error) {
@@ -46,6 +47,8 @@ func (b *fakeBackend) Get(_ context.Context, queryID string) (*answer.Record, er
 	}
 	return b.records[queryID], b.failure
 }
+
+func (b *fakeBackend) CheckCapacity() error { return b.capacityErr }
 
 func (b *fakeBackend) IsKnownGene(gene string) (bool, error) { return gene == "CATALOGED1", b.failure }
 

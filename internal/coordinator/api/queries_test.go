@@ -127,6 +127,15 @@ func TestBackendFailureIsNeverNotFound(t *testing.T) {
 	f.expect(500, f.clinician, "GET /v1/queries/q", "", "internal error")
 }
 
+func TestFullCoordinatorRefusesBeforeItReadsTheRequest(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	f.backend.capacityErr = fmt.Errorf("%w: window is full", ErrUnavailable)
+	if response := f.expect(503, f.clinician, postQuery, "not JSON", "window is full"); response.Header().Get("Retry-After") != "1" {
+		t.Errorf("Retry-After is %q", response.Header().Get("Retry-After"))
+	}
+	f.expect(200, f.clinician, "GET /v1/status", "")
+}
+
 func TestEnumerationStopsAtRequesterLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, config.Network{})

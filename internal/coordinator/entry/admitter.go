@@ -14,6 +14,8 @@ import (
 const (
 	// maxRequestCount bounds the requests that an entry holds, queued or running, and so its memory.
 	maxRequestCount = 2048
+	// maxQueueLength is about what a growing window admits within maxQueueWait.
+	maxQueueLength = 384
 	// maxQueueWait is how long a burst may wait for the window to grow.
 	maxQueueWait = 600 * time.Millisecond
 	// minCongestedTimeout keeps late retries, which would probably expire, out of a congested network.
@@ -50,7 +52,10 @@ type admitter struct {
 	mutex        sync.Mutex
 	window       gather.Window
 	requestCount int
-	lastCause    congestionCause
+	// congestionError names the latest cause, and gatherCause is the latest other than causeSlowSave.
+	congestionError  error
+	gatherCause      congestionCause
+	gatherRecoversAt time.Duration
 	// queue holds a channel for each waiting request, which is closed when the request has entered the window.
 	queue []chan struct{}
 }
@@ -86,23 +91,38 @@ func (a *admitter) enqueue(timeout time.Duration) (chan struct{}, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now := a.readClock()
-	isCongested := a.window.IsCongested(now)
-	if a.requestCount >= maxRequestCount {
-		return nil, errRequestLimit
+	if err := a.checkLimits(now); err != nil {
+		return nil, err
 	}
-	if isCongested && timeout < minCongestedTimeout {
-		return nil, a.newCongestionError()
+	if a.window.IsCongested(now) && timeout < minCongestedTimeout {
+		return nil, a.congestionError
 	}
 	var entered chan struct{}
 	if len(a.queue) > 0 || !a.window.TryEnter(now) {
-		if isCongested {
-			return nil, a.newCongestionError()
-		}
 		entered = make(chan struct{})
 		a.queue = append(a.queue, entered)
 	}
 	a.requestCount++
 	return entered, nil
+}
+
+func (a *admitter) checkCapacity() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.checkLimits(a.readClock())
+}
+
+// checkLimits requires a.mutex.
+func (a *admitter) checkLimits(now time.Duration) error {
+	switch {
+	case a.requestCount >= maxRequestCount:
+		return errRequestLimit
+	case len(a.queue) >= maxQueueLength:
+		return errWindowFull
+	case a.window.IsCongested(now) && (len(a.queue) > 0 || a.window.IsFull()):
+		return a.congestionError
+	}
+	return nil
 }
 
 // dequeue returns false if the request has entered the window meanwhile.
@@ -133,27 +153,24 @@ func (a *admitter) recordPromptGather() {
 func (a *admitter) recordCongestion(cause congestionCause) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.lastCause = cause
-	a.window.RecordLatency(a.readClock(), true)
+	now := a.readClock()
+	a.congestionError = fmt.Errorf("%w: this coordinator limits new requests because %s", api.ErrUnavailable, cause)
+	if cause != causeSlowSave {
+		a.gatherCause, a.gatherRecoversAt = cause, now+gather.RecoveryTime
+	}
+	a.window.RecordLatency(now, true)
 	a.fillWindow()
 }
 
-func (a *admitter) getCongestionCause() congestionCause {
+// getGatherCongestion returns why gathers were congested at the clock reading since or
+// later, or "". A slow store does not count, because it delays no site's reply.
+func (a *admitter) getGatherCongestion(since time.Duration) congestionCause {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.lastCause
-}
-
-// newCongestionError requires a.mutex.
-func (a *admitter) newCongestionError() error {
-	return fmt.Errorf("%w: this coordinator limits new requests because %s", api.ErrUnavailable, a.lastCause)
-}
-
-// isCongestedSince reports whether the window was congested at the clock reading since, or later.
-func (a *admitter) isCongestedSince(since time.Duration) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.window.IsCongested(since)
+	if since >= a.gatherRecoversAt {
+		return ""
+	}
+	return a.gatherCause
 }
 
 // leaveWindow makes room for another request. A query that only waits for a few late sites is no load.

@@ -16,6 +16,7 @@ import (
 	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/gather"
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/transport"
@@ -51,6 +52,7 @@ type Entry struct {
 	metrics      *metrics
 	router       *router
 	admitter     *admitter
+	silentSites  silentSites
 	peers        []Peer
 	storeRegions map[string]string
 	links        map[string]*transport.Link
@@ -69,6 +71,7 @@ func Start(ctx context.Context, options Options) *Entry {
 		store: options.Store, mirror: options.Mirror, therapies: options.Therapies, logger: options.Logger,
 		metrics: newMetrics(options.Metrics), peers: options.Peers, storeRegions: options.StoreRegions, links: map[string]*transport.Link{},
 		router: newRouter(len(options.Peers)), startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, inboxes: map[uint64]*inbox{},
+		silentSites: silentSites{since: map[string]time.Duration{}},
 	}
 	e.admitter = &admitter{readClock: e.readClock}
 	for _, peer := range options.Peers {
@@ -98,6 +101,15 @@ func (e *Entry) CheckReady() error {
 	return nil
 }
 
+// CheckCapacity returns the error with which Submit or Get would refuse a request at once, or nil.
+func (e *Entry) CheckCapacity() error {
+	err := e.admitter.checkCapacity()
+	if err != nil {
+		e.metrics.countResult(resultOverloaded)
+	}
+	return err
+}
+
 // Submit returns the answer that is saved under the query's id, and computes and saves one if there is none.
 func (e *Entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, submitted.Timeout)
@@ -121,12 +133,11 @@ func (e *Entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record
 
 func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt time.Duration, slot *admissionSlot) (*answer.Record, error) {
 	write := e.store.Begin(ctx, answerKeyPrefix+submitted.ID)
-	// Two thirds of the time are for the gather, and the rest for the save.
-	gatherTime := submitted.Timeout * 2 / 3
+	gatherTime := gather.GetDeadline(submitted.Timeout)
 	var q *query
 	var startError error
 	if gatherTime < minGatherTime {
-		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites, which takes at least %d", submitted.Timeout.Milliseconds(), minGatherTime.Milliseconds()*3/2)
+		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites, which takes at least %d", submitted.Timeout.Milliseconds(), minGatherTime.Milliseconds()*4/3+1)
 	} else if q, startError = e.startOnCurrentRoster(ctx, submitted, startedAt+gatherTime); startError == nil {
 		defer q.stop()
 	}
@@ -214,7 +225,7 @@ func (e *Entry) readClock() time.Duration { return time.Since(e.startedAt) }
 func (e *Entry) addInbox(added *inbox) uint64 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.lastQueryID++
+	e.lastQueryID += 2
 	e.inboxes[e.lastQueryID] = added
 	return e.lastQueryID
 }
@@ -222,7 +233,7 @@ func (e *Entry) addInbox(added *inbox) uint64 {
 func (e *Entry) findInbox(id uint64) *inbox {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.inboxes[id]
+	return e.inboxes[id&^finalRequestFlag]
 }
 
 func (e *Entry) removeInbox(id uint64) {

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,16 +11,12 @@ import (
 	"tolvera.example/oncopool/internal/gather"
 )
 
-const (
-	// minFairWait is the shortest wait for late sites after which an escalation is saved.
-	minFairWait = time.Second
-	// maxTimerLateness is how late a timer may fire before the process counts as stalled.
-	maxTimerLateness = 500 * time.Millisecond
-)
+// minFairWait is how long a site must have had to reply before an answer that it could change is saved without it.
+const minFairWait = time.Second
 
 // checkFairness returns an error for an answer that a retry elsewhere or later may not repeat: an
 // escalation, or a suggestion that late sites could change, after a gather that gave them no fair chance.
-func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited time.Duration, isStalled bool) error {
+func (q *query) checkFairness(decision *answer.Decision, closedBy string, now time.Duration) error {
 	if decision.Status != answer.StatusInsufficientEvidence && !decision.ShouldWait {
 		return nil
 	}
@@ -31,23 +28,38 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, waited
 	if closedBy != gather.ClosedByDeadline {
 		return nil
 	}
-	if waited < minFairWait {
-		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", waited.Milliseconds())
+	if q.timing.Deadline < minFairWait {
+		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", q.timing.Deadline.Milliseconds())
 	}
 	// Relays with a backlog longer than the deadline respond only to closed queries, which measure no latency.
 	if len(q.routes.requests) > 0 && !q.inbox.hasHalfOfRelays() {
 		q.entry.admitter.recordCongestion(causeSlowRelays)
 	}
-	if isStalled {
-		return fmt.Errorf("this coordinator stalled for more than %v while it waited for late sites", maxTimerLateness)
+	if cause := q.entry.admitter.getGatherCongestion(q.startedAt); cause != "" {
+		return fmt.Errorf("sites are late, and %s", cause)
 	}
-	if q.entry.admitter.isCongestedSince(q.startedAt) {
-		return fmt.Errorf("sites are late, and %s", q.entry.admitter.getCongestionCause())
+	if q.finalRequestAt == 0 || now-q.finalRequestAt < q.timing.FirstRound {
+		return errors.New("this coordinator stalled while it waited for late sites")
 	}
-	if siteName := q.findUnaskedSite(); siteName != "" {
-		return fmt.Errorf("no coordinator that has a stream of site %s responded in time", siteName)
+	for index, site := range q.inputs.Sites {
+		if q.gather.IsPending(index) && !q.wasAskedFairly(index, now) {
+			return fmt.Errorf("no coordinator that has a stream of site %s responded in time", site.Name)
+		}
 	}
 	return nil
+}
+
+// wasAskedFairly reports whether a site's silence is its own. Either no relay can reach it, or one relay
+// was to ask it for minFairWait and then responded to the final request, so that it had no backlog.
+func (q *query) wasAskedFairly(siteIndex int, now time.Duration) bool {
+	isReachable := false
+	for _, used := range q.listUsedRoutes(siteIndex) {
+		if now-used.requestedAt >= minFairWait && q.inbox.hasConfirmed(used.relay) {
+			return true
+		}
+		isReachable = isReachable || used.relay.isOpen()
+	}
+	return !isReachable
 }
 
 // checkIsolation returns an error if the entry reaches fewer than half of the coordinators, or recently did.
@@ -62,33 +74,22 @@ func (q *query) checkIsolation() error {
 	return nil
 }
 
-// isPrematureEscalation reports whether an escalation should keep waiting for its late sites although
-// they are unlikely to cure it. Under load many sites are late at once, and then one of them often would.
-func (q *query) isPrematureEscalation(decision *answer.Decision, elapsed time.Duration) bool {
-	const (
-		// An escalation waits this many times the median reply's delay beyond the first round.
-		excessDelayFactor = 4
-		// One site in this many may be late, and one more, without load being the likely cause.
-		sitesPerLateSite = 40
-	)
-	return decision.Status == answer.StatusInsufficientEvidence &&
-		(q.entry.admitter.isCongestedSince(q.startedAt) ||
-			elapsed < q.timing.Stable+excessDelayFactor*(q.inbox.getMedianReplyTime()-q.timing.FirstRound) || q.gather.CountPending() > 1+len(q.inputs.Sites)/sitesPerLateSite)
-}
-
-// findUnaskedSite returns the name of a pending site whose open relays all failed to respond in time
-// to have asked it, or "". The site may be healthy, and its relays overloaded.
-func (q *query) findUnaskedSite() string {
-	limit := q.startedAt + q.timing.Deadline*3/4
-	hasResponded := func(relay *relayConn) bool { return q.inbox.hasRespondedBy(relay, limit) }
-	for index := range q.routes.candidates {
-		if !q.gather.IsPending(index) {
-			continue
-		}
-		asked := slices.Concat(q.routes.listPlannedRelays(index), q.hedges[index])
-		if slices.ContainsFunc(asked, (*relayConn).isOpen) && !slices.ContainsFunc(asked, hasResponded) {
-			return q.inputs.Sites[index].Name
+// isPrematureEscalation reports whether an escalation should wait for a late site that is unlikely to cure it,
+// but could. A site that is only slow replies soon, so the wait ends once the site has answered no query for minFairWait.
+func (q *query) isPrematureEscalation(decision *answer.Decision, now time.Duration) bool {
+	if decision.Status != answer.StatusInsufficientEvidence {
+		return false
+	}
+	q.entry.silentSites.update(q)
+	isCongested := q.entry.admitter.getGatherCongestion(q.startedAt) != ""
+	holderCount, mayReply := 0, false
+	for index := range q.inputs.Sites {
+		if site := &q.inputs.Sites[index]; site.State == evidence.Included {
+			holderCount++
+		} else if site.CanReply && site.CatalogBound > 0 {
+			holderCount++
+			mayReply = mayReply || isCongested || q.entry.silentSites.getDuration(site.Name, now) < minFairWait
 		}
 	}
-	return ""
+	return mayReply && holderCount >= answer.MinContributingSites
 }

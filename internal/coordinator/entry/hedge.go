@@ -5,6 +5,20 @@ import (
 	"time"
 )
 
+// usedRoute is a relay through which a query has asked a site.
+type usedRoute struct {
+	relay       *relayConn
+	requestedAt time.Duration
+}
+
+// listUsedRoutes returns the site's planned route, if it has one, and then its hedges.
+func (q *query) listUsedRoutes(siteIndex int) []usedRoute {
+	if candidates := q.routes.candidates[siteIndex]; len(candidates) > 0 {
+		return append([]usedRoute{{candidates[0], q.startedAt}}, q.hedges[siteIndex]...)
+	}
+	return q.hedges[siteIndex]
+}
+
 // hedgePending asks each pending site through the relays that have not asked it yet. A relay that is
 // sending anything repeats its own asks, so its sites get a second route only after a grace: a second request
 // wakes a second stream at each site, and under load that delays every other query.
@@ -17,30 +31,47 @@ func (q *query) hedgePending(now time.Duration) {
 		grace = max(grace, q.timing.Deadline/2)
 	}
 	isPastGrace := now-q.startedAt >= grace
-	isCongested := q.entry.admitter.isCongestedSince(now)
-	isResponsive := func(relay *relayConn) bool { return relay.isOpen() && !relay.isUnresponsive(now) }
+	isCongested := q.entry.admitter.getGatherCongestion(now) != ""
+	isSufficient := func(used usedRoute) bool {
+		return used.relay.isOpen() && (isCongested || !isPastGrace && !used.relay.isUnresponsive(now))
+	}
 	var requests []request
 	for index, candidates := range current.candidates {
 		if !q.gather.IsPending(index) {
 			continue
 		}
-		planned := q.routes.listPlannedRelays(index)
-		if isCongested && slices.ContainsFunc(planned, (*relayConn).isOpen) ||
-			!isPastGrace && (slices.ContainsFunc(planned, isResponsive) || slices.ContainsFunc(q.hedges[index], isResponsive)) {
+		usedRoutes := q.listUsedRoutes(index)
+		if slices.ContainsFunc(usedRoutes, isSufficient) {
 			continue
 		}
 		for _, relay := range candidates {
-			if !slices.Contains(planned, relay) && !slices.Contains(q.hedges[index], relay) {
+			if !slices.ContainsFunc(usedRoutes, func(used usedRoute) bool { return used.relay == relay }) {
 				if q.hedges == nil {
-					q.hedges = map[int][]*relayConn{}
+					q.hedges = map[int][]usedRoute{}
 				}
-				q.hedges[index] = append(q.hedges[index], relay)
+				q.hedges[index] = append(q.hedges[index], usedRoute{relay, now})
 				requests = addTarget(requests, relay, index, current.roster.Sites[index])
 				q.entry.metrics.hedgedAskCount.Inc()
 			}
 		}
 	}
-	if len(requests) > 0 {
-		q.sendRequests(requests, now)
+	q.sendRequests(requests, q.id, now)
+}
+
+// sendFinalRequests sends a request without sites, shortly before the deadline, to each relay of a pending site that
+// has responded before. A relay that responds to it has forwarded every reply that reached it earlier.
+func (q *query) sendFinalRequests(now time.Duration) {
+	q.finalRequestAt = now
+	var requests []request
+	for index := range q.inputs.Sites {
+		if !q.gather.IsPending(index) {
+			continue
+		}
+		for _, used := range q.listUsedRoutes(index) {
+			if q.inbox.hasResponded(used.relay) && !slices.ContainsFunc(requests, func(added request) bool { return added.relay == used.relay }) {
+				requests = append(requests, request{relay: used.relay})
+			}
+		}
 	}
+	q.sendRequests(requests, q.id|finalRequestFlag, now)
 }

@@ -24,12 +24,10 @@ type inbox struct {
 	items      *[]byte
 	hasReplied []bool
 	replyCount int
-	// medianReplyTime is how long half of the sites took, and 0 until then.
-	medianReplyTime time.Duration
 	// respondedRelays have sent at least one message about the query.
 	respondedRelays []*relayConn
-	// respondedAt holds the time of each one's first message.
-	respondedAt []time.Duration
+	// confirmedRelays have responded to the final request.
+	confirmedRelays []*relayConn
 }
 
 func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
@@ -37,16 +35,15 @@ func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
 		routes: planned, startedAt: startedAt, wakesAt: wakesAt, changed: make(chan struct{}, 1),
 		hasReplied:      make([]bool, len(planned.roster.Sites)),
 		respondedRelays: make([]*relayConn, 0, len(planned.requests)),
-		respondedAt:     make([]time.Duration, 0, len(planned.requests)),
 	}
 }
 
 // add stores the items of a KindReplies message, and tells admission how long half of the relays and half of the sites took.
-func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission *admitter) error {
+func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, admission *admitter) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	isInRoster, hadHalfOfSites := true, b.hasHalfOfSites()
-	err := wire.VisitSiteReplies(items, func(siteIndex uint64, _ []byte) {
+	err := wire.VisitSiteReplies(replies.Items, func(siteIndex uint64, _ []byte) {
 		if isInRoster = isInRoster && siteIndex < uint64(len(b.hasReplied)); isInRoster && !b.hasReplied[siteIndex] {
 			b.hasReplied[siteIndex] = true
 			b.replyCount++
@@ -58,10 +55,12 @@ func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission
 	if b.items == nil {
 		b.items = itemBuffers.Get().(*[]byte)
 	}
-	*b.items = append(*b.items, items...)
+	*b.items = append(*b.items, replies.Items...)
+	if replies.AskID&finalRequestFlag != 0 {
+		b.confirmedRelays = append(b.confirmedRelays, relay)
+	}
 	delay := now - b.startedAt - b.routes.roundTrip
 	if !hadHalfOfSites && b.hasHalfOfSites() {
-		b.medianReplyTime = now - b.startedAt
 		// A relay also responds when its sites do not, so only their replies may grow the window.
 		if delay <= congestedGatherDelay {
 			admission.recordPromptGather()
@@ -70,7 +69,7 @@ func (b *inbox) add(relay *relayConn, items []byte, now time.Duration, admission
 		}
 	}
 	if !slices.Contains(b.respondedRelays, relay) {
-		b.respondedRelays, b.respondedAt = append(b.respondedRelays, relay), append(b.respondedAt, now)
+		b.respondedRelays = append(b.respondedRelays, relay)
 		if len(b.respondedRelays) == (len(b.routes.requests)+1)/2 && delay > congestedGatherDelay {
 			admission.recordCongestion(causeSlowRelays)
 		}
@@ -93,18 +92,18 @@ func (b *inbox) isFull() bool {
 	return b.replyCount >= b.routes.reachableCount
 }
 
-func (b *inbox) getMedianReplyTime() time.Duration {
+// hasResponded reports whether relay has sent a message about the query.
+func (b *inbox) hasResponded(relay *relayConn) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.medianReplyTime
+	return slices.Contains(b.respondedRelays, relay)
 }
 
-// hasRespondedBy reports whether relay sent a message about the query at or before limit.
-func (b *inbox) hasRespondedBy(relay *relayConn, limit time.Duration) bool {
+// hasConfirmed reports whether relay has responded to the final request.
+func (b *inbox) hasConfirmed(relay *relayConn) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	index := slices.Index(b.respondedRelays, relay)
-	return index >= 0 && b.respondedAt[index] <= limit
+	return slices.Contains(b.confirmedRelays, relay)
 }
 
 // hasHalfOfRelays reports whether half as many relays have responded as were asked at first.

@@ -74,7 +74,7 @@ func (e *Entry) receiveMessage(relay *relayConn, kind transport.Kind, payload []
 			return nil
 		}
 		if target := e.findInbox(replies.AskID); target != nil {
-			return target.add(relay, replies.Items, e.readClock(), e.admitter)
+			return target.add(relay, &replies, e.readClock(), e.admitter)
 		}
 		return nil
 	}

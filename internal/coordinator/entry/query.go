@@ -15,15 +15,18 @@ import (
 	"tolvera.example/oncopool/internal/wire"
 )
 
-// checkInterval is how often an open gather looks for new routes to its pending sites.
-const checkInterval = 50 * time.Millisecond
+const (
+	// checkInterval is how often an open gather looks for new routes to its pending sites.
+	checkInterval = 50 * time.Millisecond
+	// finalRequestFlag marks the ask id of a query's final requests. A query's own id is even.
+	finalRequestFlag = 1
+)
 
 // query is one gather at the entry. Only inbox is shared with the goroutines that read the relays.
 type query struct {
-	entry      *Entry
-	submitted  *api.Query
-	id         uint64
-	encodedAsk []byte
+	entry     *Entry
+	submitted *api.Query
+	id        uint64
 	// routes is the plan of the first requests.
 	routes    *routes
 	timing    gather.Timing
@@ -35,8 +38,10 @@ type query struct {
 	inputs *answer.Inputs
 	gather *gather.Gather
 	// hedges holds the relays, other than the planned one, through which each site was asked.
-	hedges   map[int][]*relayConn
+	hedges   map[int][]usedRoute
 	hedgedAt time.Duration
+	// finalRequestAt is 0 until sendFinalRequests.
+	finalRequestAt time.Duration
 }
 
 // startQuery sends the query to every site of sites. The caller must call stop.
@@ -46,12 +51,7 @@ func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline 
 	q.timing = gather.NewTiming(q.routes.roundTrip, q.routes.replyLatency, deadline-now)
 	q.inbox = newInbox(q.routes, now, now+q.timing.FirstRound)
 	q.id = e.addInbox(q.inbox)
-	digest := sha256.Sum256([]byte(submitted.ID))
-	q.encodedAsk = wire.AppendAsk(nil, &wire.Ask{
-		ID: q.id, QueryHash: wire.QueryHash(digest[:]), IsUnlimited: submitted.Principal.Unlimited,
-		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
-	})
-	q.sendRequests(q.routes.requests, now)
+	q.sendRequests(q.routes.requests, q.id, now)
 	return q
 }
 
@@ -59,8 +59,15 @@ func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline 
 func (q *query) stop() { q.entry.removeInbox(q.id) }
 
 // sendRequests ignores a failure: a relay that does not respond is replaced by hedgePending.
-func (q *query) sendRequests(requests []request, now time.Duration) {
-	prefix := wire.AppendGatherPrefix(nil, q.startedAt+q.timing.Deadline-now, q.encodedAsk)
+func (q *query) sendRequests(requests []request, askID uint64, now time.Duration) {
+	if len(requests) == 0 {
+		return
+	}
+	digest := sha256.Sum256([]byte(q.submitted.ID))
+	prefix := wire.AppendGatherPrefix(nil, q.startedAt+q.timing.Deadline-now, wire.AppendAsk(nil, &wire.Ask{
+		ID: askID, QueryHash: wire.QueryHash(digest[:]), IsUnlimited: q.submitted.Principal.Unlimited,
+		Requester: []byte(q.submitted.Principal.Requester()), ProfileKey: []byte(q.submitted.Profile.Key()),
+	}))
 	for _, planned := range requests {
 		planned.relay.unansweredSince.CompareAndSwap(0, int64(now))
 		_ = planned.relay.conn.Send(wire.KindGather, prefix, planned.targets)
@@ -101,13 +108,13 @@ func (q *query) mergeReply(siteIndex int, encoded []byte) {
 // awaitClose returns the answer once the gather closes. It returns an error instead
 // of an answer that this coordinator's own trouble may have caused.
 func (q *query) awaitClose(ctx context.Context, slot *admissionSlot) (*answer.Record, error) {
-	waitStartedAt := q.entry.readClock()
 	timer := time.NewTimer(q.timing.Deadline)
 	defer timer.Stop()
-	isStalled := false
-	for now := waitStartedAt; ; {
+	for {
+		now := q.entry.readClock()
 		if decision, closedBy := q.tryClose(now, slot); decision != nil {
-			if err := q.checkFairness(decision, closedBy, now-waitStartedAt, isStalled); err != nil {
+			q.entry.silentSites.update(q)
+			if err := q.checkFairness(decision, closedBy, now); err != nil {
 				return nil, err
 			}
 			return answer.NewRecord(q.inputs, decision, closedBy), nil
@@ -120,8 +127,6 @@ func (q *query) awaitClose(ctx context.Context, slot *admissionSlot) (*answer.Re
 		case <-ctx.Done():
 			return nil, fmt.Errorf("gather: %w", ctx.Err())
 		}
-		now = q.entry.readClock()
-		isStalled = isStalled || now-nextCheckAt > maxTimerLateness
 	}
 }
 
@@ -149,7 +154,7 @@ func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decisi
 	}
 	q.inbox.drain(q.mergeReply)
 	decision, closedBy := q.gather.TryClose(q.timing, elapsed)
-	if closedBy == gather.ClosedByStable && q.isPrematureEscalation(decision, elapsed) {
+	if closedBy == gather.ClosedByStable && q.isPrematureEscalation(decision, now) {
 		decision, closedBy = nil, ""
 	}
 	if decision == nil && elapsed >= q.timing.FirstRound && now-q.hedgedAt >= checkInterval {
@@ -158,6 +163,9 @@ func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decisi
 		}
 		q.hedgedAt = now
 		q.hedgePending(now)
+		if q.finalRequestAt == 0 && elapsed >= q.timing.Deadline-q.timing.FirstRound-congestedGatherDelay-checkInterval {
+			q.sendFinalRequests(now)
+		}
 	}
 	return decision, closedBy
 }

@@ -48,12 +48,6 @@ type routes struct {
 	responsiveCount int
 }
 
-// listPlannedRelays returns the relay through which requests asks the site, or none if the site has no stream.
-func (r *routes) listPlannedRelays(siteIndex int) []*relayConn {
-	candidates := r.candidates[siteIndex]
-	return candidates[:min(len(candidates), 1)]
-}
-
 // request is the encoded list of sites that one relay is to ask.
 type request struct {
 	relay   *relayConn

@@ -4,6 +4,7 @@ package relay
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/gather"
@@ -25,6 +27,10 @@ type Relay struct {
 	definitionDigest string
 	askCount         prometheus.Counter
 	repeatedAskCount prometheus.Counter
+	logger           *slog.Logger
+	// unrequestedReplyLog keeps a faulty site from flooding the log.
+	unrequestedReplyLog   rate.Sometimes
+	unrequestedReplyCount *prometheus.CounterVec
 
 	mutex   sync.Mutex
 	streams map[string]*stream
@@ -48,14 +54,17 @@ type stream struct {
 }
 
 // New returns a relay that attaches only the sites with definitionDigest.
-func New(store kv.Client, definitionDigest string, registry prometheus.Registerer) *Relay {
+func New(store kv.Client, definitionDigest string, logger *slog.Logger, registry prometheus.Registerer) *Relay {
 	metrics := promauto.With(registry)
 	r := &Relay{
-		store: store, definitionDigest: definitionDigest,
+		store: store, definitionDigest: definitionDigest, logger: logger, unrequestedReplyLog: rate.Sometimes{Interval: 10 * time.Second},
 		streams: map[string]*stream{}, entries: map[*transport.Conn]struct{}{}, scatters: make([]*scatter, maxScatterCount),
 		askCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "oncopool_site_asks_total", Help: "Requests sent to sites, repeated ones included.",
 		}),
+		unrequestedReplyCount: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "oncopool_unrequested_replies_total", Help: "Replies to an ask that went to other sites only, which were excluded.",
+		}, []string{"site"}),
 		repeatedAskCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "oncopool_site_repeated_asks_total", Help: "Requests sent again to a late site.",
 		}),

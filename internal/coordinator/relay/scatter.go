@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +19,9 @@ const (
 
 // scatter is one entry's request to some of the relay's sites. Relay.mutex guards it.
 type scatter struct {
-	id      uint64
-	pending []target
+	id uint64
+	// pending is the start of targets. The sites that have replied follow it.
+	targets, pending []target
 	// message is the KindReplies payload under construction.
 	message     []byte
 	prefixBytes int
@@ -58,7 +60,7 @@ func (r *Relay) startScatter(entry *transport.Conn, request *wire.Gather, now ti
 	request.Ask.ID = id
 	*s = scatter{
 		id: id, entry: entry, encodedAsk: wire.AppendAsk(s.encodedAsk[:0], &request.Ask), startedAt: now,
-		deadline: now.Add(request.Remaining), pending: s.pending[:0], message: s.message, prefixBytes: len(s.message),
+		deadline: now.Add(request.Remaining), pending: s.targets[:0], message: s.message, prefixBytes: len(s.message),
 	}
 	askCount := 0
 	for _, requested := range request.Targets {
@@ -70,6 +72,7 @@ func (r *Relay) startScatter(entry *transport.Conn, request *wire.Gather, now ti
 		}
 		s.pending = append(s.pending, added)
 	}
+	s.targets = s.pending
 	r.askCount.Add(float64(askCount))
 	r.scatters[id%maxScatterCount] = s
 	s.timer = time.AfterFunc(gather.GetRepeatDelay(r.replyLatency.Get(), 0), func() { r.repeatAsks(id) })
@@ -109,7 +112,7 @@ func (r *Relay) repeatAsks(id uint64) {
 		s.forwardReplies()
 	}
 	remaining := time.Until(s.deadline)
-	if remaining <= 0 {
+	if remaining <= 0 || len(s.pending) == 0 {
 		r.finishScatter(s)
 		return
 	}
@@ -138,11 +141,15 @@ func (r *Relay) receiveReply(source *stream, askID uint64, reply []byte) {
 		index++
 	}
 	if index == len(s.pending) {
+		if !slices.ContainsFunc(s.targets, func(requested target) bool { return requested.name == source.name }) {
+			r.reportUnrequestedReply(source.name)
+		}
 		return
 	}
 	s.message = wire.AppendSiteReply(s.message, s.pending[index].index, reply)
-	s.pending[index] = s.pending[len(s.pending)-1]
-	s.pending = s.pending[:len(s.pending)-1]
+	last := len(s.pending) - 1
+	s.pending[index], s.pending[last] = s.pending[last], s.pending[index]
+	s.pending = s.pending[:last]
 	if r.replyCount++; r.replyCount%latencySampleInterval == 0 {
 		r.replyLatency.Record(time.Since(s.startedAt))
 	}
@@ -152,6 +159,12 @@ func (r *Relay) receiveReply(source *stream, askID uint64, reply []byte) {
 	if len(s.pending) == 0 {
 		r.finishScatter(s)
 	}
+}
+
+// reportUnrequestedReply records that a site has replied to an ask that went to other sites only.
+func (r *Relay) reportUnrequestedReply(siteName string) {
+	r.unrequestedReplyCount.WithLabelValues(siteName).Inc()
+	r.unrequestedReplyLog.Do(func() { r.logger.Warn("reply to another site's ask was excluded", "site", siteName) })
 }
 
 // forwardReplies ignores a failure: the entry then asks the sites through another coordinator.

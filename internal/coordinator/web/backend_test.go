@@ -111,6 +111,8 @@ func (b *fakeBackend) Get(_ context.Context, queryID string) (*answer.Record, er
 	return b.records[queryID], nil
 }
 
+func (*fakeBackend) CheckCapacity() error { return nil }
+
 func (*fakeBackend) IsKnownGene(string) (bool, error) { return false, nil }
 
 func (b *fakeBackend) GetStatus() client.NetworkStatus {

@@ -1,0 +1,97 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/profile"
+)
+
+// sparseProfile is expected to have no patient at rareHolder; see addSparseCases.
+var sparseProfile = profile.Profile{CancerType: "THYM", Stage: "IV"}
+
+// addSparseCases gives two other sites a packet, and large catalog counts to sites that abstain.
+// The estimate of rareHolder's patients is then below 1, although its packet is the third.
+func (c *cluster) addSparseCases() {
+	for index, site := range c.sites {
+		switch index {
+		case rareHolder:
+			site.register(func() { site.version++; site.patientCounts = map[string]int{"THYM": 4} })
+		case 0, 1:
+			site.register(func() { site.version++; site.patientCounts = map[string]int{"THYM": 48} })
+		default:
+			site.register(func() { site.version++; site.patientCounts = map[string]int{"THYM": 2000} })
+			site.setAskHandler(func(ask receivedAsk) {
+				ask.reply.State, ask.reply.Packet = evidence.Abstained, evidence.Packet{}
+				ask.sendReply()
+			})
+		}
+	}
+	time.Sleep(offlineTime)
+}
+
+func TestEscalationWaitsForASlowSiteThatCouldCureIt(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		c.addSparseCases()
+		const replyDelay = 900 * time.Millisecond
+		c.sites[rareHolder].setAskHandler(func(ask receivedAsk) { ask.sendReplyAfter(replyDelay) })
+		for range 3 {
+			c.requireFullAnswer(c.submit(sparseProfile), replyDelay+promptLatency)
+		}
+	})
+}
+
+func TestEscalationStopsWaitingForASilentSiteThatIsUnlikelyToCureIt(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		c.addSparseCases()
+		c.sites[rareHolder].setAskHandler(ignoreAsk)
+		expected := expectation{escalation, "stable", markMissing(evidence.ReasonLate, rareHolder), time.Second + promptLatency}
+		c.requireAnswer(c.submit(sparseProfile), expected)
+		expected.maxLatency = promptLatency
+		c.requireAnswer(c.submit(sparseProfile), expected)
+	})
+}
+
+func TestEscalationDoesNotWaitForASiteThatCannotCureIt(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		for _, site := range c.sites {
+			site.setAskHandler(func(ask receivedAsk) {
+				ask.reply = evidence.Reply{State: evidence.Abstained}
+				ask.sendReply()
+			})
+		}
+		c.sites[rareHolder].setAskHandler(ignoreAsk)
+		c.requireAnswer(c.submit(rareProfile), expectation{escalation, "stable", markMissing(evidence.ReasonLate, rareHolder), 400 * time.Millisecond})
+	})
+}
+
+func TestRelaysThatStallAfterTheirFirstResponseCauseNoSavedEscalation(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		site := c.sites[rareHolder]
+		site.setAskHandler(func(ask receivedAsk) { ask.sendReplyAfter(1200 * time.Millisecond) })
+		result := c.startQuery(1, c.newQuery(rareProfile))
+		time.Sleep(time.Second)
+		for _, route := range site.routes {
+			route.pause()
+		}
+		c.requireUnavailable(<-result)
+	})
+}
+
+func TestRetryIsAnsweredWhileAHostIsSilent(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		// A slow save shrinks the window just before the retry, whose own store calls are slow too.
+		time.AfterFunc(2*storeRoundTrip-time.Millisecond, c.store.pause)
+		time.AfterFunc(time.Second, c.store.resume)
+		c.requireFullAnswer(c.submit(commonProfile), 2*time.Second)
+		c.sites[rareHolder].pause()
+		c.coordinators[2].pause()
+		c.coordinators[3].pause()
+		c.store.pause()
+		time.AfterFunc(500*time.Millisecond, c.store.resume)
+		retry := c.newQuery(rareProfile)
+		retry.Timeout = 2400 * time.Millisecond
+		c.requireAnswer(<-c.startQuery(1, retry), expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), retry.Timeout})
+	})
+}
