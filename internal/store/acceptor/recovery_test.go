@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/wire"
@@ -16,17 +17,17 @@ import (
 // script is five nodes whose messages a test delivers one by one.
 type script struct {
 	members   []string
-	disks     []*memoryDisk
+	disks     []*acceptortest.Disk
 	nodes     []*acceptor.Acceptor
 	limits    acceptor.Limits
 	sessionID uint64
 }
 
 func newScript(pageEntryCount int) *script {
-	s := &script{members: []string{"a", "b", "c", "d", "e"}, disks: make([]*memoryDisk, 5), nodes: make([]*acceptor.Acceptor, 5), limits: acceptor.DefaultLimits()}
+	s := &script{members: []string{"a", "b", "c", "d", "e"}, disks: make([]*acceptortest.Disk, 5), nodes: make([]*acceptor.Acceptor, 5), limits: acceptor.DefaultLimits()}
 	s.limits.PageEntryCount = pageEntryCount
 	for index, name := range s.members {
-		disk := newMemoryDisk(nil)
+		disk := acceptortest.NewDisk(nil)
 		if err := acceptor.Initialize(disk, name, s.members); err != nil {
 			panic(err)
 		}
@@ -40,7 +41,7 @@ func newScript(pageEntryCount int) *script {
 	return s
 }
 
-func (s *script) start(index int, disk *memoryDisk) {
+func (s *script) start(index int, disk *acceptortest.Disk) {
 	s.sessionID++
 	s.disks[index] = disk
 	s.nodes[index] = require.Value(acceptor.Open(disk, acceptor.Options{Name: s.members[index], Members: s.members, SessionID: s.sessionID, Limits: s.limits}))
@@ -48,12 +49,7 @@ func (s *script) start(index int, disk *memoryDisk) {
 
 // startPull copies one page, and returns it unfinished with the number of its entries.
 func (s *script) startPull(reader, peer int) (*acceptor.Page, int) {
-	request := s.nodes[reader].NewPullRequest(peer)
-	reply, _, err := s.nodes[peer].HandlePull(request)
-	page := require.Value(s.nodes[reader].OpenPage(request, require.Value(reply, err)))
-	for fetch := page.NewFetchRequest(nil); fetch != nil; fetch = page.NewFetchRequest(nil) {
-		require.Value(0, page.ApplyFetch(s.nodes[peer].HandleFetch(fetch)))
-	}
+	page, reply := acceptortest.CopyPage(s.nodes[reader], s.nodes[peer], peer)
 	return page, len(require.Value(protocol.ParseEntries(reply.Entries)))
 }
 
@@ -71,7 +67,7 @@ func (s *script) pull(reader int, peers ...int) (entryCount int) {
 
 // wipe restarts a node with an empty disk, and lets it learn the vector from node 4.
 func (s *script) wipe(index int) {
-	s.start(index, newMemoryDisk(nil))
+	s.start(index, acceptortest.NewDisk(nil))
 	s.pull(index, 4)
 }
 
@@ -92,7 +88,9 @@ func (s *script) accept(name string, round uint64, voters ...int) (voteCount int
 	return voteCount
 }
 
-func (s *script) holds(index int, name string) bool { return s.disks[index].values["hv"+name] != nil }
+func (s *script) holds(index int, name string) bool {
+	return s.disks[index].Get([]byte("hv"+name)) != nil
+}
 
 func TestPageFromBeforeNewIncarnationDoesNotCount(t *testing.T) {
 	s := newScript(100)
@@ -116,7 +114,7 @@ func TestPageFromBeforeNewIncarnationDoesNotCount(t *testing.T) {
 // At no time are more than two disks lost, yet one pass over all peers sees no copy of the value.
 func TestLostDiskThatMovesDuringColdStart(t *testing.T) {
 	s := newScript(100)
-	backup := newMemoryDisk(s.disks[2].journal)
+	backup := acceptortest.NewDisk(s.disks[2].Journal)
 	voteCount := s.accept("answer", 1, 0, 1)
 	for _, index := range []int{0, 1} {
 		s.wipe(index)
@@ -145,7 +143,7 @@ func TestRollbackRevivesEntryBelowCursor(t *testing.T) {
 	for _, name := range []string{"first", "second", "third"} {
 		s.accept(name, 1, 1)
 	}
-	backup := newMemoryDisk(s.disks[1].journal)
+	backup := acceptortest.NewDisk(s.disks[1].Journal)
 	s.accept("first", 2, 1)
 	// The reader passes the index of the replaced entry, but does not reach its replacement.
 	if s.pull(0, 1); s.holds(0, "first") || !s.holds(0, "second") {
@@ -168,11 +166,11 @@ func TestCatchUpIsIncremental(t *testing.T) {
 	s.accept("missed", 1, 1, 2, 3)
 	for _, test := range []struct {
 		name               string
-		disk               *memoryDisk
+		disk               *acceptortest.Disk
 		expectedEntryCount int
 	}{
 		{"restarted node reads the missed entry of each peer", s.disks[0], 3},
-		{"empty node reads one whole log", newMemoryDisk(nil), 103},
+		{"empty node reads one whole log", acceptortest.NewDisk(nil), 103},
 	} {
 		s.start(0, test.disk)
 		if entryCount := s.pull(0, 1, 2, 3, 1, 2, 3, 1, 2, 3); entryCount != test.expectedEntryCount || !s.nodes[0].IsRecovered() || !s.holds(0, "missed") {
@@ -194,9 +192,9 @@ func TestReplacedRunStopsVoting(t *testing.T) {
 
 func TestOpenRefusesMismatchedConfiguration(t *testing.T) {
 	s := newScript(100)
-	futureDisk := newMemoryDisk([][]acceptor.Write{{{Key: []byte("a"), Value: wire.Marshal(map[string]int{"Format": 2})}}})
+	futureDisk := acceptortest.NewDisk([][]acceptor.Write{{{Key: []byte("a"), Value: wire.Marshal(map[string]int{"Format": 2})}}})
 	for _, test := range []struct {
-		disk          *memoryDisk
+		disk          *acceptortest.Disk
 		options       acceptor.Options
 		expectedError string
 	}{

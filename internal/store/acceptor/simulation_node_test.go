@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -12,7 +13,7 @@ import (
 type node struct {
 	*simulation
 	index int
-	disk  *memoryDisk
+	disk  *acceptortest.Disk
 	// acceptor is nil while the node is down.
 	acceptor *acceptor.Acceptor
 	// The lengths of the disk's journal when the run began and when it was last synced.
@@ -29,7 +30,7 @@ type node struct {
 
 func newNode(s *simulation, index int) *node {
 	n := &node{
-		simulation: s, index: index, disk: newMemoryDisk(nil), syncLimit: pick[int64](s, 3, 3, 30), pullLimit: pick[int64](s, 300, 1500),
+		simulation: s, index: index, disk: acceptortest.NewDisk(nil), syncLimit: pick[int64](s, 3, 3, 30), pullLimit: pick[int64](s, 300, 1500),
 		limits: acceptor.Limits{
 			PromiseCount: pick(s, 6, 1000), CacheEntryCount: pick(s, 1, 100), PageEntryCount: pick(s, 4, 1000),
 			ReplyBytes: pick(s, 60, 1<<20), SessionCount: pick(s, 2, 32),
@@ -38,12 +39,12 @@ func newNode(s *simulation, index int) *node {
 	if err := acceptor.Initialize(n.disk, s.members[index], s.members); err != nil {
 		panic(err)
 	}
-	n.syncedLength = len(n.disk.journal)
+	n.syncedLength = len(n.disk.Journal)
 	return n
 }
 
 func (n *node) start() {
-	n.startLength = len(n.disk.journal)
+	n.startLength = len(n.disk.Journal)
 	isEmpty := n.startLength == 0
 	var err error
 	n.acceptor, err = acceptor.Open(n.disk, acceptor.Options{Name: n.members[n.index], Members: n.members, SessionID: n.random.Uint64() | 1, Limits: n.limits})
@@ -65,14 +66,14 @@ func (n *node) crash() {
 	}
 	n.crashCount++
 	n.acceptor = nil
-	journal := n.disk.journal
+	journal := n.disk.Journal
 	n.backups = append(n.backups, journal)
 	journal = journal[:pick(n.simulation, n.syncedLength, n.syncedLength+n.random.IntN(len(journal)-n.syncedLength+1))]
 	if n.random.IntN(2) == 0 && n.canLoseDisk(n) {
 		backup := pick(n.simulation, n.backups...)
 		journal, n.hasLostDisk = pick(n.simulation, nil, backup[:n.random.IntN(len(backup)+1)]), true
 	}
-	n.disk, n.syncedLength = newMemoryDisk(journal), len(journal)
+	n.disk, n.syncedLength = acceptortest.NewDisk(journal), len(journal)
 	n.schedule(1+n.random.Int64N(pick[int64](n.simulation, 5, 5, 100)), n.start)
 }
 
@@ -82,7 +83,7 @@ func (n *node) runAfterSync(writeCount uint64, run func()) {
 		run()
 		return
 	}
-	current, length, isRecovered := n.acceptor, len(n.disk.journal), n.acceptor.IsRecovered()
+	current, length, isRecovered := n.acceptor, len(n.disk.Journal), n.acceptor.IsRecovered()
 	if n.defect == repliesBeforeSync {
 		run()
 		run = func() {}

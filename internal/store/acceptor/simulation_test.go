@@ -216,7 +216,7 @@ func (s *simulation) isFinished() bool {
 	}
 	for _, n := range s.nodes {
 		for name := range s.savedValues {
-			if n.acceptor == nil || !n.acceptor.IsRecovered() || n.disk.values["h"+string(protocol.NewKey(protocol.SpaceValue, name))] == nil {
+			if n.acceptor == nil || !n.acceptor.IsRecovered() || n.disk.Get([]byte("h"+protocol.NewKey(protocol.SpaceValue, name))) == nil {
 				return false
 			}
 		}

@@ -63,6 +63,8 @@ type Proposal struct {
 	ballot, highestSeen protocol.Ballot
 	isBackingOff        bool
 	retryCount          int
+	// isCompleting is set once a write without a value has found another writer's unresolved one.
+	isCompleting bool
 	// unresolvedReadCount counts the reads that found a ballot which may or may not be chosen.
 	unresolvedReadCount int
 	// result is held back while a directory register is published.
@@ -101,7 +103,7 @@ func (p *Proposal) Start() Step {
 	case p.result != nil:
 		return p.publish()
 	case p.isRead && p.unresolvedReadCount < 2:
-		// An unresolved ballot usually belongs to a live writer, which a write-back would preempt.
+		// An unresolved ballot usually belongs to a live writer, which a prepare would preempt.
 		return p.send(&protocol.Request{Operation: protocol.OperationRead, Key: p.key})
 	}
 	return p.prepare()
@@ -174,6 +176,9 @@ func (p *Proposal) isWriteOnce() bool { return p.key.Space() == protocol.SpaceVa
 
 func (p *Proposal) isAwaitingValue() bool { return p.isWriteOnce() && !p.isRead && p.ownValue == nil }
 
+// isPassive reports whether the proposal prepares in round 0, where it preempts no later round.
+func (p *Proposal) isPassive() bool { return p.isAwaitingValue() && !p.isCompleting }
+
 func (p *Proposal) getQuorumSize() int { return protocol.GetQuorumSize(len(p.replies)) }
 
 // isStalled reports whether waiting for the remaining replies, which may never come, is not enough.
@@ -188,31 +193,51 @@ func (p *Proposal) send(request *protocol.Request) Step {
 	return Step{Request: request}
 }
 
-// prepare starts a ballot above every earlier one of this proposal. A write without a value uses
-// round 0, so it preempts no write that has one. The first attempt ignores other proposers: equal
-// rounds are decided by the ID, whereas outbidding at once would let no proposer finish.
+// prepare starts a ballot above every earlier one of this proposal. The first attempt ignores other
+// proposers: equal rounds are decided by the ID, whereas outbidding at once would let no proposer finish.
 func (p *Proposal) prepare() Step {
 	ballot := protocol.Ballot{Epoch: p.vector.Epoch(), Round: 1, ProposerID: p.id}
 	switch {
-	case p.isAwaitingValue():
+	case p.isPassive():
 		ballot.Round = 0
 	case p.swap != nil:
 		ballot.Round = (min(p.swap.expectedVersion, maxBaseVersion) + 1) * roundsPerVersion
 	}
-	if p.retryCount > 0 && !p.isAwaitingValue() && p.highestSeen.Epoch == ballot.Epoch {
+	if p.retryCount > 0 && !p.isPassive() && p.highestSeen.Epoch == ballot.Epoch {
 		ballot.Round = max(ballot.Round, p.highestSeen.Round+1)
 	}
 	// A ballot under which no value was proposed may be prepared again.
-	if p.ballot.Epoch == ballot.Epoch && !p.isAwaitingValue() {
+	if p.ballot.Epoch == ballot.Epoch && !p.isPassive() {
 		ballot.Round = max(ballot.Round, p.ballot.Round+1)
 	}
 	p.ballot = ballot
 	return p.send(&protocol.Request{Operation: protocol.OperationPrepare, Key: p.key, Ballot: ballot})
 }
 
-func (p *Proposal) accept(value *protocol.Value) Step {
+// accept asks for votes for value. ballot is the proposal's own, or one under which a node reported value.
+func (p *Proposal) accept(ballot protocol.Ballot, value *protocol.Value) Step {
 	p.proposed = value
-	return p.send(&protocol.Request{Operation: protocol.OperationAccept, Key: p.key, Ballot: p.ballot, Value: *value})
+	return p.send(&protocol.Request{Operation: protocol.OperationAccept, Key: p.key, Ballot: ballot, Value: *value})
+}
+
+// canRepeatAccept reports whether the accept of the highest reported ballot can be sent again for its writer,
+// who may have stopped. The vectors that reach a quorum are ordered, so one epoch means one vector, and the
+// request is a duplicate of the writer's own. Unlike a prepare, it preempts no writer that is still running.
+func (p *Proposal) canRepeatAccept(counts tally) bool {
+	return counts.value != nil && counts.highest.Epoch == p.vector.Epoch() && counts.highest == p.highestSeen
+}
+
+// resolveRead continues the read of a write-once value whose highest ballot may or may not be chosen.
+func (p *Proposal) resolveRead(counts tally) Step {
+	p.unresolvedReadCount++
+	switch {
+	case p.canRepeatAccept(counts):
+		return p.accept(counts.highest, counts.value)
+	case counts.highest.Epoch != p.vector.Epoch():
+		return p.prepare()
+	}
+	p.selectSource(counts.highest)
+	return p.Start()
 }
 
 // publish makes a directory register visible to every later Mirror round before it is returned.
@@ -223,7 +248,8 @@ func (p *Proposal) publish() Step {
 
 func (p *Proposal) evaluate() Step {
 	counts, quorumSize := countReplies(p.replies), p.getQuorumSize()
-	isChosen := counts.reportCount >= quorumSize && counts.isChosen
+	hasReports := counts.reportCount >= quorumSize
+	isChosen := hasReports && counts.isChosen
 	switch p.request.Operation {
 	case protocol.OperationRead:
 		switch {
@@ -234,27 +260,32 @@ func (p *Proposal) evaluate() Step {
 		case isChosen && p.replies[p.sourceIndex] != nil:
 			p.selectSource(counts.highest)
 			return p.Start()
+		case hasReports && p.isWriteOnce() && p.replies[p.sourceIndex] != nil:
+			return p.resolveRead(counts)
 		}
 	case protocol.OperationPrepare:
 		switch {
 		case isChosen && p.isDecidedBy(counts.value):
 			return p.finish(counts.value)
-		case p.isAwaitingValue():
-			// A ballot that is not yet known as chosen usually is after a short wait.
-			if counts.emptyCount >= quorumSize || counts.reportCount >= quorumSize && p.retryCount >= 2 {
-				return Step{IsIdle: true}
-			}
+		case p.isAwaitingValue() && counts.emptyCount >= quorumSize:
+			return Step{IsIdle: true}
 		case counts.okCount >= quorumSize:
 			return p.proposeOver(counts.promisedValue)
+		case hasReports && p.isWriteOnce() && p.canRepeatAccept(counts):
+			p.isCompleting = true
+			return p.accept(counts.highest, counts.value)
+		case hasReports && p.ballot.Round == 0:
+			p.isCompleting = true
+			return p.prepare()
 		}
 	case protocol.OperationAccept:
 		if counts.okCount >= quorumSize {
-			chosen := &protocol.Entry{Key: p.key, Ballot: p.ballot}
+			chosen := &protocol.Entry{Key: p.key, Ballot: p.request.Ballot}
 			step := p.finish(p.proposed)
 			step.Chosen = chosen
 			return step
 		}
-		if p.ballot.Round == 0 && counts.reportCount >= quorumSize {
+		if hasReports && p.ballot.Round == 0 {
 			return p.prepare()
 		}
 	default:
@@ -302,14 +333,15 @@ func (p *Proposal) proposeOver(previous *protocol.Value) Step {
 			state = p.swap.apply(state, p.id)
 		}
 		if previous != nil || p.swap.isProposed {
-			return p.accept(state.encode())
+			return p.accept(p.ballot, state.encode())
 		}
 	}
 	switch {
 	case previous != nil:
-		return p.accept(previous)
+		p.isCompleting = true
+		return p.accept(p.ballot, previous)
 	case p.ownValue != nil:
-		return p.accept(p.ownValue)
+		return p.accept(p.ballot, p.ownValue)
 	}
 	return p.finish(nil)
 }

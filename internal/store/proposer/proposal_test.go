@@ -63,14 +63,33 @@ func TestReadCountsVotesButNotCopies(t *testing.T) {
 	}
 	reply.Header.IsVote = false
 	p = NewRead("vid", testOptions)
-	step := p.Start()
-	for range 2 {
-		if step = deliverToQuorum(p, expectRequest(t, step, protocol.OperationRead), reply); !step.ShouldBackOff {
-			t.Fatalf("got step %+v after three copies", step)
-		}
-		step = p.Retry()
+	step := deliverToQuorum(p, p.Start().Request, reply)
+	request := expectRequest(t, step, protocol.OperationAccept)
+	if step.Result != nil || request.Ballot != otherBallot {
+		t.Fatalf("got step %+v with ballot %+v after three copies, expected the accept of %+v", step, request.Ballot, otherBallot)
 	}
+	// A copy may contradict a promise, and then it takes a new ballot.
+	rejection := protocol.Reply{Status: protocol.StatusRejected, Header: reply.Header, Promised: protocol.Ballot{Epoch: 5, Round: 1, ProposerID: 10}}
+	step = deliverToQuorum(p, request, rejection)
 	expectRequest(t, deliverToQuorum(p, expectRequest(t, step, protocol.OperationPrepare), reply), protocol.OperationAccept)
+}
+
+func TestReadDoesNotRepeatAcceptOfEarlierEpoch(t *testing.T) {
+	p, header := NewRead("vid", testOptions), protocol.Header{Ballot: protocol.Ballot{Epoch: 4, Round: 1, ProposerID: 9}}
+	expectRequest(t, deliverToQuorum(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK, Header: header, Value: testValue}), protocol.OperationPrepare)
+}
+
+func TestWriteOutbidsPromiseAboveAbandonedValue(t *testing.T) {
+	p, header := NewWrite("id", testOptions), protocol.Header{Ballot: protocol.Ballot{Epoch: 5, ProposerID: 7}}
+	reply := protocol.Reply{Status: protocol.StatusRejected, Promised: protocol.Ballot{Epoch: 5, ProposerID: 9}, Header: header, Value: testValue}
+	request := expectRequest(t, deliverToQuorum(p, p.Start().Request, reply), protocol.OperationPrepare)
+	if !reply.Promised.IsBelow(request.Ballot) {
+		t.Fatalf("got ballot %+v, expected one above %+v", request.Ballot, reply.Promised)
+	}
+	reply.Status = protocol.StatusOK
+	if step := deliverToQuorum(p, expectRequest(t, deliverToQuorum(p, request, reply), protocol.OperationAccept), reply); step.Result == nil || step.Result.Value != testValue {
+		t.Errorf("got step %+v after the votes", step)
+	}
 }
 
 func TestReadAsksHolderWhenSourceLacksValue(t *testing.T) {

@@ -1,4 +1,5 @@
-package acceptor_test
+// Package acceptortest runs acceptors in tests, without a real disk or network.
+package acceptortest
 
 import (
 	"bytes"
@@ -7,33 +8,37 @@ import (
 	"tolvera.example/oncopool/internal/store/acceptor"
 )
 
-// memoryDisk is an acceptor.Storage that can be cut back to any earlier Apply.
-type memoryDisk struct {
+// Disk is an acceptor.Storage that can be cut back to any earlier Apply. It is not safe for concurrent use.
+type Disk struct {
+	// Journal holds the argument of each Apply.
+	Journal    [][]acceptor.Write
 	values     map[string][]byte
 	sortedKeys []string
-	journal    [][]acceptor.Write
 }
 
-func newMemoryDisk(journal [][]acceptor.Write) *memoryDisk {
-	disk := &memoryDisk{values: map[string][]byte{}, journal: slices.Clone(journal)}
+// NewDisk returns a disk that holds the writes of journal.
+func NewDisk(journal [][]acceptor.Write) *Disk {
+	disk := &Disk{values: map[string][]byte{}, Journal: slices.Clone(journal)}
 	for _, writes := range journal {
 		disk.execute(writes)
 	}
 	return disk
 }
 
-func (d *memoryDisk) Get(key []byte) []byte { return bytes.Clone(d.values[string(key)]) }
+// Get implements acceptor.Storage.
+func (d *Disk) Get(key []byte) []byte { return bytes.Clone(d.values[string(key)]) }
 
-func (d *memoryDisk) Apply(writes []acceptor.Write) {
+// Apply implements acceptor.Storage.
+func (d *Disk) Apply(writes []acceptor.Write) {
 	owned := make([]acceptor.Write, len(writes))
 	for index, write := range writes {
 		owned[index] = acceptor.Write{Key: bytes.Clone(write.Key), Value: bytes.Clone(write.Value)}
 	}
-	d.journal = append(d.journal, owned)
+	d.Journal = append(d.Journal, owned)
 	d.execute(owned)
 }
 
-func (d *memoryDisk) execute(writes []acceptor.Write) {
+func (d *Disk) execute(writes []acceptor.Write) {
 	for _, write := range writes {
 		key := string(write.Key)
 		index, isPresent := slices.BinarySearch(d.sortedKeys, key)
@@ -47,13 +52,14 @@ func (d *memoryDisk) execute(writes []acceptor.Write) {
 	}
 }
 
-func (d *memoryDisk) listKeys(lower, upper []byte) []string {
+func (d *Disk) listKeys(lower, upper []byte) []string {
 	first, _ := slices.BinarySearch(d.sortedKeys, string(lower))
 	end, _ := slices.BinarySearch(d.sortedKeys, string(upper))
 	return d.sortedKeys[first:end]
 }
 
-func (d *memoryDisk) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
+// Scan implements acceptor.Storage.
+func (d *Disk) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
 	for _, key := range d.listKeys(lower, upper) {
 		if !visit([]byte(key), d.values[key]) {
 			return
@@ -61,11 +67,13 @@ func (d *memoryDisk) Scan(lower, upper []byte, visit func(key, value []byte) boo
 	}
 }
 
-func (d *memoryDisk) GetLastKey(lower, upper []byte) []byte {
+// GetLastKey implements acceptor.Storage.
+func (d *Disk) GetLastKey(lower, upper []byte) []byte {
 	if keys := d.listKeys(lower, upper); len(keys) > 0 {
 		return []byte(keys[len(keys)-1])
 	}
 	return nil
 }
 
-func (d *memoryDisk) Fail(cause error) { panic(cause) }
+// Fail implements acceptor.Storage.
+func (d *Disk) Fail(cause error) { panic(cause) }

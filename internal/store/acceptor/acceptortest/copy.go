@@ -1,0 +1,17 @@
+package acceptortest
+
+import (
+	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// CopyPage makes reader copy the next page of the log of peer. The caller finishes the page.
+func CopyPage(reader, peer *acceptor.Acceptor, peerIndex int) (*acceptor.Page, *acceptor.PullReply) {
+	request := reader.NewPullRequest(peerIndex)
+	reply, _, err := peer.HandlePull(request)
+	page := require.Value(reader.OpenPage(request, require.Value(reply, err)))
+	for fetch := page.NewFetchRequest(nil); fetch != nil; fetch = page.NewFetchRequest(nil) {
+		require.Value(0, page.ApplyFetch(peer.HandleFetch(fetch)))
+	}
+	return page, reply
+}
