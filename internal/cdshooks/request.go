@@ -87,7 +87,8 @@ func (r *hookRequest) readChart(terms *mapping.Mapping) (*mcode.Chart, error) {
 		}
 	}
 	patientID := strings.TrimPrefix(r.Context.PatientID, "Patient/")
-	charts, orphanKeys := collector.ListCharts()
+	chartSequence, orphanKeys := collector.ListCharts()
+	charts := slices.Collect(chartSequence)
 	if len(orphanKeys) > 0 || slices.ContainsFunc(charts, func(chart *mcode.Chart) bool { return chart.PatientID != patientID }) {
 		return nil, newStatusError(http.StatusPreconditionFailed, "prefetch holds a resource whose subject is not context.patientId")
 	}

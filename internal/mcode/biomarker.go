@@ -53,21 +53,6 @@ type finding struct {
 	isMarkerResult bool
 }
 
-func (c *Collector) addFindings(chart *Chart, origin Origin, item *resource) {
-	isVariant := item.Code.hasCode(variantCode)
-	parse := c.parseMarkerTest
-	if isVariant {
-		parse = c.parseVariant
-	}
-	biomarkers, note := parse(item)
-	for _, biomarker := range biomarkers {
-		chart.findings = append(chart.findings, finding{origin, biomarker, !isVariant})
-	}
-	if note != "" {
-		chart.Notes = append(chart.Notes, Note{origin.Key, note})
-	}
-}
-
 func (c *Collector) parseMarkerTest(item *resource) (biomarkers []profile.Biomarker, note string) {
 	index := slices.IndexFunc(item.Code.Coding, func(code coding) bool { return markersByCode[code.Code] != "" })
 	if index < 0 {

@@ -95,119 +95,73 @@ func isUsedObservation(item *resource) bool {
 	return item.Code.hasCode(observationCodes...) || item.hasProfile("mcode-tumor-marker-test")
 }
 
-func (c *Collector) addToChart(chart *Chart, key string, item *resource) {
-	if item.isVoid() {
-		return
-	}
-	origin := Origin{Key: key, Date: item.getDate()}
-	for _, target := range slices.Concat(item.Focus, item.ReasonReference) {
+func (c *Collector) addToChart(chart *Chart, item *record) {
+	origin, read := Origin{Key: item.key, Date: item.date.Value()}, item.content.Value()
+	for _, target := range item.focus.Value().listItems() {
 		targetKey := c.resolveReference(target)
 		if slices.ContainsFunc(chart.Cancers, func(cancer *Cancer) bool { return cancer.Key == targetKey }) {
 			origin.CancerKeys = append(origin.CancerKeys, targetKey)
 		}
 	}
-	switch {
-	case item.ResourceType == "Condition":
-		c.addCondition(chart, origin, item)
-	case strings.HasPrefix(item.ResourceType, "Medication"):
-		c.addDose(chart, origin, item)
-	case item.ResourceType != "Observation":
-	case item.Code.hasCode(diseaseStatusCode):
-		status := item.getValue().toTerm()
-		if len(status.Codes)+len(status.Names) > 0 {
-			chart.Assessments = append(chart.Assessments, Assessment{origin, status})
-		}
-	case item.Code.hasCode(stageGroupCodes...):
-		chart.stageGroups = append(chart.stageGroups, stageGroup{origin, parseStageGroup(item.getValue())})
-	default:
-		c.addFindings(chart, origin, item)
-	}
-}
-
-func (r *resource) getValue() concept {
-	return concept{r.ValueCodeableConcept.Coding, cmp.Or(r.ValueCodeableConcept.Text, r.ValueString)}
-}
-
-// secondaryCancerCode matches the ICD-10 codes of metastases.
-var secondaryCancerCode = regexp.MustCompile(`^C7[789B](\.|$)`)
-
-func (c *Collector) addCondition(chart *Chart, origin Origin, item *resource) {
-	diagnosis := item.Code.toTerm()
-	if item.hasProfile("mcode-secondary-cancer-condition") || slices.ContainsFunc(diagnosis.Codes, secondaryCancerCode.MatchString) {
+	switch read.kind {
+	case kindCancer:
+		chart.Cancers = append(chart.Cancers, &Cancer{Origin: origin, Diagnosis: read.getTerm(), IsActive: read.isActive, stage: read.stage})
+	case kindMetastasis:
 		chart.metastasisDates = append(chart.metastasisDates, cmp.Or(origin.Date, unknownDate))
-		return
-	}
-	histology, _ := item.getExtension("mcode-histology-morphology-behavior")
-	siteCodes := diagnosis.Codes
-	for _, morphology := range histology.toTerm().Codes {
-		for _, code := range slices.Backward(siteCodes) {
-			diagnosis.Codes = append([]string{code + "+" + morphology}, diagnosis.Codes...)
+	case kindDose:
+		c.addDose(chart, origin, item)
+	case kindAssessment:
+		chart.Assessments = append(chart.Assessments, Assessment{origin, read.getTerm()})
+	case kindStageGroup:
+		chart.stageGroups = append(chart.stageGroups, stageGroup{origin, read.stage})
+	case kindVariant, kindMarkerTest:
+		for pair := range slices.Chunk(read.biomarkers.listItems(), 2) {
+			chart.findings = append(chart.findings, finding{origin, profile.Biomarker{Gene: pair[0], Variant: pair[1]}, read.kind == kindMarkerTest})
+		}
+		if read.note != "" {
+			chart.Notes = append(chart.Notes, Note{origin.Key, read.note})
 		}
 	}
-	// Servers often omit meta.profile, so the diagnosis itself also identifies a primary cancer.
-	if !item.hasProfile("mcode-primary-cancer-condition") && !slices.ContainsFunc(item.Code.Coding, isMalignancyCode) && !c.isCancer(diagnosis) {
-		return
-	}
-	cancer := &Cancer{Origin: origin, Diagnosis: diagnosis, IsActive: !item.ClinicalStatus.hasCode("inactive", "remission", "resolved")}
-	for _, stage := range item.Stage {
-		cancer.stage = cmp.Or(parseStageGroup(stage.Summary), cancer.stage)
-	}
-	chart.Cancers = append(chart.Cancers, cancer)
 }
 
-// isMalignancyCode reports whether code is in the ICD-10 block of malignant neoplasms.
-func isMalignancyCode(code coding) bool {
-	return strings.Contains(code.System, "icd-10") && strings.HasPrefix(code.Code, "C")
-}
-
-func (c *Collector) isCancer(diagnosis mapping.Term) bool {
-	cancerType, isMapped := mapping.Lookup(c.mapping.Diagnoses, diagnosis)
-	if isMapped {
-		return cancerType != mapping.Ignore
-	}
-	// Only a full name counts: an abbreviation such as "ES" or "MDS" has other meanings in a problem list.
-	return slices.ContainsFunc(diagnosis.Names, c.mapping.Definition.Vocabulary.IsCancerTypeName)
-}
-
-func (c *Collector) addDose(chart *Chart, origin Origin, item *resource) {
-	drug := c.getDrug(item)
-	if len(origin.CancerKeys) == 0 && !item.hasProfile("mcode-cancer-related-medication") {
+func (c *Collector) addDose(chart *Chart, origin Origin, item *record) {
+	drug, read := c.getDrug(item), item.content.Value()
+	if len(origin.CancerKeys) == 0 && !read.isCancerRelated {
 		if therapy, err := c.mapping.ResolveDrug(drug); err != nil || therapy == mapping.Ignore {
 			return
 		}
 	}
-	intent, _ := item.getExtension("mcode-procedure-intent")
 	chart.Doses = append(chart.Doses, Dose{
-		Origin: origin, Drug: drug, EndDate: truncateToDate(item.EffectivePeriod.End),
-		IsAdministered: item.ResourceType == "MedicationAdministration", IsAdjuvant: intent.hasCode(adjuvantCode),
+		Origin: origin, Drug: drug, EndDate: item.endDate.Value(), IsAdministered: item.hasType("MedicationAdministration"), IsAdjuvant: read.isAdjuvant,
 	})
 }
 
 // productNamePattern finds the ingredient in an RxNorm product name such as "50 ML cisplatin 1 MG/ML Injection".
 var productNamePattern = regexp.MustCompile(`(?i)^(?:[\d.]+ (?:ML|HR) )?(\D+?) [\d.]+ (?:MG|MCG|UNT)\b`)
 
-func (c *Collector) getDrug(item *resource) mapping.Term {
-	code := item.MedicationCodeableConcept
-	if medication := c.resources[c.resolveReference(item.MedicationReference)]; medication != nil {
-		code = medication.Code
+func (c *Collector) getDrug(item *record) mapping.Term {
+	read := item.content.Value()
+	display := read.drugDisplay
+	if medication := c.records[c.resolveReference(item.medication.Value())]; medication != nil && medication.hasType("Medication") {
+		read = medication.content.Value()
 	}
-	code.Text = cmp.Or(code.Text, item.MedicationReference.Display)
-	drug := code.toTerm()
+	drug := read.getTerm()
+	drug.Names = appendName(drug.Names, cmp.Or(read.drugText, display))
 	for _, name := range drug.Names {
 		if match := productNamePattern.FindStringSubmatch(name); match != nil && !strings.Contains(name, " / ") {
 			drug.Names = append(drug.Names, match[1])
 		}
 	}
 	if len(drug.Codes)+len(drug.Names) == 0 {
-		drug.Codes = []string{item.MedicationReference.Reference}
+		drug.Codes = []string{item.medication.Value()}
 	}
 	return drug
 }
 
 // GetOrderedDrug returns the drug of the MedicationRequest with the given "Type/id" key, in any status.
 func (c *Collector) GetOrderedDrug(key string) (drug mapping.Term, isFound bool) {
-	item := c.resources[c.resolveReference(reference{Reference: key})]
-	if item == nil || item.ResourceType != "MedicationRequest" {
+	item := c.records[c.resolveReference(key)]
+	if item == nil || !item.hasType("MedicationRequest") {
 		return drug, false
 	}
 	return c.getDrug(item), true

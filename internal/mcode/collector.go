@@ -3,14 +3,13 @@
 package mcode
 
 import (
-	"cmp"
-	"fmt"
+	"iter"
 	"maps"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"tolvera.example/oncopool/internal/mapping"
 )
@@ -18,14 +17,14 @@ import (
 // Collector accumulates resources in any order, and keeps only those that a chart uses.
 type Collector struct {
 	mapping *mapping.Mapping
-	// resources is indexed by "Type/id", so a resource that is exported twice counts once.
-	resources map[string]*resource
+	// records is indexed by "Type/id", so a resource that is exported twice counts once.
+	records   map[string]*record
 	keysByURL map[string]string // a bundle entry's fullUrl to its key
 }
 
 // NewCollector returns an empty collector that translates terms with m.
 func NewCollector(m *mapping.Mapping) *Collector {
-	return &Collector{mapping: m, resources: map[string]*resource{}, keysByURL: map[string]string{}}
+	return &Collector{mapping: m, records: map[string]*record{}, keysByURL: map[string]string{}}
 }
 
 // AddDocument adds the JSON of one resource or of a Bundle.
@@ -43,7 +42,7 @@ func (c *Collector) AddDocuments(documents [][]byte) (invalidIndex int, err erro
 	for worker := range workerCount {
 		workers.Go(func() {
 			for index := worker; index < len(documents); index += workerCount {
-				entries[index], errs[index] = decodeDocument(documents[index], "", 0)
+				entries[index], errs[index] = c.decodeDocument(documents[index], "", 0)
 			}
 		})
 	}
@@ -53,60 +52,64 @@ func (c *Collector) AddDocuments(documents [][]byte) (invalidIndex int, err erro
 			return index, err
 		}
 		for _, item := range entries[index] {
-			c.addResource(item.resource, item.fullURL)
+			c.addRecord(item.record, item.fullURL)
 		}
 	}
 	return 0, nil
 }
 
-func (c *Collector) addResource(parsed *resource, fullURL string) {
-	key := parsed.ResourceType + "/" + cmp.Or(parsed.ID, fullURL, fmt.Sprint("#", len(c.resources)))
+func (c *Collector) addRecord(added *record, fullURL string) {
+	if strings.IndexByte(added.key, '/') == len(added.key)-1 {
+		added.key += "#" + strconv.Itoa(len(c.records))
+	}
 	if fullURL != "" {
-		c.keysByURL[fullURL] = key
+		c.keysByURL[fullURL] = added.key
 	}
-	if previous := c.resources[key]; previous == nil || !parsed.getUpdateTime().Before(previous.getUpdateTime()) {
-		c.resources[key] = parsed
+	if previous := c.records[added.key]; previous == nil || !added.updateTime.Before(previous.updateTime) {
+		c.records[added.key] = added
 	}
-}
-
-func (r *resource) getUpdateTime() time.Time {
-	updateTime, _ := time.Parse(time.RFC3339, r.Meta.LastUpdated) // the zero time if it is absent
-	return updateTime
 }
 
 // resolveReference returns the "Type/id" key of a relative, absolute or versioned reference.
-func (c *Collector) resolveReference(target reference) string {
-	if key, isKnown := c.keysByURL[target.Reference]; isKnown {
+func (c *Collector) resolveReference(target string) string {
+	if key, isKnown := c.keysByURL[target]; isKnown {
 		return key
 	}
-	url, _, _ := strings.Cut(target.Reference, "/_history/")
-	segments := strings.Split(url, "/")
-	return strings.Join(segments[max(len(segments)-2, 0):], "/")
+	url, _, _ := strings.Cut(target, "/_history/")
+	lastSlash := max(strings.LastIndexByte(url, '/'), 0)
+	return url[strings.LastIndexByte(url[:lastSlash], '/')+1:]
 }
 
-// ListCharts returns the charts in order of patient id, and the keys of the
-// resources whose subject is not a patient.
-func (c *Collector) ListCharts() (charts []*Chart, orphanKeys []string) {
-	chartsByID := map[string]*Chart{}
-	// The sort order puts each Condition before the resources that refer to it.
-	for _, key := range slices.Sorted(maps.Keys(c.resources)) {
-		item, patientKey := c.resources[key], key
-		if item.ResourceType == "Medication" {
+// ListCharts returns the charts in order of patient id, and the sorted keys of the resources
+// whose subject is not a patient. It builds each chart when the iteration reaches it.
+func (c *Collector) ListCharts() (charts iter.Seq[*Chart], orphanKeys []string) {
+	recordsByID := map[string][]*record{}
+	for key, item := range c.records {
+		if item.hasType("Medication") {
 			continue
 		}
-		if item.ResourceType != "Patient" {
-			patientKey = c.resolveReference(item.Subject)
+		patientKey := key
+		if !item.hasType("Patient") {
+			patientKey = c.resolveReference(item.subject.Value())
 		}
-		id, isPatient := strings.CutPrefix(patientKey, "Patient/")
-		if !isPatient || id == "" || id[0] == '#' {
+		if id, isPatient := strings.CutPrefix(patientKey, "Patient/"); !isPatient || id == "" || id[0] == '#' {
 			orphanKeys = append(orphanKeys, key)
-			continue
+		} else {
+			recordsByID[id] = append(recordsByID[id], item)
 		}
-		if chartsByID[id] == nil {
-			chartsByID[id] = &Chart{PatientID: id}
-		}
-		c.addToChart(chartsByID[id], key, item)
 	}
-	charts = slices.SortedFunc(maps.Values(chartsByID), func(a, b *Chart) int { return strings.Compare(a.PatientID, b.PatientID) })
-	return charts, orphanKeys
+	slices.Sort(orphanKeys)
+	return func(yield func(*Chart) bool) {
+		for _, id := range slices.Sorted(maps.Keys(recordsByID)) {
+			chart, records := &Chart{PatientID: id}, recordsByID[id]
+			// The sort order puts each Condition before the resources that refer to it.
+			slices.SortFunc(records, func(a, b *record) int { return strings.Compare(a.key, b.key) })
+			for _, item := range records {
+				c.addToChart(chart, item)
+			}
+			if !yield(chart) {
+				return
+			}
+		}
+	}, orphanKeys
 }

@@ -2,6 +2,7 @@ package mcode
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,7 +23,8 @@ func readChart(t *testing.T, bundle fhir.Object) *Chart {
 	if err := collector.AddDocument(bundle.Encode()); err != nil {
 		t.Fatal(err)
 	}
-	charts, orphanKeys := collector.ListCharts()
+	chartSequence, orphanKeys := collector.ListCharts()
+	charts := slices.Collect(chartSequence)
 	if len(charts) != 1 || len(orphanKeys) != 0 {
 		t.Fatalf("got %d charts and the orphans %v, expected one chart", len(charts), orphanKeys)
 	}

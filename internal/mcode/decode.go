@@ -14,12 +14,12 @@ const maxBundleDepth = 4
 
 // entry is a decoded resource, with its fullUrl if it is in a Bundle.
 type entry struct {
-	resource *resource
-	fullURL  string
+	record  *record
+	fullURL string
 }
 
 // decodeDocument returns the resources that a chart uses from the JSON of one resource or of a Bundle.
-func decodeDocument(document []byte, fullURL string, depth int) ([]entry, error) {
+func (c *Collector) decodeDocument(document []byte, fullURL string, depth int) ([]entry, error) {
 	var envelope struct {
 		resource
 		TransactionTime  string
@@ -38,7 +38,7 @@ func decodeDocument(document []byte, fullURL string, depth int) ([]entry, error)
 		}
 		return nil, errors.New("resourceType is missing, expected a FHIR resource or Bundle")
 	case "Bundle":
-		return decodeEntries(envelope.Entry, depth+1)
+		return c.decodeEntries(envelope.Entry, depth+1)
 	case "Patient", "Condition", "Observation", "Medication", "MedicationRequest", "MedicationAdministration":
 	default:
 		return nil, nil
@@ -49,7 +49,7 @@ func decodeDocument(document []byte, fullURL string, depth int) ([]entry, error)
 	if envelope.ResourceType == "Observation" && !isUsedObservation(&envelope.resource) {
 		return nil, nil
 	}
-	parsed := envelope.resource // a copy, so that the raw members are not retained
+	parsed := &envelope.resource
 	for _, date := range []string{parsed.getDate(), truncateToDate(parsed.EffectivePeriod.End)} {
 		if !isValidDate(date) {
 			return nil, fmt.Errorf("%s: date %.32q is not a FHIR date, expected YYYY-MM-DD", envelope.ResourceType, date)
@@ -58,10 +58,10 @@ func decodeDocument(document []byte, fullURL string, depth int) ([]entry, error)
 	if id, isContained := strings.CutPrefix(parsed.MedicationReference.Reference, "#"); isContained {
 		parsed.MedicationCodeableConcept = findContainedCode(envelope.Contained, id)
 	}
-	return []entry{{&parsed, fullURL}}, nil
+	return []entry{{c.newRecord(parsed, fullURL), fullURL}}, nil
 }
 
-func decodeEntries(encoded json.RawMessage, depth int) ([]entry, error) {
+func (c *Collector) decodeEntries(encoded json.RawMessage, depth int) ([]entry, error) {
 	if depth > maxBundleDepth {
 		return nil, fmt.Errorf("bundle nesting exceeds the limit of %d levels", maxBundleDepth)
 	}
@@ -77,7 +77,7 @@ func decodeEntries(encoded json.RawMessage, depth int) ([]entry, error) {
 		if item.Resource == nil {
 			continue
 		}
-		decoded, err := decodeDocument(item.Resource, item.FullURL, depth)
+		decoded, err := c.decodeDocument(item.Resource, item.FullURL, depth)
 		if err != nil {
 			return nil, fmt.Errorf("entry[%d]: %w", index, err)
 		}

@@ -68,24 +68,34 @@ func (c concept) hasCode(codes ...string) bool {
 // semanticTag matches the suffix of a SNOMED CT fully specified name.
 var semanticTag = regexp.MustCompile(` \((disorder|finding|qualifier value|morphologic abnormality|product|substance)\)$`)
 
+// appendName appends name without its semantic tag, unless it is empty.
+func appendName(names []string, name string) []string {
+	if name = strings.TrimSpace(name); strings.HasSuffix(name, ")") {
+		name = semanticTag.ReplaceAllString(name, "")
+	}
+	if name == "" {
+		return names
+	}
+	return append(names, name)
+}
+
 func (c concept) toTerm() mapping.Term {
 	var term mapping.Term
-	addName := func(name string) {
-		if name = semanticTag.ReplaceAllString(strings.TrimSpace(name), ""); name != "" {
-			term.Names = append(term.Names, name)
-		}
-	}
 	for _, item := range c.Coding {
 		if item.Code != "" {
 			term.Codes = append(term.Codes, item.Code)
 		}
 		if strings.Contains(strings.ToLower(item.System), "oncotree") {
-			addName(item.Code)
+			term.Names = appendName(term.Names, item.Code)
 		}
-		addName(item.Display)
+		term.Names = appendName(term.Names, item.Display)
 	}
-	addName(c.Text)
+	term.Names = appendName(term.Names, c.Text)
 	return term
+}
+
+func (r *resource) getValue() concept {
+	return concept{r.ValueCodeableConcept.Coding, cmp.Or(r.ValueCodeableConcept.Text, r.ValueString)}
 }
 
 func (r *resource) hasProfile(namePrefix string) bool {

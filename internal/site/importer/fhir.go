@@ -46,7 +46,7 @@ func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Re
 	for _, key := range orphanKeys {
 		result.addDropped(key, "the resource does not identify a Patient of the export")
 	}
-	for _, chart := range charts {
+	for chart := range charts {
 		if err := addChart(chart, terms, result); err != nil {
 			return err
 		}
