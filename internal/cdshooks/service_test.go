@@ -90,7 +90,7 @@ func TestInvalidCallNamesTheCause(t *testing.T) {
 		{withObservations(fhir.NewBundle(lungFindings[1]).With("total", 2)), 412, "has 1 of 2 results"},
 		{withObservations(fhir.NewBundle(fhir.Object{"resourceType": "OperationOutcome", "issue": []fhir.Object{{"severity": "warning", "code": "incomplete"}}})), 412, "partial search"},
 		{withObservations(fhir.NewBundle(lungFindings[1].With("subject", fhir.Object{"reference": "Patient/other"}))), 412, "subject"},
-		{withObservations(fhir.NewBundle(lungFindings[1].With("code", 5))), 400, "Code is a JSON number"},
+		{withObservations(fhir.NewBundle(lungFindings[1].With("code", 5))), 400, "code is a JSON number"},
 		{call.With("hook", orderSelectHook).Encode(), 400, "hook is"},
 		{call.With("context", nil).Encode(), 400, "context.patientId"},
 		{[]byte("{"), 400, "not a CDS Hooks request"},

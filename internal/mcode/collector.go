@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"tolvera.example/oncopool/internal/mapping"
 )
@@ -18,8 +19,10 @@ import (
 type Collector struct {
 	mapping *mapping.Mapping
 	// records is indexed by "Type/id", so a resource that is exported twice counts once.
-	records   map[string]*record
-	keysByURL map[string]string // a bundle entry's fullUrl to its key
+	records map[string]*record
+	// orderedRecords holds the same records in order of allocation, which is the fastest to scan.
+	orderedRecords []*record
+	keysByURL      map[string]string // a bundle entry's fullUrl to its key
 }
 
 // NewCollector returns an empty collector that translates terms with m.
@@ -34,14 +37,14 @@ func (c *Collector) AddDocument(document []byte) error {
 }
 
 // AddDocuments decodes documents on every processor and adds them in order.
-// With an error it returns the index of the first invalid document.
+// It retains no document. With an error it returns the index of the first invalid document.
 func (c *Collector) AddDocuments(documents [][]byte) (invalidIndex int, err error) {
 	entries, errs := make([][]entry, len(documents)), make([]error, len(documents))
-	workerCount := min(runtime.GOMAXPROCS(0), len(documents))
+	var nextIndex atomic.Int64
 	var workers sync.WaitGroup
-	for worker := range workerCount {
+	for range min(runtime.GOMAXPROCS(0), len(documents)) {
 		workers.Go(func() {
-			for index := worker; index < len(documents); index += workerCount {
+			for index := nextIndex.Add(1) - 1; index < int64(len(documents)); index = nextIndex.Add(1) - 1 {
 				entries[index], errs[index] = c.decodeDocument(documents[index], "", 0)
 			}
 		})
@@ -65,8 +68,10 @@ func (c *Collector) addRecord(added *record, fullURL string) {
 	if fullURL != "" {
 		c.keysByURL[fullURL] = added.key
 	}
-	if previous := c.records[added.key]; previous == nil || !added.updateTime.Before(previous.updateTime) {
-		c.records[added.key] = added
+	if previous := c.records[added.key]; previous == nil {
+		c.records[added.key], c.orderedRecords = added, append(c.orderedRecords, added)
+	} else if !added.updateTime.Before(previous.updateTime) {
+		*previous = *added
 	}
 }
 
@@ -84,16 +89,16 @@ func (c *Collector) resolveReference(target string) string {
 // whose subject is not a patient. It builds each chart when the iteration reaches it.
 func (c *Collector) ListCharts() (charts iter.Seq[*Chart], orphanKeys []string) {
 	recordsByID := map[string][]*record{}
-	for key, item := range c.records {
+	for _, item := range c.orderedRecords {
 		if item.hasType("Medication") {
 			continue
 		}
-		patientKey := key
+		patientKey := item.key
 		if !item.hasType("Patient") {
 			patientKey = c.resolveReference(item.subject.Value())
 		}
 		if id, isPatient := strings.CutPrefix(patientKey, "Patient/"); !isPatient || id == "" || id[0] == '#' {
-			orphanKeys = append(orphanKeys, key)
+			orphanKeys = append(orphanKeys, item.key)
 		} else {
 			recordsByID[id] = append(recordsByID[id], item)
 		}

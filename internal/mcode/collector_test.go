@@ -101,7 +101,7 @@ func TestAddDocumentNamesTheCause(t *testing.T) {
 	for document, expected := range map[string]string{
 		"{}": "resourceType is missing", "[]": "JSON array", `{"a"`: "invalid JSON at byte 4", string(nested.Encode()): "nesting exceeds",
 		string(lungCancer.With("onsetDateTime", "01/02/2020").Encode()): "not a FHIR date",
-		string(fhir.NewBundle(lungCancer.With("code", "x")).Encode()):   "entry[0]: Condition: Code is a JSON string",
+		string(fhir.NewBundle(lungCancer.With("code", "x")).Encode()):   "entry[0]: Condition: code is a JSON string",
 	} {
 		if err := newCollector().AddDocument([]byte(document)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.40s: got %v, expected an error with %q", document, err, expected)

@@ -7,6 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 // maxBundleDepth is the limit on bundles nested in bundles.
@@ -18,16 +22,33 @@ type entry struct {
 	fullURL string
 }
 
+// envelope is any resource, a Bundle or the manifest of a bulk export.
+type envelope struct {
+	resource
+	TransactionTime  string
+	Entry, Contained json.RawMessage
+}
+
+var freeEnvelopes = sync.Pool{New: func() any { return new(envelope) }}
+
+// fastOptions give the results of encoding/json, but stop at the first error and need no validation pass.
+var fastOptions = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false))
+
+// unmarshal overwrites e. Elements of the same name have other types in other resources. After such a
+// mismatch it decodes the remaining elements and returns the error, which matters only in a type that a chart uses.
+func (e *envelope) unmarshal(document []byte) error {
+	if *e = (envelope{}); jsonv2.Unmarshal(document, e, fastOptions) == nil {
+		return nil
+	}
+	*e = envelope{}
+	return json.Unmarshal(document, e)
+}
+
 // decodeDocument returns the resources that a chart uses from the JSON of one resource or of a Bundle.
 func (c *Collector) decodeDocument(document []byte, fullURL string, depth int) ([]entry, error) {
-	var envelope struct {
-		resource
-		TransactionTime  string
-		Entry, Contained json.RawMessage
-	}
-	// Elements of the same name have other types in other resources. Unmarshal continues
-	// after such a mismatch, which is an error only in a resource type that a chart uses.
-	err := json.Unmarshal(document, &envelope)
+	envelope := freeEnvelopes.Get().(*envelope)
+	defer freeEnvelopes.Put(envelope)
+	err := envelope.unmarshal(document)
 	if err != nil && envelope.ResourceType == "" {
 		return nil, describeJSONError(document, err)
 	}

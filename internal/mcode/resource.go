@@ -11,54 +11,83 @@ import (
 )
 
 // resource is the union of the elements that this package reads from FHIR R4 resources.
+// The tags let the decoder find an element without folding its letter case.
 type resource struct {
-	ResourceType string
-	ID           string
-	Meta         struct {
-		Profile     []string
-		LastUpdated string
-	}
-	Extension []struct {
-		URL                  string
-		ValueCodeableConcept concept
-		ValueDateTime        string
-	}
-	Status  string
-	Code    concept
-	Subject reference
+	ResourceType string      `json:"resourceType"`
+	ID           string      `json:"id"`
+	Meta         metadata    `json:"meta"`
+	Extension    []extension `json:"extension"`
+	Status       string      `json:"status"`
+	Code         concept     `json:"code"`
+	Subject      reference   `json:"subject"`
 
 	// Condition
-	ClinicalStatus, VerificationStatus concept
-	OnsetDateTime, RecordedDate        string
-	Stage                              []struct{ Summary concept }
+	ClinicalStatus     concept        `json:"clinicalStatus"`
+	VerificationStatus concept        `json:"verificationStatus"`
+	OnsetDateTime      string         `json:"onsetDateTime"`
+	RecordedDate       string         `json:"recordedDate"`
+	Stage              []stageSummary `json:"stage"`
 
 	// Observation and MedicationAdministration
-	EffectiveDateTime, EffectiveInstant, Issued string
-	EffectivePeriod                             struct{ Start, End string }
-	Focus                                       []reference
-	ValueCodeableConcept                        concept
-	ValueString                                 string
-	Interpretation                              []concept
-	Component                                   []struct {
-		Code, ValueCodeableConcept concept
-		ValueString                string
-	}
+	EffectiveDateTime    string      `json:"effectiveDateTime"`
+	EffectiveInstant     string      `json:"effectiveInstant"`
+	Issued               string      `json:"issued"`
+	EffectivePeriod      period      `json:"effectivePeriod"`
+	Focus                []reference `json:"focus"`
+	ValueCodeableConcept concept     `json:"valueCodeableConcept"`
+	ValueString          string      `json:"valueString"`
+	Interpretation       []concept   `json:"interpretation"`
+	Component            []component `json:"component"`
 
 	// MedicationRequest and MedicationAdministration
-	Intent, AuthoredOn        string
-	DoNotPerform              bool
-	MedicationCodeableConcept concept
-	MedicationReference       reference
-	ReasonReference           []reference
+	Intent                    string      `json:"intent"`
+	AuthoredOn                string      `json:"authoredOn"`
+	DoNotPerform              bool        `json:"doNotPerform"`
+	MedicationCodeableConcept concept     `json:"medicationCodeableConcept"`
+	MedicationReference       reference   `json:"medicationReference"`
+	ReasonReference           []reference `json:"reasonReference"`
 }
 
-type reference struct{ Reference, Display string }
+type metadata struct {
+	Profile     []string `json:"profile"`
+	LastUpdated string   `json:"lastUpdated"`
+}
 
-type coding struct{ System, Code, Display string }
+type extension struct {
+	URL                  string  `json:"url"`
+	ValueCodeableConcept concept `json:"valueCodeableConcept"`
+	ValueDateTime        string  `json:"valueDateTime"`
+}
+
+type stageSummary struct {
+	Summary concept `json:"summary"`
+}
+
+type period struct {
+	Start string `json:"start"`
+	End   string `json:"end"`
+}
+
+type component struct {
+	Code                 concept `json:"code"`
+	ValueCodeableConcept concept `json:"valueCodeableConcept"`
+	ValueString          string  `json:"valueString"`
+}
+
+type reference struct {
+	Reference string `json:"reference"`
+	Display   string `json:"display"`
+}
+
+type coding struct {
+	System  string `json:"system"`
+	Code    string `json:"code"`
+	Display string `json:"display"`
+}
 
 type concept struct {
-	Coding []coding
-	Text   string
+	Coding []coding `json:"coding"`
+	Text   string   `json:"text"`
 }
 
 func (c concept) hasCode(codes ...string) bool {

@@ -96,14 +96,16 @@ func addNDJSONFile(collector *mcode.Collector, input io.Reader) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, readBufferSize), MaxResourceSize)
 	lineNumber := 1
+	var batch []byte
+	var lines [][]byte
+	var lineNumbers []int
 	for {
-		var lines [][]byte
-		var lineNumbers []int
+		batch, lines, lineNumbers = batch[:0], lines[:0], lineNumbers[:0]
 		// After a read error the scanner returns an incomplete last line, which is not decoded.
-		for byteCount := 0; byteCount < ndjsonBatchSize && scanner.Scan() && scanner.Err() == nil; lineNumber++ {
+		for ; len(batch) < ndjsonBatchSize && scanner.Scan() && scanner.Err() == nil; lineNumber++ {
 			if line := bytes.TrimSpace(scanner.Bytes()); len(line) > 0 {
-				lines, lineNumbers = append(lines, bytes.Clone(line)), append(lineNumbers, lineNumber)
-				byteCount += len(line)
+				batch = append(batch, line...)
+				lines, lineNumbers = append(lines, batch[len(batch)-len(line):]), append(lineNumbers, lineNumber)
 			}
 		}
 		if index, err := collector.AddDocuments(lines); err != nil {

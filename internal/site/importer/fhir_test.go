@@ -137,7 +137,7 @@ func TestNDJSONKeepsItsOrderAndLineNumbersAcrossBatches(t *testing.T) {
 	requireCourses(t, result, err, fhir.PatientID+" LUAD /0 platinum false []")
 
 	lines += string(response.With("code", 5).Encode()) + "\n{\n"
-	const expected = "line 55: Observation: Code is a JSON number"
+	const expected = "line 55: Observation: code is a JSON number"
 	if _, err = readFiles(t, map[string]string{"a.ndjson": lines}, "a.ndjson", fhirMapping); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("got %v, expected an error with %q", err, expected)
 	}
