@@ -21,7 +21,7 @@ var (
 )
 
 // ErrSuspended refuses every token while the registry may lack revocations and blocks.
-var ErrSuspended = errors.New("access is suspended because the store was restored from a backup; the network's operator must run `oncopool token resume`")
+var ErrSuspended = errors.New("access is suspended because the store was restored from a backup or rolled back; the network's operator must run `oncopool token resume`")
 
 const (
 	refreshInterval = time.Second

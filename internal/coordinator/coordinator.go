@@ -76,7 +76,12 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	if err != nil {
 		return err
 	}
-	runtime.SetReadinessCheck(parts.entry.CheckReady)
+	runtime.SetReadinessCheck(func() error {
+		if err := store.CheckRollback(); err != nil {
+			return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
+		}
+		return parts.entry.CheckReady()
+	})
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return parts.servePeers(connectionContext, peerListener, releaseTrace) })

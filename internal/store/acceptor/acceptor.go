@@ -89,6 +89,7 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 	if lastKey := storage.GetLastKey([]byte{prefixLog}, []byte{prefixLog + 1}); lastKey != nil {
 		a.nextLogIndex = binary.BigEndian.Uint64(lastKey[1:]) + 1
 	}
+	a.freezeStamp()
 	a.loadDirectory()
 	state.Sessions = append(state.Sessions, Session{ID: options.SessionID, FirstLogIndex: a.nextLogIndex})
 	state.Sessions = state.Sessions[max(0, len(state.Sessions)-options.Limits.SessionCount):]
@@ -243,11 +244,12 @@ func (a *Acceptor) mergeVector(vector protocol.Vector) {
 		return
 	}
 	a.metadata.Vector = a.metadata.Vector.Merge(vector)
-	a.saveMetadata()
 	clear(a.promises)
 	a.recovery.restartCollection()
 	if a.metadata.Vector[a.selfIndex] != a.recovery.incarnation {
 		// Another run of this node took a higher incarnation, so this one must recover again.
 		a.recovery.incarnation, a.recovery.isComplete = 0, false
+		a.freezeStamp()
 	}
+	a.saveMetadata()
 }

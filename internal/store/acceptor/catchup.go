@@ -36,6 +36,8 @@ type PullReply struct {
 	Cursor Cursor
 	// PeerCursors are the peer's own cursors from before it read the page.
 	PeerCursors []Cursor
+	// Stamps holds the highest stamp of each node that the peer knows, its own included.
+	Stamps []Stamp
 }
 
 // FetchRequest asks a peer for its records of Keys. It is encoded as CBOR.
@@ -77,7 +79,7 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 	// From here on the node votes for no ballot that was prepared under an older vector.
 	a.mergeVector(request.Vector)
 	reply = &PullReply{
-		Vector: a.metadata.Vector, Status: a.getOwnStatus(),
+		Vector: a.metadata.Vector, Status: a.getOwnStatus(), Stamps: a.listStamps(),
 		Cursor: request.Cursor.resume(a.metadata.Sessions), PeerCursors: slices.Clone(a.metadata.Cursors),
 	}
 	a.mutex.Unlock()
@@ -133,7 +135,7 @@ func (a *Acceptor) OpenPage(request *PullRequest, reply *PullReply) (*Page, erro
 	if err != nil {
 		return nil, fmt.Errorf("log page: %w", err)
 	}
-	if len(reply.Vector) != len(request.Vector) || len(reply.PeerCursors) != len(request.Members) {
+	if len(reply.Vector) != len(request.Vector) || len(reply.PeerCursors) != len(request.Members) || len(reply.Stamps) != len(request.Members) {
 		return nil, fmt.Errorf("log page is from a store of %d nodes, expected %d", len(reply.PeerCursors), len(request.Members))
 	}
 	page := &Page{acceptor: a, request: request, reply: reply}
@@ -222,7 +224,7 @@ func (p *Page) Finish() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	cursors := a.metadata.Cursors
-	isChanged := len(p.reply.Entries) > 0 || !slices.Equal(cursors[peerIndex].Sessions, p.reply.Cursor.Sessions)
+	isChanged := a.mergeStamps(p.reply.Stamps) || len(p.reply.Entries) > 0 || !slices.Equal(cursors[peerIndex].Sessions, p.reply.Cursor.Sessions)
 	cursors[peerIndex], a.isCursorAtHead[peerIndex] = p.reply.Cursor, p.reply.IsAtHead()
 	if p.reply.IsAtHead() {
 		// The node now holds all that the peer held, so the peer's cursors are valid here too.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -19,6 +18,8 @@ type PeerStatus struct {
 	IsInitialized bool
 	IsFounding    bool
 	RestoreID     uint64
+	// Stamp is the state in which the node stopped voting. It does not change during a recovery.
+	Stamp Stamp
 }
 
 // recovery is the progress of one run toward voting. It consists of two collections.
@@ -33,7 +34,10 @@ type recovery struct {
 	collectionID uint64
 	// isConfirming is set in a cold start, while every peer is asked a second time.
 	isConfirming bool
-	peers        []peerState
+	// seenStamps is a copy from when isConfirming was set. A later stamp may be from a peer
+	// that has recovered since it reported its status.
+	seenStamps []Stamp
+	peers      []peerState
 }
 
 type peerState struct {
@@ -63,7 +67,7 @@ func checkAbsentMembers(options Options) error {
 func (a *Acceptor) getOwnStatus() PeerStatus {
 	return PeerStatus{
 		SessionID: a.options.SessionID, IsRecovered: a.recovery.isComplete,
-		IsInitialized: a.metadata.IsInitialized, IsFounding: a.metadata.IsFounding, RestoreID: a.metadata.RestoreID,
+		IsInitialized: a.metadata.IsInitialized, IsFounding: a.metadata.IsFounding, RestoreID: a.metadata.RestoreID, Stamp: a.metadata.Stamp,
 	}
 }
 
@@ -91,7 +95,7 @@ func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus) {
 		// Two equal statuses from each peer show an instant at which all of them held what was
 		// copied. Without that, a lost disk could move from peer to peer ahead of the pages.
 		r.collectionID++
-		r.isConfirming = true
+		r.isConfirming, r.seenStamps = true, a.listStamps()
 	case progress.unconfirmedCount == 0:
 		a.finishCollection()
 	}
@@ -104,10 +108,8 @@ func (a *Acceptor) finishCollection() {
 		a.mergeVector(vector)
 		return
 	}
-	if progress := a.getProgress(); progress.restoreID != 0 && progress.intactCount < protocol.GetQuorumSize(len(a.options.Members)) {
-		// The writes after the backup may be on no disk. Each later node writes this entry too, or copies it.
-		a.publish([]protocol.DirectoryEntry{{Name: kv.RestoreKey, Version: progress.restoreID}})
-	}
+	a.publishPossibleLoss(a.getProgress())
+	a.metadata.Stamp = Stamp{Incarnation: a.recovery.incarnation}
 	a.recovery.isComplete, a.metadata.IsInitialized = true, true
 	a.metadata.IsFounding, a.metadata.RestoreID = false, 0
 	a.options.AbsentMembers = nil
@@ -121,8 +123,10 @@ type progress struct {
 	silentPeers          []string
 	uninitializedNodes   []string
 	hasInitializedQuorum bool
-	// intactCount is the number of disks that are neither empty, newly initialized nor from a backup.
-	intactCount int
+	// intactCount is the number of disks that are not empty, newly initialized, from a backup or known to be rolled back.
+	intactCount       int
+	foundingCount     int
+	hasRolledBackDisk bool
 	// restoreID is the highest among the disks.
 	restoreID uint64
 }
@@ -138,7 +142,13 @@ func (a *Acceptor) getProgress() progress {
 		if peer.status.IsRecovered {
 			result.recoveredCount++
 		}
-		if peer.status.IsInitialized && !peer.status.IsFounding && peer.status.RestoreID == 0 {
+		switch status := peer.status; {
+		case !status.IsInitialized:
+		case a.recovery.isConfirming && !status.IsRecovered && status.Stamp.isBelow(a.recovery.seenStamps[index]):
+			result.hasRolledBackDisk = true
+		case status.IsFounding:
+			result.foundingCount++
+		case status.RestoreID == 0:
 			result.intactCount++
 		}
 		result.restoreID = max(result.restoreID, peer.status.RestoreID)

@@ -33,12 +33,17 @@ func newScript(pageEntryCount int) *script {
 		}
 		s.start(index, disk)
 	}
+	s.recoverAll()
+	return s
+}
+
+// recoverAll lets every node copy every peer often enough for a cold start.
+func (s *script) recoverAll() {
 	for range 20 {
 		for index := range s.nodes {
 			s.pull(index, 0, 1, 2, 3, 4)
 		}
 	}
-	return s
 }
 
 func (s *script) start(index int, disk *acceptortest.Disk) {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -204,6 +205,12 @@ func (s *simulation) run() error {
 	}
 	if err := s.checkLinearizable(); err != nil {
 		return err
+	}
+	for _, n := range s.nodes {
+		// The schedule never loses a majority of the disks.
+		if s.defect == noDefect && n.disk.Get([]byte("h"+protocol.NewKey(protocol.SpaceDirectory, kv.RestoreKey))) != nil {
+			return fmt.Errorf("node %d reported a possible loss of writes", n.index)
+		}
 	}
 	return s.failure
 }

@@ -12,13 +12,18 @@ import (
 // DirectoryPrefix starts the key of every register that each client mirrors.
 const DirectoryPrefix = "directory/"
 
-// RestoreKey is the directory entry that the store itself writes when it starts from a backup and may
-// have lost writes. Its version identifies the restore and grows with each. Only SyncDirectory returns it.
+// RestoreKey is the directory entry that the store or its client writes when a backup or rolled-back
+// disks may have lost writes. Its version grows with each such event. Only SyncDirectory returns it.
 const RestoreKey = DirectoryPrefix + "restore"
 
 // ErrNotFound reports that no value was saved under a key when the read began.
 // Any other error leaves the outcome of a read or a write unknown.
 var ErrNotFound = errors.New("no value is saved under this key")
+
+// ErrRolledBack is the result of every read and write of a value, once the store may have lost confirmed
+// writes during the client's life. It is permanent, because its Directory may hold versions that the store lacks.
+var ErrRolledBack = errors.New("the store was rolled back or restored and may have lost saved answers; " +
+	"the network's operator must restart every coordinator and run `oncopool token resume`")
 
 // Value is the content of a write-once key. Nobody modifies it after passing or receiving it.
 type Value struct {

@@ -97,6 +97,13 @@ func NewSwap(name string, expectedVersion uint64, data []byte, options Options) 
 	return p
 }
 
+// NewPublish returns the write of an empty directory entry that has no register.
+func NewPublish(name string, version uint64, options Options) *Proposal {
+	p := newProposal(protocol.NewKey(protocol.SpaceRegister, name), options)
+	p.result = &Result{Register: kv.Register{Version: version}}
+	return p
+}
+
 // Start returns the first request. It also restarts the current phase under a newer vector.
 func (p *Proposal) Start() Step {
 	switch {

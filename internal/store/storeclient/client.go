@@ -39,6 +39,7 @@ type Client struct {
 	links       []*transport.Link
 	heldChunks  *chunkIndex
 	directory   directorySync
+	guard       rollbackGuard
 	getSlots    chan struct{}
 	bufferPool  sync.Pool
 	nearestNode atomic.Int32
@@ -60,13 +61,16 @@ func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Pe
 		failures: make([]atomic.Pointer[error], len(nodes)), bufferPool: sync.Pool{New: func() any { return new([]byte) }},
 	}
 	c.directory.client, c.directory.mirror = c, proposer.NewMirror(len(nodes))
+	c.guard.client, c.guard.wake = c, make(chan struct{}, 1)
 	for _, node := range slices.SortedFunc(slices.Values(nodes), func(left, right transport.Peer) int { return strings.Compare(left.Name, right.Name) }) {
 		c.links = append(c.links, endpoint.StartLink(ctx, node, func(conn *transport.Conn) (transport.Handler, error) {
 			conn.SetQueueLimit(sendQueueBytes)
 			conn.SetPacing(requestPacing)
+			c.guard.requestCheck()
 			return transport.Handler{}, nil
 		}))
 	}
+	go c.guard.runChecks(ctx)
 	return c
 }
 
@@ -97,15 +101,16 @@ func (w *write) AwaitExisting(ctx context.Context) (kv.Value, error) {
 	}
 	select {
 	case <-o.done:
-		return convertValue(o.result)
+		return o.client.releaseValue(ctx, o.result)
 	default:
-		return kv.Value{}, kv.ErrNotFound
+		return o.client.releaseValue(ctx, &proposer.Result{})
 	}
 }
 
 func (w *write) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
 	defer w.stopWatching()
-	if err := protocol.CheckLimits(w.key, value.Body, value.Chunks); err != nil {
+	c := w.operation.client
+	if err := errors.Join(protocol.CheckLimits(w.key, value.Body, value.Chunks), c.guard.getError()); err != nil {
 		w.operation.abort(err)
 		return kv.Value{}, err
 	}
@@ -118,7 +123,22 @@ func (w *write) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
 		}
 	}
 	w.operation.propose(proposed)
-	return convertValue(w.operation.wait(ctx))
+	result := w.operation.wait(ctx)
+	saved, err := c.releaseValue(ctx, result)
+	if err == nil && result.Value == proposed {
+		c.guard.recordWrite(w.key, saved)
+	}
+	return saved, err
+}
+
+// releaseValue converts result, once it is known not to come from a rolled-back store.
+func (c *Client) releaseValue(ctx context.Context, result *proposer.Result) (kv.Value, error) {
+	if result.Err == nil {
+		if err := c.guard.awaitCheck(ctx); err != nil {
+			return kv.Value{}, err
+		}
+	}
+	return convertValue(result)
 }
 
 func convertValue(result *proposer.Result) (kv.Value, error) {
@@ -142,7 +162,7 @@ func (c *Client) Get(ctx context.Context, key string) (kv.Value, error) {
 	case <-ctx.Done():
 		return kv.Value{}, c.explain(ctx)
 	}
-	return convertValue(c.run(ctx, proposer.NewRead(protocol.NewKey(protocol.SpaceValue, key), c.newOptions())))
+	return c.releaseValue(ctx, c.run(ctx, proposer.NewRead(protocol.NewKey(protocol.SpaceValue, key), c.newOptions())))
 }
 
 // ReadRegister implements kv.Client.
@@ -168,8 +188,15 @@ func (c *Client) CompareAndSwap(ctx context.Context, key string, expectedVersion
 
 // SyncDirectory implements kv.Client.
 func (c *Client) SyncDirectory(ctx context.Context) (*kv.Directory, error) {
-	return c.directory.sync(ctx)
+	directory, err := c.directory.sync(ctx)
+	if err == nil {
+		c.guard.observeDirectory(directory)
+	}
+	return directory, err
 }
+
+// CheckRollback returns kv.ErrRolledBack once the client refuses values, and until then nil.
+func (c *Client) CheckRollback() error { return c.guard.getError() }
 
 // GetNodeStatus implements kv.Client.
 func (c *Client) GetNodeStatus() []kv.NodeStatus {
@@ -198,6 +225,15 @@ func (c *Client) getVector() protocol.Vector {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.vector
+}
+
+func (c *Client) mergeVector(vector protocol.Vector) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.vector.Covers(vector) {
+		c.vector = c.vector.Merge(vector)
+		c.guard.requestCheck()
+	}
 }
 
 // explain returns the error of an operation whose ctx is done.
@@ -238,9 +274,7 @@ func (c *Client) call(nodeIndex int, request *protocol.Request, onReply func(*pr
 			c.failures[nodeIndex].Store(nil)
 		}
 		if reply.Status == protocol.StatusStaleVector {
-			c.mutex.Lock()
-			c.vector = c.vector.Merge(reply.Vector)
-			c.mutex.Unlock()
+			c.mergeVector(reply.Vector)
 		}
 		onReply(reply)
 	}) == nil
