@@ -120,9 +120,7 @@ func (a *Acceptor) decodeContent(key protocol.Key, content []byte) *protocol.Val
 		a.storage.Fail(fmt.Errorf("the content of key %q: %w", key, err))
 	}
 	for _, hash := range value.Hashes {
-		chunkKey := newChunkKey(hash)
-		_, chunk := a.loadRecord(chunkKey)
-		value.Chunks = append(value.Chunks, a.decodeContent(chunkKey, chunk).Body)
+		value.Chunks = append(value.Chunks, a.loadChunk(hash))
 	}
 	return &value
 }
@@ -171,6 +169,9 @@ func (a *Acceptor) storeRecord(key protocol.Key, previous storedHeader, header p
 func (a *Acceptor) appendRecord(writes []Write, key protocol.Key, header protocol.Header, value *protocol.Value) []Write {
 	logIndex := a.nextLogIndex
 	a.nextLogIndex++
+	if key.Space() == protocol.SpaceChunk && len(value.Hashes) == 0 {
+		writes, value = a.encodeChunk(writes, value.Body, logIndex)
+	}
 	const framingBytes = 32
 	return append(writes,
 		a.setHeader(key, storedHeader{Header: header, logIndex: logIndex}),
@@ -186,6 +187,10 @@ func (a *Acceptor) setHeader(key protocol.Key, header storedHeader) Write {
 	} else {
 		a.headerCache.Set(key, header)
 	}
+	return encodeHeader(key, header)
+}
+
+func encodeHeader(key protocol.Key, header storedHeader) Write {
 	return Write{encodeHeaderKey(key), protocol.AppendHeader(binary.AppendUvarint(make([]byte, 0, 32), header.logIndex), header.Header)}
 }
 

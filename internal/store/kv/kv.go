@@ -25,6 +25,10 @@ var ErrNotFound = errors.New("no value is saved under this key")
 var ErrRolledBack = errors.New("the store was rolled back or restored and may have lost saved answers; " +
 	"the network's operator must restart every coordinator and run `oncopool token resume`")
 
+// ChunkFamilyBytes is the length of the prefix that names a chunk's family. The store expects the
+// chunks of a family to be similar, and keeps their differences. This affects only the space that they take.
+const ChunkFamilyBytes = 8
+
 // Value is the content of a write-once key. Nobody modifies it after passing or receiving it.
 type Value struct {
 	Body []byte

@@ -33,6 +33,8 @@ const (
 	SpaceDirectory Space = 'd'
 	// SpaceChunk holds chunks under their Hash.
 	SpaceChunk Space = 'c'
+	// SpaceFamily holds the log index of the base of each family of chunks. It is local to a node, and has no log entries.
+	SpaceFamily Space = 'f'
 )
 
 // Key is a Space followed by a name.

@@ -1,0 +1,53 @@
+package acceptor
+
+import (
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// The base of a family of chunks (see kv.ChunkFamilyBytes) is the last one that the node stored in full.
+// A chunk that is close to its base is stored as a delta: a value whose only hash names the base, and whose
+// body is the chunk in the S2 block format, with the base as the dictionary. The base precedes the delta in
+// the log, as a chunk precedes a value, so peers copy a delta as it is. journal/stored-record.md has the figures.
+const (
+	// minDeltaChunkBytes is the size below which a delta saves too little for two more lookups.
+	minDeltaChunkBytes = 512
+	// minDeltaRatio is how many times smaller than its chunk a delta must be. Otherwise the chunk is the new base.
+	minDeltaRatio = 4
+)
+
+// encodeChunk returns the value to store for chunk at logIndex. If the chunk becomes
+// a base, it appends the write that says so. The caller holds the mutex.
+func (a *Acceptor) encodeChunk(writes []Write, chunk []byte, logIndex uint64) ([]Write, *protocol.Value) {
+	if len(chunk) < minDeltaChunkBytes {
+		return writes, &protocol.Value{Body: chunk}
+	}
+	familyKey := protocol.NewKey(protocol.SpaceFamily, string(chunk[:kv.ChunkFamilyBytes]))
+	// The header cache would also return a base whose writes have not been applied yet.
+	if header := a.loadHeader(familyKey); header.logIndex != 0 {
+		base := a.decodeContent(familyKey, a.loadContent(familyKey, header)).Body
+		if delta := s2.MakeDict(base, nil).Encode(nil, chunk); minDeltaRatio*len(delta) <= len(chunk) {
+			return writes, &protocol.Value{Body: delta, Hashes: []protocol.Hash{protocol.HashChunk(base)}}
+		}
+	}
+	return append(writes, encodeHeader(familyKey, storedHeader{logIndex: logIndex})), &protocol.Value{Body: chunk}
+}
+
+// loadChunk returns the chunk of hash, which must be stored. It needs no lock.
+func (a *Acceptor) loadChunk(hash protocol.Hash) []byte {
+	key := newChunkKey(hash)
+	_, content := a.loadRecord(key)
+	value := a.decodeContent(key, content)
+	if len(value.Chunks) == 0 {
+		return value.Body
+	}
+	chunk, err := s2.MakeDict(value.Chunks[0], nil).Decode(nil, value.Body)
+	if err != nil {
+		a.storage.Fail(fmt.Errorf("the delta of key %q: %w", key, err))
+	}
+	return chunk
+}
