@@ -23,15 +23,18 @@ func (r *Result) CompareWithinSites(sites []Counts, first, second int) Contrast 
 		site := &sites[index]
 		r1, r2 := float64(site.Responders[first]), float64(site.Responders[second])
 		n1, n2 := r1+float64(site.NonResponders[first]), r2+float64(site.NonResponders[second])
-		if n1 <= 0 || n2 <= 0 {
-			continue
-		}
 		// The difference r1/n1 − r2/n2 and its variance are both scaled by powers of n1·n2.
 		product := float64(n1 * n2)
 		scaledVariance := float64(v*(n1+n2)) + float64(interaction*product)
 		if site.NoiseVariance != 0 {
+			if n1 <= 0 || n2 <= 0 {
+				continue
+			}
 			scaledVariance += float64(float64((1-float64(2*v))*site.NoiseVariance) * (n1/n2 + n2/n1))
 		}
+		// A site without noise that lacks a therapy adds zeros, which costs less than a mispredicted branch.
+		// The smallest normal number keeps 0/0 out, and is lost in the rounding of every other variance.
+		scaledVariance += 0x1p-1022
 		weightedSum += (float64(r1*n2) - float64(r2*n1)) / scaledVariance
 		weightSum += product / scaledVariance
 	}

@@ -6,7 +6,9 @@
 // version in package answer.
 package pooling
 
-// Counts is one site's contribution. Both slices are indexed by therapy.
+import "math/bits"
+
+// Counts is one site's contribution. Both slices are indexed by therapy. Only noise makes a count negative.
 type Counts struct {
 	Responders    []int32
 	NonResponders []int32
@@ -34,13 +36,10 @@ type therapySums struct {
 	siteCount    int
 }
 
-// getBucketIndex returns the size class of a site with courseCount courses of one therapy.
+// getBucketIndex returns the size class of a site with courseCount courses of one therapy:
+// below 16, 64, 256, 1024 or 4096, or the rest.
 func getBucketIndex(courseCount int64) int {
-	index := 0
-	for limit := int64(16); index < bucketCount-1 && courseCount >= limit; limit *= 4 {
-		index++
-	}
-	return index
+	return min((bits.Len64(uint64(max(courseCount, 15)))-3)/2, bucketCount-1)
 }
 
 // sumCounts reduces the sites to per-therapy bucket sums.
@@ -48,20 +47,23 @@ func sumCounts(sites []Counts, therapyCount int) []therapySums {
 	sums := make([]therapySums, therapyCount)
 	for siteIndex := range sites {
 		site := &sites[siteIndex]
+		responders, nonResponders := site.Responders[:therapyCount], site.NonResponders[:therapyCount]
+		// A site with noise is in a bucket whatever its count.
+		var minSiteCount int64
+		if site.NoiseVariance != 0 {
+			minSiteCount = 1
+		}
+		// A therapy without courses adds zeros, which costs less than a mispredicted branch.
 		for therapy := range sums {
-			responderCount := int64(site.Responders[therapy])
-			courseCount := responderCount + int64(site.NonResponders[therapy])
-			if courseCount == 0 && site.NoiseVariance == 0 {
-				continue
-			}
+			responderCount := int64(responders[therapy])
+			courseCount := responderCount + int64(nonResponders[therapy])
+			siteCount := int64(uint64(-courseCount) >> 63) // 1 if courseCount is positive
 			sum := &sums[therapy]
 			sum.patientCount += courseCount
-			if courseCount > 0 {
-				sum.siteCount++
-			}
+			sum.siteCount += int(siteCount)
 			n, r := float64(courseCount), float64(responderCount)
 			b := &sum.buckets[getBucketIndex(courseCount)]
-			b.siteCount++
+			b.siteCount += float64(siteCount | minSiteCount)
 			b.n += n
 			b.r += r
 			b.nn += float64(n * n)
