@@ -24,6 +24,8 @@ type Inputs struct {
 	Therapies []profile.Therapy
 	// Sites holds every enrolled site once, sorted by name.
 	Sites []evidence.SiteResult
+	// SiteTable is NewSiteTable(Sites), or nil to have NewRecord compute it.
+	SiteTable *SiteTable
 }
 
 // Values of Decision.Status.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,8 +29,8 @@ func decodeRecord(body []byte, chunks [][]byte) (*Record, error) {
 	if format, version := reader.ReadUint(), reader.ReadUint(); format != recordFormat || version != MethodVersion {
 		return nil, fmt.Errorf("format %d with method version %d is unknown to this release", format, version)
 	}
-	if len(chunks) == 0 {
-		return nil, errors.New("roster chunk is absent")
+	if len(chunks) == 0 || slices.ContainsFunc(chunks, func(chunk []byte) bool { return len(chunk) < familyBytes }) {
+		return nil, errors.New("the roster chunk is absent, or a chunk is truncated")
 	}
 	inputs := &Inputs{QueryID: readText(&reader), Hospital: readText(&reader)}
 	closedBy := readText(&reader)
@@ -43,7 +44,7 @@ func decodeRecord(body []byte, chunks [][]byte) (*Record, error) {
 	if decision.Status == StatusSuggestion && len(decision.Ranking) == 0 || decision.IsReorderedWithinSites && len(decision.Ranking) < 2 {
 		return nil, fmt.Errorf("ranking of %d therapies is too short", len(decision.Ranking))
 	}
-	if err := decodeRoster(chunks[0], inputs); err != nil {
+	if err := decodeRoster(chunks[0][familyBytes:], inputs); err != nil {
 		return nil, fmt.Errorf("roster: %w", err)
 	}
 	if err := readReplies(&reader, chunks[1:], inputs); err != nil {
@@ -106,8 +107,8 @@ func readReplies(reader *varint.Reader, chunks [][]byte, inputs *Inputs) error {
 	unheardSites := readList(reader, func(reader *varint.Reader) unheardSite {
 		return unheardSite{reader.ReadUint(), reader.ReadUint(), reader.ReadUint()}
 	})
-	segmentSiteCount := reader.ReadUint()
-	if segmentSiteCount == 0 {
+	sitesPerSegment := reader.ReadUint()
+	if sitesPerSegment == 0 {
 		return errors.New("segment site count is 0")
 	}
 	for remaining := sites; len(remaining) > 0; {
@@ -118,10 +119,10 @@ func readReplies(reader *varint.Reader, chunks [][]byte, inputs *Inputs) error {
 		case len(chunks) == 0:
 			return errors.New("a segment chunk is absent")
 		default:
-			segment, chunks = chunks[0], chunks[1:]
+			segment, chunks = chunks[0][familyBytes:], chunks[1:]
 		}
-		siteCount := min(segmentSiteCount, uint64(len(remaining)))
-		if err := decodeSegment(segment, remaining[:siteCount], len(inputs.Therapies)); err != nil {
+		siteCount := min(sitesPerSegment, uint64(len(remaining)))
+		if err := evidence.ParseSegment(segment, remaining[:siteCount], len(inputs.Therapies)); err != nil {
 			return err
 		}
 		remaining = remaining[siteCount:]
@@ -134,21 +135,6 @@ func readReplies(reader *varint.Reader, chunks [][]byte, inputs *Inputs) error {
 		sites[site.index].State, sites[site.index].Reason = evidence.State(site.state), evidence.Reason(site.reason)
 	}
 	return nil
-}
-
-func decodeSegment(segment []byte, sites []evidence.SiteResult, therapyCount int) error {
-	reader := varint.NewReader(segment)
-	for reader.Len() > 0 {
-		offset := reader.ReadUint()
-		if offset >= uint64(len(sites)) {
-			return fmt.Errorf("site offset %d is out of range", offset)
-		}
-		var err error
-		if sites[offset].Reply, err = evidence.ParseReply(reader.ReadBytes(), therapyCount); err != nil {
-			return fmt.Errorf("reply of site %q: %w", sites[offset].Name, err)
-		}
-	}
-	return reader.Finish()
 }
 
 // readList stops at the end of the input, so a corrupt length cannot exhaust memory.

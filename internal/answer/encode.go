@@ -2,6 +2,7 @@ package answer
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,22 +14,22 @@ import (
 // A stored record is a body and chunks. The store keeps each distinct chunk once, so a chunk holds
 // only what repeats between answers. Numbers are varints; strings and lists start with a length.
 //
-//	chunk 0  therapy names; regions; per site: name, region index, import time
-//	segment  for a run of consecutive sites, per site with a packet or a positive catalog bound:
-//	         offset in the run, evidence.AppendReply as Included or Abstained
+//	chunk 0  family 0; therapy names; regions; per site: name, region index, import time
+//	segment  family: a hash of the profile plus the segment's index; evidence.AppendSegment of consecutive sites
 //	body     format, method version, query id, hospital, creation time, closed_by, profile,
 //	         guidance, decision; per missing or refusing site: index, state, reason;
-//	         sites per segment; per segment: 0 for the next chunk, or 1 and the segment itself;
+//	         sites per segment; per segment: 0 for the next chunk, or 1 and the segment without its family;
 //	         xxHash of the answer document, which contains the digest of the packets document
 //
-// A segment does not say whether a site without a packet replied, so it changes only when the
-// packets or the catalogs do.
+// A segment does not say whether a site without a packet replied, so it changes only when the packets
+// or the catalogs do. The store then keeps its difference from an earlier chunk of the same family.
 const (
 	recordFormat = 1
-	// A chunk costs each answer a hash, so there are few segments, and short ones stay in the body.
-	minSegmentSiteCount = 25
-	maxSegmentCount     = 24
-	minChunkBytes       = 64
+	// familyBytes is kv.ChunkFamilyBytes. Readers skip the family.
+	familyBytes = 8
+	// A new chunk costs the store the same whatever its size, so segments are long, and short ones stay in the body.
+	segmentSiteCount = 100
+	minChunkBytes    = 64
 
 	segmentInChunk = 0
 	segmentInBody  = 1
@@ -50,18 +51,19 @@ func (r *Record) Encode() (body []byte, chunks [][]byte) {
 		return append(varint.AppendCount(buffer, index), byte(sites[index].State), byte(sites[index].Reason))
 	})
 
-	chunks = append(make([][]byte, 0, 1+maxSegmentCount), r.encodeRoster())
-	segmentSiteCount := max(minSegmentSiteCount, (len(sites)+maxSegmentCount-1)/maxSegmentCount)
+	roster := appendList(make([]byte, familyBytes, 256), allTherapies.listNames(r.Inputs.Therapies), varint.AppendBytes)
+	chunks = append(make([][]byte, 0, 2+len(sites)/segmentSiteCount), append(roster, r.siteTable.encoded...))
 	body = varint.AppendCount(body, segmentSiteCount)
-	var segment []byte
-	for start := 0; start < len(sites); start += segmentSiteCount {
-		segment = appendSegment(segment[:0], sites[start:min(start+segmentSiteCount, len(sites))])
-		if len(segment) < minChunkBytes {
-			body = varint.AppendBytes(append(body, segmentInBody), segment)
+	family := xxhash.Sum64String(r.Inputs.Profile.Key())
+	var scratch [64 * segmentSiteCount]byte
+	for segmentSites := range slices.Chunk(sites, segmentSiteCount) {
+		chunk := evidence.AppendSegment(binary.BigEndian.AppendUint64(scratch[:0], family), segmentSites)
+		if len(chunk) < minChunkBytes {
+			body = varint.AppendBytes(append(body, segmentInBody), chunk[familyBytes:])
 		} else {
-			body = append(body, segmentInChunk)
-			chunks = append(chunks, append([]byte(nil), segment...))
+			body, chunks = append(body, segmentInChunk), append(chunks, slices.Clone(chunk))
 		}
+		family++
 	}
 	return binary.BigEndian.AppendUint64(body, xxhash.Sum64(r.answerJSON)), chunks
 }
@@ -97,34 +99,6 @@ func appendDecision(buffer []byte, d *Decision) []byte {
 		buffer = binary.AppendVarint(binary.AppendVarint(buffer, entry.PatientCount), entry.SiteCount)
 		return appendFlag(buffer, entry.IsTiedWithLeader)
 	})
-}
-
-func (r *Record) encodeRoster() []byte {
-	const typicalSiteBytes = 20
-	sites := r.Inputs.Sites
-	buffer := make([]byte, 0, 512+typicalSiteBytes*len(sites))
-	buffer = appendList(buffer, allTherapies.listNames(r.Inputs.Therapies), varint.AppendBytes)
-	buffer = varint.AppendCount(appendList(buffer, r.regions, varint.AppendBytes), len(sites))
-	for index := range sites {
-		buffer = varint.AppendCount(varint.AppendBytes(buffer, sites[index].Name), r.regionIndexes[index])
-		buffer = binary.AppendVarint(buffer, sites[index].ImportedAt)
-	}
-	return buffer
-}
-
-func appendSegment(buffer []byte, sites []evidence.SiteResult) []byte {
-	var scratch [128]byte
-	for offset := range sites {
-		reply := &sites[offset].Reply
-		if reply.State != evidence.Included {
-			if reply.CatalogBound == 0 {
-				continue
-			}
-			reply = &evidence.Reply{State: evidence.Abstained, CatalogBound: reply.CatalogBound}
-		}
-		buffer = varint.AppendBytes(varint.AppendCount(buffer, offset), evidence.AppendReply(scratch[:0], reply))
-	}
-	return buffer
 }
 
 func appendList[T any](buffer []byte, items []T, appendItem func([]byte, T) []byte) []byte {

@@ -1,6 +1,7 @@
 package answer
 
 import (
+	"encoding/binary"
 	"math"
 	"strconv"
 	"time"
@@ -37,26 +38,47 @@ func appendRate(buffer []byte, value float64) []byte {
 	return buffer
 }
 
-func appendInt[T int | int32 | int64](buffer []byte, value T) []byte {
-	if value < 0 || value >= T(len(threeDigits)) {
-		return strconv.AppendInt(buffer, int64(value), 10)
-	}
-	switch digits := &threeDigits[value]; {
-	case value < 10:
-		return append(buffer, digits[2])
-	case value < 100:
-		return append(buffer, digits[1], digits[2])
-	default:
-		return append(buffer, digits[0], digits[1], digits[2])
-	}
-}
-
 var threeDigits = func() (digits [1000][3]byte) {
 	for value := range digits {
 		digits[value] = [3]byte{byte('0' + value/100), byte('0' + value/10%10), byte('0' + value%10)}
 	}
 	return digits
 }()
+
+// shortText holds up to 7 bytes and then their number, so that appending it takes one store and no branch on its length.
+type shortText uint64
+
+func newShortText(text []byte) shortText {
+	word := [8]byte{7: byte(len(text))}
+	copy(word[:7], text)
+	return shortText(binary.LittleEndian.Uint64(word[:]))
+}
+
+// appendTo can overwrite the capacity of buffer beyond the length that it returns.
+func (t shortText) appendTo(buffer []byte) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, uint64(t))[:len(buffer)+int(t>>56)]
+}
+
+var smallNumbers = func() (texts [1025]shortText) {
+	for value := range texts {
+		texts[value] = newShortText([]byte(strconv.Itoa(value)))
+	}
+	return texts
+}()
+
+func appendUint(buffer []byte, value uint64) []byte {
+	if value < uint64(len(smallNumbers)) {
+		return smallNumbers[value].appendTo(buffer)
+	}
+	return strconv.AppendUint(buffer, value, 10)
+}
+
+func appendInt[T int | int32 | int64](buffer []byte, value T) []byte {
+	if value < 0 {
+		return strconv.AppendInt(buffer, int64(value), 10)
+	}
+	return appendUint(buffer, uint64(value))
+}
 
 // appendTime appends an RFC 3339 time in UTC.
 func appendTime(buffer []byte, unixSeconds int64) []byte {

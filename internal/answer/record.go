@@ -2,8 +2,6 @@ package answer
 
 import (
 	"crypto/sha256"
-	"maps"
-	"slices"
 	"sync"
 )
 
@@ -13,49 +11,45 @@ type Record struct {
 	Decision *Decision
 	ClosedBy string
 
-	// regions holds the distinct regions of Inputs.Sites, sorted; regionIndexes is indexed by site.
-	regions       []string
-	regionIndexes []int
-	answerJSON    []byte
+	siteTable  *SiteTable
+	answerJSON []byte
 }
 
-// renderBuffers holds scratch space for documents that are hashed or copied and then dropped.
-var renderBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// digestBlockBytes is how much of the packets document is rendered before it is hashed, so that it stays in the L1 cache.
+const digestBlockBytes = 4096
+
+// digestBuffers holds buffers with room for a block and the entry that ends it.
+var digestBuffers = sync.Pool{New: func() any { return new([2 * digestBlockBytes]byte) }}
 
 // NewRecord renders the answer of decision, which Decide returned for inputs. The record keeps
 // both, so the caller must not modify them afterwards.
 func NewRecord(inputs *Inputs, decision *Decision, closedBy string) *Record {
-	record := &Record{Inputs: inputs, Decision: decision, ClosedBy: closedBy}
-	record.indexRegions()
-	buffer := renderBuffers.Get().(*[]byte)
-	defer renderBuffers.Put(buffer)
-	*buffer = record.appendPackets((*buffer)[:0])
-	packetsDigest := sha256.Sum256(*buffer)
-	*buffer = record.appendAnswer((*buffer)[:0], packetsDigest)
-	record.answerJSON = slices.Clone(*buffer)
+	record := &Record{Inputs: inputs, Decision: decision, ClosedBy: closedBy, siteTable: inputs.SiteTable}
+	if record.siteTable == nil {
+		record.siteTable = NewSiteTable(inputs.Sites)
+	}
+	record.answerJSON = record.appendAnswer(make([]byte, 0, record.estimateAnswerBytes()), record.computePacketsDigest())
 	return record
+}
+
+func (r *Record) computePacketsDigest() []byte {
+	buffer := digestBuffers.Get().(*[2 * digestBlockBytes]byte)
+	defer digestBuffers.Put(buffer)
+	hash := sha256.New()
+	hash.Write(r.appendPackets(buffer[:0], func(rendered []byte) []byte {
+		if len(rendered) < digestBlockBytes {
+			return rendered
+		}
+		hash.Write(rendered)
+		return rendered[:0]
+	}))
+	return hash.Sum(nil)
 }
 
 // AnswerJSON returns the answer document. The caller must not modify it.
 func (r *Record) AnswerJSON() []byte { return r.answerJSON }
 
 // PacketsJSON renders the packets document, which holds every input of the answer.
-func (r *Record) PacketsJSON() []byte { return r.appendPackets(nil) }
-
-func (r *Record) indexRegions() {
-	sites := r.Inputs.Sites
-	indexByRegion := map[string]int{}
-	for index := range sites {
-		if index == 0 || sites[index].Region != sites[index-1].Region {
-			indexByRegion[sites[index].Region] = 0
-		}
-	}
-	r.regions = slices.Sorted(maps.Keys(indexByRegion))
-	for index, region := range r.regions {
-		indexByRegion[region] = index
-	}
-	r.regionIndexes = make([]int, len(sites))
-	for index := range sites {
-		r.regionIndexes[index] = indexByRegion[sites[index].Region]
-	}
+func (r *Record) PacketsJSON() []byte {
+	return r.appendPackets(nil, func(rendered []byte) []byte { return rendered })
 }

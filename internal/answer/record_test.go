@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/gather"
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/answergen"
 )
 
@@ -208,6 +209,29 @@ func TestRepeatedProfileSharesItsChunks(t *testing.T) {
 	}
 }
 
+// The store keeps the difference between the chunks of one family.
+func TestChunkFamilyNamesProfileAndSegment(t *testing.T) {
+	listFamilies := func(inputs *answer.Inputs) (families []string) {
+		_, chunks := newRecord(inputs).Encode()
+		for _, chunk := range chunks[1:] {
+			families = append(families, string(chunk[:kv.ChunkFamilyBytes]))
+		}
+		return families
+	}
+	refreshed, otherProfile := newCommonInputs(), newCommonInputs()
+	for index := range refreshed.Sites {
+		refreshed.Sites[index].Packet.EvidenceVersion++
+	}
+	otherProfile.Profile.Line = otherProfile.Profile.Line%3 + 1
+	families := listFamilies(newCommonInputs())
+	if !slices.Equal(families, listFamilies(refreshed)) {
+		t.Error("new evidence versions change the families")
+	}
+	if all := slices.Sorted(slices.Values(append(listFamilies(otherProfile), families...))); len(slices.Compact(all)) != 8 {
+		t.Errorf("two profiles with 4 segments each have the families %x", all)
+	}
+}
+
 func TestCorruptRecordIsRefused(t *testing.T) {
 	record := newRecord(newInputs(egfrProfile, newIncluded(5, 1, 3, 0, 0, 5, 1), newUnheard(1, evidence.ReasonOffline, 0)))
 	body, chunks := record.Encode()
@@ -239,6 +263,7 @@ func FuzzDecodeRecord(f *testing.F) {
 
 func BenchmarkQuery(b *testing.B) {
 	inputs := newCommonInputs()
+	inputs.SiteTable = answer.NewSiteTable(inputs.Sites)
 	record := newRecord(inputs)
 	body, chunks := record.Encode()
 	for name, run := range map[string]func(){

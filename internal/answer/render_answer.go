@@ -1,7 +1,6 @@
 package answer
 
 import (
-	"crypto/sha256"
 	"encoding/hex"
 	"math"
 	"slices"
@@ -15,7 +14,18 @@ import (
 // EscalationMessage is the message of every escalation.
 const EscalationMessage = "insufficient evidence, escalate"
 
-func (r *Record) appendAnswer(buffer []byte, packetsDigest [sha256.Size]byte) []byte {
+// estimateAnswerBytes returns a little more than the usual size of the answer document.
+func (r *Record) estimateAnswerBytes() int {
+	const fixedBytes, rankBytes, warningBytes, regionBytes = 1200, 160, 300, 100
+	bytesByState := [...]int{evidence.Missing: 80, evidence.Included: 34, evidence.Abstained: 1, evidence.Refused: 90}
+	byteCount := fixedBytes + len(methodJSON) + rankBytes*len(r.Decision.Ranking) + warningBytes*len(r.Decision.Warnings) + regionBytes*len(r.siteTable.regions)
+	for index := range r.Inputs.Sites {
+		byteCount += len(r.siteTable.getQuotedName(index)) + bytesByState[r.Inputs.Sites[index].State]
+	}
+	return byteCount
+}
+
+func (r *Record) appendAnswer(buffer, packetsDigest []byte) []byte {
 	decision := r.Decision
 	buffer = appendStringMember(append(buffer, '{'), "query_id", r.Inputs.QueryID)
 	buffer = appendTime(appendKey(buffer, "created_at"), r.Inputs.CreatedAt.Unix())
@@ -41,7 +51,7 @@ func (r *Record) appendAnswer(buffer []byte, packetsDigest [sha256.Size]byte) []
 		buffer = r.appendSitesInState(appendKey(buffer, stateNames[state]), state)
 	}
 	buffer = append(appendKey(buffer, "method"), methodJSON...)
-	buffer = hex.AppendEncode(append(buffer, `,"packets_sha256":"`...), packetsDigest[:])
+	buffer = hex.AppendEncode(append(buffer, `,"packets_sha256":"`...), packetsDigest)
 	return append(buffer, '"', '}')
 }
 
@@ -139,13 +149,13 @@ func (r *Record) appendEvidenceAge(buffer []byte) []byte {
 }
 
 func (r *Record) appendRegions(buffer []byte) []byte {
-	siteCounts := make([][len(stateNames)]int, len(r.regions))
-	for index, regionIndex := range r.regionIndexes {
-		siteCounts[regionIndex][r.Inputs.Sites[index].State]++
+	siteCounts := make([][len(stateNames)]int, len(r.siteTable.regions))
+	for index, row := range r.siteTable.rows {
+		siteCounts[row.regionIndex][r.Inputs.Sites[index].State]++
 	}
 	buffer = append(buffer, '[')
 	for index, counts := range siteCounts {
-		buffer = appendStringMember(append(appendSeparator(buffer), '{'), "region", r.regions[index])
+		buffer = appendStringMember(append(appendSeparator(buffer), '{'), "region", r.siteTable.regions[index])
 		buffer = appendInt(appendKey(buffer, "enrolled"), counts[0]+counts[1]+counts[2]+counts[3])
 		buffer = appendInt(appendKey(buffer, "included"), counts[evidence.Included])
 		buffer = appendInt(appendKey(buffer, "abstained"), counts[evidence.Abstained])
@@ -164,12 +174,12 @@ func (r *Record) appendSitesInState(buffer []byte, state evidence.State) []byte 
 		}
 		buffer = appendSeparator(buffer)
 		if state == evidence.Abstained {
-			buffer = appendString(buffer, site.Name)
+			buffer = append(buffer, r.siteTable.getQuotedName(index)...)
 			continue
 		}
-		buffer = appendString(append(buffer, `{"site":`...), site.Name)
+		buffer = append(buffer, r.siteTable.getObjectStart(index)...)
 		if state == evidence.Included {
-			buffer = strconv.AppendUint(append(buffer, `,"evidence_version":`...), site.Packet.EvidenceVersion, 10)
+			buffer = appendUint(append(buffer, `,"evidence_version":`...), site.Packet.EvidenceVersion)
 		} else {
 			buffer = appendStringMember(buffer, "region", site.Region)
 			buffer = appendStringMember(buffer, "reason", site.Reason.String())

@@ -2,13 +2,13 @@ package answer
 
 import (
 	"encoding/hex"
-	"strconv"
 
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/pooling"
 )
 
-func (r *Record) appendPackets(buffer []byte) []byte {
+// appendPackets passes the buffer to flush before each entry, and continues with the buffer that it returns.
+func (r *Record) appendPackets(buffer []byte, flush func([]byte) []byte) []byte {
 	inputs, guidance := r.Inputs, &r.Decision.guidance
 	buffer = appendStringMember(append(buffer, '{'), "query_id", inputs.QueryID)
 	buffer = appendInt(appendKey(buffer, "method_version"), MethodVersion)
@@ -24,66 +24,67 @@ func (r *Record) appendPackets(buffer []byte) []byte {
 
 	buffer = append(buffer, `,"sites":[`...)
 	for index := range inputs.Sites {
-		buffer = appendSite(appendSeparator(buffer), &inputs.Sites[index])
+		buffer = append(flush(appendSeparator(buffer)), r.siteTable.getEntryStart(index)...)
+		buffer = appendSiteState(buffer, &inputs.Sites[index].Reply)
 	}
 	buffer = append(buffer, `],"packets":[`...)
 	for index := range inputs.Sites {
 		if site := &inputs.Sites[index]; site.State == evidence.Included {
-			buffer = appendPacket(appendSeparator(buffer), site)
+			buffer = append(flush(appendSeparator(buffer)), r.siteTable.getObjectStart(index)...)
+			buffer = appendPacket(buffer, &site.Packet)
 		}
 	}
 	return append(buffer, ']', '}')
 }
 
-func appendSite(buffer []byte, site *evidence.SiteResult) []byte {
-	buffer = appendString(append(buffer, `{"site":`...), site.Name)
-	buffer = appendString(append(buffer, `,"region":`...), site.Region)
-	buffer = appendInt(append(buffer, `,"imported_at":`...), site.ImportedAt)
-	buffer = append(append(append(buffer, `,"state":"`...), stateNames[site.State]...), '"')
-	if site.State == evidence.Refused || site.State == evidence.Missing {
-		buffer = appendStringMember(buffer, "reason", site.Reason.String())
+// appendSiteState completes a site's entry.
+func appendSiteState(buffer []byte, reply *evidence.Reply) []byte {
+	buffer = append(append(append(buffer, '"'), stateNames[reply.State]...), '"')
+	if reply.State == evidence.Refused || reply.State == evidence.Missing {
+		buffer = appendStringMember(buffer, "reason", reply.Reason.String())
 	}
-	return append(appendInt(append(buffer, `,"catalog_bound":`...), site.CatalogBound), '}')
+	return append(appendInt(append(buffer, `,"catalog_bound":`...), reply.CatalogBound), '}')
 }
 
-func appendPacket(buffer []byte, site *evidence.SiteResult) []byte {
-	packet := &site.Packet
-	buffer = appendString(append(buffer, `{"site":`...), site.Name)
-	buffer = strconv.AppendUint(append(buffer, `,"evidence_version":`...), packet.EvidenceVersion, 10)
+// appendPacket completes a packet's entry.
+func appendPacket(buffer []byte, packet *evidence.Packet) []byte {
+	buffer = appendUint(append(buffer, `,"evidence_version":`...), packet.EvidenceVersion)
 	buffer = hex.AppendEncode(append(buffer, `,"release_id":"`...), packet.ReleaseID[:])
 	buffer = appendInt(append(buffer, `","patient_count":`...), packet.PatientCount)
 	buffer = appendCounts(append(buffer, `,"responders":[`...), packet.Responders)
 	buffer = appendCounts(append(buffer, `],"non_responders":[`...), packet.NonResponders)
-	buffer = append(buffer, `],"std_error":[`...)
-	for therapy, responders := range packet.Responders {
-		buffer = appendStandardError(appendSeparator(buffer), responders, packet.NonResponders[therapy])
-	}
+	buffer = appendStandardErrors(append(buffer, `],"std_error":[`...), packet)
 	return append(appendInt(append(buffer, `],"noise_variance":`...), packet.NoiseVariance), '}')
 }
 
 func appendCounts(buffer []byte, counts []int32) []byte {
-	for index, count := range counts {
-		if index > 0 {
-			buffer = append(buffer, ',')
+	for _, count := range counts {
+		if uint32(count) < uint32(len(smallNumbers)) {
+			buffer = append(smallNumbers[count].appendTo(buffer), ',')
+		} else {
+			buffer = append(appendInt(buffer, count), ',')
 		}
-		buffer = appendInt(buffer, count)
 	}
-	return buffer
+	return buffer[:len(buffer)-min(len(counts), 1)]
 }
 
-// standardErrorTexts caches the rendering for small counts, which most packets have.
-var standardErrorTexts = func() (texts [32][32]string) {
+// standardErrorFractions caches the text after the leading 0 for small counts, which most packets have.
+var standardErrorFractions = func() (texts [32][32]shortText) {
 	for responders := range texts {
 		for nonResponders := range texts[responders] {
-			texts[responders][nonResponders] = string(appendRate(nil, pooling.ComputeStandardError(int32(responders), int32(nonResponders))))
+			texts[responders][nonResponders] = newShortText(appendRate(nil, pooling.ComputeStandardError(int32(responders), int32(nonResponders)))[1:])
 		}
 	}
 	return texts
 }()
 
-func appendStandardError(buffer []byte, responders, nonResponders int32) []byte {
-	if min(responders, nonResponders) >= 0 && int(max(responders, nonResponders)) < len(standardErrorTexts) {
-		return append(buffer, standardErrorTexts[responders][nonResponders]...)
+func appendStandardErrors(buffer []byte, packet *evidence.Packet) []byte {
+	for therapy, responders := range packet.Responders {
+		if nonResponders := packet.NonResponders[therapy]; uint32(responders|nonResponders) < uint32(len(standardErrorFractions)) {
+			buffer = append(standardErrorFractions[responders][nonResponders].appendTo(append(buffer, '0')), ',')
+		} else {
+			buffer = append(appendRate(buffer, pooling.ComputeStandardError(responders, nonResponders)), ',')
+		}
 	}
-	return appendRate(buffer, pooling.ComputeStandardError(responders, nonResponders))
+	return buffer[:len(buffer)-min(len(packet.Responders), 1)]
 }

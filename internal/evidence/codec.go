@@ -1,20 +1,16 @@
 package evidence
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math"
 
 	"tolvera.example/oncopool/internal/varint"
 )
 
 // AppendReply appends the encoding of reply. Equal replies have equal encodings.
-// Answer records store it, so the format never changes.
 //
 //	state, catalog bound
 //	Refused, Missing: reason
-//	Included: evidence version, release id, patient count, noise variance, therapy count,
-//	          bit mask of the therapies with a nonzero count, and both counts of each of those
+//	Included: therapy count, appendPacket
 func AppendReply(buffer []byte, reply *Reply) []byte {
 	buffer = append(buffer, byte(reply.State), encodeBound(reply.CatalogBound))
 	switch reply.State {
@@ -24,24 +20,7 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 		return append(buffer, byte(reply.Reason))
 	case Included:
 	}
-	packet := &reply.Packet
-	buffer = append(binary.AppendUvarint(buffer, packet.EvidenceVersion), packet.ReleaseID[:]...)
-	buffer = binary.AppendVarint(buffer, int64(packet.PatientCount))
-	buffer = binary.AppendVarint(buffer, int64(packet.NoiseVariance))
-	var mask uint64
-	for index, responders := range packet.Responders {
-		if responders != 0 || packet.NonResponders[index] != 0 {
-			mask |= 1 << index
-		}
-	}
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(packet.Responders))), mask)
-	for index, responders := range packet.Responders {
-		if mask&(1<<index) != 0 {
-			buffer = binary.AppendVarint(buffer, int64(responders))
-			buffer = binary.AppendVarint(buffer, int64(packet.NonResponders[index]))
-		}
-	}
-	return buffer
+	return appendPacket(varint.AppendCount(buffer, len(reply.Packet.Responders)), &reply.Packet)
 }
 
 // PeekState returns the state of a reply that AppendReply encoded.
@@ -51,6 +30,7 @@ func PeekState(data []byte) State { return State(data[0]) }
 func PeekReply(data []byte) Reply {
 	reply := Reply{State: PeekState(data), CatalogBound: decodeBound(data[1])}
 	reader := varint.NewReader(data[2:])
+	reader.ReadUint() // the therapy count
 	readPacketHeader(&reader, &reply.Packet)
 	return reply
 }
@@ -74,6 +54,9 @@ func ParseReply(data []byte, therapyCount int) (Reply, error) {
 		}
 		reply.State, reply.Reason = Refused, Reason(reason)
 	case uint64(Included):
+		if count := reader.ReadUint(); count != uint64(therapyCount) {
+			return Reply{}, fmt.Errorf("packet has %d therapies, expected %d", count, therapyCount)
+		}
 		reply.State = Included
 		err = readPacket(&reader, &reply.Packet, therapyCount)
 	default:
@@ -88,32 +71,52 @@ func ParseReply(data []byte, therapyCount int) (Reply, error) {
 	return reply, nil
 }
 
-func readPacketHeader(reader *varint.Reader, packet *Packet) {
-	packet.EvidenceVersion = reader.ReadUint()
-	copy(packet.ReleaseID[:], reader.ReadFixed(uint64(len(packet.ReleaseID))))
-	packet.PatientCount, packet.NoiseVariance = readCount(reader), readCount(reader)
+// A segment entry starts with one varint that has these fields, from the low bits up.
+const (
+	entryBoundMask  = 1<<5 - 1
+	entryHasPacket  = 1 << 5
+	entrySkipOffset = 6
+)
+
+// AppendSegment appends the packets and catalog bounds of consecutive sites. Answer records
+// store it, so the format never changes. Each site with a packet or a positive bound has an entry:
+//
+//	catalog bound, whether there is a packet, the number of sites skipped before it; appendPacket
+func AppendSegment(buffer []byte, sites []SiteResult) []byte {
+	nextIndex := 0
+	for index := range sites {
+		site := &sites[index]
+		header := (index-nextIndex)<<entrySkipOffset | int(encodeBound(site.CatalogBound))
+		switch {
+		case site.State == Included:
+			buffer = appendPacket(varint.AppendCount(buffer, header|entryHasPacket), &site.Packet)
+		case site.CatalogBound > 0:
+			buffer = varint.AppendCount(buffer, header)
+		default:
+			continue
+		}
+		nextIndex = index + 1
+	}
+	return buffer
 }
 
-func readPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
-	readPacketHeader(reader, packet)
-	if count := reader.ReadUint(); count != uint64(therapyCount) {
-		return fmt.Errorf("packet has %d therapies, expected %d", count, therapyCount)
-	}
-	mask := reader.ReadUint()
-	if mask>>therapyCount != 0 {
-		return fmt.Errorf("packet has counts beyond therapy %d", therapyCount)
-	}
-	counts := make([]int32, 2*therapyCount)
-	packet.Responders, packet.NonResponders = counts[:therapyCount:therapyCount], counts[therapyCount:]
-	for index := range therapyCount {
-		if mask&(1<<index) != 0 {
-			packet.Responders[index], packet.NonResponders[index] = readCount(reader), readCount(reader)
+// ParseSegment sets the catalog bounds and packets of sites, and marks those with a packet as Included.
+func ParseSegment(segment []byte, sites []SiteResult, therapyCount int) error {
+	reader := varint.NewReader(segment)
+	for reader.Len() > 0 {
+		header := reader.ReadUint()
+		skipCount, boundCode := header>>entrySkipOffset, byte(header&entryBoundMask)
+		if skipCount >= uint64(len(sites)) || boundCode > maxBoundCode {
+			return fmt.Errorf("segment skips %d of %d sites or has catalog bound code %d", skipCount, len(sites), boundCode)
+		}
+		site := &sites[skipCount]
+		site.CatalogBound, sites = decodeBound(boundCode), sites[skipCount+1:]
+		if header&entryHasPacket != 0 {
+			site.State = Included
+			if err := readPacket(&reader, &site.Packet, therapyCount); err != nil {
+				return fmt.Errorf("packet of site %q: %w", site.Name, err)
+			}
 		}
 	}
-	return packet.Validate()
-}
-
-// readCount saturates, so that an oversized count fails validation instead of wrapping around.
-func readCount(reader *varint.Reader) int32 {
-	return int32(min(max(reader.ReadInt(), math.MinInt32), math.MaxInt32))
+	return reader.Finish()
 }

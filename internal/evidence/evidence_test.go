@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"strings"
 	"testing"
@@ -23,6 +24,50 @@ func TestReplyRoundTrip(t *testing.T) {
 		parsed, err := ParseReply(AppendReply(nil, &reply), 3)
 		if err != nil || !reflect.DeepEqual(parsed, reply) {
 			t.Errorf("parsed %+v, error %v, expected %+v", parsed, err, reply)
+		}
+	}
+}
+
+// drawReply returns a reply whose counts take from 1 to 24 bits.
+func drawReply(random *rand.Rand, therapyCount int) Reply {
+	reply := Reply{State: Abstained, CatalogBound: decodeBound(byte(random.IntN(maxBoundCode+1) * random.IntN(2)))}
+	if random.IntN(2) == 0 {
+		return reply
+	}
+	packet := Packet{
+		EvidenceVersion: 1 + random.Uint64N(300), ReleaseID: ReleaseID{15: byte(random.Uint32())},
+		PatientCount: 4 << random.IntN(23), NoiseVariance: random.Int32N(2) * random.Int32N(MaxNoiseVariance),
+		Responders: make([]int32, therapyCount), NonResponders: make([]int32, therapyCount),
+	}
+	for _, counts := range [][]int32{packet.Responders, packet.NonResponders} {
+		for therapy := range counts {
+			counts[therapy] = random.Int32N(2) * (random.Int32N(packet.PatientCount/2) - packet.NoiseVariance)
+		}
+		counts[therapyCount-1] = packet.PatientCount / 2
+	}
+	reply.State, reply.Packet = Included, packet
+	return reply
+}
+
+func TestRepliesAndSegmentsRoundTrip(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for therapyCount := 1; therapyCount <= profile.MaxTherapyCount; therapyCount++ {
+		expected, actual := make([]SiteResult, 300), make([]SiteResult, 300)
+		for index := range expected {
+			actual[index].State, expected[index].State = Abstained, Abstained
+			if random.IntN(therapyCount) < 3 {
+				expected[index].Reply = drawReply(random, therapyCount)
+			}
+			if parsed, err := ParseReply(AppendReply(nil, &expected[index].Reply), therapyCount); err != nil || !reflect.DeepEqual(parsed, expected[index].Reply) {
+				t.Fatalf("parsed %+v, error %v, expected %+v", parsed, err, expected[index].Reply)
+			}
+		}
+		segment := AppendSegment(nil, expected)
+		if err := ParseSegment(segment, actual, therapyCount); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("a segment of %d therapies changed, error %v", therapyCount, err)
+		}
+		if ParseSegment(segment, actual[:1], therapyCount) == nil {
+			t.Errorf("a segment of %d sites is accepted for 1 site", len(expected))
 		}
 	}
 }

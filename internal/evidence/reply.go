@@ -23,11 +23,11 @@ type Packet struct {
 	EvidenceVersion uint64
 	ReleaseID       ReleaseID
 	PatientCount    int32
+	// NoiseVariance is the variance of the noise in each count, and 0 for exact counts.
+	NoiseVariance int32
 	// Responders and NonResponders follow the network's therapy order. With noise they can be negative.
 	Responders    []int32
 	NonResponders []int32
-	// NoiseVariance is the variance of the noise in each count, and 0 for exact counts.
-	NoiseVariance int32
 }
 
 // State is a site's part in an answer.

@@ -78,7 +78,8 @@ func (q *query) startGather() {
 	sites := q.routes.roster.Sites
 	q.inputs = &answer.Inputs{
 		QueryID: q.submitted.ID, Hospital: q.submitted.Principal.Hospital, CreatedAt: time.Now(),
-		Profile: q.submitted.Profile, Therapies: q.entry.therapies, Sites: slices.Clone(q.routes.roster.EmptyResults),
+		Profile: q.submitted.Profile, Therapies: q.entry.therapies,
+		Sites: slices.Clone(q.routes.roster.EmptyResults), SiteTable: q.routes.roster.SiteTable,
 	}
 	probe := evidence.NewCatalogProbe(q.submitted.Profile)
 	q.gather = gather.New(q.inputs, func(index int) int32 { return sites[index].Catalog.LookUp(probe) })

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/profile"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -36,6 +37,7 @@ type Roster struct {
 	Sites []*Site
 	// EmptyResults follows Sites. A gather starts from a copy of it.
 	EmptyResults []evidence.SiteResult
+	SiteTable    *answer.SiteTable
 
 	// byName also holds the sites that have left.
 	byName map[string]*Site
@@ -56,6 +58,7 @@ func newRoster(byName map[string]*Site) *Roster {
 		roster.indexByName[site.Name] = index
 		roster.EmptyResults = append(roster.EmptyResults, evidence.SiteResult{Name: site.Name, Region: site.Region, ImportedAt: site.ImportedAt})
 	}
+	roster.SiteTable = answer.NewSiteTable(roster.EmptyResults)
 	return roster
 }
 
