@@ -27,13 +27,11 @@ import (
 const (
 	// returnTimeout bounds how long a stopping site tries to return its budget block.
 	returnTimeout = 2500 * time.Millisecond
-	// The pause after a commit is a multiple of the commit's duration: a few
-	// milliseconds on an idle disk, and enough to keep a shared disk out of
-	// saturation. See journal/budget-ledger.md.
+	// The least time between two commits is a multiple of the first one's duration: less
+	// than the time between two batches of asks on a fast disk, and enough to keep a shared
+	// disk out of saturation. See journal/budget-ledger.md.
 	commitPauseFactor = 8
-	// commitPausePerCharge lengthens the pause when many charges arrive together.
-	commitPausePerCharge = 15 * time.Millisecond
-	maxCommitPause       = 75 * time.Millisecond
+	maxCommitPause    = 75 * time.Millisecond
 )
 
 type site struct {
@@ -46,6 +44,8 @@ type site struct {
 	streams          *streams
 	settingsRegister *sealedRegister[settings]
 	reconcileSignal  chan struct{}
+	// nextCommitTime is used by commitLedger only.
+	nextCommitTime time.Time
 	// view is the outcome of the last reconciliation.
 	view atomic.Pointer[siteView]
 	// attachedEnrolmentID is the enrolment under which the site started or last attached a stream.
@@ -171,14 +171,15 @@ func (s *site) runOnSignal(ctx context.Context, name string, signal <-chan struc
 	}
 }
 
-// commitLedger pauses after the commit, so that the next one carries more charges.
-// A charge that finds the ledger idle is committed at once.
+// commitLedger waits before a commit instead of after one, so that a pause that has
+// already passed costs no timer and no wake-up.
 func (s *site) commitLedger(context.Context) error {
-	start, chargeCount := time.Now(), s.ledger.CountPending()
+	time.Sleep(time.Until(s.nextCommitTime))
+	start := time.Now()
 	err := s.ledger.Commit()
 	duration := time.Since(start)
 	s.metrics.commitSeconds.Observe(duration.Seconds())
-	time.Sleep(min(max(commitPauseFactor*duration, time.Duration(chargeCount-1)*commitPausePerCharge), maxCommitPause))
+	s.nextCommitTime = start.Add(duration + min(commitPauseFactor*duration, maxCommitPause))
 	return err
 }
 

@@ -2,6 +2,7 @@
 //
 // A Writer never modifies a file that an earlier process wrote. A frame torn by
 // a crash therefore ends its own segment and hides nothing that came later.
+// Zeros follow the last frame of a segment.
 package segment
 
 import (
@@ -13,6 +14,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,6 +25,9 @@ const (
 	fileHeader      = "oncopool segment 1\n"
 	fileSuffix      = ".log"
 	frameHeaderSize = 8 // payload length and CRC-32C, little-endian
+	// growthSize is the step in which a segment is extended with zeros. A sync of frames
+	// that overwrite those zeros has no metadata to write. See journal/budget-ledger.md.
+	growthSize = 64 << 10
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -34,7 +39,9 @@ type Writer struct {
 	file         *os.File
 	offset       int64
 	syncedOffset int64
-	frame        []byte
+	// zerosEnd is the end of the zeros that follow offset.
+	zerosEnd int64
+	frame    []byte
 }
 
 // Create starts a new segment in directory. It first syncs the previous one, so
@@ -67,7 +74,7 @@ func (w *Writer) openNext() error {
 		return errors.Join(err, file.Close(), os.Remove(path))
 	}
 	w.number++
-	w.file, w.offset, w.syncedOffset = file, 0, 0
+	w.file, w.offset, w.syncedOffset, w.zerosEnd = file, 0, 0, 0
 	return nil
 }
 
@@ -82,18 +89,24 @@ func (w *Writer) Append(payload []byte) error {
 	frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(payload, checksumTable))
 	frame = append(frame, payload...)
 	w.frame = frame
-	if _, err := w.file.WriteAt(w.frame, w.offset); err != nil {
+	end := w.offset + int64(len(frame))
+	if end > w.zerosEnd {
+		w.zerosEnd = (end/growthSize + 1) * growthSize
+		frame = append(slices.Clip(frame), make([]byte, w.zerosEnd-end)...)
+	}
+	if _, err := w.file.WriteAt(frame, w.offset); err != nil {
+		w.zerosEnd = w.offset
 		return err
 	}
-	w.offset += int64(len(w.frame))
+	w.offset = end
 	return nil
 }
 
 // Sync makes the appended frames durable. After an error the caller must append
 // them again: the kernel may have dropped their pages and marked them clean.
 func (w *Writer) Sync() error {
-	if err := w.file.Sync(); err != nil {
-		w.offset = w.syncedOffset
+	if err := syncData(w.file); err != nil {
+		w.offset, w.zerosEnd = w.syncedOffset, w.syncedOffset
 		return err
 	}
 	w.syncedOffset = w.offset
@@ -155,7 +168,7 @@ func readFile(path string, visit func(payload []byte) error) (isIntact bool, err
 	if remaining < 0 {
 		return info.Size() == 0, nil
 	}
-	reader := bufio.NewReaderSize(file, 64<<10)
+	reader := bufio.NewReaderSize(io.LimitReader(file, info.Size()), growthSize)
 	buffer := make([]byte, len(fileHeader))
 	if _, err := io.ReadFull(reader, buffer); err != nil {
 		return false, err
@@ -171,9 +184,12 @@ func readFile(path string, visit func(payload []byte) error) (isIntact bool, err
 		if _, err := io.ReadFull(reader, header[:]); err != nil {
 			return false, err
 		}
+		if header == [frameHeaderSize]byte{} {
+			break
+		}
 		size := int64(binary.LittleEndian.Uint32(header[:]))
 		remaining -= frameHeaderSize + size
-		if size == 0 || remaining < 0 { // zeros would pass the checksum
+		if size == 0 || remaining < 0 {
 			return false, nil
 		}
 		if int64(cap(buffer)) < size {
@@ -190,7 +206,17 @@ func readFile(path string, visit func(payload []byte) error) (isIntact bool, err
 			return false, err
 		}
 	}
-	return remaining == 0, nil
+	return holdsOnlyZeros(reader)
+}
+
+func holdsOnlyZeros(reader *bufio.Reader) (bool, error) {
+	for {
+		if value, err := reader.ReadByte(); errors.Is(err, io.EOF) {
+			return true, nil
+		} else if err != nil || value != 0 {
+			return false, err
+		}
+	}
 }
 
 func formatPath(directory string, number uint64) string {

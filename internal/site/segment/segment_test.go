@@ -34,7 +34,7 @@ func TestDamageEndsOnlyItsOwnSegment(t *testing.T) {
 	intact, err := os.ReadFile(path)
 	require.NoError(t, err)
 	secondOffset := len(fileHeader) + frameHeaderSize + len("first")
-	for offset := secondOffset + 1; offset < len(intact); offset++ {
+	for offset := secondOffset + 1; offset < secondOffset+frameHeaderSize+len("second"); offset++ {
 		flipped := slices.Clone(intact)
 		flipped[offset] ^= 1
 		zeroed := append(slices.Clone(intact[:offset]), make([]byte, 64)...)
@@ -45,6 +45,34 @@ func TestDamageEndsOnlyItsOwnSegment(t *testing.T) {
 				t.Fatalf("content %q: got %q, %q and %v", content, payloads, damagedPaths, err)
 			}
 		}
+	}
+}
+
+func TestFramesOverwriteZerosAcrossGrowthSteps(t *testing.T) {
+	directory := t.TempDir()
+	// The second frame ends exactly at a step, and the third leaves less than a frame header before the next.
+	payloads := []string{"first", strings.Repeat("b", growthSize-len(fileHeader)-2*frameHeaderSize-len("first")), strings.Repeat("c", growthSize-frameHeaderSize-3)}
+	for index, expectedSize := range []int64{growthSize, growthSize, 2 * growthSize} {
+		require.NoError(t, os.RemoveAll(directory))
+		writeSegment(t, directory, payloads[:index+1]...)
+		info, err := os.Stat(formatPath(directory, 1))
+		require.NoError(t, err)
+		actual, damagedPaths, err := readFrames(directory)
+		if err != nil || len(damagedPaths) > 0 || !slices.Equal(actual, payloads[:index+1]) || info.Size() != expectedSize {
+			t.Errorf("%d frames: read %d from %d bytes, expected %d bytes; damage %q, error %v", index+1, len(actual), info.Size(), expectedSize, damagedPaths, err)
+		}
+	}
+}
+
+func TestZeroedFrameBeforeAnIntactOneIsDamage(t *testing.T) {
+	directory := t.TempDir()
+	writeSegment(t, directory, "first", "second", "third")
+	content, err := os.ReadFile(formatPath(directory, 1))
+	require.NoError(t, err)
+	clear(content[len(fileHeader)+frameHeaderSize+len("first"):][:frameHeaderSize+len("second")])
+	require.NoError(t, os.WriteFile(formatPath(directory, 1), content, 0o600))
+	if payloads, damagedPaths, err := readFrames(directory); err != nil || len(damagedPaths) != 1 || !slices.Equal(payloads, []string{"first"}) {
+		t.Errorf("got %q, %q and %v", payloads, damagedPaths, err)
 	}
 }
 
@@ -84,13 +112,13 @@ func FuzzRead(f *testing.F) {
 	writeSegment(f, directory, "first", "second")
 	intact, err := os.ReadFile(formatPath(directory, 1))
 	require.NoError(f, err)
-	f.Add(intact)
+	f.Add(intact[:100])
 	f.Add([]byte(fileHeader + "\xff\xff\xff\xff\x00\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		require.NoError(t, os.WriteFile(formatPath(directory, 1), content, 0o600))
 		payloads, damagedPaths, err := readFrames(directory)
 		size := len(fileHeader) + frameHeaderSize*len(payloads) + len(strings.Join(payloads, ""))
-		if err == nil && len(content) > 0 && (len(damagedPaths) == 0) != (size == len(content) && strings.HasPrefix(string(content), fileHeader)) {
+		if err == nil && len(content) > 0 && (len(damagedPaths) == 0) != (strings.HasPrefix(string(content), fileHeader) && strings.Trim(string(content[size:]), "\x00") == "") {
 			t.Errorf("frames of %d bytes were read from %d bytes, with damage %q", size, len(content), damagedPaths)
 		}
 	})

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package segment
+
+import "os"
+
+// syncData makes file durable. Only Linux leaves out the timestamps.
+func syncData(file *os.File) error { return file.Sync() }
