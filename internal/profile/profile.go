@@ -49,14 +49,20 @@ func (p Profile) Key() string {
 }
 
 // ParseKey is the inverse of Profile.Key. It checks the structure of key, not its vocabulary.
-func ParseKey(key string) (Profile, error) {
-	fields := strings.SplitN(key, "|", 5)
-	if len(fields) != 4 {
+func ParseKey(key string) (Profile, error) { return ParseKeyInto(key, nil) }
+
+// ParseKeyInto is ParseKey that appends the biomarkers to buffer. It does not
+// allocate for a valid key if buffer has a capacity of MaxBiomarkerCount.
+func ParseKeyInto(key string, buffer []Biomarker) (Profile, error) {
+	cancerType, rest, _ := strings.Cut(key, "|")
+	biomarkers, rest, _ := strings.Cut(rest, "|")
+	stage, line, hasLineField := strings.Cut(rest, "|")
+	if !hasLineField || strings.Contains(line, "|") {
 		return Profile{}, fmt.Errorf("profile key %s: expected 4 fields", quoteTerm(key))
 	}
-	parsed := Profile{CancerType: fields[0], Stage: fields[2]}
-	if fields[1] != "" {
-		for _, item := range strings.SplitN(fields[1], ";", MaxBiomarkerCount+1) {
+	parsed := Profile{CancerType: cancerType, Biomarkers: buffer, Stage: stage}
+	if biomarkers != "" {
+		for item := range strings.SplitSeq(biomarkers, ";") {
 			gene, variant, hasVariant := strings.Cut(item, ":")
 			if gene == "" || (hasVariant && variant == "") || len(parsed.Biomarkers) == MaxBiomarkerCount {
 				return Profile{}, fmt.Errorf("profile key %s: invalid biomarkers", quoteTerm(key))
@@ -67,7 +73,7 @@ func ParseKey(key string) (Profile, error) {
 	if parsed.Stage != "" && !slices.Contains(stages, parsed.Stage) {
 		return Profile{}, fmt.Errorf("profile key %s: invalid stage", quoteTerm(key))
 	}
-	if line := fields[3]; line != "" {
+	if line != "" {
 		if len(line) != 1 || line[0] < '1' || line[0] > '0'+MaxLine {
 			return Profile{}, fmt.Errorf("profile key %s: invalid line", quoteTerm(key))
 		}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"sync"
+
+	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
 const (
@@ -35,6 +37,7 @@ type replyCache struct {
 	slots      []uint32
 	arena      []byte
 	entryCount int
+	scratch    disclosure.Scratch
 }
 
 // cacheEntry is a view of the arena. Its key and reply never change.

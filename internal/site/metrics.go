@@ -5,29 +5,46 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
+// askOutcome is what becomes of an ask.
+type askOutcome int
+
+const (
+	outcomeUnanswered askOutcome = iota
+	outcomeReleased
+	outcomeReplayed
+	outcomeAbstained
+	outcomeRefused
+)
+
+var outcomeLabels = [...]string{
+	outcomeUnanswered: "unanswered", outcomeReleased: "released", outcomeReplayed: "replayed",
+	outcomeAbstained: "abstained", outcomeRefused: "refused",
+}
+
 // metrics count asks. No label holds a profile, a requester or a patient.
 type metrics struct {
-	firstReleases, replays, abstentions, refusals, unansweredAsks prometheus.Counter
-	cacheMisses                                                   prometheus.Counter
-	commitSeconds                                                 prometheus.Histogram
+	asks          [len(outcomeLabels)]prometheus.Counter // by askOutcome
+	cacheMisses   prometheus.Counter
+	commitSeconds prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
-	asks := factory.NewCounterVec(prometheus.CounterOpts{Name: "oncopool_site_replies_total", Help: "Asks received, by outcome."}, []string{"outcome"})
-	return &metrics{
-		firstReleases:  asks.WithLabelValues("released"),
-		replays:        asks.WithLabelValues("replayed"),
-		abstentions:    asks.WithLabelValues("abstained"),
-		refusals:       asks.WithLabelValues("refused"),
-		unansweredAsks: asks.WithLabelValues("unanswered"),
-		cacheMisses:    factory.NewCounter(prometheus.CounterOpts{Name: "oncopool_site_reply_cache_misses_total", Help: "Replies computed from the evidence version."}),
+	m := &metrics{
+		cacheMisses: factory.NewCounter(prometheus.CounterOpts{Name: "oncopool_site_reply_cache_misses_total", Help: "Replies computed from the evidence version."}),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "oncopool_site_ledger_commit_seconds", Help: "Duration of the ledger's group commits.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 		}),
 	}
+	asks := factory.NewCounterVec(prometheus.CounterOpts{Name: "oncopool_site_replies_total", Help: "Asks received, by outcome."}, []string{"outcome"})
+	for outcome, label := range outcomeLabels {
+		m.asks[outcome] = asks.WithLabelValues(label)
+	}
+	return m
 }
+
+func (m *metrics) countAsk(outcome askOutcome) { m.asks[outcome].Inc() }
 
 // registerGauges exports the site's status. A value that is not known yet is 0.
 func (s *site) registerGauges(registerer prometheus.Registerer) {

@@ -1,12 +1,10 @@
 package site
 
 import (
-	"bytes"
 	"encoding/binary"
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
+	"unsafe"
 
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/profile"
@@ -37,7 +35,7 @@ func (r *responder) handleAsk(conn *transport.Conn, payload []byte) error {
 		return err
 	}
 	if len(payload) > maxAskSize {
-		r.metrics.unansweredAsks.Inc()
+		r.metrics.countAsk(outcomeUnanswered)
 		return nil
 	}
 	r.answerAsk(streamWriter{conn}, &ask)
@@ -47,61 +45,60 @@ func (r *responder) handleAsk(conn *transport.Conn, payload []byte) error {
 func (r *responder) answerAsk(writer ReplyWriter, ask *wire.Ask) {
 	cache := r.current.Load()
 	if cache == nil {
-		r.metrics.unansweredAsks.Inc()
+		r.metrics.countAsk(outcomeUnanswered)
 		return
 	}
-	entry, outcome := r.prepareReply(cache, ask)
-	switch outcome {
-	case r.metrics.unansweredAsks:
-		outcome.Inc()
-	case r.metrics.firstReleases:
-		r.chargeAndSend(writer, *ask, cache, entry)
-	default:
+	switch entry, outcome := r.prepareReply(cache, ask); outcome {
+	case outcomeUnanswered:
+		r.metrics.countAsk(outcome)
+	case outcomeReleased:
+		r.chargeAndSend(writer, ask, cache, entry)
+	case outcomeReplayed, outcomeAbstained, outcomeRefused:
 		r.sendReply(writer, ask.ID, entry.getReply(), outcome)
 	}
 }
 
-// prepareReply returns the entry of the ask's profile and the counter of what is to be done with it.
-// It records a replay in the audit log.
-func (r *responder) prepareReply(cache *replyCache, ask *wire.Ask) (cacheEntry, prometheus.Counter) {
+// prepareReply returns the entry of the ask's profile and the outcome, which for
+// outcomeReleased is subject to the ledger. It records a replay in the audit log.
+func (r *responder) prepareReply(cache *replyCache, ask *wire.Ask) (cacheEntry, askOutcome) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	entry := cache.find(ask.ProfileKey)
 	if entry == nil {
 		r.metrics.cacheMisses.Inc()
 		if entry = r.addReply(cache, ask.ProfileKey); entry == nil {
-			return nil, r.metrics.unansweredAsks
+			return nil, outcomeUnanswered
 		}
 	}
 	switch state := evidence.PeekState(entry.getReply()); {
 	case state == evidence.Abstained:
-		return entry, r.metrics.abstentions
+		return entry, outcomeAbstained
 	case state == evidence.Refused:
-		return entry, r.metrics.refusals
+		return entry, outcomeRefused
 	case !entry.isReleased():
-		return entry, r.metrics.firstReleases
+		return entry, outcomeReleased
 	}
 	getRelease := func() audit.Release {
 		release, _ := cache.describeEntry(entry)
 		return release
 	}
 	if !r.auditLog.RecordReplay(time.Now(), (*[16]byte)(&ask.QueryHash), ask.Requester, (*audit.Reference)(entry.getAuditReference()), getRelease) {
-		return nil, r.metrics.unansweredAsks
+		return nil, outcomeUnanswered
 	}
-	return entry, r.metrics.replays
+	return entry, outcomeReplayed
 }
 
 // addReply returns nil if profileKey is not a profile's key.
 func (r *responder) addReply(cache *replyCache, profileKey []byte) cacheEntry {
-	asked, err := profile.ParseKey(string(profileKey))
+	// asked aliases profileKey, and does not outlive this call.
+	var biomarkers [profile.MaxBiomarkerCount]profile.Biomarker
+	asked, err := profile.ParseKeyInto(unsafe.String(unsafe.SliceData(profileKey), len(profileKey)), biomarkers[:0])
 	if err != nil {
 		return nil
 	}
-	reply := evidence.Reply{State: evidence.Abstained, CatalogBound: cache.version.Catalog().Bound(asked)}
+	reply := cache.version.ComputeReply(asked, &cache.scratch)
 	if cache.isPaused {
-		reply.State, reply.Reason = evidence.Refused, evidence.ReasonPaused
-	} else if packet, hasPacket := cache.version.Release(asked); hasPacket {
-		reply.State, reply.Packet = evidence.Included, packet
+		reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonPaused, CatalogBound: reply.CatalogBound}
 	}
 	var buffer [128]byte
 	entry := cache.add(profileKey, evidence.AppendReply(buffer[:0], &reply))
@@ -121,42 +118,47 @@ func (c *replyCache) describeEntry(entry cacheEntry) (audit.Release, int32) {
 }
 
 // chargeAndSend sends a packet for the first time, once the ledger allows it.
-func (r *responder) chargeAndSend(writer ReplyWriter, ask wire.Ask, cache *replyCache, entry cacheEntry) {
-	ask.Requester, ask.ProfileKey = bytes.Clone(ask.Requester), entry.getKey()
+func (r *responder) chargeAndSend(writer ReplyWriter, ask *wire.Ask, cache *replyCache, entry cacheEntry) {
+	askID := ask.ID
 	release, catalogBound := cache.describeEntry(entry)
-	refuse := func(reason evidence.Reason) {
-		refusal := evidence.Reply{State: evidence.Refused, Reason: reason, CatalogBound: catalogBound}
-		r.sendReply(writer, ask.ID, evidence.AppendReply(nil, &refusal), r.metrics.refusals)
-	}
-	r.ledger.Submit(&ledger.Charge{
+	charge := &ledger.Charge{
 		Request:   audit.Request{Time: time.Now(), QueryHash: ask.QueryHash, Requester: string(ask.Requester)},
 		Release:   release,
 		IsLimited: !ask.IsUnlimited,
-		Done: func(outcome ledger.Outcome) {
-			switch outcome {
-			case ledger.Released, ledger.Replayed:
-				cache.mutex.Lock()
-				entry.markReleased()
-				cache.mutex.Unlock()
-				// A withdrawal or a pause during the fsync also stops this packet.
-				if outcome == ledger.Released && r.current.Load() == cache {
-					r.sendReply(writer, ask.ID, entry.getReply(), r.metrics.firstReleases)
-				} else {
-					r.answerAsk(writer, &ask)
-				}
-			case ledger.OverBudget:
-				refuse(evidence.ReasonBudgetExhausted)
-			case ledger.OverShare:
-				refuse(evidence.ReasonRequesterLimit)
-			case ledger.Unavailable:
-				r.metrics.unansweredAsks.Inc()
+	}
+	charge.Done = func(outcome ledger.Outcome) {
+		switch outcome {
+		case ledger.Released, ledger.Replayed:
+			cache.mutex.Lock()
+			entry.markReleased()
+			cache.mutex.Unlock()
+			// A withdrawal or a pause during the fsync also stops this packet.
+			if outcome == ledger.Released && r.current.Load() == cache {
+				r.sendReply(writer, askID, entry.getReply(), outcomeReleased)
+			} else {
+				r.answerAsk(writer, &wire.Ask{
+					ID: askID, QueryHash: charge.QueryHash, IsUnlimited: !charge.IsLimited,
+					Requester: []byte(charge.Requester), ProfileKey: entry.getKey(),
+				})
 			}
-		},
-	})
+		case ledger.OverBudget:
+			r.sendRefusal(writer, askID, evidence.ReasonBudgetExhausted, catalogBound)
+		case ledger.OverShare:
+			r.sendRefusal(writer, askID, evidence.ReasonRequesterLimit, catalogBound)
+		case ledger.Unavailable:
+			r.metrics.countAsk(outcomeUnanswered)
+		}
+	}
+	r.ledger.Submit(charge)
 }
 
-func (r *responder) sendReply(writer ReplyWriter, askID uint64, encoded []byte, counter prometheus.Counter) {
-	counter.Inc()
+func (r *responder) sendRefusal(writer ReplyWriter, askID uint64, reason evidence.Reason, catalogBound int32) {
+	refusal := evidence.Reply{State: evidence.Refused, Reason: reason, CatalogBound: catalogBound}
+	r.sendReply(writer, askID, evidence.AppendReply(nil, &refusal), outcomeRefused)
+}
+
+func (r *responder) sendReply(writer ReplyWriter, askID uint64, encoded []byte, outcome askOutcome) {
+	r.metrics.countAsk(outcome)
 	if r.replyDelay != nil {
 		if delay := r.replyDelay(); delay > 0 {
 			time.AfterFunc(delay, func() { writer.WriteReply(askID, encoded) })

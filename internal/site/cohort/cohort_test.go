@@ -72,7 +72,7 @@ func TestMatchingRules(t *testing.T) {
 		table, _ := buildTable(t, repeatForPatients(test.courses...), nil)
 		index := NewIndex(table)
 		var counted []string
-		if query, isMatchable := index.Resolve(test.profile); isMatchable {
+		if query, maxPatientCount := index.Resolve(test.profile); maxPatientCount > 0 {
 			for _, row := range index.Match(nil, query) {
 				if row.Patient == 0 {
 					counted = append(counted, fmt.Sprint(testDefinition.Therapies[row.Attributes.GetTherapy()].Name, ":", row.Attributes.IsResponder()))

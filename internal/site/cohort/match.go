@@ -24,19 +24,19 @@ func (q Query) GetHash() uint64 {
 	return xxhash.Sum64(encoded[:])
 }
 
-// Resolve converts a canonical profile to a Query. It returns false if the
-// profile is malformed or certainly matches fewer than MinPatientCount patients.
-func (x *Index) Resolve(p profile.Profile) (Query, bool) {
-	var query Query
+// Resolve converts a canonical profile to a Query. maxPatientCount is the size of the
+// smallest Holding among the profile's criteria, whatever its stage and line. It is 0, and
+// query is invalid, if the profile is malformed or one of those is below MinPatientCount.
+func (x *Index) Resolve(p profile.Profile) (query Query, maxPatientCount int) {
 	cancerType, isKnown := x.cancerTypeOf[p.CancerType]
 	stage := slices.Index(stages, p.Stage)
 	if !isKnown || stage < 0 || p.Line < 0 || p.Line > lineMask || len(p.Biomarkers) > len(query.criteria) {
-		return Query{}, false
+		return Query{}, 0
 	}
 	query.stratum = uint16(stage<<stageShift | p.Line)
 	for index, biomarker := range p.Biomarkers {
 		if query.criteria[index] = x.criterionOf[hashCriterion(biomarker)]; query.criteria[index] == 0 {
-			return Query{}, false
+			return Query{}, 0
 		}
 	}
 	if first, second := query.criteria[0], query.criteria[1]; second == first {
@@ -44,10 +44,16 @@ func (x *Index) Resolve(p profile.Profile) (Query, bool) {
 	} else if second != 0 && second < first {
 		query.criteria = [2]uint32{second, first}
 	}
+	if cancerType == 0 && query.criteria[0] == 0 {
+		return Query{}, 0
+	}
 	// Cancer types with the same rows resolve to one query, as in ListMatches.
 	list := x.findList(cancerType, query.criteria[0])
-	query.cancerType = list.ownerType
-	return query, list.patientCount > 0 && (cancerType != 0 || query.criteria[0] != 0)
+	query.cancerType, maxPatientCount = list.ownerType, int(list.patientCount)
+	if maxPatientCount > 0 && query.criteria[1] != 0 {
+		maxPatientCount = min(maxPatientCount, int(x.findList(cancerType, query.criteria[1]).patientCount))
+	}
+	return query, maxPatientCount
 }
 
 // Match appends to rows the courses that query counts, sorted by patient: for

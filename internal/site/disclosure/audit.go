@@ -55,13 +55,14 @@ func (m *Membership) ListOmitted(p profile.Profile) []string {
 }
 
 func (m *Membership) matchProfile(p profile.Profile) (matched, released []cohort.Row) {
-	query, isMatchable := m.version.index.Resolve(p)
-	if !isMatchable {
+	query, maxPatientCount := m.version.index.Resolve(p)
+	if maxPatientCount == 0 {
 		return nil, nil
 	}
 	matched = m.version.index.Match(nil, query)
 	released, generation := m.version.selectReleasedRows(slices.Clone(matched))
-	if _, isReleased := m.version.newPacket(m.version.newTally(released, generation)); !isReleased {
+	var scratch Scratch
+	if _, isReleased := m.version.newPacket(m.version.newTally(released, generation, &scratch), &scratch); !isReleased {
 		return matched, nil
 	}
 	return matched, released

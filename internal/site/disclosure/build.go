@@ -153,11 +153,12 @@ func finishVersion(stored *storedVersion, input BuildInput) (*Version, error) {
 	var tallies recordBuilder
 	var released []cohort.Row
 	var record []byte
+	var scratch Scratch
 	for query, matched := range version.index.ListMatches() {
 		d := g.decideRelease(matched)
 		if len(matched) >= broadCourseCount {
 			released = d.appendReleased(released[:0], matched)
-			t := version.newTally(released, d.generation)
+			t := version.newTally(released, d.generation, &scratch)
 			record = t.appendRecord(record[:0])
 			tallies.addRecord(query.GetHash(), record)
 		}

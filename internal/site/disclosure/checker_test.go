@@ -83,13 +83,19 @@ func (c *releaseChecker) addVersion(version *Version, courses []cohort.Course) k
 	c.exports[version.Number()] = current
 	membership := version.NewMembership(listPatientIDs(courses)...)
 	var kept keptCounts
+	var scratch Scratch
 	for key, candidates := range current.candidates {
 		p := parseKey(c.t, key)
-		packet, isReleased := version.Release(p)
+		reply := version.ComputeReply(p, &scratch)
+		packet, isReleased := reply.Packet, reply.State == evidence.Included
+		packet.Responders, packet.NonResponders = slices.Clone(packet.Responders), slices.Clone(packet.NonResponders)
+		if bound := version.Catalog().Bound(p); reply.CatalogBound != bound {
+			c.t.Fatalf("%v: the reply has the bound %d, and the catalog %d", p, reply.CatalogBound, bound)
+		}
 		matched := selectCounted(courses, candidates, p)
 		if isReleased {
 			c.addRelease(p, packet, membership.ListIncluded(p), matched, current)
-			if bound := version.Catalog().Bound(p); bound < packet.PatientCount || int(packet.PatientCount) < version.Policy().Floor {
+			if bound := reply.CatalogBound; bound < packet.PatientCount || int(packet.PatientCount) < version.Policy().Floor {
 				c.t.Fatalf("%v: patient count %d is below the floor or above the catalog bound %d", p, packet.PatientCount, bound)
 			}
 		}

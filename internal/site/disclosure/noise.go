@@ -38,15 +38,15 @@ func newNoiseSource(key []byte, variance int32) (*noiseSource, error) {
 
 // addTo adds independent noise to the patient count and to every count of t. Counts
 // are not clamped, since clamping would bias the pooled rates.
-func (n *noiseSource) addTo(t *tally) {
-	t.patientCount += n.drawNoise(t.courseHash, 0)
+func (n *noiseSource) addTo(t *tally, scratch *Scratch) {
+	t.patientCount += n.drawNoise(t.courseHash, 0, scratch)
 	for position := range t.counts {
-		t.counts[position] += n.drawNoise(t.courseHash, 1+position)
+		t.counts[position] += n.drawNoise(t.courseHash, 1+position, scratch)
 	}
 }
 
-func (n *noiseSource) drawNoise(courseHash uint64, position int) int32 {
-	block := encryptPair(n.cipher, courseHash, uint64(n.variance)<<32|uint64(position))
+func (n *noiseSource) drawNoise(courseHash uint64, position int, scratch *Scratch) int32 {
+	block := scratch.encryptPair(n.cipher, courseHash, uint64(n.variance)<<32|uint64(position))
 	uniform := binary.LittleEndian.Uint64(block[:])
 	magnitude, _ := slices.BinarySearch(n.thresholds, uniform>>1)
 	if uniform&1 != 0 {

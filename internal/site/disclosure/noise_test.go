@@ -19,7 +19,7 @@ func TestNoiseHasTheStatedMoments(t *testing.T) {
 		}
 		var sum, squareSum, productSum float64
 		for courseHash := range uint64(drawCount) {
-			first, second := float64(source.drawNoise(courseHash, 0)), float64(source.drawNoise(courseHash, 1))
+			first, second := float64(source.drawNoise(courseHash, 0, &Scratch{})), float64(source.drawNoise(courseHash, 1, &Scratch{}))
 			sum, squareSum, productSum = sum+first, squareSum+first*first, productSum+first*second
 		}
 		scale := drawCount * float64(variance)

@@ -1,6 +1,7 @@
 package disclosure
 
 import (
+	"crypto/aes"
 	"encoding/binary"
 
 	"tolvera.example/oncopool/internal/site/cohort"
@@ -15,9 +16,21 @@ type tally struct {
 	counts []int32
 }
 
-func (v *Version) newTally(rows []cohort.Row, generation uint16) tally {
+// Scratch holds the buffers that Version.ComputeReply reuses. The zero value is ready for use.
+type Scratch struct {
+	rows   []cohort.Row
+	counts []int32
+	block  [aes.BlockSize]byte
+}
+
+func (s *Scratch) resetCounts(therapyCount int) []int32 {
+	s.counts = append(s.counts[:0], make([]int32, 2*therapyCount)...)
+	return s.counts
+}
+
+func (v *Version) newTally(rows []cohort.Row, generation uint16, scratch *Scratch) tally {
 	therapyCount := v.countTherapies()
-	t := tally{hashCourses(rows), generation, int32(cohort.CountPatients(rows)), make([]int32, 2*therapyCount)}
+	t := tally{hashCourses(rows), generation, int32(cohort.CountPatients(rows)), scratch.resetCounts(therapyCount)}
 	for _, row := range rows {
 		position := row.Attributes.GetTherapy()
 		if !row.Attributes.IsResponder() {
@@ -37,8 +50,8 @@ func (t *tally) appendRecord(record []byte) []byte {
 	return record
 }
 
-func parseTally(record []byte, therapyCount int) tally {
-	t := tally{courseHash: binary.LittleEndian.Uint64(record), counts: make([]int32, 2*therapyCount)}
+func parseTally(record []byte, therapyCount int, scratch *Scratch) tally {
+	t := tally{courseHash: binary.LittleEndian.Uint64(record), counts: scratch.resetCounts(therapyCount)}
 	record = record[8:]
 	t.generation = uint16(cutUvarint(&record))
 	t.patientCount = int32(cutUvarint(&record))

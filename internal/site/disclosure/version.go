@@ -7,7 +7,6 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"tolvera.example/oncopool/internal/evidence"
 	"tolvera.example/oncopool/internal/profile"
@@ -82,27 +81,39 @@ func (v *Version) ListCatalog() map[evidence.CatalogKey]int {
 	return bounds
 }
 
-var rowBuffers = sync.Pool{New: func() any { return new([]cohort.Row) }}
-
 // Release returns the packet for a canonical profile, or false if the site
 // abstains. The same set of courses always gives the same packet, under the
 // evidence version that first released it with the current noise variance.
 func (v *Version) Release(p profile.Profile) (evidence.Packet, bool) {
-	query, isMatchable := v.index.Resolve(p)
-	if !isMatchable {
-		return evidence.Packet{}, false
+	reply := v.ComputeReply(p, &Scratch{})
+	return reply.Packet, reply.State == evidence.Included
+}
+
+// ComputeReply returns the result of Release with the profile's catalog bound. The
+// packet's counts are valid until the next use of scratch.
+func (v *Version) ComputeReply(p profile.Profile, scratch *Scratch) evidence.Reply {
+	// The catalog is built from the index, so the index gives the bound without a second lookup.
+	query, maxPatientCount := v.index.Resolve(p)
+	if maxPatientCount < v.stored.Policy.Floor {
+		return evidence.Reply{State: evidence.Abstained}
 	}
-	if record, isBroad := v.stored.Tallies.findRecord(query.GetHash()); isBroad {
-		return v.newPacket(parseTally(record, v.countTherapies()))
+	reply := evidence.Reply{State: evidence.Abstained, CatalogBound: evidence.RoundUpToBound(maxPatientCount)}
+	if packet, isReleased := v.newPacket(v.computeTally(query, maxPatientCount, scratch), scratch); isReleased {
+		reply.State, reply.Packet = evidence.Included, packet
 	}
-	buffer := rowBuffers.Get().(*[]cohort.Row)
-	defer rowBuffers.Put(buffer)
-	*buffer = v.index.Match((*buffer)[:0], query)
-	rows, generation := v.selectReleasedRows(*buffer)
-	if len(rows) == 0 {
-		return evidence.Packet{}, false
+	return reply
+}
+
+func (v *Version) computeTally(query cohort.Query, maxPatientCount int, scratch *Scratch) tally {
+	// A query over few patients rarely has a precomputed tally, and matching it gives the same one.
+	if maxPatientCount >= broadCourseCount {
+		if record, isBroad := v.stored.Tallies.findRecord(query.GetHash()); isBroad {
+			return parseTally(record, v.countTherapies(), scratch)
+		}
 	}
-	return v.newPacket(v.newTally(rows, generation))
+	scratch.rows = v.index.Match(scratch.rows[:0], query)
+	rows, generation := v.selectReleasedRows(scratch.rows)
+	return v.newTally(rows, generation, scratch)
 }
 
 func (v *Version) countTherapies() int { return len(v.stored.Table.TargetGenes) }
@@ -123,13 +134,13 @@ func (v *Version) selectReleasedRows(matched []cohort.Row) ([]cohort.Row, uint16
 
 // newPacket returns the packet of t, or false if its patient count, before or after
 // noise, is below the floor. The packet takes over t.counts.
-func (v *Version) newPacket(t tally) (evidence.Packet, bool) {
+func (v *Version) newPacket(t tally, scratch *Scratch) (evidence.Packet, bool) {
 	floor := v.stored.Policy.Floor
 	if int(t.patientCount) < floor {
 		return evidence.Packet{}, false
 	}
 	if v.noise != nil {
-		if v.noise.addTo(&t); int(t.patientCount) < floor {
+		if v.noise.addTo(&t, scratch); int(t.patientCount) < floor {
 			return evidence.Packet{}, false
 		}
 	}
@@ -141,15 +152,14 @@ func (v *Version) newPacket(t tally) (evidence.Packet, bool) {
 		NonResponders:   t.counts[therapyCount:],
 		NoiseVariance:   v.stored.Policy.NoiseVariance,
 	}
-	packet.ReleaseID = encryptPair(v.releaseCipher, t.courseHash, packet.EvidenceVersion)
+	packet.ReleaseID = scratch.encryptPair(v.releaseCipher, t.courseHash, packet.EvidenceVersion)
 	return packet, true
 }
 
 // encryptPair is a pseudorandom function of two integers: one AES block.
-func encryptPair(block cipher.Block, first, second uint64) [aes.BlockSize]byte {
-	var result [aes.BlockSize]byte
-	binary.LittleEndian.PutUint64(result[:], first)
-	binary.LittleEndian.PutUint64(result[8:], second)
-	block.Encrypt(result[:], result[:])
-	return result
+func (s *Scratch) encryptPair(blockCipher cipher.Block, first, second uint64) [aes.BlockSize]byte {
+	binary.LittleEndian.PutUint64(s.block[:], first)
+	binary.LittleEndian.PutUint64(s.block[8:], second)
+	blockCipher.Encrypt(s.block[:], s.block[:])
+	return s.block
 }

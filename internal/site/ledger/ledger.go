@@ -220,7 +220,8 @@ func (l *Ledger) applyCharge(charge *Charge, cost uint64) {
 func (l *Ledger) Commit() error {
 	l.mutex.Lock()
 	records, releaseIDs := l.records, l.recordIDs
-	l.records, l.recordIDs = nil, nil
+	// The next commit is likely to be as large as this one.
+	l.records, l.recordIDs = make([]byte, 0, len(records)), make([][16]byte, 0, len(releaseIDs))
 	l.mutex.Unlock()
 	if len(records) == 0 {
 		return nil
@@ -234,7 +235,7 @@ func (l *Ledger) Commit() error {
 	if l.diskErr = err; err != nil {
 		l.records, l.recordIDs = append(records, l.records...), append(releaseIDs, l.recordIDs...)
 	}
-	var decided []*Charge
+	decided := make([]*Charge, 0, l.pendingCount)
 	for _, releaseID := range releaseIDs {
 		decided = append(decided, l.uncommitted[releaseID]...)
 		if err == nil {
