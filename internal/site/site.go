@@ -24,15 +24,8 @@ import (
 	"tolvera.example/oncopool/internal/wire"
 )
 
-const (
-	// returnTimeout bounds how long a stopping site tries to return its budget block.
-	returnTimeout = 2500 * time.Millisecond
-	// The least time between two commits is a multiple of the first one's duration: less
-	// than the time between two batches of asks on a fast disk, and enough to keep a shared
-	// disk out of saturation. See journal/budget-ledger.md.
-	commitPauseFactor = 8
-	maxCommitPause    = 75 * time.Millisecond
-)
+// returnTimeout bounds how long a stopping site tries to return its budget block.
+const returnTimeout = 2500 * time.Millisecond
 
 type site struct {
 	responder
@@ -44,8 +37,7 @@ type site struct {
 	streams          *streams
 	settingsRegister *sealedRegister[settings]
 	reconcileSignal  chan struct{}
-	// nextCommitTime is used by commitLedger only.
-	nextCommitTime time.Time
+	commitPacer      commitPacer
 	// view is the outcome of the last reconciliation.
 	view atomic.Pointer[siteView]
 	// attachedEnrolmentID is the enrolment under which the site started or last attached a stream.
@@ -171,15 +163,13 @@ func (s *site) runOnSignal(ctx context.Context, name string, signal <-chan struc
 	}
 }
 
-// commitLedger waits before a commit instead of after one, so that a pause that has
-// already passed costs no timer and no wake-up.
 func (s *site) commitLedger(context.Context) error {
-	time.Sleep(time.Until(s.nextCommitTime))
-	start := time.Now()
+	s.commitPacer.waitForPause(s.ledger.CommitSignal)
+	start, chargeCount := time.Now(), s.ledger.CountPending()
 	err := s.ledger.Commit()
 	duration := time.Since(start)
 	s.metrics.commitSeconds.Observe(duration.Seconds())
-	s.nextCommitTime = start.Add(duration + min(commitPauseFactor*duration, maxCommitPause))
+	s.commitPacer.startPause(duration, chargeCount)
 	return err
 }
 
