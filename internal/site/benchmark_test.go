@@ -3,7 +3,9 @@ package site
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -67,11 +69,12 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 	conn, err := warm.runtime.Endpoint.Connect(t.Context(), transport.Peer{Name: peer.Name, Address: peer.Address}, nil)
 	require.NoError(t, err)
 	conn.SetQueueLimit(1 << 30)
-	index := 0
+	index, batch := 0, &askBatch{responder: r, writer: streamWriter{conn}}
 	handleNext := func() {
-		if err := r.handleAsk(conn, payloads[index%askCount]); err != nil {
+		if err := batch.addAsk(payloads[index%askCount]); err != nil {
 			t.Fatal(err)
 		}
+		batch.answerAsks()
 		index++
 	}
 	for range askCount {
@@ -94,4 +97,59 @@ func BenchmarkReplay(b *testing.B) {
 	for b.Loop() {
 		handleNext()
 	}
+}
+
+type discardingWriter struct{}
+
+func (discardingWriter) WriteReply(uint64, []byte) {}
+
+// BenchmarkColdBatches answers a cold burst at 48 sites in turn, so that each finds its memory
+// evicted from the processor's caches. It leaves out the network and the ledger's disk.
+func BenchmarkColdBatches(b *testing.B) {
+	const siteCount, batchSize, batchCount = 48, 200, 200
+	n := newTestNetwork(b)
+	n.importSyntheticSite(40_000)
+	versions, err := newVersionStore(n.cfg, testDefinition())
+	require.NoError(b, err)
+	traffic := synth.NewTraffic(1)
+	payloads := make([][]byte, batchSize*batchCount)
+	for index := range payloads {
+		key := traffic.DrawQuery().Profile.Key()
+		payloads[index] = wire.AppendAsk(nil, &wire.Ask{ID: uint64(index), IsUnlimited: true, Requester: []byte("hospital/clinician"), ProfileKey: []byte(key)})
+	}
+	var elapsed time.Duration
+	for b.Loop() {
+		batches := make([]*askBatch, siteCount)
+		for index := range batches {
+			version, err := versions.openNewest()
+			require.NoError(b, err)
+			writer, err := segment.Create(b.TempDir())
+			require.NoError(b, err)
+			storage := &reliableStorage{}
+			r := &responder{
+				ledger:   ledger.New(ledger.Options{History: ledger.NewHistory(), Journal: storage, Register: storage, Owner: [16]byte{1}, Now: time.Now}),
+				auditLog: audit.NewLog(writer), metrics: newMetrics(prometheus.NewRegistry()),
+			}
+			b.Cleanup(func() { require.NoError(b, r.auditLog.Close()) })
+			r.ledger.SetLimits(ledger.Limits{SitePoints: 1 << 30})
+			require.NoError(b, r.ledger.Acquire(b.Context()))
+			r.current.Store(&replyCache{version: &openVersion{Version: version}})
+			batches[index] = &askBatch{responder: r, writer: discardingWriter{}}
+		}
+		start := time.Now()
+		for chunk := range slices.Chunk(payloads, batchSize) {
+			for _, batch := range batches {
+				require.NoError(b, batch.responder.ledger.Reserve(b.Context()))
+				for _, payload := range chunk {
+					if err := batch.addAsk(payload); err != nil {
+						b.Fatal(err)
+					}
+				}
+				batch.answerAsks()
+				require.NoError(b, batch.responder.ledger.Commit())
+			}
+		}
+		elapsed += time.Since(start)
+	}
+	b.ReportMetric(float64(elapsed)/float64(b.N*siteCount*len(payloads)), "ns/ask")
 }

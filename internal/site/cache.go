@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/wire"
 )
 
 const (
@@ -14,6 +15,7 @@ const (
 	cacheArenaBytes = 1 << cacheOffsetBits
 	cacheSlotCount  = 1 << 16
 	maxCacheEntries = cacheSlotCount * 3 / 4
+	cacheLineBytes  = 64
 
 	// An entry is its header, its profile key and its encoded reply.
 	entryKeyLengthOffset   = 0
@@ -38,6 +40,8 @@ type replyCache struct {
 	arena      []byte
 	entryCount int
 	scratch    disclosure.Scratch
+	// prefetchSum keeps the compiler from removing the loads of prefetch.
+	prefetchSum byte
 }
 
 // cacheEntry is a view of the arena. Its key and reply never change.
@@ -74,6 +78,27 @@ func (c *replyCache) probe(key []byte) (entry cacheEntry, slot *uint32, tag uint
 				return entry, slot, tag
 			}
 		}
+	}
+}
+
+// prefetch loads the first slot of each of at most maxBatchSize asks, and the entry in it. The
+// loads of one loop are independent, so the processor waits for all of them at once.
+func (c *replyCache) prefetch(asks []wire.Ask) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.slots == nil {
+		return
+	}
+	var buffer [maxBatchSize]uint32
+	positions := buffer[:len(asks)]
+	for index := range positions {
+		positions[index] = uint32(maphash.Bytes(cacheSeed, asks[index].ProfileKey) % cacheSlotCount)
+	}
+	for index, slotIndex := range positions {
+		positions[index] = c.slots[slotIndex] % cacheArenaBytes
+	}
+	for _, offset := range positions {
+		c.prefetchSum += c.arena[offset] + c.arena[min(int(offset)+cacheLineBytes, len(c.arena)-1)]
 	}
 }
 

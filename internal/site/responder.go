@@ -14,9 +14,6 @@ import (
 	"tolvera.example/oncopool/internal/wire"
 )
 
-// maxAskSize bounds what one ask adds to the cache and the audit log.
-const maxAskSize = 2048
-
 // responder answers asks on the goroutines that read the streams. A replay takes
 // one cache lookup and one buffered audit record, and allocates nothing.
 type responder struct {
@@ -28,31 +25,17 @@ type responder struct {
 	current atomic.Pointer[replyCache]
 }
 
-// handleAsk returns an error only for a malformed frame.
-func (r *responder) handleAsk(conn *transport.Conn, payload []byte) error {
-	ask, err := wire.ParseAsk(payload)
-	if err != nil {
-		return err
-	}
-	if len(payload) > maxAskSize {
-		r.metrics.countAsk(outcomeUnanswered)
-		return nil
-	}
-	r.answerAsk(streamWriter{conn}, &ask)
-	return nil
-}
-
-func (r *responder) answerAsk(writer ReplyWriter, ask *wire.Ask) {
+func (r *responder) answerAsk(writer ReplyWriter, ask *wire.Ask, now time.Time) {
 	cache := r.current.Load()
 	if cache == nil {
 		r.metrics.countAsk(outcomeUnanswered)
 		return
 	}
-	switch entry, outcome := r.prepareReply(cache, ask); outcome {
+	switch entry, outcome := r.prepareReply(cache, ask, now); outcome {
 	case outcomeUnanswered:
 		r.metrics.countAsk(outcome)
 	case outcomeReleased:
-		r.chargeAndSend(writer, ask, cache, entry)
+		r.chargeAndSend(writer, ask, now, cache, entry)
 	case outcomeReplayed, outcomeAbstained, outcomeRefused:
 		r.sendReply(writer, ask.ID, entry.getReply(), outcome)
 	}
@@ -60,7 +43,7 @@ func (r *responder) answerAsk(writer ReplyWriter, ask *wire.Ask) {
 
 // prepareReply returns the entry of the ask's profile and the outcome, which for
 // outcomeReleased is subject to the ledger. It records a replay in the audit log.
-func (r *responder) prepareReply(cache *replyCache, ask *wire.Ask) (cacheEntry, askOutcome) {
+func (r *responder) prepareReply(cache *replyCache, ask *wire.Ask, now time.Time) (cacheEntry, askOutcome) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	entry := cache.find(ask.ProfileKey)
@@ -82,7 +65,7 @@ func (r *responder) prepareReply(cache *replyCache, ask *wire.Ask) (cacheEntry, 
 		release, _ := cache.describeEntry(entry)
 		return release
 	}
-	if !r.auditLog.RecordReplay(time.Now(), (*[16]byte)(&ask.QueryHash), ask.Requester, (*audit.Reference)(entry.getAuditReference()), getRelease) {
+	if !r.auditLog.RecordReplay(now, (*[16]byte)(&ask.QueryHash), ask.Requester, (*audit.Reference)(entry.getAuditReference()), getRelease) {
 		return nil, outcomeUnanswered
 	}
 	return entry, outcomeReplayed
@@ -118,11 +101,11 @@ func (c *replyCache) describeEntry(entry cacheEntry) (audit.Release, int32) {
 }
 
 // chargeAndSend sends a packet for the first time, once the ledger allows it.
-func (r *responder) chargeAndSend(writer ReplyWriter, ask *wire.Ask, cache *replyCache, entry cacheEntry) {
+func (r *responder) chargeAndSend(writer ReplyWriter, ask *wire.Ask, now time.Time, cache *replyCache, entry cacheEntry) {
 	askID := ask.ID
 	release, catalogBound := cache.describeEntry(entry)
 	charge := &ledger.Charge{
-		Request:   audit.Request{Time: time.Now(), QueryHash: ask.QueryHash, Requester: string(ask.Requester)},
+		Request:   audit.Request{Time: now, QueryHash: ask.QueryHash, Requester: string(ask.Requester)},
 		Release:   release,
 		IsLimited: !ask.IsUnlimited,
 	}
@@ -139,7 +122,7 @@ func (r *responder) chargeAndSend(writer ReplyWriter, ask *wire.Ask, cache *repl
 				r.answerAsk(writer, &wire.Ask{
 					ID: askID, QueryHash: charge.QueryHash, IsUnlimited: !charge.IsLimited,
 					Requester: []byte(charge.Requester), ProfileKey: entry.getKey(),
-				})
+				}, time.Now())
 			}
 		case ledger.OverBudget:
 			r.sendRefusal(writer, askID, evidence.ReasonBudgetExhausted, catalogBound)

@@ -73,7 +73,7 @@ func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtim
 	auditLog := audit.NewLog(auditWriter)
 	s, err := newSite(cfg, runtime, journal, auditLog)
 	if err == nil {
-		err = startTransport(s.answerAsk)
+		err = startTransport(func(writer ReplyWriter, ask *wire.Ask) { s.answerAsk(writer, ask, time.Now()) })
 	}
 	if err == nil {
 		err = s.serve(ctx, runtime.Network)
@@ -105,7 +105,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	}
 	s.streams = &streams{
 		endpoint: runtime.Endpoint, logger: runtime.Logger, changed: make(chan struct{}),
-		onAsk: s.handleAsk, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile,
+		responder: &s.responder, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile,
 	}
 	s.settingsRegister = newSettingsRegister(s.streams, versions.secret)
 	options := ledger.Options{History: history, Journal: journal, Register: newBudgetRegister(s.streams, versions.secret), Now: time.Now}

@@ -41,10 +41,10 @@ type stream struct {
 // streams keeps the site's outbound connections. An open stream carries store
 // calls; it also carries asks once it is attached.
 type streams struct {
-	endpoint *transport.Endpoint
-	logger   *slog.Logger
-	onAsk    func(conn *transport.Conn, payload []byte) error
-	onAttach func()
+	endpoint  *transport.Endpoint
+	logger    *slog.Logger
+	responder *responder
+	onAttach  func()
 	// onMismatch reports that a coordinator's view of the registration differs from the site's.
 	onMismatch func()
 
@@ -156,13 +156,15 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 		s.open = slices.Insert(s.open, index, opened)
 	})
 	go s.attach(ctx, opened)
+	batch := &askBatch{responder: s.responder, writer: streamWriter{opened.conn}}
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
 			if kind != wire.KindAsk {
 				return fmt.Errorf("unexpected message of kind %d", kind)
 			}
-			return s.onAsk(opened.conn, payload)
+			return batch.addAsk(payload)
 		},
+		OnDrained: batch.answerAsks,
 		OnClose: func(error) {
 			s.update(func() { s.open = slices.DeleteFunc(s.open, func(other *stream) bool { return other == opened }) })
 		},

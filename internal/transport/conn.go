@@ -54,6 +54,8 @@ type Handler struct {
 	OnMessage func(kind Kind, payload []byte) error
 	// OnCall receives a call. Any goroutine may respond to it later.
 	OnCall func(call Call, payload []byte)
+	// OnDrained runs when every complete frame that was read has been handled, before the next read.
+	OnDrained func()
 	// OnClose runs once, after the last frame.
 	OnClose func(cause error)
 }
@@ -224,8 +226,21 @@ func (c *Conn) writeFrames() {
 	}
 }
 
+// notifyingReader calls beforeRead, unless it is nil, before each Read.
+type notifyingReader struct {
+	reader     io.Reader
+	beforeRead func()
+}
+
+func (r notifyingReader) Read(buffer []byte) (int, error) {
+	if r.beforeRead != nil {
+		r.beforeRead()
+	}
+	return r.reader.Read(buffer)
+}
+
 func (c *Conn) readFrames(handler Handler) error {
-	reader := bufio.NewReaderSize(c.stream, readBufferBytes)
+	reader := bufio.NewReaderSize(notifyingReader{c.stream, handler.OnDrained}, readBufferBytes)
 	var header [headerBytes]byte
 	var payload []byte
 	for {
