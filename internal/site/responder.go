@@ -75,7 +75,7 @@ func (r *responder) prepareReply(cache *replyCache, ask *wire.Ask, now time.Time
 func (r *responder) addReply(cache *replyCache, profileKey []byte) cacheEntry {
 	// asked aliases profileKey, and does not outlive this call.
 	var biomarkers [profile.MaxBiomarkerCount]profile.Biomarker
-	asked, err := profile.ParseKeyInto(unsafe.String(unsafe.SliceData(profileKey), len(profileKey)), biomarkers[:0])
+	asked, err := profile.ParseKeyInto(viewAsString(profileKey), biomarkers[:0])
 	if err != nil {
 		return nil
 	}
@@ -91,53 +91,16 @@ func (r *responder) addReply(cache *replyCache, profileKey []byte) cacheEntry {
 	return entry
 }
 
+// viewAsString does not copy data, which must not change while the result is in use.
+func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
 // describeEntry returns the audit record's view of an entry that holds a packet, and its catalog bound.
 func (c *replyCache) describeEntry(entry cacheEntry) (audit.Release, int32) {
 	reply := evidence.PeekReply(entry.getReply())
 	return audit.Release{
 		ID: reply.Packet.ReleaseID, EvidenceVersion: c.version.Number(),
-		PatientCount: uint64(reply.Packet.PatientCount), Profile: string(entry.getKey()),
+		PatientCount: uint64(reply.Packet.PatientCount), Profile: viewAsString(entry.getKey()),
 	}, reply.CatalogBound
-}
-
-// chargeAndSend sends a packet for the first time, once the ledger allows it.
-func (r *responder) chargeAndSend(writer ReplyWriter, ask *wire.Ask, now time.Time, cache *replyCache, entry cacheEntry) {
-	askID := ask.ID
-	release, catalogBound := cache.describeEntry(entry)
-	charge := &ledger.Charge{
-		Request:   audit.Request{Time: now, QueryHash: ask.QueryHash, Requester: string(ask.Requester)},
-		Release:   release,
-		IsLimited: !ask.IsUnlimited,
-	}
-	charge.Done = func(outcome ledger.Outcome) {
-		switch outcome {
-		case ledger.Released, ledger.Replayed:
-			cache.mutex.Lock()
-			entry.markReleased()
-			cache.mutex.Unlock()
-			// A withdrawal or a pause during the fsync also stops this packet.
-			if outcome == ledger.Released && r.current.Load() == cache {
-				r.sendReply(writer, askID, entry.getReply(), outcomeReleased)
-			} else {
-				r.answerAsk(writer, &wire.Ask{
-					ID: askID, QueryHash: charge.QueryHash, IsUnlimited: !charge.IsLimited,
-					Requester: []byte(charge.Requester), ProfileKey: entry.getKey(),
-				}, time.Now())
-			}
-		case ledger.OverBudget:
-			r.sendRefusal(writer, askID, evidence.ReasonBudgetExhausted, catalogBound)
-		case ledger.OverShare:
-			r.sendRefusal(writer, askID, evidence.ReasonRequesterLimit, catalogBound)
-		case ledger.Unavailable:
-			r.metrics.countAsk(outcomeUnanswered)
-		}
-	}
-	r.ledger.Submit(charge)
-}
-
-func (r *responder) sendRefusal(writer ReplyWriter, askID uint64, reason evidence.Reason, catalogBound int32) {
-	refusal := evidence.Reply{State: evidence.Refused, Reason: reason, CatalogBound: catalogBound}
-	r.sendReply(writer, askID, evidence.AppendReply(nil, &refusal), outcomeRefused)
 }
 
 func (r *responder) sendReply(writer ReplyWriter, askID uint64, encoded []byte, outcome askOutcome) {

@@ -13,6 +13,7 @@ package ledger
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,7 +56,8 @@ type Charge struct {
 	audit.Release
 	// IsLimited subjects the requester to Limits.RequesterPoints.
 	IsLimited bool
-	// Done is called exactly once, with no lock held, and must not block.
+	// Done is called exactly once, with no lock held, and must not block. The ledger
+	// does not use the Charge afterwards.
 	Done func(Outcome)
 
 	outcome Outcome
@@ -96,6 +98,11 @@ type Ledger struct {
 	CommitSignal, ReserveSignal chan struct{}
 
 	options Options
+
+	// The buffers of the last Commit, which the next one reuses.
+	spareRecords []byte
+	spareIDs     [][16]byte
+	spareCharges []*Charge
 
 	// registerMutex serializes the calls to the store, and guards the register as
 	// last seen, which is valid unless isStale. It is taken before mutex.
@@ -227,12 +234,12 @@ func (l *Ledger) applyCharge(charge *Charge, cost uint64) {
 func (l *Ledger) Commit() error {
 	l.mutex.Lock()
 	records, releaseIDs := l.records, l.recordIDs
-	// The next commit is likely to be as large as this one.
-	l.records, l.recordIDs = make([]byte, 0, len(records)), make([][16]byte, 0, len(releaseIDs))
-	l.mutex.Unlock()
 	if len(records) == 0 {
+		l.mutex.Unlock()
 		return nil
 	}
+	l.records, l.recordIDs = l.spareRecords[:0], l.spareIDs[:0]
+	l.mutex.Unlock()
 	err := l.options.Journal.Append(records)
 	if err == nil {
 		err = l.options.Journal.Sync()
@@ -240,9 +247,9 @@ func (l *Ledger) Commit() error {
 
 	l.mutex.Lock()
 	if l.diskErr = err; err != nil {
-		l.records, l.recordIDs = append(records, l.records...), append(releaseIDs, l.recordIDs...)
+		l.records, l.recordIDs = slices.Concat(records, l.records), slices.Concat(releaseIDs, l.recordIDs)
 	}
-	decided := make([]*Charge, 0, l.pendingCount)
+	decided := l.spareCharges[:0]
 	for _, releaseID := range releaseIDs {
 		decided = append(decided, l.uncommitted[releaseID]...)
 		if err == nil {
@@ -260,6 +267,7 @@ func (l *Ledger) Commit() error {
 		}
 		charge.Done(charge.outcome)
 	}
+	l.spareRecords, l.spareIDs, l.spareCharges = records, releaseIDs, decided
 	return err
 }
 

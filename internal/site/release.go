@@ -1,0 +1,72 @@
+package site
+
+import (
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+// pendingRelease is an ask that waits for the ledger.
+type pendingRelease struct {
+	charge       ledger.Charge
+	responder    *responder
+	writer       ReplyWriter
+	askID        uint64
+	cache        *replyCache
+	entry        cacheEntry
+	catalogBound int32
+}
+
+// releasePool holds *pendingRelease values that have only charge.Done set.
+var releasePool sync.Pool
+
+// chargeAndSend sends a packet for the first time, once the ledger allows it.
+func (r *responder) chargeAndSend(writer ReplyWriter, ask *wire.Ask, now time.Time, cache *replyCache, entry cacheEntry) {
+	p, isReused := releasePool.Get().(*pendingRelease)
+	if !isReused {
+		p = &pendingRelease{}
+		p.charge.Done = p.complete
+	}
+	p.responder, p.writer, p.askID, p.cache, p.entry = r, writer, ask.ID, cache, entry
+	p.charge.Request = audit.Request{Time: now, QueryHash: ask.QueryHash, Requester: string(ask.Requester)}
+	p.charge.Release, p.catalogBound = cache.describeEntry(entry)
+	p.charge.IsLimited = !ask.IsUnlimited
+	r.ledger.Submit(&p.charge)
+}
+
+// complete acts on the ledger's outcome, and returns p to releasePool.
+func (p *pendingRelease) complete(outcome ledger.Outcome) {
+	r := p.responder
+	switch outcome {
+	case ledger.Released, ledger.Replayed:
+		p.cache.mutex.Lock()
+		p.entry.markReleased()
+		p.cache.mutex.Unlock()
+		// A withdrawal or a pause during the fsync also stops this packet.
+		if outcome == ledger.Released && r.current.Load() == p.cache {
+			r.sendReply(p.writer, p.askID, p.entry.getReply(), outcomeReleased)
+		} else {
+			r.answerAsk(p.writer, &wire.Ask{
+				ID: p.askID, QueryHash: p.charge.QueryHash, IsUnlimited: !p.charge.IsLimited,
+				Requester: []byte(p.charge.Requester), ProfileKey: p.entry.getKey(),
+			}, time.Now())
+		}
+	case ledger.OverBudget:
+		p.sendRefusal(evidence.ReasonBudgetExhausted)
+	case ledger.OverShare:
+		p.sendRefusal(evidence.ReasonRequesterLimit)
+	case ledger.Unavailable:
+		r.metrics.countAsk(outcomeUnanswered)
+	}
+	*p = pendingRelease{charge: ledger.Charge{Done: p.charge.Done}}
+	releasePool.Put(p)
+}
+
+func (p *pendingRelease) sendRefusal(reason evidence.Reason) {
+	refusal := evidence.Reply{State: evidence.Refused, Reason: reason, CatalogBound: p.catalogBound}
+	p.responder.sendReply(p.writer, p.askID, evidence.AppendReply(nil, &refusal), outcomeRefused)
+}
