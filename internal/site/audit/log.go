@@ -13,9 +13,6 @@ import (
 const (
 	// flushDelay bounds the replay records that a killed process loses.
 	flushDelay = 250 * time.Millisecond
-	// A record that arrives this long after the oldest buffered one starts the flush
-	// early, while the process is awake, which saves the timer's wake-up.
-	earlyFlushDelay = 200 * time.Millisecond
 	// A written record is synced after syncDelay plus a random part of maxSyncJitter, which
 	// bounds what a power loss drops. The jitter spreads the sites that share a disk.
 	syncDelay     = 10 * time.Second
@@ -67,9 +64,7 @@ type Log struct {
 	lastMillis   int64
 	timer        *time.Timer
 	isTimerArmed bool
-	// earlyFlushMillis is the Unix time from which a record starts the armed flush, or 0.
-	earlyFlushMillis int64
-	err              error
+	err          error
 }
 
 // NewLog returns a Log that owns writer.
@@ -131,15 +126,8 @@ func (l *Log) RecordAction(now time.Time, action string) error {
 }
 
 func (l *Log) beginRecord(now time.Time) {
-	millis := now.UnixMilli()
-	if !l.isTimerArmed {
-		l.armTimer()
-		l.earlyFlushMillis = millis + earlyFlushDelay.Milliseconds()
-	} else if l.earlyFlushMillis != 0 && millis >= l.earlyFlushMillis {
-		l.earlyFlushMillis = 0
-		l.timer.Reset(0)
-	}
-	if millis != l.lastMillis {
+	l.armTimer()
+	if millis := now.UnixMilli(); millis != l.lastMillis {
 		l.lastMillis = millis
 		l.buffer = binary.AppendVarint(append(l.buffer, tagTime), millis)
 	}
