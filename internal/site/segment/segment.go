@@ -26,7 +26,7 @@ const (
 	fileSuffix      = ".log"
 	frameHeaderSize = 8 // payload length and CRC-32C, little-endian
 	// growthSize is the step in which a segment is extended with zeros. A sync of frames
-	// that overwrite those zeros has no metadata to write. See journal/budget-ledger.md.
+	// that overwrite those zeros changes neither size nor blocks. See journal/budget-ledger.md.
 	growthSize = 64 << 10
 )
 
