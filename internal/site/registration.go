@@ -96,7 +96,7 @@ func (s *site) prepareVersion(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, errNoEvidence)
 	}
 	if head.Rules != s.settings.computeRules(s.cfg) {
-		rebuilt, err := s.versions.rebuild(ctx, &s.settings)
+		rebuilt, err := s.versions.rebuild(ctx, s.loaded, &s.settings)
 		if err != nil {
 			return fmt.Errorf("apply the officer's settings to evidence version %d: %w", s.loaded.Number(), err)
 		}

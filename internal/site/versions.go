@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -25,6 +26,10 @@ const (
 	headFileName          = "head.cbor"
 	importLockFileName    = "import.lock"
 )
+
+// rebuildGCPercent replaces GOGC during a rebuild, which would otherwise peak at twice its
+// live heap. That heap has few pointers, so the further collections are cheap.
+const rebuildGCPercent = 20
 
 var errNoEvidence = errors.New("the site has no evidence; run `oncopool site import`")
 
@@ -149,7 +154,8 @@ func (v *versionStore) commit(head versionHead, version *disclosure.Version, cur
 }
 
 // rebuild commits a version that applies current to the courses of the newest one.
-func (v *versionStore) rebuild(ctx context.Context, current *settings) (*openVersion, error) {
+// If that is loaded, it is not read again, since a second copy would raise the peak memory.
+func (v *versionStore) rebuild(ctx context.Context, loaded *openVersion, current *settings) (*openVersion, error) {
 	lock, err := lockImports(ctx, v.cfg)
 	if err != nil {
 		return nil, err
@@ -159,10 +165,14 @@ func (v *versionStore) rebuild(ctx context.Context, current *settings) (*openVer
 	if err != nil {
 		return nil, err
 	}
-	previous, err := v.open(head)
+	previous := loaded
+	if loaded.head.getName() != head.getName() {
+		previous, err = v.open(head)
+	}
 	if err != nil || head.Rules == current.computeRules(v.cfg) { // an import applied them first
 		return previous, err
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(rebuildGCPercent))
 	version, err := disclosure.Rebuild(v.newBuildInput(&head, previous.Version, current))
 	if err != nil {
 		return nil, err
