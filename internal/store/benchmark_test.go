@@ -154,3 +154,21 @@ func BenchmarkRegistration(b *testing.B) {
 	b.ReportMetric(registration.Seconds(), "registration-s")
 	b.ReportMetric(download.Seconds(), "download-s")
 }
+
+// BenchmarkCatchUp times the recovery of an empty node beside four that hold 140,000 values, each with
+// two new chunks. The peers run in the same process.
+func BenchmarkCatchUp(b *testing.B) {
+	c := newCluster(b, 5)
+	c.roundTrip = benchmarkRoundTrip
+	c.useRealDisks()
+	c.create()
+	c.wipe(c.nodes[0])
+	c.fill(140_000, c.nodes[1:]...)
+	c.awaitCopies(c.nodes[1:]...)
+	b.ResetTimer()
+	cpuBefore := readProcessCPU()
+	c.start(c.nodes[0])
+	c.awaitReady(c.nodes[0])
+	b.StopTimer()
+	b.ReportMetric((readProcessCPU() - cpuBefore).Seconds(), "cpu-s")
+}

@@ -35,7 +35,8 @@ type testCluster struct {
 	// roundTrip is the delay on every connection.
 	roundTrip time.Duration
 	// clientBytes counts what the clients have sent.
-	clientBytes atomic.Int64
+	clientBytes       atomic.Int64
+	closedStreamCount atomic.Int64
 }
 
 type testNode struct {
@@ -45,7 +46,9 @@ type testNode struct {
 	// address is nil while the node is stopped.
 	address  atomic.Pointer[string]
 	isPaused atomic.Bool
-	stop     func()
+	// shouldPauseAtFetch pauses the node before it receives a long request.
+	shouldPauseAtFetch atomic.Bool
+	stop               func()
 }
 
 // newCluster returns stopped nodes with empty in-memory disks, which can lose unsynced writes.
@@ -122,6 +125,9 @@ type pausableConn struct {
 }
 
 func (p *pausableConn) Write(data []byte) (int, error) {
+	if len(data) > 10_000 && p.receiver.shouldPauseAtFetch.Load() {
+		p.receiver.isPaused.Store(true)
+	}
 	for !p.isClosed.Load() && (p.receiver.isPaused.Load() || p.sender != nil && p.sender.isPaused.Load()) {
 		time.Sleep(5 * time.Millisecond)
 	}
@@ -133,6 +139,7 @@ func (p *pausableConn) Write(data []byte) (int, error) {
 
 func (p *pausableConn) Close() error {
 	p.isClosed.Store(true)
+	p.cluster.closedStreamCount.Add(1)
 	return p.Conn.Close()
 }
 

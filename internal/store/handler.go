@@ -16,9 +16,9 @@ const (
 	sendQueueBytes  = 32 << 20
 	readWorkerCount = 16
 	maxQueuedReads  = 1 << 15
-	// A peer has one call outstanding, and another after each timeout.
-	peerWorkerCount    = 4
-	maxQueuedPeerCalls = 16
+	// A peer has one pull and up to 4 fetches outstanding.
+	peerWorkerCount    = 8
+	maxQueuedPeerCalls = 32
 )
 
 var errQueueFull = errors.New("the store node's request queue is full (a slow or full disk, or load)")

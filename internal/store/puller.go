@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,24 +23,31 @@ const (
 	peerCallTimeout = time.Minute
 	// bulkFetchKeyCount is the size of a fetch for which a node uses one peer at a time.
 	bulkFetchKeyCount = 1024
+	// queuedStepCount keeps 4 fetches in flight, with the one that is awaited and the one that waits to be queued.
+	// That hides the round trip and the peer's reads, and their replies fit in the peer's send queue.
+	queuedStepCount = 2
 )
+
+var errBulkSlotHeld = errors.New("another peer's backlog is being fetched")
 
 // puller copies one peer's log, both to recover and afterwards, so that every node gets every value.
 type puller struct {
 	server    *Server
 	peerIndex int
 	link      *transport.Link
-	// hasBulkSlot is set while this puller is the only one that copies a backlog. Otherwise
-	// a node would fetch each missing record from four peers and load them all.
-	hasBulkSlot bool
 }
 
 func (p *puller) run(ctx context.Context) {
 	lastFailure := ""
-	for {
+	for ctx.Err() == nil {
 		conn := p.link.Conn()
 		if conn != nil {
 			err := p.copyLog(ctx, conn)
+			if errors.Is(err, errBulkSlotHeld) {
+				// The other puller probably fetches these records, and advances this cursor.
+				p.server.bulkSlot.waitUntilAvailable(ctx)
+				continue
+			}
 			// The link reports a lost connection.
 			if err != nil && conn.Err() == nil && ctx.Err() == nil && !errors.Is(err, acceptor.ErrPageOutdated) && err.Error() != lastFailure {
 				lastFailure = err.Error()
@@ -57,12 +66,39 @@ func (p *puller) run(ctx context.Context) {
 	}
 }
 
-// copyLog copies pages until it reaches the head of the peer's log.
+// copyLog copies pages until it reaches the head of the peer's log. It requests
+// further records and pages while it stores the earlier ones, in the order of the log.
 func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
-	defer p.releaseBulkSlot()
+	defer p.server.bulkSlot.release(p.peerIndex)
+	steps := make(chan func() error, queuedStepCount)
+	storing, ctx := errgroup.WithContext(ctx)
+	storing.Go(func() error {
+		for step := range steps {
+			// Once ctx is done a step may have been dropped, and then no later one may run.
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := step(); err != nil {
+				return err
+			}
+			p.server.bulkSlot.renew(p.peerIndex)
+		}
+		return nil
+	})
+	err := p.requestPages(ctx, conn, func(step func() error) {
+		select {
+		case steps <- step:
+		case <-ctx.Done():
+		}
+	})
+	close(steps)
+	return cmp.Or(storing.Wait(), err)
+}
+
+// requestPages passes the steps that store each page to enqueue.
+func (p *puller) requestPages(ctx context.Context, conn *transport.Conn, enqueue func(step func() error)) error {
 	s := p.server
-	for {
-		request := s.acceptor.NewPullRequest(p.peerIndex)
+	for request := s.acceptor.NewPullRequest(p.peerIndex); ; {
 		reply, err := callPeer[acceptor.PullReply](ctx, conn, protocol.KindPull, request)
 		if err != nil {
 			return err
@@ -72,71 +108,65 @@ func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
 		if err != nil {
 			return err
 		}
-		fetch := page.NewFetchRequest(nil)
-		if isBulk := !reply.IsAtHead() || fetch != nil && len(fetch.Keys) >= bulkFetchKeyCount; isBulk && !p.hasBulkSlot {
-			hasWaited, err := p.acquireBulkSlot(ctx)
-			if err != nil {
-				return err
-			}
-			if hasWaited {
-				// Another puller has probably fetched these records and advanced this cursor.
-				continue
-			}
+		var fetches []*acceptor.FetchRequest
+		keyCount := 0
+		for fetch := page.NewFetchRequest(0); fetch != nil; fetch = page.NewFetchRequest(keyCount) {
+			fetches, keyCount = append(fetches, fetch), keyCount+len(fetch.Keys)
 		}
-		if err := p.fetchPage(ctx, conn, page); err != nil {
-			return err
+		switch {
+		case keyCount >= bulkFetchKeyCount && !s.bulkSlot.tryAcquire(p.peerIndex):
+			return errBulkSlotHeld
+		case keyCount < bulkFetchKeyCount && !reply.IsAtHead():
+			// A long log of known records, as that of a peer that refills its disk, must not hold up the others.
+			s.bulkSlot.release(p.peerIndex)
 		}
+		for _, fetch := range fetches {
+			enqueue(p.startFetch(ctx, conn, page, fetch))
+		}
+		enqueue(func() error {
+			p.finishPage(page)
+			return nil
+		})
 		if reply.IsAtHead() {
 			return nil
 		}
+		request = page.NewNextPullRequest()
 	}
 }
 
-func (p *puller) fetchPage(ctx context.Context, conn *transport.Conn, page *acceptor.Page) error {
-	s := p.server
-	// Each iteration stores one reply while it fetches the next.
-	var reply *acceptor.FetchReply
-	for request := page.NewFetchRequest(nil); request != nil || reply != nil; request = page.NewFetchRequest(reply) {
-		var nextReply *acceptor.FetchReply
-		var steps errgroup.Group
-		if request != nil {
-			steps.Go(func() error {
-				fetched, err := callPeer[acceptor.FetchReply](ctx, conn, protocol.KindFetch, request)
-				nextReply = &fetched
-				s.metrics.fetchedRecords.Add(float64(len(fetched.Records)))
-				return err
-			})
-		}
-		if reply != nil {
-			steps.Go(func() error { return page.ApplyFetch(reply) })
-		}
-		if err := steps.Wait(); err != nil {
+// startFetch sends request, and returns the step that awaits and stores its records.
+func (p *puller) startFetch(ctx context.Context, conn *transport.Conn, page *acceptor.Page, request *acceptor.FetchRequest) func() error {
+	var reply acceptor.FetchReply
+	var fetching errgroup.Group
+	fetching.Go(func() (err error) {
+		reply, err = callPeer[acceptor.FetchReply](ctx, conn, protocol.KindFetch, request)
+		return err
+	})
+	return func() error {
+		if err := fetching.Wait(); err != nil {
 			return err
 		}
-		reply = nextReply
+		if len(reply.Records) > len(request.Keys) {
+			return fmt.Errorf("fetch of %d keys returned %d records", len(request.Keys), len(reply.Records))
+		}
+		p.server.metrics.fetchedRecords.Add(float64(len(reply.Records)))
+		if err := page.ApplyFetch(&reply); err != nil || len(reply.Records) == len(request.Keys) {
+			return err
+		}
+		// The reply was cut off at its size limit.
+		p.server.bulkSlot.renew(p.peerIndex)
+		return p.startFetch(ctx, conn, page, &acceptor.FetchRequest{Keys: request.Keys[len(reply.Records):]})()
 	}
+}
+
+func (p *puller) finishPage(page *acceptor.Page) {
+	s := p.server
 	wasRecovered := s.acceptor.IsRecovered()
 	page.Finish()
 	if !wasRecovered && s.acceptor.IsRecovered() {
 		s.logger.Info("recovered")
 	}
 	s.syncer.requestSync()
-	return nil
-}
-
-func (p *puller) acquireBulkSlot(ctx context.Context) (hasWaited bool, err error) {
-	if !p.server.bulkSlot.TryAcquire(1) {
-		hasWaited, err = true, p.server.bulkSlot.Acquire(ctx, 1)
-	}
-	p.hasBulkSlot = err == nil
-	return hasWaited, err
-}
-
-func (p *puller) releaseBulkSlot() {
-	if p.hasBulkSlot {
-		p.hasBulkSlot = false
-		p.server.bulkSlot.Release(1)
-	}
 }
 
 func callPeer[Reply any](ctx context.Context, conn *transport.Conn, kind transport.Kind, request any) (Reply, error) {

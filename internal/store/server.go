@@ -16,7 +16,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/transport"
@@ -90,7 +89,7 @@ type Server struct {
 	metrics   *metrics
 	reads     chan func()
 	peerCalls chan func()
-	bulkSlot  *semaphore.Weighted
+	bulkSlot  bulkSlot
 
 	// closeMutex guards database for the callers that Run does not wait for. It is nil after Close.
 	closeMutex sync.RWMutex
@@ -104,7 +103,7 @@ func Open(options Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		options: options, members: members, logger: options.Logger, bulkSlot: semaphore.NewWeighted(1),
+		options: options, members: members, logger: options.Logger,
 		reads: make(chan func(), maxQueuedReads), peerCalls: make(chan func(), maxQueuedPeerCalls),
 	}
 	if s.database, err = openDatabase(options, options.getDatabasePath(), createIfMissing); err != nil {

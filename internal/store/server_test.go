@@ -145,6 +145,27 @@ func TestReplacedNodeCopiesSeveralFetches(t *testing.T) {
 	}
 }
 
+func TestReplacedNodeCopiesFetchesThatAreCutOff(t *testing.T) {
+	c := startCluster(t, 3)
+	c.wipe(c.nodes[0])
+	value := kv.Value{Body: []byte("body")}
+	// The first 4,096 chunks exceed the size of one reply, and further fetches are in flight behind them.
+	for index := range 5000 {
+		value.Chunks = append(value.Chunks, fmt.Appendf(nil, "%3000d", index))
+	}
+	_, err := kvtest.Put(c.newContext(testTimeout), c.newClient(), "answer", value)
+	require.NoError(c.test, err)
+	node := c.nodes[0]
+	c.start(node)
+	c.awaitReady(node)
+	reply, _ := node.acceptor.HandleRequest(&protocol.Request{
+		Operation: protocol.OperationRead, Vector: node.acceptor.NewPullRequest(1).Vector, Key: "vanswer", IsValueRequested: true,
+	})
+	if reply.Value == nil || !value.Equal(kv.Value{Body: reply.Value.Body, Chunks: reply.Value.Chunks}) {
+		t.Errorf("the replaced node replied with status %d and without the saved value", reply.Status)
+	}
+}
+
 func TestRepeatedChunkIsSentAndStoredOnce(t *testing.T) {
 	c := startCluster(t, 3)
 	client, ctx := c.newClient(), c.newContext(testTimeout)

@@ -171,20 +171,26 @@ func (a *Acceptor) isMissing(entry protocol.Entry) bool {
 	return header.isReplacedBy(entry.Key, entry.Ballot)
 }
 
-// NewFetchRequest returns the request for the next missing records, or nil if there are none. It skips
-// those of unappliedReply, which may be nil, so that the peer reads while this node writes.
-func (p *Page) NewFetchRequest(unappliedReply *FetchReply) *FetchRequest {
-	keys := p.missingKeys
-	if unappliedReply != nil {
-		keys = keys[min(len(keys), len(unappliedReply.Records)):]
-	}
+// NewFetchRequest returns the request for the missing records after the first skippedCount, or nil if there are none.
+func (p *Page) NewFetchRequest(skippedCount int) *FetchRequest {
+	keys := p.missingKeys[skippedCount:]
 	if len(keys) == 0 {
 		return nil
 	}
 	return &FetchRequest{Keys: keys[:min(len(keys), maxFetchKeyCount)]}
 }
 
-// ApplyFetch stores the records of reply.
+// NewNextPullRequest returns the request for the page after this one, which need not be finished.
+// The caller finishes the pages in order.
+func (p *Page) NewNextPullRequest() *PullRequest {
+	request := p.acceptor.NewPullRequest(p.request.peerIndex)
+	if !request.Cursor.isAhead(p.reply.Cursor) {
+		request.Cursor = p.reply.Cursor
+	}
+	return request
+}
+
+// ApplyFetch stores the records of reply, which are the next missing ones.
 func (p *Page) ApplyFetch(reply *FetchReply) error {
 	if reply.SessionID != p.reply.Status.SessionID {
 		return ErrPageOutdated
@@ -225,7 +231,11 @@ func (p *Page) Finish() {
 	defer a.mutex.Unlock()
 	cursors := a.metadata.Cursors
 	isChanged := a.mergeStamps(p.reply.Stamps) || len(p.reply.Entries) > 0 || !slices.Equal(cursors[peerIndex].Sessions, p.reply.Cursor.Sessions)
-	cursors[peerIndex], a.isCursorAtHead[peerIndex] = p.reply.Cursor, p.reply.IsAtHead()
+	// Another peer's cursor may have been adopted while this page was copied.
+	if !cursors[peerIndex].isAhead(p.reply.Cursor) {
+		cursors[peerIndex] = p.reply.Cursor
+	}
+	a.isCursorAtHead[peerIndex] = p.reply.IsAtHead()
 	if p.reply.IsAtHead() {
 		// The node now holds all that the peer held, so the peer's cursors are valid here too.
 		// Adopting them lets an empty node read one whole log instead of four.

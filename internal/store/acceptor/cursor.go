@@ -37,6 +37,11 @@ func (c Cursor) resume(sessions []Session) Cursor {
 	return c
 }
 
+// isAhead reports whether c is further than other in the same history.
+func (c Cursor) isAhead(other Cursor) bool {
+	return c.Next > other.Next && slices.Equal(c.Sessions, other.Sessions)
+}
+
 // findCommonEnd returns the log index at which two histories of one node diverge.
 func findCommonEnd(left, right []Session) uint64 {
 	for leftIndex, session := range slices.Backward(left) {

@@ -215,3 +215,19 @@ func TestOpenRefusesMismatchedConfiguration(t *testing.T) {
 		}
 	}
 }
+
+func TestPageInFlightDoesNotUndoAdoptedCursor(t *testing.T) {
+	s := newScript(10)
+	for index := range 100 {
+		s.accept(fmt.Sprint(index), 1, 1, 2)
+	}
+	s.recoverAll()
+	s.start(0, acceptortest.NewDisk(nil))
+	delayedPage, _ := s.startPull(0, 2)
+	for s.pull(0, 1) > 0 {
+	}
+	delayedPage.Finish()
+	if entryCount := s.pull(0, 2); entryCount != 0 {
+		t.Errorf("the node read %d entries of a second log after the whole first one", entryCount)
+	}
+}

@@ -165,7 +165,7 @@ func (p *puller) pull() {
 }
 
 func (p *puller) fetch(page *acceptor.Page, isAtHead bool) {
-	request := page.NewFetchRequest(nil)
+	request := page.NewFetchRequest(0)
 	if request == nil {
 		page.Finish()
 		p.runAfterSync(p.run.GetWriteCount(), func() {})

@@ -10,7 +10,7 @@ func CopyPage(reader, peer *acceptor.Acceptor, peerIndex int) (*acceptor.Page, *
 	request := reader.NewPullRequest(peerIndex)
 	reply, _, err := peer.HandlePull(request)
 	page := require.Value(reader.OpenPage(request, require.Value(reply, err)))
-	for fetch := page.NewFetchRequest(nil); fetch != nil; fetch = page.NewFetchRequest(nil) {
+	for fetch := page.NewFetchRequest(0); fetch != nil; fetch = page.NewFetchRequest(0) {
 		require.Value(0, page.ApplyFetch(peer.HandleFetch(fetch)))
 	}
 	return page, reply
