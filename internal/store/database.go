@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -22,8 +21,6 @@ const (
 	defaultCacheBytes = 256 << 20
 	// memTableBytes also bounds the write-ahead log that a restart replays.
 	memTableBytes = 32 << 20
-	// minSyncInterval makes a busy node share each fsync between more votes. An idle node syncs at once.
-	minSyncInterval = 2 * time.Millisecond
 )
 
 // database implements acceptor.Storage on Pebble.
@@ -46,7 +43,6 @@ func openDatabase(settings Options, directory string, mode openMode) (*database,
 		CacheSize: cmp.Or(settings.CacheBytes, defaultCacheBytes), MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
-		WALMinSyncInterval:         func() time.Duration { return minSyncInterval },
 		Logger:                     d,
 	}
 	if mode == readOnly {

@@ -61,7 +61,12 @@ func (s *Server) handleClientCall(call transport.Call, payload []byte) {
 func (s *Server) execute(call transport.Call, request *protocol.Request) {
 	reply, writeCount := s.acceptor.HandleRequest(request)
 	s.metrics.requests[request.Operation].Inc()
-	s.syncer.respond(call, protocol.AppendReply(make([]byte, 0, 48), reply), writeCount)
+	payload := protocol.AppendReply(make([]byte, 0, 48), reply)
+	if request.Operation == protocol.OperationRead {
+		s.syncer.respond(call, payload, writeCount)
+	} else {
+		s.syncer.respondWithGroup(call, payload, writeCount)
+	}
 }
 
 func (s *Server) handleClientMessage(kind transport.Kind, payload []byte) error {

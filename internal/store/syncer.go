@@ -15,6 +15,13 @@ const (
 	maxHeldReplyBytes = 64 << 20
 )
 
+// An fsync costs far more CPU than a vote, so the next one starts no earlier than syncIntervalPerReply for
+// each reply of the previous one. That reaches maxSyncInterval above 2,000 replies per second.
+const (
+	syncIntervalPerReply = 500 * time.Microsecond
+	maxSyncInterval      = 10 * time.Millisecond
+)
+
 // syncer holds replies back until the writes that they depend on are durable.
 // One fsync releases every reply that was held when it began.
 type syncer struct {
@@ -23,6 +30,8 @@ type syncer struct {
 	observeSync   func(seconds float64)
 	wake          chan struct{}
 	durableCount  atomic.Uint64
+	// isBusy is set while the fsyncs follow each other at maxSyncInterval and take less than that.
+	isBusy atomic.Bool
 
 	mutex     sync.Mutex
 	held      []heldReply
@@ -40,6 +49,20 @@ func (s *syncer) respond(call transport.Call, payload []byte, writeCount uint64)
 		call.Respond(payload)
 		return
 	}
+	s.hold(call, payload)
+}
+
+// respondWithGroup is respond, but a busy node also holds a reply that needs no fsync.
+// The replies to one write of a busy client then share one write.
+func (s *syncer) respondWithGroup(call transport.Call, payload []byte, writeCount uint64) {
+	if s.isBusy.Load() {
+		s.hold(call, payload)
+	} else {
+		s.respond(call, payload, writeCount)
+	}
+}
+
+func (s *syncer) hold(call transport.Call, payload []byte) {
 	s.mutex.Lock()
 	s.held = append(s.held, heldReply{call, payload})
 	s.heldBytes += len(payload)
@@ -68,11 +91,11 @@ func (s *syncer) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		startedAt := time.Now()
 		s.mutex.Lock()
 		batch, s.held, s.heldBytes = s.held, batch[:0], 0
 		s.mutex.Unlock()
 		if writeCount := s.getWriteCount(); writeCount > s.durableCount.Load() {
-			startedAt := time.Now()
 			s.sync()
 			s.observeSync(time.Since(startedAt).Seconds())
 			s.durableCount.Store(writeCount)
@@ -81,5 +104,8 @@ func (s *syncer) run(ctx context.Context) {
 			reply.call.Respond(reply.payload)
 		}
 		clear(batch)
+		interval, elapsed := min(time.Duration(len(batch))*syncIntervalPerReply, maxSyncInterval), time.Since(startedAt)
+		s.isBusy.Store(interval == maxSyncInterval && elapsed < interval)
+		time.Sleep(interval - elapsed)
 	}
 }
