@@ -119,7 +119,7 @@ func verifyDatabase(options Options, members []string, directory string) error {
 	if err = database.pebble.CheckLevels(nil); err == nil {
 		err = acceptor.Verify(database, options.Name, members)
 	}
-	return errors.Join(err, database.pebble.Close())
+	return errors.Join(err, database.close())
 }
 
 // createCheckpoint replaces the checkpoint directory with hard links to the current state.
@@ -131,5 +131,6 @@ func (s *Server) createCheckpoint() error {
 	if err := s.options.FileSystem.RemoveAll(checkpoint); err != nil {
 		return err
 	}
+	s.database.commit()
 	return s.database.pebble.Checkpoint(checkpoint, pebble.WithFlushedWAL())
 }

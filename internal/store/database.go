@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -21,12 +21,19 @@ const (
 	defaultCacheBytes = 256 << 20
 	// memTableBytes also bounds the write-ahead log that a restart replays.
 	memTableBytes = 32 << 20
+	// maxBatchBytes is the size at which writes are committed before the next read or sync.
+	maxBatchBytes = 512 << 10
 )
 
 // database implements acceptor.Storage on Pebble.
 type database struct {
 	pebble *pebble.DB
 	logger *slog.Logger
+
+	mutex sync.Mutex
+	// batch collects the writes since the last commit, except those of headers.
+	batch   *pebble.Batch
+	journal headerJournal
 }
 
 type openMode int
@@ -61,10 +68,22 @@ func openDatabase(settings Options, directory string, mode openMode) (*database,
 	if d.pebble, err = pebble.Open(directory, options); err != nil {
 		return nil, fmt.Errorf("open the database in %s: %w", directory, err)
 	}
+	d.batch = d.pebble.NewBatch()
+	d.loadJournal()
 	return d, nil
 }
 
 func (d *database) Get(key []byte) []byte {
+	if isHeaderKey(key) {
+		d.mutex.Lock()
+		value, isJournaled := d.journal.values[string(key)]
+		d.mutex.Unlock()
+		if isJournaled {
+			return bytes.Clone(value)
+		}
+	} else {
+		d.commit()
+	}
 	value, closer, err := d.pebble.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -75,18 +94,38 @@ func (d *database) Get(key []byte) []byte {
 }
 
 func (d *database) Apply(writes []acceptor.Write) {
-	// Pebble searches its memtable from the previous key of a batch, so adjacent keys are cheap.
-	slices.SortStableFunc(writes, func(left, right acceptor.Write) int { return bytes.Compare(left.Key, right.Key) })
-	batch := d.pebble.NewBatch()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	for _, write := range writes {
-		if write.Value == nil {
-			d.check(batch.Delete(write.Key, nil))
-		} else {
-			d.check(batch.Set(write.Key, write.Value, nil))
+		switch {
+		case isHeaderKey(write.Key):
+			d.journalHeader(write)
+		case write.Value == nil:
+			d.check(d.batch.Delete(write.Key, nil))
+		default:
+			d.check(d.batch.Set(write.Key, write.Value, nil))
 		}
 	}
-	d.check(batch.Commit(pebble.NoSync))
-	d.check(batch.Close())
+	if d.journal.writeCount >= maxJournaledHeaderCount {
+		d.mergeJournal()
+	} else if d.batch.Len() >= maxBatchBytes {
+		d.commitBatch()
+	}
+}
+
+// commit passes every completed Apply to Pebble, without an fsync.
+func (d *database) commit() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.commitBatch()
+}
+
+// commitBatch is commit for a caller that holds the mutex.
+func (d *database) commitBatch() {
+	if d.appendJournal(); !d.batch.Empty() {
+		d.check(d.batch.Commit(pebble.NoSync))
+		d.batch.Reset()
+	}
 }
 
 func (d *database) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
@@ -107,6 +146,14 @@ func (d *database) GetLastKey(lower, upper []byte) (key []byte) {
 }
 
 func (d *database) iterate(options *pebble.IterOptions, use func(*pebble.Iterator)) {
+	hasHeaders := bytes.Compare(options.LowerBound, []byte{acceptor.PrefixHeader + 1}) < 0 &&
+		(options.UpperBound == nil || bytes.Compare(options.UpperBound, []byte{acceptor.PrefixHeader}) > 0)
+	d.mutex.Lock()
+	if hasHeaders {
+		d.mergeJournal()
+	}
+	d.commitBatch()
+	d.mutex.Unlock()
 	iterator, err := d.pebble.NewIter(options)
 	d.check(err)
 	use(iterator)
@@ -114,7 +161,15 @@ func (d *database) iterate(options *pebble.IterOptions, use func(*pebble.Iterato
 }
 
 // sync makes every completed Apply durable.
-func (d *database) sync() { d.check(d.pebble.LogData(nil, pebble.Sync)) }
+func (d *database) sync() {
+	d.commit()
+	d.check(d.pebble.LogData(nil, pebble.Sync))
+}
+
+func (d *database) close() error {
+	d.commit()
+	return d.pebble.Close()
+}
 
 func (d *database) check(err error) {
 	if err != nil {

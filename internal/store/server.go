@@ -76,7 +76,7 @@ func updateDatabase(options Options, directory string, update func(acceptor.Stor
 	if err = update(database); err == nil {
 		database.sync()
 	}
-	return errors.Join(err, database.pebble.Close())
+	return errors.Join(err, database.close())
 }
 
 // Server is one run of a node.
@@ -157,7 +157,7 @@ func (s *Server) Close() error {
 	defer s.closeMutex.Unlock()
 	database := s.database
 	s.database = nil
-	return database.pebble.Close()
+	return database.close()
 }
 
 func (s *Server) getDiskBytes() uint64 {

@@ -13,8 +13,8 @@ import (
 type Storage interface {
 	// Get returns a copy of the value of key, or nil.
 	Get(key []byte) []byte
-	// Apply makes writes visible atomically, and may reorder those of different keys. They are
-	// durable after the next sync, and a crash loses only a suffix of the calls.
+	// Apply makes writes visible atomically, and keeps their slices. They are durable after
+	// the next sync, and a crash loses only a suffix of the calls. It never gets the deletion of a header.
 	Apply(writes []Write)
 	// Scan visits a snapshot of the keys in [lower, upper) in order, until visit returns false.
 	// The arguments of visit are valid until it returns.
@@ -37,6 +37,9 @@ const (
 	prefixLog      = 'l' // log index -> protocol.Entry
 	prefixContent  = 'v' // log index -> protocol.Value without chunks
 )
+
+// PrefixHeader starts the only keys that are written in random order, and often looked up in vain.
+const PrefixHeader = prefixHeader
 
 const logIndexBytes = 8
 
