@@ -19,6 +19,8 @@ const (
 	// databaseName is the subdirectory of the data directory that Pebble owns.
 	databaseName      = "registers"
 	defaultCacheBytes = 256 << 20
+	// cacheBytesPerFilterByte sizes the header filter, which takes memory in addition to the cache.
+	cacheBytesPerFilterByte = 8
 	// memTableBytes also bounds the write-ahead log that a restart replays.
 	memTableBytes = 32 << 20
 	// maxBatchBytes is the size at which writes are committed before the next read or sync.
@@ -29,6 +31,7 @@ const (
 type database struct {
 	pebble *pebble.DB
 	logger *slog.Logger
+	filter *headerFilter
 
 	mutex sync.Mutex
 	// batch collects the writes since the last commit, except those of headers.
@@ -44,10 +47,11 @@ const (
 )
 
 func openDatabase(settings Options, directory string, mode openMode) (*database, error) {
-	d := &database{logger: settings.Logger}
+	cacheBytes := cmp.Or(settings.CacheBytes, defaultCacheBytes)
+	d := &database{logger: settings.Logger, filter: newHeaderFilter(cacheBytes / cacheBytesPerFilterByte)}
 	options := &pebble.Options{
 		FS: settings.FileSystem, ReadOnly: mode == readOnly, FormatMajorVersion: pebble.FormatValueSeparation,
-		CacheSize: cmp.Or(settings.CacheBytes, defaultCacheBytes), MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4,
+		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		Logger:                     d,
@@ -59,7 +63,7 @@ func openDatabase(settings Options, directory string, mode openMode) (*database,
 		// Pebble retries a failed flush or compaction forever, while writes stall behind it.
 		options.EventListener = &pebble.EventListener{BackgroundError: d.Fail}
 	}
-	// Every new key is a lookup that misses. Pebble does not use a filter at the last level.
+	// A lookup searches every level above its key. Pebble does not use a filter at the last level.
 	for index := range options.Levels {
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
 	}
@@ -75,6 +79,9 @@ func openDatabase(settings Options, directory string, mode openMode) (*database,
 
 func (d *database) Get(key []byte) []byte {
 	if isHeaderKey(key) {
+		if !d.filter.mayContain(key) {
+			return nil
+		}
 		d.mutex.Lock()
 		value, isJournaled := d.journal.values[string(key)]
 		d.mutex.Unlock()
@@ -99,6 +106,7 @@ func (d *database) Apply(writes []acceptor.Write) {
 	for _, write := range writes {
 		switch {
 		case isHeaderKey(write.Key):
+			d.filter.add(write.Key)
 			d.journalHeader(write)
 		case write.Value == nil:
 			d.check(d.batch.Delete(write.Key, nil))
@@ -167,6 +175,7 @@ func (d *database) sync() {
 }
 
 func (d *database) close() error {
+	d.filter.stopLoading()
 	d.commit()
 	return d.pebble.Close()
 }

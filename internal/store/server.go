@@ -115,6 +115,7 @@ func Open(options Options) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), s.Close())
 	}
+	s.database.filter.startLoading(s.database)
 	s.metrics = newMetrics(options.Metrics, s)
 	s.syncer = &syncer{
 		getWriteCount: s.acceptor.GetWriteCount, sync: s.database.sync, observeSync: s.metrics.syncSeconds.Observe, wake: make(chan struct{}, 1),
