@@ -1,0 +1,119 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func openTestDatabase(t *testing.T, disk vfs.FS, cacheBytes int64) *database {
+	d, err := openDatabase(Options{FileSystem: disk, Logger: slog.New(slog.DiscardHandler), CacheBytes: cacheBytes}, "/data", createIfMissing)
+	require.NoError(t, err)
+	d.filter.startLoading(d)
+	return d
+}
+
+func formatHeaderKey(index int) []byte { return fmt.Appendf(nil, "%c%d", acceptor.PrefixHeader, index) }
+
+// Each Apply writes a few headers and a counter. After a power loss, the database must equal
+// the state after some Apply that is no earlier than the last sync.
+func TestDatabaseLosesOnlyASuffixOfTheUnsyncedWrites(t *testing.T) {
+	const keyCount = 3000
+	random, counterKey := rand.New(rand.NewPCG(1, 1)), []byte("v")
+	disk := vfs.NewCrashableMem()
+	var history [][]acceptor.Write
+	syncedCount := 0
+	for range 12 {
+		d := openTestDatabase(t, disk, 1<<20)
+		appliedCount := 0
+		if counter := d.Get(counterKey); counter != nil {
+			_, err := fmt.Sscan(string(counter), &appliedCount)
+			require.NoError(t, err)
+		}
+		if appliedCount < syncedCount {
+			t.Fatalf("%d of %d synced calls of Apply survived", appliedCount, syncedCount)
+		}
+		history = history[:appliedCount]
+		expected := map[string][]byte{}
+		for _, writes := range history {
+			for _, write := range writes {
+				expected[string(write.Key)] = write.Value
+			}
+		}
+		checkKey := func(key []byte) {
+			if actual := d.Get(key); !bytes.Equal(actual, expected[string(key)]) {
+				t.Fatalf("after %d calls of Apply, key %q has value %q, expected %q", len(history), key, actual, expected[string(key)])
+			}
+		}
+		for index := range keyCount {
+			checkKey(formatHeaderKey(index))
+		}
+		for range random.IntN(maxJournaledHeaderCount) {
+			counter := fmt.Append(nil, len(history)+1)
+			writes := []acceptor.Write{{Key: counterKey, Value: counter}}
+			for range random.IntN(5) {
+				writes = append(writes, acceptor.Write{Key: formatHeaderKey(random.IntN(keyCount)), Value: counter})
+			}
+			d.Apply(writes)
+			history = append(history, writes)
+			for _, write := range writes {
+				expected[string(write.Key)] = write.Value
+			}
+			checkKey(formatHeaderKey(random.IntN(2 * keyCount)))
+			switch random.IntN(400) {
+			case 0:
+				d.sync()
+				syncedCount = len(history)
+			case 1, 2, 3:
+				checkKey(counterKey)
+			}
+		}
+		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+
+		scanned := map[string][]byte{}
+		d.Scan([]byte{acceptor.PrefixHeader}, []byte{0xff}, func(key, value []byte) bool {
+			scanned[string(key)] = bytes.Clone(value)
+			return true
+		})
+		if !maps.EqualFunc(scanned, expected, bytes.Equal) {
+			t.Fatalf("Scan returned %d keys that differ from the %d written", len(scanned), len(expected))
+		}
+		require.NoError(t, d.close())
+	}
+}
+
+func TestHeaderFilterHidesNoKeyOfAnEarlierRun(t *testing.T) {
+	const keyCount = 5000
+	disk := vfs.NewMem()
+	d := openTestDatabase(t, disk, 1<<20)
+	for index := range keyCount {
+		d.Apply([]acceptor.Write{{Key: formatHeaderKey(index), Value: []byte{1}}})
+	}
+	require.NoError(t, d.close())
+
+	for cacheBytes, isUsed := range map[int64]bool{1 << 20: true, 1 << 10: false} {
+		d := openTestDatabase(t, disk, cacheBytes)
+		d.filter.loading.Wait()
+		passedCount := 0
+		for index := range keyCount {
+			if d.Get(formatHeaderKey(index)) == nil {
+				t.Fatalf("with a cache of %d bytes, key %d is absent", cacheBytes, index)
+			}
+			if d.filter.mayContain(formatHeaderKey(keyCount + index)) {
+				passedCount++
+			}
+		}
+		if isUsed && passedCount > keyCount/100 || !isUsed && passedCount != keyCount {
+			t.Errorf("with a cache of %d bytes, %d of %d absent keys passed the filter", cacheBytes, passedCount, keyCount)
+		}
+		require.NoError(t, d.close())
+	}
+}
