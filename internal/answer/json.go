@@ -3,6 +3,7 @@ package answer
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -25,34 +26,29 @@ func roundToMillionths(value float64) float64 { return fromMillionths(toMilliont
 // appendRate appends value in millionths, without exponent or trailing zeros.
 func appendRate(buffer []byte, value float64) []byte {
 	millionths := toMillionths(value)
-	buffer = appendInt(buffer, millionths/million)
-	fraction := uint64(millionths) % million
-	if fraction == 0 {
-		return buffer
-	}
-	high, low := &threeDigits[fraction/1000], &threeDigits[fraction%1000]
-	buffer = append(buffer, '.', high[0], high[1], high[2], low[0], low[1], low[2])
-	for buffer[len(buffer)-1] == '0' {
-		buffer = buffer[:len(buffer)-1]
-	}
-	return buffer
+	return formatFraction(uint32(uint64(millionths) % million)).appendTo(appendInt(buffer, millionths/million))
 }
 
-var threeDigits = func() (digits [1000][3]byte) {
-	for value := range digits {
-		digits[value] = [3]byte{byte('0' + value/100), byte('0' + value/10%10), byte('0' + value%10)}
+// formatFraction returns the decimal point and the digits of millionths without trailing zeros, or nothing for 0.
+func formatFraction(millionths uint32) shortText {
+	if millionths == 0 {
+		return 0
+	}
+	digits := uint64(threeDigits[millionths/1000]) | uint64(threeDigits[millionths%1000])<<24
+	length := 1 + (bits.Len64(digits)+7)/8
+	return shortText('.' | (digits|0x303030303030)<<8 | uint64(length)<<56)
+}
+
+// threeDigits holds the values of a number's decimal digits, one per byte, with the first in the low byte.
+var threeDigits = func() (digits [1000]uint32) {
+	for value := range uint32(len(digits)) {
+		digits[value] = value/100 | value/10%10<<8 | value%10<<16
 	}
 	return digits
 }()
 
 // shortText holds up to 7 bytes and then their number, so that appending it takes one store and no branch on its length.
 type shortText uint64
-
-func newShortText(text []byte) shortText {
-	word := [8]byte{7: byte(len(text))}
-	copy(word[:7], text)
-	return shortText(binary.LittleEndian.Uint64(word[:]))
-}
 
 // appendTo can overwrite the capacity of buffer beyond the length that it returns.
 func (t shortText) appendTo(buffer []byte) []byte {
@@ -61,7 +57,9 @@ func (t shortText) appendTo(buffer []byte) []byte {
 
 var smallNumbers = func() (texts [1025]shortText) {
 	for value := range texts {
-		texts[value] = newShortText([]byte(strconv.Itoa(value)))
+		var word [8]byte
+		word[7] = byte(copy(word[:], strconv.Itoa(value)))
+		texts[value] = shortText(binary.LittleEndian.Uint64(word[:]))
 	}
 	return texts
 }()

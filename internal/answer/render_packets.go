@@ -68,11 +68,16 @@ func appendCounts(buffer []byte, counts []int32) []byte {
 	return buffer[:len(buffer)-min(len(counts), 1)]
 }
 
-// standardErrorFractions caches the text after the leading 0 for small counts, which most packets have.
-var standardErrorFractions = func() (texts [32][32]shortText) {
+// formatStandardError returns the text after the leading 0: a standard error is below 1.
+func formatStandardError(responders, nonResponders int32) shortText {
+	return formatFraction(uint32(toMillionths(pooling.ComputeStandardError(responders, nonResponders))))
+}
+
+// smallStandardErrors caches formatStandardError for small counts, which most packets have.
+var smallStandardErrors = func() (texts [32][32]shortText) {
 	for responders := range texts {
 		for nonResponders := range texts[responders] {
-			texts[responders][nonResponders] = newShortText(appendRate(nil, pooling.ComputeStandardError(int32(responders), int32(nonResponders)))[1:])
+			texts[responders][nonResponders] = formatStandardError(int32(responders), int32(nonResponders))
 		}
 	}
 	return texts
@@ -80,11 +85,13 @@ var standardErrorFractions = func() (texts [32][32]shortText) {
 
 func appendStandardErrors(buffer []byte, packet *evidence.Packet) []byte {
 	for therapy, responders := range packet.Responders {
-		if nonResponders := packet.NonResponders[therapy]; uint32(responders|nonResponders) < uint32(len(standardErrorFractions)) {
-			buffer = append(standardErrorFractions[responders][nonResponders].appendTo(append(buffer, '0')), ',')
+		var fraction shortText
+		if nonResponders := packet.NonResponders[therapy]; uint32(responders|nonResponders) < uint32(len(smallStandardErrors)) {
+			fraction = smallStandardErrors[responders][nonResponders]
 		} else {
-			buffer = append(appendRate(buffer, pooling.ComputeStandardError(responders, nonResponders)), ',')
+			fraction = formatStandardError(responders, nonResponders)
 		}
+		buffer = append(fraction.appendTo(append(buffer, '0')), ',')
 	}
 	return buffer[:len(buffer)-min(len(packet.Responders), 1)]
 }
