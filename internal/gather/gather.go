@@ -58,6 +58,8 @@ type Gather struct {
 	lookUpBound  func(siteIndex int) int32
 	hasBound     []bool
 	pendingCount int
+	// decision is the result of answer.Decide, or nil if a site has changed since.
+	decision *answer.Decision
 }
 
 // New starts a gather in which every site of inputs is pending. It fills in inputs.Sites, which
@@ -81,10 +83,10 @@ func (g *Gather) SetOffline(siteIndex int, isOffline bool) {
 	switch {
 	case isOffline && site.Reason == evidence.ReasonLate:
 		site.Reason, site.CanReply = evidence.ReasonOffline, false
-		g.pendingCount--
+		g.pendingCount, g.decision = g.pendingCount-1, nil
 	case !isOffline && site.Reason == evidence.ReasonOffline:
 		site.Reason, site.CanReply = evidence.ReasonLate, true
-		g.pendingCount++
+		g.pendingCount, g.decision = g.pendingCount+1, nil
 	}
 }
 
@@ -106,6 +108,7 @@ func (g *Gather) MergeInvalid(siteIndex int) {
 }
 
 func (g *Gather) markReplied(site *evidence.SiteResult) {
+	g.decision = nil
 	if site.CanReply {
 		site.CanReply = false
 		g.pendingCount--
@@ -133,8 +136,10 @@ func (g *Gather) TryClose(timing Timing, elapsed time.Duration) (decision *answe
 	if isHolderPending && elapsed < timing.Stable {
 		return nil, ""
 	}
-	decision = answer.Decide(g.inputs)
-	switch {
+	if g.decision == nil {
+		g.decision = answer.Decide(g.inputs)
+	}
+	switch decision = g.decision; {
 	case g.pendingCount == 0, !isHolderPending && !decision.ShouldWait:
 		return decision, ClosedByComplete
 	case elapsed >= timing.Deadline:

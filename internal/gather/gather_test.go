@@ -175,3 +175,18 @@ func TestWindowGrowsWhenUsedShrinksUnderCongestionAndRecovers(t *testing.T) {
 		t.Fatalf("%d more queries entered after the recovery time", count)
 	}
 }
+
+func TestDecisionFollowsSiteThatComesBackOnline(t *testing.T) {
+	g, _ := newTestGather(append([]int32{8, 8, 8}, make([]int32, 37)...))
+	for index := 1; index < 40; index++ {
+		g.Merge(index, newReply(int32(8*min(1, 2/index))))
+	}
+	g.SetOffline(0, true)
+	if decision, _ := g.TryClose(testTiming, testTiming.Stable); decision == nil {
+		t.Fatal("the gather waits for an offline site")
+	}
+	g.SetOffline(0, false)
+	if _, closedBy := g.TryClose(testTiming, testTiming.Stable); closedBy != "" {
+		t.Errorf("the gather closed as %s while the third holder can reply", closedBy)
+	}
+}
