@@ -15,11 +15,8 @@ type Record struct {
 	answerJSON []byte
 }
 
-// digestBlockBytes is how much of the packets document is rendered before it is hashed, so that it stays in the L1 cache.
-const digestBlockBytes = 4096
-
-// digestBuffers holds buffers with room for a block and the entry that ends it.
-var digestBuffers = sync.Pool{New: func() any { return new([2 * digestBlockBytes]byte) }}
+// packetsBuffers holds scratch space for packets documents that are hashed and then dropped.
+var packetsBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewRecord renders the answer of decision, which Decide returned for inputs. The record keeps
 // both, so the caller must not modify them afterwards.
@@ -28,28 +25,15 @@ func NewRecord(inputs *Inputs, decision *Decision, closedBy string) *Record {
 	if record.siteTable == nil {
 		record.siteTable = NewSiteTable(inputs.Sites)
 	}
-	record.answerJSON = record.appendAnswer(make([]byte, 0, record.estimateAnswerBytes()), record.computePacketsDigest())
+	buffer := packetsBuffers.Get().(*[]byte)
+	defer packetsBuffers.Put(buffer)
+	*buffer = record.appendPackets((*buffer)[:0])
+	record.answerJSON = record.appendAnswer(make([]byte, 0, record.estimateAnswerBytes()), sha256.Sum256(*buffer))
 	return record
-}
-
-func (r *Record) computePacketsDigest() []byte {
-	buffer := digestBuffers.Get().(*[2 * digestBlockBytes]byte)
-	defer digestBuffers.Put(buffer)
-	hash := sha256.New()
-	hash.Write(r.appendPackets(buffer[:0], func(rendered []byte) []byte {
-		if len(rendered) < digestBlockBytes {
-			return rendered
-		}
-		hash.Write(rendered)
-		return rendered[:0]
-	}))
-	return hash.Sum(nil)
 }
 
 // AnswerJSON returns the answer document. The caller must not modify it.
 func (r *Record) AnswerJSON() []byte { return r.answerJSON }
 
 // PacketsJSON renders the packets document, which holds every input of the answer.
-func (r *Record) PacketsJSON() []byte {
-	return r.appendPackets(nil, func(rendered []byte) []byte { return rendered })
-}
+func (r *Record) PacketsJSON() []byte { return r.appendPackets(nil) }

@@ -1,6 +1,7 @@
 package answer
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"math"
 	"slices"
@@ -25,7 +26,7 @@ func (r *Record) estimateAnswerBytes() int {
 	return byteCount
 }
 
-func (r *Record) appendAnswer(buffer, packetsDigest []byte) []byte {
+func (r *Record) appendAnswer(buffer []byte, packetsDigest [sha256.Size]byte) []byte {
 	decision := r.Decision
 	buffer = appendStringMember(append(buffer, '{'), "query_id", r.Inputs.QueryID)
 	buffer = appendTime(appendKey(buffer, "created_at"), r.Inputs.CreatedAt.Unix())
@@ -51,7 +52,7 @@ func (r *Record) appendAnswer(buffer, packetsDigest []byte) []byte {
 		buffer = r.appendSitesInState(appendKey(buffer, stateNames[state]), state)
 	}
 	buffer = append(appendKey(buffer, "method"), methodJSON...)
-	buffer = hex.AppendEncode(append(buffer, `,"packets_sha256":"`...), packetsDigest)
+	buffer = hex.AppendEncode(append(buffer, `,"packets_sha256":"`...), packetsDigest[:])
 	return append(buffer, '"', '}')
 }
 

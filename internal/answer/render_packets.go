@@ -7,8 +7,7 @@ import (
 	"tolvera.example/oncopool/internal/pooling"
 )
 
-// appendPackets passes the buffer to flush before each entry, and continues with the buffer that it returns.
-func (r *Record) appendPackets(buffer []byte, flush func([]byte) []byte) []byte {
+func (r *Record) appendPackets(buffer []byte) []byte {
 	inputs, guidance := r.Inputs, &r.Decision.guidance
 	buffer = appendStringMember(append(buffer, '{'), "query_id", inputs.QueryID)
 	buffer = appendInt(appendKey(buffer, "method_version"), MethodVersion)
@@ -24,13 +23,13 @@ func (r *Record) appendPackets(buffer []byte, flush func([]byte) []byte) []byte 
 
 	buffer = append(buffer, `,"sites":[`...)
 	for index := range inputs.Sites {
-		buffer = append(flush(appendSeparator(buffer)), r.siteTable.getEntryStart(index)...)
+		buffer = append(appendSeparator(buffer), r.siteTable.getEntryStart(index)...)
 		buffer = appendSiteState(buffer, &inputs.Sites[index].Reply)
 	}
 	buffer = append(buffer, `],"packets":[`...)
 	for index := range inputs.Sites {
 		if site := &inputs.Sites[index]; site.State == evidence.Included {
-			buffer = append(flush(appendSeparator(buffer)), r.siteTable.getObjectStart(index)...)
+			buffer = append(appendSeparator(buffer), r.siteTable.getObjectStart(index)...)
 			buffer = appendPacket(buffer, &site.Packet)
 		}
 	}
