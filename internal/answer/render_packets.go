@@ -23,8 +23,7 @@ func (r *Record) appendPackets(buffer []byte) []byte {
 
 	buffer = append(buffer, `,"sites":[`...)
 	for index := range inputs.Sites {
-		buffer = append(appendSeparator(buffer), r.siteTable.getEntryStart(index)...)
-		buffer = appendSiteState(buffer, &inputs.Sites[index].Reply)
+		buffer = appendInt(appendSeparator(buffer), inputs.Sites[index].CatalogBound)
 	}
 	buffer = append(buffer, `],"packets":[`...)
 	for index := range inputs.Sites {
