@@ -23,7 +23,8 @@ func (r *Record) appendPackets(buffer []byte) []byte {
 
 	buffer = append(buffer, `,"sites":[`...)
 	for index := range inputs.Sites {
-		buffer = appendInt(appendSeparator(buffer), inputs.Sites[index].CatalogBound)
+		buffer = append(appendSeparator(buffer), r.siteTable.getEntryStart(index)...)
+		buffer = appendSiteState(buffer, &inputs.Sites[index].Reply)
 	}
 	buffer = append(buffer, `],"packets":[`...)
 	for index := range inputs.Sites {

@@ -92,11 +92,7 @@ func readPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
 	unpackCount := func(bitOffset uint64) int32 {
 		return bias + int32(binary.LittleEndian.Uint64(packed[bitOffset/8:])>>(bitOffset%8)&(1<<width-1))
 	}
-	if len(slab) < 2*therapyCount {
-		slab = make([]int32, 128*therapyCount)
-	}
-	counts := slab[:2*therapyCount]
-	slab = slab[2*therapyCount:]
+	counts := make([]int32, 2*therapyCount)
 	responders, nonResponders := counts[:therapyCount:therapyCount], counts[therapyCount:]
 	for bitOffset := uint64(0); mask != 0; mask, bitOffset = mask&(mask-1), bitOffset+2*width {
 		therapy := bits.TrailingZeros64(mask)
@@ -110,6 +106,3 @@ func readPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
 func readCount(reader *varint.Reader) int32 {
 	return int32(min(max(reader.ReadInt(), math.MinInt32), math.MaxInt32))
 }
-
-// slab is for a single-threaded benchmark only.
-var slab []int32
