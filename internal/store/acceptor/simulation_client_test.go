@@ -64,8 +64,8 @@ func (c *client) startOperation() {
 	data := fmt.Sprint(c.eventCount, "/", c.index)
 	switch c.random.IntN(8) {
 	case 0, 1:
-		// The chunks repeat between values, and one of them is empty.
-		value := &protocol.Value{Body: []byte(data), Chunks: [][]byte{{}, fmt.Append(nil, "chunk-", c.random.IntN(6))}}
+		// The chunks repeat between values, one of them is empty, and the others are stored as deltas of each other.
+		value := &protocol.Value{Body: []byte(data), Chunks: [][]byte{{}, pick(c.simulation, similarChunks...)}}
 		for _, chunk := range value.Chunks {
 			value.Hashes = append(value.Hashes, protocol.HashChunk(chunk))
 		}
@@ -203,3 +203,5 @@ func (o *operation) sendRequest(request *protocol.Request, nodeIndex int) {
 		}
 	})
 }
+
+var similarChunks = drawSimilarChunks(6, 600)
