@@ -172,3 +172,21 @@ func BenchmarkCatchUp(b *testing.B) {
 	b.StopTimer()
 	b.ReportMetric((readProcessCPU() - cpuBefore).Seconds(), "cpu-s")
 }
+
+// BenchmarkColdStart times the recovery of all nodes from the start of the last one, which the others have awaited for 2 to 3 s.
+func BenchmarkColdStart(b *testing.B) {
+	c, _ := startDistantCluster(b, 1)
+	var durations []time.Duration
+	for range 9 {
+		c.stop(c.nodes...)
+		c.start(c.nodes[1:]...)
+		time.Sleep(2*time.Second + rand.N(time.Second))
+		startedAt := time.Now()
+		c.start(c.nodes[0])
+		c.awaitReady(c.nodes...)
+		durations = append(durations, time.Since(startedAt))
+	}
+	slices.Sort(durations)
+	b.ReportMetric(durations[len(durations)/2].Seconds(), "median-s")
+	b.ReportMetric(slices.Max(durations).Seconds(), "max-s")
+}
