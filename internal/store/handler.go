@@ -32,9 +32,6 @@ func (s *Server) accept(conn *transport.Conn) (transport.Handler, error) {
 	case peer.Role == transport.RoleStore && peer.Name == s.options.Name:
 		return transport.Handler{OnCall: s.handleBackupCall}, nil
 	case peer.Role == transport.RoleStore && slices.Contains(s.members, peer.Name):
-		if link := s.links[peer.Name]; link.Conn() == nil {
-			link.Redial()
-		}
 		return transport.Handler{OnCall: s.handlePeerCall}, nil
 	default:
 		return transport.Handler{}, fmt.Errorf("%s %q may not call the store", peer.Role, peer.Name)

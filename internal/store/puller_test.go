@@ -1,17 +1,12 @@
 package store
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"sync/atomic"
 	"testing"
 
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 // fill makes nodes vote for valueCount values, without a client. Each has 2 new chunks and 15 earlier ones.
@@ -76,28 +71,5 @@ func TestPausedSourceDoesNotHoldUpRecovery(t *testing.T) {
 	c.awaitReady(empty)
 	if c.closedStreamCount.Load() != closedCount {
 		t.Error("the node recovered only after the heartbeat had closed the connections of the paused peer")
-	}
-}
-
-func TestConnectionFromPeerEndsRedialBackoff(t *testing.T) {
-	c := newCluster(t, 3)
-	node, peer := c.nodes[0], c.nodes[1]
-	var dialCount atomic.Int64
-	node.endpoint.Dial = func(_ context.Context, dialed transport.Peer) (net.Conn, error) {
-		if dialed.Name == peer.options.Name {
-			dialCount.Add(1)
-		}
-		return nil, errors.New("node is not running")
-	}
-	c.start(node)
-	// The backoff alone allows 7 dials in the first 2 s.
-	const connectionCount, minDialCount = 60, 15
-	for range connectionCount {
-		conn := require.Value(peer.endpoint.Connect(t.Context(), c.peers[0], nil))
-		_, _ = conn.Call(t.Context(), protocol.KindPull, nil)
-		conn.Close(nil)
-	}
-	if count := dialCount.Load(); count < minDialCount {
-		t.Errorf("the node dialed its peer %d times during %d connections from it, expected at least %d", count, connectionCount, minDialCount)
 	}
 }

@@ -90,8 +90,6 @@ type Server struct {
 	reads     chan func()
 	peerCalls chan func()
 	bulkSlot  bulkSlot
-	// links holds the connection to each peer, by name. It is complete before the first one is accepted.
-	links map[string]*transport.Link
 
 	// closeMutex guards database for the callers that Run does not wait for. It is nil after Close.
 	closeMutex sync.RWMutex
@@ -106,7 +104,7 @@ func Open(options Options) (*Server, error) {
 	}
 	s := &Server{
 		options: options, members: members, logger: options.Logger,
-		links: map[string]*transport.Link{}, reads: make(chan func(), maxQueuedReads), peerCalls: make(chan func(), maxQueuedPeerCalls),
+		reads: make(chan func(), maxQueuedReads), peerCalls: make(chan func(), maxQueuedPeerCalls),
 	}
 	if s.database, err = openDatabase(options, options.getDatabasePath(), createIfMissing); err != nil {
 		return nil, err
@@ -140,8 +138,7 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 	}
 	for index, node := range s.options.Nodes {
 		if node.Name != s.options.Name {
-			s.links[node.Name] = endpoint.StartLink(ctx, node, nil)
-			peer := &puller{server: s, peerIndex: index, link: s.links[node.Name]}
+			peer := &puller{server: s, peerIndex: index, link: endpoint.StartLink(ctx, node, nil)}
 			workers.Go(func() {
 				peer.run(ctx)
 				<-peer.link.Done()
