@@ -96,8 +96,8 @@ func isUsedObservation(item *resource) bool {
 }
 
 func (c *Collector) addToChart(chart *Chart, item *record) {
-	origin, read := Origin{Key: item.key, Date: item.date.Value()}, item.content.Value()
-	for _, target := range item.focus.Value().listItems() {
+	origin, read := Origin{Key: item.key, Date: item.dates.Value().Start}, item.content.Value()
+	for _, target := range item.references.Value().focus.listItems() {
 		targetKey := c.resolveReference(target)
 		if slices.ContainsFunc(chart.Cancers, func(cancer *Cancer) bool { return cancer.Key == targetKey }) {
 			origin.CancerKeys = append(origin.CancerKeys, targetKey)
@@ -132,7 +132,7 @@ func (c *Collector) addDose(chart *Chart, origin Origin, item *record) {
 		}
 	}
 	chart.Doses = append(chart.Doses, Dose{
-		Origin: origin, Drug: drug, EndDate: item.endDate.Value(), IsAdministered: item.hasType("MedicationAdministration"), IsAdjuvant: read.isAdjuvant,
+		Origin: origin, Drug: drug, EndDate: item.dates.Value().End, IsAdministered: item.hasType("MedicationAdministration"), IsAdjuvant: read.isAdjuvant,
 	})
 }
 
@@ -142,7 +142,7 @@ var productNamePattern = regexp.MustCompile(`(?i)^(?:[\d.]+ (?:ML|HR) )?(\D+?) [
 func (c *Collector) getDrug(item *record) mapping.Term {
 	read := item.content.Value()
 	display := read.drugDisplay
-	if medication := c.records[c.resolveReference(item.medication.Value())]; medication != nil && medication.hasType("Medication") {
+	if medication := c.records[c.resolveReference(item.references.Value().medication)]; medication != nil && medication.hasType("Medication") {
 		read = medication.content.Value()
 	}
 	drug := read.getTerm()
@@ -153,7 +153,7 @@ func (c *Collector) getDrug(item *record) mapping.Term {
 		}
 	}
 	if len(drug.Codes)+len(drug.Names) == 0 {
-		drug.Codes = []string{item.medication.Value()}
+		drug.Codes = []string{item.references.Value().medication}
 	}
 	return drug
 }

@@ -70,7 +70,7 @@ func (c *Collector) addRecord(added *record, fullURL string) {
 	}
 	if previous := c.records[added.key]; previous == nil {
 		c.records[added.key], c.orderedRecords = added, append(c.orderedRecords, added)
-	} else if !added.updateTime.Before(previous.updateTime) {
+	} else if added.updateTime >= previous.updateTime {
 		*previous = *added
 	}
 }
@@ -95,7 +95,7 @@ func (c *Collector) ListCharts() (charts iter.Seq[*Chart], orphanKeys []string) 
 		}
 		patientKey := item.key
 		if !item.hasType("Patient") {
-			patientKey = c.resolveReference(item.subject.Value())
+			patientKey = c.resolveReference(item.references.Value().subject)
 		}
 		if id, isPatient := strings.CutPrefix(patientKey, "Patient/"); !isPatient || id == "" || id[0] == '#' {
 			orphanKeys = append(orphanKeys, item.key)

@@ -13,14 +13,20 @@ import (
 )
 
 // record is what a Collector keeps of a resource until the end of the export, when references
-// can be resolved. Everything but its key repeats across resources, and is interned.
+// can be resolved. The parts that repeat across resources are interned.
 type record struct {
-	key                 string // "Type/id"
-	updateTime          time.Time
-	subject, medication unique.Handle[string] // references
-	focus               unique.Handle[stringList]
-	date, endDate       unique.Handle[string]
-	content             unique.Handle[content]
+	key string // "Type/id"
+	// updateTime is meta.lastUpdated in Unix microseconds.
+	updateTime int64
+	references unique.Handle[references]
+	dates      unique.Handle[period]
+	content    unique.Handle[content]
+}
+
+// references holds the unresolved references of a resource.
+type references struct {
+	subject, medication string
+	focus               stringList
 }
 
 // contentKind says what a resource adds to a chart.
@@ -97,16 +103,16 @@ func (c *Collector) newRecord(item *resource, fullURL string) *record {
 	for _, target := range slices.Concat(item.Focus, item.ReasonReference) {
 		focus = append(focus, target.Reference)
 	}
-	added := &record{
-		key: item.ResourceType + "/" + cmp.Or(item.ID, fullURL), content: unique.Make(c.readContent(item)),
-		subject: unique.Make(item.Subject.Reference), medication: unique.Make(item.MedicationReference.Reference), focus: unique.Make(newStringList(focus)),
-		date: unique.Make(item.getDate()), endDate: unique.Make(truncateToDate(item.EffectivePeriod.End)),
-	}
+	var updateTime time.Time // zero if it is absent or invalid
 	if item.Meta.LastUpdated != "" {
-		updateTime, _ := time.Parse(time.RFC3339, item.Meta.LastUpdated) // the zero time if it is invalid
-		added.updateTime = updateTime.UTC()
+		updateTime, _ = time.Parse(time.RFC3339, item.Meta.LastUpdated)
 	}
-	return added
+	return &record{
+		key: item.ResourceType + "/" + cmp.Or(item.ID, fullURL), updateTime: updateTime.UnixMicro(),
+		references: unique.Make(references{item.Subject.Reference, item.MedicationReference.Reference, newStringList(focus)}),
+		dates:      unique.Make(period{item.getDate(), truncateToDate(item.EffectivePeriod.End)}),
+		content:    unique.Make(c.readContent(item)),
+	}
 }
 
 func (c *Collector) readContent(item *resource) (read content) {
