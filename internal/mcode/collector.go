@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"tolvera.example/oncopool/internal/mapping"
 )
@@ -36,23 +35,36 @@ func (c *Collector) AddDocument(document []byte) error {
 	return err
 }
 
+// decodeChunkSize is the number of documents that a worker takes at once.
+const decodeChunkSize = 32
+
 // AddDocuments decodes documents on every processor and adds them in order.
 // It retains no document. With an error it returns the index of the first invalid document.
 func (c *Collector) AddDocuments(documents [][]byte) (invalidIndex int, err error) {
 	entries, errs := make([][]entry, len(documents)), make([]error, len(documents))
-	var nextIndex atomic.Int64
+	isDecoded := make([]sync.WaitGroup, (len(documents)+decodeChunkSize-1)/decodeChunkSize)
+	chunks := make(chan int, len(isDecoded))
+	for chunk := range isDecoded {
+		isDecoded[chunk].Add(1)
+		chunks <- chunk
+	}
+	close(chunks)
 	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(documents)) {
+	defer workers.Wait()
+	for range min(runtime.GOMAXPROCS(0), len(isDecoded)) {
 		workers.Go(func() {
-			for index := nextIndex.Add(1) - 1; index < int64(len(documents)); index = nextIndex.Add(1) - 1 {
-				entries[index], errs[index] = c.decodeDocument(documents[index], "", 0)
+			for chunk := range chunks {
+				for index := chunk * decodeChunkSize; index < min((chunk+1)*decodeChunkSize, len(documents)); index++ {
+					entries[index], errs[index] = c.decodeDocument(documents[index], "", 0)
+				}
+				isDecoded[chunk].Done()
+				runtime.Gosched() // lets the caller add the chunk
 			}
 		})
 	}
-	workers.Wait()
-	for index, err := range errs {
-		if err != nil {
-			return index, err
+	for index := range documents {
+		if isDecoded[index/decodeChunkSize].Wait(); errs[index] != nil {
+			return index, errs[index]
 		}
 		for _, item := range entries[index] {
 			c.addRecord(item.record, item.fullURL)
