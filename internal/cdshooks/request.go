@@ -87,7 +87,7 @@ func (r *hookRequest) readChart(terms *mapping.Mapping) (*mcode.Chart, error) {
 		}
 	}
 	patientID := strings.TrimPrefix(r.Context.PatientID, "Patient/")
-	chartSequence, orphanKeys := collector.ListCharts()
+	chartSequence, orphanKeys := collector.TakeCharts()
 	charts := slices.Collect(chartSequence)
 	if len(orphanKeys) > 0 || slices.ContainsFunc(charts, func(chart *mcode.Chart) bool { return chart.PatientID != patientID }) {
 		return nil, newStatusError(http.StatusPreconditionFailed, "prefetch holds a resource whose subject is not context.patientId")

@@ -97,12 +97,15 @@ func (c *Collector) resolveReference(target string) string {
 	return url[strings.LastIndexByte(url[:lastSlash], '/')+1:]
 }
 
-// ListCharts returns the charts in order of patient id, and the sorted keys of the resources
-// whose subject is not a patient. It builds each chart when the iteration reaches it.
-func (c *Collector) ListCharts() (charts iter.Seq[*Chart], orphanKeys []string) {
-	recordsByID := map[string][]*record{}
-	for _, item := range c.orderedRecords {
+// TakeCharts returns the charts in order of patient id, and the sorted keys of the resources
+// whose subject is not a patient. It builds each chart when the iteration reaches it, and
+// releases the records as it goes, so the collector cannot be used again.
+func (c *Collector) TakeCharts() (charts iter.Seq[*Chart], orphanKeys []string) {
+	recordsByID, allRecords := map[string][]*record{}, c.orderedRecords
+	c.records, c.orderedRecords = map[string]*record{}, nil
+	for _, item := range allRecords {
 		if item.hasType("Medication") {
+			c.records[item.key] = item
 			continue
 		}
 		patientKey := item.key
@@ -119,6 +122,7 @@ func (c *Collector) ListCharts() (charts iter.Seq[*Chart], orphanKeys []string) 
 	return func(yield func(*Chart) bool) {
 		for _, id := range slices.Sorted(maps.Keys(recordsByID)) {
 			chart, records := &Chart{PatientID: id}, recordsByID[id]
+			delete(recordsByID, id)
 			// The sort order puts each Condition before the resources that refer to it.
 			slices.SortFunc(records, func(a, b *record) int { return strings.Compare(a.key, b.key) })
 			for _, item := range records {

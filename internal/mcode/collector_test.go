@@ -23,7 +23,7 @@ func readChart(t *testing.T, bundle fhir.Object) *Chart {
 	if err := collector.AddDocument(bundle.Encode()); err != nil {
 		t.Fatal(err)
 	}
-	chartSequence, orphanKeys := collector.ListCharts()
+	chartSequence, orphanKeys := collector.TakeCharts()
 	charts := slices.Collect(chartSequence)
 	if len(charts) != 1 || len(orphanKeys) != 0 {
 		t.Fatalf("got %d charts and the orphans %v, expected one chart", len(charts), orphanKeys)

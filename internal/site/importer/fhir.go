@@ -42,7 +42,7 @@ func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Re
 			return err
 		}
 	}
-	charts, orphanKeys := collector.ListCharts()
+	charts, orphanKeys := collector.TakeCharts()
 	for _, key := range orphanKeys {
 		result.addDropped(key, "the resource does not identify a Patient of the export")
 	}
