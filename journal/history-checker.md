@@ -40,6 +40,27 @@ for a 100 ms commit, in the control build too.
 **Needless escalations.** An escalation is recomputed with the true packets of the missing sites that were not down. Counting
 every escalation with a late site would count correct ones: at 400 sites about a tenth of the traffic escalates rightly.
 
+**Floors and withdrawals.** After an officer's command `load` reported every changed reply as a violation.
+
+| option | verdict |
+|---|---|
+| skip a site that has a second evidence version | not built: it checks nothing where a privacy promise is at stake |
+| flags that state the floor and the withdrawn ids | not built: the guard's omissions depend on the order of the commands, which the user would have to recall |
+| read each version's policy from the site's `data_dir`, and count the case file under it | chosen: counts stay exact, and the newest policy comes from the officer's settings, not from the evidence file |
+
+Versions from before the load give no expected replies, so a packet with a withdrawn patient fails. A site whose state cannot be followed is held
+to the defaults, with a note.
+
+## A deterministic simulation of the gather
+
+The coordinator's simulation is seeded, but the Go scheduler orders its goroutines. `internal/gather` now has one with an event queue: 3,000
+schedules take under 2 s. It found no bug in the product.
+
+Eleven one-line defects were patched into the source with `go test -overlay`: three in the merge, one in the offline state, five in closing and two in
+the repeat budget. The first version missed one, a reply that refills four times too much: its sites were either healthy or wholly silent, so none
+both exhausted its budget and replied. Sites that ignore 90% of the asks catch it. The first mix also ended in a suggestion in only 8% of the
+queries; it is now about 20%, and the test fails unless every way to close is reached with both statuses.
+
 ## Bugs that the tests found
 
 | finding | cause | outcome |
@@ -56,3 +77,7 @@ queries, against 178 and 659) nor the recovery, and was dropped.
 Two bugs were in the runner. It recorded a killed clone as an outage of a site that did not exist, which gave false violations.
 And it began a fault while queries of the previous one were in flight, so that a store outage could excuse their failure; it now
 waits for them.
+
+The load generator marked a node as down whenever it could not read its `/proc` entry. One overloaded run listed 190 healthy sites, probably for
+lack of file descriptors, and down sites excuse escalations: the check was laxest under overload. Only "no such process" and a stopped or zombie state
+count now. It also missed nodes behind a wrapper script, and now follows the manifest's pid. A reused pid can only make a node seem up, which is the strict side.

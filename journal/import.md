@@ -65,5 +65,39 @@ batches of 1 MiB are decoded in parallel and added in order, so that the newest 
 | 50,000 patients, three runs of the old and then three of the new | 28 to 34 s; 1,516 MiB | 12 to 16 s; 1,706 MiB |
 
 The reports were identical for 2,000 patients. The old runs at 50,000 shared their cores with a browser test, so that row overstates the gain.
-The two changes were not timed separately. The CPU time fell by 5 to 25%, so most of the gain is from the parallelism. Memory is not improved:
-every used resource stays a full struct until the charts are built.
+The two changes were not timed separately. The CPU time fell by 5 to 25%, so most of the gain is from the parallelism.
+
+## FHIR memory, and the rest of its time
+
+That left 1.7 GiB and 16 s for 50,000 patients. Of 35 s of CPU, `encoding/json` took 15 and the garbage collector 11, because every used resource
+stayed a full struct. Charts cannot simply be streamed: a bulk export is sorted by type, a later copy of a resource replaces an earlier
+one, and a reference can point forward.
+
+`site import` of that export, on 3 cores of a machine with a load average of 11 to 42. Each block ran alternately, three times per row.
+
+| step, added to those above | s | CPU, s | peak memory, MiB |
+|---|---|---|---|
+| before | 16.5, 16.7, 17.0 | 37 to 39 | 1,709 to 1,768 |
+| workers reduce a resource to an interned record; charts are built one at a time | 14.6, 15.0, 15.0 | 34 to 35 | 475 to 530 |
+| the v2 JSON decoder with v1 options, into a pooled struct | 10.0, 11.1, 11.3 | 21 to 23 | 454 to 475 |
+| struct tags, a reused batch buffer, records scanned in order of allocation (not timed apart) | 7.6, 8.3, 6.9 | 14 to 17 | 415 to 462 |
+| | | | |
+| a record of 48 bytes instead of 80 | 7.5, 8.1, 8.9 | 15 to 18 | 364 to 397 |
+| records are added while the rest of the batch is decoded | 6.1, 7.7, 7.2 | 13 to 16 | 417 to 437 |
+| | | | |
+| before | 18.5, 17.2, 15.6 | 36 to 39 | 1,657 to 1,733 |
+| all of the above | 6.7, 8.4, 6.4 | 13 to 17 | 398 to 431 |
+| the index is dropped, and records are released as charts are built | 7.1, 7.6, 6.5 | 14 to 16 | 268 to 286 |
+
+A later set of three runs of the last row peaked at 329 MiB; the peak depends on when a collection falls.
+
+A wrong guess: the peak seemed to come from the guard's build, which follows. Sampling the resident size showed that it came earlier, while the
+courses grew next to all records. The smaller record gained no time. Not built: spilling records to disk, which would write patient data to a
+temporary file, and a hand-written JSON scanner. Decoding is now about 37% of the CPU time of reading.
+
+The v2 decoder stops at a type mismatch, which is legal in resource types that are not used, so `encoding/json` decodes each document that it rejects.
+A fuzz test compares the two (400,000 inputs agreed). The JSON reports of the old and new binaries were byte for byte equal for the 50,000 patients,
+the mCODE examples, and 150 random exports with duplicates, retractions, resources without ids and every form of reference.
+
+Three things differ on purpose. Errors spell an element as FHIR does (`code`, not `Code`). A `medicationReference` to anything but a Medication, which
+R4 forbids, no longer takes that resource's code. And `lastUpdated` is compared in microseconds.

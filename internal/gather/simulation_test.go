@@ -66,10 +66,12 @@ func (q *eventQueue) Pop() any {
 
 type simulatedSite struct {
 	// catalogBound is that of the first evidence version.
-	catalogBound        int32
-	reply               evidence.Reply
-	isOffline, isSilent bool
-	repeats             [routeCount]repeatChecker
+	catalogBound int32
+	reply        evidence.Reply
+	isOffline    bool
+	// dropRate is the share of the asks that the site ignores.
+	dropRate float64
+	repeats  [routeCount]repeatChecker
 }
 
 type simulatedQuery struct {
@@ -162,7 +164,10 @@ func (s *simulation) addSites() {
 		if s.drawEvent(holderShare) {
 			site.catalogBound = 4 << s.random.IntN(sizeClassCount)
 		}
-		site.isOffline, site.isSilent, site.reply = s.drawEvent(absentShare), s.drawEvent(absentShare), s.drawReply(site.catalogBound, 1)
+		if s.drawEvent(absentShare) {
+			site.dropRate = drawItem(s.random, 0.9, 1, 1)
+		}
+		site.isOffline, site.reply = s.drawEvent(absentShare), s.drawReply(site.catalogBound, 1)
 		if s.drawEvent(0.5) { // a new evidence version, or a clone of the site with the same number
 			reply := s.drawReply(site.catalogBound, drawItem[uint64](s.random, 1, 2, 2))
 			s.scheduleEvent(s.drawDelay(400*time.Millisecond), func() { site.reply = reply })
@@ -267,7 +272,7 @@ func (s *simulation) scatterAsks(q *simulatedQuery, route int, hasReplied []bool
 		}
 		askedAt := s.now
 		s.sendMessage(s.siteRoundTrip, func() {
-			if site.isSilent || site.isOffline {
+			if site.isOffline || s.drawEvent(site.dropRate) {
 				return
 			}
 			reply, isValid := site.reply, !s.drawEvent(s.faultRate/4)
