@@ -13,7 +13,10 @@ import (
 func (c *testCluster) fill(valueCount int, nodes ...*testNode) {
 	const chunkBytes, newChunkCount, oldChunkCount = 800, 2, 15
 	random := rand.NewChaCha8([32]byte{})
-	vector := nodes[0].acceptor.NewPullRequest(0).Vector
+	vector := protocol.NewVector(len(c.nodes))
+	for _, node := range nodes {
+		vector = vector.Merge(node.acceptor.NewPullRequest(0).Vector)
+	}
 	var hashes []protocol.Hash
 	for index := range valueCount {
 		value := protocol.Value{Body: make([]byte, 500)}
