@@ -134,13 +134,14 @@ func (x *Index) getPostings(list postingList) []posting { return x.postings[list
 
 // findList returns an empty list if fewer than MinPatientCount patients match.
 func (x *Index) findList(cancerType uint16, criterion uint32) postingList {
-	// A scan is faster than a binary search here, because its cache misses overlap.
-	for _, list := range x.getLists(criterion) {
-		if list.cancerType == cancerType {
-			return list
-		}
+	lists := x.getLists(criterion)
+	position, isFound := slices.BinarySearchFunc(lists, cancerType, func(list postingList, cancerType uint16) int {
+		return int(list.cancerType) - int(cancerType)
+	})
+	if !isFound {
+		return postingList{}
 	}
-	return postingList{}
+	return lists[position]
 }
 
 // Holding is the number of patients of a cancer type that meet a criterion.

@@ -69,7 +69,7 @@ func (x *Index) Match(rows []Row, query Query) []Row {
 		}
 	}
 	stratum, mask := uint32(query.stratum), getStratumMask(uint32(query.stratum))
-	start := len(rows)
+	namedTherapies := x.getNamedTherapies(query)
 	for _, candidate := range postings {
 		if candidate&mask != stratum {
 			continue
@@ -81,14 +81,7 @@ func (x *Index) Match(rows []Row, query Query) []Row {
 				continue
 			}
 		}
-		rows = append(rows, x.Rows[candidate>>stratumBitCount])
-	}
-	// No branch above depends on a row, so the rows' cache misses overlap.
-	candidates := rows[start:]
-	rows = rows[:start]
-	namedTherapies := x.getNamedTherapies(query)
-	for _, row := range candidates {
-		if row.passesTargetRule(namedTherapies) {
+		if row := x.Rows[candidate>>stratumBitCount]; row.passesTargetRule(namedTherapies) {
 			rows = appendCounted(rows, row)
 		}
 	}
