@@ -49,7 +49,7 @@ Wrong guess: overwriting a preallocated file and calling fdatasync would avoid t
 | append + fsync | 2,450 to 2,690/s | 14,500 to 16,400/s | 330 to 440 µs |
 | overwrite + fdatasync | 3,530 to 4,190/s | 14,400 to 16,400/s | 320 to 410 µs |
 
-It gains nothing where it matters, and was not built. The table shows the real problem: 400 sites at 70 first releases a second ask
+It gained nothing in that test, and was built only after [a second one](#a-cheaper-commit). The table shows the real problem: 400 sites at 70 first releases a second ask
 for 28,000 fsyncs a second, which saturates the disk and burns 6 to 7 cores. A pause after each commit, of k times its duration and
 at most 50 ms, makes batches larger only when the disk is slow:
 
@@ -62,6 +62,50 @@ at most 50 ms, makes batches larger only when the disk is slow:
 | 16 | 64 to 72 | 1.8 to 2.2 | 81 to 93 | 2.8 to 3.1 |
 
 8 was chosen: near the least CPU, and a pause of about 3 ms on a disk of the site's own.
+
+## A cheaper commit
+
+At 5,000 queries/s nearly every batch of asks holds first releases. The [pause per charge](batching.md) kept 400 ledgers from saturating
+their disk, but a first release then waited 35 ms on average and was often asked for again.
+
+A stand-alone program woke 400 processes on 4 cores through pipes, every 40 ms, and each committed 1.5 to 4 KB. The disk is ext4
+without a journal, on virtio. A wake-up without a commit costs 33 µs. The second figure is the time of kernel workers, which no process is charged for.
+
+| commit | CPU, µs | median wait, µs | commits made of 20,000 offered at 26,000/s |
+|---|---|---|---|
+| append + fsync | 200, 214, 196; + 12 | 1,014, 934, 800 | 14,710, 13,188 |
+| `O_DSYNC` over written zeros | 156, 186; + 13 | 697, 644 | 19,999, 20,000 |
+| the same with `O_DIRECT` | 192, 159, 155; + 12 | 768, 639, 576 | 20,000, 19,997 |
+| that through Linux AIO and an eventfd | 86; + 65 | 970 | |
+| that through io_uring | 95, 77, 87; + 55 | 969, 671, 819 | |
+
+We kept the zeros, written 64 KiB at a time, with fdatasync. They raise the disk's capacity for a few lines of code. A torn write
+rewrites the earlier frames of its page with the same bytes, as an append does. `O_DIRECT` adds little, and needs aligned buffers and a fallback.
+
+Asynchronous submission was not built into the site. Half of its apparent gain only moves to kernel workers. Its completion is a second
+wake-up and a second write, while a blocking commit of about a millisecond lets the whole batch go out in one write. AIO can also block in
+its submission, and container runtimes often forbid io_uring.
+
+Wrong guess: fdatasync would write no metadata. Without a journal, ext4 still writes the inode for its timestamp, which is 30% of the call.
+In a cluster the zeros alone saved no CPU (0.45 ms per query with and without, one run each).
+
+| pause, 50 sites at 1,200 queries/s | commits/s per site | site CPU, µs/s | repeated asks |
+|---|---|---|---|
+| 15 ms per charge, at most 75, on a timer | 14 | 11,314 | 3.2% |
+| only 8 times the commit's duration ("Commit the ledger once per batch of asks") | 42 | 13,308 | 1.7% |
+| 10 ms per charge, at most 30, ended by the next charge | 23 | 11,919, with cheaper cache misses | 1.5% |
+
+Those are single runs. The second row commits more often than the 25 batches a second, because a site's other stream carries small batches too.
+With [5,000 asks a second](site-wakeups.md#cold-memory) per site, in three alternating runs:
+
+| longest pause | commits/s | mean wait of a first release, ms | site CPU per 400 asks, ms |
+|---|---|---|---|
+| 75 ms, and the earlier code | 13 | 35, 34, 35 | 1.84, 1.72, 1.61 |
+| 30 ms: every batch | 18 to 21 | 21, 16, 18 | 1.61, 1.41, 1.56 |
+| 60 ms: every other batch | 13 | 33, 31, 31 | 1.39, 1.37, 1.39 |
+
+We kept 30 ms: half the wait for 0.15 ms per query, which is 3% of the capacity target. On a saturated disk the pause grows with the
+commit's duration anyway. For the last row, set `maxBatchingPause` and `maxCommitPause` to 60 ms.
 
 ## Simulation
 

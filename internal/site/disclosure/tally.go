@@ -3,6 +3,7 @@ package disclosure
 import (
 	"crypto/aes"
 	"encoding/binary"
+	"slices"
 
 	"tolvera.example/oncopool/internal/site/cohort"
 )
@@ -24,7 +25,8 @@ type Scratch struct {
 }
 
 func (s *Scratch) resetCounts(therapyCount int) []int32 {
-	s.counts = append(s.counts[:0], make([]int32, 2*therapyCount)...)
+	s.counts = slices.Grow(s.counts[:0], 2*therapyCount)[:2*therapyCount]
+	clear(s.counts)
 	return s.counts
 }
 

@@ -2,6 +2,7 @@ package disclosure
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -72,5 +73,24 @@ func TestFileRoundTrip(t *testing.T) {
 	}
 	if _, err := Build(BuildInput{Number: 2, Courses: courses, Previous: opened, Definition: testDefinition, Key: testKey}); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("build on a damaged history: got %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestComputeReplyAllocatesNothing(t *testing.T) {
+	courses := generateCourses(rand.New(rand.NewPCG(1, 0)), 0, 100)
+	version, keys := buildVersion(t, nil, courses), slices.Collect(maps.Keys(listProfiles(courses)))
+	version.stored.Exceptions = recordTable{} // a list of omitted patients is allocated
+	var scratch Scratch
+	var biomarkers [profile.MaxBiomarkerCount]profile.Biomarker
+	releasedCount := 0
+	allocationCount := testing.AllocsPerRun(10, func() {
+		for _, key := range keys {
+			if p, err := profile.ParseKeyInto(key, biomarkers[:0]); err == nil && version.ComputeReply(p, &scratch).Packet.PatientCount > 0 {
+				releasedCount++
+			}
+		}
+	})
+	if allocationCount > 0 || releasedCount == 0 {
+		t.Errorf("%d profiles gave %d packets and made %v allocations", len(keys), releasedCount, allocationCount)
 	}
 }
