@@ -46,7 +46,7 @@ func TestEscalationStopsWaitingForASilentSiteThatIsUnlikelyToCureIt(t *testing.T
 	runCluster(t, func(_ *testing.T, c *cluster) {
 		c.addSparseCases()
 		c.sites[rareHolder].setAskHandler(ignoreAsk)
-		expected := expectation{escalation, "stable", markMissing(evidence.ReasonLate, rareHolder), time.Second + promptLatency}
+		expected := expectation{escalation, "stable", markMissing(evidence.ReasonLate, rareHolder), 1800 * time.Millisecond}
 		c.requireAnswer(c.submit(sparseProfile), expected)
 		expected.maxLatency = promptLatency
 		c.requireAnswer(c.submit(sparseProfile), expected)

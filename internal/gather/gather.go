@@ -23,9 +23,12 @@ const (
 	// minStableGrace lets a reply that is merely slow arrive on a network without delay.
 	minStableGrace = 200 * time.Millisecond
 	// maxStableGrace, beyond the round trip to the relays, keeps slow replies from stretching the wait for a silent site.
-	maxStableGrace = 240 * time.Millisecond
+	maxStableGrace = 300 * time.Millisecond
 	maxDeadline    = 2 * time.Second
 )
+
+// MinFairWait is how long a site must have had to reply before an answer that it could change is saved without it.
+const MinFairWait = time.Second
 
 // Timing holds the closing times of a gather, measured from its start.
 type Timing struct {

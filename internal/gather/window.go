@@ -58,5 +58,8 @@ func (w *Window) RecordLatency(now time.Duration, isCongested bool) {
 	}
 }
 
+// Collapse shrinks a congested window to its minimum, as TCP does after a timeout.
+func (w *Window) Collapse() { w.size = minWindowSize }
+
 // IsCongested reports whether a query was congested within the recovery time.
 func (w *Window) IsCongested(now time.Duration) bool { return now < w.recoversAt }

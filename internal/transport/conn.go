@@ -109,15 +109,6 @@ func (c *Conn) SetQueueLimit(byteCount int) {
 	c.queueLimit = byteCount
 }
 
-// Pacing limits how often a connection writes. A write costs both processes far more than a
-// frame, so a busy connection lets frames share one. An idle connection writes at once.
-type Pacing struct {
-	// Interval is the time between the writes of a busy connection.
-	Interval time.Duration
-	// Burst is how many further writes may follow one without waiting.
-	Burst int
-}
-
 // SetPacing replaces the default, which is to write as soon as the previous write has returned.
 func (c *Conn) SetPacing(pacing Pacing) {
 	c.mutex.Lock()
@@ -199,8 +190,7 @@ func (c *Conn) run(handler Handler) {
 
 func (c *Conn) writeFrames() {
 	var batch []byte
-	// pacedUntil advances by one interval with each write, and never lags the clock.
-	var pacedUntil time.Duration
+	var pacer Pacer
 	for {
 		select {
 		case <-c.wakeWriter:
@@ -219,9 +209,8 @@ func (c *Conn) writeFrames() {
 			batch = nil
 		}
 		if pacing.Interval > 0 {
-			now := time.Since(c.heartbeat.openedAt)
-			pacedUntil = max(pacedUntil, now) + pacing.Interval
-			time.Sleep(pacedUntil - now - time.Duration(pacing.Burst)*pacing.Interval)
+			now := time.Now()
+			time.Sleep(pacer.RecordWrite(pacing, now).Sub(now))
 		}
 	}
 }

@@ -25,7 +25,11 @@ const (
 const maxGatherTime = 10 * time.Second
 
 // Presence lists the sites that are attached to a coordinator.
-type Presence struct{ Sites []string }
+type Presence struct {
+	Sites []string
+	// SilentSites are those among them that have asks outstanding and have replied to none for gather.MinFairWait.
+	SilentSites []string
+}
 
 // Target is a site that a relay is to ask.
 type Target struct {

@@ -162,6 +162,13 @@ func (a *admitter) recordCongestion(cause congestionCause) {
 	a.fillWindow()
 }
 
+// recordExpiredGather records that most sites left a query unanswered while gathers were congested.
+func (a *admitter) recordExpiredGather() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.window.Collapse()
+}
+
 // getGatherCongestion returns why gathers were congested at the clock reading since or
 // later, or "". A slow store does not count, because it delays no site's reply.
 func (a *admitter) getGatherCongestion(since time.Duration) congestionCause {

@@ -52,7 +52,6 @@ type Entry struct {
 	metrics      *metrics
 	router       *router
 	admitter     *admitter
-	silentSites  silentSites
 	peers        []Peer
 	storeRegions map[string]string
 	links        map[string]*transport.Link
@@ -71,7 +70,6 @@ func Start(ctx context.Context, options Options) *Entry {
 		store: options.Store, mirror: options.Mirror, therapies: options.Therapies, logger: options.Logger,
 		metrics: newMetrics(options.Metrics), peers: options.Peers, storeRegions: options.StoreRegions, links: map[string]*transport.Link{},
 		router: newRouter(len(options.Peers)), startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, inboxes: map[uint64]*inbox{},
-		silentSites: silentSites{since: map[string]time.Duration{}},
 	}
 	e.admitter = &admitter{readClock: e.readClock}
 	for _, peer := range options.Peers {

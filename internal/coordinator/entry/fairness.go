@@ -11,9 +11,6 @@ import (
 	"tolvera.example/oncopool/internal/gather"
 )
 
-// minFairWait is how long a site must have had to reply before an answer that it could change is saved without it.
-const minFairWait = time.Second
-
 // checkFairness returns an error for an answer that a retry elsewhere or later may not repeat: an
 // escalation, or a suggestion that late sites could change, after a gather that gave them no fair chance.
 func (q *query) checkFairness(decision *answer.Decision, closedBy string, now time.Duration) error {
@@ -28,7 +25,7 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, now ti
 	if closedBy != gather.ClosedByDeadline {
 		return nil
 	}
-	if q.timing.Deadline < minFairWait {
+	if q.timing.Deadline < gather.MinFairWait {
 		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", q.timing.Deadline.Milliseconds())
 	}
 	// Relays with a backlog longer than the deadline respond only to closed queries, which measure no latency.
@@ -36,6 +33,9 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, now ti
 		q.entry.admitter.recordCongestion(causeSlowRelays)
 	}
 	if cause := q.entry.admitter.getGatherCongestion(q.startedAt); cause != "" {
+		if q.areMostSitesPending() {
+			q.entry.admitter.recordExpiredGather()
+		}
 		return fmt.Errorf("sites are late, and %s", cause)
 	}
 	if q.finalRequestAt == 0 || now-q.finalRequestAt < q.timing.FirstRound {
@@ -50,11 +50,11 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, now ti
 }
 
 // wasAskedFairly reports whether a site's silence is its own. Either no relay can reach it, or one relay
-// was to ask it for minFairWait and then responded to the final request, so that it had no backlog.
+// was to ask it for gather.MinFairWait and then responded to the final request, so that it had no backlog.
 func (q *query) wasAskedFairly(siteIndex int, now time.Duration) bool {
 	isReachable := false
 	for _, used := range q.listUsedRoutes(siteIndex) {
-		if now-used.requestedAt >= minFairWait && q.inbox.hasConfirmed(used.relay) {
+		if now-used.requestedAt >= gather.MinFairWait && q.inbox.hasConfirmed(used.relay) {
 			return true
 		}
 		isReachable = isReachable || used.relay.isOpen()
@@ -75,20 +75,19 @@ func (q *query) checkIsolation() error {
 }
 
 // isPrematureEscalation reports whether an escalation should wait for a late site that is unlikely to cure it,
-// but could. A site that is only slow replies soon, so the wait ends once the site has answered no query for minFairWait.
+// but could. A site that is only slow replies soon, so the wait ends early only if its relay reports it as silent.
 func (q *query) isPrematureEscalation(decision *answer.Decision, now time.Duration) bool {
 	if decision.Status != answer.StatusInsufficientEvidence {
 		return false
 	}
-	q.entry.silentSites.update(q)
-	isCongested := q.entry.admitter.getGatherCongestion(q.startedAt) != ""
+	current := q.entry.router.getRoutes(q.routes.roster, now)
 	holderCount, mayReply := 0, false
 	for index := range q.inputs.Sites {
 		if site := &q.inputs.Sites[index]; site.State == evidence.Included {
 			holderCount++
 		} else if site.CanReply && site.CatalogBound > 0 {
 			holderCount++
-			mayReply = mayReply || isCongested || q.entry.silentSites.getDuration(site.Name, now) < minFairWait
+			mayReply = mayReply || !current.isSilent[index]
 		}
 	}
 	return mayReply && holderCount >= answer.MinContributingSites

@@ -31,6 +31,7 @@ func TestDeadlineIsUnfairAfterAStallOrEarlierCongestion(t *testing.T) {
 				entry: e, routes: e.router.getRoutes(&roster.Roster{}, 0), inputs: &answer.Inputs{},
 				timing: gather.NewTiming(80*time.Millisecond, 20*time.Millisecond, deadline), finalRequestAt: test.finalRequestAt,
 			}
+			q.gather = gather.New(q.inputs, nil)
 			if test.cause != "" {
 				e.admitter.recordCongestion(test.cause)
 			}

@@ -22,8 +22,8 @@ type Peer struct {
 type relayConn struct {
 	conn *transport.Conn
 	peer Peer
-	// sites is the peer's last presence, and nil before the first. router.mutex guards it.
-	sites []string
+	// presence is the peer's latest. router.mutex guards it.
+	presence wire.Presence
 	// unansweredSince is the clock reading of the oldest request that no message has followed, or 0.
 	unansweredSince atomic.Int64
 	replyLatency    atomic.Int64
@@ -61,7 +61,7 @@ func (e *Entry) receiveMessage(relay *relayConn, kind transport.Kind, payload []
 		if err := wire.Unmarshal(payload, &presence); err != nil {
 			return err
 		}
-		e.router.setPresence(relay, presence.Sites, e.readClock())
+		e.router.setPresence(relay, presence, e.readClock())
 		return nil
 	case wire.KindReplies, wire.KindOverloaded:
 		replies, err := wire.ParseReplies(payload)

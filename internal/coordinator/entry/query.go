@@ -114,7 +114,6 @@ func (q *query) awaitClose(ctx context.Context, slot *admissionSlot) (*answer.Re
 	for {
 		now := q.entry.readClock()
 		if decision, closedBy := q.tryClose(now, slot); decision != nil {
-			q.entry.silentSites.update(q)
 			if err := q.checkFairness(decision, closedBy, now); err != nil {
 				return nil, err
 			}

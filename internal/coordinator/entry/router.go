@@ -37,6 +37,8 @@ type routes struct {
 	// candidates holds the relays that have a stream of each site, best first.
 	candidates [][]*relayConn
 	isOffline  []bool
+	// isSilent is the report of each site's best relay.
+	isSilent []bool
 	// requests asks every site that has a stream through its best relay.
 	requests []request
 	// reachableCount is the number of sites in requests.
@@ -58,12 +60,12 @@ func newRouter(peerCount int) *router {
 	return &router{relays: map[*relayConn]struct{}{}, lastSeenAt: map[string]time.Duration{}, isolation: isolation{peerCount: peerCount}}
 }
 
-func (r *router) setPresence(relay *relayConn, sites []string, now time.Duration) {
+func (r *router) setPresence(relay *relayConn, presence wire.Presence, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.markSitesSeen(relay, now)
 	r.updateIsolation(now)
-	relay.sites, r.relays[relay] = sites, struct{}{}
+	relay.presence, r.relays[relay] = presence, struct{}{}
 	r.updateIsolation(now)
 }
 
@@ -76,7 +78,7 @@ func (r *router) removeRelay(relay *relayConn, now time.Duration) {
 
 // markSitesSeen runs before the sites of relay change, and invalidates the routes.
 func (r *router) markSitesSeen(relay *relayConn, now time.Duration) {
-	for _, name := range relay.sites {
+	for _, name := range relay.presence.Sites {
 		r.lastSeenAt[name] = now
 	}
 	r.current = nil
@@ -100,7 +102,7 @@ func (r *router) getRoutes(sites *roster.Roster, now time.Duration) *routes {
 func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 	built := &routes{
 		roster: sites, builtAt: now,
-		candidates: make([][]*relayConn, len(sites.Sites)), isOffline: make([]bool, len(sites.Sites)),
+		candidates: make([][]*relayConn, len(sites.Sites)), isOffline: make([]bool, len(sites.Sites)), isSilent: make([]bool, len(sites.Sites)),
 	}
 	var relays []*relayConn
 	relays, built.responsiveCount = r.sortRelays(now)
@@ -108,7 +110,7 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 		// Within a tier, a site's own region comes before its standby stream to the backup region.
 		for _, isOwnRegion := range []bool{true, false} {
 			for _, relay := range tier {
-				for _, name := range relay.sites {
+				for _, name := range relay.presence.Sites {
 					if index, isEnrolled := sites.FindIndex(name); isEnrolled && (sites.Sites[index].Region == relay.peer.Region) == isOwnRegion {
 						built.candidates[index] = append(built.candidates[index], relay)
 					}
@@ -120,6 +122,7 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 		if len(built.candidates[index]) > 0 {
 			built.requests = addTarget(built.requests, built.candidates[index][0], index, site)
 			built.reachableCount++
+			built.isSilent[index] = slices.Contains(built.candidates[index][0].presence.SilentSites, site.Name)
 			continue
 		}
 		// A site attaches after it registers, so a new registration restarts the delay.

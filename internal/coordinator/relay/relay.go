@@ -5,8 +5,6 @@ package relay
 import (
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +40,7 @@ type Relay struct {
 	lastAskID    uint64
 	replyCount   uint64
 	replyLatency gather.LatencyEstimate
+	rounds       rounds
 }
 
 // stream is a site's connection. Relay.mutex guards it.
@@ -51,6 +50,11 @@ type stream struct {
 	isAttached  bool
 	incarnation uint64
 	repeats     gather.RepeatBudget
+	// lastRepliedID is the newest scatter to which the site has replied.
+	lastRepliedID uint64
+	// unansweredSince is the time of the oldest ask that no reply has followed, or zero.
+	unansweredSince time.Time
+	isSilent        bool
 }
 
 // New returns a relay that attaches only the sites with definitionDigest.
@@ -81,7 +85,6 @@ func New(store kv.Client, definitionDigest string, logger *slog.Logger, registry
 func (r *Relay) AcceptEntry(conn *transport.Conn) transport.Handler {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	conn.SetPacing(wire.RepliesPacing)
 	r.entries[conn] = struct{}{}
 	sendPresence(conn, r.encodePresence())
 	var request wire.Gather
@@ -162,7 +165,27 @@ func (r *Relay) removeStream(removed *stream) {
 }
 
 func (r *Relay) encodePresence() []byte {
-	return wire.Marshal(wire.Presence{Sites: slices.Collect(maps.Keys(r.streams))})
+	var presence wire.Presence
+	for name, attached := range r.streams {
+		presence.Sites = append(presence.Sites, name)
+		if attached.isSilent {
+			presence.SilentSites = append(presence.SilentSites, name)
+		}
+	}
+	return wire.Marshal(presence)
+}
+
+// markSilentSites tells the entries about each site that has replied to no ask for gather.MinFairWait.
+func (r *Relay) markSilentSites(now time.Time) {
+	hasChanged := false
+	for _, attached := range r.streams {
+		if !attached.isSilent && !attached.unansweredSince.IsZero() && now.Sub(attached.unansweredSince) >= gather.MinFairWait {
+			attached.isSilent, hasChanged = true, true
+		}
+	}
+	if hasChanged {
+		r.broadcastPresence()
+	}
 }
 
 func (r *Relay) broadcastPresence() {

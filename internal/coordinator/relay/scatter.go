@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"tolvera.example/oncopool/internal/gather"
 	"tolvera.example/oncopool/internal/transport"
 	"tolvera.example/oncopool/internal/wire"
 )
@@ -25,19 +24,22 @@ type scatter struct {
 	// message is the KindReplies payload under construction.
 	message     []byte
 	prefixBytes int
-	// repeatCount is the number of times that the timer has fired. Until then replies are
-	// collected into one message; afterwards each late reply is forwarded at once.
+	// hasUnforwarded is set while message has replies, or the entry has had no response yet.
+	hasUnforwarded bool
+	// precedingID is the id of the newest scatter whose first asks went out no later than this one's latest. It is 0 before those.
+	precedingID uint64
 	repeatCount int
 	entry       *transport.Conn
 	encodedAsk  []byte
 	startedAt   time.Time
+	repeatAt    time.Time
 	deadline    time.Time
-	timer       *time.Timer
 }
 
 type target struct {
-	// asked is the only stream whose reply counts for the target. It is nil until the site is asked.
-	asked       *stream
+	// Once isAsked is set, stream is the only one whose reply counts for the target.
+	stream      *stream
+	isAsked     bool
 	index       uint64
 	incarnation uint64
 	name        string
@@ -61,29 +63,36 @@ func (r *Relay) startScatter(entry *transport.Conn, request *wire.Gather, now ti
 	*s = scatter{
 		id: id, entry: entry, encodedAsk: wire.AppendAsk(s.encodedAsk[:0], &request.Ask), startedAt: now,
 		deadline: now.Add(request.Remaining), pending: s.targets[:0], message: s.message, prefixBytes: len(s.message),
+		hasUnforwarded: true,
 	}
-	askCount := 0
 	for _, requested := range request.Targets {
-		added := target{index: requested.Index, incarnation: requested.Incarnation}
-		if attached := r.streams[string(requested.Name)]; attached == nil {
+		added := target{index: requested.Index, incarnation: requested.Incarnation, stream: r.streams[string(requested.Name)]}
+		if added.stream == nil {
 			added.name = string(requested.Name)
-		} else if added.name = attached.name; s.askSite(&added, attached) {
-			askCount++
+		} else {
+			added.name = added.stream.name
 		}
 		s.pending = append(s.pending, added)
 	}
 	s.targets = s.pending
-	r.askCount.Add(float64(askCount))
 	r.scatters[id%maxScatterCount] = s
-	s.timer = time.AfterFunc(gather.GetRepeatDelay(r.replyLatency.Get(), 0), func() { r.repeatAsks(id) })
+	r.rounds.open = append(r.rounds.open, s)
+	r.scheduleRound(now, now)
 }
 
-// askSite does not ask a process that is older than the one in the entry's roster.
-func (s *scatter) askSite(pending *target, attached *stream) (isSent bool) {
-	if attached.incarnation < pending.incarnation {
+// askSite asks the site's current stream, unless its process is older than the one in the entry's roster.
+func (r *Relay) askSite(s *scatter, pending *target, isRepeat bool, now time.Time) (isSent bool) {
+	attached := pending.stream
+	if attached == nil || !attached.isAttached {
+		attached = r.streams[pending.name]
+	}
+	if attached == nil || attached.incarnation < pending.incarnation || isRepeat && !attached.repeats.TrySpend() {
 		return false
 	}
-	pending.asked = attached
+	pending.stream, pending.isAsked = attached, true
+	if attached.unansweredSince.IsZero() {
+		attached.unansweredSince = now
+	}
 	return attached.conn.Send(wire.KindAsk, s.encodedAsk) == nil
 }
 
@@ -94,50 +103,21 @@ func (r *Relay) findScatter(id uint64) *scatter {
 	return nil
 }
 
-func (r *Relay) finishScatter(s *scatter) {
-	s.timer.Stop()
-	r.scatters[s.id%maxScatterCount] = nil
-	freeScatters.Put(s)
-}
-
-// repeatAsks forwards the replies that have arrived, and asks the late sites again.
-func (r *Relay) repeatAsks(id uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	s := r.findScatter(id)
-	if s == nil {
-		return
-	}
-	if s.repeatCount == 0 {
-		s.forwardReplies()
-	}
-	remaining := time.Until(s.deadline)
-	if remaining <= 0 || len(s.pending) == 0 {
-		r.finishScatter(s)
-		return
-	}
-	for index := range s.pending {
-		late := &s.pending[index]
-		if attached := r.streams[late.name]; attached != nil && attached.repeats.TrySpend() && s.askSite(late, attached) {
-			r.askCount.Inc()
-			r.repeatedAskCount.Inc()
-		}
-	}
-	s.repeatCount++
-	s.timer.Reset(min(gather.GetRepeatDelay(r.replyLatency.Get(), s.repeatCount), remaining))
-}
-
 // receiveReply adds a reply to its scatter. The site is the one in the certificate of the stream.
 func (r *Relay) receiveReply(source *stream, askID uint64, reply []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	source.repeats.RecordReply()
+	if source.unansweredSince = (time.Time{}); source.isSilent {
+		source.isSilent = false
+		r.broadcastPresence()
+	}
 	s := r.findScatter(askID)
 	if s == nil || !source.isAttached {
 		return
 	}
 	index := 0
-	for index < len(s.pending) && s.pending[index].asked != source {
+	for index < len(s.pending) && (s.pending[index].stream != source || !s.pending[index].isAsked) {
 		index++
 	}
 	if index == len(s.pending) {
@@ -153,11 +133,10 @@ func (r *Relay) receiveReply(source *stream, askID uint64, reply []byte) {
 	if r.replyCount++; r.replyCount%latencySampleInterval == 0 {
 		r.replyLatency.Record(time.Since(s.startedAt))
 	}
-	if len(s.pending) == 0 || s.repeatCount > 0 {
+	source.lastRepliedID = max(source.lastRepliedID, askID)
+	s.hasUnforwarded = true
+	if !r.rounds.isBusy && (len(s.pending) == 0 || s.repeatCount > 0) {
 		s.forwardReplies()
-	}
-	if len(s.pending) == 0 {
-		r.finishScatter(s)
 	}
 }
 
@@ -169,6 +148,8 @@ func (r *Relay) reportUnrequestedReply(siteName string) {
 
 // forwardReplies ignores a failure: the entry then asks the sites through another coordinator.
 func (s *scatter) forwardReplies() {
-	_ = s.entry.Send(wire.KindReplies, s.message)
-	s.message = s.message[:s.prefixBytes]
+	if s.hasUnforwarded {
+		_ = s.entry.Send(wire.KindReplies, s.message)
+		s.message, s.hasUnforwarded = s.message[:s.prefixBytes], false
+	}
 }

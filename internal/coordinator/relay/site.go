@@ -26,7 +26,6 @@ const (
 // AcceptSite returns the handler of a connection from a site. Its store calls end when ctx is done.
 func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.Handler {
 	conn.SetQueueLimit(siteQueueLimit)
-	conn.SetPacing(wire.AskPacing)
 	opened := &stream{conn: conn, name: conn.Peer().Name}
 	callSlots := make(chan struct{}, maxConcurrentSiteCalls)
 	return transport.Handler{

@@ -30,7 +30,7 @@ const (
 )
 
 // requestPacing lets the requests of a busy client share writes, and so their replies too.
-var requestPacing = transport.Pacing{Interval: 20 * time.Millisecond, Burst: 4}
+var requestPacing = transport.Pacing{Interval: 30 * time.Millisecond, Burst: 4}
 
 var errRecovering = errors.New("recovering")
 
