@@ -100,6 +100,7 @@ func addClusterFlags(command *cobra.Command, directory *string) *localcluster.Op
 	flags.IntVar(&options.SiteProcs, "site-procs", options.SiteProcs, "GOMAXPROCS of each site; 0 uses every core")
 	flags.IntVar(&options.CoordinatorProcs, "coordinator-procs", options.CoordinatorProcs, "GOMAXPROCS of each coordinator")
 	flags.IntVar(&options.StoreProcs, "store-procs", options.StoreProcs, "GOMAXPROCS of each store node")
+	flags.BoolVar(&options.IsUnpinned, "unpinned", false, "do not give each region its own cores")
 	return &options
 }
 

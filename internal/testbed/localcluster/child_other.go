@@ -11,5 +11,8 @@ import (
 // only the parent. If the parent is killed, the next Start stops its children.
 func newChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-// startWithTimerSlack starts command. Only Linux has a timer slack.
-func startWithTimerSlack(command *exec.Cmd) error { return command.Start() }
+// listCores returns nil, because only Linux has an affinity.
+func listCores() []int { return nil }
+
+// startChild starts command. Only Linux has a timer slack.
+func startChild(command *exec.Cmd, _ []int) error { return command.Start() }

@@ -22,6 +22,9 @@ func (c *Cluster) launch(ctx context.Context) error {
 	c.isResume = !slices.ContainsFunc(c.processes, func(p *process) bool { return !p.isInitialized() })
 	stores, coordinators, sites := c.listProcesses(manifest.RoleStore), c.listProcesses(manifest.RoleCoordinator), c.listProcesses(manifest.RoleSite)
 	c.report("Starting %d store nodes, %d coordinators and %d sites in %s", len(stores), len(coordinators), len(sites), c.directory)
+	if !c.plan.Options.IsUnpinned {
+		assignCores(c.processes, listCores())
+	}
 
 	err := startProcesses(ctx, stores, func(ctx context.Context, p *process) error { return p.runSubcommand(ctx, "init") })
 	if err != nil {

@@ -43,6 +43,8 @@ type Options struct {
 	SiteProcs        int `json:"site-procs"`
 	CoordinatorProcs int `json:"coordinator-procs"`
 	StoreProcs       int `json:"store-procs"`
+	// IsUnpinned leaves the placement of processes on cores to the operating system.
+	IsUnpinned bool `json:"unpinned"`
 }
 
 // NewOptions returns the defaults. The caller must set CasesDir, or SiteCount and RegionCount.

@@ -26,6 +26,8 @@ const (
 type process struct {
 	*manifest.Node
 	caseFile string
+	// cores is empty if the node may run on any.
+	cores []int
 	// child is nil until start succeeds. exitError is valid after exited is closed.
 	child     *os.Process
 	exited    chan struct{}
@@ -62,7 +64,7 @@ func (p *process) start() error {
 		return err
 	}
 	defer log.Close()
-	if err := startWithTimerSlack(command); err != nil {
+	if err := startChild(command, p.cores); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.child, p.PID, p.exited = command.Process, command.Process.Pid, make(chan struct{})
