@@ -68,6 +68,67 @@ from a lost disk also needed reasoning outside its library, so that difference w
   processes, 33 had a p99 of 295 to 472 ms, and three had 710 to 783 ms. Those three were on the shared disk at a load average above 100, and none of 14 on tmpfs
   was slow. A stalled fsync on one of the three remaining nodes would fit, but the cause was not established.
 
+## An abandoned save
+
+**Problem.** In the [independent check](independent-fault-check.md), a hedge waited about 750 ms in its prepare after the first coordinator was paused.
+On a fake clock with 80 ms round trips, and an accept that reached only some nodes, the hedge took 690 to 990 ms and a read 880 to 1,030 ms.
+
+**Cause.** It was no duel of ballots. Both took a value that was not yet chosen for a live writer's, and polled twice, after 160 to 320 and 240 to 480 ms,
+so as not to preempt it. The hedge then reported no answer, and gathered a new one that could never be saved. The two cases cannot be told apart, so a
+shorter backoff would only trade one for the other.
+
+**Decision.** Whoever finds such a value sends the writer's own accept again, under the writer's ballot. That is a duplicated message, so it needs no
+promise and preempts nobody. It needs the writer's vector, and the vectors that reach a quorum are ordered, so an equal epoch is enough. A hedge whose own
+prepare won accepts under its own ballot. A higher promise in round 0, or an older epoch, takes one prepare, also without a backoff.
+
+| | before | after |
+|---|---|---|
+| hedge | 690 to 990 ms, and then a gather and 2 round trips | 2 round trips, with the answer; 3 behind a third writer's promise |
+| read | 880 to 1,030 ms | 2 round trips; 3 if the nearest node lacks the value, or after a restart |
+| a write with its value at hand, behind an abandoned prepare | 420 to 520 ms in half the trials | 3 round trips |
+| slowest of 100 writers of one key that start within 1 ms: median / p90 / maximum of 150 trials | 681 / 738 / 798 ms | 676 / 733 / 1,146 ms |
+| within 300 ms | 688 / 807 / 1,672 ms | 705 / 1,006 / 1,608 ms |
+| within 1 s | 688 / 761 / 1,622 ms | 682 / 752 / 1,697 ms |
+
+The writers' times include a gather of 100 to 200 ms, and are from one run each. The medians are equal, and the tail is a little longer, probably because
+a writer without a value now competes too. A writer that stops after a prepare in round 1 or later can still cost the next one a backoff.
+The unit test that expected two backoffs after three copies now expects the repeated accept, and still no result from copies.
+
+## Slow recovery
+
+**Problem.** Under overlapping faults, nodes often took over 6 s to vote, and one took 29 s. Its log and the fault schedule showed that it had been wiped
+33 s before and had never recovered since. So it was most likely copying nearly all 140,000 answers, and `/readyz` names a peer until its log is read to the end. Redial backoff,
+call timeouts and new writes were wrong guesses. Other nodes that took 12.8 and 16.5 s had intact disks, and started beside paused peers or that refilling node.
+Three causes were reproduced. Which one held up which node was not traced.
+
+| cause | change | result |
+|---|---|---|
+| Each fetch of 4,096 records waited for the one before it, a round trip and the peer's reads, and each page for the last fetch. | Four fetches are in flight, and the next page is pulled meanwhile. | `BenchmarkCatchUp`, alternately: 20.1, 19.2, 19.9 s before; 11.4, 13.3, 12.2 s after |
+| The one puller that may fetch a backlog kept that right while its peer was paused, until the heartbeat closed the connection. | It is a lease of 1 s. | the test takes 12.9 s before and 1.9 s after |
+| It also kept the right while it read a long log of known records, as that of a refilling peer. | Only a page with 1,024 missing records takes it. A page in flight no longer undoes an adopted cursor. | not timed |
+| A link to a peer that has just connected still waits for its backoff. | Redial at once; reverted (commit "Redial a store peer as soon as it connects"). | `BenchmarkColdStart`: medians of 1.54 and 1.67 s before, 1.66 and 1.68 s after |
+
+The refill now uses 30 s of CPU on the 3 cores that its five nodes share. The empty node stores the records in 5 s, and the source reads them in 8 s.
+Most of the rest is the four peers reading the new log. Putting that off until the node has recovered was rejected, because a cold start would then
+have to read it all. A cold start is a chain of about four passes, and each drops the page in flight, so it takes two round trips.
+
+## Rollback of a majority
+
+**Problem.** Three disks on old snapshots merged with the other two and served. An answer that only they had held returned 404 and could be saved
+again, although the other nodes had read further in their logs. [docs/store.md](../docs/store.md#rollback-of-a-majority) lists the cases.
+
+| option | outcome |
+|---|---|
+| Take a cursor beyond the peer's log as the evidence. | Rejected on paper. It also fires for a rollback that has long been repaired, and after 32 restarts that the reader missed. |
+| Compare log ends. | Rejected on paper. An interrupted recovery lengthens the old log, so the stamp is frozen when a node stops voting. |
+| Stamps of incarnation and log end | Kept. They are compared as of the start of a cold start's second pass, since a peer may recover after it has reported. |
+| Clients send stamps with each request. | Rejected on paper: after the recovery the node's stamp is higher again. Reading the latest write back is direct proof, and costs no message per query. |
+| Check only when the vector changes. | Not enough. Five disks that go back by exactly one start take the same vector again, so a new connection starts a check too. |
+| Let the nodes refuse to vote. | Rejected. Sites could not write their budgets back, and `token resume` already is the command that accepts a loss. |
+
+The first version counted a newly initialized disk as lost. The simulation, which now fails on any report within the store's limits, found that at seed 5.
+Three old disks beside two current ones usually lose nothing, since every accept goes to all nodes. They still suspend the API, because nobody can show it.
+
 ## CPU and catch-up
 
 The goal of well under 1 ms per write is missed. A first profile at 5,000/s had 19% in system calls, 12% in the scheduler, 14% in Pebble lookups of absent keys

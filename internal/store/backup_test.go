@@ -158,3 +158,36 @@ func TestRestoreDoesNotUndoTokenRevocation(t *testing.T) {
 		expectResult(newToken, nil)
 	}
 }
+
+func TestSnapshotsOfMajoritySuspendAccess(t *testing.T) {
+	c := startCluster(t, 5)
+	principal := auth.Principal{Subject: "subject", Hospital: "north", Role: auth.RoleClinician}
+	token, _, err := auth.IssueToken(t.Context(), c.newClient(), principal, time.Now(), time.Hour)
+	require.NoError(t, err)
+	c.awaitCopies(c.nodes...)
+	majority, others := c.nodes[:3], c.nodes[3:]
+	rollBacks := []func(){c.snapshotDisk(majority[0]), c.snapshotDisk(majority[1]), c.snapshotDisk(majority[2])}
+	c.put(c.newClient(), "kept")
+	// The cold start copies the value to every disk, and the second start of a node reads the others' stamps.
+	for _, restarted := range [][]*testNode{c.nodes, others[:1]} {
+		c.stop(restarted...)
+		c.start(restarted...)
+		c.awaitReady(restarted...)
+	}
+	c.stop(others...)
+	c.put(c.newClient(), "lost")
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	c.start(c.nodes...)
+	c.expectSaved("kept")
+	authenticator, err := auth.NewAuthenticator(t.Context(), c.newClient(), "", nil)
+	require.NoError(t, err)
+	require.WaitUntil(t, testTimeout, "access is suspended", func() bool {
+		_, err := authenticator.Authenticate(t.Context(), token)
+		if err == nil {
+			t.Fatal("the token was accepted after the rollback")
+		}
+		return errors.Is(err, auth.ErrSuspended)
+	})
+}

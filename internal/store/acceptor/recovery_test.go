@@ -224,7 +224,8 @@ func TestPageInFlightDoesNotUndoAdoptedCursor(t *testing.T) {
 	s.recoverAll()
 	s.start(0, acceptortest.NewDisk(nil))
 	delayedPage, _ := s.startPull(0, 2)
-	for s.pull(0, 1) > 0 {
+	for range 12 {
+		s.pull(0, 1)
 	}
 	delayedPage.Finish()
 	if entryCount := s.pull(0, 2); entryCount != 0 {
