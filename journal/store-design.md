@@ -92,6 +92,7 @@ prepare won accepts under its own ballot. A higher promise in round 0, or an old
 
 The writers' times include a gather of 100 to 200 ms, and are from one run each. The medians are equal, and the tail is a little longer, probably because
 a writer without a value now competes too. A writer that stops after a prepare in round 1 or later can still cost the next one a backoff.
+With these changes and those below, the simulation passed 150,000 new schedules with 1.4 million crashes.
 The unit test that expected two backoffs after three copies now expects the repeated accept, and still no result from copies.
 
 ## Slow recovery
@@ -110,7 +111,10 @@ Three causes were reproduced. Which one held up which node was not traced.
 
 The refill now uses 30 s of CPU on the 3 cores that its five nodes share. The empty node stores the records in 5 s, and the source reads them in 8 s.
 Most of the rest is the four peers reading the new log. Putting that off until the node has recovered was rejected, because a cold start would then
-have to read it all. A cold start is a chain of about four passes, and each drops the page in flight, so it takes two round trips.
+have to read it all. On real processes with 100,000 answers and 200 saves a second, also on 3 cores, a refill took 17.0 s before and 6.7 s after, one run each.
+That gain includes the key filter and the new record format. The slowest save meanwhile took 304 and 310 ms, and the p99 of the shorter period rose from 186 to 292 ms.
+
+A cold start is a chain of about four passes, and each drops the page in flight, so it takes two round trips.
 
 ## Rollback of a majority
 
