@@ -20,8 +20,7 @@ import (
 type Limits struct {
 	// PromiseCount is the number of outstanding promises at which all are discarded.
 	PromiseCount int
-	// CacheEntryCount is the generation size of the header cache and of the cache of delta bases. A header
-	// is needed until the peers' logs have listed it. The cache of chunk hashes has 32 times as many entries.
+	// CacheEntryCount is the generation size of the header cache and of the chunk hash cache.
 	CacheEntryCount int
 	// PageEntryCount is the most log entries in one PullReply.
 	PageEntryCount int
@@ -33,7 +32,7 @@ type Limits struct {
 
 // DefaultLimits returns the limits of a production node.
 func DefaultLimits() Limits {
-	return Limits{PromiseCount: 1 << 18, CacheEntryCount: 1 << 12, PageEntryCount: 1 << 15, ReplyBytes: 8 << 20, SessionCount: 32}
+	return Limits{PromiseCount: 1 << 18, CacheEntryCount: 1 << 17, PageEntryCount: 1 << 15, ReplyBytes: 8 << 20, SessionCount: 32}
 }
 
 // Options configures one run of a node.
@@ -64,7 +63,6 @@ type Acceptor struct {
 	promises    map[protocol.Key]protocol.Ballot
 	headerCache *cache.Cache[protocol.Key, storedHeader]
 	chunkCache  *cache.Cache[protocol.Hash, struct{}]
-	baseCache   *cache.Cache[protocol.Key, *deltaBase]
 	directory   directoryIndex
 	recovery    recovery
 	// isCursorAtHead is set for each peer whose latest page ended at the head of its log.
@@ -86,8 +84,7 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 		nextLogIndex: 1, promises: map[protocol.Key]protocol.Ballot{}, isCursorAtHead: make([]bool, len(options.Members)),
 		recovery:    recovery{peers: make([]peerState, len(options.Members))},
 		headerCache: cache.New[protocol.Key, storedHeader](options.Limits.CacheEntryCount),
-		chunkCache:  cache.New[protocol.Hash, struct{}](32 * options.Limits.CacheEntryCount),
-		baseCache:   cache.New[protocol.Key, *deltaBase](options.Limits.CacheEntryCount),
+		chunkCache:  cache.New[protocol.Hash, struct{}](options.Limits.CacheEntryCount),
 	}
 	if lastKey := storage.GetLastKey([]byte{prefixLog}, []byte{prefixLog + 1}); lastKey != nil {
 		a.nextLogIndex = binary.BigEndian.Uint64(lastKey[1:]) + 1

@@ -18,8 +18,6 @@ const (
 	minDeltaChunkBytes = 512
 	// minDeltaRatio is how many times smaller than its chunk a delta must be. Otherwise the chunk is the new base.
 	minDeltaRatio = 4
-	// maxCachedBaseBytes bounds the cache of bases to 128 MiB.
-	maxCachedBaseBytes = 16 << 10
 )
 
 // encodeChunk returns the value to store for chunk at logIndex. If the chunk becomes
@@ -29,36 +27,14 @@ func (a *Acceptor) encodeChunk(writes []Write, chunk []byte, logIndex uint64) ([
 		return writes, &protocol.Value{Body: chunk}
 	}
 	familyKey := protocol.NewKey(protocol.SpaceFamily, string(chunk[:kv.ChunkFamilyBytes]))
-	if base := a.getBase(familyKey); base != nil {
-		if delta := s2.MakeDict(base.chunk, nil).Encode(nil, chunk); minDeltaRatio*len(delta) <= len(chunk) {
-			return writes, &protocol.Value{Body: delta, Hashes: []protocol.Hash{base.hash}}
+	// The header cache would also return a base whose writes have not been applied yet.
+	if header := a.loadHeader(familyKey); header.logIndex != 0 {
+		base := a.decodeContent(familyKey, a.loadContent(familyKey, header)).Body
+		if delta := s2.MakeDict(base, nil).Encode(nil, chunk); minDeltaRatio*len(delta) <= len(chunk) {
+			return writes, &protocol.Value{Body: delta, Hashes: []protocol.Hash{protocol.HashChunk(base)}}
 		}
 	}
-	a.baseCache.Set(familyKey, nil)
 	return append(writes, encodeHeader(familyKey, storedHeader{logIndex: logIndex})), &protocol.Value{Body: chunk}
-}
-
-type deltaBase struct {
-	chunk []byte
-	hash  protocol.Hash
-}
-
-// getBase returns a stored base of a family, or nil. The caller holds the mutex.
-func (a *Acceptor) getBase(familyKey protocol.Key) *deltaBase {
-	if base, _ := a.baseCache.Get(familyKey); base != nil {
-		return base
-	}
-	// The header cache would also return a base whose writes have not been applied yet.
-	header := a.loadHeader(familyKey)
-	if header.logIndex == 0 {
-		return nil
-	}
-	chunk := a.decodeContent(familyKey, a.loadContent(familyKey, header)).Body
-	base := &deltaBase{chunk: chunk, hash: protocol.HashChunk(chunk)}
-	if len(chunk) <= maxCachedBaseBytes {
-		a.baseCache.Set(familyKey, base)
-	}
-	return base
 }
 
 // loadChunk returns the chunk of hash, which must be stored. It needs no lock.
