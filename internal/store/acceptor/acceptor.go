@@ -20,7 +20,8 @@ import (
 type Limits struct {
 	// PromiseCount is the number of outstanding promises at which all are discarded.
 	PromiseCount int
-	// CacheEntryCount is the generation size of the header cache and of the chunk hash cache.
+	// CacheEntryCount is the generation size of the header cache, which needs a key only until the
+	// peers' logs have listed it. The chunk hash cache is 16 times as large.
 	CacheEntryCount int
 	// PageEntryCount is the most log entries in one PullReply.
 	PageEntryCount int
@@ -32,7 +33,7 @@ type Limits struct {
 
 // DefaultLimits returns the limits of a production node.
 func DefaultLimits() Limits {
-	return Limits{PromiseCount: 1 << 18, CacheEntryCount: 1 << 17, PageEntryCount: 1 << 15, ReplyBytes: 8 << 20, SessionCount: 32}
+	return Limits{PromiseCount: 1 << 18, CacheEntryCount: 1 << 13, PageEntryCount: 1 << 15, ReplyBytes: 8 << 20, SessionCount: 32}
 }
 
 // Options configures one run of a node.
@@ -84,7 +85,7 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 		nextLogIndex: 1, promises: map[protocol.Key]protocol.Ballot{}, isCursorAtHead: make([]bool, len(options.Members)),
 		recovery:    recovery{peers: make([]peerState, len(options.Members))},
 		headerCache: cache.New[protocol.Key, storedHeader](options.Limits.CacheEntryCount),
-		chunkCache:  cache.New[protocol.Hash, struct{}](options.Limits.CacheEntryCount),
+		chunkCache:  cache.New[protocol.Hash, struct{}](16 * options.Limits.CacheEntryCount),
 	}
 	if lastKey := storage.GetLastKey([]byte{prefixLog}, []byte{prefixLog + 1}); lastKey != nil {
 		a.nextLogIndex = binary.BigEndian.Uint64(lastKey[1:]) + 1

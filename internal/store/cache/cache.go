@@ -11,7 +11,7 @@ type Cache[Key comparable, Value any] struct {
 
 // New returns an empty cache that keeps at least the generationSize most recently used entries.
 func New[Key comparable, Value any](generationSize int) *Cache[Key, Value] {
-	return &Cache[Key, Value]{generationSize: generationSize, current: map[Key]Value{}}
+	return &Cache[Key, Value]{generationSize: generationSize, current: map[Key]Value{}, previous: map[Key]Value{}}
 }
 
 // Get returns the value of key and marks it as used.
@@ -27,6 +27,7 @@ func (c *Cache[Key, Value]) Get(key Key) (value Value, isFound bool) {
 // Set adds or replaces the value of key.
 func (c *Cache[Key, Value]) Set(key Key, value Value) {
 	if c.current[key] = value; len(c.current) >= c.generationSize {
-		c.current, c.previous = map[Key]Value{}, c.current
+		clear(c.previous)
+		c.current, c.previous = c.previous, c.current
 	}
 }
