@@ -45,10 +45,6 @@ func (s *Server) handleClientCall(call transport.Call, payload []byte) {
 		call.Fail(fmt.Errorf("unexpected call of kind %d", call.Kind))
 		return
 	}
-	isBusy := s.syncer.isBusy.Load()
-	if isBusy {
-		payload = slices.Clone(payload)
-	}
 	request, err := protocol.ParseRequest(payload, len(s.members))
 	switch {
 	case err != nil:
@@ -57,8 +53,6 @@ func (s *Server) handleClientCall(call transport.Call, payload []byte) {
 		s.refuse(call)
 	case request.Operation == protocol.OperationRead:
 		s.enqueue(s.reads, call, func() { s.execute(call, request) })
-	case isBusy:
-		s.syncer.runBeforeSync(func() { s.execute(call, request) }, len(payload))
 	default:
 		s.execute(call, request)
 	}
@@ -67,7 +61,12 @@ func (s *Server) handleClientCall(call transport.Call, payload []byte) {
 func (s *Server) execute(call transport.Call, request *protocol.Request) {
 	reply, writeCount := s.acceptor.HandleRequest(request)
 	s.metrics.requests[request.Operation].Inc()
-	s.syncer.respond(call, protocol.AppendReply(make([]byte, 0, 48), reply), writeCount)
+	payload := protocol.AppendReply(make([]byte, 0, 48), reply)
+	if request.Operation == protocol.OperationRead {
+		s.syncer.respond(call, payload, writeCount)
+	} else {
+		s.syncer.respondWithGroup(call, payload, writeCount)
+	}
 }
 
 func (s *Server) handleClientMessage(kind transport.Kind, payload []byte) error {

@@ -35,7 +35,6 @@ type syncer struct {
 
 	mutex     sync.Mutex
 	held      []heldReply
-	tasks     []func()
 	heldBytes int
 }
 
@@ -46,34 +45,29 @@ type heldReply struct {
 
 // respond sends payload once the first writeCount writes are durable.
 func (s *syncer) respond(call transport.Call, payload []byte, writeCount uint64) {
-	if writeCount <= s.durableCount.Load() && !s.isBusy.Load() {
+	if writeCount <= s.durableCount.Load() {
 		call.Respond(payload)
 		return
 	}
+	s.hold(call, payload)
+}
+
+// respondWithGroup is respond, but a busy node also holds a reply that needs no fsync.
+// The replies to one write of a busy client then share one write.
+func (s *syncer) respondWithGroup(call transport.Call, payload []byte, writeCount uint64) {
+	if s.isBusy.Load() {
+		s.hold(call, payload)
+	} else {
+		s.respond(call, payload, writeCount)
+	}
+}
+
+func (s *syncer) hold(call transport.Call, payload []byte) {
 	s.mutex.Lock()
 	s.held = append(s.held, heldReply{call, payload})
 	s.heldBytes += len(payload)
 	s.mutex.Unlock()
 	s.requestSync()
-}
-
-// runBeforeSync queues task for the start of the next group. The task holds byteCount bytes.
-func (s *syncer) runBeforeSync(task func(), byteCount int) {
-	s.mutex.Lock()
-	s.tasks = append(s.tasks, task)
-	s.heldBytes += byteCount
-	s.mutex.Unlock()
-	s.requestSync()
-}
-
-func (s *syncer) runTasks() {
-	s.mutex.Lock()
-	tasks := s.tasks
-	s.tasks = make([]func(), 0, len(tasks))
-	s.mutex.Unlock()
-	for _, task := range tasks {
-		task()
-	}
 }
 
 func (s *syncer) requestSync() {
@@ -86,7 +80,7 @@ func (s *syncer) requestSync() {
 func (s *syncer) isFull() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.held)+len(s.tasks) >= maxHeldReplyCount || s.heldBytes >= maxHeldReplyBytes
+	return len(s.held) >= maxHeldReplyCount || s.heldBytes >= maxHeldReplyBytes
 }
 
 func (s *syncer) run(ctx context.Context) {
@@ -98,7 +92,6 @@ func (s *syncer) run(ctx context.Context) {
 			return
 		}
 		startedAt := time.Now()
-		s.runTasks()
 		s.mutex.Lock()
 		batch, s.held, s.heldBytes = s.held, batch[:0], 0
 		s.mutex.Unlock()
