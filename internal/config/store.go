@@ -8,7 +8,7 @@ type Store struct {
 	// ListenAddress accepts mutual-TLS connections from coordinators, operators
 	// and the other store nodes.
 	ListenAddress string `toml:"listen_address"`
-	// CacheMiB is the size of the database's block cache. Zero selects 256.
+	// CacheMiB is the size of the database's block cache. The key filter takes an eighth more. Zero selects 256.
 	CacheMiB uint32 `toml:"cache_mib,omitempty"`
 }
 
