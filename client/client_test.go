@@ -150,6 +150,23 @@ func TestRetriesAreLimitedOnlyWhileMostCoordinatorsFail(t *testing.T) {
 	}
 }
 
+func TestHedgeThatExceedsTheRetryBudgetIsSentLater(t *testing.T) {
+	refusing := behavior{status: 503, retryAfter: "1"}
+	simulate(t, []behavior{{delay: time.Hour}, refusing}, func(t *testing.T, apiClient *client.Client, simulated *network) {
+		// These calls use up the budget, and keep it empty until the last call's first hedge is due.
+		var calls sync.WaitGroup
+		for range 1000 {
+			calls.Go(func() {
+				_, _ = apiClient.Submit(t.Context(), client.Query{Timeout: client.DefaultHedgeDelay + 100*time.Millisecond})
+			})
+		}
+		time.Sleep(time.Millisecond)
+		time.AfterFunc(client.DefaultHedgeDelay+time.Millisecond, func() { simulated.setBehavior("c1", behavior{}) })
+		checkSubmit(t, apiClient, "c1", client.DefaultHedgeDelay*3/2)
+		calls.Wait()
+	})
+}
+
 func TestFailoverKeepsIDAndPassesRemainingTime(t *testing.T) {
 	behaviors := []behavior{{status: 503, delay: 100 * time.Millisecond, retryAfter: "1"}, {}, {isDown: true}, {}}
 	simulate(t, behaviors, func(t *testing.T, apiClient *client.Client, simulated *network) {

@@ -102,6 +102,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			}
 			if attemptCount > 0 && c.areMostFailing() && !c.retryBudget.Allow() {
 				if pendingCount > 0 {
+					timer.Reset(c.options.HedgeDelay / 2)
 					continue
 				}
 				return nil, newUnavailableError(r, attemptCount, lastFailure)
