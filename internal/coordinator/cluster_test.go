@@ -54,9 +54,21 @@ type cluster struct {
 	lastQueryID  atomic.Int64
 }
 
-// runCluster runs test on a cluster in which every stream is attached. The
-// synctest bubble fails the test if a goroutine outlives the cluster.
+// topology is the size of a cluster, and the extraDelay of each of its sites and coordinators.
+type topology struct {
+	regionCount, sitesPerRegion int
+	siteDelay, coordinatorDelay time.Duration
+}
+
+// runCluster is runTopology with 3 regions of 4 sites and no extra delay.
 func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
+	t.Helper()
+	runTopology(t, topology{regionCount: regionCount, sitesPerRegion: sitesPerRegion}, test)
+}
+
+// runTopology runs test on a cluster in which every stream is attached. The
+// synctest bubble fails the test if a goroutine outlives the cluster.
+func runTopology(t *testing.T, layout topology, test func(*testing.T, *cluster)) {
 	t.Helper()
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -64,11 +76,13 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 		defer time.Sleep(time.Minute)
 		defer cancel()
 		c := &cluster{t: t, ctx: ctx, issuer: pkitest.New(t), store: &remoteStore{Client: kvmemory.New()}}
-		c.addNodes()
+		c.addNodes(layout)
 		for _, coordinator := range c.coordinators {
+			coordinator.extraDelay.Store(int64(layout.coordinatorDelay))
 			coordinator.start()
 		}
 		for _, site := range c.sites {
+			site.extraDelay.Store(int64(layout.siteDelay))
 			site.start()
 		}
 		time.Sleep(2 * offlineTime)
@@ -76,9 +90,9 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 	})
 }
 
-func (c *cluster) addNodes() {
+func (c *cluster) addNodes(layout topology) {
 	c.network.Stores = []config.StorePeer{{Name: "memory", Region: "r1"}}
-	for regionIndex := range regionCount {
+	for regionIndex := range layout.regionCount {
 		region := config.Region{Name: fmt.Sprint("r", regionIndex)}
 		for index := range 2 {
 			name := fmt.Sprint(region.Name, "-c", index)
@@ -87,17 +101,21 @@ func (c *cluster) addNodes() {
 		}
 		c.network.Regions = append(c.network.Regions, region)
 	}
-	for index := range siteCount {
-		c.sites = append(c.sites, c.newSite(index/sitesPerRegion, index%sitesPerRegion))
+	for index := range layout.regionCount * layout.sitesPerRegion {
+		c.sites = append(c.sites, c.newSite(index/layout.sitesPerRegion, index%layout.sitesPerRegion))
 	}
 }
 
-// newSite returns a stopped site whose standby is a coordinator of the next region.
+// newSite returns a stopped site whose standby is a coordinator of the next region, if there is one.
 func (c *cluster) newSite(regionIndex, index int) *scriptedSite {
 	region := c.network.Regions[regionIndex].Name
+	routes := slices.Clone(c.coordinators[2*regionIndex : 2*regionIndex+2])
+	if standbyIndex := (regionIndex + 1) % len(c.network.Regions); standbyIndex != regionIndex {
+		routes = append(routes, c.coordinators[2*standbyIndex+index%2])
+	}
 	return &scriptedSite{
 		testNode: c.newNode(transport.RoleSite, fmt.Sprint(region, "-s", index), region),
-		routes:   append(slices.Clone(c.coordinators[2*regionIndex:2*regionIndex+2]), c.coordinators[(regionIndex+1)%regionCount*2+index%2]),
+		routes:   routes,
 		version:  1, patientCounts: patientCountsByIndex[index%sitesPerRegion], onAsk: receivedAsk.sendReply, attempts: map[wire.QueryHash]int{},
 	}
 }
@@ -116,10 +134,13 @@ func (c *cluster) newNode(role transport.Role, name, region string) *testNode {
 	n.endpoint = c.issuer.NewEndpoint(n.identity)
 	n.endpoint.Credentials = x25519Credentials{n.endpoint.Credentials}
 	n.endpoint.Dial = func(_ context.Context, peer transport.Peer) (net.Conn, error) {
-		index := slices.IndexFunc(c.coordinators, func(other *testCoordinator) bool { return other.identity.Name == peer.Name })
-		return n.dial(&c.coordinators[index].host, peer)
+		return n.dial(&c.findCoordinator(peer.Name).host, peer)
 	}
 	return n
+}
+
+func (c *cluster) findCoordinator(name string) *testCoordinator {
+	return c.coordinators[slices.IndexFunc(c.coordinators, func(other *testCoordinator) bool { return other.identity.Name == name })]
 }
 
 // x25519Credentials skips the post-quantum key exchange, which would dominate the CPU time of the tests.

@@ -95,3 +95,67 @@ func TestRetryIsAnsweredWhileAHostIsSilent(t *testing.T) {
 		c.requireAnswer(<-c.startQuery(1, retry), expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), retry.Timeout})
 	})
 }
+
+func TestSiteThatWasSilentLongAgoIsAwaitedAgain(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		c.addSparseCases()
+		c.sites[rareHolder].setAskHandler(ignoreAsk)
+		c.submit(sparseProfile)
+		time.Sleep(time.Minute)
+		const replyDelay = 600 * time.Millisecond
+		c.sites[rareHolder].setAskHandler(func(ask receivedAsk) { ask.sendReplyAfter(replyDelay) })
+		c.requireFullAnswer(c.submit(sparseProfile), replyDelay+promptLatency)
+	})
+}
+
+func TestSilentSiteIsAwaitedAgainAfterItsNextReply(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		c.addSparseCases()
+		c.sites[rareHolder].setAskHandler(ignoreAsk)
+		c.submit(sparseProfile)
+		c.sites[rareHolder].setAskHandler(receivedAsk.sendReply)
+		c.requireFullAnswer(c.submit(sparseProfile), promptLatency)
+		const replyDelay = 400 * time.Millisecond
+		c.sites[rareHolder].setAskHandler(func(ask receivedAsk) { ask.sendReplyAfter(replyDelay) })
+		c.requireFullAnswer(c.submit(sparseProfile), replyDelay+promptLatency)
+	})
+}
+
+func TestSiteThatFallsSilentUnderLoadCausesNoSavedEscalation(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		c.addSparseCases()
+		// Every site is late enough to signal congestion, and rareHolder late enough to count as silent.
+		for index, site := range c.sites {
+			site.addAskDelay(700 * time.Millisecond)
+			if index == rareHolder {
+				site.addAskDelay(time.Second)
+			}
+		}
+		c.requireFullAnswer(c.submit(sparseProfile), queryTimeout)
+	})
+}
+
+func TestEscalationWaitsForSeveralSlowSitesThatTogetherCouldCureIt(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		c.addSparseCases()
+		c.sites[0].register(func() { c.sites[0].version++; c.sites[0].patientCounts = map[string]int{"THYM": 4} })
+		time.Sleep(offlineTime)
+		const replyDelay = 900 * time.Millisecond
+		c.sites[0].addAskDelay(replyDelay)
+		c.sites[rareHolder].addAskDelay(replyDelay)
+		c.requireFullAnswer(c.submit(sparseProfile), replyDelay+promptLatency)
+	})
+}
+
+func TestSiteThatWasAskedLateCausesNoSavedEscalation(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		site := c.sites[rareHolder]
+		site.kill()
+		time.Sleep(promptLatency)
+		site.addAskDelay(900 * time.Millisecond)
+		result := c.startQuery(1, c.newQuery(rareProfile))
+		time.Sleep(1100 * time.Millisecond)
+		site.start()
+		c.requireUnavailable(<-result)
+	})
+}

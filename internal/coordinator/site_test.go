@@ -75,6 +75,14 @@ func (s *scriptedSite) setAskHandler(onAsk func(receivedAsk)) {
 	s.onAsk = onAsk
 }
 
+// addAskDelay delays each call of the current ask handler.
+func (s *scriptedSite) addAskDelay(delay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	onAsk := s.onAsk
+	s.onAsk = func(ask receivedAsk) { time.AfterFunc(delay, func() { onAsk(ask) }) }
+}
+
 // buildReply returns the reply of one evidence version. Each version has its own release id and counts.
 func buildReply(siteName string, version uint64, cancerType string, patientCount int) evidence.Reply {
 	if patientCount == 0 {

@@ -190,3 +190,22 @@ func TestDecisionFollowsSiteThatComesBackOnline(t *testing.T) {
 		t.Errorf("the gather closed as %s while the third holder can reply", closedBy)
 	}
 }
+
+func TestCollapsedWindowStaysAtItsMinimumUntilTheCongestionEnds(t *testing.T) {
+	var window Window
+	window.TryEnter(0)
+	window.RecordLatency(0, true)
+	window.Collapse()
+	usedCount := 1
+	for _, step := range []struct {
+		now           time.Duration
+		expectedCount int
+	}{{0, minWindowSize}, {RecoveryTime - 1, minWindowSize}, {RecoveryTime, initialWindowSize}} {
+		for usedCount <= MaxWindowSize && window.TryEnter(step.now) {
+			usedCount++
+		}
+		if usedCount != step.expectedCount {
+			t.Errorf("%d queries have entered at %v, expected %d", usedCount, step.now, step.expectedCount)
+		}
+	}
+}

@@ -42,7 +42,7 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, now ti
 		return errors.New("this coordinator stalled while it waited for late sites")
 	}
 	for index, site := range q.inputs.Sites {
-		if q.gather.IsPending(index) && !q.wasAskedFairly(index, now) {
+		if q.gather.IsPending(index) && !q.wasAskedFairly(index) {
 			return fmt.Errorf("no coordinator that has a stream of site %s responded in time", site.Name)
 		}
 	}
@@ -50,11 +50,11 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, now ti
 }
 
 // wasAskedFairly reports whether a site's silence is its own. Either no relay can reach it, or one relay
-// was to ask it for gather.MinFairWait and then responded to the final request, so that it had no backlog.
-func (q *query) wasAskedFairly(siteIndex int, now time.Duration) bool {
+// got the request gather.MinFairWait before the deadline and responded to the final request, so that it had no backlog.
+func (q *query) wasAskedFairly(siteIndex int) bool {
 	isReachable := false
 	for _, used := range q.listUsedRoutes(siteIndex) {
-		if now-used.requestedAt >= gather.MinFairWait && q.inbox.hasConfirmed(used.relay) {
+		if q.startedAt+q.timing.Deadline-used.requestedAt >= gather.MinFairWait && q.inbox.hasConfirmed(used.relay) {
 			return true
 		}
 		isReachable = isReachable || used.relay.isOpen()
@@ -75,19 +75,21 @@ func (q *query) checkIsolation() error {
 }
 
 // isPrematureEscalation reports whether an escalation should wait for a late site that is unlikely to cure it,
-// but could. A site that is only slow replies soon, so the wait ends early only if its relay reports it as silent.
+// but could. A site that is only slow replies soon, so the wait ends early only if its relay reports it as silent,
+// and no congestion explains that.
 func (q *query) isPrematureEscalation(decision *answer.Decision, now time.Duration) bool {
 	if decision.Status != answer.StatusInsufficientEvidence {
 		return false
 	}
 	current := q.entry.router.getRoutes(q.routes.roster, now)
+	isCongested := q.entry.admitter.getGatherCongestion(q.startedAt) != ""
 	holderCount, mayReply := 0, false
 	for index := range q.inputs.Sites {
 		if site := &q.inputs.Sites[index]; site.State == evidence.Included {
 			holderCount++
 		} else if site.CanReply && site.CatalogBound > 0 {
 			holderCount++
-			mayReply = mayReply || !current.isSilent[index]
+			mayReply = mayReply || isCongested || !current.isSilent[index]
 		}
 	}
 	return mayReply && holderCount >= answer.MinContributingSites

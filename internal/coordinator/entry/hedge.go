@@ -55,6 +55,9 @@ func (q *query) hedgePending(now time.Duration) {
 			}
 		}
 	}
+	for _, hedge := range requests {
+		q.inbox.recordHedge(hedge.relay, now)
+	}
 	q.sendRequests(requests, q.id, now)
 }
 
@@ -68,7 +71,7 @@ func (q *query) sendFinalRequests(now time.Duration) {
 			continue
 		}
 		for _, used := range q.listUsedRoutes(index) {
-			if q.inbox.hasResponded(used.relay) && !slices.ContainsFunc(requests, func(added request) bool { return added.relay == used.relay }) {
+			if q.inbox.hasResponded(used.relay) && !hasRequestTo(requests, used.relay) {
 				requests = append(requests, request{relay: used.relay})
 			}
 		}

@@ -28,6 +28,8 @@ type inbox struct {
 	respondedRelays []*relayConn
 	// confirmedRelays have responded to the final request.
 	confirmedRelays []*relayConn
+	// hedgedAt holds the time of the first request to each relay that is not in routes.requests.
+	hedgedAt map[*relayConn]time.Duration
 }
 
 func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
@@ -59,10 +61,11 @@ func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, 
 	if replies.AskID&finalRequestFlag != 0 {
 		b.confirmedRelays = append(b.confirmedRelays, relay)
 	}
-	delay := now - b.startedAt - b.routes.roundTrip
+	// The time before a hedge was spent on a lost relay, so it is no sign of congestion.
+	delay := now - max(b.startedAt, b.hedgedAt[relay]) - b.routes.roundTrip
 	if !hadHalfOfSites && b.hasHalfOfSites() {
 		// A relay also responds when its sites do not, so only their replies may grow the window.
-		if delay <= congestedGatherDelay {
+		if now-b.startedAt-b.routes.roundTrip <= congestedGatherDelay {
 			admission.recordPromptGather()
 		} else if delay > congestedSiteDelay {
 			admission.recordCongestion(causeSlowSites)
@@ -81,6 +84,19 @@ func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, 
 		}
 	}
 	return nil
+}
+
+// recordHedge records a request to relay after the first requests.
+func (b *inbox) recordHedge(relay *relayConn, now time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.hedgedAt[relay] != 0 || hasRequestTo(b.routes.requests, relay) {
+		return
+	}
+	if b.hedgedAt == nil {
+		b.hedgedAt = map[*relayConn]time.Duration{}
+	}
+	b.hedgedAt[relay] = now
 }
 
 func (b *inbox) hasHalfOfSites() bool { return 2*b.replyCount >= b.routes.reachableCount }

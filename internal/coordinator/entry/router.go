@@ -149,6 +149,10 @@ func (r *router) sortRelays(now time.Duration) (relays []*relayConn, responsiveC
 	return append(relays, unresponsive...), len(relays)
 }
 
+func hasRequestTo(requests []request, relay *relayConn) bool {
+	return slices.ContainsFunc(requests, func(candidate request) bool { return candidate.relay == relay })
+}
+
 // addTarget adds site to the request of relay.
 func addTarget(requests []request, relay *relayConn, siteIndex int, site *roster.Site) []request {
 	index := len(requests) - 1

@@ -52,7 +52,7 @@ type stream struct {
 	repeats     gather.RepeatBudget
 	// lastRepliedID is the newest scatter to which the site has replied.
 	lastRepliedID uint64
-	// unansweredSince is the time of the oldest ask that no reply has followed, or zero.
+	// unansweredSince is the time of the oldest ask that no reply has followed. It is zero if there is none, or no scatter is open.
 	unansweredSince time.Time
 	isSilent        bool
 }
@@ -149,7 +149,6 @@ func (r *Relay) addStream(added *stream, incarnation uint64) error {
 		old.conn.Close(fmt.Errorf("site %s opened a newer stream", name))
 	}
 	added.isAttached, added.incarnation, r.streams[name] = true, incarnation, added
-	r.replyLatency.Initialize(added.conn.RoundTrip())
 	r.broadcastPresence()
 	return nil
 }
@@ -161,43 +160,5 @@ func (r *Relay) removeStream(removed *stream) {
 		removed.isAttached = false
 		delete(r.streams, removed.name)
 		r.broadcastPresence()
-	}
-}
-
-func (r *Relay) encodePresence() []byte {
-	var presence wire.Presence
-	for name, attached := range r.streams {
-		presence.Sites = append(presence.Sites, name)
-		if attached.isSilent {
-			presence.SilentSites = append(presence.SilentSites, name)
-		}
-	}
-	return wire.Marshal(presence)
-}
-
-// markSilentSites tells the entries about each site that has replied to no ask for gather.MinFairWait.
-func (r *Relay) markSilentSites(now time.Time) {
-	hasChanged := false
-	for _, attached := range r.streams {
-		if !attached.isSilent && !attached.unansweredSince.IsZero() && now.Sub(attached.unansweredSince) >= gather.MinFairWait {
-			attached.isSilent, hasChanged = true, true
-		}
-	}
-	if hasChanged {
-		r.broadcastPresence()
-	}
-}
-
-func (r *Relay) broadcastPresence() {
-	presence := r.encodePresence()
-	for conn := range r.entries {
-		sendPresence(conn, presence)
-	}
-}
-
-// sendPresence closes a connection that cannot take the message; the entry gets the presence when it reconnects.
-func sendPresence(conn *transport.Conn, presence []byte) {
-	if err := conn.Send(wire.KindPresence, presence); err != nil {
-		conn.Close(err)
 	}
 }

@@ -52,7 +52,6 @@ func (r *Relay) runRound() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	schedule, now := &r.rounds, time.Now()
-	r.markSilentSites(now)
 	schedule.dueAt = time.Time{}
 	var newCount, askCount, repeatedAskCount int
 	var nextDueAt time.Time
@@ -79,6 +78,7 @@ func (r *Relay) runRound() {
 		}
 		return false
 	})
+	r.updateSilentSites(now)
 	r.askCount.Add(float64(askCount + repeatedAskCount))
 	r.repeatedAskCount.Add(float64(repeatedAskCount))
 	schedule.isBusy = newCount >= busyScatterCount

@@ -14,6 +14,9 @@ const (
 	maxScatterCount = 1 << 15
 	// latencySampleInterval is the number of replies per reading of the clock.
 	latencySampleInterval = 4
+	// maxPromptLatency is the reply latency up to which the first response may wait for the first repeat.
+	// Above it, one late site would delay the response so long that the entry takes it for congestion.
+	maxPromptLatency = 125 * time.Millisecond
 )
 
 // scatter is one entry's request to some of the relay's sites. Relay.mutex guards it.
@@ -26,6 +29,8 @@ type scatter struct {
 	prefixBytes int
 	// hasUnforwarded is set while message has replies, or the entry has had no response yet.
 	hasUnforwarded bool
+	// earlyForwardCount is the length of pending at which a relay that is not busy forwards before all have replied.
+	earlyForwardCount int
 	// precedingID is the id of the newest scatter whose first asks went out no later than this one's latest. It is 0 before those.
 	precedingID uint64
 	repeatCount int
@@ -52,6 +57,12 @@ func (r *Relay) startScatter(entry *transport.Conn, request *wire.Gather, now ti
 	s := freeScatters.Get().(*scatter)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.replyLatency.Get() == 0 {
+		// A stream may attach before its first round trip is measured.
+		for _, attached := range r.streams {
+			r.replyLatency.Initialize(attached.conn.RoundTrip())
+		}
+	}
 	s.message = wire.AppendRepliesPrefix(s.message[:0], request.Ask.ID, r.replyLatency.Get())
 	r.lastAskID++
 	if r.scatters[r.lastAskID%maxScatterCount] != nil {
@@ -75,6 +86,9 @@ func (r *Relay) startScatter(entry *transport.Conn, request *wire.Gather, now ti
 		s.pending = append(s.pending, added)
 	}
 	s.targets = s.pending
+	if r.replyLatency.Get() > maxPromptLatency {
+		s.earlyForwardCount = len(s.targets) / 2
+	}
 	r.scatters[id%maxScatterCount] = s
 	r.rounds.open = append(r.rounds.open, s)
 	r.scheduleRound(now, now)
@@ -135,7 +149,7 @@ func (r *Relay) receiveReply(source *stream, askID uint64, reply []byte) {
 	}
 	source.lastRepliedID = max(source.lastRepliedID, askID)
 	s.hasUnforwarded = true
-	if !r.rounds.isBusy && (len(s.pending) == 0 || s.repeatCount > 0) {
+	if !r.rounds.isBusy && (len(s.pending) == 0 || len(s.pending) == s.earlyForwardCount || s.repeatCount > 0) {
 		s.forwardReplies()
 	}
 }
