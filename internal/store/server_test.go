@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"strings"
@@ -150,8 +151,12 @@ func TestReplacedNodeCopiesFetchesThatAreCutOff(t *testing.T) {
 	c.wipe(c.nodes[0])
 	value := kv.Value{Body: []byte("body")}
 	// The first 4,096 chunks exceed the size of one reply, and further fetches are in flight behind them.
-	for index := range 5000 {
-		value.Chunks = append(value.Chunks, fmt.Appendf(nil, "%3000d", index))
+	// They are random, so that none is stored as a delta.
+	random := rand.NewChaCha8([32]byte{})
+	for range 4200 {
+		chunk := make([]byte, 2100)
+		_, _ = random.Read(chunk)
+		value.Chunks = append(value.Chunks, chunk)
 	}
 	_, err := kvtest.Put(c.newContext(testTimeout), c.newClient(), "answer", value)
 	require.NoError(c.test, err)

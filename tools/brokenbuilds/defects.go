@@ -67,6 +67,11 @@ var defects = []defect{
 			"internal/store/acceptor/recovery.go",
 			"case progress.recoveredCount >= protocol.GetQuorumSize(len(r.peers)):",
 			"case len(r.peers)-len(progress.silentPeers) >= protocol.GetQuorumSize(len(r.peers)):",
+		}, {
+			// Otherwise the coordinators find the loss and refuse every request, which hides it from the checker.
+			"internal/store/storeclient/rollback.go",
+			"isLost = err != nil || !saved.Equal(value)",
+			"_, _, _ = saved, err, value",
 		}},
 	},
 	{
