@@ -71,7 +71,12 @@ one run each, in µs of CPU per answer:
 | 2,000 sites, without the header filter: 84 per segment, no deltas | 170 | 152 |
 | 100 per segment, deltas | 277 | 122 |
 
-This leaves out what fewer chunks save in the clients, the messages and the copying of logs. Not tried: a cache of the bases in memory.
+This leaves out what fewer chunks save in the messages and the copying of logs. `BenchmarkStoreCPU` includes it. At 400 sites and 500 saves/s, in one run
+of both at the same time on two cores, five nodes took 1.34 ms per answer with 25 sites per segment and no deltas, and 1.35 ms with the kept design.
+The clients took 0.43 and 0.39 ms, and an answer had 2.44 and 0.88 new chunks. Not tried: a cache of the bases in memory.
+
+The 2,000-site run of `BenchmarkStoreHistory` had two cores for all processes, and gave no latencies. The empty node caught up, but the last probe
+never ended: 5,500 saves, which have no deadline there, kept timing out and preparing again, and no further accept arrived. The size above is from before that probe.
 
 ## CPU at the entry
 
