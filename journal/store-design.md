@@ -145,5 +145,4 @@ Five real store processes took 1.3 ms per query together at 3,000 queries/s.
 | last-level Bloom filters, through an iterator | on paper they exceed the cache at a billion keys, and each is megabytes | no |
 | storing one fetched batch while the next is in flight | no gain shown: 5,600 answers/s before at 200,000 answers, 4,700 after at 1 million | yes, since it hides the round trip of a distant peer |
 
-Not tried: an in-memory filter of all keys, which would remove the absent-key lookups and the disk read for each new key, at 1.25 bytes per record and a
-scan at each start; and smaller chunks for networks of 2,000 sites, whose answers take 14.7 KB.
+[store-cpu.md](store-cpu.md) continues this work.
