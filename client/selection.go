@@ -1,0 +1,101 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// failureMemory is how long a failure counts for areMostFailing.
+	failureMemory = 2 * time.Second
+	probeInterval = time.Second
+)
+
+// coordinator is the health of one coordinator, shared by all calls.
+type coordinator struct {
+	url       string
+	host      string      // of url, without the port
+	isSuspect atomic.Bool // set by a failure and cleared by a final response
+	isProbing atomic.Bool
+	// failedAt is the time of the latest failure or hedge, and nil before the first.
+	failedAt atomic.Pointer[time.Time]
+	// responseCount grows with each final response, to any call.
+	responseCount atomic.Uint64
+}
+
+// areMostFailing reports whether over half of the coordinators have failed or been silent within
+// failureMemory. Retries then multiply an overload instead of finding a healthy coordinator.
+func (c *Client) areMostFailing() bool {
+	failingCount, limit := 0, time.Now().Add(-failureMemory)
+	for _, target := range c.coordinators {
+		if failedAt := target.failedAt.Load(); failedAt != nil && failedAt.After(limit) {
+			failingCount++
+		}
+	}
+	return 2*failingCount > len(c.coordinators)
+}
+
+// markOvertaken marks the coordinators that started before winner and are still
+// silent. A slow query does not mark them: a hedge's gather closes later than the original's.
+func markOvertaken(states map[*coordinator]attemptState, winner *coordinator) {
+	winner.isSuspect.Store(false)
+	for target, state := range states {
+		if state.isPending && state.number < states[winner].number {
+			target.isSuspect.Store(true)
+		}
+	}
+}
+
+// selectCoordinator returns the coordinator for a call's next attempt: an untried one
+// on the host that the call has tried least, healthy before suspect, else the one that
+// it tried longest ago. It returns nil if each one is pending or has asked to wait.
+func (c *Client) selectCoordinator(states map[*coordinator]attemptState) *coordinator {
+	triedCountByHost := map[string]int{}
+	for tried := range states {
+		triedCountByHost[tried.host]++
+	}
+	var untried, oldest *coordinator
+	var untriedRank int
+	count, now := len(c.coordinators), time.Now()
+	for step := range count {
+		// Neighbors in the list tend to share a region, so alternate between its two halves.
+		target := c.coordinators[(c.firstIndex+step/2+step%2*((count+1)/2))%count]
+		if state, isTried := states[target]; isTried {
+			if !state.isPending && !now.Before(state.retryAt) && (oldest == nil || state.number < states[oldest].number) {
+				oldest = target
+			}
+			continue
+		}
+		rank := 2 * triedCountByHost[target.host]
+		if target.isSuspect.Load() {
+			c.startProbe(target)
+			rank++
+		}
+		if rank == 0 {
+			return target
+		}
+		if untried == nil || rank < untriedRank {
+			untried, untriedRank = target, rank
+		}
+	}
+	return cmp.Or(untried, oldest)
+}
+
+// startProbe tests a suspect coordinator in the background, so that no query
+// waits to find out whether it has recovered. Status 404 for an unused id shows
+// that it reaches the store.
+func (c *Client) startProbe(target *coordinator) {
+	if !target.isProbing.CompareAndSwap(false, true) {
+		return
+	}
+	time.AfterFunc(probeInterval, func() {
+		defer target.isProbing.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), MaxTimeout)
+		defer cancel()
+		if attempt := c.send(ctx, target, newReadRequest(NewQueryID(), ""), MaxTimeout); attempt.isFinal() {
+			target.isSuspect.Store(false)
+		}
+	})
+}
