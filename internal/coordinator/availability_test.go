@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/evidence"
 )
 
 // entryTransport is an http.RoundTripper that submits each request as rareProfile to the coordinator in its URL.
@@ -120,20 +121,49 @@ func (c *cluster) checkNodeDown(nodeName string, isKilled bool, interval time.Du
 }
 
 func TestRetryingClientGetsEveryAnswerWithOneNodeDown(t *testing.T) {
-	// A slow host has a round trip of 180 ms to the others.
-	const slowDelay = 80 * time.Millisecond
-	for _, size := range [][2]int{{1, 3}, {1, 12}, {2, 2}, {3, 1}} {
-		for linkName, delays := range map[string][2]time.Duration{"fast links": {}, "slow sites": {slowDelay, 0}, "slow coordinators": {0, slowDelay}} {
-			for _, nodeName := range []string{"r0-s0", "r0-c0", "r0-c1"} {
-				for faultName, isKilled := range map[string]bool{"paused": false, "killed": true} {
-					for _, interval := range []time.Duration{20 * time.Millisecond, 1300 * time.Millisecond} {
-						t.Run(fmt.Sprintf("%d regions of %d, %s, %s %s, every %v", size[0], size[1], linkName, nodeName, faultName, interval), func(t *testing.T) {
-							layout := topology{regionCount: size[0], sitesPerRegion: size[1], siteDelay: delays[0], coordinatorDelay: delays[1]}
-							runTopology(t, layout, func(_ *testing.T, c *cluster) { c.checkNodeDown(nodeName, isKilled, interval) })
-						})
-					}
-				}
+	const (
+		// These delays make the round trip to a faster host 180 and 300 ms.
+		slowDelay, verySlowDelay = 80 * time.Millisecond, 140 * time.Millisecond
+		// The intervals of the peak load, of a moderate one, and of queries that do not overlap.
+		peakInterval, moderateInterval, idleInterval = 5 * time.Millisecond, 20 * time.Millisecond, 2500 * time.Millisecond
+	)
+	for name, test := range map[string]struct {
+		layout   topology
+		interval time.Duration
+	}{
+		"one region":                                    {topology{regionCount: 1, sitesPerRegion: 12}, idleInterval},
+		"two regions":                                   {topology{regionCount: 2, sitesPerRegion: 2}, moderateInterval},
+		"one site per region":                           {topology{regionCount: 3, sitesPerRegion: 1}, moderateInterval},
+		"one region, slow coordinators":                 {topology{regionCount: 1, sitesPerRegion: 3, coordinatorDelay: slowDelay}, moderateInterval},
+		"one region, slow sites":                        {topology{regionCount: 1, sitesPerRegion: 3, siteDelay: verySlowDelay}, peakInterval},
+		"one slow site per region":                      {topology{regionCount: 3, sitesPerRegion: 1, siteDelay: verySlowDelay}, peakInterval},
+		"idle, one slow site per region":                {topology{regionCount: 3, sitesPerRegion: 1, siteDelay: verySlowDelay}, idleInterval},
+		"idle, one region, 460 ms between coordinators": {topology{regionCount: 1, sitesPerRegion: 3, coordinatorDelay: 110 * time.Millisecond}, idleInterval},
+	} {
+		for _, nodeName := range []string{"r0-s0", "r0-c0"} {
+			for faultName, isKilled := range map[string]bool{"paused": false, "killed": true} {
+				t.Run(fmt.Sprintf("%s, %s %s", name, nodeName, faultName), func(t *testing.T) {
+					runTopology(t, test.layout, func(_ *testing.T, c *cluster) { c.checkNodeDown(nodeName, isKilled, test.interval) })
+				})
 			}
 		}
 	}
+}
+
+func TestPausedSiteGivesAnEscalationWhileTheLatencyEstimateIsStale(t *testing.T) {
+	runTopology(t, topology{regionCount: 1, sitesPerRegion: 3}, func(_ *testing.T, c *cluster) {
+		c.makeFirstSiteDecisive()
+		for _, site := range c.sites {
+			site.addAskDelay(400 * time.Millisecond)
+		}
+		for range 200 {
+			c.submit(rareProfile)
+		}
+		for _, site := range c.sites {
+			site.setAskHandler(receivedAsk.sendReply)
+		}
+		time.Sleep(time.Minute)
+		c.sites[0].pause()
+		c.requireAnswer(c.submit(rareProfile), expectation{escalation, "deadline", markMissing(evidence.ReasonLate, 0), queryTimeout})
+	})
 }

@@ -27,6 +27,8 @@ type scriptedEntry struct {
 	// replyTimes holds the arrival of each site reply, measured from openedAt.
 	replyTimes   []time.Duration
 	replyLatency time.Duration
+	// respondedAfter is the arrival of the latest response, with or without replies.
+	respondedAfter time.Duration
 }
 
 // runRelay runs test on a region of one site.
@@ -57,7 +59,7 @@ func (e *scriptedEntry) receiveMessage(kind transport.Kind, payload []byte) erro
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.replyLatency = replies.ReplyLatency
+	e.replyLatency, e.respondedAfter = replies.ReplyLatency, time.Since(e.openedAt)
 	return wire.VisitSiteReplies(replies.Items, func(uint64, []byte) { e.replyTimes = append(e.replyTimes, time.Since(e.openedAt)) })
 }
 
@@ -87,14 +89,14 @@ func TestIdleRelayAddsNoDelayAndReportsItsSitesRoundTrip(t *testing.T) {
 
 func TestBusyRelayForwardsEveryReplyInItsRounds(t *testing.T) {
 	runRelay(t, func(t *testing.T, site *scriptedSite, entry *scriptedEntry) {
-		const gatherCount, loadTime = 2000, time.Second
-		site.setAskHandler(func(ask receivedAsk) { ask.sendReplyAfter(time.Duration(ask.id%20) * time.Millisecond) })
+		const gatherCount, loadTime, maxReplyDelay = 2000, time.Second, 20 * time.Millisecond
+		site.setAskHandler(func(ask receivedAsk) { ask.sendReplyAfter(time.Duration(ask.id) * time.Millisecond % maxReplyDelay) })
 		for range gatherCount {
 			sendGathers(t, entry.conn, site.identity.Name, 1)
 			time.Sleep(loadTime / gatherCount)
 		}
 		times := entry.awaitReplyTimes(t, gatherCount)
-		if limit := loadTime + entryRoundTrip + roundRepeatDelay + wire.BusyRoundPacing.Interval; slices.Max(times) > limit {
+		if limit := loadTime + entryRoundTrip + roundSiteRoundTrip + maxReplyDelay + 2*wire.BusyRoundPacing.Interval; slices.Max(times) > limit {
 			t.Errorf("the last reply arrived after %v, expected at most %v", slices.Max(times), limit)
 		}
 		busyTimes := slices.Compact(slices.DeleteFunc(times, func(arrival time.Duration) bool { return arrival < loadTime/2 || arrival > loadTime }))
@@ -139,6 +141,53 @@ func TestSiteWithABacklogGetsNoEarlyRepeat(t *testing.T) {
 		entry.awaitReplyTimes(t, gatherCount)
 		if askCount := site.askCount.Load(); askCount != gatherCount {
 			t.Errorf("the site received %d asks, expected %d", askCount, gatherCount)
+		}
+	})
+}
+
+func TestBusyRelayForwardsALateReplyWhileAnotherIsPending(t *testing.T) {
+	runRelay(t, func(t *testing.T, site *scriptedSite, entry *scriptedEntry) {
+		// The reply arrives after the prompt repeats, and the gather's other site has no stream.
+		const replyDelay, loadTime, gathersPerStep = 1100 * time.Millisecond, 2 * time.Second, 20
+		site.setAskHandler(func(ask receivedAsk) {
+			if ask.attempt == 0 {
+				ask.sendReplyAfter(replyDelay)
+			}
+		})
+		gather := wire.AppendGatherPrefix(nil, queryTimeout, wire.AppendAsk(nil, &wire.Ask{ProfileKey: []byte(commonProfile.Key())}))
+		gather = wire.AppendTarget(wire.AppendTarget(gather, wire.Target{Name: []byte(site.identity.Name)}), wire.Target{Index: 1, Name: []byte("unknown")})
+		if err := entry.conn.Send(wire.KindGather, gather); err != nil {
+			t.Fatal(err)
+		}
+		// These gathers keep the relay busy. They count as repeats at the site, which ignores them.
+		for startedAt := time.Now(); time.Since(startedAt) < loadTime; time.Sleep(10 * time.Millisecond) {
+			sendGathers(t, entry.conn, site.identity.Name, gathersPerStep)
+		}
+		limit := entryRoundTrip + roundSiteRoundTrip + replyDelay + wire.BusyRoundPacing.Interval
+		if times := entry.awaitReplyTimes(t, 1); times[0] > limit {
+			t.Errorf("the reply arrived after %v, expected at most %v", times[0], limit)
+		}
+	})
+}
+
+func TestRelayIsNoLongerBusyOneRoundAfterABurst(t *testing.T) {
+	runRelay(t, func(t *testing.T, site *scriptedSite, entry *scriptedEntry) {
+		const gatherCount = 500
+		sendGathers(t, entry.conn, site.identity.Name, gatherCount)
+		limit := entryRoundTrip + roundSiteRoundTrip + wire.BusyRoundPacing.Interval
+		if last := slices.Max(entry.awaitReplyTimes(t, gatherCount)); last > limit {
+			t.Errorf("the last reply arrived after %v, expected at most %v", last, limit)
+		}
+	})
+}
+
+func TestGatherWithoutSitesGetsAResponseAtOnce(t *testing.T) {
+	runRelay(t, func(t *testing.T, _ *scriptedSite, entry *scriptedEntry) {
+		if err := entry.conn.Send(wire.KindGather, wire.AppendGatherPrefix(nil, queryTimeout, wire.AppendAsk(nil, &wire.Ask{}))); err != nil {
+			t.Fatal(err)
+		}
+		if entry.awaitReplyTimes(t, 0); entry.respondedAfter != entryRoundTrip {
+			t.Errorf("the response arrived after %v, expected %v", entry.respondedAfter, entryRoundTrip)
 		}
 	})
 }

@@ -29,6 +29,8 @@ type Presence struct {
 	Sites []string
 	// SilentSites are those among them that have asks outstanding and have replied to none for gather.MinFairWait.
 	SilentSites []string
+	// SiteRoundTrip is the median of the sites' shortest round trips, or 0 until the relay has asked them.
+	SiteRoundTrip time.Duration
 }
 
 // Target is a site that a relay is to ask.
@@ -40,7 +42,8 @@ type Target struct {
 	Name        []byte
 }
 
-// Gather asks a relay for the replies of some of its sites.
+// Gather asks a relay for the replies of some of its sites. The relay responds to one
+// without Targets in its next round, after the replies that are due for earlier ones.
 type Gather struct {
 	// Remaining is the time until the entry's deadline. Clocks are never compared.
 	Remaining time.Duration

@@ -26,6 +26,8 @@ const (
 	congestedGatherDelay = 350 * time.Millisecond
 	congestedSiteDelay   = 600 * time.Millisecond
 	congestedSaveDelay   = 600 * time.Millisecond
+	// fastSiteRoundTrip is the longest round trip to a site that the first two delays allow for.
+	fastSiteRoundTrip = 50 * time.Millisecond
 )
 
 // congestionCause is the observation that shrank the window. The entry cannot

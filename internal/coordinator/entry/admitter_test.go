@@ -100,3 +100,21 @@ func TestRequestsOutsideTheWindowAreBounded(t *testing.T) {
 		}
 	})
 }
+
+func TestFullQueueRefusesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newTestAdmitter()
+		admitUntilRefused(t, a)
+		for index := range maxQueueLength {
+			if err := a.checkCapacity(); err != nil {
+				t.Fatalf("checkCapacity returned %v with %d queued requests", err, index)
+			}
+			if _, err := a.enqueue(testTimeout); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := a.enqueue(testTimeout); !errors.Is(err, api.ErrUnavailable) || !errors.Is(a.checkCapacity(), api.ErrUnavailable) {
+			t.Errorf("enqueue returned %v and checkCapacity %v, expected ErrUnavailable", err, a.checkCapacity())
+		}
+	})
+}

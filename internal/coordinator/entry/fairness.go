@@ -38,7 +38,7 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, now ti
 		}
 		return fmt.Errorf("sites are late, and %s", cause)
 	}
-	if q.finalRequestAt == 0 || now-q.finalRequestAt < q.timing.FirstRound {
+	if q.finalRequestAt == 0 || now-q.finalRequestAt < min(q.timing.FirstRound, congestedGatherDelay) {
 		return errors.New("this coordinator stalled while it waited for late sites")
 	}
 	for index, site := range q.inputs.Sites {
@@ -60,18 +60,6 @@ func (q *query) wasAskedFairly(siteIndex int) bool {
 		isReachable = isReachable || used.relay.isOpen()
 	}
 	return !isReachable
-}
-
-// checkIsolation returns an error if the entry reaches fewer than half of the coordinators, or recently did.
-func (q *query) checkIsolation() error {
-	now, peerCount := q.entry.readClock(), len(q.entry.peers)
-	if responsiveCount := q.entry.router.getRoutes(q.routes.roster, now).responsiveCount; 2*responsiveCount < peerCount {
-		return fmt.Errorf("this coordinator reaches only %d of %d coordinators", responsiveCount, peerCount)
-	}
-	if q.entry.router.wasRecentlyIsolated(now) {
-		return fmt.Errorf("sites are missing, and this coordinator reached fewer than half of the %d coordinators within the last %v", peerCount, isolationRecoveryTime)
-	}
-	return nil
 }
 
 // isPrematureEscalation reports whether an escalation should wait for a late site that is unlikely to cure it,

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"cmp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,12 +17,17 @@ func TestDeadlineIsUnfairAfterAStallOrEarlierCongestion(t *testing.T) {
 	for name, test := range map[string]struct {
 		finalRequestAt time.Duration
 		cause          congestionCause
-		isFair         bool
+		roundTrip      time.Duration
+		// unansweredRequests went to relays that never responded.
+		unansweredRequests []request
+		isFair             bool
 	}{
 		"healthy":                          {finalRequestAt: 1400 * time.Millisecond, isFair: true},
 		"stalled past the deadline":        {},
 		"stalled until near the deadline":  {finalRequestAt: 1950 * time.Millisecond},
 		"congestion that has just ended":   {finalRequestAt: 1400 * time.Millisecond, cause: causeSlowSites},
+		"first round of half the deadline": {finalRequestAt: 1100 * time.Millisecond, roundTrip: time.Second, isFair: true},
+		"relays that never responded":      {finalRequestAt: 1400 * time.Millisecond, unansweredRequests: make([]request, 2)},
 		"slow save that delays no replies": {finalRequestAt: 1400 * time.Millisecond, cause: causeSlowSave, isFair: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -29,9 +35,10 @@ func TestDeadlineIsUnfairAfterAStallOrEarlierCongestion(t *testing.T) {
 			e.admitter = &admitter{readClock: e.readClock}
 			q := &query{
 				entry: e, routes: e.router.getRoutes(&roster.Roster{}, 0), inputs: &answer.Inputs{},
-				timing: gather.NewTiming(80*time.Millisecond, 20*time.Millisecond, deadline), finalRequestAt: test.finalRequestAt,
+				timing: gather.NewTiming(cmp.Or(test.roundTrip, 80*time.Millisecond), 20*time.Millisecond, deadline), finalRequestAt: test.finalRequestAt,
 			}
-			q.gather = gather.New(q.inputs, nil)
+			q.routes.requests = test.unansweredRequests
+			q.gather, q.inbox = gather.New(q.inputs, nil), newInbox(q.routes, 0, 0)
 			if test.cause != "" {
 				e.admitter.recordCongestion(test.cause)
 			}

@@ -61,11 +61,12 @@ func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, 
 	if replies.AskID&finalRequestFlag != 0 {
 		b.confirmedRelays = append(b.confirmedRelays, relay)
 	}
+	linkDelay := b.routes.roundTrip + relay.siteLinkDelay
 	// The time before a hedge was spent on a lost relay, so it is no sign of congestion.
-	delay := now - max(b.startedAt, b.hedgedAt[relay]) - b.routes.roundTrip
+	delay := now - max(b.startedAt, b.hedgedAt[relay]) - linkDelay
 	if !hadHalfOfSites && b.hasHalfOfSites() {
 		// A relay also responds when its sites do not, so only their replies may grow the window.
-		if now-b.startedAt-b.routes.roundTrip <= congestedGatherDelay {
+		if now-b.startedAt-linkDelay <= congestedGatherDelay {
 			admission.recordPromptGather()
 		} else if delay > congestedSiteDelay {
 			admission.recordCongestion(causeSlowSites)

@@ -1,6 +1,9 @@
 package entry
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 const (
 	// isolationRecoveryTime is how long the other streams may take to recover after an isolation has ended.
@@ -55,4 +58,16 @@ func (r *router) wasRecentlyIsolated(now time.Duration) bool {
 	defer r.mutex.Unlock()
 	r.updateIsolation(now)
 	return now < r.isolation.recoveredAt
+}
+
+// checkIsolation returns an error if the entry reaches fewer than half of the coordinators, or recently did.
+func (q *query) checkIsolation() error {
+	now, peerCount := q.entry.readClock(), len(q.entry.peers)
+	if responsiveCount := q.entry.router.getRoutes(q.routes.roster, now).responsiveCount; 2*responsiveCount < peerCount {
+		return fmt.Errorf("this coordinator reaches only %d of %d coordinators", responsiveCount, peerCount)
+	}
+	if q.entry.router.wasRecentlyIsolated(now) {
+		return fmt.Errorf("sites are missing, and this coordinator reached fewer than half of the %d coordinators within the last %v", peerCount, isolationRecoveryTime)
+	}
+	return nil
 }

@@ -27,6 +27,8 @@ type relayConn struct {
 	// unansweredSince is the clock reading of the oldest request that no message has followed, or 0.
 	unansweredSince atomic.Int64
 	replyLatency    atomic.Int64
+	// siteLinkDelay is what slow links to the peer's sites add to its responses. Only the reading goroutine uses it.
+	siteLinkDelay time.Duration
 }
 
 func (r *relayConn) isOpen() bool { return r.conn.Err() == nil }
@@ -61,6 +63,8 @@ func (e *Entry) receiveMessage(relay *relayConn, kind transport.Kind, payload []
 		if err := wire.Unmarshal(payload, &presence); err != nil {
 			return err
 		}
+		// A relay with a late site responds after two round trips.
+		relay.siteLinkDelay = 2 * max(presence.SiteRoundTrip-fastSiteRoundTrip, 0)
 		e.router.setPresence(relay, presence, e.readClock())
 		return nil
 	case wire.KindReplies, wire.KindOverloaded:

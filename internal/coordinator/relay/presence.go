@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/gather"
@@ -8,8 +10,14 @@ import (
 	"tolvera.example/oncopool/internal/wire"
 )
 
+const (
+	// The reported round trip is computed once per roundTripInterval, and rounded so that it seldom changes.
+	roundTripInterval   = time.Second
+	roundTripResolution = 10 * time.Millisecond
+)
+
 func (r *Relay) encodePresence() []byte {
-	var presence wire.Presence
+	presence := wire.Presence{SiteRoundTrip: r.siteRoundTrip}
 	for name, attached := range r.streams {
 		presence.Sites = append(presence.Sites, name)
 		if attached.isSilent {
@@ -31,6 +39,25 @@ func (r *Relay) updateSilentSites(now time.Time) {
 		attached.isSilent, hasChanged = isSilent, hasChanged || isSilent != attached.isSilent
 	}
 	if hasChanged {
+		r.broadcastPresence()
+	}
+}
+
+// updateSiteRoundTrip tells the entries how much of the sites' latency is due to their links.
+func (r *Relay) updateSiteRoundTrip(now time.Time) {
+	if len(r.streams) == 0 || now.Sub(r.siteRoundTripAt) < roundTripInterval {
+		return
+	}
+	r.siteRoundTripAt = now
+	roundTrips := make([]time.Duration, 0, len(r.streams))
+	for _, attached := range r.streams {
+		recent := attached.conn.RoundTrip()
+		attached.minRoundTrip = min(cmp.Or(attached.minRoundTrip, recent), recent)
+		roundTrips = append(roundTrips, attached.minRoundTrip)
+	}
+	slices.Sort(roundTrips)
+	if median := roundTrips[len(roundTrips)/2].Round(roundTripResolution); median != r.siteRoundTrip {
+		r.siteRoundTrip = median
 		r.broadcastPresence()
 	}
 }

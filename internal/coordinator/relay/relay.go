@@ -41,6 +41,9 @@ type Relay struct {
 	replyCount   uint64
 	replyLatency gather.LatencyEstimate
 	rounds       rounds
+	// siteRoundTrip is the value in the presence, which updateSiteRoundTrip computed at siteRoundTripAt.
+	siteRoundTrip   time.Duration
+	siteRoundTripAt time.Time
 }
 
 // stream is a site's connection. Relay.mutex guards it.
@@ -55,6 +58,8 @@ type stream struct {
 	// unansweredSince is the time of the oldest ask that no reply has followed. It is zero if there is none, or no scatter is open.
 	unansweredSince time.Time
 	isSilent        bool
+	// minRoundTrip is the shortest that was observed, which load does not raise. It is 0 before the first.
+	minRoundTrip time.Duration
 }
 
 // New returns a relay that attaches only the sites with definitionDigest.

@@ -57,15 +57,15 @@ func (r *Relay) runRound() {
 	var nextDueAt time.Time
 	schedule.open = slices.DeleteFunc(schedule.open, func(s *scatter) bool {
 		switch {
-		case s.precedingID == 0:
-			schedule.lastAskedID = s.id
-			newCount++
-			askCount += r.askPending(s, now)
 		case len(s.pending) == 0 || !now.Before(s.deadline):
 			s.forwardReplies()
 			r.scatters[s.id%maxScatterCount] = nil
 			freeScatters.Put(s)
 			return true
+		case s.precedingID == 0:
+			schedule.lastAskedID = s.id
+			newCount++
+			askCount += r.askPending(s, now)
 		case !now.Before(s.repeatAt) || s.repeatCount < earlyRepeatCount && s.isSkipped():
 			s.forwardReplies()
 			s.repeatCount++
@@ -79,6 +79,7 @@ func (r *Relay) runRound() {
 		return false
 	})
 	r.updateSilentSites(now)
+	r.updateSiteRoundTrip(now)
 	r.askCount.Add(float64(askCount + repeatedAskCount))
 	r.repeatedAskCount.Add(float64(repeatedAskCount))
 	schedule.isBusy = newCount >= busyScatterCount
