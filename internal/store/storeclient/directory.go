@@ -12,7 +12,7 @@ import (
 
 const (
 	// minRoundInterval bounds the rate of rounds. An idle client starts one at once.
-	minRoundInterval = 10 * time.Millisecond
+	minRoundInterval = 40 * time.Millisecond
 	// unavailableRoundInterval replaces it after a round that found no quorum.
 	unavailableRoundInterval = 50 * time.Millisecond
 )

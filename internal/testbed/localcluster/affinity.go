@@ -23,7 +23,9 @@ func assignCores(processes []*process, cores []int) {
 	}
 	coresByRegion := map[string][]int{}
 	for index, region := range slices.Sorted(maps.Keys(siteCounts)) {
-		assigned := cores[index*len(cores)/len(siteCounts) : (index+1)*len(cores)/len(siteCounts)]
+		// The remainder stays free for the store and the clients.
+		coreCount := len(cores) / len(siteCounts)
+		assigned := cores[index*coreCount:][:coreCount]
 		if float64(len(assigned)*totalSiteCount) < minCoreShare*float64(len(cores)*siteCounts[region]) {
 			return
 		}

@@ -13,7 +13,7 @@ func TestRegionsGetSeparateCoresOnlyIfTheyDivideEvenly(t *testing.T) {
 		expected          string
 	}{
 		"one core each":           {[]int{3, 3}, []int{4, 7}, "[[4] [7]]"},
-		"several cores each":      {[]int{5, 6}, []int{0, 1, 2, 3, 4}, "[[0 1] [2 3 4]]"},
+		"several cores each":      {[]int{5, 5}, []int{0, 1, 2, 3, 4}, "[[0 1] [2 3]]"},
 		"more regions than cores": {[]int{1, 1, 1}, []int{0, 1}, "[[] [] []]"},
 		"uneven regions":          {[]int{9, 1}, []int{0, 1}, "[[] []]"},
 		"unknown cores":           {[]int{1}, nil, "[[]]"},

@@ -51,7 +51,7 @@ type Options struct {
 func NewOptions() Options {
 	return Options{
 		Topology:      Topology{Seed: 1, StoreCount: 5},
-		StallDuration: 5 * time.Second, SiteProcs: 1, CoordinatorProcs: 1, StoreProcs: 4,
+		StallDuration: 5 * time.Second, SiteProcs: 1, CoordinatorProcs: 1, StoreProcs: 2,
 	}
 }
 
