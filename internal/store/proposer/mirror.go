@@ -20,16 +20,18 @@ type Mirror struct {
 	positions []protocol.Position
 	// registers holds the versions that a quorum is known to hold, and unconfirmed the newer ones.
 	registers   map[string]kv.Register
-	unconfirmed map[string]*unconfirmedEntry
+	unconfirmed map[string][]listing
 	// snapshot is nil if registers changed after it was taken.
 	snapshot *kv.Directory
 }
 
-type unconfirmedEntry struct {
+// listing is the highest version of a register that one session of a node has listed.
+type listing struct {
 	protocol.DirectoryEntry
-	// holders reported the entry in rounds of epoch. Earlier holders may have lost their disks.
-	holders nodeSet
-	epoch   uint64
+	nodeIndex int
+	sessionID uint64
+	// epoch is that of the round. A node that listed the entry in an earlier one may have lost its disk.
+	epoch uint64
 }
 
 type nodeSet uint
@@ -39,7 +41,7 @@ func (s *nodeSet) count() int        { return bits.OnesCount(uint(*s)) }
 
 // NewMirror returns an empty mirror of a store of nodeCount nodes.
 func NewMirror(nodeCount int) *Mirror {
-	return &Mirror{positions: make([]protocol.Position, nodeCount), registers: map[string]kv.Register{}, unconfirmed: map[string]*unconfirmedEntry{}}
+	return &Mirror{positions: make([]protocol.Position, nodeCount), registers: map[string]kv.Register{}, unconfirmed: map[string][]listing{}}
 }
 
 // GetDirectory returns the registers. It returns the same pointer until they change.
@@ -61,28 +63,45 @@ func (m *Mirror) confirm(entry protocol.DirectoryEntry) {
 		return
 	}
 	m.registers[entry.Name], m.snapshot = kv.Register{Version: entry.Version, Data: entry.Data}, nil
-	if pending := m.unconfirmed[entry.Name]; pending != nil && pending.Version <= entry.Version {
+	m.unconfirmed[entry.Name] = slices.DeleteFunc(m.unconfirmed[entry.Name], func(other listing) bool { return m.isConfirmed(other.DirectoryEntry) })
+	if len(m.unconfirmed[entry.Name]) == 0 {
 		delete(m.unconfirmed, entry.Name)
+	}
+}
+
+// addListing records added, and confirms its entry once a quorum has listed that in one epoch.
+func (m *Mirror) addListing(added listing) {
+	listings := m.unconfirmed[added.Name]
+	isSameEntry := func(other listing) bool { return other.Version == added.Version && bytes.Equal(other.Data, added.Data) }
+	if index := slices.IndexFunc(listings, isSameEntry); index >= 0 {
+		added.Data = listings[index].Data
+	} else {
+		added.Data = bytes.Clone(added.Data)
+	}
+	if index := slices.IndexFunc(listings, func(other listing) bool {
+		return other.nodeIndex == added.nodeIndex && other.sessionID == added.sessionID
+	}); index < 0 {
+		listings = append(listings, added)
+	} else if listings[index].Version <= added.Version {
+		listings[index] = added
+	}
+	m.unconfirmed[added.Name] = listings
+	var holders nodeSet
+	for _, other := range listings {
+		if other.epoch == added.epoch && isSameEntry(other) {
+			holders.add(other.nodeIndex)
+		}
+	}
+	if holders.count() >= m.getQuorumSize() {
+		m.confirm(added.DirectoryEntry)
 	}
 }
 
 // merge takes the changes that a node reported in a round of epoch.
 func (m *Mirror) merge(nodeIndex int, reply *protocol.Reply, epoch uint64) {
 	for _, entry := range reply.Directory {
-		if m.isConfirmed(entry) {
-			continue
-		}
-		pending := m.unconfirmed[entry.Name]
-		if pending == nil || pending.Version < entry.Version || pending.Version == entry.Version && pending.epoch < epoch {
-			entry.Data = bytes.Clone(entry.Data)
-			pending = &unconfirmedEntry{DirectoryEntry: entry, epoch: epoch}
-			m.unconfirmed[entry.Name] = pending
-		}
-		if pending.Version == entry.Version && pending.epoch == epoch {
-			pending.holders.add(nodeIndex)
-		}
-		if pending.holders.count() >= m.getQuorumSize() {
-			m.confirm(pending.DirectoryEntry)
+		if !m.isConfirmed(entry) {
+			m.addListing(listing{entry, nodeIndex, reply.Position.SessionID, epoch})
 		}
 	}
 	if position := &m.positions[nodeIndex]; position.SessionID != reply.Position.SessionID || position.Index < reply.Position.Index {
@@ -96,7 +115,9 @@ type Round struct {
 	mirror    *Mirror
 	vector    protocol.Vector
 	operation protocol.Operation
-	// writeBack holds the entries that were unconfirmed when a quorum had listed its changes.
+	// sessionIDs holds the session of each node that has listed its changes, and otherwise 0.
+	sessionIDs []uint64
+	// writeBack holds the entries of those sessions that were unconfirmed when they formed a quorum.
 	writeBack            []protocol.DirectoryEntry
 	isWriteBackTruncated bool
 	isEnded              bool
@@ -119,7 +140,7 @@ const (
 
 // NewRound starts a round. Rounds may overlap, and vector covers that of every earlier round.
 func (m *Mirror) NewRound(vector protocol.Vector) *Round {
-	return &Round{mirror: m, vector: vector, operation: protocol.OperationSyncDirectory}
+	return &Round{mirror: m, vector: vector, operation: protocol.OperationSyncDirectory, sessionIDs: make([]uint64, len(m.positions))}
 }
 
 // GetRequestFor returns the round's current request to the node at nodeIndex.
@@ -138,6 +159,9 @@ func (r *Round) Receive(operation protocol.Operation, nodeIndex int, reply *prot
 	if operation == r.operation {
 		if reply.Status == protocol.StatusOK && !reply.IsTruncated {
 			r.succeeded.add(nodeIndex)
+			if operation == protocol.OperationSyncDirectory {
+				r.sessionIDs[nodeIndex] = reply.Position.SessionID
+			}
 		} else {
 			r.failed.add(nodeIndex)
 		}
@@ -152,10 +176,10 @@ func (r *Round) evaluate(reply *protocol.Reply) RoundStatus {
 	hasQuorum := r.succeeded.count() >= m.getQuorumSize()
 	switch {
 	case hasQuorum && r.operation == protocol.OperationSyncDirectory:
-		if len(m.unconfirmed) == 0 {
+		if r.collectWriteBack(); len(r.writeBack) == 0 {
 			return RoundComplete
 		}
-		r.startWriteBack()
+		r.operation, r.succeeded, r.failed = protocol.OperationPublish, 0, 0
 		return RoundContinues
 	case hasQuorum:
 		for _, entry := range r.writeBack {
@@ -175,15 +199,24 @@ func (r *Round) evaluate(reply *protocol.Reply) RoundStatus {
 	return RoundPending
 }
 
-func (r *Round) startWriteBack() {
-	r.operation, r.succeeded, r.failed = protocol.OperationPublish, 0, 0
+// collectWriteBack ignores the listings of other sessions. The store may have been restored since,
+// and an entry of the lost history would be ahead of its register and hide the next writes.
+func (r *Round) collectWriteBack() {
 	byteCount := 0
 	for _, name := range slices.Sorted(maps.Keys(r.mirror.unconfirmed)) {
+		var newest protocol.DirectoryEntry
+		for _, candidate := range r.mirror.unconfirmed[name] {
+			if candidate.sessionID == r.sessionIDs[candidate.nodeIndex] && candidate.Version > newest.Version {
+				newest = candidate.DirectoryEntry
+			}
+		}
+		if newest.Version == 0 {
+			continue
+		}
 		if r.isWriteBackTruncated = byteCount >= maxWriteBackBytes; r.isWriteBackTruncated {
 			break
 		}
-		entry := r.mirror.unconfirmed[name].DirectoryEntry
-		r.writeBack = append(r.writeBack, entry)
-		byteCount += len(entry.Name) + len(entry.Data)
+		r.writeBack = append(r.writeBack, newest)
+		byteCount += len(newest.Name) + len(newest.Data)
 	}
 }
