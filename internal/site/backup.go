@@ -16,6 +16,7 @@ import (
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/site/segment"
 )
 
 const (
@@ -51,8 +52,7 @@ func Backup(ctx context.Context, cfg *config.Site, path string) (uint64, error) 
 
 func writeArchive(ctx context.Context, cfg *config.Site, output io.Writer) error {
 	archive := zip.NewWriter(output)
-	source := os.DirFS(cfg.DataDir)
-	err := fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
+	err := fs.WalkDir(os.DirFS(cfg.DataDir), ".", func(name string, entry fs.DirEntry, err error) error {
 		topName, _, _ := strings.Cut(name, "/")
 		if name != "." && !slices.Contains(backupEntries, topName) {
 			return nil
@@ -60,17 +60,21 @@ func writeArchive(ctx context.Context, cfg *config.Site, output io.Writer) error
 		if err != nil || entry.IsDir() {
 			return err
 		}
-		return errors.Join(addToArchive(archive, source, name), ctx.Err())
+		return errors.Join(addToArchive(archive, cfg.DataDir, name), ctx.Err())
 	})
 	return errors.Join(err, archive.SetComment(backupCommentPrefix+cfg.Name), archive.Close())
 }
 
-func addToArchive(archive *zip.Writer, source fs.FS, name string) error {
-	input, err := source.Open(name)
+func addToArchive(archive *zip.Writer, dataDirectory, name string) error {
+	file, err := os.Open(filepath.Join(dataDirectory, name))
 	if err != nil {
 		return err
 	}
-	defer input.Close()
+	defer file.Close()
+	input, _, err := segment.NewSnapshot(file) // the running site writes to its newest segments
+	if err != nil {
+		return err
+	}
 	output, err := archive.Create(name)
 	if err == nil {
 		_, err = io.Copy(output, input)

@@ -76,6 +76,27 @@ func TestZeroedFrameBeforeAnIntactOneIsDamage(t *testing.T) {
 	}
 }
 
+func TestFramesAppendedDuringAReadAreNotDamage(t *testing.T) {
+	directory := t.TempDir()
+	writer, err := Create(directory)
+	require.NoError(t, err)
+	defer writer.Close()
+	// After a frame that bypasses the read buffer, the buffer ends within the zeros.
+	for _, size := range []int{2*growthSize + growthSize/2, growthSize/2 + 100} {
+		require.NoError(t, writer.Append(make([]byte, size)))
+	}
+	frameCount := 0
+	damagedPaths, err := Read(directory, func([]byte) error {
+		if frameCount++; frameCount == 2 {
+			return writer.Append([]byte(strings.Repeat("a", growthSize*3/4)))
+		}
+		return nil
+	})
+	if err != nil || len(damagedPaths) > 0 || frameCount != 2 {
+		t.Errorf("read %d frames, expected 2; damage %q, error %v", frameCount, damagedPaths, err)
+	}
+}
+
 func TestFramesAfterAFailedSyncAreWrittenAgain(t *testing.T) {
 	directory := t.TempDir()
 	writer, err := Create(directory)
