@@ -76,6 +76,9 @@ func (c *Collector) decodeDocument(document []byte, fullURL string, depth int) (
 			return nil, fmt.Errorf("%s: date %.32q is not a FHIR date, expected YYYY-MM-DD", envelope.ResourceType, date)
 		}
 	}
+	if err := parsed.checkPairSize(); err != nil {
+		return nil, fmt.Errorf("%s: %w", envelope.ResourceType, err)
+	}
 	if id, isContained := strings.CutPrefix(parsed.MedicationReference.Reference, "#"); isContained {
 		parsed.MedicationCodeableConcept = findContainedCode(envelope.Contained, id)
 	}

@@ -3,6 +3,8 @@ package mcode
 import (
 	"encoding/json"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	fhir "tolvera.example/oncopool/internal/mcode/mcodetest"
@@ -31,4 +33,21 @@ func FuzzUnmarshalMatchesEncodingJSON(f *testing.F) {
 			t.Fatalf("got %+v and error %v, expected %+v and error %v", actual, actualErr, expected, expectedErr)
 		}
 	})
+}
+
+// A diagnosis has a code for each pair of a site and a morphology.
+func TestConditionWithTooManyCodingsIsRefused(t *testing.T) {
+	newCondition := func(siteCount, morphologyCount int) []byte {
+		newConcept := func(count int) fhir.Object {
+			return fhir.Object{"coding": slices.Repeat([]fhir.Object{{"code": "a"}}, count)}
+		}
+		histology := fhir.Object{"url": "/mcode-histology-morphology-behavior", "valueCodeableConcept": newConcept(morphologyCount)}
+		return lungCancer.With("code", newConcept(siteCount)).With("extension", []fhir.Object{histology}).Encode()
+	}
+	if err := newCollector().AddDocument(newCondition(300, 300)); err == nil || !strings.Contains(err.Error(), "limit of 64 KiB") {
+		t.Errorf("got %v, expected an error that names the limit", err)
+	}
+	if err := newCollector().AddDocument(newCondition(100, 10)); err != nil {
+		t.Error(err)
+	}
 }
