@@ -20,7 +20,8 @@ const (
 	wordBytes     = 8
 )
 
-// appendPacket appends an encoding that delimits itself, given the number of therapies.
+// appendPacket appends an encoding that delimits itself, given the number of therapies. Answer records
+// store it, so the format never changes. It can overwrite the capacity of buffer beyond the length that it returns.
 //
 //	evidence version, release id, patient count, layout: the bit width of a count and layoutHasBias
 //	with layoutHasBias: noise variance, and the bias, which a reader adds to each packed count

@@ -7,7 +7,7 @@ const (
 	// commitPauseFactor times a commit's duration keeps a shared disk out of saturation.
 	commitPauseFactor = 8
 	// commitPausePerCharge lengthens the pause when charges arrive together, up to a little less than
-	// the interval of wire.AskPacing: a busy site then commits with each batch of its main stream.
+	// the interval of wire.RoundPacing: a busy site then commits with each batch of its main stream.
 	commitPausePerCharge = 10 * time.Millisecond
 	maxBatchingPause     = 30 * time.Millisecond
 	maxCommitPause       = 50 * time.Millisecond

@@ -16,7 +16,7 @@ const (
 	maxOmittedCount = 1000
 )
 
-// guard is the differencing guard. It rules on every matched set of a new
+// guard is the differencing guard. It decides on every matched set of a new
 // generation so that no two releases of any generations differ in 1 or 2 patients.
 // Which patients it omits does not depend on the key. It depends on outcomes only
 // where two courses share a patient, therapy and line, as after a correction.
@@ -72,7 +72,7 @@ func (g *guard) decideRelease(matched []cohort.Row) decision {
 		return decision{isAbstention: true}
 	}
 	courseHash := hashCourses(matched)
-	if record, isRuled := g.exceptions.findRecord(courseHash); isRuled {
+	if record, isDecided := g.exceptions.findRecord(courseHash); isDecided {
 		return parseDecision(record)
 	}
 	released, omitted, isKept := g.keepPreviousDecision(matched)

@@ -77,10 +77,7 @@ func (s *answerSource) getReplies(query synth.Query) []evidence.Reply {
 	}
 	replies := make([]evidence.Reply, len(s.versions))
 	for index, version := range s.versions {
-		replies[index] = evidence.Reply{State: evidence.Abstained, CatalogBound: version.Catalog().Bound(query.Profile)}
-		if packet, isReleased := version.Release(query.Profile); isReleased {
-			replies[index].State, replies[index].Packet = evidence.Included, packet
-		}
+		replies[index] = version.ComputeReply(query.Profile, &disclosure.Scratch{})
 	}
 	if query.Class != synth.ClassFirstSeen {
 		s.replies.Store(query.Profile.Key(), replies)

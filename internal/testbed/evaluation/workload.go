@@ -90,11 +90,7 @@ func newCohortWorkload(network *synth.Network, definition *profile.Definition, s
 }
 
 func askVersion(version *disclosure.Version, p profile.Profile) evidence.Reply {
-	reply := evidence.Reply{State: evidence.Abstained, CatalogBound: version.Catalog().Bound(p)}
-	if packet, isReleased := version.Release(p); isReleased {
-		reply.State, reply.Packet = evidence.Included, packet
-	}
-	return reply
+	return version.ComputeReply(p, &disclosure.Scratch{})
 }
 
 // newModelWorkload draws profiles from m, with 10 to 50,000 cases under their catalog key. Half of
