@@ -19,6 +19,8 @@ const (
 	patientFloor             = 3
 	minRankedPatientCount    = 5
 	minRankedSiteCount       = 2
+	minFairGatherMillis      = 1000
+	suspensionCommand        = "token resume" // named by every 503 of a suspended API
 )
 
 func computeCost(patientCount int) int64 { return int64(30 / max(patientCount, 1)) }
@@ -94,6 +96,7 @@ func checkPromises(in *checkInput) violations {
 	found, histories := violations{}, groupByQuery(in)
 	for id, history := range histories {
 		checkRegister(found, id, history)
+		checkFairGather(found, id, history)
 	}
 	for _, answer := range in.answers {
 		checkAnswer(found, answer)
@@ -157,6 +160,14 @@ func checkRegister(found violations, id string, history *queryHistory) {
 	}
 	if history.answer != nil && (!isProfileSubmitted || history.answer.BodyQueryID != id) {
 		found.add("saved/foreign", "%s: the answer has id %s and profile %s", id, history.answer.BodyQueryID, history.answer.Profile)
+	}
+}
+
+// checkFairGather bounds the gather's duration by the time from the first submission to the first 200 or 409.
+func checkFairGather(found violations, id string, history *queryHistory) {
+	answer, duration := history.answer, history.savedTime-history.firstSubmitTime
+	if answer != nil && answer.Status == statusEscalation && answer.ClosedBy == "deadline" && answer.LateHolderCount > 0 && duration < minFairGatherMillis {
+		found.add("coverage/fair", "%s: escalated at the deadline after %d ms, with %d late sites that may hold cases", id, duration, answer.LateHolderCount)
 	}
 }
 
@@ -299,42 +310,3 @@ func checkSiteBudget(found violations, site string, releases []*release, samples
 		}
 	}
 }
-
-// checkDownNodes checks that a node that was down while an answer was computed took no part in it.
-func checkDownNodes(found violations, in *checkInput, histories map[string]*queryHistory) {
-	outages := slices.DeleteFunc(slices.Clone(in.faults), func(f fault) bool { return f.Down == "" })
-	for id, history := range histories {
-		if history.answer == nil {
-			continue
-		}
-		downStores := map[string]bool{}
-		for _, outage := range outages {
-			if outage.Start > history.firstSubmitTime || outage.End < history.savedTime {
-				continue
-			}
-			if slices.Contains(in.stores, outage.Down) {
-				downStores[outage.Down] = true
-			} else if index, isSite := slices.BinarySearch(in.sites, outage.Down); isSite {
-				if state := history.answer.States[index]; state != stateMissingHolder && state != stateMissingNoCases {
-					found.add("disclosure/cached", "%s: %s was down, but is listed as %c", id, outage.Down, state)
-				}
-			}
-		}
-		if len(downStores) > len(in.stores)/2 {
-			found.add("saved/quorum", "%s: answered while %d store nodes were down", id, len(downStores))
-		}
-	}
-}
-
-func checkAvailability(found violations, in *checkInput) {
-	for _, c := range in.calls {
-		if c.isTimely() {
-			continue
-		}
-		if !slices.ContainsFunc(in.faults, func(f fault) bool { return f.MayFail && f.Start <= c.End && c.Start <= f.End }) {
-			found.add("available/deadline", "%s: status %d after %d ms from %d", c.QueryID, c.Status, c.End-c.Start, c.Start)
-		}
-	}
-}
-
-func (c *call) isTimely() bool { return c.Status != 0 && c.End-c.Start <= callTimeout.Milliseconds() }

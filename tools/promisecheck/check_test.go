@@ -52,7 +52,8 @@ func TestEachCheckCanFail(t *testing.T) {
 		"saved/unreadable": func(in *checkInput) { in.requests[4].Status = 503 },
 		"saved/foreign":    func(in *checkInput) { in.answers[0].BodyQueryID = "other" },
 		"saved/packets":    func(in *checkInput) { in.packets[0].Digest = "other" },
-		"saved/quorum":     func(in *checkInput) { in.faults[0].Down = "store-1" },
+		"saved/quorum":     func(in *checkInput) { in.faults[0] = fault{Down: "store-1", End: 200} },
+		"saved/absent":     func(in *checkInput) { in.faults[1].Down = "store-1" },
 
 		"once/roster":       func(in *checkInput) { in.answers[0].States, in.faults[0].Down = "iiia2", "" },
 		"once/packets":      func(in *checkInput) { in.packets[0].States = "ii2.." },
@@ -69,6 +70,11 @@ func TestEachCheckCanFail(t *testing.T) {
 		"coverage/suggestion": func(in *checkInput) { in.answers[0].States, in.answers[0].SiteCoverage = "iiimm", 0.6 },
 		"coverage/escalation": func(in *checkInput) { in.answers[0].Status = statusEscalation },
 		"coverage/closed":     func(in *checkInput) { in.answers[0].LateHolderCount = 1 },
+		"coverage/fair": func(in *checkInput) {
+			answer := in.answers[0]
+			answer.Status, answer.Message, answer.Reasons, answer.Ranking = statusEscalation, escalationMessage, []string{"decisive_site_missing"}, nil
+			answer.ClosedBy, answer.LateHolderCount = "deadline", 1
+		},
 		"coverage/holder": func(in *checkInput) {
 			other := *in.answers[0]
 			other.QueryID, other.States = "other", "iiiai"
@@ -83,7 +89,10 @@ func TestEachCheckCanFail(t *testing.T) {
 		"disclosure/cached":  func(in *checkInput) { in.faults[1].Start = 50 },
 
 		"available/deadline": func(in *checkInput) { in.faults[3].MayFail = false },
-		"available/status":   func(in *checkInput) { in.requests[1].Status = 500 },
+		"available/suspended": func(in *checkInput) {
+			in.requests[1].Status, in.requests[1].Detail = 503, "the operator must run `oncopool token resume`"
+		},
+		"available/status": func(in *checkInput) { in.requests[1].Status = 500 },
 	} {
 		t.Run(check, func(t *testing.T) {
 			in := buildValidInput()
