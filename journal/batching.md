@@ -77,21 +77,5 @@ contended host and collapsed in every variant.
 - That both coordinators of a region should share its queries. It halves every batch.
 - That a longer closing grace was free. Pacing raised the reply latency, the grace scaled with it, and queries with a paused site reached p99 628 ms.
 
-## Overload made itself worse
-
-Three feedback loops turned a busy network into a collapsed one. Clients hedged every query that took 600 ms, which tripled the load; they now
-hedge only a coordinator that completes nothing. Entries hedged late relays, which woke a second stream at each site. And 60 entries each
-admitted 1,024 queries at once; the window now starts at 48. Under load a `stable` close also saved needless escalations (13 of
-18,000), since the rule assumes few late sites. Escalations now wait while many are late, which left 0 to 3 per overloaded run.
-
-At 10 to 14 times the capacity of a 15-site cluster on 2 cores, the `overload` fault failed: 11 escalations were saved at the deadline, each with
-whole regions late, by entries that were not congested themselves. An entry now refuses to save one when no relay of a late site responded in time.
-The same seed then passed, but another seed at 7,000/s still saved 4, so **this is not fixed**. In those runs 1% of queries or fewer succeeded, and latency took
-7 to 10 s to recover. The untested guess is that a coordinator's one processor is spent on accepting the connections of abandoned HTTP/1 requests, which
-starves its relay; capping connections and shedding before the request is parsed would be the next step.
-
-## Distance left
-
-At 3,000/s a query costs 7.5 ms against a roofline of 2.1, and latency rises once about three quarters of the cores are busy. Next steps:
-send a region's traffic over one connection per pair of regions, which halves the entry connections; commit ledgers with `O_DIRECT`; and
-give sites their own disks, as real hospitals have.
+At this point a query cost 7.5 ms at 3,000/s, and the machine held 1,200 to 2,000/s. [capacity.md](capacity.md) continues from here, and
+[overload.md](overload.md) covers what happened beyond that rate.
