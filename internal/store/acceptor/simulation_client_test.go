@@ -179,7 +179,9 @@ func (o *operation) execute(step proposer.Step) {
 	case step.Request != nil:
 		o.scheduleRetry(pick[int64](o.simulation, 60, 60, 400))
 		for nodeIndex := range o.nodes {
-			o.sendRequest(step.Request, nodeIndex)
+			if !o.proposal.HasReport(nodeIndex) {
+				o.sendRequest(step.Request, nodeIndex)
+			}
 		}
 	case step.ShouldBackOff:
 		o.scheduleRetry(1 + o.random.Int64N(20<<min(o.proposal.GetRetryCount(), 3)))

@@ -12,8 +12,8 @@ import (
 
 // Step is what the caller of a Proposal does next. The zero Step means to keep waiting.
 type Step struct {
-	// Request is sent to every node, through Proposal.GetRequestFor. The caller passes each reply or
-	// failure to Receive, and calls Retry if neither a further request nor a result follows in time.
+	// Request is sent through Proposal.GetRequestFor to every node for which HasReport is false. The caller passes
+	// each reply or failure to Receive, and calls Retry if neither a further request nor a result follows in time.
 	Request *protocol.Request
 	// ShouldBackOff asks for Retry after a random delay of a few round trips. Replies still count meanwhile.
 	ShouldBackOff bool
@@ -116,19 +116,42 @@ func (p *Proposal) Start() Step {
 	return p.prepare()
 }
 
-// Retry starts another attempt, after a timeout or a backoff.
+// Retry continues after a timeout or a backoff. It starts another attempt only if this one cannot succeed.
 func (p *Proposal) Retry() Step {
 	if p.request == nil {
 		return Step{}
 	}
 	p.retryCount++
-	if counts := countReplies(p.replies); p.request.Operation == protocol.OperationRead {
-		if counts.reportCount >= p.getQuorumSize() && !counts.isChosen {
+	counts, isRead := countReplies(p.replies), p.request.Operation == protocol.OperationRead
+	// One node suffices for the read of a chosen write-once value, once it is the source.
+	needsSource := isRead && p.isWriteOnce() && counts.isChosen
+	if counts.reportCount < p.getQuorumSize() && !needsSource {
+		return p.repeatRequest()
+	}
+	if isRead {
+		if !counts.isChosen {
 			p.unresolvedReadCount++
 		}
 		p.selectSource(counts.highest)
 	}
 	return p.Start()
+}
+
+// repeatRequest asks the failed and the silent nodes again. The replies to the earlier calls still count:
+// a new request would discard them, and so never end on a store that replies later than the timeout.
+func (p *Proposal) repeatRequest() Step {
+	for nodeIndex := range p.replies {
+		if !p.HasReport(nodeIndex) {
+			p.replies[nodeIndex] = nil
+		}
+	}
+	p.isBackingOff = false
+	return Step{Request: p.request}
+}
+
+// HasReport reports whether the node at nodeIndex has granted or rejected the current request.
+func (p *Proposal) HasReport(nodeIndex int) bool {
+	return p.replies[nodeIndex] != nil && isReport(p.replies[nodeIndex])
 }
 
 // GetRetryCount returns the number of calls of Retry.
@@ -164,7 +187,7 @@ func (p *Proposal) Receive(request *protocol.Request, nodeIndex int, reply *prot
 		return Step{}
 	case p.isWriteOnce() && reply.Header.IsChosen && reply.Value != nil:
 		return p.finish(reply.Value)
-	case request != p.request || p.replies[nodeIndex] != nil:
+	case request != p.request || p.HasReport(nodeIndex):
 		return Step{}
 	case reply.Status == protocol.StatusStaleVector:
 		p.vector = p.vector.Merge(reply.Vector)
@@ -311,7 +334,7 @@ func (p *Proposal) evaluate() Step {
 func (p *Proposal) selectSource(ballot protocol.Ballot) {
 	for offset := 1; offset <= len(p.replies); offset++ {
 		index := (p.sourceIndex + offset) % len(p.replies)
-		if reply := p.replies[index]; reply != nil && isReport(reply) && reply.Header.Ballot == ballot {
+		if p.HasReport(index) && p.replies[index].Header.Ballot == ballot {
 			p.sourceIndex = index
 			return
 		}

@@ -65,13 +65,50 @@ func TestReadCountsVotesButNotCopies(t *testing.T) {
 	p = NewRead("vid", testOptions)
 	step := deliverToQuorum(p, p.Start().Request, reply)
 	request := expectRequest(t, step, protocol.OperationAccept)
-	if step.Result != nil || request.Ballot != otherBallot {
-		t.Fatalf("got step %+v with ballot %+v after three copies, expected the accept of %+v", step, request.Ballot, otherBallot)
+	if step.Result != nil || request.Ballot != otherBallot || string(request.Value.Body) != "value" {
+		t.Fatalf("got step %+v with request %+v after three copies, expected the accept of their value at %+v", step, request, otherBallot)
 	}
 	// A copy may contradict a promise, and then it takes a new ballot.
 	rejection := protocol.Reply{Status: protocol.StatusRejected, Header: reply.Header, Promised: protocol.Ballot{Epoch: 5, Round: 1, ProposerID: 10}}
-	step = deliverToQuorum(p, request, rejection)
+	vote := protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: otherBallot, IsVote: true}}
+	prepare := expectRequest(t, deliver(p, request, vote, vote, rejection), protocol.OperationPrepare)
+	request = expectRequest(t, deliverToQuorum(p, prepare, reply), protocol.OperationAccept)
+	if request.Ballot != prepare.Ballot || string(request.Value.Body) != "value" {
+		t.Errorf("got request %+v, expected the accept of the copies' value at %+v", request, prepare.Ballot)
+	}
+}
+
+// A register's accept is not repeated, so its read lets a live writer finish before it prepares.
+func TestRegisterReadBacksOffTwiceOnCopies(t *testing.T) {
+	reply := protocol.Reply{Status: protocol.StatusOK, Header: protocol.Header{Ballot: otherBallot}, Value: registerState{Register: kv.Register{Version: 1}}.encode()}
+	p := NewRead("rid", testOptions)
+	step := p.Start()
+	for range 2 {
+		if step = deliverToQuorum(p, expectRequest(t, step, protocol.OperationRead), reply); !step.ShouldBackOff {
+			t.Fatalf("got step %+v after three copies", step)
+		}
+		step = p.Retry()
+	}
 	expectRequest(t, deliverToQuorum(p, expectRequest(t, step, protocol.OperationPrepare), reply), protocol.OperationAccept)
+}
+
+func TestRetryKeepsRepliesOfTheSameRequest(t *testing.T) {
+	p, granted, refused := NewWrite("id", testOptions), protocol.Reply{Status: protocol.StatusOK}, protocol.Reply{Status: protocol.StatusUnavailable}
+	deliverToQuorum(p, p.Start().Request, granted)
+	accept := expectRequest(t, p.Propose(testValue, testOptions.Vector), protocol.OperationAccept)
+	if step := deliver(p, accept, granted, granted, refused, refused, refused); !step.ShouldBackOff {
+		t.Fatalf("got step %+v after three refusals", step)
+	}
+	if step := p.Retry(); step.Request != accept || !p.HasReport(1) || p.HasReport(2) {
+		t.Fatalf("got step %+v, expected the same accept for the nodes that refused it", step)
+	}
+	// A node's second vote does not count, and its refusal of one call does not hide its reply to another.
+	if step := deliver(p, accept, granted, granted, refused); step != (Step{}) {
+		t.Fatalf("got step %+v after the votes of two nodes", step)
+	}
+	if step := p.Receive(accept, 2, &granted); step.Result == nil || step.Result.Value != testValue {
+		t.Errorf("got step %+v after the third vote", step)
+	}
 }
 
 func TestReadDoesNotRepeatAcceptOfEarlierEpoch(t *testing.T) {
@@ -114,9 +151,12 @@ func TestSwapFindsItsOutcomeAfterRetry(t *testing.T) {
 		{"too long ago", registerState{kv.Register{Version: 3}, []uint64{8, 9}}, false, ErrOutcomeUnknown},
 	} {
 		p := NewSwap("register", 0, []byte("data"), testOptions)
-		expectRequest(t, deliverToQuorum(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK}), protocol.OperationAccept)
+		accept := expectRequest(t, deliverToQuorum(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK}), protocol.OperationAccept)
 		chosen := protocol.Reply{Status: protocol.StatusRejected, Header: protocol.Header{Ballot: otherBallot, IsChosen: true}, Value: test.state.encode()}
-		result := deliverToQuorum(p, p.Retry().Request, chosen).Result
+		if step := deliverToQuorum(p, accept, chosen); !step.ShouldBackOff {
+			t.Fatalf("%s: got step %+v after three rejections", test.name, step)
+		}
+		result := deliverToQuorum(p, expectRequest(t, p.Retry(), protocol.OperationPrepare), chosen).Result
 		if result == nil || result.IsSwapped != test.expectedIsSwapped || !errors.Is(result.Err, test.expectedErr) {
 			t.Errorf("%s: got %+v", test.name, result)
 		}

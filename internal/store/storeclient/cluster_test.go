@@ -42,6 +42,8 @@ type testCluster struct {
 	sessionID uint64
 	// shouldDrop, if set, selects the requests that a node never receives.
 	shouldDrop func(nodeIndex int, request *protocol.Request) bool
+	// replyDelay is how long each node holds a reply back.
+	replyDelay time.Duration
 }
 
 type testNode struct {
@@ -141,7 +143,11 @@ func (c *testCluster) newHandler(nodeIndex int, node *testNode) transport.Handle
 			if c.shouldDrop == nil || !c.shouldDrop(nodeIndex, request) {
 				node.requests = append(node.requests, request)
 				reply, _ := node.acceptor.HandleRequest(request)
-				call.Respond(protocol.AppendReply(nil, reply))
+				if payload := protocol.AppendReply(nil, reply); c.replyDelay == 0 {
+					call.Respond(payload)
+				} else {
+					time.AfterFunc(c.replyDelay, func() { call.Respond(payload) })
+				}
 			}
 		},
 		OnMessage: func(_ transport.Kind, payload []byte) error {
@@ -158,6 +164,12 @@ func (c *testCluster) dropRequests(shouldDrop func(nodeIndex int, request *proto
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.shouldDrop = shouldDrop
+}
+
+func (c *testCluster) delayReplies(delay time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.replyDelay = delay
 }
 
 // takeRequests returns the requests with operation that a node has received since the previous call.

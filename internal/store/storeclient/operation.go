@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// attemptTimeout ends an attempt for which too few nodes have replied or failed. Streams
+	// attemptTimeout repeats a request for which too few nodes have replied or failed. Streams
 	// lose no frames, so it only matters when a node fails while two others are silent.
 	attemptTimeout = time.Second
 	minRoundTrip   = 2 * time.Millisecond
@@ -105,6 +105,9 @@ func (o *operation) broadcast(request *protocol.Request) {
 	var unreachableNodes []int
 	for nodeIndex := range c.links {
 		c.sendChosen(nodeIndex, chosenEntries)
+		if o.proposal.HasReport(nodeIndex) {
+			continue
+		}
 		variant := o.proposal.GetRequestFor(request, nodeIndex)
 		variant.Value.Chunks = omitHeldChunks(request.Value.Chunks, holders, nodeIndex)
 		if !c.call(nodeIndex, &variant, func(reply *protocol.Reply) { o.receive(request, holders, nodeIndex, reply) }) {
