@@ -62,16 +62,17 @@ var defects = []defect{
 	},
 	{
 		name: "vote-from-empty-disk", faults: "wipe-store-in-cold-start", promise: "saved",
+		// The coordinators' rollback check is off. It would find the loss and refuse every request, which hides it from the checker.
+		conditions: []patch{{
+			"internal/store/storeclient/rollback.go",
+			"isLost = err != nil || !saved.Equal(value)",
+			"_, _, _ = saved, err, value",
+		}},
 		// A store node trusts its disk and skips recovery.
 		bug: []patch{{
 			"internal/store/acceptor/recovery.go",
 			"case progress.recoveredCount >= protocol.GetQuorumSize(len(r.peers)):",
 			"case len(r.peers)-len(progress.silentPeers) >= protocol.GetQuorumSize(len(r.peers)):",
-		}, {
-			// Otherwise the coordinators find the loss and refuse every request, which hides it from the checker.
-			"internal/store/storeclient/rollback.go",
-			"isLost = err != nil || !saved.Equal(value)",
-			"_, _, _ = saved, err, value",
 		}},
 	},
 	{
