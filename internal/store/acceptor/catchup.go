@@ -214,6 +214,9 @@ func (a *Acceptor) copyRecord(key protocol.Key, record FetchedRecord) error {
 		return fmt.Errorf("fetched record of key %q: %w", key, err)
 	}
 	header.IsVote = false
+	if key.Space() == protocol.SpaceChunk {
+		value = a.expandChainedDelta(key, value)
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	// A chunk precedes its first use in the log, so it can be missing only

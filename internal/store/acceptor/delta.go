@@ -12,7 +12,8 @@ import (
 // The base of a family of chunks (see kv.ChunkFamilyBytes) is the last one that the node stored in full.
 // A chunk that is close to its base is stored as a delta: a value whose only hash names the base, and whose
 // body is the chunk in the S2 block format, with the base as the dictionary. The base precedes the delta in
-// the log, as a chunk precedes a value, so peers copy a delta as it is. journal/stored-record.md has the figures.
+// the log, as a chunk precedes a value, so peers copy a delta as it is, unless they hold the base as a delta too.
+// journal/stored-record.md has the figures.
 const (
 	// minDeltaChunkBytes is the size below which a delta saves too little for two more lookups.
 	minDeltaChunkBytes = 512
@@ -37,6 +38,22 @@ func (a *Acceptor) encodeChunk(writes []Write, chunk []byte, logIndex uint64) ([
 	return append(writes, encodeHeader(familyKey, storedHeader{logIndex: logIndex})), &protocol.Value{Body: chunk}
 }
 
+// expandChainedDelta returns the value to store for a peer's record of a chunk. That is the whole chunk if its base is
+// a delta on this node, because a chain would grow by one with each such copy. It needs no lock.
+func (a *Acceptor) expandChainedDelta(key protocol.Key, value protocol.Value) protocol.Value {
+	if len(value.Hashes) == 0 {
+		return value
+	}
+	baseKey := newChunkKey(value.Hashes[0])
+	// storeRecord refuses a delta whose base is missing.
+	if _, content := a.loadRecord(baseKey); content != nil {
+		if base := a.decodeContent(baseKey, content); len(base.Chunks) > 0 {
+			return protocol.Value{Body: a.decodeDelta(key, a.decodeDelta(baseKey, base.Chunks[0], base.Body), value.Body)}
+		}
+	}
+	return value
+}
+
 // loadChunk returns the chunk of hash, which must be stored. It needs no lock.
 func (a *Acceptor) loadChunk(hash protocol.Hash) []byte {
 	key := newChunkKey(hash)
@@ -45,7 +62,11 @@ func (a *Acceptor) loadChunk(hash protocol.Hash) []byte {
 	if len(value.Chunks) == 0 {
 		return value.Body
 	}
-	chunk, err := s2.MakeDict(value.Chunks[0], nil).Decode(nil, value.Body)
+	return a.decodeDelta(key, value.Chunks[0], value.Body)
+}
+
+func (a *Acceptor) decodeDelta(key protocol.Key, base, delta []byte) []byte {
+	chunk, err := s2.MakeDict(base, nil).Decode(nil, delta)
 	if err != nil {
 		a.storage.Fail(fmt.Errorf("the delta of key %q: %w", key, err))
 	}

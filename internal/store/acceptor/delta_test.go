@@ -3,6 +3,7 @@ package acceptor_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -96,5 +97,33 @@ func TestChunksSurviveDifferentBases(t *testing.T) {
 				s.requireChunks(t, node, fmt.Sprint(index), value)
 			}
 		}
+	}
+}
+
+// Nodes 0 and 1 change their bases at different chunks. Node 2 copies each chunk from the one
+// that wrote less for it, so the base of each delta that it fetches came to it as a delta too.
+func TestCopiedDeltasFormNoChain(t *testing.T) {
+	// The header and content of the value, of its chunk, and of the chunk's base.
+	const maxGetCount = 6
+	s, chunks := newScript(1000), drawSimilarChunks(200, 2000)
+	for index := range chunks {
+		source, minByteCount := 0, math.MaxInt
+		for node := range min(1+index/6, 2) {
+			previousByteCount := s.countWrittenBytes(node)
+			s.acceptChunks(t, fmt.Sprint(index), chunks[index:index+1], node)
+			if byteCount := s.countWrittenBytes(node) - previousByteCount; byteCount < minByteCount {
+				source, minByteCount = node, byteCount
+			}
+		}
+		s.pull(2, source)
+	}
+	var getCounts []int
+	for index := range chunks {
+		s.disks[2].GetCount = 0
+		s.requireChunks(t, 2, fmt.Sprint(index), chunks[index:index+1])
+		getCounts = append(getCounts, s.disks[2].GetCount)
+	}
+	if getCount := slices.Max(getCounts); getCount != maxGetCount {
+		t.Errorf("the longest read of a value with one chunk took %d lookups, expected %d", getCount, maxGetCount)
 	}
 }

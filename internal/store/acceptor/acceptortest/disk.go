@@ -11,7 +11,9 @@ import (
 // Disk is an acceptor.Storage that can be cut back to any earlier Apply. It is not safe for concurrent use.
 type Disk struct {
 	// Journal holds the argument of each Apply.
-	Journal    [][]acceptor.Write
+	Journal [][]acceptor.Write
+	// GetCount counts the calls of Get.
+	GetCount   int
 	values     map[string][]byte
 	sortedKeys []string
 }
@@ -26,7 +28,10 @@ func NewDisk(journal [][]acceptor.Write) *Disk {
 }
 
 // Get implements acceptor.Storage.
-func (d *Disk) Get(key []byte) []byte { return bytes.Clone(d.values[string(key)]) }
+func (d *Disk) Get(key []byte) []byte {
+	d.GetCount++
+	return bytes.Clone(d.values[string(key)])
+}
 
 // Apply implements acceptor.Storage.
 func (d *Disk) Apply(writes []acceptor.Write) {
