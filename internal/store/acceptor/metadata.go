@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/wire"
 )
@@ -59,7 +58,7 @@ func MarkRestored(storage Storage, name string, members []string, restoreID uint
 		return err
 	}
 	// The backup's own entry covers a clock that is behind an earlier restore.
-	previous := (&Acceptor{storage: storage}).loadHeader(protocol.NewKey(protocol.SpaceDirectory, kv.RestoreKey))
+	previous := (&Acceptor{storage: storage}).loadHeader(restoreKey)
 	state.RestoreID = max(restoreID, previous.Ballot.Round+1)
 	storage.Apply(state.encode())
 	return nil

@@ -126,7 +126,7 @@ type progress struct {
 	// intactCount is the number of disks that are not empty, newly initialized, from a backup or known to be rolled back.
 	intactCount       int
 	foundingCount     int
-	hasRolledBackDisk bool
+	rolledBackIndexes []int
 	// restoreID is the highest among the disks.
 	restoreID uint64
 }
@@ -145,7 +145,7 @@ func (a *Acceptor) getProgress() progress {
 		switch status := peer.status; {
 		case !status.IsInitialized:
 		case a.recovery.isConfirming && !status.IsRecovered && status.Stamp.isBelow(a.recovery.seenStamps[index]):
-			result.hasRolledBackDisk = true
+			result.rolledBackIndexes = append(result.rolledBackIndexes, index)
 		case status.IsFounding:
 			result.foundingCount++
 		case status.RestoreID == 0:

@@ -6,7 +6,10 @@ import (
 
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/wire"
 )
+
+var restoreKey = protocol.NewKey(protocol.SpaceDirectory, kv.RestoreKey)
 
 // Stamp is a durable state of a node's disk while the node voted. The stamps of a disk only grow,
 // so a disk whose stamp is below one that some node has seen was rolled back.
@@ -47,18 +50,30 @@ func (a *Acceptor) mergeStamps(stamps []Stamp) (isChanged bool) {
 	return isChanged
 }
 
-// publishPossibleLoss raises kv.RestoreKey, which suspends the API until an operator's command, if
-// a confirmed write may be on none of the merged disks. Each later node does so too, or copies the entry.
+// publishPossibleLoss raises kv.RestoreKey, which suspends the API until an operator's command, if a confirmed write
+// may be on none of the merged disks. The entry holds the stamps that show the loss, so that a node which recovers later
+// does not report it again: that would undo the operator's command. The caller holds the mutex.
 func (a *Acceptor) publishPossibleLoss(progress progress) {
 	var version uint64
 	switch quorumSize := protocol.GetQuorumSize(len(a.options.Members)); {
 	case progress.restoreID != 0 && progress.intactCount < quorumSize:
 		version = progress.restoreID
-	case progress.hasRolledBackDisk && progress.intactCount+progress.foundingCount < quorumSize:
+	case progress.intactCount+progress.foundingCount < quorumSize && slices.ContainsFunc(progress.rolledBackIndexes, a.isRollbackUnreported):
 		// A founding disk that had voted would count as rolled back.
-		version = a.getHeader(protocol.NewKey(protocol.SpaceDirectory, kv.RestoreKey)).Ballot.Round + 1
+		version = a.getHeader(restoreKey).Ballot.Round + 1
 	default:
 		return
 	}
-	a.publish([]protocol.DirectoryEntry{{Name: kv.RestoreKey, Version: version}})
+	a.publish([]protocol.DirectoryEntry{{Name: kv.RestoreKey, Version: version, Data: wire.Marshal(a.recovery.seenStamps)}})
+}
+
+// isRollbackUnreported reports whether the node at nodeIndex is known to have voted since kv.RestoreKey was raised.
+func (a *Acceptor) isRollbackUnreported(nodeIndex int) bool {
+	_, content := a.loadRecord(restoreKey)
+	var reported []Stamp
+	// The entry that a client raises has no stamps.
+	if content == nil || wire.Unmarshal(a.decodeContent(restoreKey, content).Body, &reported) != nil || len(reported) <= nodeIndex {
+		return true
+	}
+	return reported[nodeIndex].isBelow(a.recovery.seenStamps[nodeIndex])
 }

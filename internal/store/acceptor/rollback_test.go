@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func (s *script) snapshotDisks() (disks []*acceptortest.Disk) {
@@ -95,5 +97,42 @@ func TestRollbacksWithRecoveriesBetweenThemAreNotReported(t *testing.T) {
 	s.recoverAll()
 	if s.expectLossReport(t, false); !s.holds(0, "answer") {
 		t.Error("the value is lost")
+	}
+}
+
+func (s *script) getRestoreVersion(index int) uint64 {
+	reply, _ := s.nodes[index].HandleRequest(&protocol.Request{Operation: protocol.OperationSyncDirectory, Vector: s.getVector(index)})
+	if len(reply.Directory) == 0 {
+		return 0
+	}
+	return reply.Directory[0].Version
+}
+
+// A version that rose after the first quorum would undo `token resume`, and suspend the restarted coordinators again.
+func TestEachLossRaisesRestoreVersionOnce(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		s := newScript(100)
+		oldDisks := s.snapshotDisks()
+		for lossCount := uint64(1); lossCount <= 3; lossCount++ {
+			s.accept(fmt.Sprint(lossCount), 1, 0, 1, 2, 3, 4)
+			s.recoverAll()
+			for index := range 4 {
+				disk := acceptortest.NewDisk(oldDisks[index].Journal)
+				if isRestored && index == 0 {
+					require.NoError(t, acceptor.MarkRestored(disk, s.members[index], s.members, 1000*lossCount))
+				}
+				s.start(index, disk)
+			}
+			s.recoverAll()
+			expectedVersion := lossCount
+			if isRestored {
+				expectedVersion *= 1000
+			}
+			for index := range s.nodes {
+				if version := s.getRestoreVersion(index); version != expectedVersion {
+					t.Errorf("restored %t, loss %d: node %d has version %d, expected %d", isRestored, lossCount, index, version, expectedVersion)
+				}
+			}
+		}
 	}
 }
