@@ -104,6 +104,9 @@ func getRestoreID(directory *kv.Directory) uint64 { return directory.Registers[k
 // ResumeAccess ends the suspension that follows a restore of the store. It deletes every
 // issued token, since any of them may have been revoked after the backup, and returns them.
 func ResumeAccess(ctx context.Context, store kv.Client) (deleted []TokenRecord, err error) {
+	if err := kv.RepairDirectory(ctx, store); err != nil {
+		return nil, err
+	}
 	directory, err := store.SyncDirectory(ctx)
 	if err != nil {
 		return nil, err

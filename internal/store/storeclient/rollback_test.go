@@ -2,11 +2,14 @@ package storeclient
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
+	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -78,5 +81,57 @@ func TestRestartsAndMinorityRollbackAreNotReported(t *testing.T) {
 		if version := c.readRestoreVersion(); version != 0 {
 			t.Errorf("the restore entry has version %d, expected none", version)
 		}
+	})
+}
+
+const testEntryName = kv.DirectoryPrefix + "entry"
+
+// loseSwap rolls nodes 0 to 2 back past a swap of testEntryName, which only publishers have published.
+// beforeRollback runs while the other nodes receive no accept and no publication.
+func (c *testCluster) loseSwap(publishers []int, beforeRollback func()) {
+	writer := c.newClient()
+	require.Value(kv.UpdateRegister(c.ctx, writer, testEntryName, func([]byte) ([]byte, error) { return []byte("kept"), nil }))
+	time.Sleep(time.Second)
+	oldDisks := c.snapshotDisks(0, 1, 2)
+	require.Value(c.put(writer, "seen"))
+	c.restart(c.snapshotDisks(4)) // the nodes exchange their stamps
+	c.dropRequests(func(nodeIndex int, request *protocol.Request) bool {
+		return request.Operation == protocol.OperationAccept && nodeIndex > 2 ||
+			request.Operation == protocol.OperationPublish && !slices.Contains(publishers, nodeIndex)
+	})
+	_, _, _ = writer.CompareAndSwap(c.newContext(time.Second), testEntryName, 1, []byte("lost"))
+	beforeRollback()
+	c.restart(oldDisks)
+	c.dropRequests(nil)
+}
+
+// expectVisibleUpdate fails unless an update of testEntryName reaches the directory of a new client.
+func (c *testCluster) expectVisibleUpdate(repair func(*Client)) {
+	c.test.Helper()
+	operator := c.newClient()
+	require.Value(kv.UpdateRegister(c.ctx, operator, testEntryName, func(data []byte) ([]byte, error) { return fmt.Appendf(nil, "%s, updated", data), nil }))
+	repair(operator)
+	if entry := require.Value(c.newClient().SyncDirectory(c.ctx)).Registers[testEntryName]; string(entry.Data) != "kept, updated" {
+		c.test.Errorf("the directory has %q at version %d, expected the update", entry.Data, entry.Version)
+	}
+}
+
+func TestMirrorPublishesNoLostVersionAfterRollback(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		reader := c.newClient()
+		c.loseSwap([]int{0}, func() {
+			if _, err := reader.SyncDirectory(c.newContext(time.Second)); err == nil {
+				t.Fatal("the reader confirmed a version that one node has published")
+			}
+		})
+		require.Value(reader.SyncDirectory(c.ctx))
+		c.expectVisibleUpdate(func(*Client) {})
+	})
+}
+
+func TestRepairOvertakesPublishedVersionThatItsRegisterLost(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.loseSwap([]int{0, 1, 2, 3, 4}, func() {})
+		c.expectVisibleUpdate(func(operator *Client) { require.NoError(t, kv.RepairDirectory(c.ctx, operator)) })
 	})
 }
