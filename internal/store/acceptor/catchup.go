@@ -2,18 +2,11 @@ package acceptor
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
 	"tolvera.example/oncopool/internal/store/protocol"
 )
-
-const maxFetchKeyCount = 4096
-
-// ErrPageOutdated reports that the peer restarted or replaced a record while a Page
-// was fetched. The caller pulls again.
-var ErrPageOutdated = errors.New("the peer's log changed during the fetch")
 
 // PullRequest asks a peer for the next entries of its log. It is encoded as CBOR.
 type PullRequest struct {
@@ -117,142 +110,4 @@ func (a *Acceptor) HandleFetch(request *FetchRequest) *FetchReply {
 		}
 	}
 	return reply
-}
-
-// Page is a page of a peer's log that is being copied. The caller exchanges
-// NewFetchRequest and ApplyFetch until no request is left, then calls Finish.
-// It may abandon a page at any point.
-type Page struct {
-	acceptor    *Acceptor
-	request     *PullRequest
-	reply       *PullReply
-	missingKeys [][]byte
-}
-
-// OpenPage finds the entries of reply that are newer than the node's records.
-func (a *Acceptor) OpenPage(request *PullRequest, reply *PullReply) (*Page, error) {
-	entries, err := protocol.ParseEntries(reply.Entries)
-	if err != nil {
-		return nil, fmt.Errorf("log page: %w", err)
-	}
-	if len(reply.Vector) != len(request.Vector) || len(reply.PeerCursors) != len(request.Members) || len(reply.Stamps) != len(request.Members) {
-		return nil, fmt.Errorf("log page is from a store of %d nodes, expected %d", len(reply.PeerCursors), len(request.Members))
-	}
-	page := &Page{acceptor: a, request: request, reply: reply}
-	for _, entry := range entries {
-		if entry.Key.Space() == protocol.SpaceChunk && len(entry.Key.Name()) != len(protocol.Hash{}) {
-			return nil, fmt.Errorf("log page has the malformed chunk key %q", entry.Key)
-		}
-		if a.isMissing(entry) {
-			page.missingKeys = append(page.missingKeys, []byte(entry.Key))
-		}
-	}
-	return page, nil
-}
-
-// isMissing reads the disk outside the mutex, and adds nothing to the caches.
-func (a *Acceptor) isMissing(entry protocol.Entry) bool {
-	var header storedHeader
-	var isCached bool
-	isChunk := entry.Key.Space() == protocol.SpaceChunk
-	a.mutex.Lock()
-	if isChunk {
-		_, isCached = a.chunkCache.Get(protocol.Hash([]byte(entry.Key.Name())))
-	} else {
-		header, isCached = a.headerCache.Get(entry.Key)
-	}
-	a.mutex.Unlock()
-	if isCached && isChunk {
-		return false
-	}
-	if !isCached {
-		header = a.loadHeader(entry.Key)
-	}
-	return header.isReplacedBy(entry.Key, entry.Ballot)
-}
-
-// NewFetchRequest returns the request for the missing records after the first skippedCount, or nil if there are none.
-func (p *Page) NewFetchRequest(skippedCount int) *FetchRequest {
-	keys := p.missingKeys[skippedCount:]
-	if len(keys) == 0 {
-		return nil
-	}
-	return &FetchRequest{Keys: keys[:min(len(keys), maxFetchKeyCount)]}
-}
-
-// NewNextPullRequest returns the request for the page after this one, which need not be finished.
-// The caller finishes the pages in order.
-func (p *Page) NewNextPullRequest() *PullRequest {
-	request := p.acceptor.NewPullRequest(p.request.peerIndex)
-	if !request.Cursor.isAhead(p.reply.Cursor) {
-		request.Cursor = p.reply.Cursor
-	}
-	return request
-}
-
-// ApplyFetch stores the records of reply, which are the next missing ones.
-func (p *Page) ApplyFetch(reply *FetchReply) error {
-	if reply.SessionID != p.reply.Status.SessionID {
-		return ErrPageOutdated
-	}
-	if len(reply.Records) == 0 || len(reply.Records) > len(p.missingKeys) {
-		return fmt.Errorf("fetch of %d keys returned %d records", len(p.missingKeys), len(reply.Records))
-	}
-	for _, record := range reply.Records {
-		if err := p.acceptor.copyRecord(protocol.Key(p.missingKeys[0]), record); err != nil {
-			return err
-		}
-		p.missingKeys = p.missingKeys[1:]
-	}
-	return nil
-}
-
-func (a *Acceptor) copyRecord(key protocol.Key, record FetchedRecord) error {
-	header, headerErr := protocol.ParseHeader(record.Header)
-	value, valueErr := protocol.ParseValue(record.Content)
-	if err := errors.Join(headerErr, valueErr); err != nil {
-		return fmt.Errorf("fetched record of key %q: %w", key, err)
-	}
-	header.IsVote = false
-	if key.Space() == protocol.SpaceChunk {
-		value = a.expandChainedDelta(key, value)
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	// A chunk precedes its first use in the log, so it can be missing only
-	// for a record that was written after the page was read.
-	if previous := a.loadHeader(key); previous.isReplacedBy(key, header.Ballot) && !a.storeRecord(key, previous, header, &value) {
-		return ErrPageOutdated
-	}
-	return nil
-}
-
-// Finish advances the cursor past the page, and advances recovery.
-func (p *Page) Finish() {
-	a, peerIndex := p.acceptor, p.request.peerIndex
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	cursors := a.metadata.Cursors
-	isChanged := a.mergeStamps(p.reply.Stamps) || len(p.reply.Entries) > 0 || !slices.Equal(cursors[peerIndex].Sessions, p.reply.Cursor.Sessions)
-	// Another peer's cursor may have been adopted while this page was copied.
-	if !cursors[peerIndex].isAhead(p.reply.Cursor) {
-		cursors[peerIndex] = p.reply.Cursor
-	}
-	a.isCursorAtHead[peerIndex] = p.reply.IsAtHead()
-	if p.reply.IsAtHead() {
-		// The node now holds all that the peer held, so the peer's cursors are valid here too.
-		// Adopting them lets an empty node read one whole log instead of four.
-		for index, cursor := range p.reply.PeerCursors {
-			if index != a.selfIndex && !a.isCursorAtHead[index] && cursors[index].Next < cursor.Next {
-				cursors[index], isChanged = cursor, true
-			}
-		}
-	}
-	if isChanged {
-		a.apply(a.metadata.encode())
-	}
-	a.mergeVector(p.reply.Vector)
-	if p.reply.IsAtHead() && p.request.collectionID == a.recovery.collectionID {
-		a.collectPeer(peerIndex, p.reply.Status)
-	}
 }

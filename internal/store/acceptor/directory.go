@@ -21,7 +21,7 @@ type directoryRecord struct {
 
 func (a *Acceptor) loadDirectory() {
 	prefix := byte(protocol.SpaceDirectory)
-	a.storage.Scan([]byte{prefixHeader, prefix}, []byte{prefixHeader, prefix + 1}, func(storageKey, _ []byte) bool {
+	a.storage.Scan([]byte{PrefixHeader, prefix}, []byte{PrefixHeader, prefix + 1}, func(storageKey, _ []byte) bool {
 		key := protocol.Key(storageKey[1:])
 		header, content := a.loadRecord(key)
 		entry := protocol.DirectoryEntry{Name: key.Name(), Version: header.Ballot.Round, Data: a.decodeContent(key, content).Body}

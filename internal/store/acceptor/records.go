@@ -8,38 +8,16 @@ import (
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
-// Storage is an ordered map on disk, safe for concurrent use. An implementation
-// stops the process instead of returning from a failed read or write.
-type Storage interface {
-	// Get returns a copy of the value of key, or nil.
-	Get(key []byte) []byte
-	// Apply makes writes visible atomically, and keeps their slices. They are durable after
-	// the next sync, and a crash loses only a suffix of the calls. It never gets the deletion of a header.
-	Apply(writes []Write)
-	// Scan visits a snapshot of the keys in [lower, upper) in order, until visit returns false.
-	// The arguments of visit are valid until it returns.
-	Scan(lower, upper []byte, visit func(key, value []byte) bool)
-	// GetLastKey returns a copy of the highest key in [lower, upper), or nil.
-	GetLastKey(lower, upper []byte) []byte
-	// Fail stops the process because stored data is corrupt.
-	Fail(cause error)
-}
-
-// Write sets Key to Value, or deletes Key if Value is nil.
-type Write struct{ Key, Value []byte }
-
 // The first byte of a storage key. Each record has a header, a log entry and content.
 // Only the small headers are in random order; the rest is appended, so that
 // compactions seldom rewrite it. Replacing a record deletes its old entry and content.
 const (
 	prefixMetadata = 'a' // -> metadata
-	prefixHeader   = 'h' // protocol.Key -> log index, protocol.Header
-	prefixLog      = 'l' // log index -> protocol.Entry
-	prefixContent  = 'v' // log index -> protocol.Value without chunks
+	// PrefixHeader starts the only keys that are written in random order, and often looked up in vain.
+	PrefixHeader  = 'h' // protocol.Key -> log index, protocol.Header
+	prefixLog     = 'l' // log index -> protocol.Entry
+	prefixContent = 'v' // log index -> protocol.Value without chunks
 )
-
-// PrefixHeader starts the only keys that are written in random order, and often looked up in vain.
-const PrefixHeader = prefixHeader
 
 const logIndexBytes = 8
 
@@ -64,7 +42,7 @@ func encodeIndexKey(prefix byte, logIndex uint64) []byte {
 }
 
 func encodeHeaderKey(key protocol.Key) []byte {
-	return append(append(make([]byte, 0, 1+len(key)), prefixHeader), key...)
+	return append(append(make([]byte, 0, 1+len(key)), PrefixHeader), key...)
 }
 
 func newChunkKey(hash protocol.Hash) protocol.Key {

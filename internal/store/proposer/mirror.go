@@ -3,7 +3,6 @@ package proposer
 import (
 	"bytes"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"tolvera.example/oncopool/internal/store/kv"
@@ -33,11 +32,6 @@ type listing struct {
 	// epoch is that of the round. A node that listed the entry in an earlier one may have lost its disk.
 	epoch uint64
 }
-
-type nodeSet uint
-
-func (s *nodeSet) add(nodeIndex int) { *s |= 1 << nodeIndex }
-func (s *nodeSet) count() int        { return bits.OnesCount(uint(*s)) }
 
 // NewMirror returns an empty mirror of a store of nodeCount nodes.
 func NewMirror(nodeCount int) *Mirror {
@@ -86,13 +80,13 @@ func (m *Mirror) addListing(added listing) {
 		listings[index] = added
 	}
 	m.unconfirmed[added.Name] = listings
-	var holders nodeSet
+	var holders protocol.NodeSet
 	for _, other := range listings {
 		if other.epoch == added.epoch && isSameEntry(other) {
-			holders.add(other.nodeIndex)
+			holders = holders.With(other.nodeIndex)
 		}
 	}
-	if holders.count() >= m.getQuorumSize() {
+	if holders.Len() >= m.getQuorumSize() {
 		m.confirm(added.DirectoryEntry)
 	}
 }
@@ -121,7 +115,7 @@ type Round struct {
 	writeBack            []protocol.DirectoryEntry
 	isWriteBackTruncated bool
 	isEnded              bool
-	succeeded, failed    nodeSet
+	succeeded, failed    protocol.NodeSet
 }
 
 // RoundStatus is what the caller of a Round does next.
@@ -158,12 +152,12 @@ func (r *Round) Receive(operation protocol.Operation, nodeIndex int, reply *prot
 	}
 	if operation == r.operation {
 		if reply.Status == protocol.StatusOK && !reply.IsTruncated {
-			r.succeeded.add(nodeIndex)
+			r.succeeded = r.succeeded.With(nodeIndex)
 			if operation == protocol.OperationSyncDirectory {
 				r.sessionIDs[nodeIndex] = reply.Position.SessionID
 			}
 		} else {
-			r.failed.add(nodeIndex)
+			r.failed = r.failed.With(nodeIndex)
 		}
 	}
 	status := r.evaluate(reply)
@@ -173,7 +167,7 @@ func (r *Round) Receive(operation protocol.Operation, nodeIndex int, reply *prot
 
 func (r *Round) evaluate(reply *protocol.Reply) RoundStatus {
 	m := r.mirror
-	hasQuorum := r.succeeded.count() >= m.getQuorumSize()
+	hasQuorum := r.succeeded.Len() >= m.getQuorumSize()
 	switch {
 	case hasQuorum && r.operation == protocol.OperationSyncDirectory:
 		if r.collectWriteBack(); len(r.writeBack) == 0 {
@@ -193,7 +187,7 @@ func (r *Round) evaluate(reply *protocol.Reply) RoundStatus {
 		!slices.ContainsFunc(r.writeBack, func(entry protocol.DirectoryEntry) bool { return !m.isConfirmed(entry) }):
 		// The lists of the slower nodes have confirmed the entries first.
 		return RoundComplete
-	case reply.Status == protocol.StatusStaleVector || reply.IsTruncated || r.failed.count() > len(m.positions)-m.getQuorumSize():
+	case reply.Status == protocol.StatusStaleVector || reply.IsTruncated || r.failed.Len() > len(m.positions)-m.getQuorumSize():
 		return RoundFailed
 	}
 	return RoundPending

@@ -257,19 +257,6 @@ func (p *Proposal) canRepeatAccept(counts tally) bool {
 	return counts.value != nil && counts.highest.Epoch == p.vector.Epoch() && counts.highest == p.highestSeen
 }
 
-// resolveRead continues the read of a write-once value whose highest ballot may or may not be chosen.
-func (p *Proposal) resolveRead(counts tally) Step {
-	p.unresolvedReadCount++
-	switch {
-	case p.canRepeatAccept(counts):
-		return p.accept(counts.highest, counts.value)
-	case counts.highest.Epoch != p.vector.Epoch():
-		return p.prepare()
-	}
-	p.selectSource(counts.highest)
-	return p.Start()
-}
-
 // publish makes a directory register visible to every later Mirror round before it is returned.
 func (p *Proposal) publish() Step {
 	entry := protocol.DirectoryEntry{Name: p.key.Name(), Version: p.result.Register.Version, Data: p.result.Register.Data}
@@ -328,18 +315,6 @@ func (p *Proposal) evaluate() Step {
 	}
 	p.isBackingOff = true
 	return Step{ShouldBackOff: true}
-}
-
-// selectSource moves to the next node that reported ballot, or else to the next node.
-func (p *Proposal) selectSource(ballot protocol.Ballot) {
-	for offset := 1; offset <= len(p.replies); offset++ {
-		index := (p.sourceIndex + offset) % len(p.replies)
-		if p.HasReport(index) && p.replies[index].Header.Ballot == ballot {
-			p.sourceIndex = index
-			return
-		}
-	}
-	p.sourceIndex = (p.sourceIndex + 1) % len(p.replies)
 }
 
 // isDecidedBy reports whether a chosen value ends the proposal without a write.

@@ -10,28 +10,23 @@ import (
 // chunksPerGeneration bounds a chunkIndex to about 5 MB.
 const chunksPerGeneration = 1 << 16
 
-// nodeSet has bit i set if it contains the node at index i.
-type nodeSet uint8
-
-func (s nodeSet) contains(nodeIndex int) bool { return s&(1<<nodeIndex) != 0 }
-
 // chunkIndex remembers which nodes have acknowledged the recently used chunks.
 // It is a hint: a node that lacks an omitted chunk says so.
 type chunkIndex struct {
 	mutex   sync.Mutex
-	holders *cache.Cache[protocol.Hash, nodeSet]
+	holders *cache.Cache[protocol.Hash, protocol.NodeSet]
 }
 
 func newChunkIndex() *chunkIndex {
-	return &chunkIndex{holders: cache.New[protocol.Hash, nodeSet](chunksPerGeneration)}
+	return &chunkIndex{holders: cache.New[protocol.Hash, protocol.NodeSet](chunksPerGeneration)}
 }
 
 // getHolders returns the nodes that hold each of hashes.
-func (c *chunkIndex) getHolders(hashes []protocol.Hash) []nodeSet {
+func (c *chunkIndex) getHolders(hashes []protocol.Hash) []protocol.NodeSet {
 	if len(hashes) == 0 {
 		return nil
 	}
-	holders := make([]nodeSet, len(hashes))
+	holders := make([]protocol.NodeSet, len(hashes))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index, hash := range hashes {
@@ -41,21 +36,21 @@ func (c *chunkIndex) getHolders(hashes []protocol.Hash) []nodeSet {
 }
 
 // addHolder records that a node holds hashes. knownHolders is what getHolders returned for them.
-func (c *chunkIndex) addHolder(hashes []protocol.Hash, knownHolders []nodeSet, nodeIndex int) {
+func (c *chunkIndex) addHolder(hashes []protocol.Hash, knownHolders []protocol.NodeSet, nodeIndex int) {
 	for index, hash := range hashes {
-		if !knownHolders[index].contains(nodeIndex) {
+		if !knownHolders[index].Contains(nodeIndex) {
 			c.mutex.Lock()
 			holders, _ := c.holders.Get(hash)
-			c.holders.Set(hash, holders|1<<nodeIndex)
+			c.holders.Set(hash, holders.With(nodeIndex))
 			c.mutex.Unlock()
 		}
 	}
 }
 
 // omitHeldChunks returns chunks with nil in place of each that the node holds, or nil if it holds all.
-func omitHeldChunks(chunks [][]byte, holders []nodeSet, nodeIndex int) (remaining [][]byte) {
+func omitHeldChunks(chunks [][]byte, holders []protocol.NodeSet, nodeIndex int) (remaining [][]byte) {
 	for index, chunk := range chunks {
-		if holders[index].contains(nodeIndex) {
+		if holders[index].Contains(nodeIndex) {
 			continue
 		}
 		if remaining == nil {

@@ -25,8 +25,6 @@ const (
 	sendQueueBytes = 16 << 20
 	// maxConcurrentGets bounds the value bytes that a node queues for this client.
 	maxConcurrentGets = 128
-	// learnDelay is how long chosen entries wait for a request to share a write with.
-	learnDelay = 100 * time.Millisecond
 )
 
 // requestPacing lets the requests of a busy client share writes, and so their replies too.
@@ -72,63 +70,6 @@ func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Pe
 	}
 	go c.guard.runChecks(ctx)
 	return c
-}
-
-// Begin implements kv.Client. It sends the prepare, so that Commit takes one round trip.
-func (c *Client) Begin(ctx context.Context, key string) kv.Write {
-	o := c.newOperation(proposer.NewWrite(key, c.newOptions()))
-	if err := protocol.CheckLimits(key, nil, nil); err != nil {
-		o.abort(err)
-	} else {
-		o.start()
-	}
-	return &write{operation: o, key: key, stopWatching: context.AfterFunc(ctx, func() { o.abort(c.explain(ctx)) })}
-}
-
-type write struct {
-	operation    *operation
-	key          string
-	stopWatching func() bool
-}
-
-func (w *write) AwaitExisting(ctx context.Context) (kv.Value, error) {
-	o := w.operation
-	select {
-	case <-o.idle:
-	case <-o.done:
-	case <-ctx.Done():
-		return kv.Value{}, o.client.explain(ctx)
-	}
-	select {
-	case <-o.done:
-		return o.client.releaseValue(ctx, o.result)
-	default:
-		return o.client.releaseValue(ctx, &proposer.Result{})
-	}
-}
-
-func (w *write) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
-	defer w.stopWatching()
-	c := w.operation.client
-	if err := errors.Join(protocol.CheckLimits(w.key, value.Body, value.Chunks), c.guard.getError()); err != nil {
-		w.operation.abort(err)
-		return kv.Value{}, err
-	}
-	proposed := &protocol.Value{Body: value.Body, Hashes: make([]protocol.Hash, len(value.Chunks)), Chunks: slices.Clone(value.Chunks)}
-	for index, chunk := range value.Chunks {
-		proposed.Hashes[index] = protocol.HashChunk(chunk)
-		if chunk == nil {
-			// On the wire, nil stands for an omitted chunk.
-			proposed.Chunks[index] = []byte{}
-		}
-	}
-	w.operation.propose(proposed)
-	result := w.operation.wait(ctx)
-	saved, err := c.releaseValue(ctx, result)
-	if err == nil && result.Value == proposed {
-		c.guard.recordWrite(w.key, saved)
-	}
-	return saved, err
 }
 
 // releaseValue converts result, once it is known not to come from a rolled-back store.
@@ -278,36 +219,4 @@ func (c *Client) call(nodeIndex int, request *protocol.Request, onReply func(*pr
 		}
 		onReply(reply)
 	}) == nil
-}
-
-// announceChosen queues entry for the nodes.
-func (c *Client) announceChosen(entry protocol.Entry) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.chosenEntries == nil {
-		time.AfterFunc(learnDelay, c.flushChosen)
-	}
-	c.chosenEntries = protocol.AppendEntry(c.chosenEntries, entry)
-}
-
-func (c *Client) flushChosen() {
-	entries := c.takeChosen()
-	for nodeIndex := range c.links {
-		c.sendChosen(nodeIndex, entries)
-	}
-}
-
-func (c *Client) takeChosen() []byte {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	entries := c.chosenEntries
-	c.chosenEntries = nil
-	return entries
-}
-
-// sendChosen ignores failures: a read of an unmarked record counts votes instead.
-func (c *Client) sendChosen(nodeIndex int, entries []byte) {
-	if conn := c.links[nodeIndex].Conn(); conn != nil && entries != nil {
-		_ = conn.Send(protocol.KindLearn, entries)
-	}
 }

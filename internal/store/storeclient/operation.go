@@ -120,10 +120,10 @@ func (o *operation) broadcast(request *protocol.Request) {
 	}
 }
 
-func (o *operation) receive(request *protocol.Request, holders []nodeSet, nodeIndex int, reply *protocol.Reply) {
-	if reply.Status == protocol.StatusMissingChunks && slices.ContainsFunc(holders, func(set nodeSet) bool { return set.contains(nodeIndex) }) {
+func (o *operation) receive(request *protocol.Request, holders []protocol.NodeSet, nodeIndex int, reply *protocol.Reply) {
+	if reply.Status == protocol.StatusMissingChunks && slices.ContainsFunc(holders, func(set protocol.NodeSet) bool { return set.Contains(nodeIndex) }) {
 		// The hint was wrong, so the request goes out once more with every chunk.
-		noHolders := make([]nodeSet, len(holders))
+		noHolders := make([]protocol.NodeSet, len(holders))
 		if o.client.call(nodeIndex, request, func(reply *protocol.Reply) { o.receive(request, noHolders, nodeIndex, reply) }) {
 			return
 		}

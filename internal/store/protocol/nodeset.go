@@ -1,0 +1,15 @@
+package protocol
+
+import "math/bits"
+
+// NodeSet has bit i set if it contains the node at index i.
+type NodeSet uint8
+
+// With returns s with the node at nodeIndex.
+func (s NodeSet) With(nodeIndex int) NodeSet { return s | 1<<nodeIndex }
+
+// Contains reports whether s has the node at nodeIndex.
+func (s NodeSet) Contains(nodeIndex int) bool { return s&(1<<nodeIndex) != 0 }
+
+// Len returns the number of nodes in s.
+func (s NodeSet) Len() int { return bits.OnesCount8(uint8(s)) }
