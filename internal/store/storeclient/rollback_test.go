@@ -87,7 +87,7 @@ func TestRestartsAndMinorityRollbackAreNotReported(t *testing.T) {
 const testEntryName = kv.DirectoryPrefix + "entry"
 
 // loseSwap rolls nodes 0 to 2 back past a swap of testEntryName, which only publishers have published.
-// beforeRollback runs while the other nodes receive no accept and no publication.
+// Nodes 3 and 4 receive no other request from the swap or from beforeRollback.
 func (c *testCluster) loseSwap(publishers []int, beforeRollback func()) {
 	writer := c.newClient()
 	require.Value(kv.UpdateRegister(c.ctx, writer, testEntryName, func([]byte) ([]byte, error) { return []byte("kept"), nil }))
@@ -96,8 +96,10 @@ func (c *testCluster) loseSwap(publishers []int, beforeRollback func()) {
 	require.Value(c.put(writer, "seen"))
 	c.restart(c.snapshotDisks(4)) // the nodes exchange their stamps
 	c.dropRequests(func(nodeIndex int, request *protocol.Request) bool {
-		return request.Operation == protocol.OperationAccept && nodeIndex > 2 ||
-			request.Operation == protocol.OperationPublish && !slices.Contains(publishers, nodeIndex)
+		if request.Operation == protocol.OperationPublish {
+			return !slices.Contains(publishers, nodeIndex)
+		}
+		return nodeIndex > 2
 	})
 	_, _, _ = writer.CompareAndSwap(c.newContext(time.Second), testEntryName, 1, []byte("lost"))
 	beforeRollback()
