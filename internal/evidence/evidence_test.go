@@ -97,13 +97,20 @@ func FuzzParseReply(f *testing.F) {
 	reply := newValidReply()
 	f.Add(AppendReply(nil, &reply))
 	f.Add([]byte{byte(Abstained), 0})
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 8 {
+		reply = drawReply(random, profile.MaxTherapyCount)
+		f.Add(AppendReply(nil, &reply))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		parsed, err := ParseReply(data, 3)
-		if err != nil {
-			return
-		}
-		if again, err := ParseReply(AppendReply(nil, &parsed), 3); err != nil || !reflect.DeepEqual(again, parsed) {
-			t.Fatalf("re-encoded %+v as %+v, error %v", parsed, again, err)
+		for _, therapyCount := range []int{3, profile.MaxTherapyCount} {
+			parsed, err := ParseReply(data, therapyCount)
+			if err != nil {
+				continue
+			}
+			if again, err := ParseReply(AppendReply(nil, &parsed), therapyCount); err != nil || !reflect.DeepEqual(again, parsed) {
+				t.Fatalf("re-encoded %+v as %+v, error %v", parsed, again, err)
+			}
 		}
 	})
 }

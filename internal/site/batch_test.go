@@ -2,11 +2,14 @@ package site
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/wire"
 )
@@ -50,5 +53,48 @@ func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 		if expected := []int32{4, 8, 16, 0}[id%4]; bound != expected {
 			t.Errorf("ask %d has the bound %d, expected %d", id, bound, expected)
 		}
+	}
+}
+
+// Batches, pending releases and the ledger all reuse their buffers.
+func TestConcurrentAsksKeepTheirOwnReplyAndAuditRow(t *testing.T) {
+	t.Parallel()
+	const groupCount, askCount = 60, 3000
+	groupSizes := make([]int, groupCount)
+	for group := range groupSizes {
+		groupSizes[group] = 31 + group // free of cost
+	}
+	n := newTestNetwork(t)
+	n.importCases(formatCases(groupSizes...))
+	n.startSite()
+	getGroup := func(index int) int { return index * groupCount / askCount }
+	var pending []<-chan []byte
+	indexByQueryHash := map[[16]byte]int{}
+	for index := range askCount {
+		queryID := fmt.Sprint("query-", index)
+		digest := sha256.Sum256([]byte(queryID))
+		indexByQueryHash[[16]byte(digest[:])] = index
+		pending = append(pending, n.startAsk(testAsk{
+			coordinator: fmt.Sprint("c", index%2), profileKey: getGroupKey(getGroup(index)), queryID: queryID, requester: fmt.Sprint("clinic/", index),
+		}))
+	}
+	var packets []evidence.Packet
+	for _, channel := range pending {
+		packets = append(packets, n.awaitReply(channel).Packet)
+	}
+	releaseCount := 0
+	for _, event := range n.listEvents(AuditFilter{}) {
+		index, isExpected := indexByQueryHash[event.QueryHash]
+		delete(indexByQueryHash, event.QueryHash)
+		if group := getGroup(index); !isExpected || event.Requester != fmt.Sprint("clinic/", index) || event.Profile != getGroupKey(group) ||
+			event.ID != packets[index].ReleaseID || int(packets[index].PatientCount) != groupSizes[group] {
+			t.Fatalf("ask %d got %+v and the audit row %+v", index, packets[index], event)
+		}
+		if event.Kind == audit.KindRelease {
+			releaseCount++
+		}
+	}
+	if len(indexByQueryHash) > 0 || releaseCount != groupCount {
+		t.Errorf("%d asks have no audit row, and %d are first releases; expected 0 and %d", len(indexByQueryHash), releaseCount, groupCount)
 	}
 }

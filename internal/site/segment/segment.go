@@ -77,7 +77,7 @@ func (w *Writer) openNext() error {
 }
 
 // Append writes payload as one frame, which is durable once Sync returns nil.
-// After an error the next frame overwrites the failed one.
+// After an error the next frame overwrites the failed one, so it must be at least as long.
 func (w *Writer) Append(payload []byte) error {
 	frame := w.frame[:0]
 	if w.offset == 0 {
