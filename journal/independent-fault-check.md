@@ -107,6 +107,45 @@ and 73521: 93,708 requests in 86 s. The five promises held. The other phases wer
 - The split now refuses where it saved escalations: 1,084 failed calls and 4 escalations, against 84 and 1,051 in the third run. Another 40 calls
   that began just before it failed too. This largely removes finding 3, and a retry of those ids can succeed.
 
+## The fifth run
+
+The query path, the ledger's writes, the stored record and the store had all changed, so every phase was repeated on 20fd81f, with seed 9127 for the
+data and 91271 to 91276 for the phases. It ran once. **No check failed.**
+
+| | |
+|---|---|
+| requests | 1,578,602: 884,647 at 200 queries/s, 285,199 at 1,000, and 408,756 in two final reads of every id |
+| submissions with retries; distinct answers | 239,389; 207,224 |
+| faults: process and disk; machine | 186; 58 |
+| packets documents; budget polls; sites that exhausted their budget | 27,250; 367,742; 56 |
+| failed calls with one process or disk fault at a time | 0 of 40,371 |
+| failed calls with one whole host faulty | 0 of about 22,500 |
+| failed calls under overlapping faults | 25% |
+
+A new comparison with the documents found three promises without a check. They were added while the run was recording, and read the same history.
+
+| check | why |
+|---|---|
+| `available/suspended` | A needless suspension is a 503, which `may_fail` intervals allowed. Only one that lasted until the final read would have shown. |
+| `saved/absent` | A 404 without a quorum was caught only if the id happened to be saved. |
+| `coverage/fair` | It covers the 1 s rule of a fair gather. The other rules depend on what only the entry knows. |
+
+`saved/quorum` had seen only process faults. The 14 s partition and the two planned power losses of the store's hosts now count as outages too.
+
+Two phases were added for the store's new code. Neither caused a suspension or a loss.
+
+- **Rollback check.** A disk whose stamp was announced before it was durable would look old after a power loss. So the store's hosts lost power six times:
+  twice with disks capped at 100 operations a second, and twice about 2 s into a recovery. Two nodes came back with old disks twice, and once with one old and one empty.
+- **Group sync.** It starts at about 700 answers/s, so 200 queries/s never reach it. Two power losses at 1,000 queries/s lost nothing. Calls kept failing for
+  about 5 s after the nodes were started, against about 2 s at 200 queries/s.
+
+Other observations:
+
+- The misses of the third and fourth runs did not recur. They were 4 in 37,000 calls, so 0 in 22,500 is weak evidence of a fix: about one chance in ten without one.
+- The p99 while a site restarts was 1.5 s, against 642 ms in the third run, and with a slow disk on one host 917 ms, against 407 ms. The data and the sites differ, and the cause was not traced.
+- Without a store quorum, 912 reads and 9 resubmissions of earlier ids got 200, with the right bytes: one node that has learned an answer can serve it.
+- A store node exited on a full disk five times, as documented. Three disk replacements failed because the injector met that full disk. No process panicked.
+
 ## Wrong guesses
 
 - The first checker read a member `identical` from the verification response, whose shape the API page does not give. It is `verified`.
@@ -115,5 +154,5 @@ and 73521: 93,708 requests in 86 s. The five promises held. The other phases wer
 
 ## Not covered
 
-Packets against case files, overload, the authority, withdrawals, requester limits, torn writes and corrupt disks, faults longer than 14 s,
+Packets against case files, what a site sends, a rollback of the store's majority, overload, the authority, withdrawals, requester limits, torn writes and corrupt disks, faults longer than 14 s,
 and sites above 20,000 patients. Calls may fail throughout the overlapping faults, so those test safety only.
