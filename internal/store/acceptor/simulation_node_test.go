@@ -153,22 +153,37 @@ func (p *puller) callPeer(serve func() (onReply func(), writeCount uint64)) {
 	})
 }
 
-func (p *puller) pull() {
-	request := p.run.NewPullRequest(p.peer.index)
+func (p *puller) pull() { p.requestPage(p.run.NewPullRequest(p.peer.index), nil) }
+
+// requestPage adds a page to openPages. It may request the next one before any of them is stored, as a node does.
+func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*acceptor.Page) {
 	p.callPeer(func() (func(), uint64) {
 		reply, writeCount, err := p.peer.acceptor.HandlePull(request)
 		if err != nil {
 			panic(err)
 		}
-		return func() { p.fetch(require.Value(p.run.OpenPage(request, reply)), reply.IsAtHead()) }, writeCount
+		return func() {
+			page := require.Value(p.run.OpenPage(request, reply))
+			if openPages = append(openPages, page); !reply.IsAtHead() && p.random.IntN(2) == 0 {
+				p.requestPage(page.NewNextPullRequest(), openPages)
+			} else {
+				p.fetch(openPages, reply.IsAtHead())
+			}
+		}, writeCount
 	})
 }
 
-func (p *puller) fetch(page *acceptor.Page, isAtHead bool) {
+// fetch stores openPages in order. isAtHead describes the last one.
+func (p *puller) fetch(openPages []*acceptor.Page, isAtHead bool) {
+	page := openPages[0]
 	request := page.NewFetchRequest(0)
 	if request == nil {
 		page.Finish()
 		p.runAfterSync(p.run.GetWriteCount(), func() {})
+		if len(openPages) > 1 {
+			p.fetch(openPages[1:], isAtHead)
+			return
+		}
 		delay := int64(1)
 		if isAtHead && p.run.IsRecovered() && !p.isRecoverySkipped {
 			delay += p.random.Int64N(p.pullLimit)
@@ -187,7 +202,7 @@ func (p *puller) fetch(page *acceptor.Page, isAtHead bool) {
 			case err != nil:
 				panic(err)
 			default:
-				p.fetch(page, isAtHead)
+				p.fetch(openPages, isAtHead)
 			}
 		}, 0
 	})
