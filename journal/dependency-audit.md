@@ -54,3 +54,43 @@ requesters' shares across a rollback (`rollback-of-revocations.md`).
 - A certificate's expiry is checked at the handshake only, because renewal keeps connections open. Revocation closes them.
 - A file-by-file copy of a running store node can have a gap behind its cursors. The manual allows only backups and atomic snapshots.
 - A clinician who knows a site's other patients and sees it go offline isolates 21% of targets. Noise only lowers that to 13%, at the cost in `noise.md`.
+
+## The store after its CPU and rollback changes
+
+Group fsync, the header journal and filter, chunk deltas, pipelined catch-up, repeated accepts and the rollback check were written in parallel.
+A model that had written none of them read them together, and against Pebble's batch and commit code and the dictionary code of S2 in klauspost/compress 1.20.3.
+It found no loss of a saved answer. Each test below failed before its fix, and the layout on disk is unchanged.
+
+| assumption | fact | consequence | fix | test |
+|---|---|---|---|---|
+| A request without a quorum after 1 s has failed. | An overloaded store replies later. The retry prepared again and ignored those replies, and each node that had voted returned the whole value. | A livelock. At 1.2 s per reply no save fitted in a query's 3 s, and above 4 s a save never ended. | A retry repeats the same request, and late replies count. | `TestSlowRepliesCostNoFurtherRoundTrip` |
+| Each node may raise the restore entry. | A node that recovered later raised it above the version that a quorum had already shown. | A `token resume` at that time was undone, and a coordinator that had just started refused until its next restart. | The entry lists the stamps that it reports. | `TestEachLossRaisesRestoreVersionOnce` |
+| A published directory version is never above its register's. | After a rollback, a surviving disk or a retried swap can publish one that the registers lost. | It hid the next writes of its key, such as a revocation or `token resume` itself. | `token resume` rewrites such registers until they pass it. | `TestRepairOvertakesPublishedVersionThatItsRegisterLost` |
+| The base of a delta is a full chunk. | Only on the node that encoded it. A node that copies from peers with different bases can hold that base as a delta. | Chains without a bound: 64 lookups instead of 6 for a read, after 200 chunks copied in the worst order. | The node encodes such a chunk again. | `TestCopiedDeltasFormNoChain` |
+
+The livelock was reproduced with five store processes on two cores, paused for 1.5 s while 5,500 saves of 100 KB without a deadline sent their accepts; one run each.
+Before the fix, 341 saves had ended after 6 s and no further one after 73 s, while one node executed about 500 prepares per second and reads timed out.
+After it, all had ended at the first sample, after 5 s, with no further prepare. A coordinator could reach this state, but its deadlines ended each save after 3 s.
+Resending only to the failed nodes would save the duplicates, but would rely on no request being lost, which `TestLostRequestsAreSentAgain` does not assume.
+
+A running client could also write a lost version back. Dropping its unconfirmed versions at a new restore entry passed
+`TestMirrorPublishesNoLostVersionAfterRollback`, but needs the store to know of its loss. The mirror writes back only what the nodes' current sessions have listed instead.
+
+The check for a chain reads the base of each copied delta. An empty node copied 40,000 answers in 3.0, 2.5 and 3.3 s without it, and in
+2.9, 2.7 and 2.8 s with it (`BenchmarkStoreHistory`, four cores, in turn). With a history larger than the cache it was not measured.
+
+| suspicion | why it holds |
+|---|---|
+| The filter might deny a stored key. | Every header, copied ones too, enters it in `Apply`. It is unused until its scan ends, and that scan first merges the previous run's journal. A full filter only passes more absent keys. |
+| A crash might fall between the journal and the insert, or a backup lack the journal. | The inserts and the journal's deletion are one batch. A journal entry is in the batch of its record, and a checkpoint commits that batch first. |
+| A reply might leave before its write is durable. | The syncer takes the held replies, then reads the write count, then commits and syncs. |
+| A delta's base might be missing, replaced or lost in a crash. | A chunk is never replaced, a delta is refused without its base, and a crash loses only a suffix of the log. |
+| S2 might not reproduce a chunk from a dictionary, above all at its limit of 64 KiB. | 257,264 random pairs of 0.5 to 140 KB all did. |
+| A page that is requested ahead might count toward a later collection. | It carries the collection's id, and pages finish in order. The simulation did not request ahead, and now does. |
+| A repeated accept might choose a second value. | It duplicates the writer's own request: the same ballot, value and vector. |
+| A crash, a power loss or a lost minority might raise the restore entry. | A stamp is sent only after a sync, and the log's end never falls on an intact disk. The simulation checks it. |
+| A reused buffer might make a client's latest write look lost. | No caller modifies a value after `Commit`. |
+
+The simulation then passed 30,000 schedules from the unused seed 9100001, with 271,807 crashes.
+
+Left as it is: a round of the directory still gives up after 2 s. Its retries add no load, and at that round trip no query can be saved.

@@ -46,3 +46,17 @@ packages read no clock, and no import path leads from the coordinator or the sto
 - `internal/site` has about 2,750 lines, where 2,500 was the aim. Its offline commands share the version store with the process.
 - There are about 40,000 lines outside test files and 17,000 in them. `relay` and `storeclient` are tested only through the coordinator and the store.
 - Two product packages import the testbed: `coordinator` for the release trace, which needs `--allow-faults`, and `status` for the cluster manifest.
+
+## The store's changed fault tests
+
+A model that had not written the changes compared both tests with their earlier versions.
+
+| test | verdict | change |
+|---|---|---|
+| `TestReadCountsVotesButNotCopies` | As strict on its subject: it fails if a copy counts as a vote. But it had been the only unit test of the two backoffs, which the read of a register still takes. | `TestRegisterReadBacksOffTwiceOnCopies` has the earlier assertions. The test also checks each accept's ballot and value, and that two votes are no result. |
+| the broken build `vote-from-empty-disk` | Weaker. The patch that disables the rollback check was part of the bug, so the control did not show which of the two patches caused the violation. | That patch is a condition now. The control passes with it, and the bug causes 13 violations of "saved". |
+
+`TestSwapFindsItsOutcomeAfterRetry` retried an accept that had no replies, which now repeats that accept. It rejects the accept first, and expects the same outcomes.
+
+The same review found a set of nodes defined twice (now `protocol.NodeSet`) and two names for the header prefix. It split four files with several jobs:
+the client's writes and chosen marks, the two sides of the catch-up, the storage interface, and the proposer's reads. `deadcode -test` found nothing in the store.

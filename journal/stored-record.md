@@ -76,7 +76,7 @@ of both at the same time on two cores, five nodes took 1.34 ms per answer with 2
 The clients took 0.43 and 0.39 ms, and an answer had 2.44 and 0.88 new chunks. Not tried: a cache of the bases in memory.
 
 The 2,000-site run of `BenchmarkStoreHistory` had two cores for all processes, and gave no latencies. The empty node caught up, but the last probe
-never ended: 5,500 saves, which have no deadline there, kept timing out and preparing again, and no further accept arrived. The size above is from before that probe.
+never ended: 5,500 saves, which have no deadline there, kept timing out and preparing again, and no further accept arrived (a livelock, see `dependency-audit.md`). The size above is from before that probe.
 
 ## CPU at the entry
 
