@@ -139,17 +139,20 @@ func TestReadAsksHolderWhenSourceLacksValue(t *testing.T) {
 	}
 }
 
+// swapOutcomes lists the states that a swap from version 0 can find chosen after its accept.
+var swapOutcomes = []struct {
+	name              string
+	state             registerState
+	expectedIsSwapped bool
+	expectedErr       error
+}{
+	{"completed by another proposer", registerState{kv.Register{Version: 2}, []uint64{testOptions.ID, 9}}, true, nil},
+	{"lost to another proposer", registerState{kv.Register{Version: 2}, []uint64{8, 9}}, false, nil},
+	{"too long ago", registerState{kv.Register{Version: 3}, []uint64{8, 9}}, false, ErrOutcomeUnknown},
+}
+
 func TestSwapFindsItsOutcomeAfterRetry(t *testing.T) {
-	for _, test := range []struct {
-		name              string
-		state             registerState
-		expectedIsSwapped bool
-		expectedErr       error
-	}{
-		{"completed by another proposer", registerState{kv.Register{Version: 2}, []uint64{testOptions.ID, 9}}, true, nil},
-		{"lost to another proposer", registerState{kv.Register{Version: 2}, []uint64{8, 9}}, false, nil},
-		{"too long ago", registerState{kv.Register{Version: 3}, []uint64{8, 9}}, false, ErrOutcomeUnknown},
-	} {
+	for _, test := range swapOutcomes {
 		p := NewSwap("register", 0, []byte("data"), testOptions)
 		accept := expectRequest(t, deliverToQuorum(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK}), protocol.OperationAccept)
 		chosen := protocol.Reply{Status: protocol.StatusRejected, Header: protocol.Header{Ballot: otherBallot, IsChosen: true}, Value: test.state.encode()}
@@ -159,6 +162,30 @@ func TestSwapFindsItsOutcomeAfterRetry(t *testing.T) {
 		result := deliverToQuorum(p, expectRequest(t, p.Retry(), protocol.OperationPrepare), chosen).Result
 		if result == nil || result.IsSwapped != test.expectedIsSwapped || !errors.Is(result.Err, test.expectedErr) {
 			t.Errorf("%s: got %+v", test.name, result)
+		}
+	}
+}
+
+// An accept without any reply may still have been chosen, so the swap must look for its own ID.
+func TestSwapFindsItsOutcomeAfterUnansweredAccept(t *testing.T) {
+	for _, test := range swapOutcomes {
+		chosen := protocol.Reply{Status: protocol.StatusRejected, Header: protocol.Header{Ballot: otherBallot, IsChosen: true}, Value: test.state.encode()}
+		for ending, endAccept := range map[string]func(p *Proposal, accept *protocol.Request) Step{
+			"rejections": func(p *Proposal, accept *protocol.Request) Step {
+				deliverToQuorum(p, accept, chosen)
+				return p.Retry()
+			},
+			"a newer vector": func(p *Proposal, accept *protocol.Request) Step {
+				return deliver(p, accept, protocol.Reply{Status: protocol.StatusStaleVector, Vector: protocol.Vector{2, 1, 1, 1, 1, 0}})
+			},
+		} {
+			p := NewSwap("register", 0, []byte("data"), testOptions)
+			expectRequest(t, deliverToQuorum(p, p.Start().Request, protocol.Reply{Status: protocol.StatusOK}), protocol.OperationAccept)
+			repeatedAccept := expectRequest(t, p.Retry(), protocol.OperationAccept)
+			result := deliverToQuorum(p, expectRequest(t, endAccept(p, repeatedAccept), protocol.OperationPrepare), chosen).Result
+			if result == nil || result.IsSwapped != test.expectedIsSwapped || !errors.Is(result.Err, test.expectedErr) {
+				t.Errorf("%s, after a timeout and %s: got %+v", test.name, ending, result)
+			}
 		}
 	}
 }
