@@ -107,7 +107,9 @@ func checkPromises(in *checkInput) violations {
 		}
 	}
 	checkAcrossAnswers(found, in)
+	checkEvidenceVersions(found, in.sites, histories)
 	checkBudgets(found, in)
+	checkRefusals(found, in, histories)
 	checkDownNodes(found, in, histories)
 	checkAvailability(found, in)
 	return found
@@ -248,7 +250,7 @@ func checkAcrossAnswers(found violations, in *checkInput) {
 				holders[answer.Profile][index] = true
 			}
 		}
-		for _, index := range answer.RefreshedSites {
+		for index := range answer.RefreshedSites {
 			if index < len(in.sites) {
 				isRefreshed[index] = true
 			}

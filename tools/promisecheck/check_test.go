@@ -37,6 +37,24 @@ func buildValidInput() *checkInput {
 	return in
 }
 
+// addLaterAnswer repeats the query under another id, and sets the evidence version of site s0 in both answers.
+func addLaterAnswer(in *checkInput, firstVersion, laterVersion int) {
+	later := *in.answers[0]
+	later.QueryID, later.BodyQueryID = "later", "later"
+	in.answers[0].RefreshedSites, later.RefreshedSites = map[int]int{0: firstVersion}, map[int]int{0: laterVersion}
+	in.answers = append(in.answers, &later)
+	in.requests = append(in.requests, &request{Operation: operationSubmit, QueryID: "later", Profile: "LUAD", Start: 2000, End: 2100, Status: 200, IsFinalRead: true})
+}
+
+func TestNewerVersionAndJustifiedRefusalPass(t *testing.T) {
+	in := buildValidInput()
+	in.answers[0].ExhaustedSites, in.budgets[5].Spent = []int{3}, 11
+	addLaterAnswer(in, 2, 3)
+	if found := checkPromises(in); len(found) > 0 {
+		t.Fatalf("violations = %v, expected none", found)
+	}
+}
+
 func TestValidHistoryPasses(t *testing.T) {
 	if found := checkPromises(buildValidInput()); len(found) > 0 {
 		t.Fatalf("violations = %v, expected none", found)
@@ -60,9 +78,12 @@ func TestEachCheckCanFail(t *testing.T) {
 		"once/sum":          func(in *checkInput) { in.answers[0].Ranking[0].PatientCount = 15 },
 		"once/verification": func(in *checkInput) { in.requests[3].Detail = "false" },
 
-		"budget/decreased":  func(in *checkInput) { in.budgets[1].Spent = 16 },
-		"budget/exceeded":   func(in *checkInput) { in.budgets[2].Spent = 21 },
-		"budget/uncharged":  func(in *checkInput) { in.budgets[2].Spent = 14 },
+		"budget/decreased": func(in *checkInput) { in.budgets[1].Spent = 16 },
+		"budget/exceeded":  func(in *checkInput) { in.budgets[2].Spent = 21 },
+		"budget/uncharged": func(in *checkInput) { in.budgets[2].Spent = 14 },
+		"budget/refusal": func(in *checkInput) {
+			in.answers[0].ExhaustedSites, in.budgets[5].Spent = []int{3}, 10
+		},
 		"budget/unreadable": func(in *checkInput) { in.budgets = in.budgets[:len(in.budgets)-1] },
 
 		"coverage/site":       func(in *checkInput) { in.answers[0].SiteCoverage = 1 },
@@ -86,13 +107,15 @@ func TestEachCheckCanFail(t *testing.T) {
 		"disclosure/ranking": func(in *checkInput) { in.answers[0].Ranking[0].SiteCount = 1 },
 		"disclosure/replay":  func(in *checkInput) { in.tracedReleases[0].PatientCount = 4 },
 		"disclosure/role":    func(in *checkInput) { in.requests[5].Status = 200 },
+		"disclosure/version": func(in *checkInput) { addLaterAnswer(in, 3, 2) },
 		"disclosure/cached":  func(in *checkInput) { in.faults[1].Start = 50 },
 
 		"available/deadline": func(in *checkInput) { in.faults[3].MayFail = false },
 		"available/suspended": func(in *checkInput) {
 			in.requests[1].Status, in.requests[1].Detail = 503, "the operator must run `oncopool token resume`"
 		},
-		"available/status": func(in *checkInput) { in.requests[1].Status = 500 },
+		"available/response": func(in *checkInput) { in.requests[1].Status, in.faults[2].MustRespond = 0, true },
+		"available/status":   func(in *checkInput) { in.requests[1].Status = 500 },
 	} {
 		t.Run(check, func(t *testing.T) {
 			in := buildValidInput()
@@ -116,7 +139,7 @@ func TestSummariesMarkRepeatedAndUnlistedSites(t *testing.T) {
 	sites := []string{"s0", "s1", "s2", "s3"}
 	answer, err := summarizeAnswer("q", []byte(`{"included": [{"site": "s0"}, {"site": "s1", "evidence_version": 2}], "abstained": ["s0", "other"],
 		"missing": [{"site": "s3", "reason": "late", "may_hold_cases": true}]}`), sites)
-	if err != nil || answer.States != "2i.M" || answer.UnknownSiteCount != 1 || answer.LateHolderCount != 1 || !slices.Equal(answer.RefreshedSites, []int{1}) {
+	if err != nil || answer.States != "2i.M" || answer.UnknownSiteCount != 1 || answer.LateHolderCount != 1 || !maps.Equal(answer.RefreshedSites, map[int]int{1: 2}) {
 		t.Errorf("answer = %+v, err = %v", answer, err)
 	}
 	packet := `{"site": "s1", "patient_count": 3, "responders": [1], "non_responders": [2]}`

@@ -14,7 +14,7 @@ import (
 )
 
 // historyVersion is the format in the first line of a history file.
-const historyVersion = 1
+const historyVersion = 2
 
 // An event is one line of a history. Exactly one field is set. All times are Unix milliseconds of the recorder's clock.
 type event struct {
@@ -76,11 +76,12 @@ type budgetSample struct {
 
 // A fault is an interval that the fault injector reports.
 type fault struct {
-	Name    string `json:"name"` // groups the latency statistics
-	Down    string `json:"down"` // a node that was dead or paused throughout
-	MayFail bool   `json:"may_fail"`
-	Start   int64  `json:"start"`
-	End     int64  `json:"end"`
+	Name        string `json:"name"` // groups the latency statistics
+	Down        string `json:"down"` // a node that was dead or paused throughout
+	MayFail     bool   `json:"may_fail"`
+	MustRespond bool   `json:"must_respond"` // the recorder reached every coordinator
+	Start       int64  `json:"start"`
+	End         int64  `json:"end"`
 }
 
 type manifest struct {
@@ -174,7 +175,7 @@ func readJSONLines[T any](path string, visit func(*T)) error {
 		if err := json.Unmarshal(line, value); err != nil {
 			return err
 		}
-		if e, isEvent := any(value).(*event); isEvent && e.Version > historyVersion {
+		if e, isEvent := any(value).(*event); isEvent && e.Version != 0 && e.Version != historyVersion {
 			return fmt.Errorf("history version is %d, expected %d", e.Version, historyVersion)
 		}
 		visit(value)

@@ -56,6 +56,9 @@ func checkAvailability(found violations, in *checkInput) {
 		if strings.Contains(r.Detail, suspensionCommand) {
 			found.add("available/suspended", "%s: %s at %d: %s", r.QueryID, r.Coordinator, r.Start, r.Detail)
 		}
+		if r.Status == 0 && slices.ContainsFunc(in.faults, func(f fault) bool { return f.MustRespond && f.Start <= r.Start && r.Start < f.End }) {
+			found.add("available/response", "%s: no response from %s to the %s at %d", r.QueryID, r.Coordinator, r.Operation, r.Start)
+		}
 	}
 }
 

@@ -64,7 +64,8 @@ type answerSummary struct {
 	EvidenceCoverage float64         `json:"evidence_coverage"`
 	States           string          `json:"states"`
 	UnknownSiteCount int             `json:"unknown_sites,omitempty"`
-	RefreshedSites   []int           `json:"refreshed,omitempty"` // indexes of sites with an evidence version above 1
+	RefreshedSites   map[int]int     `json:"versions,omitempty"`  // evidence versions above 1, by site index
+	ExhaustedSites   []int           `json:"exhausted,omitempty"` // indexes of sites that refused with "budget_exhausted"
 	PacketsDigest    string          `json:"packets_digest"`
 	ClosedBy         string          `json:"closed_by"`
 	LateHolderCount  int             `json:"late_holders,omitempty"` // missing sites with reason "late" and may_hold_cases
@@ -125,7 +126,7 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 	}
 	summary := &answerSummary{
 		QueryID: queryID, BodyQueryID: document.QueryID, Profile: document.Profile.formatKey(), Status: document.Status, ClosedBy: document.ClosedBy,
-		Reasons: document.Reasons, Ranking: document.Ranking, SiteCoverage: document.Coverage.Site,
+		Reasons: document.Reasons, Ranking: document.Ranking, SiteCoverage: document.Coverage.Site, RefreshedSites: map[int]int{},
 		EvidenceCoverage: document.Coverage.Evidence, PacketsDigest: fmt.Sprintf("%.*s", digestLength, document.PacketsSHA256),
 	}
 	if document.Status != statusSuggestion {
@@ -134,14 +135,16 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 	builder := newStateBuilder(sites)
 	for _, site := range document.Included {
 		if index := builder.setState(site.Site, stateIncluded); site.EvidenceVersion > 1 {
-			summary.RefreshedSites = append(summary.RefreshedSites, index)
+			summary.RefreshedSites[index] = site.EvidenceVersion
 		}
 	}
 	for _, site := range document.Abstained {
 		builder.setState(site, stateAbstained)
 	}
 	for _, site := range document.Refused {
-		builder.setState(site.Site, stateRefused)
+		if index := builder.setState(site.Site, stateRefused); site.Reason == "budget_exhausted" {
+			summary.ExhaustedSites = append(summary.ExhaustedSites, index)
+		}
 	}
 	for _, site := range document.Missing {
 		if site.MayHoldCases {
