@@ -86,9 +86,82 @@ those at about 2,000/s: on 10 hosts the product used 21 cores at 1,000/s, 27 at 
 
 CPU grows by about 38 µs per site and query, and a coordinator by about 0.14 MB per site. Under overload one reached 650 MB.
 
-## Not done
+## Not done in these runs
 
 - Overload at 2,000 sites degrades sharply: 25 hosts served 700/s at p99 440 ms, and 1,000/s at p50 2.1 s with up to 4.5% needless escalations.
   An entry admits 48 queries at first, and each of 200 has only about 2 open at the goal's rate, so admission probably reacts late.
 - Fewer packets would need fewer entries, or a tier between the entry and the relays. Fewer bytes to the store would need hashes to be
   sent before chunks, which costs a new profile one more round trip. Neither was built.
+
+## Second measurement, after relay rounds
+
+Relay rounds, batching at 60 ms and a cheaper store changed the query path, so commit `39cc0ad` was measured with the same method. The differences:
+every layout has five hosts for the store, the plans have `--unpinned` because the tunnel keeps a core busy, and up to nine generators ran.
+Up to three layouts ran at the same time, on separate hosts. The machines were not those of the first measurement, and the two versions did not alternate,
+so a difference of 20% means little. **No check found a violation.** The first row of each cluster is cold.
+
+| sites, hosts | rate, seconds | p50, p99 ms | errors, needless | CPU ms per query | recomputed |
+|---|---|---|---|---|---|
+| 2,000, 50 | 1,000, 30 | 327, 411 | 0, 0 | 76.7 | all |
+| | 1,000, 30 | 313, 388 | 0, 0 | 64.5 | all |
+| | 1,000, 30 | 315, 442 | 0, 0 | 62.1 | all |
+| 2,000, 25 | 1,000, 30 | 428, 992 | 0, 32 | 70.9 | all; 750 also against the case files |
+| | 1,000, 30 | 321, 437 | 0, 0 | 59.4 | 3,051 |
+| | 1,000, 30 | 315, 394 | 0, 0 | 55.0 | 2,876 |
+| | 1,500, 10 | 342, 514 | 0, 2 | 41.8 | 318 |
+| 100, 5 | 1,000, 30 | 306, 610 | 0, 0 | 7.0 | all, against the case files |
+| | 1,000, 30 | 292, 372 | 0, 0 | 6.7 | 3,118 |
+| | 1,000, 30 | 281, 372 | 0, 0 | 6.3 | 3,054 |
+| 400, 5 | 1,000, 10 | 308, 450 | 0, 0 | 19.3 | 198 |
+| | 2,000, 10 | 366, 517 | 0, 5 | 10.1 | 417 |
+| | 3,000, 10 | 574, 1,134 | 0, 93 | 7.8 | 698 |
+| | 1,500, 10 | 341, 496 | 0, 6 | 11.9 | 305 |
+| 400, 10 | 1,000, 30 | 292, 368 | 0, 0 | 19.0 | all, against the case files |
+| | 1,000, 30 | 304, 383 | 0, 0 | 17.9 | 3,040 |
+| | 1,000, 30 | 283, 364 | 0, 0 | 17.3 | 3,039 |
+| | 3,000, 10 | 318, 391 | 0, 0 | 7.2 | 590 |
+| | 5,000, 10 | 328, 401 | 0, 1 | 5.4 | 1,016 |
+| | 7,000, 10 | 334, 410 | 0, 0 | 4.6 | 1,408 |
+| | 9,000, 10 | 355, 467 | 0, 1 | 4.2 | 1,821 |
+| 400, 10, a new cluster | 5,000, 10 | 342, 481 | 0, 0 | 6.1 | 1,028 |
+| | 9,000, 10 | 353, 466 | 0, 4 | 4.2 | 1,933 |
+| | 12,000, 10 | 1,085, miss | 35,880, 412 | 4.5 | 2,088 |
+| 400, 15 | 2,000, 10 | 329, 399 | 0, 1 | 11.5 | 424 |
+| | 9,000, 10 | 334, 412 | 0, 0 | 4.5 | 1,847 |
+| | 12,000, 10 | 344, 431 | 0, 2 | 3.9 | 2,306 |
+| | 15,000, 10 | 350, 455 | 0, 1 | 3.5 | 3,017 |
+| | 18,000, 10 | 377, 497 | 0, 11 | 3.3 | 3,562 |
+
+| sites, hosts; third run at 1,000/s | CPU ms per query: sites, coordinators, stores | mean RSS in MB: coordinator, store node |
+|---|---|---|
+| 100, 5 | 1.0, 3.3, 2.0 | 62, 243 |
+| 400, 10 | 4.3, 10.6, 2.4 | 111, 378 |
+| 2,000, 50 | 20.6, 37.2, 4.3 | 356, 1,174 |
+
+- **25 hosts now hold 2,000 sites when warm**, where p50 had been 2.1 s. The guess was that they would still be marginal, and from a cold start they are:
+  the windows of 3 s had a p99 of up to 1,375 ms, and stayed above 500 ms for 24 s. Sites got about 2,300 asks per query in that run, against 5,700 in the
+  earlier overload and 1,980 when warm. The busiest host used 5.3 of 8 cores. Which resource ran short was not traced.
+- **The gain is at high rates.** At 1,000/s, CPU per query fell by only 5 to 15% on the same layouts. With 400 sites on 10 hosts, the product uses
+  17 to 19 cores at 1,000/s, 22 at 3,000/s and 38 at 9,000/s, a rate at which it had collapsed. The limit of 15 hosts was not reached, but the last second
+  at 18,000/s had a p99 of 525 ms, so a longer run might fail.
+- **The cold run of 100 sites missed 500 ms.** Only its first 3 s were slow (762 ms). Its one generator sent up to 313 ms late, against at most 28 ms
+  in every other run, and latency counts from the scheduled time. The cause of that lag was not found, and the cold run was not repeated.
+- The third run on 50 hosts had a p99 of 454 to 548 ms in its first 3 s, although it was warm. The cause was not found.
+- **Overload still saves needless escalations**: at most 412 of 120,000 queries at 12,000/s, and 93 of 30,000 on five hosts at 3,000/s, where no query got an error.
+  These counts are upper bounds, since those runs had no case files.
+
+## History at 2,000 sites
+
+`BenchmarkStoreHistory -history-sites 2000` on 12 cores of a shared machine, before and after the fixes to the store's retry and to the copying of deltas
+(`dependency-audit.md`). Its last probe ended in every run.
+
+| commit | answers | disk per answer and node | re-read p99 ms | catch-up s | save p99 ms: before the catch-up, during it (maximum) |
+|---|---|---|---|---|---|
+| `20fd81f` | 150,000 | 4.6 KB | 120 | 22 | 116, 174 (297) |
+| `20fd81f` | 1 million | 3.5 KB | 125 | 237 | 115, 127 (302) |
+| `39cc0ad` | 150,000 | 4.6 KB | 122 | 31 | 117, 140 (298) |
+| `39cc0ad` | 1 million | 3.5 KB | 124 | 291 | 115, 125 (296) |
+
+The median save stays at 101 to 103 ms during a catch-up. The maximum is probably the two extra round trips of the saves in flight when the node takes its new
+incarnation, which weigh more in the p99 of a short catch-up; this was not traced. Catch-up copies 30 to 40% fewer answers per second at 1 million than at 150,000,
+so a projection from its rate is a lower bound. It took 23 and 41% longer at the later commit; single runs cannot tell whether the fixes or the machine caused that.
