@@ -144,8 +144,8 @@ func (a *Authenticator) AuthenticateFromCache(ctx context.Context, token string)
 	if err != nil {
 		return Session{}, err
 	}
-	if snapshot := a.snapshot.Load(); snapshot.RestoreID < snapshot.storeRestoreID {
-		return Session{}, ErrSuspended
+	if err := a.CheckSuspension(); err != nil {
+		return Session{}, err
 	}
 	if !time.Now().Before(session.ExpiresAt) {
 		return Session{}, fmt.Errorf("%w: it expired at %s", ErrInvalidToken, session.ExpiresAt.Format(time.RFC3339))
@@ -154,6 +154,14 @@ func (a *Authenticator) AuthenticateFromCache(ctx context.Context, token string)
 		return Session{}, fmt.Errorf("%w: the network operator has blocked %s", ErrNoAccess, session.Requester())
 	}
 	return session, nil
+}
+
+// CheckSuspension returns ErrSuspended from a restore of the store until ResumeAccess, and otherwise nil.
+func (a *Authenticator) CheckSuspension() error {
+	if snapshot := a.snapshot.Load(); snapshot.RestoreID < snapshot.storeRestoreID {
+		return ErrSuspended
+	}
+	return nil
 }
 
 func (a *Authenticator) findIssuedToken(ctx context.Context, token string) (Session, error) {

@@ -80,6 +80,10 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		if err := store.CheckRollback(); err != nil {
 			return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 		}
+		// A suspension ends without a restart, so it does not wrap ErrNeedsOperator and a probe keeps waiting.
+		if err := apiHandler.CheckReady(); err != nil {
+			return err
+		}
 		return parts.entry.CheckReady()
 	})
 

@@ -80,8 +80,14 @@ type server struct {
 	readLog       *readlog.Writer
 }
 
-// NewHandler returns the handler of /v1/, /auth/ and /openapi*. Its background work ends when ctx is done.
-func NewHandler(ctx context.Context, options Options) (http.Handler, error) {
+// Handler serves /v1/, /auth/ and /openapi*.
+type Handler struct {
+	mux           *http.ServeMux
+	authenticator *auth.Authenticator
+}
+
+// NewHandler returns the API's handler. Its background work ends when ctx is done.
+func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 	authenticator, err := auth.NewAuthenticator(ctx, options.Store, options.TokenFile, options.Network.OIDCIssuers)
 	if err != nil {
 		return nil, err
@@ -98,16 +104,21 @@ func NewHandler(ctx context.Context, options Options) (http.Handler, error) {
 	s.registerLookupOperations()
 	s.registerSignIn(mux)
 	mux.HandleFunc("/", s.serveUnknownRoute(mux))
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Cache-Control", "no-store")
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		// Every body is JSON, also from curl without a Content-Type. No cookie
-		// authorizes a request, so a cross-site form gains nothing from this.
-		r.Header.Del("Content-Type")
-		escapeDotID(r.URL)
-		mux.ServeHTTP(w, r)
-	}), nil
+	return &Handler{mux: mux, authenticator: authenticator}, nil
 }
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	// Every body is JSON, also from curl without a Content-Type. No cookie
+	// authorizes a request, so a cross-site form gains nothing from this.
+	r.Header.Del("Content-Type")
+	escapeDotID(r.URL)
+	h.mux.ServeHTTP(w, r)
+}
+
+// CheckReady returns why the handler refuses every token, or nil.
+func (h *Handler) CheckReady() error { return h.authenticator.CheckSuspension() }
 
 // escapeDotID protects the valid query ids "." and "..". ServeMux would resolve
 // them as path segments and redirect to a 404, although the answer is saved.

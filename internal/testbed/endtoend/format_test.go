@@ -12,10 +12,12 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/authority"
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
@@ -168,6 +170,18 @@ func TestStoredFormatsRestore(t *testing.T) {
 		s.requireEqual("the restored audit log", s.run(auditCommand), expected.Outputs[auditCommand])
 
 		up := s.start("cluster up --dir cluster")
+		var readinessError error
+		if !pollUntil(func() bool {
+			// A resume can assign new ports, so the configuration is current only once the node runs.
+			if !isRunning(manifest.Node{DataDir: s.getPath("cluster/nodes/r01-c0/data")}) {
+				return false
+			}
+			coordinator := require.Value(config.LoadCoordinator(s.getPath("cluster/nodes/r01-c0/node.toml")))
+			readinessError = node.ProbeReadiness(s.t.Context(), &http.Client{Timeout: time.Second}, "http://"+coordinator.AdminAddress)
+			return readinessError != nil && strings.Contains(readinessError.Error(), "access is suspended")
+		}) {
+			s.t.Fatalf("/readyz of a suspended coordinator: got %v, expected the suspension", readinessError)
+		}
 		s.waitForOutput("token resume --dir cluster --timeout 2s", "of clinician local/valid")
 		cluster := s.waitForCluster(up)
 		s.requireQueries(cluster, expected)
