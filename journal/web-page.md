@@ -36,3 +36,10 @@ The handler adds one map lookup to an API request: 29 ns per request in `Benchma
 - In print, `~` looked like a minus sign. It is now `≈`.
 - A rate of 24% ranked below one of 22%, which is right, because the order uses a lower bound. The caption now says so.
 - "non small" completed to nothing, because the name has a hyphen. Completion now matches each word.
+
+## The token in the browser's history
+
+The OpenID Connect callback first redirected to `/#token=ID_TOKEN`, and the page removed the fragment with `replaceState`. The manual
+warned that a history could keep such a URL. A search of Chromium's profile found it in `History`, `Favicons` and the restored tabs, so on a shared
+computer the token outlived a sign-out. The callback now returns an uncached document whose script stores the token. A short-lived cookie
+was rejected, because an ID token with many groups exceeds a cookie's 4 KB.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
+	"html"
 	"net/http"
 	"net/url"
 	"strings"
@@ -29,7 +31,7 @@ type issuerList struct {
 type issuerEntry struct {
 	Name      string `json:"name"`
 	Hospital  string `json:"hospital"`
-	SignInURL string `json:"sign_in_url" doc:"Send the browser here. It returns to /#token=TOKEN or /#error=MESSAGE."`
+	SignInURL string `json:"sign_in_url" doc:"Send the browser here. It returns to the web page, signed in or at /#error=MESSAGE."`
 }
 
 // registerSignIn adds the browser sign-in, which needs no token.
@@ -64,10 +66,21 @@ func setSignInCookie(w http.ResponseWriter, r *http.Request, value string, maxAg
 	})
 }
 
-// redirectToPage passes one value to the web page in the URL fragment, which browsers send to no server.
-func redirectToPage(w http.ResponseWriter, name, value string) {
-	w.Header().Set("Location", "/#"+url.Values{name: {value}}.Encode())
+// redirectWithError passes message to the web page in the URL fragment, which browsers send to no server.
+func redirectWithError(w http.ResponseWriter, message string) {
+	w.Header().Set("Location", "/#"+url.Values{"error": {message}}.Encode())
 	w.WriteHeader(http.StatusSeeOther)
+}
+
+// writeTokenDocument passes token to the web page in an uncached response body. A URL
+// that held it would stay in the browser's history, and sign in again after a sign-out.
+func writeTokenDocument(w http.ResponseWriter, token string) {
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; script-src 'self'; img-src 'self'; base-uri 'none'; frame-ancestors 'none'")
+	w.Header().Set("Referrer-Policy", "no-referrer")
+	// A failed write means that the browser has disconnected.
+	_, _ = fmt.Fprintf(w, `<!doctype html><title>oncopool</title><link rel="icon" href="/assets/icon.svg">`+
+		`<meta name="token" content="%s"><script type="module" src="/assets/callback.js"></script>`, html.EscapeString(token))
 }
 
 func (s *server) beginSignIn(w http.ResponseWriter, r *http.Request) {
@@ -78,7 +91,7 @@ func (s *server) beginSignIn(w http.ResponseWriter, r *http.Request) {
 		encoded, err = json.Marshal(signIn)
 	}
 	if err != nil {
-		redirectToPage(w, "error", err.Error())
+		redirectWithError(w, err.Error())
 		return
 	}
 	setSignInCookie(w, r, base64.RawURLEncoding.EncodeToString(encoded), signInCookieSeconds)
@@ -89,20 +102,20 @@ func (s *server) finishSignIn(w http.ResponseWriter, r *http.Request) {
 	setSignInCookie(w, r, "", -1)
 	parameters := r.URL.Query()
 	if parameters.Has("error") {
-		redirectToPage(w, "error", "the provider refused the sign-in: "+parameters.Get("error"))
+		redirectWithError(w, "the provider refused the sign-in: "+parameters.Get("error"))
 		return
 	}
 	signIn := readSignInCookie(r)
 	if signIn.Issuer != r.PathValue("issuer") {
-		redirectToPage(w, "error", "this browser did not start the sign-in with this provider; sign in again")
+		redirectWithError(w, "this browser did not start the sign-in with this provider; sign in again")
 		return
 	}
 	token, err := s.authenticator.FinishSignIn(r.Context(), signIn, getCallbackURL(r, signIn.Issuer), parameters.Get("state"), parameters.Get("code"))
 	if err != nil {
-		redirectToPage(w, "error", err.Error())
+		redirectWithError(w, err.Error())
 		return
 	}
-	redirectToPage(w, "token", token)
+	writeTokenDocument(w, token)
 }
 
 // readSignInCookie returns the zero SignIn, which matches no state, if the cookie is absent or malformed.

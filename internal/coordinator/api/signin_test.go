@@ -1,19 +1,24 @@
 package api
 
 import (
+	"io"
 	"net/http"
 	"net/http/cookiejar"
 	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/oauth2-proxy/mockoidc"
 
 	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
+
+var tokenElement = regexp.MustCompile(`<meta name="token" content="([^"]+)">`)
 
 // browser follows a sign-in between a coordinator and a real OpenID Connect provider.
 type browser struct {
@@ -44,7 +49,7 @@ func newBrowser(t *testing.T) *browser {
 	return &browser{f, provider, server.URL}
 }
 
-// signIn returns the fragment that the page receives. editRequest can change each redirected request.
+// signIn returns the token or the error that the page receives. editRequest can change each redirected request.
 func (b *browser) signIn(subject, group string, editRequest func(parameters url.Values, request *http.Request)) url.Values {
 	b.t.Helper()
 	b.provider.QueueUser(&mockoidc.MockUser{Subject: subject, Groups: []string{group}})
@@ -64,9 +69,15 @@ func (b *browser) signIn(subject, group string, editRequest func(parameters url.
 		b.t.Fatal(err)
 	}
 	defer response.Body.Close()
+	if match := tokenElement.FindSubmatch(require.Value(io.ReadAll(response.Body))); match != nil {
+		if cacheControl := response.Header.Get("Cache-Control"); cacheControl != "no-store" {
+			b.t.Errorf("Cache-Control of the token's document is %q, expected no-store", cacheControl)
+		}
+		return url.Values{"token": {string(match[1])}}
+	}
 	fragment, isPage := strings.CutPrefix(response.Header.Get("Location"), "/#")
 	values, err := url.ParseQuery(fragment)
-	if !isPage || err != nil {
+	if !isPage || err != nil || values.Has("token") {
 		b.t.Fatalf("the sign-in ended with %s at %s", response.Status, response.Request.URL)
 	}
 	return values

@@ -35,6 +35,10 @@ func TestOIDCSignInReturnsToPermanentLink(t *testing.T) {
 	b.waitForText("#account", "sso:", "u1", "north")
 	b.waitForText(".verdict", "ranks first")
 	b.waitUntil(`location.hash === "#query=q1" && !document.querySelector("b")`)
+	// The history records the URL that the document was loaded from, whatever replaces it later.
+	if loadedURL := b.evaluate(`performance.getEntriesByType("navigation")[0].name`); loadedURL != c.url+"/#query=q1" {
+		t.Errorf("the page was loaded from %q, expected the permanent link without a token", loadedURL)
+	}
 
 	b.click("#sign-out")
 	b.waitForText("h1", "Sign in")

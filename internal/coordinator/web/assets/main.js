@@ -5,10 +5,9 @@ import { clearToken, getSession, hasToken, setToken } from "./api.js";
 import { createButton, html, setChildren } from "./dom.js";
 import { splitBiomarker } from "./form.js";
 import { createNetworkView } from "./network.js";
-import { createSignInView } from "./signin.js";
+import { createSignInView, takeReturnHash } from "./signin.js";
 import { createWorkspace } from "./workspace.js";
 
-const returnHashKey = "oncopool.returnHash";
 const maxErrorLength = 300;
 const [main, navigation, account] = ["main", "navigation", "account"].map((id) => document.getElementById(id));
 let session;
@@ -23,7 +22,7 @@ function showSignIn(errorMessage) {
   session = workspace = undefined;
   navigation.replaceChildren();
   account.replaceChildren();
-  showView(createSignInView(errorMessage, signIn, () => sessionStorage.setItem(returnHashKey, location.hash)), "Sign in");
+  showView(createSignInView(errorMessage, signIn), "Sign in");
   main.querySelector("h1").focus();
 }
 
@@ -80,8 +79,8 @@ function handleLocation() {
   if (token !== null || errorMessage !== null) {
     route.delete("token");
     route.delete("error");
-    history.replaceState(null, "", `/${route.toString() ? `#${route}` : sessionStorage.getItem(returnHashKey) ?? ""}`);
-    sessionStorage.removeItem(returnHashKey);
+    const returnHash = takeReturnHash();
+    history.replaceState(null, "", `/${route.toString() ? `#${route}` : returnHash}`);
   }
   if (token !== null) signIn(token);
   else if (errorMessage !== null) showSignIn(`Sign-in failed: ${errorMessage.slice(0, maxErrorLength)}`);

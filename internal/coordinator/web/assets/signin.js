@@ -3,10 +3,23 @@
 import { listIssuers } from "./api.js";
 import { createAlert, createTitle, html, setChildren } from "./dom.js";
 
-/** onToken receives a typed token. onLeave is called before the browser goes to a provider. */
-export function createSignInView(errorMessage, onToken, onLeave) {
+const returnHashKey = "oncopool.returnHash";
+
+function saveReturnHash() {
+  sessionStorage.setItem(returnHashKey, location.hash);
+}
+
+/** Removes and returns the URL fragment from which the browser went to a provider, or "". */
+export function takeReturnHash() {
+  const hash = sessionStorage.getItem(returnHashKey) ?? "";
+  sessionStorage.removeItem(returnHashKey);
+  return hash;
+}
+
+/** onToken receives a typed token. */
+export function createSignInView(errorMessage, onToken) {
   const issuerList = html.div({ class: "issuers" });
-  const renderIssuer = (issuer) => html.a({ class: "button primary", href: issuer.sign_in_url, onclick: onLeave }, `Sign in with ${issuer.hospital} (${issuer.name})`);
+  const renderIssuer = (issuer) => html.a({ class: "button primary", href: issuer.sign_in_url, onclick: saveReturnHash }, `Sign in with ${issuer.hospital} (${issuer.name})`);
   listIssuers().then((issuers) => issuers.map(renderIssuer), (error) => createAlert(error.message)).then((children) => setChildren(issuerList, children));
   const input = html.input({ id: "token", type: "password", required: true, autocomplete: "off", "aria-describedby": "token-hint" });
   const handleSubmit = (event) => {
