@@ -111,6 +111,9 @@ func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.R
 
 // readRecord returns a record that the caller may read. An auditor's read is logged first.
 func (s *server) readRecord(ctx context.Context, queryID, documentName string) (*answer.Record, error) {
+	// Without this deadline an auditor waits for the read, the log's batch in flight and then its own batch.
+	ctx, cancel := context.WithTimeout(ctx, client.MaxTimeout)
+	defer cancel()
 	record, err := s.Backend.Get(ctx, queryID)
 	if err != nil {
 		return nil, err

@@ -2,9 +2,11 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,9 +17,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/readlog"
+	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestSavedAnswerIsReturnedByteForByte(t *testing.T) {
@@ -167,6 +173,36 @@ func TestEnumerationStopsAtRequesterLimit(t *testing.T) {
 		if len(f.backend.scattered) != 0 {
 			t.Error("a profile that was not counted reached the sites")
 		}
+	})
+}
+
+// stalledStore answers no read of a register, as a store that has just lost its quorum.
+type stalledStore struct{ kv.Client }
+
+func (stalledStore) ReadRegister(ctx context.Context, _ string) (kv.Register, error) {
+	<-ctx.Done()
+	return kv.Register{}, ctx.Err()
+}
+
+func TestAuditorReadBehindStalledBatchTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, config.Network{})
+		f.expect(200, f.clinician, postQuery, formatQuery("q", "V600E"))
+		handler := require.Value(NewHandler(t.Context(), Options{
+			Name: "stalled", Backend: f.backend, Definition: profile.DefaultDefinition(), Store: stalledStore{f.store},
+			Network: &config.Network{}, Logger: slog.New(slog.DiscardHandler),
+		}))
+		f.handlers = [2]http.Handler{handler, handler}
+		go f.send(f.auditor, "GET /v1/queries/q", "")
+		synctest.Wait()
+		time.Sleep(time.Second)
+		synctest.Wait()
+		startedAt := time.Now()
+		f.expect(503, f.auditor, "GET /v1/queries/q/packets", "", "log the auditor's read")
+		if elapsed := time.Since(startedAt); elapsed > client.MaxTimeout {
+			t.Errorf("the read took %v, expected at most %v", elapsed, client.MaxTimeout)
+		}
+		time.Sleep(time.Minute) // The second batch must end before the test does.
 	})
 }
 

@@ -93,7 +93,7 @@ func (w *Writer) Append(ctx context.Context, auditor, queryID, documentName stri
 	case <-joined.done:
 		return joined.err
 	case <-ctx.Done():
-		return ctx.Err()
+		return fmt.Errorf("log the auditor's read: %w", ctx.Err())
 	}
 }
 
