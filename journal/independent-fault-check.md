@@ -146,6 +146,53 @@ Other observations:
 - Without a store quorum, 912 reads and 9 resubmissions of earlier ids got 200, with the right bytes: one node that has learned an answer can serve it.
 - A store node exited on a full disk five times, as documented. Three disk replacements failed because the injector met that full disk. No process panicked.
 
+## The sixth run
+
+The store's retries, directory mirror, restore entry and deltas had been fixed, so every phase was repeated on 734cbb8, with seed 6483 for the data and
+64831 to 64836 for the phases. It ran once. **The five promises held, and two checks of availability failed.**
+
+| | |
+|---|---|
+| requests | 1,492,415, with one final read of every id |
+| submissions with retries; distinct answers | 238,790; 189,106 |
+| faults: process and disk; machine | 182; 58 |
+| packets documents; budget polls; sites that exhausted their budget | 22,566; 363,780; 56 |
+| failed calls with one process or disk fault at a time | 0 of 39,806 |
+| failed calls with one whole host faulty | **2** of 22,554 |
+| failed calls under overlapping faults | 52% |
+
+Three documented promises had no check. They were added before the run, and the history format became version 2.
+
+| check | why |
+|---|---|
+| `available/response` | "503 without a quorum" was checked only as "no 200 and no 404", so a request that hung passed. |
+| `budget/refusal` | A site that waits for a block must be missing, not over budget. Nothing compared a refusal with the budget. |
+| `disclosure/version` | An outdated site must not answer. That was checked only while the injector held it on an old disk. |
+
+1. **`available/response` failed once in 74,164 requests.** An auditor's read of packets began just before a cold start and had no response after 5 s. By the source,
+   the read log had no deadline of its own: a request could wait 2.5 s for the answer, 3 s for the batch in flight and 3 s for its own. Commit 8ba6785 limits the
+   read to 3 s. The first two phases were repeated on it, with seeds 6484, 64841 and 64842: no violation in 354,393 requests under 49 faults, no failed call
+   among 40,156 with one fault at a time, and no auditor's read above 3,013 ms in the outages.
+2. **`available/deadline` failed twice, and is not fixed.** The calls began 0.3 and 0.5 s after a one-way partition of a host. Each sent one attempt there. Its two
+   attempts at healthy hosts, with gathers of 1.35 to 2 s, got "no coordinator that has a stream of site … responded in time", and later ones had under 1 s.
+   With one host faulty, 196 attempts got that 503, 56 of them after a full gather: 187 in the one-way partitions and 9 in the pause. The fifth run had 73 and 22, so
+   its 0 failed calls were probably chance. The named region varies among the host's three, which points at single backup relays: the hedge to one left less than 1 s
+   before the deadline, or its final request was not confirmed. This was not traced. The promise covers one node and a host ran 47; the check stays as strict.
+
+Other observations:
+
+- Twice as many calls failed under the overlapping faults as in the fifth run. In the longest outage, of 48 s, the schedule stopped or cut off some store node every few
+  seconds, and a cold start needs all five. That fits the documented rule, but the schedules differ, so a slower recovery is not excluded.
+- At 1,000 queries/s, calls failed for about 7 s after the store's hosts were started, against about 5 s in the fifth run. The cause was not traced.
+- Without a store quorum, 749 reads and 12 resubmissions of earlier ids got 200, with the right bytes.
+- A store node exited on a full disk four times, as documented. No process panicked.
+
+### The changed swap test
+
+Commit 60e4bfe made a retry after a timeout repeat the accept, so `TestSwapFindsItsOutcomeAfterRetry` reached its retry through three rejections instead. Of seven
+mutations of the swap, the old test caught all and the changed one six. It missed a swap that forgets its proposal when the accept gets no reply.
+`TestSwapFindsItsOutcomeAfterUnansweredAccept` restores that case, and catches all seven.
+
 ## Wrong guesses
 
 - The first checker read a member `identical` from the verification response, whose shape the API page does not give. It is `verified`.
@@ -154,5 +201,5 @@ Other observations:
 
 ## Not covered
 
-Packets against case files, what a site sends, a rollback of the store's majority, overload, the authority, withdrawals, requester limits, torn writes and corrupt disks, faults longer than 14 s,
+Packets against case files, what a site sends, a rollback of the store's majority and so the restore entry and `token resume`, overload, the authority, withdrawals, requester limits, torn writes and corrupt disks, faults longer than 14 s,
 and sites above 20,000 patients. Calls may fail throughout the overlapping faults, so those test safety only.
