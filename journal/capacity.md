@@ -68,6 +68,12 @@ At 5,000/s, alternating on one machine. The first 2 s, in which nearly every pac
 On a contended machine we also reserved 4 or 5 cores for the store, and left the second coordinators unpinned. Every variant missed there, as did the default, so those runs decide nothing.
 The rejected variants are compiler flags, environment variables, constants and `taskset` masks, so they have no commit.
 
+## A new cluster starts more slowly
+
+The runs above each restarted a copy of one imported cluster, and had no case files. On newly imported clusters at commit 734cbb8, three runs at 5,000/s had a p99 of 755, 855 and
+1,081 ms, with no miss. A run of 30 s had 753, 392 and 389 ms in its three windows. So the target is met once warm and missed from a cold start. Whether the
+new cluster, the machine or the store fixes in between made the start slower was not traced. With pinning, NATS holds 2,000/s and gRPC 400/s.
+
 ## Distance left
 
 A query costs 4.2 ms against a roofline of 2.1. Socket calls and wake-ups are about a third of it, and rendering, hashing and pooling a sixth. With 30% idle,

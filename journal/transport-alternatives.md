@@ -9,6 +9,8 @@ module. The measure is the highest rate with p99 ≤ 500 ms and no miss, with 40
 
 ## Result
 
+These figures precede the pinning of regions to cores ([capacity.md](capacity.md)), with which NATS holds 2,000/s and gRPC 400/s.
+
 Three alternating runs at commit 49f1010, each on a fresh cluster, on 32 cores of an AMD EPYC. Every answer was re-read, and
 a tenth were recomputed and compared with the case files. No run had a miss or a violation.
 
