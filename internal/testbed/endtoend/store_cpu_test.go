@@ -1,9 +1,7 @@
 package endtoend
 
 import (
-	"context"
 	"flag"
-	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -13,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/kv/kvtest"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
@@ -58,7 +57,7 @@ func BenchmarkStoreCPU(b *testing.B) {
 		saves.Go(func() error {
 			gatheredAt := scheduledAt.Add(gatherDuration)
 			defer func() { waits[index] = time.Since(gatheredAt) }()
-			return saveValue(b.Context(), clients[index*7919%len(clients)], formatQueryID(index), value, gatheredAt)
+			return kvtest.SaveAnswer(b.Context(), clients[index*7919%len(clients)], formatQueryID(index), value, gatheredAt)
 		})
 	}
 	require.NoError(b, saves.Wait())
@@ -86,19 +85,6 @@ func createDistinctValues(b *testing.B) []kv.Value {
 	}
 	b.Logf("%.2f new chunks per answer", float64(len(chunks))/storeLoadAnswerCount)
 	return values
-}
-
-func saveValue(ctx context.Context, client kv.Client, key string, value kv.Value, gatheredAt time.Time) error {
-	write := client.Begin(ctx, key)
-	if _, err := client.SyncDirectory(ctx); err != nil {
-		return err
-	}
-	time.Sleep(time.Until(gatheredAt))
-	saved, err := write.Commit(ctx, value)
-	if err == nil && !saved.Equal(value) {
-		return fmt.Errorf("key %s holds another value", key)
-	}
-	return err
 }
 
 // readProcessCPU returns the user and system time of the process with pid.

@@ -55,7 +55,7 @@ func (l Load) Run(benchmark *testing.B, clients []kv.Client) {
 			gatheredAt := scheduledAt.Add(l.GatherDelay)
 			ctx, cancel := context.WithDeadline(benchmark.Context(), scheduledAt.Add(operationTimeout))
 			defer cancel()
-			errs[index] = saveAnswer(ctx, clients[index%len(clients)], fmt.Sprint(keyPrefix, mathrand.Uint64()), value, gatheredAt)
+			errs[index] = SaveAnswer(ctx, clients[index%len(clients)], fmt.Sprint(keyPrefix, mathrand.Uint64()), value, gatheredAt)
 			waits[index] = time.Since(gatheredAt)
 		})
 	}
@@ -77,7 +77,8 @@ func createChunks() [][]byte {
 	return slices.Collect(slices.Chunk(data, loadChunkBytes))
 }
 
-func saveAnswer(ctx context.Context, client kv.Client, key string, value kv.Value, gatheredAt time.Time) error {
+// SaveAnswer writes value as a query does: it prepares, confirms the directory, and commits at gatheredAt.
+func SaveAnswer(ctx context.Context, client kv.Client, key string, value kv.Value, gatheredAt time.Time) error {
 	write := client.Begin(ctx, key)
 	if _, err := client.SyncDirectory(ctx); err != nil {
 		return err
