@@ -27,6 +27,8 @@ type query struct {
 	entry     *Entry
 	submitted *api.Query
 	id        uint64
+	// ask gets its ID from each sendRequests.
+	ask wire.Ask
 	// routes is the plan of the first requests.
 	routes    *routes
 	timing    gather.Timing
@@ -51,6 +53,11 @@ func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline 
 	q.timing = gather.NewTiming(q.routes.roundTrip, q.routes.replyLatency, deadline-now)
 	q.inbox = newInbox(q.routes, now, now+q.timing.FirstRound)
 	q.id = e.addInbox(q.inbox)
+	digest := sha256.Sum256([]byte(submitted.ID))
+	q.ask = wire.Ask{
+		QueryHash: wire.QueryHash(digest[:]), IsUnlimited: submitted.Principal.Unlimited,
+		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
+	}
 	q.sendRequests(q.routes.requests, q.id, now)
 	return q
 }
@@ -63,11 +70,8 @@ func (q *query) sendRequests(requests []request, askID uint64, now time.Duration
 	if len(requests) == 0 {
 		return
 	}
-	digest := sha256.Sum256([]byte(q.submitted.ID))
-	prefix := wire.AppendGatherPrefix(nil, q.startedAt+q.timing.Deadline-now, wire.AppendAsk(nil, &wire.Ask{
-		ID: askID, QueryHash: wire.QueryHash(digest[:]), IsUnlimited: q.submitted.Principal.Unlimited,
-		Requester: []byte(q.submitted.Principal.Requester()), ProfileKey: []byte(q.submitted.Profile.Key()),
-	}))
+	q.ask.ID = askID
+	prefix := wire.AppendGatherPrefix(nil, q.startedAt+q.timing.Deadline-now, wire.AppendAsk(nil, &q.ask))
 	for _, planned := range requests {
 		planned.relay.unansweredSince.CompareAndSwap(0, int64(now))
 		_ = planned.relay.conn.Send(wire.KindGather, prefix, planned.targets)
