@@ -11,7 +11,7 @@ import (
 const minCoreShare = 0.8
 
 // assignCores gives each region its own part of cores, for its sites and coordinators. They then wake each other
-// without interrupting another core, and find their data in its cache; see journal/batching.md. It assigns
+// without interrupting another core, and find their data in its cache; see journal/capacity.md. It assigns
 // nothing if the cores cannot be divided about as the sites are.
 func assignCores(processes []*process, cores []int) {
 	siteCounts, totalSiteCount := map[string]int{}, 0
