@@ -25,6 +25,8 @@ const (
 	// maxStableGrace, beyond the round trip to the relays, keeps slow replies from stretching the wait for a silent site.
 	maxStableGrace = 300 * time.Millisecond
 	maxDeadline    = 2 * time.Second
+	// hedgeSlack covers a late timer at the entry, and the response time of a prompt relay.
+	hedgeSlack = 100 * time.Millisecond
 )
 
 // MinFairWait is how long a site must have had to reply before an answer that it could change is saved without it.
@@ -37,8 +39,11 @@ type Timing struct {
 	FirstRound time.Duration
 	// Stable is when late sites have had three attempts, or maxStableGrace has passed. From then on the gather closes
 	// if they cannot plausibly change the result.
-	Stable   time.Duration
-	Deadline time.Duration
+	Stable time.Duration
+	// LastHedge is when a relay that has not responded is replaced whatever its usual
+	// latency, because a later request would leave its sites less than MinFairWait.
+	LastHedge time.Duration
+	Deadline  time.Duration
 }
 
 // GetDeadline returns the part of a query's timeout that is for the gather. The rest is for the save.
@@ -51,6 +56,7 @@ func NewTiming(relayRoundTrip, replyLatency, deadline time.Duration) Timing {
 	return Timing{
 		FirstRound: min(firstRound, deadline),
 		Stable:     min(max(min(firstRound+repeatDelay+replyLatency, relayRoundTrip+maxStableGrace), firstRound, minStableGrace), deadline),
+		LastHedge:  max(deadline-MinFairWait-hedgeSlack, relayRoundTrip+hedgeSlack),
 		Deadline:   deadline,
 	}
 }

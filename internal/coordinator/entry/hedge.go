@@ -32,8 +32,12 @@ func (q *query) hedgePending(now time.Duration) {
 	}
 	isPastGrace := now-q.startedAt >= grace
 	isCongested := q.entry.admitter.getGatherCongestion(now) != ""
+	isUrgent := now-q.startedAt >= q.timing.LastHedge && !isCongested
 	isSufficient := func(used usedRoute) bool {
-		return used.relay.isOpen() && (isCongested || !isPastGrace && !used.relay.isUnresponsive(now))
+		if !used.relay.isOpen() || isUrgent && !q.inbox.hasResponded(used.relay) {
+			return false
+		}
+		return isCongested || !isPastGrace && !used.relay.isUnresponsive(now)
 	}
 	var requests []request
 	for index, candidates := range current.candidates {
@@ -61,8 +65,8 @@ func (q *query) hedgePending(now time.Duration) {
 	q.sendRequests(requests, q.id, now)
 }
 
-// sendFinalRequests sends a request without sites, shortly before the deadline, to each relay of a pending site that
-// has responded before. A relay that responds to it has forwarded every reply that reached it earlier.
+// sendFinalRequests sends a request without sites, shortly before the deadline, to each relay of a pending site.
+// A relay that responds to both requests has forwarded every reply that reached it earlier.
 func (q *query) sendFinalRequests(now time.Duration) {
 	q.finalRequestAt = now
 	var requests []request
@@ -71,7 +75,7 @@ func (q *query) sendFinalRequests(now time.Duration) {
 			continue
 		}
 		for _, used := range q.listUsedRoutes(index) {
-			if q.inbox.hasResponded(used.relay) && !hasRequestTo(requests, used.relay) {
+			if !hasRequestTo(requests, used.relay) {
 				requests = append(requests, request{relay: used.relay})
 			}
 		}

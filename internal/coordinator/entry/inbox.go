@@ -24,7 +24,7 @@ type inbox struct {
 	items      *[]byte
 	hasReplied []bool
 	replyCount int
-	// respondedRelays have sent at least one message about the query.
+	// respondedRelays have responded to a request that names sites.
 	respondedRelays []*relayConn
 	// confirmedRelays have responded to the final request.
 	confirmedRelays []*relayConn
@@ -44,6 +44,10 @@ func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
 func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, admission *admitter) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if replies.AskID&finalRequestFlag != 0 {
+		b.confirmedRelays = append(b.confirmedRelays, relay)
+		return nil
+	}
 	isInRoster, hadHalfOfSites := true, b.hasHalfOfSites()
 	err := wire.VisitSiteReplies(replies.Items, func(siteIndex uint64, _ []byte) {
 		if isInRoster = isInRoster && siteIndex < uint64(len(b.hasReplied)); isInRoster && !b.hasReplied[siteIndex] {
@@ -58,9 +62,6 @@ func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, 
 		b.items = itemBuffers.Get().(*[]byte)
 	}
 	*b.items = append(*b.items, replies.Items...)
-	if replies.AskID&finalRequestFlag != 0 {
-		b.confirmedRelays = append(b.confirmedRelays, relay)
-	}
 	linkDelay := b.routes.roundTrip + relay.siteLinkDelay
 	// The time before a hedge was spent on a lost relay, so it is no sign of congestion.
 	delay := now - max(b.startedAt, b.hedgedAt[relay]) - linkDelay
@@ -109,18 +110,18 @@ func (b *inbox) isFull() bool {
 	return b.replyCount >= b.routes.reachableCount
 }
 
-// hasResponded reports whether relay has sent a message about the query.
+// hasResponded reports whether relay has responded to a request that names sites.
 func (b *inbox) hasResponded(relay *relayConn) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return slices.Contains(b.respondedRelays, relay)
 }
 
-// hasConfirmed reports whether relay has responded to the final request.
+// hasConfirmed reports whether relay has responded to the final request too.
 func (b *inbox) hasConfirmed(relay *relayConn) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return slices.Contains(b.confirmedRelays, relay)
+	return slices.Contains(b.respondedRelays, relay) && slices.Contains(b.confirmedRelays, relay)
 }
 
 // hasHalfOfRelays reports whether half as many relays have responded as were asked at first.

@@ -134,10 +134,13 @@ func (q *query) awaitClose(ctx context.Context, slot *admissionSlot) (*answer.Re
 	}
 }
 
+// getFirstCheck returns the elapsed time before which only the last awaited reply can change anything.
+func (q *query) getFirstCheck() time.Duration { return min(q.timing.FirstRound, q.timing.LastHedge) }
+
 func (q *query) getNextCheck(elapsed time.Duration) time.Duration {
 	switch {
-	case elapsed < q.timing.FirstRound:
-		return q.timing.FirstRound
+	case elapsed < q.getFirstCheck():
+		return q.getFirstCheck()
 	case elapsed < q.timing.Stable:
 		return min(elapsed+checkInterval, q.timing.Stable)
 	}
@@ -150,7 +153,7 @@ func (q *query) areMostSitesPending() bool {
 
 func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decision, string) {
 	elapsed := now - q.startedAt
-	if elapsed < q.timing.FirstRound && !q.inbox.isFull() {
+	if elapsed < q.getFirstCheck() && !q.inbox.isFull() {
 		return nil, ""
 	}
 	if q.gather == nil {
@@ -161,13 +164,14 @@ func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decisi
 	if closedBy == gather.ClosedByStable && q.isPrematureEscalation(decision, now) {
 		decision, closedBy = nil, ""
 	}
-	if decision == nil && elapsed >= q.timing.FirstRound && now-q.hedgedAt >= checkInterval {
+	if decision == nil && elapsed >= q.getFirstCheck() && now-q.hedgedAt >= checkInterval {
 		if elapsed >= q.timing.Stable && !q.areMostSitesPending() {
 			slot.leaveWindow()
 		}
 		q.hedgedAt = now
 		q.hedgePending(now)
-		if q.finalRequestAt == 0 && elapsed >= q.timing.Deadline-q.timing.FirstRound-congestedGatherDelay-checkInterval {
+		finalRequestTime := q.timing.Deadline - q.timing.FirstRound - congestedGatherDelay - checkInterval
+		if q.finalRequestAt == 0 && elapsed >= max(finalRequestTime, q.timing.FirstRound, q.timing.LastHedge) {
 			q.sendFinalRequests(now)
 		}
 	}

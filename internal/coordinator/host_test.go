@@ -1,0 +1,93 @@
+package coordinator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/evidence"
+)
+
+// listRegionNodes returns the coordinators and sites of a region, which share a host in these tests.
+func (c *cluster) listRegionNodes(regionIndex int) []*testNode {
+	nodes := []*testNode{c.coordinators[2*regionIndex].testNode, c.coordinators[2*regionIndex+1].testNode}
+	for _, site := range c.sites[regionIndex*sitesPerRegion:][:sitesPerRegion] {
+		nodes = append(nodes, site.testNode)
+	}
+	return nodes
+}
+
+// slowDownFirstRegion makes the relay of r0 report a high latency to the entry, as the backlog after an outage does.
+func (c *cluster) slowDownFirstRegion(entryIndex int) {
+	for _, site := range c.sites[:sitesPerRegion] {
+		site.addAskDelay(300 * time.Millisecond)
+	}
+	for range 300 {
+		c.startQuery(entryIndex, c.newQuery(rareProfile))
+		time.Sleep(20 * time.Millisecond)
+	}
+	for _, site := range c.sites[:sitesPerRegion] {
+		site.setAskHandler(receivedAsk.sendReply)
+	}
+}
+
+// recoverFromEarlierFault leaves only r0-c1 with a high latency, because it relays nothing after the fault.
+func (c *cluster) recoverFromEarlierFault(entryIndex int) {
+	c.coordinators[0].pause()
+	c.slowDownFirstRegion(entryIndex)
+	c.coordinators[0].resume()
+	time.Sleep(offlineTime)
+	for range 100 {
+		c.requireFullAnswer(<-c.startQuery(entryIndex, c.newQuery(rareProfile)), queryTimeout)
+	}
+}
+
+// hostTopology has 80 ms between coordinators. remoteEntryIndex is in neither r0 nor its backup region.
+var hostTopology = topology{regionCount: 4, sitesPerRegion: sitesPerRegion, coordinatorDelay: 15 * time.Millisecond}
+
+const remoteEntryIndex = 5
+
+func TestEveryAttemptIsAnsweredFromTheStartOfAHostOutage(t *testing.T) {
+	for name, prepare := range map[string]func(*cluster, int){
+		"healthy before": func(*cluster, int) {},
+		"slow before":    (*cluster).slowDownFirstRegion,
+		"earlier fault":  (*cluster).recoverFromEarlierFault,
+	} {
+		// The shorter timeouts are what a client has left for its first and second hedge.
+		for _, timeout := range []time.Duration{queryTimeout, 2400 * time.Millisecond, 1800 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%s, timeout %v", name, timeout), func(t *testing.T) {
+				runTopology(t, hostTopology, func(_ *testing.T, c *cluster) {
+					c.makeFirstSiteDecisive()
+					prepare(c, remoteEntryIndex)
+					for _, node := range c.listRegionNodes(0) {
+						node.pause()
+					}
+					var results []<-chan outcome
+					for range 20 {
+						query := c.newQuery(rareProfile)
+						query.Timeout = timeout
+						results = append(results, c.startQuery(remoteEntryIndex, query))
+						time.Sleep(100 * time.Millisecond)
+					}
+					for _, result := range results {
+						c.requireAnswer(<-result, expectation{escalation, "deadline", markMissing(evidence.ReasonLate, 0, 1, 2, 3), timeout})
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestEarlierFaultDoesNotDelayTheBackupRegion(t *testing.T) {
+	runTopology(t, hostTopology, func(t *testing.T, c *cluster) {
+		c.makeFirstSiteDecisive()
+		c.recoverFromEarlierFault(remoteEntryIndex)
+		c.coordinators[0].kill()
+		c.coordinators[1].pause()
+		time.Sleep(100 * time.Millisecond)
+		actual := <-c.startQuery(remoteEntryIndex, c.newQuery(rareProfile))
+		if actual.err != nil || actual.record.Decision.Status != suggestion || actual.latency > promptLatency {
+			t.Errorf("error %v after %v, expected a suggestion within %v", actual.err, actual.latency, promptLatency)
+		}
+	})
+}
