@@ -24,9 +24,9 @@ import (
 
 const (
 	answerKeyPrefix = "answer/"
-	// minGatherTime is the least time in which the sites are asked at all.
-	minGatherTime = 100 * time.Millisecond
-	readTimeout   = 2500 * time.Millisecond
+	// minTimeout is the least timeout with which the sites are asked at all.
+	minTimeout  = 134 * time.Millisecond
+	readTimeout = 2500 * time.Millisecond
 )
 
 // Options holds an entry's dependencies.
@@ -131,12 +131,11 @@ func (e *Entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record
 
 func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt time.Duration, slot *admissionSlot) (*answer.Record, error) {
 	write := e.store.Begin(ctx, answerKeyPrefix+submitted.ID)
-	gatherTime := gather.GetDeadline(submitted.Timeout)
 	var q *query
 	var startError error
-	if gatherTime < minGatherTime {
-		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites, which takes at least %d", submitted.Timeout.Milliseconds(), minGatherTime.Milliseconds()*4/3+1)
-	} else if q, startError = e.startOnCurrentRoster(ctx, submitted, startedAt+gatherTime); startError == nil {
+	if submitted.Timeout < minTimeout {
+		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites, which takes at least %d", submitted.Timeout.Milliseconds(), minTimeout.Milliseconds())
+	} else if q, startError = e.startOnCurrentRoster(ctx, submitted, startedAt+gather.GetDeadline(submitted.Timeout)); startError == nil {
 		defer q.stop()
 	}
 	switch existing, err := write.AwaitExisting(ctx); {

@@ -128,9 +128,14 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 		// A site attaches after it registers, so a new registration restarts the delay.
 		built.isOffline[index] = min(now-r.lastSeenAt[site.Name], time.Since(site.LoadedAt)) >= offlineDelay
 	}
-	for _, planned := range built.requests {
-		built.roundTrip = max(built.roundTrip, planned.relay.conn.RoundTrip())
-		built.replyLatency = max(built.replyLatency, planned.relay.getReplyLatency())
+	for _, relay := range relays {
+		if !hasRequestTo(built.requests, relay) {
+			// A spare relay is asked only during faults, so its last report would delay the hedges of the next one.
+			relay.replyLatency.Store(0)
+			continue
+		}
+		built.roundTrip = max(built.roundTrip, relay.conn.RoundTrip())
+		built.replyLatency = max(built.replyLatency, relay.getReplyLatency())
 	}
 	return built
 }
