@@ -110,6 +110,10 @@ type Ledger struct {
 	stored        Reservation
 	storedVersion uint64
 	isStale       bool
+	lastSwap      swapAttempt
+	// spentAtSwap is spent as of the latest confirmed swap. isSwapDue makes the next Reserve swap.
+	spentAtSwap uint64
+	isSwapDue   bool
 
 	mutex sync.Mutex
 	// stateErr is nil only while this process may spend.

@@ -22,6 +22,8 @@ type Reservation struct {
 	Reserved uint64
 	// TopRequesters keeps the requesters' shares from rolling back with the disk. It lags by less than a block.
 	TopRequesters TopRequesters
+	// SwapID tells the owner's write from that of a copy of its memory, which has the same Owner.
+	SwapID int64 `cbor:",omitempty"`
 }
 
 // Register is a linearizable compare-and-swap register. An absent register has
@@ -55,6 +57,7 @@ func (l *Ledger) Acquire(ctx context.Context) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.epoch, l.spent, l.reserved, l.stateErr = l.stored.Epoch, l.stored.Reserved, l.stored.Reserved, nil
+	l.spentAtSwap = l.spent
 	sendSignal(l.ReserveSignal)
 	return nil
 }
@@ -76,8 +79,8 @@ func (l *Ledger) Reserve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if target > l.stored.Reserved {
-		if err := l.swap(ctx, l.epoch, target); err != nil {
+	if target > l.stored.Reserved || l.isSwapDue {
+		if err := l.swap(ctx, l.epoch, max(target, l.stored.Reserved)); err != nil {
 			return err
 		}
 	}
@@ -115,7 +118,8 @@ func (l *Ledger) isReservationLow() bool {
 	return 4*(l.reserved-l.spent) < 3*l.computeBlock()
 }
 
-// Verify reads the register, and returns ErrFenced if a later process owns it.
+// Verify reads the register. It returns ErrFenced if a later process owns it, and ErrNotAcquired
+// if this process has resumed from a memory snapshot and must call Acquire again.
 func (l *Ledger) Verify(ctx context.Context) error {
 	l.registerMutex.Lock()
 	defer l.registerMutex.Unlock()
@@ -134,9 +138,13 @@ func (l *Ledger) verify(ctx context.Context) error {
 		l.setStateError(ErrFenced)
 		return ErrFenced
 	}
+	if err := l.detectResume(); err != nil {
+		return err
+	}
 	if !isOwner || l.stored.Reserved < l.reserved { // the store was restored from a backup
 		return l.swap(ctx, l.epoch, max(l.reserved, l.stored.Reserved))
 	}
+	l.requestSwapAfterSpending()
 	return nil
 }
 
@@ -192,11 +200,18 @@ func (l *Ledger) load(ctx context.Context) (err error) {
 }
 
 func (l *Ledger) swap(ctx context.Context, epoch, reserved uint64) (err error) {
+	// Every attempt at one version has the same ID, because any of them may take effect.
+	if l.lastSwap.version != l.storedVersion+1 {
+		l.lastSwap = swapAttempt{l.storedVersion + 1, l.options.Now().UnixNano()}
+	}
 	l.mutex.Lock()
+	spent := l.spent
 	l.history.mergeTopRequesters(&l.stored.TopRequesters)
-	l.stored = Reservation{l.options.Owner, epoch, reserved, l.history.listTopRequesters()}
+	l.stored = Reservation{l.options.Owner, epoch, reserved, l.history.listTopRequesters(), l.lastSwap.id}
 	l.mutex.Unlock()
 	l.storedVersion, err = l.options.Register.CompareAndSwap(ctx, l.storedVersion, l.stored)
-	l.isStale = err != nil
+	if l.isStale = err != nil; err == nil {
+		l.spentAtSwap, l.isSwapDue = spent, false
+	}
 	return err
 }
