@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
@@ -60,9 +61,9 @@ func (c *Collector) decodeDocument(document []byte, fullURL string, depth int) (
 		return nil, errors.New("resourceType is missing, expected a FHIR resource or Bundle")
 	case "Bundle":
 		return c.decodeEntries(envelope.Entry, depth+1)
-	case "Patient", "Condition", "Observation", "Medication", "MedicationRequest", "MedicationAdministration":
-	default:
-		return nil, nil
+	}
+	if !slices.Contains(usedResourceTypes, envelope.ResourceType) {
+		return nil, checkUnusedResourceType(envelope.ResourceType)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", envelope.ResourceType, describeJSONError(document, err))
@@ -83,6 +84,17 @@ func (c *Collector) decodeDocument(document []byte, fullURL string, depth int) (
 		parsed.MedicationCodeableConcept = findContainedCode(envelope.Contained, id)
 	}
 	return []entry{{c.newRecord(parsed, fullURL), fullURL}}, nil
+}
+
+var usedResourceTypes = []string{"Observation", "Patient", "Condition", "Medication", "MedicationRequest", "MedicationAdministration", "Bundle"}
+
+// checkUnusedResourceType refuses a name that FHIR does not allow, because skipping its resource could lose a finding.
+func checkUnusedResourceType(name string) error {
+	isNotLetter := func(r rune) bool { return r > unicode.MaxASCII || !unicode.IsLetter(r) }
+	if strings.ContainsFunc(name, isNotLetter) || slices.ContainsFunc(usedResourceTypes, func(used string) bool { return strings.EqualFold(used, name) }) {
+		return fmt.Errorf(`resourceType %.64q is not a FHIR type, expected an exact name such as "Observation"`, name)
+	}
+	return nil
 }
 
 func (c *Collector) decodeEntries(encoded json.RawMessage, depth int) ([]entry, error) {
