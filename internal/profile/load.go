@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"cmp"
 	_ "embed"
 	"encoding/csv"
 	"encoding/json"
@@ -162,25 +163,41 @@ func addOncoTreeNodes(cancerTypes map[string]cancerType, nodes map[string]oncoTr
 }
 
 func parseAliasTable(reader io.Reader) (map[string][]string, error) {
-	rows, err := csv.NewReader(reader).ReadAll()
+	data, err := io.ReadAll(reader)
 	if err != nil {
 		return nil, err
 	}
-	findColumn := func(name string) int {
-		if len(rows) == 0 {
-			return -1
+	text := strings.NewReplacer("\ufeff", "", "\r\n", "\n", "\r", "\n").Replace(string(data))
+	var syntaxError error
+	for _, separator := range ",;\t" {
+		table := csv.NewReader(strings.NewReader(text))
+		table.Comma, table.FieldsPerRecord = separator, -1
+		rows, err := table.ReadAll()
+		syntaxError = cmp.Or(syntaxError, err)
+		for headerIndex, header := range rows {
+			findColumn := func(name string) int {
+				return slices.IndexFunc(header, func(field string) bool { return strings.EqualFold(strings.TrimSpace(field), name) })
+			}
+			if symbolColumn, aliasColumn := findColumn("symbol"), findColumn("aliases"); symbolColumn >= 0 && aliasColumn >= 0 {
+				return parseAliasRows(rows, headerIndex, symbolColumn, aliasColumn)
+			}
 		}
-		return slices.IndexFunc(rows[0], func(header string) bool { return strings.EqualFold(strings.Trim(header, "\ufeff "), name) })
 	}
-	symbolColumn, aliasColumn := findColumn("symbol"), findColumn("aliases")
-	if symbolColumn < 0 || aliasColumn < 0 {
-		return nil, errors.New("expected a comma-separated header with the columns symbol and aliases")
-	}
+	return nil, errors.Join(errors.New("expected CSV with the columns symbol and aliases"), syntaxError)
+}
+
+func parseAliasRows(rows [][]string, headerIndex, symbolColumn, aliasColumn int) (map[string][]string, error) {
 	aliasesBySymbol := map[string][]string{}
-	for index, row := range rows[1:] {
+	for index, row := range rows {
+		if index <= headerIndex || strings.TrimSpace(strings.Join(row, "")) == "" {
+			continue
+		}
+		if len(row) != len(rows[headerIndex]) {
+			return nil, fmt.Errorf("row %d: field count is %d, but the header has %d", index+1, len(row), len(rows[headerIndex]))
+		}
 		symbol := strings.ToUpper(strings.TrimSpace(row[symbolColumn]))
 		if !isWellFormedSymbol(symbol) {
-			return nil, fmt.Errorf("row %d: malformed symbol %s", index+2, quoteTerm(symbol))
+			return nil, fmt.Errorf("row %d: malformed symbol %s", index+1, quoteTerm(symbol))
 		}
 		aliases := aliasesBySymbol[symbol]
 		for alias := range strings.SplitSeq(strings.ToUpper(row[aliasColumn]), "|") {

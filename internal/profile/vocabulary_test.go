@@ -50,9 +50,19 @@ func TestMalformedTablesAreRejected(t *testing.T) {
 			t.Errorf("tree %q was accepted", tree)
 		}
 	}
-	for _, table := range []string{"", "symbol;aliases\nAA;BB\n", "symbol,aliases\nA B,C\n", "symbol,aliases\nAA\n"} {
+	for _, table := range []string{"", "symbol,aliases\nAA,BB,CC\n", "symbol,aliases\nA B,C\n", "symbol,aliases\nAA\n"} {
 		if _, err := LoadVocabulary(nil, strings.NewReader(table)); err == nil {
 			t.Errorf("table %q was accepted", table)
+		}
+	}
+}
+
+func TestAliasTableAsSpreadsheetsSaveIt(t *testing.T) {
+	for _, table := range []string{
+		"symbol;aliases\r\nAA;BB|CC\r\n;\r\n", "Aliases\tSymbol\rBB|CC\tAA\r", "Gene aliases\n\nsymbol,aliases\n  \nAA,BB|CC\n", "\ufeff\"symbol\";\"aliases\"\n\"AA\";\"BB|CC\"\n",
+	} {
+		if aliases, err := parseAliasTable(strings.NewReader(table)); err != nil || len(aliases) != 1 || strings.Join(aliases["AA"], " ") != "BB CC" {
+			t.Errorf("table %q: aliases = %v, error = %v", table, aliases, err)
 		}
 	}
 }
