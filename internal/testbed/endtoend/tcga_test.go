@@ -43,7 +43,7 @@ func TestTCGAPacketsMatchTheReferenceCounts(t *testing.T) {
 	for _, paths := range check.CaseFiles {
 		file, err := os.Open(paths[0])
 		require.NoError(t, err)
-		cases, err := oracle.ReadCases(file, check.Definition)
+		cases, err := oracle.ReadCases(file, check.Definition, nil)
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 		sites = append(sites, cases)

@@ -90,7 +90,7 @@ func (s *versionSource) readCases(definition *profile.Definition) (*oracle.Cases
 		return nil, err
 	}
 	defer file.Close()
-	cases, err := oracle.ReadCasesExcept(file, definition, s.IsWithdrawn)
+	cases, err := oracle.ReadCases(file, definition, s.IsWithdrawn)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.path, err)
 	}

@@ -66,13 +66,8 @@ type parsedField struct {
 	alteredGene string
 }
 
-// ReadCases parses a comma-separated case file.
-func ReadCases(input io.Reader, definition *profile.Definition) (*Cases, error) {
-	return ReadCasesExcept(input, definition, nil)
-}
-
-// ReadCasesExcept is ReadCases without the patients for whom isExcluded, which may be nil, returns true.
-func ReadCasesExcept(input io.Reader, definition *profile.Definition, isExcluded func(patientID string) bool) (*Cases, error) {
+// ReadCases parses a comma-separated case file, without the patients for whom isExcluded, which may be nil, returns true.
+func ReadCases(input io.Reader, definition *profile.Definition, isExcluded func(patientID string) bool) (*Cases, error) {
 	reader := csv.NewReader(input)
 	reader.ReuseRecord = true
 	header, err := reader.Read()

@@ -20,7 +20,7 @@ a,LUAD,IV,2,platinum,CR,EGFR:L858R
 a,LUAD,IV,2,platinum,SD,EGFR:L858R
 c,LUSC,,1,egfr_inhibitor,PD,EGFR:wildtype
 d,COAD,III,3,platinum,SD,
-`), definition)
+`), definition, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,7 +49,7 @@ func TestReadCasesNamesTheInvalidRowOrColumn(t *testing.T) {
 		header + "a,LUAD,IV,1,aspirin,PR,\n": "row 2",
 		header + "a,LUAD,X,1,platinum,PR,\n": "row 2",
 	} {
-		if _, err := ReadCases(strings.NewReader(input), profile.DefaultDefinition()); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := ReadCases(strings.NewReader(input), profile.DefaultDefinition(), nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error for %q is %v, expected it to contain %s", input, err, expected)
 		}
 	}
