@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -34,6 +35,9 @@ func init() {
 	markRequired(command, "issuer", "jwks", "mapping")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *certificateFile != "" && options.BaseURL == "" {
+			return errors.New("--tls-certificate needs --base-url, the https URL at which the CDS client reaches the service")
+		}
 		definition, err := loadDefinition()
 		if err != nil {
 			return err

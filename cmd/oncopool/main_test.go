@@ -62,3 +62,8 @@ func TestAuditRefusesAnEmptyPeriod(t *testing.T) {
 	_, err := runClientCommand(siteCommand, "audit", "--config", path, "--since", "2026-03-02", "--until", "2026-03-01")
 	requireErrorText(t, err, "is empty")
 }
+
+func TestCDSHooksOverTLSNeedsABaseURL(t *testing.T) {
+	_, err := runClientCommand(rootCommand, strings.Fields("cds-hooks --issuer i --jwks j --mapping m --tls-certificate c --tls-key k")...)
+	requireErrorText(t, err, "needs --base-url")
+}
