@@ -57,7 +57,30 @@ it is readmitted, and that `store backup` did not work with the Raft store.
 - The first page said that a suggestion needs two sites. Following it gave `too_few_sites`; it needs three.
 - Wrong guess: a failing alert test was blamed on `0x9` being read as hexadecimal. The test lacked `interval`.
 
+## Restoring the authority
+
+Following the documented restore on loopback (3 store nodes, 3 coordinators, 5 sites) showed three faults. A coordinator's token that
+had been used after the backup worked a second time. A site revoked after the backup was listed as enrolled, so new nodes would have
+accepted it. A site added after the backup was not listed, and so could not have renewed.
+
+| option | verdict |
+|---|---|
+| the operator repeats every command since the backup | the first design; nothing records those commands, and an `enrol` is not the operator's |
+| keep the registry in the store | no: store nodes need the authority to enrol |
+| nodes return what the root has signed: their certificate and their revocation lists | chosen; it trusts no node, and needs no new stored field |
+
+A node returns its lists when the authority's number is below its own, or when the newest list omits an entry of an earlier one. The
+number alone fails as soon as the restored authority revokes anything. Every enrolment adds an entry, so any one node's list voids all used
+tokens. They still work between the start and the first node's poll. The shared files are unsigned, so the operator copies them from a node.
+
+## Replacing the root key
+
+The first answer was a new `network init`. That needs every name, region, address and provider typed again exactly, since the store and
+the budgets go by name, and it forgets who was revoked. An overlap of two roots would avoid the outage, but cannot follow a theft or a
+loss: the old key would vouch for the new one. `network replace-root` keeps the registry and invites every node again. The expiry metric covered only a node's
+own certificate, so the root would have expired without an alert; it now takes the earlier of the two.
+
 ## Known limits
 
-The root key cannot be rotated. API clients do not check revocation. A node that cannot reach the authority learns no
+Replacing the root key stops the network. API clients do not check revocation. A node that cannot reach the authority learns no
 revocation, though its peers that can still disconnect the revoked node.

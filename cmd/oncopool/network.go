@@ -15,6 +15,7 @@ import (
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/transport"
 )
@@ -23,7 +24,7 @@ var networkCommand = &cobra.Command{Use: "network", Short: "Create a network, an
 
 func init() {
 	networkCommand.AddCommand(
-		newNetworkInitCommand(), newNetworkServeCommand(),
+		newNetworkInitCommand(), newNetworkServeCommand(), newNetworkReplaceRootCommand(),
 		newNetworkAddCommand(transport.RoleStore), newNetworkAddCommand(transport.RoleCoordinator), newNetworkAddCommand(transport.RoleSite),
 		newNetworkInviteCommand(), newNetworkListCommand(), newNetworkRevokeCommand(), newNetworkRemoveCommand())
 	rootCommand.AddCommand(networkCommand)
@@ -33,6 +34,10 @@ func addAuthorityDirFlag(command *cobra.Command) *string {
 	path := command.Flags().String("dir", "", "the authority's `directory`")
 	markRequired(command, "dir")
 	return path
+}
+
+func addTokenLifetimeFlag(command *cobra.Command) *time.Duration {
+	return command.Flags().Duration("valid-for", authority.DefaultTokenLifetime, "validity of the token")
 }
 
 func openAuthority(path string) (*authority.Directory, error) {
@@ -77,6 +82,29 @@ func newNetworkInitCommand() *cobra.Command {
 	return command
 }
 
+func newNetworkReplaceRootCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "replace-root TOKEN_DIRECTORY --dir DIR", Short: "Replace a stolen, lost or expiring root key", Args: cobra.ExactArgs(1),
+		Long: "Overwrites the root key, and writes an enrolment token for each node that is not revoked into TOKEN_DIRECTORY.\n" +
+			"Every node must stop and enrol again. Saved answers and the sites' budgets are kept.",
+	}
+	path, lifetime := addAuthorityDirFlag(command), addTokenLifetimeFlag(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if err := node.CheckOwner(*path); err != nil {
+			return err
+		}
+		root, err := authority.ReplaceRoot(*path, arguments[0], *lifetime)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Replaced the root. Its SHA-256: %s\n"+
+			"Next: back up %s, start `oncopool network serve`, and send each token in %s to its node over a private channel.\n",
+			pki.ComputeFingerprint(root), *path, arguments[0])
+		return nil
+	}
+	return command
+}
+
 func newNetworkServeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "serve --dir DIR", Short: "Serve enrolments, certificate renewals and revocations", Args: cobra.NoArgs}
 	address := command.Flags().String("listen", "", "`HOST:PORT` to listen on (default the port of the authority address, on every interface)")
@@ -114,7 +142,7 @@ func newNetworkAddCommand(role transport.Role) *cobra.Command {
 		flags.StringVar(&added.BackupRegion, "backup-region", "", "region that serves this region's sites while its coordinators are down")
 		markRequired(command, "api-url")
 	}
-	lifetime := flags.Duration("valid-for", authority.DefaultTokenLifetime, "validity of the token")
+	lifetime := addTokenLifetimeFlag(command)
 	return setAuthorityAction(command, func(directory *authority.Directory, arguments []string) error {
 		added.Name = arguments[0]
 		token, err := directory.AddMember(added, *lifetime)
@@ -130,7 +158,7 @@ func newNetworkInviteCommand() *cobra.Command {
 		Use: "invite NAME --dir DIR", Short: "Print a new token for a node that lost its key or whose token expired", Args: cobra.ExactArgs(1),
 		Long: "Prints a new single-use token. When it is used, the node's earlier certificates are revoked.",
 	}
-	lifetime := command.Flags().Duration("valid-for", authority.DefaultTokenLifetime, "validity of the token")
+	lifetime := addTokenLifetimeFlag(command)
 	return setAuthorityAction(command, func(directory *authority.Directory, arguments []string) error {
 		token, err := directory.Invite(arguments[0], *lifetime)
 		if err != nil {

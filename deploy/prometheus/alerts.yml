@@ -20,7 +20,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days; renewal is failing"
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days; renewal is failing, or the root expires"
       - alert: OncopoolAuthorityUnreachable
         expr: time() - oncopool_authority_last_contact_timestamp_seconds > 60
         for: 5m

@@ -53,7 +53,8 @@ func newClient(address string, dial transport.DialFunc, tlsConfig *tls.Config) *
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
 // Update fetches and applies the revocation list and the shared files, which it
-// keeps in directory. It returns the names of the files that changed.
+// keeps in directory. It returns the names of the files that changed. An authority
+// that was restored from a backup is sent the revocations that it lacks.
 func (c *Client) Update(ctx context.Context, directory string) ([]string, error) {
 	held := updateRequest{RevocationNumber: c.credentials.GetRevocationNumber(), FilesDigest: c.filesDigest}
 	var response update
@@ -63,6 +64,9 @@ func (c *Client) Update(ctx context.Context, directory string) ([]string, error)
 	changedNames, err := response.apply(c.credentials, directory)
 	if err == nil && response.FilesDigest != "" {
 		c.filesDigest = response.FilesDigest
+	}
+	if lists := c.credentials.EncodeRevocationsBeyond(response.RevocationNumber); lists != nil && err == nil {
+		err = c.post(ctx, recoverPath, recoverRequest{Revocations: lists}, &struct{}{})
 	}
 	return changedNames, err
 }

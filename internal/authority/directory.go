@@ -17,7 +17,6 @@ import (
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/pki"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 // Names in an authority directory.
@@ -83,13 +82,8 @@ func Create(path string, network config.Network, certificateLifetime time.Durati
 	if err != nil {
 		return err
 	}
-	// The operator's key lies beside the root key, so a shorter lifetime would protect nothing.
-	operator := transport.Identity{Role: transport.RoleOperator, Name: OperatorDirName, Region: network.Name}
-	_, issueError := root.IssueCredentials(filepath.Join(path, OperatorDirName), pki.Request{Identity: operator, Lifetime: pki.AuthorityLifetime})
-	directory := &Directory{path: path}
+	directory := &Directory{path: path, root: root}
 	err = errors.Join(
-		issueError,
-		durable.WriteFile(filepath.Join(path, pki.CAFileName), pki.EncodeCertificate(root.Certificate), 0o644),
 		config.WriteFile(directory.GetNetworkFile(), &network),
 		directory.writeRegistry(&registry{
 			Version: registryFormatVersion, CertificateLifetime: config.Duration(certificateLifetime),
@@ -98,7 +92,7 @@ func Create(path string, network config.Network, certificateLifetime time.Durati
 	if err != nil {
 		return err
 	}
-	return root.WriteFile(filepath.Join(path, rootKeyFileName))
+	return directory.writeRoot(network.Name)
 }
 
 // Open loads the authority that Create set up in path.
@@ -114,6 +108,9 @@ func Open(path string) (*Directory, error) {
 func (d *Directory) GetNetworkFile() string { return filepath.Join(d.path, config.NetworkFileName) }
 
 func (d *Directory) readRegistry() (*registry, error) {
+	if err := d.checkRootIsCurrent(); err != nil {
+		return nil, err
+	}
 	state := &registry{}
 	if err := durable.ReadJSON(filepath.Join(d.path, registryFileName), registryFormatVersion, state); err != nil {
 		return nil, err

@@ -58,9 +58,15 @@ func Enrol(ctx context.Context, options EnrolOptions) (*Enrolment, error) {
 		return nil, err
 	}
 	credentialsDir := filepath.Join(options.Directory, credentialsDirName)
-	if existing, err := pki.LoadCredentials(credentialsDir); err == nil && (existing.Identity().Name != token.Name || !existing.Root().Equal(root)) {
-		return nil, fmt.Errorf("%s belongs to %s of %q, but the token is for %s of %q; use another directory",
-			options.Directory, existing.Identity().Name, existing.Root().Subject.CommonName, token.Name, root.Subject.CommonName)
+	if existing, err := pki.LoadCredentials(credentialsDir); err == nil {
+		if existing.Identity().Name != token.Name || existing.Root().Subject.CommonName != root.Subject.CommonName {
+			return nil, fmt.Errorf("%s belongs to %s of %q, but the token is for %s of %q; use another directory",
+				options.Directory, existing.Identity().Name, existing.Root().Subject.CommonName, token.Name, root.Subject.CommonName)
+		}
+		if !existing.Root().Equal(root) {
+			return nil, fmt.Errorf("the token has another root, with SHA-256 %s; if the network's operator confirms it, stop the node, delete %s and nothing else, and enrol again",
+				pki.ComputeFingerprint(root), filepath.Join(credentialsDir, "*.pem"))
+		}
 	}
 	if err := pki.WriteRoot(credentialsDir, root); err != nil {
 		return nil, err

@@ -207,8 +207,17 @@ func (d *Directory) updateMember(name string, change func(*registry, *Member) er
 
 // revoke also covers the enrolments of member that a registry from a backup does not record.
 func (r *registry) revoke(member *Member) {
-	// Taking the clock keeps the number growing after a restore from a backup.
-	r.RevocationNumber = max(r.RevocationNumber+1, time.Now().UnixMilli())
+	r.advanceRevocationNumber()
 	r.RevokedIDs.Add(pki.NewEnrolmentID(member.Name, r.RevocationNumber))
-	*member = Member{Name: member.Name, Role: member.Role, Region: member.Region, IsRevoked: true}
+	member.markRevoked()
+}
+
+// advanceRevocationNumber takes the clock, which keeps the number growing after a restore from a backup.
+func (r *registry) advanceRevocationNumber() {
+	r.RevocationNumber = max(r.RevocationNumber+1, time.Now().UnixMilli())
+}
+
+// markRevoked also voids the member's token.
+func (m *Member) markRevoked() {
+	*m = Member{Name: m.Name, Role: m.Role, Region: m.Region, IsRevoked: true}
 }

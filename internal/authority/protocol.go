@@ -5,9 +5,13 @@ const (
 	enrolPath  = "/v1/enrol"
 	renewPath  = "/v1/renew"
 	updatePath = "/v1/update"
+	// recoverPath takes the revocation lists that a restored authority lacks.
+	recoverPath = "/v1/recover"
 
 	maxRequestBytes  = 16 << 10
 	maxResponseBytes = 64 << 20
+	// maxRecoverRequestBytes fits about 30 lists of 2,200 nodes; a node holds one more per restore.
+	maxRecoverRequestBytes = 4 << 20
 )
 
 // certificateRequest is the body of an enrolment or a renewal.
@@ -30,7 +34,14 @@ type updateRequest struct {
 	FilesDigest      string `json:"files_digest"`
 }
 
+type recoverRequest struct {
+	// Revocations holds the node's signed revocation lists in PEM form.
+	Revocations []byte `json:"revocations"`
+}
+
 type update struct {
+	// RevocationNumber is that of the authority's newest list.
+	RevocationNumber int64 `json:"revocation_number"`
 	// Revocations is a signed revocation list in PEM form.
 	Revocations []byte `json:"revocations,omitempty"`
 	// Files holds the shared files by name.

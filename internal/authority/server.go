@@ -58,9 +58,10 @@ func (d *Directory) Serve(ctx context.Context, listener net.Listener, logger *sl
 		return err
 	}
 	mux := http.NewServeMux()
-	mux.Handle("POST "+enrolPath, newHandler(s, s.enrol))
-	mux.Handle("POST "+renewPath, newHandler(s, s.renew))
-	mux.Handle("POST "+updatePath, newHandler(s, s.getUpdate))
+	mux.Handle("POST "+enrolPath, newHandler(s, maxRequestBytes, s.enrol))
+	mux.Handle("POST "+renewPath, newHandler(s, maxRequestBytes, s.renew))
+	mux.Handle("POST "+updatePath, newHandler(s, maxRequestBytes, s.getUpdate))
+	mux.Handle("POST "+recoverPath, newHandler(s, maxRecoverRequestBytes, s.recoverRevocations))
 	httpServer := &http.Server{
 		Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
@@ -79,7 +80,7 @@ func (d *Directory) Serve(ctx context.Context, listener net.Listener, logger *sl
 
 // newHandler adapts handle to HTTP. handle receives the verified client
 // certificate, which is nil only on enrolPath.
-func newHandler[Request, Response any](s *server, handle func(*x509.Certificate, Request) (Response, error)) http.HandlerFunc {
+func newHandler[Request, Response any](s *server, maxBodyBytes int64, handle func(*x509.Certificate, Request) (Response, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var peer *x509.Certificate
 		switch {
@@ -95,7 +96,7 @@ func newHandler[Request, Response any](s *server, handle func(*x509.Certificate,
 			peer = request.TLS.PeerCertificates[0]
 		}
 		var body Request
-		if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes)).Decode(&body); err != nil {
+		if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes)).Decode(&body); err != nil {
 			http.Error(writer, "malformed request: "+err.Error(), http.StatusBadRequest)
 			return
 		}
@@ -168,7 +169,20 @@ func (s *server) getUpdate(peer *x509.Certificate, held updateRequest) (*update,
 	if err != nil {
 		return nil, err
 	}
+	if current.registry.lacksEnrolment(peer) {
+		if err := s.directory.recoverEnrolment(peer); err != nil {
+			return nil, err
+		}
+	}
 	return current.buildUpdate(peer, held), nil
+}
+
+func (s *server) recoverRevocations(peer *x509.Certificate, request recoverRequest) (struct{}, error) {
+	isChanged, err := s.directory.recoverRevocations(request.Revocations)
+	if isChanged && err == nil {
+		s.logger.Warn("recovered revocations that the registry lacked", "node", peer.Subject.CommonName)
+	}
+	return struct{}{}, err
 }
 
 func parseCSR(encoded []byte) (crypto.PublicKey, error) {

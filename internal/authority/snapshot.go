@@ -70,7 +70,7 @@ func (d *Directory) validateSharedFiles() error {
 // buildUpdate returns what the holder of certificate lacks. A revoked node gets
 // only the revocation list, from which it learns that it is revoked.
 func (s *snapshot) buildUpdate(certificate *x509.Certificate, held updateRequest) *update {
-	result := &update{}
+	result := &update{RevocationNumber: s.registry.RevocationNumber}
 	if held.RevocationNumber < s.registry.RevocationNumber {
 		result.Revocations = s.revocations
 	}

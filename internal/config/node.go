@@ -73,7 +73,7 @@ func (n *Node) Validate() error {
 func ParseProxyURL(proxyURL string) (*url.URL, error) {
 	parsed, err := url.Parse(proxyURL)
 	if err != nil || parsed.Scheme != "http" || parsed.Port() == "" {
-		return nil, errors.New("the proxy URL must have the form http://[USER:PASSWORD@]HOST:PORT")
+		return nil, errors.New("the proxy URL must have the form http://[USER:PASSWORD@]HOST:PORT, with punctuation in USER and PASSWORD percent-encoded")
 	}
 	return parsed, nil
 }

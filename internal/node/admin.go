@@ -41,8 +41,8 @@ func newRegistry(credentials *pki.Credentials) *prometheus.Registry {
 		},
 	}).Set(1)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "oncopool_certificate_expiry_timestamp_seconds", Help: "When the node's certificate expires.",
-	}, func() float64 { return float64(credentials.KeyPair().Leaf.NotAfter.Unix()) })
+		Name: "oncopool_certificate_expiry_timestamp_seconds", Help: "When the node's certificate or the network's root expires, whichever is earlier.",
+	}, func() float64 { return float64(credentials.GetExpiryTime().Unix()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "oncopool_revocation_list_number", Help: "Number of the revocation list in use.",
 	}, func() float64 { return float64(credentials.GetRevocationNumber()) })

@@ -100,9 +100,8 @@ func closeRevokedConnections(shared Runtime) {
 }
 
 func checkOwnCertificate(credentials *pki.Credentials) error {
-	certificate := credentials.KeyPair().Leaf
-	if time.Now().After(certificate.NotAfter) {
-		return fmt.Errorf("the node's certificate expired at %s", certificate.NotAfter.Format(time.RFC3339))
+	if expiryTime := credentials.GetExpiryTime(); time.Now().After(expiryTime) {
+		return fmt.Errorf("the root's or the node's certificate expired at %s", expiryTime.Format(time.RFC3339))
 	}
-	return credentials.CheckRevocation(certificate)
+	return credentials.CheckRevocation(credentials.KeyPair().Leaf)
 }

@@ -146,6 +146,21 @@ func (a *Authority) SignRevocations(number int64, enrolmentIDs []*big.Int) ([]by
 	return encodeRevocations(encoded), err
 }
 
+// ParseRevocations verifies PEM lists that SignRevocations returned, ordered by
+// number. It returns the highest number and the union of the lists.
+func (a *Authority) ParseRevocations(data []byte) (int64, RevokedIDs, error) {
+	list, err := new(revocationList).mergePEM(data, a.Certificate)
+	if err != nil {
+		return 0, nil, err
+	}
+	return list.number, list.enrolmentIDs, nil
+}
+
+// GetIssueTime returns when Sign issued certificate.
+func GetIssueTime(certificate *x509.Certificate) time.Time {
+	return certificate.NotBefore.Add(clockSkew)
+}
+
 // ComputeFingerprint returns the hex SHA-256 of a certificate.
 func ComputeFingerprint(certificate *x509.Certificate) string {
 	digest := sha256.Sum256(certificate.Raw)

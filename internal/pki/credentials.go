@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,7 +108,7 @@ func (c *Credentials) checkOwnCertificate(certificate *x509.Certificate) error {
 	if err := certificate.CheckSignatureFrom(c.root); err != nil {
 		return fmt.Errorf("the certificate is not signed by %s: %w", CAFileName, err)
 	}
-	identity, err := parseIdentity(certificate)
+	identity, err := ParseIdentity(certificate)
 	switch {
 	case err != nil:
 		return err
@@ -128,10 +129,15 @@ func (c *Credentials) KeyPair() *tls.Certificate { return c.keyPair.Load() }
 // Root returns the network's root certificate.
 func (c *Credentials) Root() *x509.Certificate { return c.root }
 
+// GetExpiryTime returns when the node's certificate or the root expires, whichever is earlier.
+func (c *Credentials) GetExpiryTime() time.Time {
+	return slices.MinFunc([]time.Time{c.KeyPair().Leaf.NotAfter, c.root.NotAfter}, time.Time.Compare)
+}
+
 // GetRenewalTime returns when a third of the certificate's lifetime has passed.
 func (c *Credentials) GetRenewalTime() time.Time {
 	certificate := c.KeyPair().Leaf
-	issuedAt := certificate.NotBefore.Add(clockSkew)
+	issuedAt := GetIssueTime(certificate)
 	return issuedAt.Add(certificate.NotAfter.Sub(issuedAt) / 3)
 }
 
@@ -189,11 +195,11 @@ func (c *Credentials) Identify(certificate *x509.Certificate) (transport.Identit
 	if err := c.CheckRevocation(certificate); err != nil {
 		return transport.Identity{}, err
 	}
-	return parseIdentity(certificate)
+	return ParseIdentity(certificate)
 }
 
-// parseIdentity returns the identity in a certificate's subject, without verifying it.
-func parseIdentity(certificate *x509.Certificate) (transport.Identity, error) {
+// ParseIdentity returns the identity in a certificate's subject, without verifying it.
+func ParseIdentity(certificate *x509.Certificate) (transport.Identity, error) {
 	subject := certificate.Subject
 	if subject.CommonName == "" || len(subject.OrganizationalUnit) != 1 || len(subject.Locality) != 1 {
 		return transport.Identity{}, fmt.Errorf("certificate subject %q lacks a name, role or region", subject)

@@ -129,3 +129,17 @@ func TestReloadAcceptsOnlyTheSameIdentity(t *testing.T) {
 		t.Errorf("the key's mode is %o", mode)
 	}
 }
+
+func TestExpiryTimeIncludesTheRoot(t *testing.T) {
+	root := require.Value(pki.NewAuthority("pool"))
+	for _, lifetime := range []time.Duration{time.Hour, 2 * pki.AuthorityLifetime} {
+		directory, identity := t.TempDir(), transport.Identity{Role: transport.RoleSite, Name: "st-mary", Region: "north"}
+		expected := require.Value(root.IssueCredentials(directory, pki.Request{Identity: identity, Lifetime: lifetime})).NotAfter
+		if lifetime > pki.AuthorityLifetime {
+			expected = root.Certificate.NotAfter
+		}
+		if expiryTime := require.Value(pki.LoadCredentials(directory)).GetExpiryTime(); !expiryTime.Equal(expected) {
+			t.Errorf("lifetime %v: expiry time = %v; expected %v", lifetime, expiryTime, expected)
+		}
+	}
+}

@@ -62,6 +62,15 @@ func (c *Credentials) CheckRevocation(certificate *x509.Certificate) error {
 // GetRevocationNumber returns the number of the revocation list in use, or 0.
 func (c *Credentials) GetRevocationNumber() int64 { return c.revocations.Load().number }
 
+// EncodeRevocationsBeyond returns the PEM lists in use, or nil if the authority's
+// list with the given number covers them.
+func (c *Credentials) EncodeRevocationsBeyond(number int64) []byte {
+	if list := c.revocations.Load(); list.number > number || len(list.sources) > 1 {
+		return list.encode()
+	}
+	return nil
+}
+
 // ApplyRevocations verifies, applies and stores a PEM revocation list. It
 // ignores a list that is not newer than the one in use.
 func (c *Credentials) ApplyRevocations(data []byte) error {
@@ -89,25 +98,32 @@ func (c *Credentials) reloadRevocations() error {
 	return nil
 }
 
-// adoptRevocations merges the PEM lists in data, which are ordered by number.
 func (c *Credentials) adoptRevocations(data []byte) (isNewer bool, err error) {
+	list, err := c.revocations.Load().mergePEM(data, c.root)
+	if err != nil {
+		return false, err
+	}
+	return c.revocations.Swap(list) != list, nil
+}
+
+// mergePEM returns the union of r and the newer PEM lists in data, which are ordered by number.
+func (r *revocationList) mergePEM(data []byte, root *x509.Certificate) (*revocationList, error) {
 	block, rest := pem.Decode(data)
 	if block == nil {
-		return false, errors.New("the revocation list is not in PEM form")
+		return nil, errors.New("the revocation list is not in PEM form")
 	}
-	list := c.revocations.Load()
+	list := r
 	for ; block != nil; block, rest = pem.Decode(rest) {
 		parsed, err := x509.ParseRevocationList(block.Bytes)
 		if err == nil {
-			err = parsed.CheckSignatureFrom(c.root)
+			err = parsed.CheckSignatureFrom(root)
 		}
 		if err != nil {
-			return false, fmt.Errorf("invalid revocation list: %w", err)
+			return nil, fmt.Errorf("invalid revocation list: %w", err)
 		}
 		if parsed.Number != nil && parsed.Number.Int64() > list.number {
-			list, isNewer = list.merge(parsed), true
+			list = list.merge(parsed)
 		}
 	}
-	c.revocations.Store(list)
-	return isNewer, nil
+	return list, nil
 }

@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -50,15 +53,23 @@ func TestOperatorSetsUpANetwork(t *testing.T) {
 		connection += " --url " + apiURL
 		s.writeFile(name+".token", s.run("network add-coordinator "+name+" --dir authority --region north --api-url "+apiURL+" --address "+takeAddress()))
 	}
-	s.startAuthority("")
+	daemons := []*daemon{s.startAuthority("")}
+	// Stopping the sites first lets them return their budget blocks to the store.
+	stopDaemons := func() {
+		for _, running := range slices.Backward(daemons) {
+			running.stop(syscall.SIGTERM)
+		}
+	}
+	defer stopDaemons()
+	startNode := func(role, name string) { daemons = append(daemons, s.start(role+" run --config "+name+"/node.toml")) }
 	for _, name := range stores {
 		enrol(name, "")
 		s.run("store init --config " + name + "/node.toml")
-		s.start("store run --config " + name + "/node.toml")
+		startNode("store", name)
 	}
 	for _, name := range coordinators {
 		enrol(name, "")
-		s.start("coordinator run --config " + name + "/node.toml")
+		startNode("coordinator", name)
 	}
 	s.writeFile("api.token", s.run("token issue --dir authority --hospital st-mary --subject board --unlimited"))
 	s.waitForOutput("status"+connection, "3 of 3 store nodes, 2 of 2 coordinators")
@@ -72,9 +83,7 @@ func TestOperatorSetsUpANetwork(t *testing.T) {
 		configFlag := " --config " + name + "/node.toml"
 		s.run("site test-connection" + configFlag)
 		s.run("site import cases/r01/" + name + ".csv" + configFlag)
-		site := s.start("site run" + configFlag)
-		// Stopping the sites first spares them the wait for a store that is gone.
-		defer site.stop(syscall.SIGTERM)
+		startNode("site", name)
 		s.waitForOutput("site status"+configFlag, "site enable")
 	}
 	s.requireFailure("enrol --token-file r01-s001.token --dir second", "already used")
@@ -108,4 +117,44 @@ func TestOperatorSetsUpANetwork(t *testing.T) {
 	requireSites(sites[:2], sites[2:])
 	s.run("network remove r01-s003 --dir authority")
 	requireSites(sites[:2], nil)
+
+	// The narrow profile has small packets, which cost budget.
+	narrowQuery := "query --json --cancer-type LUAD --biomarker TP53 --stage IV --line 1" + connection
+	savedAnswer := s.run(narrowQuery + " --query-id before-replacement")
+	readBudgets := func() (lines []string) {
+		for _, name := range sites[:2] {
+			lines = append(lines, regexp.MustCompile(`[1-9]\d* of \d+ points spent`).FindAllString(s.run("site status --config "+name+"/node.toml"), 1)...)
+		}
+		return lines
+	}
+	expectedBudgets := readBudgets()
+	stopDaemons()
+	require.NoError(t, os.Remove(s.getPath("authority/root.pem")))
+	require.NoError(t, os.CopyFS(s.getPath("old-authority"), os.DirFS(s.getPath("authority"))))
+	s.run("network replace-root . --dir authority")
+	daemons = append(daemons, s.startAuthority(""))
+	replaceCredentials := func(role string, names []string) {
+		for _, name := range names {
+			s.requireFailure("enrol --token-file "+name+".token --dir "+name, "the token has another root")
+			for _, path := range require.Value(filepath.Glob(s.getPath(name + "/credentials/*.pem"))) {
+				require.NoError(t, os.Remove(path))
+			}
+			enrol(name, "")
+			startNode(role, name)
+		}
+	}
+	replaceCredentials("store", stores)
+	replaceCredentials("coordinator", coordinators[:1])
+	replaceCredentials("site", sites[:2])
+	s.waitForOutput("status"+connection, "3 of 3 store nodes, 1 of 2 coordinators, 2 of 2 sites")
+	if answer := s.run("get --json before-replacement" + connection); answer != savedAnswer {
+		t.Errorf("answer under the new root = %s; expected %s", answer, savedAnswer)
+	}
+	requireSites(sites[:2], nil)
+	s.run(narrowQuery)
+	if budgets := readBudgets(); len(budgets) == 0 || !slices.Equal(budgets, expectedBudgets) {
+		t.Errorf("budgets under the new root = %q; expected %q, and not none", budgets, expectedBudgets)
+	}
+	s.run("token list --dir authority")
+	s.requireFailure("token list --timeout 1s --dir old-authority", "not connected")
 }
