@@ -53,7 +53,7 @@ func TestConditionWithTooManyCodingsIsRefused(t *testing.T) {
 }
 
 func TestMisspelledResourceTypeIsRefused(t *testing.T) {
-	for name, isValid := range map[string]bool{"OBSERVATION": false, " Observation ": false, "Observation.": false, "bundle": false, "Encounter": true} {
+	for name, isValid := range map[string]bool{"OBSERVATION": false, "Observation\t": false, "Observation.": false, "bundle": false, "Encounter": true} {
 		err := newCollector().AddDocument(fhir.NewVariant("2020", "KRAS", "p.G12C").With("resourceType", name).Encode())
 		if (err == nil) != isValid {
 			t.Errorf("resourceType %q: error = %v", name, err)
