@@ -20,13 +20,6 @@ type askBatch struct {
 	writer    ReplyWriter
 	asks      []wire.Ask
 	payloads  []byte // backs the slices in asks
-	replays   []heldReplay
-}
-
-// heldReplay waits for the write of its audit record.
-type heldReplay struct {
-	askID uint64
-	reply []byte
 }
 
 // addAsk returns an error only for a malformed frame. The caller must call
@@ -43,18 +36,12 @@ func (b *askBatch) addAsk(payload []byte) error {
 		return err
 	}
 	if b.asks = append(b.asks, ask); len(b.asks) == maxBatchSize {
-		b.prepareReplies()
+		b.answerAsks()
 	}
 	return nil
 }
 
 func (b *askBatch) answerAsks() {
-	b.prepareReplies()
-	b.responder.sendReplays(b.writer, b.replays)
-	b.replays = b.replays[:0]
-}
-
-func (b *askBatch) prepareReplies() {
 	if len(b.asks) == 0 {
 		return
 	}
@@ -63,7 +50,7 @@ func (b *askBatch) prepareReplies() {
 	}
 	now := time.Now()
 	for index := range b.asks {
-		b.replays = b.responder.answerOrHold(b.writer, &b.asks[index], now, b.replays)
+		b.responder.answerAsk(b.writer, &b.asks[index], now)
 	}
 	b.asks, b.payloads = b.asks[:0], b.payloads[:0]
 }

@@ -26,36 +26,19 @@ type responder struct {
 }
 
 func (r *responder) answerAsk(writer ReplyWriter, ask *wire.Ask, now time.Time) {
-	r.sendReplays(writer, r.answerOrHold(writer, ask, now, nil))
-}
-
-// sendReplays writes the audit records of replays in one system call, and then sends them.
-func (r *responder) sendReplays(writer ReplyWriter, replays []heldReplay) {
-	if len(replays) == 0 || r.auditLog.Flush() != nil {
-		return
-	}
-	for _, replay := range replays {
-		r.sendReply(writer, replay.askID, replay.reply, outcomeReplayed)
-	}
-}
-
-func (r *responder) answerOrHold(writer ReplyWriter, ask *wire.Ask, now time.Time, replays []heldReplay) []heldReplay {
 	cache := r.current.Load()
 	if cache == nil {
 		r.metrics.countAsk(outcomeUnanswered)
-		return replays
+		return
 	}
 	switch entry, outcome := r.prepareReply(cache, ask, now); outcome {
 	case outcomeUnanswered:
 		r.metrics.countAsk(outcome)
 	case outcomeReleased:
 		r.chargeAndSend(writer, ask, now, cache, entry)
-	case outcomeReplayed:
-		return append(replays, heldReplay{ask.ID, entry.getReply()})
-	case outcomeAbstained, outcomeRefused:
+	case outcomeReplayed, outcomeAbstained, outcomeRefused:
 		r.sendReply(writer, ask.ID, entry.getReply(), outcome)
 	}
-	return replays
 }
 
 // prepareReply returns the entry of the ask's profile and the outcome, which for
