@@ -12,10 +12,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/durable"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/segment"
 )
 
@@ -128,6 +130,9 @@ func Restore(ctx context.Context, cfg *config.Site, path string) (number uint64,
 	if number, err = checkDataDirectory(cfg, staging); err != nil {
 		return 0, "", fmt.Errorf("check the backup %s: %w", path, err)
 	}
+	if err := recordRestore(staging); err != nil {
+		return 0, "", err
+	}
 	if replacedDirectory, err = os.MkdirTemp(cfg.DataDir, "replaced-"); err != nil {
 		return 0, "", err
 	}
@@ -138,6 +143,15 @@ func Restore(ctx context.Context, cfg *config.Site, path string) (number uint64,
 		replacedDirectory = ""
 	}
 	return number, replacedDirectory, moveEntries(slices.All(backupEntries), staging, cfg.DataDir)
+}
+
+// recordRestore makes the audit export show a gap, even if the store is restored to the same epoch.
+func recordRestore(dataDirectory string) error {
+	auditLog, err := audit.OpenLog(filepath.Join(dataDirectory, auditDirectoryName))
+	if err != nil {
+		return err
+	}
+	return errors.Join(auditLog.RecordRestore(time.Now()), auditLog.Close())
 }
 
 // extractArchive writes durable files that only their owner can read.

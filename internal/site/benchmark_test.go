@@ -56,9 +56,9 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 	history := ledger.NewHistory()
 	_, err := segment.Read(filepath.Join(n.cfg.DataDir, ledgerDirectoryName), history.AddFrame)
 	require.NoError(t, err)
-	writer, err := segment.Create(t.TempDir())
+	auditLog, err := audit.OpenLog(t.TempDir())
 	require.NoError(t, err)
-	r := &responder{ledger: ledger.New(ledger.Options{History: history}), auditLog: audit.NewLog(writer), metrics: newMetrics(prometheus.NewRegistry())}
+	r := &responder{ledger: ledger.New(ledger.Options{History: history}), auditLog: auditLog, metrics: newMetrics(prometheus.NewRegistry())}
 	t.Cleanup(func() { require.NoError(t, r.auditLog.Close()) })
 	versions, err := newVersionStore(n.cfg, testDefinition())
 	require.NoError(t, err)
@@ -123,12 +123,12 @@ func BenchmarkColdBatches(b *testing.B) {
 		for index := range batches {
 			version, err := versions.openNewest()
 			require.NoError(b, err)
-			writer, err := segment.Create(b.TempDir())
+			auditLog, err := audit.OpenLog(b.TempDir())
 			require.NoError(b, err)
 			storage := &reliableStorage{}
 			r := &responder{
 				ledger:   ledger.New(ledger.Options{History: ledger.NewHistory(), Journal: storage, Register: storage, Owner: [16]byte{1}, Now: time.Now}),
-				auditLog: audit.NewLog(writer), metrics: newMetrics(prometheus.NewRegistry()),
+				auditLog: auditLog, metrics: newMetrics(prometheus.NewRegistry()),
 			}
 			b.Cleanup(func() { require.NoError(b, r.auditLog.Close()) })
 			r.ledger.SetLimits(ledger.Limits{SitePoints: 1 << 30})

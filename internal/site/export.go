@@ -17,7 +17,8 @@ import (
 	"tolvera.example/oncopool/internal/site/ledger"
 )
 
-// AuditFilter selects the events that meet every field that is set.
+// AuditFilter selects the events that meet every field that is set. A gap is selected
+// whenever it overlaps the period, because a missing row could meet the other fields.
 type AuditFilter struct {
 	// Requester is "HOSPITAL/SUBJECT", or "HOSPITAL" for all of its requesters.
 	Requester string
@@ -28,6 +29,10 @@ type AuditFilter struct {
 	PatientID string
 }
 
+func (f *AuditFilter) overlapsPeriod(first, last time.Time) bool {
+	return !last.Before(f.Since) && (f.Until.IsZero() || first.Before(f.Until))
+}
+
 // ExportAudit calls visit for the selected events, in order of time. It works with
 // the site running or stopped, and returns the paths of log files with a damaged end.
 func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visit func(*audit.Event) error) (damagedPaths []string, err error) {
@@ -36,14 +41,19 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 		return nil, err
 	}
 	// A running site writes its buffered replays when it handles a command.
-	if _, err := SendCommand(ctx, cfg, Command{IsReadOnly: true}); err != nil && !errors.Is(err, ErrNotRunning) {
+	status, err := SendCommand(ctx, cfg, Command{IsReadOnly: true})
+	if err != nil && !errors.Is(err, ErrNotRunning) {
 		return nil, err
 	}
 	queryDigest := sha256.Sum256([]byte(filter.QueryID))
 	patient := patientFilter{versions: versions, patientID: strings.TrimSpace(filter.PatientID)}
-	damagedPaths, err = readAuditEvents(cfg.DataDir, func(event *audit.Event) error {
+	damagedPaths, err = readAuditEvents(cfg.DataDir, status.IsAuditCurrent, func(event *audit.Event) error {
 		switch {
-		case event.Time.Before(filter.Since), !filter.Until.IsZero() && !event.Time.Before(filter.Until),
+		case event.Kind == audit.KindGap:
+			if !filter.overlapsPeriod(event.MissingSince, event.Time) {
+				return ctx.Err()
+			}
+		case !filter.overlapsPeriod(event.Time, event.Time),
 			filter.Requester != "" && event.Requester != filter.Requester && !strings.HasPrefix(event.Requester, filter.Requester+"/"),
 			filter.QueryID != "" && event.QueryHash != [16]byte(queryDigest[:]):
 			return ctx.Err()
@@ -61,7 +71,7 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 }
 
 // readAuditEvents merges the ledger's first releases into the audit log's events.
-func readAuditEvents(dataDirectory string, visit func(*audit.Event) error) (damagedPaths []string, err error) {
+func readAuditEvents(dataDirectory string, isCurrent bool, visit func(*audit.Event) error) (damagedPaths []string, err error) {
 	var damagedLedgerPaths []string
 	var ledgerErr error
 	nextRelease, stop := iter.Pull(func(yield func(*audit.Event) bool) {
@@ -82,7 +92,7 @@ func readAuditEvents(dataDirectory string, visit func(*audit.Event) error) (dama
 		}
 		return ledgerErr
 	}
-	damagedPaths, err = audit.ReadLog(filepath.Join(dataDirectory, auditDirectoryName), func(event *audit.Event) error {
+	damagedPaths, err = audit.ReadLog(filepath.Join(dataDirectory, auditDirectoryName), isCurrent, func(event *audit.Event) error {
 		if err := visitReleases(event); err != nil {
 			return err
 		}

@@ -43,6 +43,9 @@ func TestRemovedSiteRejoinsOnlyAfterANewEnrolment(t *testing.T) {
 	if next := n.readRegistration().Incarnation; next <= incarnation {
 		t.Errorf("the next process has incarnation %d, expected more than %d", next, incarnation)
 	}
+	if gaps := n.listGaps(AuditFilter{}); len(gaps) > 0 {
+		t.Errorf("the raised epochs read as the audit gaps %+v", gaps)
+	}
 }
 
 func TestEnableNeedsEvidenceAndReturnsWhenTheSiteAnswers(t *testing.T) {

@@ -2,6 +2,7 @@ package site
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -129,7 +130,8 @@ func TestWithdrawalSurvivesImportsAndRestores(t *testing.T) {
 		require.NoError(t, err)
 		s.waitUntilReady()
 		expectExcluded()
-		if disk != "" && len(n.listEvents(AuditFilter{PatientID: getPatientID(1, 0), Since: withdrawnAt})) != 0 {
+		isPacket := func(event audit.Event) bool { return event.Kind != audit.KindGap }
+		if disk != "" && slices.ContainsFunc(n.listEvents(AuditFilter{PatientID: getPatientID(1, 0), Since: withdrawnAt}), isPacket) {
 			t.Error("the audit log has a packet with a withdrawn patient")
 		}
 	}

@@ -109,6 +109,7 @@ func (s *site) recoverSettings(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.recordEpoch()
 	stored, version, err := s.settingsRegister.Load(ctx)
 	if err != nil {
 		return err
@@ -119,6 +120,12 @@ func (s *site) recoverSettings(ctx context.Context) error {
 		return s.saveSettings(ctx, merged)
 	}
 	return s.applySettings(merged)
+}
+
+func (s *site) recordEpoch() {
+	if status, err := s.ledger.GetStatus(); err == nil {
+		s.auditLog.RecordEpoch(time.Now(), status.Epoch)
+	}
 }
 
 // saveSettings writes changed to the store, and then applies it.

@@ -72,6 +72,7 @@ func (s *site) resolveIncarnation(ctx context.Context, registered wire.Registrat
 		s.stopAnswering()
 		return 0, errRemoved
 	}
+	defer s.recordEpoch()
 	return registered.Incarnation, s.ledger.RaiseEpoch(ctx, registered.Incarnation)
 }
 

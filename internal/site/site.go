@@ -66,11 +66,10 @@ func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtim
 	if err != nil {
 		return err
 	}
-	auditWriter, err := segment.Create(filepath.Join(cfg.DataDir, auditDirectoryName))
+	auditLog, err := audit.OpenLog(filepath.Join(cfg.DataDir, auditDirectoryName))
 	if err != nil {
 		return errors.Join(err, journal.Close())
 	}
-	auditLog := audit.NewLog(auditWriter)
 	s, err := newSite(cfg, runtime, journal, auditLog)
 	if err == nil {
 		err = startTransport(func(writer ReplyWriter, ask *wire.Ask) { s.answerAsk(writer, ask, time.Now()) })

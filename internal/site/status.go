@@ -46,10 +46,13 @@ type Status struct {
 	NoiseVariance       int32   `json:"noise_variance"`
 	AttachedStreamCount int     `json:"attached_stream_count"`
 	Budget              *Budget `json:"budget,omitempty"`
+	// IsAuditCurrent says that the audit log holds this process's epoch, and so shows whether the disk is old.
+	IsAuditCurrent bool `json:"is_audit_current"`
 }
 
 func (s *site) getStatus() Status {
 	status := Status{Budget: s.getBudget()}
+	status.IsAuditCurrent = status.Budget != nil && s.auditLog.GetError() == nil
 	if err := cmp.Or(s.checkReadiness(), s.view.Load().err); err != nil {
 		status.Problem = err.Error()
 	}

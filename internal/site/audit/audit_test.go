@@ -4,6 +4,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -11,31 +13,35 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tolvera.example/oncopool/internal/site/segment"
 	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/varint"
 )
 
 var testTime = time.UnixMilli(1_700_000_000_000)
 
-// memoryWriter holds the frames of each segment. Locking it simulates a slow disk.
+// memoryWriter holds the synced frames of each segment. Locking it simulates a stalled disk.
 type memoryWriter struct {
 	sync.Mutex
-	segments  [][][]byte
-	err       error
-	syncErr   error
-	syncTimes []time.Time
+	segments     [][][]byte
+	unsynced     [][]byte
+	appendErr    error
+	syncErr      error
+	syncDuration time.Duration
+	syncTimes    []time.Time
 }
 
-func newMemoryWriter() *memoryWriter { return &memoryWriter{segments: make([][][]byte, 1)} }
+func newMemoryLog(t *testing.T) (*Log, *memoryWriter) {
+	writer := &memoryWriter{segments: make([][][]byte, 1)}
+	return newLog(writer, filepath.Join(t.TempDir(), stagingFileName), nil), writer
+}
 
 func (w *memoryWriter) Append(payload []byte) error {
 	w.Lock()
 	defer w.Unlock()
-	if last := len(w.segments) - 1; w.err == nil {
-		w.segments[last] = append(w.segments[last], slices.Clone(payload))
+	if w.appendErr == nil {
+		w.unsynced = append(w.unsynced, slices.Clone(payload))
 	}
-	return w.err
+	return w.appendErr
 }
 
 func (w *memoryWriter) Rotate() error {
@@ -45,36 +51,60 @@ func (w *memoryWriter) Rotate() error {
 	return nil
 }
 
-func (w *memoryWriter) SyncWithoutRewind() error {
+func (w *memoryWriter) Sync() error {
+	time.Sleep(w.syncDuration)
 	w.Lock()
 	defer w.Unlock()
-	w.syncTimes = append(w.syncTimes, time.Now())
+	if last := len(w.segments) - 1; w.syncErr == nil {
+		w.segments[last] = append(w.segments[last], w.unsynced...)
+	}
+	w.unsynced, w.syncTimes = nil, append(w.syncTimes, time.Now())
 	return w.syncErr
 }
 
 func (w *memoryWriter) Close() error { return nil }
 
-func (w *memoryWriter) setError(err error) {
+func (w *memoryWriter) setErrors(appendErr, syncErr error) {
 	w.Lock()
 	defer w.Unlock()
-	w.err = err
+	w.appendErr, w.syncErr = appendErr, syncErr
 }
 
-// visitEvents parses each segment alone, as after the deletion of older ones.
-func (w *memoryWriter) visitEvents(t testing.TB, visit func(*Event)) {
+// visitReplays parses each segment alone, as after the deletion of older ones.
+func (w *memoryWriter) visitReplays(t testing.TB, visit func(*Event)) {
 	w.Lock()
 	defer w.Unlock()
 	for _, frames := range w.segments {
-		var parser logParser
+		parser := newLogParser(func(event *Event) error {
+			if event.Kind == KindReplay {
+				visit(event)
+			}
+			return nil
+		})
 		for _, frame := range frames {
-			require.NoError(t, parser.parseFrame(frame, func(event *Event) error { visit(event); return nil }))
+			require.NoError(t, parser.parseFrame(frame))
 		}
 	}
 }
 
+func recordReplay(log *Log, now time.Time) bool {
+	return log.RecordReplay(now, &[16]byte{}, nil, &Reference{}, getEmptyRelease)
+}
+
+func readEvents(t *testing.T, directory string, isCurrent bool, kind Kind) (events []Event) {
+	t.Helper()
+	_, err := ReadLog(directory, isCurrent, func(event *Event) error {
+		if event.Kind == kind {
+			events = append(events, *event)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	return events
+}
+
 func TestReplaysSurviveRotation(t *testing.T) {
-	writer := newMemoryWriter()
-	log := NewLog(writer)
+	log, writer := newMemoryLog(t)
 	releases, references := make([]Release, 300), make([]Reference, 300)
 	for index := range releases {
 		releases[index] = Release{ID: [16]byte{byte(index)}, EvidenceVersion: 2, PatientCount: uint64(index), Profile: fmt.Sprint("LUAD|", index)}
@@ -96,7 +126,7 @@ func TestReplaysSurviveRotation(t *testing.T) {
 	}
 	require.NoError(t, log.Close())
 	index := 0
-	writer.visitEvents(t, func(event *Event) {
+	writer.visitReplays(t, func(event *Event) {
 		if expected := getEvent(index); *event != expected {
 			t.Fatalf("got %+v, expected %+v", event, expected)
 		}
@@ -107,76 +137,66 @@ func TestReplaysSurviveRotation(t *testing.T) {
 	}
 }
 
-func TestReplaysAreSyncedOnlyWhileThereAreNewOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		writer := newMemoryWriter()
-		log := NewLog(writer)
-		time.Sleep(time.Minute)
-		previous := time.Now()
-		for range 600 {
-			log.RecordReplay(time.Now(), &[16]byte{}, nil, &Reference{}, getEmptyRelease)
-			time.Sleep(100 * time.Millisecond)
-		}
-		lastRecordTime := time.Now().Add(-100 * time.Millisecond)
-		time.Sleep(time.Hour)
-		require.NoError(t, log.Close())
-		for _, syncTime := range writer.syncTimes {
-			if interval := syncTime.Sub(previous); interval < syncDelay || interval > syncDelay+maxSyncJitter+2*flushDelay {
-				t.Errorf("a sync came after %v", interval)
+func TestSyncDelayFollowsSyncDuration(t *testing.T) {
+	for syncDuration, expectedDelay := range map[time.Duration]time.Duration{
+		0: minSyncDelay, time.Millisecond: syncDelayFactor * time.Millisecond, 50 * time.Millisecond: maxSyncDelay,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const recordInterval = 5 * time.Millisecond
+			log, writer := newMemoryLog(t)
+			writer.syncDuration = syncDuration
+			time.Sleep(time.Minute)
+			firstRecordTime := time.Now()
+			for range 4000 {
+				time.Sleep(recordInterval)
+				recordReplay(log, time.Now())
 			}
-			previous = syncTime
-		}
-		if previous.Before(lastRecordTime) {
-			t.Errorf("the last sync was %v before the last record", lastRecordTime.Sub(previous))
-		}
-	})
-}
-
-func TestFailedSyncStartsNewSegment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		writer, reference := newMemoryWriter(), &Reference{}
-		writer.syncErr = errors.New("input/output error")
-		log := NewLog(writer)
-		log.RecordReplay(time.Now(), &[16]byte{}, nil, reference, getEmptyRelease)
-		time.Sleep(time.Minute)
-		log.RecordReplay(time.Now(), &[16]byte{}, nil, reference, getEmptyRelease)
-		require.NoError(t, log.Close())
-		writer.segments = writer.segments[1:]
-		eventCount := 0
-		writer.visitEvents(t, func(*Event) { eventCount++ })
-		if eventCount != 1 {
-			t.Errorf("%d events are readable without the failed segment, expected 1", eventCount)
-		}
-	})
+			lastRecordTime := time.Now()
+			time.Sleep(time.Hour)
+			require.NoError(t, log.Close())
+			syncTimes := writer.syncTimes[:len(writer.syncTimes)-1] // without that of Close
+			for index, syncTime := range syncTimes[2:] {
+				if delay := syncTime.Sub(syncTimes[index+1]); delay < expectedDelay*3/4 || delay > expectedDelay+recordInterval {
+					t.Errorf("syncs of %v are %v apart, expected about %v", syncDuration, delay, expectedDelay)
+				}
+			}
+			lastDelay := syncTimes[len(syncTimes)-1].Sub(lastRecordTime)
+			if syncTimes[0].Before(firstRecordTime) || lastDelay < 0 || lastDelay > expectedDelay+syncDuration {
+				t.Errorf("an idle log was synced, or the last sync came %v after the last record", lastDelay)
+			}
+		})
+	}
 }
 
 func TestFailedDiskStopsReplaysAndLosesNoRecord(t *testing.T) {
-	writer := newMemoryWriter()
-	log := NewLog(writer)
-	record := func() bool { return log.RecordReplay(testTime, &[16]byte{}, nil, &Reference{}, getEmptyRelease) }
-	writer.setError(errors.New("no space left"))
-	acceptedCount := 0
-	for ; record(); acceptedCount++ {
-		_ = log.Flush()
-	}
-	if log.GetError() == nil {
-		t.Error("the failure is not reported")
-	}
-	writer.setError(nil)
-	for !record() { // the log retries by itself
-		time.Sleep(5 * time.Millisecond)
-	}
-	require.NoError(t, log.Close())
-	writer.visitEvents(t, func(*Event) { acceptedCount-- })
-	if acceptedCount != -1 || record() {
-		t.Errorf("%d accepted records are missing, or a closed log accepts records", acceptedCount+1)
+	diskErr := errors.New("no space left")
+	for _, failure := range []struct{ appendErr, syncErr error }{{appendErr: diskErr}, {syncErr: diskErr}} {
+		synctest.Test(t, func(t *testing.T) {
+			log, writer := newMemoryLog(t)
+			writer.setErrors(failure.appendErr, failure.syncErr)
+			acceptedCount := 0
+			for ; recordReplay(log, testTime); acceptedCount++ {
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(time.Minute)
+			require.ErrorContains(t, log.GetError(), diskErr.Error())
+			writer.setErrors(nil, nil)
+			time.Sleep(2 * maxSyncDelay)
+			if !recordReplay(log, testTime) {
+				t.Error("the log did not retry by itself")
+			}
+			require.NoError(t, log.Close())
+			writer.visitReplays(t, func(*Event) { acceptedCount-- })
+			if acceptedCount != -1 || recordReplay(log, testTime) {
+				t.Errorf("%+v: %d accepted records are missing, or a closed log accepts records", failure, acceptedCount+1)
+			}
+		})
 	}
 }
 
 func TestSlowDiskBoundsTheBuffer(t *testing.T) {
-	writer := newMemoryWriter()
+	log, writer := newMemoryLog(t)
 	writer.Lock()
-	log := NewLog(writer)
 	var reference Reference
 	for count := 0; log.RecordReplay(testTime, &[16]byte{}, nil, &reference, getEmptyRelease); count++ {
 		if count > 2*maxBufferSize/16 {
@@ -189,15 +209,13 @@ func TestSlowDiskBoundsTheBuffer(t *testing.T) {
 
 func TestActionIsWrittenBeforeItReturns(t *testing.T) {
 	directory := t.TempDir()
-	writer, err := segment.Create(directory)
-	require.NoError(t, err)
-	log := NewLog(writer)
+	log := require.Value(OpenLog(directory))
 	defer log.Close()
 	require.NoError(t, log.RecordAction(testTime, "floor 5"))
-	var events []Event
-	_, err = ReadLog(directory, func(event *Event) error { events = append(events, *event); return nil })
-	if expected := (Event{Kind: KindAction, Request: Request{Time: testTime}, Action: "floor 5"}); err != nil || !slices.Equal(events, []Event{expected}) {
-		t.Errorf("got %+v and %v", events, err)
+	require.NoError(t, os.Remove(log.stagingPath))
+	events := readEvents(t, directory, true, KindAction)
+	if expected := (Event{Kind: KindAction, Request: Request{Time: testTime}, Action: "floor 5"}); !slices.Equal(events, []Event{expected}) {
+		t.Errorf("got %+v, expected %+v", events, expected)
 	}
 }
 
@@ -221,7 +239,7 @@ func FuzzParseRecords(f *testing.F) {
 	f.Add(AppendFirstRelease(nil, &Event{Request: Request{Time: testTime, Requester: "north/ada"}, Release: Release{Profile: "LUAD|||"}, Cost: 3}))
 	f.Add([]byte{tagReset, tagRequester, 1, 'a', tagReplay, 0, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = new(logParser).parseFrame(data, func(*Event) error { return nil })
+		_ = newLogParser(func(*Event) error { return nil }).parseFrame(slices.Concat(make([]byte, frameHeaderSize), data))
 		reader := varint.NewReader(data)
 		event, err := ReadFirstRelease(&reader)
 		if err != nil {

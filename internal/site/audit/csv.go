@@ -9,6 +9,8 @@ import (
 	"unicode"
 )
 
+const timeLayout = "2006-01-02T15:04:05.000Z"
+
 // CSVWriter writes events as CSV with a header.
 type CSVWriter struct{ writer *csv.Writer }
 
@@ -16,15 +18,18 @@ type CSVWriter struct{ writer *csv.Writer }
 func NewCSVWriter(output io.Writer) *CSVWriter {
 	writer := csv.NewWriter(output)
 	_ = writer.Write([]string{ // Flush reports the error
-		"time", "kind", "requester", "query_hash", "profile", "evidence_version", "release_id", "patient_count", "cost", "action",
+		"time", "kind", "requester", "query_hash", "profile", "evidence_version", "release_id", "patient_count", "cost", "action", "missing_since",
 	})
 	return &CSVWriter{writer}
 }
 
 // WriteEvent writes one row.
 func (w *CSVWriter) WriteEvent(event *Event) error {
-	row := [10]string{event.Time.UTC().Format("2006-01-02T15:04:05.000Z"), string(event.Kind)}
-	if event.Kind == KindAction {
+	row := [11]string{event.Time.UTC().Format(timeLayout), string(event.Kind)}
+	if !event.MissingSince.IsZero() {
+		row[10] = event.MissingSince.UTC().Format(timeLayout)
+	}
+	if event.Kind == KindAction || event.Kind == KindGap {
 		row[9] = escapeFormula(event.Action)
 	} else {
 		copy(row[2:], []string{

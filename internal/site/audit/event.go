@@ -19,6 +19,7 @@ const (
 	KindRelease Kind = "release"
 	KindReplay  Kind = "replay"
 	KindAction  Kind = "officer_action"
+	KindGap     Kind = "gap"
 )
 
 // Release describes a packet and the profile that it answered.
@@ -38,13 +39,16 @@ type Request struct {
 	Requester string
 }
 
-// Event is one row of the audit log. An action has only Time and Action.
+// Event is one row of the audit log. An action has only Time and Action. A gap says
+// that rows from MissingSince to Time may be missing, and has its cause in Action.
 type Event struct {
 	Kind Kind
 	Request
 	Release
 	Cost   uint64
 	Action string
+	// MissingSince is zero if any earlier row may be missing.
+	MissingSince time.Time
 }
 
 // AppendFirstRelease appends the encoding of a KindRelease event.

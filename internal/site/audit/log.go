@@ -1,26 +1,23 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"time"
 
+	"tolvera.example/oncopool/internal/site/segment"
 	"tolvera.example/oncopool/internal/varint"
 )
 
 const (
-	// flushDelay bounds the replay records that a killed process loses.
-	flushDelay = 250 * time.Millisecond
-	// A written record is synced after syncDelay plus a random part of maxSyncJitter, which
-	// bounds what a power loss drops. The jitter spreads the sites that share a disk.
-	syncDelay     = 10 * time.Second
-	maxSyncJitter = 3 * time.Second
-	// maxBufferSize bounds the records that wait for a slow or failed disk.
-	maxBufferSize = 4 << 20
-	// maxSegmentSize also bounds the dictionaries, which restart with each segment.
-	maxSegmentSize = 16 << 20
+	// A frame starts with its Log's random run id and a sequence number, each a big-endian uint64.
+	frameHeaderSize = 16
+	// maxBufferSize leaves room in a slot for the last replay's definitions, and for records of other kinds.
+	maxBufferSize = slotSize - 64<<10
 )
 
 // Record tags. A replay refers by index to a requester and a release that were
@@ -33,64 +30,73 @@ const (
 	tagRelease
 	tagReplay
 	tagAction
+	tagEpoch
+	tagRestore
+	tagClose
 )
 
 // Reference is where a caller keeps a release's index in one Log's dictionary, and the
 // dictionary's generation. It saves a lookup per replay. The zero value refers to nothing.
 type Reference [8]byte
 
-// Writer is the part of segment.Writer that a Log uses.
-type Writer interface {
-	Append(payload []byte) error
-	SyncWithoutRewind() error
-	Rotate() error
-	Close() error
-}
-
-// Log buffers replay records and writes them behind the replies.
+// Log collects records into frames. It mirrors each record to the staging file
+// at once, and writes and syncs the frames behind the replies.
 type Log struct {
+	runID       uint64
+	stagingPath string
+
 	flushMutex  sync.Mutex // guards the next four fields; taken before mutex
-	writer      Writer
-	unwritten   []byte
+	writer      segmentWriter
+	unsynced    [][]byte
+	spareBuffer []byte
 	isRotateDue bool
-	syncTimer   *time.Timer // nil while no sync is due
 
 	mutex        sync.Mutex
-	buffer       []byte
+	buffer       []byte // the frame with the number sequence, or empty
+	sequence     uint64
+	staging      *staging // nil exactly while stagingErr is set
+	stagingErr   error
+	writeErr     error
 	segmentSize  int
 	generation   uint32
 	releaseCount uint32
 	requesters   map[string]uint64
 	lastMillis   int64
+	epoch        uint64
 	timer        *time.Timer
-	isTimerArmed bool
-	err          error
+	syncDelay    time.Duration
 }
 
-// NewLog returns a Log that owns writer.
-func NewLog(writer Writer) *Log {
-	log := &Log{writer: writer}
-	log.mutex.Lock() // the timer may fire before NewLog returns
-	defer log.mutex.Unlock()
-	log.timer = time.AfterFunc(flushDelay, func() { _ = log.Flush() }) // GetError reports the failure
-	log.isTimerArmed = true
-	log.resetDictionaries()
+// OpenLog starts a segment in directory, and moves the previous process's staged
+// records into it. If the disk is full, GetError reports that until a retry succeeds.
+func OpenLog(directory string) (*Log, error) {
+	stagingPath := filepath.Join(directory, stagingFileName)
+	stagedFrames, err := readStagedFrames(stagingPath)
+	if err != nil {
+		return nil, err
+	}
+	writer, err := segment.Create(directory)
+	if err != nil {
+		return nil, err
+	}
+	return newLog(writer, stagingPath, stagedFrames), nil
+}
+
+func newLog(writer segmentWriter, stagingPath string, stagedFrames [][]byte) *Log {
+	log := &Log{runID: rand.Uint64(), stagingPath: stagingPath, writer: writer, unsynced: stagedFrames, stagingErr: errNotOpen, syncDelay: minSyncDelay}
+	log.mutex.Lock() // the timer may fire before it is assigned
+	log.timer = time.AfterFunc(minSyncDelay, func() { _ = log.Flush() })
+	log.mutex.Unlock()
+	_ = log.Flush() // GetError reports a failure
 	return log
 }
 
-func (l *Log) resetDictionaries() {
-	l.generation++
-	l.segmentSize, l.releaseCount, l.lastMillis = 0, 0, -1
-	l.requesters = map[string]uint64{}
-	l.buffer = append(l.buffer, tagReset)
-}
-
-// RecordReplay buffers a replay record. It returns false if the log cannot be
-// written; the packet must then not be sent. It calls getRelease if reference is outdated.
+// RecordReplay returns true once a replay record would survive the process. It returns false if the
+// log cannot be written; the packet must then not be sent. It calls getRelease if reference is outdated.
 func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte, reference *Reference, getRelease func() Release) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.err != nil || len(l.buffer) >= maxBufferSize {
+	if l.writeErr != nil || l.stagingErr != nil || len(l.buffer) >= maxBufferSize {
 		return false
 	}
 	l.beginRecord(now)
@@ -109,122 +115,89 @@ func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte,
 		release := getRelease()
 		buffer = appendRelease(append(buffer, tagRelease), &release)
 	}
+	replayOffset := len(buffer)
 	buffer = binary.AppendUvarint(append(buffer, tagReplay), requesterIndex)
 	buffer = binary.AppendUvarint(buffer, uint64(binary.LittleEndian.Uint32(index)))
 	buffer = append(buffer, queryHash[:]...)
 	l.buffer = buffer
+	if l.stageBuffer(); l.stagingErr != nil {
+		l.buffer = buffer[:replayOffset]
+		return false
+	}
 	return true
 }
 
 // RecordAction durably records an action of the privacy officer.
 func (l *Log) RecordAction(now time.Time, action string) error {
+	return l.recordDurably(now, varint.AppendBytes([]byte{tagAction}, action))
+}
+
+// RecordRestore durably records that the log was restored from a backup.
+func (l *Log) RecordRestore(now time.Time) error { return l.recordDurably(now, []byte{tagRestore}) }
+
+// RecordEpoch records the ledger's epoch if it has changed. The store raises it by one
+// at each start, so a reader can tell whether the log holds the previous process's records.
+func (l *Log) RecordEpoch(now time.Time, epoch uint64) {
 	l.mutex.Lock()
-	l.beginRecord(now)
-	l.buffer = varint.AppendBytes(append(l.buffer, tagAction), action)
+	defer l.mutex.Unlock()
+	if epoch != l.epoch {
+		l.epoch = epoch
+		l.appendRecord(now, binary.AppendUvarint([]byte{tagEpoch}, epoch))
+	}
+}
+
+func (l *Log) recordDurably(now time.Time, record []byte) error {
+	l.mutex.Lock()
+	l.appendRecord(now, record)
 	l.mutex.Unlock()
-	return l.flush(true)
+	return l.Flush()
+}
+
+func (l *Log) appendRecord(now time.Time, record []byte) {
+	l.beginRecord(now)
+	l.buffer = append(l.buffer, record...)
+	l.stageBuffer()
 }
 
 func (l *Log) beginRecord(now time.Time) {
-	l.armTimer()
+	if len(l.buffer) == 0 {
+		l.beginFrame()
+	}
 	if millis := now.UnixMilli(); millis != l.lastMillis {
 		l.lastMillis = millis
 		l.buffer = binary.AppendVarint(append(l.buffer, tagTime), millis)
 	}
 }
 
-func (l *Log) armTimer() {
-	if !l.isTimerArmed {
-		l.isTimerArmed = true
-		l.timer.Reset(flushDelay)
+func (l *Log) beginFrame() {
+	l.scheduleFlush()
+	l.buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(l.buffer, l.runID), l.sequence)
+	if l.segmentSize == 0 {
+		l.generation++
+		l.releaseCount, l.lastMillis, l.requesters = 0, -1, map[string]uint64{}
+		l.buffer = append(l.buffer, tagReset)
 	}
 }
 
-// Flush writes the buffered records, without an fsync. After an error it keeps
-// them and retries on a timer.
-func (l *Log) Flush() error { return l.flush(false) }
-
-func (l *Log) flush(shouldRotate bool) error {
-	l.flushMutex.Lock()
-	defer l.flushMutex.Unlock()
-	if l.writer == nil {
-		return errClosed
+// stageBuffer sets stagingErr if it fails. The next Flush then creates the file again.
+func (l *Log) stageBuffer() {
+	if l.staging == nil {
+		return
 	}
-	err := l.writeUnwritten()
-	if err == nil {
-		l.mutex.Lock()
-		l.isTimerArmed = false
-		l.unwritten, l.buffer = l.buffer, l.unwritten
-		l.segmentSize += len(l.unwritten)
-		if hasRecords := len(l.unwritten) > 0 && l.lastMillis >= 0; hasRecords && l.syncTimer == nil {
-			l.syncTimer = time.AfterFunc(syncDelay+rand.N(maxSyncJitter), l.syncSegment)
-		}
-		if shouldRotate || l.segmentSize >= maxSegmentSize {
-			l.isRotateDue = true
-			l.resetDictionaries()
-		}
-		l.mutex.Unlock()
-		err = l.writeUnwritten()
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.err = err; err != nil {
-		l.isTimerArmed = false
-		l.armTimer()
-	}
-	return err
-}
-
-// syncSegment makes the written records durable. Replays continue into the buffer meanwhile.
-func (l *Log) syncSegment() {
-	l.flushMutex.Lock()
-	l.syncTimer = nil
-	hasFailed := l.writer != nil && l.writer.SyncWithoutRewind() != nil
-	l.flushMutex.Unlock()
-	if hasFailed {
-		// The kernel may have dropped pages, so later records go to a new segment. GetError reports a further failure.
-		_ = l.flush(true)
+	if err := l.staging.mirrorFrame(l.sequence, l.buffer); err != nil {
+		l.closeStaging(err)
 	}
 }
 
-func (l *Log) writeUnwritten() error {
-	if len(l.unwritten) > 0 {
-		if err := l.writer.Append(l.unwritten); err != nil {
-			return err
-		}
-		l.unwritten = l.unwritten[:0]
+func (l *Log) closeStaging(cause error) {
+	if l.staging != nil {
+		l.staging, l.stagingErr = nil, errors.Join(cause, l.staging.unmapFile())
 	}
-	if l.isRotateDue {
-		if err := l.writer.Rotate(); err != nil {
-			return err
-		}
-		l.isRotateDue = false
-	}
-	return nil
 }
 
 // GetError returns the write error that currently blocks the log, or nil.
 func (l *Log) GetError() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.err
-}
-
-var errClosed = errors.New("the audit log is closed")
-
-// Close rejects further records and makes the earlier ones durable.
-func (l *Log) Close() error {
-	l.flushMutex.Lock()
-	defer l.flushMutex.Unlock()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.timer.Stop()
-	if l.syncTimer != nil {
-		l.syncTimer.Stop()
-	}
-	l.err = errClosed
-	l.unwritten = append(l.unwritten, l.buffer...)
-	err := errors.Join(l.writeUnwritten(), l.writer.Close())
-	l.writer = nil
-	return err
+	return cmp.Or(l.writeErr, l.stagingErr)
 }

@@ -1,56 +1,123 @@
 package audit
 
 import (
+	"encoding/binary"
+	"path/filepath"
 	"time"
 
 	"tolvera.example/oncopool/internal/site/segment"
 	"tolvera.example/oncopool/internal/varint"
 )
 
-// ReadLog calls visit for each event that a Log wrote to directory, oldest
-// first. It returns the paths of segments with a damaged end.
-func ReadLog(directory string, visit func(*Event) error) (damagedPaths []string, err error) {
-	var parser logParser
-	return segment.Read(directory, func(payload []byte) error { return parser.parseFrame(payload, visit) })
+// ReadLog calls visit for each event that a Log recorded in directory, and for each gap, oldest
+// first. isCurrent says that a running site has recorded its epoch there; otherwise the disk
+// may be old, and a gap extends to the present. It returns the paths of segments with a damaged end.
+func ReadLog(directory string, isCurrent bool, visit func(*Event) error) (damagedPaths []string, err error) {
+	// The staging file is read first: a frame leaves it only after it is in a segment.
+	stagedFrames, err := readStagedFrames(filepath.Join(directory, stagingFileName))
+	if err != nil {
+		return nil, err
+	}
+	parser := newLogParser(visit)
+	if damagedPaths, err = segment.Read(directory, parser.parseFrame); err != nil {
+		return nil, err
+	}
+	for _, frame := range stagedFrames {
+		if err := parser.parseFrame(frame); err != nil {
+			return nil, err
+		}
+	}
+	if !isCurrent {
+		parser.gaps.openGap(causeUnverified)
+	} else if !parser.gaps.isRunOpen {
+		parser.gaps.openGap(causeMissingFrames)
+	}
+	return damagedPaths, parser.gaps.closeGap(time.Now(), visit)
 }
 
 type logParser struct {
-	time       time.Time
-	requesters []string
-	releases   []Release
+	visit func(*Event) error
+	event Event // reused for each visit
+	gaps  gapDetector
+
+	runID             uint64
+	nextSequenceByRun map[uint64]uint64
+
+	// hasDictionaries is false from a missing frame to the next tagReset.
+	hasDictionaries bool
+	time            time.Time
+	requesters      []string
+	releases        []Release
 }
 
-func (p *logParser) parseFrame(payload []byte, visit func(*Event) error) error {
-	reader := varint.NewReader(payload)
-	var event Event
+func newLogParser(visit func(*Event) error) *logParser {
+	return &logParser{visit: visit, nextSequenceByRun: map[uint64]uint64{}}
+}
+
+func (p *logParser) parseFrame(frame []byte) error {
+	if len(frame) <= frameHeaderSize {
+		return varint.ErrMalformed
+	}
+	runID, sequence, records := binary.BigEndian.Uint64(frame), binary.BigEndian.Uint64(frame[8:]), frame[frameHeaderSize:]
+	switch expectedSequence := p.nextSequenceByRun[runID]; {
+	case sequence < expectedSequence: // the staged copy of a frame that was read
+		return nil
+	case sequence > expectedSequence:
+		p.gaps.openGap(causeMissingFrames)
+		p.hasDictionaries = false
+	}
+	p.nextSequenceByRun[runID] = sequence + 1
+	if runID != p.runID {
+		p.gaps.beginRun()
+		p.runID, p.hasDictionaries = runID, false
+	}
+	if !p.hasDictionaries && records[0] != tagReset {
+		return nil
+	}
+	reader := varint.NewReader(records)
 	for reader.Len() > 0 {
-		event = Event{Request: Request{Time: p.time}}
-		switch reader.ReadUint() {
-		case tagReset:
-			*p = logParser{}
-		case tagTime:
-			p.time = time.UnixMilli(reader.ReadInt())
-		case tagRequester:
-			p.requesters = append(p.requesters, string(reader.ReadBytes()))
-		case tagRelease:
-			p.releases = append(p.releases, readRelease(&reader))
-		case tagReplay:
-			requesterIndex, releaseIndex := reader.ReadUint(), reader.ReadUint()
-			if requesterIndex >= uint64(len(p.requesters)) || releaseIndex >= uint64(len(p.releases)) {
-				return varint.ErrMalformed
-			}
-			event.Kind, event.QueryHash = KindReplay, readHash(&reader)
-			event.Requester, event.Release = p.requesters[requesterIndex], p.releases[releaseIndex]
-		case tagAction:
-			event.Kind, event.Action = KindAction, string(reader.ReadBytes())
-		default:
-			return varint.ErrMalformed
-		}
-		if event.Kind != "" && getReadError(&reader) == nil {
-			if err := visit(&event); err != nil {
-				return err
-			}
+		if err := p.parseRecord(&reader); err != nil {
+			return err
 		}
 	}
 	return reader.Finish()
+}
+
+func (p *logParser) parseRecord(reader *varint.Reader) error {
+	event := &p.event
+	*event = Event{Request: Request{Time: p.time}}
+	var err error
+	switch reader.ReadUint() {
+	case tagReset:
+		p.hasDictionaries, p.requesters, p.releases = true, nil, nil
+	case tagTime:
+		p.time = time.UnixMilli(reader.ReadInt())
+	case tagRequester:
+		p.requesters = append(p.requesters, string(reader.ReadBytes()))
+	case tagRelease:
+		p.releases = append(p.releases, readRelease(reader))
+	case tagReplay:
+		requesterIndex, releaseIndex := reader.ReadUint(), reader.ReadUint()
+		if requesterIndex >= uint64(len(p.requesters)) || releaseIndex >= uint64(len(p.releases)) {
+			return varint.ErrMalformed
+		}
+		event.Kind, event.QueryHash = KindReplay, readHash(reader)
+		event.Requester, event.Release = p.requesters[requesterIndex], p.releases[releaseIndex]
+		err = p.gaps.closeGap(p.time, p.visit)
+	case tagAction:
+		event.Kind, event.Action = KindAction, string(reader.ReadBytes())
+	case tagEpoch:
+		p.gaps.checkEpoch(reader.ReadUint())
+		err = p.gaps.closeGap(p.time, p.visit)
+	case tagRestore:
+		p.gaps.cause = causeRestore
+	case tagClose:
+		p.gaps.isRunOpen = false
+	default:
+		return varint.ErrMalformed
+	}
+	if err != nil || event.Kind == "" || getReadError(reader) != nil {
+		return err
+	}
+	return p.visit(event)
 }

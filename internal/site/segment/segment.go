@@ -111,10 +111,6 @@ func (w *Writer) Sync() error {
 	return nil
 }
 
-// SyncWithoutRewind is Sync for a caller that cannot append the frames again. After an
-// error the segment may have a gap that ends it, so the caller should Rotate.
-func (w *Writer) SyncWithoutRewind() error { return w.file.Sync() }
-
 // Rotate syncs the current segment and starts the next.
 func (w *Writer) Rotate() error {
 	previous := w.file

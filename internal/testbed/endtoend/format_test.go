@@ -167,7 +167,10 @@ func TestStoredFormatsRestore(t *testing.T) {
 		s.run("store init --config cluster/nodes/store-1/node.toml")
 		s.run("site restore site-backup.zip" + fixtureSiteFlag)
 		auditCommand := "site audit" + fixtureSiteFlag
-		s.requireEqual("the restored audit log", s.run(auditCommand), expected.Outputs[auditCommand])
+		addedRows, hasAllRows := strings.CutPrefix(s.run(auditCommand), expected.Outputs[auditCommand])
+		if !hasAllRows || strings.Count(addedRows, "\n") != 1 || !strings.Contains(addedRows, "restored from a backup") {
+			s.t.Fatalf("expected the saved audit rows and one gap row; the restored log has\n%s", addedRows)
+		}
 
 		up := s.start("cluster up --dir cluster")
 		var readinessError error

@@ -1,0 +1,61 @@
+package audit
+
+import (
+	"cmp"
+	"time"
+)
+
+// gapMargin extends a gap backwards. A row has the time of its ask, and a first
+// release can reach the disk after later replays, having waited for a block and a commit.
+const gapMargin = 5 * time.Second
+
+// The causes of a gap, for Event.Action.
+const (
+	causeUncleanEnd    = "the site did not shut down cleanly; a kill loses no row, but a power loss or an old disk can"
+	causeMissingFrames = "a file of the audit log is damaged or was removed"
+	causeEpochMismatch = "the disk lacks the previous start that the store counted; it is old or was wiped, or the store was restored"
+	causeRestore       = "the site was restored from a backup"
+	causeUnverified    = "the site is stopped or has not compared its disk with the store; rows are missing only after a power loss or on an old disk"
+)
+
+// gapDetector derives KindGap events from a log's records.
+type gapDetector struct {
+	// cause is set from the discovery of a possible loss until its event is returned.
+	cause string
+	// servedTime is the last time at which the site is known to have served from this disk.
+	servedTime time.Time
+	epoch      uint64
+	// isRunOpen is set until the run's tagClose, and hasRunEpoch from its first tagEpoch.
+	isRunOpen, hasRunEpoch bool
+}
+
+func (d *gapDetector) openGap(cause string) { d.cause = cmp.Or(d.cause, cause) }
+
+func (d *gapDetector) beginRun() {
+	if d.isRunOpen {
+		d.openGap(causeUncleanEnd)
+	}
+	d.isRunOpen, d.hasRunEpoch = true, false
+}
+
+func (d *gapDetector) checkEpoch(epoch uint64) {
+	// A mismatch replaces causeUncleanEnd, which would suggest that no row is missing.
+	if !d.hasRunEpoch && epoch != d.epoch+1 && (d.cause == "" || d.cause == causeUncleanEnd) {
+		d.cause = causeEpochMismatch
+	}
+	d.epoch, d.hasRunEpoch = epoch, true
+}
+
+// closeGap notes that the site served at now, and visits the gap that this ends, if there is one.
+func (d *gapDetector) closeGap(now time.Time, visit func(*Event) error) error {
+	cause, servedTime := d.cause, d.servedTime
+	d.cause, d.servedTime = "", now
+	if cause == "" {
+		return nil
+	}
+	gap := Event{Kind: KindGap, Request: Request{Time: now}, Action: cause}
+	if !servedTime.IsZero() {
+		gap.MissingSince = servedTime.Add(-gapMargin)
+	}
+	return visit(&gap)
+}

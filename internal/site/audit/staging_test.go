@@ -1,0 +1,111 @@
+package audit
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+const childDirectoryVariable = "ONCOPOOL_TEST_AUDIT_DIRECTORY"
+
+// replayUntilKilled writes the query hash of each accepted replay to standard output, in place of its packet.
+func replayUntilKilled(directory string) {
+	log := require.Value(OpenLog(directory))
+	for range 2 {
+		go func() {
+			var references [256]Reference
+			for {
+				var hash [16]byte
+				binary.LittleEndian.PutUint64(hash[:], rand.Uint64())
+				if log.RecordReplay(time.Now(), &hash, hash[1:2], &references[hash[0]], func() Release { return Release{Profile: fmt.Sprint(hash[0])} }) {
+					require.Value(os.Stdout.Write(hash[:]))
+				}
+			}
+		}()
+	}
+	for log.Flush() == nil { // exposes every step of a flush to the kill
+	}
+	os.Exit(1)
+}
+
+func TestKillLosesNoSentReplay(t *testing.T) {
+	if directory := os.Getenv(childDirectoryVariable); directory != "" {
+		replayUntilKilled(directory)
+	}
+	directory := t.TempDir()
+	var sentHashes []byte
+	for killIndex := range 20 {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env, child.Stderr = append(os.Environ(), childDirectoryVariable+"="+directory), os.Stderr
+		output := require.Value(child.StdoutPipe())
+		require.NoError(t, child.Start())
+		beforeKill := make([]byte, 16*(1+20*killIndex*killIndex))
+		require.Value(io.ReadFull(output, beforeKill))
+		require.NoError(t, child.Process.Kill())
+		sentHashes = append(append(sentHashes, beforeKill...), require.Value(io.ReadAll(output))...)
+		require.ErrorContains(t, child.Wait(), "killed")
+
+		rowCountByHash := map[[16]byte]int{}
+		for _, event := range readEvents(t, directory, false, KindReplay) {
+			if event.Profile == fmt.Sprint(event.QueryHash[0]) && event.Requester == string(event.QueryHash[1:2]) {
+				rowCountByHash[event.QueryHash]++
+			}
+		}
+		for offset := 0; offset < len(sentHashes); offset += 16 {
+			if rowCount := rowCountByHash[[16]byte(sentHashes[offset:])]; rowCount != 1 {
+				t.Fatalf("after kill %d, replay %d of %d has %d rows, expected 1", killIndex, offset/16, len(sentHashes)/16, rowCount)
+			}
+		}
+	}
+}
+
+// A store beyond the end of the file raises SIGBUS, as one to a hole does on a full disk.
+func TestStagingFaultRefusesTheReplayAndRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		log := require.Value(OpenLog(directory))
+		defer log.Close()
+		recordReplay(log, testTime)
+		require.NoError(t, os.Truncate(log.stagingPath, 0))
+		if recordReplay(log, testTime) {
+			t.Error("a replay that was not staged was accepted")
+		}
+		require.ErrorContains(t, log.GetError(), "staging file")
+		time.Sleep(maxSyncDelay)
+		recordReplay(log, testTime)
+		if count := len(readEvents(t, directory, true, KindReplay)); count != 2 {
+			t.Errorf("got %d replays, expected 2", count)
+		}
+	})
+}
+
+func TestStartOnAFullDiskKeepsTheStagedReplays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		killed, _ := newMemoryLog(t)
+		recordReplay(killed, testTime)
+		writer := &memoryWriter{segments: make([][][]byte, 1), appendErr: errors.New("no space left")}
+		log := newLog(writer, killed.stagingPath, require.Value(readStagedFrames(killed.stagingPath)))
+		time.Sleep(time.Minute)
+		if recordReplay(log, testTime) || len(readEvents(t, filepath.Dir(log.stagingPath), false, KindReplay)) != 1 {
+			t.Error("a replay was accepted, or the staged one was discarded")
+		}
+		writer.setErrors(nil, nil)
+		time.Sleep(maxSyncDelay)
+		recordReplay(log, testTime)
+		require.NoError(t, log.Close())
+		replayCount := 0
+		if writer.visitReplays(t, func(*Event) { replayCount++ }); replayCount != 2 {
+			t.Errorf("got %d replays, expected 2", replayCount)
+		}
+	})
+}
