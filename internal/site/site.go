@@ -174,7 +174,7 @@ func (s *site) commitLedger(context.Context) error {
 
 func (s *site) reserveBudget(ctx context.Context) error {
 	err := s.ledger.Reserve(ctx)
-	if errors.Is(err, ledger.ErrFenced) {
+	if errors.Is(err, ledger.ErrFenced) || errors.Is(err, ledger.ErrNotAcquired) {
 		s.requestReconcile()
 		return nil
 	}

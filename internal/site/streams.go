@@ -177,7 +177,12 @@ func (s *streams) attach(ctx context.Context, opened *stream) {
 	backoff := transport.Backoff{MaxDelay: maxRetryDelay}
 	for s.waitUntil(opened.conn.Done(), func() bool { request = s.attachRequest; return request != nil }) {
 		callContext, cancel := context.WithTimeout(ctx, uploadTimeout)
-		registration, err := wire.Call[wire.Registration](callContext, opened.conn, wire.KindAttach, request)
+		// A process that resumed from a memory snapshot needs new streams, so it reads its budget before it gets an ask.
+		var registration wire.Registration
+		err := s.responder.ledger.Verify(callContext)
+		if err == nil {
+			registration, err = wire.Call[wire.Registration](callContext, opened.conn, wire.KindAttach, request)
+		}
 		cancel()
 		if opened.conn.Err() != nil {
 			return

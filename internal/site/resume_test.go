@@ -1,0 +1,37 @@
+package site
+
+import (
+	"testing"
+
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/testbed/require"
+	"tolvera.example/oncopool/internal/wire"
+)
+
+// A process that resumes from a memory snapshot finds its streams broken, and a later write of its own in the store.
+func TestResumedSiteReadsItsBudgetBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	const limit = 10_000
+	n := newTestNetwork(t)
+	n.cfg.BudgetLimit = new(int64(limit))
+	n.importCases(formatCases(3, 3))
+	s := n.startSite()
+	require.WaitUntil(t, testTimeout, "a block is reserved", func() bool { return s.getBudget().Reserved > 0 })
+	s.setBlocked(true, "c0", "c1", "c2", "c3")
+	require.WaitUntil(t, testTimeout, "the streams are closed", func() bool { return s.readMetric("oncopool_site_attached_streams") == 0 })
+
+	aead, name := newRegisterCipher(require.Value(newVersionStore(n.cfg, testDefinition())).secret), []byte("budget")
+	require.Value(kv.UpdateRegister(t.Context(), n.store, "site/"+testSiteName+"/budget", func(data []byte) ([]byte, error) {
+		var sealed sealedValue[ledger.Reservation]
+		err := wire.Unmarshal(require.Value(aead.Open(nil, nil, data, name)), &sealed)
+		sealed.Value.Reserved = limit
+		return aead.Seal(nil, nil, wire.Marshal(sealed), name), err
+	}))
+	s.setBlocked(false, "c0", "c1", "c2", "c3")
+	s.waitUntilReady()
+	if reply := n.askProfile(getGroupKey(0)); reply.Reason != evidence.ReasonBudgetExhausted {
+		t.Errorf("got a reply in state %v, expected a refusal because the lost history spent the budget", reply.State)
+	}
+}
