@@ -151,7 +151,8 @@ func recordRestore(dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(auditLog.RecordRestore(time.Now()), auditLog.Close())
+	auditLog.RecordRestore(time.Now())
+	return auditLog.Close()
 }
 
 // extractArchive writes durable files that only their owner can read.

@@ -104,12 +104,11 @@ func (s *site) stopAnswering() {
 func (s *site) recoverSettings(ctx context.Context) error {
 	err := s.ledger.Verify(ctx)
 	if errors.Is(err, ledger.ErrNotAcquired) {
-		err = s.ledger.Acquire(ctx)
+		err = s.acquireBudget(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	s.recordEpoch()
 	stored, version, err := s.settingsRegister.Load(ctx)
 	if err != nil {
 		return err
@@ -122,10 +121,13 @@ func (s *site) recoverSettings(ctx context.Context) error {
 	return s.applySettings(merged)
 }
 
-func (s *site) recordEpoch() {
-	if status, err := s.ledger.GetStatus(); err == nil {
-		s.auditLog.RecordEpoch(time.Now(), status.Epoch)
+func (s *site) acquireBudget(ctx context.Context) error {
+	if err := s.ledger.Acquire(ctx); err != nil {
+		return err
 	}
+	status, err := s.ledger.GetStatus()
+	s.auditLog.RecordAcquiredEpoch(time.Now(), status.Epoch)
+	return err
 }
 
 // saveSettings writes changed to the store, and then applies it.

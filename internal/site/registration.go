@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"runtime/debug"
+	"time"
 
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/pki"
@@ -72,8 +73,11 @@ func (s *site) resolveIncarnation(ctx context.Context, registered wire.Registrat
 		s.stopAnswering()
 		return 0, errRemoved
 	}
-	defer s.recordEpoch()
-	return registered.Incarnation, s.ledger.RaiseEpoch(ctx, registered.Incarnation)
+	if err := s.ledger.RaiseEpoch(ctx, registered.Incarnation); err != nil {
+		return 0, err
+	}
+	s.auditLog.RecordRaisedEpoch(time.Now(), registered.Incarnation)
+	return registered.Incarnation, nil
 }
 
 func (s *site) getEnrolmentID() *big.Int { return pki.GetEnrolmentID(s.credentials.KeyPair().Leaf) }

@@ -34,4 +34,7 @@ func TestResumedSiteReadsItsBudgetBeforeItAnswers(t *testing.T) {
 	if reply := n.askProfile(getGroupKey(0)); reply.Reason != evidence.ReasonBudgetExhausted {
 		t.Errorf("got a reply in state %v, expected a refusal because the lost history spent the budget", reply.State)
 	}
+	if gaps := n.listGaps(AuditFilter{}); len(gaps) != 1 {
+		t.Errorf("got the audit gaps %+v, expected 1", gaps)
+	}
 }

@@ -11,7 +11,8 @@ import (
 const (
 	// A frame is synced at most syncDelayFactor times the previous sync's duration after its first
 	// record, within minSyncDelay and maxSyncDelay. That delay bounds what a power loss drops.
-	syncDelayFactor = 200
+	// The factor lets 400 sites that share a disk have about one sync in flight between them.
+	syncDelayFactor = 500
 	minSyncDelay    = 100 * time.Millisecond
 	maxSyncDelay    = time.Second
 	// maxSegmentSize also bounds the dictionaries, which restart with each segment.
@@ -110,7 +111,7 @@ func (l *Log) Close() error {
 	l.flushMutex.Lock()
 	defer l.flushMutex.Unlock()
 	l.mutex.Lock()
-	l.appendRecord(time.Now(), []byte{tagClose})
+	l.addRecordLocked(time.Now(), []byte{tagClose})
 	l.closeStaging(errNotOpen)
 	l.timer.Stop()
 	l.mutex.Unlock()

@@ -14,6 +14,7 @@ const (
 	causeUncleanEnd    = "the site did not shut down cleanly; a kill loses no row, but a power loss or an old disk can"
 	causeMissingFrames = "a file of the audit log is damaged or was removed"
 	causeEpochMismatch = "the disk lacks the previous start that the store counted; it is old or was wiped, or the store was restored"
+	causeResume        = "the site resumed from a memory snapshot"
 	causeRestore       = "the site was restored from a backup"
 	causeUnverified    = "the site is stopped or has not compared its disk with the store; rows are missing only after a power loss or on an old disk"
 )
@@ -25,8 +26,10 @@ type gapDetector struct {
 	// servedTime is the last time at which the site is known to have served from this disk.
 	servedTime time.Time
 	epoch      uint64
-	// isRunOpen is set until the run's tagClose, and hasRunEpoch from its first tagEpoch.
-	isRunOpen, hasRunEpoch bool
+	// acquireTime is that of the run's last tagAcquiredEpoch, or zero.
+	acquireTime time.Time
+	// isRunOpen is set until the run's tagClose.
+	isRunOpen bool
 }
 
 func (d *gapDetector) openGap(cause string) { d.cause = cmp.Or(d.cause, cause) }
@@ -35,15 +38,18 @@ func (d *gapDetector) beginRun() {
 	if d.isRunOpen {
 		d.openGap(causeUncleanEnd)
 	}
-	d.isRunOpen, d.hasRunEpoch = true, false
+	d.isRunOpen, d.acquireTime = true, time.Time{}
 }
 
-func (d *gapDetector) checkEpoch(epoch uint64) {
-	// A mismatch replaces causeUncleanEnd, which would suggest that no row is missing.
-	if !d.hasRunEpoch && epoch != d.epoch+1 && (d.cause == "" || d.cause == causeUncleanEnd) {
+func (d *gapDetector) checkEpoch(now time.Time, epoch uint64) {
+	if !d.acquireTime.IsZero() {
+		// Asks that the snapshot held are logged after the resume, so the last replay does not date the snapshot.
+		d.cause, d.servedTime = causeResume, d.acquireTime
+	} else if epoch != d.epoch+1 && (d.cause == "" || d.cause == causeUncleanEnd) {
+		// This replaces causeUncleanEnd, which would suggest that no row is missing.
 		d.cause = causeEpochMismatch
 	}
-	d.epoch, d.hasRunEpoch = epoch, true
+	d.epoch, d.acquireTime = epoch, now
 }
 
 // closeGap notes that the site served at now, and visits the gap that this ends, if there is one.

@@ -50,7 +50,7 @@ func TestEveryLostReplayLiesInAGap(t *testing.T) {
 					damageRandomFile(t, random, directory)
 				}
 				log := require.Value(OpenLog(directory))
-				log.RecordEpoch(time.Now(), epoch)
+				log.RecordAcquiredEpoch(time.Now(), epoch)
 				for index := range 4 {
 					time.Sleep(time.Minute)
 					recordReplay(log, time.Now())
@@ -83,7 +83,7 @@ func TestPowerLossExportsItsInterval(t *testing.T) {
 		directory, survivingDisk := t.TempDir(), t.TempDir()
 		log := require.Value(OpenLog(directory))
 		defer log.Close()
-		log.RecordEpoch(time.Now(), 1)
+		log.RecordAcquiredEpoch(time.Now(), 1)
 		for range 2 {
 			time.Sleep(time.Minute)
 			recordReplay(log, time.Now())
@@ -93,7 +93,7 @@ func TestPowerLossExportsItsInterval(t *testing.T) {
 		time.Sleep(time.Hour)
 		restarted := require.Value(OpenLog(survivingDisk))
 		defer restarted.Close()
-		restarted.RecordEpoch(time.Now(), 2)
+		restarted.RecordAcquiredEpoch(time.Now(), 2)
 
 		var output strings.Builder
 		writer := NewCSVWriter(&output)

@@ -30,7 +30,8 @@ const (
 	tagRelease
 	tagReplay
 	tagAction
-	tagEpoch
+	tagAcquiredEpoch
+	tagRaisedEpoch
 	tagRestore
 	tagClose
 )
@@ -62,7 +63,6 @@ type Log struct {
 	releaseCount uint32
 	requesters   map[string]uint64
 	lastMillis   int64
-	epoch        uint64
 	timer        *time.Timer
 	syncDelay    time.Duration
 }
@@ -129,31 +129,31 @@ func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte,
 
 // RecordAction durably records an action of the privacy officer.
 func (l *Log) RecordAction(now time.Time, action string) error {
-	return l.recordDurably(now, varint.AppendBytes([]byte{tagAction}, action))
-}
-
-// RecordRestore durably records that the log was restored from a backup.
-func (l *Log) RecordRestore(now time.Time) error { return l.recordDurably(now, []byte{tagRestore}) }
-
-// RecordEpoch records the ledger's epoch if it has changed. The store raises it by one
-// at each start, so a reader can tell whether the log holds the previous process's records.
-func (l *Log) RecordEpoch(now time.Time, epoch uint64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if epoch != l.epoch {
-		l.epoch = epoch
-		l.appendRecord(now, binary.AppendUvarint([]byte{tagEpoch}, epoch))
-	}
-}
-
-func (l *Log) recordDurably(now time.Time, record []byte) error {
-	l.mutex.Lock()
-	l.appendRecord(now, record)
-	l.mutex.Unlock()
+	l.addRecord(now, varint.AppendBytes([]byte{tagAction}, action))
 	return l.Flush()
 }
 
-func (l *Log) appendRecord(now time.Time, record []byte) {
+// RecordRestore records that the log was restored from a backup.
+func (l *Log) RecordRestore(now time.Time) { l.addRecord(now, []byte{tagRestore}) }
+
+// RecordAcquiredEpoch records the ledger's epoch after an Acquire. Each Acquire adds 1 to it
+// in the store, so a reader can tell whether the log holds the previous process's records.
+func (l *Log) RecordAcquiredEpoch(now time.Time, epoch uint64) {
+	l.addRecord(now, binary.AppendUvarint([]byte{tagAcquiredEpoch}, epoch))
+}
+
+// RecordRaisedEpoch records the ledger's epoch after a RaiseEpoch, which loses no record.
+func (l *Log) RecordRaisedEpoch(now time.Time, epoch uint64) {
+	l.addRecord(now, binary.AppendUvarint([]byte{tagRaisedEpoch}, epoch))
+}
+
+func (l *Log) addRecord(now time.Time, record []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.addRecordLocked(now, record)
+}
+
+func (l *Log) addRecordLocked(now time.Time, record []byte) {
 	l.beginRecord(now)
 	l.buffer = append(l.buffer, record...)
 	l.stageBuffer()

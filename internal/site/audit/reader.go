@@ -106,9 +106,11 @@ func (p *logParser) parseRecord(reader *varint.Reader) error {
 		err = p.gaps.closeGap(p.time, p.visit)
 	case tagAction:
 		event.Kind, event.Action = KindAction, string(reader.ReadBytes())
-	case tagEpoch:
-		p.gaps.checkEpoch(reader.ReadUint())
+	case tagAcquiredEpoch:
+		p.gaps.checkEpoch(p.time, reader.ReadUint())
 		err = p.gaps.closeGap(p.time, p.visit)
+	case tagRaisedEpoch:
+		p.gaps.epoch = reader.ReadUint()
 	case tagRestore:
 		p.gaps.cause = causeRestore
 	case tagClose:
