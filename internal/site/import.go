@@ -119,6 +119,10 @@ func buildVersion(ctx context.Context, versions *versionStore, export *importer.
 		WithdrawnCount: export.PatientCount - version.PatientCount(), Changes: version.Changes(),
 		Dropped: export.Dropped, Notes: export.Notes,
 	}
+	if index := disclosure.FindRespelledID(input); index >= 0 && !options.ConfirmRekeyedIDs {
+		return report, fmt.Errorf("%w: the id of course %d differs from a withdrawn or removed one only in leading zeros or letter case, as after saving in a spreadsheet. "+
+			"Export with the earlier ids, or pass --confirm-rekeyed-ids if it is another patient", ErrRekeyedIDs, index+1)
+	}
 	if err := checkChanges(report.Changes, options); err != nil || options.IsDryRun {
 		return report, err
 	}
