@@ -33,9 +33,11 @@ func replayUntilKilled(directory string) {
 			}
 		}()
 	}
-	for log.Flush() == nil { // exposes every step of a flush to the kill
+	for { // exposes every step of a flush to the kill
+		if err := log.Flush(); err != nil {
+			panic(err)
+		}
 	}
-	os.Exit(1)
 }
 
 func TestKillLosesNoSentReplay(t *testing.T) {
