@@ -10,6 +10,7 @@ Exits with 0 only if every answer is reproduced byte for byte. Variable names in
 import hashlib
 import json
 import re
+import struct
 import sys
 import time
 from bisect import bisect_right
@@ -32,7 +33,8 @@ METHOD = json.loads("""
  "min_ranked_sites":2, "min_off_target_percent":20, "min_rival_count":3, "sparse_count":30, "rare_count":100,
  "rare_site_count":10, "estimate_z":2, "estimate_offset":3, "tie_z":1, "missing_z":3, "confirming_z":1,
  "disagreement_z":2, "min_disagreement_variance":0.25, "max_challenge_deviation":0.15, "stage_odds_ratio":4,
- "line_odds_ratio":4, "targeted_stage_odds_ratio":1.4, "targeted_line_odds_ratio":1.6}""")
+ "line_odds_ratio":4, "targeted_stage_odds_ratio":1.4, "targeted_line_odds_ratio":1.6, "offset_z":0.5,
+ "max_offset_deviation":0.02, "max_offset_courses":5}""")
 
 
 def clamp(x: float, lo: float, hi: float) -> float:
@@ -252,13 +254,25 @@ def list_reasons(pool: Pool, coverage: Coverage) -> list[str]:
     return [reason for reason, holds in conditions.items() if holds]
 
 
-def build_ranking_entry(t: Therapy, leader: Therapy) -> JsonObject:
+def add_offset(t: Therapy, packets: list[JsonObject]) -> tuple[float, float]:
+    """Return the a and b of the section "Figures shown" for U > 0."""
+    key = sum(int(packet["release_id"][:16], 16) for packet in packets if any(t.get_counts(packet))) % 2**64
+    digest = hashlib.sha256(struct.pack(">QB", key, t.index)).digest()
+    variate = (sum(struct.unpack_from(">4H", digest)) - 131070) / 37837
+    d = min(0.5 * sqrt(t.var), 0.02, 5 / (t.alpha + t.beta))
+    p = clamp(t.rate + d * variate, 0.000001, 0.999999)
+    s = (t.alpha + t.beta + 1) * t.var / (t.var + d * d) - 1
+    return s * p, s * (1 - p)
+
+
+def build_ranking_entry(t: Therapy, leader: Therapy, pool: Pool, coverage: Coverage) -> JsonObject:
+    a, b = add_offset(t, pool.packets) if coverage.U > 0 else (t.alpha, t.beta)
     steps = 100 if t.n < 1000 else 200 if t.n < 4000 else 500
     patient_count = (max(t.courses, 0) + 2) // 5 * 5
     rates = {
-        "response_rate": t.rate,
-        "lower": compute_lower_quantile(t.alpha, t.beta, 1.96),
-        "upper": 1 - compute_lower_quantile(t.beta, t.alpha, 1.96),
+        "response_rate": a / (a + b),
+        "lower": compute_lower_quantile(a, b, 1.96),
+        "upper": 1 - compute_lower_quantile(b, a, 1.96),
     }
     return {
         "therapy": t.name,
@@ -289,7 +303,7 @@ def build_suggestion(pool: Pool, coverage: Coverage, withheld: list[str]) -> Jso
     reordered = strength > 0
     leader = challenger if reordered else best
     others = [t for t in pool.order if t is not leader]
-    ranking = [build_ranking_entry(t, leader) for t in [leader, *others]]
+    ranking = [build_ranking_entry(t, leader, pool, coverage) for t in [leader, *others]]
 
     open_factors = [factor for factor in ODDS_RATIOS if factor not in pool.document["profile"]]
     odds_ratios = TARGETED_ODDS_RATIOS if leader.name in pool.document["targeted_therapies"] else ODDS_RATIOS

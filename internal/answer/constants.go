@@ -48,6 +48,12 @@ const (
 	lineOddsRatio          = 4
 	targetedStageOddsRatio = 1.4
 	targetedLineOddsRatio  = 1.6
+
+	// The standard deviation of a shown rate's offset is offsetZ times the rate's own, but at most
+	// maxOffsetDeviation and at most the effect of maxOffsetCourses outcomes.
+	offsetZ            = 0.5
+	maxOffsetDeviation = 0.02
+	maxOffsetCourses   = 5
 )
 
 // methodJSON is the "method" member of every answer.
@@ -89,6 +95,9 @@ var methodJSON = func() []byte {
 		{"line_odds_ratio", lineOddsRatio},
 		{"targeted_stage_odds_ratio", targetedStageOddsRatio},
 		{"targeted_line_odds_ratio", targetedLineOddsRatio},
+		{"offset_z", offsetZ},
+		{"max_offset_deviation", maxOffsetDeviation},
+		{"max_offset_courses", maxOffsetCourses},
 	} {
 		buffer = append(appendString(append(buffer, ','), constant.name), ':')
 		buffer = strconv.AppendFloat(buffer, constant.value, 'f', -1, 64)

@@ -52,7 +52,7 @@ const (
 	SeparationNone  = "none"
 )
 
-// RankedTherapy is one entry of a ranking. Its figures are coarsened; see DescribeEstimate.
+// RankedTherapy is one entry of a ranking. Its figures are coarsened; see DescribeEstimate and AddOffset.
 type RankedTherapy struct {
 	Therapy                    string
 	ResponseRate, Lower, Upper float64
@@ -139,7 +139,7 @@ func decide(inputs *Inputs, guidance guidance) *Decision {
 	switch {
 	case len(decision.Reasons) == 0:
 		check := ranking.checkWithinSites()
-		decision.setSuggestion(inputs, ranking, &check)
+		decision.setSuggestion(inputs, ranking, &check, coverage.unheard)
 		decision.MissingCouldChangeTop = ranking.isUnstable(&check, &coverage, coverage.unheard)
 		decision.ShouldWait = ranking.isUnstable(&check, &coverage, coverage.pending)
 	case isSiteCoverageLow:
@@ -153,7 +153,7 @@ func decide(inputs *Inputs, guidance guidance) *Decision {
 }
 
 // setSuggestion sets the status, the ranking, the possible reversals and the separation.
-func (d *Decision) setSuggestion(inputs *Inputs, r *ranking, check *withinSiteCheck) {
+func (d *Decision) setSuggestion(inputs *Inputs, r *ranking, check *withinSiteCheck, unheard holders) {
 	d.Status, d.IsReorderedWithinSites = StatusSuggestion, check.isReversed()
 	order := r.order
 	if check.isReversed() {
@@ -161,9 +161,17 @@ func (d *Decision) setSuggestion(inputs *Inputs, r *ranking, check *withinSiteCh
 		order = slices.Insert(order, 0, check.challenger)
 	}
 	leader := order[0]
+	var offsetKeys [profile.MaxTherapyCount]uint64
+	if unheard.bound > 0 {
+		offsetKeys = ComputeOffsetKeys(inputs.Sites)
+	}
 	d.Ranking = make([]RankedTherapy, len(order))
 	for rank, therapy := range order {
-		d.Ranking[rank] = DescribeEstimate(inputs.Therapies[therapy].Name, &r.pooled.Estimates[therapy])
+		estimate := r.pooled.Estimates[therapy]
+		if unheard.bound > 0 {
+			estimate = AddOffset(estimate, offsetKeys[therapy], therapy)
+		}
+		d.Ranking[rank] = DescribeEstimate(inputs.Therapies[therapy].Name, &estimate)
 		d.Ranking[rank].IsTiedWithLeader = rank > 0 && r.isTied(leader, therapy)
 	}
 

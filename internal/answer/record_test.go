@@ -152,7 +152,7 @@ func TestAnswerIsIndependentOfOrderDuplicatesAndRelays(t *testing.T) {
 
 // tools/check-exactness.sh runs this test for other processors.
 func TestDocumentsAreFrozen(t *testing.T) {
-	const expected = "6fcf286e1b3c47995fc732695a20d0e4cf105d9cdd0d7a6d1dc1b79aa0bd17b4"
+	const expected = "21f16117ceda8622f85d16a8fb529aa82cf183a4c3013e9cece3d484e053f1b6"
 	hash := sha256.New()
 	for index := range 1000 {
 		record := answergen.DrawRecord(1, index)

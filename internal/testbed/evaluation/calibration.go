@@ -54,7 +54,7 @@ func (a *accuracy) String() string {
 }
 
 type calibration struct {
-	method, inverseVariance, summedCounts, hierarchical accuracy
+	method, withOffset, inverseVariance, summedCounts, hierarchical accuracy
 	// bestTherapy scores the method on the truly best therapy alone, and leader on the suggested one.
 	bestTherapy, leader            accuracy
 	suggested, separated           average
@@ -62,7 +62,7 @@ type calibration struct {
 }
 
 func calibrate(m *model, r *regime, options *Options) *calibration {
-	random := newRandom(options.Seed, m.name, r.name)
+	random, keyRandom := newRandom(options.Seed, m.name, r.name), newRandom(options.Seed, "offset keys", r.name)
 	result := &calibration{}
 	for range options.TrialCount {
 		t := m.drawTrial(r, random)
@@ -76,6 +76,9 @@ func calibrate(m *model, r *regime, options *Options) *calibration {
 			if trueRate == bestRate {
 				result.bestTherapy.add(interval{shown.ResponseRate, shown.Lower, shown.Upper}, trueRate)
 			}
+			offset := answer.AddOffset(pooled.Estimates[therapy], keyRandom.Uint64(), therapy)
+			shown = answer.DescribeEstimate("", &offset)
+			result.withOffset.add(interval{shown.ResponseRate, shown.Lower, shown.Upper}, trueRate)
 			samples := listSamples(counts, therapy)
 			result.inverseVariance.add(poolInverseVariance(samples), trueRate)
 			result.summedCounts.add(poolSummedCounts(samples), trueRate)
@@ -107,19 +110,21 @@ func calibrate(m *model, r *regime, options *Options) *calibration {
 func runCalibration(m *model, options *Options, report *Report) {
 	results := mapInParallel(len(calibrationRegimes), func(index int) *calibration { return calibrate(m, &calibrationRegimes[index], options) })
 	estimates := report.addTable("Calibration: bias in points / coverage of the 95% interval ("+m.name+" model)",
-		"regime", "this method", "inverse variance", "summed counts", "exact hierarchical")
+		"regime", "this method", "with the offset", "inverse variance", "summed counts", "exact hierarchical")
 	decisions := report.addTable("Decisions with every site present ("+m.name+" model)",
 		"regime", "suggests", "`clear`", "best if `clear`", "best if `close`", "leader's bias / coverage", "best therapy's bias / coverage")
 	lowestCoverage, highestCoverage, largestBias := math.Inf(1), 0.0, 0.0
 	for index, result := range results {
 		r := &calibrationRegimes[index]
-		estimates.addRow(r.name, result.method.String(), result.inverseVariance.String(), result.summedCounts.String(), result.hierarchical.String())
+		estimates.addRow(r.name, result.method.String(), result.withOffset.String(), result.inverseVariance.String(), result.summedCounts.String(), result.hierarchical.String())
 		decisions.addRow(r.name, result.suggested.formatPercent(0), result.separated.formatPercent(0),
 			result.correctIfClear.formatPercent(0), result.correctIfClose.formatPercent(0), result.leader.String(), result.bestTherapy.String())
 		if r.isCalibrationRequired {
-			coverage := result.method.coverage.computePercent()
-			lowestCoverage, highestCoverage = min(lowestCoverage, coverage), max(highestCoverage, coverage)
-			largestBias = max(largestBias, math.Abs(result.method.bias.computePercent()))
+			for _, scored := range []accuracy{result.method, result.withOffset} {
+				coverage := scored.coverage.computePercent()
+				lowestCoverage, highestCoverage = min(lowestCoverage, coverage), max(highestCoverage, coverage)
+				largestBias = max(largestBias, math.Abs(scored.bias.computePercent()))
+			}
 		}
 	}
 	report.requireAtLeast("lowest interval coverage of a regime, %", lowestCoverage, 93)

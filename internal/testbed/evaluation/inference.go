@@ -16,10 +16,13 @@ type exposure struct {
 	profile profile.Profile
 	// packet is the one with exact counts.
 	packet evidence.Packet
+	// isRepeat reports that an earlier exposure has the same packet.
+	isRepeat bool
+	// courseMask has a bit for each of the packet's courses of the therapy; see setCourseMasks.
+	courseMask uint
 }
 
-// listExposures returns the exposures of t with distinct packets, smallest first, up
-// to a requester's daily limit.
+// listExposures returns the exposures of t, smallest packet first, up to a requester's daily limit.
 func listExposures(exact *policyNetwork, t *target) []exposure {
 	var criteria []profile.Biomarker
 	for _, biomarker := range t.course.Biomarkers {
@@ -44,8 +47,8 @@ func listExposures(exact *policyNetwork, t *target) []exposure {
 					p := profile.Profile{CancerType: cancerType, Biomarkers: biomarkers, Stage: stage, Line: line}
 					packet, isReleased := version.Release(p)
 					isRepeat := slices.ContainsFunc(exposures, func(e exposure) bool { return e.packet.ReleaseID == packet.ReleaseID })
-					if isReleased && !isRepeat && packet.PatientCount <= maxExposureSize && countCourses(&packet, therapy) > 0 && len(membership.ListIncluded(p)) > 0 {
-						exposures = append(exposures, exposure{p, packet})
+					if isReleased && packet.PatientCount <= maxExposureSize && countCourses(&packet, therapy) > 0 && len(membership.ListIncluded(p)) > 0 {
+						exposures = append(exposures, exposure{profile: p, packet: packet, isRepeat: isRepeat})
 					}
 				}
 			}
@@ -89,7 +92,7 @@ func runPacketInference(networks []*policyNetwork, targets []target, report *Rep
 			var residuals []int32
 			var sum int32
 			for _, e := range t.exposures {
-				if packet, isReleased := n.versions[t.site].Release(e.profile); isReleased {
+				if packet, isReleased := n.versions[t.site].Release(e.profile); isReleased && !e.isRepeat {
 					others := e.packet.Responders[therapy] - e.packet.NonResponders[therapy] - sign
 					residuals = append(residuals, packet.Responders[therapy]-packet.NonResponders[therapy]-others)
 					sum += residuals[len(residuals)-1]
@@ -116,9 +119,8 @@ func describeUnrounded(therapy string, estimate *pooling.Estimate) answer.Ranked
 // attackResult sums the shifts of the shown rate and interval when the target's site
 // returns. A positive sum suggests a response.
 type attackResult struct {
-	// proven covers the pairs of answers whose patient counts differ by exactly 1, and
-	// known those in which the target is in fact its site's only course of the therapy.
-	proven, known, all float64
+	// proven covers the pairs of answers whose patient counts differ by exactly 1.
+	proven, all float64
 }
 
 // attackAnswers compares, for each exposure, the answers with and without the target's
@@ -127,31 +129,23 @@ type attackResult struct {
 func attackAnswers(n *policyNetwork, t *target, isUnrounded bool) attackResult {
 	therapy := t.findTherapy(n)
 	getFigures := func(inputs *answer.Inputs) (answer.RankedTherapy, bool) {
-		ranking := answer.Decide(inputs).Ranking
-		rank := slices.IndexFunc(ranking, func(entry answer.RankedTherapy) bool { return entry.Therapy == t.course.Therapy })
-		switch {
-		case rank < 0:
-			return answer.RankedTherapy{}, false
-		case isUnrounded:
-			return describeUnrounded(t.course.Therapy, &pooling.Pool(answer.ListCounts(inputs.Sites), len(inputs.Therapies)).Estimates[therapy]), true
+		view, isRanked := newAnswerView(inputs, therapy)
+		if isRanked && isUnrounded {
+			return describeUnrounded(t.course.Therapy, &view.estimate), true
 		}
-		return ranking[rank], true
+		return view.shown, isRanked
 	}
 	var result attackResult
 	for _, e := range t.exposures {
 		inputs := n.askSites(e.profile)
 		with, isRankedWith := getFigures(inputs)
-		site := &inputs.Sites[t.site]
-		site.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline, CatalogBound: site.CatalogBound}
+		setOffline(&inputs.Sites[t.site])
 		without, isRankedWithout := getFigures(inputs)
 		if !isRankedWith || !isRankedWithout {
 			continue
 		}
 		shift := (with.ResponseRate - without.ResponseRate) + (with.Lower - without.Lower) + (with.Upper - without.Upper)
 		result.all += shift
-		if countCourses(&e.packet, therapy) == 1 {
-			result.known += shift
-		}
 		if with.PatientCount-without.PatientCount == 1 {
 			result.proven += shift
 		}
@@ -180,29 +174,28 @@ func (s *isolationScore) formatCell() string {
 // attributes and therapy, and who asks while that site is online and offline.
 func runAnswerInference(networks []*policyNetwork, targets []target, report *Report) {
 	table := report.addTable("Outcomes inferred from pooled answers across an outage of the patient's site", "figures shown",
-		"isolated by the answers alone", "isolated with the site's case list", "best guess is right")
+		"isolated by the answers alone", "best guess is right")
 	var prior average
 	for _, t := range targets {
 		prior.addEvent(!t.course.Responded)
 	}
-	table.addRow("none: always guess no response", "", "", prior.formatPercent(1))
+	table.addRow("none: always guess no response", "", prior.formatPercent(1))
 	addRow := func(name string, n *policyNetwork, isUnrounded bool) (provenPercent float64) {
-		var proven, known isolationScore
+		var proven isolationScore
 		var guessed average
 		for index, result := range mapInParallel(len(targets), func(index int) attackResult {
 			return attackAnswers(n, &targets[index], isUnrounded)
 		}) {
 			hasResponded := targets[index].course.Responded
 			proven.addVerdict(result.proven, hasResponded)
-			known.addVerdict(result.known, hasResponded)
 			guessed.addEvent((result.all > roundingError) == hasResponded)
 		}
-		table.addRow(name, proven.formatCell(), known.formatCell(), guessed.formatPercent(1))
+		table.addRow(name, proven.formatCell(), guessed.formatPercent(1))
 		return proven.isolated.computePercent()
 	}
 	report.requireAtLeast("patients isolated by unrounded answers alone (control), %", addRow("unrounded", networks[0], true), 10)
-	report.requireAtMost("patients isolated by the shown answers alone, %", addRow("rounded (default)", networks[0], false), 1)
+	report.requireAtMost("patients isolated by the shown answers alone, %", addRow("default", networks[0], false), 1)
 	for _, n := range networks[1:] {
-		addRow("rounded, "+n.name, n, false)
+		addRow("default, "+n.name, n, false)
 	}
 }

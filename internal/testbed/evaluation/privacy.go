@@ -77,6 +77,7 @@ func buildPolicyNetworks(network *synth.Network, seed uint64, targetCount int) (
 		for index := range targets {
 			if targets[index].site == site {
 				targets[index].exposures = listExposures(networks[0], &targets[index])
+				targets[index].setCourseMasks(networks[0], courses)
 			}
 		}
 		return nil
@@ -96,6 +97,8 @@ func runPrivacyStudy(options *Options, report *Report) error {
 	runNoiseQuality(networks, network.Planted, options, report)
 	runPacketInference(networks, targets, report)
 	runAnswerInference(networks, targets, report)
+	runCaseListInference(networks[0], targets, options.Seed, report)
+	runAlternativeCosts(networks[0], options, report)
 	return nil
 }
 
