@@ -190,7 +190,7 @@ func drawOutages(siteCount int, t *target, seed uint64) [][]int {
 }
 
 func runCaseListInference(exact *policyNetwork, targets []target, seed uint64, report *Report) {
-	rules := append([]figureRule{unroundedRule, roundedRule, defaultRule}, listAlternativeRules()...)
+	rules := []figureRule{unroundedRule, roundedRule, defaultRule}
 	logRatios := mapInParallel(len(targets), func(index int) (byRule [][2]float64) {
 		t := &targets[index]
 		outages, pairs := drawOutages(len(exact.versions), t, seed), make([][]answerPair, len(t.exposures))

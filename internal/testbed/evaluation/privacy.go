@@ -98,7 +98,6 @@ func runPrivacyStudy(options *Options, report *Report) error {
 	runPacketInference(networks, targets, report)
 	runAnswerInference(networks, targets, report)
 	runCaseListInference(networks[0], targets, options.Seed, report)
-	runAlternativeCosts(networks[0], options, report)
 	return nil
 }
 
