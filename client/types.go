@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/profile"
@@ -55,10 +56,18 @@ type Answer struct {
 	PacketsSHA256         string           `json:"packets_sha256" doc:"Hex SHA-256 of the packets document."`
 }
 
+// OffsetNotice explains the rates of an answer for which HasOffset is true.
+const OffsetNotice = "A site that may hold cases was not heard. To protect its patients, each rate has a small random offset, which its interval allows for."
+
+// HasOffset reports whether the ranking's rates have a random offset, because a site that may hold cases was not heard.
+func (a *Answer) HasOffset() bool {
+	return len(a.Ranking) > 0 && slices.ContainsFunc(slices.Concat(a.Refused, a.Missing), func(site UnheardSite) bool { return site.MayHoldCases })
+}
+
 // RankedTherapy is one therapy's pooled result.
 type RankedTherapy struct {
 	Therapy        string  `json:"therapy"`
-	ResponseRate   float64 `json:"response_rate" doc:"An observed rate, not a causal effect."`
+	ResponseRate   float64 `json:"response_rate" doc:"An observed rate, not a causal effect. When a refused or missing site may hold cases, it and the interval have a random offset of up to 0.07 that protects patients."`
 	Lower          float64 `json:"lower" doc:"Lower bound of the 95% interval."`
 	Upper          float64 `json:"upper" doc:"Upper bound of the 95% interval."`
 	PatientCount   int     `json:"patient_count" doc:"Rounded, so that a difference between answers does not reveal a patient."`

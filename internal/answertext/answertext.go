@@ -49,6 +49,9 @@ func Write(writer io.Writer, answer *client.Answer) error {
 	if len(answer.Ranking) > 0 {
 		writeRanking(text, answer.Ranking)
 	}
+	if answer.HasOffset() {
+		fmt.Fprintf(text, "\n%s\n", client.OffsetNotice)
+	}
 	for _, warning := range answer.Warnings {
 		fmt.Fprintf(text, "\nWarning: %s\n", warning.Message)
 	}

@@ -39,6 +39,15 @@ func TestSuggestionShowsIntervalsTiesAndWarnings(t *testing.T) {
 		"Warning: b has already failed")
 }
 
+func TestOffsetNoticeRequiresUnheardHolder(t *testing.T) {
+	for _, mayHoldCases := range []bool{false, true} {
+		text := checkText(t, &client.Answer{Ranking: []client.RankedTherapy{{Therapy: "a"}}, Refused: []client.UnheardSite{{MayHoldCases: mayHoldCases}}})
+		if strings.Contains(text, client.OffsetNotice) != mayHoldCases {
+			t.Errorf("may_hold_cases is %t, expected the offset notice only if it is true:\n%s", mayHoldCases, text)
+		}
+	}
+}
+
 func TestEscalationNamesMissingHoldersFirst(t *testing.T) {
 	answer := &client.Answer{
 		Message: "insufficient evidence, escalate", Reasons: []string{"evidence_coverage"},

@@ -129,6 +129,9 @@ func newAnswerCard(webURL string, subject tumor, answer *client.Answer) card {
 	} else {
 		paragraphs = append(paragraphs, "**Reasons** "+escapeMarkdown(strings.ReplaceAll(strings.Join(answer.Reasons, ", "), "_", " ")))
 	}
+	if answer.HasOffset() {
+		paragraphs = append(paragraphs, client.OffsetNotice)
+	}
 	for _, warning := range answer.Warnings {
 		paragraphs = append(paragraphs, "**Warning** "+escapeMarkdown(warning.Message))
 	}

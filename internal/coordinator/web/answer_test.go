@@ -54,6 +54,8 @@ func TestEveryCaveatAndReasonHasText(t *testing.T) {
 		"did better than Platinum at the sites that gave both", "not heard could change the order", "ALK inhibitor is not ranked")
 	renderChanged(`separation: "close"`)
 	b.waitForText(".caveats", "may be as good as the first")
+	renderChanged(`missing: [{site: "s", region: "r", reason: "offline", may_hold_cases: true}]`)
+	b.waitForText(".forest", "each rate has a small random offset")
 	renderChanged(fmt.Sprintf(`status: "insufficient_evidence", ranking: [], reasons: %s`, quoteScript([]string{
 		answer.ReasonSiteCoverage, answer.ReasonEvidenceCoverage, answer.ReasonBudgetExhausted, answer.ReasonDecisiveSiteMissing,
 		answer.ReasonTooFewSites, answer.ReasonTooFewPatients, answer.ReasonNoClearBenefit,

@@ -116,17 +116,12 @@ func describeUnrounded(therapy string, estimate *pooling.Estimate) answer.Ranked
 	}
 }
 
-// attackResult sums the shifts of the shown rate and interval when the target's site
-// returns. A positive sum suggests a response.
-type attackResult struct {
-	// proven covers the pairs of answers whose patient counts differ by exactly 1.
-	proven, all float64
-}
-
 // attackAnswers compares, for each exposure, the answers with and without the target's
 // site. Every other site is heard in both, which is the attacker's best case: repeating
 // a profile until the other sites' states agree does not count against the limit.
-func attackAnswers(n *policyNetwork, t *target, isUnrounded bool) attackResult {
+// It sums the shifts of the shown rate and interval over the pairs of answers whose patient
+// counts differ by exactly 1. A positive sum suggests a response.
+func attackAnswers(n *policyNetwork, t *target, isUnrounded bool) float64 {
 	therapy := t.findTherapy(n)
 	getFigures := func(inputs *answer.Inputs) (answer.RankedTherapy, bool) {
 		view, isRanked := newAnswerView(inputs, therapy)
@@ -135,22 +130,17 @@ func attackAnswers(n *policyNetwork, t *target, isUnrounded bool) attackResult {
 		}
 		return view.shown, isRanked
 	}
-	var result attackResult
+	var shift float64
 	for _, e := range t.exposures {
 		inputs := n.askSites(e.profile)
 		with, isRankedWith := getFigures(inputs)
 		setOffline(&inputs.Sites[t.site])
 		without, isRankedWithout := getFigures(inputs)
-		if !isRankedWith || !isRankedWithout {
-			continue
-		}
-		shift := (with.ResponseRate - without.ResponseRate) + (with.Lower - without.Lower) + (with.Upper - without.Upper)
-		result.all += shift
-		if with.PatientCount-without.PatientCount == 1 {
-			result.proven += shift
+		if isRankedWith && isRankedWithout && with.PatientCount-without.PatientCount == 1 {
+			shift += (with.ResponseRate - without.ResponseRate) + (with.Lower - without.Lower) + (with.Upper - without.Upper)
 		}
 	}
-	return result
+	return shift
 }
 
 // roundingError is the largest sum of shifts that counts as zero.
@@ -174,23 +164,15 @@ func (s *isolationScore) formatCell() string {
 // attributes and therapy, and who asks while that site is online and offline.
 func runAnswerInference(networks []*policyNetwork, targets []target, report *Report) {
 	table := report.addTable("Outcomes inferred from pooled answers across an outage of the patient's site", "figures shown",
-		"isolated by the answers alone", "best guess is right")
-	var prior average
-	for _, t := range targets {
-		prior.addEvent(!t.course.Responded)
-	}
-	table.addRow("none: always guess no response", "", prior.formatPercent(1))
+		"isolated by the answers alone")
 	addRow := func(name string, n *policyNetwork, isUnrounded bool) (provenPercent float64) {
 		var proven isolationScore
-		var guessed average
-		for index, result := range mapInParallel(len(targets), func(index int) attackResult {
+		for index, shift := range mapInParallel(len(targets), func(index int) float64 {
 			return attackAnswers(n, &targets[index], isUnrounded)
 		}) {
-			hasResponded := targets[index].course.Responded
-			proven.addVerdict(result.proven, hasResponded)
-			guessed.addEvent((result.all > roundingError) == hasResponded)
+			proven.addVerdict(shift, targets[index].course.Responded)
 		}
-		table.addRow(name, proven.formatCell(), guessed.formatPercent(1))
+		table.addRow(name, proven.formatCell())
 		return proven.isolated.computePercent()
 	}
 	report.requireAtLeast("patients isolated by unrounded answers alone (control), %", addRow("unrounded", networks[0], true), 10)

@@ -23,7 +23,7 @@ function renderRates(entry) {
   return [html.td({ class: "number" }, html.strong(`${rate}%`)), html.td({ class: "number bounds" }, `${lower}–${upper}%`)];
 }
 
-export function renderForestPlot({ ranking, profile }) {
+export function renderForestPlot({ ranking, profile, refused, missing }) {
   const hasTie = ranking.some((entry) => entry.tied_with_leader);
   const maxPatientCount = Math.max(1, ...ranking.map((entry) => entry.patient_count));
   let nextRank = 2 + ranking.filter((entry) => entry.tied_with_leader).length;
@@ -46,5 +46,7 @@ export function renderForestPlot({ ranking, profile }) {
       ["Rate", "95% interval", "Patients", "Sites"].map((heading) => createHeading(heading, "number")))), html.tbody(rows)),
     ranking.length > maxPrintedTherapyCount && html.p({ class: "print-only" }, `The permanent link shows all ${ranking.length} ranked therapies.`),
     html.p({ class: "hint" }, "Complete or partial response, pooled across sites. Larger squares are more patients. The order discounts uncertain rates, " +
-      "and therapies with too little evidence are not listed. To protect patients, figures are rounded: counts (≈) to the nearest 5."));
+      "and therapies with too little evidence are not listed. To protect patients, figures are rounded: counts (≈) to the nearest 5."),
+    [...refused, ...missing].some((site) => site.may_hold_cases) && html.p({ class: "hint" },
+      "A site that may hold cases was not heard. To protect its patients, each rate has a small random offset, which its interval allows for."));
 }
