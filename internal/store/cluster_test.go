@@ -37,6 +37,8 @@ type testCluster struct {
 	// clientBytes counts what the clients have sent.
 	clientBytes       atomic.Int64
 	closedStreamCount atomic.Int64
+	// streams has each *pausableConn as a key.
+	streams sync.Map
 }
 
 type testNode struct {
@@ -111,7 +113,9 @@ func (c *testCluster) newEndpoint(role transport.Role, name string) *transport.E
 		if err != nil {
 			return nil, err
 		}
-		return &pausableConn{Conn: stream, cluster: c, sender: c.findNode(name), receiver: receiver}, nil
+		pausable := &pausableConn{Conn: stream, cluster: c, sender: c.findNode(name), receiver: receiver}
+		c.streams.Store(pausable, nil)
+		return pausable, nil
 	}
 	return endpoint
 }

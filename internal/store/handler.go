@@ -83,6 +83,8 @@ func (s *Server) handleClientMessage(kind transport.Kind, payload []byte) error 
 func (s *Server) handlePeerCall(call transport.Call, payload []byte) {
 	var err error
 	switch call.Kind {
+	case protocol.KindProbe:
+		call.Respond(nil)
 	case protocol.KindPull:
 		var request acceptor.PullRequest
 		if err = wire.Unmarshal(payload, &request); err == nil {

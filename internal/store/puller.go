@@ -166,6 +166,7 @@ func (p *puller) finishPage(page *acceptor.Page) {
 	if !wasRecovered && s.acceptor.IsRecovered() {
 		s.logger.Info("recovered")
 	}
+	s.resumeGuard.startMinorityTimeout()
 	s.syncer.requestSync()
 }
 

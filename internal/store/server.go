@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -81,15 +80,16 @@ func updateDatabase(options Options, directory string, update func(acceptor.Stor
 
 // Server is one run of a node.
 type Server struct {
-	options   Options
-	members   []string
-	logger    *slog.Logger
-	acceptor  *acceptor.Acceptor
-	syncer    *syncer
-	metrics   *metrics
-	reads     chan func()
-	peerCalls chan func()
-	bulkSlot  bulkSlot
+	options     Options
+	members     []string
+	logger      *slog.Logger
+	acceptor    *acceptor.Acceptor
+	syncer      *syncer
+	metrics     *metrics
+	reads       chan func()
+	peerCalls   chan func()
+	bulkSlot    bulkSlot
+	resumeGuard *resumeGuard
 
 	// closeMutex guards database for the callers that Run does not wait for. It is nil after Close.
 	closeMutex sync.RWMutex
@@ -110,12 +110,13 @@ func Open(options Options) (*Server, error) {
 		return nil, err
 	}
 	s.acceptor, err = acceptor.Open(s.database, acceptor.Options{
-		Name: options.Name, Members: members, AbsentMembers: options.AbsentNodes, SessionID: rand.Uint64() | 1, Limits: acceptor.DefaultLimits(),
+		Name: options.Name, Members: members, AbsentMembers: options.AbsentNodes, NewSessionID: newSessionID, Limits: acceptor.DefaultLimits(),
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), s.Close())
 	}
 	s.database.filter.startLoading(s.database)
+	s.resumeGuard = newResumeGuard(s.acceptor, s.logger, len(members))
 	s.metrics = newMetrics(options.Metrics, s)
 	s.syncer = &syncer{
 		getWriteCount: s.acceptor.GetWriteCount, sync: s.database.sync, observeSync: s.metrics.syncSeconds.Observe, wake: make(chan struct{}, 1),
@@ -138,14 +139,24 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 	}
 	for index, node := range s.options.Nodes {
 		if node.Name != s.options.Name {
-			peer := &puller{server: s, peerIndex: index, link: endpoint.StartLink(ctx, node, nil)}
+			link := endpoint.StartLink(ctx, node, func(conn *transport.Conn) (transport.Handler, error) {
+				s.resumeGuard.admitPeerConn(ctx, index, conn)
+				return transport.Handler{}, nil
+			})
+			peer := &puller{server: s, peerIndex: index, link: link}
 			workers.Go(func() {
 				peer.run(ctx)
 				<-peer.link.Done()
 			})
 		}
 	}
-	return endpoint.Serve(ctx, listener, s.accept)
+	return endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
+		handler, err := s.accept(conn)
+		if err == nil {
+			s.resumeGuard.admitConn(ctx)
+		}
+		return handler, err
+	})
 }
 
 // CheckReady returns nil once the node votes, and until then what it waits for.

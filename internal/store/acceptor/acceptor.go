@@ -43,9 +43,9 @@ type Options struct {
 	Members []string
 	// AbsentMembers are the nodes that a cold start does not wait for, by an operator's decision.
 	AbsentMembers []string
-	// SessionID is random and not zero.
-	SessionID uint64
-	Limits    Limits
+	// NewSessionID returns a random number other than zero.
+	NewSessionID func() uint64
+	Limits       Limits
 }
 
 // Acceptor is one run of a store node. It is safe for concurrent use.
@@ -59,6 +59,9 @@ type Acceptor struct {
 	metadata           *metadata
 	metadataWriteCount uint64
 	nextLogIndex       uint64
+	sessionID          uint64
+	// logEndsAtPull holds, for each peer, nextLogIndex as of the latest pull that the peer answered.
+	logEndsAtPull []uint64
 	// promises holds the promises above their key's accepted ballot. They are not stored:
 	// after a restart or a change of the vector, only ballots of a higher epoch are executed.
 	promises    map[protocol.Key]protocol.Ballot
@@ -90,11 +93,9 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 	if lastKey := storage.GetLastKey([]byte{prefixLog}, []byte{prefixLog + 1}); lastKey != nil {
 		a.nextLogIndex = binary.BigEndian.Uint64(lastKey[1:]) + 1
 	}
-	a.freezeStamp()
 	a.loadDirectory()
-	state.Sessions = append(state.Sessions, Session{ID: options.SessionID, FirstLogIndex: a.nextLogIndex})
-	state.Sessions = state.Sessions[max(0, len(state.Sessions)-options.Limits.SessionCount):]
-	a.saveMetadata()
+	a.logEndsAtPull = slices.Repeat([]uint64{a.nextLogIndex}, len(options.Members))
+	a.startRecovery()
 	return a, nil
 }
 
@@ -244,13 +245,12 @@ func (a *Acceptor) mergeVector(vector protocol.Vector) {
 	if a.metadata.Vector.Covers(vector) {
 		return
 	}
+	if vector[a.selfIndex] > max(a.metadata.Vector[a.selfIndex], a.recovery.incarnation) {
+		// Another run of this node took a higher incarnation, so this one must recover again.
+		a.startRecovery()
+	}
 	a.metadata.Vector = a.metadata.Vector.Merge(vector)
 	clear(a.promises)
 	a.recovery.restartCollection()
-	if a.metadata.Vector[a.selfIndex] != a.recovery.incarnation {
-		// Another run of this node took a higher incarnation, so this one must recover again.
-		a.recovery.incarnation, a.recovery.isComplete = 0, false
-		a.freezeStamp()
-	}
 	a.saveMetadata()
 }

@@ -17,6 +17,7 @@ type PullRequest struct {
 
 	peerIndex    int
 	collectionID uint64
+	ownLogEnd    uint64
 }
 
 // PullReply is one page of a peer's log. It is encoded as CBOR.
@@ -55,7 +56,7 @@ func (a *Acceptor) NewPullRequest(peerIndex int) *PullRequest {
 	defer a.mutex.Unlock()
 	return &PullRequest{
 		Version: protocol.Version, Members: a.options.Members, Vector: a.metadata.Vector, Cursor: a.metadata.Cursors[peerIndex],
-		peerIndex: peerIndex, collectionID: a.recovery.collectionID,
+		peerIndex: peerIndex, collectionID: a.recovery.collectionID, ownLogEnd: a.nextLogIndex,
 	}
 }
 
@@ -100,7 +101,9 @@ func (r *PullReply) IsAtHead() bool { return r.Cursor.Next == r.Cursor.Head }
 
 // HandleFetch returns current records. A copy is no vote, so the reply needs no sync.
 func (a *Acceptor) HandleFetch(request *FetchRequest) *FetchReply {
-	reply := &FetchReply{SessionID: a.options.SessionID}
+	a.mutex.Lock()
+	reply := &FetchReply{SessionID: a.sessionID}
+	a.mutex.Unlock()
 	byteCount := 0
 	for _, key := range request.Keys {
 		header, content := a.loadRecord(protocol.Key(key))

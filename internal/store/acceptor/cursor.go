@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Session is one run of a node. Its random ID tells apart the histories that a log
+// Session lasts from the start of one recovery of a node to that of the next. Its random ID tells apart the histories that a log
 // has after a rollback, in which the same index holds different entries.
 type Session struct {
 	ID            uint64

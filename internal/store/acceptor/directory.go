@@ -55,8 +55,8 @@ func (a *Acceptor) publish(entries []protocol.DirectoryEntry) *protocol.Reply {
 
 // listDirectory returns the entries that a client at position lacks. The caller holds the mutex.
 func (a *Acceptor) listDirectory(position protocol.Position) *protocol.Reply {
-	if position.SessionID != a.options.SessionID {
-		position = protocol.Position{SessionID: a.options.SessionID}
+	if position.SessionID != a.sessionID {
+		position = protocol.Position{SessionID: a.sessionID}
 	}
 	reply := &protocol.Reply{Status: protocol.StatusOK, Position: position}
 	firstIndex, _ := a.directory.search(position.Index)

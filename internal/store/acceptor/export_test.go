@@ -1,6 +1,26 @@
 package acceptor
 
-import "tolvera.example/oncopool/internal/store/protocol"
+import (
+	"maps"
+	"slices"
+
+	"tolvera.example/oncopool/internal/store/cache"
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// Clone returns a copy of the node's memory. storage is a copy of its disk.
+func (a *Acceptor) Clone(storage Storage) *Acceptor {
+	clone := &Acceptor{
+		options: a.options, selfIndex: a.selfIndex, storage: storage, metadata: new(*a.metadata), metadataWriteCount: a.metadataWriteCount,
+		nextLogIndex: a.nextLogIndex, sessionID: a.sessionID, logEndsAtPull: slices.Clone(a.logEndsAtPull), promises: maps.Clone(a.promises),
+		headerCache: cache.New[protocol.Key, storedHeader](1), chunkCache: cache.New[protocol.Hash, struct{}](16),
+		directory: directoryIndex{slices.Clone(a.directory.records), a.directory.writeCount}, recovery: a.recovery, isCursorAtHead: slices.Clone(a.isCursorAtHead),
+	}
+	clone.writeCount.Store(a.writeCount.Load())
+	clone.recovery.peers = slices.Clone(a.recovery.peers)
+	clone.metadata.Cursors, clone.metadata.SeenStamps = slices.Clone(a.metadata.Cursors), slices.Clone(a.metadata.SeenStamps)
+	return clone
+}
 
 // SkipRecovery makes the node vote at once, as a build without recovery would.
 func (a *Acceptor) SkipRecovery(vector protocol.Vector) {

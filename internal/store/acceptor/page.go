@@ -33,6 +33,7 @@ func (a *Acceptor) OpenPage(request *PullRequest, reply *PullReply) (*Page, erro
 	if len(reply.Vector) != len(request.Vector) || len(reply.PeerCursors) != len(request.Members) || len(reply.Stamps) != len(request.Members) {
 		return nil, fmt.Errorf("log page is from a store of %d nodes, expected %d", len(reply.PeerCursors), len(request.Members))
 	}
+	a.checkOwnStamp(reply.Stamps[a.selfIndex])
 	page := &Page{acceptor: a, request: request, reply: reply}
 	for _, entry := range entries {
 		if entry.Key.Space() == protocol.SpaceChunk && len(entry.Key.Name()) != len(protocol.Hash{}) {
@@ -147,6 +148,7 @@ func (p *Page) Finish() {
 		a.apply(a.metadata.encode())
 	}
 	a.mergeVector(p.reply.Vector)
+	a.logEndsAtPull[peerIndex] = max(a.logEndsAtPull[peerIndex], p.request.ownLogEnd)
 	if p.reply.IsAtHead() && p.request.collectionID == a.recovery.collectionID {
 		a.collectPeer(peerIndex, p.reply.Status)
 	}

@@ -15,6 +15,7 @@ var ErrTooFewDisks = errors.New("cannot recover")
 type PeerStatus struct {
 	SessionID     uint64
 	IsRecovered   bool
+	IsInterrupted bool
 	IsInitialized bool
 	IsFounding    bool
 	RestoreID     uint64
@@ -30,6 +31,9 @@ type recovery struct {
 	// incarnation is 0 until the first collection ends.
 	incarnation uint64
 	isComplete  bool
+	// isInterrupted is set from Interrupt until the recovery ends or a peer proves a rollback.
+	// isMajoritySufficient is set once such a node has stopped waiting for further peers.
+	isInterrupted, isMajoritySufficient bool
 	// collectionID changes whenever the pages requested so far stop counting.
 	collectionID uint64
 	// isConfirming is set in a cold start, while every peer is asked a second time.
@@ -52,6 +56,19 @@ func (r *recovery) restartCollection() {
 	clear(r.peers)
 }
 
+// startRecovery stops voting, and starts a session and its first collection. The caller holds the mutex.
+func (a *Acceptor) startRecovery() {
+	a.recovery = recovery{collectionID: a.recovery.collectionID, peers: a.recovery.peers}
+	a.recovery.restartCollection()
+	a.freezeStamp()
+	a.sessionID = a.options.NewSessionID()
+	// After a resume from a memory snapshot, the entries since the last contact with a quorum may differ from those that peers have read.
+	firstLogIndex := slices.Sorted(slices.Values(a.logEndsAtPull))[protocol.GetQuorumSize(len(a.logEndsAtPull))]
+	sessions := slices.Concat(a.metadata.Sessions, []Session{{ID: a.sessionID, FirstLogIndex: firstLogIndex}})
+	a.metadata.Sessions = sessions[max(0, len(sessions)-a.options.Limits.SessionCount):]
+	a.saveMetadata()
+}
+
 func checkAbsentMembers(options Options) error {
 	for _, name := range options.AbsentMembers {
 		if name == options.Name || !slices.Contains(options.Members, name) {
@@ -66,7 +83,7 @@ func checkAbsentMembers(options Options) error {
 
 func (a *Acceptor) getOwnStatus() PeerStatus {
 	return PeerStatus{
-		SessionID: a.options.SessionID, IsRecovered: a.recovery.isComplete,
+		SessionID: a.sessionID, IsRecovered: a.recovery.isComplete, IsInterrupted: a.recovery.isInterrupted,
 		IsInitialized: a.metadata.IsInitialized, IsFounding: a.metadata.IsFounding, RestoreID: a.metadata.RestoreID, Stamp: a.metadata.Stamp,
 	}
 }
@@ -90,6 +107,8 @@ func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus) {
 	switch progress := a.getProgress(); {
 	case progress.recoveredCount >= protocol.GetQuorumSize(len(r.peers)):
 		a.finishCollection()
+	case r.isMajoritySufficient && progress.hasRunningQuorum:
+		a.finishCollection()
 	case len(progress.silentPeers) > 0 || !progress.hasInitializedQuorum:
 	case !r.isConfirming:
 		// Two equal statuses from each peer show an instant at which all of them held what was
@@ -110,7 +129,7 @@ func (a *Acceptor) finishCollection() {
 	}
 	a.publishPossibleLoss(a.getProgress())
 	a.metadata.Stamp = Stamp{Incarnation: a.recovery.incarnation}
-	a.recovery.isComplete, a.metadata.IsInitialized = true, true
+	a.recovery.isComplete, a.recovery.isInterrupted, a.metadata.IsInitialized = true, false, true
 	a.metadata.IsFounding, a.metadata.RestoreID = false, 0
 	a.options.AbsentMembers = nil
 	a.saveMetadata()
@@ -123,6 +142,8 @@ type progress struct {
 	silentPeers          []string
 	uninitializedNodes   []string
 	hasInitializedQuorum bool
+	// hasRunningQuorum is set if a quorum of the nodes is recovered or only interrupted.
+	hasRunningQuorum bool
 	// intactCount is the number of disks that are not empty, newly initialized, from a backup or known to be rolled back.
 	intactCount       int
 	foundingCount     int
@@ -133,7 +154,7 @@ type progress struct {
 
 func (a *Acceptor) getProgress() progress {
 	var result progress
-	initializedCount := 0
+	initializedCount, interruptedCount := 0, 0
 	for index, peer := range a.recovery.peers {
 		name := a.options.Members[index]
 		if index == a.selfIndex {
@@ -141,6 +162,8 @@ func (a *Acceptor) getProgress() progress {
 		}
 		if peer.status.IsRecovered {
 			result.recoveredCount++
+		} else if peer.status.IsInterrupted {
+			interruptedCount++
 		}
 		switch status := peer.status; {
 		case !status.IsInitialized:
@@ -167,6 +190,7 @@ func (a *Acceptor) getProgress() progress {
 		}
 	}
 	result.hasInitializedQuorum = initializedCount >= protocol.GetQuorumSize(len(a.recovery.peers))
+	result.hasRunningQuorum = result.recoveredCount+interruptedCount >= protocol.GetQuorumSize(len(a.recovery.peers))
 	return result
 }
 
@@ -181,6 +205,10 @@ func (a *Acceptor) CheckRecovered() error {
 	if len(progress.silentPeers) == 0 && !progress.hasInitializedQuorum {
 		return fmt.Errorf("%w: nodes %v are empty, but %d nodes must hold data: restore backups, or run `oncopool store init` on the empty nodes to start without their data",
 			ErrTooFewDisks, progress.uninitializedNodes, quorumSize)
+	}
+	if a.recovery.isInterrupted {
+		return fmt.Errorf("recovering after a loss of its connections: needs the logs of %d peers that are recovered or have not restarted, or of all peers; waits for %v",
+			quorumSize-1, progress.silentPeers)
 	}
 	return fmt.Errorf("recovering: needs the logs of %d recovered peers or of all peers; has %d recovered, and waits for %v",
 		quorumSize, progress.recoveredCount, progress.silentPeers)

@@ -16,11 +16,10 @@ import (
 
 // script is five nodes whose messages a test delivers one by one.
 type script struct {
-	members   []string
-	disks     []*acceptortest.Disk
-	nodes     []*acceptor.Acceptor
-	limits    acceptor.Limits
-	sessionID uint64
+	members []string
+	disks   []*acceptortest.Disk
+	nodes   []*acceptor.Acceptor
+	limits  acceptor.Limits
 }
 
 func newScript(pageEntryCount int) *script {
@@ -47,9 +46,8 @@ func (s *script) recoverAll() {
 }
 
 func (s *script) start(index int, disk *acceptortest.Disk) {
-	s.sessionID++
 	s.disks[index] = disk
-	s.nodes[index] = require.Value(acceptor.Open(disk, acceptor.Options{Name: s.members[index], Members: s.members, SessionID: s.sessionID, Limits: s.limits}))
+	s.nodes[index] = require.Value(acceptor.Open(disk, acceptor.Options{Name: s.members[index], Members: s.members, NewSessionID: acceptortest.NewSessionID, Limits: s.limits}))
 }
 
 // startPull copies one page, and returns it unfinished with the number of its entries.

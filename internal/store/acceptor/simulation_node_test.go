@@ -46,12 +46,18 @@ func newNode(s *simulation, index int) *node {
 func (n *node) start() {
 	n.startLength = len(n.disk.Journal)
 	isEmpty := n.startLength == 0
+	sessionID := n.random.Uint64() | 1
+	newSessionID := func() uint64 { sessionID += 2; return sessionID }
 	var err error
-	n.acceptor, err = acceptor.Open(n.disk, acceptor.Options{Name: n.members[n.index], Members: n.members, SessionID: n.random.Uint64() | 1, Limits: n.limits})
+	n.acceptor, err = acceptor.Open(n.disk, acceptor.Options{Name: n.members[n.index], Members: n.members, NewSessionID: newSessionID, Limits: n.limits})
 	if err != nil {
 		panic(err)
 	}
 	n.isRecoverySkipped = n.defect == votesFromEmptyDisk && isEmpty || n.defect == votesFromOldDisk && n.hasLostDisk && !isEmpty
+	n.startPullers()
+}
+
+func (n *node) startPullers() {
 	for _, peer := range n.nodes {
 		if peer != n {
 			(&puller{node: n, run: n.acceptor, peer: peer}).pull()
@@ -197,7 +203,7 @@ func (p *puller) fetch(openPages []*acceptor.Page, isAtHead bool) {
 		reply := p.peer.acceptor.HandleFetch(request)
 		return func() {
 			switch err := page.ApplyFetch(reply); {
-			case errors.Is(err, acceptor.ErrPageOutdated):
+			case errors.Is(err, acceptor.ErrPageOutdated), err != nil && p.defect == votesAfterResume:
 				p.pull()
 			case err != nil:
 				panic(err)

@@ -38,6 +38,7 @@ const (
 	votesFromEmptyDisk
 	votesFromOldDisk
 	repliesBeforeSync
+	votesAfterResume
 )
 
 func TestMain(m *testing.M) {

@@ -22,6 +22,8 @@ const (
 	KindFetch
 	// KindCheckpoint is the call by which a backup, with the node's own certificate, freezes its files.
 	KindCheckpoint
+	// KindProbe is an empty call by which a node tests its connection to a peer.
+	KindProbe
 )
 
 // decoder reads the fields of a message. Every slice that it returns aliases the input.

@@ -37,9 +37,8 @@ type testCluster struct {
 	members []string
 	peers   []transport.Peer
 
-	mutex     sync.Mutex
-	nodes     []*testNode
-	sessionID uint64
+	mutex sync.Mutex
+	nodes []*testNode
 	// shouldDrop, if set, selects the requests that a node never receives.
 	shouldDrop func(nodeIndex int, request *protocol.Request) bool
 	// replyDelay is how long each node holds a reply back.
@@ -112,8 +111,7 @@ func (c *testCluster) restart(disks map[int]*acceptortest.Disk) {
 		if previous := c.nodes[index]; previous != nil {
 			previous.listener.cancel()
 		}
-		c.sessionID++
-		options := acceptor.Options{Name: c.members[index], Members: c.members, SessionID: c.sessionID, Limits: acceptor.DefaultLimits()}
+		options := acceptor.Options{Name: c.members[index], Members: c.members, NewSessionID: acceptortest.NewSessionID, Limits: acceptor.DefaultLimits()}
 		ctx, cancel := context.WithCancel(c.ctx)
 		node := &testNode{disk: disk, acceptor: require.Value(acceptor.Open(disk, options)), listener: &pipeListener{make(chan net.Conn), ctx.Done(), cancel}}
 		c.nodes[index] = node

@@ -1,0 +1,57 @@
+package acceptor
+
+// This file stops a running node whose memory may be from a snapshot.
+
+// GetVotingSession returns the ID of the session in which the node votes, or 0 during a recovery.
+func (a *Acceptor) GetVotingSession() uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.recovery.isComplete {
+		return 0
+	}
+	return a.sessionID
+}
+
+// Interrupt starts a recovery because the node may have been rolled back. It returns
+// false if sessionID has ended, since a recovery has then started already.
+func (a *Acceptor) Interrupt(sessionID uint64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if sessionID != a.sessionID {
+		return false
+	}
+	a.startRecovery()
+	a.recovery.isInterrupted = true
+	return true
+}
+
+// GetWaitingSession returns the ID of a session that AllowMajorityRecovery would advance, or 0.
+func (a *Acceptor) GetWaitingSession() uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.recovery.isInterrupted || !a.getProgress().hasRunningQuorum {
+		return 0
+	}
+	return a.sessionID
+}
+
+// AllowMajorityRecovery lets the interrupted session sessionID count its own state toward a quorum,
+// unless a peer proves a rollback. The store then serves after a long pause while a minority is down.
+func (a *Acceptor) AllowMajorityRecovery(sessionID uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if sessionID == a.sessionID && a.recovery.isInterrupted {
+		a.recovery.isMajoritySufficient = true
+	}
+}
+
+// checkOwnStamp starts a recovery if a peer lists a stamp of this node that the node does not remember.
+// It runs before the peer's records are copied, because they lengthen the log and so raise the node's stamp.
+func (a *Acceptor) checkOwnStamp(listed Stamp) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.metadata.Stamp.isBelow(listed) && a.listStamps()[a.selfIndex].isBelow(listed) {
+		a.metadata.SeenStamps[a.selfIndex] = listed
+		a.startRecovery()
+	}
+}

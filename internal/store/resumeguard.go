@@ -1,0 +1,86 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+const (
+	// probeTimeout is how long a new connection waits for silent peers before the node recovers instead.
+	probeTimeout = 2 * time.Second
+	// minorityTimeout is how long an interrupted node that has reached a bare majority waits for a further peer.
+	// It covers the longest redial delay and a handshake.
+	minorityTimeout = 1500 * time.Millisecond
+)
+
+// resumeGuard keeps a node that resumed from a memory snapshot from using its old state. Such a node cannot
+// continue a connection that carried data after the snapshot, because its TCP and TLS sequence numbers
+// are behind. So it needs new connections, and each of them waits until earlier ones have proved to work.
+type resumeGuard struct {
+	acceptor *acceptor.Acceptor
+	logger   *slog.Logger
+	// peerConns holds the latest admitted connection to each peer.
+	peerConns []atomic.Pointer[transport.Conn]
+	// waitingSessionID is the latest session for which minorityTimeout has started.
+	waitingSessionID atomic.Uint64
+}
+
+func newResumeGuard(node *acceptor.Acceptor, logger *slog.Logger, nodeCount int) *resumeGuard {
+	return &resumeGuard{acceptor: node, logger: logger, peerConns: make([]atomic.Pointer[transport.Conn], nodeCount)}
+}
+
+// newSessionID includes the time, because each resume of a snapshot repeats the generator's output.
+func newSessionID() uint64 { return (rand.Uint64() ^ uint64(time.Now().UnixNano())) | 1 }
+
+// admitConn returns once a connection that is open by now may be used: the
+// connections to a quorum have survived since before it, or the node is recovering.
+func (g *resumeGuard) admitConn(ctx context.Context) {
+	sessionID := g.acceptor.GetVotingSession()
+	if sessionID != 0 && !g.probeQuorum(ctx) && g.acceptor.Interrupt(sessionID) && ctx.Err() == nil {
+		g.logger.Warn("recovering, because the connections to most peers were lost, as after a long pause, a partition or a memory snapshot")
+	}
+}
+
+// admitPeerConn is admitConn for a dialed connection, which later probes use.
+func (g *resumeGuard) admitPeerConn(ctx context.Context, peerIndex int, conn *transport.Conn) {
+	g.admitConn(ctx)
+	g.peerConns[peerIndex].Store(conn)
+}
+
+// probeQuorum reports whether the node and the peers that reply form a quorum. Fewer
+// would not do: a connection survives between two nodes that resume from one group snapshot.
+func (g *resumeGuard) probeQuorum(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	results, pendingCount := make(chan error, len(g.peerConns)), 0
+	for index := range g.peerConns {
+		if conn := g.peerConns[index].Load(); conn != nil {
+			pendingCount++
+			go func() {
+				_, err := conn.Call(ctx, protocol.KindProbe, nil)
+				results <- err
+			}()
+		}
+	}
+	missingCount := protocol.GetQuorumSize(len(g.peerConns)) - 1
+	for ; missingCount > 0 && missingCount <= pendingCount; pendingCount-- {
+		if <-results == nil {
+			missingCount--
+		}
+	}
+	return missingCount == 0
+}
+
+// startMinorityTimeout starts minorityTimeout, once in each session that has reached a majority.
+func (g *resumeGuard) startMinorityTimeout() {
+	if sessionID := g.acceptor.GetWaitingSession(); sessionID != 0 && g.waitingSessionID.Swap(sessionID) != sessionID {
+		time.AfterFunc(minorityTimeout, func() { g.acceptor.AllowMajorityRecovery(sessionID) })
+	}
+}

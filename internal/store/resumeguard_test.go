@@ -1,0 +1,72 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/testbed/require"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+// breakConnections closes the connections between nodes and all others, as their resume from one memory snapshot does.
+func (c *testCluster) breakConnections(nodes ...*testNode) {
+	for key := range c.streams.Range {
+		if stream := key.(*pausableConn); slices.Contains(nodes, stream.sender) != slices.Contains(nodes, stream.receiver) {
+			_ = stream.Close()
+		}
+	}
+}
+
+// readOnNewConnection returns the status of a read under the node's own vector.
+func (c *testCluster) readOnNewConnection(nodeIndex int) protocol.Status {
+	request := &protocol.Request{Operation: protocol.OperationRead, Vector: c.nodes[nodeIndex].acceptor.NewPullRequest(0).Vector, Key: "vanswer"}
+	conn := require.Value(c.newEndpoint(transport.RoleCoordinator, "client").Connect(c.test.Context(), c.peers[nodeIndex], nil))
+	payload := require.Value(conn.Call(c.newContext(testTimeout), protocol.KindRequest, protocol.AppendRequest(nil, request)))
+	return require.Value(protocol.ParseReply(payload, len(c.nodes))).Status
+}
+
+func pauseNodes(isPaused bool, nodes ...*testNode) {
+	for _, node := range nodes {
+		node.isPaused.Store(isPaused)
+	}
+}
+
+func TestResumedNodeAnswersNothingBeforeItHasRecovered(t *testing.T) {
+	for name, resumedCount := range map[string]int{"one node": 1, "two nodes of a group snapshot": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 5)
+			pauseNodes(true, c.nodes[resumedCount:]...)
+			c.breakConnections(c.nodes[:resumedCount]...)
+			if status := c.readOnNewConnection(0); status != protocol.StatusUnavailable {
+				t.Errorf("the resumed node replied with status %d before it had reached a quorum", status)
+			}
+			pauseNodes(false, c.nodes...)
+			c.awaitReady(c.nodes...)
+		})
+	}
+}
+
+func TestMajorityServesAfterLosingEveryConnection(t *testing.T) {
+	c := startCluster(t, 5)
+	c.put(c.newClient(), "answer")
+	c.stop(c.nodes[3:]...)
+	for _, node := range c.nodes[:3] {
+		c.breakConnections(node)
+	}
+	c.put(c.newClient(), "later")
+	c.expectSaved("answer")
+}
+
+func TestNewConnectionBesidePausedMinorityNeedsNoRecovery(t *testing.T) {
+	c := startCluster(t, 5)
+	node := c.nodes[0]
+	require.WaitUntil(t, testTimeout, "the node is connected to its running peers", func() bool {
+		return node.resumeGuard.peerConns[1].Load() != nil && node.resumeGuard.peerConns[2].Load() != nil
+	})
+	sessionID := node.acceptor.GetVotingSession()
+	pauseNodes(true, c.nodes[3:]...)
+	if status := c.readOnNewConnection(0); status == protocol.StatusUnavailable || node.acceptor.GetVotingSession() != sessionID {
+		t.Errorf("the node replied with status %d, or recovered again", status)
+	}
+}
