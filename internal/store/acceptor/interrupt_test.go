@@ -113,6 +113,7 @@ func (s *simulation) injectSnapshot() {
 
 func runWithSnapshots(seed uint64, bug defect) error {
 	s := newSimulation(seed, bug)
+	s.hasSnapshots = true
 	s.schedule(200, s.injectSnapshot)
 	return s.run()
 }

@@ -176,6 +176,8 @@ func (o *operation) execute(step proposer.Step) {
 		o.recordReturn(o.historyIndex, step.Result)
 		o.versions[o.input.key.Name()] = step.Result.Register.Version
 		o.end()
+	case step.Request != nil && o.hasSnapshots && o.proposal.ReadsRegister() && o.random.IntN(8) == 0:
+		o.execute(o.proposal.Restart())
 	case step.Request != nil:
 		o.scheduleRetry(pick[int64](o.simulation, 60, 60, 400))
 		for nodeIndex := range o.nodes {

@@ -138,6 +138,8 @@ type simulation struct {
 	clients []*client
 	history
 
+	// hasSnapshots adds memory snapshots of nodes, and the new connections of clients.
+	hasSnapshots    bool
 	lossProbability float64
 	faultInterval   int64
 	// delayLimits bounds the delay of a message by sender and receiver. Clients follow

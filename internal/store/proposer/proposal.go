@@ -116,6 +116,16 @@ func (p *Proposal) Start() Step {
 	return p.prepare()
 }
 
+// ReadsRegister reports whether the proposal reads a register's state, which it may then write or publish.
+func (p *Proposal) ReadsRegister() bool { return !p.isWriteOnce() && (p.swap != nil || p.isRead) }
+
+// Restart discards the register state that the proposal has read, because the store may have been restored since.
+// That state could be ahead of the register, and would hide or overwrite its next versions.
+func (p *Proposal) Restart() Step {
+	p.result = nil
+	return p.Start()
+}
+
 // Retry continues after a timeout or a backoff. It starts another attempt only if this one cannot succeed.
 func (p *Proposal) Retry() Step {
 	if p.request == nil {

@@ -2,6 +2,9 @@ package protocol
 
 import "math/bits"
 
+// MaxNodeCount is the size of the largest store.
+const MaxNodeCount = 5
+
 // NodeSet has bit i set if it contains the node at index i.
 type NodeSet uint8
 

@@ -190,10 +190,28 @@ func (c *Client) explain(ctx context.Context) error {
 	return fmt.Errorf("no reply from a quorum of store nodes: %w%s", ctx.Err(), causes.String())
 }
 
-// call sends request to one node. It returns false if it cannot. Otherwise onReply runs
+// connSet holds the connection to each node, or nil.
+type connSet [protocol.MaxNodeCount]*transport.Conn
+
+func (c *Client) getConns() (conns connSet) {
+	for index, link := range c.links {
+		conns[index] = link.Conn()
+	}
+	return conns
+}
+
+func (s *connSet) isSubsetOf(other *connSet) bool {
+	for index, conn := range s {
+		if conn != nil && conn != other[index] {
+			return false
+		}
+	}
+	return true
+}
+
+// call sends request to one node over conn, which may be nil. It returns false if it cannot. Otherwise onReply runs
 // once on another goroutine, with StatusUnavailable if the call fails.
-func (c *Client) call(nodeIndex int, request *protocol.Request, onReply func(*protocol.Reply)) bool {
-	conn := c.links[nodeIndex].Conn()
+func (c *Client) call(conn *transport.Conn, nodeIndex int, request *protocol.Request, onReply func(*protocol.Reply)) bool {
 	if conn == nil {
 		return false
 	}

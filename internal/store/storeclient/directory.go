@@ -92,10 +92,10 @@ func (d *directorySync) startRound(shared *sharedRound) {
 }
 
 func (d *directorySync) broadcast(shared *sharedRound) {
-	for nodeIndex := range d.client.links {
+	for nodeIndex, link := range d.client.links {
 		request := shared.round.GetRequestFor(nodeIndex)
 		operation := request.Operation
-		isSent := d.client.call(nodeIndex, &request, func(reply *protocol.Reply) {
+		isSent := d.client.call(link.Conn(), nodeIndex, &request, func(reply *protocol.Reply) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
 			d.receive(shared, operation, nodeIndex, reply)

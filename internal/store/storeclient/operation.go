@@ -30,7 +30,9 @@ type operation struct {
 
 	mutex    sync.Mutex
 	proposal *proposer.Proposal
-	timer    *time.Timer
+	// conns carried the latest request.
+	conns connSet
+	timer *time.Timer
 	// retryAt is zero while no retry is due. It tells a timer that was stopped too late from a live one.
 	retryAt  time.Time
 	sentAt   time.Time
@@ -39,7 +41,7 @@ type operation struct {
 }
 
 func (c *Client) newOperation(proposal *proposer.Proposal) *operation {
-	return &operation{client: c, proposal: proposal, idle: make(chan struct{}), done: make(chan struct{})}
+	return &operation{client: c, proposal: proposal, conns: c.getConns(), idle: make(chan struct{}), done: make(chan struct{})}
 }
 
 func (o *operation) start() { o.advance((*proposer.Proposal).Start) }
@@ -98,8 +100,12 @@ func (o *operation) execute(step proposer.Step) {
 }
 
 func (o *operation) broadcast(request *protocol.Request) {
-	c := o.client
-	o.sentAt, o.hasReply = time.Now(), false
+	c, conns := o.client, o.client.getConns()
+	// A restored store can have the same vector as before, but it has new connections.
+	if o.proposal.ReadsRegister() && !conns.isSubsetOf(&o.conns) {
+		request = o.proposal.Restart().Request
+	}
+	o.conns, o.sentAt, o.hasReply = conns, time.Now(), false
 	o.scheduleRetry(attemptTimeout << min(o.proposal.GetRetryCount(), 2))
 	holders, chosenEntries := c.heldChunks.getHolders(request.Value.Hashes), c.takeChosen()
 	var unreachableNodes []int
@@ -110,7 +116,7 @@ func (o *operation) broadcast(request *protocol.Request) {
 		}
 		variant := o.proposal.GetRequestFor(request, nodeIndex)
 		variant.Value.Chunks = omitHeldChunks(request.Value.Chunks, holders, nodeIndex)
-		if !c.call(nodeIndex, &variant, func(reply *protocol.Reply) { o.receive(request, holders, nodeIndex, reply) }) {
+		if !c.call(conns[nodeIndex], nodeIndex, &variant, func(reply *protocol.Reply) { o.receive(request, holders, nodeIndex, reply) }) {
 			unreachableNodes = append(unreachableNodes, nodeIndex)
 		}
 	}
@@ -124,7 +130,7 @@ func (o *operation) receive(request *protocol.Request, holders []protocol.NodeSe
 	if reply.Status == protocol.StatusMissingChunks && slices.ContainsFunc(holders, func(set protocol.NodeSet) bool { return set.Contains(nodeIndex) }) {
 		// The hint was wrong, so the request goes out once more with every chunk.
 		noHolders := make([]protocol.NodeSet, len(holders))
-		if o.client.call(nodeIndex, request, func(reply *protocol.Reply) { o.receive(request, noHolders, nodeIndex, reply) }) {
+		if o.client.call(o.client.links[nodeIndex].Conn(), nodeIndex, request, func(reply *protocol.Reply) { o.receive(request, noHolders, nodeIndex, reply) }) {
 			return
 		}
 	}

@@ -137,3 +137,38 @@ func TestRepairOvertakesPublishedVersionThatItsRegisterLost(t *testing.T) {
 		c.expectVisibleUpdate(func(operator *Client) { require.NoError(t, kv.RepairDirectory(c.ctx, operator)) })
 	})
 }
+
+func TestSwapThatIsRetriedAcrossRestoreStartsAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		stalledOperation protocol.Operation
+		isVectorReused   bool
+	}{
+		"publish under a new vector":    {protocol.OperationPublish, false},
+		"publish under the same vector": {protocol.OperationPublish, true},
+		"accept under the same vector":  {protocol.OperationAccept, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *testCluster) {
+				update := func(data string) {
+					require.Value(kv.UpdateRegister(c.ctx, c.newClient(), testEntryName, func([]byte) ([]byte, error) { return []byte(data), nil }))
+				}
+				update("kept")
+				oldDisks := c.snapshotDisks(0, 1, 2, 3, 4)
+				if test.isVectorReused {
+					c.restart(c.snapshotDisks(0, 1, 2, 3, 4))
+				}
+				update("lost")
+				writer := c.newClient()
+				c.dropRequests(func(_ int, request *protocol.Request) bool { return request.Operation == test.stalledOperation })
+				time.AfterFunc(time.Second/2, func() {
+					c.restart(oldDisks)
+					c.dropRequests(nil)
+				})
+				if current, isSwapped, err := writer.CompareAndSwap(c.ctx, testEntryName, 2, []byte("lost, updated")); isSwapped || err != nil || current.Version != 1 {
+					t.Errorf("got version %d, isSwapped %t and error %v, expected a conflict with the restored version 1", current.Version, isSwapped, err)
+				}
+				c.expectVisibleUpdate(func(*Client) {})
+			})
+		})
+	}
+}
