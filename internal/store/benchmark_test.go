@@ -174,10 +174,12 @@ func BenchmarkCatchUp(b *testing.B) {
 }
 
 // BenchmarkColdStart times the recovery of all nodes from the start of the last one, which the others have awaited for 2 to 3 s.
+// It also times the first save after that, by a client that kept running.
 func BenchmarkColdStart(b *testing.B) {
-	c, _ := startDistantCluster(b, 1)
-	var durations []time.Duration
-	for range 9 {
+	c, clients := startDistantCluster(b, 1)
+	c.put(clients[0], "first")
+	var durations, saveDurations []time.Duration
+	for trial := range 9 {
 		c.stop(c.nodes...)
 		c.start(c.nodes[1:]...)
 		time.Sleep(2*time.Second + rand.N(time.Second))
@@ -185,7 +187,12 @@ func BenchmarkColdStart(b *testing.B) {
 		c.start(c.nodes[0])
 		c.awaitReady(c.nodes...)
 		durations = append(durations, time.Since(startedAt))
+		c.put(clients[0], fmt.Sprint(trial))
+		saveDurations = append(saveDurations, time.Since(startedAt))
 	}
+	slices.Sort(saveDurations)
+	b.ReportMetric(saveDurations[len(saveDurations)/2].Seconds(), "median-saved-s")
+	b.ReportMetric(slices.Max(saveDurations).Seconds(), "max-saved-s")
 	slices.Sort(durations)
 	b.ReportMetric(durations[len(durations)/2].Seconds(), "median-s")
 	b.ReportMetric(slices.Max(durations).Seconds(), "max-s")

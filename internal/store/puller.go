@@ -40,7 +40,7 @@ type puller struct {
 func (p *puller) run(ctx context.Context) {
 	lastFailure := ""
 	for ctx.Err() == nil {
-		conn := p.link.Conn()
+		conn, outdated := p.link.Conn(), p.server.acceptor.NewPullRequest(p.peerIndex).Outdated()
 		if conn != nil {
 			err := p.copyLog(ctx, conn)
 			if errors.Is(err, errBulkSlotHeld) {
@@ -60,6 +60,7 @@ func (p *puller) run(ctx context.Context) {
 		}
 		select {
 		case <-time.After(interval):
+		case <-outdated:
 		case <-ctx.Done():
 			return
 		}
@@ -99,7 +100,7 @@ func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
 func (p *puller) requestPages(ctx context.Context, conn *transport.Conn, enqueue func(step func() error)) error {
 	s := p.server
 	for request := s.acceptor.NewPullRequest(p.peerIndex); ; {
-		reply, err := callPeer[acceptor.PullReply](ctx, conn, protocol.KindPull, request)
+		reply, err := pullPage(ctx, conn, request)
 		if err != nil {
 			return err
 		}
@@ -132,6 +133,21 @@ func (p *puller) requestPages(ctx context.Context, conn *transport.Conn, enqueue
 		}
 		request = page.NewNextPullRequest()
 	}
+}
+
+// pullPage returns acceptor.ErrPageOutdated as soon as a recovery needs a newer request, which saves it a round trip.
+func pullPage(ctx context.Context, conn *transport.Conn, request *acceptor.PullRequest) (acceptor.PullReply, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-request.Outdated():
+			cancel(acceptor.ErrPageOutdated)
+		case <-ctx.Done():
+		}
+	}()
+	reply, err := callPeer[acceptor.PullReply](ctx, conn, protocol.KindPull, request)
+	return reply, cmp.Or(context.Cause(ctx), err)
 }
 
 // startFetch sends request, and returns the step that awaits and stores its records.

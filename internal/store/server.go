@@ -137,12 +137,14 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 	for range peerWorkerCount {
 		workers.Go(func() { runTasks(ctx, s.peerCalls) })
 	}
+	linkByName := map[string]*transport.Link{}
 	for index, node := range s.options.Nodes {
 		if node.Name != s.options.Name {
 			link := endpoint.StartLink(ctx, node, func(conn *transport.Conn) (transport.Handler, error) {
 				s.resumeGuard.admitPeerConn(ctx, index, conn)
 				return transport.Handler{}, nil
 			})
+			linkByName[node.Name] = link
 			peer := &puller{server: s, peerIndex: index, link: link}
 			workers.Go(func() {
 				peer.run(ctx)
@@ -152,10 +154,14 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 	}
 	return endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
 		handler, err := s.accept(conn)
-		if err == nil {
-			s.resumeGuard.admitConn(ctx)
+		if err != nil {
+			return handler, err
 		}
-		return handler, err
+		if link := linkByName[conn.Peer().Name]; link != nil {
+			link.Redial()
+		}
+		s.resumeGuard.admitConn(ctx)
+		return handler, nil
 	})
 }
 

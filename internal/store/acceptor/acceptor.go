@@ -86,7 +86,7 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 	a := &Acceptor{
 		options: options, selfIndex: slices.Index(options.Members, options.Name), storage: storage, metadata: state,
 		nextLogIndex: 1, promises: map[protocol.Key]protocol.Ballot{}, isCursorAtHead: make([]bool, len(options.Members)),
-		recovery:    recovery{peers: make([]peerState, len(options.Members))},
+		recovery:    recovery{pullsOutdated: make(chan struct{}), peers: make([]peerState, len(options.Members))},
 		headerCache: cache.New[protocol.Key, storedHeader](options.Limits.CacheEntryCount),
 		chunkCache:  cache.New[protocol.Hash, struct{}](16 * options.Limits.CacheEntryCount),
 	}
@@ -251,6 +251,9 @@ func (a *Acceptor) mergeVector(vector protocol.Vector) {
 	}
 	a.metadata.Vector = a.metadata.Vector.Merge(vector)
 	clear(a.promises)
-	a.recovery.restartCollection()
+	// The first collection only finds the previous incarnation, which pages under any vector show.
+	if a.recovery.incarnation != 0 {
+		a.recovery.restartCollection()
+	}
 	a.saveMetadata()
 }

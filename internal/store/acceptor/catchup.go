@@ -15,10 +15,13 @@ type PullRequest struct {
 	Vector  protocol.Vector
 	Cursor  Cursor
 
-	peerIndex    int
-	collectionID uint64
-	ownLogEnd    uint64
+	peerIndex int
+	outdated  chan struct{}
+	ownLogEnd uint64
 }
+
+// Outdated is closed once the reply can no longer count toward a recovery.
+func (r *PullRequest) Outdated() <-chan struct{} { return r.outdated }
 
 // PullReply is one page of a peer's log. It is encoded as CBOR.
 type PullReply struct {
@@ -56,7 +59,7 @@ func (a *Acceptor) NewPullRequest(peerIndex int) *PullRequest {
 	defer a.mutex.Unlock()
 	return &PullRequest{
 		Version: protocol.Version, Members: a.options.Members, Vector: a.metadata.Vector, Cursor: a.metadata.Cursors[peerIndex],
-		peerIndex: peerIndex, collectionID: a.recovery.collectionID, ownLogEnd: a.nextLogIndex,
+		peerIndex: peerIndex, outdated: a.recovery.pullsOutdated, ownLogEnd: a.nextLogIndex,
 	}
 }
 

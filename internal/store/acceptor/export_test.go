@@ -17,7 +17,7 @@ func (a *Acceptor) Clone(storage Storage) *Acceptor {
 		directory: directoryIndex{slices.Clone(a.directory.records), a.directory.writeCount}, recovery: a.recovery, isCursorAtHead: slices.Clone(a.isCursorAtHead),
 	}
 	clone.writeCount.Store(a.writeCount.Load())
-	clone.recovery.peers = slices.Clone(a.recovery.peers)
+	clone.recovery.peers, clone.recovery.pullsOutdated = slices.Clone(a.recovery.peers), make(chan struct{})
 	clone.metadata.Cursors, clone.metadata.SeenStamps = slices.Clone(a.metadata.Cursors), slices.Clone(a.metadata.SeenStamps)
 	return clone
 }

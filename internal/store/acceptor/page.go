@@ -11,7 +11,7 @@ import (
 const maxFetchKeyCount = 4096
 
 // ErrPageOutdated reports that the peer restarted or replaced a record while a Page
-// was fetched. The caller pulls again.
+// was fetched, or that the PullRequest is outdated. The caller pulls again.
 var ErrPageOutdated = errors.New("the peer's log changed during the fetch")
 
 // Page is a page of a peer's log that is being copied. The caller exchanges
@@ -149,7 +149,7 @@ func (p *Page) Finish() {
 	}
 	a.mergeVector(p.reply.Vector)
 	a.logEndsAtPull[peerIndex] = max(a.logEndsAtPull[peerIndex], p.request.ownLogEnd)
-	if p.reply.IsAtHead() && p.request.collectionID == a.recovery.collectionID {
+	if p.reply.IsAtHead() && p.request.outdated == a.recovery.pullsOutdated {
 		a.collectPeer(peerIndex, p.reply.Status)
 	}
 }

@@ -24,9 +24,9 @@ type PeerStatus struct {
 }
 
 // recovery is the progress of one run toward voting. It consists of two collections.
-// A collection copies enough peers' logs up to their heads while the vector is unchanged.
+// A collection copies enough peers' logs up to their heads.
 // The first finds the node's previous incarnation. The second announces the next one,
-// which ends every ballot of the earlier runs, and then copies the votes for those ballots.
+// which ends every ballot of the earlier runs, and then copies the votes for those ballots while the vector is unchanged.
 type recovery struct {
 	// incarnation is 0 until the first collection ends.
 	incarnation uint64
@@ -34,8 +34,8 @@ type recovery struct {
 	// isInterrupted is set from Interrupt until the recovery ends or a peer proves a rollback.
 	// isMajoritySufficient is set once such a node has stopped waiting for further peers.
 	isInterrupted, isMajoritySufficient bool
-	// collectionID changes whenever the pages requested so far stop counting.
-	collectionID uint64
+	// pullsOutdated is closed and replaced whenever the pages requested so far stop counting.
+	pullsOutdated chan struct{}
 	// isConfirming is set in a cold start, while every peer is asked a second time.
 	isConfirming bool
 	// seenStamps is a copy from when isConfirming was set. A later stamp may be from a peer
@@ -50,15 +50,20 @@ type peerState struct {
 	isConfirmed bool
 }
 
+func (r *recovery) invalidatePulls() {
+	close(r.pullsOutdated)
+	r.pullsOutdated = make(chan struct{})
+}
+
 func (r *recovery) restartCollection() {
-	r.collectionID++
+	r.invalidatePulls()
 	r.isConfirming = false
 	clear(r.peers)
 }
 
 // startRecovery stops voting, and starts a session and its first collection. The caller holds the mutex.
 func (a *Acceptor) startRecovery() {
-	a.recovery = recovery{collectionID: a.recovery.collectionID, peers: a.recovery.peers}
+	a.recovery = recovery{pullsOutdated: a.recovery.pullsOutdated, peers: a.recovery.peers}
 	a.recovery.restartCollection()
 	a.freezeStamp()
 	a.sessionID = a.options.NewSessionID()
@@ -96,7 +101,7 @@ func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus) {
 	}
 	if previous := r.peers[peerIndex].status; r.isConfirming && previous != status && previous != (PeerStatus{}) {
 		// A peer that restarted or recovered may have had other data between the two pages.
-		r.collectionID++
+		r.invalidatePulls()
 		r.isConfirming = false
 		for index := range r.peers {
 			r.peers[index].isConfirmed = false
@@ -113,7 +118,7 @@ func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus) {
 	case !r.isConfirming:
 		// Two equal statuses from each peer show an instant at which all of them held what was
 		// copied. Without that, a lost disk could move from peer to peer ahead of the pages.
-		r.collectionID++
+		r.invalidatePulls()
 		r.isConfirming, r.seenStamps = true, a.listStamps()
 	case progress.unconfirmedCount == 0:
 		a.finishCollection()

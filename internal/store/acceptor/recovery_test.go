@@ -230,3 +230,21 @@ func TestPageInFlightDoesNotUndoAdoptedCursor(t *testing.T) {
 		t.Errorf("the node read %d entries of a second log after the whole first one", entryCount)
 	}
 }
+
+// Otherwise the nodes of a cold start would recover one after the other.
+func TestIncarnationOfPeerDoesNotRestartFirstCollection(t *testing.T) {
+	s := newScript(100)
+	s.start(0, s.disks[0])
+	s.start(1, s.disks[1])
+	s.pull(0, 2, 3)
+	s.pull(1, 2, 3, 4, 4)
+	request := s.nodes[0].NewPullRequest(2)
+	if s.pull(0, 4, 2, 3, 4); !s.nodes[0].IsRecovered() {
+		t.Error(s.nodes[0].CheckRecovered())
+	}
+	select {
+	case <-request.Outdated():
+	default:
+		t.Error("a pull of the first collection is not outdated after it")
+	}
+}

@@ -32,16 +32,24 @@ type rollbackGuard struct {
 	// latestCheck is closed when the latest requested check ends, and is nil afterwards.
 	latestCheck    chan struct{}
 	isCheckStarted bool
+	// cancelCheck ends the running check.
+	cancelCheck context.CancelFunc
 }
 
-// requestCheck makes later results wait for a check that has not started yet.
+// requestCheck makes later results wait for a check that has not started yet. That replaces a
+// running check, whose retries have reached their longest backoff if the store was down.
 func (g *rollbackGuard) requestCheck() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.err != nil || !g.hasWrite && g.directory == nil || g.latestCheck != nil && !g.isCheckStarted {
 		return
 	}
-	g.latestCheck, g.isCheckStarted = make(chan struct{}), false
+	if g.latestCheck == nil {
+		g.latestCheck = make(chan struct{})
+	} else {
+		g.cancelCheck()
+	}
+	g.isCheckStarted = false
 	g.wake <- struct{}{}
 }
 
@@ -96,41 +104,48 @@ func (g *rollbackGuard) runChecks(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		g.mutex.Lock()
-		check, key, value, hasWrite := g.latestCheck, g.latestKey, g.latestValue, g.hasWrite
-		g.isCheckStarted = true
-		g.mutex.Unlock()
-
-		var isLost bool
-		var reads errgroup.Group
-		if hasWrite {
-			reads.Go(func() error {
-				result := g.client.run(ctx, proposer.NewRead(protocol.NewKey(protocol.SpaceValue, key), g.client.newOptions()))
-				saved, err := convertValue(result)
-				isLost = err != nil || !saved.Equal(value)
-				return result.Err
-			})
-		}
-		_, err := g.client.SyncDirectory(ctx)
-		if errors.Join(err, reads.Wait()) != nil {
-			return // both retry until ctx is done
-		}
-		if version, isUnreported := g.finishCheck(check, isLost); isUnreported {
+		if version, isUnreported := g.finishCheck(g.findLoss(ctx)); isUnreported {
 			g.client.run(ctx, proposer.NewPublish(kv.RestoreKey, version, g.client.newOptions()))
 		}
 	}
 }
 
-// finishCheck releases the waiters of check. If the store does not know of its loss, it returns
-// the version of kv.RestoreKey that suspends the other coordinators.
-func (g *rollbackGuard) finishCheck(check chan struct{}, isLost bool) (restoreVersion uint64, isUnreported bool) {
+// findLoss reads the directory and the latest write. It retries until ctx is done or another check is requested.
+func (g *rollbackGuard) findLoss(ctx context.Context) (isLost bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	g.mutex.Lock()
+	key, value, hasWrite := g.latestKey, g.latestValue, g.hasWrite
+	g.isCheckStarted, g.cancelCheck = true, cancel
+	g.mutex.Unlock()
+
+	var reads errgroup.Group
+	if hasWrite {
+		reads.Go(func() error {
+			result := g.client.run(ctx, proposer.NewRead(protocol.NewKey(protocol.SpaceValue, key), g.client.newOptions()))
+			saved, err := convertValue(result)
+			isLost = err != nil || !saved.Equal(value)
+			return result.Err
+		})
+	}
+	_, err = g.client.SyncDirectory(ctx)
+	err = errors.Join(err, reads.Wait())
+	return isLost, err
+}
+
+// finishCheck releases the waiters, unless the check was cancelled or found no loss before another was requested. If the
+// store does not know of its loss, it returns the version of kv.RestoreKey that suspends the other coordinators.
+func (g *rollbackGuard) finishCheck(isLost bool, err error) (restoreVersion uint64, isUnreported bool) {
+	if err != nil {
+		return 0, false
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if isUnreported = isLost && g.err == nil; isUnreported {
 		g.err = kv.ErrRolledBack
 	}
-	close(check)
-	if g.latestCheck == check {
+	if g.isCheckStarted {
+		close(g.latestCheck)
 		g.latestCheck = nil
 	}
 	return g.restoreVersion + 1, isUnreported

@@ -172,3 +172,17 @@ func TestSwapThatIsRetriedAcrossRestoreStartsAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckFromAnOutageDoesNotHoldBackResults(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		client := c.newClient()
+		require.Value(c.put(client, "answer"))
+		c.dropRequests(func(int, *protocol.Request) bool { return true })
+		c.restart(c.snapshotDisks(0))
+		// The check that this restart caused now repeats its read every 4 s.
+		time.Sleep(4 * time.Second)
+		c.dropRequests(nil)
+		c.restart(c.snapshotDisks(1))
+		expectValue(t, "answer", 4, func() (kv.Value, error) { return client.Get(c.ctx, "answer") })
+	})
+}
