@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,21 +33,22 @@ type rollbackGuard struct {
 	// latestCheck is closed when the latest requested check ends, and is nil afterwards.
 	latestCheck    chan struct{}
 	isCheckStarted bool
-	// cancelCheck ends the running check.
-	cancelCheck context.CancelFunc
+	// checkStartedAt and cancelCheck belong to the running check.
+	checkStartedAt time.Time
+	cancelCheck    context.CancelFunc
 }
 
-// requestCheck makes later results wait for a check that has not started yet. That replaces a
-// running check, whose retries have reached their longest backoff if the store was down.
+// requestCheck makes later results wait for a check that has not started yet.
 func (g *rollbackGuard) requestCheck() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.err != nil || !g.hasWrite && g.directory == nil || g.latestCheck != nil && !g.isCheckStarted {
 		return
 	}
-	if g.latestCheck == nil {
+	if g.latestCheck == nil || time.Since(g.checkStartedAt) < attemptTimeout {
 		g.latestCheck = make(chan struct{})
 	} else {
+		// The running check has reached a long backoff, so its waiters move to the new one.
 		g.cancelCheck()
 	}
 	g.isCheckStarted = false
@@ -104,21 +106,22 @@ func (g *rollbackGuard) runChecks(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if version, isUnreported := g.finishCheck(g.findLoss(ctx)); isUnreported {
+		if version, isUnreported := g.runCheck(ctx); isUnreported {
 			g.client.run(ctx, proposer.NewPublish(kv.RestoreKey, version, g.client.newOptions()))
 		}
 	}
 }
 
-// findLoss reads the directory and the latest write. It retries until ctx is done or another check is requested.
-func (g *rollbackGuard) findLoss(ctx context.Context) (isLost bool, err error) {
+// runCheck reads the directory and the latest write, and returns the result of finishCheck.
+func (g *rollbackGuard) runCheck(ctx context.Context) (restoreVersion uint64, isUnreported bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g.mutex.Lock()
-	key, value, hasWrite := g.latestKey, g.latestValue, g.hasWrite
-	g.isCheckStarted, g.cancelCheck = true, cancel
+	check, key, value, hasWrite := g.latestCheck, g.latestKey, g.latestValue, g.hasWrite
+	g.isCheckStarted, g.checkStartedAt, g.cancelCheck = true, time.Now(), cancel
 	g.mutex.Unlock()
 
+	var isLost bool
 	var reads errgroup.Group
 	if hasWrite {
 		reads.Go(func() error {
@@ -128,24 +131,25 @@ func (g *rollbackGuard) findLoss(ctx context.Context) (isLost bool, err error) {
 			return result.Err
 		})
 	}
-	_, err = g.client.SyncDirectory(ctx)
-	err = errors.Join(err, reads.Wait())
-	return isLost, err
+	_, err := g.client.SyncDirectory(ctx)
+	if errors.Join(err, reads.Wait()) != nil {
+		return 0, false // both retry until ctx is done
+	}
+	return g.finishCheck(check, isLost)
 }
 
-// finishCheck releases the waiters, unless the check was cancelled or found no loss before another was requested. If the
+// finishCheck releases the waiters of check, unless they have moved to the next one. If the
 // store does not know of its loss, it returns the version of kv.RestoreKey that suspends the other coordinators.
-func (g *rollbackGuard) finishCheck(isLost bool, err error) (restoreVersion uint64, isUnreported bool) {
-	if err != nil {
-		return 0, false
-	}
+func (g *rollbackGuard) finishCheck(check chan struct{}, isLost bool) (restoreVersion uint64, isUnreported bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if isUnreported = isLost && g.err == nil; isUnreported {
 		g.err = kv.ErrRolledBack
 	}
-	if g.isCheckStarted {
-		close(g.latestCheck)
+	if check != g.latestCheck {
+		close(check)
+	} else if g.isCheckStarted {
+		close(check)
 		g.latestCheck = nil
 	}
 	return g.restoreVersion + 1, isUnreported
