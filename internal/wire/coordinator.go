@@ -31,6 +31,8 @@ type Presence struct {
 	SilentSites []string
 	// SiteRoundTrip is the median of the sites' shortest round trips, or 0 until the relay has asked them.
 	SiteRoundTrip time.Duration
+	// IsSaturated is set far above the peak load, where a late reply is probably queued and a second request would delay it further.
+	IsSaturated bool
 }
 
 // Target is a site that a relay is to ask.

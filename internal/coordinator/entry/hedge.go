@@ -19,11 +19,26 @@ func (q *query) listUsedRoutes(siteIndex int) []usedRoute {
 	return q.hedges[siteIndex]
 }
 
+// isQueued reports whether a late site's planned relay is saturated, is still its best route, and hears from it.
+func (q *query) isQueued(siteIndex int, current *routes) bool {
+	planned, candidates := q.routes.candidates[siteIndex], current.candidates[siteIndex]
+	return len(planned) > 0 && len(candidates) > 0 && planned[0] == candidates[0] && planned[0].isSaturated.Load() && !current.isSilent[siteIndex]
+}
+
+// isAwaitingQueuedSite reports whether the query waits for a backlog, to which it therefore contributes.
+func (q *query) isAwaitingQueuedSite(current *routes) bool {
+	for index := range q.inputs.Sites {
+		if q.gather.IsPending(index) && q.isQueued(index, current) {
+			return true
+		}
+	}
+	return false
+}
+
 // hedgePending asks each pending site through the relays that have not asked it yet. A relay that is
 // sending anything repeats its own asks, so its sites get a second route only after a grace: a second request
 // wakes a second stream at each site, and under load that delays every other query.
-func (q *query) hedgePending(now time.Duration) {
-	current := q.entry.router.getRoutes(q.routes.roster, now)
+func (q *query) hedgePending(current *routes, now time.Duration) {
 	q.markOfflineSites(current)
 	grace := 2 * q.timing.Stable
 	if q.areMostSitesPending() {
@@ -41,7 +56,7 @@ func (q *query) hedgePending(now time.Duration) {
 	}
 	var requests []request
 	for index, candidates := range current.candidates {
-		if !q.gather.IsPending(index) {
+		if !q.gather.IsPending(index) || q.isQueued(index, current) {
 			continue
 		}
 		usedRoutes := q.listUsedRoutes(index)

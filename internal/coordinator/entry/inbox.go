@@ -16,7 +16,7 @@ var itemBuffers = sync.Pool{New: func() any { return new([]byte) }}
 type inbox struct {
 	routes    *routes
 	startedAt time.Duration
-	// changed fires for the last awaited reply, and for every message from wakesAt on.
+	// changed fires for the last awaited reply, and for messages from wakesAt on.
 	changed chan struct{}
 	wakesAt time.Duration
 
@@ -79,7 +79,9 @@ func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, 
 			admission.recordCongestion(causeSlowRelays)
 		}
 	}
-	if b.replyCount >= b.routes.reachableCount || now >= b.wakesAt {
+	// With a backlog every message is late, and a decision after each would prolong it.
+	isMoreQueued := relay.isSaturated.Load() && len(b.respondedRelays) < len(b.routes.requests)
+	if b.replyCount >= b.routes.reachableCount || now >= b.wakesAt && !isMoreQueued {
 		select {
 		case b.changed <- struct{}{}:
 		default:

@@ -9,8 +9,11 @@ import (
 	"tolvera.example/oncopool/internal/wire"
 )
 
-// unresponsiveSlack is added to a relay's expected response time before queries avoid it.
-const unresponsiveSlack = 60 * time.Millisecond
+// A slack is added to a relay's expected response time before queries avoid it.
+const (
+	unresponsiveSlack = 60 * time.Millisecond
+	saturatedSlack    = 500 * time.Millisecond
+)
 
 // Peer is a coordinator that can relay for the entry, which includes the entry's own process.
 type Peer struct {
@@ -27,6 +30,8 @@ type relayConn struct {
 	// unansweredSince is the clock reading of the oldest request that no message has followed, or 0.
 	unansweredSince atomic.Int64
 	replyLatency    atomic.Int64
+	// isSaturated is that of presence.
+	isSaturated atomic.Bool
 	// siteLinkDelay is what slow links to the peer's sites add to its responses. Only the reading goroutine uses it.
 	siteLinkDelay time.Duration
 }
@@ -36,8 +41,11 @@ func (r *relayConn) isOpen() bool { return r.conn.Err() == nil }
 func (r *relayConn) getReplyLatency() time.Duration { return time.Duration(r.replyLatency.Load()) }
 
 func (r *relayConn) isUnresponsive(now time.Duration) bool {
-	since := time.Duration(r.unansweredSince.Load())
-	return since != 0 && now-since > r.conn.RoundTrip()+2*r.getReplyLatency()+unresponsiveSlack
+	since, slack := time.Duration(r.unansweredSince.Load()), unresponsiveSlack
+	if r.isSaturated.Load() {
+		slack = saturatedSlack
+	}
+	return since != 0 && now-since > r.conn.RoundTrip()+2*r.getReplyLatency()+slack
 }
 
 // acceptRelay returns the handler of a new connection to peer.
@@ -65,6 +73,7 @@ func (e *Entry) receiveMessage(relay *relayConn, kind transport.Kind, payload []
 		}
 		// A relay with a late site responds after two round trips.
 		relay.siteLinkDelay = 2 * max(presence.SiteRoundTrip-fastSiteRoundTrip, 0)
+		relay.isSaturated.Store(presence.IsSaturated)
 		e.router.setPresence(relay, presence, e.readClock())
 		return nil
 	case wire.KindReplies, wire.KindOverloaded:

@@ -165,11 +165,12 @@ func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decisi
 		decision, closedBy = nil, ""
 	}
 	if decision == nil && elapsed >= q.getFirstCheck() && now-q.hedgedAt >= checkInterval {
-		if elapsed >= q.timing.Stable && !q.areMostSitesPending() {
+		current := q.entry.router.getRoutes(q.routes.roster, now)
+		if elapsed >= q.timing.Stable && !q.areMostSitesPending() && !q.isAwaitingQueuedSite(current) {
 			slot.leaveWindow()
 		}
 		q.hedgedAt = now
-		q.hedgePending(now)
+		q.hedgePending(current, now)
 		finalRequestTime := q.timing.Deadline - q.timing.FirstRound - congestedGatherDelay - checkInterval
 		if q.finalRequestAt == 0 && elapsed >= max(finalRequestTime, q.timing.FirstRound, q.timing.LastHedge) {
 			q.sendFinalRequests(now)

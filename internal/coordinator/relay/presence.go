@@ -14,10 +14,16 @@ const (
 	// The reported round trip is computed once per roundTripInterval, and rounded so that it seldom changes.
 	roundTripInterval   = time.Second
 	roundTripResolution = 10 * time.Millisecond
+
+	// A relay is saturated for saturationDuration after it has started saturationScatterCount
+	// scatters within saturationInterval, which is over six times the peak load.
+	saturationScatterCount = 128
+	saturationInterval     = 100 * time.Millisecond
+	saturationDuration     = time.Second
 )
 
 func (r *Relay) encodePresence() []byte {
-	presence := wire.Presence{SiteRoundTrip: r.siteRoundTrip}
+	presence := wire.Presence{SiteRoundTrip: r.siteRoundTrip, IsSaturated: !r.saturatedAt.IsZero()}
 	for name, attached := range r.streams {
 		presence.Sites = append(presence.Sites, name)
 		if attached.isSilent {
@@ -60,6 +66,32 @@ func (r *Relay) updateSiteRoundTrip(now time.Time) {
 		r.siteRoundTrip = median
 		r.broadcastPresence()
 	}
+}
+
+// detectSaturation runs for each new scatter, and tells the entries when the relay becomes saturated.
+func (r *Relay) detectSaturation(now time.Time) {
+	if r.lastAskID%saturationScatterCount != 1 {
+		return
+	}
+	if now.Sub(r.rateSampledAt) <= saturationInterval {
+		wasSaturated := !r.saturatedAt.IsZero()
+		if r.saturatedAt = now; !wasSaturated {
+			r.broadcastPresence()
+			time.AfterFunc(saturationDuration, r.expireSaturation)
+		}
+	}
+	r.rateSampledAt = now
+}
+
+func (r *Relay) expireSaturation() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if remaining := saturationDuration - time.Since(r.saturatedAt); remaining > 0 {
+		time.AfterFunc(remaining, r.expireSaturation)
+		return
+	}
+	r.saturatedAt = time.Time{}
+	r.broadcastPresence()
 }
 
 func (r *Relay) broadcastPresence() {

@@ -44,6 +44,8 @@ type Relay struct {
 	// siteRoundTrip is the value in the presence, which updateSiteRoundTrip computed at siteRoundTripAt.
 	siteRoundTrip   time.Duration
 	siteRoundTripAt time.Time
+	// saturatedAt is when detectSaturation last found a high rate, or zero after expireSaturation.
+	saturatedAt, rateSampledAt time.Time
 }
 
 // stream is a site's connection. Relay.mutex guards it.

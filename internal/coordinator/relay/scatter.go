@@ -65,6 +65,7 @@ func (r *Relay) startScatter(entry *transport.Conn, request *wire.Gather, now ti
 	}
 	s.message = wire.AppendRepliesPrefix(s.message[:0], request.Ask.ID, r.replyLatency.Get())
 	r.lastAskID++
+	r.detectSaturation(now)
 	if r.scatters[r.lastAskID%maxScatterCount] != nil {
 		_ = entry.Send(wire.KindOverloaded, s.message)
 		return
