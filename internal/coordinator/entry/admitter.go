@@ -26,7 +26,9 @@ const (
 	congestedGatherDelay = 350 * time.Millisecond
 	congestedSiteDelay   = 600 * time.Millisecond
 	congestedSaveDelay   = 600 * time.Millisecond
-	// fastSiteRoundTrip is the longest round trip to a site that the first two delays allow for.
+	// congestedRelayDelay means congestion even at a single relay, if that is saturated.
+	congestedRelayDelay = time.Second
+	// fastSiteRoundTrip is the longest round trip to a site that the delays of a gather allow for.
 	fastSiteRoundTrip = 50 * time.Millisecond
 )
 
@@ -38,6 +40,7 @@ const (
 	causeSlowRelays congestionCause = "half of the relaying coordinators respond late or not at all (a network fault, or load)"
 	causeSlowSites  congestionCause = "half of the sites reply late (a network fault, slow disks, or load)"
 	causeSlowSave   congestionCause = "the store saves late or not at all (a network fault, a slow or full disk, or load)"
+	causeBacklog    congestionCause = "a relaying coordinator responds late under a high load"
 	causeFullRelay  congestionCause = "a relaying coordinator is at its limit of open queries"
 )
 

@@ -38,6 +38,9 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, now ti
 		}
 		return fmt.Errorf("sites are late, and %s", cause)
 	}
+	if q.isAwaitingQueuedSite(q.entry.router.getRoutes(q.routes.roster, now)) {
+		return errors.New("sites that reply to other queries are late under a high load")
+	}
 	if q.finalRequestAt == 0 || now-q.finalRequestAt < min(q.timing.FirstRound, congestedGatherDelay) {
 		return errors.New("this coordinator stalled while it waited for late sites")
 	}

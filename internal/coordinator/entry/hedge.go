@@ -22,7 +22,7 @@ func (q *query) listUsedRoutes(siteIndex int) []usedRoute {
 // isQueued reports whether a late site's planned relay is saturated, is still its best route, and hears from it.
 func (q *query) isQueued(siteIndex int, current *routes) bool {
 	planned, candidates := q.routes.candidates[siteIndex], current.candidates[siteIndex]
-	return len(planned) > 0 && len(candidates) > 0 && planned[0] == candidates[0] && planned[0].isSaturated.Load() && !current.isSilent[siteIndex]
+	return len(planned) > 0 && len(candidates) > 0 && planned[0] == candidates[0] && planned[0].isSaturated() && !current.isSilent[siteIndex]
 }
 
 // isAwaitingQueuedSite reports whether the query waits for a backlog, to which it therefore contributes.

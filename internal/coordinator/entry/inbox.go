@@ -78,9 +78,13 @@ func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, 
 		if len(b.respondedRelays) == (len(b.routes.requests)+1)/2 && delay > congestedGatherDelay {
 			admission.recordCongestion(causeSlowRelays)
 		}
+		// The requests that waited out a pause or a partition saturate a relay too, but they are older than that.
+		if delay > congestedRelayDelay && relay.isSaturated() && time.Duration(relay.saturatedSince.Load()) <= b.startedAt {
+			admission.recordCongestion(causeBacklog)
+		}
 	}
 	// With a backlog every message is late, and a decision after each would prolong it.
-	isMoreQueued := relay.isSaturated.Load() && len(b.respondedRelays) < len(b.routes.requests)
+	isMoreQueued := relay.isSaturated() && len(b.respondedRelays) < len(b.routes.requests)
 	if b.replyCount >= b.routes.reachableCount || now >= b.wakesAt && !isMoreQueued {
 		select {
 		case b.changed <- struct{}{}:

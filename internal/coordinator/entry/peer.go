@@ -30,19 +30,21 @@ type relayConn struct {
 	// unansweredSince is the clock reading of the oldest request that no message has followed, or 0.
 	unansweredSince atomic.Int64
 	replyLatency    atomic.Int64
-	// isSaturated is that of presence.
-	isSaturated atomic.Bool
+	// saturatedSince is the clock reading from which presence has had IsSaturated, or 0.
+	saturatedSince atomic.Int64
 	// siteLinkDelay is what slow links to the peer's sites add to its responses. Only the reading goroutine uses it.
 	siteLinkDelay time.Duration
 }
 
 func (r *relayConn) isOpen() bool { return r.conn.Err() == nil }
 
+func (r *relayConn) isSaturated() bool { return r.saturatedSince.Load() != 0 }
+
 func (r *relayConn) getReplyLatency() time.Duration { return time.Duration(r.replyLatency.Load()) }
 
 func (r *relayConn) isUnresponsive(now time.Duration) bool {
 	since, slack := time.Duration(r.unansweredSince.Load()), unresponsiveSlack
-	if r.isSaturated.Load() {
+	if r.isSaturated() {
 		slack = saturatedSlack
 	}
 	return since != 0 && now-since > r.conn.RoundTrip()+2*r.getReplyLatency()+slack
@@ -73,7 +75,11 @@ func (e *Entry) receiveMessage(relay *relayConn, kind transport.Kind, payload []
 		}
 		// A relay with a late site responds after two round trips.
 		relay.siteLinkDelay = 2 * max(presence.SiteRoundTrip-fastSiteRoundTrip, 0)
-		relay.isSaturated.Store(presence.IsSaturated)
+		if presence.IsSaturated {
+			relay.saturatedSince.CompareAndSwap(0, int64(e.readClock()))
+		} else {
+			relay.saturatedSince.Store(0)
+		}
 		e.router.setPresence(relay, presence, e.readClock())
 		return nil
 	case wire.KindReplies, wire.KindOverloaded:
