@@ -85,3 +85,18 @@ test that they replaced, and restored them. Removing any of 22 rules now fails a
 
 Still failing, and so absent from the committed matrix of one node down: round trips of 340 ms between coordinators and 180 ms to sites at 200/s (up to 22% get 503),
 460 and 240 ms at 200/s (75%) or 7/s (1 of 26), and 460 and 320 ms when idle (1 of 14). The design assumes 80 and 20 ms.
+
+## A second outage of one host
+
+The [sixth fault run](independent-fault-check.md) had 196 refusals of a gather as unfair while one host was cut off, nearly all under one-way partitions. Our guess
+was that messages from the cut-off side kept its relays looking responsive. But a simulated two-way outage gave the same refusal if an earlier fault came before it, and that run had its host faults in a row.
+
+A region's second relay is asked only during a fault, when replies are slow, so the entries kept a latency of hundreds of milliseconds for it. In the next fault they
+waited twice that long before they asked the backup region, which then had less than 1 s. Nine cases combine three timeouts with a region that was healthy, slow, or faulty earlier:
+
+| change | cases that pass | a suggestion through the backup region after an earlier fault |
+|---|---|---|
+| none | 4 | 1,005 ms |
+| a latency report expires after 3 s, and the sites' round trip replaces it | 6 | 405 ms, but an idle entry with slow sites then failed 21 of 800 calls in another test |
+| every route is asked 1.1 s before the deadline, and gets the final request | 9 | 955 ms |
+| that, and the report of a relay outside the plan is forgotten (kept) | 9 | under 500 ms |

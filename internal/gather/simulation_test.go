@@ -391,6 +391,7 @@ func TestSimulationFindsDeliberateDefects(t *testing.T) {
 			if decision, closedBy := g.TryClose(timing, elapsed); decision != nil || elapsed < timing.Stable {
 				return decision, closedBy
 			}
+			g.fillMissingBounds()
 			return answer.Decide(g.inputs), ClosedByStable
 		}}},
 		{"there is no grace", "before the grace", defectiveGather{tryClose: func(g *Gather, timing Timing, elapsed time.Duration) (*answer.Decision, string) {

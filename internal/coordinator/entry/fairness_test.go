@@ -9,6 +9,7 @@ import (
 	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/gather"
+	"tolvera.example/oncopool/internal/wire"
 )
 
 // A fake clock never fires a timer late, so the cluster tests cannot cause these cases.
@@ -48,5 +49,18 @@ func TestDeadlineIsUnfairAfterAStallOrEarlierCongestion(t *testing.T) {
 				t.Errorf("%s: checkFairness returned %v", name, err)
 			}
 		})
+	}
+}
+
+// A relay responds to the final request at once, while it may still hold replies to the first one.
+func TestRelayIsConfirmedOnlyByBothResponses(t *testing.T) {
+	received, relay := newInbox(&routes{roster: &roster.Roster{}}, 0, 0), &relayConn{}
+	for index, askID := range []uint64{2 | finalRequestFlag, 2} {
+		if err := received.add(relay, &wire.Replies{AskID: askID}, 0, nil); err != nil {
+			t.Fatal(err)
+		}
+		if isConfirmed := received.hasConfirmed(relay); isConfirmed != (index == 1) {
+			t.Errorf("hasConfirmed is %t after %d responses", isConfirmed, index+1)
+		}
 	}
 }

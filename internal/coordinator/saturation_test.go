@@ -1,0 +1,123 @@
+package coordinator
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/transport"
+)
+
+// holderRelayIndex is r1-c0, the planned relay of rareHolder.
+const holderRelayIndex = 2
+
+// saturateHolderRelay sends r1-c0 2,000 gathers a second for duration, and returns once the entries know it.
+// A few of them ask rareHolder about commonProfile, and the others name an unknown site.
+func (c *cluster) saturateHolderRelay(duration time.Duration) {
+	const interval = 50 * time.Millisecond
+	conn := c.coordinators[5].connect(c.coordinators[holderRelayIndex])
+	for delay := time.Duration(0); delay < duration; delay += interval {
+		time.AfterFunc(delay, func() {
+			if c.ctx.Err() == nil {
+				sendGathers(c.t, conn, c.sites[rareHolder].identity.Name, 1)
+				sendGathers(c.t, conn, "unknown", 99)
+			}
+		})
+	}
+	time.Sleep(promptLatency)
+}
+
+// delayRareReplies delays rareHolder's replies about rareProfile, and returns whether a second stream has asked for one.
+func (c *cluster) delayRareReplies(delay time.Duration) *atomic.Bool {
+	var firstConn atomic.Pointer[transport.Conn]
+	var wasHedged atomic.Bool
+	c.sites[rareHolder].setAskHandler(func(ask receivedAsk) {
+		if int(ask.reply.Packet.PatientCount) != patientCountsByIndex[0][rareProfile.CancerType] {
+			ask.sendReply()
+			return
+		}
+		if firstConn.CompareAndSwap(nil, ask.conn); firstConn.Load() != ask.conn {
+			wasHedged.Store(true)
+		}
+		ask.sendReplyAfter(delay)
+	})
+	return &wasHedged
+}
+
+func TestLateSiteIsHedgedOnlyWithoutSaturation(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		wasHedged := c.delayRareReplies(1200 * time.Millisecond)
+		c.saturateHolderRelay(2 * time.Second)
+		for _, isHedgeExpected := range []bool{false, true} {
+			c.requireFullAnswer(c.submit(rareProfile), gatherDeadline)
+			if wasHedged.Load() != isHedgeExpected {
+				t.Errorf("hedged is %t, expected %t", wasHedged.Load(), isHedgeExpected)
+			}
+			time.Sleep(offlineTime)
+		}
+	})
+}
+
+func TestSiteWithABacklogUnderSaturationCausesNoSavedEscalation(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		c.delayRareReplies(queryTimeout)
+		c.saturateHolderRelay(queryTimeout)
+		c.requireUnavailable(c.submit(rareProfile))
+	})
+}
+
+func TestPausedSiteGivesAnEscalationUnderSaturation(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		c.saturateHolderRelay(queryTimeout)
+		c.sites[rareHolder].pause()
+		c.requireAnswer(c.submit(rareProfile), expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), queryTimeout})
+	})
+}
+
+func TestSaturatedRelayIsReplacedWhenItPauses(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		c.saturateHolderRelay(time.Second)
+		c.coordinators[holderRelayIndex].pause()
+		c.requireFullAnswer(c.submit(rareProfile), time.Second)
+		c.requireFullAnswer(c.submit(rareProfile), promptLatency)
+	})
+}
+
+// submitRetry submits a query whose timeout is too short for a congested network.
+func (c *cluster) submitRetry() outcome {
+	retry := c.newQuery(rareProfile)
+	retry.Timeout = 1900 * time.Millisecond
+	return <-c.startQuery(1, retry)
+}
+
+func TestBacklogOfOneSaturatedRelayIsCongestion(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.saturateHolderRelay(6 * time.Second)
+		for step := range 40 {
+			c.coordinators[holderRelayIndex].extraDelay.Store(int64(min(step, 24)) * int64(25*time.Millisecond))
+			c.startQuery(1, c.newQuery(rareProfile))
+			time.Sleep(100 * time.Millisecond)
+		}
+		refused := c.submitRetry()
+		c.requireUnavailable(refused)
+		if expected := "responds late under a high load"; !strings.Contains(refused.err.Error(), expected) {
+			t.Errorf("error is %q, expected %q", refused.err, expected)
+		}
+	})
+}
+
+func TestRequestsQueuedDuringAPauseAreNoCongestion(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		relay := c.coordinators[holderRelayIndex]
+		conn := c.coordinators[5].connect(relay)
+		c.delayRareReplies(1300 * time.Millisecond)
+		relay.pause()
+		sendGathers(t, conn, "unknown", 500)
+		time.AfterFunc(1200*time.Millisecond, relay.resume)
+		c.requireFullAnswer(c.submit(rareProfile), gatherDeadline)
+		c.sites[rareHolder].setAskHandler(receivedAsk.sendReply)
+		c.requireFullAnswer(c.submitRetry(), promptLatency)
+	})
+}
