@@ -34,6 +34,7 @@ type checkInput struct {
 	releases, tracedReleases []*release
 	budgets                  []*budgetSample
 	faults                   []fault
+	scans                    []*scanResult
 }
 
 func (in *checkInput) add(e *event) {
@@ -50,6 +51,8 @@ func (in *checkInput) add(e *event) {
 		in.releases = append(in.releases, e.Release)
 	case e.Budget != nil:
 		in.budgets = append(in.budgets, e.Budget)
+	case e.Scan != nil:
+		in.scans = append(in.scans, e.Scan)
 	}
 }
 
@@ -64,29 +67,46 @@ func (v violations) add(check, format string, arguments ...any) {
 type queryHistory struct {
 	requests []*request
 	answer   *answerSummary
+	packets  []*packetsSummary
 	// The answer was computed between the start of the first submission and the end of the first 200 or 409.
 	firstSubmitTime, savedTime int64
+	isLost                     bool // see splitLostAnswers
+}
+
+func newQueryHistory() *queryHistory {
+	return &queryHistory{firstSubmitTime: math.MaxInt64, savedTime: math.MaxInt64}
+}
+
+func (h *queryHistory) addRequest(r *request) {
+	h.requests = append(h.requests, r)
+	if r.Operation == operationSubmit {
+		h.firstSubmitTime = min(h.firstSubmitTime, r.Start)
+	}
+	if r.Status == http.StatusOK || r.Status == http.StatusConflict {
+		h.savedTime = min(h.savedTime, r.End)
+	}
 }
 
 func groupByQuery(in *checkInput) map[string]*queryHistory {
 	histories := map[string]*queryHistory{}
 	for _, r := range in.requests {
-		history := histories[r.QueryID]
-		if history == nil {
-			history = &queryHistory{firstSubmitTime: math.MaxInt64, savedTime: math.MaxInt64}
-			histories[r.QueryID] = history
+		if histories[r.QueryID] == nil {
+			histories[r.QueryID] = newQueryHistory()
 		}
-		history.requests = append(history.requests, r)
-		if r.Operation == operationSubmit {
-			history.firstSubmitTime = min(history.firstSubmitTime, r.Start)
-		}
-		if r.Status == http.StatusOK || r.Status == http.StatusConflict {
-			history.savedTime = min(history.savedTime, r.End)
-		}
+		histories[r.QueryID].addRequest(r)
+	}
+	lostByDigest := splitLostAnswers(histories, in.faults)
+	findHistory := func(id, digest string) *queryHistory {
+		return cmp.Or(lostByDigest[[2]string{id, digest}], histories[id])
 	}
 	for _, answer := range in.answers {
-		if history := histories[answer.QueryID]; history != nil && history.answer == nil {
+		if history := findHistory(answer.QueryID, answer.Digest); history != nil && history.answer == nil {
 			history.answer = answer
+		}
+	}
+	for _, packets := range in.packets {
+		if history := findHistory(packets.QueryID, packets.Digest); history != nil && history.answer != nil {
+			history.packets = append(history.packets, packets)
 		}
 	}
 	return histories
@@ -97,14 +117,12 @@ func checkPromises(in *checkInput) violations {
 	for id, history := range histories {
 		checkRegister(found, id, history)
 		checkFairGather(found, id, history)
+		for _, packets := range history.packets {
+			checkPackets(found, history.answer, packets)
+		}
 	}
 	for _, answer := range in.answers {
 		checkAnswer(found, answer)
-	}
-	for _, packets := range in.packets {
-		if history := histories[packets.QueryID]; history != nil && history.answer != nil {
-			checkPackets(found, history.answer, packets)
-		}
 	}
 	checkAcrossAnswers(found, in)
 	checkEvidenceVersions(found, in.sites, histories)
@@ -112,6 +130,8 @@ func checkPromises(in *checkInput) violations {
 	checkRefusals(found, in, histories)
 	checkDownNodes(found, in, histories)
 	checkAvailability(found, in)
+	checkSuspensions(found, in)
+	checkPrivacy(found, in)
 	return found
 }
 
@@ -127,6 +147,9 @@ func checkRegister(found violations, id string, history *queryHistory) {
 			if r.Status != 0 && r.Status != http.StatusForbidden && r.Status != http.StatusServiceUnavailable {
 				found.add("disclosure/role", "%s: %s returned %d to a clinician's read of the packets, expected 403", id, r.Coordinator, r.Status)
 			}
+			continue
+		}
+		if r.Operation == operationReadWithIssuedToken && r.Status == http.StatusUnauthorized {
 			continue
 		}
 		switch r.Status {
@@ -145,7 +168,7 @@ func checkRegister(found violations, id string, history *queryHistory) {
 				if r.Detail != "true" {
 					found.add("once/verification", "%s: %s does not reproduce the answer", id, r.Coordinator)
 				}
-			case operationSubmit, operationRead:
+			case operationSubmit, operationRead, operationReadWithIssuedToken:
 				if answerDigest = cmp.Or(answerDigest, r.Digest); r.Digest != answerDigest {
 					found.add("saved/changed", "%s: bodies %s and %s", id, answerDigest, r.Digest)
 				}
@@ -157,10 +180,10 @@ func checkRegister(found violations, id string, history *queryHistory) {
 			found.add("available/status", "%s: %s at %s returned %d: %s", id, r.Operation, r.Coordinator, r.Status, r.Detail)
 		}
 	}
-	if !hasFinalRead {
+	if !hasFinalRead && !history.isLost {
 		found.add("saved/unreadable", "%s: no final read returned 200 or 404", id)
 	}
-	if history.answer != nil && (!isProfileSubmitted || history.answer.BodyQueryID != id) {
+	if history.answer != nil && (!isProfileSubmitted || history.answer.BodyQueryID != history.answer.QueryID) {
 		found.add("saved/foreign", "%s: the answer has id %s and profile %s", id, history.answer.BodyQueryID, history.answer.Profile)
 	}
 }

@@ -20,7 +20,7 @@ func buildValidInput() *checkInput {
 		},
 		calls: []*call{{QueryID: "q", Start: 100, End: 200, Status: 200}, {QueryID: "q", Start: 10000, End: 13000}},
 		answers: []*answerSummary{{
-			QueryID: "q", BodyQueryID: "q", Profile: "LUAD", Status: statusSuggestion, States: "iiiam", SiteCoverage: 0.8, EvidenceCoverage: 1,
+			QueryID: "q", Digest: "body", BodyQueryID: "q", Profile: "LUAD", Status: statusSuggestion, States: "iiiam", SiteCoverage: 0.8, EvidenceCoverage: 1,
 			Ranking: []rankedTherapy{{Therapy: "platinum", PatientCount: 10, SiteCount: 3}}, PacketsDigest: "packets", ClosedBy: "complete",
 		}},
 		packets:        []*packetsSummary{{QueryID: "q", Digest: "packets", States: "iii..", Courses: map[string]int{"platinum": 9}, PatientCount: 9, HeardBound: 12}},
@@ -109,6 +109,20 @@ func TestEachCheckCanFail(t *testing.T) {
 		"disclosure/role":    func(in *checkInput) { in.requests[5].Status = 200 },
 		"disclosure/version": func(in *checkInput) { addLaterAnswer(in, 3, 2) },
 		"disclosure/cached":  func(in *checkInput) { in.faults[1].Start = 50 },
+
+		"privacy/marker":  func(in *checkInput) { in.scans = []*scanResult{{HasMarker: true}} },
+		"privacy/schema":  func(in *checkInput) { in.packets[0].SchemaError = "unknown field" },
+		"privacy/probe":   func(in *checkInput) { addProbeAnswer(in, "aaaai", 0) },
+		"privacy/catalog": func(in *checkInput) { addProbeAnswer(in, "aaaaa", 2) },
+
+		"rollback/cause": func(in *checkInput) { in.faults[3].MustSuspend = true },
+		"rollback/served": func(in *checkInput) {
+			addRollback(in)
+			in.requests = append(in.requests, &request{Operation: operationRead, QueryID: "q", Start: 460, End: 470, Status: 200, Digest: "body"})
+		},
+		"rollback/token": func(in *checkInput) {
+			in.requests[4].Operation, in.faults[2].IsRevoked = operationReadWithIssuedToken, true
+		},
 
 		"available/deadline": func(in *checkInput) { in.faults[3].MayFail = false },
 		"available/suspended": func(in *checkInput) {

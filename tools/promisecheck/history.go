@@ -14,7 +14,7 @@ import (
 )
 
 // historyVersion is the format in the first line of a history file.
-const historyVersion = 2
+const historyVersion = 3
 
 // An event is one line of a history. Exactly one field is set. All times are Unix milliseconds of the recorder's clock.
 type event struct {
@@ -25,6 +25,7 @@ type event struct {
 	Packets *packetsSummary `json:"packets,omitempty"`
 	Release *release        `json:"release,omitempty"`
 	Budget  *budgetSample   `json:"budget,omitempty"`
+	Scan    *scanResult     `json:"scan,omitempty"`
 }
 
 const (
@@ -34,6 +35,7 @@ const (
 	operationVerify      = "verify"
 
 	operationReadPacketsAsClinician = "clinician-packets"
+	operationReadWithIssuedToken    = "issued-token-read"
 )
 
 // A request is one HTTP exchange. Status is 0 without a complete response.
@@ -80,12 +82,16 @@ type fault struct {
 	Down        string `json:"down"` // a node that was dead or paused throughout
 	MayFail     bool   `json:"may_fail"`
 	MustRespond bool   `json:"must_respond"` // the recorder reached every coordinator
+	MaySuspend  bool   `json:"may_suspend"`
+	MustSuspend bool   `json:"must_suspend"`
+	IsRevoked   bool   `json:"revoked"` // the issued token was revoked or deleted
+	ResumeTime  int64  `json:"resumed"` // a rollback may have lost the saves of the interval, and `token resume` started at this time
 	Start       int64  `json:"start"`
 	End         int64  `json:"end"`
 }
 
 type manifest struct {
-	Tokens struct{ Clinician, Auditor string }
+	Tokens struct{ Clinician, Auditor, Issued string }
 	Nodes  []struct {
 		Name, Role string
 		AdminURL   string `json:"admin_url"`

@@ -1,5 +1,5 @@
 // Command promisecheck records what the clients of a network send and receive, and checks the record against the documented
-// promises. It uses only the HTTP API and the admin endpoints, and shares no code with the product.
+// promises. It shares no code with the product.
 package main
 
 import (
@@ -19,7 +19,10 @@ func main() {
 
 func runCommand(arguments []string) error {
 	if len(arguments) == 0 {
-		return errors.New("usage: promisecheck record|reread|check [flags] [HISTORY...]")
+		return errors.New("usage: promisecheck mark|record|reread|scan|check [flags] [PATH...]")
+	}
+	if arguments[0] == "mark" {
+		return visitPaths(arguments[1:], markCaseFile)
 	}
 	flags := flag.NewFlagSet(arguments[0], flag.ExitOnError)
 	clusterPath := flags.String("cluster", "cluster.json", "manifest with the tokens and each node's URLs")
@@ -42,8 +45,12 @@ func runCommand(arguments []string) error {
 		work = func(r *recorder) error { return r.runWorkload(options) }
 	case "reread":
 		work = func(r *recorder) error { return r.rereadAll(flags.Args()) }
+	case "scan":
+		work = func(r *recorder) error {
+			return visitPaths(flags.Args(), func(root string) error { return scanTree(root, r.history) })
+		}
 	default:
-		return fmt.Errorf("unknown command %q: expected record, reread or check", arguments[0])
+		return fmt.Errorf("unknown command %q: expected mark, record, reread, scan or check", arguments[0])
 	}
 	_ = flags.Parse(arguments[1:]) // ExitOnError
 	r, err := newRecorder(*clusterPath, *caPath, *outputPath)
@@ -53,16 +60,26 @@ func runCommand(arguments []string) error {
 	return errors.Join(work(r), r.history.Close())
 }
 
+func visitPaths(paths []string, visit func(string) error) error {
+	if len(paths) == 0 {
+		return errors.New("expected at least one path")
+	}
+	for _, path := range paths {
+		if err := visit(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func checkFiles(clusterPath, faultsPath, releasesPath string, historyPaths []string) error {
 	network, err := readManifest(clusterPath)
 	if err != nil {
 		return err
 	}
 	input := checkInput{sites: network.listNames("site"), stores: network.listNames("store")}
-	for _, path := range historyPaths {
-		if err := readJSONLines(path, func(e *event) { input.add(e) }); err != nil {
-			return err
-		}
+	if err := visitPaths(historyPaths, func(path string) error { return readJSONLines(path, input.add) }); err != nil {
+		return err
 	}
 	if faultsPath != "" {
 		if err := readJSONLines(faultsPath, func(f *fault) { input.faults = append(input.faults, *f) }); err != nil {

@@ -3,7 +3,6 @@ package main
 import (
 	"net/http"
 	"slices"
-	"strings"
 )
 
 // listDownNodes returns the distinct nodes that were down from start to end.
@@ -53,7 +52,7 @@ func checkAvailability(found violations, in *checkInput) {
 		}
 	}
 	for _, r := range in.requests {
-		if strings.Contains(r.Detail, suspensionCommand) {
+		if r.isSuspended() && !slices.ContainsFunc(in.faults, func(f fault) bool { return f.MaySuspend && f.Start <= r.End && r.Start <= f.End }) {
 			found.add("available/suspended", "%s: %s at %d: %s", r.QueryID, r.Coordinator, r.Start, r.Detail)
 		}
 		if r.Status == 0 && slices.ContainsFunc(in.faults, func(f fault) bool { return f.MustRespond && f.Start <= r.Start && r.Start < f.End }) {

@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const requestTimeout = 5 * time.Second
@@ -28,6 +30,7 @@ type recorder struct {
 	coordinators []*coordinator
 	client       *http.Client
 	history      *historyWriter
+	retryBudget  *rate.Limiter
 	summarized   sync.Map // keys of the bodies and releases that are already in the history
 	pending      sync.WaitGroup
 }
@@ -58,6 +61,7 @@ func newRecorder(clusterPath, caPath, outputPath string) (*recorder, error) {
 		}
 	}
 	r := &recorder{network: network, sites: network.listNames("site"), client: &http.Client{Transport: transport, Timeout: requestTimeout}}
+	r.retryBudget = rate.NewLimiter(retryBudgetRate, retryBudgetBurst)
 	for _, node := range network.Nodes {
 		if node.Role == "coordinator" {
 			apiURL, err := url.Parse(node.APIURL)
@@ -100,6 +104,9 @@ func (r *recorder) exchange(method, url, token string, body []byte) response {
 	}
 	defer httpResponse.Body.Close()
 	responseBody, err := io.ReadAll(httpResponse.Body)
+	if containsMarker(responseBody) || containsMarker(fmt.Append(nil, httpResponse.Header)) {
+		r.history.writeEvent(event{Scan: &scanResult{Source: "the response to " + method + " " + url, HasMarker: true}})
+	}
 	if err != nil {
 		return response{}
 	}
@@ -117,6 +124,8 @@ func (r *recorder) sendRequest(target *coordinator, record request, body []byte)
 		url, token = url+"/packets", r.network.Tokens.Auditor
 	case operationReadPacketsAsClinician:
 		url += "/packets"
+	case operationReadWithIssuedToken:
+		token = r.network.Tokens.Issued
 	case operationVerify:
 		method, url, token = http.MethodPost, url+"/verification", r.network.Tokens.Auditor
 	}
@@ -128,9 +137,10 @@ func (r *recorder) sendRequest(target *coordinator, record request, body []byte)
 		if err := r.recordBody(&record, received.body); err != nil {
 			record.Status, record.Detail = statusMalformed, err.Error()
 		}
-	case http.StatusForbidden, http.StatusNotFound, http.StatusConflict:
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusConflict:
 	default:
 		target.isSuspect.Store(true)
+		target.failureTime.Store(record.End)
 		var problem struct{ Detail string }
 		_ = json.Unmarshal(received.body, &problem) // The detail is only for diagnosis.
 		record.Detail = problem.Detail

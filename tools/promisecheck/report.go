@@ -42,6 +42,19 @@ func printStatistics(output io.Writer, in *checkInput) {
 	}
 	fmt.Fprintf(output, "%d requests: %v\n%d calls, %d answers, %d packets documents\n", len(in.requests), statusCounts, len(in.calls), len(in.answers), len(in.packets))
 	fmt.Fprintf(output, "%d budget samples, %d releases read, %d traced, %d exhausted sites\n", len(in.budgets), len(in.releases), len(in.tracedReleases), exhaustedCount)
+	scannedByteCount, probeCount, lostCount := 0, 0, 0
+	for _, scan := range in.scans {
+		scannedByteCount += scan.ByteCount
+	}
+	for _, history := range groupByQuery(in) {
+		if history.isLost {
+			lostCount++
+		}
+		if history.answer != nil && history.answer.Profile == probeQuery.key {
+			probeCount++
+		}
+	}
+	fmt.Fprintf(output, "%d bytes scanned in %d files and databases, %d probe answers, %d answers lost in rollbacks of a majority\n", scannedByteCount, len(in.scans), probeCount, lostCount)
 	printLatencyByFault(output, in)
 }
 

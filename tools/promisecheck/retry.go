@@ -16,11 +16,15 @@ const (
 	maxInFlightCount    = 3
 	immediateRetryCount = 2
 	probeDelay          = time.Second
+	failureWindow       = 2 * time.Second
+	retryBudgetRate     = 100 // per second
+	retryBudgetBurst    = 500
 )
 
 type coordinator struct {
 	name, url, host      string
 	isSuspect, isProbing atomic.Bool
+	failureTime          atomic.Int64 // of the latest failed request
 }
 
 // attemptState is what one call knows about a coordinator that it has tried.
@@ -69,6 +73,17 @@ func (r *recorder) startProbe(target *coordinator) {
 	})
 }
 
+// allowRetry takes one retry or hedge from the shared budget if over half of the coordinators failed within failureWindow of now.
+func (r *recorder) allowRetry(now time.Time) bool {
+	failedCount := 0
+	for _, candidate := range r.coordinators {
+		if now.UnixMilli()-candidate.failureTime.Load() < failureWindow.Milliseconds() {
+			failedCount++
+		}
+	}
+	return 2*failedCount <= len(r.coordinators) || r.retryBudget.AllowN(now, 1)
+}
+
 func computeRetryDelay(failureCount int) time.Duration {
 	if failureCount <= immediateRetryCount {
 		return 0
@@ -106,6 +121,11 @@ func (r *recorder) submitWithRetries(q query, scheduled time.Time) {
 			}
 			if first == nil {
 				first = target
+			} else if !r.allowRetry(time.Now()) {
+				if inFlightCount == 0 {
+					return
+				}
+				continue
 			}
 			attempts[target] = attemptState{count: attempts[target].count + 1, isInFlight: true}
 			inFlightCount++
@@ -116,6 +136,9 @@ func (r *recorder) submitWithRetries(q query, scheduled time.Time) {
 				if record.Status = finished.status; finished.target != first {
 					first.isSuspect.Store(true)
 				}
+				return
+			}
+			if finished.status/100 == 4 {
 				return
 			}
 			attempts[finished.target] = attemptState{count: attempts[finished.target].count, retryTime: time.Now().Add(finished.retryAfter)}

@@ -54,6 +54,7 @@ type rankedTherapy struct {
 // An answerSummary holds what the checks need of one distinct answer body.
 type answerSummary struct {
 	QueryID          string          `json:"id"`
+	Digest           string          `json:"digest"`
 	BodyQueryID      string          `json:"body_id"`
 	Profile          string          `json:"profile"`
 	Status           string          `json:"status"`
@@ -80,6 +81,7 @@ type packetsSummary struct {
 	PatientCount int            `json:"patients"`
 	HeardBound   int            `json:"heard_bound"`
 	UnheardBound int            `json:"unheard_bound"`
+	SchemaError  string         `json:"schema_error,omitempty"`
 }
 
 type stateBuilder struct {
@@ -127,7 +129,7 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 	summary := &answerSummary{
 		QueryID: queryID, BodyQueryID: document.QueryID, Profile: document.Profile.formatKey(), Status: document.Status, ClosedBy: document.ClosedBy,
 		Reasons: document.Reasons, Ranking: document.Ranking, SiteCoverage: document.Coverage.Site, RefreshedSites: map[int]int{},
-		EvidenceCoverage: document.Coverage.Evidence, PacketsDigest: fmt.Sprintf("%.*s", digestLength, document.PacketsSHA256),
+		EvidenceCoverage: document.Coverage.Evidence, PacketsDigest: fmt.Sprintf("%.*s", digestLength, document.PacketsSHA256), Digest: computeDigest(body),
 	}
 	if document.Status != statusSuggestion {
 		summary.Message = document.Message
@@ -161,24 +163,14 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 }
 
 func summarizePackets(queryID string, body []byte, sites []string) (*packetsSummary, []release, error) {
-	var document struct {
-		Therapies []string
-		Sites     []struct {
-			State        string
-			CatalogBound int `json:"catalog_bound"`
-		}
-		Packets []struct {
-			Site          string
-			ReleaseID     string `json:"release_id"`
-			PatientCount  int    `json:"patient_count"`
-			Responders    []int
-			NonResponders []int `json:"non_responders"`
-		}
-	}
-	if err := json.Unmarshal(body, &document); err != nil {
+	document, schemaErr, err := decodePackets(body, sites)
+	if err != nil {
 		return nil, nil, err
 	}
 	summary := &packetsSummary{QueryID: queryID, Digest: computeDigest(body), Courses: map[string]int{}}
+	if schemaErr != nil {
+		summary.SchemaError = schemaErr.Error()
+	}
 	for _, site := range document.Sites {
 		if site.State == "included" || site.State == "abstained" {
 			summary.HeardBound += site.CatalogBound

@@ -12,6 +12,7 @@ import (
 const (
 	duplicateInterval  = 1000 // one id in this many is sent duplicateCount times at once
 	duplicateCount     = 100
+	probeInterval      = 499 // one id in this many has the profile of probeQuery
 	rereadWorkerCount  = 400
 	rereadAttemptCount = 10
 	rereadDelay        = 100 * time.Millisecond
@@ -56,6 +57,9 @@ func (r *recorder) runWorkload(options workloadOptions) error {
 		scheduled = scheduled.Add(time.Duration(generator.ExpFloat64() / options.rate * float64(time.Second)))
 		time.Sleep(time.Until(scheduled))
 		q, rival := trace[(traceOffset+len(sent))%len(trace)], trace[generator.IntN(len(trace))]
+		if (len(sent)+1)%probeInterval == 0 {
+			q = probeQuery
+		}
 		q.id = fmt.Sprintf("%x-%d", start.Unix(), len(sent))
 		rival.id = q.id
 		sent = append(sent, q)
@@ -112,6 +116,8 @@ func (r *recorder) startRevisit(earlier, rival query, draw float64) {
 			r.sendRequest(target, request{Operation: operationReadPackets, QueryID: earlier.id}, nil)
 		case draw < 0.31:
 			r.sendRequest(target, request{Operation: operationReadPacketsAsClinician, QueryID: earlier.id}, nil)
+		case draw < 0.36 && r.network.Tokens.Issued != "":
+			r.sendRequest(target, request{Operation: operationReadWithIssuedToken, QueryID: earlier.id}, nil)
 		default:
 			r.sendRequest(target, request{Operation: operationRead, QueryID: earlier.id}, nil)
 		}

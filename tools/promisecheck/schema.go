@@ -1,0 +1,87 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/bits"
+	"regexp"
+	"slices"
+	"time"
+)
+
+var (
+	releaseIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
+	// siteStatePattern matches "STATE/REASON".
+	siteStatePattern = regexp.MustCompile(`^(included/|abstained/|(refused|missing)/[a-z_]{1,24})$`)
+)
+
+// A packetsDocument has exactly the members that docs/method.md lists.
+type packetsDocument struct {
+	QueryID            string    `json:"query_id"`
+	MethodVersion      int       `json:"method_version"`
+	CreatedAt          time.Time `json:"created_at"`
+	ClosedBy           string    `json:"closed_by"`
+	ExcludedTherapies  []string  `json:"excluded_therapies"`
+	TargetedTherapies  []string  `json:"targeted_therapies"`
+	OffTargetTherapies []string  `json:"off_target_therapies"`
+	Hospital           string
+	Profile            tumorProfile
+	Therapies          []string
+	Warnings           []struct{ Code, Message, Therapy, Gene string }
+	Packets            []sitePacket
+	Sites              []struct {
+		Site, Region, State, Reason string
+		ImportedAt                  int64 `json:"imported_at"`
+		CatalogBound                int   `json:"catalog_bound"`
+	}
+}
+
+type sitePacket struct {
+	Site            string
+	EvidenceVersion uint16 `json:"evidence_version"`
+	ReleaseID       string `json:"release_id"`
+	PatientCount    int    `json:"patient_count"`
+	Responders      []int
+	NonResponders   []int     `json:"non_responders"`
+	StandardErrors  []float64 `json:"std_error"`
+	NoiseVariance   float64   `json:"noise_variance"`
+}
+
+// decodePackets returns err for a body that cannot be summarized, and schemaErr for one that holds more than the documented counts.
+func decodePackets(body []byte, sites []string) (document packetsDocument, schemaErr, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if schemaErr = decoder.Decode(&document); schemaErr != nil || decoder.More() {
+		err = json.Unmarshal(body, &document)
+		return document, schemaErr, err
+	}
+	for _, site := range document.Sites {
+		_, isKnown := slices.BinarySearch(sites, site.Site)
+		if !isKnown || !siteStatePattern.MatchString(site.State+"/"+site.Reason) || bits.OnesCount(uint(site.CatalogBound)) > 1 {
+			return document, fmt.Errorf("site entry %+v needs a known site, a known state and a catalog_bound of 0 or a power of two", site), nil
+		}
+	}
+	for _, packet := range document.Packets {
+		if _, isKnown := slices.BinarySearch(sites, packet.Site); !isKnown || !packet.holdsOnlyCounts() {
+			return document, fmt.Errorf("packet %+v holds more than exact counts of a known site", packet), nil
+		}
+	}
+	return document, nil, nil
+}
+
+// holdsOnlyCounts requires std_error to follow from the counts, so that it carries no further information.
+func (p *sitePacket) holdsOnlyCounts() bool {
+	if !releaseIDPattern.MatchString(p.ReleaseID) || p.NoiseVariance != 0 || len(p.NonResponders) != len(p.Responders) || len(p.StandardErrors) != len(p.Responders) {
+		return false
+	}
+	for index, responderCount := range p.Responders {
+		alpha, beta := float64(responderCount+1), float64(p.NonResponders[index]+1)
+		expected := math.Sqrt(alpha*beta/(alpha+beta+1)) / (alpha + beta)
+		if min(alpha, beta) < 1 || responderCount+p.NonResponders[index] > p.PatientCount || math.Abs(p.StandardErrors[index]-expected) > 1e-6 {
+			return false
+		}
+	}
+	return true
+}
