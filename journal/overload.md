@@ -83,7 +83,7 @@ test that they replaced, and restored them. Removing any of 22 rules now fails a
 | The latency estimate started at 0 on slow links, so a healthy site got 4 asks. | It waits for the first measurement. |
 | A call whose hedge the retry budget refused never hedged. | It tries again. |
 
-Still failing, and so absent from the committed matrix of one node down: round trips of 340 ms between coordinators and 180 ms to sites at 200/s (up to 22% get 503),
+These still failed then: round trips of 340 ms between coordinators and 180 ms to sites at 200/s (up to 22% get 503),
 460 and 240 ms at 200/s (75%) or 7/s (1 of 26), and 460 and 320 ms when idle (1 of 14). The design assumes 80 and 20 ms.
 
 ## A second outage of one host
@@ -100,3 +100,10 @@ waited twice that long before they asked the backup region, which then had less 
 | a latency report expires after 3 s, and the sites' round trip replaces it | 6 | 405 ms, but an idle entry with slow sites then failed 21 of 800 calls in another test |
 | every route is asked 1.1 s before the deadline, and gets the final request | 9 | 955 ms |
 | that, and the report of a relay outside the plan is forgotten (kept) | 9 | under 500 ms |
+
+## Long round trips
+
+We expected the remaining failures on slow networks to need thresholds relative to each relay's response time. A matrix of 120 simulations with one node down
+(five pairs of round trips up to 460 and 320 ms, three rates, two sizes, four faults) showed otherwise. After the changes above 14 failed, with 7 to 200 of 800 calls each,
+and all of them at 200 queries/s. A window of 48 admits only 60 queries/s at a latency of 800 ms, so the rest queued until too little of their time was left.
+With an initial window in proportion to the round trip, all 120 passed in three runs. Nothing changes up to 100 ms.

@@ -139,6 +139,7 @@ func TestRetryingClientGetsEveryAnswerWithOneNodeDown(t *testing.T) {
 		"one slow site per region":                      {topology{regionCount: 3, sitesPerRegion: 1, siteDelay: verySlowDelay}, peakInterval},
 		"idle, one slow site per region":                {topology{regionCount: 3, sitesPerRegion: 1, siteDelay: verySlowDelay}, idleInterval},
 		"idle, one region, 460 ms between coordinators": {topology{regionCount: 1, sitesPerRegion: 3, coordinatorDelay: 110 * time.Millisecond}, idleInterval},
+		"460 ms between coordinators, 320 ms to sites":  {topology{regionCount: 3, sitesPerRegion: 3, coordinatorDelay: 110 * time.Millisecond, siteDelay: 40 * time.Millisecond}, peakInterval},
 	} {
 		for _, nodeName := range []string{"r0-s0", "r0-c0"} {
 			for faultName, isKilled := range map[string]bool{"paused": false, "killed": true} {

@@ -5,7 +5,9 @@ import "time"
 const (
 	// initialWindowSize is small, because every coordinator may admit this many at once to the same sites.
 	initialWindowSize = 48
-	minWindowSize     = 4
+	// Above initialRoundTrip the initial size grows in proportion to the round trip, so that it admits the same rate.
+	initialRoundTrip = 100 * time.Millisecond
+	minWindowSize    = 4
 	// MaxWindowSize is the most that a window grows to.
 	MaxWindowSize = 1024
 	// decreaseInterval is about one query's latency, so that one decrease takes effect before the next.
@@ -17,6 +19,9 @@ const (
 // Window limits the queries that an entry has in progress, as TCP's congestion window limits
 // packets. Times are read from one monotonic clock. The zero value has the initial size.
 type Window struct {
+	// RoundTrip is the longest round trip to a relay.
+	RoundTrip time.Duration
+
 	usedCount   int
 	size        float64
 	decreasedAt time.Duration
@@ -25,8 +30,9 @@ type Window struct {
 
 // TryEnter reports whether one more query may start. If so, the caller must call Leave.
 func (w *Window) TryEnter(now time.Duration) bool {
-	if !w.IsCongested(now) && (w.size < initialWindowSize || w.usedCount == 0) {
-		w.size = initialWindowSize
+	initialSize := min(initialWindowSize*max(float64(w.RoundTrip)/float64(initialRoundTrip), 1), MaxWindowSize)
+	if !w.IsCongested(now) && (w.size < initialSize || w.usedCount == 0) {
+		w.size = initialSize
 	}
 	if w.IsFull() {
 		return false

@@ -148,6 +148,12 @@ func (a *admitter) fillWindow() {
 	}
 }
 
+func (a *admitter) setRoundTrip(roundTrip time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.window.RoundTrip = roundTrip
+}
+
 func (a *admitter) recordPromptGather() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -50,6 +50,7 @@ type query struct {
 func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline time.Duration) *query {
 	now := e.readClock()
 	q := &query{entry: e, submitted: submitted, routes: e.router.getRoutes(sites, now), startedAt: now}
+	e.admitter.setRoundTrip(q.routes.roundTrip)
 	q.timing = gather.NewTiming(q.routes.roundTrip, q.routes.replyLatency, deadline-now)
 	q.inbox = newInbox(q.routes, now, now+q.timing.FirstRound)
 	q.id = e.addInbox(q.inbox)
