@@ -6,7 +6,9 @@ import (
 	"math/big"
 	"slices"
 
+	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/transport"
 )
 
 // A registry from a backup lacks the later enrolments and revocations. The nodes hold
@@ -50,14 +52,19 @@ func (r *registry) lacksEnrolment(certificate *x509.Certificate) bool {
 	return name != OperatorDirName && !r.RevokedIDs.Contains(id) && (member == nil || member.EnrolmentID == nil || member.EnrolmentID.Cmp(id) < 0)
 }
 
-// recoverEnrolment records the enrolment of a verified certificate, if the registry lacks it.
-func (d *Directory) recoverEnrolment(certificate *x509.Certificate) error {
+// recoverEnrolment records the enrolment of a verified certificate, if the registry lacks it
+// and the network file allows its identity.
+func (d *Directory) recoverEnrolment(certificate *x509.Certificate) (isChanged bool, err error) {
 	identity, err := pki.ParseIdentity(certificate)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return d.updateRegistry(func(state *registry) error {
-		if !state.lacksEnrolment(certificate) {
+	network, err := config.LoadNetwork(d.GetNetworkFile())
+	if err != nil || !isIdentityAllowed(network, identity) {
+		return false, err
+	}
+	err = d.updateRegistry(func(state *registry) error {
+		if isChanged = state.lacksEnrolment(certificate); !isChanged {
 			return nil
 		}
 		id := pki.GetEnrolmentID(certificate)
@@ -70,4 +77,21 @@ func (d *Directory) recoverEnrolment(certificate *x509.Certificate) error {
 		}
 		return nil
 	})
+	return isChanged, err
+}
+
+// isIdentityAllowed reports whether network lists identity, or a site could be added with it.
+// A signature is not enough: ReplaceRoot invites the members in their recorded roles after a theft of the key.
+func isIdentityAllowed(network *config.Network, identity transport.Identity) bool {
+	for _, store := range network.Stores {
+		if store.Name == identity.Name {
+			return identity.Role == transport.RoleStore && identity.Region == store.Region
+		}
+	}
+	for _, region := range network.Regions {
+		if slices.ContainsFunc(region.Coordinators, func(peer config.CoordinatorPeer) bool { return peer.Name == identity.Name }) {
+			return identity.Role == transport.RoleCoordinator && identity.Region == region.Name
+		}
+	}
+	return identity.Role == transport.RoleSite && network.FindRegion(identity.Region) != nil && config.ValidateName("name", identity.Name) == nil
 }

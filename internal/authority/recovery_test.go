@@ -9,6 +9,7 @@ import (
 
 	"tolvera.example/oncopool/internal/pki"
 	"tolvera.example/oncopool/internal/testbed/require"
+	"tolvera.example/oncopool/internal/transport"
 )
 
 func (f *fixture) waitForNewestList(client *Client, directory string) {
@@ -70,4 +71,31 @@ func TestRevocationsOfAnotherRootAreRefused(t *testing.T) {
 	number := time.Now().Add(time.Hour).UnixMilli()
 	list := require.Value(require.Value(pki.NewAuthority("pool")).SignRevocations(number, pki.RevokedIDs{pki.NewEnrolmentID("store-0", number)}))
 	require.ErrorContains(t, site.post(t.Context(), recoverPath, recoverRequest{Revocations: list}, &struct{}{}), "invalid revocation list")
+}
+
+// ReplaceRoot invites the members in their recorded roles, so a record would outlast a stolen root key.
+func TestRecoveryIgnoresIdentitiesThatTheNetworkContradicts(t *testing.T) {
+	f := newFixture(t)
+	f.connect(require.Value(f.addSite("st-mary", "north")))
+	expected := f.describeMembers()
+	for _, identity := range []transport.Identity{
+		{Role: transport.RoleOperator, Name: "st-mary", Region: "north"},
+		{Role: transport.RoleCoordinator, Name: "st-mary", Region: "north"},
+		{Role: transport.RoleCoordinator, Name: "removed", Region: "north"},
+		{Role: transport.RoleCoordinator, Name: "north-c0", Region: "south"},
+		{Role: transport.RoleSite, Name: "store-0", Region: "north"},
+		{Role: transport.RoleSite, Name: "added", Region: "south"},
+		{Role: transport.RoleSite, Name: "../added", Region: "north"},
+	} {
+		directory := t.TempDir()
+		request := pki.Request{Identity: identity, Lifetime: time.Hour, SerialNumber: pki.NewEnrolmentID(identity.Name, time.Now().Add(time.Hour).UnixMilli())}
+		require.Value(f.root.IssueCredentials(directory, request))
+		client := NewClient(f.address, transport.DialTCP, require.Value(pki.LoadCredentials(directory)))
+		t.Cleanup(client.Close)
+		require.Value(client.Update(t.Context(), directory))
+		if members := f.describeMembers(); !reflect.DeepEqual(members, expected) {
+			t.Errorf("%+v was recorded as %q", identity, members[identity.Name])
+			expected = members
+		}
+	}
 }

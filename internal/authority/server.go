@@ -169,9 +169,13 @@ func (s *server) getUpdate(peer *x509.Certificate, held updateRequest) (*update,
 	if err != nil {
 		return nil, err
 	}
-	if current.registry.lacksEnrolment(peer) {
-		if err := s.directory.recoverEnrolment(peer); err != nil {
+	if current.filesError == nil && current.registry.lacksEnrolment(peer) {
+		isChanged, err := s.directory.recoverEnrolment(peer)
+		if err != nil {
 			return nil, err
+		}
+		if isChanged {
+			s.logger.Warn("recovered an enrolment that the registry lacked", "node", peer.Subject.CommonName, "fingerprint", pki.ComputeFingerprint(peer))
 		}
 	}
 	return current.buildUpdate(peer, held), nil
