@@ -34,10 +34,12 @@ type Member struct {
 	IsRevoked bool      `json:"is_revoked,omitempty"`
 }
 
+func (m *Member) isInvited() bool { return m.TokenHash != "" && time.Now().Before(m.TokenExpiresAt) }
+
 // DescribeState returns the member's state for an operator.
 func (m *Member) DescribeState() string {
 	switch {
-	case m.TokenHash != "" && time.Now().Before(m.TokenExpiresAt):
+	case m.isInvited():
 		return "invited until " + m.TokenExpiresAt.UTC().Format(time.RFC3339)
 	case m.IsRevoked:
 		return "revoked"

@@ -36,7 +36,7 @@ func ReplaceRoot(path, tokenDirectory string, tokenLifetime time.Duration) (*x50
 			return err
 		}
 		for _, member := range state.Members {
-			if member.IsRevoked && member.TokenHash == "" {
+			if member.IsRevoked && !member.isInvited() {
 				continue
 			}
 			*member = Member{Name: member.Name, Role: member.Role, Region: member.Region}

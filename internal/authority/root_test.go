@@ -18,6 +18,9 @@ func TestReplaceRootInvitesOnlyMembersThatAreNotRevoked(t *testing.T) {
 	earlierToken, _, _ := parseToken(require.Value(f.addSite("invited", "north")))
 	f.connect(require.Value(f.addSite("revoked", "north")))
 	require.NoError(t, f.Revoke("revoked"))
+	require.Value(f.addSite("expired", "north"))
+	require.NoError(t, f.Revoke("expired"))
+	require.Value(f.Invite("expired", time.Nanosecond))
 
 	require.Value(ReplaceRoot(f.path, t.TempDir(), time.Hour))
 	root := require.Value(ReplaceRoot(f.path, tokenDirectory, time.Hour))
