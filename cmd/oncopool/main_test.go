@@ -10,6 +10,7 @@ import (
 
 	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -52,14 +53,29 @@ func TestEnrolmentTokenIsNotTakenForAnAPIToken(t *testing.T) {
 	requireErrorText(t, err, "oncopool token issue")
 }
 
-func TestAuditRefusesAnEmptyPeriod(t *testing.T) {
+func writeSiteConfig(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "node.toml")
 	if err := config.WriteFile(path, &config.Site{Floor: config.MinFloor, SecretFile: "secret", Node: config.Node{
 		Version: config.FormatVersion, Name: "s", Region: "r", NetworkFile: "n", CredentialsDir: "c", DataDir: "d", AdminAddress: "127.0.0.1:0",
 	}}); err != nil {
 		t.Fatal(err)
 	}
-	_, err := runClientCommand(siteCommand, "audit", "--config", path, "--since", "2026-03-02", "--until", "2026-03-01")
+	return path
+}
+
+func TestAuditWarnsWhenOnlyGapRowsMatch(t *testing.T) {
+	path := writeSiteConfig(t)
+	require.NoError(t, require.Value(config.LoadSite(path)).CreateSecret())
+	var warnings strings.Builder
+	siteCommand.SetErr(&warnings)
+	output := require.Value(runClientCommand(siteCommand, "audit", "--config", path, "--since=", "--until=", "--requester", "misspelled"))
+	if !strings.Contains(output, ",gap,") || !strings.Contains(warnings.String(), "no row matches") {
+		t.Errorf("got the rows %q and the warnings %q, expected a gap row and a warning", output, &warnings)
+	}
+}
+
+func TestAuditRefusesAnEmptyPeriod(t *testing.T) {
+	_, err := runClientCommand(siteCommand, "audit", "--config", writeSiteConfig(t), "--since", "2026-03-02", "--until", "2026-03-01")
 	requireErrorText(t, err, "is empty")
 }
 

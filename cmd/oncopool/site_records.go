@@ -65,7 +65,9 @@ func addAuditCommand() {
 		}
 		writer, rowCount := audit.NewCSVWriter(command.OutOrStdout()), 0
 		damagedPaths, err := site.ExportAudit(command.Context(), settings, filter, func(event *audit.Event) error {
-			rowCount++
+			if event.Kind != audit.KindGap { // a gap passes every requester filter
+				rowCount++
+			}
 			return writer.WriteEvent(event)
 		})
 		if err == nil && rowCount == 0 && filter.Requester != "" {
