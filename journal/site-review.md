@@ -42,7 +42,7 @@ prevents that. Of 118 re-saved forms of two FHIR exports, 95 gave the same repor
 
 ## Left as they are
 
-- A swap that is still retrying its publish step while the whole store is restored can also put an entry ahead of its register. Its caller's deadline must outlast the restore, and `token resume` repairs the entries that are ahead by then.
+- A swap that is still retrying its publish step while the whole store is restored can also put an entry ahead of its register. Its caller's deadline must outlast the restore, and `token resume` repairs the entries that are ahead by then. This was [fixed later](memory-snapshots.md#a-swap-across-a-restore).
 - One read of a segment's end is not atomic with a write, so a reader can still see a torn last frame, as it could with appends.
 - A last frame that the disk has zeroed looks like the end of the segment. The reservation in the store still covers its points.
 - The asks of a batch share one clock reading, so a replay's row can be dated a few milliseconds before its first release.

@@ -114,7 +114,31 @@ Most of the rest is the four peers reading the new log. Putting that off until t
 have to read it all. On real processes with 100,000 answers and 200 saves a second, also on 3 cores, a refill took 17.0 s before and 6.7 s after, one run each.
 That gain includes the key filter and the new record format. The slowest save meanwhile took 304 and 310 ms, and the p99 of the shorter period rose from 186 to 292 ms.
 
-A cold start is a chain of about four passes, and each drops the page in flight, so it takes two round trips.
+### Cold start
+
+The sixth [fault run](independent-fault-check.md#the-sixth-run) served about 7 s after a cold start. On one machine, with 20 sites, 10 coordinators, 1,000 queries/s and
+5 cores, all store processes were killed and started 6 s later. The last coordinator answered after 2.3 s: 0.3 to 0.7 s to open the database, up to 1.4 s to
+recover, and about 0.5 s for the clients. Rereading logs was a wrong guess: no traced page was above 30 KB.
+
+A trace of each pull showed the cause. The first node to take its incarnation restarted the first collection of all others, so the nodes recovered one after
+the other. That collection only finds the previous incarnation, and needs no unchanged vector. `BenchmarkColdStart`, three runs of 9 side by side, each row added to those above:
+
+| change | median until all vote, s | slowest first save, s |
+|---|---|---|
+| none, but with the [probe](memory-snapshots.md) | 1.66, 1.69, 1.57 | 2.44, 2.27, 2.24 |
+| A peer's incarnation leaves the first collection alone. | 1.39, 1.41, 1.51 | 2.12, 2.07, 2.21 |
+| A pull that can no longer count is replaced at once. | 1.01, 1.22, 1.13 | 1.69, 2.09, 1.78 |
+| A peer that connects is redialed at once. This had shown no gain before the two changes above. | 0.83, 0.78, 0.83 | 1.59, 1.44, 1.44 |
+| A client replaces its running rollback check. Not kept: waiters then also wait for later checks, and p99 with two restarts was 312, 384 and 383 ms against 442, 297 and 304. | 0.84, 0.83, 0.84 | 1.10, 1.18, 1.08 |
+| Instead, it replaces only a check that has run for 1 s. On a fake clock with silent nodes, a read took 3.3 s without this. | 0.84, 0.83, 0.83 | 1.36, 1.39, 1.34 |
+
+| real processes, alternately | before | after |
+|---|---|---|
+| all nodes vote, s | 1.70, 1.90, 1.77 | 1.08, 1.18, 1.14 |
+| every coordinator has answered, s | 2.25, 2.32, 2.34 | 1.66, 1.98, 1.55 |
+
+The restart of one node gained nothing: 1.13 to 1.33 s before, and 1.17 to 1.44 s with the probe's round trip. The 7 s were not reproduced. That run cut the power, which closes no
+connection, so TCP's retransmission backoff may explain the rest; this was not measured. Its 52% of failed calls were not measured again either. A cold start still needs every node.
 
 ## Rollback of a majority
 
