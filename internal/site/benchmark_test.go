@@ -75,7 +75,10 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 			t.Fatal(err)
 		}
 		batch.answerAsks()
-		index++
+		// This loop outruns the log's timer, and a full log would refuse the replays.
+		if index++; index%100_000 == 0 {
+			require.NoError(t, r.auditLog.Flush())
+		}
 	}
 	for range askCount {
 		handleNext()

@@ -111,3 +111,15 @@ func TestStartOnAFullDiskKeepsTheStagedReplays(t *testing.T) {
 		}
 	})
 }
+
+func TestStagingHoldsTheUnwrittenFrameAndTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, _ := newMemoryLog(t)
+		recordReplay(log, testTime)
+		log.endFrame()
+		recordReplay(log, testTime)
+		if count := len(readEvents(t, filepath.Dir(log.stagingPath), false, KindReplay)); count != 2 {
+			t.Errorf("got %d staged replays, expected 2", count)
+		}
+	})
+}
