@@ -54,6 +54,7 @@ func (s *site) runReconciliations(ctx context.Context) {
 			return
 		case <-s.reconcileSignal:
 		case <-time.After(delay):
+			s.ledger.RequestSwap()
 		}
 	}
 }

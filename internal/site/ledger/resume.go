@@ -33,12 +33,20 @@ func (l *Ledger) detectResume() error {
 	return fmt.Errorf("%w: the process has resumed from a memory snapshot", ErrNotAcquired)
 }
 
+// RequestSwap makes the next Verify request a swap even if no point was spent, so that
+// detectResume also finds a snapshot that lacks only replays or free packets.
+func (l *Ledger) RequestSwap() {
+	l.registerMutex.Lock()
+	defer l.registerMutex.Unlock()
+	l.isSwapDue = true
+}
+
 // requestSwapAfterSpending makes Reserve rewrite the register if points were spent since the latest swap, so that
 // detectResume also finds spending that needed no further block. The caller holds registerMutex.
 func (l *Ledger) requestSwapAfterSpending() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isSwapDue = l.spent != l.spentAtSwap; l.isSwapDue {
+	if l.isSwapDue = l.isSwapDue || l.spent != l.spentAtSwap; l.isSwapDue {
 		sendSignal(l.ReserveSignal)
 	}
 }

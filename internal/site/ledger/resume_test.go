@@ -71,3 +71,14 @@ func TestDelayedOwnSwapForfeitsNothing(t *testing.T) {
 	require.NoError(t, f.Verify(t.Context()))
 	f.expect(60)
 }
+
+func TestRequestedSwapRevealsASnapshotWithoutSpending(t *testing.T) {
+	original, resumed := newSnapshotPair(t, 10_000)
+	require.NoError(t, resumed.Verify(t.Context()))
+	original.RequestSwap()
+	require.NoError(t, original.Verify(t.Context()))
+	require.NoError(t, original.Reserve(t.Context()))
+	if err := resumed.Verify(t.Context()); !errors.Is(err, ErrNotAcquired) {
+		t.Errorf("got %v, expected ErrNotAcquired", err)
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -86,12 +85,12 @@ func (w *Writer) Append(payload []byte) error {
 	frame = binary.LittleEndian.AppendUint32(frame, uint32(len(payload)))
 	frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(payload, checksumTable))
 	frame = append(frame, payload...)
-	w.frame = frame
 	end := w.offset + int64(len(frame))
 	if end > w.zerosEnd {
 		w.zerosEnd = (end/growthSize + 1) * growthSize
-		frame = append(slices.Clip(frame), make([]byte, w.zerosEnd-end)...)
+		frame = append(frame, make([]byte, w.zerosEnd-end)...)
 	}
+	w.frame = frame
 	if _, err := w.file.WriteAt(frame, w.offset); err != nil {
 		w.zerosEnd = w.offset
 		return err
