@@ -51,10 +51,11 @@ func (l *Log) Flush() error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.writeErr = err; err != nil {
-		l.scheduleFlush()
-	} else if isUnmapped {
+	if created != nil {
 		l.staging, l.stagingErr = created, nil
+	}
+	if l.writeErr = err; err != nil || l.staging == nil {
+		l.scheduleFlush()
 	}
 	return err
 }

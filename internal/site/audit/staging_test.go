@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -121,5 +122,36 @@ func TestStagingHoldsTheUnwrittenFrameAndTheNext(t *testing.T) {
 		if count := len(readEvents(t, filepath.Dir(log.stagingPath), false, KindReplay)); count != 2 {
 			t.Errorf("got %d staged replays, expected 2", count)
 		}
+	})
+}
+
+type hookedWriter struct {
+	*memoryWriter
+	onAppend func()
+}
+
+func (w hookedWriter) Append(payload []byte) error {
+	w.onAppend()
+	return w.memoryWriter.Append(payload)
+}
+
+// The flush has found a mapping, and then takes the frame whose timer would have caused the next flush.
+func TestStagingFaultDuringAFlushRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, writer := newMemoryLog(t)
+		defer log.Close()
+		writer.setErrors(errors.New("no space left"), nil)
+		recordReplay(log, testTime)
+		require.ErrorContains(t, log.Flush(), "no space left")
+		log.RecordAcquiredEpoch(testTime, 1)
+		log.flushMutex.Lock()
+		log.writer = hookedWriter{writer, sync.OnceFunc(func() {
+			require.NoError(t, os.Truncate(log.stagingPath, 0))
+			log.RecordRaisedEpoch(testTime, 2)
+		})}
+		log.flushMutex.Unlock()
+		writer.setErrors(nil, nil)
+		time.Sleep(time.Minute)
+		require.NoError(t, log.GetError())
 	})
 }
