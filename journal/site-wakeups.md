@@ -74,3 +74,8 @@ A 200,000-patient site serves in 64 MB, and rebuilds its evidence version for a 
 | both | 202, 205, 206 | 4.4 to 4.8 |
 
 The second copy was the first suspect, and removing it alone changed nothing: the peak is set by where the last collection happens to fall.
+
+## Restart and the read before a stream attaches
+
+Each new stream reads the budget register before it gets asks, to detect a memory snapshot. Placed after the registration, those reads raised the restart of a
+200,000-patient site in 3 regions at 80 ms from 1.53 to 1.58 s to 1.79 to 1.90 s. Started as soon as the budget is acquired, they overlap it: 1.52 to 1.64 s.

@@ -128,6 +128,7 @@ func (s *site) acquireBudget(ctx context.Context) error {
 	}
 	status, err := s.ledger.GetStatus()
 	s.auditLog.RecordAcquiredEpoch(time.Now(), status.Epoch)
+	s.streams.update(func() { s.streams.isBudgetAcquired = true })
 	return err
 }
 

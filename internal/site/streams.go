@@ -51,6 +51,8 @@ type streams struct {
 	mutex sync.Mutex
 	// open is in the order in which store calls try the streams.
 	open []*stream
+	// isBudgetAcquired is set by the first Acquire of the ledger.
+	isBudgetAcquired bool
 	// attachRequest is nil while the site does not answer.
 	attachRequest *wire.AttachRequest
 	attachErr     error
@@ -173,13 +175,18 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 
 // attach requests asks on a stream as soon as the site answers, and retries until it gets them.
 func (s *streams) attach(ctx context.Context, opened *stream) {
+	// A process that resumed from a memory snapshot needs new streams, so it reads its budget
+	// before it gets an ask. At a start, that read overlaps the registration.
+	isVerified := s.waitUntil(opened.conn.Done(), func() bool { return s.isBudgetAcquired }) && s.responder.ledger.Verify(ctx) == nil
 	var request *wire.AttachRequest
 	backoff := transport.Backoff{MaxDelay: maxRetryDelay}
 	for s.waitUntil(opened.conn.Done(), func() bool { request = s.attachRequest; return request != nil }) {
 		callContext, cancel := context.WithTimeout(ctx, uploadTimeout)
-		// A process that resumed from a memory snapshot needs new streams, so it reads its budget before it gets an ask.
 		var registration wire.Registration
-		err := s.responder.ledger.Verify(callContext)
+		var err error
+		if !isVerified {
+			err = s.responder.ledger.Verify(callContext)
+		}
 		if err == nil {
 			registration, err = wire.Call[wire.Registration](callContext, opened.conn, wire.KindAttach, request)
 		}

@@ -14,7 +14,7 @@ const (
 	causeUncleanEnd    = "the site did not shut down cleanly; a kill loses no row, but a power loss or an old disk can"
 	causeMissingFrames = "a file of the audit log is damaged or was removed"
 	causeEpochMismatch = "the disk lacks the previous start that the store counted; it is old or was wiped, or the store was restored"
-	causeResume        = "the site resumed from a memory snapshot"
+	causeResume        = "the site resumed from a memory snapshot, or the store was rolled back"
 	causeRestore       = "the site was restored from a backup"
 	causeUnverified    = "the site is stopped or has not compared its disk with the store; rows are missing only after a power loss or on an old disk"
 )
