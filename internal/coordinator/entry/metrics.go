@@ -23,7 +23,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	factory := promauto.With(registry)
 	return &metrics{
 		queryCount: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "oncopool_queries_total", Help: "Submitted queries by result: suggestion, insufficient_evidence, overloaded or unavailable.",
+			Name: "oncopool_queries_total", Help: "Submitted queries by result: suggestion, insufficient_evidence, overloaded or unavailable. overloaded includes the reads that were refused before they were parsed.",
 		}, []string{"result"}),
 		queryDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "oncopool_query_duration_seconds", Help: "Time from admission to the saved answer.",
