@@ -73,6 +73,10 @@ A node returns its lists when the authority's number is below its own, or when t
 number alone fails as soon as the restored authority revokes anything. Every enrolment adds an entry, so any one node's list voids all used
 tokens. They still work between the start and the first node's poll. The shared files are unsigned, so the operator copies them from a node.
 
+Wrong guess: that the root's signature suffices to record a certificate. It overwrote the member's role, and `replace-root` then invited
+that role, so a stolen key could turn a site into an operator under the new root. The identity must now agree with the network file.
+That file lists no sites, so a stolen key can still add one or readmit a revoked node; the authority logs each recovery.
+
 ## Replacing the root key
 
 The first answer was a new `network init`. That needs every name, region, address and provider typed again exactly, since the store and
