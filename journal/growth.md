@@ -150,6 +150,34 @@ so a difference of 20% means little. **No check found a violation.** The first r
 - **Overload still saves needless escalations**: at most 412 of 120,000 queries at 12,000/s, and 93 of 30,000 on five hosts at 3,000/s, where no query got an error.
   These counts are upper bounds, since those runs had no case files.
 
+## Third measurement, after the rules for saturated relays
+
+The 412 possibly needless escalations at 12,000/s needed an exact count, and [saturation.md](saturation.md) and more frequent audit syncs had changed the query path.
+Commit `cf78333` was measured as in the second measurement, with six generators and plan seeds 71 and 72. The machines were again new, and the versions did not alternate.
+CPU and steal time cover the run and one more second, on the regions' and the store's hosts. **No check found a violation.** The first row of each cluster is cold.
+
+| sites, hosts | rate, seconds | load seeds | p50, p99 ms | errors, needless | CPU ms per query | steal %: mean, worst host | recomputed |
+|---|---|---|---|---|---|---|---|
+| 400, 10, with case files | 5,000, 10 | 7115 to 7120 | 340, 429 | 0, 0 | 6.4 | 1.7, 6 | 996 |
+| | 12,000, 10 | 7215 to 7220 | 620, miss | 19,101, 0 | 4.1 | 1.8, 10 | 2,437 |
+| | 12,000, 10 | 7315 to 7320 | 554, 911 | 1, 0 | 4.1 | 3.3, 18 | 2,678 |
+| | 18,000, 10 | 7415 to 7420 | miss, miss | 94,681, 0 | 2.8 | 4.6, 22 | 2,206 |
+| 2,000, 25, without | 1,000, 30 | 7515 to 7520 | 377, 1,113 | 0, at most 31 | 77.1 | 5.4, 20 | all |
+| | 1,000, 30 | 7615 to 7620 | 341, 496 | 0, at most 3 | 64.4 | 5.8, 21 | 3,021 |
+| | 1,000, 30 | 7715 to 7720 | 331, 433 | 0, 0 | 60.0 | 5.6, 19 | 2,932 |
+
+- **Overload saved no needless escalation.** The check examines every candidate besides its 2% sample, so the last column implies about 420, 280 and 500 candidates.
+  That is close to the earlier 412: the bound did not fall, but the case files show that the late sites would have prevented none of them.
+- The second run at 12,000/s hardly overloaded the cluster, so 18,000/s was added. Every error was a 503, and the longest wait was 3.25 s. At 18,000/s,
+  85,319 queries were answered, 29% fewer than in the better run at 12,000/s, and 168 more were saved although their client got 503.
+- **2,000 sites on 25 hosts still miss 500 ms from a cold start.** The worst generator's p99 by 3 s was: a miss, 1,293, 831, 633, 665, 510, 476, 441, 461 and 503 ms.
+  The second run had two windows above 500 ms (601 and 669), and the third none. The busiest host used 5.0 of 8 cores.
+- Of the 34 possibly needless escalations, 21 were read. All closed as `stable` with `too_few_sites` and `too_few_patients`, and in each the included sites and the
+  late sites that may hold cases were at most two together. They are probably not needless, but the case files were not compared.
+- **Steal time does not explain the cold run.** The guess was the first use of a new machine's memory. But steal was as high in the warm runs, and below the mean in
+  the cold run's first 3 s. Ten of the 25 hosts and the store's had already run the 400 sites, and the host with the most steal was one of those ten.
+- CPU per query at 2,000 sites is 8 to 9% higher than in the second measurement, and warm p99 is 39 and 59 ms higher. These runs cannot tell whether the code or the machines caused that.
+
 ## History at 2,000 sites
 
 `BenchmarkStoreHistory -history-sites 2000` on 12 cores of a shared machine, before and after the fixes to the store's retry and to the copying of deltas
