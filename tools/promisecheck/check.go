@@ -20,6 +20,7 @@ const (
 	minRankedPatientCount    = 5
 	minRankedSiteCount       = 2
 	minFairGatherMillis      = 1000
+	revocationMillis         = 5000
 	suspensionCommand        = "token resume" // named by every 503 of a suspended API
 )
 
@@ -131,6 +132,7 @@ func checkPromises(in *checkInput) violations {
 	checkDownNodes(found, in, histories)
 	checkAvailability(found, in)
 	checkSuspensions(found, in)
+	checkRevocations(found, in)
 	checkPrivacy(found, in)
 	return found
 }

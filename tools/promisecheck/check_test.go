@@ -120,9 +120,10 @@ func TestEachCheckCanFail(t *testing.T) {
 			addRollback(in)
 			in.requests = append(in.requests, &request{Operation: operationRead, QueryID: "q", Start: 460, End: 470, Status: 200, Digest: "body"})
 		},
-		"rollback/token": func(in *checkInput) {
-			in.requests[4].Operation, in.faults[2].IsRevoked = operationReadWithIssuedToken, true
-		},
+
+		"token/refused": func(in *checkInput) { addRevocation(in, map[int64]int{1000: 200, 1500: 401, 8000: 401}) },
+		"token/revoked": func(in *checkInput) { addRevocation(in, map[int64]int{1000: 200, 3000: 401, 7000: 200}) },
+		"token/unused":  func(in *checkInput) { addRevocation(in, map[int64]int{1000: 503, 6999: 200, 8000: 401}) },
 
 		"available/deadline": func(in *checkInput) { in.faults[3].MayFail = false },
 		"available/suspended": func(in *checkInput) {

@@ -56,10 +56,10 @@ func (r *request) isServed() bool {
 
 func (r *request) isSuspended() bool { return strings.Contains(r.Detail, suspensionCommand) }
 
-// checkSuspensions checks the requests that lie wholly in a must_suspend or revoked interval.
+// checkSuspensions checks the requests that lie wholly in a must_suspend interval.
 func checkSuspensions(found violations, in *checkInput) {
 	for _, f := range in.faults {
-		if !f.MustSuspend && !f.IsRevoked {
+		if !f.MustSuspend {
 			continue
 		}
 		isCauseNamed := false
@@ -67,16 +67,32 @@ func checkSuspensions(found violations, in *checkInput) {
 			if r.Start < f.Start || r.End >= f.End {
 				continue
 			}
-			isCauseNamed = isCauseNamed || r.isSuspended()
-			if f.MustSuspend && r.isServed() {
+			if isCauseNamed = isCauseNamed || r.isSuspended(); r.isServed() {
 				found.add("rollback/served", "%s: %s returned %d to the %s at %d, expected 503", r.QueryID, r.Coordinator, r.Status, r.Operation, r.Start)
 			}
-			if f.IsRevoked && r.Operation == operationReadWithIssuedToken && r.isServed() {
-				found.add("rollback/token", "%s: %s returned %d for a revoked token at %d", r.QueryID, r.Coordinator, r.Status, r.Start)
-			}
 		}
-		if f.MustSuspend && !isCauseNamed {
+		if !isCauseNamed {
 			found.add("rollback/cause", "no response from %d to %d names %q", f.Start, f.End, suspensionCommand)
+		}
+	}
+}
+
+// checkRevocations checks that the issued token works until a revoked interval starts, and not after revocationMillis of it.
+func checkRevocations(found violations, in *checkInput) {
+	revocations := slices.DeleteFunc(slices.Clone(in.faults), func(f fault) bool { return !f.IsRevoked })
+	reads := slices.DeleteFunc(slices.Clone(in.requests), func(r *request) bool { return r.Operation != operationReadWithIssuedToken })
+	for _, r := range reads {
+		index := slices.IndexFunc(revocations, func(f fault) bool { return f.Start <= r.End && r.Start < f.End })
+		if index < 0 && r.Status == http.StatusUnauthorized {
+			found.add("token/refused", "%s: %s returned 401 for a valid token at %d", r.QueryID, r.Coordinator, r.Start)
+		}
+		if index >= 0 && r.isServed() && r.Start >= revocations[index].Start+revocationMillis {
+			found.add("token/revoked", "%s: %s returned %d for a revoked token at %d", r.QueryID, r.Coordinator, r.Status, r.Start)
+		}
+	}
+	for _, f := range revocations {
+		if !slices.ContainsFunc(reads, func(r *request) bool { return r.isServed() && f.Start-revocationMillis <= r.End && r.End < f.Start }) {
+			found.add("token/unused", "the issued token read nothing in the %d ms before its revocation at %d", revocationMillis, f.Start)
 		}
 	}
 }

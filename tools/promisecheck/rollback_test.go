@@ -13,6 +13,14 @@ func addRollback(in *checkInput) {
 	in.faults = append(in.faults, fault{Start: 50, End: 450, ResumeTime: 480}, fault{Start: 450, End: 480, MaySuspend: true, MustSuspend: true})
 }
 
+// addRevocation revokes the issued token at time 2000, and adds one read with it for each time in statusByTime.
+func addRevocation(in *checkInput, statusByTime map[int64]int) {
+	in.faults = append(in.faults, fault{Start: 2000, End: 9000, IsRevoked: true})
+	for time, status := range statusByTime {
+		in.requests = append(in.requests, &request{Operation: operationReadWithIssuedToken, QueryID: "q", Start: time, End: time, Status: status, Digest: "body"})
+	}
+}
+
 func TestRollbackExcusesOnlyTheDocumentedLoss(t *testing.T) {
 	addRead := func(start int64, status int, digest string) func(*checkInput) {
 		return func(in *checkInput) {
