@@ -48,3 +48,9 @@ would either block a failover at peak load or not act at capacity. A planned rel
 
 The existing busy mode of a relay counts queries per round, which a relay that is short of CPU reaches at 200/s. That relay must be hedged, so saturation
 counts queries per second instead. The requests that waited out a pause saturate a relay too. Only a query that began after the report can therefore signal congestion.
+
+## A burst is not a load
+
+The first version reported saturation after 128 queries in 100 ms. The [independent fault check](independent-fault-check.md) then failed 33 calls at 200 queries/s: a host's
+disk was full, so its sites abstained but sent no packet, and 100 concurrent submissions of one id saturated every relay just as those gathers reached their deadline.
+Saturation now takes 400 queries beyond a rate of 1,200/s, and makes a gather unfair only after it has lasted 1.5 s. Each half has a test that fails on the first version.

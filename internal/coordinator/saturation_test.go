@@ -121,3 +121,21 @@ func TestRequestsQueuedDuringAPauseAreNoCongestion(t *testing.T) {
 		c.requireFullAnswer(c.submitRetry(), promptLatency)
 	})
 }
+
+func TestBurstNearTheDeadlineDoesNotPreventAnEscalation(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.delayRareReplies(queryTimeout)
+		conn := c.coordinators[5].connect(c.coordinators[holderRelayIndex])
+		time.AfterFunc(1500*time.Millisecond, func() { sendGathers(t, conn, c.sites[rareHolder].identity.Name, 600) })
+		c.requireAnswer(c.submit(rareProfile), expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), queryTimeout})
+	})
+}
+
+func TestBurstDoesNotDelayTheReplacementOfAPausedRelay(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		sendGathers(t, c.coordinators[5].connect(c.coordinators[holderRelayIndex]), "unknown", 300)
+		time.Sleep(100 * time.Millisecond)
+		c.coordinators[holderRelayIndex].pause()
+		c.requireFullAnswer(c.submit(rareProfile), promptLatency)
+	})
+}

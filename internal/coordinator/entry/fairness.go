@@ -11,6 +11,9 @@ import (
 	"tolvera.example/oncopool/internal/gather"
 )
 
+// sustainedSaturation is longer than a relay stays saturated after a single burst.
+const sustainedSaturation = 1500 * time.Millisecond
+
 // checkFairness returns an error for an answer that a retry elsewhere or later may not repeat: an
 // escalation, or a suggestion that late sites could change, after a gather that gave them no fair chance.
 func (q *query) checkFairness(decision *answer.Decision, closedBy string, now time.Duration) error {
@@ -38,7 +41,7 @@ func (q *query) checkFairness(decision *answer.Decision, closedBy string, now ti
 		}
 		return fmt.Errorf("sites are late, and %s", cause)
 	}
-	if q.isAwaitingQueuedSite(q.entry.router.getRoutes(q.routes.roster, now)) {
+	if q.isAwaitingQueuedSite(q.entry.router.getRoutes(q.routes.roster, now), now-sustainedSaturation) {
 		return errors.New("sites that reply to other queries are late under a high load")
 	}
 	if q.finalRequestAt == 0 || now-q.finalRequestAt < min(q.timing.FirstRound, congestedGatherDelay) {

@@ -25,10 +25,10 @@ func (q *query) isQueued(siteIndex int, current *routes) bool {
 	return len(planned) > 0 && len(candidates) > 0 && planned[0] == candidates[0] && planned[0].isSaturated() && !current.isSilent[siteIndex]
 }
 
-// isAwaitingQueuedSite reports whether the query waits for a backlog, to which it therefore contributes.
-func (q *query) isAwaitingQueuedSite(current *routes) bool {
+// isAwaitingQueuedSite reports whether a pending site is queued at a relay that has been saturated from the clock reading since on.
+func (q *query) isAwaitingQueuedSite(current *routes, since time.Duration) bool {
 	for index := range q.inputs.Sites {
-		if q.gather.IsPending(index) && q.isQueued(index, current) {
+		if q.gather.IsPending(index) && q.isQueued(index, current) && current.candidates[index][0].isSaturatedSince(since) {
 			return true
 		}
 	}

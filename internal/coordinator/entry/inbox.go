@@ -79,7 +79,7 @@ func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, 
 			admission.recordCongestion(causeSlowRelays)
 		}
 		// The requests that waited out a pause or a partition saturate a relay too, but they are older than that.
-		if delay > congestedRelayDelay && relay.isSaturated() && time.Duration(relay.saturatedSince.Load()) <= b.startedAt {
+		if delay > congestedRelayDelay && relay.isSaturatedSince(b.startedAt) {
 			admission.recordCongestion(causeBacklog)
 		}
 	}

@@ -40,6 +40,11 @@ func (r *relayConn) isOpen() bool { return r.conn.Err() == nil }
 
 func (r *relayConn) isSaturated() bool { return r.saturatedSince.Load() != 0 }
 
+func (r *relayConn) isSaturatedSince(reading time.Duration) bool {
+	since := time.Duration(r.saturatedSince.Load())
+	return since != 0 && since <= reading
+}
+
 func (r *relayConn) getReplyLatency() time.Duration { return time.Duration(r.replyLatency.Load()) }
 
 func (r *relayConn) isUnresponsive(now time.Duration) bool {

@@ -167,7 +167,7 @@ func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decisi
 	}
 	if decision == nil && elapsed >= q.getFirstCheck() && now-q.hedgedAt >= checkInterval {
 		current := q.entry.router.getRoutes(q.routes.roster, now)
-		if elapsed >= q.timing.Stable && !q.areMostSitesPending() && !q.isAwaitingQueuedSite(current) {
+		if elapsed >= q.timing.Stable && !q.areMostSitesPending() && !q.isAwaitingQueuedSite(current, now) {
 			slot.leaveWindow()
 		}
 		q.hedgedAt = now

@@ -15,11 +15,11 @@ const (
 	roundTripInterval   = time.Second
 	roundTripResolution = 10 * time.Millisecond
 
-	// A relay is saturated for saturationDuration after it has started saturationScatterCount
-	// scatters within saturationInterval, which is over six times the peak load.
-	saturationScatterCount = 128
-	saturationInterval     = 100 * time.Millisecond
-	saturationDuration     = time.Second
+	// A relay is saturated for saturationDuration after its scatters have exceeded saturationRate a second, which is
+	// six times the peak load, by saturationBurst. A burst of a few hundred queries at peak load is thus no saturation.
+	saturationRate     = 1200
+	saturationBurst    = 400
+	saturationDuration = time.Second
 )
 
 func (r *Relay) encodePresence() []byte {
@@ -70,17 +70,14 @@ func (r *Relay) updateSiteRoundTrip(now time.Time) {
 
 // detectSaturation runs for each new scatter, and tells the entries when the relay becomes saturated.
 func (r *Relay) detectSaturation(now time.Time) {
-	if r.lastAskID%saturationScatterCount != 1 {
+	if r.saturationLimit.AllowN(now, 1) {
 		return
 	}
-	if now.Sub(r.rateSampledAt) <= saturationInterval {
-		wasSaturated := !r.saturatedAt.IsZero()
-		if r.saturatedAt = now; !wasSaturated {
-			r.broadcastPresence()
-			time.AfterFunc(saturationDuration, r.expireSaturation)
-		}
+	wasSaturated := !r.saturatedAt.IsZero()
+	if r.saturatedAt = now; !wasSaturated {
+		r.broadcastPresence()
+		time.AfterFunc(saturationDuration, r.expireSaturation)
 	}
-	r.rateSampledAt = now
 }
 
 func (r *Relay) expireSaturation() {

@@ -45,7 +45,8 @@ type Relay struct {
 	siteRoundTrip   time.Duration
 	siteRoundTripAt time.Time
 	// saturatedAt is when detectSaturation last found a high rate, or zero after expireSaturation.
-	saturatedAt, rateSampledAt time.Time
+	saturatedAt     time.Time
+	saturationLimit *rate.Limiter
 }
 
 // stream is a site's connection. Relay.mutex guards it.
@@ -70,6 +71,7 @@ func New(store kv.Client, definitionDigest string, logger *slog.Logger, registry
 	r := &Relay{
 		store: store, definitionDigest: definitionDigest, logger: logger, unrequestedReplyLog: rate.Sometimes{Interval: 10 * time.Second},
 		streams: map[string]*stream{}, entries: map[*transport.Conn]struct{}{}, scatters: make([]*scatter, maxScatterCount),
+		saturationLimit: rate.NewLimiter(saturationRate, saturationBurst),
 		askCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "oncopool_site_asks_total", Help: "Requests sent to sites, repeated ones included.",
 		}),
