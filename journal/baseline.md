@@ -1,6 +1,6 @@
 # The baseline
 
-Speed work is measured against commit `36c6e8f82f4995a0659fa0ead7c4a17ec0235f6e`, tagged `baseline`: the first version that ran the
+Speed work is measured against commit `36c6e8f82f4995a0659fa0ead7c4a17ec0235f6e`, called `baseline`: the first version that ran the
 main job end to end, with the Raft store and without the differencing guard. Its benchmark, which later commits keep:
 
     go build -o bin/oncopool ./cmd/oncopool

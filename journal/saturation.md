@@ -13,7 +13,7 @@ All runs have 400 sites on 32 cores and last 10 s.
 |---|---|---|
 | Sites wait for budget blocks: 155,000 waits in one run. | a budget so large that none waited | no gain: 1,330 errors against 892 |
 | Garbage collection | `GOGC=400` | p99 1,026 ms |
-| A newly imported cluster is slower than a restarted one. | the host's steal time, per run | The *machine* was new. Its processors waited 453, 85, 74, 19 and 6 s for the host in its first five runs. The burst takes 500,000 page faults a second, and we infer that the host backs the guest's memory on first use. |
+| A newly imported cluster is slower than a restarted one. | the host's steal time, per run | Partly, the *machine* was new. Its processors waited 453, 85, 74, 19 and 6 s for the host in its first five runs. The burst takes 500,000 page faults a second, and we infer that the host backs the guest's memory on first use. |
 
 ## Cause
 
@@ -54,3 +54,19 @@ counts queries per second instead. The requests that waited out a pause saturate
 The first version reported saturation after 128 queries in 100 ms. The [independent fault check](independent-fault-check.md) then failed 33 calls at 200 queries/s: a host's
 disk was full, so its sites abstained but sent no packet, and 100 concurrent submissions of one id saturated every relay just as those gathers reached their deadline.
 Saturation now takes 400 queries beyond a rate of 1,200/s, and makes a gather unfair only after it has lasted 1.5 s. Each half has a test that fails on the first version.
+
+## What is left
+
+The later detection lets 39,000 to 55,000 hedges through again at the start of a cold burst. At 5,000/s:
+
+| version | new clusters: p99 ms | restarted copies |
+|---|---|---|
+| before these changes | 755, 855, 1,081 | 796, 497, 482 |
+| 128 queries in 100 ms | 742, 503, 759, 507, 655 | 520, 399, 406; and 484, 708, 660, 452, 832, 565 with 0.6 to 5% steal time |
+| 400 beyond 1,200/s (kept) | 570, 626, 523 | 569, 433, 486 |
+
+Only the last row's two columns alternated on one machine, so the two thresholds are not told apart, and a new cluster is 0 to 190 ms slower for a reason that we did not find.
+The target of 500 ms is still missed from a cold start. A profile of the first second is now flat: system calls take a quarter of a coordinator's CPU, and growing buffers 5% more than later.
+A default latency for a relay that has reported none would remove those hedges, but would delay the failover to a spare relay at peak load. It was not built.
+
+With case files, no overloaded run saved a needless escalation: 8,000 and 12,000/s before these changes, and five slow regions after them.
