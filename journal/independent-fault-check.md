@@ -193,6 +193,34 @@ Commit 60e4bfe made a retry after a timeout repeat the accept, so `TestSwapFinds
 mutations of the swap, the old test caught all and the changed one six. It missed a swap that forgets its proposal when the accept gets no reply.
 `TestSwapFindsItsOutcomeAfterUnansweredAccept` restores that case, and catches all seven.
 
+## The seventh to ninth runs
+
+Three gaps were closed first. Patient ids now carry a marker, which is searched for in every response and in the files of the coordinators and the store. Four phases roll back or
+restore a majority of the store. And the recorder retries under the Go client's budget. Each run had every phase, and ran once.
+
+| | 61e6a33, a rehearsal of a new injector | e73d7c3 | 80195c1 |
+|---|---|---|---|
+| requests; distinct answers | 1,412,238; 246,055 | 1,478,507; 254,757 | 1,486,998; 251,201 |
+| bytes scanned for patient ids | 13.5 GB | 14.1 GB | 13.4 GB |
+| the five promises | held | held | held |
+| failed calls with one node or one host faulty | 0 | **33** | 0 |
+| failed calls under overlapping faults | 7.6% | 9.5% | 1.1% |
+| failed calls in two store power losses at 1,000 queries/s | 20% | 21% | **51%** |
+| answers lost in the rollbacks of a majority | 5,741 | 5,797 | 5,787 |
+
+The overlapping faults follow another schedule than in the sixth run, so they do not explain its 52%.
+
+1. **The sixth run's misses did not recur** in 24 one-way partitions. [overload.md](overload.md#a-second-outage-of-one-host) has the fix.
+2. **The rehearsal failed `available/response` 23 times.** Its schedule demanded a response to requests that were in flight when every coordinator was killed.
+3. **The eighth run failed `available/deadline` 33 times**, with one host's disk full for 12 s. A new rule took a burst for saturation; 80195c1 [fixes it](saturation.md#a-burst-is-not-a-load).
+4. **The ninth run failed `available/deadline` 12,555 times, and this is not fixed.** All follow the second power loss at 1,000 queries/s; every phase at 200 queries/s passed. Answers resumed
+   6 s after the power loss, as after the first. The median request then took 0.8, 1.2, 3.1 and 5.2 s in successive 2 s, and stayed that slow until the load ended. The recorder was
+   overloaded: requests with its own timeout of 5 s lasted up to 29 s, and some 3,000 attempts left it with under 134 ms of their 3 s. The probable loop is that each abandoned
+   request costs a TLS handshake, and the recorder keeps only 32 idle connections per coordinator. The Go client keeps 2,048, but it too closes the connection of an abandoned request.
+   Neither side's CPU was recorded, so a share of the coordinators is not excluded. The five other such power losses recovered. The check was not changed, and the phase was not repeated.
+
+In the rehearsal, two sites were not ready for 35 and 75 s after a rollback of three store disks. By the source, they took it for a resume from a memory snapshot. This was not traced.
+
 ## Wrong guesses
 
 - The first checker read a member `identical` from the verification response, whose shape the API page does not give. It is `verified`.
@@ -201,5 +229,5 @@ mutations of the swap, the old test caught all and the changed one six. It misse
 
 ## Not covered
 
-Packets against case files, what a site sends, a rollback of the store's majority and so the restore entry and `token resume`, overload, the authority, withdrawals, requester limits, torn writes and corrupt disks, faults longer than 14 s,
+Packets against case files, the bytes on a site's connections, memory snapshots, overload, the authority, withdrawals, requester limits, torn writes and corrupt disks, faults longer than 14 s,
 and sites above 20,000 patients. Calls may fail throughout the overlapping faults, so those test safety only.
