@@ -75,6 +75,16 @@ func (c *coverage) computeSiteCoverage(extraSiteCount int) float64 {
 	return roundToMillionths(float64(c.heardSiteCount+extraSiteCount) / float64(c.enrolledSiteCount))
 }
 
+// IsSiteCoveragePending reports whether the site coverage is not met yet and still can be. It needs no catalog bounds.
+func IsSiteCoveragePending(sites []evidence.SiteResult) bool {
+	c := tallySites(sites)
+	return c.isSiteCoveragePending()
+}
+
+func (c *coverage) isSiteCoveragePending() bool {
+	return c.computeSiteCoverage(0) < RequiredSiteCoverage && c.computeSiteCoverage(c.pendingSiteCount) >= RequiredSiteCoverage
+}
+
 // estimatePatients returns the number of matching patients that absent is estimated to hold: its
 // catalog bound times an upper estimate of the share of the bound that matched at the sites heard.
 func (c *coverage) estimatePatients(absent holders) float64 {

@@ -143,7 +143,7 @@ func decide(inputs *Inputs, guidance guidance) *Decision {
 		decision.MissingCouldChangeTop = ranking.isUnstable(&check, &coverage, coverage.unheard)
 		decision.ShouldWait = ranking.isUnstable(&check, &coverage, coverage.pending)
 	case isSiteCoverageLow:
-		decision.ShouldWait = coverage.computeSiteCoverage(coverage.pendingSiteCount) >= RequiredSiteCoverage
+		decision.ShouldWait = coverage.isSiteCoveragePending()
 	case len(ranking.counts)+coverage.pending.siteCount >= MinContributingSites && coverage.pending.bound > 0 && coverage.isEvidenceCoverageAttainable():
 		decision.ShouldWait = coverage.estimatePatients(coverage.pending) >= 1 ||
 			isEvidenceCoverageLow && coverage.computeEvidenceCoverage(coverage.lost) >= RequiredEvidenceCoverage ||

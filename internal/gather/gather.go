@@ -67,8 +67,6 @@ type Gather struct {
 	lookUpBound  func(siteIndex int) int32
 	hasBound     []bool
 	pendingCount int
-	// heardCount is the number of sites that are included or abstained.
-	heardCount int
 	// decision is the result of answer.Decide, or nil if a site has changed since.
 	decision *answer.Decision
 }
@@ -105,17 +103,9 @@ func (g *Gather) SetOffline(siteIndex int, isOffline bool) {
 func (g *Gather) Merge(siteIndex int, reply *evidence.Reply) {
 	site := &g.inputs.Sites[siteIndex]
 	if site.State == evidence.Missing || isPreferred(reply, &site.Reply) {
-		// isPreferred never replaces a packet or an abstention with a refusal.
-		if !isHeard(site.State) && isHeard(reply.State) {
-			g.heardCount++
-		}
 		site.Reply = *reply
 		g.markReplied(site)
 	}
-}
-
-func isHeard(state evidence.State) bool {
-	return state == evidence.Included || state == evidence.Abstained
 }
 
 // MergeInvalid records a reply that failed validation. The site is missing unless it also sends a valid one.
@@ -148,7 +138,11 @@ func isPreferred(a, b *evidence.Reply) bool {
 
 // TryClose returns the decision and how the gather closed, or nil while it stays open.
 func (g *Gather) TryClose(timing Timing, elapsed time.Duration) (decision *answer.Decision, closedBy string) {
-	if g.pendingCount > 0 && elapsed < timing.FirstRound || g.isSiteCoveragePending() && elapsed < timing.Deadline {
+	if g.pendingCount > 0 && elapsed < timing.FirstRound {
+		return nil, ""
+	}
+	// answer.Decide would only advise to wait, at a cost that grows with a backlog and so prolongs it.
+	if g.pendingCount > 0 && elapsed < timing.Deadline && answer.IsSiteCoveragePending(g.inputs.Sites) {
 		return nil, ""
 	}
 	isHolderPending := g.fillMissingBounds()
@@ -167,13 +161,6 @@ func (g *Gather) TryClose(timing Timing, elapsed time.Duration) (decision *answe
 		return decision, ClosedByStable
 	}
 	return nil, ""
-}
-
-// isSiteCoveragePending reports whether the site coverage is not met yet and still can be. answer.Decide
-// would then only advise to wait, at a cost that grows with a backlog and so prolongs it.
-func (g *Gather) isSiteCoveragePending() bool {
-	siteCount := float64(len(g.inputs.Sites))
-	return float64(g.heardCount)/siteCount < answer.RequiredSiteCoverage && float64(g.heardCount+g.pendingCount)/siteCount >= answer.RequiredSiteCoverage
 }
 
 // fillMissingBounds sets the catalog bound of each missing site, and reports whether a pending one may hold cases.
