@@ -30,9 +30,9 @@ linters:
           files:
             - "**/internal/coordinator/**"
             - "**/internal/store/**"
-            - "**/internal/wire/**"
-            - "**/internal/transport/**"
-            - "**/internal/node/**"
+            - "**/internal/platform/wire/**"
+            - "**/internal/platform/transport/**"
+            - "**/internal/platform/node/**"
             - "**/client/**"
           deny:
             - pkg: tolvera.example/oncopool/internal/site
@@ -40,20 +40,20 @@ linters:
         pure-packages:
           list-mode: lax
           files:
-            - "**/internal/profile/**"
-            - "**/internal/evidence/**"
-            - "**/internal/pooling/**"
-            - "**/internal/answer/**"
-            - "**/internal/gather/**"
-            - "**/internal/varint/**"
+            - "**/internal/method/profile/**"
+            - "**/internal/method/evidence/**"
+            - "**/internal/method/pooling/**"
+            - "**/internal/method/answer/**"
+            - "**/internal/method/gather/**"
+            - "**/internal/platform/varint/**"
             - "!$test"
           allow:
-            - tolvera.example/oncopool/internal/profile
-            - tolvera.example/oncopool/internal/evidence
-            - tolvera.example/oncopool/internal/pooling
-            - tolvera.example/oncopool/internal/answer
-            - tolvera.example/oncopool/internal/gather
-            - tolvera.example/oncopool/internal/varint
+            - tolvera.example/oncopool/internal/method/profile
+            - tolvera.example/oncopool/internal/method/evidence
+            - tolvera.example/oncopool/internal/method/pooling
+            - tolvera.example/oncopool/internal/method/answer
+            - tolvera.example/oncopool/internal/method/gather
+            - tolvera.example/oncopool/internal/platform/varint
           deny:
             - pkg: tolvera.example/oncopool/
               desc: a pure package imports only other pure packages

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // Profile describes one tumor. Sites match on CancerType, Biomarkers (at most two),

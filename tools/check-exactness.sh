@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-packages=(./internal/pooling ./internal/answer)
+packages=(./internal/method/pooling ./internal/method/answer)
 tests='Frozen|TestSavedRecordsStayReadable'
 
 for target in "GOARCH=amd64 GOAMD64=v3" "GOARCH=arm64 GOARM64=v8.0"; do

@@ -10,15 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/api"
 	productentry "tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/gather"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/varint"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
-	"tolvera.example/oncopool/internal/varint"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 const (

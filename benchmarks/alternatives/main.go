@@ -16,15 +16,15 @@ import (
 	"syscall"
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/coordinator"
 	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/site"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/fault"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 // kind is one alternative's half at a site and its half at a coordinator.

@@ -12,11 +12,11 @@ import (
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
 
-	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/varint"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site"
 	"tolvera.example/oncopool/internal/testbed/fault"
-	"tolvera.example/oncopool/internal/varint"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 // Each relay embeds a broker. Entries connect to every region's broker themselves,

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"tolvera.example/oncopool/internal/gather"
-	"tolvera.example/oncopool/internal/varint"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/varint"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // attemptCount is how often one relay call asks a late site. The entry calls again for the sites that remain.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tolvera.example/oncopool/internal/auth"
 	"tolvera.example/oncopool/internal/cdshooks"
-	"tolvera.example/oncopool/internal/mapping"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/ingest/mapping"
 )
 
 func init() {

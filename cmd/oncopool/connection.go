@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/auth"
-	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tolvera.example/oncopool/internal/authority"
-	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/identity/authority"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 func init() {

@@ -4,9 +4,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/profile"
-	"tolvera.example/oncopool/internal/site/importer"
+	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
 )
 
 func markRequired(command *cobra.Command, flagNames ...string) {

@@ -8,7 +8,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
-	"tolvera.example/oncopool/internal/site/importer"
+	"tolvera.example/oncopool/internal/ingest/importer"
 )
 
 // newImportProgressBar returns a bar of 100 steps, of which reading the export

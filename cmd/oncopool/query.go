@@ -10,9 +10,9 @@ import (
 	"golang.org/x/term"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/answertext"
-	"tolvera.example/oncopool/internal/auth"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/answertext"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 func init() {

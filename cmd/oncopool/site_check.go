@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tolvera.example/oncopool/internal/site/importer"
+	"tolvera.example/oncopool/internal/ingest/importer"
 )
 
 func init() {

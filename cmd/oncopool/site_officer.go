@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/auth"
-	"tolvera.example/oncopool/internal/status"
+	"tolvera.example/oncopool/internal/coordinator/status"
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 

@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 // backupLockFileName keeps two backups of one node from sharing its checkpoint directory.

@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tolvera.example/oncopool/internal/authority"
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/identity/authority"
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/storeclient"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 // setStoreAction makes command connect to the store with the operator's

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/node"
 )
 
 func init() {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 
-	"tolvera.example/oncopool/internal/jwks"
+	"tolvera.example/oncopool/internal/identity/jwks"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 
-	fhir "tolvera.example/oncopool/internal/mcode/mcodetest"
+	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

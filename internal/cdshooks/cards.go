@@ -8,8 +8,8 @@ import (
 	"unicode"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/mapping"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 const (

@@ -23,9 +23,9 @@ import (
 	"github.com/go-jose/go-jose/v4/jwt"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/mapping"
-	fhir "tolvera.example/oncopool/internal/mcode/mcodetest"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/ingest/mapping"
+	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

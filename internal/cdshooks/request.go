@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"tolvera.example/oncopool/internal/mapping"
-	"tolvera.example/oncopool/internal/mcode"
+	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/mcode"
 )
 
 // maxRequestSize is the size limit of a request body, in bytes.

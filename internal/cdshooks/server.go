@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/platform/config"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/jwks"
-	"tolvera.example/oncopool/internal/mapping"
+	"tolvera.example/oncopool/internal/identity/jwks"
+	"tolvera.example/oncopool/internal/ingest/mapping"
 )
 
 const (

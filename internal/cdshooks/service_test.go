@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
-	fhir "tolvera.example/oncopool/internal/mcode/mcodetest"
-	"tolvera.example/oncopool/internal/profile"
+	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"tolvera.example/oncopool/internal/mapping"
-	"tolvera.example/oncopool/internal/mcode"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/mcode"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // maxTumorCount bounds the cards and the queries of one call.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 // entryTransport is an http.RoundTripper that submits each request as rareProfile to the coordinator in its URL.

@@ -15,18 +15,18 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/auth"
-	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/coordinator/api"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/pki/pkitest"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/identity/pki/pkitest"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
-	"tolvera.example/oncopool/internal/transport"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 const (

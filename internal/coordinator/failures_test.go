@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/api"
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 func TestSitesOfLostRelaysAreAskedOverOtherStreams(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // sparseProfile is expected to have no patient at rareHolder; see addSparseCases.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 // listRegionNodes returns the coordinators and sites of a region, which share a host in these tests.

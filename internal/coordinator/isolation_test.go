@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 func TestEntrySavesNoEscalationJustAfterAPartition(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/transport"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // sendGathers asks the relay of conn for the reply of siteName, gatherCount times.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/transport"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 // holderRelayIndex is r1-c0, the planned relay of rareHolder.

@@ -6,14 +6,14 @@ import (
 	"net"
 	"sync"
 
-	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/fault"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 // services is a coordinator without its HTTP API.

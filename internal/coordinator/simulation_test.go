@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 var seedCount = flag.Int("seeds", 8, "number of seeds of TestRandomSchedules")

@@ -14,9 +14,9 @@ import (
 	"strings"
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/durable"
-	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/segment"
 )

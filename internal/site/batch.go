@@ -3,7 +3,7 @@ package site
 import (
 	"time"
 
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const (

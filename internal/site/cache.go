@@ -5,8 +5,8 @@ import (
 	"hash/maphash"
 	"sync"
 
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/disclosure"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 const (

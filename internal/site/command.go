@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/config"
 )
 
 const commandAttemptCount = 3

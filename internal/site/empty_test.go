@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 func TestSiteWithoutCasesEnrolsAndAbstains(t *testing.T) {

@@ -22,19 +22,19 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/pki"
-	"tolvera.example/oncopool/internal/pki/pkitest"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/identity/pki/pkitest"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/testbed/require"
-	"tolvera.example/oncopool/internal/transport"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 const (

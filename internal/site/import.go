@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/disclosure"
-	"tolvera.example/oncopool/internal/site/importer"
 )
 
 // maxRemovedPercent is the share of patients that a refresh may remove without confirmation.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/testbed/require"

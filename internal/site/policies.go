@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 

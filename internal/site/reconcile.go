@@ -9,9 +9,9 @@ import (
 	"runtime/debug"
 	"time"
 
-	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/site/ledger"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 // reconcileInterval is the mean time between reconciliations that nothing asked for.

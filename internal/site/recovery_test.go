@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

@@ -10,9 +10,9 @@ import (
 	"fmt"
 	"time"
 
-	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/ledger"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"runtime/debug"
 	"time"
 
-	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/pki"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // errRemoved does not wrap node.ErrNeedsOperator, so that the site keeps retrying and notices a new enrolment.

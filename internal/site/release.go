@@ -4,10 +4,10 @@ import (
 	"sync"
 	"time"
 
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/ledger"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 // pendingRelease is an ask that waits for the ledger.

@@ -6,12 +6,12 @@ import (
 	"time"
 	"unsafe"
 
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/ledger"
-	"tolvera.example/oncopool/internal/transport"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 // responder answers asks on the goroutines that read the streams. A replay takes

@@ -3,11 +3,11 @@ package site
 import (
 	"testing"
 
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/require"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 // A process that resumes from a memory snapshot finds its streams broken, and a later write of its own in the store.

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/durable"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/ledger"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 const (

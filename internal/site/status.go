@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/site/ledger"
 )
 

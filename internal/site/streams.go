@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/transport"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/profile"
-	"tolvera.example/oncopool/internal/site/importer"
+	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
 )
 
 // WriteText prints the report for an operator.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/durable"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

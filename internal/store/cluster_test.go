@@ -14,13 +14,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tolvera.example/oncopool/internal/pki/pkitest"
+	"tolvera.example/oncopool/internal/identity/pki/pkitest"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
 	"tolvera.example/oncopool/internal/store/storeclient"
 	"tolvera.example/oncopool/internal/testbed/fault"
 	"tolvera.example/oncopool/internal/testbed/require"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 // testTimeout only ends a test that would otherwise hang.

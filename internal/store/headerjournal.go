@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"tolvera.example/oncopool/internal/platform/varint"
 	"tolvera.example/oncopool/internal/store/acceptor"
-	"tolvera.example/oncopool/internal/varint"
 )
 
 // Headers have random keys, and one insert of a random key into Pebble's memtable costs some 20 cache

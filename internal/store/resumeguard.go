@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/protocol"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 const (

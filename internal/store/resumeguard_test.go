@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 // breakConnections closes the connections between nodes and all others, as their resume from one memory snapshot does.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/store/acceptor"
 )
 

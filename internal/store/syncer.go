@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 // The limits past which a node refuses requests until its disk has caught up.

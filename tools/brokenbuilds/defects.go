@@ -24,7 +24,7 @@ var defects = []defect{
 			"q.sendRequests(q.routes.requests, q.id, now); q.sendRequests(q.routes.requests, q.id, now)",
 		}},
 		bug: []patch{{
-			"internal/gather/gather.go",
+			"internal/method/gather/gather.go",
 			"if site.State == evidence.Missing || isPreferred(reply, &site.Reply) {",
 			`if site.State == evidence.Included && reply.State == evidence.Included {
 				site.Packet.PatientCount += reply.Packet.PatientCount

@@ -15,12 +15,12 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/auth"
-	"tolvera.example/oncopool/internal/config"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/readlog"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 

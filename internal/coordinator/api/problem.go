@@ -12,9 +12,9 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/auth"
 	"tolvera.example/oncopool/internal/coordinator/quota"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/identity/auth"
 )
 
 const (

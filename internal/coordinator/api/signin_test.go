@@ -14,7 +14,7 @@ import (
 
 	"github.com/oauth2-proxy/mockoidc"
 
-	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/api"
-	"tolvera.example/oncopool/internal/gather"
+	"tolvera.example/oncopool/internal/method/gather"
 )
 
 const (

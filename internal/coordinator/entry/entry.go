@@ -13,13 +13,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/gather"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 const (

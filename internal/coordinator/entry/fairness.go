@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/gather"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/gather"
 )
 
 // sustainedSaturation is longer than a relay stays saturated after a single burst.

@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/gather"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // A fake clock never fires a timer late, so the cluster tests cannot cause these cases.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // itemBuffers holds the storage of drained inboxes.

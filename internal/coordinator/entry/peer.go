@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tolvera.example/oncopool/internal/transport"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // A slack is added to a relay's expected response time before queries avoid it.

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/gather"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 )

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/gather"
-	"tolvera.example/oncopool/internal/transport"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const (

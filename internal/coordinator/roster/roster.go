@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 const (

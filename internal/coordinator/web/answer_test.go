@@ -9,9 +9,9 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/auth"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

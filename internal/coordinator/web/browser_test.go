@@ -16,7 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"tolvera.example/oncopool/internal/auth"
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

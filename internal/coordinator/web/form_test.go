@@ -7,8 +7,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"tolvera.example/oncopool/internal/auth"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 func (c *testCoordinator) expectSubmittedProfiles(expected ...string) {

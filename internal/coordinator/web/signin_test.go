@@ -7,9 +7,9 @@ import (
 
 	"github.com/oauth2-proxy/mockoidc"
 
-	"tolvera.example/oncopool/internal/auth"
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

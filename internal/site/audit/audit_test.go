@@ -13,8 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/varint"
 	"tolvera.example/oncopool/internal/testbed/require"
-	"tolvera.example/oncopool/internal/varint"
 )
 
 var testTime = time.UnixMilli(1_700_000_000_000)

@@ -8,7 +8,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"tolvera.example/oncopool/internal/varint"
+	"tolvera.example/oncopool/internal/platform/varint"
 )
 
 // Kind classifies an Event.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/varint"
 	"tolvera.example/oncopool/internal/site/segment"
-	"tolvera.example/oncopool/internal/varint"
 )
 
 const (

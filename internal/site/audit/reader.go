@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/varint"
 	"tolvera.example/oncopool/internal/site/segment"
-	"tolvera.example/oncopool/internal/varint"
 )
 
 // ReadLog calls visit for each event that a Log recorded in directory, and for each gap, oldest

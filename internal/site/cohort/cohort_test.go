@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // Package disclosure compares matching and enumeration with a reference

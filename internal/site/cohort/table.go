@@ -4,7 +4,7 @@
 // A Table is the stored form. An Index is derived from it in memory.
 package cohort
 
-import "tolvera.example/oncopool/internal/profile"
+import "tolvera.example/oncopool/internal/method/profile"
 
 const (
 	// MinPatientCount is the lowest floor. Criteria and profiles with fewer

@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"testing"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 

@@ -11,8 +11,8 @@ import (
 	"os"
 	"slices"
 
-	"tolvera.example/oncopool/internal/durable"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 

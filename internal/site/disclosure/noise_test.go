@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 func TestNoiseHasTheStatedMoments(t *testing.T) {

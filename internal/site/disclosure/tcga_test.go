@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tolvera.example/oncopool/internal/profile"
-	"tolvera.example/oncopool/internal/site/importer"
+	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 const tcgaDirectory = "../../../../shared/data/tcga"

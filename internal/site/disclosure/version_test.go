@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // removeGuard returns version without its exceptions and precomputed tallies.

@@ -3,9 +3,9 @@ package ledger
 import (
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/varint"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/segment"
-	"tolvera.example/oncopool/internal/varint"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tolvera.example/oncopool/internal/durable"
+	"tolvera.example/oncopool/internal/platform/durable"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/protocol"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 // storageFormat is the version of the layout in records.go and of metadata.

@@ -5,11 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 // The tests of this file script the interleavings that are too rare for the random simulation.

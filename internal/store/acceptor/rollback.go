@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
-	"tolvera.example/oncopool/internal/wire"
 )
 
 var restoreKey = protocol.NewKey(protocol.SpaceDirectory, kv.RestoreKey)

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"tolvera.example/oncopool/internal/platform/varint"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
-	"tolvera.example/oncopool/internal/varint"
 )
 
 const (

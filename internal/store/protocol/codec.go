@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tolvera.example/oncopool/internal/varint"
+	"tolvera.example/oncopool/internal/platform/varint"
 )
 
 // Version is the first field of every request. A node refuses any other.

@@ -15,10 +15,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/proposer"
 	"tolvera.example/oncopool/internal/store/protocol"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 const (

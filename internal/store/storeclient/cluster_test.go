@@ -12,7 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tolvera.example/oncopool/internal/pki/pkitest"
+	"tolvera.example/oncopool/internal/identity/pki/pkitest"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -20,7 +21,6 @@ import (
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/fault"
 	"tolvera.example/oncopool/internal/testbed/require"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 const (

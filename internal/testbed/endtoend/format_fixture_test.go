@@ -18,8 +18,8 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/auth"
-	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

@@ -15,14 +15,14 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/authority"
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/identity/authority"
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/require"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/proxy/proxytest"
+	"tolvera.example/oncopool/internal/platform/proxy/proxytest"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/require"
 )

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/faultrun"
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/load"

@@ -18,10 +18,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
 	"tolvera.example/oncopool/internal/store/storeclient"
@@ -29,7 +30,6 @@ import (
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/require"
-	"tolvera.example/oncopool/internal/transport"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/oracle"

@@ -8,8 +8,8 @@ import (
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat/distuv"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/pooling"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/pooling"
 )
 
 // interval is a response rate with its 95% interval.

@@ -7,8 +7,8 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/pooling"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/pooling"
 )
 
 func setTiedLeaders(rates []float64) {

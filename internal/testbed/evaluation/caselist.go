@@ -10,10 +10,10 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/pooling"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/pooling"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 

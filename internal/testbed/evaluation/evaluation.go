@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"tolvera.example/oncopool/internal/pooling"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/pooling"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // These tests are a reduced evaluation. Their samples are smaller than the command's, so their

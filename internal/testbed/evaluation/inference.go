@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 
-	"tolvera.example/oncopool/internal/answer"
 	"tolvera.example/oncopool/internal/coordinator/quota"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/pooling"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/pooling"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // exposure is a profile whose packet counts the target's course.

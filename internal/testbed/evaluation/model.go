@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/pooling"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/pooling"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // therapies are the therapies of the parametric models. None has a target gene or a prerequisite.

@@ -10,7 +10,7 @@ import (
 
 	"gonum.org/v1/gonum/integrate/quad"
 
-	"tolvera.example/oncopool/internal/pooling"
+	"tolvera.example/oncopool/internal/method/pooling"
 )
 
 // runReference compares the method with fits by R's metafor. The directory holds reference.csv,

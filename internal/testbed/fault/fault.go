@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"tolvera.example/oncopool/internal/transport"
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 // maxDelayedWrites bounds the writes in flight on one connection; Write blocks beyond it.

@@ -3,8 +3,8 @@ package fault
 import (
 	"time"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
 )
 
 // Inject applies the network delays and reply stalls of faults to runtime. It is a node.Options.InjectFaults.

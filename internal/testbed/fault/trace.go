@@ -5,9 +5,9 @@ import (
 	"os"
 	"sync"
 
-	"tolvera.example/oncopool/internal/evidence"
-	"tolvera.example/oncopool/internal/transport"
-	"tolvera.example/oncopool/internal/wire"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // ReleaseTrace records each distinct packet that reaches a coordinator, also the

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"tolvera.example/oncopool/internal/config"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/testbed/history"

@@ -3,7 +3,7 @@ package history
 import (
 	"testing"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 

@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"slices"
 
-	"tolvera.example/oncopool/internal/answer"
-	"tolvera.example/oncopool/internal/evidence"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 // decideWithAllReplies returns the decision that the query would have had if

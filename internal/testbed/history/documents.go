@@ -1,6 +1,6 @@
 package history
 
-import "tolvera.example/oncopool/internal/profile"
+import "tolvera.example/oncopool/internal/method/profile"
 
 // The types of this file are written from the documented JSON formats, apart
 // from the product's own, so that a wrong field name fails the check.

@@ -14,7 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // Kind is the request of an Operation.

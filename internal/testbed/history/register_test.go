@@ -9,7 +9,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"pgregory.net/rapid"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 func newSubmit(start, end time.Duration, cancerType string, statusCode int, digest uint64) *Operation {

@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/disclosure"
-	"tolvera.example/oncopool/internal/site/importer"
 	"tolvera.example/oncopool/internal/testbed/oracle"
 )
 

@@ -13,10 +13,10 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/authority"
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/identity/authority"
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tolvera.example/oncopool/internal/durable"
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )

@@ -17,8 +17,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"tolvera.example/oncopool/internal/config"
-	"tolvera.example/oncopool/internal/durable"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/node"
-	"tolvera.example/oncopool/internal/pki"
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/node"
 )
 
 const maxConcurrentProbes = 16

@@ -11,7 +11,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"tolvera.example/oncopool/internal/durable"
+	"tolvera.example/oncopool/internal/platform/durable"
 )
 
 // FileName is the manifest's name inside the cluster directory.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 var columnNames = []string{"patient_id", "cancer_type", "stage", "line", "therapy", "outcome", "biomarkers"}

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 const header = "patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n"

@@ -9,7 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 const (

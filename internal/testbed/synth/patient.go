@@ -4,7 +4,7 @@ import (
 	"iter"
 	"math/rand/v2"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 const (

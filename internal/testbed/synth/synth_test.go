@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 func newTestNetwork(t testing.TB, options Options) *Network {

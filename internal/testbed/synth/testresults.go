@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // The results that a tumor board reads beside the sequencing report. See Options.HasTestResults.

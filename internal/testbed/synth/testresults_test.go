@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 func TestTestResultsAreCanonicalAndAffectTherapies(t *testing.T) {

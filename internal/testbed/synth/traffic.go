@@ -10,7 +10,7 @@ import (
 	"slices"
 	"sync"
 
-	"tolvera.example/oncopool/internal/profile"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // Class labels a query by how often its profile is asked.

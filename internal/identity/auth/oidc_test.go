@@ -1,0 +1,109 @@
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"errors"
+	"maps"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/oauth2-proxy/mockoidc"
+
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// startProvider runs an OpenID Connect provider with its own key, and returns its settings for hospital.
+func startProvider(t *testing.T, hospital string) (*mockoidc.MockOIDC, config.OIDCIssuer) {
+	t.Helper()
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	require.NoError(t, err)
+	provider, err := mockoidc.NewServer(key)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, provider.Start(listener, nil))
+	t.Cleanup(func() { _ = provider.Server.Close() })
+	return provider, config.OIDCIssuer{
+		Name: hospital + "-sso", URL: provider.Issuer(), Hospital: hospital, ClientID: provider.ClientID, APIAudience: "oncopool-api",
+		ClinicianGroups: []string{"oncology"}, AuditorGroups: []string{"audit"},
+	}
+}
+
+func newClaims(provider *mockoidc.MockOIDC, overrides jwt.MapClaims) jwt.MapClaims {
+	claims := jwt.MapClaims{
+		"iss": provider.Issuer(), "aud": provider.ClientID, "sub": "u1", "exp": time.Now().Add(time.Hour).Unix(), "groups": []string{"staff", "oncology"},
+	}
+	maps.Copy(claims, overrides)
+	return claims
+}
+
+func signToken(t *testing.T, provider *mockoidc.MockOIDC, overrides jwt.MapClaims) string {
+	t.Helper()
+	token, err := provider.Keypair.SignJWT(newClaims(provider, overrides))
+	require.NoError(t, err)
+	return token
+}
+
+func TestJWTClaims(t *testing.T) {
+	north, northSettings := startProvider(t, "north")
+	south, southSettings := startProvider(t, "south")
+	store := kvmemory.New()
+	require.NoError(t, SetBlocked(t.Context(), store, "north/north-sso:blocked", true))
+	authenticator := startAuthenticator(t, store, "", southSettings, northSettings)
+	for name, test := range map[string]struct {
+		overrides jwt.MapClaims
+		role      Role
+		err       error
+	}{
+		"clinician":                {role: RoleClinician},
+		"auditor, as one string":   {overrides: jwt.MapClaims{"groups": "audit"}, role: RoleAuditor},
+		"both groups":              {overrides: jwt.MapClaims{"groups": []string{"audit", "oncology"}}, role: RoleClinician},
+		"API audience":             {overrides: jwt.MapClaims{"aud": []string{"other", "oncopool-api"}, "azp": "other"}, role: RoleClinician},
+		"claims cannot grant more": {overrides: jwt.MapClaims{"hospital": "south", "unlimited": true, "role": "auditor"}, role: RoleClinician},
+		"no mapped group":          {overrides: jwt.MapClaims{"groups": []string{"staff"}}, err: ErrNoAccess},
+		"blocked":                  {overrides: jwt.MapClaims{"sub": "blocked"}, err: ErrNoAccess},
+		"expired":                  {overrides: jwt.MapClaims{"exp": time.Now().Add(-time.Second).Unix()}, err: ErrInvalidToken},
+		"no expiry":                {overrides: jwt.MapClaims{"exp": nil}, err: ErrInvalidToken},
+		"not yet valid":            {overrides: jwt.MapClaims{"nbf": time.Now().Add(time.Hour).Unix()}, err: ErrInvalidToken},
+		"no subject":               {overrides: jwt.MapClaims{"sub": ""}, err: ErrInvalidToken},
+		"other audience":           {overrides: jwt.MapClaims{"aud": "other"}, err: ErrInvalidToken},
+		"issued to this client":    {overrides: jwt.MapClaims{"azp": north.ClientID}, role: RoleClinician},
+		"issued to another client": {overrides: jwt.MapClaims{"aud": []string{"other", north.ClientID}, "azp": "other"}, err: ErrInvalidToken},
+		"other hospital's issuer":  {overrides: jwt.MapClaims{"iss": south.Issuer(), "aud": south.ClientID}, err: ErrInvalidToken},
+		"unconfigured issuer":      {overrides: jwt.MapClaims{"iss": north.Issuer() + "/other"}, err: ErrInvalidToken},
+	} {
+		session, err := authenticator.Authenticate(t.Context(), signToken(t, north, test.overrides))
+		expected := Principal{Subject: "north-sso:u1", Hospital: "north", Role: test.role}
+		if !errors.Is(err, test.err) || (err == nil && session.Principal != expected) {
+			t.Errorf("%s: session is %+v, %v", name, session, err)
+		}
+	}
+	unsigned, err := jwt.NewWithClaims(jwt.SigningMethodNone, newClaims(north, nil)).SignedString(jwt.UnsafeAllowNoneSignatureType)
+	require.NoError(t, err)
+	for _, token := range []string{unsigned, ".", "a.b.c", "a.b.c.d.e"} {
+		checkToken(t, token, ErrInvalidToken, authenticator)
+	}
+}
+
+func TestProviderOutageIsNotAnInvalidToken(t *testing.T) {
+	provider, settings := startProvider(t, "north")
+	authenticator, token := startAuthenticator(t, kvmemory.New(), "", settings), signToken(t, provider, nil)
+	checkUndecided := func(step string) {
+		provider.QueueError(&mockoidc.ServerError{Code: 500, Error: "server_error"})
+		if _, err := authenticator.Authenticate(t.Context(), token); err == nil || errors.Is(err, ErrInvalidToken) {
+			t.Errorf("%s failed, and the error is %v", step, err)
+		}
+	}
+	checkUndecided("discovery")
+	_, err := authenticator.issuers[0].discoverProvider(t.Context())
+	require.NoError(t, err)
+	checkUndecided("fetching the keys")
+	checkToken(t, token, nil, authenticator)
+	require.NoError(t, provider.Server.Close())
+	checkToken(t, token, nil, authenticator) // the keys are cached
+}

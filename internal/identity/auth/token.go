@@ -1,0 +1,122 @@
+// Package auth identifies the holder of a bearer token: a token that an operator
+// issued, or a JWT from a hospital's OpenID Connect provider.
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/durable"
+)
+
+// Role is what a principal may do. Nobody has both: a person who could choose
+// profiles and read their packets could reconstruct patients' outcomes.
+type Role string
+
+// The roles.
+const (
+	RoleClinician Role = "clinician" // submits queries and reads the hospital's answers
+	RoleAuditor   Role = "auditor"   // reads every answer and its packets
+)
+
+const (
+	formatVersion = 1
+	tokenPrefix   = "onc_"
+	tokenIDLength = 12
+	maxNameLength = 128
+)
+
+// Principal is an authenticated person or service.
+type Principal struct {
+	Subject  string `json:"subject"`
+	Hospital string `json:"hospital"`
+	Role     Role   `json:"role"`
+	// Unlimited exempts a token that stands for many clinicians from requester limits.
+	Unlimited bool `json:"unlimited,omitempty"`
+}
+
+// Requester returns "HOSPITAL/SUBJECT", the name that limits and audit logs use.
+func (p Principal) Requester() string { return p.Hospital + "/" + p.Subject }
+
+// Validate checks the role, and that Requester is unambiguous and printable.
+func (p Principal) Validate() error {
+	isInvalid := func(name string) bool {
+		return name == "" || len(name) > maxNameLength || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) })
+	}
+	switch {
+	case isInvalid(p.Subject):
+		return fmt.Errorf("subject %q must be 1 to %d printable bytes", p.Subject, maxNameLength)
+	case isInvalid(p.Hospital) || strings.Contains(p.Hospital, "/"):
+		return fmt.Errorf("hospital %q must be 1 to %d printable bytes without a slash", p.Hospital, maxNameLength)
+	case p.Role != RoleClinician && p.Role != RoleAuditor:
+		return fmt.Errorf("role %q must be %q or %q", p.Role, RoleClinician, RoleAuditor)
+	}
+	return nil
+}
+
+// Session is a principal and the expiry of its token.
+type Session struct {
+	Principal
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// TokenRecord is the stored form of an issued token. It does not reveal the token.
+type TokenRecord struct {
+	SHA256 string `json:"sha256"`
+	Session
+}
+
+// ID returns the short name by which an operator lists and revokes the token.
+func (r TokenRecord) ID() string { return r.SHA256[:tokenIDLength] }
+
+func (r TokenRecord) validate() error {
+	if len(r.SHA256) != 2*sha256.Size {
+		return fmt.Errorf("sha256 %q must be %d hex digits", r.SHA256, 2*sha256.Size)
+	}
+	return r.Validate()
+}
+
+// GenerateToken returns a new random token and its record.
+func GenerateToken(principal Principal, expiresAt time.Time) (string, TokenRecord) {
+	token := tokenPrefix + rand.Text()
+	return token, TokenRecord{hashToken(token), Session{principal, expiresAt.UTC().Truncate(time.Second)}}
+}
+
+func hashToken(token string) string {
+	digest := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(digest[:])
+}
+
+type tokenFile struct {
+	Version int           `json:"version"`
+	Tokens  []TokenRecord `json:"tokens"`
+}
+
+// WriteTokenFile atomically replaces the token file at path.
+func WriteTokenFile(path string, records []TokenRecord) error {
+	data, err := json.MarshalIndent(tokenFile{formatVersion, records}, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(data, '\n'), 0o600)
+}
+
+// LoadTokenFile reads and validates the token file at path.
+func LoadTokenFile(path string) ([]TokenRecord, error) {
+	var file tokenFile
+	if err := durable.ReadJSON(path, formatVersion, &file); err != nil {
+		return nil, err
+	}
+	for index, record := range file.Tokens {
+		if err := record.validate(); err != nil {
+			return nil, fmt.Errorf("%s: tokens[%d]: %w", path, index, err)
+		}
+	}
+	return file.Tokens, nil
+}

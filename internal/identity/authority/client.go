@@ -1,0 +1,149 @@
+package authority
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdsa"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/platform/transport"
+)
+
+const requestTimeout = 20 * time.Second
+
+// Client keeps one node's credentials and shared files current. It is not safe
+// for concurrent use.
+type Client struct {
+	address     string
+	httpClient  *http.Client
+	credentials *pki.Credentials
+	filesDigest string
+}
+
+// NewClient returns a client of the authority at address.
+func NewClient(address string, dial transport.DialFunc, credentials *pki.Credentials) *Client {
+	client := newClient(address, dial, credentials.ClientTLSConfig(serviceName))
+	client.credentials = credentials
+	return client
+}
+
+func newClient(address string, dial transport.DialFunc, tlsConfig *tls.Config) *Client {
+	return &Client{address: address, httpClient: &http.Client{Timeout: requestTimeout, Transport: &http.Transport{
+		TLSClientConfig: tlsConfig,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return dial(ctx, transport.Peer{Name: serviceName, Address: address})
+		},
+	}}}
+}
+
+// Close closes the client's connection.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// Update fetches and applies the revocation list and the shared files, which it
+// keeps in directory. It returns the names of the files that changed. An authority
+// that was restored from a backup is sent the revocations that it lacks.
+func (c *Client) Update(ctx context.Context, directory string) ([]string, error) {
+	held := updateRequest{RevocationNumber: c.credentials.GetRevocationNumber(), FilesDigest: c.filesDigest}
+	var response update
+	if err := c.post(ctx, updatePath, held, &response); err != nil {
+		return nil, err
+	}
+	changedNames, err := response.apply(c.credentials, directory)
+	if err == nil && response.FilesDigest != "" {
+		c.filesDigest = response.FilesDigest
+	}
+	if lists := c.credentials.EncodeRevocationsBeyond(response.RevocationNumber); lists != nil && err == nil {
+		err = c.post(ctx, recoverPath, recoverRequest{Revocations: lists}, &struct{}{})
+	}
+	return changedNames, err
+}
+
+func (u *update) apply(credentials *pki.Credentials, directory string) (changedNames []string, err error) {
+	if u.Revocations != nil {
+		if err := credentials.ApplyRevocations(u.Revocations); err != nil {
+			return nil, err
+		}
+	}
+	// Only known names are written, so the authority cannot choose a path.
+	for _, name := range listSharedFileNames() {
+		data, isSent := u.Files[name]
+		if !isSent {
+			continue
+		}
+		path := filepath.Join(directory, name)
+		if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, data) {
+			continue
+		}
+		if err := durable.WriteFile(path, data, 0o644); err != nil {
+			return changedNames, err
+		}
+		changedNames = append(changedNames, name)
+	}
+	return changedNames, nil
+}
+
+// Renew replaces the node's key and certificate.
+func (c *Client) Renew(ctx context.Context) error {
+	key, certificate, _, err := c.requestCertificate(ctx, renewPath, "")
+	if err != nil {
+		return err
+	}
+	// The next request must present the new certificate.
+	defer c.Close()
+	return c.credentials.ReplaceKeyPair(certificate, key)
+}
+
+// requestCertificate generates a key, which never leaves this host, and has it signed.
+func (c *Client) requestCertificate(ctx context.Context, path, secret string) (*ecdsa.PrivateKey, *x509.Certificate, *update, error) {
+	key, err := pki.GenerateKey()
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	csr, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, key)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	response := certificateResponse{Update: &update{}}
+	if err := c.post(ctx, path, certificateRequest{Secret: secret, CSR: csr}, &response); err != nil {
+		return nil, nil, nil, err
+	}
+	certificate, err := x509.ParseCertificate(response.Certificate)
+	return key, certificate, response.Update, err
+}
+
+func (c *Client) post(ctx context.Context, path string, body, result any) error {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.address+path, bytes.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return fmt.Errorf("reach the authority: %w", err)
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err != nil {
+		return fmt.Errorf("read the authority's response: %w", err)
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("authority at %s: %s", c.address, strings.TrimSpace(string(data)))
+	}
+	return json.Unmarshal(data, result)
+}

@@ -1,0 +1,97 @@
+package authority
+
+import (
+	"crypto/x509"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/transport"
+)
+
+// A registry from a backup lacks the later enrolments and revocations. The nodes hold
+// both under the root's signature, as certificates and revocation lists, and return them.
+
+// recoverRevocations adds the entries of PEM lists to the registry, and reports whether it lacked
+// any. Every enrolment adds an entry too, so this also voids the tokens used since the backup.
+func (d *Directory) recoverRevocations(lists []byte) (isChanged bool, err error) {
+	number, revokedIDs, err := d.root.ParseRevocations(lists)
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", errRefused, err)
+	}
+	// Lists that add nothing, which any node can repeat, cause no write.
+	current, err := d.readRegistry()
+	if err != nil || (number <= current.RevocationNumber && !slices.ContainsFunc(revokedIDs, current.RevokedIDs.Add)) {
+		return false, err
+	}
+	return true, d.updateRegistry(func(state *registry) error {
+		var addedIDs pki.RevokedIDs
+		for _, id := range revokedIDs {
+			if state.RevokedIDs.Add(id) {
+				addedIDs.Add(id)
+			}
+		}
+		for name, member := range state.Members {
+			if addedIDs.Contains(pki.NewEnrolmentID(name, 0)) && (member.EnrolmentID == nil || addedIDs.Contains(member.EnrolmentID)) {
+				member.markRevoked()
+			}
+		}
+		state.RevocationNumber = max(state.RevocationNumber, number)
+		state.advanceRevocationNumber()
+		return nil
+	})
+}
+
+// lacksEnrolment reports whether a verified certificate is from an enrolment that
+// is neither recorded nor revoked.
+func (r *registry) lacksEnrolment(certificate *x509.Certificate) bool {
+	name, id := certificate.Subject.CommonName, pki.GetEnrolmentID(certificate)
+	member := r.Members[name]
+	return name != OperatorDirName && !r.RevokedIDs.Contains(id) && (member == nil || member.EnrolmentID == nil || member.EnrolmentID.Cmp(id) < 0)
+}
+
+// recoverEnrolment records the enrolment of a verified certificate, if the registry lacks it
+// and the network file allows its identity.
+func (d *Directory) recoverEnrolment(certificate *x509.Certificate) (isChanged bool, err error) {
+	identity, err := pki.ParseIdentity(certificate)
+	if err != nil {
+		return false, err
+	}
+	network, err := config.LoadNetwork(d.GetNetworkFile())
+	if err != nil || !isIdentityAllowed(network, identity) {
+		return false, err
+	}
+	err = d.updateRegistry(func(state *registry) error {
+		if isChanged = state.lacksEnrolment(certificate); !isChanged {
+			return nil
+		}
+		id := pki.GetEnrolmentID(certificate)
+		state.Members[identity.Name] = &Member{
+			Name: identity.Name, Role: identity.Role, Region: identity.Region,
+			EnrolmentID: id, IssuedAt: pki.GetIssueTime(certificate), ExpiresAt: certificate.NotAfter,
+		}
+		if state.RevokedIDs.Add(new(big.Int).Sub(id, big.NewInt(1))) {
+			state.advanceRevocationNumber()
+		}
+		return nil
+	})
+	return isChanged, err
+}
+
+// isIdentityAllowed reports whether network lists identity, or a site could be added with it.
+// A signature is not enough: ReplaceRoot invites the members in their recorded roles after a theft of the key.
+func isIdentityAllowed(network *config.Network, identity transport.Identity) bool {
+	for _, store := range network.Stores {
+		if store.Name == identity.Name {
+			return identity.Role == transport.RoleStore && identity.Region == store.Region
+		}
+	}
+	for _, region := range network.Regions {
+		if slices.ContainsFunc(region.Coordinators, func(peer config.CoordinatorPeer) bool { return peer.Name == identity.Name }) {
+			return identity.Role == transport.RoleCoordinator && identity.Region == region.Name
+		}
+	}
+	return identity.Role == transport.RoleSite && network.FindRegion(identity.Region) != nil && config.ValidateName("name", identity.Name) == nil
+}

@@ -1,0 +1,101 @@
+package authority
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func (f *fixture) waitForNewestList(client *Client, directory string) {
+	number := require.Value(f.readRegistry()).RevocationNumber
+	f.updateUntil(client, directory, func([]string) bool { return client.credentials.GetRevocationNumber() >= number })
+}
+
+func (f *fixture) describeMembers() map[string]string {
+	descriptions := map[string]string{}
+	for _, member := range require.Value(f.ListMembers()) {
+		descriptions[member.Name] = string(member.Role) + " " + member.Region + " " + member.DescribeState()
+	}
+	return descriptions
+}
+
+func TestRestoredAuthorityRecoversFromTheNodes(t *testing.T) {
+	for name, hasNewerList := range map[string]bool{"older list": false, "newer list without the lost revocations": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			registryPath := filepath.Join(f.path, registryFileName)
+			revoked, revokedDirectory := f.connect(require.Value(f.addSite("revoked", "north")))
+			usedToken := require.Value(f.addSite("invited", "north"))
+			backup := require.Value(os.ReadFile(registryPath))
+
+			invited, invitedDirectory := f.connect(usedToken)
+			added, addedDirectory := f.connect(require.Value(f.addSite("added", "north")))
+			require.NoError(t, f.Revoke("revoked"))
+			require.NoError(t, f.Revoke("store-0"))
+			f.waitForNewestList(added, addedDirectory)
+			expected := f.describeMembers()
+
+			require.NoError(t, os.WriteFile(registryPath, backup, 0o600))
+			if hasNewerList {
+				require.NoError(t, f.Revoke("store-0"))
+			}
+			f.updateUntil(added, addedDirectory, func([]string) bool { return f.describeMembers()["revoked"] == expected["revoked"] })
+			_, err := f.enrol(usedToken, t.TempDir())
+			require.ErrorContains(t, err, "already used")
+			require.Value(revoked.Update(t.Context(), revokedDirectory))
+			require.ErrorContains(t, revoked.Renew(t.Context()), "revoked")
+			f.updateUntil(invited, invitedDirectory, func([]string) bool { return reflect.DeepEqual(f.describeMembers(), expected) })
+			require.ErrorContains(t, added.Renew(t.Context()), "the next renewal is possible at")
+
+			later, _ := f.connect(f.addCoordinator("north-c1", "north"))
+			require.ErrorContains(t, later.credentials.CheckRevocation(revoked.credentials.KeyPair().Leaf), "revoked")
+			require.NoError(t, later.credentials.CheckRevocation(added.credentials.KeyPair().Leaf))
+			f.waitForNewestList(added, addedDirectory)
+			if added.credentials.EncodeRevocationsBeyond(added.credentials.GetRevocationNumber()) != nil {
+				t.Error("the node still has revocations to return")
+			}
+		})
+	}
+}
+
+func TestRevocationsOfAnotherRootAreRefused(t *testing.T) {
+	f := newFixture(t)
+	site, _ := f.connect(require.Value(f.addSite("st-mary", "north")))
+	number := time.Now().Add(time.Hour).UnixMilli()
+	list := require.Value(require.Value(pki.NewAuthority("pool")).SignRevocations(number, pki.RevokedIDs{pki.NewEnrolmentID("store-0", number)}))
+	require.ErrorContains(t, site.post(t.Context(), recoverPath, recoverRequest{Revocations: list}, &struct{}{}), "invalid revocation list")
+}
+
+// ReplaceRoot invites the members in their recorded roles, so a record would outlast a stolen root key.
+func TestRecoveryIgnoresIdentitiesThatTheNetworkContradicts(t *testing.T) {
+	f := newFixture(t)
+	f.connect(require.Value(f.addSite("st-mary", "north")))
+	expected := f.describeMembers()
+	for _, identity := range []transport.Identity{
+		{Role: transport.RoleOperator, Name: "st-mary", Region: "north"},
+		{Role: transport.RoleCoordinator, Name: "st-mary", Region: "north"},
+		{Role: transport.RoleCoordinator, Name: "removed", Region: "north"},
+		{Role: transport.RoleCoordinator, Name: "north-c0", Region: "south"},
+		{Role: transport.RoleSite, Name: "store-0", Region: "north"},
+		{Role: transport.RoleSite, Name: "added", Region: "south"},
+		{Role: transport.RoleSite, Name: "../added", Region: "north"},
+	} {
+		directory := t.TempDir()
+		request := pki.Request{Identity: identity, Lifetime: time.Hour, SerialNumber: pki.NewEnrolmentID(identity.Name, time.Now().Add(time.Hour).UnixMilli())}
+		require.Value(f.root.IssueCredentials(directory, request))
+		client := NewClient(f.address, transport.DialTCP, require.Value(pki.LoadCredentials(directory)))
+		t.Cleanup(client.Close)
+		require.Value(client.Update(t.Context(), directory))
+		if members := f.describeMembers(); !reflect.DeepEqual(members, expected) {
+			t.Errorf("%+v was recorded as %q", identity, members[identity.Name])
+			expected = members
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package authority
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestReplaceRootInvitesOnlyMembersThatAreNotRevoked(t *testing.T) {
+	f, tokenDirectory := newFixture(t), t.TempDir()
+	f.connect(require.Value(f.addSite("enrolled", "north")))
+	earlierToken, _, _ := parseToken(require.Value(f.addSite("invited", "north")))
+	f.connect(require.Value(f.addSite("revoked", "north")))
+	require.NoError(t, f.Revoke("revoked"))
+	require.Value(f.addSite("expired", "north"))
+	require.NoError(t, f.Revoke("expired"))
+	require.Value(f.Invite("expired", time.Nanosecond))
+
+	require.Value(ReplaceRoot(f.path, t.TempDir(), time.Hour))
+	root := require.Value(ReplaceRoot(f.path, tokenDirectory, time.Hour))
+	expected := []string{"enrolled.token", "invited.token", "north-c0.token", "store-0.token", "store-1.token", "store-2.token"}
+	if names := require.Value(fs.Glob(os.DirFS(tokenDirectory), "*")); !slices.Equal(names, expected) {
+		t.Errorf("token files = %v; expected %v", names, expected)
+	}
+	if operator := require.Value(pki.LoadCredentials(filepath.Join(f.path, OperatorDirName))); !operator.Root().Equal(root) || root.Equal(f.root.Certificate) {
+		t.Error("the operator's credentials are not under a new root")
+	}
+	require.ErrorContains(t, f.Revoke("enrolled"), "the root key was replaced")
+	_, err := require.Value(Open(f.path)).redeemToken(earlierToken.Secret, require.Value(pki.GenerateKey()).Public())
+	require.ErrorContains(t, err, "withdrawn")
+}

@@ -1,0 +1,82 @@
+package authority
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/config"
+)
+
+// snapshot is what the service hands out, as of one reading of the directory.
+type snapshot struct {
+	registry    *registry
+	revocations []byte
+	files       map[string][]byte
+	filesDigest string
+	// filesError says why the files are withheld: nodes could not start with them.
+	filesError error
+}
+
+// readSnapshot reuses what has not changed since previous, which may be nil.
+func (d *Directory) readSnapshot(previous *snapshot) (*snapshot, error) {
+	state, err := d.readRegistry()
+	if err != nil {
+		return nil, err
+	}
+	current := &snapshot{registry: state, files: map[string][]byte{}}
+	if previous != nil && previous.registry.RevocationNumber == state.RevocationNumber {
+		current.revocations = previous.revocations
+	} else if current.revocations, err = d.root.SignRevocations(state.RevocationNumber, state.RevokedIDs); err != nil {
+		return nil, err
+	}
+	for _, name := range listSharedFileNames() {
+		data, err := os.ReadFile(filepath.Join(d.path, name))
+		if err == nil {
+			current.files[name] = data
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			current.filesError = err
+			return current, nil
+		}
+	}
+	encoded, _ := json.Marshal(current.files)
+	current.filesDigest = computeDigest(string(encoded))
+	if previous != nil && previous.filesDigest == current.filesDigest {
+		current.filesError = previous.filesError
+	} else {
+		current.filesError = d.validateSharedFiles()
+	}
+	return current, nil
+}
+
+// listSharedFileNames returns the network file last, after the files that it names.
+func listSharedFileNames() []string {
+	return append(config.DefinitionFileNames[:], config.NetworkFileName)
+}
+
+func (d *Directory) validateSharedFiles() error {
+	network, err := config.LoadNetwork(d.GetNetworkFile())
+	if err != nil {
+		return err
+	}
+	_, err = network.Definition()
+	return errors.Join(err, network.ValidateComplete(), network.CheckDefinitionFileNames(d.path))
+}
+
+// buildUpdate returns what the holder of certificate lacks. A revoked node gets
+// only the revocation list, from which it learns that it is revoked.
+func (s *snapshot) buildUpdate(certificate *x509.Certificate, held updateRequest) *update {
+	result := &update{RevocationNumber: s.registry.RevocationNumber}
+	if held.RevocationNumber < s.registry.RevocationNumber {
+		result.Revocations = s.revocations
+	}
+	if s.filesError != nil || held.FilesDigest == s.filesDigest || s.registry.RevokedIDs.Contains(pki.GetEnrolmentID(certificate)) {
+		return result
+	}
+	result.Files, result.FilesDigest = s.files, s.filesDigest
+	return result
+}

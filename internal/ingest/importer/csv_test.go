@@ -1,0 +1,162 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+const (
+	testHeader  = "patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n"
+	testRows    = "a,LUAD,IV,2,platinum,PR,EGFR:L858R;NOTCH3:\nb,COAD,,,taxane,SD,\n"
+	testCourses = "a LUAD IV/2 platinum true [EGFR:L858R NOTCH3]\nb COAD /0 taxane false []"
+)
+
+func readCaseText(t testing.TB, content, mappingText string) (*Result, error) {
+	return readFiles(t, map[string]string{"cases.csv": content}, "cases.csv", mappingText)
+}
+
+func TestCaseFileVariantsGiveTheSameCourses(t *testing.T) {
+	const clean = testHeader + testRows
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
+	require.NoError(t, err)
+	for name, content := range map[string]string{
+		"clean":              clean,
+		"byte-order mark":    "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		"carriage returns":   strings.ReplaceAll(clean, "\n", "\r"),
+		"UTF-16 with tabs":   utf16,
+		"semicolons":         "sep=;\n" + strings.NewReplacer(",", ";", "EGFR", `"EGFR`, "NOTCH3:", `NOTCH3:"`).Replace(clean),
+		"title, empty rows":  "Cases of \"ward 3, therapy\n\n" + testHeader + ",,,,,,\n  \n" + testRows + ",,\n",
+		"trailing separator": strings.ReplaceAll(clean, "\n", ",\n"),
+		"index column":       "," + testHeader + "0," + strings.Replace(testRows, "\nb", "\n1,b", 1),
+		"words": "Best Response|Patient ID|Cancer-Type|Stage|Line|Therapy|Comment|Biomarkers\n" +
+			"Partial Response| a |lung adenocarcinoma|Stage 4B|2.0|Platinum|x|egfr p.Leu858Arg; NOTCH3\nstable disease|b|ＣＯＡＤ|n/a|NaN|TAXANE||None\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			result, err := readCaseText(t, content, "")
+			requireCourses(t, result, err, testCourses)
+		})
+	}
+}
+
+func TestHeaderOnlyCaseFileHasNoPatients(t *testing.T) {
+	for _, content := range []string{testHeader, strings.TrimSpace(testHeader), testHeader + ",,,,,,\n\n"} {
+		result, err := readCaseText(t, content, "")
+		require.NoError(t, err)
+		if report := NewReport(result); !report.CanImport || report.PatientCount != 0 || report.CourseCount != 0 {
+			t.Errorf("%q: got %+v, expected an importable export of 0 patients", content, report)
+		}
+	}
+}
+
+func TestCaseFileWithMapping(t *testing.T) {
+	result, err := readCaseText(t, "MRN,Dx,Drug,Result\n7,C34.9,Cisplatin,shrunk\n7,C34.9,Doxorubicin,?\n", `
+columns = {patient_id = "MRN", cancer_type = "Dx", therapy = "Drug", outcome = "Result", line = "", biomarkers = ""}
+defaults = {stage = "IV"}
+diagnoses = {"C34.9" = "LUNG"}
+drugs = {cisplatin = "platinum", doxorubicin = "other"}
+outcomes = {shrunk = "PR"}`)
+	requireCourses(t, result, err, "7 LUNG IV/0 platinum true []")
+	requireRemark(t, result.Dropped, "row 3", "outside the network")
+}
+
+func TestDroppedRowsAndCombinationsAreReported(t *testing.T) {
+	header := strings.TrimSpace(testHeader) + ",setting,regimen\n"
+	result, err := readCaseText(t, "Title\n"+header+"a,LUAD,,,platinum,NED,,Adjuvant,\nb,LUAD,,,platinum,NE,,,\nc,LUAD,,,platinum,,,,\n"+header+
+		"d,LUAD,,,platinum,CR,,neoadjuvant,cisplatin + pemetrexed\ne,COAD,,,platinum,PD,,metastatic,mFOLFOX6\nd,LUAD,,,platinum,SD,,,cisplatin\n", "")
+	require.NoError(t, err)
+	for location, reason := range map[string]string{"row 3": "adjuvant", "row 4": "not evaluable", "row 5": "missing", "row 6": "repeats the header"} {
+		requireRemark(t, result.Dropped, location, reason)
+	}
+	if report := NewReport(result); report.PatientCount != 2 || report.Therapies[0] != (TherapySummary{"platinum", 3, 1, 2}) {
+		t.Errorf("got %+v, expected 2 patients and 3 courses, with 1 response and 2 combinations", report)
+	}
+}
+
+func TestInvalidCaseFileNamesTheCause(t *testing.T) {
+	const prefix = testHeader + "secret,LUAD,IV,1,platinum,PR,\n"
+	semicolons := strings.ReplaceAll(testHeader+testRows, ",", ";")
+	for content, expected := range map[string]string{
+		"":                                "file is empty",
+		"secret,LUAD,IV,1,platinum,PR,\n": "no header",
+		testHeader + "secret,LUAD,,,platinum,NE,":      "no usable course",
+		strings.Replace(prefix, "stage", "stadium", 1): `row 1: the header lacks "stage"`,
+		"Stage," + prefix: "column stage appears twice",
+		semicolons:        "row 2: a field has no column name",
+		strings.Replace(semicolons, "\n", ";\n", 1):                     "row 2: a field has no column name",
+		prefix + ",LUAD,IV,1,platinum,PR,":                              "row 3, column patient_id",
+		prefix + "1.23457E+11,LUAD,IV,1,platinum,PR,":                   "a spreadsheet has rounded it",
+		prefix + "secret,NOPE,IV,1,platinum,PR,":                        "row 3, column cancer_type",
+		prefix + "secret,LUAD,V,1,platinum,PR,":                         "row 3, column stage",
+		prefix + "secret,LUAD,IV,1.5,platinum,PR,":                      "row 3, column line",
+		prefix + "secret,LUAD,IV,1,aspirin,NE,":                         `row 3, column therapy: "aspirin"`,
+		prefix + "secret,LUAD,IV,1,platinum,Improved,":                  "row 3, column outcome",
+		prefix + "secret,LUAD,IV,1,platinum,PR,?":                       "row 3, column biomarkers",
+		prefix + "secret,LUAD,IV,1,platinum,PR,EGFR:L858R;T790M":        "a variant without a gene",
+		prefix + "secret,LUAD,IV,1,platinum,PR,negative":                "a variant without a gene",
+		prefix + "secret,LUAD,IV,1,platinum,PR,EML4-KRAS fusion":        "joins the gene",
+		prefix + "secret,LUAD,IV,1,platinum,PR,BRAF_V600E":              "joins the gene",
+		prefix + "secret,LUAD":                                          "row 3: 2 fields",
+		prefix + `secret,"LUAD`:                                         "row 3: extraneous or missing",
+		prefix + `secret,"` + strings.Repeat("x\n", MaxRowSize):         "exceeds the limit of 1 MiB",
+		prefix + "secret,LUAD,,,taxane,PR," + strings.Repeat(";", 2000): "limit of 2000",
+	} {
+		_, err := readCaseText(t, content, "")
+		requireError(t, err, expected)
+	}
+}
+
+func writeLargeCaseFile(t testing.TB, rowCount int) string {
+	var content strings.Builder
+	content.WriteString(testHeader)
+	for index := range rowCount {
+		fmt.Fprintf(&content, "p%d,LUAD,IV,%d,platinum,PR,EGFR:L858R;TP53:R%dH\n", index/2, 1+index%2, 1+index/2%300)
+	}
+	path := filepath.Join(t.TempDir(), "cases.csv")
+	require.NoError(t, os.WriteFile(path, []byte(content.String()), 0o600))
+	return path
+}
+
+func TestProgressReachesTheTotalAndCanAbort(t *testing.T) {
+	path, remainingByteCount := writeLargeCaseFile(t, 30_000), int64(-1)
+	var progressErr error
+	options := Options{Definition: profile.DefaultDefinition(), OnProgress: func(readByteCount, totalByteCount int64) error {
+		if remainingByteCount = totalByteCount - readByteCount; readByteCount > remainingByteCount {
+			return progressErr
+		}
+		return nil
+	}}
+	if result, err := Read(path, options); err != nil || len(result.Courses) != 30_000 || remainingByteCount != 0 {
+		t.Errorf("got %v with %d bytes remaining", err, remainingByteCount)
+	}
+	progressErr = errors.New("canceled")
+	if _, err := Read(path, options); !errors.Is(err, progressErr) || remainingByteCount == 0 {
+		t.Errorf("got %v with %d bytes remaining, expected an abort", err, remainingByteCount)
+	}
+}
+
+func BenchmarkReadCaseFile(b *testing.B) {
+	const rowCount = 200_000
+	path := writeLargeCaseFile(b, rowCount)
+	for b.Loop() {
+		_, err := Read(path, Options{Definition: profile.DefaultDefinition()})
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
+}
+
+func FuzzReadCaseFile(f *testing.F) {
+	f.Add(testHeader + testRows)
+	f.Fuzz(func(t *testing.T, content string) {
+		result, err := readCaseText(t, content, "")
+		checkFuzzResult(t, result, err)
+	})
+}

@@ -1,0 +1,83 @@
+// Package importer reads a hospital's export into canonical treatment courses.
+package importer
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// Formats of an export.
+const (
+	FormatCSV        = "csv"        // the case file: one row per treatment course
+	FormatCBioPortal = "cbioportal" // a study directory
+	FormatFHIR       = "fhir"       // mCODE resources, as a file or a directory of bundles or NDJSON
+)
+
+// Options is the argument of Read.
+type Options struct {
+	// Format names the export's format. If it is empty, the path decides.
+	Format     string
+	Definition *profile.Definition
+	// MappingFile is optional.
+	MappingFile string
+	// OnProgress, if set, is called as the export is read. Its error aborts Read.
+	OnProgress func(readByteCount, totalByteCount int64) error
+}
+
+// Read parses the export at path. Its errors never quote a patient id. A result
+// can be incomplete: call CheckImportable before publishing it.
+func Read(path string, options Options) (*Result, error) {
+	terms, err := mapping.Load(options.MappingFile, options.Definition)
+	if err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Format: strings.ToLower(options.Format)}
+	if result.Format == "" {
+		result.Format = selectFormat(path, info.IsDir())
+	}
+	files := &inputFiles{onProgress: options.OnProgress}
+	switch {
+	case result.Format == FormatCSV && info.IsDir():
+		err = fmt.Errorf("the path is a directory, but format %s expects one file", FormatCSV)
+	case result.Format == FormatCSV:
+		err = readCaseFile(path, files, terms, result)
+	case result.Format == FormatCBioPortal:
+		err = readStudy(path, files, terms, result)
+	case result.Format == FormatFHIR:
+		err = readFHIR(path, files, terms, result)
+	default:
+		return nil, fmt.Errorf("format %q is not supported, expected %s, %s or %s", options.Format, FormatCSV, FormatCBioPortal, FormatFHIR)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	result.countPatients()
+	return result, nil
+}
+
+func selectFormat(path string, isDirectory bool) string {
+	if !isDirectory {
+		if hasFHIRExtension(path) {
+			return FormatFHIR
+		}
+		return FormatCSV
+	}
+	entries, _ := os.ReadDir(path) // the format's reader reports the error
+	for _, entry := range entries {
+		if strings.HasPrefix(strings.ToLower(entry.Name()), "data_clinical") {
+			return FormatCBioPortal
+		}
+	}
+	return FormatFHIR
+}
+
+func getExtension(path string) string { return strings.ToLower(filepath.Ext(path)) }

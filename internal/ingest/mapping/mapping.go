@@ -1,0 +1,168 @@
+// Package mapping translates a hospital's own column names, drugs, diagnoses and
+// outcomes into the network's terms. A term without a translation is reported,
+// never guessed.
+package mapping
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
+)
+
+const (
+	// FormatVersion is the value of the version key in a mapping file.
+	FormatVersion = 1
+	// MaxFileSize is the size limit of a mapping file, in bytes.
+	MaxFileSize = 4 << 20
+)
+
+// ColumnNames lists the columns of the case file format.
+var ColumnNames = [...]string{"patient_id", "cancer_type", "stage", "line", "therapy", "outcome", "biomarkers", "setting", "regimen"}
+
+// Values of Study.Samples.
+const (
+	SamplesFirst = "first"
+	SamplesAll   = "all"
+)
+
+// Study holds the settings for a cBioPortal study directory.
+type Study struct {
+	// CourseFile names a file with one row per course. By default each patient has one course.
+	CourseFile string `toml:"course_file"`
+	// Samples selects the tumor samples of a patient that precede treatment.
+	Samples string `toml:"samples"`
+	// Biomarkers lists the findings that every patient has, such as an inclusion criterion.
+	Biomarkers string `toml:"biomarkers"`
+}
+
+// Mapping is a validated mapping file, bound to a network's definition. It is
+// immutable and safe for concurrent use.
+type Mapping struct {
+	Definition *profile.Definition `toml:"-"`
+
+	Version int `toml:"version"`
+	// Columns maps a case file column to the export's column. "" declares it absent.
+	Columns map[string]string `toml:"columns"`
+	// Defaults maps a case file column to its value where the export has none.
+	Defaults map[string]string `toml:"defaults"`
+	Study    Study             `toml:"cbioportal"`
+
+	// After Parse, these tables have folded keys and canonical values.
+	Drugs     map[string]string `toml:"drugs"`
+	Diagnoses map[string]string `toml:"diagnoses"`
+	Outcomes  map[string]string `toml:"outcomes"`
+	Settings  map[string]string `toml:"settings"`
+}
+
+// Load reads the mapping file at path. An empty path gives the empty mapping.
+func Load(path string, definition *profile.Definition) (*Mapping, error) {
+	if path == "" {
+		return &Mapping{Definition: definition}, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the mapping: %w", err)
+	}
+	defer file.Close()
+	parsed, err := Parse(file, definition)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+// Parse decodes a mapping file and validates its values against definition.
+func Parse(input io.Reader, definition *profile.Definition) (*Mapping, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), MaxFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > MaxFileSize {
+		return nil, fmt.Errorf("file size exceeds the limit of %d MiB", MaxFileSize>>20)
+	}
+	m := &Mapping{}
+	if err := toml.NewDecoder(strings.NewReader(string(text))).DisallowUnknownFields().Decode(m); err != nil {
+		err = config.DescribeDecodeError(err)
+		if _, isSyntaxError := errors.AsType[*toml.DecodeError](err); isSyntaxError {
+			err = fmt.Errorf(`%w; expected TOML of the form "key" = "value"`, err)
+		}
+		return nil, err
+	}
+	m.Definition = definition
+	if m.Version != FormatVersion {
+		return nil, fmt.Errorf("version is %d; the first line must be version = %d", m.Version, FormatVersion)
+	}
+	m.Study.Samples = Fold(m.Study.Samples)
+	if samples := m.Study.Samples; samples != "" && samples != SamplesFirst && samples != SamplesAll {
+		return nil, fmt.Errorf("[cbioportal] samples is %q, expected %q or %q", samples, SamplesFirst, SamplesAll)
+	}
+	err = errors.Join(
+		normalizeColumnKeys("columns", &m.Columns, ColumnNames[:]),
+		normalizeColumnKeys("defaults", &m.Defaults, []string{"cancer_type", "stage", "line", "therapy", "setting", "regimen"}),
+		normalizeTable("drugs", &m.Drugs, acceptKeywords(definition.NormalizeTherapy, Other, Ignore)),
+		normalizeTable("diagnoses", &m.Diagnoses, acceptKeywords(definition.Vocabulary.NormalizeCancerType, Ignore)),
+		normalizeTable("outcomes", &m.Outcomes, normalizeOutcome),
+		normalizeTable("settings", &m.Settings, normalizeSetting))
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func normalizeColumnKeys(tableName string, table *map[string]string, validNames []string) error {
+	normalized := map[string]string{}
+	for _, key := range slices.Sorted(maps.Keys(*table)) {
+		index := slices.IndexFunc(validNames, func(name string) bool { return Fold(name) == Fold(key) })
+		if index < 0 {
+			return fmt.Errorf("[%s] has the key %q, expected one of %s", tableName, key, strings.Join(validNames, ", "))
+		}
+		if _, isRepeated := normalized[validNames[index]]; isRepeated {
+			return fmt.Errorf("[%s] has the key %s twice", tableName, validNames[index])
+		}
+		normalized[validNames[index]] = strings.TrimSpace((*table)[key])
+	}
+	*table = normalized
+	return nil
+}
+
+func normalizeTable(tableName string, table *map[string]string, normalizeValue func(string) (string, error)) error {
+	normalized := map[string]string{}
+	for _, key := range slices.Sorted(maps.Keys(*table)) {
+		text := (*table)[key]
+		if Fold(text) == "" {
+			return fmt.Errorf("[%s] %q: value is empty", tableName, key)
+		}
+		value, err := normalizeValue(text)
+		if err != nil {
+			return fmt.Errorf("[%s] %q: %w", tableName, key, err)
+		}
+		if previous, isRepeated := normalized[Fold(key)]; isRepeated && previous != value {
+			return fmt.Errorf("[%s] %q is %q, but another spelling of the key is %q", tableName, key, value, previous)
+		}
+		normalized[Fold(key)] = value
+	}
+	*table = normalized
+	return nil
+}
+
+// acceptKeywords extends normalize by keywords, which users write without the parentheses.
+func acceptKeywords(normalize func(string) (string, error), keywords ...string) func(string) (string, error) {
+	return func(text string) (string, error) {
+		value, err := normalize(text)
+		if index := slices.Index(keywords, "("+Fold(text)+")"); err != nil && index >= 0 {
+			return keywords[index], nil
+		}
+		return value, err
+	}
+}

@@ -1,0 +1,77 @@
+package mapping
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+func parseText(text string) (*Mapping, error) {
+	return Parse(strings.NewReader(text), profile.DefaultDefinition())
+}
+
+func TestResolve(t *testing.T) {
+	m, err := parseText("\ufeffversion = 1\r\n[Drugs]\r\n\"5-FU\" = \"Fluoropyrimidine\"\n3639 = \"Other\"\n[diagnoses]\n\"C34.9\" = \"nsclc\"\n[outcomes]\nNE = \"PD\"\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		resolve  func(Term) (string, error)
+		term     Term
+		expected string
+	}{
+		{m.ResolveDrug, NewTerm("5fu"), "fluoropyrimidine"},
+		{m.ResolveDrug, NewTerm("Anti-PD1"), "anti_pd1"},
+		{m.ResolveDrug, Term{Codes: []string{"3639"}, Names: []string{"taxane"}}, Other},
+		{m.ResolveDiagnosis, Term{Codes: []string{"c349"}}, "NSCLC"},
+		{m.ResolveOutcome, NewTerm("Partial Response (PR)"), PartialResponse},
+		{m.ResolveOutcome, NewTerm("ne"), ProgressiveDisease},
+		{m.ResolveOutcome, NewTerm("[Not Available]"), NotEvaluable},
+		{m.ResolveSetting, NewTerm("Adjuvant therapy"), Adjuvant},
+		{m.ResolveSetting, NewTerm("Neo-adjuvant"), ""},
+	} {
+		if actual, err := test.resolve(test.term); err != nil || actual != test.expected {
+			t.Errorf("%v: got %q, %v, expected %q", test.term, actual, err, test.expected)
+		}
+	}
+}
+
+func TestResolveNeverGuesses(t *testing.T) {
+	m := &Mapping{Definition: profile.DefaultDefinition()}
+	for _, test := range []struct {
+		resolve    func(Term) (string, error)
+		term       Term
+		suggestion string
+	}{
+		{m.ResolveDrug, NewTerm("cisplatin"), "platinum"},
+		{m.ResolveDiagnosis, Term{Codes: []string{"ES"}}, ""},
+		{m.ResolveOutcome, NewTerm("Improved"), ""},
+		{m.ResolveOutcome, NewTerm("PR?"), ""},
+		{m.ResolveOutcome, NewTerm("Non-CR/Non-PD"), ""},
+	} {
+		_, err := test.resolve(test.term)
+		if missing, ok := errors.AsType[*MissingError](err); !ok || missing.Suggestion != test.suggestion {
+			t.Errorf("%v: got %#v, expected a missing entry with the suggestion %q", test.term, err, test.suggestion)
+		}
+	}
+}
+
+func TestParseNamesTheCause(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                                                   "version = 1",
+		"version = 1\n[drug]":                                `line 2: unknown key "drug"`,
+		"version = 1\n[drugs]\na = platinum":                 "line 3",
+		"version = 1\n[drugs]\na = 'aspirin'":                `[drugs] "a"`,
+		"version = 1\n[outcomes]\nimproved = ''":             "value is empty",
+		"version = 1\n[defaults]\noutcome = 'PR'":            `the key "outcome"`,
+		"version = 1\n[drugs]\na-b = 'other'\nAB = 'taxane'": "another spelling",
+		"version = 1\n[cbioportal]\nsamples = 'last'":        "samples",
+		"version = 1\n#" + strings.Repeat("x", MaxFileSize):  "limit of 4 MiB",
+	} {
+		if _, err := parseText(text); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%.60q: got %v, expected an error with %q", text, err, expected)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package mapping
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// Results of a translation. The parentheses keep them distinct from every therapy and cancer type.
+const (
+	// Other is an anticancer drug outside the network's therapies.
+	Other = "(other)"
+	// Ignore is a drug or diagnosis that the import leaves out.
+	Ignore = "(ignore)"
+)
+
+// Canonical outcomes.
+const (
+	CompleteResponse   = "CR"
+	PartialResponse    = "PR"
+	StableDisease      = "SD"
+	ProgressiveDisease = "PD"
+	NotEvaluable       = "NE"
+)
+
+// Adjuvant is the canonical setting of a course without measurable disease.
+const Adjuvant = "adjuvant"
+
+// Term is one concept of an export, in each of its spellings, most specific first.
+type Term struct {
+	// Codes are matched only against the mapping file.
+	Codes []string
+	// Names are also matched against the network's vocabulary.
+	Names []string
+}
+
+// NewTerm returns the term of a table cell.
+func NewTerm(name string) Term { return Term{Names: []string{name}} }
+
+// MissingError is an entry that the mapping file lacks.
+type MissingError struct {
+	Table string `json:"table"`
+	Key   string `json:"key"`
+	// Hint describes the key and the valid values.
+	Hint string `json:"hint"`
+	// Suggestion is a likely value, which the operator has to confirm.
+	Suggestion string `json:"suggestion,omitempty"`
+	// Cause is the vocabulary's error for the term, if there is one.
+	Cause error `json:"-"`
+}
+
+func (e *MissingError) Error() string {
+	if e.Cause != nil {
+		return fmt.Sprintf("%v; correct it, or add it to [%s] in the mapping file", e.Cause, e.Table)
+	}
+	return fmt.Sprintf("the mapping lacks [%s] %q", e.Table, e.Key)
+}
+
+// Fold removes the differences of letter case, character width, spacing and
+// punctuation between spellings of a name.
+func Fold(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || strings.ContainsRune("_-./()[]", r) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, norm.NFKC.String(text))
+}
+
+// IsMissingValue reports whether text is a conventional spelling of an empty cell.
+func IsMissingValue(text string) bool {
+	switch Fold(text) {
+	case "", "na", "null", "nan", "unknown", "notavailable", "notapplicable":
+		return true
+	}
+	return false
+}
+
+// ResolveDrug returns a network therapy, Other, Ignore or a *MissingError.
+func (m *Mapping) ResolveDrug(term Term) (string, error) {
+	return resolveTerm("drugs", m.Drugs, term, m.Definition.NormalizeTherapy, `a network therapy, "other" or "ignore"`)
+}
+
+// ResolveDiagnosis returns an OncoTree code, Ignore or a *MissingError.
+func (m *Mapping) ResolveDiagnosis(term Term) (string, error) {
+	return resolveTerm("diagnoses", m.Diagnoses, term, m.Definition.Vocabulary.NormalizeCancerType, `an OncoTree code or "ignore"`)
+}
+
+// ResolveOutcome returns a canonical outcome or a *MissingError.
+func (m *Mapping) ResolveOutcome(term Term) (string, error) {
+	return resolveTerm("outcomes", m.Outcomes, term, normalizeOutcome, "CR, PR, SD, PD or NE")
+}
+
+// ResolveSetting returns Adjuvant, "" for every other known setting, or a *MissingError.
+func (m *Mapping) ResolveSetting(term Term) (string, error) {
+	return resolveTerm("settings", m.Settings, term, normalizeSetting, "adjuvant, neoadjuvant or advanced")
+}
+
+// Lookup returns the value of term in a table of a Mapping, without consulting the vocabulary.
+func Lookup(table map[string]string, term Term) (value string, isMapped bool) {
+	for _, spelling := range slices.Concat(term.Codes, term.Names) {
+		if value, isMapped = table[Fold(spelling)]; isMapped {
+			break
+		}
+	}
+	return value, isMapped
+}
+
+func resolveTerm(tableName string, table map[string]string, term Term, normalize func(string) (string, error), validValues string) (string, error) {
+	if value, isMapped := Lookup(table, term); isMapped {
+		return value, nil
+	}
+	spellings := slices.Concat(term.Codes, term.Names)
+	missing := &MissingError{Table: tableName, Hint: validValues}
+	for _, name := range term.Names {
+		value, err := normalize(norm.NFKC.String(name))
+		if err == nil {
+			return value, nil
+		}
+		if len(spellings) == 1 {
+			missing.Cause = err
+		}
+		if field, ok := errors.AsType[*profile.FieldError](err); ok && len(field.Suggestions) == 1 && missing.Suggestion == "" {
+			missing.Suggestion = field.Suggestions[0]
+		}
+	}
+	if len(spellings) > 0 {
+		missing.Key = spellings[0]
+	}
+	if len(term.Codes) > 0 && len(term.Names) > 0 {
+		missing.Hint = fmt.Sprintf("%q: %s", term.Names[0], validValues)
+	}
+	return "", missing
+}
+
+// normalizeOutcome accepts only response categories. A trend such as "improved"
+// does not establish the tumor shrinkage that a partial response requires.
+func normalizeOutcome(text string) (string, error) {
+	switch Fold(text) {
+	case "cr", "completeresponse", "completeresponsecr":
+		return CompleteResponse, nil
+	case "pr", "partialresponse", "partialresponsepr":
+		return PartialResponse, nil
+	case "sd", "stabledisease", "stablediseasesd":
+		return StableDisease, nil
+	case "pd", "progressivedisease", "progressivediseasepd", "clinicalprogressivedisease", "progression":
+		return ProgressiveDisease, nil
+	case "ne", "notevaluable", "notevaluablene", "nonevaluable", "inevaluable", "unevaluable", "notevaluated", "notassessed", "pending":
+		return NotEvaluable, nil
+	}
+	if IsMissingValue(text) {
+		return NotEvaluable, nil
+	}
+	return "", fmt.Errorf("unknown outcome %.128q, expected CR, PR, SD, PD or NE", text)
+}
+
+func normalizeSetting(text string) (string, error) {
+	switch strings.TrimSuffix(Fold(text), "therapy") {
+	case Adjuvant, "postoperative":
+		return Adjuvant, nil
+	case "neoadjuvant", "preoperative", "advanced", "locallyadvanced", "metastatic", "palliative", "recurrent", "relapsed",
+		"curative", "definitive", "induction", "maintenance", "salvage":
+		return "", nil
+	}
+	if IsMissingValue(text) {
+		return "", nil
+	}
+	return "", fmt.Errorf("unknown setting %.128q, expected adjuvant, neoadjuvant or advanced", text)
+}

@@ -1,0 +1,167 @@
+package evidence
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+func newValidReply() Reply {
+	return Reply{State: Included, CatalogBound: 8, Packet: Packet{
+		EvidenceVersion: 4, ReleaseID: ReleaseID{1, 2}, PatientCount: 5,
+		Responders: []int32{1, 0, 3}, NonResponders: []int32{2, 0, 0},
+	}}
+}
+
+func TestReplyRoundTrip(t *testing.T) {
+	noisy := newValidReply()
+	noisy.Packet.NoiseVariance, noisy.Packet.Responders[1] = 1, -2
+	for _, reply := range []Reply{newValidReply(), noisy, {State: Abstained}, {State: Refused, Reason: ReasonPaused, CatalogBound: MaxPatientCount}} {
+		parsed, err := ParseReply(AppendReply(nil, &reply), 3)
+		if err != nil || !reflect.DeepEqual(parsed, reply) {
+			t.Errorf("parsed %+v, error %v, expected %+v", parsed, err, reply)
+		}
+	}
+}
+
+// drawReply returns a reply whose counts take from 1 to 24 bits.
+func drawReply(random *rand.Rand, therapyCount int) Reply {
+	reply := Reply{State: Abstained, CatalogBound: decodeBound(byte(random.IntN(maxBoundCode+1) * random.IntN(2)))}
+	if random.IntN(2) == 0 {
+		return reply
+	}
+	packet := Packet{
+		EvidenceVersion: 1 + random.Uint64N(300), ReleaseID: ReleaseID{15: byte(random.Uint32())},
+		PatientCount: 4 << random.IntN(23), NoiseVariance: random.Int32N(2) * random.Int32N(MaxNoiseVariance),
+		Responders: make([]int32, therapyCount), NonResponders: make([]int32, therapyCount),
+	}
+	for _, counts := range [][]int32{packet.Responders, packet.NonResponders} {
+		for therapy := range counts {
+			counts[therapy] = random.Int32N(2) * (random.Int32N(packet.PatientCount/2) - packet.NoiseVariance)
+		}
+		counts[therapyCount-1] = packet.PatientCount / 2
+	}
+	reply.State, reply.Packet = Included, packet
+	return reply
+}
+
+func TestRepliesAndSegmentsRoundTrip(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for therapyCount := 1; therapyCount <= profile.MaxTherapyCount; therapyCount++ {
+		expected, actual := make([]SiteResult, 300), make([]SiteResult, 300)
+		for index := range expected {
+			actual[index].State, expected[index].State = Abstained, Abstained
+			if random.IntN(therapyCount) < 3 {
+				expected[index].Reply = drawReply(random, therapyCount)
+			}
+			if parsed, err := ParseReply(AppendReply(nil, &expected[index].Reply), therapyCount); err != nil || !reflect.DeepEqual(parsed, expected[index].Reply) {
+				t.Fatalf("parsed %+v, error %v, expected %+v", parsed, err, expected[index].Reply)
+			}
+		}
+		segment := AppendSegment(nil, expected)
+		if err := ParseSegment(segment, actual, therapyCount); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("a segment of %d therapies changed, error %v", therapyCount, err)
+		}
+		if ParseSegment(segment, actual[:1], therapyCount) == nil {
+			t.Errorf("a segment of %d sites is accepted for 1 site", len(expected))
+		}
+	}
+}
+
+func TestParseReplyRejectsImpossibleReplies(t *testing.T) {
+	for expected, modify := range map[string]func(*Reply){
+		"patient_count 2":           func(r *Reply) { r.Packet.PatientCount = 2 },
+		"evidence_version":          func(r *Reply) { r.Packet.EvidenceVersion = 0 },
+		"-1 responders":             func(r *Reply) { r.Packet.Responders[1] = -1 },
+		"9 responders":              func(r *Reply) { r.Packet.Responders[1] = 9 },
+		"cannot cover 7":            func(r *Reply) { r.Packet.PatientCount = 7 },
+		"noise_variance -1":         func(r *Reply) { r.Packet.NoiseVariance = -1 },
+		"2 therapies, expected 3":   func(r *Reply) { r.Packet.Responders = r.Packet.Responders[:2] },
+		"unknown reply state 0":     func(r *Reply) { r.State = Missing },
+		"unknown refusal reason 4":  func(r *Reply) { r.State, r.Reason = Refused, ReasonOffline },
+		"catalog bound code 27 exc": func(r *Reply) { r.CatalogBound = 4 * MaxPatientCount },
+	} {
+		reply := newValidReply()
+		modify(&reply)
+		if _, err := ParseReply(AppendReply(nil, &reply), 3); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected one with %q", err, expected)
+		}
+	}
+}
+
+func FuzzParseReply(f *testing.F) {
+	reply := newValidReply()
+	f.Add(AppendReply(nil, &reply))
+	f.Add([]byte{byte(Abstained), 0})
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 8 {
+		reply = drawReply(random, profile.MaxTherapyCount)
+		f.Add(AppendReply(nil, &reply))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, therapyCount := range []int{3, profile.MaxTherapyCount} {
+			parsed, err := ParseReply(data, therapyCount)
+			if err != nil {
+				continue
+			}
+			if again, err := ParseReply(AppendReply(nil, &parsed), therapyCount); err != nil || !reflect.DeepEqual(again, parsed) {
+				t.Fatalf("re-encoded %+v as %+v, error %v", parsed, again, err)
+			}
+		}
+	})
+}
+
+func TestCatalogBound(t *testing.T) {
+	egfr, kras := profile.Biomarker{Gene: "EGFR"}, profile.Biomarker{Gene: "KRAS", Variant: "G12C"}
+	catalog := BuildCatalog(map[CatalogKey]int{
+		{CancerType: "LUAD"}: 1025, {CancerType: "LUAD", Biomarker: egfr}: 16, {CancerType: "LUAD", Biomarker: kras}: 3,
+		{Biomarker: egfr}: 17, {CancerType: "COAD"}: 2,
+	})
+	if err := catalog.Validate(); err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		profile  profile.Profile
+		expected int32
+	}{
+		{profile.Profile{CancerType: "LUAD", Stage: "IV"}, 2048},
+		{profile.Profile{CancerType: "LUAD", Biomarkers: []profile.Biomarker{egfr}}, 16},
+		{profile.Profile{CancerType: "LUAD", Biomarkers: []profile.Biomarker{egfr, kras}}, 4},
+		{profile.Profile{Biomarkers: []profile.Biomarker{egfr}}, 32},
+		{profile.Profile{Biomarkers: []profile.Biomarker{egfr, kras}}, 0},
+		{profile.Profile{CancerType: "COAD"}, 0},
+	} {
+		if bound := catalog.Bound(test.profile); bound != test.expected {
+			t.Errorf("bound of %s = %d, expected %d", test.profile.Key(), bound, test.expected)
+		}
+	}
+}
+
+func TestLargeCatalogFindsEveryKey(t *testing.T) {
+	counts := map[CatalogKey]int{}
+	for index := range 20000 {
+		counts[CatalogKey{CancerType: fmt.Sprint("T", index)}] = index
+	}
+	catalog := BuildCatalog(counts)
+	for key, count := range counts {
+		if bound := catalog.Bound(profile.Profile{CancerType: key.CancerType}); bound != RoundUpToBound(count) {
+			t.Fatalf("bound of %d patients = %d", count, bound)
+		}
+	}
+}
+
+func FuzzCatalog(f *testing.F) {
+	f.Add([]byte(BuildCatalog(map[CatalogKey]int{{CancerType: "LUAD"}: 9, {CancerType: "COAD"}: 3})))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if Catalog(data).Validate() != nil {
+			return
+		}
+		if bound := Catalog(data).Bound(profile.Profile{CancerType: "LUAD"}); bound < 0 || bound > MaxPatientCount {
+			t.Fatalf("bound = %d", bound)
+		}
+	})
+}

@@ -1,0 +1,109 @@
+package evidence
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/varint"
+)
+
+// The counts of a packet share one bit width. That is smaller than varints, and
+// leaves no branch on a count's value, which the processor could not predict.
+const (
+	maxCountWidth = 32
+	// layoutHasBias is set in a packet with noise or a negative count.
+	layoutHasBias = 1 << 6
+	wordBytes     = 8
+)
+
+// appendPacket appends an encoding that delimits itself, given the number of therapies. Answer records
+// store it, so the format never changes. It can overwrite the capacity of buffer beyond the length that it returns.
+//
+//	evidence version, release id, patient count, layout: the bit width of a count and layoutHasBias
+//	with layoutHasBias: noise variance, and the bias, which a reader adds to each packed count
+//	bit mask of the therapies with a nonzero count; both counts of each of those, packed from the low bit up
+func appendPacket(buffer []byte, packet *Packet) []byte {
+	responders, nonResponders := packet.Responders, packet.NonResponders[:len(packet.Responders)]
+	var mask uint64
+	var union int32
+	for therapy := range responders {
+		either := responders[therapy] | nonResponders[therapy]
+		union |= either
+		mask |= uint64(uint32(either|-either)>>31) << (therapy & 63)
+	}
+	var bias int32
+	if union < 0 {
+		bias = min(slices.Min(responders), slices.Min(nonResponders))
+		union = max(slices.Max(responders), slices.Max(nonResponders)) - bias
+	}
+	width := uint(bits.Len32(uint32(union)))
+
+	buffer = append(binary.AppendUvarint(buffer, packet.EvidenceVersion), packet.ReleaseID[:]...)
+	buffer = binary.AppendVarint(buffer, int64(packet.PatientCount))
+	if bias == 0 && packet.NoiseVariance == 0 {
+		buffer = append(buffer, byte(width))
+	} else {
+		buffer = binary.AppendVarint(append(buffer, byte(width|layoutHasBias)), int64(packet.NoiseVariance))
+		buffer = binary.AppendVarint(buffer, int64(bias))
+	}
+	buffer = binary.AppendUvarint(buffer, mask)
+
+	var pending uint64
+	var pendingBitCount uint
+	appendCount := func(count int32) {
+		pending |= uint64(uint32(count-bias)) << (pendingBitCount & 7)
+		pendingBitCount += width
+		buffer = binary.LittleEndian.AppendUint64(buffer, pending)[:len(buffer)+int(pendingBitCount/8)]
+		pending, pendingBitCount = pending>>(pendingBitCount&56), pendingBitCount%8
+	}
+	for ; mask != 0; mask &= mask - 1 {
+		therapy := bits.TrailingZeros64(mask)
+		appendCount(responders[therapy])
+		appendCount(nonResponders[therapy])
+	}
+	return append(buffer, byte(pending))[:len(buffer)+int(pendingBitCount+7)/8]
+}
+
+// readPacketHeader reads up to the mask.
+func readPacketHeader(reader *varint.Reader, packet *Packet) (width uint64, bias int32) {
+	packet.EvidenceVersion = reader.ReadUint()
+	copy(packet.ReleaseID[:], reader.ReadFixed(uint64(len(packet.ReleaseID))))
+	packet.PatientCount = readCount(reader)
+	layout := reader.ReadUint()
+	if layout&layoutHasBias != 0 {
+		packet.NoiseVariance, bias = readCount(reader), readCount(reader)
+	}
+	return layout &^ layoutHasBias, bias
+}
+
+// readPacket decodes and validates what appendPacket wrote.
+func readPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
+	width, bias := readPacketHeader(reader, packet)
+	mask := reader.ReadUint()
+	if width > maxCountWidth || mask>>therapyCount != 0 {
+		return fmt.Errorf("packet has counts of %d bits or beyond therapy %d", width, therapyCount)
+	}
+	// The padding lets every count be read with one load.
+	var packed [2*profile.MaxTherapyCount*maxCountWidth/8 + wordBytes]byte
+	copy(packed[:], reader.ReadFixed((2*width*uint64(bits.OnesCount64(mask))+7)/8))
+	unpackCount := func(bitOffset uint64) int32 {
+		return bias + int32(binary.LittleEndian.Uint64(packed[bitOffset/8:])>>(bitOffset%8)&(1<<width-1))
+	}
+	counts := make([]int32, 2*therapyCount)
+	responders, nonResponders := counts[:therapyCount:therapyCount], counts[therapyCount:]
+	for bitOffset := uint64(0); mask != 0; mask, bitOffset = mask&(mask-1), bitOffset+2*width {
+		therapy := bits.TrailingZeros64(mask)
+		responders[therapy], nonResponders[therapy] = unpackCount(bitOffset), unpackCount(bitOffset+width)
+	}
+	packet.Responders, packet.NonResponders = responders, nonResponders
+	return packet.Validate()
+}
+
+// readCount saturates, so that an oversized count fails validation instead of wrapping around.
+func readCount(reader *varint.Reader) int32 {
+	return int32(min(max(reader.ReadInt(), math.MinInt32), math.MaxInt32))
+}

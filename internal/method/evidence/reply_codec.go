@@ -1,0 +1,72 @@
+package evidence
+
+import (
+	"fmt"
+
+	"tolvera.example/oncopool/internal/platform/varint"
+)
+
+// AppendReply appends the encoding of reply. Equal replies have equal encodings.
+//
+//	state, catalog bound
+//	Refused, Missing: reason
+//	Included: therapy count, appendPacket
+func AppendReply(buffer []byte, reply *Reply) []byte {
+	buffer = append(buffer, byte(reply.State), encodeBound(reply.CatalogBound))
+	switch reply.State {
+	case Abstained:
+		return buffer
+	case Refused, Missing:
+		return append(buffer, byte(reply.Reason))
+	case Included:
+	}
+	return appendPacket(varint.AppendCount(buffer, len(reply.Packet.Responders)), &reply.Packet)
+}
+
+// PeekState returns the state of a reply that AppendReply encoded.
+func PeekState(data []byte) State { return State(data[0]) }
+
+// PeekReply decodes a packet's reply that AppendReply encoded, except for the counts by therapy.
+func PeekReply(data []byte) Reply {
+	reply := Reply{State: PeekState(data), CatalogBound: decodeBound(data[1])}
+	reader := varint.NewReader(data[2:])
+	reader.ReadUint() // the therapy count
+	readPacketHeader(&reader, &reply.Packet)
+	return reply
+}
+
+// ParseReply decodes and validates a site's reply. The result does not alias data.
+func ParseReply(data []byte, therapyCount int) (Reply, error) {
+	reader := varint.NewReader(data)
+	state, boundCode := reader.ReadUint(), reader.ReadUint()
+	if boundCode > maxBoundCode {
+		return Reply{}, fmt.Errorf("catalog bound code %d exceeds %d", boundCode, maxBoundCode)
+	}
+	reply := Reply{CatalogBound: decodeBound(byte(boundCode))}
+	var err error
+	switch state {
+	case uint64(Abstained):
+		reply.State = Abstained
+	case uint64(Refused):
+		reason := reader.ReadUint()
+		if reason < uint64(ReasonBudgetExhausted) || reason > uint64(ReasonRequesterLimit) {
+			return Reply{}, fmt.Errorf("unknown refusal reason %d", reason)
+		}
+		reply.State, reply.Reason = Refused, Reason(reason)
+	case uint64(Included):
+		if count := reader.ReadUint(); count != uint64(therapyCount) {
+			return Reply{}, fmt.Errorf("packet has %d therapies, expected %d", count, therapyCount)
+		}
+		reply.State = Included
+		err = readPacket(&reader, &reply.Packet, therapyCount)
+	default:
+		err = fmt.Errorf("unknown reply state %d", state)
+	}
+	if err == nil {
+		err = reader.Finish()
+	}
+	if err != nil {
+		return Reply{}, err
+	}
+	return reply, nil
+}

@@ -1,0 +1,91 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/durable"
+)
+
+// NetworkFileName is the name that generated network files have.
+const NetworkFileName = "network.toml"
+
+// DefinitionFileNames are the names of the copies of TherapiesFile, OncoTreeFile
+// and GeneAliasesFile beside a generated network file.
+var DefinitionFileNames = [...]string{"therapies.txt", "oncotree.json", "gene-aliases.csv"}
+
+func (n *Network) getDefinitionPaths() []*string {
+	return []*string{&n.TherapiesFile, &n.OncoTreeFile, &n.GeneAliasesFile}
+}
+
+// CheckDefinitionFileNames returns an error unless each definition file of a
+// loaded network has its standard name, which is the only one that nodes receive.
+func (n *Network) CheckDefinitionFileNames(directory string) error {
+	for index, path := range n.getDefinitionPaths() {
+		if expected, err := filepath.Abs(filepath.Join(directory, DefinitionFileNames[index])); *path != "" && *path != expected {
+			return errors.Join(fmt.Errorf("%s must be stored as %s to reach the nodes", *path, expected), err)
+		}
+	}
+	return nil
+}
+
+// CopyDefinitionFiles validates the definition's files and copies them into directory.
+func (n *Network) CopyDefinitionFiles(directory string) error {
+	if _, err := n.Definition(); err != nil {
+		return err
+	}
+	for index, path := range n.getDefinitionPaths() {
+		if *path == "" {
+			continue
+		}
+		data, err := os.ReadFile(*path)
+		if err != nil {
+			return err
+		}
+		if err := durable.WriteFile(filepath.Join(directory, DefinitionFileNames[index]), data, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// UseCopiedDefinitionFiles points each definition file that is set at its copy
+// beside the network file.
+func (n *Network) UseCopiedDefinitionFiles() {
+	for index, path := range n.getDefinitionPaths() {
+		if *path != "" {
+			*path = DefinitionFileNames[index]
+		}
+	}
+}
+
+// Definition loads the therapies and the vocabulary that the network pins.
+func (n *Network) Definition() (*profile.Definition, error) {
+	var readers [3]io.Reader
+	for index, path := range n.getDefinitionPaths() {
+		if *path == "" {
+			continue
+		}
+		data, err := os.ReadFile(*path)
+		if err != nil {
+			return nil, fmt.Errorf("load the network's definition: %w", err)
+		}
+		readers[index] = bytes.NewReader(data)
+	}
+	vocabulary, err := profile.LoadVocabulary(readers[1], readers[2])
+	if err != nil {
+		return nil, fmt.Errorf("oncotree_file %q, gene_aliases_file %q: %w", n.OncoTreeFile, n.GeneAliasesFile, err)
+	}
+	therapies := profile.DefaultTherapies()
+	if readers[0] != nil {
+		if therapies, err = profile.ParseTherapies(readers[0]); err != nil {
+			return nil, fmt.Errorf("therapies_file %q: %w", n.TherapiesFile, err)
+		}
+	}
+	return &profile.Definition{Therapies: therapies, Vocabulary: vocabulary}, nil
+}
