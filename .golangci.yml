@@ -37,22 +37,26 @@ linters:
           deny:
             - pkg: tolvera.example/oncopool/internal/site
               desc: patient records must have no import path out of the site process
+            - pkg: tolvera.example/oncopool/internal/ingest/importer
+              desc: patient records must have no import path out of the site process
+        roles-exclude-testbed:
+          files:
+            - "**/internal/**"
+            - "**/client/**"
+            - "!**/internal/testbed/**"
+            - "!**/*test/*.go"
+            - "!$test"
+          deny:
+            - pkg: tolvera.example/oncopool/internal/testbed
+              desc: only commands and tests import the testbed
         pure-packages:
           list-mode: lax
           files:
-            - "**/internal/method/profile/**"
-            - "**/internal/method/evidence/**"
-            - "**/internal/method/pooling/**"
-            - "**/internal/method/answer/**"
-            - "**/internal/method/gather/**"
+            - "**/internal/method/**"
             - "**/internal/platform/varint/**"
             - "!$test"
           allow:
-            - tolvera.example/oncopool/internal/method/profile
-            - tolvera.example/oncopool/internal/method/evidence
-            - tolvera.example/oncopool/internal/method/pooling
-            - tolvera.example/oncopool/internal/method/answer
-            - tolvera.example/oncopool/internal/method/gather
+            - tolvera.example/oncopool/internal/method
             - tolvera.example/oncopool/internal/platform/varint
           deny:
             - pkg: tolvera.example/oncopool/

@@ -104,7 +104,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			}
 			if result.isFinal() {
 				result.target.responseCount.Add(1)
-				markOvertaken(states, result.target)
+				markSlowerAttempts(states, result.target)
 				if result.Err != nil {
 					return nil, result.Err
 				}

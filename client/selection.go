@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// failureMemory is how long a failure counts for areMostFailing.
-	failureMemory = 2 * time.Second
+	// failureWindow is how long a failure counts for areMostFailing.
+	failureWindow = 2 * time.Second
 	probeInterval = time.Second
 )
 
@@ -26,9 +26,9 @@ type coordinator struct {
 }
 
 // areMostFailing reports whether over half of the coordinators have failed or been silent within
-// failureMemory. Retries then multiply an overload instead of finding a healthy coordinator.
+// failureWindow. Retries then multiply an overload instead of finding a healthy coordinator.
 func (c *Client) areMostFailing() bool {
-	failingCount, limit := 0, time.Now().Add(-failureMemory)
+	failingCount, limit := 0, time.Now().Add(-failureWindow)
 	for _, target := range c.coordinators {
 		if failedAt := target.failedAt.Load(); failedAt != nil && failedAt.After(limit) {
 			failingCount++
@@ -37,9 +37,9 @@ func (c *Client) areMostFailing() bool {
 	return 2*failingCount > len(c.coordinators)
 }
 
-// markOvertaken marks the coordinators that started before winner and are still
+// markSlowerAttempts marks the coordinators that started before winner and are still
 // silent. A slow query does not mark them: a hedge's gather closes later than the original's.
-func markOvertaken(states map[*coordinator]attemptState, winner *coordinator) {
+func markSlowerAttempts(states map[*coordinator]attemptState, winner *coordinator) {
 	winner.isSuspect.Store(false)
 	for target, state := range states {
 		if state.isPending && state.number < states[winner].number {

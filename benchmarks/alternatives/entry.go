@@ -126,7 +126,7 @@ func (e *entry) startQuery(ctx context.Context, submitted *api.Query) *query {
 		q.gather.SetOffline(index, !q.plan.isOnline[index])
 	}
 	digest := sha256.Sum256([]byte(submitted.ID))
-	q.encodedAsk = wire.AppendAsk(nil, &wire.Ask{
+	q.encodedAsk = wire.AppendRequest(nil, &wire.Request{
 		QueryHash: wire.QueryHash(digest[:]), IsUnlimited: submitted.Principal.Unlimited,
 		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
 	})

@@ -112,14 +112,14 @@ func (c watchedConn) Close() error {
 	return c.Conn.Close()
 }
 
-func serveGRPCSite(ctx context.Context, network *topology, answerAsk site.AskFunc) error {
+func serveGRPCSite(ctx context.Context, network *topology, answerRequest site.RequestFunc) error {
 	listener := startGRPCServer(siteWorkerCount, func(ctx context.Context, request []byte) ([]byte, error) {
-		ask, err := wire.ParseAsk(request)
+		ask, err := wire.ParseRequest(request)
 		if err != nil {
 			return nil, err
 		}
 		replies := make(replyChannel, 1)
-		answerAsk(replies, &ask)
+		answerRequest(replies, &ask)
 		select {
 		case reply := <-replies:
 			return reply, nil
@@ -224,13 +224,13 @@ func (c *grpcCarrier) acceptStream(ctx context.Context, stream *tls.Conn, entrie
 	return nil
 }
 
-func (c *grpcCarrier) askSites(ctx context.Context, _ string, names []string, askID uint64, encodedAsk []byte, _ bool) {
+func (c *grpcCarrier) askSites(ctx context.Context, _ string, names []string, requestID uint64, encodedAsk []byte, _ bool) {
 	for _, name := range names {
 		if client, isConnected := c.sites.Load(name); isConnected {
 			go func() {
 				var reply []byte
 				if client.(*grpc.ClientConn).Invoke(ctx, grpcMethod, &encodedAsk, &reply) == nil {
-					c.relay.addReply(askID, name, reply)
+					c.relay.addReply(requestID, name, reply)
 				}
 			}()
 		}

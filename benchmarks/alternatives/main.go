@@ -29,7 +29,7 @@ import (
 
 // kind is one alternative's half at a site and its half at a coordinator.
 type kind struct {
-	serveSite        func(context.Context, *topology, site.AskFunc) error
+	serveSite        func(context.Context, *topology, site.RequestFunc) error
 	startCoordinator func(context.Context, *topology, *relay) (carrier, error)
 }
 
@@ -102,8 +102,8 @@ func runSite(ctx context.Context, configPath string, t tuning) error {
 		return err
 	}
 	return runNode(ctx, &settings.Node, transport.RoleSite, t, func(ctx context.Context, network *topology) error {
-		return site.RunWithTransport(ctx, settings, network.Runtime, func(answerAsk site.AskFunc) error {
-			return t.serveSite(ctx, network, answerAsk)
+		return site.RunWithTransport(ctx, settings, network.Runtime, func(answerRequest site.RequestFunc) error {
+			return t.serveSite(ctx, network, answerRequest)
 		})
 	})
 }

@@ -70,12 +70,12 @@ type replyPublisher struct {
 	subject, siteName string
 }
 
-func (p *replyPublisher) WriteReply(askID uint64, encoded []byte) {
-	message := varint.AppendBytes(binary.AppendUvarint(make([]byte, 0, 256), askID), []byte(p.siteName))
+func (p *replyPublisher) WriteReply(requestID uint64, encoded []byte) {
+	message := varint.AppendBytes(binary.AppendUvarint(make([]byte, 0, 256), requestID), []byte(p.siteName))
 	_ = p.conn.Publish(p.subject, append(message, encoded...)) // The relay asks again.
 }
 
-func serveNATSSite(ctx context.Context, network *topology, answerAsk site.AskFunc) error {
+func serveNATSSite(ctx context.Context, network *topology, answerRequest site.RequestFunc) error {
 	for _, peer := range network.listOwnRelays() {
 		conn, err := connectBroker(ctx, network, peer, nil, func(stream net.Conn) net.Conn { return stream })
 		if err != nil {
@@ -83,8 +83,8 @@ func serveNATSSite(ctx context.Context, network *topology, answerAsk site.AskFun
 		}
 		for _, subject := range []string{broadcastSubject, sitePrefix + network.self.Name} {
 			if _, err := conn.Subscribe(subject, func(message *nats.Msg) {
-				if ask, err := wire.ParseAsk(message.Data); err == nil {
-					answerAsk(&replyPublisher{conn, message.Reply, network.self.Name}, &ask)
+				if ask, err := wire.ParseRequest(message.Data); err == nil {
+					answerRequest(&replyPublisher{conn, message.Reply, network.self.Name}, &ask)
 				}
 			}); err != nil {
 				return err

@@ -19,7 +19,7 @@ const attemptCount = 4
 type carrier interface {
 	// askSites sends encodedAsk to the named sites of region, and passes their
 	// replies to relay.addReply until ctx is done. It does not wait for them.
-	askSites(ctx context.Context, region string, names []string, askID uint64, encodedAsk []byte, isRepeat bool)
+	askSites(ctx context.Context, region string, names []string, requestID uint64, encodedAsk []byte, isRepeat bool)
 	// callRelay returns the result of relay.serveCall at the relay of region.
 	callRelay(ctx context.Context, region string, request []byte) ([]byte, error)
 }
@@ -73,7 +73,7 @@ func appendRequest(buffer, encodedAsk []byte, names []string) []byte {
 // serveCall returns the reply latency in microseconds, then an index into the request's names and a reply for each site that replied.
 func (r *relay) serveCall(ctx context.Context, region string, request []byte) ([]byte, error) {
 	reader := varint.NewReader(request)
-	ask, err := wire.ParseAsk(reader.ReadBytes())
+	ask, err := wire.ParseRequest(reader.ReadBytes())
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +97,7 @@ func (r *relay) serveCall(ctx context.Context, region string, request []byte) ([
 	r.scatters[ask.ID] = s
 	r.mutex.Unlock()
 
-	encodedAsk := wire.AppendAsk(make([]byte, 0, len(request)), &ask)
+	encodedAsk := wire.AppendRequest(make([]byte, 0, len(request)), &ask)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for attempt := 0; attempt < attemptCount && ctx.Err() == nil; attempt++ {
@@ -135,13 +135,13 @@ func (r *relay) listRepeats(s *scatter) (names []string) {
 	return names
 }
 
-func (r *relay) addReply(askID uint64, name string, reply []byte) {
+func (r *relay) addReply(requestID uint64, name string, reply []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if budget := r.repeats[name]; budget != nil {
 		budget.RecordReply()
 	}
-	s := r.scatters[askID]
+	s := r.scatters[requestID]
 	if s == nil {
 		return
 	}

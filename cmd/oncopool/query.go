@@ -10,8 +10,8 @@ import (
 	"golang.org/x/term"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
 	"tolvera.example/oncopool/internal/identity/auth"
-	"tolvera.example/oncopool/internal/method/answertext"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 

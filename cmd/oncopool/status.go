@@ -40,7 +40,11 @@ func init() {
 			if err != nil {
 				return err
 			}
-			rows = status.AddReadiness(command.Context(), rows, cluster.Nodes)
+			nodes := make([]status.Node, len(cluster.Nodes))
+			for index, node := range cluster.Nodes {
+				nodes[index] = status.Node{Name: node.Name, Role: node.Role, Region: node.Region, AdminURL: node.AdminURL}
+			}
+			rows = status.AddReadiness(command.Context(), rows, nodes)
 		}
 		if *isJSON {
 			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"nodes": rows})

@@ -185,7 +185,7 @@ func (c *testCoordinator) start() {
 	})
 	c.services = started
 	go func() {
-		if err := started.servePeers(ctx, listener, nil); err != nil {
+		if err := started.servePeers(ctx, listener); err != nil {
 			c.cluster.t.Error(err)
 		}
 	}()

@@ -20,7 +20,6 @@ import (
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/storeclient"
-	"tolvera.example/oncopool/internal/testbed/fault"
 )
 
 const (
@@ -52,14 +51,6 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	}
 	defer apiListener.Close()
 
-	var releaseTrace *fault.ReleaseTrace
-	if faults := settings.Faults; faults != nil && faults.ReleaseTraceFile != "" {
-		if releaseTrace, err = fault.OpenReleaseTrace(faults.ReleaseTraceFile, len(runtime.Definition.Therapies)); err != nil {
-			return fmt.Errorf("faults.release_trace_file: %w", err)
-		}
-		defer releaseTrace.Close()
-	}
-
 	// The connections outlive ctx, because draining queries need them.
 	connectionContext, closeConnections := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeConnections()
@@ -88,7 +79,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	})
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return parts.servePeers(connectionContext, peerListener, releaseTrace) })
+	tasks.Go(func() error { return parts.servePeers(connectionContext, peerListener) })
 	tasks.Go(func() error {
 		defer closeConnections()
 		return serveAPI(ctx, apiListener, handler, runtime.Logger)

@@ -12,7 +12,7 @@ import (
 // sendGathers asks the relay of conn for the reply of siteName, gatherCount times.
 func sendGathers(t *testing.T, conn *transport.Conn, siteName string, gatherCount int) {
 	t.Helper()
-	ask := wire.AppendAsk(nil, &wire.Ask{ProfileKey: []byte(commonProfile.Key())})
+	ask := wire.AppendRequest(nil, &wire.Request{ProfileKey: []byte(commonProfile.Key())})
 	gather := wire.AppendTarget(wire.AppendGatherPrefix(nil, queryTimeout, ask), wire.Target{Name: []byte(siteName)})
 	for range gatherCount {
 		if err := conn.Send(wire.KindGather, gather); err != nil {

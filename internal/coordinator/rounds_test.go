@@ -154,7 +154,7 @@ func TestBusyRelayForwardsALateReplyWhileAnotherIsPending(t *testing.T) {
 				ask.sendReplyAfter(replyDelay)
 			}
 		})
-		gather := wire.AppendGatherPrefix(nil, queryTimeout, wire.AppendAsk(nil, &wire.Ask{ProfileKey: []byte(commonProfile.Key())}))
+		gather := wire.AppendGatherPrefix(nil, queryTimeout, wire.AppendRequest(nil, &wire.Request{ProfileKey: []byte(commonProfile.Key())}))
 		gather = wire.AppendTarget(wire.AppendTarget(gather, wire.Target{Name: []byte(site.identity.Name)}), wire.Target{Index: 1, Name: []byte("unknown")})
 		if err := entry.conn.Send(wire.KindGather, gather); err != nil {
 			t.Fatal(err)
@@ -183,7 +183,7 @@ func TestRelayIsNoLongerBusyOneRoundAfterABurst(t *testing.T) {
 
 func TestGatherWithoutSitesGetsAResponseAtOnce(t *testing.T) {
 	runRelay(t, func(t *testing.T, _ *scriptedSite, entry *scriptedEntry) {
-		if err := entry.conn.Send(wire.KindGather, wire.AppendGatherPrefix(nil, queryTimeout, wire.AppendAsk(nil, &wire.Ask{}))); err != nil {
+		if err := entry.conn.Send(wire.KindGather, wire.AppendGatherPrefix(nil, queryTimeout, wire.AppendRequest(nil, &wire.Request{}))); err != nil {
 			t.Fatal(err)
 		}
 		if entry.awaitReplyTimes(t, 0); entry.respondedAfter != entryRoundTrip {

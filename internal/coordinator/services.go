@@ -13,7 +13,6 @@ import (
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
-	"tolvera.example/oncopool/internal/testbed/fault"
 )
 
 // services is a coordinator without its HTTP API.
@@ -22,13 +21,15 @@ type services struct {
 	mirror   *roster.Mirror
 	relay    *relay.Relay
 	entry    *entry.Entry
+	// wrapSiteHandler is node.Runtime.WrapSiteHandler.
+	wrapSiteHandler func(string, transport.Handler) transport.Handler
 }
 
 // startServices dials the other coordinators until ctx is done. The caller must call servePeers.
 func startServices(ctx context.Context, store kv.Client, runtime node.Runtime) *services {
 	mirror := roster.NewMirror(store, runtime.Logger)
 	return &services{
-		endpoint: runtime.Endpoint, mirror: mirror,
+		endpoint: runtime.Endpoint, mirror: mirror, wrapSiteHandler: runtime.WrapSiteHandler,
 		relay: relay.New(store, runtime.Definition.Digest(), runtime.Logger, runtime.Metrics),
 		entry: entry.Start(ctx, entry.Options{
 			Store: store, Mirror: mirror, Therapies: runtime.Definition.Therapies, Endpoint: runtime.Endpoint,
@@ -37,8 +38,8 @@ func startServices(ctx context.Context, store kv.Client, runtime node.Runtime) *
 	}
 }
 
-// servePeers follows the roster and serves sites and coordinators until ctx is done. releaseTrace may be nil.
-func (s *services) servePeers(ctx context.Context, listener net.Listener, releaseTrace *fault.ReleaseTrace) error {
+// servePeers follows the roster and serves sites and coordinators until ctx is done.
+func (s *services) servePeers(ctx context.Context, listener net.Listener) error {
 	var mirroring sync.WaitGroup
 	defer mirroring.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -51,7 +52,10 @@ func (s *services) servePeers(ctx context.Context, listener net.Listener, releas
 			if err := connections.add(peer.Name); err != nil {
 				return transport.Handler{}, err
 			}
-			handler := releaseTrace.WrapHandler(peer.Name, s.relay.AcceptSite(ctx, conn))
+			handler := s.relay.AcceptSite(ctx, conn)
+			if s.wrapSiteHandler != nil {
+				handler = s.wrapSiteHandler(peer.Name, handler)
+			}
 			removeStream := handler.OnClose
 			handler.OnClose = func(cause error) {
 				removeStream(cause)

@@ -133,7 +133,7 @@ func (s *scriptedSite) start() {
 	for _, route := range s.routes {
 		s.endpoint.StartLink(ctx, route.getPeer(), func(conn *transport.Conn) (transport.Handler, error) {
 			go s.attach(ctx, conn, incarnation)
-			return transport.Handler{OnMessage: func(_ transport.Kind, payload []byte) error { return s.receiveAsk(conn, payload) }}, nil
+			return transport.Handler{OnMessage: func(_ transport.Kind, payload []byte) error { return s.receiveRequest(conn, payload) }}, nil
 		})
 	}
 }
@@ -147,8 +147,8 @@ func (s *scriptedSite) attach(ctx context.Context, conn *transport.Conn, incarna
 	}
 }
 
-func (s *scriptedSite) receiveAsk(conn *transport.Conn, payload []byte) error {
-	ask, err := wire.ParseAsk(payload)
+func (s *scriptedSite) receiveRequest(conn *transport.Conn, payload []byte) error {
+	ask, err := wire.ParseRequest(payload)
 	if err != nil {
 		return err
 	}

@@ -7,50 +7,50 @@ import (
 )
 
 const (
-	// maxAskSize bounds what one ask adds to the cache and the audit log.
-	maxAskSize = 2048
-	// maxBatchSize is more asks than a processor can have cache misses in flight.
+	// maxRequestSize bounds what one request adds to the cache and the audit log.
+	maxRequestSize = 2048
+	// maxBatchSize is more requests than a processor can have cache misses in flight.
 	maxBatchSize = 32
 )
 
-// askBatch collects the asks that a stream has already received, so that their cache
+// requestBatch collects the requests that a stream has already received, so that their cache
 // misses overlap and they share one clock reading. See journal/site-wakeups.md.
-type askBatch struct {
+type requestBatch struct {
 	responder *responder
 	writer    ReplyWriter
-	asks      []wire.Ask
-	payloads  []byte // backs the slices in asks
+	requests  []wire.Request
+	payloads  []byte // backs the slices in requests
 }
 
-// addAsk returns an error only for a malformed frame. The caller must call
-// answerAsks before it waits for more input.
-func (b *askBatch) addAsk(payload []byte) error {
-	if len(payload) > maxAskSize {
-		b.responder.metrics.countAsk(outcomeUnanswered)
-		_, err := wire.ParseAsk(payload)
+// addRequest returns an error only for a malformed frame. The caller must call
+// answerRequests before it waits for more input.
+func (b *requestBatch) addRequest(payload []byte) error {
+	if len(payload) > maxRequestSize {
+		b.responder.metrics.countRequest(outcomeUnanswered)
+		_, err := wire.ParseRequest(payload)
 		return err
 	}
 	b.payloads = append(b.payloads, payload...)
-	ask, err := wire.ParseAsk(b.payloads[len(b.payloads)-len(payload):])
+	request, err := wire.ParseRequest(b.payloads[len(b.payloads)-len(payload):])
 	if err != nil {
 		return err
 	}
-	if b.asks = append(b.asks, ask); len(b.asks) == maxBatchSize {
-		b.answerAsks()
+	if b.requests = append(b.requests, request); len(b.requests) == maxBatchSize {
+		b.answerRequests()
 	}
 	return nil
 }
 
-func (b *askBatch) answerAsks() {
-	if len(b.asks) == 0 {
+func (b *requestBatch) answerRequests() {
+	if len(b.requests) == 0 {
 		return
 	}
 	if cache := b.responder.current.Load(); cache != nil {
-		cache.prefetch(b.asks)
+		cache.prefetch(b.requests)
 	}
 	now := time.Now()
-	for index := range b.asks {
-		b.responder.answerAsk(b.writer, &b.asks[index], now)
+	for index := range b.requests {
+		b.responder.answerRequest(b.writer, &b.requests[index], now)
 	}
-	b.asks, b.payloads = b.asks[:0], b.payloads[:0]
+	b.requests, b.payloads = b.requests[:0], b.payloads[:0]
 }

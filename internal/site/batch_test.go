@@ -14,11 +14,11 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-// recordingWriter holds the catalog bound of each ask's reply.
+// recordingWriter holds the catalog bound of each request's reply.
 type recordingWriter map[uint64]int32
 
-func (w recordingWriter) WriteReply(askID uint64, encoded []byte) {
-	w[askID] = evidence.PeekReply(encoded).CatalogBound
+func (w recordingWriter) WriteReply(requestID uint64, encoded []byte) {
+	w[requestID] = evidence.PeekReply(encoded).CatalogBound
 }
 
 func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
@@ -32,26 +32,26 @@ func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 	r := &responder{metrics: newMetrics(prometheus.NewRegistry())}
 	r.current.Store(&replyCache{version: &openVersion{Version: version}, isPaused: true})
 	bounds := recordingWriter{}
-	batch := &askBatch{responder: r, writer: bounds}
+	batch := &requestBatch{responder: r, writer: bounds}
 
 	const askCount = 2*maxBatchSize + 5
 	var payload []byte
 	for id := range askCount {
-		payload = wire.AppendAsk(payload[:0], &wire.Ask{ID: uint64(id), ProfileKey: []byte(getGroupKey(id % 4))})
-		require.NoError(t, batch.addAsk(payload))
+		payload = wire.AppendRequest(payload[:0], &wire.Request{ID: uint64(id), ProfileKey: []byte(getGroupKey(id % 4))})
+		require.NoError(t, batch.addRequest(payload))
 	}
-	oversized := wire.Ask{ID: askCount, Requester: bytes.Repeat([]byte("r"), maxAskSize), ProfileKey: []byte(getGroupKey(0))}
-	require.NoError(t, batch.addAsk(wire.AppendAsk(nil, &oversized)))
-	if batch.addAsk(payload[:len(payload)-1]) == nil {
-		t.Error("a truncated ask was accepted")
+	oversized := wire.Request{ID: askCount, Requester: bytes.Repeat([]byte("r"), maxRequestSize), ProfileKey: []byte(getGroupKey(0))}
+	require.NoError(t, batch.addRequest(wire.AppendRequest(nil, &oversized)))
+	if batch.addRequest(payload[:len(payload)-1]) == nil {
+		t.Error("a truncated request was accepted")
 	}
-	batch.answerAsks()
+	batch.answerRequests()
 	if len(bounds) != askCount {
 		t.Fatalf("got %d replies, expected %d", len(bounds), askCount)
 	}
 	for id, bound := range bounds {
 		if expected := []int32{4, 8, 16, 0}[id%4]; bound != expected {
-			t.Errorf("ask %d has the bound %d, expected %d", id, bound, expected)
+			t.Errorf("request %d has the bound %d, expected %d", id, bound, expected)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func TestConcurrentAsksKeepTheirOwnReplyAndAuditRow(t *testing.T) {
 		queryID := fmt.Sprint("query-", index)
 		digest := sha256.Sum256([]byte(queryID))
 		indexByQueryHash[[16]byte(digest[:])] = index
-		pending = append(pending, n.startAsk(testAsk{
+		pending = append(pending, n.startRequest(testRequest{
 			coordinator: fmt.Sprint("c", index%2), profileKey: getGroupKey(getGroup(index)), queryID: queryID, requester: fmt.Sprint("clinic/", index),
 		}))
 	}
@@ -88,13 +88,13 @@ func TestConcurrentAsksKeepTheirOwnReplyAndAuditRow(t *testing.T) {
 		delete(indexByQueryHash, event.QueryHash)
 		if group := getGroup(index); !isExpected || event.Requester != fmt.Sprint("clinic/", index) || event.Profile != getGroupKey(group) ||
 			event.ID != packets[index].ReleaseID || int(packets[index].PatientCount) != groupSizes[group] {
-			t.Fatalf("ask %d got %+v and the audit row %+v", index, packets[index], event)
+			t.Fatalf("request %d got %+v and the audit row %+v", index, packets[index], event)
 		}
 		if event.Kind == audit.KindRelease {
 			releaseCount++
 		}
 	}
 	if len(indexByQueryHash) > 0 || releaseCount != groupCount {
-		t.Errorf("%d asks have no audit row, and %d are first releases; expected 0 and %d", len(indexByQueryHash), releaseCount, groupCount)
+		t.Errorf("%d requests have no audit row, and %d are first releases; expected 0 and %d", len(indexByQueryHash), releaseCount, groupCount)
 	}
 }

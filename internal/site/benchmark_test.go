@@ -30,7 +30,7 @@ func (n *testNetwork) importSyntheticSite(caseCount int) {
 	require.NoError(n.t, err)
 }
 
-// newReplayLoop returns a function that handles the next of askCount asks of
+// newReplayLoop returns a function that handles the next of askCount requests of
 // synthetic traffic, all of them answered before. Replies go out on real TLS.
 func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 	n := newTestNetwork(t)
@@ -43,13 +43,13 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 	var replies []<-chan []byte
 	for index := range payloads {
 		key := traffic.DrawQuery().Profile.Key()
-		if replies = append(replies, n.startAsk(testAsk{profileKey: key})); len(replies) == batchSize || index == askCount-1 {
+		if replies = append(replies, n.startRequest(testRequest{profileKey: key})); len(replies) == batchSize || index == askCount-1 {
 			for _, reply := range replies {
 				n.awaitReply(reply)
 			}
 			replies = nil
 		}
-		payloads[index] = wire.AppendAsk(nil, &wire.Ask{ID: uint64(1<<30 + index), Requester: []byte("hospital/clinician"), ProfileKey: []byte(key)})
+		payloads[index] = wire.AppendRequest(nil, &wire.Request{ID: uint64(1<<30 + index), Requester: []byte("hospital/clinician"), ProfileKey: []byte(key)})
 	}
 	warm.stop()
 
@@ -69,12 +69,12 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 	conn, err := warm.runtime.Endpoint.Connect(t.Context(), transport.Peer{Name: peer.Name, Address: peer.Address}, nil)
 	require.NoError(t, err)
 	conn.SetQueueLimit(1 << 30)
-	index, batch := 0, &askBatch{responder: r, writer: streamWriter{conn}}
+	index, batch := 0, &requestBatch{responder: r, writer: streamWriter{conn}}
 	handleNext := func() {
-		if err := batch.addAsk(payloads[index%askCount]); err != nil {
+		if err := batch.addRequest(payloads[index%askCount]); err != nil {
 			t.Fatal(err)
 		}
-		batch.answerAsks()
+		batch.answerRequests()
 		// This loop outruns the log's timer, and a full log would refuse the replays.
 		if index++; index%100_000 == 0 {
 			require.NoError(t, r.auditLog.Flush())
@@ -118,11 +118,11 @@ func BenchmarkColdBatches(b *testing.B) {
 	payloads := make([][]byte, batchSize*batchCount)
 	for index := range payloads {
 		key := traffic.DrawQuery().Profile.Key()
-		payloads[index] = wire.AppendAsk(nil, &wire.Ask{ID: uint64(index), IsUnlimited: true, Requester: []byte("hospital/clinician"), ProfileKey: []byte(key)})
+		payloads[index] = wire.AppendRequest(nil, &wire.Request{ID: uint64(index), IsUnlimited: true, Requester: []byte("hospital/clinician"), ProfileKey: []byte(key)})
 	}
 	var elapsed time.Duration
 	for b.Loop() {
-		batches := make([]*askBatch, siteCount)
+		batches := make([]*requestBatch, siteCount)
 		for index := range batches {
 			version, err := versions.openNewest()
 			require.NoError(b, err)
@@ -137,22 +137,22 @@ func BenchmarkColdBatches(b *testing.B) {
 			r.ledger.SetLimits(ledger.Limits{SitePoints: 1 << 30})
 			require.NoError(b, r.ledger.Acquire(b.Context()))
 			r.current.Store(&replyCache{version: &openVersion{Version: version}})
-			batches[index] = &askBatch{responder: r, writer: discardingWriter{}}
+			batches[index] = &requestBatch{responder: r, writer: discardingWriter{}}
 		}
 		start := time.Now()
 		for chunk := range slices.Chunk(payloads, batchSize) {
 			for _, batch := range batches {
 				require.NoError(b, batch.responder.ledger.Reserve(b.Context()))
 				for _, payload := range chunk {
-					if err := batch.addAsk(payload); err != nil {
+					if err := batch.addRequest(payload); err != nil {
 						b.Fatal(err)
 					}
 				}
-				batch.answerAsks()
+				batch.answerRequests()
 				require.NoError(b, batch.responder.ledger.Commit())
 			}
 		}
 		elapsed += time.Since(start)
 	}
-	b.ReportMetric(float64(elapsed)/float64(b.N*siteCount*len(payloads)), "ns/ask")
+	b.ReportMetric(float64(elapsed)/float64(b.N*siteCount*len(payloads)), "ns/request")
 }

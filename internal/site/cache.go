@@ -81,18 +81,18 @@ func (c *replyCache) probe(key []byte) (entry cacheEntry, slot *uint32, tag uint
 	}
 }
 
-// prefetch loads the first slot of each of at most maxBatchSize asks, and the entry in it. The
+// prefetch loads the first slot of each of at most maxBatchSize requests, and the entry in it. The
 // loads of one loop are independent, so the processor waits for all of them at once.
-func (c *replyCache) prefetch(asks []wire.Ask) {
+func (c *replyCache) prefetch(requests []wire.Request) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.slots == nil {
 		return
 	}
 	var buffer [maxBatchSize]uint32
-	positions := buffer[:len(asks)]
+	positions := buffer[:len(requests)]
 	for index := range positions {
-		positions[index] = uint32(maphash.Bytes(cacheSeed, asks[index].ProfileKey) % cacheSlotCount)
+		positions[index] = uint32(maphash.Bytes(cacheSeed, requests[index].ProfileKey) % cacheSlotCount)
 	}
 	for index, slotIndex := range positions {
 		positions[index] = c.slots[slotIndex] % cacheArenaBytes

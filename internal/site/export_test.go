@@ -32,7 +32,7 @@ func TestLostAuditRowsAppearAsAGapUnderEveryFilter(t *testing.T) {
 			s := n.startSite()
 			snapshots["snapshot while running"] = n.takeSnapshot()
 			for range 2 {
-				n.awaitReply(n.startAsk(testAsk{profileKey: getGroupKey(0), requester: "north/ada", queryID: "lost"}))
+				n.awaitReply(n.startRequest(testRequest{profileKey: getGroupKey(0), requester: "north/ada", queryID: "lost"}))
 			}
 			lostEvents := n.listEvents(AuditFilter{})
 			if len(lostEvents) != 2 {

@@ -72,16 +72,16 @@ type testNetwork struct {
 	// output holds every payload and log line that the site emitted.
 	output synchronizedBuffer
 
-	mutex        sync.Mutex
-	conns        map[string]*transport.Conn
-	replyByAskID map[uint64]chan []byte
-	lastAskID    atomic.Uint64
+	mutex            sync.Mutex
+	conns            map[string]*transport.Conn
+	replyByRequestID map[uint64]chan []byte
+	lastRequestID    atomic.Uint64
 }
 
 func newTestNetwork(t testing.TB) *testNetwork {
 	n := &testNetwork{
 		t: t, issuer: pkitest.New(t), store: kvmemory.New(),
-		conns: map[string]*transport.Conn{}, replyByAskID: map[uint64]chan []byte{},
+		conns: map[string]*transport.Conn{}, replyByRequestID: map[uint64]chan []byte{},
 	}
 	directory := t.TempDir()
 	n.cfg = &config.Site{
@@ -125,12 +125,12 @@ func (n *testNetwork) startCoordinator(name string) config.CoordinatorPeer {
 }
 
 func (n *testNetwork) receiveReply(_ transport.Kind, payload []byte) error {
-	askID, reply, err := wire.SplitReply(payload)
+	requestID, reply, err := wire.SplitReply(payload)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if channel := n.replyByAskID[askID]; channel != nil {
+	if channel := n.replyByRequestID[requestID]; channel != nil {
 		_, _ = n.output.Write(payload)
-		delete(n.replyByAskID, askID)
+		delete(n.replyByRequestID, requestID)
 		channel <- bytes.Clone(reply)
 	}
 	return err
@@ -146,24 +146,24 @@ func (n *testNetwork) getConn(coordinator string) *transport.Conn {
 	return nil
 }
 
-type testAsk struct {
+type testRequest struct {
 	coordinator, profileKey, queryID string
 	// requester is limited to its share; "" is an unlimited one.
 	requester string
 }
 
-func (n *testNetwork) startAsk(request testAsk) <-chan []byte {
+func (n *testNetwork) startRequest(request testRequest) <-chan []byte {
 	digest := sha256.Sum256([]byte(request.queryID))
-	ask := wire.Ask{
-		ID: n.lastAskID.Add(1), QueryHash: wire.QueryHash(digest[:]), ProfileKey: []byte(request.profileKey),
+	message := wire.Request{
+		ID: n.lastRequestID.Add(1), QueryHash: wire.QueryHash(digest[:]), ProfileKey: []byte(request.profileKey),
 		Requester: []byte(request.requester), IsUnlimited: request.requester == "",
 	}
 	channel := make(chan []byte, 1)
 	n.mutex.Lock()
-	n.replyByAskID[ask.ID] = channel
+	n.replyByRequestID[message.ID] = channel
 	n.mutex.Unlock()
 	if conn := n.getConn(cmp.Or(request.coordinator, "c0")); conn != nil {
-		_ = conn.Send(wire.KindAsk, wire.AppendAsk(nil, &ask))
+		_ = conn.Send(wire.KindRequest, wire.AppendRequest(nil, &message))
 	}
 	return channel
 }
@@ -183,7 +183,7 @@ func (n *testNetwork) awaitReply(channel <-chan []byte) evidence.Reply {
 
 func (n *testNetwork) askProfile(profileKey string) evidence.Reply {
 	n.t.Helper()
-	return n.awaitReply(n.startAsk(testAsk{profileKey: profileKey}))
+	return n.awaitReply(n.startRequest(testRequest{profileKey: profileKey}))
 }
 
 func (n *testNetwork) expectPatientCount(profileKey string, expected int32) evidence.Packet {

@@ -5,11 +5,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// askOutcome is what becomes of an ask.
-type askOutcome int
+// requestOutcome is what becomes of a request.
+type requestOutcome int
 
 const (
-	outcomeUnanswered askOutcome = iota
+	outcomeUnanswered requestOutcome = iota
 	outcomeReleased
 	outcomeReplayed
 	outcomeAbstained
@@ -21,9 +21,9 @@ var outcomeLabels = [...]string{
 	outcomeAbstained: "abstained", outcomeRefused: "refused",
 }
 
-// metrics count asks. No label holds a profile, a requester or a patient.
+// metrics count requests. No label holds a profile, a requester or a patient.
 type metrics struct {
-	asks          [len(outcomeLabels)]prometheus.Counter // by askOutcome
+	requests      [len(outcomeLabels)]prometheus.Counter // by requestOutcome
 	cacheMisses   prometheus.Counter
 	commitSeconds prometheus.Histogram
 }
@@ -37,14 +37,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 		}),
 	}
-	asks := factory.NewCounterVec(prometheus.CounterOpts{Name: "oncopool_site_replies_total", Help: "Asks received, by outcome."}, []string{"outcome"})
+	requests := factory.NewCounterVec(prometheus.CounterOpts{Name: "oncopool_site_replies_total", Help: "Asks received, by outcome."}, []string{"outcome"})
 	for outcome, label := range outcomeLabels {
-		m.asks[outcome] = asks.WithLabelValues(label)
+		m.requests[outcome] = requests.WithLabelValues(label)
 	}
 	return m
 }
 
-func (m *metrics) countAsk(outcome askOutcome) { m.asks[outcome].Inc() }
+func (m *metrics) countRequest(outcome requestOutcome) { m.requests[outcome].Inc() }
 
 // registerGauges exports the site's status. A value that is not known yet is 0.
 func (s *site) registerGauges(registerer prometheus.Registerer) {
@@ -61,7 +61,7 @@ func (s *site) registerGauges(registerer prometheus.Registerer) {
 		})
 	}
 	addGauge("evidence_version", "The evidence version being served.", func(status Status) float64 { return float64(status.EvidenceVersion) })
-	addGauge("attached_streams", "Streams that receive asks.", func(status Status) float64 { return float64(status.AttachedStreamCount) })
+	addGauge("attached_streams", "Streams that receive requests.", func(status Status) float64 { return float64(status.AttachedStreamCount) })
 	addBudgetGauge("limit_points", "The cumulative disclosure limit.", func(budget *Budget) float64 { return float64(budget.Limit) })
 	addBudgetGauge("spent_points", "Points spent or forfeited.", func(budget *Budget) float64 { return float64(budget.Spent) })
 	addBudgetGauge("daily_points", "Mean points per day over the last 30 days.", func(budget *Budget) float64 { return budget.DailyPoints })

@@ -175,13 +175,13 @@ func TestAuditExportFilters(t *testing.T) {
 	n := newTestNetwork(t)
 	n.importCases(formatCases(5, 40, 2))
 	n.startSite()
-	for _, ask := range []testAsk{
+	for _, request := range []testRequest{
 		{profileKey: getGroupKey(0), requester: "north/ada", queryID: "q1"},
 		{profileKey: getGroupKey(0), requester: "north/adam", queryID: "q2"},
 		{profileKey: getGroupKey(1), requester: "northwest/eve", queryID: "q3"},
 		{profileKey: getGroupKey(2), requester: "north/ada", queryID: "abstained"},
 	} {
-		n.awaitReply(n.startAsk(ask))
+		n.awaitReply(n.startRequest(request))
 	}
 	n.sendCommand(Command{BudgetLimit: new(uint64(99))})
 	events := n.listEvents(AuditFilter{})

@@ -157,7 +157,7 @@ func (s *site) applySettings(current settings) error {
 	return writeStateFile(filepath.Join(s.cfg.DataDir, settingsFileName), current)
 }
 
-// serveVersion switches to a registered version. An ask in progress completes on the previous one.
+// serveVersion switches to a registered version. A request in progress completes on the previous one.
 func (s *site) serveVersion(version *openVersion) {
 	isPaused := s.settings.getMode(s.cfg) != ModeEnabled
 	if cache := s.current.Load(); cache == nil || cache.version != version || cache.isPaused != isPaused {

@@ -64,7 +64,7 @@ func TestSnapshotFromTheMiddleOfABlockNeverOverspends(t *testing.T) {
 		}
 	}
 	if sentPoints > limit || sentPoints < limit*9/10 || refusalCount == 0 {
-		t.Errorf("%d points were sent and %d asks refused under a limit of %d", sentPoints, refusalCount, limit)
+		t.Errorf("%d points were sent and %d requests refused under a limit of %d", sentPoints, refusalCount, limit)
 	}
 }
 
@@ -193,7 +193,7 @@ func TestSiteMovesToTheBackupRegionAndBack(t *testing.T) {
 	s.setBlocked(true, "c0", "c1")
 	require.WaitUntil(t, testTimeout, "the site attaches to the backup region", func() bool { return n.getConn("c2") != nil && n.getConn("c3") != nil && s.checkReadiness() == nil })
 	for group := range 10 { // needs new blocks
-		if reply := n.awaitReply(n.startAsk(testAsk{coordinator: []string{"c2", "c3"}[group%2], profileKey: getGroupKey(group)})); reply.State != evidence.Included {
+		if reply := n.awaitReply(n.startRequest(testRequest{coordinator: []string{"c2", "c3"}[group%2], profileKey: getGroupKey(group)})); reply.State != evidence.Included {
 			t.Fatalf("got %+v through the backup region", reply)
 		}
 	}

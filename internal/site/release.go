@@ -10,12 +10,12 @@ import (
 	"tolvera.example/oncopool/internal/site/ledger"
 )
 
-// pendingRelease is an ask that waits for the ledger.
+// pendingRelease is a request that waits for the ledger.
 type pendingRelease struct {
 	charge       ledger.Charge
 	responder    *responder
 	writer       ReplyWriter
-	askID        uint64
+	requestID    uint64
 	cache        *replyCache
 	entry        cacheEntry
 	catalogBound int32
@@ -25,16 +25,16 @@ type pendingRelease struct {
 var releasePool sync.Pool
 
 // chargeAndSend sends a packet for the first time, once the ledger allows it.
-func (r *responder) chargeAndSend(writer ReplyWriter, ask *wire.Ask, now time.Time, cache *replyCache, entry cacheEntry) {
+func (r *responder) chargeAndSend(writer ReplyWriter, request *wire.Request, now time.Time, cache *replyCache, entry cacheEntry) {
 	p, isReused := releasePool.Get().(*pendingRelease)
 	if !isReused {
 		p = &pendingRelease{}
 		p.charge.Done = p.complete
 	}
-	p.responder, p.writer, p.askID, p.cache, p.entry = r, writer, ask.ID, cache, entry
-	p.charge.Request = audit.Request{Time: now, QueryHash: ask.QueryHash, Requester: string(ask.Requester)}
+	p.responder, p.writer, p.requestID, p.cache, p.entry = r, writer, request.ID, cache, entry
+	p.charge.Request = audit.Request{Time: now, QueryHash: request.QueryHash, Requester: string(request.Requester)}
 	p.charge.Release, p.catalogBound = cache.describeEntry(entry)
-	p.charge.IsLimited = !ask.IsUnlimited
+	p.charge.IsLimited = !request.IsUnlimited
 	r.ledger.Submit(&p.charge)
 }
 
@@ -48,10 +48,10 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 		p.cache.mutex.Unlock()
 		// A withdrawal or a pause during the fsync also stops this packet.
 		if outcome == ledger.Released && r.current.Load() == p.cache {
-			r.sendReply(p.writer, p.askID, p.entry.getReply(), outcomeReleased)
+			r.sendReply(p.writer, p.requestID, p.entry.getReply(), outcomeReleased)
 		} else {
-			r.answerAsk(p.writer, &wire.Ask{
-				ID: p.askID, QueryHash: p.charge.QueryHash, IsUnlimited: !p.charge.IsLimited,
+			r.answerRequest(p.writer, &wire.Request{
+				ID: p.requestID, QueryHash: p.charge.QueryHash, IsUnlimited: !p.charge.IsLimited,
 				Requester: []byte(p.charge.Requester), ProfileKey: p.entry.getKey(),
 			}, time.Now())
 		}
@@ -60,7 +60,7 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 	case ledger.OverShare:
 		p.sendRefusal(evidence.ReasonRequesterLimit)
 	case ledger.Unavailable:
-		r.metrics.countAsk(outcomeUnanswered)
+		r.metrics.countRequest(outcomeUnanswered)
 	}
 	*p = pendingRelease{charge: ledger.Charge{Done: p.charge.Done}}
 	releasePool.Put(p)
@@ -68,5 +68,5 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 
 func (p *pendingRelease) sendRefusal(reason evidence.Reason) {
 	refusal := evidence.Reply{State: evidence.Refused, Reason: reason, CatalogBound: p.catalogBound}
-	p.responder.sendReply(p.writer, p.askID, evidence.AppendReply(nil, &refusal), outcomeRefused)
+	p.responder.sendReply(p.writer, p.requestID, evidence.AppendReply(nil, &refusal), outcomeRefused)
 }

@@ -14,7 +14,7 @@ import (
 	"tolvera.example/oncopool/internal/site/ledger"
 )
 
-// responder answers asks on the goroutines that read the streams. A replay takes
+// responder answers requests on the goroutines that read the streams. A replay takes
 // one cache lookup and one buffered audit record, and allocates nothing.
 type responder struct {
 	ledger     *ledger.Ledger
@@ -25,31 +25,31 @@ type responder struct {
 	current atomic.Pointer[replyCache]
 }
 
-func (r *responder) answerAsk(writer ReplyWriter, ask *wire.Ask, now time.Time) {
+func (r *responder) answerRequest(writer ReplyWriter, request *wire.Request, now time.Time) {
 	cache := r.current.Load()
 	if cache == nil {
-		r.metrics.countAsk(outcomeUnanswered)
+		r.metrics.countRequest(outcomeUnanswered)
 		return
 	}
-	switch entry, outcome := r.prepareReply(cache, ask, now); outcome {
+	switch entry, outcome := r.prepareReply(cache, request, now); outcome {
 	case outcomeUnanswered:
-		r.metrics.countAsk(outcome)
+		r.metrics.countRequest(outcome)
 	case outcomeReleased:
-		r.chargeAndSend(writer, ask, now, cache, entry)
+		r.chargeAndSend(writer, request, now, cache, entry)
 	case outcomeReplayed, outcomeAbstained, outcomeRefused:
-		r.sendReply(writer, ask.ID, entry.getReply(), outcome)
+		r.sendReply(writer, request.ID, entry.getReply(), outcome)
 	}
 }
 
-// prepareReply returns the entry of the ask's profile and the outcome, which for
+// prepareReply returns the entry of the request's profile and the outcome, which for
 // outcomeReleased is subject to the ledger. It records a replay in the audit log.
-func (r *responder) prepareReply(cache *replyCache, ask *wire.Ask, now time.Time) (cacheEntry, askOutcome) {
+func (r *responder) prepareReply(cache *replyCache, request *wire.Request, now time.Time) (cacheEntry, requestOutcome) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	entry := cache.find(ask.ProfileKey)
+	entry := cache.find(request.ProfileKey)
 	if entry == nil {
 		r.metrics.cacheMisses.Inc()
-		if entry = r.addReply(cache, ask.ProfileKey); entry == nil {
+		if entry = r.addReply(cache, request.ProfileKey); entry == nil {
 			return nil, outcomeUnanswered
 		}
 	}
@@ -65,7 +65,7 @@ func (r *responder) prepareReply(cache *replyCache, ask *wire.Ask, now time.Time
 		release, _ := cache.describeEntry(entry)
 		return release
 	}
-	if !r.auditLog.RecordReplay(now, (*[16]byte)(&ask.QueryHash), ask.Requester, (*audit.Reference)(entry.getAuditReference()), getRelease) {
+	if !r.auditLog.RecordReplay(now, (*[16]byte)(&request.QueryHash), request.Requester, (*audit.Reference)(entry.getAuditReference()), getRelease) {
 		return nil, outcomeUnanswered
 	}
 	return entry, outcomeReplayed
@@ -103,27 +103,27 @@ func (c *replyCache) describeEntry(entry cacheEntry) (audit.Release, int32) {
 	}, reply.CatalogBound
 }
 
-func (r *responder) sendReply(writer ReplyWriter, askID uint64, encoded []byte, outcome askOutcome) {
-	r.metrics.countAsk(outcome)
+func (r *responder) sendReply(writer ReplyWriter, requestID uint64, encoded []byte, outcome requestOutcome) {
+	r.metrics.countRequest(outcome)
 	if r.replyDelay != nil {
 		if delay := r.replyDelay(); delay > 0 {
-			time.AfterFunc(delay, func() { writer.WriteReply(askID, encoded) })
+			time.AfterFunc(delay, func() { writer.WriteReply(requestID, encoded) })
 			return
 		}
 	}
-	writer.WriteReply(askID, encoded)
+	writer.WriteReply(requestID, encoded)
 }
 
-// ReplyWriter takes the reply to an ask. WriteReply must not block or modify encoded.
+// ReplyWriter takes the reply to a request. WriteReply must not block or modify encoded.
 type ReplyWriter interface {
-	WriteReply(askID uint64, encoded []byte)
+	WriteReply(requestID uint64, encoded []byte)
 }
 
 // streamWriter has the size of a pointer, so its conversion to ReplyWriter does not allocate.
 type streamWriter struct{ conn *transport.Conn }
 
-// WriteReply drops the reply if the stream is closed or full; the coordinator asks again.
-func (w streamWriter) WriteReply(askID uint64, encoded []byte) {
+// WriteReply drops the reply if the stream is closed or full; the coordinator requests again.
+func (w streamWriter) WriteReply(requestID uint64, encoded []byte) {
 	var prefix [binary.MaxVarintLen64]byte
-	_ = w.conn.Send(wire.KindReply, wire.AppendReplyPrefix(prefix[:0], askID), encoded)
+	_ = w.conn.Send(wire.KindReply, wire.AppendReplyPrefix(prefix[:0], requestID), encoded)
 }

@@ -1,5 +1,5 @@
 // Package site runs a hospital's process: it publishes evidence versions,
-// answers the coordinators' asks within the disclosure budget, and carries out
+// answers the coordinators' requests within the disclosure budget, and carries out
 // the privacy officer's commands.
 package site
 
@@ -54,14 +54,14 @@ type site struct {
 // Run serves the site until ctx is done. Every start is a recovery: the site
 // answers only after it has compared its disk with the store.
 func Run(ctx context.Context, cfg *config.Site, runtime node.Runtime) error {
-	return RunWithTransport(ctx, cfg, runtime, func(AskFunc) error { return nil })
+	return RunWithTransport(ctx, cfg, runtime, func(RequestFunc) error { return nil })
 }
 
-// AskFunc answers ask at once, later or never. It does not block, and does not retain ask.
-type AskFunc func(writer ReplyWriter, ask *wire.Ask)
+// RequestFunc answers request at once, later or never. It does not block, and does not retain request.
+type RequestFunc func(writer ReplyWriter, request *wire.Request)
 
-// RunWithTransport is Run with a further source of asks, for benchmarks/alternatives.
-func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtime, startTransport func(AskFunc) error) error {
+// RunWithTransport is Run with a further source of requests, for benchmarks/alternatives.
+func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtime, startTransport func(RequestFunc) error) error {
 	journal, err := segment.Create(filepath.Join(cfg.DataDir, ledgerDirectoryName))
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtim
 	}
 	s, err := newSite(cfg, runtime, journal, auditLog)
 	if err == nil {
-		err = startTransport(func(writer ReplyWriter, ask *wire.Ask) { s.answerAsk(writer, ask, time.Now()) })
+		err = startTransport(func(writer ReplyWriter, request *wire.Request) { s.answerRequest(writer, request, time.Now()) })
 	}
 	if err == nil {
 		err = s.serve(ctx, runtime.Network)

@@ -33,7 +33,7 @@ func TestSiteReleasesAbstainsAndChargesBySize(t *testing.T) {
 	if budget := s.getBudget(); budget.Spent != 10+4+0 || budget.Limit != 25*43 {
 		t.Errorf("got %+v, expected 14 of %d", budget, 25*43)
 	}
-	n.startAsk(testAsk{profileKey: "not a profile"})
+	n.startRequest(testRequest{profileKey: "not a profile"})
 	if bound := n.askProfile(getGroupKey(1)).CatalogBound; bound != 8 {
 		t.Errorf("catalog bound is %d, expected 8", bound)
 	}
@@ -60,7 +60,7 @@ func TestRepeatsGiveOnePacketAndOneCharge(t *testing.T) {
 		s := n.startSite()
 		var pending []<-chan []byte
 		for index := range 2000 {
-			pending = append(pending, n.startAsk(testAsk{
+			pending = append(pending, n.startRequest(testRequest{
 				coordinator: fmt.Sprintf("c%d", index%2), profileKey: profileKeys[index/2%len(profileKeys)],
 				queryID: fmt.Sprint(start, "-", index), requester: fmt.Sprint("clinic/", index%7),
 			}))
@@ -95,7 +95,7 @@ func TestConcurrentAsksSpendASmallBudgetExactly(t *testing.T) {
 	s := n.startSite()
 	var pending []<-chan []byte
 	for index := range 80 {
-		pending = append(pending, n.startAsk(testAsk{coordinator: fmt.Sprintf("c%d", index%2), profileKey: getGroupKey(index / 4)}))
+		pending = append(pending, n.startRequest(testRequest{coordinator: fmt.Sprintf("c%d", index%2), profileKey: getGroupKey(index / 4)}))
 	}
 	released := map[evidence.ReleaseID]bool{}
 	for _, channel := range pending {
@@ -130,8 +130,8 @@ func TestSiteWithoutABlockIsLateAndStillReplays(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "a block is reserved", func() bool { return s.getBudget().Reserved == 20 })
 	n.store.SetFailure(errors.New("no quorum"))
 	n.expectPatientCount(getGroupKey(1), 3)
-	blocked := n.startAsk(testAsk{profileKey: getGroupKey(2)})
-	n.expectPatientCount(getGroupKey(0), 3) // follows the blocked ask on its stream
+	blocked := n.startRequest(testRequest{profileKey: getGroupKey(2)})
+	n.expectPatientCount(getGroupKey(0), 3) // follows the blocked request on its stream
 	select {
 	case reply := <-blocked:
 		t.Fatalf("got reply %x without a reservation", reply)
@@ -150,7 +150,7 @@ func TestOneRequesterCannotDrainTheSite(t *testing.T) {
 	for range 2 { // the share survives a restart
 		s := n.startSite()
 		for group := range 30 {
-			reply := n.awaitReply(n.startAsk(testAsk{coordinator: fmt.Sprintf("c%d", group%2), profileKey: getGroupKey(group), requester: "clinic/busy"}))
+			reply := n.awaitReply(n.startRequest(testRequest{coordinator: fmt.Sprintf("c%d", group%2), profileKey: getGroupKey(group), requester: "clinic/busy"}))
 			if isRefused := reply.Reason == evidence.ReasonRequesterLimit; isRefused != (group >= 3) {
 				t.Fatalf("group %d: got %+v; 10%% of the limit buys 3 packets", group, reply)
 			}
@@ -159,7 +159,7 @@ func TestOneRequesterCannotDrainTheSite(t *testing.T) {
 	}
 	n.startSite()
 	for _, requester := range []string{"clinic/other", "clinic/busy"} { // the second is a free replay
-		if reply := n.awaitReply(n.startAsk(testAsk{profileKey: getGroupKey(5), requester: requester})); reply.State != evidence.Included {
+		if reply := n.awaitReply(n.startRequest(testRequest{profileKey: getGroupKey(5), requester: requester})); reply.State != evidence.Included {
 			t.Errorf("%s got %+v", requester, reply)
 		}
 	}
@@ -247,7 +247,7 @@ func TestDelayedReplyHoldsUpNoOther(t *testing.T) {
 		return time.Millisecond
 	}).waitUntilReady()
 	n.expectPatientCount(getGroupKey(0), 3)
-	stalled := n.startAsk(testAsk{profileKey: getGroupKey(0)})
+	stalled := n.startRequest(testRequest{profileKey: getGroupKey(0)})
 	n.expectPatientCount(getGroupKey(0), 3)
 	if len(stalled) != 0 {
 		t.Error("the stalled reply arrived")
@@ -261,7 +261,7 @@ func TestReplyCacheIsBoundedAndEvictionCostsNothing(t *testing.T) {
 	s := n.startSite()
 	first := n.expectPatientCount(getGroupKey(0), 3)
 	for index := range maxCacheEntries + 1 {
-		if channel := n.startAsk(testAsk{profileKey: getGroupKey(1 + index)}); index%1024 == 0 {
+		if channel := n.startRequest(testRequest{profileKey: getGroupKey(1 + index)}); index%1024 == 0 {
 			n.awaitReply(channel)
 		}
 	}

@@ -39,7 +39,7 @@ type stream struct {
 }
 
 // streams keeps the site's outbound connections. An open stream carries store
-// calls; it also carries asks once it is attached.
+// calls; it also carries requests once it is attached.
 type streams struct {
 	endpoint  *transport.Endpoint
 	logger    *slog.Logger
@@ -158,25 +158,25 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 		s.open = slices.Insert(s.open, index, opened)
 	})
 	go s.attach(ctx, opened)
-	batch := &askBatch{responder: s.responder, writer: streamWriter{opened.conn}}
+	batch := &requestBatch{responder: s.responder, writer: streamWriter{opened.conn}}
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
-			if kind != wire.KindAsk {
+			if kind != wire.KindRequest {
 				return fmt.Errorf("unexpected message of kind %d", kind)
 			}
-			return batch.addAsk(payload)
+			return batch.addRequest(payload)
 		},
-		OnDrained: batch.answerAsks,
+		OnDrained: batch.answerRequests,
 		OnClose: func(error) {
 			s.update(func() { s.open = slices.DeleteFunc(s.open, func(other *stream) bool { return other == opened }) })
 		},
 	}, nil
 }
 
-// attach requests asks on a stream as soon as the site answers, and retries until it gets them.
+// attach requests requests on a stream as soon as the site answers, and retries until it gets them.
 func (s *streams) attach(ctx context.Context, opened *stream) {
 	// A process that resumed from a memory snapshot needs new streams, so it reads its budget
-	// before it gets an ask. At a start, that read overlaps the registration.
+	// before it gets a request. At a start, that read overlaps the registration.
 	isVerified := s.waitUntil(opened.conn.Done(), func() bool { return s.isBudgetAcquired }) && s.responder.ledger.Verify(ctx) == nil
 	var request *wire.AttachRequest
 	backoff := transport.Backoff{MaxDelay: maxRetryDelay}

@@ -29,7 +29,7 @@ var (
 
 const monthCount = 12
 
-// monthlyQuery is a profile and how often one month asks for it.
+// monthlyQuery is a profile and how often one month requests for it.
 type monthlyQuery struct {
 	profile profile.Profile
 	count   int

@@ -168,7 +168,7 @@ func TestSnapshotsOfMajoritySuspendAccess(t *testing.T) {
 	majority, others := c.nodes[:3], c.nodes[3:]
 	rollBacks := []func(){c.snapshotDisk(majority[0]), c.snapshotDisk(majority[1]), c.snapshotDisk(majority[2])}
 	c.put(c.newClient(), "kept")
-	// The cold start copies the value to every disk, and the second start of a node reads the others' stamps.
+	// The cold start copies the value to every disk, and the second start of a node reads the others' high-water marks.
 	for _, restarted := range [][]*testNode{c.nodes, others[:1]} {
 		c.stop(restarted...)
 		c.start(restarted...)

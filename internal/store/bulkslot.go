@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	minBulkSlotTimeout   = time.Second
-	maxBulkSlotTimeout   = 8 * time.Second
-	bulkSlotPollInterval = 20 * time.Millisecond
+	minCatchUpLeaseTimeout   = time.Second
+	maxCatchUpLeaseTimeout   = 8 * time.Second
+	catchUpLeasePollInterval = 20 * time.Millisecond
 )
 
-// bulkSlot lets one puller at a time fetch a backlog. Otherwise a node would fetch each missing record
+// catchUpLease lets one puller at a time fetch a backlog. Otherwise a node would fetch each missing record
 // from four peers and load them all. It is a lease, so that a silent peer does not hold up the others.
-type bulkSlot struct {
+type catchUpLease struct {
 	mutex sync.Mutex
 	// timeout is 0 while the slot is free. It doubles with each takeover, so that the pullers
 	// of a slow link do not keep taking the slot from each other.
@@ -23,25 +23,27 @@ type bulkSlot struct {
 	renewedAt   time.Time
 }
 
-func (s *bulkSlot) isHeldBy(peerIndex int) bool { return s.timeout > 0 && s.holderIndex == peerIndex }
+func (s *catchUpLease) isHeldBy(peerIndex int) bool {
+	return s.timeout > 0 && s.holderIndex == peerIndex
+}
 
-func (s *bulkSlot) isAvailable() bool { return time.Since(s.renewedAt) >= s.timeout }
+func (s *catchUpLease) isAvailable() bool { return time.Since(s.renewedAt) >= s.timeout }
 
 // tryAcquire reports whether the puller of peerIndex holds the slot now.
-func (s *bulkSlot) tryAcquire(peerIndex int) bool {
+func (s *catchUpLease) tryAcquire(peerIndex int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isHeldBy(peerIndex) {
 		if !s.isAvailable() {
 			return false
 		}
-		s.holderIndex, s.timeout = peerIndex, min(max(2*s.timeout, minBulkSlotTimeout), maxBulkSlotTimeout)
+		s.holderIndex, s.timeout = peerIndex, min(max(2*s.timeout, minCatchUpLeaseTimeout), maxCatchUpLeaseTimeout)
 	}
 	s.renewedAt = time.Now()
 	return true
 }
 
-func (s *bulkSlot) renew(peerIndex int) {
+func (s *catchUpLease) renew(peerIndex int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isHeldBy(peerIndex) {
@@ -49,7 +51,7 @@ func (s *bulkSlot) renew(peerIndex int) {
 	}
 }
 
-func (s *bulkSlot) release(peerIndex int) {
+func (s *catchUpLease) release(peerIndex int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isHeldBy(peerIndex) {
@@ -58,7 +60,7 @@ func (s *bulkSlot) release(peerIndex int) {
 }
 
 // waitUntilAvailable returns when the slot is free or has expired, or when ctx is done.
-func (s *bulkSlot) waitUntilAvailable(ctx context.Context) {
+func (s *catchUpLease) waitUntilAvailable(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.mutex.Lock()
 		isAvailable := s.isAvailable()
@@ -66,6 +68,6 @@ func (s *bulkSlot) waitUntilAvailable(ctx context.Context) {
 		if isAvailable {
 			return
 		}
-		time.Sleep(bulkSlotPollInterval)
+		time.Sleep(catchUpLeasePollInterval)
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-func TestBulkSlotExpiresWithoutProgress(t *testing.T) {
+func TestCatchUpLeaseExpiresWithoutProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var slot bulkSlot
+		var slot catchUpLease
 		expectTakeover := func(peerIndex int, expectedWait time.Duration) {
 			t.Helper()
 			startedAt := time.Now()
@@ -19,16 +19,16 @@ func TestBulkSlotExpiresWithoutProgress(t *testing.T) {
 		}
 		expectTakeover(0, 0)
 		for range 5 {
-			time.Sleep(minBulkSlotTimeout / 2)
+			time.Sleep(minCatchUpLeaseTimeout / 2)
 			if slot.renew(0); slot.tryAcquire(1) {
 				t.Fatal("a second peer acquired a renewed slot")
 			}
 		}
-		expectTakeover(1, minBulkSlotTimeout)
+		expectTakeover(1, minCatchUpLeaseTimeout)
 		slot.release(0)
-		expectTakeover(2, 2*minBulkSlotTimeout)
+		expectTakeover(2, 2*minCatchUpLeaseTimeout)
 		slot.release(2)
 		expectTakeover(3, 0)
-		expectTakeover(0, minBulkSlotTimeout)
+		expectTakeover(0, minCatchUpLeaseTimeout)
 	})
 }

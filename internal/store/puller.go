@@ -28,7 +28,7 @@ const (
 	queuedStepCount = 2
 )
 
-var errBulkSlotHeld = errors.New("another peer's backlog is being fetched")
+var errCatchUpLeaseHeld = errors.New("another peer's backlog is being fetched")
 
 // puller copies one peer's log, both to recover and afterwards, so that every node gets every value.
 type puller struct {
@@ -43,9 +43,9 @@ func (p *puller) run(ctx context.Context) {
 		conn, outdated := p.link.Conn(), p.server.acceptor.NewPullRequest(p.peerIndex).Outdated()
 		if conn != nil {
 			err := p.copyLog(ctx, conn)
-			if errors.Is(err, errBulkSlotHeld) {
+			if errors.Is(err, errCatchUpLeaseHeld) {
 				// The other puller probably fetches these records, and advances this cursor.
-				p.server.bulkSlot.waitUntilAvailable(ctx)
+				p.server.catchUpLease.waitUntilAvailable(ctx)
 				continue
 			}
 			// The link reports a lost connection.
@@ -70,7 +70,7 @@ func (p *puller) run(ctx context.Context) {
 // copyLog copies pages until it reaches the head of the peer's log. It requests
 // further records and pages while it stores the earlier ones, in the order of the log.
 func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
-	defer p.server.bulkSlot.release(p.peerIndex)
+	defer p.server.catchUpLease.release(p.peerIndex)
 	steps := make(chan func() error, queuedStepCount)
 	storing, ctx := errgroup.WithContext(ctx)
 	storing.Go(func() error {
@@ -82,7 +82,7 @@ func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
 			if err := step(); err != nil {
 				return err
 			}
-			p.server.bulkSlot.renew(p.peerIndex)
+			p.server.catchUpLease.renew(p.peerIndex)
 		}
 		return nil
 	})
@@ -115,11 +115,11 @@ func (p *puller) requestPages(ctx context.Context, conn *transport.Conn, enqueue
 			fetches, keyCount = append(fetches, fetch), keyCount+len(fetch.Keys)
 		}
 		switch {
-		case keyCount >= bulkFetchKeyCount && !s.bulkSlot.tryAcquire(p.peerIndex):
-			return errBulkSlotHeld
+		case keyCount >= bulkFetchKeyCount && !s.catchUpLease.tryAcquire(p.peerIndex):
+			return errCatchUpLeaseHeld
 		case keyCount < bulkFetchKeyCount && !reply.IsAtHead():
 			// A long log of known records, as that of a peer that refills its disk, must not hold up the others.
-			s.bulkSlot.release(p.peerIndex)
+			s.catchUpLease.release(p.peerIndex)
 		}
 		for _, fetch := range fetches {
 			enqueue(p.startFetch(ctx, conn, page, fetch))
@@ -170,7 +170,7 @@ func (p *puller) startFetch(ctx context.Context, conn *transport.Conn, page *acc
 			return err
 		}
 		// The reply was cut off at its size limit.
-		p.server.bulkSlot.renew(p.peerIndex)
+		p.server.catchUpLease.renew(p.peerIndex)
 		return p.startFetch(ctx, conn, page, &acceptor.FetchRequest{Keys: request.Keys[len(reply.Records):]})()
 	}
 }

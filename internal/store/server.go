@@ -80,16 +80,16 @@ func updateDatabase(options Options, directory string, update func(acceptor.Stor
 
 // Server is one run of a node.
 type Server struct {
-	options     Options
-	members     []string
-	logger      *slog.Logger
-	acceptor    *acceptor.Acceptor
-	syncer      *syncer
-	metrics     *metrics
-	reads       chan func()
-	peerCalls   chan func()
-	bulkSlot    bulkSlot
-	resumeGuard *resumeGuard
+	options      Options
+	members      []string
+	logger       *slog.Logger
+	acceptor     *acceptor.Acceptor
+	syncer       *syncer
+	metrics      *metrics
+	reads        chan func()
+	peerCalls    chan func()
+	catchUpLease catchUpLease
+	resumeGuard  *resumeGuard
 
 	// closeMutex guards database for the callers that Run does not wait for. It is nil after Close.
 	closeMutex sync.RWMutex

@@ -55,8 +55,8 @@ func TestDeadlineIsUnfairAfterAStallOrEarlierCongestion(t *testing.T) {
 // A relay responds to the final request at once, while it may still hold replies to the first one.
 func TestRelayIsConfirmedOnlyByBothResponses(t *testing.T) {
 	received, relay := newInbox(&routes{roster: &roster.Roster{}}, 0, 0), &relayConn{}
-	for index, askID := range []uint64{2 | finalRequestFlag, 2} {
-		if err := received.add(relay, &wire.Replies{AskID: askID}, 0, nil); err != nil {
+	for index, requestID := range []uint64{2 | finalRequestFlag, 2} {
+		if err := received.add(relay, &wire.Replies{RequestID: requestID}, 0, nil); err != nil {
 			t.Fatal(err)
 		}
 		if isConfirmed := received.hasConfirmed(relay); isConfirmed != (index == 1) {

@@ -44,7 +44,7 @@ func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
 func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, admission *admitter) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if replies.AskID&finalRequestFlag != 0 {
+	if replies.RequestID&finalRequestFlag != 0 {
 		b.confirmedRelays = append(b.confirmedRelays, relay)
 		return nil
 	}

@@ -97,7 +97,7 @@ func (e *Entry) receiveMessage(relay *relayConn, kind transport.Kind, payload []
 			e.admitter.recordCongestion(causeFullRelay)
 			return nil
 		}
-		if target := e.findInbox(replies.AskID); target != nil {
+		if target := e.findInbox(replies.RequestID); target != nil {
 			return target.add(relay, &replies, e.readClock(), e.admitter)
 		}
 		return nil

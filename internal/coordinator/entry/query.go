@@ -28,7 +28,7 @@ type query struct {
 	submitted *api.Query
 	id        uint64
 	// ask gets its ID from each sendRequests.
-	ask wire.Ask
+	ask wire.Request
 	// routes is the plan of the first requests.
 	routes    *routes
 	timing    gather.Timing
@@ -55,7 +55,7 @@ func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline 
 	q.inbox = newInbox(q.routes, now, now+q.timing.FirstRound)
 	q.id = e.addInbox(q.inbox)
 	digest := sha256.Sum256([]byte(submitted.ID))
-	q.ask = wire.Ask{
+	q.ask = wire.Request{
 		QueryHash: wire.QueryHash(digest[:]), IsUnlimited: submitted.Principal.Unlimited,
 		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
 	}
@@ -67,12 +67,12 @@ func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline 
 func (q *query) stop() { q.entry.removeInbox(q.id) }
 
 // sendRequests ignores a failure: a relay that does not respond is replaced by hedgePending.
-func (q *query) sendRequests(requests []request, askID uint64, now time.Duration) {
+func (q *query) sendRequests(requests []request, requestID uint64, now time.Duration) {
 	if len(requests) == 0 {
 		return
 	}
-	q.ask.ID = askID
-	prefix := wire.AppendGatherPrefix(nil, q.startedAt+q.timing.Deadline-now, wire.AppendAsk(nil, &q.ask))
+	q.ask.ID = requestID
+	prefix := wire.AppendGatherPrefix(nil, q.startedAt+q.timing.Deadline-now, wire.AppendRequest(nil, &q.ask))
 	for _, planned := range requests {
 		planned.relay.unansweredSince.CompareAndSwap(0, int64(now))
 		_ = planned.relay.conn.Send(wire.KindGather, prefix, planned.targets)

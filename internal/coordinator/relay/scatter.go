@@ -63,7 +63,7 @@ func (r *Relay) startScatter(entry *transport.Conn, request *wire.Gather, now ti
 			r.replyLatency.Initialize(attached.conn.RoundTrip())
 		}
 	}
-	s.message = wire.AppendRepliesPrefix(s.message[:0], request.Ask.ID, r.replyLatency.Get())
+	s.message = wire.AppendRepliesPrefix(s.message[:0], request.Request.ID, r.replyLatency.Get())
 	r.lastAskID++
 	r.detectSaturation(now)
 	if r.scatters[r.lastAskID%maxScatterCount] != nil {
@@ -71,9 +71,9 @@ func (r *Relay) startScatter(entry *transport.Conn, request *wire.Gather, now ti
 		return
 	}
 	id := r.lastAskID
-	request.Ask.ID = id
+	request.Request.ID = id
 	*s = scatter{
-		id: id, entry: entry, encodedAsk: wire.AppendAsk(s.encodedAsk[:0], &request.Ask), startedAt: now,
+		id: id, entry: entry, encodedAsk: wire.AppendRequest(s.encodedAsk[:0], &request.Request), startedAt: now,
 		deadline: now.Add(request.Remaining), pending: s.targets[:0], message: s.message, prefixBytes: len(s.message),
 		hasUnforwarded: true,
 	}
@@ -108,7 +108,7 @@ func (r *Relay) askSite(s *scatter, pending *target, isRepeat bool, now time.Tim
 	if attached.unansweredSince.IsZero() {
 		attached.unansweredSince = now
 	}
-	return attached.conn.Send(wire.KindAsk, s.encodedAsk) == nil
+	return attached.conn.Send(wire.KindRequest, s.encodedAsk) == nil
 }
 
 func (r *Relay) findScatter(id uint64) *scatter {
@@ -119,7 +119,7 @@ func (r *Relay) findScatter(id uint64) *scatter {
 }
 
 // receiveReply adds a reply to its scatter. The site is the one in the certificate of the stream.
-func (r *Relay) receiveReply(source *stream, askID uint64, reply []byte) {
+func (r *Relay) receiveReply(source *stream, requestID uint64, reply []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	source.repeats.RecordReply()
@@ -127,7 +127,7 @@ func (r *Relay) receiveReply(source *stream, askID uint64, reply []byte) {
 		source.isSilent = false
 		r.broadcastPresence()
 	}
-	s := r.findScatter(askID)
+	s := r.findScatter(requestID)
 	if s == nil || !source.isAttached {
 		return
 	}
@@ -148,7 +148,7 @@ func (r *Relay) receiveReply(source *stream, askID uint64, reply []byte) {
 	if r.replyCount++; r.replyCount%latencySampleInterval == 0 {
 		r.replyLatency.Record(time.Since(s.startedAt))
 	}
-	source.lastRepliedID = max(source.lastRepliedID, askID)
+	source.lastRepliedID = max(source.lastRepliedID, requestID)
 	s.hasUnforwarded = true
 	if !r.rounds.isBusy && (len(s.pending) == 0 || len(s.pending) == s.earlyForwardCount || s.repeatCount > 0) {
 		s.forwardReplies()

@@ -30,11 +30,11 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 	callSlots := make(chan struct{}, maxConcurrentSiteCalls)
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
-			askID, reply, err := wire.SplitReply(payload)
+			requestID, reply, err := wire.SplitReply(payload)
 			if kind != wire.KindReply || err != nil {
 				return fmt.Errorf("unexpected or malformed message of kind %d from a site", kind)
 			}
-			r.receiveReply(opened, askID, reply[:min(len(reply), maxReplyBytes)])
+			r.receiveReply(opened, requestID, reply[:min(len(reply), maxReplyBytes)])
 			return nil
 		},
 		OnCall: func(call transport.Call, payload []byte) {

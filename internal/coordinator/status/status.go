@@ -17,7 +17,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/platform/node"
-	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 const (
@@ -48,10 +48,10 @@ func ListRows(view *client.NetworkStatus) []Row {
 			rows = append(rows, row)
 		}
 	}
-	addPeers(manifest.RoleStore, view.Stores)
-	addPeers(manifest.RoleCoordinator, view.Coordinators)
+	addPeers(string(transport.RoleStore), view.Stores)
+	addPeers(string(transport.RoleCoordinator), view.Coordinators)
 	for _, site := range view.Sites {
-		row := Row{Name: site.Name, Role: manifest.RoleSite, Region: site.Region, EvidenceVersion: site.EvidenceVersion, ImportedAt: site.ImportedAt}
+		row := Row{Name: site.Name, Role: string(transport.RoleSite), Region: site.Region, EvidenceVersion: site.EvidenceVersion, ImportedAt: site.ImportedAt}
 		if !site.Online {
 			row.Problem = "offline"
 		} else if site.Paused {
@@ -62,9 +62,12 @@ func ListRows(view *client.NetworkStatus) []Row {
 	return rows
 }
 
+// Node is a process whose admin address is reachable.
+type Node struct{ Name, Role, Region, AdminURL string }
+
 // AddReadiness asks each node of a local cluster for its own readiness, which
 // names the cause of a problem. It adds the nodes that rows lacks.
-func AddReadiness(ctx context.Context, rows []Row, nodes []manifest.Node) []Row {
+func AddReadiness(ctx context.Context, rows []Row, nodes []Node) []Row {
 	httpClient := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	causes := make([]error, len(nodes))
 	var group errgroup.Group
@@ -111,6 +114,6 @@ func WriteTable(output io.Writer, rows []Row) error {
 	}
 	formatShare := func(role string) string { return fmt.Sprintf("%d of %d", healthyCounts[role], totalCounts[role]) }
 	fmt.Fprintf(table, "\nHealthy: %s store nodes, %s coordinators, %s sites\n",
-		formatShare(manifest.RoleStore), formatShare(manifest.RoleCoordinator), formatShare(manifest.RoleSite))
+		formatShare(string(transport.RoleStore)), formatShare(string(transport.RoleCoordinator)), formatShare(string(transport.RoleSite)))
 	return table.Flush()
 }

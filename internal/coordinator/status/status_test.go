@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 
 func TestTableCombinesTheCoordinatorsViewWithReadiness(t *testing.T) {
@@ -31,10 +30,10 @@ func TestTableCombinesTheCoordinatorsViewWithReadiness(t *testing.T) {
 			{Name: "st-luke", Region: "north", EvidenceVersion: 1, ImportedAt: importedAt},
 		},
 	})
-	rows = AddReadiness(t.Context(), rows, []manifest.Node{
+	rows = AddReadiness(t.Context(), rows, []Node{
 		{Name: "north-c0", Region: "north", AdminURL: server.URL + "/broken"},
 		{Name: "st-luke", Region: "north", AdminURL: server.URL + "/ready"},
-		{Name: "st-anne", Role: manifest.RoleSite, Region: "south", AdminURL: server.URL + "/paused"},
+		{Name: "st-anne", Role: "site", Region: "south", AdminURL: server.URL + "/paused"},
 	})
 	var output strings.Builder
 	if err := WriteTable(&output, rows); err != nil {

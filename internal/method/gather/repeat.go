@@ -27,19 +27,19 @@ func GetRepeatDelay(replyLatency time.Duration, repeatCount int) time.Duration {
 
 // RepeatBudget caps the extra load on one site. Only replies refill it, so a
 // silent site soon receives no repeats. The zero value is full.
-type RepeatBudget struct{ debt int }
+type RepeatBudget struct{ spentTokenCount int }
 
 // TrySpend reports whether one more repeat is allowed, and counts it if so.
 func (b *RepeatBudget) TrySpend() bool {
-	if b.debt+repliesPerRepeat > maxRepeatBurst*repliesPerRepeat {
+	if b.spentTokenCount+repliesPerRepeat > maxRepeatBurst*repliesPerRepeat {
 		return false
 	}
-	b.debt += repliesPerRepeat
+	b.spentTokenCount += repliesPerRepeat
 	return true
 }
 
 // RecordReply credits one reply.
-func (b *RepeatBudget) RecordReply() { b.debt = max(b.debt-1, 0) }
+func (b *RepeatBudget) RecordReply() { b.spentTokenCount = max(b.spentTokenCount-1, 0) }
 
 // LatencyEstimate is a moving average of reply latency that a few late replies barely move.
 type LatencyEstimate struct{ average time.Duration }

@@ -43,6 +43,8 @@ type Runtime struct {
 	Definition        *profile.Definition
 	// ReplyDelay returns the injected delay of one reply. It is nil without faults.
 	ReplyDelay func() time.Duration
+	// WrapSiteHandler lets a test observe the messages of a site at a coordinator. It is nil without faults.
+	WrapSiteHandler func(site string, handler transport.Handler) transport.Handler
 }
 
 // RoleFunc runs a role until ctx is done, and then returns nil.
@@ -56,7 +58,7 @@ type Options struct {
 	LogOutput io.Writer
 	// InjectFaults applies Config.Faults. When it is nil, Run refuses a
 	// configuration that has faults.
-	InjectFaults func(faults *config.Faults, runtime *Runtime)
+	InjectFaults func(faults *config.Faults, runtime *Runtime) error
 
 	// maintenanceInterval replaces defaultMaintenanceInterval in tests.
 	maintenanceInterval time.Duration
@@ -74,7 +76,9 @@ func Run(ctx context.Context, options Options, runRole RoleFunc) error {
 		return err
 	}
 	if settings.Faults != nil {
-		options.InjectFaults(settings.Faults, &shared)
+		if err := options.InjectFaults(settings.Faults, &shared); err != nil {
+			return err
+		}
 	}
 	lock, err := LockDirectory(settings.DataDir, LockFileName)
 	if err != nil {

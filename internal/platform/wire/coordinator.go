@@ -49,7 +49,7 @@ type Target struct {
 type Gather struct {
 	// Remaining is the time until the entry's deadline. Clocks are never compared.
 	Remaining time.Duration
-	Ask       Ask
+	Request   Request
 	Targets   []Target
 }
 
@@ -68,7 +68,7 @@ func ParseGather(payload []byte, gather *Gather) error {
 	reader := varint.NewReader(payload)
 	gather.Remaining = time.Duration(min(max(reader.ReadInt(), 0), maxGatherTime.Milliseconds())) * time.Millisecond
 	var err error
-	if gather.Ask, err = ParseAsk(reader.ReadBytes()); err != nil {
+	if gather.Request, err = ParseRequest(reader.ReadBytes()); err != nil {
 		return err
 	}
 	gather.Targets = gather.Targets[:0]
@@ -80,7 +80,7 @@ func ParseGather(payload []byte, gather *Gather) error {
 
 // Replies is a decoded KindReplies or KindOverloaded message.
 type Replies struct {
-	AskID uint64
+	RequestID uint64
 	// ReplyLatency is the relay's estimate of how long its sites take to reply.
 	ReplyLatency time.Duration
 	// Items is for VisitSiteReplies.
@@ -88,14 +88,14 @@ type Replies struct {
 }
 
 // AppendRepliesPrefix appends the part of a KindReplies payload that precedes its items.
-func AppendRepliesPrefix(buffer []byte, askID uint64, replyLatency time.Duration) []byte {
-	return binary.AppendVarint(binary.AppendUvarint(buffer, askID), replyLatency.Microseconds())
+func AppendRepliesPrefix(buffer []byte, requestID uint64, replyLatency time.Duration) []byte {
+	return binary.AppendVarint(binary.AppendUvarint(buffer, requestID), replyLatency.Microseconds())
 }
 
 // ParseReplies decodes a KindReplies or KindOverloaded payload. The result aliases payload.
 func ParseReplies(payload []byte) (Replies, error) {
 	reader := varint.NewReader(payload)
-	replies := Replies{AskID: reader.ReadUint(), ReplyLatency: time.Duration(reader.ReadInt()) * time.Microsecond, Items: reader.ReadRest()}
+	replies := Replies{RequestID: reader.ReadUint(), ReplyLatency: time.Duration(reader.ReadInt()) * time.Microsecond, Items: reader.ReadRest()}
 	return replies, reader.Finish()
 }
 

@@ -10,8 +10,8 @@ import (
 // The messages and calls on a stream that a site opens to a coordinator. A site
 // may make store calls at once; it receives asks only after KindAttach.
 const (
-	// KindAsk is a message from the coordinator: an Ask.
-	KindAsk transport.Kind = iota
+	// KindRequest is a message from the coordinator: a Request.
+	KindRequest transport.Kind = iota
 	// KindReply is a message from the site: the ask's id (AppendReplyPrefix), then an
 	// encoded evidence.Reply. A site that cannot answer yet replies later or never.
 	KindReply
@@ -31,9 +31,9 @@ const (
 // QueryHash is the start of the SHA-256 of a query id. Sites never see the id.
 type QueryHash [16]byte
 
-// Ask requests one site's reply. The coordinator repeats it to a late site with
-// the same ID. After ParseAsk, its slices alias the payload.
-type Ask struct {
+// Request requests one site's reply. The coordinator repeats it to a late site with
+// the same ID. After ParseRequest, its slices alias the payload.
+type Request struct {
 	// ID identifies the gather at the coordinator that asks.
 	ID        uint64
 	QueryHash QueryHash
@@ -45,8 +45,8 @@ type Ask struct {
 	ProfileKey []byte
 }
 
-// AppendAsk appends the encoding of ask.
-func AppendAsk(buffer []byte, ask *Ask) []byte {
+// AppendRequest appends the encoding of ask.
+func AppendRequest(buffer []byte, ask *Request) []byte {
 	buffer = append(binary.AppendUvarint(buffer, ask.ID), ask.QueryHash[:]...)
 	var flags byte
 	if ask.IsUnlimited {
@@ -55,10 +55,10 @@ func AppendAsk(buffer []byte, ask *Ask) []byte {
 	return varint.AppendBytes(varint.AppendBytes(append(buffer, flags), ask.Requester), ask.ProfileKey)
 }
 
-// ParseAsk decodes the payload of a KindAsk message.
-func ParseAsk(payload []byte) (Ask, error) {
+// ParseRequest decodes the payload of a KindRequest message.
+func ParseRequest(payload []byte) (Request, error) {
 	reader := varint.NewReader(payload)
-	ask := Ask{ID: reader.ReadUint()}
+	ask := Request{ID: reader.ReadUint()}
 	copy(ask.QueryHash[:], reader.ReadFixed(uint64(len(ask.QueryHash))))
 	ask.IsUnlimited = reader.ReadUint()&1 != 0
 	ask.Requester = reader.ReadBytes()
@@ -67,15 +67,15 @@ func ParseAsk(payload []byte) (Ask, error) {
 }
 
 // AppendReplyPrefix appends the part of a KindReply payload that precedes the reply.
-func AppendReplyPrefix(buffer []byte, askID uint64) []byte {
-	return binary.AppendUvarint(buffer, askID)
+func AppendReplyPrefix(buffer []byte, requestID uint64) []byte {
+	return binary.AppendUvarint(buffer, requestID)
 }
 
 // SplitReply returns the ask id and the encoded reply of a KindReply payload.
-func SplitReply(payload []byte) (askID uint64, reply []byte, err error) {
+func SplitReply(payload []byte) (requestID uint64, reply []byte, err error) {
 	reader := varint.NewReader(payload)
-	askID, reply = reader.ReadUint(), reader.ReadRest()
-	return askID, reply, reader.Finish()
+	requestID, reply = reader.ReadUint(), reader.ReadRest()
+	return requestID, reply, reader.Finish()
 }
 
 // AttachRequest starts the asks on a stream. The coordinator refuses it if the

@@ -8,7 +8,7 @@ import (
 )
 
 func encodeGather(gather *Gather) []byte {
-	payload := AppendGatherPrefix(nil, gather.Remaining, AppendAsk(nil, &gather.Ask))
+	payload := AppendGatherPrefix(nil, gather.Remaining, AppendRequest(nil, &gather.Request))
 	for _, target := range gather.Targets {
 		payload = AppendTarget(payload, target)
 	}
@@ -17,7 +17,7 @@ func encodeGather(gather *Gather) []byte {
 
 var sampleGather = Gather{
 	Remaining: 1900 * time.Millisecond,
-	Ask:       Ask{ID: 300, QueryHash: QueryHash{9}, Requester: []byte("h/a"), IsUnlimited: true, ProfileKey: []byte("LUAD")},
+	Request:   Request{ID: 300, QueryHash: QueryHash{9}, Requester: []byte("h/a"), IsUnlimited: true, ProfileKey: []byte("LUAD")},
 	Targets:   []Target{{Index: 0, Incarnation: 2, Name: []byte("a")}, {Index: 399, Incarnation: 1, Name: []byte("b")}},
 }
 
@@ -47,10 +47,10 @@ func FuzzParseGather(f *testing.F) {
 
 func FuzzReplies(f *testing.F) {
 	f.Add(uint64(7), uint64(399), []byte("reply"), []byte{0x80})
-	f.Fuzz(func(t *testing.T, askID, index uint64, reply, trailing []byte) {
-		payload := AppendSiteReply(AppendRepliesPrefix(nil, askID, time.Millisecond), index, reply)
+	f.Fuzz(func(t *testing.T, requestID, index uint64, reply, trailing []byte) {
+		payload := AppendSiteReply(AppendRepliesPrefix(nil, requestID, time.Millisecond), index, reply)
 		replies, err := ParseReplies(append(payload, trailing...))
-		if err != nil || replies.AskID != askID || replies.ReplyLatency != time.Millisecond {
+		if err != nil || replies.RequestID != requestID || replies.ReplyLatency != time.Millisecond {
 			t.Fatalf("parsed %+v, error %v", replies, err)
 		}
 		visitCount := 0

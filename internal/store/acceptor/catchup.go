@@ -33,8 +33,8 @@ type PullReply struct {
 	Cursor Cursor
 	// PeerCursors are the peer's own cursors from before it read the page.
 	PeerCursors []Cursor
-	// Stamps holds the highest stamp of each node that the peer knows, its own included.
-	Stamps []Stamp
+	// HighWaterMarks holds the highest high-water mark of each node that the peer knows, its own included.
+	HighWaterMarks []HighWaterMark
 }
 
 // FetchRequest asks a peer for its records of Keys. It is encoded as CBOR.
@@ -76,7 +76,7 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 	// From here on the node votes for no ballot that was prepared under an older vector.
 	a.mergeVector(request.Vector)
 	reply = &PullReply{
-		Vector: a.metadata.Vector, Status: a.getOwnStatus(), Stamps: a.listStamps(),
+		Vector: a.metadata.Vector, Status: a.getOwnStatus(), HighWaterMarks: a.listHighWaterMarks(),
 		Cursor: request.Cursor.resume(a.metadata.Sessions), PeerCursors: slices.Clone(a.metadata.Cursors),
 	}
 	a.mutex.Unlock()

@@ -18,7 +18,7 @@ func (a *Acceptor) Clone(storage Storage) *Acceptor {
 	}
 	clone.writeCount.Store(a.writeCount.Load())
 	clone.recovery.peers, clone.recovery.pullsOutdated = slices.Clone(a.recovery.peers), make(chan struct{})
-	clone.metadata.Cursors, clone.metadata.SeenStamps = slices.Clone(a.metadata.Cursors), slices.Clone(a.metadata.SeenStamps)
+	clone.metadata.Cursors, clone.metadata.SeenHighWaterMarks = slices.Clone(a.metadata.Cursors), slices.Clone(a.metadata.SeenHighWaterMarks)
 	return clone
 }
 

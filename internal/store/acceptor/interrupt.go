@@ -45,13 +45,13 @@ func (a *Acceptor) AllowMajorityRecovery(sessionID uint64) {
 	}
 }
 
-// checkOwnStamp starts a recovery if a peer lists a stamp of this node that the node does not remember.
-// It runs before the peer's records are copied, because they lengthen the log and so raise the node's stamp.
-func (a *Acceptor) checkOwnStamp(listed Stamp) {
+// checkOwnHighWaterMark starts a recovery if a peer lists a high-water mark of this node that the node does not remember.
+// It runs before the peer's records are copied, because they lengthen the log and so raise the node's high-water mark.
+func (a *Acceptor) checkOwnHighWaterMark(listed HighWaterMark) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.metadata.Stamp.isBelow(listed) && a.listStamps()[a.selfIndex].isBelow(listed) {
-		a.metadata.SeenStamps[a.selfIndex] = listed
+	if a.metadata.HighWaterMark.isBelow(listed) && a.listHighWaterMarks()[a.selfIndex].isBelow(listed) {
+		a.metadata.SeenHighWaterMarks[a.selfIndex] = listed
 		a.startRecovery()
 	}
 }

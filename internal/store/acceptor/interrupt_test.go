@@ -42,7 +42,7 @@ func TestInterruptedMajorityRecoversWithoutTheOthers(t *testing.T) {
 	}
 }
 
-func TestStampOfLostHistoryRequiresFullRecovery(t *testing.T) {
+func TestHighWaterMarkOfLostHistoryRequiresFullRecovery(t *testing.T) {
 	for name, interruptedNodes := range map[string][]int{"connections lost": {0}, "connections kept": nil} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(100)
@@ -128,7 +128,7 @@ func TestSimulationWithMemorySnapshots(t *testing.T) {
 	})
 }
 
-func TestStampsAloneDoNotProtectResumedNode(t *testing.T) {
+func TestHighWaterMarksAloneDoNotProtectResumedNode(t *testing.T) {
 	for seed := range uint64(5000) {
 		if errors.Is(runWithSnapshots(seed, votesAfterResume), errUnsafe) {
 			t.Logf("seed %d found a safety violation", seed)

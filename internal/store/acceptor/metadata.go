@@ -30,10 +30,10 @@ type metadata struct {
 	Sessions []Session
 	// Cursors records how much of each peer's log this disk holds.
 	Cursors []Cursor
-	// Stamp is that of the latest run that voted. Its LogEnd is 0 until that run has stopped voting.
-	Stamp Stamp
-	// SeenStamps holds the highest stamp of each node that a peer has listed.
-	SeenStamps []Stamp
+	// HighWaterMark is that of the latest run that voted. Its LogEnd is 0 until that run has stopped voting.
+	HighWaterMark HighWaterMark
+	// SeenHighWaterMarks holds the highest high-water mark of each node that a peer has listed.
+	SeenHighWaterMarks []HighWaterMark
 }
 
 // Initialize marks storage as a founding member of a new store. The caller syncs it.
@@ -81,10 +81,10 @@ func loadMetadata(storage Storage, name string, members []string) (*metadata, er
 	if data == nil {
 		return &metadata{
 			Format: storageFormat, Name: name, Members: members,
-			Vector: protocol.NewVector(len(members)), Cursors: make([]Cursor, len(members)), SeenStamps: make([]Stamp, len(members)),
+			Vector: protocol.NewVector(len(members)), Cursors: make([]Cursor, len(members)), SeenHighWaterMarks: make([]HighWaterMark, len(members)),
 		}, nil
 	}
-	state := &metadata{SeenStamps: make([]Stamp, len(members))}
+	state := &metadata{SeenHighWaterMarks: make([]HighWaterMark, len(members))}
 	switch err := wire.Unmarshal(data, state); {
 	case err != nil:
 		return nil, err

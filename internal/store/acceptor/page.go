@@ -30,10 +30,10 @@ func (a *Acceptor) OpenPage(request *PullRequest, reply *PullReply) (*Page, erro
 	if err != nil {
 		return nil, fmt.Errorf("log page: %w", err)
 	}
-	if len(reply.Vector) != len(request.Vector) || len(reply.PeerCursors) != len(request.Members) || len(reply.Stamps) != len(request.Members) {
+	if len(reply.Vector) != len(request.Vector) || len(reply.PeerCursors) != len(request.Members) || len(reply.HighWaterMarks) != len(request.Members) {
 		return nil, fmt.Errorf("log page is from a store of %d nodes, expected %d", len(reply.PeerCursors), len(request.Members))
 	}
-	a.checkOwnStamp(reply.Stamps[a.selfIndex])
+	a.checkOwnHighWaterMark(reply.HighWaterMarks[a.selfIndex])
 	page := &Page{acceptor: a, request: request, reply: reply}
 	for _, entry := range entries {
 		if entry.Key.Space() == protocol.SpaceChunk && len(entry.Key.Name()) != len(protocol.Hash{}) {
@@ -129,7 +129,7 @@ func (p *Page) Finish() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	cursors := a.metadata.Cursors
-	isChanged := a.mergeStamps(p.reply.Stamps) || len(p.reply.Entries) > 0 || !slices.Equal(cursors[peerIndex].Sessions, p.reply.Cursor.Sessions)
+	isChanged := a.mergeHighWaterMarks(p.reply.HighWaterMarks) || len(p.reply.Entries) > 0 || !slices.Equal(cursors[peerIndex].Sessions, p.reply.Cursor.Sessions)
 	// Another peer's cursor may have been adopted while this page was copied.
 	if !cursors[peerIndex].isAhead(p.reply.Cursor) {
 		cursors[peerIndex] = p.reply.Cursor

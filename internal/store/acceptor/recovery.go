@@ -19,8 +19,8 @@ type PeerStatus struct {
 	IsInitialized bool
 	IsFounding    bool
 	RestoreID     uint64
-	// Stamp is the state in which the node stopped voting. It does not change during a recovery.
-	Stamp Stamp
+	// HighWaterMark is the state in which the node stopped voting. It does not change during a recovery.
+	HighWaterMark HighWaterMark
 }
 
 // recovery is the progress of one run toward voting. It consists of two collections.
@@ -38,10 +38,10 @@ type recovery struct {
 	pullsOutdated chan struct{}
 	// isConfirming is set in a cold start, while every peer is asked a second time.
 	isConfirming bool
-	// seenStamps is a copy from when isConfirming was set. A later stamp may be from a peer
+	// seenHighWaterMarks is a copy from when isConfirming was set. A later high-water mark may be from a peer
 	// that has recovered since it reported its status.
-	seenStamps []Stamp
-	peers      []peerState
+	seenHighWaterMarks []HighWaterMark
+	peers              []peerState
 }
 
 type peerState struct {
@@ -65,7 +65,7 @@ func (r *recovery) restartCollection() {
 func (a *Acceptor) startRecovery() {
 	a.recovery = recovery{pullsOutdated: a.recovery.pullsOutdated, peers: a.recovery.peers}
 	a.recovery.restartCollection()
-	a.freezeStamp()
+	a.freezeHighWaterMark()
 	a.sessionID = a.options.NewSessionID()
 	// After a resume from a memory snapshot, the entries since the last contact with a quorum may differ from those that peers have read.
 	firstLogIndex := slices.Sorted(slices.Values(a.logEndsAtPull))[protocol.GetQuorumSize(len(a.logEndsAtPull))]
@@ -89,7 +89,7 @@ func checkAbsentMembers(options Options) error {
 func (a *Acceptor) getOwnStatus() PeerStatus {
 	return PeerStatus{
 		SessionID: a.sessionID, IsRecovered: a.recovery.isComplete, IsInterrupted: a.recovery.isInterrupted,
-		IsInitialized: a.metadata.IsInitialized, IsFounding: a.metadata.IsFounding, RestoreID: a.metadata.RestoreID, Stamp: a.metadata.Stamp,
+		IsInitialized: a.metadata.IsInitialized, IsFounding: a.metadata.IsFounding, RestoreID: a.metadata.RestoreID, HighWaterMark: a.metadata.HighWaterMark,
 	}
 }
 
@@ -119,7 +119,7 @@ func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus) {
 		// Two equal statuses from each peer show an instant at which all of them held what was
 		// copied. Without that, a lost disk could move from peer to peer ahead of the pages.
 		r.invalidatePulls()
-		r.isConfirming, r.seenStamps = true, a.listStamps()
+		r.isConfirming, r.seenHighWaterMarks = true, a.listHighWaterMarks()
 	case progress.unconfirmedCount == 0:
 		a.finishCollection()
 	}
@@ -133,7 +133,7 @@ func (a *Acceptor) finishCollection() {
 		return
 	}
 	a.publishPossibleLoss(a.getProgress())
-	a.metadata.Stamp = Stamp{Incarnation: a.recovery.incarnation}
+	a.metadata.HighWaterMark = HighWaterMark{Incarnation: a.recovery.incarnation}
 	a.recovery.isComplete, a.recovery.isInterrupted, a.metadata.IsInitialized = true, false, true
 	a.metadata.IsFounding, a.metadata.RestoreID = false, 0
 	a.options.AbsentMembers = nil
@@ -172,7 +172,7 @@ func (a *Acceptor) getProgress() progress {
 		}
 		switch status := peer.status; {
 		case !status.IsInitialized:
-		case a.recovery.isConfirming && !status.IsRecovered && status.Stamp.isBelow(a.recovery.seenStamps[index]):
+		case a.recovery.isConfirming && !status.IsRecovered && status.HighWaterMark.isBelow(a.recovery.seenHighWaterMarks[index]):
 			result.rolledBackIndexes = append(result.rolledBackIndexes, index)
 		case status.IsFounding:
 			result.foundingCount++

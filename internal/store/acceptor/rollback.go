@@ -11,47 +11,47 @@ import (
 
 var restoreKey = protocol.NewKey(protocol.SpaceDirectory, kv.RestoreKey)
 
-// Stamp is a durable state of a node's disk while the node voted. The stamps of a disk only grow,
-// so a disk whose stamp is below one that some node has seen was rolled back.
-type Stamp struct {
+// HighWaterMark is a durable state of a node's disk while the node voted. The high-water marks of a disk only grow,
+// so a disk whose high-water mark is below one that some node has seen was rolled back.
+type HighWaterMark struct {
 	Incarnation uint64
 	// LogEnd is the index after the last log entry.
 	LogEnd uint64
 }
 
-func (s Stamp) isBelow(other Stamp) bool {
+func (s HighWaterMark) isBelow(other HighWaterMark) bool {
 	return cmp.Or(cmp.Compare(s.Incarnation, other.Incarnation), cmp.Compare(s.LogEnd, other.LogEnd)) < 0
 }
 
-// freezeStamp fixes the node's stamp when it stops voting, since what a recovery copies into
+// freezeHighWaterMark fixes the node's high-water mark when it stops voting, since what a recovery copies into
 // the log must not hide a rollback. The caller saves the metadata.
-func (a *Acceptor) freezeStamp() {
-	if stamp := &a.metadata.Stamp; stamp.Incarnation != 0 && stamp.LogEnd == 0 {
-		stamp.LogEnd = a.nextLogIndex
+func (a *Acceptor) freezeHighWaterMark() {
+	if highWaterMark := &a.metadata.HighWaterMark; highWaterMark.Incarnation != 0 && highWaterMark.LogEnd == 0 {
+		highWaterMark.LogEnd = a.nextLogIndex
 	}
 }
 
-// listStamps returns the highest known stamp of each node. The caller holds the mutex.
-func (a *Acceptor) listStamps() []Stamp {
-	stamps := slices.Clone(a.metadata.SeenStamps)
-	if own := (Stamp{a.recovery.incarnation, a.nextLogIndex}); a.recovery.isComplete && stamps[a.selfIndex].isBelow(own) {
-		stamps[a.selfIndex] = own
+// listHighWaterMarks returns the highest known high-water mark of each node. The caller holds the mutex.
+func (a *Acceptor) listHighWaterMarks() []HighWaterMark {
+	highWaterMarks := slices.Clone(a.metadata.SeenHighWaterMarks)
+	if own := (HighWaterMark{a.recovery.incarnation, a.nextLogIndex}); a.recovery.isComplete && highWaterMarks[a.selfIndex].isBelow(own) {
+		highWaterMarks[a.selfIndex] = own
 	}
-	return stamps
+	return highWaterMarks
 }
 
-// mergeStamps raises the known stamps to those that a peer listed. The caller holds the mutex.
-func (a *Acceptor) mergeStamps(stamps []Stamp) (isChanged bool) {
-	for index, stamp := range stamps {
-		if a.metadata.SeenStamps[index].isBelow(stamp) {
-			a.metadata.SeenStamps[index], isChanged = stamp, true
+// mergeHighWaterMarks raises the known high-water marks to those that a peer listed. The caller holds the mutex.
+func (a *Acceptor) mergeHighWaterMarks(highWaterMarks []HighWaterMark) (isChanged bool) {
+	for index, highWaterMark := range highWaterMarks {
+		if a.metadata.SeenHighWaterMarks[index].isBelow(highWaterMark) {
+			a.metadata.SeenHighWaterMarks[index], isChanged = highWaterMark, true
 		}
 	}
 	return isChanged
 }
 
 // publishPossibleLoss raises kv.RestoreKey, which suspends the API until an operator's command, if a confirmed write
-// may be on none of the merged disks. The entry holds the stamps that show the loss, so that a node which recovers later
+// may be on none of the merged disks. The entry holds the high-water marks that show the loss, so that a node which recovers later
 // does not report it again: that would undo the operator's command. The caller holds the mutex.
 func (a *Acceptor) publishPossibleLoss(progress progress) {
 	var version uint64
@@ -64,16 +64,16 @@ func (a *Acceptor) publishPossibleLoss(progress progress) {
 	default:
 		return
 	}
-	a.publish([]protocol.DirectoryEntry{{Name: kv.RestoreKey, Version: version, Data: wire.Marshal(a.recovery.seenStamps)}})
+	a.publish([]protocol.DirectoryEntry{{Name: kv.RestoreKey, Version: version, Data: wire.Marshal(a.recovery.seenHighWaterMarks)}})
 }
 
 // isRollbackUnreported reports whether the node at nodeIndex is known to have voted since kv.RestoreKey was raised.
 func (a *Acceptor) isRollbackUnreported(nodeIndex int) bool {
 	_, content := a.loadRecord(restoreKey)
-	var reported []Stamp
-	// The entry that a client raises has no stamps.
+	var reported []HighWaterMark
+	// The entry that a client raises has no high-water marks.
 	if content == nil || wire.Unmarshal(a.decodeContent(restoreKey, content).Body, &reported) != nil || len(reported) <= nodeIndex {
 		return true
 	}
-	return reported[nodeIndex].isBelow(a.recovery.seenStamps[nodeIndex])
+	return reported[nodeIndex].isBelow(a.recovery.seenHighWaterMarks[nodeIndex])
 }

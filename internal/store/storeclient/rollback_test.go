@@ -60,7 +60,7 @@ func TestReaderLearnsOfReportedRollbackBeforeItsFirstResult(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		oldDisks, reader := c.snapshotDisks(0, 1, 2), c.newClient()
 		require.Value(c.put(c.newClient(), "seen"))
-		c.restart(c.snapshotDisks(4)) // the nodes exchange their stamps
+		c.restart(c.snapshotDisks(4)) // the nodes exchange their highWaterMarks
 		c.restart(oldDisks)
 		c.expectRefusals(reader, "answer")
 		// A restarted coordinator works, and its authenticator refuses requests until the operator's command.
@@ -94,7 +94,7 @@ func (c *testCluster) loseSwap(publishers []int, beforeRollback func()) {
 	time.Sleep(time.Second)
 	oldDisks := c.snapshotDisks(0, 1, 2)
 	require.Value(c.put(writer, "seen"))
-	c.restart(c.snapshotDisks(4)) // the nodes exchange their stamps
+	c.restart(c.snapshotDisks(4)) // the nodes exchange their highWaterMarks
 	c.dropRequests(func(nodeIndex int, request *protocol.Request) bool {
 		if request.Operation == protocol.OperationPublish {
 			return !slices.Contains(publishers, nodeIndex)

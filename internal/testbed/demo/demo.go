@@ -8,7 +8,7 @@ import (
 	"net/url"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/method/answertext"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )

@@ -1,18 +1,27 @@
 package fault
 
 import (
+	"fmt"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/node"
 )
 
-// Inject applies the network delays and reply stalls of faults to runtime. It is a node.Options.InjectFaults.
-func Inject(faults *config.Faults, runtime *node.Runtime) {
+// Inject applies the network delays, reply stalls and release trace of faults to runtime. It is a node.Options.InjectFaults.
+func Inject(faults *config.Faults, runtime *node.Runtime) error {
 	runtime.Endpoint.WrapStream = AddRoundTrips(GetRoundTrips(faults))
 	if faults.StallProbability > 0 {
 		runtime.ReplyDelay = NewReplyDelay(faults.StallProbability, time.Duration(faults.StallDuration))
 	}
+	if faults.ReleaseTraceFile != "" {
+		trace, err := openReleaseTrace(faults.ReleaseTraceFile, len(runtime.Definition.Therapies))
+		if err != nil {
+			return fmt.Errorf("faults.release_trace_file: %w", err)
+		}
+		runtime.WrapSiteHandler = trace.wrapHandler
+	}
+	return nil
 }
 
 // GetRoundTrips returns the injected round trips by peer name. faults can be nil.

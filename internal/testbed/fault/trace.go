@@ -10,10 +10,10 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-// ReleaseTrace records each distinct packet that reaches a coordinator, also the
+// releaseTrace records each distinct packet that reaches a coordinator, also the
 // late and the unsaved ones, so that a test can count budget without the sites'
 // ledgers. A line is "SITE RELEASE_ID PATIENT_COUNT".
-type ReleaseTrace struct {
+type releaseTrace struct {
 	therapyCount int
 
 	mutex  sync.Mutex
@@ -21,21 +21,14 @@ type ReleaseTrace struct {
 	isSeen map[evidence.ReleaseID]bool
 }
 
-// OpenReleaseTrace appends to the file at path.
-func OpenReleaseTrace(path string, therapyCount int) (*ReleaseTrace, error) {
+// openReleaseTrace appends to the file at path, which stays open until the process exits.
+func openReleaseTrace(path string, therapyCount int) (*releaseTrace, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	return &ReleaseTrace{therapyCount: therapyCount, file: file, isSeen: map[evidence.ReleaseID]bool{}}, err
+	return &releaseTrace{therapyCount: therapyCount, file: file, isSeen: map[evidence.ReleaseID]bool{}}, err
 }
 
-// Close closes the file.
-func (t *ReleaseTrace) Close() error { return t.file.Close() }
-
-// WrapHandler returns handler with each packet of site recorded before it is handled.
-// A nil trace returns handler unchanged.
-func (t *ReleaseTrace) WrapHandler(site string, handler transport.Handler) transport.Handler {
-	if t == nil {
-		return handler
-	}
+// wrapHandler returns handler with each packet of site recorded before it is handled.
+func (t *releaseTrace) wrapHandler(site string, handler transport.Handler) transport.Handler {
 	onMessage := handler.OnMessage
 	handler.OnMessage = func(kind transport.Kind, payload []byte) error {
 		if _, encoded, err := wire.SplitReply(payload); kind == wire.KindReply && err == nil {
@@ -51,7 +44,7 @@ func (t *ReleaseTrace) WrapHandler(site string, handler transport.Handler) trans
 }
 
 // recordPacket writes without a buffer, so that a killed coordinator loses no line.
-func (t *ReleaseTrace) recordPacket(site string, packet *evidence.Packet) error {
+func (t *releaseTrace) recordPacket(site string, packet *evidence.Packet) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isSeen[packet.ReleaseID] {
