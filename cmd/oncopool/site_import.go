@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/site"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 func init() {
@@ -18,7 +18,7 @@ func init() {
 			"to it at once, and a stopped one when it starts. If the import fails, the previous version stays in use.",
 		Args: cobra.ExactArgs(1),
 	}
-	var options site.ImportOptions
+	var options versions.ImportOptions
 	flags := command.Flags()
 	addExportFlags(command, &options.Reader)
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "preview the added, changed and removed patients, and store nothing")
@@ -43,10 +43,10 @@ func init() {
 		options.OnStage = func(name string) {
 			bar.Describe(name)
 			if stageCount++; stageCount > 1 {
-				_ = bar.Set(readStepCount + (100-readStepCount)*(stageCount-2)/(site.ImportStageCount-1))
+				_ = bar.Set(readStepCount + (100-readStepCount)*(stageCount-2)/(versions.ImportStageCount-1))
 			}
 		}
-		report, err := site.Import(command.Context(), settings, definition, options)
+		report, err := versions.Import(command.Context(), settings, definition, options)
 		_ = bar.Finish()
 		switch {
 		case report == nil:

@@ -11,32 +11,33 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/site"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 func init() {
 	addOfficerCommand(&cobra.Command{Use: "status", Short: "Show the running site's mode, evidence, policy and budget"},
-		func(*site.Command, []string) error { return nil })
+		func(*control.Command, []string) error { return nil })
 	for _, command := range []struct {
 		name, description string
-		mode              site.Mode
+		mode              control.Mode
 	}{
-		{"enable", "Publish the catalog and start answering", site.ModeEnabled},
-		{"pause", "Refuse every query, and stay on the roster", site.ModePaused},
-		{"leave", "Leave the roster; saved answers remain", site.ModeLeft},
+		{"enable", "Publish the catalog and start answering", control.ModeEnabled},
+		{"pause", "Refuse every query, and stay on the roster", control.ModePaused},
+		{"leave", "Leave the roster; saved answers remain", control.ModeLeft},
 	} {
-		addOfficerCommand(&cobra.Command{Use: command.name, Short: command.description}, func(request *site.Command, _ []string) error {
+		addOfficerCommand(&cobra.Command{Use: command.name, Short: command.description}, func(request *control.Command, _ []string) error {
 			request.Mode = command.mode
 			return nil
 		})
 	}
 	addOfficerCommand(&cobra.Command{Use: "floor PATIENTS", Short: "Set the fewest patients that a packet may hold", Args: cobra.ExactArgs(1)},
-		func(request *site.Command, arguments []string) (err error) {
+		func(request *control.Command, arguments []string) (err error) {
 			request.Floor, err = parseCount[int]("PATIENTS", arguments[0])
 			return err
 		})
 	addOfficerCommand(&cobra.Command{Use: "noise VARIANCE", Short: "Set the variance of the noise in each count; 0 is exact", Args: cobra.ExactArgs(1)},
-		func(request *site.Command, arguments []string) (err error) {
+		func(request *control.Command, arguments []string) (err error) {
 			request.NoiseVariance, err = parseCount[int32]("VARIANCE", arguments[0])
 			return err
 		})
@@ -45,18 +46,18 @@ func init() {
 }
 
 // addOfficerCommand adds a command that sends what fillRequest sets to the running site, and prints its status.
-func addOfficerCommand(command *cobra.Command, fillRequest func(request *site.Command, arguments []string) error) {
+func addOfficerCommand(command *cobra.Command, fillRequest func(request *control.Command, arguments []string) error) {
 	if command.Args == nil {
 		command.Args = cobra.NoArgs
 	}
 	isJSON := command.Flags().Bool("json", false, "print the status as JSON")
 	setSiteAction(command, addConfigFlag(command), func(settings *config.Site, arguments []string) error {
-		var request site.Command
+		var request control.Command
 		if err := fillRequest(&request, arguments); err != nil {
 			return err
 		}
 		request.IsReadOnly = !request.HasChanges()
-		status, err := site.SendCommand(command.Context(), settings, request)
+		status, err := control.SendCommand(command.Context(), settings, request)
 		if err != nil {
 			return err
 		}
@@ -72,7 +73,7 @@ func addBudgetCommand() {
 	command := &cobra.Command{Use: "budget", Short: "Show the disclosure budget and its forecast, or set it"}
 	limit := command.Flags().String("limit", "", "set the cumulative limit to `POINTS`, or to \"default\"")
 	share := command.Flags().String("requester-share", "", "set the `PERCENT` of the limit that one requester may spend")
-	addOfficerCommand(command, func(request *site.Command, _ []string) error {
+	addOfficerCommand(command, func(request *control.Command, _ []string) error {
 		var limitErr, shareErr error
 		if request.ResetBudgetLimit = *limit == "default"; *limit != "" && !request.ResetBudgetLimit {
 			request.BudgetLimit, limitErr = parseCount[uint64]("--limit", *limit)
@@ -99,7 +100,7 @@ func addWithdrawCommand() {
 			}
 			patientIDs = strings.FieldsFunc(strings.TrimPrefix(string(input), "\uFEFF"), func(character rune) bool { return character == '\n' || character == '\r' })
 		}
-		status, err := site.Withdraw(command.Context(), settings, patientIDs, *allowUnknown)
+		status, err := versions.Withdraw(command.Context(), settings, patientIDs, *allowUnknown)
 		if err == nil {
 			status.WriteText(command.OutOrStdout())
 		}

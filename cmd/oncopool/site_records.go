@@ -9,8 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/site"
+	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 func init() {
@@ -18,12 +19,12 @@ func init() {
 
 	catalog := &cobra.Command{Use: "catalog", Short: "Print the catalog of the newest evidence version, as it leaves the hospital", Args: cobra.NoArgs}
 	setSiteAction(catalog, addConfigFlag(catalog), func(settings *config.Site, _ []string) error {
-		return site.WriteCatalog(catalog.OutOrStdout(), settings)
+		return versions.WriteCatalog(catalog.OutOrStdout(), settings)
 	})
 
 	backup := &cobra.Command{Use: "backup FILE", Short: "Write the site's evidence, ledger and audit log to a file", Args: cobra.ExactArgs(1)}
 	setSiteAction(backup, addConfigFlag(backup), func(settings *config.Site, arguments []string) error {
-		number, err := site.Backup(backup.Context(), settings, arguments[0])
+		number, err := archive.Backup(backup.Context(), settings, arguments[0])
 		if err == nil {
 			fmt.Fprintf(backup.OutOrStdout(), "Wrote evidence version %d to %s. It holds patient data.\nA restore also needs %s, which it does not hold.\n",
 				number, arguments[0], settings.SecretFile)
@@ -33,7 +34,7 @@ func init() {
 
 	restore := &cobra.Command{Use: "restore FILE", Short: "Restore the stopped site's data_dir from a backup", Args: cobra.ExactArgs(1)}
 	setSiteAction(restore, addConfigFlag(restore), func(settings *config.Site, arguments []string) error {
-		number, replacedDirectory, err := site.Restore(restore.Context(), settings, arguments[0])
+		number, replacedDirectory, err := archive.Restore(restore.Context(), settings, arguments[0])
 		if err == nil {
 			fmt.Fprintf(restore.OutOrStdout(), "Restored evidence version %d.\n", number)
 		}
@@ -46,7 +47,7 @@ func init() {
 
 func addAuditCommand() {
 	command := &cobra.Command{Use: "audit", Short: "Export the audit log as CSV", Args: cobra.NoArgs}
-	var filter site.AuditFilter
+	var filter archive.AuditFilter
 	flags := command.Flags()
 	flags.StringVar(&filter.Requester, "requester", "", "only the packets sent to `HOSPITAL/SUBJECT`, or to anyone at HOSPITAL")
 	flags.StringVar(&filter.PatientID, "patient", "", "only the packets that counted the patient with this `id`")
@@ -64,7 +65,7 @@ func addAuditCommand() {
 			return fmt.Errorf("the period from --since %q to --until %q is empty", *since, *until)
 		}
 		writer, rowCount := audit.NewCSVWriter(command.OutOrStdout()), 0
-		damagedPaths, err := site.ExportAudit(command.Context(), settings, filter, func(event *audit.Event) error {
+		damagedPaths, err := archive.ExportAudit(command.Context(), settings, filter, func(event *audit.Event) error {
 			if event.Kind != audit.KindGap { // a gap passes every requester filter
 				rowCount++
 			}

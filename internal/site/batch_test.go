@@ -10,7 +10,9 @@ import (
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -24,13 +26,13 @@ func (w recordingWriter) WriteReply(requestID uint64, encoded []byte) {
 func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 	n := newTestNetwork(t)
 	n.importCases(formatCases(4, 8, 16))
-	versions, err := newVersionStore(n.cfg, testDefinition())
+	versionStore, err := versions.NewStore(n.cfg, testDefinition())
 	require.NoError(t, err)
-	version, err := versions.openNewest()
+	version, err := versionStore.OpenNewest()
 	require.NoError(t, err)
 	// A paused site replies with the catalog bound, and needs no ledger.
 	r := &responder{metrics: newMetrics(prometheus.NewRegistry())}
-	r.current.Store(&replyCache{version: &openVersion{Version: version}, isPaused: true})
+	r.current.Store(&replyCache{version: &versions.Loaded{Version: version}, isPaused: true})
 	bounds := recordingWriter{}
 	batch := &requestBatch{responder: r, writer: bounds}
 
@@ -83,7 +85,7 @@ func TestConcurrentAsksKeepTheirOwnReplyAndAuditRow(t *testing.T) {
 		packets = append(packets, n.awaitReply(channel).Packet)
 	}
 	releaseCount := 0
-	for _, event := range n.listEvents(AuditFilter{}) {
+	for _, event := range n.listEvents(archive.AuditFilter{}) {
 		index, isExpected := indexByQueryHash[event.QueryHash]
 		delete(indexByQueryHash, event.QueryHash)
 		if group := getGroup(index); !isExpected || event.Requester != fmt.Sprint("clinic/", index) || event.Profile != getGroupKey(group) ||

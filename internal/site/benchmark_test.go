@@ -12,8 +12,10 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/segment"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
@@ -26,7 +28,7 @@ func (n *testNetwork) importSyntheticSite(caseCount int) {
 	require.NoError(n.t, err)
 	require.NoError(n.t, network.Sites[0].WriteCSV(file, 0))
 	require.NoError(n.t, file.Close())
-	_, err = Import(n.t.Context(), n.cfg, testDefinition(), ImportOptions{Path: file.Name()})
+	_, err = versions.Import(n.t.Context(), n.cfg, testDefinition(), versions.ImportOptions{Path: file.Name()})
 	require.NoError(n.t, err)
 }
 
@@ -54,17 +56,17 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 	warm.stop()
 
 	history := ledger.NewHistory()
-	_, err := segment.Read(filepath.Join(n.cfg.DataDir, ledgerDirectoryName), history.AddFrame)
+	_, err := segment.Read(filepath.Join(n.cfg.DataDir, datadir.LedgerDirectoryName), history.AddFrame)
 	require.NoError(t, err)
 	auditLog, err := audit.OpenLog(t.TempDir())
 	require.NoError(t, err)
 	r := &responder{ledger: ledger.New(ledger.Options{History: history}), auditLog: auditLog, metrics: newMetrics(prometheus.NewRegistry())}
 	t.Cleanup(func() { require.NoError(t, r.auditLog.Close()) })
-	versions, err := newVersionStore(n.cfg, testDefinition())
+	versionStore, err := versions.NewStore(n.cfg, testDefinition())
 	require.NoError(t, err)
-	version, err := versions.openNewest()
+	version, err := versionStore.OpenNewest()
 	require.NoError(t, err)
-	r.current.Store(&replyCache{version: &openVersion{Version: version}})
+	r.current.Store(&replyCache{version: &versions.Loaded{Version: version}})
 	peer := n.network.Regions[0].Coordinators[0]
 	conn, err := warm.runtime.Endpoint.Connect(t.Context(), transport.Peer{Name: peer.Name, Address: peer.Address}, nil)
 	require.NoError(t, err)
@@ -112,7 +114,7 @@ func BenchmarkColdBatches(b *testing.B) {
 	const siteCount, batchSize, batchCount = 48, 200, 200
 	n := newTestNetwork(b)
 	n.importSyntheticSite(40_000)
-	versions, err := newVersionStore(n.cfg, testDefinition())
+	versionStore, err := versions.NewStore(n.cfg, testDefinition())
 	require.NoError(b, err)
 	traffic := synth.NewTraffic(1)
 	payloads := make([][]byte, batchSize*batchCount)
@@ -124,7 +126,7 @@ func BenchmarkColdBatches(b *testing.B) {
 	for b.Loop() {
 		batches := make([]*requestBatch, siteCount)
 		for index := range batches {
-			version, err := versions.openNewest()
+			version, err := versionStore.OpenNewest()
 			require.NoError(b, err)
 			auditLog, err := audit.OpenLog(b.TempDir())
 			require.NoError(b, err)
@@ -136,7 +138,7 @@ func BenchmarkColdBatches(b *testing.B) {
 			b.Cleanup(func() { require.NoError(b, r.auditLog.Close()) })
 			r.ledger.SetLimits(ledger.Limits{SitePoints: 1 << 30})
 			require.NoError(b, r.ledger.Acquire(b.Context()))
-			r.current.Store(&replyCache{version: &openVersion{Version: version}})
+			r.current.Store(&replyCache{version: &versions.Loaded{Version: version}})
 			batches[index] = &requestBatch{responder: r, writer: discardingWriter{}}
 		}
 		start := time.Now()

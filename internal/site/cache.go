@@ -7,6 +7,7 @@ import (
 
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 const (
@@ -31,7 +32,7 @@ var cacheSeed = maphash.MakeSeed()
 // again empty when it is full. A site's memory is cold whenever it wakes, so the cache
 // is laid out for a hit to touch two places: a slot and the entry.
 type replyCache struct {
-	version  *openVersion
+	version  *versions.Loaded
 	isPaused bool
 
 	// mutex guards the fields below and the header of every entry.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 func TestSiteWithoutCasesEnrolsAndAbstains(t *testing.T) {
@@ -25,7 +26,7 @@ func TestRefreshThatEmptiesASiteIsRefused(t *testing.T) {
 	for _, patientCount := range []int{1, 20} {
 		n := newTestNetwork(t)
 		n.importCases(formatCases(patientCount))
-		if _, err := n.tryImport(formatCases(), ImportOptions{}); !errors.Is(err, ErrMassRemoval) {
+		if _, err := n.tryImport(formatCases(), versions.ImportOptions{}); !errors.Is(err, versions.ErrMassRemoval) {
 			t.Errorf("emptying a site of %d patients returned %v, expected ErrMassRemoval", patientCount, err)
 		}
 	}

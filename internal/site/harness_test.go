@@ -32,7 +32,10 @@ import (
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -218,29 +221,29 @@ func formatCases(groupSizes ...int) string {
 	return text.String()
 }
 
-func (n *testNetwork) tryImport(cases string, options ImportOptions) (*ImportReport, error) {
+func (n *testNetwork) tryImport(cases string, options versions.ImportOptions) (*versions.ImportReport, error) {
 	options.Path = filepath.Join(n.t.TempDir(), "cases.csv")
 	require.NoError(n.t, os.WriteFile(options.Path, []byte(cases), 0o600))
-	return Import(n.t.Context(), n.cfg, testDefinition(), options)
+	return versions.Import(n.t.Context(), n.cfg, testDefinition(), options)
 }
 
-func (n *testNetwork) importCases(cases string) *ImportReport {
+func (n *testNetwork) importCases(cases string) *versions.ImportReport {
 	n.t.Helper()
-	report, err := n.tryImport(cases, ImportOptions{})
+	report, err := n.tryImport(cases, versions.ImportOptions{})
 	require.NoError(n.t, err)
 	return report
 }
 
-func (n *testNetwork) sendCommand(command Command) Status {
+func (n *testNetwork) sendCommand(command control.Command) control.Status {
 	n.t.Helper()
-	status, err := SendCommand(n.t.Context(), n.cfg, command)
+	status, err := control.SendCommand(n.t.Context(), n.cfg, command)
 	require.NoError(n.t, err)
 	return status
 }
 
-func (n *testNetwork) listEvents(filter AuditFilter) (events []audit.Event) {
+func (n *testNetwork) listEvents(filter archive.AuditFilter) (events []audit.Event) {
 	n.t.Helper()
-	_, err := ExportAudit(n.t.Context(), n.cfg, filter, func(event *audit.Event) error {
+	_, err := archive.ExportAudit(n.t.Context(), n.cfg, filter, func(event *audit.Event) error {
 		events = append(events, *event)
 		return nil
 	})
@@ -360,7 +363,7 @@ func (s *testSite) crash() {
 }
 
 // tryGetBudget returns nil for status 503.
-func (s *testSite) tryGetBudget() (budget *Budget) {
+func (s *testSite) tryGetBudget() (budget *control.Budget) {
 	recorder := httptest.NewRecorder()
 	s.runtime.Admin.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/v1/budget", nil))
 	if recorder.Code != http.StatusServiceUnavailable {
@@ -369,7 +372,7 @@ func (s *testSite) tryGetBudget() (budget *Budget) {
 	return budget
 }
 
-func (s *testSite) getBudget() (budget *Budget) {
+func (s *testSite) getBudget() (budget *control.Budget) {
 	s.t.Helper()
 	require.WaitUntil(s.t, testTimeout, "the budget is known", func() bool { budget = s.tryGetBudget(); return budget != nil })
 	return budget

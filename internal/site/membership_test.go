@@ -8,6 +8,8 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/site/archive"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -22,7 +24,7 @@ func TestRemovedSiteRejoinsOnlyAfterANewEnrolment(t *testing.T) {
 	// The second round removes the site under the enrolment that readmitted it.
 	for range 2 {
 		require.NoError(t, roster.Remove(t.Context(), n.store, testSiteName))
-		_, err := SendCommand(t.Context(), n.cfg, Command{Mode: ModeEnabled})
+		_, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModeEnabled})
 		if err == nil || !strings.Contains(err.Error(), errRemoved.Error()) || !n.readRegistration().HasLeft {
 			t.Fatalf("got %v and %+v, expected a site that stays removed", err, n.readRegistration())
 		}
@@ -43,7 +45,7 @@ func TestRemovedSiteRejoinsOnlyAfterANewEnrolment(t *testing.T) {
 	if next := n.readRegistration().Incarnation; next <= incarnation {
 		t.Errorf("the next process has incarnation %d, expected more than %d", next, incarnation)
 	}
-	if gaps := n.listGaps(AuditFilter{}); len(gaps) > 0 {
+	if gaps := n.listGaps(archive.AuditFilter{}); len(gaps) > 0 {
 		t.Errorf("the raised epochs read as the audit gaps %+v", gaps)
 	}
 }
@@ -54,15 +56,15 @@ func TestEnableNeedsEvidenceAndReturnsWhenTheSiteAnswers(t *testing.T) {
 	n.cfg.StartEnabled = false
 	s := n.launchSite(n.cfg, nil)
 	s.waitForProblem("site enable")
-	status, err := SendCommand(t.Context(), n.cfg, Command{Mode: ModeEnabled})
-	if err == nil || status.Mode != ModePaused || status.Budget.Warning != "" {
+	status, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModeEnabled})
+	if err == nil || status.Mode != control.ModePaused || status.Budget.Warning != "" {
 		t.Fatalf("got %v, %+v and %+v, expected an error and a paused site without a warning", err, status, status.Budget)
 	}
 	n.importCases(formatCases(5))
 	if registration := n.readRegistration(); registration.EvidenceVersion != 0 {
 		t.Fatalf("got %+v, expected that the import published nothing", registration)
 	}
-	if status := n.sendCommand(Command{Mode: ModeEnabled}); status.AttachedStreamCount == 0 {
+	if status := n.sendCommand(control.Command{Mode: control.ModeEnabled}); status.AttachedStreamCount == 0 {
 		t.Errorf("got %+v, expected attached streams", status)
 	}
 }

@@ -3,6 +3,8 @@ package site
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tolvera.example/oncopool/internal/site/control"
 )
 
 // requestOutcome is what becomes of a request.
@@ -49,22 +51,22 @@ func (m *metrics) countRequest(outcome requestOutcome) { m.requests[outcome].Inc
 // registerGauges exports the site's status. A value that is not known yet is 0.
 func (s *site) registerGauges(registerer prometheus.Registerer) {
 	factory := promauto.With(registerer)
-	addGauge := func(name, help string, getValue func(Status) float64) {
+	addGauge := func(name, help string, getValue func(control.Status) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "oncopool_site_" + name, Help: help}, func() float64 { return getValue(s.getStatus()) })
 	}
-	addBudgetGauge := func(name, help string, getValue func(*Budget) float64) {
-		addGauge("budget_"+name, help, func(status Status) float64 {
+	addBudgetGauge := func(name, help string, getValue func(*control.Budget) float64) {
+		addGauge("budget_"+name, help, func(status control.Status) float64 {
 			if status.Budget == nil {
 				return 0
 			}
 			return getValue(status.Budget)
 		})
 	}
-	addGauge("evidence_version", "The evidence version being served.", func(status Status) float64 { return float64(status.EvidenceVersion) })
-	addGauge("attached_streams", "Streams that receive requests.", func(status Status) float64 { return float64(status.AttachedStreamCount) })
-	addBudgetGauge("limit_points", "The cumulative disclosure limit.", func(budget *Budget) float64 { return float64(budget.Limit) })
-	addBudgetGauge("spent_points", "Points spent or forfeited.", func(budget *Budget) float64 { return float64(budget.Spent) })
-	addBudgetGauge("daily_points", "Mean points per day over the last 30 days.", func(budget *Budget) float64 { return budget.DailyPoints })
+	addGauge("evidence_version", "The evidence version being served.", func(status control.Status) float64 { return float64(status.EvidenceVersion) })
+	addGauge("attached_streams", "Streams that receive requests.", func(status control.Status) float64 { return float64(status.AttachedStreamCount) })
+	addBudgetGauge("limit_points", "The cumulative disclosure limit.", func(budget *control.Budget) float64 { return float64(budget.Limit) })
+	addBudgetGauge("spent_points", "Points spent or forfeited.", func(budget *control.Budget) float64 { return float64(budget.Spent) })
+	addBudgetGauge("daily_points", "Mean points per day over the last 30 days.", func(budget *control.Budget) float64 { return budget.DailyPoints })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "oncopool_site_block_waits_total", Help: "First releases that waited for a budget reservation."}, func() float64 {
 		status, _ := s.ledger.GetStatus() // the count is valid in every state
 		return float64(status.BlockWaitCount)

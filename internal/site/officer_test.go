@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -20,30 +23,30 @@ func TestNewSiteIsPausedUntilEnabled(t *testing.T) {
 	n.importCases(formatCases(5))
 	s := n.launchSite(n.cfg, nil)
 	s.waitForProblem("site enable")
-	if status := n.sendCommand(Command{}); status.Mode != ModePaused || n.readRegistration().EvidenceVersion != 0 {
+	if status := n.sendCommand(control.Command{}); status.Mode != control.ModePaused || n.readRegistration().EvidenceVersion != 0 {
 		t.Fatalf("got %+v and %+v, expected a paused site that published nothing", status, n.readRegistration())
 	}
 	var catalog strings.Builder
-	require.NoError(t, WriteCatalog(&catalog, n.cfg))
+	require.NoError(t, versions.WriteCatalog(&catalog, n.cfg))
 	if !strings.Contains(strings.Join(strings.Fields(catalog.String()), " "), "LUAD TP53:R100H 8") {
 		t.Errorf("unexpected catalog:\n%s", &catalog)
 	}
 
-	n.sendCommand(Command{Mode: ModeEnabled})
+	n.sendCommand(control.Command{Mode: control.ModeEnabled})
 	s.waitUntilReady()
 	n.expectPatientCount(getGroupKey(0), 5)
 
-	n.sendCommand(Command{Mode: ModePaused})
+	n.sendCommand(control.Command{Mode: control.ModePaused})
 	if reply := n.askProfile(getGroupKey(0)); reply.Reason != evidence.ReasonPaused || reply.CatalogBound != 8 {
 		t.Errorf("got %+v, expected a refusal", reply)
 	}
-	n.sendCommand(Command{Mode: ModeLeft})
+	n.sendCommand(control.Command{Mode: control.ModeLeft})
 	require.WaitUntil(t, testTimeout, "the streams are closed", func() bool { return n.getConn("c0") == nil && n.getConn("c1") == nil })
 	if !n.readRegistration().HasLeft {
 		t.Error("the site is still on the roster")
 	}
 
-	n.sendCommand(Command{Mode: ModeEnabled})
+	n.sendCommand(control.Command{Mode: control.ModeEnabled})
 	s.waitUntilReady()
 	n.expectPatientCount(getGroupKey(0), 5)
 }
@@ -54,21 +57,21 @@ func TestOfficerSettingsSurviveARestoredDisk(t *testing.T) {
 	n.importCases(formatCases(4, 40))
 	s := n.startSite()
 	n.expectPatientCount(getGroupKey(0), 4)
-	n.sendCommand(Command{Floor: new(5)})
+	n.sendCommand(control.Command{Floor: new(5)})
 	n.expectPatientCount(getGroupKey(0), 0)
 	snapshot := n.takeSnapshot()
-	n.sendCommand(Command{Mode: ModePaused, BudgetLimit: new(uint64(200)), RequesterSharePercent: new(uint64(25))})
+	n.sendCommand(control.Command{Mode: control.ModePaused, BudgetLimit: new(uint64(200)), RequesterSharePercent: new(uint64(25))})
 	s.crash()
 
 	n.restoreSnapshot(snapshot)
 	s = n.launchSite(n.cfg, nil)
 	s.waitForProblem("paused")
-	status := n.sendCommand(Command{Mode: ModeEnabled})
+	status := n.sendCommand(control.Command{Mode: control.ModeEnabled})
 	var text strings.Builder
 	if status.WriteText(&text); !strings.Contains(text.String(), "floor 5") || !strings.Contains(text.String(), "of 200 points spent; one requester may spend 50") {
 		t.Errorf("unexpected status:\n%s", &text)
 	}
-	if status := n.sendCommand(Command{ResetBudgetLimit: true}); status.Budget.Limit != 25*44 {
+	if status := n.sendCommand(control.Command{ResetBudgetLimit: true}); status.Budget.Limit != 25*44 {
 		t.Errorf("got %+v, expected the default limit", status.Budget)
 	}
 }
@@ -77,20 +80,20 @@ func TestInvalidOrUnsavedCommandsChangeNothing(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)
 	n.importCases(formatCases(5))
-	if _, err := SendCommand(t.Context(), n.cfg, Command{Mode: ModePaused}); !errors.Is(err, ErrNotRunning) {
+	if _, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModePaused}); !errors.Is(err, control.ErrNotRunning) {
 		t.Errorf("got %v, expected ErrNotRunning", err)
 	}
 	n.startSite()
-	for _, command := range []Command{{Mode: "off"}, {Floor: new(2)}, {NoiseVariance: new(int32(101))}, {RequesterSharePercent: new(uint64(0))}} {
-		if _, err := SendCommand(t.Context(), n.cfg, command); err == nil {
+	for _, command := range []control.Command{{Mode: "off"}, {Floor: new(2)}, {NoiseVariance: new(int32(101))}, {RequesterSharePercent: new(uint64(0))}} {
+		if _, err := control.SendCommand(t.Context(), n.cfg, command); err == nil {
 			t.Errorf("%+v was accepted", command)
 		}
 	}
-	if _, err := Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0), "mistyped"}, false); !errors.Is(err, ErrUnknownPatient) {
+	if _, err := versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0), "mistyped"}, false); !errors.Is(err, versions.ErrUnknownPatient) {
 		t.Errorf("got %v, expected ErrUnknownPatient", err)
 	}
 	n.store.SetFailure(errors.New("no quorum"))
-	if _, err := SendCommand(t.Context(), n.cfg, Command{Mode: ModePaused}); err == nil {
+	if _, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModePaused}); err == nil {
 		t.Error("a command was confirmed without the store")
 	}
 	n.store.SetFailure(nil)
@@ -107,7 +110,7 @@ func TestWithdrawalSurvivesImportsAndRestores(t *testing.T) {
 	n.expectPatientCount(getGroupKey(1), 12)
 	snapshot := n.takeSnapshot()
 	withdrawnIDs := []string{getPatientID(0, 0), " " + getPatientID(1, 0), getPatientID(1, 1), getPatientID(1, 2)}
-	_, err := Withdraw(t.Context(), n.cfg, withdrawnIDs, false)
+	_, err := versions.Withdraw(t.Context(), n.cfg, withdrawnIDs, false)
 	require.NoError(t, err)
 	withdrawnAt := time.Now().Add(time.Millisecond)
 	expectExcluded := func() {
@@ -126,12 +129,12 @@ func TestWithdrawalSurvivesImportsAndRestores(t *testing.T) {
 		n.restoreSnapshot(disk)
 		s = n.launchSite(n.cfg, nil)
 		s.waitForProblem("published evidence version")
-		_, err = n.tryImport(cases, ImportOptions{DiscardGuardHistory: true, ConfirmRemovals: true})
+		_, err = n.tryImport(cases, versions.ImportOptions{DiscardGuardHistory: true, ConfirmRemovals: true})
 		require.NoError(t, err)
 		s.waitUntilReady()
 		expectExcluded()
 		isPacket := func(event audit.Event) bool { return event.Kind != audit.KindGap }
-		if disk != "" && slices.ContainsFunc(n.listEvents(AuditFilter{PatientID: getPatientID(1, 0), Since: withdrawnAt}), isPacket) {
+		if disk != "" && slices.ContainsFunc(n.listEvents(archive.AuditFilter{PatientID: getPatientID(1, 0), Since: withdrawnAt}), isPacket) {
 			t.Error("the audit log has a packet with a withdrawn patient")
 		}
 	}
@@ -145,15 +148,15 @@ func TestWithdrawalWhilePausedAppliesToARestoredDisk(t *testing.T) {
 	n.importCases(formatCases(3, 40))
 	s := n.startSite()
 	snapshot := n.takeSnapshot()
-	n.sendCommand(Command{Mode: ModePaused})
-	_, err := Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0)}, false)
+	n.sendCommand(control.Command{Mode: control.ModePaused})
+	_, err := versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0)}, false)
 	require.NoError(t, err)
 	s.crash()
 	n.restoreSnapshot(snapshot)
 	n.importCases(formatCases(3, 40)) // knows of no withdrawal
 	s = n.launchSite(n.cfg, nil)
 	s.waitForProblem("paused")
-	n.sendCommand(Command{Mode: ModeEnabled})
+	n.sendCommand(control.Command{Mode: control.ModeEnabled})
 	s.waitUntilReady()
 	n.expectPatientCount(getGroupKey(0), 0)
 }
@@ -183,12 +186,12 @@ func TestAuditExportFilters(t *testing.T) {
 	} {
 		n.awaitReply(n.startRequest(request))
 	}
-	n.sendCommand(Command{BudgetLimit: new(uint64(99))})
-	events := n.listEvents(AuditFilter{})
+	n.sendCommand(control.Command{BudgetLimit: new(uint64(99))})
+	events := n.listEvents(archive.AuditFilter{})
 	if len(events) != 4 || events[0].Kind != audit.KindRelease || events[0].Cost != 6 || events[3].Action != "budget limit 99" {
 		t.Fatalf("unexpected events %+v", events)
 	}
-	for filter, expectedCount := range map[AuditFilter]int{
+	for filter, expectedCount := range map[archive.AuditFilter]int{
 		{Requester: "north/ada"}: 1, {Requester: "north"}: 2, {QueryID: "q2"}: 1, {QueryID: "abstained"}: 0,
 		{PatientID: getPatientID(0, 4)}: 2, {PatientID: getPatientID(1, 0)}: 1, {PatientID: getPatientID(2, 0)}: 0,
 		{Since: events[0].Time}: 4, {Until: events[0].Time}: 0, {Since: time.Now().Add(time.Hour)}: 0,
@@ -197,7 +200,7 @@ func TestAuditExportFilters(t *testing.T) {
 			t.Errorf("%+v selects %d events, expected %d", filter, count, expectedCount)
 		}
 	}
-	if _, err := ExportAudit(t.Context(), n.cfg, AuditFilter{PatientID: "mistyped"}, nil); !errors.Is(err, ErrUnknownPatient) {
+	if _, err := archive.ExportAudit(t.Context(), n.cfg, archive.AuditFilter{PatientID: "mistyped"}, nil); !errors.Is(err, versions.ErrUnknownPatient) {
 		t.Errorf("got %v, expected ErrUnknownPatient", err)
 	}
 }
@@ -216,10 +219,10 @@ func TestForecastWarnsBeforeTheBudgetRunsOut(t *testing.T) {
 }
 
 func TestMergeKeepsLaterSettingsAndEveryWithdrawal(t *testing.T) {
-	older, newer := settings{Revision: 1, Floor: 3, Withdrawn: []uint64{1, 5}}, settings{Revision: 2, Floor: 7, Withdrawn: []uint64{3, 5}}
-	expected := settings{Revision: 2, Floor: 7, Withdrawn: []uint64{1, 3, 5}}
-	for _, merged := range []settings{mergeSettings(older, newer), mergeSettings(newer, older)} {
-		if !merged.isEqual(&expected) {
+	older, newer := control.Settings{Revision: 1, Floor: 3, Withdrawn: []uint64{1, 5}}, control.Settings{Revision: 2, Floor: 7, Withdrawn: []uint64{3, 5}}
+	expected := control.Settings{Revision: 2, Floor: 7, Withdrawn: []uint64{1, 3, 5}}
+	for _, merged := range []control.Settings{control.MergeSettings(older, newer), control.MergeSettings(newer, older)} {
+		if !merged.IsEqual(&expected) {
 			t.Errorf("got %+v, expected %+v", merged, expected)
 		}
 	}
@@ -229,9 +232,9 @@ func TestPauseIsRegistered(t *testing.T) {
 	n := newTestNetwork(t)
 	n.importCases(formatCases(5))
 	n.startSite()
-	for _, mode := range []Mode{ModePaused, ModeEnabled} {
-		n.sendCommand(Command{Mode: mode})
-		if registration := n.readRegistration(); registration.IsPaused != (mode == ModePaused) {
+	for _, mode := range []control.Mode{control.ModePaused, control.ModeEnabled} {
+		n.sendCommand(control.Command{Mode: mode})
+		if registration := n.readRegistration(); registration.IsPaused != (mode == control.ModePaused) {
 			t.Errorf("registration = %+v in mode %s", registration, mode)
 		}
 	}

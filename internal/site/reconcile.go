@@ -11,7 +11,10 @@ import (
 
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 // reconcileInterval is the mean time between reconciliations that nothing asked for.
@@ -20,7 +23,7 @@ const reconcileInterval = time.Minute
 // siteView is what a reconciliation publishes to the goroutines that report status.
 type siteView struct {
 	// settings is nil until they have been read from the store.
-	settings *settings
+	settings *control.Settings
 	err      error
 }
 
@@ -62,7 +65,7 @@ func (s *site) runReconciliations(ctx context.Context) {
 // reconcile brings the disk, the store and what the site serves into agreement.
 // It is the only path by which the site starts or changes what it serves.
 // change, which may be nil, edits the settings first.
-func (s *site) reconcile(ctx context.Context, change func(*settings) error) error {
+func (s *site) reconcile(ctx context.Context, change func(*control.Settings) error) error {
 	s.reconcileMutex.Lock()
 	defer s.reconcileMutex.Unlock()
 	view := *s.view.Load()
@@ -85,7 +88,7 @@ func (s *site) reconcile(ctx context.Context, change func(*settings) error) erro
 		s.stopAnswering()
 	}
 	// After any other error the registered version keeps serving, unless it breaks the settings.
-	if cache := s.current.Load(); cache != nil && cache.version.head.Rules != s.settings.computeRules(s.cfg) {
+	if cache := s.current.Load(); cache != nil && cache.version.Head.Rules != s.settings.ComputeRules(s.cfg) {
 		s.stopAnswering()
 	}
 	if err != nil && ctx.Err() == nil && (view.err == nil || view.err.Error() != err.Error()) {
@@ -115,8 +118,8 @@ func (s *site) recoverSettings(ctx context.Context) error {
 		return err
 	}
 	s.settingsVersion = version
-	merged := mergeSettings(stored, s.settings)
-	if !merged.isEqual(&stored) { // the store was restored from a backup
+	merged := control.MergeSettings(stored, s.settings)
+	if !merged.IsEqual(&stored) { // the store was restored from a backup
 		return s.saveSettings(ctx, merged)
 	}
 	return s.applySettings(merged)
@@ -133,7 +136,7 @@ func (s *site) acquireBudget(ctx context.Context) error {
 }
 
 // saveSettings writes changed to the store, and then applies it.
-func (s *site) saveSettings(ctx context.Context, changed settings) error {
+func (s *site) saveSettings(ctx context.Context, changed control.Settings) error {
 	changed.Revision++
 	version, err := s.settingsRegister.CompareAndSwap(ctx, s.settingsVersion, changed)
 	if err != nil {
@@ -144,22 +147,22 @@ func (s *site) saveSettings(ctx context.Context, changed settings) error {
 	return errors.Join(s.applySettings(changed), s.ledger.Verify(ctx))
 }
 
-func (s *site) applySettings(current settings) error {
+func (s *site) applySettings(current control.Settings) error {
 	s.settings = current
-	s.ledger.SetLimits(current.computeLimits(s.cfg))
+	s.ledger.SetLimits(current.ComputeLimits(s.cfg))
 	s.view.Store(&siteView{&current, s.view.Load().err})
 	if cache := s.current.Load(); cache != nil {
 		s.serveVersion(cache.version)
 	}
-	if local, err := readLocalSettings(s.cfg); err == nil && local.isEqual(&current) {
+	if local, err := control.ReadLocalSettings(s.cfg); err == nil && local.IsEqual(&current) {
 		return nil
 	}
-	return writeStateFile(filepath.Join(s.cfg.DataDir, settingsFileName), current)
+	return datadir.WriteStateFile(filepath.Join(s.cfg.DataDir, datadir.SettingsFileName), current)
 }
 
 // serveVersion switches to a registered version. A request in progress completes on the previous one.
-func (s *site) serveVersion(version *openVersion) {
-	isPaused := s.settings.getMode(s.cfg) != ModeEnabled
+func (s *site) serveVersion(version *versions.Loaded) {
+	isPaused := s.settings.GetMode(s.cfg) != control.ModeEnabled
 	if cache := s.current.Load(); cache == nil || cache.version != version || cache.isPaused != isPaused {
 		s.current.Store(&replyCache{version: version, isPaused: isPaused})
 		s.logger.Info("serving", "evidence_version", version.Number(), "is_paused", isPaused)
@@ -168,11 +171,11 @@ func (s *site) serveVersion(version *openVersion) {
 
 // loadHead makes s.loaded the newest version on disk.
 func (s *site) loadHead() error {
-	head, err := s.versions.readHead()
-	if err != nil || head.getName().Number == 0 || s.loaded != nil && s.loaded.head.getName() == head.getName() {
+	head, err := s.versions.ReadHead()
+	if err != nil || head.GetName().Number == 0 || s.loaded != nil && s.loaded.Head.GetName() == head.GetName() {
 		return err
 	}
-	opened, err := s.versions.open(head)
+	opened, err := s.versions.Open(head)
 	if err == nil {
 		s.loaded = opened
 		debug.FreeOSMemory()

@@ -11,6 +11,10 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/site/archive"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -95,7 +99,7 @@ func TestOldOrEmptyDiskDoesNotAnswerUntilItHasCaughtUp(t *testing.T) {
 			n.importCases(formatCases(10))
 			expected := n.expectPatientCount(getGroupKey(0), 10)
 			backupPath := filepath.Join(t.TempDir(), "backup.zip")
-			_, err := Backup(t.Context(), n.cfg, backupPath)
+			_, err := archive.Backup(t.Context(), n.cfg, backupPath)
 			require.NoError(t, err)
 			before := s.getBudget()
 			s.crash()
@@ -108,14 +112,14 @@ func TestOldOrEmptyDiskDoesNotAnswerUntilItHasCaughtUp(t *testing.T) {
 			if budget := s.getBudget(); budget.Spent < before.Spent || budget.Limit != before.Limit || n.getConn("c0") != nil {
 				t.Errorf("got %+v after %+v, or the site attached", budget, before)
 			}
-			if _, err := n.tryImport(formatCases(11), ImportOptions{}); !errors.Is(err, ErrHistoryLost) {
+			if _, err := n.tryImport(formatCases(11), versions.ImportOptions{}); !errors.Is(err, versions.ErrHistoryLost) {
 				t.Errorf("got %v, expected ErrHistoryLost", err)
 			}
 			s.stop()
 
-			number, replacedDirectory, err := Restore(t.Context(), n.cfg, backupPath)
+			number, replacedDirectory, err := archive.Restore(t.Context(), n.cfg, backupPath)
 			require.NoError(t, err)
-			if _, err := os.Stat(filepath.Join(replacedDirectory, headFileName)); number != 2 || err != nil {
+			if _, err := os.Stat(filepath.Join(replacedDirectory, datadir.HeadFileName)); number != 2 || err != nil {
 				t.Errorf("restored version %d; the replaced head: %v", number, err)
 			}
 			s = n.startSite()
@@ -136,7 +140,7 @@ func TestLostHistoryIsDiscardedOnlyByCommand(t *testing.T) {
 	n.restoreSnapshot("")
 	s := n.launchSite(n.cfg, nil)
 	s.waitForProblem("--discard-guard-history")
-	report, err := n.tryImport(formatCases(11), ImportOptions{DiscardGuardHistory: true})
+	report, err := n.tryImport(formatCases(11), versions.ImportOptions{DiscardGuardHistory: true})
 	require.NoError(t, err)
 	s.waitUntilReady()
 	if packet := n.expectPatientCount(getGroupKey(0), 11); packet.EvidenceVersion != 3 || report.PendingReason != "" {
@@ -148,12 +152,12 @@ func TestCorruptEvidenceIsReportedAndNotServed(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)
 	n.importCases(formatCases(5))
-	require.NoError(t, os.Truncate(filepath.Join(n.cfg.DataDir, evidenceDirectoryName, "00000001.evidence"), 100))
+	require.NoError(t, os.Truncate(filepath.Join(n.cfg.DataDir, datadir.EvidenceDirectoryName, "00000001.evidence"), 100))
 	n.launchSite(n.cfg, nil).waitForProblem("corrupt")
-	if _, err := n.tryImport(formatCases(5), ImportOptions{}); !errors.Is(err, ErrHistoryLost) {
+	if _, err := n.tryImport(formatCases(5), versions.ImportOptions{}); !errors.Is(err, versions.ErrHistoryLost) {
 		t.Errorf("got %v, expected ErrHistoryLost", err)
 	}
-	if _, err := Backup(t.Context(), n.cfg, filepath.Join(t.TempDir(), "backup.zip")); err == nil {
+	if _, err := archive.Backup(t.Context(), n.cfg, filepath.Join(t.TempDir(), "backup.zip")); err == nil {
 		t.Error("a corrupt version was backed up")
 	}
 }
@@ -168,12 +172,12 @@ func TestCloneFencesTheOriginal(t *testing.T) {
 	reserved := original.getBudget().Reserved
 	cloneConfig := *n.cfg
 	cloneConfig.DataDir = n.takeSnapshot()
-	if _, err := SendCommand(t.Context(), &cloneConfig, Command{Mode: ModePaused}); !errors.Is(err, ErrNotRunning) {
+	if _, err := control.SendCommand(t.Context(), &cloneConfig, control.Command{Mode: control.ModePaused}); !errors.Is(err, control.ErrNotRunning) {
 		t.Errorf("a command for the copy got %v, expected ErrNotRunning", err)
 	}
 	clone := n.launchSite(&cloneConfig, nil)
 	original.waitForProblem("another process")
-	if _, err := SendCommand(t.Context(), n.cfg, Command{Mode: ModePaused}); err == nil || original.tryGetBudget() != nil {
+	if _, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModePaused}); err == nil || original.tryGetBudget() != nil {
 		t.Error("the fenced process accepts commands or reports a budget")
 	}
 	original.stop() // must not return the block that the clone has forfeited
@@ -207,12 +211,12 @@ func TestRestoreRefusesAWrongBackup(t *testing.T) {
 	n := newTestNetwork(t)
 	n.importCases(formatCases(5))
 	backupPath := filepath.Join(t.TempDir(), "backup.zip")
-	_, err := Backup(t.Context(), n.cfg, backupPath)
+	_, err := archive.Backup(t.Context(), n.cfg, backupPath)
 	require.NoError(t, err)
 	n.importCases(formatCases(10))
 	expectRefusal := func(cfg *config.Site, path, cause string) {
 		t.Helper()
-		if _, _, err := Restore(t.Context(), cfg, path); err == nil || !strings.Contains(err.Error(), cause) {
+		if _, _, err := archive.Restore(t.Context(), cfg, path); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, expected %q", err, cause)
 		}
 	}

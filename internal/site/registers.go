@@ -12,6 +12,7 @@ import (
 
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/ledger"
 )
 
@@ -44,8 +45,8 @@ func newBudgetRegister(streams *streams, secret []byte) ledger.Register {
 	return &sealedRegister[ledger.Reservation]{streams, "budget", storeCallTimeout, newRegisterCipher(secret), 0}
 }
 
-func newSettingsRegister(streams *streams, secret []byte) *sealedRegister[settings] {
-	return &sealedRegister[settings]{streams, "settings", uploadTimeout, newRegisterCipher(secret), settingsSizeStep}
+func newSettingsRegister(streams *streams, secret []byte) *sealedRegister[control.Settings] {
+	return &sealedRegister[control.Settings]{streams, "settings", uploadTimeout, newRegisterCipher(secret), settingsSizeStep}
 }
 
 func newRegisterCipher(secret []byte) cipher.AEAD {

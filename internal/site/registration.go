@@ -11,6 +11,8 @@ import (
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 // errRemoved does not wrap node.ErrNeedsOperator, so that the site keeps retrying and notices a new enrolment.
@@ -29,12 +31,12 @@ func (s *site) publish(ctx context.Context) error {
 	request := wire.RegisterRequest{
 		Incarnation: incarnation, DefinitionDigest: s.definitionDigest,
 		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt,
-		HasLeft: registered.HasLeft || s.settings.getMode(s.cfg) == ModeLeft, IsPaused: s.settings.getMode(s.cfg) == ModePaused,
+		HasLeft: registered.HasLeft || s.settings.GetMode(s.cfg) == control.ModeLeft, IsPaused: s.settings.GetMode(s.cfg) == control.ModePaused,
 	}
 	prepareErr := s.prepareVersion(ctx)
-	canServe := prepareErr == nil && s.settings.getMode(s.cfg) != ModeLeft
-	if canServe && s.settings.getMode(s.cfg) == ModeEnabled {
-		request.EvidenceVersion, request.ImportedAt, request.HasLeft = s.loaded.Number(), s.loaded.head.ImportedAt, false
+	canServe := prepareErr == nil && s.settings.GetMode(s.cfg) != control.ModeLeft
+	if canServe && s.settings.GetMode(s.cfg) == control.ModeEnabled {
+		request.EvidenceVersion, request.ImportedAt, request.HasLeft = s.loaded.Number(), s.loaded.Head.ImportedAt, false
 		if request.EvidenceVersion != registered.EvidenceVersion || registered.HasLeft {
 			request.Catalog = s.loaded.Catalog()
 		}
@@ -55,7 +57,7 @@ func (s *site) publish(ctx context.Context) error {
 			Incarnation: request.Incarnation, EvidenceVersion: request.EvidenceVersion, DefinitionDigest: request.DefinitionDigest,
 		})
 	}
-	if s.settings.getMode(s.cfg) == ModeLeft {
+	if s.settings.GetMode(s.cfg) == control.ModeLeft {
 		return nil
 	}
 	return prepareErr
@@ -90,18 +92,18 @@ func (s *site) prepareVersion(ctx context.Context) error {
 	if err := s.loadHead(); err != nil {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 	}
-	var head versionHead
+	var head versions.Head
 	if s.loaded != nil {
-		head = s.loaded.head
+		head = s.loaded.Head
 	}
-	if !head.isDescendantOf(s.settings.Published) {
-		return fmt.Errorf("%w: %w; %s", node.ErrNeedsOperator, describeLostVersion(&head, s.settings.Published), historyLostAdvice)
+	if !head.IsDescendantOf(s.settings.Published) {
+		return fmt.Errorf("%w: %w; %s", node.ErrNeedsOperator, versions.DescribeLostVersion(&head, s.settings.Published), versions.HistoryLostAdvice)
 	}
 	if s.loaded == nil {
-		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, errNoEvidence)
+		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, versions.ErrNoEvidence)
 	}
-	if head.Rules != s.settings.computeRules(s.cfg) {
-		rebuilt, err := s.versions.rebuild(ctx, s.loaded, &s.settings)
+	if head.Rules != s.settings.ComputeRules(s.cfg) {
+		rebuilt, err := s.versions.Rebuild(ctx, s.loaded, &s.settings)
 		if err != nil {
 			return fmt.Errorf("apply the officer's settings to evidence version %d: %w", s.loaded.Number(), err)
 		}
@@ -110,10 +112,10 @@ func (s *site) prepareVersion(ctx context.Context) error {
 	}
 	changed := s.settings
 	changed.MaxPatientCount = max(changed.MaxPatientCount, uint64(s.loaded.PatientCount()))
-	if changed.getMode(s.cfg) == ModeEnabled {
-		changed.Published = s.loaded.head.getName()
+	if changed.GetMode(s.cfg) == control.ModeEnabled {
+		changed.Published = s.loaded.Head.GetName()
 	}
-	if changed.isEqual(&s.settings) {
+	if changed.IsEqual(&s.settings) {
 		return nil
 	}
 	return s.saveSettings(ctx, changed)

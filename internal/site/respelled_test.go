@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -17,21 +18,21 @@ func TestImportRefusesRespelledIDs(t *testing.T) {
 	n := newTestNetwork(t)
 	n.importCases(formatExport("0017 0018 AB1"))
 	n.startSite()
-	require.Value(Withdraw(t.Context(), n.cfg, []string{"0017", "0099"}, true))
+	require.Value(versions.Withdraw(t.Context(), n.cfg, []string{"0017", "0099"}, true))
 	for patientIDs, expected := range map[string]error{
-		"17 0018 AB1":         ErrRekeyedIDs,
-		"0017 17 0018 AB1":    ErrRekeyedIDs,
-		"0017 18 AB1":         ErrRekeyedIDs,
-		"0017 000018 AB1":     ErrRekeyedIDs,
-		"0017 0018 ab1":       ErrRekeyedIDs,
-		"0017 0018 AB1 99":    ErrRekeyedIDs,
+		"17 0018 AB1":         versions.ErrRekeyedIDs,
+		"0017 17 0018 AB1":    versions.ErrRekeyedIDs,
+		"0017 18 AB1":         versions.ErrRekeyedIDs,
+		"0017 000018 AB1":     versions.ErrRekeyedIDs,
+		"0017 0018 ab1":       versions.ErrRekeyedIDs,
+		"0017 0018 AB1 99":    versions.ErrRekeyedIDs,
 		"0017 0018 18 AB1 19": nil,
 		"0099 170 AB1 ab1":    nil,
 	} {
-		if _, err := n.tryImport(formatExport(patientIDs), ImportOptions{IsDryRun: expected == nil}); !errors.Is(err, expected) {
+		if _, err := n.tryImport(formatExport(patientIDs), versions.ImportOptions{IsDryRun: expected == nil}); !errors.Is(err, expected) {
 			t.Errorf("ids %s: got %v, expected %v", patientIDs, err, expected)
 		}
 	}
-	require.Value(n.tryImport(formatExport("17 0018 AB1"), ImportOptions{ConfirmRekeyedIDs: true}))
+	require.Value(n.tryImport(formatExport("17 0018 AB1"), versions.ImportOptions{ConfirmRekeyedIDs: true}))
 	n.importCases(formatExport("17 0018 AB1 20"))
 }

@@ -5,7 +5,9 @@ import (
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -22,7 +24,7 @@ func TestResumedSiteReadsItsBudgetBeforeItAnswers(t *testing.T) {
 	s.setBlocked(true, "c0", "c1", "c2", "c3")
 	require.WaitUntil(t, testTimeout, "the streams are closed", func() bool { return s.readMetric("oncopool_site_attached_streams") == 0 })
 
-	aead, name := newRegisterCipher(require.Value(newVersionStore(n.cfg, testDefinition())).secret), []byte("budget")
+	aead, name := newRegisterCipher(require.Value(versions.NewStore(n.cfg, testDefinition())).Secret), []byte("budget")
 	require.Value(kv.UpdateRegister(t.Context(), n.store, "site/"+testSiteName+"/budget", func(data []byte) ([]byte, error) {
 		var sealed sealedValue[ledger.Reservation]
 		err := wire.Unmarshal(require.Value(aead.Open(nil, nil, data, name)), &sealed)
@@ -34,7 +36,7 @@ func TestResumedSiteReadsItsBudgetBeforeItAnswers(t *testing.T) {
 	if reply := n.askProfile(getGroupKey(0)); reply.Reason != evidence.ReasonBudgetExhausted {
 		t.Errorf("got a reply in state %v, expected a refusal because the lost history spent the budget", reply.State)
 	}
-	if gaps := n.listGaps(AuditFilter{}); len(gaps) != 1 {
+	if gaps := n.listGaps(archive.AuditFilter{}); len(gaps) != 1 {
 		t.Errorf("got the audit gaps %+v, expected 1", gaps)
 	}
 }

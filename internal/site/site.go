@@ -20,8 +20,11 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/segment"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 // returnTimeout bounds how long a stopping site tries to return its budget block.
@@ -32,10 +35,10 @@ type site struct {
 	cfg              *config.Site
 	logger           *slog.Logger
 	credentials      *pki.Credentials
-	versions         *versionStore
+	versions         *versions.Store
 	definitionDigest string
 	streams          *streams
-	settingsRegister *sealedRegister[settings]
+	settingsRegister *sealedRegister[control.Settings]
 	reconcileSignal  chan struct{}
 	commitPacer      commitPacer
 	// view is the outcome of the last reconciliation.
@@ -45,10 +48,10 @@ type site struct {
 
 	// reconcileMutex guards the fields below, and every change of responder.current.
 	reconcileMutex  sync.Mutex
-	settings        settings
+	settings        control.Settings
 	settingsVersion uint64
 	// loaded is the newest version on disk, or nil. It may not be registered.
-	loaded *openVersion
+	loaded *versions.Loaded
 }
 
 // Run serves the site until ctx is done. Every start is a recovery: the site
@@ -62,11 +65,11 @@ type RequestFunc func(writer ReplyWriter, request *wire.Request)
 
 // RunWithTransport is Run with a further source of requests, for benchmarks/alternatives.
 func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtime, startTransport func(RequestFunc) error) error {
-	journal, err := segment.Create(filepath.Join(cfg.DataDir, ledgerDirectoryName))
+	journal, err := segment.Create(filepath.Join(cfg.DataDir, datadir.LedgerDirectoryName))
 	if err != nil {
 		return err
 	}
-	auditLog, err := audit.OpenLog(filepath.Join(cfg.DataDir, auditDirectoryName))
+	auditLog, err := audit.OpenLog(filepath.Join(cfg.DataDir, datadir.AuditDirectoryName))
 	if err != nil {
 		return errors.Join(err, journal.Close())
 	}
@@ -81,12 +84,12 @@ func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtim
 }
 
 func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, auditLog *audit.Log) (*site, error) {
-	versions, err := newVersionStore(cfg, runtime.Definition)
+	versionStore, err := versions.NewStore(cfg, runtime.Definition)
 	if err != nil {
 		return nil, err
 	}
 	history := ledger.NewHistory()
-	damagedPaths, err := segment.Read(filepath.Join(cfg.DataDir, ledgerDirectoryName), history.AddFrame)
+	damagedPaths, err := segment.Read(filepath.Join(cfg.DataDir, datadir.LedgerDirectoryName), history.AddFrame)
 	if err != nil {
 		return nil, err
 	}
@@ -95,19 +98,19 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	}
 	s := &site{
 		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), replyDelay: runtime.ReplyDelay},
-		cfg:       cfg, logger: runtime.Logger, versions: versions, reconcileSignal: make(chan struct{}, 1),
+		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1),
 		definitionDigest: runtime.Definition.Digest(), credentials: runtime.Credentials,
 	}
 	s.recordEnrolmentID()
-	if s.settings, err = readLocalSettings(cfg); err != nil {
+	if s.settings, err = control.ReadLocalSettings(cfg); err != nil {
 		s.logger.Warn("the local copy of the settings is unreadable; using the store's", "error", err)
 	}
 	s.streams = &streams{
 		endpoint: runtime.Endpoint, logger: runtime.Logger, changed: make(chan struct{}),
 		responder: &s.responder, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile,
 	}
-	s.settingsRegister = newSettingsRegister(s.streams, versions.secret)
-	options := ledger.Options{History: history, Journal: journal, Register: newBudgetRegister(s.streams, versions.secret), Now: time.Now}
+	s.settingsRegister = newSettingsRegister(s.streams, versionStore.Secret)
+	options := ledger.Options{History: history, Journal: journal, Register: newBudgetRegister(s.streams, versionStore.Secret), Now: time.Now}
 	rand.Read(options.Owner[:])
 	s.ledger = ledger.New(options)
 	s.view.Store(&siteView{err: ledger.ErrNotAcquired})
@@ -119,7 +122,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 }
 
 func (s *site) serve(ctx context.Context, network *config.Network) error {
-	listener, err := listenForCommands(s.cfg.DataDir)
+	listener, err := control.ListenForCommands(s.cfg.DataDir)
 	if err != nil {
 		return err
 	}
@@ -131,7 +134,7 @@ func (s *site) serve(ctx context.Context, network *config.Network) error {
 	region := network.FindRegion(s.cfg.Region)
 	streamTask.Go(func() { s.streams.run(streamContext, s.cfg.Name, region, network.FindRegion(region.BackupRegion)) })
 
-	tasks.Go(func() { s.serveCommands(ctx, listener) })
+	tasks.Go(func() { control.ServeCommands(ctx, listener, s.logger, s.handleCommand) })
 	tasks.Go(func() { s.runReconciliations(ctx) })
 	tasks.Go(func() { s.runOnSignal(ctx, "ledger commit", s.ledger.CommitSignal, s.commitLedger) })
 	tasks.Go(func() { s.runOnSignal(ctx, "budget reservation", s.ledger.ReserveSignal, s.reserveBudget) })

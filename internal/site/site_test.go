@@ -13,7 +13,10 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -79,7 +82,7 @@ func TestRepeatsGiveOnePacketAndOneCharge(t *testing.T) {
 		n.importCases(formatCases(3, 40))
 	}
 	countByKind := map[audit.Kind]int{}
-	for _, event := range n.listEvents(AuditFilter{}) {
+	for _, event := range n.listEvents(archive.AuditFilter{}) {
 		countByKind[event.Kind]++
 	}
 	if countByKind[audit.KindRelease] != 1 || countByKind[audit.KindReplay] != 9999 {
@@ -116,7 +119,7 @@ func TestConcurrentAsksSpendASmallBudgetExactly(t *testing.T) {
 	if budget := s.getBudget(); budget.Spent != 53 || !strings.Contains(budget.Warning, "exhausted") {
 		t.Errorf("got %+v, expected 53 spent and a warning", budget)
 	}
-	n.sendCommand(Command{BudgetLimit: new(uint64(54))})
+	n.sendCommand(control.Command{BudgetLimit: new(uint64(54))})
 	n.expectPatientCount(getGroupKey(21), 30)
 }
 
@@ -174,8 +177,8 @@ func TestImportSwitchesVersionsWithoutDroppingAnAsk(t *testing.T) {
 	go func() {
 		var err error
 		for size := 10; size <= 50 && err == nil; size += 5 {
-			var report *ImportReport
-			if report, err = n.tryImport(formatCases(size), ImportOptions{}); err == nil && report.PendingReason != "" {
+			var report *versions.ImportReport
+			if report, err = n.tryImport(formatCases(size), versions.ImportOptions{}); err == nil && report.PendingReason != "" {
 				err = errors.New(report.PendingReason)
 			}
 		}
@@ -211,17 +214,17 @@ func TestRefusedImportLeavesThePreviousVersion(t *testing.T) {
 	cases := formatCases(20, 20)
 	n.importCases(cases)
 	n.startSite()
-	if _, err := n.tryImport(cases+"MRN-x,LUAD,IV,1,aspirin,PR,\n", ImportOptions{}); err == nil || !strings.Contains(err.Error(), "aspirin") {
+	if _, err := n.tryImport(cases+"MRN-x,LUAD,IV,1,aspirin,PR,\n", versions.ImportOptions{}); err == nil || !strings.Contains(err.Error(), "aspirin") {
 		t.Errorf("got %v, expected an error that names the therapy", err)
 	}
 	rekeyed := strings.ReplaceAll(cases, "MRN", "NEW")
-	if _, err := n.tryImport(rekeyed, ImportOptions{ConfirmRemovals: true}); !errors.Is(err, ErrRekeyedIDs) {
+	if _, err := n.tryImport(rekeyed, versions.ImportOptions{ConfirmRemovals: true}); !errors.Is(err, versions.ErrRekeyedIDs) {
 		t.Errorf("got %v, expected ErrRekeyedIDs", err)
 	}
-	if report, err := n.tryImport(formatCases(20), ImportOptions{}); !errors.Is(err, ErrMassRemoval) || report.Changes.Removed != 20 {
+	if report, err := n.tryImport(formatCases(20), versions.ImportOptions{}); !errors.Is(err, versions.ErrMassRemoval) || report.Changes.Removed != 20 {
 		t.Errorf("got %+v and %v, expected ErrMassRemoval of 20", report, err)
 	}
-	report, err := n.tryImport(strings.Replace(formatCases(19, 25), "PR", "SD", 1), ImportOptions{IsDryRun: true})
+	report, err := n.tryImport(strings.Replace(formatCases(19, 25), "PR", "SD", 1), versions.ImportOptions{IsDryRun: true})
 	require.NoError(t, err)
 	var text strings.Builder
 	if report.WriteText(&text); !strings.Contains(text.String(), "5 added, 0 with new courses, 1 corrected, 1 removed, 38 unchanged") || report.IsStored {
@@ -230,7 +233,7 @@ func TestRefusedImportLeavesThePreviousVersion(t *testing.T) {
 	if packet := n.expectPatientCount(getGroupKey(1), 20); packet.EvidenceVersion != 1 || n.readRegistration().EvidenceVersion != 1 {
 		t.Errorf("got %+v, expected version 1", packet)
 	}
-	_, err = n.tryImport(formatCases(20), ImportOptions{ConfirmRemovals: true})
+	_, err = n.tryImport(formatCases(20), versions.ImportOptions{ConfirmRemovals: true})
 	require.NoError(t, err)
 	n.expectPatientCount(getGroupKey(1), 0)
 }
@@ -284,18 +287,18 @@ func TestNoPatientIDLeavesTheSite(t *testing.T) {
 		n.askProfile(getGroupKey(group))
 	}
 	withdrawnID := getPatientID(1, 0)
-	status, err := Withdraw(t.Context(), n.cfg, []string{withdrawnID}, false)
+	status, err := versions.Withdraw(t.Context(), n.cfg, []string{withdrawnID}, false)
 	require.NoError(t, err)
-	_, unknownErr := Withdraw(t.Context(), n.cfg, []string{"MRN-mistyped"}, false)
-	_, rowErr := n.tryImport(cases+"MRN-bad,LUAD,IX,1,platinum,PR,\n", ImportOptions{})
-	_, rekeyedErr := n.tryImport(strings.ReplaceAll(cases, "MRN", "MRN-new"), ImportOptions{})
+	_, unknownErr := versions.Withdraw(t.Context(), n.cfg, []string{"MRN-mistyped"}, false)
+	_, rowErr := n.tryImport(cases+"MRN-bad,LUAD,IX,1,platinum,PR,\n", versions.ImportOptions{})
+	_, rekeyedErr := n.tryImport(strings.ReplaceAll(cases, "MRN", "MRN-new"), versions.ImportOptions{})
 	if unknownErr == nil || rowErr == nil || rekeyedErr == nil {
 		t.Fatalf("expected three errors, got %v, %v and %v", unknownErr, rowErr, rekeyedErr)
 	}
 	n.askProfile(getGroupKey(1))
 	families, err := s.runtime.Metrics.Gather()
 	require.NoError(t, err)
-	budget, events := s.getBudget(), n.listEvents(AuditFilter{})
+	budget, events := s.getBudget(), n.listEvents(archive.AuditFilter{})
 	s.stop()
 	n.restoreSnapshot("")
 	s = n.launchSite(n.cfg, nil)
@@ -305,7 +308,7 @@ func TestNoPatientIDLeavesTheSite(t *testing.T) {
 	if !strings.Contains(output, "evidence_version") || !strings.Contains(output, "Incarnation") {
 		t.Fatal("the log or the messages were not recorded")
 	}
-	local, err := readLocalSettings(n.cfg)
+	local, err := control.ReadLocalSettings(n.cfg)
 	require.NoError(t, err)
 	for _, secret := range []string{"MRN", ",platinum,", string(wire.Marshal(local.Withdrawn[0])), fmt.Sprint(local.Withdrawn[0])} {
 		if strings.Contains(output, secret) {

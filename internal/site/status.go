@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/ledger"
 )
 
@@ -17,47 +18,14 @@ const (
 	warningDayCount = 30
 )
 
-// Budget is the body of GET /v1/budget.
-type Budget struct {
-	Limit uint64 `json:"limit"`
-	// Spent includes forfeited blocks, and never decreases.
-	Spent uint64 `json:"spent"`
-	// Reserved is what Spent becomes if the process crashes.
-	Reserved uint64 `json:"reserved"`
-	// RequesterLimit is the most that one limited requester can spend.
-	RequesterLimit uint64 `json:"requester_limit"`
-	// DailyPoints is the mean over the last 30 days, and DaysLeft the forecast at that rate.
-	DailyPoints float64  `json:"daily_points"`
-	DaysLeft    *float64 `json:"days_left,omitempty"`
-	Warning     string   `json:"warning,omitempty"`
-}
-
-// Status is the result of a Command. Mode is empty, and Budget is nil, until the
-// site has read its settings from the store.
-type Status struct {
-	Mode Mode `json:"mode"`
-	// Problem says why the site is not ready, and is empty if it is.
-	Problem string `json:"problem,omitempty"`
-	// EvidenceVersion is 0 while the site serves none.
-	EvidenceVersion     uint64  `json:"evidence_version"`
-	PatientCount        int     `json:"patient_count"`
-	WithdrawnCount      int     `json:"withdrawn_count"`
-	Floor               int     `json:"floor"`
-	NoiseVariance       int32   `json:"noise_variance"`
-	AttachedStreamCount int     `json:"attached_stream_count"`
-	Budget              *Budget `json:"budget,omitempty"`
-	// IsAuditCurrent says that the audit log holds this process's epoch, and so shows whether the disk is old.
-	IsAuditCurrent bool `json:"is_audit_current"`
-}
-
-func (s *site) getStatus() Status {
-	status := Status{Budget: s.getBudget()}
+func (s *site) getStatus() control.Status {
+	status := control.Status{Budget: s.getBudget()}
 	status.IsAuditCurrent = status.Budget != nil && s.auditLog.GetError() == nil
 	if err := cmp.Or(s.checkReadiness(), s.view.Load().err); err != nil {
 		status.Problem = err.Error()
 	}
 	if current := s.view.Load().settings; current != nil {
-		status.Mode, status.WithdrawnCount = current.getMode(s.cfg), len(current.Withdrawn)
+		status.Mode, status.WithdrawnCount = current.GetMode(s.cfg), len(current.Withdrawn)
 		status.Floor, status.NoiseVariance = max(s.cfg.Floor, current.Floor), current.NoiseVariance
 	}
 	if cache := s.current.Load(); cache != nil {
@@ -71,7 +39,7 @@ func (s *site) getStatus() Status {
 func (s *site) checkReadiness() error {
 	view := s.view.Load()
 	if view.settings != nil {
-		if mode := view.settings.getMode(s.cfg); mode != ModeEnabled {
+		if mode := view.settings.GetMode(s.cfg); mode != control.ModeEnabled {
 			return fmt.Errorf("%w: the site's mode is %q until its privacy officer runs `oncopool site enable`", node.ErrNeedsOperator, mode)
 		}
 	}
@@ -97,7 +65,7 @@ func (s *site) checkReadiness() error {
 }
 
 // getBudget returns nil while the limit or the points spent are unknown.
-func (s *site) getBudget() *Budget {
+func (s *site) getBudget() *control.Budget {
 	if s.view.Load().settings == nil {
 		return nil
 	}
@@ -108,8 +76,8 @@ func (s *site) getBudget() *Budget {
 	return forecastBudget(status, s.ledger.GetDailyRate())
 }
 
-func forecastBudget(status ledger.Status, dailyPoints float64) *Budget {
-	budget := &Budget{
+func forecastBudget(status ledger.Status, dailyPoints float64) *control.Budget {
+	budget := &control.Budget{
 		Limit: status.SitePoints, Spent: status.Spent, Reserved: status.Reserved,
 		RequesterLimit: status.RequesterPoints, DailyPoints: dailyPoints,
 	}

@@ -15,6 +15,7 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -86,7 +87,7 @@ func simulateSiteYear(ctx context.Context, hospital *synth.Site, cfg *config.Sit
 		return year, err
 	}
 	var version *disclosure.Version
-	var current settings
+	var current control.Settings
 	for month, queries := range months {
 		if version, err = disclosure.Build(disclosure.BuildInput{
 			Number: uint64(month + 1), Courses: hospital.ListCourses(month), Previous: version, Definition: testDefinition(), Key: make([]byte, 32),
@@ -94,7 +95,7 @@ func simulateSiteYear(ctx context.Context, hospital *synth.Site, cfg *config.Sit
 			return year, err
 		}
 		current.MaxPatientCount = max(current.MaxPatientCount, uint64(version.PatientCount()))
-		budget.SetLimits(current.computeLimits(cfg))
+		budget.SetLimits(current.ComputeLimits(cfg))
 		for index, query := range queries {
 			packet, hasPacket := version.Release(query.profile)
 			if !hasPacket {

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/site"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
@@ -29,7 +29,7 @@ func listLocalSites(cluster *manifest.Manifest) ([]localSite, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		version, err := site.ReadNewestVersionNumber(cfg)
+		version, err := versions.ReadNewestVersionNumber(cfg)
 		if err != nil {
 			return nil, err
 		}
@@ -60,18 +60,18 @@ func readPolicies(sites []localSite) (policies map[string]history.SitePolicy, no
 
 func (s *localSite) readPolicy() (history.SitePolicy, error) {
 	policy := history.SitePolicy{FirstServedVersion: int(s.startVersion)}
-	versions, err := site.ListVersionPolicies(s.cfg)
+	versionPolicies, err := versions.ListVersionPolicies(s.cfg)
 	switch {
 	case err != nil:
 		return policy, err
-	case len(versions) < policy.FirstServedVersion:
+	case len(versionPolicies) < policy.FirstServedVersion:
 		return policy, fmt.Errorf("its data_dir no longer holds evidence version %d", s.startVersion)
-	case slices.ContainsFunc(versions, func(version site.VersionPolicy) bool { return version.HasNewExport }):
+	case slices.ContainsFunc(versionPolicies, func(version versions.VersionPolicy) bool { return version.HasNewExport }):
 		return policy, errors.New("it has imported another export")
-	case slices.ContainsFunc(versions[s.startVersion-1:], func(version site.VersionPolicy) bool { return version.NoiseVariance > 0 }):
+	case slices.ContainsFunc(versionPolicies[s.startVersion-1:], func(version versions.VersionPolicy) bool { return version.NoiseVariance > 0 }):
 		return policy, errors.New("it adds noise")
 	}
-	for _, version := range versions {
+	for _, version := range versionPolicies {
 		policy.Versions = append(policy.Versions, history.VersionPolicy{Floor: version.Floor, IsWithdrawn: version.IsWithdrawn})
 	}
 	return policy, nil

@@ -1,4 +1,4 @@
-package site
+package control
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net"
 	"sync"
 	"syscall"
@@ -51,22 +52,26 @@ func SendCommand(ctx context.Context, cfg *config.Site, command Command) (Status
 	return result.Status, nil
 }
 
-func (s *site) serveCommands(ctx context.Context, listener *net.UnixListener) {
+// Handler carries out a command. Its status is valid also with an error.
+type Handler func(context.Context, *Command) (Status, error)
+
+// ServeCommands calls handle for each command until ctx is done.
+func ServeCommands(ctx context.Context, listener *net.UnixListener, logger *slog.Logger, handle Handler) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	backoff := transport.Backoff{MaxDelay: maxRetryDelay}
+	backoff := transport.Backoff{MaxDelay: time.Second}
 	for {
 		conn, err := listener.AcceptUnix()
 		if err == nil {
-			handlers.Go(func() { s.handleCommand(ctx, conn) })
+			handlers.Go(func() { serveConnection(ctx, conn, logger, handle) })
 		} else if !backoff.Wait(ctx.Done()) {
 			return
 		}
 	}
 }
 
-func (s *site) handleCommand(ctx context.Context, conn *net.UnixConn) {
+func serveConnection(ctx context.Context, conn *net.UnixConn, logger *slog.Logger, handle Handler) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	var command Command
@@ -76,14 +81,13 @@ func (s *site) handleCommand(ctx context.Context, conn *net.UnixConn) {
 		err = json.NewDecoder(io.LimitReader(conn, maxCommandSize)).Decode(&command)
 	}
 	if err != nil {
-		s.logger.Warn("command rejected", "error", err)
+		logger.Warn("command rejected", "error", err)
 		return
 	}
 	var result commandResult
-	if err := s.executeCommand(ctx, &command); err != nil {
+	if result.Status, err = handle(ctx, &command); err != nil {
 		result.Error = err.Error()
 	}
-	result.Status = s.getStatus()
 	_ = json.NewEncoder(conn).Encode(result)
 }
 

@@ -1,4 +1,4 @@
-package site
+package archive
 
 import (
 	"archive/zip"
@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/segment"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -27,7 +28,7 @@ func (hookWriter) Close() error { return nil }
 
 func TestBackupOfAGrowingSegmentHasNoGap(t *testing.T) {
 	dataDirectory, restoredDirectory := t.TempDir(), filepath.Join(t.TempDir(), "restored")
-	journal, err := segment.Create(filepath.Join(dataDirectory, ledgerDirectoryName))
+	journal, err := segment.Create(filepath.Join(dataDirectory, datadir.LedgerDirectoryName))
 	require.NoError(t, err)
 	defer journal.Close()
 	require.NoError(t, journal.Append([]byte("before the backup")))
@@ -42,7 +43,7 @@ func TestBackupOfAGrowingSegmentHasNoGap(t *testing.T) {
 			}
 		}}, nil
 	})
-	require.NoError(t, addToArchive(archive, dataDirectory, ledgerDirectoryName+"/0000000001.log"))
+	require.NoError(t, addToArchive(archive, dataDirectory, datadir.LedgerDirectoryName+"/0000000001.log"))
 	require.NoError(t, archive.Close())
 
 	reader, err := zip.NewReader(bytes.NewReader(content.Bytes()), int64(content.Len()))
@@ -50,7 +51,7 @@ func TestBackupOfAGrowingSegmentHasNoGap(t *testing.T) {
 	reader.RegisterDecompressor(zip.Deflate, io.NopCloser)
 	require.NoError(t, os.CopyFS(restoredDirectory, reader))
 	frameCount := 0
-	damagedPaths, err := segment.Read(filepath.Join(restoredDirectory, ledgerDirectoryName), func([]byte) error { frameCount++; return nil })
+	damagedPaths, err := segment.Read(filepath.Join(restoredDirectory, datadir.LedgerDirectoryName), func([]byte) error { frameCount++; return nil })
 	if err != nil || len(damagedPaths) > 0 || frameCount != 1 || !isAppended {
 		t.Errorf("restored %d frames, expected 1; damage %q, error %v", frameCount, damagedPaths, err)
 	}

@@ -1,4 +1,5 @@
-package site
+// Package archive backs up and restores a site's data_dir, and exports its audit log.
+package archive
 
 import (
 	"archive/zip"
@@ -18,7 +19,10 @@ import (
 	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/segment"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 const (
@@ -29,12 +33,12 @@ const (
 
 // backupEntries are the entries of data_dir that a backup holds. The head is
 // last, because moving it into place commits a restore.
-var backupEntries = []string{evidenceDirectoryName, ledgerDirectoryName, auditDirectoryName, settingsFileName, headFileName}
+var backupEntries = []string{datadir.EvidenceDirectoryName, datadir.LedgerDirectoryName, datadir.AuditDirectoryName, datadir.SettingsFileName, datadir.HeadFileName}
 
 // Backup writes the site's evidence versions, ledger, audit log and settings to
 // path, and returns the newest version's number. The site may be running.
 func Backup(ctx context.Context, cfg *config.Site, path string) (uint64, error) {
-	lock, err := lockImports(ctx, cfg)
+	lock, err := versions.LockImports(ctx, cfg)
 	if err != nil {
 		return 0, err
 	}
@@ -43,7 +47,7 @@ func Backup(ctx context.Context, cfg *config.Site, path string) (uint64, error) 
 	if err != nil {
 		return 0, err
 	}
-	if _, err := SendCommand(ctx, cfg, Command{IsReadOnly: true}); err != nil && !errors.Is(err, ErrNotRunning) {
+	if _, err := control.SendCommand(ctx, cfg, control.Command{IsReadOnly: true}); err != nil && !errors.Is(err, control.ErrNotRunning) {
 		return 0, err
 	}
 	if err := durable.WriteStream(path, func(output io.Writer) error { return writeArchive(ctx, cfg, output) }); err != nil {
@@ -89,11 +93,11 @@ func addToArchive(archive *zip.Writer, dataDirectory, name string) error {
 func checkDataDirectory(cfg *config.Site, directory string) (uint64, error) {
 	relocated := *cfg
 	relocated.DataDir = directory
-	versions, err := newVersionStore(&relocated, nil)
+	versionStore, err := versions.NewStore(&relocated, nil)
 	if err != nil {
 		return 0, err
 	}
-	version, err := versions.openNewest()
+	version, err := versionStore.OpenNewest()
 	if err != nil {
 		return 0, err
 	}
@@ -116,7 +120,7 @@ func Restore(ctx context.Context, cfg *config.Site, path string) (number uint64,
 		return 0, "", fmt.Errorf("stop the site before a restore: %w", err)
 	}
 	defer nodeLock.Close()
-	importLock, err := lockImports(ctx, cfg)
+	importLock, err := versions.LockImports(ctx, cfg)
 	if err != nil {
 		return 0, "", err
 	}
@@ -147,7 +151,7 @@ func Restore(ctx context.Context, cfg *config.Site, path string) (number uint64,
 
 // recordRestore makes the audit export show a gap, even if the store is restored to the same epoch.
 func recordRestore(dataDirectory string) error {
-	auditLog, err := audit.OpenLog(filepath.Join(dataDirectory, auditDirectoryName))
+	auditLog, err := audit.OpenLog(filepath.Join(dataDirectory, datadir.AuditDirectoryName))
 	if err != nil {
 		return err
 	}

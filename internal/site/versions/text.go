@@ -1,4 +1,4 @@
-package site
+package versions
 
 import (
 	"cmp"
@@ -30,38 +30,13 @@ func (r *ImportReport) WriteText(output io.Writer) {
 	}
 }
 
-// WriteText prints the status for a privacy officer.
-func (s *Status) WriteText(output io.Writer) {
-	printLine := func(label, format string, values ...any) {
-		fmt.Fprintf(output, "%-18s%s\n", label, fmt.Sprintf(format, values...))
-	}
-	printLine("Mode", "%s", cmp.Or(s.Mode, "unknown"))
-	if s.Problem != "" {
-		printLine("Problem", "%s", s.Problem)
-	}
-	if s.EvidenceVersion > 0 {
-		printLine("Evidence", "version %d, %d patients", s.EvidenceVersion, s.PatientCount)
-	}
-	if s.Budget == nil {
-		return
-	}
-	printLine("Policy", "floor %d, noise variance %d, %d patients withdrawn", s.Floor, s.NoiseVariance, s.WithdrawnCount)
-	printLine("Budget", "%d of %d points spent; one requester may spend %d", s.Budget.Spent, s.Budget.Limit, s.Budget.RequesterLimit)
-	if s.Budget.DaysLeft != nil {
-		printLine("Forecast", "%.0f days left at %.1f points a day", *s.Budget.DaysLeft, s.Budget.DailyPoints)
-	}
-	if s.Budget.Warning != "" {
-		printLine("Warning", "%s", s.Budget.Warning)
-	}
-}
-
 // WriteCatalog prints the catalog of the newest evidence version on disk.
 func WriteCatalog(output io.Writer, cfg *config.Site) error {
-	versions, err := newVersionStore(cfg, nil)
+	versions, err := NewStore(cfg, nil)
 	if err != nil {
 		return err
 	}
-	version, err := versions.openNewest()
+	version, err := versions.OpenNewest()
 	if err != nil {
 		return err
 	}

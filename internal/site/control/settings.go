@@ -1,25 +1,20 @@
-package site
+// Package control defines the privacy officer's settings and commands, and the local
+// socket that carries a command to the running site.
+package control
 
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/ledger"
 )
 
 const (
-	settingsFileName = "settings.cbor"
-	fileFormat       = 1
-
 	defaultPointsPerPatient      = 25
 	defaultRequesterSharePercent = 10
 	// maxWithdrawnCount keeps the settings within wire.MaxRegisterDataBytes.
@@ -39,9 +34,16 @@ const (
 	ModeLeft Mode = "left"
 )
 
-// settings is the state that must not roll back with the site's disk. The store
+// VersionName identifies an evidence version. Its random ID tells apart two
+// versions that got the same number on a disk and on a snapshot of that disk.
+type VersionName struct {
+	Number uint64
+	ID     [16]byte
+}
+
+// Settings is the state that must not roll back with the site's disk. The store
 // holds it, and data_dir has a copy for imports and for a restored store.
-type settings struct {
+type Settings struct {
 	Revision uint64
 	// A zero value of the next five fields selects the configuration file's
 	// value or the default.
@@ -53,13 +55,13 @@ type settings struct {
 	// Withdrawn holds sorted pseudonyms, and never shrinks.
 	Withdrawn []uint64
 	// Published is the newest evidence version that may have been served.
-	Published versionName
+	Published VersionName
 	// MaxPatientCount is the size of the largest published version.
 	MaxPatientCount uint64
 }
 
-// mergeSettings returns the later of stored and local, with the withdrawals of both.
-func mergeSettings(stored, local settings) settings {
+// MergeSettings returns the later of stored and local, with the withdrawals of both.
+func MergeSettings(stored, local Settings) Settings {
 	merged := stored
 	if local.Revision > stored.Revision {
 		merged = local
@@ -74,11 +76,13 @@ func mergePseudonyms(a, b []uint64) []uint64 {
 	return slices.Compact(merged)
 }
 
-func (s *settings) isEqual(other *settings) bool {
+// IsEqual compares every field.
+func (s *Settings) IsEqual(other *Settings) bool {
 	return bytes.Equal(wire.Marshal(s), wire.Marshal(other))
 }
 
-func (s *settings) getMode(cfg *config.Site) Mode {
+// GetMode returns the mode in effect.
+func (s *Settings) GetMode(cfg *config.Site) Mode {
 	switch {
 	case s.Mode != "":
 		return s.Mode
@@ -88,14 +92,15 @@ func (s *settings) getMode(cfg *config.Site) Mode {
 	return ModePaused
 }
 
-func (s *settings) getRequesterSharePercent() uint64 {
+func (s *Settings) getRequesterSharePercent() uint64 {
 	if s.RequesterSharePercent == 0 {
 		return defaultRequesterSharePercent
 	}
 	return s.RequesterSharePercent
 }
 
-func (s *settings) computeLimits(cfg *config.Site) ledger.Limits {
+// ComputeLimits returns the budget limits in effect.
+func (s *Settings) ComputeLimits(cfg *config.Site) ledger.Limits {
 	limit := defaultPointsPerPatient * s.MaxPatientCount
 	if s.BudgetLimit != nil {
 		limit = *s.BudgetLimit
@@ -108,46 +113,18 @@ func (s *settings) computeLimits(cfg *config.Site) ledger.Limits {
 	return ledger.Limits{SitePoints: limit, RequesterPoints: max(share, ledger.ComputeCost(config.MinFloor))}
 }
 
-// buildRules are the settings that an evidence version is built under.
-type buildRules struct {
+// BuildRules are the settings that an evidence version is built under.
+type BuildRules struct {
 	Floor           int
 	NoiseVariance   int32
 	WithdrawnDigest [sha256.Size]byte
 }
 
-func (s *settings) computeRules(cfg *config.Site) buildRules {
-	return buildRules{max(cfg.Floor, s.Floor), s.NoiseVariance, sha256.Sum256(wire.Marshal(slices.Concat(s.Withdrawn)))}
+// ComputeRules returns the rules that a served version must have been built under.
+func (s *Settings) ComputeRules(cfg *config.Site) BuildRules {
+	return BuildRules{max(cfg.Floor, s.Floor), s.NoiseVariance, sha256.Sum256(wire.Marshal(slices.Concat(s.Withdrawn)))}
 }
 
-func readLocalSettings(cfg *config.Site) (settings, error) {
-	return readStateFile[settings](filepath.Join(cfg.DataDir, settingsFileName))
-}
-
-type stateFile[Value any] struct {
-	Format int
-	Value  Value
-}
-
-// readStateFile returns the zero Value if path does not exist.
-func readStateFile[Value any](path string) (Value, error) {
-	var file stateFile[Value]
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return file.Value, nil
-	}
-	if err == nil {
-		err = wire.Unmarshal(data, &file)
-	}
-	if err == nil && file.Format != fileFormat {
-		err = fmt.Errorf("unsupported format %d, expected %d", file.Format, fileFormat)
-	}
-	if err != nil {
-		return *new(Value), fmt.Errorf("read %s: %w", path, err)
-	}
-	return file.Value, nil
-}
-
-// writeStateFile replaces path atomically and durably.
-func writeStateFile[Value any](path string, value Value) error {
-	return durable.WriteFile(path, wire.Marshal(stateFile[Value]{fileFormat, value}), 0o600)
+func ReadLocalSettings(cfg *config.Site) (Settings, error) {
+	return datadir.ReadStateFile[Settings](filepath.Join(cfg.DataDir, datadir.SettingsFileName))
 }

@@ -1,4 +1,4 @@
-package site
+package archive
 
 import (
 	"context"
@@ -13,8 +13,11 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/site/versions"
 )
 
 // AuditFilter selects the events that meet every field that is set. A gap is selected
@@ -36,17 +39,17 @@ func (f *AuditFilter) overlapsPeriod(first, last time.Time) bool {
 // ExportAudit calls visit for the selected events, in order of time. It works with
 // the site running or stopped, and returns the paths of log files with a damaged end.
 func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visit func(*audit.Event) error) (damagedPaths []string, err error) {
-	versions, err := newVersionStore(cfg, nil)
+	versionStore, err := versions.NewStore(cfg, nil)
 	if err != nil {
 		return nil, err
 	}
 	// A running site writes its buffered replays when it handles a command.
-	status, err := SendCommand(ctx, cfg, Command{IsReadOnly: true})
-	if err != nil && !errors.Is(err, ErrNotRunning) {
+	status, err := control.SendCommand(ctx, cfg, control.Command{IsReadOnly: true})
+	if err != nil && !errors.Is(err, control.ErrNotRunning) {
 		return nil, err
 	}
 	queryDigest := sha256.Sum256([]byte(filter.QueryID))
-	patient := patientFilter{versions: versions, patientID: strings.TrimSpace(filter.PatientID)}
+	patient := patientFilter{versions: versionStore, patientID: strings.TrimSpace(filter.PatientID)}
 	damagedPaths, err = readAuditEvents(cfg.DataDir, status.IsAuditCurrent, func(event *audit.Event) error {
 		switch {
 		case event.Kind == audit.KindGap:
@@ -75,7 +78,7 @@ func readAuditEvents(dataDirectory string, isCurrent bool, visit func(*audit.Eve
 	var damagedLedgerPaths []string
 	var ledgerErr error
 	nextRelease, stop := iter.Pull(func(yield func(*audit.Event) bool) {
-		damagedLedgerPaths, ledgerErr = ledger.ReadEvents(filepath.Join(dataDirectory, ledgerDirectoryName), func(event *audit.Event) error {
+		damagedLedgerPaths, ledgerErr = ledger.ReadEvents(filepath.Join(dataDirectory, datadir.LedgerDirectoryName), func(event *audit.Event) error {
 			if !yield(event) {
 				return context.Canceled
 			}
@@ -92,7 +95,7 @@ func readAuditEvents(dataDirectory string, isCurrent bool, visit func(*audit.Eve
 		}
 		return ledgerErr
 	}
-	damagedPaths, err = audit.ReadLog(filepath.Join(dataDirectory, auditDirectoryName), isCurrent, func(event *audit.Event) error {
+	damagedPaths, err = audit.ReadLog(filepath.Join(dataDirectory, datadir.AuditDirectoryName), isCurrent, func(event *audit.Event) error {
 		if err := visitReleases(event); err != nil {
 			return err
 		}
@@ -107,7 +110,7 @@ func readAuditEvents(dataDirectory string, isCurrent bool, visit func(*audit.Eve
 // patientFilter recomputes whether a packet counted one patient, from the
 // evidence version that served it. The log itself names no patient.
 type patientFilter struct {
-	versions   *versionStore
+	versions   *versions.Store
 	patientID  string
 	hasMatched bool
 
@@ -122,7 +125,7 @@ func (f *patientFilter) isIncluded(event *audit.Event) (bool, error) {
 		return false, nil
 	}
 	if event.EvidenceVersion != f.number {
-		version, err := f.versions.openWithAnyDefinition(event.EvidenceVersion)
+		version, err := f.versions.OpenWithAnyDefinition(event.EvidenceVersion)
 		if err != nil {
 			return false, fmt.Errorf("the export by patient needs evidence version %d: %w", event.EvidenceVersion, err)
 		}
@@ -143,9 +146,9 @@ func (f *patientFilter) isIncluded(event *audit.Event) (bool, error) {
 
 // checkKnown keeps a mistyped id from reading as "never released".
 func (f *patientFilter) checkKnown() error {
-	unknownIndexes, err := f.versions.findUnknownPatients([]string{f.patientID})
+	unknownIndexes, err := f.versions.FindUnknownPatients([]string{f.patientID})
 	if err == nil && len(unknownIndexes) > 0 {
-		err = fmt.Errorf("%w: no evidence version holds the patient id", ErrUnknownPatient)
+		err = fmt.Errorf("%w: no evidence version holds the patient id", versions.ErrUnknownPatient)
 	}
 	return err
 }

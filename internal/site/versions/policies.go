@@ -1,4 +1,4 @@
-package site
+package versions
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
@@ -19,24 +20,24 @@ type VersionPolicy struct {
 
 // ReadNewestVersionNumber returns the newest evidence version in data_dir, or 0 if there is none.
 func ReadNewestVersionNumber(cfg *config.Site) (uint64, error) {
-	head, err := (&versionStore{cfg: cfg}).readHead()
-	return head.getName().Number, err
+	head, err := (&Store{cfg: cfg}).ReadHead()
+	return head.GetName().Number, err
 }
 
 // ListVersionPolicies returns the policy of each evidence version in data_dir, from version 1.
 // The last one comes from the settings, so that a checker can detect a version that ignores them.
 func ListVersionPolicies(cfg *config.Site) ([]VersionPolicy, error) {
-	versions, err := newVersionStore(cfg, nil)
+	versions, err := NewStore(cfg, nil)
 	if err != nil {
 		return nil, err
 	}
-	head, headErr := versions.readHead()
-	current, settingsErr := readLocalSettings(cfg)
-	newestNumber := head.getName().Number
+	head, headErr := versions.ReadHead()
+	current, settingsErr := control.ReadLocalSettings(cfg)
+	newestNumber := head.GetName().Number
 	if err := errors.Join(headErr, settingsErr); err != nil || newestNumber == 0 {
 		return nil, err
 	}
-	rules := current.computeRules(cfg)
+	rules := current.ComputeRules(cfg)
 	if head.Rules != rules {
 		return nil, fmt.Errorf("evidence version %d was not built under the current settings", newestNumber)
 	}
@@ -45,14 +46,14 @@ func ListVersionPolicies(cfg *config.Site) ([]VersionPolicy, error) {
 			if len(withdrawn) == 0 {
 				return false
 			}
-			_, isFound := slices.BinarySearch(withdrawn, disclosure.GetPseudonym(versions.secret, patientID))
+			_, isFound := slices.BinarySearch(withdrawn, disclosure.GetPseudonym(versions.Secret, patientID))
 			return isFound
 		}
 	}
 	policies := make([]VersionPolicy, newestNumber)
 	previousWithdrawnCount := 0
 	for index := 0; index < len(policies) && newestNumber > 1; index++ {
-		version, err := versions.openWithAnyDefinition(uint64(index + 1))
+		version, err := versions.OpenWithAnyDefinition(uint64(index + 1))
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package site
+package control
 
 import (
 	"context"
@@ -14,7 +14,8 @@ import (
 // The command socket is a file in data_dir, which only its owner can enter.
 const socketFileName = "command.sock"
 
-func listenForCommands(dataDirectory string) (*net.UnixListener, error) {
+// ListenForCommands opens the command socket of dataDirectory.
+func ListenForCommands(dataDirectory string) (*net.UnixListener, error) {
 	if err := os.Chmod(dataDirectory, 0o700); err != nil {
 		return nil, err
 	}

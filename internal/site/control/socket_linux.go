@@ -1,4 +1,4 @@
-package site
+package control
 
 import (
 	"context"
@@ -15,7 +15,8 @@ import (
 // and its path can have any length. Both ends check each other's user id.
 const socketFileName = "command-socket"
 
-func listenForCommands(dataDirectory string) (*net.UnixListener, error) {
+// ListenForCommands opens the command socket of dataDirectory.
+func ListenForCommands(dataDirectory string) (*net.UnixListener, error) {
 	token := rand.Text()
 	name, err := formatSocketName(dataDirectory, token)
 	if err != nil {

@@ -1,4 +1,4 @@
-package site
+package versions
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
@@ -18,37 +19,37 @@ var ErrUnknownPatient = errors.New("unknown patient")
 // Withdraw permanently excludes patients from every packet that the running site
 // sends after it returns nil. Unless allowUnknown is set it refuses ids that were
 // never imported, because a mistyped id would leave the patient included.
-func Withdraw(ctx context.Context, cfg *config.Site, patientIDs []string, allowUnknown bool) (Status, error) {
-	versions, err := newVersionStore(cfg, nil)
+func Withdraw(ctx context.Context, cfg *config.Site, patientIDs []string, allowUnknown bool) (control.Status, error) {
+	versions, err := NewStore(cfg, nil)
 	if err != nil {
-		return Status{}, err
+		return control.Status{}, err
 	}
 	if len(patientIDs) == 0 {
-		return Status{}, errors.New("no patient id was given")
+		return control.Status{}, errors.New("no patient id was given")
 	}
 	patientIDs = slices.Clone(patientIDs)
-	var command Command
+	var command control.Command
 	for index, patientID := range patientIDs {
 		patientIDs[index] = strings.TrimSpace(patientID)
-		command.Withdrawn = append(command.Withdrawn, disclosure.GetPseudonym(versions.secret, patientIDs[index]))
+		command.Withdrawn = append(command.Withdrawn, disclosure.GetPseudonym(versions.Secret, patientIDs[index]))
 	}
 	if !allowUnknown {
-		unknownIndexes, err := versions.findUnknownPatients(patientIDs)
+		unknownIndexes, err := versions.FindUnknownPatients(patientIDs)
 		if err != nil {
-			return Status{}, err
+			return control.Status{}, err
 		}
 		if len(unknownIndexes) > 0 {
-			return Status{}, fmt.Errorf("%w: %d of %d ids are in no evidence version, first the id at position %d; nothing was withdrawn. "+
+			return control.Status{}, fmt.Errorf("%w: %d of %d ids are in no evidence version, first the id at position %d; nothing was withdrawn. "+
 				"Correct them, or pass --allow-unknown to exclude them from future imports",
 				ErrUnknownPatient, len(unknownIndexes), len(patientIDs), unknownIndexes[0]+1)
 		}
 	}
-	return SendCommand(ctx, cfg, command)
+	return control.SendCommand(ctx, cfg, command)
 }
 
-// findUnknownPatients returns the indexes of the ids that no version on disk holds.
-func (v *versionStore) findUnknownPatients(patientIDs []string) ([]int, error) {
-	head, err := v.readHead()
+// FindUnknownPatients returns the indexes of the ids that no version on disk holds.
+func (v *Store) FindUnknownPatients(patientIDs []string) ([]int, error) {
+	head, err := v.ReadHead()
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +61,7 @@ func (v *versionStore) findUnknownPatients(patientIDs []string) ([]int, error) {
 		if len(unknownIndexes) == 0 {
 			break
 		}
-		version, err := v.openWithAnyDefinition(name.Number)
+		version, err := v.OpenWithAnyDefinition(name.Number)
 		if errors.Is(err, fs.ErrNotExist) { // lost with an earlier disk
 			continue
 		} else if err != nil {

@@ -1,4 +1,4 @@
-package site
+package versions
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
@@ -23,7 +24,8 @@ var (
 	ErrHistoryLost = errors.New("the differencing guard's history is lost")
 )
 
-const historyLostAdvice = "restore a current backup, or run `oncopool site import --discard-guard-history` while the site runs"
+// HistoryLostAdvice completes the message of DescribeLostVersion.
+const HistoryLostAdvice = "restore a current backup, or run `oncopool site import --discard-guard-history` while the site runs"
 
 // ImportOptions is the argument of Import.
 type ImportOptions struct {
@@ -66,7 +68,7 @@ func Import(ctx context.Context, cfg *config.Site, definition *profile.Definitio
 	if options.OnStage == nil {
 		options.OnStage = func(string) {}
 	}
-	versions, err := newVersionStore(cfg, definition)
+	versions, err := NewStore(cfg, definition)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +86,7 @@ func Import(ctx context.Context, cfg *config.Site, definition *profile.Definitio
 		return report, err
 	}
 	options.OnStage("publishing")
-	status, err := SendCommand(ctx, cfg, Command{})
+	status, err := control.SendCommand(ctx, cfg, control.Command{})
 	if err != nil {
 		report.PendingReason = err.Error()
 	} else if status.EvidenceVersion < report.EvidenceVersion {
@@ -93,14 +95,14 @@ func Import(ctx context.Context, cfg *config.Site, definition *profile.Definitio
 	return report, nil
 }
 
-func buildVersion(ctx context.Context, versions *versionStore, export *importer.Result, options *ImportOptions) (*ImportReport, error) {
-	lock, err := lockImports(ctx, versions.cfg)
+func buildVersion(ctx context.Context, versions *Store, export *importer.Result, options *ImportOptions) (*ImportReport, error) {
+	lock, err := LockImports(ctx, versions.cfg)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
 	options.OnStage("building the version")
-	current, err := readLocalSettings(versions.cfg)
+	current, err := control.ReadLocalSettings(versions.cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -141,24 +143,25 @@ func buildVersion(ctx context.Context, versions *versionStore, export *importer.
 // openPrevious returns the version that holds the guard's history, or nil for a
 // first import. published comes from data_dir, where a running site copies it
 // from the store; the site repeats this check before it serves a version.
-func openPrevious(versions *versionStore, published versionName, canDiscardHistory bool) (versionHead, *disclosure.Version, error) {
-	head, err := versions.readHead()
+func openPrevious(versions *Store, published control.VersionName, canDiscardHistory bool) (Head, *disclosure.Version, error) {
+	head, err := versions.ReadHead()
 	var previous *disclosure.Version
-	if number := head.getName().Number; number > 0 {
-		previous, err = versions.openWithAnyDefinition(number)
+	if number := head.GetName().Number; number > 0 {
+		previous, err = versions.OpenWithAnyDefinition(number)
 	}
-	if !head.isDescendantOf(published) {
-		err = errors.Join(err, describeLostVersion(&head, published))
+	if !head.IsDescendantOf(published) {
+		err = errors.Join(err, DescribeLostVersion(&head, published))
 		head.Lineage = append(head.Lineage, published)
 	}
 	if err != nil && !canDiscardHistory {
-		return head, nil, fmt.Errorf("%w: %w; %s", ErrHistoryLost, err, historyLostAdvice)
+		return head, nil, fmt.Errorf("%w: %w; %s", ErrHistoryLost, err, HistoryLostAdvice)
 	}
 	return head, previous, nil
 }
 
-func describeLostVersion(head *versionHead, published versionName) error {
-	if number := head.getName().Number; number > 0 {
+// DescribeLostVersion returns the error for a head that does not descend from published.
+func DescribeLostVersion(head *Head, published control.VersionName) error {
+	if number := head.GetName().Number; number > 0 {
 		return fmt.Errorf("the site published evidence version %d, and version %d on this disk was not built on it", published.Number, number)
 	}
 	return fmt.Errorf("the site published evidence version %d, and this disk holds no version", published.Number)

@@ -1,0 +1,65 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+)
+
+// Budget is the body of GET /v1/budget.
+type Budget struct {
+	Limit uint64 `json:"limit"`
+	// Spent includes forfeited blocks, and never decreases.
+	Spent uint64 `json:"spent"`
+	// Reserved is what Spent becomes if the process crashes.
+	Reserved uint64 `json:"reserved"`
+	// RequesterLimit is the most that one limited requester can spend.
+	RequesterLimit uint64 `json:"requester_limit"`
+	// DailyPoints is the mean over the last 30 days, and DaysLeft the forecast at that rate.
+	DailyPoints float64  `json:"daily_points"`
+	DaysLeft    *float64 `json:"days_left,omitempty"`
+	Warning     string   `json:"warning,omitempty"`
+}
+
+// Status is the result of a Command. Mode is empty, and Budget is nil, until the
+// site has read its settings from the store.
+type Status struct {
+	Mode Mode `json:"mode"`
+	// Problem says why the site is not ready, and is empty if it is.
+	Problem string `json:"problem,omitempty"`
+	// EvidenceVersion is 0 while the site serves none.
+	EvidenceVersion     uint64  `json:"evidence_version"`
+	PatientCount        int     `json:"patient_count"`
+	WithdrawnCount      int     `json:"withdrawn_count"`
+	Floor               int     `json:"floor"`
+	NoiseVariance       int32   `json:"noise_variance"`
+	AttachedStreamCount int     `json:"attached_stream_count"`
+	Budget              *Budget `json:"budget,omitempty"`
+	// IsAuditCurrent says that the audit log holds this process's epoch, and so shows whether the disk is old.
+	IsAuditCurrent bool `json:"is_audit_current"`
+}
+
+// WriteText prints the status for a privacy officer.
+func (s *Status) WriteText(output io.Writer) {
+	printLine := func(label, format string, values ...any) {
+		fmt.Fprintf(output, "%-18s%s\n", label, fmt.Sprintf(format, values...))
+	}
+	printLine("Mode", "%s", cmp.Or(s.Mode, "unknown"))
+	if s.Problem != "" {
+		printLine("Problem", "%s", s.Problem)
+	}
+	if s.EvidenceVersion > 0 {
+		printLine("Evidence", "version %d, %d patients", s.EvidenceVersion, s.PatientCount)
+	}
+	if s.Budget == nil {
+		return
+	}
+	printLine("Policy", "floor %d, noise variance %d, %d patients withdrawn", s.Floor, s.NoiseVariance, s.WithdrawnCount)
+	printLine("Budget", "%d of %d points spent; one requester may spend %d", s.Budget.Spent, s.Budget.Limit, s.Budget.RequesterLimit)
+	if s.Budget.DaysLeft != nil {
+		printLine("Forecast", "%.0f days left at %.1f points a day", *s.Budget.DaysLeft, s.Budget.DailyPoints)
+	}
+	if s.Budget.Warning != "" {
+		printLine("Warning", "%s", s.Budget.Warning)
+	}
+}

@@ -1,0 +1,53 @@
+// Package datadir names the entries of a site's data_dir, and reads and writes its state files.
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/platform/wire"
+)
+
+// The entries of data_dir.
+const (
+	EvidenceDirectoryName = "evidence"
+	LedgerDirectoryName   = "ledger"
+	AuditDirectoryName    = "audit"
+	HeadFileName          = "head.cbor"
+	ImportLockFileName    = "import.lock"
+	SettingsFileName      = "settings.cbor"
+)
+
+const fileFormat = 1
+
+type stateFile[Value any] struct {
+	Format int
+	Value  Value
+}
+
+// ReadStateFile returns the zero Value if path does not exist.
+func ReadStateFile[Value any](path string) (Value, error) {
+	var file stateFile[Value]
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return file.Value, nil
+	}
+	if err == nil {
+		err = wire.Unmarshal(data, &file)
+	}
+	if err == nil && file.Format != fileFormat {
+		err = fmt.Errorf("unsupported format %d, expected %d", file.Format, fileFormat)
+	}
+	if err != nil {
+		return *new(Value), fmt.Errorf("read %s: %w", path, err)
+	}
+	return file.Value, nil
+}
+
+// WriteStateFile replaces path atomically and durably.
+func WriteStateFile[Value any](path string, value Value) error {
+	return durable.WriteFile(path, wire.Marshal(stateFile[Value]{fileFormat, value}), 0o600)
+}

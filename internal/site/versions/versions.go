@@ -1,0 +1,174 @@
+// Package versions stores a site's evidence versions, and builds them from exports.
+package versions
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
+	"tolvera.example/oncopool/internal/site/disclosure"
+)
+
+// rebuildGCPercent replaces GOGC during a rebuild, which would otherwise peak at twice its
+// live heap. That heap has few pointers, so the further collections are cheap.
+const rebuildGCPercent = 20
+
+// ErrNoEvidence reports a data_dir without an evidence version.
+var ErrNoEvidence = errors.New("the site has no evidence; run `oncopool site import`")
+
+// Head describes the newest evidence version on disk, and is zero if there
+// is none. Replacing its file commits an import.
+type Head struct {
+	// Lineage ends with this version. It lists the versions whose releases the
+	// differencing guard knows, and those whose loss an operator accepted.
+	Lineage    []control.VersionName
+	ImportedAt int64
+	Rules      control.BuildRules
+}
+
+// GetName returns the zero name if there is no version.
+func (h *Head) GetName() control.VersionName {
+	if len(h.Lineage) == 0 {
+		return control.VersionName{}
+	}
+	return h.Lineage[len(h.Lineage)-1]
+}
+
+// IsDescendantOf reports whether the lineage includes published.
+func (h *Head) IsDescendantOf(published control.VersionName) bool {
+	return published.Number == 0 || slices.Contains(h.Lineage, published)
+}
+
+// Loaded is an evidence version in memory, with its head.
+type Loaded struct {
+	*disclosure.Version
+	Head Head
+}
+
+// Store reads and appends the evidence versions in data_dir. Old versions
+// stay, because the audit export by patient needs them.
+type Store struct {
+	cfg        *config.Site
+	definition *profile.Definition
+	Secret     []byte
+}
+
+// NewStore reads the site's secret. definition may be nil if no version is opened for serving.
+func NewStore(cfg *config.Site, definition *profile.Definition) (*Store, error) {
+	secret, err := cfg.ReadSecret()
+	return &Store{cfg, definition, secret}, err
+}
+
+func (v *Store) getPath(number uint64) string {
+	return filepath.Join(v.cfg.DataDir, datadir.EvidenceDirectoryName, fmt.Sprintf("%08d.evidence", number))
+}
+
+// ReadHead returns the head of the newest version on disk.
+func (v *Store) ReadHead() (Head, error) {
+	return datadir.ReadStateFile[Head](filepath.Join(v.cfg.DataDir, datadir.HeadFileName))
+}
+
+// Open loads a version for serving.
+func (v *Store) Open(head Head) (*Loaded, error) {
+	version, err := disclosure.Open(v.getPath(head.GetName().Number), v.definition, v.Secret)
+	if err != nil {
+		return nil, err
+	}
+	return &Loaded{version, head}, nil
+}
+
+// OpenWithAnyDefinition loads a version that need not match the network's current definition.
+func (v *Store) OpenWithAnyDefinition(number uint64) (*disclosure.Version, error) {
+	return disclosure.Open(v.getPath(number), nil, v.Secret)
+}
+
+// OpenNewest loads the newest version on disk, under any definition.
+func (v *Store) OpenNewest() (*disclosure.Version, error) {
+	head, err := v.ReadHead()
+	if err != nil {
+		return nil, err
+	}
+	if head.GetName().Number == 0 {
+		return nil, ErrNoEvidence
+	}
+	return v.OpenWithAnyDefinition(head.GetName().Number)
+}
+
+// LockImports waits until no other process builds a version. Closing the result unlocks.
+func LockImports(ctx context.Context, cfg *config.Site) (*flock.Flock, error) {
+	if err := durable.MkdirAll(cfg.DataDir); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(cfg.DataDir, datadir.ImportLockFileName))
+	if _, err := lock.TryLockContext(ctx, 100*time.Millisecond); err != nil {
+		return nil, fmt.Errorf("wait for another import: %w", err)
+	}
+	return lock, nil
+}
+
+// newBuildInput returns the input, without courses, of the version that follows head.
+func (v *Store) newBuildInput(head *Head, previous *disclosure.Version, current *control.Settings) disclosure.BuildInput {
+	rules := current.ComputeRules(v.cfg)
+	input := disclosure.BuildInput{
+		Previous: previous, Definition: v.definition, Key: v.Secret, Withdrawn: current.Withdrawn,
+		Policy: disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance},
+	}
+	for _, name := range head.Lineage {
+		input.Number = max(input.Number, name.Number)
+	}
+	input.Number++
+	return input
+}
+
+// commit makes version the successor of head. The caller holds the import lock.
+func (v *Store) commit(head Head, version *disclosure.Version, current *control.Settings) (*Loaded, error) {
+	name := control.VersionName{Number: version.Number()}
+	rand.Read(name.ID[:])
+	head.Lineage, head.Rules = append(slices.Clip(head.Lineage), name), current.ComputeRules(v.cfg)
+	if err := durable.MkdirAll(filepath.Dir(v.getPath(name.Number))); err != nil {
+		return nil, err
+	}
+	if err := version.WriteFile(v.getPath(name.Number)); err != nil {
+		return nil, err
+	}
+	return &Loaded{version, head}, datadir.WriteStateFile(filepath.Join(v.cfg.DataDir, datadir.HeadFileName), head)
+}
+
+// Rebuild commits a version that applies current to the courses of the newest one.
+// If that is loaded, it is not read again, since a second copy would raise the peak memory.
+func (v *Store) Rebuild(ctx context.Context, loaded *Loaded, current *control.Settings) (*Loaded, error) {
+	lock, err := LockImports(ctx, v.cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	head, err := v.ReadHead()
+	if err != nil {
+		return nil, err
+	}
+	previous := loaded
+	if loaded.Head.GetName() != head.GetName() {
+		previous, err = v.Open(head)
+	}
+	if err != nil || head.Rules == current.ComputeRules(v.cfg) { // an import applied them first
+		return previous, err
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(rebuildGCPercent))
+	version, err := disclosure.Rebuild(v.newBuildInput(&head, previous.Version, current))
+	if err != nil {
+		return nil, err
+	}
+	return v.commit(head, version, current)
+}
