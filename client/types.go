@@ -36,14 +36,17 @@ type Answer struct {
 	Profile               Profile          `json:"profile" doc:"The profile in canonical form."`
 	Status                string           `json:"status" enum:"suggestion,insufficient_evidence"`
 	Message               string           `json:"message"`
+	Headline              string           `json:"headline,omitempty" doc:"The result and its main caveats, in sentences for a clinician, for every status. Absent in method version 1."`
 	Reasons               []string         `json:"reasons" doc:"Why the evidence is insufficient; empty for a suggestion." enum:"site_coverage,evidence_coverage,budget_exhausted,decisive_site_missing,too_few_sites,too_few_patients,no_clear_benefit"`
 	Ranking               []RankedTherapy  `json:"ranking" doc:"Best first; empty when the evidence is insufficient."`
-	Withheld              []string         `json:"withheld" doc:"Therapies that scored best but are not ranked: the profile lacks their target and few matching patients received them."`
+	Unranked              []RankedTherapy  `json:"unranked,omitzero" doc:"Therapies with enough evidence that are not suggested, each with a reason; empty when a coverage rule fails. Absent in method version 1."`
+	Withheld              []string         `json:"withheld" doc:"Therapies that are not ranked although their rate is above the leader's."`
 	Separation            string           `json:"separation" doc:"For a suggestion, clear or close: how far the leader is ahead of every rival."`
-	ReorderedWithinSites  bool             `json:"reordered_within_sites" doc:"Comparisons within sites moved the leader above a therapy with a better pooled rate."`
+	ReorderedWithinSites  bool             `json:"reordered_within_sites" doc:"Only in method version 1: comparisons within sites moved the leader above a therapy with a better pooled rate."`
 	ReversalPossible      []string         `json:"reversal_possible" doc:"The factors (sites, stage, line) that could reverse the order."`
 	MissingCouldChangeTop bool             `json:"missing_could_change_top"`
 	Warnings              []Warning        `json:"warnings"`
+	Notes                 []string         `json:"notes,omitzero" doc:"How to read the figures: the endpoint, the adjustment, the offset and the omitted patients. Absent in method version 1."`
 	Coverage              Coverage         `json:"coverage"`
 	ClosedBy              string           `json:"closed_by" enum:"complete,stable,deadline"`
 	EvidenceAge           *EvidenceAge     `json:"evidence_age,omitempty"`
@@ -59,20 +62,27 @@ type Answer struct {
 // OffsetNotice explains the rates of an answer for which HasOffset is true.
 const OffsetNotice = "A site that may hold cases was not heard. To protect its patients, each rate has a small random offset, which its interval allows for."
 
-// HasOffset reports whether the ranking's rates have a random offset, because a site that may hold cases was not heard.
+// HasOffset reports whether the rates of a method version 1 answer have a random offset, because a site that may
+// hold cases was not heard. Later versions always have an offset, and explain it in Notes.
 func (a *Answer) HasOffset() bool {
-	return len(a.Ranking) > 0 && slices.ContainsFunc(slices.Concat(a.Refused, a.Missing), func(site UnheardSite) bool { return site.MayHoldCases })
+	return a.Headline == "" && len(a.Ranking) > 0 &&
+		slices.ContainsFunc(slices.Concat(a.Refused, a.Missing), func(site UnheardSite) bool { return site.MayHoldCases })
 }
 
 // RankedTherapy is one therapy's pooled result.
 type RankedTherapy struct {
 	Therapy        string  `json:"therapy"`
-	ResponseRate   float64 `json:"response_rate" doc:"An observed rate, not a causal effect. When a refused or missing site may hold cases, it and the interval have a random offset of up to 0.07 that protects patients."`
+	ResponseRate   float64 `json:"response_rate" doc:"The endpoint's success rate, adjusted for case mix; not a causal effect. It has a random offset that protects patients."`
 	Lower          float64 `json:"lower" doc:"Lower bound of the 95% interval."`
 	Upper          float64 `json:"upper" doc:"Upper bound of the 95% interval."`
 	PatientCount   int     `json:"patient_count" doc:"Rounded, so that a difference between answers does not reveal a patient."`
 	SiteCount      int     `json:"site_count"`
 	TiedWithLeader bool    `json:"tied_with_leader"`
+	// Method version 1 lacks the remaining fields.
+	Rank             int     `json:"rank,omitempty" doc:"Only in ranking: 1 for the leader and its ties, and otherwise the row's position."`
+	Reason           string  `json:"reason,omitempty" doc:"Only in unranked." enum:"failed,prerequisite_not_met,other_variant,other_cancer,off_target,few_patients,no_clear_benefit"`
+	CombinationShare float64 `json:"combination_share,omitempty" doc:"Share of the courses that had several drugs, rounded to 0.1."`
+	Note             string  `json:"note,omitempty" doc:"Sentences to show with the row, such as why it is not ranked."`
 }
 
 // Warning is a caveat on an answer.
@@ -81,7 +91,7 @@ type Warning = profile.Warning
 // Coverage is the share of the network that an answer heard from.
 type Coverage struct {
 	Site             float64 `json:"site" doc:"Share of the enrolled sites that were included or abstained."`
-	Evidence         float64 `json:"evidence" doc:"Estimated share of the matching patients that were heard."`
+	Evidence         float64 `json:"evidence" doc:"A lower bound of the share of the releasable patients that were heard, rounded down to 0.05. In method version 1, an estimate."`
 	RequiredSite     float64 `json:"required_site"`
 	RequiredEvidence float64 `json:"required_evidence"`
 }
@@ -135,6 +145,10 @@ type Packet struct {
 	NonResponders   []int     `json:"non_responders"`
 	StdError        []float64 `json:"std_error"`
 	NoiseVariance   int       `json:"noise_variance"`
+	// Method version 1 lacks the remaining fields.
+	Excess             []int `json:"excess,omitempty" doc:"Successes above those expected within strata of cancer type, stage and line, in sixteenths."`
+	Overlap            []int `json:"overlap,omitempty" doc:"Courses that can be compared with another therapy within those strata, in sixteenths."`
+	CombinationCourses []int `json:"combination_courses,omitempty" doc:"Courses that had several drugs."`
 }
 
 // NetworkStatus is one coordinator's view of the network.

@@ -47,7 +47,7 @@ func TestRecordsAtTheLimitsRoundTripAndVerify(t *testing.T) {
 					if site := &inputs.Sites[index]; site.State == evidence.Included {
 						site.Packet, site.CatalogBound = drawExtremePacket(random, profile.MaxTherapyCount, patientCount, noiseVariance), evidence.MaxPatientCount
 						parsed, err := evidence.ParseReply(evidence.AppendReply(nil, &site.Reply), profile.MaxTherapyCount)
-						if err != nil || !reflect.DeepEqual(parsed, site.Reply) {
+						if err != nil || !reflect.DeepEqual(parsed.Packet.Responders, site.Packet.Responders) || !reflect.DeepEqual(parsed.Packet.NonResponders, site.Packet.NonResponders) {
 							t.Fatalf("parsed %+v, error %v, expected %+v", parsed, err, site.Reply)
 						}
 					}

@@ -14,13 +14,17 @@ func newValidReply() Reply {
 	return Reply{State: Included, CatalogBound: 8, Packet: Packet{
 		EvidenceVersion: 4, ReleaseID: ReleaseID{1, 2}, PatientCount: 5,
 		Responders: []int32{1, 0, 3}, NonResponders: []int32{2, 0, 0},
+		Excess: []int32{-16, 0, 16}, Overlap: []int32{24, 0, 24}, CombinationCourses: []int32{1, 0, 1},
 	}}
 }
 
 func TestReplyRoundTrip(t *testing.T) {
 	noisy := newValidReply()
 	noisy.Packet.NoiseVariance, noisy.Packet.Responders[1] = 1, -2
-	for _, reply := range []Reply{newValidReply(), noisy, {State: Abstained}, {State: Refused, Reason: ReasonPaused, CatalogBound: MaxPatientCount}} {
+	clear(noisy.Packet.Excess)
+	clear(noisy.Packet.Overlap)
+	clear(noisy.Packet.CombinationCourses)
+	for _, reply := range []Reply{newValidReply(), noisy, {State: Abstained}, {Reason: ReasonUnavailable}, {State: Refused, Reason: ReasonPaused, CatalogBound: MaxPatientCount}} {
 		parsed, err := ParseReply(AppendReply(nil, &reply), 3)
 		if err != nil || !reflect.DeepEqual(parsed, reply) {
 			t.Errorf("parsed %+v, error %v, expected %+v", parsed, err, reply)
@@ -44,6 +48,12 @@ func drawReply(random *rand.Rand, therapyCount int) Reply {
 			counts[therapy] = random.Int32N(2) * (random.Int32N(packet.PatientCount/2) - packet.NoiseVariance)
 		}
 		counts[therapyCount-1] = packet.PatientCount / 2
+	}
+	packet.Excess, packet.Overlap, packet.CombinationCourses = make([]int32, therapyCount), make([]int32, therapyCount), make([]int32, therapyCount)
+	for therapy := 0; therapy < therapyCount && packet.NoiseVariance == 0; therapy++ {
+		courseCount := packet.Responders[therapy] + packet.NonResponders[therapy]
+		packet.Overlap[therapy], packet.CombinationCourses[therapy] = random.Int32N(StratumScale*courseCount+1), random.Int32N(courseCount+1)
+		packet.Excess[therapy] = random.Int32N(2*packet.Overlap[therapy]+1) - packet.Overlap[therapy]
 	}
 	reply.State, reply.Packet = Included, packet
 	return reply
@@ -74,16 +84,20 @@ func TestRepliesAndSegmentsRoundTrip(t *testing.T) {
 
 func TestParseReplyRejectsImpossibleReplies(t *testing.T) {
 	for expected, modify := range map[string]func(*Reply){
-		"patient_count 2":           func(r *Reply) { r.Packet.PatientCount = 2 },
-		"evidence_version":          func(r *Reply) { r.Packet.EvidenceVersion = 0 },
-		"-1 responders":             func(r *Reply) { r.Packet.Responders[1] = -1 },
-		"9 responders":              func(r *Reply) { r.Packet.Responders[1] = 9 },
-		"cannot cover 7":            func(r *Reply) { r.Packet.PatientCount = 7 },
-		"noise_variance -1":         func(r *Reply) { r.Packet.NoiseVariance = -1 },
-		"2 therapies, expected 3":   func(r *Reply) { r.Packet.Responders = r.Packet.Responders[:2] },
-		"unknown reply state 0":     func(r *Reply) { r.State = Missing },
-		"unknown refusal reason 4":  func(r *Reply) { r.State, r.Reason = Refused, ReasonOffline },
-		"catalog bound code 27 exc": func(r *Reply) { r.CatalogBound = 4 * MaxPatientCount },
+		"patient_count 2":             func(r *Reply) { r.Packet.PatientCount = 2 },
+		"evidence_version":            func(r *Reply) { r.Packet.EvidenceVersion = 0 },
+		"-1 responders":               func(r *Reply) { r.Packet.Responders[1] = -1 },
+		"9 responders":                func(r *Reply) { r.Packet.Responders[1] = 9 },
+		"cannot cover 7":              func(r *Reply) { r.Packet.PatientCount = 7 },
+		"noise_variance -1":           func(r *Reply) { r.Packet.NoiseVariance = -1 },
+		"2 therapies, expected 3":     func(r *Reply) { r.Packet.Responders = r.Packet.Responders[:2] },
+		"reason 4 of a missing reply": func(r *Reply) { r.State, r.Reason = Missing, ReasonOffline },
+		"excess -26":                  func(r *Reply) { r.Packet.Excess[0] = -26 },
+		"overlap 49":                  func(r *Reply) { r.Packet.Overlap[0] = 49 },
+		"combination_courses 4":       func(r *Reply) { r.Packet.CombinationCourses[0] = 4 },
+		"0 courses without noise":     func(r *Reply) { r.Packet.NoiseVariance = 1 },
+		"unknown refusal reason 4":    func(r *Reply) { r.State, r.Reason = Refused, ReasonOffline },
+		"catalog bound code 27 exc":   func(r *Reply) { r.CatalogBound = 4 * MaxPatientCount },
 	} {
 		reply := newValidReply()
 		modify(&reply)

@@ -20,20 +20,18 @@ const (
 	wordBytes     = 8
 )
 
-// appendPacket appends an encoding that delimits itself, given the number of therapies. Answer records
+// AppendOutcomes appends a packet without its case mix. It delimits itself, given the number of therapies. Answer records
 // store it, so the format never changes. It can overwrite the capacity of buffer beyond the length that it returns.
 //
 //	evidence version, release id, patient count, layout: the bit width of a count and layoutHasBias
 //	with layoutHasBias: noise variance, and the bias, which a reader adds to each packed count
 //	bit mask of the therapies with a nonzero count; both counts of each of those, packed from the low bit up
-func appendPacket(buffer []byte, packet *Packet) []byte {
+func AppendOutcomes(buffer []byte, packet *Packet) []byte {
 	responders, nonResponders := packet.Responders, packet.NonResponders[:len(packet.Responders)]
-	var mask uint64
+	mask := packet.ComputeTherapyMask()
 	var union int32
 	for therapy := range responders {
-		either := responders[therapy] | nonResponders[therapy]
-		union |= either
-		mask |= uint64(uint32(either|-either)>>31) << (therapy & 63)
+		union |= responders[therapy] | nonResponders[therapy]
 	}
 	var bias int32
 	if union < 0 {
@@ -52,20 +50,13 @@ func appendPacket(buffer []byte, packet *Packet) []byte {
 	}
 	buffer = binary.AppendUvarint(buffer, mask)
 
-	var pending uint64
-	var pendingBitCount uint
-	appendCount := func(count int32) {
-		pending |= uint64(uint32(count-bias)) << (pendingBitCount & 7)
-		pendingBitCount += width
-		buffer = binary.LittleEndian.AppendUint64(buffer, pending)[:len(buffer)+int(pendingBitCount/8)]
-		pending, pendingBitCount = pending>>(pendingBitCount&56), pendingBitCount%8
-	}
+	writer := bitWriter{width: width}
 	for ; mask != 0; mask &= mask - 1 {
 		therapy := bits.TrailingZeros64(mask)
-		appendCount(responders[therapy])
-		appendCount(nonResponders[therapy])
+		buffer = writer.appendValue(buffer, uint64(uint32(responders[therapy]-bias)))
+		buffer = writer.appendValue(buffer, uint64(uint32(nonResponders[therapy]-bias)))
 	}
-	return append(buffer, byte(pending))[:len(buffer)+int(pendingBitCount+7)/8]
+	return writer.appendRemainder(buffer)
 }
 
 // readPacketHeader reads up to the mask.
@@ -80,8 +71,10 @@ func readPacketHeader(reader *varint.Reader, packet *Packet) (width uint64, bias
 	return layout &^ layoutHasBias, bias
 }
 
-// readPacket decodes and validates what appendPacket wrote.
-func readPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
+// ReadOutcomes decodes what AppendOutcomes wrote, without validating the counts. It stores them in
+// counts, which must hold two zeros per therapy.
+func ReadOutcomes(reader *varint.Reader, packet *Packet, counts []int32) error {
+	therapyCount := len(counts) / 2
 	width, bias := readPacketHeader(reader, packet)
 	mask := reader.ReadUint()
 	if width > maxCountWidth || mask>>therapyCount != 0 {
@@ -91,16 +84,15 @@ func readPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
 	var packed [2*profile.MaxTherapyCount*maxCountWidth/8 + wordBytes]byte
 	copy(packed[:], reader.ReadFixed((2*width*uint64(bits.OnesCount64(mask))+7)/8))
 	unpackCount := func(bitOffset uint64) int32 {
-		return bias + int32(binary.LittleEndian.Uint64(packed[bitOffset/8:])>>(bitOffset%8)&(1<<width-1))
+		return bias + int32(unpackValue(packed[:], bitOffset, width))
 	}
-	counts := make([]int32, 2*therapyCount)
 	responders, nonResponders := counts[:therapyCount:therapyCount], counts[therapyCount:]
 	for bitOffset := uint64(0); mask != 0; mask, bitOffset = mask&(mask-1), bitOffset+2*width {
 		therapy := bits.TrailingZeros64(mask)
 		responders[therapy], nonResponders[therapy] = unpackCount(bitOffset), unpackCount(bitOffset+width)
 	}
 	packet.Responders, packet.NonResponders = responders, nonResponders
-	return packet.Validate()
+	return nil
 }
 
 // readCount saturates, so that an oversized count fails validation instead of wrapping around.

@@ -13,6 +13,10 @@ const (
 	MaxPatientCount = 1 << 24
 	// MaxNoiseVariance bounds Packet.NoiseVariance.
 	MaxNoiseVariance = 100
+	// StratumScale is the number of units of Packet.Excess and Packet.Overlap in one course.
+	StratumScale = 16
+	// UnknownBound is the SiteResult.Bound of a site that may hold any number of patients. It exceeds every other bound.
+	UnknownBound = MaxPatientCount + 1
 )
 
 // ReleaseID is a keyed hash of the set of courses in a packet.
@@ -28,12 +32,21 @@ type Packet struct {
 	// Responders and NonResponders follow the network's therapy order. With noise they can be negative.
 	Responders    []int32
 	NonResponders []int32
+	// The remaining arrays also follow the therapy order. An empty one stands for zeros, and with noise all are zero.
+	//
+	// Excess and Overlap compare therapies within strata of cancer type, stage and line. With c courses and r successes
+	// of a therapy, and N and R of all therapies in a stratum, they are StratumScale times the sums over the strata of
+	// r − c·R/N and of c·(N−c)/N, rounded half up.
+	Excess  []int32
+	Overlap []int32
+	// CombinationCourses counts the courses whose regimen has several drugs.
+	CombinationCourses []int32
 }
 
 // State is a site's part in an answer.
 type State byte
 
-// The states of a site. A reply has any state but Missing.
+// The states of a site. A reply is Missing only with ReasonUnavailable.
 const (
 	Missing State = iota
 	Included
@@ -59,10 +72,18 @@ const (
 	ReasonLate
 	// ReasonInvalidReply marks a missing site whose reply failed validation.
 	ReasonInvalidReply
+	// ReasonDuplicate marks a refused site whose records copy another site's. Coordinators set it, and coverage ignores the site.
+	ReasonDuplicate
+	// ReasonUnavailable marks a missing site that replied that it cannot answer.
+	ReasonUnavailable
+	// ReasonShed marks a missing site that was not asked because of overload.
+	ReasonShed
 )
 
 // ReasonNames holds the name of each Reason in answers.
-var ReasonNames = [...]string{"", "budget_exhausted", "paused", "requester_limit", "offline", "late", "invalid_reply"}
+var ReasonNames = [...]string{
+	"", "budget_exhausted", "paused", "requester_limit", "offline", "late", "invalid_reply", "duplicate", "unavailable", "shed",
+}
 
 func (r Reason) String() string { return ReasonNames[r] }
 
@@ -84,6 +105,9 @@ type SiteResult struct {
 	// ImportedAt is the Unix time, in seconds, of the site's registered evidence version.
 	ImportedAt int64
 	Reply
+	// Bound is at least the PatientCount of the packet that a Missing or Refused site would send: 0 to
+	// MaxPatientCount, or UnknownBound. The current method ignores it for every other site.
+	Bound int32
 	// CanReply is set for a Missing site that may still reply before the deadline.
 	CanReply bool
 }
@@ -112,6 +136,32 @@ func (p *Packet) Validate() error {
 	}
 	if p.NoiseVariance == 0 && courseCount < int64(p.PatientCount) {
 		return fmt.Errorf("%d courses cannot cover %d patients", courseCount, p.PatientCount)
+	}
+	return p.validateCaseMix()
+}
+
+// GetCount returns counts[therapy] of an array of a Packet, which is 0 if the array is empty.
+func GetCount(counts []int32, therapy int) int32 {
+	if therapy < len(counts) {
+		return counts[therapy]
+	}
+	return 0
+}
+
+func (p *Packet) validateCaseMix() error {
+	for therapy := range p.Responders {
+		var courseCount int64
+		if p.NoiseVariance == 0 {
+			courseCount = int64(p.Responders[therapy]) + int64(p.NonResponders[therapy])
+		}
+		excess, overlap := int64(GetCount(p.Excess, therapy)), int64(GetCount(p.Overlap, therapy))
+		combinationCount := int64(GetCount(p.CombinationCourses, therapy))
+		// In every stratum |r − c·R/N| is at most c·(N−c)/N. Rounding can add one unit.
+		if overlap < 0 || overlap > StratumScale*courseCount || max(excess, -excess) > overlap+min(overlap, 1) ||
+			combinationCount < 0 || combinationCount > courseCount {
+			return fmt.Errorf("therapy %d has excess %d, overlap %d and combination_courses %d among %d courses without noise",
+				therapy, excess, overlap, combinationCount, courseCount)
+		}
 	}
 	return nil
 }

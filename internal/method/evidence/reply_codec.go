@@ -8,9 +8,9 @@ import (
 
 // AppendReply appends the encoding of reply. Equal replies have equal encodings.
 //
-//	state, catalog bound
+//	state
 //	Refused, Missing: reason
-//	Included: therapy count, appendPacket
+//	Included: therapy count, AppendPacket
 func AppendReply(buffer []byte, reply *Reply) []byte {
 	buffer = append(buffer, byte(reply.State), encodeBound(reply.CatalogBound))
 	switch reply.State {
@@ -20,7 +20,7 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 		return append(buffer, byte(reply.Reason))
 	case Included:
 	}
-	return appendPacket(varint.AppendCount(buffer, len(reply.Packet.Responders)), &reply.Packet)
+	return AppendPacket(varint.AppendCount(buffer, len(reply.Packet.Responders)), &reply.Packet)
 }
 
 // PeekState returns the state of a reply that AppendReply encoded.
@@ -47,6 +47,11 @@ func ParseReply(data []byte, therapyCount int) (Reply, error) {
 	switch state {
 	case uint64(Abstained):
 		reply.State = Abstained
+	case uint64(Missing):
+		if reason := reader.ReadUint(); reason != uint64(ReasonUnavailable) {
+			return Reply{}, fmt.Errorf("unknown reason %d of a missing reply", reason)
+		}
+		reply.Reason = ReasonUnavailable
 	case uint64(Refused):
 		reason := reader.ReadUint()
 		if reason < uint64(ReasonBudgetExhausted) || reason > uint64(ReasonRequesterLimit) {
@@ -58,7 +63,7 @@ func ParseReply(data []byte, therapyCount int) (Reply, error) {
 			return Reply{}, fmt.Errorf("packet has %d therapies, expected %d", count, therapyCount)
 		}
 		reply.State = Included
-		err = readPacket(&reader, &reply.Packet, therapyCount)
+		err = ReadPacket(&reader, &reply.Packet, therapyCount)
 	default:
 		err = fmt.Errorf("unknown reply state %d", state)
 	}

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"fmt"
 
 	"tolvera.example/oncopool/internal/platform/varint"
@@ -16,7 +17,7 @@ const (
 // AppendSegment appends the packets and catalog bounds of consecutive sites. Answer records
 // store it, so the format never changes. Each site with a packet or a positive bound has an entry:
 //
-//	catalog bound, whether there is a packet, the number of sites skipped before it; appendPacket
+//	catalog bound, whether there is a packet, the number of sites skipped before it; AppendOutcomes
 func AppendSegment(buffer []byte, sites []SiteResult) []byte {
 	nextIndex := 0
 	for index := range sites {
@@ -24,7 +25,7 @@ func AppendSegment(buffer []byte, sites []SiteResult) []byte {
 		header := (index-nextIndex)<<entrySkipOffset | int(encodeBound(site.CatalogBound))
 		switch {
 		case site.State == Included:
-			buffer = appendPacket(varint.AppendCount(buffer, header|entryHasPacket), &site.Packet)
+			buffer = AppendOutcomes(varint.AppendCount(buffer, header|entryHasPacket), &site.Packet)
 		case site.CatalogBound > 0:
 			buffer = varint.AppendCount(buffer, header)
 		default:
@@ -48,7 +49,7 @@ func ParseSegment(segment []byte, sites []SiteResult, therapyCount int) error {
 		site.CatalogBound, sites = decodeBound(boundCode), sites[skipCount+1:]
 		if header&entryHasPacket != 0 {
 			site.State = Included
-			if err := readPacket(&reader, &site.Packet, therapyCount); err != nil {
+			if err := cmp.Or(ReadOutcomes(&reader, &site.Packet, make([]int32, 2*therapyCount)), site.Packet.Validate()); err != nil {
 				return fmt.Errorf("packet of site %q: %w", site.Name, err)
 			}
 		}
