@@ -14,6 +14,16 @@ type Profile = profile.Profile
 // Biomarker is a gene or marker, and optionally its variant.
 type Biomarker = profile.Biomarker
 
+// Endpoint is the outcome that a query counts. An empty one selects the network's default.
+type Endpoint = profile.Endpoint
+
+// Values of Profile.Endpoint.
+const (
+	EndpointResponse        = profile.EndpointResponse
+	EndpointNoNextTreatment = profile.EndpointNoNextTreatment
+	EndpointAlive           = profile.EndpointAlive
+)
+
 // Query is a profile to submit.
 type Query struct {
 	// ID is generated if it is empty. It must match [A-Za-z0-9._:-]{1,128}.

@@ -32,6 +32,7 @@ func newQueryCommand() *cobra.Command {
 	contextBiomarkers := flags.StringSlice("context", nil, "another `GENE[:variant]` of the report; it adds warnings and is not matched")
 	flags.StringVar(&query.Profile.Stage, "stage", "", "`stage`, I to IV")
 	line := flags.String("line", "", "`line` of therapy: 1, 2, or 3 for third and later")
+	flags.StringVar((*string)(&query.Profile.Endpoint), "endpoint", "", "`outcome` to count: response, no_next_treatment_6m or alive_12m (default: the network's)")
 	flags.StringSliceVar(&query.Profile.PriorTherapies, "prior-therapy", nil, "a `therapy` that has already failed")
 	flags.StringVar(&query.ID, "query-id", "", "`id` to save the answer under (default: random)")
 	flags.DurationVar(&query.Timeout, "timeout", client.MaxTimeout, "time for all attempts")

@@ -34,6 +34,7 @@ func WriteBroaderProfiles(writer io.Writer, profiles []client.BroaderProfile) er
 		if p.Line != 0 {
 			writeFlag(text, "line", fmt.Sprint(p.Line))
 		}
+		writeFlag(text, "endpoint", string(p.Endpoint))
 		var context []string
 		for _, biomarker := range p.Context {
 			context = append(context, biomarker.String())

@@ -81,7 +81,7 @@ func (s *server) submitQuery(ctx context.Context, input *struct{ Body queryReque
 		return nil, err
 	case record.Inputs.Hospital != query.Principal.Hospital:
 		return nil, newProblem(http.StatusConflict, "query_id: another hospital has used %q; choose another id", query.ID)
-	case !record.Inputs.Profile.Equal(query.Profile):
+	case !s.isSavedProfile(record.Inputs.Profile, &input.Body.Profile, query.Profile):
 		return nil, newProblem(http.StatusConflict, "query_id: %q is saved with a different profile; choose another id", query.ID)
 	}
 	return newDocumentOutput(record.AnswerJSON()), nil

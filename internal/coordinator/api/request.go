@@ -24,6 +24,7 @@ type profileInput struct {
 	Biomarkers     []profile.Biomarker `json:"biomarkers,omitempty" doc:"At most 2. A case must match all of them."`
 	Stage          textOrInteger       `json:"stage,omitempty" doc:"I to IV, also written as IVB or 4."`
 	Line           textOrInteger       `json:"line,omitempty" doc:"Line of therapy: 1, 2, or 3 for third and later."`
+	Endpoint       string              `json:"endpoint,omitempty" doc:"The outcome to count: response, no_next_treatment_6m or alive_12m. Defaults to the network's default_endpoint."`
 	Context        []profile.Biomarker `json:"context,omitempty" doc:"The report's other findings. They add warnings and are not sent to sites."`
 	PriorTherapies []string            `json:"prior_therapies,omitempty" doc:"Network therapies that have failed. They add warnings and are not sent to sites."`
 }
@@ -51,11 +52,25 @@ func (s *server) normalizeProfile(input *profileInput) (profile.Profile, error) 
 	var lookupErr error
 	canonical, err := s.Definition.NormalizeProfile(profile.Profile{
 		CancerType: input.CancerType, Biomarkers: input.Biomarkers, Stage: string(input.Stage), Line: line,
-		Context: input.Context, PriorTherapies: input.PriorTherapies,
+		Endpoint: profile.Endpoint(input.Endpoint), Context: input.Context, PriorTherapies: input.PriorTherapies,
 	}, func(gene string) bool {
 		isKnown, err := s.Backend.IsKnownGene(gene)
 		lookupErr = cmp.Or(lookupErr, err)
 		return isKnown
 	})
 	return canonical, cmp.Or(lookupErr, err)
+}
+
+// isSavedProfile reports whether input, whose canonical form is canonical, repeats the profile of a saved answer.
+// That profile is normalized again, because an earlier release or vocabulary may have spelled it differently.
+func (s *server) isSavedProfile(saved profile.Profile, input *profileInput, canonical profile.Profile) bool {
+	if saved.Endpoint == "" && input.Endpoint == "" {
+		canonical.Endpoint = profile.EndpointResponse // a version 1 answer predates default_endpoint
+	}
+	if saved.Equal(canonical) {
+		return true
+	}
+	saved.Endpoint = cmp.Or(saved.Endpoint, profile.EndpointResponse)
+	current, err := s.Definition.NormalizeProfile(saved, func(string) bool { return true })
+	return err == nil && current.Equal(canonical)
 }

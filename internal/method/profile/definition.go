@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -16,6 +17,9 @@ const normalizationVersion = 1
 type Definition struct {
 	Therapies  []Therapy
 	Vocabulary *Vocabulary
+	// DefaultEndpoint applies to a profile without one. A client leaves it empty, so that the coordinator decides.
+	// It does not change how cases match, so it is not part of Digest.
+	DefaultEndpoint Endpoint
 }
 
 // DefaultDefinition returns the default therapies and the built-in vocabulary.
@@ -76,12 +80,13 @@ func (d *Definition) normalizeTherapy(field, text string) (string, *FieldError) 
 	return "", newFieldError(field, suggestions, "%s is not one of the network's therapies", quoteTerm(text))
 }
 
-// NormalizeProfile is Vocabulary.NormalizeProfile, and also normalizes PriorTherapies.
+// NormalizeProfile is Vocabulary.NormalizeProfile, and also applies DefaultEndpoint and normalizes PriorTherapies.
 func (d *Definition) NormalizeProfile(input Profile, isKnownGene func(string) bool) (Profile, error) {
 	canonical, err := d.Vocabulary.NormalizeProfile(input, isKnownGene)
 	if err != nil {
 		return Profile{}, err
 	}
+	canonical.Endpoint = cmp.Or(canonical.Endpoint, d.DefaultEndpoint)
 	if len(input.PriorTherapies) > MaxTherapyCount {
 		return Profile{}, newFieldError("prior_therapies", nil, "%d therapies given; the limit is %d", len(input.PriorTherapies), MaxTherapyCount)
 	}

@@ -19,6 +19,7 @@ const (
 // silently: Suggestions holds what the user may have meant.
 type FieldError struct {
 	Field       string // JSON path within the profile, such as "biomarkers[0].gene"
+	Text        string // the rejected item, if it was one of several in a text
 	Message     string
 	Suggestions []string
 }

@@ -17,18 +17,20 @@ const (
 )
 
 // Profile describes one tumor. Sites match on CancerType, Biomarkers, Stage and
-// Line. Context and PriorTherapies only annotate the answer and never reach a site.
+// Line, and count Endpoint. Context and PriorTherapies only annotate the answer and never reach a site.
 type Profile struct {
 	CancerType     string      `json:"cancer_type,omitempty"`
 	Biomarkers     []Biomarker `json:"biomarkers,omitempty"`
 	Stage          string      `json:"stage,omitempty"`
 	Line           int         `json:"line,omitempty"`
+	Endpoint       Endpoint    `json:"endpoint,omitempty" enum:"response,no_next_treatment_6m,alive_12m"`
 	Context        []Biomarker `json:"context,omitempty"`
 	PriorTherapies []string    `json:"prior_therapies,omitempty"`
 }
 
 // Key returns the text form of the matched fields of a canonical profile, such
 // as "LUAD|EGFR:L858R;TP53|IV|2". It is all that a site learns of the profile.
+// An endpoint other than response is a fifth field.
 func (p Profile) Key() string {
 	key := append(make([]byte, 0, 64), p.CancerType...)
 	key = append(key, '|')
@@ -45,6 +47,9 @@ func (p Profile) Key() string {
 	if p.Line != 0 {
 		key = strconv.AppendInt(key, int64(p.Line), 10)
 	}
+	if p.Endpoint.Index() != 0 {
+		key = append(append(key, '|'), p.Endpoint...)
+	}
 	return string(key)
 }
 
@@ -56,11 +61,13 @@ func ParseKey(key string) (Profile, error) { return ParseKeyInto(key, nil) }
 func ParseKeyInto(key string, buffer []Biomarker) (Profile, error) {
 	cancerType, rest, _ := strings.Cut(key, "|")
 	biomarkers, rest, _ := strings.Cut(rest, "|")
-	stage, line, hasLineField := strings.Cut(rest, "|")
-	if !hasLineField || strings.Contains(line, "|") {
-		return Profile{}, fmt.Errorf("profile key %s: expected 4 fields", quoteTerm(key))
+	stage, rest, hasLineField := strings.Cut(rest, "|")
+	line, endpoint, hasEndpointField := strings.Cut(rest, "|")
+	endpointIndex := Endpoint(endpoint).Index()
+	if !hasLineField || (hasEndpointField && endpointIndex == 0) {
+		return Profile{}, fmt.Errorf("profile key %s: expected 4 fields, and a fifth only for an endpoint other than response", quoteTerm(key))
 	}
-	parsed := Profile{CancerType: cancerType, Biomarkers: buffer, Stage: stage}
+	parsed := Profile{CancerType: cancerType, Biomarkers: buffer, Stage: stage, Endpoint: Endpoints[endpointIndex]}
 	if biomarkers != "" {
 		for item := range strings.SplitSeq(biomarkers, ";") {
 			gene, variant, hasVariant := strings.Cut(item, ":")
@@ -88,7 +95,7 @@ func ParseKeyInto(key string, buffer []Biomarker) (Profile, error) {
 // Equal reports whether two canonical profiles agree in every field, including
 // Context and PriorTherapies.
 func (p Profile) Equal(other Profile) bool {
-	return p.CancerType == other.CancerType && p.Stage == other.Stage && p.Line == other.Line &&
+	return p.CancerType == other.CancerType && p.Stage == other.Stage && p.Line == other.Line && p.Endpoint.Index() == other.Endpoint.Index() &&
 		slices.Equal(p.Biomarkers, other.Biomarkers) && slices.Equal(p.Context, other.Context) &&
 		slices.Equal(p.PriorTherapies, other.PriorTherapies)
 }
@@ -109,6 +116,9 @@ func (p Profile) String() string {
 		parts = append(parts, "line 3 or later")
 	} else if p.Line > 0 {
 		parts = append(parts, "line "+strconv.Itoa(p.Line))
+	}
+	if p.Endpoint.Index() != 0 {
+		parts = append(parts, "endpoint "+string(p.Endpoint))
 	}
 	return strings.Join(parts, ", ")
 }
@@ -139,6 +149,9 @@ func (v *Vocabulary) NormalizeProfile(input Profile, isKnownGene func(string) bo
 		}
 	} else if len(input.Biomarkers) == 0 {
 		return Profile{}, newFieldError("cancer_type", nil, "a cancer type or at least one biomarker is required")
+	}
+	if canonical.Endpoint, err = NormalizeEndpoint(string(input.Endpoint)); err != nil {
+		return Profile{}, err
 	}
 	if canonical.Stage, err = NormalizeStage(input.Stage); err != nil {
 		return Profile{}, err

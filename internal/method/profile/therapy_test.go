@@ -77,7 +77,7 @@ func FuzzParseTherapies(f *testing.F) {
 	f.Add("parp BRCA1 BRCA2\nendocrine requires=ER:positive,PR:positive # comment\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		therapies, _ := ParseTherapies(strings.NewReader(text))
-		definition := Definition{therapies, BuiltinVocabulary()}
+		definition := Definition{Therapies: therapies, Vocabulary: BuiltinVocabulary()}
 		for _, therapy := range therapies {
 			if name, err := definition.NormalizeTherapy(strings.ToUpper(therapy.Name)); err != nil || name != therapy.Name {
 				t.Fatalf("therapy %q resolves to %q, %v", therapy.Name, name, err)

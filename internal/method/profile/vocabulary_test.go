@@ -78,12 +78,12 @@ func TestDigestCoversEverythingThatAffectsMatching(t *testing.T) {
 	slices.Reverse(reordered.Therapies)
 	retargeted.Therapies[0].TargetGenes = []string{"KRAS"}
 	expected := DefaultDefinition().Digest()
-	for index, changed := range []*Definition{reordered, retargeted, {DefaultTherapies(), withTree}, {DefaultTherapies(), withAlias}} {
+	for index, changed := range []*Definition{reordered, retargeted, {Therapies: DefaultTherapies(), Vocabulary: withTree}, {Therapies: DefaultTherapies(), Vocabulary: withAlias}} {
 		if changed.Digest() == expected {
 			t.Errorf("change %d keeps the digest", index)
 		}
 	}
-	if (&Definition{DefaultTherapies(), reloaded}).Digest() != expected {
+	if (&Definition{Therapies: DefaultTherapies(), Vocabulary: reloaded}).Digest() != expected {
 		t.Error("an equal definition has another digest")
 	}
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -87,5 +88,5 @@ func (n *Network) Definition() (*profile.Definition, error) {
 			return nil, fmt.Errorf("therapies_file %q: %w", n.TherapiesFile, err)
 		}
 	}
-	return &profile.Definition{Therapies: therapies, Vocabulary: vocabulary}, nil
+	return &profile.Definition{Therapies: therapies, Vocabulary: vocabulary, DefaultEndpoint: cmp.Or(n.DefaultEndpoint, profile.EndpointResponse)}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
@@ -18,11 +19,13 @@ type Network struct {
 	// revocations. Empty means that the network has no online authority.
 	AuthorityAddress string `toml:"authority_address,omitempty"`
 	// An empty file name selects the built-in therapies or vocabulary.
-	TherapiesFile   string      `toml:"therapies_file,omitempty"`
-	OncoTreeFile    string      `toml:"oncotree_file,omitempty"`
-	GeneAliasesFile string      `toml:"gene_aliases_file,omitempty"`
-	Regions         []Region    `toml:"regions,omitempty"`
-	Stores          []StorePeer `toml:"stores,omitempty"`
+	TherapiesFile   string `toml:"therapies_file,omitempty"`
+	OncoTreeFile    string `toml:"oncotree_file,omitempty"`
+	GeneAliasesFile string `toml:"gene_aliases_file,omitempty"`
+	// DefaultEndpoint applies to a profile without an endpoint. Empty means response.
+	DefaultEndpoint profile.Endpoint `toml:"default_endpoint,omitempty"`
+	Regions         []Region         `toml:"regions,omitempty"`
+	Stores          []StorePeer      `toml:"stores,omitempty"`
 
 	OIDCIssuers     []OIDCIssuer    `toml:"oidc_issuers,omitempty"`
 	RequesterLimits RequesterLimits `toml:"requester_limits,omitempty"`
@@ -112,6 +115,9 @@ func (n *Network) Validate() error {
 	problems := []error{validateVersion(n.Version), ValidateName("name", n.Name), n.validateIdentity()}
 	if n.AuthorityAddress != "" {
 		problems = append(problems, validateAddress("authority_address", n.AuthorityAddress))
+	}
+	if n.DefaultEndpoint != "" && !slices.Contains(profile.Endpoints[:], n.DefaultEndpoint) {
+		problems = append(problems, fmt.Errorf("default_endpoint %q must be one of %q", n.DefaultEndpoint, profile.Endpoints))
 	}
 	seen := map[[2]string]bool{}
 	checkUnique := func(kind, value string) {

@@ -1,0 +1,39 @@
+package profile
+
+import (
+	"slices"
+	"strings"
+)
+
+var priorityGenes = strings.Fields(`ALK AR BRAF BRCA1 BRCA2 CD274 EGFR ER ERBB2 ESR1 FGFR2 FGFR3 HRD IDH1 IDH2 KEAP1 KIT
+	KRAS MET MGMT MMR MSI NRAS NTRK1 NTRK3 PDGFRA PIK3CA PR PTEN RET ROS1 STK11 TMB TP53`)
+
+// ListPriorityGenes returns, sorted, the 34 genes and markers that profiles name most often.
+func ListPriorityGenes() []string { return slices.Clone(priorityGenes) }
+
+// driverGenes are the genes and markers whose alteration selects a treatment.
+var driverGenes = strings.Fields(`ABL1 AKT1 ALK BRAF BRCA1 BRCA2 EGFR ER ERBB2 ESR1 EZH2 FGFR1 FGFR2 FGFR3 FLT3 HRAS HRD IDH1 IDH2
+	JAK2 KIT KRAS MET MMR MSI NPM1 NRAS NRG1 NTRK1 NTRK2 NTRK3 PALB2 PDGFRA PIK3CA POLE RARA RET ROS1`)
+
+// SortFindings orders canonical findings by how much they decide the treatment, keeping the order
+// of equals. The first MaxBiomarkerCount are the ones to match, and the others are context.
+func (d *Definition) SortFindings(findings []Biomarker) {
+	slices.SortStableFunc(findings, func(a, b Biomarker) int { return d.rankFinding(a) - d.rankFinding(b) })
+}
+
+func (d *Definition) rankFinding(b Biomarker) int {
+	isTarget, isDriver := isTargetGene(d.Therapies, b.Gene), slices.Contains(driverGenes, b.Gene)
+	switch {
+	case b.IsAlteration() && isTarget:
+		return 0
+	case b.IsAlteration() && isDriver:
+		return 1
+	case b.IsAlteration() && slices.Contains(priorityGenes, b.Gene):
+		return 2
+	case b.IsAlteration():
+		return 3
+	case isTarget || isDriver:
+		return 4
+	}
+	return 5
+}
