@@ -125,6 +125,7 @@ func (s *Settings) ComputeRules(cfg *config.Site) BuildRules {
 	return BuildRules{max(cfg.Floor, s.Floor), s.NoiseVariance, sha256.Sum256(wire.Marshal(slices.Concat(s.Withdrawn)))}
 }
 
+// ReadLocalSettings returns the copy of the settings in data_dir, which is zero if there is none.
 func ReadLocalSettings(cfg *config.Site) (Settings, error) {
 	return datadir.ReadStateFile[Settings](filepath.Join(cfg.DataDir, datadir.SettingsFileName))
 }
