@@ -173,7 +173,7 @@ func (p *courseParser) parseCountedFields(fields *record, parsed *parsedRecord) 
 	if err != nil {
 		return columnOutcome, err
 	}
-	course.Responded = isResponse(outcome)
+	course.Outcomes = cohort.Outcomes{cohort.NewOutcome(isResponse(outcome))}
 	if outcome == mapping.NotEvaluable {
 		parsed.dropReason = reasonNotEvaluable
 	}

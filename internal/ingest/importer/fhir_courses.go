@@ -177,7 +177,7 @@ func (r chartReader) buildCourse(current *treatment, treatments []*treatment) (p
 	parsed.dropReason = cmp.Or(current.dropReason, diagnosisReason, outcomeReason)
 	parsed.course = cohort.Course{
 		PatientID: r.PatientID, CancerType: cancerType, Stage: r.GetStage(current.cancer, current.startDate),
-		Therapy: current.therapy, Responded: hasResponse, Biomarkers: r.ListBiomarkers(current.cancer, current.startDate),
+		Therapy: current.therapy, Outcomes: cohort.Outcomes{cohort.NewOutcome(hasResponse)}, Biomarkers: r.ListBiomarkers(current.cancer, current.startDate),
 	}
 	if len(parsed.course.Biomarkers) > cohort.MaxBiomarkerCount {
 		parsed.dropReason = fmt.Sprintf("biomarker count exceeds the limit of %d", cohort.MaxBiomarkerCount)

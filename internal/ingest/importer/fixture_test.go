@@ -35,7 +35,7 @@ func requireError(t *testing.T, err error, expected string) {
 func formatCourses(result *Result) string {
 	var lines []string
 	for _, c := range result.Courses {
-		lines = append(lines, fmt.Sprintf("%s %s %s/%d %s %v %v", c.PatientID, c.CancerType, c.Stage, c.Line, c.Therapy, c.Responded, c.Biomarkers))
+		lines = append(lines, fmt.Sprintf("%s %s %s/%d %s %v %v", c.PatientID, c.CancerType, c.Stage, c.Line, c.Therapy, c.IsResponder(), c.Biomarkers))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -59,7 +59,7 @@ func NewReport(result *Result) *Report {
 	courseCounts, responderCounts := map[string]int{}, map[string]int{}
 	for _, course := range result.Courses {
 		courseCounts[course.Therapy]++
-		if course.Responded {
+		if course.IsResponder() {
 			responderCounts[course.Therapy]++
 			report.ResponderCount++
 		}

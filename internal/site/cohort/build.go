@@ -176,7 +176,7 @@ func (b *builder) packAttributes(course Course) (Attributes, error) {
 		return 0, fmt.Errorf("biomarker count %d exceeds the limit of %d", len(course.Biomarkers), MaxBiomarkerCount)
 	}
 	attributes := Attributes(therapy<<stratumBitCount | stage<<stageShift | course.Line)
-	if course.Responded {
+	if course.IsResponder() {
 		attributes |= respondedBit
 	}
 	return attributes, nil

@@ -18,7 +18,7 @@ var (
 )
 
 func newCourse(patientID string, line int, therapy string, responded bool, biomarkers ...string) Course {
-	course := Course{PatientID: patientID, CancerType: "LUAD", Line: line, Therapy: therapy, Responded: responded}
+	course := Course{PatientID: patientID, CancerType: "LUAD", Line: line, Therapy: therapy, Outcomes: Outcomes{NewOutcome(responded)}}
 	for _, text := range biomarkers {
 		course.Biomarkers = append(course.Biomarkers, profile.SplitBiomarker(text))
 	}

@@ -4,8 +4,6 @@
 // A Table is the stored form. An Index is derived from it in memory.
 package cohort
 
-import "tolvera.example/oncopool/internal/method/profile"
-
 const (
 	// MinPatientCount is the lowest floor. Criteria and profiles with fewer
 	// patients can never be released, so they are not stored or indexed.
@@ -19,17 +17,6 @@ const (
 	// guard must rule on, so its time and memory are proportional to this sum.
 	MaxPairCount = 200_000_000
 )
-
-// Course is one row of a case file, in canonical form.
-type Course struct {
-	PatientID  string
-	CancerType string
-	Stage      string // "I" to "IV", or "" for unknown
-	Line       int    // 1 to 3, or 0 for unknown
-	Therapy    string
-	Responded  bool
-	Biomarkers []profile.Biomarker
-}
 
 // stages maps a stage index to its name. Index 0 is unknown.
 var stages = []string{"", "I", "II", "III", "IV"}

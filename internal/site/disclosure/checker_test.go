@@ -78,7 +78,7 @@ func (c *releaseChecker) addVersion(version *Version, courses []cohort.Course) k
 	current := &export{courses: courses, candidates: listProfiles(courses), histories: map[string][]int{}}
 	for _, course := range courses {
 		current.histories[course.PatientID] = append(current.histories[course.PatientID], c.internText(fmt.Sprint(course)))
-		current.results = append(current.results, int(xxhash.Sum64String(fmt.Sprint(course.Therapy, course.Line, course.Responded))))
+		current.results = append(current.results, int(xxhash.Sum64String(fmt.Sprint(course.Therapy, course.Line, course.IsResponder()))))
 	}
 	c.exports[version.Number()] = current
 	membership := version.NewMembership(listPatientIDs(courses)...)

@@ -64,7 +64,7 @@ func mutateCourses(random *rand.Rand, courses []cohort.Course, firstNewPatient i
 		case 0:
 			courses = slices.DeleteFunc(courses, func(other cohort.Course) bool { return other.PatientID == course.PatientID })
 		case 1:
-			courses[index].Responded = !course.Responded
+			courses[index].Outcomes[0] = cohort.NewOutcome(!course.IsResponder())
 		default:
 			course.Therapy, course.Line = pickRandom(random, "platinum", "anti_pd1"), random.IntN(4)
 			courses = append(courses, course)
@@ -128,7 +128,7 @@ func parseCourses(lines ...string) []cohort.Course {
 		fields := strings.Fields(line)
 		courses = append(courses, cohort.Course{
 			PatientID: fields[0], CancerType: fields[1], Stage: strings.Trim(fields[2], "-"), Line: 1,
-			Therapy: "platinum", Responded: index%2 == 0, Biomarkers: parseBiomarkers(fields[3:]...),
+			Therapy: "platinum", Outcomes: cohort.Outcomes{cohort.NewOutcome(index%2 == 0)}, Biomarkers: parseBiomarkers(fields[3:]...),
 		})
 	}
 	return courses
@@ -250,7 +250,7 @@ func TestOmissionsDependOnNeitherKeyNorOutcomes(t *testing.T) {
 	courses := generateCourses(rand.New(rand.NewPCG(5, 0)), 0, 120)
 	flipped := slices.Clone(courses)
 	for index := range flipped {
-		flipped[index].Responded = courses[index].Responded != (courses[index].Therapy == "platinum")
+		flipped[index].Outcomes[0] = cohort.NewOutcome(courses[index].IsResponder() != (courses[index].Therapy == "platinum"))
 	}
 	other, err := Build(BuildInput{Number: 1, Courses: flipped, Definition: testDefinition, Key: []byte(strings.Repeat("k", 32))})
 	if err != nil {
@@ -280,6 +280,6 @@ func TestIrrelevantCorrectionsHideNoCorrectedOutcome(t *testing.T) {
 	if packet, _ := restaged.Release(newProfile("LUAD", "")); packet.PatientCount != 10 || packet.EvidenceVersion != 2 {
 		t.Errorf("after corrections that change no count: got %+v, expected 10 patients in version 2", packet)
 	}
-	courses[0].Responded = !courses[0].Responded
+	courses[0].Outcomes[0] = cohort.NewOutcome(!courses[0].IsResponder())
 	requirePatientCount(t, buildVersion(t, version, courses), newProfile("LUAD", ""), 7)
 }

@@ -101,7 +101,7 @@ func checkCounts(t testing.TB, p profile.Profile, packet evidence.Packet, course
 	responders, nonResponders := make([]int32, len(testDefinition.Therapies)), make([]int32, len(testDefinition.Therapies))
 	for _, indexes := range counted {
 		for _, index := range indexes {
-			if courses[index].Responded {
+			if courses[index].IsResponder() {
 				responders[findTherapy(courses[index].Therapy)]++
 			} else {
 				nonResponders[findTherapy(courses[index].Therapy)]++
@@ -132,7 +132,7 @@ func generateCourses(random *rand.Rand, firstPatient, patientCount int) []cohort
 					course.Biomarkers = append(course.Biomarkers, pickRandom(random, biomarkers...))
 				}
 			}
-			course.Line, course.Responded = random.IntN(4), random.IntN(2) == 0
+			course.Line, course.Outcomes[0] = random.IntN(4), cohort.NewOutcome(random.IntN(2) == 0)
 			course.Therapy = pickRandom(random, "platinum", "taxane", "egfr_inhibitor", "parp_inhibitor")
 			courses = append(courses, course)
 		}

@@ -214,7 +214,7 @@ func runCaseListInference(exact *policyNetwork, targets []target, seed uint64, r
 				if math.Abs(logRatio) < math.Log(isolatingRatio) {
 					logRatio = 0
 				}
-				scores[column].addVerdict(logRatio, targets[index].course.Responded)
+				scores[column].addVerdict(logRatio, targets[index].course.IsResponder())
 			}
 		}
 		table.addRow(rule.name, scores[0].formatCell(), scores[1].formatCell())

@@ -86,7 +86,7 @@ func runPacketInference(networks []*policyNetwork, targets []target, report *Rep
 		for index := range targets {
 			t := &targets[index]
 			therapy, sign := t.findTherapy(n), int32(-1)
-			if t.course.Responded {
+			if t.course.IsResponder() {
 				sign = 1
 			}
 			var residuals []int32
@@ -99,8 +99,8 @@ func runPacketInference(networks []*policyNetwork, targets []target, report *Rep
 				}
 			}
 			if len(residuals) > 0 { // A tie goes to the commoner outcome, no response.
-				fromOne.addEvent((residuals[0] > 0) == t.course.Responded)
-				fromAll.addEvent((sum > 0) == t.course.Responded)
+				fromOne.addEvent((residuals[0] > 0) == t.course.IsResponder())
+				fromAll.addEvent((sum > 0) == t.course.IsResponder())
 			}
 		}
 		table.addRow(n.name, fromOne.formatPercent(1), fromAll.formatPercent(1))
@@ -170,7 +170,7 @@ func runAnswerInference(networks []*policyNetwork, targets []target, report *Rep
 		for index, shift := range mapInParallel(len(targets), func(index int) float64 {
 			return attackAnswers(n, &targets[index], isUnrounded)
 		}) {
-			proven.addVerdict(shift, targets[index].course.Responded)
+			proven.addVerdict(shift, targets[index].course.IsResponder())
 		}
 		table.addRow(name, proven.formatCell())
 		return proven.isolated.computePercent()

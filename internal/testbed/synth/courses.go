@@ -15,7 +15,7 @@ func (site *Site) ListCourses(month int) []cohort.Course {
 		for _, course := range patient.Courses {
 			courses = append(courses, cohort.Course{
 				PatientID: patientID, CancerType: patient.CancerType, Stage: patient.Stage, Line: course.Line,
-				Therapy: course.Therapy, Responded: course.Outcome == "CR" || course.Outcome == "PR", Biomarkers: biomarkers,
+				Therapy: course.Therapy, Outcomes: cohort.Outcomes{cohort.NewOutcome(course.Outcome == "CR" || course.Outcome == "PR")}, Biomarkers: biomarkers,
 			})
 		}
 	}
