@@ -77,6 +77,11 @@ func (u *update) apply(credentials *pki.Credentials, directory string) (changedN
 			return nil, err
 		}
 	}
+	if u.CatalogKey != nil {
+		if err := pki.WriteCatalogKey(credentials.Directory(), u.CatalogKey); err != nil {
+			return nil, err
+		}
+	}
 	// Only known names are written, so the authority cannot choose a path.
 	for _, name := range listSharedFileNames() {
 		data, isSent := u.Files[name]

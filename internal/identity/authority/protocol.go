@@ -44,6 +44,8 @@ type update struct {
 	RevocationNumber int64 `json:"revocation_number"`
 	// Revocations is a signed revocation list in PEM form.
 	Revocations []byte `json:"revocations,omitempty"`
+	// CatalogKey is sent only to sites.
+	CatalogKey []byte `json:"catalog_key,omitempty"`
 	// Files holds the shared files by name.
 	Files       map[string][]byte `json:"files,omitempty"`
 	FilesDigest string            `json:"files_digest,omitempty"`

@@ -10,12 +10,14 @@ import (
 
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 // snapshot is what the service hands out, as of one reading of the directory.
 type snapshot struct {
 	registry    *registry
 	revocations []byte
+	catalogKey  []byte
 	files       map[string][]byte
 	filesDigest string
 	// filesError says why the files are withheld: nodes could not start with them.
@@ -29,6 +31,9 @@ func (d *Directory) readSnapshot(previous *snapshot) (*snapshot, error) {
 		return nil, err
 	}
 	current := &snapshot{registry: state, files: map[string][]byte{}}
+	if current.catalogKey, err = d.root.DeriveCatalogKey(); err != nil {
+		return nil, err
+	}
 	if previous != nil && previous.registry.RevocationNumber == state.RevocationNumber {
 		current.revocations = previous.revocations
 	} else if current.revocations, err = d.root.SignRevocations(state.RevocationNumber, state.RevokedIDs); err != nil {
@@ -74,9 +79,14 @@ func (s *snapshot) buildUpdate(certificate *x509.Certificate, held updateRequest
 	if held.RevocationNumber < s.registry.RevocationNumber {
 		result.Revocations = s.revocations
 	}
-	if s.filesError != nil || held.FilesDigest == s.filesDigest || s.registry.RevokedIDs.Contains(pki.GetEnrolmentID(certificate)) {
+	if s.registry.RevokedIDs.Contains(pki.GetEnrolmentID(certificate)) {
 		return result
 	}
-	result.Files, result.FilesDigest = s.files, s.filesDigest
+	if identity, err := pki.ParseIdentity(certificate); err == nil && identity.Role == transport.RoleSite {
+		result.CatalogKey = s.catalogKey
+	}
+	if s.filesError == nil && held.FilesDigest != s.filesDigest {
+		result.Files, result.FilesDigest = s.files, s.filesDigest
+	}
 	return result
 }

@@ -120,6 +120,9 @@ func (c *Credentials) checkOwnCertificate(certificate *x509.Certificate) error {
 	return nil
 }
 
+// Directory returns the path of the credentials directory.
+func (c *Credentials) Directory() string { return c.directory }
+
 // Identity returns the identity in the node's own certificate.
 func (c *Credentials) Identity() transport.Identity { return c.identity }
 

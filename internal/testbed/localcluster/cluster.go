@@ -152,13 +152,14 @@ func (c *Cluster) prepare(options Options, start StartOptions) error {
 		isChanged = true
 	}
 	c.describe(start)
-	switch {
-	case isNew:
+	if isNew {
 		return c.plan.create(c.directory)
-	case isChanged:
-		return c.plan.configure(c.directory)
 	}
-	return nil
+	// The sites of a directory from an earlier release have no catalog key.
+	if err := c.plan.distributeCatalogKey(c.directory); err != nil || !isChanged {
+		return err
+	}
+	return c.plan.configure(c.directory)
 }
 
 func (p *plan) checkCompatibility(topology Topology, host string) error {

@@ -104,6 +104,9 @@ func (p *plan) create(directory string) error {
 	if err := p.issueCredentials(directory); err != nil {
 		return err
 	}
+	if err := p.distributeCatalogKey(directory); err != nil {
+		return err
+	}
 	return p.configure(directory)
 }
 
