@@ -1,0 +1,93 @@
+package drug
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func joinNames(drugs []Drug) string {
+	var names []string
+	for _, found := range drugs {
+		names = append(names, found.Name)
+	}
+	return strings.Join(names, "+")
+}
+
+func TestParseRegimenReadsExportedSpellings(t *testing.T) {
+	for text, expected := range map[string]string{
+		"osimertinib (TAGRISSO) tablet 80 mg":                "osimertinib",
+		"4 ML pembrolizumab 25 MG/ML Injection [Keytruda]":   "pembrolizumab",
+		"CARBOplatin AUC 5 + PEMEtrexed disodium 500 mg/m²":  "carboplatin+pemetrexed",
+		"CISplatin 75 mg in sodium chloride 0.9 % 500 mL IV": "cisplatin",
+		"fam-trastuzumab deruxtecan-nxki":                    "trastuzumab deruxtecan",
+		"Doxorubicin Hydrochloride Liposome":                 "liposomal doxorubicin",
+		"paclitaxel (Abraxane®)":                             "nab-paclitaxel",
+		"Keytruda™":                                          "pembrolizumab",
+		"Cabozantinib-S-Malate":                              "cabozantinib",
+		"Trifluridine and Tipiracil Hydrochloride":           "trifluridine-tipiracil",
+		"trifluridine/tipiracil + bevacizumab-awwb":          "trifluridine-tipiracil+bevacizumab",
+		"mFOLFOX-6 plus Avastin":                             "fluorouracil+leucovorin+oxaliplatin+bevacizumab",
+		"carboplatin-paclitaxel x6":                          "carboplatin+paclitaxel",
+		"5-FU/LV":                                            "fluorouracil+leucovorin",
+		"Capécitabine; gemcitabina, cisplatino":              "capecitabine+gemcitabine+cisplatin",
+		"abt-888-parp-inhibitor":                             "veliparib",
+		"AC-220":                                             "quizartinib",
+		"7+3":                                                "cytarabine+daunorubicin",
+		"CDK4/6 inhibitor":                                   "cdk4_6_inhibitor",
+		"":                                                   "",
+	} {
+		if drugs, unknownNames := ParseRegimen(text); joinNames(drugs) != expected || unknownNames != nil {
+			t.Errorf("ParseRegimen(%q) = %v, %q, expected %s", text, drugs, unknownNames, expected)
+		}
+	}
+}
+
+func TestParseRegimenTakesNoDrugFromUncertainItem(t *testing.T) {
+	for text, expected := range map[string]string{
+		"bevacizumab or placebo": "", "nivolumab/placebo": "", "no cisplatin": "", "platinum-free": "", "cisplatin?": "",
+		"fluorouracil 5% cream": "", "bevacizumab intravitreal": "", "trastuzumab botidotin": "", "TC": "", "AC-0010": "",
+		"IL-12": "", "73": "", "chemo": "", "80 mg": "", "alfatinib": "",
+		"capecitabine +/- bevacizumab": "capecitabine", "carboplatin+study drug": "carboplatin",
+	} {
+		if drugs, unknownNames := ParseRegimen(text); joinNames(drugs) != expected || len(unknownNames) != 1 {
+			t.Errorf("ParseRegimen(%q) = %v, %q, expected %q and one unknown name", text, drugs, unknownNames, expected)
+		}
+	}
+}
+
+func TestEveryGenericNameParsesToItself(t *testing.T) {
+	anticancerCount := 0
+	for _, listed := range ListDrugs() {
+		for _, expected := range []Drug{listed, {listed.Class, listed.Class}} {
+			if drugs, _ := ParseRegimen(expected.Name); !slices.Equal(drugs, []Drug{expected}) {
+				t.Errorf("ParseRegimen(%q) = %v", expected.Name, drugs)
+			}
+		}
+		if !listed.IsSupportive() {
+			anticancerCount++
+		}
+	}
+	if anticancerCount < 250 {
+		t.Errorf("anticancer drug count is %d, expected at least 250", anticancerCount)
+	}
+}
+
+func TestDrugBelongsToItsClassAndItsOwnNames(t *testing.T) {
+	for therapyName, expected := range map[string]bool{
+		"endocrine": true, "Tamoxifen": true, "nolvadex": true, "aromatase_inhibitor": false, "letrozole": false, "taxane": false,
+	} {
+		if actual := (Drug{"tamoxifen", "endocrine"}).BelongsTo(therapyName); actual != expected {
+			t.Errorf("BelongsTo(%q) = %v", therapyName, actual)
+		}
+	}
+}
+
+func FuzzParseRegimen(f *testing.F) {
+	f.Add("carboplatin AUC 5 + nab-paclitaxel 100 mg/m2 +/- bev")
+	f.Fuzz(func(t *testing.T, text string) {
+		if drugs, unknownNames := ParseRegimen(text); strings.TrimSpace(text) != "" && len(drugs)+len(unknownNames) == 0 {
+			t.Errorf("ParseRegimen(%q) returns nothing", text)
+		}
+	})
+}
