@@ -6,8 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -40,7 +42,7 @@ func Read(path string, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Format: strings.ToLower(options.Format)}
+	result := &Result{Format: strings.ToLower(options.Format), dates: terms.Dates, today: timeline.NewCalendarDay(time.Now())}
 	if result.Format == "" {
 		result.Format = selectFormat(path, info.IsDir())
 	}

@@ -5,15 +5,19 @@ import (
 	"fmt"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // Reasons for dropping a course, in every format.
 const (
-	reasonAdjuvant     = "adjuvant course: there is no measurable disease to respond"
-	reasonNotEvaluable = "the outcome is missing or not evaluable"
-	reasonOtherDrug    = "the mapping places the drug outside the network's therapies"
-	reasonIgnoredType  = "the mapping ignores the diagnosis"
+	reasonAdjuvant        = "adjuvant course: there is no measurable disease to respond"
+	reasonNotEvaluable    = "the outcome is missing or not evaluable"
+	reasonNoEndpoint      = "the response is missing or not evaluable, and the dates decide no other endpoint"
+	reasonImplausibleDate = "a date is a placeholder, in the future or before the birth; it is read as unknown"
+	reasonOtherDrug       = "the mapping places the drug outside the network's therapies"
+	reasonIgnoredType     = "the mapping ignores the diagnosis"
 )
 
 // Remark is the reason why a part of the export was not imported as written.
@@ -37,7 +41,11 @@ type Result struct {
 	MissingMappings []*mapping.MissingError
 
 	combinationCounts map[string]int // by therapy
-	missingKeys       map[[2]string]bool
+	dates             mapping.Dates
+	today             timeline.Date
+	// presumedCounts holds the number of successes per endpoint whose follow-up ends before the landmark.
+	presumedCounts [profile.EndpointCount]int
+	missingKeys    map[[2]string]bool
 }
 
 // CheckImportable returns an error unless the result may be published. A missing

@@ -56,6 +56,7 @@ type Mapping struct {
 	Columns map[string]string `toml:"columns"`
 	// Defaults maps a case file column to its value where the export has none.
 	Defaults map[string]string `toml:"defaults"`
+	Dates    Dates             `toml:"dates"`
 	Study    Study             `toml:"cbioportal"`
 
 	// After Parse, these tables have folded keys and canonical values.
@@ -110,7 +111,8 @@ func Parse(input io.Reader, definition *profile.Definition) (*Mapping, error) {
 	err = errors.Join(
 		normalizeColumnKeys("columns", &m.Columns, ColumnNames[:]),
 		normalizeColumnKeys("defaults", &m.Defaults, []string{"cancer_type", "stage", "line", "therapy", "setting", "regimen"}),
-		normalizeTable("drugs", &m.Drugs, acceptKeywords(definition.NormalizeTherapy, Other, Ignore)),
+		normalizeTable("drugs", &m.Drugs, m.normalizeDrugValue),
+		m.Dates.normalizeOrder(),
 		normalizeTable("diagnoses", &m.Diagnoses, acceptKeywords(definition.Vocabulary.NormalizeCancerType, Ignore)),
 		normalizeTable("outcomes", &m.Outcomes, normalizeOutcome),
 		normalizeTable("settings", &m.Settings, normalizeSetting))

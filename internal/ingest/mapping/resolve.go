@@ -1,8 +1,10 @@
 package mapping
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -63,15 +65,22 @@ func (e *MissingError) Error() string {
 }
 
 // Fold removes the differences of letter case, character width, spacing and
-// punctuation between spellings of a name.
+// punctuation between spellings of a name. The sign and the fraction of a numeric code are kept.
 func Fold(text string) string {
+	text = norm.NFKC.String(text)
+	if match := numericCodePattern.FindStringSubmatch(text); match != nil {
+		return strings.Repeat("-", min(len(match[1]), 1)) + match[1] + match[2] + strings.TrimSuffix(strings.TrimRight(match[3], "0"), ".")
+	}
 	return strings.Map(func(r rune) rune {
 		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || strings.ContainsRune("_-./()[]", r) {
 			return -1
 		}
 		return unicode.ToLower(r)
-	}, norm.NFKC.String(text))
+	}, text)
 }
+
+// numericCodePattern does not match an ICD-9 code such as 174.9, which is also written without its dot.
+var numericCodePattern = regexp.MustCompile(`^\s*(?:[-−–](\d+)|(\d{1,2}))(\.\d+)?\s*$`)
 
 // IsMissingValue reports whether text is a conventional spelling of an empty cell.
 func IsMissingValue(text string) bool {
@@ -116,27 +125,28 @@ func resolveTerm(tableName string, table map[string]string, term Term, normalize
 	if value, isMapped := Lookup(table, term); isMapped {
 		return value, nil
 	}
-	spellings := slices.Concat(term.Codes, term.Names)
-	missing := &MissingError{Table: tableName, Hint: validValues}
+	missing := newMissingError(tableName, term, validValues)
 	for _, name := range term.Names {
 		value, err := normalize(norm.NFKC.String(name))
 		if err == nil {
 			return value, nil
 		}
-		if len(spellings) == 1 {
+		if len(term.Codes)+len(term.Names) == 1 {
 			missing.Cause = err
 		}
 		if field, ok := errors.AsType[*profile.FieldError](err); ok && len(field.Suggestions) == 1 && missing.Suggestion == "" {
 			missing.Suggestion = field.Suggestions[0]
 		}
 	}
-	if len(spellings) > 0 {
-		missing.Key = spellings[0]
-	}
+	return "", missing
+}
+
+func newMissingError(tableName string, term Term, validValues string) *MissingError {
+	missing := &MissingError{Table: tableName, Key: cmp.Or(slices.Concat(term.Codes, term.Names)...), Hint: validValues}
 	if len(term.Codes) > 0 && len(term.Names) > 0 {
 		missing.Hint = fmt.Sprintf("%q: %s", term.Names[0], validValues)
 	}
-	return "", missing
+	return missing
 }
 
 // normalizeOutcome accepts only response categories. A trend such as "improved"

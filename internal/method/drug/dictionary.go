@@ -4,6 +4,7 @@
 package drug
 
 import (
+	"crypto/sha256"
 	_ "embed"
 	"fmt"
 	"iter"
@@ -36,6 +37,14 @@ func (d Drug) BelongsTo(therapyName string) bool {
 // ListDrugs returns every named drug, grouped by class.
 func ListDrugs() []Drug { return slices.Clone(loadDictionary().drugs) }
 
+// ListSpellings returns every listed name of an anticancer drug or regimen, for completion.
+func ListSpellings() []string { return slices.Clone(loadDictionary().spellings) }
+
+// ComputeDigest returns a SHA-256 that changes whenever the dictionary does.
+func ComputeDigest() [sha256.Size]byte {
+	return sha256.Sum256([]byte(drugsText + regimensText + qualifiersText))
+}
+
 var (
 	//go:embed drugs.txt
 	drugsText string
@@ -46,7 +55,8 @@ var (
 )
 
 type dictionary struct {
-	drugs []Drug
+	drugs     []Drug
+	spellings []string
 	// drugsByKey maps the result of foldName to one drug, or to those of a regimen.
 	drugsByKey map[string][]Drug
 	// drugsByStem maps a generic name without its final vowel, which varies by language.
@@ -91,6 +101,9 @@ func (d *dictionary) addNames(names string, drugs []Drug) {
 			panic(fmt.Sprintf("drug name %q means both %v and %v", name, previous, drugs))
 		}
 		d.drugsByKey[key] = drugs
+		if slices.ContainsFunc(drugs, func(member Drug) bool { return !member.IsSupportive() }) {
+			d.spellings = append(d.spellings, strings.TrimSpace(name))
+		}
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"tolvera.example/oncopool/internal/method/drug"
 )
 
 // normalizationVersion changes whenever a release changes a canonical spelling
@@ -30,7 +32,7 @@ func DefaultDefinition() *Definition {
 // Digest returns a hex SHA-256 that is equal for two definitions only if they
 // match cases alike. It takes about a millisecond.
 func (d *Definition) Digest() string {
-	text := fmt.Appendln(nil, "version", normalizationVersion)
+	text := fmt.Appendln(nil, "version", normalizationVersion, "drugs", drug.ComputeDigest())
 	for _, therapy := range d.Therapies {
 		text = fmt.Appendln(text, "therapy", therapy.Name, therapy.TargetGenes, therapy.Prerequisites)
 	}

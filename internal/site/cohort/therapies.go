@@ -3,6 +3,7 @@ package cohort
 import (
 	"slices"
 
+	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -10,14 +11,41 @@ import (
 // course with the given Course.Therapy and Course.Drugs counts for. It can be 0. The result
 // may depend only on what definition.Digest covers.
 func ResolveTherapies(definition *profile.Definition, therapy string, drugs []string) uint64 {
+	given := parseDrugNames(drugs...)
 	if therapy != "" {
-		drugs = []string{therapy}
+		// The row speaks for the stated therapy only: the regimen's other drugs can have their own rows.
+		given = slices.DeleteFunc(given, func(d drug.Drug) bool { return !d.BelongsTo(therapy) })
+		given, drugs = append(given, parseDrugNames(therapy)...), []string{therapy}
 	}
 	var mask uint64
 	for index, listed := range definition.Therapies {
-		if slices.Contains(drugs, listed.Name) {
+		if slices.Contains(drugs, listed.Name) || containsTherapy(given, listed.Name) {
 			mask |= 1 << index
 		}
 	}
 	return mask
+}
+
+// containsTherapy reports whether given has a drug of the therapy, or all drugs of the regimen that therapyName spells.
+func containsTherapy(given []drug.Drug, therapyName string) bool {
+	if slices.ContainsFunc(given, func(d drug.Drug) bool { return d.BelongsTo(therapyName) }) {
+		return true
+	}
+	if len(given) < 2 {
+		return false
+	}
+	members := parseDrugNames(therapyName)
+	return len(members) > 1 && !slices.ContainsFunc(members, func(member drug.Drug) bool {
+		return !slices.ContainsFunc(given, func(d drug.Drug) bool { return d.BelongsTo(member.Name) })
+	})
+}
+
+// parseDrugNames returns the anticancer drugs of the names that the dictionary reads completely.
+func parseDrugNames(names ...string) (drugs []drug.Drug) {
+	for _, name := range names {
+		if parsed, unknownNames := drug.ParseRegimen(name); len(unknownNames) == 0 {
+			drugs = append(drugs, parsed...)
+		}
+	}
+	return slices.DeleteFunc(drugs, drug.Drug.IsSupportive)
 }

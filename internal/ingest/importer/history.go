@@ -1,0 +1,86 @@
+package importer
+
+import (
+	"fmt"
+
+	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+const (
+	// maxLine stands for the third and every later line.
+	maxLine = 3
+	// maxHistoryLength bounds the administrations of one cancer, because each regimen is compared with them.
+	maxHistoryLength = 100_000
+)
+
+// cancerHistory is the dated record of one cancer of one patient, in any format.
+// Its calendar dates have passed Result.validateDate.
+type cancerHistory struct {
+	patientID, cancerType string
+	// dropReason, if set, drops every course.
+	dropReason string
+	// administrations holds every anticancer drug, also unknown ones and those outside the network.
+	administrations []timeline.Administration
+	assessments     []timeline.Assessment
+	findings        []timeline.Finding
+	// getStage returns the stage at the start of a course.
+	getStage func(start timeline.Date) string
+	// lastContact need not cover the administrations and assessments.
+	death, lastContact timeline.Date
+	// isDeathUndated is set if the patient has died on an unknown date.
+	isDeathUndated bool
+}
+
+// addHistory derives the courses of history, and adds or drops each one.
+func (r *Result) addHistory(history *cancerHistory) error {
+	if len(history.administrations) > maxHistoryLength {
+		return fmt.Errorf("%s: the patient's administration count exceeds the limit of %d", history.administrations[0].Location, maxHistoryLength)
+	}
+	lastContact := history.lastContact
+	for _, administration := range history.administrations {
+		if !administration.HasUsableStart() {
+			r.addDropped(administration.Location, "the medication has no start date that is exact to a month")
+		} else if !administration.IsOrder {
+			lastContact = timeline.SelectLater(lastContact, timeline.SelectLater(administration.Start, administration.End))
+		}
+	}
+	for _, assessment := range history.assessments {
+		lastContact = timeline.SelectLater(lastContact, assessment.Date)
+	}
+	for _, regimen := range timeline.DeriveRegimens(history.administrations, history.assessments) {
+		course := cohort.Course{
+			PatientID: history.patientID, CancerType: history.cancerType, Stage: history.getStage(regimen.Start),
+			Line: min(regimen.Line, maxLine), Drugs: listDrugNames(regimen.Drugs), IsCombination: regimen.IsCombination,
+		}
+		if isResponse, isEvaluable := regimen.FindBestResponse(history.assessments); isEvaluable {
+			course.Outcomes[responseIndex] = cohort.NewOutcome(isResponse)
+		}
+		followUp := timeline.FollowUp{
+			Start: regimen.Start, NextTreatment: regimen.NextTreatment, HasUndatedTreatment: regimen.HasUndatedTreatment,
+			Death: history.death, IsDeathUndated: history.isDeathUndated, LastContact: lastContact,
+		}
+		course.Biomarkers, followUp.Report = timeline.SelectFindings(history.findings, regimen.Start)
+		dropReason := history.dropReason
+		if dropReason == "" && regimen.IsAdjuvant {
+			dropReason = reasonAdjuvant
+		}
+		if dropReason == "" {
+			dropReason = r.completeCourse(&course, followUp, true)
+		}
+		if dropReason != "" {
+			r.addDropped(regimen.Location, dropReason)
+		} else if err := r.addCourse(course, course.IsCombination); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listDrugNames(drugs []timeline.Drug) []string {
+	names := make([]string, len(drugs))
+	for index, given := range drugs {
+		names[index] = given.Name
+	}
+	return names
+}

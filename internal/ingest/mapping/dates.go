@@ -1,0 +1,40 @@
+package mapping
+
+import (
+	"fmt"
+
+	"tolvera.example/oncopool/internal/ingest/timeline"
+)
+
+// Dates holds what the operator knows about the export's dates.
+type Dates struct {
+	// Order applies to dates such as 03/04/2021. By default the export's other dates decide.
+	Order timeline.DateOrder `toml:"order"`
+	// Cutoff is the last day that the export covers.
+	Cutoff CalendarDate `toml:"cutoff"`
+	// AreShifted is set if each patient's dates are moved by a secret offset.
+	AreShifted bool `toml:"shifted"`
+	// AreDeathsComplete confirms that every death is recorded, also after the last contact.
+	AreDeathsComplete bool `toml:"deaths_complete"`
+}
+
+// CalendarDate is a TOML date, with or without quotes.
+type CalendarDate timeline.Date
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *CalendarDate) UnmarshalText(text []byte) error {
+	if *d = CalendarDate(timeline.ParseDate(string(text), "")); !d.IsKnown {
+		return fmt.Errorf("%q is not a date, expected YYYY-MM-DD", text)
+	}
+	return nil
+}
+
+func (d *Dates) normalizeOrder() error {
+	for _, order := range []timeline.DateOrder{"", timeline.DayFirst, timeline.MonthFirst} {
+		if Fold(string(d.Order)) == Fold(string(order)) {
+			d.Order = order
+			return nil
+		}
+	}
+	return fmt.Errorf("[dates] order is %q, expected %q or %q", d.Order, timeline.DayFirst, timeline.MonthFirst)
+}

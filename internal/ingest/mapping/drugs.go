@@ -1,0 +1,142 @@
+package mapping
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/method/drug"
+)
+
+const (
+	// drugValueSeparator joins the canonical names in a value of Mapping.Drugs.
+	drugValueSeparator = "\n"
+	// maxUnknownNameLength is the longest unknown drug name that a course stores, in bytes.
+	maxUnknownNameLength = 64
+	validDrugValues      = `network therapies or generic names joined by +, "other" or "ignore"`
+)
+
+// ResolveDrugs returns the anticancer drugs of a drug or regimen. The mapping file
+// precedes the network's therapy names, which precede the dictionary. Supportive and
+// ignored drugs are left out. Each unknown name gives an entry of missing, and a
+// drug without a class, because it can still end an earlier course.
+func (m *Mapping) ResolveDrugs(term Term) (drugs []timeline.Drug, missing []*MissingError) {
+	if value, isMapped := Lookup(m.Drugs, term); isMapped {
+		return listMappedDrugs(term, value), nil
+	}
+	for _, name := range term.Names {
+		if drugs, isKnown := m.resolveDrugName(name); isKnown {
+			return drugs, nil
+		}
+	}
+	for _, name := range term.Names {
+		if items := drug.SplitRegimen(name); len(items) > 1 {
+			for _, item := range items {
+				itemDrugs, isKnown := m.resolveDrugName(item)
+				if !isKnown {
+					itemDrugs, missing = newUnknownDrug(NewTerm(item)), append(missing, newMissingError("drugs", NewTerm(item), validDrugValues))
+				}
+				drugs = append(drugs, slices.DeleteFunc(itemDrugs, func(d timeline.Drug) bool { return slices.Contains(drugs, d) })...)
+			}
+			return drugs, missing
+		}
+	}
+	return newUnknownDrug(term), []*MissingError{newMissingError("drugs", term, validDrugValues)}
+}
+
+// resolveDrugName resolves a name that is not a list.
+func (m *Mapping) resolveDrugName(name string) (drugs []timeline.Drug, isKnown bool) {
+	if value, isMapped := Lookup(m.Drugs, NewTerm(name)); isMapped {
+		return listMappedDrugs(NewTerm(name), value), true
+	}
+	if therapy, err := m.Definition.NormalizeTherapy(name); err == nil {
+		return []timeline.Drug{newNamedDrug(therapy)}, true
+	}
+	entries, unknownNames := drug.ParseRegimen(name)
+	if len(unknownNames) > 0 || len(drug.SplitRegimen(name)) != 1 {
+		return nil, false
+	}
+	for _, entry := range entries {
+		// An entry for the generic name covers its brands and forms.
+		if value, isMapped := Lookup(m.Drugs, NewTerm(entry.Name)); isMapped {
+			drugs = append(drugs, listMappedDrugs(NewTerm(entry.Name), value)...)
+		} else if !entry.IsSupportive() {
+			drugs = append(drugs, newNamedDrug(entry.Name))
+		}
+	}
+	return drugs, true
+}
+
+// newNamedDrug returns the drug for a generic name, a class or a network therapy.
+func newNamedDrug(name string) timeline.Drug {
+	if entries, unknownNames := drug.ParseRegimen(name); len(entries) == 1 && len(unknownNames) == 0 {
+		return timeline.Drug{Key: entries[0].Name, Name: name, Class: entries[0].Class}
+	}
+	return timeline.Drug{Key: name, Name: name, Class: name}
+}
+
+// listMappedDrugs returns the drugs of term, whose entry in Mapping.Drugs is value.
+func listMappedDrugs(term Term, value string) (drugs []timeline.Drug) {
+	var entries []drug.Drug
+	for index := 0; index < len(term.Names) && entries == nil; index++ {
+		entries, _ = drug.ParseRegimen(term.Names[index])
+	}
+	sourceKey := Fold(cmp.Or(slices.Concat(term.Codes, term.Names)...))
+	if len(entries) == 1 {
+		sourceKey = entries[0].Name
+	}
+	for name := range strings.SplitSeq(value, drugValueSeparator) {
+		// Where the dictionary agrees, the generic name is kept: it outlasts a change of the network's therapies.
+		previousCount := len(drugs)
+		for _, entry := range entries {
+			if entry.BelongsTo(name) {
+				drugs = append(drugs, newNamedDrug(entry.Name))
+			}
+		}
+		switch {
+		case len(drugs) > previousCount || name == Ignore:
+		case name == Other:
+			drugs = append(drugs, timeline.Drug{Key: sourceKey, Name: Other})
+		default:
+			mapped := newNamedDrug(name)
+			if mapped.Key == mapped.Class { // Two drugs that map to one class are still two drugs.
+				mapped.Key += drugValueSeparator + sourceKey
+			}
+			drugs = append(drugs, mapped)
+		}
+	}
+	return drugs
+}
+
+func newUnknownDrug(term Term) []timeline.Drug {
+	name := strings.ToLower(cmp.Or(term.Names...))
+	if name == "" || len(name) > maxUnknownNameLength {
+		name = Other
+	}
+	return []timeline.Drug{{Key: Fold(cmp.Or(slices.Concat(term.Codes, term.Names)...)), Name: name}}
+}
+
+// normalizeDrugValue validates a value of [drugs].
+func (m *Mapping) normalizeDrugValue(text string) (string, error) {
+	normalizeName := acceptKeywords(m.Definition.NormalizeTherapy, Other, Ignore)
+	if name, err := normalizeName(text); err == nil {
+		return name, nil // The name of a therapy can contain "+".
+	}
+	var names []string
+	for item := range strings.SplitSeq(text, "+") {
+		name, err := normalizeName(item)
+		if err == nil {
+			names = append(names, name)
+			continue
+		}
+		entries, unknownNames := drug.ParseRegimen(item)
+		if entries = slices.DeleteFunc(entries, drug.Drug.IsSupportive); len(entries) == 0 || len(unknownNames) > 0 {
+			return "", err
+		}
+		for _, entry := range entries {
+			names = append(names, entry.Name)
+		}
+	}
+	return strings.Join(names, drugValueSeparator), nil
+}

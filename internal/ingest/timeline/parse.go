@@ -1,0 +1,66 @@
+package timeline
+
+import (
+	"regexp"
+	"strings"
+	"time"
+)
+
+// DateOrder is the order of the day and the month in a date such as 03/04/2021.
+type DateOrder string
+
+// The orders. The zero value is an undeclared order.
+const (
+	DayFirst   DateOrder = "day-first"
+	MonthFirst DateOrder = "month-first"
+)
+
+var (
+	timeOfDayPattern = regexp.MustCompile(`(?i)(T|:|,?\s+)\d{1,2}:\d\d(:\d\d([.,]\d+)?)?\s*([ap]m)?\s*(z|utc|gmt)?\s*([+-]\d\d(:?\d\d)?)?$`)
+	weekdayPattern   = regexp.MustCompile(`(?i)^(mon|tue|wed|thu|fri|sat|sun)[a-z]*`)
+	datePartPattern  = regexp.MustCompile(`(?i)(\d+)(?:(?:st|nd|rd|th)\b|[年月日])?|(\pL+|[^\s,./-])`)
+	// In 21-03-04 the year can be first or last.
+	shortYearPattern = regexp.MustCompile(`^\d\d-\d\d-\d\d$`)
+)
+
+// dateLayouts apply after the parts of a date are joined by single spaces.
+var dateLayouts = []struct {
+	layout     string
+	order      DateOrder // the layout applies under this order only, if it is set
+	monthCount int       // the length of a partial date
+}{
+	{"2006 1 2", "", 0}, {"20060102", "", 0}, {"2006 Jan 2", "", 0}, {"2006 January 2", "", 0},
+	{"2 1 2006", DayFirst, 0}, {"2 1 06", DayFirst, 0}, {"1 2 2006", MonthFirst, 0}, {"1 2 06", MonthFirst, 0},
+	{"2 Jan 2006", "", 0}, {"2 January 2006", "", 0}, {"2 Jan 06", "", 0}, {"Jan 2 2006", "", 0}, {"January 2 2006", "", 0},
+	{"2006 1", "", 1}, {"1 2006", "", 1}, {"Jan 2006", "", 1}, {"January 2006", "", 1}, {"2006", "", 12},
+}
+
+// ParseDate reads a calendar day, month or year, and ignores a time of day. It returns
+// the unknown date if text is none of these, or needs an order other than order.
+func ParseDate(text string, order DateOrder) Date {
+	if day, err := time.Parse(time.DateOnly, text); err == nil {
+		return NewCalendarDay(day)
+	}
+	text = weekdayPattern.ReplaceAllString(timeOfDayPattern.ReplaceAllString(text, ""), "")
+	if shortYearPattern.MatchString(text) {
+		return Date{}
+	}
+	var parts []string
+	for _, match := range datePartPattern.FindAllStringSubmatch(text, 4) {
+		if strings.EqualFold(match[2], "sept") {
+			match[2] = "Sep"
+		}
+		parts = append(parts, match[1]+match[2])
+	}
+	for _, candidate := range dateLayouts {
+		if candidate.order != "" && candidate.order != order {
+			continue
+		}
+		if first, err := time.Parse(candidate.layout, strings.Join(parts, " ")); err == nil {
+			date := NewCalendarDay(first)
+			date.Last = max(date.First, NewCalendarDay(first.AddDate(0, candidate.monthCount, -1)).Last)
+			return date
+		}
+	}
+	return Date{}
+}

@@ -1,0 +1,37 @@
+package timeline
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxResponseDelay is the last day after a regimen's last dose on which an assessment belongs to it.
+const maxResponseDelay = 180
+
+// Assessment is an evaluable disease status. With neither flag it is stable disease.
+type Assessment struct {
+	Date                      Date
+	IsResponse, IsProgression bool
+}
+
+// getEffectEnd returns the last day of r's effect, or the unknown date while a drug is ongoing.
+func (r *Regimen) getEffectEnd() (end Date) {
+	for _, current := range r.episodes {
+		if current.IsOngoing {
+			return Date{}
+		}
+		end = SelectLater(end, NewDay(current.lastDay+maxResponseDelay))
+	}
+	return end
+}
+
+// FindBestResponse examines the assessments that certainly lie after the start of r and
+// before other drugs replace it, up to the first progression.
+func (r *Regimen) FindBestResponse(assessments []Assessment) (isResponse, isEvaluable bool) {
+	own := slices.DeleteFunc(slices.Clone(assessments), func(a Assessment) bool {
+		return !r.Start.IsBefore(a.Date) || r.responseEnd.IsKnown && !a.Date.IsAtOrBefore(r.responseEnd)
+	})
+	slices.SortStableFunc(own, func(a, b Assessment) int { return cmp.Compare(a.Date.First, b.Date.First) })
+	index := slices.IndexFunc(own, func(a Assessment) bool { return a.IsResponse || a.IsProgression })
+	return index >= 0 && own[index].IsResponse, len(own) > 0
+}
