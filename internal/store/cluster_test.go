@@ -16,6 +16,7 @@ import (
 
 	"tolvera.example/oncopool/internal/identity/pki/pkitest"
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
 	"tolvera.example/oncopool/internal/store/storeclient"
@@ -34,6 +35,8 @@ type testCluster struct {
 	peers  []transport.Peer
 	// roundTrip is the delay on every connection.
 	roundTrip time.Duration
+	// hasWritePermissions applies the production rules. Without it, every client may write every key.
+	hasWritePermissions bool
 	// clientBytes counts what the clients have sent.
 	clientBytes       atomic.Int64
 	closedStreamCount atomic.Int64
@@ -153,6 +156,9 @@ func (c *testCluster) start(nodes ...*testNode) {
 		require.NoError(c.test, err)
 		server, err := Open(node.options)
 		require.NoError(c.test, err)
+		if !c.hasWritePermissions {
+			server.newWritePermission = func(transport.Identity) acceptor.WritePermission { return acceptor.AllowEveryWrite }
+		}
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error, 1)
 		go func() { result <- server.Run(ctx, node.endpoint, listener) }()
@@ -237,4 +243,10 @@ func (c *testCluster) expectUnavailable(key string) {
 	if value, err := c.newClient().Get(c.newContext(400*time.Millisecond), key); !errors.Is(err, context.DeadlineExceeded) {
 		c.test.Fatalf("Get(%q) returned %q with error %v, expected a timeout", key, value, err)
 	}
+}
+
+func (c *testCluster) setRegister(client kv.Client, key, data string) {
+	c.test.Helper()
+	_, err := kv.UpdateRegister(c.newContext(testTimeout), client, key, func([]byte) ([]byte, error) { return []byte(data), nil })
+	require.NoError(c.test, err)
 }

@@ -28,7 +28,11 @@ func (s *Server) accept(conn *transport.Conn) (transport.Handler, error) {
 	conn.SetQueueLimit(sendQueueBytes)
 	switch peer := conn.Peer(); {
 	case peer.Role == transport.RoleCoordinator || peer.Role == transport.RoleOperator:
-		return transport.Handler{OnCall: s.handleClientCall, OnMessage: s.handleClientMessage}, nil
+		mayWrite := s.newWritePermission(peer)
+		return transport.Handler{
+			OnCall:    func(call transport.Call, payload []byte) { s.handleClientCall(call, payload, mayWrite) },
+			OnMessage: func(kind transport.Kind, payload []byte) error { return s.handleClientMessage(kind, payload, mayWrite) },
+		}, nil
 	case peer.Role == transport.RoleStore && peer.Name == s.options.Name:
 		return transport.Handler{OnCall: s.handleBackupCall}, nil
 	case peer.Role == transport.RoleStore && slices.Contains(s.members, peer.Name):
@@ -40,7 +44,7 @@ func (s *Server) accept(conn *transport.Conn) (transport.Handler, error) {
 
 // handleClientCall votes on the connection's goroutine, which saves a handoff and slows a
 // sender while the disk stalls. Reads may be cold and large, so workers execute them.
-func (s *Server) handleClientCall(call transport.Call, payload []byte) {
+func (s *Server) handleClientCall(call transport.Call, payload []byte, mayWrite acceptor.WritePermission) {
 	if call.Kind != protocol.KindRequest {
 		call.Fail(fmt.Errorf("unexpected call of kind %d", call.Kind))
 		return
@@ -52,15 +56,18 @@ func (s *Server) handleClientCall(call transport.Call, payload []byte) {
 	case s.syncer.isFull():
 		s.refuse(call)
 	case request.Operation == protocol.OperationRead:
-		s.enqueue(s.reads, call, func() { s.execute(call, request) })
+		s.enqueue(s.reads, call, func() { s.execute(call, request, mayWrite) })
 	default:
-		s.execute(call, request)
+		s.execute(call, request, mayWrite)
 	}
 }
 
-func (s *Server) execute(call transport.Call, request *protocol.Request) {
-	reply, writeCount := s.acceptor.HandleRequest(request)
+func (s *Server) execute(call transport.Call, request *protocol.Request, mayWrite acceptor.WritePermission) {
+	reply, writeCount := s.acceptor.HandleRequest(request, mayWrite)
 	s.metrics.requests[request.Operation].Inc()
+	if reply.Status == protocol.StatusDenied {
+		s.metrics.deniedWrites.Inc()
+	}
 	payload := protocol.AppendReply(make([]byte, 0, 48), reply)
 	if request.Operation == protocol.OperationRead {
 		s.syncer.respond(call, payload, writeCount)
@@ -69,13 +76,14 @@ func (s *Server) execute(call transport.Call, request *protocol.Request) {
 	}
 }
 
-func (s *Server) handleClientMessage(kind transport.Kind, payload []byte) error {
+// handleClientMessage skips the messages that a later release adds.
+func (s *Server) handleClientMessage(kind transport.Kind, payload []byte, mayWrite acceptor.WritePermission) error {
 	if kind != protocol.KindLearn {
-		return fmt.Errorf("unexpected message of kind %d", kind)
+		return nil
 	}
 	entries, err := protocol.ParseEntries(payload)
 	if err == nil {
-		s.acceptor.Learn(entries)
+		s.acceptor.Learn(entries, mayWrite)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	requests       map[protocol.Operation]prometheus.Counter
 	refusals       prometheus.Counter
+	deniedWrites   prometheus.Counter
 	fetchedRecords prometheus.Counter
 	backlog        *prometheus.GaugeVec
 	syncSeconds    prometheus.Histogram
@@ -37,6 +38,7 @@ func newMetrics(registerer prometheus.Registerer, server *Server) *metrics {
 			protocol.OperationSyncDirectory: requests.WithLabelValues("sync_directory"),
 		},
 		refusals:       factory.NewCounter(prometheus.CounterOpts{Name: "oncopool_store_overload_refusals_total", Help: "Calls refused because a queue was full."}),
+		deniedWrites:   factory.NewCounter(prometheus.CounterOpts{Name: "oncopool_store_denied_writes_total", Help: "Writes of keys that the client's certificate does not cover."}),
 		fetchedRecords: factory.NewCounter(prometheus.CounterOpts{Name: "oncopool_store_fetched_records_total", Help: "Records fetched from peers."}),
 		backlog:        factory.NewGaugeVec(prometheus.GaugeOpts{Name: "oncopool_store_backlog_entries", Help: "Entries of a peer's log that the node has yet to compare."}, []string{"peer"}),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{

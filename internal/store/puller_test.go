@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -33,7 +34,8 @@ func (c *testCluster) fill(valueCount int, nodes ...*testNode) {
 			reply, _ := node.acceptor.HandleRequest(&protocol.Request{
 				Operation: protocol.OperationAccept, Vector: vector, Key: protocol.NewKey(protocol.SpaceValue, fmt.Sprintf("%x", value.Hashes[0])),
 				Ballot: protocol.Ballot{Epoch: vector.Epoch(), ProposerID: 1}, Value: value,
-			})
+			}, acceptor.AllowEveryWrite)
+
 			if reply.Status != protocol.StatusOK {
 				c.test.Fatalf("value %d got status %d from %s", index, reply.Status, node.options.Name)
 			}

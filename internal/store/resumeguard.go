@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -35,9 +34,6 @@ type resumeGuard struct {
 func newResumeGuard(node *acceptor.Acceptor, logger *slog.Logger, nodeCount int) *resumeGuard {
 	return &resumeGuard{acceptor: node, logger: logger, peerConns: make([]atomic.Pointer[transport.Conn], nodeCount)}
 }
-
-// newSessionID includes the time, because each resume of a snapshot repeats the generator's output.
-func newSessionID() uint64 { return (rand.Uint64() ^ uint64(time.Now().UnixNano())) | 1 }
 
 // admitConn returns once a connection that is open by now may be used: the
 // connections to a quorum have survived since before it, or the node is recovering.

@@ -20,10 +20,7 @@ func (c *testCluster) breakConnections(nodes ...*testNode) {
 
 // readOnNewConnection returns the status of a read under the node's own vector.
 func (c *testCluster) readOnNewConnection(nodeIndex int) protocol.Status {
-	request := &protocol.Request{Operation: protocol.OperationRead, Vector: c.nodes[nodeIndex].acceptor.NewPullRequest(0).Vector, Key: "vanswer"}
-	conn := require.Value(c.newEndpoint(transport.RoleCoordinator, "client").Connect(c.test.Context(), c.peers[nodeIndex], nil))
-	payload := require.Value(conn.Call(c.newContext(testTimeout), protocol.KindRequest, protocol.AppendRequest(nil, request)))
-	return require.Value(protocol.ParseReply(payload, len(c.nodes))).Status
+	return c.sendRequest(transport.RoleCoordinator, nodeIndex, protocol.Request{Operation: protocol.OperationRead, Vector: c.nodes[nodeIndex].acceptor.NewPullRequest(0).Vector, Key: "vanswer"}).Status
 }
 
 func pauseNodes(isPaused bool, nodes ...*testNode) {

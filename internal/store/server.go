@@ -18,6 +18,7 @@ import (
 
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/store/protocol"
 )
 
 // Options configures a node.
@@ -80,16 +81,17 @@ func updateDatabase(options Options, directory string, update func(acceptor.Stor
 
 // Server is one run of a node.
 type Server struct {
-	options      Options
-	members      []string
-	logger       *slog.Logger
-	acceptor     *acceptor.Acceptor
-	syncer       *syncer
-	metrics      *metrics
-	reads        chan func()
-	peerCalls    chan func()
-	catchUpLease catchUpLease
-	resumeGuard  *resumeGuard
+	options            Options
+	members            []string
+	logger             *slog.Logger
+	acceptor           *acceptor.Acceptor
+	syncer             *syncer
+	metrics            *metrics
+	reads              chan func()
+	peerCalls          chan func()
+	catchUpLease       catchUpLease
+	resumeGuard        *resumeGuard
+	newWritePermission func(client transport.Identity) acceptor.WritePermission
 
 	// closeMutex guards database for the callers that Run does not wait for. It is nil after Close.
 	closeMutex sync.RWMutex
@@ -103,14 +105,14 @@ func Open(options Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		options: options, members: members, logger: options.Logger,
+		options: options, members: members, logger: options.Logger, newWritePermission: newWritePermission,
 		reads: make(chan func(), maxQueuedReads), peerCalls: make(chan func(), maxQueuedPeerCalls),
 	}
 	if s.database, err = openDatabase(options, options.getDatabasePath(), createIfMissing); err != nil {
 		return nil, err
 	}
 	s.acceptor, err = acceptor.Open(s.database, acceptor.Options{
-		Name: options.Name, Members: members, AbsentMembers: options.AbsentNodes, NewSessionID: newSessionID, Limits: acceptor.DefaultLimits(),
+		Name: options.Name, Members: members, AbsentMembers: options.AbsentNodes, NewSessionID: protocol.NewRandomID, Limits: acceptor.DefaultLimits(),
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), s.Close())

@@ -165,7 +165,8 @@ func TestReplacedNodeCopiesFetchesThatAreCutOff(t *testing.T) {
 	c.awaitReady(node)
 	reply, _ := node.acceptor.HandleRequest(&protocol.Request{
 		Operation: protocol.OperationRead, Vector: node.acceptor.NewPullRequest(1).Vector, Key: "vanswer", IsValueRequested: true,
-	})
+	}, acceptor.AllowEveryWrite)
+
 	if reply.Value == nil || !value.Equal(kv.Value{Body: reply.Value.Body, Chunks: reply.Value.Chunks}) {
 		t.Errorf("the replaced node replied with status %d and without the saved value", reply.Status)
 	}

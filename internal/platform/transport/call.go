@@ -41,11 +41,20 @@ func (c Call) finish(kind Kind, payload []byte) {
 // so it must not block, and result is valid only until it returns.
 type ResultFunc func(result []byte, err error)
 
-// StartCall sends a call without waiting. Unless it returns an error, onResult runs
+// PendingCall identifies a call that StartCall sent.
+type PendingCall struct {
+	calls *pendingCalls
+	id    uint64
+}
+
+// Cancel releases the call's ResultFunc, unless it has started. The peer may still execute the call.
+func (p PendingCall) Cancel() { p.calls.remove(p.id) }
+
+// StartCall sends a call without waiting. Unless it returns an error or the call is canceled, onResult runs
 // exactly once: with the peer's result, or with the cause of the connection's close.
-func (c *Conn) StartCall(kind Kind, payload []byte, onResult ResultFunc) error {
-	_, err := c.startCall(kind, payload, onResult)
-	return err
+func (c *Conn) StartCall(kind Kind, payload []byte, onResult ResultFunc) (PendingCall, error) {
+	id, err := c.startCall(kind, payload, onResult)
+	return PendingCall{&c.calls, id}, err
 }
 
 // Call sends a call and waits for its result, which the caller owns.

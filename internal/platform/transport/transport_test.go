@@ -100,7 +100,7 @@ func TestCallReturnsResultOrRemoteError(t *testing.T) {
 func TestCloseFailsPendingCalls(t *testing.T) {
 	conn := startServer(t, acceptEcho).connect(t)
 	outcome := make(chan error, 1)
-	if err := conn.StartCall(2, nil, func(_ []byte, err error) { outcome <- err }); err != nil {
+	if _, err := conn.StartCall(2, nil, func(_ []byte, err error) { outcome <- err }); err != nil {
 		t.Fatal(err)
 	}
 	cause := errors.New("test cause")

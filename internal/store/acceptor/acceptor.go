@@ -102,14 +102,14 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 // GetWriteCount returns the number of completed Storage.Apply calls.
 func (a *Acceptor) GetWriteCount() uint64 { return a.writeCount.Load() }
 
-// HandleRequest executes a request that passed protocol.ParseRequest.
-func (a *Acceptor) HandleRequest(request *protocol.Request) (reply *protocol.Reply, writeCount uint64) {
+// HandleRequest executes a request that passed protocol.ParseRequest, for a client with the permission mayWrite.
+func (a *Acceptor) HandleRequest(request *protocol.Request, mayWrite WritePermission) (reply *protocol.Reply, writeCount uint64) {
 	if request.Operation == protocol.OperationRead {
 		// Loading the header outside the mutex keeps a cold read from delaying votes.
 		return a.handleRead(request)
 	}
 	a.mutex.Lock()
-	reply, header := a.execute(request)
+	reply, header := a.execute(request, mayWrite)
 	writeCount = a.getRequiredWriteCount(header)
 	if request.Operation == protocol.OperationPublish || len(reply.Directory) > 0 {
 		writeCount = max(writeCount, a.directory.writeCount)
@@ -138,6 +138,9 @@ func (a *Acceptor) getRequiredWriteCount(header storedHeader) uint64 {
 
 // admit returns the refusal of a request with vector, or nil if the node may execute it.
 func (a *Acceptor) admit(vector protocol.Vector) *protocol.Reply {
+	if !a.isVectorPlausible(vector) {
+		return &protocol.Reply{Status: protocol.StatusUnavailable}
+	}
 	a.mergeVector(vector)
 	if !a.recovery.isComplete {
 		return &protocol.Reply{Status: protocol.StatusUnavailable}
@@ -172,18 +175,22 @@ func (a *Acceptor) handleRead(request *protocol.Request) (*protocol.Reply, uint6
 }
 
 // execute returns the reply without its value, and the header that the reply reports.
-func (a *Acceptor) execute(request *protocol.Request) (*protocol.Reply, storedHeader) {
+func (a *Acceptor) execute(request *protocol.Request, mayWrite WritePermission) (*protocol.Reply, storedHeader) {
 	if len(a.promises) >= a.options.Limits.PromiseCount {
 		a.mergeVector(a.metadata.Vector.Increment(len(a.options.Members)))
 	}
 	if refusal := a.admit(request.Vector); refusal != nil {
 		return refusal, storedHeader{}
 	}
-	switch request.Operation {
-	case protocol.OperationSyncDirectory:
+	switch {
+	case request.Operation == protocol.OperationSyncDirectory:
 		return a.listDirectory(request.Position), storedHeader{}
-	case protocol.OperationPublish:
-		return a.publish(request.Directory), storedHeader{}
+	case request.Operation == protocol.OperationPublish:
+		return a.handlePublish(request.Directory, mayWrite), storedHeader{}
+	case !mayWrite(request.Key.Space(), request.Key.Name()):
+		return &protocol.Reply{Status: protocol.StatusDenied}, storedHeader{}
+	case !a.isPublishable(request):
+		return &protocol.Reply{Status: protocol.StatusUnavailable}, storedHeader{}
 	default:
 		return a.vote(request)
 	}
@@ -209,6 +216,9 @@ func (a *Acceptor) vote(request *protocol.Request) (*protocol.Reply, storedHeade
 			return &protocol.Reply{Status: protocol.StatusMissingChunks}, storedHeader{}
 		}
 		header = a.getHeader(key)
+	case !a.hasContent(key, header, &request.Value):
+		// A ballot has one value, unless its proposer resumed from a memory snapshot.
+		return &protocol.Reply{Status: protocol.StatusRejected, Promised: promised, Header: header.Header}, header
 	case !header.IsVote:
 		header.IsVote = true
 		a.apply([]Write{a.setHeader(key, header)})
@@ -219,12 +229,12 @@ func (a *Acceptor) vote(request *protocol.Request) (*protocol.Reply, storedHeade
 
 // Learn marks the ballots of entries as chosen, so that one node can answer a read.
 // The marks are an optimization and need no sync.
-func (a *Acceptor) Learn(entries []protocol.Entry) {
+func (a *Acceptor) Learn(entries []protocol.Entry, mayWrite WritePermission) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var writes []Write
 	for _, entry := range entries {
-		if space := entry.Key.Space(); space != protocol.SpaceValue && space != protocol.SpaceRegister {
+		if space := entry.Key.Space(); space != protocol.SpaceValue && space != protocol.SpaceRegister || !mayWrite(space, entry.Key.Name()) {
 			continue
 		}
 		header := a.getHeader(entry.Key)

@@ -10,10 +10,10 @@ import (
 
 // PullRequest asks a peer for the next entries of its log. It is encoded as CBOR.
 type PullRequest struct {
-	Version int
-	Members []string
-	Vector  protocol.Vector
-	Cursor  Cursor
+	Version, MinVersion uint64
+	Members             []string
+	Vector              protocol.Vector
+	Cursor              Cursor
 
 	peerIndex int
 	outdated  chan struct{}
@@ -48,9 +48,8 @@ type FetchReply struct {
 
 // FetchedRecord is an encoded protocol.Header and an encoded protocol.Value without chunks.
 type FetchedRecord struct {
-	_       struct{} `cbor:",toarray"`
-	Header  []byte
-	Content []byte
+	Header  []byte `cbor:"1,keyasint"`
+	Content []byte `cbor:"2,keyasint"`
 }
 
 // NewPullRequest returns the request for the next page of the log of the peer at peerIndex.
@@ -58,7 +57,8 @@ func (a *Acceptor) NewPullRequest(peerIndex int) *PullRequest {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return &PullRequest{
-		Version: protocol.Version, Members: a.options.Members, Vector: a.metadata.Vector, Cursor: a.metadata.Cursors[peerIndex],
+		Version: protocol.Version, MinVersion: protocol.MinVersion,
+		Members: a.options.Members, Vector: a.metadata.Vector, Cursor: a.metadata.Cursors[peerIndex],
 		peerIndex: peerIndex, outdated: a.recovery.pullsOutdated, ownLogEnd: a.nextLogIndex,
 	}
 }
@@ -66,8 +66,8 @@ func (a *Acceptor) NewPullRequest(peerIndex int) *PullRequest {
 // HandlePull returns a page of the log. A node that has not recovered answers too, because
 // a cold start merges the disks of such nodes.
 func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCount uint64, err error) {
-	if request.Version != protocol.Version {
-		return nil, 0, fmt.Errorf("pull has protocol version %d, expected %d", request.Version, protocol.Version)
+	if err := protocol.CheckVersions(request.MinVersion, request.Version); err != nil {
+		return nil, 0, err
 	}
 	if !slices.Equal(request.Members, a.options.Members) || len(request.Vector) != len(request.Members)+1 {
 		return nil, 0, fmt.Errorf("pull is for a store of nodes %v, but this store has %v", request.Members, a.options.Members)

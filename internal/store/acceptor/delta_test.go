@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
@@ -24,7 +25,8 @@ func (s *script) acceptChunks(t *testing.T, name string, chunks [][]byte, voters
 		reply, _ := s.nodes[voter].HandleRequest(&protocol.Request{
 			Operation: protocol.OperationAccept, Vector: vector, Key: protocol.NewKey(protocol.SpaceValue, name),
 			Ballot: protocol.Ballot{Epoch: vector.Epoch(), Round: 1, ProposerID: 1}, Value: value,
-		})
+		}, acceptor.AllowEveryWrite)
+
 		if reply.Status != protocol.StatusOK {
 			t.Fatalf("node %d returned status %d for %s", voter, reply.Status, name)
 		}
@@ -35,7 +37,8 @@ func (s *script) requireChunks(t *testing.T, index int, name string, expected []
 	t.Helper()
 	reply, _ := s.nodes[index].HandleRequest(&protocol.Request{
 		Operation: protocol.OperationRead, Vector: s.getVector(index), Key: protocol.NewKey(protocol.SpaceValue, name), IsValueRequested: true,
-	})
+	}, acceptor.AllowEveryWrite)
+
 	if reply.Value == nil || !slices.EqualFunc(reply.Value.Chunks, expected, bytes.Equal) {
 		t.Fatalf("node %d returned status %d and other chunks for %s", index, reply.Status, name)
 	}

@@ -42,15 +42,32 @@ func (d *directoryIndex) replace(previousLogIndex, logIndex uint64, entry protoc
 	d.records = append(d.records, directoryRecord{logIndex, entry})
 }
 
-// publish stores the entries that are newer than the node's. The caller holds the mutex.
-func (a *Acceptor) publish(entries []protocol.DirectoryEntry) *protocol.Reply {
+// getPublishedVersion returns the version of the directory entry called name, or 0. The caller holds the mutex.
+func (a *Acceptor) getPublishedVersion(name string) uint64 {
+	return a.getHeader(protocol.NewKey(protocol.SpaceDirectory, name)).Ballot.Round
+}
+
+// handlePublish succeeds if the node then holds each of entries or a later version. Every mirror writes back
+// the entries that it finds on a minority, also those that it may not write. Such an entry has to arrive
+// from its writer or through a peer's log, and the mirror retries until then. The caller holds the mutex.
+func (a *Acceptor) handlePublish(entries []protocol.DirectoryEntry, mayWrite WritePermission) *protocol.Reply {
+	reply := &protocol.Reply{Status: protocol.StatusOK}
 	for _, entry := range entries {
-		key, ballot := protocol.NewKey(protocol.SpaceDirectory, entry.Name), protocol.Ballot{Round: entry.Version}
-		if header := a.getHeader(key); header.isReplacedBy(key, ballot) {
-			a.storeRecord(key, header, protocol.Header{Ballot: ballot}, &protocol.Value{Body: entry.Data})
+		switch heldVersion := a.getPublishedVersion(entry.Name); {
+		case entry.Version <= heldVersion:
+		case mayWrite(protocol.SpaceRegister, entry.Name) && isWithinLead(entry.Version, heldVersion, maxVersionLead):
+			a.publish(entry)
+		default:
+			reply.Status = protocol.StatusUnavailable
 		}
 	}
-	return &protocol.Reply{Status: protocol.StatusOK}
+	return reply
+}
+
+// publish stores entry, which is newer than the node's. The caller holds the mutex.
+func (a *Acceptor) publish(entry protocol.DirectoryEntry) {
+	key := protocol.NewKey(protocol.SpaceDirectory, entry.Name)
+	a.storeRecord(key, a.getHeader(key), protocol.Header{Ballot: protocol.Ballot{Round: entry.Version}}, &protocol.Value{Body: entry.Data})
 }
 
 // listDirectory returns the entries that a client at position lacks. The caller holds the mutex.

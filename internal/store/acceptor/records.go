@@ -83,6 +83,11 @@ func (a *Acceptor) loadContent(key protocol.Key, header storedHeader) []byte {
 	return content
 }
 
+// hasContent reports whether the record of key that header describes holds value. The caller holds the mutex.
+func (a *Acceptor) hasContent(key protocol.Key, header storedHeader, value *protocol.Value) bool {
+	return bytes.Equal(a.loadContent(key, header), protocol.AppendValue(nil, &protocol.Value{Body: value.Body, Hashes: value.Hashes}))
+}
+
 // loadRecord returns the current record of key. It needs no lock.
 func (a *Acceptor) loadRecord(key protocol.Key) (header storedHeader, content []byte) {
 	for content == nil {

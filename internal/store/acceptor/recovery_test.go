@@ -83,7 +83,8 @@ func (s *script) accept(name string, round uint64, voters ...int) (voteCount int
 		reply, _ := s.nodes[voter].HandleRequest(&protocol.Request{
 			Operation: protocol.OperationAccept, Vector: vector, Key: protocol.NewKey(protocol.SpaceValue, name),
 			Ballot: protocol.Ballot{Epoch: vector.Epoch(), Round: round, ProposerID: 1},
-		})
+		}, acceptor.AllowEveryWrite)
+
 		if reply.Status == protocol.StatusOK {
 			voteCount++
 		}
@@ -187,7 +188,7 @@ func TestReplacedRunStopsVoting(t *testing.T) {
 	replaced := s.nodes[0]
 	s.wipe(0)
 	s.pull(0, 1, 2, 3, 1, 2, 3)
-	reply, _ := replaced.HandleRequest(&protocol.Request{Operation: protocol.OperationRead, Vector: s.getVector(1), Key: "vanswer"})
+	reply, _ := replaced.HandleRequest(&protocol.Request{Operation: protocol.OperationRead, Vector: s.getVector(1), Key: "vanswer"}, acceptor.AllowEveryWrite)
 	if reply.Status != protocol.StatusUnavailable {
 		t.Errorf("the replaced run replied with status %d", reply.Status)
 	}

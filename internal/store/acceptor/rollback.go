@@ -53,18 +53,20 @@ func (a *Acceptor) mergeHighWaterMarks(highWaterMarks []HighWaterMark) (isChange
 // publishPossibleLoss raises kv.RestoreKey, which suspends the API until an operator's command, if a confirmed write
 // may be on none of the merged disks. The entry holds the high-water marks that show the loss, so that a node which recovers later
 // does not report it again: that would undo the operator's command. The caller holds the mutex.
-func (a *Acceptor) publishPossibleLoss(progress progress) {
+func (a *Acceptor) publishPossibleLoss(progress progress) (isPublished bool) {
 	var version uint64
 	switch quorumSize := protocol.GetQuorumSize(len(a.options.Members)); {
 	case progress.restoreID != 0 && progress.intactCount < quorumSize:
 		version = progress.restoreID
 	case progress.intactCount+progress.foundingCount < quorumSize && slices.ContainsFunc(progress.rolledBackIndexes, a.isRollbackUnreported):
 		// A founding disk that had voted would count as rolled back.
-		version = a.getHeader(restoreKey).Ballot.Round + 1
-	default:
-		return
+		version = a.getPublishedVersion(kv.RestoreKey) + 1
 	}
-	a.publish([]protocol.DirectoryEntry{{Name: kv.RestoreKey, Version: version, Data: wire.Marshal(a.recovery.seenHighWaterMarks)}})
+	if version <= a.getPublishedVersion(kv.RestoreKey) {
+		return false
+	}
+	a.publish(protocol.DirectoryEntry{Name: kv.RestoreKey, Version: version, Data: wire.Marshal(a.recovery.seenHighWaterMarks)})
+	return true
 }
 
 // isRollbackUnreported reports whether the node at nodeIndex is known to have voted since kv.RestoreKey was raised.

@@ -22,7 +22,7 @@ func (s *script) snapshotDisks() (disks []*acceptortest.Disk) {
 func (s *script) expectLossReport(t *testing.T, isExpected bool) {
 	t.Helper()
 	for index, node := range s.nodes {
-		reply, _ := node.HandleRequest(&protocol.Request{Operation: protocol.OperationSyncDirectory, Vector: s.getVector(index)})
+		reply, _ := node.HandleRequest(&protocol.Request{Operation: protocol.OperationSyncDirectory, Vector: s.getVector(index)}, acceptor.AllowEveryWrite)
 		if isReported := len(reply.Directory) == 1 && reply.Directory[0].Name == kv.RestoreKey; reply.Status != protocol.StatusOK || isReported != isExpected {
 			t.Errorf("node %d lists %v with status %d, expected a report of a loss: %t", index, reply.Directory, reply.Status, isExpected)
 		}
@@ -101,7 +101,7 @@ func TestRollbacksWithRecoveriesBetweenThemAreNotReported(t *testing.T) {
 }
 
 func (s *script) getRestoreVersion(index int) uint64 {
-	reply, _ := s.nodes[index].HandleRequest(&protocol.Request{Operation: protocol.OperationSyncDirectory, Vector: s.getVector(index)})
+	reply, _ := s.nodes[index].HandleRequest(&protocol.Request{Operation: protocol.OperationSyncDirectory, Vector: s.getVector(index)}, acceptor.AllowEveryWrite)
 	if len(reply.Directory) == 0 {
 		return 0
 	}

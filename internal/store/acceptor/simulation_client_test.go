@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/proposer"
 	"tolvera.example/oncopool/internal/store/protocol"
@@ -163,7 +164,7 @@ func (o *operation) execute(step proposer.Step) {
 		for _, n := range o.nodes {
 			o.send(o.index, n.index, func() {
 				if n.acceptor != nil {
-					n.acceptor.Learn([]protocol.Entry{*step.Chosen})
+					n.acceptor.Learn([]protocol.Entry{*step.Chosen}, acceptor.AllowEveryWrite)
 				}
 			})
 		}
@@ -176,8 +177,8 @@ func (o *operation) execute(step proposer.Step) {
 		o.recordReturn(o.historyIndex, step.Result)
 		o.versions[o.input.key.Name()] = step.Result.Register.Version
 		o.end()
-	case step.Request != nil && o.hasSnapshots && o.proposal.ReadsRegister() && o.random.IntN(8) == 0:
-		o.execute(o.proposal.Restart())
+	case step.Request != nil && o.hasSnapshots && o.proposal.CanRestart() && o.random.IntN(8) == 0:
+		o.execute(o.proposal.Restart(o.random.Uint64() | 1))
 	case step.Request != nil:
 		o.scheduleRetry(pick[int64](o.simulation, 60, 60, 400))
 		for nodeIndex := range o.nodes {

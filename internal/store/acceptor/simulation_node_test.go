@@ -111,7 +111,7 @@ func (n *node) call(from int, request protocol.Request, onReply func(*protocol.R
 			if n.isRecoverySkipped {
 				n.acceptor.SkipRecovery(request.Vector)
 			}
-			reply, writeCount = n.acceptor.HandleRequest(require.Value(protocol.ParseRequest(payload, len(n.nodes))))
+			reply, writeCount = n.acceptor.HandleRequest(require.Value(protocol.ParseRequest(payload, len(n.nodes))), acceptor.AllowEveryWrite)
 		}
 		parsed := require.Value(protocol.ParseReply(protocol.AppendReply(nil, reply), len(n.nodes)))
 		respond := func() {

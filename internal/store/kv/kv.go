@@ -25,6 +25,9 @@ var ErrNotFound = errors.New("no value is saved under this key")
 var ErrRolledBack = errors.New("the store was rolled back or restored and may have lost saved answers; " +
 	"the network's operator must restart every coordinator and run `oncopool token resume`")
 
+// ErrWriteDenied reports a write of a key that the client's certificate does not cover.
+var ErrWriteDenied = errors.New("this certificate may not write the key")
+
 // ChunkFamilyBytes is the length of the prefix that names a chunk's family. The store expects the
 // chunks of a family to be similar, and keeps their differences. This affects only the space that they take.
 const ChunkFamilyBytes = 8

@@ -4,11 +4,15 @@
 package proposer
 
 import (
+	"fmt"
 	"strings"
 
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
+
+// maxRound is above the round of every correct proposer, and far below an overflow.
+const maxRound = 1 << 62
 
 // Step is what the caller of a Proposal does next. The zero Step means to keep waiting.
 type Step struct {
@@ -45,11 +49,12 @@ type Options struct {
 
 // Proposal is one linearizable operation on one key.
 type Proposal struct {
-	key         protocol.Key
-	id          uint64
-	vector      protocol.Vector
-	sourceIndex int
-	isRead      bool
+	key protocol.Key
+	// id names the writer of a register version, and ballotID that of a ballot.
+	id, ballotID uint64
+	vector       protocol.Vector
+	sourceIndex  int
+	isRead       bool
 	// ownValue is nil in a write until Propose. swap is nil unless the operation is one.
 	ownValue *protocol.Value
 	swap     *swap
@@ -73,7 +78,7 @@ type Proposal struct {
 
 func newProposal(key protocol.Key, options Options) *Proposal {
 	return &Proposal{
-		key: key, id: options.ID, vector: options.Vector, sourceIndex: options.SourceIndex,
+		key: key, id: options.ID, ballotID: options.ID, vector: options.Vector, sourceIndex: options.SourceIndex,
 		replies: make([]*protocol.Reply, len(options.Vector)-1),
 	}
 }
@@ -116,13 +121,14 @@ func (p *Proposal) Start() Step {
 	return p.prepare()
 }
 
-// ReadsRegister reports whether the proposal reads a register's state, which it may then write or publish.
-func (p *Proposal) ReadsRegister() bool { return !p.isWriteOnce() && (p.swap != nil || p.isRead) }
+// CanRestart reports whether the proposal reads or writes a key, and is not only a publication.
+func (p *Proposal) CanRestart() bool { return p.isWriteOnce() || p.swap != nil || p.isRead }
 
-// Restart discards the register state that the proposal has read, because the store may have been restored since.
-// That state could be ahead of the register, and would hide or overwrite its next versions.
-func (p *Proposal) Restart() Step {
-	p.result = nil
+// Restart discards what the proposal has read and prepared. The store may have been restored since, and a register's
+// earlier state would hide or overwrite its next versions. The caller may also have resumed from a memory snapshot,
+// after it sent another value under these ballots. Later ballots therefore carry ballotID, which is like Options.ID.
+func (p *Proposal) Restart(ballotID uint64) Step {
+	p.result, p.ballotID = nil, ballotID
 	return p.Start()
 }
 
@@ -236,7 +242,11 @@ func (p *Proposal) send(request *protocol.Request) Step {
 // prepare starts a ballot above every earlier one of this proposal. The first attempt ignores other
 // proposers: equal rounds are decided by the ID, whereas outbidding at once would let no proposer finish.
 func (p *Proposal) prepare() Step {
-	ballot := protocol.Ballot{Epoch: p.vector.Epoch(), Round: 1, ProposerID: p.id}
+	if p.highestSeen.Epoch == p.vector.Epoch() && p.highestSeen.Round >= maxRound {
+		// A faulty proposer has used up the key's rounds. They start again in the next epoch.
+		p.vector = p.vector.Increment(len(p.replies))
+	}
+	ballot := protocol.Ballot{Epoch: p.vector.Epoch(), Round: 1, ProposerID: p.ballotID}
 	switch {
 	case p.isPassive():
 		ballot.Round = 0
@@ -275,6 +285,9 @@ func (p *Proposal) publish() Step {
 
 func (p *Proposal) evaluate() Step {
 	counts, quorumSize := countReplies(p.replies), p.getQuorumSize()
+	if counts.deniedCount >= quorumSize {
+		return p.setResult(&Result{Err: fmt.Errorf("key %q: %w", p.key.Name(), kv.ErrWriteDenied)})
+	}
 	hasReports := counts.reportCount >= quorumSize
 	isChosen := hasReports && counts.isChosen
 	switch p.request.Operation {

@@ -4,8 +4,9 @@ import "tolvera.example/oncopool/internal/store/protocol"
 
 // tally summarizes the replies to one request.
 type tally struct {
-	okCount      int
-	failureCount int
+	okCount int
+	// failureCount includes deniedCount.
+	failureCount, deniedCount int
 	// reportCount counts the replies that report a header, and emptyCount those with no record.
 	reportCount int
 	emptyCount  int
@@ -25,6 +26,9 @@ func countReplies(replies []*protocol.Reply) tally {
 	for _, reply := range replies {
 		if reply == nil {
 			continue
+		}
+		if reply.Status == protocol.StatusDenied {
+			result.deniedCount++
 		}
 		if !isReport(reply) {
 			result.failureCount++

@@ -8,9 +8,6 @@ import (
 	"tolvera.example/oncopool/internal/platform/varint"
 )
 
-// Version is the first field of every request. A node refuses any other.
-const Version = 1
-
 // The kinds of the frames that a store node receives.
 const (
 	// KindRequest is a call from a client: a Request, with a Reply as result.
@@ -182,7 +179,7 @@ func (d *decoder) readDirectory() (entries []DirectoryEntry) {
 
 // AppendRequest appends the encoding of request.
 func AppendRequest(buffer []byte, request *Request) []byte {
-	buffer = appendVector(append(buffer, Version, byte(request.Operation)), request.Vector)
+	buffer = appendVector(append(buffer, Version, MinVersion, byte(request.Operation)), request.Vector)
 	buffer = appendBallot(varint.AppendBytes(buffer, request.Key), request.Ballot)
 	buffer = appendPosition(appendFlags(buffer, request.IsValueRequested), request.Position)
 	return appendDirectory(AppendValue(buffer, &request.Value), request.Directory)
@@ -191,13 +188,15 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 // ParseRequest decodes and validates a request to a store of nodeCount nodes. Its byte slices alias data.
 func ParseRequest(data []byte, nodeCount int) (*Request, error) {
 	d := newDecoder(data)
-	if version := d.ReadUint(); version != Version {
-		return nil, fmt.Errorf("request has protocol version %d, expected %d", version, Version)
+	maxVersion, minVersion := d.ReadUint(), d.ReadUint()
+	if err := CheckVersions(minVersion, maxVersion); err != nil {
+		return nil, err
 	}
 	request := &Request{
 		Operation: Operation(d.ReadUint()), Vector: d.readVector(), Key: Key(d.ReadBytes()), Ballot: d.readBallot(),
 		IsValueRequested: d.ReadUint() != 0, Position: d.readPosition(), Value: d.readValue(), Directory: d.readDirectory(),
 	}
+	d.skipExtensions()
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("request: %w", err)
 	}
@@ -271,6 +270,7 @@ func ParseReply(data []byte, nodeCount int) (*Reply, error) {
 		reply.Value = new(d.readValue())
 	}
 	reply.Directory = d.readDirectory()
+	d.skipExtensions()
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("reply: %w", err)
 	}

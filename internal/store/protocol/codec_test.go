@@ -63,8 +63,30 @@ func TestInvalidRequestIsRefused(t *testing.T) {
 			t.Errorf("got error %v, expected %q", err, expectedError)
 		}
 	}
-	if _, err := ParseRequest([]byte{Version + 1}, 3); !strings.Contains(fmt.Sprint(err), "protocol version 2") {
-		t.Errorf("got error %v for a newer version", err)
+}
+
+func TestRequestNeedsACommonVersion(t *testing.T) {
+	for versions, isAccepted := range map[[2]byte]bool{
+		{Version + 1, Version}: true, {Version + 1, Version + 1}: false, {MinVersion, MinVersion - 1}: true, {MinVersion - 1, MinVersion - 1}: false,
+	} {
+		data := AppendRequest(nil, newSampleRequest())
+		copy(data, versions[:])
+		if _, err := ParseRequest(data, 3); (err == nil) != isAccepted || err != nil && !strings.Contains(err.Error(), "protocol version") {
+			t.Errorf("versions %d down to %d: got error %v", versions[0], versions[1], err)
+		}
+	}
+}
+
+func TestUnknownExtensionFieldsAreSkipped(t *testing.T) {
+	const extensions = "\x01\x03new\x09\x00"
+	if request, err := ParseRequest(append(AppendRequest(nil, newSampleRequest()), extensions...), 3); err != nil || !reflect.DeepEqual(request, newSampleRequest()) {
+		t.Errorf("got request %+v with error %v", request, err)
+	}
+	if reply, err := ParseReply(append(AppendReply(nil, newSampleReply()), extensions...), 3); err != nil || !reflect.DeepEqual(reply, newSampleReply()) {
+		t.Errorf("got reply %+v with error %v", reply, err)
+	}
+	if _, err := ParseReply(append(AppendReply(nil, newSampleReply()), extensions[:3]...), 3); err == nil {
+		t.Error("a truncated extension field was accepted")
 	}
 }
 

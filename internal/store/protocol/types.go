@@ -184,6 +184,8 @@ const (
 	StatusStaleVector
 	// StatusMissingChunks means that the node lacks a chunk that the request omitted.
 	StatusMissingChunks
+	// StatusDenied means that the client may not write the key.
+	StatusDenied
 )
 
 // DirectoryEntry is a published version of a directory register.

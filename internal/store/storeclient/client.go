@@ -4,11 +4,9 @@
 package storeclient
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -158,9 +156,11 @@ func (c *Client) run(ctx context.Context, proposal *proposer.Proposal) *proposer
 }
 
 func (c *Client) newOptions() proposer.Options {
-	// The top bit is clear so that the ID takes 9 bytes as a varint.
-	return proposer.Options{ID: rand.Uint64()>>1 | 1, Vector: c.getVector(), SourceIndex: int(c.nearestNode.Load())}
+	return proposer.Options{ID: newProposerID(), Vector: c.getVector(), SourceIndex: int(c.nearestNode.Load())}
 }
+
+// newProposerID clears the top bit, so that the ID takes 9 bytes as a varint.
+func newProposerID() uint64 { return protocol.NewRandomID() &^ (1 << 63) }
 
 func (c *Client) getVector() protocol.Vector {
 	c.mutex.Lock()
@@ -188,53 +188,4 @@ func (c *Client) explain(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("no reply from a quorum of store nodes: %w%s", ctx.Err(), causes.String())
-}
-
-// connSet holds the connection to each node, or nil.
-type connSet [protocol.MaxNodeCount]*transport.Conn
-
-func (c *Client) getConns() (conns connSet) {
-	for index, link := range c.links {
-		conns[index] = link.Conn()
-	}
-	return conns
-}
-
-func (s *connSet) isSubsetOf(other *connSet) bool {
-	for index, conn := range s {
-		if conn != nil && conn != other[index] {
-			return false
-		}
-	}
-	return true
-}
-
-// call sends request to one node over conn, which may be nil. It returns false if it cannot. Otherwise onReply runs
-// once on another goroutine, with StatusUnavailable if the call fails.
-func (c *Client) call(conn *transport.Conn, nodeIndex int, request *protocol.Request, onReply func(*protocol.Reply)) bool {
-	if conn == nil {
-		return false
-	}
-	buffer := c.bufferPool.Get().(*[]byte)
-	defer c.bufferPool.Put(buffer)
-	*buffer = protocol.AppendRequest((*buffer)[:0], request)
-	return conn.StartCall(protocol.KindRequest, *buffer, func(payload []byte, err error) {
-		var reply *protocol.Reply
-		if err == nil {
-			reply, err = protocol.ParseReply(bytes.Clone(payload), len(c.links))
-		}
-		if err == nil && reply.Status == protocol.StatusUnavailable {
-			err = errRecovering
-		}
-		if err != nil {
-			c.failures[nodeIndex].Store(new(err))
-			reply = &protocol.Reply{Status: protocol.StatusUnavailable}
-		} else {
-			c.failures[nodeIndex].Store(nil)
-		}
-		if reply.Status == protocol.StatusStaleVector {
-			c.mergeVector(reply.Vector)
-		}
-		onReply(reply)
-	}) == nil
 }

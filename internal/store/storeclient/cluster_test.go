@@ -140,7 +140,7 @@ func (c *testCluster) newHandler(nodeIndex int, node *testNode) transport.Handle
 			defer c.mutex.Unlock()
 			if c.shouldDrop == nil || !c.shouldDrop(nodeIndex, request) {
 				node.requests = append(node.requests, request)
-				reply, _ := node.acceptor.HandleRequest(request)
+				reply, _ := node.acceptor.HandleRequest(request, acceptor.AllowEveryWrite)
 				if payload := protocol.AppendReply(nil, reply); c.replyDelay == 0 {
 					call.Respond(payload)
 				} else {
@@ -152,7 +152,7 @@ func (c *testCluster) newHandler(nodeIndex int, node *testNode) transport.Handle
 			entries, err := protocol.ParseEntries(payload)
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			node.acceptor.Learn(entries)
+			node.acceptor.Learn(entries, acceptor.AllowEveryWrite)
 			return err
 		},
 	}

@@ -15,6 +15,8 @@ const (
 	minRoundInterval = 40 * time.Millisecond
 	// unavailableRoundInterval replaces it after a round that found no quorum.
 	unavailableRoundInterval = 50 * time.Millisecond
+	// lateListingTimeout is how long after a round a reply can still advance the mirror. It allows for a full reply on a slow link.
+	lateListingTimeout = time.Minute
 )
 
 // directorySync shares the rounds of a Mirror between callers. A caller may only join a round
@@ -31,6 +33,7 @@ type directorySync struct {
 // sharedRound is one round and its callers, who read isComplete after done is closed.
 type sharedRound struct {
 	round      *proposer.Round
+	calls      *callGroup
 	timeout    *time.Timer
 	done       chan struct{}
 	isEnded    bool
@@ -63,7 +66,7 @@ func (d *directorySync) joinRound() *sharedRound {
 	if d.nextRound != nil {
 		return d.nextRound
 	}
-	shared := &sharedRound{done: make(chan struct{})}
+	shared := &sharedRound{calls: &callGroup{}, done: make(chan struct{})}
 	if delay := time.Until(d.nextStartAt); delay > 0 {
 		d.nextRound = shared
 		time.AfterFunc(delay, func() {
@@ -95,7 +98,7 @@ func (d *directorySync) broadcast(shared *sharedRound) {
 	for nodeIndex, link := range d.client.links {
 		request := shared.round.GetRequestFor(nodeIndex)
 		operation := request.Operation
-		isSent := d.client.call(link.Conn(), nodeIndex, &request, func(reply *protocol.Reply) {
+		isSent := d.client.call(shared.calls, link.Conn(), nodeIndex, &request, func(reply *protocol.Reply) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
 			d.receive(shared, operation, nodeIndex, reply)
@@ -126,5 +129,6 @@ func (s *sharedRound) end(isComplete bool) {
 		s.isEnded, s.isComplete = true, isComplete
 		s.timeout.Stop()
 		close(s.done)
+		time.AfterFunc(lateListingTimeout, s.calls.cancel)
 	}
 }

@@ -16,14 +16,17 @@ const (
 	// attemptTimeout repeats a request for which too few nodes have replied or failed. Streams
 	// lose no frames, so it only matters when a node fails while two others are silent.
 	attemptTimeout = time.Second
-	minRoundTrip   = 2 * time.Millisecond
-	maxBackoff     = 700 * time.Millisecond
-	backoffGrowth  = 1.5
+	// lateReplyTimeout is how long after an operation the slower nodes can still acknowledge or request its chunks.
+	lateReplyTimeout = time.Second
+	minRoundTrip     = 2 * time.Millisecond
+	maxBackoff       = 700 * time.Millisecond
+	backoffGrowth    = 1.5
 )
 
 // operation runs one Proposal on the goroutines that read the connections.
 type operation struct {
 	client *Client
+	calls  *callGroup
 	// idle is closed when a write waits for its value. done is closed once result is set.
 	idle, done chan struct{}
 	result     *proposer.Result
@@ -41,7 +44,7 @@ type operation struct {
 }
 
 func (c *Client) newOperation(proposal *proposer.Proposal) *operation {
-	return &operation{client: c, proposal: proposal, conns: c.getConns(), idle: make(chan struct{}), done: make(chan struct{})}
+	return &operation{client: c, calls: &callGroup{}, proposal: proposal, conns: c.getConns(), idle: make(chan struct{}), done: make(chan struct{})}
 }
 
 func (o *operation) start() { o.advance((*proposer.Proposal).Start) }
@@ -82,6 +85,7 @@ func (o *operation) execute(step proposer.Step) {
 		o.cancelRetry()
 		o.result, o.proposal = step.Result, nil
 		close(o.done)
+		time.AfterFunc(lateReplyTimeout, o.calls.cancel)
 	case step.Request != nil:
 		o.broadcast(step.Request)
 	case step.ShouldBackOff:
@@ -101,9 +105,9 @@ func (o *operation) execute(step proposer.Step) {
 
 func (o *operation) broadcast(request *protocol.Request) {
 	c, conns := o.client, o.client.getConns()
-	// A restored store can have the same vector as before, but it has new connections.
-	if o.proposal.ReadsRegister() && !conns.isSubsetOf(&o.conns) {
-		request = o.proposal.Restart().Request
+	// New connections are the only sign of a restored store, or of a resume of this process from a memory snapshot.
+	if o.proposal.CanRestart() && !conns.isSubsetOf(&o.conns) {
+		request = o.proposal.Restart(newProposerID()).Request
 	}
 	o.conns, o.sentAt, o.hasReply = conns, time.Now(), false
 	o.scheduleRetry(attemptTimeout << min(o.proposal.GetRetryCount(), 2))
@@ -116,7 +120,7 @@ func (o *operation) broadcast(request *protocol.Request) {
 		}
 		variant := o.proposal.GetRequestFor(request, nodeIndex)
 		variant.Value.Chunks = omitHeldChunks(request.Value.Chunks, holders, nodeIndex)
-		if !c.call(conns[nodeIndex], nodeIndex, &variant, func(reply *protocol.Reply) { o.receive(request, holders, nodeIndex, reply) }) {
+		if !c.call(o.calls, conns[nodeIndex], nodeIndex, &variant, func(reply *protocol.Reply) { o.receive(request, holders, nodeIndex, reply) }) {
 			unreachableNodes = append(unreachableNodes, nodeIndex)
 		}
 	}
@@ -130,7 +134,7 @@ func (o *operation) receive(request *protocol.Request, holders []protocol.NodeSe
 	if reply.Status == protocol.StatusMissingChunks && slices.ContainsFunc(holders, func(set protocol.NodeSet) bool { return set.Contains(nodeIndex) }) {
 		// The hint was wrong, so the request goes out once more with every chunk.
 		noHolders := make([]protocol.NodeSet, len(holders))
-		if o.client.call(o.client.links[nodeIndex].Conn(), nodeIndex, request, func(reply *protocol.Reply) { o.receive(request, noHolders, nodeIndex, reply) }) {
+		if o.client.call(o.calls, o.client.links[nodeIndex].Conn(), nodeIndex, request, func(reply *protocol.Reply) { o.receive(request, noHolders, nodeIndex, reply) }) {
 			return
 		}
 	}
