@@ -99,3 +99,8 @@ func findClasses(b Biomarker) []string {
 	}
 	return nil
 }
+
+// listInvolvedGenes returns the genes whose findings can meet criterion.
+func listInvolvedGenes(criterion Biomarker) []string {
+	return append(strings.Split(criterion.Variant, fusionSeparator), criterion.Gene)
+}

@@ -64,7 +64,8 @@ func LoadVocabulary(oncoTreeJSON, aliasCSV io.Reader) (*Vocabulary, error) {
 // newVocabulary builds the lookup tables. A spelling of higher priority
 // overwrites one of lower priority, so an alias never shadows a symbol or a code.
 func newVocabulary(cancerTypes map[string]cancerType, aliasesBySymbol map[string][]string) *Vocabulary {
-	v := &Vocabulary{cancerTypes, map[string]string{}, map[string]string{}, map[string][]string{}}
+	v := &Vocabulary{cancerTypes, map[string]string{}, map[string]string{}, map[string][]string{}, nil}
+	v.getFingerprints = sync.OnceValue(v.computeFingerprints)
 	codesByName := map[string][]string{}
 	for code, entry := range cancerTypes {
 		name := strings.ToUpper(entry.name)

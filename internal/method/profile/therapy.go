@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,8 @@ type Therapy struct {
 	TargetGenes []string `json:"target_genes,omitempty"`
 	// Prerequisites are alternatives: the therapy suits a tumor that meets any of them.
 	Prerequisites []Biomarker `json:"prerequisites,omitempty"`
+	// Indication is nil unless the therapies file states a rule. The rules of the default therapy with this name then apply.
+	Indication *Indication `json:"-"`
 }
 
 // DefaultTherapies returns the therapies of a network that configures none.
@@ -89,7 +92,17 @@ func parseTherapy(words []string) (Therapy, error) {
 	}
 	for _, word := range words[1:] {
 		list, isPrerequisite := strings.CutPrefix(word, "requires=")
+		key, ruleList, isRule := strings.Cut(list, "=")
+		if isRule {
+			list, therapy.Indication = ruleList, cmp.Or(therapy.Indication, &Indication{})
+		}
 		for item := range strings.SplitSeq(strings.TrimSuffix(list, ","), ",") {
+			if isRule {
+				if err := therapy.Indication.addRule(key, item); err != nil {
+					return Therapy{}, err
+				}
+				continue
+			}
 			input := SplitBiomarker(item)
 			biomarker, err := BuiltinVocabulary().NormalizeBiomarker(input.Gene, input.Variant)
 			switch {

@@ -52,7 +52,7 @@ func TestPrerequisites(t *testing.T) {
 func TestFindWarnings(t *testing.T) {
 	for _, test := range []struct{ biomarkers, context, prior, ranked, expected string }{
 		{"EGFR:L858R", "TP53 KRAS:wildtype", "", "egfr_inhibitor", ""},
-		{"EGFR:L858R", "EGFR:T790M", "", "", ""},
+		{"EGFR:L858R", "EGFR:T790M", "", "", "resistance_variant:egfr_inhibitor"},
 		{"KRAS:wildtype", "BRAF:V600E", "", "", "target_gene_in_context:braf_mek_inhibitor"},
 		{"", "", "platinum taxane", "platinum anti_pd1", "prior_therapy:platinum"},
 		{"RET:M918T RET:fusion", "", "", "", "no_targeted_therapy:"},

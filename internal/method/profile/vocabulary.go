@@ -12,6 +12,7 @@ type Vocabulary struct {
 	cancerTypeSpellings map[string]string     // upper-case code, abbreviation or name to code
 	geneSpellings       map[string]string     // upper-case symbol, marker or unambiguous alias to symbol
 	ambiguousAliases    map[string][]string   // alias to the symbols that share it
+	getFingerprints     func() termFingerprints
 }
 
 type cancerType struct {

@@ -13,6 +13,7 @@ import (
 const (
 	WarningTargetInContext         = "target_gene_in_context"
 	WarningTargetUnconfirmed       = "target_unconfirmed"
+	WarningResistanceVariant       = "resistance_variant"
 	WarningPriorTherapy            = "prior_therapy"
 	WarningNoTargetedTherapy       = "no_targeted_therapy"
 	WarningPrerequisiteNotMet      = "prerequisite_not_met"
@@ -88,9 +89,8 @@ func FindWarnings(p Profile, therapies []Therapy, rankedNames []string) []Warnin
 func FindLeaderWarnings(p Profile, therapies []Therapy, leaderNames []string) []Warning {
 	var warnings []Warning
 	for _, therapy := range therapies {
-		isTarget := func(b Biomarker) bool { return b.IsAlteration() && slices.Contains(therapy.TargetGenes, b.Gene) }
 		if len(therapy.TargetGenes) > 0 && slices.Contains(leaderNames, therapy.Name) &&
-			!slices.ContainsFunc(p.Biomarkers, isTarget) && !slices.ContainsFunc(p.Context, isTarget) {
+			!slices.ContainsFunc(p.Biomarkers, therapy.isTarget) && !slices.ContainsFunc(p.Context, therapy.isTarget) {
 			warnings = append(warnings, Warning{Code: WarningTargetUnconfirmed, Therapy: therapy.Name, Message: fmt.Sprintf(
 				"%s targets %s, and the profile states no such alteration. Its patients may have been selected by another finding.",
 				therapy.Name, strings.Join(therapy.TargetGenes, " or "))})
@@ -110,19 +110,30 @@ func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []
 				"%s targets %s, which is only in the context, so this answer does not reflect it. Query again with %s as a matched biomarker.", t.Name, gene, gene)
 		}
 	}
+	if resistance := t.getIndication().Resistance; len(resistance) > 0 {
+		findings := slices.Concat(p.Biomarkers, p.Context)
+		for _, finding := range findings {
+			if slices.ContainsFunc(resistance, finding.Matches) && t.isCandidate(p.CancerType, findings) && slices.Contains(removeImpliedFindings(findings), finding) {
+				addWarning(WarningResistanceVariant, finding.Gene, "%s is a known cause of resistance to some or all %s drugs.", finding, t.Name)
+			}
+		}
+	}
 	if isRanked && slices.Contains(p.PriorTherapies, t.Name) {
 		addWarning(WarningPriorTherapy, "", "%s has already failed for this patient. Its response rate does not describe retreatment.", t.Name)
 	}
 	if isMet, isContradicted := t.checkPrerequisites(p); !isMet {
-		var alternatives []string
-		for _, prerequisite := range t.Prerequisites {
-			alternatives = append(alternatives, prerequisite.String())
-		}
-		if required := strings.Join(alternatives, " or "); isContradicted {
+		if required := joinBiomarkers(t.Prerequisites, " or "); isContradicted {
 			addWarning(WarningPrerequisiteNotMet, "", "%s is not ranked: it requires %s, which the profile contradicts.", t.Name, required)
 		} else if isRanked && (!t.requiresHormoneReceptor() || slices.Contains(receptorTestedTissues, getTissue(p.CancerType))) {
 			addWarning(WarningPrerequisiteUnconfirmed, "", "%s has the prerequisite %s, which the profile does not state. Add the result as a finding.", t.Name, required)
 		}
 	}
 	return warnings
+}
+
+// isCandidate reports whether cancerType or findings give a reason to consider t, so that resistance to it matters.
+func (t Therapy) isCandidate(cancerType string, findings []Biomarker) bool {
+	indication := t.getIndication()
+	return slices.ContainsFunc(findings, t.isTarget) || matchesAny(findings, t.Prerequisites) ||
+		(getTissue(cancerType) != "" && overlapsCancerTypes(cancerType, slices.Concat(indication.StandardIn, indication.CancerTypes)))
 }
