@@ -22,7 +22,7 @@ func newWritePermission(client transport.Identity) acceptor.WritePermission {
 			"quota/", "site/", "coverage/", kv.DirectoryPrefix + "site/", kv.DirectoryPrefix + "auditor-read/" + client.Name, kv.RestoreKey,
 		}
 	case transport.RoleOperator:
-		valuePatterns = []string{"admin-log/", "auditor-read/"}
+		valuePatterns = []string{"auditor-read/"}
 		registerPatterns = []string{"quota/", kv.DirectoryPrefix}
 	default:
 	}

@@ -45,7 +45,7 @@ func TestWritesAreAuthorizedByKeyAndRole(t *testing.T) {
 	for _, role := range []transport.Role{coordinator, operator} {
 		client := storeclient.New(t.Context(), c.newEndpoint(role, "c0"), c.peers)
 		for key, allowedRoles := range map[protocol.Key][]transport.Role{
-			"vanswer/q1": {coordinator}, "ranswer/q1": nil, "vother": nil, "rother": nil, "vadmin-log/0": {operator},
+			"vanswer/q1": {coordinator}, "ranswer/q1": nil, "vother": nil, "rother": nil,
 			"vauditor-read/c0/0": {coordinator, operator}, "vauditor-read/c01/0": {operator},
 			"rdirectory/auditor-read/c0": {coordinator, operator}, "rdirectory/auditor-read/c01": {operator},
 			"rdirectory/tokens": {operator}, "rdirectory/site/north": {coordinator, operator},

@@ -82,6 +82,11 @@ func (u *update) apply(credentials *pki.Credentials, directory string) (changedN
 			return nil, err
 		}
 	}
+	if u.BackupKey != nil {
+		if err := pki.WriteSharedKey(filepath.Join(credentials.Directory(), pki.BackupKeyFileName), u.BackupKey); err != nil {
+			return nil, err
+		}
+	}
 	// Only known names are written, so the authority cannot choose a path.
 	for _, name := range listSharedFileNames() {
 		data, isSent := u.Files[name]

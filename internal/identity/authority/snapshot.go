@@ -18,6 +18,7 @@ type snapshot struct {
 	registry    *registry
 	revocations []byte
 	catalogKey  []byte
+	backupKey   []byte
 	files       map[string][]byte
 	filesDigest string
 	// filesError says why the files are withheld: nodes could not start with them.
@@ -32,6 +33,9 @@ func (d *Directory) readSnapshot(previous *snapshot) (*snapshot, error) {
 	}
 	current := &snapshot{registry: state, files: map[string][]byte{}}
 	if current.catalogKey, err = d.root.DeriveCatalogKey(); err != nil {
+		return nil, err
+	}
+	if current.backupKey, err = d.root.DeriveBackupKey(); err != nil {
 		return nil, err
 	}
 	if previous != nil && previous.registry.RevocationNumber == state.RevocationNumber {
@@ -84,6 +88,8 @@ func (s *snapshot) buildUpdate(certificate *x509.Certificate, held updateRequest
 	}
 	if identity, err := pki.ParseIdentity(certificate); err == nil && identity.Role == transport.RoleSite {
 		result.CatalogKey = s.catalogKey
+	} else if err == nil && identity.Role == transport.RoleStore {
+		result.BackupKey = s.backupKey
 	}
 	if s.filesError == nil && held.FilesDigest != s.filesDigest {
 		result.Files, result.FilesDigest = s.files, s.filesDigest

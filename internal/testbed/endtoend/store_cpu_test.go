@@ -57,7 +57,7 @@ func BenchmarkStoreCPU(b *testing.B) {
 		saves.Go(func() error {
 			gatheredAt := scheduledAt.Add(gatherDuration)
 			defer func() { waits[index] = time.Since(gatheredAt) }()
-			return kvtest.SaveAnswer(b.Context(), clients[index*7919%len(clients)], formatQueryID(index), value, gatheredAt)
+			return kvtest.SaveAnswer(b.Context(), clients[index*7919%len(clients)], answerKeyPrefix+formatQueryID(index), value, gatheredAt)
 		})
 	}
 	require.NoError(b, saves.Wait())

@@ -76,7 +76,7 @@ func BenchmarkStoreHistory(b *testing.B) {
 	client := connectToStore(b, cluster.Manifest, storeRoundTrip)
 	probeStore(b, "re-read", func() { time.Sleep(probeDuration) }, func(ctx context.Context) (time.Time, error) {
 		queryID, startedAt := formatQueryID(rand.IntN(*historyAnswerCount)), time.Now()
-		value, err := client.Get(ctx, queryID)
+		value, err := client.Get(ctx, answerKeyPrefix+queryID)
 		if err != nil {
 			return startedAt, err
 		}
@@ -90,7 +90,7 @@ func BenchmarkStoreHistory(b *testing.B) {
 
 	saveAnswer := func(ctx context.Context) (time.Time, error) {
 		queryID, value := source.createAnswer()
-		write := client.Begin(ctx, queryID)
+		write := client.Begin(ctx, answerKeyPrefix+queryID)
 		time.Sleep(storeRoundTrip * 5 / 4)
 		gatheredAt := time.Now()
 		_, err := write.Commit(ctx, value)
@@ -100,10 +100,13 @@ func BenchmarkStoreHistory(b *testing.B) {
 	probeStore(b, "write-in-catch-up", func() { b.ReportMetric(restart(stores[0], true).Seconds(), "catch-up-s") }, saveAnswer)
 }
 
+// answerKeyPrefix starts the keys under which a coordinator may save answers.
+const answerKeyPrefix = "answer/"
+
 func connectToStore(b *testing.B, cluster *manifest.Manifest, roundTrip time.Duration) kv.Client {
 	network, err := config.LoadNetwork(cluster.NetworkFile)
 	require.NoError(b, err)
-	credentials, err := pki.LoadCredentials(cluster.OperatorCredentialsDir)
+	credentials, err := pki.LoadCredentials(require.Value(config.LoadCoordinator(cluster.ListNodes(manifest.RoleCoordinator)[0].ConfigFile)).CredentialsDir)
 	require.NoError(b, err)
 	roundTrips := map[string]time.Duration{}
 	for _, store := range network.Stores {
@@ -127,7 +130,7 @@ func fillStore(b *testing.B, client kv.Client, source *answerSource) {
 				for _, chunk := range value.Chunks {
 					chunkBytes.Add(int64(len(chunk)))
 				}
-				if _, err := kvtest.Put(b.Context(), client, queryID, value); err != nil {
+				if _, err := kvtest.Put(b.Context(), client, answerKeyPrefix+queryID, value); err != nil {
 					return err
 				}
 			}
