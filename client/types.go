@@ -166,6 +166,7 @@ type NetworkStatus struct {
 	Sites        []SiteStatus `json:"sites"`
 	Coordinators []NodeStatus `json:"coordinators"`
 	Stores       []NodeStatus `json:"stores"`
+	Problem      string       `json:"problem,omitempty" doc:"Why this coordinator fails every query, such as a store without a quorum."`
 }
 
 // SiteStatus describes an enrolled site.
@@ -176,6 +177,10 @@ type SiteStatus struct {
 	ImportedAt      time.Time `json:"imported_at"`
 	Online          bool      `json:"online"`
 	Paused          bool      `json:"paused" doc:"Whether the site's privacy officer has paused it, so that it refuses every query."`
+	Late            bool      `json:"late,omitempty" doc:"Whether the site is connected, but has not replied in time to its recent queries."`
+	Duplicates      []string  `json:"duplicates,omitempty" doc:"The other sites that hold nearly the same records. An answer counts one site of the group."`
+	// PatientBound is the site's rounded total of patients. It stays within the coordinator, for its metrics.
+	PatientBound int `json:"-"`
 }
 
 // NodeStatus describes a coordinator or a store node.

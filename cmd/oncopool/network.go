@@ -23,10 +23,11 @@ import (
 var networkCommand = &cobra.Command{Use: "network", Short: "Create a network, and admit or revoke its nodes"}
 
 func init() {
-	networkCommand.AddCommand(
-		newNetworkInitCommand(), newNetworkServeCommand(), newNetworkReplaceRootCommand(),
+	networkCommand.AddCommand(newNetworkServeCommand(), newNetworkListCommand())
+	networkCommand.AddCommand(logAdministration(
+		newNetworkInitCommand(), newNetworkReplaceRootCommand(),
 		newNetworkAddCommand(transport.RoleStore), newNetworkAddCommand(transport.RoleCoordinator), newNetworkAddCommand(transport.RoleSite),
-		newNetworkInviteCommand(), newNetworkListCommand(), newNetworkRevokeCommand(), newNetworkRemoveCommand())
+		newNetworkInviteCommand(), newNetworkRevokeCommand(), newNetworkRemoveCommand())...)
 	rootCommand.AddCommand(networkCommand)
 }
 
@@ -192,12 +193,18 @@ func newNetworkListCommand() *cobra.Command {
 
 func newNetworkRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "revoke NAME --dir DIR", Short: "Revoke a node's certificates and token", Args: cobra.ExactArgs(1),
+		Use: "revoke NAME --dir DIR", Short: "Revoke a node's certificates and token, or the operator's credentials", Args: cobra.ExactArgs(1),
 		Long: "Every node that reaches the authority disconnects the revoked node within seconds.\n" +
-			"A revoked site stays on the roster, as missing, until `network remove`.",
+			"A revoked site stays on the roster, as missing, until `network remove`.\n" +
+			"The NAME operator revokes every copy of DIR/operator, and writes new credentials there.",
 	}
 	return setAuthorityAction(command, func(directory *authority.Directory, arguments []string) error {
-		if err := directory.Revoke(arguments[0]); err != nil {
+		if arguments[0] == authority.OperatorDirName {
+			if err := directory.ReplaceOperator(); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), "This directory has new operator credentials. Back it up.")
+		} else if err := directory.Revoke(arguments[0]); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Revoked %s. This takes effect through `oncopool network serve`, which must be running.\n", arguments[0])

@@ -20,7 +20,7 @@ func init() {
 	}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	isCheck := command.Flags().Bool("check", false, "exit with status 1 if any node is unhealthy")
+	isCheck := command.Flags().Bool("check", false, "exit with status 1 if any node is unhealthy, or if queries fail")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		apiClient, err := connection.newClient(auth.RoleAuditor)
 		if err != nil {
@@ -47,12 +47,17 @@ func init() {
 			rows = status.AddReadiness(command.Context(), rows, nodes)
 		}
 		if *isJSON {
-			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"nodes": rows})
+			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"nodes": rows, "problem": view.Problem})
 		} else {
 			err = status.WriteTable(command.OutOrStdout(), rows)
 		}
 		if count := status.CountProblems(rows); err == nil && *isCheck && count > 0 {
 			err = fmt.Errorf("%d of %d nodes are unhealthy", count, len(rows))
+		}
+		if view.Problem != "" && *isCheck {
+			err = errors.Join(errors.New(view.Problem), err)
+		} else if view.Problem != "" {
+			command.PrintErrln("Warning:", view.Problem)
 		}
 		return errors.Join(viewError, err)
 	}

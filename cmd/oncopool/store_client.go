@@ -25,7 +25,7 @@ func setStoreAction(command *cobra.Command, defaultTimeout time.Duration, run fu
 	markRequired(command, "dir")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "time to wait for the store")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		network, err := config.LoadNetwork(filepath.Join(*directory, config.NetworkFileName))
+		storePeers, err := config.LoadStorePeers(filepath.Join(*directory, config.NetworkFileName))
 		if err != nil {
 			return err
 		}
@@ -36,7 +36,7 @@ func setStoreAction(command *cobra.Command, defaultTimeout time.Duration, run fu
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		endpoint := &transport.Endpoint{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}
-		err = run(ctx, storeclient.New(ctx, endpoint, network.ListStorePeers()), arguments)
+		err = run(ctx, storeclient.New(ctx, endpoint, storePeers), arguments)
 		if errors.Is(err, context.DeadlineExceeded) {
 			return fmt.Errorf("the store did not finish within --timeout %v, so a change may or may not have been made: %w", *timeout, err)
 		}

@@ -2,9 +2,13 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -14,16 +18,18 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/readlog"
 	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/testbed/localcluster"
 )
 
 const tokenCommandTimeout = 15 * time.Second
 
 func init() {
 	tokenCommand := &cobra.Command{Use: "token", Short: "Manage access to the HTTP API"}
-	tokenCommand.AddCommand(newTokenIssueCommand(), newTokenListCommand(), newTokenRevokeCommand(), newTokenResetLimitCommand(),
-		newTokenBlockCommand("block", "Refuse every token of a requester, including OpenID Connect tokens", true),
-		newTokenBlockCommand("unblock", "Accept a blocked requester's tokens again", false), newTokenResumeCommand(), newAuditorReadsCommand())
+	tokenCommand.AddCommand(newTokenListCommand(), newAuditorReadsCommand())
+	tokenCommand.AddCommand(logAdministration(newTokenIssueCommand(), newTokenRevokeCommand(), newTokenResetLimitCommand(),
+		newTokenBlockCommand(), newTokenUnblockCommand(), newTokenResumeCommand())...)
 	rootCommand.AddCommand(tokenCommand)
 }
 
@@ -35,9 +41,13 @@ func newTokenIssueCommand() *cobra.Command {
 	flags.StringVar(&principal.Subject, "subject", "", "the holder's `name` in audit logs; limits apply per hospital and subject")
 	flags.StringVar((*string)(&principal.Role), "role", string(auth.RoleClinician), "clinician or auditor")
 	flags.BoolVar(&principal.Unlimited, "unlimited", false, "exempt from requester limits; only for a service that applies its own per person")
-	lifetime := flags.Duration("lifetime", 90*24*time.Hour, "time until the token expires")
+	lifetime := flags.Duration("lifetime", 90*24*time.Hour, "time until the token expires; at most a year")
 	markRequired(command, "hospital", "subject")
 	return setStoreAction(command, tokenCommandTimeout, func(ctx context.Context, store kv.Client, _ []string) error {
+		records, err := listKnownTokens(ctx, command, store)
+		if err := cmp.Or(principal.Validate(), err, auth.CheckSingleRole(principal, records, time.Now())); err != nil {
+			return err
+		}
 		token, record, err := auth.IssueToken(ctx, store, principal, time.Now(), *lifetime)
 		if err != nil {
 			return err
@@ -85,13 +95,62 @@ func newTokenRevokeCommand() *cobra.Command {
 	})
 }
 
-func newTokenBlockCommand(name, summary string, isBlocked bool) *cobra.Command {
-	command := &cobra.Command{Use: name + " HOSPITAL/SUBJECT", Short: summary, Args: cobra.ExactArgs(1)}
+// listKnownTokens returns the issued tokens and, in a local cluster, those of its coordinators' token file.
+func listKnownTokens(ctx context.Context, command *cobra.Command, store kv.Client) ([]auth.TokenRecord, error) {
+	fileTokens, err := auth.LoadTokenFile(filepath.Join(command.Flag("dir").Value.String(), localcluster.TokenFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	registry, err := auth.ReadRegistry(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	return registry.ListTokens(fileTokens), nil
+}
+
+// checkKnownRequester refuses a mistyped requester, whose block would leave the intended one with access.
+func checkKnownRequester(ctx context.Context, command *cobra.Command, store kv.Client, requester string) error {
+	records, err := listKnownTokens(ctx, command, store)
+	if err != nil {
+		return err
+	}
+	// An invalid network file matters only if the requester is not found.
+	network, networkError := config.LoadNetwork(filepath.Join(command.Flag("dir").Value.String(), config.NetworkFileName))
+	holdsToken, err := auth.CheckKnownRequester(requester, records, network.OIDCIssuers)
+	if err != nil {
+		return errors.Join(fmt.Errorf("%w; nobody was blocked. Take the name from `token list`, "+
+			"or pass --allow-unknown for a future token or one in a coordinator's token_file", err), networkError)
+	}
+	if !holdsToken {
+		command.PrintErrln("Only the provider knows this subject. Check that it is the person's sub, uid, oid, preferred_username, upn or email.")
+	}
+	return nil
+}
+
+func newTokenBlockCommand() *cobra.Command {
+	command := &cobra.Command{Use: "block HOSPITAL/SUBJECT", Short: "Refuse every token of a requester, including OpenID Connect tokens", Args: cobra.ExactArgs(1)}
+	allowUnknown := command.Flags().Bool("allow-unknown", false, "accept a requester that matches no issued token and no provider")
 	return setStoreAction(command, tokenCommandTimeout, func(ctx context.Context, store kv.Client, arguments []string) error {
-		if err := auth.SetBlocked(ctx, store, arguments[0], isBlocked); err != nil {
+		if !*allowUnknown {
+			if err := checkKnownRequester(ctx, command, store, arguments[0]); err != nil {
+				return err
+			}
+		}
+		if err := auth.SetBlocked(ctx, store, arguments[0], true); err != nil {
 			return err
 		}
-		command.PrintErrf("%s is %sed at every coordinator within %v.\n", arguments[0], name, auth.MaxRevocationDelay)
+		command.PrintErrf("%s is blocked at every coordinator within %v.\n", arguments[0], auth.MaxRevocationDelay)
+		return nil
+	})
+}
+
+func newTokenUnblockCommand() *cobra.Command {
+	command := &cobra.Command{Use: "unblock HOSPITAL/SUBJECT", Short: "Accept a blocked requester's tokens again", Args: cobra.ExactArgs(1)}
+	return setStoreAction(command, tokenCommandTimeout, func(ctx context.Context, store kv.Client, arguments []string) error {
+		if err := auth.SetBlocked(ctx, store, arguments[0], false); err != nil {
+			return err
+		}
+		command.PrintErrf("%s is unblocked at every coordinator within %v.\n", arguments[0], auth.MaxRevocationDelay)
 		return nil
 	})
 }

@@ -36,11 +36,10 @@ groups:
 
   - name: oncopool-store
     rules:
-      # True when at most 3 of 5, or 2 of 3, store nodes are ready. The total is the
-      # number of store nodes that were scraped in the last day.
+      # True when at most 3 of 5, or 2 of 3, store nodes are ready.
       - alert: OncopoolStoreAtRisk
         expr: >-
-          count(count by (name) (last_over_time(oncopool_node_info{role="store"}[1d])))
+          max(oncopool_configured_store_nodes)
           - 2 * (sum(oncopool_ready and on (instance) oncopool_node_info{role="store"}) or vector(0)) > -2
         for: 1m
         labels: {severity: critical}
@@ -49,6 +48,24 @@ groups:
 
   - name: oncopool-queries
     rules:
+      - alert: OncopoolOutage
+        expr: absent(oncopool_ready == 1 and on (instance) oncopool_node_info{role="coordinator"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No coordinator can answer queries; /readyz names the cause"
+      - alert: OncopoolCoverageLow
+        expr: max(oncopool_site_coverage_ratio) < 0.8 or max(oncopool_patient_coverage_ratio) < 0.9
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The available sites are below the required coverage, so common profiles escalate"
+      - alert: OncopoolQueriesEscalating
+        expr: sum(rate(oncopool_coverage_escalations_total[15m])) / sum(rate(oncopool_queries_total[15m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 10% of queries escalate because sites are missing or refuse"
       - alert: OncopoolQueriesFailing
         expr: >-
           sum(rate(oncopool_queries_total{result=~"overloaded|unavailable"}[5m]))
@@ -72,6 +89,12 @@ groups:
 
   - name: oncopool-sites
     rules:
+      - alert: OncopoolSiteUnavailable
+        expr: max by (site, problem) (oncopool_site_unavailable)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} is {{ $labels.problem }}"
       - alert: OncopoolSiteBudgetLow
         expr: oncopool_site_budget_spent_points > 0.8 * oncopool_site_budget_limit_points
         for: 5m

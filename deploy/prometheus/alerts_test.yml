@@ -4,6 +4,7 @@ tests:
   - name: three store nodes, one of which stops being ready after 5 minutes
     interval: 1m
     input_series:
+      - {series: 'oncopool_configured_store_nodes{instance="a"}', values: 3+0x10}
       - {series: 'oncopool_node_info{instance="a", name="a", role="store"}', values: 1+0x10}
       - {series: 'oncopool_node_info{instance="b", name="b", role="store"}', values: 1+0x10}
       - {series: 'oncopool_node_info{instance="c", name="c", role="store"}', values: 1+0x4 stale}
@@ -29,3 +30,57 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "More than 1% of queries get 503"}
+  - name: one of three store nodes stays down for three days
+    interval: 1m
+    input_series:
+      - {series: 'oncopool_configured_store_nodes{instance="a"}', values: 3+0x4320}
+      - {series: 'oncopool_node_info{instance="a", name="a", role="store"}', values: 1+0x4320}
+      - {series: 'oncopool_node_info{instance="b", name="b", role="store"}', values: 1+0x4320}
+      - {series: 'oncopool_ready{instance="a"}', values: 1+0x4320}
+      - {series: 'oncopool_ready{instance="b"}', values: 1+0x4320}
+    alert_rule_test:
+      - eval_time: 3d
+        alertname: OncopoolStoreAtRisk
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The store has no quorum, or loses it with one more node"}
+  - name: one coordinator stops being ready, and then the other one stops
+    interval: 1m
+    input_series:
+      - {series: 'oncopool_node_info{instance="a", role="coordinator"}', values: 1+0x15}
+      - {series: 'oncopool_node_info{instance="b", role="coordinator"}', values: 1+0x9 stale}
+      - {series: 'oncopool_ready{instance="a"}', values: 1 0+0x14}
+      - {series: 'oncopool_ready{instance="b"}', values: 1+0x9 stale}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: OncopoolOutage, exp_alerts: []}
+      - eval_time: 12m
+        alertname: OncopoolOutage
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No coordinator can answer queries; /readyz names the cause"}
+  - name: the largest site goes offline in the tenth minute, and every query escalates
+    interval: 1m
+    input_series:
+      - {series: 'oncopool_site_coverage_ratio{instance="a"}', values: 1+0x9 0.95+0x30}
+      - {series: 'oncopool_patient_coverage_ratio{instance="a"}', values: 1+0x9 0.6+0x30}
+      - {series: 'oncopool_site_unavailable{instance="a", site="large", problem="offline"}', values: _x10 1+0x30}
+      - {series: 'oncopool_queries_total{result="insufficient_evidence"}', values: 0+10x40}
+      - {series: oncopool_coverage_escalations_total, values: 0+0x9 10+10x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: OncopoolCoverageLow, exp_alerts: []}
+      - {eval_time: 9m, alertname: OncopoolQueriesEscalating, exp_alerts: []}
+      - eval_time: 30m
+        alertname: OncopoolCoverageLow
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The available sites are below the required coverage, so common profiles escalate"}
+      - eval_time: 30m
+        alertname: OncopoolQueriesEscalating
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "More than 10% of queries escalate because sites are missing or refuse"}
+      - eval_time: 30m
+        alertname: OncopoolSiteUnavailable
+        exp_alerts:
+          - exp_labels: {severity: warning, site: large, problem: offline}
+            exp_annotations: {summary: "Site large is offline"}

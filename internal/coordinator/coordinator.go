@@ -58,7 +58,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	parts := startServices(connectionContext, store, runtime)
 	apiHandler, err := api.NewHandler(connectionContext, api.Options{
 		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(parts.entry, store, parts.mirror), Definition: runtime.Definition, Store: store,
-		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger,
+		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	if err != nil {
 		return err

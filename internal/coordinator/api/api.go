@@ -13,10 +13,12 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/readlog"
+	"tolvera.example/oncopool/internal/coordinator/status"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -58,7 +60,7 @@ type Backend interface {
 	GetStatus() client.NetworkStatus
 }
 
-// Options configures NewHandler. Only TokenFile is optional.
+// Options configures NewHandler. Only TokenFile and Metrics are optional.
 type Options struct {
 	// Name is the coordinator's name.
 	Name       string
@@ -70,6 +72,7 @@ type Options struct {
 	Network   *config.Network
 	TokenFile string
 	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 type server struct {
@@ -78,17 +81,19 @@ type server struct {
 	authenticator *auth.Authenticator
 	limiter       *quota.Limiter
 	readLog       *readlog.Writer
+	refusalLog    *refusalLog
+	health        *queryHealth
 }
 
 // Handler serves /v1/, /auth/ and /openapi*.
 type Handler struct {
-	mux           *http.ServeMux
-	authenticator *auth.Authenticator
+	mux    *http.ServeMux
+	server *server
 }
 
 // NewHandler returns the API's handler. Its background work ends when ctx is done.
 func NewHandler(ctx context.Context, options Options) (*Handler, error) {
-	authenticator, err := auth.NewAuthenticator(ctx, options.Store, options.TokenFile, options.Network.OIDCIssuers)
+	authenticator, err := auth.NewAuthenticator(ctx, options.Store, options.TokenFile, options.Network.OIDCIssuers, options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -99,12 +104,17 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 		authenticator: authenticator,
 		limiter:       quota.NewLimiter(options.Store, options.Network.RequesterLimits),
 		readLog:       readlog.NewWriter(options.Store, options.Name),
+		refusalLog:    newRefusalLog(options.Logger, options.Metrics),
+		health:        newQueryHealth(options.Metrics),
+	}
+	if options.Metrics != nil {
+		options.Metrics.MustRegister(status.CoverageCollector(options.Backend.GetStatus))
 	}
 	s.registerQueryOperations()
 	s.registerLookupOperations()
 	s.registerSignIn(mux)
 	mux.HandleFunc("/", s.serveUnknownRoute(mux))
-	return &Handler{mux: mux, authenticator: authenticator}, nil
+	return &Handler{mux: mux, server: s}, nil
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -117,8 +127,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h.mux.ServeHTTP(w, r)
 }
 
-// CheckReady returns why the handler refuses every token, or nil.
-func (h *Handler) CheckReady() error { return h.authenticator.CheckSuspension() }
+// CheckReady returns why the handler fails every query, or nil.
+func (h *Handler) CheckReady() error { return h.server.checkReady() }
 
 // escapeDotID protects the valid query ids "." and "..". ServeMux would resolve
 // them as path segments and redirect to a 404, although the answer is saved.
@@ -149,9 +159,24 @@ type access struct {
 	isLocal bool
 }
 
-type sessionKey struct{}
+// caller is the context value of an authenticated request.
+type caller struct {
+	session auth.Session
+	request *http.Request
+}
 
-func getSession(ctx context.Context) *auth.Session { return ctx.Value(sessionKey{}).(*auth.Session) }
+type callerKey struct{}
+
+func getCaller(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
+
+func getSession(ctx context.Context) *auth.Session { return &getCaller(ctx).session }
+
+// reportError returns the response to a request that failed with err, and logs a refusal of access.
+func (s *server) reportError(request *http.Request, err error) *problem {
+	response := s.convertError(err)
+	s.refusalLog.recordRefusal(request, response)
+	return response
+}
 
 // register adds an operation that needs a bearer token. The token is checked before the body is read.
 func register[I, O any](s *server, rule access, operation huma.Operation, handler func(context.Context, *I) (*O, error)) {
@@ -169,23 +194,23 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 		}
 		session, err := s.authorizeRequest(request, rule)
 		if err != nil {
-			s.convertError(err).write(writer)
+			s.reportError(request, err).write(writer)
 			return
 		}
-		next(huma.WithValue(ctx, sessionKey{}, &session))
+		next(huma.WithValue(ctx, callerKey{}, &caller{session, request}))
 	}}
 	huma.Register(s.api, operation, func(ctx context.Context, input *I) (*O, error) {
 		output, err := handler(ctx, input)
 		if err != nil {
-			return nil, s.convertError(err)
+			return nil, s.reportError(getCaller(ctx).request, err)
 		}
 		return output, nil
 	})
 }
 
 func (s *server) authorizeRequest(request *http.Request, rule access) (auth.Session, error) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || token == "" {
+	token := getBearerToken(request)
+	if token == "" {
 		return auth.Session{}, newProblem(http.StatusUnauthorized, "Authorization: the header must be \"Bearer TOKEN\"")
 	}
 	authenticate := s.authenticator.Authenticate
@@ -197,7 +222,7 @@ func (s *server) authorizeRequest(request *http.Request, rule access) (auth.Sess
 		return auth.Session{}, markUnavailable(err)
 	}
 	if rule.role != "" && session.Role != rule.role {
-		return auth.Session{}, newProblem(http.StatusForbidden, "this request needs the %s role, and the token has the %s role", rule.role, session.Role)
+		return auth.Session{}, newProblem(http.StatusForbidden, "this request needs the %s role, and the token of %s has the %s role", rule.role, session.Requester(), session.Role)
 	}
 	return session, nil
 }

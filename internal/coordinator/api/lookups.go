@@ -39,7 +39,11 @@ func (s *server) registerLookupOperations() {
 	register(s, local, huma.Operation{
 		OperationID: "getStatus", Method: http.MethodGet, Path: "/v1/status", Summary: "Read this coordinator's view of the network",
 	}, func(context.Context, *struct{}) (*output[client.NetworkStatus], error) {
-		return &output[client.NetworkStatus]{s.Backend.GetStatus()}, nil
+		view := s.Backend.GetStatus()
+		if err := s.checkReady(); err != nil {
+			view.Problem = "coordinator " + s.Name + " cannot answer queries: " + err.Error()
+		}
+		return &output[client.NetworkStatus]{view}, nil
 	})
 	register(s, local, huma.Operation{
 		OperationID: "getSession", Method: http.MethodGet, Path: "/v1/session", Summary: "Describe the holder of the token",

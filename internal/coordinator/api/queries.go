@@ -14,6 +14,9 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 )
 
+// packetsDocumentName is the readlog.Read.Document of an answer's packets.
+const packetsDocumentName = "packets"
+
 type queryPath struct {
 	QueryID string `path:"query_id" pattern:"^[A-Za-z0-9._:-]+$" maxLength:"128"`
 }
@@ -76,6 +79,9 @@ func (s *server) submitQuery(ctx context.Context, input *struct{ Body queryReque
 		return nil, err
 	}
 	record, err := s.submitWithinLimits(ctx, query)
+	if ctx.Err() == nil { // otherwise the client has disconnected
+		s.health.recordResult(query.Timeout, record, err)
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -101,6 +107,7 @@ func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.R
 		if record, getError := s.Backend.Get(ctx, query.ID); !errors.Is(getError, ErrNotFound) {
 			return record, getError
 		}
+		return nil, err
 	}
 	if err != nil {
 		return nil, markUnavailable(err)
@@ -118,14 +125,36 @@ func (s *server) readRecord(ctx context.Context, queryID, documentName string) (
 	if err != nil {
 		return nil, err
 	}
-	if session := getSession(ctx); session.Role == auth.RoleAuditor {
-		if err := s.readLog.Append(ctx, session.Requester(), queryID, documentName); err != nil {
-			return nil, markUnavailable(err)
+	session := getSession(ctx)
+	if session.Role != auth.RoleAuditor {
+		if record.Inputs.Hospital != session.Hospital {
+			return nil, newProblem(http.StatusForbidden, "query_id: %q belongs to another hospital than that of %s", queryID, session.Requester())
 		}
-	} else if record.Inputs.Hospital != session.Hospital {
-		return nil, newProblem(http.StatusForbidden, "query_id: %q belongs to another hospital", queryID)
+		s.Logger.Info("answer read", "requester", session.Requester(), "query_id", queryID)
+		return record, nil
+	}
+	if err := s.readLog.Append(ctx, session.Requester(), queryID, documentName); err != nil {
+		return nil, markUnavailable(err)
+	}
+	if documentName == packetsDocumentName {
+		if err := s.checkIndependentAuditor(ctx, session.Requester(), record.Inputs); err != nil {
+			return nil, err
+		}
 	}
 	return record, nil
+}
+
+// checkIndependentAuditor refuses an auditor who chose the profile as a clinician, before a change of role. Any query
+// with that profile has the same packets, so the requester's profile history counts as well as the saved submitter.
+func (s *server) checkIndependentAuditor(ctx context.Context, auditor string, inputs *answer.Inputs) error {
+	hasQueried, err := quota.HasQueried(ctx, s.Store, auditor, inputs.Profile.Key())
+	if err != nil {
+		return markUnavailable(err)
+	}
+	if hasQueried {
+		return newProblem(http.StatusForbidden, "query_id: %s has submitted the profile of %q, so another auditor must read its packets", auditor, inputs.QueryID)
+	}
+	return nil
 }
 
 func (s *server) getAnswer(ctx context.Context, input *queryPath) (*documentOutput, error) {
@@ -137,7 +166,7 @@ func (s *server) getAnswer(ctx context.Context, input *queryPath) (*documentOutp
 }
 
 func (s *server) getPackets(ctx context.Context, input *queryPath) (*documentOutput, error) {
-	record, err := s.readRecord(ctx, input.QueryID, "packets")
+	record, err := s.readRecord(ctx, input.QueryID, packetsDocumentName)
 	if err != nil {
 		return nil, err
 	}

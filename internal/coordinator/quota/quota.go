@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -169,6 +170,16 @@ func (r *requester) setRegister(register kv.Register) error {
 	defer r.mutex.Unlock()
 	r.version, r.history = register.Version, parsed
 	return nil
+}
+
+// HasQueried reports whether the history of requesterName holds profileKey, at any age.
+func HasQueried(ctx context.Context, store kv.Client, requesterName, profileKey string) (bool, error) {
+	register, err := store.ReadRegister(ctx, keyPrefix+requesterName)
+	if err != nil {
+		return false, fmt.Errorf("read the requester's profiles: %w", err)
+	}
+	admissions, err := parseHistory(register.Data)
+	return admissions.contains(hashProfile(requesterName, profileKey), time.Now(), math.MaxInt64), err
 }
 
 // Reset clears the history of requesterName and returns how many admissions it held.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -34,6 +35,8 @@ type Row struct {
 	Problem         string    `json:"problem"`
 	EvidenceVersion uint64    `json:"evidence_version,omitempty"`
 	ImportedAt      time.Time `json:"imported_at,omitzero"`
+	// Duplicates names the other sites with nearly the same records. Answers count them once, so they are no Problem.
+	Duplicates []string `json:"duplicates,omitempty"`
 }
 
 // ListRows converts a coordinator's view of the network.
@@ -51,15 +54,25 @@ func ListRows(view *client.NetworkStatus) []Row {
 	addPeers(string(transport.RoleStore), view.Stores)
 	addPeers(string(transport.RoleCoordinator), view.Coordinators)
 	for _, site := range view.Sites {
-		row := Row{Name: site.Name, Role: string(transport.RoleSite), Region: site.Region, EvidenceVersion: site.EvidenceVersion, ImportedAt: site.ImportedAt}
-		if !site.Online {
-			row.Problem = "offline"
-		} else if site.Paused {
-			row.Problem = "paused"
-		}
-		rows = append(rows, row)
+		rows = append(rows, Row{
+			Name: site.Name, Role: string(transport.RoleSite), Region: site.Region, Problem: describeSiteProblem(site),
+			EvidenceVersion: site.EvidenceVersion, ImportedAt: site.ImportedAt, Duplicates: site.Duplicates,
+		})
 	}
 	return rows
+}
+
+// describeSiteProblem returns why answers lack a site, or "".
+func describeSiteProblem(site client.SiteStatus) string {
+	switch {
+	case !site.Online:
+		return "offline"
+	case site.Paused:
+		return "paused"
+	case site.Late:
+		return "late"
+	}
+	return ""
 }
 
 // Node is a process whose admin address is reachable.
@@ -106,7 +119,11 @@ func WriteTable(output io.Writer, rows []Row) error {
 		if row.EvidenceVersion > 0 {
 			version, importedAt = fmt.Sprint(row.EvidenceVersion), row.ImportedAt.Format(time.DateOnly)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", row.Name, row.Role, cmp.Or(row.Region, "-"), version, importedAt, cmp.Or(row.Problem, "ok"))
+		health := cmp.Or(row.Problem, "ok")
+		if len(row.Duplicates) > 0 {
+			health += "; duplicate of " + strings.Join(row.Duplicates, ", ") + ", counted once"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", row.Name, row.Role, cmp.Or(row.Region, "-"), version, importedAt, health)
 		totalCounts[row.Role]++
 		if row.Problem == "" {
 			healthyCounts[row.Role]++

@@ -156,7 +156,7 @@ func startCoordinator(t *testing.T, replies scenario, definition *profile.Defini
 }
 
 func (c *testCoordinator) issueToken(role auth.Role) string {
-	token, _, err := auth.IssueToken(c.t.Context(), c.store, auth.Principal{Subject: "board", Hospital: "north", Role: role}, time.Now(), time.Hour)
+	token, _, err := auth.IssueToken(c.t.Context(), c.store, auth.Principal{Subject: "board-" + string(role), Hospital: "north", Role: role}, time.Now(), time.Hour)
 	require.NoError(c.t, err)
 	return token
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,52 +35,34 @@ const (
 // Authenticator checks bearer tokens. It is safe for concurrent use.
 type Authenticator struct {
 	store      kv.Client
-	fileTokens map[string]Session // by hash
+	logger     *slog.Logger
+	fileTokens []TokenRecord
 	issuers    []*issuer
 
 	refreshMutex sync.Mutex // orders the writes of snapshot
 	snapshot     atomic.Pointer[registrySnapshot]
 }
 
-// registrySnapshot is an immutable, indexed copy of the registry.
-type registrySnapshot struct {
-	*Registry
-	tokens          map[string]Session // by hash
-	registerVersion uint64
-	storeRestoreID  uint64
-	// readAt is the start of the read, so the snapshot holds every earlier write. It is zero before the first read.
-	readAt time.Time
-}
-
 // NewAuthenticator returns an authenticator for the tokens in tokenFile (which can
 // be empty), in store's registry and from issuers. It follows the registry until ctx is done.
-func NewAuthenticator(ctx context.Context, store kv.Client, tokenFile string, issuers []config.OIDCIssuer) (*Authenticator, error) {
-	a := &Authenticator{store: store}
-	a.snapshot.Store(&registrySnapshot{Registry: &Registry{}})
+func NewAuthenticator(ctx context.Context, store kv.Client, tokenFile string, issuers []config.OIDCIssuer, logger *slog.Logger) (*Authenticator, error) {
+	a := &Authenticator{store: store, logger: logger}
 	if tokenFile != "" {
-		records, err := LoadTokenFile(tokenFile)
-		if err != nil {
+		var err error
+		if a.fileTokens, err = LoadTokenFile(tokenFile); err != nil {
 			return nil, err
 		}
-		a.fileTokens = indexTokens(records)
 	}
+	a.snapshot.Store(&registrySnapshot{registryIndex: newRegistryIndex(&Registry{}, a.fileTokens)})
 	for _, settings := range issuers {
-		issuer, err := newIssuer(ctx, settings)
-		if err != nil {
-			return nil, err
+		issuer := newIssuer(ctx, settings)
+		if _, err := issuer.readClientSecret(); err != nil {
+			logger.Error("browsers cannot sign in with this issuer", "issuer", settings.Name, "error", err)
 		}
 		a.issuers = append(a.issuers, issuer)
 	}
 	go a.followRegistry(ctx)
 	return a, nil
-}
-
-func indexTokens(records []TokenRecord) map[string]Session {
-	sessions := make(map[string]Session, len(records))
-	for _, record := range records {
-		sessions[record.SHA256] = record.Session
-	}
-	return sessions
 }
 
 func (a *Authenticator) followRegistry(ctx context.Context) {
@@ -109,10 +91,15 @@ func (a *Authenticator) refreshRegistry(ctx context.Context) error {
 	defer a.refreshMutex.Unlock()
 	next := *a.snapshot.Load()
 	if register.Version > next.registerVersion {
-		if next.Registry, err = parseRegistry(register.Data); err != nil {
+		registry, err := parseRegistry(register.Data)
+		if err != nil {
 			return err
 		}
-		next.tokens, next.registerVersion = indexTokens(next.Tokens), register.Version
+		index := newRegistryIndex(registry, a.fileTokens)
+		if !next.readAt.IsZero() {
+			next.logChanges(a.logger, index)
+		}
+		next.registryIndex, next.registerVersion = index, register.Version
 	}
 	next.storeRestoreID = max(next.storeRestoreID, getRestoreID(directory))
 	if readAt.After(next.readAt) {
@@ -136,8 +123,9 @@ func (a *Authenticator) Authenticate(ctx context.Context, token string) (Session
 // AuthenticateFromCache is Authenticate without the bound on revocation delay. It
 // works during a store outage, and is only for requests that return no evidence.
 func (a *Authenticator) AuthenticateFromCache(ctx context.Context, token string) (session Session, err error) {
+	var aliases []string
 	if strings.Contains(token, ".") {
-		session, err = a.verifyJWT(ctx, token)
+		session, aliases, err = a.verifyJWT(ctx, token)
 	} else {
 		session, err = a.findIssuedToken(ctx, token)
 	}
@@ -150,10 +138,25 @@ func (a *Authenticator) AuthenticateFromCache(ctx context.Context, token string)
 	if !time.Now().Before(session.ExpiresAt) {
 		return Session{}, fmt.Errorf("%w: it expired at %s", ErrInvalidToken, session.ExpiresAt.Format(time.RFC3339))
 	}
-	if _, isBlocked := slices.BinarySearch(a.snapshot.Load().BlockedRequesters, session.Requester()); isBlocked {
-		return Session{}, fmt.Errorf("%w: the network operator has blocked %s", ErrNoAccess, session.Requester())
+	snapshot, requester := a.snapshot.Load(), session.Requester()
+	for _, name := range append(aliases, requester) {
+		if snapshot.isBlocked[foldRequester(name)] {
+			return Session{}, fmt.Errorf("%w: the network operator has blocked %s", ErrNoAccess, requester)
+		}
+	}
+	// IssueToken refuses the second role, but a token file or an earlier release can have granted it.
+	if session.Role == RoleAuditor && time.Now().Before(snapshot.clinicianExpiries[foldRequester(requester)]) {
+		return Session{}, fmt.Errorf("%w: %s also holds a clinician token, and one person cannot have both roles", ErrNoAccess, requester)
 	}
 	return session, nil
+}
+
+// CheckReady returns why Authenticate accepts no token, or nil. It does not block.
+func (a *Authenticator) CheckReady() error {
+	if time.Since(a.snapshot.Load().readAt) > MaxRevocationDelay {
+		return fmt.Errorf("no store quorum has returned the token registry in the last %v", MaxRevocationDelay)
+	}
+	return a.CheckSuspension()
 }
 
 // CheckSuspension returns ErrSuspended from a restore of the store until ResumeAccess, and otherwise nil.
@@ -166,17 +169,14 @@ func (a *Authenticator) CheckSuspension() error {
 
 func (a *Authenticator) findIssuedToken(ctx context.Context, token string) (Session, error) {
 	hash := hashToken(token)
-	session, isFound := a.fileTokens[hash]
-	if !isFound {
-		session, isFound = a.snapshot.Load().tokens[hash]
-	}
+	session, isFound := a.snapshot.Load().tokens[hash]
 	if !isFound && strings.HasPrefix(token, tokenPrefix) { // it may be newer than the snapshot
 		if err := a.refreshRegistry(ctx); err != nil {
 			return Session{}, err
 		}
 		session, isFound = a.snapshot.Load().tokens[hash]
 	}
-	if _, isRevoked := slices.BinarySearch(a.snapshot.Load().RevokedIDs, hash[:tokenIDLength]); isRevoked {
+	if a.snapshot.Load().isRevoked(hash[:tokenIDLength]) {
 		return Session{}, fmt.Errorf("%w: it was revoked", ErrInvalidToken)
 	}
 	if !isFound {

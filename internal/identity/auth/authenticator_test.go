@@ -2,6 +2,7 @@ package auth
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,7 +20,7 @@ var clinician = Principal{Subject: "subject", Hospital: "north", Role: RoleClini
 
 func startAuthenticator(t *testing.T, store kv.Client, tokenFile string, issuers ...config.OIDCIssuer) *Authenticator {
 	t.Helper()
-	authenticator, err := NewAuthenticator(t.Context(), store, tokenFile, issuers)
+	authenticator, err := NewAuthenticator(t.Context(), store, tokenFile, issuers, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return authenticator
 }

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -9,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -17,6 +15,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4/jwt"
 	"golang.org/x/oauth2"
+	"golang.org/x/sync/singleflight"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/identity/jwks"
@@ -31,10 +30,10 @@ const (
 // issuer is one hospital's OpenID Connect provider.
 type issuer struct {
 	config.OIDCIssuer
-	clientSecret string
-	httpClient   *http.Client
+	httpClient *http.Client
 	// provider is discovered on first use, so that one hospital's outage does not stop a coordinator.
-	provider atomic.Pointer[provider]
+	provider  atomic.Pointer[provider]
+	discovery singleflight.Group
 	// lifetime ends the refreshing of the provider's keys.
 	lifetime context.Context
 }
@@ -45,26 +44,43 @@ type provider struct {
 	keySet   *jwks.Remote
 }
 
-func newIssuer(ctx context.Context, settings config.OIDCIssuer) (*issuer, error) {
-	i := &issuer{OIDCIssuer: settings, httpClient: jwks.NewHTTPClient(providerTimeout), lifetime: ctx}
-	if settings.ClientSecretFile != "" {
-		secret, err := os.ReadFile(settings.ClientSecretFile)
-		if err != nil {
-			return nil, fmt.Errorf("client_secret_file of issuer %q: %w", settings.Name, err)
-		}
-		i.clientSecret = strings.TrimSpace(string(secret))
-	}
-	return i, nil
+func newIssuer(ctx context.Context, settings config.OIDCIssuer) *issuer {
+	return &issuer{OIDCIssuer: settings, httpClient: jwks.NewHTTPClient(providerTimeout), lifetime: ctx}
 }
 
+// readClientSecret is called for each sign-in, so a missing file affects only this issuer, and only until it is in place.
+func (i *issuer) readClientSecret() (string, error) {
+	if i.ClientSecretFile == "" {
+		return "", nil
+	}
+	secret, err := os.ReadFile(i.ClientSecretFile)
+	if err != nil {
+		return "", fmt.Errorf("client_secret_file of issuer %q: %w", i.Name, err)
+	}
+	return strings.TrimSpace(string(secret)), nil
+}
+
+// discoverProvider waits until ctx is done. The discovery continues after that, so a slow provider is known at the retry.
 func (i *issuer) discoverProvider(ctx context.Context) (*provider, error) {
 	if known := i.provider.Load(); known != nil {
 		return known, nil
 	}
+	select {
+	case result := <-i.discovery.DoChan("", func() (any, error) { return nil, i.fetchProvider() }):
+		return i.provider.Load(), result.Err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("discover issuer %q: %w", i.Name, ctx.Err())
+	}
+}
+
+func (i *issuer) fetchProvider() error {
+	if i.provider.Load() != nil { // an earlier discovery has just finished
+		return nil
+	}
 	var metadata struct {
 		KeySetURL string `json:"jwks_uri"`
 	}
-	document, err := oidc.NewProvider(oidc.ClientContext(ctx, i.httpClient), i.URL)
+	document, err := oidc.NewProvider(oidc.ClientContext(i.lifetime, i.httpClient), i.URL)
 	if err == nil {
 		// The library accepts plain HTTP, which would expose the code and the client secret.
 		err = errors.Join(document.Claims(&metadata), client.CheckURL(document.Endpoint().AuthURL), client.CheckURL(document.Endpoint().TokenURL))
@@ -74,35 +90,53 @@ func (i *issuer) discoverProvider(ctx context.Context) (*provider, error) {
 		keySet, err = jwks.NewRemote(metadata.KeySetURL, i.httpClient)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("discover issuer %q: %w", i.Name, err)
+		return fmt.Errorf("discover issuer %q: %w", i.Name, err)
 	}
-	if i.provider.CompareAndSwap(nil, &provider{document.Endpoint(), keySet}) {
-		go keySet.RefreshPeriodically(i.lifetime)
-	}
-	return i.provider.Load(), nil
+	i.provider.Store(&provider{document.Endpoint(), keySet})
+	go keySet.RefreshPeriodically(i.lifetime)
+	return nil
 }
 
-func (a *Authenticator) verifyJWT(ctx context.Context, rawToken string) (Session, error) {
-	// The unverified claim only selects the keys. A token cannot name its own provider.
-	var claims struct {
-		Issuer string `json:"iss"`
-	}
+// routingClaims select the issuer of a token.
+type routingClaims struct {
+	Issuer          string       `json:"iss"`
+	Audience        jwt.Audience `json:"aud"`
+	AuthorizedParty string       `json:"azp"`
+}
+
+// verifyJWT returns the results of mapToSession.
+func (a *Authenticator) verifyJWT(ctx context.Context, rawToken string) (Session, []string, error) {
+	// The unverified claims only select among the configured issuers. A token cannot name its own provider.
+	var claims routingClaims
 	parts := strings.SplitN(rawToken, ".", 4)
 	payload, err := base64.RawURLEncoding.DecodeString(parts[1])
 	if len(rawToken) > maxJWTLength || len(parts) != 3 || err != nil || json.Unmarshal(payload, &claims) != nil {
-		return Session{}, fmt.Errorf("%w: it is not a JWT of at most %d bytes", ErrInvalidToken, maxJWTLength)
+		return Session{}, nil, fmt.Errorf("%w: it is not a JWT of at most %d bytes", ErrInvalidToken, maxJWTLength)
 	}
-	index := slices.IndexFunc(a.issuers, func(i *issuer) bool { return i.URL == claims.Issuer })
-	if index < 0 {
-		return Session{}, fmt.Errorf("%w: issuer %.200q is not configured", ErrInvalidToken, claims.Issuer)
+	issuer, err := a.selectIssuer(claims)
+	if err != nil {
+		return Session{}, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	token, err := a.issuers[index].verifyToken(ctx, rawToken)
+	token, err := issuer.verifyToken(ctx, rawToken)
 	if err != nil {
-		return Session{}, err
+		return Session{}, nil, err
 	}
-	return a.issuers[index].mapToSession(token)
+	return issuer.mapToSession(token)
+}
+
+// selectIssuer tells the hospitals that share a provider apart by the token's audience.
+func (a *Authenticator) selectIssuer(claims routingClaims) (*issuer, error) {
+	err := fmt.Errorf("%w: issuer %.200q is not configured", ErrInvalidToken, claims.Issuer)
+	for _, issuer := range a.issuers {
+		if issuer.URL == claims.Issuer {
+			if err = issuer.checkAudience(claims); err == nil {
+				return issuer, nil
+			}
+		}
+	}
+	return nil, err
 }
 
 // verifyToken checks the signature, issuer, validity period and audience of rawToken.
@@ -121,46 +155,21 @@ func (i *issuer) verifyToken(ctx context.Context, rawToken string) (*oidc.IDToke
 		}
 		return nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
 	}
-	return token, i.checkAudience(token)
+	var claims routingClaims
+	if err := token.Claims(&claims); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidToken, err)
+	}
+	return token, i.checkAudience(claims)
 }
 
 // checkAudience accepts an access token for the API, and an ID token that was issued to this client.
-func (i *issuer) checkAudience(token *oidc.IDToken) error {
-	var claims struct {
-		AuthorizedParty string `json:"azp"`
-	}
+func (i *issuer) checkAudience(claims routingClaims) error {
 	switch {
-	case i.APIAudience != "" && slices.Contains(token.Audience, i.APIAudience):
-	case !slices.Contains(token.Audience, i.ClientID):
-		return fmt.Errorf("%w: its audience %q is another application", ErrInvalidToken, token.Audience)
-	case token.Claims(&claims) != nil || claims.AuthorizedParty != "" && claims.AuthorizedParty != i.ClientID:
-		return fmt.Errorf("%w: its azp %q is another application, and its audience is not api_audience", ErrInvalidToken, claims.AuthorizedParty)
+	case i.APIAudience != "" && claims.Audience.Contains(i.APIAudience):
+	case !claims.Audience.Contains(i.ClientID):
+		return fmt.Errorf("%w: its audience %.200q is another application", ErrInvalidToken, strings.Join(claims.Audience, " "))
+	case claims.AuthorizedParty != "" && claims.AuthorizedParty != i.ClientID:
+		return fmt.Errorf("%w: its azp %.200q is another application, and its audience is not api_audience", ErrInvalidToken, claims.AuthorizedParty)
 	}
 	return nil
-}
-
-// mapToSession takes the hospital from the issuer's configuration, never from a claim.
-func (i *issuer) mapToSession(token *oidc.IDToken) (Session, error) {
-	var claims map[string]json.RawMessage
-	if err := token.Claims(&claims); err != nil || token.Subject == "" {
-		return Session{}, fmt.Errorf("%w: it has no subject", ErrInvalidToken)
-	}
-	groupsClaim := cmp.Or(i.GroupsClaim, "groups")
-	var groups jwt.Audience // decodes one string or a list of them
-	if encoded, exists := claims[groupsClaim]; exists && json.Unmarshal(encoded, &groups) != nil {
-		return Session{}, fmt.Errorf("%w: claim %q is not a list of strings", ErrNoAccess, groupsClaim)
-	}
-	session := Session{Principal{Subject: i.Name + ":" + token.Subject, Hospital: i.Hospital}, token.Expiry.UTC()}
-	switch {
-	case slices.ContainsFunc(i.ClinicianGroups, groups.Contains):
-		session.Role = RoleClinician
-	case slices.ContainsFunc(i.AuditorGroups, groups.Contains):
-		session.Role = RoleAuditor
-	default:
-		return Session{}, fmt.Errorf("%w: claim %q holds no clinician or auditor group of issuer %q", ErrNoAccess, groupsClaim, i.Name)
-	}
-	if err := session.Validate(); err != nil {
-		return Session{}, fmt.Errorf("%w: %w", ErrInvalidToken, err)
-	}
-	return session, nil
 }

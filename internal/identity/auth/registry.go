@@ -16,6 +16,8 @@ const (
 	registryKey = kv.DirectoryPrefix + "tokens"
 	// maxIssuedTokenCount bounds the register, which every coordinator mirrors.
 	maxIssuedTokenCount = 2000
+	// MaxTokenLifetime bounds how long a forgotten token stays usable.
+	MaxTokenLifetime = 366 * 24 * time.Hour
 )
 
 // Registry is the network-wide token state. It is one register of the store.
@@ -49,6 +51,16 @@ func parseRegistry(data []byte) (*Registry, error) {
 	return registry, nil
 }
 
+func (r *Registry) isRevoked(id string) bool {
+	_, isFound := slices.BinarySearch(r.RevokedIDs, id)
+	return isFound
+}
+
+// ListTokens returns the issued tokens and fileTokens, without the revoked ones.
+func (r *Registry) ListTokens(fileTokens []TokenRecord) []TokenRecord {
+	return slices.DeleteFunc(slices.Concat(r.Tokens, fileTokens), func(record TokenRecord) bool { return r.isRevoked(record.ID()) })
+}
+
 // ReadRegistry returns the current registry.
 func ReadRegistry(ctx context.Context, store kv.Client) (*Registry, error) {
 	register, err := store.ReadRegister(ctx, registryKey)
@@ -78,8 +90,8 @@ func IssueToken(ctx context.Context, store kv.Client, principal Principal, now t
 	if err := principal.Validate(); err != nil {
 		return "", TokenRecord{}, err
 	}
-	if lifetime < time.Second {
-		return "", TokenRecord{}, fmt.Errorf("lifetime %v must be at least 1s", lifetime)
+	if lifetime < time.Second || lifetime > MaxTokenLifetime {
+		return "", TokenRecord{}, fmt.Errorf("lifetime %v must be between 1s and %.0fh, which is a year", lifetime, MaxTokenLifetime.Hours())
 	}
 	directory, err := store.SyncDirectory(ctx)
 	if err != nil {
@@ -93,6 +105,9 @@ func IssueToken(ctx context.Context, store kv.Client, principal Principal, now t
 		registry.Tokens = slices.DeleteFunc(registry.Tokens, func(other TokenRecord) bool { return !now.Before(other.ExpiresAt) })
 		if len(registry.Tokens) >= maxIssuedTokenCount {
 			return fmt.Errorf("%d tokens are valid, which is the limit; use OpenID Connect for people", maxIssuedTokenCount)
+		}
+		if err := CheckSingleRole(principal, registry.Tokens, now); err != nil {
+			return err
 		}
 		registry.Tokens = append(registry.Tokens, record)
 		return nil
@@ -131,34 +146,35 @@ func RevokeToken(ctx context.Context, store kv.Client, id string) (wasIssued boo
 		hasID := func(record TokenRecord) bool { return record.ID() == id }
 		wasIssued = slices.ContainsFunc(registry.Tokens, hasID)
 		registry.Tokens = slices.DeleteFunc(registry.Tokens, hasID)
-		registry.RevokedIDs = setMembership(registry.RevokedIDs, id, true)
+		registry.RevokedIDs = insertSorted(registry.RevokedIDs, id)
 		return nil
 	})
 	return wasIssued, err
 }
 
-// SetBlocked blocks or unblocks requester, which has the form of Principal.Requester.
+// SetBlocked blocks or unblocks requester, which has the form of Principal.Requester, in any letter case.
 func SetBlocked(ctx context.Context, store kv.Client, requester string, isBlocked bool) error {
 	if hospital, subject, _ := strings.Cut(requester, "/"); hospital == "" || subject == "" {
 		return fmt.Errorf("requester %q must have the form HOSPITAL/SUBJECT", requester)
 	}
 	return updateRegistry(ctx, store, func(registry *Registry) error {
-		if !isBlocked && !slices.Contains(registry.BlockedRequesters, requester) {
+		isRequester := func(other string) bool { return IsSameRequester(other, requester) }
+		switch {
+		case isBlocked:
+			registry.BlockedRequesters = insertSorted(registry.BlockedRequesters, requester)
+		case slices.ContainsFunc(registry.BlockedRequesters, isRequester):
+			registry.BlockedRequesters = slices.DeleteFunc(registry.BlockedRequesters, isRequester)
+		default:
 			return errors.New(requester + " is not blocked")
 		}
-		registry.BlockedRequesters = setMembership(registry.BlockedRequesters, requester, isBlocked)
 		return nil
 	})
 }
 
-// setMembership adds member to, or removes it from, a sorted set.
-func setMembership(set []string, member string, isMember bool) []string {
-	index, isFound := slices.BinarySearch(set, member)
-	switch {
-	case isMember && !isFound:
+// insertSorted adds member to a sorted set.
+func insertSorted(set []string, member string) []string {
+	if index, isFound := slices.BinarySearch(set, member); !isFound {
 		return slices.Insert(set, index, member)
-	case !isMember && isFound:
-		return slices.Delete(set, index, index+1)
 	}
 	return set
 }

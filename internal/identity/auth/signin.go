@@ -26,12 +26,16 @@ func (a *Authenticator) configureSignIn(ctx context.Context, issuerName, redirec
 		return nil, nil, fmt.Errorf("issuer %.200q is not configured", issuerName)
 	}
 	i := a.issuers[index]
+	clientSecret, err := i.readClientSecret()
+	if err != nil {
+		return nil, nil, err
+	}
 	provider, err := i.discoverProvider(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	return i, &oauth2.Config{
-		ClientID: i.ClientID, ClientSecret: i.clientSecret, Endpoint: provider.endpoint,
+		ClientID: i.ClientID, ClientSecret: clientSecret, Endpoint: provider.endpoint,
 		RedirectURL: redirectURL, Scopes: append([]string{oidc.ScopeOpenID}, i.Scopes...),
 	}, nil
 }

@@ -88,6 +88,9 @@ func GenerateToken(principal Principal, expiresAt time.Time) (string, TokenRecor
 	return token, TokenRecord{hashToken(token), Session{principal, expiresAt.UTC().Truncate(time.Second)}}
 }
 
+// ComputeTokenID returns the TokenRecord.ID of token, which is safe to log.
+func ComputeTokenID(token string) string { return hashToken(token)[:tokenIDLength] }
+
 func hashToken(token string) string {
 	digest := sha256.Sum256([]byte(token))
 	return hex.EncodeToString(digest[:])

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"errors"
+	"math/big"
 	"os"
 	"path/filepath"
 	"time"
@@ -58,15 +59,35 @@ func ReplaceRoot(path, tokenDirectory string, tokenLifetime time.Duration) (*x50
 
 // writeRoot writes the operator's credentials, the root certificate and, last, the root key.
 func (d *Directory) writeRoot(networkName string) error {
-	// The operator's key lies beside the root key, so a shorter lifetime would protect nothing.
-	operator := transport.Identity{Role: transport.RoleOperator, Name: OperatorDirName, Region: networkName}
-	if _, err := d.root.IssueCredentials(filepath.Join(d.path, OperatorDirName), pki.Request{Identity: operator, Lifetime: pki.AuthorityLifetime}); err != nil {
+	if err := d.issueOperatorCredentials(networkName, nil); err != nil {
 		return err
 	}
 	if err := pki.WriteRoot(d.path, d.root.Certificate); err != nil {
 		return err
 	}
 	return d.root.WriteFile(filepath.Join(d.path, rootKeyFileName))
+}
+
+// issueOperatorCredentials replaces the operator's key. A nil enrolmentID issues the first one under a root.
+func (d *Directory) issueOperatorCredentials(networkName string, enrolmentID *big.Int) error {
+	// The operator's key lies beside the root key, so a shorter lifetime would protect nothing.
+	_, err := d.root.IssueCredentials(filepath.Join(d.path, OperatorDirName), pki.Request{
+		Identity: transport.Identity{Role: transport.RoleOperator, Name: OperatorDirName, Region: networkName},
+		Lifetime: pki.AuthorityLifetime, SerialNumber: enrolmentID,
+	})
+	return err
+}
+
+// ReplaceOperator revokes every copy of the operator's credentials, and writes new ones into the directory.
+func (d *Directory) ReplaceOperator() error {
+	network, err := config.LoadNetwork(d.GetNetworkFile())
+	if err != nil {
+		return err
+	}
+	return d.updateRegistry(func(state *registry) error {
+		state.revoke(&Member{Name: OperatorDirName})
+		return d.issueOperatorCredentials(network.Name, pki.NewEnrolmentID(OperatorDirName, state.RevocationNumber+1))
+	})
 }
 
 // checkRootIsCurrent keeps a process that loaded an earlier root from acting on the registry.

@@ -35,3 +35,17 @@ func TestReplaceRootInvitesOnlyMembersThatAreNotRevoked(t *testing.T) {
 	_, err := require.Value(Open(f.path)).redeemToken(earlierToken.Secret, require.Value(pki.GenerateKey()).Public())
 	require.ErrorContains(t, err, "withdrawn")
 }
+
+func TestReplaceOperatorRevokesEveryEarlierCredential(t *testing.T) {
+	f := newFixture(t)
+	node, nodeDirectory := f.connect(require.Value(f.Invite("store-0", time.Hour)))
+	operatorDirectory := filepath.Join(f.path, OperatorDirName)
+	for range 2 {
+		earlier := require.Value(pki.LoadCredentials(operatorDirectory)).KeyPair().Leaf
+		require.NoError(t, os.RemoveAll(operatorDirectory))
+		require.NoError(t, f.ReplaceOperator())
+		f.waitForNewestList(node, nodeDirectory)
+		require.ErrorContains(t, node.credentials.CheckRevocation(earlier), "revoked")
+		require.NoError(t, node.credentials.CheckRevocation(require.Value(pki.LoadCredentials(operatorDirectory)).KeyPair().Leaf))
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"crypto/x509"
 	"math/big"
 	"slices"
+
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 // An enrolment id is a hash of the node's name, followed by a sequence number. Revoking an id
@@ -27,6 +29,12 @@ func NewEnrolmentID(name string, sequenceNumber int64) *big.Int {
 func GetEnrolmentID(certificate *x509.Certificate) *big.Int {
 	if id, isRenewal := new(big.Int).SetString(certificate.Subject.SerialNumber, 10); isRenewal {
 		return id
+	}
+	// An operator's first certificate has a random serial number. It counts as the earliest enrolment of its name.
+	if slices.Contains(certificate.Subject.OrganizationalUnit, string(transport.RoleOperator)) {
+		if earliestID := NewEnrolmentID(certificate.Subject.CommonName, 0); !haveSameName(earliestID, certificate.SerialNumber) {
+			return earliestID
+		}
 	}
 	return certificate.SerialNumber
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -21,7 +22,9 @@ type OIDCIssuer struct {
 	APIAudience string `toml:"api_audience,omitempty"`
 	// Scopes are requested in addition to "openid".
 	Scopes []string `toml:"scopes,omitempty"`
-	// GroupsClaim defaults to "groups".
+	// SubjectClaim identifies a person in the tokens that have it. The others use "sub".
+	SubjectClaim string `toml:"subject_claim,omitempty"`
+	// GroupsClaim defaults to "groups". It can be a dotted path to a nested claim.
 	GroupsClaim     string   `toml:"groups_claim,omitempty"`
 	ClinicianGroups []string `toml:"clinician_groups,omitempty"`
 	AuditorGroups   []string `toml:"auditor_groups,omitempty"`
@@ -52,10 +55,12 @@ func (n *Network) validateIdentity() error {
 		if issuer.ClientID == "" || len(issuer.ClinicianGroups)+len(issuer.AuditorGroups) == 0 {
 			problems = append(problems, fmt.Errorf("issuer %q needs client_id, and clinician_groups or auditor_groups", issuer.Name))
 		}
-		if isListed[issuer.Name] || isListed[issuer.URL] {
-			problems = append(problems, fmt.Errorf("the name or url of issuer %q is listed twice", issuer.Name))
+		// A token's issuer and audience must select one hospital.
+		clientKey, apiKey := issuer.URL+" "+issuer.ClientID, issuer.URL+" "+cmp.Or(issuer.APIAudience, issuer.ClientID)
+		if isListed[issuer.Name] || isListed[clientKey] || isListed[apiKey] {
+			problems = append(problems, fmt.Errorf("the name of issuer %q, or its url with its client_id or api_audience, is listed twice", issuer.Name))
 		}
-		isListed[issuer.Name], isListed[issuer.URL] = true, true
+		isListed[issuer.Name], isListed[clientKey], isListed[apiKey] = true, true, true
 	}
 	return errors.Join(problems...)
 }

@@ -29,7 +29,7 @@ var ErrNeedsOperator = errors.New("operator action is required")
 
 var errStarting = errors.New("starting")
 
-func newRegistry(credentials *pki.Credentials) *prometheus.Registry {
+func newRegistry(credentials *pki.Credentials, network *config.Network) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(registry)
@@ -46,6 +46,9 @@ func newRegistry(credentials *pki.Credentials) *prometheus.Registry {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "oncopool_revocation_list_number", Help: "Number of the revocation list in use.",
 	}, func() float64 { return float64(credentials.GetRevocationNumber()) })
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "oncopool_configured_store_nodes", Help: "Number of store nodes in the network file.",
+	}).Set(float64(len(network.Stores)))
 	return registry
 }
 

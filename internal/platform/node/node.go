@@ -148,7 +148,7 @@ func newRuntime(options Options) (Runtime, error) {
 	handler := slog.NewJSONHandler(options.LogOutput, &slog.HandlerOptions{Level: settings.LogLevel})
 	logger := slog.New(handler).With("node", settings.Name, "role", options.Role)
 	return Runtime{
-		Logger: logger, Metrics: newRegistry(credentials), Admin: http.NewServeMux(),
+		Logger: logger, Metrics: newRegistry(credentials, network), Admin: http.NewServeMux(),
 		Endpoint:    &transport.Endpoint{Credentials: credentials, Dial: dial, Logger: logger},
 		Credentials: credentials, Network: network, Definition: definition,
 	}, nil

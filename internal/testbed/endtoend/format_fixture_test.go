@@ -3,6 +3,7 @@ package endtoend
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,6 +11,7 @@ import (
 	"encoding/pem"
 	"flag"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +22,10 @@ import (
 
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/storeclient"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -42,7 +48,7 @@ func TestWriteFormatFixture(t *testing.T) {
 	require.NoError(t, err)
 	s.writeFile(expectedFileName, string(content))
 	// Process logs hold paths of this machine.
-	for _, pattern := range []string{"*.log", "*.token", "cluster/nodes/*/node.log"} {
+	for _, pattern := range []string{"*.log", "*.token", "*/administration.log", "cluster/nodes/*/node.log"} {
 		paths, _ := filepath.Glob(s.getPath(pattern))
 		for _, path := range paths {
 			require.NoError(t, os.Remove(path))
@@ -75,13 +81,14 @@ func (s *shell) createClusterFixture() *expectedState {
 	up, cluster := s.startClusterUp("--sites 4 --regions 1 --max-cases 1000 --stores 3")
 	expected := &expectedState{Outputs: map[string]string{}}
 	issueToken := func(subject string) string {
-		return strings.TrimSpace(s.run("token issue --dir cluster --lifetime 2500000h --hospital local --subject " + subject))
+		return strings.TrimSpace(s.run("token issue --dir cluster --hospital local --subject " + subject))
 	}
 	expected.RevokedToken = issueToken("revoked")
 	_, firstRow, _ := strings.Cut(s.run("token list --dir cluster"), "\n")
 	s.run("token revoke --dir cluster " + strings.Fields(firstRow)[0])
 	expected.ValidToken, expected.BlockedToken = issueToken("valid"), issueToken("blocked")
 	s.run("token block local/blocked --dir cluster")
+	s.removeIssuedTokenExpiry()
 
 	s.run("query --cluster cluster --biomarker TP53")
 	cases, err := os.ReadFile(s.getPath("cluster/cases/r01/" + fixtureSite + ".csv"))
@@ -129,6 +136,22 @@ func (s *shell) createClusterFixture() *expectedState {
 	}
 	require.NoError(s.t, auth.WriteTokenFile(s.getPath("cluster/tokens.json"), records))
 	return expected
+}
+
+// removeIssuedTokenExpiry rewrites the running cluster's token registry, because `token issue` grants at most a year.
+func (s *shell) removeIssuedTokenExpiry() {
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+	defer cancel()
+	endpoint := &transport.Endpoint{Credentials: require.Value(pki.LoadCredentials(s.getPath("cluster/operator"))), Logger: slog.New(slog.DiscardHandler)}
+	store := storeclient.New(ctx, endpoint, require.Value(config.LoadStorePeers(s.getPath("cluster/network.toml"))))
+	require.Value(kv.UpdateRegister(ctx, store, kv.DirectoryPrefix+"tokens", func(data []byte) ([]byte, error) {
+		var registry auth.Registry
+		require.NoError(s.t, json.Unmarshal(data, &registry))
+		for index := range registry.Tokens {
+			registry.Tokens[index].ExpiresAt = validityEnd
+		}
+		return json.Marshal(registry)
+	}))
 }
 
 // removeCertificateExpiry signs each certificate under directories again with the key in rootFile, and changes only its validity.

@@ -110,11 +110,15 @@ func TestOperatorSetsUpANetwork(t *testing.T) {
 		}
 	}
 
+	require.NoError(t, os.CopyFS(s.getPath("copied-authority"), os.DirFS(s.getPath("authority"))))
+	s.run("token list --dir copied-authority")
+	s.run("network revoke operator --dir authority")
 	s.run("network revoke r01-s003 --dir authority")
 	s.run("network revoke north-c1 --dir authority")
 	s.waitForOutput("status"+connection, "1 of 2 coordinators, 2 of 3 sites")
 	s.requireFailure("site test-connection --config r01-s003/node.toml", "revoked")
 	requireSites(sites[:2], sites[2:])
+	s.waitForOutput("token list --timeout 1s --dir copied-authority", "not connected")
 	s.run("network remove r01-s003 --dir authority")
 	requireSites(sites[:2], nil)
 

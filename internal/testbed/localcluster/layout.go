@@ -23,7 +23,7 @@ import (
 // Names under the cluster directory.
 const (
 	lockFileName    = "cluster.lock"
-	tokenFileName   = "tokens.json"
+	TokenFileName   = "tokens.json"
 	rootKeyFileName = "root.pem"
 	casesDirName    = "cases"
 	nodesDirName    = "nodes"
@@ -116,7 +116,7 @@ func (p *plan) issueTokens(directory string) error {
 	p.Tokens.Clinician, clinician = auth.GenerateToken(
 		auth.Principal{Subject: "clinician", Hospital: networkName, Role: auth.RoleClinician, Unlimited: true}, expiry)
 	p.Tokens.Auditor, auditor = auth.GenerateToken(auth.Principal{Subject: "auditor", Hospital: networkName, Role: auth.RoleAuditor}, expiry)
-	return auth.WriteTokenFile(filepath.Join(directory, tokenFileName), []auth.TokenRecord{clinician, auditor})
+	return auth.WriteTokenFile(filepath.Join(directory, TokenFileName), []auth.TokenRecord{clinician, auditor})
 }
 
 func (p *plan) issueCredentials(directory string) error {
@@ -223,7 +223,7 @@ func (p *plan) writeNodeConfig(directory string, node *plannedNode) error {
 		}
 		return config.WriteFile(path, &config.Coordinator{
 			Node: shared, ListenAddress: p.getListenAddress(node, peerPort), APIAddress: p.getListenAddress(node, apiPort),
-			TokenFile: filepath.Join("..", "..", tokenFileName),
+			TokenFile: filepath.Join("..", "..", TokenFileName),
 		})
 	}
 	shared.MaxProcs = p.Options.SiteProcs

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestFormerClinicianCannotReadOwnPackets(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	f.expect(http.StatusOK, f.clinician, postQuery, formatQuery("own", "V600E"))
+	f.expect(http.StatusOK, f.colleague, postQuery, formatQuery("same-profile", "V600E"))
+	f.expect(http.StatusOK, f.gateway, postQuery, formatQuery("unlimited", "V600K"))
+	changeRole := func(clinicianToken, subject string) string {
+		require.Value(auth.RevokeToken(t.Context(), f.store, auth.ComputeTokenID(clinicianToken)))
+		token, _, err := auth.IssueToken(t.Context(), f.store, auth.Principal{Hospital: "north", Subject: subject, Role: auth.RoleAuditor}, time.Now(), time.Hour)
+		require.NoError(t, err)
+		return token
+	}
+	auditor := changeRole(f.clinician, "a")
+	f.expect(http.StatusForbidden, auditor, "GET /v1/queries/own/packets", "", "another auditor")
+	f.expect(http.StatusForbidden, auditor, "GET /v1/queries/same-profile/packets", "", "another auditor")
+	f.expect(http.StatusOK, auditor, "GET /v1/queries/unlimited/packets", "")
+}
+
+func TestRefusalsAndReadsAreLoggedWithoutTokens(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	var log strings.Builder
+	for _, handler := range f.handlers {
+		server := handler.(*Handler).server
+		server.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		server.refusalLog.logger = server.Logger
+	}
+	f.expect(http.StatusOK, f.clinician, postQuery, formatQuery("q", "V600E"))
+	f.expect(http.StatusUnauthorized, "onc_UNKNOWN", "GET /v1/queries/q", "")
+	f.expect(http.StatusForbidden, f.outsider, "GET /v1/queries/q", "")
+	f.expect(http.StatusForbidden, f.clinician, "GET /v1/queries/q/packets", "")
+	f.expect(http.StatusOK, f.colleague, "GET /v1/queries/q", "")
+	for text, expectedCount := range map[string]int{
+		"access refused": 3, auth.ComputeTokenID("onc_UNKNOWN"): 1, "south/a": 1, "requester=north/b query_id=q": 1, "onc_": 0,
+	} {
+		if strings.Count(log.String(), text) != expectedCount {
+			t.Errorf("expected %q %d times in:\n%s", text, expectedCount, &log)
+		}
+	}
+}
+
+func TestReadinessAndStatusFailDuringAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, config.Network{})
+		checkReadiness := func(expectedCause string) {
+			t.Helper()
+			synctest.Wait()
+			err := f.handlers[0].(*Handler).CheckReady()
+			view := f.expect(http.StatusOK, f.auditor, "GET /v1/status", "", expectedCause).Body.String()
+			if isHealthy := expectedCause == ""; (err == nil) != isHealthy || strings.Contains(view, `"problem"`) == isHealthy {
+				t.Errorf("readiness is %v and the status is %s; expected the cause %q", err, view, expectedCause)
+			}
+		}
+		submitQueries := func(body string) {
+			for range 10 {
+				f.expect(http.StatusServiceUnavailable, f.gateway, postQuery, body)
+				time.Sleep(time.Second)
+			}
+		}
+		checkReadiness("")
+		f.store.SetFailure(errors.New("no quorum"))
+		time.Sleep(auth.MaxRevocationDelay + time.Second)
+		checkReadiness("no store quorum")
+		f.store.SetFailure(nil)
+		time.Sleep(time.Second)
+		checkReadiness("")
+
+		f.backend.failure = markUnavailable(errors.New("the disks are full"))
+		submitQueries(`{"timeout_ms": 1, "profile": {"cancer_type": "LUAD"}}`)
+		checkReadiness("")
+		submitQueries(formatQuery("q", "V600E"))
+		checkReadiness("the disks are full")
+		time.Sleep(outageExpiry)
+		checkReadiness("")
+	})
+}

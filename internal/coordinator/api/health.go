@@ -1,0 +1,79 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tolvera.example/oncopool/internal/method/answer"
+)
+
+const (
+	// An outage is at least minOutageFailureCount failed queries over minOutageDuration, with no answer between them.
+	minOutageFailureCount = 3
+	minOutageDuration     = 5 * time.Second
+	// outageExpiry ends an outage without further failures, because a load balancer
+	// sends no query to a coordinator that is not ready.
+	outageExpiry = 10 * time.Second
+	// minObservedTimeout keeps a client's short timeout_ms from counting as a failure.
+	minObservedTimeout = time.Second
+)
+
+// coverageReasons are the reasons of an escalation that missing or refusing sites caused.
+var coverageReasons = []string{answer.ReasonSiteCoverage, answer.ReasonEvidenceCoverage, answer.ReasonBudgetExhausted, answer.ReasonDecisiveSiteMissing}
+
+// queryHealth observes the results of queries. It finds the outages that a probe
+// misses, such as a store that can read and cannot write.
+type queryHealth struct {
+	coverageEscalationCount prometheus.Counter
+
+	mutex                         sync.Mutex
+	failureCount                  int // consecutive
+	firstFailureAt, lastFailureAt time.Time
+	lastFailure                   error
+}
+
+func newQueryHealth(metrics prometheus.Registerer) *queryHealth {
+	return &queryHealth{coverageEscalationCount: promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+		Name: "oncopool_coverage_escalations_total", Help: "Answers that escalated because sites were missing or refused.",
+	})}
+}
+
+func (h *queryHealth) recordResult(timeout time.Duration, record *answer.Record, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch {
+	case err == nil:
+		h.failureCount = 0
+		if slices.ContainsFunc(record.Decision.Reasons, func(reason string) bool { return slices.Contains(coverageReasons, reason) }) {
+			h.coverageEscalationCount.Inc()
+		}
+	case errors.Is(err, ErrUnavailable) && timeout >= minObservedTimeout:
+		if h.failureCount == 0 || time.Since(h.lastFailureAt) > outageExpiry {
+			h.failureCount, h.firstFailureAt = 0, time.Now()
+		}
+		h.failureCount, h.lastFailureAt, h.lastFailure = h.failureCount+1, time.Now(), err
+	}
+}
+
+func (h *queryHealth) checkOutage() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.failureCount < minOutageFailureCount || h.lastFailureAt.Sub(h.firstFailureAt) < minOutageDuration || time.Since(h.lastFailureAt) > outageExpiry {
+		return nil
+	}
+	return fmt.Errorf("the last %d queries failed: %w", h.failureCount, h.lastFailure)
+}
+
+// checkReady returns why every query gets status 503, or nil.
+func (s *server) checkReady() error {
+	if err := s.authenticator.CheckReady(); err != nil {
+		return err
+	}
+	return s.health.checkOutage()
+}
