@@ -1,0 +1,87 @@
+package refresh
+
+import (
+	"flag"
+	"slices"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tolvera.example/oncopool/internal/method/duplicates"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+var (
+	siteCount    = flag.Int("sites", 12, "number of synthetic sites in the population tests")
+	maxCaseCount = flag.Int("max-cases", 5000, "patients at the largest of those sites")
+)
+
+func TestPopulationRefreshesNeedNoConfirmation(t *testing.T) {
+	sites := listSyntheticSites(*siteCount, *maxCaseCount)
+	for index, site := range sites {
+		previous := site.ListCourses(1)
+		for name, next := range map[string][]cohort.Course{
+			"next month": site.ListCourses(2),
+			"next year":  site.ListCourses(13),
+			"merger":     append(editCourses(sites[(index+1)%len(sites)].ListCourses(0), replaceID), previous...),
+		} {
+			if err := checkRefresh(previous, next, Confirmations{}); err != nil {
+				t.Errorf("%s, %s: %v", site.Name, name, err)
+			}
+		}
+	}
+}
+
+func TestPopulationHasOnlyPlantedDuplicates(t *testing.T) {
+	var sketches []duplicates.Sketch
+	copyDistances := map[uint64][]int{}
+	for _, site := range listSyntheticSites(*siteCount, *maxCaseCount) {
+		if site.CaseCount < 3*duplicates.MinPatientCount/2 {
+			continue
+		}
+		courses, nextCourses := site.ListCourses(0), editCourses(site.ListCourses(1), replaceID)
+		sketches = append(sketches, ComputeSketch(testKey, groupPatients(courses)))
+		for _, omittedPercent := range []uint64{0, 5, 10} {
+			computeSketch := func(courses []cohort.Course) duplicates.Sketch {
+				return ComputeSketch(testKey, groupPatients(slices.DeleteFunc(slices.Clone(courses), func(course cohort.Course) bool {
+					return xxhash.Sum64String(course.PatientID)%100 < omittedPercent
+				})))
+			}
+			pair := []duplicates.Sketch{computeSketch(courses), computeSketch(nextCourses)}
+			copyDistances[omittedPercent] = append(copyDistances[omittedPercent], duplicates.ComputeDistance(pair[0], pair[1]))
+			if len(duplicates.GroupSites(pair)) != 1 {
+				t.Errorf("%s: copies that each omit %d%% are not grouped", site.Name, omittedPercent)
+			}
+		}
+	}
+	if groups := duplicates.GroupSites(sketches); len(groups) > 0 || len(sketches) < 2 {
+		t.Fatalf("%d independent sites form the groups %v", len(sketches), groups)
+	}
+	var distances []int
+	for index, sketch := range sketches {
+		for _, other := range sketches[:index] {
+			distances = append(distances, duplicates.ComputeDistance(sketch, other))
+		}
+	}
+	t.Logf("%d independent pairs: distance %d to %d", len(distances), slices.Min(distances), slices.Max(distances))
+	for omittedPercent, distances := range copyDistances {
+		t.Logf("%d copies, a month apart, that each omit %d%%: distance %d to %d", len(distances), omittedPercent, slices.Min(distances), slices.Max(distances))
+	}
+}
+
+func BenchmarkLargestSite(b *testing.B) {
+	site := listSyntheticSites(3, 200_000)[0]
+	export := site.ListCourses(1)
+	previous, next := groupPatients(site.ListCourses(0)), groupPatients(export)
+	b.Run("check", func(b *testing.B) {
+		for b.Loop() {
+			_ = Compare(testDefinition, previous, next).Check(export, cohort.NewHasher(testKey), Confirmations{})
+		}
+		b.ReportMetric(float64(site.CaseCount), "patients")
+	})
+	b.Run("sketch", func(b *testing.B) {
+		for b.Loop() {
+			ComputeSketch(testKey, next)
+		}
+	})
+}

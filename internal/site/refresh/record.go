@@ -1,0 +1,71 @@
+package refresh
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tolvera.example/oncopool/internal/method/duplicates"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+// Patients yields the pseudonym and the courses of each patient of an evidence version.
+// The courses are valid until the next yield.
+type Patients = iter.Seq2[uint64, []cohort.Course]
+
+// hashSet returns a hash that ignores the order and the repetitions of hashes, which it overwrites.
+func hashSet(hashes []uint64) (sum uint64) {
+	slices.Sort(hashes)
+	for _, hash := range slices.Compact(hashes) {
+		sum += hash
+	}
+	return sum
+}
+
+func hashPair(first, second uint64) uint64 {
+	var buffer [16]byte
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], first), second))
+}
+
+// hashCourse covers every field of a course except the patient id and the biomarkers.
+func hashCourse(course *cohort.Course) uint64 {
+	buffer := make([]byte, 0, 128)
+	for _, text := range []string{course.CancerType, course.Stage, course.Therapy} {
+		buffer = append(append(buffer, text...), 0)
+	}
+	for _, outcome := range course.Outcomes {
+		buffer = append(buffer, byte(outcome))
+	}
+	drugHashes := make([]uint64, 0, 8)
+	for _, drug := range course.Drugs {
+		drugHashes = append(drugHashes, xxhash.Sum64String(drug))
+	}
+	return hashPair(xxhash.Sum64(append(buffer, byte(course.Line))), hashSet(drugHashes))
+}
+
+// hashRecord identifies a patient's record: the set of courses, each with its altered genes. It is the
+// same at every site. It omits the variants, whose spelling depends on the vocabulary of the import.
+func hashRecord(courses []cohort.Course) uint64 {
+	courseHashes, geneHashes := make([]uint64, 0, 16), make([]uint64, 0, 64)
+	for index := range courses {
+		geneHashes = geneHashes[:0]
+		for _, biomarker := range courses[index].Biomarkers {
+			if biomarker.IsAlteration() {
+				geneHashes = append(geneHashes, xxhash.Sum64String(biomarker.Gene))
+			}
+		}
+		courseHashes = append(courseHashes, hashPair(hashCourse(&courses[index]), hashSet(geneHashes)))
+	}
+	return hashSet(courseHashes)
+}
+
+// ComputeSketch returns the sketch by which coordinators find the site's duplicates, or nil if it has none.
+func ComputeSketch(catalogKey []byte, patients Patients) duplicates.Sketch {
+	var recordHashes []uint64
+	for _, courses := range patients {
+		recordHashes = append(recordHashes, hashRecord(courses))
+	}
+	return duplicates.ComputeSketch(catalogKey, recordHashes)
+}
