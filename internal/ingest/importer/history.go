@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 
 	"tolvera.example/oncopool/internal/ingest/timeline"
@@ -40,7 +41,7 @@ func (r *Result) addHistory(history *cancerHistory) error {
 	lastContact := history.lastContact
 	for _, administration := range history.administrations {
 		if !administration.HasUsableStart() {
-			r.addDropped(administration.Location, "the medication has no start date that is exact to a month")
+			r.addDropped(administration.Location, cmp.Or(administration.DropReason, "the medication has no start date that is exact to a month"))
 		} else if !administration.IsOrder {
 			lastContact = timeline.SelectLater(lastContact, timeline.SelectLater(administration.Start, administration.End))
 		}
@@ -61,7 +62,7 @@ func (r *Result) addHistory(history *cancerHistory) error {
 			Death: history.death, IsDeathUndated: history.isDeathUndated, LastContact: lastContact,
 		}
 		course.Biomarkers, followUp.Report = timeline.SelectFindings(history.findings, regimen.Start)
-		dropReason := history.dropReason
+		dropReason := cmp.Or(history.dropReason, regimen.DropReason)
 		if dropReason == "" && regimen.IsAdjuvant {
 			dropReason = reasonAdjuvant
 		}

@@ -14,9 +14,6 @@ var (
 	aliveIndex           = profile.EndpointAlive.Index()
 )
 
-// maxShiftDayCount is how far into the future a shifted date can lie. Placeholders such as 2999 lie beyond it.
-const maxShiftDayCount = 300 * 365
-
 // validateDate returns the calendar date, or notes why it is unknown instead. birth can be unknown.
 func (r *Result) validateDate(location string, date, birth timeline.Date) timeline.Date {
 	if r.isImplausible(date, birth) {
@@ -27,11 +24,7 @@ func (r *Result) validateDate(location string, date, birth timeline.Date) timeli
 }
 
 func (r *Result) isImplausible(date, birth timeline.Date) bool {
-	latest := r.today
-	if r.dates.AreShifted {
-		latest = latest.AddDays(maxShiftDayCount)
-	}
-	return date.IsKnown && !date.IsPlausible(birth, latest)
+	return date.IsKnown && !date.IsPlausible(birth, r.dates.GetLatestDay(r.today))
 }
 
 // completeCourse sets the landmark outcomes of course. It returns the reason for dropping the course, if any.

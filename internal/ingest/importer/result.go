@@ -39,6 +39,8 @@ type Result struct {
 	Notes []Remark
 	// MissingMappings lists the entries that the mapping file needs.
 	MissingMappings []*mapping.MissingError
+	// MergedPatientIDs maps each id that the export has merged into another to the id that Courses uses.
+	MergedPatientIDs map[string]string
 
 	combinationCounts map[string]int // by therapy
 	dates             mapping.Dates

@@ -18,6 +18,17 @@ type Dates struct {
 	AreDeathsComplete bool `toml:"deaths_complete"`
 }
 
+// maxShiftDayCount is how far into the future a shifted date can lie. Placeholders such as 2999 lie beyond it.
+const maxShiftDayCount = 300 * 365
+
+// GetLatestDay returns the last day that is not in the future.
+func (d *Dates) GetLatestDay(today timeline.Date) timeline.Date {
+	if d.AreShifted {
+		return today.AddDays(maxShiftDayCount)
+	}
+	return today
+}
+
 // CalendarDate is a TOML date, with or without quotes.
 type CalendarDate timeline.Date
 

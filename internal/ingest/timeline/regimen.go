@@ -14,6 +14,8 @@ const (
 	maxGap = 90
 	// depotDuration is the longest time that one injection of an endocrine drug lasts.
 	depotDuration = 182
+	// orderDuration is how long an ongoing order lasts without a renewal. Nobody closes many of them.
+	orderDuration = 365
 	// maxAdditionDelay is the latest day of a line on which a planned drug joins it.
 	maxAdditionDelay = 90
 	// maxSwitchDelay bounds a substitution from the start of its line, and maintenance from the line's last dose.
@@ -43,6 +45,8 @@ type Administration struct {
 	// IsOrder is set for a prescription. The dates of administrations that follow it override its own.
 	IsOrder    bool
 	IsAdjuvant bool
+	// DropReason, if set, says why the treatment is no course of this export. It still orders the other regimens.
+	DropReason string
 }
 
 // HasUsableStart reports whether a starts in a known month. Otherwise it is part of no regimen.
@@ -76,6 +80,8 @@ type Regimen struct {
 	// Line counts from 1 and skips adjuvant regimens. It is 0 if an undated treatment may precede.
 	Line       int
 	IsAdjuvant bool
+	// DropReason is that of the first administration that has one.
+	DropReason string
 	// IsCombination is also set if a drug of an earlier regimen continues.
 	IsCombination bool
 	// NextTreatment and HasUndatedTreatment are the values for FollowUp.
@@ -103,7 +109,7 @@ func DeriveRegimens(administrations []Administration, assessments []Assessment) 
 		}
 		regimen := &regimens[len(regimens)-1]
 		regimen.episodes, regimen.Drugs = append(regimen.episodes, current), append(regimen.Drugs, current.Drug)
-		regimen.IsAdjuvant = regimen.IsAdjuvant || current.IsAdjuvant
+		regimen.IsAdjuvant, regimen.DropReason = regimen.IsAdjuvant || current.IsAdjuvant, cmp.Or(regimen.DropReason, current.DropReason)
 	}
 	var lineEpisodes []*episode
 	var treatedUntil Date
@@ -147,6 +153,9 @@ func listEpisodes(administrations []Administration) []*episode {
 		if current.IsOrder && !next.IsOrder && next.Start.First <= current.Start.First+regimenWindow {
 			current.Start = next.Start
 		}
+		if next.DropReason == "" && next.Start.First <= current.Start.First+regimenWindow {
+			current.DropReason = ""
+		}
 		if current.IsOrder || !next.IsOrder {
 			current.IsOrder, current.IsOngoing = next.IsOrder, next.IsOngoing
 		}
@@ -159,7 +168,8 @@ func listEpisodes(administrations []Administration) []*episode {
 
 // continuesWith reports whether next extends e. An order without an end lasts until another drug starts.
 func (e *episode) continuesWith(next Administration, latest *episode) bool {
-	return !e.hasGapBefore(next.Start) || e.IsOngoing && latest.Start.First <= e.lastDay+regimenWindow
+	isExpired := e.IsOrder && next.Start.First > e.lastDay+orderDuration+maxGap
+	return !e.hasGapBefore(next.Start) || e.IsOngoing && !isExpired && latest.Start.First <= e.lastDay+regimenWindow
 }
 
 func (e *episode) hasGapBefore(start Date) bool {

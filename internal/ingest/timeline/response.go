@@ -17,8 +17,11 @@ type Assessment struct {
 // getEffectEnd returns the last day of r's effect, or the unknown date while a drug is ongoing.
 func (r *Regimen) getEffectEnd() (end Date) {
 	for _, current := range r.episodes {
-		if current.IsOngoing {
+		if current.IsOngoing && !current.IsOrder {
 			return Date{}
+		}
+		if current.IsOngoing {
+			end = SelectLater(end, NewDay(current.lastDay+orderDuration))
 		}
 		end = SelectLater(end, NewDay(current.lastDay+maxResponseDelay))
 	}
