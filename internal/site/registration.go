@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -102,10 +103,12 @@ func (s *site) prepareVersion(ctx context.Context) error {
 	if s.loaded == nil {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, versions.ErrNoEvidence)
 	}
-	if head.Rules != s.settings.ComputeRules(s.cfg) {
+	if !s.versions.CanServe(s.loaded, &s.settings) {
 		rebuilt, err := s.versions.Rebuild(ctx, s.loaded, &s.settings)
-		if err != nil {
-			return fmt.Errorf("apply the officer's settings to evidence version %d: %w", s.loaded.Number(), err)
+		if errors.Is(err, disclosure.ErrUnknownTherapies) {
+			return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
+		} else if err != nil {
+			return fmt.Errorf("apply the officer's settings and the network's definition to evidence version %d: %w", s.loaded.Number(), err)
 		}
 		s.loaded = rebuilt
 		debug.FreeOSMemory()

@@ -2,18 +2,19 @@ package cohort
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// biomarkerInfo caches what one distinct biomarker contributes to a row.
-type biomarkerInfo struct {
+// resolvedFinding is what one of Source.Findings contributes to a row.
+type resolvedFinding struct {
+	// hash is that of the imported term, so that a change of vocabulary corrects no patient.
 	hash              uint64
 	criteria          []uint32
 	targetedTherapies uint64 // bit mask of the therapies whose target gene it alters
@@ -21,245 +22,140 @@ type biomarkerInfo struct {
 
 // builder holds the state of one call of Build.
 type builder struct {
-	table       *Table
-	vocabulary  *profile.Vocabulary
-	hasher      *Hasher
-	therapies   map[string]int
-	cancerTypes map[string]uint16
-	biomarkers  map[profile.Biomarker]biomarkerInfo
-	criterionOf map[profile.Biomarker]uint32
-	criteria    []profile.Biomarker
+	table      *Table
+	source     *Source
+	vocabulary *profile.Vocabulary
+	hasher     *Hasher
+	// isCanonical is set if the source's terms need no normalization.
+	isCanonical bool
+	// These follow Source.CancerTypes, Source.Regimens and Source.Findings.
+	cancerTypes  []uint16
+	therapyMasks []uint64
+	findings     []resolvedFinding
+
+	// merged is the union of the findings in mergedList.
+	merged     resolvedFinding
+	mergedList []uint32
+	hashes     []uint64
 }
 
-// Build converts courses to a Table. previous is the table of the preceding
+// Build resolves source under definition. previous is the table of the preceding
 // generation under the same key, or nil.
-func Build(courses []Course, definition *profile.Definition, key []byte, previous *Table) (*Table, Changes, error) {
-	if len(courses) > MaxCourseCount {
-		return nil, Changes{}, fmt.Errorf("course count %d exceeds the limit of %d", len(courses), MaxCourseCount)
+func Build(source *Source, definition *profile.Definition, key []byte, previous *Table) (*Table, Changes, error) {
+	t := &Table{Pseudonyms: source.Pseudonyms, CancerTypes: []string{""}, Lineages: [][]uint16{{0}}}
+	switch {
+	case previous == nil:
+		previous = &Table{}
+	case previous.Generation == math.MaxUint16:
+		return nil, Changes{}, fmt.Errorf("the site has reached the limit of %d evidence versions", math.MaxUint16+1)
+	default:
+		t.Generation, t.TherapyNames = previous.Generation+1, slices.Clone(previous.TherapyNames)
 	}
-	b := &builder{
-		table:       &Table{CancerTypes: []string{""}, Lineages: [][]uint16{{0}}},
-		vocabulary:  definition.Vocabulary,
-		hasher:      NewHasher(key),
-		therapies:   map[string]int{},
-		cancerTypes: map[string]uint16{"": 0},
-		biomarkers:  map[profile.Biomarker]biomarkerInfo{},
-		criterionOf: map[profile.Biomarker]uint32{},
-		criteria:    []profile.Biomarker{{}},
-	}
-	for index, therapy := range definition.Therapies {
-		b.therapies[therapy.Name] = index
-		b.table.TargetGenes = append(b.table.TargetGenes, therapy.TargetGenes)
-	}
-	var previousRows []Row
-	if previous != nil {
-		var err error
-		if b.table.Generation, err = getNextGeneration(previous); err != nil {
-			return nil, Changes{}, err
-		}
-		b.table.Pseudonyms, previousRows = slices.Clone(previous.Pseudonyms), previous.Rows
-	}
-	if err := b.appendCourses(courses); err != nil {
+	b := &builder{table: t, source: source, vocabulary: definition.Vocabulary, hasher: NewHasher(key), isCanonical: source.DefinitionDigest == definition.Digest()}
+	if err := b.resolveRegimens(definition); err != nil {
 		return nil, Changes{}, err
 	}
-	b.sortRows()
-	b.dropRareCriteria()
-	if pairCount := b.table.countPairs(); pairCount > MaxPairCount {
-		return nil, Changes{}, fmt.Errorf("the courses have %d pairs of biomarker criteria, above the limit of %d: restrict the export to a gene panel", pairCount, MaxPairCount)
+	b.resolveCancerTypes()
+	b.numberCriteria(b.resolveFindings())
+	if err := b.appendRows(); err != nil {
+		return nil, Changes{}, err
 	}
-	return b.table, inheritGenerations(b.table.Rows, previousRows), nil
+	return t, t.inheritGenerations(previous), nil
 }
 
-func getNextGeneration(previous *Table) (uint16, error) {
-	if previous.Generation == math.MaxUint16 {
-		return 0, fmt.Errorf("the site has reached the limit of %d evidence versions", math.MaxUint16+1)
-	}
-	return previous.Generation + 1, nil
-}
-
-// assignPatients returns each course's patient index. New patients are numbered
-// by ascending biomarker count and then by a hash of the id. The numbering
-// depends neither on file order nor on the key, and patients that match few
-// profiles come first, which keeps the differencing guard's candidate lists short.
-func (b *builder) assignPatients(courses []Course) []uint32 {
-	type patient struct {
-		pseudonym, idHash uint64
-		biomarkerCount    int
-		index             uint32
-	}
-	var patients []patient
-	positionOf := make(map[string]uint32, len(courses))
-	assigned := make([]uint32, len(courses))
-	for index, course := range courses {
-		position, isKnown := positionOf[course.PatientID]
-		if !isKnown {
-			position = uint32(len(patients))
-			positionOf[course.PatientID] = position
-			patients = append(patients, patient{pseudonym: b.hasher.GetPseudonym(course.PatientID), idHash: xxhash.Sum64String(course.PatientID)})
+func (b *builder) resolveRegimens(definition *profile.Definition) error {
+	t := b.table
+	for _, therapy := range definition.Therapies {
+		if !slices.Contains(t.TherapyNames, therapy.Name) {
+			t.TherapyNames = append(t.TherapyNames, therapy.Name)
 		}
-		patients[position].biomarkerCount += len(course.Biomarkers)
-		assigned[index] = position
+		t.TherapyIDs = append(t.TherapyIDs, uint16(slices.Index(t.TherapyNames, therapy.Name)))
+		t.TargetGenes = append(t.TargetGenes, therapy.TargetGenes)
 	}
-	indexOf := make(map[uint64]uint32, len(b.table.Pseudonyms))
-	for index, pseudonym := range b.table.Pseudonyms {
-		indexOf[pseudonym] = uint32(index)
+	if len(t.TherapyNames) > therapyIDLimit {
+		return fmt.Errorf("the site's evidence versions use %d therapy names, above the limit of %d", len(t.TherapyNames), therapyIDLimit)
 	}
-	var added []*patient
-	for position := range patients {
-		var isKnown bool
-		if patients[position].index, isKnown = indexOf[patients[position].pseudonym]; !isKnown {
-			added = append(added, &patients[position])
-		}
-	}
-	slices.SortFunc(added, func(x, y *patient) int {
-		return cmp.Or(x.biomarkerCount-y.biomarkerCount, cmp.Compare(x.idHash, y.idHash))
-	})
-	for _, patient := range added {
-		patient.index = uint32(len(b.table.Pseudonyms))
-		b.table.Pseudonyms = append(b.table.Pseudonyms, patient.pseudonym)
-	}
-	for index, position := range assigned {
-		assigned[index] = patients[position].index
-	}
-	return assigned
-}
-
-func (b *builder) appendCourses(courses []Course) error {
-	patients := b.assignPatients(courses)
-	biomarkerCount := 0
-	for index := range courses {
-		biomarkerCount += len(courses[index].Biomarkers)
-	}
-	b.table.reserveRows(len(courses), 3*biomarkerCount) // a variant, its class and its gene
-	var criteria []uint32
-	var biomarkerHashes []uint64
-	for index, course := range courses {
-		attributes, err := b.packAttributes(course)
-		if err != nil {
-			return fmt.Errorf("course %d: %w", index+1, err)
-		}
-		criteria, biomarkerHashes = criteria[:0], biomarkerHashes[:0]
-		for _, biomarker := range course.Biomarkers {
-			info := b.internBiomarker(biomarker)
-			criteria = append(criteria, info.criteria...)
-			biomarkerHashes = append(biomarkerHashes, info.hash)
-			if info.targetedTherapies>>attributes.GetTherapy()&1 != 0 {
-				attributes |= targetAlteredBit
-			}
-		}
-		slices.Sort(criteria)
-		slices.Sort(biomarkerHashes)
-		var biomarkerHash uint64
-		for _, value := range slices.Compact(biomarkerHashes) {
-			biomarkerHash += value
-		}
-		fingerprint := b.hasher.getFingerprint(b.table.Pseudonyms[patients[index]], attributes, course.CancerType, biomarkerHash)
-		row := Row{Fingerprint: fingerprint, Patient: patients[index], Generation: b.table.Generation, Attributes: attributes}
-		b.table.appendRow(row, b.internCancerType(course.CancerType), slices.Compact(criteria))
+	for _, r := range b.source.Regimens {
+		b.therapyMasks = append(b.therapyMasks, ResolveTherapies(definition, r.Therapy, r.Drugs))
 	}
 	return nil
 }
 
-func (b *builder) packAttributes(course Course) (Attributes, error) {
-	therapy, isKnown := b.therapies[course.Therapy]
-	stage := slices.Index(stages, course.Stage)
-	switch {
-	case !isKnown:
-		return 0, fmt.Errorf("therapy %q is not one of the network's therapies", course.Therapy)
-	case stage < 0:
-		return 0, fmt.Errorf("stage %q is not I, II, III, IV or empty", course.Stage)
-	case course.Line < 0 || course.Line > lineMask:
-		return 0, fmt.Errorf("line %d is not between 0 and %d", course.Line, lineMask)
-	case course.PatientID == "" || course.CancerType == "":
-		return 0, fmt.Errorf("patient id or cancer type %q is empty", course.CancerType)
-	case len(course.Biomarkers) > MaxBiomarkerCount:
-		return 0, fmt.Errorf("biomarker count %d exceeds the limit of %d", len(course.Biomarkers), MaxBiomarkerCount)
+// resolveCancerTypes keeps a code that the vocabulary lacks. Its courses match only profiles without a cancer type.
+func (b *builder) resolveCancerTypes() {
+	for _, code := range b.source.CancerTypes {
+		if canonical, err := b.vocabulary.NormalizeCancerType(code); err == nil && !b.isCanonical {
+			code = canonical
+		}
+		b.cancerTypes = append(b.cancerTypes, b.internCancerType(code))
 	}
-	attributes := Attributes(therapy<<stratumBitCount | stage<<stageShift | course.Line)
-	if course.IsResponder() {
-		attributes |= respondedBit
-	}
-	return attributes, nil
 }
 
 func (b *builder) internCancerType(code string) uint16 {
-	if index, isKnown := b.cancerTypes[code]; isKnown {
-		return index
+	t := b.table
+	if index := slices.Index(t.CancerTypes, code); index >= 0 {
+		return uint16(index)
 	}
-	index := uint16(len(b.table.CancerTypes))
-	b.cancerTypes[code] = index
-	b.table.CancerTypes = append(b.table.CancerTypes, code)
-	b.table.Lineages = append(b.table.Lineages, nil)
+	index := uint16(len(t.CancerTypes))
+	t.CancerTypes, t.Lineages = append(t.CancerTypes, code), append(t.Lineages, nil)
 	lineage := []uint16{index}
 	for _, ancestor := range b.vocabulary.Lineage(code) {
 		if ancestor != code {
 			lineage = append(lineage, b.internCancerType(ancestor))
 		}
 	}
-	b.table.Lineages[index] = append(lineage, 0)
+	t.Lineages[index] = append(lineage, 0)
 	return index
 }
 
-func (b *builder) internBiomarker(biomarker profile.Biomarker) biomarkerInfo {
-	info, isKnown := b.biomarkers[biomarker]
-	if isKnown {
-		return info
-	}
-	info.hash = hashCriterion(biomarker)
-	if biomarker.IsAlteration() {
-		info.targetedTherapies = b.table.getTargetingTherapies(biomarker.Gene)
-	}
-	for _, criterion := range profile.MatchedCriteria(biomarker) {
-		if _, isKnown := b.criterionOf[criterion]; !isKnown {
-			b.criterionOf[criterion] = uint32(len(b.criteria))
-			b.criteria = append(b.criteria, criterion)
+// resolveFindings sets b.findings, and returns the criteria that their indexes refer to.
+// A finding that the vocabulary cannot parse keeps its imported spelling.
+func (b *builder) resolveFindings() (criteria []profile.Biomarker) {
+	criterionIndexes := map[profile.Biomarker]uint32{}
+	b.findings = make([]resolvedFinding, len(b.source.Findings))
+	for index, finding := range b.source.Findings {
+		resolved := &b.findings[index]
+		resolved.hash = hashCriterion(finding)
+		if !b.isCanonical {
+			if canonical, err := b.vocabulary.NormalizeBiomarker(finding.Gene, finding.Variant); err == nil {
+				finding = canonical
+			} else if _, isNonAlteration := errors.AsType[*profile.NonAlteration](err); isNonAlteration {
+				continue
+			}
 		}
-		info.criteria = append(info.criteria, b.criterionOf[criterion])
+		if finding.IsAlteration() {
+			resolved.targetedTherapies = b.table.getNamedTherapyMask(finding)
+		}
+		for _, criterion := range profile.MatchedCriteria(finding) {
+			resolved.criteria = append(resolved.criteria, internValue(&criteria, criterionIndexes, criterion, criterion))
+		}
 	}
-	b.biomarkers[biomarker] = info
-	return info
+	return criteria
 }
 
-// getTargetingTherapies returns the bit mask of the therapies that target gene.
-func (t *Table) getTargetingTherapies(gene string) uint64 {
+// getNamedTherapyMask returns the bit mask of the therapies of which criterion names a target gene.
+func (t *Table) getNamedTherapyMask(criterion profile.Biomarker) uint64 {
 	var mask uint64
 	for therapy, genes := range t.TargetGenes {
-		if slices.Contains(genes, gene) {
+		if (profile.Therapy{TargetGenes: genes}).IsTargetNamedBy(criterion) {
 			mask |= 1 << therapy
 		}
 	}
 	return mask
 }
 
-// sortRows establishes the order that Row documents.
-func (b *builder) sortRows() {
-	const rowIndexBitCount = 26
-	unsorted := *b.table
-	keys := make([]uint64, len(unsorted.Rows))
-	for index, row := range unsorted.Rows {
-		key := uint64(row.Patient)<<8 | uint64(row.Attributes.GetTherapy()<<2|row.Attributes.getLineRank())
-		keys[index] = key<<rowIndexBitCount | uint64(index)
-	}
-	slices.Sort(keys)
-	t := b.table
-	t.reserveRows(len(keys), len(unsorted.RowCriteria))
-	for _, key := range keys {
-		index := uint32(key % (1 << rowIndexBitCount))
-		t.appendRow(unsorted.Rows[index], unsorted.RowCancerTypes[index], unsorted.getRowCriteria(index))
-	}
-}
-
-// dropRareCriteria removes the criteria with fewer than MinPatientCount patients
-// and renumbers the rest by ascending patient count, then variants before genes,
-// then by name. Each row's criteria end up sorted.
-func (b *builder) dropRareCriteria() {
-	t := b.table
-	patientCounts, lastPatients := make([]int, len(b.criteria)), make([]uint32, len(b.criteria))
-	for index, row := range t.Rows {
-		for _, criterion := range t.getRowCriteria(uint32(index)) {
-			if lastPatients[criterion] != row.Patient+1 {
-				lastPatients[criterion] = row.Patient + 1
-				patientCounts[criterion]++
+// numberCriteria removes the criteria with fewer than MinPatientCount patients, and numbers
+// the rest from 1 by ascending patient count, then variants before genes, then by name.
+func (b *builder) numberCriteria(criteria []profile.Biomarker) {
+	patientCounts, lastPatients := make([]int, len(criteria)), make([]uint32, len(criteria))
+	for index := range b.source.Courses {
+		course := &b.source.Courses[index]
+		for _, finding := range b.source.getFindings(course) {
+			for _, criterion := range b.findings[finding].criteria {
+				if lastPatients[criterion] != course.Patient+1 {
+					lastPatients[criterion] = course.Patient + 1
+					patientCounts[criterion]++
+				}
 			}
 		}
 	}
@@ -272,29 +168,142 @@ func (b *builder) dropRareCriteria() {
 	slices.SortFunc(kept, func(x, y uint32) int {
 		// The empty variant of a gene-only criterion sorts last in descending order.
 		return cmp.Or(patientCounts[x]-patientCounts[y],
-			strings.Compare(b.criteria[y].Variant, b.criteria[x].Variant),
-			strings.Compare(b.criteria[x].Gene, b.criteria[y].Gene))
+			strings.Compare(criteria[y].Variant, criteria[x].Variant),
+			strings.Compare(criteria[x].Gene, criteria[y].Gene))
 	})
+	t := b.table
 	var names strings.Builder
-	renumbered := make([]uint32, len(b.criteria))
+	numbers := make([]uint32, len(criteria))
 	t.CriterionEnds = []uint32{0}
 	for _, criterion := range kept {
-		renumbered[criterion] = uint32(len(t.CriterionEnds))
-		names.WriteString(b.criteria[criterion].Gene + ":" + b.criteria[criterion].Variant)
+		numbers[criterion] = uint32(len(t.CriterionEnds))
+		names.WriteString(criteria[criterion].Gene + ":" + criteria[criterion].Variant)
 		t.CriterionEnds = append(t.CriterionEnds, uint32(names.Len()))
 	}
 	t.CriterionNames = names.String()
+	for index := range b.findings {
+		finding := &b.findings[index]
+		for position, criterion := range finding.criteria {
+			finding.criteria[position] = numbers[criterion]
+		}
+		finding.criteria = slices.DeleteFunc(finding.criteria, func(number uint32) bool { return number == 0 })
+	}
+}
 
-	rowCriteria := make([]uint32, 0, len(t.RowCriteria))
-	offsets := make([]uint32, 1, len(t.Rows)+1)
-	for index := range t.Rows {
-		for _, criterion := range t.getRowCriteria(uint32(index)) {
-			if renumbered[criterion] != 0 {
-				rowCriteria = append(rowCriteria, renumbered[criterion])
+// noTherapy is the therapy index of the row of a course that counts for no therapy of the network.
+const noTherapy = 64
+
+// courseTherapy is a row before it is built.
+type courseTherapy struct {
+	course           *sourceCourse
+	therapy, sortKey int
+}
+
+func (b *builder) appendRows() error {
+	t := b.table
+	if err := b.allocateRows(); err != nil {
+		return err
+	}
+	var pending []courseTherapy // of one patient
+	pairCount := 0
+	for index := range b.source.Courses {
+		course := &b.source.Courses[index]
+		t.CourseCounts[course.Patient]++
+		switch mask := b.therapyMasks[course.Regimen]; {
+		case course.Outcomes == Outcomes{}:
+		case mask == 0:
+			pending = append(pending, courseTherapy{course, noTherapy, -1})
+		default:
+			for ; mask != 0; mask &= mask - 1 {
+				therapy := bits.TrailingZeros64(mask)
+				pending = append(pending, courseTherapy{course, therapy, int(t.TherapyIDs[therapy])<<2 | course.Attributes.getLineRank()})
+			}
+			criterionCount := len(b.mergeFindings(course).criteria)
+			if pairCount += criterionCount * (criterionCount - 1) / 2; pairCount > MaxPairCount {
+				return fmt.Errorf("the courses have more pairs of biomarker criteria than the limit of %d: restrict the export to a gene panel", MaxPairCount)
 			}
 		}
-		slices.Sort(rowCriteria[offsets[index]:])
-		offsets = append(offsets, uint32(len(rowCriteria)))
+		if index+1 == len(b.source.Courses) || b.source.Courses[index+1].Patient != course.Patient {
+			slices.SortStableFunc(pending, func(x, y courseTherapy) int { return x.sortKey - y.sortKey })
+			for _, entry := range pending {
+				b.appendRow(entry.course, entry.therapy)
+			}
+			pending = pending[:0]
+		}
 	}
-	t.RowCriteria, t.RowCriteriaOffsets = rowCriteria, offsets
+	return nil
+}
+
+func (b *builder) allocateRows() error {
+	t, rowCount := b.table, 0
+	for index := range b.source.Courses {
+		if course := &b.source.Courses[index]; course.Outcomes != (Outcomes{}) {
+			rowCount += max(bits.OnesCount64(b.therapyMasks[course.Regimen]), 1)
+		}
+	}
+	if rowCount > maxRowCount {
+		return fmt.Errorf("the courses count %d times for a therapy, above the limit of %d", rowCount, maxRowCount)
+	}
+	t.CourseCounts = make([]uint32, len(t.Pseudonyms))
+	t.RowPatients, t.RowCancerTypes = make([]uint32, 0, rowCount), make([]uint16, 0, rowCount)
+	t.RowCriteriaOffsets = make([]uint32, 1, rowCount+1)
+	return nil
+}
+
+func (b *builder) appendRow(course *sourceCourse, therapy int) {
+	t, merged, cancerType := b.table, b.mergeFindings(course), b.cancerTypes[course.CancerType]
+	rowIndex := len(t.RowPatients)
+	t.RowPatients, t.RowCancerTypes = append(t.RowPatients, course.Patient), append(t.RowCancerTypes, cancerType)
+	t.RowCriteria = append(t.RowCriteria, merged.criteria...)
+	t.RowCriteriaOffsets = append(t.RowCriteriaOffsets, uint32(len(t.RowCriteria)))
+	if therapy == noTherapy {
+		return
+	}
+	template := Row{Patient: course.Patient, Generation: t.Generation, Attributes: course.Attributes | Attributes(therapy<<stratumBitCount)}
+	if merged.targetedTherapies>>therapy&1 != 0 {
+		template.Attributes |= targetAlteredBit
+	} else if len(t.TargetGenes[therapy]) == 0 {
+		template.Attributes &^= targetAlteredBit
+	}
+	t.completeRow(&template, cancerType)
+	var contentHashes [OutcomeSuccess + 1]uint64 // by outcome, since endpoints share them
+	for endpoint, outcome := range course.Outcomes {
+		if outcome == OutcomeUnknown {
+			continue
+		}
+		row := template
+		if outcome == OutcomeSuccess {
+			row.Attributes |= successBit
+		}
+		if contentHashes[outcome] == 0 {
+			contentHashes[outcome] = b.hasher.hashContent(t, &row, merged.hash) + course.FingerprintOffset
+		}
+		row.Fingerprint = deriveFingerprint(contentHashes[outcome], endpoint, row.Attributes)
+		if t.EndpointRows[endpoint] == nil {
+			t.EndpointRows[endpoint] = make([]Row, cap(t.RowPatients))
+		}
+		t.EndpointRows[endpoint][rowIndex] = row
+	}
+}
+
+// mergeFindings returns the union of the findings of course, which is valid until the next
+// call. Its hash depends neither on their order nor on repeats.
+func (b *builder) mergeFindings(course *sourceCourse) *resolvedFinding {
+	list, merged := b.source.getFindings(course), &b.merged
+	if slices.Equal(list, b.mergedList) {
+		return merged
+	}
+	b.mergedList, b.hashes, *merged = list, b.hashes[:0], resolvedFinding{criteria: merged.criteria[:0]}
+	for _, index := range list {
+		finding := &b.findings[index]
+		b.hashes, merged.criteria = append(b.hashes, finding.hash), append(merged.criteria, finding.criteria...)
+		merged.targetedTherapies |= finding.targetedTherapies
+	}
+	slices.Sort(merged.criteria)
+	merged.criteria = slices.Compact(merged.criteria)
+	slices.Sort(b.hashes)
+	for _, hash := range slices.Compact(b.hashes) {
+		merged.hash += hash
+	}
+	return merged
 }

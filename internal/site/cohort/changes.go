@@ -3,60 +3,75 @@ package cohort
 // Changes counts how the patients of a table differ from the previous table's.
 type Changes struct {
 	Added     int `json:"added"`
-	Extended  int `json:"extended"`  // every earlier course is unchanged, and there are new ones
-	Corrected int `json:"corrected"` // an earlier course changed or is gone
+	Extended  int `json:"extended"`  // there are new courses or outcomes, and no correction
+	Corrected int `json:"corrected"` // a counted course changed or is gone
 	Removed   int `json:"removed"`
 	Unchanged int `json:"unchanged"`
 }
 
-// splitPatient splits rows, which are sorted by patient and not empty, after the
-// rows of their first patient.
-func splitPatient(rows []Row) (first, rest []Row) {
-	end := 1
-	for end < len(rows) && rows[end].Patient == rows[0].Patient {
-		end++
-	}
-	return rows[:end], rows[end:]
-}
+// patientChange is ordered so that the largest one over the endpoints describes the patient.
+type patientChange uint8
 
-// inheritGenerations copies the generation of each unchanged course from
-// previousRows to rows, unless its patient was corrected.
-func inheritGenerations(rows, previousRows []Row) Changes {
-	var changes Changes
-	for len(rows) > 0 || len(previousRows) > 0 {
-		var current, previous []Row
-		switch {
-		case len(previousRows) == 0 || (len(rows) > 0 && rows[0].Patient < previousRows[0].Patient):
-			_, rows = splitPatient(rows)
-			changes.Added++
-		case len(rows) == 0 || previousRows[0].Patient < rows[0].Patient:
-			_, previousRows = splitPatient(previousRows)
-			changes.Removed++
-		default:
-			current, rows = splitPatient(rows)
-			previous, previousRows = splitPatient(previousRows)
-			switch {
-			case !inheritPatientGenerations(current, previous):
-				changes.Corrected++
-			case len(current) > len(previous):
-				changes.Extended++
-			default:
-				changes.Unchanged++
+const (
+	unchanged patientChange = iota
+	extended
+	corrected
+)
+
+// inheritGenerations copies the generation of each unchanged row from previous, unless its
+// patient was corrected for the row's endpoint.
+func (t *Table) inheritGenerations(previous *Table) Changes {
+	patientChanges := make([]patientChange, len(previous.Pseudonyms))
+	var current, earlier []*Row
+	for endpoint, rows := range t.EndpointRows {
+		previousRows := previous.EndpointRows[endpoint]
+		for patient := range uint32(len(patientChanges)) {
+			current, rows = cutPatientRows(current[:0], rows, patient)
+			earlier, previousRows = cutPatientRows(earlier[:0], previousRows, patient)
+			if !inheritPatientGenerations(current, earlier) {
+				patientChanges[patient] = corrected
+			} else if len(current) > len(earlier) {
+				patientChanges[patient] = max(patientChanges[patient], extended)
 			}
 		}
 	}
+	var changes Changes
+	for patient, courseCount := range t.CourseCounts {
+		switch {
+		case patient >= len(previous.CourseCounts) || previous.CourseCounts[patient] == 0:
+			changes.Added += min(int(courseCount), 1)
+		case courseCount == 0:
+			changes.Removed++
+		case patientChanges[patient] == corrected:
+			changes.Corrected++
+		case patientChanges[patient] == extended || courseCount > previous.CourseCounts[patient]:
+			changes.Extended++
+		default:
+			changes.Unchanged++
+		}
+	}
 	return changes
+}
+
+// cutPatientRows appends to selected the counted rows of patient, the lowest patient that rows can hold.
+func cutPatientRows(selected []*Row, rows []Row, patient uint32) (_ []*Row, rest []Row) {
+	for ; len(rows) > 0 && rows[0].Patient <= patient; rows = rows[1:] {
+		if rows[0].isCounted() {
+			selected = append(selected, &rows[0])
+		}
+	}
+	return selected, rows
 }
 
 // inheritPatientGenerations copies generations and returns true if, for every
 // therapy, the patient's previous rows are a prefix of the current rows. A new
 // row can then never displace an earlier one as the counted course, so dropping
 // the later generations from a match gives the match of an earlier generation.
-func inheritPatientGenerations(current, previous []Row) bool {
+func inheritPatientGenerations(current, previous []*Row) bool {
 	positions := make([]int, 0, 8)
 	position := 0
 	for _, row := range previous {
-		for position < len(current) && current[position].Attributes.GetTherapy() < row.Attributes.GetTherapy() {
+		for position < len(current) && current[position].therapyID < row.therapyID {
 			position++
 		}
 		if position == len(current) || current[position].Fingerprint != row.Fingerprint {

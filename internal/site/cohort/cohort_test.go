@@ -37,9 +37,17 @@ func repeatForPatients(courses ...Course) []Course {
 	return repeated
 }
 
+func buildFromCourses(courses []Course, previous *Table) (*Table, Changes, error) {
+	source, err := NewSource(courses, testDefinition, testKey, previous)
+	if err != nil {
+		return nil, Changes{}, err
+	}
+	return Build(source, testDefinition, testKey, previous)
+}
+
 func buildTable(t *testing.T, courses []Course, previous *Table) (*Table, Changes) {
 	t.Helper()
-	table, changes, err := Build(courses, testDefinition, testKey, previous)
+	table, changes, err := buildFromCourses(courses, previous)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -75,7 +83,7 @@ func TestMatchingRules(t *testing.T) {
 		if query, maxPatientCount := index.Resolve(test.profile); maxPatientCount > 0 {
 			for _, row := range index.Match(nil, query) {
 				if row.Patient == 0 {
-					counted = append(counted, fmt.Sprint(testDefinition.Therapies[row.Attributes.GetTherapy()].Name, ":", row.Attributes.IsResponder()))
+					counted = append(counted, fmt.Sprint(testDefinition.Therapies[row.Attributes.GetTherapy()].Name, ":", row.Attributes.IsSuccess()))
 				}
 			}
 		}
@@ -98,7 +106,7 @@ func TestChangesAndGenerations(t *testing.T) {
 	if expected := (Changes{Added: 1, Extended: 1, Corrected: 2, Removed: 1, Unchanged: 1}); changes != expected {
 		t.Errorf("got %+v, expected %+v", changes, expected)
 	}
-	inherited := slices.DeleteFunc(slices.Clone(table.Rows), func(row Row) bool { return !slices.Contains(previous.Rows, row) })
+	inherited := slices.DeleteFunc(slices.Clone(table.EndpointRows[0]), func(row Row) bool { return !slices.Contains(previous.EndpointRows[0], row) })
 	if len(inherited) != 2 {
 		t.Errorf("%d rows are identical in both generations, expected 2", len(inherited))
 	}
@@ -112,12 +120,11 @@ func TestBuildRefusesInputPastItsLimits(t *testing.T) {
 	tooWide := wide
 	tooWide.Biomarkers = append(slices.Clone(wide.Biomarkers), wide.Biomarkers[0])
 	for expected, courses := range map[string][]Course{
-		"therapy \"aspirin\"":  {newCourse("a", 1, "aspirin", true)},
 		"line 4":               {newCourse("a", 4, "taxane", true)},
 		"biomarker count 2001": {tooWide},
 		"pairs of biomarker":   repeatForPatients(slices.Repeat([]Course{wide}, 9)...),
 	} {
-		if _, _, err := Build(courses, testDefinition, testKey, nil); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, _, err := buildFromCourses(courses, nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got %v, expected an error with %q", err, expected)
 		}
 	}

@@ -1,178 +1,179 @@
 package cohort
 
 import (
-	"cmp"
-	"iter"
+	"math/bits"
 	"slices"
+
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// ListMatches yields every query that counts at least MinPatientCount patients, with
-// the result of Match. It skips some queries whose result it has yielded
-// before, and can yield a result twice. The yielded slice is reused.
-//
-// The order is the priority of the differencing guard. First come the profiles
-// without stage or line that have one variant, then one gene, then only a cancer
-// type, each by ascending patient count. The rest follow, a subset generally
-// before its supersets.
-func (x *Index) ListMatches() iter.Seq2[Query, []Row] {
-	return func(yield func(Query, []Row) bool) {
-		e := &enumerator{Index: x, yield: yield, partnerRows: make([][]Row, len(x.CriterionEnds))}
-		if !e.visitPriorityLists() {
-			return
-		}
-		// Criteria are numbered by ascending patient count, and criterion 0 is the broadest.
-		for position := range uint32(len(x.CriterionEnds)) {
-			criterion := (position + 1) % uint32(len(x.CriterionEnds))
-			for _, list := range x.getDistinctLists(criterion) {
-				if !e.visitPairs(criterion, list) || !e.visitStrata(list.getQuery(criterion, 0), e.loadRows(list)) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// enumerator holds the scratch space of ListMatches. Its visit methods return
-// false once the consumer has stopped.
-type enumerator struct {
+// Enumerator visits the queries of a Part. It is not safe for concurrent use.
+type Enumerator struct {
 	*Index
-	yield func(Query, []Row) bool
-	rows  []Row
-	// partnerRows is indexed by the second criterion of a pair.
-	partnerRows [][]Row
-	partners    []uint32
-	strata      [stratumCount][]Row
+	rows []Row
+	// partnerPostings is indexed by the second criterion of a pair.
+	partnerPostings [][]posting
+	partners        []uint32
+	// strata is indexed by endpoint times stratumCount, plus the stratum.
+	strata [profile.EndpointCount * stratumCount][]Row
 }
 
-// getDistinctLists returns the lists of criterion that some query selects, without
-// those that share their postings, by ascending length.
-func (x *Index) getDistinctLists(criterion uint32) []postingList {
-	lists := slices.Clone(x.getLists(criterion))
-	if criterion == 0 && len(lists) > 0 {
-		lists = lists[1:] // A profile has a cancer type or a biomarker.
-	}
-	slices.SortFunc(lists, func(a, b postingList) int {
-		return cmp.Or(cmp.Compare(a.end-a.start, b.end-b.start), cmp.Compare(a.start, b.start))
-	})
-	return slices.CompactFunc(lists, func(a, b postingList) bool { return a.start == b.start })
+// NewEnumerator returns an Enumerator for the parts of x.
+func (x *Index) NewEnumerator() *Enumerator {
+	return &Enumerator{Index: x, partnerPostings: make([][]posting, len(x.CriterionEnds))}
 }
 
-func (l postingList) getQuery(criterion, partner uint32) Query {
-	return Query{cancerType: l.ownerType, criteria: [2]uint32{criterion, partner}}
+// VisitMatches calls visit, in order, for each query of an element of ListParts with
+// the result of Match. visit may overwrite the rows and must not retain them.
+func (e *Enumerator) VisitMatches(part Part, visit func(Query, []Row)) {
+	for _, ranked := range part.queries {
+		e.rows = e.Match(e.rows[:0], ranked.query)
+		visit(ranked.query, e.rows)
+	}
+	for _, list := range part.lists {
+		e.visitPartners(list, func(partner uint32, postings []posting) {
+			isImplied := len(postings) == int(list.end-list.start) && e.namedTherapies[partner]&^e.namedTherapies[list.criterion] == 0
+			if !isImplied {
+				e.visitStrata(list.getQuery(partner), postings, visit)
+			}
+		})
+	}
 }
 
-func (e *enumerator) loadRows(list postingList) []Row {
-	e.rows = e.rows[:0]
-	for _, entry := range e.getPostings(list) {
-		e.rows = append(e.rows, e.Rows[entry>>stratumBitCount])
-	}
-	return e.rows
+// ProfileGroup is a set of canonical profiles that differ only in cancer type and count the same rows.
+type ProfileGroup struct {
+	CancerTypes []string
+	// Profile has no cancer type.
+	Profile profile.Profile
 }
 
-func (e *enumerator) visitPriorityLists() bool {
-	type priorityList struct {
-		postingList
-		tier      int
-		criterion uint32
+// VisitProfiles calls visit for the profiles of an element of ListCriterionParts that count at least
+// MinPatientCount patients, with the result of Match. Over all parts it skips no canonical profile.
+// visit may overwrite the rows and must not retain its arguments.
+func (e *Enumerator) VisitProfiles(part Part, visit func(*ProfileGroup, []Row)) {
+	var group ProfileGroup
+	p := &group.Profile
+	visitQuery := func(query Query, rows []Row) {
+		p.Stage, p.Line, p.Endpoint = stages[query.stratum>>stageShift], int(query.stratum&lineMask), profile.Endpoints[query.endpoint]
+		visit(&group, rows)
 	}
-	var lists []priorityList
-	for criterion := range uint32(len(e.CriterionEnds)) {
-		tier := 0
-		if criterion == 0 {
-			tier = 2
-		} else if e.getCriterion(criterion).Variant == "" {
-			tier = 1
-		}
-		for _, list := range e.getDistinctLists(criterion) {
-			lists = append(lists, priorityList{list, tier, criterion})
-		}
-	}
-	// The sort is stable, so the rarer criterion comes first among equals.
-	slices.SortStableFunc(lists, func(a, b priorityList) int {
-		return cmp.Or(a.tier-b.tier, cmp.Compare(a.patientCount, b.patientCount))
-	})
-	var counted []Row
-	for _, list := range lists {
-		counted = counted[:0]
-		for _, row := range e.loadRows(list.postingList) {
-			if row.passesTargetRule(e.namedTherapies[list.criterion]) {
-				counted = appendCounted(counted, row)
+	for _, list := range part.lists {
+		group.CancerTypes = group.CancerTypes[:0]
+		for _, other := range e.getSelectableLists(list.criterion) {
+			if other.start == list.start {
+				group.CancerTypes = append(group.CancerTypes, e.CancerTypes[other.cancerType])
 			}
 		}
-		if CountPatients(counted) >= MinPatientCount && !e.yield(list.getQuery(list.criterion, 0), counted) {
-			return false
+		first := e.getCriterion(list.criterion)
+		if p.Biomarkers = p.Biomarkers[:0]; list.criterion != 0 {
+			p.Biomarkers = append(p.Biomarkers, first)
 		}
+		e.visitStrata(list.getQuery(0), e.getPostings(list.postingList), visitQuery)
+		e.visitPartners(list, func(partner uint32, postings []posting) {
+			second := e.getCriterion(partner)
+			// A canonical profile has no biomarker that its other one implies.
+			if len(postings) < int(list.end-list.start) || !first.Matches(second) && !second.Matches(first) {
+				p.Biomarkers = append(p.Biomarkers[:0], first, second)
+				slices.SortFunc(p.Biomarkers, profile.CompareBiomarkers)
+				e.visitStrata(list.getQuery(partner), postings, visitQuery)
+			}
+		})
 	}
-	return true
 }
 
-// visitPairs visits the rows of list that also meet a criterion above criterion.
-func (e *enumerator) visitPairs(criterion uint32, list postingList) bool {
-	if criterion == 0 {
-		return true
+func (l *criterionList) getQuery(partner uint32) Query {
+	return Query{cancerType: l.ownerType, criteria: [2]uint32{l.criterion, partner}}
+}
+
+// visitPartners calls visit, by ascending length, with the postings of list that also meet each higher criterion.
+func (e *Enumerator) visitPartners(list criterionList, visit func(partner uint32, postings []posting)) {
+	if list.criterion == 0 {
+		return
 	}
 	e.partners = e.partners[:0]
-	for _, entry := range e.getPostings(list) {
-		row, criteria := e.Rows[entry>>stratumBitCount], e.getRowCriteria(entry>>stratumBitCount)
-		for position := len(criteria) - 1; criteria[position] > criterion; position-- {
+	for _, entry := range e.getPostings(list.postingList) {
+		criteria := e.getRowCriteria(entry >> stratumBitCount)
+		for position := len(criteria) - 1; criteria[position] > list.criterion; position-- {
 			partner := criteria[position]
-			if len(e.partnerRows[partner]) == 0 {
+			if len(e.partnerPostings[partner]) == 0 {
 				e.partners = append(e.partners, partner)
 			}
-			e.partnerRows[partner] = append(e.partnerRows[partner], row)
+			e.partnerPostings[partner] = append(e.partnerPostings[partner], entry)
 		}
 	}
 	e.partners = slices.DeleteFunc(e.partners, func(partner uint32) bool {
-		rows := e.partnerRows[partner]
-		isImplied := len(rows) == len(e.getPostings(list)) && e.namedTherapies[partner]&^e.namedTherapies[criterion] == 0
-		if len(rows) >= MinPatientCount && !isImplied {
+		if e.hasMinPatients(e.partnerPostings[partner]) {
 			return false
 		}
-		e.partnerRows[partner] = rows[:0]
+		e.partnerPostings[partner] = e.partnerPostings[partner][:0]
 		return true
 	})
 	slices.SortFunc(e.partners, func(a, b uint32) int {
-		return cmp.Or(len(e.partnerRows[a])-len(e.partnerRows[b]), cmp.Compare(a, b))
+		if difference := len(e.partnerPostings[a]) - len(e.partnerPostings[b]); difference != 0 {
+			return difference
+		}
+		return int(a) - int(b)
 	})
 	for _, partner := range e.partners {
-		if !e.visitStrata(list.getQuery(criterion, partner), e.partnerRows[partner]) {
-			return false
-		}
-		e.partnerRows[partner] = e.partnerRows[partner][:0]
+		visit(partner, e.partnerPostings[partner])
+		e.partnerPostings[partner] = e.partnerPostings[partner][:0]
 	}
-	return true
 }
 
-// visitStrata visits the rows of query with and without each stage and line, narrowest first.
-func (e *enumerator) visitStrata(query Query, rows []Row) bool {
-	namedTherapies := e.getNamedTherapies(query)
-	for _, row := range rows {
-		if !row.passesTargetRule(namedTherapies) {
-			continue
-		}
-		// With an unknown stage or line some of these coincide, and appendCounted drops the repeat.
-		stratum := row.Attributes.getStratum()
-		for _, selected := range [...]uint32{stratum, stratum & stageMask, stratum & lineMask, 0} {
-			e.strata[selected] = appendCounted(e.strata[selected], row)
+// hasMinPatients reports whether postings are of at least MinPatientCount patients.
+func (x *Index) hasMinPatients(postings []posting) bool {
+	patientCount := 1
+	for index := 1; index < len(postings) && patientCount < MinPatientCount; index++ {
+		if x.RowPatients[postings[index]>>stratumBitCount] != x.RowPatients[postings[index-1]>>stratumBitCount] {
+			patientCount++
 		}
 	}
-	// A sort key is the row count, and then the inverted stratum so that "any" sorts last.
-	keys := make([]uint32, 0, stratumCount)
-	for stratum, counted := range &e.strata {
-		if len(counted) >= MinPatientCount {
-			keys = append(keys, uint32(len(counted)<<stratumBitCount|(stratumCount-1-stratum)))
-		} else {
-			e.strata[stratum] = counted[:0]
+	return patientCount == MinPatientCount
+}
+
+// visitStrata visits query for each endpoint, with and without each stage and line, the fewest patients first.
+func (e *Enumerator) visitStrata(query Query, postings []posting, visit func(Query, []Row)) {
+	const slotCount = uint64(len(e.strata))
+	namedTherapies := e.getNamedTherapies(query)
+	// A sort key is the patient count, the row count, and then the inverted slot so that "any" sorts last.
+	keys := make([]uint64, 0, slotCount)
+	for endpoint, rows := range &e.EndpointRows {
+		if len(rows) == 0 {
+			continue
+		}
+		strata := (*[stratumCount][]Row)(e.strata[endpoint*stratumCount:])
+		for used := distributeRows(strata, rows, postings, namedTherapies); used != 0; used &= used - 1 {
+			stratum := bits.TrailingZeros32(used)
+			counted := strata[stratum]
+			if patientCount := CountPatients(counted); patientCount >= MinPatientCount {
+				size := uint64(patientCount)*maxRowCount + uint64(len(counted))
+				keys = append(keys, (size+1)*slotCount-1-uint64(endpoint*stratumCount+stratum))
+			} else {
+				strata[stratum] = counted[:0]
+			}
 		}
 	}
 	slices.Sort(keys)
 	for _, key := range keys {
-		query.stratum = uint16(stratumCount - 1 - key%stratumCount)
-		counted := e.strata[query.stratum]
-		if CountPatients(counted) >= MinPatientCount && !e.yield(query, counted) {
-			return false
-		}
-		e.strata[query.stratum] = counted[:0]
+		slot := slotCount - 1 - key%slotCount
+		query.endpoint, query.stratum = uint8(slot/stratumCount), uint8(slot%stratumCount)
+		visit(query, e.strata[slot])
+		e.strata[slot] = e.strata[slot][:0]
 	}
-	return true
+}
+
+// distributeRows appends each posted row to the strata that count it, and returns the bit mask of those strata.
+func distributeRows(strata *[stratumCount][]Row, rows []Row, postings []posting, namedTherapies uint64) (used uint32) {
+	for _, entry := range postings {
+		row := &rows[entry>>stratumBitCount]
+		if !row.canMatch(namedTherapies) {
+			continue
+		}
+		// With an unknown stage or line some of these coincide, and appendCounted drops the repeat.
+		for _, stratum := range [...]uint32{entry % stratumCount, entry & stageMask, entry & lineMask, 0} {
+			strata[stratum] = appendCounted(strata[stratum], row)
+			used |= 1 << stratum
+		}
+	}
+	return used
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Hasher computes the keyed hashes of patient ids and courses. It is not safe
@@ -23,15 +25,34 @@ func (h *Hasher) GetPseudonym(patientID string) uint64 {
 	return h.hashBuffer()
 }
 
-// getFingerprint hashes a course. It does not depend on the order of biomarkers.
-func (h *Hasher) getFingerprint(pseudonym uint64, attributes Attributes, cancerType string, biomarkerHash uint64) uint64 {
+// hashContent hashes a row of table, apart from its endpoint and combinationBit.
+func (h *Hasher) hashContent(table *Table, row *Row, findingHash uint64) uint64 {
 	h.buffer = append(h.buffer[:0], "course:"...)
-	h.buffer = binary.LittleEndian.AppendUint64(h.buffer, pseudonym)
-	h.buffer = binary.LittleEndian.AppendUint64(h.buffer, biomarkerHash)
-	h.buffer = binary.LittleEndian.AppendUint16(h.buffer, uint16(attributes))
-	h.buffer = append(h.buffer, cancerType...)
+	h.buffer = binary.LittleEndian.AppendUint64(h.buffer, table.Pseudonyms[row.Patient])
+	h.buffer = binary.LittleEndian.AppendUint64(h.buffer, findingHash)
+	h.buffer = binary.LittleEndian.AppendUint16(h.buffer, row.getStableAttributes(stageMask|lineMask|successBit|targetAlteredBit))
+	h.buffer = append(h.buffer, table.CancerTypes[row.cancerType]...)
 	return h.hashBuffer()
 }
+
+// deriveFingerprint adds the endpoint and combinationBit to a result of hashContent. Without either it
+// is the fingerprint of evidence format 2, so that an unchanged course stays unchanged after an upgrade.
+func deriveFingerprint(contentHash uint64, endpoint int, attributes Attributes) uint64 {
+	if suffix := uint64(endpoint) | uint64(attributes&combinationBit); suffix != 0 {
+		return MixBits(contentHash + suffix)
+	}
+	return contentHash
+}
+
+// MixBits is the output function of SplitMix64.
+func MixBits(x uint64) uint64 {
+	x = (x + 1) * 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func hashCancerType(code string) uint32 { return uint32(xxhash.Sum64String(code)) }
 
 func (h *Hasher) hashBuffer() uint64 {
 	h.mac.Reset()

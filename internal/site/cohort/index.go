@@ -30,8 +30,8 @@ type Index struct {
 	*Table
 	cancerTypeOf map[string]uint16
 	criterionOf  map[uint64]uint32 // keyed by hashCriterion
-	// namedTherapies holds, per criterion, the bit mask of the therapies that
-	// target its gene.
+	// namedTherapies holds, per criterion, the bit mask of the therapies of which
+	// it names a target gene.
 	namedTherapies []uint64
 	// lists holds the lists with at least MinPatientCount patients. Those of
 	// criterion c are at listOffsets[c] up to listOffsets[c+1], by cancer type.
@@ -46,9 +46,15 @@ func NewIndex(table *Table) *Index {
 	for index, code := range table.CancerTypes {
 		x.cancerTypeOf[code] = uint16(index)
 	}
-	postingCount := 0
+	postingCount, rowPostings := 0, make([]posting, len(table.RowPatients))
 	rowsOf := make([][]uint32, len(table.CriterionEnds))
-	for index := range uint32(len(table.Rows)) {
+	for index := range uint32(len(table.RowPatients)) {
+		rowPostings[index] = index << stratumBitCount
+		for _, rows := range table.EndpointRows {
+			if len(rows) > 0 {
+				rowPostings[index] |= rows[index].Attributes.getStratum()
+			}
+		}
 		rowsOf[0] = append(rowsOf[0], index)
 		criteria := table.getRowCriteria(index)
 		for _, criterion := range criteria {
@@ -61,8 +67,8 @@ func NewIndex(table *Table) *Index {
 	for criterion, rowIndexes := range rowsOf {
 		biomarker := table.getCriterion(uint32(criterion))
 		x.criterionOf[hashCriterion(biomarker)] = uint32(criterion)
-		x.namedTherapies = append(x.namedTherapies, table.getTargetingTherapies(biomarker.Gene))
-		x.appendLists(rowIndexes, groups)
+		x.namedTherapies = append(x.namedTherapies, table.getNamedTherapyMask(biomarker))
+		x.appendLists(rowIndexes, rowPostings, groups)
 	}
 	x.postings = slices.Clone(x.postings)
 	return x
@@ -77,20 +83,20 @@ type postingGroup struct {
 
 // appendLists adds the lists of the next criterion, which rowIndexes meet. groups
 // is scratch space with one empty element per cancer type.
-func (x *Index) appendLists(rowIndexes []uint32, groups []postingGroup) {
+func (x *Index) appendLists(rowIndexes []uint32, rowPostings []posting, groups []postingGroup) {
 	var cancerTypes []uint16
 	for _, index := range rowIndexes {
-		row := x.Rows[index]
+		patient, entry := x.RowPatients[index], rowPostings[index]
 		for _, cancerType := range x.Lineages[x.RowCancerTypes[index]] {
 			group := &groups[cancerType]
 			if len(group.postings) == 0 {
 				cancerTypes = append(cancerTypes, cancerType)
 			}
-			if len(group.postings) == 0 || group.lastPatient != row.Patient {
+			if len(group.postings) == 0 || group.lastPatient != patient {
 				group.patientCount++
-				group.lastPatient = row.Patient
+				group.lastPatient = patient
 			}
-			group.postings = append(group.postings, index<<stratumBitCount|row.Attributes.getStratum())
+			group.postings = append(group.postings, entry)
 		}
 	}
 	slices.Sort(cancerTypes)
@@ -144,7 +150,12 @@ func (x *Index) findList(cancerType uint16, criterion uint32) postingList {
 	return lists[position]
 }
 
-// Holding is the number of patients of a cancer type that meet a criterion.
+// CountIndexedPatients returns the number of patients that have a course with any outcome,
+// or 0 if it is below MinPatientCount.
+func (x *Index) CountIndexedPatients() int { return int(x.findList(0, 0).patientCount) }
+
+// Holding is the number of patients of a cancer type that meet a criterion in a course
+// with any outcome, whatever its therapy.
 // CancerType or Criterion, but not both, can be empty for "any".
 type Holding struct {
 	CancerType   string

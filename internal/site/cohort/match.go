@@ -9,17 +9,21 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// Query is a profile in terms of one Index. A zero field means "any".
+// Query is a profile in terms of one Index. A zero cancer type, stage, line or criterion means "any".
 type Query struct {
 	cancerType uint16
-	stratum    uint16
+	stratum    uint8
+	endpoint   uint8     // an index into profile.Endpoints
 	criteria   [2]uint32 // the rarer one first
 }
+
+// GetEndpoint returns the index of the query's endpoint.
+func (q Query) GetEndpoint() uint8 { return q.endpoint }
 
 // GetHash returns a uniform hash of the query that is stable for its Table.
 func (q Query) GetHash() uint64 {
 	var encoded [12]byte
-	binary.LittleEndian.PutUint32(encoded[:], uint32(q.cancerType)<<16|uint32(q.stratum))
+	binary.LittleEndian.PutUint32(encoded[:], uint32(q.cancerType)<<16|uint32(q.endpoint)<<8|uint32(q.stratum))
 	binary.LittleEndian.PutUint64(encoded[4:], uint64(q.criteria[0])<<32|uint64(q.criteria[1]))
 	return xxhash.Sum64(encoded[:])
 }
@@ -33,7 +37,7 @@ func (x *Index) Resolve(p profile.Profile) (query Query, maxPatientCount int) {
 	if !isKnown || stage < 0 || p.Line < 0 || p.Line > lineMask || len(p.Biomarkers) > len(query.criteria) {
 		return Query{}, 0
 	}
-	query.stratum = uint16(stage<<stageShift | p.Line)
+	query.stratum, query.endpoint = uint8(stage<<stageShift|p.Line), uint8(p.Endpoint.Index())
 	for index, biomarker := range p.Biomarkers {
 		if query.criteria[index] = x.criterionOf[hashCriterion(biomarker)]; query.criteria[index] == 0 {
 			return Query{}, 0
@@ -47,7 +51,7 @@ func (x *Index) Resolve(p profile.Profile) (query Query, maxPatientCount int) {
 	if cancerType == 0 && query.criteria[0] == 0 {
 		return Query{}, 0
 	}
-	// Cancer types with the same rows resolve to one query, as in ListMatches.
+	// Cancer types with the same rows resolve to one query, as in ListParts.
 	list := x.findList(cancerType, query.criteria[0])
 	query.cancerType, maxPatientCount = list.ownerType, int(list.patientCount)
 	if maxPatientCount > 0 && query.criteria[1] != 0 {
@@ -57,10 +61,14 @@ func (x *Index) Resolve(p profile.Profile) (query Query, maxPatientCount int) {
 }
 
 // Match appends to rows the courses that query counts, sorted by patient: for
-// each patient and therapy the first row that meets every criterion and the
-// target-gene rule. It may append nothing if they are of fewer than
+// each patient and therapy the first row that has an outcome and meets every criterion
+// and the target-gene rule. It may append nothing if they are of fewer than
 // MinPatientCount patients.
 func (x *Index) Match(rows []Row, query Query) []Row {
+	endpointRows := x.EndpointRows[query.endpoint]
+	if len(endpointRows) == 0 {
+		return rows
+	}
 	postings := x.getPostings(x.findList(query.cancerType, query.criteria[0]))
 	var others []posting
 	if query.criteria[1] != 0 {
@@ -81,7 +89,7 @@ func (x *Index) Match(rows []Row, query Query) []Row {
 				continue
 			}
 		}
-		if row := x.Rows[candidate>>stratumBitCount]; row.passesTargetRule(namedTherapies) {
+		if row := &endpointRows[candidate>>stratumBitCount]; row.canMatch(namedTherapies) {
 			rows = appendCounted(rows, row)
 		}
 	}
@@ -119,16 +127,16 @@ func skipBelow(postings []posting, target posting) []posting {
 	return postings
 }
 
-// passesTargetRule reports whether the course can match a profile that names a
-// target gene of the therapies in the bit mask namedTherapies.
-func (r Row) passesTargetRule(namedTherapies uint64) bool {
-	return r.Attributes&targetAlteredBit == 0 || namedTherapies>>r.Attributes.GetTherapy()&1 != 0
+// canMatch reports whether the row is counted, and passes the target-gene rule for a profile
+// that names a target gene of the therapies in the bit mask namedTherapies.
+func (r *Row) canMatch(namedTherapies uint64) bool {
+	return r.isCounted() && (r.Attributes&targetAlteredBit == 0 || namedTherapies>>r.Attributes.GetTherapy()&1 != 0)
 }
 
 // appendCounted appends row unless its patient and therapy are already counted.
-func appendCounted(rows []Row, row Row) []Row {
-	if last := len(rows) - 1; last >= 0 && rows[last].Patient == row.Patient && rows[last].Attributes.GetTherapy() == row.Attributes.GetTherapy() {
+func appendCounted(rows []Row, row *Row) []Row {
+	if last := len(rows) - 1; last >= 0 && (rows[last].Patient^row.Patient)|uint32(rows[last].therapyID^row.therapyID) == 0 {
 		return rows
 	}
-	return append(rows, row)
+	return append(rows, *row)
 }

@@ -1,29 +1,37 @@
 // Package cohort holds a site's treatment courses in a compact, pointer-free
 // form and finds the courses that a tumor profile counts.
 //
-// A Table is the stored form. An Index is derived from it in memory.
+// A Source holds the courses in the terms of their import. A Table is a Source resolved under
+// one network definition. Both are stored. An Index is derived from a Table in memory.
 package cohort
+
+import "tolvera.example/oncopool/internal/method/profile"
 
 const (
 	// MinPatientCount is the lowest floor. Criteria and profiles with fewer
-	// patients can never be released, so they are not stored or indexed.
+	// patients can never be released, so they are not indexed.
 	MinPatientCount = 3
-	// MaxCourseCount is the largest supported table.
+	// MaxCourseCount is the largest supported export.
 	MaxCourseCount = 20_000_000
 	// MaxBiomarkerCount is the largest supported biomarker list of one course.
 	MaxBiomarkerCount = 2000
-	// MaxPairCount limits the sum, over the courses, of the pairs of releasable
+	// MaxPairCount limits the sum, over the counted courses, of the pairs of releasable
 	// criteria that a course meets. Each pair is a profile that the differencing
 	// guard must rule on, so its time and memory are proportional to this sum.
 	MaxPairCount = 200_000_000
+
+	// maxRowCount is the number of rows that a posting can address.
+	maxRowCount = 1 << (32 - stratumBitCount)
+	// therapyIDLimit is the number of therapy ids that Row.getStableAttributes can encode.
+	therapyIDLimit = 512
 )
 
 // stages maps a stage index to its name. Index 0 is unknown.
 var stages = []string{"", "I", "II", "III", "IV"}
 
-// Attributes packs the small fields of a course: bits 0-1 hold the line, 2-4
-// the stage index, 5-10 the therapy index, 11 the outcome, and 12 whether the
-// course has an alteration in a target gene of its therapy.
+// Attributes packs the small fields of a row: bits 0-1 hold the line, 2-4 the stage
+// index, 5-10 the therapy index, 11 the outcome, 12 whether the course has an alteration
+// in a target gene of the therapy, and 13 whether its regimen has several drugs.
 type Attributes uint16
 
 const (
@@ -32,19 +40,20 @@ const (
 	stageShift        = 2
 	stratumBitCount   = 5
 	stratumCount      = 1 << stratumBitCount
-	respondedBit      = 1 << 11
+	successBit        = 1 << 11
 	targetAlteredBit  = 1 << 12
+	combinationBit    = 1 << 13
 	therapyIndexLimit = 64
 )
 
-// GetTherapy returns the index of the course's therapy in the network's list.
+// GetTherapy returns the index of the row's therapy in the network's list.
 func (a Attributes) GetTherapy() int { return int(a>>stratumBitCount) % therapyIndexLimit }
 
-// IsResponder reports whether the best response was CR or PR.
-func (a Attributes) IsResponder() bool { return a&respondedBit != 0 }
+// IsSuccess reports whether the outcome for the row's endpoint is OutcomeSuccess.
+func (a Attributes) IsSuccess() bool { return a&successBit != 0 }
 
-// GetResultCode identifies the therapy, line and outcome. It is below 2^16.
-func (a Attributes) GetResultCode() uint64 { return uint64(a &^ (stageMask | targetAlteredBit)) }
+// IsCombination reports whether the regimen has several drugs.
+func (a Attributes) IsCombination() bool { return a&combinationBit != 0 }
 
 // getStratum returns the stage and line bits.
 func (a Attributes) getStratum() uint32 { return uint32(a) % stratumCount }
@@ -52,30 +61,71 @@ func (a Attributes) getStratum() uint32 { return uint32(a) % stratumCount }
 // getLineRank orders lines 1, 2, 3 and then unknown.
 func (a Attributes) getLineRank() int { return (int(a) - 1) & lineMask }
 
-// Row is one course. Rows are sorted by patient, therapy, line (unknown last)
-// and file order, so the first matching row of a patient and therapy is the
-// counted one.
+// Row is one course, as it counts for one therapy and one endpoint.
 type Row struct {
-	// Fingerprint is a keyed hash of the patient id and the course's content.
+	// Fingerprint is a keyed hash of the patient id, the endpoint and the row's content.
+	// It does not depend on the order of the network's therapies.
 	Fingerprint uint64
 	// Patient indexes Table.Pseudonyms and is stable across generations.
 	Patient uint32
-	// Generation is the import that added the course or last corrected its patient.
+	// Generation is the one that added the row, or last corrected its patient for this endpoint.
 	Generation uint16
 	Attributes Attributes
+
+	// The remaining fields are not stored; Table.CompleteRows copies them from the table.
+	cancerTypeHash uint32
+	cancerType     uint16
+	therapyID      uint16
 }
 
-// GetHash identifies the course. A correction of the patient changes it.
-func (r Row) GetHash() uint64 { return r.Fingerprint * (2*uint64(r.Generation) + 1) }
+// isCounted is false for the zero Row, which stands for a course without the outcome or without a therapy.
+func (r *Row) isCounted() bool { return r.Fingerprint != 0 }
 
-// Table is the stored form of a cohort. It holds no patient id.
+// GetHash identifies the row. A correction of the patient changes it.
+func (r *Row) GetHash() uint64 { return r.Fingerprint * (2*uint64(r.Generation) + 1) }
+
+// getStableAttributes returns the attributes in mask, and the therapy id in bits 5-10 and 13-15.
+// Stored fingerprints and sketches depend on this layout.
+func (r *Row) getStableAttributes(mask Attributes) uint16 {
+	return uint16(r.Attributes&mask) | r.therapyID%therapyIndexLimit<<stratumBitCount | r.therapyID/therapyIndexLimit<<13
+}
+
+// GetResultCode identifies the therapy, line and outcome in every generation.
+func (r *Row) GetResultCode() uint64 { return uint64(r.getStableAttributes(lineMask | successBit)) }
+
+// GetStratumCode identifies the therapy, cancer type, stage and line in every generation.
+func (r *Row) GetStratumCode() uint64 {
+	return uint64(r.cancerTypeHash)<<32 | uint64(r.therapyID)<<16 | uint64(r.Attributes.getStratum())
+}
+
+// GetCombinationCode identifies the therapy and Attributes.IsCombination in every generation.
+func (r *Row) GetCombinationCode() uint64 {
+	return uint64(r.therapyID)<<16 | uint64(r.Attributes&combinationBit)
+}
+
+// GetCaseMixStratum returns a number below Table.CountCaseMixStrata that identifies the
+// cancer type, stage and line, and whether the stage and line are known.
+func (r *Row) GetCaseMixStratum() (stratum int, isKnown bool) {
+	return int(r.cancerType)*stratumCount + int(r.Attributes.getStratum()), r.Attributes&stageMask != 0 && r.Attributes&lineMask != 0
+}
+
+// Table is a cohort under one network definition. It holds no patient id.
+//
+// A course with any outcome has one row per therapy that it counts for, or a single row if there
+// is none. Rows are sorted by patient, therapy id, line (unknown last) and file order, so the
+// first matching row of a patient and therapy is the counted one.
 type Table struct {
 	// Generation counts the tables that precede this one.
 	Generation uint16
 	// Pseudonyms holds a keyed hash of the id of every patient of every
 	// generation. It only grows, so patient indexes stay comparable.
 	Pseudonyms []uint64
-	// TargetGenes lists the target genes of each therapy.
+	// CourseCounts holds each patient's number of courses in the Source.
+	CourseCounts []uint32
+	// TherapyNames maps a therapy id to its name. It only grows, so ids stay comparable.
+	TherapyNames []string
+	// TherapyIDs and TargetGenes follow the network's therapy list.
+	TherapyIDs  []uint16
 	TargetGenes [][]string
 	// CancerTypes lists the codes in use and their ancestors. Index 0 is "",
 	// which stands for any cancer type.
@@ -88,65 +138,54 @@ type Table struct {
 	CriterionNames string
 	CriterionEnds  []uint32
 
-	Rows           []Row
+	// EndpointRows holds the rows by endpoint index. A slice is parallel to RowPatients,
+	// or empty if the endpoint counts no row.
+	EndpointRows   [profile.EndpointCount][]Row
+	RowPatients    []uint32
 	RowCancerTypes []uint16
-	// RowCriteria concatenates the criteria that each row meets; those of row r
+	// RowCriteria concatenates the sorted criteria that each row meets; those of row r
 	// are at RowCriteriaOffsets[r] up to RowCriteriaOffsets[r+1].
 	RowCriteria        []uint32
 	RowCriteriaOffsets []uint32
+
+	// Rows is set only by decoding evidence format 2, until UpgradeFormat2.
+	Rows []Row
 }
 
-// CountPatients returns the number of patients that have a row.
-func (t *Table) CountPatients() int { return CountPatients(t.Rows) }
+// CompleteRows sets the fields of the rows that are not stored. A decoded table needs it before any other use.
+func (t *Table) CompleteRows() {
+	for _, rows := range t.EndpointRows {
+		for index := range rows {
+			if row := &rows[index]; row.isCounted() {
+				t.completeRow(row, t.RowCancerTypes[index])
+			}
+		}
+	}
+}
+
+func (t *Table) completeRow(row *Row, cancerType uint16) {
+	row.cancerType, row.cancerTypeHash = cancerType, hashCancerType(t.CancerTypes[cancerType])
+	row.therapyID = t.TherapyIDs[row.Attributes.GetTherapy()]
+}
+
+// CountCaseMixStrata returns the number of combinations of cancer type, stage and line.
+func (t *Table) CountCaseMixStrata() int { return len(t.CancerTypes) * stratumCount }
+
+// CountImported returns the number of patients and courses in the Source, whether or not a packet can count them.
+func (t *Table) CountImported() (patientCount, courseCount int) {
+	for _, count := range t.CourseCounts {
+		patientCount, courseCount = patientCount+min(int(count), 1), courseCount+int(count)
+	}
+	return patientCount, courseCount
+}
 
 // CountPatients returns the number of distinct patients in rows sorted by patient.
 func CountPatients(rows []Row) int {
-	patientCount := 0
-	for index := range rows {
-		if index == 0 || rows[index].Patient != rows[index-1].Patient {
-			patientCount++
-		}
+	patientCount := min(len(rows), 1)
+	for index := 1; index < len(rows); index++ {
+		patientCount += int(min(rows[index].Patient-rows[index-1].Patient, 1))
 	}
 	return patientCount
-}
-
-// RemovePatients returns the next generation of the table without the rows of
-// the patients whose pseudonym isRemoved selects.
-func (t *Table) RemovePatients(isRemoved func(pseudonym uint64) bool) (*Table, error) {
-	next := *t
-	var err error
-	if next.Generation, err = getNextGeneration(t); err != nil {
-		return nil, err
-	}
-	next.reserveRows(len(t.Rows), len(t.RowCriteria))
-	for index, row := range t.Rows {
-		if !isRemoved(t.Pseudonyms[row.Patient]) {
-			next.appendRow(row, t.RowCancerTypes[index], t.getRowCriteria(uint32(index)))
-		}
-	}
-	return &next, nil
-}
-
-func (t *Table) countPairs() int {
-	pairCount := 0
-	for index := range uint32(len(t.Rows)) {
-		criterionCount := len(t.getRowCriteria(index))
-		pairCount += criterionCount * (criterionCount - 1) / 2
-	}
-	return pairCount
-}
-
-// reserveRows replaces the rows with empty slices of the given capacities.
-func (t *Table) reserveRows(rowCount, criterionCount int) {
-	t.Rows, t.RowCancerTypes = make([]Row, 0, rowCount), make([]uint16, 0, rowCount)
-	t.RowCriteria, t.RowCriteriaOffsets = make([]uint32, 0, criterionCount), make([]uint32, 1, rowCount+1)
-}
-
-func (t *Table) appendRow(row Row, cancerType uint16, criteria []uint32) {
-	t.Rows = append(t.Rows, row)
-	t.RowCancerTypes = append(t.RowCancerTypes, cancerType)
-	t.RowCriteria = append(t.RowCriteria, criteria...)
-	t.RowCriteriaOffsets = append(t.RowCriteriaOffsets, uint32(len(t.RowCriteria)))
 }
 
 func (t *Table) getRowCriteria(rowIndex uint32) []uint32 {

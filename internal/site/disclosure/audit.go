@@ -60,8 +60,8 @@ func (m *Membership) matchProfile(p profile.Profile) (matched, released []cohort
 		return nil, nil
 	}
 	matched = m.version.index.Match(nil, query)
-	released, generation := m.version.selectReleasedRows(slices.Clone(matched))
 	var scratch Scratch
+	released, generation := m.version.selectReleasedRows(slices.Clone(matched), &scratch)
 	if _, isReleased := m.version.newPacket(m.version.newTally(released, generation, &scratch), &scratch); !isReleased {
 		return matched, nil
 	}

@@ -43,11 +43,11 @@ func BenchmarkBuild(b *testing.B) {
 func BenchmarkRefresh(b *testing.B) {
 	runAtSizes(b, func(b *testing.B, patientCount int) {
 		previous, courses := buildVersion(b, nil, generateExport(b, patientCount, 0)), generateExport(b, patientCount, 1)
-		var retired []sketch
+		var state buildState
 		for b.Loop() {
-			retired, _ = buildVersion(b, previous, courses).loadRetired()
+			state, _ = buildVersion(b, previous, courses).loadBuildState()
 		}
-		b.ReportMetric(float64(len(retired)), "retired")
+		b.ReportMetric(float64(len(state.retired)), "retired")
 	})
 }
 
@@ -61,7 +61,7 @@ func BenchmarkOpen(b *testing.B) {
 		var version *Version
 		for b.Loop() {
 			var err error
-			if version, err = Open(path, testDefinition, testKey); err != nil {
+			if version, err = Open(path, testKey); err != nil {
 				b.Fatal(err)
 			}
 		}

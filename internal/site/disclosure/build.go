@@ -16,9 +16,6 @@ import (
 // DefaultFloor is the default and the lowest value of Policy.Floor.
 const DefaultFloor = cohort.MinPatientCount
 
-// broadCourseCount is the number of matched courses from which a profile's tally is precomputed.
-const broadCourseCount = 32
-
 // minKeyLength is the shortest accepted secret key, in bytes.
 const minKeyLength = 16
 
@@ -50,6 +47,10 @@ type BuildInput struct {
 	// Withdrawn holds the pseudonyms (GetPseudonym) of the patients to exclude, in
 	// addition to those that Previous excludes.
 	Withdrawn []uint64
+	// IsUnsent reports that a packet of Previous has never been sent and can no longer be. The guard
+	// drops such a release from its history. A wrong true breaks the guard's invariants; nil treats
+	// every release as sent. It is called concurrently.
+	IsUnsent func(id evidence.ReleaseID, evidenceVersion uint64) bool
 }
 
 // GetPseudonym returns the keyed hash that stands for patientID at a site.
@@ -71,34 +72,48 @@ func Build(input BuildInput) (*Version, error) {
 		})
 	}
 	var previousTable *cohort.Table
+	var state buildState
 	if input.Previous != nil {
-		previousTable = input.Previous.stored.Table
+		if state, err = input.Previous.loadBuildState(); err != nil {
+			return nil, err
+		}
+		// Without the earlier names, therapies get their ids by index, as in format 2.
+		previousTable = input.Previous.stored.getNamedTable(input.Definition)
 	}
-	if stored.Table, stored.Changes, err = cohort.Build(courses, input.Definition, input.Key, previousTable); err != nil {
+	if state.source, err = cohort.NewSource(courses, input.Definition, input.Key, previousTable); err != nil {
 		return nil, err
 	}
-	return finishVersion(stored, input)
+	return finishVersion(stored, &input, previousTable, state)
 }
 
-// Rebuild computes an evidence version from the courses of input.Previous, to
-// apply withdrawals or a new policy without the export.
+// Rebuild computes an evidence version from the courses of input.Previous, to apply
+// withdrawals, a new policy or another definition without the export.
 func Rebuild(input BuildInput) (*Version, error) {
 	if input.Previous == nil {
 		return nil, errors.New("a rebuild requires a previous evidence version")
-	}
-	if err := input.Previous.stored.checkDefinition(input.Definition); err != nil {
-		return nil, err
 	}
 	stored, err := newStoredVersion(input)
 	if err != nil {
 		return nil, err
 	}
-	if stored.Table, err = input.Previous.stored.Table.RemovePatients(stored.isWithdrawn); err != nil {
+	state, err := input.Previous.loadBuildState()
+	if err != nil {
 		return nil, err
 	}
-	stored.Changes.Unchanged = stored.Table.CountPatients()
-	stored.Changes.Removed = input.Previous.PatientCount() - stored.Changes.Unchanged
-	return finishVersion(stored, input)
+	previousTable := input.Previous.stored.getNamedTable(input.Definition)
+	if previousTable.TherapyNames == nil {
+		return nil, ErrUnknownTherapies
+	} else if state.source == nil {
+		state.source = previousTable.RecoverSource(input.Key)
+	}
+	state.source = state.source.RemovePatients(stored.isWithdrawn)
+	version, err := finishVersion(stored, &input, previousTable, state)
+	if err != nil {
+		return nil, err
+	}
+	// Another definition changes rows, but no patient's record.
+	stored.Changes = cohort.Changes{Removed: stored.Changes.Removed, Unchanged: version.PatientCount()}
+	return version, nil
 }
 
 // newStoredVersion validates input and returns everything that does not depend on the courses.
@@ -127,9 +142,12 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		if input.Number <= previous.Number() {
 			return nil, fmt.Errorf("evidence version %d does not exceed the previous version %d", input.Number, previous.Number())
 		}
-		stored.Numbers = slices.Clone(previous.stored.Numbers)
+		stored.Numbers, stored.Format2TherapyCount = slices.Clone(previous.stored.Numbers), previous.stored.Format2TherapyCount
 		if stored.NoiseGeneration = previous.stored.NoiseGeneration; previous.Policy().NoiseVariance != input.Policy.NoiseVariance {
 			stored.NoiseGeneration = uint16(len(stored.Numbers))
+		}
+		if stored.PrunedGeneration = previous.stored.PrunedGeneration; input.IsUnsent != nil {
+			stored.PrunedGeneration = uint16(len(stored.Numbers))
 		}
 		stored.Withdrawn = append(stored.Withdrawn, previous.stored.Withdrawn...)
 	}
@@ -139,33 +157,21 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 	return stored, nil
 }
 
-// finishVersion passes every profile through the differencing guard, and
-// precomputes the tallies of the broad ones.
-func finishVersion(stored *storedVersion, input BuildInput) (*Version, error) {
+// finishVersion resolves state.source, and passes every profile through the differencing guard.
+// state.retired is that of input.Previous.
+func finishVersion(stored *storedVersion, input *BuildInput, previousTable *cohort.Table, state buildState) (*Version, error) {
+	var err error
+	if stored.Table, stored.Changes, err = cohort.Build(state.source, input.Definition, input.Key, previousTable); err != nil {
+		return nil, err
+	}
 	version, err := newVersion(stored, input.Key)
 	if err != nil {
 		return nil, err
 	}
-	g, err := newGuard(stored, input.Previous)
-	if err != nil {
-		return nil, err
-	}
-	var tallies recordBuilder
-	var released []cohort.Row
-	var record []byte
-	var scratch Scratch
-	for query, matched := range version.index.ListMatches() {
-		d := g.decideRelease(matched)
-		if len(matched) >= broadCourseCount {
-			released = d.appendReleased(released[:0], matched)
-			t := version.newTally(released, d.generation, &scratch)
-			record = t.appendRecord(record[:0])
-			tallies.addRecord(query.GetHash(), record)
-		}
-	}
-	stored.Exceptions, stored.Tallies = g.exceptions.buildTable(), tallies.buildTable()
-	retired := g.history.listRetired()
-	version.loadRetired = func() ([]sketch, error) { return retired, nil }
+	g := newGuard(version, input, state.retired)
+	stored.Tallies = version.decideReleases(g)
+	stored.Exceptions, state.retired = g.exceptions.buildTable(), g.history.listRetired()
+	version.loadBuildState = func() (buildState, error) { return state, nil }
 	return version, nil
 }
 

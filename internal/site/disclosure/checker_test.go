@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,17 +31,29 @@ type releaseChecker struct {
 type export struct {
 	courses    []cohort.Course
 	candidates map[string][]int
-	// histories maps a patient to the whole content of each of the patient's courses.
-	histories map[string][]int
-	// results holds a hash of the therapy, line and outcome of each course.
-	results []int
+	// histories maps an endpoint and a patient to the content of each of the patient's courses with that outcome.
+	histories [profile.EndpointCount]map[string][]int
+	// contributions is indexed by endpoint and course.
+	contributions [profile.EndpointCount][]contribution
+}
+
+// contribution holds sums of hashes of courses: of their results, their strata and their combinations.
+type contribution [3]uint64
+
+func newContribution(course *cohort.Course, endpoint int) contribution {
+	return contribution{
+		xxhash.Sum64String(fmt.Sprintln(course.Therapy, course.Line, course.Outcomes[endpoint])),
+		xxhash.Sum64String(fmt.Sprintln(course.Therapy, course.CancerType, course.Stage, course.Line)),
+		xxhash.Sum64String(fmt.Sprintln(course.Therapy, course.IsCombination)),
+	}
 }
 
 type checkedRelease struct {
 	profile profile.Profile
 	packet  evidence.Packet
 	// patients is sorted, and contributions identifies the counted courses of each.
-	patients, contributions []int
+	patients      []int
+	contributions []contribution
 }
 
 // keptCounts measures what the guard costs in one version.
@@ -75,11 +88,19 @@ func (c *releaseChecker) internText(text string) int {
 // from. Each packet must hold the exact counts, in the export of the packet's evidence
 // version, of patients who match now and have not been corrected since.
 func (c *releaseChecker) addVersion(version *Version, courses []cohort.Course) keptCounts {
-	current := &export{courses: courses, candidates: listProfiles(courses), histories: map[string][]int{}}
-	for _, course := range courses {
-		current.histories[course.PatientID] = append(current.histories[course.PatientID], c.internText(fmt.Sprint(course)))
-		current.results = append(current.results, int(xxhash.Sum64String(fmt.Sprint(course.Therapy, course.Line, course.IsResponder()))))
+	current := &export{courses: courses, candidates: listProfiles(courses)}
+	for endpoint := range profile.EndpointCount {
+		histories := map[string][]int{}
+		for _, course := range courses {
+			current.contributions[endpoint] = append(current.contributions[endpoint], newContribution(&course, endpoint))
+			if course.Outcomes = (cohort.Outcomes{course.Outcomes[endpoint]}); course.Outcomes[0] != cohort.OutcomeUnknown {
+				histories[course.PatientID] = append(histories[course.PatientID], c.internText(fmt.Sprint(course)))
+			}
+		}
+		current.histories[endpoint] = histories
 	}
+	visitedCounts := listVisitedCounts(version)
+	catalogCounts, total := version.CountCatalogPatients()
 	c.exports[version.Number()] = current
 	membership := version.NewMembership(listPatientIDs(courses)...)
 	var kept keptCounts
@@ -88,14 +109,17 @@ func (c *releaseChecker) addVersion(version *Version, courses []cohort.Course) k
 		p := parseKey(c.t, key)
 		reply := version.ComputeReply(p, &scratch)
 		packet, isReleased := reply.Packet, reply.State == evidence.Included
-		packet.Responders, packet.NonResponders = slices.Clone(packet.Responders), slices.Clone(packet.NonResponders)
-		if bound := version.Catalog().Bound(p); reply.CatalogBound != bound {
-			c.t.Fatalf("%v: the reply has the bound %d, and the catalog %d", p, reply.CatalogBound, bound)
+		for _, counts := range []*[]int32{&packet.Responders, &packet.NonResponders, &packet.Excess, &packet.Overlap, &packet.CombinationCourses} {
+			*counts = slices.Clone(*counts)
 		}
+		if visitedCounts[key] != int(packet.PatientCount) {
+			c.t.Fatalf("%v: VisitReleases has %d patients, and the packet %d", p, visitedCounts[key], packet.PatientCount)
+		}
+		delete(visitedCounts, key)
 		matched := selectCounted(courses, candidates, p)
 		if isReleased {
 			c.addRelease(p, packet, membership.ListIncluded(p), matched, current)
-			if bound := reply.CatalogBound; bound < packet.PatientCount || int(packet.PatientCount) < version.Policy().Floor {
+			if bound := findCatalogBound(catalogCounts, total, p); bound < int(packet.PatientCount) || int(packet.PatientCount) < version.Policy().Floor {
 				c.t.Fatalf("%v: patient count %d is below the floor or above the catalog bound %d", p, packet.PatientCount, bound)
 			}
 		}
@@ -103,7 +127,34 @@ func (c *releaseChecker) addVersion(version *Version, courses []cohort.Course) k
 			kept.addProfile(p, len(matched), int(packet.PatientCount))
 		}
 	}
+	if len(visitedCounts) > 0 {
+		c.t.Fatalf("VisitReleases has profiles without a packet: %v", visitedCounts)
+	}
 	return kept
+}
+
+// listVisitedCounts returns the patient counts of VisitReleases by profile key.
+func listVisitedCounts(version *Version) map[string]int {
+	var mutex sync.Mutex
+	counts := map[string]int{}
+	version.VisitReleases(func() func(profile.Profile, int) {
+		return func(p profile.Profile, patientCount int) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			counts[p.Key()] += patientCount
+		}
+	})
+	return counts
+}
+
+func findCatalogBound(counts map[evidence.CatalogKey]int, total int, p profile.Profile) int {
+	if len(p.Biomarkers) == 0 {
+		return min(total, counts[evidence.CatalogKey{CancerType: p.CancerType}])
+	}
+	for _, biomarker := range p.Biomarkers {
+		total = min(total, counts[evidence.CatalogKey{CancerType: p.CancerType, Biomarker: biomarker}])
+	}
+	return total
 }
 
 func (k *keptCounts) addProfile(p profile.Profile, matchedCount, releasedCount int) {
@@ -124,22 +175,25 @@ func (c *releaseChecker) addRelease(p profile.Profile, packet evidence.Packet, i
 	if origin != current {
 		originMatched = selectCounted(origin.courses, origin.candidates[p.Key()], p)
 	}
-	counted, contributionOf := map[string][]int{}, map[int]int{}
+	counted, contributionOf := map[string][]int{}, map[int]contribution{}
+	endpoint := p.Endpoint.Index()
 	for _, patientID := range included {
 		if matched[patientID] == nil || originMatched[patientID] == nil {
 			c.t.Fatalf("%v: the packet holds patient %s, who does not match", p, patientID)
 		}
-		for _, content := range origin.histories[patientID] {
-			if origin != current && !slices.Contains(current.histories[patientID], content) {
+		for _, content := range origin.histories[endpoint][patientID] {
+			if origin != current && !slices.Contains(current.histories[endpoint][patientID], content) {
 				c.t.Fatalf("%v: a packet of version %d is replayed with the corrected patient %s", p, packet.EvidenceVersion, patientID)
 			}
 		}
 		counted[patientID] = originMatched[patientID]
-		contribution := 0
+		var sums contribution
 		for _, index := range counted[patientID] {
-			contribution += origin.results[index]
+			for kind, hash := range origin.contributions[endpoint][index] {
+				sums[kind] += hash
+			}
 		}
-		contributionOf[c.internText(patientID)] = contribution
+		contributionOf[c.internText(patientID)] = sums
 	}
 	checkCounts(c.t, p, packet, origin.courses, counted)
 
@@ -182,7 +236,7 @@ func (c *releaseChecker) findViolations() []string {
 }
 
 func isViolation(a, b *checkedRelease) bool {
-	patientDistance, changedCount := 0, 0
+	patientDistance, changedCounts := 0, make([]int32, len(contribution{}))
 	for i, j := 0, 0; (i < len(a.patients) || j < len(b.patients)) && patientDistance < 3; {
 		switch {
 		case j == len(b.patients) || (i < len(a.patients) && a.patients[i] < b.patients[j]):
@@ -190,13 +244,16 @@ func isViolation(a, b *checkedRelease) bool {
 		case i == len(a.patients) || b.patients[j] < a.patients[i]:
 			j, patientDistance = j+1, patientDistance+1
 		default:
-			if a.contributions[i] != b.contributions[j] {
-				changedCount++
+			for kind := range changedCounts {
+				changedCounts[kind] += countIf(a.contributions[i][kind] != b.contributions[j][kind])
 			}
 			i, j = i+1, j+1
 		}
 	}
-	return patientDistance == 1 || patientDistance == 2 || (patientDistance == 0 && (changedCount == 1 || changedCount == 2))
+	if patientDistance == 0 && a.profile.Endpoint.Index() == b.profile.Endpoint.Index() {
+		return slices.Contains(changedCounts, 1) || slices.Contains(changedCounts, 2)
+	}
+	return patientDistance == 1 || patientDistance == 2
 }
 
 func (c *releaseChecker) requireNoViolations() {

@@ -28,13 +28,14 @@ func (d *decision) appendReleased(rows, matched []cohort.Row) []cohort.Row {
 	return rows
 }
 
-// getDefaultDecision releases all of matched, under the generation that completed it.
-func getDefaultDecision(matched []cohort.Row) decision {
-	var d decision
-	for _, row := range matched {
-		d.generation = max(d.generation, row.Generation)
+// getDefaultGeneration returns the generation of the default decision, which releases all of matched:
+// the one that completed it, or that last decided anew on every unsent release.
+func (s *storedVersion) getDefaultGeneration(matched []cohort.Row) uint16 {
+	generation := s.PrunedGeneration
+	for index := len(matched) - 1; index >= 0 && generation < s.Table.Generation; index-- {
+		generation = max(generation, matched[index].Generation)
 	}
-	return d
+	return generation
 }
 
 // The record of a decision is empty for an abstention, and otherwise the generation
@@ -50,11 +51,12 @@ func (d *decision) appendRecord(record []byte) []byte {
 	return record
 }
 
-func parseDecision(record []byte) decision {
+// parseDecision appends the omitted patients to buffer.
+func parseDecision(record []byte, buffer []uint32) decision {
 	if len(record) == 0 {
-		return decision{isAbstention: true}
+		return decision{isAbstention: true, omitted: buffer}
 	}
-	d := decision{generation: uint16(cutUvarint(&record))}
+	d := decision{generation: uint16(cutUvarint(&record)), omitted: buffer}
 	for len(record) > 0 {
 		d.omitted = append(d.omitted, uint32(cutUvarint(&record)))
 	}

@@ -1,39 +1,39 @@
 package disclosure
 
 import (
-	"bytes"
+	"bufio"
 	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"slices"
 
-	"tolvera.example/oncopool/internal/method/profile"
+	"github.com/cespare/xxhash/v2"
+
 	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/platform/encryption"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
-// An evidence file is fileHeader, a gob stream, and the SHA-256 of both. The stream
-// holds a storedVersion and then the retired sketches in batches, the last one empty.
+// An evidence file is encrypted under the site's secret. Its plaintext is fileHeader and a gob stream:
+// a storedVersion, the cohort.Source, and the retired sketches in batches, the last one empty.
 const (
-	fileHeader       = "oncopool evidence 2\n"
-	retiredBatchSize = 1 << 16
+	fileHeader        = "oncopool evidence 3\n"
+	encryptionPurpose = "site evidence"
+	retiredBatchSize  = 1 << 16
 )
 
 var (
-	// ErrCorrupt means that an evidence file is damaged or in another format.
+	// ErrCorrupt means that an evidence file is damaged or in an unknown format.
 	ErrCorrupt = errors.New("evidence file is corrupt")
-	// ErrDefinitionChanged means that the network's therapies or vocabulary differ
-	// from those that a version was built with.
-	ErrDefinitionChanged = errors.New("the network's therapies or vocabulary changed since the import")
 	// ErrKeyChanged means that a version was built under another site key.
 	ErrKeyChanged = errors.New("the evidence was built under another site key")
 )
 
-// storedVersion is the content of an evidence file.
+// storedVersion is the part of an evidence file that serving needs.
 type storedVersion struct {
 	// Numbers maps each generation of Table to its evidence version.
 	Numbers          []uint64
@@ -46,12 +46,27 @@ type storedVersion struct {
 	Table     *cohort.Table
 	// NoiseGeneration is the generation that last changed Policy.NoiseVariance.
 	NoiseGeneration uint16
+	// Format2TherapyCount is the length of the therapy list when the site last used format 2, or 0.
+	Format2TherapyCount int
+	// PrunedGeneration is the last generation that dropped unsent releases from the guard's history.
+	PrunedGeneration uint16
 	// Exceptions maps the hashCourses of a matched set to its decision, unless that is
 	// the default. Profiles that match the same courses share a record.
 	Exceptions recordTable
 	// Tallies maps the hash of each broad query to its tally.
 	Tallies recordTable
 }
+
+// buildState is the part of an evidence file that only the next build needs.
+type buildState struct {
+	// source is nil in format 2.
+	source *cohort.Source
+	// retired holds the releases that only earlier versions use.
+	retired []sketch
+}
+
+// fileIdentity is a hash of the plaintext of an evidence file.
+type fileIdentity uint64
 
 func (s *storedVersion) isWithdrawn(pseudonym uint64) bool {
 	_, isFound := slices.BinarySearch(s.Withdrawn, pseudonym)
@@ -65,120 +80,148 @@ func (s *storedVersion) checkKey(key []byte) error {
 	return nil
 }
 
-func (s *storedVersion) checkDefinition(definition *profile.Definition) error {
-	if digest := definition.Digest(); digest != s.DefinitionDigest {
-		return fmt.Errorf("%w (definition %s, imported with %s): import the export again", ErrDefinitionChanged, digest, s.DefinitionDigest)
-	}
-	return nil
-}
-
 // WriteFile stores the version at path. The file is replaced atomically, and both
 // it and its directory entry are durable when WriteFile returns nil.
 func (v *Version) WriteFile(path string) error {
-	if err := durable.WriteStream(path, v.encode); err != nil {
+	if err := writeEncrypted(path, v.key, v.encode); err != nil {
 		return fmt.Errorf("write evidence version %d: %w", v.Number(), err)
 	}
 	return nil
 }
 
+func writeEncrypted(path string, key []byte, writePlaintext func(io.Writer) error) error {
+	return durable.WriteStream(path, func(file io.Writer) error {
+		plaintext, err := encryption.NewWriter(file, encryption.DeriveKey(key, encryptionPurpose))
+		if err != nil {
+			return err
+		}
+		return errors.Join(writePlaintext(plaintext), plaintext.Close())
+	})
+}
+
 func (v *Version) encode(output io.Writer) error {
-	retired, err := v.loadRetired()
+	state, err := v.loadBuildState()
 	if err != nil {
 		return err
 	}
-	checksum := sha256.New()
-	body := io.MultiWriter(output, checksum)
-	if _, err := io.WriteString(body, fileHeader); err != nil {
+	if _, err := io.WriteString(output, fileHeader); err != nil {
 		return err
 	}
-	encoder := gob.NewEncoder(body)
-	if err := encoder.Encode(v.stored); err != nil {
-		return err
+	values := []any{v.stored, state.source}
+	for batch := range slices.Chunk(state.retired, retiredBatchSize) {
+		values = append(values, batch)
 	}
-	for _, batch := range append(slices.Collect(slices.Chunk(retired, retiredBatchSize)), []sketch{}) {
-		if err := encoder.Encode(batch); err != nil {
+	encoder := gob.NewEncoder(output)
+	for _, value := range append(values, []sketch{}) {
+		if err := encoder.Encode(value); err != nil {
 			return err
 		}
 	}
-	_, err = output.Write(checksum.Sum(nil))
-	return err
+	return nil
 }
 
-// Open loads the version at path. A nil definition skips the comparison with the
-// definition of the import; use that only to obtain BuildInput.Previous or to
-// audit an old version. The file must stay unchanged while the result is used as
-// BuildInput.Previous or written elsewhere.
-func Open(path string, definition *profile.Definition, key []byte) (*Version, error) {
+// Open loads the version at path. It may serve only where CanServe allows it.
+// The file must stay unchanged while the result is used as BuildInput.Previous or
+// written elsewhere.
+func Open(path string, key []byte) (*Version, error) {
 	stored := &storedVersion{}
-	checksum, err := readFile(path, func(decoder *gob.Decoder) error { return decoder.Decode(stored) })
+	identity, err := readFile(path, key, func(decoder *gob.Decoder, isFormat2 bool) error {
+		err := decoder.Decode(stored)
+		if err == nil && isFormat2 {
+			stored.upgradeFormat2()
+		}
+		return err
+	})
 	if err == nil {
 		err = stored.checkKey(key)
-	}
-	if err == nil && definition != nil {
-		err = stored.checkDefinition(definition)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	stored.Table.CompleteRows()
 	version, err := newVersion(stored, key)
 	if err != nil {
 		return nil, err
 	}
-	version.loadRetired = func() ([]sketch, error) { return readRetired(path, checksum) }
+	version.loadBuildState = func() (buildState, error) { return readBuildState(path, version.key, identity) }
 	return version, nil
 }
 
-func readRetired(path string, expectedChecksum []byte) ([]sketch, error) {
-	var retired []sketch
-	checksum, err := readFile(path, func(decoder *gob.Decoder) error {
-		err := decoder.Decode(&storedVersion{})
+func readBuildState(path string, key []byte, expectedIdentity fileIdentity) (buildState, error) {
+	var state buildState
+	identity, err := readFile(path, key, func(decoder *gob.Decoder, isFormat2 bool) error {
+		err := decoder.DecodeValue(reflect.Value{}) // discards the storedVersion
+		if err == nil && !isFormat2 {
+			err = decoder.Decode(&state.source)
+		}
 		for err == nil {
 			var batch []sketch
 			if err = decoder.Decode(&batch); len(batch) == 0 {
 				break
 			}
-			retired = append(retired, batch...)
+			state.retired = append(state.retired, batch...)
 		}
 		return err
 	})
-	if err == nil && !bytes.Equal(checksum, expectedChecksum) {
+	if err == nil && identity != expectedIdentity {
 		err = fmt.Errorf("%w: it changed after it was opened", ErrCorrupt)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the differencing guard's history from %s: %w", path, err)
+		return buildState{}, fmt.Errorf("read the differencing guard's history from %s: %w", path, err)
 	}
-	return retired, nil
+	return state, nil
 }
 
-// readFile verifies the header and checksum of an evidence file, passes its gob
-// stream to decode, and returns the checksum.
-func readFile(path string, decode func(*gob.Decoder) error) ([]byte, error) {
+// readFile passes the gob stream of an evidence file to decode, and verifies the whole file.
+func readFile(path string, key []byte, decode func(decoder *gob.Decoder, isFormat2 bool) error) (fileIdentity, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	bodySize := info.Size() - sha256.Size
-	header := make([]byte, len(fileHeader))
-	if _, err := file.ReadAt(header, 0); err != nil || string(header) != fileHeader || bodySize < int64(len(header)) {
-		return nil, fmt.Errorf("%w: expected the header %q and a checksum", ErrCorrupt, fileHeader)
+	plaintext := io.NewSectionReader(file, 0, info.Size())
+	if !hasHeader(file, format2Header) {
+		plaintext, err = encryption.NewReaderAt(file, info.Size(), encryption.DeriveKey(key, encryptionPurpose))
 	}
-	actual, expected := sha256.New(), make([]byte, sha256.Size)
-	if _, err := io.CopyN(actual, file, bodySize); err != nil {
-		return nil, err
+	var identity fileIdentity
+	if errors.Is(err, encryption.ErrWrongKey) {
+		return identity, fmt.Errorf("%w: %w", ErrKeyChanged, err)
+	} else if err == nil {
+		identity, err = decodePlaintext(plaintext, decode)
 	}
-	if _, err := io.ReadFull(file, expected); err != nil {
-		return nil, err
+	if err != nil {
+		return identity, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	if !bytes.Equal(actual.Sum(nil), expected) {
-		return nil, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
+	return identity, nil
+}
+
+func decodePlaintext(plaintext *io.SectionReader, decode func(decoder *gob.Decoder, isFormat2 bool) error) (fileIdentity, error) {
+	isFormat2 := hasHeader(plaintext, format2Header)
+	if isFormat2 {
+		if err := verifyFormat2Checksum(plaintext); err != nil {
+			return 0, err
+		}
+	} else if !hasHeader(plaintext, fileHeader) {
+		return 0, fmt.Errorf("expected the header %q", fileHeader)
 	}
-	if err := decode(gob.NewDecoder(io.NewSectionReader(file, int64(len(header)), bodySize-int64(len(header))))); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	hash := xxhash.New()
+	stream := bufio.NewReaderSize(io.TeeReader(plaintext, hash), 1<<20)
+	if _, err := stream.Discard(len(fileHeader)); err != nil {
+		return 0, err
 	}
-	return expected, nil
+	if err := decode(gob.NewDecoder(stream), isFormat2); err != nil {
+		return 0, err
+	}
+	_, err := io.Copy(io.Discard, stream) // authenticates the rest
+	return fileIdentity(hash.Sum64()), err
+}
+
+func hasHeader(file io.ReaderAt, expected string) bool {
+	header := make([]byte, len(expected))
+	_, err := file.ReadAt(header, 0)
+	return err == nil && string(header) == expected
 }

@@ -17,124 +17,150 @@ const (
 )
 
 // guard is the differencing guard. It decides on every matched set of a new
-// generation so that no two releases of any generations differ in 1 or 2 patients.
+// generation so that no two releases of any generations or endpoints differ in 1 or 2 patients.
 // Which patients it omits does not depend on the key. It depends on outcomes only
 // where two courses share a patient, therapy and line, as after a correction.
 type guard struct {
+	index      *cohort.Index
 	history    *history
 	generation uint16
 	floor      int
 	// previous holds the exceptions of the previous generation, if it had the same floor.
-	previous   recordTable
+	previous recordTable
+	// isPruned is set if the history lacks the unsent releases of the previous generation.
+	isPruned   bool
 	exceptions recordBuilder
 
-	record       []byte
-	rows, subset []cohort.Row
-	conflicts    []conflict
-	queue        [][]uint32
+	record                []byte
+	matched, rows, subset []cohort.Row
+	conflicts             []conflict
+	queue                 [][]uint32
 }
 
-// newGuard returns the guard of next. previous is nil for the first generation.
-func newGuard(next *storedVersion, previous *Version) (*guard, error) {
-	g := &guard{history: newHistory(len(next.Table.Pseudonyms)), generation: next.Table.Generation, floor: next.Policy.Floor}
-	if previous == nil {
-		return g, nil
+// newGuard returns the guard of next, which input builds. retired is that of input.Previous.
+func newGuard(next *Version, input *BuildInput, retired []sketch) *guard {
+	table := next.stored.Table
+	g := &guard{
+		index: next.index, history: newHistory(len(table.Pseudonyms)), generation: table.Generation,
+		floor: next.stored.Policy.Floor, isPruned: input.IsUnsent != nil,
 	}
-	if previous.stored.Policy.Floor == g.floor {
-		g.previous = previous.stored.Exceptions
-	}
-	return g, g.loadHistory(previous)
-}
-
-// loadHistory adds every release that previous or its predecessors could make.
-// Those of previous itself are recomputed, which keeps them out of its file.
-func (g *guard) loadHistory(previous *Version) error {
-	retired, err := previous.loadRetired()
-	if err != nil {
-		return err
-	}
-	for index := range retired {
-		g.history.addRelease(&retired[index])
-	}
-	for _, matched := range previous.index.ListMatches() {
-		rows, generation := previous.selectReleasedRows(matched)
-		if len(rows) > 0 && g.history.findRelease(hashCourses(rows)) == nil {
-			s := newSketch(rows, generation)
-			g.history.addRelease(&s)
+	if previous := input.Previous; previous != nil {
+		if previous.stored.Policy.Floor == g.floor {
+			g.previous = previous.stored.Exceptions
 		}
+		for index := range retired {
+			g.history.addRelease(&retired[index])
+		}
+		g.history.addVersion(previous, input.IsUnsent)
 	}
-	return nil
+	return g
 }
 
-// decideRelease decides what to release for matched, and records it if it is an exception.
-func (g *guard) decideRelease(matched []cohort.Row) decision {
-	if cohort.CountPatients(matched) < g.floor {
-		return decision{isAbstention: true}
+// getRows returns the rows of m, which are valid until the guard decides on another match.
+func (g *guard) getRows(m *match) []cohort.Row {
+	if m.rows == nil {
+		g.matched = g.index.Match(g.matched[:0], m.query)
+		m.rows = g.matched
 	}
-	courseHash := hashCourses(matched)
+	return m.rows
+}
+
+// decideRelease decides what to release for m, and records it unless it is the default decision.
+func (g *guard) decideRelease(m *match) (d decision, isDefault bool) {
+	if int(m.sketch.PatientCount) < g.floor {
+		return decision{isAbstention: true}, false
+	}
+	courseHash := m.sketch.CourseHash
 	if record, isDecided := g.exceptions.findRecord(courseHash); isDecided {
-		return parseDecision(record)
+		return parseDecision(record, nil), false
 	}
-	released, omitted, isKept := g.keepPreviousDecision(matched)
-	if !isKept {
-		if released = g.history.findRelease(courseHash); released == nil {
-			released, omitted = g.searchRelease(matched)
-		}
-	}
-	d := decision{isAbstention: released == nil, omitted: omitted}
+	released, omitted := g.selectRelease(m)
+	d = decision{isAbstention: released == nil, omitted: omitted}
 	if released != nil {
 		released.isCurrent, d.generation = true, released.Generation
-		if released.CourseHash == courseHash && d.generation == getDefaultDecision(matched).generation {
-			return d
+		if released.CourseHash == courseHash && d.generation == m.defaultGeneration {
+			return d, true
 		}
 	}
 	g.record = d.appendRecord(g.record[:0])
 	g.exceptions.addRecord(courseHash, g.record)
-	return d
+	return d, false
 }
 
-// keepPreviousDecision returns the previous generation's exception for matched if
-// matched is unchanged, or has only grown and by fewer than minDistance patients
-// since that release. A set that held a corrected or removed patient has another
-// hash and finds no exception.
-func (g *guard) keepPreviousDecision(matched []cohort.Row) (released *release, omitted []uint32, isKept bool) {
+// selectRelease returns an existing or new release that is m without the omitted patients, or nil.
+func (g *guard) selectRelease(m *match) (released *release, omitted []uint32) {
+	switch previous := &m.previous; {
+	case !previous.isApplicable:
+	case !previous.isAbstention:
+		// An unsent release is absent, or has been added again under the new generation.
+		if kept := g.history.findRelease(previous.courseHash); kept != nil && kept.Generation == previous.generation {
+			return kept, previous.omitted
+		}
+	case !g.isPruned: // Otherwise the release that caused the abstention may be gone.
+		return nil, nil
+	}
+	if existing := g.history.findRelease(m.sketch.CourseHash); existing != nil {
+		return existing, nil
+	}
+	return g.searchRelease(m)
+}
+
+// previousDecision is an exception of the previous generation, with the hashCourses of its release.
+type previousDecision struct {
+	decision
+	courseHash   uint64
+	isApplicable bool
+}
+
+// findPreviousDecision returns the previous generation's exception for matched. It is applicable if matched
+// is unchanged, or has only grown and by fewer than minDistance patients since that release. A set that
+// held a corrected or removed patient has another hash and finds no exception. It is safe for concurrent use.
+func (g *guard) findPreviousDecision(matched []cohort.Row, scratch *Scratch) previousDecision {
 	if len(g.previous.Hashes) == 0 {
-		return nil, nil, false
+		return previousDecision{}
 	}
-	g.rows = (&decision{generation: g.generation - 1}).appendReleased(g.rows[:0], matched)
-	isUnchanged := len(g.rows) == len(matched)
-	record, isFound := g.previous.findRecord(hashCourses(g.rows))
-	d := parseDecision(record)
+	previousHash, isUnchanged := uint64(0), true
+	for index := range matched {
+		if row := &matched[index]; row.Generation < g.generation {
+			previousHash += row.GetHash()
+		} else {
+			isUnchanged = false
+		}
+	}
+	record, isFound := g.previous.findRecord(previousHash)
+	d := parseDecision(record, nil)
 	if d.isAbstention {
-		return nil, nil, isFound && isUnchanged
+		return previousDecision{decision: d, isApplicable: isFound && isUnchanged}
 	}
-	g.rows = slices.DeleteFunc(append(g.rows[:0], matched...), func(row cohort.Row) bool { return row.Generation <= d.generation })
-	if !isUnchanged && cohort.CountPatients(g.rows) >= minDistance {
-		return nil, nil, false
+	scratch.rows = slices.DeleteFunc(append(scratch.rows[:0], matched...), func(row cohort.Row) bool { return row.Generation <= d.generation })
+	if !isUnchanged && cohort.CountPatients(scratch.rows) >= minDistance {
+		return previousDecision{}
 	}
-	g.rows = d.appendReleased(g.rows[:0], matched)
-	return g.history.findRelease(hashCourses(g.rows)), d.omitted, true
+	scratch.rows = d.appendReleased(scratch.rows[:0], matched)
+	return previousDecision{d, hashCourses(scratch.rows), true}
 }
 
-// searchRelease returns an existing or new release that is matched without the
-// omitted patients, or nil. It tries sets of omitted patients by ascending size.
-func (g *guard) searchRelease(matched []cohort.Row) (*release, []uint32) {
+// searchRelease is selectRelease for a set that is no release. It tries sets of omitted patients by ascending size.
+func (g *guard) searchRelease(m *match) (*release, []uint32) {
 	g.queue = append(g.queue[:0], nil)
 	for probeIndex := 0; probeIndex < len(g.queue); probeIndex++ { //nolint:intrange // The queue grows.
-		omitted, rows := g.queue[probeIndex], matched
+		omitted, s := g.queue[probeIndex], m.sketch
 		if len(omitted) > 0 {
-			g.rows = (&decision{generation: g.generation, omitted: omitted}).appendReleased(g.rows[:0], matched)
-			rows = g.rows
-			if existing := g.history.findRelease(hashCourses(rows)); existing != nil {
+			s = s.omitPatients(g.getRows(m), omitted)
+			if existing := g.history.findRelease(s.CourseHash); existing != nil {
 				return existing, omitted
 			}
 		}
-		s := newSketch(rows, g.generation)
 		if g.conflicts = g.history.appendConflicts(g.conflicts[:0], &s); len(g.conflicts) == 0 {
 			return g.history.addRelease(&s), omitted
 		}
+		rows := g.getRows(m)
+		if len(omitted) > 0 {
+			g.rows = (&decision{generation: g.generation, omitted: omitted}).appendReleased(g.rows[:0], rows)
+			rows = g.rows
+		}
 		for index := range g.conflicts {
-			if c := &g.conflicts[index]; g.canReplay(rows, c) {
+			if c := &g.conflicts[index]; c.release.Endpoint == s.Endpoint && g.canReplay(rows, c) {
 				return c.release, slices.Concat(omitted, c.getExtra())
 			}
 		}
@@ -157,7 +183,7 @@ func (g *guard) canReplay(rows []cohort.Row, c *conflict) bool {
 	if g.subset = (&decision{generation: g.generation, omitted: c.getExtra()}).appendReleased(g.subset[:0], rows); len(g.subset) == replayedCount {
 		return true
 	}
-	s := newSketch(g.subset, g.generation)
+	s := newSketch(g.subset, c.release.Endpoint, g.generation)
 	return s.areCoursesNear(&c.release.sketch)
 }
 

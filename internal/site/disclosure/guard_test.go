@@ -26,7 +26,7 @@ func reopenVersion(t testing.TB, version *Version) *Version {
 	if err := version.WriteFile(path); err != nil {
 		t.Fatal(err)
 	}
-	opened, err := Open(path, testDefinition, testKey)
+	opened, err := Open(path, testKey)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,11 +60,16 @@ func mutateCourses(random *rand.Rand, courses []cohort.Course, firstNewPatient i
 	courses = slices.Concat(courses, generateCourses(random, firstNewPatient, random.IntN(5)))
 	for range random.IntN(4) {
 		index := random.IntN(len(courses))
-		switch course := courses[index]; random.IntN(4) {
+		switch course := courses[index]; random.IntN(6) {
 		case 0:
 			courses = slices.DeleteFunc(courses, func(other cohort.Course) bool { return other.PatientID == course.PatientID })
 		case 1:
-			courses[index].Outcomes[0] = cohort.NewOutcome(!course.IsResponder())
+			outcome := &courses[index].Outcomes[random.IntN(profile.EndpointCount)]
+			*outcome = cohort.NewOutcome(*outcome != cohort.OutcomeSuccess)
+		case 2:
+			courses[index].Stage, courses[index].CancerType = pickRandom(random, "III", "IV"), pickRandom(random, "LUAD", "LUSC")
+		case 3:
+			courses[index].IsCombination = !course.IsCombination
 		default:
 			course.Therapy, course.Line = pickRandom(random, "platinum", "anti_pd1"), random.IntN(4)
 			courses = append(courses, course)
@@ -178,6 +183,57 @@ func TestRareVariantsAreAnswered(t *testing.T) {
 	}
 }
 
+func TestOneBiomarkerPrecedesPairs(t *testing.T) {
+	version := buildVersion(t, nil, parseCourses(slices.Concat(
+		repeatCourse("a", 4, "LUAD IV KRAS:G12C MSI:stable"), repeatCourse("b", 2, "LUAD IV KRAS:G12C"),
+		repeatCourse("c", 3, "LUAD III KRAS:G12C"), repeatCourse("d", 9, "LUAD IV MSI:stable"))...))
+	requirePatientCount(t, version, newProfile("LUAD", "IV", "KRAS:G12C"), 6)
+}
+
+func TestStageAndLinePrecedeAnOpenProfile(t *testing.T) {
+	courses := parseCourses(repeatCourse("a", 5, "LUAD IV ALK:fusion")...)
+	courses[4].Line = 2
+	version, p := buildVersion(t, nil, courses), newProfile("LUAD", "IV", "ALK:fusion")
+	p.Line = 1
+	requirePatientCount(t, version, p, 4)
+	requirePatientCount(t, version, newProfile("LUAD", "", "ALK:fusion"), 4)
+}
+
+func TestEndpointsShareTheirPatientsOrDifferByThree(t *testing.T) {
+	for unknownCount, expected := range []int32{10, 9, 9, 10} { // With 2 unknown, omitting a third patient costs least.
+		courses, p := parseCourses(repeatCourse("a", 10, "LUAD IV")...), newProfile("LUAD", "")
+		for index := range courses[unknownCount:] {
+			courses[index].Outcomes[profile.EndpointAlive.Index()] = cohort.OutcomeSuccess
+		}
+		version := buildVersion(t, nil, courses)
+		requirePatientCount(t, version, p, expected)
+		p.Endpoint = profile.EndpointAlive
+		requirePatientCount(t, version, p, int32(10-unknownCount))
+		p.Endpoint = profile.EndpointNoNextTreatment
+		requirePatientCount(t, version, p, 0)
+	}
+}
+
+func TestGuardCoversStrataAndCombinations(t *testing.T) {
+	for name, correctCourse := range map[string]func(course *cohort.Course, isFirst bool){
+		"one stage among many combinations": func(course *cohort.Course, isFirst bool) {
+			if course.IsCombination = true; isFirst {
+				course.Stage = "III"
+			}
+		},
+		"one combination among many stages": func(course *cohort.Course, isFirst bool) { course.Stage, course.IsCombination = "III", isFirst },
+	} {
+		t.Run(name, func(t *testing.T) {
+			courses := parseCourses(repeatCourse("a", 10, "LUAD IV")...)
+			version := buildVersion(t, nil, courses)
+			for index := range courses {
+				correctCourse(&courses[index], index == 0)
+			}
+			requirePatientCount(t, buildVersion(t, version, courses), newProfile("LUAD", ""), 7)
+		})
+	}
+}
+
 func TestDistantSetsStayExact(t *testing.T) {
 	version := buildVersion(t, nil, parseCourses(slices.Concat(
 		repeatCourse("a", 4, "LUAD IV KRAS:G12C"), repeatCourse("b", 3, "LUAD III KRAS:G12C"), repeatCourse("c", 3, "LUAD IV"))...))
@@ -250,7 +306,11 @@ func TestOmissionsDependOnNeitherKeyNorOutcomes(t *testing.T) {
 	courses := generateCourses(rand.New(rand.NewPCG(5, 0)), 0, 120)
 	flipped := slices.Clone(courses)
 	for index := range flipped {
-		flipped[index].Outcomes[0] = cohort.NewOutcome(courses[index].IsResponder() != (courses[index].Therapy == "platinum"))
+		for endpoint, outcome := range courses[index].Outcomes {
+			if outcome != cohort.OutcomeUnknown && courses[index].Therapy == "platinum" {
+				flipped[index].Outcomes[endpoint] = cohort.NewOutcome(outcome == cohort.OutcomeFailure)
+			}
+		}
 	}
 	other, err := Build(BuildInput{Number: 1, Courses: flipped, Definition: testDefinition, Key: []byte(strings.Repeat("k", 32))})
 	if err != nil {

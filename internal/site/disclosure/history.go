@@ -1,6 +1,11 @@
 package disclosure
 
-import "slices"
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
 
 // release is a set of courses that some generation made releasable.
 type release struct {
@@ -67,6 +72,30 @@ func (h *history) addRelease(s *sketch) *release {
 	added := h.getRelease(index)
 	added.sketch = *s
 	return added
+}
+
+// addVersion adds the releases of version, except those that isUnsent, which may be nil, selects.
+// They are recomputed, which keeps them out of its file.
+func (h *history) addVersion(version *Version, isUnsent func(evidence.ReleaseID, uint64) bool) {
+	for sketches := range collectFromReleases(version, func() releaseVisitor[sketch] {
+		var scratch Scratch
+		var recent recentHashes
+		return func(sketches []sketch, group *cohort.ProfileGroup, rows []cohort.Row, generation uint16) []sketch {
+			courseHash := hashCourses(rows)
+			// A release that precedes a change of the noise variance may have been sent under an earlier id.
+			hasOneID := generation >= version.stored.NoiseGeneration
+			if !recent.addHash(courseHash) || isUnsent != nil && hasOneID && isUnsent(version.identifyRelease(courseHash, generation, &scratch)) {
+				return sketches
+			}
+			return append(sketches, newSketch(rows, uint8(group.Profile.Endpoint.Index()), generation))
+		}
+	}) {
+		for index := range sketches {
+			if s := &sketches[index]; h.findRelease(s.CourseHash) == nil {
+				h.addRelease(s)
+			}
+		}
+	}
 }
 
 // appendConflicts appends, nearest first, the releases whose patients differ from

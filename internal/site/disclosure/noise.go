@@ -8,6 +8,9 @@ import (
 	"slices"
 )
 
+// patientCountPosition is the position of the patient count. The outcome counts follow it.
+const patientCountPosition = 0
+
 // noiseSource draws from the discrete Gaussian distribution. A draw is a function of
 // the key, the variance, the set of courses and the position of the count, so
 // repeating a query, restarting or toggling the policy gives nothing to average.
@@ -36,13 +39,28 @@ func newNoiseSource(key []byte, variance int32) (*noiseSource, error) {
 	return source, nil
 }
 
-// addTo adds independent noise to the patient count and to every count of t. Counts
+// addTo adds independent noise to the patient count and to the outcome counts of t. Counts
 // are not clamped, since clamping would bias the pooled rates.
-func (n *noiseSource) addTo(t *tally, scratch *Scratch) {
-	t.patientCount += n.drawNoise(t.courseHash, 0, scratch)
-	for position := range t.counts {
-		t.counts[position] += n.drawNoise(t.courseHash, 1+position, scratch)
+func (n *noiseSource) addTo(t *tally, positions []int, scratch *Scratch) {
+	t.patientCount += n.drawNoise(t.courseHash, patientCountPosition, scratch)
+	for index, position := range positions {
+		t.counts[index] += n.drawNoise(t.courseHash, position, scratch)
 	}
+}
+
+// listNoisePositions returns the position of each success count of a tally, and then of each failure count.
+// A count keeps its position under every therapy list: a draw that moved to another count would reveal both.
+func (s *storedVersion) listNoisePositions() []int {
+	var successPositions, failurePositions []int
+	for _, therapyID := range s.Table.TherapyIDs {
+		id := int(therapyID)
+		success, failure := 1+id, 1+s.Format2TherapyCount+id
+		if id >= s.Format2TherapyCount {
+			success, failure = 1+2*id, 2+2*id
+		}
+		successPositions, failurePositions = append(successPositions, success), append(failurePositions, failure)
+	}
+	return append(successPositions, failurePositions...)
 }
 
 func (n *noiseSource) drawNoise(courseHash uint64, position int, scratch *Scratch) int32 {

@@ -2,6 +2,7 @@ package disclosure
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,10 +21,9 @@ var (
 )
 
 func passesTargetRule(course *cohort.Course, p profile.Profile) bool {
-	targetGenes := testDefinition.Therapies[findTherapy(course.Therapy)].TargetGenes
-	isTarget := func(b profile.Biomarker) bool { return slices.Contains(targetGenes, b.Gene) }
-	return slices.ContainsFunc(p.Biomarkers, isTarget) ||
-		!slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool { return isTarget(b) && b.IsAlteration() })
+	therapy := testDefinition.Therapies[findTherapy(course.Therapy)]
+	return slices.ContainsFunc(p.Biomarkers, therapy.IsTargetNamedBy) ||
+		!slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool { return therapy.IsTargetNamedBy(b) && b.IsAlteration() })
 }
 
 func findTherapy(name string) int {
@@ -36,7 +36,7 @@ func selectCounted(courses []cohort.Course, candidates []int, p profile.Profile)
 	counted := map[string][]int{}
 	for _, index := range candidates {
 		course := &courses[index]
-		if !passesTargetRule(course, p) {
+		if !passesTargetRule(course, p) || course.Outcomes[p.Endpoint.Index()] == cohort.OutcomeUnknown {
 			continue
 		}
 		indexes := counted[course.PatientID]
@@ -74,9 +74,11 @@ func listProfiles(courses []cohort.Course) map[string][]int {
 			for _, biomarkers := range selections {
 				for _, stage := range slices.Compact([]string{"", course.Stage}) {
 					for _, line := range slices.Compact([]int{0, course.Line}) {
-						if cancerType != "" || biomarkers != nil {
-							key := profile.Profile{CancerType: cancerType, Biomarkers: biomarkers, Stage: stage, Line: line}.Key()
-							candidates[key] = append(candidates[key], index)
+						for endpoint, outcome := range course.Outcomes {
+							if outcome != cohort.OutcomeUnknown && (cancerType != "" || biomarkers != nil) {
+								p := profile.Profile{CancerType: cancerType, Biomarkers: biomarkers, Stage: stage, Line: line, Endpoint: profile.Endpoints[endpoint]}
+								candidates[p.Key()] = append(candidates[p.Key()], index)
+							}
 						}
 					}
 				}
@@ -98,18 +100,52 @@ func parseKey(t testing.TB, key string) profile.Profile {
 // checkCounts fails unless packet holds exactly the counts of the counted courses.
 func checkCounts(t testing.TB, p profile.Profile, packet evidence.Packet, courses []cohort.Course, counted map[string][]int) {
 	t.Helper()
-	responders, nonResponders := make([]int32, len(testDefinition.Therapies)), make([]int32, len(testDefinition.Therapies))
+	type stratum struct {
+		cancerType, stage string
+		line              int
+	}
+	var expected [arrayCount][]int32
+	for array := range expected {
+		expected[array] = make([]int32, len(testDefinition.Therapies))
+	}
+	strata := map[stratum][]*cohort.Course{}
+	countSuccess := func(course *cohort.Course) int32 {
+		return countIf(course.Outcomes[p.Endpoint.Index()] == cohort.OutcomeSuccess)
+	}
 	for _, indexes := range counted {
 		for _, index := range indexes {
-			if courses[index].IsResponder() {
-				responders[findTherapy(courses[index].Therapy)]++
-			} else {
-				nonResponders[findTherapy(courses[index].Therapy)]++
+			course, therapy := &courses[index], findTherapy(courses[index].Therapy)
+			expected[successArray][therapy] += countSuccess(course)
+			expected[failureArray][therapy] += 1 - countSuccess(course)
+			expected[combinationArray][therapy] += countIf(course.IsCombination)
+			if key := (stratum{course.CancerType, course.Stage, course.Line}); key.stage != "" && key.line != 0 {
+				strata[key] = append(strata[key], course)
 			}
 		}
 	}
-	if int(packet.PatientCount) != len(counted) || !slices.Equal(packet.Responders, responders) || !slices.Equal(packet.NonResponders, nonResponders) {
-		t.Fatalf("%v: got %+v, expected %d patients, responders %v, non-responders %v", p, packet, len(counted), responders, nonResponders)
+	// A course adds its residual to the excess, and the other therapies' share of its stratum to the overlap.
+	var excess, overlap [profile.MaxTherapyCount]float64
+	for _, members := range strata {
+		patientCount, meanOutcome, shares := int32(0), 0.0, map[string]float64{}
+		for index, course := range members {
+			patientCount += countIf(index == 0 || course.PatientID != members[index-1].PatientID)
+			meanOutcome += float64(countSuccess(course)) / float64(len(members))
+			shares[course.Therapy] += 1 / float64(len(members))
+		}
+		for _, course := range members {
+			if patientCount >= 3 {
+				excess[findTherapy(course.Therapy)] += float64(countSuccess(course)) - meanOutcome
+				overlap[findTherapy(course.Therapy)] += 1 - shares[course.Therapy]
+			}
+		}
+	}
+	for therapy := range testDefinition.Therapies {
+		expected[excessArray][therapy] = int32(math.Floor(16*excess[therapy] + 0.500000001))
+		expected[overlapArray][therapy] = int32(math.Floor(16*overlap[therapy] + 0.500000001))
+	}
+	actual := [][]int32{packet.Responders, packet.NonResponders, packet.Excess, packet.Overlap, packet.CombinationCourses}
+	if err := packet.Validate(); err != nil || int(packet.PatientCount) != len(counted) || !slices.EqualFunc(actual, expected[:], slices.Equal) {
+		t.Fatalf("%v: got %+v (%v), expected %d patients and the arrays %v", p, packet, err, len(counted), expected)
 	}
 }
 
@@ -132,7 +168,12 @@ func generateCourses(random *rand.Rand, firstPatient, patientCount int) []cohort
 					course.Biomarkers = append(course.Biomarkers, pickRandom(random, biomarkers...))
 				}
 			}
-			course.Line, course.Outcomes[0] = random.IntN(4), cohort.NewOutcome(random.IntN(2) == 0)
+			course.Line, course.IsCombination, course.Outcomes = random.IntN(4), random.IntN(3) == 0, cohort.Outcomes{}
+			for endpoint, knownShare := range [...]float64{0.9, 0.8, 0.3} {
+				if random.Float64() < knownShare {
+					course.Outcomes[endpoint] = cohort.NewOutcome(random.IntN(2) == 0)
+				}
+			}
 			course.Therapy = pickRandom(random, "platinum", "taxane", "egfr_inhibitor", "parp_inhibitor")
 			courses = append(courses, course)
 		}

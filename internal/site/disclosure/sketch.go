@@ -3,6 +3,8 @@ package disclosure
 import (
 	"math"
 	"math/bits"
+	"slices"
+	"sort"
 
 	"tolvera.example/oncopool/internal/site/cohort"
 )
@@ -12,7 +14,7 @@ const minDistance = 3
 
 // sketch summarizes a set of courses in constant space. Two sketches tell whether
 // their sets differ in fewer than minDistance patients, and in which. A comparison
-// can report a false conflict, with a probability of about 2^-20, but never misses
+// can report a false conflict, with a probability of under 0.001, but never misses
 // a true one. The fields are exported for encoding/gob.
 type sketch struct {
 	// CourseHash is the value of hashCourses.
@@ -21,6 +23,10 @@ type sketch struct {
 	// of the patient, and h one of the patient and the course's therapy, line and
 	// outcome. A correction that changes none of these hides no other change.
 	Moments [5]uint64
+	// StratumMoments and CombinationMoments are the same modulo 2^32, for the further inputs of a packet's
+	// excess and overlap, and of its combination courses. They are separate so that changes of one kind
+	// hide no change of another. Format 2 released neither, and its zeros are near to no set.
+	StratumMoments, CombinationMoments [5]uint32
 	// Mask is the XOR of the patients' masks.
 	Mask uint64
 	// IndexSquareSum and IndexSum are sums over the patient indexes, with wraparound.
@@ -31,17 +37,11 @@ type sketch struct {
 	Prefix [minDistance]uint32
 	// Generation is the one that first made the set releasable.
 	Generation uint16
+	// Endpoint is the index of the endpoint whose outcomes the set holds.
+	Endpoint uint8
 }
 
-func hashPatient(patient uint32) uint64 { return mixBits(uint64(patient)) }
-
-// mixBits is the output function of SplitMix64.
-func mixBits(x uint64) uint64 {
-	x = (x + 1) * 0x9e3779b97f4a7c15
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
+func hashPatient(patient uint32) uint64 { return cohort.MixBits(uint64(patient)) }
 
 // maskBitCount is the number of bits in a patient's mask.
 const maskBitCount = 4
@@ -57,35 +57,76 @@ func areMasksNear(a, b uint64) bool { return bits.OnesCount64(a^b) <= (minDistan
 // hashCourses returns the value that identifies a set of courses.
 func hashCourses(rows []cohort.Row) uint64 {
 	var sum uint64
-	for _, row := range rows {
-		sum += row.GetHash()
+	for index := range rows {
+		sum += rows[index].GetHash()
 	}
 	return sum
 }
 
 // newSketch summarizes rows, which are sorted by patient.
-func newSketch(rows []cohort.Row, generation uint16) sketch {
-	s := sketch{Generation: generation}
-	var patientHash uint64
-	for index, row := range rows {
-		if index == 0 || row.Patient != rows[index-1].Patient {
-			if s.PatientCount < minDistance {
-				s.Prefix[s.PatientCount] = row.Patient
-			}
-			patientHash = hashPatient(row.Patient)
-			s.PatientCount++
-			s.Mask ^= getPatientMask(patientHash)
-			s.IndexSum += row.Patient
-			s.IndexSquareSum += uint64(row.Patient) * uint64(row.Patient)
+func newSketch(rows []cohort.Row, endpoint uint8, generation uint16) sketch {
+	s := sketch{Generation: generation, Endpoint: endpoint}
+	s.addRows(rows, 1)
+	s.setPrefix(rows, nil)
+	return s
+}
+
+// omitPatients returns the sketch of rows, which s summarizes, without the omitted patients.
+func (s *sketch) omitPatients(rows []cohort.Row, omitted []uint32) sketch {
+	subset := *s
+	for _, patient := range omitted {
+		start := sort.Search(len(rows), func(index int) bool { return rows[index].Patient >= patient })
+		end := start
+		for end < len(rows) && rows[end].Patient == patient {
+			end++
 		}
-		s.CourseHash += row.GetHash()
-		term := mixBits(patientHash + row.Attributes.GetResultCode())
-		for power := range s.Moments {
-			s.Moments[power] += term
-			term *= patientHash
+		subset.addRows(rows[start:end], -1)
+	}
+	subset.setPrefix(rows, omitted)
+	return subset
+}
+
+func (s *sketch) setPrefix(rows []cohort.Row, omitted []uint32) {
+	prefix := s.Prefix[:0]
+	for index := 0; index < len(rows) && len(prefix) < minDistance; index++ {
+		if patient := rows[index].Patient; !slices.Contains(prefix, patient) && !slices.Contains(omitted, patient) {
+			prefix = append(prefix, patient)
 		}
 	}
-	return s
+}
+
+// addRows adds whole patients to the sums if sign is 1, and removes them if it is −1.
+func (s *sketch) addRows(rows []cohort.Row, sign int) {
+	for index := 0; index < len(rows); {
+		patient := rows[index].Patient
+		patientHash := hashPatient(patient)
+		var courseHash, result, stratum, combination uint64
+		for ; index < len(rows) && rows[index].Patient == patient; index++ {
+			row := &rows[index]
+			courseHash += row.GetHash()
+			result += cohort.MixBits(patientHash + row.GetResultCode())
+			stratum += cohort.MixBits(patientHash + row.GetStratumCode())
+			combination += cohort.MixBits(patientHash + row.GetCombinationCode())
+		}
+		s.CourseHash += uint64(sign) * courseHash
+		s.PatientCount += uint32(sign)
+		s.Mask ^= getPatientMask(patientHash)
+		s.IndexSum += uint32(sign) * patient
+		s.IndexSquareSum += uint64(sign) * uint64(patient) * uint64(patient)
+		addPowers(&s.Moments, uint64(sign)*result, patientHash)
+		addPowers(&s.StratumMoments, uint32(sign)*uint32(stratum), uint32(patientHash))
+		addPowers(&s.CombinationMoments, uint32(sign)*uint32(combination), uint32(patientHash))
+	}
+}
+
+// addPowers adds weight·x^k to moments[k].
+func addPowers[T uint32 | uint64](moments *[5]T, weight, x T) {
+	square := x * x
+	moments[0] += weight
+	moments[1] += weight * x
+	moments[2] += weight * square
+	moments[3] += weight * x * square
+	moments[4] += weight * square * square
 }
 
 // difference is a symmetric difference of fewer than minDistance patients.
@@ -139,14 +180,21 @@ func (s *sketch) comparePatients(other *sketch) (difference, bool) {
 	return d, mask == 0
 }
 
-// areCoursesNear reports whether the number of patients with different courses in s
-// and other is 1 or 2. The differences of the moments are the power sums of one
-// weighted point per such patient, and the 3×3 Hankel determinant of the power sums
-// of at most two points is zero in any commutative ring.
+// areCoursesNear reports whether s and other have the same endpoint, and 1 or 2 patients differ
+// in the results, in the strata or in the combinations of their courses. Packets of two endpoints
+// count different outcomes, so their difference does not isolate a course's outcome.
 func (s *sketch) areCoursesNear(other *sketch) bool {
-	var m [len(s.Moments)]uint64
+	return s.Endpoint == other.Endpoint && (areMomentsNear(&s.Moments, &other.Moments) ||
+		areMomentsNear(&s.StratumMoments, &other.StratumMoments) || areMomentsNear(&s.CombinationMoments, &other.CombinationMoments))
+}
+
+// areMomentsNear reports whether 1 or 2 patients have other terms in a than in b. The differences of
+// the moments are the power sums of one weighted point per such patient, and the 3×3 Hankel
+// determinant of the power sums of at most two points is zero in any commutative ring.
+func areMomentsNear[T uint32 | uint64](a, b *[5]T) bool {
+	var m [5]T
 	for power := range m {
-		m[power] = s.Moments[power] - other.Moments[power]
+		m[power] = a[power] - b[power]
 	}
-	return s.Moments != other.Moments && m[0]*(m[2]*m[4]-m[3]*m[3])-m[1]*(m[1]*m[4]-m[3]*m[2])+m[2]*(m[1]*m[3]-m[2]*m[2]) == 0
+	return *a != *b && m[0]*(m[2]*m[4]-m[3]*m[3])-m[1]*(m[1]*m[4]-m[3]*m[2])+m[2]*(m[1]*m[3]-m[2]*m[2]) == 0
 }

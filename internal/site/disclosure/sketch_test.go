@@ -15,7 +15,7 @@ func sketchPatients(attributesOf map[uint32]cohort.Attributes) sketch {
 	for _, patient := range slices.Sorted(maps.Keys(attributesOf)) {
 		rows = append(rows, cohort.Row{Patient: patient, Attributes: attributesOf[patient]})
 	}
-	return newSketch(rows, 0)
+	return newSketch(rows, 0, 0)
 }
 
 func TestSketchComparisonsEqualSetComparisons(t *testing.T) {
@@ -47,8 +47,8 @@ func TestSketchComparisonsEqualSetComparisons(t *testing.T) {
 		if isNear && (!areMasksNear(a.Mask, b.Mask) || d.getDistance() != distance || !slices.Equal(slices.Sorted(slices.Values(d.getExtra())), extra)) {
 			t.Fatalf("got %+v, expected distance %d with the extra patients %v", d, distance, extra)
 		}
-		if isNear := a.areCoursesNear(&c); isNear != (len(extra) == 1 || len(extra) == 2) {
-			t.Fatalf("%d patients with other courses: areCoursesNear = %v", len(extra), isNear)
+		if isNear := areMomentsNear(&a.Moments, &c.Moments); isNear != (len(extra) == 1 || len(extra) == 2) {
+			t.Fatalf("%d patients with other courses: areMomentsNear = %v", len(extra), isNear)
 		}
 	}
 }

@@ -3,9 +3,23 @@ package disclosure
 import (
 	"crypto/aes"
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+// The arrays of a tally, in the order of tally.counts.
+const (
+	successArray = iota
+	failureArray
+	excessArray
+	overlapArray
+	combinationArray
+	arrayCount
 )
 
 // tally holds the exact counts of a release. patientCount is 0 for an abstention.
@@ -13,41 +27,136 @@ type tally struct {
 	courseHash   uint64
 	generation   uint16
 	patientCount int32
-	// counts holds the responders by therapy and then the non-responders.
+	// counts concatenates arrayCount arrays, each indexed by therapy.
 	counts []int32
+}
+
+func (t *tally) getArray(array int) []int32 {
+	therapyCount := len(t.counts) / arrayCount
+	return t.counts[array*therapyCount:][:therapyCount:therapyCount]
 }
 
 // Scratch holds the buffers that Version.ComputeReply reuses. The zero value is ready for use.
 type Scratch struct {
-	rows   []cohort.Row
-	counts []int32
-	block  [aes.BlockSize]byte
+	rows    []cohort.Row
+	omitted []uint32
+	counts  []int32
+	block   [aes.BlockSize]byte
+	// strata holds the case-mix strata of the release being counted, and stratumNumbers maps a stratum
+	// to its index in strata plus 1. Between tallies both are zero up to their capacity.
+	strata         []stratumCounts
+	stratumNumbers []int32
+}
+
+type outcomeCounts struct{ courseCount, successCount int32 }
+
+// stratumCounts counts the courses of one cancer type, stage and line.
+type stratumCounts struct {
+	outcomeCounts
+	stratum, patientCount int32
+	// patientEnd is the index of the last counted patient plus 1.
+	patientEnd  uint32
+	therapyMask uint64
+	byTherapy   [profile.MaxTherapyCount]outcomeCounts
 }
 
 func (s *Scratch) resetCounts(therapyCount int) []int32 {
-	s.counts = slices.Grow(s.counts[:0], 2*therapyCount)[:2*therapyCount]
+	s.counts = slices.Grow(s.counts[:0], arrayCount*therapyCount)[:arrayCount*therapyCount]
 	clear(s.counts)
 	return s.counts
 }
 
 func (v *Version) newTally(rows []cohort.Row, generation uint16, scratch *Scratch) tally {
-	therapyCount := v.countTherapies()
-	t := tally{hashCourses(rows), generation, int32(cohort.CountPatients(rows)), scratch.resetCounts(therapyCount)}
-	for _, row := range rows {
-		position := row.Attributes.GetTherapy()
-		if !row.Attributes.IsResponder() {
-			position += therapyCount
-		}
-		t.counts[position]++
+	t := tally{hashCourses(rows), generation, int32(cohort.CountPatients(rows)), scratch.resetCounts(v.countTherapies())}
+	if stratumCount := v.stored.Table.CountCaseMixStrata(); len(scratch.stratumNumbers) < stratumCount {
+		scratch.stratumNumbers = make([]int32, stratumCount)
 	}
+	successes, failures, combinations := t.getArray(successArray), t.getArray(failureArray), t.getArray(combinationArray)
+	for index := range rows {
+		row := &rows[index]
+		therapy, successCount := row.Attributes.GetTherapy(), countIf(row.Attributes.IsSuccess())
+		successes[therapy] += successCount
+		failures[therapy] += 1 - successCount
+		combinations[therapy] += countIf(row.Attributes.IsCombination())
+		if stratum, isKnown := row.GetCaseMixStratum(); isKnown {
+			s := scratch.getStratum(stratum)
+			s.patientCount += countIf(s.patientEnd != row.Patient+1)
+			s.patientEnd = row.Patient + 1
+			s.therapyMask |= 1 << therapy
+			s.addCourse(successCount)
+			s.byTherapy[therapy].addCourse(successCount)
+		}
+	}
+	scratch.sumStrata(&t)
 	return t
 }
 
+func countIf(condition bool) int32 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (c *outcomeCounts) addCourse(successCount int32) {
+	c.courseCount++
+	c.successCount += successCount
+}
+
+func (s *Scratch) getStratum(stratum int) *stratumCounts {
+	if s.stratumNumbers[stratum] == 0 {
+		s.strata = slices.Grow(s.strata, 1)[:len(s.strata)+1]
+		s.strata[len(s.strata)-1].stratum, s.stratumNumbers[stratum] = int32(stratum), int32(len(s.strata))
+	}
+	return &s.strata[s.stratumNumbers[stratum]-1]
+}
+
+// sumStrata sets the excess and overlap of t (see evidence.Packet) from the strata with at
+// least cohort.MinPatientCount patients, and clears the strata.
+func (s *Scratch) sumStrata(t *tally) {
+	var excess, overlap [profile.MaxTherapyCount]float64
+	for index := range s.strata {
+		stratum := &s.strata[index]
+		total, successTotal := int64(stratum.courseCount), int64(stratum.successCount)
+		for ; stratum.therapyMask != 0; stratum.therapyMask &= stratum.therapyMask - 1 {
+			therapy := bits.TrailingZeros64(stratum.therapyMask)
+			if counts := stratum.byTherapy[therapy]; stratum.patientCount >= cohort.MinPatientCount {
+				courseCount := int64(counts.courseCount)
+				excess[therapy] += float64(int64(counts.successCount)*total-courseCount*successTotal) / float64(total)
+				overlap[therapy] += float64(courseCount*(total-courseCount)) / float64(total)
+			}
+			stratum.byTherapy[therapy] = outcomeCounts{}
+		}
+		stratum.outcomeCounts, stratum.patientCount, stratum.patientEnd = outcomeCounts{}, 0, 0
+		s.stratumNumbers[stratum.stratum] = 0
+	}
+	s.strata = s.strata[:0]
+	excessUnits, overlapUnits := t.getArray(excessArray), t.getArray(overlapArray)
+	for therapy := range excessUnits {
+		excessUnits[therapy], overlapUnits[therapy] = roundToUnits(excess[therapy]), roundToUnits(overlap[therapy])
+	}
+}
+
+// roundToUnits rounds half up. The tolerance keeps the error of a floating-point sum from deciding an exact half.
+func roundToUnits(courses float64) int32 {
+	const tolerance = 1e-9
+	return int32(math.Floor(evidence.StratumScale*courses + (0.5 + tolerance)))
+}
+
+// The record of a tally is its course hash, its generation, its patient count, the bit mask of
+// the therapies with courses, and then each such therapy's element of every array.
 func (t *tally) appendRecord(record []byte) []byte {
 	record = binary.LittleEndian.AppendUint64(record, t.courseHash)
 	record = binary.AppendUvarint(binary.AppendUvarint(record, uint64(t.generation)), uint64(t.patientCount))
-	for _, count := range t.counts {
-		record = binary.AppendUvarint(record, uint64(count))
+	successes, failures := t.getArray(successArray), t.getArray(failureArray)
+	var mask uint64
+	for therapy := range successes {
+		mask |= uint64(min(successes[therapy]+failures[therapy], 1)) << therapy
+	}
+	for record = binary.AppendUvarint(record, mask); mask != 0; mask &= mask - 1 {
+		for index := bits.TrailingZeros64(mask); index < len(t.counts); index += len(successes) {
+			record = binary.AppendVarint(record, int64(t.counts[index]))
+		}
 	}
 	return record
 }
@@ -57,8 +166,11 @@ func parseTally(record []byte, therapyCount int, scratch *Scratch) tally {
 	record = record[8:]
 	t.generation = uint16(cutUvarint(&record))
 	t.patientCount = int32(cutUvarint(&record))
-	for position := range t.counts {
-		t.counts[position] = int32(cutUvarint(&record))
+	for mask := cutUvarint(&record); mask != 0; mask &= mask - 1 {
+		for index := bits.TrailingZeros64(mask); index < len(t.counts); index += therapyCount {
+			count, length := binary.Varint(record)
+			t.counts[index], record = int32(count), record[length:]
+		}
 	}
 	return t
 }

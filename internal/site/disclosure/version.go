@@ -6,6 +6,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -15,16 +16,17 @@ import (
 
 // Version is one evidence version. It is safe for concurrent use.
 type Version struct {
-	stored        *storedVersion
-	index         *cohort.Index
-	key           []byte
-	releaseCipher cipher.Block
-	noise         *noiseSource // nil for exact counts
-	patientCount  int
-	catalog       evidence.Catalog
-	// loadRetired returns the releases that only earlier versions use. Serving does
-	// not need them, so an opened Version leaves them in its file.
-	loadRetired func() ([]sketch, error)
+	stored         *storedVersion
+	index          *cohort.Index
+	key            []byte
+	releaseCipher  cipher.Block
+	noise          *noiseSource // nil for exact counts
+	noisePositions []int
+	patientCount   int
+	catalog        evidence.Catalog
+	courseCount    int
+	// loadBuildState reads from the file of an opened Version, because serving does not need its result.
+	loadBuildState func() (buildState, error)
 }
 
 func newVersion(stored *storedVersion, key []byte) (*Version, error) {
@@ -37,9 +39,10 @@ func newVersion(stored *storedVersion, key []byte) (*Version, error) {
 		index:         cohort.NewIndex(stored.Table),
 		key:           slices.Clone(key),
 		releaseCipher: releaseCipher,
-		patientCount:  stored.Table.CountPatients(),
 	}
+	v.patientCount, v.courseCount = stored.Table.CountImported()
 	if variance := stored.Policy.NoiseVariance; variance > 0 {
+		v.noisePositions = stored.listNoisePositions()
 		if v.noise, err = newNoiseSource(deriveKey(key, noisePurpose), variance); err != nil {
 			return nil, err
 		}
@@ -55,7 +58,7 @@ func (v *Version) Number() uint64 { return v.stored.Numbers[len(v.stored.Numbers
 func (v *Version) PatientCount() int { return v.patientCount }
 
 // CourseCount returns the number of courses of those patients.
-func (v *Version) CourseCount() int { return len(v.stored.Table.Rows) }
+func (v *Version) CourseCount() int { return v.courseCount }
 
 // Policy returns the policy that the version was built with.
 func (v *Version) Policy() Policy { return v.stored.Policy }
@@ -66,19 +69,26 @@ func (v *Version) ListWithdrawn() []uint64 { return v.stored.Withdrawn }
 // Changes returns how the patients differ from those of the previous version.
 func (v *Version) Changes() cohort.Changes { return v.stored.Changes }
 
-// Catalog returns the catalog that the site publishes. Callers must not modify it.
-func (v *Version) Catalog() evidence.Catalog { return v.catalog }
-
-// ListCatalog returns the keys of the catalog in clear text, each with its bound.
-func (v *Version) ListCatalog() map[evidence.CatalogKey]int {
-	bounds := map[evidence.CatalogKey]int{}
-	for holding := range v.index.ListHoldings() {
-		if holding.PatientCount >= v.stored.Policy.Floor {
-			key := evidence.CatalogKey{CancerType: holding.CancerType, Biomarker: holding.Criterion}
-			bounds[key] = int(evidence.RoundUpToBound(holding.PatientCount))
-		}
+// ListPatients yields the pseudonym and courses of each patient who is not withdrawn, in the terms of
+// their import and without ids. The yielded slice is reused. For a version of format 2, definition
+// supplies the therapy names, and the findings are those that cohort.Table.RecoverSource describes.
+func (v *Version) ListPatients(definition *profile.Definition) (iter.Seq2[uint64, []cohort.Course], error) {
+	if v.stored.isFormat2() {
+		return v.stored.getNamedTable(definition).RecoverSource(v.key).ListPatients(), nil
 	}
-	return bounds
+	state, err := v.loadBuildState()
+	if err != nil {
+		return nil, err
+	}
+	return state.source.ListPatients(), nil
+}
+
+// DefinitionDigest returns the digest of the definition that the version was built with.
+func (v *Version) DefinitionDigest() string { return v.stored.DefinitionDigest }
+
+// CanServe reports whether the version may serve under the definition with the given digest, without a Rebuild.
+func (v *Version) CanServe(definitionDigest string) bool {
+	return v.stored.DefinitionDigest == definitionDigest && !v.stored.isFormat2()
 }
 
 // Release returns the packet for a canonical profile, or false if the site
@@ -112,7 +122,7 @@ func (v *Version) computeTally(query cohort.Query, maxPatientCount int, scratch 
 		}
 	}
 	scratch.rows = v.index.Match(scratch.rows[:0], query)
-	rows, generation := v.selectReleasedRows(scratch.rows)
+	rows, generation := v.selectReleasedRows(scratch.rows, scratch)
 	return v.newTally(rows, generation, scratch)
 }
 
@@ -120,15 +130,16 @@ func (v *Version) countTherapies() int { return len(v.stored.Table.TargetGenes) 
 
 // selectReleasedRows returns the part of the matched rows that the site releases,
 // none if it abstains, and the generation that first released it. It overwrites matched.
-func (v *Version) selectReleasedRows(matched []cohort.Row) ([]cohort.Row, uint16) {
+func (v *Version) selectReleasedRows(matched []cohort.Row, scratch *Scratch) ([]cohort.Row, uint16) {
 	if cohort.CountPatients(matched) < v.stored.Policy.Floor {
 		return nil, 0
 	}
 	record, isException := v.stored.Exceptions.findRecord(hashCourses(matched))
 	if !isException {
-		return matched, getDefaultDecision(matched).generation
+		return matched, v.stored.getDefaultGeneration(matched)
 	}
-	d := parseDecision(record)
+	d := parseDecision(record, scratch.omitted[:0])
+	scratch.omitted = d.omitted
 	return d.appendReleased(matched[:0], matched), d.generation
 }
 
@@ -140,20 +151,27 @@ func (v *Version) newPacket(t tally, scratch *Scratch) (evidence.Packet, bool) {
 		return evidence.Packet{}, false
 	}
 	if v.noise != nil {
-		if v.noise.addTo(&t, scratch); int(t.patientCount) < floor {
+		if v.noise.addTo(&t, v.noisePositions, scratch); int(t.patientCount) < floor {
 			return evidence.Packet{}, false
 		}
 	}
-	therapyCount := v.countTherapies()
 	packet := evidence.Packet{
-		EvidenceVersion: v.stored.Numbers[max(t.generation, v.stored.NoiseGeneration)],
-		PatientCount:    t.patientCount,
-		Responders:      t.counts[:therapyCount:therapyCount],
-		NonResponders:   t.counts[therapyCount:],
-		NoiseVariance:   v.stored.Policy.NoiseVariance,
+		PatientCount:  t.patientCount,
+		Responders:    t.getArray(successArray),
+		NonResponders: t.getArray(failureArray),
+		NoiseVariance: v.stored.Policy.NoiseVariance,
 	}
-	packet.ReleaseID = scratch.encryptPair(v.releaseCipher, t.courseHash, packet.EvidenceVersion)
+	if v.noise == nil { // Exact values of these would reveal the counts that the noise hides.
+		packet.Excess, packet.Overlap, packet.CombinationCourses = t.getArray(excessArray), t.getArray(overlapArray), t.getArray(combinationArray)
+	}
+	packet.ReleaseID, packet.EvidenceVersion = v.identifyRelease(t.courseHash, t.generation, scratch)
 	return packet, true
+}
+
+// identifyRelease returns the release id and evidence version of the packet of a release.
+func (v *Version) identifyRelease(courseHash uint64, generation uint16, scratch *Scratch) (evidence.ReleaseID, uint64) {
+	number := v.stored.Numbers[max(generation, v.stored.NoiseGeneration)]
+	return scratch.encryptPair(v.releaseCipher, courseHash, number), number
 }
 
 // encryptPair is a pseudorandom function of two integers: one AES block.

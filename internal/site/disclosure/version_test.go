@@ -36,7 +36,7 @@ func TestFileRoundTrip(t *testing.T) {
 	if err := version.WriteFile(path); err != nil {
 		t.Fatal(err)
 	}
-	opened, err := Open(path, testDefinition, testKey)
+	opened, err := Open(path, testKey)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -47,19 +47,19 @@ func TestFileRoundTrip(t *testing.T) {
 		}
 	}
 
-	if _, err := Open(path, testDefinition, []byte(strings.Repeat("x", 32))); !errors.Is(err, ErrKeyChanged) {
+	if _, err := Open(path, []byte(strings.Repeat("x", 32))); !errors.Is(err, ErrKeyChanged) {
 		t.Errorf("another key: got %v, expected ErrKeyChanged", err)
 	}
 	otherDefinition := &profile.Definition{Therapies: testDefinition.Therapies[1:], Vocabulary: testDefinition.Vocabulary}
-	if _, err := Open(path, otherDefinition, testKey); !errors.Is(err, ErrDefinitionChanged) {
-		t.Errorf("another definition: got %v, expected ErrDefinitionChanged", err)
+	if !opened.CanServe(testDefinition.Digest()) || opened.CanServe(otherDefinition.Digest()) {
+		t.Error("expected the version to serve under its own definition only")
 	}
 	content, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if strings.Contains(string(content), "patient-") {
-		t.Error("the file contains a patient id")
+	if strings.Contains(string(content), "patient-") || strings.Contains(string(content), "L858R") {
+		t.Error("the file contains a patient id or a variant")
 	}
 	flipped := slices.Clone(content)
 	flipped[len(flipped)/2] ^= 1
@@ -67,7 +67,7 @@ func TestFileRoundTrip(t *testing.T) {
 		if err := os.WriteFile(path, damaged, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := Open(path, testDefinition, testKey); !errors.Is(err, ErrCorrupt) {
+		if _, err := Open(path, testKey); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("damaged file of %d bytes: got %v, expected ErrCorrupt", len(damaged), err)
 		}
 	}
@@ -79,7 +79,6 @@ func TestFileRoundTrip(t *testing.T) {
 func TestComputeReplyAllocatesNothing(t *testing.T) {
 	courses := generateCourses(rand.New(rand.NewPCG(1, 0)), 0, 100)
 	version, keys := buildVersion(t, nil, courses), slices.Collect(maps.Keys(listProfiles(courses)))
-	version.stored.Exceptions = recordTable{} // a list of omitted patients is allocated
 	var scratch Scratch
 	var biomarkers [profile.MaxBiomarkerCount]profile.Biomarker
 	releasedCount := 0

@@ -6,9 +6,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -24,6 +27,8 @@ import (
 // rebuildGCPercent replaces GOGC during a rebuild, which would otherwise peak at twice its
 // live heap. That heap has few pointers, so the further collections are cheap.
 const rebuildGCPercent = 20
+
+const fileSuffix = ".evidence"
 
 // ErrNoEvidence reports a data_dir without an evidence version.
 var ErrNoEvidence = errors.New("the site has no evidence; run `oncopool site import`")
@@ -62,17 +67,19 @@ type Loaded struct {
 type Store struct {
 	cfg        *config.Site
 	definition *profile.Definition
-	Secret     []byte
+	// getDefinitionDigest caches definition.Digest.
+	getDefinitionDigest func() string
+	Secret              []byte
 }
 
 // NewStore reads the site's secret. definition may be nil if no version is opened for serving.
 func NewStore(cfg *config.Site, definition *profile.Definition) (*Store, error) {
 	secret, err := cfg.ReadSecret()
-	return &Store{cfg, definition, secret}, err
+	return &Store{cfg, definition, sync.OnceValue(definition.Digest), secret}, err
 }
 
 func (v *Store) getPath(number uint64) string {
-	return filepath.Join(v.cfg.DataDir, datadir.EvidenceDirectoryName, fmt.Sprintf("%08d.evidence", number))
+	return filepath.Join(v.cfg.DataDir, datadir.EvidenceDirectoryName, fmt.Sprintf("%08d%s", number, fileSuffix))
 }
 
 // ReadHead returns the head of the newest version on disk.
@@ -80,9 +87,14 @@ func (v *Store) ReadHead() (Head, error) {
 	return datadir.ReadStateFile[Head](filepath.Join(v.cfg.DataDir, datadir.HeadFileName))
 }
 
-// Open loads a version for serving.
+// CanServe reports whether loaded was built under the network's definition and the current settings.
+func (v *Store) CanServe(loaded *Loaded, current *control.Settings) bool {
+	return loaded.CanServe(v.getDefinitionDigest()) && loaded.Head.Rules == current.ComputeRules(v.cfg)
+}
+
+// Open loads the version of head. It needs a Rebuild unless CanServe allows it.
 func (v *Store) Open(head Head) (*Loaded, error) {
-	version, err := disclosure.Open(v.getPath(head.GetName().Number), v.definition, v.Secret)
+	version, err := v.OpenWithAnyDefinition(head.GetName().Number)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +103,7 @@ func (v *Store) Open(head Head) (*Loaded, error) {
 
 // OpenWithAnyDefinition loads a version that need not match the network's current definition.
 func (v *Store) OpenWithAnyDefinition(number uint64) (*disclosure.Version, error) {
-	return disclosure.Open(v.getPath(number), nil, v.Secret)
+	return disclosure.Open(v.getPath(number), v.Secret)
 }
 
 // OpenNewest loads the newest version on disk, under any definition.
@@ -140,13 +152,31 @@ func (v *Store) commit(head Head, version *disclosure.Version, current *control.
 	if err := durable.MkdirAll(filepath.Dir(v.getPath(name.Number))); err != nil {
 		return nil, err
 	}
+	if err := v.removePlaintext(); err != nil {
+		return nil, err
+	}
 	if err := version.WriteFile(v.getPath(name.Number)); err != nil {
 		return nil, err
 	}
 	return &Loaded{version, head}, datadir.WriteStateFile(filepath.Join(v.cfg.DataDir, datadir.HeadFileName), head)
 }
 
-// Rebuild commits a version that applies current to the courses of the newest one.
+// removePlaintext encrypts the evidence files of format 2, and deletes the temporary files of interrupted
+// writes. It precedes every commit, and no version of format 2 serves. The caller holds the import lock.
+func (v *Store) removePlaintext() error {
+	directory := filepath.Dir(v.getPath(0))
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if path := filepath.Join(directory, entry.Name()); strings.HasSuffix(path, fileSuffix) {
+			err = errors.Join(err, disclosure.EncryptFile(path, v.Secret))
+		} else if strings.Contains(entry.Name(), fileSuffix) && strings.HasPrefix(entry.Name(), ".") {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
+
+// Rebuild commits a version that applies current and the network's definition to the courses of the newest one.
 // If that is loaded, it is not read again, since a second copy would raise the peak memory.
 func (v *Store) Rebuild(ctx context.Context, loaded *Loaded, current *control.Settings) (*Loaded, error) {
 	lock, err := LockImports(ctx, v.cfg)
@@ -162,7 +192,7 @@ func (v *Store) Rebuild(ctx context.Context, loaded *Loaded, current *control.Se
 	if loaded.Head.GetName() != head.GetName() {
 		previous, err = v.Open(head)
 	}
-	if err != nil || head.Rules == current.ComputeRules(v.cfg) { // an import applied them first
+	if err != nil || v.CanServe(previous, current) { // an import applied them first
 		return previous, err
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(rebuildGCPercent))

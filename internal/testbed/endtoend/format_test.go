@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"tolvera.example/oncopool/internal/identity/authority"
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/encryption"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
@@ -31,6 +33,7 @@ const (
 	// fixtureSite has a withdrawal, changed settings, several evidence versions and a backup.
 	fixtureSite     = "r01-s001"
 	fixtureSiteFlag = " --config cluster/nodes/" + fixtureSite + "/node.toml"
+	catalogCommand  = "site catalog" + fixtureSiteFlag
 )
 
 // expectedState is what the release that wrote a fixture read from it.
@@ -50,7 +53,7 @@ type savedQuery struct{ ID, Flags, Answer, Packets string }
 
 // exportCommands print stored data without changing it.
 var exportCommands = []string{
-	"site audit" + fixtureSiteFlag, "site catalog" + fixtureSiteFlag, "token list --dir cluster", "token auditor-reads --dir cluster",
+	"site audit" + fixtureSiteFlag, catalogCommand, "token list --dir cluster", "token auditor-reads --dir cluster",
 }
 
 // forEachFixture runs test in a fresh copy of each fixture.
@@ -127,16 +130,47 @@ func (s *shell) requireQueries(cluster *manifest.Manifest, expected *expectedSta
 		var original, replayed client.Packets
 		require.NoError(s.t, json.Unmarshal([]byte(saved.Packets), &original))
 		require.NoError(s.t, json.Unmarshal([]byte(s.readQuery(cluster, "again-"+saved.ID, saved.Flags).Packets), &replayed))
+		for index := range replayed.Packets {
+			if packet := &replayed.Packets[index]; original.Packets[0].Overlap == nil { // Method version 1 saved none of these.
+				packet.Excess, packet.Overlap, packet.CombinationCourses = nil, nil, nil
+			}
+		}
 		s.requireEqual("the replay of "+saved.ID, replayed.Packets, original.Packets)
 	}
 	s.requireEqual("the spent budget after replays", s.readSpentPoints(cluster), spentPoints)
+}
+
+// requireCatalog requires every saved catalog entry. A later vocabulary adds entries, under a new evidence version.
+func (s *shell) requireCatalog(expected *expectedState) {
+	s.t.Helper()
+	listEntries := func(output string) (entries []string) {
+		_, table, _ := strings.Cut(output, "\n")
+		for line := range strings.Lines(table) {
+			entries = append(entries, strings.Join(strings.Fields(line), " "))
+		}
+		return entries
+	}
+	actual := listEntries(s.run(catalogCommand))
+	for _, entry := range listEntries(expected.Outputs[catalogCommand]) {
+		if !slices.Contains(actual, entry) {
+			s.t.Errorf("the catalog lacks the entry %q", entry)
+		}
+	}
 }
 
 func TestStoredFormatsResume(t *testing.T) {
 	forEachFixture(t, func(s *shell, expected *expectedState) {
 		_, cluster := s.startClusterUp("")
 		for commandLine, output := range expected.Outputs {
-			s.requireEqual("the output of "+commandLine, s.run(commandLine), output)
+			if commandLine != catalogCommand {
+				s.requireEqual("the output of "+commandLine, s.run(commandLine), output)
+			}
+		}
+		s.requireCatalog(expected)
+		for _, path := range require.Value(filepath.Glob(s.getPath("cluster/nodes/*/data/evidence/*"))) {
+			if !encryption.IsEncrypted(require.Value(os.ReadFile(path))) {
+				s.t.Errorf("%s is not encrypted", path)
+			}
 		}
 		s.requireEqual("the spent budget", s.readSpentPoints(cluster), expected.SpentPoints)
 		s.requireQueries(cluster, expected)
@@ -150,11 +184,10 @@ func TestStoredFormatsResume(t *testing.T) {
 		}
 
 		// The next version builds on the stored guard history and settings.
-		s.run("site import cluster/cases/r01/" + fixtureSite + ".csv" + fixtureSiteFlag)
-		catalogCommand := "site catalog" + fixtureSiteFlag
-		_, catalog, _ := strings.Cut(s.run(catalogCommand), "\n")
-		_, expectedCatalog, _ := strings.Cut(expected.Outputs[catalogCommand], "\n")
-		s.requireEqual("the catalog after an import of the same cases", catalog, expectedCatalog)
+		if report := s.run("site import cluster/cases/r01/" + fixtureSite + ".csv" + fixtureSiteFlag); !strings.Contains(report, " 0 corrected") {
+			s.t.Errorf("an import of the same cases corrected patients:\n%s", report)
+		}
+		s.requireCatalog(expected)
 	})
 }
 

@@ -1,0 +1,137 @@
+package cohort
+
+import (
+	"cmp"
+	"slices"
+
+	"tolvera.example/oncopool/internal/platform/parallel"
+)
+
+const (
+	// maxRarePatientCount is the largest patient count at which a variant has the highest priority.
+	maxRarePatientCount = 4
+	// partSize is the number of patients or postings after which a Part ends.
+	partSize = 2048
+)
+
+// Part is a unit of work for an Enumerator: queries with at most one biomarker, or
+// lists that stand for the queries with two biomarkers of which theirs is the rarer.
+type Part struct {
+	queries []rankedQuery
+	lists   []criterionList
+}
+
+type rankedQuery struct {
+	query                  Query
+	priority, patientCount int32
+}
+
+type criterionList struct {
+	postingList
+	criterion uint32
+}
+
+// ListParts divides the queries that count at least MinPatientCount patients. It skips
+// some queries whose rows are those of an earlier one.
+//
+// The order is the priority of the differencing guard. First come the queries with at most
+// one biomarker, by getPriority and then by ascending patient count, whatever their endpoint.
+// Those with two biomarkers follow, a subset generally before its supersets.
+func (x *Index) ListParts() []Part {
+	pairParts := x.ListCriterionParts()
+	var ranked []rankedQuery
+	for queries := range parallel.MapInOrder(pairParts, func() func(Part) []rankedQuery { return x.NewEnumerator().rankQueries }) {
+		ranked = append(ranked, queries...)
+	}
+	// The sort is stable, so the rarer criterion comes first among equals.
+	slices.SortStableFunc(ranked, func(a, b rankedQuery) int {
+		return int(cmp.Or(a.priority-b.priority, a.patientCount-b.patientCount))
+	})
+	var parts []Part
+	for _, queries := range splitBySize(ranked, func(r rankedQuery) int { return int(r.patientCount) }) {
+		parts = append(parts, Part{queries: queries})
+	}
+	return append(parts, pairParts...)
+}
+
+// ListCriterionParts divides the distinct posting lists, by ascending patient count of their criterion.
+func (x *Index) ListCriterionParts() []Part {
+	var lists []criterionList
+	for criterion := range uint32(len(x.CriterionEnds)) {
+		for _, list := range x.getDistinctLists(criterion) {
+			lists = append(lists, criterionList{list, criterion})
+		}
+	}
+	var parts []Part
+	for _, group := range splitBySize(lists, func(list criterionList) int { return int(list.end - list.start) }) {
+		parts = append(parts, Part{lists: group})
+	}
+	return parts
+}
+
+func splitBySize[T any](items []T, getSize func(T) int) (groups [][]T) {
+	start, size := 0, 0
+	for index, item := range items {
+		if size += getSize(item); size >= partSize || index == len(items)-1 {
+			groups, start, size = append(groups, items[start:index+1]), index+1, 0
+		}
+	}
+	return groups
+}
+
+// getSelectableLists returns the lists of criterion that some query selects.
+func (x *Index) getSelectableLists(criterion uint32) []postingList {
+	lists := x.getLists(criterion)
+	if criterion == 0 && len(lists) > 0 {
+		return lists[1:] // A profile has a cancer type or a biomarker.
+	}
+	return lists
+}
+
+// getDistinctLists returns the selectable lists of criterion, without those that share
+// their postings, by ascending length.
+func (x *Index) getDistinctLists(criterion uint32) []postingList {
+	lists := slices.Clone(x.getSelectableLists(criterion))
+	slices.SortFunc(lists, func(a, b postingList) int {
+		return cmp.Or(cmp.Compare(a.end-a.start, b.end-b.start), cmp.Compare(a.start, b.start))
+	})
+	return slices.CompactFunc(lists, func(a, b postingList) bool { return a.start == b.start })
+}
+
+// rankQueries returns the queries of the lists of part that have at most one biomarker.
+func (e *Enumerator) rankQueries(part Part) (ranked []rankedQuery) {
+	for _, list := range part.lists {
+		e.visitStrata(list.getQuery(0), e.getPostings(list.postingList), func(query Query, rows []Row) {
+			patientCount := CountPatients(rows)
+			ranked = append(ranked, rankedQuery{query, e.getPriority(query, patientCount), int32(patientCount)})
+		})
+	}
+	return ranked
+}
+
+// getPriority ranks a query with at most one biomarker; a lower value comes first. It is 0 for a rare
+// variant without stage or line. Then come variants, genes, cancer types alone and normal results such
+// as wildtype, each by the number of unspecified fields among cancer type, stage and line.
+func (x *Index) getPriority(query Query, patientCount int) int32 {
+	var tier int32
+	switch biomarker := x.getCriterion(query.criteria[0]); {
+	case !biomarker.IsAlteration():
+		tier = 4
+	case biomarker.Gene == "":
+		tier = 3
+	case biomarker.Variant == "":
+		tier = 2
+	case query.stratum != 0 || patientCount > maxRarePatientCount:
+		tier = 1
+	default:
+		return 0
+	}
+	fields := [...]uint16{query.cancerType, uint16(query.stratum & stageMask), uint16(query.stratum & lineMask)}
+	priority := tier * int32(len(fields)+1)
+	for _, field := range fields {
+		if field == 0 {
+			priority++
+		}
+	}
+	return priority
+}
