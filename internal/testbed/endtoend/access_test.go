@@ -21,6 +21,12 @@ func TestTokenCommandsTakeEffectOrFail(t *testing.T) {
 	network := string(require.Value(os.ReadFile(s.getPath("cluster/network.toml"))))
 	s.writeFile("coordinator/network.toml", network)
 	require.NoError(t, os.CopyFS(s.getPath("coordinator/operator"), os.DirFS(s.getPath("cluster/nodes/r01-c0/credentials"))))
+	if output, err := s.try("token issue --dir coordinator --hospital north --subject intruder --role auditor --timeout 2s"); err == nil {
+		t.Errorf("a coordinator's key issued the token %s", output)
+	}
+	if list := s.run("token list --dir cluster"); strings.Contains(list, "intruder") {
+		t.Errorf("a coordinator's key changed the registry:\n%s", list)
+	}
 
 	s.writeFile("cluster/network.toml", network+"\n[[oidc_issuers]]\nname = 'incomplete'\n")
 	s.run("token block LOCAL/Clinician --dir cluster")
