@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/cdshooks"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 func init() {
@@ -32,7 +33,8 @@ func init() {
 	flags.StringVar(&options.Issuer, "issuer", "", "the iss claim of the trusted CDS client")
 	keySetLocation := flags.String("jwks", "", "JWK Set `file` or URL with the CDS client's public keys")
 	mappingFile := flags.String("mapping", "", "TOML `file` that translates the hospital's diagnoses and drugs")
-	markRequired(command, "issuer", "jwks", "mapping")
+	endpoint := flags.String("endpoint", "", "the outcome to count: response, no_next_treatment_6m or alive_12m (default: the network's default_endpoint)")
+	markRequired(command, "issuer", "jwks")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *certificateFile != "" && options.BaseURL == "" {
@@ -41,6 +43,9 @@ func init() {
 		definition, err := loadDefinition()
 		if err != nil {
 			return err
+		}
+		if options.Endpoint, err = profile.NormalizeEndpoint(*endpoint); err != nil {
+			return fmt.Errorf("--%w", err)
 		}
 		if options.Mapping, err = mapping.Load(*mappingFile, definition); err != nil {
 			return err

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	maxSummaryLength        = 139 // characters; CDS Hooks requires fewer than 140
-	maxListedBiomarkerCount = 20
+	maxSummaryLength   = 139 // characters; CDS Hooks requires fewer than 140
+	maxListedItemCount = 20
 )
 
 // card is a CDS Hooks card. It has no field for suggestions, so it cannot draft an order.
@@ -74,17 +74,17 @@ func listBiomarkerNames(biomarkers []profile.Biomarker) []string {
 
 func describeTumor(subject tumor) string {
 	description := "**Matched on** " + escapeMarkdown(subject.profile.String())
-	addList := func(label string, biomarkers []profile.Biomarker) {
-		names := listBiomarkerNames(biomarkers)
-		if len(names) > maxListedBiomarkerCount {
-			names = append(names[:maxListedBiomarkerCount], fmt.Sprintf("and %d more", len(biomarkers)-maxListedBiomarkerCount))
+	addList := func(label string, items []string) {
+		if len(items) > maxListedItemCount {
+			items = append(items[:maxListedItemCount], fmt.Sprintf("and %d more", len(items)-maxListedItemCount))
 		}
-		if len(names) > 0 {
-			description += "\n\n**" + label + "** " + escapeMarkdown(strings.Join(names, ", "))
+		if len(items) > 0 {
+			description += "\n\n**" + label + "** " + escapeMarkdown(strings.Join(items, ", "))
 		}
 	}
-	addList("Context, not matched", subject.profile.Context)
-	addList("Not sent, because no network therapy depends on it", subject.unsentBiomarkers)
+	addList("Context, not matched", listBiomarkerNames(subject.profile.Context))
+	addList("Not sent, because no network therapy depends on it", listBiomarkerNames(subject.unsentBiomarkers))
+	addList("Notes on the chart", subject.notes)
 	return description
 }
 
@@ -94,6 +94,9 @@ func withFormLink(base card, webURL string, subject tumor) card {
 	if subject.profile.Stage != "" {
 		parameters.Set("stage", subject.profile.Stage)
 	}
+	if subject.profile.Endpoint != "" {
+		parameters.Set("endpoint", string(subject.profile.Endpoint))
+	}
 	return base.withLink("Review the profile and ask the network", webURL, parameters)
 }
 
@@ -102,12 +105,17 @@ func newProfileCard(webURL string, subject tumor) card {
 		describeTumor(subject), "Nothing has left the hospital."), webURL, subject)
 }
 
-func newUnreadableCard(err error) card {
+func newReviewCard(webURL string, subject tumor) card {
+	return withFormLink(newCard("Review the tumor profile before asking the network: "+subject.profile.String(),
+		escapeMarkdown(subject.reviewReason), describeTumor(subject), "Nothing has left the hospital."), webURL, subject)
+}
+
+func newUnreadableCard(summary string, err error) card {
 	cause := err.Error()
 	if missing, ok := errors.AsType[*mapping.MissingError](err); ok {
 		cause = fmt.Sprintf("The administrator must add %.200q to [%s] in the mapping file (%.400s)", missing.Key, missing.Table, missing.Hint)
 	}
-	return newCard("No tumor profile could be built from this chart", escapeMarkdown(cause), "Nothing has left the hospital.")
+	return newCard(summary, escapeMarkdown(cause), "Nothing has left the hospital.")
 }
 
 func newFailureCard(webURL string, subject tumor, err error) card {

@@ -66,7 +66,7 @@ func writeKeySet(t testing.TB, key any) string {
 	return path
 }
 
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB, overrides ...func(*Options)) *fixture {
 	f := &fixture{t: t, key: generateKey(t), status: http.StatusOK, answer: client.Answer{
 		QueryID: "q-1", Status: client.StatusSuggestion, Separation: "clear", Profile: profile.Profile{CancerType: "LUAD"},
 		Ranking: []client.RankedTherapy{{Therapy: "egfr_inhibitor", ResponseRate: 0.7, Lower: 0.6, Upper: 0.8, PatientCount: 100, SiteCount: 9}},
@@ -88,6 +88,9 @@ func newFixture(t testing.TB) *fixture {
 	require.NoError(t, err)
 	options.Mapping, err = mapping.Parse(strings.NewReader(testMapping), profile.DefaultDefinition())
 	require.NoError(t, err)
+	for _, override := range overrides {
+		override(&options)
+	}
 	f.handler, err = NewHandler(options)
 	require.NoError(t, err)
 	return f

@@ -1,6 +1,7 @@
 package cdshooks
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,9 +22,6 @@ var prefetchTemplates = map[string]string{
 	"conditions":   "Condition?patient={{context.patientId}}",
 	"observations": "Observation?patient={{context.patientId}}&code=" + strings.Join(mcode.ListObservationCodes(), ","),
 }
-
-// incompleteIssueCodes are the FHIR issue types with which a server warns that it has omitted results.
-var incompleteIssueCodes = []string{"incomplete", "suppressed", "timeout", "too-costly"}
 
 // hookRequest is the body of a service call. It omits fhirAuthorization, which is never used.
 type hookRequest struct {
@@ -79,17 +77,22 @@ func (r *hookRequest) readChart(terms *mapping.Mapping) (*mcode.Chart, error) {
 		if string(document) == "null" { // The client searched and found nothing.
 			continue
 		}
-		if problem := checkPrefetch(document, isPresent); problem != "" {
-			return nil, newStatusError(http.StatusPreconditionFailed, "prefetch.%s %s; expected the complete result of %s", key, problem, prefetchTemplates[key])
+		err := addPrefetch(collector, document, isPresent)
+		if incomplete, ok := errors.AsType[*mcode.IncompleteError](err); ok {
+			return nil, newStatusError(http.StatusPreconditionFailed, "prefetch.%s %s; expected the complete result of %s", key, incomplete.Problem, prefetchTemplates[key])
 		}
-		if err := collector.AddDocument(document); err != nil {
+		if err != nil {
 			return nil, newStatusError(http.StatusBadRequest, "prefetch.%s: %v", key, err)
 		}
 	}
+	export, err := collector.TakeExport()
+	if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "prefetch: %v", err)
+	}
 	patientID := strings.TrimPrefix(r.Context.PatientID, "Patient/")
-	chartSequence, orphanKeys := collector.TakeCharts()
-	charts := slices.Collect(chartSequence)
-	if len(orphanKeys) > 0 || slices.ContainsFunc(charts, func(chart *mcode.Chart) bool { return chart.PatientID != patientID }) {
+	patientID = cmp.Or(export.MergedIDs[patientID], patientID)
+	charts := slices.Collect(export.Charts)
+	if len(export.OrphanKeys) > 0 || slices.ContainsFunc(charts, func(chart *mcode.Chart) bool { return chart.PatientID != patientID }) {
 		return nil, newStatusError(http.StatusPreconditionFailed, "prefetch holds a resource whose subject is not context.patientId")
 	}
 	if len(charts) == 0 {
@@ -98,40 +101,23 @@ func (r *hookRequest) readChart(terms *mapping.Mapping) (*mcode.Chart, error) {
 	return charts[0], nil
 }
 
-// checkPrefetch says why document is not a complete search result, or returns "".
-func checkPrefetch(document json.RawMessage, isPresent bool) string {
-	type link struct{ Relation string }
-	type issue struct{ Severity, Code string }
-	type entry struct {
-		Resource struct{ Issue []issue } // only an OperationOutcome has issues
-	}
-	isIncomplete := func(item entry) bool {
-		return slices.ContainsFunc(item.Resource.Issue, func(found issue) bool {
-			return found.Severity == "fatal" || found.Severity == "error" || slices.Contains(incompleteIssueCodes, found.Code)
-		})
-	}
-	var bundle struct {
-		ResourceType string
-		Link         []link
-		Total        int
-		Entry        []entry
-	}
+// addPrefetch returns an *mcode.IncompleteError unless document is a complete search result.
+func addPrefetch(collector *mcode.Collector, document json.RawMessage, isPresent bool) error {
+	var bundle struct{ ResourceType string }
 	switch {
 	case !isPresent:
-		return "is missing"
+		return &mcode.IncompleteError{Problem: "is missing"}
 	case json.Unmarshal(document, &bundle) != nil || bundle.ResourceType != "Bundle":
-		return "is not a Bundle"
-	case slices.Contains(bundle.Link, link{"next"}):
-		return "has further pages" // An unseen page may hold the decisive variant.
-	case bundle.Total > len(bundle.Entry):
-		return fmt.Sprintf("has %d of %d results", len(bundle.Entry), bundle.Total)
-	case slices.ContainsFunc(bundle.Entry, isIncomplete):
-		return "has an OperationOutcome that reports a failed or partial search"
+		return &mcode.IncompleteError{Problem: "is not a Bundle"}
 	}
-	return ""
+	if err := collector.AddDocument(document); err != nil {
+		return err
+	}
+	return collector.CheckComplete(nil)
 }
 
 // hasCancerDrugSelected reports whether the clinician has selected a draft order of an anticancer drug.
+// It returns a *mapping.MissingError if an order only looks like one.
 func (r *hookRequest) hasCancerDrugSelected(terms *mapping.Mapping) (bool, error) {
 	if r.Context.DraftOrders == nil || r.Context.Selections == nil {
 		return false, newStatusError(http.StatusBadRequest, "context.selections and context.draftOrders are required")
@@ -140,9 +126,13 @@ func (r *hookRequest) hasCancerDrugSelected(terms *mapping.Mapping) (bool, error
 	if err := collector.AddDocument(r.Context.DraftOrders); err != nil {
 		return false, newStatusError(http.StatusBadRequest, "context.draftOrders: %v", err)
 	}
-	return slices.ContainsFunc(r.Context.Selections, func(selection string) bool {
-		drug, isFound := collector.GetOrderedDrug(selection)
-		therapy, err := terms.ResolveDrug(drug)
-		return isFound && err == nil && therapy != mapping.Ignore
-	}), nil
+	var missing error
+	for _, selection := range r.Context.Selections {
+		if product := collector.FindOrderedMedication(selection); product != nil && len(product.Missing) == len(product.Drugs) {
+			missing = product.Missing[0]
+		} else if product != nil {
+			return true, nil
+		}
+	}
+	return false, missing
 }

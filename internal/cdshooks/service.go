@@ -37,8 +37,10 @@ type Options struct {
 	Issuer  string
 	KeySet  oidc.KeySet
 	Mapping *mapping.Mapping
-	Client  *client.Client
-	Logger  *slog.Logger
+	// Endpoint is the outcome that the answers count. If it is empty, the coordinator applies the network's default.
+	Endpoint client.Endpoint
+	Client   *client.Client
+	Logger   *slog.Logger
 }
 
 // descriptor is one service of the discovery document.
@@ -130,8 +132,10 @@ func (s *service) listCards(writer http.ResponseWriter, request *http.Request, h
 	if err != nil {
 		return nil, err
 	}
+	var unknownDrug *mapping.MissingError
 	if hook == orderSelectHook {
-		if isSelected, err := call.hasCancerDrugSelected(s.Mapping); !isSelected {
+		isSelected, err := call.hasCancerDrugSelected(s.Mapping)
+		if unknownDrug, _ = errors.AsType[*mapping.MissingError](err); !isSelected && unknownDrug == nil {
 			return nil, err
 		}
 	}
@@ -139,13 +143,18 @@ func (s *service) listCards(writer http.ResponseWriter, request *http.Request, h
 	if err != nil {
 		return nil, err
 	}
-	tumors := listTumors(chart, s.Mapping)
+	tumors := listTumors(chart, s.Mapping.Definition, s.Endpoint)
+	if unknownDrug != nil && len(tumors) > 0 {
+		return []card{newUnreadableCard("The selected drug is not known, so the network was not asked", unknownDrug)}, nil
+	}
 	cards := make([]card, len(tumors))
 	var queries sync.WaitGroup
 	for index, subject := range tumors {
 		switch {
 		case subject.err != nil:
-			cards[index] = newUnreadableCard(subject.err)
+			cards[index] = newUnreadableCard("No tumor profile could be built from this chart", subject.err)
+		case subject.reviewReason != "":
+			cards[index] = newReviewCard(s.WebURL, subject)
 		case hook == patientViewHook:
 			cards[index] = newProfileCard(s.WebURL, subject)
 		default:

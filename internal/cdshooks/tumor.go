@@ -1,11 +1,14 @@
 package cdshooks
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/mcode"
+	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -18,29 +21,64 @@ type tumor struct {
 	profile profile.Profile
 	// unsentBiomarkers holds the findings that no network therapy depends on.
 	unsentBiomarkers []profile.Biomarker
-	err              error
+	// notes names the resources that were not used as written, each with the reason.
+	notes []string
+	// reviewReason, if set, says why profile may be wrong. Such a profile is not submitted.
+	reviewReason string
+	err          error
 }
 
-func listTumors(chart *mcode.Chart, terms *mapping.Mapping) []tumor {
+func listTumors(chart *mcode.Chart, definition *profile.Definition, endpoint profile.Endpoint) []tumor {
+	if chart.Exclusion != "" {
+		return []tumor{{err: errors.New(chart.Exclusion)}}
+	}
+	cancers := slices.DeleteFunc(slices.Clone(chart.Cancers), func(cancer *mcode.Cancer) bool { return !cancer.IsActive || cancer.Type == mapping.Ignore })
+	if len(cancers) > maxTumorCount {
+		return []tumor{{err: errors.New("the chart has too many active primary cancers")}}
+	}
+	hasProblemList := slices.ContainsFunc(cancers, func(cancer *mcode.Cancer) bool { return !cancer.IsVisitOnly })
 	var tumors []tumor
-	for _, cancer := range chart.Cancers {
-		cancerType, err := terms.ResolveDiagnosis(cancer.Diagnosis)
-		if !cancer.IsActive || cancerType == mapping.Ignore {
-			continue
+	for _, cancer := range cancers {
+		next := tumor{err: cancer.Err}
+		if cancer.Err == nil {
+			findings, _ := timeline.SelectFindings(chart.ListFindings(cancer), mcode.Now)
+			next = newTumor(definition, cancer.Type, chart.GetStage(cancer, mcode.Now), findings)
+			next.profile.Endpoint = endpoint
+			next.addNotes(definition, chart, cancer, findings)
 		}
-		next := tumor{err: err}
-		if err == nil {
-			next = newTumor(terms.Definition, cancerType, chart.GetStage(cancer, mcode.Latest), chart.ListBiomarkers(cancer, mcode.Latest))
+		if cancer.IsVisitOnly && hasProblemList {
+			next.reviewReason = "Only the diagnosis of a visit records this cancer, and the problem list has another."
 		}
-		// A problem list and an encounter diagnosis often record the same cancer.
+		// Cancers on both sides can have one profile.
 		if next.err != nil || !slices.ContainsFunc(tumors, func(other tumor) bool { return other.profile.Equal(next.profile) }) {
 			tumors = append(tumors, next)
 		}
 	}
-	if len(tumors) > maxTumorCount {
-		return []tumor{{err: errors.New("the chart has too many active primary cancers")}}
-	}
 	return tumors
+}
+
+// addNotes lists the results that the profile lacks. An unread result that can select a therapy
+// requires a review, because the answer for the remaining profile would name another therapy.
+func (t *tumor) addNotes(definition *profile.Definition, chart *mcode.Chart, cancer *mcode.Cancer, findings []profile.Biomarker) {
+	isAltered := map[string]bool{}
+	for _, finding := range findings {
+		isAltered[finding.Gene] = isAltered[finding.Gene] || finding.IsAlteration()
+	}
+	isDecisive := func(gene string) bool {
+		return gene == mcode.AnyGene || !isAltered[gene] && classifyFinding(definition.Therapies, profile.Biomarker{Gene: gene, Variant: "negative"}) != useNone
+	}
+	for _, note := range chart.Notes {
+		if len(note.Cancers) > 0 && !slices.Contains(note.Cancers, cancer) {
+			continue
+		}
+		description := fmt.Sprintf("%.80s (%s)", cmp.Or(note.TestName, note.Key), note.Reason)
+		t.notes = append(t.notes, description)
+		if slices.ContainsFunc(note.UnreadGenes, isDecisive) {
+			t.reviewReason = "A result that can change the answer could not be used: " + description + "."
+		}
+	}
+	slices.Sort(t.notes)
+	t.notes = slices.Compact(t.notes)
 }
 
 // Uses of a finding, in order of priority for the two matched positions.
@@ -73,6 +111,7 @@ func classifyFinding(therapies []profile.Therapy, finding profile.Biomarker) int
 // newTumor keeps only the findings that can change an answer, because a complete
 // list of variants identifies a patient.
 func newTumor(definition *profile.Definition, cancerType, stage string, findings []profile.Biomarker) tumor {
+	definition.SortFindings(findings)
 	var findingsByUse [useNone + 1][]profile.Biomarker
 	for _, finding := range findings {
 		use := classifyFinding(definition.Therapies, finding)
@@ -84,5 +123,5 @@ func newTumor(definition *profile.Definition, cancerType, stage string, findings
 		CancerType: cancerType, Stage: stage,
 		Biomarkers: candidates[:matchedCount], Context: slices.Concat(candidates[matchedCount:], findingsByUse[useContext]),
 	}, func(string) bool { return true })
-	return tumor{canonical, findingsByUse[useNone], err}
+	return tumor{profile: canonical, unsentBiomarkers: findingsByUse[useNone], err: err}
 }

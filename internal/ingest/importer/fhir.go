@@ -30,29 +30,34 @@ func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Re
 		return err
 	}
 	collector := mcode.NewCollector(terms)
+	fileNames := map[string]bool{}
 	for _, path := range paths {
+		name, _ := filepath.Rel(root, path) // path is root or below it
+		fileNames[filepath.Base(path)] = true
 		addFile := addJSONFile
 		if isNDJSON(path) {
 			addFile = addNDJSONFile
 		}
 		if err := files.readFile(path, func(input io.Reader) error { return addFile(collector, input) }); err != nil {
 			if path != root {
-				err = fmt.Errorf("%s: %w", filepath.Base(path), err)
+				err = fmt.Errorf("%s: %w", name, err)
 			}
 			return err
 		}
-	}
-	charts, orphanKeys := collector.TakeCharts()
-	for _, key := range orphanKeys {
-		result.addDropped(key, "the resource does not identify a Patient of the export")
-	}
-	for chart := range charts {
-		if err := addChart(chart, terms, result); err != nil {
-			return err
+		if !collector.EndFile() {
+			if path == root {
+				return errors.New(reasonNotFHIR)
+			}
+			result.addNote(name, reasonNotFHIR)
 		}
 	}
-	return nil
+	if err := collector.CheckComplete(fileNames); err != nil {
+		return err
+	}
+	return addCollectedResources(collector, terms, result)
 }
+
+const reasonNotFHIR = "resourceType is missing, so the file holds no FHIR resource and is not read"
 
 // listFHIRFiles returns root if it is a file, and otherwise the JSON and NDJSON files below it.
 func listFHIRFiles(root string, result *Result) ([]string, error) {
@@ -86,7 +91,8 @@ func addJSONFile(collector *mcode.Collector, input io.Reader) error {
 	if len(document) > MaxBundleSize {
 		return fmt.Errorf("file size exceeds the limit of %d MiB; export NDJSON instead", MaxBundleSize>>20)
 	}
-	return collector.AddDocument(document)
+	_, err = collector.AddDocuments([][]byte{document})
+	return err
 }
 
 // ndjsonBatchSize is the number of bytes whose lines are decoded in parallel.

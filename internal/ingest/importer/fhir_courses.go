@@ -1,212 +1,160 @@
 package importer
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/mcode"
-	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/ingest/timeline"
 )
 
-const (
-	// regimenDayCount is the period in which drugs that start count as one combination.
-	regimenDayCount = 28
-	// maxGapDayCount is the longest interval after a dose that still belongs to its course.
-	maxGapDayCount = 180
-)
-
-// treatment is a run of doses of one drug or therapy for one cancer.
-type treatment struct {
-	location string // of its first dose
-	cancer   *mcode.Cancer
-	// therapy is a network therapy, or empty if dropReason is set.
-	therapy, dropReason        string
-	drugKey                    string // equal for the doses of one treatment
-	startDate, lastDate        string
-	isAdministered, isAdjuvant bool
-}
-
-// chartReader derives the courses of one chart.
-type chartReader struct {
-	*mcode.Chart
+// chartImporter converts charts to one history per cancer.
+type chartImporter struct {
 	terms  *mapping.Mapping
 	result *Result
+	// notedMedications holds the products that a note already names as no cancer treatment.
+	notedMedications map[*mcode.Medication]bool
 }
 
-func addChart(chart *mcode.Chart, terms *mapping.Mapping, result *Result) error {
-	reader, location := chartReader{chart, terms, result}, "Patient/"+chart.PatientID
-	switch {
-	case len(chart.Cancers) == 0:
-		result.addDropped(location, "the patient has no confirmed primary cancer condition")
-		return nil
-	case len(chart.Doses) == 0:
-		result.addDropped(location, "the patient has no cancer-related medication")
+func addCollectedResources(collector *mcode.Collector, terms *mapping.Mapping, result *Result) error {
+	for _, resourceType := range collector.ListUnreadTypes() {
+		result.addNote(resourceType, "the resource type is not read")
+	}
+	export, err := collector.TakeExport()
+	if err != nil {
+		return err
+	}
+	for _, key := range export.OrphanKeys {
+		result.addDropped(key, "the resource does not identify a Patient of the export")
+	}
+	result.MergedPatientIDs = export.MergedIDs
+	for _, id := range slices.Sorted(maps.Keys(export.MergedIDs)) {
+		result.addNote("Patient/"+id, "a link or an equal record number merges the patient into another")
+	}
+	importer := chartImporter{terms, result, map[*mcode.Medication]bool{}}
+	for chart := range export.Charts {
+		if err := importer.addChart(chart); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i chartImporter) addChart(chart *mcode.Chart) error {
+	result, location := i.result, "Patient/"+chart.PatientID
+	if chart.Exclusion != "" {
+		result.addDropped(location, chart.Exclusion)
 		return nil
 	}
 	for _, note := range chart.Notes {
 		result.addNote(note.Key, note.Reason)
 	}
-	slices.SortStableFunc(chart.Assessments, func(a, b mcode.Assessment) int { return strings.Compare(a.Date, b.Date) })
+	if len(chart.Cancers) == 0 {
+		result.addDropped(location, "the patient has no confirmed primary cancer condition")
+		return nil
+	}
+	for _, product := range chart.OtherMedications {
+		if !i.notedMedications[product] {
+			i.notedMedications[product] = true
+			result.addNote(product.Name, "the medication is not read as an anticancer drug; if it is one, add it to [drugs]")
+		}
+	}
 	courseCount, droppedCount := len(result.Courses), len(result.Dropped)
-	treatments := reader.listTreatments()
-	for _, current := range treatments {
-		parsed := reader.buildCourse(current, treatments)
-		if parsed.dropReason != "" {
-			result.addDropped(current.location, parsed.dropReason)
-		} else if err := result.addCourse(parsed.course, parsed.isCombination); err != nil {
-			return err
+	for _, note := range chart.ExcludedDoses {
+		result.addDropped(note.Key, note.Reason)
+	}
+	for _, cancer := range chart.Cancers {
+		if history := i.buildHistory(chart, cancer); history != nil {
+			if err := result.addHistory(history); err != nil {
+				return err
+			}
 		}
 	}
 	if len(result.Courses) == courseCount {
-		var reasons []string
-		for _, dropped := range result.Dropped[droppedCount:] {
-			reasons = append(reasons, dropped.Reason)
-		}
-		slices.Sort(reasons)
-		result.addDropped(location, "no course of the patient is usable: "+strings.Join(slices.Compact(reasons), "; "))
+		result.addDropped(location, summarizeReasons(result.Dropped[droppedCount:]))
 	}
 	return nil
 }
 
+// summarizeReasons says why a patient has no course, given the patient's dropped medications.
+func summarizeReasons(dropped []Remark) string {
+	if len(dropped) == 0 {
+		return "the patient has no cancer-related medication"
+	}
+	var reasons []string
+	for _, remark := range dropped {
+		reasons = append(reasons, remark.Reason)
+	}
+	slices.Sort(reasons)
+	return "no course of the patient is usable: " + strings.Join(slices.Compact(reasons), "; ")
+}
+
 // describeError returns the reason for dropping a course whose term has no translation.
-func (r chartReader) describeError(err error) string {
+func (i chartImporter) describeError(err error) string {
 	if missing, ok := errors.AsType[*mapping.MissingError](err); ok {
-		return r.result.addMissingMapping(missing)
+		return i.result.addMissingMapping(missing)
 	}
 	return err.Error()
 }
 
-// addDays returns the date dayCount days after date, or "" unless date is a complete date.
-func addDays(date string, dayCount int) string {
-	day, err := time.Parse(time.DateOnly, date)
-	if err != nil {
-		return ""
+// buildHistory returns nil for an untreated cancer. It resolves every term, so that one check lists all missing mappings.
+func (i chartImporter) buildHistory(chart *mcode.Chart, cancer *mcode.Cancer) *cancerHistory {
+	history := &cancerHistory{
+		patientID: chart.PatientID, cancerType: cancer.Type, getStage: func(start timeline.Date) string { return chart.GetStage(cancer, start) },
+		death: chart.Death, isDeathUndated: chart.IsDeceased && !chart.Death.IsKnown, lastContact: chart.LastContact,
 	}
-	return day.AddDate(0, 0, dayCount).Format(time.DateOnly)
-}
-
-// listTreatments groups the doses by cancer and therapy, in order of their start.
-func (r chartReader) listTreatments() []*treatment {
-	slices.SortStableFunc(r.Doses, func(a, b mcode.Dose) int { return strings.Compare(a.Date, b.Date) })
-	var treatments []*treatment
-	type groupKey struct {
-		cancer  *mcode.Cancer
-		drugKey string
+	for _, dose := range chart.Doses {
+		if slices.Contains(dose.Cancers, cancer) {
+			i.addDose(history, dose)
+		}
 	}
-	openTreatments := map[groupKey]*treatment{}
-	for _, dose := range r.Doses {
-		next, rejection := r.newTreatment(dose)
-		if rejection != "" {
-			r.result.addDropped(dose.Key, rejection)
-			continue
-		}
-		key := groupKey{next.cancer, next.drugKey}
-		current := openTreatments[key]
-		if current == nil || dose.Date > addDays(current.lastDate, maxGapDayCount) {
-			openTreatments[key], treatments = next, append(treatments, next)
-			continue
-		}
-		if dose.IsAdministered && !current.isAdministered && dose.Date <= addDays(current.startDate, regimenDayCount) {
-			current.startDate = dose.Date // The order precedes the first administration.
-		}
-		current.lastDate = max(current.lastDate, next.lastDate)
-		current.isAdministered, current.isAdjuvant = current.isAdministered || dose.IsAdministered, current.isAdjuvant || dose.IsAdjuvant
-	}
-	return treatments
-}
-
-// newTreatment returns the treatment that consists of dose, or the reason why the dose is not usable.
-func (r chartReader) newTreatment(dose mcode.Dose) (next *treatment, rejection string) {
-	next = &treatment{location: dose.Key, startDate: dose.Date, lastDate: max(dose.Date, addDays(dose.EndDate, 0)),
-		isAdministered: dose.IsAdministered, isAdjuvant: dose.IsAdjuvant}
-	therapy, err := r.terms.ResolveDrug(dose.Drug)
-	// A drug outside the network is still a treatment: it ends the period of an earlier one.
-	next.drugKey = cmp.Or(slices.Concat(dose.Drug.Codes, dose.Drug.Names)...)
 	switch {
-	case err != nil:
-		next.dropReason = r.describeError(err)
-	case therapy == mapping.Ignore:
-		return nil, "the mapping ignores the drug"
-	case therapy == mapping.Other:
-		next.dropReason = reasonOtherDrug
-	default:
-		next.therapy, next.drugKey = therapy, therapy
+	case len(history.administrations) == 0:
+		return nil
+	case cancer.Err != nil:
+		history.dropReason = i.describeError(cancer.Err)
+	case cancer.Type == mapping.Ignore:
+		history.dropReason = reasonIgnoredType
 	}
-	cancers := slices.DeleteFunc(slices.Clone(r.Cancers), func(cancer *mcode.Cancer) bool { return !dose.AppliesTo(cancer) })
+	for _, assessment := range chart.Assessments {
+		if assessment.Cancer != cancer {
+			continue
+		}
+		if outcome, err := i.terms.ResolveOutcome(assessment.Status); err != nil {
+			history.dropReason = i.describeError(err)
+		} else if outcome != mapping.NotEvaluable {
+			history.assessments = append(history.assessments,
+				timeline.Assessment{Date: assessment.Date, IsResponse: isResponse(outcome), IsProgression: outcome == mapping.ProgressiveDisease})
+		}
+	}
+	history.findings = chart.ListFindings(cancer)
+	return history
+}
+
+// unattributedRangeDayCount widens the start of a dose that may treat another cancer beyond a usable
+// start. The dose then forms no regimen, and withdraws every line and outcome that would depend on it.
+const unattributedRangeDayCount = 31
+
+func (i chartImporter) addDose(history *cancerHistory, dose mcode.Dose) {
+	administration := timeline.Administration{
+		Location: dose.Key, Start: dose.Start, End: dose.End, IsOngoing: dose.IsOngoing, IsOrder: dose.Kind != mcode.Administered, IsAdjuvant: dose.IsAdjuvant,
+	}
 	switch {
-	case len(cancers) != 1:
-		return nil, "the patient has several primary cancers, and reasonReference does not name one"
-	case addDays(dose.Date, 0) == "":
-		return nil, "the medication has no complete date"
+	case len(dose.Cancers) > 1:
+		administration.DropReason = "the patient has several primary cancers, and neither the reason nor the date names one"
+		administration.Start.Last += unattributedRangeDayCount
+	case dose.Kind == mcode.Reported:
+		administration.DropReason = "the medication is only reported, so another hospital may count it"
+	case dose.HasNoResponse && administration.HasUsableStart():
+		history.assessments = append(history.assessments, timeline.Assessment{Date: timeline.SelectLater(timeline.NewDay(dose.Start.Last+1), dose.End), IsProgression: true})
 	}
-	next.cancer = cancers[0]
-	return next, ""
-}
-
-func (r chartReader) buildCourse(current *treatment, treatments []*treatment) (parsed parsedRecord) {
-	endDate := mcode.Latest
-	if current.isAdministered {
-		endDate = addDays(current.lastDate, maxGapDayCount)
+	for _, missing := range dose.Medication.Missing {
+		administration.DropReason = i.result.addMissingMapping(missing)
 	}
-	for _, other := range treatments {
-		switch {
-		case other == current || other.cancer != current.cancer:
-		case other.startDate > addDays(current.startDate, regimenDayCount):
-			endDate = min(endDate, other.startDate)
-		case other.startDate >= addDays(current.startDate, -regimenDayCount):
-			parsed.isCombination = true
-		}
+	for _, administration.Drug = range dose.Medication.Drugs {
+		history.administrations = append(history.administrations, administration)
 	}
-	// Every term is resolved before any reason applies, so that one check lists all missing mappings.
-	cancerType, err := r.terms.ResolveDiagnosis(current.cancer.Diagnosis)
-	diagnosisReason := ""
-	if err != nil {
-		diagnosisReason = r.describeError(err)
-	} else if cancerType == mapping.Ignore {
-		diagnosisReason = reasonIgnoredType
-	}
-	hasResponse, outcomeReason := r.findBestResponse(current, endDate)
-	if current.isAdjuvant {
-		outcomeReason = reasonAdjuvant
-	}
-	parsed.dropReason = cmp.Or(current.dropReason, diagnosisReason, outcomeReason)
-	parsed.course = cohort.Course{
-		PatientID: r.PatientID, CancerType: cancerType, Stage: r.GetStage(current.cancer, current.startDate),
-		Therapy: current.therapy, Outcomes: cohort.Outcomes{cohort.NewOutcome(hasResponse)}, Biomarkers: r.ListBiomarkers(current.cancer, current.startDate),
-	}
-	if len(parsed.course.Biomarkers) > cohort.MaxBiomarkerCount {
-		parsed.dropReason = fmt.Sprintf("biomarker count exceeds the limit of %d", cohort.MaxBiomarkerCount)
-	}
-	return parsed
-}
-
-// findBestResponse examines the assessments after the start of current, up to endDate or the first progression.
-func (r chartReader) findBestResponse(current *treatment, endDate string) (hasResponse bool, dropReason string) {
-	dropReason = "no disease status was recorded after the start of the course and before the next one"
-	isEvaluable, missingReason := false, ""
-	for _, assessment := range r.Assessments {
-		isForCancer := assessment.AppliesTo(current.cancer) && (len(assessment.CancerKeys) > 0 || len(r.Cancers) == 1)
-		if !isForCancer || addDays(assessment.Date, 0) <= current.startDate || assessment.Date > endDate {
-			continue
-		}
-		outcome, err := r.terms.ResolveOutcome(assessment.Status)
-		if err != nil {
-			missingReason = r.describeError(err)
-			continue
-		}
-		dropReason = reasonNotEvaluable
-		isEvaluable, hasResponse = isEvaluable || outcome != mapping.NotEvaluable, hasResponse || isResponse(outcome)
-		if outcome == mapping.ProgressiveDisease {
-			break
-		}
-	}
-	if isEvaluable || missingReason != "" {
-		return hasResponse, missingReason
-	}
-	return false, dropReason
 }

@@ -1,11 +1,13 @@
 package importer
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
+	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -21,61 +23,120 @@ func readResources(t testing.TB, resources ...fhir.Object) (*Result, error) {
 	return readFiles(t, map[string]string{"a.json": string(fhir.NewBundle(append(resources, lungCancer)...).Encode())}, "a.json", fhirMapping)
 }
 
+// requireRegimens compares the cancer type, stage, line, drugs, outcomes and biomarkers of each course.
+// The outcomes are in the order of profile.Endpoints: S is a success, F a failure and ? unknown.
+func requireRegimens(t *testing.T, result *Result, err error, expected ...string) {
+	t.Helper()
+	require.NoError(t, err)
+	var actual []string
+	for _, course := range result.Courses {
+		outcomes := ""
+		for _, outcome := range course.Outcomes {
+			outcomes += string("?FS"[outcome])
+		}
+		actual = append(actual, fmt.Sprintf("%s %s/%d %s %s %v", course.CancerType, course.Stage, course.Line, strings.Join(course.Drugs, "+"), outcomes, course.Biomarkers))
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("got %q, expected %q; dropped: %v", actual, expected, result.Dropped)
+	}
+}
+
 func TestBundleAndNDJSONGiveTheSameCourses(t *testing.T) {
 	resources := []fhir.Object{
 		fhir.NewStageGroup("2020-01-02", "IVA"), fhir.NewVariant("2020-01-05", "KRAS", "p.Gly12Cys"), fhir.NewVariant("2020-08-01", "TP53", "p.Arg175His"),
-		fhir.NewOrder("2020-01-08", "cisplatin"), firstDose, fhir.NewAdministration("2020-01-10", "pemetrexed"), fhir.NewAdministration("2020-03-01", "carboplatin"),
-		response, fhir.NewDiseaseStatus("2020-09-01", "Progressive disease"),
+		fhir.NewOrder("2020-01-08", "cisplatin"), firstDose, fhir.NewAdministration("2020-01-10", "pemetrexed"),
+		response, fhir.NewDiseaseStatus("2020-09-01", "Progressive disease"), fhir.NewPatient(fhir.PatientID).With("deceasedDateTime", "2021-02-01"),
 		fhir.NewAdministration("2020-09-01", "docetaxel"), fhir.NewDiseaseStatus("2020-11-01", "Stable disease"), lungCancer,
 	}
-	const expected = fhir.PatientID + " LUAD IV/0 platinum true [KRAS:G12C]\n" + fhir.PatientID + " LUAD IV/0 taxane false [KRAS:G12C TP53:R175H]"
+	expected := []string{"LUAD IV/1 cisplatin+(other) SSS [KRAS:G12C]", "LUAD IV/2 docetaxel FFF [KRAS:G12C TP53:R175H]"}
 	result, err := readResources(t, resources...)
-	requireCourses(t, result, err, expected)
-	if summaries := NewReport(result).Therapies; summaries[0].CombinationCount != 1 || summaries[1].CombinationCount != 0 {
-		t.Errorf("got %+v, expected only platinum in a combination", summaries)
+	requireRegimens(t, result, err, expected...)
+	if !result.Courses[0].IsCombination || result.Courses[1].IsCombination {
+		t.Errorf("got %+v, expected only the first course to be a combination", result.Courses)
 	}
 	lines := "\ufeff"
 	for _, resource := range slices.Backward(resources) {
 		lines += string(resource.Encode()) + "\r\n\n"
 	}
-	result, err = readFiles(t, map[string]string{"a.NDJSON": lines, "copy.ndjson": lines, "manifest.json": `{"transactionTime": "2021"}`}, "", fhirMapping)
-	requireCourses(t, result, err, expected)
+	result, err = readFiles(t, map[string]string{
+		"a.NDJSON": lines, "copy.ndjson": lines, "manifest.json": `{"transactionTime": "2021"}`, "log.ndjson": `{"status": 200}`, "parameters.json": "{}",
+	}, "", fhirMapping)
+	requireRegimens(t, result, err, expected...)
+	requireRemark(t, result.Notes, "log.ndjson", "no FHIR resource")
 }
 
 func TestUnusableCourseHasAReason(t *testing.T) {
-	adjuvant := []fhir.Object{{"url": "http://hl7.org/fhir/us/mcode/StructureDefinition/mcode-procedure-intent", "valueCodeableConcept": fhir.NewConcept("373846009", "")}}
+	newIntent := func(name string) []fhir.Object {
+		return []fhir.Object{{"url": "http://hl7.org/fhir/us/mcode/StructureDefinition/" + name, "valueCodeableConcept": fhir.NewConcept("373846009", "")}}
+	}
+	patient := fhir.NewPatient(fhir.PatientID)
 	for name, test := range map[string]struct {
 		resources []fhir.Object
 		reason    string
 	}{
-		"baseline status":      {[]fhir.Object{firstDose, fhir.NewDiseaseStatus("2020-01-10", "Partial response")}, "no disease status"},
-		"after the next drug":  {[]fhir.Object{firstDose, fhir.NewAdministration("2020-03-01", "pemetrexed"), response}, "no disease status"},
-		"long after last dose": {[]fhir.Object{firstDose, fhir.NewDiseaseStatus("2022-01-01", "Partial response")}, "no disease status"},
+		"baseline status":      {[]fhir.Object{firstDose, fhir.NewDiseaseStatus("2020-01-10", "Partial response")}, "response is missing"},
 		"improved":             {[]fhir.Object{firstDose, fhir.NewDiseaseStatus("2020-04-01", "Improved")}, `lacks [outcomes] "Improved"`},
-		"adjuvant":             {[]fhir.Object{firstDose.With("extension", adjuvant), response}, "adjuvant"},
+		"adjuvant":             {[]fhir.Object{firstDose.With("extension", newIntent("mcode-procedure-intent")), response}, "adjuvant"},
+		"adjuvant in mCODE 1":  {[]fhir.Object{firstDose.With("extension", newIntent("mcode-treatment-intent")), response}, "adjuvant"},
 		"not given":            {[]fhir.Object{firstDose.With("status", "not-done"), response}, "no cancer-related medication"},
-		"incomplete date":      {[]fhir.Object{firstDose.With("effectiveDateTime", "2020-01"), response}, "no complete date"},
+		"refused":              {[]fhir.Object{fhir.NewOrder("2020-01-10", "cisplatin").With("statusReason", fhir.NewConcept("105480006", "")), response}, "refused"},
+		"only a year":          {[]fhir.Object{firstDose.With("effectiveDateTime", "2020"), response}, "no start date"},
+		"before the birth":     {[]fhir.Object{firstDose, response, patient.With("birthDate", "2020-02")}, "no start date"},
 		"two possible cancers": {[]fhir.Object{firstDose, response, fhir.NewCancer("skin", "Melanoma")}, "several primary cancers"},
+		"other reason code":    {[]fhir.Object{firstDose.With("reasonCode", []fhir.Object{{"text": "Rheumatoid arthritis"}}), response}, "not a confirmed cancer"},
+		"unlisted cancer":      {[]fhir.Object{firstDose.With("reasonCode", []fhir.Object{{"text": "Colon adenocarcinoma"}}), response}, "no confirmed Condition"},
+		"topical":              {[]fhir.Object{fhir.NewAdministration("2020-01-10", "fluorouracil 5 % topical cream"), response}, "not a systemic"},
+		"reported":             {[]fhir.Object{fhir.NewOrder("2020-01-10", "cisplatin").With("reportedBoolean", true), response}, "only reported"},
+		"unknown stem":         {[]fhir.Object{fhir.NewAdministration("2020-01-10", "examplertinib").With("meta", nil), response}, "lacks [drugs]"},
+		"test label":           {[]fhir.Object{firstDose, response, patient.With("meta", fhir.Object{"security": []fhir.Object{{"code": "HTEST"}}})}, "test patient"},
+		"test name":            {[]fhir.Object{firstDose, response, patient.With("name", []fhir.Object{{"family": "ZZTEST"}})}, "test patient"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			result, err := readResources(t, test.resources...)
-			requireCourses(t, result, err, "")
+			requireRegimens(t, result, err)
 			requireRemark(t, result.Dropped, "Patient/"+fhir.PatientID, test.reason)
 		})
 	}
 }
 
-func TestBestResponseEndsAtProgression(t *testing.T) {
-	result, err := readResources(t, firstDose, fhir.NewDiseaseStatus("2020-03-01", "Progressive disease"), response)
-	requireCourses(t, result, err, fhir.PatientID+" LUAD /0 platinum false []")
-}
-
-func TestReferencesSelectAmongCancersAndSupportiveDrugsAreIgnored(t *testing.T) {
-	lung := fhir.NewReferences("Condition/lung")
-	result, err := readResources(t, fhir.NewCancer("skin", "Melanoma"), firstDose.With("reasonReference", lung),
-		fhir.NewAdministration("2020-03-01", "prednisone").With("reasonReference", lung), response.With("focus", lung),
-		fhir.NewVariant("2019-01-01", "BRAF", "p.V600E").With("focus", fhir.NewReferences("Condition/skin")))
-	requireCourses(t, result, err, fhir.PatientID+" LUAD /0 platinum true []")
+func TestResponseIsCreditedToTheRightDrug(t *testing.T) {
+	newBounds := func(start, end string) []fhir.Object {
+		return []fhir.Object{{"timing": fhir.Object{"repeat": fhir.Object{"boundsPeriod": fhir.Object{"start": start, "end": end}}}}}
+	}
+	lung, lateResponse, order := fhir.NewReferences("Condition/lung"), fhir.NewDiseaseStatus("2022-01-01", "Partial response"), fhir.NewOrder("2020-01-05", "docetaxel")
+	melanoma, otherDrug := fhir.NewCancer("skin", "Melanoma"), fhir.NewAdministration("2020-03-01", "pembrolizumab").With("meta", nil)
+	ongoing := firstDose.With("effectiveDateTime", nil).With("effectivePeriod", fhir.Object{"start": "2020-01-10", "end": "9999-12-31"})
+	visit := fhir.Object{"resourceType": "Encounter", "subject": firstDose["subject"], "status": "finished", "period": fhir.Object{"start": "2021-06-01"}}
+	for name, test := range map[string]struct {
+		resources []fhir.Object
+		expected  string
+	}{
+		"after progression":    {[]fhir.Object{firstDose, fhir.NewDiseaseStatus("2020-03-01", "Progressive disease"), response}, "LUAD /1 cisplatin F?? []"},
+		"after the next drug":  {[]fhir.Object{firstDose, otherDrug, response}, "LUAD /1 cisplatin ?F? [];LUAD /2 pembrolizumab S?? []"},
+		"long after last dose": {[]fhir.Object{firstDose, lateResponse}, "LUAD /1 cisplatin ?SS []"},
+		"order left open":      {[]fhir.Object{order, lateResponse}, "LUAD /1 docetaxel ?SS []"},
+		"no response":          {[]fhir.Object{order.With("status", "stopped").With("statusReason", fhir.NewConcept("266721009", "")), response}, "LUAD /1 docetaxel F?? []"},
+		"until 9999":           {[]fhir.Object{ongoing, lateResponse}, "LUAD /1 cisplatin SSS []"},
+		"statement":            {[]fhir.Object{firstDose.With("resourceType", "MedicationStatement"), response}, "LUAD /1 cisplatin S?? []"},
+		"order dated 1900":     {[]fhir.Object{order.With("authoredOn", "1900-01-01"), firstDose, response}, "LUAD /0 cisplatin S?? []"},
+		"dated history":        {[]fhir.Object{order.With("dosageInstruction", newBounds("2019-01-01", "2019-04-01")), firstDose, response}, "LUAD /2 cisplatin S?? []"},
+		"undated history":      {[]fhir.Object{order.With("reportedBoolean", true), firstDose, response}, "LUAD /0 cisplatin S?? []"},
+		"visit as follow-up":   {[]fhir.Object{firstDose, visit}, "LUAD /1 cisplatin ?SS []"},
+		"cancelled visit":      {[]fhir.Object{firstDose, response, visit.With("status", "cancelled")}, "LUAD /1 cisplatin S?? []"},
+		"other indication": {[]fhir.Object{
+			firstDose, response, fhir.NewProblem("H35.32", ""), fhir.NewAdministration("2020-03-01", "bevacizumab").With("reasonReference", fhir.NewReferences("Condition/H35.32")),
+		}, "LUAD /1 cisplatin S?? []"},
+		"references select the cancer": {[]fhir.Object{
+			melanoma, fhir.NewOrder("2020-01-08", "cisplatin").With("reasonReference", lung), firstDose, response.With("focus", lung),
+			fhir.NewAdministration("2020-03-01", "prednisone").With("reasonReference", lung), fhir.NewVariant("2019-01-01", "BRAF", "p.V600E").With("focus", fhir.NewReferences("Condition/skin")),
+		}, "LUAD /1 cisplatin S?? []"},
+		"next drug of either cancer": {[]fhir.Object{melanoma, firstDose.With("reasonReference", lung), otherDrug, response.With("focus", lung), visit}, "LUAD /1 cisplatin ??S []"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result, err := readResources(t, test.resources...)
+			requireRegimens(t, result, err, strings.Split(test.expected, ";")...)
+		})
+	}
 }
 
 func TestResourcesWithoutProfilesAreRecognized(t *testing.T) {
@@ -88,7 +149,8 @@ func TestResourcesWithoutProfilesAreRecognized(t *testing.T) {
 	require.NoError(t, err)
 	requireError(t, result.CheckImportable(), `lacks 1 key, such as [diagnoses] "C34.9"`)
 	result, err = readFiles(t, files, "", `diagnoses."C34.9" = "LUNG"`)
-	requireCourses(t, result, err, fhir.PatientID+" LUNG /0 taxane true []")
+	requireRegimens(t, result, err, "LUNG /1 taxane S?? []")
+	requireRemark(t, result.Notes, "aspirin", "not read as an anticancer drug")
 }
 
 func TestTruncatedNDJSONNamesTheLine(t *testing.T) {
@@ -106,13 +168,14 @@ func TestReportKeepsControlCharactersFromTheTerminal(t *testing.T) {
 }
 
 func TestMCODESample(t *testing.T) {
-	if result := readSharedExport(t, "mcode/ndjson", ""); len(result.Courses) != 0 || result.CheckImportable() == nil {
+	if result := readSharedExport(t, "mcode/ndjson", ""); result.CheckImportable() == nil {
 		t.Errorf("got %v without a mapping, expected a refusal", result.Courses)
 	}
-	const expected = "cancer-patient-jenny-m BRCA II/0 endocrine true [ER:positive ERBB2:negative PALB2:Y1183* PR:negative]"
-	for name, skippedCount := range map[string]int{"mcode/ndjson": 6, "mcode/bundles": 1, "mcode": 6} {
+	const findings = " [ER:positive ERBB2:negative PALB2:Y1183* PR:negative]"
+	for name, skippedCount := range map[string]int{"mcode/ndjson": 4, "mcode/bundles": 1, "mcode": 4} {
 		result := readSharedExport(t, name, "mcode-mapping.toml")
-		requireCourses(t, result, result.CheckImportable(), expected)
+		result.Courses = slices.DeleteFunc(result.Courses, func(course cohort.Course) bool { return course.PatientID != "cancer-patient-jenny-m" })
+		requireRegimens(t, result, result.CheckImportable(), "BRCA II/1 cyclophosphamide+doxorubicin+paclitaxel ?SS"+findings, "BRCA II/1 anastrozole S??"+findings)
 		skipped := slices.DeleteFunc(result.Dropped, func(remark Remark) bool { return !strings.HasPrefix(remark.Location, "Patient/") })
 		if len(skipped) != skippedCount {
 			t.Errorf("%s: got %v, expected a reason for %d patients", name, skipped, skippedCount)
@@ -132,9 +195,9 @@ func TestNDJSONKeepsItsOrderAndLineNumbersAcrossBatches(t *testing.T) {
 	// An array in subject is invalid in a resource of a chart, and is ignored in any other.
 	paddingLine := `{"subject": [], "resourceType": "Encounter", "type": "` + strings.Repeat("x", ndjsonBatchSize/10) + "\"}\n\n"
 	lines := string(lungCancer.Encode()) + "\n" + string(firstDose.Encode()) + "\n" + string(response.Encode()) + "\n" + strings.Repeat(paddingLine, 25) +
-		string(response.With("valueCodeableConcept", fhir.NewConcept("x", "Stable disease")).Encode()) + "\n"
+		string(response.With("valueCodeableConcept", fhir.NewConcept("x", "Stable disease")).With("meta", fhir.Object{"lastUpdated": "2021-01-01T00:00:00Z"}).Encode()) + "\n"
 	result, err := readFiles(t, map[string]string{"a.ndjson": lines}, "a.ndjson", fhirMapping)
-	requireCourses(t, result, err, fhir.PatientID+" LUAD /0 platinum false []")
+	requireRegimens(t, result, err, "LUAD /1 cisplatin F?? []")
 
 	lines += string(response.With("code", 5).Encode()) + "\n{\n"
 	const expected = "line 55: Observation: code is a JSON number"

@@ -2,207 +2,186 @@ package mcode
 
 import (
 	"cmp"
-	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
-	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/ingest/timeline"
 )
 
-// Latest is a date after every recorded one.
-const Latest = "9999"
-
-// unknownDate stands for the date of an undated metastasis. It precedes every recorded date.
-const unknownDate = "0000"
-
-// Codes of LOINC and SNOMED CT.
+// Reasons for leaving a resource out of a chart.
 const (
-	diseaseStatusCode = "97509-4"
-	adjuvantCode      = "373846009"
+	reasonPlaceholderDate = "the date is a placeholder, in the future or before the patient's birth; it is read as unknown"
+	reasonBeforeDiagnosis = "the date precedes the onset of every primary cancer by over a year"
+	reasonOtherCondition  = "the reason or focus is not a confirmed cancer"
+	reasonSeveralCancers  = "the patient has several primary cancers, and neither focus nor the date names one"
 )
-
-var stageGroupCodes = []string{"399390009", "399537006", "399588009", "21908-9", "21902-2", "21914-7"}
 
 // Origin identifies the resource that a fact comes from.
 type Origin struct {
 	// Key is "Type/id".
-	Key string
-	// Date is YYYY-MM-DD, a prefix of it, or empty. Dates compare as strings.
+	Key  string
 	Date string
-	// CancerKeys lists the primary cancers that the resource refers to.
-	CancerKeys []string
+	// Cancers lists the primary cancers that the fact can belong to, by its references and its date.
+	Cancers []*Cancer
 }
 
-// AppliesTo reports whether the resource refers to the cancer, or to none.
-func (o Origin) AppliesTo(cancer *Cancer) bool {
-	return len(o.CancerKeys) == 0 || slices.Contains(o.CancerKeys, cancer.Key)
-}
-
-// Cancer is a primary cancer condition.
-type Cancer struct {
-	Origin
-	Diagnosis mapping.Term
-	// IsActive is false for a cancer that is resolved, inactive or in remission.
-	IsActive bool
-	stage    string
-}
-
-// Dose is an order or an administration of a cancer-related drug.
-type Dose struct {
-	Origin
-	Drug                       mapping.Term
-	EndDate                    string
-	IsAdministered, IsAdjuvant bool
-}
+// belongsTo reports whether the fact can belong to no other cancer than cancer.
+func (o *Origin) belongsTo(cancer *Cancer) bool { return len(o.Cancers) == 1 && o.Cancers[0] == cancer }
 
 // Assessment is an observation of the disease status.
 type Assessment struct {
-	Origin
+	Cancer *Cancer
+	Date   timeline.Date
 	Status mapping.Term
 }
 
-// Note says why a resource gives no biomarker, or only an unspecific one.
-type Note struct{ Key, Reason string }
-
-type stageGroup struct {
-	Origin
-	stage string
+// Note says why a resource is not used, or not as written.
+type Note struct {
+	Key, Reason string
+	// TestName is the gene or the test, if the resource is a result.
+	TestName string
+	// UnreadGenes lists the genes of which the resource can hold a finding that the chart lacks, for one of Cancers.
+	UnreadGenes []string
+	Cancers     []*Cancer
 }
 
-// Chart holds the oncology facts of one patient.
+// Chart holds the oncology facts of one person. No date in it is a placeholder.
 type Chart struct {
-	PatientID   string
-	Cancers     []*Cancer
-	Doses       []Dose
-	Assessments []Assessment
-	Notes       []Note
+	PatientID string
+	// Exclusion says why the chart holds no facts, as for a test patient, or is empty.
+	Exclusion string
+	// Death can be unknown although IsDeceased is true.
+	IsDeceased           bool
+	Death, LastContact   timeline.Date
+	Cancers              []*Cancer
+	Doses                []Dose
+	Assessments          []Assessment
+	ExcludedDoses, Notes []Note
+	// OtherMedications holds the product of each medication that is no cancer treatment.
+	OtherMedications []*Medication
 
-	findings        []finding
+	findings        []finding // sorted by date
 	stageGroups     []stageGroup
 	metastasisDates []string
 }
 
-// ListObservationCodes returns the codes of the observations that give a stage or a biomarker.
-func ListObservationCodes() []string {
-	return slices.Concat(stageGroupCodes, []string{variantCode}, slices.Sorted(maps.Keys(markersByCode)))
+// chartSource holds what a Collector has of one person. patient is nil without a Patient resource.
+type chartSource struct {
+	patient     *patient
+	records     []*record
+	contactDate string
 }
 
-var observationCodes = append(ListObservationCodes(), diseaseStatusCode)
-
-func isUsedObservation(item *resource) bool {
-	return item.Code.hasCode(observationCodes...) || item.hasProfile("mcode-tumor-marker-test")
+type chartBuilder struct {
+	*Collector
+	*Chart
+	birth timeline.Date
+	// cancersByKey has several cancers for a Condition that fits more than one.
+	cancersByKey map[string][]*Cancer
+	// otherConditions says of every other Condition whether it concerns cancer, as a metastasis does.
+	otherConditions map[string]bool
+	// exclusionsByKey says why the implications of a variant make it no alteration. It is "" if one of them does not.
+	exclusionsByKey map[string]string
 }
 
-func (c *Collector) addToChart(chart *Chart, item *record) {
-	origin, read := Origin{Key: item.key, Date: item.dates.Value().Start}, item.content.Value()
-	for _, target := range item.references.Value().focus.listItems() {
-		targetKey := c.resolveReference(target)
-		if slices.ContainsFunc(chart.Cancers, func(cancer *Cancer) bool { return cancer.Key == targetKey }) {
-			origin.CancerKeys = append(origin.CancerKeys, targetKey)
+func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
+	person := cmp.Or(source.patient, &patient{})
+	if person.isTestData {
+		return &Chart{PatientID: patientID, Exclusion: "the Patient is a test patient, by its security label, tag or name"}
+	}
+	b := &chartBuilder{
+		Collector: c, Chart: &Chart{PatientID: patientID, LastContact: toRange(source.contactDate)},
+		cancersByKey: map[string][]*Cancer{}, otherConditions: map[string]bool{}, exclusionsByKey: map[string]string{},
+	}
+	if birth := toRange(person.birthDate); birth.IsBefore(b.latestDay) {
+		b.birth = birth
+	}
+	b.Death = toRange(b.cleanDate(person.deathDate))
+	if b.IsDeceased = person.isDeceased || b.Death.IsKnown; person.deathDate != "" && !b.Death.IsKnown {
+		b.Notes = append(b.Notes, Note{Key: "Patient/" + patientID, Reason: reasonPlaceholderDate})
+	}
+	slices.SortFunc(source.records, func(first, second *record) int { return strings.Compare(first.key, second.key) })
+	if b.addReferenceTargets(source.records); b.Exclusion != "" {
+		return &Chart{PatientID: patientID, Exclusion: b.Exclusion}
+	}
+	for _, cancer := range b.Cancers {
+		for _, biomarker := range cancer.impliedFindings { // They are undated, so any test of the marker replaces them.
+			b.findings = append(b.findings, finding{Origin: Origin{Cancers: []*Cancer{cancer}}, biomarker: biomarker, isMarkerResult: true})
 		}
 	}
-	switch read.kind {
-	case kindCancer:
-		chart.Cancers = append(chart.Cancers, &Cancer{Origin: origin, Diagnosis: read.getTerm(), IsActive: read.isActive, stage: read.stage})
-	case kindMetastasis:
-		chart.metastasisDates = append(chart.metastasisDates, cmp.Or(origin.Date, unknownDate))
-	case kindDose:
-		c.addDose(chart, origin, item)
-	case kindAssessment:
-		chart.Assessments = append(chart.Assessments, Assessment{origin, read.getTerm()})
-	case kindStageGroup:
-		chart.stageGroups = append(chart.stageGroups, stageGroup{origin, read.stage})
-	case kindVariant, kindMarkerTest:
-		for pair := range slices.Chunk(read.biomarkers.listItems(), 2) {
-			chart.findings = append(chart.findings, finding{origin, profile.Biomarker{Gene: pair[0], Variant: pair[1]}, read.kind == kindMarkerTest})
-		}
-		if read.note != "" {
-			chart.Notes = append(chart.Notes, Note{origin.Key, read.note})
+	for _, item := range source.records {
+		if len(b.Cancers) > 0 || item.content.Value().kind == kindSkipped {
+			b.addFact(item)
 		}
 	}
+	if len(b.Cancers) > 1 {
+		b.attributeDosesByDrug()
+	}
+	slices.SortStableFunc(b.findings, func(first, second finding) int { return strings.Compare(first.Date, second.Date) })
+	return b.Chart
 }
 
-func (c *Collector) addDose(chart *Chart, origin Origin, item *record) {
-	drug, read := c.getDrug(item), item.content.Value()
-	if len(origin.CancerKeys) == 0 && !read.isCancerRelated {
-		if therapy, err := c.mapping.ResolveDrug(drug); err != nil || therapy == mapping.Ignore {
-			return
-		}
+// cleanDate returns "" for a placeholder.
+func (b *chartBuilder) cleanDate(date string) string {
+	if b.isPlaceholder(date, b.birth) {
+		return ""
 	}
-	chart.Doses = append(chart.Doses, Dose{
-		Origin: origin, Drug: drug, EndDate: item.dates.Value().End, IsAdministered: item.hasType("MedicationAdministration"), IsAdjuvant: read.isAdjuvant,
-	})
+	return date
 }
 
-// productNamePattern finds the ingredient in an RxNorm product name such as "50 ML cisplatin 1 MG/ML Injection".
-var productNamePattern = regexp.MustCompile(`(?i)^(?:[\d.]+ (?:ML|HR) )?(\D+?) [\d.]+ (?:MG|MCG|UNT)\b`)
-
-func (c *Collector) getDrug(item *record) mapping.Term {
-	read := item.content.Value()
-	display := read.drugDisplay
-	if medication := c.records[c.resolveReference(item.references.Value().medication)]; medication != nil && medication.hasType("Medication") {
-		read = medication.content.Value()
-	}
-	drug := read.getTerm()
-	drug.Names = appendName(drug.Names, cmp.Or(read.drugText, display))
-	for _, name := range drug.Names {
-		if match := productNamePattern.FindStringSubmatch(name); match != nil && !strings.Contains(name, " / ") {
-			drug.Names = append(drug.Names, match[1])
-		}
-	}
-	if len(drug.Codes)+len(drug.Names) == 0 {
-		drug.Codes = []string{item.references.Value().medication}
-	}
-	return drug
-}
-
-// GetOrderedDrug returns the drug of the MedicationRequest with the given "Type/id" key, in any status.
-func (c *Collector) GetOrderedDrug(key string) (drug mapping.Term, isFound bool) {
-	item := c.records[c.resolveReference(key)]
-	if item == nil || !item.hasType("MedicationRequest") {
-		return drug, false
-	}
-	return c.getDrug(item), true
-}
-
-// parseStageGroup returns the stage of a TNM stage group, or "" for any other staging system.
-func parseStageGroup(value concept) string {
-	for _, name := range value.toTerm().Names {
-		name = strings.TrimPrefix(strings.TrimPrefix(name, "American Joint Committee on Cancer "), "AJCC ")
-		if stage, _ := profile.NormalizeStage(name); stage != "" {
-			return stage
-		}
-	}
-	for _, item := range value.Coding {
-		if stage, _ := profile.NormalizeStage(item.Code); stage != "" && strings.Contains(item.System, "cancerstaging.org") {
-			return stage
-		}
-	}
-	return ""
-}
-
-// GetStage returns the last stage group of cancer on or before date, or "" if it
-// is unknown. A stage below IV is unknown once a later metastasis is recorded.
-func (c *Chart) GetStage(cancer *Cancer, date string) string {
-	var latest *stageGroup
-	hasGroup := false
-	for index, group := range c.stageGroups {
-		if group.AppliesTo(cancer) && (len(group.CancerKeys) > 0 || len(c.Cancers) == 1) {
-			hasGroup = true
-			if group.Date <= date && (latest == nil || group.Date >= latest.Date) {
-				latest = &c.stageGroups[index]
+// addReferenceTargets reads the Conditions and the implications, on which the other resources depend.
+func (b *chartBuilder) addReferenceTargets(records []*record) {
+	var conditions []*Cancer
+	for _, item := range records {
+		switch read := item.content.Value(); {
+		case read.kind == kindCancer:
+			conditions = append(conditions, b.newCancer(item))
+		case item.hasType("Condition"):
+			b.otherConditions[item.key] = read.isCancerRelated
+		case read.kind == kindImplication:
+			for _, target := range item.references.Value().focus.listItems() {
+				key := b.resolveReference(target)
+				if _, isClassified := b.exclusionsByKey[key]; !isClassified || read.exclusion == "" {
+					b.exclusionsByKey[key] = read.exclusion
+				}
 			}
 		}
 	}
-	if !hasGroup {
-		latest = &stageGroup{cancer.Origin, cancer.stage}
+	b.addCancers(conditions)
+}
+
+func (b *chartBuilder) addFact(item *record) {
+	read, stated := item.content.Value(), item.dates.Value()
+	origin := Origin{Key: item.key, Date: cmp.Or(b.cleanDate(stated.start), b.cleanDate(stated.recorded))}
+	switch read.kind {
+	case kindMetastasis:
+		b.metastasisDates = append(b.metastasisDates, cmp.Or(origin.Date, unknownDate))
+	case kindDose:
+		b.addDose(item, &read)
+	case kindVariant, kindMarkerTest:
+		b.addFindings(item, &read)
+	case kindAssessment, kindStageGroup:
+		named, _, exclusion := b.resolveTargets(item, &read)
+		switch origin.Cancers = b.selectCancers(named, origin.Date); {
+		case exclusion != "":
+		case len(origin.Cancers) == 0:
+			exclusion = reasonBeforeDiagnosis
+		case len(origin.Cancers) > 1:
+			exclusion = reasonSeveralCancers
+		case origin.Date == "" && stated != (dates{}):
+			exclusion = reasonPlaceholderDate
+		case read.kind == kindStageGroup:
+			b.stageGroups = append(b.stageGroups, stageGroup{origin, read.stage})
+		case origin.Date == "":
+			exclusion = "the disease status has no date"
+		default:
+			b.Assessments = append(b.Assessments, Assessment{origin.Cancers[0], toRange(origin.Date), read.term.toTerm()})
+		}
+		if exclusion != "" {
+			b.Notes = append(b.Notes, Note{Key: item.key, Reason: exclusion})
+		}
+	case kindSkipped:
+		b.Notes = append(b.Notes, Note{Key: item.key, Reason: read.note})
 	}
-	if latest == nil || (latest.stage != "IV" && slices.ContainsFunc(c.metastasisDates, func(metastasisDate string) bool {
-		return metastasisDate <= date && (metastasisDate > latest.Date || metastasisDate == unknownDate)
-	})) {
-		return ""
-	}
-	return latest.stage
 }

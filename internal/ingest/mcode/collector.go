@@ -3,6 +3,8 @@
 package mcode
 
 import (
+	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"runtime"
@@ -10,29 +12,57 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/timeline"
 )
 
 // Collector accumulates resources in any order, and keeps only those that a chart uses.
 type Collector struct {
 	mapping *mapping.Mapping
+	// latestDay is the last day that is not in the future.
+	latestDay   timeline.Date
+	diagnoses   map[storedTerm]diagnosisTranslation
+	medications map[storedTerm]*Medication
 	// records is indexed by "Type/id", so a resource that is exported twice counts once.
 	records map[string]*record
 	// orderedRecords holds the same records in order of allocation, which is the fastest to scan.
 	orderedRecords []*record
-	keysByURL      map[string]string // a bundle entry's fullUrl to its key
+	patients       map[string]*patient // by id
+	keysByURL      map[string]string   // a bundle entry's fullUrl to its key
+	contactDates   map[string]string   // an unresolved subject to the last day on which it was seen
+	// copies holds the pairs of records with one key whose references differ. They can be compared only once all references resolve.
+	copies    [][2]record
+	inventory inventory
+	// hasResource and hasOtherDocument describe the current file.
+	hasResource, hasOtherDocument bool
 }
 
 // NewCollector returns an empty collector that translates terms with m.
 func NewCollector(m *mapping.Mapping) *Collector {
-	return &Collector{mapping: m, records: map[string]*record{}, keysByURL: map[string]string{}}
+	return &Collector{
+		mapping: m, latestDay: m.Dates.GetLatestDay(timeline.NewCalendarDay(time.Now())),
+		diagnoses: map[storedTerm]diagnosisTranslation{}, medications: map[storedTerm]*Medication{},
+		records: map[string]*record{}, patients: map[string]*patient{}, keysByURL: map[string]string{}, contactDates: map[string]string{},
+		inventory: inventory{resourceCounts: map[string]int{}, selfURLs: map[string]bool{}},
+	}
 }
 
 // AddDocument adds the JSON of one resource or of a Bundle.
 func (c *Collector) AddDocument(document []byte) error {
 	_, err := c.AddDocuments([][]byte{document})
+	if isFHIR := c.EndFile(); !isFHIR {
+		return errNotAResource
+	}
 	return err
+}
+
+// EndFile reports whether the documents since its last call were FHIR resources or a manifest.
+// A file with no resource, such as a client's log, adds nothing. A file that mixes both kinds is invalid.
+func (c *Collector) EndFile() (isFHIR bool) {
+	isFHIR, c.hasResource, c.hasOtherDocument = !c.hasOtherDocument, false, false
+	return isFHIR
 }
 
 // decodeChunkSize is the number of documents that a worker takes at once.
@@ -55,7 +85,7 @@ func (c *Collector) AddDocuments(documents [][]byte) (invalidIndex int, err erro
 		workers.Go(func() {
 			for chunk := range chunks {
 				for index := chunk * decodeChunkSize; index < min((chunk+1)*decodeChunkSize, len(documents)); index++ {
-					entries[index], errs[index] = c.decodeDocument(documents[index], "", 0)
+					entries[index], errs[index] = c.decodeDocument(documents[index], bundleContext{})
 				}
 				isDecoded[chunk].Done()
 				runtime.Gosched() // lets the caller add the chunk
@@ -67,24 +97,65 @@ func (c *Collector) AddDocuments(documents [][]byte) (invalidIndex int, err erro
 			return index, errs[index]
 		}
 		for _, item := range entries[index] {
-			c.addRecord(item.record, item.fullURL)
+			if err := c.addEntry(item); err != nil {
+				return index, err
+			}
 		}
 	}
 	return 0, nil
 }
 
-func (c *Collector) addRecord(added *record, fullURL string) {
+func (c *Collector) addEntry(item entry) error {
+	isOther := item.resourceType == "" && item.manifest == nil
+	if c.hasResource, c.hasOtherDocument = c.hasResource || item.resourceType != "", c.hasOtherDocument || isOther; c.hasResource && c.hasOtherDocument {
+		return errNotAResource
+	}
+	c.inventory.addEntry(item)
+	if item.contactDate > c.contactDates[item.contactSubject] && !c.isPlaceholder(item.contactDate, timeline.Date{}) {
+		c.contactDates[item.contactSubject] = item.contactDate
+	}
+	var key string
+	var err error
+	switch {
+	case item.patient != nil:
+		key, err = "Patient/"+item.patient.id, c.addPatient(item.patient)
+	case item.record != nil:
+		err = c.addRecord(item.record)
+		key = item.record.key
+	}
+	if key != "" && item.fullURL != "" {
+		c.keysByURL[item.fullURL] = key
+	}
+	return err
+}
+
+// newCollisionError does not quote the id, which can identify a patient.
+func newCollisionError(resourceType string) error {
+	return fmt.Errorf("two different %s resources have the same id, and are not versions of one resource; "+
+		"an id is unique only within one server, so give each server's ids a prefix", resourceType)
+}
+
+// addRecord keeps the newest copy of a resource.
+func (c *Collector) addRecord(added *record) error {
 	if strings.IndexByte(added.key, '/') == len(added.key)-1 {
 		added.key += "#" + strconv.Itoa(len(c.records))
 	}
-	if fullURL != "" {
-		c.keysByURL[fullURL] = added.key
-	}
-	if previous := c.records[added.key]; previous == nil {
+	previous := c.records[added.key]
+	if previous == nil {
 		c.records[added.key], c.orderedRecords = added, append(c.orderedRecords, added)
-	} else if added.updateTime >= previous.updateTime {
+		return nil
+	}
+	order := added.version.compare(previous.version)
+	if order == 0 && (added.content != previous.content || added.dates != previous.dates) {
+		return newCollisionError(added.getType())
+	}
+	if added.references != previous.references {
+		c.copies = append(c.copies, [2]record{*previous, *added})
+	}
+	if order > 0 {
 		*previous = *added
 	}
+	return nil
 }
 
 // resolveReference returns the "Type/id" key of a relative, absolute or versioned reference.
@@ -97,40 +168,69 @@ func (c *Collector) resolveReference(target string) string {
 	return url[strings.LastIndexByte(url[:lastSlash], '/')+1:]
 }
 
-// TakeCharts returns the charts in order of patient id, and the sorted keys of the resources
-// whose subject is not a patient. It builds each chart when the iteration reaches it, and
-// releases the records as it goes, so the collector cannot be used again.
-func (c *Collector) TakeCharts() (charts iter.Seq[*Chart], orphanKeys []string) {
-	recordsByID, allRecords := map[string][]*record{}, c.orderedRecords
-	c.records, c.orderedRecords = map[string]*record{}, nil
-	for _, item := range allRecords {
-		if item.hasType("Medication") {
-			c.records[item.key] = item
-			continue
+// Export is the content of a Collector.
+type Export struct {
+	// Charts is in order of patient id. It builds each chart when the iteration reaches it, and can be iterated once.
+	Charts iter.Seq[*Chart]
+	// OrphanKeys lists, sorted, the resources whose subject is not a patient.
+	OrphanKeys []string
+	// MergedIDs maps each other id of a person with several Patient resources to the id of the chart.
+	MergedIDs map[string]string
+}
+
+// TakeExport resolves the references. It releases the records as the charts are built, so the collector cannot be used again.
+func (c *Collector) TakeExport() (*Export, error) {
+	export := &Export{MergedIDs: c.findMergedIDs()}
+	findPatientID := func(subject string) string {
+		if id, isPatient := strings.CutPrefix(c.resolveReference(subject), "Patient/"); isPatient {
+			return cmp.Or(export.MergedIDs[id], id)
 		}
-		patientKey := item.key
-		if !item.hasType("Patient") {
-			patientKey = c.resolveReference(item.references.Value().subject)
-		}
-		if id, isPatient := strings.CutPrefix(patientKey, "Patient/"); !isPatient || id == "" || id[0] == '#' {
-			orphanKeys = append(orphanKeys, item.key)
-		} else {
-			recordsByID[id] = append(recordsByID[id], item)
+		return ""
+	}
+	for _, pair := range c.copies {
+		if findPatientID(pair[0].references.Value().subject) != findPatientID(pair[1].references.Value().subject) {
+			return nil, newCollisionError(pair[0].getType())
 		}
 	}
-	slices.Sort(orphanKeys)
-	return func(yield func(*Chart) bool) {
-		for _, id := range slices.Sorted(maps.Keys(recordsByID)) {
-			chart, records := &Chart{PatientID: id}, recordsByID[id]
-			delete(recordsByID, id)
-			// The sort order puts each Condition before the resources that refer to it.
-			slices.SortFunc(records, func(a, b *record) int { return strings.Compare(a.key, b.key) })
-			for _, item := range records {
-				c.addToChart(chart, item)
-			}
-			if !yield(chart) {
+	sources := map[string]*chartSource{} // by patient id
+	getSource := func(id string) *chartSource {
+		if sources[id] == nil {
+			sources[id] = &chartSource{}
+		}
+		return sources[id]
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.patients)) {
+		if source := getSource(cmp.Or(export.MergedIDs[id], id)); source.patient == nil {
+			source.patient = c.patients[id]
+		} else {
+			source.patient.addFacts(c.patients[id])
+		}
+	}
+	allRecords := c.orderedRecords
+	c.records, c.orderedRecords, c.patients = map[string]*record{}, nil, nil
+	for _, item := range allRecords {
+		if item.hasType("Medication") || item.hasType("Specimen") {
+			c.records[item.key] = item
+		} else if id := findPatientID(item.references.Value().subject); id == "" {
+			export.OrphanKeys = append(export.OrphanKeys, item.key)
+		} else {
+			source := getSource(id)
+			source.records = append(source.records, item)
+		}
+	}
+	for subject, date := range c.contactDates {
+		if source := sources[findPatientID(subject)]; source != nil {
+			source.contactDate = max(source.contactDate, date)
+		}
+	}
+	slices.Sort(export.OrphanKeys)
+	export.Charts = func(yield func(*Chart) bool) {
+		for _, id := range slices.Sorted(maps.Keys(sources)) {
+			chart := c.buildChart(id, sources[id])
+			if delete(sources, id); !yield(chart) {
 				return
 			}
 		}
-	}, orphanKeys
+	}
+	return export, nil
 }

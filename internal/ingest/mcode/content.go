@@ -1,15 +1,16 @@
 package mcode
 
 import (
-	"cmp"
 	"fmt"
-	"regexp"
+	"maps"
 	"slices"
 	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
-	"tolvera.example/oncopool/internal/method/profile"
 )
+
+// diseaseStatusCodes holds the LOINC code of the disease status, and the one that mCODE 1 used.
+var diseaseStatusCodes = []string{"97509-4", "88040-1"}
 
 // contentKind says what a resource adds to a chart.
 type contentKind byte
@@ -22,135 +23,83 @@ const (
 	kindAssessment
 	kindStageGroup
 	kindVariant
-	kindMarkerTest
+	kindMarkerTest // a test whose next result replaces this one
+	kindImplication
+	kindSkipped // note says why
 )
 
 // content is the part of a record that does not depend on the patient or on another resource.
 type content struct {
 	kind contentKind
-	// codes and names are a diagnosis, a disease status or the coding of a drug.
-	codes, names stringList
-	// drugText and drugDisplay are the text of a drug's concept and the display of its reference.
-	drugText, drugDisplay string
-	stage, note           string
-	// biomarkers holds a gene and a variant for each finding.
-	biomarkers                            stringList
-	isActive, isAdjuvant, isCancerRelated bool
+	// term is a diagnosis, a disease status or a drug. reason is the reasonCode of a medication.
+	term, reason storedTerm
+	stage        string
+	// exclusion says why a dose is not a cancer treatment, or why a variant is not an alteration.
+	exclusion                        string
+	note                             string
+	isCancerRelated, hasCancerReason bool
+	condition                        conditionState
+	dose                             DoseState
+	result                           testResult
 }
 
-func (c *content) setTerm(term mapping.Term) {
-	c.codes, c.names = newStringList(term.Codes), newStringList(term.Names)
+// storedTerm is a comparable mapping.Term.
+type storedTerm struct{ codes, names stringList }
+
+func newStoredTerm(term mapping.Term) storedTerm {
+	return storedTerm{newStringList(term.Codes), newStringList(term.Names)}
 }
 
-func (c *content) getTerm() mapping.Term {
-	return mapping.Term{Codes: c.codes.listItems(), Names: c.names.listItems()}
+func (t storedTerm) toTerm() mapping.Term {
+	return mapping.Term{Codes: t.codes.listItems(), Names: t.names.listItems()}
 }
 
-func (c *content) setFindings(biomarkers []profile.Biomarker, note string) {
-	var items []string
-	for _, biomarker := range biomarkers {
-		items = append(items, biomarker.Gene, biomarker.Variant)
-	}
-	c.biomarkers, c.note = newStringList(items), note
+// ListObservationCodes returns the codes of the observations that give a stage or a biomarker.
+func ListObservationCodes() []string {
+	return slices.Concat(stageGroupCodes, []string{variantCode, implicationCode}, slices.Sorted(maps.Keys(assaysByCode)))
 }
 
-func (c *Collector) readContent(item *resource) (read content) {
+func isUsedObservation(item *resource) bool {
+	return item.Code.hasCode(variantCode, implicationCode) || item.Code.hasCode(diseaseStatusCodes...) || item.Code.hasCode(stageGroupCodes...) ||
+		item.hasProfile("mcode-tumor-marker") || findAssay(item).gene != "" || len(item.listComponents(geneCode)) > 0 && item.hasCodedValue()
+}
+
+func (c *Collector) readContent(item *resource, isTestData bool) (read content) {
+	isMedication := strings.HasPrefix(item.ResourceType, "Medication")
 	switch {
-	case strings.HasPrefix(item.ResourceType, "Medication"):
-		return readMedication(item)
-	case item.isVoid() || item.ResourceType == "Patient":
+	case item.ResourceType == "Medication", isMedication && item.isVoid():
+		read = readDrug(item) // for references to it, and for FindOrderedMedication
+	case item.isVoid(), item.ResourceType == "Specimen":
+	case isTestData:
+		read.kind, read.note = kindSkipped, "the resource is labelled as test data"
+	case len(item.ModifierExtension) > 0:
+		read.kind, read.note = kindSkipped, fmt.Sprintf("the modifier extension %.128q can change the meaning of the resource", item.ModifierExtension[0].URL)
+	case isMedication:
+		return readDose(item)
 	case item.ResourceType == "Condition":
 		return c.readCondition(item)
-	case item.Code.hasCode(diseaseStatusCode):
-		if read.setTerm(item.getValue().toTerm()); read.codes != "" || read.names != "" {
-			read.kind = kindAssessment
-		}
-	case item.Code.hasCode(stageGroupCodes...):
-		read.kind, read.stage = kindStageGroup, parseStageGroup(item.getValue())
-	case item.Code.hasCode(variantCode):
-		read.kind = kindVariant
-		read.setFindings(c.parseVariant(item))
 	default:
-		read.kind = kindMarkerTest
-		read.setFindings(c.parseMarkerTest(item))
+		return c.readObservation(item)
 	}
 	return read
 }
 
-// readMedication keeps the drug of a void resource too, for GetOrderedDrug and for references to it.
-func readMedication(item *resource) content {
-	intent, _ := item.getExtension("mcode-procedure-intent")
-	read := content{drugDisplay: item.MedicationReference.Display, isAdjuvant: intent.hasCode(adjuvantCode), isCancerRelated: item.hasProfile("mcode-cancer-related-medication")}
-	drug := item.MedicationCodeableConcept
-	if item.ResourceType == "Medication" {
-		drug = item.Code
-	} else if !item.isVoid() {
-		read.kind = kindDose
-	}
-	read.setTerm(concept{Coding: drug.Coding}.toTerm())
-	read.drugText = drug.Text
-	return read
-}
-
-// secondaryCancerCode matches the ICD-10 codes of metastases.
-var secondaryCancerCode = regexp.MustCompile(`^C7[789B](\.|$)`)
-
-// maxPairBytes bounds the codes that a Condition gets from pairing each of its codings with each histology coding.
-const maxPairBytes = 64 << 10
-
-func (r *resource) getHistology() concept {
-	histology, _ := r.getExtension("mcode-histology-morphology-behavior")
-	return histology
-}
-
-func (r *resource) checkPairSize() error {
-	countBytes := func(codings []coding) (byteCount int) {
-		for _, item := range codings {
-			byteCount += len(item.Code) + 1
+func (c *Collector) readObservation(item *resource) content {
+	switch {
+	case item.Code.hasCode(diseaseStatusCodes...):
+		if !item.hasCodedValue() {
+			return content{}
 		}
-		return byteCount
-	}
-	sites, morphologies := r.Code.Coding, r.getHistology().Coding
-	if len(sites)*countBytes(morphologies)+len(morphologies)*countBytes(sites) > maxPairBytes {
-		return fmt.Errorf("the pairs of %d codings and %d histology codings exceed the limit of %d KiB", len(sites), len(morphologies), maxPairBytes>>10)
-	}
-	return nil
-}
-
-func (c *Collector) readCondition(item *resource) content {
-	diagnosis := item.Code.toTerm()
-	if item.hasProfile("mcode-secondary-cancer-condition") || slices.ContainsFunc(diagnosis.Codes, secondaryCancerCode.MatchString) {
-		return content{kind: kindMetastasis}
-	}
-	var pairCodes []string
-	for _, morphology := range slices.Backward(item.getHistology().toTerm().Codes) {
-		for _, code := range diagnosis.Codes {
-			pairCodes = append(pairCodes, code+"+"+morphology)
+		return content{kind: kindAssessment, term: newStoredTerm(item.getValue().toTerm())}
+	case item.Code.hasCode(stageGroupCodes...):
+		return content{kind: kindStageGroup, stage: parseStageGroup(item.getValue())}
+	case item.Code.hasCode(implicationCode):
+		if significances := item.listComponents(significanceCode); len(significances) > 0 {
+			return content{kind: kindImplication, exclusion: checkSignificance(significances)}
 		}
-	}
-	diagnosis.Codes = append(pairCodes, diagnosis.Codes...)
-	// Servers often omit meta.profile, so the diagnosis itself also identifies a primary cancer.
-	if !item.hasProfile("mcode-primary-cancer-condition") && !slices.ContainsFunc(item.Code.Coding, isMalignancyCode) && !c.isCancer(diagnosis) {
 		return content{}
+	case item.Code.hasCode(variantCode), findAssay(item).gene == "" && len(item.listComponents(geneCode)) > 0:
+		return c.readVariant(item)
 	}
-	read := content{kind: kindCancer, isActive: !item.ClinicalStatus.hasCode("inactive", "remission", "resolved")}
-	read.setTerm(diagnosis)
-	for _, stage := range item.Stage {
-		read.stage = cmp.Or(parseStageGroup(stage.Summary), read.stage)
-	}
-	return read
-}
-
-// isMalignancyCode reports whether code is in the ICD-10 block of malignant neoplasms.
-func isMalignancyCode(code coding) bool {
-	return strings.Contains(code.System, "icd-10") && strings.HasPrefix(code.Code, "C")
-}
-
-func (c *Collector) isCancer(diagnosis mapping.Term) bool {
-	cancerType, isMapped := mapping.Lookup(c.mapping.Diagnoses, diagnosis)
-	if isMapped {
-		return cancerType != mapping.Ignore
-	}
-	// Only a full name counts: an abbreviation such as "ES" or "MDS" has other meanings in a problem list.
-	return slices.ContainsFunc(diagnosis.Names, c.mapping.Definition.Vocabulary.IsCancerTypeName)
+	return c.readMarkerTest(item)
 }

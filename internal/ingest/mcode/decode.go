@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -17,10 +18,18 @@ import (
 // maxBundleDepth is the limit on bundles nested in bundles.
 const maxBundleDepth = 4
 
-// entry is a decoded resource, with its fullUrl if it is in a Bundle.
+// entry is what a Collector takes from one resource, Bundle or other JSON document.
 type entry struct {
+	// resourceType is empty for a document that is not a FHIR resource.
+	resourceType string
+	// record is nil for a resource that no chart uses.
 	record  *record
+	patient *patient
 	fullURL string
+	// contactDate is a date on which the patient that contactSubject refers to was seen.
+	contactSubject, contactDate string
+	page                        *searchPage
+	manifest                    *manifest
 }
 
 // envelope is any resource, a Bundle or the manifest of a bulk export.
@@ -45,48 +54,81 @@ func (e *envelope) unmarshal(document []byte) error {
 	return json.Unmarshal(document, e)
 }
 
-// decodeDocument returns the resources that a chart uses from the JSON of one resource or of a Bundle.
-func (c *Collector) decodeDocument(document []byte, fullURL string, depth int) ([]entry, error) {
+var errNotAResource = errors.New("resourceType is missing, expected a FHIR resource or Bundle")
+
+// bundleContext is what a resource inherits from the Bundle that holds it.
+type bundleContext struct {
+	fullURL    string
+	depth      int
+	isTestData bool
+}
+
+// decodeDocument decodes the JSON of one resource or of a Bundle. The last entry describes the document itself.
+func (c *Collector) decodeDocument(document []byte, parent bundleContext) ([]entry, error) {
 	envelope := freeEnvelopes.Get().(*envelope)
 	defer freeEnvelopes.Put(envelope)
 	err := envelope.unmarshal(document)
-	if err != nil && envelope.ResourceType == "" {
+	if mismatch, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); err != nil && (!isMismatch || mismatch.Field == "") {
 		return nil, describeJSONError(document, err)
 	}
-	switch envelope.ResourceType {
-	case "":
-		if envelope.TransactionTime != "" {
-			return nil, nil // the manifest of a bulk export
+	parent.isTestData = parent.isTestData || envelope.Meta.isTestData()
+	decoded := entry{resourceType: envelope.ResourceType, fullURL: parent.fullURL}
+	switch {
+	case envelope.ResourceType == "Bundle":
+		return c.decodeBundle(document, parent)
+	case envelope.ResourceType == "OperationOutcome":
+		err = checkOperationOutcome(document)
+	case envelope.ResourceType == "" && envelope.TransactionTime != "":
+		err = json.Unmarshal(document, &decoded.manifest)
+	case envelope.ResourceType == "":
+		if err = nil; parent.depth > 0 || envelope.Entry != nil || envelope.Subject.Reference != "" {
+			err = errNotAResource
 		}
-		return nil, errors.New("resourceType is missing, expected a FHIR resource or Bundle")
-	case "Bundle":
-		return c.decodeEntries(envelope.Entry, depth+1)
-	}
-	if !slices.Contains(usedResourceTypes, envelope.ResourceType) {
-		return nil, checkUnusedResourceType(envelope.ResourceType)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", envelope.ResourceType, describeJSONError(document, err))
-	}
-	if envelope.ResourceType == "Observation" && !isUsedObservation(&envelope.resource) {
-		return nil, nil
-	}
-	parsed := &envelope.resource
-	for _, date := range []string{parsed.getDate(), truncateToDate(parsed.EffectivePeriod.End)} {
-		if !isValidDate(date) {
-			return nil, fmt.Errorf("%s: date %.32q is not a FHIR date, expected YYYY-MM-DD", envelope.ResourceType, date)
+	case !slices.Contains(usedResourceTypes, envelope.ResourceType):
+		err = checkUnusedResourceType(envelope.ResourceType)
+	default:
+		if err == nil {
+			err = c.decodeUsedResource(document, envelope, parent, &decoded)
+		}
+		if err != nil {
+			err = fmt.Errorf("%s: %w", envelope.ResourceType, describeJSONError(document, err))
 		}
 	}
-	if err := parsed.checkPairSize(); err != nil {
-		return nil, fmt.Errorf("%s: %w", envelope.ResourceType, err)
+	if !parent.isTestData {
+		decoded.contactSubject, decoded.contactDate = envelope.Subject.Reference, envelope.getContactDate()
 	}
-	if id, isContained := strings.CutPrefix(parsed.MedicationReference.Reference, "#"); isContained {
-		parsed.MedicationCodeableConcept = findContainedCode(envelope.Contained, id)
-	}
-	return []entry{{c.newRecord(parsed, fullURL), fullURL}}, nil
+	return []entry{decoded}, err
 }
 
-var usedResourceTypes = []string{"Observation", "Patient", "Condition", "Medication", "MedicationRequest", "MedicationAdministration", "Bundle"}
+func (c *Collector) decodeUsedResource(document []byte, envelope *envelope, parent bundleContext, decoded *entry) (err error) {
+	item := &envelope.resource
+	if item.ResourceType == "Patient" {
+		decoded.patient, err = decodePatient(document, item, parent)
+		return err
+	}
+	if item.Meta.hasLabel("SUBSETTED") {
+		return &IncompleteError{"has a resource with the tag SUBSETTED, whose omitted elements can change its meaning"}
+	}
+	if item.ResourceType == "Observation" && !isUsedObservation(item) {
+		return nil
+	}
+	if id, isContained := strings.CutPrefix(item.MedicationReference.Reference, "#"); isContained {
+		medication := findContained(envelope.Contained, id)
+		item.MedicationCodeableConcept, item.Ingredient = medication.Code, medication.Ingredient
+	}
+	if id, isContained := strings.CutPrefix(item.Specimen.Reference, "#"); isContained {
+		item.Collection = findContained(envelope.Contained, id).Collection
+	}
+	if err := item.checkPairSize(); err != nil {
+		return err
+	}
+	decoded.record, err = c.newRecord(item, parent)
+	return err
+}
+
+var usedResourceTypes = []string{
+	"Observation", "Patient", "Condition", "Medication", "MedicationRequest", "MedicationAdministration", "MedicationStatement", "Specimen", "Bundle",
+}
 
 // checkUnusedResourceType refuses a name that FHIR does not allow, because skipping its resource could lose a finding.
 func checkUnusedResourceType(name string) error {
@@ -97,39 +139,59 @@ func checkUnusedResourceType(name string) error {
 	return nil
 }
 
-func (c *Collector) decodeEntries(encoded json.RawMessage, depth int) ([]entry, error) {
-	if depth > maxBundleDepth {
+func (c *Collector) decodeBundle(document []byte, parent bundleContext) ([]entry, error) {
+	if parent.depth++; parent.depth > maxBundleDepth {
 		return nil, fmt.Errorf("bundle nesting exceeds the limit of %d levels", maxBundleDepth)
 	}
-	var items []struct {
-		FullURL  string
-		Resource json.RawMessage
+	var bundle struct {
+		Total int `json:"total"`
+		Link  []struct{ Relation, URL string }
+		Entry []struct {
+			FullURL  string
+			Resource json.RawMessage
+			Search   struct{ Mode string }
+			Request  struct{ Method string }
+			Response struct{ Status string }
+		} `json:"entry"`
 	}
-	if encoded != nil && json.Unmarshal(encoded, &items) != nil {
-		return nil, errors.New("entry must be an array of objects")
+	if err := json.Unmarshal(document, &bundle); err != nil {
+		return nil, describeJSONError(document, err)
+	}
+	page := &searchPage{total: bundle.Total}
+	for _, link := range bundle.Link {
+		switch link.Relation {
+		case "self":
+			page.selfURL = link.URL
+		case "next":
+			page.nextURL, page.hasNext = link.URL, true
+		}
 	}
 	var entries []entry
-	for index, item := range items {
+	for index, item := range bundle.Entry {
+		if item.Request.Method == http.MethodDelete || item.Response.Status >= "400" {
+			return nil, &IncompleteError{fmt.Sprintf("has a deletion or a failed request in entry[%d]", index)}
+		}
 		if item.Resource == nil {
 			continue
 		}
-		decoded, err := c.decodeDocument(item.Resource, item.FullURL, depth)
+		parent.fullURL = item.FullURL
+		decoded, err := c.decodeDocument(item.Resource, parent)
 		if err != nil {
 			return nil, fmt.Errorf("entry[%d]: %w", index, err)
 		}
+		page.countEntry(decoded[len(decoded)-1].resourceType, item.Search.Mode)
 		entries = append(entries, decoded...)
 	}
-	return entries, nil
+	return append(entries, entry{resourceType: "Bundle", page: page}), nil
 }
 
-// findContainedCode returns the code of the contained Medication id, or the empty concept.
-func findContainedCode(encoded json.RawMessage, id string) concept {
-	var contained []resource
-	_ = json.Unmarshal(encoded, &contained) // a type mismatch in another resource leaves the Medication decoded
+// findContained returns the contained resource id, or the empty resource.
+func findContained(encoded json.RawMessage, id string) *resource {
+	contained := decodeList[resource](encoded)
 	if index := slices.IndexFunc(contained, func(item resource) bool { return item.ID == id }); index >= 0 {
-		return contained[index].Code
+		return &contained[index]
 	}
-	return concept{}
+	return &resource{}
 }
 
 func describeJSONError(document []byte, err error) error {

@@ -2,7 +2,9 @@ package mcode
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unique"
@@ -11,18 +13,18 @@ import (
 // record is what a Collector keeps of a resource until the end of the export, when references
 // can be resolved. The parts that repeat across resources are interned.
 type record struct {
-	key string // "Type/id"
-	// updateTime is meta.lastUpdated in Unix microseconds.
-	updateTime int64
+	key        string // "Type/id"
+	version    version
 	references unique.Handle[references]
-	dates      unique.Handle[period]
+	dates      unique.Handle[dates]
 	content    unique.Handle[content]
 }
 
 // references holds the unresolved references of a resource.
 type references struct {
-	subject, medication string
-	focus               stringList
+	subject, medication, specimen string
+	// focus holds the focus of an Observation, the reasons of a medication, or the variants that an implication classifies.
+	focus stringList
 }
 
 // stringList is a comparable list. Each item is followed by itemTerminator.
@@ -45,25 +47,63 @@ func (l stringList) listItems() []string {
 	return strings.Split(string(l[:len(l)-len(itemTerminator)]), itemTerminator)
 }
 
-func (r *record) hasType(resourceType string) bool {
-	prefix, _, _ := strings.Cut(r.key, "/")
-	return prefix == resourceType
+func (r *record) getType() string {
+	resourceType, _, _ := strings.Cut(r.key, "/")
+	return resourceType
 }
 
-// newRecord is safe for concurrent use. The key of a resource without an id or fullURL ends with the slash.
-func (c *Collector) newRecord(item *resource, fullURL string) *record {
+func (r *record) hasType(resourceType string) bool { return r.getType() == resourceType }
+
+// version orders the copies of one resource. A part that the resource does not state is zero.
+type version struct {
+	// updateTime is meta.lastUpdated in Unix microseconds.
+	updateTime int64
+	// number is meta.versionId, if that is an integer.
+	number uint32
+	// serverHash identifies the server's base URL in the fullUrl.
+	serverHash uint32
+}
+
+func readVersion(item *resource, fullURL string) (read version) {
+	if updateTime, err := time.Parse(time.RFC3339, item.Meta.LastUpdated); err == nil {
+		read.updateTime = updateTime.UnixMicro()
+	}
+	if number, err := strconv.ParseUint(cmp.Or(item.Meta.VersionID, "0"), 10, 32); err == nil {
+		read.number = uint32(number)
+	}
+	if baseURL, _, isREST := strings.Cut(fullURL, "/"+item.ResourceType+"/"); isREST {
+		read.serverHash = crc32.ChecksumIEEE([]byte(baseURL))
+	}
+	return read
+}
+
+// compare returns a positive number if v is newer than other, a negative one if it is older, and 0 if they have no order.
+func (v version) compare(other version) int {
+	switch {
+	case v.serverHash != other.serverHash && v.serverHash != 0 && other.serverHash != 0:
+		return 0
+	case v.number != 0 && other.number != 0:
+		return cmp.Compare(v.number, other.number)
+	}
+	return cmp.Compare(v.updateTime, other.updateTime)
+}
+
+// newRecord is safe for concurrent use. The key of a resource without an id or fullUrl ends with the slash.
+func (c *Collector) newRecord(item *resource, parent bundleContext) (*record, error) {
+	read, targets := c.readContent(item, parent.isTestData), slices.Concat(item.Focus, item.ReasonReference)
+	if read.kind == kindImplication {
+		targets = item.DerivedFrom
+	}
 	var focus []string
-	for _, target := range slices.Concat(item.Focus, item.ReasonReference) {
+	for _, target := range targets {
 		focus = append(focus, target.Reference)
 	}
-	var updateTime time.Time // zero if it is absent or invalid
-	if item.Meta.LastUpdated != "" {
-		updateTime, _ = time.Parse(time.RFC3339, item.Meta.LastUpdated)
-	}
+	itemDates := item.readDates()
+	err := truncateDates(&itemDates.start, &itemDates.end, &itemDates.recorded)
 	return &record{
-		key: item.ResourceType + "/" + cmp.Or(item.ID, fullURL), updateTime: updateTime.UnixMicro(),
-		references: unique.Make(references{item.Subject.Reference, item.MedicationReference.Reference, newStringList(focus)}),
-		dates:      unique.Make(period{item.getDate(), truncateToDate(item.EffectivePeriod.End)}),
-		content:    unique.Make(c.readContent(item)),
-	}
+		key: item.ResourceType + "/" + cmp.Or(item.ID, parent.fullURL), version: readVersion(item, parent.fullURL),
+		references: unique.Make(references{item.Subject.Reference, item.MedicationReference.Reference, item.Specimen.Reference, newStringList(focus)}),
+		dates:      unique.Make(itemDates),
+		content:    unique.Make(read),
+	}, err
 }

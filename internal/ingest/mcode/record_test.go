@@ -26,7 +26,7 @@ func TestInvalidUTF8DoesNotSplitAName(t *testing.T) {
 	if err := collector.AddDocument(document); err != nil {
 		t.Fatal(err)
 	}
-	if drug, _ := collector.GetOrderedDrug("MedicationRequest/o"); !slices.Equal(drug.Names, []string{"a\ufffdb"}) {
+	if drug := collector.records["MedicationRequest/o"].content.Value().term.toTerm(); !slices.Equal(drug.Names, []string{"a\ufffdb"}) {
 		t.Errorf("the names are %q, expected one with a replacement character", drug.Names)
 	}
 }

@@ -1,56 +1,111 @@
 package mcode
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 )
 
 // resource is the union of the elements that this package reads from FHIR R4 resources.
 // The tags let the decoder find an element without folding its letter case.
+//
+// A json.RawMessage is an object in one resource type and an array in another. decodeList reads it when it is needed.
 type resource struct {
-	ResourceType string      `json:"resourceType"`
-	ID           string      `json:"id"`
-	Meta         metadata    `json:"meta"`
-	Extension    []extension `json:"extension"`
-	Status       string      `json:"status"`
-	Code         concept     `json:"code"`
-	Subject      reference   `json:"subject"`
+	ResourceType      string          `json:"resourceType"`
+	ID                string          `json:"id"`
+	Meta              metadata        `json:"meta"`
+	Extension         []extension     `json:"extension"`
+	ModifierExtension []extension     `json:"modifierExtension"`
+	Status            string          `json:"status"`
+	Category          json.RawMessage `json:"category"`
+	Code              concept         `json:"code"`
+	Subject           reference       `json:"subject"`
 
 	// Condition
-	ClinicalStatus     concept        `json:"clinicalStatus"`
-	VerificationStatus concept        `json:"verificationStatus"`
-	OnsetDateTime      string         `json:"onsetDateTime"`
-	RecordedDate       string         `json:"recordedDate"`
-	Stage              []stageSummary `json:"stage"`
+	ClinicalStatus     concept         `json:"clinicalStatus"`
+	VerificationStatus concept         `json:"verificationStatus"`
+	OnsetDateTime      string          `json:"onsetDateTime"`
+	OnsetPeriod        period          `json:"onsetPeriod"`
+	AbatementDateTime  string          `json:"abatementDateTime"`
+	AbatementPeriod    period          `json:"abatementPeriod"`
+	AbatementString    string          `json:"abatementString"`
+	RecordedDate       string          `json:"recordedDate"`
+	Stage              []stageSummary  `json:"stage"`
+	BodySite           json.RawMessage `json:"bodySite"`
+	Encounter          reference       `json:"encounter"`
 
-	// Observation and MedicationAdministration
+	// Observation, MedicationAdministration and MedicationStatement
 	EffectiveDateTime    string      `json:"effectiveDateTime"`
 	EffectiveInstant     string      `json:"effectiveInstant"`
 	Issued               string      `json:"issued"`
 	EffectivePeriod      period      `json:"effectivePeriod"`
 	Focus                []reference `json:"focus"`
+	Specimen             reference   `json:"specimen"`
+	DerivedFrom          []reference `json:"derivedFrom"`
 	ValueCodeableConcept concept     `json:"valueCodeableConcept"`
 	ValueString          string      `json:"valueString"`
+	ValueBoolean         *bool       `json:"valueBoolean"`
 	Interpretation       []concept   `json:"interpretation"`
 	Component            []component `json:"component"`
 
-	// MedicationRequest and MedicationAdministration
-	Intent                    string      `json:"intent"`
-	AuthoredOn                string      `json:"authoredOn"`
-	DoNotPerform              bool        `json:"doNotPerform"`
-	MedicationCodeableConcept concept     `json:"medicationCodeableConcept"`
-	MedicationReference       reference   `json:"medicationReference"`
-	ReasonReference           []reference `json:"reasonReference"`
+	// Medication, MedicationRequest, MedicationAdministration and MedicationStatement
+	Intent                    string           `json:"intent"`
+	AuthoredOn                string           `json:"authoredOn"`
+	DateAsserted              string           `json:"dateAsserted"`
+	DoNotPerform              bool             `json:"doNotPerform"`
+	StatusReason              json.RawMessage  `json:"statusReason"`
+	MedicationCodeableConcept concept          `json:"medicationCodeableConcept"`
+	MedicationReference       reference        `json:"medicationReference"`
+	Ingredient                []ingredient     `json:"ingredient"`
+	ReasonCode                []concept        `json:"reasonCode"`
+	ReasonReference           []reference      `json:"reasonReference"`
+	ReportedBoolean           bool             `json:"reportedBoolean"`
+	ReportedReference         reference        `json:"reportedReference"`
+	InformationSource         reference        `json:"informationSource"`
+	Dosage                    json.RawMessage  `json:"dosage"`
+	DosageInstruction         []dosage         `json:"dosageInstruction"`
+	DispenseRequest           *dispenseRequest `json:"dispenseRequest"`
+
+	// Specimen and Encounter
+	Collection collection `json:"collection"`
+	Period     period     `json:"period"`
+}
+
+// decodeList decodes an element that is one object or an array. An absent element gives no item.
+func decodeList[T any](encoded json.RawMessage) []T {
+	if bytes.HasPrefix(encoded, []byte("{")) {
+		encoded = slices.Concat([]byte("["), encoded, []byte("]"))
+	}
+	var items []T
+	if len(encoded) > 0 {
+		_ = json.Unmarshal(encoded, &items) // the syntax is valid, and a type mismatch leaves the other elements decoded
+	}
+	return items
 }
 
 type metadata struct {
 	Profile     []string `json:"profile"`
 	LastUpdated string   `json:"lastUpdated"`
+	VersionID   string   `json:"versionId"`
+	Security    []coding `json:"security"`
+	Tag         []coding `json:"tag"`
+}
+
+func (m *metadata) hasLabel(codes ...string) bool {
+	return concept{Coding: m.Security}.hasCode(codes...) || concept{Coding: m.Tag}.hasCode(codes...)
+}
+
+// isTestData reports whether the resource has HL7's label for test data or for training.
+func (m *metadata) isTestData() bool { return m.hasLabel("HTEST", "TRAIN") }
+
+type collection struct {
+	CollectedDateTime string `json:"collectedDateTime"`
+	CollectedPeriod   period `json:"collectedPeriod"`
 }
 
 type extension struct {
@@ -123,6 +178,19 @@ func (c concept) toTerm() mapping.Term {
 	return term
 }
 
+// joinNames returns the names of concepts as one text, for a pattern to search.
+func joinNames(concepts ...concept) string {
+	var names []string
+	for _, item := range concepts {
+		names = append(names, item.toTerm().Names...)
+	}
+	return strings.Join(names, "\n")
+}
+
+func hasAnyCode(concepts []concept, codes ...string) bool {
+	return slices.ContainsFunc(concepts, func(item concept) bool { return item.hasCode(codes...) })
+}
+
 func (r *resource) getValue() concept {
 	return concept{r.ValueCodeableConcept.Coding, cmp.Or(r.ValueCodeableConcept.Text, r.ValueString)}
 }
@@ -153,30 +221,17 @@ func (r *resource) listComponents(codes ...string) []concept {
 	return values
 }
 
-// getDate returns the clinically relevant date of the resource.
-func (r *resource) getDate() string {
-	_, assertedDate := r.getExtension("condition-assertedDate")
-	return truncateToDate(cmp.Or(r.EffectiveDateTime, r.EffectiveInstant, r.EffectivePeriod.Start, r.Issued,
-		r.AuthoredOn, r.OnsetDateTime, assertedDate, r.RecordedDate))
-}
-
-func truncateToDate(dateTime string) string {
-	date, _, _ := strings.Cut(dateTime, "T")
-	return date
-}
-
-// isValidDate reports whether date is empty, YYYY, YYYY-MM or YYYY-MM-DD.
-func isValidDate(date string) bool {
-	_, err := time.Parse(time.DateOnly[:min(len(date), len(time.DateOnly))], date)
-	return err == nil && slices.Contains([]int{0, 4, 7, 10}, len(date))
-}
-
 // isVoid reports whether the resource records something that was retracted or did not occur.
 func (r *resource) isVoid() bool {
 	switch r.Status {
-	case "entered-in-error", "cancelled", "draft", "not-done", "registered":
+	case "entered-in-error", "cancelled", "draft", "not-done", "registered", "not-taken", "intended":
 		return true
 	}
 	return r.DoNotPerform || r.Intent == "proposal" || r.Intent == "plan" || r.Intent == "option" ||
 		r.VerificationStatus.hasCode("entered-in-error", "refuted", "unconfirmed", "provisional", "differential")
+}
+
+// hasCodedValue reports whether an Observation has a concept, a text or a Boolean as its value.
+func (r *resource) hasCodedValue() bool {
+	return len(r.ValueCodeableConcept.Coding) > 0 || r.ValueCodeableConcept.Text != "" || r.ValueString != "" || r.ValueBoolean != nil
 }

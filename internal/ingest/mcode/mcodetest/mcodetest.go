@@ -55,6 +55,20 @@ func NewCancer(code, display string) Object {
 	return newResource("Condition", code, "primary-cancer-condition").With("code", NewConcept(code, display))
 }
 
+// NewProblem returns an entry of the problem list without an mCODE profile, whose id is its ICD-10-CM code.
+func NewProblem(code, display string) Object {
+	return newResource("Condition", code, "").With("meta", nil).With("category", []Object{NewConcept("problem-list-item", "")}).
+		With("code", Object{"coding": []Object{{"system": "http://hl7.org/fhir/sid/icd-10-cm", "code": code, "display": display}}})
+}
+
+// NewVisitDiagnosis returns the diagnosis of an encounter.
+func NewVisitDiagnosis(date, code, display string) Object {
+	return NewProblem(code, display).With("id", code+"-"+date).With("category", []Object{NewConcept("encounter-diagnosis", "")}).With("recordedDate", date)
+}
+
+// NewPatient returns a Patient.
+func NewPatient(id string) Object { return Object{"resourceType": "Patient", "id": id} }
+
 // NewMetastasis returns a secondary cancer condition.
 func NewMetastasis(date string) Object {
 	return newResource("Condition", "metastasis", "secondary-cancer-condition").With("onsetDateTime", date)

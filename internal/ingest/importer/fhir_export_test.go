@@ -1,0 +1,70 @@
+package importer
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
+)
+
+func readDocuments(t *testing.T, documents ...fhir.Object) (*Result, error) {
+	files := map[string]string{}
+	for index, document := range append(documents, lungCancer, firstDose, response) {
+		files[fmt.Sprint(index, ".json")] = string(document.Encode())
+	}
+	return readFiles(t, files, "", fhirMapping)
+}
+
+func TestIncompleteOrCollidingExportIsRefused(t *testing.T) {
+	newPage := func(relation string) fhir.Object {
+		return fhir.NewBundle(response).With("link", []fhir.Object{{"relation": relation, "url": "https://fhir.example/page2"}})
+	}
+	newManifest := func(files ...fhir.Object) fhir.Object { return fhir.Object{"transactionTime": "2021", "output": files} }
+	newPerson := func(number string) fhir.Object {
+		return fhir.NewPatient("secret").With("identifier", []fhir.Object{{"system": "mrn", "value": number}})
+	}
+	newer := fhir.Object{"lastUpdated": "2021-01-01T00:00:00Z"}
+	for name, test := range map[string]struct {
+		documents []fhir.Object
+		cause     string // empty for a complete export
+	}{
+		"first page":       {[]fhir.Object{newPage("next")}, "further pages"},
+		"last page":        {[]fhir.Object{newPage("self").With("total", 2)}, "1 of 2 results"},
+		"linked pages":     {[]fhir.Object{newPage("next"), newPage("self")}, ""},
+		"counted pages":    {[]fhir.Object{newPage("next").With("total", 2), newPage("previous").With("total", 2)}, ""},
+		"error":            {[]fhir.Object{{"resourceType": "OperationOutcome", "issue": []fhir.Object{{"severity": "error"}}}}, "OperationOutcome"},
+		"truncated file":   {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "count": 2})}, "manifest lists at least 2"},
+		"absent file":      {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/3.json"}, fhir.Object{"type": "Observation", "url": "/4.json"})}, "4.json"},
+		"renamed file":     {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/a", "count": 1})}, ""},
+		"incremental":      {[]fhir.Object{newManifest().With("request", "https://fhir.example/$export?_since=2020")}, "_since"},
+		"two people":       {[]fhir.Object{newPerson("1"), newPerson("2").With("meta", newer)}, "same id"},
+		"two subjects":     {[]fhir.Object{response.With("meta", newer).With("subject", fhir.Object{"reference": "Patient/secret"})}, "same id"},
+		"unordered copies": {[]fhir.Object{response.With("effectiveDateTime", "2020-05-01")}, "same id"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if result, err := readDocuments(t, test.documents...); test.cause == "" {
+				requireRegimens(t, result, err, "LUAD /1 cisplatin S?? []")
+			} else {
+				requireError(t, err, test.cause)
+			}
+		})
+	}
+}
+
+func TestMergedRecordsAreOnePatient(t *testing.T) {
+	newLinked := func(id, linkType, otherID string) fhir.Object {
+		return fhir.NewPatient(id).With("link", []fhir.Object{{"type": linkType, "other": fhir.Object{"reference": "Patient/" + otherID}}})
+	}
+	copyTo := func(resource fhir.Object, id string) fhir.Object {
+		return resource.With("id", id).With("subject", fhir.Object{"reference": "Patient/" + id})
+	}
+	number := []fhir.Object{{"system": "https://hospital.example/mrn", "value": "4711"}}
+	result, err := readDocuments(t, newLinked("a", "replaced-by", "b"), newLinked(fhir.PatientID, "replaces", "b").With("identifier", number),
+		fhir.NewPatient("z").With("identifier", number).With("deceasedDateTime", "2020-05-01"),
+		copyTo(lungCancer, "a"), copyTo(firstDose, "a"), copyTo(response, "a"), copyTo(fhir.NewVariant("2020-01-05", "KRAS", "p.G12C"), "b"))
+	requireRegimens(t, result, err, "LUAD /1 cisplatin SFF [KRAS:G12C]")
+	if expected := map[string]string{"a": fhir.PatientID, "b": fhir.PatientID, "z": fhir.PatientID}; !maps.Equal(result.MergedPatientIDs, expected) || result.Courses[0].PatientID != fhir.PatientID {
+		t.Errorf("got the merged ids %v and the patient %s, expected %v", result.MergedPatientIDs, result.Courses[0].PatientID, expected)
+	}
+}

@@ -1,0 +1,203 @@
+package mcode
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+const (
+	// maxCancerCount is the limit on the distinct primary cancers of one chart.
+	maxCancerCount = 32
+	// marginDayCount is how long before its diagnosis, or after its abatement or last visit, a fact can belong to a cancer.
+	marginDayCount = 365
+	// maxDurationDayCount is the assumed duration of an inactive cancer without an abatement date.
+	maxDurationDayCount = 5 * 365
+)
+
+// Cancer is one primary cancer, which any number of Conditions record.
+type Cancer struct {
+	Diagnosis mapping.Term
+	// Type is an OncoTree code or mapping.Ignore. It is empty if Err says why the diagnosis has no translation.
+	Type string
+	Err  error
+	// IsActive is false for a cancer that is resolved, inactive or in remission, or whose only records are old visits.
+	IsActive bool
+	// IsVisitOnly is true if only the diagnoses of encounters record the cancer.
+	IsVisitOnly bool
+
+	condition conditionState
+	// impliedFindings are those that the name of the diagnosis states, as in "triple-negative breast cancer".
+	impliedFindings []profile.Biomarker
+	lineage         []string
+	stage           stageGroup
+	// onsetDate is stated by a Condition that is not a visit. firstDate and lastDate span every Condition's date.
+	onsetDate, firstDate, lastDate, abatementDate string
+}
+
+func getEarlierDate(first, second string) string {
+	return min(cmp.Or(first, second), cmp.Or(second, first))
+}
+
+func (b *chartBuilder) newCancer(item *record) *Cancer {
+	read, stated := item.content.Value(), item.dates.Value()
+	onsetDate, recordedDate := b.cleanDate(stated.start), b.cleanDate(stated.recorded)
+	cancer := &Cancer{
+		Diagnosis: read.term.toTerm(), IsActive: !read.condition.isInactive, IsVisitOnly: read.condition.isVisit, condition: read.condition,
+		firstDate: cmp.Or(onsetDate, recordedDate), lastDate: max(onsetDate, recordedDate), abatementDate: b.cleanDate(stated.end),
+	}
+	if !cancer.IsVisitOnly {
+		cancer.onsetDate = onsetDate
+	}
+	cancer.stage = stageGroup{Origin{Key: item.key, Date: cancer.firstDate}, read.stage}
+	resolved := b.resolveDiagnosis(read.term)
+	cancer.Type, cancer.impliedFindings, cancer.Err = resolved.cancerType, resolved.findings, resolved.err
+	cancer.lineage = b.mapping.Definition.Vocabulary.Lineage(cancer.Type)
+	return cancer
+}
+
+// hasRelatedDiagnosis reports whether the diagnoses of two cancers can describe one tumor.
+func (c *Cancer) hasRelatedDiagnosis(other *Cancer) bool {
+	hasSameSite := c.condition.siteCode != "" && c.condition.siteCode == other.condition.siteCode
+	switch {
+	case other.condition.siteCode == unspecifiedSiteCode && (other.IsVisitOnly || other.Err != nil):
+		return true
+	case len(c.lineage) == 0 || len(other.lineage) == 0:
+		return newStoredTerm(c.Diagnosis) == newStoredTerm(other.Diagnosis) || hasSameSite && other.IsVisitOnly
+	case other.IsVisitOnly && !c.IsVisitOnly: // A billing code names the organ, not the histology.
+		return hasSameSite || c.lineage[len(c.lineage)-1] == other.lineage[len(other.lineage)-1]
+	}
+	return slices.Contains(c.lineage, other.Type) || slices.Contains(other.lineage, c.Type)
+}
+
+// isSameTumor is false for cancers on opposite sides, and for a cancer that began after the other had ended.
+func (c *Cancer) isSameTumor(other *Cancer) bool {
+	if c.condition.side != other.condition.side && c.condition.side != "" && other.condition.side != "" {
+		return false
+	}
+	return c.hasRelatedDiagnosis(other) && (other.IsVisitOnly || c.getEndDate() >= other.firstDate && other.getEndDate() >= c.firstDate)
+}
+
+// getEndDate returns the last date on which a fact without a reference can belong to the cancer.
+func (c *Cancer) getEndDate() string {
+	switch {
+	case c.IsVisitOnly:
+		return cmp.Or(addDays(c.lastDate, marginDayCount), latestDate)
+	case c.IsActive:
+		return latestDate
+	}
+	return cmp.Or(addDays(c.abatementDate, marginDayCount), addDays(c.firstDate, maxDurationDayCount), latestDate)
+}
+
+// merge adds another Condition of the tumor. The problem list decides whether it is active.
+func (c *Cancer) merge(other *Cancer) {
+	if c.IsVisitOnly == other.IsVisitOnly {
+		c.IsActive, c.abatementDate = c.IsActive || other.IsActive, max(c.abatementDate, other.abatementDate)
+		c.condition.side = cmp.Or(c.condition.side, other.condition.side)
+	}
+	if c.onsetDate != "" {
+		c.onsetDate = getEarlierDate(c.onsetDate, other.firstDate)
+	}
+	if other.stage.stage != "" && (c.stage.stage == "" || other.stage.Date < c.stage.Date) {
+		c.stage = other.stage
+	}
+	c.firstDate, c.lastDate = getEarlierDate(c.firstDate, other.firstDate), max(c.lastDate, other.lastDate)
+	c.condition.siteCode = cmp.Or(c.condition.siteCode, other.condition.siteCode)
+}
+
+// addCancers groups Conditions into tumors. The problem list and then the most specific diagnosis name each tumor.
+func (b *chartBuilder) addCancers(conditions []*Cancer) {
+	getPrecedence := func(cancer *Cancer) int {
+		if cancer.IsVisitOnly {
+			return len(cancer.lineage)
+		}
+		return len(cancer.lineage) + 100
+	}
+	slices.SortStableFunc(conditions, func(first, second *Cancer) int { return getPrecedence(second) - getPrecedence(first) })
+	for _, next := range conditions {
+		matches := filterCancers(b.Cancers, func(cancer *Cancer) bool { return cancer.isSameTumor(next) })
+		switch {
+		case len(matches) == 1:
+			matches[0].merge(next)
+		case len(matches) == 0 && len(b.Cancers) == maxCancerCount:
+			b.Exclusion = "the count of primary cancers exceeds the limit of 32"
+			return
+		case len(matches) == 0:
+			matches, b.Cancers = []*Cancer{next}, append(b.Cancers, next)
+		}
+		b.cancersByKey[next.stage.Key] = matches
+	}
+	for _, cancer := range b.Cancers {
+		cancer.IsActive = cancer.IsActive && (!cancer.IsVisitOnly || !toRange(cancer.getEndDate()).IsBefore(b.latestDay))
+	}
+}
+
+func filterCancers(cancers []*Cancer, isKept func(*Cancer) bool) []*Cancer {
+	return slices.DeleteFunc(slices.Clone(cancers), func(cancer *Cancer) bool { return !isKept(cancer) })
+}
+
+// selectCancers returns the cancers that a fact of date can belong to. named holds those that it refers to, if any.
+func (b *chartBuilder) selectCancers(named []*Cancer, date string) []*Cancer {
+	candidates, latestOnset := named, cmp.Or(addDays(date, marginDayCount), latestDate)
+	if len(named) == 0 {
+		candidates = filterCancers(b.Cancers, func(cancer *Cancer) bool { return cancer.onsetDate <= latestOnset })
+	}
+	if len(candidates) > 1 {
+		if current := filterCancers(candidates, func(cancer *Cancer) bool { return cancer.firstDate <= latestOnset && date <= cancer.getEndDate() }); len(current) > 0 {
+			return current
+		}
+	}
+	return candidates
+}
+
+// resolveTargets reads the focus or the reasons of a resource. It returns the cancers that they name,
+// whether any of them concerns cancer, and otherwise why the resource is not about a cancer of the chart.
+func (b *chartBuilder) resolveTargets(item *record, read *content) (named []*Cancer, isRelated bool, exclusion string) {
+	isNamed := map[*Cancer]bool{}
+	for _, target := range item.references.Value().focus.listItems() {
+		key := b.resolveReference(target)
+		for _, cancer := range b.cancersByKey[key] {
+			isNamed[cancer] = true
+		}
+		if isCancerRelated, isPresent := b.otherConditions[key]; isCancerRelated {
+			isRelated = true
+		} else if isPresent {
+			exclusion = reasonOtherCondition
+		} else if read.kind == kindDose && strings.HasPrefix(key, "Condition/") {
+			exclusion = "the reason is a Condition that the export lacks"
+		}
+	}
+	if len(isNamed) > 0 {
+		return filterCancers(b.Cancers, func(cancer *Cancer) bool { return isNamed[cancer] }), true, ""
+	}
+	if read.reason != (storedTerm{}) {
+		return b.resolveReasonCode(read, isRelated)
+	}
+	if isRelated {
+		exclusion = ""
+	}
+	return nil, isRelated, exclusion
+}
+
+func (b *chartBuilder) resolveReasonCode(read *content, hasRelatedReference bool) (named []*Cancer, isRelated bool, exclusion string) {
+	resolved := b.resolveDiagnosis(read.reason)
+	// A reasonCode is a billing code, like the diagnosis of a visit.
+	reason := &Cancer{Diagnosis: read.reason.toTerm(), Type: resolved.cancerType, Err: resolved.err, IsVisitOnly: true, condition: read.condition}
+	reason.lineage = b.mapping.Definition.Vocabulary.Lineage(reason.Type)
+	named = filterCancers(b.Cancers, func(cancer *Cancer) bool { return cancer.hasRelatedDiagnosis(reason) })
+	// Without a translation and a site on both sides, two diagnoses are not known to differ.
+	isComparable := func(cancer *Cancer) bool {
+		return len(cancer.lineage) > 0 && len(reason.lineage) > 0 || cancer.condition.siteCode != "" && reason.condition.siteCode != ""
+	}
+	switch {
+	case len(named) > 0:
+	case len(filterCancers(b.Cancers, isComparable)) == len(b.Cancers):
+		return nil, false, "the reason is a cancer for which the patient has no confirmed Condition"
+	case !read.hasCancerReason && !hasRelatedReference && len(reason.lineage) == 0:
+		return nil, false, reasonOtherCondition
+	}
+	return named, true, ""
+}

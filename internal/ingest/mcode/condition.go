@@ -1,0 +1,163 @@
+package mcode
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/ingest/mapping"
+)
+
+// conditionState holds the coded facts of a primary cancer Condition.
+type conditionState struct {
+	// siteCode is the ICD-10 category, such as C34, or "".
+	siteCode string
+	// side is "left", "right" or "".
+	side string
+	// isVisit is true for the diagnosis of an encounter, which says nothing of the time since.
+	isVisit, isInactive bool
+}
+
+var (
+	// ICD-10 codes, without the dot.
+	secondaryCodePattern   = regexp.MustCompile(`^C(7[789B]|800)`)
+	neoplasmCodePattern    = regexp.MustCompile(`^(C\d|D[0-3]|D4[0-9]|Z51[01])`)
+	lateralSiteCodePattern = regexp.MustCompile(`^C(?:34[0-9]|50[0-9][12]|56|64)([12])$`)
+
+	// malignancyPattern matches the name of a cancer, unless otherConditionPattern matches it too.
+	malignancyPattern = regexp.MustCompile(`(?i)malignant (\w+ ){0,2}(neoplas|tumou?r)|\bcancer\b|carcinoma|sarcoma|lymphoma|leuka?emia|melanoma|myeloma|blastoma|glioma|` +
+		`astrocytoma|mesothelioma|seminoma`)
+	otherConditionPattern = regexp.MustCompile(`(?i)history|\bh/o\b|\bf?hx\b|screening|suspect|suspici|possible|rule out|family|\brisk (of|for)|at risk|fear|susceptib|predispos|hereditary|` +
+		`pain|fatigue|cachexia|an(a)?emia|due to|(cancer|malignancy)[- ](related|associated)|associated with|benign|in situ|ameloblastoma|survivor|antigen|no evidence`)
+	metastasisPattern = regexp.MustCompile(`(?i)^secondary (malignant|\w*carcinoma|cancer)|^metastatic (malignant neoplasm|\w*carcinoma|cancer) to|^metastas[ie]s|^\w+( \w+)? (metastas[ie]s|mets)$|carcinomatosis`)
+	cancerCarePattern = regexp.MustCompile(`(?i)neoplas|tumou?r|metasta|chemo|immunotherap|oncolog|progression|protocol|palliat|adjuvant|maintenance|\bcycle\b|\bline\b`)
+	sidePattern       = regexp.MustCompile(`(?i)\b(left|right)\b`)
+)
+
+// unspecifiedSiteCode is the ICD-10 category of a malignant neoplasm without a site.
+const unspecifiedSiteCode = "C80"
+
+// listICDCodes returns the ICD-10 and ICD-O codes of a concept, without their dots.
+func listICDCodes(diagnosis concept) []string {
+	var codes []string
+	for _, item := range diagnosis.Coding {
+		system := strings.ToLower(item.System)
+		if strings.Contains(system, "icd") || strings.HasSuffix(system, "113883.6.90") || strings.HasSuffix(system, "113883.6.3") || system == "" && strings.Index(item.Code, ".") == 3 {
+			codes = append(codes, strings.ToUpper(strings.ReplaceAll(item.Code, ".", "")))
+		}
+	}
+	return codes
+}
+
+// findSiteCode returns the ICD-10 category of a primary malignant neoplasm, or "".
+func findSiteCode(diagnosis concept) string {
+	for _, code := range listICDCodes(diagnosis) {
+		if len(code) >= 3 && code[0] == 'C' && code[1] <= '9' && !secondaryCodePattern.MatchString(code) {
+			return code[:3]
+		}
+	}
+	if diagnosis.hasCode("363346000") { // SNOMED CT: malignant neoplastic disease
+		return unspecifiedSiteCode
+	}
+	return ""
+}
+
+// isCancerRelated reports whether a reason for treatment is a neoplasm or its care.
+func isCancerRelated(reason concept) bool {
+	names := joinNames(reason)
+	return slices.ContainsFunc(listICDCodes(reason), neoplasmCodePattern.MatchString) || malignancyPattern.MatchString(names) || cancerCarePattern.MatchString(names)
+}
+
+// maxPairBytes bounds the codes that a Condition gets from pairing each of its codings with each histology coding.
+const maxPairBytes = 64 << 10
+
+func (r *resource) getHistology() concept {
+	histology, _ := r.getExtension("mcode-histology-morphology-behavior")
+	return histology
+}
+
+func (r *resource) checkPairSize() error {
+	countBytes := func(codings []coding) (byteCount int) {
+		for _, item := range codings {
+			byteCount += len(item.Code) + 1
+		}
+		return byteCount
+	}
+	sites, morphologies := r.Code.Coding, r.getHistology().Coding
+	if len(sites)*countBytes(morphologies)+len(morphologies)*countBytes(sites) > maxPairBytes {
+		return fmt.Errorf("the pairs of %d codings and %d histology codings exceed the limit of %d KiB", len(sites), len(morphologies), maxPairBytes>>10)
+	}
+	return nil
+}
+
+func (r *resource) getDiagnosis() mapping.Term {
+	diagnosis := r.Code.toTerm()
+	var pairCodes []string
+	for _, morphology := range slices.Backward(r.getHistology().toTerm().Codes) {
+		for _, code := range diagnosis.Codes {
+			pairCodes = append(pairCodes, code+"+"+morphology)
+		}
+	}
+	diagnosis.Codes = append(pairCodes, diagnosis.Codes...)
+	return diagnosis
+}
+
+// classifyCondition uses the diagnosis as well as meta.profile, which servers often omit.
+func (c *Collector) classifyCondition(item *resource, diagnosis mapping.Term) contentKind {
+	cancerType, isMapped := mapping.Lookup(c.mapping.Diagnoses, diagnosis)
+	codes := listICDCodes(item.Code)
+	switch {
+	case item.hasProfile("mcode-secondary-cancer-condition"):
+		return kindMetastasis
+	case findSiteCode(item.Code) != "":
+		return kindCancer
+	case slices.ContainsFunc(codes, secondaryCodePattern.MatchString):
+		return kindMetastasis
+	case item.hasProfile("mcode-primary-cancer-condition"), isMapped && cancerType != mapping.Ignore:
+		return kindCancer
+	case isMapped:
+		return kindNone
+	case slices.ContainsFunc(codes, func(code string) bool { return strings.HasPrefix(code, "Z") }): // a history or a screening
+		return kindNone
+	// Only a full name counts: an abbreviation such as "ES" or "MDS" has other meanings in a problem list.
+	case slices.ContainsFunc(diagnosis.Names, c.mapping.Definition.Vocabulary.IsCancerTypeName):
+		return kindCancer
+	case slices.ContainsFunc(diagnosis.Names, metastasisPattern.MatchString):
+		return kindMetastasis
+	case slices.ContainsFunc(diagnosis.Names, malignancyPattern.MatchString) && !slices.ContainsFunc(diagnosis.Names, otherConditionPattern.MatchString):
+		return kindCancer
+	}
+	return kindNone
+}
+
+func (c *Collector) readCondition(item *resource) content {
+	diagnosis := item.getDiagnosis()
+	read := content{kind: c.classifyCondition(item, diagnosis)}
+	if read.kind != kindCancer {
+		read.isCancerRelated = read.kind == kindMetastasis || isCancerRelated(item.Code)
+		return read
+	}
+	categories := decodeList[concept](item.Category)
+	read.term, read.condition = newStoredTerm(diagnosis), conditionState{
+		siteCode: findSiteCode(item.Code), side: findSide(item),
+		isVisit: !hasAnyCode(categories, "problem-list-item") &&
+			(hasAnyCode(categories, "encounter-diagnosis") || len(categories) == 0 && item.Encounter.Reference != "" && len(item.ClinicalStatus.Coding) == 0),
+		isInactive: item.ClinicalStatus.hasCode("inactive", "remission", "resolved") ||
+			len(item.ClinicalStatus.Coding) == 0 && cmp.Or(item.AbatementDateTime, item.AbatementPeriod.End, item.AbatementString) != "",
+	}
+	for _, stage := range item.Stage {
+		read.stage = cmp.Or(parseStageGroup(stage.Summary), read.stage)
+	}
+	return read
+}
+
+func findSide(item *resource) string {
+	for _, code := range listICDCodes(item.Code) {
+		if match := lateralSiteCodePattern.FindStringSubmatch(code); match != nil {
+			return map[string]string{"1": "right", "2": "left"}[match[1]]
+		}
+	}
+	return strings.ToLower(sidePattern.FindString(joinNames(append(decodeList[concept](item.BodySite), item.Code)...)))
+}

@@ -1,0 +1,145 @@
+package mcode
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// AnyGene is in Note.UnreadGenes for a variant whose gene is not readable.
+const AnyGene = "*"
+
+// testResult is the content of a variant or of a tumor marker test.
+type testResult struct {
+	name string
+	// biomarkers holds a gene and a variant for each finding.
+	biomarkers, unreadGenes stringList
+	isGermline              bool
+}
+
+func (r *testResult) addFinding(biomarker profile.Biomarker) {
+	r.biomarkers += newStringList([]string{biomarker.Gene, biomarker.Variant})
+}
+
+// finding is a biomarker. Its Date is that of the sample.
+type finding struct {
+	Origin
+	biomarker  profile.Biomarker
+	reportDate string
+	// isMarkerResult is true for a test whose next result replaces this one.
+	isMarkerResult bool
+	// isGermline is true for an inherited variant, which every cancer of the patient has.
+	isGermline bool
+	// hasPlaceholderDate is true if the finding is not known to precede any date but Now.
+	hasPlaceholderDate bool
+}
+
+func (b *chartBuilder) addFindings(item *record, read *content) {
+	stated := item.dates.Value()
+	sampleDate, reportDate := cmp.Or(stated.start, stated.recorded), cmp.Or(b.cleanDate(stated.recorded), b.cleanDate(stated.start))
+	if specimen := b.records[b.resolveReference(item.references.Value().specimen)]; specimen != nil {
+		sampleDate = cmp.Or(b.cleanDate(specimen.dates.Value().start), sampleDate)
+	}
+	next := finding{
+		Origin: Origin{Key: item.key, Date: cmp.Or(b.cleanDate(sampleDate), reportDate)}, reportDate: reportDate,
+		isMarkerResult: read.kind == kindMarkerTest, isGermline: read.result.isGermline,
+	}
+	next.hasPlaceholderDate = sampleDate != "" && next.Date == ""
+	addNote := func(reason string, unreadGenes ...string) {
+		b.Notes = append(b.Notes, Note{item.key, reason, read.result.name, unreadGenes, next.Cancers})
+	}
+	named, _, exclusion := b.resolveTargets(item, read)
+	if next.Cancers = b.selectCancers(named, next.Date); next.isGermline {
+		next.Cancers, exclusion = b.Cancers, ""
+	} else if len(next.Cancers) == 0 {
+		exclusion = reasonBeforeDiagnosis
+	}
+	if exclusion = cmp.Or(b.exclusionsByKey[item.key], exclusion); exclusion != "" {
+		addNote(exclusion)
+		return
+	}
+	if read.note != "" {
+		addNote(read.note, read.result.unreadGenes.listItems()...)
+	}
+	var genes []string
+	for pair := range slices.Chunk(read.result.biomarkers.listItems(), 2) {
+		next.biomarker = profile.Biomarker{Gene: pair[0], Variant: pair[1]}
+		b.findings, genes = append(b.findings, next), append(genes, pair[0])
+	}
+	switch {
+	case len(genes) == 0 || next.isGermline:
+	case len(next.Cancers) > 1:
+		addNote(reasonSeveralCancers, genes...)
+	case next.hasPlaceholderDate:
+		addNote(reasonPlaceholderDate)
+	case next.Date == "":
+		addNote("the result has no date, and counts from the diagnosis")
+	case !isCompleteDate(next.Date):
+		addNote("the result has only a year or month, and counts from its last day")
+	}
+}
+
+const (
+	// workupDayCount is the period in which several assays of one marker are taken to examine one sample.
+	workupDayCount = 30
+	// maxWorkupResultCount bounds the results of one gene that each result is compared with, on either side.
+	maxWorkupResultCount = 32
+)
+
+// isOverruledBy reports whether the normal marker result f yields to another result of its gene.
+func (f *finding) isOverruledBy(other *finding) bool {
+	switch {
+	case !other.isMarkerResult: // Sequencing finds fusions and amplifications that a stain or probe misses.
+		return other.Date <= addDays(f.Date, workupDayCount)
+	case other.biomarker.IsAlteration(): // Either of two assays establishes a positive status.
+		return other.Date == f.Date
+	}
+	// A negative HER2 hybridization leaves a low stain low.
+	return f.biomarker.Variant == resultNegative && other.biomarker.Variant == "low" && other.Date <= f.Date && f.Date <= addDays(other.Date, workupDayCount)
+}
+
+// ListFindings returns the findings that are inherited or belong to cancer.
+func (c *Chart) ListFindings(cancer *Cancer) []timeline.Finding {
+	var findings []timeline.Finding
+	resultsByGene := map[string][]*finding{} // by date
+	for index := range c.findings {
+		item := &c.findings[index]
+		if !item.isGermline && !item.belongsTo(cancer) {
+			continue
+		}
+		gene := item.biomarker.Gene
+		if !item.isMarkerResult {
+			findings = append(findings, item.toTimeline())
+		}
+		if item.isMarkerResult || item.biomarker.Variant == "amp" || item.biomarker.Variant == "fusion" || strings.Contains(item.biomarker.Variant, "::") {
+			resultsByGene[gene] = append(resultsByGene[gene], item)
+		}
+	}
+	for _, results := range resultsByGene {
+		for index, item := range results {
+			neighbors := results[max(index-maxWorkupResultCount, 0):min(index+maxWorkupResultCount, len(results))]
+			if item.isMarkerResult && (item.biomarker.IsAlteration() || !slices.ContainsFunc(neighbors, item.isOverruledBy)) {
+				findings = append(findings, item.toTimeline())
+			}
+		}
+	}
+	return findings
+}
+
+func (f *finding) toTimeline() timeline.Finding {
+	converted := timeline.Finding{Biomarker: f.biomarker}
+	switch {
+	case f.isGermline:
+	case f.hasPlaceholderDate:
+		converted.Sampled = timeline.Date{Last: Now.Last, IsKnown: true}
+	default: // An undated result precedes every dated one.
+		converted.Sampled, converted.Reported = cmp.Or(toRange(f.Date), timeline.NewDay(0)), toRange(f.reportDate)
+	}
+	if f.isMarkerResult {
+		converted.Key = f.biomarker.Gene
+	}
+	return converted
+}

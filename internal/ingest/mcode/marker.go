@@ -1,0 +1,182 @@
+package mcode
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/ingest/mapping"
+)
+
+// assay is what a tumor marker test measures.
+type assay struct {
+	gene string
+	// positiveVariant is the finding that a positive result establishes.
+	positiveVariant string
+	// isMutationTest is true for a test of selected variants, whose negative result says nothing of the rest of the gene.
+	isMutationTest bool
+}
+
+// markerAssays lists the tests with their LOINC codes, and a pattern for the name of a test with another code.
+// The patterns do not match eGFR, the PR interval or "ALK PHOS".
+var markerAssays = []struct {
+	assay
+	codes       string
+	namePattern *regexp.Regexp
+}{
+	{assay{"ER", "positive", false}, "85337-4 16112-5 40556-3", regexp.MustCompile(`(?im)^(o?estrogen receptor|ER (status|(by )?IHC)|ER$)`)},
+	{assay{"PR", "positive", false}, "85339-0 16113-3 40557-1", regexp.MustCompile(`(?im)^(progesterone receptor|Pg?R (status|(by )?IHC))`)},
+	{
+		assay{"ERBB2", "positive", false}, "48676-1 85319-2 85318-4 18474-7 31150-6 72383-3 49683-6 74860-8 74885-5",
+		regexp.MustCompile(`(?im)^(HER-?2|ERBB2)(/neu)?($|\b.*(IHC|immun|ISH\b|hybridi|status|amplif))`),
+	},
+	{assay{"CD274", "positive", false}, "83052-1 83054-7 83055-4 83056-2 83057-0", regexp.MustCompile(`(?im)^PD-?L1\b`)},
+	{assay{"MSI", "high", false}, "81695-9 81711-4", regexp.MustCompile(`(?im)^(microsatellite (instability|status)|MSI\b)`)},
+	{assay{"MMR", "", false}, "", regexp.MustCompile(`(?im)^(DNA )?mismatch repair (status|deficiency)`)},
+	{assay{"TMB", "high", false}, "94076-7", regexp.MustCompile(`(?im)^tumou?r mutation(al)? burden`)},
+	{assay{"ALK", "fusion", false}, "78205-2 47303-3", regexp.MustCompile(`(?im)^ALK\b.*(rearrang|fusion|transloc|FISH|IHC|immune stain|immunohisto)`)},
+	{assay{"ROS1", "fusion", false}, "81747-8", regexp.MustCompile(`(?im)^ROS-?1\b.*(rearrang|fusion|transloc|FISH)`)},
+	{assay{"RET", "fusion", false}, "90927-5", regexp.MustCompile(`(?im)^RET\b.*(rearrang|fusion|transloc|FISH)`)},
+	{assay{"BRAF", "V600E", true}, "85299-6", nil},
+	{assay{"BRAF", "", true}, "58415-1 58483-9 97025-1", nil},
+	{assay{"EGFR", "", true}, "21665-5", nil},
+	{assay{"KRAS", "", true}, "21702-6", nil},
+}
+
+var assaysByCode = func() map[string]assay {
+	assays := map[string]assay{}
+	for _, item := range markerAssays {
+		for code := range strings.FieldsSeq(item.codes) {
+			assays[code] = item.assay
+		}
+	}
+	return assays
+}()
+
+var (
+	// geneTestPattern matches names such as "NRAS gene mutations found", "EGFR T790M" and "NTRK1 fusion".
+	geneTestPattern = regexp.MustCompile(`(?m)^([A-Z][A-Z0-9]{2,7}) (?:[Gg]ene\b|.*\b(?i:mutation|rearrangement|fusion|amplification)|(?:p\.)?[A-Z]\d+[A-Z]\b)`)
+	// testedVariantPattern finds the variant in the name of a test.
+	testedVariantPattern = regexp.MustCompile(`\b(?:[A-Z]\d+[A-Z]|[A-Z][a-z]{2}\d+[A-Z][a-z]{2})\b|(?i:exon \d+ (?:deletion|insertion|skipping)|rearrangement|fusion|amplification)`)
+	// otherSpecimenPattern matches a test of a circulating protein, which is not the tumor's status.
+	otherSpecimenPattern = regexp.MustCompile(`(?i)\bserum\b`)
+)
+
+// findAssay returns the zero assay for an Observation that is no known test.
+func findAssay(item *resource) assay {
+	for _, code := range item.Code.Coding {
+		if found, isListed := assaysByCode[code.Code]; isListed {
+			return found
+		}
+	}
+	if !item.hasCodedValue() {
+		return assay{}
+	}
+	names := joinNames(item.Code)
+	if otherSpecimenPattern.MatchString(names) {
+		return assay{}
+	}
+	for _, candidate := range markerAssays {
+		if candidate.namePattern != nil && candidate.namePattern.MatchString(names) {
+			return candidate.assay
+		}
+	}
+	for name := range strings.Lines(names) {
+		if match := geneTestPattern.FindStringSubmatch(name); match != nil {
+			found := assay{gene: match[1], isMutationTest: true}
+			if variants := testedVariantPattern.FindAllString(name[len(found.gene):], 2); len(variants) == 1 && !strings.Contains(name, variants[0]+"/") {
+				found.positiveVariant = variants[0]
+			}
+			return found
+		}
+	}
+	return assay{}
+}
+
+const (
+	resultPositive = "positive"
+	resultNegative = "negative"
+)
+
+// resultsByCode maps the LOINC, SNOMED CT and HL7 codes of a test result to its name.
+var resultsByCode = map[string]string{
+	"LA6576-8": resultPositive, "10828004": resultPositive, "POS": resultPositive,
+	"LA9633-4": resultPositive, "52101004": resultPositive, "LA11882-0": resultPositive, "260373001": resultPositive, "DET": resultPositive,
+	"LA6577-6": resultNegative, "260385009": resultNegative, "NEG": resultNegative,
+	"LA9634-2": resultNegative, "2667000": resultNegative, "LA11883-8": resultNegative, "260415000": resultNegative, "ND": resultNegative,
+	"LA26203-2": "high", "LA14122-8": "stable", "H": "high", "L": "low", "LA11885-3": "equivocal", "42425007": "equivocal",
+}
+
+// listResults returns the spellings of values, with the synonyms of resultPositive and resultNegative replaced.
+func listResults(values ...concept) []string {
+	var results []string
+	for _, value := range values {
+		for _, code := range value.Coding {
+			results = appendName(results, resultsByCode[code.Code])
+		}
+		for _, name := range value.toTerm().Names {
+			switch mapping.Fold(name) {
+			case "positive", "pos", "present", "detected", "amplified", "rearranged":
+				name = resultPositive
+			case "negative", "neg", "absent", "notdetected", "notamplified", "nonamplified", "notrearranged":
+				name = resultNegative
+			}
+			results = append(results, name)
+		}
+	}
+	return results
+}
+
+// findBinaryResult returns resultPositive, resultNegative or "". The interpretation counts only without a coded value.
+func findBinaryResult(item *resource) string {
+	if item.ValueBoolean != nil {
+		return map[bool]string{true: resultPositive, false: resultNegative}[*item.ValueBoolean]
+	}
+	values := []concept{item.getValue()}
+	if !item.hasCodedValue() {
+		values = item.Interpretation
+	}
+	for _, result := range listResults(values...) {
+		if result == resultPositive || result == resultNegative {
+			return result
+		}
+	}
+	return ""
+}
+
+func (c *Collector) readMarkerTest(item *resource) content {
+	test, code := findAssay(item), item.Code.toTerm()
+	read := content{kind: kindMarkerTest, result: testResult{name: cmp.Or(slices.Concat(code.Names, []string{test.gene}, code.Codes)...)}}
+	if !c.mapping.Definition.Vocabulary.IsListedGene(test.gene) {
+		read.note = "the test is not one of a known gene or marker"
+		return read
+	}
+	spellings := listResults(item.getValue())
+	if test.gene != "ERBB2" { // For HER2, "high" and "low" are flags of a reference range, not a receptor status.
+		spellings = append(spellings, listResults(item.Interpretation...)...)
+	}
+	if test.isMutationTest {
+		read.kind, spellings = kindVariant, listResults(item.getValue())
+	}
+	switch result, significance := findBinaryResult(item), checkSignificance(item.Interpretation); {
+	case significance != "":
+		read.note = significance
+		return read
+	case result == resultNegative && test.isMutationTest:
+		read.note = "the tested variants are reported as absent"
+		return read
+	case result == resultPositive && test.isMutationTest:
+		c.addAlteration(&read, test.gene, []string{test.positiveVariant})
+		return read
+	case result == resultPositive:
+		spellings = []string{test.positiveVariant}
+	case result == resultNegative:
+		spellings = []string{resultNegative}
+	}
+	if !c.addFirstFinding(&read, test.gene, spellings) {
+		read.note, read.result.unreadGenes = fmt.Sprintf("the %s test has no readable result category", test.gene), newStringList([]string{test.gene})
+	}
+	return read
+}

@@ -1,0 +1,259 @@
+package mcode
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/timeline"
+)
+
+// SNOMED CT codes of a treatment's intent and of mCODE's reasons for ending one.
+const (
+	adjuvantCode   = "373846009"
+	noResponseCode = "266721009"
+)
+
+// notStartedCodes are a refusal by the patient, a financial problem and an unavailable treatment.
+var notStartedCodes = []string{"105480006", "160932005", "309846006"}
+
+// DoseKind says what a Dose establishes.
+type DoseKind byte
+
+// The kinds of a Dose.
+const (
+	Administered DoseKind = iota // a MedicationAdministration, or the hospital's own MedicationStatement
+	Ordered
+	// Reported is a medication history. The hospital that gave the treatment counts its outcome.
+	Reported
+)
+
+// Dose is an order, an administration or a statement of a drug that can treat a cancer.
+type Dose struct {
+	Origin
+	Medication *Medication
+	// Start is a long range if only the date of the record is known.
+	Start, End timeline.Date
+	DoseState
+}
+
+// DoseState holds the coded facts of a Dose.
+type DoseState struct {
+	Kind DoseKind
+	// IsOngoing is true if the treatment continues for an unknown time.
+	IsOngoing  bool
+	IsAdjuvant bool
+	// HasNoResponse is true if the treatment was stopped for lack of response.
+	HasNoResponse bool
+}
+
+type ingredient struct {
+	ItemCodeableConcept concept   `json:"itemCodeableConcept"`
+	ItemReference       reference `json:"itemReference"`
+}
+
+type dosage struct {
+	Route  concept `json:"route"`
+	Timing struct {
+		Event  []string `json:"event"`
+		Repeat struct {
+			BoundsPeriod period `json:"boundsPeriod"`
+		} `json:"repeat"`
+	} `json:"timing"`
+}
+
+type dispenseRequest struct {
+	NumberOfRepeatsAllowed int       `json:"numberOfRepeatsAllowed"`
+	ExpectedSupplyDuration *struct{} `json:"expectedSupplyDuration"`
+}
+
+// isOngoing is also true for a prescription that is dispensed for a period. Its validity does not say when the patient stopped.
+func (r *resource) isOngoing() bool {
+	isSupplied := r.DispenseRequest != nil && *r.DispenseRequest != dispenseRequest{}
+	return r.Status == "active" || r.Status == "in-progress" && r.EffectivePeriod.Start != "" || r.Status == "completed" && isSupplied
+}
+
+// readOrderDates returns the period in which an order is to be taken. It has no end if a dosage has none.
+func (r *resource) readOrderDates() dates {
+	var starts, ends []string
+	for _, instruction := range r.DosageInstruction {
+		if bounds := instruction.Timing.Repeat.BoundsPeriod; bounds != (period{}) {
+			starts, ends = append(starts, bounds.Start), append(ends, bounds.End)
+		} else {
+			starts, ends = append(starts, instruction.Timing.Event...), append(ends, instruction.Timing.Event...)
+		}
+	}
+	read := dates{recorded: r.AuthoredOn}
+	if len(starts) > 0 {
+		read.start = slices.Min(starts)
+		if !slices.Contains(ends, "") {
+			read.end = slices.Max(ends)
+		}
+	}
+	return read
+}
+
+var (
+	adjuvantPattern = regexp.MustCompile(`(?im)^adjuvant\b`)
+	// localRouteWords mark the forms in which an anticancer drug treats the eye or the skin's surface.
+	localRouteWords = []string{"topical", "cream", "ophthalmic", "intravitreal", "intraocular"}
+	// localRouteCodes are the topical, ophthalmic and intravitreal routes of SNOMED CT.
+	localRouteCodes = []string{"6064005", "54485002", "418401004"}
+)
+
+func hasLocalRouteWord(text string) bool {
+	text = strings.ToLower(text)
+	return slices.ContainsFunc(localRouteWords, func(word string) bool { return strings.Contains(text, word) })
+}
+
+// readDrug returns content that holds only the drug of a medication resource.
+func readDrug(item *resource) (read content) {
+	drug := item.MedicationCodeableConcept.toTerm()
+	if item.ResourceType == "Medication" {
+		drug = item.Code.toTerm()
+	}
+	drug.Names = appendName(drug.Names, item.MedicationReference.Display)
+	for _, part := range item.Ingredient {
+		drug.Names = appendName(append(drug.Names, part.ItemCodeableConcept.toTerm().Names...), part.ItemReference.Display)
+	}
+	read.term = newStoredTerm(drug)
+	return read
+}
+
+func readDose(item *resource) content {
+	read := readDrug(item)
+	read.kind, read.isCancerRelated = kindDose, item.hasProfile("mcode-cancer-related-medication")
+	intent, _ := item.getExtension("mcode-procedure-intent")
+	earlierIntent, _ := item.getExtension("mcode-treatment-intent") // the names of mCODE 1
+	earlierReason, _ := item.getExtension("mcode-termination-reason")
+	intents, statusReasons := append([]concept{intent, earlierIntent}, item.ReasonCode...), append(decodeList[concept](item.StatusReason), earlierReason)
+	read.dose = DoseState{
+		Kind:          getDoseKind(item),
+		IsOngoing:     item.isOngoing(),
+		IsAdjuvant:    hasAnyCode(intents, adjuvantCode) || adjuvantPattern.MatchString(joinNames(intents...)),
+		HasNoResponse: hasAnyCode(statusReasons, noResponseCode),
+	}
+	if read.dose.Kind == Ordered && hasAnyCode(statusReasons, notStartedCodes...) {
+		read.exclusion = "the order ended because the drug was refused or not available, so it is not known to have been given"
+	}
+	for _, instruction := range append(decodeList[dosage](item.Dosage), item.DosageInstruction...) {
+		if instruction.Route.hasCode(localRouteCodes...) || hasLocalRouteWord(joinNames(instruction.Route)) {
+			read.exclusion = reasonLocalRoute
+		}
+	}
+	var reason mapping.Term
+	for _, code := range item.ReasonCode {
+		term := code.toTerm()
+		reason.Codes, reason.Names = append(reason.Codes, term.Codes...), append(reason.Names, term.Names...)
+		read.hasCancerReason = read.hasCancerReason || isCancerRelated(code) || code.hasCode(adjuvantCode)
+		read.condition.siteCode = cmp.Or(read.condition.siteCode, findSiteCode(code))
+	}
+	read.reason = newStoredTerm(reason)
+	return read
+}
+
+func getDoseKind(item *resource) DoseKind {
+	source := item.InformationSource.Reference
+	switch {
+	case item.ReportedBoolean || item.ReportedReference != (reference{}) || hasAnyCode(decodeList[concept](item.Category), "patientspecified"),
+		source != "" && (source == item.Subject.Reference || strings.Contains(source, "Patient/") || strings.Contains(source, "RelatedPerson/")):
+		return Reported
+	case item.ResourceType == "MedicationRequest":
+		return Ordered
+	}
+	return Administered
+}
+
+const reasonLocalRoute = "the drug was applied to the eye or the skin, so it is not a systemic treatment"
+
+func (b *chartBuilder) addDose(item *record, read *content) {
+	dose := Dose{Origin: Origin{Key: item.key}, Medication: b.getMedication(item), DoseState: read.dose}
+	named, isRelated, exclusion := b.resolveTargets(item, read)
+	if len(dose.Medication.Drugs) == 0 || !isRelated && !read.isCancerRelated && !dose.Medication.mayBeAnticancer {
+		b.OtherMedications = append(b.OtherMedications, dose.Medication)
+		return
+	}
+	if dose.Medication.isLocalForm {
+		exclusion = reasonLocalRoute
+	}
+	b.setPeriod(&dose, item.dates.Value())
+	if dose.Cancers = b.selectCancers(named, dose.Date); len(dose.Cancers) == 0 {
+		exclusion = cmp.Or(exclusion, reasonBeforeDiagnosis)
+	}
+	if exclusion = cmp.Or(read.exclusion, exclusion); exclusion != "" {
+		b.ExcludedDoses = append(b.ExcludedDoses, Note{Key: item.key, Reason: exclusion})
+		return
+	}
+	b.Doses = append(b.Doses, dose)
+}
+
+func (b *chartBuilder) setPeriod(dose *Dose, stated dates) {
+	recorded := toRange(b.cleanDate(stated.recorded))
+	dose.End = toRange(b.cleanDate(stated.end))
+	if dose.Kind == Ordered && dose.End.AddDays(maxEntryDelayDayCount).IsBefore(recorded) {
+		dose.Kind = Reported
+	}
+	if dose.Kind == Ordered {
+		stated.start = cmp.Or(b.cleanDate(stated.start), stated.recorded, stated.start)
+	}
+	if dose.Date = b.cleanDate(stated.start); dose.Date != stated.start {
+		b.Notes = append(b.Notes, Note{Key: dose.Key, Reason: reasonPlaceholderDate})
+	}
+	if dose.Start = toRange(dose.Date); !dose.Start.IsKnown && recorded.IsKnown {
+		dose.Start = timeline.Date{Last: recorded.Last, IsKnown: true}
+	}
+	if dose.End.IsBefore(dose.Start) {
+		dose.End, b.Notes = timeline.Date{}, append(b.Notes, Note{Key: dose.Key, Reason: "the end precedes the start; it is read as unknown"})
+	}
+	dose.IsOngoing = !dose.End.IsKnown && (dose.IsOngoing || b.latestDay.IsBefore(toRange(stated.end)))
+}
+
+// attributeDosesByDrug gives a dose without a reason the one cancer that other doses of its drug treat. Often only the order has a reason.
+func (b *chartBuilder) attributeDosesByDrug() {
+	type treatment struct {
+		drugKey string
+		cancer  *Cancer
+	}
+	isRecorded := map[treatment]bool{}
+	for _, dose := range b.Doses {
+		if len(dose.Cancers) == 1 {
+			isRecorded[treatment{dose.Medication.Drugs[0].Key, dose.Cancers[0]}] = true
+		}
+	}
+	for index, dose := range b.Doses {
+		if treated := filterCancers(dose.Cancers, func(cancer *Cancer) bool { return isRecorded[treatment{dose.Medication.Drugs[0].Key, cancer}] }); len(treated) == 1 {
+			b.Doses[index].Cancers = treated
+		}
+	}
+}
+
+// maxEntryDelayDayCount is how long after its end an order can be written. A later one is a medication history.
+const maxEntryDelayDayCount = 30
+
+func (c *Collector) getMedication(item *record) *Medication {
+	drug := item.content.Value().term.toTerm()
+	if medication := c.records[c.resolveReference(item.references.Value().medication)]; medication != nil && medication.hasType("Medication") {
+		referenced := medication.content.Value().term.toTerm()
+		drug.Codes, drug.Names = referenced.Codes, append(referenced.Names, drug.Names...)
+	}
+	if len(drug.Codes)+len(drug.Names) == 0 {
+		drug.Codes = []string{item.references.Value().medication}
+	}
+	return c.resolveMedication(drug)
+}
+
+// FindOrderedMedication returns the product of the MedicationRequest with the given "Type/id" key, in
+// any status, or nil unless it can be a systemic anticancer drug. The product can lack a translation.
+func (c *Collector) FindOrderedMedication(key string) *Medication {
+	item := c.records[c.resolveReference(key)]
+	if item == nil || !item.hasType("MedicationRequest") {
+		return nil
+	}
+	product := c.getMedication(item)
+	if product.isLocalForm || !product.mayBeAnticancer {
+		return nil
+	}
+	return product
+}

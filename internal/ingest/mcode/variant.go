@@ -1,0 +1,189 @@
+package mcode
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// Codes of a genomic variant observation and of its components, from LOINC and HL7's genomics reporting guide.
+const (
+	variantCode         = "69548-6"
+	implicationCode     = "diagnostic-implication"
+	geneCode            = "48018-6"
+	proteinChangeCode   = "48005-3"
+	codingChangeCode    = "48004-6"
+	discreteVariantCode = "81252-9"
+	changeTypeCode      = "48019-4"
+	consequenceCode     = "molecular-consequence"
+	significanceCode    = "53037-8"
+	sourceClassCode     = "48002-0"
+	copyNumberCode      = "82155-3"
+	germlineCode        = "LA6683-2"
+)
+
+// Values of classesByCode that are not variants.
+const (
+	classNonCoding  = "non-coding"
+	classSynonymous = "synonymous"
+)
+
+// classesByCode maps a Sequence Ontology code to a variant class. A copy number
+// gain (SO:0001742) is absent, because it need not be an amplification.
+var classesByCode = map[string]string{
+	"SO:0001743": "loss", "SO:0001893": "loss",
+	"SO:0001880": "amp", "SO:0001889": "amp",
+	"SO:0001565": "fusion", "SO:0001886": "fusion", "SO:1000044": "fusion", "SO:0000199": "fusion", "SO:0002062": "fusion",
+	"SO:0001587": "truncating", "SO:0001589": "truncating",
+	"SO:0001819": classSynonymous, "SO:0001567": classSynonymous,
+	"SO:0001627": classNonCoding, "SO:0001623": classNonCoding, "SO:0001624": classNonCoding, "SO:0001628": classNonCoding,
+	"SO:0001631": classNonCoding, "SO:0001632": classNonCoding, "SO:0001619": classNonCoding, "SO:0001792": classNonCoding,
+}
+
+var (
+	// proteinChangePattern finds the protein change in HGVS text such as
+	// "NP_004324.2:p.(Val600Glu)" or "NM_004333.6(BRAF):c.1799T>A (p.Val600Glu)".
+	proteinChangePattern = regexp.MustCompile(`\bp\.\(?([^\s()]+)`)
+	// intronicChangePattern matches a substitution in an intron, beyond the two bases of a splice site.
+	intronicChangePattern = regexp.MustCompile(`\bc\.\d+[+-]([3-9]|\d\d+)[ACGT]>`)
+	benignPattern         = regexp.MustCompile(`(?i)benign|polymorphism|passenger|neutral|not pathogenic|tier (IV|4)\b`)
+	uncertainPattern      = regexp.MustCompile(`(?i)(uncertain|unknown|unclear) (clinical )?significance|^uncertain|\bVO?US\b|conflicting|tier (III|3)\b`)
+)
+
+// checkSignificance returns why a variant with these classifications is not an alteration, or "".
+func checkSignificance(classifications []concept) string {
+	switch names := joinNames(classifications...); {
+	case hasAnyCode(classifications, "LA6675-8", "LA26334-5") || benignPattern.MatchString(names):
+		return "the variant is reported as benign"
+	case hasAnyCode(classifications, "LA26333-7", "LA6682-4") || uncertainPattern.MatchString(names):
+		return "the variant is reported as of uncertain significance"
+	}
+	return ""
+}
+
+func (c *Collector) readVariant(item *resource) content {
+	read := content{kind: kindVariant}
+	genes, hasInvalidGene := c.listGenes(item)
+	read.result = testResult{name: strings.Join(genes, ", "), isGermline: hasAnyCode(item.listComponents(sourceClassCode), germlineCode)}
+	spellings, exclusion := listVariantSpellings(item, genes)
+	switch significance, result := checkSignificance(append(item.listComponents(significanceCode), item.Interpretation...)), findBinaryResult(item); {
+	case result == resultNegative:
+		read.note = "the variant is reported as absent"
+	case significance != "":
+		read.note = significance
+	case exclusion == classNonCoding && slices.Contains(genes, "MET"):
+		read.note, read.result.unreadGenes = "the variant is non-coding, and the report does not say whether it skips exon 14", newStringList(genes)
+	case exclusion != "":
+		read.note = "the variant is " + exclusion
+	case len(genes) == 0:
+		read.note, read.result.unreadGenes = "the variant has no valid gene symbol in a display or text", newStringList([]string{AnyGene})
+	case result != resultPositive:
+		read.note, read.result.unreadGenes = "the variant is reported as neither present nor absent", newStringList(genes)
+	default:
+		if hasInvalidGene {
+			read.note = "a gene has no valid symbol in its display or text"
+		}
+		for _, gene := range genes {
+			c.addAlteration(&read, gene, spellings)
+		}
+	}
+	return read
+}
+
+// addAlteration adds the first readable spelling of a variant of gene that is known to be present.
+func (c *Collector) addAlteration(read *content, gene string, spellings []string) {
+	if !c.addFirstFinding(read, gene, spellings) {
+		read.result.addFinding(profile.Biomarker{Gene: gene})
+		read.note = "no protein change or variant class is readable; kept as an unspecified alteration of the gene"
+	}
+}
+
+// addFirstFinding reports whether the vocabulary understands one of spellings, as a finding or as no alteration.
+func (c *Collector) addFirstFinding(read *content, gene string, spellings []string) bool {
+	for _, spelling := range spellings {
+		biomarker, err := c.mapping.Definition.Vocabulary.NormalizeBiomarker(gene, spelling)
+		if other, isUnderstood := errors.AsType[*profile.NonAlteration](err); isUnderstood {
+			read.note = "the result is " + string(other.Reason)
+			return true
+		}
+		if err == nil && biomarker.Variant != "" {
+			read.result.addFinding(biomarker)
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Collector) listGenes(item *resource) (genes []string, hasInvalidGene bool) {
+	for _, value := range item.listComponents(geneCode) {
+		hasInvalidGene = !slices.ContainsFunc(value.toTerm().Names, func(name string) bool {
+			biomarker, err := c.mapping.Definition.Vocabulary.NormalizeBiomarker(name, "")
+			if err == nil {
+				genes = append(genes, biomarker.Gene)
+			}
+			return err == nil
+		}) || hasInvalidGene
+	}
+	return slices.Compact(genes), hasInvalidGene
+}
+
+// listVariantSpellings returns the descriptions of a variant, most specific first,
+// or classSynonymous or classNonCoding as exclusion.
+func listVariantSpellings(item *resource, genes []string) (spellings []string, exclusion string) {
+	var proteinChanges, otherTexts []string
+	for _, value := range item.listComponents(proteinChangeCode, discreteVariantCode, codingChangeCode) {
+		term := value.toTerm()
+		for _, text := range slices.Concat(term.Codes, term.Names) {
+			if match := proteinChangePattern.FindStringSubmatch(text); match != nil && match[1] != "?" {
+				proteinChanges = append(proteinChanges, match[1])
+			} else if strings.Trim(text, "0123456789") != "" { // not the number of a database entry
+				otherTexts = append(otherTexts, text)
+			}
+		}
+	}
+	consequences, changeTypes := item.listComponents(consequenceCode), item.listComponents(changeTypeCode)
+	classes := listClasses(slices.Concat(consequences, changeTypes))
+	isNonCoding := len(proteinChanges) == 0 && hasOnlyNonCodingEffects(consequences, classes, otherTexts)
+	switch {
+	case slices.Contains(classes, classSynonymous), slices.ContainsFunc(proteinChanges, func(change string) bool { return strings.HasSuffix(change, "=") }):
+		return nil, classSynonymous
+	case isNonCoding && slices.Equal(genes, []string{"TERT"}) && hasAnyCode(consequences, "SO:0001631", "SO:0001623"):
+		return append(otherTexts, "promoter"), ""
+	case isNonCoding:
+		return nil, classNonCoding
+	case len(genes) == 1:
+		return slices.Concat(proteinChanges, otherTexts, classes), ""
+	// mCODE's example of a fusion is a variant of two genes that states no type.
+	case len(genes) == 2 && (slices.Contains(classes, "fusion") || hasAnyCode(changeTypes, "SO:1000036") || len(consequences)+len(changeTypes)+len(proteinChanges) == 0 &&
+		len(item.listComponents(copyNumberCode)) == 0):
+		return []string{genes[0] + "::" + genes[1], "fusion"}, ""
+	case hasAnyCode(changeTypes, "SO:0000159"): // a deletion that spans several genes
+		return []string{"loss"}, ""
+	}
+	return classes, ""
+}
+
+func listClasses(values []concept) []string {
+	var classes []string
+	for _, value := range values {
+		for _, code := range value.Coding {
+			if class := classesByCode[code.Code]; class != "" {
+				classes = append(classes, class)
+			}
+		}
+	}
+	return classes
+}
+
+// hasOnlyNonCodingEffects is false for an intron variant that also has another consequence, such as a changed splice site.
+func hasOnlyNonCodingEffects(consequences []concept, classes, changes []string) bool {
+	for _, value := range consequences {
+		if slices.ContainsFunc(value.Coding, func(code coding) bool { return classesByCode[code.Code] != classNonCoding }) {
+			return false
+		}
+	}
+	return slices.Contains(classes, classNonCoding) || len(consequences) == 0 && len(changes) > 0 && !slices.ContainsFunc(changes, func(text string) bool { return !intronicChangePattern.MatchString(text) })
+}
