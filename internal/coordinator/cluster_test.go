@@ -251,7 +251,7 @@ func (c *cluster) requireFullAnswer(actual outcome, maxLatency time.Duration) {
 	c.t.Helper()
 	missing := map[int]evidence.Reason{}
 	for index := 0; actual.record != nil && index < len(actual.record.Inputs.Sites); index++ {
-		if site := actual.record.Inputs.Sites[index]; site.State == evidence.Missing && site.CatalogBound == 0 {
+		if site := actual.record.Inputs.Sites[index]; site.State == evidence.Missing && site.Bound == 0 {
 			missing[index] = evidence.ReasonLate
 		}
 	}

@@ -42,14 +42,11 @@ func TestEscalationWaitsForASlowSiteThatCouldCureIt(t *testing.T) {
 	})
 }
 
-func TestEscalationStopsWaitingForASilentSiteThatIsUnlikelyToCureIt(t *testing.T) {
+func TestEscalationWaitsUntilTheDeadlineForASilentSiteThatCouldGiveFigures(t *testing.T) {
 	runCluster(t, func(_ *testing.T, c *cluster) {
 		c.addSparseCases()
 		c.sites[rareHolder].setAskHandler(ignoreAsk)
-		expected := expectation{escalation, "stable", markMissing(evidence.ReasonLate, rareHolder), 1800 * time.Millisecond}
-		c.requireAnswer(c.submit(sparseProfile), expected)
-		expected.maxLatency = promptLatency
-		c.requireAnswer(c.submit(sparseProfile), expected)
+		c.requireAnswer(c.submit(sparseProfile), expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), queryTimeout})
 	})
 }
 

@@ -26,7 +26,7 @@ var (
 	commonProfile = profile.Profile{CancerType: "LUAD"}
 	// rareProfile is held by the first site of each region, and needs all three.
 	rareProfile = profile.Profile{CancerType: "PAAD"}
-	// tiedProfile has two equal therapies, so any site can change the leader.
+	// tiedProfile has two equal therapies and a worse one, so any site can change the leader.
 	tiedProfile = profile.Profile{CancerType: "COAD"}
 
 	// patientCountsByIndex holds the patients of each site of a region: two large sites, a small one and an empty one.
@@ -93,12 +93,14 @@ func buildReply(siteName string, version uint64, cancerType string, patientCount
 	responders, nonResponders := make([]int32, len(definition.Therapies)), make([]int32, len(definition.Therapies))
 	responders[0], responders[1] = half*5/6, half/6
 	if cancerType == tiedProfile.CancerType {
-		responders[1] = responders[0]
+		responders[1], nonResponders[2] = responders[0], half
 	}
 	nonResponders[0], nonResponders[1] = half-responders[0], half-responders[1]-int32(version%2)
 	responders[1] += int32(version % 2)
-	return evidence.Reply{State: evidence.Included, CatalogBound: evidence.RoundUpToBound(patientCount), Packet: evidence.Packet{
+	zeros := make([]int32, len(responders))
+	return evidence.Reply{State: evidence.Included, Packet: evidence.Packet{
 		EvidenceVersion: version, ReleaseID: evidence.ReleaseID(digest[:]), PatientCount: 2 * half, Responders: responders, NonResponders: nonResponders,
+		Excess: zeros, Overlap: zeros, CombinationCourses: zeros,
 	}}
 }
 

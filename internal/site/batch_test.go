@@ -9,18 +9,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-// recordingWriter holds the catalog bound of each request's reply.
+// recordingWriter holds the patient count of each request's reply.
 type recordingWriter map[uint64]int32
 
 func (w recordingWriter) WriteReply(requestID uint64, encoded []byte) {
-	w[requestID] = evidence.PeekReply(encoded).CatalogBound
+	w[requestID] = evidence.PeekReply(encoded).Packet.PatientCount
 }
 
 func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
@@ -30,11 +32,19 @@ func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 	require.NoError(t, err)
 	version, err := versionStore.OpenNewest()
 	require.NoError(t, err)
-	// A paused site replies with the catalog bound, and needs no ledger.
 	r := &responder{metrics: newMetrics(prometheus.NewRegistry())}
-	r.current.Store(&replyCache{version: &versions.Loaded{Version: version}, isPaused: true})
-	bounds := recordingWriter{}
-	batch := &requestBatch{responder: r, writer: bounds}
+	cache := &replyCache{version: &versions.Loaded{Version: version}}
+	for group := range 4 {
+		// A reply with the state Abstained needs no ledger. The packet after it identifies the group.
+		key := getGroupKey(group)
+		reply := version.ComputeReply(require.Value(profile.ParseKey(key)), &disclosure.Scratch{})
+		encoded := evidence.AppendReply(nil, &reply)
+		encoded[0] = byte(evidence.Abstained)
+		cache.add([]byte(key), encoded)
+	}
+	r.current.Store(cache)
+	patientCounts := recordingWriter{}
+	batch := &requestBatch{responder: r, writer: patientCounts}
 
 	const askCount = 2*maxBatchSize + 5
 	var payload []byte
@@ -48,12 +58,12 @@ func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 		t.Error("a truncated request was accepted")
 	}
 	batch.answerRequests()
-	if len(bounds) != askCount {
-		t.Fatalf("got %d replies, expected %d", len(bounds), askCount)
+	if len(patientCounts) != askCount {
+		t.Fatalf("got %d replies, expected %d", len(patientCounts), askCount)
 	}
-	for id, bound := range bounds {
-		if expected := []int32{4, 8, 16, 0}[id%4]; bound != expected {
-			t.Errorf("request %d has the bound %d, expected %d", id, bound, expected)
+	for id, patientCount := range patientCounts {
+		if expected := []int32{4, 8, 16, 0}[id%4]; patientCount != expected {
+			t.Errorf("request %d has %d patients, expected %d", id, patientCount, expected)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func TestNewSiteIsPausedUntilEnabled(t *testing.T) {
 	n.expectPatientCount(getGroupKey(0), 5)
 
 	n.sendCommand(control.Command{Mode: control.ModePaused})
-	if reply := n.askProfile(getGroupKey(0)); reply.Reason != evidence.ReasonPaused || reply.CatalogBound != 8 {
+	if reply := n.askProfile(getGroupKey(0)); reply.Reason != evidence.ReasonPaused {
 		t.Errorf("got %+v, expected a refusal", reply)
 	}
 	n.sendCommand(control.Command{Mode: control.ModeLeft})

@@ -12,13 +12,12 @@ import (
 
 // pendingRelease is a request that waits for the ledger.
 type pendingRelease struct {
-	charge       ledger.Charge
-	responder    *responder
-	writer       ReplyWriter
-	requestID    uint64
-	cache        *replyCache
-	entry        cacheEntry
-	catalogBound int32
+	charge    ledger.Charge
+	responder *responder
+	writer    ReplyWriter
+	requestID uint64
+	cache     *replyCache
+	entry     cacheEntry
 }
 
 // releasePool holds *pendingRelease values that have only charge.Done set.
@@ -33,7 +32,7 @@ func (r *responder) chargeAndSend(writer ReplyWriter, request *wire.Request, now
 	}
 	p.responder, p.writer, p.requestID, p.cache, p.entry = r, writer, request.ID, cache, entry
 	p.charge.Request = audit.Request{Time: now, QueryHash: request.QueryHash, Requester: string(request.Requester)}
-	p.charge.Release, p.catalogBound = cache.describeEntry(entry)
+	p.charge.Release = cache.describeEntry(entry)
 	p.charge.IsLimited = !request.IsUnlimited
 	r.ledger.Submit(&p.charge)
 }
@@ -67,6 +66,6 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 }
 
 func (p *pendingRelease) sendRefusal(reason evidence.Reason) {
-	refusal := evidence.Reply{State: evidence.Refused, Reason: reason, CatalogBound: p.catalogBound}
+	refusal := evidence.Reply{State: evidence.Refused, Reason: reason}
 	p.responder.sendReply(p.writer, p.requestID, evidence.AppendReply(nil, &refusal), outcomeRefused)
 }

@@ -62,8 +62,7 @@ func (r *responder) prepareReply(cache *replyCache, request *wire.Request, now t
 		return entry, outcomeReleased
 	}
 	getRelease := func() audit.Release {
-		release, _ := cache.describeEntry(entry)
-		return release
+		return cache.describeEntry(entry)
 	}
 	if !r.auditLog.RecordReplay(now, (*[16]byte)(&request.QueryHash), request.Requester, (*audit.Reference)(entry.getAuditReference()), getRelease) {
 		return nil, outcomeUnanswered
@@ -81,7 +80,7 @@ func (r *responder) addReply(cache *replyCache, profileKey []byte) cacheEntry {
 	}
 	reply := cache.version.ComputeReply(asked, &cache.scratch)
 	if cache.isPaused {
-		reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonPaused, CatalogBound: reply.CatalogBound}
+		reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonPaused}
 	}
 	var buffer [128]byte
 	entry := cache.add(profileKey, evidence.AppendReply(buffer[:0], &reply))
@@ -94,13 +93,13 @@ func (r *responder) addReply(cache *replyCache, profileKey []byte) cacheEntry {
 // viewAsString does not copy data, which must not change while the result is in use.
 func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
-// describeEntry returns the audit record's view of an entry that holds a packet, and its catalog bound.
-func (c *replyCache) describeEntry(entry cacheEntry) (audit.Release, int32) {
+// describeEntry returns the audit record's view of an entry that holds a packet.
+func (c *replyCache) describeEntry(entry cacheEntry) audit.Release {
 	reply := evidence.PeekReply(entry.getReply())
 	return audit.Release{
 		ID: reply.Packet.ReleaseID, EvidenceVersion: c.version.Number(),
 		PatientCount: uint64(reply.Packet.PatientCount), Profile: viewAsString(entry.getKey()),
-	}, reply.CatalogBound
+	}
 }
 
 func (r *responder) sendReply(writer ReplyWriter, requestID uint64, encoded []byte, outcome requestOutcome) {

@@ -37,8 +37,8 @@ func TestSiteReleasesAbstainsAndChargesBySize(t *testing.T) {
 		t.Errorf("got %+v, expected 14 of %d", budget, 25*43)
 	}
 	n.startRequest(testRequest{profileKey: "not a profile"})
-	if bound := n.askProfile(getGroupKey(1)).CatalogBound; bound != 8 {
-		t.Errorf("catalog bound is %d, expected 8", bound)
+	if state := n.askProfile(getGroupKey(1)).State; state != evidence.Included {
+		t.Errorf("state after an invalid request is %d, expected Included", state)
 	}
 }
 
@@ -104,8 +104,8 @@ func TestConcurrentAsksSpendASmallBudgetExactly(t *testing.T) {
 	for _, channel := range pending {
 		if reply := n.awaitReply(channel); reply.State == evidence.Included {
 			released[reply.Packet.ReleaseID] = true
-		} else if reply.Reason != evidence.ReasonBudgetExhausted || reply.CatalogBound != 4 {
-			t.Errorf("got %+v, expected a refusal with the catalog bound", reply)
+		} else if reply.Reason != evidence.ReasonBudgetExhausted {
+			t.Errorf("got %+v, expected a refusal", reply)
 		}
 	}
 	if len(released) != 5 {

@@ -251,14 +251,11 @@ func checkPackets(found violations, answer *answerSummary, packets *packetsSumma
 		}
 	}
 	heard, unheard, expected := float64(packets.PatientCount), float64(packets.UnheardBound), 1.0
-	if packets.HeardBound > 0 {
-		unheard *= min(1, (heard+2*math.Sqrt(heard)+3)/float64(packets.HeardBound))
-	}
 	if unheard > 0 {
 		expected = heard / (heard + unheard)
 	}
-	// The answer rounds down to hundredths.
-	if difference := expected - answer.EvidenceCoverage; difference < -1e-6 || difference > 0.01 {
+	// The answer rounds down to a multiple of 0.05.
+	if difference := expected - answer.EvidenceCoverage; difference < -1e-6 || difference > 0.05 {
 		found.add("coverage/evidence", "%s: coverage.evidence is %v, expected %v", id, answer.EvidenceCoverage, expected)
 	}
 }

@@ -19,19 +19,18 @@ var (
 
 // A packetsDocument has exactly the members that docs/method.md lists.
 type packetsDocument struct {
-	QueryID            string    `json:"query_id"`
-	MethodVersion      int       `json:"method_version"`
-	CreatedAt          time.Time `json:"created_at"`
-	ClosedBy           string    `json:"closed_by"`
-	ExcludedTherapies  []string  `json:"excluded_therapies"`
-	TargetedTherapies  []string  `json:"targeted_therapies"`
-	OffTargetTherapies []string  `json:"off_target_therapies"`
-	Hospital           string
-	Profile            tumorProfile
-	Therapies          []string
-	Warnings           []struct{ Code, Message, Therapy, Gene string }
-	Packets            []sitePacket
-	Sites              []struct {
+	QueryID       string    `json:"query_id"`
+	MethodVersion int       `json:"method_version"`
+	CreatedAt     time.Time `json:"created_at"`
+	ClosedBy      string    `json:"closed_by"`
+	Standings     []string
+	TherapyNotes  []string `json:"therapy_notes"`
+	Hospital      string
+	Profile       tumorProfile
+	Therapies     []string
+	Warnings      []struct{ Code, Message, Therapy, Gene string }
+	Packets       []sitePacket
+	Sites         []struct {
 		Site, Region, State, Reason string
 		ImportedAt                  int64 `json:"imported_at"`
 		CatalogBound                int   `json:"catalog_bound"`
@@ -39,14 +38,16 @@ type packetsDocument struct {
 }
 
 type sitePacket struct {
-	Site            string
-	EvidenceVersion uint16 `json:"evidence_version"`
-	ReleaseID       string `json:"release_id"`
-	PatientCount    int    `json:"patient_count"`
-	Responders      []int
-	NonResponders   []int     `json:"non_responders"`
-	StandardErrors  []float64 `json:"std_error"`
-	NoiseVariance   float64   `json:"noise_variance"`
+	Site               string
+	EvidenceVersion    uint16 `json:"evidence_version"`
+	ReleaseID          string `json:"release_id"`
+	PatientCount       int    `json:"patient_count"`
+	Responders         []int
+	NonResponders      []int     `json:"non_responders"`
+	StandardErrors     []float64 `json:"std_error"`
+	NoiseVariance      float64   `json:"noise_variance"`
+	Excess, Overlap    []int
+	CombinationCourses []int `json:"combination_courses"`
 }
 
 // decodePackets returns err for a body that cannot be summarized, and schemaErr for one that holds more than the documented counts.
@@ -59,8 +60,8 @@ func decodePackets(body []byte, sites []string) (document packetsDocument, schem
 	}
 	for _, site := range document.Sites {
 		_, isKnown := slices.BinarySearch(sites, site.Site)
-		if !isKnown || !siteStatePattern.MatchString(site.State+"/"+site.Reason) || bits.OnesCount(uint(site.CatalogBound)) > 1 {
-			return document, fmt.Errorf("site entry %+v needs a known site, a known state and a catalog_bound of 0 or a power of two", site), nil
+		if !isKnown || !siteStatePattern.MatchString(site.State+"/"+site.Reason) || !isRoundedBound(site.CatalogBound) {
+			return document, fmt.Errorf("site entry %+v needs a known site, a known state and a rounded catalog_bound", site), nil
 		}
 	}
 	for _, packet := range document.Packets {
@@ -71,10 +72,23 @@ func decodePackets(body []byte, sites []string) (document packetsDocument, schem
 	return document, nil, nil
 }
 
+// isRoundedBound accepts a multiple of 4 with at most three significant bits, and the bound of an unknown catalog.
+func isRoundedBound(bound int) bool {
+	const unknownBound = 1<<24 + 1
+	return bound == unknownBound || bound%4 == 0 && bits.Len(uint(bound))-bits.TrailingZeros(uint(bound)) <= 3
+}
+
 // holdsOnlyCounts requires std_error to follow from the counts, so that it carries no further information.
 func (p *sitePacket) holdsOnlyCounts() bool {
 	if !releaseIDPattern.MatchString(p.ReleaseID) || p.NoiseVariance != 0 || len(p.NonResponders) != len(p.Responders) || len(p.StandardErrors) != len(p.Responders) {
 		return false
+	}
+	for _, column := range [][]int{p.Excess, p.Overlap, p.CombinationCourses} {
+		for index, value := range column {
+			if index >= len(p.Responders) || max(value, -value) > 16*(p.Responders[index]+p.NonResponders[index]) {
+				return false
+			}
+		}
 	}
 	for index, responderCount := range p.Responders {
 		alpha, beta := float64(responderCount+1), float64(p.NonResponders[index]+1)

@@ -34,6 +34,7 @@ type tumorProfile struct {
 	Biomarkers []struct{ Gene, Variant string }
 	Stage      string
 	Line       int
+	Endpoint   string
 }
 
 func (p *tumorProfile) formatKey() string {

@@ -67,7 +67,7 @@ func buildRecord(query Query) *answer.Record {
 		{State: evidence.Abstained}, {State: evidence.Missing, Reason: evidence.ReasonOffline}, {State: evidence.Refused, Reason: evidence.ReasonPaused},
 	}
 	for range 10 {
-		replies = append(replies, evidence.Reply{State: evidence.Included, CatalogBound: 64, Packet: packet})
+		replies = append(replies, evidence.Reply{State: evidence.Included, Packet: packet})
 	}
 	for index, reply := range replies {
 		inputs.Sites = append(inputs.Sites, evidence.SiteResult{Name: fmt.Sprintf("s%02d", index), Region: "r", ImportedAt: 1e9, Reply: reply})

@@ -44,7 +44,7 @@ func TestDocumentsMatchOpenAPISchemas(t *testing.T) {
 	f.expect(200, "", "GET /openapi.json", "", `"submitQuery"`, `"#/components/schemas/Answer"`, `"tied_with_leader"`, `"application/problem+json"`)
 	const body = `{"query_id": "q", "profile": {"cancer_type": "LUAD", "biomarkers": [{"gene": "RET"}], "stage": "I", "line": 1,
 		"context": [{"gene": "ALK", "variant": "fusion"}], "prior_therapies": ["taxane"]}}`
-	checkSchema[client.Answer](t, f.expect(200, f.clinician, postQuery, body, "prior_therapy").Body.Bytes())
+	checkSchema[client.Answer](t, f.expect(200, f.clinician, postQuery, body, "unranked").Body.Bytes())
 	checkSchema[client.Packets](t, f.expect(200, f.auditor, "GET /v1/queries/q/packets", "").Body.Bytes())
 }
 

@@ -17,7 +17,7 @@ const sustainedSaturation = 1500 * time.Millisecond
 // checkFairness returns an error for an answer that a retry elsewhere or later may not repeat: an
 // escalation, or a suggestion that late sites could change, after a gather that gave them no fair chance.
 func (q *query) checkFairness(decision *answer.Decision, closedBy string, now time.Duration) error {
-	if decision.Status != answer.StatusInsufficientEvidence && !decision.ShouldWait {
+	if decision.HasFigures() && !decision.ShouldWait {
 		return nil
 	}
 	if slices.ContainsFunc(q.inputs.Sites, func(site evidence.SiteResult) bool { return site.State == evidence.Missing }) {
@@ -72,7 +72,7 @@ func (q *query) wasAskedFairly(siteIndex int) bool {
 // but could. A site that is only slow replies soon, so the wait ends early only if its relay reports it as silent,
 // and no congestion explains that.
 func (q *query) isPrematureEscalation(decision *answer.Decision, now time.Duration) bool {
-	if decision.Status != answer.StatusInsufficientEvidence {
+	if decision.HasFigures() {
 		return false
 	}
 	current := q.entry.router.getRoutes(q.routes.roster, now)
@@ -81,7 +81,7 @@ func (q *query) isPrematureEscalation(decision *answer.Decision, now time.Durati
 	for index := range q.inputs.Sites {
 		if site := &q.inputs.Sites[index]; site.State == evidence.Included {
 			holderCount++
-		} else if site.CanReply && site.CatalogBound > 0 {
+		} else if site.CanReply && site.Bound > 0 {
 			holderCount++
 			mayReply = mayReply || isCongested || !current.isSilent[index]
 		}

@@ -44,7 +44,7 @@ func TestDeadlineIsUnfairAfterAStallOrEarlierCongestion(t *testing.T) {
 				e.admitter.recordCongestion(test.cause)
 			}
 			time.Sleep(deadline + time.Millisecond)
-			err := q.checkFairness(&answer.Decision{Status: answer.StatusInsufficientEvidence}, gather.ClosedByDeadline, e.readClock())
+			err := q.checkFairness(&answer.Decision{}, gather.ClosedByDeadline, e.readClock())
 			if (err == nil) != test.isFair {
 				t.Errorf("%s: checkFairness returned %v", name, err)
 			}

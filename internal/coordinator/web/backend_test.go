@@ -45,18 +45,18 @@ func (s scenario) listSites(query api.Query, therapyCount int) []evidence.SiteRe
 	}
 	sites := make([]evidence.SiteResult, s.siteCount)
 	for index := range sites {
-		reply := evidence.Reply{State: evidence.Included, CatalogBound: 2048, Packet: packet}
+		reply := evidence.Reply{State: evidence.Included, Packet: packet}
 		switch {
 		case index < s.offlineCount:
-			reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline, CatalogBound: 64}
+			reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline}
 		case index < s.offlineCount+s.refusedCount:
-			reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, CatalogBound: 64}
+			reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted}
 		case index%5 == 0 || query.Profile.Line == profile.MaxLine: // no site has enough third-line patients
 			reply = evidence.Reply{State: evidence.Abstained}
 		}
 		sites[index] = evidence.SiteResult{
 			Name: fmt.Sprintf("%ssite-%03d", s.namePrefix, index), Region: fmt.Sprintf("%sr%02d", s.namePrefix, index%s.regionCount),
-			ImportedAt: time.Now().Add(-time.Duration(40-index%30)*24*time.Hour - time.Hour).Unix(), Reply: reply,
+			ImportedAt: time.Now().Add(-time.Duration(40-index%30)*24*time.Hour - time.Hour).Unix(), Reply: reply, Bound: 64,
 		}
 	}
 	return sites

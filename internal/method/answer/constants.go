@@ -1,106 +1,116 @@
 package answer
 
 import (
-	"strconv"
-
+	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/pooling"
 )
 
 // MethodVersion identifies the operations, the constants and the document layout.
-const MethodVersion = 1
+const MethodVersion = 2
 
 // Constants of the decision. docs/method.md explains each.
 const (
-	RequiredSiteCoverage     = 0.8
-	RequiredEvidenceCoverage = 0.9
+	RequiredSiteCoverage     = document.RequiredSiteCoverage
+	RequiredEvidenceCoverage = document.RequiredEvidenceCoverage
 	MinContributingSites     = 3
 
-	// A therapy is ranked from this effective course count and this many sites.
-	minRankedCount = 5
-	minRankedSites = 2
-	// minOffTargetPercent is the share of the courses from which an off-target therapy can lead.
+	// A therapy has figures from this effective course count and this many sites.
+	minShownCount = 5
+	minShownSites = 2
+	// minOffTargetPercent is the share of the courses from which an off-target therapy is ranked.
 	minOffTargetPercent = 20
-	// minRivalCount is the effective course count from which a therapy could overtake the leader.
-	minRivalCount = 3
-	// Evidence is sparse below a total effective course count of sparseCount, or of rareCount when
-	// fewer than rareSiteCount sites contribute.
-	sparseCount   = 30
+	// A therapy is a minority below rareCount courses, if the most used one has over minorityRatio times as many.
+	minorityRatio = 5
+	// minMinorityCourses is one of the three grounds for ranking a minority; see isMinorityRankable.
+	minMinorityCourses = 20
+	// Evidence is sparse below rareCount effective courses and rareSiteCount sites.
 	rareCount     = 100
 	rareSiteCount = 10
-	// The share of a catalog bound that matches is estimated from H + estimateZ·√H + estimateOffset patients.
-	estimateZ      = 2
-	estimateOffset = 3
-	// tieZ is the advantage, in combined standard deviations, that separates the leader from a rival.
-	tieZ = 1
+	// minDeviation is the floor of a contrast's standard deviation. It allows for unrecorded confounding.
+	minDeviation = 0.04
+	// The advantages, in standard deviations, that give a suggestion, end a tie and are clear.
+	benefitZ = 0.75
+	tieZ     = 1
+	clearZ   = 2.5
 	// missingZ is the shift, in its own standard deviations, that missing patients may cause.
 	missingZ = 3
-	// A within-site comparison supports the leader from confirmingZ. It replaces the leader if it has
-	// the other sign and is more than disagreementZ from the pooled difference.
-	confirmingZ   = 1
-	disagreementZ = 2
-	// minDisagreementVariance is the floor of that disagreement's variance, relative to the comparison's.
-	minDisagreementVariance = 0.25
-	// maxChallengeDeviation keeps a comparison at a handful of sites from replacing the leader.
-	maxChallengeDeviation = 0.15
-
-	// The odds ratios that an imbalance in stage or line is assumed able to produce.
-	stageOddsRatio         = 4
-	lineOddsRatio          = 4
-	targetedStageOddsRatio = 1.4
-	targetedLineOddsRatio  = 1.6
+	// Sites disagree beyond disagreementZ standard deviations of chance, and a deviation between them of minDisagreement.
+	disagreementZ   = 3
+	minDisagreement = 0.1
 
 	// The standard deviation of a shown rate's offset is offsetZ times the rate's own, but at most
-	// maxOffsetDeviation and at most the effect of maxOffsetCourses outcomes.
-	offsetZ            = 0.5
-	maxOffsetDeviation = 0.02
-	maxOffsetCourses   = 5
+	// the effect of maxOffsetCourses outcomes.
+	offsetZ          = 0.5
+	maxOffsetCourses = 5
 )
 
+// minAwaitedPercent is the share of the patients that pending sites must be able to hold to delay an
+// answer with figures. It decides when a gather closes and is no input of an answer.
+const minAwaitedPercent = 3
+
 // methodJSON is the "method" member of every answer.
-var methodJSON = func() []byte {
-	buffer := appendInt([]byte(`{"version":`), MethodVersion)
-	for _, constant := range []struct {
-		name  string
-		value float64
-	}{
-		{"prior_strength", pooling.PriorStrength},
-		{"prior_rate", pooling.PriorRate},
-		{"initial_tau_squared", pooling.InitialTauSquared},
-		{"tau_prior_weight", pooling.TauPriorWeight},
-		{"min_tau_squared", pooling.MinTauSquared},
-		{"max_tau_squared", pooling.MaxTauSquared},
-		{"min_working_rate", pooling.MinWorkingRate},
-		{"max_working_rate", pooling.MaxWorkingRate},
-		{"iteration_count", pooling.IterationCount},
-		{"interval_z", pooling.IntervalZ},
-		{"score_z", pooling.ScoreZ},
-		{"min_beta", pooling.MinBeta},
-		{"min_contributing_sites", MinContributingSites},
-		{"min_ranked_count", minRankedCount},
-		{"min_ranked_sites", minRankedSites},
-		{"min_off_target_percent", minOffTargetPercent},
-		{"min_rival_count", minRivalCount},
-		{"sparse_count", sparseCount},
-		{"rare_count", rareCount},
-		{"rare_site_count", rareSiteCount},
-		{"estimate_z", estimateZ},
-		{"estimate_offset", estimateOffset},
-		{"tie_z", tieZ},
-		{"missing_z", missingZ},
-		{"confirming_z", confirmingZ},
-		{"disagreement_z", disagreementZ},
-		{"min_disagreement_variance", minDisagreementVariance},
-		{"max_challenge_deviation", maxChallengeDeviation},
-		{"stage_odds_ratio", stageOddsRatio},
-		{"line_odds_ratio", lineOddsRatio},
-		{"targeted_stage_odds_ratio", targetedStageOddsRatio},
-		{"targeted_line_odds_ratio", targetedLineOddsRatio},
-		{"offset_z", offsetZ},
-		{"max_offset_deviation", maxOffsetDeviation},
-		{"max_offset_courses", maxOffsetCourses},
-	} {
-		buffer = append(appendString(append(buffer, ','), constant.name), ':')
-		buffer = strconv.AppendFloat(buffer, constant.value, 'f', -1, 64)
-	}
-	return append(buffer, '}')
-}()
+var methodJSON = document.FormatMethod(MethodVersion, []document.Constant{
+	{Name: "min_beta", Value: pooling.MinBeta},
+	{Name: "stratum_scale", Value: evidence.StratumScale},
+	{Name: "pooled_precision", Value: pooling.PooledPrecision},
+	{Name: "adjustment_variance_divisor", Value: pooling.AdjustmentVarianceDivisor},
+	{Name: "min_contributing_sites", Value: MinContributingSites},
+	{Name: "min_shown_count", Value: minShownCount},
+	{Name: "min_shown_sites", Value: minShownSites},
+	{Name: "min_off_target_percent", Value: minOffTargetPercent},
+	{Name: "minority_ratio", Value: minorityRatio},
+	{Name: "min_minority_courses", Value: minMinorityCourses},
+	{Name: "rare_count", Value: rareCount},
+	{Name: "rare_site_count", Value: rareSiteCount},
+	{Name: "min_deviation", Value: minDeviation},
+	{Name: "benefit_z", Value: benefitZ},
+	{Name: "tie_z", Value: tieZ},
+	{Name: "clear_z", Value: clearZ},
+	{Name: "missing_z", Value: missingZ},
+	{Name: "disagreement_z", Value: disagreementZ},
+	{Name: "min_disagreement", Value: minDisagreement},
+	{Name: "offset_z", Value: offsetZ},
+	{Name: "max_offset_courses", Value: maxOffsetCourses},
+})
+
+// Values of a Decision's Status, Reasons and Separation.
+const (
+	StatusSuggestion           = document.StatusSuggestion
+	StatusInsufficientEvidence = document.StatusInsufficientEvidence
+
+	ReasonSiteCoverage        = document.ReasonSiteCoverage
+	ReasonEvidenceCoverage    = document.ReasonEvidenceCoverage
+	ReasonBudgetExhausted     = document.ReasonBudgetExhausted
+	ReasonDecisiveSiteMissing = document.ReasonDecisiveSiteMissing
+	ReasonTooFewSites         = document.ReasonTooFewSites
+	ReasonTooFewPatients      = document.ReasonTooFewPatients
+	ReasonNoClearBenefit      = document.ReasonNoClearBenefit
+
+	SeparationClear = document.SeparationClear
+	SeparationClose = document.SeparationClose
+	SeparationNone  = document.SeparationNone
+)
+
+// EscalationMessage is the message of every answer without a suggestion.
+const EscalationMessage = document.EscalationMessage
+
+// Values of Decision.ReversalPossible, in the order in which an answer lists them.
+const (
+	// ReversalSites reports that sites disagree strongly about the best therapy.
+	ReversalSites = "sites"
+	// ReversalCaseMix reports a ranked rival that was hardly compared with the leader within strata.
+	ReversalCaseMix = "case_mix"
+)
+
+// The recorded values of the clinical rules to which the method responds. Any other standing bars a
+// therapy from the ranking, and is its Row.Reason.
+const (
+	standingEligible  = "eligible"
+	standingTargeted  = "targeted"
+	standingOffTarget = "off_target"
+	resistanceCode    = "resistance_variant"
+)
+
+// ReasonFewPatients is the Row.Reason of a minority therapy that is not ranked.
+const ReasonFewPatients = "few_patients"

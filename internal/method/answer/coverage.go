@@ -1,114 +1,94 @@
 package answer
 
 import (
-	"math"
-
+	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/pooling"
 )
 
-// holders is a set of sites that gave no packet and may hold matching patients.
-type holders struct {
-	siteCount int
-	// bound is the sum of their catalog bounds.
+// unknownPatientCount stands for evidence.UnknownBound in sums. It outweighs all packets of any network.
+const unknownPatientCount = 1 << 44
+
+// siteGroup is a set of sites that were not heard.
+type siteGroup struct {
+	// holderCount counts those that may hold matching patients.
+	siteCount, holderCount int
+	// bound is the sum of their bounds.
 	bound int64
 }
 
-func (h *holders) add(site *evidence.SiteResult) {
-	if site.CatalogBound > 0 {
-		h.siteCount++
-		h.bound += int64(site.CatalogBound)
+func (g *siteGroup) addSite(bound int32) {
+	g.siteCount++
+	g.holderCount += int(min(bound, 1))
+	if g.bound += int64(bound); bound >= evidence.UnknownBound {
+		g.bound += unknownPatientCount
 	}
 }
 
-// coverage summarizes who was heard, and what the other sites may hold.
+// coverage summarizes who was heard, and what the other sites may hold. It ignores duplicate sites.
 type coverage struct {
-	enrolledSiteCount, heardSiteCount, pendingSiteCount int
-	heardPatientCount, heardBound                       int64
-	// unheard is the union of pending, which can still reply, and lost, which cannot.
-	unheard, pending, lost holders
-	hasBudgetRefusal       bool
+	heardSiteCount, packetCount int
+	heardPatientCount           int64
+	// pending and shed are disjoint parts of unheard. awaitable is their union.
+	unheard, pending, shed, awaitable siteGroup
+	hasBudgetRefusal                  bool
 }
 
-func tallySites(sites []evidence.SiteResult) coverage {
-	c := coverage{enrolledSiteCount: len(sites)}
+func tallySites(sites []evidence.SiteResult) (c coverage) {
 	for index := range sites {
-		site := &sites[index]
-		switch {
-		case site.State == evidence.Included || site.State == evidence.Abstained:
+		switch site := &sites[index]; {
+		case site.State == evidence.Included:
 			c.heardSiteCount++
-			c.heardBound += int64(site.CatalogBound)
-			if site.State == evidence.Included {
-				c.heardPatientCount += int64(site.Packet.PatientCount)
-			}
-		case site.State == evidence.Missing && site.CanReply:
-			c.pendingSiteCount++
-			c.pending.add(site)
-			c.unheard.add(site)
-		default:
+			c.packetCount++
+			c.heardPatientCount += int64(site.Packet.PatientCount)
+		case site.State == evidence.Abstained:
+			c.heardSiteCount++
+		case site.Reason != evidence.ReasonDuplicate:
 			c.hasBudgetRefusal = c.hasBudgetRefusal || site.Reason == evidence.ReasonBudgetExhausted
-			c.lost.add(site)
-			c.unheard.add(site)
+			c.unheard.addSite(site.Bound)
+			if site.State == evidence.Missing && site.CanReply {
+				c.pending.addSite(site.Bound)
+				c.awaitable.addSite(site.Bound)
+			} else if site.Reason == evidence.ReasonShed {
+				c.shed.addSite(site.Bound)
+				c.awaitable.addSite(site.Bound)
+			}
 		}
 	}
 	return c
 }
 
-// ListCounts returns the counts of the included sites, in order.
-func ListCounts(sites []evidence.SiteResult) []pooling.Counts {
-	counts := make([]pooling.Counts, 0, len(sites))
-	for index := range sites {
-		if packet := &sites[index].Packet; sites[index].State == evidence.Included {
-			counts = append(counts, pooling.Counts{
-				Responders: packet.Responders, NonResponders: packet.NonResponders, NoiseVariance: float64(packet.NoiseVariance),
-			})
-		}
-	}
-	return counts
+// computeSiteCoverage returns the site coverage once the sites of arriving have been heard.
+func (c *coverage) computeSiteCoverage(arriving siteGroup) float64 {
+	return document.ComputeSiteCoverage(c.heardSiteCount+arriving.siteCount, c.heardSiteCount+c.unheard.siteCount)
 }
 
-// computeSiteCoverage returns the site coverage once extraSiteCount more sites have been heard.
-func (c *coverage) computeSiteCoverage(extraSiteCount int) float64 {
-	if c.enrolledSiteCount == 0 {
-		return 0
-	}
-	return roundToMillionths(float64(c.heardSiteCount+extraSiteCount) / float64(c.enrolledSiteCount))
-}
-
-// IsSiteCoveragePending reports whether the site coverage is not met yet and still can be. It needs no catalog bounds.
-func IsSiteCoveragePending(sites []evidence.SiteResult) bool {
-	c := tallySites(sites)
-	return c.isSiteCoveragePending()
-}
-
-func (c *coverage) isSiteCoveragePending() bool {
-	return c.computeSiteCoverage(0) < RequiredSiteCoverage && c.computeSiteCoverage(c.pendingSiteCount) >= RequiredSiteCoverage
-}
-
-// estimatePatients returns the number of matching patients that absent is estimated to hold: its
-// catalog bound times an upper estimate of the share of the bound that matched at the sites heard.
-func (c *coverage) estimatePatients(absent holders) float64 {
-	if c.heardBound == 0 {
-		return float64(absent.bound)
-	}
-	heard := float64(c.heardPatientCount)
-	return float64(float64(absent.bound) * min(1, (heard+float64(estimateZ*math.Sqrt(heard))+estimateOffset)/float64(c.heardBound)))
-}
-
-// computeEvidenceCoverage returns the evidence coverage without the sites of absent.
-func (c *coverage) computeEvidenceCoverage(absent holders) float64 {
-	if absent.bound == 0 {
+// computeEvidenceCoverage returns the evidence coverage once the sites of arriving have sent their full bounds.
+// Rounding down to 0.05 hides the bounds from clinicians. The required coverage is a multiple of that
+// step, so a comparison with it has the result that it has for the exact share.
+func (c *coverage) computeEvidenceCoverage(arriving siteGroup) float64 {
+	const stepCount = 20
+	if c.unheard.bound == 0 {
 		return 1
 	}
-	heard := float64(c.heardPatientCount)
-	return roundToMillionths(heard / (heard + c.estimatePatients(absent)))
+	return float64(stepCount*(c.heardPatientCount+arriving.bound)/(c.heardPatientCount+c.unheard.bound)) / stepCount
 }
 
-// isEvidenceCoverageAttainable reports whether the evidence coverage would be met if every pending
-// site sent as many patients as its catalog allows.
-func (c *coverage) isEvidenceCoverageAttainable() bool {
-	best := *c
-	best.heardPatientCount += c.pending.bound
-	best.heardBound += c.pending.bound
-	return best.computeEvidenceCoverage(c.lost) >= RequiredEvidenceCoverage
+// IsSiteCoveragePending reports whether the site coverage is not met yet and still can be. It needs no bounds.
+func IsSiteCoveragePending(sites []evidence.SiteResult) bool {
+	c := tallySites(sites)
+	return c.isSiteCoverageLow() && c.couldGiveFigures(c.pending)
+}
+
+func (c *coverage) isSiteCoverageLow() bool {
+	return c.computeSiteCoverage(siteGroup{}) < RequiredSiteCoverage
+}
+
+// couldGiveFigures reports whether the sites of arriving could give figures to an answer that has none.
+// Meeting the site coverage suffices, because below it an answer cannot tell that nobody holds cases.
+func (c *coverage) couldGiveFigures(arriving siteGroup) bool {
+	if c.isSiteCoverageLow() {
+		return c.computeSiteCoverage(arriving) >= RequiredSiteCoverage
+	}
+	return arriving.holderCount > 0 && c.packetCount+arriving.holderCount >= MinContributingSites &&
+		c.computeEvidenceCoverage(arriving) >= RequiredEvidenceCoverage
 }

@@ -1,15 +1,16 @@
 // Package answer turns the replies of a gather into a decision, renders the answer and packets
 // documents, stores them compactly and verifies them. It does no I/O and reads no clock.
 //
-// docs/method.md specifies every operation and field. Saved answers must stay verifiable, so a
-// change to a result or to a rendered byte needs a new MethodVersion next to the existing code.
+// docs/method.md specifies every operation and field. Saved answers must stay verifiable, so a change to
+// a result or to a rendered byte needs a new MethodVersion, with the old code frozen as in package version1.
 package answer
 
 import (
-	"slices"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/pooling"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -17,6 +18,8 @@ import (
 type Inputs struct {
 	QueryID  string
 	Hospital string
+	// Requester identifies who submitted the query. It is stored from method version 2 on, and is in neither document.
+	Requester string
 	// CreatedAt is recorded in whole seconds.
 	CreatedAt time.Time
 	Profile   profile.Profile
@@ -28,164 +31,131 @@ type Inputs struct {
 	SiteTable *SiteTable
 }
 
-// Values of Decision.Status.
-const (
-	StatusSuggestion           = "suggestion"
-	StatusInsufficientEvidence = "insufficient_evidence"
-)
+// SiteTable holds the rendered names of the sites. The queries of one roster share it.
+type SiteTable = document.SiteTable
 
-// Values of Decision.Reasons, in the order in which an answer lists them.
-const (
-	ReasonSiteCoverage        = "site_coverage"
-	ReasonEvidenceCoverage    = "evidence_coverage"
-	ReasonBudgetExhausted     = "budget_exhausted"
-	ReasonDecisiveSiteMissing = "decisive_site_missing"
-	ReasonTooFewSites         = "too_few_sites"
-	ReasonTooFewPatients      = "too_few_patients"
-	ReasonNoClearBenefit      = "no_clear_benefit"
-)
+// NewSiteTable returns the table of sites. It ignores their replies.
+func NewSiteTable(sites []evidence.SiteResult) *SiteTable { return document.NewSiteTable(sites) }
 
-// Values of Decision.Separation. An escalation has SeparationNone.
-const (
-	SeparationClear = "clear"
-	SeparationClose = "close"
-	SeparationNone  = "none"
-)
-
-// RankedTherapy is one entry of a ranking. Its figures are coarsened; see DescribeEstimate and AddOffset.
-type RankedTherapy struct {
-	Therapy                    string
-	ResponseRate, Lower, Upper float64
-	PatientCount, SiteCount    int64
-	// IsTiedWithLeader is set for a rival that the evidence does not separate from the leader.
-	IsTiedWithLeader bool
+// Row is one therapy's entry in an answer. Its figures are coarsened; see DescribeEstimate.
+type Row struct {
+	document.Figures
+	// Reason says why a row of Decision.Unranked is not ranked.
+	Reason string
+	// CombinationShare is the share of the courses that had several drugs, rounded to 0.1.
+	CombinationShare float64
+	// IsMostlyCombined reports that the exact share exceeds half.
+	IsMostlyCombined bool
 }
 
-// Decision is the outcome of the method for one set of replies.
+// Decision is the outcome of the method for one set of replies. It is a document.Renderer.
 type Decision struct {
-	Status string
-	// Reasons is empty for a suggestion, and Ranking for an escalation.
-	Reasons    []string
-	Ranking    []RankedTherapy
-	Separation string
-	// Withheld names the therapies that scored best but are not ranked, because the profile lacks
-	// their target and few of the matching patients received them.
-	Withheld []string
-	// IsReorderedWithinSites reports that comparisons within sites moved a therapy above the best score.
-	IsReorderedWithinSites bool
-	// ReversalPossible names the confounders that could explain the leader's advantage.
-	ReversalPossible      []string
-	MissingCouldChangeTop bool
-	Warnings              []profile.Warning
-	// SiteCoverage is rounded to millionths, and EvidenceCoverage down to hundredths.
-	SiteCoverage, EvidenceCoverage float64
-	// ShouldWait reports that the sites with CanReply could make a coverage sufficient or change the result.
-	// It is not stored.
+	document.Outcome
+	// Ranking is empty without a suggestion. Both are empty in an answer without figures.
+	Ranking, Unranked []Row
+	// ReversalPossible names what could explain the best therapy's advantage.
+	ReversalPossible []string
+	Warnings         []profile.Warning
+
+	// ShouldWait reports that the sites with CanReply could give figures to an answer that has none, or may
+	// hold minAwaitedPercent of the patients and could change the result. It is not stored.
 	ShouldWait bool
+	// ShedCouldChangeResult reports that the sites with evidence.ReasonShed could give the answer
+	// figures or change its result, whatever their share. It is not stored.
+	ShedCouldChangeResult bool
 
 	guidance guidance
 }
 
-// Decide applies the method to inputs.
+// guidance is what the clinical rules say about each therapy for one profile. The packets document
+// records it, like the warnings, so that verification does not depend on a release's vocabulary.
+type guidance struct {
+	Standings []string `json:"standings"`
+	Notes     []string `json:"therapy_notes"`
+}
+
+// HasFigures reports whether the answer shows any therapy.
+func (d *Decision) HasFigures() bool { return len(d.Ranking)+len(d.Unranked) > 0 }
+
+// Decide applies the method to inputs, with one fit. A gather calls it to learn whether to wait,
+// and passes the result to NewRecord if it closes.
 func Decide(inputs *Inputs) *Decision {
-	decision := decide(inputs, newGuidance(inputs))
-	rankedNames := make([]string, len(decision.Ranking))
-	var leaderNames []string
-	for rank, entry := range decision.Ranking {
-		rankedNames[rank] = entry.Therapy
-		if rank == 0 || entry.IsTiedWithLeader {
-			leaderNames = append(leaderNames, entry.Therapy)
+	return DecideWithAssessments(inputs, profile.AssessTherapies(inputs.Profile, inputs.Therapies))
+}
+
+// DecideWithAssessments is Decide with the given result of the clinical rules for each therapy.
+func DecideWithAssessments(inputs *Inputs, assessments []profile.Assessment) *Decision {
+	texts := make([]string, 2*len(inputs.Therapies))
+	g := guidance{Standings: texts[:len(inputs.Therapies)], Notes: texts[len(inputs.Therapies):]}
+	for therapy, assessment := range assessments {
+		g.Standings[therapy], g.Notes[therapy] = string(assessment.Standing), assessment.Note
+	}
+	decision := decide(inputs.Sites, listTherapyNames(inputs.Therapies), g)
+	rankedNames, leaderCount := make([]string, len(decision.Ranking)), 0
+	for rank := range decision.Ranking {
+		rankedNames[rank] = decision.Ranking[rank].Therapy
+		if rank == 0 || decision.Ranking[rank].IsTiedWithLeader {
+			leaderCount++
 		}
 	}
 	decision.Warnings = append(profile.FindWarnings(inputs.Profile, inputs.Therapies, rankedNames),
-		profile.FindLeaderWarnings(inputs.Profile, inputs.Therapies, leaderNames)...)
+		profile.FindLeaderWarnings(inputs.Profile, inputs.Therapies, rankedNames[:leaderCount])...)
 	return decision
 }
 
-func decide(inputs *Inputs, guidance guidance) *Decision {
-	coverage := tallySites(inputs.Sites)
-	ranking := newRanking(ListCounts(inputs.Sites), len(inputs.Therapies), guidance)
-	decision := &Decision{
-		Status:           StatusInsufficientEvidence,
-		Separation:       SeparationNone,
-		SiteCoverage:     coverage.computeSiteCoverage(0),
-		EvidenceCoverage: coarsenEvidenceCoverage(coverage.computeEvidenceCoverage(coverage.unheard)),
-		Withheld:         ranking.withheld.listNames(inputs.Therapies),
-		guidance:         guidance,
+// decide clears the notes of g for the therapies that it does not show, which keeps stored records small.
+func decide(sites []evidence.SiteResult, therapies []string, g guidance) *Decision {
+	c := tallySites(sites)
+	r := newRanking(pooling.FitAdjusted(evidence.ListPackets(sites), len(therapies)), g.Standings)
+	d := &Decision{guidance: g, Outcome: document.Outcome{
+		Status: StatusInsufficientEvidence, Separation: SeparationNone,
+		SiteCoverage: c.computeSiteCoverage(siteGroup{}), EvidenceCoverage: c.computeEvidenceCoverage(siteGroup{}),
+	}}
+	failures := document.Failures{
+		IsSiteCoverageLow: c.isSiteCoverageLow(), IsEvidenceCoverageLow: d.EvidenceCoverage < RequiredEvidenceCoverage,
+		HasBudgetRefusal: c.hasBudgetRefusal, HasTooFewSites: c.packetCount < MinContributingSites, HasTooFewPatients: r.shown == 0,
 	}
-
-	isSiteCoverageLow := decision.SiteCoverage < RequiredSiteCoverage
-	isEvidenceCoverageLow := decision.EvidenceCoverage < RequiredEvidenceCoverage
-	isDecisiveSiteMissing := ranking.isDisplaceable(&coverage, coverage.unheard)
-	hasTooFewSites := len(ranking.counts) < MinContributingSites
-	for _, check := range [...]struct {
-		reason    string
-		isFailing bool
-	}{
-		{ReasonSiteCoverage, isSiteCoverageLow},
-		{ReasonEvidenceCoverage, isEvidenceCoverageLow},
-		{ReasonBudgetExhausted, coverage.hasBudgetRefusal &&
-			(isSiteCoverageLow || isEvidenceCoverageLow || isDecisiveSiteMissing || hasTooFewSites)},
-		{ReasonDecisiveSiteMissing, isDecisiveSiteMissing},
-		{ReasonTooFewSites, hasTooFewSites},
-		{ReasonTooFewPatients, len(ranking.order) == 0},
-		{ReasonNoClearBenefit, len(ranking.order) > 0 && !ranking.hasBenefit()},
-	} {
-		if check.isFailing {
-			decision.Reasons = append(decision.Reasons, check.reason)
+	// Below these minimums nothing in the answer depends on an outcome.
+	hasFigures := !failures.IsSiteCoverageLow && !failures.IsEvidenceCoverageLow && !failures.HasTooFewSites && !failures.HasTooFewPatients
+	leader, hasDisagreement := -1, false
+	if hasFigures && r.best >= 0 {
+		var isContradicted bool
+		if hasDisagreement, isContradicted = r.checkAgreement(); !isContradicted && r.hasBenefit(r.best, 0) {
+			leader = r.best
 		}
 	}
-
-	switch {
-	case len(decision.Reasons) == 0:
-		check := ranking.checkWithinSites()
-		decision.setSuggestion(inputs, ranking, &check, coverage.unheard)
-		decision.MissingCouldChangeTop = ranking.isUnstable(&check, &coverage, coverage.unheard)
-		decision.ShouldWait = ranking.isUnstable(&check, &coverage, coverage.pending)
-	case isSiteCoverageLow:
-		decision.ShouldWait = coverage.isSiteCoveragePending()
-	case len(ranking.counts)+coverage.pending.siteCount >= MinContributingSites && coverage.pending.bound > 0 && coverage.isEvidenceCoverageAttainable():
-		decision.ShouldWait = coverage.estimatePatients(coverage.pending) >= 1 ||
-			isEvidenceCoverageLow && coverage.computeEvidenceCoverage(coverage.lost) >= RequiredEvidenceCoverage ||
-			isDecisiveSiteMissing && !ranking.isDisplaceable(&coverage, coverage.lost)
+	couldChange := hasFigures && r.couldChange(leader, &c, c.unheard)
+	if leader >= 0 && couldChange && r.isSparse() {
+		failures.IsDecisiveSiteMissing, hasFigures = true, false
 	}
-	return decision
-}
-
-// setSuggestion sets the status, the ranking, the possible reversals and the separation.
-func (d *Decision) setSuggestion(inputs *Inputs, r *ranking, check *withinSiteCheck, unheard holders) {
-	d.Status, d.IsReorderedWithinSites = StatusSuggestion, check.isReversed()
-	order := r.order
-	if check.isReversed() {
-		order = slices.DeleteFunc(slices.Clone(order), func(therapy int) bool { return therapy == check.challenger })
-		order = slices.Insert(order, 0, check.challenger)
-	}
-	leader := order[0]
-	var offsetKeys [profile.MaxTherapyCount]uint64
-	if unheard.bound > 0 {
-		offsetKeys = ComputeOffsetKeys(inputs.Sites)
-	}
-	d.Ranking = make([]RankedTherapy, len(order))
-	for rank, therapy := range order {
-		estimate := r.pooled.Estimates[therapy]
-		if unheard.bound > 0 {
-			estimate = AddOffset(estimate, offsetKeys[therapy], therapy)
+	failures.HasNoBenefit = hasFigures && leader < 0
+	d.Reasons = failures.ListReasons()
+	for therapy := range g.Notes {
+		if !hasFigures || !r.shown.Contains(therapy) {
+			g.Notes[therapy] = ""
 		}
-		d.Ranking[rank] = DescribeEstimate(inputs.Therapies[therapy].Name, &estimate)
-		d.Ranking[rank].IsTiedWithLeader = rank > 0 && r.isTied(leader, therapy)
+	}
+	if !hasFigures {
+		d.ShouldWait = c.couldGiveFigures(c.pending)
+		d.ShedCouldChangeResult = (c.shed.holderCount > 0 || c.shed.siteCount > 0 && failures.IsSiteCoverageLow) && c.couldGiveFigures(c.awaitable)
+		return d
 	}
 
-	if check.isReversed() || !check.isConfirmed {
+	d.MissingCouldChangeTop = couldChange
+	d.ShouldWait = couldChange && 100*c.pending.bound >= minAwaitedPercent*(c.heardPatientCount+c.unheard.bound) && r.couldChange(leader, &c, c.pending)
+	d.ShedCouldChangeResult = couldChange && r.couldChange(leader, &c, c.shed)
+	if hasDisagreement {
 		d.ReversalPossible = append(d.ReversalPossible, ReversalSites)
 	}
-	d.ReversalPossible = appendCaseMixReversals(d.ReversalPossible, &inputs.Profile, d.guidance.targeted.contains(leader), &r.pooled, order)
-	d.Separation = SeparationClear
-	if len(d.ReversalPossible) > 0 {
-		d.Separation = SeparationClose
-	}
-	for rival := range r.scores {
-		if r.isRival(rival, leader) && r.isTied(leader, rival) {
-			d.Separation = SeparationClose
+	if leader >= 0 {
+		isFarAhead, isStratified := r.checkLead()
+		if !isStratified {
+			d.ReversalPossible = append(d.ReversalPossible, ReversalCaseMix)
+		}
+		if d.Status, d.Separation = StatusSuggestion, SeparationClose; isFarAhead && len(d.ReversalPossible) == 0 {
+			d.Separation = SeparationClear
 		}
 	}
+	d.setRows(r, leader, therapies)
+	return d
 }

@@ -21,6 +21,7 @@ func drawExtremePacket(random *rand.Rand, therapyCount int, patientCount, noiseV
 	packet := evidence.Packet{
 		EvidenceVersion: math.MaxUint64 >> random.IntN(64), PatientCount: patientCount, NoiseVariance: noiseVariance,
 		Responders: make([]int32, therapyCount), NonResponders: make([]int32, therapyCount),
+		Excess: make([]int32, therapyCount), Overlap: make([]int32, therapyCount), CombinationCourses: make([]int32, therapyCount),
 	}
 	tolerance := 50 * noiseVariance
 	pairs := [][2]int32{
@@ -33,6 +34,11 @@ func drawExtremePacket(random *rand.Rand, therapyCount int, patientCount, noiseV
 			pair = pairs[random.IntN(4)] // the courses cover the patients
 		}
 		packet.Responders[therapy], packet.NonResponders[therapy] = pair[0], pair[1]
+		if noiseVariance == 0 {
+			packet.CombinationCourses[therapy] = pair[0] + pair[1]
+			packet.Overlap[therapy] = min(evidence.StratumScale*(pair[0]+pair[1]), []int32{0, 1, math.MaxInt32}[random.IntN(3)])
+			packet.Excess[therapy] = packet.Overlap[therapy] * (random.Int32N(3) - 1)
+		}
 	}
 	return packet
 }
@@ -45,9 +51,9 @@ func TestRecordsAtTheLimitsRoundTripAndVerify(t *testing.T) {
 				inputs := answergen.DrawInputs(random, answergen.Shape{SiteCount: siteCount, TherapyCount: profile.MaxTherapyCount, MaxPatientCount: 300, UnheardPercent: 2, FilterFactor: 1})
 				for index := range inputs.Sites {
 					if site := &inputs.Sites[index]; site.State == evidence.Included {
-						site.Packet, site.CatalogBound = drawExtremePacket(random, profile.MaxTherapyCount, patientCount, noiseVariance), evidence.MaxPatientCount
+						site.Packet = drawExtremePacket(random, profile.MaxTherapyCount, patientCount, noiseVariance)
 						parsed, err := evidence.ParseReply(evidence.AppendReply(nil, &site.Reply), profile.MaxTherapyCount)
-						if err != nil || !reflect.DeepEqual(parsed.Packet.Responders, site.Packet.Responders) || !reflect.DeepEqual(parsed.Packet.NonResponders, site.Packet.NonResponders) {
+						if err != nil || !reflect.DeepEqual(parsed, site.Reply) {
 							t.Fatalf("parsed %+v, error %v, expected %+v", parsed, err, site.Reply)
 						}
 					}
@@ -61,7 +67,7 @@ func TestRecordsAtTheLimitsRoundTripAndVerify(t *testing.T) {
 					t.Fatalf("the packets of %d sites with %d patients and noise %d changed in storage", siteCount, patientCount, noiseVariance)
 				}
 				require.NoError(t, answer.Verify(decoded.AnswerJSON(), decoded.PacketsJSON()))
-				for _, entry := range record.Decision.Ranking {
+				for _, entry := range slices.Concat(record.Decision.Ranking, record.Decision.Unranked) {
 					if !(0 <= entry.Lower && entry.Lower <= entry.ResponseRate && entry.ResponseRate <= entry.Upper && entry.Upper <= 1) {
 						t.Fatalf("%d sites with %d patients and noise %d give %+v", siteCount, patientCount, noiseVariance, entry)
 					}

@@ -3,7 +3,6 @@ package answer_test
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"testing"
 
 	"gonum.org/v1/gonum/stat"
@@ -19,34 +18,38 @@ func decideWithReleaseID(releaseID uint64, groups ...[]evidence.SiteResult) *ans
 	return answer.Decide(inputs)
 }
 
-func TestOffsetMovesOnlyTheFiguresOfIncompleteAnswers(t *testing.T) {
-	sites := newIncluded(20, 4, 1, 1, 4)
-	complete := decideWithReleaseID(0, sites)
-	var offsets []float64
+func TestOffsetMovesOnlyTheFigures(t *testing.T) {
+	sites := newIncluded(30, 4, 1, 1, 4)
+	var rates []float64
 	for releaseID := range uint64(2000) {
-		if actual := decideWithReleaseID(releaseID, sites, newUnheard(1, evidence.ReasonOffline, 0)); !slices.Equal(actual.Ranking, complete.Ranking) {
-			t.Fatalf("ranking = %+v with every holder heard, expected %+v", actual.Ranking, complete.Ranking)
+		decision := decideWithReleaseID(releaseID, sites)
+		if actual := summarize(decision); actual != "[platinum taxane clear]" {
+			t.Fatalf("decision = %s with release id %d", actual, releaseID)
 		}
-		incomplete := decideWithReleaseID(releaseID, sites, newUnheard(1, evidence.ReasonOffline, 4))
-		offset := incomplete.Ranking[0].ResponseRate - complete.Ranking[0].ResponseRate
-		if summarize(incomplete) != summarize(complete) || math.Abs(offset) > 0.0701 {
-			t.Fatalf("decision = %s with offset %v, expected %s and at most 0.07", summarize(incomplete), offset, summarize(complete))
-		}
-		offsets = append(offsets, offset)
+		rates = append(rates, decision.Ranking[0].ResponseRate)
 	}
-	if mean, deviation := stat.MeanStdDev(offsets, nil); math.Abs(mean) > 0.005 || math.Abs(deviation-0.02) > 0.002 {
-		t.Errorf("offsets have mean %v and standard deviation %v, expected 0 and 0.02", mean, deviation)
+	// The prior pulls the rate from 0.8 by at most 0.012. The offset has a deviation of 0.016, and rounding to 0.05 one of 0.014.
+	if mean, deviation := stat.MeanStdDev(rates, nil); math.Abs(mean-0.792) > 0.005 || math.Abs(deviation-0.02) > 0.004 {
+		t.Errorf("shown rates have mean %v and standard deviation %v, expected 0.792 and 0.02", mean, deviation)
+	}
+}
+
+func TestOffsetPutsNoRivalAboveTheLeader(t *testing.T) {
+	for releaseID := range uint64(200) {
+		if ranking := decideWithReleaseID(releaseID, newIncluded(10, 6, 4, 6, 4, 0, 0, 1, 9)).Ranking; ranking[1].ResponseRate > ranking[0].ResponseRate {
+			t.Fatalf("ranking = %+v", ranking)
+		}
 	}
 }
 
 func TestPacketWithoutTheTherapyDoesNotRedrawItsOffset(t *testing.T) {
 	taxaneOnly, sites, offline := newIncluded(1, 0, 0, 1, 4), newIncluded(20, 4, 1, 1, 4), newUnheard(1, evidence.ReasonOffline, 4)
-	platinumEntries, taxaneEntries := map[answer.RankedTherapy]bool{}, map[answer.RankedTherapy]bool{}
+	platinumEntries, taxaneEntries := map[answer.Row]bool{}, map[answer.Row]bool{}
 	for releaseID := range uint64(20) {
 		ranking := decideWithReleaseID(releaseID, taxaneOnly, sites, offline).Ranking
 		platinumEntries[ranking[0]], taxaneEntries[ranking[1]] = true, true
 	}
-	if len(platinumEntries) != 1 || len(taxaneEntries) < 5 {
-		t.Errorf("platinum has %d distinct entries and taxane %d, expected 1 and at least 5", len(platinumEntries), len(taxaneEntries))
+	if len(platinumEntries) != 1 || len(taxaneEntries) < 3 {
+		t.Errorf("platinum has %d distinct entries and taxane %d, expected 1 and at least 3", len(platinumEntries), len(taxaneEntries))
 	}
 }

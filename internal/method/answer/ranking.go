@@ -1,80 +1,126 @@
 package answer
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
+	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/pooling"
 )
 
-// ranking orders the therapies that have enough evidence by their pooled score.
+// ranking decides, on exact values, which therapies are shown and ranked, and which one is suggested.
+//
+// Its tests take a margin in sampling standard deviations. At 0 they are the rules. A positive
+// margin asks whether more patients could make a test pass, and a negative one whether it would still pass.
 type ranking struct {
-	counts   []pooling.Counts
-	pooled   pooling.Result
-	guidance guidance
-	// withheld holds the off-target therapies that would have led.
-	withheld therapySet
-	// scores is indexed by therapy.
-	scores []float64
-	// order holds the indexes of the ranked therapies, best first.
-	order []int
+	fit       *pooling.Fit
+	standings []string
+	// candidates holds the therapies with courses that the clinical rules allow for this patient.
+	candidates, shown, ranked document.TherapySet
+	// mostUsed is the candidate with the most courses, and best the ranked one with the highest rate, or -1.
+	mostUsed, best int
+	courseCount    int64
 }
 
-func newRanking(counts []pooling.Counts, therapyCount int, guidance guidance) *ranking {
-	r := &ranking{
-		counts: counts, pooled: pooling.Pool(counts, therapyCount), guidance: guidance,
-		scores: make([]float64, therapyCount), order: make([]int, 0, therapyCount),
-	}
-	for therapy := range therapyCount {
-		r.scores[therapy] = r.pooled.Estimates[therapy].Score()
-		if !guidance.excluded.contains(therapy) && IsRankable(&r.pooled.Estimates[therapy]) {
-			r.order = append(r.order, therapy)
+func newRanking(fit *pooling.Fit, standings []string) *ranking {
+	r := &ranking{fit: fit, standings: standings, mostUsed: -1, best: -1}
+	for therapy, standing := range standings {
+		pooled := &fit.Estimates[therapy].Pooled
+		r.courseCount += pooled.PatientCount
+		r.shown.AddIf(therapy, r.isShown(therapy, 0))
+		r.candidates.AddIf(therapy, pooled.EffectiveCount > 0 && (standing == standingEligible || standing == standingTargeted || standing == standingOffTarget))
+		if r.candidates.Contains(therapy) && (r.mostUsed < 0 || pooled.PatientCount > fit.Estimates[r.mostUsed].Pooled.PatientCount) {
+			r.mostUsed = therapy
 		}
 	}
-	slices.SortStableFunc(r.order, func(a, b int) int { return cmp.Compare(r.scores[b], r.scores[a]) })
-	for len(r.order) > 0 && r.isOffTargetMinority(r.order[0]) {
-		r.withheld.addIf(r.order[0], true)
-		r.order = r.order[1:]
+	for therapy := range standings {
+		r.ranked.AddIf(therapy, r.isRanked(therapy, 0))
+		if r.ranked.Contains(therapy) && (r.best < 0 || fit.Estimates[therapy].Rate > fit.Estimates[r.best].Rate) {
+			r.best = therapy
+		}
 	}
 	return r
 }
 
-// isOffTargetMinority reports whether therapy targets a gene that the profile does not alter, and
-// has a small share of the courses. Its patients were then probably chosen for an alteration that
-// is not among its configured targets, as ROS1 fusions are for an ALK inhibitor.
-func (r *ranking) isOffTargetMinority(therapy int) bool {
-	if !r.guidance.offTarget.contains(therapy) {
-		return false
+// shiftCount returns count after the change that margin allows.
+func shiftCount(count, margin float64) float64 {
+	return count + float64(float64(2*margin)*math.Sqrt(max(count, minShownCount)))
+}
+
+// isShown ignores a negative margin, because more packets remove no course.
+func (r *ranking) isShown(therapy int, margin float64) bool {
+	pooled := &r.fit.Estimates[therapy].Pooled
+	return shiftCount(pooled.EffectiveCount, max(margin, 0)) >= minShownCount && (pooled.SiteCount >= minShownSites || margin > 0)
+}
+
+func (r *ranking) isRanked(therapy int, margin float64) bool {
+	return r.candidates.Contains(therapy) && r.isShown(therapy, margin) && r.findUnrankedReason(therapy, margin) == ""
+}
+
+// findUnrankedReason returns why a shown therapy is not ranked, or "".
+func (r *ranking) findUnrankedReason(therapy int, margin float64) string {
+	courseCount := shiftCount(float64(r.fit.Estimates[therapy].Pooled.PatientCount), margin)
+	switch standing := r.standings[therapy]; {
+	// The few patients of an off-target therapy were probably chosen for an alteration that is not
+	// among its configured targets, as ROS1 fusions are for an ALK inhibitor.
+	case !r.candidates.Contains(therapy), standing == standingOffTarget && 100*courseCount < float64(minOffTargetPercent*r.courseCount):
+		return standing
+	case courseCount < rareCount && minorityRatio*courseCount < float64(r.fit.Estimates[r.mostUsed].Pooled.PatientCount) &&
+		!r.isMinorityRankable(therapy, courseCount, margin):
+		return ReasonFewPatients
 	}
-	var courseCount int64
-	for index := range r.pooled.Estimates {
-		courseCount += r.pooled.Estimates[index].PatientCount
+	return ""
+}
+
+// isMinorityRankable requires two of three grounds, so that a truly better rare therapy can lead and a lucky handful cannot.
+func (r *ranking) isMinorityRankable(therapy int, courseCount, margin float64) bool {
+	isTargeted, hasCourses := r.standings[therapy] == standingTargeted, courseCount >= minMinorityCourses
+	if isTargeted == hasCourses {
+		return isTargeted
 	}
-	return 100*r.pooled.Estimates[therapy].PatientCount < minOffTargetPercent*courseCount
+	return isAhead(r.compareTherapies(therapy, r.mostUsed), clearZ, margin)
 }
 
-// IsRankable reports whether a therapy has enough evidence to be ranked.
-func IsRankable(estimate *pooling.Estimate) bool {
-	return estimate.EffectiveCount >= minRankedCount && estimate.SiteCount >= minRankedSites
+func (r *ranking) compareTherapies(therapy, rival int) pooling.Contrast {
+	return r.fit.ComputeContrast(therapy, 1<<rival)
 }
 
-// hasBenefit reports whether the best score stands out from the mean of the therapies.
-func (r *ranking) hasBenefit() bool {
-	return r.scores[r.order[0]] > r.pooled.PriorMean
+// isAhead reports whether contrast is at least z standard deviations, each at least minDeviation.
+func isAhead(contrast pooling.Contrast, z, margin float64) bool {
+	return contrast.Difference+float64(margin*contrast.Deviation) >= z*max(contrast.Deviation, minDeviation)
 }
 
-// isRival reports whether therapy, ranked or not, has enough evidence to be compared with leader.
-func (r *ranking) isRival(therapy, leader int) bool {
-	return therapy != leader && !(r.guidance.excluded | r.withheld).contains(therapy) && r.pooled.Estimates[therapy].EffectiveCount >= minRivalCount
+// compareWithOtherCandidates returns false if there is no other candidate.
+func (r *ranking) compareWithOtherCandidates(therapy int) (pooling.Contrast, bool) {
+	others := uint64(r.candidates) &^ (1 << therapy)
+	return r.fit.ComputeContrast(therapy, others), others != 0
 }
 
-// computeCombinedDeviation returns the standard deviation of the difference of two therapies' rates.
-func (r *ranking) computeCombinedDeviation(first, second int) float64 {
-	return math.Sqrt(r.pooled.Estimates[first].Variance() + r.pooled.Estimates[second].Variance())
+// hasBenefit reports whether therapy stands out from the other candidates.
+func (r *ranking) hasBenefit(therapy int, margin float64) bool {
+	contrast, hasOthers := r.compareWithOtherCandidates(therapy)
+	return hasOthers && isAhead(contrast, benefitZ, margin)
 }
 
-func (r *ranking) isTied(leader, rival int) bool {
-	advantage := r.pooled.Estimates[leader].Mean() - r.pooled.Estimates[rival].Mean()
-	return advantage < tieZ*r.computeCombinedDeviation(leader, rival)
+// checkAgreement reports whether sites disagree strongly about the best therapy's advantage,
+// and whether that advantage then rests on one site alone, as when a large site miscodes its outcomes.
+func (r *ranking) checkAgreement() (hasDisagreement, isContradicted bool) {
+	contrast, hasOthers := r.compareWithOtherCandidates(r.best)
+	heterogeneity := r.fit.ComputeHeterogeneity(r.best)
+	hasDisagreement = hasOthers && heterogeneity.Z > disagreementZ && heterogeneity.Deviation > max(minDisagreement, contrast.Difference/2)
+	return hasDisagreement, hasDisagreement && contrast.Difference+heterogeneity.ShiftWithoutLargestSite <= 0
+}
+
+// checkLead reports whether the best therapy has ample evidence and is far ahead of every shown
+// candidate, and whether it was compared with every ranked one within strata.
+func (r *ranking) checkLead() (isFarAhead, isStratified bool) {
+	pooled := &r.fit.Estimates[r.best].Pooled
+	isFarAhead, isStratified = r.ranked != 1<<r.best && pooled.EffectiveCount >= rareCount && pooled.SiteCount >= rareSiteCount, true
+	for rival := range r.standings {
+		if rival != r.best && (r.shown & r.candidates).Contains(rival) {
+			contrast := r.compareTherapies(r.best, rival)
+			isFarAhead = isFarAhead && isAhead(contrast, clearZ, 0)
+			isStratified = isStratified && (contrast.IsStratified || !r.ranked.Contains(rival))
+		}
+	}
+	return isFarAhead, isStratified
 }

@@ -1,34 +1,29 @@
 package answer
 
 import (
-	"crypto/sha256"
-	"sync"
+	"cmp"
+
+	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // Record is a closed query. It is immutable and safe for concurrent use.
 type Record struct {
-	Inputs   *Inputs
+	Inputs *Inputs
+	// Decision has only its Outcome and Warnings in a record of an earlier method version.
 	Decision *Decision
 	ClosedBy string
 
-	siteTable  *SiteTable
+	query      document.Query
+	renderer   document.Renderer
 	answerJSON []byte
 }
-
-// packetsBuffers holds scratch space for packets documents that are hashed and then dropped.
-var packetsBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewRecord renders the answer of decision, which Decide returned for inputs. The record keeps
 // both, so the caller must not modify them afterwards.
 func NewRecord(inputs *Inputs, decision *Decision, closedBy string) *Record {
-	record := &Record{Inputs: inputs, Decision: decision, ClosedBy: closedBy, siteTable: inputs.SiteTable}
-	if record.siteTable == nil {
-		record.siteTable = NewSiteTable(inputs.Sites)
-	}
-	buffer := packetsBuffers.Get().(*[]byte)
-	defer packetsBuffers.Put(buffer)
-	*buffer = record.appendPackets((*buffer)[:0])
-	record.answerJSON = record.appendAnswer(make([]byte, 0, record.estimateAnswerBytes()), sha256.Sum256(*buffer))
+	record := &Record{Inputs: inputs, Decision: decision, ClosedBy: closedBy, query: NewQuery(inputs, decision.Warnings, closedBy), renderer: decision}
+	record.answerJSON = record.query.RenderAnswer(decision)
 	return record
 }
 
@@ -36,4 +31,61 @@ func NewRecord(inputs *Inputs, decision *Decision, closedBy string) *Record {
 func (r *Record) AnswerJSON() []byte { return r.answerJSON }
 
 // PacketsJSON renders the packets document, which holds every input of the answer.
-func (r *Record) PacketsJSON() []byte { return r.appendPackets(nil) }
+func (r *Record) PacketsJSON() []byte { return r.query.AppendPackets(nil, r.renderer) }
+
+// NewQuery returns the recorded form of a query.
+func NewQuery(inputs *Inputs, warnings []profile.Warning, closedBy string) document.Query {
+	p := &inputs.Profile
+	convertBiomarker := func(b profile.Biomarker) document.Biomarker {
+		return document.Biomarker{Gene: b.Gene, Variant: b.Variant}
+	}
+	query := document.Query{
+		QueryID: inputs.QueryID, MethodVersion: MethodVersion, Hospital: inputs.Hospital, CreatedAt: inputs.CreatedAt, ClosedBy: closedBy,
+		Profile: document.Profile{
+			CancerType: p.CancerType, Stage: p.Stage, Line: p.Line, Endpoint: string(cmp.Or(p.Endpoint, profile.EndpointResponse)),
+			Biomarkers: convertItems(p.Biomarkers, convertBiomarker), Context: convertItems(p.Context, convertBiomarker), PriorTherapies: p.PriorTherapies,
+		},
+		Therapies: listTherapyNames(inputs.Therapies), Sites: inputs.Sites, SiteTable: inputs.SiteTable, Requester: inputs.Requester,
+		Warnings: convertItems(warnings, func(w profile.Warning) document.Warning { return document.Warning(w) }),
+	}
+	if query.SiteTable == nil {
+		query.SiteTable = NewSiteTable(inputs.Sites)
+	}
+	return query
+}
+
+// setFieldsFromQuery sets the exported fields of a decoded record.
+func (r *Record) setFieldsFromQuery() {
+	q, p := &r.query, &r.query.Profile
+	convertBiomarker := func(b document.Biomarker) profile.Biomarker {
+		return profile.Biomarker{Gene: b.Gene, Variant: b.Variant}
+	}
+	r.ClosedBy, r.Inputs = q.ClosedBy, &Inputs{
+		QueryID: q.QueryID, Hospital: q.Hospital, Requester: q.Requester, CreatedAt: q.CreatedAt, Sites: q.Sites, SiteTable: q.SiteTable,
+		Profile: profile.Profile{
+			CancerType: p.CancerType, Stage: p.Stage, Line: p.Line, Endpoint: profile.Endpoint(p.Endpoint),
+			Biomarkers: convertItems(p.Biomarkers, convertBiomarker), Context: convertItems(p.Context, convertBiomarker), PriorTherapies: p.PriorTherapies,
+		},
+		Therapies: convertItems(q.Therapies, func(name string) profile.Therapy { return profile.Therapy{Name: name} }),
+	}
+	var isCurrentVersion bool
+	if r.Decision, isCurrentVersion = r.renderer.(*Decision); !isCurrentVersion {
+		r.Decision = &Decision{Outcome: *r.renderer.GetOutcome()}
+	}
+	r.Decision.Warnings = convertItems(q.Warnings, func(w document.Warning) profile.Warning { return profile.Warning(w) })
+}
+
+func listTherapyNames(therapies []profile.Therapy) []string {
+	return convertItems(therapies, func(therapy profile.Therapy) string { return therapy.Name })
+}
+
+func convertItems[From, To any](items []From, convert func(From) To) []To {
+	if len(items) == 0 {
+		return nil
+	}
+	converted := make([]To, len(items))
+	for index, item := range items {
+		converted[index] = convert(item)
+	}
+	return converted
+}

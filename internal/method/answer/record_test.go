@@ -31,7 +31,7 @@ func newCommonInputs() *answer.Inputs {
 
 func TestRecordsRoundTripAndVerify(t *testing.T) {
 	seen := map[string]bool{}
-	for index := range 500 {
+	for index := range 1000 {
 		record := answergen.DrawRecord(2, index)
 		decoded, err := answer.DecodeRecord(record.Encode())
 		if err != nil {
@@ -46,10 +46,10 @@ func TestRecordsRoundTripAndVerify(t *testing.T) {
 		}
 		checkAnswerDocument(t, record)
 		for _, word := range strings.Fields(strings.Trim(summarize(record.Decision), "[]")) {
-			seen[strings.Split(word, ":")[0]] = true
+			seen[word[strings.Index(word, ":")+1:]] = true
 		}
 	}
-	for _, word := range strings.Fields("clear close sites stage line reordered flagged withheld site_coverage evidence_coverage " +
+	for _, word := range strings.Fields("clear close sites case_mix flagged failed off_target few_patients site_coverage evidence_coverage " +
 		"budget_exhausted decisive_site_missing too_few_sites too_few_patients no_clear_benefit") {
 		if !seen[word] {
 			t.Errorf("no generated record has %q", word)
@@ -87,7 +87,13 @@ func checkAnswerDocument(t *testing.T, record *answer.Record) {
 	if !slices.EqualFunc(names, record.Inputs.Sites, func(name string, site evidence.SiteResult) bool { return name == site.Name }) {
 		t.Fatalf("the answer lists sites %q, expected each enrolled site once", names)
 	}
+	if hasFigures := !isEscalation || slices.Equal(document.Reasons, []string{answer.ReasonNoClearBenefit}); hasFigures != (len(document.Ranking)+len(document.Unranked) > 0) {
+		t.Fatalf("figures do not follow the reasons: %s", record.AnswerJSON())
+	}
 	for index, entry := range document.Ranking {
+		if previous := document.Ranking[max(index-1, 0)]; entry.ResponseRate > previous.ResponseRate || entry.Rank < previous.Rank {
+			t.Fatalf("row %d contradicts the order: %+v", index, document.Ranking)
+		}
 		if expected := record.Decision.Ranking[index]; entry.ResponseRate != expected.ResponseRate || entry.Lower != expected.Lower || entry.Upper != expected.Upper {
 			t.Fatalf("rendered %+v, expected %+v", entry, expected)
 		}
@@ -118,7 +124,7 @@ func TestAnswerIsIndependentOfOrderDuplicatesAndRelays(t *testing.T) {
 		startGather := func() (*gather.Gather, *answer.Inputs) {
 			inputs := *source
 			inputs.Sites = slices.Clone(source.Sites)
-			return gather.New(&inputs, func(index int) int32 { return source.Sites[index].CatalogBound }), &inputs
+			return gather.New(&inputs, func(index int) int32 { return source.Sites[index].Bound }), &inputs
 		}
 		renderThroughRelays := func(relays [][]delivery) []byte {
 			entry, inputs := startGather()
@@ -152,16 +158,28 @@ func TestAnswerIsIndependentOfOrderDuplicatesAndRelays(t *testing.T) {
 
 // tools/check-exactness.sh runs this test for other processors.
 func TestDocumentsAreFrozen(t *testing.T) {
-	const expected = "21f16117ceda8622f85d16a8fb529aa82cf183a4c3013e9cece3d484e053f1b6"
-	hash := sha256.New()
-	for index := range 1000 {
-		record := answergen.DrawRecord(1, index)
-		// Warnings are recorded inputs, so their wording may change between releases.
-		record.Decision.Warnings = nil
-		hash.Write(answer.NewRecord(record.Inputs, record.Decision, record.ClosedBy).AnswerJSON())
+	for expected, drawAnswer := range map[string]func(index int) []byte{
+		"21f16117ceda8622f85d16a8fb529aa82cf183a4c3013e9cece3d484e053f1b6": func(index int) []byte {
+			answerJSON, _ := answergen.DrawVersion1Documents(1, index, 0)
+			return answerJSON
+		},
+		"9c1b4d353a6e4c2850169cc2b1be914c2338d7e2778a1d085f19e41d2ab48a54": func(index int) []byte { return answergen.DrawRecord(1, index).AnswerJSON() },
+	} {
+		hash := sha256.New()
+		for index := range 1000 {
+			hash.Write(drawAnswer(index))
+		}
+		if actual := hex.EncodeToString(hash.Sum(nil)); actual != expected {
+			t.Errorf("digest = %s, expected %s: saved answers would no longer verify", actual, expected)
+		}
 	}
-	if actual := hex.EncodeToString(hash.Sum(nil)); actual != expected {
-		t.Errorf("digest = %s, expected %s: saved answers would no longer verify", actual, expected)
+}
+
+func TestVersion1DocumentsVerify(t *testing.T) {
+	for index := range 100 {
+		if err := answer.Verify(answergen.DrawVersion1Documents(2, index, index%3)); err != nil {
+			t.Fatalf("documents %d: %v", index, err)
+		}
 	}
 }
 

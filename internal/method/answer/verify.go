@@ -1,156 +1,42 @@
 package answer
 
 import (
-	"bytes"
-	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"time"
 
-	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/version1"
 )
 
 // ErrMismatch reports well-formed documents that the method does not reproduce.
-var ErrMismatch = errors.New("verification failed")
+var ErrMismatch = document.ErrMismatch
 
-// Verify recomputes the answer from the packets document and returns nil only if both documents
-// are reproduced byte for byte, apart from whitespace between JSON tokens.
+// Verify recomputes the answer from the packets document, with the method version that it names, and returns
+// nil only if both documents are reproduced byte for byte, apart from whitespace between JSON tokens.
 func Verify(answerJSON, packetsJSON []byte) error {
-	var document packetsDocument
-	if err := json.Unmarshal(packetsJSON, &document); err != nil {
-		return fmt.Errorf("packets document: %w", err)
-	}
-	record, err := document.recompute()
+	query, err := document.ParsePackets(packetsJSON)
 	if err != nil {
 		return fmt.Errorf("packets document: %w", err)
 	}
-	if err := compareDocuments("packets", packetsJSON, record.PacketsJSON()); err != nil {
-		return err
+	decision, err := recomputeDecision(query, packetsJSON)
+	if err != nil {
+		return fmt.Errorf("packets document: %w", err)
 	}
-	return compareDocuments("answer", answerJSON, record.AnswerJSON())
+	return query.Compare(decision, answerJSON, packetsJSON)
 }
 
-// compareDocuments names the members in which the actual document differs from the expected one.
-func compareDocuments(name string, actual, expected []byte) error {
-	var compacted bytes.Buffer
-	if err := json.Compact(&compacted, actual); err != nil {
-		return fmt.Errorf("%s document: %w", name, err)
+func recomputeDecision(q *document.Query, packetsJSON []byte) (document.Renderer, error) {
+	if q.MethodVersion == version1.MethodVersion {
+		return version1.Recompute(q, packetsJSON)
+	} else if q.MethodVersion != MethodVersion {
+		return nil, newUnknownVersionError(q.MethodVersion)
 	}
-	if bytes.Equal(compacted.Bytes(), expected) {
-		return nil
+	var g guidance
+	if err := json.Unmarshal(packetsJSON, &g); err != nil {
+		return nil, err
 	}
-	var actualMembers, expectedMembers map[string]json.RawMessage
-	if err := errors.Join(json.Unmarshal(compacted.Bytes(), &actualMembers), json.Unmarshal(expected, &expectedMembers)); err != nil {
-		return fmt.Errorf("%s document: %w", name, err)
+	if len(g.Standings) != len(q.Therapies) || len(g.Notes) != len(q.Therapies) {
+		return nil, fmt.Errorf("standings and therapy_notes have %d and %d items, expected %d", len(g.Standings), len(g.Notes), len(q.Therapies))
 	}
-	maps.DeleteFunc(expectedMembers, func(key string, value json.RawMessage) bool { return bytes.Equal(value, actualMembers[key]) })
-	if len(expectedMembers) == 0 {
-		return fmt.Errorf("%w: the %s document has additional or reordered members", ErrMismatch, name)
-	}
-	return fmt.Errorf("%w: the %s document differs from the recomputed one in %q", ErrMismatch, name, slices.Sorted(maps.Keys(expectedMembers)))
-}
-
-type packetsDocument struct {
-	QueryID            string            `json:"query_id"`
-	MethodVersion      int               `json:"method_version"`
-	Hospital           string            `json:"hospital"`
-	CreatedAt          time.Time         `json:"created_at"`
-	ClosedBy           string            `json:"closed_by"`
-	Profile            profile.Profile   `json:"profile"`
-	Therapies          []string          `json:"therapies"`
-	ExcludedTherapies  []string          `json:"excluded_therapies"`
-	TargetedTherapies  []string          `json:"targeted_therapies"`
-	OffTargetTherapies []string          `json:"off_target_therapies"`
-	Warnings           []profile.Warning `json:"warnings"`
-	Sites              []siteEntry       `json:"sites"`
-	Packets            []packetEntry     `json:"packets"`
-}
-
-type siteEntry struct {
-	Site         string `json:"site"`
-	Region       string `json:"region"`
-	ImportedAt   int64  `json:"imported_at"`
-	State        string `json:"state"`
-	Reason       string `json:"reason"`
-	CatalogBound int32  `json:"catalog_bound"`
-}
-
-type packetEntry struct {
-	Site            string  `json:"site"`
-	EvidenceVersion uint64  `json:"evidence_version"`
-	ReleaseID       string  `json:"release_id"`
-	PatientCount    int32   `json:"patient_count"`
-	Responders      []int32 `json:"responders"`
-	NonResponders   []int32 `json:"non_responders"`
-	NoiseVariance   int32   `json:"noise_variance"`
-}
-
-func (d *packetsDocument) recompute() (*Record, error) {
-	if d.MethodVersion != MethodVersion {
-		return nil, fmt.Errorf("method_version %d is unknown to this release", d.MethodVersion)
-	}
-	if len(d.Therapies) > profile.MaxTherapyCount {
-		return nil, fmt.Errorf("%d therapies exceed the limit of %d", len(d.Therapies), profile.MaxTherapyCount)
-	}
-	inputs := &Inputs{QueryID: d.QueryID, Hospital: d.Hospital, CreatedAt: d.CreatedAt, Profile: d.Profile}
-	var guidance guidance
-	for index, name := range d.Therapies {
-		inputs.Therapies = append(inputs.Therapies, profile.Therapy{Name: name})
-		guidance.excluded.addIf(index, slices.Contains(d.ExcludedTherapies, name))
-		guidance.targeted.addIf(index, slices.Contains(d.TargetedTherapies, name))
-		guidance.offTarget.addIf(index, slices.Contains(d.OffTargetTherapies, name))
-	}
-	packets := d.Packets
-	for index, entry := range d.Sites {
-		if index > 0 && entry.Site <= d.Sites[index-1].Site {
-			return nil, fmt.Errorf("site %q is repeated or out of order", entry.Site)
-		}
-		site, err := entry.parse()
-		if err == nil && site.State == evidence.Included {
-			if len(packets) == 0 || packets[0].Site != entry.Site {
-				return nil, fmt.Errorf("the packet of included site %q is absent or out of order", entry.Site)
-			}
-			site.Packet, err = packets[0].parse(len(d.Therapies))
-			packets = packets[1:]
-		}
-		if err != nil {
-			return nil, fmt.Errorf("site %q: %w", entry.Site, err)
-		}
-		inputs.Sites = append(inputs.Sites, site)
-	}
-	if len(packets) > 0 {
-		return nil, fmt.Errorf("the packet of site %q is repeated or its site is not included", packets[0].Site)
-	}
-	decision := decide(inputs, guidance)
-	decision.Warnings = d.Warnings
-	return NewRecord(inputs, decision, d.ClosedBy), nil
-}
-
-func (e *siteEntry) parse() (evidence.SiteResult, error) {
-	state, reason := slices.Index(stateNames[:], e.State), slices.Index(evidence.ReasonNames[:], e.Reason)
-	if state < 0 || reason < 0 || e.CatalogBound < 0 {
-		return evidence.SiteResult{}, fmt.Errorf("state %q, reason %q or catalog_bound %d is invalid", e.State, e.Reason, e.CatalogBound)
-	}
-	reply := evidence.Reply{State: evidence.State(state), Reason: evidence.Reason(reason), CatalogBound: e.CatalogBound}
-	return evidence.SiteResult{Name: e.Site, Region: e.Region, ImportedAt: e.ImportedAt, Reply: reply}, nil
-}
-
-func (e *packetEntry) parse(therapyCount int) (evidence.Packet, error) {
-	packet := evidence.Packet{
-		EvidenceVersion: e.EvidenceVersion, PatientCount: e.PatientCount,
-		Responders: e.Responders, NonResponders: e.NonResponders, NoiseVariance: e.NoiseVariance,
-	}
-	releaseID, err := hex.DecodeString(e.ReleaseID)
-	if err != nil || len(releaseID) != len(packet.ReleaseID) {
-		return packet, fmt.Errorf("release_id %q is not %d bytes of hexadecimal", e.ReleaseID, len(packet.ReleaseID))
-	}
-	copy(packet.ReleaseID[:], releaseID)
-	if len(e.Responders) != therapyCount || len(e.NonResponders) != therapyCount {
-		return packet, fmt.Errorf("responders and non_responders have %d and %d counts, expected %d", len(e.Responders), len(e.NonResponders), therapyCount)
-	}
-	return packet, packet.Validate()
+	return decide(q.Sites, q.Therapies, g), nil
 }

@@ -27,7 +27,7 @@ func TestVerifyNamesWhatWasChanged(t *testing.T) {
 		{true, `{"query_id"`, `{"note":1,"query_id"`, "additional or reordered members"},
 		{true, `{"query_id"`, `"query_id"`, "answer document: invalid character"},
 		{false, `"responders":[1,0,5,0]`, `"responders":[1,0,4,1]`, `packets document differs from the recomputed one in ["packets"]`},
-		{false, `"release_id":"00`, `"release_id":"01`, `["packets_sha256"]`},
+		{false, `0","patient_count"`, `1","patient_count"`, `["packets_sha256"]`},
 		{false, `"catalog_bound":0`, `"catalog_bound":512`, `"status"`},
 		{false, `"release_id":"00`, `"release_id":"`, "release_id"},
 		{false, `"responders":[1,0,5,0]`, `"responders":[1]`, "have 1 and 4 counts, expected 4"},
@@ -35,7 +35,12 @@ func TestVerifyNamesWhatWasChanged(t *testing.T) {
 		{false, `"site":"site-001","region"`, `"site":"site-000","region"`, `site "site-000" is repeated`},
 		{false, `"site":"site-001","evidence_version"`, `"site":"site-000","evidence_version"`, `included site "site-001" is absent`},
 		{false, `"state":"missing"`, `"state":"asleep"`, `state "asleep"`},
-		{false, `"method_version":1`, `"method_version":2`, "method_version 2 is unknown"},
+		{false, `"method_version":2`, `"method_version":3`, "method_version 3 is unknown"},
+		{false, `"method_version":2`, `"method_version":1`, "packets document differs"},
+		{false, `"overlap":[38,0,38,0]`, `"overlap":[38]`, "has 1 counts, expected 4"},
+		{false, `"excess":[-22,0,22,0]`, `"excess":[38,0,-38,0]`, `"ranking"`},
+		{false, `"standings":["eligible",`, `"standings":[`, "have 3 and 4 items"},
+		{false, `"targeted"`, `"failed"`, `"status"`},
 		{false, `"therapies":[`, `"therapies":[` + strings.Repeat(`"a",`, 64), "68 therapies exceed the limit"},
 	} {
 		changedAnswer, changedPackets := answerJSON, packetsJSON

@@ -11,7 +11,7 @@ import (
 )
 
 func newValidReply() Reply {
-	return Reply{State: Included, CatalogBound: 8, Packet: Packet{
+	return Reply{State: Included, Packet: Packet{
 		EvidenceVersion: 4, ReleaseID: ReleaseID{1, 2}, PatientCount: 5,
 		Responders: []int32{1, 0, 3}, NonResponders: []int32{2, 0, 0},
 		Excess: []int32{-16, 0, 16}, Overlap: []int32{24, 0, 24}, CombinationCourses: []int32{1, 0, 1},
@@ -24,7 +24,7 @@ func TestReplyRoundTrip(t *testing.T) {
 	clear(noisy.Packet.Excess)
 	clear(noisy.Packet.Overlap)
 	clear(noisy.Packet.CombinationCourses)
-	for _, reply := range []Reply{newValidReply(), noisy, {State: Abstained}, {Reason: ReasonUnavailable}, {State: Refused, Reason: ReasonPaused, CatalogBound: MaxPatientCount}} {
+	for _, reply := range []Reply{newValidReply(), noisy, {State: Abstained}, {Reason: ReasonUnavailable}, {State: Refused, Reason: ReasonPaused}} {
 		parsed, err := ParseReply(AppendReply(nil, &reply), 3)
 		if err != nil || !reflect.DeepEqual(parsed, reply) {
 			t.Errorf("parsed %+v, error %v, expected %+v", parsed, err, reply)
@@ -34,7 +34,7 @@ func TestReplyRoundTrip(t *testing.T) {
 
 // drawReply returns a reply whose counts take from 1 to 24 bits.
 func drawReply(random *rand.Rand, therapyCount int) Reply {
-	reply := Reply{State: Abstained, CatalogBound: decodeBound(byte(random.IntN(maxBoundCode+1) * random.IntN(2)))}
+	reply := Reply{State: Abstained}
 	if random.IntN(2) == 0 {
 		return reply
 	}
@@ -59,25 +59,13 @@ func drawReply(random *rand.Rand, therapyCount int) Reply {
 	return reply
 }
 
-func TestRepliesAndSegmentsRoundTrip(t *testing.T) {
+func TestRandomRepliesRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for therapyCount := 1; therapyCount <= profile.MaxTherapyCount; therapyCount++ {
-		expected, actual := make([]SiteResult, 300), make([]SiteResult, 300)
-		for index := range expected {
-			actual[index].State, expected[index].State = Abstained, Abstained
-			if random.IntN(therapyCount) < 3 {
-				expected[index].Reply = drawReply(random, therapyCount)
-			}
-			if parsed, err := ParseReply(AppendReply(nil, &expected[index].Reply), therapyCount); err != nil || !reflect.DeepEqual(parsed, expected[index].Reply) {
-				t.Fatalf("parsed %+v, error %v, expected %+v", parsed, err, expected[index].Reply)
-			}
-		}
-		segment := AppendSegment(nil, expected)
-		if err := ParseSegment(segment, actual, therapyCount); err != nil || !reflect.DeepEqual(actual, expected) {
-			t.Fatalf("a segment of %d therapies changed, error %v", therapyCount, err)
-		}
-		if ParseSegment(segment, actual[:1], therapyCount) == nil {
-			t.Errorf("a segment of %d sites is accepted for 1 site", len(expected))
+	for index := range 40 * profile.MaxTherapyCount {
+		therapyCount := 1 + index%profile.MaxTherapyCount
+		expected := drawReply(random, therapyCount)
+		if parsed, err := ParseReply(AppendReply(nil, &expected), therapyCount); err != nil || !reflect.DeepEqual(parsed, expected) {
+			t.Fatalf("parsed %+v, error %v, expected %+v", parsed, err, expected)
 		}
 	}
 }
@@ -97,7 +85,6 @@ func TestParseReplyRejectsImpossibleReplies(t *testing.T) {
 		"combination_courses 4":       func(r *Reply) { r.Packet.CombinationCourses[0] = 4 },
 		"0 courses without noise":     func(r *Reply) { r.Packet.NoiseVariance = 1 },
 		"unknown refusal reason 4":    func(r *Reply) { r.State, r.Reason = Refused, ReasonOffline },
-		"catalog bound code 27 exc":   func(r *Reply) { r.CatalogBound = 4 * MaxPatientCount },
 	} {
 		reply := newValidReply()
 		modify(&reply)

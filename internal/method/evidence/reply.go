@@ -92,8 +92,6 @@ type Reply struct {
 	State State
 	// Reason is set for Refused and Missing.
 	Reason Reason
-	// CatalogBound is Catalog.Bound of the site's catalog for the profile: 0 or a power of two.
-	CatalogBound int32
 	// Packet is set for Included.
 	Packet Packet
 }
@@ -110,6 +108,28 @@ type SiteResult struct {
 	Bound int32
 	// CanReply is set for a Missing site that may still reply before the deadline.
 	CanReply bool
+}
+
+// IsHeard reports whether the site sent a packet or abstained.
+func (s *SiteResult) IsHeard() bool { return s.State == Included || s.State == Abstained }
+
+// GetUnheardBound returns the most patients that an answer lacks because of the site.
+func (s *SiteResult) GetUnheardBound() int32 {
+	if s.IsHeard() || s.Reason == ReasonDuplicate {
+		return 0
+	}
+	return s.Bound
+}
+
+// ListPackets returns the packets of the included sites, in order.
+func ListPackets(sites []SiteResult) []*Packet {
+	packets := make([]*Packet, 0, len(sites))
+	for index := range sites {
+		if sites[index].State == Included {
+			packets = append(packets, &sites[index].Packet)
+		}
+	}
+	return packets
 }
 
 // Validate returns an error if no set of patients can have the packet's counts.
@@ -149,6 +169,11 @@ func GetCount(counts []int32, therapy int) int32 {
 }
 
 func (p *Packet) validateCaseMix() error {
+	for _, counts := range [...][]int32{p.Excess, p.Overlap, p.CombinationCourses} {
+		if len(counts) != 0 && len(counts) != len(p.Responders) {
+			return fmt.Errorf("excess, overlap or combination_courses has %d counts, expected %d", len(counts), len(p.Responders))
+		}
+	}
 	for therapy := range p.Responders {
 		var courseCount int64
 		if p.NoiseVariance == 0 {

@@ -12,7 +12,7 @@ import (
 //	Refused, Missing: reason
 //	Included: therapy count, AppendPacket
 func AppendReply(buffer []byte, reply *Reply) []byte {
-	buffer = append(buffer, byte(reply.State), encodeBound(reply.CatalogBound))
+	buffer = append(buffer, byte(reply.State))
 	switch reply.State {
 	case Abstained:
 		return buffer
@@ -28,8 +28,8 @@ func PeekState(data []byte) State { return State(data[0]) }
 
 // PeekReply decodes a packet's reply that AppendReply encoded, except for the counts by therapy.
 func PeekReply(data []byte) Reply {
-	reply := Reply{State: PeekState(data), CatalogBound: decodeBound(data[1])}
-	reader := varint.NewReader(data[2:])
+	reply := Reply{State: PeekState(data)}
+	reader := varint.NewReader(data[1:])
 	reader.ReadUint() // the therapy count
 	readPacketHeader(&reader, &reply.Packet)
 	return reply
@@ -38,11 +38,8 @@ func PeekReply(data []byte) Reply {
 // ParseReply decodes and validates a site's reply. The result does not alias data.
 func ParseReply(data []byte, therapyCount int) (Reply, error) {
 	reader := varint.NewReader(data)
-	state, boundCode := reader.ReadUint(), reader.ReadUint()
-	if boundCode > maxBoundCode {
-		return Reply{}, fmt.Errorf("catalog bound code %d exceeds %d", boundCode, maxBoundCode)
-	}
-	reply := Reply{CatalogBound: decodeBound(byte(boundCode))}
+	state := reader.ReadUint()
+	var reply Reply
 	var err error
 	switch state {
 	case uint64(Abstained):

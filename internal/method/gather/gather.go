@@ -163,17 +163,17 @@ func (g *Gather) TryClose(timing Timing, elapsed time.Duration) (decision *answe
 	return nil, ""
 }
 
-// fillMissingBounds sets the catalog bound of each missing site, and reports whether a pending one may hold cases.
+// fillMissingBounds sets the catalog bound of each missing or refusing site, and reports whether a pending one may hold cases.
 func (g *Gather) fillMissingBounds() (isHolderPending bool) {
 	for index := range g.inputs.Sites {
 		site := &g.inputs.Sites[index]
-		if site.State != evidence.Missing {
+		if site.IsHeard() {
 			continue
 		}
 		if !g.hasBound[index] {
-			site.CatalogBound, g.hasBound[index] = g.lookUpBound(index), true
+			site.Bound, g.hasBound[index] = g.lookUpBound(index), true
 		}
-		isHolderPending = isHolderPending || site.CanReply && site.CatalogBound > 0
+		isHolderPending = isHolderPending || site.CanReply && site.Bound > 0
 	}
 	return isHolderPending
 }

@@ -33,7 +33,7 @@ func newReply(patientCount int32) *evidence.Reply {
 		return &evidence.Reply{State: evidence.Abstained}
 	}
 	half := patientCount / 2
-	return &evidence.Reply{State: evidence.Included, CatalogBound: patientCount, Packet: evidence.Packet{
+	return &evidence.Reply{State: evidence.Included, Packet: evidence.Packet{
 		EvidenceVersion: 1, PatientCount: patientCount, Responders: []int32{half, 0}, NonResponders: []int32{0, half},
 	}}
 }
@@ -90,7 +90,7 @@ func TestScheduleDoesNotChangeTheAnswer(t *testing.T) {
 				case 0:
 					reply = nil
 				case 1:
-					reply = &evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, CatalogBound: bound}
+					reply = &evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted}
 				default:
 					reply.Packet.EvidenceVersion *= rapid.Uint64Range(1, 2).Draw(t, "version")
 					reply.Packet.ReleaseID[0] = byte(min(bound, 1)) * rapid.ByteMax(1).Draw(t, "release")

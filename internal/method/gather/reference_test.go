@@ -3,7 +3,6 @@ package gather
 import (
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -82,7 +81,7 @@ func (r *reference) checkPending(g *Gather) error {
 // checkSites checks that each site contributes exactly one of its replies, or is missing for the right reason.
 func (r *reference) checkSites(inputs *answer.Inputs, decision *answer.Decision) error {
 	for index, site := range r.sites {
-		actual, expected := inputs.Sites[index].Reply, evidence.Reply{Reason: evidence.ReasonLate, CatalogBound: site.catalogBound}
+		actual, expected := inputs.Sites[index].Reply, evidence.Reply{Reason: evidence.ReasonLate}
 		switch {
 		case site.hasReply(actual):
 			continue
@@ -122,7 +121,7 @@ func (r *reference) checkOrderIndependence(inputs *answer.Inputs, wrapRules rule
 	}
 	replayed.TryClose(Timing{}, 0) // fills in the catalog bounds
 	for index, site := range replayed.inputs.Sites {
-		if !reflect.DeepEqual(site, inputs.Sites[index]) {
+		if other := &inputs.Sites[index]; !reflect.DeepEqual(site.Reply, other.Reply) || site.CanReply != other.CanReply || site.GetUnheardBound() != other.GetUnheardBound() {
 			return fmt.Errorf("site %d is %+v, but %+v in another order", index, inputs.Sites[index], site)
 		}
 	}
@@ -132,7 +131,7 @@ func (r *reference) checkOrderIndependence(inputs *answer.Inputs, wrapRules rule
 // siteTally holds the terms of the coverage formulas.
 type siteTally struct {
 	heardCount, includedCount, pendingCount, pendingHolderCount float64
-	patientCount, heardBound, pendingBound, lostBound           float64
+	patientCount, pendingBound, lostBound                       float64
 }
 
 func (r *reference) tallySites(inputs *answer.Inputs) (tally siteTally) {
@@ -146,7 +145,6 @@ func (r *reference) tallySites(inputs *answer.Inputs) (tally siteTally) {
 			tally.lostBound += bound
 		default:
 			tally.heardCount++
-			tally.heardBound += bound
 			tally.includedCount += min(float64(site.Packet.PatientCount), 1)
 			tally.patientCount += float64(site.Packet.PatientCount)
 		}
@@ -154,12 +152,8 @@ func (r *reference) tallySites(inputs *answer.Inputs) (tally siteTally) {
 	return tally
 }
 
-func (t siteTally) estimatePatients(bound float64) float64 {
-	return bound * min(1, (t.patientCount+2*math.Sqrt(t.patientCount)+3)/t.heardBound)
-}
-
 func (t siteTally) isEvidenceCoverageMet(absentBound float64) bool {
-	return absentBound == 0 || t.patientCount/(t.patientCount+t.estimatePatients(absentBound)) >= requiredEvidenceCoverage-coverageTolerance/2
+	return absentBound == 0 || t.patientCount/(t.patientCount+absentBound) >= requiredEvidenceCoverage-coverageTolerance/2
 }
 
 // decideWithoutLostSites returns a decision whose MissingCouldChangeTop is about the pending sites alone.
@@ -168,9 +162,9 @@ func (r *reference) decideWithoutLostSites(inputs *answer.Inputs) *answer.Decisi
 	changed.Sites = slices.Clone(inputs.Sites)
 	for index := range changed.Sites {
 		if site := &changed.Sites[index]; r.sites[index].isPending() {
-			site.CatalogBound = r.sites[index].catalogBound
+			site.Bound = r.sites[index].catalogBound
 		} else if site.State == evidence.Missing || site.State == evidence.Refused {
-			site.CatalogBound = 0
+			site.Bound = 0
 		}
 	}
 	return answer.Decide(&changed)
@@ -195,7 +189,7 @@ func (r *reference) checkClose(inputs *answer.Inputs, decision *answer.Decision,
 	isEvidenceCoverageMet := tally.isEvidenceCoverageMet(tally.pendingBound + tally.lostBound)
 	isSuggestion := decision.Status == answer.StatusSuggestion
 	bestCase := tally // every pending site sends as many patients as its catalog allows
-	bestCase.patientCount, bestCase.heardBound = tally.patientCount+tally.pendingBound, tally.heardBound+tally.pendingBound
+	bestCase.patientCount += tally.pendingBound
 	isEscalationCertain := (tally.heardCount+tally.pendingCount)/siteCount < requiredSiteCoverage ||
 		!bestCase.isEvidenceCoverageMet(tally.lostBound) || tally.includedCount+tally.pendingHolderCount < minContributingSiteCount
 
@@ -212,10 +206,11 @@ func (r *reference) checkClose(inputs *answer.Inputs, decision *answer.Decision,
 	case closedBy == ClosedByDeadline || isEscalationCertain:
 	case !isSiteCoverageMet:
 		problem = "it closed early, although the site coverage can be met"
-	case isSuggestion && r.decideWithoutLostSites(inputs).MissingCouldChangeTop:
+	case decision.HasFigures() && tally.pendingBound >= 0.03*(tally.patientCount+tally.pendingBound+tally.lostBound) &&
+		r.decideWithoutLostSites(inputs).MissingCouldChangeTop:
 		problem = "it closed early, although pending sites can change the leader"
-	case !isSuggestion && tally.estimatePatients(tally.pendingBound) >= 1:
-		problem = "it closed early, although pending sites are estimated to hold a patient"
+	case !decision.HasFigures() && tally.pendingBound > 0:
+		problem = "it closed early, although pending sites may hold a patient"
 	case !isEvidenceCoverageMet && tally.isEvidenceCoverageMet(tally.lostBound):
 		problem = "it closed early, although the evidence coverage can be met"
 	}

@@ -181,10 +181,10 @@ func (s *simulation) addSites() {
 func (s *simulation) drawReply(bound int32, version uint64) evidence.Reply {
 	patientCount := int32(float64(bound) * s.matchShare * (1 + s.random.Float64()) / 2)
 	if patientCount < evidence.MinPatientCount {
-		return evidence.Reply{State: evidence.Abstained, CatalogBound: bound}
+		return evidence.Reply{State: evidence.Abstained}
 	}
 	if s.drawEvent(0.015) {
-		return evidence.Reply{State: evidence.Refused, Reason: drawItem(s.random, evidence.ReasonBudgetExhausted, evidence.ReasonPaused), CatalogBound: bound}
+		return evidence.Reply{State: evidence.Refused, Reason: drawItem(s.random, evidence.ReasonBudgetExhausted, evidence.ReasonPaused)}
 	}
 	therapyCount := len(simulatedTherapies)
 	packet := evidence.Packet{EvidenceVersion: version, PatientCount: patientCount, Responders: make([]int32, therapyCount), NonResponders: make([]int32, therapyCount)}
@@ -196,7 +196,7 @@ func (s *simulation) drawReply(bound int32, version uint64) evidence.Reply {
 			packet.NonResponders[therapy]++
 		}
 	}
-	return evidence.Reply{State: evidence.Included, CatalogBound: bound, Packet: packet}
+	return evidence.Reply{State: evidence.Included, Packet: packet}
 }
 
 // sendMessage delivers a message never, once or several times. Independent delays reorder messages.

@@ -5,8 +5,6 @@ import "math"
 const (
 	// IntervalZ is the normal quantile of the 95% interval.
 	IntervalZ = 1.96
-	// ScoreZ is the normal quantile of the ranking score.
-	ScoreZ = 1.0
 	// MinBeta is the floor of the second shape parameter in Paulson's approximation.
 	MinBeta = 0.5
 )
@@ -30,10 +28,9 @@ func (d Beta) Interval() (lower, upper float64) {
 	return computeLowerQuantile(d.Alpha, d.Beta, IntervalZ), 1 - computeLowerQuantile(d.Beta, d.Alpha, IntervalZ)
 }
 
-// Score returns the ranking key: the quantile one standard deviation below the median, so that a
-// high rate among few courses ranks below a slightly lower rate among many.
-func (d Beta) Score() float64 {
-	return computeLowerQuantile(d.Alpha, d.Beta, ScoreZ)
+// ComputeLowerQuantile returns the quantile z standard deviations below the median.
+func (d Beta) ComputeLowerQuantile(z float64) float64 {
+	return computeLowerQuantile(d.Alpha, d.Beta, z)
 }
 
 // computeLowerQuantile returns Paulson's approximation of the Beta quantile at Φ(−z).

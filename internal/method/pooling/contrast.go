@@ -1,45 +1,107 @@
 package pooling
 
-import "math"
+import (
+	"math"
 
-// Contrast compares two therapies using only the sites that gave both, so that a difference
-// between sites cannot appear as a difference between therapies.
+	"tolvera.example/oncopool/internal/method/evidence"
+)
+
+// Contrast is one therapy's adjusted rate minus the mean of a group of therapies.
 type Contrast struct {
-	// Difference is the weighted mean of the within-site differences of response rates.
 	Difference float64
-	// Deviation is the standard deviation of Difference; it is +Inf when no site gave both therapies.
+	// Deviation is the sampling standard deviation of Difference.
 	Deviation float64
+	// IsStratified reports that comparisons within strata weigh more in Difference than the pooled rates do.
+	IsStratified bool
 }
 
-// CompareWithinSites returns the contrast of therapy first minus therapy second. The weights are
-// Mantel-Haenszel weights with a random effect; they do not depend on a site's own outcomes.
-func (r *Result) CompareWithinSites(sites []Counts, first, second int) Contrast {
-	rate := clamp((r.Estimates[first].Mean()+r.Estimates[second].Mean())/2, MinWorkingRate, MaxWorkingRate)
-	v := float64(rate * (1 - rate))
-	// All of τ² is taken as specific to a therapy at a site, so none of it cancels in the difference.
-	interaction := float64(float64(2*r.TauSquared) * float64(v*v))
-	var weightedSum, weightSum float64
-	for index := range sites {
-		site := &sites[index]
-		r1, r2 := float64(site.Responders[first]), float64(site.Responders[second])
-		n1, n2 := r1+float64(site.NonResponders[first]), r2+float64(site.NonResponders[second])
-		// The difference r1/n1 − r2/n2 and its variance are both scaled by powers of n1·n2.
-		product := float64(n1 * n2)
-		scaledVariance := float64(v*(n1+n2)) + float64(interaction*product)
-		if site.NoiseVariance != 0 {
-			if n1 <= 0 || n2 <= 0 {
-				continue
-			}
-			scaledVariance += float64(float64((1-float64(2*v))*site.NoiseVariance) * (n1/n2 + n2/n1))
+// ComputeContrast compares therapy with group, a bit mask of therapies that are weighted by effective count.
+func (f *Fit) ComputeContrast(therapy int, group uint64) Contrast {
+	var buffer [maxTherapyCount]float64
+	weights := f.setContrastWeights(&buffer, therapy, group)
+	var difference, pooledVariance float64
+	for index, weight := range weights {
+		if weight != 0 {
+			difference += float64(weight * f.Estimates[index].Rate)
+			pooledVariance += float64(float64(weight*weight) * f.Estimates[index].Pooled.Variance())
 		}
-		// A site without noise that lacks a therapy adds zeros, which costs less than a mispredicted branch.
-		// The smallest normal number keeps 0/0 out, and is lost in the rounding of every other variance.
-		scaledVariance += 0x1p-1022
-		weightedSum += (float64(r1*n2) - float64(r2*n1)) / scaledVariance
-		weightSum += product / scaledVariance
 	}
-	if weightSum == 0 {
-		return Contrast{Deviation: math.Inf(1)}
+	variance := f.computeCovarianceForm(weights)
+	return Contrast{Difference: difference, Deviation: math.Sqrt(max(variance, pooledVariance)), IsStratified: variance < 1.0/PooledPrecision}
+}
+
+func (f *Fit) setContrastWeights(buffer *[maxTherapyCount]float64, therapy int, group uint64) []float64 {
+	weights, groupCount := buffer[:len(f.Estimates)], 0.0
+	for index := range weights {
+		weights[index] = 0
+		if group>>index&1 != 0 {
+			weights[index] = -f.Estimates[index].Pooled.EffectiveCount
+			groupCount -= weights[index]
+		}
 	}
-	return Contrast{Difference: weightedSum / weightSum, Deviation: math.Sqrt(1 / weightSum)}
+	for index, weight := range weights {
+		if weight != 0 {
+			weights[index] = weight / groupCount
+		}
+	}
+	weights[therapy]++
+	return weights
+}
+
+// computeCovarianceForm returns w·C·w.
+func (f *Fit) computeCovarianceForm(weights []float64) (sum float64) {
+	for index, weight := range weights {
+		if weight != 0 {
+			sum += float64(weight * computeDotProduct(f.covariance[index*len(weights):], weights))
+		}
+	}
+	return sum
+}
+
+// Heterogeneity describes how one therapy's advantage within strata varies between sites.
+type Heterogeneity struct {
+	// Z is the excess of Cochran's Q over its mean among equal sites, in standard deviations.
+	Z float64
+	// Deviation is the DerSimonian-Laird estimate of the advantage's standard deviation between sites.
+	Deviation float64
+	// ShiftWithoutLargestSite is the change of the advantage when only the other sites estimate it.
+	ShiftWithoutLargestSite float64
+}
+
+// ComputeHeterogeneity returns the zero value unless two sites compared therapy with another one.
+func (f *Fit) ComputeHeterogeneity(therapy int) Heterogeneity {
+	var siteCount, overlapSum, squaredOverlapSum, residualSum, squaredResidualSum, largestOverlap, largestResidual float64
+	for _, packet := range f.Packets {
+		if evidence.GetCount(packet.Overlap, therapy) == 0 {
+			continue
+		}
+		var otherOverlap, otherRateSum float64
+		for other, scaled := range packet.Overlap {
+			if other != therapy {
+				otherOverlap += float64(scaled)
+				otherRateSum += float64(float64(scaled) * f.Estimates[other].Rate)
+			}
+		}
+		if otherOverlap == 0 {
+			continue
+		}
+		overlap := float64(float64(packet.Overlap[therapy]) / evidence.StratumScale)
+		residual := float64(float64(evidence.GetCount(packet.Excess, therapy))/evidence.StratumScale) -
+			float64(overlap*(f.Estimates[therapy].Rate-otherRateSum/otherOverlap))
+		siteCount++
+		overlapSum, squaredOverlapSum = overlapSum+overlap, squaredOverlapSum+float64(overlap*overlap)
+		residualSum, squaredResidualSum = residualSum+residual, squaredResidualSum+float64(residual*residual)/overlap
+		if overlap > largestOverlap {
+			largestOverlap, largestResidual = overlap, residual
+		}
+	}
+	if siteCount < 2 {
+		return Heterogeneity{}
+	}
+	surplus := max(0, (squaredResidualSum-float64(residualSum*residualSum)/overlapSum)/f.outcomeVariance-(siteCount-1))
+	return Heterogeneity{
+		Z:                       surplus / math.Sqrt(2*(siteCount-1)),
+		Deviation:               math.Sqrt(float64(surplus*f.outcomeVariance) / (overlapSum - squaredOverlapSum/overlapSum)),
+		ShiftWithoutLargestSite: (residualSum - largestResidual) / (overlapSum - largestOverlap),
+	}
 }

@@ -1,5 +1,7 @@
 package pooling
 
+import "tolvera.example/oncopool/internal/method/evidence"
+
 // Constants of the fit. Every answer records them.
 const (
 	// PriorStrength is κ, the weight of the shared Beta prior in courses.
@@ -72,10 +74,10 @@ type fit struct {
 	tauSquared float64
 }
 
-// Pool fits the model to sites, whose slices must have therapyCount elements.
-func Pool(sites []Counts, therapyCount int) Result {
+// Pool fits the model to packets, whose counts must have therapyCount elements.
+func Pool(packets []*evidence.Packet, therapyCount int) Result {
 	state := fit{
-		sums:       sumCounts(sites, therapyCount),
+		sums:       sumCounts(packets, therapyCount),
 		therapies:  make([]therapyFit, therapyCount),
 		tauSquared: InitialTauSquared,
 	}

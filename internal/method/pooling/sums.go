@@ -2,19 +2,15 @@
 //
 // The package is pure and exactly reproducible: it uses only + − × ÷ and square root, in a fixed
 // order. Every product is wrapped in float64(), which forbids the compiler to fuse it with an
-// addition. docs/method.md specifies each operation; a change to any result needs a new method
-// version in package answer.
+// addition. docs/method.md specifies each operation. Saved answers of every method version depend on
+// each result, so none may change.
 package pooling
 
-import "math/bits"
+import (
+	"math/bits"
 
-// Counts is one site's contribution. Both slices are indexed by therapy. Only noise makes a count negative.
-type Counts struct {
-	Responders    []int32
-	NonResponders []int32
-	// NoiseVariance is the variance of the noise in each count; 0 means exact counts.
-	NoiseVariance float64
-}
+	"tolvera.example/oncopool/internal/method/evidence"
+)
 
 const bucketCount = 6
 
@@ -42,14 +38,14 @@ func getBucketIndex(courseCount int64) int {
 	return min((bits.Len64(uint64(max(courseCount, 15)))-3)/2, bucketCount-1)
 }
 
-// sumCounts reduces the sites to per-therapy bucket sums.
-func sumCounts(sites []Counts, therapyCount int) []therapySums {
+// sumCounts reduces packets to per-therapy bucket sums.
+func sumCounts(packets []*evidence.Packet, therapyCount int) []therapySums {
 	sums := make([]therapySums, therapyCount)
-	for siteIndex := range sites {
-		site := &sites[siteIndex]
+	for _, site := range packets {
 		responders, nonResponders := site.Responders[:therapyCount], site.NonResponders[:therapyCount]
 		// A site with noise is in a bucket whatever its count.
 		var minSiteCount int64
+		noiseVariance := float64(site.NoiseVariance)
 		if site.NoiseVariance != 0 {
 			minSiteCount = 1
 		}
@@ -69,7 +65,7 @@ func sumCounts(sites []Counts, therapyCount int) []therapySums {
 			b.nn += float64(n * n)
 			b.nr += float64(n * r)
 			b.rr += float64(r * r)
-			b.noise += site.NoiseVariance
+			b.noise += noiseVariance
 		}
 	}
 	return sums

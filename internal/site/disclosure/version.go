@@ -99,15 +99,14 @@ func (v *Version) Release(p profile.Profile) (evidence.Packet, bool) {
 	return reply.Packet, reply.State == evidence.Included
 }
 
-// ComputeReply returns the result of Release with the profile's catalog bound. The
+// ComputeReply returns the result of Release as a reply. The
 // packet's counts are valid until the next use of scratch.
 func (v *Version) ComputeReply(p profile.Profile, scratch *Scratch) evidence.Reply {
-	// The catalog is built from the index, so the index gives the bound without a second lookup.
 	query, maxPatientCount := v.index.Resolve(p)
 	if maxPatientCount < v.stored.Policy.Floor {
 		return evidence.Reply{State: evidence.Abstained}
 	}
-	reply := evidence.Reply{State: evidence.Abstained, CatalogBound: evidence.RoundUpToBound(maxPatientCount)}
+	reply := evidence.Reply{State: evidence.Abstained}
 	if packet, isReleased := v.newPacket(v.computeTally(query, maxPatientCount, scratch), scratch); isReleased {
 		reply.State, reply.Packet = evidence.Included, packet
 	}

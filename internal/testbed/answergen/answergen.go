@@ -4,9 +4,8 @@ package answergen
 
 import (
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"time"
 
 	"tolvera.example/oncopool/internal/method/answer"
@@ -77,7 +76,10 @@ func DrawInputs(random *rand.Rand, shape Shape) *answer.Inputs {
 		patientCount := random.IntN(shape.MaxPatientCount + 1)
 		site := evidence.SiteResult{
 			Name: fmt.Sprintf("r%02d-s%03d", index/14, index%14), Region: fmt.Sprintf("r%02d", index/14), ImportedAt: 1_790_000_000 + int64(index*7919%1000),
-			Reply: evidence.Reply{State: evidence.Abstained, CatalogBound: evidence.RoundUpToBound(patientCount * shape.FilterFactor)},
+			Reply: evidence.Reply{State: evidence.Abstained},
+		}
+		if keyCount := patientCount * shape.FilterFactor; keyCount >= evidence.MinPatientCount {
+			site.Bound = 1 << bits.Len(uint(keyCount-1))
 		}
 		switch isUnheard := random.IntN(100) < shape.UnheardPercent; {
 		case isUnheard && random.IntN(3) == 0:
@@ -85,7 +87,9 @@ func DrawInputs(random *rand.Rand, shape Shape) *answer.Inputs {
 		case isUnheard:
 			site.State, site.Reason = evidence.Missing, choose(random, evidence.ReasonOffline, evidence.ReasonLate, evidence.ReasonInvalidReply)
 		case patientCount >= evidence.MinPatientCount:
+			evidenceVersion := 1 + random.Uint64N(200)
 			site.State, site.Packet = evidence.Included, drawPacket(random, &shape, patientCount, percentRates)
+			site.Packet.EvidenceVersion = evidenceVersion
 		}
 		inputs.Sites = append(inputs.Sites, site)
 	}
@@ -93,27 +97,30 @@ func DrawInputs(random *rand.Rand, shape Shape) *answer.Inputs {
 }
 
 func drawPacket(random *rand.Rand, shape *Shape, patientCount int, percentRates []int) evidence.Packet {
-	packet := evidence.Packet{
-		EvidenceVersion: 1 + random.Uint64N(200), PatientCount: int32(patientCount), NoiseVariance: shape.NoiseVariance,
-		Responders: make([]int32, len(percentRates)), NonResponders: make([]int32, len(percentRates)),
-	}
-	for index := range packet.ReleaseID {
-		packet.ReleaseID[index] = byte(random.Uint32())
+	var releaseID evidence.ReleaseID
+	for index := range releaseID {
+		releaseID[index] = byte(random.Uint32())
 	}
 	siteShift, preferred := random.IntN(21)-10, random.IntN(2)
 	if shape.IsConfounded {
 		siteShift = 30 - 60*preferred
 	}
-	for range patientCount {
+	// The strata and combinations take no draw, so that the frozen documents of method version 1 keep their inputs.
+	strata := NewStrata(1+int(releaseID[0]%3), len(percentRates))
+	for patient := range patientCount {
 		therapy := random.IntN(1 + random.IntN(len(percentRates)))
 		if shape.IsConfounded && random.IntN(4) > 0 {
 			therapy = preferred % len(percentRates)
 		}
-		if random.IntN(100) < percentRates[therapy]+siteShift {
-			packet.Responders[therapy]++
-		} else {
-			packet.NonResponders[therapy]++
-		}
+		strata[min(patient%4, therapy+1)%len(strata)].AddCourse(therapy, random.IntN(100) < percentRates[therapy]+siteShift)
+	}
+	packet := NewPacket(strata...)
+	packet.ReleaseID, packet.NoiseVariance = releaseID, shape.NoiseVariance
+	for therapy, percent := range percentRates {
+		packet.CombinationCourses[therapy] = (packet.Responders[therapy] + packet.NonResponders[therapy]) * int32(percent%4) / 3
+	}
+	if shape.NoiseVariance > 0 {
+		packet.Excess, packet.Overlap, packet.CombinationCourses = nil, nil, nil
 	}
 	// The difference of two coin flips has variance 1/2.
 	for range 2 * shape.NoiseVariance {
@@ -123,27 +130,4 @@ func drawPacket(random *rand.Rand, shape *Shape, patientCount int, percentRates 
 		}
 	}
 	return packet
-}
-
-// DrawRecord returns the record with the given index in the sequence of seed.
-func DrawRecord(seed uint64, index int) *answer.Record {
-	random := rand.New(rand.NewPCG(seed, uint64(index)))
-	inputs := DrawInputs(random, DrawShape(random))
-	return answer.NewRecord(inputs, answer.Decide(inputs), choose(random, "complete", "stable", "deadline"))
-}
-
-// WriteDocuments writes NNNN.answer.json and NNNN.packets.json for count records to directory.
-func WriteDocuments(directory string, seed uint64, count int) error {
-	if err := os.MkdirAll(directory, 0o750); err != nil {
-		return err
-	}
-	for index := range count {
-		record := DrawRecord(seed, index)
-		for kind, document := range map[string][]byte{"answer": record.AnswerJSON(), "packets": record.PacketsJSON()} {
-			if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("%04d.%s.json", index, kind)), document, 0o600); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -107,11 +107,12 @@ func (s *answerSource) createAnswer() (string, kv.Value) {
 		phase := int(xxhash.Sum64String(site.Name) % answersPerMonth)
 		month := (answerIndex + phase) / answersPerMonth
 		result := evidence.SiteResult{Name: site.Name, Region: site.Region, ImportedAt: 1_800_000_000 + int64(month*answersPerMonth-phase), Reply: replies[index%len(replies)]}
+		result.Bound = (result.Packet.PatientCount + 3) / 4 * 4
 		switch {
 		case (phase+(answerIndex+phase)/answersPerOutage)%offlinePeriod == 0:
-			result.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline, CatalogBound: result.CatalogBound}
+			result.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline}
 		case rand.Float64() < lateProbability:
-			result.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonLate, CatalogBound: result.CatalogBound}
+			result.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonLate}
 		case result.State == evidence.Included:
 			result.Packet.EvidenceVersion += uint64(month)
 			salt := binary.BigEndian.AppendUint64(result.Packet.ReleaseID[:], uint64(index)<<32|uint64(month))

@@ -8,7 +8,7 @@ import (
 	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat/distuv"
 
-	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/pooling"
 )
 
@@ -20,7 +20,7 @@ type sample struct{ responders, nonResponders float64 }
 
 // listSamples returns the sites' counts for therapy. The baselines have no model of noise, so
 // negative counts become 0.
-func listSamples(sites []pooling.Counts, therapy int) []sample {
+func listSamples(sites []*evidence.Packet, therapy int) []sample {
 	var samples []sample
 	for _, site := range sites {
 		s := sample{float64(max(site.Responders[therapy], 0)), float64(max(site.NonResponders[therapy], 0))}
@@ -138,7 +138,7 @@ func newRisingFactorialSum(frequencyByCount map[float64]float64) func(x float64)
 func listRankable(pooled *pooling.Result) []int {
 	var rankable []int
 	for therapy := range pooled.Estimates {
-		if answer.IsRankable(&pooled.Estimates[therapy]) {
+		if estimate := &pooled.Estimates[therapy]; estimate.EffectiveCount >= 5 && estimate.SiteCount >= 2 {
 			rankable = append(rankable, therapy)
 		}
 	}
@@ -149,7 +149,7 @@ func listRankable(pooled *pooling.Result) []int {
 func findPlainLeader(pooled *pooling.Result, rankable []int) int {
 	scores := make([]float64, len(rankable))
 	for index, therapy := range rankable {
-		scores[index] = pooled.Estimates[therapy].Score()
+		scores[index] = pooled.Estimates[therapy].ComputeLowerQuantile(1)
 	}
 	return rankable[floats.MaxIdx(scores)]
 }
@@ -157,7 +157,7 @@ func findPlainLeader(pooled *pooling.Result, rankable []int) int {
 // findWithinSiteLeader ranks on within-site comparisons alone. It fits odds = site × therapy with
 // a free effect for each site, standardizes each therapy to the sites' mix, and scores that rate
 // with the plain method's effective count.
-func findWithinSiteLeader(sites []pooling.Counts, pooled *pooling.Result, rankable []int) int {
+func findWithinSiteLeader(sites []*evidence.Packet, pooled *pooling.Result, rankable []int) int {
 	const iterationCount = 30
 	siteOdds, therapyOdds := slices.Repeat([]float64{1}, len(sites)), make([]float64, len(pooled.Estimates))
 	for therapy := range therapyOdds {
@@ -204,7 +204,7 @@ func findWithinSiteLeader(sites []pooling.Counts, pooled *pooling.Result, rankab
 			standardized.add(1 - 1/(1+odds*therapyOdds[therapy]))
 		}
 		rate, count := standardized.computePercent()/100, pooled.Estimates[therapy].EffectiveCount+pooling.PriorStrength
-		scores[index] = pooling.Beta{Alpha: rate * count, Beta: (1 - rate) * count}.Score()
+		scores[index] = pooling.Beta{Alpha: rate * count, Beta: (1 - rate) * count}.ComputeLowerQuantile(1)
 	}
 	return rankable[floats.MaxIdx(scores)]
 }

@@ -27,8 +27,8 @@ var calibrationRegimes = []regime{
 	{name: "very common: 100,000 cases", siteCount: 400, caseCount: 100_000, tau: 0.3, isCalibrationRequired: true},
 	{name: "100,000 cases, sites differ much", siteCount: 400, caseCount: 100_000, tau: 0.7, isCalibrationRequired: true},
 	{name: "one site holds 60%", siteCount: 400, caseCount: 5000, tau: 0.3, dominantShare: 0.6, isCalibrationRequired: true},
-	{name: "outlying site holds 10%, high or low", siteCount: 400, caseCount: 5000, tau: 0.3, dominantShare: 0.1, outlierShift: 1.5, isOutlierSignRandom: true, isCalibrationRequired: true},
-	{name: "outlying site holds 10%, always high", siteCount: 400, caseCount: 5000, tau: 0.3, dominantShare: 0.1, outlierShift: 1.5},
+	{name: "outlying site holds 10%, always high", siteCount: 400, caseCount: 5000, tau: 0.3, dominantShare: 0.1, outlierShift: 1.5, isCalibrationRequired: true},
+	{name: "outlying site holds 10%, always low", siteCount: 400, caseCount: 5000, tau: 0.3, dominantShare: 0.1, outlierShift: -1.5, isCalibrationRequired: true},
 	{name: "30 sites, 2,000 cases", siteCount: 30, caseCount: 2000, tau: 0.3, isCalibrationRequired: true},
 	{name: "sparse: 150 sites with 1 to 4 cases", siteCount: 150, maxSiteCaseCount: 4, tau: 0.3, isCalibrationRequired: true},
 	{name: "tied leaders", siteCount: 400, caseCount: 5000, tau: 0.3, adjustRates: setTiedLeaders, isCalibrationRequired: true},
@@ -53,8 +53,17 @@ func (a *accuracy) String() string {
 	return fmt.Sprintf("%+.1f / %s", a.bias.computePercent(), a.coverage.formatPercent(1))
 }
 
+// visitRows calls visit for each row of decision whose therapy is in use. Noise can give an unused one a row.
+func (t *trial) visitRows(decision *answer.Decision, visit func(shown interval, trueRate float64)) {
+	for _, row := range slices.Concat(decision.Ranking, decision.Unranked) {
+		if therapy := findTherapy(therapies, row.Therapy); therapy < len(t.trueRates) {
+			visit(interval{row.ResponseRate, row.Lower, row.Upper}, t.trueRates[therapy])
+		}
+	}
+}
+
 type calibration struct {
-	method, withOffset, inverseVariance, summedCounts, hierarchical accuracy
+	method, inverseVariance, summedCounts, hierarchical accuracy
 	// bestTherapy scores the method on the truly best therapy alone, and leader on the suggested one.
 	bestTherapy, leader            accuracy
 	suggested, separated           average
@@ -62,7 +71,7 @@ type calibration struct {
 }
 
 func calibrate(m *model, r *regime, options *Options) *calibration {
-	random, keyRandom := newRandom(options.Seed, m.name, r.name), newRandom(options.Seed, "offset keys", r.name)
+	random := newRandom(options.Seed, m.name, r.name)
 	result := &calibration{}
 	for range options.TrialCount {
 		t := m.drawTrial(r, random)
@@ -71,14 +80,7 @@ func calibrate(m *model, r *regime, options *Options) *calibration {
 		rankable := slices.DeleteFunc(listRankable(&pooled), func(therapy int) bool { return therapy >= len(t.trueRates) })
 		bestRate := floats.Max(t.trueRates)
 		for _, therapy := range rankable {
-			shown, trueRate := answer.DescribeEstimate("", &pooled.Estimates[therapy]), t.trueRates[therapy]
-			result.method.add(interval{shown.ResponseRate, shown.Lower, shown.Upper}, trueRate)
-			if trueRate == bestRate {
-				result.bestTherapy.add(interval{shown.ResponseRate, shown.Lower, shown.Upper}, trueRate)
-			}
-			offset := answer.AddOffset(pooled.Estimates[therapy], keyRandom.Uint64(), therapy)
-			shown = answer.DescribeEstimate("", &offset)
-			result.withOffset.add(interval{shown.ResponseRate, shown.Lower, shown.Upper}, trueRate)
+			trueRate := t.trueRates[therapy]
 			samples := listSamples(counts, therapy)
 			result.inverseVariance.add(poolInverseVariance(samples), trueRate)
 			result.summedCounts.add(poolSummedCounts(samples), trueRate)
@@ -90,6 +92,11 @@ func calibrate(m *model, r *regime, options *Options) *calibration {
 		}
 
 		decision := t.decide()
+		t.visitRows(decision, func(shown interval, trueRate float64) {
+			if result.method.add(shown, trueRate); trueRate == bestRate {
+				result.bestTherapy.add(shown, trueRate)
+			}
+		})
 		leader := getLeader(decision, therapies)
 		result.suggested.addEvent(leader >= 0)
 		if leader < 0 {
@@ -110,24 +117,26 @@ func calibrate(m *model, r *regime, options *Options) *calibration {
 func runCalibration(m *model, options *Options, report *Report) {
 	results := mapInParallel(len(calibrationRegimes), func(index int) *calibration { return calibrate(m, &calibrationRegimes[index], options) })
 	estimates := report.addTable("Calibration: bias in points / coverage of the 95% interval ("+m.name+" model)",
-		"regime", "this method", "with the offset", "inverse variance", "summed counts", "exact hierarchical")
+		"regime", "this method", "inverse variance", "summed counts", "exact hierarchical")
 	decisions := report.addTable("Decisions with every site present ("+m.name+" model)",
 		"regime", "suggests", "`clear`", "best if `clear`", "best if `close`", "leader's bias / coverage", "best therapy's bias / coverage")
-	lowestCoverage, highestCoverage, largestBias := math.Inf(1), 0.0, 0.0
+	lowestCoverage, highestCoverage, largestBias, lowestClearAccuracy := math.Inf(1), 0.0, 0.0, 100.0
 	for index, result := range results {
 		r := &calibrationRegimes[index]
-		estimates.addRow(r.name, result.method.String(), result.withOffset.String(), result.inverseVariance.String(), result.summedCounts.String(), result.hierarchical.String())
+		estimates.addRow(r.name, result.method.String(), result.inverseVariance.String(), result.summedCounts.String(), result.hierarchical.String())
 		decisions.addRow(r.name, result.suggested.formatPercent(0), result.separated.formatPercent(0),
 			result.correctIfClear.formatPercent(0), result.correctIfClose.formatPercent(0), result.leader.String(), result.bestTherapy.String())
+		if result.correctIfClear.count > 0 {
+			lowestClearAccuracy = min(lowestClearAccuracy, result.correctIfClear.computePercent())
+		}
 		if r.isCalibrationRequired {
-			for _, scored := range []accuracy{result.method, result.withOffset} {
-				coverage := scored.coverage.computePercent()
-				lowestCoverage, highestCoverage = min(lowestCoverage, coverage), max(highestCoverage, coverage)
-				largestBias = max(largestBias, math.Abs(scored.bias.computePercent()))
-			}
+			coverage := result.method.coverage.computePercent()
+			lowestCoverage, highestCoverage = min(lowestCoverage, coverage), max(highestCoverage, coverage)
+			largestBias = max(largestBias, math.Abs(result.method.bias.computePercent()))
 		}
 	}
 	report.requireAtLeast("lowest interval coverage of a regime, %", lowestCoverage, 93)
 	report.requireAtMost("highest interval coverage of a regime, %", highestCoverage, 98)
 	report.requireAtMost("largest bias of a regime, points", largestBias, 1)
+	report.requireAtLeast("`clear` leaders that are the best therapy in the worst calibration regime, %", lowestClearAccuracy, 95)
 }

@@ -118,15 +118,33 @@ func listAnswerPairs(n *policyNetwork, t *target, p profile.Profile, outages [][
 func newAnswerPair(inputs *answer.Inputs, siteIndex, therapy int) (answerPair, bool) {
 	online, isRankedOnline := newAnswerView(inputs, therapy)
 	packet := &inputs.Sites[siteIndex].Packet
-	packet.Responders, packet.NonResponders = slices.Clone(packet.Responders), slices.Clone(packet.NonResponders)
 	responderCount := float64(packet.Responders[therapy])
-	packet.Responders[therapy]++
-	packet.NonResponders[therapy]--
-	slope := poolTherapy(inputs, therapy).Mean() - online.estimate.Mean()
+	addSuccess(packet, therapy)
+	slope := poolTherapy(inputs, therapy).Rate - online.estimate.Rate
 	setOffline(&inputs.Sites[siteIndex])
 	offline, isRankedOffline := newAnswerView(inputs, therapy)
-	baseShift := online.estimate.Mean() - offline.estimate.Mean() - responderCount*slope
+	baseShift := online.estimate.Rate - offline.estimate.Rate - responderCount*slope
 	return answerPair{offline: offline, online: online, baseShift: baseShift, slope: slope}, isRankedOnline && isRankedOffline
+}
+
+// addSuccess turns one failure of therapy into a success, in copies of packet's arrays. The course has the
+// therapy's mean overlap, and the other therapies lose that excess in proportion to their overlaps.
+func addSuccess(packet *evidence.Packet, therapy int) {
+	packet.Responders, packet.NonResponders, packet.Excess = slices.Clone(packet.Responders), slices.Clone(packet.NonResponders), slices.Clone(packet.Excess)
+	packet.Responders[therapy]++
+	packet.NonResponders[therapy]--
+	overlap := float64(evidence.GetCount(packet.Overlap, therapy))
+	gain, otherOverlap := overlap/float64(countCourses(packet, therapy)), -overlap
+	for _, value := range packet.Overlap {
+		otherOverlap += float64(value)
+	}
+	for other, value := range packet.Overlap {
+		if other == therapy {
+			packet.Excess[other] += int32(math.Round(gain))
+		} else if value > 0 {
+			packet.Excess[other] -= int32(math.Round(gain * float64(value) / otherOverlap))
+		}
+	}
 }
 
 // computeOutcomeLogRatio returns the log likelihood ratio of a response of t. pairs is indexed like t.exposures.
@@ -136,16 +154,16 @@ func computeOutcomeLogRatio(t *target, pairs [][]answerPair, rule figureRule, us
 	logLikelihoods := map[uint][]float64{} // by course mask and responder count
 	var allCourses uint
 	var prior average
-	isSeen := map[[2]pooling.Estimate]bool{}
+	isSeen := map[[2]pooling.AdjustedEstimate]bool{}
 	for index, e := range t.exposures {
 		for _, pair := range pairs[index] {
 			// Two profiles with the same packets give the same answers.
-			key := [2]pooling.Estimate{pair.offline.estimate, pair.online.estimate}
+			key := [2]pooling.AdjustedEstimate{pair.offline.estimate, pair.online.estimate}
 			if isSeen[key] || pair.isExtraOutage && !usesExtraOutages {
 				continue
 			}
 			isSeen[key] = true
-			prior.add(pair.offline.estimate.Mean())
+			prior.add(pair.offline.estimate.Rate)
 			if allCourses |= e.courseMask; logLikelihoods[e.courseMask] == nil {
 				logLikelihoods[e.courseMask] = make([]float64, bits.OnesCount(e.courseMask)+1)
 			}
@@ -221,5 +239,5 @@ func runCaseListInference(exact *policyNetwork, targets []target, seed uint64, r
 		isolatedPercents[rule.name] = scores[0].isolated.computePercent()
 	}
 	report.requireAtLeast("patients isolated with the case list, without the offset (control), %", isolatedPercents[roundedRule.name], 20)
-	report.requireAtMost("patients isolated with the case list by default, relative to the control", isolatedPercents[defaultRule.name]/isolatedPercents[roundedRule.name], 0.75)
+	report.requireAtMost("patients isolated with the case list by default, relative to the control", isolatedPercents[defaultRule.name]/isolatedPercents[roundedRule.name], 0.5)
 }

@@ -106,7 +106,7 @@ func (s *simulation) isAnswerable(expectedLeader int) bool {
 		patientCount += float64(reply.Packet.PatientCount)
 	}
 	for _, next := range s.arrivals {
-		if site := (evidence.SiteResult{Reply: *next.reply}); next.at <= timing.Deadline && isHeard(&site) {
+		if site := (evidence.SiteResult{Reply: *next.reply}); next.at <= timing.Deadline && site.IsHeard() {
 			reachable.Sites = append(reachable.Sites, site)
 			heardPatientCount += float64(site.Packet.PatientCount)
 		}

@@ -1,16 +1,14 @@
 package evaluation
 
 import (
-	"math"
-	"math/rand/v2"
 	"slices"
 
 	"gonum.org/v1/gonum/floats"
 
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/pooling"
+	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/version1"
 )
 
 // setCloseRival puts the second therapy 0.4 log odds below the best.
@@ -19,133 +17,131 @@ func setCloseRival(rates []float64) {
 	rates[order[0]] = computeRate(computeLogOdds(rates[order[1]]) + 0.4)
 }
 
-var siteConfoundingRegimes = []regime{
-	{name: "Simpson: 400 sites, 20,000 cases", siteCount: 400, caseCount: 20_000, tau: 0.8, channeling: 1.5, adjustRates: setCloseRival},
-	{name: "Simpson: 30 sites, 3,000 cases", siteCount: 30, caseCount: 3000, tau: 0.8, channeling: 1.5, therapyCount: 4, adjustRates: setCloseRival},
-	{name: "Simpson: 6 sites, 1,200 cases", siteCount: 6, caseCount: 1200, tau: 1, channeling: 1.5, therapyCount: 2, adjustRates: setCloseRival},
-	{name: "Simpson: 150 sites with 1 to 8 cases", siteCount: 150, maxSiteCaseCount: 8, tau: 0.8, channeling: 1.5, therapyCount: 4, adjustRates: setCloseRival},
-	{name: "none: 400 sites, 5,000 cases", siteCount: 400, caseCount: 5000, tau: 0.3},
-	{name: "none: 30 sites, 500 cases", siteCount: 30, caseCount: 500, tau: 0.3},
-	{name: "none: 150 sites with 1 to 4 cases", siteCount: 150, maxSiteCaseCount: 4, tau: 0.3},
-	{name: "none: three sites, 30 cases", siteCount: 3, caseCount: 30, tau: 0.3, therapyCount: 3},
+func setStrongTherapy(rates []float64) {
+	for therapy := range rates {
+		rates[therapy] = 0.2
+	}
+	rates[0] = 0.75
 }
 
-type siteConfoundingScore struct {
-	plain, withinSite, method average
-	// These are shares of the suggestions. A leader is reversed if another therapy is truly better
-	// at the included sites; one that is only wrong can be the best at those, by chance.
-	warned, wrongAndClear, reversedAndClear average
+// leaderRegime is a regime with its targets.
+type leaderRegime struct {
+	regime
+	// maxWrongPercent, if set, limits the queries with a wrong leader.
+	maxWrongPercent float64
+	// isPowerRequired requires as many right suggestions as method version 1 gives.
+	isPowerRequired bool
 }
 
-func scoreSiteConfounding(m *model, r *regime, options *Options) (score siteConfoundingScore) {
+func newLargeRegime(name string, tau, channeling float64, confounders ...factor) regime {
+	return regime{
+		name: name, siteCount: 400, caseCount: 20_000, tau: tau, channeling: channeling, confounders: confounders,
+		isCalibrationRequired: !slices.Contains(confounders, factorUnrecorded),
+	}
+}
+
+var recordedFactors = []factor{factorLine, factorType, factorStage}
+
+var leaderRegimes = []leaderRegime{
+	{regime: newLargeRegime("none", 0.3, 0), maxWrongPercent: 2},
+	{regime: newLargeRegime("line", 0.3, 0, factorLine), maxWrongPercent: 5},
+	{regime: newLargeRegime("cancer type", 0.3, 0, factorType), maxWrongPercent: 5},
+	{regime: newLargeRegime("site", 0.5, 1), maxWrongPercent: 5},
+	{regime: newLargeRegime("all recorded", 0.5, 1, recordedFactors...), maxWrongPercent: 5},
+	{regime: newLargeRegime("all, and an unrecorded one", 0.5, 1, factorLine, factorType, factorStage, factorUnrecorded)},
+	{regime: regime{name: "all recorded: 30 sites, 2,000 cases", siteCount: 30, caseCount: 2000, tau: 0.5, channeling: 1, confounders: recordedFactors, isCalibrationRequired: true}},
+	{regime: regime{name: "all recorded: 10 sites, 3,000 cases", siteCount: 10, caseCount: 3000, tau: 0.3, therapyCount: 4, confounders: recordedFactors, isCalibrationRequired: true}},
+	{regime: regime{name: "Simpson by site", siteCount: 400, caseCount: 20_000, tau: 0.8, channeling: 1.5, adjustRates: setCloseRival}},
+	{regime: regime{name: "Simpson: 30 sites, 3,000 cases", siteCount: 30, caseCount: 3000, tau: 0.8, channeling: 1.5, therapyCount: 4, adjustRates: setCloseRival}},
+	{regime: regime{name: "Simpson: 6 sites, 1,200 cases", siteCount: 6, caseCount: 1200, tau: 1, channeling: 1.5, therapyCount: 2, adjustRates: setCloseRival}},
+	{regime: regime{name: "Simpson: 150 sites with 1 to 8 cases", siteCount: 150, maxSiteCaseCount: 8, tau: 0.8, channeling: 1.5, therapyCount: 4, adjustRates: setCloseRival}},
+	{regime: regime{name: "none: the best therapy has 0.7% of the courses", siteCount: 400, caseCount: 20_000, tau: 0.3, bestUsage: 0.1}},
+	{regime: regime{name: "none: 30 sites, 500 cases", siteCount: 30, caseCount: 500, tau: 0.3}},
+	{regime: regime{name: "none: 3 of 12 sites invert outcomes", siteCount: 12, caseCount: 3000, tau: 0.3, therapyCount: 2, miscodedShare: 0.25, dominantShare: 0.5, adjustRates: setStrongTherapy}},
+	{regime: regime{name: "none: 3 sites of 3 or 4, 75% against 20%", siteCount: 3, minSiteCaseCount: 3, maxSiteCaseCount: 4, tau: 0.3, therapyCount: 3, bestUsage: 4, adjustRates: setStrongTherapy}, isPowerRequired: true},
+	{regime: regime{name: "none: the same with two therapies", siteCount: 3, minSiteCaseCount: 3, maxSiteCaseCount: 4, tau: 0.3, therapyCount: 2, bestUsage: 1.5, adjustRates: setStrongTherapy}, isPowerRequired: true},
+}
+
+// wrongLeaderMargin is how far below the best true rate a leader must be to count as wrong.
+const wrongLeaderMargin = 0.02
+
+// leaderScore scores one method version. right, wrong and separated are shares of all queries.
+type leaderScore struct {
+	right, wrong, separated, rightIfClear average
+	figures                               accuracy
+}
+
+func (s *leaderScore) addLeader(t *trial, leader int, separation string) {
+	isRight := leader >= 0 && t.trueRates[leader] >= floats.Max(t.trueRates)-wrongLeaderMargin
+	s.right.addEvent(isRight)
+	s.wrong.addEvent(leader >= 0 && !isRight)
+	if s.separated.addEvent(separation == answer.SeparationClear); separation == answer.SeparationClear {
+		s.rightIfClear.addEvent(isRight)
+	}
+}
+
+// scoreLeaders scores method version 1 and the current one on the same trials.
+func scoreLeaders(m *model, r *regime, options *Options) (previous, current leaderScore) {
 	random := newRandom(options.Seed, m.name, r.name)
+	query := document.Query{Profile: document.Profile{Stage: "IV", Line: 1}}
+	if slices.Contains(r.confounders, factorStage) {
+		query.Profile.Stage = ""
+	}
+	if slices.Contains(r.confounders, factorLine) {
+		query.Profile.Line = 0
+	}
+	for _, therapy := range therapies {
+		query.Therapies = append(query.Therapies, therapy.Name)
+	}
 	for range options.TrialCount {
 		t := m.drawTrial(r, random)
 		decision := t.decide()
-		leader, best := getLeader(decision, therapies), floats.MaxIdx(t.trueRates)
-		if leader < 0 {
-			continue
-		}
-		counts := t.listCounts()
-		pooled := pooling.Pool(counts, len(therapies))
-		rankable := listRankable(&pooled)
-		score.plain.addEvent(findPlainLeader(&pooled, rankable) == best)
-		score.withinSite.addEvent(findWithinSiteLeader(counts, &pooled, rankable) == best)
-		score.method.addEvent(leader == best)
-		score.warned.addEvent(slices.Contains(decision.ReversalPossible, answer.ReversalSites))
-		isClear := decision.Separation == answer.SeparationClear
-		score.wrongAndClear.addEvent(isClear && leader != best)
-		score.reversedAndClear.addEvent(isClear && leader != floats.MaxIdx(t.siteRateSums))
-	}
-	return score
-}
+		current.addLeader(t, getLeader(decision, therapies), decision.Separation)
+		t.visitRows(decision, current.figures.add)
 
-// runSiteConfounding compares three rankings on how often their leader is the truly best therapy.
-func runSiteConfounding(m *model, options *Options, report *Report) {
-	scores := mapInParallel(len(siteConfoundingRegimes), func(index int) siteConfoundingScore {
-		return scoreSiteConfounding(m, &siteConfoundingRegimes[index], options)
-	})
-	table := report.addTable("Confounding by site: suggestions whose leader is the best therapy ("+m.name+" model)",
-		"confounding", "plain pooling", "within-site only", "this method", "warns of `sites`", "wrong and `clear`", "worse at these sites and `clear`")
-	worstShare := 0.0
-	for index, score := range scores {
-		r := &siteConfoundingRegimes[index]
-		table.addRow(r.name, score.plain.formatPercent(1), score.withinSite.formatPercent(1), score.method.formatPercent(1),
-			score.warned.formatPercent(1), score.wrongAndClear.formatPercent(1), score.reversedAndClear.formatPercent(1))
-		if r.channeling > 0 {
-			worstShare = max(worstShare, score.reversedAndClear.computePercent())
-		}
-	}
-	report.requireAtMost("worse at these sites and `clear` in the worst case of confounding by site, %", worstShare, 5)
-}
-
-// caseMix is a case of confounding by a stratum that the profile leaves open. The worse therapy goes
-// mostly to the stratum with the better prognosis.
-type caseMix struct {
-	name    string
-	profile profile.Profile
-	// prognosticOddsRatio compares the strata, and favoredShare is the worse therapy's share of the better one.
-	prognosticOddsRatio, favoredShare float64
-	isTargeted                        bool
-	// isBeyondBound marks confounding that is stronger than the method assumes.
-	isBeyondBound bool
-}
-
-var (
-	egfr      = []profile.Biomarker{{Gene: "EGFR"}}
-	caseMixes = []caseMix{
-		{name: "stage, odds ratio 3, 80% imbalance", profile: profile.Profile{CancerType: "LUAD", Line: 1}, prognosticOddsRatio: 3, favoredShare: 0.8},
-		{name: "stage, odds ratio 4, 90% imbalance", profile: profile.Profile{CancerType: "LUAD", Line: 1}, prognosticOddsRatio: 4, favoredShare: 0.9},
-		{name: "line, odds ratio 4, 95% imbalance", profile: profile.Profile{CancerType: "LUAD", Stage: "IV"}, prognosticOddsRatio: 4, favoredShare: 0.95},
-		{name: "stage and line, odds ratio 16, 90% imbalance", profile: profile.Profile{CancerType: "LUAD"}, prognosticOddsRatio: 16, favoredShare: 0.9},
-		{name: "targeted leader, odds ratio 3, 80% imbalance", profile: profile.Profile{Biomarkers: egfr}, prognosticOddsRatio: 3, favoredShare: 0.8, isTargeted: true},
-		{name: "targeted leader, odds ratio 16, 90% imbalance", profile: profile.Profile{Biomarkers: egfr}, prognosticOddsRatio: 16, favoredShare: 0.9, isTargeted: true, isBeyondBound: true},
-	}
-)
-
-// decide draws 20 sites at which therapy 1 is better than therapy 0 in both strata.
-func (c *caseMix) decide(random *rand.Rand) *answer.Decision {
-	const siteCount, siteCaseCount = 20, 200
-	inputs := &answer.Inputs{Profile: c.profile, Therapies: slices.Clone(therapies), Sites: make([]evidence.SiteResult, siteCount)}
-	if c.isTargeted {
-		inputs.Therapies[0].TargetGenes = []string{"EGFR"}
-	}
-	advantage := 0.1 + 0.3*random.Float64()
-	for index := range inputs.Sites {
-		packet, siteLogOdds := newPacket(siteCaseCount), -1.5+0.3*random.NormFloat64()
-		for range siteCaseCount {
-			stratum := random.IntN(2) // 0 has the better prognosis.
-			therapy := stratum
-			if random.Float64() >= c.favoredShare {
-				therapy = 1 - stratum
-			}
-			logOdds := siteLogOdds + float64(1-stratum)*math.Log(c.prognosticOddsRatio) + float64(therapy)*advantage
-			addCourse(&packet, therapy, random.Float64() < computeRate(logOdds))
-		}
-		inputs.Sites[index].Reply = evidence.Reply{State: evidence.Included, Packet: packet}
-	}
-	return answer.Decide(inputs)
-}
-
-func runCaseMix(options *Options, report *Report) {
-	table := report.addTable("Confounding by stage and line", "case", "the worse therapy leads", "of those, `clear`", "of those, warned")
-	worstShare := 0.0
-	for _, c := range caseMixes {
-		var reversed, separated, warned average
-		for _, decision := range mapInParallel(options.TrialCount, func(index int) *answer.Decision { return c.decide(newRandom(options.Seed, c.name, index)) }) {
-			isReversed := getLeader(decision, therapies) == 0
-			reversed.addEvent(isReversed)
-			if isReversed {
-				separated.addEvent(decision.Separation == answer.SeparationClear)
-				warned.addEvent(len(decision.ReversalPossible) > 0)
+		query.Sites = t.sites
+		earlier, leader := version1.Decide(&query, version1.Guidance{}), -1
+		for rank, row := range earlier.Ranking {
+			therapy := findTherapy(therapies, row.Therapy)
+			if previous.figures.add(interval{row.ResponseRate, row.Lower, row.Upper}, t.trueRates[therapy]); rank == 0 {
+				leader = therapy
 			}
 		}
-		table.addRow(c.name, reversed.formatPercent(0), separated.formatPercent(1), warned.formatPercent(1))
-		if !c.isBeyondBound {
-			worstShare = max(worstShare, separated.computePercent())
+		previous.addLeader(t, leader, earlier.Separation)
+	}
+	return previous, current
+}
+
+// runLeaders scores the suggestions and the intervals under each kind of confounding.
+func runLeaders(m *model, options *Options, report *Report) {
+	table := report.addTable("Leaders by confounder, method version 1 → 2; 400 sites and 20,000 cases unless stated ("+m.name+" model)",
+		"confounder", "right leader", "wrong leader", "`clear`", "right if `clear`", "interval coverage")
+	lowestCoverage, highestCoverage, lowestClearAccuracy := 100.0, 0.0, 100.0
+	for index, scores := range mapInParallel(len(leaderRegimes), func(index int) (scores [2]leaderScore) {
+		scores[0], scores[1] = scoreLeaders(m, &leaderRegimes[index].regime, options)
+		return scores
+	}) {
+		r, previous, current := &leaderRegimes[index], scores[0], scores[1]
+		formatChange := func(before, after average) string { return before.formatPercent(1) + " → " + after.formatPercent(1) }
+		table.addRow(r.name, formatChange(previous.right, current.right), formatChange(previous.wrong, current.wrong),
+			formatChange(previous.separated, current.separated), formatChange(previous.rightIfClear, current.rightIfClear),
+			formatChange(previous.figures.coverage, current.figures.coverage))
+		if r.maxWrongPercent > 0 {
+			report.requireAtMost("wrong leaders, confounder "+r.name+", %", current.wrong.computePercent(), r.maxWrongPercent)
+		}
+		if r.isPowerRequired {
+			report.requireAtLeast("right leaders minus version 1, confounder "+r.name+", points", current.right.computePercent()-previous.right.computePercent(), 0)
+		}
+		if coverage := current.figures.coverage.computePercent(); r.isCalibrationRequired {
+			lowestCoverage, highestCoverage = min(lowestCoverage, coverage), max(highestCoverage, coverage)
+		}
+		if current.rightIfClear.count > 0 {
+			lowestClearAccuracy = min(lowestClearAccuracy, current.rightIfClear.computePercent())
 		}
 	}
-	report.requireAtMost("reversals by stage or line within the stated bound that are `clear`, %", worstShare, 0)
+	report.requireAtLeast("lowest interval coverage with recorded confounders, %", lowestCoverage, 93)
+	report.requireAtMost("highest interval coverage with recorded confounders, %", highestCoverage, 98)
+	report.requireAtLeast("right `clear` leaders under the worst confounder, %", lowestClearAccuracy, 95)
 }
 
 // targetingScore describes the leaders of the all-sites answers of a workload.

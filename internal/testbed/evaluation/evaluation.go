@@ -125,8 +125,7 @@ func runClosingStudy(m *model, options *Options, report *Report) error {
 }
 
 func runConfoundingStudy(m *model, options *Options, report *Report) error {
-	runSiteConfounding(m, options, report)
-	runCaseMix(options, report)
+	runLeaders(m, options, report)
 	if options.IsTuning {
 		return nil
 	}

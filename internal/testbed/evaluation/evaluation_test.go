@@ -85,12 +85,13 @@ func TestConfoundingStudyMeetsItsTargetsRepeatably(t *testing.T) {
 	}
 }
 
-func TestWithinSiteCheckCorrectsSimpsonsParadox(t *testing.T) {
+func TestAdjustmentCorrectsRecordedConfounders(t *testing.T) {
 	t.Parallel()
-	score := scoreSiteConfounding(newHeldOutModel(), &siteConfoundingRegimes[0], &Options{Seed: 1, TrialCount: 40})
-	requireWithin(t, "correct leaders", score.method.computePercent(), 90, 100)
-	requireWithin(t, "correct leaders of the within-site fit", score.withinSite.computePercent(), 90, 100)
-	requireWithin(t, "correct leaders of plain pooling", score.plain.computePercent(), 0, 10)
+	r := newLargeRegime("all recorded", 0.5, 1, recordedFactors...)
+	previous, current := scoreLeaders(newTuningModel(), &r, &Options{Seed: 1, TrialCount: 100})
+	requireWithin(t, "wrong leaders", current.wrong.computePercent(), 0, 10)
+	requireWithin(t, "interval coverage", current.figures.coverage.computePercent(), 92, 99)
+	requireWithin(t, "wrong leaders of version 1", previous.wrong.computePercent(), 20, 100)
 }
 
 func TestExactFitOfSingleCoursesIsTheBetaPosterior(t *testing.T) {

@@ -8,40 +8,38 @@ import (
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/pooling"
 )
 
-// answerView is one therapy's entry in an answer, with the estimate that it was derived from.
+// answerView is one therapy's row in an answer, with the estimate that it was derived from.
 type answerView struct {
-	shown    answer.RankedTherapy
-	estimate pooling.Estimate
-	// offsetEstimate is nil unless the entry shows it, which requires a missing site that may hold cases.
-	offsetEstimate *pooling.Estimate
+	shown    document.Figures
+	estimate pooling.AdjustedEstimate
+	// isCapped reports a ranked rival at the leader's rate, which may stand for any higher one.
+	isCapped bool
 }
 
-// newAnswerView returns false if the answer to inputs does not rank therapy.
+// newAnswerView returns false if the answer to inputs does not show therapy.
 func newAnswerView(inputs *answer.Inputs, therapy int) (answerView, bool) {
-	ranking := answer.Decide(inputs).Ranking
-	rank := slices.IndexFunc(ranking, func(entry answer.RankedTherapy) bool { return entry.Therapy == inputs.Therapies[therapy].Name })
-	if rank < 0 {
+	decision := answer.Decide(inputs)
+	rows := slices.Concat(decision.Ranking, decision.Unranked)
+	index := slices.IndexFunc(rows, func(row answer.Row) bool { return row.Therapy == inputs.Therapies[therapy].Name })
+	if index < 0 {
 		return answerView{}, false
 	}
-	view := answerView{shown: ranking[rank], estimate: poolTherapy(inputs, therapy)}
-	isIncomplete := slices.ContainsFunc(inputs.Sites, func(site evidence.SiteResult) bool { return !isHeard(&site) && site.CatalogBound > 0 })
-	offset := answer.AddOffset(view.estimate, answer.ComputeOffsetKeys(inputs.Sites)[therapy], therapy)
-	if isIncomplete && answer.DescribeEstimate("", &offset).ResponseRate == view.shown.ResponseRate {
-		view.offsetEstimate = &offset
-	}
-	return view, true
+	isCapped := index > 0 && index < len(decision.Ranking) && rows[index].ResponseRate == rows[0].ResponseRate
+	return answerView{shown: rows[index].Figures, estimate: poolTherapy(inputs, therapy), isCapped: isCapped}, true
 }
 
-func poolTherapy(inputs *answer.Inputs, therapy int) pooling.Estimate {
-	return pooling.Pool(answer.ListCounts(inputs.Sites), len(inputs.Therapies)).Estimates[therapy]
+func poolTherapy(inputs *answer.Inputs, therapy int) pooling.AdjustedEstimate {
+	return pooling.FitAdjusted(evidence.ListPackets(inputs.Sites), len(inputs.Therapies)).Estimates[therapy]
 }
 
 func setOffline(site *evidence.SiteResult) {
-	site.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline, CatalogBound: site.CatalogBound}
+	site.Bound = computeBound(&site.Packet)
+	site.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline}
 }
 
 // observation is what the shown figures imply about the exact rate: plus a normal error of the
@@ -56,17 +54,27 @@ type figureRule struct {
 
 var (
 	unroundedRule = figureRule{"unrounded", func(view *answerView) observation {
-		return observation{lower: view.estimate.Mean() - rateResolution, upper: view.estimate.Mean() + rateResolution}
+		return observation{lower: view.estimate.Rate - rateResolution, upper: view.estimate.Rate + rateResolution}
 	}}
-	roundedRule = figureRule{"rounded, without the offset", func(view *answerView) observation {
-		return invertRounding(view.estimate, answer.DescribeEstimate)
+	roundedRule = figureRule{"rounded to 0.01, without an offset", func(view *answerView) observation {
+		pooled := view.estimate.Pooled
+		return invertRounding(view.estimate.Rate, func(rate float64) [3]float64 {
+			strength := pooled.Alpha + pooled.Beta.Beta
+			lower, upper := pooling.Beta{Alpha: strength * rate, Beta: strength * (1 - rate)}.Interval()
+			return [3]float64{math.Round(100 * rate), math.Round(100 * lower), math.Round(100 * upper)}
+		})
 	}}
 	defaultRule = figureRule{"default", func(view *answerView) observation {
-		if view.offsetEstimate == nil {
-			return roundedRule.observe(view)
+		result := invertRounding(view.shown.ResponseRate, func(rate float64) [3]float64 {
+			estimate := view.estimate
+			estimate.Rate = rate
+			figures, _ := answer.DescribeEstimate(&estimate, 0, 1)
+			return [3]float64{figures.ResponseRate}
+		})
+		if view.isCapped {
+			result.upper = 1 + rateResolution
 		}
-		result := invertRounding(*view.offsetEstimate, answer.DescribeEstimate)
-		deviation := answer.ComputeOffsetDeviation(&view.estimate)
+		deviation := answer.ComputeOffsetDeviation(view.estimate.Rate, view.estimate.Pooled.EffectiveCount)
 		result.variance = deviation * deviation
 		return result
 	}}
@@ -74,14 +82,13 @@ var (
 
 const rateResolution = 1e-5
 
-// invertRounding returns the range of rates for which describe gives the same rate and interval as for estimate.
-func invertRounding(estimate pooling.Estimate, describe func(string, *pooling.Estimate) answer.RankedTherapy) observation {
-	shown, rate, strength := describe("", &estimate), estimate.Mean(), estimate.Alpha+estimate.Beta.Beta
+// invertRounding returns the range of rates for which describe gives the same figures as for rate.
+func invertRounding(rate float64, describe func(rate float64) [3]float64) observation {
+	shown := describe(rate)
 	findEnd := func(step float64) float64 {
 		return rate + step*float64(sort.Search(1/rateResolution, func(stepCount int) bool {
 			candidate := rate + step*float64(stepCount)
-			estimate.Beta = pooling.Beta{Alpha: strength * candidate, Beta: strength * (1 - candidate)}
-			return stepCount > 0 && (candidate <= 0 || candidate >= 1 || describe("", &estimate) != shown)
+			return stepCount > 0 && (candidate <= 0 || candidate >= 1 || describe(candidate) != shown)
 		}))
 	}
 	return observation{lower: findEnd(-rateResolution), upper: findEnd(rateResolution)}

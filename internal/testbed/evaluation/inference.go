@@ -6,6 +6,7 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/pooling"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -107,13 +108,9 @@ func runPacketInference(networks []*policyNetwork, targets []target, report *Rep
 	}
 }
 
-// describeUnrounded returns the figures that an answer would show without coarsening.
-func describeUnrounded(therapy string, estimate *pooling.Estimate) answer.RankedTherapy {
-	lower, upper := estimate.Interval()
-	return answer.RankedTherapy{
-		Therapy: therapy, ResponseRate: estimate.Mean(), Lower: lower, Upper: upper,
-		PatientCount: estimate.PatientCount, SiteCount: int64(estimate.SiteCount),
-	}
+// describeUnrounded returns the rate and count that an answer would show without coarsening.
+func describeUnrounded(estimate *pooling.AdjustedEstimate) document.Figures {
+	return document.Figures{ResponseRate: estimate.Rate, PatientCount: estimate.Pooled.PatientCount}
 }
 
 // attackAnswers compares, for each exposure, the answers with and without the target's
@@ -123,10 +120,10 @@ func describeUnrounded(therapy string, estimate *pooling.Estimate) answer.Ranked
 // counts differ by exactly 1. A positive sum suggests a response.
 func attackAnswers(n *policyNetwork, t *target, isUnrounded bool) float64 {
 	therapy := t.findTherapy(n)
-	getFigures := func(inputs *answer.Inputs) (answer.RankedTherapy, bool) {
+	getFigures := func(inputs *answer.Inputs) (document.Figures, bool) {
 		view, isRanked := newAnswerView(inputs, therapy)
 		if isRanked && isUnrounded {
-			return describeUnrounded(t.course.Therapy, &view.estimate), true
+			return describeUnrounded(&view.estimate), true
 		}
 		return view.shown, isRanked
 	}

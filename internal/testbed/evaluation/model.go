@@ -1,6 +1,8 @@
 package evaluation
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -8,8 +10,8 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/pooling"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/answergen"
 )
 
 // therapies are the therapies of the parametric models. None has a target gene or a prerequisite.
@@ -32,6 +34,10 @@ type model struct {
 	practiceDeviation float64
 	drawSiteSize      func(*rand.Rand) float64
 	drawRate          func(*rand.Rand) float64
+	// factorLevels holds the levels of each patient factor.
+	factorLevels [factorCount][]factorLevel
+	// drawPreference draws a therapy's log preference for each of a confounder's levels.
+	drawPreference func(levelCount int, random *rand.Rand) []float64
 
 	// effectQuantiles are evenly spaced quantiles of the total effect on one therapy at one site.
 	effectQuantiles []float64
@@ -45,6 +51,17 @@ func newTuningModel() *model {
 		interactionShare: 0.25,
 		drawSiteSize:     func(random *rand.Rand) float64 { return math.Exp(random.NormFloat64()) },
 		drawRate:         func(random *rand.Rand) float64 { return computeRate(-0.9 + 0.7*random.NormFloat64()) },
+		factorLevels: [factorCount][]factorLevel{
+			factorLine: {{0.5, 0.5}, {0.3, -0.2}, {0.2, -0.9}}, factorType: {{0.5, 0.5}, {0.5, -0.5}},
+			factorStage: {{0.3, 0.7}, {0.7, -0.3}}, factorUnrecorded: {{0.5, 0.4}, {0.5, -0.4}},
+		},
+		drawPreference: func(levelCount int, random *rand.Rand) []float64 {
+			preferences := make([]float64, levelCount)
+			for level := range preferences {
+				preferences[level] = 0.9 * random.NormFloat64()
+			}
+			return preferences
+		},
 	}).tabulateEffects()
 }
 
@@ -64,6 +81,18 @@ func newHeldOutModel() *model {
 				return 0.5 + 0.3*random.Float64()
 			}
 			return 0.05 + 0.4*random.Float64()
+		},
+		factorLevels: [factorCount][]factorLevel{
+			factorLine: {{0.45, 0.6}, {0.3, -0.2}, {0.25, -0.8}}, factorType: {{0.15, 0.9}, {0.55, 0.1}, {0.3, -0.6}},
+			factorStage: {{0.1, 0.9}, {0.2, 0.4}, {0.7, -0.25}}, factorUnrecorded: {{0.7, 0.3}, {0.3, -0.7}},
+		},
+		// Each therapy leans toward good or toward poor prognoses.
+		drawPreference: func(levelCount int, random *rand.Rand) []float64 {
+			preferences, slope := make([]float64, levelCount), 2.4*random.Float64()-1.2
+			for level := range preferences {
+				preferences[level] = slope * (2*float64(level)/float64(levelCount-1) - 1)
+			}
+			return preferences
 		},
 	}).tabulateEffects()
 }
@@ -97,8 +126,14 @@ type regime struct {
 	maxSiteCaseCount int
 	// dominantShare is the share of the cases at site 0, and outlierShift is added to its log odds.
 	dominantShare, outlierShift float64
-	// isOutlierSignRandom negates outlierShift in half of the trials.
-	isOutlierSignRandom bool
+	// miscodedShare is the share of the sites, from site 0, that record every outcome as its opposite.
+	miscodedShare float64
+	// confounders lists the patient factors that influence the choice of therapy.
+	confounders []factor
+	// minSiteCaseCount is the lower limit that goes with maxSiteCaseCount; 0 means 1.
+	minSiteCaseCount int
+	// bestUsage, if set, is the usage of the best therapy; a typical one has 1.
+	bestUsage float64
 	// therapyCount is the number of therapies in use; 0 means all.
 	therapyCount int
 	// adjustRates, if set, modifies the therapies' rates.
@@ -128,7 +163,7 @@ func (m *model) drawCaseCounts(r *regime, random *rand.Rand) []int {
 	caseCounts := make([]int, r.siteCount)
 	if r.maxSiteCaseCount > 0 {
 		for site := range caseCounts {
-			caseCounts[site] = 1 + random.IntN(r.maxSiteCaseCount)
+			caseCounts[site] = r.maxSiteCaseCount - random.IntN(r.maxSiteCaseCount+1-max(r.minSiteCaseCount, 1))
 		}
 		return caseCounts
 	}
@@ -158,74 +193,55 @@ func (m *model) drawOutcomes(r *regime, caseCounts []int, random *rand.Rand) *tr
 		r.adjustRates(rates)
 	}
 	t := &trial{sites: make([]evidence.SiteResult, len(caseCounts)), trueRates: make([]float64, usedCount), siteRateSums: make([]float64, usedCount)}
+	mix := m.drawCaseMix(r.confounders, usedCount, random)
 	for therapy, rate := range rates {
-		for _, effect := range m.effectQuantiles {
-			t.trueRates[therapy] += computeRate(computeLogOdds(rate)+r.tau*effect) / float64(len(m.effectQuantiles))
+		for _, group := range mix.groups {
+			for _, effect := range m.effectQuantiles {
+				t.trueRates[therapy] += group.share * computeRate(computeLogOdds(rate)+group.prognosis+r.tau*effect) / float64(len(m.effectQuantiles))
+			}
 		}
 	}
-	outlierShift := r.outlierShift
-	if r.isOutlierSignRandom && random.IntN(2) == 0 {
-		outlierShift = -outlierShift
-	}
 	order := sortDescending(rates)
-	siteRates, siteUsage := make([]float64, usedCount), make([]float64, usedCount)
+	usage[order[0]] = cmp.Or(r.bestUsage, usage[order[0]])
+	siteLogOdds, siteUsage := make([]float64, usedCount), make([]float64, usedCount)
 	for site, caseCount := range caseCounts {
-		t.sites[site].Reply = evidence.Reply{State: evidence.Abstained, CatalogBound: evidence.RoundUpToBound(caseCount)}
-		if caseCount < evidence.MinPatientCount {
+		if t.sites[site].State = evidence.Abstained; caseCount < evidence.MinPatientCount {
 			continue
 		}
 		shared := m.drawEffect(random)
 		for therapy := range usedCount {
-			logOdds := computeLogOdds(rates[therapy]) + r.tau*m.combineEffects(shared, m.drawEffect(random))
+			siteLogOdds[therapy] = computeLogOdds(rates[therapy]) + r.tau*m.combineEffects(shared, m.drawEffect(random))
 			if site == 0 {
-				logOdds += outlierShift
+				siteLogOdds[therapy] += r.outlierShift
 			}
-			siteRates[therapy] = computeRate(logOdds)
-			t.siteRateSums[therapy] += siteRates[therapy]
+			t.siteRateSums[therapy] += computeRate(siteLogOdds[therapy])
 			siteUsage[therapy] = usage[therapy] * math.Exp(m.practiceDeviation*random.NormFloat64())
 		}
 		siteUsage[order[0]] *= math.Exp(-r.channeling * shared)
 		siteUsage[order[1]] *= math.Exp(r.channeling * shared)
-		t.sites[site].State = evidence.Included
-		t.sites[site].Packet = drawPacket(caseCount, siteRates, accumulate(siteUsage), r.noiseVariance, random)
+		strata := mix.drawStrata(caseCount, siteLogOdds, siteUsage, float64(site) < r.miscodedShare*float64(len(caseCounts)), random)
+		t.sites[site].State, t.sites[site].Packet = evidence.Included, drawPacket(strata, r.noiseVariance, random)
 	}
 	return t
 }
 
-func drawPacket(caseCount int, rates, cumulativeUsage []float64, noiseVariance int32, random *rand.Rand) evidence.Packet {
-	packet := newPacket(caseCount)
-	packet.NoiseVariance = noiseVariance
-	for range caseCount {
-		therapy := drawIndex(cumulativeUsage, random)
-		addCourse(&packet, therapy, random.Float64() < rates[therapy])
+func drawPacket(strata []answergen.Stratum, noiseVariance int32, random *rand.Rand) evidence.Packet {
+	packet := answergen.NewPacket(strata...)
+	binary.BigEndian.PutUint64(packet.ReleaseID[:], random.Uint64())
+	if noiseVariance == 0 {
+		return packet
 	}
+	packet.NoiseVariance, packet.Excess, packet.Overlap = noiseVariance, nil, nil
 	// A centered sum of four coin flips has variance 1.
-	for range 4 * noiseVariance {
-		for therapy := range therapies {
-			packet.Responders[therapy] += random.Int32N(2)
-			packet.NonResponders[therapy] += random.Int32N(2)
+	for _, counts := range [][]int32{packet.Responders, packet.NonResponders} {
+		for therapy := range counts {
+			counts[therapy] -= 2 * noiseVariance
+			for range 4 * noiseVariance {
+				counts[therapy] += random.Int32N(2)
+			}
 		}
 	}
-	for therapy := range therapies {
-		packet.Responders[therapy] -= 2 * noiseVariance
-		packet.NonResponders[therapy] -= 2 * noiseVariance
-	}
 	return packet
-}
-
-func newPacket(patientCount int) evidence.Packet {
-	return evidence.Packet{
-		EvidenceVersion: 1, PatientCount: int32(patientCount),
-		Responders: make([]int32, len(therapies)), NonResponders: make([]int32, len(therapies)),
-	}
-}
-
-func addCourse(packet *evidence.Packet, therapy int, isResponder bool) {
-	if isResponder {
-		packet.Responders[therapy]++
-	} else {
-		packet.NonResponders[therapy]++
-	}
 }
 
 // stratifiedProfile fixes stage and line, so that only sites can confound.
@@ -235,8 +251,8 @@ func (t *trial) decide() *answer.Decision {
 	return answer.Decide(&answer.Inputs{Profile: stratifiedProfile, Therapies: therapies, Sites: t.sites})
 }
 
-func (t *trial) listCounts() []pooling.Counts {
-	return answer.ListCounts(t.sites)
+func (t *trial) listCounts() []*evidence.Packet {
+	return evidence.ListPackets(t.sites)
 }
 
 // getLeader returns the index of decision's leader among therapies, or -1 for an escalation.
@@ -244,5 +260,9 @@ func getLeader(decision *answer.Decision, therapies []profile.Therapy) int {
 	if decision.Status != answer.StatusSuggestion {
 		return -1
 	}
-	return slices.IndexFunc(therapies, func(therapy profile.Therapy) bool { return therapy.Name == decision.Ranking[0].Therapy })
+	return findTherapy(therapies, decision.Ranking[0].Therapy)
+}
+
+func findTherapy(therapies []profile.Therapy, name string) int {
+	return slices.IndexFunc(therapies, func(therapy profile.Therapy) bool { return therapy.Name == name })
 }

@@ -139,7 +139,7 @@ func runNoiseQuality(networks []*policyNetwork, planted []synth.PlantedVariant, 
 		}
 		for _, variant := range planted {
 			ranking := answer.Decide(n.askSites(variant.Profile)).Ranking
-			found.addEvent(slices.IndexFunc(ranking, func(entry answer.RankedTherapy) bool { return entry.Therapy == variant.Therapy }) == 0)
+			found.addEvent(slices.IndexFunc(ranking, func(entry answer.Row) bool { return entry.Therapy == variant.Therapy }) == 0)
 		}
 		table.addRow(n.name, fmt.Sprintf("%s of %d", sparseSame.formatPercent(1), sparseSame.count), sparseOther.formatPercent(1),
 			sparseEscalated.formatPercent(1), same.formatPercent(1), fmt.Sprintf("%.0f of %d", found.sum, found.count))

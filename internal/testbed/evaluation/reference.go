@@ -10,6 +10,7 @@ import (
 
 	"gonum.org/v1/gonum/integrate/quad"
 
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/pooling"
 )
 
@@ -51,12 +52,12 @@ func (i interval) String() string {
 	return fmt.Sprintf("%.1f (%.1f to %.1f)", 100*i.rate, 100*i.lower, 100*i.upper)
 }
 
-func readCounts(directory fs.FS, name string) ([]pooling.Counts, error) {
+func readCounts(directory fs.FS, name string) ([]*evidence.Packet, error) {
 	rows, err := readRows(directory, name)
 	if err != nil {
 		return nil, err
 	}
-	var counts []pooling.Counts
+	var counts []*evidence.Packet
 	for index, row := range rows {
 		values, err := parseColumns(row, "events", "n")
 		if err == nil && (values[0] < 0 || values[0] > values[1] || values[1] < 1) {
@@ -65,7 +66,7 @@ func readCounts(directory fs.FS, name string) ([]pooling.Counts, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s row %d: %w", name, index+2, err)
 		}
-		counts = append(counts, pooling.Counts{Responders: []int32{int32(values[0])}, NonResponders: []int32{int32(values[1] - values[0])}})
+		counts = append(counts, &evidence.Packet{Responders: []int32{int32(values[0])}, NonResponders: []int32{int32(values[1] - values[0])}})
 	}
 	return counts, nil
 }

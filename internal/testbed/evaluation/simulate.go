@@ -2,6 +2,7 @@ package evaluation
 
 import (
 	"cmp"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -63,7 +64,7 @@ func newSimulation(w *workload, q *query, faults []fault, random *rand.Rand) *si
 		case siteFault == late:
 			next.at += lateDelay
 		case siteFault == refusing && next.reply.State == evidence.Included:
-			next.reply = &evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, CatalogBound: next.reply.CatalogBound}
+			next.reply = &evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted}
 		}
 		s.arrivals = append(s.arrivals, next)
 	}
@@ -97,17 +98,13 @@ var baselineRules = []closingRule{
 			return nil
 		}
 		heard := *inputs
-		heard.Sites = slices.DeleteFunc(slices.Clone(inputs.Sites), func(site evidence.SiteResult) bool { return !isHeard(&site) })
+		heard.Sites = slices.DeleteFunc(slices.Clone(inputs.Sites), func(site evidence.SiteResult) bool { return !site.IsHeard() })
 		return answer.Decide(&heard)
 	}, false},
 	{"site-count coverage", func(g *gather.Gather, _ *answer.Inputs, elapsed time.Duration) *answer.Decision {
 		decision, _ := g.TryClose(timing, elapsed)
 		return decision
 	}, false},
-}
-
-func isHeard(site *evidence.SiteResult) bool {
-	return site.State == evidence.Included || site.State == evidence.Abstained
 }
 
 // outcome is a closed gather.
@@ -125,7 +122,7 @@ func (s *simulation) run(rule *closingRule) outcome {
 		if !rule.usesCatalogs {
 			return 0
 		}
-		return s.query.replies[siteIndex].CatalogBound
+		return computeBound(&s.query.replies[siteIndex].Packet)
 	})
 	for index, siteFault := range s.faults {
 		g.SetOffline(index, siteFault == offline)
@@ -139,14 +136,17 @@ func (s *simulation) run(rule *closingRule) outcome {
 			timers = timers[1:]
 		}
 		for ; len(arrivals) > 0 && arrivals[0].at <= elapsed; arrivals = arrivals[1:] {
-			reply := *arrivals[0].reply
-			if reply.State == evidence.Refused && !rule.usesCatalogs {
-				reply.CatalogBound = 0
-			}
-			g.Merge(arrivals[0].siteIndex, &reply)
+			g.Merge(arrivals[0].siteIndex, arrivals[0].reply)
 		}
 		if decision := rule.tryClose(g, inputs, elapsed); decision != nil {
 			return outcome{inputs, decision, elapsed}
 		}
 	}
+}
+
+// computeBound returns the bound of the site that would send packet: its patient count,
+// rounded up to a multiple of 4, and above 32 to one of four steps per doubling.
+func computeBound(packet *evidence.Packet) int32 {
+	step := int32(1) << max(2, bits.Len32(uint32(packet.PatientCount))-3)
+	return (packet.PatientCount + step - 1) / step * step
 }

@@ -93,8 +93,8 @@ func askVersion(version *disclosure.Version, p profile.Profile) evidence.Reply {
 	return version.ComputeReply(p, &disclosure.Scratch{})
 }
 
-// newModelWorkload draws profiles from m, with 10 to 50,000 cases under their catalog key. Half of
-// them have a filter, such as a stage or a second biomarker, that the catalog does not see.
+// newModelWorkload draws profiles from m, with 10 to 50,000 cases. Half of
+// them have a filter, such as a stage or a second biomarker, that leaves fewer.
 func newModelWorkload(m *model, sites []synth.Site, seed uint64, drawCount int) *workload {
 	w := &workload{name: m.name, sites: sites, therapies: therapies}
 	sizes := make([]float64, len(sites))
@@ -105,19 +105,14 @@ func newModelWorkload(m *model, sites []synth.Site, seed uint64, drawCount int) 
 	w.traffic = mapInParallel(drawCount, func(index int) *query {
 		random := newRandom(seed, m.name, "traffic", index)
 		matchShare := min(1, drawLogUniform(0.03, 30, random))
-		keyCounts, caseCounts := make([]int, len(sites)), make([]int, len(sites))
+		caseCounts := make([]int, len(sites))
 		for range int(drawLogUniform(10, 50_000, random)) {
 			site := drawIndex(cumulativeSizes, random)
-			keyCounts[site]++
 			if random.Float64() < matchShare {
 				caseCounts[site]++
 			}
 		}
-		q := m.drawQuery(&regime{tau: 0.3, therapyCount: 4 + random.IntN(9)}, caseCounts, random)
-		for site, keyCount := range keyCounts {
-			q.replies[site].CatalogBound = evidence.RoundUpToBound(keyCount)
-		}
-		return q
+		return m.drawQuery(&regime{tau: 0.3, therapyCount: 4 + random.IntN(9)}, caseCounts, random)
 	})
 	w.decideWithAllSites(w.traffic)
 	return w

@@ -194,7 +194,7 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 	if err := answer.Verify(answerJSON, packetsJSON); err != nil {
 		c.violations.Addf(PromiseCountedOnce, id, "%v", err)
 	} else if verdict.IsNeedless && c.truth != nil {
-		decision, err := decideWithAllReplies(&saved, &packets, packetsJSON, c.truth, downSites)
+		decision, err := decideWithAllReplies(&saved, packetsJSON, c.truth, downSites)
 		if err != nil {
 			return nil, err
 		}

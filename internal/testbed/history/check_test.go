@@ -51,7 +51,7 @@ func newTestNetwork(t *testing.T) (CaseFiles, *answer.Inputs) {
 		packet.Responders[0], packet.NonResponders[1] = 6, 6
 		name := fmt.Sprint("s", index)
 		files[name] = []string{path}
-		inputs.Sites = append(inputs.Sites, evidence.SiteResult{Name: name, Reply: evidence.Reply{State: evidence.Included, CatalogBound: 16, Packet: packet}})
+		inputs.Sites = append(inputs.Sites, evidence.SiteResult{Name: name, Bound: 16, Reply: evidence.Reply{State: evidence.Included, Packet: packet}})
 	}
 	return files, inputs
 }
@@ -144,7 +144,7 @@ func TestCheckFollowsFloorsAndWithdrawals(t *testing.T) {
 }
 
 func TestCheckFindsEachKindOfViolation(t *testing.T) {
-	late := setFirstReply(evidence.Reply{Reason: evidence.ReasonLate, CatalogBound: 16})
+	late := setFirstReply(evidence.Reply{Reason: evidence.ReasonLate})
 	for name, test := range map[string]checkerTest{
 		"correct":         {},
 		"lost answer":     {isLost: true, violation: "no write-once register"},
@@ -174,7 +174,7 @@ func TestCheckFindsEachKindOfViolation(t *testing.T) {
 		"another profile": {
 			changeInputs: func(inputs *answer.Inputs) { inputs.Profile.Stage = "IV" }, violation: "had not been submitted"},
 		"false abstention": {changeInputs: setFirstReply(evidence.Reply{State: evidence.Abstained}), violation: "abstained, but"},
-		"outdated catalog": {changeInputs: setFirstReply(evidence.Reply{Reason: evidence.ReasonLate}), violation: "may_hold_cases false"},
+		"outdated catalog": {changeInputs: func(inputs *answer.Inputs) { late(inputs); inputs.Sites[0].Bound = 0 }, violation: "may_hold_cases false"},
 		"suggestion under the coverage": {
 			changeInputs: late, changeAnswer: [2]string{statusEscalation, statusSuggestion}, violation: "suggestion with site coverage"},
 		"remembered packet":    {options: CheckOptions{Outages: []Outage{{Site: "s0"}}}, violation: "it was down"},

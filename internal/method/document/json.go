@@ -1,4 +1,4 @@
-package answer
+package document
 
 import (
 	"encoding/binary"
@@ -14,19 +14,19 @@ import (
 
 const million = 1_000_000
 
-// toMillionths rounds half up; value is not negative.
-func toMillionths(value float64) int64 {
+// ToMillionths rounds half up; value is not negative.
+func ToMillionths(value float64) int64 {
 	return int64(math.Floor(float64(value*million) + 0.5))
 }
 
-func fromMillionths(millionths int64) float64 { return float64(millionths) / million }
+func FromMillionths(millionths int64) float64 { return float64(millionths) / million }
 
-func roundToMillionths(value float64) float64 { return fromMillionths(toMillionths(value)) }
+func RoundToMillionths(value float64) float64 { return FromMillionths(ToMillionths(value)) }
 
-// appendRate appends value in millionths, without exponent or trailing zeros.
-func appendRate(buffer []byte, value float64) []byte {
-	millionths := toMillionths(value)
-	return formatFraction(uint32(uint64(millionths) % million)).appendTo(appendInt(buffer, millionths/million))
+// AppendRate appends value in millionths, without exponent or trailing zeros.
+func AppendRate(buffer []byte, value float64) []byte {
+	millionths := ToMillionths(value)
+	return formatFraction(uint32(uint64(millionths) % million)).appendTo(AppendInt(buffer, millionths/million))
 }
 
 // formatFraction returns the decimal point and the digits of millionths without trailing zeros, or nothing for 0.
@@ -71,7 +71,7 @@ func appendUint(buffer []byte, value uint64) []byte {
 	return strconv.AppendUint(buffer, value, 10)
 }
 
-func appendInt[T int | int32 | int64](buffer []byte, value T) []byte {
+func AppendInt[T int | int32 | int64](buffer []byte, value T) []byte {
 	if value < 0 {
 		return strconv.AppendInt(buffer, int64(value), 10)
 	}
@@ -83,8 +83,8 @@ func appendTime(buffer []byte, unixSeconds int64) []byte {
 	return append(time.Unix(unixSeconds, 0).UTC().AppendFormat(append(buffer, '"'), time.RFC3339), '"')
 }
 
-// appendString appends a JSON string that is also safe inside HTML. Invalid UTF-8 becomes U+FFFD.
-func appendString(buffer []byte, text string) []byte {
+// AppendString appends a JSON string that is also safe inside HTML. Invalid UTF-8 becomes U+FFFD.
+func AppendString(buffer []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"
 	buffer = append(buffer, '"')
 	// Names, which are most of the text, are copied whole.
@@ -113,35 +113,35 @@ var isNameByte = func() (table [256]bool) {
 	return table
 }()
 
-// appendSeparator appends a comma unless buffer ends with the start of an array or an object.
-func appendSeparator(buffer []byte) []byte {
+// AppendSeparator appends a comma unless buffer ends with the start of an array or an object.
+func AppendSeparator(buffer []byte) []byte {
 	if last := buffer[len(buffer)-1]; last == '[' || last == '{' {
 		return buffer
 	}
 	return append(buffer, ',')
 }
 
-// appendKey starts an object member; key needs no escaping.
-func appendKey(buffer []byte, key string) []byte {
-	return append(append(append(appendSeparator(buffer), '"'), key...), '"', ':')
+// AppendKey starts an object member; key needs no escaping.
+func AppendKey(buffer []byte, key string) []byte {
+	return append(append(append(AppendSeparator(buffer), '"'), key...), '"', ':')
 }
 
-func appendStringMember(buffer []byte, key, text string) []byte {
-	return appendString(appendKey(buffer, key), text)
+func AppendStringMember(buffer []byte, key, text string) []byte {
+	return AppendString(AppendKey(buffer, key), text)
 }
 
-// appendOptionalMember omits an empty text.
-func appendOptionalMember(buffer []byte, key, text string) []byte {
+// AppendOptionalMember omits an empty text.
+func AppendOptionalMember(buffer []byte, key, text string) []byte {
 	if text == "" {
 		return buffer
 	}
-	return appendStringMember(buffer, key, text)
+	return AppendStringMember(buffer, key, text)
 }
 
-func appendStringsMember(buffer []byte, key string, texts []string) []byte {
-	buffer = append(appendKey(buffer, key), '[')
+func AppendStringsMember(buffer []byte, key string, texts []string) []byte {
+	buffer = append(AppendKey(buffer, key), '[')
 	for _, text := range texts {
-		buffer = appendString(appendSeparator(buffer), text)
+		buffer = AppendString(AppendSeparator(buffer), text)
 	}
 	return append(buffer, ']')
 }

@@ -1,4 +1,4 @@
-package answer
+package document
 
 import (
 	"encoding/binary"
@@ -38,14 +38,14 @@ func NewSiteTable(sites []evidence.SiteResult) *SiteTable {
 		indexByRegion[region] = index
 	}
 	rows, text := make([]siteRow, len(sites)), make([]byte, 0, typicalTextBytes*len(sites))
-	encoded := varint.AppendCount(appendList(make([]byte, 0, typicalEncodedBytes*len(sites)), regions, varint.AppendBytes), len(sites))
+	encoded := varint.AppendCount(AppendList(make([]byte, 0, typicalEncodedBytes*len(sites)), regions, varint.AppendBytes), len(sites))
 	for index := range sites {
 		site, row := &sites[index], &rows[index]
 		row.start, row.regionIndex = int32(len(text)), int32(indexByRegion[site.Region])
-		text = appendString(append(text, siteEntryPrefix...), site.Name)
+		text = AppendString(append(text, siteEntryPrefix...), site.Name)
 		row.nameEnd = int32(len(text))
-		text = appendString(append(text, `,"region":`...), site.Region)
-		text = append(appendInt(append(text, `,"imported_at":`...), site.ImportedAt), `,"state":`...)
+		text = AppendString(append(text, `,"region":`...), site.Region)
+		text = append(AppendInt(append(text, `,"imported_at":`...), site.ImportedAt), `,"state":`...)
 		row.end = int32(len(text))
 		encoded = binary.AppendVarint(varint.AppendCount(varint.AppendBytes(encoded, site.Name), int(row.regionIndex)), site.ImportedAt)
 	}

@@ -1,17 +1,17 @@
-package answer
+package version1
 
 import (
 	"math"
 
+	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/pooling"
-	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // Values of Decision.ReversalPossible, in the order in which an answer lists them.
 const (
-	ReversalSites = "sites"
-	ReversalStage = "stage"
-	ReversalLine  = "line"
+	reversalSites = "sites"
+	reversalStage = "stage"
+	reversalLine  = "line"
 )
 
 // withinSiteCheck compares the therapy with the best score with each other ranked one, within sites.
@@ -29,7 +29,7 @@ func (r *ranking) checkWithinSites() withinSiteCheck {
 	best := r.order[0]
 	check := withinSiteCheck{strength: math.Inf(-1), nextStrength: math.Inf(-1), isConfirmed: true}
 	for _, rival := range r.order[1:] {
-		contrast := r.pooled.CompareWithinSites(r.counts, best, rival)
+		contrast := compareWithinSites(&r.pooled, r.counts, best, rival)
 		z := contrast.Difference / contrast.Deviation
 		// A tie is reported as a tie; it needs no confounder to reverse.
 		if z < confirmingZ && !r.isTied(best, rival) {
@@ -57,20 +57,20 @@ func (c *withinSiteCheck) isReversed() bool { return c.strength > 0 }
 // appendCaseMixReversals appends stage and line, where p leaves them open, if an imbalance in them
 // could explain the advantage of order[0] over another ranked therapy (Simpson's paradox). Packets
 // are not stratified, so this is a sensitivity bound and not a test.
-func appendCaseMixReversals(confounders []string, p *profile.Profile, isLeaderTargeted bool, pooled *pooling.Result, order []int) []string {
+func appendCaseMixReversals(confounders []string, p *document.Profile, isLeaderTargeted bool, pooled *pooling.Result, order []int) []string {
 	stageBias, lineBias := float64(stageOddsRatio), float64(lineOddsRatio)
 	if isLeaderTargeted {
 		stageBias, lineBias = targetedStageOddsRatio, targetedLineOddsRatio
 	}
 	bias, withOpenFactors := 1.0, confounders
 	if p.Stage == "" {
-		bias, withOpenFactors = stageBias, append(withOpenFactors, ReversalStage)
+		bias, withOpenFactors = stageBias, append(withOpenFactors, reversalStage)
 	}
 	if p.Line == 0 {
-		bias, withOpenFactors = float64(bias*lineBias), append(withOpenFactors, ReversalLine)
+		bias, withOpenFactors = float64(bias*lineBias), append(withOpenFactors, reversalLine)
 	}
 	// The leader's score stands for its rate, which allows for sampling error.
-	leaderRate := pooled.Estimates[order[0]].Score()
+	leaderRate := pooled.Estimates[order[0]].ComputeLowerQuantile(scoreZ)
 	for _, rival := range order[1:] {
 		rivalRate := pooled.Estimates[rival].Mean()
 		if float64(leaderRate*(1-rivalRate)) < float64(bias*float64(rivalRate*(1-leaderRate))) {

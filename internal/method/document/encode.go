@@ -1,0 +1,134 @@
+package document
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/varint"
+)
+
+// A stored record is a body and chunks. The store keeps each distinct chunk once, so a chunk holds
+// only what repeats between answers. Numbers are varints; strings and lists start with a length.
+//
+//	chunk 0  family 0; therapy names; regions; per site: name, region index, import time
+//	segment  family: a hash of the profile plus the segment's index; per packet of consecutive sites:
+//	         the number of sites skipped before it, evidence.AppendPacket
+//	body     format, method version, query id, hospital, closed_by, creation time, profile, requester, the method's decision;
+//	         per missing or refusing site: index, state, reason, bound;
+//	         sites per segment; per segment: 0 for the next chunk, or 1 and the segment without its family;
+//	         xxHash of the answer document, which contains the digest of the packets document
+//
+// A segment does not say whether a site without a packet replied, so it changes only when the packets do.
+// The store then keeps its difference from an earlier chunk of the same family.
+// Method version 1 has no endpoint or requester, and has the bounds in its segments: see readVersion1Entry.
+const (
+	recordFormat = 1
+	// familyBytes is kv.ChunkFamilyBytes. Readers skip the family.
+	familyBytes = 8
+	// A new chunk costs the store the same whatever its size, so segments are long, and short ones stay in the body.
+	segmentSiteCount = 100
+	minChunkBytes    = 64
+
+	segmentInChunk = 0
+	segmentInBody  = 1
+)
+
+// Encode returns the stored form of an answer of the current method version. decision is the
+// method's own part of the body, and family is equal for the queries of one profile.
+func (q *Query) Encode(decision, answerJSON []byte, family uint64) (body []byte, chunks [][]byte) {
+	body = append(q.appendHeader(make([]byte, 0, 512+len(decision))), decision...)
+	unheardIndexes := make([]int, 0, 64)
+	for index := range q.Sites {
+		if !q.Sites[index].IsHeard() {
+			unheardIndexes = append(unheardIndexes, index)
+		}
+	}
+	body = AppendList(body, unheardIndexes, func(buffer []byte, index int) []byte {
+		site := &q.Sites[index]
+		return varint.AppendCount(append(varint.AppendCount(buffer, index), byte(site.State), byte(site.Reason)), int(site.Bound))
+	})
+
+	var scratch [128 * segmentSiteCount]byte
+	roster := AppendList(make([]byte, familyBytes, 256), q.Therapies, varint.AppendBytes)
+	chunks = append(make([][]byte, 0, 2+len(q.Sites)/segmentSiteCount), append(roster, q.SiteTable.encoded...))
+	body = varint.AppendCount(body, segmentSiteCount)
+	for segmentSites := range slices.Chunk(q.Sites, segmentSiteCount) {
+		chunk := appendSegment(binary.BigEndian.AppendUint64(scratch[:0], family), segmentSites)
+		if len(chunk) < minChunkBytes {
+			body = varint.AppendBytes(append(body, segmentInBody), chunk[familyBytes:])
+		} else {
+			body, chunks = append(body, segmentInChunk), append(chunks, append([]byte(nil), chunk...))
+		}
+		family++
+	}
+	return binary.BigEndian.AppendUint64(body, xxhash.Sum64(answerJSON)), chunks
+}
+
+func appendSegment(buffer []byte, sites []evidence.SiteResult) []byte {
+	nextIndex := 0
+	for index := range sites {
+		if sites[index].State == evidence.Included {
+			buffer = evidence.AppendPacket(varint.AppendCount(buffer, index-nextIndex), &sites[index].Packet)
+			nextIndex = index + 1
+		}
+	}
+	return buffer
+}
+
+func (q *Query) appendHeader(buffer []byte) []byte {
+	p := &q.Profile
+	buffer = AppendTexts(varint.AppendCount(append(buffer, recordFormat), q.MethodVersion), q.QueryID, q.Hospital, q.ClosedBy)
+	buffer = binary.AppendVarint(buffer, q.CreatedAt.Unix())
+	buffer = varint.AppendCount(AppendTexts(buffer, p.CancerType, p.Stage), p.Line)
+	for _, biomarkers := range [...][]Biomarker{p.Biomarkers, p.Context} {
+		buffer = AppendList(buffer, biomarkers, func(buffer []byte, b Biomarker) []byte { return AppendTexts(buffer, b.Gene, b.Variant) })
+	}
+	return AppendTexts(AppendList(buffer, p.PriorTherapies, varint.AppendBytes), p.Endpoint, q.Requester)
+}
+
+// AppendWarning appends the stored form of w.
+func AppendWarning(buffer []byte, w Warning) []byte {
+	return AppendTexts(buffer, w.Code, w.Therapy, w.Gene, w.Message)
+}
+
+// AppendFigures appends the stored form of f.
+func AppendFigures(buffer []byte, f *Figures) []byte {
+	buffer = AppendMillionths(AppendTexts(buffer, f.Therapy), f.ResponseRate, f.Lower, f.Upper)
+	return AppendFlag(binary.AppendVarint(binary.AppendVarint(buffer, f.PatientCount), f.SiteCount), f.IsTiedWithLeader)
+}
+
+// AppendList appends the number of items and then each item.
+func AppendList[T any](buffer []byte, items []T, appendItem func([]byte, T) []byte) []byte {
+	buffer = varint.AppendCount(buffer, len(items))
+	for _, item := range items {
+		buffer = appendItem(buffer, item)
+	}
+	return buffer
+}
+
+// AppendTexts appends each text with its length.
+func AppendTexts(buffer []byte, texts ...string) []byte {
+	for _, text := range texts {
+		buffer = varint.AppendBytes(buffer, text)
+	}
+	return buffer
+}
+
+// AppendMillionths appends each rate in millionths.
+func AppendMillionths(buffer []byte, rates ...float64) []byte {
+	for _, rate := range rates {
+		buffer = binary.AppendVarint(buffer, ToMillionths(rate))
+	}
+	return buffer
+}
+
+// AppendFlag appends 1 or 0.
+func AppendFlag(buffer []byte, isSet bool) []byte {
+	if isSet {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
+}

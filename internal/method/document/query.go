@@ -1,0 +1,92 @@
+// Package document holds what the answers of every method version share: the inputs, their JSON,
+// their stored form and the comparison of documents. Saved answers depend on every byte that it
+// writes, so it has its own types instead of those of package profile, which change between releases.
+package document
+
+import (
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+)
+
+// Query is the inputs of an answer, apart from the clinical rules' view of each therapy.
+type Query struct {
+	QueryID       string `json:"query_id"`
+	MethodVersion int    `json:"method_version"`
+	Hospital      string `json:"hospital"`
+	// CreatedAt is recorded in whole seconds.
+	CreatedAt time.Time `json:"created_at"`
+	ClosedBy  string    `json:"closed_by"`
+	Profile   Profile   `json:"profile"`
+	Therapies []string  `json:"therapies"`
+	Warnings  []Warning `json:"warnings"`
+	// Requester is stored, and is in neither document.
+	Requester string `json:"-"`
+	// Sites holds every enrolled site once, sorted by name.
+	Sites []evidence.SiteResult `json:"-"`
+	// SiteTable is NewSiteTable(Sites).
+	SiteTable *SiteTable `json:"-"`
+}
+
+// isVersion1 reports whether q has a bound for every site, and has no endpoint and no case mix.
+func (q *Query) isVersion1() bool { return q.MethodVersion == 1 }
+
+// Profile is the recorded form of a profile.Profile.
+type Profile struct {
+	CancerType     string      `json:"cancer_type"`
+	Biomarkers     []Biomarker `json:"biomarkers"`
+	Stage          string      `json:"stage"`
+	Line           int         `json:"line"`
+	Endpoint       string      `json:"endpoint"`
+	Context        []Biomarker `json:"context"`
+	PriorTherapies []string    `json:"prior_therapies"`
+}
+
+// Biomarker is the recorded form of a profile.Biomarker.
+type Biomarker struct {
+	Gene    string `json:"gene"`
+	Variant string `json:"variant"`
+}
+
+// Warning is the recorded form of a profile.Warning.
+type Warning struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Therapy string `json:"therapy"`
+	Gene    string `json:"gene"`
+}
+
+// TherapySet is a bit mask of therapy indexes.
+type TherapySet uint64
+
+// MaxTherapyCount is the capacity of a TherapySet.
+const MaxTherapyCount = 64
+
+// NewTherapySet returns the set of the therapies that names lists.
+func NewTherapySet(therapies, names []string) (s TherapySet) {
+	for index, name := range therapies {
+		s.AddIf(index, slices.Contains(names, name))
+	}
+	return s
+}
+
+// Contains reports whether therapy is a member.
+func (s TherapySet) Contains(therapy int) bool { return s&(1<<therapy) != 0 }
+
+// AddIf adds therapy if isMember.
+func (s *TherapySet) AddIf(therapy int, isMember bool) {
+	if isMember {
+		*s |= 1 << therapy
+	}
+}
+
+// ListNames returns the members' elements of therapies.
+func (s TherapySet) ListNames(therapies []string) (names []string) {
+	for index, name := range therapies {
+		if s.Contains(index) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,110 @@
+package document
+
+import (
+	"encoding/hex"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/pooling"
+)
+
+// AppendPackets appends the packets document, which holds every input of the answer.
+func (q *Query) AppendPackets(buffer []byte, renderer Renderer) []byte {
+	buffer = AppendStringMember(append(buffer, '{'), "query_id", q.QueryID)
+	buffer = AppendInt(AppendKey(buffer, "method_version"), q.MethodVersion)
+	buffer = AppendStringMember(buffer, "hospital", q.Hospital)
+	buffer = appendTime(AppendKey(buffer, "created_at"), q.CreatedAt.Unix())
+	buffer = AppendStringMember(buffer, "closed_by", q.ClosedBy)
+	buffer = q.appendProfile(AppendKey(buffer, "profile"))
+	buffer = renderer.AppendGuidance(AppendStringsMember(buffer, "therapies", q.Therapies), q)
+	buffer = appendWarnings(AppendKey(buffer, "warnings"), q.Warnings)
+
+	buffer = append(buffer, `,"sites":[`...)
+	for index := range q.Sites {
+		buffer = append(AppendSeparator(buffer), q.SiteTable.getEntryStart(index)...)
+		buffer = q.appendSiteState(buffer, &q.Sites[index])
+	}
+	buffer = append(buffer, `],"packets":[`...)
+	for index := range q.Sites {
+		if site := &q.Sites[index]; site.State == evidence.Included {
+			buffer = append(AppendSeparator(buffer), q.SiteTable.getObjectStart(index)...)
+			buffer = q.appendPacket(buffer, &site.Packet)
+		}
+	}
+	return append(buffer, ']', '}')
+}
+
+// appendSiteState completes a site's entry.
+func (q *Query) appendSiteState(buffer []byte, site *evidence.SiteResult) []byte {
+	buffer = append(append(append(buffer, '"'), stateNames[site.State]...), '"')
+	if !site.IsHeard() {
+		buffer = AppendStringMember(buffer, "reason", site.Reason.String())
+	}
+	if q.isVersion1() || !site.IsHeard() {
+		buffer = AppendInt(append(buffer, `,"catalog_bound":`...), site.Bound)
+	}
+	return append(buffer, '}')
+}
+
+// zeroCounts stands for an empty array of a packet.
+var zeroCounts [MaxTherapyCount]int32
+
+// appendPacket completes a packet's entry.
+func (q *Query) appendPacket(buffer []byte, packet *evidence.Packet) []byte {
+	buffer = appendUint(append(buffer, `,"evidence_version":`...), packet.EvidenceVersion)
+	buffer = hex.AppendEncode(append(buffer, `,"release_id":"`...), packet.ReleaseID[:])
+	buffer = AppendInt(append(buffer, `","patient_count":`...), packet.PatientCount)
+	buffer = appendCounts(append(buffer, `,"responders":[`...), packet.Responders)
+	buffer = appendCounts(append(buffer, `],"non_responders":[`...), packet.NonResponders)
+	buffer = appendStandardErrors(append(buffer, `],"std_error":[`...), packet)
+	buffer = AppendInt(append(buffer, `],"noise_variance":`...), packet.NoiseVariance)
+	if q.isVersion1() {
+		return append(buffer, '}')
+	}
+	starts := [...]string{`,"excess":[`, `],"overlap":[`, `],"combination_courses":[`}
+	for index, counts := range [...][]int32{packet.Excess, packet.Overlap, packet.CombinationCourses} {
+		if len(counts) == 0 {
+			counts = zeroCounts[:len(packet.Responders)]
+		}
+		buffer = appendCounts(append(buffer, starts[index]...), counts)
+	}
+	return append(buffer, ']', '}')
+}
+
+func appendCounts(buffer []byte, counts []int32) []byte {
+	for _, count := range counts {
+		if uint32(count) < uint32(len(smallNumbers)) {
+			buffer = append(smallNumbers[count].appendTo(buffer), ',')
+		} else {
+			buffer = append(AppendInt(buffer, count), ',')
+		}
+	}
+	return buffer[:len(buffer)-min(len(counts), 1)]
+}
+
+// formatStandardError returns the text after the leading 0: a standard error is below 1.
+func formatStandardError(responders, nonResponders int32) shortText {
+	return formatFraction(uint32(ToMillionths(pooling.ComputeStandardError(responders, nonResponders))))
+}
+
+// smallStandardErrors caches formatStandardError for small counts, which most packets have.
+var smallStandardErrors = func() (texts [32][32]shortText) {
+	for responders := range texts {
+		for nonResponders := range texts[responders] {
+			texts[responders][nonResponders] = formatStandardError(int32(responders), int32(nonResponders))
+		}
+	}
+	return texts
+}()
+
+func appendStandardErrors(buffer []byte, packet *evidence.Packet) []byte {
+	for therapy, responders := range packet.Responders {
+		var fraction shortText
+		if nonResponders := packet.NonResponders[therapy]; uint32(responders|nonResponders) < uint32(len(smallStandardErrors)) {
+			fraction = smallStandardErrors[responders][nonResponders]
+		} else {
+			fraction = formatStandardError(responders, nonResponders)
+		}
+		buffer = append(fraction.appendTo(append(buffer, '0')), ',')
+	}
+	return buffer[:len(buffer)-min(len(packet.Responders), 1)]
+}

@@ -1,0 +1,130 @@
+package document
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+)
+
+// ErrMismatch reports well-formed documents that the method does not reproduce.
+var ErrMismatch = errors.New("verification failed")
+
+// Compare returns nil only if both documents are those of q and renderer, apart from whitespace between JSON tokens.
+func (q *Query) Compare(renderer Renderer, answerJSON, packetsJSON []byte) error {
+	if err := compareDocuments("packets", packetsJSON, q.AppendPackets(nil, renderer)); err != nil {
+		return err
+	}
+	return compareDocuments("answer", answerJSON, q.RenderAnswer(renderer))
+}
+
+// compareDocuments names the members in which the actual document differs from the expected one.
+func compareDocuments(name string, actual, expected []byte) error {
+	var compacted bytes.Buffer
+	if err := json.Compact(&compacted, actual); err != nil {
+		return fmt.Errorf("%s document: %w", name, err)
+	}
+	if bytes.Equal(compacted.Bytes(), expected) {
+		return nil
+	}
+	var actualMembers, expectedMembers map[string]json.RawMessage
+	if err := errors.Join(json.Unmarshal(compacted.Bytes(), &actualMembers), json.Unmarshal(expected, &expectedMembers)); err != nil {
+		return fmt.Errorf("%s document: %w", name, err)
+	}
+	maps.DeleteFunc(expectedMembers, func(key string, value json.RawMessage) bool { return bytes.Equal(value, actualMembers[key]) })
+	if len(expectedMembers) == 0 {
+		return fmt.Errorf("%w: the %s document has additional or reordered members", ErrMismatch, name)
+	}
+	return fmt.Errorf("%w: the %s document differs from the recomputed one in %q", ErrMismatch, name, slices.Sorted(maps.Keys(expectedMembers)))
+}
+
+type siteEntry struct {
+	Site         string `json:"site"`
+	Region       string `json:"region"`
+	ImportedAt   int64  `json:"imported_at"`
+	State        string `json:"state"`
+	Reason       string `json:"reason"`
+	CatalogBound int32  `json:"catalog_bound"`
+}
+
+type packetEntry struct {
+	Site               string  `json:"site"`
+	EvidenceVersion    uint64  `json:"evidence_version"`
+	ReleaseID          string  `json:"release_id"`
+	PatientCount       int32   `json:"patient_count"`
+	Responders         []int32 `json:"responders"`
+	NonResponders      []int32 `json:"non_responders"`
+	NoiseVariance      int32   `json:"noise_variance"`
+	Excess             []int32 `json:"excess"`
+	Overlap            []int32 `json:"overlap"`
+	CombinationCourses []int32 `json:"combination_courses"`
+}
+
+// ParsePackets reads a packets document, apart from the members of Renderer.AppendGuidance.
+func ParsePackets(packetsJSON []byte) (*Query, error) {
+	var d struct {
+		Query
+		SiteEntries []siteEntry   `json:"sites"`
+		Packets     []packetEntry `json:"packets"`
+	}
+	if err := json.Unmarshal(packetsJSON, &d); err != nil {
+		return nil, err
+	}
+	if len(d.Therapies) > MaxTherapyCount {
+		return nil, fmt.Errorf("%d therapies exceed the limit of %d", len(d.Therapies), MaxTherapyCount)
+	}
+	packets := d.Packets
+	for index, entry := range d.SiteEntries {
+		if index > 0 && entry.Site <= d.SiteEntries[index-1].Site {
+			return nil, fmt.Errorf("site %q is repeated or out of order", entry.Site)
+		}
+		site, err := entry.parse()
+		if err == nil && site.State == evidence.Included {
+			if len(packets) == 0 || packets[0].Site != entry.Site {
+				return nil, fmt.Errorf("the packet of included site %q is absent or out of order", entry.Site)
+			}
+			site.Packet, err = packets[0].parse(len(d.Therapies))
+			packets = packets[1:]
+		}
+		if err != nil {
+			return nil, fmt.Errorf("site %q: %w", entry.Site, err)
+		}
+		d.Sites = append(d.Sites, site)
+	}
+	if len(packets) > 0 {
+		return nil, fmt.Errorf("the packet of site %q is repeated or its site is not included", packets[0].Site)
+	}
+	d.SiteTable = NewSiteTable(d.Sites)
+	return &d.Query, nil
+}
+
+func (e *siteEntry) parse() (evidence.SiteResult, error) {
+	state, reason := slices.Index(stateNames[:], e.State), slices.Index(evidence.ReasonNames[:], e.Reason)
+	if state < 0 || reason < 0 || e.CatalogBound < 0 {
+		return evidence.SiteResult{}, fmt.Errorf("state %q, reason %q or catalog_bound %d is invalid", e.State, e.Reason, e.CatalogBound)
+	}
+	reply := evidence.Reply{State: evidence.State(state), Reason: evidence.Reason(reason)}
+	return evidence.SiteResult{Name: e.Site, Region: e.Region, ImportedAt: e.ImportedAt, Reply: reply, Bound: e.CatalogBound}, nil
+}
+
+func (e *packetEntry) parse(therapyCount int) (evidence.Packet, error) {
+	packet := evidence.Packet{
+		EvidenceVersion: e.EvidenceVersion, PatientCount: e.PatientCount,
+		Responders: e.Responders, NonResponders: e.NonResponders, NoiseVariance: e.NoiseVariance,
+		Excess: e.Excess, Overlap: e.Overlap, CombinationCourses: e.CombinationCourses,
+	}
+	releaseID, err := hex.DecodeString(e.ReleaseID)
+	if err != nil || len(releaseID) != len(packet.ReleaseID) {
+		return packet, fmt.Errorf("release_id %q is not %d bytes of hexadecimal", e.ReleaseID, len(packet.ReleaseID))
+	}
+	copy(packet.ReleaseID[:], releaseID)
+	if len(e.Responders) != therapyCount || len(e.NonResponders) != therapyCount {
+		return packet, fmt.Errorf("responders and non_responders have %d and %d counts, expected %d", len(e.Responders), len(e.NonResponders), therapyCount)
+	}
+	return packet, packet.Validate()
+}

@@ -1,0 +1,211 @@
+package pooling
+
+import (
+	"math"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+)
+
+// Constants of the case-mix adjustment. Every answer records them.
+const (
+	// PooledPrecision is the weight of a pooled rate against the comparisons within strata:
+	// case mix is assumed to move it by a standard deviation of 0.1.
+	PooledPrecision = 100
+	// AdjustmentVarianceDivisor makes an adjustment uncertain by a quarter of its size, because
+	// a difference of rates is not the same in all strata.
+	AdjustmentVarianceDivisor = 16
+)
+
+// AdjustedEstimate is the result for one therapy after the case-mix adjustment.
+type AdjustedEstimate struct {
+	// Rate is the success rate if the therapy had the case mix of all courses.
+	Rate float64
+	// EquivalentCount is the number of independent courses that would give Rate its variance.
+	EquivalentCount float64
+	// Pooled is the result before the adjustment.
+	Pooled Estimate
+}
+
+// Fit is the adjusted result for all therapies.
+type Fit struct {
+	// Estimates is indexed by therapy.
+	Estimates []AdjustedEstimate
+	// Packets are the inputs.
+	Packets []*evidence.Packet
+
+	// outcomeVariance is v, the variance of one outcome at the prior mean.
+	outcomeVariance float64
+	// covariance is C, by rows. Only contrasts of it are meaningful.
+	covariance []float64
+}
+
+// FitAdjusted pools packets, and adjusts the rates for site, cancer type, stage and line by
+// generalized least squares on the comparisons within strata.
+func FitAdjusted(packets []*evidence.Packet, therapyCount int) *Fit {
+	pooled := Pool(packets, therapyCount)
+	priorMean := clamp(pooled.PriorMean, MinWorkingRate, MaxWorkingRate)
+	f := &Fit{Estimates: make([]AdjustedEstimate, therapyCount), Packets: packets, outcomeVariance: float64(priorMean * (1 - priorMean))}
+	for therapy := range f.Estimates {
+		f.Estimates[therapy].Pooled = pooled.Estimates[therapy]
+	}
+	precision, scores := f.sumComparisons(pooled.TauSquared)
+	f.covariance = invertMatrix(precision, therapyCount)
+	effects := make([]float64, therapyCount)
+	for therapy := range effects {
+		effects[therapy] = computeDotProduct(f.covariance[therapy*therapyCount:], scores)
+	}
+	meanEffect := f.computeWeightedMean(func(therapy int) float64 { return float64(pooled.Estimates[therapy].EffectiveCount * effects[therapy]) })
+	for therapy := range effects {
+		effects[therapy] -= meanEffect
+	}
+	meanRate, meanRateCount := f.fitMeanRate(&pooled, effects)
+
+	var weights [maxTherapyCount]float64
+	for therapy := range f.Estimates {
+		estimate := &f.Estimates[therapy]
+		estimate.Rate = standardizeRate(estimate.Pooled.Mean(), effects[therapy], meanRate)
+		shift := estimate.Rate - estimate.Pooled.Mean()
+		variance := f.computeCovarianceForm(f.setContrastWeights(&weights, therapy, math.MaxUint64)) +
+			f.outcomeVariance/meanRateCount + float64(float64(shift*shift)/AdjustmentVarianceDivisor)
+		estimate.EquivalentCount = min(estimate.Pooled.EffectiveCount+(PriorStrength+1), f.outcomeVariance/variance)
+	}
+	return f
+}
+
+// maxTherapyCount is the width of a group's bit mask.
+const maxTherapyCount = 64
+
+// sumComparisons returns the normal equations. A packet's overlaps are only the diagonal of its
+// information matrix. The other elements follow Brewer's joint probabilities for a sample of two,
+// which are symmetric and sum to that diagonal.
+func (f *Fit) sumComparisons(tauSquared float64) (precision, scores []float64) {
+	therapyCount, v := len(f.Estimates), f.outcomeVariance
+	precision, scores = make([]float64, therapyCount*therapyCount), make([]float64, therapyCount)
+	interaction := float64(float64(float64(2*tauSquared)*v) * v)
+	var buffer, shareBuffer [maxTherapyCount]float64
+	for _, packet := range f.Packets {
+		overlaps := buffer[:len(packet.Overlap)]
+		var sum, squaredSum, largest float64
+		for therapy, scaled := range packet.Overlap {
+			overlap := float64(float64(scaled) / evidence.StratumScale)
+			overlaps[therapy], sum, squaredSum = overlap, sum+overlap, squaredSum+float64(overlap*overlap)
+			if overlap > largest {
+				largest = overlap
+			}
+		}
+		if sum == largest { // A comparison needs two therapies.
+			continue
+		}
+		weight := 1 / (v + float64(interaction*squaredSum)/sum)
+		shares, shareSum := shareBuffer[:len(overlaps)], 1.0
+		for therapy, overlap := range overlaps {
+			remainder := sum - float64(2*overlap)
+			if remainder <= 0 { // The therapy is in every comparison, as each of only two therapies is.
+				remainder = 0x1p-10
+			}
+			shares[therapy] = overlap / remainder
+			shareSum += shares[therapy]
+		}
+		scale := weight / shareSum
+		for therapy, overlap := range overlaps {
+			if overlap == 0 {
+				continue
+			}
+			scores[therapy] += float64(weight * float64(float64(evidence.GetCount(packet.Excess, therapy))/evidence.StratumScale))
+			share, row := float64(scale*shares[therapy]), precision[therapy*therapyCount:][:len(overlaps)]
+			for other, otherOverlap := range overlaps {
+				row[other] += float64(share * otherOverlap)
+			}
+		}
+	}
+	for first := range therapyCount {
+		for second := range first {
+			link := precision[first*therapyCount+second] + precision[second*therapyCount+first]
+			precision[first*therapyCount+second], precision[second*therapyCount+first] = -link, -link
+		}
+	}
+	for therapy := range therapyCount {
+		row, diagonal := precision[therapy*therapyCount:][:therapyCount], float64(PooledPrecision)
+		row[therapy] = 0
+		for _, element := range row {
+			diagonal -= element
+		}
+		row[therapy] = diagonal
+		scores[therapy] += float64(PooledPrecision * f.Estimates[therapy].Pooled.Mean())
+	}
+	return precision, scores
+}
+
+// fitMeanRate returns the rate of a therapy with the effect 0, and the effective course count behind it. It weights
+// a site by all its courses, so that a large site with unusual outcomes does not count once per therapy.
+// The second term keeps the prior's pull on the pooled rates.
+func (f *Fit) fitMeanRate(pooled *Result, effects []float64) (meanRate, meanRateCount float64) {
+	correlation := float64(pooled.TauSquared * f.outcomeVariance)
+	var residualSum float64
+	for _, packet := range f.Packets {
+		var expected float64
+		var courseCount, successCount int64
+		responders, nonResponders := packet.Responders[:len(effects)], packet.NonResponders[:len(effects)]
+		for therapy, effect := range effects {
+			count := int64(responders[therapy]) + int64(nonResponders[therapy])
+			courseCount, successCount, expected = courseCount+count, successCount+int64(responders[therapy]), expected+float64(float64(count)*effect)
+		}
+		if courseCount > 0 {
+			designEffect := 1 + float64(float64(courseCount-1)*correlation)
+			residualSum += (float64(successCount) - expected) / designEffect
+			meanRateCount += float64(courseCount) / designEffect
+		}
+	}
+	priorPull := f.computeWeightedMean(func(therapy int) float64 {
+		return float64(PriorStrength * (pooled.PriorMean - pooled.Estimates[therapy].Mean()))
+	})
+	meanRateCount = max(meanRateCount, 1)
+	return residualSum/meanRateCount + priorPull, meanRateCount + (PriorStrength + 1)
+}
+
+// computeWeightedMean returns the sum of each therapy's term over the sum of their effective counts.
+func (f *Fit) computeWeightedMean(computeTerm func(therapy int) float64) float64 {
+	var sum, effectiveCount float64
+	for therapy := range f.Estimates {
+		sum, effectiveCount = sum+computeTerm(therapy), effectiveCount+f.Estimates[therapy].Pooled.EffectiveCount
+	}
+	return sum / max(effectiveCount, 1)
+}
+
+// invertMatrix inverts in place by Gauss-Jordan elimination. matrix is diagonally dominant, so it needs no pivoting.
+func invertMatrix(matrix []float64, size int) []float64 {
+	for pivot := range size {
+		pivotRow := matrix[pivot*size:][:size]
+		reciprocal := 1 / pivotRow[pivot]
+		pivotRow[pivot] = 1
+		for column := range pivotRow {
+			pivotRow[column] *= reciprocal
+		}
+		for index := range size {
+			row := matrix[index*size:][:size]
+			if factor := row[pivot]; index != pivot && factor != 0 {
+				row[pivot] = 0
+				for column, element := range pivotRow {
+					row[column] -= float64(factor * element)
+				}
+			}
+		}
+	}
+	return matrix
+}
+
+// computeDotProduct uses the first len(weights) elements of values.
+func computeDotProduct(values, weights []float64) (sum float64) {
+	for index, weight := range weights {
+		sum += float64(values[index] * weight)
+	}
+	return sum
+}
+
+// standardizeRate carries a therapy's advantage among its own patients over to patients with meanRate.
+// It keeps the odds ratio, because a difference of rates is smaller where prognoses are poor.
+func standardizeRate(ownRate, advantage, meanRate float64) float64 {
+	baseline, meanRate := clamp(ownRate-advantage, MinWorkingRate, MaxWorkingRate), clamp(meanRate, MinWorkingRate, MaxWorkingRate)
+	success := float64(float64(ownRate*meanRate) * (1 - baseline))
+	return success / (success + float64(float64((1-ownRate)*(1-meanRate))*baseline))
+}

@@ -1,0 +1,98 @@
+package answergen
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/version1"
+)
+
+func drawQuery(seed uint64, index int) (random *rand.Rand, inputs *answer.Inputs, closedBy string) {
+	random = rand.New(rand.NewPCG(seed, uint64(index)))
+	inputs = DrawInputs(random, DrawShape(random))
+	return random, inputs, choose(random, "complete", "stable", "deadline")
+}
+
+// DrawRecord returns the record with the given index in the sequence of seed. It draws the results
+// of the clinical rules too, so that a change to those rules changes no record.
+func DrawRecord(seed uint64, index int) *answer.Record {
+	random, inputs, closedBy := drawQuery(seed, index)
+	inputs.Profile.Endpoint = choose(random, profile.Endpoints[:]...)
+	miscodedPercent := choose(random, 0, 0, 0, 25)
+	for index := range inputs.Sites {
+		switch site := &inputs.Sites[index]; {
+		case site.State == evidence.Included && random.IntN(100) < miscodedPercent:
+			site.Packet.Responders, site.Packet.NonResponders = site.Packet.NonResponders, site.Packet.Responders
+			for therapy := range site.Packet.Excess {
+				site.Packet.Excess[therapy] *= -1
+			}
+		case site.State == evidence.Refused:
+			site.Reason = choose(random, site.Reason, site.Reason, evidence.ReasonDuplicate)
+		case site.State == evidence.Missing:
+			site.Reason = choose(random, site.Reason, site.Reason, evidence.ReasonUnavailable, evidence.ReasonShed)
+			if site.Bound = choose(random, site.Bound, site.Bound*5/8, 4); random.IntN(100) == 0 {
+				site.Bound = evidence.UnknownBound
+			}
+		}
+	}
+	assessments := make([]profile.Assessment, len(inputs.Therapies))
+	for therapy := range assessments {
+		assessments[therapy] = profile.Assessment{
+			Standing: choose(random, "eligible", "eligible", "eligible", "targeted", "off_target", choose[profile.Standing](random, "failed", "other_variant")),
+			Note:     choose(random, "", "", `A note on "R213*".`),
+		}
+	}
+	decision := answer.DecideWithAssessments(inputs, assessments)
+	decision.Warnings = sampleWarnings[:random.IntN(len(sampleWarnings)+1)]
+	return answer.NewRecord(inputs, decision, closedBy)
+}
+
+var sampleWarnings = []profile.Warning{
+	{Code: "no_targeted_therapy", Gene: "TP53", Message: "No therapy in this network targets TP53."},
+	{Code: "resistance_variant", Therapy: "therapy_0", Gene: "EGFR", Message: "EGFR:Q3741>QQ causes resistance to therapy_0."},
+}
+
+// DrawVersion1Documents returns the documents of method version 1 with the given index in the sequence
+// of seed, and with warningCount warnings, at most 2.
+func DrawVersion1Documents(seed uint64, index, warningCount int) (answerJSON, packetsJSON []byte) {
+	_, inputs, closedBy := drawQuery(seed, index)
+	hasGene := func(gene string) bool {
+		return slices.ContainsFunc(inputs.Profile.Biomarkers, func(b profile.Biomarker) bool { return b.Gene == gene })
+	}
+	var guidance version1.Guidance
+	for index, therapy := range inputs.Therapies {
+		guidance.Excluded.AddIf(index, len(therapy.Prerequisites) > 0 && hasGene("ER"))
+		guidance.Targeted.AddIf(index, slices.ContainsFunc(therapy.TargetGenes, hasGene))
+		guidance.OffTarget.AddIf(index, len(therapy.TargetGenes) > 0 && !guidance.Targeted.Contains(index))
+	}
+	query := answer.NewQuery(inputs, sampleWarnings[:warningCount], closedBy)
+	query.MethodVersion = version1.MethodVersion
+	decision := version1.Decide(&query, guidance)
+	return query.RenderAnswer(decision), query.AppendPackets(nil, decision)
+}
+
+// WriteDocuments writes vV-NNNN.answer.json and vV-NNNN.packets.json to directory, for count answers of each method version V.
+func WriteDocuments(directory string, seed uint64, count int) error {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return err
+	}
+	for index := range count {
+		answerJSON, packetsJSON := DrawVersion1Documents(seed, index, index%3)
+		record := DrawRecord(seed, index)
+		for pattern, content := range map[string][]byte{
+			"v1-%04d.answer.json": answerJSON, "v1-%04d.packets.json": packetsJSON,
+			"v2-%04d.answer.json": record.AnswerJSON(), "v2-%04d.packets.json": record.PacketsJSON(),
+		} {
+			if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf(pattern, index)), content, 0o600); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

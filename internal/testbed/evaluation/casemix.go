@@ -1,0 +1,84 @@
+package evaluation
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"tolvera.example/oncopool/internal/testbed/answergen"
+)
+
+// factor is a property of a patient that changes the odds of success under every therapy.
+type factor int
+
+const (
+	factorLine factor = iota
+	factorType
+	factorStage
+	// factorUnrecorded, such as performance status, is in no case file.
+	factorUnrecorded
+	factorCount
+)
+
+// factorLevel is a share of the patients, and what is added to their log odds.
+type factorLevel struct{ share, prognosis float64 }
+
+// patientGroup is a combination of the confounders' levels.
+type patientGroup struct {
+	factorLevel
+	// stratum is equal for groups that differ only in factorUnrecorded.
+	stratum int
+	// preferences multiplies each therapy's usage.
+	preferences []float64
+}
+
+// caseMix is the patients of one profile.
+type caseMix struct {
+	groups           []patientGroup
+	cumulativeShares []float64
+	stratumCount     int
+}
+
+func (m *model) drawCaseMix(confounders []factor, therapyCount int, random *rand.Rand) *caseMix {
+	mix := &caseMix{groups: []patientGroup{{factorLevel{share: 1}, 0, slices.Repeat([]float64{1}, therapyCount)}}, stratumCount: 1}
+	for _, confounder := range confounders {
+		levels, logPreferences := m.factorLevels[confounder], make([][]float64, therapyCount)
+		for therapy := range logPreferences {
+			logPreferences[therapy] = m.drawPreference(len(levels), random)
+		}
+		var groups []patientGroup
+		for _, parent := range mix.groups {
+			for index, level := range levels {
+				group := patientGroup{factorLevel{parent.share * level.share, parent.prognosis + level.prognosis}, parent.stratum, slices.Clone(parent.preferences)}
+				if confounder != factorUnrecorded {
+					group.stratum = parent.stratum*len(levels) + index
+				}
+				for therapy := range group.preferences {
+					group.preferences[therapy] *= math.Exp(logPreferences[therapy][index])
+				}
+				groups, mix.stratumCount = append(groups, group), max(mix.stratumCount, group.stratum+1)
+			}
+		}
+		mix.groups = groups
+	}
+	shares := make([]float64, len(mix.groups))
+	for index, group := range mix.groups {
+		shares[index] = group.share
+	}
+	mix.cumulativeShares = accumulate(shares)
+	return mix
+}
+
+// drawStrata draws the courses of a site with the given log odds and usage of each therapy.
+func (c *caseMix) drawStrata(caseCount int, logOdds, usage []float64, isMiscoded bool, random *rand.Rand) []answergen.Stratum {
+	strata, cumulativeUsage := answergen.NewStrata(c.stratumCount, len(therapies)), make([]float64, len(usage))
+	for range caseCount {
+		group := &c.groups[drawIndex(c.cumulativeShares, random)]
+		floats.CumSum(cumulativeUsage, floats.MulTo(cumulativeUsage, usage, group.preferences))
+		therapy := drawIndex(cumulativeUsage, random)
+		strata[group.stratum].AddCourse(therapy, random.Float64() < computeRate(logOdds[therapy]+group.prognosis) != isMiscoded)
+	}
+	return strata
+}
