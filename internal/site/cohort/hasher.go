@@ -25,6 +25,12 @@ func (h *Hasher) GetPseudonym(patientID string) uint64 {
 	return h.hashBuffer()
 }
 
+// HashTerm returns a keyed hash of text.
+func (h *Hasher) HashTerm(text string) uint64 {
+	h.buffer = append(append(h.buffer[:0], "term:"...), text...)
+	return h.hashBuffer()
+}
+
 // hashContent hashes a row of table, apart from its endpoint and combinationBit.
 func (h *Hasher) hashContent(table *Table, row *Row, findingHash uint64) uint64 {
 	h.buffer = append(h.buffer[:0], "course:"...)

@@ -35,7 +35,7 @@ type criterionList struct {
 // some queries whose rows are those of an earlier one.
 //
 // The order is the priority of the differencing guard. First come the queries with at most
-// one biomarker, by getPriority and then by ascending patient count, whatever their endpoint.
+// one biomarker, by getPriority, then by ascending patient count, and only then by endpoint.
 // Those with two biomarkers follow, a subset generally before its supersets.
 func (x *Index) ListParts() []Part {
 	pairParts := x.ListCriterionParts()
@@ -45,7 +45,7 @@ func (x *Index) ListParts() []Part {
 	}
 	// The sort is stable, so the rarer criterion comes first among equals.
 	slices.SortStableFunc(ranked, func(a, b rankedQuery) int {
-		return int(cmp.Or(a.priority-b.priority, a.patientCount-b.patientCount))
+		return int(cmp.Or(a.priority-b.priority, a.patientCount-b.patientCount, int32(a.query.endpoint)-int32(b.query.endpoint)))
 	})
 	var parts []Part
 	for _, queries := range splitBySize(ranked, func(r rankedQuery) int { return int(r.patientCount) }) {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -64,13 +65,6 @@ func Build(input BuildInput) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	courses := input.Courses
-	if len(stored.Withdrawn) > 0 {
-		hasher := cohort.NewHasher(input.Key)
-		courses = slices.DeleteFunc(slices.Clone(courses), func(course cohort.Course) bool {
-			return stored.isWithdrawn(hasher.GetPseudonym(course.PatientID))
-		})
-	}
 	var previousTable *cohort.Table
 	var state buildState
 	if input.Previous != nil {
@@ -80,7 +74,8 @@ func Build(input BuildInput) (*Version, error) {
 		// Without the earlier names, therapies get their ids by index, as in format 2.
 		previousTable = input.Previous.stored.getNamedTable(input.Definition)
 	}
-	if state.source, err = cohort.NewSource(courses, input.Definition, input.Key, previousTable); err != nil {
+	input.Courses, stored.returnedIndexes = stored.excludeWithdrawn(input.Courses, input.Key, previousTable)
+	if state.source, err = cohort.NewSource(input.Courses, input.Definition, input.Key, previousTable); err != nil {
 		return nil, err
 	}
 	return finishVersion(stored, &input, previousTable, state)
@@ -106,6 +101,12 @@ func Rebuild(input BuildInput) (*Version, error) {
 	} else if state.source == nil {
 		state.source = previousTable.RecoverSource(input.Key)
 	}
+	hasher := cohort.NewHasher(input.Key)
+	for pseudonym, courses := range state.source.ListPatients() {
+		if stored.isWithdrawn(pseudonym) {
+			stored.setSignature(hasher, pseudonym, courses)
+		}
+	}
 	state.source = state.source.RemovePatients(stored.isWithdrawn)
 	version, err := finishVersion(stored, &input, previousTable, state)
 	if err != nil {
@@ -130,10 +131,11 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		return nil, fmt.Errorf("site key has %d bytes, expected at least %d", len(input.Key), minKeyLength)
 	}
 	stored := &storedVersion{
-		DefinitionDigest: input.Definition.Digest(),
-		KeyDigest:        deriveKey(input.Key, keyDigestPurpose),
-		Policy:           input.Policy,
-		Withdrawn:        slices.Clone(input.Withdrawn),
+		DefinitionDigest:    input.Definition.Digest(),
+		KeyDigest:           deriveKey(input.Key, keyDigestPurpose),
+		Policy:              input.Policy,
+		Withdrawn:           slices.Clone(input.Withdrawn),
+		WithdrawnSignatures: map[uint64]signature{},
 	}
 	if previous := input.Previous; previous != nil {
 		if err := previous.stored.checkKey(input.Key); err != nil {
@@ -149,6 +151,7 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		if stored.PrunedGeneration = previous.stored.PrunedGeneration; input.IsUnsent != nil {
 			stored.PrunedGeneration = uint16(len(stored.Numbers))
 		}
+		maps.Copy(stored.WithdrawnSignatures, previous.stored.WithdrawnSignatures)
 		stored.Withdrawn = append(stored.Withdrawn, previous.stored.Withdrawn...)
 	}
 	stored.Numbers = append(stored.Numbers, input.Number)

@@ -43,7 +43,9 @@ type storedVersion struct {
 	Changes          cohort.Changes
 	// Withdrawn holds sorted pseudonyms.
 	Withdrawn []uint64
-	Table     *cohort.Table
+	// WithdrawnSignatures is keyed by pseudonym.
+	WithdrawnSignatures map[uint64]signature
+	Table               *cohort.Table
 	// NoiseGeneration is the generation that last changed Policy.NoiseVariance.
 	NoiseGeneration uint16
 	// Format2TherapyCount is the length of the therapy list when the site last used format 2, or 0.
@@ -55,6 +57,8 @@ type storedVersion struct {
 	Exceptions recordTable
 	// Tallies maps the hash of each broad query to its tally.
 	Tallies recordTable
+
+	returnedIndexes []int // not stored
 }
 
 // buildState is the part of an evidence file that only the next build needs.

@@ -47,6 +47,8 @@ func TestNoiseIsRepeatable(t *testing.T) {
 	refreshed := reopenVersion(t, rebuildWithNoise(t, noisy, 1))
 	toggled := rebuildWithNoise(t, rebuildWithNoise(t, refreshed, 0), 1)
 	membership := noisy.NewMembership(listPatientIDs(courses)...)
+	visitedCounts := listVisitedCounts(noisy)
+	catalogCounts, total := noisy.CountCatalogPatients()
 	negativeCount, abstentionCount := 0, 0
 	for key := range listProfiles(courses) {
 		p := parseKey(t, key)
@@ -54,6 +56,9 @@ func TestNoiseIsRepeatable(t *testing.T) {
 		packet, isReleased := noisy.Release(p)
 		if includedCount := len(membership.ListIncluded(p)); (isReleased && includedCount != int(exactPacket.PatientCount)) || isReleased != (includedCount > 0) {
 			t.Fatalf("%v: noisy packet %+v holds %d patients, the exact one is %+v", p, packet, includedCount, exactPacket)
+		}
+		if bound := findCatalogBound(catalogCounts, total, p); visitedCounts[key] != int(packet.PatientCount) || bound < visitedCounts[key] {
+			t.Fatalf("%v: the packet has %d patients, VisitReleases %d and the catalog %d", p, packet.PatientCount, visitedCounts[key], bound)
 		}
 		if !isReleased {
 			if isExactReleased {

@@ -1,0 +1,152 @@
+package disclosure
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// rebuildUnder rebuilds previous from its file.
+func rebuildUnder(t *testing.T, previous *Version, definition *profile.Definition) *Version {
+	t.Helper()
+	return require.Value(Rebuild(BuildInput{
+		Number: previous.Number() + 1, Previous: reopenVersion(t, previous), Definition: definition, Key: testKey, Policy: previous.Policy(),
+	}))
+}
+
+func parseDefinition(therapies string) *profile.Definition {
+	return &profile.Definition{Therapies: require.Value(profile.ParseTherapies(strings.NewReader(therapies))), Vocabulary: testDefinition.Vocabulary}
+}
+
+func TestAnotherTherapyOrderOnlyReordersPackets(t *testing.T) {
+	courses := generateCourses(rand.New(rand.NewPCG(4, 0)), 0, 100)
+	reversed := &profile.Definition{Therapies: append(slices.Clone(testDefinition.Therapies), profile.Therapy{Name: "unused"}), Vocabulary: testDefinition.Vocabulary}
+	slices.Reverse(reversed.Therapies)
+	exact := buildVersion(t, nil, courses)
+	for _, version := range []*Version{exact, rebuildWithNoise(t, exact, 4)} {
+		rebuilt := rebuildUnder(t, version, reversed)
+		for key := range listProfiles(courses) {
+			expected, _ := version.Release(parseKey(t, key))
+			actual, _ := rebuilt.Release(parseKey(t, key))
+			for _, counts := range []*[]int32{&actual.Responders, &actual.NonResponders, &actual.Excess, &actual.Overlap, &actual.CombinationCourses} {
+				if len(*counts) > 0 {
+					*counts = (*counts)[1:]
+					slices.Reverse(*counts)
+				}
+			}
+			if !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("%s: got %+v, expected %+v", key, actual, expected)
+			}
+		}
+	}
+}
+
+func TestRebuildCountsDrugsThatBecomeListed(t *testing.T) {
+	for addedCount, expected := range map[int]int32{2: 10, 3: 13} { // The guard's history holds back 2 patients.
+		courses := parseCourses(repeatCourse("a", 10+addedCount, "PAAD IV")...)
+		for index := range courses {
+			courses[index].Therapy, courses[index].Drugs = "", []string{"gemcitabine"}
+			if index < 10 {
+				courses[index].Drugs = []string{"cisplatin", "paclitaxel"}
+			}
+		}
+		version, p := buildVersion(t, nil, courses), newProfile("PAAD", "")
+		requirePatientCount(t, version, p, 10)
+		if counts, total := version.CountCatalogPatients(); total != len(courses) || counts[evidence.CatalogKey{CancerType: "PAAD"}] != total {
+			t.Errorf("the catalog has %v and a total of %d, expected %d patients", counts, total, len(courses))
+		}
+		packet, _ := rebuildUnder(t, version, parseDefinition("gemcitabine\nplatinum\ntaxane")).Release(p)
+		for therapy, courseCount := range []int32{expected - 10, 10, 10} {
+			if packet.PatientCount != expected || packet.Responders[therapy]+packet.NonResponders[therapy] != courseCount {
+				t.Errorf("%d added patients: got %+v, expected %d patients and %d courses of therapy %d", addedCount, packet, expected, courseCount, therapy)
+			}
+		}
+	}
+}
+
+func TestRebuildAppliesAndRevertsAGeneAlias(t *testing.T) {
+	aliased := &profile.Definition{
+		Therapies: testDefinition.Therapies, Vocabulary: require.Value(profile.LoadVocabulary(nil, strings.NewReader("symbol,aliases\nKRAS,LOCAL1\n"))),
+	}
+	courses := parseCourses(slices.Concat(repeatCourse("a", 5, "LUAD IV KRAS:G12C"), repeatCourse("b", 2, "LUAD IV LOCAL1:G12C"), repeatCourse("c", 2, "COAD IV LOCAL1:G12D KRAS:G12V"))...)
+	courses = append(courses, parseCourses("d COAD IV KRAS:G12D")...)
+	version := buildVersion(t, nil, courses)
+	requirePatientCount(t, version, newProfile("COAD", "", "KRAS:G12D"), 0)
+	version = rebuildUnder(t, version, aliased)
+	requirePatientCount(t, version, newProfile("COAD", "", "KRAS:G12D"), 3)
+	requirePatientCount(t, version, newProfile("LUAD", "", "KRAS:G12C"), 5) // The guard's history holds back 2 patients.
+	requirePatientCount(t, rebuildUnder(t, version, testDefinition), newProfile("COAD", "", "KRAS:G12D"), 0)
+}
+
+func TestWithdrawnRecordIsFoundUnderAnotherID(t *testing.T) {
+	others := repeatCourse("a", 6, "LUAD IV KRAS:G12C")
+	const record = " LUAD IV KRAS:G12C TP53:R273H"
+	buildNext := func(previous *Version, lines ...string) *Version {
+		return buildVersion(t, reopenVersion(t, previous), parseCourses(slices.Concat(others, lines)...))
+	}
+	withdrawn := require.Value(Rebuild(BuildInput{
+		Number: 2, Previous: buildVersion(t, nil, parseCourses(append(slices.Clone(others), "w"+record)...)),
+		Definition: testDefinition, Key: testKey, Withdrawn: []uint64{GetPseudonym(testKey, "w")},
+	}))
+	confirmed := buildNext(withdrawn, "new"+record)
+	for name, test := range map[string]struct {
+		version  *Version
+		expected []int
+	}{
+		"a new id":                    {confirmed, []int{6}},
+		"an existing id":              {buildNext(withdrawn, "a2"+record), []int{2}},
+		"a record that has grown":     {buildNext(withdrawn, "new"+record+" STK11", "new COAD III"), []int{6}},
+		"after an export without it":  {buildNext(buildNext(withdrawn), "new"+record), []int{6}},
+		"the withdrawn id is present": {buildNext(withdrawn, "w"+record, "x COAD IV", "new"+record), nil},
+		"another record":              {buildNext(withdrawn, "new LUAD IV KRAS:G12C"), nil},
+		"after a confirmation":        {buildNext(confirmed, "new"+record, "x COAD IV", "newer"+record), nil},
+	} {
+		if actual := test.version.ListReturnedCourses(); !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: got the courses %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestGuardKeepsDistanceFromSentReleases(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(15) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		courses := generateCourses(random, 0, 20+4*int(seed))
+		checker, isSent := newReleaseChecker(t), map[evidence.ReleaseID]bool{}
+		var version *Version
+		for step := range 6 {
+			input := BuildInput{Number: uint64(step + 1), Courses: courses, Previous: version, Definition: testDefinition, Key: testKey}
+			if random.IntN(4) > 0 {
+				input.IsUnsent = func(id evidence.ReleaseID, _ uint64) bool { return !isSent[id] }
+			}
+			version = require.Value(Build(input))
+			checker.addVersion(version, courses)
+			checker.requireNoViolations()
+			checker.releases = slices.DeleteFunc(checker.releases, func(r *checkedRelease) bool {
+				id := r.packet.ReleaseID
+				if isSent[id] = isSent[id] || id[step]%8 == 0; !isSent[id] {
+					delete(checker.byID, id)
+				}
+				return !isSent[id]
+			})
+			courses = mutateCourses(random, courses, 1000*(step+1))
+		}
+	}
+}
+
+func TestOnlyASentReleaseSilencesARareVariant(t *testing.T) {
+	lines := []string{"a LUAD IV RET:M918T TP53", "b LUAD IV RET:M918T TP53", "c LUAD IV TP53"}
+	first := buildVersion(t, nil, parseCourses(lines...))
+	for isUnsent, expected := range map[bool]int32{false: 0, true: 3} {
+		requirePatientCount(t, require.Value(Build(BuildInput{
+			Number: 2, Courses: parseCourses(append(lines, "d LUAD IV RET:M918T")...), Previous: first, Definition: testDefinition, Key: testKey,
+			IsUnsent: func(evidence.ReleaseID, uint64) bool { return isUnsent },
+		})), newProfile("LUAD", "", "RET:M918T"), expected)
+	}
+}
