@@ -24,8 +24,8 @@ func ComputeOffsetDeviation(rate, effectiveCount float64) float64 {
 // roundCount rounds to 5 like a row's patient count, which an interval's width would otherwise reveal.
 func roundCount(count float64) float64 { return float64(5 * max(1, math.Floor(count/5+0.5))) }
 
-// getStepCount returns the number of steps between the rates 0 and 1. A step is about one standard deviation.
-func getStepCount(effectiveCount float64) float64 {
+// GetStepCount returns the number of steps between the rates 0 and 1. A step is about one standard deviation.
+func GetStepCount(effectiveCount float64) float64 {
 	switch {
 	case effectiveCount < 100:
 		return 10
@@ -47,7 +47,7 @@ func roundToStep(value, stepCount float64) float64 {
 // variate is that of the offset, and the shown rate does not exceed maxRate.
 func DescribeEstimate(estimate *pooling.AdjustedEstimate, variate, maxRate float64) (figures document.Figures, variance float64) {
 	effectiveCount := estimate.Pooled.EffectiveCount
-	stepCount := getStepCount(effectiveCount)
+	stepCount := GetStepCount(effectiveCount)
 	offsetRate := estimate.Rate + float64(ComputeOffsetDeviation(estimate.Rate, effectiveCount)*variate)
 	figures.ResponseRate = min(roundToStep(max(offsetRate, 0), stepCount), maxRate)
 
