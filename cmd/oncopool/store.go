@@ -42,8 +42,8 @@ func newStoreInitCommand() *cobra.Command {
 func newStoreBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup OUTPUT_DIRECTORY",
-		Short: "Copy a consistent state of a running node to a new directory",
-		Long:  "Copy a consistent state of a running node to a new directory, and verify the copy. Run it on the node's host.",
+		Short: "Write an encrypted backup of a running node to a new directory",
+		Long:  "Verify a consistent state of a running node, and write it to a new directory in encrypted form. Run it on the node's host.",
 		Args:  cobra.ExactArgs(1),
 	}
 	return setStoreDirectoryAction(command, backupLockFileName, func(settings *config.Store, options store.Options, arguments []string) error {
@@ -51,7 +51,11 @@ func newStoreBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := store.Backup(command.Context(), options, &transport.Endpoint{Credentials: credentials}, arguments[0]); err != nil {
+		secret, err := selectBackupSecret(settings.CredentialsDir, command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		if err := store.Backup(command.Context(), options, &transport.Endpoint{Credentials: credentials}, arguments[0], secret); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote and verified the backup of %s in %s.\n", settings.Name, arguments[0])
@@ -65,11 +69,16 @@ func newStoreRestoreCommand() *cobra.Command {
 		Short: "Copy a node's backup into its empty data directory",
 		Args:  cobra.ExactArgs(1),
 	}
+	keyFile := command.Flags().String("key-file", "", "a saved backup key `file`, for a backup from before the network's root key was replaced")
 	return setStoreDirectoryAction(command, node.LockFileName, func(settings *config.Store, options store.Options, arguments []string) error {
-		if err := store.Restore(options, arguments[0]); err != nil {
+		secrets, err := readBackupSecrets(settings.CredentialsDir, *keyFile)
+		if err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(command.OutOrStdout(), "Restored %s. When it starts, it copies newer data from the other nodes.\n", settings.Name)
+		if err := store.Restore(command.Context(), options, arguments[0], secrets...); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s. When it starts, it copies newer data from the other nodes.\n", settings.Name)
 		return err
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
@@ -20,9 +21,9 @@ import (
 // checkpointName is the subdirectory of the data directory that holds hard links during a backup.
 const checkpointName = "checkpoint"
 
-// Backup copies a consistent state of the running node to outputDirectory, which must not exist.
+// Backup writes a consistent state of the running node to outputDirectory, which must not exist, encrypted under secret.
 // It runs on the node's host, one at a time, and endpoint has the node's own credentials.
-func Backup(ctx context.Context, options Options, endpoint *transport.Endpoint, outputDirectory string) error {
+func Backup(ctx context.Context, options Options, endpoint *transport.Endpoint, outputDirectory string, secret []byte) error {
 	members, err := options.normalize()
 	if err != nil {
 		return err
@@ -36,12 +37,17 @@ func Backup(ctx context.Context, options Options, endpoint *transport.Endpoint, 
 		return fmt.Errorf("the node must be running: %w", err)
 	}
 	defer conn.Close(nil)
-	if _, err := conn.Call(ctx, protocol.KindCheckpoint, nil); err != nil {
+	batchNumber, err := wire.Call[uint64](ctx, conn, protocol.KindCheckpoint, nil)
+	if err != nil {
 		return fmt.Errorf("create a checkpoint: %w", err)
 	}
 	checkpoint := filepath.Join(options.DataDirectory, checkpointName)
-	err = copyDatabase(options.FileSystem, checkpoint, outputDirectory, func(directory string) error {
-		if err := verifyDatabase(options, members, directory); err != nil {
+	err = createDirectory(options.FileSystem, outputDirectory, func(directory string) error {
+		if err := encryptFiles(options.FileSystem, checkpoint, directory, secret); err != nil {
+			return err
+		}
+		// The files are immutable, so a check after the copy also covers damage that occurs during it.
+		if err := verifyDatabase(ctx, options, members, checkpoint, batchNumber); err != nil {
 			return err
 		}
 		return writeChecksums(options.FileSystem, directory)
@@ -51,16 +57,20 @@ func Backup(ctx context.Context, options Options, endpoint *transport.Endpoint, 
 
 // Restore copies a backup of the node into its data directory, which must hold no database.
 // The node must be stopped. Its next start copies everything newer from the peers.
-func Restore(options Options, backupDirectory string) error {
+// An encrypted backup needs its secret among secrets.
+func Restore(ctx context.Context, options Options, backupDirectory string, secrets ...[]byte) error {
 	members, err := options.normalize()
 	if err != nil {
 		return err
 	}
-	return copyDatabase(options.FileSystem, backupDirectory, options.getDatabasePath(), func(directory string) error {
-		if err := consumeChecksums(options.FileSystem, directory); err != nil {
+	if err := verifyChecksums(options.FileSystem, backupDirectory); err != nil {
+		return err
+	}
+	return createDirectory(options.FileSystem, options.getDatabasePath(), func(directory string) error {
+		if err := decryptFiles(options.FileSystem, backupDirectory, directory, secrets); err != nil {
 			return err
 		}
-		if err := verifyDatabase(options, members, directory); err != nil {
+		if err := verifyDatabase(ctx, options, members, directory, 0); err != nil {
 			return err
 		}
 		return updateDatabase(options, directory, func(storage acceptor.Storage) error {
@@ -69,14 +79,11 @@ func Restore(options Options, backupDirectory string) error {
 	})
 }
 
-// copyDatabase creates target only if the whole copy is durable and finishCopy has accepted it.
-func copyDatabase(fileSystem vfs.FS, source, target string, finishCopy func(directory string) error) error {
+// createDirectory creates target only if fill succeeds, and all that it wrote is durable. fill syncs its files.
+func createDirectory(fileSystem vfs.FS, target string, fill func(directory string) error) error {
 	target = filepath.Clean(target)
 	if _, err := fileSystem.Stat(target); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s already exists; move it away first", target), err)
-	}
-	if description, err := pebble.Peek(source, fileSystem); err != nil || !description.Exists {
-		return errors.Join(fmt.Errorf("%s holds no store database", source), err)
 	}
 	partial := target + ".partial"
 	if err := fileSystem.RemoveAll(partial); err != nil {
@@ -85,10 +92,7 @@ func copyDatabase(fileSystem vfs.FS, source, target string, finishCopy func(dire
 	// Nobody but the owner may read the packets in the copy.
 	err := fileSystem.MkdirAll(partial, 0o700)
 	if err == nil {
-		_, err = vfs.Clone(fileSystem, fileSystem, source, partial, vfs.CloneSync)
-	}
-	if err == nil {
-		err = finishCopy(partial)
+		err = fill(partial)
 	}
 	if err == nil {
 		err = syncDirectory(fileSystem, partial)
@@ -97,7 +101,7 @@ func copyDatabase(fileSystem vfs.FS, source, target string, finishCopy func(dire
 		err = fileSystem.Rename(partial, target)
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("copy %s: %w", source, err), fileSystem.RemoveAll(partial))
+		return errors.Join(fmt.Errorf("create %s: %w", target, err), fileSystem.RemoveAll(partial))
 	}
 	return syncDirectory(fileSystem, filepath.Dir(target))
 }
@@ -110,27 +114,32 @@ func syncDirectory(fileSystem vfs.FS, path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// verifyDatabase reads every block, which checks its checksum.
-func verifyDatabase(options Options, members []string, directory string) error {
+// verifyDatabase reads every block, which checks its checksum. The database must hold the batches up to minBatchNumber.
+func verifyDatabase(ctx context.Context, options Options, members []string, directory string, minBatchNumber uint64) error {
 	database, err := openDatabase(options, directory, readOnly)
 	if err != nil {
 		return err
 	}
-	if err = database.pebble.CheckLevels(nil); err == nil {
-		err = acceptor.Verify(database, options.Name, members)
-	}
+	err = acceptor.CatchCorruption(func() error {
+		if database.batchNumber < minBatchNumber {
+			return fmt.Errorf("the write-ahead log is corrupt: it ends at batch %d, expected at least %d", database.batchNumber, minBatchNumber)
+		}
+		if err := database.verifyTables(ctx, func(uint64) {}); err != nil {
+			return err
+		}
+		return errors.Join(database.pebble.CheckLevels(nil), acceptor.Verify(database, options.Name, members))
+	})
 	return errors.Join(err, database.close())
 }
 
-// createCheckpoint replaces the checkpoint directory with hard links to the current state.
-func (s *Server) createCheckpoint() error {
+// createCheckpoint replaces the checkpoint directory with hard links to the current state. It returns a batch that the checkpoint holds.
+func (s *Server) createCheckpoint() (batchNumber uint64, err error) {
 	if err := s.CheckReady(); err != nil {
-		return err
+		return 0, err
 	}
 	checkpoint := filepath.Join(s.options.DataDirectory, checkpointName)
 	if err := s.options.FileSystem.RemoveAll(checkpoint); err != nil {
-		return err
+		return 0, err
 	}
-	s.database.commit()
-	return s.database.pebble.Checkpoint(checkpoint, pebble.WithFlushedWAL())
+	return s.database.commit(), s.database.pebble.Checkpoint(checkpoint, pebble.WithFlushedWAL())
 }

@@ -58,12 +58,12 @@ func writeChecksums(fileSystem vfs.FS, directory string) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// consumeChecksums checks the copy of a backup against its list, and removes the list.
-func consumeChecksums(fileSystem vfs.FS, directory string) error {
+// verifyChecksums checks a backup against its list.
+func verifyChecksums(fileSystem vfs.FS, directory string) error {
 	path := filepath.Join(directory, checksumsName)
 	var expected bytes.Buffer
 	if err := copyFileContent(&expected, fileSystem, path); err != nil {
-		return fmt.Errorf("it is not a complete output of `oncopool store backup`: %w", err)
+		return fmt.Errorf("%s holds no store database from `oncopool store backup`: %w", directory, err)
 	}
 	actual, err := computeChecksums(fileSystem, directory)
 	if err != nil {
@@ -72,5 +72,5 @@ func consumeChecksums(fileSystem vfs.FS, directory string) error {
 	if !bytes.Equal(actual, expected.Bytes()) {
 		return fmt.Errorf("a file was added, is missing or has another checksum than in %[1]s; `sha256sum -c %[1]s` names the damaged ones", checksumsName)
 	}
-	return fileSystem.Remove(path)
+	return nil
 }

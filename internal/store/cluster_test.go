@@ -78,6 +78,13 @@ func startCluster(test testing.TB, nodeCount int) *testCluster {
 	return c
 }
 
+func startClusterOnRealDisks(test testing.TB, nodeCount int) *testCluster {
+	c := newCluster(test, nodeCount)
+	c.useRealDisks()
+	c.create()
+	return c
+}
+
 func (c *testCluster) useRealDisks() {
 	for _, node := range c.nodes {
 		node.options.FileSystem, node.options.DataDirectory = nil, c.test.TempDir()
@@ -150,15 +157,19 @@ func (p *pausableConn) Close() error {
 	return p.Conn.Close()
 }
 
+func (c *testCluster) setPermissions(server *Server) {
+	if !c.hasWritePermissions {
+		server.newWritePermission = func(transport.Identity) acceptor.WritePermission { return acceptor.AllowEveryWrite }
+	}
+}
+
 func (c *testCluster) start(nodes ...*testNode) {
 	for _, node := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(c.test, err)
 		server, err := Open(node.options)
 		require.NoError(c.test, err)
-		if !c.hasWritePermissions {
-			server.newWritePermission = func(transport.Identity) acceptor.WritePermission { return acceptor.AllowEveryWrite }
-		}
+		c.setPermissions(server)
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error, 1)
 		go func() { result <- server.Run(ctx, node.endpoint, listener) }()

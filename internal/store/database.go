@@ -3,16 +3,21 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/store/sequence"
 )
 
 const (
@@ -29,14 +34,22 @@ const (
 
 // database implements acceptor.Storage on Pebble.
 type database struct {
-	pebble *pebble.DB
-	logger *slog.Logger
-	filter *headerFilter
+	pebble        *pebble.DB
+	logger        *slog.Logger
+	filter        *headerFilter
+	fileSystem    vfs.FS
+	directory     string
+	readerOptions sstable.ReaderOptions
+	// damage is canceled by markDamaged, with the first corruption that is found as its cause.
+	damage      context.Context
+	markDamaged context.CancelCauseFunc
 
 	mutex sync.Mutex
 	// batch collects the writes since the last commit, except those of headers.
 	batch   *pebble.Batch
 	journal headerJournal
+	// batchNumber is that of the last commit.
+	batchNumber uint64
 }
 
 type openMode int
@@ -46,9 +59,11 @@ const (
 	readOnly
 )
 
+// openDatabase returns an *acceptor.CorruptionError if the files cannot be opened without a gap in their writes.
 func openDatabase(settings Options, directory string, mode openMode) (*database, error) {
 	cacheBytes := cmp.Or(settings.CacheBytes, defaultCacheBytes)
-	d := &database{logger: settings.Logger, filter: newHeaderFilter(cacheBytes / cacheBytesPerFilterByte)}
+	d := &database{logger: settings.Logger, fileSystem: settings.FileSystem, directory: directory, filter: newHeaderFilter(cacheBytes / cacheBytesPerFilterByte)}
+	d.damage, d.markDamaged = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS: settings.FileSystem, ReadOnly: mode == readOnly, FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4,
@@ -56,25 +71,50 @@ func openDatabase(settings Options, directory string, mode openMode) (*database,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		Logger:                     d,
 	}
-	if mode == readOnly {
-		// The read returns the error too. Without a listener, Pebble would end the process.
-		options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
-	} else {
+	options.EventListener = &pebble.EventListener{
+		// Without this listener, Pebble would end the process.
+		DataCorruption: func(info pebble.DataCorruptionInfo) { d.markDamaged(info.Details) },
 		// Pebble retries a failed flush or compaction forever, while writes stall behind it.
-		options.EventListener = &pebble.EventListener{BackgroundError: d.Fail}
+		BackgroundError: func(err error) {
+			if !isCorruption(err) {
+				d.exit(err)
+			}
+			d.markDamaged(err)
+		},
 	}
 	// A lookup searches every level above its key. Pebble does not use a filter at the last level.
 	for index := range options.Levels {
 		options.Levels[index].FilterPolicy = bloom.FilterPolicy(10)
 	}
 	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	options.EnsureDefaults()
+	d.readerOptions = options.MakeReaderOptions()
 	var err error
-	if d.pebble, err = pebble.Open(directory, options); err != nil {
+	if d.pebble, err = pebble.Open(directory, options); isCorruption(err) || isTableIncomplete(err) {
+		err = &acceptor.CorruptionError{Cause: err}
+	} else if err == nil {
+		d.batch = d.pebble.NewBatch()
+		if err = acceptor.CatchCorruption(func() error { return d.load(mode) }); err != nil {
+			err = errors.Join(err, d.pebble.Close())
+		}
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open the database in %s: %w", directory, err)
 	}
-	d.batch = d.pebble.NewBatch()
-	d.loadJournal()
 	return d, nil
+}
+
+func (d *database) load(mode openMode) (err error) {
+	if d.batchNumber, err = sequence.FindLast(d); err != nil {
+		return err
+	}
+	d.loadJournal()
+	if d.batchNumber == 0 && mode != readOnly {
+		// The flush puts the first number behind the unnumbered writes in the MANIFEST, so that it cannot outlive them.
+		d.commitNumberedBatch()
+		return d.pebble.Flush()
+	}
+	return nil
 }
 
 func (d *database) Get(key []byte) []byte {
@@ -104,14 +144,11 @@ func (d *database) Apply(writes []acceptor.Write) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, write := range writes {
-		switch {
-		case isHeaderKey(write.Key):
+		if isHeaderKey(write.Key) {
 			d.filter.add(write.Key)
 			d.journalHeader(write)
-		case write.Value == nil:
-			d.check(d.batch.Delete(write.Key, nil))
-		default:
-			d.check(d.batch.Set(write.Key, write.Value, nil))
+		} else {
+			d.addToBatch(write)
 		}
 	}
 	if d.journal.writeCount >= maxJournaledHeaderCount {
@@ -121,19 +158,37 @@ func (d *database) Apply(writes []acceptor.Write) {
 	}
 }
 
-// commit passes every completed Apply to Pebble, without an fsync.
-func (d *database) commit() {
+// addToBatch adds write to the next commit. The caller holds the mutex.
+func (d *database) addToBatch(write acceptor.Write) {
+	if write.Value == nil {
+		d.check(d.batch.Delete(write.Key, nil))
+	} else {
+		d.check(d.batch.Set(write.Key, write.Value, nil))
+	}
+}
+
+// commit passes every completed Apply to Pebble, without an fsync. It returns the number of the last batch.
+func (d *database) commit() uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.commitBatch()
+	return d.batchNumber
 }
 
 // commitBatch is commit for a caller that holds the mutex.
 func (d *database) commitBatch() {
 	if d.appendJournal(); !d.batch.Empty() {
-		d.check(d.batch.Commit(pebble.NoSync))
-		d.batch.Reset()
+		d.commitNumberedBatch()
 	}
+}
+
+func (d *database) commitNumberedBatch() {
+	d.batchNumber++
+	for _, write := range sequence.ListWrites(d.batchNumber) {
+		d.addToBatch(write)
+	}
+	d.check(d.batch.Commit(pebble.NoSync))
+	d.batch.Reset()
 }
 
 func (d *database) Scan(lower, upper []byte, visit func(key, value []byte) bool) {
@@ -164,8 +219,8 @@ func (d *database) iterate(options *pebble.IterOptions, use func(*pebble.Iterato
 	d.mutex.Unlock()
 	iterator, err := d.pebble.NewIter(options)
 	d.check(err)
+	defer func() { d.check(iterator.Close()) }()
 	use(iterator)
-	d.check(iterator.Close())
 }
 
 // sync makes every completed Apply durable.
@@ -181,14 +236,29 @@ func (d *database) close() error {
 }
 
 func (d *database) check(err error) {
-	if err != nil {
-		d.Fail(err)
+	if isCorruption(err) {
+		d.ReportCorruption(err)
+	} else if err != nil {
+		d.exit(err)
 	}
 }
 
-// Fail ends the process. After a failed write or fsync the state of the disk is unknown,
+// ReportCorruption implements acceptor.Storage.
+func (d *database) ReportCorruption(cause error) {
+	d.markDamaged(cause)
+	panic(&acceptor.CorruptionError{Cause: cause})
+}
+
+// isTableIncomplete reports whether pebble.Open failed on a missing or truncated table, which it does not mark as corruption.
+func isTableIncomplete(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), "unknown to the objstorage provider") || strings.Contains(err.Error(), "object size mismatch"))
+}
+
+func isCorruption(err error) bool { return err != nil && pebble.IsCorruptionError(err) }
+
+// exit ends the process. After a failed write or fsync the state of the disk is unknown,
 // and the next start is a recovery that repairs it from the peers.
-func (d *database) Fail(cause error) {
+func (d *database) exit(cause error) {
 	d.logger.Error("stopping because the disk failed", "error", cause)
 	os.Exit(1)
 }
@@ -203,5 +273,5 @@ func (d *database) Errorf(format string, arguments ...any) {
 }
 
 func (d *database) Fatalf(format string, arguments ...any) {
-	d.Fail(fmt.Errorf(format, arguments...))
+	d.exit(fmt.Errorf(format, arguments...))
 }

@@ -24,7 +24,7 @@ const (
 var errQueueFull = errors.New("the store node's request queue is full (a slow or full disk, or load)")
 
 // accept authorizes a connection. Store nodes may only copy the log, and the other roles may only use it.
-func (s *Server) accept(conn *transport.Conn) (transport.Handler, error) {
+func (s *Server) accept(ctx context.Context, conn *transport.Conn) (transport.Handler, error) {
 	conn.SetQueueLimit(sendQueueBytes)
 	switch peer := conn.Peer(); {
 	case peer.Role == transport.RoleCoordinator || peer.Role == transport.RoleOperator:
@@ -36,7 +36,14 @@ func (s *Server) accept(conn *transport.Conn) (transport.Handler, error) {
 	case peer.Role == transport.RoleStore && peer.Name == s.options.Name:
 		return transport.Handler{OnCall: s.handleBackupCall}, nil
 	case peer.Role == transport.RoleStore && slices.Contains(s.members, peer.Name):
-		return transport.Handler{OnCall: s.handlePeerCall}, nil
+		lease := &s.peerLeases[slices.Index(s.members, peer.Name)]
+		return transport.Handler{OnCall: func(call transport.Call, payload []byte) {
+			if call.Kind == protocol.KindPull && !lease.tryAcquire(ctx, conn) {
+				call.Fail(errDuplicateProcess)
+			} else {
+				s.handlePeerCall(call, payload)
+			}
+		}}, nil
 	default:
 		return transport.Handler{}, fmt.Errorf("%s %q may not call the store", peer.Role, peer.Name)
 	}
@@ -58,7 +65,7 @@ func (s *Server) handleClientCall(call transport.Call, payload []byte, mayWrite 
 	case request.Operation == protocol.OperationRead:
 		s.enqueue(s.reads, call, func() { s.execute(call, request, mayWrite) })
 	default:
-		s.execute(call, request, mayWrite)
+		runCall(call, func() { s.execute(call, request, mayWrite) })
 	}
 }
 
@@ -83,7 +90,11 @@ func (s *Server) handleClientMessage(kind transport.Kind, payload []byte, mayWri
 	}
 	entries, err := protocol.ParseEntries(payload)
 	if err == nil {
-		s.acceptor.Learn(entries, mayWrite)
+		// The marks are optional, so a corrupt header does not close the connection.
+		_ = acceptor.CatchCorruption(func() error {
+			s.acceptor.Learn(entries, mayWrite)
+			return nil
+		})
 	}
 	return err
 }
@@ -91,8 +102,6 @@ func (s *Server) handleClientMessage(kind transport.Kind, payload []byte, mayWri
 func (s *Server) handlePeerCall(call transport.Call, payload []byte) {
 	var err error
 	switch call.Kind {
-	case protocol.KindProbe:
-		call.Respond(nil)
 	case protocol.KindPull:
 		var request acceptor.PullRequest
 		if err = wire.Unmarshal(payload, &request); err == nil {
@@ -104,7 +113,7 @@ func (s *Server) handlePeerCall(call transport.Call, payload []byte) {
 			s.enqueue(s.peerCalls, call, func() { call.Respond(wire.Marshal(s.acceptor.HandleFetch(&request))) })
 		}
 	default:
-		err = fmt.Errorf("unexpected call of kind %d", call.Kind)
+		answerProbe(call, payload)
 	}
 	if err != nil {
 		call.Fail(err)
@@ -117,10 +126,10 @@ func (s *Server) handleBackupCall(call transport.Call, _ []byte) {
 		return
 	}
 	s.enqueue(s.peerCalls, call, func() {
-		if err := s.createCheckpoint(); err != nil {
+		if batchNumber, err := s.createCheckpoint(); err != nil {
 			call.Fail(err)
 		} else {
-			call.Respond(nil)
+			call.Respond(wire.Marshal(batchNumber))
 		}
 	})
 }
@@ -134,9 +143,20 @@ func (s *Server) servePull(call transport.Call, request *acceptor.PullRequest) {
 	s.syncer.respond(call, wire.Marshal(reply), writeCount)
 }
 
+// runCall runs task, which answers call. If task reads corrupt data, the call fails, and the caller uses the other nodes.
+func runCall(call transport.Call, task func()) {
+	err := acceptor.CatchCorruption(func() error {
+		task()
+		return nil
+	})
+	if err != nil {
+		call.Fail(err)
+	}
+}
+
 func (s *Server) enqueue(queue chan<- func(), call transport.Call, task func()) {
 	select {
-	case queue <- task:
+	case queue <- func() { runCall(call, task) }:
 	default:
 		s.refuse(call)
 	}

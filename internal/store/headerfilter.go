@@ -49,15 +49,23 @@ func (f *headerFilter) mayContain(key []byte) bool {
 // for it. The filter stays unused if storage holds too many keys for its size.
 func (f *headerFilter) startLoading(storage acceptor.Storage) {
 	f.loading.Go(func() {
-		remainingKeyCount, isComplete := len(f.words)*64/minFilterBitsPerKey, true
-		storage.Scan([]byte{acceptor.PrefixHeader}, []byte{acceptor.PrefixHeader + 1}, func(key, _ []byte) bool {
-			f.add(key)
-			remainingKeyCount--
-			isComplete = remainingKeyCount >= 0 && !f.isStopped.Load()
-			return isComplete
+		// The filter also stays unused after a corrupt block, which storage reports itself.
+		_ = acceptor.CatchCorruption(func() error {
+			f.load(storage)
+			return nil
 		})
-		f.isComplete.Store(isComplete)
 	})
+}
+
+func (f *headerFilter) load(storage acceptor.Storage) {
+	remainingKeyCount, isComplete := len(f.words)*64/minFilterBitsPerKey, true
+	storage.Scan([]byte{acceptor.PrefixHeader}, []byte{acceptor.PrefixHeader + 1}, func(key, _ []byte) bool {
+		f.add(key)
+		remainingKeyCount--
+		isComplete = remainingKeyCount >= 0 && !f.isStopped.Load()
+		return isComplete
+	})
+	f.isComplete.Store(isComplete)
 }
 
 func (f *headerFilter) stopLoading() {

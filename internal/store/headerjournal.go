@@ -44,7 +44,7 @@ func (d *database) loadJournal() {
 			d.journal.set(reader.ReadBytes(), reader.ReadBytes())
 		}
 		if err := reader.Finish(); err != nil {
-			d.Fail(fmt.Errorf("the journal entry %q: %w", key, err))
+			d.ReportCorruption(fmt.Errorf("the journal entry %q: %w", key, err))
 		}
 		return true
 	})

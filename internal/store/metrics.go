@@ -8,6 +8,9 @@ import (
 )
 
 type metrics struct {
+	// registry holds every metric, so that the next Server of the process can replace them all.
+	registry       *prometheus.Registry
+	scrubbedBytes  prometheus.Counter
 	requests       map[protocol.Operation]prometheus.Counter
 	refusals       prometheus.Counter
 	deniedWrites   prometheus.Counter
@@ -16,20 +19,26 @@ type metrics struct {
 	syncSeconds    prometheus.Histogram
 }
 
-// newMetrics registers the metrics of server with registerer, which may be nil.
-func newMetrics(registerer prometheus.Registerer, server *Server) *metrics {
-	factory := promauto.With(registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "oncopool_store_recovered", Help: "1 if the node has caught up and votes."}, func() float64 {
-		if server.acceptor.IsRecovered() {
-			return 1
-		}
-		return 0
-	})
+func newMetrics(server *Server) *metrics {
+	registry, damage := prometheus.NewRegistry(), server.database.damage
+	factory := promauto.With(registry)
+	addBooleanGauge := func(name, help string, isSet func() bool) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if isSet() {
+				return 1
+			}
+			return 0
+		})
+	}
+	addBooleanGauge("oncopool_store_recovered", "1 if the node has caught up and votes.", server.acceptor.IsRecovered)
+	addBooleanGauge("oncopool_store_damaged", "1 if the node has a corrupt file, and waits for enough peers to repair it.", func() bool { return damage.Err() != nil })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "oncopool_store_disk_bytes", Help: "Size of the database."}, func() float64 {
 		return float64(server.getDiskBytes())
 	})
 	requests := factory.NewCounterVec(prometheus.CounterOpts{Name: "oncopool_store_requests_total", Help: "Client requests."}, []string{"operation"})
 	return &metrics{
+		registry:      registry,
+		scrubbedBytes: factory.NewCounter(prometheus.CounterOpts{Name: "oncopool_store_scrubbed_bytes_total", Help: "Bytes whose checksums the scrub has verified."}),
 		requests: map[protocol.Operation]prometheus.Counter{
 			protocol.OperationRead:          requests.WithLabelValues("read"),
 			protocol.OperationPrepare:       requests.WithLabelValues("prepare"),

@@ -32,17 +32,22 @@ var errCatchUpLeaseHeld = errors.New("another peer's backlog is being fetched")
 
 // puller copies one peer's log, both to recover and afterwards, so that every node gets every value.
 type puller struct {
-	server    *Server
-	peerIndex int
-	link      *transport.Link
+	server     *Server
+	peerIndex  int
+	link       *transport.Link
+	stopServer context.CancelCauseFunc
 }
 
 func (p *puller) run(ctx context.Context) {
 	lastFailure := ""
 	for ctx.Err() == nil {
 		conn, outdated := p.link.Conn(), p.server.acceptor.NewPullRequest(p.peerIndex).Outdated()
+		var err error
 		if conn != nil {
-			err := p.copyLog(ctx, conn)
+			if err = p.copyLog(ctx, conn); errors.Is(err, acceptor.ErrRefillRequired) {
+				p.stopServer(err)
+				return
+			}
 			if errors.Is(err, errCatchUpLeaseHeld) {
 				// The other puller probably fetches these records, and advances this cursor.
 				p.server.catchUpLease.waitUntilAvailable(ctx)
@@ -54,8 +59,14 @@ func (p *puller) run(ctx context.Context) {
 				p.server.logger.Warn("cannot copy the peer's log", "peer", p.link.Peer().Name, "error", err)
 			}
 		}
+		remoteError, isRemoteError := errors.AsType[*transport.RemoteError](err)
+		if conn == nil || isRemoteError {
+			p.server.acceptor.DropRefillSource(p.peerIndex)
+		}
+		isRefused := isRemoteError && remoteError.Message == errDuplicateProcess.Error()
+		p.server.isRefusedByPeer[p.peerIndex].Store(isRefused)
 		interval := pullInterval
-		if !p.server.acceptor.IsRecovered() {
+		if !p.server.acceptor.IsRecovered() && !isRefused && !errors.Is(err, acceptor.ErrForeignHistory) {
 			interval = recoveringPullInterval
 		}
 		select {
@@ -79,18 +90,20 @@ func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if err := step(); err != nil {
+			if err := acceptor.CatchCorruption(step); err != nil {
 				return err
 			}
 			p.server.catchUpLease.renew(p.peerIndex)
 		}
 		return nil
 	})
-	err := p.requestPages(ctx, conn, func(step func() error) {
-		select {
-		case steps <- step:
-		case <-ctx.Done():
-		}
+	err := acceptor.CatchCorruption(func() error {
+		return p.requestPages(ctx, conn, func(step func() error) {
+			select {
+			case steps <- step:
+			case <-ctx.Done():
+			}
+		})
 	})
 	close(steps)
 	return cmp.Or(storing.Wait(), err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/node"
@@ -18,23 +19,40 @@ func NewOptions(settings *config.Store, network *config.Network) Options {
 
 // Run serves a store node until ctx is done. absentNodes is Options.AbsentNodes.
 func Run(ctx context.Context, settings *config.Store, runtime node.Runtime, absentNodes []string) error {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
 	options := NewOptions(settings, runtime.Network)
 	options.AbsentNodes, options.Logger, options.Metrics = absentNodes, runtime.Logger, runtime.Metrics
-	server, err := Open(options)
-	if err != nil {
+	return runWithRefills(options, func(server *Server) error {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		runtime.SetReadinessCheck(server.CheckReady)
+		return server.Run(ctx, runtime.Endpoint, listener)
+	})
+}
+
+// runWithRefills opens the node and calls serve. Whenever the database is corrupt or from
+// another history, it moves that aside and starts again, so that the peers refill the node.
+func runWithRefills(options Options, serve func(*Server) error) error {
+	if _, err := options.normalize(); err != nil {
 		return err
 	}
-	runtime.SetReadinessCheck(func() error {
-		err := server.CheckReady()
-		if errors.Is(err, acceptor.ErrTooFewDisks) {
-			return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
+	for {
+		server, err := Open(options)
+		if err == nil {
+			err = errors.Join(serve(server), server.Close())
 		}
-		return err
-	})
-	return errors.Join(server.Run(ctx, runtime.Endpoint, listener), server.Close())
+		if _, isCorrupt := errors.AsType[*acceptor.CorruptionError](err); !isCorrupt && !errors.Is(err, acceptor.ErrRefillRequired) {
+			return err
+		}
+		// The files are kept: they may hold the only copy of abandoned writes.
+		quarantinePath := fmt.Sprintf("%s.quarantine-%d", options.getDatabasePath(), time.Now().UnixMilli())
+		options.Logger.Error("refilling the node from its peers; delete the quarantined directory once the node is ready", "directory", quarantinePath, "error", err)
+		if renameErr := options.FileSystem.Rename(options.getDatabasePath(), quarantinePath); renameErr != nil {
+			return errors.Join(err, renameErr)
+		}
+		// The operator named the absent nodes on the assumption that this disk is current.
+		options.AbsentNodes = nil
+	}
 }

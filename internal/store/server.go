@@ -12,10 +12,12 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/protocol"
@@ -44,6 +46,9 @@ func (o *Options) normalize() (members []string, err error) {
 		return nil, fmt.Errorf("the store has %d nodes, expected 3 or 5", len(o.Nodes))
 	}
 	o.FileSystem, o.Logger = cmp.Or(o.FileSystem, vfs.Default), cmp.Or(o.Logger, slog.Default())
+	if o.Metrics == nil {
+		o.Metrics = prometheus.NewRegistry()
+	}
 	o.Nodes = slices.SortedFunc(slices.Values(o.Nodes), func(left, right transport.Peer) int { return cmp.Compare(left.Name, right.Name) })
 	for _, node := range o.Nodes {
 		members = append(members, node.Name)
@@ -73,7 +78,7 @@ func updateDatabase(options Options, directory string, update func(acceptor.Stor
 	if err != nil {
 		return err
 	}
-	if err = update(database); err == nil {
+	if err = acceptor.CatchCorruption(func() error { return update(database) }); err == nil {
 		database.sync()
 	}
 	return errors.Join(err, database.close())
@@ -81,15 +86,18 @@ func updateDatabase(options Options, directory string, update func(acceptor.Stor
 
 // Server is one run of a node.
 type Server struct {
-	options            Options
-	members            []string
-	logger             *slog.Logger
-	acceptor           *acceptor.Acceptor
-	syncer             *syncer
-	metrics            *metrics
-	reads              chan func()
-	peerCalls          chan func()
-	catchUpLease       catchUpLease
+	options      Options
+	members      []string
+	logger       *slog.Logger
+	acceptor     *acceptor.Acceptor
+	syncer       *syncer
+	metrics      *metrics
+	reads        chan func()
+	peerCalls    chan func()
+	catchUpLease catchUpLease
+	peerLeases   []peerLease
+	// isRefusedByPeer is set for each peer that serves another process of this node.
+	isRefusedByPeer    []atomic.Bool
 	resumeGuard        *resumeGuard
 	newWritePermission func(client transport.Identity) acceptor.WritePermission
 
@@ -106,32 +114,39 @@ func Open(options Options) (*Server, error) {
 	}
 	s := &Server{
 		options: options, members: members, logger: options.Logger, newWritePermission: newWritePermission,
+		peerLeases: make([]peerLease, len(members)), isRefusedByPeer: make([]atomic.Bool, len(members)),
 		reads: make(chan func(), maxQueuedReads), peerCalls: make(chan func(), maxQueuedPeerCalls),
 	}
 	if s.database, err = openDatabase(options, options.getDatabasePath(), createIfMissing); err != nil {
 		return nil, err
 	}
-	s.acceptor, err = acceptor.Open(s.database, acceptor.Options{
-		Name: options.Name, Members: members, AbsentMembers: options.AbsentNodes, NewSessionID: protocol.NewRandomID, Limits: acceptor.DefaultLimits(),
+	err = acceptor.CatchCorruption(func() (err error) {
+		s.acceptor, err = acceptor.Open(s.database, acceptor.Options{
+			Name: options.Name, Members: members, AbsentMembers: options.AbsentNodes, NewSessionID: protocol.NewRandomID, Limits: acceptor.DefaultLimits(),
+		})
+		return err
 	})
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), s.Close())
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), s.database.close())
 	}
 	s.database.filter.startLoading(s.database)
 	s.resumeGuard = newResumeGuard(s.acceptor, s.logger, len(members))
-	s.metrics = newMetrics(options.Metrics, s)
+	s.metrics = newMetrics(s)
+	options.Metrics.MustRegister(s.metrics.registry)
 	s.syncer = &syncer{
 		getWriteCount: s.acceptor.GetWriteCount, sync: s.database.sync, observeSync: s.metrics.syncSeconds.Observe, wake: make(chan struct{}, 1),
 	}
 	return s, nil
 }
 
-// Run recovers the node and serves the connections of listener until ctx is done.
+// Run recovers the node and serves the connections of listener until ctx is done,
+// or until it returns an error that wraps acceptor.ErrRefillRequired.
 func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener net.Listener) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	workers.Go(func() { s.scrubUntilDamaged(ctx) })
 	workers.Go(func() { s.syncer.run(ctx) })
 	for range readWorkerCount {
 		workers.Go(func() { runTasks(ctx, s.reads) })
@@ -144,18 +159,18 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 		if node.Name != s.options.Name {
 			link := endpoint.StartLink(ctx, node, func(conn *transport.Conn) (transport.Handler, error) {
 				s.resumeGuard.admitPeerConn(ctx, index, conn)
-				return transport.Handler{}, nil
+				return transport.Handler{OnCall: answerProbe}, nil
 			})
 			linkByName[node.Name] = link
-			peer := &puller{server: s, peerIndex: index, link: link}
+			peer := &puller{server: s, peerIndex: index, link: link, stopServer: cancel}
 			workers.Go(func() {
 				peer.run(ctx)
 				<-peer.link.Done()
 			})
 		}
 	}
-	return endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
-		handler, err := s.accept(conn)
+	err := endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
+		handler, err := s.accept(ctx, conn)
 		if err != nil {
 			return handler, err
 		}
@@ -165,16 +180,32 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 		s.resumeGuard.admitConn(ctx)
 		return handler, nil
 	})
+	if cause := context.Cause(ctx); errors.Is(cause, acceptor.ErrRefillRequired) {
+		return cause
+	}
+	return err
 }
 
 // CheckReady returns nil once the node votes, and until then what it waits for.
-// The error wraps acceptor.ErrTooFewDisks if waiting cannot help.
-func (s *Server) CheckReady() error { return s.acceptor.CheckRecovered() }
+// The error wraps node.ErrNeedsOperator if waiting cannot help.
+func (s *Server) CheckReady() error {
+	err := s.acceptor.CheckRecovered()
+	for index, name := range s.members {
+		if err != nil && s.isRefusedByPeer[index].Load() {
+			return fmt.Errorf("%w: %s reports that %w", node.ErrNeedsOperator, name, errDuplicateProcess)
+		}
+	}
+	if errors.Is(err, acceptor.ErrTooFewDisks) || errors.Is(err, acceptor.ErrForeignHistory) {
+		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
+	}
+	return err
+}
 
 // Close closes the database. Run must have returned.
 func (s *Server) Close() error {
 	s.closeMutex.Lock()
 	defer s.closeMutex.Unlock()
+	s.options.Metrics.Unregister(s.metrics.registry)
 	database := s.database
 	s.database = nil
 	return database.close()

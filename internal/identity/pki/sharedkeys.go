@@ -21,7 +21,8 @@ const (
 	CatalogKeyFileName = "catalog-key"
 	// BackupKeyFileName holds the key of store backups in a store node's credentials directory. No other role receives it.
 	BackupKeyFileName = "backup-key"
-	sharedKeySize     = 32
+	// SharedKeySize is the length of each key in bytes.
+	SharedKeySize = 32
 )
 
 // DeriveCatalogKey returns the network's catalog key.
@@ -43,7 +44,7 @@ func (a *Authority) deriveKey(purpose string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return hkdf.Key(sha256.New, scalar, nil, purpose, sharedKeySize)
+	return hkdf.Key(sha256.New, scalar, nil, purpose, SharedKeySize)
 }
 
 // ReadCatalogKey returns the catalog key in a site's credentials directory, or nil
@@ -60,8 +61,8 @@ func ReadSharedKey(path string) ([]byte, error) {
 		return nil, nil
 	case err != nil:
 		return nil, err
-	case len(key) != sharedKeySize:
-		return nil, fmt.Errorf("%s has %d bytes; expected %d", path, len(key), sharedKeySize)
+	case len(key) != SharedKeySize:
+		return nil, fmt.Errorf("%s has %d bytes; expected %d", path, len(key), SharedKeySize)
 	}
 	return key, nil
 }

@@ -69,6 +69,7 @@ type Acceptor struct {
 	chunkCache  *cache.Cache[protocol.Hash, struct{}]
 	directory   directoryIndex
 	recovery    recovery
+	refill      refillState
 	// isCursorAtHead is set for each peer whose latest page ended at the head of its log.
 	isCursorAtHead []bool
 }
@@ -108,14 +109,7 @@ func (a *Acceptor) HandleRequest(request *protocol.Request, mayWrite WritePermis
 		// Loading the header outside the mutex keeps a cold read from delaying votes.
 		return a.handleRead(request)
 	}
-	a.mutex.Lock()
-	reply, header := a.execute(request, mayWrite)
-	writeCount = a.getRequiredWriteCount(header)
-	if request.Operation == protocol.OperationPublish || len(reply.Directory) > 0 {
-		writeCount = max(writeCount, a.directory.writeCount)
-	}
-	a.mutex.Unlock()
-
+	reply, header, writeCount := a.executeUnderMutex(request, mayWrite)
 	if header.logIndex != 0 && (request.Operation == protocol.OperationPrepare || header.isFinal(request.Key)) {
 		content := a.loadContent(request.Key, header)
 		if content == nil {
@@ -125,6 +119,17 @@ func (a *Acceptor) HandleRequest(request *protocol.Request, mayWrite WritePermis
 		reply.Value = a.decodeContent(request.Key, content)
 	}
 	return reply, writeCount
+}
+
+func (a *Acceptor) executeUnderMutex(request *protocol.Request, mayWrite WritePermission) (*protocol.Reply, storedHeader, uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	reply, header := a.execute(request, mayWrite)
+	writeCount := a.getRequiredWriteCount(header)
+	if request.Operation == protocol.OperationPublish || len(reply.Directory) > 0 {
+		writeCount = max(writeCount, a.directory.writeCount)
+	}
+	return reply, header, writeCount
 }
 
 // getRequiredWriteCount returns what must be durable before header is reported: the

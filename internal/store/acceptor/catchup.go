@@ -14,6 +14,12 @@ type PullRequest struct {
 	Members             []string
 	Vector              protocol.Vector
 	Cursor              Cursor
+	// SenderIndex is the index in Members of the node that the remaining fields describe.
+	SenderIndex int
+	History     History
+	// Claim has the incarnation 0 during the first collection.
+	Claim     Grant
+	IsDamaged bool
 
 	peerIndex int
 	outdated  chan struct{}
@@ -25,16 +31,19 @@ func (r *PullRequest) Outdated() <-chan struct{} { return r.outdated }
 
 // PullReply is one page of a peer's log. It is encoded as CBOR.
 type PullReply struct {
-	Vector protocol.Vector
-	Status PeerStatus
+	Status    PeerStatus
+	IsDamaged bool
+	// IsForeign is set if the two disks cannot be merged. The remaining fields are then empty.
+	IsForeign bool
+	Vector    protocol.Vector
 	// Entries is a list of protocol.Entry.
 	Entries []byte
 	// Cursor follows Entries.
 	Cursor Cursor
 	// PeerCursors are the peer's own cursors from before it read the page.
 	PeerCursors []Cursor
-	// HighWaterMarks holds the highest high-water mark of each node that the peer knows, its own included.
-	HighWaterMarks []HighWaterMark
+	History     History
+	Grants      []Grant
 }
 
 // FetchRequest asks a peer for its records of Keys. It is encoded as CBOR.
@@ -59,6 +68,7 @@ func (a *Acceptor) NewPullRequest(peerIndex int) *PullRequest {
 	return &PullRequest{
 		Version: protocol.Version, MinVersion: protocol.MinVersion,
 		Members: a.options.Members, Vector: a.metadata.Vector, Cursor: a.metadata.Cursors[peerIndex],
+		SenderIndex: a.selfIndex, History: a.getHistory(), Claim: Grant{a.recovery.incarnation, a.sessionID}, IsDamaged: a.refill.damage != nil,
 		peerIndex: peerIndex, outdated: a.recovery.pullsOutdated, ownLogEnd: a.nextLogIndex,
 	}
 }
@@ -72,15 +82,12 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 	if !slices.Equal(request.Members, a.options.Members) || len(request.Vector) != len(request.Members)+1 {
 		return nil, 0, fmt.Errorf("pull is for a store of nodes %v, but this store has %v", request.Members, a.options.Members)
 	}
-	a.mutex.Lock()
-	// From here on the node votes for no ballot that was prepared under an older vector.
-	a.mergeVector(request.Vector)
-	reply = &PullReply{
-		Vector: a.metadata.Vector, Status: a.getOwnStatus(), HighWaterMarks: a.listHighWaterMarks(),
-		Cursor: request.Cursor.resume(a.metadata.Sessions), PeerCursors: slices.Clone(a.metadata.Cursors),
+	if request.SenderIndex < 0 || request.SenderIndex >= len(request.Members) {
+		return nil, 0, fmt.Errorf("pull has the sender index %d in a store of %d nodes", request.SenderIndex, len(request.Members))
 	}
-	a.mutex.Unlock()
-
+	if reply = a.admitPull(request); reply.IsForeign {
+		return reply, 0, nil
+	}
 	cursor := &reply.Cursor
 	entryCount, isAtHead := 0, true
 	a.storage.Scan(encodeIndexKey(prefixLog, cursor.Next), []byte{prefixLog + 1}, func(key, entry []byte) bool {
@@ -97,6 +104,25 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 		cursor.Head, cursor.Complete = cursor.Next, cursor.Next
 	}
 	return reply, a.writeCount.Load(), nil
+}
+
+// admitPull returns the reply to request, without its entries.
+func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.refill.damagedPeers.Set(request.SenderIndex, request.IsDamaged)
+	if !canMerge(request.History, a.getHistory()) {
+		return &PullReply{Status: a.getOwnStatus(), IsDamaged: a.refill.damage != nil, IsForeign: true}
+	}
+	// From here on the node votes for no ballot that was prepared under an older vector.
+	a.mergeVector(request.Vector)
+	if a.mergeGrant(request.SenderIndex, request.Claim) {
+		a.saveMetadata()
+	}
+	return &PullReply{
+		Status: a.getOwnStatus(), IsDamaged: a.refill.damage != nil, Vector: a.metadata.Vector, History: a.getHistory(), Grants: slices.Clone(a.metadata.Grants),
+		Cursor: request.Cursor.resume(a.metadata.Sessions), PeerCursors: slices.Clone(a.metadata.Cursors),
+	}
 }
 
 // IsAtHead reports whether the page ends at the head of the peer's log.

@@ -22,20 +22,19 @@ const (
 )
 
 // encodeChunk returns the value to store for chunk at logIndex. If the chunk becomes
-// a base, it appends the write that says so. The caller holds the mutex.
-func (a *Acceptor) encodeChunk(writes []Write, chunk []byte, logIndex uint64) ([]Write, *protocol.Value) {
+// a base, it also returns the write that says so. The caller holds the mutex.
+func (a *Acceptor) encodeChunk(chunk []byte, logIndex uint64) ([]Write, *protocol.Value) {
 	if len(chunk) < minDeltaChunkBytes {
-		return writes, &protocol.Value{Body: chunk}
+		return nil, &protocol.Value{Body: chunk}
 	}
 	familyKey := protocol.NewKey(protocol.SpaceFamily, string(chunk[:kv.ChunkFamilyBytes]))
-	// The header cache would also return a base whose writes have not been applied yet.
 	if header := a.loadHeader(familyKey); header.logIndex != 0 {
 		base := a.decodeContent(familyKey, a.loadContent(familyKey, header)).Body
 		if delta := s2.MakeDict(base, nil).Encode(nil, chunk); minDeltaRatio*len(delta) <= len(chunk) {
-			return writes, &protocol.Value{Body: delta, Hashes: []protocol.Hash{protocol.HashChunk(base)}}
+			return nil, &protocol.Value{Body: delta, Hashes: []protocol.Hash{protocol.HashChunk(base)}}
 		}
 	}
-	return append(writes, encodeHeader(familyKey, storedHeader{logIndex: logIndex})), &protocol.Value{Body: chunk}
+	return []Write{encodeHeader(familyKey, storedHeader{logIndex: logIndex})}, &protocol.Value{Body: chunk}
 }
 
 // expandChainedDelta returns the value to store for a peer's record of a chunk. That is the whole chunk if its base is
@@ -68,7 +67,7 @@ func (a *Acceptor) loadChunk(hash protocol.Hash) []byte {
 func (a *Acceptor) decodeDelta(key protocol.Key, base, delta []byte) []byte {
 	chunk, err := s2.MakeDict(base, nil).Decode(nil, delta)
 	if err != nil {
-		a.storage.Fail(fmt.Errorf("the delta of key %q: %w", key, err))
+		a.storage.ReportCorruption(fmt.Errorf("the delta of key %q: %w", key, err))
 	}
 	return chunk
 }

@@ -47,10 +47,9 @@ func (a *Acceptor) AllowMajorityRecovery(sessionID uint64) {
 
 // checkOwnHighWaterMark starts a recovery if a peer lists a high-water mark of this node that the node does not remember.
 // It runs before the peer's records are copied, because they lengthen the log and so raise the node's high-water mark.
+// The caller holds the mutex.
 func (a *Acceptor) checkOwnHighWaterMark(listed HighWaterMark) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.metadata.HighWaterMark.isBelow(listed) && a.listHighWaterMarks()[a.selfIndex].isBelow(listed) {
+	if a.listHighWaterMarks()[a.selfIndex].isBelow(listed) {
 		a.metadata.SeenHighWaterMarks[a.selfIndex] = listed
 		a.startRecovery()
 	}

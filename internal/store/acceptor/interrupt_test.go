@@ -1,7 +1,6 @@
 package acceptor_test
 
 import (
-	"errors"
 	"testing"
 
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
@@ -129,11 +128,5 @@ func TestSimulationWithMemorySnapshots(t *testing.T) {
 }
 
 func TestHighWaterMarksAloneDoNotProtectResumedNode(t *testing.T) {
-	for seed := range uint64(5000) {
-		if errors.Is(runWithSnapshots(seed, votesAfterResume), errUnsafe) {
-			t.Logf("seed %d found a safety violation", seed)
-			return
-		}
-	}
-	t.Error("no schedule found a safety violation without Interrupt")
+	expectSafetyViolation(t, func(seed uint64) error { return runWithSnapshots(seed, votesAfterResume) })
 }

@@ -9,8 +9,8 @@ import (
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
-// storageFormat is the version of the layout in records.go and of metadata.
-const storageFormat = 1
+// storageFormat is the version of the layout in records.go and of metadata. Format 1 lacks Generations, SeenRestoreID and Grants.
+const storageFormat = 2
 
 // ErrAlreadyInitialized reports an Initialize of a node that is a member of a store.
 var ErrAlreadyInitialized = errors.New("the data directory already belongs to a store")
@@ -31,9 +31,14 @@ type metadata struct {
 	// Cursors records how much of each peer's log this disk holds.
 	Cursors []Cursor
 	// HighWaterMark is that of the latest run that voted. Its LogEnd is 0 until that run has stopped voting.
-	HighWaterMark HighWaterMark
+	HighWaterMark HighWaterMark `cbor:"Stamp"`
 	// SeenHighWaterMarks holds the highest high-water mark of each node that a peer has listed.
-	SeenHighWaterMarks []HighWaterMark
+	SeenHighWaterMarks []HighWaterMark `cbor:"SeenStamps"`
+	// Generations and SeenRestoreID are the Generations and RestoreID of the History.
+	SeenRestoreID uint64
+	Generations   []Generation
+	// Grants holds the grant of the highest incarnation that each node has claimed.
+	Grants []Grant
 }
 
 // Initialize marks storage as a founding member of a new store. The caller syncs it.
@@ -59,7 +64,8 @@ func MarkRestored(storage Storage, name string, members []string, restoreID uint
 	}
 	// The backup's own entry covers a clock that is behind an earlier restore.
 	previous := (&Acceptor{storage: storage}).loadHeader(restoreKey)
-	state.RestoreID = max(restoreID, previous.Ballot.Round+1)
+	state.RestoreID = max(restoreID, previous.Ballot.Round+1, state.SeenRestoreID)
+	state.SeenRestoreID = state.RestoreID
 	storage.Apply(state.encode())
 	return nil
 }
@@ -77,25 +83,28 @@ func loadMetadata(storage Storage, name string, members []string) (*metadata, er
 	if !slices.Contains(members, name) {
 		return nil, fmt.Errorf("node %q is not one of the store nodes %v", name, members)
 	}
+	state := &metadata{SeenHighWaterMarks: make([]HighWaterMark, len(members)), Grants: make([]Grant, len(members))}
 	data := storage.Get([]byte{prefixMetadata})
 	if data == nil {
-		return &metadata{
-			Format: storageFormat, Name: name, Members: members,
-			Vector: protocol.NewVector(len(members)), Cursors: make([]Cursor, len(members)), SeenHighWaterMarks: make([]HighWaterMark, len(members)),
-		}, nil
+		state.Format, state.Name, state.Members = storageFormat, name, members
+		state.Vector, state.Cursors = protocol.NewVector(len(members)), make([]Cursor, len(members))
+		return state, nil
 	}
-	state := &metadata{SeenHighWaterMarks: make([]HighWaterMark, len(members))}
 	switch err := wire.Unmarshal(data, state); {
 	case err != nil:
 		return nil, err
-	case state.Format != storageFormat:
-		return nil, fmt.Errorf("the data has format %d, but this build reads format %d", state.Format, storageFormat)
+	case state.Format < 1 || state.Format > storageFormat:
+		return nil, fmt.Errorf("the data has format %d, but this build reads formats 1 to %d", state.Format, storageFormat)
 	case state.Name != name:
 		// The records state which ballots their node voted for, so they cannot change owner.
 		return nil, fmt.Errorf("the data belongs to node %q, not to %q", state.Name, name)
 	case !slices.Equal(state.Members, members):
 		return nil, fmt.Errorf("the data belongs to a store of nodes %v, but the configuration lists %v", state.Members, members)
 	}
+	if state.Format == 1 && state.IsInitialized && !state.IsFounding {
+		state.Generations = []Generation{state.inferGeneration()}
+	}
+	state.Format = storageFormat
 	return state, nil
 }
 

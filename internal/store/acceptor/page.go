@@ -25,15 +25,19 @@ type Page struct {
 }
 
 // OpenPage finds the entries of reply that are newer than the node's records.
+// Its error can be ErrForeignHistory, or wrap ErrRefillRequired.
 func (a *Acceptor) OpenPage(request *PullRequest, reply *PullReply) (*Page, error) {
 	entries, err := protocol.ParseEntries(reply.Entries)
 	if err != nil {
 		return nil, fmt.Errorf("log page: %w", err)
 	}
-	if len(reply.Vector) != len(request.Vector) || len(reply.PeerCursors) != len(request.Members) || len(reply.HighWaterMarks) != len(request.Members) {
-		return nil, fmt.Errorf("log page is from a store of %d nodes, expected %d", len(reply.PeerCursors), len(request.Members))
+	nodeCount := len(request.Members)
+	if !reply.IsForeign && (len(reply.Vector) != nodeCount+1 || len(reply.PeerCursors) != nodeCount || len(reply.History.HighWaterMarks) != nodeCount || len(reply.Grants) != nodeCount) {
+		return nil, fmt.Errorf("log page is from a store of %d nodes, expected %d", len(reply.PeerCursors), nodeCount)
 	}
-	a.checkOwnHighWaterMark(reply.HighWaterMarks[a.selfIndex])
+	if err := a.admitPage(request, reply); err != nil {
+		return nil, err
+	}
 	page := &Page{acceptor: a, request: request, reply: reply}
 	for _, entry := range entries {
 		if entry.Key.Space() == protocol.SpaceChunk && len(entry.Key.Name()) != len(protocol.Hash{}) {
@@ -44,6 +48,29 @@ func (a *Acceptor) OpenPage(request *PullRequest, reply *PullReply) (*Page, erro
 		}
 	}
 	return page, nil
+}
+
+// admitPage returns nil if the records of reply may be copied, and extends the node's history to cover them.
+func (a *Acceptor) admitPage(request *PullRequest, reply *PullReply) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	// The node may have adopted another peer's history since it sent request.
+	isForeign := reply.IsForeign || !canMerge(a.getHistory(), reply.History)
+	if err := a.evaluateRefill(request, reply, isForeign); err != nil {
+		return err
+	}
+	if isForeign {
+		return ErrForeignHistory
+	}
+	a.checkOwnHighWaterMark(reply.History.HighWaterMarks[a.selfIndex])
+	isChanged := a.mergeHistory(reply.History)
+	for index, grant := range reply.Grants {
+		isChanged = a.mergeGrant(index, grant) || isChanged
+	}
+	if isChanged {
+		a.apply(a.metadata.encode())
+	}
+	return nil
 }
 
 // isMissing reads the disk outside the mutex, and adds nothing to the caches.
@@ -129,7 +156,7 @@ func (p *Page) Finish() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	cursors := a.metadata.Cursors
-	isChanged := a.mergeHighWaterMarks(p.reply.HighWaterMarks) || len(p.reply.Entries) > 0 || !slices.Equal(cursors[peerIndex].Sessions, p.reply.Cursor.Sessions)
+	isChanged := len(p.reply.Entries) > 0 || !slices.Equal(cursors[peerIndex].Sessions, p.reply.Cursor.Sessions)
 	// Another peer's cursor may have been adopted while this page was copied.
 	if !cursors[peerIndex].isAhead(p.reply.Cursor) {
 		cursors[peerIndex] = p.reply.Cursor
@@ -149,7 +176,11 @@ func (p *Page) Finish() {
 	}
 	a.mergeVector(p.reply.Vector)
 	a.logEndsAtPull[peerIndex] = max(a.logEndsAtPull[peerIndex], p.request.ownLogEnd)
-	if p.reply.IsAtHead() && p.request.outdated == a.recovery.pullsOutdated {
+	switch claim := p.request.Claim; {
+	case a.recovery.isComplete || a.refill.decision != nil || p.request.outdated != a.recovery.pullsOutdated:
+	case claim.Incarnation != 0 && p.reply.Grants[a.selfIndex] != claim:
+		a.startRecovery()
+	case p.reply.IsAtHead():
 		a.collectPeer(peerIndex, p.reply.Status)
 	}
 }

@@ -58,7 +58,7 @@ func (a *Acceptor) loadHeader(key protocol.Key) storedHeader {
 	logIndex, length := binary.Uvarint(data)
 	header, err := protocol.ParseHeader(data[max(length, 0):])
 	if err != nil || length <= 0 {
-		a.storage.Fail(fmt.Errorf("the header of key %q is malformed", key))
+		a.storage.ReportCorruption(fmt.Errorf("the header of key %q is malformed", key))
 	}
 	return storedHeader{Header: header, logIndex: logIndex}
 }
@@ -78,7 +78,7 @@ func (a *Acceptor) getHeader(key protocol.Key) storedHeader {
 func (a *Acceptor) loadContent(key protocol.Key, header storedHeader) []byte {
 	content := a.storage.Get(encodeIndexKey(prefixContent, header.logIndex))
 	if content == nil && a.loadHeader(key).logIndex == header.logIndex {
-		a.storage.Fail(fmt.Errorf("key %q has no content at log index %d", key, header.logIndex))
+		a.storage.ReportCorruption(fmt.Errorf("key %q has no content at log index %d", key, header.logIndex))
 	}
 	return content
 }
@@ -103,7 +103,7 @@ func (a *Acceptor) loadRecord(key protocol.Key) (header storedHeader, content []
 func (a *Acceptor) decodeContent(key protocol.Key, content []byte) *protocol.Value {
 	value, err := protocol.ParseValue(content)
 	if err != nil {
-		a.storage.Fail(fmt.Errorf("the content of key %q: %w", key, err))
+		a.storage.ReportCorruption(fmt.Errorf("the content of key %q: %w", key, err))
 	}
 	for _, hash := range value.Hashes {
 		value.Chunks = append(value.Chunks, a.loadChunk(hash))
@@ -126,38 +126,36 @@ func (a *Acceptor) hasChunk(hash protocol.Hash) bool {
 // storeRecord replaces the record of key, after the chunks that are new. It returns false
 // if a chunk is neither stored nor intact in value. The caller holds the mutex.
 func (a *Acceptor) storeRecord(key protocol.Key, previous storedHeader, header protocol.Header, value *protocol.Value) bool {
-	var writes []Write
-	isComplete := true
 	for index, hash := range value.Hashes {
 		if a.hasChunk(hash) {
 			continue
 		}
-		if isComplete = value.Chunks != nil && protocol.HashChunk(value.Chunks[index]) == hash; !isComplete {
-			break
+		if value.Chunks == nil || protocol.HashChunk(value.Chunks[index]) != hash {
+			return false
 		}
-		writes = a.appendRecord(writes, newChunkKey(hash), protocol.Header{}, &protocol.Value{Body: value.Chunks[index]})
+		// Each chunk is applied before the next read, which may panic, so that the caches name only stored records.
+		a.apply(a.appendRecord(newChunkKey(hash), protocol.Header{}, &protocol.Value{Body: value.Chunks[index]}))
 	}
-	if isComplete {
-		writes = a.appendRecord(writes, key, header, &protocol.Value{Body: value.Body, Hashes: value.Hashes})
-		if previous.logIndex != 0 {
-			writes = append(writes, Write{Key: encodeIndexKey(prefixLog, previous.logIndex)}, Write{Key: encodeIndexKey(prefixContent, previous.logIndex)})
-		}
+	writes := a.appendRecord(key, header, &protocol.Value{Body: value.Body, Hashes: value.Hashes})
+	if previous.logIndex != 0 {
+		writes = append(writes, Write{Key: encodeIndexKey(prefixLog, previous.logIndex)}, Write{Key: encodeIndexKey(prefixContent, previous.logIndex)})
 	}
 	a.apply(writes)
-	if isComplete && key.Space() == protocol.SpaceDirectory {
+	if key.Space() == protocol.SpaceDirectory {
 		a.directory.writeCount = a.writeCount.Load()
 		a.directory.replace(previous.logIndex, a.nextLogIndex-1, protocol.DirectoryEntry{Name: key.Name(), Version: header.Ballot.Round, Data: bytes.Clone(value.Body)})
 	}
-	return isComplete
+	return true
 }
 
-// appendRecord appends the writes that put a record at the head of the log. The caller applies them.
-func (a *Acceptor) appendRecord(writes []Write, key protocol.Key, header protocol.Header, value *protocol.Value) []Write {
+// appendRecord returns the writes that put a record at the head of the log. The caller applies them.
+func (a *Acceptor) appendRecord(key protocol.Key, header protocol.Header, value *protocol.Value) []Write {
+	var writes []Write
 	logIndex := a.nextLogIndex
-	a.nextLogIndex++
 	if key.Space() == protocol.SpaceChunk && len(value.Hashes) == 0 {
-		writes, value = a.encodeChunk(writes, value.Body, logIndex)
+		writes, value = a.encodeChunk(value.Body, logIndex)
 	}
+	a.nextLogIndex++
 	const framingBytes = 32
 	return append(writes,
 		a.setHeader(key, storedHeader{Header: header, logIndex: logIndex}),

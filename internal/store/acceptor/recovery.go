@@ -96,9 +96,6 @@ func (a *Acceptor) getOwnStatus() PeerStatus {
 // collectPeer records that the node holds the peer's whole log. The caller holds the mutex.
 func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus) {
 	r := &a.recovery
-	if r.isComplete {
-		return
-	}
 	if previous := r.peers[peerIndex].status; r.isConfirming && previous != status && previous != (PeerStatus{}) {
 		// A peer that restarted or recovered may have had other data between the two pages.
 		r.invalidatePulls()
@@ -132,8 +129,14 @@ func (a *Acceptor) finishCollection() {
 		a.mergeVector(vector)
 		return
 	}
-	a.publishPossibleLoss(a.getProgress())
-	a.metadata.HighWaterMark = HighWaterMark{Incarnation: a.recovery.incarnation}
+	progress := a.getProgress()
+	isLossPossible := a.publishPossibleLoss(progress)
+	isColdStart := a.recovery.isConfirming && progress.recoveredCount < protocol.GetQuorumSize(len(a.options.Members))
+	// An operator who names absent nodes states that the others are current. A new generation would exclude the absent disks.
+	if isColdStart && (len(a.options.AbsentMembers) == 0 || isLossPossible || len(a.metadata.Generations) == 0) {
+		a.beginGeneration()
+	}
+	a.metadata.HighWaterMark = HighWaterMark{Incarnation: a.recovery.incarnation, SessionID: a.sessionID}
 	a.recovery.isComplete, a.recovery.isInterrupted, a.metadata.IsInitialized = true, false, true
 	a.metadata.IsFounding, a.metadata.RestoreID = false, 0
 	a.options.AbsentMembers = nil
@@ -145,6 +148,7 @@ type progress struct {
 	recoveredCount       int
 	unconfirmedCount     int
 	silentPeers          []string
+	foreignPeers         []string
 	uninitializedNodes   []string
 	hasInitializedQuorum bool
 	// hasRunningQuorum is set if a quorum of the nodes is recovered or only interrupted.
@@ -164,6 +168,9 @@ func (a *Acceptor) getProgress() progress {
 		name := a.options.Members[index]
 		if index == a.selfIndex {
 			peer = peerState{status: a.getOwnStatus(), isConfirmed: true}
+		}
+		if a.refill.foreignPeers.Contains(index) {
+			result.foreignPeers = append(result.foreignPeers, name)
 		}
 		if peer.status.IsRecovered {
 			result.recoveredCount++
@@ -210,6 +217,9 @@ func (a *Acceptor) CheckRecovered() error {
 	if len(progress.silentPeers) == 0 && !progress.hasInitializedQuorum {
 		return fmt.Errorf("%w: nodes %v are empty, but %d nodes must hold data: restore backups, or run `oncopool store init` on the empty nodes to start without their data",
 			ErrTooFewDisks, progress.uninitializedNodes, quorumSize)
+	}
+	if len(progress.foreignPeers) > 0 && !slices.ContainsFunc(progress.silentPeers, func(name string) bool { return !slices.Contains(progress.foreignPeers, name) }) {
+		return fmt.Errorf("cannot recover with nodes %v: %w; start the nodes that have the wrong backup with an empty data_dir", progress.foreignPeers, ErrForeignHistory)
 	}
 	if a.recovery.isInterrupted {
 		return fmt.Errorf("recovering after a loss of its connections: needs the logs of %d peers that are recovered or have not restarted, or of all peers; waits for %v",

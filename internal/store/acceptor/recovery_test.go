@@ -196,7 +196,7 @@ func TestReplacedRunStopsVoting(t *testing.T) {
 
 func TestOpenRefusesMismatchedConfiguration(t *testing.T) {
 	s := newScript(100)
-	futureDisk := acceptortest.NewDisk([][]acceptor.Write{{{Key: []byte("a"), Value: wire.Marshal(map[string]int{"Format": 2})}}})
+	futureDisk := acceptortest.NewDisk([][]acceptor.Write{{{Key: []byte("a"), Value: wire.Marshal(map[string]int{"Format": 3})}}})
 	for _, test := range []struct {
 		disk          *acceptortest.Disk
 		options       acceptor.Options
@@ -207,7 +207,7 @@ func TestOpenRefusesMismatchedConfiguration(t *testing.T) {
 		{s.disks[0], acceptor.Options{Name: "x", Members: s.members}, "not one of the store nodes"},
 		{s.disks[0], acceptor.Options{Name: "a", Members: s.members, AbsentMembers: []string{"a"}}, `absent node "a"`},
 		{s.disks[0], acceptor.Options{Name: "a", Members: s.members, AbsentMembers: s.members[2:]}, "leave no quorum"},
-		{futureDisk, acceptor.Options{Name: "a", Members: s.members}, "has format 2"},
+		{futureDisk, acceptor.Options{Name: "a", Members: s.members}, "has format 3"},
 	} {
 		if _, err := acceptor.Open(test.disk, test.options); !strings.Contains(fmt.Sprint(err), test.expectedError) {
 			t.Errorf("got error %v, expected %q", err, test.expectedError)

@@ -17,6 +17,8 @@ type HighWaterMark struct {
 	Incarnation uint64
 	// LogEnd is the index after the last log entry.
 	LogEnd uint64
+	// SessionID is that of the session that voted, or 0 in storage format 1.
+	SessionID uint64
 }
 
 func (s HighWaterMark) isBelow(other HighWaterMark) bool {
@@ -34,7 +36,11 @@ func (a *Acceptor) freezeHighWaterMark() {
 // listHighWaterMarks returns the highest known high-water mark of each node. The caller holds the mutex.
 func (a *Acceptor) listHighWaterMarks() []HighWaterMark {
 	highWaterMarks := slices.Clone(a.metadata.SeenHighWaterMarks)
-	if own := (HighWaterMark{a.recovery.incarnation, a.nextLogIndex}); a.recovery.isComplete && highWaterMarks[a.selfIndex].isBelow(own) {
+	own := a.metadata.HighWaterMark
+	if a.recovery.isComplete {
+		own = HighWaterMark{a.recovery.incarnation, a.nextLogIndex, a.sessionID}
+	}
+	if highWaterMarks[a.selfIndex].isBelow(own) {
 		highWaterMarks[a.selfIndex] = own
 	}
 	return highWaterMarks

@@ -164,7 +164,7 @@ func (o *operation) execute(step proposer.Step) {
 		for _, n := range o.nodes {
 			o.send(o.index, n.index, func() {
 				if n.acceptor != nil {
-					n.acceptor.Learn([]protocol.Entry{*step.Chosen}, acceptor.AllowEveryWrite)
+					completesWithoutCorruption(func() { n.acceptor.Learn([]protocol.Entry{*step.Chosen}, acceptor.AllowEveryWrite) })
 				}
 			})
 		}

@@ -6,6 +6,7 @@ import (
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
 	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/store/sequence"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -26,7 +27,15 @@ type node struct {
 	limits            acceptor.Limits
 	// The longest fsync, and the longest interval between the pulls of a recovered node.
 	syncLimit, pullLimit int64
+	unreadableKey        []byte
+	foreignBackup        [][]acceptor.Write
+	// clone is a second process of the node. It is retired when the faults end.
+	clone     *node
+	isRetired bool
 }
+
+// countsAsLost reports whether the node may lack a write that was confirmed with its name.
+func (n *node) countsAsLost() bool { return n.hasLostDisk || n.unreadableKey != nil || n.clone != nil }
 
 func newNode(s *simulation, index int) *node {
 	n := &node{
@@ -44,14 +53,22 @@ func newNode(s *simulation, index int) *node {
 }
 
 func (n *node) start() {
+	if n.isRetired {
+		return
+	}
 	n.startLength = len(n.disk.Journal)
 	isEmpty := n.startLength == 0
 	sessionID := n.random.Uint64() | 1
 	newSessionID := func() uint64 { sessionID += 2; return sessionID }
-	var err error
-	n.acceptor, err = acceptor.Open(n.disk, acceptor.Options{Name: n.members[n.index], Members: n.members, NewSessionID: newSessionID, Limits: n.limits})
-	if err != nil {
-		panic(err)
+	batchNumber, gapError := sequence.FindLast(n.disk)
+	var storage acceptor.Storage = n.disk
+	if n.hasCorruptFiles {
+		storage = &corruptibleDisk{n.disk, n, batchNumber}
+	}
+	options := acceptor.Options{Name: n.members[n.index], Members: n.members, NewSessionID: newSessionID, Limits: n.limits}
+	if gapError != nil && n.defect != opensWithGap || !completesWithoutCorruption(func() { n.acceptor = require.Value(acceptor.Open(storage, options)) }) {
+		n.startOnEmptyDisk()
+		return
 	}
 	n.isRecoverySkipped = n.defect == votesFromEmptyDisk && isEmpty || n.defect == votesFromOldDisk && n.hasLostDisk && !isEmpty
 	n.startPullers()
@@ -77,7 +94,16 @@ func (n *node) crash() {
 	journal = journal[:pick(n.simulation, n.syncedLength, n.syncedLength+n.random.IntN(len(journal)-n.syncedLength+1))]
 	if n.random.IntN(2) == 0 && n.canLoseDisk(n) {
 		backup := pick(n.simulation, n.backups...)
-		journal, n.hasLostDisk = pick(n.simulation, nil, backup[:n.random.IntN(len(backup)+1)]), true
+		switch n.hasLostDisk = true; {
+		case n.hasCorruptFiles && n.random.IntN(2) == 0:
+			journal = n.corruptJournal(journal)
+		case n.foreignBackup != nil && n.completedCount > 0 && n.random.IntN(2) == 0:
+			restored := acceptortest.NewDisk(n.foreignBackup)
+			require.Value(0, acceptor.MarkRestored(restored, n.members[n.index], n.members, uint64(n.now)))
+			journal = restored.Journal
+		default:
+			journal = pick(n.simulation, nil, backup[:n.random.IntN(len(backup)+1)])
+		}
 	}
 	n.disk, n.syncedLength = acceptortest.NewDisk(journal), len(journal)
 	n.schedule(1+n.random.Int64N(pick[int64](n.simulation, 5, 5, 100)), n.start)
@@ -104,6 +130,9 @@ func (n *node) runAfterSync(writeCount uint64, run func()) {
 
 // call carries a request to the node and its reply back, both in their wire encoding.
 func (n *node) call(from int, request protocol.Request, onReply func(*protocol.Reply)) {
+	if n.clone != nil && from%2 == 0 {
+		n = n.clone
+	}
 	payload := protocol.AppendRequest(nil, &request)
 	n.send(from, n.index, func() {
 		reply, writeCount := &protocol.Reply{Status: protocol.StatusUnavailable}, uint64(0)
@@ -111,7 +140,9 @@ func (n *node) call(from int, request protocol.Request, onReply func(*protocol.R
 			if n.isRecoverySkipped {
 				n.acceptor.SkipRecovery(request.Vector)
 			}
-			reply, writeCount = n.acceptor.HandleRequest(require.Value(protocol.ParseRequest(payload, len(n.nodes))), acceptor.AllowEveryWrite)
+			completesWithoutCorruption(func() {
+				reply, writeCount = n.acceptor.HandleRequest(require.Value(protocol.ParseRequest(payload, len(n.nodes))), acceptor.AllowEveryWrite)
+			})
 		}
 		parsed := require.Value(protocol.ParseReply(protocol.AppendReply(nil, reply), len(n.nodes)))
 		respond := func() {
@@ -142,7 +173,9 @@ func (p *puller) guard(callID int, continuation func()) func() {
 	return func() {
 		if p.acceptor == p.run && p.callID == callID {
 			p.callID++
-			continuation()
+			if !completesWithoutCorruption(continuation) {
+				p.schedule(20, p.guard(p.callID, p.pull))
+			}
 		}
 	}
 }
@@ -152,8 +185,9 @@ func (p *puller) callPeer(serve func() (onReply func(), writeCount uint64)) {
 	callID := p.callID
 	p.schedule(pick[int64](p.simulation, 50, 50, 50, 400), p.guard(callID, p.pull))
 	p.send(p.index, p.peer.index, func() {
-		if p.peer.acceptor != nil {
-			onReply, writeCount := serve()
+		var onReply func()
+		var writeCount uint64
+		if p.peer.acceptor != nil && completesWithoutCorruption(func() { onReply, writeCount = serve() }) {
 			p.peer.runAfterSync(writeCount, func() { p.send(p.peer.index, p.index, p.guard(callID, onReply)) })
 		}
 	})
@@ -164,12 +198,24 @@ func (p *puller) pull() { p.requestPage(p.run.NewPullRequest(p.peer.index), nil)
 // requestPage adds a page to openPages. It may request the next one before any of them is stored, as a node does.
 func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*acceptor.Page) {
 	p.callPeer(func() (func(), uint64) {
+		if p.defect == mergesForeignHistory {
+			request.History.Generations = nil
+		}
 		reply, writeCount, err := p.peer.acceptor.HandlePull(request)
 		if err != nil {
 			panic(err)
 		}
+		if p.defect == mergesForeignHistory {
+			reply.History.Generations = nil
+		} else if p.defect == sharesIncarnation && !reply.IsForeign {
+			reply.Grants[p.index] = request.Claim
+		}
 		return func() {
-			page := require.Value(p.run.OpenPage(request, reply))
+			page, err := p.run.OpenPage(request, reply)
+			if err != nil {
+				p.handlePageRefusal(err)
+				return
+			}
 			if openPages = append(openPages, page); !reply.IsAtHead() && p.random.IntN(2) == 0 {
 				p.requestPage(page.NewNextPullRequest(), openPages)
 			} else {
@@ -203,7 +249,7 @@ func (p *puller) fetch(openPages []*acceptor.Page, isAtHead bool) {
 		reply := p.peer.acceptor.HandleFetch(request)
 		return func() {
 			switch err := page.ApplyFetch(reply); {
-			case errors.Is(err, acceptor.ErrPageOutdated), err != nil && p.defect == votesAfterResume:
+			case errors.Is(err, acceptor.ErrPageOutdated), err != nil && (p.defect == votesAfterResume || p.defect == opensWithGap):
 				p.pull()
 			case err != nil:
 				panic(err)
@@ -212,4 +258,11 @@ func (p *puller) fetch(openPages []*acceptor.Page, isAtHead bool) {
 			}
 		}, 0
 	})
+}
+
+func completesWithoutCorruption(run func()) bool {
+	return acceptor.CatchCorruption(func() error {
+		run()
+		return nil
+	}) == nil
 }

@@ -24,8 +24,9 @@ var (
 
 // Simulated time is in ticks. A usual message takes 1 to 10.
 const (
-	faultDuration = 1500
-	maxDuration   = 60000
+	clientStartTime = 150
+	faultDuration   = 1500
+	maxDuration     = 60000
 )
 
 var errUnsafe = errors.New("safety violation")
@@ -39,6 +40,9 @@ const (
 	votesFromOldDisk
 	repliesBeforeSync
 	votesAfterResume
+	opensWithGap
+	sharesIncarnation
+	mergesForeignHistory
 )
 
 func TestMain(m *testing.M) {
@@ -67,15 +71,20 @@ func TestSimulationFindsDefects(t *testing.T) {
 		"votes from an empty disk": votesFromEmptyDisk, "votes from an old disk": votesFromOldDisk, "replies before fsync": repliesBeforeSync,
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(5000) {
-				if err := newSimulation(seed, bug).run(); errors.Is(err, errUnsafe) {
-					t.Logf("seed %d: %v", seed, err)
-					return
-				}
-			}
-			t.Error("no schedule found a safety violation")
+			expectSafetyViolation(t, func(seed uint64) error { return newSimulation(seed, bug).run() })
 		})
 	}
+}
+
+func expectSafetyViolation(t *testing.T, runSchedule func(seed uint64) error) {
+	t.Helper()
+	for seed := range uint64(5000) {
+		if err := runSchedule(seed); errors.Is(err, errUnsafe) {
+			t.Logf("seed %d: %v", seed, err)
+			return
+		}
+	}
+	t.Error("no schedule found a safety violation")
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
@@ -139,7 +148,9 @@ type simulation struct {
 	history
 
 	// hasSnapshots adds memory snapshots of nodes, and the new connections of clients.
-	hasSnapshots    bool
+	hasSnapshots bool
+	// hasCorruptFiles adds gaps and unreadable keys to the ways in which a disk is lost.
+	hasCorruptFiles bool
 	lossProbability float64
 	faultInterval   int64
 	// delayLimits bounds the delay of a message by sender and receiver. Clients follow
@@ -195,10 +206,10 @@ func (s *simulation) run() error {
 		n.start()
 	}
 	for _, c := range s.clients {
-		s.schedule(150, c.startOperation)
+		s.schedule(clientStartTime, c.startOperation)
 	}
 	s.schedule(250+s.random.Int64N(s.faultInterval/2), s.injectFault)
-	s.schedule(150, s.changeLinks)
+	s.schedule(clientStartTime, s.changeLinks)
 	for s.failure == nil && !s.isFinished() {
 		next := heap.Pop(&s.events).(event)
 		if s.now = next.time; s.now > maxDuration {
@@ -284,7 +295,7 @@ func (s *simulation) crashAfterReply(victim *node) {
 func (s *simulation) canLoseDisk(victim *node) bool {
 	lostCount := 1
 	for _, n := range s.nodes {
-		if n != victim && n.hasLostDisk {
+		if n.index != victim.index && n.countsAsLost() {
 			lostCount++
 		}
 	}

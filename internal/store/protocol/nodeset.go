@@ -11,6 +11,13 @@ type NodeSet uint8
 // With returns s with the node at nodeIndex.
 func (s NodeSet) With(nodeIndex int) NodeSet { return s | 1<<nodeIndex }
 
+// Set adds the node at nodeIndex to s, or removes it.
+func (s *NodeSet) Set(nodeIndex int, isMember bool) {
+	if *s &^= 1 << nodeIndex; isMember {
+		*s = s.With(nodeIndex)
+	}
+}
+
 // Contains reports whether s has the node at nodeIndex.
 func (s NodeSet) Contains(nodeIndex int) bool { return s&(1<<nodeIndex) != 0 }
 

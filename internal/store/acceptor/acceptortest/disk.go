@@ -80,5 +80,5 @@ func (d *Disk) GetLastKey(lower, upper []byte) []byte {
 	return nil
 }
 
-// Fail implements acceptor.Storage.
-func (d *Disk) Fail(cause error) { panic(cause) }
+// ReportCorruption implements acceptor.Storage.
+func (d *Disk) ReportCorruption(cause error) { panic(&acceptor.CorruptionError{Cause: cause}) }

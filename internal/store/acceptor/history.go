@@ -1,0 +1,130 @@
+package acceptor
+
+import (
+	"errors"
+	"slices"
+)
+
+// A store's history forks when its nodes go back to earlier disks, and confirm other writes than before.
+// Records of two branches, or of two stores, must never be merged: their ballots are unrelated, so either could win.
+// Every fork takes a cold start. Each cold start therefore begins a Generation, and two nodes exchange
+// nothing unless they are in one generation or the earlier disk holds only what the later generation began with.
+
+// maxGenerationCount is how many cold starts a disk can miss and still be merged.
+const maxGenerationCount = 16
+
+// ErrForeignHistory reports a peer whose disk is from another store, or from another branch of this store's history.
+var ErrForeignHistory = errors.New("the disks are from different stores, or one holds writes that a restore abandoned")
+
+// Generation lasts from one cold start to the next.
+type Generation struct {
+	Number uint64
+	// SessionIDs holds the sessions whose disks the cold start merged. Several nodes can finish
+	// it at once. Each has read the other's status, so their lists have a session in common.
+	SessionIDs []uint64
+	// RestoreID and HighWaterMarks are the highest in the histories of the merged disks.
+	RestoreID      uint64
+	HighWaterMarks []HighWaterMark
+}
+
+// History says where the records of a disk come from.
+type History struct {
+	// Generations is consecutive, oldest first. It is empty until the disk holds records. It is never modified in place.
+	Generations []Generation
+	// Sessions lists the latest runs that wrote the disk.
+	Sessions []Session
+	// RestoreID is the highest of any backup whose records may be on the disk.
+	RestoreID uint64
+	// HighWaterMarks holds the highest high-water mark of each node that the disk knows, its own included.
+	// A node stores a peer's marks before that peer's records, so they bound the records.
+	HighWaterMarks []HighWaterMark
+}
+
+func getGenerationNumber(generations []Generation) uint64 {
+	if len(generations) == 0 {
+		return 0
+	}
+	return generations[len(generations)-1].Number
+}
+
+func (g Generation) hasSession(sessionID uint64) bool {
+	return slices.Contains(g.SessionIDs, sessionID)
+}
+
+// includes reports whether the generation began with the records of a disk from the generation before it.
+// A node that took part in the cold start may have voted and copied since, before it heard of the generation.
+// That is no fork, unless it has copied from a backup that was restored later.
+func (g Generation) includes(disk History) bool {
+	isParticipant := slices.ContainsFunc(disk.Sessions, func(session Session) bool { return g.hasSession(session.ID) })
+	if isParticipant && disk.RestoreID <= g.RestoreID {
+		return true
+	}
+	return slices.EqualFunc(g.HighWaterMarks, disk.HighWaterMarks, func(merged, held HighWaterMark) bool {
+		return !merged.isBelow(held) || g.hasSession(held.SessionID)
+	})
+}
+
+// canMerge reports whether two disks may exchange records.
+func canMerge(earlier, later History) bool {
+	if getGenerationNumber(earlier.Generations) > getGenerationNumber(later.Generations) {
+		earlier, later = later, earlier
+	}
+	if len(earlier.Generations) == 0 {
+		return true
+	}
+	last := earlier.Generations[len(earlier.Generations)-1]
+	index := slices.IndexFunc(later.Generations, func(other Generation) bool {
+		return other.Number == last.Number && slices.ContainsFunc(other.SessionIDs, last.hasSession)
+	})
+	return index >= 0 && (index == len(later.Generations)-1 || later.Generations[index+1].includes(earlier))
+}
+
+// getHistory returns the history of the node's disk. The caller holds the mutex.
+func (a *Acceptor) getHistory() History {
+	return History{
+		Generations: a.metadata.Generations, Sessions: a.metadata.Sessions, RestoreID: a.metadata.SeenRestoreID, HighWaterMarks: a.listHighWaterMarks(),
+	}
+}
+
+// mergeHistory extends the node's history to cover a peer's that passed canMerge. The caller holds the mutex, and saves the metadata.
+func (a *Acceptor) mergeHistory(peer History) (isChanged bool) {
+	if isChanged = getGenerationNumber(a.metadata.Generations) < getGenerationNumber(peer.Generations); isChanged {
+		a.metadata.Generations = peer.Generations
+	}
+	if a.metadata.SeenRestoreID < peer.RestoreID {
+		a.metadata.SeenRestoreID, isChanged = peer.RestoreID, true
+	}
+	return a.mergeHighWaterMarks(peer.HighWaterMarks) || isChanged
+}
+
+// beginGeneration ends a cold start, unless a peer has ended it with this session. The caller holds the mutex, and saves the metadata.
+func (a *Acceptor) beginGeneration() {
+	generations := a.metadata.Generations
+	if len(generations) > 0 && generations[len(generations)-1].hasSession(a.sessionID) {
+		return
+	}
+	next := Generation{
+		Number: getGenerationNumber(generations) + 1, SessionIDs: []uint64{a.sessionID},
+		RestoreID: a.metadata.SeenRestoreID, HighWaterMarks: a.listHighWaterMarks(),
+	}
+	for _, peer := range a.recovery.peers {
+		if peer.status.SessionID != 0 {
+			next.SessionIDs = append(next.SessionIDs, peer.status.SessionID)
+		}
+	}
+	a.metadata.Generations = slices.Concat(generations[max(0, len(generations)+1-maxGenerationCount):], []Generation{next})
+}
+
+// inferGeneration returns the generation of a disk in storage format 1. It consists of
+// every session that the disk knows, so disks of different stores have none in common.
+func (m *metadata) inferGeneration() Generation {
+	generation := Generation{Number: 1}
+	sessions := m.Sessions
+	for _, cursor := range m.Cursors {
+		sessions = slices.Concat(sessions, cursor.Sessions)
+	}
+	for _, session := range sessions {
+		generation.SessionIDs = append(generation.SessionIDs, session.ID)
+	}
+	return generation
+}

@@ -1,0 +1,57 @@
+package acceptor
+
+import (
+	"errors"
+	"fmt"
+
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// ErrRefillRequired reports a node that has stopped voting, and must start again on an empty disk.
+var ErrRefillRequired = errors.New("the disk must be refilled from the peers")
+
+// refillState decides when a node gives up a damaged or foreign disk. It does so only while a quorum
+// of peers votes without it. Until then a damaged disk may hold the only copy of its readable records.
+type refillState struct {
+	// damage is the first corruption that was found, or nil.
+	damage error
+	// sources holds the peers that could refill the node as of their latest page, and intactSources the undamaged ones.
+	sources, intactSources protocol.NodeSet
+	// damagedPeers is from the peers' latest pulls, and foreignPeers from their latest pages.
+	damagedPeers, foreignPeers protocol.NodeSet
+	// decision wraps ErrRefillRequired. It is permanent.
+	decision error
+}
+
+// MarkDamaged records that some of the node's storage is corrupt.
+func (a *Acceptor) MarkDamaged(cause error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.refill.damage = cause
+}
+
+// DropRefillSource records that the log of the peer at peerIndex cannot be read at present.
+func (a *Acceptor) DropRefillSource(peerIndex int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.refill.sources.Set(peerIndex, false)
+}
+
+// evaluateRefill takes the status in a page, and returns the decision. The caller holds the mutex.
+func (a *Acceptor) evaluateRefill(request *PullRequest, reply *PullReply, isForeign bool) error {
+	r, peerIndex := &a.refill, request.peerIndex
+	// Of two damaged nodes the lower index goes first. Its pull has told the other one, which then waits.
+	isPeerFirst := peerIndex < a.selfIndex && (reply.IsDamaged || r.damagedPeers.Contains(peerIndex))
+	r.foreignPeers.Set(peerIndex, isForeign)
+	r.sources.Set(peerIndex, reply.Status.IsRecovered && (isForeign || request.IsDamaged && !isPeerFirst))
+	r.intactSources.Set(peerIndex, !reply.IsDamaged)
+	if r.decision == nil && r.sources.Len() >= protocol.GetQuorumSize(len(a.options.Members)) && r.sources&r.intactSources != 0 {
+		cause := r.damage
+		if cause == nil {
+			cause = ErrForeignHistory
+		}
+		r.decision = fmt.Errorf("%w: %w", ErrRefillRequired, cause)
+		a.startRecovery()
+	}
+	return r.decision
+}

@@ -1,0 +1,141 @@
+package acceptor_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
+	"tolvera.example/oncopool/internal/store/sequence"
+)
+
+// extraFaults are added to the usual schedule one kind at a time. Each defect turns off the protection against its kind.
+var extraFaults = map[string]struct {
+	enable func(s *simulation, seed uint64)
+	defect defect
+}{
+	"corrupt files":       {func(s *simulation, _ uint64) { s.hasCorruptFiles = true }, opensWithGap},
+	"duplicate processes": {func(s *simulation, _ uint64) { s.schedule(200+s.random.Int64N(400), s.cloneNode) }, sharesIncarnation},
+	"foreign backups":     {(*simulation).createForeignBackups, mergesForeignHistory},
+}
+
+func runWithExtraFault(name string, seed uint64, bug defect) error {
+	s := newSimulation(seed, bug)
+	extraFaults[name].enable(s, seed)
+	return s.run()
+}
+
+func TestSimulationWithExtraFaults(t *testing.T) {
+	for name := range extraFaults {
+		t.Run(name, func(t *testing.T) {
+			runSchedules(*scheduleCount/4, func(seed uint64) bool {
+				err := runWithExtraFault(name, seed, noDefect)
+				if err != nil {
+					t.Errorf("-seed %d: %v", seed, err)
+				}
+				return err == nil
+			})
+		})
+	}
+}
+
+func TestSimulationFindsDefectsUnderExtraFaults(t *testing.T) {
+	for name, fault := range extraFaults {
+		t.Run(name, func(t *testing.T) {
+			expectSafetyViolation(t, func(seed uint64) error { return runWithExtraFault(name, seed, fault.defect) })
+		})
+	}
+}
+
+// corruptibleDisk numbers its batches as a node's database does. A read of the node's unreadableKey fails.
+type corruptibleDisk struct {
+	*acceptortest.Disk
+	node        *node
+	batchNumber uint64
+}
+
+func (d *corruptibleDisk) Apply(writes []acceptor.Write) {
+	d.batchNumber++
+	d.Disk.Apply(slices.Concat(writes, sequence.ListWrites(d.batchNumber)))
+}
+
+func (d *corruptibleDisk) Get(key []byte) []byte {
+	if bytes.Equal(key, d.node.unreadableKey) {
+		cause := fmt.Errorf("key %q is unreadable", key)
+		if run := d.node.acceptor; run != nil {
+			d.node.schedule(1, func() { run.MarkDamaged(cause) })
+		}
+		d.ReportCorruption(cause)
+	}
+	return d.Disk.Get(key)
+}
+
+// corruptJournal returns journal without a range of its batches, or makes one of its keys unreadable.
+func (n *node) corruptJournal(journal [][]acceptor.Write) [][]acceptor.Write {
+	if len(journal) < 2 {
+		return journal
+	}
+	start := n.random.IntN(len(journal) - 1)
+	if n.random.IntN(3) == 0 {
+		n.unreadableKey = pick(n.simulation, journal[start]...).Key
+		return journal
+	}
+	return slices.Concat(journal[:start], journal[start+1+n.random.IntN(len(journal)-1-start):])
+}
+
+// cloneNode restarts a node beside a second process with a copy of its disk. Half of the clients reach the copy.
+func (s *simulation) cloneNode() {
+	original := pick(s, s.nodes...)
+	if original.acceptor == nil || !s.canLoseDisk(original) {
+		return
+	}
+	clone := new(*original)
+	clone.disk, clone.backups = acceptortest.NewDisk(original.disk.Journal), nil
+	original.clone = clone
+	original.crash()
+	clone.start()
+	s.schedule(faultDuration-s.now, func() { clone.acceptor, clone.isRetired, original.clone = nil, true, nil })
+}
+
+// createForeignBackups runs another schedule of the same nodes, and keeps its disks. They are from another store,
+// or from a history that this schedule abandons by starting on earlier copies of them.
+func (s *simulation) createForeignBackups(seed uint64) {
+	other := newSimulation(seed, noDefect)
+	other.random = rand.New(rand.NewPCG(seed, 1))
+	other.schedule(clientStartTime-1, func() {
+		if s.random.IntN(4) > 0 {
+			for index, n := range s.nodes {
+				n.disk = acceptortest.NewDisk(other.nodes[index].disk.Journal)
+				n.syncedLength = len(n.disk.Journal)
+			}
+		}
+	})
+	s.failure = other.run()
+	for index, n := range s.nodes {
+		n.foreignBackup = other.nodes[index].disk.Journal
+	}
+}
+
+// handlePageRefusal does what a node or its operator does about the error of OpenPage.
+func (p *puller) handlePageRefusal(err error) {
+	isRefillRequired := errors.Is(err, acceptor.ErrRefillRequired)
+	switch {
+	case isRefillRequired && !p.nodes[p.index].countsAsLost():
+		p.failure = fmt.Errorf("node %d gave up an intact disk: %w", p.index, err)
+	case isRefillRequired, p.hasLostDisk && !p.isFaulty() && errors.Is(p.run.CheckRecovered(), acceptor.ErrForeignHistory):
+		p.startOnEmptyDisk()
+	case errors.Is(err, acceptor.ErrForeignHistory):
+		p.schedule(20, p.guard(p.callID, p.pull))
+	default:
+		panic(err)
+	}
+}
+
+func (n *node) startOnEmptyDisk() {
+	n.acceptor, n.disk, n.syncedLength, n.hasLostDisk, n.unreadableKey = nil, acceptortest.NewDisk(nil), 0, true, nil
+	n.schedule(1+n.random.Int64N(100), n.start)
+}
