@@ -3,8 +3,10 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/versions"
@@ -40,6 +42,11 @@ func init() {
 		bar := newImportProgressBar(command.Context(), &options.Reader, readStepCount)
 		stageCount := 0
 		options.Path = arguments[0]
+		flags.Visit(func(flag *pflag.Flag) {
+			if flag.Value.String() == "true" && (strings.HasPrefix(flag.Name, "confirm-") || strings.HasPrefix(flag.Name, "discard-")) {
+				options.ConfirmationFlags = append(options.ConfirmationFlags, "--"+flag.Name)
+			}
+		})
 		options.OnStage = func(name string) {
 			bar.Describe(name)
 			if stageCount++; stageCount > 1 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
 
@@ -89,16 +88,15 @@ func addWithdrawCommand() {
 	command := &cobra.Command{
 		Use:   "withdraw [PATIENT_ID...]",
 		Short: "Exclude patients from every later packet, permanently",
-		Long:  "Withdraw takes patient ids as arguments, or one per line on standard input, which keeps them out of the process list.",
+		Long:  "Withdraw takes patient ids as arguments, or on standard input, which keeps them out of the process list:\none per line, or a CSV table with a patient_id column.",
 	}
 	allowUnknown := command.Flags().Bool("allow-unknown", false, "accept ids that the site has never imported")
 	setSiteAction(command, addConfigFlag(command), func(settings *config.Site, patientIDs []string) error {
 		if len(patientIDs) == 0 {
-			input, err := io.ReadAll(command.InOrStdin())
-			if err != nil {
+			var err error
+			if patientIDs, err = versions.ReadPatientIDs(command.InOrStdin()); err != nil {
 				return err
 			}
-			patientIDs = strings.FieldsFunc(strings.TrimPrefix(string(input), "\uFEFF"), func(character rune) bool { return character == '\n' || character == '\r' })
 		}
 		status, err := versions.Withdraw(command.Context(), settings, patientIDs, *allowUnknown)
 		if err == nil {

@@ -22,11 +22,11 @@ func init() {
 		return versions.WriteCatalog(catalog.OutOrStdout(), settings)
 	})
 
-	backup := &cobra.Command{Use: "backup FILE", Short: "Write the site's evidence, ledger and audit log to a file", Args: cobra.ExactArgs(1)}
+	backup := &cobra.Command{Use: "backup FILE", Short: "Write the site's evidence, ledger and audit log to an encrypted file", Args: cobra.ExactArgs(1)}
 	setSiteAction(backup, addConfigFlag(backup), func(settings *config.Site, arguments []string) error {
 		number, err := archive.Backup(backup.Context(), settings, arguments[0])
 		if err == nil {
-			fmt.Fprintf(backup.OutOrStdout(), "Wrote evidence version %d to %s. It holds patient data.\nA restore also needs %s, which it does not hold.\n",
+			fmt.Fprintf(backup.OutOrStdout(), "Wrote evidence version %d to %s.\nIt is encrypted with %s. A restore needs that file; keep a copy apart from the backups.\n",
 				number, arguments[0], settings.SecretFile)
 		}
 		return err
@@ -34,12 +34,15 @@ func init() {
 
 	restore := &cobra.Command{Use: "restore FILE", Short: "Restore the stopped site's data_dir from a backup", Args: cobra.ExactArgs(1)}
 	setSiteAction(restore, addConfigFlag(restore), func(settings *config.Site, arguments []string) error {
-		number, replacedDirectory, err := archive.Restore(restore.Context(), settings, arguments[0])
+		report, err := archive.Restore(restore.Context(), settings, arguments[0])
 		if err == nil {
-			fmt.Fprintf(restore.OutOrStdout(), "Restored evidence version %d.\n", number)
+			fmt.Fprintf(restore.OutOrStdout(), "Restored evidence version %d.\n", report.EvidenceVersion)
 		}
-		if replacedDirectory != "" {
-			fmt.Fprintf(restore.OutOrStdout(), "The previous content of data_dir is in %s.\n", replacedDirectory)
+		for _, warning := range report.Warnings {
+			fmt.Fprintln(restore.ErrOrStderr(), "warning:", warning)
+		}
+		if report.ReplacedDirectory != "" {
+			fmt.Fprintf(restore.OutOrStdout(), "The previous content of data_dir is in %s.\n", report.ReplacedDirectory)
 		}
 		return err
 	})

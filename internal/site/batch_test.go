@@ -95,7 +95,7 @@ func TestConcurrentAsksKeepTheirOwnReplyAndAuditRow(t *testing.T) {
 		packets = append(packets, n.awaitReply(channel).Packet)
 	}
 	releaseCount := 0
-	for _, event := range n.listEvents(archive.AuditFilter{}) {
+	for _, event := range n.listEvents(archive.AuditFilter{})[1:] {
 		index, isExpected := indexByQueryHash[event.QueryHash]
 		delete(indexByQueryHash, event.QueryHash)
 		if group := getGroup(index); !isExpected || event.Requester != fmt.Sprint("clinic/", index) || event.Profile != getGroupKey(group) ||

@@ -2,21 +2,66 @@ package site
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
-const commandAttemptCount = 3
+const (
+	commandAttemptCount = 3
+	// diskTimeout is how long a command waits for an fsync.
+	diskTimeout = 3 * time.Second
+	// pauseTimeout is how long a pause waits for the store.
+	pauseTimeout = 5 * time.Second
+)
+
+var errSuperseded = errors.New("a later `oncopool site pause` or `leave` superseded this command")
+
+func (s *site) handleCommand(ctx context.Context, command *control.Command) (control.Status, error) {
+	err := s.executeCommand(ctx, command)
+	return s.getStatus(), err
+}
 
 func (s *site) executeCommand(ctx context.Context, command *control.Command) error {
 	if command.IsReadOnly {
-		_ = s.auditLog.Flush() // the status reports a failure
+		_ = s.startTask("sync the audit log", diskTimeout, s.auditLog.Flush)() // the status reports a failure
 		return nil
 	}
+	if err := s.checkCommand(command); err != nil {
+		return err
+	}
+	if !command.HasChanges() {
+		return s.reconcileWithRetries(ctx, nil)
+	}
+	if command.Mode == control.ModePaused || command.Mode == control.ModeLeft {
+		return s.executePause(ctx, command)
+	}
+	pauseCount := s.pause.requestCount.Load()
+	if err := s.recordAction(command); errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("nothing was changed, because data_dir is blocked; `oncopool site pause` still works: %w", err)
+	}
+	err := s.reconcileWithRetries(ctx, func(current *control.Settings) error {
+		if command.Mode == control.ModeEnabled && s.pause.requestCount.Load() != pauseCount {
+			return errSuperseded
+		}
+		return command.ApplyTo(current)
+	})
+	if err == nil && command.Mode == control.ModeEnabled {
+		s.streams.waitForAttachment(ctx)
+	}
+	return err
+}
+
+func (s *site) checkCommand(command *control.Command) error {
 	if err := command.Validate(s.cfg); err != nil {
+		return err
+	}
+	// A local pause of a fenced process would not stop the one that answers.
+	if _, err := s.ledger.GetStatus(); errors.Is(err, ledger.ErrFenced) {
 		return err
 	}
 	// Otherwise the next import would publish a catalog that nobody has reviewed.
@@ -25,20 +70,44 @@ func (s *site) executeCommand(ctx context.Context, command *control.Command) err
 			return fmt.Errorf("%w, and review `oncopool site catalog` before you enable it", versions.ErrNoEvidence)
 		}
 	}
-	var change func(*control.Settings) error
-	if action := command.DescribeAction(); action != "" {
-		// The log records the attempt. A full disk must not prevent a pause.
-		if err := s.auditLog.RecordAction(time.Now(), action); err != nil {
-			s.logger.Error("the audit log did not record an officer's action", "action", action, "error", err)
+	return nil
+}
+
+// executePause stops every packet before it touches the disk or the store. A command
+// that only pauses succeeds once either of them holds the pause.
+func (s *site) executePause(ctx context.Context, command *control.Command) error {
+	pauseCount := s.pause.requestCount.Add(1)
+	s.updateServedMode()
+	waitForMarker := s.startTask("sync the pause marker", pauseTimeout, s.pause.syncMarker)
+	_ = s.recordAction(command) // a failing disk must not prevent a pause
+	err := s.startTask("save the settings", pauseTimeout, func() error {
+		if command.IsOnlyPause() { // reconcile saves a local pause first, so a later enable stays later
+			return s.reconcileWithRetries(ctx, nil)
 		}
-		change = command.ApplyTo
+		return s.reconcileWithRetries(ctx, command.ApplyTo)
+	})()
+	markerErr := waitForMarker()
+	isDurable := markerErr == nil || s.pause.savedCount.Load() >= pauseCount
+	if err == nil || isDurable && command.IsOnlyPause() && !errors.Is(err, ledger.ErrFenced) {
+		return nil
 	}
-	var err error
+	return fmt.Errorf("this process sends no more packets, but the command is incomplete; repeat it: %w", errors.Join(err, markerErr))
+}
+
+// recordAction records an attempt at command in the audit log.
+func (s *site) recordAction(command *control.Command) error {
+	action := command.DescribeAction()
+	s.auditLog.RecordAction(time.Now(), command.Actor, action)
+	err := s.startTask("sync the audit log", diskTimeout, s.auditLog.Flush)()
+	if err != nil {
+		s.logger.Error("the audit log has not synced an officer's action", "action", action, "actor", command.Actor, "error", err)
+	}
+	return err
+}
+
+func (s *site) reconcileWithRetries(ctx context.Context, change func(*control.Settings) error) (err error) {
 	for range commandAttemptCount {
 		if err = s.reconcile(ctx, change); err == nil {
-			if command.Mode == control.ModeEnabled {
-				s.streams.waitForAttachment(ctx)
-			}
 			return nil
 		}
 	}
@@ -46,7 +115,14 @@ func (s *site) executeCommand(ctx context.Context, command *control.Command) err
 	return err
 }
 
-func (s *site) handleCommand(ctx context.Context, command *control.Command) (control.Status, error) {
-	err := s.executeCommand(ctx, command)
-	return s.getStatus(), err
+// startTask runs task, which can block in a system call, in the background. The returned
+// function waits for its result until timeout has passed; the task then continues.
+func (s *site) startTask(name string, timeout time.Duration, task func() error) (waitForResult func() error) {
+	result := make(chan error, 2)
+	timer := time.AfterFunc(timeout, func() { result <- fmt.Errorf("%s within %v: %w", name, timeout, context.DeadlineExceeded) })
+	s.tasks.Go(func() {
+		defer timer.Stop()
+		result <- task()
+	})
+	return func() error { return <-result }
 }

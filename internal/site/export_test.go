@@ -1,7 +1,9 @@
 package site
 
 import (
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,9 @@ import (
 
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -35,13 +40,13 @@ func TestLostAuditRowsAppearAsAGapUnderEveryFilter(t *testing.T) {
 			for range 2 {
 				n.awaitReply(n.startRequest(testRequest{profileKey: getGroupKey(0), requester: "north/ada", queryID: "lost"}))
 			}
-			lostEvents := n.listEvents(archive.AuditFilter{})
+			lostEvents := n.listEvents(archive.AuditFilter{})[1:] // the import is first
 			if len(lostEvents) != 2 {
 				t.Fatalf("got %+v after a clean restart, expected a release, a replay and no gap", lostEvents)
 			}
 			s.stop()
 			if n.restoreSnapshot(snapshots[disk]); disk == "backup" {
-				_, _, err := archive.Restore(t.Context(), n.cfg, backupPath)
+				_, err := archive.Restore(t.Context(), n.cfg, backupPath)
 				require.NoError(t, err)
 			}
 			n.importCases(formatCases(5))
@@ -67,5 +72,65 @@ func TestLostAuditRowsAppearAsAGapUnderEveryFilter(t *testing.T) {
 				t.Errorf("an earlier period has the gaps %+v, expected one only for an empty disk", gaps)
 			}
 		})
+	}
+}
+
+func TestEveryReleaseLostFromTheLedgerLiesInAGap(t *testing.T) {
+	t.Parallel()
+	for name, damageFile := range map[string]func(path string, olderContent []byte) error{
+		"file removed":      func(path string, _ []byte) error { return os.Remove(path) },
+		"directory removed": func(path string, _ []byte) error { return os.RemoveAll(filepath.Dir(path)) },
+		"emptied":           func(path string, _ []byte) error { return os.Truncate(path, 0) },
+		"truncated":         func(path string, _ []byte) error { return os.Truncate(path, 130) },
+		"older copy":        func(path string, olderContent []byte) error { return os.WriteFile(path, olderContent, 0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t)
+			n.importCases(formatCases(5, 5))
+			s, path := n.startSite(), filepath.Join(n.cfg.DataDir, datadir.LedgerDirectoryName, "0000000001.log")
+			n.expectPatientCount(getGroupKey(0), 5)
+			olderContent := require.Value(os.ReadFile(path))
+			n.awaitReply(n.startRequest(testRequest{profileKey: getGroupKey(1), queryID: "lost"}))
+			events := n.listEvents(archive.AuditFilter{QueryID: "lost"})
+			if len(events) != 1 {
+				t.Fatalf("got %+v, expected a release and no gap", events)
+			}
+			expectGap := func() {
+				t.Helper()
+				gaps := n.listGaps(archive.AuditFilter{Since: events[0].Time, Until: events[0].Time.Add(time.Millisecond)})
+				if len(gaps) != 1 || !strings.Contains(gaps[0].Action, "ledger") {
+					t.Errorf("got %+v, expected one gap of the ledger", gaps)
+				}
+			}
+			time.Sleep(time.Millisecond) // an export does not check the frames of its own millisecond
+			require.NoError(t, damageFile(path, olderContent))
+			expectGap()
+			s.stop()
+			n.startSite()
+			n.expectPatientCount(getGroupKey(1), 5)
+			expectGap()
+		})
+	}
+}
+
+func TestAuditExportNamesWhoActed(t *testing.T) {
+	n, backupPath := newTestNetwork(t), filepath.Join(t.TempDir(), "backup")
+	t.Setenv("ONCOPOOL_ACTOR", "")
+	t.Setenv("SUDO_USER", "ada")
+	require.Value(n.tryImport(formatCases(5), versions.ImportOptions{ConfirmationFlags: []string{"--confirm-removals"}}))
+	s := n.startSite()
+	t.Setenv("ONCOPOOL_ACTOR", "bo")
+	n.sendCommand(control.Command{Floor: new(4)})
+	s.stop()
+	require.Value(archive.Backup(t.Context(), n.cfg, backupPath))
+	require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+	var rows string
+	for _, event := range n.listEvents(archive.AuditFilter{}) {
+		rows += event.Requester + ": " + event.Action + "\n"
+	}
+	const expected = "ada: import evidence version 1 --confirm-removals\nbo: floor 4\n: the site was restored from a backup by bo\n"
+	if regexp.MustCompile(` \(as .+?\)`).ReplaceAllString(rows, "") != expected {
+		t.Errorf("got\n%s\nexpected\n%s", rows, expected)
 	}
 }

@@ -36,8 +36,8 @@ func TestRemovedSiteRejoinsOnlyAfterANewEnrolment(t *testing.T) {
 		s.waitUntilReady()
 		n.expectPatientCount(getGroupKey(0), 5)
 	}
-	if budget := s.getBudget(); budget.Spent != spent {
-		t.Errorf("%d points are spent, expected %d", budget.Spent, spent)
+	if budget := s.getBudget(); budget.Spent-budget.Forfeited != spent {
+		t.Errorf("got %+v, expected %d points spent beside the forfeited ones", budget, spent)
 	}
 	incarnation := n.readRegistration().Incarnation
 	s.stop()

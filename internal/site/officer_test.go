@@ -93,7 +93,7 @@ func TestInvalidOrUnsavedCommandsChangeNothing(t *testing.T) {
 		t.Errorf("got %v, expected ErrUnknownPatient", err)
 	}
 	n.store.SetFailure(errors.New("no quorum"))
-	if _, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModePaused}); err == nil {
+	if _, err := control.SendCommand(t.Context(), n.cfg, control.Command{Floor: new(6)}); err == nil {
 		t.Error("a command was confirmed without the store")
 	}
 	n.store.SetFailure(nil)
@@ -187,14 +187,14 @@ func TestAuditExportFilters(t *testing.T) {
 		n.awaitReply(n.startRequest(request))
 	}
 	n.sendCommand(control.Command{BudgetLimit: new(uint64(99))})
-	events := n.listEvents(archive.AuditFilter{})
+	events := n.listEvents(archive.AuditFilter{})[1:] // the import is first
 	if len(events) != 4 || events[0].Kind != audit.KindRelease || events[0].Cost != 6 || events[3].Action != "budget limit 99" {
 		t.Fatalf("unexpected events %+v", events)
 	}
 	for filter, expectedCount := range map[archive.AuditFilter]int{
 		{Requester: "north/ada"}: 1, {Requester: "north"}: 2, {QueryID: "q2"}: 1, {QueryID: "abstained"}: 0,
 		{PatientID: getPatientID(0, 4)}: 2, {PatientID: getPatientID(1, 0)}: 1, {PatientID: getPatientID(2, 0)}: 0,
-		{Since: events[0].Time}: 4, {Until: events[0].Time}: 0, {Since: time.Now().Add(time.Hour)}: 0,
+		{Since: events[0].Time}: 4, {Until: events[0].Time}: 1, {Since: time.Now().Add(time.Hour)}: 0,
 	} {
 		if count := len(n.listEvents(filter)); count != expectedCount {
 			t.Errorf("%+v selects %d events, expected %d", filter, count, expectedCount)

@@ -76,7 +76,10 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 			s.requestReconcile()
 			return err
 		}
-		err = s.saveSettings(ctx, changed)
+		changed.RetainPolicy(s.cfg)
+		if err = s.saveSettings(ctx, changed); err == nil {
+			err = s.ledger.Reserve(ctx) // a crash must not forfeit a block of the earlier limit
+		}
 	}
 	if err == nil {
 		if err = s.publish(ctx); err != nil && change != nil {
@@ -99,7 +102,9 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 }
 
 func (s *site) stopAnswering() {
+	s.servingMutex.Lock()
 	s.current.Store(nil)
+	s.servingMutex.Unlock()
 	s.streams.setAttachRequest(nil)
 }
 
@@ -119,10 +124,31 @@ func (s *site) recoverSettings(ctx context.Context) error {
 	}
 	s.settingsVersion = version
 	merged := control.MergeSettings(stored, s.settings)
-	if !merged.IsEqual(&stored) { // the store was restored from a backup
-		return s.saveSettings(ctx, merged)
+	merged.RetainPolicy(s.cfg)
+	if merged.IsEqual(&stored) {
+		s.applySettings(merged)
+	} else if err := s.swapSettings(ctx, merged); err != nil { // the configuration is stricter, or the store was restored
+		return err
 	}
-	return s.applySettings(merged)
+	// The disk comes last, so that a pause reaches the store while the disk is blocked.
+	return errors.Join(s.saveLocalPause(ctx), s.writeLocalSettings())
+}
+
+// saveLocalPause moves a pending pause into the settings.
+func (s *site) saveLocalPause(ctx context.Context) error {
+	requestCount := s.pause.requestCount.Load()
+	if s.pause.savedCount.Load() == requestCount {
+		return nil
+	}
+	changed := s.settings
+	if changed.Mode != control.ModeLeft {
+		changed.Mode = control.ModePaused
+	}
+	if err := s.swapSettings(ctx, changed); err != nil {
+		return err
+	}
+	s.pause.savedCount.Store(requestCount)
+	return s.pause.syncMarker()
 }
 
 func (s *site) acquireBudget(ctx context.Context) error {
@@ -135,36 +161,67 @@ func (s *site) acquireBudget(ctx context.Context) error {
 	return err
 }
 
-// saveSettings writes changed to the store, and then applies it.
+// saveSettings writes changed to the store, applies it, and copies it to data_dir.
 func (s *site) saveSettings(ctx context.Context, changed control.Settings) error {
+	return errors.Join(s.swapSettings(ctx, changed), s.writeLocalSettings())
+}
+
+func (s *site) swapSettings(ctx context.Context, changed control.Settings) error {
 	changed.Revision++
 	version, err := s.settingsRegister.CompareAndSwap(ctx, s.settingsVersion, changed)
 	if err != nil {
 		return fmt.Errorf("save the settings, with unknown outcome: %w", err)
 	}
 	s.settingsVersion = version
+	s.applySettings(changed)
 	// A later process that read the settings before this swap has not seen it.
-	return errors.Join(s.applySettings(changed), s.ledger.Verify(ctx))
+	return s.ledger.Verify(ctx)
 }
 
-func (s *site) applySettings(current control.Settings) error {
+func (s *site) applySettings(current control.Settings) {
 	s.settings = current
 	s.ledger.SetLimits(current.ComputeLimits(s.cfg))
-	s.view.Store(&siteView{&current, s.view.Load().err})
-	if cache := s.current.Load(); cache != nil {
-		s.serveVersion(cache.version)
+	previous := s.view.Swap(&siteView{&current, s.view.Load().err})
+	s.updateServedMode()
+	if warnings := current.ListPolicyWarnings(s.cfg); len(warnings) > 0 && previous.settings == nil {
+		s.logger.Warn("the configuration would weaken the policy", "warnings", warnings)
 	}
-	if local, err := control.ReadLocalSettings(s.cfg); err == nil && local.IsEqual(&current) {
+}
+
+func (s *site) writeLocalSettings() error {
+	if local, err := control.ReadLocalSettings(s.cfg); err == nil && local.IsEqual(&s.settings) {
 		return nil
 	}
-	return datadir.WriteStateFile(filepath.Join(s.cfg.DataDir, datadir.SettingsFileName), current)
+	return datadir.WriteStateFile(filepath.Join(s.cfg.DataDir, datadir.SettingsFileName), s.settings)
 }
 
 // serveVersion switches to a registered version. A request in progress completes on the previous one.
 func (s *site) serveVersion(version *versions.Loaded) {
-	isPaused := s.settings.GetMode(s.cfg) != control.ModeEnabled
-	if cache := s.current.Load(); cache == nil || cache.version != version || cache.isPaused != isPaused {
+	s.replaceCache(func(*replyCache) *versions.Loaded { return version })
+}
+
+// updateServedMode applies the mode and a local pause to the version being served, if there is one.
+func (s *site) updateServedMode() {
+	s.replaceCache(func(cache *replyCache) *versions.Loaded {
+		if cache == nil {
+			return nil
+		}
+		return cache.version
+	})
+}
+
+func (s *site) replaceCache(selectVersion func(*replyCache) *versions.Loaded) {
+	s.servingMutex.Lock()
+	cache := s.current.Load()
+	version := selectVersion(cache)
+	// A pause enters the view before it stops being pending, so the view is read second.
+	isPaused := version == nil || s.pause.isPending() || s.view.Load().settings.GetMode(s.cfg) != control.ModeEnabled
+	isChanged := version != nil && (cache == nil || cache.version != version || cache.isPaused != isPaused)
+	if isChanged {
 		s.current.Store(&replyCache{version: version, isPaused: isPaused})
+	}
+	s.servingMutex.Unlock()
+	if isChanged {
 		s.logger.Info("serving", "evidence_version", version.Number(), "is_paused", isPaused)
 	}
 }

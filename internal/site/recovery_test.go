@@ -30,8 +30,8 @@ func TestCrashForfeitsTheBlockAndCleanShutdownReturnsIt(t *testing.T) {
 	s = n.startSite()
 	require.WaitUntil(t, testTimeout, "a block is reserved", func() bool { return s.getBudget().Reserved > 10 })
 	before := s.getBudget()
-	if before.Spent != 10 || before.Reserved != 10+9990/50 {
-		t.Fatalf("got %+v after a clean shutdown, expected 10 spent and 2%% of the rest reserved", before)
+	if before.Spent != 10 || before.Reserved != 10+60 {
+		t.Fatalf("got %+v after a clean shutdown, expected 10 spent and half of the allowance for forfeits reserved", before)
 	}
 	s.crash()
 
@@ -117,10 +117,10 @@ func TestOldOrEmptyDiskDoesNotAnswerUntilItHasCaughtUp(t *testing.T) {
 			}
 			s.stop()
 
-			number, replacedDirectory, err := archive.Restore(t.Context(), n.cfg, backupPath)
+			report, err := archive.Restore(t.Context(), n.cfg, backupPath)
 			require.NoError(t, err)
-			if _, err := os.Stat(filepath.Join(replacedDirectory, datadir.HeadFileName)); number != 2 || err != nil {
-				t.Errorf("restored version %d; the replaced head: %v", number, err)
+			if _, err := os.Stat(filepath.Join(report.ReplacedDirectory, datadir.HeadFileName)); report.EvidenceVersion != 2 || err != nil {
+				t.Errorf("restored version %d; the replaced head: %v", report.EvidenceVersion, err)
 			}
 			s = n.startSite()
 			spent := s.getBudget().Spent
@@ -216,7 +216,7 @@ func TestRestoreRefusesAWrongBackup(t *testing.T) {
 	n.importCases(formatCases(10))
 	expectRefusal := func(cfg *config.Site, path, cause string) {
 		t.Helper()
-		if _, _, err := archive.Restore(t.Context(), cfg, path); err == nil || !strings.Contains(err.Error(), cause) {
+		if _, err := archive.Restore(t.Context(), cfg, path); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, expected %q", err, cause)
 		}
 	}
@@ -224,7 +224,7 @@ func TestRestoreRefusesAWrongBackup(t *testing.T) {
 	otherName.Name, otherSecret.SecretFile = "other", filepath.Join(t.TempDir(), "secret")
 	require.NoError(t, otherSecret.CreateSecret())
 	expectRefusal(&otherName, backupPath, "labelled")
-	expectRefusal(&otherSecret, backupPath, "another site key")
+	expectRefusal(&otherSecret, backupPath, "encrypted with another secret")
 	expectRefusal(n.cfg, n.cfg.SecretFile, "not a valid zip")
 	lock, err := node.LockDirectory(n.cfg.DataDir, node.LockFileName)
 	require.NoError(t, err)

@@ -40,3 +40,27 @@ func TestResumedSiteReadsItsBudgetBeforeItAnswers(t *testing.T) {
 		t.Errorf("got the audit gaps %+v, expected 1", gaps)
 	}
 }
+
+func TestBlockIsForfeitedOnlyWhenNoStreamSurvives(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(3, 3))
+	s := n.startSite()
+	reconnectStreams := func(peerNames ...string) {
+		closed := n.getConn("c0")
+		s.setBlocked(true, peerNames...)
+		<-closed.Done()
+		s.setBlocked(false, peerNames...)
+		require.WaitUntil(t, testTimeout, "c0 has a new stream", func() bool { return n.getConn("c0") != nil })
+		s.waitUntilReady()
+	}
+	reconnectStreams("c0", "c1")
+	n.expectPatientCount(getGroupKey(0), 3)
+	require.WaitUntil(t, testTimeout, "a block is reserved", func() bool { return s.getBudget().Reserved > 10 })
+	before := s.getBudget()
+	reconnectStreams("c0", "c1", "c2", "c3")
+	n.expectPatientCount(getGroupKey(1), 3)
+	if after := s.getBudget(); before.Spent != 10 || after.Spent < before.Reserved+10 {
+		t.Errorf("got %+v and then %+v, expected a forfeit only after the loss of every stream", before, after)
+	}
+}

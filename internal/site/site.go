@@ -46,7 +46,12 @@ type site struct {
 	// attachedEnrolmentID is the enrolment under which the site started or last attached a stream.
 	attachedEnrolmentID atomic.Pointer[big.Int]
 
-	// reconcileMutex guards the fields below, and every change of responder.current.
+	pause *localPause
+	tasks sync.WaitGroup
+	// servingMutex orders the changes of responder.current. It is never held across I/O.
+	servingMutex sync.Mutex
+
+	// reconcileMutex guards the fields below.
 	reconcileMutex  sync.Mutex
 	settings        control.Settings
 	settingsVersion uint64
@@ -88,21 +93,17 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	if err != nil {
 		return nil, err
 	}
-	history := ledger.NewHistory()
-	damagedPaths, err := segment.Read(filepath.Join(cfg.DataDir, datadir.LedgerDirectoryName), history.AddFrame)
+	history, err := loadHistory(cfg.DataDir, auditLog, runtime.Logger)
 	if err != nil {
 		return nil, err
-	}
-	if len(damagedPaths) > 0 {
-		runtime.Logger.Warn("ledger segments end in an incomplete record, as after a power loss", "paths", damagedPaths)
 	}
 	s := &site{
 		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), replyDelay: runtime.ReplyDelay},
 		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1),
-		definitionDigest: runtime.Definition.Digest(), credentials: runtime.Credentials,
+		definitionDigest: runtime.Definition.Digest(), credentials: runtime.Credentials, pause: loadLocalPause(cfg.DataDir),
 	}
 	s.recordEnrolmentID()
-	if s.settings, err = control.ReadLocalSettings(cfg); err != nil {
+	if s.settings, err = versions.ReadSettings(cfg); err != nil {
 		s.logger.Warn("the local copy of the settings is unreadable; using the store's", "error", err)
 	}
 	s.streams = &streams{
@@ -110,7 +111,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 		responder: &s.responder, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile,
 	}
 	s.settingsRegister = newSettingsRegister(s.streams, versionStore.Secret)
-	options := ledger.Options{History: history, Journal: journal, Register: newBudgetRegister(s.streams, versionStore.Secret), Now: time.Now}
+	options := ledger.Options{History: history, Journal: &auditedJournal{Journal: journal, auditLog: auditLog}, Register: newBudgetRegister(s.streams, versionStore.Secret), Now: time.Now}
 	rand.Read(options.Owner[:])
 	s.ledger = ledger.New(options)
 	s.view.Store(&siteView{err: ledger.ErrNotAcquired})
@@ -128,17 +129,17 @@ func (s *site) serve(ctx context.Context, network *config.Network) error {
 	}
 	// The streams outlive ctx, because they carry the return of the block.
 	streamContext, closeStreams := context.WithCancel(context.WithoutCancel(ctx))
-	var streamTask, tasks sync.WaitGroup
+	var streamTask sync.WaitGroup
 	defer streamTask.Wait()
 	defer closeStreams()
 	region := network.FindRegion(s.cfg.Region)
 	streamTask.Go(func() { s.streams.run(streamContext, s.cfg.Name, region, network.FindRegion(region.BackupRegion)) })
 
-	tasks.Go(func() { control.ServeCommands(ctx, listener, s.logger, s.handleCommand) })
-	tasks.Go(func() { s.runReconciliations(ctx) })
-	tasks.Go(func() { s.runOnSignal(ctx, "ledger commit", s.ledger.CommitSignal, s.commitLedger) })
-	tasks.Go(func() { s.runOnSignal(ctx, "budget reservation", s.ledger.ReserveSignal, s.reserveBudget) })
-	tasks.Wait()
+	s.tasks.Go(func() { control.ServeCommands(ctx, listener, s.logger, s.handleCommand) })
+	s.tasks.Go(func() { s.runReconciliations(ctx) })
+	s.tasks.Go(func() { s.runOnSignal(ctx, "ledger commit", s.ledger.CommitSignal, s.commitLedger) })
+	s.tasks.Go(func() { s.runOnSignal(ctx, "budget reservation", s.ledger.ReserveSignal, s.reserveBudget) })
+	s.tasks.Wait()
 
 	s.current.Store(nil)
 	s.returnBlock(streamContext)
@@ -163,16 +164,6 @@ func (s *site) runOnSignal(ctx context.Context, name string, signal <-chan struc
 			}
 		}
 	}
-}
-
-func (s *site) commitLedger(context.Context) error {
-	s.commitPacer.waitForPause(s.ledger.CommitSignal)
-	start, chargeCount := time.Now(), s.ledger.CountPending()
-	err := s.ledger.Commit()
-	duration := time.Since(start)
-	s.metrics.commitSeconds.Observe(duration.Seconds())
-	s.commitPacer.startPause(duration, chargeCount)
-	return err
 }
 
 func (s *site) reserveBudget(ctx context.Context) error {

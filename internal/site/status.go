@@ -26,7 +26,11 @@ func (s *site) getStatus() control.Status {
 	}
 	if current := s.view.Load().settings; current != nil {
 		status.Mode, status.WithdrawnCount = current.GetMode(s.cfg), len(current.Withdrawn)
-		status.Floor, status.NoiseVariance = max(s.cfg.Floor, current.Floor), current.NoiseVariance
+		status.Floor, status.NoiseVariance = current.GetFloor(s.cfg), current.NoiseVariance
+		status.Warnings = current.ListPolicyWarnings(s.cfg)
+	}
+	if s.pause.isPending() {
+		status.Mode = control.ModePaused
 	}
 	if cache := s.current.Load(); cache != nil {
 		status.EvidenceVersion, status.PatientCount = cache.version.Number(), cache.version.PatientCount()
@@ -37,6 +41,9 @@ func (s *site) getStatus() control.Status {
 
 // checkReadiness returns nil only while the site answers on every open stream.
 func (s *site) checkReadiness() error {
+	if s.pause.isPending() {
+		return fmt.Errorf("%w: the site is paused until its privacy officer runs `oncopool site enable`; the store does not hold the pause yet", node.ErrNeedsOperator)
+	}
 	view := s.view.Load()
 	if view.settings != nil {
 		if mode := view.settings.GetMode(s.cfg); mode != control.ModeEnabled {
@@ -78,7 +85,7 @@ func (s *site) getBudget() *control.Budget {
 
 func forecastBudget(status ledger.Status, dailyPoints float64) *control.Budget {
 	budget := &control.Budget{
-		Limit: status.SitePoints, Spent: status.Spent, Reserved: status.Reserved,
+		Limit: status.SitePoints, Spent: status.Spent, Forfeited: status.Forfeited, Reserved: status.Reserved,
 		RequesterLimit: status.RequesterPoints, DailyPoints: dailyPoints,
 	}
 	remaining := float64(budget.Limit - min(budget.Spent, budget.Limit))

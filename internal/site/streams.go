@@ -146,6 +146,7 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 	if peer := opened.conn.Peer(); peer.Role != transport.RoleCoordinator {
 		return transport.Handler{}, fmt.Errorf("%s has role %s, expected %s", peer.Name, peer.Role, transport.RoleCoordinator)
 	}
+	s.checkContinuity(ctx)
 	s.update(func() {
 		// Store calls prefer the site's own region, and spread over its coordinators.
 		index := len(s.open)

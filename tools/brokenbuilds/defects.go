@@ -39,7 +39,7 @@ var defects = []defect{
 		name: "send-before-fsync", faults: "kill-all-sites,kill-all-sites", promise: "budget",
 		// Records stay in memory for the length of a slow fsync, so a kill loses them as a power loss would.
 		conditions: []patch{{
-			"internal/site/ledger/ledger.go",
+			"internal/site/ledger/commit.go",
 			"err := l.options.Journal.Append(records)",
 			"time.Sleep(100 * time.Millisecond); err := l.options.Journal.Append(records)",
 		}},

@@ -3,11 +3,19 @@ package archive
 import (
 	"archive/zip"
 	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/segment"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -54,5 +62,47 @@ func TestBackupOfAGrowingSegmentHasNoGap(t *testing.T) {
 	damagedPaths, err := segment.Read(filepath.Join(restoredDirectory, datadir.LedgerDirectoryName), func([]byte) error { frameCount++; return nil })
 	if err != nil || len(damagedPaths) > 0 || frameCount != 1 || !isAppended {
 		t.Errorf("restored %d frames, expected 1; damage %q, error %v", frameCount, damagedPaths, err)
+	}
+}
+
+// recordReplays records up to 1,000 replays per second, 30% of them of a release that the segment has not defined.
+// The query hash holds the number that is also the release's profile.
+func recordReplays(ctx context.Context, auditLog *audit.Log) {
+	references := []*audit.Reference{{}}
+	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		index := rand.N(len(references))
+		if rand.N(10) < 3 {
+			index, references = len(references), append(references, &audit.Reference{})
+		}
+		var queryHash [16]byte
+		binary.BigEndian.PutUint64(queryHash[:], uint64(index))
+		auditLog.RecordReplay(time.Now(), &queryHash, []byte("requester"), references[index], func() audit.Release { return audit.Release{Profile: fmt.Sprint(index)} })
+	}
+}
+
+func TestBackupOfRunningSiteHasReadableAuditLog(t *testing.T) {
+	cfg := &config.Site{}
+	cfg.DataDir = t.TempDir()
+	auditLog := require.Value(audit.OpenLog(filepath.Join(cfg.DataDir, datadir.AuditDirectoryName)))
+	defer auditLog.Close()
+	auditLog.RecordAcquiredEpoch(time.Now(), 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	var replays sync.WaitGroup
+	defer replays.Wait()
+	defer cancel()
+	replays.Go(func() { recordReplays(ctx, auditLog) })
+
+	restoredDirectory := filepath.Join(t.TempDir(), "restored")
+	for range 100 {
+		var archive bytes.Buffer
+		require.NoError(t, writeArchive(ctx, cfg, &archive))
+		require.NoError(t, os.RemoveAll(restoredDirectory))
+		require.NoError(t, os.CopyFS(restoredDirectory, require.Value(zip.NewReader(bytes.NewReader(archive.Bytes()), int64(archive.Len())))))
+		require.Value(audit.ReadLog(filepath.Join(restoredDirectory, datadir.AuditDirectoryName), true, nil, func(event *audit.Event) error {
+			if event.Kind != audit.KindReplay || event.Profile != fmt.Sprint(binary.BigEndian.Uint64(event.QueryHash[:])) {
+				t.Fatalf("got %+v, expected no gap, and a replay whose profile is in its query hash", event)
+			}
+			return nil
+		}))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"path/filepath"
 	"strings"
 	"time"
@@ -49,8 +50,11 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 		return nil, err
 	}
 	queryDigest := sha256.Sum256([]byte(filter.QueryID))
-	patient := patientFilter{versions: versionStore, patientID: strings.TrimSpace(filter.PatientID)}
-	damagedPaths, err = readAuditEvents(cfg.DataDir, status.IsAuditCurrent, func(event *audit.Event) error {
+	patient := patientFilter{versions: versionStore, patientID: versions.NormalizePatientID(filter.PatientID)}
+	head, err := versionStore.ReadHead()
+	// The other rows are exported even if the head is damaged.
+	imports, headErr := head.Imports, err
+	visitIfSelected := func(event *audit.Event) error {
 		switch {
 		case event.Kind == audit.KindGap:
 			if !filter.overlapsPeriod(event.MissingSince, event.Time) {
@@ -66,7 +70,22 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 			}
 		}
 		return errors.Join(visit(event), ctx.Err())
+	}
+	visitImports := func(limit int64) (err error) {
+		for ; err == nil && len(imports) > 0 && imports[0].UnixMillis <= limit; imports = imports[1:] {
+			err = visitIfSelected(imports[0].NewEvent())
+		}
+		return err
+	}
+	damagedPaths, err = readAuditEvents(cfg.DataDir, status.IsAuditCurrent, func(event *audit.Event) error {
+		if err := visitImports(event.Time.UnixMilli()); err != nil {
+			return err
+		}
+		return visitIfSelected(event)
 	})
+	if err == nil {
+		err = errors.Join(visitImports(math.MaxInt64), headErr)
+	}
 	if err == nil && filter.PatientID != "" && !patient.hasMatched {
 		err = patient.checkKnown()
 	}
@@ -75,6 +94,10 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 
 // readAuditEvents merges the ledger's first releases into the audit log's events.
 func readAuditEvents(dataDirectory string, isCurrent bool, visit func(*audit.Event) error) (damagedPaths []string, err error) {
+	ledgerIndex, err := ledger.ReadIndex(filepath.Join(dataDirectory, datadir.LedgerDirectoryName))
+	if err != nil {
+		return nil, err
+	}
 	var damagedLedgerPaths []string
 	var ledgerErr error
 	nextRelease, stop := iter.Pull(func(yield func(*audit.Event) bool) {
@@ -95,7 +118,7 @@ func readAuditEvents(dataDirectory string, isCurrent bool, visit func(*audit.Eve
 		}
 		return ledgerErr
 	}
-	damagedPaths, err = audit.ReadLog(filepath.Join(dataDirectory, datadir.AuditDirectoryName), isCurrent, func(event *audit.Event) error {
+	damagedPaths, err = audit.ReadLog(filepath.Join(dataDirectory, datadir.AuditDirectoryName), isCurrent, ledgerIndex, func(event *audit.Event) error {
 		if err := visitReleases(event); err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ type memoryWriter struct {
 
 func newMemoryLog(t *testing.T) (*Log, *memoryWriter) {
 	writer := &memoryWriter{segments: make([][][]byte, 1)}
-	return newLog(writer, filepath.Join(t.TempDir(), stagingFileName), nil), writer
+	return newLog(writer, filepath.Join(t.TempDir(), StagingFileName), nil), writer
 }
 
 func (w *memoryWriter) Append(payload []byte) error {
@@ -93,7 +93,7 @@ func recordReplay(log *Log, now time.Time) bool {
 
 func readEvents(t *testing.T, directory string, isCurrent bool, kind Kind) (events []Event) {
 	t.Helper()
-	_, err := ReadLog(directory, isCurrent, func(event *Event) error {
+	_, err := ReadLog(directory, isCurrent, nil, func(event *Event) error {
 		if event.Kind == kind {
 			events = append(events, *event)
 		}
@@ -207,14 +207,15 @@ func TestSlowDiskBoundsTheBuffer(t *testing.T) {
 	require.NoError(t, log.Close())
 }
 
-func TestActionIsWrittenBeforeItReturns(t *testing.T) {
+func TestFlushWritesAnActionWithItsActor(t *testing.T) {
 	directory := t.TempDir()
 	log := require.Value(OpenLog(directory))
 	defer log.Close()
-	require.NoError(t, log.RecordAction(testTime, "floor 5"))
+	log.RecordAction(testTime, "ada", "floor 5")
+	require.NoError(t, log.Flush())
 	require.NoError(t, os.Remove(log.stagingPath))
 	events := readEvents(t, directory, true, KindAction)
-	if expected := (Event{Kind: KindAction, Request: Request{Time: testTime}, Action: "floor 5"}); !slices.Equal(events, []Event{expected}) {
+	if expected := (Event{Kind: KindAction, Request: Request{Time: testTime, Requester: "ada"}, Action: "floor 5"}); !slices.Equal(events, []Event{expected}) {
 		t.Errorf("got %+v, expected %+v", events, expected)
 	}
 }

@@ -30,7 +30,7 @@ func (w *CSVWriter) WriteEvent(event *Event) error {
 		row[10] = event.MissingSince.UTC().Format(timeLayout)
 	}
 	if event.Kind == KindAction || event.Kind == KindGap {
-		row[9] = escapeFormula(event.Action)
+		row[2], row[9] = escapeFormula(event.Requester), escapeFormula(event.Action)
 	} else {
 		copy(row[2:], []string{
 			escapeFormula(event.Requester), hex.EncodeToString(event.QueryHash[:]), escapeFormula(event.Profile),

@@ -39,7 +39,7 @@ type Request struct {
 	Requester string
 }
 
-// Event is one row of the audit log. An action has only Time and Action. A gap says
+// Event is one row of the audit log. An action has only Time, Action and its actor in Requester. A gap says
 // that rows from MissingSince to Time may be missing, and has its cause in Action.
 type Event struct {
 	Kind Kind

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -15,11 +16,16 @@ const (
 	syncDelayFactor = 500
 	minSyncDelay    = 100 * time.Millisecond
 	maxSyncDelay    = time.Second
+	// flushTimeout is the duration of a Flush after which GetError reports it.
+	flushTimeout = 2500 * time.Millisecond
 	// maxSegmentSize also bounds the dictionaries, which restart with each segment.
 	maxSegmentSize = 16 << 20
 )
 
-var errNotOpen = errors.New("the audit log is not open")
+var (
+	errNotOpen      = errors.New("the audit log is not open")
+	errFlushTimeout = fmt.Errorf("a write of the audit log has been blocked for over %v", flushTimeout)
+)
 
 // segmentWriter is the part of segment.Writer that a Log uses.
 type segmentWriter interface {
@@ -43,6 +49,7 @@ func (l *Log) Flush() error {
 	// Without a mapping no replay is accepted, so syncBuffer leaves none that only the old staging file holds.
 	l.mutex.Lock()
 	isUnmapped := l.staging == nil
+	l.flushStart = time.Now()
 	l.mutex.Unlock()
 	var created *staging
 	err := l.syncBuffer()
@@ -51,6 +58,7 @@ func (l *Log) Flush() error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.flushStart = time.Time{}
 	if created != nil {
 		l.staging, l.stagingErr = created, nil
 	}

@@ -34,6 +34,10 @@ const (
 	tagRaisedEpoch
 	tagRestore
 	tagClose
+	tagAttributedAction // replaces tagAction, which names nobody
+	tagLedgerFrame
+	tagLedgerStart
+	tagAttributedRestore // replaces tagRestore
 )
 
 // Reference is where a caller keeps a release's index in one Log's dictionary, and the
@@ -65,12 +69,14 @@ type Log struct {
 	lastMillis   int64
 	timer        *time.Timer
 	syncDelay    time.Duration
+	// flushStart is zero unless a Flush is in progress.
+	flushStart time.Time
 }
 
 // OpenLog starts a segment in directory, and moves the previous process's staged
 // records into it. If the disk is full, GetError reports that until a retry succeeds.
 func OpenLog(directory string) (*Log, error) {
-	stagingPath := filepath.Join(directory, stagingFileName)
+	stagingPath := filepath.Join(directory, StagingFileName)
 	stagedFrames, err := readStagedFrames(stagingPath)
 	if err != nil {
 		return nil, err
@@ -127,14 +133,15 @@ func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte,
 	return true
 }
 
-// RecordAction durably records an action of the privacy officer.
-func (l *Log) RecordAction(now time.Time, action string) error {
-	l.addRecord(now, varint.AppendBytes([]byte{tagAction}, action))
-	return l.Flush()
+// RecordAction records an action of the privacy officer, who is actor. It is durable after the next Flush.
+func (l *Log) RecordAction(now time.Time, actor, action string) {
+	l.addRecord(now, varint.AppendBytes(varint.AppendBytes([]byte{tagAttributedAction}, actor), action))
 }
 
-// RecordRestore records that the log was restored from a backup.
-func (l *Log) RecordRestore(now time.Time) { l.addRecord(now, []byte{tagRestore}) }
+// RecordRestore records that actor restored the log from a backup.
+func (l *Log) RecordRestore(now time.Time, actor string) {
+	l.addRecord(now, varint.AppendBytes([]byte{tagAttributedRestore}, actor))
+}
 
 // RecordAcquiredEpoch records the ledger's epoch after an Acquire. Each Acquire adds 1 to it
 // in the store, so a reader can tell whether the log holds the previous process's records.
@@ -195,9 +202,13 @@ func (l *Log) closeStaging(cause error) {
 	}
 }
 
-// GetError returns the write error that currently blocks the log, or nil.
+// GetError returns the write error that currently blocks the log, or nil. It also reports
+// a Flush that does not return, during which replays continue until the staging file is full.
 func (l *Log) GetError() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if !l.flushStart.IsZero() && time.Since(l.flushStart) >= flushTimeout {
+		return errFlushTimeout
+	}
 	return cmp.Or(l.writeErr, l.stagingErr)
 }

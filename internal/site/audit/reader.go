@@ -11,14 +11,16 @@ import (
 
 // ReadLog calls visit for each event that a Log recorded in directory, and for each gap, oldest
 // first. isCurrent says that a running site has recorded its epoch there; otherwise the disk
-// may be old, and a gap extends to the present. It returns the paths of segments with a damaged end.
-func ReadLog(directory string, isCurrent bool, visit func(*Event) error) (damagedPaths []string, err error) {
+// may be old, and a gap extends to the present. Unless ledger is nil, what it lacks is a gap too.
+// It returns the paths of segments with a damaged end.
+func ReadLog(directory string, isCurrent bool, ledger *LedgerIndex, visit func(*Event) error) (damagedPaths []string, err error) {
 	// The staging file is read first: a frame leaves it only after it is in a segment.
-	stagedFrames, err := readStagedFrames(filepath.Join(directory, stagingFileName))
+	stagedFrames, err := readStagedFrames(filepath.Join(directory, StagingFileName))
 	if err != nil {
 		return nil, err
 	}
 	parser := newLogParser(visit)
+	parser.ledgerGaps.index = ledger
 	if damagedPaths, err = segment.Read(directory, parser.parseFrame); err != nil {
 		return nil, err
 	}
@@ -32,13 +34,17 @@ func ReadLog(directory string, isCurrent bool, visit func(*Event) error) (damage
 	} else if !parser.gaps.isRunOpen {
 		parser.gaps.openGap(causeMissingFrames)
 	}
+	if err := parser.ledgerGaps.closeGap(time.Now(), visit); err != nil {
+		return nil, err
+	}
 	return damagedPaths, parser.gaps.closeGap(time.Now(), visit)
 }
 
 type logParser struct {
-	visit func(*Event) error
-	event Event // reused for each visit
-	gaps  gapDetector
+	visit      func(*Event) error
+	event      Event // reused for each visit
+	gaps       gapDetector
+	ledgerGaps ledgerGapDetector
 
 	runID             uint64
 	nextSequenceByRun map[uint64]uint64
@@ -76,7 +82,7 @@ func (p *logParser) parseFrame(frame []byte) error {
 	}
 	reader := varint.NewReader(records)
 	for reader.Len() > 0 {
-		if err := p.parseRecord(&reader); err != nil {
+		if err := p.parseRecord(&reader); err != nil || !p.hasDictionaries {
 			return err
 		}
 	}
@@ -99,13 +105,23 @@ func (p *logParser) parseRecord(reader *varint.Reader) error {
 	case tagReplay:
 		requesterIndex, releaseIndex := reader.ReadUint(), reader.ReadUint()
 		if requesterIndex >= uint64(len(p.requesters)) || releaseIndex >= uint64(len(p.releases)) {
-			return varint.ErrMalformed
+			// A copy of a running log can hold part of one staged frame, and then the next.
+			p.gaps.openGap(causeMissingFrames)
+			p.hasDictionaries = false
+			return nil
 		}
 		event.Kind, event.QueryHash = KindReplay, readHash(reader)
 		event.Requester, event.Release = p.requesters[requesterIndex], p.releases[releaseIndex]
+		p.ledgerGaps.checkReplay(event)
 		err = p.gaps.closeGap(p.time, p.visit)
 	case tagAction:
 		event.Kind, event.Action = KindAction, string(reader.ReadBytes())
+	case tagAttributedAction:
+		event.Kind, event.Requester, event.Action = KindAction, string(reader.ReadBytes()), string(reader.ReadBytes())
+	case tagLedgerFrame:
+		err = p.ledgerGaps.checkFrame(p.time, reader, p.visit)
+	case tagLedgerStart:
+		err = p.ledgerGaps.checkStart(p.time, reader, p.visit)
 	case tagAcquiredEpoch:
 		p.gaps.checkEpoch(p.time, reader.ReadUint())
 		err = p.gaps.closeGap(p.time, p.visit)
@@ -113,6 +129,8 @@ func (p *logParser) parseRecord(reader *varint.Reader) error {
 		p.gaps.epoch = reader.ReadUint()
 	case tagRestore:
 		p.gaps.cause = causeRestore
+	case tagAttributedRestore:
+		p.gaps.cause = causeRestore + " by " + string(reader.ReadBytes())
 	case tagClose:
 		p.gaps.isRunOpen = false
 	default:

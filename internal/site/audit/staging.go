@@ -20,7 +20,7 @@ import (
 // The staging file is sparse and has two slots: for the frame that is being filled, and for the
 // one that is being synced. A slot is a uint64, length<<32 | CRC-32C, followed by the frame.
 const (
-	stagingFileName = "staging"
+	StagingFileName = "staging"
 	slotCount       = 2
 	slotHeaderSize  = 8
 	// slotSize bounds the records that wait for a slow disk.
@@ -73,7 +73,7 @@ func (s *staging) mirrorFrame(sequence uint64, frame []byte) (err error) {
 	slot, added := s.mapping[sequence%slotCount*slotSize:][:slotSize:slotSize], frame[s.length:]
 	copy(slot[slotHeaderSize+s.length:][:len(added)], added)
 	s.length, s.checksum = len(frame), crc32.Update(s.checksum, checksumTable, added)
-	(*atomic.Uint64)(unsafe.Pointer(&slot[0])).Store(uint64(s.length)<<32 | uint64(s.checksum))
+	(*atomic.Uint64)(unsafe.Pointer(&slot[0])).Store(formatSlotHeader(s.length, s.checksum))
 	return nil
 }
 
@@ -89,7 +89,8 @@ func readStagedFrames(path string) (frames [][]byte, err error) {
 		return nil, err
 	}
 	defer file.Close()
-	for index := range int64(slotCount) {
+	// A running Log can complete the frame in slot 0 and begin the next while slot 1 is read.
+	for _, index := range []int64{0, 1, 0} {
 		slot := io.NewSectionReader(file, index*slotSize, slotSize)
 		var header uint64
 		if err := binary.Read(slot, binary.NativeEndian, &header); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -102,9 +103,30 @@ func readStagedFrames(path string) (frames [][]byte, err error) {
 			return nil, err
 		}
 		if len(frame) > 0 && crc32.Checksum(frame, checksumTable) == uint32(header) {
-			frames = append(frames, frame)
+			frames = append(slices.DeleteFunc(frames, func(earlier []byte) bool { return bytes.HasPrefix(frame, earlier) }), frame)
 		}
 	}
 	slices.SortFunc(frames, bytes.Compare) // by the big-endian sequence number
-	return frames, nil
+	return frames[max(len(frames)-slotCount, 0):], nil
+}
+
+// CopyStaging writes a staging file with the intact frames of the one at path, which a Log may be using.
+// A backup calls it before it copies the segments: a frame leaves the file only after it is in one.
+func CopyStaging(output io.Writer, path string) error {
+	frames, err := readStagedFrames(path)
+	if err != nil {
+		return err
+	}
+	var content []byte
+	for index, frame := range frames {
+		content = append(content, make([]byte, index*slotSize-len(content))...)
+		content = binary.NativeEndian.AppendUint64(content, formatSlotHeader(len(frame), crc32.Checksum(frame, checksumTable)))
+		content = append(content, frame...)
+	}
+	_, err = output.Write(content)
+	return err
+}
+
+func formatSlotHeader(length int, checksum uint32) uint64 {
+	return uint64(length)<<32 | uint64(checksum)
 }

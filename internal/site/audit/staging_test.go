@@ -9,11 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tolvera.example/oncopool/internal/site/segment"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -151,6 +153,53 @@ func TestStagingFaultDuringAFlushRecovers(t *testing.T) {
 		})}
 		log.flushMutex.Unlock()
 		writer.setErrors(nil, nil)
+		time.Sleep(time.Minute)
+		require.NoError(t, log.GetError())
+	})
+}
+
+func TestPartOfAStagedFrameBeforeTheNextIsAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, _ := newMemoryLog(t)
+		recordReplay(log, testTime)
+		partialFrame := slices.Clone(log.buffer)
+		recordReplay(log, testTime)
+		log.endFrame()
+		recordReplay(log, testTime)
+		directory := t.TempDir()
+		restored := newLog(require.Value(segment.Create(directory)), filepath.Join(directory, StagingFileName), [][]byte{partialFrame, log.buffer})
+		require.NoError(t, restored.Close())
+		replays, gaps := readEvents(t, directory, false, KindReplay), readEvents(t, directory, false, KindGap)
+		if len(replays) != 1 || len(gaps) != 1 || gaps[0].Action != causeMissingFrames {
+			t.Errorf("got %+v and %+v, expected one replay and one gap", replays, gaps)
+		}
+	})
+}
+
+func TestCopyOfStagingHoldsBothFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, _ := newMemoryLog(t)
+		recordReplay(log, testTime)
+		log.endFrame()
+		recordReplay(log, testTime)
+		file := require.Value(os.Create(filepath.Join(t.TempDir(), StagingFileName)))
+		require.NoError(t, errors.Join(CopyStaging(file, log.stagingPath), file.Close()))
+		if count := len(readEvents(t, filepath.Dir(file.Name()), false, KindReplay)); count != 2 {
+			t.Errorf("got %d replays, expected 2", count)
+		}
+	})
+}
+
+func TestBlockedSyncIsReportedAndBlocksNoReplay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, writer := newMemoryLog(t)
+		writer.syncDuration = time.Minute
+		recordReplay(log, testTime)
+		time.Sleep(maxSyncDelay + flushTimeout)
+		if !errors.Is(log.GetError(), errFlushTimeout) || !recordReplay(log, testTime) {
+			t.Errorf("got %v, expected errFlushTimeout and an accepted replay", log.GetError())
+		}
+		log.timer.Stop() // a second Flush would wait for a mutex, which stops the fake clock
 		time.Sleep(time.Minute)
 		require.NoError(t, log.GetError())
 	})

@@ -23,6 +23,8 @@ type Command struct {
 	NoiseVariance         *int32
 	// Withdrawn holds pseudonyms; see Withdraw.
 	Withdrawn []uint64
+	// Actor names the sender in the audit log. SendCommand sets it.
+	Actor string
 }
 
 // Validate checks the range of each field that is set.
@@ -42,6 +44,13 @@ func (c *Command) Validate(cfg *config.Site) error {
 
 // HasChanges reports whether the command sets anything.
 func (c *Command) HasChanges() bool { return c.DescribeAction() != "" }
+
+// IsOnlyPause reports whether the command pauses the site and sets nothing else.
+func (c *Command) IsOnlyPause() bool {
+	rest := *c
+	rest.Mode = ""
+	return c.Mode == ModePaused && !rest.HasChanges()
+}
 
 // DescribeAction returns the audit log's text for the changes, or "" if there are none.
 func (c *Command) DescribeAction() string {
@@ -71,19 +80,22 @@ func (c *Command) DescribeAction() string {
 	return strings.Join(changes, "; ")
 }
 
-// ApplyTo makes the command's changes in current.
+// ApplyTo makes the command's changes in current. A limit or floor is the officer's
+// confirmation, and replaces the retained one.
 func (c *Command) ApplyTo(current *Settings) error {
 	if c.Mode != "" {
 		current.Mode = c.Mode
 	}
 	if c.BudgetLimit != nil || c.ResetBudgetLimit {
-		current.BudgetLimit = c.BudgetLimit
+		current.BudgetLimit, current.Retained.BudgetLimit = c.BudgetLimit, nil
 	}
 	assignIfSet(&current.RequesterSharePercent, c.RequesterSharePercent)
-	assignIfSet(&current.Floor, c.Floor)
+	if c.Floor != nil {
+		current.Floor, current.Retained.Floor = *c.Floor, config.MinFloor
+	}
 	assignIfSet(&current.NoiseVariance, c.NoiseVariance)
-	if current.Withdrawn = mergePseudonyms(current.Withdrawn, c.Withdrawn); len(current.Withdrawn) > maxWithdrawnCount {
-		return fmt.Errorf("%d withdrawn patients exceed the limit of %d", len(current.Withdrawn), maxWithdrawnCount)
+	if current.Withdrawn = mergePseudonyms(current.Withdrawn, c.Withdrawn); len(current.Withdrawn) > MaxWithdrawnCount {
+		return fmt.Errorf("%d withdrawn patients exceed the limit of %d", len(current.Withdrawn), MaxWithdrawnCount)
 	}
 	return nil
 }

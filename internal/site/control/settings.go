@@ -17,8 +17,8 @@ import (
 const (
 	defaultPointsPerPatient      = 25
 	defaultRequesterSharePercent = 10
-	// maxWithdrawnCount keeps the settings within wire.MaxRegisterDataBytes.
-	maxWithdrawnCount = 100_000
+	// MaxWithdrawnCount keeps the settings within wire.MaxRegisterDataBytes.
+	MaxWithdrawnCount = 100_000
 )
 
 // Mode says whether a site takes part in queries.
@@ -58,6 +58,7 @@ type Settings struct {
 	Published VersionName
 	// MaxPatientCount is the size of the largest published version.
 	MaxPatientCount uint64
+	Retained        RetainedPolicy
 }
 
 // MergeSettings returns the later of stored and local, with the withdrawals of both.
@@ -65,6 +66,9 @@ func MergeSettings(stored, local Settings) Settings {
 	merged := stored
 	if local.Revision > stored.Revision {
 		merged = local
+	}
+	if merged.Retained.Floor == 0 || local.Revision == stored.Revision {
+		merged.Retained = stored.Retained.selectStricter(local.Retained)
 	}
 	merged.Withdrawn = mergePseudonyms(stored.Withdrawn, local.Withdrawn)
 	return merged
@@ -102,15 +106,13 @@ func (s *Settings) getRequesterSharePercent() uint64 {
 // ComputeLimits returns the budget limits in effect.
 func (s *Settings) ComputeLimits(cfg *config.Site) ledger.Limits {
 	limit := defaultPointsPerPatient * s.MaxPatientCount
-	if s.BudgetLimit != nil {
-		limit = *s.BudgetLimit
-	} else if cfg.BudgetLimit != nil {
-		limit = uint64(*cfg.BudgetLimit)
+	if chosen := s.GetBudgetLimit(cfg); chosen != nil {
+		limit = *chosen
 	}
 	percent := s.getRequesterSharePercent()
 	share := limit/100*percent + limit%100*percent/100
 	// Every requester can afford one packet of the highest cost.
-	return ledger.Limits{SitePoints: limit, RequesterPoints: max(share, ledger.ComputeCost(config.MinFloor))}
+	return ledger.Limits{SitePoints: limit, RequesterPoints: max(share, ledger.ComputeCost(config.MinFloor)), IsPaused: s.GetMode(cfg) != ModeEnabled}
 }
 
 // BuildRules are the settings that an evidence version is built under.
@@ -122,7 +124,7 @@ type BuildRules struct {
 
 // ComputeRules returns the rules that a served version must have been built under.
 func (s *Settings) ComputeRules(cfg *config.Site) BuildRules {
-	return BuildRules{max(cfg.Floor, s.Floor), s.NoiseVariance, sha256.Sum256(wire.Marshal(slices.Concat(s.Withdrawn)))}
+	return BuildRules{s.GetFloor(cfg), s.NoiseVariance, sha256.Sum256(wire.Marshal(slices.Concat(s.Withdrawn)))}
 }
 
 // ReadLocalSettings returns the copy of the settings in data_dir, which is zero if there is none.

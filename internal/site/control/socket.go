@@ -31,7 +31,7 @@ type commandResult struct {
 }
 
 // SendCommand has the running site carry out command. If it returns nil, the
-// change is in the store and in effect. Repeating a command is safe.
+// change is durable and in effect. Repeating a command is safe.
 func SendCommand(ctx context.Context, cfg *config.Site, command Command) (Status, error) {
 	conn, err := dialForCommands(ctx, cfg.DataDir)
 	if err != nil {
@@ -39,6 +39,7 @@ func SendCommand(ctx context.Context, cfg *config.Site, command Command) (Status
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	command.Actor = GetActor()
 	var result commandResult
 	if err = json.NewEncoder(conn).Encode(command); err == nil {
 		err = json.NewDecoder(conn).Decode(&result)

@@ -11,6 +11,8 @@ type Budget struct {
 	Limit uint64 `json:"limit"`
 	// Spent includes forfeited blocks, and never decreases.
 	Spent uint64 `json:"spent"`
+	// Forfeited is the part of Spent that crashes and outages cost.
+	Forfeited uint64 `json:"forfeited"`
 	// Reserved is what Spent becomes if the process crashes.
 	Reserved uint64 `json:"reserved"`
 	// RequesterLimit is the most that one limited requester can spend.
@@ -35,6 +37,8 @@ type Status struct {
 	NoiseVariance       int32   `json:"noise_variance"`
 	AttachedStreamCount int     `json:"attached_stream_count"`
 	Budget              *Budget `json:"budget,omitempty"`
+	// Warnings name what the officer should review, such as an ignored configuration value.
+	Warnings []string `json:"warnings,omitempty"`
 	// IsAuditCurrent says that the audit log holds this process's epoch, and so shows whether the disk is old.
 	IsAuditCurrent bool `json:"is_audit_current"`
 }
@@ -50,6 +54,9 @@ func (s *Status) WriteText(output io.Writer) {
 	}
 	if s.EvidenceVersion > 0 {
 		printLine("Evidence", "version %d, %d patients", s.EvidenceVersion, s.PatientCount)
+	}
+	for _, warning := range s.Warnings {
+		printLine("Warning", "%s", warning)
 	}
 	if s.Budget == nil {
 		return

@@ -19,6 +19,7 @@ const (
 	HeadFileName          = "head.cbor"
 	ImportLockFileName    = "import.lock"
 	SettingsFileName      = "settings.cbor"
+	PauseFileName         = "pause-pending"
 )
 
 const fileFormat = 1
@@ -49,5 +50,10 @@ func ReadStateFile[Value any](path string) (Value, error) {
 
 // WriteStateFile replaces path atomically and durably.
 func WriteStateFile[Value any](path string, value Value) error {
-	return durable.WriteFile(path, wire.Marshal(stateFile[Value]{fileFormat, value}), 0o600)
+	return durable.WriteFile(path, MarshalStateFile(value), 0o600)
+}
+
+// MarshalStateFile returns the content of a state file that holds value.
+func MarshalStateFile[Value any](value Value) []byte {
+	return wire.Marshal(stateFile[Value]{fileFormat, value})
 }

@@ -39,7 +39,7 @@ func FindRespelledID(input BuildInput) int {
 		isOmitted[pseudonym] = true
 	}
 	for _, index := range newIndexes {
-		for _, spelling := range listSpellings(input.Courses[index].PatientID) {
+		for _, spelling := range ListSpellings(input.Courses[index].PatientID) {
 			if isOmitted[hasher.GetPseudonym(spelling)] {
 				return index
 			}
@@ -48,8 +48,8 @@ func FindRespelledID(input BuildInput) int {
 	return -1
 }
 
-// listSpellings enumerates the candidates, because earlier ids are stored only as hashes.
-func listSpellings(patientID string) []string {
+// ListSpellings enumerates the candidates, because earlier ids are stored only as hashes.
+func ListSpellings(patientID string) []string {
 	if strings.Trim(patientID, "0123456789") != "" {
 		return []string{strings.ToUpper(patientID), strings.ToLower(patientID)}
 	}

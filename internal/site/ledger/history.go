@@ -67,6 +67,19 @@ func ReadEvents(directory string, visit func(*audit.Event) error) (damagedPaths 
 	})
 }
 
+// ReadIndex returns what the ledger in directory holds, for audit.ReadLog.
+func ReadIndex(directory string) (*audit.LedgerIndex, error) {
+	index := audit.NewLedgerIndex()
+	_, err := segment.Read(directory, func(payload []byte) error {
+		index.AddFrame(payload)
+		return parseFrame(payload, func(event *audit.Event, _ uint64) error {
+			index.AddRelease(event.ID)
+			return nil
+		})
+	})
+	return index, err
+}
+
 func parseFrame(payload []byte, visit func(event *audit.Event, spent uint64) error) error {
 	reader := varint.NewReader(payload)
 	var event audit.Event

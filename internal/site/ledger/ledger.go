@@ -13,7 +13,6 @@ package ledger
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -37,7 +36,8 @@ func ComputeCost(patientCount uint64) uint64 { return costNumerator / max(patien
 type Outcome int
 
 const (
-	// Unavailable means that the site must stay silent. It is late, not over budget.
+	// Unavailable means that the site cannot record a first release now, for lack of
+	// its disk or the store. It is missing, not over budget.
 	Unavailable Outcome = iota
 	// Released means that the charge and its audit record are durable.
 	Released
@@ -67,6 +67,8 @@ type Charge struct {
 type Limits struct {
 	SitePoints      uint64
 	RequesterPoints uint64
+	// IsPaused makes the ledger hold no block, since no charge is expected.
+	IsPaused bool
 }
 
 // Journal is the part of segment.Writer that a Ledger uses.
@@ -111,9 +113,8 @@ type Ledger struct {
 	storedVersion uint64
 	isStale       bool
 	lastSwap      swapAttempt
-	// spentAtSwap is spent as of the latest confirmed swap. isSwapDue makes the next Reserve swap.
-	spentAtSwap uint64
-	isSwapDue   bool
+	// isSwapDue makes the next Reserve swap.
+	isSwapDue bool
 
 	mutex sync.Mutex
 	// stateErr is nil only while this process may spend.
@@ -123,6 +124,15 @@ type Ledger struct {
 	epoch    uint64
 	// Invariant while stateErr is nil: spent <= reserved <= the store's Reserved.
 	spent, reserved uint64
+	// forfeited is the part of spent that is not known to have bought a packet.
+	forfeited uint64
+	recent    recentSpending
+	// maxProposed is the highest Reserved of the last confirmed swap and of the attempts since.
+	maxProposed uint64
+	// isInDoubt says that a copy of this process may have spent up to maxProposed. No
+	// point is spent, and maxProposed does not fall, until that is forfeited.
+	isInDoubt    bool
+	isCommitting bool
 	// history.released holds only durable releases; its sums of points also
 	// count the uncommitted ones.
 	history *History
@@ -150,7 +160,7 @@ func New(options Options) *Ledger {
 	}
 }
 
-// SetLimits replaces the limits. It refunds nothing.
+// SetLimits replaces the limits. It refunds nothing; the next Reserve fits the block to them.
 func (l *Ledger) SetLimits(limits Limits) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -204,7 +214,7 @@ func (l *Ledger) admit(charge *Charge) (isDecided bool) {
 		l.uncommitted[charge.ID] = append(waiters, charge)
 		l.pendingCount++
 		return false
-	case l.spent+cost > l.reserved:
+	case l.spent+cost > l.reserved || cost > 0 && l.isInDoubt:
 		l.blocked = append(l.blocked, charge)
 		l.blockWaitCount++
 		l.pendingCount++
@@ -227,52 +237,12 @@ func (l *Ledger) applyCharge(charge *Charge, cost uint64) {
 	l.uncommitted[charge.ID] = []*Charge{charge}
 	l.pendingCount++
 	sendSignal(l.CommitSignal)
-	if cost > 0 && l.isReservationLow() {
-		sendSignal(l.ReserveSignal)
-	}
-}
-
-// Commit writes and syncs every queued charge at once, and only then reports
-// their outcomes. After an error the charges stay applied and no new one is
-// admitted until a later Commit succeeds, so a failing disk drains no budget.
-func (l *Ledger) Commit() error {
-	l.mutex.Lock()
-	records, releaseIDs := l.records, l.recordIDs
-	if len(records) == 0 {
-		l.mutex.Unlock()
-		return nil
-	}
-	l.records, l.recordIDs = l.spareRecords[:0], l.spareIDs[:0]
-	l.mutex.Unlock()
-	err := l.options.Journal.Append(records)
-	if err == nil {
-		err = l.options.Journal.Sync()
-	}
-
-	l.mutex.Lock()
-	if l.diskErr = err; err != nil {
-		l.records, l.recordIDs = slices.Concat(records, l.records), slices.Concat(releaseIDs, l.recordIDs)
-	}
-	decided := l.spareCharges[:0]
-	for _, releaseID := range releaseIDs {
-		decided = append(decided, l.uncommitted[releaseID]...)
-		if err == nil {
-			l.history.released[releaseID] = struct{}{}
-			delete(l.uncommitted, releaseID)
-		} else {
-			l.uncommitted[releaseID] = nil
+	if cost > 0 {
+		l.recent.addCost(charge.Time, cost)
+		if l.isReservationLow(l.computeBlock(charge.Time)) {
+			sendSignal(l.ReserveSignal)
 		}
 	}
-	l.pendingCount -= len(decided)
-	l.mutex.Unlock()
-	for _, charge := range decided {
-		if err != nil {
-			charge.outcome = Unavailable
-		}
-		charge.Done(charge.outcome)
-	}
-	l.spareRecords, l.spareIDs, l.spareCharges = records, releaseIDs, decided
-	return err
 }
 
 // retryBlocked decides again the charges that wait for a block.
@@ -298,8 +268,8 @@ func (l *Ledger) retryBlocked() {
 // Status is a snapshot of a Ledger.
 type Status struct {
 	Limits
-	// Spent includes forfeited blocks, and never decreases across processes.
-	Spent, Reserved uint64
+	// Spent includes Forfeited, and never decreases across processes.
+	Spent, Forfeited, Reserved uint64
 	// Epoch counts the processes that have acquired the budget.
 	Epoch uint64
 	// BlockWaitCount counts the charges that had to wait for a block.
@@ -312,7 +282,7 @@ func (l *Ledger) GetStatus() (Status, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return Status{
-		Limits: l.limits, Spent: l.spent, Reserved: l.reserved, Epoch: l.epoch,
+		Limits: l.limits, Spent: l.spent, Forfeited: l.forfeited, Reserved: l.reserved, Epoch: l.epoch,
 		BlockWaitCount: l.blockWaitCount, DiskErr: l.diskErr,
 	}, l.stateErr
 }

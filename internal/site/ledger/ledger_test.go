@@ -24,16 +24,22 @@ type fixture struct {
 	register  Reservation
 	version   uint64
 	outcomes  []Outcome
+	onSync    func()
 }
 
 func (f *fixture) Append(payload []byte) error {
 	if f.diskErr == nil {
-		f.frames = append(f.frames, payload)
+		f.frames = append(f.frames, slices.Clone(payload))
 	}
 	return f.diskErr
 }
 
-func (f *fixture) Sync() error { f.syncCount++; return nil }
+func (f *fixture) Sync() error {
+	if f.syncCount++; f.onSync != nil {
+		f.onSync()
+	}
+	return nil
+}
 
 func (f *fixture) Load(context.Context) (Reservation, uint64, error) {
 	return f.register, f.version, f.storeErr
@@ -123,6 +129,27 @@ func TestFailedDiskSendsNothingAndDrainsNothing(t *testing.T) {
 	f.expect(20, Replayed)
 }
 
+func TestBlockedCommitEndsEveryChargeAtItsTimeout(t *testing.T) {
+	f := newFixture(t, 10_000)
+	f.submit(1)
+	f.onSync = func() {
+		f.onSync = nil
+		f.submit(2)
+		f.expect(20)
+		f.ExpireCommit()
+		f.submit(3)
+		f.expect(20, Unavailable, Unavailable, Unavailable)
+		if status, _ := f.GetStatus(); !errors.Is(status.DiskErr, ErrCommitTimeout) {
+			t.Errorf("DiskErr is %v, expected ErrCommitTimeout", status.DiskErr)
+		}
+	}
+	require.NoError(t, f.Commit())
+	f.ExpireCommit()
+	f.submit(1, 3)
+	require.NoError(t, f.Commit())
+	f.expect(30, Replayed, Released)
+}
+
 func TestChargeThatOutlivesItsQueryIsNotPaid(t *testing.T) {
 	f := newFixture(t, 100)
 	f.submit(1, 2)
@@ -188,7 +215,7 @@ func TestRequesterShareSurvivesLostJournal(t *testing.T) {
 	}
 	f.frames = nil
 	f.start(2, sitePoints)
-	if points := spendShare("north/heavy", sitePoints); points >= sitePoints/blockDivisor {
+	if points := spendShare("north/heavy", sitePoints); points >= sitePoints/maxBlockDivisor {
 		t.Errorf("spent %d more points after a crash with a lost journal, expected less than a block", points)
 	}
 	require.NoError(t, f.Close(t.Context()))

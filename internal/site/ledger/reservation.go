@@ -5,14 +5,6 @@ import (
 	"errors"
 )
 
-// A block is 1/blockDivisor of the remaining budget, within minBlock and
-// maxBlock. It is what a crash forfeits. See journal/budget-ledger.md.
-const (
-	blockDivisor = 50
-	minBlock     = 10 // the cost of the smallest packet
-	maxBlock     = 5000
-)
-
 // Reservation is the site's budget register in the store.
 type Reservation struct {
 	// Owner is the only process that may change Reserved without forfeiting it.
@@ -20,6 +12,8 @@ type Reservation struct {
 	Epoch uint64
 	// Reserved is at least the points that all processes of the site have spent.
 	Reserved uint64
+	// Spent and Forfeited are the owner's figures at the swap. They only size later blocks.
+	Spent, Forfeited uint64 `cbor:",omitempty"`
 	// TopRequesters keeps the requesters' shares from rolling back with the disk. It lags by less than a block.
 	TopRequesters TopRequesters
 	// SwapID tells the owner's write from that of a copy of its memory, which has the same Owner.
@@ -50,6 +44,9 @@ func (l *Ledger) Acquire(ctx context.Context) error {
 	if l.stored.Owner != l.options.Owner {
 		// The journal exceeds the register only if the store was restored from a backup.
 		reserved := max(l.stored.Reserved, l.history.spent)
+		l.mutex.Lock()
+		l.spent, l.forfeited = reserved, l.stored.Forfeited+subtractOrZero(reserved, max(l.stored.Spent, l.history.spent))
+		l.mutex.Unlock()
 		if err := l.swap(ctx, l.stored.Epoch+1, reserved); err != nil {
 			return err
 		}
@@ -57,65 +54,37 @@ func (l *Ledger) Acquire(ctx context.Context) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.epoch, l.spent, l.reserved, l.stateErr = l.stored.Epoch, l.stored.Reserved, l.stored.Reserved, nil
-	l.spentAtSwap = l.spent
+	l.recent, l.isInDoubt = recentSpending{}, false
 	sendSignal(l.ReserveSignal)
 	return nil
 }
 
-// Reserve extends the reservation if it is low, and resumes the charges that
+// Reserve fits the reservation to the block size, and resumes the charges that
 // waited for it. The caller retries after an error other than ErrFenced.
 func (l *Ledger) Reserve(ctx context.Context) error {
 	l.registerMutex.Lock()
 	defer l.registerMutex.Unlock()
 	defer l.retryBlocked()
-	if l.isStale {
-		if err := l.verify(ctx); err != nil {
-			return err
-		}
-	}
-	l.mutex.Lock()
-	target, err := l.computeTarget(), l.stateErr
-	l.mutex.Unlock()
-	if err != nil {
+	if err := l.prepareSwap(ctx); err != nil {
 		return err
 	}
-	if target > l.stored.Reserved || l.isSwapDue {
-		if err := l.swap(ctx, l.epoch, max(target, l.stored.Reserved)); err != nil {
-			return err
-		}
+	l.mutex.Lock()
+	target, err := l.computeTarget(l.options.Now()), l.stateErr
+	isChanged := target != l.reserved || target != l.stored.Reserved
+	// reserved falls before a swap, and rises only after a confirmed one, which
+	// invalidates every earlier attempt to lower the register.
+	l.reserved = min(l.reserved, target)
+	l.mutex.Unlock()
+	if err != nil || !isChanged && !l.isSwapDue {
+		return err
+	}
+	if err := l.swap(ctx, l.epoch, target); err != nil {
+		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.reserved = l.stored.Reserved
+	l.reserved = target
 	return nil
-}
-
-// computeTarget returns the reservation that covers the blocked charges and
-// one more block, or the current reservation if that is sufficient.
-func (l *Ledger) computeTarget() uint64 {
-	if len(l.blocked) == 0 && !l.isReservationLow() {
-		return l.reserved
-	}
-	target := l.spent + l.computeBlock()
-	counted := map[[16]byte]bool{}
-	for _, charge := range l.blocked {
-		if !counted[charge.ID] {
-			counted[charge.ID] = true
-			target += ComputeCost(charge.PatientCount)
-		}
-	}
-	return max(l.reserved, min(target, l.limits.SitePoints))
-}
-
-func (l *Ledger) computeBlock() uint64 {
-	remaining := l.limits.SitePoints - min(l.spent, l.limits.SitePoints)
-	return min(max(remaining/blockDivisor, minBlock), maxBlock, remaining)
-}
-
-// isReservationLow reports whether a quarter of the block is spent. The other
-// three quarters serve queries during the round trip to the store.
-func (l *Ledger) isReservationLow() bool {
-	return 4*(l.reserved-l.spent) < 3*l.computeBlock()
 }
 
 // Verify reads the register. It returns ErrFenced if a later process owns it, and ErrNotAcquired
@@ -144,7 +113,6 @@ func (l *Ledger) verify(ctx context.Context) error {
 	if !isOwner || l.stored.Reserved < l.reserved { // the store was restored from a backup
 		return l.swap(ctx, l.epoch, max(l.reserved, l.stored.Reserved))
 	}
-	l.requestSwapAfterSpending()
 	return nil
 }
 
@@ -173,14 +141,12 @@ func (l *Ledger) Close(ctx context.Context) error {
 		return nil
 	}
 	l.setStateError(ErrClosed)
+	if err := l.prepareSwap(ctx); err != nil {
+		return err
+	}
 	l.mutex.Lock()
 	l.reserved = l.spent
 	l.mutex.Unlock()
-	if l.isStale {
-		if err := l.verify(ctx); err != nil {
-			return err
-		}
-	}
 	// The swap is made even if Reserved is unchanged: it invalidates an earlier
 	// swap that timed out and could still take effect.
 	return l.swap(ctx, l.epoch, l.reserved)
@@ -205,13 +171,19 @@ func (l *Ledger) swap(ctx context.Context, epoch, reserved uint64) (err error) {
 		l.lastSwap = swapAttempt{l.storedVersion + 1, l.options.Now().UnixNano()}
 	}
 	l.mutex.Lock()
-	spent := l.spent
+	l.maxProposed = max(l.maxProposed, reserved)
 	l.history.mergeTopRequesters(&l.stored.TopRequesters)
-	l.stored = Reservation{l.options.Owner, epoch, reserved, l.history.listTopRequesters(), l.lastSwap.id}
+	l.stored = Reservation{l.options.Owner, epoch, reserved, l.spent, l.forfeited, l.history.listTopRequesters(), l.lastSwap.id}
 	l.mutex.Unlock()
 	l.storedVersion, err = l.options.Register.CompareAndSwap(ctx, l.storedVersion, l.stored)
-	if l.isStale = err != nil; err == nil {
-		l.spentAtSwap, l.isSwapDue = spent, false
+	if l.isStale = err != nil; err != nil {
+		return err
 	}
-	return err
+	l.isSwapDue = false
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isInDoubt {
+		l.maxProposed = reserved
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 )
@@ -33,20 +34,44 @@ func (l *Ledger) detectResume() error {
 	return fmt.Errorf("%w: the process has resumed from a memory snapshot", ErrNotAcquired)
 }
 
-// RequestSwap makes the next Verify request a swap even if no point was spent, so that
-// detectResume also finds a snapshot that lacks only replays or free packets.
+// SuspectResume reports that the process may have resumed from a memory snapshot. Spending within
+// a block leaves no trace in the register, so the next Reserve or Close forfeits the block.
+// It does not block, and must precede every request and store call that follows the resume.
+func (l *Ledger) SuspectResume() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isInDoubt = true
+	sendSignal(l.ReserveSignal)
+}
+
+// prepareSwap reads the register if it may have changed, and forfeits a block that is
+// in doubt. The caller holds registerMutex.
+func (l *Ledger) prepareSwap(ctx context.Context) error {
+	l.mutex.Lock()
+	isInDoubt, maxProposed := l.isInDoubt, l.maxProposed
+	l.mutex.Unlock()
+	if !l.isStale && !isInDoubt {
+		return nil
+	}
+	if err := l.verify(ctx); err != nil || !isInDoubt {
+		return err
+	}
+	spent := max(maxProposed, l.stored.Reserved)
+	if err := l.swap(ctx, l.epoch, spent); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.forfeited += spent - l.spent
+	l.spent, l.reserved, l.recent, l.isInDoubt = spent, spent, recentSpending{}, false
+	return nil
+}
+
+// RequestSwap makes the next Reserve swap even if the reservation is unchanged, so that
+// detectResume also finds a snapshot that lacks only audit rows.
 func (l *Ledger) RequestSwap() {
 	l.registerMutex.Lock()
 	defer l.registerMutex.Unlock()
 	l.isSwapDue = true
-}
-
-// requestSwapAfterSpending makes Reserve rewrite the register if points were spent since the latest swap, so that
-// detectResume also finds spending that needed no further block. The caller holds registerMutex.
-func (l *Ledger) requestSwapAfterSpending() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isSwapDue = l.isSwapDue || l.spent != l.spentAtSwap; l.isSwapDue {
-		sendSignal(l.ReserveSignal)
-	}
+	sendSignal(l.ReserveSignal)
 }

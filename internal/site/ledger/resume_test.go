@@ -34,21 +34,20 @@ func (f *fixture) spendPoints(firstPacketNumber, packetCount uint64) (points uin
 }
 
 func TestResumedSnapshotKeepsTheBudget(t *testing.T) {
-	const limit = 10_000
-	for name, packetCount := range map[string]uint64{"within a block": 2, "after several blocks": 300, "after the whole budget": 1000} {
+	const limit = 30_000
+	for name, packetCount := range map[string]uint64{"within a block": 2, "after several blocks": 300, "after the whole budget": 3000} {
 		t.Run(name, func(t *testing.T) {
 			original, resumed := newSnapshotPair(t, limit)
 			points := original.spendPoints(0, packetCount)
-			require.NoError(t, original.Verify(t.Context()))
-			require.NoError(t, original.Reserve(t.Context()))
+			resumed.SuspectResume()
 			if errors.Is(resumed.Verify(t.Context()), ErrNotAcquired) {
 				require.NoError(t, resumed.Acquire(t.Context()))
 			}
-			if points += resumed.spendPoints(5000, 1100); points > limit || points < limit-limit/blockDivisor {
+			if points += resumed.spendPoints(5000, 3100); points > limit || points < limit-limit/maxBlockDivisor {
 				t.Errorf("released packets worth %d points, expected the limit of %d less at most one block", points, limit)
 			}
-			if err := original.Verify(t.Context()); !errors.Is(err, ErrFenced) {
-				t.Errorf("the original process got %v, expected ErrFenced", err)
+			if err := original.Verify(t.Context()); err == nil || original.spendPoints(9000, 5) > 0 {
+				t.Errorf("the original process got %v, expected an error and no further release", err)
 			}
 		})
 	}
@@ -56,8 +55,8 @@ func TestResumedSnapshotKeepsTheBudget(t *testing.T) {
 
 func TestResumedSnapshotDoesNotAdoptAnEqualReservation(t *testing.T) {
 	original, resumed := newSnapshotPair(t, 10_000)
-	original.spendPoints(0, 6)
-	resumed.spendPoints(100, 6)
+	original.spendPoints(0, 1)
+	resumed.spendPoints(100, 1)
 	if err := resumed.Reserve(t.Context()); !errors.Is(err, ErrNotAcquired) {
 		t.Errorf("got %v after a conflict with the original's swap, expected ErrNotAcquired", err)
 	}
@@ -80,5 +79,23 @@ func TestRequestedSwapRevealsASnapshotWithoutSpending(t *testing.T) {
 	require.NoError(t, original.Reserve(t.Context()))
 	if err := resumed.Verify(t.Context()); !errors.Is(err, ErrNotAcquired) {
 		t.Errorf("got %v, expected ErrNotAcquired", err)
+	}
+}
+
+func TestResumedSnapshotReturnsNoPointThatTheOriginalSpent(t *testing.T) {
+	for name, returnPoints := range map[string]func(*fixture) error{
+		"shutdown": func(f *fixture) error { return f.Close(t.Context()) },
+		"lower limit": func(f *fixture) error {
+			f.SetLimits(Limits{SitePoints: 5})
+			return f.Reserve(t.Context())
+		},
+	} {
+		original, resumed := newSnapshotPair(t, 30_000)
+		points := original.spendPoints(0, 1)
+		resumed.SuspectResume()
+		require.NoError(t, returnPoints(resumed))
+		if original.register.Reserved < points {
+			t.Errorf("%s left %d points reserved, expected at least %d", name, original.register.Reserved, points)
+		}
 	}
 }

@@ -274,6 +274,10 @@ func (s *simulation) runStep() {
 		}
 	case draw < 360 && !process.isUp:
 		process.isUp = s.callStore(process, process.ledger.Acquire) == nil || process.isUp
+	case draw < 264:
+		process.ledger.SuspectResume()
+	case draw < 280: // a lower limit makes Reserve return points
+		process.ledger.SetLimits(Limits{SitePoints: s.limit * min(s.random.Uint64N(4), 1)})
 	case draw < 350:
 		_ = s.callStore(process, process.ledger.Reserve)
 	case draw < 360:

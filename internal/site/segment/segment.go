@@ -54,11 +54,21 @@ func Create(directory string) (*Writer, error) {
 	writer := &Writer{directory: directory}
 	if len(numbers) > 0 {
 		writer.number = numbers[len(numbers)-1]
-		if err := durable.SyncPath(formatPath(directory, writer.number)); err != nil {
+		if err := syncAndEvict(formatPath(directory, writer.number)); err != nil {
 			return nil, err
 		}
 	}
 	return writer, writer.openNext()
+}
+
+// syncAndEvict makes later reads of path return what the disk holds. After a failed fsync the
+// kernel keeps the unwritten pages as clean ones, and a later process's fsync succeeds.
+func syncAndEvict(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), evictPages(file), file.Close())
 }
 
 func (w *Writer) openNext() error {

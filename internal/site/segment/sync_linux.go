@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // syncData makes the content and size of file durable, but not its timestamps.
@@ -15,4 +17,9 @@ func syncData(file *os.File) error {
 			return &os.PathError{Op: "fdatasync", Path: file.Name(), Err: err}
 		}
 	}
+}
+
+// evictPages drops the clean pages of file from the page cache.
+func evictPages(file *os.File) error {
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 }

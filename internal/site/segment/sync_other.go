@@ -6,3 +6,6 @@ import "os"
 
 // syncData makes file durable. Only Linux leaves out the timestamps.
 func syncData(file *os.File) error { return file.Sync() }
+
+// evictPages does nothing: there is no portable call for it.
+func evictPages(*os.File) error { return nil }

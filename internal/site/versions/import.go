@@ -37,6 +37,8 @@ type ImportOptions struct {
 	ConfirmRemovals     bool
 	ConfirmRekeyedIDs   bool
 	DiscardGuardHistory bool
+	// ConfirmationFlags names the flags that override a check, for the audit export.
+	ConfirmationFlags []string
 	// OnStage, if set, receives the name of each of ImportStageCount stages as it begins.
 	OnStage func(name string)
 }
@@ -102,7 +104,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	}
 	defer lock.Close()
 	options.OnStage("building the version")
-	current, err := control.ReadLocalSettings(versions.cfg)
+	current, err := ReadSettings(versions.cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +135,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	}
 	options.OnStage("writing the version")
 	head.ImportedAt = time.Now().Unix()
+	head.Imports = append(head.Imports, ImportRecord{version.Number(), time.Now().UnixMilli(), control.GetActor(), options.ConfirmationFlags})
 	if _, err := versions.commit(head, version, &current); err != nil {
 		return nil, err
 	}

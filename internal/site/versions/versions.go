@@ -41,6 +41,7 @@ type Head struct {
 	Lineage    []control.VersionName
 	ImportedAt int64
 	Rules      control.BuildRules
+	Imports    []ImportRecord
 }
 
 // GetName returns the zero name if there is no version.

@@ -1,0 +1,24 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/user"
+)
+
+// maxActorLength bounds the characters of a name in the audit log.
+const maxActorLength = 200
+
+// GetActor names who runs this process, for the audit log. Every command runs under the
+// site's account, so the person comes from ONCOPOOL_ACTOR or from sudo.
+func GetActor() string {
+	account := fmt.Sprint("uid ", os.Getuid()) // a container need not name its user
+	if current, err := user.Current(); err == nil {
+		account = current.Username
+	}
+	if person := cmp.Or(os.Getenv("ONCOPOOL_ACTOR"), os.Getenv("SUDO_USER")); person != "" {
+		return fmt.Sprintf("%.*s (as %s)", maxActorLength, person, account)
+	}
+	return account
+}

@@ -1,0 +1,69 @@
+package site
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/datadir"
+	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/site/segment"
+)
+
+// auditedJournal records each durable ledger frame in the audit log, so that the export
+// can report its loss. The ledger syncs after each Append.
+type auditedJournal struct {
+	ledger.Journal
+	auditLog   *audit.Log
+	digest     uint64
+	appendTime time.Time
+}
+
+func (j *auditedJournal) Append(frame []byte) error {
+	j.digest, j.appendTime = audit.DigestFrame(frame), time.Now()
+	return j.Journal.Append(frame)
+}
+
+func (j *auditedJournal) Sync() error {
+	err := j.Journal.Sync()
+	if err == nil {
+		j.auditLog.RecordLedgerFrame(j.appendTime, time.Now(), j.digest)
+	}
+	return err
+}
+
+// loadHistory reads the ledger, and records in auditLog what it holds.
+func loadHistory(dataDirectory string, auditLog *audit.Log, logger *slog.Logger) (*ledger.History, error) {
+	history := ledger.NewHistory()
+	var digestSum uint64
+	damagedPaths, err := segment.Read(filepath.Join(dataDirectory, datadir.LedgerDirectoryName), func(frame []byte) error {
+		digestSum += audit.DigestFrame(frame)
+		return history.AddFrame(frame)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(damagedPaths) > 0 {
+		logger.Warn("ledger segments end in an incomplete record, as after a power loss", "paths", damagedPaths)
+	}
+	auditLog.RecordLedgerStart(time.Now(), digestSum)
+	return history, nil
+}
+
+func (s *site) commitLedger(context.Context) error {
+	s.commitPacer.waitForPause(s.ledger.CommitSignal)
+	start, chargeCount := time.Now(), s.ledger.CountPending()
+	timer := time.AfterFunc(ledger.CommitTimeout, func() {
+		if s.ledger.ExpireCommit() {
+			s.logger.Warn("the site sends no first release", "error", ledger.ErrCommitTimeout)
+		}
+	})
+	err := s.ledger.Commit()
+	timer.Stop()
+	duration := time.Since(start)
+	s.metrics.commitSeconds.Observe(duration.Seconds())
+	s.commitPacer.startPause(duration, chargeCount)
+	return err
+}

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestRepeatedForfeitsCostAboutOnePercentOfTheLimit(t *testing.T) {
+	for _, limit := range []uint64{1000, 50_000, 5_000_000} {
+		f := newFixture(t, limit)
+		for owner := range uint64(2000) {
+			f.SuspectResume()
+			require.NoError(t, f.Reserve(t.Context()))
+			f.start(2+owner, limit)
+		}
+		if status := require.Value(f.GetStatus()); status.Spent > limit/100+20 || status.Forfeited != status.Spent {
+			t.Errorf("got %+v, expected at most %d points, all forfeited", status, limit/100+20)
+		}
+		if points := f.spendPoints(0, 5); points != 50 || f.blockWaitCount > 1 {
+			t.Errorf("then released %d points with %d waits, expected 50 with at most 1", points, f.blockWaitCount)
+		}
+	}
+}
+
+func TestBlockFollowsRecentSpending(t *testing.T) {
+	f := newFixture(t, 5_000_000)
+	points := f.spendPoints(0, 200)
+	if block := f.register.Reserved - points; block < points/2 || block > points+maxIdleBlock {
+		t.Errorf("the block is %d after a burst of %d points", block, points)
+	}
+	f.now = f.now.Add(time.Minute)
+	require.NoError(t, f.Reserve(t.Context()))
+	f.start(2, 5_000_000)
+	f.expect(points + maxIdleBlock)
+}
+
+func TestLowerLimitShrinksTheBlockAndRefundsNothing(t *testing.T) {
+	for limit, expectedSpent := range map[uint64]uint64{1030: 50, 35: 35, 5: 30} {
+		f := newFixture(t, 5_000_000)
+		f.spendPoints(0, 3)
+		f.SetLimits(Limits{SitePoints: limit})
+		require.NoError(t, f.Reserve(t.Context()))
+		f.frames = nil
+		f.start(2, limit)
+		f.expect(expectedSpent)
+	}
+}
+
+func TestUnconfirmedReturnIsNotSpent(t *testing.T) {
+	f := newFixture(t, 10_000)
+	f.SetLimits(Limits{})
+	f.storeErr = errInjected
+	require.ErrorContains(t, f.Reserve(t.Context()), errInjected.Error())
+	delayedValue, delayedVersion := f.stored, f.version
+	f.storeErr = nil
+	f.SetLimits(Limits{SitePoints: 10_000})
+	require.NoError(t, f.Reserve(t.Context()))
+	points := f.spendPoints(0, 1)
+	if f.version == delayedVersion {
+		f.register = delayedValue
+	}
+	if points != 10 || f.register.Reserved < points {
+		t.Errorf("released %d points with %d reserved, expected 10 within the reservation", points, f.register.Reserved)
+	}
+}

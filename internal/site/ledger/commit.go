@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// CommitTimeout is the duration of a Commit after which the owner calls ExpireCommit.
+const CommitTimeout = 1500 * time.Millisecond
+
+// ErrCommitTimeout is Status.DiskErr from ExpireCommit until that Commit returns.
+var ErrCommitTimeout = fmt.Errorf("a write of the ledger has been blocked for over %v", CommitTimeout)
+
+// Commit writes and syncs every queued charge at once, and only then reports
+// their outcomes. After an error the charges stay applied and no new one is
+// admitted until a later Commit succeeds, so a failing disk drains no budget.
+func (l *Ledger) Commit() error {
+	l.mutex.Lock()
+	records, releaseIDs := l.records, l.recordIDs
+	if len(records) == 0 {
+		l.mutex.Unlock()
+		return nil
+	}
+	l.records, l.recordIDs = l.spareRecords[:0], l.spareIDs[:0]
+	l.isCommitting = true
+	l.mutex.Unlock()
+	err := l.options.Journal.Append(records)
+	if err == nil {
+		err = l.options.Journal.Sync()
+	}
+
+	l.mutex.Lock()
+	l.isCommitting = false
+	if l.diskErr = err; err != nil {
+		l.records, l.recordIDs = slices.Concat(records, l.records), slices.Concat(releaseIDs, l.recordIDs)
+	}
+	decided := l.spareCharges[:0]
+	for _, releaseID := range releaseIDs {
+		decided = append(decided, l.uncommitted[releaseID]...)
+		if err == nil {
+			l.history.released[releaseID] = struct{}{}
+			delete(l.uncommitted, releaseID)
+		} else {
+			l.uncommitted[releaseID] = nil
+		}
+	}
+	l.pendingCount -= len(decided)
+	l.mutex.Unlock()
+	for _, charge := range decided {
+		if err != nil {
+			charge.outcome = Unavailable
+		}
+		charge.Done(charge.outcome)
+	}
+	l.spareRecords, l.spareIDs, l.spareCharges = records, releaseIDs, decided
+	return err
+}
+
+// ExpireCommit treats the Commit in progress as a disk error until it
+// returns: the charges that wait for the disk, and all new ones, are Unavailable.
+// Those that were paid stay paid, and are free replays afterwards. It returns false without a Commit.
+func (l *Ledger) ExpireCommit() bool {
+	var expired []*Charge
+	l.mutex.Lock()
+	isExpired := l.isCommitting
+	if isExpired {
+		l.diskErr = ErrCommitTimeout
+		for releaseID, charges := range l.uncommitted {
+			expired, l.uncommitted[releaseID] = append(expired, charges...), nil
+		}
+		l.pendingCount -= len(expired)
+	}
+	l.mutex.Unlock()
+	for _, charge := range expired {
+		charge.Done(Unavailable)
+	}
+	return isExpired
+}

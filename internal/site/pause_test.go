@@ -1,0 +1,69 @@
+package site
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/site/archive"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func (n *testNetwork) expectPausedReply() {
+	n.t.Helper()
+	if reply := n.askProfile(getGroupKey(0)); reply.Reason != evidence.ReasonPaused {
+		n.t.Fatalf("got %+v, expected a refusal", reply)
+	}
+}
+
+func TestPauseWithoutTheStoreSurvivesACrashAndARestore(t *testing.T) {
+	t.Parallel()
+	n, backupPath := newTestNetwork(t), filepath.Join(t.TempDir(), "backup")
+	n.importCases(formatCases(40))
+	s := n.startSite()
+	n.expectPatientCount(getGroupKey(0), 40)
+	require.Value(archive.Backup(t.Context(), n.cfg, backupPath))
+	n.store.SetFailure(errors.New("no quorum"))
+	if status := n.sendCommand(control.Command{Mode: control.ModePaused}); status.Mode != control.ModePaused {
+		t.Errorf("got %+v, expected a paused site", status)
+	}
+	if _, err := control.SendCommand(t.Context(), n.cfg, control.Command{Mode: control.ModeEnabled}); err == nil {
+		t.Error("enable was confirmed without the store")
+	}
+	n.expectPausedReply()
+	s.crash()
+	require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+
+	n.store.SetFailure(nil)
+	s = n.launchSite(n.cfg, nil)
+	require.WaitUntil(t, testTimeout, "the pause is registered", func() bool {
+		return n.readRegistration().IsPaused && s.readMetric("oncopool_site_attached_streams") == 3
+	})
+	n.expectPausedReply()
+	n.sendCommand(control.Command{Mode: control.ModeEnabled})
+	s.stop()
+	n.startSite()
+	n.expectPatientCount(getGroupKey(0), 40)
+}
+
+func TestPauseTakesEffectWhileTheDiskIsBlocked(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	n.startSite()
+	n.expectPatientCount(getGroupKey(0), 40)
+	// Opening a FIFO for writing blocks until it has a reader.
+	markerPath := filepath.Join(n.cfg.DataDir, datadir.PauseFileName)
+	require.NoError(t, syscall.Mkfifo(markerPath, 0o600))
+	defer func() {
+		reader := require.Value(os.OpenFile(markerPath, os.O_RDWR, 0))
+		require.NoError(t, errors.Join(os.RemoveAll(markerPath), reader.Close()))
+	}()
+	n.sendCommand(control.Command{Mode: control.ModePaused})
+	n.expectPausedReply()
+}

@@ -1,0 +1,116 @@
+package versions
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+)
+
+// maxPatientListSize is far above a table of the most withdrawals that a site can hold.
+const maxPatientListSize = 64 << 20
+
+var (
+	// idColumnPatterns match the header of the id column, best first.
+	idColumnPatterns = []*regexp.Regexp{regexp.MustCompile(`(?i)^patient[ _.-]?ids?$`), regexp.MustCompile(`(?i)^(id|mrn|patient)s?$`)}
+	// separatorHint is the first line that some spreadsheets write.
+	separatorHint = regexp.MustCompile(`(?i)^sep=.\n`)
+)
+
+// NormalizePatientID returns the form in which an import stores the id, without the
+// spaces and invisible characters that copying adds around it.
+func NormalizePatientID(text string) string {
+	return norm.NFC.String(strings.TrimFunc(text, func(character rune) bool { return unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) }))
+}
+
+type listRow struct {
+	lineNumber int
+	// cells does not end with an empty cell.
+	cells []string
+}
+
+// ReadPatientIDs reads one id per line, or the patient_id column of a CSV table.
+// No error quotes the input, which identifies patients.
+func ReadPatientIDs(input io.Reader) ([]string, error) {
+	rows, err := readListRows(input)
+	if err != nil {
+		return nil, fmt.Errorf("read the list of patient ids: %w; nothing was withdrawn", err)
+	}
+	headerIndex, column := findIDColumn(rows)
+	var header, patientIDs []string
+	if headerIndex >= 0 {
+		header = rows[headerIndex].cells
+	}
+	for index, row := range rows {
+		switch isBelowHeader := header != nil && index > headerIndex; {
+		case slices.Equal(row.cells, header):
+		case index < headerIndex && strings.Contains(row.cells[0], " "): // a title
+		case !isBelowHeader && len(row.cells) == 1:
+			patientIDs = append(patientIDs, row.cells[0])
+		case !isBelowHeader || len(row.cells) > len(header):
+			return nil, fmt.Errorf("line %d has %d values; expected one id per line, or a header that names each column, one of them patient_id; nothing was withdrawn",
+				row.lineNumber, len(row.cells))
+		case column >= len(row.cells) || row.cells[column] == "":
+			return nil, fmt.Errorf("line %d has no patient_id; nothing was withdrawn", row.lineNumber)
+		default:
+			patientIDs = append(patientIDs, row.cells[column])
+		}
+	}
+	return patientIDs, nil
+}
+
+// findIDColumn returns -1 as headerIndex if no row is a header.
+func findIDColumn(rows []listRow) (headerIndex, column int) {
+	for patternIndex, pattern := range idColumnPatterns {
+		for index, row := range rows {
+			// Beside other columns, a name such as "id" can be a row number.
+			if column := slices.IndexFunc(row.cells, pattern.MatchString); column >= 0 && (patternIndex == 0 || len(row.cells) == 1) {
+				return index, column
+			}
+		}
+	}
+	return -1, 0
+}
+
+// readListRows omits empty rows.
+func readListRows(input io.Reader) (rows []listRow, err error) {
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)), maxPatientListSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > maxPatientListSize {
+		return nil, fmt.Errorf("it exceeds %d MiB", maxPatientListSize>>20)
+	}
+	if slices.Contains(content, 0) {
+		return nil, errors.New("it is not text; save it as CSV in UTF-8")
+	}
+	text := separatorHint.ReplaceAllString(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)), "\n")
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma = slices.MaxFunc([]rune(",;\t"), func(a, b rune) int { return strings.Count(text, string(a)) - strings.Count(text, string(b)) })
+	reader.FieldsPerRecord, reader.TrimLeadingSpace = -1, reader.Comma != '\t'
+	for {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		} else if err != nil {
+			return nil, err
+		}
+		cellCount := 0
+		for index, cell := range cells {
+			if cells[index] = NormalizePatientID(cell); cells[index] != "" {
+				cellCount = index + 1
+			}
+		}
+		if lineNumber, _ := reader.FieldPos(0); cellCount > 0 {
+			rows = append(rows, listRow{lineNumber, cells[:cellCount]})
+		}
+	}
+}
