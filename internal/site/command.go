@@ -31,6 +31,9 @@ func (s *site) executeCommand(ctx context.Context, command *control.Command) err
 		_ = s.startTask("sync the audit log", diskTimeout, s.auditLog.Flush)() // the status reports a failure
 		return nil
 	}
+	if command.HoldAtReleaseCount != nil {
+		return s.holdReleases(*command.HoldAtReleaseCount)
+	}
 	if err := s.checkCommand(command); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -32,4 +33,5 @@ func (s *streams) checkContinuity(ctx context.Context) {
 		}
 	}
 	s.responder.ledger.SuspectResume()
+	s.responder.auditLog.RecordSuspectedResume(time.Now())
 }

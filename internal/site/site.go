@@ -40,6 +40,7 @@ type site struct {
 	streams          *streams
 	settingsRegister *sealedRegister[control.Settings]
 	reconcileSignal  chan struct{}
+	holdSignal       chan struct{}
 	commitPacer      commitPacer
 	// view is the outcome of the last reconciliation.
 	view atomic.Pointer[siteView]
@@ -99,7 +100,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	}
 	s := &site{
 		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), replyDelay: runtime.ReplyDelay},
-		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1),
+		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1), holdSignal: make(chan struct{}, 1),
 		definitionDigest: runtime.Definition.Digest(), credentials: runtime.Credentials, pause: loadLocalPause(cfg.DataDir),
 	}
 	s.recordEnrolmentID()
@@ -114,6 +115,11 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	options := ledger.Options{History: history, Journal: &auditedJournal{Journal: journal, auditLog: auditLog}, Register: newBudgetRegister(s.streams, versionStore.Secret), Now: time.Now}
 	rand.Read(options.Owner[:])
 	s.ledger = ledger.New(options)
+	if !versions.RunUnlessImporting(cfg, func() {}) { // the import may rely on a hold by the previous process
+		if err := s.holdReleases(history.CountReleases()); err != nil {
+			return nil, err
+		}
+	}
 	s.view.Store(&siteView{err: ledger.ErrNotAcquired})
 
 	s.registerGauges(runtime.Metrics)
@@ -139,6 +145,7 @@ func (s *site) serve(ctx context.Context, network *config.Network) error {
 	s.tasks.Go(func() { s.runReconciliations(ctx) })
 	s.tasks.Go(func() { s.runOnSignal(ctx, "ledger commit", s.ledger.CommitSignal, s.commitLedger) })
 	s.tasks.Go(func() { s.runOnSignal(ctx, "budget reservation", s.ledger.ReserveSignal, s.reserveBudget) })
+	s.tasks.Go(func() { s.runOnSignal(ctx, "hold of first releases", s.holdSignal, s.endHold) })
 	s.tasks.Wait()
 
 	s.current.Store(nil)

@@ -60,7 +60,7 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 			if !filter.overlapsPeriod(event.MissingSince, event.Time) {
 				return ctx.Err()
 			}
-		case !filter.overlapsPeriod(event.Time, event.Time),
+		case event.Kind == audit.KindSuspectedResume, !filter.overlapsPeriod(event.Time, event.Time),
 			filter.Requester != "" && event.Requester != filter.Requester && !strings.HasPrefix(event.Requester, filter.Requester+"/"),
 			filter.QueryID != "" && event.QueryHash != [16]byte(queryDigest[:]):
 			return ctx.Err()
@@ -94,7 +94,7 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 
 // readAuditEvents merges the ledger's first releases into the audit log's events.
 func readAuditEvents(dataDirectory string, isCurrent bool, visit func(*audit.Event) error) (damagedPaths []string, err error) {
-	ledgerIndex, err := ledger.ReadIndex(filepath.Join(dataDirectory, datadir.LedgerDirectoryName))
+	ledgerIndex, err := ledger.ReadIndex(filepath.Join(dataDirectory, datadir.LedgerDirectoryName), func([16]byte) {})
 	if err != nil {
 		return nil, err
 	}

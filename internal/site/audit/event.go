@@ -20,6 +20,8 @@ const (
 	KindReplay  Kind = "replay"
 	KindAction  Kind = "officer_action"
 	KindGap     Kind = "gap"
+	// KindSuspectedResume is no row of the export, because every outage causes one.
+	KindSuspectedResume Kind = "suspected_resume"
 )
 
 // Release describes a packet and the profile that it answered.

@@ -38,6 +38,7 @@ const (
 	tagLedgerFrame
 	tagLedgerStart
 	tagAttributedRestore // replaces tagRestore
+	tagSuspectedResume
 )
 
 // Reference is where a caller keeps a release's index in one Log's dictionary, and the
@@ -142,6 +143,9 @@ func (l *Log) RecordAction(now time.Time, actor, action string) {
 func (l *Log) RecordRestore(now time.Time, actor string) {
 	l.addRecord(now, varint.AppendBytes([]byte{tagAttributedRestore}, actor))
 }
+
+// RecordSuspectedResume records that the process cannot exclude a resume from a memory snapshot.
+func (l *Log) RecordSuspectedResume(now time.Time) { l.addRecord(now, []byte{tagSuspectedResume}) }
 
 // RecordAcquiredEpoch records the ledger's epoch after an Acquire. Each Acquire adds 1 to it
 // in the store, so a reader can tell whether the log holds the previous process's records.

@@ -131,6 +131,10 @@ func (p *logParser) parseRecord(reader *varint.Reader) error {
 		p.gaps.cause = causeRestore
 	case tagAttributedRestore:
 		p.gaps.cause = causeRestore + " by " + string(reader.ReadBytes())
+	case tagSuspectedResume:
+		if !p.gaps.acquireTime.IsZero() { // before that, the epoch reveals a resume
+			event.Kind = KindSuspectedResume
+		}
 	case tagClose:
 		p.gaps.isRunOpen = false
 	default:

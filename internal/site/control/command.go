@@ -23,6 +23,8 @@ type Command struct {
 	NoiseVariance         *int32
 	// Withdrawn holds pseudonyms; see Withdraw.
 	Withdrawn []uint64
+	// HoldAtReleaseCount is the argument of ledger.HoldReleases. With it, the other fields are ignored.
+	HoldAtReleaseCount *int
 	// Actor names the sender in the audit log. SendCommand sets it.
 	Actor string
 }

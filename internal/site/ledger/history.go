@@ -67,13 +67,14 @@ func ReadEvents(directory string, visit func(*audit.Event) error) (damagedPaths 
 	})
 }
 
-// ReadIndex returns what the ledger in directory holds, for audit.ReadLog.
-func ReadIndex(directory string) (*audit.LedgerIndex, error) {
+// ReadIndex returns what the ledger in directory holds, for audit.ReadLog. It calls visitID for each release.
+func ReadIndex(directory string, visitID func([16]byte)) (*audit.LedgerIndex, error) {
 	index := audit.NewLedgerIndex()
 	_, err := segment.Read(directory, func(payload []byte) error {
 		index.AddFrame(payload)
 		return parseFrame(payload, func(event *audit.Event, _ uint64) error {
 			index.AddRelease(event.ID)
+			visitID(event.ID)
 			return nil
 		})
 	})

@@ -133,6 +133,7 @@ type Ledger struct {
 	// point is spent, and maxProposed does not fall, until that is forfeited.
 	isInDoubt    bool
 	isCommitting bool
+	isHeld       bool
 	// history.released holds only durable releases; its sums of points also
 	// count the uncommitted ones.
 	history *History
@@ -142,7 +143,7 @@ type Ledger struct {
 	uncommitted    map[[16]byte][]*Charge
 	records        []byte
 	recordIDs      [][16]byte
-	blocked        []*Charge // within the limit, but beyond the reservation
+	blocked        []*Charge // within the limit, but held or beyond the reservation
 	pendingCount   int
 	blockWaitCount uint64
 }
@@ -214,6 +215,10 @@ func (l *Ledger) admit(charge *Charge) (isDecided bool) {
 		l.uncommitted[charge.ID] = append(waiters, charge)
 		l.pendingCount++
 		return false
+	case l.isHeld:
+		l.blocked = append(l.blocked, charge)
+		l.pendingCount++
+		return false
 	case l.spent+cost > l.reserved || cost > 0 && l.isInDoubt:
 		l.blocked = append(l.blocked, charge)
 		l.blockWaitCount++
@@ -245,8 +250,8 @@ func (l *Ledger) applyCharge(charge *Charge, cost uint64) {
 	}
 }
 
-// retryBlocked decides again the charges that wait for a block.
-func (l *Ledger) retryBlocked() {
+// RetryBlocked decides again the charges that wait for a block or are held, and drops the old ones.
+func (l *Ledger) RetryBlocked() {
 	now := l.options.Now()
 	l.mutex.Lock()
 	blocked := l.blocked

@@ -64,7 +64,7 @@ func (l *Ledger) Acquire(ctx context.Context) error {
 func (l *Ledger) Reserve(ctx context.Context) error {
 	l.registerMutex.Lock()
 	defer l.registerMutex.Unlock()
-	defer l.retryBlocked()
+	defer l.RetryBlocked()
 	if err := l.prepareSwap(ctx); err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (l *Ledger) setStateError(err error) {
 	l.mutex.Lock()
 	l.stateErr = err
 	l.mutex.Unlock()
-	l.retryBlocked()
+	l.RetryBlocked()
 }
 
 func (l *Ledger) load(ctx context.Context) (err error) {

@@ -1,0 +1,72 @@
+package versions
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
+	"tolvera.example/oncopool/internal/site/ledger"
+)
+
+// SentReleases is what a running site can prove about the packets that it has sent.
+type SentReleases struct {
+	IDs map[[16]byte]struct{}
+	// CompleteSince is an evidence version such that IDs holds every packet that was sent while it or a
+	// later one was served. It exceeds the newest version on disk if there is none.
+	CompleteSince uint64
+}
+
+// ReadSentReleases reads the ledger and the audit log. It fails unless the site runs and has
+// compared its disk with the store. The caller holds the import lock.
+func ReadSentReleases(ctx context.Context, cfg *config.Site) (*SentReleases, error) {
+	status, err := control.SendCommand(ctx, cfg, control.Command{IsReadOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	if !status.IsAuditCurrent {
+		return nil, fmt.Errorf("the site's disk may be old: %s", status.Problem)
+	}
+	sent := &SentReleases{IDs: map[[16]byte]struct{}{}}
+	index, err := ledger.ReadIndex(filepath.Join(cfg.DataDir, datadir.LedgerDirectoryName), func(id [16]byte) { sent.IDs[id] = struct{}{} })
+	if err != nil {
+		return nil, err
+	}
+	head, err := (&Store{cfg: cfg}).ReadHead()
+	if err != nil {
+		return nil, err
+	}
+	_, err = audit.ReadLog(filepath.Join(cfg.DataDir, datadir.AuditDirectoryName), true, index, func(event *audit.Event) error {
+		switch event.Kind {
+		case audit.KindGap, audit.KindSuspectedResume:
+			sent.CompleteSince = head.GetName().Number + 1
+		case audit.KindReplay: // served versions only rise, so the lost releases are of no later one
+			sent.CompleteSince = min(sent.CompleteSince, event.EvidenceVersion+1)
+		}
+		return ctx.Err()
+	})
+	return sent, err
+}
+
+// HoldReleases makes the site send no packet outside r.IDs until the caller has released the import lock
+// and the site serves the newest version on disk. It fails if the site has charged for another packet.
+func (r *SentReleases) HoldReleases(ctx context.Context, cfg *config.Site) error {
+	_, err := control.SendCommand(ctx, cfg, control.Command{HoldAtReleaseCount: new(len(r.IDs))})
+	return err
+}
+
+// RunUnlessImporting calls action under the import lock, or returns false if it cannot take the lock at once.
+func RunUnlessImporting(cfg *config.Site, action func()) bool {
+	lock := flock.New(filepath.Join(cfg.DataDir, datadir.ImportLockFileName))
+	defer lock.Close()
+	isLocked, _ := lock.TryLock() // false after an error
+	if isLocked {
+		action()
+	}
+	return isLocked
+}
