@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	registerFormat = 1
+	// registerFormat 2 only adds fields to format 1.
+	registerFormat = 2
 	// settingsSizeStep hides the number of withdrawn patients in the register's size.
 	settingsSizeStep = 2048
 )
@@ -77,8 +78,8 @@ func (r *sealedRegister[Value]) Load(ctx context.Context) (value Value, version 
 	if err := wire.Unmarshal(plaintext, &sealed); err != nil {
 		return value, 0, err
 	}
-	if sealed.Format != registerFormat {
-		return value, 0, fmt.Errorf("%w: the %s register has format %d, expected %d", node.ErrNeedsOperator, r.name, sealed.Format, registerFormat)
+	if sealed.Format < 1 || sealed.Format > registerFormat {
+		return value, 0, fmt.Errorf("%w: the %s register has format %d, expected 1 to %d", node.ErrNeedsOperator, r.name, sealed.Format, registerFormat)
 	}
 	return sealed.Value, state.Version, nil
 }

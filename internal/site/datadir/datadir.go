@@ -22,7 +22,8 @@ const (
 	PauseFileName         = "pause-pending"
 )
 
-const fileFormat = 1
+// fileFormat 2 only adds fields to format 1.
+const fileFormat = 2
 
 type stateFile[Value any] struct {
 	Format int
@@ -39,8 +40,8 @@ func ReadStateFile[Value any](path string) (Value, error) {
 	if err == nil {
 		err = wire.Unmarshal(data, &file)
 	}
-	if err == nil && file.Format != fileFormat {
-		err = fmt.Errorf("unsupported format %d, expected %d", file.Format, fileFormat)
+	if err == nil && (file.Format < 1 || file.Format > fileFormat) {
+		err = fmt.Errorf("unsupported format %d, expected 1 to %d", file.Format, fileFormat)
 	}
 	if err != nil {
 		return *new(Value), fmt.Errorf("read %s: %w", path, err)
