@@ -9,8 +9,8 @@ import (
 // forfeits, so it follows recent spending. See journal/budget-ledger.md.
 const (
 	// spendingWindow is the time constant with which recentSpending decays. At a steady
-	// rate a block lasts this long, which is many round trips to the store.
-	spendingWindow = 2 * time.Second
+	// rate a block lasts this long, and the site writes its register about four times meanwhile.
+	spendingWindow = 10 * time.Second
 	// maxCost is the cost of the smallest packet.
 	maxCost = 10
 	// minActiveBlock is the smallest block of a process that has spent a point since its last forfeit.

@@ -30,7 +30,7 @@ func TestBlockFollowsRecentSpending(t *testing.T) {
 	if block := f.register.Reserved - points; block < points/2 || block > points+maxIdleBlock {
 		t.Errorf("the block is %d after a burst of %d points", block, points)
 	}
-	f.now = f.now.Add(time.Minute)
+	f.now = f.now.Add(2 * time.Minute)
 	require.NoError(t, f.Reserve(t.Context()))
 	f.start(2, 5_000_000)
 	f.expect(points + maxIdleBlock)
