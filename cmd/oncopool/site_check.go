@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -12,8 +13,8 @@ func init() {
 	command := &cobra.Command{
 		Use:   "check PATH",
 		Short: "Read an export and print what an import would hold, storing nothing",
-		Long: "Check reads a case file, a cBioPortal study directory or mCODE FHIR files. It prints the courses that an\n" +
-			"import would hold, every dropped row with its reason, and the entries that the mapping file still needs.",
+		Long: "Check reads a case file (CSV or .xlsx), a cBioPortal study directory or mCODE FHIR files. It prints the courses that an\n" +
+			"import would hold, every error, every dropped row with its reason, and the entries that the mapping file still needs.",
 		Args: cobra.ExactArgs(1),
 	}
 	var options importer.Options
@@ -32,10 +33,15 @@ func init() {
 		}
 		report := importer.NewReport(result)
 		if *isJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(report)
+			err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+		} else {
+			report.WriteText(command.OutOrStdout())
 		}
-		report.WriteText(command.OutOrStdout())
-		return nil
+		// A study or FHIR export is expected to need a mapping at first, so only its report says so.
+		if err == nil && !report.CanImport && (result.Format == importer.FormatCSV || len(result.Errors) > 0 && len(result.MissingMappings) == 0) {
+			return fmt.Errorf("%s: %w", arguments[0], result.CheckImportable())
+		}
+		return err
 	}
 	siteCommand.AddCommand(command)
 }

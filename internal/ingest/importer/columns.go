@@ -7,15 +7,55 @@ import (
 	"tolvera.example/oncopool/internal/ingest/mapping"
 )
 
+// The dates of a row. Each has a column of day offsets and a column of calendar dates.
+const (
+	dateStart = iota
+	dateNextTreatment
+	dateDeath
+	dateLastContact
+	dateReport
+	dateEnd
+	dateBirth
+	dateCount
+)
+
+// Column indexes of a record, in the order of mapping.ColumnNames.
+const (
+	columnPatientID = iota
+	columnCancerType
+	columnStage
+	columnLine
+	columnTherapy
+	columnOutcome
+	columnBiomarkers
+	columnSetting
+	columnRegimen
+	firstDayColumn
+	firstDateColumn = firstDayColumn + dateCount
+	columnCount     = firstDateColumn + dateCount
+)
+
+// record is the trimmed text of one course.
+type record [columnCount]string
+
+// columnSet says which columns an export has.
+type columnSet [columnCount]bool
+
 // absentColumn is the position of a column that a table does not have.
 const absentColumn = -1
 
 // columnSynonyms lists the other names of a column that have no second meaning.
 var columnSynonyms = [columnCount][]string{
-	columnCancerType: {"oncotree_code"},
-	columnLine:       {"line_of_therapy"},
-	columnOutcome:    {"best_response", "best_overall_response"},
-	columnSetting:    {"treatment_setting"},
+	columnCancerType:                  {"oncotree_code"},
+	columnLine:                        {"line_of_therapy"},
+	columnOutcome:                     {"best_response", "best_overall_response"},
+	columnSetting:                     {"treatment_setting"},
+	firstDayColumn + dateEnd:          {"stop_day"},
+	firstDateColumn + dateStart:       {"treatment_start_date"},
+	firstDateColumn + dateEnd:         {"stop_date", "treatment_end_date"},
+	firstDateColumn + dateDeath:       {"date_of_death"},
+	firstDateColumn + dateLastContact: {"date_of_last_contact", "last_follow_up_date"},
+	firstDateColumn + dateBirth:       {"date_of_birth"},
 }
 
 // listColumnNames returns the names that column can have in a header, preferred first.
@@ -32,6 +72,21 @@ func isDeclaredAbsent(terms *mapping.Mapping, column int) bool {
 	name := mapping.ColumnNames[column]
 	mapped, isMapped := terms.Columns[name]
 	return (isMapped && mapped == "") || (!isMapped && terms.Defaults[name] != "")
+}
+
+func (c *columnSet) hasDate(kind int) bool { return c[firstDayColumn+kind] || c[firstDateColumn+kind] }
+
+// requiresColumn reports whether a case file with the columns c needs column.
+func (c *columnSet) requiresColumn(column int) bool {
+	switch column {
+	case columnTherapy:
+		return !c[columnRegimen]
+	case columnLine:
+		return !c.hasDate(dateStart)
+	case columnOutcome:
+		return !c.hasDate(dateStart) || !c.hasDate(dateLastContact)
+	}
+	return column < columnSetting
 }
 
 func foldHeader(header []string) []string {

@@ -58,13 +58,13 @@ func TestHeaderOnlyCaseFileHasNoPatients(t *testing.T) {
 }
 
 func TestCaseFileWithMapping(t *testing.T) {
-	result, err := readCaseText(t, "MRN,Dx,Drug,Result\n7,C34.9,Cisplatin,shrunk\n7,C34.9,Doxorubicin,?\n", `
+	result, err := readCaseText(t, "MRN,Dx,Drug,Result\n7,C34.9,Cisplatin,shrunk\n7,C34.9,Doxorubicin,PD\n", `
 columns = {patient_id = "MRN", cancer_type = "Dx", therapy = "Drug", outcome = "Result", line = "", biomarkers = ""}
 defaults = {stage = "IV"}
 diagnoses = {"C34.9" = "LUNG"}
 drugs = {cisplatin = "platinum", doxorubicin = "other"}
 outcomes = {shrunk = "PR"}`)
-	requireCourses(t, result, err, "7 LUNG IV/0 platinum true []")
+	requireCourses(t, result, err, "7 LUNG IV/0 cisplatin true []\n7 LUNG IV/0 (other) false []")
 	requireRemark(t, result.Dropped, "row 3", "outside the network")
 }
 
@@ -85,33 +85,64 @@ func TestInvalidCaseFileNamesTheCause(t *testing.T) {
 	const prefix = testHeader + "secret,LUAD,IV,1,platinum,PR,\n"
 	semicolons := strings.ReplaceAll(testHeader+testRows, ",", ";")
 	for content, expected := range map[string]string{
-		"":                                "file is empty",
-		"secret,LUAD,IV,1,platinum,PR,\n": "no header",
-		testHeader + "secret,LUAD,,,platinum,NE,":      "no usable course",
+		"":                                  "file is empty",
+		"secret,LUAD,IV,1,platinum,PR,\n":   "no header",
+		testHeader + ",LUAD,,,platinum,PR,": "no usable course",
 		strings.Replace(prefix, "stage", "stadium", 1): `row 1: the header lacks "stage"`,
 		"Stage," + prefix: "column stage appears twice",
 		semicolons:        "row 2: a field has no column name",
 		strings.Replace(semicolons, "\n", ";\n", 1):                     "row 2: a field has no column name",
-		prefix + ",LUAD,IV,1,platinum,PR,":                              "row 3, column patient_id",
+		prefix + "secret,LUAD,IV,1,platinum,R\xe9ponse,":                "not UTF-8",
 		prefix + "1.23457E+11,LUAD,IV,1,platinum,PR,":                   "a spreadsheet has rounded it",
 		prefix + "secret,NOPE,IV,1,platinum,PR,":                        "row 3, column cancer_type",
-		prefix + "secret,LUAD,V,1,platinum,PR,":                         "row 3, column stage",
-		prefix + "secret,LUAD,IV,1.5,platinum,PR,":                      "row 3, column line",
-		prefix + "secret,LUAD,IV,1,aspirin,NE,":                         `row 3, column therapy: "aspirin"`,
+		prefix + "secret,LUAD,IV,1,newdrug,NE,":                         `row 3, column therapy: "newdrug"`,
 		prefix + "secret,LUAD,IV,1,platinum,Improved,":                  "row 3, column outcome",
-		prefix + "secret,LUAD,IV,1,platinum,PR,?":                       "row 3, column biomarkers",
-		prefix + "secret,LUAD,IV,1,platinum,PR,EGFR:L858R;T790M":        "a variant without a gene",
-		prefix + "secret,LUAD,IV,1,platinum,PR,negative":                "a variant without a gene",
-		prefix + "secret,LUAD,IV,1,platinum,PR,EML4-KRAS fusion":        "joins the gene",
-		prefix + "secret,LUAD,IV,1,platinum,PR,BRAF_V600E":              "joins the gene",
 		prefix + "secret,LUAD":                                          "row 3: 2 fields",
 		prefix + `secret,"LUAD`:                                         "row 3: extraneous or missing",
 		prefix + `secret,"` + strings.Repeat("x\n", MaxRowSize):         "exceeds the limit of 1 MiB",
 		prefix + "secret,LUAD,,,taxane,PR," + strings.Repeat(";", 2000): "limit of 2000",
 	} {
-		_, err := readCaseText(t, content, "")
-		requireError(t, err, expected)
+		requireError(t, getRefusal(readCaseText(t, content, "")), expected)
 	}
+}
+
+func TestOddCellsAreReportedAndDoNotStopTheFile(t *testing.T) {
+	result, err := readCaseText(t, testHeader+"a,LUAD,V,1.5,platinum,PR,KRAS:G12C;negative??\n,LUAD,IV,1,platinum,PR,\n"+
+		"b,LUAD,IV,1,egfr_inhibitor,PR,EGFR:see report\nc,LUAD,II,Adjuvant,platinum,CR,\nd,LUAD,IV,1,ondansetron,PR,\n", "")
+	requireCourses(t, result, err, "a LUAD /0 platinum true [KRAS:G12C]")
+	require.NoError(t, result.CheckImportable())
+	for _, reason := range []string{`stage: "V"`, `line: "1.5"`, `"negative??" is not understood`} {
+		requireRemark(t, result.Notes, "row 2", reason)
+	}
+	for location, reason := range map[string]string{"row 3": "patient_id is empty", "row 4": "target gene", "row 5": "adjuvant", "row 6": "supportive"} {
+		requireRemark(t, result.Dropped, location, reason)
+	}
+}
+
+func TestOneReadListsEveryError(t *testing.T) {
+	result, err := readCaseText(t, testHeader+"a,NOPE,IV,1,Drug A,-1,\nb,LUAD\nc,LUAD,IV,1,carboplatin + Drug B,1,\n", "outcomes.1 = 'PR'")
+	require.NoError(t, err)
+	var keys []string
+	for _, missing := range result.MissingMappings {
+		keys = append(keys, missing.Key)
+	}
+	if actual := strings.Join(keys, ","); actual != "NOPE,Drug A,-1,Drug B" || len(result.Errors) != 5 {
+		t.Errorf("got the missing keys %s and the errors %v, expected 4 keys and 5 errors", actual, result.Errors)
+	}
+}
+
+func TestRegimenCountsForEachOfItsTherapies(t *testing.T) {
+	result, err := readCaseText(t, "patient_id,cancer_type,stage,line,regimen,outcome,biomarkers\n"+
+		"a,COAD,,,FOLFOX + Avastin,PR,\nb,COAD,,,5-FU/leucovorin,PD,\nc,LUAD,,,arm B,PR,\nd,LUAD,,,cisplatin + XY-123,SD,\ne,PAAD,,,Gemzar,PR,\n",
+		`drugs."arm b" = "platinum+pembrolizumab"`)
+	require.NoError(t, err)
+	report := NewReport(result)
+	const expected = "[{anti_pd1 1 1 1} {anti_vegf 1 1 1} {fluoropyrimidine 2 1 1} {platinum 3 2 3}]"
+	if actual := fmt.Sprint(report.Therapies); actual != expected || !report.CanImport || report.CourseCount != 7 || len(result.Courses) != 5 {
+		t.Errorf("got %+v, expected %s from 5 stored regimens", report, expected)
+	}
+	requireRemark(t, result.Notes, "row 5", `"XY-123" is unknown`)
+	requireRemark(t, result.Dropped, "row 6", "outside the network")
 }
 
 func writeLargeCaseFile(t testing.TB, rowCount int) string {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,11 +32,19 @@ func requireError(t *testing.T, err error, expected string) {
 	}
 }
 
+// getRefusal returns the error of Read, or else the reason why its result cannot be imported.
+func getRefusal(result *Result, err error) error {
+	if err != nil {
+		return err
+	}
+	return result.CheckImportable()
+}
+
 // formatCourses returns one line per course.
 func formatCourses(result *Result) string {
 	var lines []string
 	for _, c := range result.Courses {
-		lines = append(lines, fmt.Sprintf("%s %s %s/%d %s %v %v", c.PatientID, c.CancerType, c.Stage, c.Line, c.Therapy, c.IsResponder(), c.Biomarkers))
+		lines = append(lines, fmt.Sprintf("%s %s %s/%d %s %v %v", c.PatientID, c.CancerType, c.Stage, c.Line, cmp.Or(c.Therapy, strings.Join(c.Drugs, "+")), c.IsResponder(), c.Biomarkers))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -5,15 +5,12 @@ import (
 	"fmt"
 
 	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
-const (
-	// maxLine stands for the third and every later line.
-	maxLine = 3
-	// maxHistoryLength bounds the administrations of one cancer, because each regimen is compared with them.
-	maxHistoryLength = 100_000
-)
+// maxHistoryLength bounds the administrations of one cancer, because each regimen is compared with them.
+const maxHistoryLength = 100_000
 
 // cancerHistory is the dated record of one cancer of one patient, in any format.
 // Its calendar dates have passed Result.validateDate.
@@ -52,7 +49,7 @@ func (r *Result) addHistory(history *cancerHistory) error {
 	for _, regimen := range timeline.DeriveRegimens(history.administrations, history.assessments) {
 		course := cohort.Course{
 			PatientID: history.patientID, CancerType: history.cancerType, Stage: history.getStage(regimen.Start),
-			Line: min(regimen.Line, maxLine), Drugs: listDrugNames(regimen.Drugs), IsCombination: regimen.IsCombination,
+			Line: min(regimen.Line, profile.MaxLine), Drugs: listDrugNames(regimen.Drugs), IsCombination: regimen.IsCombination,
 		}
 		if isResponse, isEvaluable := regimen.FindBestResponse(history.assessments); isEvaluable {
 			course.Outcomes[responseIndex] = cohort.NewOutcome(isResponse)
@@ -71,9 +68,12 @@ func (r *Result) addHistory(history *cancerHistory) error {
 		}
 		if dropReason != "" {
 			r.addDropped(regimen.Location, dropReason)
-		} else if err := r.addCourse(course, course.IsCombination); err != nil {
-			return err
+		} else {
+			r.addCourse(&course, func() string { return regimen.Location })
 		}
+	}
+	if len(r.Courses) > cohort.MaxCourseCount {
+		return fmt.Errorf("course count exceeds the limit of %d", cohort.MaxCourseCount)
 	}
 	return nil
 }

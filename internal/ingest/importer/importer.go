@@ -15,7 +15,7 @@ import (
 
 // Formats of an export.
 const (
-	FormatCSV        = "csv"        // the case file: one row per treatment course
+	FormatCSV        = "csv"        // the case file, as CSV or .xlsx: one row per treatment course
 	FormatCBioPortal = "cbioportal" // a study directory
 	FormatFHIR       = "fhir"       // mCODE resources, as a file or a directory of bundles or NDJSON
 )
@@ -42,7 +42,8 @@ func Read(path string, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Format: strings.ToLower(options.Format), dates: terms.Dates, today: timeline.NewCalendarDay(time.Now())}
+	result := &Result{Format: strings.ToLower(options.Format), definition: options.Definition, dates: terms.Dates,
+		therapyMasks: map[string]uint64{}, today: timeline.NewCalendarDay(time.Now())}
 	if result.Format == "" {
 		result.Format = selectFormat(path, info.IsDir())
 	}
@@ -62,6 +63,7 @@ func Read(path string, options Options) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	result.checkPresumedSuccesses()
 	result.countPatients()
 	return result, nil
 }

@@ -35,15 +35,17 @@ func (r *Result) completeCourse(course *cohort.Course, followUp timeline.FollowU
 	case len(course.Biomarkers) > cohort.MaxBiomarkerCount:
 		return fmt.Sprintf("biomarker count exceeds the limit of %d", cohort.MaxBiomarkerCount)
 	}
-	if isCalendar && !r.dates.AreShifted {
-		followUp.Cutoff = timeline.Date(r.dates.Cutoff)
+	r.hasValidCourse, r.hasRecordedDeath = true, r.hasRecordedDeath || followUp.Death.IsKnown
+	if isCalendar {
+		followUp.Cutoff = r.dates.GetCutoff()
 	}
 	var results [profile.EndpointCount]timeline.LandmarkResult
 	results[noNextTreatmentIndex], results[aliveIndex] = followUp.DecideNoNextTreatment(), followUp.DecideAlive()
 	for index, result := range results {
-		if result != timeline.Undecided {
-			course.Outcomes[index] = cohort.NewOutcome(result != timeline.Failure)
+		if result == timeline.Undecided || r.isEndpointUnrecorded[index] {
+			continue
 		}
+		course.Outcomes[index] = cohort.NewOutcome(result != timeline.Failure)
 		if result == timeline.PresumedSuccess {
 			r.presumedCounts[index]++
 		}
@@ -55,4 +57,34 @@ func (r *Result) completeCourse(course *cohort.Course, followUp timeline.FollowU
 		return reasonNoEndpoint
 	}
 	return reasonNotEvaluable
+}
+
+// checkPresumedSuccesses guards the rule that half the follow-up is a success, which also
+// counts an unrecorded death as one. journal/course-derivation.md has the thresholds' reasons.
+func (r *Result) checkPresumedSuccesses() {
+	const maxPercent, minCount, minCountWithoutDeaths = 15, 100, 20
+	for index, presumedCount := range r.presumedCounts {
+		if presumedCount == 0 || r.dates.AreDeathsComplete {
+			continue
+		}
+		successCount := 0
+		for courseIndex := range r.Courses {
+			if r.Courses[courseIndex].Outcomes[index] == cohort.OutcomeSuccess {
+				successCount++
+			}
+		}
+		if presumedCount*100 <= successCount*maxPercent {
+			continue
+		}
+		reason := fmt.Sprintf("%d of %d successes of %s have their last contact before the landmark, so an unrecorded death would count as a success",
+			presumedCount, successCount, profile.Endpoints[index])
+		if presumedCount >= minCount || presumedCount >= minCountWithoutDeaths && !r.hasRecordedDeath {
+			reason += "; the site withholds this endpoint until [dates] deaths_complete = true in the mapping file confirms that every death is recorded"
+			r.isEndpointUnrecorded[index] = true
+			for courseIndex := range r.Courses {
+				r.Courses[courseIndex].Outcomes[index] = cohort.OutcomeUnknown
+			}
+		}
+		r.addNote("export", reason)
+	}
 }

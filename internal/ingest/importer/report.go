@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"unicode"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // maxListedLocationCount is the number of locations per reason in the text report. The JSON report has all.
@@ -24,22 +27,36 @@ type TherapySummary struct {
 	CombinationCount int    `json:"combination_count"`
 }
 
+// EndpointSummary counts the courses that have an outcome for one endpoint.
+type EndpointSummary struct {
+	Endpoint     profile.Endpoint `json:"endpoint"`
+	CourseCount  int              `json:"course_count"`
+	SuccessCount int              `json:"success_count"`
+	// IsWithheld is set if the export's deaths are too incomplete for the endpoint. A note says why.
+	IsWithheld bool `json:"withheld"`
+}
+
 // Report describes a Result to the hospital's operator. It identifies rows and
-// resources, so it is as confidential as the export.
+// resources, so it is as confidential as the export. A regimen counts as one course
+// for each network therapy in it.
 type Report struct {
 	Format         string `json:"format"`
 	PatientCount   int    `json:"patient_count"`
 	CourseCount    int    `json:"course_count"`
 	ResponderCount int    `json:"responder_count"`
 	// Refusal says why an import would fail. It is empty if CanImport is true.
-	CanImport bool             `json:"can_import"`
-	Refusal   string           `json:"refusal,omitempty"`
-	Therapies []TherapySummary `json:"therapies"`
+	CanImport bool                                   `json:"can_import"`
+	Refusal   string                                 `json:"refusal,omitempty"`
+	Therapies []TherapySummary                       `json:"therapies"`
+	Endpoints [profile.EndpointCount]EndpointSummary `json:"endpoints"`
+	// Drugs maps a drug to its number of stored regimens, also outside the network's therapies.
+	Drugs map[string]int `json:"drugs"`
 	// Each of these maps a value to its number of courses. "" is an unknown stage, and 0 an unknown line.
 	CancerTypes     map[string]int          `json:"cancer_types"`
 	Stages          map[string]int          `json:"stages"`
 	Lines           map[int]int             `json:"lines"`
 	Biomarkers      map[string]int          `json:"biomarkers"`
+	Errors          []Remark                `json:"errors"`
 	Dropped         []Remark                `json:"dropped"`
 	Notes           []Remark                `json:"notes"`
 	MissingMappings []*mapping.MissingError `json:"missing_mappings"`
@@ -48,32 +65,69 @@ type Report struct {
 // NewReport summarizes result.
 func NewReport(result *Result) *Report {
 	report := &Report{
-		Format: result.Format, PatientCount: result.PatientCount, CourseCount: len(result.Courses), CanImport: true,
-		Therapies: []TherapySummary{}, CancerTypes: map[string]int{}, Stages: map[string]int{}, Lines: map[int]int{}, Biomarkers: map[string]int{},
-		Dropped: append([]Remark{}, result.Dropped...), Notes: append([]Remark{}, result.Notes...),
+		Format: result.Format, CanImport: true,
+		Therapies: []TherapySummary{}, CancerTypes: map[string]int{}, Stages: map[string]int{}, Lines: map[int]int{}, Biomarkers: map[string]int{}, Drugs: map[string]int{},
+		Errors: append([]Remark{}, result.Errors...), Dropped: append([]Remark{}, result.Dropped...), Notes: append([]Remark{}, result.Notes...),
 		MissingMappings: append([]*mapping.MissingError{}, result.MissingMappings...),
 	}
 	if err := result.CheckImportable(); err != nil {
 		report.CanImport, report.Refusal = false, err.Error()
 	}
-	courseCounts, responderCounts := map[string]int{}, map[string]int{}
-	for _, course := range result.Courses {
-		courseCounts[course.Therapy]++
-		if course.IsResponder() {
-			responderCounts[course.Therapy]++
-			report.ResponderCount++
+	for index, endpoint := range profile.Endpoints {
+		report.Endpoints[index] = EndpointSummary{Endpoint: endpoint, IsWithheld: result.isEndpointUnrecorded[index]}
+	}
+	for _, therapy := range result.definition.Therapies {
+		report.Therapies = append(report.Therapies, TherapySummary{Therapy: therapy.Name})
+	}
+	patientIDs, biomarkerCounts := make(map[string]struct{}, result.PatientCount), map[profile.Biomarker]int{}
+	for index := range result.Courses {
+		course := &result.Courses[index]
+		if therapyMask := result.resolveTherapies(course); therapyMask != 0 {
+			patientIDs[course.PatientID] = struct{}{}
+			report.addCourse(course, therapyMask, biomarkerCounts)
 		}
-		report.CancerTypes[course.CancerType]++
-		report.Stages[course.Stage]++
-		report.Lines[course.Line]++
-		for _, biomarker := range course.Biomarkers {
-			report.Biomarkers[biomarker.String()]++
+		for _, name := range course.Drugs {
+			report.Drugs[name]++
 		}
 	}
-	for _, therapy := range slices.Sorted(maps.Keys(courseCounts)) {
-		report.Therapies = append(report.Therapies, TherapySummary{therapy, courseCounts[therapy], responderCounts[therapy], result.combinationCounts[therapy]})
+	report.PatientCount = len(patientIDs)
+	for biomarker, count := range biomarkerCounts {
+		report.Biomarkers[biomarker.String()] = count
 	}
+	report.Therapies = slices.DeleteFunc(report.Therapies, func(summary TherapySummary) bool { return summary.CourseCount == 0 })
+	slices.SortFunc(report.Therapies, func(a, b TherapySummary) int { return strings.Compare(a.Therapy, b.Therapy) })
 	return report
+}
+
+// addCourse counts course once for each therapy in therapyMask.
+func (r *Report) addCourse(course *cohort.Course, therapyMask uint64, biomarkerCounts map[profile.Biomarker]int) {
+	count := bits.OnesCount64(therapyMask)
+	for ; therapyMask != 0; therapyMask &= therapyMask - 1 {
+		summary := &r.Therapies[bits.TrailingZeros64(therapyMask)]
+		summary.CourseCount++
+		if course.IsResponder() {
+			summary.ResponderCount++
+			r.ResponderCount++
+		}
+		if course.IsCombination {
+			summary.CombinationCount++
+		}
+	}
+	for index, outcome := range course.Outcomes {
+		if outcome != cohort.OutcomeUnknown {
+			r.Endpoints[index].CourseCount += count
+		}
+		if outcome == cohort.OutcomeSuccess {
+			r.Endpoints[index].SuccessCount += count
+		}
+	}
+	r.CourseCount += count
+	r.CancerTypes[course.CancerType] += count
+	r.Stages[course.Stage] += count
+	r.Lines[course.Line] += count
+	for _, biomarker := range course.Biomarkers {
+		biomarkerCounts[biomarker] += count
+	}
 }
 
 // WriteText prints the report for an operator.
@@ -86,11 +140,16 @@ func (r *Report) WriteText(output io.Writer) {
 		for _, summary := range r.Therapies {
 			fmt.Fprintf(table, "%s\t%d\t%d\t%d\n", summary.Therapy, summary.CourseCount, summary.ResponderCount, summary.CombinationCount)
 		}
+		fmt.Fprint(table, "\nENDPOINT\tCOURSES\tSUCCESSES\n")
+		for _, summary := range r.Endpoints {
+			fmt.Fprintf(table, "%s\t%d\t%d\n", summary.Endpoint, summary.CourseCount, summary.SuccessCount)
+		}
 		_ = table.Flush() // like the other writes, it fails only if the terminal is gone
 		fmt.Fprintf(output, "\nCancer types: %s\nBiomarkers:   %s\nUnknown:      the stage of %d, the line of %d\n",
 			formatMostFrequent(r.CancerTypes), formatMostFrequent(r.Biomarkers), r.Stages[""], r.Lines[0])
 	}
 	WriteRemarks(output, r.Dropped, r.Notes)
+	writeRemarkGroups(output, "Errors", r.Errors)
 	r.writeMissingMappings(output)
 	if !r.CanImport {
 		fmt.Fprintf(output, "\nAn import would be refused: %s.\n", replaceControlCharacters(r.Refusal))

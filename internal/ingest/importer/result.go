@@ -10,14 +10,15 @@ import (
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
-// Reasons for dropping a course, in every format.
+// Reasons of remarks, in every format.
 const (
 	reasonAdjuvant        = "adjuvant course: there is no measurable disease to respond"
 	reasonNotEvaluable    = "the outcome is missing or not evaluable"
 	reasonNoEndpoint      = "the response is missing or not evaluable, and the dates decide no other endpoint"
 	reasonImplausibleDate = "a date is a placeholder, in the future or before the birth; it is read as unknown"
-	reasonOtherDrug       = "the mapping places the drug outside the network's therapies"
+	reasonOtherDrug       = "the drugs are outside the network's therapies; the course is stored, and counts if the network adds one of them"
 	reasonIgnoredType     = "the mapping ignores the diagnosis"
+	reasonInvalidRow      = "the row has an error"
 )
 
 // Remark is the reason why a part of the export was not imported as written.
@@ -30,55 +31,77 @@ type Remark struct {
 // Result is the content of an export.
 type Result struct {
 	Format string
-	// Courses is in file order. Courses can share a Biomarkers slice.
+	// Courses is in file order, and includes those of no network therapy. Courses can share their slices.
 	Courses      []cohort.Course
 	PatientCount int
-	// Dropped lists every row, course or patient that is not in Courses.
+	// Errors lists every row and cell that prevents an import.
+	Errors []Remark
+	// Dropped lists every other row, course or patient that no answer counts.
 	Dropped []Remark
-	// Notes lists the findings that were left out or generalized, and the files that were not read.
+	// Notes lists the values that were left out or generalized, and the files that were not read.
 	Notes []Remark
 	// MissingMappings lists the entries that the mapping file needs.
 	MissingMappings []*mapping.MissingError
 	// MergedPatientIDs maps each id that the export has merged into another to the id that Courses uses.
 	MergedPatientIDs map[string]string
 
-	combinationCounts map[string]int // by therapy
-	dates             mapping.Dates
-	today             timeline.Date
+	definition *profile.Definition
+	dates      mapping.Dates
+	today      timeline.Date
+	// hasValidCourse is set if a course was understood, even one without an outcome.
+	hasValidCourse bool
 	// presumedCounts holds the number of successes per endpoint whose follow-up ends before the landmark.
-	presumedCounts [profile.EndpointCount]int
-	missingKeys    map[[2]string]bool
+	presumedCounts       [profile.EndpointCount]int
+	hasRecordedDeath     bool
+	isEndpointUnrecorded [profile.EndpointCount]bool
+	therapyMasks         map[string]uint64
+	missingKeys          map[[2]string]bool
 }
 
 // CheckImportable returns an error unless the result may be published. A missing
 // mapping prevents it, because dropping the unmapped rows would bias response rates.
 func (r *Result) CheckImportable() error {
-	if len(r.MissingMappings) > 0 {
+	switch {
+	case len(r.Errors) == 1:
+		return fmt.Errorf("%s: %s", r.Errors[0].Location, r.Errors[0].Reason)
+	case len(r.Errors) > 1:
+		return fmt.Errorf("%s: %s (the first of %d errors)", r.Errors[0].Location, r.Errors[0].Reason, len(r.Errors))
+	case len(r.MissingMappings) > 0:
 		first := r.MissingMappings[0]
 		return fmt.Errorf("the mapping lacks %s, such as [%s] %q", formatCount(len(r.MissingMappings), "key"), first.Table, first.Key)
-	}
 	// A header without rows states that there are no cases. Another format without courses is more likely a wrong export.
-	if len(r.Courses) > 0 || r.Format == FormatCSV && len(r.Dropped) == 0 {
+	case r.hasValidCourse || r.Format == FormatCSV && len(r.Dropped) == 0:
 		return nil
-	}
-	if len(r.Dropped) == 0 {
+	case len(r.Dropped) == 0:
 		return errors.New("the export holds no course")
 	}
 	return fmt.Errorf("the export holds no usable course: %d dropped, such as %s (%s)", len(r.Dropped), r.Dropped[0].Location, r.Dropped[0].Reason)
 }
 
-func (r *Result) addCourse(course cohort.Course, isCombination bool) error {
-	if len(r.Courses)+len(r.Dropped) >= cohort.MaxCourseCount {
-		return fmt.Errorf("course count exceeds the limit of %d", cohort.MaxCourseCount)
+// addCourse stores course, and reports it if it counts for no therapy.
+func (r *Result) addCourse(course *cohort.Course, getLocation func() string) {
+	r.Courses = append(r.Courses, *course)
+	if r.resolveTherapies(course) == 0 {
+		r.addDropped(getLocation(), reasonOtherDrug)
 	}
-	r.Courses = append(r.Courses, course)
-	if isCombination {
-		if r.combinationCounts == nil {
-			r.combinationCounts = map[string]int{}
-		}
-		r.combinationCounts[course.Therapy]++
+}
+
+// resolveTherapies is a memoized cohort.ResolveTherapies.
+func (r *Result) resolveTherapies(course *cohort.Course) uint64 {
+	key := append(make([]byte, 0, 256), course.Therapy...)
+	for _, name := range course.Drugs {
+		key = append(append(key, 0), name...)
 	}
-	return nil
+	mask, isKnown := r.therapyMasks[string(key)]
+	if !isKnown {
+		mask = cohort.ResolveTherapies(r.definition, course.Therapy, course.Drugs)
+		r.therapyMasks[string(key)] = mask
+	}
+	return mask
+}
+
+func (r *Result) addError(location, reason string) {
+	r.Errors = append(r.Errors, Remark{location, reason})
 }
 
 func (r *Result) addDropped(location, reason string) {

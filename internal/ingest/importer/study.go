@@ -3,12 +3,14 @@ package importer
 import (
 	"errors"
 	"fmt"
-	"os"
+	"math"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -18,12 +20,16 @@ type study struct {
 	result *Result
 
 	tables []*clinicalTable
-	// courseRows has a row per course: the rows of the course file, or else those of the patient file.
-	courseRows []clinicalRow
-	patients   map[string]clinicalRow
-	samples    map[string]*sample
+	// courseRows has the rows of the course file, if there is one.
+	patientRows, courseRows []*clinicalRow
+	patients                map[string]*clinicalRow
+	samples                 map[string]*sample
+	sampleRows              []*sample
 	// tumorSamples maps a patient id to its tumor samples, in file order.
 	tumorSamples map[string][]*sample
+	hasSurvival  bool
+	// normalizeBiomarker takes a gene and a variant, joined by a tab.
+	normalizeBiomarker func(string) (profile.Biomarker, error)
 }
 
 // clinicalTable locates the case file columns in a patient, sample or course file.
@@ -32,100 +38,99 @@ type clinicalTable struct {
 	positions [columnCount]int
 }
 
-// clinicalRow holds the case file columns of one row. A missing value is empty.
+// clinicalRow holds the case file columns of one row that have a value.
 type clinicalRow struct {
-	location string
-	values   record
+	source    studyRow // without its fields
+	patientID string
+	cells     []clinicalCell
+}
+
+type clinicalCell struct {
+	column int
+	text   string
+}
+
+// fillRecord sets the empty fields of values. A nil row has no cells.
+func (r *clinicalRow) fillRecord(values *record) {
+	for index := 0; r != nil && index < len(r.cells); index++ {
+		if cell := r.cells[index]; values[cell.column] == "" {
+			values[cell.column] = cell.text
+		}
+	}
 }
 
 type sample struct {
-	clinicalRow
-	isNormal   bool
-	biomarkers []profile.Biomarker
+	*clinicalRow
+	isNormal          bool
+	biomarkers        []profile.Biomarker
+	sampled, reported timeline.Date
 }
 
-type studyFile struct {
-	path          string
-	newRowHandler rowHandlerFactory
-}
-
-func readStudy(directory string, files *inputFiles, terms *mapping.Mapping, result *Result) error {
-	s := &study{terms: terms, result: result, patients: map[string]clinicalRow{}, samples: map[string]*sample{}, tumorSamples: map[string][]*sample{}}
+func readStudy(path string, files *inputFiles, terms *mapping.Mapping, result *Result) error {
+	s := &study{terms: terms, result: result, patients: map[string]*clinicalRow{}, samples: map[string]*sample{}, tumorSamples: map[string][]*sample{}}
+	s.normalizeBiomarker = memoizeParser(func(text string) (profile.Biomarker, error) {
+		gene, variant, _ := strings.Cut(text, "\t")
+		return terms.Definition.Vocabulary.NormalizeBiomarker(gene, variant)
+	})
+	directory, err := readStudyDirectory(path, files)
+	if err != nil {
+		return err
+	}
 	studyFiles, err := s.listFiles(directory)
 	if err != nil {
 		return err
 	}
-	for _, file := range studyFiles {
-		if err := files.addSizes(file.path); err != nil {
+	if err := readStudyFiles(path, files, studyFiles); err != nil {
+		return err
+	}
+	if name := s.selectCourseFile(directory); name != "" {
+		studyFiles = append(studyFiles, studyFile{name, s.newCourseHandler})
+		if err := readStudyFiles(path, files, studyFiles[len(studyFiles)-1:]); err != nil {
 			return err
 		}
 	}
-	for _, file := range studyFiles {
-		if err := readStudyTable(file.path, files, file.newRowHandler); err != nil {
-			return err
+	slices.Sort(directory.names)
+	for _, name := range slices.Compact(directory.names) {
+		if !slices.ContainsFunc(studyFiles, func(file studyFile) bool { return file.name == name }) {
+			result.addNote(name, "the file is not read")
 		}
 	}
 	return s.addCourses()
 }
 
-// listFiles returns the files to read, clinical ones first, and notes every other data file.
-func (s *study) listFiles(directory string) ([]studyFile, error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return nil, fmt.Errorf("expected a study directory: %w", err)
-	}
-	namesByStem := map[string][]string{}
-	for _, entry := range entries {
-		name, extension := entry.Name(), getExtension(entry.Name())
-		if stem := strings.TrimSuffix(strings.ToLower(name), extension); slices.Contains([]string{".txt", ".tsv", ".maf"}, extension) {
-			namesByStem[stem] = append(namesByStem[stem], name)
+func readStudyFiles(directory string, files *inputFiles, studyFiles []studyFile) error {
+	for _, file := range studyFiles {
+		if err := files.addSizes(filepath.Join(directory, file.name)); err != nil {
+			return err
 		}
 	}
-	var files []studyFile
-	for _, kind := range []struct {
-		stems         []string
-		isRequired    bool
-		newRowHandler rowHandlerFactory
-	}{
-		{[]string{"data_clinical_patient", "data_clinical_patients"}, true, s.newPatientHandler},
-		{[]string{"data_clinical_sample", "data_clinical_samples"}, true, s.newSampleHandler},
-		{[]string{"data_mutations", "data_mutations_extended"}, false, s.newMutationHandler},
-		{[]string{"data_cna", "data_cna_discrete", "data_cna_discrete_long"}, false, s.newCopyNumberHandler},
-		{[]string{"data_sv", "data_structural_variants"}, false, s.newStructuralVariantHandler},
-		{[]string{"data_fusions"}, false, s.newFusionHandler},
-	} {
-		var names []string
-		for _, stem := range kind.stems {
-			names = append(names, namesByStem[stem]...)
-		}
-		switch {
-		case len(names) > 1:
-			return nil, fmt.Errorf("%s hold the same kind of data; remove all but one", strings.Join(names, " and "))
-		case len(names) == 1:
-			files = append(files, studyFile{filepath.Join(directory, names[0]), kind.newRowHandler})
-		case kind.isRequired:
-			return nil, fmt.Errorf("the directory lacks %s.txt", kind.stems[0])
+	for _, file := range studyFiles {
+		if err := readStudyTable(filepath.Join(directory, file.name), files, file.newRowHandler); err != nil {
+			return err
 		}
 	}
-	if name := s.terms.Study.CourseFile; name != "" {
-		files = append(files, studyFile{filepath.Join(directory, name), s.newCourseHandler})
-	}
-	for _, entry := range entries {
-		isRead := slices.ContainsFunc(files, func(file studyFile) bool { return filepath.Base(file.path) == entry.Name() })
-		if !isRead && strings.HasPrefix(strings.ToLower(entry.Name()), "data_") {
-			s.result.addNote(entry.Name(), "the file is not read")
-		}
-	}
-	return files, nil
+	return nil
+}
+
+// timelineColumnNames holds the names of columns in a treatment timeline, whose dates are day offsets.
+var timelineColumnNames = [columnCount][]string{
+	columnRegimen:              {"agent"},
+	columnOutcome:              {"measure_of_response", "treatment_best_response"},
+	firstDayColumn + dateStart: {"start_date"},
+	firstDayColumn + dateEnd:   {"stop_date"},
 }
 
 // newClinicalHandler returns a handler that passes the case file columns of each row to handleRow.
-func (s *study) newClinicalHandler(table *studyTable, handleRow func(studyRow, clinicalRow) error) (func(studyRow) error, error) {
+func (s *study) newClinicalHandler(table *studyTable, isTimeline bool, handleRow func(studyRow, *clinicalRow) error) (func(studyRow) error, error) {
 	clinical := &clinicalTable{studyTable: table}
 	for column := range columnCount {
 		names := listColumnNames(s.terms, column)
 		if column == columnCancerType {
 			slices.Reverse(names) // CANCER_TYPE is a broad category here, and ONCOTREE_CODE the diagnosis.
+		}
+		_, isMapped := s.terms.Columns[mapping.ColumnNames[column]]
+		if isTimeline && !isMapped && (column < firstDayColumn || s.terms.Columns["start_date"] == "") {
+			names = append(names, timelineColumnNames[column]...)
 		}
 		var err error
 		if clinical.positions[column], err = findColumn(table.foldedHeader, names...); err != nil {
@@ -135,68 +140,119 @@ func (s *study) newClinicalHandler(table *studyTable, handleRow func(studyRow, c
 	s.tables = append(s.tables, clinical)
 	_, err := table.findColumns(1, listColumnNames(s.terms, columnPatientID))
 	return func(row studyRow) error {
-		parsed := clinicalRow{location: row.getLocation()}
-		for column, position := range clinical.positions {
-			// "NA" can be a patient id, and the mapping can translate it as an outcome.
-			if value := row.getField(position); column == columnPatientID || column == columnOutcome || !mapping.IsMissingValue(value) {
-				parsed.values[column] = strings.Clone(value)
-			}
+		parsed := &clinicalRow{source: studyRow{table: table, number: row.number}, patientID: strings.Clone(row.getField(clinical.positions[columnPatientID]))}
+		if parsed.patientID == "" {
+			s.result.addDropped(row.getLocation(), "patient_id is empty")
+			return nil
 		}
-		if parsed.values[columnPatientID] == "" {
-			return errors.New("the patient id is empty")
+		for column, position := range clinical.positions {
+			// The mapping can translate "NA" as an outcome.
+			if value := row.getField(position); value != "" && column != columnPatientID && (column == columnOutcome || !mapping.IsMissingValue(value)) {
+				parsed.cells = append(parsed.cells, clinicalCell{column, strings.Clone(value)})
+			}
 		}
 		return handleRow(row, parsed)
 	}, err
 }
 
 func (s *study) newPatientHandler(table *studyTable) (func(studyRow) error, error) {
-	return s.newClinicalHandler(table, func(_ studyRow, patient clinicalRow) error {
-		id := patient.values[columnPatientID]
-		if previous, exists := s.patients[id]; exists {
-			return fmt.Errorf("the patient id repeats that of %s", previous.location)
-		}
-		s.patients[id] = patient
-		if s.terms.Study.CourseFile == "" {
-			s.courseRows = append(s.courseRows, patient)
-		}
-		return nil
-	})
-}
-
-func (s *study) newCourseHandler(table *studyTable) (func(studyRow) error, error) {
-	return s.newClinicalHandler(table, func(_ studyRow, course clinicalRow) error {
-		s.courseRows = append(s.courseRows, course)
-		return nil
-	})
-}
-
-func (s *study) newSampleHandler(table *studyTable) (func(studyRow) error, error) {
-	positions, err := table.findColumns(1, []string{"SAMPLE_ID"}, []string{"MSI_TYPE", "MSI_STATUS"},
-		[]string{"SAMPLE_TYPE"}, []string{"SAMPLE_CLASS"}, []string{"ONCOTREE_CODE"}, []string{"CANCER_TYPE"})
+	positions, err := table.findColumns(0, []string{"OS_STATUS"}, []string{"OS_MONTHS"})
 	if err != nil {
 		return nil, err
 	}
-	return s.newClinicalHandler(table, func(row studyRow, clinical clinicalRow) error {
-		id, patientID := row.getField(positions[0]), clinical.values[columnPatientID]
-		if previous := s.samples[id]; previous != nil {
-			return fmt.Errorf("the sample id repeats that of %s", previous.location)
+	s.hasSurvival = !slices.Contains(positions, absentColumn) && !isDeclaredAbsent(s.terms, firstDayColumn+dateLastContact)
+	return s.newClinicalHandler(table, false, func(row studyRow, patient *clinicalRow) error {
+		if previous := s.patients[patient.patientID]; previous != nil {
+			s.result.addError(row.getLocation(), "the patient id repeats that of "+previous.source.getLocation())
+			return nil
 		}
-		added := &sample{clinicalRow: clinical, isNormal: slices.ContainsFunc(positions[2:], func(position int) bool {
-			return slices.Contains(strings.Fields(strings.ToLower(strings.ReplaceAll(row.getField(position), "_", " "))), "normal")
-		})}
-		s.samples[id] = added
-		switch mapping.Fold(row.getField(positions[1])) {
-		case "instable", "unstable", "msih", "msihigh":
-			added.biomarkers = []profile.Biomarker{{Gene: "MSI", Variant: "high"}}
-		case "stable", "mss":
-			added.biomarkers = []profile.Biomarker{{Gene: "MSI", Variant: "stable"}}
+		if s.hasSurvival {
+			patient.cells = append(patient.cells, convertSurvival(row.getField(positions[0]), row.getField(positions[1]))...)
 		}
-		if _, exists := s.patients[patientID]; !exists && s.terms.Study.CourseFile == "" {
-			s.result.addDropped(clinical.location, "the sample's patient is not in the clinical patient file")
-		}
-		if !added.isNormal {
-			s.tumorSamples[patientID] = append(s.tumorSamples[patientID], added)
+		s.patients[patient.patientID], s.patientRows = patient, append(s.patientRows, patient)
+		return nil
+	})
+}
+
+// convertSurvival returns the death and the last contact. Both OS_MONTHS and the timelines count from the diagnosis.
+func convertSurvival(status, monthsText string) []clinicalCell {
+	const daysPerMonth = 365.25 / 12
+	months, err := strconv.ParseFloat(monthsText, 64)
+	day := strconv.FormatFloat(math.Round(months*daysPerMonth), 'f', 0, 64)
+	contact, death := clinicalCell{firstDayColumn + dateLastContact, day}, clinicalCell{firstDayColumn + dateDeath, day}
+	switch status = strings.ToLower(status); {
+	case mapping.IsMissingValue(status) || mapping.IsMissingValue(monthsText):
+		return nil
+	case err == nil && (strings.HasPrefix(status, "0") || status == "living" || status == "alive"):
+		return []clinicalCell{contact}
+	case err == nil && (strings.HasPrefix(status, "1") || status == "deceased" || status == "dead"):
+		return []clinicalCell{contact, death}
+	}
+	death.text = fmt.Sprintf("OS_STATUS %s, OS_MONTHS %s", status, monthsText) // It is reported as unreadable.
+	return []clinicalCell{death}
+}
+
+func (s *study) newCourseHandler(table *studyTable) (func(studyRow) error, error) {
+	positions, err := table.findColumns(0, []string{"TREATMENT_TYPE"})
+	handleRow, clinicalErr := s.newClinicalHandler(table, true, func(row studyRow, course *clinicalRow) error {
+		if containsAny(row.getField(positions[0]), "radiation", "radiotherapy", "surgery") && !containsAny(row.getField(positions[0]), "chemo") {
+			s.result.addDropped(row.getLocation(), "the treatment is not a drug therapy")
+		} else {
+			s.courseRows = append(s.courseRows, course)
 		}
 		return nil
 	})
+	s.courseRows = []*clinicalRow{}
+	return handleRow, errors.Join(err, clinicalErr)
+}
+
+// containsAny reports whether text has one of the lower-case words, in any letter case.
+func containsAny(text string, words ...string) bool {
+	text = strings.ToLower(text)
+	return slices.ContainsFunc(words, func(word string) bool { return strings.Contains(text, word) })
+}
+
+func (s *study) newSampleHandler(table *studyTable) (func(studyRow) error, error) {
+	positions, err := table.findColumns(1, []string{"SAMPLE_ID"}, []string{"SAMPLE_TYPE"}, []string{"SAMPLE_CLASS"}, []string{"ONCOTREE_CODE"}, []string{"CANCER_TYPE"})
+	statusGenes := []string{"MSI", "ER", "PR", "ERBB2"}
+	statusPositions, statusErr := table.findColumns(0, []string{"MSI_TYPE", "MSI_STATUS"}, []string{"ER_STATUS"}, []string{"PR_STATUS"}, []string{"HER2_STATUS"})
+	if err := errors.Join(err, statusErr); err != nil {
+		return nil, err
+	}
+	return s.newClinicalHandler(table, false, func(row studyRow, clinical *clinicalRow) error {
+		id := strings.Clone(row.getField(positions[0]))
+		if previous := s.samples[id]; previous != nil {
+			s.result.addError(row.getLocation(), "the sample id repeats that of "+previous.source.getLocation())
+			return nil
+		}
+		added := &sample{clinicalRow: clinical, isNormal: slices.ContainsFunc(positions[1:], func(position int) bool {
+			return slices.Contains(strings.Fields(strings.ToLower(strings.ReplaceAll(row.getField(position), "_", " "))), "normal")
+		})}
+		s.samples[id], s.sampleRows = added, append(s.sampleRows, added)
+		if !added.isNormal {
+			s.tumorSamples[clinical.patientID] = append(s.tumorSamples[clinical.patientID], added)
+			for index, gene := range statusGenes {
+				s.addStatus(row, added, gene, statusPositions[index])
+			}
+		}
+		return nil
+	})
+}
+
+// newSampleDateHandler reads a timeline of the days on which samples were taken or sequenced.
+func (s *study) newSampleDateHandler(table *studyTable) (func(studyRow) error, error) {
+	positions, err := table.findColumns(1, []string{"START_DATE"}, []string{"SAMPLE_ID", "SPECIMEN_REFERENCE_NUMBER"}, []string{"EVENT_TYPE"})
+	return func(row studyRow) error {
+		switch target, date := s.samples[row.getField(positions[1])], parseDayOffset(row.getField(positions[0])); {
+		case target == nil:
+			s.result.addNote(row.getLocation(), reasonUnlistedSample)
+		case !date.IsKnown:
+			s.result.addNote(row.getLocation(), "START_DATE is not a whole number of days, so the sample has no date")
+		case containsAny(row.getField(positions[2])+table.fileName, "sequenc"):
+			target.reported = timeline.SelectLater(target.reported, date)
+		default:
+			target.sampled = timeline.SelectLater(target.sampled, date)
+		}
+		return nil
+	}, err
 }

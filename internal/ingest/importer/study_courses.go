@@ -2,156 +2,192 @@ package importer
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // addCourses joins each course row with its patient and tumor samples.
 func (s *study) addCourses() error {
-	parser := newCourseParser(s.terms)
-	commonBiomarkers, err := parser.parseBiomarkers(s.terms.Study.Biomarkers)
-	if err != nil {
-		return fmt.Errorf("[cbioportal] biomarkers: %w", err)
+	rows, fileName := s.patientRows, s.tables[0].fileName
+	if s.courseRows != nil {
+		rows, fileName = s.courseRows, s.tables[len(s.tables)-1].fileName
 	}
-	missingReason, err := s.checkColumns()
-	if err != nil {
+	columns := s.listColumns()
+	if err := s.checkColumns(columns); err != nil {
 		return err
 	}
+	table := newCourseTable(fileName+" ", columns, len(rows), s.terms, s.result)
+	common, err := table.parseFindings(s.terms.Study.Biomarkers)
+	if err != nil {
+		return fmt.Errorf("[cbioportal] biomarkers: %w", err)
+	} else if len(common.notes) > 0 {
+		return fmt.Errorf("[cbioportal] biomarkers: %s", common.notes[0])
+	}
 	treatedIDs := map[string]bool{}
-	for _, row := range s.courseRows {
-		treatedIDs[row.values[columnPatientID]] = true
-		parsed := parsedRecord{dropReason: missingReason}
-		if missingReason == "" {
-			if parsed, err = s.parseCourse(parser, row, commonBiomarkers); err != nil {
-				return fmt.Errorf("%s, %w", row.location, err)
-			}
-		}
-		if parsed.dropReason != "" {
-			s.result.addDropped(row.location, parsed.dropReason)
-		} else if err := s.result.addCourse(parsed.course, parsed.isCombination); err != nil {
+	for _, row := range rows {
+		treatedIDs[row.patientID] = true
+		if err := s.addCourse(table, row, common.biomarkers); err != nil {
 			return err
 		}
 	}
-	var untreated []string
-	for id, patient := range s.patients {
-		if !treatedIDs[id] {
-			untreated = append(untreated, patient.location)
+	for _, patient := range s.patientRows {
+		if !treatedIDs[patient.patientID] {
+			s.result.addDropped(patient.source.getLocation(), "the patient has no row in the course file")
 		}
 	}
-	slices.SortFunc(untreated, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
-	for _, location := range untreated {
-		s.result.addDropped(location, "the patient has no row in the course file")
+	for _, listed := range s.sampleRows {
+		if !treatedIDs[listed.patientID] && s.patients[listed.patientID] == nil {
+			s.result.addDropped(listed.source.getLocation(), "the sample's patient is not in the clinical patient file")
+		}
+	}
+	return table.addCourses()
+}
+
+// listColumns returns the case file columns of the files that have been read.
+func (s *study) listColumns() (columns columnSet) {
+	for column := range columns {
+		columns[column] = slices.ContainsFunc(s.tables, func(table *clinicalTable) bool { return table.positions[column] != absentColumn })
+	}
+	if s.hasSurvival && columns[firstDayColumn+dateStart] {
+		columns[firstDayColumn+dateDeath], columns[firstDayColumn+dateLastContact] = true, true
+	}
+	return columns
+}
+
+// checkColumns records the mappings that every course needs.
+func (s *study) checkColumns(columns columnSet) error {
+	for column, name := range mapping.ColumnNames {
+		if mapped := s.terms.Columns[name]; !columns[column] && mapped != "" {
+			return fmt.Errorf("[columns] %s is %q, but no clinical file has that column", name, mapped)
+		}
+		columns[column] = columns[column] || s.terms.Defaults[name] != ""
+	}
+	for _, column := range []int{columnCancerType, columnTherapy, columnOutcome} {
+		if columns[column] || !columns.requiresColumn(column) {
+			continue
+		}
+		name := mapping.ColumnNames[column]
+		missing := &mapping.MissingError{Table: "defaults", Key: name,
+			Hint: fmt.Sprintf("the %s of every patient; or name its column in [columns]", strings.ReplaceAll(name, "_", " "))}
+		if candidate := s.findColumnContaining("therapy", "treatment", "drug", "agent"); column == columnTherapy && candidate != "" {
+			missing.Table, missing.Hint, missing.Suggestion = "columns", "the column with the drug", candidate
+		} else if column == columnOutcome {
+			missing.Table, missing.Hint, missing.Suggestion = "columns", "the column with the best response", s.findColumnContaining("response", "recist")
+		}
+		s.result.addMissingMapping(missing)
 	}
 	return nil
 }
 
-// checkColumns records the mappings that every course needs, and returns the reason for the last missing one.
-func (s *study) checkColumns() (missingReason string, err error) {
-	for column, name := range mapping.ColumnNames {
-		isFound := slices.ContainsFunc(s.tables, func(table *clinicalTable) bool { return table.positions[column] != absentColumn })
-		if mapped := s.terms.Columns[name]; !isFound && mapped != "" {
-			return "", fmt.Errorf("[columns] %s is %q, but no clinical file has that column", name, mapped)
-		}
-		if isFound || s.terms.Defaults[name] != "" {
-			continue
-		}
-		switch column {
-		case columnOutcome:
-			missingReason = s.result.addMissingMapping(&mapping.MissingError{Table: "columns", Key: name,
-				Hint: "the column with the best response", Suggestion: s.findColumnContaining("response", "recist")})
-		case columnCancerType, columnTherapy:
-			missing := &mapping.MissingError{Table: "defaults", Key: name,
-				Hint: fmt.Sprintf("the %s of every patient; or name its column in [columns]", strings.ReplaceAll(name, "_", " "))}
-			if candidate := s.findColumnContaining("therapy", "treatment", "drug", "agent"); column == columnTherapy && candidate != "" {
-				missing.Table, missing.Hint, missing.Suggestion = "columns", "the column with the drug", candidate
-			}
-			missingReason = s.result.addMissingMapping(missing)
-		}
-	}
-	for _, samples := range s.tumorSamples {
-		if len(samples) > 1 && s.terms.Study.Samples == "" {
-			s.result.addMissingMapping(&mapping.MissingError{Table: "cbioportal", Key: "samples",
-				Hint: `some patients have several tumor samples: "first" if the first listed precedes treatment, "all" if all do`})
-			break
-		}
-	}
-	return missingReason, nil
-}
-
 func (s *study) findColumnContaining(words ...string) string {
 	for _, table := range s.tables {
-		for position, name := range table.foldedHeader {
-			if slices.ContainsFunc(words, func(word string) bool { return strings.Contains(name, word) }) {
-				return table.header[position]
-			}
+		if position := slices.IndexFunc(table.foldedHeader, func(name string) bool { return containsAny(name, words...) }); position >= 0 {
+			return table.header[position]
 		}
 	}
 	return ""
 }
 
-func (s *study) parseCourse(parser *courseParser, row clinicalRow, commonBiomarkers []profile.Biomarker) (parsedRecord, error) {
-	patientID := row.values[columnPatientID]
-	samples := s.tumorSamples[patientID]
-	if s.terms.Study.Samples != mapping.SamplesAll {
+// addCourse looks each column up in row, then in the patient, then in the samples of the course's cancer.
+func (s *study) addCourse(table *courseTable, row *clinicalRow, commonBiomarkers []profile.Biomarker) error {
+	values := record{columnPatientID: row.patientID}
+	row.fillRecord(&values)
+	s.patients[row.patientID].fillRecord(&values)
+	samples := s.tumorSamples[row.patientID]
+	if s.terms.Study.Samples == mapping.SamplesFirst {
 		samples = samples[:min(len(samples), 1)]
 	}
-	values := row.values
-	for column := range values {
-		values[column] = cmp.Or(values[column], s.patients[patientID].values[column])
-	}
+	isConsistent := true
 	if values[columnCancerType] == "" {
-		var isConsistent bool
-		if values[columnCancerType], isConsistent = s.selectDiagnosis(parser, samples); !isConsistent {
-			return parsedRecord{dropReason: "the patient's tumor samples have unrelated cancer types"}, nil
-		}
+		values[columnCancerType], isConsistent = selectDiagnosis(table, samples)
+	} else if related := selectRelatedSamples(table, samples, values[columnCancerType]); len(related) < len(samples) {
+		s.result.addNote(row.source.getLocation(), "the findings of a sample of another cancer type are left out")
+		samples = related
 	}
-	biomarkers := slices.Clone(commonBiomarkers)
+	start := parseDayOffset(values[firstDayColumn+dateStart])
+	isDated := start.IsKnown && !slices.ContainsFunc(samples, func(tumor *sample) bool { return !cmp.Or(tumor.sampled, tumor.reported).IsKnown })
+	if len(samples) > 1 && !isDated && s.terms.Study.Samples == "" {
+		s.result.addMissingMapping(&mapping.MissingError{Table: "cbioportal", Key: "samples",
+			Hint: `some patients have several tumor samples without dates: "first" if the first listed precedes treatment, "all" if all do`})
+	}
+	switch {
+	case !isConsistent:
+		s.result.addDropped(row.source.getLocation(), "the patient's tumor samples have unrelated cancer types")
+		return nil
+	case len(samples) == 0 && values[columnCancerType] == "" && table.defaults[columnCancerType] == "":
+		s.result.addDropped(row.source.getLocation(), "the patient has no tumor sample, so the cancer type is unknown")
+		return nil
+	}
+	var findings []timeline.Finding
 	for _, tumor := range samples {
-		biomarkers = append(biomarkers, tumor.biomarkers...)
-		for column := range values {
-			values[column] = cmp.Or(values[column], tumor.values[column])
+		findings = tumor.appendFindings(findings, table.columns[firstDayColumn+dateStart])
+		if !start.IsBefore(cmp.Or(tumor.sampled, tumor.reported)) {
+			tumor.fillRecord(&values)
 		}
 	}
-	parsed, column, err := parser.parseRecord(&values)
-	switch missing, isMissing := errors.AsType[*mapping.MissingError](err); {
-	case isMissing:
-		return parsedRecord{dropReason: s.result.addMissingMapping(missing)}, nil
-	case errors.Is(err, errEmptyValue) && column == columnCancerType && len(samples) == 0:
-		return parsedRecord{dropReason: "the patient has no tumor sample, so the cancer type is unknown"}, nil
-	case errors.Is(err, errEmptyValue):
-		return parsedRecord{dropReason: mapping.ColumnNames[column] + " is empty"}, nil
-	case err != nil:
-		return parsed, fmt.Errorf("column %s: %w", mapping.ColumnNames[column], err)
+	biomarkers, report := timeline.SelectFindings(findings, start)
+	if report.IsKnown && values[firstDayColumn+dateReport] == "" {
+		values[firstDayColumn+dateReport] = strconv.Itoa(int(report.First))
 	}
-	biomarkers = append(biomarkers, parsed.course.Biomarkers...)
-	slices.SortFunc(biomarkers, profile.CompareBiomarkers)
-	if parsed.course.Biomarkers = slices.Compact(biomarkers); len(parsed.course.Biomarkers) > cohort.MaxBiomarkerCount {
-		parsed.dropReason = fmt.Sprintf("biomarker count exceeds the limit of %d", cohort.MaxBiomarkerCount)
+	return table.addRecord(row.source.number, &values, mergeBiomarkers(biomarkers, commonBiomarkers))
+}
+
+// appendFindings adds one entry for the sample itself, which dates its report, and one per finding.
+func (s *sample) appendFindings(findings []timeline.Finding, isDated bool) []timeline.Finding {
+	var finding timeline.Finding
+	if isDated {
+		finding.Sampled, finding.Reported = s.sampled, s.reported
 	}
-	return parsed, nil
+	findings = append(findings, finding)
+	for _, biomarker := range s.biomarkers {
+		finding.Biomarker, finding.Key = biomarker, ""
+		if slices.Contains([]string{"positive", "negative", "low", "high", "stable"}, biomarker.Variant) {
+			finding.Key = biomarker.Gene // A status holds until the next one.
+		}
+		findings = append(findings, finding)
+	}
+	return findings
+}
+
+func (s *sample) getDiagnosis() string {
+	var values record
+	s.fillRecord(&values)
+	return values[columnCancerType]
+}
+
+// selectRelatedSamples returns the samples that can be from the cancer with the given diagnosis.
+func selectRelatedSamples(table *courseTable, samples []*sample, diagnosis string) []*sample {
+	own, err := table.parseDiagnosis(diagnosis)
+	if err != nil {
+		return samples // addRecord reports it
+	}
+	return slices.DeleteFunc(slices.Clone(samples), func(tumor *sample) bool {
+		other, err := table.parseDiagnosis(cmp.Or(tumor.getDiagnosis(), diagnosis))
+		return err != nil || !areRelatedTypes(table.vocabulary, own.cancerType, other.cancerType)
+	})
 }
 
 // selectDiagnosis returns the most specific diagnosis of samples, if the others are its ancestors.
-func (s *study) selectDiagnosis(parser *courseParser, samples []*sample) (diagnosis string, isConsistent bool) {
-	vocabulary, selectedType := s.terms.Definition.Vocabulary, ""
+func selectDiagnosis(table *courseTable, samples []*sample) (diagnosis string, isConsistent bool) {
+	selectedType := ""
 	for _, tumor := range samples {
-		text := tumor.values[columnCancerType]
+		text := tumor.getDiagnosis()
 		if text == "" {
 			continue
 		}
-		switch cancerType, err := parser.parseCancerType(text); {
+		switch parsed, err := table.parseDiagnosis(text); {
 		case err != nil:
-			return text, true // parseRecord reports it
-		case selectedType == "" || cancerType == selectedType || slices.Contains(vocabulary.Lineage(cancerType), selectedType):
-			diagnosis, selectedType = text, cancerType
-		case !slices.Contains(vocabulary.Lineage(selectedType), cancerType):
+			return text, true // addRecord reports it
+		case selectedType != "" && !areRelatedTypes(table.vocabulary, selectedType, parsed.cancerType):
 			return "", false
+		case len(table.vocabulary.Lineage(parsed.cancerType)) >= len(table.vocabulary.Lineage(selectedType)):
+			diagnosis, selectedType = text, parsed.cancerType
 		}
 	}
 	return diagnosis, true

@@ -2,7 +2,9 @@ package importer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -10,61 +12,132 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
+const reasonUnlistedSample = "the sample is not in the clinical sample file"
+
 var (
 	geneColumnNames   = []string{"Hugo_Symbol", "Gene"}
 	sampleColumnNames = []string{"Sample_Id", "Tumor_Sample_Barcode", "Samples"}
 )
 
-// nonCodingClasses holds the folded variant classifications that leave the protein unchanged.
-var nonCodingClasses = []string{"silent", "intron", "igr", "rna", "3'utr", "5'utr", "3'flank", "5'flank"}
+// nonCodingClasses holds the folded MAF classifications and VEP consequences that leave the protein unchanged.
+var nonCodingClasses = []string{"silent", "intron", "igr", "rna", "lincrna", "3'utr", "5'utr", "3'flank", "5'flank", "synonymousvariant", "intronvariant",
+	"intergenicvariant", "3primeutrvariant", "5primeutrvariant", "upstreamgenevariant", "downstreamgenevariant", "noncodingtranscriptexonvariant"}
 
-// addFinding gives the sample a biomarker, or records why row has none.
-func (s *study) addFinding(row studyRow, sampleID, gene, variant string) {
-	vocabulary := s.terms.Definition.Vocabulary
+// callFilters lists the annotation columns, and the folded values, that make a call no alteration.
+var callFilters = []struct {
+	names []string
+	// isSignificance is set for a judgment that a driver annotation overrides.
+	isSignificance bool
+	pattern        *regexp.Regexp
+	reason         string
+}{
+	{[]string{"Mutation_Status", "SV_Status"}, false, regexp.MustCompile(`^(wildtype|none|uncalled|loh)$`), "does not report the variant as present"},
+	{[]string{"Validation_Status"}, false, regexp.MustCompile(`^(wildtype|invalid|redacted|fail)`), "says that the call failed validation"},
+	{[]string{"FILTER"}, false, regexp.MustCompile(`fail|reject|artifact|oxog|strandbias|panelofnormals|contamination|lowqual|weakevidence|common`), "says that the call failed a filter"},
+	{[]string{"cbp_driver"}, false, regexp.MustCompile(`passenger`), "marks the variant as a passenger"},
+	{[]string{"ONCOGENIC", "Oncogenicity"}, true, regexp.MustCompile(`neutral|benign|inconclusive|unknown|uncertain|^vus$`), "marks the variant as neutral or uncertain"},
+	{[]string{"Clinical_Significance", "Pathogenicity", "CLIN_SIG", "CLNSIG"}, true,
+		regexp.MustCompile(`^(notprovided|other|[,&;|])*(((likely)?benign|(variantof)?(uncertain|unknown)significance|uncertain|vus)(notprovided|other|[,&;|])*)+$`), "marks the variant as benign or uncertain"},
+}
+
+// filterCalls returns a handler that notes the rows that callFilters exclude, and passes the others to handleRow.
+func (s *study) filterCalls(table *studyTable, handleRow func(studyRow) error) (func(studyRow) error, error) {
+	nameLists := [][]string{{"cbp_driver"}, {"ONCOGENIC", "Oncogenicity"}}
+	for _, filter := range callFilters {
+		nameLists = append(nameLists, filter.names)
+	}
+	positions, err := table.findColumns(0, nameLists...)
+	foldValue := memoizeFunction(mapping.Fold)
+	return func(row studyRow) error {
+		isDriver := foldValue(row.getField(positions[0])) == "putativedriver" ||
+			slices.Contains([]string{"oncogenic", "likelyoncogenic", "predictedoncogenic", "resistance"}, foldValue(row.getField(positions[1])))
+		for index, filter := range callFilters {
+			if position := positions[2+index]; position != absentColumn && (!isDriver || !filter.isSignificance) && filter.pattern.MatchString(foldValue(row.getField(position))) {
+				s.result.addNote(row.getLocation(), table.header[position]+" "+filter.reason)
+				return nil
+			}
+		}
+		return handleRow(row)
+	}, err
+}
+
+// addFinding gives the sample the first of variants that is readable, or records why row has none.
+func (s *study) addFinding(row studyRow, sampleID, gene string, variants ...string) {
 	target := s.samples[sampleID]
 	reason := ""
 	switch {
 	case target == nil:
-		reason = "the sample is not in the clinical sample file"
+		reason = reasonUnlistedSample
 	case target.isNormal:
 		reason = "the finding is from a normal sample"
-	default:
-		biomarker, err := vocabulary.NormalizeBiomarker(gene, variant)
-		if err != nil || variant == "" {
-			reason = "no protein change or variant class is readable; kept as an unspecified alteration of the gene"
-			biomarker, err = vocabulary.NormalizeBiomarker(gene, "")
-		}
-		if err != nil || mapping.IsMissingValue(gene) {
-			reason = fmt.Sprintf("%.64q is not the symbol of one gene", gene)
-		} else {
-			target.biomarkers = append(target.biomarkers, profile.Biomarker{Gene: strings.Clone(biomarker.Gene), Variant: strings.Clone(biomarker.Variant)})
+	case !mapping.IsMissingValue(gene):
+		for _, variant := range append(slices.DeleteFunc(variants, mapping.IsMissingValue), "") {
+			biomarker, err := s.normalizeBiomarker(gene + "\t" + variant)
+			if item, ok := errors.AsType[*profile.NonAlteration](err); ok {
+				reason = describeNonAlteration(item.Reason)
+				break
+			}
+			if err == nil {
+				if target.biomarkers = append(target.biomarkers, biomarker); variant != "" {
+					return
+				}
+				reason = "no protein change or variant class is readable; kept as an unspecified alteration of the gene"
+			}
 		}
 	}
-	if reason != "" {
-		s.result.addNote(row.getLocation(), reason)
+	s.result.addNote(row.getLocation(), cmp.Or(reason, fmt.Sprintf("%.64q is not the symbol of one gene", gene)))
+}
+
+// addStatus reads the result of a test for gene from a column of the sample file.
+func (s *study) addStatus(row studyRow, target *sample, gene string, position int) {
+	text := row.getField(position)
+	if mapping.IsMissingValue(text) {
+		return
+	}
+	if gene == "MSI" && slices.Contains([]string{"instable", "unstable", "msi", "msih", "msihigh"}, mapping.Fold(text)) {
+		text = "high"
+	}
+	if biomarker, err := s.normalizeBiomarker(gene + "\t" + text); err == nil && biomarker.Variant != "" {
+		target.biomarkers = append(target.biomarkers, biomarker)
+	} else {
+		s.result.addNote(row.getLocation(), fmt.Sprintf("%s %.64q is not a definite result and is left out", row.table.header[position], text))
 	}
 }
 
 func (s *study) newMutationHandler(table *studyTable) (func(studyRow) error, error) {
 	positions, err := table.findColumns(3, geneColumnNames, sampleColumnNames, []string{"HGVSp_Short", "Protein_Change", "Amino_Acid_Change", "HGVSp"},
-		[]string{"Variant_Classification"}, []string{"Consequence"}, []string{"Mutation_Status"})
-	return func(row studyRow) error {
-		gene, change := row.getField(positions[0]), row.getField(positions[2])
+		[]string{"Variant_Classification"}, []string{"Consequence"}, []string{"HGVSc", "cDNA_Change"})
+	if err != nil {
+		return nil, err
+	}
+	foldValue := memoizeFunction(mapping.Fold)
+	return s.filterCalls(table, func(row studyRow) error {
+		gene, sampleID, change := row.getField(positions[0]), row.getField(positions[1]), row.getField(positions[2])
 		// Published files sometimes have the classification under Consequence.
-		classes := []string{mapping.Fold(row.getField(positions[3])), mapping.Fold(row.getField(positions[4]))}
-		switch status := mapping.Fold(row.getField(positions[5])); {
-		case status == "wildtype" || status == "none" || status == "uncalled" || status == "loh":
-			s.result.addNote(row.getLocation(), "Mutation_Status does not report the variant as present")
-		case gene == "TERT" && slices.Contains(classes, "5'flank"):
-			s.addFinding(row, row.getField(positions[1]), gene, "promoter")
-		case strings.HasSuffix(change, "=") && !slices.Contains(classes, "splicesite"),
+		classes := []string{foldValue(row.getField(positions[3])), foldValue(row.getField(positions[4]))}
+		switch {
+		case gene == "TERT" && (slices.Contains(classes, "5'flank") || slices.Contains(classes, "upstreamgenevariant")):
+			s.addFinding(row, sampleID, gene, "promoter")
+		case gene == "MET" && s.skipsMETExon14(row.getField(positions[5])):
+			s.addFinding(row, sampleID, gene, exon14Skipping)
+		case slices.Contains(classes, "splicesite") && strings.HasSuffix(change, "="):
+			s.addFinding(row, sampleID, gene)
+		case strings.HasSuffix(change, "="), slices.Contains(classes, "spliceregion") && mapping.IsMissingValue(change),
 			slices.Contains(nonCodingClasses, classes[0]) || slices.Contains(nonCodingClasses, classes[1]):
 			s.result.addNote(row.getLocation(), "the variant is synonymous or non-coding")
 		default:
-			s.addFinding(row, row.getField(positions[1]), gene, change)
+			s.addFinding(row, sampleID, gene, change)
 		}
 		return nil
-	}, err
+	})
+}
+
+const exon14Skipping = "exon14skip"
+
+// skipsMETExon14 reports whether a coding DNA change, which can follow its transcript, removes a splice site of exon 14.
+func (s *study) skipsMETExon14(change string) bool {
+	biomarker, err := s.normalizeBiomarker("MET\t" + change[strings.LastIndexByte(change, ':')+1:])
+	return err == nil && biomarker.Variant == exon14Skipping
 }
 
 // newCopyNumberHandler reads a matrix of genes by samples, or a list with one event per row.
@@ -86,8 +159,10 @@ func (s *study) newCopyNumberHandler(table *studyTable) (func(studyRow) error, e
 		return nil
 	}
 	if positions[1] != absentColumn {
-		_, err := table.findColumns(1, []string{"Value", "CNA"})
-		return func(row studyRow) error { return addEvent(row, row.getField(positions[1]), row.getField(positions[2])) }, err
+		if _, err := table.findColumns(1, []string{"Value", "CNA"}); err != nil {
+			return nil, err
+		}
+		return s.filterCalls(table, func(row studyRow) error { return addEvent(row, row.getField(positions[1]), row.getField(positions[2])) })
 	}
 	return func(row studyRow) error {
 		for position, name := range table.foldedHeader {
@@ -102,31 +177,62 @@ func (s *study) newCopyNumberHandler(table *studyTable) (func(studyRow) error, e
 	}, nil
 }
 
-// newStructuralVariantHandler reads an event between two genes as a fusion of each.
+var (
+	// noFusionPattern matches the description of a join that makes no fusion protein.
+	noFusionPattern = regexp.MustCompile(`(?i)antisense|inter-?genic|intra-?genic|out[ _-]of[ _-]frame|frame[ _-]?shift`)
+	egfrVIIIPattern = regexp.MustCompile(`(?i)vIII\b|deletion of exons 2 ?(-|to) ?7\b`)
+)
+
+// addRearrangement adds a fusion of both genes if description allows one, and else an alteration of each gene.
+func (s *study) addRearrangement(row studyRow, sampleID string, genes []string, description string) {
+	genes = slices.Compact(slices.DeleteFunc(genes, func(gene string) bool { return mapping.IsMissingValue(gene) || noFusionPattern.MatchString(gene) }))
+	switch {
+	case len(genes) == 1 && genes[0] == "EGFR" && egfrVIIIPattern.MatchString(description):
+		s.addFinding(row, sampleID, genes[0], "vIII")
+	case len(genes) < 2:
+		s.addFinding(row, sampleID, cmp.Or(genes...))
+	case noFusionPattern.MatchString(description):
+		s.addFinding(row, sampleID, genes[0])
+		s.addFinding(row, sampleID, genes[1])
+	default:
+		s.addFinding(row, sampleID, genes[0], strings.Join(genes, "::"), "fusion")
+		s.addFinding(row, sampleID, genes[1], strings.Join(genes, "::"), "fusion")
+	}
+}
+
+// joinFields returns the values of row at positions as one text.
+func joinFields(row studyRow, positions []int) (text string) {
+	for _, position := range positions {
+		text += row.getField(position) + " "
+	}
+	return text
+}
+
 func (s *study) newStructuralVariantHandler(table *studyTable) (func(studyRow) error, error) {
-	positions, err := table.findColumns(3, sampleColumnNames, []string{"Site1_Hugo_Symbol"}, []string{"Site2_Hugo_Symbol"})
-	return func(row studyRow) error {
-		genes := slices.Compact(slices.DeleteFunc([]string{row.getField(positions[1]), row.getField(positions[2])}, mapping.IsMissingValue))
-		if len(genes) < 2 {
-			s.addFinding(row, row.getField(positions[0]), cmp.Or(genes...), "")
-			return nil
-		}
-		for _, gene := range genes {
-			s.addFinding(row, row.getField(positions[0]), gene, "fusion")
-		}
+	positions, err := table.findColumns(3, sampleColumnNames, []string{"Site1_Hugo_Symbol"}, []string{"Site2_Hugo_Symbol"},
+		[]string{"Event_Info"}, []string{"Site2_Effect_On_Frame"}, []string{"Annotation"}, []string{"Comments"})
+	if err != nil {
+		return nil, err
+	}
+	return s.filterCalls(table, func(row studyRow) error {
+		s.addRearrangement(row, row.getField(positions[0]), []string{row.getField(positions[1]), row.getField(positions[2])}, joinFields(row, positions[3:]))
 		return nil
-	}, err
+	})
 }
 
 // newFusionHandler reads the older fusion file, which has one row per gene.
 func (s *study) newFusionHandler(table *studyTable) (func(studyRow) error, error) {
-	positions, err := table.findColumns(2, sampleColumnNames, geneColumnNames, []string{"Fusion"})
-	return func(row studyRow) error {
-		variant := "fusion"
-		if strings.Contains(strings.ToLower(row.getField(positions[2])), "intragenic") {
-			variant = ""
+	positions, err := table.findColumns(2, sampleColumnNames, geneColumnNames, []string{"Fusion"}, []string{"Frame"}, []string{"Comments"})
+	if err != nil {
+		return nil, err
+	}
+	return s.filterCalls(table, func(row studyRow) error {
+		sampleID, gene, description := row.getField(positions[0]), row.getField(positions[1]), joinFields(row, positions[2:])
+		if name := row.getField(positions[2]); noFusionPattern.MatchString(description) || egfrVIIIPattern.MatchString(description) || strings.HasPrefix(name+" ", gene+"-"+gene+" ") {
+			s.addRearrangement(row, sampleID, []string{gene}, description)
+		} else {
+			s.addFinding(row, sampleID, gene, strings.TrimSuffix(name, " fusion")+" fusion", "fusion")
 		}
-		s.addFinding(row, row.getField(positions[0]), row.getField(positions[1]), variant)
 		return nil
-	}, err
+	})
 }

@@ -38,7 +38,7 @@ func newStudyFiles(overrides map[string]string) map[string]string {
 func TestReadStudy(t *testing.T) {
 	const secondCourse = "\nsecret2 COAD /0 taxane false [APC MSI:high PTEN:loss TERT:promoter]"
 	result, err := readFiles(t, newStudyFiles(nil), "", studyMapping+"cbioportal.samples = 'all'")
-	requireCourses(t, result, err, "secret1 LUAD /0 taxane true [ALK:fusion EGFR:L858R EGFR:T790M EML4:fusion MET:amp]"+secondCourse)
+	requireCourses(t, result, err, "secret1 LUAD /0 taxane true [ALK:EML4::ALK EGFR:L858R EGFR:T790M EML4:EML4::ALK MET:amp]"+secondCourse)
 	result, err = readFiles(t, newStudyFiles(nil), "", studyMapping+"cbioportal.samples = 'first'")
 	requireCourses(t, result, err, "secret1 NSCLC /0 taxane true [EGFR:L858R MET:amp]"+secondCourse)
 	require.NoError(t, result.CheckImportable())
@@ -67,9 +67,41 @@ func TestReadStudyWithCourseFile(t *testing.T) {
 	files := newStudyFiles(map[string]string{"courses.txt": "PATIENT_ID|AGENT|LINE|RESPONSE\nsecret3|Oxaliplatin|1|CR\nsecret3|taxane|2|PD\nsecret2|Newdrug|1|PD\n"})
 	result, err := readFiles(t, files, "", "columns = {therapy = 'AGENT', outcome = 'RESPONSE'}\ndrugs.oxaliplatin = 'platinum'\n"+
 		"cbioportal = {course_file = 'courses.txt', samples = 'first'}")
-	requireCourses(t, result, err, "secret3 COAD /1 platinum true []\nsecret3 COAD /2 taxane false []")
+	requireCourses(t, result, err, "secret3 COAD /1 oxaliplatin true []\nsecret3 COAD /2 taxane false []")
 	requireRemark(t, result.Dropped, patientFile+" row 3", "no row in the course file")
-	requireError(t, result.CheckImportable(), `[drugs] "Newdrug"`)
+	requireError(t, result.CheckImportable(), `courses.txt row 4, column therapy: "Newdrug" is neither`)
+}
+
+func TestStudyTimelineTiesFindingsToCancerAndDate(t *testing.T) {
+	result, err := readFiles(t, newStudyFiles(map[string]string{
+		patientFile:                  "PATIENT_ID|OS_STATUS|OS_MONTHS\na|1:DECEASED|13\n",
+		sampleFile:                   "SAMPLE_ID|PATIENT_ID|ONCOTREE_CODE\nt1|a|LUAD\nt1b|a|LUAD\nt2|a|SKCM\n",
+		"data_sv.txt":                "Sample_Id|Site1_Hugo_Symbol|Site2_Hugo_Symbol\nt2|EML4|ALK\n",
+		"data_timeline_specimen.txt": "PATIENT_ID|START_DATE|SAMPLE_ID\na|0|t1\na|140|t1b\na|0|t2\n",
+		"data_timeline_treatment.txt": "PATIENT_ID|START_DATE|STOP_DATE|TREATMENT_TYPE|AGENT|ONCOTREE_CODE\na|10|10||Carboplatin|LUAD\na|31|31||Carboplatin|LUAD\n" +
+			"a|12|31||Taxol|LUAD\na|60|70|Radiation Therapy|Radiation 1|LUAD\na|150|380||Osimertinib|LUAD\n",
+	}), "", "")
+	requireCourses(t, result, err, "a LUAD /1 carboplatin false [EGFR:L858R MET:amp]\na LUAD /1 paclitaxel false [EGFR:L858R MET:amp]\n"+
+		"a LUAD /2 osimertinib false [EGFR:L858R EGFR:T790M MET:amp]")
+	require.NoError(t, result.CheckImportable())
+	if actual := formatOutcomes(result); actual != "-FS -FS -SF" || !result.Courses[1].IsCombination || result.Courses[2].IsCombination {
+		t.Errorf("got the outcomes %s of %v", actual, result.Courses)
+	}
+}
+
+func TestStudyCallsThatAreNoAlterationAreLeftOut(t *testing.T) {
+	result, err := readFiles(t, newStudyFiles(map[string]string{
+		patientFile:          "PATIENT_ID|BOR\nsecret2|PD\n",
+		"meta_mutations.txt": "datatype: MAF\ndata_filename: calls.maf\n",
+		"calls.maf": "Hugo_Symbol|Tumor_Sample_Barcode|HGVSp_Short|Validation_Status|cbp_driver|CLIN_SIG\nKRAS|t2|p.G12C|Invalid\n" +
+			"BRCA2|t2|p.N372H||Putative_Passenger\nBRCA1|t2|p.P871L|||benign,likely_benign\nBRAF|t2|p.V600E||Putative_Driver|uncertain_significance\n",
+		"data_sv.txt": "Sample_Id|Site1_Hugo_Symbol|Site2_Hugo_Symbol|Event_Info\nt2|ALK|TP53|Antisense fusion\nt2|EGFR|EGFR|EGFRvIII\nt2|RET|INTERGENIC\n",
+	}), "", studyMapping)
+	requireCourses(t, result, err, "secret2 COAD /0 taxane false [ALK BRAF:V600E EGFR:viii MSI:high PTEN:loss RET TP53]")
+	requireRemark(t, result.Notes, mutationFile, "not read")
+	for row, reason := range map[string]string{"2": "failed validation", "3": "passenger", "4": "benign"} {
+		requireRemark(t, result.Notes, "calls.maf row "+row, reason)
+	}
 }
 
 func TestSeveralTumorSamplesNeedAChoice(t *testing.T) {
@@ -88,8 +120,7 @@ func TestInvalidStudyNamesTheCause(t *testing.T) {
 		"data_mutations.txt: file has no": {mutationFile: "Hugo_Symbol|Tumor_Sample_Barcode|HGVSp\n"},
 		"not discrete":                    {"data_cna.txt": "Hugo_Symbol|t1\nMET|0.37\n"},
 	} {
-		_, err := readFiles(t, newStudyFiles(overrides), "", studyMapping)
-		requireError(t, err, expected)
+		requireError(t, getRefusal(readFiles(t, newStudyFiles(overrides), "", studyMapping)), expected)
 	}
 }
 

@@ -2,6 +2,9 @@ package mapping
 
 import (
 	"fmt"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"tolvera.example/oncopool/internal/ingest/timeline"
 )
@@ -11,7 +14,7 @@ type Dates struct {
 	// Order applies to dates such as 03/04/2021. By default the export's other dates decide.
 	Order timeline.DateOrder `toml:"order"`
 	// Cutoff is the last day that the export covers.
-	Cutoff CalendarDate `toml:"cutoff"`
+	Cutoff toml.LocalDate `toml:"cutoff"`
 	// AreShifted is set if each patient's dates are moved by a secret offset.
 	AreShifted bool `toml:"shifted"`
 	// AreDeathsComplete confirms that every death is recorded, also after the last contact.
@@ -29,15 +32,12 @@ func (d *Dates) GetLatestDay(today timeline.Date) timeline.Date {
 	return today
 }
 
-// CalendarDate is a TOML date, with or without quotes.
-type CalendarDate timeline.Date
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (d *CalendarDate) UnmarshalText(text []byte) error {
-	if *d = CalendarDate(timeline.ParseDate(string(text), "")); !d.IsKnown {
-		return fmt.Errorf("%q is not a date, expected YYYY-MM-DD", text)
+// GetCutoff returns the cutoff, which is unknown relative to shifted dates.
+func (d *Dates) GetCutoff() timeline.Date {
+	if d.AreShifted || d.Cutoff == (toml.LocalDate{}) {
+		return timeline.Date{}
 	}
-	return nil
+	return timeline.NewCalendarDay(d.Cutoff.AsTime(time.UTC))
 }
 
 func (d *Dates) normalizeOrder() error {

@@ -2,6 +2,8 @@ package mapping
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -42,7 +44,12 @@ func (m *Mapping) ResolveDrugs(term Term) (drugs []timeline.Drug, missing []*Mis
 			return drugs, missing
 		}
 	}
-	return newUnknownDrug(term), []*MissingError{newMissingError("drugs", term, validDrugValues)}
+	_, err := resolveTerm("drugs", m.Drugs, term, m.Definition.NormalizeTherapy, validDrugValues)
+	unknown, _ := errors.AsType[*MissingError](err) // The lookups above have failed.
+	if unknown.Cause != nil {
+		unknown.Cause = fmt.Errorf("%.128q is neither one of the network's therapies nor a known drug", unknown.Key)
+	}
+	return newUnknownDrug(term), []*MissingError{unknown}
 }
 
 // resolveDrugName resolves a name that is not a list.

@@ -85,7 +85,7 @@ var numericCodePattern = regexp.MustCompile(`^\s*(?:[-−–](\d+)|(\d{1,2}))(\.
 // IsMissingValue reports whether text is a conventional spelling of an empty cell.
 func IsMissingValue(text string) bool {
 	switch Fold(text) {
-	case "", "na", "null", "nan", "unknown", "notavailable", "notapplicable":
+	case "", "na", "null", "nan", "unknown", "#na", "notavailable", "notapplicable":
 		return true
 	}
 	return false

@@ -31,6 +31,11 @@ func SelectFindings(findings []Finding, start Date) (biomarkers []profile.Biomar
 	if slices.ContainsFunc(selected, func(finding Finding) bool { return !isLate(finding) }) {
 		selected = slices.DeleteFunc(selected, isLate)
 	}
+	if len(selected) == 0 { // The patient is in the export because of a later sample.
+		for _, finding := range findings {
+			report = SelectEarlier(report, cmp.Or(finding.Reported, finding.Sampled))
+		}
+	}
 	latestByKey := map[string]Date{}
 	for _, finding := range selected {
 		report = SelectEarlier(report, finding.Reported)

@@ -94,6 +94,13 @@ type Regimen struct {
 	responseEnd Date
 }
 
+// HasAnyDrug reports whether one of drugs starts with r.
+func (r *Regimen) HasAnyDrug(drugs []Drug) bool {
+	return slices.ContainsFunc(r.Drugs, func(own Drug) bool {
+		return slices.ContainsFunc(drugs, func(other Drug) bool { return own.Key == other.Key })
+	})
+}
+
 // episode is an uninterrupted treatment with one drug.
 type episode struct {
 	Administration
@@ -232,7 +239,7 @@ func setEnds(regimens []Regimen) {
 
 // applyUndatedTreatment withdraws what depends on the position of a treatment without a usable start.
 func (r *Regimen) applyUndatedTreatment(other Administration) {
-	if slices.Contains(r.Drugs, other.Drug) {
+	if r.HasAnyDrug([]Drug{other.Drug}) {
 		return
 	}
 	if !other.IsAdjuvant && !r.Start.IsBefore(other.Start) {

@@ -1,0 +1,189 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+// cellParser converts the text of a table's cells. It parses each distinct value
+// once, so equal values also share their memory.
+type cellParser struct {
+	vocabulary       *profile.Vocabulary
+	parseDiagnosis   func(string) (diagnosisCell, error)
+	parseStage       func(string) (string, error)
+	parseLine        func(string) (int, error)
+	parseOutcome     func(string) (string, error)
+	parseSetting     func(string) (string, error)
+	parseDrugs       func(string) *drugCell
+	parseFindingItem func(string) findingsCell
+	// The rows of a patient are usually adjacent and repeat the id and the findings.
+	lastPatientID    string
+	lastFindingsText string
+	lastFindings     findingsCell
+}
+
+// diagnosisCell is a cancer type with the findings that its name implies, as "TNBC" does.
+type diagnosisCell struct {
+	cancerType string
+	biomarkers []profile.Biomarker
+}
+
+// drugCell holds the anticancer drugs of a therapy or regimen cell.
+type drugCell struct {
+	drugs   []timeline.Drug
+	names   []string
+	missing []*mapping.MissingError
+}
+
+// findingsCell holds the findings of a cell, and what was left out.
+type findingsCell struct {
+	biomarkers []profile.Biomarker
+	notes      []string
+	// unreadGenes are named in items that were not understood.
+	unreadGenes []string
+}
+
+func newCellParser(terms *mapping.Mapping) *cellParser {
+	p := &cellParser{
+		vocabulary: terms.Definition.Vocabulary,
+		parseDiagnosis: memoizeParser(func(text string) (diagnosisCell, error) {
+			cancerType, err := terms.ResolveDiagnosis(mapping.NewTerm(text))
+			return diagnosisCell{cancerType: cancerType}, err
+		}),
+		parseStage:   memoizeParser(func(text string) (string, error) { return profile.NormalizeStage(normalizeCell(text)) }),
+		parseLine:    memoizeParser(func(text string) (int, error) { return profile.NormalizeLine(normalizeCell(text)) }),
+		parseOutcome: memoizeParser(func(text string) (string, error) { return terms.ResolveOutcome(mapping.NewTerm(text)) }),
+		parseSetting: memoizeParser(func(text string) (string, error) { return terms.ResolveSetting(mapping.NewTerm(text)) }),
+		parseDrugs: memoizeFunction(func(text string) *drugCell {
+			if _, isMapped := mapping.Lookup(terms.Drugs, mapping.NewTerm(text)); text == "" || !isMapped && mapping.IsMissingValue(text) {
+				return nil
+			}
+			drugs, missing := terms.ResolveDrugs(mapping.NewTerm(text))
+			return &drugCell{drugs, listDrugNames(drugs), missing}
+		}),
+	}
+	p.parseFindingItem = memoizeFunction(p.parseFindingsText)
+	return p
+}
+
+func memoizeFunction[T any](convert func(string) T) func(string) T {
+	values := map[string]T{}
+	return func(text string) T {
+		value, isKnown := values[text]
+		if !isKnown {
+			text = strings.Clone(text) // Do not retain the whole record.
+			value = convert(text)
+			values[text] = value
+		}
+		return value
+	}
+}
+
+func memoizeParser[T any](parse func(string) (T, error)) func(string) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	memoized := memoizeFunction(func(text string) result {
+		value, err := parse(text)
+		return result{value, err}
+	})
+	return func(text string) (T, error) {
+		parsed := memoized(text)
+		return parsed.value, parsed.err
+	}
+}
+
+// normalizeCell undoes the ways in which a spreadsheet writes a small integer or an empty cell.
+func normalizeCell(text string) string {
+	if mapping.IsMissingValue(text) {
+		return ""
+	}
+	text = norm.NFKC.String(text)
+	if number, err := strconv.ParseFloat(text, 64); err == nil && !strings.ContainsAny(text, "iI") {
+		return strconv.FormatFloat(number, 'g', -1, 64)
+	}
+	return text
+}
+
+func isResponse(outcome string) bool {
+	return outcome == mapping.CompleteResponse || outcome == mapping.PartialResponse
+}
+
+// roundedNumberPattern matches a long number that a spreadsheet has rounded, such as 1.23457E+11.
+var roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
+
+func (p *cellParser) parsePatientID(text string) (string, error) {
+	if text != p.lastPatientID {
+		if strings.IndexByte(text, '+') > 0 && roundedNumberPattern.MatchString(text) {
+			return "", errors.New("the id is in exponent notation, so a spreadsheet has rounded it; export the column as text")
+		}
+		p.lastPatientID = strings.Clone(norm.NFC.String(text))
+	}
+	return p.lastPatientID, nil
+}
+
+func (p *cellParser) parseFindings(text string) (findingsCell, error) {
+	if text == p.lastFindingsText {
+		return p.lastFindings, nil
+	}
+	itemCount := strings.Count(text, ";") + 1
+	if itemCount > cohort.MaxBiomarkerCount {
+		return findingsCell{}, fmt.Errorf("biomarker count %d exceeds the limit of %d", itemCount, cohort.MaxBiomarkerCount)
+	}
+	cell := findingsCell{biomarkers: make([]profile.Biomarker, 0, itemCount)}
+	for item := range strings.SplitSeq(text, ";") {
+		// Only GENE:variant means the same beside any other item. "EGFR; ALK: negative" needs the whole cell.
+		var biomarkers []profile.Biomarker
+		gene, _, hasColon := strings.Cut(strings.TrimSpace(item), ":")
+		if hasColon {
+			if parsed := p.parseFindingItem(item); parsed.notes == nil {
+				biomarkers = parsed.biomarkers
+			}
+		}
+		if len(biomarkers) != 1 || biomarkers[0].Gene != gene {
+			cell = p.parseFindingsText(text)
+			break
+		}
+		cell.biomarkers = append(cell.biomarkers, biomarkers[0])
+	}
+	p.lastFindingsText, p.lastFindings = text, cell
+	return cell, nil
+}
+
+func (p *cellParser) parseFindingsText(text string) findingsCell {
+	if text == "" || mapping.IsMissingValue(text) || mapping.Fold(text) == "none" {
+		return findingsCell{}
+	}
+	parsed := p.vocabulary.ParseFindings(text, nil)
+	cell := findingsCell{biomarkers: parsed.Findings}
+	for _, item := range parsed.NonAlterations {
+		cell.notes = append(cell.notes, describeNonAlteration(item.Reason))
+	}
+	for _, err := range parsed.Errors {
+		cell.notes = append(cell.notes, fmt.Sprintf("the finding %.128q is not understood and is left out: %s", err.Text, err.Message))
+		for word := range strings.FieldsFuncSeq(err.Text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
+			if named, err := p.vocabulary.NormalizeBiomarker(word, ""); err == nil {
+				cell.unreadGenes = append(cell.unreadGenes, named.Gene)
+			}
+		}
+	}
+	cell.notes = slices.Compact(cell.notes)
+	return cell
+}
+
+func describeNonAlteration(reason profile.NonAlterationReason) string {
+	return fmt.Sprintf("a result is left out as no alteration: %s", reason)
+}

@@ -1,0 +1,221 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+var errTooManyRows = fmt.Errorf("row count exceeds the limit of %d", cohort.MaxCourseCount)
+
+// courseTable turns the rows of a case file or study into courses. It reports every
+// problem and continues. A course depends on the patient's other rows, so addCourses comes last.
+type courseTable struct {
+	*cellParser
+	terms          *mapping.Mapping
+	result         *Result
+	locationPrefix string
+	columns        columnSet
+	defaults       [firstDayColumn]string
+	dates          *dateReader
+	rows           []tableRow
+}
+
+// tableRow is a parsed row. A dropped row still tells what the patient was given.
+type tableRow struct {
+	course     cohort.Course
+	dropReason string
+	// drugs is the whole regimen, or nil.
+	drugs *drugCell
+	// dates is nil in a table without a start column.
+	dates         *dateCells
+	number        int32
+	isProgression bool
+}
+
+func newCourseTable(locationPrefix string, columns columnSet, expectedRowCount int, terms *mapping.Mapping, result *Result) *courseTable {
+	t := &courseTable{cellParser: newCellParser(terms), terms: terms, result: result, locationPrefix: locationPrefix,
+		columns: columns, dates: newDateReader(columns, terms), rows: make([]tableRow, 0, expectedRowCount)}
+	for column := range t.defaults {
+		t.defaults[column] = terms.Defaults[mapping.ColumnNames[column]]
+	}
+	t.checkDateColumns()
+	return t
+}
+
+// checkDateColumns reports what the table's date columns lack for the landmark endpoints.
+func (t *courseTable) checkDateColumns() {
+	location := t.locationPrefix + "header"
+	switch hasStart := t.columns.hasDate(dateStart); {
+	case !hasStart && slices.Contains(t.columns[firstDayColumn:firstDateColumn+dateEnd], true), hasStart && !t.columns.hasDate(dateLastContact):
+		t.result.addNote(location, "no_next_treatment_6m and alive_12m need the start and the last contact, such as start_date and last_contact_date")
+	case hasStart:
+		for kind := range dateEnd {
+			if t.columns.hasDate(kind) && !t.columns[t.dates.firstColumn+kind] {
+				t.result.addError(location, fmt.Sprintf("days and calendar dates are mixed: beside %s, expected %s", t.dates.getColumnName(dateStart), t.dates.getColumnName(kind)))
+			}
+		}
+		if !t.columns.hasDate(dateDeath) {
+			t.result.addNote(location, fmt.Sprintf("alive_12m needs the column %s", t.dates.getColumnName(dateDeath)))
+			t.result.isEndpointUnrecorded[aliveIndex] = true
+		}
+	}
+}
+
+func (t *courseTable) getLocation(number int) string {
+	return t.locationPrefix + "row " + strconv.Itoa(number)
+}
+
+func (t *courseTable) addCellNote(row *tableRow, column int, reason string) {
+	t.result.addNote(t.getLocation(int(row.number)), mapping.ColumnNames[column]+": "+reason)
+}
+
+// addCellError records a cell that prevents the import, unless err is nil.
+func (t *courseTable) addCellError(row *tableRow, column int, err error) {
+	if err == nil {
+		return
+	}
+	if missing, isMissing := errors.AsType[*mapping.MissingError](err); isMissing {
+		t.result.addMissingMapping(missing)
+	}
+	name := mapping.ColumnNames[column]
+	t.result.addError(t.getLocation(int(row.number))+", column "+name, strings.TrimPrefix(err.Error(), name+": "))
+	row.dropReason = reasonInvalidRow
+}
+
+// addRecord parses the row with the given number. biomarkers adds findings from outside the row.
+func (t *courseTable) addRecord(number int, fields *record, biomarkers []profile.Biomarker) error {
+	if len(t.rows) >= cohort.MaxCourseCount {
+		return errTooManyRows
+	}
+	for column, text := range fields {
+		if text == "" && column < firstDayColumn {
+			fields[column] = t.defaults[column]
+		} else if text != "" && !utf8.ValidString(text) {
+			return fmt.Errorf(`%s, column %s: the text is not UTF-8; save the file as "CSV UTF-8" or .xlsx`, t.getLocation(number), mapping.ColumnNames[column])
+		}
+	}
+	t.rows = append(t.rows, tableRow{number: int32(number)})
+	row := &t.rows[len(t.rows)-1]
+	row.course.Biomarkers = biomarkers
+	if t.columns.hasDate(dateStart) {
+		row.dates = &dateCells{}
+		for kind, text := range fields[t.dates.firstColumn:][:dateCount] {
+			if text != "" {
+				row.dates[kind] = t.dates.parseCell(text)
+			}
+		}
+	}
+	t.parseSubject(row, fields)
+	t.parseTreatment(row, fields)
+	if row.dropReason == "" || row.dropReason == reasonInvalidRow {
+		t.parseResults(row, fields)
+	}
+	return nil
+}
+
+func (row *tableRow) dropIf(condition bool, reason string) {
+	if condition && row.dropReason == "" {
+		row.dropReason = reason
+	}
+}
+
+// parseSubject parses the patient and the cancer type.
+func (t *courseTable) parseSubject(row *tableRow, fields *record) {
+	var err error
+	row.course.PatientID, err = t.parsePatientID(fields[columnPatientID])
+	t.addCellError(row, columnPatientID, err)
+	row.dropIf(fields[columnPatientID] == "", "patient_id is empty")
+	if row.dropIf(fields[columnCancerType] == "", "cancer_type is empty"); fields[columnCancerType] == "" || fields[columnPatientID] == "" {
+		return
+	}
+	diagnosis, err := t.parseDiagnosis(fields[columnCancerType])
+	if err != nil && mapping.IsMissingValue(fields[columnCancerType]) {
+		row.dropIf(true, "cancer_type is empty")
+		return
+	}
+	t.addCellError(row, columnCancerType, err)
+	row.dropIf(diagnosis.cancerType == mapping.Ignore, reasonIgnoredType)
+	row.course.CancerType, row.course.Biomarkers = diagnosis.cancerType, mergeBiomarkers(row.course.Biomarkers, diagnosis.biomarkers)
+}
+
+// parseTreatment parses the therapy, the regimen and the setting. therapy is a controlled
+// column, so an unknown value needs a mapping. regimen is free text with a long tail of trial drugs.
+func (t *courseTable) parseTreatment(row *tableRow, fields *record) {
+	therapy, regimen := t.parseDrugs(fields[columnTherapy]), t.parseDrugs(fields[columnRegimen])
+	setting, err := t.parseSetting(fields[columnSetting])
+	t.addCellError(row, columnSetting, err)
+	if row.drugs = cmp.Or(regimen, therapy); row.drugs == nil {
+		row.dropIf(true, "therapy and regimen are empty")
+		return
+	}
+	row.course.Drugs, row.course.IsCombination = row.drugs.names, len(row.drugs.drugs) > 1
+	if therapy == nil {
+		for _, missing := range regimen.missing {
+			t.addCellNote(row, columnRegimen, fmt.Sprintf("the drug %.128q is unknown and counts for no therapy; [drugs] in a mapping file can name it", missing.Key))
+		}
+	} else {
+		for _, missing := range therapy.missing {
+			t.addCellError(row, columnTherapy, missing)
+		}
+		if len(therapy.names) == 1 {
+			row.course.Therapy = therapy.names[0]
+		} else {
+			row.course.Drugs, row.course.IsCombination = therapy.names, true
+		}
+	}
+	row.dropIf(len(cmp.Or(therapy, regimen).drugs) == 0, "the drug is supportive, or the mapping ignores it")
+	row.dropIf(setting == mapping.Adjuvant, reasonAdjuvant)
+}
+
+// parseResults parses the fields that matter only for a course that is kept.
+func (t *courseTable) parseResults(row *tableRow, fields *record) {
+	course, therapyMask := &row.course, t.result.resolveTherapies(&row.course)
+	var err error
+	if course.Stage, err = t.parseStage(fields[columnStage]); err != nil {
+		t.addCellNote(row, columnStage, fmt.Sprintf("%.64q is not a stage from I to IV; it is read as unknown", fields[columnStage]))
+	}
+	if course.Line, err = t.parseLine(fields[columnLine]); err != nil {
+		t.addCellNote(row, columnLine, fmt.Sprintf("%.64q is not a line of therapy; it is read as unknown", fields[columnLine]))
+		setting, _ := t.parseSetting(fields[columnLine]) // Registries write the setting in this column.
+		row.dropIf(setting == mapping.Adjuvant, reasonAdjuvant)
+	}
+	switch outcome, err := t.parseOutcome(fields[columnOutcome]); {
+	case err != nil && therapyMask == 0 && row.dropReason == "":
+		t.addCellNote(row, columnOutcome, fmt.Sprintf("%.64q is read as unknown, because the course counts for no therapy", fields[columnOutcome]))
+	case err != nil:
+		t.addCellError(row, columnOutcome, err)
+	case outcome != mapping.NotEvaluable:
+		course.Outcomes[responseIndex], row.isProgression = cohort.NewOutcome(isResponse(outcome)), outcome == mapping.ProgressiveDisease
+	}
+	findings, err := t.parseFindings(fields[columnBiomarkers])
+	t.addCellError(row, columnBiomarkers, err)
+	for _, note := range findings.notes {
+		t.addCellNote(row, columnBiomarkers, note)
+	}
+	course.Biomarkers = mergeBiomarkers(findings.biomarkers, course.Biomarkers)
+	// Without the finding, a targeted therapy's result would count for tumors that lack the target.
+	for _, gene := range findings.unreadGenes {
+		for index, therapy := range t.terms.Definition.Therapies {
+			row.dropIf(therapyMask>>index&1 == 1 && slices.Contains(therapy.TargetGenes, gene), "a finding in a target gene of the therapy is not understood")
+		}
+	}
+}
+
+// mergeBiomarkers returns the union of a and b, and modifies neither.
+func mergeBiomarkers(a, b []profile.Biomarker) []profile.Biomarker {
+	if len(b) == 0 {
+		return a
+	}
+	merged := slices.Concat(a, b)
+	slices.SortFunc(merged, profile.CompareBiomarkers)
+	return slices.Compact(merged)
+}

@@ -1,0 +1,190 @@
+package importer
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/timeline"
+)
+
+// Distances from the start of a course, in days, beyond which a day offset is a placeholder.
+const (
+	maxOffsetDistance   = 60 * 365
+	maxSentinelDistance = 10 * 365 // for 9999 and its like
+)
+
+// dateCell is the text of a date under both orders of day and month. The whole table decides between them.
+type dateCell struct {
+	text                 string
+	dayFirst, monthFirst timeline.Date
+}
+
+// dateCells holds the dates of a row. An empty cell is nil.
+type dateCells [dateCount]*dateCell
+
+// dateReader reads the date columns of one table.
+type dateReader struct {
+	// firstColumn is firstDayColumn or firstDateColumn: that of the start.
+	firstColumn int
+	parseCell   func(string) *dateCell
+	order       timeline.DateOrder
+	// provenOrders has each order under which alone some cell is a date.
+	provenOrders map[timeline.DateOrder]bool
+	// yearOnlyDeathDay is the "MM-DD" that stands for a death known only by year, or empty.
+	yearOnlyDeathDay string
+}
+
+func newDateReader(columns columnSet, terms *mapping.Mapping) *dateReader {
+	reader := &dateReader{firstColumn: firstDateColumn, order: terms.Dates.Order, provenOrders: map[timeline.DateOrder]bool{}}
+	if columns[firstDayColumn+dateStart] {
+		reader.firstColumn = firstDayColumn
+	}
+	reader.parseCell = memoizeFunction(reader.newCell)
+	return reader
+}
+
+func (d *dateReader) isCalendar() bool { return d.firstColumn == firstDateColumn }
+
+func (d *dateReader) getColumnName(kind int) string { return mapping.ColumnNames[d.firstColumn+kind] }
+
+// dayOffsetPattern matches a whole number as a spreadsheet writes it. It rejects 1.234 and 1.000, which can be fractions.
+var dayOffsetPattern = regexp.MustCompile(`^([-+]?(?:\d{1,8}|[1-9]\d{0,2}[, ']\d{3}))(?:[.,]00?)?$`)
+
+func (d *dateReader) newCell(text string) *dateCell {
+	if mapping.IsMissingValue(text) || mapping.Fold(text) == "none" || mapping.Fold(text) == "nat" {
+		return nil
+	}
+	cell, normalized := &dateCell{text: text}, norm.NFKC.String(text)
+	if !d.isCalendar() {
+		cell.dayFirst = parseDayOffset(normalized)
+		cell.monthFirst = cell.dayFirst
+		return cell
+	}
+	cell.dayFirst, cell.monthFirst = timeline.ParseDate(normalized, timeline.DayFirst), timeline.ParseDate(normalized, timeline.MonthFirst)
+	if cell.dayFirst.IsKnown && !cell.monthFirst.IsKnown {
+		d.provenOrders[timeline.DayFirst] = true
+	} else if cell.monthFirst.IsKnown && !cell.dayFirst.IsKnown {
+		d.provenOrders[timeline.MonthFirst] = true
+	}
+	return cell
+}
+
+var digitSeparatorRemover = strings.NewReplacer(",", "", " ", "", "'", "")
+
+func parseDayOffset(text string) timeline.Date {
+	match := dayOffsetPattern.FindStringSubmatch(strings.Replace(text, "−", "-", 1))
+	if match == nil {
+		return timeline.Date{}
+	}
+	day, _ := strconv.Atoi(digitSeparatorRemover.Replace(match[1])) // the pattern bounds it
+	return timeline.NewDay(int32(day))
+}
+
+// inferConventions sets what only the whole table shows. deaths has one cell per deceased patient.
+func (d *dateReader) inferConventions(deaths []*dateCell) {
+	for order := range d.provenOrders {
+		if d.order == "" && len(d.provenOrders) == 1 {
+			d.order = order
+		}
+	}
+	if !d.isCalendar() {
+		return
+	}
+	// De-identified exports write a year as one fixed day. One in 365 true dates falls on it.
+	counts, years := map[string]int{}, map[string]map[int]bool{"12-31": {}, "01-01": {}, "06-30": {}, "07-01": {}}
+	deathCount := 0
+	for _, cell := range deaths {
+		if date, _ := d.getDate(cell); date.First > 0 && date.GetFirstTime().Year() < 2900 {
+			deathCount++
+			if day := date.GetFirstTime().Format(monthDayLayout); years[day] != nil && date.First == date.Last {
+				counts[day]++
+				years[day][date.GetFirstTime().Year()] = true
+			}
+		}
+	}
+	for _, day := range []string{"07-01", "06-30", "01-01", "12-31"} {
+		if len(years[day]) >= 3 && counts[day]*20 > deathCount || day == "12-31" && counts[day] > 0 && counts[day]*2 >= deathCount {
+			d.yearOnlyDeathDay = day
+		}
+	}
+}
+
+const monthDayLayout = "01-02"
+
+// getDate returns the date of cell, which is unknown if the cell is unreadable or ambiguous.
+func (d *dateReader) getDate(cell *dateCell) (date timeline.Date, isAmbiguous bool) {
+	switch {
+	case d.order == timeline.DayFirst || d.order == "" && (cell.dayFirst == cell.monthFirst || !cell.monthFirst.IsKnown):
+		return cell.dayFirst, false
+	case d.order == timeline.MonthFirst || !cell.dayFirst.IsKnown:
+		return cell.monthFirst, false
+	}
+	return timeline.Date{}, true
+}
+
+// datedRow is a row with its validated dates.
+type datedRow struct {
+	*tableRow
+	followUp timeline.FollowUp
+	end      timeline.Date
+	// isUnreadable is set if a cell that could hold an event is not understood.
+	isUnreadable bool
+}
+
+// resolveDates validates the dates of row, and reports each one that it cannot use.
+func (t *courseTable) resolveDates(row *tableRow) datedRow {
+	resolved := datedRow{tableRow: row}
+	var dates [dateCount]timeline.Date
+	if cell := row.dates[dateBirth]; cell != nil {
+		if dates[dateBirth], _ = t.dates.getDate(cell); t.result.today.IsBefore(dates[dateBirth]) {
+			dates[dateBirth] = timeline.Date{} // a two-digit year in the wrong century
+		}
+	}
+	for kind, cell := range row.dates[:dateBirth] {
+		if cell == nil {
+			continue
+		}
+		date, isAmbiguous := t.dates.getDate(cell)
+		switch {
+		case isAmbiguous:
+			t.addCellError(row, t.dates.firstColumn+kind, &mapping.MissingError{Table: "dates", Key: "order",
+				Hint:  fmt.Sprintf("%q or %q", timeline.DayFirst, timeline.MonthFirst),
+				Cause: fmt.Errorf("the date %q is ambiguous: the file does not show the order of day and month", cell.text)})
+		case !date.IsKnown:
+			resolved.isUnreadable = resolved.isUnreadable || kind != dateEnd
+			t.addCellNote(row, t.dates.firstColumn+kind, t.dates.describeUnreadable(cell))
+		case t.dates.isCalendar() && t.result.isImplausible(date, dates[dateBirth]),
+			!t.dates.isCalendar() && (isPlaceholderOffset(date, dates[dateStart]) || date.IsBefore(dates[dateBirth])):
+			t.addCellNote(row, t.dates.firstColumn+kind, reasonImplausibleDate)
+		case kind == dateDeath && t.dates.yearOnlyDeathDay != "" && date.GetFirstTime().Format(monthDayLayout) == t.dates.yearOnlyDeathDay:
+			dates[kind] = timeline.ParseDate(date.GetFirstTime().Format("2006"), "")
+			t.addCellNote(row, t.dates.firstColumn+kind, "many deaths are dated "+t.dates.yearOnlyDeathDay+", so such a date is read as its year")
+		case kind == dateLastContact && cell == row.dates[dateDeath]:
+			dates[kind] = dates[dateDeath]
+		default:
+			dates[kind] = date
+		}
+	}
+	resolved.end = dates[dateEnd]
+	resolved.followUp = timeline.FollowUp{Start: dates[dateStart], NextTreatment: dates[dateNextTreatment],
+		Death: dates[dateDeath], LastContact: dates[dateLastContact], Report: dates[dateReport]}
+	return resolved
+}
+
+func (d *dateReader) describeUnreadable(cell *dateCell) string {
+	if d.isCalendar() {
+		return fmt.Sprintf("%.64q is not a date such as 2021-03-24, so no outcome is derived from it", cell.text)
+	}
+	return fmt.Sprintf("%.64q is not a whole number of days, so no outcome is derived from it", cell.text)
+}
+
+func isPlaceholderOffset(date, start timeline.Date) bool {
+	distance := max(date.First-start.First, start.First-date.First)
+	return start.IsKnown && (distance > maxOffsetDistance ||
+		distance > maxSentinelDistance && strings.Trim(strconv.Itoa(int(date.First)), "-9") == "")
+}
