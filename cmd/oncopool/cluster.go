@@ -90,6 +90,7 @@ func addClusterFlags(command *cobra.Command, directory *string) *localcluster.Op
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the synthetic cases and of --offline-share")
 	flags.IntVar(&options.MaxCaseCount, "max-cases", 0, "patients at the largest synthetic site (default 200000)")
 	flags.BoolVar(&options.HasTestResults, "test-results", false, testResultsUsage)
+	flags.BoolVar(&options.HasDensePanel, "dense-panel", false, densePanelUsage)
 	flags.IntVar(&options.StoreCount, "stores", options.StoreCount, "number of store nodes: 3 or 5")
 	addDefinitionFlags(flags, &options.TherapiesFile, &options.OncoTreeFile, &options.GeneAliasesFile)
 	flags.Int64Var(&options.Budget, "budget", 0, "every site's disclosure limit in `points` (default 25 per patient)")

@@ -12,6 +12,8 @@ import (
 
 const testResultsUsage = "give the synthetic patients receptor status, PD-L1, MSI, TMB and fusion partners"
 
+const densePanelUsage = "give the synthetic patients as many alterations as a panel of hundreds of genes finds"
+
 func init() {
 	var options synth.Options
 	var outputDirectory string
@@ -56,6 +58,7 @@ func init() {
 	flags.Uint64Var(&options.Seed, "seed", 1, "random seed")
 	flags.IntVar(&options.MaxCaseCount, "max-cases", synth.DefaultMaxCaseCount, "patients at the largest site; the smallest has a hundredth of it")
 	flags.BoolVar(&options.HasTestResults, "test-results", false, testResultsUsage)
+	flags.BoolVar(&options.HasDensePanel, "dense-panel", false, densePanelUsage)
 	flags.StringSliceVar(&siteNames, "only", nil, "write only these sites or regions")
 	flags.IntVar(&month, "month", 0, "write the export after this many monthly refreshes")
 	flags.IntVar(&queryCount, "queries", 0, "also write a trace of this many queries")

@@ -214,7 +214,7 @@ func TestRefusedImportLeavesThePreviousVersion(t *testing.T) {
 	cases := formatCases(20, 20)
 	n.importCases(cases)
 	n.startSite()
-	if _, err := n.tryImport(cases+"MRN-x,LUAD,IV,1,aspirin,PR,\n", versions.ImportOptions{}); err == nil || !strings.Contains(err.Error(), "aspirin") {
+	if _, err := n.tryImport(cases+"MRN-x,LUAD,IV,1,newdrug,PR,\n", versions.ImportOptions{}); err == nil || !strings.Contains(err.Error(), "newdrug") {
 		t.Errorf("got %v, expected an error that names the therapy", err)
 	}
 	rekeyed := strings.ReplaceAll(cases, "MRN", "NEW")
@@ -290,7 +290,7 @@ func TestNoPatientIDLeavesTheSite(t *testing.T) {
 	status, err := versions.Withdraw(t.Context(), n.cfg, []string{withdrawnID}, false)
 	require.NoError(t, err)
 	_, unknownErr := versions.Withdraw(t.Context(), n.cfg, []string{"MRN-mistyped"}, false)
-	_, rowErr := n.tryImport(cases+"MRN-bad,LUAD,IX,1,platinum,PR,\n", versions.ImportOptions{})
+	_, rowErr := n.tryImport(cases+"MRN-bad,LUAD,IV,1,platinum,Improved,\n", versions.ImportOptions{})
 	_, rekeyedErr := n.tryImport(strings.ReplaceAll(cases, "MRN", "MRN-new"), versions.ImportOptions{})
 	if unknownErr == nil || rowErr == nil || rekeyedErr == nil {
 		t.Fatalf("expected three errors, got %v, %v and %v", unknownErr, rowErr, rekeyedErr)

@@ -42,10 +42,10 @@ func (r *Result) completeCourse(course *cohort.Course, followUp timeline.FollowU
 	var results [profile.EndpointCount]timeline.LandmarkResult
 	results[noNextTreatmentIndex], results[aliveIndex] = followUp.DecideNoNextTreatment(), followUp.DecideAlive()
 	for index, result := range results {
-		if result == timeline.Undecided || r.isEndpointUnrecorded[index] {
+		if index == responseIndex || r.isEndpointUnrecorded[index] {
 			continue
 		}
-		course.Outcomes[index] = cohort.NewOutcome(result != timeline.Failure)
+		course.Outcomes[index] = result.GetOutcome()
 		if result == timeline.PresumedSuccess {
 			r.presumedCounts[index]++
 		}

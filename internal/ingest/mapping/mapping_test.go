@@ -22,9 +22,6 @@ func TestResolve(t *testing.T) {
 		term     Term
 		expected string
 	}{
-		{m.ResolveDrug, NewTerm("5fu"), "fluoropyrimidine"},
-		{m.ResolveDrug, NewTerm("Anti-PD1"), "anti_pd1"},
-		{m.ResolveDrug, Term{Codes: []string{"3639"}, Names: []string{"taxane"}}, Other},
 		{m.ResolveDiagnosis, Term{Codes: []string{"c349"}}, "NSCLC"},
 		{m.ResolveOutcome, NewTerm("Partial Response (PR)"), PartialResponse},
 		{m.ResolveOutcome, NewTerm("ne"), ProgressiveDisease},
@@ -38,6 +35,34 @@ func TestResolve(t *testing.T) {
 	}
 }
 
+func TestResolveDrugsPrefersTheMappingToTheDictionary(t *testing.T) {
+	m, err := parseText("version = 1\n[drugs]\n5-FU = 'Fluoropyrimidine'\n3639 = 'Other'\nmegestrol = 'ignore'\n'arm B' = 'platinum + Keytruda'\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		term         Term
+		expected     string
+		missingCount int
+	}{
+		{NewTerm("5fu"), "fluorouracil", 0},
+		{NewTerm("Anti-PD1"), "anti_pd1", 0},
+		{Term{Codes: []string{"3639"}, Names: []string{"taxane"}}, Other, 0},
+		{NewTerm("Megace 40 mg tablet"), "", 0},
+		{NewTerm("Arm B + Zofran"), "platinum+pembrolizumab", 0},
+		{NewTerm("CAPOX / XY-1"), "capecitabine+oxaliplatin+xy-1", 1},
+	} {
+		drugs, missing := m.ResolveDrugs(test.term)
+		var names []string
+		for _, resolved := range drugs {
+			names = append(names, resolved.Name)
+		}
+		if strings.Join(names, "+") != test.expected || len(missing) != test.missingCount {
+			t.Errorf("%v: got %q and the missing entries %v, expected %q and %d", test.term, names, missing, test.expected, test.missingCount)
+		}
+	}
+}
+
 func TestResolveNeverGuesses(t *testing.T) {
 	m := &Mapping{Definition: profile.DefaultDefinition()}
 	for _, test := range []struct {
@@ -45,7 +70,6 @@ func TestResolveNeverGuesses(t *testing.T) {
 		term       Term
 		suggestion string
 	}{
-		{m.ResolveDrug, NewTerm("cisplatin"), "platinum"},
 		{m.ResolveDiagnosis, Term{Codes: []string{"ES"}}, ""},
 		{m.ResolveOutcome, NewTerm("Improved"), ""},
 		{m.ResolveOutcome, NewTerm("PR?"), ""},

@@ -91,11 +91,6 @@ func IsMissingValue(text string) bool {
 	return false
 }
 
-// ResolveDrug returns a network therapy, Other, Ignore or a *MissingError.
-func (m *Mapping) ResolveDrug(term Term) (string, error) {
-	return resolveTerm("drugs", m.Drugs, term, m.Definition.NormalizeTherapy, `a network therapy, "other" or "ignore"`)
-}
-
 // ResolveDiagnosis returns an OncoTree code, Ignore or a *MissingError.
 func (m *Mapping) ResolveDiagnosis(term Term) (string, error) {
 	return resolveTerm("diagnoses", m.Diagnoses, term, m.Definition.Vocabulary.NormalizeCancerType, `an OncoTree code or "ignore"`)

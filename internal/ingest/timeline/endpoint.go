@@ -1,6 +1,10 @@
 package timeline
 
-import "math"
+import (
+	"math"
+
+	"tolvera.example/oncopool/internal/site/cohort"
+)
 
 // Landmarks of the endpoints, in days after the start of a course.
 const (
@@ -23,6 +27,14 @@ const (
 	// PresumedSuccess has follow-up to half the landmark only. It is wrong if a death is unrecorded.
 	PresumedSuccess
 )
+
+// GetOutcome returns what a course stores for r.
+func (r LandmarkResult) GetOutcome() cohort.Outcome {
+	if r == Undecided {
+		return cohort.OutcomeUnknown
+	}
+	return cohort.NewOutcome(r != Failure)
+}
 
 // FollowUp holds the dates that decide a course's landmark endpoints. Each can be unknown.
 type FollowUp struct {

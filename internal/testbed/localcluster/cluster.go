@@ -201,7 +201,7 @@ func (c *Cluster) describe(start StartOptions) {
 	if options.CasesDir == "" {
 		c.Manifest.Synthetic = &manifest.Synthetic{
 			SiteCount: options.SiteCount, RegionCount: options.RegionCount, Seed: options.Seed, MaxCaseCount: options.MaxCaseCount,
-			HasTestResults: options.HasTestResults,
+			HasTestResults: options.HasTestResults, HasDensePanel: options.HasDensePanel,
 		}
 	}
 	isOffline := c.plan.selectOfflineSites()

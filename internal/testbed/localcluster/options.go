@@ -19,6 +19,7 @@ type Topology struct {
 	Seed           uint64 `json:"seed"`
 	MaxCaseCount   int    `json:"max-cases"`
 	HasTestResults bool   `json:"test-results"`
+	HasDensePanel  bool   `json:"dense-panel"`
 	StoreCount     int    `json:"stores"`
 	// These files are copied into the cluster directory.
 	TherapiesFile   string `json:"therapies"`
@@ -64,8 +65,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--sites %d must be between 1 and %d", o.SiteCount, maxSiteCount)
 	case isSynthetic && (o.RegionCount < 1 || o.RegionCount > o.SiteCount):
 		return fmt.Errorf("--regions %d must be between 1 and --sites %d", o.RegionCount, o.SiteCount)
-	case !isSynthetic && (o.MaxCaseCount != 0 || o.HasTestResults):
-		return errors.New("--max-cases and --test-results apply to synthetic sites, not to --cases")
+	case !isSynthetic && (o.MaxCaseCount != 0 || o.HasTestResults || o.HasDensePanel):
+		return errors.New("--max-cases, --test-results and --dense-panel apply to synthetic sites, not to --cases")
 	case o.StoreCount != 3 && o.StoreCount != 5:
 		return fmt.Errorf("--stores %d must be 3 or 5", o.StoreCount)
 	case o.Budget < 0:

@@ -132,7 +132,7 @@ func (p *plan) validateNames() error {
 func newSyntheticNetwork(topology Topology) (*synth.Network, error) {
 	return synth.NewNetwork(synth.Options{
 		SiteCount: topology.SiteCount, RegionCount: topology.RegionCount, Seed: topology.Seed, MaxCaseCount: topology.MaxCaseCount,
-		HasTestResults: topology.HasTestResults,
+		HasTestResults: topology.HasTestResults, HasDensePanel: topology.HasDensePanel,
 	})
 }
 

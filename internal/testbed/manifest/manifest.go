@@ -57,6 +57,7 @@ type Synthetic struct {
 	Seed           uint64 `json:"seed"`
 	MaxCaseCount   int    `json:"max_case_count,omitempty"`
 	HasTestResults bool   `json:"has_test_results,omitempty"`
+	HasDensePanel  bool   `json:"has_dense_panel,omitempty"`
 }
 
 // Node describes one process.

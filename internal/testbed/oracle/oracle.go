@@ -1,5 +1,6 @@
 // Package oracle counts the matching courses of a case file in the plainest
-// way, as the reference for the packets of a site. It shares no code with the site.
+// way, as the reference for the packets of a site. It shares only the vocabulary and the drug
+// dictionary with the site. It reads canonical case files, whose dates are day offsets with a next_treatment_day.
 package oracle
 
 import (
@@ -17,7 +18,8 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-var columnNames = []string{"patient_id", "cancer_type", "stage", "line", "therapy", "outcome", "biomarkers"}
+var columnNames = []string{"patient_id", "cancer_type", "stage", "line", "therapy", "outcome", "biomarkers",
+	"setting", "regimen", "start_day", "next_treatment_day", "death_day", "last_contact_day", "report_day"}
 
 // Counts is the content of an exact packet. The slices follow the therapy order.
 type Counts struct {
@@ -42,9 +44,10 @@ type criterion struct {
 	line       int
 }
 
+// row is a course of one therapy. A regimen gives one row per therapy.
 type row struct {
 	patient, therapy, line int
-	isResponder            bool
+	outcomes               [profile.EndpointCount]outcome
 	hasTargetAlteration    bool    // in a target gene of therapy
 	criteria               []int32 // every criterion that the row meets
 }
@@ -57,7 +60,9 @@ type Cases struct {
 	criterionIDs   map[criterion]int32
 	rowsOf         []*roaring.Bitmap // by criterion id
 	// parsedFields caches parseField by column and text.
-	parsedFields [7]map[string]parsedField
+	parsedFields [reportColumn + 1]map[string]parsedField
+	// therapyIndexes caches listTherapies by therapy and regimen.
+	therapyIndexes map[[2]string][]int
 }
 
 type parsedField struct {
@@ -74,10 +79,11 @@ func ReadCases(input io.Reader, definition *profile.Definition, isExcluded func(
 	if err != nil {
 		return nil, fmt.Errorf("read header: %w", err)
 	}
-	cases := &Cases{definition: definition, patientIndexes: map[string]int{}, criterionIDs: map[criterion]int32{}}
+	cases := &Cases{definition: definition, patientIndexes: map[string]int{}, criterionIDs: map[criterion]int32{}, therapyIndexes: map[[2]string][]int{}}
 	columns := make([]int, len(columnNames))
 	for index, name := range columnNames {
-		if columns[index] = slices.Index(header, name); columns[index] < 0 {
+		isRequired := index <= lineColumn || index == biomarkersColumn || index > startColumn && index < reportColumn && columns[startColumn] >= 0
+		if columns[index] = slices.Index(header, name); columns[index] < 0 && isRequired {
 			return nil, fmt.Errorf("header has no column %q", name)
 		}
 		cases.parsedFields[index] = map[string]parsedField{}
@@ -92,7 +98,9 @@ func ReadCases(input io.Reader, definition *profile.Definition, isExcluded func(
 			return nil, err
 		}
 		for index, column := range columns {
-			fields[index] = record[column]
+			if column >= 0 {
+				fields[index] = record[column]
+			}
 		}
 		if isExcluded != nil && isExcluded(fields[patientColumn]) {
 			continue
@@ -126,20 +134,28 @@ const (
 	therapyColumn
 	outcomeColumn
 	biomarkersColumn
+	settingColumn
+	regimenColumn
+	startColumn
+	nextTreatmentColumn
+	deathColumn
+	lastContactColumn
+	reportColumn
 )
 
 func (c *Cases) addRow(fields []string) error {
+	therapies, therapyErr := c.listTherapies(fields)
+	outcomes, err := decideOutcomes(fields)
+	if err = errors.Join(therapyErr, err); err != nil || outcomes == [profile.EndpointCount]outcome{} {
+		return err
+	}
 	patient, isKnown := c.patientIndexes[fields[patientColumn]]
 	if !isKnown {
 		patient = len(c.patientIndexes)
 		c.patientIndexes[strings.Clone(fields[patientColumn])] = patient
 	}
-	therapy := slices.IndexFunc(c.definition.Therapies, func(t profile.Therapy) bool { return t.Name == fields[therapyColumn] })
-	outcome := slices.Index([]string{"CR", "PR", "SD", "PD"}, fields[outcomeColumn])
-	if therapy < 0 || outcome < 0 {
-		return fmt.Errorf("unknown therapy %q or outcome %q", fields[therapyColumn], fields[outcomeColumn])
-	}
-	added := row{patient: patient, therapy: therapy, isResponder: outcome < 2, criteria: make([]int32, 0, 12)}
+	added := row{patient: patient, outcomes: outcomes, criteria: make([]int32, 0, 12)}
+	var alteredGenes []string
 	addField := func(column int, text string) error {
 		if text == "" {
 			return nil
@@ -147,14 +163,17 @@ func (c *Cases) addRow(fields []string) error {
 		parsed, err := c.parseField(column, text)
 		added.criteria = append(added.criteria, parsed.criteria...)
 		added.line = max(added.line, parsed.line)
-		added.hasTargetAlteration = added.hasTargetAlteration || slices.Contains(c.definition.Therapies[therapy].TargetGenes, parsed.alteredGene)
+		alteredGenes = append(alteredGenes, parsed.alteredGene)
 		return err
 	}
-	err := errors.Join(addField(cancerTypeColumn, fields[cancerTypeColumn]), addField(stageColumn, fields[stageColumn]), addField(lineColumn, fields[lineColumn]))
+	err = errors.Join(addField(cancerTypeColumn, fields[cancerTypeColumn]), addField(stageColumn, fields[stageColumn]), addField(lineColumn, fields[lineColumn]))
 	for item := range strings.SplitSeq(fields[biomarkersColumn], ";") {
 		err = errors.Join(err, addField(biomarkersColumn, item))
 	}
-	c.rows = append(c.rows, added)
+	for _, added.therapy = range therapies {
+		added.hasTargetAlteration = slices.ContainsFunc(c.definition.Therapies[added.therapy].TargetGenes, func(gene string) bool { return slices.Contains(alteredGenes, gene) })
+		c.rows = append(c.rows, added)
+	}
 	return err
 }
 
@@ -240,7 +259,8 @@ func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isLi
 	lastPatient := -1
 	for _, index := range roaring.FastAnd(required...).ToArray() {
 		row := &c.rows[index]
-		if isListed[row.patient] != isListedCounted || row.hasTargetAlteration && !namesTargetGene(query, c.definition.Therapies[row.therapy]) {
+		result := row.outcomes[query.Endpoint.Index()]
+		if result == noOutcome || isListed[row.patient] != isListedCounted || row.hasTargetAlteration && !namesTargetGene(query, c.definition.Therapies[row.therapy]) {
 			continue
 		}
 		if counts.PatientCount == 0 {
@@ -252,7 +272,7 @@ func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isLi
 		}
 		switch {
 		case countedTherapies&(1<<row.therapy) != 0:
-		case row.isResponder:
+		case result == success:
 			counts.Responders[row.therapy]++
 		default:
 			counts.NonResponders[row.therapy]++
@@ -263,5 +283,5 @@ func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isLi
 }
 
 func namesTargetGene(query profile.Profile, therapy profile.Therapy) bool {
-	return slices.ContainsFunc(query.Biomarkers, func(b profile.Biomarker) bool { return slices.Contains(therapy.TargetGenes, b.Gene) })
+	return slices.ContainsFunc(query.Biomarkers, therapy.IsTargetNamedBy)
 }

@@ -43,6 +43,30 @@ d,COAD,III,3,platinum,SD,
 	}
 }
 
+func TestCountAppliesRegimensAndEndpoints(t *testing.T) {
+	definition := &profile.Definition{Therapies: []profile.Therapy{{Name: "platinum"}, {Name: "taxane"}}, Vocabulary: profile.BuiltinVocabulary()}
+	cases, err := ReadCases(strings.NewReader(`patient_id,cancer_type,stage,line,biomarkers,regimen,outcome,start_day,next_treatment_day,death_day,last_contact_day,report_day
+a,LUAD,,1,,carboplatin+paclitaxel,PR,10,192,,400,
+b,LUAD,,1,,cisplatin,,0,,183,183,91
+c,LUAD,,1,,docetaxel,SD,0,,,91,
+d,LUAD,,1,,docetaxel,,0,,,900,92
+e,LUAD,,1,,docetaxel,CR,9,,8,8,
+f,LUAD,,1,,gemcitabine,CR,0,,,900,
+`), definition, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for endpoint, expected := range map[profile.Endpoint]Counts{
+		profile.EndpointResponse:        {2, []int32{1, 1}, []int32{0, 1}},
+		profile.EndpointNoNextTreatment: {3, []int32{1, 1}, []int32{1, 1}},
+		profile.EndpointAlive:           {2, []int32{1, 1}, []int32{1, 0}},
+	} {
+		if actual := cases.Count(profile.Profile{CancerType: "LUAD", Endpoint: endpoint}, nil); !actual.Equal(expected) {
+			t.Errorf("%s: counts are %+v, expected %+v", endpoint, actual, expected)
+		}
+	}
+}
+
 func TestReadCasesNamesTheInvalidRowOrColumn(t *testing.T) {
 	for input, expected := range map[string]string{
 		"patient_id\n":                       `"cancer_type"`,

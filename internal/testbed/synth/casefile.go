@@ -11,6 +11,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/internal/ingest/timeline"
 )
 
 // WriteCaseFiles writes the given month of sites to directory/REGION/SITE.csv, in parallel.
@@ -50,10 +52,10 @@ func (site *Site) writeCaseFile(path string, month int) error {
 // WriteCSV writes the site's export of the given month in the case file format.
 func (site *Site) WriteCSV(output io.Writer, month int) error {
 	writer := bufio.NewWriterSize(output, 1<<18)
-	rows := []byte("patient_id,cancer_type,stage,line,therapy,outcome,biomarkers\n")
+	rows := []byte("patient_id,cancer_type,stage,line,therapy,outcome,biomarkers,regimen,start_day,next_treatment_day,death_day,last_contact_day,report_day\n")
 	for patient := range site.generatePatients(month) {
-		for _, course := range patient.Courses {
-			rows = appendRow(rows, patient, course)
+		for index := range patient.Courses {
+			rows = appendRow(rows, patient, index)
 		}
 		if _, err := writer.Write(rows); err != nil {
 			return err
@@ -63,7 +65,8 @@ func (site *Site) WriteCSV(output io.Writer, month int) error {
 	return writer.Flush()
 }
 
-func appendRow(row []byte, patient *Patient, course Course) []byte {
+func appendRow(row []byte, patient *Patient, courseIndex int) []byte {
+	course, followUp := &patient.Courses[courseIndex], patient.getFollowUp(courseIndex)
 	row = strconv.AppendInt(append(row, 'P'), int64(patient.Number), 10)
 	row = append(append(row, ','), patient.CancerType...)
 	row = append(append(append(row, ','), patient.Stage...), ',')
@@ -77,6 +80,12 @@ func appendRow(row []byte, patient *Patient, course Course) []byte {
 			row = append(row, ';')
 		}
 		row = append(append(append(row, biomarker.Gene...), ':'), biomarker.Variant...)
+	}
+	row = append(append(row, ','), course.Regimen...)
+	for _, day := range [...]timeline.Date{followUp.Start, followUp.NextTreatment, followUp.Death, followUp.LastContact, followUp.Report} {
+		if row = append(row, ','); day.IsKnown {
+			row = strconv.AppendInt(row, int64(day.First), 10)
+		}
 	}
 	return append(row, '\n')
 }

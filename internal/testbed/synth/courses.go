@@ -3,6 +3,7 @@ package synth
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"tolvera.example/oncopool/internal/site/cohort"
 )
@@ -12,10 +13,12 @@ func (site *Site) ListCourses(month int) []cohort.Course {
 	var courses []cohort.Course
 	for patient := range site.generatePatients(month) {
 		patientID, biomarkers := "P"+strconv.Itoa(patient.Number), slices.Clone(patient.Biomarkers)
-		for _, course := range patient.Courses {
+		for index, course := range patient.Courses {
+			drugs, followUp := strings.Split(course.Regimen, "+"), patient.getFollowUp(index)
 			courses = append(courses, cohort.Course{
 				PatientID: patientID, CancerType: patient.CancerType, Stage: patient.Stage, Line: course.Line,
-				Therapy: course.Therapy, Outcomes: cohort.Outcomes{cohort.NewOutcome(course.Outcome == "CR" || course.Outcome == "PR")}, Biomarkers: biomarkers,
+				Therapy: course.Therapy, Drugs: drugs, IsCombination: len(drugs) > 1, Biomarkers: biomarkers,
+				Outcomes: cohort.Outcomes{cohort.NewOutcome(course.isResponse()), followUp.DecideNoNextTreatment().GetOutcome(), followUp.DecideAlive().GetOutcome()},
 			})
 		}
 	}

@@ -62,6 +62,11 @@ var getModel = sync.OnceValue(func() *patientModel {
 			if !isListed {
 				use = offLabelUse
 			}
+			if effect, hasEffect := subtypeEffects[row.code]; hasEffect {
+				if use.responseRate = scaleOdds(use.responseRate, effect.oddsRatio); therapy == effect.therapy {
+					use.weight *= effect.weightRatio
+				}
+			}
 			compiled.therapies[therapy] = use
 		}
 		model.cancerTypes = append(model.cancerTypes, compiled)

@@ -35,6 +35,10 @@ type Options struct {
 	// questions find patients. It is off by default because Traffic asks for none of them and the
 	// published measurements use the default cohort (journal/report-notation.md).
 	HasTestResults bool
+	// HasDensePanel raises the mean alteration count from about 2 to 7, as with a panel of hundreds of genes.
+	// Use it to size a site's import and catalog. It is off by default because the profiles grow with the square
+	// of that count, which slows the start of a large cluster (journal/course-derivation.md).
+	HasDensePanel bool
 }
 
 // Network describes the sites. Cases are generated on demand, for any site alone.
@@ -52,6 +56,7 @@ type Site struct {
 	regionIndex      int
 	seed, regionSeed uint64
 	hasTestResults   bool
+	hasDensePanel    bool
 	plantedIndexes   []int // into plantedTable
 }
 
@@ -95,7 +100,7 @@ func NewNetwork(options Options) (*Network, error) {
 			Region:      region,
 			CaseCount:   int(math.Round(smallest * math.Pow(float64(maxCaseCount)/smallest, quantile))),
 			regionIndex: regionIndex, seed: random.Uint64(), regionSeed: regionSeeds[regionIndex],
-			hasTestResults: options.HasTestResults,
+			hasTestResults: options.HasTestResults, hasDensePanel: options.HasDensePanel,
 		})
 	}
 	network.plantVariants()

@@ -47,20 +47,29 @@ type Patient struct {
 	Stage      string // empty when unknown
 	Biomarkers []profile.Biomarker
 	Courses    []Course
+	// The days count from the diagnosis. With HasDied, LastContactDay is the day of death.
+	ReportDay, LastContactDay int32
+	HasDied                   bool
 
 	driverCount int // leading elements of Biomarkers that are not passengers
 }
 
 // Course is one treatment course.
 type Course struct {
-	Line    int // 0 when unknown
-	Therapy string
-	Outcome string // CR, PR, SD or PD
+	Line     int // 0 when unknown
+	Therapy  string
+	Regimen  string // generic names joined by "+"
+	StartDay int32
+	Outcome  string // CR, PR, SD or PD
 	// TrueResponseRate is the ground truth: the probability of a response at a
 	// site with no site effect. Its mean over the courses that match a profile
 	// is the value that pooling estimates.
 	TrueResponseRate float64
+
+	therapyIndex int
 }
+
+func (course *Course) isResponse() bool { return course.Outcome == "CR" || course.Outcome == "PR" }
 
 // patientGenerator holds one site's case mix, practice and site effects.
 type patientGenerator struct {
@@ -98,7 +107,7 @@ func (site *Site) newGenerator() *patientGenerator {
 	return generator
 }
 
-// drawPatient overwrites every field of patient except Number.
+// drawPatient overwrites the tumor and the courses of patient.
 func (generator *patientGenerator) drawPatient(patient *Patient, random *rand.Rand) {
 	cancerType := &generator.model.cancerTypes[drawWeightedIndex(random, generator.cancerTypeWeights)]
 	stageIndex := drawWeightedIndex(random, stageWeights)
@@ -119,10 +128,16 @@ func (generator *patientGenerator) drawPatient(patient *Patient, random *rand.Ra
 	patient.Courses = patient.Courses[:0]
 	lineIndex := drawWeightedIndex(random, lineWeights)
 	for len(patient.Courses) == 0 || (len(patient.Courses) < 3 && random.Float64() < furtherCourseShare) {
-		therapy := drawWeightedIndex(random, weights[:])
+		lineAdjusted := weights
+		for therapy := range lineAdjusted {
+			for range lineIndex {
+				lineAdjusted[therapy] *= laterLineWeightRatios[therapy]
+			}
+		}
+		therapy := drawWeightedIndex(random, lineAdjusted[:])
 		weights[therapy] /= 5 // a repeated therapy is possible but less likely
 		course := Course{
-			Line: lineIndex + 1, Therapy: therapyNames[therapy],
+			Line: lineIndex + 1, Therapy: therapyNames[therapy], therapyIndex: therapy,
 			TrueResponseRate: scaleOdds(uses[therapy].responseRate, stageOddsRatios[stageIndex]*lineOddsRatios[lineIndex]),
 		}
 		course.Outcome = drawOutcome(random, scaleOdds(course.TrueResponseRate, generator.oddsRatios[therapy]))
@@ -148,8 +163,8 @@ func drawOutcome(random *rand.Rand, responseRate float64) string {
 }
 
 // generatePatients yields the site's export of the given month, 0 being the
-// first. Each later month adds patients and courses, withdraws a few patients
-// and corrects a few outcomes. The yielded value is reused between iterations.
+// first. Each later month adds patients and courses, withdraws a few patients,
+// corrects a few outcomes and extends the follow-up. The yielded value is reused between iterations.
 func (site *Site) generatePatients(month int) iter.Seq[*Patient] {
 	return func(yield func(*Patient) bool) {
 		patient := &Patient{}
@@ -163,11 +178,15 @@ func (site *Site) generatePatients(month int) iter.Seq[*Patient] {
 			}
 		}
 		generator := site.newGenerator()
-		random := rand.New(rand.NewPCG(site.seed, 4))
+		random, followUpRandom, panelRandom := rand.New(rand.NewPCG(site.seed, 4)), rand.New(rand.NewPCG(site.seed, 7)), rand.New(rand.NewPCG(site.seed, 8))
 		lastNumber := site.CaseCount + month*max(1, int(monthlyGrowth*float64(site.CaseCount)))
 		for patient.Number < lastNumber {
 			patient.Number++
 			generator.drawPatient(patient, random)
+			drawFollowUp(patient, month, followUpRandom)
+			if site.hasDensePanel {
+				addPanelFindings(patient, site.regionIndex, panelRandom)
+			}
 			if applyRefreshes(patient, month, random) && !yield(patient) {
 				return
 			}
@@ -177,9 +196,14 @@ func (site *Site) generatePatients(month int) iter.Seq[*Patient] {
 
 func setPlantedPatient(patient *Patient, plantedIndex, courseIndex int) {
 	row, planted := plantedTable[plantedIndex], plantedCourses[courseIndex]
-	course := Course{Line: 2, Therapy: therapyNames[platinum], Outcome: planted.outcome, TrueResponseRate: 0.25}
+	course := Course{Line: 2, therapyIndex: platinum, Outcome: planted.outcome, TrueResponseRate: 0.25}
 	if planted.isTargeted {
-		course.Therapy, course.TrueResponseRate = therapyNames[row.therapy], 5.0/6
+		course.therapyIndex, course.TrueResponseRate = row.therapy, 5.0/6
+	}
+	course.Therapy, course.Regimen = therapyNames[course.therapyIndex], regimenTable[course.therapyIndex][0]
+	// Every endpoint has the same outcome.
+	if patient.LastContactDay, patient.HasDied = meanResponderDuration, !course.isResponse(); patient.HasDied {
+		patient.LastContactDay = meanNonResponderDuration
 	}
 	patient.CancerType, patient.Stage = row.cancerType, "IV"
 	patient.Biomarkers = append(patient.Biomarkers[:0], profile.Biomarker{Gene: row.gene, Variant: row.variant})
@@ -193,7 +217,7 @@ func applyRefreshes(patient *Patient, month int, random *rand.Rand) bool {
 	correctionMonth := random.Float64() / monthlyChangeShare
 	lateCourseMonth := random.Float64() / monthlyLateCourseShare
 	if correctionMonth < float64(month) {
-		if first := &patient.Courses[0]; first.Outcome == "CR" || first.Outcome == "PR" {
+		if first := &patient.Courses[0]; first.isResponse() {
 			first.Outcome = "SD"
 		} else {
 			first.Outcome = "PR"
@@ -201,6 +225,7 @@ func applyRefreshes(patient *Patient, month int, random *rand.Rand) bool {
 	}
 	const lateCourseMonthCount = 24
 	if len(patient.Courses) > 1 && lateCourseMonth < lateCourseMonthCount && lateCourseMonth >= float64(month) {
+		patient.LastContactDay, patient.HasDied = patient.Courses[len(patient.Courses)-1].StartDay-1, false
 		patient.Courses = patient.Courses[:len(patient.Courses)-1]
 	}
 	return withdrawalMonth >= float64(month)

@@ -2,6 +2,7 @@ package synth
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -9,7 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"tolvera.example/oncopool/internal/ingest/importer"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func newTestNetwork(t testing.TB, options Options) *Network {
@@ -154,6 +158,42 @@ func TestRefreshKeepsMostPatientsAndHasEveryKindOfChange(t *testing.T) {
 	for _, kind := range []string{"added", "extended", "corrected", "withdrawn"} {
 		if count := changeCounts[kind]; count == 0 || count > site.CaseCount/20 {
 			t.Errorf("%d patients were %s, expected 1 to 5%% of %d", count, kind, site.CaseCount)
+		}
+	}
+}
+
+func TestListCoursesEqualsTheImportOfTheCaseFile(t *testing.T) {
+	sites := newTestNetwork(t, Options{SiteCount: 3, RegionCount: 1, Seed: 1, MaxCaseCount: 8000, HasDensePanel: true}).Sites
+	directory := t.TempDir()
+	require.NoError(t, WriteCaseFiles(directory, sites, 1))
+	var courseCount, biomarkerCount, censoredCount int
+	for _, site := range sites {
+		export, err := importer.Read(site.GetCasePath(directory), importer.Options{Definition: profile.DefaultDefinition()})
+		require.NoError(t, err)
+		for index, course := range site.ListCourses(1) {
+			if fmt.Sprint(course) != fmt.Sprint(export.Courses[index]) {
+				t.Fatalf("course %d is %v, but the import has %v", index, course, export.Courses[index])
+			}
+			courseCount, biomarkerCount = courseCount+1, biomarkerCount+len(course.Biomarkers)
+			if slices.Contains(course.Outcomes[:], cohort.OutcomeUnknown) {
+				censoredCount++
+			}
+		}
+	}
+	if biomarkerCount < 6*courseCount || censoredCount < courseCount/20 || censoredCount > courseCount/4 {
+		t.Errorf("%d courses have %d biomarkers, and %d lack an outcome; expected at least 6 each, and 5 to 25%%", courseCount, biomarkerCount, censoredCount)
+	}
+}
+
+func TestLineAndSubtypeChangeTheChoiceOfTherapy(t *testing.T) {
+	counts := map[string]float64{}
+	for _, course := range newTestNetwork(t, Options{SiteCount: 1, RegionCount: 1, Seed: 1, MaxCaseCount: 50_000}).Sites[0].ListCourses(0) {
+		counts[fmt.Sprint(course.CancerType, course.Line, course.Therapy)]++
+	}
+	getTaxaneOdds := func(stratum string) float64 { return counts[stratum+"taxane"] / counts[stratum+"platinum"] }
+	for _, stratum := range []string{"LUAD2", "LUSC1"} {
+		if ratio := getTaxaneOdds(stratum) / getTaxaneOdds("LUAD1"); !(ratio > 1.5) {
+			t.Errorf("the odds of taxane in %s are %.2f times those in LUAD1, expected over 1.5", stratum, ratio)
 		}
 	}
 }

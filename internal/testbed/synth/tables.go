@@ -26,6 +26,21 @@ var therapyNames = [therapyCount]string{
 	"alk_inhibitor", "braf_mek_inhibitor", "her2_therapy", "parp_inhibitor", "kras_inhibitor", "endocrine",
 }
 
+// laterLineWeightRatios multiplies a therapy's choice weight for each line after the first.
+// Later lines respond less, so the line confounds a comparison of therapies.
+var laterLineWeightRatios = [therapyCount]float64{0.6, 1.6, 0.9, 1.1, 1.5, 0.8, 0.8, 1, 0.9, 1.5, 2, 0.6}
+
+// subtypeEffects confound a query for a parent cancer type: the subtype has
+// other response odds than its siblings, and gets one therapy more often.
+var subtypeEffects = map[string]struct {
+	oddsRatio   float64
+	therapy     int
+	weightRatio float64
+}{
+	"LUSC": {0.7, taxane, 2.5}, "ILC": {0.6, endocrine, 2}, "READ": {1.4, fluoropyrimidine, 1.6},
+	"ODG": {2, platinum, 2.5}, "PRCC": {0.5, antiVEGF, 2}, "CCOV": {0.4, antiVEGF, 2}, "USC": {0.7, taxane, 1.6},
+}
+
 // percentages maps a name to a frequency in percent.
 type percentages map[string]float64
 
