@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"unicode"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -127,37 +129,43 @@ func newFailureCard(webURL string, subject tumor, err error) card {
 }
 
 func newAnswerCard(webURL string, subject tumor, answer *client.Answer) card {
-	summary, paragraphs := answer.Message+": "+answer.Profile.String(), []string{escapeMarkdown(answer.Message)}
-	if len(answer.Ranking) > 0 {
-		summary = fmt.Sprintf("%s ranks first by observed response for %s", answer.Ranking[0].Therapy, answer.Profile)
-		if answer.Separation != "clear" {
-			summary = fmt.Sprintf("%s ranks first, with no clear lead, for %s", answer.Ranking[0].Therapy, answer.Profile)
-		}
-		paragraphs = append(paragraphs, formatRanking(answer.Ranking))
-	} else {
-		paragraphs = append(paragraphs, "**Reasons** "+escapeMarkdown(strings.ReplaceAll(strings.Join(answer.Reasons, ", "), "_", " ")))
+	view := answertext.NewView(answer)
+	verdict := strings.Join(append([]string{view.Headline + "."}, view.Caveats...), " ")
+	paragraphs := []string{"**" + escapeMarkdown(verdict) + "**"}
+	addText := func(text string) { paragraphs = append(paragraphs, escapeMarkdown(text)) }
+	for _, reason := range view.Reasons {
+		addText(reason.Text)
 	}
-	if answer.HasOffset() {
-		paragraphs = append(paragraphs, client.OffsetNotice)
+	for _, warning := range view.Warnings {
+		paragraphs = append(paragraphs, "**Warning** "+escapeMarkdown(warning))
 	}
-	for _, warning := range answer.Warnings {
-		paragraphs = append(paragraphs, "**Warning** "+escapeMarkdown(warning.Message))
+	paragraphs = append(paragraphs, "**Endpoint** "+escapeMarkdown(view.Endpoint))
+	if view.HasFigures() {
+		paragraphs = append(paragraphs, formatTable(slices.Concat(view.Ranked, view.Unranked)))
 	}
-	paragraphs = append(paragraphs, describeTumor(subject),
-		fmt.Sprintf("Sites: %d included, %d abstained, %d refused, %d missing. These are observed response rates, not proof of benefit.",
-			len(answer.Included), len(answer.Abstained), len(answer.Refused), len(answer.Missing)))
+	paragraphs = append(paragraphs, describeTumor(subject))
+	for _, note := range view.Notes {
+		addText(note)
+	}
+	for _, figure := range view.Coverage {
+		addText(figure.String())
+	}
+	for _, group := range view.UnheardSites {
+		addText(group.String())
+	}
+	// A client can show the summary alone, so the caveats follow the headline as far as they fit.
+	summary := strings.Join(append([]string{fmt.Sprintf("%s (%s).", view.Headline, answer.Profile.CancerType)}, view.Caveats...), " ")
 	return newCard(summary, paragraphs...).withLink("Open the saved answer", webURL, url.Values{"query": {answer.QueryID}})
 }
 
-func formatRanking(ranking []client.RankedTherapy) string {
-	table := "| Therapy | Response | 95% interval | Patients | Sites |\n|---|---|---|---|---|"
-	for _, entry := range ranking {
-		name := escapeMarkdown(entry.Therapy)
-		if entry.TiedWithLeader {
-			name += " (tied)"
+func formatTable(rows []answertext.ViewRow) string {
+	columnNames := append(answertext.ListColumnNames(), "Note")
+	table := "| " + strings.Join(columnNames, " | ") + " |\n|" + strings.Repeat("---|", len(columnNames))
+	for _, row := range rows {
+		table += "\n|"
+		for _, cell := range append(row.ListCells(), row.Note) {
+			table += " " + escapeMarkdown(cell) + " |"
 		}
-		table += fmt.Sprintf("\n| %s | %.0f%% | %.0f to %.0f%% | about %d | %d |",
-			name, 100*entry.ResponseRate, 100*entry.Lower, 100*entry.Upper, entry.PatientCount, entry.SiteCount)
 	}
 	return table
 }

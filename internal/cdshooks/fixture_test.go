@@ -69,7 +69,9 @@ func writeKeySet(t testing.TB, key any) string {
 func newFixture(t testing.TB, overrides ...func(*Options)) *fixture {
 	f := &fixture{t: t, key: generateKey(t), status: http.StatusOK, answer: client.Answer{
 		QueryID: "q-1", Status: client.StatusSuggestion, Separation: "clear", Profile: profile.Profile{CancerType: "LUAD"},
-		Ranking: []client.RankedTherapy{{Therapy: "egfr_inhibitor", ResponseRate: 0.7, Lower: 0.6, Upper: 0.8, PatientCount: 100, SiteCount: 9}},
+		Headline: "egfr_inhibitor ranks first, with a clear lead. It was mostly given in combination.", Warnings: []client.Warning{{Message: "a warning"}},
+		Unranked: []client.RankedTherapy{{Therapy: "endocrine", Reason: "other_cancer", Note: "It treats another cancer"}},
+		Ranking:  []client.RankedTherapy{{Therapy: "egfr_inhibitor", ResponseRate: 0.7, Lower: 0.6, Upper: 0.8, PatientCount: 100, SiteCount: 9}},
 	}}
 	coordinator := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)

@@ -49,8 +49,13 @@ func TestOpeningAChartSendsNothing(t *testing.T) {
 func TestSelectingACancerDrugSendsOnlyTheProfile(t *testing.T) {
 	f := newFixture(t)
 	cards := f.getCards(outcomesPath, newOrderSelect("osimertinib 80 MG Oral Tablet", lungCancer, lungFindings...))
-	if len(cards) != 1 || !strings.HasPrefix(cards[0].Summary, "egfr_inhibitor ranks first by") || !strings.Contains(cards[0].Detail, "| 70% | 60 to 80% |") {
-		t.Errorf("got %+v, expected the ranking", cards)
+	if len(cards) != 1 || cards[0].Summary != "egfr_inhibitor ranks first, with a clear lead (LUAD). It was mostly given in combination." {
+		t.Fatalf("got %+v, expected the headline with its caveat", cards)
+	}
+	for _, text := range []string{`| 1 | egfr\_inhibitor | 70% | 60\-80% |`, "| none | endocrine |", "It treats another cancer", "a warning", "Complete or partial response"} {
+		if !strings.Contains(cards[0].Detail, text) {
+			t.Errorf("the detail lacks %q: %s", text, cards[0].Detail)
+		}
 	}
 	expected := regexp.MustCompile(`^{"query_id":"q-[a-z2-7]{26}","timeout_ms":\d+,` +
 		`"profile":{"cancer_type":"LUAD","biomarkers":\[{"gene":"EGFR","variant":"L858R"}\],"stage":"IV"}}$`)

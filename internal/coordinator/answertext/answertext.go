@@ -1,4 +1,4 @@
-// Package answertext renders an answer for a terminal.
+// Package answertext puts an answer into words for every display, and renders it for a terminal.
 package answertext
 
 import (
@@ -16,20 +16,8 @@ import (
 	"tolvera.example/oncopool/client"
 )
 
-const (
-	plotWidth          = 26 // columns for 0% to 100%, in steps of 4 points
-	maxListedSiteCount = 8  // per reason; the JSON document lists all
-)
-
-var reasonExplanations = map[string]string{
-	"site_coverage":         "Too few of the network's sites replied. Try again later.",
-	"evidence_coverage":     "Sites that were not heard may hold too many of the matching patients. Try again later.",
-	"budget_exhausted":      "Sites with matching patients have spent their disclosure budget. A broader profile may cost them nothing.",
-	"decisive_site_missing": "The evidence is sparse, and a site that was not heard could change the result. Try again later.",
-	"too_few_sites":         "Too few sites hold enough matching patients. Try a broader profile.",
-	"too_few_patients":      "No therapy was given to enough matching patients. Try a broader profile.",
-	"no_clear_benefit":      "No therapy stands out from the average response rate.",
-}
+// plotWidth is the number of columns for 0% to 100%, in steps of 4 points.
+const plotWidth = 26
 
 // Write writes answer as text. Control characters in its strings are replaced,
 // so that they cannot act on the terminal.
@@ -42,20 +30,24 @@ func Write(writer io.Writer, answer *client.Answer) error {
 	if len(answer.Profile.PriorTherapies) > 0 {
 		fmt.Fprintf(text, "Prior:    %s\n", strings.Join(answer.Profile.PriorTherapies, ", "))
 	}
-	fmt.Fprintf(text, "\n%s\n", answer.Message)
-	for _, reason := range answer.Reasons {
-		fmt.Fprintf(text, "  %s: %s\n", reason, cmp.Or(reasonExplanations[reason], "See the documentation."))
+	view := NewView(answer)
+	fmt.Fprintf(text, "Endpoint: %s\n\n%s\n", view.Endpoint, view.Headline)
+	for _, caveat := range view.Caveats {
+		fmt.Fprintf(text, "  %s\n", caveat)
 	}
-	if len(answer.Ranking) > 0 {
-		writeRanking(text, answer.Ranking)
+	for _, reason := range view.Reasons {
+		fmt.Fprintf(text, "  %s: %s\n", reason.Code, reason.Text)
 	}
-	if answer.HasOffset() {
-		fmt.Fprintf(text, "\n%s\n", client.OffsetNotice)
+	if view.CanRetry {
+		text.WriteString("  Ask again once the sites are back.\n")
 	}
-	for _, warning := range answer.Warnings {
-		fmt.Fprintf(text, "\nWarning: %s\n", warning.Message)
+	for _, warning := range view.Warnings {
+		fmt.Fprintf(text, "\nWarning: %s\n", warning)
 	}
-	writeCoverage(text, answer)
+	if view.HasFigures() {
+		writeFigures(text, view)
+	}
+	writeCoverage(text, answer, view)
 	return writePrintable(writer, text)
 }
 
@@ -69,19 +61,35 @@ func writePrintable(writer io.Writer, text *bytes.Buffer) error {
 	return err
 }
 
-func writeRanking(text *bytes.Buffer, ranking []client.RankedTherapy) {
+func writeFigures(text *bytes.Buffer, view *AnswerView) {
 	text.WriteByte('\n')
-	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "#\tTherapy\tResponse\t95%% interval\tPatients\tSites\t0%%%*s\n", plotWidth, "100%")
-	for index, entry := range ranking {
-		rank := fmt.Sprint(index + 1)
-		if entry.TiedWithLeader || (index == 0 && slices.ContainsFunc(ranking, func(e client.RankedTherapy) bool { return e.TiedWithLeader })) {
-			rank = "1="
-		}
-		fmt.Fprintf(table, "%s\t%s\t%.0f%%\t%.0f-%.0f%%\t~%d\t%d\t|%s|\n", rank, entry.Therapy,
-			100*entry.ResponseRate, 100*entry.Lower, 100*entry.Upper, entry.PatientCount, entry.SiteCount, plotInterval(entry))
+	rows, table := slices.Concat(view.Ranked, view.Unranked), tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s\t0%%%*s\n", strings.Join(ListColumnNames(), "\t"), plotWidth, "100%")
+	for _, row := range rows {
+		fmt.Fprintf(table, "%s\t|%s|\n", strings.Join(row.ListCells(), "\t"), plotInterval(row.RankedTherapy))
 	}
 	_ = table.Flush() // a bytes.Buffer does not fail
+	var notes []string
+	for _, row := range rows {
+		if row.Note != "" {
+			notes = append(notes, row.Therapy+": "+row.Note)
+		}
+	}
+	for _, paragraph := range [][]string{notes, view.Notes} {
+		if len(paragraph) > 0 {
+			fmt.Fprintf(text, "\n%s\n", strings.Join(paragraph, "\n"))
+		}
+	}
+}
+
+// ListColumnNames returns the headings of a table in text.
+func ListColumnNames() []string {
+	return []string{"Rank", "Therapy", "Rate", "95% interval", "Patients", "Sites", "Combined"}
+}
+
+// ListCells returns the row's text for each of ListColumnNames.
+func (r *ViewRow) ListCells() []string {
+	return []string{cmp.Or(r.RankText, "none"), r.Therapy, r.RateText, r.IntervalText, fmt.Sprint("~", r.PatientCount), fmt.Sprint(r.SiteCount), cmp.Or(r.CombinationText, "unknown")}
 }
 
 func plotInterval(entry client.RankedTherapy) []byte {
@@ -94,49 +102,17 @@ func plotInterval(entry client.RankedTherapy) []byte {
 	return plot
 }
 
-// formatCoverage rounds down, so that a coverage below its requirement never prints as equal to it.
-func formatCoverage(share float64) string {
-	return fmt.Sprintf("%.0f%%", math.Floor(100*share+1e-9))
-}
-
-func writeCoverage(text *bytes.Buffer, answer *client.Answer) {
-	coverage := answer.Coverage
-	fmt.Fprintf(text, "\nCoverage: %s of sites (%s required), %s of matching patients (%s required)\n",
-		formatCoverage(coverage.Site), formatCoverage(coverage.RequiredSite), formatCoverage(coverage.Evidence), formatCoverage(coverage.RequiredEvidence))
-	fmt.Fprintf(text, "Sites:    %d included, %d abstained (too few matches), %d refused, %d missing\n",
+func writeCoverage(text *bytes.Buffer, answer *client.Answer, view *AnswerView) {
+	text.WriteByte('\n')
+	for _, figure := range view.Coverage {
+		fmt.Fprintln(text, figure)
+	}
+	fmt.Fprintf(text, "Sites: %d included, %d abstained (too few matches), %d refused, %d missing\n",
 		len(answer.Included), len(answer.Abstained), len(answer.Refused), len(answer.Missing))
-	writeUnheardSites(text, "Refused:", answer.Refused)
-	writeUnheardSites(text, "Missing:", answer.Missing)
+	for _, group := range view.UnheardSites {
+		fmt.Fprintln(text, " ", group)
+	}
 	if age := answer.EvidenceAge; age != nil {
 		fmt.Fprintf(text, "Evidence: imported %s\n", strings.Join(slices.Compact([]string{age.Oldest.Format(time.DateOnly), age.Newest.Format(time.DateOnly)}), " to "))
-	}
-}
-
-// writeUnheardSites writes one line per reason, those that may hold matching cases first.
-func writeUnheardSites(text *bytes.Buffer, label string, sites []client.UnheardSite) {
-	namesByNote := map[string][]string{}
-	var notes []string
-	for _, mayHoldCases := range []bool{true, false} {
-		for _, site := range sites {
-			if site.MayHoldCases != mayHoldCases {
-				continue
-			}
-			note := site.Reason + "; could not have contributed"
-			if mayHoldCases {
-				note = site.Reason + "; may hold matching cases"
-			}
-			if namesByNote[note] == nil {
-				notes = append(notes, note)
-			}
-			namesByNote[note] = append(namesByNote[note], site.Site)
-		}
-	}
-	for _, note := range notes {
-		names := namesByNote[note]
-		list := strings.Join(names[:min(len(names), maxListedSiteCount)], ", ")
-		if len(names) > maxListedSiteCount {
-			list += fmt.Sprintf(" and %d more", len(names)-maxListedSiteCount)
-		}
-		fmt.Fprintf(text, "%-9s %s (%s)\n", label, list, note)
 	}
 }

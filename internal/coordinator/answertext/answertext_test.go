@@ -33,9 +33,9 @@ func TestSuggestionShowsIntervalsTiesAndWarnings(t *testing.T) {
 		Warnings: []client.Warning{{Message: "b has already failed"}},
 	},
 		"Profile:  LUAD, line 2\nContext:  TP53",
-		"1=  a        60%       40-80%        ~40       7      |          -----o-----     |\n",
-		"1=  b        56%       52-100%       ~5        2      |             -o-----------|\n",
-		"3   c        0%        0-8%          ~90       9      |o--                       |\n",
+		"1=    a        60%   40-80%        ~40       7      unknown   |          -----o-----     |\n",
+		"1=    b        56%   52-100%       ~5        2      unknown   |             -o-----------|\n",
+		"3     c        0%    0-8%          ~90       9      unknown   |o--                       |\n",
 		"Warning: b has already failed")
 }
 
@@ -51,14 +51,15 @@ func TestOffsetNoticeRequiresUnheardHolder(t *testing.T) {
 func TestEscalationNamesMissingHoldersFirst(t *testing.T) {
 	answer := &client.Answer{
 		Message: "insufficient evidence, escalate", Reasons: []string{"evidence_coverage"},
+		Included: []client.IncludedSite{{}},
 		Coverage: client.Coverage{Site: 0.29, Evidence: 0.899, RequiredSite: 0.8, RequiredEvidence: 0.9},
 	}
 	for index := range 11 {
 		answer.Missing = append(answer.Missing, client.UnheardSite{Site: fmt.Sprint("s", index), Reason: "offline", MayHoldCases: index == 10})
 	}
 	checkText(t, answer, "insufficient evidence, escalate\n  evidence_coverage: Sites that were not heard",
-		"29% of sites (80% required), 89% of matching patients (90% required)",
-		"Missing:  s10 (offline; may hold matching cases)\nMissing:  s0, s1, s2, s3, s4, s5, s6, s7 and 2 more (offline; could not")
+		"Sites heard: 29%; below the 80% required\nPatient coverage: about 89%; below the 90% required", "Ask again",
+		"Offline (may hold matching cases): s10\n  Offline (could not have contributed): s0, s1, s2, s3, s4, s5, s6, s7 and 2 more")
 }
 
 func TestControlCharactersAreReplaced(t *testing.T) {

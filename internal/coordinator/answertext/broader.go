@@ -10,11 +10,11 @@ import (
 	"tolvera.example/oncopool/client"
 )
 
-// NeedsBroaderProfile reports whether answer escalates for lack of matching patients or of a clear result among them.
+// NeedsBroaderProfile reports whether a broader profile may get the suggestion that answer lacks.
+// A spent budget depends on the profile, but an outage does not.
 func NeedsBroaderProfile(answer *client.Answer) bool {
-	return slices.ContainsFunc(answer.Reasons, func(reason string) bool {
-		return reason == "too_few_sites" || reason == "too_few_patients" || reason == "no_clear_benefit"
-	})
+	hasReason := func(reason string) bool { return slices.Contains(answer.Reasons, reason) }
+	return hasReason("budget_exhausted") || len(answer.Reasons) > 0 && !hasReason("site_coverage") && !hasReason("evidence_coverage")
 }
 
 // WriteBroaderProfiles writes each profile as the flags of the query command.

@@ -111,6 +111,7 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 		options.Metrics.MustRegister(status.CoverageCollector(options.Backend.GetStatus))
 	}
 	s.registerQueryOperations()
+	s.registerViewOperation()
 	s.registerLookupOperations()
 	s.registerSignIn(mux)
 	mux.HandleFunc("/", s.serveUnknownRoute(mux))

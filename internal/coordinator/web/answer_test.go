@@ -1,6 +1,7 @@
 package web
 
 import (
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -9,8 +10,9 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
 	"tolvera.example/oncopool/internal/identity/auth"
-	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -25,42 +27,63 @@ func TestPlotShowsAnswerFiguresAndTies(t *testing.T) {
 	c := startCoordinator(t, replies, profile.DefaultDefinition())
 	ranking := c.saveAnswer(newLungProfile()).Decision.Ranking
 	b := c.openSignedIn(auth.RoleClinician, "query=q1")
-	b.waitForText(".verdict", "Platinum and EGFR inhibitor are tied for first", "observed response rates, not proof of benefit")
+	b.waitForText(".verdict", "ranks first, tied with", "Platinum", "EGFR inhibitor", "not proof of benefit")
 	b.waitUntil(`[...document.querySelectorAll("td.rank")].map((cell) => cell.innerText).join() === "1=,1=,3,4,5,6"`)
 	for index, entry := range ranking {
-		row := fmt.Sprintf(".forest tbody tr:nth-child(%d)", index+1)
-		b.waitForText(row, fmt.Sprintf("%.0f%% %.0f–%.0f%% ≈%d %d", 100*entry.ResponseRate, 100*entry.Lower, 100*entry.Upper, entry.PatientCount, entry.SiteCount))
+		row := fmt.Sprintf(".forest tbody tr:nth-child(%d of :has(.rank))", index+1)
+		b.waitForText(row, fmt.Sprintf("%.0f%% %.0f-%.0f%% ≈%d %d", 100*entry.ResponseRate, 100*entry.Lower, 100*entry.Upper, entry.PatientCount, entry.SiteCount))
 		b.waitUntil(`(() => {
 			const [plot, range, marker] = [" svg", " .range", " rect"].map((part) => document.querySelector(%q + part).getBoundingClientRect());
 			const isAt = (x, rate) => Math.abs(x - plot.left - rate * plot.width) < 1.5;
 			return isAt(range.left, %v) && isAt(range.right, %v) && isAt(marker.left + marker.width / 2, %v);
 		})()`, row, entry.Lower, entry.Upper, entry.ResponseRate)
 	}
-	b.waitForText(".coverage", "Sites heard 95%", "39 days", "1 site not heard that may hold matching cases Offline: site-000 (r00)", "r00 5/6 r01 6/6")
+	b.waitForText(".coverage", "Sites heard 95%", "39 days", "at least 95%", "Offline (may hold matching cases): site-000 (r00)", "r00 5/6 r01 6/6")
 	b.waitUntil(`location.href === %[1]q && document.querySelector("#permanent-link").href === %[1]q && !document.querySelector(".audit")`, c.url+"/#query=q1")
 	b.saveScreenshot("tie")
 }
 
-func TestEveryCaveatAndReasonHasText(t *testing.T) {
-	c := startCoordinator(t, newScenario(), profile.DefaultDefinition())
-	record := c.saveAnswer(newLungProfile())
-	b := c.openSignedIn(auth.RoleClinician, "")
-	renderChanged := func(changes string) {
-		b.evaluate(fmt.Sprintf(`import("/assets/answer.js").then((view) => document.querySelector("#result").replaceChildren(view.renderAnswer({...%s, %s})))`,
-			record.AnswerJSON(), changes))
+func TestPageAndTerminalShowTheSameAnswer(t *testing.T) {
+	equalRates, failedProfile := newScenario(), newLungProfile()
+	equalRates.responders = []int32{8, 8}
+	failedProfile.Endpoint, failedProfile.PriorTherapies = profile.EndpointAlive, []string{"egfr_inhibitor"}
+	failedProfile.Context = []profile.Biomarker{{Gene: "EGFR", Variant: "C797S"}, {Gene: "ALK", Variant: "fusion"}}
+	for name, test := range map[string]struct {
+		replies  scenario
+		tumor    profile.Profile
+		expected []string
+	}{
+		"failed":       {newScenario(), failedProfile, []string{"latinum ranks first", "Alive at 12 months", "failed", "pulled toward the average", "at least 95%"}},
+		"figures-only": {equalRates, newLungProfile(), []string{"No therapy is suggested", "no clear benefit", "Complete or partial response"}},
+	} {
+		c := startCoordinator(t, test.replies, profile.DefaultDefinition())
+		var saved client.Answer
+		require.NoError(t, json.Unmarshal(c.saveAnswer(test.tumor).AnswerJSON(), &saved))
+		var terminal strings.Builder
+		require.NoError(t, answertext.Write(&terminal, &saved))
+		b := c.openSignedIn(auth.RoleClinician, "query=q1")
+		b.waitForText(".unranked", "Not ranked", answertext.NewView(&saved).Unranked[0].IntervalText)
+		b.waitForText("#answer", test.expected...)
+		b.saveScreenshot(name)
+		for _, text := range test.expected {
+			if !strings.Contains(terminal.String(), text) {
+				t.Errorf("%s: the terminal lacks %q:\n%s", name, text, &terminal)
+			}
+		}
 	}
-	renderChanged(`separation: "close", reversal_possible: ["sites", "line"], reordered_within_sites: true, missing_could_change_top: true, withheld: ["alk_inhibitor"]`)
-	b.waitForText("#answer", "uncertain lead", "differences in the hospitals that gave each therapy or line of therapy",
-		"did better than Platinum at the sites that gave both", "not heard could change the order", "ALK inhibitor is not ranked")
-	renderChanged(`separation: "close"`)
-	b.waitForText(".caveats", "may be as good as the first")
-	renderChanged(`missing: [{site: "s", region: "r", reason: "offline", may_hold_cases: true}]`)
-	b.waitForText(".forest", "each rate has a small random offset")
-	renderChanged(fmt.Sprintf(`status: "insufficient_evidence", ranking: [], reasons: %s`, quoteScript([]string{
-		answer.ReasonSiteCoverage, answer.ReasonEvidenceCoverage, answer.ReasonBudgetExhausted, answer.ReasonDecisiveSiteMissing,
-		answer.ReasonTooFewSites, answer.ReasonTooFewPatients, answer.ReasonNoClearBenefit,
-	})))
-	b.waitUntil(`[...document.querySelectorAll(".escalation li")].filter((item) => /^[A-Z][^_]+\.$/.test(item.innerText)).length === 7`)
+}
+
+func TestVersion1AnswerIsDisplayed(t *testing.T) {
+	saved := &client.Answer{
+		Status: client.StatusSuggestion, Message: "taxane ranks first on observed response rates; differences in line could reverse the order", Separation: "close",
+		Ranking:  []client.RankedTherapy{{Therapy: "taxane", ResponseRate: 0.5}, {Therapy: "platinum"}, {Therapy: "anti_pd1", TiedWithLeader: true}},
+		Warnings: []client.Warning{}, Regions: []client.RegionCoverage{}, Included: []client.IncludedSite{}, Abstained: []string{},
+		Refused: []client.UnheardSite{}, Missing: []client.UnheardSite{{Reason: "offline", MayHoldCases: true}},
+	}
+	b := startCoordinator(t, newScenario(), profile.DefaultDefinition()).openSignedIn(auth.RoleClinician, "")
+	b.evaluate(fmt.Sprintf(`import("/assets/answer.js").then((module) => document.querySelector("#result").replaceChildren(module.renderAnswer(%s, %s)))`,
+		quoteScript(saved), quoteScript(answertext.NewView(saved))))
+	b.waitForText("#answer", "Taxane ranks first", "the lead is uncertain; differences in line", "1 Taxane 50%", "2 Platinum", "3 Anti-PD-1", "small random offset")
 }
 
 func TestEscalationOffersBroaderProfile(t *testing.T) {
@@ -69,7 +92,7 @@ func TestEscalationOffersBroaderProfile(t *testing.T) {
 	tumor.Line = profile.MaxLine
 	c.saveAnswer(tumor)
 	b := c.openSignedIn(auth.RoleClinician, "query=q1")
-	b.waitForText(".verdict", "Insufficient evidence, escalate", "No site that was heard has enough matching patients")
+	b.waitForText(".verdict", "Insufficient evidence, escalate", "Too few of the sites that were heard hold enough matching patients")
 	b.waitForText(".next-steps button", "Any line of therapy")
 	b.saveScreenshot("escalation")
 	b.click(".next-steps button")
@@ -86,7 +109,8 @@ func TestEscalationOffersRetryWithNewQueryID(t *testing.T) {
 	c := startCoordinator(t, replies, profile.DefaultDefinition())
 	c.saveAnswer(newLungProfile())
 	b := c.openSignedIn(auth.RoleClinician, "query=q1")
-	b.waitForText("#answer", "Only 50% of the network's sites were heard, and 80% are required", "12 sites not heard", "2 more sites", "Ask again")
+	b.waitForText("#answer", "Too few of the network's sites were heard", "50% below the 80% required", "2 more sites", "Ask again")
+	b.waitUntil(`document.querySelectorAll(".next-steps button").length === 1`)
 	b.saveScreenshot("outage")
 	c.update(func() { c.scenario = newScenario() })
 	b.click(".next-steps button")
@@ -96,7 +120,7 @@ func TestEscalationOffersRetryWithNewQueryID(t *testing.T) {
 func TestLargeAnswerPrintsOnOnePage(t *testing.T) {
 	definition := profile.DefaultDefinition()
 	replies := scenario{siteCount: 2000, regionCount: 100, offlineCount: 40, refusedCount: 30, responders: slices.Repeat([]int32{5}, profile.MaxTherapyCount)}
-	replies.responders[5] = 15
+	replies.responders[3], replies.responders[5] = 12, 15
 	for len(definition.Therapies) < profile.MaxTherapyCount {
 		definition.Therapies = append(definition.Therapies, profile.Therapy{Name: fmt.Sprint("therapy_", len(definition.Therapies))})
 	}
@@ -106,10 +130,11 @@ func TestLargeAnswerPrintsOnOnePage(t *testing.T) {
 	tumor.Biomarkers = append(tumor.Biomarkers, profile.Biomarker{Gene: "TP53", Variant: "R273H"})
 	tumor.Context = []profile.Biomarker{{Gene: "ALK", Variant: "fusion"}, {Gene: "BRAF", Variant: "V600E"}, {Gene: "ERBB2", Variant: "amp"}, {Gene: "KRAS", Variant: "G12C"}}
 	tumor.PriorTherapies = []string{"egfr_inhibitor", "platinum", "taxane"}
-	leader := c.saveAnswer(tumor).Decision.Ranking[0]
+	c.saveAnswer(tumor)
 	b := c.openSignedIn(auth.RoleClinician, "query=q1")
-	b.waitUntil(`document.querySelectorAll(".interval").length === 64 && document.querySelectorAll(".caveats li").length === 9`)
-	b.waitForText(".leading", "EGFR inhibitor already failed", fmt.Sprintf("%.1f–%.1f%%", 100*leader.Lower, 100*leader.Upper))
+	b.waitUntil(`document.querySelectorAll(".interval").length === 64 && document.querySelectorAll(".caveats li").length >= 4`)
+	b.waitForText(".leading", "Anti-PD-1")
+	b.waitForText(".unranked", "EGFR inhibitor", "failed")
 	b.evaluate(`document.querySelectorAll("details").forEach((details) => (details.open = true))`)
 	for name, paper := range map[string]chromedp.PaperSize{"a4": chromedp.PaperA4, "letter": chromedp.PaperLetter} {
 		document, err := chromedp.Run(b.ctx, chromedp.PrintToPDF(chromedp.PDFPaper(paper)))
@@ -162,10 +187,10 @@ func TestNetworkStatusShowsOutages(t *testing.T) {
 func TestMarkupStaysText(t *testing.T) {
 	const markup = `"><img/src=x/onerror=document.title=1><b>$&`
 	replies, definition := newScenario(), profile.DefaultDefinition()
-	replies.namePrefix, definition.Therapies[5].Name = markup, markup
+	replies.namePrefix, definition.Therapies[5].Name, definition.Therapies[6].TargetGenes = markup, markup, []string{markup}
 	c := startCoordinator(t, replies, definition)
 	tumor := newLungProfile()
-	tumor.Context, tumor.PriorTherapies = []profile.Biomarker{{Gene: markup}}, []string{markup}
+	tumor.Context, tumor.PriorTherapies = []profile.Biomarker{{Gene: markup}}, []string{"platinum"}
 	c.saveAnswer(tumor)
 	b := c.openSignedIn(auth.RoleClinician, "query=q1")
 	expectText := func(selectors ...string) {

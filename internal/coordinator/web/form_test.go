@@ -60,7 +60,8 @@ func TestWholeReportByKeyboardOnly(t *testing.T) {
 
 	b.pressTabUntil("#submit")
 	b.typeKeys(kb.Enter)
-	b.waitForText(".caveats", "EGFR inhibitor has already failed", "HER2 therapy targets ERBB2, which is only in the context")
+	b.waitForText(".unranked", "EGFR inhibitor", "It has already failed")
+	b.waitForText(".caveats", "HER2 therapy targets ERBB2, which is only in the context")
 	b.waitUntil(`document.activeElement.matches("#answer h1")`)
 	c.expectSubmittedProfiles("LUAD|EGFR:T790M;EGFR:exon19del|IV|2 [ALK:EML4::ALK ERBB2:amp MSI:stable TP53:R273H] [egfr_inhibitor]")
 	b.saveScreenshot("report")

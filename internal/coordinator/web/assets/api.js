@@ -62,6 +62,7 @@ export const getStatus = () => requestJSON("GET", "/v1/status");
 export const listIssuers = async () => (await requestJSON("GET", "/auth/issuers")).issuers;
 export const interpretProfile = (profile) => requestJSON("POST", "/v1/interpretations", { profile });
 export const getAnswerText = (queryId) => requestText("GET", getQueryPath(queryId));
+export const getAnswerView = (queryId) => requestJSON("GET", `${getQueryPath(queryId)}/view`);
 export const getPacketsText = (queryId) => requestText("GET", `${getQueryPath(queryId)}/packets`);
 export const verifyAnswer = (queryId) => requestJSON("POST", `${getQueryPath(queryId)}/verification`);
 

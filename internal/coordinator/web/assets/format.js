@@ -28,17 +28,8 @@ export function listCriteria(profile, cancerTypeName) {
   ].filter(Boolean);
 }
 
-/** Rounds down, so that a coverage below its requirement never prints as equal to it. */
-export function formatCoverage(share) {
-  return `${Math.floor(100 * share + 1e-9)}%`;
-}
-
 export function formatCount(count, noun) {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
-}
-
-export function formatList(items, type = "conjunction") {
-  return new Intl.ListFormat("en-GB", { type }).format(items);
 }
 
 export function formatDate(time) {

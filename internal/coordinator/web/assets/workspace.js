@@ -1,7 +1,7 @@
 // The main view: the form beside the answer. It submits queries and opens saved answers.
 
 import { getAnswerHash, renderAnswer } from "./answer.js";
-import { getAnswerText, interpretProfile, submitQuery } from "./api.js";
+import { getAnswerText, getAnswerView, interpretProfile, submitQuery } from "./api.js";
 import { renderAudit } from "./audit.js";
 import { createAlert, createButton, createTitle, html, setChildren } from "./dom.js";
 import { createProfileForm } from "./form.js";
@@ -73,9 +73,9 @@ export function createWorkspace(session) {
       const answerText = await loadText(progress);
       const answer = JSON.parse(answerText);
       // The answer is complete without the interpretation, which fails if the vocabulary has changed since.
-      const interpretation = await interpretProfile(answer.profile).catch(() => undefined);
+      const [view, interpretation] = await Promise.all([getAnswerView(answer.query_id), interpretProfile(answer.profile).catch(() => undefined)]);
       if (number !== viewNumber) return undefined;
-      showResult(answer.query_id, renderAnswer(answer, interpretation, isClinician ? submitFollowUp : undefined), !isClinician && renderAudit(answer, answerText));
+      showResult(answer.query_id, renderAnswer(answer, view, interpretation, isClinician ? submitFollowUp : undefined), !isClinician && renderAudit(answer, answerText));
       focusResult();
       return answer;
     } catch (error) {

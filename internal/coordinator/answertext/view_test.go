@@ -1,0 +1,47 @@
+package answertext
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/method/answer"
+)
+
+func TestEveryReasonHasAnExplanationAndANextStep(t *testing.T) {
+	for reason, canBroaden := range map[string]bool{
+		answer.ReasonSiteCoverage: false, answer.ReasonEvidenceCoverage: false, answer.ReasonBudgetExhausted: true, answer.ReasonDecisiveSiteMissing: true,
+		answer.ReasonTooFewSites: true, answer.ReasonTooFewPatients: true, answer.ReasonNoClearBenefit: true,
+	} {
+		if view := NewView(&client.Answer{Reasons: []string{reason}}); !strings.HasSuffix(view.Reasons[0].Text, ".") || view.CanBroaden != canBroaden {
+			t.Errorf("%s: got %+v, expected a sentence and CanBroaden = %t", reason, view, canBroaden)
+		}
+	}
+}
+
+func TestCoverageNeverClaimsEveryPatient(t *testing.T) {
+	included := []client.IncludedSite{{}}
+	for expected, saved := range map[string]client.Answer{
+		"[]": {Coverage: client.Coverage{Site: 1, Evidence: 1}},
+		"[Patient coverage: all sites heard; privacy rules omit some patients]":          {Included: included, Coverage: client.Coverage{Site: 1, Evidence: 1}},
+		"[Patient coverage: all relevant sites heard; privacy rules omit some patients]": {Included: included, Coverage: client.Coverage{Site: 0.9, Evidence: 1}},
+		"[Patient coverage: at least 95%; 90% required]":                                 {Headline: "a", Included: included, Coverage: client.Coverage{Evidence: 0.95, RequiredEvidence: 0.9}},
+	} {
+		if actual := fmt.Sprint(NewView(&saved).Coverage[1:]); actual != expected {
+			t.Errorf("got %s, expected %s", actual, expected)
+		}
+	}
+}
+
+func TestFiguresWithoutASuggestion(t *testing.T) {
+	const resistance = "EGFR C797S confers resistance."
+	text := checkText(t, &client.Answer{
+		Headline: "No therapy is suggested. " + resistance, Reasons: []string{answer.ReasonNoClearBenefit}, Warnings: []client.Warning{{Message: resistance}},
+		Unranked: []client.RankedTherapy{{Therapy: "a", ResponseRate: 0.305, CombinationShare: 0.7, Note: "It has failed."}},
+		Refused:  []client.UnheardSite{{Site: "s", Reason: duplicateReason, MayHoldCases: true}},
+	}, "No therapy is suggested\n  "+resistance, "none  a        30.5%", "70%", "a: It has failed.", "duplicate another site's: s")
+	if strings.Count(text, resistance) != 1 || strings.Contains(text, "Ask again") {
+		t.Errorf("expected the resistance once, and no retry for a duplicate site:\n%s", text)
+	}
+}
