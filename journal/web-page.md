@@ -43,3 +43,15 @@ The OpenID Connect callback first redirected to `/#token=ID_TOKEN`, and the page
 warned that a history could keep such a URL. A search of Chromium's profile found it in `History`, `Favicons` and the restored tabs, so on a shared
 computer the token outlived a sign-out. The callback now returns an uncached document whose script stores the token. A short-lived cookie
 was rejected, because an ID token with many groups exceeds a cookie's 4 KB.
+
+## One view for three displays
+
+The page, the terminal and the card each derived ranks and caveats. The page showed `1=, 3, 4, 1=` where the terminal showed `1=, 2, 3, 1=`.
+
+| option | result |
+|---|---|
+| every text in the saved answer | Chosen for the headline and the notes. Saved version 1 answers lack them, and a label could never be reworded. |
+| port the logic to JavaScript, with a comparison test | Rejected: two copies. |
+| one Go view, served to the page | Chosen for the rest. It costs the page a second read of the store, and an auditor a second log entry. |
+
+Row notes made the largest printed answer overflow its page, at 1,008 of 965 pixels. The print font went from 10.5 to 10 pixels.

@@ -132,7 +132,7 @@ func TestLargeAnswerPrintsOnOnePage(t *testing.T) {
 	tumor.PriorTherapies = []string{"egfr_inhibitor", "platinum", "taxane"}
 	c.saveAnswer(tumor)
 	b := c.openSignedIn(auth.RoleClinician, "query=q1")
-	b.waitUntil(`document.querySelectorAll(".interval").length === 64 && document.querySelectorAll(".caveats li").length >= 4`)
+	b.waitUntil(`document.querySelectorAll(".interval").length === 64 && document.querySelectorAll(".caveats li").length === 6`)
 	b.waitForText(".leading", "Anti-PD-1")
 	b.waitForText(".unranked", "EGFR inhibitor", "failed")
 	b.evaluate(`document.querySelectorAll("details").forEach((details) => (details.open = true))`)

@@ -1,0 +1,27 @@
+# Attributing FHIR facts to a patient, cancer and drug
+
+## Problem
+
+The first reader assumed mCODE's examples: one Condition per cancer, a reference on every fact and no stray resource. On synthetic exports
+shaped like a health record system's, it gave bevacizumab for macular degeneration the responses of cisplatin, counted benign variants, merged
+the patients of two servers, and gave a chart with one visit a second card that led with another therapy.
+
+## Decisions
+
+| question | options | choice and reason |
+|---|---|---|
+| one id, two resources | last wins; a namespace per directory; refuse | Refuse. Directories can also be resource types or export dates of one server, and a prefix that the importer invents would change with the layout. |
+| a `next` link | note; always refuse; check the pages | Check the pages by `self` links or totals. Always refusing would reject a completely saved search. |
+| manifest | file names; counts | Counts first, because download clients rename files. |
+| visit diagnoses | ignore; equal code; same organ | Same organ. Billing codes vary between visits (C34.11, C34.90), and some exports have no problem list. |
+| a dose of either of two cancers | leave out; give to both; undated for both | Undated for both. Leaving it out credits its response to the previous drug; giving it to both invents a next treatment. |
+| reported medication | leave out; count; order only | It orders the lines and is no course. The treating hospital may be in the network too. |
+| an order without an end | open forever; 180 days; a year if active | A year if active. Open forever credited a response of 2024 to an order of 2018; a shorter limit turns yearly renewals into restarts. |
+| unknown drug without a cancer reason | skip; require a mapping for all; by stem | By stem (`-tinib`, `-mab`) or a known word. Skipping hid a new line, and a formulary has thousands of other drugs. |
+| unread result on a card | note beside the answer; no query | No query if a therapy depends on the gene. The summary would otherwise still name the wrong therapy. |
+
+The periods are conventions, not fitted to data. No export of a real hospital was available. The HER2, ER, PR and PD-L1 codes were checked
+against mCODE's tumor marker value set. The other genes' LOINC codes were not checked against LOINC itself.
+
+## Cost
+
