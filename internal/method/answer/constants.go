@@ -54,6 +54,7 @@ var methodJSON = document.FormatMethod(MethodVersion, []document.Constant{
 	{Name: "min_beta", Value: pooling.MinBeta},
 	{Name: "stratum_scale", Value: evidence.StratumScale},
 	{Name: "pooled_precision", Value: pooling.PooledPrecision},
+	{Name: "interaction_share", Value: pooling.InteractionShare},
 	{Name: "adjustment_variance_divisor", Value: pooling.AdjustmentVarianceDivisor},
 	{Name: "min_contributing_sites", Value: MinContributingSites},
 	{Name: "min_shown_count", Value: minShownCount},

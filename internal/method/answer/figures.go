@@ -76,7 +76,7 @@ func (d *Decision) setRows(r *ranking, leader int, therapies []string) {
 	rows, rankedCount := make([]Row, bits.OnesCount64(uint64(r.shown))), 0
 	if leader >= 0 {
 		rankedCount = bits.OnesCount64(uint64(r.ranked))
-		d.Ranking = append(rows[:0:rankedCount], newRow(leader, 1))
+		rows[0], d.Ranking = newRow(leader, 1), rows[:1:rankedCount]
 	}
 	d.Unranked = rows[rankedCount:rankedCount]
 	for therapy := range therapies {

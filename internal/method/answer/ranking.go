@@ -86,7 +86,11 @@ func (r *ranking) compareTherapies(therapy, rival int) pooling.Contrast {
 
 // isAhead reports whether contrast is at least z standard deviations, each at least minDeviation.
 func isAhead(contrast pooling.Contrast, z, margin float64) bool {
-	return contrast.Difference+float64(margin*contrast.Deviation) >= z*max(contrast.Deviation, minDeviation)
+	return shiftDifference(contrast, margin) >= z*max(contrast.Deviation, minDeviation)
+}
+
+func shiftDifference(contrast pooling.Contrast, margin float64) float64 {
+	return contrast.Difference + float64(margin*contrast.Deviation)
 }
 
 // compareWithOtherCandidates returns false if there is no other candidate.
@@ -98,7 +102,7 @@ func (r *ranking) compareWithOtherCandidates(therapy int) (pooling.Contrast, boo
 // hasBenefit reports whether therapy stands out from the other candidates.
 func (r *ranking) hasBenefit(therapy int, margin float64) bool {
 	contrast, hasOthers := r.compareWithOtherCandidates(therapy)
-	return hasOthers && isAhead(contrast, benefitZ, margin)
+	return hasOthers && shiftDifference(contrast, margin) >= max(benefitZ*contrast.Deviation, minDeviation)
 }
 
 // checkAgreement reports whether sites disagree strongly about the best therapy's advantage,

@@ -163,7 +163,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 			answerJSON, _ := answergen.DrawVersion1Documents(1, index, 0)
 			return answerJSON
 		},
-		"9c1b4d353a6e4c2850169cc2b1be914c2338d7e2778a1d085f19e41d2ab48a54": func(index int) []byte { return answergen.DrawRecord(1, index).AnswerJSON() },
+		"619e9d110d04075e4f868d00e8ce76ced7ad443a95a37cd310c40048442b6df5": func(index int) []byte { return answergen.DrawRecord(1, index).AnswerJSON() },
 	} {
 		hash := sha256.New()
 		for index := range 1000 {

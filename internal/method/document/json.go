@@ -19,8 +19,10 @@ func ToMillionths(value float64) int64 {
 	return int64(math.Floor(float64(value*million) + 0.5))
 }
 
+// FromMillionths is the inverse of ToMillionths.
 func FromMillionths(millionths int64) float64 { return float64(millionths) / million }
 
+// RoundToMillionths rounds half up; value is not negative.
 func RoundToMillionths(value float64) float64 { return FromMillionths(ToMillionths(value)) }
 
 // AppendRate appends value in millionths, without exponent or trailing zeros.
@@ -71,6 +73,7 @@ func appendUint(buffer []byte, value uint64) []byte {
 	return strconv.AppendUint(buffer, value, 10)
 }
 
+// AppendInt appends value in decimal.
 func AppendInt[T int | int32 | int64](buffer []byte, value T) []byte {
 	if value < 0 {
 		return strconv.AppendInt(buffer, int64(value), 10)
@@ -126,6 +129,7 @@ func AppendKey(buffer []byte, key string) []byte {
 	return append(append(append(AppendSeparator(buffer), '"'), key...), '"', ':')
 }
 
+// AppendStringMember appends an object member whose value is text.
 func AppendStringMember(buffer []byte, key, text string) []byte {
 	return AppendString(AppendKey(buffer, key), text)
 }
@@ -138,6 +142,7 @@ func AppendOptionalMember(buffer []byte, key, text string) []byte {
 	return AppendStringMember(buffer, key, text)
 }
 
+// AppendStringsMember appends an object member whose value is the array of texts.
 func AppendStringsMember(buffer []byte, key string, texts []string) []byte {
 	buffer = append(AppendKey(buffer, key), '[')
 	for _, text := range texts {

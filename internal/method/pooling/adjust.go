@@ -11,6 +11,8 @@ const (
 	// PooledPrecision is the weight of a pooled rate against the comparisons within strata:
 	// case mix is assumed to move it by a standard deviation of 0.1.
 	PooledPrecision = 100
+	// InteractionShare is the part of τ² that is specific to a therapy, and so does not cancel within a site.
+	InteractionShare = 0.5
 	// AdjustmentVarianceDivisor makes an adjustment uncertain by a quarter of its size, because
 	// a difference of rates is not the same in all strata.
 	AdjustmentVarianceDivisor = 16
@@ -81,7 +83,7 @@ const maxTherapyCount = 64
 func (f *Fit) sumComparisons(tauSquared float64) (precision, scores []float64) {
 	therapyCount, v := len(f.Estimates), f.outcomeVariance
 	precision, scores = make([]float64, therapyCount*therapyCount), make([]float64, therapyCount)
-	interaction := float64(float64(float64(2*tauSquared)*v) * v)
+	interaction := float64(float64(float64(InteractionShare*tauSquared)*v) * v)
 	var buffer, shareBuffer [maxTherapyCount]float64
 	for _, packet := range f.Packets {
 		overlaps := buffer[:len(packet.Overlap)]
@@ -96,7 +98,8 @@ func (f *Fit) sumComparisons(tauSquared float64) (precision, scores []float64) {
 		if sum == largest { // A comparison needs two therapies.
 			continue
 		}
-		weight := 1 / (v + float64(interaction*squaredSum)/sum)
+		// The quotient of the overlaps is the course count of a typical therapy.
+		weight := 1 / (v + float64(interaction*squaredSum)/(sum-squaredSum/sum))
 		shares, shareSum := shareBuffer[:len(overlaps)], 1.0
 		for therapy, overlap := range overlaps {
 			remainder := sum - float64(2*overlap)

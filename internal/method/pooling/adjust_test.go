@@ -45,7 +45,7 @@ func TestOverlapOfOneTherapyIsIgnored(t *testing.T) {
 // An answer's rounding would hide most differences in the last bit, so this digest is of the raw
 // values. tools/check-exactness.sh runs it for other processors.
 func TestUnroundedAdjustmentIsFrozen(t *testing.T) {
-	const expected = "c470b27811cebfc9eb7d1ba985db2edd4b02b4616acaaf34cc2e18dd7b42e3f8"
+	const expected = "8b12a395e0a278baec02e7e500aacee6a315fa037f2bbd5a4b96dcb45f52465c"
 	random, hash := rand.New(rand.NewPCG(1, 2)), sha256.New()
 	for range 300 {
 		inputs := answergen.DrawInputs(random, answergen.DrawShape(random))

@@ -34,6 +34,7 @@ var calibrationRegimes = []regime{
 	{name: "tied leaders", siteCount: 400, caseCount: 5000, tau: 0.3, adjustRates: setTiedLeaders, isCalibrationRequired: true},
 	{name: "no effective therapy", siteCount: 400, caseCount: 5000, tau: 0.3, adjustRates: setIneffectiveRates, isCalibrationRequired: true},
 	{name: "noise of variance 1, 20,000 cases", siteCount: 400, caseCount: 20_000, tau: 0.3, noiseVariance: 1, isCalibrationRequired: true},
+	{name: "that noise at half of the sites", siteCount: 400, caseCount: 20_000, tau: 0.3, noiseVariance: 1, exactSiteCount: 200, isCalibrationRequired: true},
 	{name: "three sites, 30 cases", siteCount: 3, caseCount: 30, tau: 0.3, therapyCount: 3},
 	{name: "empty: 1 or 2 cases per site", siteCount: 20, maxSiteCaseCount: 2, tau: 0.3},
 }
@@ -131,7 +132,9 @@ func runCalibration(m *model, options *Options, report *Report) {
 		}
 		if r.isCalibrationRequired {
 			coverage := result.method.coverage.computePercent()
-			lowestCoverage, highestCoverage = min(lowestCoverage, coverage), max(highestCoverage, coverage)
+			if lowestCoverage = min(lowestCoverage, coverage); r.hasCaseMix() {
+				highestCoverage = max(highestCoverage, coverage)
+			}
 			largestBias = max(largestBias, math.Abs(result.method.bias.computePercent()))
 		}
 	}

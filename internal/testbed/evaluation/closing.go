@@ -72,27 +72,38 @@ var otherScenarios = []scenario{
 type closingScore struct {
 	// Shares of all queries.
 	waited, escalated, needless average
-	// Shares of the suggestions.
-	flagged, silentlyChanged, silentlyUpgraded average
+	// overstated is a share of all queries, and underrated of those with a true evidence coverage of at least 0.95.
+	overstated, underrated average
+	// Shares of the answers with figures.
+	flagged, silentlyChanged average
 }
 
 // verdict is the score of one closed gather.
 type verdict struct {
-	hasWaited, isSuggestion, isFlagged bool
+	hasWaited, isFlagged bool
 	// isLost marks an escalation of a query that all sites would have answered with a suggestion.
 	isLost, isNeedless bool
 	// isChanged marks another leader than that of the all-sites answer, and isUpgraded a suggestion
 	// where that answer is an escalation.
 	isChanged, isUpgraded bool
+	hasFigures            bool
+	// trueCoverage is the heard share of the patients in all sites' packets, and NaN without any.
+	statedCoverage, trueCoverage float64
 }
 
 func (s *simulation) classifyOutcome(result outcome) verdict {
 	leader, expectedLeader := getLeader(result.decision, s.workload.therapies), getLeader(s.query.allSites, s.workload.therapies)
 	v := verdict{
-		hasWaited: result.closedAt >= timing.Deadline, isSuggestion: leader >= 0, isFlagged: result.decision.MissingCouldChangeTop,
+		hasWaited: result.closedAt >= timing.Deadline, isFlagged: result.decision.MissingCouldChangeTop,
 		isLost:    leader < 0 && expectedLeader >= 0,
 		isChanged: leader >= 0 && expectedLeader >= 0 && leader != expectedLeader, isUpgraded: leader >= 0 && expectedLeader < 0,
 	}
+	var heardPatientCount, patientCount float64
+	for index := range s.query.replies {
+		heardPatientCount += float64(result.inputs.Sites[index].Packet.PatientCount)
+		patientCount += float64(s.query.replies[index].Packet.PatientCount)
+	}
+	v.hasFigures, v.statedCoverage, v.trueCoverage = result.decision.HasFigures(), result.decision.EvidenceCoverage, heardPatientCount/patientCount
 	v.isNeedless = v.isLost && s.isAnswerable(expectedLeader)
 	return v
 }
@@ -120,19 +131,21 @@ func (c *closingScore) add(v verdict) {
 	c.waited.addEvent(v.hasWaited)
 	c.escalated.addEvent(v.isLost)
 	c.needless.addEvent(v.isNeedless)
-	if v.isSuggestion {
+	if c.overstated.addEvent(v.statedCoverage > v.trueCoverage); v.trueCoverage >= 0.95 {
+		c.underrated.addEvent(v.statedCoverage < answer.RequiredEvidenceCoverage)
+	}
+	if v.hasFigures {
 		c.flagged.addEvent(v.isFlagged)
-		c.silentlyChanged.addEvent(v.isChanged && !v.isFlagged)
-		c.silentlyUpgraded.addEvent(v.isUpgraded && !v.isFlagged)
+		c.silentlyChanged.addEvent((v.isChanged || v.isUpgraded || v.isLost) && !v.isFlagged)
 	}
 }
 
-var closingHeader = []string{"waits for the deadline", "escalates, all sites would not", "needlessly", "flagged", "other leader, no flag", "all sites would escalate, no flag"}
+var closingHeader = []string{"waits for the deadline", "escalates, all sites would not", "needlessly", "flagged", "other leader or status, no flag"}
 
 func (c *closingScore) formatRow(name string) []string {
 	return []string{
 		name, c.waited.formatPercent(2), c.escalated.formatPercent(3), c.needless.formatPercent(3),
-		c.flagged.formatPercent(1), c.silentlyChanged.formatPercent(3), c.silentlyUpgraded.formatPercent(3),
+		c.flagged.formatPercent(1), c.silentlyChanged.formatPercent(3),
 	}
 }
 
@@ -164,7 +177,9 @@ func runClosing(w *workload, options *Options, report *Report) {
 	for _, rule := range baselineRules {
 		rules.addRow(scoreVerdicts(simulateTraffic(w, &standardScenario, &rule, options.Seed, options.QueryCount)).formatRow(rule.name)...)
 	}
-	report.requireAtMost("suggestions with another leader and no flag, %", score.silentlyChanged.computePercent(), 0.05)
+	report.requireAtMost("figures with another leader or status and no flag, %", score.silentlyChanged.computePercent(), 0.01)
+	report.requireAtMost("answers whose evidence coverage exceeds the true one", score.overstated.sum, 0)
+	report.requireAtMost("queries with a true coverage of 0.95 that escalate for it, %", score.underrated.computePercent(), 0.5)
 	report.requireAtMost("queries that escalate needlessly, %", score.needless.computePercent(), 0.1)
 	report.requireAtMost("queries that wait for the deadline, %", score.waited.computePercent(), 5)
 
@@ -186,7 +201,7 @@ func runClosing(w *workload, options *Options, report *Report) {
 		scenarios.addRow(score.formatRow(sc.name)...)
 		worstSilentShare = max(worstSilentShare, score.silentlyChanged.computePercent())
 	}
-	report.requireAtMost("suggestions with another leader and no flag in the worst other scenario, %", worstSilentShare, 0.05)
+	report.requireAtMost("figures with another leader or status and no flag in the worst other scenario, %", worstSilentShare, 0.05)
 }
 
 func (q *query) countHolders() int {

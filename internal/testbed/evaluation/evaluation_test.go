@@ -30,7 +30,11 @@ func TestIntervalsAreCalibrated(t *testing.T) {
 			continue
 		}
 		result := calibrate(m, &r, &Options{Seed: 1, TrialCount: 150})
-		requireWithin(t, r.name+": coverage", result.method.coverage.computePercent(), 92, 98)
+		maxCoverage := 98.0
+		if !r.hasCaseMix() {
+			maxCoverage = 100
+		}
+		requireWithin(t, r.name+": coverage", result.method.coverage.computePercent(), 92, maxCoverage)
 		requireWithin(t, r.name+": bias", result.method.bias.computePercent(), -1, 1)
 		requireWithin(t, r.name+": bias of inverse variance", result.inverseVariance.bias.computePercent(), 2, 20)
 		if r.dominantShare > 0.5 {

@@ -142,17 +142,21 @@ type regime struct {
 	// therapy at sites with poor ones: the log preference per standard deviation of the site effect.
 	channeling    float64
 	noiseVariance int32
+	// exactSiteCount sites add no noise, whatever noiseVariance is.
+	exactSiteCount int
 	// isCalibrationRequired marks the regimes with enough data for the calibration targets.
 	isCalibrationRequired bool
 }
+
+// hasCaseMix reports whether any site sends its case mix. Without it, intervals allow for
+// confounding that a regime need not have, so their coverage has no upper target.
+func (r *regime) hasCaseMix() bool { return r.noiseVariance == 0 || r.exactSiteCount > 0 }
 
 // trial is one profile's replies and its ground truth.
 type trial struct {
 	sites []evidence.SiteResult
 	// trueRates holds each therapy's mean response rate over the population of sites.
 	trueRates []float64
-	// siteRateSums holds the sum of each therapy's true rates over the included sites.
-	siteRateSums []float64
 }
 
 func (m *model) drawTrial(r *regime, random *rand.Rand) *trial {
@@ -192,7 +196,7 @@ func (m *model) drawOutcomes(r *regime, caseCounts []int, random *rand.Rand) *tr
 	if r.adjustRates != nil {
 		r.adjustRates(rates)
 	}
-	t := &trial{sites: make([]evidence.SiteResult, len(caseCounts)), trueRates: make([]float64, usedCount), siteRateSums: make([]float64, usedCount)}
+	t := &trial{sites: make([]evidence.SiteResult, len(caseCounts)), trueRates: make([]float64, usedCount)}
 	mix := m.drawCaseMix(r.confounders, usedCount, random)
 	for therapy, rate := range rates {
 		for _, group := range mix.groups {
@@ -214,13 +218,16 @@ func (m *model) drawOutcomes(r *regime, caseCounts []int, random *rand.Rand) *tr
 			if site == 0 {
 				siteLogOdds[therapy] += r.outlierShift
 			}
-			t.siteRateSums[therapy] += computeRate(siteLogOdds[therapy])
 			siteUsage[therapy] = usage[therapy] * math.Exp(m.practiceDeviation*random.NormFloat64())
 		}
 		siteUsage[order[0]] *= math.Exp(-r.channeling * shared)
 		siteUsage[order[1]] *= math.Exp(r.channeling * shared)
 		strata := mix.drawStrata(caseCount, siteLogOdds, siteUsage, float64(site) < r.miscodedShare*float64(len(caseCounts)), random)
-		t.sites[site].State, t.sites[site].Packet = evidence.Included, drawPacket(strata, r.noiseVariance, random)
+		noiseVariance := r.noiseVariance
+		if site < r.exactSiteCount {
+			noiseVariance = 0
+		}
+		t.sites[site].State, t.sites[site].Packet = evidence.Included, drawPacket(strata, noiseVariance, random)
 	}
 	return t
 }
