@@ -284,7 +284,16 @@ func BenchmarkQuery(b *testing.B) {
 	inputs.SiteTable = answer.NewSiteTable(inputs.Sites)
 	record := newRecord(inputs)
 	body, chunks := record.Encode()
+	var replies [][]byte
+	for _, packet := range evidence.ListPackets(inputs.Sites) {
+		replies = append(replies, evidence.AppendReply(nil, &evidence.Reply{State: evidence.Included, Packet: *packet}))
+	}
 	for name, run := range map[string]func(){
+		"ParseReplies": func() {
+			for _, reply := range replies {
+				_, _ = evidence.ParseReply(reply, len(inputs.Therapies))
+			}
+		},
 		"Decide":       func() { answer.Decide(inputs) },
 		"NewRecord":    func() { answer.NewRecord(inputs, record.Decision, record.ClosedBy) },
 		"Encode":       func() { record.Encode() },

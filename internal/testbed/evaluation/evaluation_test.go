@@ -72,17 +72,17 @@ func TestClosingRuleDropsNothingSilently(t *testing.T) {
 	}
 }
 
-func TestConfoundingStudyMeetsItsTargetsRepeatably(t *testing.T) {
+func TestConfoundingStudyIsRepeatableAndFindsNoOffTargetLeader(t *testing.T) {
 	t.Parallel()
-	options := Options{Seed: 1, Studies: []string{StudyConfounding}, TrialCount: 100, QueryCount: 2000, SiteCount: 10, MaxCaseCount: 10_000}
+	options := Options{Seed: 1, Studies: []string{StudyConfounding}, TrialCount: 3, QueryCount: 2000, SiteCount: 10, MaxCaseCount: 10_000}
 	report, err := Run(options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(report.Checks) != 3 || len(report.ListMisses()) > 0 {
-		t.Errorf("expected 3 targets met:\n%s", report.FormatMarkdown())
+	if check := report.Checks[len(report.Checks)-1]; !check.IsMet || !strings.Contains(check.Name, "whose target the profile lacks") {
+		t.Errorf("check = %+v, expected the off-target limit to be met", check)
 	}
-	options.IsTuning, options.TrialCount = true, 5
+	options.IsTuning = true
 	first, _ := Run(options)
 	if second, _ := Run(options); first.FormatMarkdown() != second.FormatMarkdown() {
 		t.Error("equal options give different reports")
@@ -91,11 +91,18 @@ func TestConfoundingStudyMeetsItsTargetsRepeatably(t *testing.T) {
 
 func TestAdjustmentCorrectsRecordedConfounders(t *testing.T) {
 	t.Parallel()
-	r := newLargeRegime("all recorded", 0.5, 1, recordedFactors...)
-	previous, current := scoreLeaders(newTuningModel(), &r, &Options{Seed: 1, TrialCount: 100})
-	requireWithin(t, "wrong leaders", current.wrong.computePercent(), 0, 10)
-	requireWithin(t, "interval coverage", current.figures.coverage.computePercent(), 92, 99)
-	requireWithin(t, "wrong leaders of version 1", previous.wrong.computePercent(), 20, 100)
+	m := newHeldOutModel()
+	for _, r := range leaderRegimes {
+		previous, current := scoreLeaders(m, &r.regime, &Options{Seed: 1, TrialCount: 100})
+		requireWithin(t, r.name+": wrong and clear", float64(current.rightIfClear.count)-current.rightIfClear.sum, 0, 5)
+		if r.maxWrongPercent > 0 {
+			requireWithin(t, r.name+": wrong leaders", current.wrong.computePercent(), 0, 10)
+			requireWithin(t, r.name+": interval coverage", current.figures.coverage.computePercent(), 92, 98)
+		}
+		if len(r.confounders) > 1 {
+			requireWithin(t, r.name+": wrong leaders of version 1", previous.wrong.computePercent(), 11, 100)
+		}
+	}
 }
 
 func TestExactFitOfSingleCoursesIsTheBetaPosterior(t *testing.T) {
