@@ -76,10 +76,9 @@ func (t Therapy) assessProfile(p Profile, findings []Biomarker) Assessment {
 // isTarget reports whether b is an alteration that involves one of t.TargetGenes.
 func (t Therapy) isTarget(b Biomarker) bool { return b.IsAlteration() && t.IsTargetNamedBy(b) }
 
-// IsTargetNamedBy reports whether criterion names one of t.TargetGenes: itself, through its gene family, or as a fusion partner.
+// IsTargetNamedBy reports whether criterion names one of t.TargetGenes: itself or through its gene family.
 func (t Therapy) IsTargetNamedBy(criterion Biomarker) bool {
-	return len(t.TargetGenes) > 0 &&
-		slices.ContainsFunc(listInvolvedGenes(criterion), func(gene string) bool { return slices.Contains(t.TargetGenes, gene) })
+	return slices.ContainsFunc(t.TargetGenes, func(gene string) bool { return involvesGene(criterion, gene) })
 }
 
 // overlapsCancerTypes reports whether a tumor of cancerType can be of one of codes. A code that is not built in can.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/method/drug"
 )
 
 // Term is a canonical term that completes a user's input.
@@ -15,7 +17,16 @@ type Term struct {
 
 // CompleteCancerType returns the cancer types whose code or name contains every word of text, best first.
 func (v *Vocabulary) CompleteCancerType(text string) []Term {
-	terms := findCompletions(strings.ToUpper(text), v.cancerTypeSpellings)
+	spellings := map[string]string{}
+	for name, codes := range v.getCancerNames().byWords {
+		if len(codes) == 1 {
+			spellings[name] = codes[0]
+		}
+	}
+	for code := range v.cancerTypes {
+		spellings[strings.Join(splitName(code), " ")] = code
+	}
+	terms := findCompletions(strings.Join(splitName(text), " "), spellings)
 	for index := range terms {
 		terms[index].Label = v.GetCancerTypeName(terms[index].Value)
 	}
@@ -32,31 +43,55 @@ func (v *Vocabulary) CompleteVariant(gene, text string) []Term {
 	symbol := v.geneSpellings[strings.ToUpper(strings.TrimSpace(gene))]
 	classes, isMarker := markerVariants[symbol]
 	if !isMarker {
-		classes = strings.Fields("fusion amp loss truncating wildtype positive negative " + geneSpecificClasses[symbol])
+		// "positive" is not offered where it is another spelling of a class.
+		classes = strings.Fields("fusion amp loss truncating wildtype negative " + getMutationVariant(symbol) + " " + geneSpecificClasses[symbol])
 	}
-	terms := findCompletions(separatorRemover.Replace(strings.ToLower(text)), classSpellings)
+	terms := findCompletions(separatorRemover.Replace(strings.ToLower(text)), variantSpellings)
 	return slices.DeleteFunc(terms, func(term Term) bool { return !slices.Contains(classes, term.Value) })
 }
 
 var geneSpecificClasses = map[string]string{
-	"EGFR": "exon19del exon20ins viii", "ERBB2": "exon20ins low", "MET": "exon14skip", "CD274": "high low",
-	"FLT3": "itd", "TERT": "promoter", "MGMT": "methylated unmethylated",
+	"EGFR": "exon19del exon20ins viii", "ERBB2": "exon20ins low positive", "MET": "exon14skip", "CD274": "high low positive", "AR": "positive v7",
+	"FLT3": "itd tkd", "TERT": "promoter", "MGMT": "methylated unmethylated", "KIT": "exon9 exon11", "CLDN18": "positive", "FOLR1": "positive",
 }
 
-// CompleteTherapy returns the network's therapies whose name contains text, best first.
+// variantSpellings maps the words that complete or correct a variant to their classes.
+var variantSpellings = func() map[string]string {
+	spellings := map[string]string{"amplification": "amp", "rearrangement": "fusion", "deletion": "loss"}
+	for class := range strings.FieldsSeq("mutation positive deficient codeleted exon19del exon20ins exon14skip exon9 exon11 v7") {
+		spellings[class] = class
+	}
+	for class := range generalClasses {
+		spellings[class] = class
+	}
+	return spellings
+}()
+
+// CompleteTherapy returns the network's therapies whose name contains text, and the drugs and regimens that start with it, best first.
 func (d *Definition) CompleteTherapy(text string) []Term {
 	spellings := map[string]string{}
 	for _, therapy := range d.Therapies {
-		for drug, class := range drugClasses {
-			if class == therapy.Name && drug != class {
-				spellings[drug] = class
+		spellings[strings.ToLower(therapy.Name)] = therapy.Name
+	}
+	const minDrugPrefixLength = 2
+	text = strings.ToLower(strings.TrimSpace(text))
+	addNames := func(drugNames []string) {
+		for _, name := range drugNames {
+			if folded := strings.ToLower(name); len(text) >= minDrugPrefixLength && strings.HasPrefix(folded, text) {
+				spellings[folded] = name
+				if therapies, _ := d.ParsePriorTherapy(name); len(therapies) == 1 {
+					spellings[folded] = therapies[0]
+				}
 			}
 		}
 	}
-	for _, therapy := range d.Therapies {
-		spellings[strings.ToLower(therapy.Name)] = therapy.Name
+	for _, entry := range drug.ListDrugs() {
+		addNames([]string{entry.Name})
 	}
-	return findCompletions(strings.ToLower(text), spellings)
+	if len(spellings) == len(d.Therapies) {
+		addNames(drug.ListSpellings()) // brands and regimens, but also misspellings of generic names
+	}
+	return findCompletions(text, spellings)
 }
 
 // findCompletions returns the terms with a spelling that contains every word of text:

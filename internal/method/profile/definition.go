@@ -1,7 +1,6 @@
 package profile
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -13,7 +12,7 @@ import (
 
 // normalizationVersion changes whenever a release changes a canonical spelling
 // or a class membership, because indexes built before it would then be wrong.
-const normalizationVersion = 1
+const normalizationVersion = 2
 
 // Definition is the configuration that every node of a network must share.
 type Definition struct {
@@ -51,56 +50,36 @@ func (d *Definition) Digest() string {
 // NormalizeTherapy returns the name of the network therapy that text spells,
 // ignoring letter case and separators, or a *FieldError.
 func (d *Definition) NormalizeTherapy(text string) (string, error) {
-	name, err := d.normalizeTherapy("therapy", text)
-	if err != nil {
-		return "", err
+	if name := d.findTherapy(text); name != "" {
+		return name, nil
 	}
-	return name, nil
+	suggestions, _ := d.ParsePriorTherapy(text)
+	if suggestions = slices.DeleteFunc(suggestions, func(name string) bool { return d.findTherapy(name) == "" }); len(suggestions) == 0 {
+		suggestions = d.suggestTherapies(text)
+	}
+	return "", newFieldError("therapy", suggestions, "%s is not one of the network's therapies", quoteTerm(text))
 }
 
-func (d *Definition) normalizeTherapy(field, text string) (string, *FieldError) {
-	var names []string
-	for _, therapy := range d.Therapies {
-		if therapy.Name == text {
-			return therapy.Name, nil
+func (d *Definition) findTherapy(text string) string {
+	index := slices.IndexFunc(d.Therapies, func(t Therapy) bool { return t.Name == text })
+	if index < 0 {
+		folded := foldTherapyName(text)
+		if index = slices.IndexFunc(d.Therapies, func(t Therapy) bool { return foldTherapyName(t.Name) == folded }); index < 0 {
+			return ""
 		}
 	}
-	folded, spellings := foldTherapyName(text), map[string]string{}
+	return d.Therapies[index].Name
+}
+
+// suggestTherapies returns the therapies whose names are near text, or else all.
+func (d *Definition) suggestTherapies(text string) (names []string) {
+	spellings := map[string]string{}
 	for _, therapy := range d.Therapies {
 		spellings[foldTherapyName(therapy.Name)] = therapy.Name
 		names = append(names, therapy.Name)
 	}
-	if name, found := spellings[folded]; found {
-		return name, nil
+	if suggestions := findSuggestions(foldTherapyName(text), spellings); len(suggestions) > 0 {
+		return suggestions
 	}
-	suggestions := findSuggestions(folded, spellings)
-	if class := drugClasses[folded]; slices.Contains(names, class) {
-		suggestions = []string{class}
-	} else if len(suggestions) == 0 {
-		suggestions = names
-	}
-	return "", newFieldError(field, suggestions, "%s is not one of the network's therapies", quoteTerm(text))
-}
-
-// NormalizeProfile is Vocabulary.NormalizeProfile, and also applies DefaultEndpoint and normalizes PriorTherapies.
-func (d *Definition) NormalizeProfile(input Profile, isKnownGene func(string) bool) (Profile, error) {
-	canonical, err := d.Vocabulary.NormalizeProfile(input, isKnownGene)
-	if err != nil {
-		return Profile{}, err
-	}
-	canonical.Endpoint = cmp.Or(canonical.Endpoint, d.DefaultEndpoint)
-	if len(input.PriorTherapies) > MaxTherapyCount {
-		return Profile{}, newFieldError("prior_therapies", nil, "%d therapies given; the limit is %d", len(input.PriorTherapies), MaxTherapyCount)
-	}
-	var names []string
-	for index, text := range input.PriorTherapies {
-		name, err := d.normalizeTherapy(fmt.Sprintf("prior_therapies[%d]", index), text)
-		if err != nil {
-			return Profile{}, err
-		}
-		names = append(names, name)
-	}
-	slices.Sort(names)
-	canonical.PriorTherapies = slices.Compact(names)
-	return canonical, nil
+	return names
 }

@@ -80,3 +80,11 @@ func findSuggestions(input string, spellings map[string]string) []string {
 func isPermutation(a, b string) bool {
 	return slices.Equal(slices.Sorted(slices.Values([]byte(a))), slices.Sorted(slices.Values([]byte(b))))
 }
+
+// listTranspositions returns text with each two adjacent bytes swapped. Under 4 bytes, too many other terms would result.
+func listTranspositions(text string) (spellings []string) {
+	for index := 1; index < len(text) && len(text) >= 4; index++ {
+		spellings = append(spellings, text[:index-1]+text[index:index+1]+text[index-1:index]+text[index+1:])
+	}
+	return spellings
+}

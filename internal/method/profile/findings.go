@@ -1,8 +1,9 @@
 package profile
 
 import (
-	"errors"
+	"slices"
 	"strings"
+	"unicode"
 )
 
 // NonAlterationReason says why a recognized item of a report is not a finding.
@@ -14,17 +15,18 @@ const (
 	ReasonBenign     NonAlterationReason = "benign"     // also likely benign, passenger and polymorphism
 	ReasonUncertain  NonAlterationReason = "uncertain"  // uncertain significance, or an equivocal result
 	ReasonFailed     NonAlterationReason = "failed"     // the test failed, is pending or was not done
+	ReasonAbsent     NonAlterationReason = "absent"     // one alteration was not found, which says nothing about the rest of its gene
 )
 
 // NonAlteration is an item that was understood and is neither an alteration nor a normal result.
 // As an error, it is what Vocabulary.NormalizeBiomarker returns for such an item.
 type NonAlteration struct {
 	Text   string              `json:"text"`
-	Reason NonAlterationReason `json:"reason" enum:"synonymous,benign,uncertain,failed"`
+	Reason NonAlterationReason `json:"reason" enum:"synonymous,benign,uncertain,failed,absent"`
 }
 
 func (n *NonAlteration) Error() string {
-	return quoteTerm(n.Text) + " is not an alteration: " + string(n.Reason)
+	return quoteTerm(n.Text) + " is not a finding: " + reasonDescriptions[n.Reason]
 }
 
 // ParsedFindings accounts for every item of a text: each is in exactly one list.
@@ -34,19 +36,198 @@ type ParsedFindings struct {
 	Errors         []*FieldError // items that were not understood; Text holds the item
 }
 
-// ParseFindings reads free text with any number of findings. A symbol outside the
-// vocabulary is a gene only if isKnownGene, which may be nil, reports it.
+var reasonDescriptions = map[NonAlterationReason]string{
+	ReasonSynonymous: "the change is synonymous",
+	ReasonBenign:     "the variant is benign",
+	ReasonUncertain:  "the result is equivocal or of uncertain significance",
+	ReasonFailed:     "the test has no result",
+	ReasonAbsent:     "it excludes an alteration, and does not say that a gene is normal",
+}
+
+// maxStatementLength is the limit in bytes of the text between two statement separators.
+const maxStatementLength = 1024
+
+// ParseFindings reads free text with any number of findings. A symbol that is neither HGNC's nor in the vocabulary
+// is a gene if isKnownGene reports it. If that is nil, as in an import, it is one only as "SYMBOL:protein change".
 func (v *Vocabulary) ParseFindings(text string, isKnownGene func(string) bool) ParsedFindings {
-	var parsed ParsedFindings
-	for item := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ';' || r == '\n' }) {
-		input := SplitBiomarker(item)
-		finding, err := v.NormalizeBiomarker(input.Gene, input.Variant)
-		if fieldError, isFieldError := errors.AsType[*FieldError](err); isFieldError {
-			fieldError.Text = item
-			parsed.Errors = append(parsed.Errors, fieldError)
-		} else {
-			parsed.Findings = append(parsed.Findings, finding)
+	parser := textParser{vocabulary: v, isKnownGene: isKnownGene}
+	parser.parsed.Findings = make([]Biomarker, 0, min(strings.Count(text, ";")+1, MaxContextCount))
+	for text = foldCharacters(text); text != ""; {
+		var statement string
+		if statement, text = cutStatement(text); statement != "" {
+			parser.parseStatement(statement)
 		}
 	}
-	return parsed
+	return parser.parsed
+}
+
+// textParser holds what one statement of a text can mean for the next.
+type textParser struct {
+	vocabulary  *Vocabulary
+	isKnownGene func(string) bool
+	parsed      ParsedFindings
+	// heading is the last heading that denies an alteration, such as "Variants of unknown significance:".
+	heading []token
+	// isHeadingUncertain is true if the scope of heading can have ended, as after "Negative: EGFR".
+	isHeadingUncertain bool
+	// previous is the last statement if it named an alteration without a result, and previousCount the number of its findings.
+	previous      string
+	previousCount int
+}
+
+func (p *textParser) addError(statement string, err *FieldError) {
+	err.Text = statement
+	p.parsed.Errors = append(p.parsed.Errors, err)
+}
+
+func (p *textParser) parseStatement(statement string) {
+	previous := p.previous
+	p.previous = ""
+	input := SplitBiomarker(statement)
+	if symbol := p.vocabulary.geneSpellings[input.Gene]; symbol != "" && p.heading == nil && isCanonicalVariant(symbol, input.Variant) {
+		p.addFindings(statement, []Biomarker{{symbol, input.Variant}}, markerVariants[symbol] != nil && input.Variant != "")
+		return
+	}
+	tokens, err := p.tokenizeStatement(statement, input)
+	if err != nil {
+		p.addError(statement, err)
+		if !containsKind(tokens, geneToken, pairToken) && (strings.HasSuffix(statement, ":") || deniesAlteration(tokens)) {
+			p.heading, p.isHeadingUncertain = []token{{kind: negatorToken}}, true // an unread heading can deny what follows
+		}
+		return
+	}
+	geneIndex := slices.IndexFunc(tokens, func(t token) bool { return t.kind == geneToken || t.kind == pairToken })
+	if geneIndex < 0 {
+		p.parseStatementWithoutGene(statement, tokens, previous)
+		return
+	}
+	if prefix := tokens[:geneIndex]; containsKind(prefix, colonToken) && !isBare(prefix) {
+		p.setHeading(prefix, true)
+	} else if p.heading != nil && (!hasResult(tokens) || containsKind(p.heading, reasonToken) && hasSpecificSubject(tokens) && !deniesAlteration(tokens)) {
+		if p.isHeadingUncertain || containsKind(tokens, numberToken) && isNegated(p.heading) {
+			p.addError(statement, newScopeError(tokens[geneIndex].value))
+			return
+		}
+		tokens = slices.Concat(p.heading, tokens)
+	}
+	findings, nonAlterations, err := interpretStatement(statement, tokens)
+	if err != nil {
+		p.addError(statement, err)
+		return
+	}
+	p.parsed.NonAlterations = append(p.parsed.NonAlterations, nonAlterations...)
+	p.addFindings(statement, findings, hasResult(tokens))
+}
+
+func (p *textParser) addFindings(statement string, findings []Biomarker, hasOwnResult bool) {
+	p.parsed.Findings = append(p.parsed.Findings, findings...)
+	if !hasOwnResult && slices.ContainsFunc(findings, Biomarker.IsAlteration) {
+		p.previous, p.previousCount = statement, len(findings)
+	}
+}
+
+// tokenizeStatement takes a word for a gene, whatever else it spells, in the forms "SYMBOL" and "SYMBOL:variant".
+func (p *textParser) tokenizeStatement(statement string, input Biomarker) ([]token, *FieldError) {
+	if len(statement) > maxStatementLength {
+		return nil, newLengthError()
+	}
+	v, symbol := p.vocabulary, ""
+	change, isChange := parseProteinChange(input.Variant)
+	if !strings.HasPrefix(statement[len(input.Gene):], " ") {
+		if symbol = v.findGene(input.Gene); symbol == "" && (p.isKnownGene != nil || isChange && change.kind != anyChange) &&
+			v.canBeSymbol(input.Gene) && (p.isKnownGene == nil || p.isKnownGene(input.Gene)) {
+			symbol = input.Gene
+		}
+	}
+	if symbol == "" || !isChange {
+		tokens, err := v.tokenizeStatement(statement, p.isKnownGene)
+		if symbol == "" || err == nil && len(tokens) > 0 && tokens[0] == (token{kind: geneToken, value: symbol}) {
+			return tokens, err
+		}
+	}
+	return v.tokenizeVariant(symbol, input.Variant, p.isKnownGene)
+}
+
+func newLengthError() *FieldError {
+	return newFieldError("variant", nil, "a finding is longer than %d bytes; separate findings with \";\"", maxStatementLength)
+}
+
+func (p *textParser) setHeading(tokens []token, isUncertain bool) {
+	if p.heading, p.isHeadingUncertain = nil, isUncertain; deniesAlteration(tokens) {
+		p.heading = append(slices.Clone(tokens), token{kind: colonToken})
+	}
+}
+
+// parseStatementWithoutGene reads a heading, or a result such as "pending" or "no mutations detected".
+func (p *textParser) parseStatementWithoutGene(statement string, tokens []token, previous string) {
+	switch {
+	case len(tokens) == 0 && !strings.ContainsFunc(statement, unicode.IsLetter):
+		return
+	case strings.HasSuffix(statement, ":") && !hasSpecificSubject(tokens):
+		p.setHeading(tokens, false)
+		return
+	case !deniesAlteration(tokens) || hasSpecificSubject(tokens):
+		p.addError(statement, newFieldError("gene", nil, "%s names no gene; expected GENE:variant", quoteTerm(statement)))
+		return
+	}
+	reason := ReasonAbsent
+	if reasons := listValues(tokens, reasonToken); reasons != nil {
+		reason = NonAlterationReason(reasons[0])
+	}
+	p.parsed.NonAlterations = append(p.parsed.NonAlterations, NonAlteration{statement, reason})
+	// Without a colon, the statement can be the result of the previous one or the heading of the next ones.
+	if last := len(p.parsed.Findings) - 1; previous != "" && (reason != ReasonFailed || p.parsed.Findings[last].Variant == "") {
+		p.addError(previous, newScopeError(p.parsed.Findings[last].Gene))
+		p.parsed.Findings = p.parsed.Findings[:last+1-p.previousCount]
+	}
+	if reason != ReasonFailed {
+		p.setHeading(tokens, true)
+	}
+}
+
+// interpretStatement returns the meaning of tokens that name a gene. One error rejects the whole
+// statement, because the part that was not understood can change the meaning of the rest.
+func interpretStatement(statement string, tokens []token) (findings []Biomarker, nonAlterations []NonAlteration, err *FieldError) {
+	clauses, err := parseClauses(slices.Clone(tokens))
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, next := range clauses {
+		result, err := interpretClause(next.gene, slices.Concat(next.prefix, next.tokens))
+		if err != nil {
+			return nil, nil, err
+		}
+		if result.reason != "" {
+			text := statement
+			if len(clauses) > 1 {
+				text = next.gene + " in " + statement
+			}
+			nonAlterations = append(nonAlterations, NonAlteration{text, result.reason})
+			continue
+		}
+		if finding := result.findings[0]; len(findings) > 0 && finding.IsAlteration() && isAlternative(clauses[index-1], next, finding) {
+			family := Biomarker{familyByGene[finding.Gene], finding.Variant}
+			if previous := findings[len(findings)-1]; previous.Gene == finding.Gene || previous.Variant != finding.Variant || !previous.Matches(family) {
+				return nil, nil, newFieldError("variant", nil, "%s gives alternatives; state the finding that the tumor has", quoteTerm(statement))
+			}
+			findings = append(slices.DeleteFunc(findings, func(b Biomarker) bool { return b.Variant == family.Variant && b.Matches(family) }), family)
+			continue
+		}
+		findings = append(findings, result.findings...)
+	}
+	for _, finding := range findings {
+		if finding.IsAlteration() && slices.Contains(findings, Biomarker{finding.Gene, "wildtype"}) {
+			_, err := newConflictError(finding.Gene)
+			return nil, nil, err
+		}
+	}
+	return removeImpliedFindings(findings), nonAlterations, nil
+}
+
+// isAlternative reports whether a tumor has the alteration of previous or of next, as in "KRAS/NRAS mutant", and not both.
+func isAlternative(previous, next clause, finding Biomarker) bool {
+	if next.joiner != "slash" || markerVariants[finding.Gene] != nil || !previous.isListMember && !isBare(previous.tokens) {
+		return next.joiner == "or"
+	}
+	return markerVariants[previous.gene] == nil && isDriverGene(previous.gene) && isDriverGene(next.gene)
 }

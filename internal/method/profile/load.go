@@ -16,25 +16,12 @@ import (
 
 var (
 	//go:embed cancer_types.txt
-	builtinCancerTypes string // one "CODE name" per line, indented by one space per level
+	builtinCancerTypes string // OncoTree 2025-10-03 (CC BY 4.0): one "CODE=RETIRED_CODE name" per line, indented by one space per level
 	//go:embed genes.txt
 	builtinGenes string // words of the form SYMBOL or SYMBOL=ALIAS=ALIAS
 )
 
-// cancerTypeAbbreviations maps an abbreviation to the one code that means the same.
-var cancerTypeAbbreviations = map[string]string{
-	"GBM": "GB", "CRC": "COADREAD", "KIRC": "CCRCC", "KIRP": "PRCC", "KICH": "CHRCC", "LIHC": "HCC", "UVM": "UM",
-	"LAML": "AML", "DLBC": "DLBCLNOS", "DLBCL": "DLBCLNOS", "PDAC": "PAAD", "HNSCC": "HNSC", "CLL": "CLLSLL",
-	"BREAST CANCER": "BREAST", "LUNG CANCER": "LUNG", "COLORECTAL CANCER": "COADREAD", "PROSTATE CANCER": "PROSTATE",
-}
-
-// inexactCancerTypes maps a term without an equivalent code to the codes to suggest.
-var inexactCancerTypes = map[string]string{
-	"LGG": "DIFG ASTR ODG", "OV": "HGSOC OVARY", "SARC": "SOFT_TISSUE", "PCPG": "PHC PGNG", "MESO": "PLMESO PEMESO",
-	"THCA": "THPA THYROID", "TNBC": "BREAST", "GASTRIC CANCER": "STAD", "OVARIAN CANCER": "OVARY HGSOC",
-}
-
-// BuiltinVocabulary returns the common cancer types and genes.
+// BuiltinVocabulary returns the whole OncoTree and the common cancer genes.
 func BuiltinVocabulary() *Vocabulary { return builtinVocabulary() }
 
 var builtinVocabulary = sync.OnceValue(func() *Vocabulary {
@@ -64,27 +51,8 @@ func LoadVocabulary(oncoTreeJSON, aliasCSV io.Reader) (*Vocabulary, error) {
 // newVocabulary builds the lookup tables. A spelling of higher priority
 // overwrites one of lower priority, so an alias never shadows a symbol or a code.
 func newVocabulary(cancerTypes map[string]cancerType, aliasesBySymbol map[string][]string) *Vocabulary {
-	v := &Vocabulary{cancerTypes, map[string]string{}, map[string]string{}, map[string][]string{}, nil}
-	v.getFingerprints = sync.OnceValue(v.computeFingerprints)
-	codesByName := map[string][]string{}
-	for code, entry := range cancerTypes {
-		name := strings.ToUpper(entry.name)
-		codesByName[name] = append(codesByName[name], code)
-	}
-	for name, codes := range codesByName {
-		if len(codes) == 1 && name != "" {
-			v.cancerTypeSpellings[name] = codes[0]
-		}
-	}
-	for abbreviation, code := range cancerTypeAbbreviations {
-		if _, exists := cancerTypes[code]; exists {
-			v.cancerTypeSpellings[abbreviation] = code
-		}
-	}
-	for code := range cancerTypes {
-		v.cancerTypeSpellings[code] = code
-	}
-
+	v := &Vocabulary{cancerTypes: cancerTypes, geneSpellings: map[string]string{}, foldedGeneSpellings: map[string]string{}, ambiguousAliases: maps.Clone(ambiguousGeneNames)}
+	v.getFingerprints, v.getCancerNames = sync.OnceValue(v.computeFingerprints), sync.OnceValue(v.buildCancerNames)
 	symbols := slices.Sorted(maps.Keys(aliasesBySymbol))
 	symbolsByAlias := map[string][]string{}
 	for _, symbol := range symbols {
@@ -106,8 +74,15 @@ func newVocabulary(cancerTypes map[string]cancerType, aliasesBySymbol map[string
 			v.geneSpellings[alias] = spellings[0]
 		}
 	}
-	for _, symbol := range slices.AppendSeq(symbols, maps.Keys(markerVariants)) {
+	for _, symbol := range slices.AppendSeq(slices.AppendSeq(symbols, maps.Keys(markerVariants)), maps.Keys(geneFamilies)) {
 		v.geneSpellings[symbol] = symbol
+	}
+	for _, spelling := range slices.Sorted(maps.Keys(v.geneSpellings)) {
+		// Without its hyphen, a spelling can be another gene: TTF-1 is NKX2-1, and TTF1 is not.
+		folded, symbol := strings.ReplaceAll(strings.ReplaceAll(spelling, "-", ""), "/", ""), v.geneSpellings[spelling]
+		if other := v.findGene(folded); other == symbol || other == "" && v.ambiguousAliases[folded] == nil {
+			v.foldedGeneSpellings[folded] = symbol
+		}
 	}
 	return v
 }
@@ -117,9 +92,11 @@ func parseBuiltinCancerTypes() map[string]cancerType {
 	var lineage []string
 	for line := range strings.Lines(builtinCancerTypes) {
 		depth := len(line) - len(strings.TrimLeft(line, " "))
-		code, name, _ := strings.Cut(strings.TrimSpace(line), " ")
+		word, name, _ := strings.Cut(strings.TrimSpace(line), " ")
+		codes := strings.Split(word, "=")
+		code := codes[0]
 		lineage = slices.Concat([]string{code}, lineage[len(lineage)-depth:])
-		cancerTypes[code] = cancerType{name, slices.Clip(lineage)}
+		cancerTypes[code] = cancerType{name, slices.Clip(lineage), codes[1:]}
 	}
 	return cancerTypes
 }
@@ -155,7 +132,7 @@ func addOncoTreeNodes(cancerTypes map[string]cancerType, nodes map[string]oncoTr
 			return fmt.Errorf("code %s is nested deeper than %d levels", quoteTerm(code), maxOncoTreeDepth)
 		}
 		lineage := slices.Clip(slices.Concat([]string{code}, ancestors))
-		cancerTypes[code] = cancerType{node.Name, lineage}
+		cancerTypes[code] = cancerType{node.Name, lineage, BuiltinVocabulary().cancerTypes[code].retiredCodes}
 		if err := addOncoTreeNodes(cancerTypes, node.Children, lineage); err != nil {
 			return err
 		}

@@ -12,8 +12,12 @@ var priorityGenes = strings.Fields(`ALK AR BRAF BRCA1 BRCA2 CD274 EGFR ER ERBB2 
 func ListPriorityGenes() []string { return slices.Clone(priorityGenes) }
 
 // driverGenes are the genes and markers whose alteration selects a treatment.
-var driverGenes = strings.Fields(`ABL1 AKT1 ALK BRAF BRCA1 BRCA2 EGFR ER ERBB2 ESR1 EZH2 FGFR1 FGFR2 FGFR3 FLT3 HRAS HRD IDH1 IDH2
+var driverGenes = newWordSet(`ABL1 AKT1 ALK BRAF BRCA1 BRCA2 EGFR ER ERBB2 ESR1 EZH2 FGFR1 FGFR2 FGFR3 FLT3 HRAS HRD IDH1 IDH2
 	JAK2 KIT KRAS MET MMR MSI NPM1 NRAS NRG1 NTRK1 NTRK2 NTRK3 PALB2 PDGFRA PIK3CA POLE RARA RET ROS1`)
+
+func isDriverGene(gene string) bool {
+	return driverGenes[gene] || familyByGene[gene] != "" || geneFamilies[gene].members != nil
+}
 
 // SortFindings orders canonical findings by how much they decide the treatment, keeping the order
 // of equals. The first MaxBiomarkerCount are the ones to match, and the others are context.
@@ -22,7 +26,7 @@ func (d *Definition) SortFindings(findings []Biomarker) {
 }
 
 func (d *Definition) rankFinding(b Biomarker) int {
-	isTarget, isDriver := isTargetGene(d.Therapies, b.Gene), slices.Contains(driverGenes, b.Gene)
+	isTarget, isDriver := isTargetGene(d.Therapies, b.Gene), isDriverGene(b.Gene)
 	switch {
 	case b.IsAlteration() && isTarget:
 		return 0

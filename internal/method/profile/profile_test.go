@@ -20,11 +20,11 @@ func TestWholeReportIsNormalized(t *testing.T) {
 		CancerType: "lung adenocarcinoma", Stage: "IVB", Line: 5,
 		Biomarkers:     splitList("tp53 EGFR:p.Leu858Arg"),
 		Context:        splitList("TMB-H HER2:amplified EGFR:L858R RB1:loss ERBB2:amp MSS"),
-		PriorTherapies: []string{"Platinum", "anti-PD1", "platinum"},
+		PriorTherapies: []string{"Platinum", "anti-PD1", "FOLFOX", "Keytruda + Alimta"},
 	}, nil)
 	expected := Profile{
 		CancerType: "LUAD", Stage: "IV", Line: 3, Biomarkers: splitList("EGFR:L858R TP53"),
-		Context: splitList("ERBB2:amp MSI:stable RB1:loss TMB:high"), PriorTherapies: []string{"anti_pd1", "platinum"},
+		Context: splitList("ERBB2:amp MSI:stable RB1:loss TMB:high"), PriorTherapies: []string{"anti_pd1", "fluoropyrimidine", "pemetrexed", "platinum"},
 	}
 	if err != nil || !actual.Equal(expected) {
 		t.Fatalf("profile is %#v, %v", actual, err)
@@ -59,14 +59,17 @@ func TestInvalidProfileNamesFieldAndSuggests(t *testing.T) {
 		{Profile{}, "cancer_type", ""},
 		{Profile{CancerType: "LAUD"}, "cancer_type", "LUAD"},
 		{Profile{CancerType: "LGG"}, "cancer_type", "DIFG"},
-		{Profile{CancerType: "pancreatic cancer"}, "cancer_type", "PANCREAS"},
+		{Profile{CancerType: "pancraes cancer"}, "cancer_type", "PANCREAS"},
 		{Profile{CancerType: "LUAD", Stage: "V"}, "stage", "I"},
+		{Profile{CancerType: "LUAD", Stage: "0"}, "stage", "I"},
+		{Profile{CancerType: "LUAD", Endpoint: "survival"}, "endpoint", "response"},
+		{Profile{Biomarkers: splitList("EGFR:Q787Q")}, "biomarkers[0].variant", ""},
 		{Profile{CancerType: "LUAD", Line: -1}, "line", ""},
 		{Profile{Biomarkers: splitList("KRAS EGRF:L858R")}, "biomarkers[1].gene", "EGFR"},
 		{Profile{Biomarkers: splitList("KRAS TP53 STK11")}, "biomarkers", ""},
 		{Profile{CancerType: "LUAD", Context: splitList("ALK:fusoin")}, "context[0].variant", "fusion"},
 		{Profile{CancerType: "LUAD", Context: make([]Biomarker, MaxContextCount+1)}, "context", ""},
-		{Profile{CancerType: "LUAD", PriorTherapies: []string{"Osimertinib"}}, "prior_therapies[0]", "egfr_inhibitor"},
+		{Profile{CancerType: "LUAD", PriorTherapies: []string{"platinom"}}, "prior_therapies[0]", "platinum"},
 	} {
 		_, err := DefaultDefinition().NormalizeProfile(test.input, nil)
 		invalid, ok := errors.AsType[*FieldError](err)
@@ -87,12 +90,14 @@ func TestUnlistedQueryGeneNeedsCatalog(t *testing.T) {
 }
 
 func TestNormalizeStage(t *testing.T) {
-	for text, expected := range map[string]string{"IVB": "IV", "4": "IV", "stage iiia1": "III", "Stage 2b": "II", "IS": "I", " ": "", "Unknown": ""} {
+	for text, expected := range map[string]string{"IVB": "IV", "4": "IV", "stage iiia1": "III", "Stage 2b": "II", "IS": "I", " ": "", "Unknown": "",
+		"Stage 0": "", "99": "", "[Not Available]": "", "Stage X": "", "pIIIA": "III", "FIGO IIIC1": "III", "ypStage IIB": "II", "Ⅳ": "IV",
+	} {
 		if actual, err := NormalizeStage(text); err != nil || actual != expected {
 			t.Errorf("stage %q is %q, %v; expected %q", text, actual, err, expected)
 		}
 	}
-	for _, text := range []string{"0", "5", "IIII", "III/IV", "T4", "IVX", "stage"} {
+	for _, text := range []string{"5", "IIII", "III/IV", "T4", "IVX", "stage"} {
 		if actual, err := NormalizeStage(text); err == nil {
 			t.Errorf("stage %q was accepted as %q", text, actual)
 		}
@@ -100,7 +105,7 @@ func TestNormalizeStage(t *testing.T) {
 }
 
 func TestNormalizeLine(t *testing.T) {
-	for text, expected := range map[string]int{"1": 1, "2L": 2, "2nd": 2, "second-line": 2, "3+": 3, "3L+": 3, "7": 3, "12": 3, "2.0": 2, "": 0} {
+	for text, expected := range map[string]int{"1": 1, "2L": 2, "2nd": 2, "second-line": 2, "3+": 3, "3L+": 3, "7": 3, "21": 3, "Line 2": 2, "1st line": 1, "99": 0, "2.0": 2, "": 0} {
 		if actual, err := NormalizeLine(text); err != nil || actual != expected {
 			t.Errorf("line %q is %d, %v; expected %d", text, actual, err, expected)
 		}
@@ -130,7 +135,7 @@ func TestBroaderProfilesRelaxOneCriterion(t *testing.T) {
 }
 
 func FuzzParseKey(f *testing.F) {
-	for _, key := range []string{"LUAD|EGFR:L858R;TP53|IV|2", "|ALK:EML4::ALK||", "|||", "LUAD|A;B;C||", "LUAD|||0", "LUAD|A:||", "LUAD||V|", "A||||"} {
+	for _, key := range []string{"LUAD|EGFR:L858R;TP53|IV|2", "|ALK:EML4::ALK||", "|||", "LUAD|A;B;C||", "LUAD|||0", "LUAD|A:||", "LUAD||V|", "A||||", "A||||alive_12m", "A||||response"} {
 		f.Add(key)
 	}
 	f.Fuzz(func(t *testing.T, key string) {

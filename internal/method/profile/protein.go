@@ -17,7 +17,11 @@ const (
 	deletionInsertion
 	extension
 	startLoss
+	anyChange // a codon alone, as in V600 and G719X
 )
+
+// minCodonPosition keeps words such as V1 and T2 from being read as a codon alone.
+const minCodonPosition = 10
 
 // proteinChange is a parsed HGVS protein change. Residues are one-letter codes,
 // and "*" is a stop codon.
@@ -104,6 +108,12 @@ func parseProteinChange(text string) (change proteinChange, ok bool) {
 	if strings.HasPrefix(text, "(") && strings.HasSuffix(text, ")") {
 		text = text[1 : len(text)-1]
 	}
+	if location, found := strings.CutPrefix(text, "DEL"); found && strings.ContainsAny(location, "_-") { // older forms: delE746-A750 and delL747-P753insS
+		location, inserted, hasInsertion := strings.Cut(location, "INS")
+		if text = location + "DEL"; hasInsertion {
+			text += "INS" + inserted
+		}
+	}
 	first, start, rest := cutLocation(text)
 	if start == 0 {
 		return change, false
@@ -120,8 +130,16 @@ func parseProteinChange(text string) (change proteinChange, ok bool) {
 		return change, hasResidue || first == "X"
 	case rest == "FS" && !hasResidue: // older forms: YP648fs and -922fs
 		change.kind = frameshift
-		_, ok = parseSequence(first, false)
+		if _, ok = parseSequence(first, false); ok {
+			change.firstResidue = first[:1]
+		}
 		return change, ok || first == "-"
+	case hasResidue && (rest == "" || rest == "X" || rest == "XAA"):
+		change.kind = anyChange
+		return change, start >= minCodonPosition && residue != "*"
+	case !hasResidue && len(first) == 2 && len(rest) == 2 && isResidue(first[0]) && isResidue(first[1]): // older form: HG632QW
+		change.firstResidue, change.lastResidue, change.end = first[:1], first[1:], start+1
+		ok = change.parseInFrameEdit(">"+rest, false)
 	case rest == "DEL" && !hasResidue: // older form: ELREA746del
 		if _, ok = parseSequence(first, false); ok {
 			change.kind, change.end = deletion, start+len(first)-1
@@ -132,7 +150,21 @@ func parseProteinChange(text string) (change proteinChange, ok bool) {
 	case hasResidue:
 		ok = change.parseCodonEdit(rest) || change.parseInFrameEdit(rest, isThreeLetter)
 	}
+	if ok && change.kind == deletionInsertion && len(change.sequence) == change.countCodons() {
+		change.reduceToSubstitution()
+	}
 	return change, ok
+}
+
+// reduceToSubstitution rewrites a deletion-insertion that replaces at most one residue.
+func (c *proteinChange) reduceToSubstitution() {
+	switch {
+	case c.firstResidue == "" || len(c.sequence) > 2:
+	case c.sequence[1:] == c.lastResidue:
+		*c = proteinChange{firstResidue: c.firstResidue, start: c.start, sequence: c.sequence[:1]}
+	case c.sequence[:1] == c.firstResidue:
+		*c = proteinChange{firstResidue: c.lastResidue, start: c.end, sequence: c.sequence[1:]}
+	}
 }
 
 // parseRange parses the second location of a range and the edit that follows it.
@@ -165,6 +197,10 @@ func (c *proteinChange) parseRange(text string, isThreeLetter bool) bool {
 func (c *proteinChange) parseCodonEdit(text string) bool {
 	if residue, ok := parseResidue(text); ok {
 		c.kind, c.sequence = substitution, residue
+		return true
+	}
+	if text == "=" {
+		c.kind, c.sequence = substitution, c.firstResidue
 		return true
 	}
 	if text == "?" {
@@ -204,13 +240,15 @@ func (c *proteinChange) parseInFrameEdit(text string, isThreeLetter bool) (ok bo
 		c.kind = edit.kind
 		sequence, isSequence := parseSequence(rest, isThreeLetter)
 		if edit.kind == deletion || edit.kind == duplication { // the residues are redundant: E746_A750delELREA
-			return rest == "" || (isSequence && len(sequence) == c.countCodons())
+			return rest == "" || rest == strconv.Itoa(c.countCodons()) || (isSequence && len(sequence) == c.countCodons())
 		}
 		c.sequence = sequence
 		return isSequence
 	}
 	return false
 }
+
+func (c *proteinChange) formatCodon() string { return c.firstResidue + strconv.Itoa(c.start) }
 
 func (c *proteinChange) countCodons() int { return max(c.end-c.start, 0) + 1 }
 
@@ -232,7 +270,7 @@ func (c *proteinChange) countAddedResidues() int {
 
 // String returns the canonical spelling: one-letter HGVS without the "p." prefix.
 func (c *proteinChange) String() string {
-	location := c.firstResidue + strconv.Itoa(c.start)
+	location := c.formatCodon()
 	if c.end != 0 {
 		location += "_" + c.lastResidue + strconv.Itoa(c.end)
 	}
@@ -242,11 +280,11 @@ func (c *proteinChange) String() string {
 	}
 	switch c.kind {
 	case frameshift:
-		return location + c.sequence + "fs" + stop
+		return location + "fs" // laboratories differ on whether they give the new residue and the stop
 	case extension:
 		return location + c.sequence + "ext" + stop
 	default:
-		keywords := [...]string{splice: "_splice", deletion: "del", duplication: "dup", insertion: "ins", deletionInsertion: "delins", startLoss: "?"}
+		keywords := [...]string{splice: "_splice", deletion: "del", duplication: "dup", insertion: "ins", deletionInsertion: "delins", startLoss: "?", anyChange: ""}
 		return location + keywords[c.kind] + c.sequence
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestScoreWithoutStatusIsRejectedWithItsCause(t *testing.T) {
-	for text, expected := range map[string]string{"HER2 IHC 2+": "equivocal", "PD-L1 TPS 80%": "category", "PD-L1 CPS 10": "category"} {
+	for text, expected := range map[string]string{"HER2 IHC 2+": "equivocal", "PD-L1 TPS <50%": "category", "PD-L1 IC 2%": "category"} {
 		input := SplitBiomarker(text)
 		if _, err := BuiltinVocabulary().NormalizeBiomarker(input.Gene, input.Variant); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: error is %v, expected %q", text, err, expected)
@@ -21,7 +21,7 @@ func TestTripleNegativeBreastCancerAddsReceptorResults(t *testing.T) {
 		"":            "BREAST|ER:negative;ERBB2:negative|| [PR:negative]",
 		"ER-":         "BREAST|ER:negative;ERBB2:negative|| [PR:negative]",
 		"BRCA1":       "BREAST|BRCA1;ER:negative|| [ERBB2:negative PR:negative]",
-		"HER2:low":    "BREAST|ER:negative;ERBB2:low|| [ERBB2:negative PR:negative]",
+		"HER2:low":    "BREAST|ER:negative;ERBB2:low|| [PR:negative]",
 		"BRCA1 PD-L1": "BREAST|BRCA1;CD274|| [ER:negative ERBB2:negative PR:negative]",
 	} {
 		for _, name := range []string{"tnbc", "Triple-negative breast cancer"} {

@@ -1,45 +1,61 @@
 package profile
 
 import (
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// maxInputLine is the highest line of therapy that is plausible input.
-const maxInputLine = 20
+// maxInputLine is the highest line of therapy that is plausible input. Registries write an unknown line as 88 or 99.
+const maxInputLine = 50
 
 var stages = []string{"I", "II", "III", "IV"}
 
-// isUnknownValue reports whether upper-case text is a conventional spelling of a missing value.
+// unknownValues are the conventional spellings of a missing value, in upper case and without punctuation.
+var unknownValues = newWordSet(`UNKNOWN UNK NA NAN NULL NONE MISSING NOTREPORTED NOTAVAILABLE NOTAPPLICABLE NOTRECORDED NOTKNOWN NOTSPECIFIED
+	NOTEVALUATED NOTASSESSED NOTDOCUMENTED UNSPECIFIED DISCREPANCY 88 99 888 999`)
+
 func isUnknownValue(text string) bool {
-	switch text {
-	case "", "UNKNOWN", "NA", "N/A":
-		return true
-	}
-	return false
+	word := strings.Map(func(r rune) rune {
+		if strings.ContainsRune(" _-/.?#[]()", r) {
+			return -1
+		}
+		return r
+	}, text)
+	return word == "" || unknownValues[word]
 }
 
-// NormalizeStage returns I, II, III or IV for spellings such as "IVB", "4" and
-// "Stage IIIA1", and "" for an unknown stage.
+// stagePattern matches a stage group with its system, its basis (clinical, pathologic, after therapy) and its substage.
+var stagePattern = regexp.MustCompile(`^(?:(?:AJCC|FIGO|UICC|ANN ARBOR|LUGANO|CLINICAL|PATHOLOGIC(?:AL)?) )*(?:Y?[CP] ?)?(?:(?:STAGE|STADIUM|STADE)[ :_-]*)?(?:Y?[CP])?` +
+	`(?:(IV|I{1,3}|[1-4])(?:\.0|[ -]?(?:[A-ES][1-3]?|[AB][ESX]|NOS))?|0(?:A|IS)?|X|OCCULT|IN SITU|UNSTAGED|NOT STAGED|UNKNOWN)$`)
+
+// NormalizeStage returns I, II, III or IV for spellings such as "IVB", "4", "pIIIA" and "Stage IIIA1".
+// It returns "" for an unknown stage, and for stage 0, which no profile can ask for.
 func NormalizeStage(text string) (string, error) {
-	stage := strings.ToUpper(strings.TrimSpace(text))
+	if index := slices.Index(stages, text); index >= 0 {
+		return stages[index], nil
+	}
+	stage := strings.ToUpper(strings.TrimSpace(foldCharacters(text)))
 	if isUnknownValue(stage) {
 		return "", nil
 	}
-	stage = strings.TrimSpace(strings.TrimPrefix(stage, "STAGE"))
-	if index := strings.IndexAny(stage, "ABCDES"); index > 0 {
-		substage := stage[index+1:]
-		if substage == "" || substage == "1" || substage == "2" || substage == "3" {
-			stage = strings.TrimSpace(stage[:index])
-		}
+	groups := stagePattern.FindStringSubmatch(stage)
+	if groups == nil {
+		return "", newFieldError("stage", slices.Clone(stages), "unknown stage %s", quoteTerm(text))
 	}
 	for index, numeral := range stages {
-		if stage == numeral || (len(stage) == 1 && stage[0] == '1'+byte(index)) {
+		if groups[1] == numeral || groups[1] == strconv.Itoa(index+1) {
 			return numeral, nil
 		}
 	}
-	return "", newFieldError("stage", []string{"I", "II", "III", "IV"}, "unknown stage %s", quoteTerm(text))
+	return "", nil
 }
+
+var (
+	linePattern = regexp.MustCompile(`^(>= ?)?(?:(?:LINE|LOT|L)[ :_#-]*)?(\d+|[A-Z]+)(?:\.0|ST|ND|RD|TH)?(\+)?[ _-]*(?:L|LINES?(?: OF)?(?: THERAPY| TREATMENT)?)?( ?\+| (?:OR|AND) (?:LATER|BEYOND|MORE))?$`)
+	ordinals    = strings.Fields("FIRST SECOND THIRD FOURTH FIFTH SIXTH SEVENTH EIGHTH NINTH TENTH")
+)
 
 // NormalizeLine returns 1, 2 or MaxLine for spellings such as "2", "2L", "2nd",
 // "second line" and "3+", and 0 for an unknown line.
@@ -47,22 +63,19 @@ func NormalizeLine(text string) (int, error) {
 	if len(text) == 1 && text[0] >= '1' && text[0] <= '9' {
 		return min(int(text[0]-'0'), MaxLine), nil
 	}
-	line := strings.ToUpper(strings.TrimSpace(text))
+	line := strings.ToUpper(strings.TrimSpace(foldCharacters(text)))
 	if isUnknownValue(line) {
 		return 0, nil
 	}
-	line, isOpenRange := strings.CutSuffix(line, "+")
-	line = strings.TrimSpace(strings.TrimPrefix(strings.TrimSuffix(strings.TrimSuffix(line, "-LINE"), "LINE"), "LINE"))
-	for index, ordinal := range [...]string{"FIRST", "SECOND", "THIRD", "FOURTH", "FIFTH"} {
-		if line == ordinal {
-			line = strconv.Itoa(index + 1)
-		}
+	groups := linePattern.FindStringSubmatch(line)
+	if groups == nil {
+		return 0, newLineError(text)
 	}
-	for _, suffix := range [...]string{"L", "ST", "ND", "RD", "TH", ".0"} {
-		line = strings.TrimSuffix(line, suffix)
+	number, err := strconv.Atoi(groups[2])
+	if err != nil {
+		number = slices.Index(ordinals, groups[2]) + 1
 	}
-	number, err := strconv.Atoi(line)
-	if err != nil || number < 1 || number > maxInputLine || (isOpenRange && number < MaxLine) {
+	if isOpenRange := groups[1]+groups[3]+groups[4] != ""; number < 1 || number > maxInputLine || (isOpenRange && number < MaxLine) {
 		return 0, newLineError(text)
 	}
 	return min(number, MaxLine), nil

@@ -46,7 +46,7 @@ func DefaultTherapies() []Therapy {
 }
 
 func isTargetGene(therapies []Therapy, gene string) bool {
-	return slices.ContainsFunc(therapies, func(t Therapy) bool { return slices.Contains(t.TargetGenes, gene) })
+	return slices.ContainsFunc(therapies, func(t Therapy) bool { return t.IsTargetNamedBy(Biomarker{Gene: gene}) })
 }
 
 // ParseTherapies reads one therapy per line: its name, then its target genes and
@@ -127,18 +127,3 @@ func parseTherapy(words []string) (Therapy, error) {
 func foldTherapyName(name string) string {
 	return separatorRemover.Replace(strings.ToLower(strings.TrimSpace(name)))
 }
-
-// drugClasses maps a drug to the default therapy that contains it. It only feeds suggestions.
-var drugClasses = parseSpellings(`
-platinum cisplatin carboplatin oxaliplatin
-taxane paclitaxel docetaxel cabazitaxel
-fluoropyrimidine fluorouracil 5fu capecitabine
-anti_pd1 pembrolizumab nivolumab cemiplimab dostarlimab
-anti_vegf bevacizumab ramucirumab
-egfr_inhibitor osimertinib erlotinib gefitinib afatinib cetuximab panitumumab
-alk_inhibitor alectinib crizotinib lorlatinib brigatinib
-braf_mek_inhibitor dabrafenib trametinib vemurafenib encorafenib
-her2_therapy trastuzumab pertuzumab neratinib tucatinib lapatinib
-parp_inhibitor olaparib niraparib rucaparib talazoparib
-kras_inhibitor sotorasib adagrasib
-endocrine tamoxifen letrozole anastrozole exemestane fulvestrant`)

@@ -5,174 +5,116 @@ import (
 	"strings"
 )
 
-// fusionSeparator joins the partners of a gene fusion, as HGNC recommends: EML4::ALK.
-const fusionSeparator = "::"
+// This file reads a finding that comes as two fields, a gene and a variant.
 
-// classSpellings maps a spelling, in lower case and without separators, to its variant class.
-var classSpellings = parseSpellings(`
-fusion fusions rearrangement rearranged translocation
-amp amplification amplified
-loss del deletion deleted deepdeletion homdel homozygousdeletion
-truncating truncation truncatingmutation
-exon19del exon19deletion ex19del del19 19del e19del
-exon20ins exon20insertion ex20ins ins20 20ins
-exon14skip exon14skipping ex14skip ex14skipping exon14skippingmutation
-wildtype wt
-negative neg
-positive pos
-high
-low
-intermediate
-stable
-deficient
-proficient
-promoter
-methylated
-unmethylated
-itd
-viii`)
-
-// markerVariants lists the valid results of each marker that is not a gene.
-var markerVariants = map[string][]string{
-	"MSI": {"high", "low", "stable", "negative"},
-	"TMB": {"high", "intermediate", "low", "negative"},
-	"MMR": {"deficient", "proficient"},
-	"HRD": {"positive", "negative"},
-	"ER":  {"positive", "negative"},
-	"PR":  {"positive", "negative"},
-}
-
-// receptorGenes maps a hormone receptor to its gene. They are separate markers,
-// because an ER-positive tumor does not have an ESR1 alteration.
-var receptorGenes = map[string]string{"ER": "ESR1", "PR": "PGR"}
-
-// compoundBiomarkers holds the biomarkers that reports write as one word.
-var compoundBiomarkers = map[string]Biomarker{
-	"MSI-H": {"MSI", "high"}, "MSI-HIGH": {"MSI", "high"}, "MSI-L": {"MSI", "low"}, "MSS": {"MSI", "stable"},
-	"TMB-H": {"TMB", "high"}, "TMB-HIGH": {"TMB", "high"}, "TMB-L": {"TMB", "low"}, "TMB-LOW": {"TMB", "low"},
-	"DMMR": {"MMR", "deficient"}, "PMMR": {"MMR", "proficient"}, "HER2-LOW": {"ERBB2", "low"}, "EGFRVIII": {"EGFR", "viii"},
-	"ER+": {"ER", "positive"}, "ER-": {"ER", "negative"}, "PR+": {"PR", "positive"}, "PR-": {"PR", "negative"},
-	"HER2+": {"ERBB2", "positive"}, "HER2-": {"ERBB2", "negative"},
-}
-
-// parseSpellings reads lines that each hold a canonical term and its other spellings.
-func parseSpellings(table string) map[string]string {
-	spellings := map[string]string{}
-	for line := range strings.Lines(table) {
-		words := strings.Fields(line)
-		for _, word := range words {
-			spellings[word] = words[0]
-		}
-	}
-	return spellings
-}
-
-var separatorRemover = strings.NewReplacer(" ", "", "_", "", "-", "")
-
-// NormalizeBiomarker returns the canonical form of a finding in an imported
-// case, or a *FieldError. A well-formed gene symbol outside the vocabulary is accepted.
+// NormalizeBiomarker returns the canonical form of one finding whose gene comes from a column or a code, so that
+// a well-formed symbol outside the vocabulary is accepted. Its error is a *FieldError or a *NonAlteration.
 func (v *Vocabulary) NormalizeBiomarker(gene, variant string) (Biomarker, error) {
-	biomarker, err := v.normalizeBiomarker(gene, variant, func(string) bool { return true })
-	if err != nil {
-		return Biomarker{}, err
+	if symbol := v.geneSpellings[gene]; symbol != "" && isCanonicalVariant(symbol, variant) {
+		return Biomarker{symbol, variant}, nil
 	}
-	return biomarker, nil
+	input := Biomarker{gene, variant}
+	switch parsed := v.parseBiomarker(input, acceptAnyGene); {
+	case len(parsed.Errors) > 0:
+		return Biomarker{}, parsed.Errors[0]
+	case len(parsed.Findings)+len(parsed.NonAlterations) > 1:
+		return Biomarker{}, newFieldError("variant", nil, "%s is more than one finding", quoteTerm(input.String()))
+	case len(parsed.NonAlterations) > 0:
+		return Biomarker{}, &parsed.NonAlterations[0]
+	default:
+		return parsed.Findings[0], nil
+	}
 }
 
-func (v *Vocabulary) normalizeBiomarker(gene, variant string, isKnownGene func(string) bool) (Biomarker, *FieldError) {
-	gene, variant = strings.ToUpper(strings.TrimSpace(gene)), strings.TrimSpace(variant)
-	if compound, found := compoundBiomarkers[gene]; found && variant == "" {
-		return compound, nil
-	}
-	gene, variant = v.splitJoinedBiomarker(gene, variant)
-	symbol, err := v.normalizeGene(gene, isKnownGene)
-	if err != nil || variant == "" {
-		return Biomarker{Gene: symbol}, err
-	}
-	if validVariants, isMarker := markerVariants[symbol]; isMarker {
-		return v.normalizeMarkerResult(symbol, variant, validVariants)
-	}
-	variant, err = v.normalizeVariant(symbol, variant)
-	return Biomarker{symbol, variant}, err
-}
-
-func (v *Vocabulary) normalizeMarkerResult(marker, variant string, validVariants []string) (Biomarker, *FieldError) {
-	for _, spelling := range []string{variant, marker + "-" + variant} { // "MSI-H", or only "H"
-		if compound := compoundBiomarkers[strings.ToUpper(spelling)]; compound.Gene == marker {
-			return compound, nil
+// RenormalizeFinding returns the canonical findings for one that was canonical under an earlier release or vocabulary.
+// There are none if stored is not an alteration, such as a synonymous change, or was never a finding, such as "PENDING".
+func (v *Vocabulary) RenormalizeFinding(stored Biomarker) []Biomarker {
+	parsed := v.parseBiomarker(stored, acceptAnyGene)
+	if len(parsed.Errors) > 0 && stored.IsAlteration() && v.findGene(stored.Gene) != "" {
+		parsed = v.parseBiomarker(Biomarker{Gene: stored.Gene}, nil) // the variant has lost its reading, but the gene is still altered
+		if strings.Contains(stored.Variant, fusionSeparator) {
+			parsed = v.parseBiomarker(Biomarker{stored.Gene, "fusion"}, nil)
 		}
 	}
-	result, err := v.normalizeVariant(marker, variant)
-	if slices.Contains(validVariants, result) {
-		return Biomarker{marker, result}, nil
-	}
-	if gene := receptorGenes[marker]; gene != "" && err == nil && classSpellings[result] == "" {
-		return Biomarker{gene, result}, nil // a protein change, such as ER D538G
-	}
-	return Biomarker{}, newFieldError("variant", slices.Clone(validVariants), "unknown %s result %s", marker, quoteTerm(variant))
+	return parsed.Findings
 }
 
-func (v *Vocabulary) normalizeVariant(gene, variant string) (string, *FieldError) {
-	switch {
-	case isCanonicalSubstitution(variant):
-		return variant, nil
-	case len(variant) > maxTermLength:
-		return "", newFieldError("variant", nil, "variant %s is longer than %d bytes", quoteTerm(variant), maxTermLength)
-	case variant == "+":
-		return "positive", nil
-	case variant == "-":
-		return "negative", nil
-	}
-	if change, ok := parseProteinChange(variant); ok {
-		return change.String(), nil
-	}
-	spelling := separatorRemover.Replace(strings.ToLower(variant))
-	if class, found := classSpellings[spelling]; found {
-		return class, nil
-	}
-	if fusion, ok := parseFusion(gene, variant); ok {
-		return fusion, nil
-	}
-	if change, ok := parseAnnotatedChange(variant); ok {
-		return change.String(), nil
-	}
-	if status, err := parseStainingScore(gene, spelling); status != "" || err != nil {
-		return status, err
-	}
-	suggestions := findSuggestions(spelling, classSpellings)
-	if codon, found := strings.CutSuffix(strings.ToUpper(variant), "X"); found && isCanonicalSubstitution(codon+"*") {
-		suggestions = []string{codon + "*"} // X means a stop in old reports and any residue in new ones
-	}
-	return "", newFieldError("variant", suggestions,
-		"unknown %s variant %s; expected a protein change such as V600E, a class such as fusion or amp, or no variant for any alteration",
-		gene, quoteTerm(variant))
-}
+func acceptAnyGene(string) bool { return true }
 
-// parseFusion parses a fusion of gene with a named partner, such as "EML4-ALK fusion".
-func parseFusion(gene, variant string) (string, bool) {
-	pair := strings.TrimRight(strings.TrimSuffix(strings.ToUpper(variant), "FUSION"), " _")
-	for _, separator := range [...]string{fusionSeparator, "--", "-"} {
-		if partner, found := strings.CutSuffix(pair, separator+gene); found && isWellFormedSymbol(partner) {
-			return partner + fusionSeparator + gene, true
+// parseBiomarker reads input, whose Gene can also be free text. The result has at least one item.
+func (v *Vocabulary) parseBiomarker(input Biomarker, isKnownGene func(string) bool) ParsedFindings {
+	if len(input.Gene)+len(input.Variant) > maxStatementLength {
+		return ParsedFindings{Errors: []*FieldError{newLengthError()}}
+	}
+	name, variant := strings.ToUpper(strings.TrimSpace(input.Gene)), strings.TrimSpace(foldCharacters(input.Variant))
+	text := strings.TrimSpace(input.Gene + " " + variant)
+	if isKnownGene == nil {
+		isKnownGene = func(string) bool { return false }
+	}
+	symbol := v.findGene(name)
+	if symbol == "" && v.canBeSymbol(name) && isKnownGene(name) {
+		symbol = name
+	}
+	if symbol == "" {
+		parsed := v.ParseFindings(text, isKnownGene)
+		if name == "" || len(parsed.Findings)+len(parsed.NonAlterations)+len(parsed.Errors) == 0 {
+			return ParsedFindings{Errors: []*FieldError{newFieldError("gene", nil, "a gene is required")}}
 		}
-		// Without "::" or "fusion", GENE-X is more often a qualified gene, as in FLT3-ITD.
-		isExplicit := separator == fusionSeparator || len(pair) < len(variant)
-		if partner, found := strings.CutPrefix(pair, gene+separator); found && isExplicit && isWellFormedSymbol(partner) {
-			return gene + fusionSeparator + partner, true
-		}
+		return parsed
 	}
-	return "", false
+	if isCanonicalVariant(symbol, variant) {
+		return ParsedFindings{Findings: []Biomarker{{symbol, variant}}}
+	}
+	var parsed ParsedFindings
+	tokens, err := v.tokenizeVariant(symbol, variant, isKnownGene)
+	if err == nil {
+		parsed.Findings, parsed.NonAlterations, err = interpretStatement(text, tokens)
+	}
+	if err == nil {
+		return parsed
+	}
+	// The split into two fields can have cut a phrase, as in "MSI H" or "BRCA 1".
+	if whole := v.ParseFindings(text, func(string) bool { return false }); len(whole.Errors) == 0 && len(whole.Findings) > 0 {
+		return whole
+	}
+	return ParsedFindings{Errors: []*FieldError{err}}
 }
 
-// isWellFormedSymbol reports whether upper-case text has the syntax of a gene symbol.
-func isWellFormedSymbol(text string) bool {
-	if len(text) < 2 || len(text) > 24 || text[0] < 'A' || text[0] > 'Z' || text[len(text)-1] == '-' {
+// tokenizeVariant returns the token of symbol and those of its variant.
+func (v *Vocabulary) tokenizeVariant(symbol, variant string, isKnownGene func(string) bool) ([]token, *FieldError) {
+	tokens := []token{{kind: geneToken, value: symbol}}
+	if _, isChange := parseProteinChange(variant); isChange && len(variant) <= maxTermLength {
+		return append(tokens, token{kind: changeToken, value: strings.ToUpper(variant)}), nil
+	}
+	t := tokenizer{vocabulary: v, lastGene: symbol}
+	if strings.Contains(variant, fusionSeparator) {
+		t.isKnownGene = isKnownGene // elsewhere in a variant, an unknown word is not a gene
+	}
+	if err := t.scanText(variant); err != nil {
+		return nil, err
+	}
+	if symbol == "HR" && !hasSubject(t.tokens) && containsValue(t.tokens, resultToken, "positive", "negative", "minus") {
+		tokens[0].value = hormoneReceptor
+	}
+	variantTokens, err := joinFusionPartners(t.tokens)
+	if len(variantTokens) > 0 && containsKind(variantTokens[:1], geneToken, pairToken) && !sharesGene(symbol, variantTokens[0].value) {
+		return nil, newFieldError("variant", nil, "variant %s names another gene than %s", quoteTerm(variant), symbol)
+	}
+	return append(tokens, variantTokens...), err
+}
+
+// isCanonicalVariant is the allocation-free path for the findings that most case files consist of. It can return false for a canonical variant.
+func isCanonicalVariant(symbol, variant string) bool {
+	if results, isMarker := markerVariants[symbol]; isMarker {
+		return symbol != hormoneReceptor && slices.Contains(results, variant)
+	}
+	if _, isFamily := geneFamilies[symbol]; isFamily || symbol == "PGR" || symbol == "HR" || symbol == "TTF1" {
 		return false
 	}
-	for index := range len(text) {
-		if letter := text[index]; (letter < 'A' || letter > 'Z') && !isDigit(letter) && letter != '-' && letter != '.' && letter != '_' {
-			return false
-		}
+	if isCanonicalSubstitution(variant) {
+		codon := variant[:len(variant)-1]
+		return variant[0] != variant[len(variant)-1] && !histoneCodons[codon] &&
+			renumberedCodons[Biomarker{symbol, codon}] == 0 && equivalentChanges[Biomarker{symbol, variant}] == ""
 	}
-	return true
+	return variant == "" || generalClasses[variant] && (symbol != "ERBB2" || variant != "high") || variant == "positive" && (symbol == "ERBB2" || symbol == "CD274")
 }

@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -9,38 +10,96 @@ import (
 // safe for concurrent use.
 type Vocabulary struct {
 	cancerTypes         map[string]cancerType // by code
-	cancerTypeSpellings map[string]string     // upper-case code, abbreviation or name to code
-	geneSpellings       map[string]string     // upper-case symbol, marker or unambiguous alias to symbol
+	geneSpellings       map[string]string     // upper-case symbol, marker, family or unambiguous alias to symbol
+	foldedGeneSpellings map[string]string     // the same without hyphens
 	ambiguousAliases    map[string][]string   // alias to the symbols that share it
+	getCancerNames      func() cancerNames
 	getFingerprints     func() termFingerprints
 }
 
 type cancerType struct {
-	name    string
-	lineage []string
+	name         string
+	lineage      []string
+	retiredCodes []string
 }
 
-// NormalizeCancerType returns the OncoTree code for a code, a standard
-// abbreviation or a full name in any letter case, or a *FieldError.
+// NormalizeCancerType returns the OncoTree code for a current or retired code, an abbreviation or a name,
+// or a *FieldError. A name that also states findings, such as TNBC, is an error: ParseDiagnosis reads it.
 func (v *Vocabulary) NormalizeCancerType(text string) (string, error) {
-	spelling := strings.ToUpper(strings.TrimSpace(text))
-	if code, found := v.cancerTypeSpellings[spelling]; found {
-		return code, nil
+	switch codes := v.findCancerTypes(strings.TrimSpace(text)); len(codes) {
+	case 0:
+		return "", newFieldError("cancer_type", v.suggestCancerTypes(strings.TrimSpace(text)), "unknown cancer type %s; expected an OncoTree code or name", quoteTerm(text))
+	case 1:
+		return codes[0], nil
+	default:
+		var names []string
+		for _, code := range slices.Sorted(slices.Values(codes)) {
+			names = append(names, code+" ("+v.GetCancerTypeName(code)+")")
+		}
+		if slices.ContainsFunc(codes, func(code string) bool { return v.getTissue(code) != v.getTissue(codes[0]) }) {
+			codes = nil // importers prefill the first suggestion
+		}
+		return "", newFieldError("cancer_type", slices.Clone(codes), "cancer type %s has no single OncoTree code; give one, such as %s", quoteTerm(text), strings.Join(names, " or "))
 	}
-	suggestions := strings.Fields(inexactCancerTypes[spelling])
-	if len(suggestions) == 0 {
-		suggestions = findSuggestions(spelling, v.cancerTypeSpellings)
+}
+
+var tripleNegativePattern = regexp.MustCompile(`(?i)\btriple[- ]?(?:receptor[- ])?negative\b|\(m?TNBC\)|\b(m?TNBC)\b`)
+
+// ParseDiagnosis is NormalizeCancerType for text that can also state findings,
+// as "TNBC", "HER2-positive breast cancer" and "NSCLC with EGFR L858R" do.
+func (v *Vocabulary) ParseDiagnosis(text string) (code string, findings []Biomarker, err error) {
+	if code, err = v.NormalizeCancerType(text); err == nil || len(text) > 2*maxTermLength {
+		return code, nil, err
 	}
-	if len(suggestions) == 0 {
-		suggestions = findSuggestions(strings.TrimSuffix(spelling, " CANCER"), v.cancerTypeSpellings)
+	text = foldCharacters(text)
+	if groups := tripleNegativePattern.FindStringSubmatch(text); groups != nil {
+		organ := ""
+		if groups[1] != "" {
+			organ = "breast cancer"
+		}
+		text, findings = tripleNegativePattern.ReplaceAllString(text, organ), splitBiomarkers("ER:negative ERBB2:negative PR:negative")
 	}
-	return "", newFieldError("cancer_type", suggestions,
-		"unknown cancer type %s; expected an OncoTree code in the network's vocabulary", quoteTerm(text))
+	code, stated := v.splitDiagnosis(strings.Fields(text))
+	if code == "" || findings != nil && v.getTissue(code) != "BREAST" || findContradiction(stated, findings) != nil {
+		return "", nil, err
+	}
+	return code, append(stated, findings...), nil
+}
+
+// splitDiagnosis finds the longest cancer type at either end of words whose other words are all findings.
+func (v *Vocabulary) splitDiagnosis(words []string) (code string, findings []Biomarker) {
+	for count := len(words); count > 0; count-- {
+		rest := len(words) - count
+		for _, parts := range [...][2][]string{{words[rest:], words[:rest]}, {words[:count], words[count:]}} {
+			codes := v.findCancerTypes(strings.Join(parts[0], " "))
+			if len(codes) != 1 {
+				continue
+			}
+			text := strings.Join(slices.DeleteFunc(slices.Clone(parts[1]), func(word string) bool {
+				return qualifierPattern.ReplaceAllString(strings.ToLower(word), "") == ""
+			}), " ")
+			parsed := v.ParseFindings(text, func(string) bool { return false })
+			// A symbol alone can be an abbreviation, as "met" is for metastatic.
+			isListed := !slices.ContainsFunc(parsed.Findings, func(b Biomarker) bool { return !v.IsListedGene(b.Gene) })
+			if len(parsed.Errors)+len(parsed.NonAlterations) == 0 && isListed && !v.IsListedGene(text) && (rest == 0 || len(parsed.Findings) > 0) {
+				return codes[0], parsed.Findings
+			}
+		}
+	}
+	return "", nil
 }
 
 // Lineage returns the canonical code cancerType and then its ancestors, up to the
 // tissue. It is empty for an unknown code. The caller must not modify the result.
 func (v *Vocabulary) Lineage(cancerType string) []string { return v.cancerTypes[cancerType].lineage }
+
+// getTissue returns the root of a cancer type's lineage, or "" for an unknown code.
+func (v *Vocabulary) getTissue(cancerType string) string {
+	if lineage := v.Lineage(cancerType); len(lineage) > 0 {
+		return lineage[len(lineage)-1]
+	}
+	return ""
+}
 
 // GetCancerTypeName returns the full name of a canonical code, or "" for an unknown code.
 func (v *Vocabulary) GetCancerTypeName(code string) string { return v.cancerTypes[code].name }
@@ -48,35 +107,10 @@ func (v *Vocabulary) GetCancerTypeName(code string) string { return v.cancerType
 // IsCancerTypeName reports whether text is a cancer type's name of several words,
 // rather than a code, an abbreviation or an organ.
 func (v *Vocabulary) IsCancerTypeName(text string) bool {
-	spelling := strings.ToUpper(strings.TrimSpace(text))
-	code, found := v.cancerTypeSpellings[spelling]
-	return found && strings.Contains(spelling, " ") && (len(v.Lineage(code)) > 1 || strings.HasSuffix(spelling, " CANCER"))
+	codes, words := v.findCancerTypes(strings.TrimSpace(text)), splitName(text)
+	return len(codes) == 1 && len(words) > 1 && !benignNamePattern.MatchString(v.GetCancerTypeName(codes[0])) &&
+		(len(v.Lineage(codes[0])) > 1 || slices.Contains(words, "malignant") || slices.Contains(strings.Fields(foldName(text)), "cancer"))
 }
 
-// IsListedGene reports whether text is a symbol, alias or marker of the vocabulary, in any letter case.
-func (v *Vocabulary) IsListedGene(text string) bool {
-	return v.geneSpellings[strings.ToUpper(text)] != ""
-}
-
-// normalizeGene returns the symbol for upper-case text.
-func (v *Vocabulary) normalizeGene(text string, isKnownGene func(string) bool) (string, *FieldError) {
-	if symbol, found := v.geneSpellings[text]; found {
-		return symbol, nil
-	}
-	if symbols, found := v.ambiguousAliases[text]; found {
-		return "", newFieldError("gene", slices.Clone(symbols), "alias %s names more than one gene", quoteTerm(text))
-	}
-	if text == "" {
-		return "", newFieldError("gene", nil, "a gene is required")
-	}
-	if isWellFormedSymbol(text) && isKnownGene(text) {
-		return text, nil
-	}
-	if parts := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(":- ", r) }); len(parts) == 2 {
-		parts = slices.DeleteFunc(parts, func(part string) bool { return v.geneSpellings[part] == "" })
-		if len(parts) > 0 {
-			return "", newFieldError("gene", parts, "unknown gene %s; give one gene, and its change or fusion as the variant", quoteTerm(text))
-		}
-	}
-	return "", newFieldError("gene", findSuggestions(text, v.geneSpellings), "unknown gene %s", quoteTerm(text))
-}
+// benignNamePattern matches the names of OncoTree's common entries that are not cancers.
+var benignNamePattern = regexp.MustCompile(`(?i)^[^ ]*(?: [^ ]*)? ?(?:adenoma|papilloma|leiomyoma|nevus|angiomyolipoma|oncocytoma)\b|benign|undetermined significance|workup|pregnancy`)

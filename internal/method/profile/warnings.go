@@ -14,6 +14,7 @@ const (
 	WarningTargetInContext         = "target_gene_in_context"
 	WarningTargetUnconfirmed       = "target_unconfirmed"
 	WarningResistanceVariant       = "resistance_variant"
+	WarningBroaderMatch            = "broader_match"
 	WarningPriorTherapy            = "prior_therapy"
 	WarningNoTargetedTherapy       = "no_targeted_therapy"
 	WarningPrerequisiteNotMet      = "prerequisite_not_met"
@@ -37,7 +38,7 @@ func (t Therapy) IsRuledOut(p Profile) bool {
 
 func (t Therapy) checkPrerequisites(p Profile) (isMet, isContradicted bool) {
 	// Endocrine therapy of prostate cancer acts on the androgen receptor, not on ER or PR.
-	if t.requiresHormoneReceptor() && getTissue(p.CancerType) == "PROSTATE" {
+	if t.requiresHormoneReceptor() && BuiltinVocabulary().getTissue(p.CancerType) == "PROSTATE" {
 		return true, false
 	}
 	for _, prerequisite := range t.Prerequisites {
@@ -57,14 +58,6 @@ func (t Therapy) requiresHormoneReceptor() bool {
 // receptorTestedTissues are those whose reports state ER and PR. "" is any or an unlisted cancer type.
 var receptorTestedTissues = []string{"", "BREAST", "OVARY", "UTERUS"}
 
-// getTissue returns the root of a built-in cancer type's lineage, or "" for another code.
-func getTissue(cancerType string) string {
-	if lineage := BuiltinVocabulary().Lineage(cancerType); len(lineage) > 0 {
-		return lineage[len(lineage)-1]
-	}
-	return ""
-}
-
 // FindWarnings returns the warnings, in a fixed order, for the canonical profile p
 // and the names of the therapies in its answer's ranking.
 func FindWarnings(p Profile, therapies []Therapy, rankedNames []string) []Warning {
@@ -79,6 +72,12 @@ func FindWarnings(p Profile, therapies []Therapy, rankedNames []string) []Warnin
 		if biomarker.IsAlteration() && !isMarker && !isRepeated && !isTargetGene(therapies, biomarker.Gene) {
 			warnings = append(warnings, Warning{Code: WarningNoTargetedTherapy, Gene: biomarker.Gene, Message: fmt.Sprintf(
 				"No therapy in this network targets %s. A targeted drug or trial may exist outside this comparison.", biomarker.Gene)})
+		}
+	}
+	for _, finding := range p.Context {
+		if criterion := findMatchableCriterion(finding); slices.Contains(p.Biomarkers, criterion) {
+			warnings = append(warnings, Warning{Code: WarningBroaderMatch, Gene: finding.Gene, Message: fmt.Sprintf(
+				"Cases cannot be matched on %s, so they were matched on %s.", finding, criterion)})
 		}
 	}
 	return warnings
@@ -104,7 +103,7 @@ func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []
 		warnings = append(warnings, Warning{Code: code, Therapy: t.Name, Gene: gene, Message: fmt.Sprintf(format, arguments...)})
 	}
 	for _, gene := range t.TargetGenes {
-		isAltered := func(b Biomarker) bool { return b.Gene == gene && b.IsAlteration() }
+		isAltered := func(b Biomarker) bool { return b.IsAlteration() && involvesGene(b, gene) }
 		if slices.ContainsFunc(p.Context, isAltered) && !slices.ContainsFunc(p.Biomarkers, isAltered) {
 			addWarning(WarningTargetInContext, gene,
 				"%s targets %s, which is only in the context, so this answer does not reflect it. Query again with %s as a matched biomarker.", t.Name, gene, gene)
@@ -124,7 +123,7 @@ func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []
 	if isMet, isContradicted := t.checkPrerequisites(p); !isMet {
 		if required := joinBiomarkers(t.Prerequisites, " or "); isContradicted {
 			addWarning(WarningPrerequisiteNotMet, "", "%s is not ranked: it requires %s, which the profile contradicts.", t.Name, required)
-		} else if isRanked && (!t.requiresHormoneReceptor() || slices.Contains(receptorTestedTissues, getTissue(p.CancerType))) {
+		} else if isRanked && (!t.requiresHormoneReceptor() || slices.Contains(receptorTestedTissues, BuiltinVocabulary().getTissue(p.CancerType))) {
 			addWarning(WarningPrerequisiteUnconfirmed, "", "%s has the prerequisite %s, which the profile does not state. Add the result as a finding.", t.Name, required)
 		}
 	}
@@ -135,5 +134,5 @@ func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []
 func (t Therapy) isCandidate(cancerType string, findings []Biomarker) bool {
 	indication := t.getIndication()
 	return slices.ContainsFunc(findings, t.isTarget) || matchesAny(findings, t.Prerequisites) ||
-		(getTissue(cancerType) != "" && overlapsCancerTypes(cancerType, slices.Concat(indication.StandardIn, indication.CancerTypes)))
+		(BuiltinVocabulary().getTissue(cancerType) != "" && overlapsCancerTypes(cancerType, slices.Concat(indication.StandardIn, indication.CancerTypes)))
 }

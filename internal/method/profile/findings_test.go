@@ -1,0 +1,175 @@
+package profile
+
+import (
+	"errors"
+	"iter"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// iterateCorpus yields each text of a file in testdata with its expected reading.
+func iterateCorpus(t testing.TB, name string) iter.Seq2[string, string] {
+	data, err := os.ReadFile("testdata/" + name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return func(yield func(string, string) bool) {
+		for line := range strings.Lines(string(data)) {
+			if expected, texts, isEntry := strings.Cut(strings.TrimSpace(line), " <= "); isEntry && line[0] != '#' {
+				for text := range strings.SplitSeq(texts, " ¦ ") {
+					if !yield(strings.ReplaceAll(text, `\n`, "\n"), expected) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func formatParsedFindings(parsed ParsedFindings) string {
+	text := joinBiomarkers(parsed.Findings, " ")
+	for _, item := range parsed.NonAlterations {
+		text += " !" + string(item.Reason)
+	}
+	return strings.TrimSpace(text + strings.Repeat(" error", len(parsed.Errors)))
+}
+
+func TestParseFindingsReadsTheCorpus(t *testing.T) {
+	for text, expected := range iterateCorpus(t, "findings.txt") {
+		parsed := BuiltinVocabulary().ParseFindings(text, nil)
+		if actual := formatParsedFindings(parsed); actual != expected {
+			t.Errorf("%q is %q %v, expected %q", text, actual, parsed.Errors, expected)
+		}
+	}
+}
+
+func TestParseDiagnosisReadsTheCorpus(t *testing.T) {
+	for text, expected := range iterateCorpus(t, "cancer_types.txt") {
+		code, findings, err := BuiltinVocabulary().ParseDiagnosis(text)
+		actual := strings.TrimSpace(code + " " + joinBiomarkers(findings, " "))
+		if err != nil {
+			actual = "error"
+		}
+		if actual != expected {
+			t.Errorf("%q is %q, expected %q", text, actual, expected)
+		}
+	}
+}
+
+func TestNoOncoTreeNameIsReadAsAnotherType(t *testing.T) {
+	v, readCount := BuiltinVocabulary(), 0
+	for code, entry := range v.cancerTypes {
+		if actual, _, err := v.ParseDiagnosis(strings.ToUpper(entry.name)); err == nil && actual != code {
+			t.Errorf("%q is %s, expected %s", entry.name, actual, code)
+		} else if err == nil {
+			readCount++
+		}
+	}
+	if readCount*100 < len(v.cancerTypes)*95 {
+		t.Errorf("%d of %d names are read", readCount, len(v.cancerTypes))
+	}
+}
+
+func TestCancerTypeSuggestionsStayInTheOrgan(t *testing.T) {
+	for text, expected := range map[string]string{
+		"LAUD": "LUAD", "glioblastma": "GB", "bladder sarcomatosis": "BLADDER", "Bladdder Cancer": "BLADDER", "gall bladder sarcoma": "",
+		"XUAD": "", "FIBC": "", "liver metastases": "", "lung or breast cancer": "",
+	} {
+		_, err := BuiltinVocabulary().NormalizeCancerType(text)
+		if invalid, ok := errors.AsType[*FieldError](err); !ok || strings.Join(invalid.Suggestions, " ") != expected {
+			t.Errorf("%q: error is %v, expected the suggestion %q", text, err, expected)
+		}
+	}
+}
+
+func TestRenormalizeFindingMigratesVersion1Forms(t *testing.T) {
+	for stored, expected := range map[string]string{
+		"APC:Y628Tfs*3": "APC:Y628fs", "TRAF2:SF455fs": "TRAF2:S455fs", "ATM:-922fs": "ATM:-922fs", "BCL2L11:80_81insT": "BCL2L11:80_81insT",
+		"ALK:positive": "ALK:fusion", "ALK:ALK::EML4": "ALK:EML4::ALK", "EML4:EML4::ALK": "ALK:EML4::ALK", "ALK:ZZZ9::ALK": "ALK:ZZZ9::ALK",
+		"PGR:positive": "PR:positive", "TERT:C228T": "TERT:promoter", "BRAFV600E": "BRAF:V600E", "EGFRM": "EGFR", "GBRCA1": "BRCA1", "KRAS.G12D": "KRAS:G12D",
+		"HER2NEU:positive": "ERBB2:positive", "MICROSATELLITE:stable": "MSI:stable", "ROS-1:fusion": "ROS1:fusion", "METEX14": "MET:exon14skip",
+		"RAS:wildtype": "KRAS:wildtype NRAS:wildtype", "HR:positive": "HORMONE-RECEPTOR:positive", "MSI:negative": "MSI:stable", "TMB:negative": "TMB:low",
+		"ER": "ER", "ZZZ9:amp": "ZZZ9:amp", "WAS": "WAS", "EGFR:Q787Q": "", "PENDING": "", "SEP-09": "",
+	} {
+		if actual := joinBiomarkers(BuiltinVocabulary().RenormalizeFinding(SplitBiomarker(stored)), " "); actual != expected {
+			t.Errorf("%s is %q, expected %q", stored, actual, expected)
+		}
+	}
+}
+
+func TestEveryHGNCSymbolImportsWithAProteinChange(t *testing.T) {
+	v := BuiltinVocabulary()
+	for word := range strings.FieldsSeq(hgncSymbols) {
+		name, _, _ := strings.Cut(word, "=")
+		if v.ambiguousAliases[name] != nil {
+			continue
+		}
+		if actual := formatParsedFindings(v.ParseFindings(name+":A12V", nil)); actual != v.findGene(name)+":A12V" {
+			t.Errorf("%s:A12V is %q", name, actual)
+		}
+	}
+}
+
+// checkCanonicalForm checks what indexes rely on: each criterion of finding parses to
+// itself from fields, from text and from a profile key, and class membership is transitive.
+func checkCanonicalForm(t *testing.T, finding Biomarker) {
+	t.Helper()
+	v := BuiltinVocabulary()
+	for _, criterion := range MatchedCriteria(finding) {
+		if again, err := v.NormalizeBiomarker(criterion.Gene, criterion.Variant); err != nil || again != criterion {
+			t.Fatalf("criterion %q of %q normalizes to %q, %v", criterion, finding, again, err)
+		}
+		if parsed := v.ParseFindings(criterion.String(), acceptAnyGene); !slices.Equal(parsed.Findings, []Biomarker{criterion}) {
+			t.Fatalf("criterion %q of %q parses to %+v", criterion, finding, parsed)
+		}
+		original := Profile{Biomarkers: []Biomarker{criterion}}
+		if parsed, err := ParseKey(original.Key()); err != nil || !parsed.Equal(original) {
+			t.Fatalf("key %q parses to %+v, %v", original.Key(), parsed, err)
+		}
+		for _, broader := range MatchedCriteria(criterion) {
+			if !finding.Matches(broader) {
+				t.Fatalf("%q matches %q but not its class %q", finding, criterion, broader)
+			}
+		}
+	}
+}
+
+func FuzzParseFindings(f *testing.F) {
+	for _, name := range []string{"findings.txt", "cancer_types.txt"} {
+		for text := range iterateCorpus(f, name) {
+			f.Add(text)
+		}
+	}
+	v := BuiltinVocabulary()
+	f.Fuzz(func(t *testing.T, text string) {
+		parsed, input := v.ParseFindings(text, nil), SplitBiomarker(text)
+		if formatParsedFindings(parsed) == "" && strings.ContainsAny(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz") {
+			t.Fatalf("%q is dropped without a report", text)
+		}
+		for _, finding := range slices.Concat(parsed.Findings, v.RenormalizeFinding(input)) {
+			checkCanonicalForm(t, finding)
+		}
+		for _, original := range []Profile{{Biomarkers: []Biomarker{input}}, {CancerType: text}} {
+			if canonical, err := v.NormalizeProfile(original, nil); err == nil {
+				if again, err := v.NormalizeProfile(canonical, nil); err != nil || !again.Equal(canonical) {
+					t.Fatalf("canonical profile %#v normalizes to %#v, %v", canonical, again, err)
+				}
+			}
+		}
+	})
+}
+
+func BenchmarkParseFindings(b *testing.B) {
+	v := BuiltinVocabulary()
+	for _, text := range []string{"EGFR:L858R;TP53:R273H;MET:amp", "APC:Y628Tfs*3", "TTN:A12V", "ER+/PR+/HER2-", "BRAF c.1799T>A (p.V600E), VAF 31%"} {
+		b.Run(text, func(b *testing.B) {
+			for b.Loop() {
+				if parsed := v.ParseFindings(text, nil); parsed.Errors != nil {
+					b.Fatal(parsed.Errors)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,168 @@
+package profile
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tolvera.example/oncopool/internal/method/drug"
+)
+
+// NormalizeProfile returns the canonical form of input, or a *FieldError. A symbol that is neither HGNC's nor
+// in the vocabulary is accepted if isKnownGene, which may be nil, reports it. PriorTherapies is copied unchanged.
+func (v *Vocabulary) NormalizeProfile(input Profile, isKnownGene func(string) bool) (Profile, error) {
+	return (&Definition{Vocabulary: v}).normalizeTumor(input, isKnownGene)
+}
+
+// NormalizeProfile is Vocabulary.NormalizeProfile, and also applies DefaultEndpoint and normalizes PriorTherapies.
+func (d *Definition) NormalizeProfile(input Profile, isKnownGene func(string) bool) (Profile, error) {
+	canonical, err := d.normalizeTumor(input, isKnownGene)
+	if err != nil {
+		return Profile{}, err
+	}
+	var names []string
+	for index, text := range input.PriorTherapies[:min(len(input.PriorTherapies), MaxTherapyCount)] {
+		textNames, err := d.ParsePriorTherapy(text)
+		if err != nil {
+			err.Field = fmt.Sprintf("prior_therapies[%d]", index)
+			return Profile{}, err
+		}
+		names = append(names, textNames...)
+	}
+	slices.Sort(names)
+	canonical.PriorTherapies = slices.Compact(names)
+	if count := max(len(input.PriorTherapies), len(canonical.PriorTherapies)); count > MaxTherapyCount {
+		return Profile{}, newFieldError("prior_therapies", nil, "%d therapies given; the limit is %d", count, MaxTherapyCount)
+	}
+	return canonical, nil
+}
+
+// ParsePriorTherapy returns the network therapies of a therapy, drug or regimen.
+// An anticancer drug that belongs to none keeps its generic name, so that the answer shows it.
+func (d *Definition) ParsePriorTherapy(text string) ([]string, *FieldError) {
+	if name := d.findTherapy(text); name != "" {
+		return []string{name}, nil
+	}
+	drugs, unknownNames := drug.ParseRegimen(text)
+	if len(unknownNames) > 0 || len(drugs) == 0 {
+		return nil, newFieldError("prior_therapies", d.suggestTherapies(text), "%s is not one of the network's therapies, or a known drug or regimen", quoteTerm(text))
+	}
+	var names []string
+	for _, given := range drugs {
+		count := len(names)
+		for _, therapy := range d.Therapies {
+			if given.BelongsTo(therapy.Name) {
+				names = append(names, therapy.Name)
+			}
+		}
+		if len(names) == count && (!given.IsSupportive() || len(drugs) == 1) {
+			names = append(names, given.Name)
+		}
+	}
+	return names, nil
+}
+
+func (d *Definition) normalizeTumor(input Profile, isKnownGene func(string) bool) (Profile, error) {
+	if len(input.Biomarkers) > MaxBiomarkerCount {
+		return Profile{}, newFieldError("biomarkers", nil,
+			"%d biomarkers given, but at most %d are matched; put the others in context", len(input.Biomarkers), MaxBiomarkerCount)
+	}
+	if len(input.Context) > MaxContextCount {
+		return Profile{}, newContextLimitError(input.Context)
+	}
+	if input.Line < 0 || input.Line > maxInputLine {
+		return Profile{}, newLineError(strconv.Itoa(input.Line))
+	}
+	v, canonical := d.Vocabulary, Profile{Line: min(input.Line, MaxLine), PriorTherapies: input.PriorTherapies}
+	var diagnosisFindings []Biomarker
+	var err error
+	if strings.TrimSpace(input.CancerType) != "" {
+		if canonical.CancerType, diagnosisFindings, err = v.ParseDiagnosis(input.CancerType); err != nil {
+			return Profile{}, err
+		}
+	} else if len(input.Biomarkers) == 0 {
+		return Profile{}, newFieldError("cancer_type", nil, "a cancer type or at least one biomarker is required")
+	}
+	if canonical.Endpoint, err = NormalizeEndpoint(string(input.Endpoint)); err != nil {
+		return Profile{}, err
+	}
+	canonical.Endpoint = cmp.Or(canonical.Endpoint, d.DefaultEndpoint)
+	if canonical.Stage, err = NormalizeStage(input.Stage); err != nil {
+		return Profile{}, err
+	} else if canonical.Stage == "" && strings.Contains(input.Stage, "0") {
+		return Profile{}, newFieldError("stage", slices.Clone(stages), "stage 0 cannot be matched; omit the stage to match every stage")
+	}
+	if canonical.Biomarkers, err = v.normalizeQueryBiomarkers("biomarkers", input.Biomarkers, isKnownGene); err != nil {
+		return Profile{}, err
+	}
+	if canonical.Context, err = v.normalizeQueryBiomarkers("context", input.Context, isKnownGene); err != nil {
+		return Profile{}, err
+	}
+	return d.arrangeFindings(canonical, diagnosisFindings)
+}
+
+func newContextLimitError(context []Biomarker) error {
+	return newFieldError("context", nil, "%d biomarkers given; the limit is %d", len(context), MaxContextCount)
+}
+
+// normalizeQueryBiomarkers returns the findings of inputs, each of which can state several.
+func (v *Vocabulary) normalizeQueryBiomarkers(field string, inputs []Biomarker, isKnownGene func(string) bool) (findings []Biomarker, _ error) {
+	for index, input := range inputs {
+		parsed := v.parseBiomarker(input, isKnownGene)
+		if len(parsed.NonAlterations) > 0 {
+			parsed.Errors = append(parsed.Errors, newFieldError("variant", nil, "%s; remove it", &parsed.NonAlterations[0]))
+		}
+		if len(parsed.Errors) > 0 {
+			err := parsed.Errors[0]
+			err.Field = fmt.Sprintf("%s[%d].%s", field, index, err.Field)
+			return nil, err
+		}
+		if findings = append(findings, parsed.Findings...); len(findings) > MaxBiomarkerCount+MaxContextCount {
+			return nil, newContextLimitError(findings)
+		}
+	}
+	return findings, nil
+}
+
+// arrangeFindings reduces the biomarkers of p to the MaxBiomarkerCount that decide most, moves the others to
+// the context, and sorts both. The findings of the diagnosis are matched only while there is room.
+func (d *Definition) arrangeFindings(p Profile, diagnosisFindings []Biomarker) (Profile, error) {
+	if finding := findContradiction(slices.Concat(p.Biomarkers, p.Context), diagnosisFindings); finding != nil {
+		return Profile{}, newFieldError("cancer_type", []string{p.CancerType}, "the cancer type contradicts the finding %s", finding)
+	}
+	d.SortFindings(p.Biomarkers)
+	candidates := removeImpliedFindings(append(p.Biomarkers, diagnosisFindings...))
+	p.Biomarkers = nil
+	for _, finding := range candidates {
+		if len(p.Biomarkers) < MaxBiomarkerCount {
+			p.Biomarkers = removeImpliedFindings(append(p.Biomarkers, findMatchableCriterion(finding)))
+		}
+		if !slices.Contains(p.Biomarkers, finding) {
+			p.Context = append(p.Context, finding)
+		}
+	}
+	slices.SortFunc(p.Biomarkers, CompareBiomarkers)
+	slices.SortFunc(p.Context, CompareBiomarkers)
+	p.Context = slices.DeleteFunc(slices.Compact(p.Context), func(b Biomarker) bool { return slices.Contains(p.Biomarkers, b) })
+	if len(p.Context) > MaxContextCount {
+		return Profile{}, newContextLimitError(p.Context)
+	} else if len(p.Context) == 0 {
+		p.Context = nil
+	}
+	return p, nil
+}
+
+// findContradiction returns the one of findings whose positive or negative result is the opposite of one in others, or nil.
+func findContradiction(findings, others []Biomarker) *Biomarker {
+	for index, finding := range findings {
+		positive, negative := Biomarker{finding.Gene, "positive"}, Biomarker{finding.Gene, "negative"}
+		for _, other := range others {
+			if finding.Matches(positive) && other.Matches(negative) || finding.Matches(negative) && other.Matches(positive) {
+				return &findings[index]
+			}
+		}
+	}
+	return nil
+}

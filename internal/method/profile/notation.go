@@ -1,0 +1,101 @@
+package profile
+
+import (
+	"cmp"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// notation is a tokenizer rule for text with numbers in it.
+type notation struct {
+	initials string // the bytes that a match can start with
+	pattern  *regexp.Regexp
+	// convert returns the tokens for the submatches. It is nil for an identifier that changes no finding.
+	convert func(groups []string) []token
+}
+
+const (
+	chromosomeArmPattern = `(?:CHR(?:OMOSOME)? ?)?((?:1\d|2[0-2]|[1-9]|X)[PQ])`
+	bandPattern          = `(?:\d\d?(?:\.\d+)?)?`
+	dnaEditPattern       = ` ?(?:[ACGT]+ ?> ?[ACGT]+|(?:DEL[ACGT]*INS|DEL|INS|DUP)(?:[ACGT]+|\d+)?)`
+)
+
+var loadNotations = sync.OnceValue(func() []notation {
+	compile := func(pattern string) *regexp.Regexp { return regexp.MustCompile("^(?:" + pattern + ")") }
+	convertDNA := func(groups []string) []token {
+		return []token{{kind: dnaToken, value: strings.ReplaceAll(groups[1], " ", "")}}
+	}
+	convertChromosome := func(groups []string) []token {
+		class := map[string]string{"DEL": "loss", "MONOSOMY": "loss", "GAIN": "gain", "TRISOMY": "gain", "AMP": "amp"}[groups[1]]
+		return []token{{kind: geneToken, value: "CHR" + groups[2]}, {kind: classToken, value: class}}
+	}
+	return []notation{
+		{"E", compile(`EXONS ?(\d\d?(?:(?:, AND |, ?|-|/| AND | OR )\d\d?\b)*)|EX(?:ON)?[ _.-]?([1-9]\d?(?:[-/]\d\d?\b)*)`), func(groups []string) []token {
+			numbers := strings.FieldsFunc(groups[1]+groups[2], func(r rune) bool { return r < '0' || r > '9' })
+			return []token{{kind: exonToken, value: strings.Join(numbers, ",")}}
+		}},
+		{"C", compile(`CODONS?[ -]?([A-Z]?[1-9]\d{0,3})\b`), func(groups []string) []token {
+			return []token{{kind: changeToken, value: groups[1]}}
+		}},
+		{"C", compile(`C\. ?([-*]?\d+(?:[-+]\d+)?(?:_[-*]?\d+(?:[-+]\d+)?)?` + dnaEditPattern + `)\b`), convertDNA},
+		{"-123456789", compile(`(-1\d\d ?[ACGT]>[ACGT]|\d{3,5}(?:DEL|INS|DUP)[ACGT]+|\d{2,5}[-+]\d+[ACGT]>[ACGT])\b`), convertDNA},
+		{"NXEL", compile(`(?:[NX][MPCG]_|ENS[TP]|LRG_)\d+(?:\.\d+)?\b`), nil},
+		{"RC", compile(`(?:RS|COS[MV])\d{3,}\b`), nil},
+		{"CG", compile(`(?:CHR\w\w?:(?:G\.)?|G\.)\d+(?:_\d+)?` + dnaEditPattern + `\b`), func([]string) []token { return []token{{kind: dnaToken}} }},
+		// The breakpoints of a fusion: (q34;q11.2), (E13;A20), variant 3a/b, e13a2.
+		{"(VE", compile(`\([PQ][\d.]+;?[PQ][\d.]+\)|\([A-Z]\d\d?[;:] ?[A-Z]\d\d?\)|V(?:ARIANT )?[1-5](?:A/B|A|B)?\b|E\d\d?A[23]\b`), func([]string) []token {
+			return []token{{kind: classToken, value: "breakpoint"}}
+		}},
+		{"DGA", compile(`(DEL|GAIN|AMP) ?\(?` + chromosomeArmPattern + bandPattern + `\b`), convertChromosome},
+		{"MT", compile(`(MONOSOMY|TRISOMY) ?(1\d|2[0-2]|[1-9])\b`), convertChromosome},
+		{"C123456789", compile(chromosomeArmPattern + bandPattern + `\b`), func(groups []string) []token {
+			return []token{{kind: geneToken, value: "CHR" + groups[1]}}
+		}},
+	}
+})
+
+// scanNotation scans a notation that is longer than minLength.
+func (t *tokenizer) scanNotation(minLength int) bool {
+	if !strings.ContainsAny(t.text[:min(len(t.text), 12)], digits) {
+		return false
+	}
+	for _, rule := range loadNotations() {
+		if strings.IndexByte(rule.initials, t.text[0]) < 0 {
+			continue
+		}
+		groups := rule.pattern.FindStringSubmatch(t.text)
+		if groups == nil || len(groups[0]) <= minLength || strings.IndexAny(t.text[len(groups[0]):], digits+"*") == 0 {
+			continue
+		}
+		if rule.convert == nil {
+			return t.emitTokens(len(groups[0]))
+		}
+		return t.emitTokens(len(groups[0]), rule.convert(groups)...)
+	}
+	return false
+}
+
+var numberPattern = regexp.MustCompile(`^(>=|<=|>|<|~)? ?(\d{1,6}(?:\.\d+)?)(?:%? ?(?:-|TO) ?(\d{1,3})\b)?( ?%|\+|/8|X\b)?`)
+
+// scanNumber scans a number, a range or a comparison, with its unit.
+func (t *tokenizer) scanNumber() bool {
+	groups := numberPattern.FindStringSubmatch(t.text)
+	if groups == nil || (!isWordEnd(t.text, len(groups[0])) && !strings.HasPrefix(t.text[len(groups[0]):], "MUT")) {
+		return false
+	}
+	lower, lowerError := strconv.ParseFloat(groups[2], 64)
+	upper, upperError := strconv.ParseFloat(cmp.Or(groups[3], groups[2]), 64)
+	switch groups[1] {
+	case ">", ">=":
+		upper = math.Inf(1)
+	case "<":
+		lower, upper = 0, math.Nextafter(upper, 0)
+	case "<=":
+		lower = 0
+	}
+	return lowerError == nil && upperError == nil && lower <= upper &&
+		t.emitTokens(len(groups[0]), token{kind: numberToken, value: strings.TrimSpace(groups[4]), lower: lower, upper: upper})
+}
