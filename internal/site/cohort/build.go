@@ -2,7 +2,6 @@ package cohort
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"math/bits"
@@ -109,25 +108,24 @@ func (b *builder) internCancerType(code string) uint16 {
 }
 
 // resolveFindings sets b.findings, and returns the criteria that their indexes refer to.
-// A finding that the vocabulary cannot parse keeps its imported spelling.
+// An imported item that the vocabulary reads as no finding meets no criterion.
 func (b *builder) resolveFindings() (criteria []profile.Biomarker) {
 	criterionIndexes := map[profile.Biomarker]uint32{}
 	b.findings = make([]resolvedFinding, len(b.source.Findings))
 	for index, finding := range b.source.Findings {
 		resolved := &b.findings[index]
 		resolved.hash = hashCriterion(finding)
+		canonicalFindings := []profile.Biomarker{finding}
 		if !b.isCanonical {
-			if canonical, err := b.vocabulary.NormalizeBiomarker(finding.Gene, finding.Variant); err == nil {
-				finding = canonical
-			} else if _, isNonAlteration := errors.AsType[*profile.NonAlteration](err); isNonAlteration {
-				continue
+			canonicalFindings = b.vocabulary.RenormalizeFinding(finding)
+		}
+		for _, canonical := range canonicalFindings {
+			if canonical.IsAlteration() {
+				resolved.targetedTherapies |= b.table.getNamedTherapyMask(canonical)
 			}
-		}
-		if finding.IsAlteration() {
-			resolved.targetedTherapies = b.table.getNamedTherapyMask(finding)
-		}
-		for _, criterion := range profile.MatchedCriteria(finding) {
-			resolved.criteria = append(resolved.criteria, internValue(&criteria, criterionIndexes, criterion, criterion))
+			for _, criterion := range profile.MatchedCriteria(canonical) {
+				resolved.criteria = append(resolved.criteria, internValue(&criteria, criterionIndexes, criterion, criterion))
+			}
 		}
 	}
 	return criteria
