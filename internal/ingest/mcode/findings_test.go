@@ -57,7 +57,7 @@ func TestVariants(t *testing.T) {
 		"splice donor":       {withComponents(newGene("BRCA2"), newConsequence("SO:0001627"), newConsequence("SO:0001575")), "[BRCA2]", "unspecified"},
 		"TERT upstream":      {withComponents(newGene("TERT"), newConsequence("SO:0001631")), "[TERT:promoter]", ""},
 		"ClinVar name":       {withComponents(newGene("KRAS"), fhir.NewComponent(discreteVariantCode, "1", "NM_1.5(KRAS):c.35G>A (p.Gly12Asp)")), "[KRAS:G12D]", ""},
-		"fusion":             {withComponents(newGene("EML4"), newGene("ALK")), "[ALK:EML4::ALK EML4:EML4::ALK]", ""},
+		"fusion":             {withComponents(newGene("EML4"), newGene("ALK")), "[ALK:EML4::ALK]", ""},
 		"loss of two":        {withComponents(newGene("CDKN2A"), newGene("MTAP"), newConsequence("SO:0001743")), "[CDKN2A:loss MTAP:loss]", ""},
 		"deletion of two":    {withComponents(newGene("CDKN2A"), newGene("CDKN2B"), fhir.NewComponent(changeTypeCode, "SO:0000159", "")), "[CDKN2A:loss CDKN2B:loss]", ""},
 		"gain of two":        {withComponents(newGene("CDK4"), newGene("MDM2"), newConsequence("SO:0001742")), "[CDK4 MDM2]", "unspecified"},

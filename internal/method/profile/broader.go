@@ -30,10 +30,8 @@ func (d *Definition) ListBroaderProfiles(p Profile) []Profile {
 		if _, isMarker := markerVariants[p.Biomarkers[index].Gene]; !isMarker {
 			for _, criterion := range MatchedCriteria(p.Biomarkers[index])[1:] {
 				// A region, a fusion partner or a whole family is not a group that is treated alike.
-				change, _ := parseProteinChange(criterion.Variant)
-				exon, suffix := cutExon(criterion)
 				isOwnGene, isFamilyClass := criterion.Gene == p.Biomarkers[index].Gene, !isSingleGene(criterion.Gene) && criterion.Variant != ""
-				if change.kind != anyChange && (exon == 0 || suffix != "") && (isOwnGene || isFamilyClass) {
+				if (!criterion.IsRegion() || criterion.Variant == "mutation") && (isOwnGene || isFamilyClass) {
 					replaceBiomarker(index, criterion)
 				}
 			}

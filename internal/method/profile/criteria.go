@@ -155,3 +155,11 @@ func listInvolvedGenes(criterion Biomarker) []string {
 func involvesGene(b Biomarker, gene string) bool {
 	return b.Gene == gene || b.Gene == familyByGene[gene] && b.Gene != ""
 }
+
+// IsRegion reports whether the criterion b is a codon, an exon or every mutation of its gene.
+// Like a gene alone, it groups variants that are treated differently.
+func (b Biomarker) IsRegion() bool {
+	change, _ := parseProteinChange(b.Variant)
+	exon, suffix := cutExon(b)
+	return change.kind == anyChange || exon != 0 && suffix == "" || b.Variant == "mutation"
+}

@@ -163,9 +163,16 @@ func (b *builder) numberCriteria(criteria []profile.Biomarker) {
 			kept = append(kept, uint32(criterion))
 		}
 	}
+	// The empty variant of a region or a gene-only criterion sorts last in descending order.
+	specificVariants := make([]string, len(criteria))
+	for _, criterion := range kept {
+		if !criteria[criterion].IsRegion() {
+			specificVariants[criterion] = criteria[criterion].Variant
+		}
+	}
 	slices.SortFunc(kept, func(x, y uint32) int {
-		// The empty variant of a gene-only criterion sorts last in descending order.
 		return cmp.Or(patientCounts[x]-patientCounts[y],
+			strings.Compare(specificVariants[y], specificVariants[x]),
 			strings.Compare(criteria[y].Variant, criteria[x].Variant),
 			strings.Compare(criteria[x].Gene, criteria[y].Gene))
 	})
