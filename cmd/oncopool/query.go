@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -28,12 +30,12 @@ func newQueryCommand() *cobra.Command {
 	connection, flags := addConnectionFlags(command), command.Flags()
 	var query client.Query
 	flags.StringVar(&query.Profile.CancerType, "cancer-type", "", "OncoTree `code` or name, such as LUAD or NSCLC")
-	biomarkers := flags.StringSlice("biomarker", nil, "`GENE[:variant]` to match; at most two, and the others with --context")
-	contextBiomarkers := flags.StringSlice("context", nil, "another `GENE[:variant]` of the report; it adds warnings and is not matched")
+	biomarkers := flags.StringArray("biomarker", nil, "a `finding` to match, as GENE[:variant] or as a report writes it; at most two, and the others with --context")
+	contextBiomarkers := flags.StringArray("context", nil, "other `findings` of the report; they are not matched")
 	flags.StringVar(&query.Profile.Stage, "stage", "", "`stage`, I to IV")
 	line := flags.String("line", "", "`line` of therapy: 1, 2, or 3 for third and later")
 	flags.StringVar((*string)(&query.Profile.Endpoint), "endpoint", "", "`outcome` to count: response, no_next_treatment_6m or alive_12m (default: the network's)")
-	flags.StringSliceVar(&query.Profile.PriorTherapies, "prior-therapy", nil, "a `therapy` that has already failed")
+	flags.StringSliceVar(&query.Profile.PriorTherapies, "prior-therapy", nil, "a `therapy`, drug or regimen that has already failed")
 	flags.StringVar(&query.ID, "query-id", "", "`id` to save the answer under (default: random)")
 	flags.DurationVar(&query.Timeout, "timeout", client.MaxTimeout, "time for all attempts")
 	isJSON := flags.Bool("json", false, "print the answer document")
@@ -77,9 +79,17 @@ func printBroaderProfiles(command *cobra.Command, apiClient *client.Client, resp
 	return answertext.WriteBroaderProfiles(command.OutOrStdout(), interpretation.Broader)
 }
 
-func splitBiomarkers(items []string) (biomarkers []profile.Biomarker) {
-	for _, item := range items {
-		biomarkers = append(biomarkers, profile.SplitBiomarker(item))
+// splitBiomarkers leaves the reading of flag values to the coordinator, whose vocabulary applies.
+// Only a value without spaces is a comma-separated list: "EGFR, ALK: negative" is one statement.
+func splitBiomarkers(values []string) (biomarkers []profile.Biomarker) {
+	for _, value := range values {
+		if strings.ContainsFunc(strings.TrimSpace(value), unicode.IsSpace) || strings.Contains(value, ";") {
+			biomarkers = append(biomarkers, profile.Biomarker{Gene: value})
+			continue
+		}
+		for item := range strings.FieldsFuncSeq(value, func(r rune) bool { return r == ',' }) {
+			biomarkers = append(biomarkers, profile.SplitBiomarker(item))
+		}
 	}
 	return biomarkers
 }

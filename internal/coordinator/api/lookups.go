@@ -34,6 +34,10 @@ func (s *server) registerLookupOperations() {
 		Errors:      []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge},
 	}, s.interpretProfile)
 	register(s, local, huma.Operation{
+		OperationID: "parseFindings", Method: http.MethodPost, Path: "/v1/interpretations/findings", Summary: "Read the findings of a report's text",
+		Description: "No site is asked and nothing is saved.", Errors: []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge},
+	}, s.parseFindings)
+	register(s, local, huma.Operation{
 		OperationID: "completeTerm", Method: http.MethodGet, Path: "/v1/vocabulary/{kind}", Summary: "Complete a term of the vocabulary",
 	}, s.completeTerm)
 	register(s, local, huma.Operation{

@@ -49,16 +49,12 @@ func (s *server) normalizeProfile(input *profileInput) (profile.Profile, error) 
 	if err != nil {
 		return profile.Profile{}, err
 	}
-	var lookupErr error
+	genes := geneLookup{backend: s.Backend}
 	canonical, err := s.Definition.NormalizeProfile(profile.Profile{
 		CancerType: input.CancerType, Biomarkers: input.Biomarkers, Stage: string(input.Stage), Line: line,
 		Endpoint: profile.Endpoint(input.Endpoint), Context: input.Context, PriorTherapies: input.PriorTherapies,
-	}, func(gene string) bool {
-		isKnown, err := s.Backend.IsKnownGene(gene)
-		lookupErr = cmp.Or(lookupErr, err)
-		return isKnown
-	})
-	return canonical, cmp.Or(lookupErr, err)
+	}, genes.isKnownGene)
+	return canonical, cmp.Or(genes.err, err)
 }
 
 // isSavedProfile reports whether input, whose canonical form is canonical, repeats the profile of a saved answer.

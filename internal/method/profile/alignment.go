@@ -71,7 +71,7 @@ func normalizeChange(gene, text string) (string, *FieldError) {
 	codon := change.formatCodon()
 	// X is a stop in older reports and any residue in newer ones. A stop does not activate an oncogene.
 	if change.kind == anyChange && strings.HasSuffix(text, "X") && !oncogenes[gene] {
-		return "", newFieldError("variant", []string{codon + "*", codon}, "the X of %s %s can mean a stop codon or any residue", gene, quoteTerm(text))
+		return "", newFieldError("variant", []string{codon + "*", codon}, "the X of %s %s can mean a stop codon or any residue", gene, quoteTerm(text)).setTerm(text)
 	}
 	if position, found := renumberedCodons[Biomarker{gene, codon}]; found && change.end == 0 {
 		change.start = position

@@ -20,6 +20,7 @@ const (
 type FieldError struct {
 	Field       string // JSON path within the profile, such as "biomarkers[0].gene"
 	Text        string // the rejected item, if it was one of several in a text
+	Term        string // the word of the input that a suggestion replaces, in any letter case, or ""
 	Message     string
 	Suggestions []string
 }
@@ -34,6 +35,11 @@ func (e *FieldError) Error() string {
 
 func newFieldError(field string, suggestions []string, format string, arguments ...any) *FieldError {
 	return &FieldError{Field: field, Message: fmt.Sprintf(format, arguments...), Suggestions: suggestions}
+}
+
+func (e *FieldError) setTerm(term string) *FieldError {
+	e.Term = term
+	return e
 }
 
 // quoteTerm quotes user input for a message, truncated to maxTermLength bytes.

@@ -147,9 +147,9 @@ func (v *Vocabulary) isMistypedGene(name string) bool {
 
 func (v *Vocabulary) newGeneError(name string) *FieldError {
 	if symbols, found := v.ambiguousAliases[name]; found {
-		return newFieldError("gene", slices.Clone(symbols), "alias %s names more than one gene", quoteTerm(name))
+		return newFieldError("gene", slices.Clone(symbols), "alias %s names more than one gene", quoteTerm(name)).setTerm(name)
 	}
-	return newFieldError("gene", findSuggestions(name, v.geneSpellings), "unknown gene %s", quoteTerm(name))
+	return newFieldError("gene", findSuggestions(name, v.geneSpellings), "unknown gene %s", quoteTerm(name)).setTerm(name)
 }
 
 // isWellFormedSymbol reports whether upper-case text has the syntax of a gene symbol.

@@ -22,10 +22,11 @@ func isDriverGene(gene string) bool {
 // SortFindings orders canonical findings by how much they decide the treatment, keeping the order
 // of equals. The first MaxBiomarkerCount are the ones to match, and the others are context.
 func (d *Definition) SortFindings(findings []Biomarker) {
-	slices.SortStableFunc(findings, func(a, b Biomarker) int { return d.rankFinding(a) - d.rankFinding(b) })
+	slices.SortStableFunc(findings, func(a, b Biomarker) int { return d.RankFinding(a) - d.RankFinding(b) })
 }
 
-func (d *Definition) rankFinding(b Biomarker) int {
+// RankFinding returns the key of SortFindings. A lower rank comes first.
+func (d *Definition) RankFinding(b Biomarker) int {
 	isTarget, isDriver := isTargetGene(d.Therapies, b.Gene), isDriverGene(b.Gene)
 	switch {
 	case b.IsAlteration() && isTarget:

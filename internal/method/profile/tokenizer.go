@@ -50,11 +50,11 @@ func (t *tokenizer) newUnknownWordError() *FieldError {
 		return t.vocabulary.newGeneError(word)
 	}
 	if results := markerVariants[t.lastGene]; results != nil {
-		return newFieldError("variant", slices.Clone(results), "unknown %s result %s", t.lastGene, quoteTerm(t.original[:length]))
+		return newFieldError("variant", slices.Clone(results), "unknown %s result %s", t.lastGene, quoteTerm(t.original[:length])).setTerm(t.text[:length])
 	}
 	return newFieldError("variant", findSuggestions(strings.ToLower(t.text[:length]), variantSpellings),
 		"unknown %s variant %s; expected a protein change such as V600E, a class such as fusion or amp, or no variant for any alteration",
-		t.lastGene, quoteTerm(t.original[:length]))
+		t.lastGene, quoteTerm(t.original[:length])).setTerm(t.text[:length])
 }
 
 // emitTokens consumes length bytes, appends tokens and returns true.
