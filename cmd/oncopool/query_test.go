@@ -69,7 +69,7 @@ func TestQueryCommandSendsFlagsAsProfile(t *testing.T) {
 		t.Errorf("output %q lacks the broader profile", output)
 	}
 	expected := profile.Profile{
-		CancerType: "luad", Biomarkers: []profile.Biomarker{{Gene: "EGFR", Variant: "exon 19 deletion"}}, Stage: "IVB", Line: 2,
+		CancerType: "luad", Biomarkers: []profile.Biomarker{{Gene: "EGFR exon 19 deletion"}}, Stage: "IVB", Line: 2,
 		Context: []profile.Biomarker{{Gene: "TP53"}, {Gene: "MSI", Variant: "high"}}, PriorTherapies: []string{"platinum"},
 	}
 	if actual := <-submitted; !actual.Equal(expected) {

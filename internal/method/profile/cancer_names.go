@@ -172,13 +172,14 @@ func (v *Vocabulary) findAbbreviatedName(text string) []string {
 }
 
 // suggestCancerTypes returns the codes that the unknown text may be a typing error of. Importers prefill the first,
-// so none is of another organ: a code may only have two letters swapped, and a name one letter changed in one long word.
+// so none is of another organ: a code may only have two letters swapped or one doubled, and a name one letter changed in one long word.
 func (v *Vocabulary) suggestCancerTypes(text string) (codes []string) {
 	if len(text) > maxTermLength {
 		return nil
 	}
-	for _, code := range listTranspositions(strings.ToUpper(text)) {
-		if v.Lineage(code) != nil && strings.EqualFold(code[:1], text[:1]) {
+	upper := strings.ToUpper(text)
+	for _, code := range append(listTranspositions(upper), string(slices.Compact([]byte(upper)))) {
+		if len(code) >= 4 && v.Lineage(code) != nil && strings.EqualFold(code[:1], text[:1]) {
 			codes = append(codes, code)
 		}
 	}

@@ -57,6 +57,7 @@ async function requestJSON(method, path, body) {
 
 const getQueryPath = (queryId) => `/v1/queries/${encodeURIComponent(queryId)}`;
 
+export const parseFindings = (text) => requestJSON("POST", "/v1/interpretations/findings", { text });
 export const getSession = () => requestJSON("GET", "/v1/session");
 export const getStatus = () => requestJSON("GET", "/v1/status");
 export const listIssuers = async () => (await requestJSON("GET", "/auth/issuers")).issuers;

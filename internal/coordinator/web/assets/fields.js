@@ -3,6 +3,17 @@
 import { createCombobox } from "./combobox.js";
 import { createButton, html, setChildren } from "./dom.js";
 
+let pointerRelease = Promise.resolve();
+addEventListener("pointerdown", (event) => {
+  if (event.button !== 0) return; // a context menu can swallow the release
+  pointerRelease = new Promise((resolve) => {
+    for (const type of ["pointerup", "pointercancel", "keydown"]) addEventListener(type, () => setTimeout(resolve), { once: true });
+  });
+});
+
+/** Resolves after the current click, if any. Moving a control between press and release would lose the click. */
+export const waitForPointerRelease = () => pointerRelease;
+
 /** Returns a labelled combobox with an error area. control replaces the combobox's element in the layout. */
 export function createField({ label, hint }, combobox, control = combobox.element) {
   const { input } = combobox;
@@ -13,7 +24,7 @@ export function createField({ label, hint }, combobox, control = combobox.elemen
     clearError() {
       input.removeAttribute("aria-invalid");
       errorArea.replaceChildren();
-      this.element.querySelector(".invalid")?.classList.remove("invalid");
+      for (const item of this.element.querySelectorAll(".invalid")) item.classList.remove("invalid");
     },
     showError({ message, suggestions = [] }, onSuggestion) {
       input.setAttribute("aria-invalid", "true");
@@ -27,10 +38,10 @@ export function createField({ label, hint }, combobox, control = combobox.elemen
 }
 
 /**
- * Returns a field whose entries form a list, field.items. createItem(text) parses an entry,
- * formatItem(item) is its text, and renderControls(item) returns its optional controls.
+ * Returns a field whose entries form a list, field.items. addText(text) adds the items of entered text,
+ * formatItem(item) is an item's text, and renderControls(item) returns its optional controls.
  */
-export function createListField({ createItem, formatItem, renderControls, onChange, ...options }) {
+export function createListField({ addText, formatItem, renderControls, onRemove, ...options }) {
   const list = html.ul({ id: `${options.id}-items`, class: "items", "aria-label": options.label });
   const combobox = createCombobox({ ...options, onCommit: () => field.commitInput() });
   const addButton = createButton("Add", () => {
@@ -41,47 +52,47 @@ export function createListField({ createItem, formatItem, renderControls, onChan
 
   // An input would join the lines of a pasted report with spaces.
   field.input.addEventListener("paste", (event) => {
-    const lines = event.clipboardData.getData("text").trim().split(/[\r\n]+/);
-    if (lines.length === 1) return;
+    const text = event.clipboardData.getData("text").trim();
+    if (!/[\r\n]/.test(text)) return;
     event.preventDefault();
-    field.input.setRangeText(lines.join("; "));
-    field.commitInput();
+    const { value, selectionStart, selectionEnd } = field.input;
+    field.input.value = "";
+    addText(value.slice(0, selectionStart) + text + value.slice(selectionEnd));
+  });
+  // Text left in the input would be submitted without a preview. The input stays active while another window has the focus.
+  field.input.addEventListener("blur", () => {
+    if (document.activeElement !== field.input) field.commitInput();
   });
 
   function removeItem(item) {
     field.setItems(field.items.filter((other) => other !== item));
     field.input.focus();
-    onChange();
+    onRemove();
   }
 
   return Object.assign(field, {
     items: [],
+    removeItem,
     setItems(items) {
+      const focusedLabel = list.contains(document.activeElement) && document.activeElement.ariaLabel;
       field.items = items;
       setChildren(list, items.map((item) => html.li(
         html.span({ class: "item-text" }, formatItem(item)), renderControls?.(item),
         createButton("×", () => removeItem(item), { class: "remove", "aria-label": `Remove ${formatItem(item)}` }),
       )));
+      [...list.querySelectorAll("[aria-label]")].find((control) => control.ariaLabel === focusedLabel)?.focus();
     },
     markInvalid: (item) => list.children[field.items.indexOf(item)]?.classList.add("invalid"),
-    /** Moves the input's text, split at commas and semicolons, into the list. */
     commitInput() {
-      const texts = field.input.value.split(/[,;]/).map((text) => text.trim()).filter(Boolean);
+      const text = field.input.value.trim();
       field.input.value = "";
-      if (texts.length === 0) return;
-      for (const text of texts) addItem(createItem(text));
-      field.setItems(field.items);
-      onChange();
+      if (text) addText(text);
     },
   });
-
-  function addItem(item) {
-    if (!field.items.some((other) => formatItem(other) === formatItem(item))) field.items.push(item);
-  }
 }
 
 /** Returns a group of radio buttons. choices maps each value to its label; "" means unspecified. */
-export function createChoiceField(name, legend, choices) {
+export function createChoiceField(name, legend, choices, unspecifiedLabel = "Any") {
   return html.fieldset({ class: "field" }, html.legend(legend), html.div({ class: "choices" },
-    [["", "Any"], ...Object.entries(choices)].map(([value, label]) => html.label(html.input({ type: "radio", name, value, checked: value === "" }), label))));
+    [["", unspecifiedLabel], ...Object.entries(choices)].map(([value, label]) => html.label(html.input({ type: "radio", name, value, checked: value === "" }), label))));
 }

@@ -1,26 +1,13 @@
-// The profile form. The coordinator interprets every term; this file only separates gene from variant.
+// The profile form. The coordinator interprets every term.
 
 import { interpretProfile, listTerms } from "./api.js";
 import { createCombobox } from "./combobox.js";
 import { createAlert, createButton, html, setChildren } from "./dom.js";
-import { createChoiceField, createField, createListField } from "./fields.js";
+import { createChoiceField, createField, createListField, waitForPointerRelease } from "./fields.js";
+import { createFindingsField } from "./findings.js";
 import { formatBiomarker, formatTherapy, formatWarning, listCriteria } from "./format.js";
 
-const maxMatchedCount = 2;
-
-/** Splits at the first space or colon, except within a fusion such as "EML4::ALK". */
-export function splitBiomarker(text) {
-  const match = /^([^\s:]+)(?!::)[\s:]+(.*)$/.exec(text);
-  return match ? { gene: match[1], variant: match[2] } : { gene: text };
-}
-
-async function listFindingOptions(text) {
-  if (/[,;]/.test(text)) return [];
-  const { gene, variant } = splitBiomarker(text);
-  if (variant === undefined) return (await listTerms("genes", gene)).map((term) => ({ ...term, isPrefix: true }));
-  const options = (await listTerms("variants", variant, gene)).map((term) => ({ value: `${gene} ${term.value}` }));
-  return variant === "" ? [{ value: gene, label: "any alteration, or type a change" }, ...options] : options;
-}
+const endpointLabels = { response: "Response", no_next_treatment_6m: "No next treatment, 6 mo", alive_12m: "Alive, 12 mo" };
 
 export function renderUnmatchedFields({ context, prior_therapies: priorTherapies }) {
   return [
@@ -36,14 +23,10 @@ export function createProfileForm({ onSubmit, onEdit }) {
   const cancerType = createField({ label: "Cancer type", hint: "OncoTree name or code. Includes its subtypes." }, createCombobox({
     id: "cancer-type", placeholder: "e.g. lung adenocarcinoma", listOptions: (text) => listTerms("cancer_types", text), onCommit: handleEdit,
   }));
-  const findings = createListField({
-    id: "finding", label: "Findings", hint: "Enter the whole report. Up to two are matched; the rest are context.", placeholder: "e.g. BRAF V600E, MSI-H",
-    listOptions: listFindingOptions, formatItem: formatBiomarker, renderControls: renderMatchControl, onChange: handleEdit,
-    createItem: (text) => ({ ...splitBiomarker(text), isMatched: listFindings(true).length < maxMatchedCount }),
-  });
+  const findings = createFindingsField(handleEdit);
   const priorTherapies = createListField({
-    id: "prior-therapy", label: "Prior therapies", hint: "Those that have failed. They only add warnings.", placeholder: "Drug or class",
-    listOptions: (text) => listTerms("therapies", text), createItem: (name) => ({ name }), formatItem: (item) => item.name, onChange: handleEdit,
+    id: "prior-therapy", label: "Prior therapies", hint: "Those that have failed. They are never suggested.", placeholder: "Drug, regimen or class",
+    listOptions: (text) => listTerms("therapies", text), addText: addPriorTherapies, formatItem: (item) => item.name, onRemove: handleEdit,
   });
   const preview = html.div({ id: "interpretation", class: "interpretation", role: "status" });
   // With no button of type submit, Enter in a field cannot send a partial profile, which would spend budget.
@@ -52,7 +35,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
     html.h2({ id: "form-title" }, "Tumor profile"), cancerType.element, findings.element,
     html.div({ class: "choice-fields", onchange: handleEdit },
       createChoiceField("stage", "Stage", { I: "I", II: "II", III: "III", IV: "IV" }), createChoiceField("line", "Line of therapy", { 1: "1", 2: "2", 3: "3+" })),
-    priorTherapies.element, preview,
+    priorTherapies.element, html.div({ class: "endpoint-field", onchange: handleEdit }, createChoiceField("endpoint", "Outcome", endpointLabels, "Network default")), preview,
     html.div({ class: "actions" }, submitButton, createButton("Clear", clearForm)));
   cancerType.input.addEventListener("input", () => {
     onEdit();
@@ -62,33 +45,28 @@ export function createProfileForm({ onSubmit, onEdit }) {
     if (isErrorDeferred) updatePreview();
   });
 
-  function listFindings(isMatched) {
-    return findings.items.filter((item) => item.isMatched === isMatched);
-  }
-
-  function renderMatchControl(item) {
-    return html.label({ class: "match" }, html.input({
-      type: "checkbox", checked: item.isMatched, "aria-label": `Match ${formatBiomarker(item)}`,
-      onchange(event) {
-        item.isMatched = event.target.checked;
-        handleEdit();
-      },
-    }), "Match");
+  async function addPriorTherapies(text) {
+    for (const name of text.split(/[,;\r\n]/).map((part) => part.trim())) {
+      if (name && !priorTherapies.items.some((item) => item.name === name)) priorTherapies.items.push({ name });
+    }
+    handleEdit();
+    await waitForPointerRelease();
+    priorTherapies.setItems(priorTherapies.items);
   }
 
   function readProfile() {
     const toBiomarker = ({ gene, variant }) => ({ gene, variant });
     return {
-      cancer_type: cancerType.input.value.trim(), biomarkers: listFindings(true).map(toBiomarker), context: listFindings(false).map(toBiomarker),
-      stage: form.elements.stage.value, line: form.elements.line.value, prior_therapies: priorTherapies.items.map((item) => item.name),
+      cancer_type: cancerType.input.value.trim(), biomarkers: findings.listFindings(true).map(toBiomarker), context: findings.listFindings(false).map(toBiomarker),
+      stage: form.elements.stage.value, line: form.elements.line.value, endpoint: form.elements.endpoint.value,
+      prior_therapies: priorTherapies.items.map((item) => item.name),
     };
   }
 
   function setProfile(profile) {
     cancerType.input.value = profile.cancer_type ?? "";
     findings.input.value = priorTherapies.input.value = "";
-    const toItems = (biomarkers = [], isMatched) => biomarkers.map((biomarker) => ({ ...biomarker, isMatched }));
-    findings.setItems([...toItems(profile.biomarkers, true), ...toItems(profile.context, false)]);
+    findings.setFindings(profile.biomarkers, profile.context);
     priorTherapies.setItems((profile.prior_therapies ?? []).map((name) => ({ name })));
     // Assigning "" to a RadioNodeList's value has no effect in Chromium.
     for (const radio of form.querySelectorAll("[type=radio]")) radio.checked = radio.value === String(profile[radio.name] ?? "");
@@ -117,10 +95,10 @@ export function createProfileForm({ onSubmit, onEdit }) {
       return cancerType;
     }
     const field = name === "prior_therapies" ? priorTherapies : findings;
-    const item = (field === findings ? listFindings(name === "biomarkers") : field.items)[index];
+    const item = (field === findings ? findings.listFindings(name === "biomarkers") : field.items)[index];
     field.markInvalid(item);
     field.showError(fieldError, (suggestion) => {
-      item[member] = suggestion;
+      item[member] = member === "gene" ? item.gene.replace(/^[^\s:]+/, suggestion) : suggestion; // a link's finding is all in gene
       field.setItems(field.items);
       handleEdit();
     });
@@ -141,13 +119,21 @@ export function createProfileForm({ onSubmit, onEdit }) {
     const number = ++requestNumber;
     const profile = readProfile();
     isErrorDeferred = Boolean(state.isTyping);
+    await waitForPointerRelease();
+    const unreadItem = findings.findUnreadItem();
+    if (unreadItem) {
+      showPreview(html.p({ class: "hint" }, "Correct the marked field."));
+      if (state.isSubmitting) findings.input.focus();
+      return findings.showUnreadItem(unreadItem);
+    }
     if (!state.isSubmitting && !profile.cancer_type && findings.items.length === 0) {
       return showPreview(html.p({ class: "hint" }, "Enter a cancer type or a finding."));
     }
     try {
-      const result = await interpretProfile(profile);
+      const result = await interpretProfile(profile).finally(waitForPointerRelease);
       if (number !== requestNumber) return undefined;
       showPreview(html.p({ class: "criteria" }, listCriteria(result.profile, result.cancer_type_name).join(" · ")),
+        html.p({ class: "unmatched" }, html.span("Outcome: "), endpointLabels[result.profile.endpoint ?? "response"]),
         renderUnmatchedFields(result.profile), result.warnings.map((warning) => html.p({ class: "preview-warning" }, formatWarning(warning))));
       return result.profile;
     } catch (error) {
@@ -172,6 +158,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
     submitButton.focus();
     findings.commitInput();
     priorTherapies.commitInput();
+    await findings.waitForPendingTexts();
     const profile = await updatePreview({ isSubmitting: true });
     if (profile) onSubmit(profile);
   }

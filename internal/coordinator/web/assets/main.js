@@ -3,7 +3,6 @@
 
 import { clearToken, getSession, hasToken, setToken } from "./api.js";
 import { createButton, html, setChildren } from "./dom.js";
-import { splitBiomarker } from "./form.js";
 import { createNetworkView } from "./network.js";
 import { createSignInView, takeReturnHash } from "./signin.js";
 import { createWorkspace } from "./workspace.js";
@@ -51,17 +50,23 @@ async function startSession() {
   showRoute();
 }
 
+/** A "+" encodes a space only between words. Elsewhere, and between receptors, it is an unescaped sign, as in HER2+ and ER+PR-. */
+function readRoute() {
+  return new URLSearchParams(location.hash.slice(1).replace(/\+(?![\w(<>-]|%(?:28|2B|3C|3E|E2))|(?<=[EPH]R)\+(?=[EP]R|HER)/gi, "%2B"));
+}
+
 function readLinkedProfile(route) {
-  const [cancerType, stage, line] = ["cancer_type", "stage", "line"].map((name) => route.get(name) ?? "");
-  const [biomarkers, context] = ["biomarker", "context"].map((name) => route.getAll(name).map(splitBiomarker));
-  return { cancer_type: cancerType, biomarkers, stage, line, context, prior_therapies: route.getAll("prior_therapy") };
+  const [cancerType, stage, line, endpoint] = ["cancer_type", "stage", "line", "endpoint"].map((name) => route.get(name) ?? "");
+  const [biomarkers, context] = ["biomarker", "context"].map((name) => route.getAll(name).map((text) => ({ gene: text })));
+  return { cancer_type: cancerType, biomarkers, stage, line, endpoint, context, prior_therapies: route.getAll("prior_therapy") };
 }
 
 function showRoute() {
-  const route = new URLSearchParams(location.hash.slice(1));
+  const route = readRoute();
   const isNetwork = route.has("network");
   const queryLabel = session.role === "clinician" ? "New query" : "Audit";
-  setChildren(navigation, html.a({ href: "#", "aria-current": !isNetwork && "page" }, queryLabel), html.a({ href: "#network", "aria-current": isNetwork && "page" }, "Network"));
+  setChildren(navigation, html.a({ href: "#", "aria-current": !isNetwork && "page", onclick: workspace.startNewQuery }, queryLabel),
+    html.a({ href: "#network", "aria-current": isNetwork && "page" }, "Network"));
   if (isNetwork) {
     showView(createNetworkView(), "Network status");
     main.querySelector("h1").focus();
@@ -74,7 +79,7 @@ function showRoute() {
 }
 
 function handleLocation() {
-  const route = new URLSearchParams(location.hash.slice(1));
+  const route = readRoute();
   const [token, errorMessage] = [route.get("token"), route.get("error")];
   if (token !== null || errorMessage !== null) {
     route.delete("token");

@@ -31,6 +31,15 @@ function renderIntroduction(isClinician) {
   ] : [createTitle("Audit an answer"), html.p("Read any saved answer with its per-site packets, and verify that they reproduce it.")], renderLookupForm());
 }
 
+/** Returns profile with each valid choice in the canonical form that its radio button has, whatever else is invalid. */
+async function normalizeChoices(profile) {
+  const choices = await Promise.all(["stage", "line", "endpoint"].map(async (name) => {
+    const interpretation = await interpretProfile({ biomarkers: [{ gene: "TP53" }], [name]: profile[name] }).catch(() => ({ profile }));
+    return [name, interpretation.profile[name]];
+  }));
+  return { ...profile, ...Object.fromEntries(choices) };
+}
+
 export function createWorkspace(session) {
   const isClinician = session.role === "clinician";
   const result = html.div({ id: "result" });
@@ -39,6 +48,7 @@ export function createWorkspace(session) {
   let shownQueryId = null;
   let isFormEdited = false; // since the latest submission or opened answer
   let viewNumber = 0; // a response for an earlier view is dropped
+  let isFormFromLink = false;
   let unresolvedQuery; // {queryId, profileText} of a submission whose outcome is unknown
 
   function setFormEdited(isEdited) {
@@ -115,16 +125,23 @@ export function createWorkspace(session) {
   }
 
   function showIntroduction() {
-    if (shownQueryId !== null) form?.setProfile({});
+    if (shownQueryId !== null || isFormFromLink) form?.setProfile({});
+    isFormFromLink = false;
     showResult(null, renderIntroduction(isClinician));
     (form ?? result.querySelector("input")).focus();
+  }
+
+  function startNewQuery() {
+    form?.setProfile({});
+    showIntroduction();
   }
 
   /** Fills the form from a link. It never submits, so opening a link spends no budget. */
   async function prefillForm(profile) {
     const number = showResult(null, renderIntroduction(isClinician));
-    const outcome = await interpretProfile(profile).catch((error) => ({ profile, error }));
+    const outcome = await interpretProfile(profile).catch(async (error) => ({ profile: await normalizeChoices(profile), error }));
     if (number !== viewNumber) return;
+    isFormFromLink = true;
     form.setProfile(outcome.profile);
     result.prepend(outcome.error
       ? createAlert(`The link's profile could not be interpreted, so check every field. Cause: ${outcome.error.message}`)
@@ -132,5 +149,9 @@ export function createWorkspace(session) {
   }
 
   const element = html.div({ class: isClinician ? "workspace" : "workspace single" }, form?.element, html.div({ class: "result-column" }, staleNotice, result));
-  return { element, openAnswer, prefillForm, showIntroduction };
+  // The second click of a double click would submit again, or reach the button that has replaced the first.
+  element.addEventListener("click", (event) => {
+    if (event.detail > 1 && event.target.closest("button")) event.stopPropagation();
+  }, { capture: true });
+  return { element, openAnswer, prefillForm, showIntroduction, startNewQuery };
 }
