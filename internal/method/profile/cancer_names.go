@@ -40,7 +40,9 @@ var loadWordSpellings = sync.OnceValue(func() map[string][]string {
 	return spellings
 })
 
-var nameReplacer = strings.NewReplacer("'s", "", "’s", "", "not otherwise specified", "nos", "gastro-", "gastro", "non-", "non", "non ", "non")
+var nameReplacer = strings.NewReplacer("'s", "", "’s", "", "not otherwise specified", "nos", "gastro-", "gastro",
+	"small bowel", "smallbowel", "small intestine", "smallbowel", "small intestinal", "smallbowel", "large bowel", "largebowel",
+	"gastric type", "gastrictype", "gastric-type", "gastrictype", "colonic type", "colonictype", "non-", "non", "non ", "non")
 
 // splitName returns the words of a name, in lower case and without diacritics. A sign stays with its word: BCR-ABL1+ is not BCR-ABL1-.
 func splitName(name string) []string {
@@ -118,7 +120,7 @@ func (v *Vocabulary) buildCancerNames() cancerNames {
 
 // qualifierPattern matches the words that describe a cancer's extent or course and not its type.
 var qualifierPattern = regexp.MustCompile(`\b(?:(?:non)?metastatic|locally|advanced|recurrent|relapsed|refractory|r r|(?:un)?resectable|(?:early|extensive|limited)(?: stage)?|newly diagnosed|` +
-	`(?:castration|castrate|hormone|platinum|radioiodine) (?:resistant|sensitive|refractory)|(?:non)?muscle invasive|malignant|primary|adult|childhood|pediatric)\b`)
+	`(?:castration|castrate|hormone|platinum|radioiodine) (?:resistant|sensitive|refractory)|(?:non)?muscle invasive|nos|malignant|primary|adult|childhood|pediatric)\b`)
 
 // findCancerTypes returns the codes that text can mean.
 func (v *Vocabulary) findCancerTypes(text string) []string {

@@ -276,11 +276,15 @@ func interpretChanges(gene string, variants []string, tokens []token) (reading, 
 		return reading{reason: ReasonSynonymous}, nil
 	}
 	var result reading
+	if containsValue(tokens, classToken, "fusion") && isSingleGene(gene) { // ALK fusion G1202R
+		result.findings = []Biomarker{{gene, "fusion"}}
+	}
 	var codons []int
 	for _, variant := range variants {
 		change, isChange := parseProteinChange(variant)
 		if variant == synonymousVariant || isChange && !change.fitsDescription(gene, tokens) ||
-			containsValue(tokens, classToken, "amp", "gain", "loss", "fusion", "methylated", "viii", "v7", "kdd", "breakpoint") {
+			containsValue(tokens, classToken, "amp", "gain", "loss", "methylated", "viii", "v7", "kdd", "breakpoint") ||
+			change.kind == anyChange && len(variants) > 1 && !slices.ContainsFunc(variants, func(other string) bool { return len(other) > len(variant) && strings.HasPrefix(other, variant) }) {
 			return newConflictError(gene)
 		}
 		if isChange && change.kind == substitution {

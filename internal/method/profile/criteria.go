@@ -82,7 +82,7 @@ func findClasses(b Biomarker) (classes []string) {
 	switch {
 	case strings.Contains(b.Variant, fusionSeparator):
 		return []string{"fusion"}
-	case b == Biomarker{"ERBB2", "amp"}, b == Biomarker{"CD274", "high"}:
+	case b == Biomarker{"ERBB2", "amp"}, b.Variant == "high" && slices.Contains([]string{"CD274", "CLDN18", "FOLR1", "MET"}, b.Gene):
 		return []string{"positive"}
 	case b == Biomarker{"ERBB2", "low"}:
 		return []string{"negative"}

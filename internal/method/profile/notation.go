@@ -41,12 +41,19 @@ var loadNotations = sync.OnceValue(func() []notation {
 			return []token{{kind: changeToken, value: groups[1]}}
 		}},
 		{"C", compile(`C\. ?([-*]?\d+(?:[-+]\d+)?(?:_[-*]?\d+(?:[-+]\d+)?)?` + dnaEditPattern + `)\b`), convertDNA},
+		{"C", compile(`C\.([ACGT])(\d+)([ACGT])\b`), func(groups []string) []token { // ANNOVAR's c.T2573G
+			return []token{{kind: dnaToken, value: groups[2] + groups[1] + ">" + groups[3]}}
+		}},
+		{"I", compile(`IHC([0-3])(?:\+|\b)`), func(groups []string) []token {
+			score := float64(groups[1][0] - '0')
+			return []token{{kind: labelToken, value: "ihc"}, {kind: numberToken, value: "+", lower: score, upper: score}}
+		}},
 		{"-123456789", compile(`(-1\d\d ?[ACGT]>[ACGT]|\d{3,5}(?:DEL|INS|DUP)[ACGT]+|\d{2,5}[-+]\d+[ACGT]>[ACGT])\b`), convertDNA},
 		{"NXEL", compile(`(?:[NX][MPCG]_|ENS[TP]|LRG_)\d+(?:\.\d+)?\b`), nil},
 		{"RC", compile(`(?:RS|COS[MV])\d{3,}\b`), nil},
 		{"CG", compile(`(?:CHR\w\w?:(?:G\.)?|G\.)\d+(?:_\d+)?` + dnaEditPattern + `\b`), func([]string) []token { return []token{{kind: dnaToken}} }},
 		// The breakpoints of a fusion: (q34;q11.2), (E13;A20), variant 3a/b, e13a2.
-		{"(VE", compile(`\([PQ][\d.]+;?[PQ][\d.]+\)|\([A-Z]\d\d?[;:] ?[A-Z]\d\d?\)|V(?:ARIANT )?[1-5](?:A/B|A|B)?\b|E\d\d?A[23]\b`), func([]string) []token {
+		{"(VE", compile(`\([PQ][\d.]+;?[PQ][\d.]+\)|\([A-Z]\d\d?[;:] ?[A-Z]\d\d?\)|V(?:ARIANT )?[1-5](?:A/B|A|B)?\b|E\d\d?A[23]\b|E\d\d?::E\d\d?\b`), func([]string) []token {
 			return []token{{kind: classToken, value: "breakpoint"}}
 		}},
 		{"DGA", compile(`(DEL|GAIN|AMP) ?\(?` + chromosomeArmPattern + bandPattern + `\b`), convertChromosome},

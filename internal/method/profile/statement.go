@@ -140,6 +140,8 @@ func mergeSegments(segments []clause) (clauses []clause) {
 		isAnnotation := segment.joiner == "parenthesis" || isBare(previous.tokens) && isBare(previous.prefix) ||
 			segment.gene == "ERBB2" && isHER2Status(previous.tokens) && isHER2Status(segment.tokens)
 		switch {
+		case namesFusionPartner(segment, *previous):
+			previous.tokens = append(previous.tokens, token{kind: pairToken, value: previous.gene + fusionSeparator + segment.gene})
 		case segment.gene != "" && (!isAnnotation || !sharesGene(previous.gene, segment.gene)):
 			clauses = append(clauses, segment)
 		case segment.gene == "" && startsFinding(segment, *previous):
@@ -152,6 +154,15 @@ func mergeSegments(segments []clause) (clauses []clause) {
 	return clauses
 }
 
+// namesFusionPartner reports whether segment is the partner in "RET fusion (KIF5B)" or "ALK fusion with EML4".
+func namesFusionPartner(segment, previous clause) bool {
+	isGene := func(symbol string) bool {
+		return symbol != "" && isSingleGene(symbol) && !strings.Contains(symbol, fusionSeparator)
+	}
+	return isGene(segment.gene) && isGene(previous.gene) && segment.gene != previous.gene && isBare(segment.prefix) && isBare(segment.tokens) &&
+		containsValue(previous.tokens, classToken, "fusion") && (segment.joiner == "parenthesis" || commonPartners[segment.gene])
+}
+
 // startsFinding reports whether segment, which has no gene, names another alteration than previous does.
 func startsFinding(segment, previous clause) bool {
 	previousTokens := slices.Concat(previous.prefix, previous.tokens)
@@ -162,6 +173,8 @@ func startsFinding(segment, previous clause) bool {
 		return isNegated(segment.tokens) && (hasResult(previousTokens) || hasSpecificSubject(previousTokens))
 	case segment.joiner == "slash" && containsKind(previousTokens, changeToken) && containsKind(segment.tokens, changeToken):
 		return false // one clause, in which two changes of one codon are an error
+	case !hasSpecificSubject(segment.tokens) && !hasResult(segment.tokens) && hasOnlyClasses(segment.tokens, listValues(previousTokens, classToken)...):
+		return false // "fusion or rearrangement"
 	}
 	return isNegated(segment.tokens) || containsKind(segment.tokens, changeToken, exonToken) ||
 		containsValue(segment.tokens, classToken, "amp", "gain", "loss", "loh", "fusion", "expression", "itd", "tkd", "viii") || segment.joiner == "or"
@@ -219,10 +232,13 @@ func mayExtendDenial(previous clause, joiner string, source clause) bool {
 		return isBare(previous.tokens) && (joiner != "comma" || markerVariants[previous.gene] != nil || containsKind(source.tokens, colonToken, reasonToken))
 	}
 	if joiner == "and" || joiner == "or" || joiner == "slash" {
-		return hasSubject(source.tokens) || !hasSpecificSubject(previous.tokens) || joiner != "and"
+		return hasSubject(source.tokens) || markerVariants[source.gene] == nil
+	}
+	if !hasSubject(source.tokens) {
+		return hasColonBeforeResult(source.tokens) && !containsKind(previous.tokens, colonToken) // "EGFR, BRAF V600E, ALK: negative"
 	}
 	// After a comma, only like subjects form a list: "EGFR L858R, ALK fusion negative" is two statements.
-	return hasSubject(source.tokens) && hasSpecificSubject(source.tokens) == hasSpecificSubject(previous.tokens) &&
+	return hasSpecificSubject(source.tokens) == hasSpecificSubject(previous.tokens) &&
 		(isNegated(source.tokens) || hasColonBeforeResult(source.tokens))
 }
 

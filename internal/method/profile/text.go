@@ -31,7 +31,7 @@ func foldCharacters(text string) string {
 var symbolReplacer = strings.NewReplacer("\r\n", "\n", "≥", ">=", "≤", "<=", "→", ">", "∷", "::", "α", "alpha", "β", "beta", "Δ", "del", "®", "", "™", "")
 
 // cutStatement splits the first statement, without its list marker, off text. A semicolon between parentheses,
-// as in t(9;22), does not end a statement, and neither does a line break in the middle of a list.
+// as in t(9;22), does not end a statement, and neither does a line break in a list or the "| " in a table's row.
 func cutStatement(text string) (statement, rest string) {
 	end := 0
 	for ; end < len(text); end++ {
@@ -42,7 +42,7 @@ func cutStatement(text string) (statement, rest string) {
 				end += length
 			}
 		}
-		if letter == ';' || letter == '|' || letter == '\n' && !isContinuedLine(text[max(end-maxTermLength, 0):end]) ||
+		if letter == ';' || letter == '|' && !strings.HasPrefix(text[end:], "| ") || letter == '\n' && !isContinuedLine(text[max(end-maxTermLength, 0):end]) ||
 			letter == '.' && end > 2 && strings.HasPrefix(text[end+1:], " ") && !isPrefixLetter(text[end-2:end]) {
 			rest = text[end+1:]
 			break

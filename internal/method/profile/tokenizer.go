@@ -190,7 +190,7 @@ func (t *tokenizer) scanPunctuation() bool {
 	isBeforeWord := rest != "" && isAlphanumeric(rest[0])
 	isBetweenWords := !t.isAfterWord && measureWord(strings.TrimLeft(rest, " "), "<>") > 0
 	switch t.text[0] {
-	case ',':
+	case ',', ';', '|':
 		return emitSeparator(1, "comma")
 	case '/':
 		return emitSeparator(1, "slash")
@@ -208,6 +208,9 @@ func (t *tokenizer) scanPunctuation() bool {
 	case '_':
 		return emitSeparator(1, "hyphen")
 	case '+':
+		if count := len(t.text) - len(strings.TrimLeft(t.text, "+")); count > 1 { // HER2 ++ is the score 2+
+			return t.emitTokens(count, token{kind: numberToken, value: "+", lower: float64(count), upper: float64(count)})
+		}
 		if isBetweenWords {
 			return emitSeparator(1, "plus")
 		}
