@@ -38,7 +38,7 @@ func newStudyFiles(overrides map[string]string) map[string]string {
 func TestReadStudy(t *testing.T) {
 	const secondCourse = "\nsecret2 COAD /0 taxane false [APC MSI:high PTEN:loss TERT:promoter]"
 	result, err := readFiles(t, newStudyFiles(nil), "", studyMapping+"cbioportal.samples = 'all'")
-	requireCourses(t, result, err, "secret1 LUAD /0 taxane true [ALK:EML4::ALK EGFR:L858R EGFR:T790M EML4:EML4::ALK MET:amp]"+secondCourse)
+	requireCourses(t, result, err, "secret1 LUAD /0 taxane true [ALK:EML4::ALK EGFR:L858R EGFR:T790M MET:amp]"+secondCourse)
 	result, err = readFiles(t, newStudyFiles(nil), "", studyMapping+"cbioportal.samples = 'first'")
 	requireCourses(t, result, err, "secret1 NSCLC /0 taxane true [EGFR:L858R MET:amp]"+secondCourse)
 	require.NoError(t, result.CheckImportable())
