@@ -140,7 +140,9 @@ const unattributedRangeDayCount = 31
 
 func (i chartImporter) addDose(history *cancerHistory, dose mcode.Dose) {
 	administration := timeline.Administration{
-		Location: dose.Key, Start: dose.Start, End: dose.End, IsOngoing: dose.IsOngoing, IsOrder: dose.Kind != mcode.Administered, IsAdjuvant: dose.IsAdjuvant,
+		Location: dose.Key, Start: dose.Start, End: dose.End, IsOngoing: dose.IsOngoing, IsAdjuvant: dose.IsAdjuvant,
+		// An active statement is left open as often as an order.
+		IsOrder: dose.Kind != mcode.Administered && (dose.Kind != mcode.Stated || dose.IsOngoing),
 	}
 	switch {
 	case len(dose.Cancers) > 1:

@@ -29,16 +29,21 @@ func TestIncompleteOrCollidingExportIsRefused(t *testing.T) {
 		documents []fhir.Object
 		cause     string // empty for a complete export
 	}{
-		"first page":       {[]fhir.Object{newPage("next")}, "further pages"},
-		"last page":        {[]fhir.Object{newPage("self").With("total", 2)}, "1 of 2 results"},
-		"linked pages":     {[]fhir.Object{newPage("next"), newPage("self")}, ""},
-		"counted pages":    {[]fhir.Object{newPage("next").With("total", 2), newPage("previous").With("total", 2)}, ""},
-		"error":            {[]fhir.Object{{"resourceType": "OperationOutcome", "issue": []fhir.Object{{"severity": "error"}}}}, "OperationOutcome"},
-		"truncated file":   {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "count": 2})}, "manifest lists at least 2"},
-		"absent file":      {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/3.json"}, fhir.Object{"type": "Observation", "url": "/4.json"})}, "4.json"},
-		"renamed file":     {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/a", "count": 1})}, ""},
-		"incremental":      {[]fhir.Object{newManifest().With("request", "https://fhir.example/$export?_since=2020")}, "_since"},
-		"two people":       {[]fhir.Object{newPerson("1"), newPerson("2").With("meta", newer)}, "same id"},
+		"first page":     {[]fhir.Object{newPage("next")}, "further pages"},
+		"last page":      {[]fhir.Object{newPage("self").With("total", 2)}, "1 of 2 results"},
+		"linked pages":   {[]fhir.Object{newPage("next"), newPage("self")}, ""},
+		"counted pages":  {[]fhir.Object{newPage("next").With("total", 2), newPage("previous").With("total", 2)}, ""},
+		"error":          {[]fhir.Object{{"resourceType": "OperationOutcome", "issue": []fhir.Object{{"severity": "error"}}}}, "OperationOutcome"},
+		"truncated file": {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "count": 2})}, "manifest lists at least 2"},
+		"absent file":    {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/3.json"}, fhir.Object{"type": "Observation", "url": "/4.json"})}, "4.json"},
+		"renamed file":   {[]fhir.Object{newManifest(fhir.Object{"type": "Observation", "url": "/a", "count": 1})}, ""},
+		"incremental":    {[]fhir.Object{newManifest().With("request", "https://fhir.example/$export?_since=2020")}, "_since"},
+		"two people":     {[]fhir.Object{newPerson("1"), newPerson("2").With("meta", newer)}, "same id"},
+		"two genders":    {[]fhir.Object{fhir.NewPatient("a").With("gender", "male"), fhir.NewPatient("a").With("gender", "female")}, "same id"},
+		"two servers": {[]fhir.Object{
+			response.With("id", "a").With("subject", fhir.Object{"reference": "https://east.example/Patient/1"}),
+			response.With("id", "b").With("subject", fhir.Object{"reference": "https://west.example/Patient/1"}),
+		}, "same id"},
 		"two subjects":     {[]fhir.Object{response.With("meta", newer).With("subject", fhir.Object{"reference": "Patient/secret"})}, "same id"},
 		"unordered copies": {[]fhir.Object{response.With("effectiveDateTime", "2020-05-01")}, "same id"},
 	} {

@@ -105,7 +105,7 @@ func TestResponseIsCreditedToTheRightDrug(t *testing.T) {
 	}
 	lung, lateResponse, order := fhir.NewReferences("Condition/lung"), fhir.NewDiseaseStatus("2022-01-01", "Partial response"), fhir.NewOrder("2020-01-05", "docetaxel")
 	melanoma, otherDrug := fhir.NewCancer("skin", "Melanoma"), fhir.NewAdministration("2020-03-01", "pembrolizumab").With("meta", nil)
-	ongoing := firstDose.With("effectiveDateTime", nil).With("effectivePeriod", fhir.Object{"start": "2020-01-10", "end": "9999-12-31"})
+	ongoing := firstDose.With("status", "in-progress").With("effectiveDateTime", nil).With("effectivePeriod", fhir.Object{"start": "2020-01-10", "end": "9999-12-31"})
 	visit := fhir.Object{"resourceType": "Encounter", "subject": firstDose["subject"], "status": "finished", "period": fhir.Object{"start": "2021-06-01"}}
 	for name, test := range map[string]struct {
 		resources []fhir.Object
@@ -130,6 +130,12 @@ func TestResponseIsCreditedToTheRightDrug(t *testing.T) {
 			melanoma, fhir.NewOrder("2020-01-08", "cisplatin").With("reasonReference", lung), firstDose, response.With("focus", lung),
 			fhir.NewAdministration("2020-03-01", "prednisone").With("reasonReference", lung), fhir.NewVariant("2019-01-01", "BRAF", "p.V600E").With("focus", fhir.NewReferences("Condition/skin")),
 		}, "LUAD /1 cisplatin S?? []"},
+		"default date": {[]fhir.Object{
+			fhir.NewCancer("earlier", "Lung adenocarcinoma").With("recordedDate", "2020-01-01"), order.With("authoredOn", "2000-01-01"), firstDose, response,
+		}, "LUAD /1 cisplatin S?? []"},
+		"same drug years later": {[]fhir.Object{
+			melanoma.With("onsetDateTime", "2019-12-01"), fhir.NewAdministration("2012-01-10", "cisplatin"), firstDose, visit,
+		}, "LUAD /1 cisplatin ?SS []"},
 		"next drug of either cancer": {[]fhir.Object{melanoma, firstDose.With("reasonReference", lung), otherDrug, response.With("focus", lung), visit}, "LUAD /1 cisplatin ??S []"},
 	} {
 		t.Run(name, func(t *testing.T) {

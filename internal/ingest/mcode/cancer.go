@@ -75,7 +75,7 @@ func (c *Cancer) hasRelatedDiagnosis(other *Cancer) bool {
 
 // isSameTumor is false for cancers on opposite sides, and for a cancer that began after the other had ended.
 func (c *Cancer) isSameTumor(other *Cancer) bool {
-	if c.condition.side != other.condition.side && c.condition.side != "" && other.condition.side != "" {
+	if areKnownToDiffer(c.condition.side, other.condition.side) {
 		return false
 	}
 	return c.hasRelatedDiagnosis(other) && (other.IsVisitOnly || c.getEndDate() >= other.firstDate && other.getEndDate() >= c.firstDate)
@@ -110,6 +110,11 @@ func (c *Cancer) merge(other *Cancer) {
 
 // addCancers groups Conditions into tumors. The problem list and then the most specific diagnosis name each tumor.
 func (b *chartBuilder) addCancers(conditions []*Cancer) {
+	if slices.ContainsFunc(conditions, func(cancer *Cancer) bool { return cancer.condition.isProblem }) {
+		for _, cancer := range conditions {
+			cancer.IsVisitOnly = cancer.IsVisitOnly || cancer.condition.mayBeVisit
+		}
+	}
 	getPrecedence := func(cancer *Cancer) int {
 		if cancer.IsVisitOnly {
 			return len(cancer.lineage)
@@ -143,7 +148,14 @@ func filterCancers(cancers []*Cancer, isKept func(*Cancer) bool) []*Cancer {
 func (b *chartBuilder) selectCancers(named []*Cancer, date string) []*Cancer {
 	candidates, latestOnset := named, cmp.Or(addDays(date, marginDayCount), latestDate)
 	if len(named) == 0 {
-		candidates = filterCancers(b.Cancers, func(cancer *Cancer) bool { return cancer.onsetDate <= latestOnset })
+		candidates = filterCancers(b.Cancers, func(cancer *Cancer) bool {
+			// January 1 is also the default of a missing date, so it must not precede the cancer's first record either.
+			return cancer.onsetDate <= latestOnset && (cancer.firstDate <= latestOnset || !strings.HasSuffix(date, "-01-01"))
+		})
+		// Basal cell carcinoma is common on problem lists, and is almost never sequenced or treated with drugs.
+		if others := filterCancers(candidates, func(cancer *Cancer) bool { return cancer.Type != "BCC" }); len(others) > 0 {
+			candidates = others
+		}
 	}
 	if len(candidates) > 1 {
 		if current := filterCancers(candidates, func(cancer *Cancer) bool { return cancer.firstDate <= latestOnset && date <= cancer.getEndDate() }); len(current) > 0 {

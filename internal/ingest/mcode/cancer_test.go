@@ -29,6 +29,7 @@ func TestConditionsFormCancers(t *testing.T) {
 		"focus on a visit":           {objects{lung, fhir.NewVisitDiagnosis("2020", "C34.11", ""), variant.With("focus", fhir.NewReferences("Condition/C34.11-2020"))}, "LUAD true [EGFR:L858R]"},
 		"parent type":                {objects{fhir.NewCancer("0", "Non-Small Cell Lung Cancer"), lung}, "LUAD true []"},
 		"visit of a resolved cancer": {objects{lung, resolvedColon, fhir.NewVisitDiagnosis(today, "C18.7", colonName), variant}, "COAD false []; LUAD true [EGFR:L858R]"},
+		"visit without a category":   {objects{resolvedColon, colon.With("id", "visit").With("category", nil)}, "COAD false []"},
 		"only an old visit":          {objects{lung, fhir.NewVisitDiagnosis("2011-06-01", "C18.7", colonName), variant}, "COAD false []; LUAD true [EGFR:L858R]"},
 		"only a recent visit":        {objects{fhir.NewVisitDiagnosis(today, "C18.7", colonName)}, "COAD true []"},
 		"two active cancers":         {objects{lung, colon, receptor, variant, germline}, "COAD true [BRCA2:truncating ERBB2:positive]; LUAD true [BRCA2:truncating]"},
@@ -40,7 +41,7 @@ func TestConditionsFormCancers(t *testing.T) {
 		},
 		"no second primary": {objects{
 			lung, fhir.NewProblem("C7951", ""), fhir.NewProblem("Z85.3", breastName), newUnprofiled("Secondary malignant neoplasm of brain"),
-			newUnprofiled("Family history of breast cancer"), newUnprofiled("Malignant hypertension"), newUnprofiled("Cancer-related pain"),
+			newUnprofiled("Family history of breast cancer"), newUnprofiled("Malignant hypertension"), newUnprofiled("Cancer-related pain"), newUnprofiled("Uterine leiomyoma"),
 		}, "LUAD true []"},
 		"untranslated cancer": {objects{newUnprofiled("Malignant neoplasm of a rare site (disorder)")}, " true []"},
 	} {

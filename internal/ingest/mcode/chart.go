@@ -182,6 +182,6 @@ func (b *chartBuilder) addFact(item *record) {
 			b.Notes = append(b.Notes, Note{Key: item.key, Reason: exclusion})
 		}
 	case kindSkipped:
-		b.Notes = append(b.Notes, Note{Key: item.key, Reason: read.note})
+		b.Notes = append(b.Notes, Note{Key: item.key, Reason: read.note, UnreadGenes: []string{AnyGene}})
 	}
 }

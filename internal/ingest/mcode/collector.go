@@ -168,6 +168,27 @@ func (c *Collector) resolveReference(target string) string {
 	return url[strings.LastIndexByte(url[:lastSlash], '/')+1:]
 }
 
+// checkReferences finds the collisions of ids that only references reveal.
+func (c *Collector) checkReferences(findPatientID func(subject string) string) error {
+	for _, pair := range c.copies {
+		first, second := pair[0].references.Value(), pair[1].references.Value()
+		if findPatientID(first.subject) != findPatientID(second.subject) ||
+			pair[0].version.compare(pair[1].version) == 0 && c.resolveReference(first.medication) != c.resolveReference(second.medication) {
+			return newCollisionError(pair[0].getType())
+		}
+	}
+	baseURLsByID := map[string]string{}
+	for _, item := range c.orderedRecords {
+		if baseURL, id, isAbsolute := strings.Cut(item.references.Value().subject, "/Patient/"); isAbsolute {
+			if areKnownToDiffer(baseURL, baseURLsByID[id]) {
+				return newCollisionError("Patient")
+			}
+			baseURLsByID[id] = baseURL
+		}
+	}
+	return nil
+}
+
 // Export is the content of a Collector.
 type Export struct {
 	// Charts is in order of patient id. It builds each chart when the iteration reaches it, and can be iterated once.
@@ -187,10 +208,8 @@ func (c *Collector) TakeExport() (*Export, error) {
 		}
 		return ""
 	}
-	for _, pair := range c.copies {
-		if findPatientID(pair[0].references.Value().subject) != findPatientID(pair[1].references.Value().subject) {
-			return nil, newCollisionError(pair[0].getType())
-		}
+	if err := c.checkReferences(findPatientID); err != nil {
+		return nil, err
 	}
 	sources := map[string]*chartSource{} // by patient id
 	getSource := func(id string) *chartSource {

@@ -18,22 +18,27 @@ type conditionState struct {
 	side string
 	// isVisit is true for the diagnosis of an encounter, which says nothing of the time since.
 	isVisit, isInactive bool
+	// mayBeVisit marks a Condition without a category, which is a visit if the chart has entries of a problem list (isProblem).
+	isProblem, mayBeVisit bool
 }
 
 var (
 	// ICD-10 codes, without the dot.
-	secondaryCodePattern   = regexp.MustCompile(`^C(7[789B]|800)`)
-	neoplasmCodePattern    = regexp.MustCompile(`^(C\d|D[0-3]|D4[0-9]|Z51[01])`)
-	lateralSiteCodePattern = regexp.MustCompile(`^C(?:34[0-9]|50[0-9][12]|56|64)([12])$`)
+	secondaryCodePattern    = regexp.MustCompile(`^C(7[789B]|800)`)
+	neoplasmCodePattern     = regexp.MustCompile(`^(C\d|D[0-3]|D4[0-9]|Z51[01])`)
+	nonMalignantCodePattern = regexp.MustCompile(`^(Z|D[0-2]|D3[0-6])`) // a history, a screening, or a tumor that is in situ or benign
+	lateralSiteCodePattern  = regexp.MustCompile(`^C(?:34[0-9]|50[0-9][12]|56|64)([12])$`)
 
 	// malignancyPattern matches the name of a cancer, unless otherConditionPattern matches it too.
 	malignancyPattern = regexp.MustCompile(`(?i)malignant (\w+ ){0,2}(neoplas|tumou?r)|\bcancer\b|carcinoma|sarcoma|lymphoma|leuka?emia|melanoma|myeloma|blastoma|glioma|` +
 		`astrocytoma|mesothelioma|seminoma`)
 	otherConditionPattern = regexp.MustCompile(`(?i)history|\bh/o\b|\bf?hx\b|screening|suspect|suspici|possible|rule out|family|\brisk (of|for)|at risk|fear|susceptib|predispos|hereditary|` +
 		`pain|fatigue|cachexia|an(a)?emia|due to|(cancer|malignancy)[- ](related|associated)|associated with|benign|in situ|ameloblastoma|survivor|antigen|no evidence`)
-	metastasisPattern = regexp.MustCompile(`(?i)^secondary (malignant|\w*carcinoma|cancer)|^metastatic (malignant neoplasm|\w*carcinoma|cancer) to|^metastas[ie]s|^\w+( \w+)? (metastas[ie]s|mets)$|carcinomatosis`)
-	cancerCarePattern = regexp.MustCompile(`(?i)neoplas|tumou?r|metasta|chemo|immunotherap|oncolog|progression|protocol|palliat|adjuvant|maintenance|\bcycle\b|\bline\b`)
-	sidePattern       = regexp.MustCompile(`(?i)\b(left|right)\b`)
+	// benignTumorPattern matches common benign tumors, which OncoTree names too.
+	benignTumorPattern = regexp.MustCompile(`(?i)^(\w+ )?(\w*adenoma|leiomyoma|hemangioma|papilloma|schwannoma)$|^meningioma$|undetermined significance|in situ$`)
+	metastasisPattern  = regexp.MustCompile(`(?i)^secondary (malignant|\w*carcinoma|cancer)|^metastatic (malignant neoplasm|\w*carcinoma|cancer) to|^metastas[ie]s|^\w+( \w+)? (metastas[ie]s|mets)$|carcinomatosis`)
+	cancerCarePattern  = regexp.MustCompile(`(?i)neoplas|tumou?r|metasta|chemo|immunotherap|oncolog|progression|protocol|palliat|adjuvant|maintenance|\bcycle\b|\bline\b`)
+	sidePattern        = regexp.MustCompile(`(?i)\b(left|right)\b`)
 )
 
 // unspecifiedSiteCode is the ICD-10 category of a malignant neoplasm without a site.
@@ -119,7 +124,7 @@ func (c *Collector) classifyCondition(item *resource, diagnosis mapping.Term) co
 		return kindCancer
 	case isMapped:
 		return kindNone
-	case slices.ContainsFunc(codes, func(code string) bool { return strings.HasPrefix(code, "Z") }): // a history or a screening
+	case slices.ContainsFunc(codes, nonMalignantCodePattern.MatchString), slices.ContainsFunc(diagnosis.Names, benignTumorPattern.MatchString):
 		return kindNone
 	// Only a full name counts: an abbreviation such as "ES" or "MDS" has other meanings in a problem list.
 	case slices.ContainsFunc(diagnosis.Names, c.mapping.Definition.Vocabulary.IsCancerTypeName):
@@ -144,6 +149,8 @@ func (c *Collector) readCondition(item *resource) content {
 		siteCode: findSiteCode(item.Code), side: findSide(item),
 		isVisit: !hasAnyCode(categories, "problem-list-item") &&
 			(hasAnyCode(categories, "encounter-diagnosis") || len(categories) == 0 && item.Encounter.Reference != "" && len(item.ClinicalStatus.Coding) == 0),
+		isProblem:  hasAnyCode(categories, "problem-list-item"),
+		mayBeVisit: len(categories) == 0 && !item.hasProfile("mcode-") && (item.Encounter.Reference != "" || len(item.ClinicalStatus.Coding) == 0),
 		isInactive: item.ClinicalStatus.hasCode("inactive", "remission", "resolved") ||
 			len(item.ClinicalStatus.Coding) == 0 && cmp.Or(item.AbatementDateTime, item.AbatementPeriod.End, item.AbatementString) != "",
 	}

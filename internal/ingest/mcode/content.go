@@ -60,8 +60,8 @@ func ListObservationCodes() []string {
 }
 
 func isUsedObservation(item *resource) bool {
-	return item.Code.hasCode(variantCode, implicationCode) || item.Code.hasCode(diseaseStatusCodes...) || item.Code.hasCode(stageGroupCodes...) ||
-		item.hasProfile("mcode-tumor-marker") || findAssay(item).gene != "" || len(item.listComponents(geneCode)) > 0 && item.hasCodedValue()
+	return item.isVariant() || item.Code.hasCode(implicationCode) || item.Code.hasCode(diseaseStatusCodes...) || item.Code.hasCode(stageGroupCodes...) ||
+		item.hasProfile("mcode-tumor-marker") || findAssay(item).gene != "" || len(item.listPanelTests()) > 0
 }
 
 func (c *Collector) readContent(item *resource, isTestData bool) (read content) {
@@ -98,8 +98,10 @@ func (c *Collector) readObservation(item *resource) content {
 			return content{kind: kindImplication, exclusion: checkSignificance(significances)}
 		}
 		return content{}
-	case item.Code.hasCode(variantCode), findAssay(item).gene == "" && len(item.listComponents(geneCode)) > 0:
+	case item.isVariant():
 		return c.readVariant(item)
+	case len(item.listPanelTests()) > 0:
+		return c.readPanel(item)
 	}
 	return c.readMarkerTest(item)
 }

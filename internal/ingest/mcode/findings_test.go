@@ -53,6 +53,9 @@ func TestVariants(t *testing.T) {
 		"likely benign":      {withComponents(newGene("BRCA2"), fhir.NewComponent(significanceCode, "", "Likely benign")), "[]", "benign"},
 		"implication":        {objects{variant, implication}, "[]", "uncertain significance"},
 		"intron":             {withComponents(newGene("EGFR"), newConsequence("SO:0001627")), "[]", "non-coding"},
+		"silent by name":     {withComponents(newGene("EGFR"), fhir.NewComponent(proteinChangeTypeCode, "", "Silent")), "[]", "synonymous"},
+		"wild type":          {withComponents(newGene("KRAS"), fhir.NewComponent(changeTypeCode, wildTypeCode, "")), "[]", "absent"},
+		"genes of a panel":   {objects{withComponents(newGene("EGFR"), newGene("ALK"))[0].With("code", fhir.NewConcept("51968-6", ""))}, "[]", ""},
 		"intron by HGVS":     {withComponents(newGene("BRCA2"), fhir.NewComponent(codingChangeCode, "c.7806-14T>C", "")), "[]", "non-coding"},
 		"splice donor":       {withComponents(newGene("BRCA2"), newConsequence("SO:0001627"), newConsequence("SO:0001575")), "[BRCA2]", "unspecified"},
 		"TERT upstream":      {withComponents(newGene("TERT"), newConsequence("SO:0001631")), "[TERT:promoter]", ""},
@@ -83,8 +86,11 @@ func TestMarkerTests(t *testing.T) {
 		"absent local variant": {newLocalResult("EGFR T790M", "Negative"), "[]", "absent"},
 		"variant as the value": {newLocalResult("KRAS mutation analysis", "G12C"), "[KRAS:G12C]", ""},
 		"unreadable value":     {newLocalResult("KRAS mutation analysis", "see attachment"), "[]", "no readable result"},
-		"kidney function":      {newLocalResult("EGFR", ">60"), "[]", ""},
-		"phosphatase":          {newLocalResult("ALK PHOS", "High"), "[]", ""},
-		"serum HER2":           {newLocalResult("HER2 [Presence] in Serum by Immunoassay", "Positive"), "[]", ""},
+		"panel": {objects{newResult("local", "2020-01-01", "").With("valueCodeableConcept", nil).With("component", objects{
+			fhir.NewComponent("85337-4", "LA6576-8", ""), fhir.NewComponent("85319-2", "", "3+"),
+		})}, "[ER:positive ERBB2:positive]", ""},
+		"kidney function": {newLocalResult("EGFR", ">60"), "[]", ""},
+		"phosphatase":     {newLocalResult("ALK PHOS", "High"), "[]", ""},
+		"serum HER2":      {newLocalResult("HER2 [Presence] in Serum by Immunoassay", "Positive"), "[]", ""},
 	})
 }

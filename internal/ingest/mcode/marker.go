@@ -71,7 +71,7 @@ func findAssay(item *resource) assay {
 			return found
 		}
 	}
-	if !item.hasCodedValue() {
+	if !item.hasCodedValue() && !hasAnyCode(item.Interpretation, "POS", "NEG", "DET", "ND") {
 		return assay{}
 	}
 	names := joinNames(item.Code)
@@ -144,6 +144,32 @@ func findBinaryResult(item *resource) string {
 		}
 	}
 	return ""
+}
+
+// listPanelTests returns, as Observations, the marker tests among the components of an Observation without a value.
+func (r *resource) listPanelTests() []*resource {
+	var tests []*resource
+	for index := 0; index < len(r.Component) && !r.hasCodedValue(); index++ {
+		part := r.Component[index]
+		if test := (&resource{Code: part.Code, ValueCodeableConcept: part.ValueCodeableConcept, ValueString: part.ValueString}); findAssay(test).gene != "" {
+			tests = append(tests, test)
+		}
+	}
+	return tests
+}
+
+func (c *Collector) readPanel(item *resource) content {
+	read := content{kind: kindMarkerTest}
+	var biomarkers, unreadGenes []string
+	for _, test := range item.listPanelTests() {
+		part := c.readMarkerTest(test)
+		biomarkers, unreadGenes = append(biomarkers, part.result.biomarkers.listItems()...), append(unreadGenes, part.result.unreadGenes.listItems()...)
+		if part.note != "" {
+			read.note, read.result.name = part.note, part.result.name
+		}
+	}
+	read.result.biomarkers, read.result.unreadGenes = newStringList(biomarkers), newStringList(unreadGenes)
+	return read
 }
 
 func (c *Collector) readMarkerTest(item *resource) content {

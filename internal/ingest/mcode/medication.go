@@ -24,7 +24,8 @@ type DoseKind byte
 
 // The kinds of a Dose.
 const (
-	Administered DoseKind = iota // a MedicationAdministration, or the hospital's own MedicationStatement
+	Administered DoseKind = iota
+	Stated                // the hospital's own MedicationStatement
 	Ordered
 	// Reported is a medication history. The hospital that gave the treatment counts its outcome.
 	Reported
@@ -162,6 +163,8 @@ func getDoseKind(item *resource) DoseKind {
 		return Reported
 	case item.ResourceType == "MedicationRequest":
 		return Ordered
+	case item.ResourceType == "MedicationStatement":
+		return Stated
 	}
 	return Administered
 }
@@ -207,24 +210,29 @@ func (b *chartBuilder) setPeriod(dose *Dose, stated dates) {
 	if dose.End.IsBefore(dose.Start) {
 		dose.End, b.Notes = timeline.Date{}, append(b.Notes, Note{Key: dose.Key, Reason: "the end precedes the start; it is read as unknown"})
 	}
-	dose.IsOngoing = !dose.End.IsKnown && (dose.IsOngoing || b.latestDay.IsBefore(toRange(stated.end)))
+	dose.IsOngoing = dose.IsOngoing && !dose.End.IsKnown
 }
 
-// attributeDosesByDrug gives a dose without a reason the one cancer that other doses of its drug treat. Often only the order has a reason.
+// maxDoseIntervalDayCount is the longest interval after which a dose continues a treatment.
+const maxDoseIntervalDayCount = 182
+
+// attributeDosesByDrug gives a dose without a reason the cancer of the treatment that it continues. Often only the order has a reason.
 func (b *chartBuilder) attributeDosesByDrug() {
 	type treatment struct {
 		drugKey string
 		cancer  *Cancer
 	}
-	isRecorded := map[treatment]bool{}
-	for _, dose := range b.Doses {
-		if len(dose.Cancers) == 1 {
-			isRecorded[treatment{dose.Medication.Drugs[0].Key, dose.Cancers[0]}] = true
-		}
-	}
+	slices.SortStableFunc(b.Doses, func(first, second Dose) int {
+		return cmp.Or(strings.Compare(first.Date, second.Date), len(first.Cancers)-len(second.Cancers))
+	})
+	lastDates := map[treatment]timeline.Date{}
 	for index, dose := range b.Doses {
-		if treated := filterCancers(dose.Cancers, func(cancer *Cancer) bool { return isRecorded[treatment{dose.Medication.Drugs[0].Key, cancer}] }); len(treated) == 1 {
-			b.Doses[index].Cancers = treated
+		drugKey := dose.Medication.Drugs[0].Key
+		treated := filterCancers(dose.Cancers, func(cancer *Cancer) bool {
+			return len(dose.Cancers) == 1 || dose.Start.IsAtOrBefore(lastDates[treatment{drugKey, cancer}].AddDays(maxDoseIntervalDayCount))
+		})
+		if len(treated) == 1 {
+			b.Doses[index].Cancers, lastDates[treatment{drugKey, treated[0]}] = treated, timeline.SelectLater(dose.Start, dose.End)
 		}
 	}
 }

@@ -14,6 +14,7 @@ type patient struct {
 	id                   string
 	version              version
 	birthDate, deathDate string
+	gender               string
 	isDeceased           bool
 	isTestData           bool
 	// identifiers holds "system|value" items. recordNumbers is the subset of medical record numbers.
@@ -32,6 +33,7 @@ var testNamePattern = regexp.MustCompile(`(?i)^(z{2,}[ _-]?test|zzz|test[ _-]?pa
 func decodePatient(document []byte, item *resource, parent bundleContext) (*patient, error) {
 	var elements struct {
 		BirthDate        string `json:"birthDate"`
+		Gender           string `json:"gender"`
 		DeceasedDateTime string `json:"deceasedDateTime"`
 		DeceasedBoolean  bool   `json:"deceasedBoolean"`
 		Identifier       []struct {
@@ -46,7 +48,7 @@ func decodePatient(document []byte, item *resource, parent bundleContext) (*pati
 	}
 	read := &patient{
 		id: cmp.Or(item.ID, parent.fullURL), version: readVersion(item, parent.fullURL), birthDate: elements.BirthDate, deathDate: elements.DeceasedDateTime,
-		isDeceased: elements.DeceasedBoolean, isTestData: parent.isTestData, links: elements.Link,
+		gender: elements.Gender, isDeceased: elements.DeceasedBoolean, isTestData: parent.isTestData, links: elements.Link,
 	}
 	for _, name := range elements.Name {
 		read.isTestData = read.isTestData || testNamePattern.MatchString(name.Family)
@@ -67,9 +69,9 @@ func decodePatient(document []byte, item *resource, parent bundleContext) (*pati
 
 // isOtherPerson reports whether two Patient resources with one id describe different people.
 func (p *patient) isOtherPerson(other *patient) bool {
-	hasOtherBirthDate := p.birthDate != other.birthDate && p.birthDate != "" && other.birthDate != ""
+	hasOtherBirthDate, isUnordered := areKnownToDiffer(p.birthDate, other.birthDate), p.version.compare(other.version) == 0
 	if p.identifiers == "" || other.identifiers == "" {
-		return hasOtherBirthDate
+		return hasOtherBirthDate || isUnordered && areKnownToDiffer(p.gender, other.gender) || areKnownToDiffer(p.version.serverHash, other.version.serverHash)
 	}
 	identifiers := map[string]bool{}
 	for _, identifier := range p.identifiers.listItems() {
@@ -77,7 +79,13 @@ func (p *patient) isOtherPerson(other *patient) bool {
 	}
 	hasSharedIdentifier := slices.ContainsFunc(other.identifiers.listItems(), func(identifier string) bool { return identifiers[identifier] })
 	// A newer version can correct the birth date.
-	return !hasSharedIdentifier || hasOtherBirthDate && p.version.compare(other.version) == 0
+	return !hasSharedIdentifier || hasOtherBirthDate && isUnordered
+}
+
+// areKnownToDiffer takes the zero value for unknown.
+func areKnownToDiffer[T comparable](first, second T) bool {
+	var unknown T
+	return first != second && first != unknown && second != unknown
 }
 
 func (c *Collector) addPatient(added *patient) error {

@@ -80,7 +80,7 @@ func readVersion(item *resource, fullURL string) (read version) {
 // compare returns a positive number if v is newer than other, a negative one if it is older, and 0 if they have no order.
 func (v version) compare(other version) int {
 	switch {
-	case v.serverHash != other.serverHash && v.serverHash != 0 && other.serverHash != 0:
+	case areKnownToDiffer(v.serverHash, other.serverHash):
 		return 0
 	case v.number != 0 && other.number != 0:
 		return cmp.Compare(v.number, other.number)

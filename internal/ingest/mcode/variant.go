@@ -6,23 +6,26 @@ import (
 	"slices"
 	"strings"
 
+	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // Codes of a genomic variant observation and of its components, from LOINC and HL7's genomics reporting guide.
 const (
-	variantCode         = "69548-6"
-	implicationCode     = "diagnostic-implication"
-	geneCode            = "48018-6"
-	proteinChangeCode   = "48005-3"
-	codingChangeCode    = "48004-6"
-	discreteVariantCode = "81252-9"
-	changeTypeCode      = "48019-4"
-	consequenceCode     = "molecular-consequence"
-	significanceCode    = "53037-8"
-	sourceClassCode     = "48002-0"
-	copyNumberCode      = "82155-3"
-	germlineCode        = "LA6683-2"
+	variantCode           = "69548-6"
+	implicationCode       = "diagnostic-implication"
+	geneCode              = "48018-6"
+	proteinChangeCode     = "48005-3"
+	codingChangeCode      = "48004-6"
+	discreteVariantCode   = "81252-9"
+	changeTypeCode        = "48019-4"
+	proteinChangeTypeCode = "48006-1"
+	wildTypeCode          = "LA9658-1"
+	consequenceCode       = "molecular-consequence"
+	significanceCode      = "53037-8"
+	sourceClassCode       = "48002-0"
+	copyNumberCode        = "82155-3"
+	germlineCode          = "LA6683-2"
 )
 
 // Values of classesByCode that are not variants.
@@ -31,7 +34,7 @@ const (
 	classSynonymous = "synonymous"
 )
 
-// classesByCode maps a Sequence Ontology code to a variant class. A copy number
+// classesByCode maps a Sequence Ontology code, or the folded name of a consequence, to a variant class. A copy number
 // gain (SO:0001742) is absent, because it need not be an amplification.
 var classesByCode = map[string]string{
 	"SO:0001743": "loss", "SO:0001893": "loss",
@@ -41,6 +44,10 @@ var classesByCode = map[string]string{
 	"SO:0001819": classSynonymous, "SO:0001567": classSynonymous,
 	"SO:0001627": classNonCoding, "SO:0001623": classNonCoding, "SO:0001624": classNonCoding, "SO:0001628": classNonCoding,
 	"SO:0001631": classNonCoding, "SO:0001632": classNonCoding, "SO:0001619": classNonCoding, "SO:0001792": classNonCoding,
+
+	"copynumberloss": "loss", "amplification": "amp", "fusion": "fusion", "genefusion": "fusion", "rearrangement": "fusion", "translocation": "fusion",
+	"nonsense": "truncating", "stopgained": "truncating", "frameshift": "truncating", "synonymous": classSynonymous, "silent": classSynonymous,
+	"intron": classNonCoding, "intronic": classNonCoding, "intergenic": classNonCoding, "3primeutr": classNonCoding, "noncoding": classNonCoding,
 }
 
 var (
@@ -64,13 +71,17 @@ func checkSignificance(classifications []concept) string {
 	return ""
 }
 
+func (r *resource) isVariant() bool {
+	return r.Code.hasCode(variantCode) || r.hasProfile("mcode-genomic-variant") || len(r.listComponents(proteinChangeCode, codingChangeCode)) > 0
+}
+
 func (c *Collector) readVariant(item *resource) content {
 	read := content{kind: kindVariant}
 	genes, hasInvalidGene := c.listGenes(item)
 	read.result = testResult{name: strings.Join(genes, ", "), isGermline: hasAnyCode(item.listComponents(sourceClassCode), germlineCode)}
 	spellings, exclusion := listVariantSpellings(item, genes)
 	switch significance, result := checkSignificance(append(item.listComponents(significanceCode), item.Interpretation...)), findBinaryResult(item); {
-	case result == resultNegative:
+	case result == resultNegative, hasAnyCode(item.listComponents(changeTypeCode, proteinChangeTypeCode), wildTypeCode):
 		read.note = "the variant is reported as absent"
 	case significance != "":
 		read.note = significance
@@ -144,7 +155,7 @@ func listVariantSpellings(item *resource, genes []string) (spellings []string, e
 			}
 		}
 	}
-	consequences, changeTypes := item.listComponents(consequenceCode), item.listComponents(changeTypeCode)
+	consequences, changeTypes := item.listComponents(consequenceCode, proteinChangeTypeCode), item.listComponents(changeTypeCode)
 	classes := listClasses(slices.Concat(consequences, changeTypes))
 	isNonCoding := len(proteinChanges) == 0 && hasOnlyNonCodingEffects(consequences, classes, otherTexts)
 	switch {
@@ -169,8 +180,12 @@ func listVariantSpellings(item *resource, genes []string) (spellings []string, e
 func listClasses(values []concept) []string {
 	var classes []string
 	for _, value := range values {
-		for _, code := range value.Coding {
-			if class := classesByCode[code.Code]; class != "" {
+		term := value.toTerm()
+		for _, name := range term.Names {
+			term.Codes = append(term.Codes, strings.TrimSuffix(mapping.Fold(name), "variant"))
+		}
+		for _, code := range term.Codes {
+			if class := classesByCode[code]; class != "" {
 				classes = append(classes, class)
 			}
 		}
