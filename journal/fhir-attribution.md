@@ -21,7 +21,9 @@ the patients of two servers, and gave a chart with one visit a second card that 
 | unread result on a card | note beside the answer; no query | No query if a therapy depends on the gene. The summary would otherwise still name the wrong therapy. |
 
 The periods are conventions, not fitted to data. No export of a real hospital was available. The HER2, ER, PR and PD-L1 codes were checked
-against mCODE's tumor marker value set. The other genes' LOINC codes were not checked against LOINC itself.
+against mCODE's tumor marker value set. The other genes' codes were checked against public implementation guides and code lists, not LOINC itself.
+A first draft took a BRAF code from one secondary list, and another source uses that code for a tuberculin test. Codes with only that source were
+removed, or are only searched for and then read by their names.
 
 ## Cost
 

@@ -56,7 +56,7 @@ func (t storedTerm) toTerm() mapping.Term {
 
 // ListObservationCodes returns the codes of the observations that give a stage or a biomarker.
 func ListObservationCodes() []string {
-	return slices.Concat(stageGroupCodes, []string{variantCode, implicationCode}, slices.Sorted(maps.Keys(assaysByCode)))
+	return slices.Concat(stageGroupCodes, []string{variantCode, implicationCode}, namedTestCodes, slices.Sorted(maps.Keys(assaysByCode)))
 }
 
 func isUsedObservation(item *resource) bool {

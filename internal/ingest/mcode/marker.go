@@ -33,17 +33,21 @@ var markerAssays = []struct {
 		regexp.MustCompile(`(?im)^(HER-?2|ERBB2)(/neu)?($|\b.*(IHC|immun|ISH\b|hybridi|status|amplif))`),
 	},
 	{assay{"CD274", "positive", false}, "83052-1 83054-7 83055-4 83056-2 83057-0", regexp.MustCompile(`(?im)^PD-?L1\b`)},
-	{assay{"MSI", "high", false}, "81695-9 81711-4", regexp.MustCompile(`(?im)^(microsatellite (instability|status)|MSI\b)`)},
+	{assay{"MSI", "high", false}, "81695-9 62862-8", regexp.MustCompile(`(?im)^(microsatellite (instability|status)|MSI\b)`)},
 	{assay{"MMR", "", false}, "", regexp.MustCompile(`(?im)^(DNA )?mismatch repair (status|deficiency)`)},
 	{assay{"TMB", "high", false}, "94076-7", regexp.MustCompile(`(?im)^tumou?r mutation(al)? burden`)},
 	{assay{"ALK", "fusion", false}, "78205-2 47303-3", regexp.MustCompile(`(?im)^ALK\b.*(rearrang|fusion|transloc|FISH|IHC|immune stain|immunohisto)`)},
-	{assay{"ROS1", "fusion", false}, "81747-8", regexp.MustCompile(`(?im)^ROS-?1\b.*(rearrang|fusion|transloc|FISH)`)},
-	{assay{"RET", "fusion", false}, "90927-5", regexp.MustCompile(`(?im)^RET\b.*(rearrang|fusion|transloc|FISH)`)},
-	{assay{"BRAF", "V600E", true}, "85299-6", nil},
-	{assay{"BRAF", "", true}, "58415-1 58483-9 97025-1", nil},
+	{assay{"ROS1", "fusion", false}, "", regexp.MustCompile(`(?im)^(ROS-?1|Chromosome region 6q22)\b.*(rearrang|fusion|transloc|FISH)`)},
+	{assay{"RET", "fusion", false}, "", regexp.MustCompile(`(?im)^RET\b.*(rearrang|fusion|transloc|FISH)`)},
+	{assay{"BRAF", "", true}, "53844-7", nil},
+	{assay{"BRCA1", "", true}, "21636-6", nil},
+	{assay{"NRAS", "", true}, "21719-0", nil},
 	{assay{"EGFR", "", true}, "21665-5", nil},
 	{assay{"KRAS", "", true}, "21702-6", nil},
 }
+
+// namedTestCodes are LOINC codes that a search asks for, but whose tests are identified only by their names.
+var namedTestCodes = []string{"58483-9", "81711-4", "81747-8", "90927-5", "97025-1"}
 
 var assaysByCode = func() map[string]assay {
 	assays := map[string]assay{}
