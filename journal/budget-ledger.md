@@ -23,11 +23,11 @@ Details that are easy to lose:
 - After a disk error the batch stays paid and nothing new is admitted. Paying again on each retry would let a full disk drain the budget.
 - A fenced process stays up and silent. If it exited, two supervised copies would fence each other, at one block a round.
 - The limit, mode and withdrawals are in a second, encrypted register. A local-first write with a later merge was considered and
-  dropped: an unconfirmed change on a fenced copy could override a confirmed one. The price is that a change needs the store.
+  dropped: an unconfirmed change on a fenced copy could override a confirmed one. The price is that a change needs the store. A [pause](site-policy.md) is now exempt.
 
 ## Block size
 
-A block is 2% of the remainder, between 10 and 5,000 points, topped up when a quarter is spent. The request also covers the charges
+In the first release a block was 2% of the remainder, between 10 and 5,000 points, topped up when a quarter is spent. The request also covers the charges
 that are waiting and is capped at the limit, so the last point can be spent. Only this size was measured, on 12 sites at 80 ms, from idle:
 
 | rate | first releases | waited for a block |
@@ -36,6 +36,38 @@ that are waiting and is capped at the limit, so the last point can be spent. Onl
 | 5,000/s for 4 s | 36,294 | 58, all at the 2,000-patient site |
 
 Doubling the block would double the cost of a crash to help one site for a few seconds, so it stayed.
+
+### Blocks by recent spending
+
+That size was wrong in three ways. Forty crashes of an idle site spent over half of its limit. A block that was reserved under a high limit
+exhausted a lowered one at the next crash. And a block was too expensive to forfeit on suspicion, so a process that resumed from a memory
+snapshot could spend one twice.
+
+A block is now an idle part plus an exponentially decaying sum of recent costs, and it shrinks as well as grows. The idle part is half of what
+remains of an allowance for forfeits, at most 150 points. The register counts the forfeited points, so a crash loop converges.
+
+| option | outcome |
+|---|---|
+| no idle block | not built: the first paid releases of every burst would wait for the store at every site |
+| a fixed idle block | not built: a crash loop would still drain any limit |
+| a sum over 2 s | 0 of 6,358 first releases waited in three runs, as with the old size. By calculation a busy site writes its register up to twice a second |
+| a sum over 10 s, kept | 0, 0 and 1 of 6,330 waited, with a later evidence format; a fifth of those writes |
+
+Each run was 200 queries/s for 10 s from idle, on 12 new sites of 500 to 50,000 patients at 80 ms. With the 2 s sum, p99 was 316, 299 and 301 ms, alternating
+with 300, 303 and 299 ms for the old size. The runs with the 10 s sum had 317, 336 and 370 ms, beside other tests and without a control.
+The idle blocks are 72 to 150 points, and were 250 to 5,000. Forty crashes cost 769 of 75,000 points.
+
+Shrinking adds a hazard: a swap that lowers the register can time out and take effect later. The process therefore lowers its own figure before the swap, and
+raises it only after a confirmed swap, never from a read.
+
+### Memory snapshots
+
+Spending within a block leaves no trace in the store, so it cannot be detected, only suspected. A resumed process cannot continue its connections.
+Forfeiting at each new stream would charge every site for each restart of a coordinator. The site forfeits only if no older stream
+completes a round trip after a new one opens. The check precedes all use of the new stream, since a resumed process must not return its block either.
+
+Two cases remain. A snapshot that includes a coordinator, or that resumes within a heartbeat, keeps a connection. And a snapshot from the middle of
+a shrinking swap sends that swap before it repairs it, which loses the points only if the process then crashes within a round trip.
 
 ## fsync
 
@@ -62,6 +94,10 @@ at most 50 ms, makes batches larger only when the disk is slow:
 | 16 | 64 to 72 | 1.8 to 2.2 | 81 to 93 | 2.8 to 3.1 |
 
 8 was chosen: near the least CPU, and a pause of about 3 ms on a disk of the site's own.
+
+After a failed fsync, Linux keeps the unwritten pages in its cache as clean ones. The next process's fsync then succeeds, and it would replay packets whose
+frames the disk lacks. This follows from the code and was not reproduced on a failing device. It cannot exceed the budget, but loses release rows.
+A start now evicts the previous segment from the cache before it reads it. Rewriting the last frame would be portable, but can fail on a full disk.
 
 ## A cheaper commit
 

@@ -128,7 +128,6 @@ func restoreSettings(cfg, stagingConfig *config.Site) (warnings []string, err er
 	// A damaged data_dir is a reason for a restore, and no obstacle to it.
 	if replaced, err := control.ReadLocalSettings(cfg); err == nil {
 		settings = control.MergeSettings(settings, replaced)
-		settings.Published = original.Published // the store knows of a later version, unless it was restored too
 	}
 	warnings = settings.ListPolicyWarnings(cfg)
 	if original.Retained.Floor == 0 && settings.GetBudgetLimit(cfg) == nil {
