@@ -96,6 +96,17 @@ func (m *Mapping) ResolveDiagnosis(term Term) (string, error) {
 	return resolveTerm("diagnoses", m.Diagnoses, term, m.Definition.Vocabulary.NormalizeCancerType, `an OncoTree code or "ignore"`)
 }
 
+// ParseDiagnosis is ResolveDiagnosis for a name that can also state findings, as "triple-negative breast cancer" does.
+func (m *Mapping) ParseDiagnosis(term Term) (cancerType string, findings []profile.Biomarker, err error) {
+	cancerType, err = m.ResolveDiagnosis(term)
+	for _, name := range term.Names {
+		if code, stated, parseErr := m.Definition.Vocabulary.ParseDiagnosis(name); parseErr == nil && (err != nil || len(stated) > 0) {
+			return cmp.Or(cancerType, code), stated, nil
+		}
+	}
+	return cancerType, nil, err
+}
+
 // ResolveOutcome returns a canonical outcome or a *MissingError.
 func (m *Mapping) ResolveOutcome(term Term) (string, error) {
 	return resolveTerm("outcomes", m.Outcomes, term, normalizeOutcome, "CR, PR, SD, PD or NE")

@@ -98,6 +98,9 @@ func (c *Cancer) merge(other *Cancer) {
 		c.IsActive, c.abatementDate = c.IsActive || other.IsActive, max(c.abatementDate, other.abatementDate)
 		c.condition.side = cmp.Or(c.condition.side, other.condition.side)
 	}
+	if c.impliedFindings == nil {
+		c.impliedFindings = other.impliedFindings
+	}
 	if c.onsetDate != "" {
 		c.onsetDate = getEarlierDate(c.onsetDate, other.firstDate)
 	}

@@ -30,6 +30,7 @@ func TestConditionsFormCancers(t *testing.T) {
 		"parent type":                {objects{fhir.NewCancer("0", "Non-Small Cell Lung Cancer"), lung}, "LUAD true []"},
 		"visit of a resolved cancer": {objects{lung, resolvedColon, fhir.NewVisitDiagnosis(today, "C18.7", colonName), variant}, "COAD false []; LUAD true [EGFR:L858R]"},
 		"visit without a category":   {objects{resolvedColon, colon.With("id", "visit").With("category", nil)}, "COAD false []"},
+		"findings in the name":       {objects{newUnprofiled("Triple-negative breast cancer"), receptor}, "BREAST true [ER:negative ERBB2:positive PR:negative]"},
 		"only an old visit":          {objects{lung, fhir.NewVisitDiagnosis("2011-06-01", "C18.7", colonName), variant}, "COAD false []; LUAD true [EGFR:L858R]"},
 		"only a recent visit":        {objects{fhir.NewVisitDiagnosis(today, "C18.7", colonName)}, "COAD true []"},
 		"two active cancers":         {objects{lung, colon, receptor, variant, germline}, "COAD true [BRCA2:truncating ERBB2:positive]; LUAD true [BRCA2:truncating]"},

@@ -34,11 +34,9 @@ var (
 		`astrocytoma|mesothelioma|seminoma`)
 	otherConditionPattern = regexp.MustCompile(`(?i)history|\bh/o\b|\bf?hx\b|screening|suspect|suspici|possible|rule out|family|\brisk (of|for)|at risk|fear|susceptib|predispos|hereditary|` +
 		`pain|fatigue|cachexia|an(a)?emia|due to|(cancer|malignancy)[- ](related|associated)|associated with|benign|in situ|ameloblastoma|survivor|antigen|no evidence`)
-	// benignTumorPattern matches common benign tumors, which OncoTree names too.
-	benignTumorPattern = regexp.MustCompile(`(?i)^(\w+ )?(\w*adenoma|leiomyoma|hemangioma|papilloma|schwannoma)$|^meningioma$|undetermined significance|in situ$`)
-	metastasisPattern  = regexp.MustCompile(`(?i)^secondary (malignant|\w*carcinoma|cancer)|^metastatic (malignant neoplasm|\w*carcinoma|cancer) to|^metastas[ie]s|^\w+( \w+)? (metastas[ie]s|mets)$|carcinomatosis`)
-	cancerCarePattern  = regexp.MustCompile(`(?i)neoplas|tumou?r|metasta|chemo|immunotherap|oncolog|progression|protocol|palliat|adjuvant|maintenance|\bcycle\b|\bline\b`)
-	sidePattern        = regexp.MustCompile(`(?i)\b(left|right)\b`)
+	metastasisPattern = regexp.MustCompile(`(?i)^secondary (malignant|\w*carcinoma|cancer)|^metastatic (malignant neoplasm|\w*carcinoma|cancer) to|^metastas[ie]s|^\w+( \w+)? (metastas[ie]s|mets)$|carcinomatosis`)
+	cancerCarePattern = regexp.MustCompile(`(?i)neoplas|tumou?r|metasta|chemo|immunotherap|oncolog|progression|protocol|palliat|adjuvant|maintenance|\bcycle\b|\bline\b`)
+	sidePattern       = regexp.MustCompile(`(?i)\b(left|right)\b`)
 )
 
 // unspecifiedSiteCode is the ICD-10 category of a malignant neoplasm without a site.
@@ -124,7 +122,7 @@ func (c *Collector) classifyCondition(item *resource, diagnosis mapping.Term) co
 		return kindCancer
 	case isMapped:
 		return kindNone
-	case slices.ContainsFunc(codes, nonMalignantCodePattern.MatchString), slices.ContainsFunc(diagnosis.Names, benignTumorPattern.MatchString):
+	case slices.ContainsFunc(codes, nonMalignantCodePattern.MatchString):
 		return kindNone
 	// Only a full name counts: an abbreviation such as "ES" or "MDS" has other meanings in a problem list.
 	case slices.ContainsFunc(diagnosis.Names, c.mapping.Definition.Vocabulary.IsCancerTypeName):

@@ -73,7 +73,7 @@ func TestMarkerTests(t *testing.T) {
 		return objects{newResult("local", "2020-01-01", text).With("code", fhir.Object{"text": name})}
 	}
 	checkFindings(t, map[string]findingsCase{
-		"equivocal":            {objects{newResult("48676-1", "2020-01-01", "Equivocal")}, "[]", "ERBB2"},
+		"equivocal":            {objects{newResult("48676-1", "2020-01-01", "Equivocal")}, "[]", "uncertain"},
 		"MSI":                  {objects{newResult("81695-9", "2020-01-01", "Stable")}, "[MSI:stable]", ""},
 		"repeated test":        {objects{newResult("85337-4", "2020-06-01", "Negative"), newResult("85337-4", "2019-01-01", "Positive")}, "[ER:negative]", ""},
 		"undated and dated":    {objects{newResult("85337-4", "2020-06-01", "Negative"), newResult("85337-4", "", "Positive")}, "[ER:negative]", "no date"},
@@ -82,15 +82,20 @@ func TestMarkerTests(t *testing.T) {
 		"low stays low":        {objects{newResult("85319-2", "2020-01-01", "1+"), newResult("31150-6", "2020-01-05", "Not amplified")}, "[ERBB2:low]", ""},
 		"ALK FISH":             {objects{newResult("78205-2", "2020-01-01", "Positive")}, "[ALK:fusion]", ""},
 		"local ROS1":           {newLocalResult("ROS1 rearrangement, FISH", "Detected"), "[ROS1:fusion]", ""},
-		"local variant":        {newLocalResult("EGFR T790M", "Positive"), "[EGFR:T790M]", ""},
+		"local variant":        {newLocalResult("EGFR T790M", "Mutation detected"), "[EGFR:T790M]", ""},
 		"absent local variant": {newLocalResult("EGFR T790M", "Negative"), "[]", "absent"},
 		"variant as the value": {newLocalResult("KRAS mutation analysis", "G12C"), "[KRAS:G12C]", ""},
 		"unreadable value":     {newLocalResult("KRAS mutation analysis", "see attachment"), "[]", "no readable result"},
 		"panel": {objects{newResult("local", "2020-01-01", "").With("valueCodeableConcept", nil).With("component", objects{
 			fhir.NewComponent("85337-4", "LA6576-8", ""), fhir.NewComponent("85319-2", "", "3+"),
 		})}, "[ER:positive ERBB2:positive]", ""},
-		"kidney function": {newLocalResult("EGFR", ">60"), "[]", ""},
-		"phosphatase":     {newLocalResult("ALK PHOS", "High"), "[]", ""},
-		"serum HER2":      {newLocalResult("HER2 [Presence] in Serum by Immunoassay", "Positive"), "[]", ""},
+		"stain 2+, then FISH":   {objects{newResult("85319-2", "2020-01-01", "2+"), newResult("31150-6", "2020-01-05", "Positive")}, "[ERBB2:positive]", "ERBB2"},
+		"receptor with a share": {objects{newResult("85337-4", "2020-01-01", "Positive (95%)")}, "[ER:positive]", ""},
+		"ALK in a sentence":     {objects{newResult("78205-2", "2020-01-01", "Positive for ALK rearrangement")}, "[ALK:fusion]", ""},
+		"ALK with a share":      {objects{newResult("78205-2", "2020-01-01", "Positive (45%)")}, "[ALK:fusion]", ""},
+		"no mutation":           {newLocalResult("EGFR T790M mutation", "No mutation detected"), "[]", "absent"},
+		"kidney function":       {newLocalResult("EGFR", ">60"), "[]", ""},
+		"phosphatase":           {newLocalResult("ALK PHOS", "High"), "[]", ""},
+		"serum HER2":            {newLocalResult("HER2 [Presence] in Serum by Immunoassay", "Positive"), "[]", ""},
 	})
 }

@@ -187,10 +187,19 @@ func (c *Collector) readMarkerTest(item *resource) content {
 	if test.gene != "ERBB2" { // For HER2, "high" and "low" are flags of a reference range, not a receptor status.
 		spellings = append(spellings, listResults(item.Interpretation...)...)
 	}
+	result := findBinaryResult(item)
 	if test.isMutationTest {
 		read.kind, spellings = kindVariant, listResults(item.getValue())
+		// The vocabulary reads a phrase such as "no mutation detected" as a result of the whole gene.
+		if stated, err := c.mapping.Definition.Vocabulary.NormalizeBiomarker(test.gene, cmp.Or(spellings...)); err == nil && len(spellings) > 0 {
+			if !stated.IsAlteration() {
+				result = resultNegative
+			} else if stated.Variant == "" || stated.Variant == resultPositive {
+				result = resultPositive
+			}
+		}
 	}
-	switch result, significance := findBinaryResult(item), checkSignificance(item.Interpretation); {
+	switch significance := checkSignificance(item.Interpretation); {
 	case significance != "":
 		read.note = significance
 		return read

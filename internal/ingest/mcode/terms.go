@@ -22,7 +22,7 @@ type diagnosisTranslation struct {
 func (c *Collector) resolveDiagnosis(diagnosis storedTerm) diagnosisTranslation {
 	resolved, isCached := c.diagnoses[diagnosis]
 	if !isCached {
-		resolved.cancerType, resolved.err = c.mapping.ResolveDiagnosis(diagnosis.toTerm())
+		resolved.cancerType, resolved.findings, resolved.err = c.mapping.ParseDiagnosis(diagnosis.toTerm())
 		c.diagnoses[diagnosis] = resolved
 	}
 	return resolved
