@@ -45,6 +45,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The store has no quorum, or loses it with one more node"
+      - alert: OncopoolStoreDamaged
+        expr: oncopool_store_damaged == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has a corrupt file, and too few peers to repair it"
+      - alert: OncopoolStoreWriteDenied
+        expr: increase(oncopool_store_denied_writes_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} denied a write that the client's certificate does not cover"
 
   - name: oncopool-queries
     rules:

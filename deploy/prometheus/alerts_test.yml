@@ -84,3 +84,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, site: large, problem: offline}
             exp_annotations: {summary: "Site large is offline"}
+  - name: a store node stays damaged, and denies one write
+    interval: 1m
+    input_series:
+      - {series: 'oncopool_store_damaged{instance="a"}', values: 1+0x20}
+      - {series: 'oncopool_store_denied_writes_total{instance="a"}', values: 0+0x15 1+0x5}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: OncopoolStoreDamaged, exp_alerts: []}
+      - {eval_time: 10m, alertname: OncopoolStoreWriteDenied, exp_alerts: []}
+      - eval_time: 20m
+        alertname: OncopoolStoreDamaged
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a has a corrupt file, and too few peers to repair it"}
+      - eval_time: 20m
+        alertname: OncopoolStoreWriteDenied
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a denied a write that the client's certificate does not cover"}

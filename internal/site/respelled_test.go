@@ -29,7 +29,7 @@ func TestImportRefusesRespelledIDs(t *testing.T) {
 		"0017 0018 18 AB1 19": nil,
 		"0099 170 AB1 ab1":    nil,
 	} {
-		if _, err := n.tryImport(formatExport(patientIDs), versions.ImportOptions{IsDryRun: expected == nil}); !errors.Is(err, expected) {
+		if _, err := n.tryImport(formatExport(patientIDs), versions.ImportOptions{ConfirmDuplicates: true, IsDryRun: expected == nil}); !errors.Is(err, expected) {
 			t.Errorf("ids %s: got %v, expected %v", patientIDs, err, expected)
 		}
 	}

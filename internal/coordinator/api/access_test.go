@@ -29,6 +29,7 @@ func TestFormerClinicianCannotReadOwnPackets(t *testing.T) {
 	f.expect(http.StatusForbidden, auditor, "GET /v1/queries/own/packets", "", "another auditor")
 	f.expect(http.StatusForbidden, auditor, "GET /v1/queries/same-profile/packets", "", "another auditor")
 	f.expect(http.StatusOK, auditor, "GET /v1/queries/unlimited/packets", "")
+	f.expect(http.StatusForbidden, changeRole(f.gateway, "D"), "GET /v1/queries/unlimited/packets", "", "another auditor")
 }
 
 func TestRefusalsAndReadsAreLoggedWithoutTokens(t *testing.T) {

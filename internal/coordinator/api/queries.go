@@ -151,7 +151,7 @@ func (s *server) checkIndependentAuditor(ctx context.Context, auditor string, in
 	if err != nil {
 		return markUnavailable(err)
 	}
-	if hasQueried {
+	if hasQueried || auth.IsSameRequester(auditor, inputs.Requester) {
 		return newProblem(http.StatusForbidden, "query_id: %s has submitted the profile of %q, so another auditor must read its packets", auditor, inputs.QueryID)
 	}
 	return nil

@@ -179,7 +179,7 @@ func TestOnlyNewDataAdvancesTheImportTime(t *testing.T) {
 		{"later month again", site.ListCourses(6), 4},
 	} {
 		comparison := Compare(testDefinition, groupPatients(previous), groupPatients(step.courses))
-		if importedAt, dates = comparison.ResolveImportTime(dates, importedAt, int64(index+1)); importedAt != step.expected {
+		if importedAt, dates, _ = comparison.ResolveImportTime(dates, importedAt, int64(index+1)); importedAt != step.expected {
 			t.Errorf("%s: import time is %d; expected %d", step.name, importedAt, step.expected)
 		}
 		previous = step.courses

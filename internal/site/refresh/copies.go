@@ -49,6 +49,8 @@ func (c *Comparison) findCopiedUniqueRecords() string {
 const (
 	// maxCopyDispersion is far below 1, the mean for independent patients, and leaves room for some new patients beside the copies.
 	maxCopyDispersion = 0.12
+	// minInexactPatientCount is the size below which only an exact multiple counts.
+	minInexactPatientCount = 20
 	// maxCopyFactor bounds the copies per patient, because some large factor is near any growth.
 	maxCopyFactor = 3
 	// A cancer type needs this many distinct records and patients to be tested alone.
@@ -94,7 +96,7 @@ func measureDispersion(counts []*recordCount) (total recordCount, dispersion flo
 		dispersion += difference * difference / (factor * float64(count.added+count.retained))
 	}
 	// Copies deviate in one direction, by new patients or by omitted ones. Independent patients deviate in both.
-	if factor > maxCopyFactor || min(surplus, deficit) > float64(total.added)/100 {
+	if factor > maxCopyFactor || min(surplus, deficit) > float64(total.added)/100 || dispersion > 0 && total.retained < minInexactPatientCount {
 		return total, math.Inf(1)
 	}
 	return total, dispersion / float64(len(counts))
@@ -154,7 +156,7 @@ func (c *Comparison) findRelatedIDs(export []cohort.Course, hasher *cohort.Hashe
 		patients, patientOf[key], isUsedID[key.id] = append(patients, current), current, true
 	}
 	describePairs := func(indexes []int, difference string) string {
-		return fmt.Sprintf("%d patients, first the one of course %d, have the same courses as a patient whose id differs only in %s", len(indexes), indexes[0]+1, difference)
+		return fmt.Sprintf("patients with the same courses have ids that differ only in %s (pairs: %d, the first at course %d)", difference, len(indexes), indexes[0]+1)
 	}
 	isRefresh := len(c.isAdded) < len(c.recordHashes)
 	if count := len(respelledIndexes); count >= minFirstImportPairCount || count > 0 && isRefresh {

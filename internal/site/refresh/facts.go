@@ -106,8 +106,11 @@ func (t *factTable) appendFacts(ids []factID, course *cohort.Course, courseHash 
 		biomarkerIDs, isKnown := t.biomarkerFacts[biomarker]
 		if !isKnown {
 			var facts []fact
-			for _, criterion := range profile.MatchedCriteria(biomarker) {
-				facts = append(facts, fact{field: fieldBiomarker, value: criterion.String()})
+			// The previous version can spell a finding as an earlier vocabulary did.
+			for _, finding := range t.definition.Vocabulary.RenormalizeFinding(biomarker) {
+				for _, criterion := range profile.MatchedCriteria(finding) {
+					facts = append(facts, fact{field: fieldBiomarker, value: criterion.String()})
+				}
 			}
 			biomarkerIDs = t.internFacts(facts)
 			t.biomarkerFacts[biomarker] = biomarkerIDs

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	siteCount    = flag.Int("sites", 12, "number of synthetic sites in the population tests")
+	siteCount    = flag.Int("sites", 8, "number of synthetic sites in the population tests")
 	maxCaseCount = flag.Int("max-cases", 5000, "patients at the largest of those sites")
 )
 

@@ -35,6 +35,8 @@ type ImportOptions struct {
 	// IsDryRun computes the report and stores nothing.
 	IsDryRun            bool
 	ConfirmRemovals     bool
+	ConfirmChanges      bool
+	ConfirmDuplicates   bool
 	ConfirmRekeyedIDs   bool
 	DiscardGuardHistory bool
 	// ConfirmationFlags names the flags that override a check, for the audit export.
@@ -57,7 +59,7 @@ type ImportReport struct {
 	IsStored       bool           `json:"is_stored"`
 	// PendingReason says why a stored version is not being served yet.
 	PendingReason string `json:"pending_reason,omitempty"`
-	// Dropped and Notes are those of importer.Result.
+	// Dropped and Notes are those of importer.Result, with a note if the export holds no new data.
 	Dropped []importer.Remark `json:"dropped,omitempty"`
 	Notes   []importer.Remark `json:"notes,omitempty"`
 }
@@ -127,14 +129,13 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 		return report, fmt.Errorf("%w: the id of course %d differs from a withdrawn or removed one only in leading zeros or letter case, as after saving in a spreadsheet. "+
 			"Export with the earlier ids, or pass --confirm-rekeyed-ids if it is another patient", ErrRekeyedIDs, index+1)
 	}
-	if err := checkChanges(report.Changes, options); err != nil || options.IsDryRun {
+	if err := errors.Join(checkChanges(report.Changes, options), versions.checkRefresh(&head, &input, version, options, report)); err != nil || options.IsDryRun {
 		return report, err
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	options.OnStage("writing the version")
-	head.ImportedAt = time.Now().Unix()
 	head.Imports = append(head.Imports, ImportRecord{version.Number(), time.Now().UnixMilli(), control.GetActor(), options.ConfirmationFlags})
 	if _, err := versions.commit(head, version, &current); err != nil {
 		return nil, err

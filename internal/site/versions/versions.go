@@ -22,6 +22,7 @@ import (
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/refresh"
 )
 
 // rebuildGCPercent replaces GOGC during a rebuild, which would otherwise peak at twice its
@@ -41,7 +42,9 @@ type Head struct {
 	Lineage    []control.VersionName
 	ImportedAt int64
 	Rules      control.BuildRules
-	Imports    []ImportRecord
+	// ContentDates gives an export that is imported again its earlier ImportedAt.
+	ContentDates []refresh.ContentDate
+	Imports      []ImportRecord
 }
 
 // GetName returns the zero name if there is no version.

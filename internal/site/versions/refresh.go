@@ -1,0 +1,33 @@
+package versions
+
+import (
+	"path/filepath"
+	"time"
+
+	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/refresh"
+)
+
+// checkRefresh compares next, which was built from input, with the version that it replaces. It sets
+// the import time in head, notes old data in report, and returns the implausible differences that options does not confirm.
+func (v *Store) checkRefresh(head *Head, input *disclosure.BuildInput, next *disclosure.Version, options *ImportOptions, report *ImportReport) error {
+	nextPatients, err := next.ListPatients(v.definition)
+	var previousPatients refresh.Patients
+	if err == nil && input.Previous != nil {
+		previousPatients, err = input.Previous.ListPatients(v.definition)
+	}
+	if err != nil {
+		return err
+	}
+	comparison := refresh.Compare(v.definition, previousPatients, nextPatients)
+	var isNew bool
+	if head.ImportedAt, head.ContentDates, isNew = comparison.ResolveImportTime(head.ContentDates, head.ImportedAt, time.Now().Unix()); !isNew {
+		report.Notes = append(report.Notes, importer.Remark{
+			Location: filepath.Base(options.Path), Reason: "the export holds no new data, so answers date it " + time.Unix(head.ImportedAt, 0).UTC().Format(time.RFC3339),
+		})
+	}
+	confirmed := refresh.Confirmations{Changes: options.ConfirmChanges, Removals: options.ConfirmRemovals, Duplicates: options.ConfirmDuplicates}
+	return comparison.Check(input.Courses, cohort.NewHasher(v.Secret), confirmed)
+}
