@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/coverage"
 	productentry "tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
@@ -30,11 +31,13 @@ const (
 // entry replaces Submit of the product's backend, and makes the same store calls.
 type entry struct {
 	api.Backend
-	store    kv.Client
-	mirror   *roster.Mirror
-	topology *topology
-	relay    *relay
-	plan     atomic.Pointer[plan]
+	store        kv.Client
+	mirror       *roster.Mirror
+	holder       *coverage.Holder
+	definitionID wire.DefinitionID
+	topology     *topology
+	relay        *relay
+	plan         atomic.Pointer[plan]
 	// replyLatency is the last estimate that a relay returned.
 	replyLatency atomic.Int64
 }
@@ -118,8 +121,8 @@ func (e *entry) startQuery(ctx context.Context, submitted *api.Query) *query {
 		QueryID: submitted.ID, Hospital: submitted.Principal.Hospital, CreatedAt: time.Now(),
 		Profile: submitted.Profile, Therapies: e.topology.Definition.Therapies, Sites: make([]evidence.SiteResult, len(sites)),
 	}
-	probe := evidence.NewCatalogProbe(submitted.Profile)
-	q.gather = gather.New(q.inputs, func(index int) int32 { return sites[index].Catalog.LookUp(probe) })
+	lookup := coverage.NewLookup(submitted.Profile)
+	q.gather = gather.New(q.inputs, func(index int) int32 { return e.holder.GetBound(sites[index], lookup, &q.gather.Tokens) })
 	for index, site := range sites {
 		result := &q.inputs.Sites[index]
 		result.Name, result.Region, result.ImportedAt = site.Name, site.Region, site.ImportedAt
@@ -127,7 +130,7 @@ func (e *entry) startQuery(ctx context.Context, submitted *api.Query) *query {
 	}
 	digest := sha256.Sum256([]byte(submitted.ID))
 	q.encodedAsk = wire.AppendRequest(nil, &wire.Request{
-		QueryHash: wire.QueryHash(digest[:]), IsUnlimited: submitted.Principal.Unlimited,
+		QueryHash: wire.QueryHash(digest[:]), Definition: e.definitionID, IsUnlimited: submitted.Principal.Unlimited,
 		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
 	})
 	for region, names := range q.plan.names {
@@ -169,6 +172,8 @@ func (q *query) mergeReplies(names []string, items []byte) (pendingNames []strin
 		}
 		pendingNames[nameIndex] = ""
 		index, _ := q.plan.roster.FindIndex(names[nameIndex])
+		token, encoded := wire.SplitToken(encoded)
+		q.gather.Tokens.Add(index, token)
 		if reply, err := evidence.ParseReply(encoded, len(q.inputs.Therapies)); err == nil {
 			q.gather.Merge(index, &reply)
 		} else {

@@ -18,10 +18,12 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator"
 	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/fault"
@@ -119,8 +121,8 @@ func runCoordinator(ctx context.Context, configPath string, t tuning) error {
 			return err
 		}
 		close(siteRelay.started)
-		return coordinator.RunWithBackend(ctx, settings, network.Runtime, func(product api.Backend, store kv.Client, mirror *roster.Mirror) api.Backend {
-			return &entry{Backend: product, store: store, mirror: mirror, topology: network, relay: siteRelay}
+		return coordinator.RunWithBackend(ctx, settings, network.Runtime, func(product api.Backend, store kv.Client, mirror *roster.Mirror, holder *coverage.Holder) api.Backend {
+			return &entry{Backend: product, store: store, mirror: mirror, holder: holder, definitionID: wire.NewDefinitionID(network.Definition.Digest()), topology: network, relay: siteRelay}
 		})
 	})
 }

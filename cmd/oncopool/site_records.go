@@ -18,8 +18,9 @@ func init() {
 	addAuditCommand()
 
 	catalog := &cobra.Command{Use: "catalog", Short: "Print the catalog of the newest evidence version, as it leaves the hospital", Args: cobra.NoArgs}
+	hasProfiles := catalog.Flags().Bool("profiles", false, "also list each profile of the keyed table")
 	setSiteAction(catalog, addConfigFlag(catalog), func(settings *config.Site, _ []string) error {
-		return versions.WriteCatalog(catalog.OutOrStdout(), settings)
+		return versions.WriteCatalog(catalog.OutOrStdout(), settings, *hasProfiles)
 	})
 
 	backup := &cobra.Command{Use: "backup FILE", Short: "Write the site's evidence, ledger and audit log to an encrypted file", Args: cobra.ExactArgs(1)}

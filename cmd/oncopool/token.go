@@ -162,6 +162,9 @@ func newTokenResumeCommand() *cobra.Command {
 			"Repeat each `token block` first. Then run this command, and issue new tokens.",
 	}
 	return setStoreAction(command, tokenCommandTimeout, func(ctx context.Context, store kv.Client, _ []string) error {
+		if err := addUnknownSites(ctx, command, store); err != nil {
+			return err
+		}
 		deleted, err := auth.ResumeAccess(ctx, store)
 		if err != nil {
 			return err

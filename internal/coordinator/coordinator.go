@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/web"
 	"tolvera.example/oncopool/internal/platform/config"
@@ -32,11 +33,13 @@ const (
 
 // Run serves until ctx is done and the queries in flight have finished.
 func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime) error {
-	return RunWithBackend(ctx, settings, runtime, func(backend api.Backend, _ kv.Client, _ *roster.Mirror) api.Backend { return backend })
+	return RunWithBackend(ctx, settings, runtime, func(backend api.Backend, _ kv.Client, _ *roster.Mirror, _ *coverage.Holder) api.Backend {
+		return backend
+	})
 }
 
 // BackendWrapper returns the backend that the API uses in place of the coordinator's own.
-type BackendWrapper func(api.Backend, kv.Client, *roster.Mirror) api.Backend
+type BackendWrapper func(api.Backend, kv.Client, *roster.Mirror, *coverage.Holder) api.Backend
 
 // RunWithBackend is Run with another way to gather, for benchmarks/alternatives.
 func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime node.Runtime, wrapBackend BackendWrapper) error {
@@ -57,7 +60,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	store := storeclient.New(connectionContext, runtime.Endpoint, runtime.Network.ListStorePeers())
 	parts := startServices(connectionContext, store, runtime)
 	apiHandler, err := api.NewHandler(connectionContext, api.Options{
-		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(parts.entry, store, parts.mirror), Definition: runtime.Definition, Store: store,
+		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(parts.entry, store, parts.mirror, parts.holder), Definition: runtime.Definition, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	if err != nil {

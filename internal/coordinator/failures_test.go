@@ -191,6 +191,7 @@ func TestSitesThatCouldNotAttachWithoutTheStoreAreAwaited(t *testing.T) {
 
 func TestEntriesThatRaceOnOneIDReturnTheSameBytes(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
+		c.sites[rareHolder].register(func() { c.sites[rareHolder].version = 1000 })
 		// Each gather receives another evidence version, so each entry proposes another answer.
 		c.sites[rareHolder].setAskHandler(func(ask receivedAsk) {
 			ask.reply.Packet.EvidenceVersion = uint64(ask.attempt + 1)

@@ -92,7 +92,7 @@ func TestAttachRequiresTheRegisteredState(t *testing.T) {
 		attach := wire.AttachRequest{Incarnation: 1, EvidenceVersion: 1, DefinitionDigest: definitionDigest}
 		_, err := wire.Call[wire.Registration](c.ctx, conn, wire.KindAttach, attach)
 		require.ErrorContains(t, err, "not enrolled")
-		register := wire.RegisterRequest{Incarnation: 1, EvidenceVersion: 1, Catalog: evidence.BuildCatalog(nil), DefinitionDigest: "other"}
+		register := wire.RegisterRequest{Incarnation: 1, EvidenceVersion: 1, Catalog: &wire.CatalogDescription{CatalogDigest: "00", CatalogPartCount: 1}, DefinitionDigest: "other"}
 		_, err = wire.Call[wire.RegisterResult](c.ctx, conn, wire.KindRegister, register)
 		require.ErrorContains(t, err, "differ from the network's")
 		register.DefinitionDigest = definitionDigest
@@ -114,16 +114,18 @@ func TestSiteReachesOnlyItsOwnRegisters(t *testing.T) {
 		if state, err := swapRegister(owner, "budget", "owner"); err != nil || !state.IsSwapped {
 			t.Fatalf("swap returned %+v, %v", state, err)
 		}
-		for _, name := range []string{"budget", "../r0-s0/budget", "site/r0-s0/budget", "directory/site/r0-s0"} {
-			// A swap from version 0 succeeds only on a register that nobody has written.
-			if state, err := swapRegister(other, name, "other"); err != nil || !state.IsSwapped {
-				t.Errorf("swap of %q returned %+v, %v; expected a new register", name, state, err)
-			}
+		// A swap from version 0 succeeds only on a register that nobody has written.
+		if state, err := swapRegister(other, "budget", "other"); err != nil || !state.IsSwapped {
+			t.Errorf("swap returned %+v, %v; expected a new register", state, err)
+		}
+		for _, name := range []string{"third", "../r0-s0/budget", "site/r0-s0/budget", "directory/site/r0-s0"} {
+			_, err := swapRegister(other, name, "other")
+			require.ErrorContains(t, err, "a site has the registers")
 		}
 		if state, err := wire.Call[wire.RegisterState](c.ctx, owner, wire.KindReadRegister, wire.RegisterName{Name: "budget"}); err != nil || string(state.Data) != "owner" {
 			t.Errorf("the owner read %+v, %v", state, err)
 		}
-		_, err := swapRegister(owner, strings.Repeat("n", wire.MaxRegisterNameBytes+1), "")
+		_, err := swapRegister(owner, "settings", strings.Repeat("n", wire.MaxRegisterDataBytes+1))
 		require.ErrorContains(t, err, "at most")
 	})
 }

@@ -100,6 +100,7 @@ func TestDuplicateAndChangingRepliesCountOnce(t *testing.T) {
 		// The gather stays open until the changing site has replied over each of its three streams.
 		c.sites[0].setAskHandler(func(ask receivedAsk) { ask.sendReplyAfter(1500 * time.Millisecond) })
 		changing := c.sites[rareHolder]
+		changing.register(func() { changing.version = 3 })
 		changing.setAskHandler(func(ask receivedAsk) {
 			version := map[string]uint64{"r1-c0": 1, "r1-c1": 3, "r2-c0": 2}[ask.conn.Peer().Name]
 			ask.reply = buildReply(changing.identity.Name, version, "PAAD", 24)

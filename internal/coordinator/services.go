@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 
+	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
@@ -19,6 +20,7 @@ import (
 type services struct {
 	endpoint *transport.Endpoint
 	mirror   *roster.Mirror
+	holder   *coverage.Holder
 	relay    *relay.Relay
 	entry    *entry.Entry
 	// wrapSiteHandler is node.Runtime.WrapSiteHandler.
@@ -28,11 +30,12 @@ type services struct {
 // startServices dials the other coordinators until ctx is done. The caller must call servePeers.
 func startServices(ctx context.Context, store kv.Client, runtime node.Runtime) *services {
 	mirror := roster.NewMirror(store, runtime.Logger)
+	holder := coverage.NewHolder(store, runtime.Definition, runtime.Logger)
 	return &services{
-		endpoint: runtime.Endpoint, mirror: mirror, wrapSiteHandler: runtime.WrapSiteHandler,
+		endpoint: runtime.Endpoint, mirror: mirror, holder: holder, wrapSiteHandler: runtime.WrapSiteHandler,
 		relay: relay.New(store, runtime.Definition.Digest(), runtime.Logger, runtime.Metrics),
 		entry: entry.Start(ctx, entry.Options{
-			Store: store, Mirror: mirror, Therapies: runtime.Definition.Therapies, Endpoint: runtime.Endpoint,
+			Store: store, Mirror: mirror, Holder: holder, Definition: runtime.Definition, Endpoint: runtime.Endpoint,
 			Peers: listPeers(runtime.Network), StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 		}),
 	}
@@ -44,7 +47,12 @@ func (s *services) servePeers(ctx context.Context, listener net.Listener) error 
 	defer mirroring.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	mirroring.Go(func() { s.mirror.Run(ctx, s.relay.FenceStreams) })
+	mirroring.Go(func() {
+		s.mirror.Run(ctx, func(current *roster.Roster) {
+			s.relay.FenceStreams(current)
+			s.holder.SetSites(ctx, current.Sites, func() {})
+		})
+	})
 	connections := siteConnections{counts: map[string]int{}}
 	return s.endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
 		switch peer := conn.Peer(); peer.Role {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/coordinator/roster/rostertest"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -21,6 +21,7 @@ const attachRetryDelay = time.Second
 var (
 	definition       = profile.DefaultDefinition()
 	definitionDigest = definition.Digest()
+	catalogKey       = []byte("catalog key")
 
 	// commonProfile has a clear leader that no small site can change.
 	commonProfile = profile.Profile{CancerType: "LUAD"}
@@ -37,15 +38,16 @@ var (
 
 // receivedAsk is an ask at a scripted site.
 type receivedAsk struct {
-	conn *transport.Conn
-	id   uint64
+	conn  *transport.Conn
+	id    uint64
+	token evidence.Token
 	// attempt counts the earlier asks of the same query, over every stream.
 	attempt int
 	reply   evidence.Reply
 }
 
 func (a receivedAsk) sendBytes(encoded []byte) {
-	_ = a.conn.Send(wire.KindReply, wire.AppendReplyPrefix(nil, a.id), encoded)
+	_ = a.conn.Send(wire.KindReply, wire.AppendReplyPrefix(nil, a.id), a.token[:], encoded)
 }
 
 func (a receivedAsk) sendReply() { a.sendBytes(evidence.AppendReply(nil, &a.reply)) }
@@ -110,13 +112,17 @@ func (s *scriptedSite) register(change func()) {
 	defer s.mutex.Unlock()
 	change()
 	counts := map[evidence.CatalogKey]int{}
+	builder := evidence.TableBuilder{CatalogKey: catalogKey, MaxKeyCount: evidence.MaxTableKeyCount}
+	addPacket, total := builder.NewVisitor(), 0
 	for cancerType, patientCount := range s.patientCounts {
+		addPacket(profile.Profile{CancerType: cancerType}, patientCount)
+		addPacket(profile.Profile{CancerType: cancerType, Stage: "IV"}, patientCount)
+		total += patientCount
 		counts[evidence.CatalogKey{CancerType: cancerType}] = patientCount
 	}
-	request := &wire.RegisterRequest{Incarnation: s.incarnation, EvidenceVersion: s.version, Catalog: evidence.BuildCatalog(counts)}
-	if result, err := roster.Register(context.Background(), s.cluster.store.Client, s.identity, request); err != nil || !result.IsAccepted {
-		s.cluster.t.Errorf("register %s: %+v, %v", s.identity.Name, result, err)
-	}
+	bounds := &evidence.Bounds{Coarse: evidence.BuildCatalog(counts), Total: evidence.RoundUpToBound(total), DefinitionDigest: definitionDigest}
+	builder.Finish(bounds, s.version)
+	rostertest.Register(s.cluster.t, s.cluster.store.Client, s.identity, wire.RegisterRequest{Incarnation: s.incarnation, EvidenceVersion: s.version}, bounds)
 }
 
 func (s *scriptedSite) publishVersion() { s.register(func() { s.version++ }) }
@@ -161,7 +167,7 @@ func (s *scriptedSite) receiveRequest(conn *transport.Conn, payload []byte) erro
 	s.askCount.Add(1)
 	s.mutex.Lock()
 	received := receivedAsk{
-		conn: conn, id: ask.ID, attempt: s.attempts[ask.QueryHash],
+		conn: conn, id: ask.ID, token: evidence.NewTokenizer(catalogKey).ComputeToken(ask.ProfileKey), attempt: s.attempts[ask.QueryHash],
 		reply: buildReply(s.identity.Name, s.version, asked.CancerType, s.patientCounts[asked.CancerType]),
 	}
 	s.attempts[ask.QueryHash]++

@@ -22,6 +22,7 @@ import (
 type recordingWriter map[uint64]int32
 
 func (w recordingWriter) WriteReply(requestID uint64, encoded []byte) {
+	_, encoded = wire.SplitToken(encoded)
 	w[requestID] = evidence.PeekReply(encoded).Packet.PatientCount
 }
 
@@ -40,7 +41,7 @@ func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 		reply := version.ComputeReply(require.Value(profile.ParseKey(key)), &disclosure.Scratch{})
 		encoded := evidence.AppendReply(nil, &reply)
 		encoded[0] = byte(evidence.Abstained)
-		cache.add([]byte(key), encoded)
+		cache.add([]byte(key), append(make([]byte, len(evidence.Token{})), encoded...))
 	}
 	r.current.Store(cache)
 	patientCounts := recordingWriter{}

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"sync"
 
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/versions"
@@ -18,7 +19,7 @@ const (
 	maxCacheEntries = cacheSlotCount * 3 / 4
 	cacheLineBytes  = 64
 
-	// An entry is its header, its profile key and its encoded reply.
+	// An entry is its header, its profile key and its message: the token and the encoded reply.
 	entryKeyLengthOffset   = 0
 	entryReplyLengthOffset = 2
 	entryReleasedOffset    = 4
@@ -40,6 +41,9 @@ type replyCache struct {
 	slots      []uint32
 	arena      []byte
 	entryCount int
+	// tokenizer is that of catalogKey, with which the entries' tokens were computed.
+	catalogKey *[]byte
+	tokenizer  *evidence.Tokenizer
 	scratch    disclosure.Scratch
 	// prefetchSum keeps the compiler from removing the loads of prefetch.
 	prefetchSum byte
@@ -52,7 +56,9 @@ func (e cacheEntry) getKey() []byte {
 	return e[entryHeaderBytes:][:binary.LittleEndian.Uint16(e[entryKeyLengthOffset:])]
 }
 
-func (e cacheEntry) getReply() []byte {
+func (e cacheEntry) getReply() []byte { return e.getMessage()[len(evidence.Token{}):] }
+
+func (e cacheEntry) getMessage() []byte {
 	length := binary.LittleEndian.Uint16(e[entryReplyLengthOffset:])
 	return e[entryHeaderBytes+len(e.getKey()):][:length:length]
 }
@@ -100,6 +106,13 @@ func (c *replyCache) prefetch(requests []wire.Request) {
 	}
 	for _, offset := range positions {
 		c.prefetchSum += c.arena[offset] + c.arena[min(int(offset)+cacheLineBytes, len(c.arena)-1)]
+	}
+}
+
+// setCatalogKey empties the cache if the key has changed.
+func (c *replyCache) setCatalogKey(key *[]byte) {
+	if key != c.catalogKey {
+		c.catalogKey, c.tokenizer, c.slots = key, evidence.NewTokenizer(*key), nil
 	}
 }
 

@@ -158,7 +158,8 @@ type testRequest struct {
 func (n *testNetwork) startRequest(request testRequest) <-chan []byte {
 	digest := sha256.Sum256([]byte(request.queryID))
 	message := wire.Request{
-		ID: n.lastRequestID.Add(1), QueryHash: wire.QueryHash(digest[:]), ProfileKey: []byte(request.profileKey),
+		Definition: testDefinitionID(),
+		ID:         n.lastRequestID.Add(1), QueryHash: wire.QueryHash(digest[:]), ProfileKey: []byte(request.profileKey),
 		Requester: []byte(request.requester), IsUnlimited: request.requester == "",
 	}
 	channel := make(chan []byte, 1)
@@ -174,7 +175,8 @@ func (n *testNetwork) startRequest(request testRequest) <-chan []byte {
 func (n *testNetwork) awaitReply(channel <-chan []byte) evidence.Reply {
 	n.t.Helper()
 	select {
-	case encoded := <-channel:
+	case message := <-channel:
+		_, encoded := wire.SplitToken(message)
 		reply, err := evidence.ParseReply(encoded, len(testDefinition().Therapies))
 		require.NoError(n.t, err)
 		return reply
@@ -391,3 +393,5 @@ func (s *testSite) readMetric(name string) (sum float64) {
 	}
 	return sum
 }
+
+var testDefinitionID = sync.OnceValue(func() wire.DefinitionID { return wire.NewDefinitionID(testDefinition().Digest()) })

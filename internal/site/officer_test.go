@@ -27,7 +27,7 @@ func TestNewSiteIsPausedUntilEnabled(t *testing.T) {
 		t.Fatalf("got %+v and %+v, expected a paused site that published nothing", status, n.readRegistration())
 	}
 	var catalog strings.Builder
-	require.NoError(t, versions.WriteCatalog(&catalog, n.cfg))
+	require.NoError(t, versions.WriteCatalog(&catalog, n.cfg, false))
 	if !strings.Contains(strings.Join(strings.Fields(catalog.String()), " "), "LUAD TP53:R100H 8") {
 		t.Errorf("unexpected catalog:\n%s", &catalog)
 	}

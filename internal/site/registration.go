@@ -38,14 +38,18 @@ func (s *site) publish(ctx context.Context) error {
 	canServe := prepareErr == nil && s.settings.GetMode(s.cfg) != control.ModeLeft
 	if canServe && s.settings.GetMode(s.cfg) == control.ModeEnabled {
 		request.EvidenceVersion, request.ImportedAt, request.HasLeft = s.loaded.Number(), s.loaded.Head.ImportedAt, false
-		if request.EvidenceVersion != registered.EvidenceVersion || registered.HasLeft {
-			request.Catalog = s.loaded.Catalog()
+		if request.Catalog, err = s.uploadCatalog(ctx, &registered, incarnation); err != nil {
+			return err
 		}
+	}
+	// After a restore of the store, every enrolled site is on the roster until it says that it has published nothing.
+	if registered.Format != 0 && request.EvidenceVersion == 0 && (prepareErr == nil || errors.Is(prepareErr, versions.ErrNoEvidence)) {
+		request.HasLeft = true
 	}
 	// A site that cannot serve also registers its incarnation, which cuts off a clone.
 	isChanged := request.Catalog != nil || request.Incarnation != registered.Incarnation ||
 		request.HasLeft != registered.HasLeft || request.IsPaused != registered.IsPaused
-	if isChanged && request.EvidenceVersion > 0 {
+	if isChanged && (request.EvidenceVersion > 0 || registered.Format != 0) {
 		if err := s.register(ctx, &request); err != nil {
 			return errors.Join(prepareErr, err)
 		}

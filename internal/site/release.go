@@ -47,10 +47,10 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 		p.cache.mutex.Unlock()
 		// A withdrawal or a pause during the fsync also stops this packet.
 		if outcome == ledger.Released && r.current.Load() == p.cache {
-			r.sendReply(p.writer, p.requestID, p.entry.getReply(), outcomeReleased)
+			r.sendReply(p.writer, p.requestID, p.entry.getMessage(), outcomeReleased)
 		} else {
 			r.answerRequest(p.writer, &wire.Request{
-				ID: p.requestID, QueryHash: p.charge.QueryHash, IsUnlimited: !p.charge.IsLimited,
+				ID: p.requestID, QueryHash: p.charge.QueryHash, Definition: r.definitionID, IsUnlimited: !p.charge.IsLimited,
 				Requester: []byte(p.charge.Requester), ProfileKey: p.entry.getKey(),
 			}, time.Now())
 		}
@@ -67,5 +67,6 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 
 func (p *pendingRelease) sendRefusal(reason evidence.Reason) {
 	refusal := evidence.Reply{State: evidence.Refused, Reason: reason}
-	p.responder.sendReply(p.writer, p.requestID, evidence.AppendReply(nil, &refusal), outcomeRefused)
+	token, _ := wire.SplitToken(p.entry.getMessage())
+	p.responder.sendReply(p.writer, p.requestID, evidence.AppendReply(token[:], &refusal), outcomeRefused)
 }

@@ -21,13 +21,17 @@ type responder struct {
 	auditLog   *audit.Log
 	metrics    *metrics
 	replyDelay func() time.Duration // nil without injected faults
+	// definitionID is that of every version that the site serves.
+	definitionID wire.DefinitionID
+	// catalogKey is nil until the site has the key.
+	catalogKey atomic.Pointer[[]byte]
 	// current is nil while the site does not answer.
 	current atomic.Pointer[replyCache]
 }
 
 func (r *responder) answerRequest(writer ReplyWriter, request *wire.Request, now time.Time) {
 	cache := r.current.Load()
-	if cache == nil {
+	if cache == nil || request.Definition != r.definitionID {
 		r.metrics.countRequest(outcomeUnanswered)
 		return
 	}
@@ -37,7 +41,7 @@ func (r *responder) answerRequest(writer ReplyWriter, request *wire.Request, now
 	case outcomeReleased:
 		r.chargeAndSend(writer, request, now, cache, entry)
 	case outcomeReplayed, outcomeAbstained, outcomeRefused:
-		r.sendReply(writer, request.ID, entry.getReply(), outcome)
+		r.sendReply(writer, request.ID, entry.getMessage(), outcome)
 	}
 }
 
@@ -46,6 +50,7 @@ func (r *responder) answerRequest(writer ReplyWriter, request *wire.Request, now
 func (r *responder) prepareReply(cache *replyCache, request *wire.Request, now time.Time) (cacheEntry, requestOutcome) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	cache.setCatalogKey(r.catalogKey.Load())
 	entry := cache.find(request.ProfileKey)
 	if entry == nil {
 		r.metrics.cacheMisses.Inc()
@@ -82,8 +87,9 @@ func (r *responder) addReply(cache *replyCache, profileKey []byte) cacheEntry {
 	if cache.isPaused {
 		reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonPaused}
 	}
-	var buffer [128]byte
-	entry := cache.add(profileKey, evidence.AppendReply(buffer[:0], &reply))
+	var buffer [256]byte
+	token := cache.tokenizer.ComputeToken(profileKey)
+	entry := cache.add(profileKey, evidence.AppendReply(append(buffer[:0], token[:]...), &reply))
 	if reply.State == evidence.Included && r.ledger.IsReleased(reply.Packet.ReleaseID) {
 		entry.markReleased()
 	}

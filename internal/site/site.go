@@ -103,6 +103,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1), holdSignal: make(chan struct{}, 1),
 		definitionDigest: runtime.Definition.Digest(), credentials: runtime.Credentials, pause: loadLocalPause(cfg.DataDir),
 	}
+	s.definitionID = wire.NewDefinitionID(s.definitionDigest)
 	s.recordEnrolmentID()
 	if s.settings, err = versions.ReadSettings(cfg); err != nil {
 		s.logger.Warn("the local copy of the settings is unreadable; using the store's", "error", err)

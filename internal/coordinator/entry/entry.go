@@ -14,11 +14,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -31,10 +33,11 @@ const (
 
 // Options holds an entry's dependencies.
 type Options struct {
-	Store     kv.Client
-	Mirror    *roster.Mirror
-	Therapies []profile.Therapy
-	Endpoint  *transport.Endpoint
+	Store      kv.Client
+	Mirror     *roster.Mirror
+	Holder     *coverage.Holder
+	Definition *profile.Definition
+	Endpoint   *transport.Endpoint
 	// Peers lists every coordinator, this one included.
 	Peers []Peer
 	// StoreRegions holds the region of each store node, by name.
@@ -47,7 +50,10 @@ type Options struct {
 type Entry struct {
 	store        kv.Client
 	mirror       *roster.Mirror
+	holder       *coverage.Holder
 	therapies    []profile.Therapy
+	definitionID wire.DefinitionID
+	savedIDs     savedIDs
 	logger       *slog.Logger
 	metrics      *metrics
 	router       *router
@@ -67,7 +73,8 @@ type Entry struct {
 // Start returns an entry that stays connected to its peers until ctx is done.
 func Start(ctx context.Context, options Options) *Entry {
 	e := &Entry{
-		store: options.Store, mirror: options.Mirror, therapies: options.Therapies, logger: options.Logger,
+		store: options.Store, mirror: options.Mirror, holder: options.Holder, therapies: options.Definition.Therapies,
+		definitionID: wire.NewDefinitionID(options.Definition.Digest()), logger: options.Logger,
 		metrics: newMetrics(options.Metrics), peers: options.Peers, storeRegions: options.StoreRegions, links: map[string]*transport.Link{},
 		router: newRouter(len(options.Peers)), startedAt: time.Now(), invalidReplyLog: rate.Sometimes{Interval: 10 * time.Second}, inboxes: map[uint64]*inbox{},
 	}
@@ -91,6 +98,9 @@ func (e *Entry) RedialPeer(name string) {
 func (e *Entry) CheckReady() error {
 	if !e.mirror.IsLoaded() {
 		return errors.New("the roster is not loaded: no store quorum has answered yet")
+	}
+	if !e.holder.IsComplete() && e.readClock() < time.Minute {
+		return errors.New("the sites' catalogs are not loaded yet")
 	}
 	// A new process gives its links as long as a site gets before it counts as offline.
 	if relayCount := e.router.countRelays(); relayCount < len(e.peers) && e.readClock() < offlineDelay {
@@ -124,12 +134,21 @@ func (e *Entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record
 		e.metrics.countResult(resultUnavailable)
 		return nil, fmt.Errorf("%w: %w", api.ErrUnavailable, err)
 	}
+	e.savedIDs.add(submitted.ID)
 	e.metrics.countResult(record.Decision.Status)
 	e.metrics.queryDuration.Observe((e.readClock() - startedAt).Seconds())
 	return record, nil
 }
 
 func (e *Entry) answerQuery(ctx context.Context, submitted *api.Query, startedAt time.Duration, slot *admissionSlot) (*answer.Record, error) {
+	// Asking the sites would spend their budget on packets that cannot be saved.
+	if e.savedIDs.contains(submitted.ID) {
+		if saved, err := e.store.Get(ctx, answerKeyPrefix+submitted.ID); err == nil {
+			return answer.DecodeRecord(saved.Body, saved.Chunks)
+		} else if !errors.Is(err, kv.ErrNotFound) {
+			return nil, fmt.Errorf("read the store: %w", err)
+		}
+	}
 	write := e.store.Begin(ctx, answerKeyPrefix+submitted.ID)
 	var q *query
 	var startError error
@@ -205,15 +224,17 @@ func (e *Entry) Get(ctx context.Context, queryID string) (*answer.Record, error)
 	if err != nil {
 		return nil, fmt.Errorf("%w: read the store: %w", api.ErrUnavailable, err)
 	}
+	e.savedIDs.add(queryID)
 	return answer.DecodeRecord(saved.Body, saved.Chunks)
 }
 
 // IsKnownGene reports whether some site's catalog holds gene.
 func (e *Entry) IsKnownGene(gene string) (bool, error) {
-	if !e.mirror.IsLoaded() {
+	isFound, isComplete := e.holder.FindGene(gene)
+	if !isFound && !isComplete {
 		return false, fmt.Errorf("%w: gene %q is not in the vocabulary, and the sites' catalogs are not loaded yet", api.ErrUnavailable, gene)
 	}
-	return e.mirror.GetRoster().HoldsGene(gene), nil
+	return isFound, nil
 }
 
 // readClock returns the monotonic time since the entry started.

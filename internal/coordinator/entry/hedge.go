@@ -69,6 +69,7 @@ func (q *query) hedgePending(current *routes, now time.Duration) {
 					q.hedges = map[int][]usedRoute{}
 				}
 				q.hedges[index] = append(q.hedges[index], usedRoute{relay, now})
+				q.inbox.addHedgedSite(relay, index)
 				requests = addTarget(requests, relay, index, current.roster.Sites[index])
 				q.entry.metrics.hedgedAskCount.Inc()
 			}

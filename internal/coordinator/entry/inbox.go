@@ -29,7 +29,8 @@ type inbox struct {
 	// confirmedRelays have responded to the final request.
 	confirmedRelays []*relayConn
 	// hedgedAt holds the time of the first request to each relay that is not in routes.requests.
-	hedgedAt map[*relayConn]time.Duration
+	hedgedAt    map[*relayConn]time.Duration
+	hedgedSites map[*relayConn][]int
 }
 
 func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
@@ -48,15 +49,15 @@ func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, 
 		b.confirmedRelays = append(b.confirmedRelays, relay)
 		return nil
 	}
-	isInRoster, hadHalfOfSites := true, b.hasHalfOfSites()
+	isRequested, hadHalfOfSites := true, b.hasHalfOfSites()
 	err := wire.VisitSiteReplies(replies.Items, func(siteIndex uint64, _ []byte) {
-		if isInRoster = isInRoster && siteIndex < uint64(len(b.hasReplied)); isInRoster && !b.hasReplied[siteIndex] {
+		if isRequested = isRequested && b.wasRequested(relay, siteIndex); isRequested && !b.hasReplied[siteIndex] {
 			b.hasReplied[siteIndex] = true
 			b.replyCount++
 		}
 	})
-	if err != nil || !isInRoster {
-		return fmt.Errorf("replies are malformed or name a site beyond the roster of %d", len(b.hasReplied))
+	if err != nil || !isRequested {
+		return fmt.Errorf("the replies of %s are malformed or name a site that it was not asked for", relay.peer.Name)
 	}
 	if b.items == nil {
 		b.items = itemBuffers.Get().(*[]byte)
@@ -92,6 +93,19 @@ func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, 
 		}
 	}
 	return nil
+}
+
+func (b *inbox) wasRequested(relay *relayConn, siteIndex uint64) bool {
+	return siteIndex < uint64(len(b.hasReplied)) && (slices.Index(b.routes.candidates[siteIndex], relay) == 0 || slices.Contains(b.hedgedSites[relay], int(siteIndex)))
+}
+
+func (b *inbox) addHedgedSite(relay *relayConn, siteIndex int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.hedgedSites == nil {
+		b.hedgedSites = map[*relayConn][]int{}
+	}
+	b.hedgedSites[relay] = append(b.hedgedSites[relay], siteIndex)
 }
 
 // recordHedge records a request to relay after the first requests.

@@ -78,6 +78,9 @@ func (e *Entry) receiveMessage(relay *relayConn, kind transport.Kind, payload []
 		if err := wire.Unmarshal(payload, &presence); err != nil {
 			return err
 		}
+		if presence.Definition != e.definitionID {
+			return fmt.Errorf("%s has other therapies or another vocabulary (digest %x) than this coordinator (%x)", relay.peer.Name, presence.Definition, e.definitionID)
+		}
 		// A relay with a late site responds after two round trips.
 		relay.siteLinkDelay = 2 * max(presence.SiteRoundTrip-fastSiteRoundTrip, 0)
 		if presence.IsSaturated {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -56,7 +57,7 @@ func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline 
 	q.id = e.addInbox(q.inbox)
 	digest := sha256.Sum256([]byte(submitted.ID))
 	q.ask = wire.Request{
-		QueryHash: wire.QueryHash(digest[:]), IsUnlimited: submitted.Principal.Unlimited,
+		QueryHash: wire.QueryHash(digest[:]), Definition: e.definitionID, IsUnlimited: submitted.Principal.Unlimited,
 		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
 	}
 	q.sendRequests(q.routes.requests, q.id, now)
@@ -82,12 +83,15 @@ func (q *query) sendRequests(requests []request, requestID uint64, now time.Dura
 func (q *query) startGather() {
 	sites := q.routes.roster.Sites
 	q.inputs = &answer.Inputs{
-		QueryID: q.submitted.ID, Hospital: q.submitted.Principal.Hospital, CreatedAt: time.Now(),
+		QueryID: q.submitted.ID, Hospital: q.submitted.Principal.Hospital, Requester: q.submitted.Principal.Requester(), CreatedAt: time.Now(),
 		Profile: q.submitted.Profile, Therapies: q.entry.therapies,
 		Sites: slices.Clone(q.routes.roster.EmptyResults), SiteTable: q.routes.roster.SiteTable,
 	}
-	probe := evidence.NewCatalogProbe(q.submitted.Profile)
-	q.gather = gather.New(q.inputs, func(index int) int32 { return sites[index].Catalog.LookUp(probe) })
+	lookup := coverage.NewLookup(q.submitted.Profile)
+	q.gather = gather.New(q.inputs, func(index int) int32 {
+		return q.entry.holder.GetBound(sites[index], lookup, &q.gather.Tokens)
+	})
+	q.gather.DuplicateGroups = q.routes.roster.DuplicateGroups
 	q.markOfflineSites(q.routes)
 }
 
@@ -101,13 +105,31 @@ func (q *query) markOfflineSites(current *routes) {
 	}
 }
 
-func (q *query) mergeReply(siteIndex int, encoded []byte) {
+// checkVersion returns an error for an evidence version that the site has not registered.
+func (q *query) checkVersion(ctx context.Context, site *roster.Site, version uint64) error {
+	if version <= site.EvidenceVersion || site.EvidenceVersion == 0 {
+		return nil
+	}
+	// The site may have registered it after the query confirmed its roster.
+	current, err := q.entry.mirror.SyncRoster(ctx)
+	if err == nil && version > current.FindSite(site.Name).EvidenceVersion {
+		err = fmt.Errorf("evidence version %d is not registered", version)
+	}
+	return err
+}
+
+func (q *query) mergeReply(ctx context.Context, siteIndex int, message []byte) {
+	token, encoded := wire.SplitToken(message)
 	reply, err := evidence.ParseReply(encoded, len(q.inputs.Therapies))
+	if err == nil {
+		err = q.checkVersion(ctx, q.routes.roster.Sites[siteIndex], reply.Packet.EvidenceVersion)
+	}
 	if err != nil {
 		q.entry.reportInvalidReply(q.inputs.Sites[siteIndex].Name, err)
 		q.gather.MergeInvalid(siteIndex)
 		return
 	}
+	q.gather.Tokens.Add(siteIndex, token)
 	q.gather.Merge(siteIndex, &reply)
 }
 
@@ -118,11 +140,11 @@ func (q *query) awaitClose(ctx context.Context, slot *admissionSlot) (*answer.Re
 	defer timer.Stop()
 	for {
 		now := q.entry.readClock()
-		if decision, closedBy := q.tryClose(now, slot); decision != nil {
+		if decision, closedBy := q.tryClose(ctx, now, slot); decision != nil {
 			if err := q.checkFairness(decision, closedBy, now); err != nil {
 				return nil, err
 			}
-			return answer.NewRecord(q.inputs, decision, closedBy), nil
+			return q.gather.NewRecord(closedBy), nil
 		}
 		nextCheckAt := q.startedAt + q.getNextCheck(now-q.startedAt)
 		timer.Reset(nextCheckAt - now)
@@ -152,7 +174,7 @@ func (q *query) areMostSitesPending() bool {
 	return 2*q.gather.CountPending() > q.routes.reachableCount
 }
 
-func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decision, string) {
+func (q *query) tryClose(ctx context.Context, now time.Duration, slot *admissionSlot) (*answer.Decision, string) {
 	elapsed := now - q.startedAt
 	if elapsed < q.getFirstCheck() && !q.inbox.isFull() {
 		return nil, ""
@@ -160,7 +182,7 @@ func (q *query) tryClose(now time.Duration, slot *admissionSlot) (*answer.Decisi
 	if q.gather == nil {
 		q.startGather()
 	}
-	q.inbox.drain(q.mergeReply)
+	q.inbox.drain(func(siteIndex int, message []byte) { q.mergeReply(ctx, siteIndex, message) })
 	decision, closedBy := q.gather.TryClose(q.timing, elapsed)
 	if closedBy == gather.ClosedByStable && q.isPrematureEscalation(decision, now) {
 		decision, closedBy = nil, ""

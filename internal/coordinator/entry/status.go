@@ -14,6 +14,16 @@ func (e *Entry) GetStatus() client.NetworkStatus {
 		status.Sites[index] = client.SiteStatus{
 			Name: site.Name, Region: site.Region, EvidenceVersion: site.EvidenceVersion,
 			ImportedAt: time.Unix(site.ImportedAt, 0).UTC(), Online: len(current.candidates[index]) > 0, Paused: site.IsPaused,
+			Late: current.isSilent[index], PatientBound: int(site.PatientBound),
+		}
+	}
+	for _, group := range current.roster.DuplicateGroups {
+		for _, index := range group {
+			for _, other := range group {
+				if other != index {
+					status.Sites[index].Duplicates = append(status.Sites[index].Duplicates, status.Sites[other].Name)
+				}
+			}
 		}
 	}
 	for _, peer := range e.peers {

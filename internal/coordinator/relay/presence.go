@@ -23,7 +23,7 @@ const (
 )
 
 func (r *Relay) encodePresence() []byte {
-	presence := wire.Presence{SiteRoundTrip: r.siteRoundTrip, IsSaturated: !r.saturatedAt.IsZero()}
+	presence := wire.Presence{Definition: wire.NewDefinitionID(r.definitionDigest), SiteRoundTrip: r.siteRoundTrip, IsSaturated: !r.saturatedAt.IsZero()}
 	for name, attached := range r.streams {
 		presence.Sites = append(presence.Sites, name)
 		if attached.isSilent {

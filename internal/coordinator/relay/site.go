@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
@@ -18,7 +19,7 @@ const (
 	maxConcurrentSiteCalls = 8
 	// maxReplyBytes is above the size of a packet with the most therapies. A longer reply
 	// is truncated, so that it fails validation at the entry without being relayed whole.
-	maxReplyBytes = 1024
+	maxReplyBytes = 4096
 	// siteQueueLimit holds about the asks of one deadline at full capacity.
 	siteQueueLimit = 512 << 10
 )
@@ -78,6 +79,12 @@ func (r *Relay) serveSiteCall(ctx context.Context, opened *stream, kind transpor
 			return nil, err
 		}
 		return roster.Register(ctx, r.store, site, &request)
+	case wire.KindUploadCatalog:
+		var part wire.CatalogPart
+		if err := wire.Unmarshal(payload, &part); err != nil {
+			return nil, err
+		}
+		return nil, roster.SaveCatalogPart(ctx, r.store, site.Name, &part)
 	case wire.KindReadRegistration:
 		return roster.ReadRegistration(ctx, r.store, site.Name)
 	case wire.KindReadRegister, wire.KindSwapRegister:
@@ -112,16 +119,17 @@ func (r *Relay) attachSite(ctx context.Context, opened *stream, request *wire.At
 	case request.EvidenceVersion != registration.EvidenceVersion:
 		err = fmt.Errorf("evidence version %d is not the registered version %d", request.EvidenceVersion, registration.EvidenceVersion)
 	default:
-		err = r.addStream(opened, request.Incarnation)
+		if err = roster.Confirm(ctx, r.store, opened.name, &registration); err == nil {
+			err = r.addStream(opened, request.Incarnation)
+		}
 	}
 	return registration, err
 }
 
 // accessRegister reads or swaps a register in the key space of siteName, which no other site can reach.
 func (r *Relay) accessRegister(ctx context.Context, siteName string, request *wire.SwapRequest, isSwap bool) (wire.RegisterState, error) {
-	if len(request.Name) > wire.MaxRegisterNameBytes || len(request.Data) > wire.MaxRegisterDataBytes {
-		return wire.RegisterState{}, fmt.Errorf("a register has a name of at most %d bytes and data of at most %d bytes",
-			wire.MaxRegisterNameBytes, wire.MaxRegisterDataBytes)
+	if !slices.Contains(wire.RegisterNames, request.Name) || len(request.Data) > wire.MaxRegisterDataBytes {
+		return wire.RegisterState{}, fmt.Errorf("a site has the registers %q, each of at most %d bytes", wire.RegisterNames, wire.MaxRegisterDataBytes)
 	}
 	key := "site/" + siteName + "/" + request.Name
 	var register kv.Register

@@ -9,17 +9,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
 const (
-	// pollInterval keeps an idle coordinator's roster current, so that a query rarely waits for a catalog.
-	pollInterval         = time.Second
-	storeTimeout         = 10 * time.Second
-	retryDelay           = 100 * time.Millisecond
-	maxConcurrentFetches = 32
+	// pollInterval keeps an idle coordinator's roster current, so that a query rarely starts on an outdated one.
+	pollInterval = time.Second
+	storeTimeout = 10 * time.Second
+	retryDelay   = 100 * time.Millisecond
 	// minOutageDuration is the time without a successful read of the directory that counts as an outage.
 	minOutageDuration = 3 * pollInterval
 )
@@ -48,7 +45,7 @@ type snapshot struct {
 // NewMirror returns a mirror with an empty roster. Run fills it.
 func NewMirror(store kv.Client, logger *slog.Logger) *Mirror {
 	mirror := &Mirror{store: store, logger: logger, offers: make(chan *kv.Directory)}
-	mirror.current.Store(&snapshot{roster: newRoster(map[string]*Site{}), replaced: make(chan struct{})})
+	mirror.current.Store(&snapshot{roster: newRoster(map[string]*Site{}, 0), replaced: make(chan struct{})})
 	return mirror
 }
 
@@ -96,7 +93,7 @@ func (m *Mirror) SyncRoster(ctx context.Context) (*Roster, error) {
 		case m.offers <- directory:
 		case <-current.replaced:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("load the catalogs: %w", ctx.Err())
+			return nil, fmt.Errorf("load the roster: %w", ctx.Err())
 		}
 	}
 }
@@ -113,13 +110,13 @@ func (m *Mirror) Run(ctx context.Context, onChange func(*Roster)) {
 		case directory = <-m.offers:
 		case <-poll.C:
 		}
-		previous := m.GetRoster()
+		previous, wasLoaded := m.GetRoster(), m.IsLoaded()
 		if err := m.load(ctx, directory); err != nil {
 			if ctx.Err() == nil {
 				m.logger.Warn("roster is not current", "error", err)
 			}
 			time.Sleep(retryDelay)
-		} else if roster := m.GetRoster(); roster != previous {
+		} else if roster := m.GetRoster(); roster != previous || !wasLoaded {
 			onChange(roster)
 		}
 		poll.Reset(pollInterval)
@@ -141,9 +138,7 @@ func (m *Mirror) load(ctx context.Context, directory *kv.Directory) (err error) 
 	}
 	roster := previous.roster
 	if newer := roster.findNewerRegisters(directory); len(newer) > 0 {
-		if roster, err = m.applyRegisters(ctx, roster, newer); err != nil {
-			return err
-		}
+		roster = m.applyRegisters(roster, newer, max(roster.restoreID, getRestoreID(directory)))
 	}
 	m.current.Store(&snapshot{roster: roster, source: directory, replaced: make(chan struct{})})
 	m.isLoaded.Store(true)
@@ -151,37 +146,18 @@ func (m *Mirror) load(ctx context.Context, directory *kv.Directory) (err error) 
 	return nil
 }
 
-func (m *Mirror) applyRegisters(ctx context.Context, previous *Roster, registers map[string]kv.Register) (*Roster, error) {
+// applyRegisters contains an unreadable registration to its site.
+func (m *Mirror) applyRegisters(previous *Roster, registers map[string]kv.Register, restoreID uint64) *Roster {
 	byName := maps.Clone(previous.byName)
 	for name, register := range registers {
 		registration, err := decodeRegistration(register.Data)
 		if err != nil {
-			return nil, fmt.Errorf("site %s: %w", name, err)
+			m.logger.Error("a registration is unreadable; queries escalate while its site is missing", "site", name, "error", err)
 		}
-		byName[name] = &Site{Name: name, Registration: registration, LoadedAt: time.Now(), registerVersion: register.Version}
-	}
-	fetches, ctx := errgroup.WithContext(ctx)
-	fetches.SetLimit(maxConcurrentFetches)
-	for name := range registers {
-		site, old := byName[name], previous.byName[name]
-		switch {
-		case site.HasLeft:
-		case old != nil && !old.HasLeft && old.CatalogDigest == site.CatalogDigest:
-			site.Catalog = old.Catalog
-		default:
-			fetches.Go(func() error { return m.fetchCatalog(ctx, site) })
+		byName[name] = &Site{
+			Name: name, Registration: registration, LoadedAt: time.Now(), registerVersion: register.Version,
+			IsCatalogCurrent: registration.CatalogDigest != "" && registration.RestoreID >= restoreID,
 		}
 	}
-	return newRoster(byName), fetches.Wait()
-}
-
-func (m *Mirror) fetchCatalog(ctx context.Context, site *Site) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	value, err := m.store.Get(ctx, catalogKeyPrefix+site.CatalogDigest)
-	if err != nil {
-		return fmt.Errorf("read the catalog of site %s: %w", site.Name, err)
-	}
-	site.Catalog = value.Body
-	return site.Catalog.Validate()
+	return newRoster(byName, restoreID)
 }

@@ -2,8 +2,6 @@ package roster
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -12,88 +10,148 @@ import (
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
-// ReadRegistration returns the site's current registration, which is zero if it has none.
+// registrationFormat 2 adds the catalog's parts, total and sketch, and the restore id.
+const registrationFormat = 2
+
+// ReadRegistration returns the site's current registration. It is zero if the
+// site has none or an unreadable one, which the site then replaces.
 func ReadRegistration(ctx context.Context, store kv.Client, siteName string) (wire.Registration, error) {
 	register, err := store.ReadRegister(ctx, siteKeyPrefix+siteName)
-	if err != nil {
-		return wire.Registration{}, err
-	}
-	return decodeRegistration(register.Data)
+	registration, _ := decodeRegistration(register.Data)
+	return registration, err
 }
 
-// Register saves the request's catalog and then points the site's registration to
-// it, so that every registration has a readable catalog.
-func Register(ctx context.Context, store kv.Client, site transport.Identity, request *wire.RegisterRequest) (wire.RegisterResult, error) {
-	var catalogDigest string
-	if request.Catalog != nil {
-		if err := evidence.Catalog(request.Catalog).Validate(); err != nil {
-			return wire.RegisterResult{}, err
+// updateRegistration applies update until the store holds its result, and returns that result.
+func updateRegistration(ctx context.Context, store kv.Client, siteName string, update func(registration *wire.Registration, exists bool)) (wire.Registration, error) {
+	var next wire.Registration
+	_, err := kv.UpdateRegister(ctx, store, siteKeyPrefix+siteName, func(data []byte) ([]byte, error) {
+		current, _ := decodeRegistration(data)
+		next = current
+		if update(&next, len(data) > 0); next == current {
+			return nil, nil
 		}
-		digest := sha256.Sum256(request.Catalog)
-		catalogDigest = hex.EncodeToString(digest[:])
-		if _, err := store.Begin(ctx, catalogKeyPrefix+catalogDigest).Commit(ctx, kv.Value{Body: request.Catalog}); err != nil {
-			return wire.RegisterResult{}, fmt.Errorf("save the catalog: %w", err)
+		next.Format = registrationFormat
+		return wire.Marshal(next), nil
+	})
+	return next, err
+}
+
+// Register changes the site's registration, unless the request is older than it.
+func Register(ctx context.Context, store kv.Client, site transport.Identity, request *wire.RegisterRequest) (wire.RegisterResult, error) {
+	var result wire.RegisterResult
+	var restoreID uint64
+	var err error
+	if request.Catalog != nil {
+		if err := validateCatalog(request.Catalog); err != nil {
+			return result, err
+		}
+		if restoreID, err = readRestoreID(ctx, store); err != nil {
+			return result, err
 		}
 	}
-	var result wire.RegisterResult
-	_, err := kv.UpdateRegister(ctx, store, siteKeyPrefix+site.Name, func(data []byte) ([]byte, error) {
-		current, err := decodeRegistration(data)
-		if err != nil {
-			return nil, err
+	result.Registration, err = updateRegistration(ctx, store, site.Name, func(current *wire.Registration, _ bool) {
+		if result.IsAccepted = canReplace(current, request); !result.IsAccepted {
+			return
 		}
-		next := wire.Registration{
-			Format: registrationFormat, Region: site.Region, Incarnation: request.Incarnation, HasLeft: request.HasLeft,
-			EvidenceVersion: request.EvidenceVersion, ImportedAt: request.ImportedAt, CatalogDigest: catalogDigest, IsPaused: request.IsPaused,
+		current.Region, current.Incarnation, current.HasLeft, current.IsPaused = site.Region, request.Incarnation, request.HasLeft, request.IsPaused
+		current.EvidenceVersion, current.ImportedAt = request.EvidenceVersion, request.ImportedAt
+		if request.Catalog != nil {
+			current.CatalogDescription, current.RestoreID = *request.Catalog, restoreID
 		}
-		if next.CatalogDigest == "" && next.EvidenceVersion == current.EvidenceVersion {
-			next.CatalogDigest = current.CatalogDigest
-		}
-		result = wire.RegisterResult{Registration: current}
-		if !canReplace(current, next) {
-			return nil, nil
-		}
-		result = wire.RegisterResult{IsAccepted: true, Registration: next}
-		if next == current {
-			return nil, nil
-		}
-		return wire.Marshal(next), nil
 	})
 	return result, err
 }
 
-func canReplace(current, next wire.Registration) bool {
-	if next.Incarnation < current.Incarnation || next.CatalogDigest == "" {
+func canReplace(current *wire.Registration, request *wire.RegisterRequest) bool {
+	switch catalog := request.Catalog; {
+	case request.Incarnation < current.Incarnation:
 		return false
+	case request.EvidenceVersion != current.EvidenceVersion:
+		return request.EvidenceVersion > current.EvidenceVersion && catalog != nil
+	default:
+		// A version and a key determine the catalog, so another digest reveals other evidence under the same number.
+		return catalog == nil || catalog.CatalogDigest == current.CatalogDigest || catalog.CatalogKeyID != current.CatalogKeyID || current.CatalogPartCount == 0
 	}
-	if next.EvidenceVersion == current.EvidenceVersion {
-		return next.CatalogDigest == current.CatalogDigest
-	}
-	return next.EvidenceVersion > current.EvidenceVersion
 }
 
+func validateCatalog(catalog *wire.CatalogDescription) error {
+	if catalog.CatalogSlot >= wire.CatalogSlotCount || catalog.CatalogPartCount > wire.MaxCatalogPartCount ||
+		catalog.PatientBound < 0 || catalog.PatientBound > evidence.MaxPatientCount || len(catalog.CatalogDigest) > 64 {
+		return fmt.Errorf("a catalog has one of %d slots, at most %d parts and a bound of at most %d",
+			wire.CatalogSlotCount, wire.MaxCatalogPartCount, evidence.MaxPatientCount)
+	}
+	return nil
+}
+
+func readRestoreID(ctx context.Context, store kv.Client) (uint64, error) {
+	directory, err := store.SyncDirectory(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return getRestoreID(directory), nil
+}
+
+// Confirm records that the site serves the evidence version of served, if the store was restored since it last said so.
+func Confirm(ctx context.Context, store kv.Client, siteName string, served *wire.Registration) error {
+	restoreID, err := readRestoreID(ctx, store)
+	if err != nil || served.RestoreID >= restoreID {
+		return err
+	}
+	_, err = updateRegistration(ctx, store, siteName, func(current *wire.Registration, _ bool) {
+		if current.EvidenceVersion == served.EvidenceVersion {
+			current.RestoreID = restoreID
+		}
+	})
+	return err
+}
+
+// decodeRegistration returns the zero value for no data, and with an error.
 func decodeRegistration(data []byte) (wire.Registration, error) {
 	var registration wire.Registration
 	if len(data) == 0 {
 		return registration, nil
 	}
-	err := wire.Unmarshal(data, &registration)
-	if err == nil && registration.Format != registrationFormat {
-		err = fmt.Errorf("registration has format %d, and this release reads format %d", registration.Format, registrationFormat)
+	if err := wire.Unmarshal(data, &registration); err != nil {
+		return wire.Registration{}, err
 	}
-	return registration, err
+	if registration.Format < 1 || registration.Format > registrationFormat {
+		return wire.Registration{}, fmt.Errorf("registration has format %d, and this release reads up to format %d", registration.Format, registrationFormat)
+	}
+	if err := validateCatalog(&registration.CatalogDescription); err != nil {
+		return wire.Registration{}, err
+	}
+	return registration, nil
 }
 
 // Remove takes a site off the roster on the operator's behalf. It raises the
 // incarnation, so a running process of the site is fenced.
 func Remove(ctx context.Context, store kv.Client, siteName string) error {
-	_, err := kv.UpdateRegister(ctx, store, siteKeyPrefix+siteName, func(data []byte) ([]byte, error) {
-		registration, err := decodeRegistration(data)
-		if err != nil || len(data) == 0 || registration.HasLeft {
-			return nil, err
+	_, err := updateRegistration(ctx, store, siteName, func(current *wire.Registration, exists bool) {
+		if exists && !current.HasLeft {
+			current.HasLeft = true
+			current.Incarnation++
 		}
-		registration.HasLeft = true
-		registration.Incarnation++
-		return wire.Marshal(registration), nil
 	})
 	return err
+}
+
+// AddUnknownSites puts the enrolled sites that have no registration on the roster, without a catalog. A restored
+// store lacks the sites that joined after its backup, and coverage would otherwise ignore them while they are offline.
+func AddUnknownSites(ctx context.Context, store kv.Client, enrolled []transport.Identity) (addedNames []string, err error) {
+	directory, err := store.SyncDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, site := range enrolled {
+		if _, isRegistered := directory.Registers[siteKeyPrefix+site.Name]; isRegistered {
+			continue
+		}
+		_, isAdded, err := store.CompareAndSwap(ctx, siteKeyPrefix+site.Name, 0, wire.Marshal(wire.Registration{Format: registrationFormat, Region: site.Region}))
+		if err != nil {
+			return addedNames, err
+		} else if isAdded {
+			addedNames = append(addedNames, site.Name)
+		}
+	}
+	return addedNames, nil
 }

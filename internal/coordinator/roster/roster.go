@@ -1,5 +1,5 @@
-// Package roster keeps a coordinator's copy of the enrolled sites and their
-// catalogs, and writes sites' registrations to the store.
+// Package roster keeps a coordinator's copy of the enrolled sites, and
+// keeps their registrations and catalogs in the store.
 package roster
 
 import (
@@ -8,27 +8,34 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/duplicates"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
-const (
-	siteKeyPrefix      = kv.DirectoryPrefix + "site/"
-	catalogKeyPrefix   = "catalog/"
-	registrationFormat = 1
-)
+const siteKeyPrefix = kv.DirectoryPrefix + "site/"
 
-// Site is a site's registration and the catalog of its evidence version.
+// Site is a site's registration.
 type Site struct {
 	Name string
+	// Registration is zero if the store holds an unreadable one.
 	wire.Registration
-	Catalog evidence.Catalog
+	// IsCatalogCurrent is false if the site may hold anything: it has no readable
+	// registration, or it has not confirmed its evidence version since a restore of the store.
+	IsCatalogCurrent bool
 	// LoadedAt is when this process read the registration.
 	LoadedAt time.Time
 
 	registerVersion uint64
+}
+
+// GetMaxBound returns the bound that holds for every profile.
+func (s *Site) GetMaxBound() int32 {
+	if !s.IsCatalogCurrent || s.CatalogPartCount == 0 {
+		return evidence.UnknownBound
+	}
+	return s.PatientBound
 }
 
 // Roster is an immutable list of the enrolled sites.
@@ -38,15 +45,19 @@ type Roster struct {
 	// EmptyResults follows Sites. A gather starts from a copy of it.
 	EmptyResults []evidence.SiteResult
 	SiteTable    *answer.SiteTable
+	// DuplicateGroups lists the indexes of each set of sites with nearly the same records.
+	DuplicateGroups [][]int
 
+	// restoreID is the version of kv.RestoreKey against which the registrations were read.
+	restoreID uint64
 	// byName also holds the sites that have left.
 	byName map[string]*Site
 	// indexByName holds each site's index in Sites.
 	indexByName map[string]int
 }
 
-func newRoster(byName map[string]*Site) *Roster {
-	roster := &Roster{byName: byName}
+func newRoster(byName map[string]*Site, restoreID uint64) *Roster {
+	roster := &Roster{byName: byName, restoreID: restoreID}
 	for _, site := range byName {
 		if !site.HasLeft {
 			roster.Sites = append(roster.Sites, site)
@@ -54,11 +65,16 @@ func newRoster(byName map[string]*Site) *Roster {
 	}
 	slices.SortFunc(roster.Sites, func(a, b *Site) int { return strings.Compare(a.Name, b.Name) })
 	roster.indexByName = make(map[string]int, len(roster.Sites))
+	sketches := make([]duplicates.Sketch, len(roster.Sites))
 	for index, site := range roster.Sites {
+		if site.Sketch != [duplicates.SketchSize]byte{} && site.IsCatalogCurrent {
+			sketches[index] = site.Sketch[:]
+		}
 		roster.indexByName[site.Name] = index
 		roster.EmptyResults = append(roster.EmptyResults, evidence.SiteResult{Name: site.Name, Region: site.Region, ImportedAt: site.ImportedAt})
 	}
 	roster.SiteTable = answer.NewSiteTable(roster.EmptyResults)
+	roster.DuplicateGroups = duplicates.GroupSites(sketches)
 	return roster
 }
 
@@ -71,20 +87,16 @@ func (r *Roster) FindIndex(name string) (index int, isEnrolled bool) {
 // FindSite returns the named site, which may have left, or nil if it never registered.
 func (r *Roster) FindSite(name string) *Site { return r.byName[name] }
 
-// HoldsGene reports whether any site's catalog has an alteration of gene.
-func (r *Roster) HoldsGene(gene string) bool {
-	probe := evidence.NewCatalogProbe(profile.Profile{Biomarkers: []profile.Biomarker{{Gene: gene}}})
-	return slices.ContainsFunc(r.Sites, func(site *Site) bool { return site.Catalog.LookUp(probe) > 0 })
-}
-
 // findNewerRegisters returns the site registers of directory that r lacks, by site name.
 func (r *Roster) findNewerRegisters(directory *kv.Directory) map[string]kv.Register {
 	newer := map[string]kv.Register{}
 	for key, register := range directory.Registers {
 		name, isSite := strings.CutPrefix(key, siteKeyPrefix)
-		if site := r.byName[name]; isSite && (site == nil || site.registerVersion < register.Version) {
+		if site := r.byName[name]; isSite && (site == nil || site.registerVersion < register.Version || r.restoreID < getRestoreID(directory)) {
 			newer[name] = register
 		}
 	}
 	return newer
 }
+
+func getRestoreID(directory *kv.Directory) uint64 { return directory.Registers[kv.RestoreKey].Version }

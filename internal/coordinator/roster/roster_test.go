@@ -2,25 +2,25 @@ package roster
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 var testSite = transport.Identity{Role: transport.RoleSite, Name: "r0-s0", Region: "r0"}
 
-func buildCatalog(gene string) []byte {
-	return evidence.BuildCatalog(map[evidence.CatalogKey]int{{Biomarker: profile.Biomarker{Gene: gene}}: 10})
+func buildCatalog(digest string) *wire.CatalogDescription {
+	return &wire.CatalogDescription{CatalogDigest: digest, CatalogPartCount: 1, PatientBound: 16}
 }
 
 func mustRegister(t *testing.T, store kv.Client, request wire.RegisterRequest) wire.Registration {
@@ -42,6 +42,7 @@ func TestRegistrationRules(t *testing.T) {
 		"newer incarnation without catalog": {wire.RegisterRequest{Incarnation: 6, EvidenceVersion: 5}, true},
 		"newer version":                     {wire.RegisterRequest{Incarnation: 5, EvidenceVersion: 6, Catalog: other}, true},
 		"leaving":                           {wire.RegisterRequest{Incarnation: 5, EvidenceVersion: 5, HasLeft: true}, true},
+		"another key for the version":       {wire.RegisterRequest{Incarnation: 5, EvidenceVersion: 5, Catalog: &wire.CatalogDescription{CatalogKeyID: 1}}, true},
 		"older incarnation":                 {wire.RegisterRequest{Incarnation: 4, EvidenceVersion: 6, Catalog: other}, false},
 		"older version":                     {wire.RegisterRequest{Incarnation: 6, EvidenceVersion: 4, Catalog: registered}, false},
 		"another catalog for the version":   {wire.RegisterRequest{Incarnation: 6, EvidenceVersion: 5, Catalog: other}, false},
@@ -62,16 +63,13 @@ func TestRegistrationRules(t *testing.T) {
 				(saved.Incarnation != request.Incarnation || saved.EvidenceVersion != request.EvidenceVersion || saved.HasLeft != request.HasLeft) {
 				t.Errorf("the store holds %+v, expected the values of the request", saved)
 			}
-			if _, err := store.Get(t.Context(), catalogKeyPrefix+saved.CatalogDigest); err != nil {
-				t.Errorf("read the registered catalog: %v", err)
-			}
 		})
 	}
 }
 
 func TestMalformedCatalogIsNotRegistered(t *testing.T) {
 	store := kvmemory.New()
-	if _, err := Register(t.Context(), store, testSite, &wire.RegisterRequest{EvidenceVersion: 1, Catalog: []byte{1, 2}}); err == nil {
+	if _, err := Register(t.Context(), store, testSite, &wire.RegisterRequest{EvidenceVersion: 1, Catalog: &wire.CatalogDescription{CatalogSlot: wire.CatalogSlotCount}}); err == nil {
 		t.Error("Register returned no error")
 	}
 	if saved, err := ReadRegistration(t.Context(), store, testSite.Name); err != nil || saved != (wire.Registration{}) {
@@ -92,49 +90,107 @@ func TestRemovalFencesTheRunningProcess(t *testing.T) {
 	}
 }
 
-// failingCatalogStore fails the reads of values, and not of the directory, while isFailing is set.
-type failingCatalogStore struct {
+// restorableStore adds the restore entry to the directory.
+type restorableStore struct {
 	kv.Client
-	isFailing atomic.Bool
+	restoreID atomic.Uint64
 }
 
-func (s *failingCatalogStore) Get(ctx context.Context, key string) (kv.Value, error) {
-	if s.isFailing.Load() {
-		return kv.Value{}, errors.New("no quorum")
+func (s *restorableStore) SyncDirectory(ctx context.Context) (*kv.Directory, error) {
+	directory, err := s.Client.SyncDirectory(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return s.Client.Get(ctx, key)
+	registers := map[string]kv.Register{kv.RestoreKey: {Version: s.restoreID.Load()}}
+	maps.Copy(registers, directory.Registers)
+	return &kv.Directory{Registers: registers}, nil
 }
 
-func TestSyncRosterNeverReturnsAnOutdatedCatalog(t *testing.T) {
+func runMirror(t *testing.T, test func(t *testing.T, store *restorableStore, syncRoster func() *Roster)) {
 	synctest.Test(t, func(t *testing.T) {
-		store := &failingCatalogStore{Client: kvmemory.New()}
+		store := &restorableStore{Client: kvmemory.New()}
 		mirror := NewMirror(store, slog.New(slog.DiscardHandler))
 		go mirror.Run(t.Context(), func(*Roster) {})
-		syncRoster := func() (*Roster, error) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			return mirror.SyncRoster(ctx)
-		}
-		mustRegister(t, store, wire.RegisterRequest{EvidenceVersion: 1, Catalog: buildCatalog("EGFR")})
-		first, err := syncRoster()
-		if err != nil || !first.HoldsGene("EGFR") || first.HoldsGene("ALK") {
-			t.Fatalf("SyncRoster returned %+v, %v", first, err)
-		}
-		if _, _, err := store.CompareAndSwap(t.Context(), kv.DirectoryPrefix+"other", 0, []byte("data")); err != nil {
-			t.Fatal(err)
-		}
-		if same, err := syncRoster(); same != first {
-			t.Errorf("an unrelated register changed the roster (error %v)", err)
-		}
+		mustRegister(t, store, wire.RegisterRequest{EvidenceVersion: 1, Catalog: buildCatalog("first")})
+		test(t, store, func() *Roster {
+			current, err := mirror.SyncRoster(t.Context())
+			require.NoError(t, err)
+			return current
+		})
+	})
+}
 
-		store.isFailing.Store(true)
-		mustRegister(t, store, wire.RegisterRequest{EvidenceVersion: 2, Catalog: buildCatalog("ALK")})
-		if outdated, err := syncRoster(); err == nil {
-			t.Errorf("SyncRoster returned version %d without its catalog", outdated.Sites[0].EvidenceVersion)
+func requireMaxBounds(t *testing.T, current *Roster, expected ...int32) {
+	t.Helper()
+	var actual []int32
+	for _, site := range current.Sites {
+		actual = append(actual, site.GetMaxBound())
+	}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("the sites have the bounds %v, expected %v", actual, expected)
+	}
+}
+
+func TestSyncRosterNeverReturnsAnOutdatedRegistration(t *testing.T) {
+	runMirror(t, func(t *testing.T, store *restorableStore, syncRoster func() *Roster) {
+		first := syncRoster()
+		_, _, err := store.CompareAndSwap(t.Context(), kv.DirectoryPrefix+"other", 0, []byte("data"))
+		require.NoError(t, err)
+		if syncRoster() != first {
+			t.Error("an unrelated register changed the roster")
 		}
-		store.isFailing.Store(false)
-		if second, err := syncRoster(); err != nil || !second.HoldsGene("ALK") || !first.HoldsGene("EGFR") {
-			t.Errorf("SyncRoster returned %+v, %v", second, err)
+		mustRegister(t, store, wire.RegisterRequest{EvidenceVersion: 2, Catalog: buildCatalog("second")})
+		if second := syncRoster(); second.Sites[0].CatalogDigest != "second" || first.Sites[0].CatalogDigest != "first" {
+			t.Errorf("the rosters have %+v and then %+v", first.Sites[0], second.Sites[0])
 		}
 	})
+}
+
+func TestUnreadableRegistrationAffectsOnlyItsSiteUntilItRegisters(t *testing.T) {
+	for name, data := range map[string][]byte{"malformed": {0xff}, "newer format": wire.Marshal(wire.Registration{Format: registrationFormat + 1})} {
+		t.Run(name, func(t *testing.T) {
+			runMirror(t, func(t *testing.T, store *restorableStore, syncRoster func() *Roster) {
+				other := transport.Identity{Name: "r0-s1", Region: "r0"}
+				_, _, err := store.CompareAndSwap(t.Context(), siteKeyPrefix+other.Name, 0, data)
+				require.NoError(t, err)
+				requireMaxBounds(t, syncRoster(), 16, evidence.UnknownBound)
+				_, err = Register(t.Context(), store, other, &wire.RegisterRequest{EvidenceVersion: 4, Catalog: buildCatalog("other")})
+				require.NoError(t, err)
+				requireMaxBounds(t, syncRoster(), 16, 16)
+			})
+		})
+	}
+}
+
+func TestSiteMayHoldAnythingAfterARestoreUntilItConfirmsItsVersion(t *testing.T) {
+	runMirror(t, func(t *testing.T, store *restorableStore, syncRoster func() *Roster) {
+		served := syncRoster().Sites[0].Registration
+		store.restoreID.Store(1)
+		if names, err := AddUnknownSites(t.Context(), store, []transport.Identity{testSite, {Name: "r0-s1", Region: "r0"}}); err != nil || !slices.Equal(names, []string{"r0-s1"}) {
+			t.Fatalf("AddUnknownSites returned %v, %v", names, err)
+		}
+		requireMaxBounds(t, syncRoster(), evidence.UnknownBound, evidence.UnknownBound)
+		require.NoError(t, Confirm(t.Context(), store, testSite.Name, &wire.Registration{EvidenceVersion: 2}))
+		requireMaxBounds(t, syncRoster(), evidence.UnknownBound, evidence.UnknownBound)
+		require.NoError(t, Confirm(t.Context(), store, testSite.Name, &served))
+		require.NoError(t, Remove(t.Context(), store, "r0-s1"))
+		requireMaxBounds(t, syncRoster(), 16)
+	})
+}
+
+func TestSiteUploadsOnlyIntoItsUnregisteredSlot(t *testing.T) {
+	store := kvmemory.New()
+	mustRegister(t, store, wire.RegisterRequest{Incarnation: 2, EvidenceVersion: 1, Catalog: buildCatalog("first")})
+	require.NoError(t, SaveCatalogPart(t.Context(), store, testSite.Name, &wire.CatalogPart{Incarnation: 2, Slot: 1, Data: []byte{1}}))
+	for name, part := range map[string]wire.CatalogPart{
+		"registered slot":   {Incarnation: 2},
+		"third slot":        {Incarnation: 2, Slot: 2},
+		"older incarnation": {Incarnation: 1, Slot: 1},
+		"too many parts":    {Incarnation: 2, Slot: 1, Index: wire.MaxCatalogPartCount},
+		"oversized":         {Incarnation: 2, Slot: 1, Data: make([]byte, wire.CatalogPartBytes+1)},
+	} {
+		if SaveCatalogPart(t.Context(), store, testSite.Name, &part) == nil {
+			t.Errorf("%s: the part was accepted", name)
+		}
+	}
 }

@@ -63,21 +63,31 @@ func NewTiming(relayRoundTrip, replyLatency, deadline time.Duration) Timing {
 
 // Gather is the set of replies to one query, keyed by site. It is not safe for concurrent use.
 type Gather struct {
+	// Tokens are those of the first two sites that sent one.
+	Tokens evidence.TokenPair
+	// DuplicateGroups lists the indexes of each set of sites with the same records.
+	DuplicateGroups [][]int
+
 	inputs       *answer.Inputs
 	lookUpBound  func(siteIndex int) int32
-	hasBound     []bool
 	pendingCount int
-	// decision is the result of answer.Decide, or nil if a site has changed since.
+	// decision is the result of answer.Decide for decided, or nil if a site has changed since.
 	decision *answer.Decision
+	decided  *answer.Inputs
 }
 
 // New starts a gather in which every site of inputs is pending. It fills in inputs.Sites, which
-// must have their names. It calls lookUpBound, at most once per site, for a missing site's catalog bound.
+// must have their names. It calls lookUpBound for the bound of a site that has sent no packet.
 func New(inputs *answer.Inputs, lookUpBound func(siteIndex int) int32) *Gather {
 	for index := range inputs.Sites {
 		inputs.Sites[index].Reply, inputs.Sites[index].CanReply = evidence.Reply{Reason: evidence.ReasonLate}, true
 	}
-	return &Gather{inputs: inputs, lookUpBound: lookUpBound, hasBound: make([]bool, len(inputs.Sites)), pendingCount: len(inputs.Sites)}
+	return &Gather{inputs: inputs, lookUpBound: lookUpBound, pendingCount: len(inputs.Sites)}
+}
+
+// NewRecord returns the record of the decision that TryClose has just returned.
+func (g *Gather) NewRecord(closedBy string) *answer.Record {
+	return answer.NewRecord(g.decided, g.decision, closedBy)
 }
 
 // CountPending returns the number of sites that have not replied and still can.
@@ -150,7 +160,8 @@ func (g *Gather) TryClose(timing Timing, elapsed time.Duration) (decision *answe
 		return nil, ""
 	}
 	if g.decision == nil {
-		g.decision = answer.Decide(g.inputs)
+		g.decided = countGroupsOnce(g.inputs, g.DuplicateGroups)
+		g.decision = answer.Decide(g.decided)
 	}
 	switch decision = g.decision; {
 	case g.pendingCount == 0, !isHolderPending && !decision.ShouldWait:
@@ -170,9 +181,7 @@ func (g *Gather) fillMissingBounds() (isHolderPending bool) {
 		if site.IsHeard() {
 			continue
 		}
-		if !g.hasBound[index] {
-			site.Bound, g.hasBound[index] = g.lookUpBound(index), true
-		}
+		site.Bound = g.lookUpBound(index)
 		isHolderPending = isHolderPending || site.CanReply && site.Bound > 0
 	}
 	return isHolderPending

@@ -31,8 +31,11 @@ type Profile struct {
 // Key returns the text form of the matched fields of a canonical profile, such
 // as "LUAD|EGFR:L858R;TP53|IV|2". It is all that a site learns of the profile.
 // An endpoint other than response is a fifth field.
-func (p Profile) Key() string {
-	key := append(make([]byte, 0, 64), p.CancerType...)
+func (p Profile) Key() string { return string(p.AppendKey(make([]byte, 0, 64))) }
+
+// AppendKey appends the result of Key.
+func (p Profile) AppendKey(key []byte) []byte {
+	key = append(key, p.CancerType...)
 	key = append(key, '|')
 	for index, biomarker := range p.Biomarkers {
 		if index > 0 {
@@ -50,7 +53,7 @@ func (p Profile) Key() string {
 	if p.Endpoint.Index() != 0 {
 		key = append(append(key, '|'), p.Endpoint...)
 	}
-	return string(key)
+	return key
 }
 
 // ParseKey is the inverse of Profile.Key. It checks the structure of key, not its vocabulary.

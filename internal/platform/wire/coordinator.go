@@ -26,7 +26,8 @@ const maxGatherTime = 10 * time.Second
 
 // Presence lists the sites that are attached to a coordinator.
 type Presence struct {
-	Sites []string
+	Definition DefinitionID
+	Sites      []string
 	// SilentSites are those among them that have asks outstanding and have replied to none for gather.MinFairWait.
 	SilentSites []string
 	// SiteRoundTrip is the median of the sites' shortest round trips, or 0 until the relay has asked them.

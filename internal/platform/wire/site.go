@@ -2,7 +2,10 @@ package wire
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 
+	"tolvera.example/oncopool/internal/method/duplicates"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/varint"
 )
@@ -26,7 +29,19 @@ const (
 	KindReadRegister
 	// KindSwapRegister is a call from the site: SwapRequest, with a RegisterState.
 	KindSwapRegister
+	// KindUploadCatalog is a call from the site: CatalogPart, with no result.
+	KindUploadCatalog
 )
+
+// DefinitionID is the start of a profile.Definition's digest.
+type DefinitionID [8]byte
+
+// NewDefinitionID returns the id of the definition with the hex digest.
+func NewDefinitionID(digest string) (id DefinitionID) {
+	decoded, _ := hex.DecodeString(digest)
+	copy(id[:], decoded)
+	return id
+}
 
 // QueryHash is the start of the SHA-256 of a query id. Sites never see the id.
 type QueryHash [16]byte
@@ -37,6 +52,8 @@ type Request struct {
 	// ID identifies the gather at the coordinator that asks.
 	ID        uint64
 	QueryHash QueryHash
+	// Definition names the therapies and vocabulary under which the entry reads the reply.
+	Definition DefinitionID
 	// Requester is "HOSPITAL/SUBJECT", for the audit log and the per-requester share.
 	Requester []byte
 	// IsUnlimited is set for an account that stands for many clinicians.
@@ -48,6 +65,7 @@ type Request struct {
 // AppendRequest appends the encoding of ask.
 func AppendRequest(buffer []byte, ask *Request) []byte {
 	buffer = append(binary.AppendUvarint(buffer, ask.ID), ask.QueryHash[:]...)
+	buffer = append(buffer, ask.Definition[:]...)
 	var flags byte
 	if ask.IsUnlimited {
 		flags = 1
@@ -60,6 +78,7 @@ func ParseRequest(payload []byte) (Request, error) {
 	reader := varint.NewReader(payload)
 	ask := Request{ID: reader.ReadUint()}
 	copy(ask.QueryHash[:], reader.ReadFixed(uint64(len(ask.QueryHash))))
+	copy(ask.Definition[:], reader.ReadFixed(uint64(len(ask.Definition))))
 	ask.IsUnlimited = reader.ReadUint()&1 != 0
 	ask.Requester = reader.ReadBytes()
 	ask.ProfileKey = reader.ReadBytes()
@@ -78,6 +97,14 @@ func SplitReply(payload []byte) (requestID uint64, reply []byte, err error) {
 	return requestID, reply, reader.Finish()
 }
 
+// SplitToken returns the token that starts a site's reply, and the encoded evidence.Reply after it.
+func SplitToken(reply []byte) (token evidence.Token, encoded []byte) {
+	if len(reply) < len(token) {
+		return token, nil
+	}
+	return evidence.Token(reply), reply[len(token):]
+}
+
 // AttachRequest starts the asks on a stream. The coordinator refuses it if the
 // definition differs or the site's registration is newer, and closes the stream
 // when a higher incarnation registers or the site leaves.
@@ -85,6 +112,29 @@ type AttachRequest struct {
 	Incarnation      uint64
 	EvidenceVersion  uint64
 	DefinitionDigest string
+}
+
+// CatalogDescription locates and identifies the evidence.Bounds of an evidence version.
+type CatalogDescription struct {
+	// CatalogDigest is the hex SHA-256 of the encoded catalog.
+	CatalogDigest string
+	// The catalog is the first CatalogPartCount parts of slot CatalogSlot. A registration of
+	// format 1 has no parts: its catalog is only an evidence.Catalog, stored under its digest.
+	CatalogSlot, CatalogPartCount uint8
+	// CatalogKeyID identifies the key of the catalog's tokens and of Sketch. It is 0 if the site had none.
+	CatalogKeyID uint32
+	// PatientBound is the catalog's total, which bounds every profile.
+	PatientBound int32
+	// Sketch finds the sites with the same records. It is zero for a site that always counts.
+	Sketch [duplicates.SketchSize]byte
+}
+
+// CatalogPart is a piece of an encoded catalog. A site uploads into the slot that it
+// has not registered, so that a registered catalog stays readable and no third one is stored.
+type CatalogPart struct {
+	Incarnation uint64
+	Slot, Index uint8
+	Data        []byte
 }
 
 // Registration is a site's entry in the store's directory.
@@ -97,8 +147,10 @@ type Registration struct {
 	EvidenceVersion uint64
 	// ImportedAt is the Unix time of the import of EvidenceVersion, in seconds.
 	ImportedAt int64
-	// CatalogDigest is the hex SHA-256 of the catalog of EvidenceVersion.
-	CatalogDigest string
+	CatalogDescription
+	// RestoreID is the version of kv.RestoreKey when the site last confirmed that it serves EvidenceVersion.
+	// After a later restore, the store may have lost the registration of a newer version.
+	RestoreID uint64
 	// HasLeft removes the site from the roster.
 	HasLeft bool
 	// IsPaused is for status displays. Queries go to a paused site too.
@@ -112,14 +164,14 @@ type RegisterRequest struct {
 	EvidenceVersion  uint64
 	ImportedAt       int64
 	DefinitionDigest string
-	// Catalog may be nil when EvidenceVersion is already registered.
-	Catalog  []byte
+	// Catalog describes the parts that the site has uploaded. It may be nil when EvidenceVersion is already registered.
+	Catalog  *CatalogDescription
 	HasLeft  bool
 	IsPaused bool
 }
 
 // RegisterResult is the site's registration after a RegisterRequest. The request is not
-// accepted if it has a lower incarnation or version, or another catalog for the same version.
+// accepted if it has a lower incarnation or version, or another catalog for the same version and key.
 type RegisterResult struct {
 	IsAccepted   bool
 	Registration Registration
@@ -143,8 +195,14 @@ type RegisterState struct {
 	IsSwapped bool
 }
 
+// RegisterNames lists the private registers that a site has.
+var RegisterNames = []string{"budget", "settings"}
+
 // Limits of the store calls of a site.
 const (
-	MaxRegisterNameBytes = 64
+	// CatalogPartBytes delays the replies on a link of 5 Mbit/s by 0.4 s.
+	CatalogPartBytes     = 256 << 10
+	MaxCatalogPartCount  = 128
+	CatalogSlotCount     = 2
 	MaxRegisterDataBytes = 1 << 20
 )

@@ -67,18 +67,3 @@ func (v *Version) CountCatalogPatients() (patientCounts map[evidence.CatalogKey]
 	}
 	return patientCounts, total
 }
-
-// Catalog returns the catalog that the site publishes. Callers must not modify it.
-func (v *Version) Catalog() evidence.Catalog { return v.catalog }
-
-// ListCatalog returns the keys of the catalog in clear text, each with its bound.
-func (v *Version) ListCatalog() map[evidence.CatalogKey]int {
-	bounds := map[evidence.CatalogKey]int{}
-	for holding := range v.index.ListHoldings() {
-		if holding.PatientCount >= v.stored.Policy.Floor {
-			key := evidence.CatalogKey{CancerType: holding.CancerType, Biomarker: holding.Criterion}
-			bounds[key] = int(evidence.RoundUpToBound(holding.PatientCount))
-		}
-	}
-	return bounds
-}

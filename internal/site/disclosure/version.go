@@ -23,7 +23,6 @@ type Version struct {
 	noise          *noiseSource // nil for exact counts
 	noisePositions []int
 	patientCount   int
-	catalog        evidence.Catalog
 	courseCount    int
 	// loadBuildState reads from the file of an opened Version, because serving does not need its result.
 	loadBuildState func() (buildState, error)
@@ -47,7 +46,6 @@ func newVersion(stored *storedVersion, key []byte) (*Version, error) {
 			return nil, err
 		}
 	}
-	v.catalog = evidence.BuildCatalog(v.ListCatalog())
 	return v, nil
 }
 

@@ -31,7 +31,8 @@ func openReleaseTrace(path string, therapyCount int) (*releaseTrace, error) {
 func (t *releaseTrace) wrapHandler(site string, handler transport.Handler) transport.Handler {
 	onMessage := handler.OnMessage
 	handler.OnMessage = func(kind transport.Kind, payload []byte) error {
-		if _, encoded, err := wire.SplitReply(payload); kind == wire.KindReply && err == nil {
+		if _, message, err := wire.SplitReply(payload); kind == wire.KindReply && err == nil {
+			_, encoded := wire.SplitToken(message)
 			if reply, err := evidence.ParseReply(encoded, t.therapyCount); err == nil && reply.State == evidence.Included {
 				if err := t.recordPacket(site, &reply.Packet); err != nil {
 					return err

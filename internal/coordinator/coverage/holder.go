@@ -1,0 +1,143 @@
+package coverage
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/store/kv"
+)
+
+const (
+	loadTimeout        = time.Minute
+	maxConcurrentLoads = 4
+)
+
+// Holder loads registered catalogs in the background, each by itself, so that no query waits for one.
+type Holder struct {
+	store            kv.Client
+	definitionDigest string
+	vocabulary       *profile.Vocabulary
+	logger           *slog.Logger
+	loadSlots        chan struct{}
+
+	mutex sync.Mutex
+	// loads is nil until the first SetSites.
+	loads map[string]*load
+}
+
+// load is the read of one registered catalog.
+type load struct {
+	digest string
+	cancel context.CancelFunc
+	// catalog is nil until the read has ended.
+	catalog *Catalog
+}
+
+// NewHolder returns a holder without catalogs.
+func NewHolder(store kv.Client, definition *profile.Definition, logger *slog.Logger) *Holder {
+	return &Holder{
+		store: store, definitionDigest: definition.Digest(), vocabulary: definition.Vocabulary, logger: logger,
+		loadSlots: make(chan struct{}, maxConcurrentLoads),
+	}
+}
+
+// SetSites makes the holder keep the catalogs of exactly these sites. Until
+// ctx is done, it calls onLoad from another goroutine after each one that it has read.
+func (h *Holder) SetSites(ctx context.Context, sites []*roster.Site, onLoad func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	previous := h.loads
+	h.loads = make(map[string]*load, len(sites))
+	for _, site := range sites {
+		if kept := previous[site.Name]; kept != nil && kept.digest == site.CatalogDigest {
+			h.loads[site.Name] = kept
+			delete(previous, site.Name)
+		} else if site.CatalogDigest != "" {
+			ctx, cancel := context.WithCancel(ctx)
+			started := &load{digest: site.CatalogDigest, cancel: cancel}
+			h.loads[site.Name] = started
+			go func() {
+				defer cancel()
+				if catalog := h.loadCatalog(ctx, site); catalog != nil {
+					h.mutex.Lock()
+					started.catalog = catalog
+					h.mutex.Unlock()
+					onLoad()
+				}
+			}()
+		}
+	}
+	for _, superseded := range previous {
+		superseded.cancel()
+	}
+}
+
+// loadCatalog retries until the store answers, and returns nil if ctx is done first.
+func (h *Holder) loadCatalog(ctx context.Context, site *roster.Site) *Catalog {
+	h.loadSlots <- struct{}{}
+	defer func() { <-h.loadSlots }()
+	for backoff := (transport.Backoff{MaxDelay: time.Second}); ctx.Err() == nil; backoff.Wait(ctx.Done()) {
+		readContext, cancel := context.WithTimeout(ctx, loadTimeout)
+		bounds, err := roster.ReadCatalog(readContext, h.store, site)
+		cancel()
+		if errors.Is(err, roster.ErrUnreadableCatalog) {
+			h.logger.Error("a catalog is unreadable; its site counts with all its patients while it is missing", "site", site.Name, "error", err)
+		} else if err != nil {
+			continue
+		}
+		return NewCatalog(site.CatalogDigest, bounds, h.definitionDigest, h.vocabulary)
+	}
+	return nil
+}
+
+// ListCatalogs returns the held catalogs by site name. One that is still being read is nil.
+func (h *Holder) ListCatalogs() map[string]*Catalog {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	catalogs := make(map[string]*Catalog, len(h.loads))
+	for name, held := range h.loads {
+		catalogs[name] = held.catalog
+	}
+	return catalogs
+}
+
+// IsComplete reports whether the holder has its sites, and has read all their catalogs.
+func (h *Holder) IsComplete() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, held := range h.loads {
+		if held.catalog == nil {
+			return false
+		}
+	}
+	return h.loads != nil
+}
+
+// GetBound returns the bound of site, which is that of every profile unless the holder has its registered catalog.
+func (h *Holder) GetBound(site *roster.Site, lookup *Lookup, tokens *evidence.TokenPair) int32 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	held := h.loads[site.Name]
+	if held == nil || held.catalog == nil || held.digest != site.CatalogDigest || !site.IsCatalogCurrent {
+		return site.GetMaxBound()
+	}
+	bound, _ := held.catalog.GetBound(lookup, tokens)
+	return min(bound, site.GetMaxBound())
+}
+
+// FindGene reports whether a held catalog has an alteration of gene, and whether every catalog has been read.
+func (h *Holder) FindGene(gene string) (isFound, isComplete bool) {
+	probe := evidence.NewCatalogProbe(profile.Profile{Biomarkers: []profile.Biomarker{{Gene: gene}}})
+	isComplete = h.IsComplete()
+	for _, catalog := range h.ListCatalogs() {
+		isFound = isFound || catalog != nil && catalog.bounds != nil && catalog.bounds.Coarse.LookUp(probe) > 0
+	}
+	return isFound, isComplete
+}

@@ -1,0 +1,94 @@
+package roster
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/store/kv"
+)
+
+const (
+	// formatOneCatalogPrefix starts the key of the catalog of a registration of format 1.
+	formatOneCatalogPrefix = "catalog/"
+	maxConcurrentPartReads = 4
+)
+
+// ErrUnreadableCatalog reports that the store answered, but not with the registered catalog.
+var ErrUnreadableCatalog = errors.New("the stored catalog is unreadable")
+
+func formatPartKey(siteName string, slot, index uint8) string {
+	return fmt.Sprintf("coverage/%s/%d/%d", siteName, slot, index)
+}
+
+// SaveCatalogPart stores a part of the catalog that a site is about to register. The keys
+// that a site can write are a fixed set, which limits the space that it takes.
+func SaveCatalogPart(ctx context.Context, store kv.Client, siteName string, part *wire.CatalogPart) error {
+	if part.Slot >= wire.CatalogSlotCount || part.Index >= wire.MaxCatalogPartCount || len(part.Data) > wire.CatalogPartBytes {
+		return fmt.Errorf("a catalog has one of %d slots, and at most %d parts of %d bytes", wire.CatalogSlotCount, wire.MaxCatalogPartCount, wire.CatalogPartBytes)
+	}
+	registered, err := ReadRegistration(ctx, store, siteName)
+	if err != nil {
+		return err
+	}
+	if part.Incarnation < registered.Incarnation || registered.CatalogPartCount > 0 && part.Slot == registered.CatalogSlot {
+		return fmt.Errorf("incarnation %d may not write slot %d: incarnation %d has registered slot %d", part.Incarnation, part.Slot, registered.Incarnation, registered.CatalogSlot)
+	}
+	_, err = kv.UpdateRegister(ctx, store, formatPartKey(siteName, part.Slot, part.Index), func(data []byte) ([]byte, error) {
+		if bytes.Equal(data, part.Data) {
+			return nil, nil
+		}
+		return part.Data, nil
+	})
+	return err
+}
+
+// ReadCatalog returns the catalog that site has registered.
+func ReadCatalog(ctx context.Context, store kv.Client, site *Site) (*evidence.Bounds, error) {
+	data, err := readCatalogBytes(ctx, store, site)
+	if err != nil && !errors.Is(err, kv.ErrNotFound) {
+		return nil, err
+	}
+	var bounds *evidence.Bounds
+	switch digest := sha256.Sum256(data); {
+	case hex.EncodeToString(digest[:]) != site.CatalogDigest:
+		err = errors.New("its digest is not the registered one")
+	case site.CatalogPartCount == 0:
+		bounds = &evidence.Bounds{Coarse: data, Total: evidence.UnknownBound, Vocabulary: profile.GetVersion1Summary()}
+		err = bounds.Coarse.Validate()
+	default:
+		bounds, err = evidence.DecodeBounds(data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadableCatalog, err)
+	}
+	return bounds, nil
+}
+
+func readCatalogBytes(ctx context.Context, store kv.Client, site *Site) ([]byte, error) {
+	if site.CatalogPartCount == 0 {
+		value, err := store.Get(ctx, formatOneCatalogPrefix+site.CatalogDigest)
+		return value.Body, err
+	}
+	parts := make([][]byte, site.CatalogPartCount)
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentPartReads)
+	for index := range site.CatalogPartCount {
+		reads.Go(func() error {
+			register, err := store.ReadRegister(ctx, formatPartKey(site.Name, site.CatalogSlot, index))
+			parts[index] = register.Data
+			return err
+		})
+	}
+	err := reads.Wait()
+	return slices.Concat(parts...), err
+}

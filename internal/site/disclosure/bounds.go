@@ -1,0 +1,24 @@
+package disclosure
+
+import (
+	"encoding/binary"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// BuildBounds returns the catalog that the site registers for the version, which was built under
+// vocabulary. Equal arguments give an equal result. Without catalogKey it has no table.
+func (v *Version) BuildBounds(vocabulary *profile.Vocabulary, catalogKey []byte, maxKeyCount int) *evidence.Bounds {
+	patientCounts, total := v.CountCatalogPatients()
+	bounds := &evidence.Bounds{
+		Coarse: evidence.BuildCatalog(patientCounts), Total: evidence.RoundUpToBound(total),
+		DefinitionDigest: v.DefinitionDigest(), Vocabulary: vocabulary.EncodeSummary(),
+	}
+	if catalogKey != nil {
+		builder := evidence.TableBuilder{CatalogKey: catalogKey, PriorityGenes: profile.ListPriorityGenes(), MaxKeyCount: maxKeyCount}
+		v.VisitReleases(builder.NewVisitor)
+		builder.Finish(bounds, binary.BigEndian.Uint64(deriveKey(v.key, "bound table seed"))+v.Number()<<32)
+	}
+	return bounds
+}

@@ -1,0 +1,84 @@
+package versions
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/method/duplicates"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/refresh"
+)
+
+// BuildCatalog returns what the site registers with a version that it can serve. catalogKey may be nil.
+func (v *Store) BuildCatalog(loaded *Loaded, catalogKey []byte) (*evidence.Bounds, duplicates.Sketch, error) {
+	patients, err := loaded.ListPatients(v.definition)
+	if err != nil {
+		return nil, nil, err
+	}
+	return loaded.BuildBounds(v.definition.Vocabulary, catalogKey, evidence.MaxTableKeyCount), refresh.ComputeSketch(catalogKey, patients), nil
+}
+
+// WriteCatalog prints the catalog of the newest evidence version on disk. With
+// hasProfiles it also lists the content of the keyed table, which can have millions of rows.
+func WriteCatalog(output io.Writer, cfg *config.Site, hasProfiles bool) error {
+	versions, err := NewStore(cfg, nil)
+	if err != nil {
+		return err
+	}
+	version, err := versions.OpenNewest()
+	if err != nil {
+		return err
+	}
+	catalogKey, err := pki.ReadCatalogKey(cfg.CredentialsDir)
+	if err != nil {
+		return err
+	}
+	patientCounts, total := version.CountCatalogPatients()
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Evidence version %d has %d catalog entries.\n\nCANCER TYPE\tBIOMARKER\tPATIENTS, AT MOST\n", version.Number(), len(patientCounts))
+	for _, key := range slices.SortedFunc(maps.Keys(patientCounts), func(a, b evidence.CatalogKey) int {
+		return cmp.Or(cmp.Compare(a.CancerType, b.CancerType), profile.CompareBiomarkers(a.Biomarker, b.Biomarker))
+	}) {
+		fmt.Fprintf(table, "%s\t%s\t%d\n", cmp.Or(key.CancerType, "any"), cmp.Or(key.Biomarker.String(), "any"), evidence.RoundUpToBound(patientCounts[key]))
+	}
+	fmt.Fprintf(table, "\nCoordinators also learn that the site has at most %d patients.\n", evidence.RoundUpToBound(total))
+	if catalogKey == nil {
+		fmt.Fprintln(table, "The site has no catalog key yet, so it registers no keyed table.")
+		return table.Flush()
+	}
+	type listing struct {
+		profileCount int
+		rows         []string
+	}
+	var listings []*listing
+	version.VisitReleases(func() func(profile.Profile, int) {
+		part := &listing{}
+		listings = append(listings, part)
+		return func(p profile.Profile, patientCount int) {
+			if part.profileCount++; hasProfiles {
+				part.rows = append(part.rows, fmt.Sprintf("%s\t%d\n", p.Key(), evidence.RoundUpToStep(patientCount)))
+			}
+		}
+	})
+	var all listing
+	for _, part := range listings {
+		all.profileCount, all.rows = all.profileCount+part.profileCount, append(all.rows, part.rows...)
+	}
+	fmt.Fprintf(table, "A keyed table holds the rounded patient count of the packets of %d profiles. A coordinator can read\n"+
+		"only those that someone has asked about. `oncopool site catalog --profiles` lists them.\n", all.profileCount)
+	if hasProfiles {
+		fmt.Fprint(table, "\nPROFILE\tPATIENTS, AT MOST\n")
+	}
+	slices.Sort(all.rows)
+	for _, row := range all.rows {
+		fmt.Fprint(table, row)
+	}
+	return table.Flush()
+}
