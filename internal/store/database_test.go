@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -115,5 +117,49 @@ func TestHeaderFilterHidesNoKeyOfAnEarlierRun(t *testing.T) {
 			t.Errorf("with a cache of %d bytes, %d of %d absent keys passed the filter", cacheBytes, passedCount, keyCount)
 		}
 		require.NoError(t, d.close())
+	}
+}
+
+// Each run writes one key, and the next start flushes it to a table. The last keys stay in the write-ahead log.
+func TestNoFlippedBitOpensDatabaseWithGap(t *testing.T) {
+	const runCount, keyCount = 3, 6
+	disk := vfs.NewCrashableMem()
+	for run := range runCount {
+		d := openTestDatabase(t, disk, 1<<20)
+		for index := range keyCount / runCount {
+			d.Apply([]acceptor.Write{{Key: []byte{'v', byte(run*keyCount/runCount + index)}, Value: []byte{1}}})
+			d.sync()
+		}
+		require.NoError(t, d.close())
+	}
+	refusedCount := 0
+	for _, name := range require.Value(disk.List("/data")) {
+		var content bytes.Buffer
+		path := "/data/" + name
+		require.NoError(t, copyFileContent(&content, disk, path))
+		for offset := 0; offset < content.Len() && !strings.HasPrefix(name, "OPTIONS"); offset += 7 {
+			damagedDisk, damagedContent := disk.CrashClone(vfs.CrashCloneCfg{}), bytes.Clone(content.Bytes())
+			damagedContent[offset] ^= 1 << (offset % 8)
+			file := require.Value(damagedDisk.Create(path, vfs.WriteCategoryUnspecified))
+			require.Value(file.Write(damagedContent))
+			require.NoError(t, file.Close())
+			var keys []byte
+			d, err := openDatabase(Options{FileSystem: damagedDisk, Logger: slog.New(slog.DiscardHandler), CacheBytes: 1 << 20}, "/data", createIfMissing)
+			if err == nil {
+				err = acceptor.CatchCorruption(func() error {
+					d.Scan([]byte{'v'}, []byte{'w'}, func(key, _ []byte) bool { keys = append(keys, key[1]); return true })
+					return nil
+				})
+				require.NoError(t, d.close())
+			}
+			if _, isCorrupt := errors.AsType[*acceptor.CorruptionError](err); isCorrupt {
+				refusedCount++
+			} else if err != nil || len(keys) > 0 && int(keys[len(keys)-1]) != len(keys)-1 {
+				t.Errorf("with a flipped bit at offset %d of %s, the database has the keys %v and the error %v", offset, name, keys, err)
+			}
+		}
+	}
+	if refusedCount == 0 {
+		t.Error("no flipped bit was reported")
 	}
 }

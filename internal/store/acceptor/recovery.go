@@ -23,6 +23,11 @@ type PeerStatus struct {
 	HighWaterMark HighWaterMark
 }
 
+// isIntact reports whether the disk of a node that does not vote is neither empty, newly initialized, from a backup nor below seen.
+func (s PeerStatus) isIntact(seen HighWaterMark) bool {
+	return s.IsInitialized && !s.IsFounding && s.RestoreID == 0 && !s.HighWaterMark.isBelow(seen)
+}
+
 // recovery is the progress of one run toward voting. It consists of two collections.
 // A collection copies enough peers' logs up to their heads.
 // The first finds the node's previous incarnation. The second announces the next one,

@@ -12,11 +12,12 @@ var ErrRefillRequired = errors.New("the disk must be refilled from the peers")
 
 // refillState decides when a node gives up a damaged or foreign disk. It does so only while a quorum
 // of peers votes without it. Until then a damaged disk may hold the only copy of its readable records.
+// It also gives up a damaged disk if every peer has a current one, because an unreadable record can block their recovery.
 type refillState struct {
 	// damage is the first corruption that was found, or nil.
 	damage error
-	// sources holds the peers that could refill the node as of their latest page, and intactSources the undamaged ones.
-	sources, intactSources protocol.NodeSet
+	// sources holds the peers that could refill the node. All three sets are as of each peer's latest page.
+	sources, votingPeers, undamagedPeers protocol.NodeSet
 	// damagedPeers is from the peers' latest pulls, and foreignPeers from their latest pages.
 	damagedPeers, foreignPeers protocol.NodeSet
 	// decision wraps ErrRefillRequired. It is permanent.
@@ -43,9 +44,13 @@ func (a *Acceptor) evaluateRefill(request *PullRequest, reply *PullReply, isFore
 	// Of two damaged nodes the lower index goes first. Its pull has told the other one, which then waits.
 	isPeerFirst := peerIndex < a.selfIndex && (reply.IsDamaged || r.damagedPeers.Contains(peerIndex))
 	r.foreignPeers.Set(peerIndex, isForeign)
-	r.sources.Set(peerIndex, reply.Status.IsRecovered && (isForeign || request.IsDamaged && !isPeerFirst))
-	r.intactSources.Set(peerIndex, !reply.IsDamaged)
-	if r.decision == nil && r.sources.Len() >= protocol.GetQuorumSize(len(a.options.Members)) && r.sources&r.intactSources != 0 {
+	isCurrent := reply.Status.IsRecovered || !isForeign && !reply.IsDamaged && reply.Status.isIntact(a.metadata.SeenHighWaterMarks[peerIndex])
+	r.sources.Set(peerIndex, isCurrent && (isForeign || request.IsDamaged && !isPeerFirst))
+	r.votingPeers.Set(peerIndex, reply.Status.IsRecovered)
+	r.undamagedPeers.Set(peerIndex, !reply.IsDamaged)
+	nodeCount := len(a.options.Members)
+	hasSources := (r.sources&r.votingPeers).Len() >= protocol.GetQuorumSize(nodeCount) || r.sources.Len() == nodeCount-1
+	if r.decision == nil && hasSources && r.sources&r.undamagedPeers != 0 {
 		cause := r.damage
 		if cause == nil {
 			cause = ErrForeignHistory

@@ -65,9 +65,9 @@ type Proposal struct {
 	// proposed is the value of the latest accept request.
 	proposed *protocol.Value
 	// ballot is that of the latest prepare. highestSeen is the highest ballot that any node reported.
-	ballot, highestSeen protocol.Ballot
-	isBackingOff        bool
-	retryCount          int
+	ballot, highestSeen   protocol.Ballot
+	isBackingOff          bool
+	retryCount, pollCount int
 	// isCompleting is set once a write without a value has found another writer's unresolved one.
 	isCompleting bool
 	// unresolvedReadCount counts the reads that found a ballot which may or may not be chosen.
@@ -192,7 +192,7 @@ func (p *Proposal) Propose(value *protocol.Value, vector protocol.Vector) Step {
 // GetRequestFor returns the variant of request for the node at nodeIndex.
 func (p *Proposal) GetRequestFor(request *protocol.Request, nodeIndex int) protocol.Request {
 	variant := *request
-	variant.IsValueRequested = request.Operation == protocol.OperationRead && (nodeIndex == p.sourceIndex || !p.isWriteOnce())
+	variant.IsValueRequested = request.Operation == protocol.OperationRead && (nodeIndex == p.sourceIndex || !p.isWriteOnce() || !p.isRead)
 	return variant
 }
 
@@ -289,6 +289,9 @@ func (p *Proposal) evaluate() Step {
 		return p.setResult(&Result{Err: fmt.Errorf("key %q: %w", p.key.Name(), kv.ErrWriteDenied)})
 	}
 	hasReports := counts.reportCount >= quorumSize
+	if hasReports && p.shouldPoll(counts) {
+		return p.pollPreemptor(counts)
+	}
 	isChosen := hasReports && counts.isChosen
 	switch p.request.Operation {
 	case protocol.OperationRead:

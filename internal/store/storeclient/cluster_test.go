@@ -187,6 +187,11 @@ func (c *testCluster) newEndpoint(role transport.Role, name string) *transport.E
 
 // newClient returns a connected client that knows the vector. Each node is testRoundTrip away.
 func (c *testCluster) newClient() *Client {
+	return c.newClientAt(slices.Repeat([]time.Duration{testRoundTrip}, len(c.members)))
+}
+
+// newClientAt is newClient with one round trip for each node.
+func (c *testCluster) newClientAt(roundTrips []time.Duration) *Client {
 	endpoint := c.newEndpoint(transport.RoleCoordinator, "client")
 	endpoint.Dial = func(_ context.Context, peer transport.Peer) (net.Conn, error) {
 		c.mutex.Lock()
@@ -195,7 +200,7 @@ func (c *testCluster) newClient() *Client {
 		local, remote := net.Pipe()
 		select {
 		case listener.streams <- remote:
-			return fault.DelayWrites(local, testRoundTrip), nil
+			return fault.DelayWrites(local, roundTrips[slices.Index(c.members, peer.Name)]), nil
 		case <-listener.done:
 			return nil, errors.New("the node is stopped")
 		}
