@@ -212,7 +212,8 @@ func (s *simulation) run() error {
 	s.schedule(clientStartTime, s.changeLinks)
 	for s.failure == nil && !s.isFinished() {
 		next := heap.Pop(&s.events).(event)
-		if s.now = next.time; s.now > maxDuration {
+		// A search for a defect needs only safety violations, so it leaves a stalled schedule sooner.
+		if s.now = next.time; s.now > maxDuration || s.defect != noDefect && s.now > 3*faultDuration {
 			s.failure = errors.New("the store did not recover, finish the operations and replicate the values after the faults ended")
 		}
 		next.run()
