@@ -69,7 +69,7 @@ func newStoreRestoreCommand() *cobra.Command {
 		Short: "Copy a node's backup into its empty data directory",
 		Args:  cobra.ExactArgs(1),
 	}
-	keyFile := command.Flags().String("key-file", "", "a saved backup key `file`, for a backup from before the network's root key was replaced")
+	keyFile := command.Flags().String("key-file", "", "a saved backup key `file`, if the node's credentials lack the backup's key")
 	return setStoreDirectoryAction(command, node.LockFileName, func(settings *config.Store, options store.Options, arguments []string) error {
 		secrets, err := readBackupSecrets(settings.CredentialsDir, *keyFile)
 		if err != nil {

@@ -83,7 +83,7 @@ func (u *update) apply(credentials *pki.Credentials, directory string) (changedN
 		}
 	}
 	if u.BackupKey != nil {
-		if err := pki.WriteSharedKey(filepath.Join(credentials.Directory(), pki.BackupKeyFileName), u.BackupKey); err != nil {
+		if err := pki.WriteBackupKey(credentials.Directory(), u.BackupKey); err != nil {
 			return nil, err
 		}
 	}

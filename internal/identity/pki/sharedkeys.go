@@ -79,3 +79,15 @@ func WriteSharedKey(path string, key []byte) error {
 	}
 	return durable.WriteFile(path, key, 0o600)
 }
+
+// WriteBackupKey stores key in a store node's credentials directory. It keeps the key of
+// an earlier root under a name that starts with BackupKeyFileName, because older backups need it.
+func WriteBackupKey(directory string, key []byte) error {
+	path := filepath.Join(directory, BackupKeyFileName)
+	if previous, _ := ReadSharedKey(path); previous != nil && !bytes.Equal(previous, key) {
+		if err := WriteSharedKey(fmt.Sprintf("%s-%.4x", path, sha256.Sum256(previous)), previous); err != nil {
+			return err
+		}
+	}
+	return WriteSharedKey(path, key)
+}

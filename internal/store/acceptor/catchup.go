@@ -17,7 +17,7 @@ type PullRequest struct {
 	// SenderIndex is the index in Members of the node that the remaining fields describe.
 	SenderIndex int
 	History     History
-	// Claim has the incarnation 0 during the first collection.
+	// Claim is zero except during the second collection.
 	Claim     Grant
 	IsDamaged bool
 
@@ -68,7 +68,7 @@ func (a *Acceptor) NewPullRequest(peerIndex int) *PullRequest {
 	return &PullRequest{
 		Version: protocol.Version, MinVersion: protocol.MinVersion,
 		Members: a.options.Members, Vector: a.metadata.Vector, Cursor: a.metadata.Cursors[peerIndex],
-		SenderIndex: a.selfIndex, History: a.getHistory(), Claim: Grant{a.recovery.incarnation, a.sessionID}, IsDamaged: a.refill.damage != nil,
+		SenderIndex: a.selfIndex, History: a.getHistory(), Claim: a.getClaim(), IsDamaged: a.refill.damage != nil,
 		peerIndex: peerIndex, outdated: a.recovery.pullsOutdated, ownLogEnd: a.nextLogIndex,
 	}
 }
@@ -116,7 +116,7 @@ func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
 	}
 	// From here on the node votes for no ballot that was prepared under an older vector.
 	a.mergeVector(request.Vector)
-	if a.mergeGrant(request.SenderIndex, request.Claim) {
+	if isCollected := a.recordCollection(request); a.mergeGrant(request.SenderIndex, request.Claim) || isCollected {
 		a.saveMetadata()
 	}
 	return &PullReply{

@@ -21,3 +21,11 @@ func (a *Acceptor) mergeGrant(nodeIndex int, other Grant) (isChanged bool) {
 	}
 	return *grant != previous
 }
+
+// getClaim returns PullRequest.Claim. The caller holds the mutex.
+func (a *Acceptor) getClaim() Grant {
+	if a.recovery.incarnation == 0 || a.recovery.isComplete {
+		return Grant{}
+	}
+	return Grant{a.recovery.incarnation, a.sessionID}
+}

@@ -31,8 +31,8 @@ type Generation struct {
 type History struct {
 	// Generations is consecutive, oldest first. It is empty until the disk holds records. It is never modified in place.
 	Generations []Generation
-	// Sessions lists the latest runs that wrote the disk.
-	Sessions []Session
+	// CollectedSessionIDs holds the latest sessions of the disk that a peer's recovery has read. Only those can be in a peer's generation.
+	CollectedSessionIDs []uint64
 	// RestoreID is the highest of any backup whose records may be on the disk.
 	RestoreID uint64
 	// HighWaterMarks holds the highest high-water mark of each node that the disk knows, its own included.
@@ -55,7 +55,7 @@ func (g Generation) hasSession(sessionID uint64) bool {
 // A node that took part in the cold start may have voted and copied since, before it heard of the generation.
 // That is no fork, unless it has copied from a backup that was restored later.
 func (g Generation) includes(disk History) bool {
-	isParticipant := slices.ContainsFunc(disk.Sessions, func(session Session) bool { return g.hasSession(session.ID) })
+	isParticipant := slices.ContainsFunc(disk.CollectedSessionIDs, g.hasSession)
 	if isParticipant && disk.RestoreID <= g.RestoreID {
 		return true
 	}
@@ -82,7 +82,8 @@ func canMerge(earlier, later History) bool {
 // getHistory returns the history of the node's disk. The caller holds the mutex.
 func (a *Acceptor) getHistory() History {
 	return History{
-		Generations: a.metadata.Generations, Sessions: a.metadata.Sessions, RestoreID: a.metadata.SeenRestoreID, HighWaterMarks: a.listHighWaterMarks(),
+		Generations: a.metadata.Generations, CollectedSessionIDs: a.metadata.CollectedSessionIDs,
+		RestoreID: a.metadata.SeenRestoreID, HighWaterMarks: a.listHighWaterMarks(),
 	}
 }
 
@@ -95,6 +96,21 @@ func (a *Acceptor) mergeHistory(peer History) (isChanged bool) {
 		a.metadata.SeenRestoreID, isChanged = peer.RestoreID, true
 	}
 	return a.mergeHighWaterMarks(peer.HighWaterMarks) || isChanged
+}
+
+// recordCollection notes a pull that belongs to its sender's second collection. The caller holds the mutex, and saves the metadata.
+func (a *Acceptor) recordCollection(request *PullRequest) (isChanged bool) {
+	sessionIDs := a.metadata.CollectedSessionIDs
+	if request.Claim.Incarnation == 0 || slices.Contains(sessionIDs, a.sessionID) {
+		return false
+	}
+	a.metadata.CollectedSessionIDs = appendBounded(sessionIDs, a.sessionID, maxGenerationCount)
+	return true
+}
+
+// appendBounded returns a new list of the last maxCount elements of list followed by element.
+func appendBounded[Element any](list []Element, element Element, maxCount int) []Element {
+	return slices.Concat(list[max(0, len(list)+1-maxCount):], []Element{element})
 }
 
 // beginGeneration ends a cold start, unless a peer has ended it with this session. The caller holds the mutex, and saves the metadata.
@@ -112,7 +128,7 @@ func (a *Acceptor) beginGeneration() {
 			next.SessionIDs = append(next.SessionIDs, peer.status.SessionID)
 		}
 	}
-	a.metadata.Generations = slices.Concat(generations[max(0, len(generations)+1-maxGenerationCount):], []Generation{next})
+	a.metadata.Generations = appendBounded(generations, next, maxGenerationCount)
 }
 
 // inferGeneration returns the generation of a disk in storage format 1. It consists of

@@ -9,7 +9,7 @@ import (
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
-// storageFormat is the version of the layout in records.go and of metadata. Format 1 lacks Generations, SeenRestoreID and Grants.
+// storageFormat is the version of the layout in records.go and of metadata. Format 1 lacks the fields after SeenHighWaterMarks.
 const storageFormat = 2
 
 // ErrAlreadyInitialized reports an Initialize of a node that is a member of a store.
@@ -34,9 +34,10 @@ type metadata struct {
 	HighWaterMark HighWaterMark `cbor:"Stamp"`
 	// SeenHighWaterMarks holds the highest high-water mark of each node that a peer has listed.
 	SeenHighWaterMarks []HighWaterMark `cbor:"SeenStamps"`
-	// Generations and SeenRestoreID are the Generations and RestoreID of the History.
-	SeenRestoreID uint64
-	Generations   []Generation
+	// These are the fields of the History, with SeenRestoreID as its RestoreID.
+	CollectedSessionIDs []uint64
+	SeenRestoreID       uint64
+	Generations         []Generation
 	// Grants holds the grant of the highest incarnation that each node has claimed.
 	Grants []Grant
 }

@@ -74,8 +74,7 @@ func (a *Acceptor) startRecovery() {
 	a.sessionID = a.options.NewSessionID()
 	// After a resume from a memory snapshot, the entries since the last contact with a quorum may differ from those that peers have read.
 	firstLogIndex := slices.Sorted(slices.Values(a.logEndsAtPull))[protocol.GetQuorumSize(len(a.logEndsAtPull))]
-	sessions := slices.Concat(a.metadata.Sessions, []Session{{ID: a.sessionID, FirstLogIndex: firstLogIndex}})
-	a.metadata.Sessions = sessions[max(0, len(sessions)-a.options.Limits.SessionCount):]
+	a.metadata.Sessions = appendBounded(a.metadata.Sessions, Session{ID: a.sessionID, FirstLogIndex: firstLogIndex}, a.options.Limits.SessionCount)
 	a.saveMetadata()
 }
 

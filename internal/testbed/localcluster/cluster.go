@@ -155,8 +155,8 @@ func (c *Cluster) prepare(options Options, start StartOptions) error {
 	if isNew {
 		return c.plan.create(c.directory)
 	}
-	// The sites of a directory from an earlier release have no catalog key.
-	if err := c.plan.distributeCatalogKey(c.directory); err != nil || !isChanged {
+	// The nodes of a directory from an earlier release have no shared keys.
+	if err := c.plan.distributeSharedKeys(c.directory); err != nil || !isChanged {
 		return err
 	}
 	return c.plan.configure(c.directory)

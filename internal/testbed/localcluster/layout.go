@@ -104,7 +104,7 @@ func (p *plan) create(directory string) error {
 	if err := p.issueCredentials(directory); err != nil {
 		return err
 	}
-	if err := p.distributeCatalogKey(directory); err != nil {
+	if err := p.distributeSharedKeys(directory); err != nil {
 		return err
 	}
 	return p.configure(directory)

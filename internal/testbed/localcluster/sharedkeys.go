@@ -8,8 +8,8 @@ import (
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 
-// distributeCatalogKey gives every node the keys that an authority would send it.
-func (p *plan) distributeCatalogKey(directory string) error {
+// distributeSharedKeys gives every node the keys that an authority would send it.
+func (p *plan) distributeSharedKeys(directory string) error {
 	root, err := pki.LoadAuthority(filepath.Join(directory, rootKeyFileName))
 	if err != nil {
 		return err
@@ -25,7 +25,7 @@ func (p *plan) distributeCatalogKey(directory string) error {
 		case manifest.RoleSite:
 			return pki.WriteCatalogKey(credentialsDir, catalogKey)
 		case manifest.RoleStore:
-			return pki.WriteSharedKey(filepath.Join(credentialsDir, pki.BackupKeyFileName), backupKey)
+			return pki.WriteBackupKey(credentialsDir, backupKey)
 		default:
 			return nil
 		}
