@@ -41,11 +41,13 @@ func (t Therapy) assessProfile(p Profile, findings []Biomarker) Assessment {
 	switch {
 	case slices.Contains(p.PriorTherapies, t.Name):
 		return Assessment{StandingFailed, "It has already failed for this patient."}
+	case len(t.TargetGenes)+len(t.Prerequisites)+len(indication.CancerTypes) == 0:
+		return Assessment{Standing: StandingEligible}
 	case t.IsRuledOut(p):
 		return Assessment{StandingPrerequisiteNotMet, "It requires " + joinBiomarkers(t.Prerequisites, " or ") + ", which the profile contradicts."}
 	case len(indication.CancerTypes) > 0 && p.CancerType != "" && !overlapsCancerTypes(p.CancerType, indication.CancerTypes):
 		return Assessment{StandingOtherCancer, "It treats other cancer types, so these patients may have received it for a second cancer."}
-	case matchesAny(p.Biomarkers, t.Prerequisites):
+	case t.Prerequisites != nil && slices.ContainsFunc(p.Biomarkers, t.isPrerequisite):
 		return Assessment{Standing: StandingTargeted}
 	case len(indication.CancerTypes) > 0 && p.CancerType == "" && !slices.ContainsFunc(p.Biomarkers, t.isTarget):
 		return Assessment{StandingOtherCancer, "It treats only some cancer types, and the profile names none."}
@@ -53,16 +55,16 @@ func (t Therapy) assessProfile(p Profile, findings []Biomarker) Assessment {
 	// A matched criterion that the therapy does not cover selects only patients with the same kind of variant.
 	isCoveredTarget := func(b Biomarker) bool { return t.isTarget(b) && !indication.excludesVariant(b) }
 	isCohortCovered := slices.ContainsFunc(p.Biomarkers, isCoveredTarget)
-	if index := slices.IndexFunc(findings, t.isTarget); index >= 0 && !slices.ContainsFunc(findings, isCoveredTarget) {
-		if isCohortCovered {
-			return Assessment{StandingOtherVariant, fmt.Sprintf("Its results include other variants and do not apply to %s.", findings[index])}
-		} else if slices.ContainsFunc(p.Biomarkers, t.isTarget) {
-			return Assessment{StandingEligible, fmt.Sprintf("Most drugs of this class do not target %s.", findings[index])}
-		}
-	}
+	ownIndex := slices.IndexFunc(findings, func(finding Biomarker) bool {
+		return slices.ContainsFunc(p.Biomarkers, func(criterion Biomarker) bool { return t.isTarget(criterion) && finding.Matches(criterion) })
+	})
 	switch {
-	case isCohortCovered:
+	case isCohortCovered && slices.ContainsFunc(findings, isCoveredTarget):
 		return Assessment{Standing: StandingTargeted}
+	case isCohortCovered:
+		return Assessment{StandingOtherVariant, fmt.Sprintf("Its results include other variants and do not apply to %s.", findings[ownIndex])}
+	case ownIndex >= 0:
+		return Assessment{StandingEligible, fmt.Sprintf("Most drugs of this class do not target %s.", findings[ownIndex])}
 	case len(t.TargetGenes) == 0:
 		return Assessment{Standing: StandingEligible}
 	}
@@ -89,9 +91,11 @@ func overlapsCancerTypes(cancerType string, codes []string) bool {
 	})
 }
 
-// matchesAny reports whether one of findings meets one of criteria.
-func matchesAny(findings, criteria []Biomarker) bool {
-	return slices.ContainsFunc(findings, func(finding Biomarker) bool { return slices.ContainsFunc(criteria, finding.Matches) })
+// isPrerequisite reports whether finding meets one of t.Prerequisites. A family's finding must do so for each member.
+func (t Therapy) isPrerequisite(finding Biomarker) bool {
+	members := geneFamilies[finding.Gene].members
+	return slices.ContainsFunc(t.Prerequisites, finding.Matches) ||
+		members != nil && !slices.ContainsFunc(members, func(member string) bool { return !t.isPrerequisite(Biomarker{member, finding.Variant}) })
 }
 
 // removeImpliedFindings returns findings without repetitions and without those that
@@ -102,8 +106,8 @@ func removeImpliedFindings(findings []Biomarker) []Biomarker {
 	}
 	var specific []Biomarker
 	for _, finding := range findings {
-		isImplied := slices.ContainsFunc(findings, func(other Biomarker) bool { return other != finding && other.Matches(finding) })
-		if !isImplied && !slices.Contains(specific, finding) {
+		isImplied := slices.ContainsFunc(findings, func(other Biomarker) bool { return other.Matches(finding) && !finding.Matches(other) })
+		if !isImplied && !slices.ContainsFunc(specific, finding.Matches) {
 			specific = append(specific, finding)
 		}
 	}

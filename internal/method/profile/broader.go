@@ -27,7 +27,7 @@ func (d *Definition) ListBroaderProfiles(p Profile) []Profile {
 	addProfile(func(c *Profile) { c.Line = 0 })
 	addProfile(func(c *Profile) { c.Stage = "" })
 	generalizeBiomarker := func(index int) {
-		if _, isMarker := markerVariants[p.Biomarkers[index].Gene]; !isMarker {
+		if _, isMarker := markerVariants[p.Biomarkers[index].Gene]; !isMarker && p.Biomarkers[index].IsAlteration() {
 			for _, criterion := range MatchedCriteria(p.Biomarkers[index])[1:] {
 				// A region, a fusion partner or a whole family is not a group that is treated alike.
 				isOwnGene, isFamilyClass := criterion.Gene == p.Biomarkers[index].Gene, !isSingleGene(criterion.Gene) && criterion.Variant != ""

@@ -36,7 +36,7 @@ func interpretClause(gene string, tokens []token) (reading, *FieldError) {
 	if first, second, isPair := strings.Cut(gene, fusionSeparator); isPair {
 		gene = newFusion(first, second).Gene
 	}
-	isStain := !hasSpecificSubject(tokens) && hasOnlyClasses(tokens, "expression") && !containsValue(tokens, resultToken, "wildtype")
+	isStain := !hasSpecificSubject(tokens) && hasOnlyClasses(tokens, "expression") && !containsValue(tokens, resultToken, "wildtype", "unmethylated")
 	switch {
 	case gene == "PGR" && isStain && !isBare(tokens):
 		gene = "PR"
@@ -165,7 +165,7 @@ func interpretClasses(gene string, tokens []token) (reading, *FieldError) {
 	case phrase == "loss" && containsValue(tokens, classToken, "deletion") && containsValue(tokens, classToken, "mutation", "submutation"),
 		phrase == "insertion", phrase == "" && containsValue(tokens, classToken, "mutation", "submutation"):
 		return newReading(gene, getMutationVariant(gene))
-	case phrase == "expression", phrase == "" && isPositive && !hasSubject(tokens) && !containsKind(tokens, pathogenicToken):
+	case phrase == "expression", phrase == "high" && gene == "ERBB2", phrase == "" && isPositive && !hasSubject(tokens) && !containsKind(tokens, pathogenicToken):
 		return interpretPositiveResult(gene, tokens)
 	case phrase == "" && isBare(tokens) && containsKind(tokens, labelToken, prepositionToken):
 		return reading{}, newFieldError("variant", nil, "no result is given for %s", gene)
@@ -212,7 +212,7 @@ func interpretPositiveResult(gene string, tokens []token) (reading, *FieldError)
 		return reading{}, newFieldError("variant", []string{"amp", "fusion", "loss"}, "a positive in situ hybridization of %s does not name the alteration", gene)
 	case lossStainedGenes[gene] && isStained(tokens):
 		return newReading(gene, "proficient")
-	case (sequencedGenes[gene] || rearrangedGenes[gene]) && isStained(tokens):
+	case isGenotyped(gene) && isStained(tokens):
 		return newReading(gene, "expression")
 	case sequencedGenes[gene]:
 		return newReading(gene, "")
@@ -322,7 +322,7 @@ func interpretExon(gene string, tokens []token) (reading, *FieldError) {
 	}
 	suffix, isExonClass := suffixes[strings.Join(classes, " ")]
 	switch {
-	case gene == "MET" && slices.Equal(exons, []string{"14"}) && hasOnlyClasses(tokens, "mutation", "alteration", "deletion", "skipping", "splice"):
+	case gene == "MET" && slices.Equal(exons, []string{"14"}) && (isExonClass || hasOnlyClasses(tokens, "mutation", "alteration", "deletion", "skipping", "splice")):
 		return newReading(gene, "exon14skip")
 	case !isExonClass && !containsValue(tokens, classToken, "fusion", "truncating", "splice", "itd", "ptd", "kdd", "viii"):
 		return newConflictError(gene)

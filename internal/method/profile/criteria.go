@@ -43,9 +43,22 @@ func cutExon(b Biomarker) (exon int, suffix string) {
 
 // Matches reports whether the canonical finding b meets criterion.
 func (b Biomarker) Matches(criterion Biomarker) bool {
-	isRelated := b.Gene == criterion.Gene || familyByGene[b.Gene] == criterion.Gene || strings.Contains(b.Variant, criterion.Gene)
-	// A protein change is the class of no other, which decides most calls without a parse.
-	return b == criterion || isRelated && (b.Gene != criterion.Gene || !isCanonicalSubstitution(criterion.Variant)) && slices.Contains(MatchedCriteria(b), criterion)
+	return b.matchesAny([]Biomarker{criterion})
+}
+
+func (b Biomarker) matchesAny(criteria []Biomarker) bool {
+	var matched []Biomarker
+	family, isPair := familyByGene[b.Gene], strings.Contains(b.Variant, fusionSeparator)
+	for _, criterion := range criteria {
+		// A substitution is the class of no other variant, so most criteria need no parse of b.
+		if matched == nil && (isPair || criterion.Gene == family || criterion.Gene == b.Gene && !isCanonicalSubstitution(criterion.Variant)) {
+			matched = MatchedCriteria(b)
+		}
+		if b == criterion || slices.Contains(matched, criterion) {
+			return true
+		}
+	}
+	return false
 }
 
 // MatchedCriteria returns every criterion that the canonical finding b meets: b itself, its classes from narrow
@@ -86,6 +99,10 @@ func findClasses(b Biomarker) (classes []string) {
 		return []string{"positive"}
 	case b == Biomarker{"ERBB2", "low"}:
 		return []string{"negative"}
+	case b.Variant == "wildtype" && isGenotyped(b.Gene):
+		return []string{"negative"}
+	case b.Variant == "negative" && isGenotyped(b.Gene):
+		return []string{"wildtype"}
 	}
 	change, isChange := parseProteinChange(b.Variant)
 	if isChange {

@@ -20,7 +20,7 @@ const (
 
 // NonAlteration is an item that was understood and is neither an alteration nor a normal result.
 // As an error, it is what Vocabulary.NormalizeBiomarker returns for such an item.
-type NonAlteration struct {
+type NonAlteration struct { //nolint:errname // It is mainly an item of ParsedFindings.
 	Text   string              `json:"text"`
 	Reason NonAlterationReason `json:"reason" enum:"synonymous,benign,uncertain,failed,absent"`
 }
@@ -47,12 +47,19 @@ var reasonDescriptions = map[NonAlterationReason]string{
 // maxStatementLength is the limit in bytes of the text between two statement separators.
 const maxStatementLength = 1024
 
+// maxErrorCount bounds the time spent on suggestions for one text.
+const maxErrorCount = 64
+
 // ParseFindings reads free text with any number of findings. A symbol that is neither HGNC's nor in the vocabulary
 // is a gene if isKnownGene reports it. If that is nil, as in an import, it is one only as "SYMBOL:protein change".
 func (v *Vocabulary) ParseFindings(text string, isKnownGene func(string) bool) ParsedFindings {
 	parser := textParser{vocabulary: v, isKnownGene: isKnownGene}
 	parser.parsed.Findings = make([]Biomarker, 0, min(strings.Count(text, ";")+1, MaxContextCount))
 	for text = foldCharacters(text); text != ""; {
+		if len(parser.parsed.Errors) >= maxErrorCount {
+			parser.addError(text, newFieldError("gene", nil, "%s was not read, because it follows %d errors", quoteTerm(text), maxErrorCount))
+			break
+		}
 		var statement string
 		if statement, text = cutStatement(text); statement != "" {
 			parser.parseStatement(statement)

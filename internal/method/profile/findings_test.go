@@ -142,22 +142,48 @@ func FuzzParseFindings(f *testing.F) {
 			f.Add(text)
 		}
 	}
+	f.Fuzz(checkText)
+}
+
+func checkText(t *testing.T, text string) {
 	v := BuiltinVocabulary()
-	f.Fuzz(func(t *testing.T, text string) {
-		parsed, input := v.ParseFindings(text, nil), SplitBiomarker(text)
-		if formatParsedFindings(parsed) == "" && strings.ContainsAny(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz") {
-			t.Fatalf("%q is dropped without a report", text)
-		}
-		for _, finding := range slices.Concat(parsed.Findings, v.RenormalizeFinding(input)) {
-			checkCanonicalForm(t, finding)
-		}
-		for _, original := range []Profile{{Biomarkers: []Biomarker{input}}, {CancerType: text}} {
-			if canonical, err := v.NormalizeProfile(original, nil); err == nil {
-				if again, err := v.NormalizeProfile(canonical, nil); err != nil || !again.Equal(canonical) {
-					t.Fatalf("canonical profile %#v normalizes to %#v, %v", canonical, again, err)
-				}
+	parsed, input := v.ParseFindings(text, nil), SplitBiomarker(text)
+	if formatParsedFindings(parsed) == "" && strings.ContainsAny(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz") {
+		t.Fatalf("%q is dropped without a report", text)
+	}
+	for _, finding := range slices.Concat(parsed.Findings, v.RenormalizeFinding(input)) {
+		checkCanonicalForm(t, finding)
+	}
+	for _, original := range []Profile{{Biomarkers: []Biomarker{input}}, {CancerType: text}} {
+		if canonical, err := v.NormalizeProfile(original, nil); err == nil {
+			AssessTherapies(canonical, DefaultTherapies()) // must not panic
+			if again, err := v.NormalizeProfile(canonical, nil); err != nil || !again.Equal(canonical) {
+				t.Fatalf("canonical profile %#v normalizes to %#v, %v", canonical, again, err)
 			}
 		}
+	}
+}
+
+// FuzzWordSequences reaches the parser more often than byte mutations do: each two bytes select a word of the corpus and a separator.
+func FuzzWordSequences(f *testing.F) {
+	var words []string
+	for text := range iterateCorpus(f, "findings.txt") {
+		words = append(words, strings.Fields(text)...)
+	}
+	slices.Sort(words)
+	words, separators := slices.Compact(words), []string{" ", " ", " ", " ", ":", "-", "/", "::"}
+	f.Add([]byte("seed text"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var text strings.Builder
+		for index := 0; index+1 < len(data); index += 2 {
+			number := int(data[index])<<8 | int(data[index+1])
+			if index > 0 {
+				text.WriteString(separators[number%len(separators)])
+			}
+			text.WriteString(words[number/len(separators)%len(words)])
+		}
+		t.Log(text.String())
+		checkText(t, text.String())
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 const fusionSeparator = "::"
 
 // fusionGenes lists the genes that name a fusion. Of two partners, the earlier one does.
+//
+//nolint:misspell // These are gene symbols.
 var fusionGenes = strings.Fields(`ALK ROS1 RET NTRK1 NTRK2 NTRK3 NRG1 ABL1 FGFR2 FGFR3 FGFR1 BRAF RAF1 MET EGFR ERBB2 JAK2 PDGFRA PDGFRB ABL2
 	RARA KMT2A NUP98 EWSR1 SS18 FUS CBFB TCF3 ETV6 RUNX1 CIC BCOR MYB YAP1 WWTR1 JAZF1 ESR1 ERG ETV1 ETV4 ETV5 FOXO1 TFE3 TFEB NUTM1 NUP214 STAT6
 	PDGFB PRKACA MAML2 MYC BCL2 BCL6 CCND1 NSD2 MAF MALT1 CRLF2 MECOM RELA NCOA2 CSF1 RSPO2 RSPO3 USP6 NR4A3 MRTFA GLIS2 MLLT10 TAL1 PPARG FLT3 SYK`)
@@ -97,7 +99,7 @@ func isFusion(first, second, joiner string, isCalledFusion bool) bool {
 		return false
 	}
 	// KRAS-BRAF and TP53-ALK are more likely two findings than a fusion.
-	return isCalledFusion || (isFusionGene(first) || isFusionGene(second)) && !(slices.Contains(priorityGenes, first) && slices.Contains(priorityGenes, second))
+	return isCalledFusion || (isFusionGene(first) || isFusionGene(second)) && (!slices.Contains(priorityGenes, first) || !slices.Contains(priorityGenes, second))
 }
 
 // isSingleGene reports whether symbol is neither a marker nor a family.

@@ -70,6 +70,9 @@ var (
 	lossStainedGenes = newWordSet("ARID1A ATM ATRX BAP1 CDH1 FH MLH1 MSH2 MSH6 MTAP PMS2 PTEN RB1 SDHB SMAD4 SMARCA4 SMARCB1 STK11")
 )
 
+// isGenotyped reports whether a result for gene is normally that of its DNA, so that negative and wildtype mean the same.
+func isGenotyped(gene string) bool { return sequencedGenes[gene] || rearrangedGenes[gene] }
+
 func newWordSet(words string) map[string]bool {
 	set := map[string]bool{}
 	for word := range strings.FieldsSeq(words) {

@@ -70,7 +70,8 @@ func (t Therapy) getIndication() Indication {
 func (i Indication) excludesVariant(b Biomarker) bool {
 	isRestricted := slices.ContainsFunc(i.Variants, func(variant Biomarker) bool { return variant.Gene == b.Gene })
 	canBeListed := slices.ContainsFunc(i.Variants, func(variant Biomarker) bool { return b.Matches(variant) || variant.Matches(b) })
-	return (isRestricted && !canBeListed) || slices.ContainsFunc(i.ExceptVariants, b.Matches)
+	isUnmappedExon := strings.HasPrefix(b.Variant, "exon") && isDigit(b.Variant[len(b.Variant)-1]) && !b.IsRegion()
+	return (isRestricted && !canBeListed && !isUnmappedExon) || b.matchesAny(i.ExceptVariants)
 }
 
 // addRule adds one item of a therapies file's "key=item,item".

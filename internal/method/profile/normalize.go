@@ -132,7 +132,9 @@ func (d *Definition) arrangeFindings(p Profile, diagnosisFindings []Biomarker) (
 	if finding := findContradiction(slices.Concat(p.Biomarkers, p.Context), diagnosisFindings); finding != nil {
 		return Profile{}, newFieldError("cancer_type", []string{p.CancerType}, "the cancer type contradicts the finding %s", finding)
 	}
-	d.SortFindings(p.Biomarkers)
+	if len(p.Biomarkers) > MaxBiomarkerCount {
+		d.SortFindings(p.Biomarkers)
+	}
 	candidates := removeImpliedFindings(append(p.Biomarkers, diagnosisFindings...))
 	p.Biomarkers = nil
 	for _, finding := range candidates {

@@ -28,10 +28,13 @@ func (d *Definition) SortFindings(findings []Biomarker) {
 // RankFinding returns the key of SortFindings. A lower rank comes first.
 func (d *Definition) RankFinding(b Biomarker) int {
 	isTarget, isDriver := isTargetGene(d.Therapies, b.Gene), isDriverGene(b.Gene)
+	// An oncogene drives a tumor when it is mutated or fused, and only ERBB2 and MET when they are amplified.
+	isIncidental := slices.Contains([]string{"gain", "loh", "expression"}, b.Variant) || b.Variant == "amp" && b.Gene != "ERBB2" && b.Gene != "MET" ||
+		oncogenes[b.Gene] && (b.Variant == "loss" || b.Matches(Biomarker{b.Gene, "truncating"}))
 	switch {
-	case b.IsAlteration() && isTarget:
+	case b.IsAlteration() && isTarget && !isIncidental:
 		return 0
-	case b.IsAlteration() && isDriver:
+	case b.IsAlteration() && isDriver && !isIncidental:
 		return 1
 	case b.IsAlteration() && slices.Contains(priorityGenes, b.Gene):
 		return 2

@@ -98,7 +98,7 @@ func (t *tokenizer) isFusionPartner() bool {
 func (t *tokenizer) findName(isEnd func(length int) bool) (tokens []token, length int) {
 	tokens, length = findPhrase(t.text, isEnd)
 	key := make([]byte, 0, maxSymbolLength)
-	for index := 0; index < min(len(t.text), maxSymbolLength); index++ {
+	for index := range min(len(t.text), maxSymbolLength) {
 		switch letter, rest := t.text[index], t.text[index+1:]; {
 		case isAlphanumeric(letter):
 			key = append(key, letter)

@@ -30,7 +30,7 @@ func (v *Vocabulary) NormalizeBiomarker(gene, variant string) (Biomarker, error)
 // There are none if stored is not an alteration, such as a synonymous change, or was never a finding, such as "PENDING".
 func (v *Vocabulary) RenormalizeFinding(stored Biomarker) []Biomarker {
 	parsed := v.parseBiomarker(stored, acceptAnyGene)
-	if len(parsed.Errors) > 0 && stored.IsAlteration() && v.findGene(stored.Gene) != "" {
+	if len(parsed.Errors) > 0 && stored.IsAlteration() && v.findGene(stored.Gene) != "" && markerVariants[stored.Gene] == nil {
 		parsed = v.parseBiomarker(Biomarker{Gene: stored.Gene}, nil) // the variant has lost its reading, but the gene is still altered
 		if strings.Contains(stored.Variant, fusionSeparator) {
 			parsed = v.parseBiomarker(Biomarker{stored.Gene, "fusion"}, nil)

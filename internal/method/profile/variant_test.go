@@ -93,7 +93,7 @@ func TestInvalidBiomarkersAreRejected(t *testing.T) {
 func TestMatchedCriteria(t *testing.T) {
 	// Each value lists what the key matches besides itself: a variant, "-" for the gene alone, or "+" and a criterion of another gene.
 	for text, expected := range map[string]string{
-		"BRAF:V600E": "V600 -", "KRAS": "+RAS", "KRAS:wildtype": "", "ERBB2:negative": "", "ERBB2:low": "negative", "MSI:stable": "",
+		"BRAF:V600E": "V600 -", "KRAS": "+RAS", "KRAS:wildtype": "negative", "ERBB2:negative": "", "ERBB2:low": "negative", "MSI:stable": "",
 		"TP53:R213*": "truncating -", "TP53:R273H": "-", "APC:Y628fs": "truncating -", "VHL:X155_splice": "truncating -",
 		"ATM:T515_F516ins*": "truncating -", "ATM:*837Y": "-", "KIT:E746_A750del": "-", "KIT:W557_K558del": "exon11 -",
 		"EGFR:E746_A750del": "exon19del exon19 -", "EGFR:L747_P753delinsS": "exon19del exon19 -", "EGFR:L747P": "L747 exon19 -",

@@ -48,7 +48,7 @@ var tripleNegativePattern = regexp.MustCompile(`(?i)\btriple[- ]?(?:receptor[- ]
 // ParseDiagnosis is NormalizeCancerType for text that can also state findings,
 // as "TNBC", "HER2-positive breast cancer" and "NSCLC with EGFR L858R" do.
 func (v *Vocabulary) ParseDiagnosis(text string) (code string, findings []Biomarker, err error) {
-	if code, err = v.NormalizeCancerType(text); err == nil || len(text) > 2*maxTermLength {
+	if code, err = v.NormalizeCancerType(text); err == nil || len(text) > maxTermLength {
 		return code, nil, err
 	}
 	text = foldCharacters(text)

@@ -43,7 +43,7 @@ func (t Therapy) checkPrerequisites(p Profile) (isMet, isContradicted bool) {
 	}
 	for _, prerequisite := range t.Prerequisites {
 		for _, finding := range slices.Concat(p.Biomarkers, p.Context) {
-			isMet = isMet || finding.Matches(prerequisite)
+			isMet = isMet || t.isPrerequisite(finding)
 			isContradicted = isContradicted || (finding.Gene == prerequisite.Gene && finding.IsAlteration() != prerequisite.IsAlteration())
 		}
 	}
@@ -112,7 +112,7 @@ func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []
 	if resistance := t.getIndication().Resistance; len(resistance) > 0 {
 		findings := slices.Concat(p.Biomarkers, p.Context)
 		for _, finding := range findings {
-			if slices.ContainsFunc(resistance, finding.Matches) && t.isCandidate(p.CancerType, findings) && slices.Contains(removeImpliedFindings(findings), finding) {
+			if finding.matchesAny(resistance) && t.isCandidate(p.CancerType, findings) && slices.Contains(removeImpliedFindings(findings), finding) {
 				addWarning(WarningResistanceVariant, finding.Gene, "%s is a known cause of resistance to some or all %s drugs.", finding, t.Name)
 			}
 		}
@@ -133,6 +133,6 @@ func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []
 // isCandidate reports whether cancerType or findings give a reason to consider t, so that resistance to it matters.
 func (t Therapy) isCandidate(cancerType string, findings []Biomarker) bool {
 	indication := t.getIndication()
-	return slices.ContainsFunc(findings, t.isTarget) || matchesAny(findings, t.Prerequisites) ||
+	return slices.ContainsFunc(findings, t.isTarget) || slices.ContainsFunc(findings, t.isPrerequisite) ||
 		(BuiltinVocabulary().getTissue(cancerType) != "" && overlapsCancerTypes(cancerType, slices.Concat(indication.StandardIn, indication.CancerTypes)))
 }
