@@ -111,7 +111,7 @@ func normalizeCell(text string) string {
 	if mapping.IsMissingValue(text) {
 		return ""
 	}
-	text = norm.NFKC.String(text)
+	text = strings.TrimSuffix(norm.NFKC.String(text), ".")
 	if number, err := strconv.ParseFloat(text, 64); err == nil && !strings.ContainsAny(text, "iI") {
 		return strconv.FormatFloat(number, 'g', -1, 64)
 	}

@@ -47,6 +47,8 @@ func TestDateColumnsDecideTheEndpoints(t *testing.T) {
 		"death before the start":         {dayColumns, "10,,5,5,", "", ""},
 		"no death column":                {"start_day,last_contact_day", "0,400", "", "SS-"},
 		"no last contact column":         {"start_day,death_day", "0,100", "", "S--"},
+		"serial numbers":                 {dateColumns, "43831,44013,,2021-06-01,", "", "SFS"},
+		"accounting format":              {dayColumns, "(10),,,81,", "", "SS-"},
 		"placeholder death":              {dateColumns, "2020-01-01,,1900-01-01,2021-06-01,", "", "SSS"},
 		"placeholder last contact":       {dateColumns, "2020-01-01,,,9999-12-31,", "", "S--"},
 		"future last contact":            {dateColumns, "2020-01-01,,,2150-01-01,", "", "S--"},
@@ -68,7 +70,9 @@ func TestDateColumnsDecideTheEndpoints(t *testing.T) {
 	}
 }
 
-func TestAmbiguousDatesAreRefused(t *testing.T) {
+func TestUnusableDateColumnsAreRefused(t *testing.T) {
+	const deceased = "2020-01-01,,yes,2020-06-01,"
+	requireError(t, getRefusal(readCaseText(t, newDatedFile(dateColumns, deceased, deceased, deceased), "")), "death_date: 3 of 3 values")
 	requireError(t, getRefusal(readCaseText(t, newDatedFile(dateColumns, "01/02/2020,,,06/07/2021,"), "")), `"01/02/2020" is ambiguous`)
 	requireError(t, getRefusal(readCaseText(t, newDatedFile(dateColumns, "01/02/2020,13/02/2020,,06/13/2021,"), "")), "is ambiguous")
 	requireError(t, getRefusal(readCaseText(t, newDatedFile("start_day,last_contact_date", "0,2021-01-01"), "")), "expected last_contact_day")

@@ -36,7 +36,8 @@ type dateReader struct {
 	// provenOrders has each order under which alone some cell is a date.
 	provenOrders map[timeline.DateOrder]bool
 	// yearOnlyDeathDay is the "MM-DD" that stands for a death known only by year, or empty.
-	yearOnlyDeathDay string
+	yearOnlyDeathDay             string
+	cellCounts, unreadableCounts [dateCount]int
 }
 
 func newDateReader(columns columnSet, terms *mapping.Mapping) *dateReader {
@@ -65,6 +66,7 @@ func (d *dateReader) newCell(text string) *dateCell {
 		cell.monthFirst = cell.dayFirst
 		return cell
 	}
+	normalized = convertDateSerial(normalized, false)
 	cell.dayFirst, cell.monthFirst = timeline.ParseDate(normalized, timeline.DayFirst), timeline.ParseDate(normalized, timeline.MonthFirst)
 	if cell.dayFirst.IsKnown && !cell.monthFirst.IsKnown {
 		d.provenOrders[timeline.DayFirst] = true
@@ -77,6 +79,9 @@ func (d *dateReader) newCell(text string) *dateCell {
 var digitSeparatorRemover = strings.NewReplacer(",", "", " ", "", "'", "")
 
 func parseDayOffset(text string) timeline.Date {
+	if strings.HasSuffix(text, "-") || strings.HasPrefix(text, "(") && strings.HasSuffix(text, ")") {
+		text = "-" + strings.Trim(text, "()-") // the accounting formats of a negative number
+	}
 	match := dayOffsetPattern.FindStringSubmatch(strings.Replace(text, "−", "-", 1))
 	if match == nil {
 		return timeline.Date{}
@@ -132,8 +137,8 @@ type datedRow struct {
 	*tableRow
 	followUp timeline.FollowUp
 	end      timeline.Date
-	// isUnreadable is set if a cell that could hold an event is not understood.
-	isUnreadable bool
+	// isUnreadable marks the cells that are not understood. Unlike an empty cell, each may hide an event.
+	isUnreadable [dateCount]bool
 }
 
 // resolveDates validates the dates of row, and reports each one that it cannot use.
@@ -149,6 +154,7 @@ func (t *courseTable) resolveDates(row *tableRow) datedRow {
 		if cell == nil {
 			continue
 		}
+		t.dates.cellCounts[kind]++
 		date, isAmbiguous := t.dates.getDate(cell)
 		switch {
 		case isAmbiguous:
@@ -156,7 +162,8 @@ func (t *courseTable) resolveDates(row *tableRow) datedRow {
 				Hint:  fmt.Sprintf("%q or %q", timeline.DayFirst, timeline.MonthFirst),
 				Cause: fmt.Errorf("the date %q is ambiguous: the file does not show the order of day and month", cell.text)})
 		case !date.IsKnown:
-			resolved.isUnreadable = resolved.isUnreadable || kind != dateEnd
+			t.dates.unreadableCounts[kind]++
+			resolved.isUnreadable[kind] = true
 			t.addCellNote(row, t.dates.firstColumn+kind, t.dates.describeUnreadable(cell))
 		case t.dates.isCalendar() && t.result.isImplausible(date, dates[dateBirth]),
 			!t.dates.isCalendar() && (isPlaceholderOffset(date, dates[dateStart]) || date.IsBefore(dates[dateBirth])):
@@ -174,6 +181,17 @@ func (t *courseTable) resolveDates(row *tableRow) datedRow {
 	resolved.followUp = timeline.FollowUp{Start: dates[dateStart], NextTreatment: dates[dateNextTreatment],
 		Death: dates[dateDeath], LastContact: dates[dateLastContact], Report: dates[dateReport]}
 	return resolved
+}
+
+// checkUnreadableDates refuses a column with many unreadable dates. Leaving out the courses with a death, for example, would bias the rates.
+func (t *courseTable) checkUnreadableDates() {
+	const minCount, maxPercent = 3, 10
+	for kind, count := range t.dates.unreadableCounts[:dateEnd] {
+		if t.columns.hasDate(dateLastContact) && count >= minCount && count*100 > t.dates.cellCounts[kind]*maxPercent {
+			t.result.addError(t.locationPrefix+"column "+t.dates.getColumnName(kind),
+				fmt.Sprintf("%d of %d values are not readable, and leaving out their courses would bias the rates; the notes list them", count, t.dates.cellCounts[kind]))
+		}
+	}
 }
 
 func (d *dateReader) describeUnreadable(cell *dateCell) string {

@@ -41,6 +41,7 @@ func (t *courseTable) addCourses() error {
 			return err
 		}
 	}
+	t.checkUnreadableDates()
 	t.result.Courses = make([]cohort.Course, 0, len(t.rows))
 	for index := range t.rows {
 		switch row := &t.rows[index]; row.dropReason {
@@ -90,13 +91,15 @@ func (t *courseTable) completePatient(rows []datedRow) error {
 	}
 	// Some exports state the death and the last contact on one row of the patient only.
 	var death, lastContact timeline.Date
+	isDeathUnreadable := false
 	for index := range rows {
+		isDeathUnreadable = isDeathUnreadable || rows[index].isUnreadable[dateDeath]
 		death, lastContact = timeline.SelectEarlier(death, rows[index].followUp.Death), timeline.SelectLater(lastContact, rows[index].followUp.LastContact)
 	}
 	for index := range rows {
 		row := &rows[index]
 		row.followUp.Death, row.followUp.LastContact = cmp.Or(row.followUp.Death, death), cmp.Or(row.followUp.LastContact, lastContact)
-		if row.isUnreadable || !t.columns.hasDate(dateLastContact) {
+		if isDeathUnreadable || slices.Contains(row.isUnreadable[:dateEnd], true) || !t.columns.hasDate(dateLastContact) {
 			row.followUp = timeline.FollowUp{}
 		}
 		if row.dropReason == "" {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -16,9 +17,12 @@ import (
 const (
 	// maxWorkbookSize bounds a workbook before and after decompression, in bytes.
 	maxWorkbookSize = 1 << 30
-	// minDateSerial separates the serial numbers of dates from years typed as numbers.
-	minDateSerial = 10_000
+	// Serial numbers are read from 1982 to 2173. A smaller number can be a year, or a day count of SAS or R.
+	minDateSerial, maxDateSerial = 30_000, 99_999
 )
+
+// placeholderSerials holds the serial numbers of the dates that stand for no date.
+var placeholderSerials = map[string]string{"0": "1899-12-31", "1": "1900-01-01", "2": "1900-01-02", "25569": "1970-01-01", "401768": "2999-12-31", "2958465": "9999-12-31"}
 
 func isWorkbook(path string) bool { return getExtension(path) == ".xlsx" }
 
@@ -51,7 +55,11 @@ func readWorkbook(path string, files *inputFiles, terms *mapping.Mapping, result
 		if number <= header.headerRow {
 			return nil
 		}
-		convertDateSerials(cells, header, properties.Date1904 != nil && *properties.Date1904)
+		for _, position := range header.positions[firstDateColumn:] {
+			if position != absentColumn && position < len(cells) {
+				cells[position] = cmp.Or(placeholderSerials[cells[position]], convertDateSerial(cells[position], properties.Date1904 != nil && *properties.Date1904))
+			}
+		}
 		return header.addRow(number, cells, table)
 	})
 	if err != nil {
@@ -95,15 +103,11 @@ func visitSheetRows(workbook *excelize.File, sheet string, lastNumber int, visit
 	return errors.Join(err, rows.Error(), rows.Close())
 }
 
-// convertDateSerials rewrites the numbers in the date columns as ISO dates.
-func convertDateSerials(cells []string, header *layout, is1904 bool) {
-	for _, position := range header.positions[firstDateColumn:] {
-		if position == absentColumn || position >= len(cells) {
-			continue
-		}
-		if serial, err := strconv.ParseFloat(cells[position], 64); err == nil && serial >= minDateSerial {
-			day, _ := excelize.ExcelDateToTime(serial, is1904) // it fails only for a negative serial
-			cells[position] = day.Format(time.DateOnly)
-		}
+// convertDateSerial rewrites a spreadsheet's serial number as an ISO date, and returns other text unchanged.
+func convertDateSerial(text string, is1904 bool) string {
+	if serial, err := strconv.ParseFloat(text, 64); err == nil && serial >= minDateSerial && serial <= maxDateSerial {
+		day, _ := excelize.ExcelDateToTime(serial, is1904) // it fails only for a negative serial
+		return day.Format(time.DateOnly)
 	}
+	return text
 }

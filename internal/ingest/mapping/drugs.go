@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/drug"
 )
@@ -117,7 +119,7 @@ func listMappedDrugs(term Term, value string) (drugs []timeline.Drug) {
 }
 
 func newUnknownDrug(term Term) []timeline.Drug {
-	name := strings.ToLower(cmp.Or(term.Names...))
+	name := strings.ToLower(norm.NFKC.String(cmp.Or(term.Names...)))
 	if name == "" || len(name) > maxUnknownNameLength {
 		name = Other
 	}
