@@ -60,6 +60,9 @@ func newCellParser(terms *mapping.Mapping) *cellParser {
 		vocabulary: terms.Definition.Vocabulary,
 		parseDiagnosis: memoizeParser(func(text string) (diagnosisCell, error) {
 			cancerType, err := terms.ResolveDiagnosis(mapping.NewTerm(text))
+			if code, biomarkers, parseErr := terms.Definition.Vocabulary.ParseDiagnosis(text); err != nil && parseErr == nil {
+				return diagnosisCell{code, biomarkers}, nil
+			}
 			return diagnosisCell{cancerType: cancerType}, err
 		}),
 		parseStage:   memoizeParser(func(text string) (string, error) { return profile.NormalizeStage(normalizeCell(text)) }),

@@ -119,6 +119,11 @@ func TestOddCellsAreReportedAndDoNotStopTheFile(t *testing.T) {
 	}
 }
 
+func TestDiagnosisGivesItsImpliedFindings(t *testing.T) {
+	result, err := readCaseText(t, testHeader+"a,TNBC,III.,1,taxane,PR,TP53:R273H\n", "")
+	requireCourses(t, result, err, "a BREAST III/1 taxane true [ER:negative ERBB2:negative PR:negative TP53:R273H]")
+}
+
 func TestOneReadListsEveryError(t *testing.T) {
 	result, err := readCaseText(t, testHeader+"a,NOPE,IV,1,Drug A,-1,\nb,LUAD\nc,LUAD,IV,1,carboplatin + Drug B,1,\n", "outcomes.1 = 'PR'")
 	require.NoError(t, err)

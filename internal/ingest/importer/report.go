@@ -79,18 +79,24 @@ func NewReport(result *Result) *Report {
 	for _, therapy := range result.definition.Therapies {
 		report.Therapies = append(report.Therapies, TherapySummary{Therapy: therapy.Name})
 	}
-	patientIDs, biomarkerCounts := make(map[string]struct{}, result.PatientCount), map[profile.Biomarker]int{}
+	uncountedIDs, biomarkerCounts := map[string]bool{}, map[profile.Biomarker]int{}
 	for index := range result.Courses {
 		course := &result.Courses[index]
 		if therapyMask := result.resolveTherapies(course); therapyMask != 0 {
-			patientIDs[course.PatientID] = struct{}{}
 			report.addCourse(course, therapyMask, biomarkerCounts)
+		} else {
+			uncountedIDs[course.PatientID] = true
 		}
 		for _, name := range course.Drugs {
 			report.Drugs[name]++
 		}
 	}
-	report.PatientCount = len(patientIDs)
+	for index := range result.Courses {
+		if course := &result.Courses[index]; uncountedIDs[course.PatientID] && result.resolveTherapies(course) != 0 {
+			delete(uncountedIDs, course.PatientID)
+		}
+	}
+	report.PatientCount = result.PatientCount - len(uncountedIDs)
 	for biomarker, count := range biomarkerCounts {
 		report.Biomarkers[biomarker.String()] = count
 	}

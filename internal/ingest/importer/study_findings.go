@@ -94,9 +94,6 @@ func (s *study) addStatus(row studyRow, target *sample, gene string, position in
 	if mapping.IsMissingValue(text) {
 		return
 	}
-	if gene == "MSI" && slices.Contains([]string{"instable", "unstable", "msi", "msih", "msihigh"}, mapping.Fold(text)) {
-		text = "high"
-	}
 	if biomarker, err := s.normalizeBiomarker(gene + "\t" + text); err == nil && biomarker.Variant != "" {
 		target.biomarkers = append(target.biomarkers, biomarker)
 	} else {

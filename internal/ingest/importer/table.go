@@ -26,12 +26,14 @@ type courseTable struct {
 	columns        columnSet
 	defaults       [firstDayColumn]string
 	dates          *dateReader
-	rows           []tableRow
+	// courses holds the course of each row, and becomes Result.Courses without a copy.
+	rows    []tableRow
+	courses []cohort.Course
 }
 
 // tableRow is a parsed row. A dropped row still tells what the patient was given.
 type tableRow struct {
-	course     cohort.Course
+	course     *cohort.Course
 	dropReason string
 	// drugs is the whole regimen, or nil.
 	drugs *drugCell
@@ -43,7 +45,8 @@ type tableRow struct {
 
 func newCourseTable(locationPrefix string, columns columnSet, expectedRowCount int, terms *mapping.Mapping, result *Result) *courseTable {
 	t := &courseTable{cellParser: newCellParser(terms), terms: terms, result: result, locationPrefix: locationPrefix,
-		columns: columns, dates: newDateReader(columns, terms), rows: make([]tableRow, 0, expectedRowCount)}
+		columns: columns, dates: newDateReader(columns, terms), rows: make([]tableRow, 0, expectedRowCount),
+		courses: make([]cohort.Course, 0, expectedRowCount)}
 	for column := range t.defaults {
 		t.defaults[column] = terms.Defaults[mapping.ColumnNames[column]]
 	}
@@ -103,9 +106,9 @@ func (t *courseTable) addRecord(number int, fields *record, biomarkers []profile
 			return fmt.Errorf(`%s, column %s: the text is not UTF-8; save the file as "CSV UTF-8" or .xlsx`, t.getLocation(number), mapping.ColumnNames[column])
 		}
 	}
-	t.rows = append(t.rows, tableRow{number: int32(number)})
+	t.courses = append(t.courses, cohort.Course{Biomarkers: biomarkers})
+	t.rows = append(t.rows, tableRow{number: int32(number), course: &t.courses[len(t.rows)]})
 	row := &t.rows[len(t.rows)-1]
-	row.course.Biomarkers = biomarkers
 	if t.columns.hasDate(dateStart) {
 		row.dates = &dateCells{}
 		for kind, text := range fields[t.dates.firstColumn:][:dateCount] {
@@ -178,7 +181,7 @@ func (t *courseTable) parseTreatment(row *tableRow, fields *record) {
 
 // parseResults parses the fields that matter only for a course that is kept.
 func (t *courseTable) parseResults(row *tableRow, fields *record) {
-	course, therapyMask := &row.course, t.result.resolveTherapies(&row.course)
+	course, therapyMask := row.course, t.result.resolveTherapies(row.course)
 	var err error
 	if course.Stage, err = t.parseStage(fields[columnStage]); err != nil {
 		t.addCellNote(row, columnStage, fmt.Sprintf("%.64q is not a stage from I to IV; it is read as unknown", fields[columnStage]))

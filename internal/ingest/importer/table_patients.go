@@ -7,7 +7,6 @@ import (
 
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // maxPatientRowCount bounds the rows from which one patient's regimens are derived.
@@ -15,6 +14,9 @@ const maxPatientRowCount = 5_000
 
 // addCourses completes the rows of each patient, and adds them to the result in file order.
 func (t *courseTable) addCourses() error {
+	for index := range t.rows {
+		t.rows[index].course = &t.courses[index] // The slice may have moved as it grew.
+	}
 	firstIndexes, nextIndexes := t.linkPatientRows()
 	if t.columns.hasDate(dateStart) {
 		var deaths []*dateCell
@@ -42,11 +44,11 @@ func (t *courseTable) addCourses() error {
 		}
 	}
 	t.checkUnreadableDates()
-	t.result.Courses = make([]cohort.Course, 0, len(t.rows))
+	t.result.Courses = t.courses[:0]
 	for index := range t.rows {
 		switch row := &t.rows[index]; row.dropReason {
 		case "":
-			t.result.addCourse(&row.course, func() string { return t.getLocation(int(row.number)) })
+			t.result.addCourse(row.course, func() string { return t.getLocation(int(row.number)) })
 		case reasonInvalidRow: // It is in Result.Errors.
 		default:
 			t.result.addDropped(t.getLocation(int(row.number)), row.dropReason)
@@ -103,7 +105,7 @@ func (t *courseTable) completePatient(rows []datedRow) error {
 			row.followUp = timeline.FollowUp{}
 		}
 		if row.dropReason == "" {
-			row.dropReason = t.result.completeCourse(&row.course, row.followUp, t.dates.isCalendar())
+			row.dropReason = t.result.completeCourse(row.course, row.followUp, t.dates.isCalendar())
 		}
 	}
 	return nil
