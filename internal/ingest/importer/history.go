@@ -13,7 +13,7 @@ import (
 const maxHistoryLength = 100_000
 
 // cancerHistory is the dated record of one cancer of one patient, in any format.
-// Its calendar dates have passed Result.validateDate.
+// Its calendar dates are plausible or unknown.
 type cancerHistory struct {
 	patientID, cancerType string
 	// dropReason, if set, drops every course.

@@ -14,15 +14,6 @@ var (
 	aliveIndex           = profile.EndpointAlive.Index()
 )
 
-// validateDate returns the calendar date, or notes why it is unknown instead. birth can be unknown.
-func (r *Result) validateDate(location string, date, birth timeline.Date) timeline.Date {
-	if r.isImplausible(date, birth) {
-		r.addNote(location, reasonImplausibleDate)
-		return timeline.Date{}
-	}
-	return date
-}
-
 func (r *Result) isImplausible(date, birth timeline.Date) bool {
 	return date.IsKnown && !date.IsPlausible(birth, r.dates.GetLatestDay(r.today))
 }

@@ -16,26 +16,26 @@ func joinNames(drugs []Drug) string {
 
 func TestParseRegimenReadsExportedSpellings(t *testing.T) {
 	for text, expected := range map[string]string{
-		"osimertinib (TAGRISSO) tablet 80 mg":                "osimertinib",
-		"4 ML pembrolizumab 25 MG/ML Injection [Keytruda]":   "pembrolizumab",
-		"CARBOplatin AUC 5 + PEMEtrexed disodium 500 mg/m²":  "carboplatin+pemetrexed",
-		"CISplatin 75 mg in sodium chloride 0.9 % 500 mL IV": "cisplatin",
-		"fam-trastuzumab deruxtecan-nxki":                    "trastuzumab deruxtecan",
-		"Doxorubicin Hydrochloride Liposome":                 "liposomal doxorubicin",
-		"paclitaxel (Abraxane®)":                             "nab-paclitaxel",
-		"Keytruda™":                                          "pembrolizumab",
-		"Cabozantinib-S-Malate":                              "cabozantinib",
-		"Trifluridine and Tipiracil Hydrochloride":           "trifluridine-tipiracil",
-		"trifluridine/tipiracil + bevacizumab-awwb":          "trifluridine-tipiracil+bevacizumab",
-		"mFOLFOX-6 plus Avastin":                             "fluorouracil+leucovorin+oxaliplatin+bevacizumab",
-		"carboplatin-paclitaxel x6":                          "carboplatin+paclitaxel",
-		"5-FU/LV":                                            "fluorouracil+leucovorin",
-		"Capécitabine; gemcitabina, cisplatino":              "capecitabine+gemcitabine+cisplatin",
-		"abt-888-parp-inhibitor":                             "veliparib",
-		"AC-220":                                             "quizartinib",
-		"7+3":                                                "cytarabine+daunorubicin",
-		"CDK4/6 inhibitor":                                   "cdk4_6_inhibitor",
-		"":                                                   "",
+		"osimertinib (TAGRISSO) tablet 80 mg":                            "osimertinib",
+		"4 ML pembrolizumab 25 MG/ML Injection [Keytruda]":               "pembrolizumab",
+		"CARBOplatin AUC 5 + PEMEtrexed disodium 500 mg/m²":              "carboplatin+pemetrexed",
+		"CISplatin 75 mg in sodium chloride 0.9 % 500 mL chemo infusion": "cisplatin",
+		"fam-trastuzumab deruxtecan-nxki":                                "trastuzumab deruxtecan",
+		"Doxorubicin Hydrochloride Liposome":                             "liposomal doxorubicin",
+		"paclitaxel (Abraxane®)":                                         "nab-paclitaxel",
+		"Keytruda™":                                                      "pembrolizumab",
+		"Cabozantinib-S-Malate":                                          "cabozantinib",
+		"Trifluridine and Tipiracil Hydrochloride":                       "trifluridine-tipiracil",
+		"trifluridine/tipiracil + bevacizumab-awwb":                      "trifluridine-tipiracil+bevacizumab",
+		"mFOLFOX-6 plus Avastin":                                         "fluorouracil+leucovorin+oxaliplatin+bevacizumab",
+		"carboplatin-paclitaxel x6":                                      "carboplatin+paclitaxel",
+		"5-FU/LV":                                                        "fluorouracil+leucovorin",
+		"Capécitabine; gemcitabina, cisplatino":                          "capecitabine+gemcitabine+cisplatin",
+		"abt-888-parp-inhibitor":                                         "veliparib",
+		"AC-220":                                                         "quizartinib",
+		"7+3":                                                            "cytarabine+daunorubicin",
+		"CDK4/6 inhibitor":                                               "cdk4_6_inhibitor",
+		"":                                                               "",
 	} {
 		if drugs, unknownNames := ParseRegimen(text); joinNames(drugs) != expected || unknownNames != nil {
 			t.Errorf("ParseRegimen(%q) = %v, %q, expected %s", text, drugs, unknownNames, expected)
@@ -47,7 +47,7 @@ func TestParseRegimenTakesNoDrugFromUncertainItem(t *testing.T) {
 	for text, expected := range map[string]string{
 		"bevacizumab or placebo": "", "nivolumab/placebo": "", "no cisplatin": "", "platinum-free": "", "cisplatin?": "",
 		"fluorouracil 5% cream": "", "bevacizumab intravitreal": "", "trastuzumab botidotin": "", "TC": "", "AC-0010": "",
-		"IL-12": "", "73": "", "chemo": "", "80 mg": "", "alfatinib": "",
+		"IL-12": "", "73": "", "chemo + Keytruda": "pembrolizumab", "80 mg": "", "alfatinib": "",
 		"capecitabine +/- bevacizumab": "capecitabine", "carboplatin+study drug": "carboplatin",
 	} {
 		if drugs, unknownNames := ParseRegimen(text); joinNames(drugs) != expected || len(unknownNames) != 1 {

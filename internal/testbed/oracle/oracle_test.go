@@ -69,8 +69,8 @@ f,LUAD,,1,,gemcitabine,CR,0,,,900,
 
 func TestReadCasesNamesTheInvalidRowOrColumn(t *testing.T) {
 	for input, expected := range map[string]string{
-		"patient_id\n":                       `"cancer_type"`,
-		header + "a,LUAD,IV,1,aspirin,PR,\n": "row 2",
+		"patient_id\n":                         `"cancer_type"`,
+		header + "a,LUAD,IV,1,aspirin,PR,\n":   "row 2",
 		header + "a,LUAD,VII,1,platinum,PR,\n": "row 2",
 	} {
 		if _, err := ReadCases(strings.NewReader(input), profile.DefaultDefinition(), nil); err == nil || !strings.Contains(err.Error(), expected) {
