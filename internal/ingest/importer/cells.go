@@ -59,11 +59,8 @@ func newCellParser(terms *mapping.Mapping) *cellParser {
 	p := &cellParser{
 		vocabulary: terms.Definition.Vocabulary,
 		parseDiagnosis: memoizeParser(func(text string) (diagnosisCell, error) {
-			cancerType, err := terms.ResolveDiagnosis(mapping.NewTerm(text))
-			if code, biomarkers, parseErr := terms.Definition.Vocabulary.ParseDiagnosis(text); err != nil && parseErr == nil {
-				return diagnosisCell{code, biomarkers}, nil
-			}
-			return diagnosisCell{cancerType: cancerType}, err
+			cancerType, biomarkers, err := terms.ParseDiagnosis(mapping.NewTerm(text))
+			return diagnosisCell{cancerType, biomarkers}, err
 		}),
 		parseStage:   memoizeParser(func(text string) (string, error) { return profile.NormalizeStage(normalizeCell(text)) }),
 		parseLine:    memoizeParser(func(text string) (int, error) { return profile.NormalizeLine(normalizeCell(text)) }),

@@ -101,7 +101,7 @@ func (m *Mapping) ParseDiagnosis(term Term) (cancerType string, findings []profi
 	cancerType, err = m.ResolveDiagnosis(term)
 	for _, name := range term.Names {
 		if code, stated, parseErr := m.Definition.Vocabulary.ParseDiagnosis(name); parseErr == nil && (err != nil || len(stated) > 0) {
-			return cmp.Or(cancerType, code), stated, nil
+			return cmp.Or(cancerType, code), stated, nil //nolint:nilerr // ResolveDiagnosis rejects a name that states findings.
 		}
 	}
 	return cancerType, nil, err
