@@ -52,6 +52,12 @@ var threeDigits = func() (digits [1000]uint32) {
 // shortText holds up to 7 bytes and then their number, so that appending it takes one store and no branch on its length.
 type shortText uint64
 
+func newShortText(text string) shortText {
+	var word [8]byte
+	word[7] = byte(copy(word[:7], text))
+	return shortText(binary.LittleEndian.Uint64(word[:]))
+}
+
 // appendTo can overwrite the capacity of buffer beyond the length that it returns.
 func (t shortText) appendTo(buffer []byte) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, uint64(t))[:len(buffer)+int(t>>56)]
@@ -59,9 +65,7 @@ func (t shortText) appendTo(buffer []byte) []byte {
 
 var smallNumbers = func() (texts [1025]shortText) {
 	for value := range texts {
-		var word [8]byte
-		word[7] = byte(copy(word[:], strconv.Itoa(value)))
-		texts[value] = shortText(binary.LittleEndian.Uint64(word[:]))
+		texts[value] = newShortText(strconv.Itoa(value))
 	}
 	return texts
 }()

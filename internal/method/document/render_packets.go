@@ -1,7 +1,10 @@
 package document
 
 import (
+	"encoding/binary"
 	"encoding/hex"
+	"slices"
+	"strconv"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/pooling"
@@ -70,15 +73,32 @@ func (q *Query) appendPacket(buffer []byte, packet *evidence.Packet) []byte {
 	return append(buffer, ']', '}')
 }
 
+// minTabulatedCount is the count of countTexts[0].
+const minTabulatedCount = -512
+
+// countTexts holds the usual counts, each with a comma.
+var countTexts = func() (texts [2048]shortText) {
+	for index := range texts {
+		texts[index] = newShortText(strconv.Itoa(minTabulatedCount+index) + ",")
+	}
+	return texts
+}()
+
+// appendCounts reserves the space once, because counts are most of a packets document.
 func appendCounts(buffer []byte, counts []int32) []byte {
+	length := len(buffer)
+	buffer = slices.Grow(buffer, len("-2147483648,")*len(counts))
+	buffer = buffer[:cap(buffer)]
 	for _, count := range counts {
-		if uint32(count) < uint32(len(smallNumbers)) {
-			buffer = append(smallNumbers[count].appendTo(buffer), ',')
+		if index := uint32(count - minTabulatedCount); index < uint32(len(countTexts)) {
+			text := uint64(countTexts[index])
+			binary.LittleEndian.PutUint64(buffer[length:length+8], text)
+			length += int(text >> 56)
 		} else {
-			buffer = append(AppendInt(buffer, count), ',')
+			length = len(append(AppendInt(buffer[:length], count), ','))
 		}
 	}
-	return buffer[:len(buffer)-min(len(counts), 1)]
+	return buffer[:length-min(len(counts), 1)]
 }
 
 // formatStandardError returns the text after the leading 0: a standard error is below 1.

@@ -30,8 +30,9 @@ func ReadPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
 	}
 	counts = counts[2*therapyCount:]
 	mask := packet.ComputeTherapyMask()
+	var packed packedValues
 	for index := range 3 {
-		if err := readColumn(reader, counts[index*therapyCount:], mask); err != nil {
+		if err := readColumn(reader, counts[index*therapyCount:], mask, &packed); err != nil {
 			return err
 		}
 	}
@@ -50,52 +51,53 @@ func (p *Packet) ComputeTherapyMask() (mask uint64) {
 	return mask
 }
 
-func encodeZigzag(value int32) uint64 { return uint64(uint32(value<<1 ^ value>>31)) }
-
+// appendColumn relies on Validate: a therapy outside mask has the value 0.
 func appendColumn(buffer []byte, column []int32, mask uint64) []byte {
-	var union uint64
-	for _, value := range column {
-		union |= encodeZigzag(value)
+	var values [profile.MaxTherapyCount]uint32
+	var union uint32
+	valueCount := 0
+	for ; mask != 0 && len(column) > 0; mask &= mask - 1 {
+		value := column[bits.TrailingZeros64(mask)]
+		zigzag := uint32(value<<1 ^ value>>31)
+		values[valueCount], union = zigzag, union|zigzag
+		valueCount++
 	}
-	writer := bitWriter{width: uint(bits.Len64(union))}
-	buffer = append(buffer, byte(writer.width))
-	for ; union != 0 && mask != 0; mask &= mask - 1 {
-		buffer = writer.appendValue(buffer, encodeZigzag(column[bits.TrailingZeros64(mask)]))
-	}
-	return writer.appendRemainder(buffer)
+	width := uint(bits.Len32(union))
+	return appendPacked(append(buffer, byte(width)), values[:valueCount], width)
 }
 
-func readColumn(reader *varint.Reader, column []int32, mask uint64) error {
+func readColumn(reader *varint.Reader, column []int32, mask uint64, packed *packedValues) error {
 	width := reader.ReadUint()
 	if width > maxCountWidth {
 		return fmt.Errorf("packet has a column of %d bits", width)
 	}
-	// The padding lets every value be read with one load.
-	var packed [profile.MaxTherapyCount*maxCountWidth/8 + wordBytes]byte
 	copy(packed[:], reader.ReadFixed((width*uint64(bits.OnesCount64(mask))+7)/8))
-	for bitOffset := uint64(0); width != 0 && mask != 0; mask, bitOffset = mask&(mask-1), bitOffset+width {
-		zigzag := unpackValue(packed[:], bitOffset, width)
+	for bitOffset := uint64(0); mask != 0; mask, bitOffset = mask&(mask-1), bitOffset+width {
+		zigzag := packed.getValue(bitOffset, width)
 		column[bits.TrailingZeros64(mask)] = int32(zigzag>>1) ^ -int32(zigzag&1)
 	}
 	return nil
 }
 
-// bitWriter packs values of one width from the low bit up.
-type bitWriter struct {
-	pending                uint64
-	width, pendingBitCount uint
+// appendPacked packs values of one width from the low bit up.
+func appendPacked(buffer []byte, values []uint32, width uint) []byte {
+	var pending uint64
+	var bitCount uint
+	for _, value := range values {
+		pending |= uint64(value) << (bitCount & 31)
+		if bitCount += width; bitCount >= 32 {
+			buffer, pending, bitCount = binary.LittleEndian.AppendUint32(buffer, uint32(pending)), pending>>32, bitCount-32
+		}
+	}
+	return binary.LittleEndian.AppendUint32(buffer, uint32(pending))[:len(buffer)+int(bitCount+7)/8]
 }
 
-func (w *bitWriter) appendValue(buffer []byte, value uint64) []byte {
-	pending, bitCount := w.pending|value<<(w.pendingBitCount&7), w.pendingBitCount+w.width
-	w.pending, w.pendingBitCount = pending>>(bitCount&56), bitCount%8
-	return binary.LittleEndian.AppendUint64(buffer, pending)[:len(buffer)+int(bitCount/8)]
-}
+const maxPackedBytes = 2 * profile.MaxTherapyCount * maxCountWidth / 8
 
-func (w *bitWriter) appendRemainder(buffer []byte) []byte {
-	return append(buffer, byte(w.pending))[:len(buffer)+int(w.pendingBitCount+7)/8]
-}
+// packedValues holds what appendPacked wrote. The padding lets every value be read with one load and no bounds check.
+type packedValues [maxPackedBytes + wordBytes]byte
 
-func unpackValue(packed []byte, bitOffset, width uint64) uint32 {
-	return uint32(binary.LittleEndian.Uint64(packed[bitOffset/8:]) >> (bitOffset % 8) & (1<<width - 1))
+func (p *packedValues) getValue(bitOffset, width uint64) uint32 {
+	start := bitOffset / 8 % maxPackedBytes
+	return uint32(binary.LittleEndian.Uint64(p[start:start+wordBytes]) >> (bitOffset % 8) & (1<<(width&63) - 1))
 }

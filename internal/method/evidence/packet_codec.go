@@ -50,13 +50,13 @@ func AppendOutcomes(buffer []byte, packet *Packet) []byte {
 	}
 	buffer = binary.AppendUvarint(buffer, mask)
 
-	writer := bitWriter{width: width}
-	for ; mask != 0; mask &= mask - 1 {
+	var values [2 * profile.MaxTherapyCount]uint32
+	valueCount := 0
+	for ; mask != 0; mask, valueCount = mask&(mask-1), valueCount+2 {
 		therapy := bits.TrailingZeros64(mask)
-		buffer = writer.appendValue(buffer, uint64(uint32(responders[therapy]-bias)))
-		buffer = writer.appendValue(buffer, uint64(uint32(nonResponders[therapy]-bias)))
+		values[valueCount], values[valueCount+1] = uint32(responders[therapy]-bias), uint32(nonResponders[therapy]-bias)
 	}
-	return writer.appendRemainder(buffer)
+	return appendPacked(buffer, values[:valueCount], width)
 }
 
 // readPacketHeader reads up to the mask.
@@ -80,11 +80,10 @@ func ReadOutcomes(reader *varint.Reader, packet *Packet, counts []int32) error {
 	if width > maxCountWidth || mask>>therapyCount != 0 {
 		return fmt.Errorf("packet has counts of %d bits or beyond therapy %d", width, therapyCount)
 	}
-	// The padding lets every count be read with one load.
-	var packed [2*profile.MaxTherapyCount*maxCountWidth/8 + wordBytes]byte
+	var packed packedValues
 	copy(packed[:], reader.ReadFixed((2*width*uint64(bits.OnesCount64(mask))+7)/8))
 	unpackCount := func(bitOffset uint64) int32 {
-		return bias + int32(unpackValue(packed[:], bitOffset, width))
+		return bias + int32(packed.getValue(bitOffset, width))
 	}
 	responders, nonResponders := counts[:therapyCount:therapyCount], counts[therapyCount:]
 	for bitOffset := uint64(0); mask != 0; mask, bitOffset = mask&(mask-1), bitOffset+2*width {
