@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-packages=(./internal/method/pooling ./internal/method/answer)
+packages=(./internal/method/pooling ./internal/method/document ./internal/method/version1 ./internal/method/answer)
 tests='Frozen|TestSavedRecordsStayReadable'
 
 for target in "GOARCH=amd64 GOAMD64=v3" "GOARCH=arm64 GOARM64=v8.0"; do
@@ -41,8 +41,8 @@ if python3 -c 'import sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null; th
   go run ./cmd/oncopool evaluate --write-documents "$documents"
   python3 tools/verify_answer.py "$documents"
 
-  sed 's/"enrolled":/&1/' "$documents/0003.answer.json" >"$documents/altered.json"
-  if python3 tools/verify_answer.py "$documents/altered.json" "$documents/0003.packets.json" >/dev/null 2>&1; then
+  sed 's/"enrolled":/&1/' "$documents/v2-0003.answer.json" >"$documents/altered.json"
+  if python3 tools/verify_answer.py "$documents/altered.json" "$documents/v2-0003.packets.json" >/dev/null 2>&1; then
     echo "tools/verify_answer.py accepted an answer with an altered enrolled count" >&2
     exit 1
   fi

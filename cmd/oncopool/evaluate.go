@@ -49,6 +49,6 @@ func init() {
 	flags.IntVar(&options.SiteCount, "sites", 400, "sites of the simulated network")
 	flags.IntVar(&options.MaxCaseCount, "max-cases", synth.DefaultMaxCaseCount, "patients at its largest site")
 	flags.StringVar(&referenceDirectory, "reference", "", "`directory` with reference.csv and real data sets to compare with")
-	flags.StringVar(&documentDirectory, "write-documents", "", "instead of the studies, write 1,000 varied answers with their packets to `directory`")
+	flags.StringVar(&documentDirectory, "write-documents", "", "instead of the studies, write 1,000 varied answers of each method version with their packets to `directory`")
 	rootCommand.AddCommand(command)
 }

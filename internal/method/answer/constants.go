@@ -21,18 +21,19 @@ const (
 	// minOffTargetPercent is the share of the courses from which an off-target therapy is ranked.
 	minOffTargetPercent = 20
 	// A therapy is a minority below rareCount courses, if the most used one has over minorityRatio times as many.
-	minorityRatio = 5
+	minorityRatio = 8
 	// minMinorityCourses is one of the three grounds for ranking a minority; see isMinorityRankable.
 	minMinorityCourses = 20
 	// Evidence is sparse below rareCount effective courses and rareSiteCount sites.
 	rareCount     = 100
 	rareSiteCount = 10
-	// minDeviation is the floor of a contrast's standard deviation. It allows for unrecorded confounding.
-	minDeviation = 0.04
+	// Unrecorded confounding can explain an advantage below minDifference, and make one below minClearDifference unclear.
+	minDifference      = 0.04
+	minClearDifference = 0.1
 	// The advantages, in standard deviations, that give a suggestion, end a tie and are clear.
 	benefitZ = 0.75
 	tieZ     = 1
-	clearZ   = 2.5
+	clearZ   = 3
 	// missingZ is the shift, in its own standard deviations, that missing patients may cause.
 	missingZ = 3
 	// Sites disagree beyond disagreementZ standard deviations of chance, and a deviation between them of minDisagreement.
@@ -64,7 +65,8 @@ var methodJSON = document.FormatMethod(MethodVersion, []document.Constant{
 	{Name: "min_minority_courses", Value: minMinorityCourses},
 	{Name: "rare_count", Value: rareCount},
 	{Name: "rare_site_count", Value: rareSiteCount},
-	{Name: "min_deviation", Value: minDeviation},
+	{Name: "min_difference", Value: minDifference},
+	{Name: "min_clear_difference", Value: minClearDifference},
 	{Name: "benefit_z", Value: benefitZ},
 	{Name: "tie_z", Value: tieZ},
 	{Name: "clear_z", Value: clearZ},

@@ -95,7 +95,7 @@ func (d *Decision) setRows(r *ranking, leader int, therapies []string) {
 	for rank := 1; rank < rankedCount && d.Separation != SeparationClear; rank++ {
 		row := &d.Ranking[rank]
 		variance := variances[leader] + variances[slices.Index(therapies, row.Therapy)]
-		if isAhead(pooling.Contrast{Difference: document.RoundToMillionths(d.Ranking[0].ResponseRate - row.ResponseRate), Deviation: math.Sqrt(variance)}, tieZ, 0) {
+		if isAhead(pooling.Contrast{Difference: document.RoundToMillionths(d.Ranking[0].ResponseRate - row.ResponseRate), Deviation: math.Sqrt(variance)}, tieZ, minDifference, 0) {
 			break
 		}
 		row.IsTiedWithLeader = true

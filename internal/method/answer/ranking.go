@@ -77,20 +77,16 @@ func (r *ranking) isMinorityRankable(therapy int, courseCount, margin float64) b
 	if isTargeted == hasCourses {
 		return isTargeted
 	}
-	return isAhead(r.compareTherapies(therapy, r.mostUsed), clearZ, margin)
+	return isAhead(r.compareTherapies(therapy, r.mostUsed), clearZ, minClearDifference, margin)
 }
 
 func (r *ranking) compareTherapies(therapy, rival int) pooling.Contrast {
 	return r.fit.ComputeContrast(therapy, 1<<rival)
 }
 
-// isAhead reports whether contrast is at least z standard deviations, each at least minDeviation.
-func isAhead(contrast pooling.Contrast, z, margin float64) bool {
-	return shiftDifference(contrast, margin) >= z*max(contrast.Deviation, minDeviation)
-}
-
-func shiftDifference(contrast pooling.Contrast, margin float64) float64 {
-	return contrast.Difference + float64(margin*contrast.Deviation)
+// isAhead reports whether contrast is at least z standard deviations, and at least floor.
+func isAhead(contrast pooling.Contrast, z, floor, margin float64) bool {
+	return contrast.Difference+float64(margin*contrast.Deviation) >= max(z*contrast.Deviation, floor)
 }
 
 // compareWithOtherCandidates returns false if there is no other candidate.
@@ -102,7 +98,7 @@ func (r *ranking) compareWithOtherCandidates(therapy int) (pooling.Contrast, boo
 // hasBenefit reports whether therapy stands out from the other candidates.
 func (r *ranking) hasBenefit(therapy int, margin float64) bool {
 	contrast, hasOthers := r.compareWithOtherCandidates(therapy)
-	return hasOthers && shiftDifference(contrast, margin) >= max(benefitZ*contrast.Deviation, minDeviation)
+	return hasOthers && isAhead(contrast, benefitZ, minDifference, margin)
 }
 
 // checkAgreement reports whether sites disagree strongly about the best therapy's advantage,
@@ -122,7 +118,7 @@ func (r *ranking) checkLead() (isFarAhead, isStratified bool) {
 	for rival := range r.standings {
 		if rival != r.best && (r.shown & r.candidates).Contains(rival) {
 			contrast := r.compareTherapies(r.best, rival)
-			isFarAhead = isFarAhead && isAhead(contrast, clearZ, 0)
+			isFarAhead = isFarAhead && isAhead(contrast, clearZ, minClearDifference, 0)
 			isStratified = isStratified && (contrast.IsStratified || !r.ranked.Contains(rival))
 		}
 	}

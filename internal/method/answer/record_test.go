@@ -163,7 +163,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 			answerJSON, _ := answergen.DrawVersion1Documents(1, index, 0)
 			return answerJSON
 		},
-		"619e9d110d04075e4f868d00e8ce76ced7ad443a95a37cd310c40048442b6df5": func(index int) []byte { return answergen.DrawRecord(1, index).AnswerJSON() },
+		"c3e40ed338d2d2de89fe8bc05d5c2a0fc57016af6a0576ce27a850db733f223d": func(index int) []byte { return answergen.DrawRecord(1, index).AnswerJSON() },
 	} {
 		hash := sha256.New()
 		for index := range 1000 {

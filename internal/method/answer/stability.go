@@ -16,7 +16,7 @@ func (r *ranking) couldChange(leader int, c *coverage, absent siteGroup) bool {
 	}
 	for therapy := range r.standings {
 		if therapy != leader && r.isRanked(therapy, margin) &&
-			(!isBestSecure || isAhead(r.compareTherapies(therapy, r.best), 0, margin)) && r.hasBenefit(therapy, margin) {
+			(!isBestSecure || isAhead(r.compareTherapies(therapy, r.best), 0, 0, margin)) && r.hasBenefit(therapy, margin) {
 			return true
 		}
 	}
