@@ -25,7 +25,7 @@ var histoneCodons = newWordSet("K27 G34 K36")
 // equivalentChanges maps a DNA change, or a change in a traditional notation, to its canonical variant.
 var equivalentChanges = map[Biomarker]string{
 	{"TERT", "C228T"}: "promoter", {"TERT", "C250T"}: "promoter", {"TERT", "C228A"}: "promoter", {"TERT", "C228"}: "promoter", {"TERT", "C250"}: "promoter",
-	{"MYD88", "L252P"}: "L265P", {"MYD88", "L273P"}: "L265P",
+	{"BRAF", "T1799A"}: "V600E", {"MYD88", "L252P"}: "L265P", {"MYD88", "L273P"}: "L265P",
 	{"BRAF", "1799T>A"}: "V600E", {"EGFR", "2573T>G"}: "L858R", {"EGFR", "2369C>T"}: "T790M", {"JAK2", "1849G>T"}: "V617F", {"IDH1", "395G>A"}: "R132H",
 	{"EGFR", "2235_2249DEL"}: "E746_A750del", {"EGFR", "2236_2250DEL"}: "E746_A750del",
 	{"KRAS", "34G>T"}: "G12C", {"KRAS", "35G>A"}: "G12D", {"KRAS", "35G>T"}: "G12V", {"KRAS", "38G>A"}: "G13D",

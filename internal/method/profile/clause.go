@@ -165,6 +165,8 @@ func interpretClasses(gene string, tokens []token) (reading, *FieldError) {
 	case phrase == "loss" && containsValue(tokens, classToken, "deletion") && containsValue(tokens, classToken, "mutation", "submutation"),
 		phrase == "insertion", phrase == "" && containsValue(tokens, classToken, "mutation", "submutation"):
 		return newReading(gene, getMutationVariant(gene))
+	case phrase == "" && lossStainedGenes[gene] && !isStained(tokens) && !hasSubject(tokens) && containsValue(tokens, resultToken, "detected"):
+		return reading{}, newFieldError("variant", []string{"proficient", "mutation"}, "a present %s can be a retained protein or a mutation", gene)
 	case phrase == "expression", phrase == "high" && gene == "ERBB2", phrase == "" && isPositive && !hasSubject(tokens) && !containsKind(tokens, pathogenicToken):
 		return interpretPositiveResult(gene, tokens)
 	case phrase == "" && isBare(tokens) && containsKind(tokens, labelToken, prepositionToken):

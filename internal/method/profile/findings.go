@@ -65,6 +65,9 @@ func (v *Vocabulary) ParseFindings(text string, isKnownGene func(string) bool) P
 			parser.parseStatement(statement)
 		}
 	}
+	if parser.emptyHeading != "" {
+		parser.addError(parser.emptyHeading, newFieldError("gene", nil, "no finding follows the heading %s", quoteTerm(parser.emptyHeading)))
+	}
 	return parser.parsed
 }
 
@@ -77,9 +80,13 @@ type textParser struct {
 	heading []token
 	// isHeadingUncertain is true if the scope of heading can have ended, as after "Negative: EGFR".
 	isHeadingUncertain bool
-	// previous is the last statement if it named an alteration without a result, and previousCount the number of its findings.
-	previous      string
-	previousCount int
+	emptyHeading       string // the last statement if it was a heading
+	// isInGeneList is true after text that can introduce a list of genes that are not altered, such as "Genes tested:".
+	isInGeneList bool
+	// previous is the last statement if it named an alteration, and previousCount the number of its findings.
+	previous          string
+	previousHasResult bool
+	previousCount     int
 }
 
 func (p *textParser) addError(statement string, err *FieldError) {
@@ -89,16 +96,18 @@ func (p *textParser) addError(statement string, err *FieldError) {
 
 func (p *textParser) parseStatement(statement string) {
 	previous := p.previous
-	p.previous = ""
+	p.previous, p.emptyHeading = "", ""
 	input := SplitBiomarker(statement)
-	if symbol := p.vocabulary.geneSpellings[input.Gene]; symbol != "" && p.heading == nil && isCanonicalVariant(symbol, input.Variant) {
+	if symbol := p.vocabulary.geneSpellings[input.Gene]; symbol != "" && p.heading == nil && !p.isInGeneList && isCanonicalVariant(symbol, input.Variant) {
 		p.addFindings(statement, []Biomarker{{symbol, input.Variant}}, markerVariants[symbol] != nil && input.Variant != "")
 		return
 	}
 	tokens, err := p.tokenizeStatement(statement, input)
 	if err != nil {
 		p.addError(statement, err)
-		if !containsKind(tokens, geneToken, pairToken) && (strings.HasSuffix(statement, ":") || deniesAlteration(tokens)) {
+		hasGene := containsKind(tokens, geneToken, pairToken)
+		p.isInGeneList = p.isInGeneList || !hasGene && strings.Contains(statement, " ")
+		if !hasGene && (strings.HasSuffix(statement, ":") || deniesAlteration(tokens)) {
 			p.heading, p.isHeadingUncertain = []token{{kind: negatorToken}}, true // an unread heading can deny what follows
 		}
 		return
@@ -118,6 +127,10 @@ func (p *textParser) parseStatement(statement string) {
 		tokens = slices.Concat(p.heading, tokens)
 	}
 	findings, nonAlterations, err := interpretStatement(statement, tokens)
+	if p.isInGeneList = p.isInGeneList || containsKind(tokens[:geneIndex], labelToken); p.isInGeneList && isBare(tokens) &&
+		slices.ContainsFunc(findings, func(b Biomarker) bool { return !strings.Contains(b.Variant, fusionSeparator) }) {
+		err = newScopeError(tokens[geneIndex].value)
+	}
 	if err != nil {
 		p.addError(statement, err)
 		return
@@ -128,8 +141,8 @@ func (p *textParser) parseStatement(statement string) {
 
 func (p *textParser) addFindings(statement string, findings []Biomarker, hasOwnResult bool) {
 	p.parsed.Findings = append(p.parsed.Findings, findings...)
-	if !hasOwnResult && slices.ContainsFunc(findings, Biomarker.IsAlteration) {
-		p.previous, p.previousCount = statement, len(findings)
+	if slices.ContainsFunc(findings, Biomarker.IsAlteration) {
+		p.previous, p.previousCount, p.previousHasResult = statement, len(findings), hasOwnResult
 	}
 }
 
@@ -172,6 +185,7 @@ func (p *textParser) parseStatementWithoutGene(statement string, tokens []token,
 		return
 	case strings.HasSuffix(statement, ":") && !hasSpecificSubject(tokens):
 		p.setHeading(tokens, false)
+		p.isInGeneList, p.emptyHeading = isBare(tokens), statement
 		return
 	case !deniesAlteration(tokens) || hasSpecificSubject(tokens):
 		p.addError(statement, newFieldError("gene", nil, "%s names no gene; expected GENE:variant", quoteTerm(statement)))
@@ -183,58 +197,12 @@ func (p *textParser) parseStatementWithoutGene(statement string, tokens []token,
 	}
 	p.parsed.NonAlterations = append(p.parsed.NonAlterations, NonAlteration{statement, reason})
 	// Without a colon, the statement can be the result of the previous one or the heading of the next ones.
-	if last := len(p.parsed.Findings) - 1; previous != "" && (reason != ReasonFailed || p.parsed.Findings[last].Variant == "") {
+	last, isClassification := len(p.parsed.Findings)-1, reason != ReasonFailed && reason != ReasonAbsent
+	if previous != "" && (isClassification || !p.previousHasResult && (reason == ReasonAbsent || p.parsed.Findings[last].Variant == "")) {
 		p.addError(previous, newScopeError(p.parsed.Findings[last].Gene))
 		p.parsed.Findings = p.parsed.Findings[:last+1-p.previousCount]
 	}
 	if reason != ReasonFailed {
 		p.setHeading(tokens, true)
 	}
-}
-
-// interpretStatement returns the meaning of tokens that name a gene. One error rejects the whole
-// statement, because the part that was not understood can change the meaning of the rest.
-func interpretStatement(statement string, tokens []token) (findings []Biomarker, nonAlterations []NonAlteration, err *FieldError) {
-	clauses, err := parseClauses(slices.Clone(tokens))
-	if err != nil {
-		return nil, nil, err
-	}
-	for index, next := range clauses {
-		result, err := interpretClause(next.gene, slices.Concat(next.prefix, next.tokens))
-		if err != nil {
-			return nil, nil, err
-		}
-		if result.reason != "" {
-			text := statement
-			if len(clauses) > 1 {
-				text = next.gene + " in " + statement
-			}
-			nonAlterations = append(nonAlterations, NonAlteration{text, result.reason})
-			continue
-		}
-		if finding := result.findings[0]; len(findings) > 0 && finding.IsAlteration() && isAlternative(clauses[index-1], next, finding) {
-			family := Biomarker{familyByGene[finding.Gene], finding.Variant}
-			if previous := findings[len(findings)-1]; previous.Gene == finding.Gene || previous.Variant != finding.Variant || !previous.Matches(family) {
-				return nil, nil, newFieldError("variant", nil, "%s gives alternatives; state the finding that the tumor has", quoteTerm(statement))
-			}
-			findings = append(slices.DeleteFunc(findings, func(b Biomarker) bool { return b.Variant == family.Variant && b.Matches(family) }), family)
-			continue
-		}
-		findings = append(findings, result.findings...)
-	}
-	for _, finding := range findings {
-		if finding.IsAlteration() && slices.Contains(findings, Biomarker{finding.Gene, "wildtype"}) {
-			_, err := newConflictError(finding.Gene)
-			return nil, nil, err
-		}
-	}
-	return removeImpliedFindings(findings), nonAlterations, nil
-}
-
-// isAlternative reports whether a tumor has the alteration of previous or of next, as in "KRAS/NRAS mutant", and not both.
-func isAlternative(previous, next clause, finding Biomarker) bool {
-	if next.joiner != "slash" || markerVariants[finding.Gene] != nil || !previous.isListMember && !isBare(previous.tokens) {
-		return next.joiner == "or"
-	}
-	return markerVariants[previous.gene] == nil && isDriverGene(previous.gene) && isDriverGene(next.gene)
 }

@@ -167,6 +167,8 @@ func namesFusionPartner(segment, previous clause) bool {
 func startsFinding(segment, previous clause) bool {
 	previousTokens := slices.Concat(previous.prefix, previous.tokens)
 	switch {
+	case containsValue(previousTokens, resultToken, "positive") && isNegated(segment.tokens) && containsKind(segment.tokens, changeToken):
+		return true // EGFR+/T790M-
 	case !hasSubject(previousTokens) || !hasSubject(segment.tokens) || markerVariants[previous.gene] != nil:
 		return false
 	case segment.joiner == "parenthesis": // "exon 19 deletion (T790M negative)", but not "mutation (V600E) negative"
@@ -184,7 +186,8 @@ func startsFinding(segment, previous clause) bool {
 func shareSuffixes(clauses []clause) *FieldError {
 	for last := len(clauses) - 1; last > 0; last-- {
 		source, previous := clauses[last], clauses[last-1]
-		if source.joiner == "" && isBare(source.tokens) && (hasResult(previous.tokens) || containsKind(previous.tokens, classToken)) {
+		if source.joiner == "" && isBare(source.tokens) && (hasResult(previous.tokens) || containsKind(previous.tokens, classToken) ||
+			hasSubject(previous.prefix) && hasSubject(previous.tokens)) {
 			return newScopeError(source.gene) // "EGFR L858R wild-type ALK"
 		}
 		if isBare(source.tokens) || !isBare(source.prefix) {
@@ -309,4 +312,51 @@ func sharePrefixes(clauses []clause) *FieldError {
 		}
 	}
 	return nil
+}
+
+// interpretStatement returns the meaning of tokens that name a gene. One error rejects the whole
+// statement, because the part that was not understood can change the meaning of the rest.
+func interpretStatement(statement string, tokens []token) (findings []Biomarker, nonAlterations []NonAlteration, err *FieldError) {
+	clauses, err := parseClauses(slices.Clone(tokens))
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, next := range clauses {
+		result, err := interpretClause(next.gene, slices.Concat(next.prefix, next.tokens))
+		if err != nil {
+			return nil, nil, err
+		}
+		if result.reason != "" {
+			text := statement
+			if len(clauses) > 1 {
+				text = next.gene + " in " + statement
+			}
+			nonAlterations = append(nonAlterations, NonAlteration{text, result.reason})
+			continue
+		}
+		if finding := result.findings[0]; len(findings) > 0 && finding.IsAlteration() && isAlternative(clauses[index-1], next, finding) {
+			family := Biomarker{familyByGene[finding.Gene], finding.Variant}
+			if previous := findings[len(findings)-1]; previous.Gene == finding.Gene || previous.Variant != finding.Variant || !previous.Matches(family) {
+				return nil, nil, newFieldError("variant", nil, "%s gives alternatives; state the finding that the tumor has", quoteTerm(statement))
+			}
+			findings = append(slices.DeleteFunc(findings, func(b Biomarker) bool { return b.Variant == family.Variant && b.Matches(family) }), family)
+			continue
+		}
+		findings = append(findings, result.findings...)
+	}
+	for _, finding := range findings {
+		if finding.IsAlteration() && slices.Contains(findings, Biomarker{finding.Gene, "wildtype"}) {
+			_, err := newConflictError(finding.Gene)
+			return nil, nil, err
+		}
+	}
+	return removeImpliedFindings(findings), nonAlterations, nil
+}
+
+// isAlternative reports whether a tumor has the alteration of previous or of next, as in "KRAS/NRAS mutant", and not both.
+func isAlternative(previous, next clause, finding Biomarker) bool {
+	if next.joiner != "slash" || markerVariants[finding.Gene] != nil || !previous.isListMember && !isBare(previous.tokens) {
+		return next.joiner == "or"
+	}
+	return markerVariants[previous.gene] == nil && isDriverGene(previous.gene) && isDriverGene(next.gene)
 }

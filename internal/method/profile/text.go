@@ -43,7 +43,7 @@ func cutStatement(text string) (statement, rest string) {
 			}
 		}
 		if letter == ';' || letter == '|' && !strings.HasPrefix(text[end:], "| ") || letter == '\n' && !isContinuedLine(text[max(end-maxTermLength, 0):end]) ||
-			letter == '.' && end > 2 && strings.HasPrefix(text[end+1:], " ") && !isPrefixLetter(text[end-2:end]) {
+			letter == '.' && end > 2 && isBeforeSentence(text[end+1:]) && !isPrefixLetter(text[end-2:end]) {
 			rest = text[end+1:]
 			break
 		}
@@ -55,6 +55,11 @@ func cutStatement(text string) (statement, rest string) {
 		statement = ""
 	}
 	return strings.TrimLeft(statement, "-*> "), rest
+}
+
+// isBeforeSentence reports whether the text after a period starts a sentence, unlike that of "mut. not detected".
+func isBeforeSentence(text string) bool {
+	return strings.HasPrefix(text, " ") && strings.ContainsFunc(text[:min(len(text), 3)], func(r rune) bool { return unicode.IsUpper(r) || unicode.IsDigit(r) })
 }
 
 // isPrefixLetter reports whether the two bytes of text end in the "p" or "c" of a change, as in "p. V600E".

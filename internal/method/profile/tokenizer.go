@@ -166,6 +166,9 @@ func (t *tokenizer) scanProteinChange() bool {
 	} else if len(body) > 2 && t.original[0] == 'p' && isLetter(t.original[1]) { // pV600E
 		body = body[1:]
 	}
+	if t.isAfterWord && t.text[0] == '*' {
+		return false // DPYD*2A is an allele, not a change of a stop codon
+	}
 	end := measureWord(body, "*_>?=-")
 	if rest := body[end:]; len(rest) > 3 && slices.Contains([]string{" DEL", " INS", " DUP"}, rest[:4]) { // E746_A750 del
 		end += 1 + measureWord(rest[1:], "*")
