@@ -101,11 +101,11 @@ groups:
   - name: oncopool-sites
     rules:
       - alert: OncopoolSiteUnavailable
-        expr: max by (site, problem) (oncopool_site_unavailable)
+        expr: avg by (site) (oncopool_site_unavailable) >= 0.5
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Site {{ $labels.site }} is {{ $labels.problem }}"
+          summary: "Site {{ $labels.site }} is offline, paused or late"
       - alert: OncopoolSiteBudgetLow
         expr: oncopool_site_budget_spent_points > 0.8 * oncopool_site_budget_limit_points
         for: 5m

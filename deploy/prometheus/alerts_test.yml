@@ -63,7 +63,7 @@ tests:
     input_series:
       - {series: 'oncopool_site_coverage_ratio{instance="a"}', values: 1+0x9 0.95+0x30}
       - {series: 'oncopool_patient_coverage_ratio{instance="a"}', values: 1+0x9 0.6+0x30}
-      - {series: 'oncopool_site_unavailable{instance="a", site="large", problem="offline"}', values: _x10 1+0x30}
+      - {series: 'oncopool_site_unavailable{instance="a", site="large"}', values: 0+0x9 1+0x30}
       - {series: 'oncopool_queries_total{result="insufficient_evidence"}', values: 0+10x40}
       - {series: oncopool_coverage_escalations_total, values: 0+0x9 10+10x30}
     alert_rule_test:
@@ -82,8 +82,8 @@ tests:
       - eval_time: 30m
         alertname: OncopoolSiteUnavailable
         exp_alerts:
-          - exp_labels: {severity: warning, site: large, problem: offline}
-            exp_annotations: {summary: "Site large is offline"}
+          - exp_labels: {severity: warning, site: large}
+            exp_annotations: {summary: "Site large is offline, paused or late"}
   - name: a store node stays damaged, and denies one write
     interval: 1m
     input_series:

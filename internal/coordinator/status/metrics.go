@@ -12,7 +12,7 @@ var (
 	patientCoverageMetric = prometheus.NewDesc("oncopool_patient_coverage_ratio",
 		"Share of the patients at those sites, by the sites' rounded totals.", nil, nil)
 	unavailableSiteMetric = prometheus.NewDesc("oncopool_site_unavailable",
-		"1 for each site that is offline, paused or late.", []string{"site", "problem"}, nil)
+		"1 if the site is offline, paused or late, otherwise 0.", []string{"site"}, nil)
 )
 
 // CoverageCollector exports the coverage of the view that it returns. Sites accept
@@ -32,12 +32,13 @@ func (getView CoverageCollector) Collect(metrics chan<- prometheus.Metric) {
 	var availableSiteCount, availablePatientCount, patientCount int
 	for _, site := range sites {
 		patientCount += site.PatientBound
-		if problem := describeSiteProblem(site); problem != "" {
-			metrics <- prometheus.MustNewConstMetric(unavailableSiteMetric, prometheus.GaugeValue, 1, site.Name, problem)
-			continue
+		unavailability := 1.0
+		if describeSiteProblem(site) == "" {
+			unavailability = 0
+			availableSiteCount++
+			availablePatientCount += site.PatientBound
 		}
-		availableSiteCount++
-		availablePatientCount += site.PatientBound
+		metrics <- prometheus.MustNewConstMetric(unavailableSiteMetric, prometheus.GaugeValue, unavailability, site.Name)
 	}
 	if len(sites) > 0 {
 		metrics <- prometheus.MustNewConstMetric(siteCoverageMetric, prometheus.GaugeValue, float64(availableSiteCount)/float64(len(sites)))

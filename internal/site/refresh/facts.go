@@ -74,7 +74,7 @@ type factTally struct {
 type factTable struct {
 	definition     *profile.Definition
 	ids            map[fact]factID
-	courseFacts    map[uint64][]factID // by hashCourse
+	courseFacts    map[uint64][]factID // by hashCourse and hashDrugs
 	biomarkerFacts map[profile.Biomarker][]factID
 
 	factTallies   []factTally // by factID
@@ -99,8 +99,9 @@ func (t *factTable) internFacts(facts []fact) []factID {
 }
 
 func (t *factTable) appendFacts(ids []factID, course *cohort.Course, courseHash uint64) []factID {
-	if t.courseFacts[courseHash] == nil {
-		t.courseFacts[courseHash] = t.internFacts(t.listCourseFacts(course))
+	key := hashPair(courseHash, hashDrugs(course.Drugs))
+	if t.courseFacts[key] == nil {
+		t.courseFacts[key] = t.internFacts(t.listCourseFacts(course))
 	}
 	for _, biomarker := range course.Biomarkers {
 		biomarkerIDs, isKnown := t.biomarkerFacts[biomarker]
@@ -117,7 +118,7 @@ func (t *factTable) appendFacts(ids []factID, course *cohort.Course, courseHash 
 		}
 		ids = append(ids, biomarkerIDs...)
 	}
-	return append(ids, t.courseFacts[courseHash]...)
+	return append(ids, t.courseFacts[key]...)
 }
 
 // listCourseFacts returns the facts of a course other than its biomarkers. It names the network's

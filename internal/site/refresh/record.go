@@ -29,7 +29,8 @@ func hashPair(first, second uint64) uint64 {
 	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], first), second))
 }
 
-// hashCourse covers every field of a course except the patient id and the biomarkers.
+// hashCourse covers the diagnosis, line, treatment and outcomes. A stated therapy stands for
+// the drugs, which evidence of format 2 lacks, so that the same export has the same hash in both formats.
 func hashCourse(course *cohort.Course) uint64 {
 	buffer := make([]byte, 0, 128)
 	for _, text := range []string{course.CancerType, course.Stage, course.Therapy} {
@@ -38,11 +39,19 @@ func hashCourse(course *cohort.Course) uint64 {
 	for _, outcome := range course.Outcomes {
 		buffer = append(buffer, byte(outcome))
 	}
-	drugHashes := make([]uint64, 0, 8)
-	for _, drug := range course.Drugs {
-		drugHashes = append(drugHashes, xxhash.Sum64String(drug))
+	hash := xxhash.Sum64(append(buffer, byte(course.Line)))
+	if course.Therapy != "" {
+		return hash
 	}
-	return hashPair(xxhash.Sum64(append(buffer, byte(course.Line))), hashSet(drugHashes))
+	return hashPair(hash, hashDrugs(course.Drugs))
+}
+
+func hashDrugs(drugs []string) uint64 {
+	hashes := make([]uint64, 0, 8)
+	for _, drug := range drugs {
+		hashes = append(hashes, xxhash.Sum64String(drug))
+	}
+	return hashSet(hashes)
 }
 
 // hashRecord identifies a patient's record: the set of courses, each with its altered genes. It is the

@@ -184,7 +184,7 @@ func TestStoredFormatsResume(t *testing.T) {
 		}
 
 		// The next version builds on the stored guard history and settings.
-		if report := s.run("site import cluster/cases/r01/" + fixtureSite + ".csv" + fixtureSiteFlag); !strings.Contains(report, " 0 corrected") {
+		if report := s.run("site import cluster/cases/r01/" + fixtureSite + ".csv" + fixtureSiteFlag); !strings.Contains(report, " 0 corrected") || !strings.Contains(report, "no new data") {
 			s.t.Errorf("an import of the same cases corrected patients:\n%s", report)
 		}
 		s.requireCatalog(expected)
