@@ -27,3 +27,11 @@ removed, or are only searched for and then read by their names.
 
 ## Cost
 
+`GOMAXPROCS=3 oncopool site check` on the exports of `tools/paths/imports.py`, at a load average of about 55 on 32 cores. The 50,000 patients ran
+alternately, and both versions counted the same courses and responses. The rules were not timed separately; a profile showed no single cause.
+
+| patients | before, s | after, s | before, MiB | after, MiB |
+|---|---|---|---|---|
+| 10,000 | | 1.5 | | 112 |
+| 50,000 | 7.0, 6.2, 5.9 | 8.5, 8.0, 7.8 | 307 to 324 | 354 to 369 |
+| 200,000 | | 35.2 | | 1,454 |

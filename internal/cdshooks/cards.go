@@ -85,7 +85,7 @@ func describeTumor(subject tumor) string {
 		}
 	}
 	addList("Context, not matched", listBiomarkerNames(subject.profile.Context))
-	addList("Not sent, because no network therapy depends on it", listBiomarkerNames(subject.unsentBiomarkers))
+	addList("Not sent, because it selects no therapy", listBiomarkerNames(subject.unsentBiomarkers))
 	addList("Notes on the chart", subject.notes)
 	return description
 }

@@ -45,6 +45,13 @@ func TestUnusedResultIsNamedBesideTheAnswer(t *testing.T) {
 	}
 }
 
+func TestDriverWithoutANetworkTherapyIsMatched(t *testing.T) {
+	result := fhir.NewObservation("local", "2026-01-01", "", "Positive").With("code", fhir.Object{"text": "ROS1 FISH"})
+	if cards := newFixture(t).getCards(profilePath, newPatientView(lungCancer, result)); !strings.HasSuffix(cards[0].Summary, "LUAD, ROS1:fusion") {
+		t.Errorf("got %+v, expected a profile with ROS1:fusion", cards)
+	}
+}
+
 func TestConfiguredEndpointIsSubmittedAndLinked(t *testing.T) {
 	f := newFixture(t, func(options *Options) { options.Endpoint = client.EndpointAlive })
 	f.getCards(outcomesPath, newOrderSelect("osimertinib", lungCancer))

@@ -172,7 +172,7 @@ func TestMCODEExample(t *testing.T) {
 	bundle := json.RawMessage(bytes.ReplaceAll(readSharedObject(t, "mcode/bundles/Bundle-mcode-patient-bundle-jenny-m.json").Encode(), []byte(`"remission"`), []byte(`"active"`)))
 	cards := f.getCards(profilePath, newPatientView(lungCancer).With("context", fhir.Object{"patientId": "cancer-patient-jenny-m"}).
 		With("prefetch", fhir.Object{"conditions": bundle, "observations": bundle}))
-	if len(cards) != 1 || !strings.HasSuffix(cards[0].Summary, "BRCA, ER:positive, stage II") || !strings.Contains(cards[0].Detail, `PALB2\:Y1183\*`) {
+	if len(cards) != 1 || !strings.HasSuffix(cards[0].Summary, "BRCA, ER:positive, PALB2:Y1183*, stage II") || !strings.Contains(cards[0].Detail, `PALB2\:Y1183\*`) {
 		t.Errorf("got %+v, expected an ER-positive stage II breast cancer", cards)
 	}
 }

@@ -65,7 +65,7 @@ func (t *tumor) addNotes(definition *profile.Definition, chart *mcode.Chart, can
 		isAltered[finding.Gene] = isAltered[finding.Gene] || finding.IsAlteration()
 	}
 	isDecisive := func(gene string) bool {
-		return gene == mcode.AnyGene || !isAltered[gene] && classifyFinding(definition.Therapies, profile.Biomarker{Gene: gene, Variant: "negative"}) != useNone
+		return gene == mcode.AnyGene || !isAltered[gene] && hasDependentTherapy(definition, gene)
 	}
 	for _, note := range chart.Notes {
 		if len(note.Cancers) > 0 && !slices.Contains(note.Cancers, cancer) {
@@ -81,31 +81,31 @@ func (t *tumor) addNotes(definition *profile.Definition, chart *mcode.Chart, can
 	t.notes = slices.Compact(t.notes)
 }
 
-// Uses of a finding, in order of priority for the two matched positions.
+// Uses of a finding. The first two are in order of priority for the matched positions.
 const (
-	useTarget     = iota // an alteration in a therapy's target gene
-	usePredictive        // a met prerequisite, or a marker of immunotherapy response
-	useContext           // a normal result that a therapy depends on
+	useDriver     = iota // an alteration that selects a treatment
+	usePredictive        // another met prerequisite, or a high mutational burden
+	useContext           // any other result that a therapy depends on
 	useNone
 )
 
-func classifyFinding(therapies []profile.Therapy, finding profile.Biomarker) int {
-	use := useNone
-	if finding.IsAlteration() && (finding.Gene == "MSI" || finding.Gene == "TMB") {
-		use = usePredictive
+func classifyFinding(definition *profile.Definition, finding profile.Biomarker) int {
+	meetsPrerequisite := func(therapy profile.Therapy) bool { return slices.ContainsFunc(therapy.Prerequisites, finding.Matches) }
+	switch {
+	case definition.IsDriver(finding):
+		return useDriver
+	case slices.ContainsFunc(definition.Therapies, meetsPrerequisite), finding.Gene == "TMB" && finding.IsAlteration():
+		return usePredictive
+	case hasDependentTherapy(definition, finding.Gene):
+		return useContext
 	}
-	for _, therapy := range therapies {
-		isTarget := slices.Contains(therapy.TargetGenes, finding.Gene)
-		switch {
-		case isTarget && finding.IsAlteration():
-			return useTarget
-		case slices.ContainsFunc(therapy.Prerequisites, finding.Matches):
-			use = min(use, usePredictive)
-		case isTarget || slices.ContainsFunc(therapy.Prerequisites, func(b profile.Biomarker) bool { return b.Gene == finding.Gene }):
-			use = min(use, useContext)
-		}
-	}
-	return use
+	return useNone
+}
+
+func hasDependentTherapy(definition *profile.Definition, gene string) bool {
+	return slices.ContainsFunc(definition.Therapies, func(therapy profile.Therapy) bool {
+		return slices.Contains(therapy.TargetGenes, gene) || slices.ContainsFunc(therapy.Prerequisites, func(b profile.Biomarker) bool { return b.Gene == gene })
+	})
 }
 
 // newTumor keeps only the findings that can change an answer, because a complete
@@ -114,10 +114,10 @@ func newTumor(definition *profile.Definition, cancerType, stage string, findings
 	definition.SortFindings(findings)
 	var findingsByUse [useNone + 1][]profile.Biomarker
 	for _, finding := range findings {
-		use := classifyFinding(definition.Therapies, finding)
+		use := classifyFinding(definition, finding)
 		findingsByUse[use] = append(findingsByUse[use], finding)
 	}
-	candidates := slices.Concat(findingsByUse[useTarget], findingsByUse[usePredictive])
+	candidates := slices.Concat(findingsByUse[useDriver], findingsByUse[usePredictive])
 	matchedCount := min(len(candidates), profile.MaxBiomarkerCount)
 	canonical, err := definition.NormalizeProfile(profile.Profile{
 		CancerType: cancerType, Stage: stage,

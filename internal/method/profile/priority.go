@@ -25,6 +25,9 @@ func (d *Definition) SortFindings(findings []Biomarker) {
 	slices.SortStableFunc(findings, func(a, b Biomarker) int { return d.RankFinding(a) - d.RankFinding(b) })
 }
 
+// IsDriver reports whether the canonical finding b is an alteration that selects a treatment, within the network or outside it.
+func (d *Definition) IsDriver(b Biomarker) bool { return d.RankFinding(b) <= 1 }
+
 // RankFinding returns the key of SortFindings. A lower rank comes first.
 func (d *Definition) RankFinding(b Biomarker) int {
 	isTarget, isDriver := isTargetGene(d.Therapies, b.Gene), isDriverGene(b.Gene)
