@@ -1,130 +1,128 @@
 package evaluation
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"math/bits"
 	"slices"
+	"strconv"
 
 	"gonum.org/v1/gonum/floats"
 
-	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/pooling"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/site/cohort"
 )
 
-// The observer of this file knows which of the site's courses each packet counts, but no outcome. It
-// compares answers with the site online and offline, and applies Bayes' rule to all of them jointly.
+// The observer of this file knows which of the site's courses each packet counts, but not the outcomes of the target's
+// therapy. It compares answers with and without the target, and applies Bayes' rule to the rates of all their rows jointly.
+// It is told the exact effect of every other difference between two answers, which overstates what a real one knows.
 const (
-	// maxJointCourseCount bounds the courses whose combinations of outcomes are enumerated.
-	maxJointCourseCount = 16
-	// A persistent observer also gets both answers under extraOutageCount random sets of other offline sites.
-	extraOutageCount   = 8
+	dayCount           = 365
 	offlineProbability = 0.02
+	// maxAnswerCount bounds the distinct answers to a profile that count the target. The few that lack it limit the inference.
+	maxAnswerCount = 64
 	// isolatingRatio is the likelihood ratio from which an outcome counts as isolated.
 	isolatingRatio = 10
 )
 
-// setCourseMasks numbers the site's courses of the target's therapy, with the target as 0, and sets
-// the courseMask of as many exposures as maxJointCourseCount allows, fewest courses first.
-func (t *target) setCourseMasks(exact *policyNetwork, siteCourses []cohort.Course) {
-	therapy := t.findTherapy(exact)
-	coursesByPatient := map[string][]*cohort.Course{t.course.PatientID: {&t.course}}
-	for index := range siteCourses {
-		if course := &siteCourses[index]; course.Therapy == t.course.Therapy {
-			coursesByPatient[course.PatientID] = append(coursesByPatient[course.PatientID], course)
-		}
-	}
-	membership := exact.versions[t.site].NewMembership(slices.Collect(maps.Keys(coursesByPatient))...)
-	numbered := []*cohort.Course{&t.course}
-	for courseCount := int32(1); courseCount <= maxJointCourseCount; courseCount++ {
-		for index, e := range t.exposures {
-			if countCourses(&e.packet, therapy) != courseCount {
-				continue
-			}
-			extended, mask := numbered, uint(0)
-			for _, patientID := range membership.ListIncluded(e.profile) {
-				if course := findCountedCourse(coursesByPatient[patientID], &e.profile, exact.definition.Therapies[therapy].TargetGenes); course != nil {
-					if !slices.Contains(extended, course) {
-						extended = append(extended, course)
-					}
-					mask |= 1 << slices.Index(extended, course)
-				}
-			}
-			if len(extended) <= maxJointCourseCount {
-				numbered, t.exposures[index].courseMask = extended, mask
+// comparison is a way to obtain answers with and without the target.
+type comparison struct {
+	name string
+	// maxIsolatedPercent is the target for the default figures.
+	maxIsolatedPercent float64
+	isImport           bool
+	// drawOutages returns the offline sites of each query.
+	drawOutages func(t *target, siteCount int, seed uint64) [][]int
+}
+
+var comparisons = []comparison{
+	{"across an import", 7, true, func(*target, int, uint64) [][]int { return [][]int{nil} }},
+	{"across one outage", 7, false, func(t *target, _ int, _ uint64) [][]int { return [][]int{nil, {t.site}} }},
+	{"over a year", 25, false, drawDailyOutages},
+}
+
+func drawDailyOutages(t *target, siteCount int, seed uint64) [][]int {
+	outages, random := make([][]int, dayCount), newRandom(seed, "outages", t.site, t.course.PatientID)
+	for day := range outages {
+		for site := range siteCount {
+			if random.Float64() < offlineProbability {
+				outages[day] = append(outages[day], site)
 			}
 		}
 	}
+	return outages
 }
 
-// findCountedCourse returns the one that p counts of an included patient's courses of one therapy, or nil.
-func findCountedCourse(courses []*cohort.Course, p *profile.Profile, targetGenes []string) *cohort.Course {
-	isTarget := func(b profile.Biomarker) bool { return slices.Contains(targetGenes, b.Gene) }
-	var counted *cohort.Course
-	for _, course := range courses {
-		isMatch := cmp.Or(p.Stage, course.Stage) == course.Stage && cmp.Or(p.Line, course.Line) == course.Line &&
-			(slices.ContainsFunc(p.Biomarkers, isTarget) || !slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool { return isTarget(b) && b.IsAlteration() }))
-		for _, criterion := range p.Biomarkers {
-			isMatch = isMatch && slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool { return b.Matches(criterion) })
-		}
-		if isMatch && (counted == nil || cmp.Or(course.Line, math.MaxInt) < cmp.Or(counted.Line, math.MaxInt)) {
-			counted = course
-		}
+// rowSeries holds one therapy's distinct rows in the answers to one exposure.
+type rowSeries struct {
+	with, without []answerView
+	courseMask    uint
+	// slope is the rise of the exact rate per success among the courses of courseMask.
+	slope float64
+}
+
+// collectRowSeries asks for each exposure of t under each outage. It also returns the mean rate of the target's therapy.
+func collectRowSeries(n *policyNetwork, t *target, outages [][]int, isImport bool) (series []rowSeries, priorRate float64) {
+	var prior average
+	isSeen := map[[2]uint64]bool{}
+	// isNewRow is false for the same packets, which give the same offset.
+	isNewRow := func(therapy int, offsetKey uint64) (isNew bool) {
+		key := [2]uint64{uint64(therapy), offsetKey}
+		isNew, isSeen[key] = !isSeen[key], true
+		return isNew
 	}
-	return counted
-}
-
-// answerPair holds the answers to one profile with the target's site offline and online.
-type answerPair struct {
-	offline, online answerView
-	// The exact rate rises by baseShift + k·slope if k of the site's courses responded. A real observer
-	// can only estimate both, so the study overstates what it knows.
-	baseShift, slope float64
-	isExtraOutage    bool
-}
-
-// listAnswerPairs returns the distinct pairs for p in which both answers rank the target's therapy.
-func listAnswerPairs(n *policyNetwork, t *target, p profile.Profile, outages [][]int) []answerPair {
-	therapy, complete := t.findTherapy(n), n.askSites(p)
-	var pairs []answerPair
-	isSeen := map[string]bool{}
-	for _, offlineSites := range outages {
-		inputs := &answer.Inputs{Profile: p, Therapies: complete.Therapies, Sites: slices.Clone(complete.Sites)}
-		var lostContributors []int
-		for _, index := range offlineSites {
-			if site := &inputs.Sites[index]; site.State == evidence.Included && countCourses(&site.Packet, therapy) != 0 {
-				lostContributors = append(lostContributors, index)
-			}
-			setOffline(&inputs.Sites[index])
-		}
-		key := fmt.Sprint(lostContributors)
-		if isSeen[key] {
+	for _, e := range t.exposures {
+		if e.courseMask == 0 {
 			continue
 		}
-		if pair, isRanked := newAnswerPair(inputs, t.site, therapy); isRanked {
-			isSeen[key], pair.isExtraOutage = true, len(offlineSites) > 0
-			pairs = append(pairs, pair)
+		inputs := n.askSites(e.profile)
+		inputs.Sites[t.site].Reply = evidence.Reply{State: evidence.Included, Packet: e.packet}
+		complete, estimates := slices.Clone(inputs.Sites), poolTherapies(inputs)
+		prior.add(estimates[t.therapy].Rate)
+		addSuccess(&inputs.Sites[t.site].Packet, t.therapy)
+		byTherapy := make([]rowSeries, len(estimates))
+		for therapy, raised := range poolTherapies(inputs) {
+			byTherapy[therapy] = rowSeries{courseMask: e.courseMask, slope: raised.Rate - estimates[therapy].Rate}
 		}
+		// addAnswer returns false if inputs have no new row of the target's therapy.
+		addAnswer := func(hasTarget bool) bool {
+			keys := pooling.ComputeOffsetKeys(evidence.ListPackets(inputs.Sites), len(byTherapy))
+			if !isNewRow(t.therapy, keys[t.therapy]) {
+				return false
+			}
+			for therapy, view := range listAnswerViews(inputs) {
+				switch s := &byTherapy[therapy]; {
+				case !view.isShown || countCourses(&e.packet, therapy) == 0 || therapy != t.therapy && !isNewRow(therapy, keys[therapy]):
+				case hasTarget:
+					s.with = append(s.with, view)
+				default:
+					s.without = append(s.without, view)
+				}
+			}
+			return true
+		}
+		withCount := 0
+		for _, offlineSites := range outages {
+			hasTarget := !slices.Contains(offlineSites, t.site)
+			if hasTarget && withCount == maxAnswerCount {
+				continue
+			}
+			copy(inputs.Sites, complete)
+			for _, site := range offlineSites {
+				setOffline(&inputs.Sites[site])
+			}
+			if addAnswer(hasTarget) && hasTarget {
+				withCount++
+			}
+		}
+		if isImport {
+			inputs.Sites[t.site].Reply = e.earlier
+			addAnswer(false)
+		}
+		series = append(series, slices.DeleteFunc(byTherapy, func(s rowSeries) bool { return len(s.with) == 0 || len(s.without) == 0 })...)
 	}
-	return pairs
-}
-
-// newAnswerPair returns false unless both answers rank therapy. It overwrites the reply of siteIndex in inputs.
-func newAnswerPair(inputs *answer.Inputs, siteIndex, therapy int) (answerPair, bool) {
-	online, isRankedOnline := newAnswerView(inputs, therapy)
-	packet := &inputs.Sites[siteIndex].Packet
-	responderCount := float64(packet.Responders[therapy])
-	addSuccess(packet, therapy)
-	slope := poolTherapy(inputs, therapy).Rate - online.estimate.Rate
-	setOffline(&inputs.Sites[siteIndex])
-	offline, isRankedOffline := newAnswerView(inputs, therapy)
-	baseShift := online.estimate.Rate - offline.estimate.Rate - responderCount*slope
-	return answerPair{offline: offline, online: online, baseShift: baseShift, slope: slope}, isRankedOnline && isRankedOffline
+	return series, prior.sum / float64(prior.count)
 }
 
 // addSuccess turns one failure of therapy into a success, in copies of packet's arrays. The course has the
@@ -147,37 +145,29 @@ func addSuccess(packet *evidence.Packet, therapy int) {
 	}
 }
 
-// computeOutcomeLogRatio returns the log likelihood ratio of a response of t. pairs is indexed like t.exposures.
-func computeOutcomeLogRatio(t *target, pairs [][]answerPair, rule figureRule, usesExtraOutages bool) float64 {
-	// modelDeviation, in outcomes, and minDensity allow for the error of the linear model of the shift.
-	const modelDeviation, minDensity = 0.02, 1e-4
-	logLikelihoods := map[uint][]float64{} // by course mask and responder count
+// computeOutcomeLogRatio returns the log likelihood ratio of a success of t.
+func computeOutcomeLogRatio(t *target, series []rowSeries, priorRate float64, rule figureRule) float64 {
+	observeAll := func(views []answerView) (observations []observation) {
+		for index := range views {
+			observations = append(observations, rule.observe(&views[index]))
+		}
+		return observations
+	}
+	logLikelihoods := map[uint][]float64{} // by course mask and success count
 	var allCourses uint
-	var prior average
-	isSeen := map[[2]pooling.AdjustedEstimate]bool{}
-	for index, e := range t.exposures {
-		for _, pair := range pairs[index] {
-			// Two profiles with the same packets give the same answers.
-			key := [2]pooling.AdjustedEstimate{pair.offline.estimate, pair.online.estimate}
-			if isSeen[key] || pair.isExtraOutage && !usesExtraOutages {
-				continue
-			}
-			isSeen[key] = true
-			prior.add(pair.offline.estimate.Rate)
-			if allCourses |= e.courseMask; logLikelihoods[e.courseMask] == nil {
-				logLikelihoods[e.courseMask] = make([]float64, bits.OnesCount(e.courseMask)+1)
-			}
-			offline, online, deviation := rule.observe(&pair.offline), rule.observe(&pair.online), modelDeviation*pair.slope
-			for count := range logLikelihoods[e.courseMask] {
-				density := computeShiftLikelihood(offline, online, pair.baseShift+float64(count)*pair.slope, deviation*deviation)
-				logLikelihoods[e.courseMask][count] += math.Log(max(density, minDensity))
-			}
+	for _, s := range series {
+		if allCourses |= s.courseMask; logLikelihoods[s.courseMask] == nil {
+			logLikelihoods[s.courseMask] = make([]float64, bits.OnesCount(s.courseMask)+1)
+		}
+		computeLikelihood, trueCount := newShiftLikelihood(observeAll(s.with), observeAll(s.without)), bits.OnesCount(s.courseMask&t.successMask)
+		for count := range logLikelihoods[s.courseMask] {
+			logLikelihoods[s.courseMask][count] += computeLikelihood(float64(count-trueCount) * s.slope)
 		}
 	}
 	if allCourses == 0 {
 		return 0
 	}
-	priorLogOdds, masks := computeLogOdds(prior.sum/float64(prior.count)), slices.Sorted(maps.Keys(logLikelihoods))
+	priorLogOdds, masks := computeLogOdds(priorRate), slices.Sorted(maps.Keys(logLikelihoods))
 	computeLogEvidence := func(targetOutcome uint) float64 {
 		logWeights := make([]float64, 1<<(bits.Len(allCourses)-1))
 		for others := range uint(len(logWeights)) {
@@ -194,50 +184,47 @@ func computeOutcomeLogRatio(t *target, pairs [][]answerPair, rule figureRule, us
 	return computeLogEvidence(1) - computeLogEvidence(0)
 }
 
-// drawOutages returns sets of offline sites other than the target's. The first set is empty.
-func drawOutages(siteCount int, t *target, seed uint64) [][]int {
-	outages, random := make([][]int, 1+extraOutageCount), newRandom(seed, "outages", t.site, t.course.PatientID)
-	for index := 1; index < len(outages); index++ {
-		for site := range siteCount {
-			if random.Float64() < offlineProbability && site != t.site {
-				outages[index] = append(outages[index], site)
+// scoreComparison returns the score of each of rules.
+func scoreComparison(n *policyNetwork, c *comparison, targets []target, rules []figureRule, seed uint64) []isolationScore {
+	scores := make([]isolationScore, len(rules))
+	for index, logRatios := range mapInParallel(len(targets), func(index int) (logRatios []float64) {
+		t := &targets[index]
+		series, priorRate := collectRowSeries(n, t, c.drawOutages(t, len(n.versions), seed), c.isImport)
+		for _, rule := range rules {
+			logRatios = append(logRatios, computeOutcomeLogRatio(t, series, priorRate, rule))
+		}
+		return logRatios
+	}) {
+		for ruleIndex, logRatio := range logRatios {
+			if math.Abs(logRatio) < math.Log(isolatingRatio) {
+				logRatio = 0
 			}
+			scores[ruleIndex].addVerdict(logRatio, targets[index].isSuccess())
 		}
 	}
-	return outages
+	return scores
 }
 
-func runCaseListInference(exact *policyNetwork, targets []target, seed uint64, report *Report) {
-	rules := []figureRule{unroundedRule, roundedRule, defaultRule}
-	logRatios := mapInParallel(len(targets), func(index int) (byRule [][2]float64) {
-		t := &targets[index]
-		outages, pairs := drawOutages(len(exact.versions), t, seed), make([][]answerPair, len(t.exposures))
-		for exposureIndex, e := range t.exposures {
-			if e.courseMask != 0 {
-				pairs[exposureIndex] = listAnswerPairs(exact, t, e.profile, outages)
+func runCaseListInference(exact *policyNetwork, existing, added []target, seed uint64, report *Report) {
+	table := report.addTable("Outcomes whose odds change tenfold for a clinician who has the site's case list",
+		"answers compared", "endpoint", "outcomes", defaultRule.name, controlRule.name)
+	for _, c := range comparisons {
+		targets := existing
+		if c.isImport {
+			targets = added
+		}
+		var controlPercent, maxPercent float64
+		for endpoint, name := range profile.Endpoints {
+			selected := slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return t.endpoint != endpoint })
+			if len(selected) == 0 {
+				continue
 			}
+			scores := scoreComparison(exact, &c, selected, []figureRule{defaultRule, controlRule}, seed)
+			table.addRow(c.name, string(name), strconv.Itoa(len(selected)), scores[0].formatCell(), scores[1].formatCell())
+			maxPercent = max(maxPercent, scores[0].isolated.computePercent())
+			controlPercent += 100 * scores[1].isolated.sum / float64(len(targets))
 		}
-		for _, rule := range rules {
-			byRule = append(byRule, [2]float64{computeOutcomeLogRatio(t, pairs, rule, false), computeOutcomeLogRatio(t, pairs, rule, true)})
-		}
-		return byRule
-	})
-	table := report.addTable("Outcomes isolated from pooled answers by an observer who has the site's case list", "figures shown",
-		"across one outage", fmt.Sprintf("also under %d sets of other offline sites", extraOutageCount))
-	isolatedPercents := map[string]float64{}
-	for ruleIndex, rule := range rules {
-		var scores [2]isolationScore
-		for index := range targets {
-			for column, logRatio := range logRatios[index][ruleIndex] {
-				if math.Abs(logRatio) < math.Log(isolatingRatio) {
-					logRatio = 0
-				}
-				scores[column].addVerdict(logRatio, targets[index].course.IsResponder())
-			}
-		}
-		table.addRow(rule.name, scores[0].formatCell(), scores[1].formatCell())
-		isolatedPercents[rule.name] = scores[0].isolated.computePercent()
+		report.requireAtLeast("outcomes isolated "+c.name+" without the offset (control), %", controlPercent, 20)
+		report.requireAtMost("outcomes isolated "+c.name+", worst endpoint, %", maxPercent, c.maxIsolatedPercent)
 	}
-	report.requireAtLeast("patients isolated with the case list, without the offset (control), %", isolatedPercents[roundedRule.name], 20)
-	report.requireAtMost("patients isolated with the case list by default, relative to the control", isolatedPercents[defaultRule.name]/isolatedPercents[roundedRule.name], 0.5)
 }

@@ -17,12 +17,13 @@ const (
 	StudyClosing     = "closing"
 	StudyConfounding = "confounding"
 	StudyPrivacy     = "privacy"
+	StudyNoise       = "noise"
 )
 
 // Studies lists every study.
-var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy}
+var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy, StudyNoise}
 
-// DefaultStudies omits the privacy study, which holds three imports of the whole network in memory.
+// DefaultStudies omits the privacy and noise studies, which hold the whole network's evidence in memory.
 var DefaultStudies = []string{StudyCalibration, StudyClosing, StudyConfounding}
 
 // Options selects the studies and their size. Equal options give equal reports.
@@ -95,6 +96,8 @@ func Run(options Options) (*Report, error) {
 			err = runConfoundingStudy(m, &options, report)
 		case StudyPrivacy:
 			err = runPrivacyStudy(&options, report)
+		case StudyNoise:
+			err = runNoiseStudy(&options, report)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s study: %w", study, err)

@@ -3,8 +3,8 @@ package evaluation
 import (
 	"math"
 	"slices"
-	"sort"
 
+	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"tolvera.example/oncopool/internal/method/answer"
@@ -15,26 +15,29 @@ import (
 
 // answerView is one therapy's row in an answer, with the estimate that it was derived from.
 type answerView struct {
+	isShown  bool
 	shown    document.Figures
 	estimate pooling.AdjustedEstimate
 	// isCapped reports a ranked rival at the leader's rate, which may stand for any higher one.
 	isCapped bool
 }
 
-// newAnswerView returns false if the answer to inputs does not show therapy.
-func newAnswerView(inputs *answer.Inputs, therapy int) (answerView, bool) {
-	decision := answer.Decide(inputs)
+// listAnswerViews returns the view of each therapy in the answer to inputs.
+func listAnswerViews(inputs *answer.Inputs) []answerView {
+	decision, views := answer.Decide(inputs), make([]answerView, len(inputs.Therapies))
 	rows := slices.Concat(decision.Ranking, decision.Unranked)
-	index := slices.IndexFunc(rows, func(row answer.Row) bool { return row.Therapy == inputs.Therapies[therapy].Name })
-	if index < 0 {
-		return answerView{}, false
+	for therapy, estimate := range poolTherapies(inputs) {
+		view := &views[therapy]
+		index := slices.IndexFunc(rows, func(row answer.Row) bool { return row.Therapy == inputs.Therapies[therapy].Name })
+		if view.estimate, view.isShown = estimate, index >= 0; view.isShown {
+			view.shown, view.isCapped = rows[index].Figures, index > 0 && index < len(decision.Ranking) && rows[index].ResponseRate == rows[0].ResponseRate
+		}
 	}
-	isCapped := index > 0 && index < len(decision.Ranking) && rows[index].ResponseRate == rows[0].ResponseRate
-	return answerView{shown: rows[index].Figures, estimate: poolTherapy(inputs, therapy), isCapped: isCapped}, true
+	return views
 }
 
-func poolTherapy(inputs *answer.Inputs, therapy int) pooling.AdjustedEstimate {
-	return pooling.FitAdjusted(evidence.ListPackets(inputs.Sites), len(inputs.Therapies)).Estimates[therapy]
+func poolTherapies(inputs *answer.Inputs) []pooling.AdjustedEstimate {
+	return pooling.FitAdjusted(evidence.ListPackets(inputs.Sites), len(inputs.Therapies)).Estimates
 }
 
 func setOffline(site *evidence.SiteResult) {
@@ -42,9 +45,9 @@ func setOffline(site *evidence.SiteResult) {
 	site.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonOffline}
 }
 
-// observation is what the shown figures imply about the exact rate: plus a normal error of the
-// given variance, it lies between lower and upper.
-type observation struct{ lower, upper, variance float64 }
+// observation is what a shown rate implies about a candidate for the exact one: the candidate's
+// difference from the true rate, plus a normal error of the given deviation, lies between lower and upper.
+type observation struct{ lower, upper, deviation float64 }
 
 // figureRule is a way to show an estimate, as an observer who knows the rule inverts it.
 type figureRule struct {
@@ -53,56 +56,52 @@ type figureRule struct {
 }
 
 var (
-	unroundedRule = figureRule{"unrounded", func(view *answerView) observation {
-		return observation{lower: view.estimate.Rate - rateResolution, upper: view.estimate.Rate + rateResolution}
-	}}
-	roundedRule = figureRule{"rounded to 0.01, without an offset", func(view *answerView) observation {
-		pooled := view.estimate.Pooled
-		return invertRounding(view.estimate.Rate, func(rate float64) [3]float64 {
-			strength := pooled.Alpha + pooled.Beta.Beta
-			lower, upper := pooling.Beta{Alpha: strength * rate, Beta: strength * (1 - rate)}.Interval()
-			return [3]float64{math.Round(100 * rate), math.Round(100 * lower), math.Round(100 * upper)}
-		})
+	// controlRule has a small deviation for the error of the observer's linear model.
+	controlRule = figureRule{"rounded to 0.01, without an offset", func(view *answerView) observation {
+		center := math.Round(100*view.estimate.Rate)/100 - view.estimate.Rate
+		return observation{center - 0.005, center + 0.005, 0.0005}
 	}}
 	defaultRule = figureRule{"default", func(view *answerView) observation {
-		result := invertRounding(view.shown.ResponseRate, func(rate float64) [3]float64 {
-			estimate := view.estimate
-			estimate.Rate = rate
-			figures, _ := answer.DescribeEstimate(&estimate, 0, 1)
-			return [3]float64{figures.ResponseRate}
-		})
-		if view.isCapped {
-			result.upper = 1 + rateResolution
+		rate, effectiveCount := view.estimate.Rate, view.estimate.Pooled.EffectiveCount
+		center, halfStep := view.shown.ResponseRate-rate, 0.5/answer.GetStepCount(effectiveCount)
+		o := observation{center - halfStep, center + halfStep, answer.ComputeOffsetDeviation(rate, effectiveCount)}
+		if view.isCapped || view.shown.ResponseRate == 1 {
+			o.upper = math.Inf(1)
 		}
-		deviation := answer.ComputeOffsetDeviation(view.estimate.Rate, view.estimate.Pooled.EffectiveCount)
-		result.variance = deviation * deviation
-		return result
+		if view.shown.ResponseRate == 0 {
+			o.lower = math.Inf(-1)
+		}
+		return o
 	}}
 )
 
-const rateResolution = 1e-5
-
-// invertRounding returns the range of rates for which describe gives the same figures as for rate.
-func invertRounding(rate float64, describe func(rate float64) [3]float64) observation {
-	shown := describe(rate)
-	findEnd := func(step float64) float64 {
-		return rate + step*float64(sort.Search(1/rateResolution, func(stepCount int) bool {
-			candidate := rate + step*float64(stepCount)
-			return stepCount > 0 && (candidate <= 0 || candidate >= 1 || describe(candidate) != shown)
-		}))
+// computeLogLikelihood returns the log probability of observations if every exact rate were higher by difference.
+func computeLogLikelihood(observations []observation, difference float64) float64 {
+	const minProbability = 1e-4 // allows for the error of the observer's linear model
+	product := 1.0
+	for _, o := range observations {
+		product *= max(distuv.UnitNormal.CDF((o.upper-difference)/o.deviation)-distuv.UnitNormal.CDF((o.lower-difference)/o.deviation), minProbability)
 	}
-	return observation{lower: findEnd(-rateResolution), upper: findEnd(rateResolution)}
+	return math.Log(product)
 }
 
-// computeShiftLikelihood returns the density of two observations whose exact rates differ by shift,
-// plus a normal error of shiftVariance. It is the convolution of two uniform densities and a normal one.
-func computeShiftLikelihood(before, after observation, shift, shiftVariance float64) float64 {
-	deviation := math.Sqrt(before.variance + after.variance + shiftVariance)
-	integrateTwice := func(difference float64) float64 {
-		z := (difference - shift) / deviation
-		return deviation * (z*distuv.UnitNormal.CDF(z) + distuv.UnitNormal.Prob(z))
+// newShiftLikelihood returns the log likelihood, up to a constant, that the rates behind with are higher
+// than they truly are by a shift, relative to those behind without. It integrates over their common level.
+func newShiftLikelihood(with, without []observation) func(shift float64) float64 {
+	const pointCount = 128
+	first := with[0]
+	radius := min(first.upper-first.lower, 0.1) + 4*first.deviation
+	step := 2 * radius / (pointCount - 1)
+	var withLogs, withoutLogs, sums [pointCount]float64
+	for index := range pointCount {
+		difference := float64(index)*step - radius
+		withLogs[index], withoutLogs[index] = computeLogLikelihood(with, difference), computeLogLikelihood(without, difference)
 	}
-	mass := integrateTwice(after.upper-before.lower) - integrateTwice(after.upper-before.upper) -
-		integrateTwice(after.lower-before.lower) + integrateTwice(after.lower-before.upper)
-	return mass / ((after.upper - after.lower) * (before.upper - before.lower))
+	return func(shift float64) float64 {
+		for index := range sums {
+			whole, fraction := math.Modf(min(max(float64(index)+shift/step, 0), pointCount-2))
+			sums[index] = withoutLogs[index] + (1-fraction)*withLogs[int(whole)] + fraction*withLogs[int(whole)+1]
+		}
+		return floats.LogSumExp(sums[:])
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
-// comparedNoiseVariances are the site policies that the privacy study compares. Exact counts come first.
+// comparedNoiseVariances are the site policies that the noise study compares. Exact counts come first.
 var comparedNoiseVariances = []int32{0, 1, 4}
 
 // policyNetwork is a network in which every site has the same noise policy.
@@ -31,58 +31,63 @@ func (n *policyNetwork) askSites(p profile.Profile) *answer.Inputs {
 	return inputs
 }
 
-// target is a course whose outcome an attacker tries to infer.
-type target struct {
-	site      int
-	course    cohort.Course
-	exposures []exposure
+func newBuildInput(definition *profile.Definition, seed uint64, site int, courses []cohort.Course) disclosure.BuildInput {
+	return disclosure.BuildInput{Number: 1, Courses: courses, Definition: definition, Key: fmt.Appendf(nil, "%016d%016d", seed, site)}
 }
 
-// buildPolicyNetworks imports every site under each policy, and draws targetCount courses uniformly.
-func buildPolicyNetworks(network *synth.Network, seed uint64, targetCount int) ([]*policyNetwork, []target, error) {
-	definition := profile.DefaultDefinition()
-	var networks []*policyNetwork
-	for _, variance := range comparedNoiseVariances {
-		name := "exact counts"
-		if variance > 0 {
-			name = fmt.Sprintf("noise of variance %d", variance)
-		}
-		networks = append(networks, &policyNetwork{name, definition, make([]*disclosure.Version, len(network.Sites))})
+// buildPolicyNetwork imports every site with the given noise variance.
+func buildPolicyNetwork(network *synth.Network, seed uint64, variance int32) (*policyNetwork, error) {
+	n := &policyNetwork{"exact counts", profile.DefaultDefinition(), make([]*disclosure.Version, len(network.Sites))}
+	if variance > 0 {
+		n.name = fmt.Sprintf("noise of variance %d", variance)
 	}
-	sizes := make([]float64, len(network.Sites))
+	return n, errors.Join(mapInParallel(len(network.Sites), func(site int) (err error) {
+		input := newBuildInput(n.definition, seed, site, network.Sites[site].ListCourses(0))
+		input.Policy.NoiseVariance = variance
+		n.versions[site], err = disclosure.Build(input)
+		return err
+	})...)
+}
+
+// drawTargets draws up to options.TrialCount targets per endpoint, from sites in proportion to their size.
+// With isImport they are patients that the next monthly import adds.
+func (n *policyNetwork) drawTargets(network *synth.Network, options *Options, isImport bool) ([]target, error) {
+	sizes, targetCounts := make([]float64, len(network.Sites)), make([]int, len(network.Sites))
 	for index, site := range network.Sites {
 		sizes[index] = float64(site.CaseCount)
 	}
-	cumulativeSizes, random := accumulate(sizes), newRandom(seed, "targets")
-	targets := make([]target, targetCount)
-	for index := range targets {
-		targets[index].site = drawIndex(cumulativeSizes, random)
+	cumulativeSizes, random := accumulate(sizes), newRandom(options.Seed, "target sites")
+	for range options.TrialCount {
+		targetCounts[drawIndex(cumulativeSizes, random)]++
 	}
-	errs := mapInParallel(len(network.Sites), func(site int) (err error) {
-		courses := network.Sites[site].ListCourses(0)
-		for index := range targets {
-			if targets[index].site == site {
-				targets[index].course = courses[newRandom(seed, "target", index).IntN(len(courses))]
-			}
+	targetsBySite := make([][]target, len(network.Sites))
+	errs := mapInParallel(len(network.Sites), func(site int) error {
+		if targetCounts[site] == 0 {
+			return nil
 		}
-		for index, variance := range comparedNoiseVariances {
-			networks[index].versions[site], err = disclosure.Build(disclosure.BuildInput{
-				Number: 1, Courses: courses, Definition: definition,
-				Key: fmt.Appendf(nil, "%016d%016d", seed, site), Policy: disclosure.Policy{NoiseVariance: variance},
-			})
-			if err != nil {
-				return err
-			}
+		cases, err := n.readCaseList(&network.Sites[site], site, options.Seed, isImport)
+		if err != nil {
+			return err
 		}
-		for index := range targets {
-			if targets[index].site == site {
-				targets[index].exposures = listExposures(networks[0], &targets[index])
-				targets[index].setCourseMasks(networks[0], courses)
-			}
+		for endpoint := range profile.EndpointCount {
+			targetsBySite[site] = append(targetsBySite[site], cases.drawTargets(endpoint, targetCounts[site], options.Seed)...)
 		}
 		return nil
 	})
-	return networks, targets, errors.Join(errs...)
+	return slices.Concat(targetsBySite...), errors.Join(errs...)
+}
+
+func (n *policyNetwork) readCaseList(hospital *synth.Site, site int, seed uint64, isImport bool) (*caseList, error) {
+	if !isImport {
+		return newCaseList(n.definition, site, hospital.ListCourses(0), n.versions[site], nil), nil
+	}
+	input := newBuildInput(n.definition, seed, site, hospital.ListCourses(1))
+	input.Number, input.Previous = 2, n.versions[site]
+	refreshed, err := disclosure.Build(input)
+	if err != nil {
+		return nil, err
+	}
+	return newCaseList(n.definition, site, input.Courses, refreshed, input.Previous), nil
 }
 
 func runPrivacyStudy(options *Options, report *Report) error {
@@ -90,14 +95,38 @@ func runPrivacyStudy(options *Options, report *Report) error {
 	if err != nil {
 		return err
 	}
-	networks, targets, err := buildPolicyNetworks(network, options.Seed, options.TrialCount)
+	exact, err := buildPolicyNetwork(network, options.Seed, 0)
+	if err != nil {
+		return err
+	}
+	existing, existingErr := exact.drawTargets(network, options, false)
+	added, addedErr := exact.drawTargets(network, options, true)
+	if err := errors.Join(existingErr, addedErr); err != nil {
+		return err
+	}
+	runUnanimousPackets(existing, report)
+	runCaseListInference(exact, existing, added, options.Seed, report)
+	return nil
+}
+
+func runNoiseStudy(options *Options, report *Report) error {
+	network, err := options.newNetwork(options.SiteCount)
+	if err != nil {
+		return err
+	}
+	networks := make([]*policyNetwork, len(comparedNoiseVariances))
+	for index, variance := range comparedNoiseVariances {
+		if networks[index], err = buildPolicyNetwork(network, options.Seed, variance); err != nil {
+			return err
+		}
+	}
+	targets, err := networks[0].drawTargets(network, options, false)
 	if err != nil {
 		return err
 	}
 	runNoiseQuality(networks, network.Planted, options, report)
 	runPacketInference(networks, targets, report)
 	runAnswerInference(networks, targets, report)
-	runCaseListInference(networks[0], targets, options.Seed, report)
 	return nil
 }
 
