@@ -7,15 +7,31 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
+// Selection summarizes the rows that a query counts, without a copy of them.
+type Selection struct {
+	// postings include those of the rows, and meet the query's cancer type and biomarkers.
+	postings []posting
+	// CourseHash is the sum of Row.GetHash.
+	CourseHash             uint64
+	Query                  Query
+	PatientCount, RowCount int32
+	MaxGeneration          uint16
+}
+
+// AppendRows appends the result of Match for the query of s.
+func (x *Index) AppendRows(rows []Row, s *Selection) []Row {
+	return x.appendMatching(slices.Grow(rows, int(s.RowCount)), s.Query, s.postings, nil)
+}
+
 // Enumerator visits the queries of a Part. It is not safe for concurrent use.
 type Enumerator struct {
 	*Index
-	rows []Row
 	// partnerPostings is indexed by the second criterion of a pair.
 	partnerPostings [][]posting
 	partners        []uint32
-	// strata is indexed by endpoint times stratumCount, plus the stratum.
-	strata [profile.EndpointCount * stratumCount][]Row
+	gathered        [gatherSize]Row
+	// selections is indexed by endpoint times stratumCount, plus the stratum.
+	selections [profile.EndpointCount * stratumCount]Selection
 }
 
 // NewEnumerator returns an Enumerator for the parts of x.
@@ -23,18 +39,16 @@ func (x *Index) NewEnumerator() *Enumerator {
 	return &Enumerator{Index: x, partnerPostings: make([][]posting, len(x.CriterionEnds))}
 }
 
-// VisitMatches calls visit, in order, for each query of an element of ListParts with
-// the result of Match. visit may overwrite the rows and must not retain them.
-func (e *Enumerator) VisitMatches(part Part, visit func(Query, []Row)) {
-	for _, ranked := range part.queries {
-		e.rows = e.Match(e.rows[:0], ranked.query)
-		visit(ranked.query, e.rows)
+// VisitMatches calls visit, in order, for each query of an element of ListParts. visit may copy its argument.
+func (e *Enumerator) VisitMatches(part Part, visit func(*Selection)) {
+	for index := range part.selections {
+		visit(&part.selections[index])
 	}
 	for _, list := range part.lists {
 		e.visitPartners(list, func(partner uint32, postings []posting) {
 			isImplied := len(postings) == int(list.end-list.start) && e.namedTherapies[partner]&^e.namedTherapies[list.criterion] == 0
 			if !isImplied {
-				e.visitStrata(list.getQuery(partner), postings, visit)
+				e.visitStrata(list.getQuery(partner), slices.Clone(postings), visit)
 			}
 		})
 	}
@@ -48,14 +62,15 @@ type ProfileGroup struct {
 }
 
 // VisitProfiles calls visit for the profiles of an element of ListCriterionParts that count at least
-// MinPatientCount patients, with the result of Match. Over all parts it skips no canonical profile.
-// visit may overwrite the rows and must not retain its arguments.
-func (e *Enumerator) VisitProfiles(part Part, visit func(*ProfileGroup, []Row)) {
+// MinPatientCount patients. Over all parts it skips no canonical profile.
+// visit must not retain its arguments.
+func (e *Enumerator) VisitProfiles(part Part, visit func(*ProfileGroup, *Selection)) {
 	var group ProfileGroup
 	p := &group.Profile
-	visitQuery := func(query Query, rows []Row) {
+	visitQuery := func(s *Selection) {
+		query := s.Query
 		p.Stage, p.Line, p.Endpoint = stages[query.stratum>>stageShift], int(query.stratum&lineMask), profile.Endpoints[query.endpoint]
-		visit(&group, rows)
+		visit(&group, s)
 	}
 	for _, list := range part.lists {
 		group.CancerTypes = group.CancerTypes[:0]
@@ -132,47 +147,67 @@ func (x *Index) hasMinPatients(postings []posting) bool {
 }
 
 // visitStrata visits query for each endpoint, with and without each stage and line, the fewest patients first.
-func (e *Enumerator) visitStrata(query Query, postings []posting, visit func(Query, []Row)) {
-	const slotCount = uint64(len(e.strata))
+func (e *Enumerator) visitStrata(query Query, postings []posting, visit func(*Selection)) {
+	const slotLimit = 128 // a power of two above len(e.selections)
 	namedTherapies := e.getNamedTherapies(query)
 	// A sort key is the patient count, the row count, and then the inverted slot so that "any" sorts last.
-	keys := make([]uint64, 0, slotCount)
+	keys := make([]uint64, 0, len(e.selections))
 	for endpoint, rows := range &e.EndpointRows {
 		if len(rows) == 0 {
 			continue
 		}
-		strata := (*[stratumCount][]Row)(e.strata[endpoint*stratumCount:])
-		for used := distributeRows(strata, rows, postings, namedTherapies); used != 0; used &= used - 1 {
+		var sums [stratumCount]rowSums
+		for used := e.sumStrata(&sums, rows, postings, namedTherapies); used != 0; used &= used - 1 {
 			stratum := bits.TrailingZeros32(used)
-			counted := strata[stratum]
-			if patientCount := CountPatients(counted); patientCount >= MinPatientCount {
-				size := uint64(patientCount)*maxRowCount + uint64(len(counted))
-				keys = append(keys, (size+1)*slotCount-1-uint64(endpoint*stratumCount+stratum))
-			} else {
-				strata[stratum] = counted[:0]
+			if s, slot := &sums[stratum], endpoint*stratumCount+stratum; s.patientCount >= MinPatientCount {
+				query.endpoint, query.stratum = uint8(endpoint), uint8(stratum)
+				e.selections[slot] = Selection{postings, s.courseHash, query, int32(s.patientCount), int32(s.rowCount), s.maxGeneration}
+				keys = append(keys, (uint64(s.patientCount)*maxRowCount+uint64(s.rowCount)+1)*slotLimit-1-uint64(slot))
 			}
 		}
 	}
 	slices.Sort(keys)
 	for _, key := range keys {
-		slot := slotCount - 1 - key%slotCount
-		query.endpoint, query.stratum = uint8(slot/stratumCount), uint8(slot%stratumCount)
-		visit(query, e.strata[slot])
-		e.strata[slot] = e.strata[slot][:0]
+		visit(&e.selections[slotLimit-1-key%slotLimit])
 	}
 }
 
-// distributeRows appends each posted row to the strata that count it, and returns the bit mask of those strata.
-func distributeRows(strata *[stratumCount][]Row, rows []Row, postings []posting, namedTherapies uint64) (used uint32) {
-	for _, entry := range postings {
-		row := &rows[entry>>stratumBitCount]
-		if !row.canMatch(namedTherapies) {
-			continue
-		}
-		// With an unknown stage or line some of these coincide, and appendCounted drops the repeat.
-		for _, stratum := range [...]uint32{entry % stratumCount, entry & stageMask, entry & lineMask, 0} {
-			strata[stratum] = appendCounted(strata[stratum], row)
-			used |= 1 << stratum
+// rowSums accumulates the fields of a Selection.
+type rowSums struct {
+	courseHash             uint64
+	patientCount, rowCount uint32
+	// patientEnd is the patient of the last counted row plus 1, and therapyID that row's therapy.
+	patientEnd               uint32
+	therapyID, maxGeneration uint16
+}
+
+// addRow adds row unless its patient and therapy are already counted.
+func (s *rowSums) addRow(row *Row, hash uint64) {
+	patientStep := row.Patient + 1 - s.patientEnd
+	if patientStep|uint32(row.therapyID^s.therapyID) != 0 {
+		s.courseHash += hash
+		s.patientCount += min(patientStep, 1)
+		s.rowCount++
+		s.patientEnd, s.therapyID, s.maxGeneration = row.Patient+1, row.therapyID, max(s.maxGeneration, row.Generation)
+	}
+}
+
+// sumStrata adds each posted row to the strata that count it, and returns the bit mask of those strata.
+func (e *Enumerator) sumStrata(sums *[stratumCount]rowSums, rows []Row, postings []posting, namedTherapies uint64) (used uint32) {
+	for chunk := range slices.Chunk(postings, gatherSize) {
+		gathered := gatherRows(e.gathered[:], rows, chunk)
+		for index, entry := range chunk {
+			row := &gathered[index]
+			if !row.canMatch(namedTherapies) {
+				continue
+			}
+			// With an unknown stage or line some of these coincide, and addRow drops the repeat.
+			hash, stratum, stage, line := row.GetHash(), entry%stratumCount, entry&stageMask, entry&lineMask
+			sums[stratum].addRow(row, hash)
+			sums[stage].addRow(row, hash)
+			sums[line].addRow(row, hash)
+			sums[0].addRow(row, hash)
+			used |= 1<<stratum | 1<<stage | 1<<line | 1
 		}
 	}
 	return used

@@ -65,8 +65,7 @@ func (x *Index) Resolve(p profile.Profile) (query Query, maxPatientCount int) {
 // and the target-gene rule. It may append nothing if they are of fewer than
 // MinPatientCount patients.
 func (x *Index) Match(rows []Row, query Query) []Row {
-	endpointRows := x.EndpointRows[query.endpoint]
-	if len(endpointRows) == 0 {
+	if len(x.EndpointRows[query.endpoint]) == 0 {
 		return rows
 	}
 	postings := x.getPostings(x.findList(query.cancerType, query.criteria[0]))
@@ -76,24 +75,54 @@ func (x *Index) Match(rows []Row, query Query) []Row {
 			postings, others = others, postings
 		}
 	}
+	return x.appendMatching(rows, query, postings, others)
+}
+
+// appendMatching is Match over the postings that are also in others, or over all of them if others is empty.
+func (x *Index) appendMatching(rows []Row, query Query, postings, others []posting) []Row {
+	endpointRows, isIntersection := x.EndpointRows[query.endpoint], len(others) > 0
 	stratum, mask := uint32(query.stratum), getStratumMask(uint32(query.stratum))
 	namedTherapies := x.getNamedTherapies(query)
-	for _, candidate := range postings {
-		if candidate&mask != stratum {
-			continue
-		}
-		if query.criteria[1] != 0 {
-			if others = skipBelow(others, candidate); len(others) == 0 {
-				break
-			} else if others[0] != candidate {
-				continue
+	var buffer [gatherSize]posting
+	for chunk := range slices.Chunk(postings, gatherSize) {
+		count := 0
+		for _, candidate := range chunk {
+			// The unconditional store lets this compile without an unpredictable branch.
+			if buffer[count%gatherSize] = candidate; candidate&mask == stratum {
+				count++
 			}
 		}
-		if row := &endpointRows[candidate>>stratumBitCount]; row.canMatch(namedTherapies) {
-			rows = appendCounted(rows, row)
+		selected := buffer[:count]
+		if isIntersection {
+			selected = selected[:0]
+			for _, candidate := range buffer[:count] {
+				if others = skipBelow(others, candidate); len(others) > 0 && others[0] == candidate {
+					selected = append(selected, candidate)
+				}
+			}
+		}
+		rows = slices.Grow(rows, len(selected))
+		gathered := gatherRows(rows[len(rows):], endpointRows, selected)
+		for index := range gathered {
+			if row := &gathered[index]; row.canMatch(namedTherapies) {
+				rows = appendCounted(rows, row)
+			}
 		}
 	}
 	return rows
+}
+
+// gatherSize is the number of postings whose rows are loaded together.
+const gatherSize = 64
+
+// gatherRows copies the rows of postings into buffer, which has the capacity. The loop has no
+// branch on a row, so the processor overlaps its cache misses.
+func gatherRows(buffer, rows []Row, postings []posting) []Row {
+	buffer = buffer[:len(postings)]
+	for index, entry := range postings {
+		buffer[index] = rows[entry>>stratumBitCount]
+	}
+	return buffer
 }
 
 func (x *Index) getNamedTherapies(query Query) uint64 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/parallel"
 )
 
@@ -17,13 +18,8 @@ const (
 // Part is a unit of work for an Enumerator: queries with at most one biomarker, or
 // lists that stand for the queries with two biomarkers of which theirs is the rarer.
 type Part struct {
-	queries []rankedQuery
-	lists   []criterionList
-}
-
-type rankedQuery struct {
-	query                  Query
-	priority, patientCount int32
+	selections []Selection
+	lists      []criterionList
 }
 
 type criterionList struct {
@@ -39,17 +35,21 @@ type criterionList struct {
 // Those with two biomarkers follow, a subset generally before its supersets.
 func (x *Index) ListParts() []Part {
 	pairParts := x.ListCriterionParts()
-	var ranked []rankedQuery
-	for queries := range parallel.MapInOrder(pairParts, func() func(Part) []rankedQuery { return x.NewEnumerator().rankQueries }) {
-		ranked = append(ranked, queries...)
+	unranked := slices.Concat(slices.Collect(parallel.MapInOrder(pairParts, func() func(Part) []Selection { return x.NewEnumerator().listSingles }))...)
+	keys := make([]uint64, len(unranked))
+	for index := range unranked {
+		// The index comes last, so the rarer criterion is first among equals.
+		s := &unranked[index]
+		keys[index] = ((x.getPriority(s)*(MaxCourseCount+1)+uint64(s.PatientCount))*profile.EndpointCount+uint64(s.Query.endpoint))<<32 | uint64(index)
 	}
-	// The sort is stable, so the rarer criterion comes first among equals.
-	slices.SortStableFunc(ranked, func(a, b rankedQuery) int {
-		return int(cmp.Or(a.priority-b.priority, a.patientCount-b.patientCount, int32(a.query.endpoint)-int32(b.query.endpoint)))
-	})
+	slices.Sort(keys)
+	ranked := make([]Selection, len(keys))
+	for rank, key := range keys {
+		ranked[rank] = unranked[uint32(key)]
+	}
 	var parts []Part
-	for _, queries := range splitBySize(ranked, func(r rankedQuery) int { return int(r.patientCount) }) {
-		parts = append(parts, Part{queries: queries})
+	for _, selections := range splitBySize(ranked, func(s Selection) int { return int(s.PatientCount) }) {
+		parts = append(parts, Part{selections: selections})
 	}
 	return append(parts, pairParts...)
 }
@@ -98,22 +98,20 @@ func (x *Index) getDistinctLists(criterion uint32) []postingList {
 	return slices.CompactFunc(lists, func(a, b postingList) bool { return a.start == b.start })
 }
 
-// rankQueries returns the queries of the lists of part that have at most one biomarker.
-func (e *Enumerator) rankQueries(part Part) (ranked []rankedQuery) {
+// listSingles returns the selections of the lists of part that have at most one biomarker.
+func (e *Enumerator) listSingles(part Part) (selections []Selection) {
 	for _, list := range part.lists {
-		e.visitStrata(list.getQuery(0), e.getPostings(list.postingList), func(query Query, rows []Row) {
-			patientCount := CountPatients(rows)
-			ranked = append(ranked, rankedQuery{query, e.getPriority(query, patientCount), int32(patientCount)})
-		})
+		e.visitStrata(list.getQuery(0), e.getPostings(list.postingList), func(s *Selection) { selections = append(selections, *s) })
 	}
-	return ranked
+	return selections
 }
 
 // getPriority ranks a query with at most one biomarker; a lower value comes first. It is 0 for a rare
 // variant without stage or line. Then come variants, genes, cancer types alone and normal results such
 // as wildtype, each by the number of unspecified fields among cancer type, stage and line.
-func (x *Index) getPriority(query Query, patientCount int) int32 {
-	var tier int32
+func (x *Index) getPriority(s *Selection) uint64 {
+	query := s.Query
+	var tier uint64
 	switch biomarker := x.getCriterion(query.criteria[0]); {
 	case !biomarker.IsAlteration():
 		tier = 4
@@ -121,13 +119,13 @@ func (x *Index) getPriority(query Query, patientCount int) int32 {
 		tier = 3
 	case biomarker.Variant == "":
 		tier = 2
-	case query.stratum != 0 || patientCount > maxRarePatientCount:
+	case query.stratum != 0 || s.PatientCount > maxRarePatientCount:
 		tier = 1
 	default:
 		return 0
 	}
 	fields := [...]uint16{query.cancerType, uint16(query.stratum & stageMask), uint16(query.stratum & lineMask)}
-	priority := tier * int32(len(fields)+1)
+	priority := tier * uint64(len(fields)+1)
 	for _, field := range fields {
 		if field == 0 {
 			priority++

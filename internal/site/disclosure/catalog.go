@@ -13,10 +13,10 @@ func (v *Version) VisitReleases(newVisitor func() func(p profile.Profile, patien
 	for range collectFromReleases(v, func() releaseVisitor[struct{}] {
 		visit := newVisitor()
 		var scratch Scratch
-		return func(_ []struct{}, group *cohort.ProfileGroup, rows []cohort.Row, _ uint16) []struct{} {
-			patientCount := cohort.CountPatients(rows)
+		return func(_ []struct{}, group *cohort.ProfileGroup, r *releaseSummary) []struct{} {
+			patientCount := r.patientCount
 			if v.noise != nil {
-				patientCount += int(v.noise.drawNoise(hashCourses(rows), patientCountPosition, &scratch))
+				patientCount += int(v.noise.drawNoise(r.courseHash, patientCountPosition, &scratch))
 			}
 			if p := group.Profile; patientCount >= v.stored.Policy.Floor {
 				for _, p.CancerType = range group.CancerTypes {

@@ -28,14 +28,10 @@ func (d *decision) appendReleased(rows, matched []cohort.Row) []cohort.Row {
 	return rows
 }
 
-// getDefaultGeneration returns the generation of the default decision, which releases all of matched:
-// the one that completed it, or that last decided anew on every unsent release.
-func (s *storedVersion) getDefaultGeneration(matched []cohort.Row) uint16 {
-	generation := s.PrunedGeneration
-	for index := len(matched) - 1; index >= 0 && generation < s.Table.Generation; index-- {
-		generation = max(generation, matched[index].Generation)
-	}
-	return generation
+// getDefaultGeneration returns the generation of the default decision, which releases all of a matched set: the
+// one that completed it, which is the largest among its rows, or that last decided anew on every unsent release.
+func (s *storedVersion) getDefaultGeneration(maxRowGeneration uint16) uint16 {
+	return max(maxRowGeneration, s.PrunedGeneration)
 }
 
 // The record of a decision is empty for an abstention, and otherwise the generation

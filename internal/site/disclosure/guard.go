@@ -33,6 +33,7 @@ type guard struct {
 
 	record                []byte
 	matched, rows, subset []cohort.Row
+	matchedHash           uint64
 	conflicts             []conflict
 	queue                 [][]uint32
 }
@@ -58,19 +59,18 @@ func newGuard(next *Version, input *BuildInput, retired []sketch) *guard {
 
 // getRows returns the rows of m, which are valid until the guard decides on another match.
 func (g *guard) getRows(m *match) []cohort.Row {
-	if m.rows == nil {
-		g.matched = g.index.Match(g.matched[:0], m.query)
-		m.rows = g.matched
+	if g.matchedHash != m.CourseHash {
+		g.matched, g.matchedHash = g.index.AppendRows(g.matched[:0], &m.Selection), m.CourseHash
 	}
-	return m.rows
+	return g.matched
 }
 
 // decideRelease decides what to release for m, and records it unless it is the default decision.
 func (g *guard) decideRelease(m *match) (d decision, isDefault bool) {
-	if int(m.sketch.PatientCount) < g.floor {
+	if int(m.PatientCount) < g.floor {
 		return decision{isAbstention: true}, false
 	}
-	courseHash := m.sketch.CourseHash
+	courseHash := m.CourseHash
 	if record, isDecided := g.exceptions.findRecord(courseHash); isDecided {
 		return parseDecision(record, nil), false
 	}
@@ -99,7 +99,7 @@ func (g *guard) selectRelease(m *match) (released *release, omitted []uint32) {
 	case !g.isPruned: // Otherwise the release that caused the abstention may be gone.
 		return nil, nil
 	}
-	if existing := g.history.findRelease(m.sketch.CourseHash); existing != nil {
+	if existing := g.history.findRelease(m.CourseHash); existing != nil {
 		return existing, nil
 	}
 	return g.searchRelease(m)

@@ -80,14 +80,13 @@ func (h *history) addVersion(version *Version, isUnsent func(evidence.ReleaseID,
 	for sketches := range collectFromReleases(version, func() releaseVisitor[sketch] {
 		var scratch Scratch
 		var recent recentHashes
-		return func(sketches []sketch, group *cohort.ProfileGroup, rows []cohort.Row, generation uint16) []sketch {
-			courseHash := hashCourses(rows)
+		return func(sketches []sketch, _ *cohort.ProfileGroup, r *releaseSummary) []sketch {
 			// A release that precedes a change of the noise variance may have been sent under an earlier id.
-			hasOneID := generation >= version.stored.NoiseGeneration
-			if !recent.addHash(courseHash) || isUnsent != nil && hasOneID && isUnsent(version.identifyRelease(courseHash, generation, &scratch)) {
+			hasOneID := r.generation >= version.stored.NoiseGeneration
+			if !recent.addHash(r.courseHash) || isUnsent != nil && hasOneID && isUnsent(version.identifyRelease(r.courseHash, r.generation, &scratch)) {
 				return sketches
 			}
-			return append(sketches, newSketch(rows, uint8(group.Profile.Endpoint.Index()), generation))
+			return append(sketches, newSketch(version.loadReleasedRows(r, &scratch), r.matched.Query.GetEndpoint(), r.generation))
 		}
 	}) {
 		for index := range sketches {

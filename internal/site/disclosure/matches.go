@@ -11,9 +11,7 @@ import (
 const (
 	// broadCourseCount is the number of matched courses from which a profile's tally is precomputed.
 	broadCourseCount = 32
-	// maxRetainedRowCount bounds the rows that a match retains. The guard rarely needs
-	// those of a larger one, and then runs its query again.
-	maxRetainedRowCount = 256
+	matchesPerBatch  = 256
 )
 
 // recentHashes is a direct-mapped cache of the sets of courses that a worker has seen.
@@ -28,22 +26,23 @@ func (r *recentHashes) addHash(courseHash uint64) (isNew bool) {
 
 // match is what can be computed about a query's rows without the guard's earlier decisions.
 type match struct {
-	query  cohort.Query
-	sketch sketch
-	// rows is nil above maxRetainedRowCount.
-	rows              []cohort.Row
+	cohort.Selection
+	// The remaining fields can be unset for a broad query with the rows of an earlier match.
 	defaultGeneration uint16
+	sketch            sketch
 	previous          previousDecision
 	// tally is the record of the tally of all rows under the default decision, if the query is broad.
 	tally []byte
 }
 
-// matchBatch holds the matches of one cohort.Part, and the arrays that their slices share.
+// matchBatch holds up to matchesPerBatch consecutive matches, and the array that their tallies share.
 type matchBatch struct {
 	matches []match
-	rows    []cohort.Row
 	tallies []byte
 }
+
+// batchPool holds empty batches.
+var batchPool = sync.Pool{New: func() any { return &matchBatch{matches: make([]match, 0, matchesPerBatch)} }}
 
 // decideReleases passes every query through g in the order of priority, and returns the
 // tallies of the broad ones. Only the decisions are sequential.
@@ -51,77 +50,111 @@ func (v *Version) decideReleases(g *guard) recordTable {
 	var tallies recordBuilder
 	var scratch Scratch
 	var record []byte
-	batches := sync.Pool{New: func() any { return &matchBatch{} }}
-	newWorker := func() func(cohort.Part) *matchBatch { return v.newMatchWorker(g, &batches) }
-	for batch := range parallel.MapInOrder(v.index.ListParts(), newWorker) {
-		for index := range batch.matches {
-			m := &batch.matches[index]
-			d, isDefault := g.decideRelease(m)
-			if m.tally == nil {
-				continue
-			}
-			if !isDefault {
-				scratch.rows = d.appendReleased(scratch.rows[:0], g.getRows(m))
-				t := v.newTally(scratch.rows, d.generation, &scratch)
-				record = t.appendRecord(record[:0])
-				m.tally = record
-			}
-			tallies.addRecord(m.query.GetHash(), m.tally)
+	tallyOffsets := map[uint64]uint32{} // keyed by the hashCourses of a matched set
+	decideMatch := func(m *match) {
+		if m.RowCount < broadCourseCount {
+			g.decideRelease(m)
+			return
 		}
-		batches.Put(batch)
+		if offset, isKnown := tallyOffsets[m.CourseHash]; isKnown {
+			tallies.offsetOf[m.Query.GetHash()] = offset
+			return
+		}
+		if d, isDefault := g.decideRelease(m); !isDefault {
+			scratch.rows = d.appendReleased(scratch.rows[:0], g.getRows(m))
+			t := v.newTally(scratch.rows, d.generation, &scratch)
+			record = t.appendRecord(record[:0])
+			m.tally = record
+		}
+		tallyOffsets[m.CourseHash] = tallies.addRecord(m.Query.GetHash(), m.tally)
+	}
+	for batches := range parallel.MapInOrder(v.index.ListParts(), func() func(cohort.Part) []*matchBatch { return v.newMatchWorker(g) }) {
+		for _, batch := range batches {
+			for index := range batch.matches {
+				decideMatch(&batch.matches[index])
+			}
+			clear(batch.matches) // The pool must not retain the index.
+			*batch = matchBatch{batch.matches[:0], batch.tallies[:0]}
+			batchPool.Put(batch)
+		}
 	}
 	return tallies.buildTable()
 }
 
 // newMatchWorker returns a function that prepares the matches of a part. It reads only immutable fields of g.
-func (v *Version) newMatchWorker(g *guard, batches *sync.Pool) func(cohort.Part) *matchBatch {
+// A worker receives parts in order, so the guard has decided on a repeated set at its first occurrence.
+func (v *Version) newMatchWorker(g *guard) func(cohort.Part) []*matchBatch {
 	enumerator := v.index.NewEnumerator()
 	var recent recentHashes
 	var scratch Scratch
-	return func(part cohort.Part) *matchBatch {
-		batch, _ := batches.Get().(*matchBatch)
-		*batch = matchBatch{batch.matches[:0], batch.rows[:0], batch.tallies[:0]}
-		enumerator.VisitMatches(part, func(query cohort.Query, rows []cohort.Row) {
-			// A worker receives parts in order, so the guard decides on a repeated set at its first occurrence.
-			isBroad := len(rows) >= broadCourseCount
-			if !isBroad && !recent.addHash(hashCourses(rows)) {
+	var rows []cohort.Row
+	return func(part cohort.Part) (batches []*matchBatch) {
+		var batch *matchBatch
+		enumerator.VisitMatches(part, func(s *cohort.Selection) {
+			isNew, isBroad := recent.addHash(s.CourseHash), s.RowCount >= broadCourseCount
+			if !isNew && !isBroad {
 				return
 			}
-			m := match{
-				query: query, sketch: newSketch(rows, query.GetEndpoint(), g.generation),
-				defaultGeneration: v.stored.getDefaultGeneration(rows), previous: g.findPreviousDecision(rows, &scratch),
+			if batch == nil || len(batch.matches) == matchesPerBatch {
+				batch, _ = batchPool.Get().(*matchBatch)
+				batches = append(batches, batch)
 			}
-			if len(rows) <= maxRetainedRowCount {
-				batch.rows = append(batch.rows, rows...)
-				m.rows = batch.rows[len(batch.rows)-len(rows):]
+			if batch.matches = append(batch.matches, match{Selection: *s}); !isNew {
+				return
 			}
+			m := &batch.matches[len(batch.matches)-1]
+			rows = v.index.AppendRows(rows[:0], s)
+			m.sketch = newSketch(rows, s.Query.GetEndpoint(), g.generation)
+			m.defaultGeneration, m.previous = v.stored.getDefaultGeneration(s.MaxGeneration), g.findPreviousDecision(rows, &scratch)
 			if isBroad {
 				t, start := v.newTally(rows, m.defaultGeneration, &scratch), len(batch.tallies)
 				batch.tallies = t.appendRecord(batch.tallies)
 				m.tally = batch.tallies[start:]
 			}
-			batch.matches = append(batch.matches, m)
 		})
-		return batch
+		return batches
 	}
 }
 
-// collectFromReleases calls a visitor with the released rows of every group of profiles that
-// has any, and yields what the visitors appended. newVisitor is called serially, once per goroutine.
+// releaseSummary describes what a version releases of a matched set.
+type releaseSummary struct {
+	decision
+	matched      *cohort.Selection
+	courseHash   uint64
+	patientCount int
+}
+
+// loadReleasedRows returns the rows of r, which are valid until the next use of scratch.
+func (v *Version) loadReleasedRows(r *releaseSummary, scratch *Scratch) []cohort.Row {
+	scratch.rows = v.index.AppendRows(scratch.rows[:0], r.matched)
+	return r.appendReleased(scratch.rows[:0], scratch.rows)
+}
+
+// releaseVisitor appends to results, and must not retain its other arguments.
+type releaseVisitor[T any] func(results []T, group *cohort.ProfileGroup, r *releaseSummary) []T
+
+// collectFromReleases passes the release of every group of profiles that has one to a visitor, and
+// yields what the visitors appended. newVisitor is called serially, once per goroutine.
 func collectFromReleases[T any](v *Version, newVisitor func() releaseVisitor[T]) iter.Seq[[]T] {
 	return parallel.MapInOrder(v.index.ListCriterionParts(), func() func(cohort.Part) []T {
 		enumerator, visit := v.index.NewEnumerator(), newVisitor()
 		var scratch Scratch
+		var r releaseSummary
 		return func(part cohort.Part) (results []T) {
-			enumerator.VisitProfiles(part, func(group *cohort.ProfileGroup, matched []cohort.Row) {
-				if rows, generation := v.selectReleasedRows(matched, &scratch); len(rows) > 0 {
-					results = visit(results, group, rows, generation)
+			enumerator.VisitProfiles(part, func(group *cohort.ProfileGroup, s *cohort.Selection) {
+				r = releaseSummary{decision{generation: v.stored.getDefaultGeneration(s.MaxGeneration), omitted: r.omitted[:0]}, s, s.CourseHash, int(s.PatientCount)}
+				if record, isException := v.stored.Exceptions.findRecord(s.CourseHash); isException {
+					if r.decision = parseDecision(record, r.omitted); r.isAbstention {
+						return
+					}
+					rows := v.loadReleasedRows(&r, &scratch)
+					r.courseHash, r.patientCount = hashCourses(rows), cohort.CountPatients(rows)
+				}
+				if r.patientCount >= v.stored.Policy.Floor {
+					results = visit(results, group, &r)
 				}
 			})
 			return results
 		}
 	})
 }
-
-// releaseVisitor appends to results. generation is the one that first released rows.
-type releaseVisitor[T any] func(results []T, group *cohort.ProfileGroup, rows []cohort.Row, generation uint16) []T

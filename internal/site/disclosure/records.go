@@ -67,16 +67,15 @@ func (b *recordBuilder) findRecord(hash uint64) ([]byte, bool) {
 	return nil, false
 }
 
-// addRecord does nothing if hash already has a record.
-func (b *recordBuilder) addRecord(hash uint64, record []byte) {
-	if _, isFound := b.offsetOf[hash]; isFound {
-		return
-	}
+// addRecord sets the record of hash, and returns its offset. Another hash can share it through offsetOf.
+func (b *recordBuilder) addRecord(hash uint64, record []byte) uint32 {
 	if b.offsetOf == nil {
 		b.offsetOf = map[uint64]uint32{}
 	}
-	b.offsetOf[hash] = uint32(len(b.records))
+	offset := uint32(len(b.records))
+	b.offsetOf[hash] = offset
 	b.records = append(binary.AppendUvarint(b.records, uint64(len(record))), record...)
+	return offset
 }
 
 func (b *recordBuilder) buildTable() recordTable {

@@ -133,7 +133,11 @@ func (v *Version) selectReleasedRows(matched []cohort.Row, scratch *Scratch) ([]
 	}
 	record, isException := v.stored.Exceptions.findRecord(hashCourses(matched))
 	if !isException {
-		return matched, v.stored.getDefaultGeneration(matched)
+		var maxGeneration uint16
+		for index := range matched {
+			maxGeneration = max(maxGeneration, matched[index].Generation)
+		}
+		return matched, v.stored.getDefaultGeneration(maxGeneration)
 	}
 	d := parseDecision(record, scratch.omitted[:0])
 	scratch.omitted = d.omitted
