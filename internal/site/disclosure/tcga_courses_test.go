@@ -1,0 +1,104 @@
+package disclosure
+
+import (
+	"bytes"
+	"encoding/csv"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+const tcgaCoursesDirectory = "../../../../shared/data/tcga-courses"
+
+// readTCGACourses returns the export of each site.
+func readTCGACourses(t *testing.T) (exports [][]cohort.Course) {
+	paths := require.Value(filepath.Glob(filepath.Join(tcgaCoursesDirectory, "cases", "*", "*.csv")))
+	if len(paths) == 0 {
+		t.Skip("the TCGA course files are absent")
+	}
+	for _, path := range paths {
+		exports = append(exports, require.Value(importer.Read(path, importer.Options{Definition: testDefinition})).Courses)
+	}
+	return exports
+}
+
+// readTCGATable returns the records of a CSV file, without its header.
+func readTCGATable(name string) [][]string {
+	return require.Value(csv.NewReader(bytes.NewReader(require.Value(os.ReadFile(filepath.Join(tcgaCoursesDirectory, name))))).ReadAll())[1:]
+}
+
+func TestTCGAEndpointCountsWithoutTheGuard(t *testing.T) {
+	t.Parallel()
+	var versions []*Version
+	for _, courses := range readTCGACourses(t) {
+		versions = append(versions, removeGuard(buildVersion(t, nil, courses)))
+	}
+	for _, record := range readTCGATable("expected.csv") {
+		p := profile.Profile{CancerType: record[0], Stage: record[2], Line: require.Value(profile.NormalizeLine(record[3])), Endpoint: profile.Endpoint(record[4])}
+		if record[1] != "" {
+			p.Biomarkers = parseBiomarkers(record[1])
+		}
+		therapy, courseCount, successCount := findTherapy(record[5]), 0, 0
+		for _, version := range versions {
+			if packet, isReleased := version.Release(p); isReleased {
+				courseCount += int(packet.Responders[therapy] + packet.NonResponders[therapy])
+				successCount += int(packet.Responders[therapy])
+			}
+		}
+		if actual, expected := []string{strconv.Itoa(courseCount), strconv.Itoa(successCount)}, record[9:11]; !slices.Equal(actual, expected) {
+			t.Errorf("%v: got the courses and successes %v, expected %v", record[:6], actual, expected)
+		}
+	}
+}
+
+// A one-driver profile has a cancer type, one altered gene or variant, and any stage and line.
+func TestTCGAGuardKeepsOneDriverProfiles(t *testing.T) {
+	t.Parallel()
+	exports, therapyOf := readTCGACourses(t), map[string]string{}
+	for _, record := range readTCGATable("drug_classes.csv") {
+		therapyOf[record[0]] = record[1]
+	}
+	type loss struct{ matched, lost float64 }
+	var total loss
+	var byEndpoint, byEndpointAndDemand [profile.EndpointCount]loss
+	for _, courses := range exports {
+		var classified []cohort.Course // one per therapy, as the checker expects
+		for _, course := range courses {
+			for _, therapy := range testDefinition.Therapies {
+				if course.Therapy = therapy.Name; slices.ContainsFunc(course.Drugs, func(drug string) bool { return therapyOf[drug] == therapy.Name }) {
+					classified = append(classified, course)
+				}
+			}
+		}
+		version, checker := buildVersion(t, nil, courses), newReleaseChecker(t)
+		checker.addVersion(version, classified)
+		checker.requireNoViolations()
+		releasedCounts := listVisitedCounts(version)
+		for key, matchedCount := range listVisitedCounts(removeGuard(version)) {
+			if p := parseKey(t, key); p.CancerType != "" && len(p.Biomarkers) == 1 && p.Biomarkers[0].IsAlteration() {
+				// Under demand, a profile is asked for in proportion to its patients.
+				for sum, weight := range map[*loss]int{&total: 1, &byEndpoint[p.Endpoint.Index()]: 1, &byEndpointAndDemand[p.Endpoint.Index()]: matchedCount} {
+					sum.matched += float64(weight * matchedCount)
+					sum.lost += float64(weight * (matchedCount - releasedCounts[key]))
+				}
+			}
+		}
+	}
+	computePercent := func(l loss) float64 { return 100 * l.lost / l.matched }
+	t.Logf("all endpoints: %.1f%% of %.0f patients lost", computePercent(total), total.matched)
+	for index, endpoint := range profile.Endpoints {
+		t.Logf("%s: %.1f%% lost, %.1f%% by demand", endpoint, computePercent(byEndpoint[index]), computePercent(byEndpointAndDemand[index]))
+	}
+	for _, l := range append(byEndpointAndDemand[:], total) {
+		if l.matched == 0 || computePercent(l) > 15 {
+			t.Errorf("the guard loses %.0f of %.0f patients, expected at most 15%%", l.lost, l.matched)
+		}
+	}
+}
