@@ -25,7 +25,8 @@ func init() {
 	addExportFlags(command, &options.Reader)
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "preview the added, changed and removed patients, and store nothing")
 	flags.BoolVar(&options.ConfirmRemovals, "confirm-removals", false, "accept an export that lacks more than 10% of the patients")
-	flags.BoolVar(&options.ConfirmRekeyedIDs, "confirm-rekeyed-ids", false, "accept an export in which more than 10% of the patient ids were replaced")
+	flags.BoolVar(&options.ConfirmRekeyedIDs, "confirm-rekeyed-ids", false,
+		"accept an export that replaces more than 10% of the patient ids, or has an id or record like a withdrawn patient's")
 	flags.BoolVar(&options.ConfirmChanges, "confirm-changes", false, "accept an export that changes the biomarkers, outcomes or another column of many patients")
 	flags.BoolVar(&options.ConfirmDuplicates, "confirm-duplicates", false, "accept added patients who look like copies of others")
 	flags.BoolVar(&options.DiscardGuardHistory, "discard-guard-history", false,

@@ -13,7 +13,8 @@ func TestImportRefusesRespelledIDs(t *testing.T) {
 	t.Parallel()
 	const course = ",LUAD,IV,1,platinum,PR,\n"
 	formatExport := func(patientIDs string) string {
-		return formatCases(40) + strings.ReplaceAll(patientIDs, " ", course) + course
+		rows := strings.ReplaceAll(patientIDs, " ", course) + course
+		return formatCases(40) + strings.Replace(rows, "0017,LUAD", "0017,COAD", 1) // Only its id resembles another row.
 	}
 	n := newTestNetwork(t)
 	n.importCases(formatExport("0017 0018 AB1"))

@@ -144,7 +144,8 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		if input.Number <= previous.Number() {
 			return nil, fmt.Errorf("evidence version %d does not exceed the previous version %d", input.Number, previous.Number())
 		}
-		stored.Numbers, stored.Format2TherapyCount = slices.Clone(previous.stored.Numbers), previous.stored.Format2TherapyCount
+		stored.Numbers = slices.Clone(previous.stored.Numbers)
+		stored.Format2TherapyCount, stored.Format2GenerationCount = previous.stored.Format2TherapyCount, previous.stored.Format2GenerationCount
 		if stored.NoiseGeneration = previous.stored.NoiseGeneration; previous.Policy().NoiseVariance != input.Policy.NoiseVariance {
 			stored.NoiseGeneration = uint16(len(stored.Numbers))
 		}

@@ -195,13 +195,13 @@ func (c *releaseChecker) addRelease(p profile.Profile, packet evidence.Packet, i
 		}
 		contributionOf[c.internText(patientID)] = sums
 	}
-	checkCounts(c.t, p, packet, origin.courses, counted)
 
 	r := &checkedRelease{profile: p, packet: packet, patients: slices.Sorted(maps.Keys(contributionOf))}
 	for _, patient := range r.patients {
 		r.contributions = append(r.contributions, contributionOf[patient])
 	}
 	if earlier := c.byID[packet.ReleaseID]; earlier == nil {
+		checkCounts(c.t, p, packet, origin.courses, counted)
 		c.byID[packet.ReleaseID], c.releases = r, append(c.releases, r)
 	} else if !reflect.DeepEqual(earlier.packet, packet) || !slices.Equal(earlier.patients, r.patients) || !slices.Equal(earlier.contributions, r.contributions) {
 		c.t.Fatalf("%v and %v share a release id but differ", earlier.profile, p)

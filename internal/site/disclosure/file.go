@@ -48,8 +48,8 @@ type storedVersion struct {
 	Table               *cohort.Table
 	// NoiseGeneration is the generation that last changed Policy.NoiseVariance.
 	NoiseGeneration uint16
-	// Format2TherapyCount is the length of the therapy list when the site last used format 2, or 0.
-	Format2TherapyCount int
+	// Format2TherapyCount and Format2GenerationCount describe the site's last version of format 2, or are 0.
+	Format2TherapyCount, Format2GenerationCount int
 	// PrunedGeneration is the last generation that dropped unsent releases from the guard's history.
 	PrunedGeneration uint16
 	// Exceptions maps the hashCourses of a matched set to its decision, unless that is

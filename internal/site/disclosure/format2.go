@@ -61,7 +61,7 @@ func verifyFormat2Checksum(file *io.SectionReader) error {
 // upgradeFormat2 drops the tallies, which have another layout. Matching gives the same counts.
 func (s *storedVersion) upgradeFormat2() {
 	s.Table.UpgradeFormat2()
-	s.Tallies, s.Format2TherapyCount = recordTable{}, len(s.Table.TargetGenes)
+	s.Tallies, s.Format2TherapyCount, s.Format2GenerationCount = recordTable{}, len(s.Table.TargetGenes), len(s.Numbers)
 }
 
 func (s *storedVersion) isFormat2() bool { return len(s.Table.TherapyNames) == 0 }

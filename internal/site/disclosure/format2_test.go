@@ -13,7 +13,7 @@ import (
 // TestStoredFormatsResume in testbed/endtoend migrates real files of format 2.
 
 func TestFormat2TherapiesAreNamedOnlyByTheirOwnList(t *testing.T) {
-	vocabulary := format2Definition[strings.Index(format2Definition, "type [ACC"):]
+	vocabulary := format2Definition[strings.Index(format2Definition, "\ntype ")+1:]
 	for _, test := range []struct {
 		imported, configured string
 		expected             []string // the first two

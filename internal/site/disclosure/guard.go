@@ -49,10 +49,7 @@ func newGuard(next *Version, input *BuildInput, retired []sketch) *guard {
 		if previous.stored.Policy.Floor == g.floor {
 			g.previous = previous.stored.Exceptions
 		}
-		for index := range retired {
-			g.history.addRelease(&retired[index])
-		}
-		g.history.addVersion(previous, input.IsUnsent)
+		g.history.addVersion(previous, retired, input.IsUnsent)
 	}
 	return g
 }

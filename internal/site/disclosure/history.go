@@ -74,16 +74,26 @@ func (h *history) addRelease(s *sketch) *release {
 	return added
 }
 
-// addVersion adds the releases of version, except those that isUnsent, which may be nil, selects.
-// They are recomputed, which keeps them out of its file.
-func (h *history) addVersion(version *Version, isUnsent func(evidence.ReleaseID, uint64) bool) {
+// addVersion adds the retired and the current releases of version, except those that isUnsent, which
+// may be nil, selects. The current ones are recomputed, which keeps them out of its file.
+func (h *history) addVersion(version *Version, retired []sketch, isUnsent func(evidence.ReleaseID, uint64) bool) {
+	// A release that precedes a change of the noise variance may have been sent under an
+	// earlier id, and a site of format 2 could not detect a lost ledger file.
+	minGeneration := max(int(version.stored.NoiseGeneration), version.stored.Format2GenerationCount)
+	canDrop := func(courseHash uint64, generation uint16, scratch *Scratch) bool {
+		return isUnsent != nil && int(generation) >= minGeneration && isUnsent(version.identifyRelease(courseHash, generation, scratch))
+	}
+	var scratch Scratch
+	for index := range retired {
+		if s := &retired[index]; !canDrop(s.CourseHash, s.Generation, &scratch) {
+			h.addRelease(s)
+		}
+	}
 	for sketches := range collectFromReleases(version, func() releaseVisitor[sketch] {
 		var scratch Scratch
 		var recent recentHashes
 		return func(sketches []sketch, _ *cohort.ProfileGroup, r *releaseSummary) []sketch {
-			// A release that precedes a change of the noise variance may have been sent under an earlier id.
-			hasOneID := r.generation >= version.stored.NoiseGeneration
-			if !recent.addHash(r.courseHash) || isUnsent != nil && hasOneID && isUnsent(version.identifyRelease(r.courseHash, r.generation, &scratch)) {
+			if !recent.addHash(r.courseHash) || canDrop(r.courseHash, r.generation, &scratch) {
 				return sketches
 			}
 			return append(sketches, newSketch(version.loadReleasedRows(r, &scratch), r.matched.Query.GetEndpoint(), r.generation))

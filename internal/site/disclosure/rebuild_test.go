@@ -9,7 +9,9 @@ import (
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/testbed/require"
+	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
 // rebuildUnder rebuilds previous from its file.
@@ -113,6 +115,16 @@ func TestWithdrawnRecordIsFoundUnderAnotherID(t *testing.T) {
 	}
 }
 
+func TestWithdrawalFollowsAStatedMerge(t *testing.T) {
+	courses := parseCourses(repeatCourse("a", 5, "LUAD IV")...)
+	input := BuildInput{Number: 1, Courses: courses, Definition: testDefinition, Key: testKey, Withdrawn: []uint64{GetPseudonym(testKey, "withdrawn")}}
+	input.WithdrawMergedIDs(map[string]string{"withdrawn": "a0", "other": "a1"})
+	version := buildVersion(t, require.Value(Build(input)), courses)
+	if included := version.NewMembership("a0", "a1").ListIncluded(newProfile("LUAD", "")); !slices.Equal(included, []string{"a1"}) {
+		t.Errorf("the packet includes %v, expected only a1", included)
+	}
+}
+
 func TestGuardKeepsDistanceFromSentReleases(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(15) {
@@ -148,5 +160,41 @@ func TestOnlyASentReleaseSilencesARareVariant(t *testing.T) {
 			Number: 2, Courses: parseCourses(append(lines, "d LUAD IV RET:M918T")...), Previous: first, Definition: testDefinition, Key: testKey,
 			IsUnsent: func(evidence.ReleaseID, uint64) bool { return isUnsent },
 		})), newProfile("LUAD", "", "RET:M918T"), expected)
+	}
+}
+
+func TestRareVariantsDoNotErode(t *testing.T) {
+	t.Parallel()
+	const monthCount, queriesPerMonth = 24, 10_000
+	var pruned, unpruned *Version
+	traffic, isSent := synth.NewTraffic(1), map[evidence.ReleaseID]bool{}
+	var courses []cohort.Course
+	for month := range monthCount + 1 {
+		courses = generateExport(t, *yearPatientCount, month)
+		unpruned = buildVersion(t, unpruned, courses)
+		pruned = require.Value(Build(BuildInput{
+			Number: unpruned.Number(), Courses: courses, Previous: pruned, Definition: testDefinition, Key: testKey,
+			IsUnsent: func(id evidence.ReleaseID, _ uint64) bool { return !isSent[id] },
+		}))
+		var scratch Scratch
+		for index := range queriesPerMonth {
+			p := traffic.DrawQuery().Profile
+			p.Endpoint = profile.Endpoints[index%profile.EndpointCount]
+			isSent[pruned.ComputeReply(p, &scratch).Packet.ReleaseID] = true
+		}
+	}
+	countLostVariants := func(name string, version *Version) int {
+		var kept keptCounts
+		releasedCounts := listVisitedCounts(version)
+		for key, matchedCount := range listVisitedCounts(removeGuard(version)) {
+			kept.addProfile(parseKey(t, key), matchedCount, releasedCounts[key])
+		}
+		t.Logf("%s: %v", name, kept)
+		return kept.rareVariants - kept.keptRareVariants
+	}
+	baseline := countLostVariants("no history", buildVersion(t, nil, courses))
+	withSent, withAll := countLostVariants("sent releases", pruned)-baseline, countLostVariants("all releases", unpruned)-baseline
+	if 2*withSent >= withAll {
+		t.Errorf("the history silences %d rare variants with the sent releases and %d with all, expected under half", withSent, withAll)
 	}
 }

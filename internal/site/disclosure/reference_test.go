@@ -76,8 +76,8 @@ func listProfiles(courses []cohort.Course) map[string][]int {
 					for _, line := range slices.Compact([]int{0, course.Line}) {
 						for endpoint, outcome := range course.Outcomes {
 							if outcome != cohort.OutcomeUnknown && (cancerType != "" || biomarkers != nil) {
-								p := profile.Profile{CancerType: cancerType, Biomarkers: biomarkers, Stage: stage, Line: line, Endpoint: profile.Endpoints[endpoint]}
-								candidates[p.Key()] = append(candidates[p.Key()], index)
+								key := profile.Profile{CancerType: cancerType, Biomarkers: biomarkers, Stage: stage, Line: line, Endpoint: profile.Endpoints[endpoint]}.Key()
+								candidates[key] = append(candidates[key], index)
 							}
 						}
 					}

@@ -108,3 +108,18 @@ func (s *storedVersion) excludeWithdrawn(courses []cohort.Course, key []byte, pr
 // is new or has gained courses, and has the whole record of a withdrawn patient whose id the export lacks.
 // Only the result of Build has any. Such a version must not be stored without the operator's confirmation.
 func (v *Version) ListReturnedCourses() []int { return v.stored.returnedIndexes }
+
+// WithdrawMergedIDs extends each withdrawal to the id into which the export has merged the patient.
+func (input *BuildInput) WithdrawMergedIDs(survivingIDs map[string]string) {
+	withdrawn, hasher := slices.Clone(input.Withdrawn), cohort.NewHasher(input.Key)
+	if input.Previous != nil {
+		withdrawn = append(withdrawn, input.Previous.stored.Withdrawn...)
+	}
+	slices.Sort(withdrawn)
+	input.Withdrawn = slices.Clip(input.Withdrawn)
+	for mergedID, survivingID := range survivingIDs {
+		if _, isWithdrawn := slices.BinarySearch(withdrawn, hasher.GetPseudonym(mergedID)); isWithdrawn {
+			input.Withdrawn = append(input.Withdrawn, hasher.GetPseudonym(survivingID))
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
@@ -17,30 +18,53 @@ import (
 
 const tcgaCoursesDirectory = "../../../../shared/data/tcga-courses"
 
-// readTCGACourses returns the export of each site.
-func readTCGACourses(t *testing.T) (exports [][]cohort.Course) {
+// readTCGACourses returns the export of each site. With useReferenceClasses, drug_classes.csv
+// replaces the built-in dictionary, which knows more names.
+func readTCGACourses(t *testing.T, useReferenceClasses bool) (exports [][]cohort.Course) {
 	paths := require.Value(filepath.Glob(filepath.Join(tcgaCoursesDirectory, "cases", "*", "*.csv")))
 	if len(paths) == 0 {
 		t.Skip("the TCGA course files are absent")
 	}
 	for _, path := range paths {
+		if useReferenceClasses {
+			path = writeClassifiedCopy(t, path)
+		}
 		exports = append(exports, require.Value(importer.Read(path, importer.Options{Definition: testDefinition})).Courses)
 	}
 	return exports
 }
 
-// readTCGATable returns the records of a CSV file, without its header.
-func readTCGATable(name string) [][]string {
-	return require.Value(csv.NewReader(bytes.NewReader(require.Value(os.ReadFile(filepath.Join(tcgaCoursesDirectory, name))))).ReadAll())[1:]
+func readRecords(path string) [][]string {
+	return require.Value(csv.NewReader(bytes.NewReader(require.Value(os.ReadFile(path)))).ReadAll())
+}
+
+// writeClassifiedCopy replaces each drug that drug_classes.csv lacks with one of no default therapy.
+func writeClassifiedCopy(t *testing.T, path string) string {
+	classes, records := readRecords(filepath.Join(tcgaCoursesDirectory, "drug_classes.csv")), readRecords(path)
+	regimenColumn := slices.Index(records[0], "regimen")
+	for _, record := range records[1:] {
+		drugs := strings.Split(record[regimenColumn], "+")
+		for index, drug := range drugs {
+			if !slices.ContainsFunc(classes, func(class []string) bool { return class[0] == drug }) {
+				drugs[index] = "gemcitabine"
+			}
+		}
+		record[regimenColumn] = strings.Join(drugs, "+")
+	}
+	var content bytes.Buffer
+	require.NoError(t, csv.NewWriter(&content).WriteAll(records))
+	path = filepath.Join(t.TempDir(), "cases.csv")
+	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
+	return path
 }
 
 func TestTCGAEndpointCountsWithoutTheGuard(t *testing.T) {
 	t.Parallel()
 	var versions []*Version
-	for _, courses := range readTCGACourses(t) {
+	for _, courses := range readTCGACourses(t, true) {
 		versions = append(versions, removeGuard(buildVersion(t, nil, courses)))
 	}
-	for _, record := range readTCGATable("expected.csv") {
+	for _, record := range readRecords(filepath.Join(tcgaCoursesDirectory, "expected.csv"))[1:] {
 		p := profile.Profile{CancerType: record[0], Stage: record[2], Line: require.Value(profile.NormalizeLine(record[3])), Endpoint: profile.Endpoint(record[4])}
 		if record[1] != "" {
 			p.Biomarkers = parseBiomarkers(record[1])
@@ -61,18 +85,15 @@ func TestTCGAEndpointCountsWithoutTheGuard(t *testing.T) {
 // A one-driver profile has a cancer type, one altered gene or variant, and any stage and line.
 func TestTCGAGuardKeepsOneDriverProfiles(t *testing.T) {
 	t.Parallel()
-	exports, therapyOf := readTCGACourses(t), map[string]string{}
-	for _, record := range readTCGATable("drug_classes.csv") {
-		therapyOf[record[0]] = record[1]
-	}
 	type loss struct{ matched, lost float64 }
 	var total loss
 	var byEndpoint, byEndpointAndDemand [profile.EndpointCount]loss
-	for _, courses := range exports {
+	for _, courses := range readTCGACourses(t, false) {
 		var classified []cohort.Course // one per therapy, as the checker expects
 		for _, course := range courses {
-			for _, therapy := range testDefinition.Therapies {
-				if course.Therapy = therapy.Name; slices.ContainsFunc(course.Drugs, func(drug string) bool { return therapyOf[drug] == therapy.Name }) {
+			therapyMask := cohort.ResolveTherapies(testDefinition, course.Therapy, course.Drugs)
+			for index, therapy := range testDefinition.Therapies {
+				if course.Therapy = therapy.Name; therapyMask>>index&1 != 0 {
 					classified = append(classified, course)
 				}
 			}

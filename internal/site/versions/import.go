@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/cohort"
@@ -100,6 +101,9 @@ func Import(ctx context.Context, cfg *config.Site, definition *profile.Definitio
 }
 
 func buildVersion(ctx context.Context, versions *Store, export *importer.Result, options *ImportOptions) (*ImportReport, error) {
+	// A pruned version holds the site's first releases until it is served, so the site must be able to
+	// publish. The command precedes the lock because it can start a rebuild.
+	status, statusErr := control.SendCommand(ctx, versions.cfg, control.Command{IsReadOnly: options.IsDryRun})
 	lock, err := LockImports(ctx, versions.cfg)
 	if err != nil {
 		return nil, err
@@ -116,6 +120,11 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	}
 	input := versions.newBuildInput(&head, previous, &current)
 	input.Courses = export.Courses
+	input.WithdrawMergedIDs(export.MergedPatientIDs)
+	var sent *SentReleases
+	if statusErr == nil && status.Problem == "" {
+		sent = pruneHistory(ctx, versions.cfg, &input)
+	}
 	version, err := disclosure.Build(input)
 	if err != nil {
 		return nil, err
@@ -129,8 +138,19 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 		return report, fmt.Errorf("%w: the id of course %d differs from a withdrawn or removed one only in leading zeros or letter case, as after saving in a spreadsheet. "+
 			"Export with the earlier ids, or pass --confirm-rekeyed-ids if it is another patient", ErrRekeyedIDs, index+1)
 	}
+	if indexes := version.ListReturnedCourses(); len(indexes) > 0 && !options.ConfirmRekeyedIDs {
+		return report, fmt.Errorf("%w: a withdrawn patient's id is gone, and %d other ids now have that patient's courses and findings, first that of course %d. "+
+			"If the records were merged, run `oncopool site withdraw --allow-unknown` for the new id; pass --confirm-rekeyed-ids if it is another patient",
+			ErrRekeyedIDs, len(indexes), indexes[0]+1)
+	}
 	if err := errors.Join(checkChanges(report.Changes, options), versions.checkRefresh(&head, &input, version, options, report)); err != nil || options.IsDryRun {
 		return report, err
+	}
+	if sent != nil && sent.HoldReleases(ctx, versions.cfg) != nil {
+		input.IsUnsent = nil
+		if version, err = disclosure.Build(input); err != nil {
+			return nil, err
+		}
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -142,6 +162,24 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	}
 	report.IsStored = true
 	return report, nil
+}
+
+// pruneHistory sets input.IsUnsent if the running site can prove which packets it has sent, and otherwise
+// returns nil. The site keeps sending new packets during the build, so the resulting version is valid
+// only if HoldReleases then succeeds.
+func pruneHistory(ctx context.Context, cfg *config.Site, input *disclosure.BuildInput) *SentReleases {
+	if input.Previous == nil {
+		return nil
+	}
+	sent, err := ReadSentReleases(ctx, cfg)
+	if err != nil || sent.CompleteSince > input.Previous.Number() {
+		return nil
+	}
+	input.IsUnsent = func(id evidence.ReleaseID, evidenceVersion uint64) bool {
+		_, isSent := sent.IDs[id]
+		return !isSent && evidenceVersion >= sent.CompleteSince
+	}
+	return sent
 }
 
 // openPrevious returns the version that holds the guard's history, or nil for a

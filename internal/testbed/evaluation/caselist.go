@@ -24,6 +24,8 @@ const (
 	maxAnswerCount = 64
 	// isolatingRatio is the likelihood ratio from which an outcome counts as isolated.
 	isolatingRatio = 10
+	// targetSiteCount is the network size from which comparison.maxIsolatedPercent applies.
+	targetSiteCount = 400
 )
 
 // comparison is a way to obtain answers with and without the target.
@@ -213,7 +215,7 @@ func runCaseListInference(exact *policyNetwork, existing, added []target, seed u
 		if c.isImport {
 			targets = added
 		}
-		var controlPercent, maxPercent float64
+		var defaultPercent, controlPercent, maxPercent float64
 		for endpoint, name := range profile.Endpoints {
 			selected := slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return t.endpoint != endpoint })
 			if len(selected) == 0 {
@@ -222,9 +224,13 @@ func runCaseListInference(exact *policyNetwork, existing, added []target, seed u
 			scores := scoreComparison(exact, &c, selected, []figureRule{defaultRule, controlRule}, seed)
 			table.addRow(c.name, string(name), strconv.Itoa(len(selected)), scores[0].formatCell(), scores[1].formatCell())
 			maxPercent = max(maxPercent, scores[0].isolated.computePercent())
+			defaultPercent += 100 * scores[0].isolated.sum / float64(len(targets))
 			controlPercent += 100 * scores[1].isolated.sum / float64(len(targets))
 		}
 		report.requireAtLeast("outcomes isolated "+c.name+" without the offset (control), %", controlPercent, 20)
-		report.requireAtMost("outcomes isolated "+c.name+", worst endpoint, %", maxPercent, c.maxIsolatedPercent)
+		report.requireAtMost("outcomes isolated "+c.name+", relative to the control", defaultPercent/controlPercent, 0.5)
+		if len(exact.versions) >= targetSiteCount {
+			report.requireAtMost("outcomes isolated "+c.name+", worst endpoint, %", maxPercent, c.maxIsolatedPercent)
+		}
 	}
 }

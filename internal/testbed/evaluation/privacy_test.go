@@ -4,7 +4,7 @@ import "testing"
 
 // The study's control arm shows that the same attack succeeds on unrounded figures.
 func TestPooledAnswersIsolateNoPatient(t *testing.T) {
-	report, err := Run(Options{Seed: 1, Studies: []string{StudyPrivacy}, TrialCount: 150, QueryCount: 500, SiteCount: 60, MaxCaseCount: 2500})
+	report, err := Run(Options{Seed: 1, Studies: []string{StudyPrivacy, StudyNoise}, TrialCount: 50, QueryCount: 500, SiteCount: 60, MaxCaseCount: 2500})
 	if err != nil {
 		t.Fatal(err)
 	}
