@@ -107,8 +107,8 @@ func (e *Enumerator) listSingles(part Part) (selections []Selection) {
 }
 
 // getPriority ranks a query with at most one biomarker; a lower value comes first. It is 0 for a rare
-// variant without stage or line. Then come variants, genes, cancer types alone and normal results such
-// as wildtype, each by the number of unspecified fields among cancer type, stage and line.
+// variant without stage or line. Then come variants, genes and their regions, cancer types alone and normal
+// results such as wildtype, each by the number of unspecified fields among cancer type, stage and line.
 func (x *Index) getPriority(s *Selection) uint64 {
 	query := s.Query
 	var tier uint64
@@ -117,7 +117,7 @@ func (x *Index) getPriority(s *Selection) uint64 {
 		tier = 4
 	case biomarker.Gene == "":
 		tier = 3
-	case biomarker.Variant == "":
+	case biomarker.Variant == "" || biomarker.IsRegion():
 		tier = 2
 	case query.stratum != 0 || s.PatientCount > maxRarePatientCount:
 		tier = 1

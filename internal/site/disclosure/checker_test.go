@@ -157,13 +157,15 @@ func findCatalogBound(counts map[evidence.CatalogKey]int, total int, p profile.P
 	return total
 }
 
+func isVariant(b profile.Biomarker) bool { return b.Variant != "" && b.IsAlteration() && !b.IsRegion() }
+
 func (k *keptCounts) addProfile(p profile.Profile, matchedCount, releasedCount int) {
 	k.matches += matchedCount
 	k.keptMatches += releasedCount
 	k.shareSum += float64(releasedCount) / float64(matchedCount)
 	k.profiles++
 	k.keptProfiles += min(releasedCount, 1)
-	if len(p.Biomarkers) == 1 && p.Biomarkers[0].Variant != "" && p.Stage == "" && p.Line == 0 && matchedCount <= 4 {
+	if len(p.Biomarkers) == 1 && isVariant(p.Biomarkers[0]) && p.Stage == "" && p.Line == 0 && matchedCount <= 4 {
 		k.rareVariants++
 		k.keptRareVariants += min(releasedCount, 1)
 	}

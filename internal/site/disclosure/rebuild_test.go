@@ -165,7 +165,8 @@ func TestOnlyASentReleaseSilencesARareVariant(t *testing.T) {
 
 func TestRareVariantsDoNotErode(t *testing.T) {
 	t.Parallel()
-	const monthCount, queriesPerMonth = 24, 10_000
+	const monthCount = 24
+	queriesPerMonth := 10_000 * *yearPatientCount / medianPatientCount // a scale model of the median site
 	var pruned, unpruned *Version
 	traffic, isSent := synth.NewTraffic(1), map[evidence.ReleaseID]bool{}
 	var courses []cohort.Course
