@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/parallel"
 )
 
 // resolvedFinding is what one of Source.Findings contributes to a row.
@@ -108,27 +109,42 @@ func (b *builder) internCancerType(code string) uint16 {
 }
 
 // resolveFindings sets b.findings, and returns the criteria that their indexes refer to.
-// An imported item that the vocabulary reads as no finding meets no criterion.
 func (b *builder) resolveFindings() (criteria []profile.Biomarker) {
-	criterionIndexes := map[profile.Biomarker]uint32{}
-	b.findings = make([]resolvedFinding, len(b.source.Findings))
-	for index, finding := range b.source.Findings {
-		resolved := &b.findings[index]
-		resolved.hash = hashCriterion(finding)
-		canonicalFindings := []profile.Biomarker{finding}
-		if !b.isCanonical {
+	criterionIndexes := make(map[profile.Biomarker]uint32, len(b.source.Findings))
+	chunks := slices.Collect(slices.Chunk(b.source.Findings, partSize))
+	for parsed := range parallel.MapInOrder(chunks, func() func([]profile.Biomarker) []parsedFinding { return b.parseFindings }) {
+		for _, finding := range parsed {
+			for _, criterion := range finding.matched {
+				finding.criteria = append(finding.criteria, internValue(&criteria, criterionIndexes, criterion, criterion))
+			}
+			b.findings = append(b.findings, finding.resolvedFinding)
+		}
+	}
+	return criteria
+}
+
+// parsedFinding is a resolvedFinding whose criteria have no indexes yet.
+type parsedFinding struct {
+	resolvedFinding
+	matched []profile.Biomarker
+}
+
+// parseFindings is safe for concurrent use. An imported item that the vocabulary reads as no finding meets no criterion.
+func (b *builder) parseFindings(findings []profile.Biomarker) []parsedFinding {
+	results := make([]parsedFinding, len(findings))
+	for index, finding := range findings {
+		parsed, canonicalFindings := &results[index], []profile.Biomarker{finding}
+		if parsed.hash = hashCriterion(finding); !b.isCanonical {
 			canonicalFindings = b.vocabulary.RenormalizeFinding(finding)
 		}
 		for _, canonical := range canonicalFindings {
 			if canonical.IsAlteration() {
-				resolved.targetedTherapies |= b.table.getNamedTherapyMask(canonical)
+				parsed.targetedTherapies |= b.table.getNamedTherapyMask(canonical)
 			}
-			for _, criterion := range profile.MatchedCriteria(canonical) {
-				resolved.criteria = append(resolved.criteria, internValue(&criteria, criterionIndexes, criterion, criterion))
-			}
+			parsed.matched = append(parsed.matched, profile.MatchedCriteria(canonical)...)
 		}
 	}
-	return criteria
+	return results
 }
 
 // getNamedTherapyMask returns the bit mask of the therapies of which criterion names a target gene.
@@ -179,11 +195,12 @@ func (b *builder) numberCriteria(criteria []profile.Biomarker) {
 	t := b.table
 	var names strings.Builder
 	numbers := make([]uint32, len(criteria))
-	t.CriterionEnds = []uint32{0}
+	t.CriterionEnds, t.NamedTherapies = []uint32{0}, []uint64{0}
 	for _, criterion := range kept {
 		numbers[criterion] = uint32(len(t.CriterionEnds))
 		names.WriteString(criteria[criterion].Gene + ":" + criteria[criterion].Variant)
 		t.CriterionEnds = append(t.CriterionEnds, uint32(names.Len()))
+		t.NamedTherapies = append(t.NamedTherapies, t.getNamedTherapyMask(criteria[criterion]))
 	}
 	t.CriterionNames = names.String()
 	for index := range b.findings {

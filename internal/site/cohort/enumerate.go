@@ -46,23 +46,23 @@ func (e *Enumerator) VisitMatches(part Part, visit func(*Selection)) {
 	}
 	for _, list := range part.lists {
 		e.visitPartners(list, func(partner uint32, postings []posting) {
-			isImplied := len(postings) == int(list.end-list.start) && e.namedTherapies[partner]&^e.namedTherapies[list.criterion] == 0
-			if !isImplied {
+			if !e.isImplied(list, partner, postings) {
 				e.visitStrata(list.getQuery(partner), slices.Clone(postings), visit)
 			}
 		})
 	}
 }
 
-// ProfileGroup is a set of canonical profiles that differ only in cancer type and count the same rows.
+// ProfileGroup is a set of profiles that differ only in cancer type and count the same rows.
 type ProfileGroup struct {
 	CancerTypes []string
 	// Profile has no cancer type.
-	Profile profile.Profile
+	Profile     profile.Profile
+	IsCanonical bool
 }
 
 // VisitProfiles calls visit for the profiles of an element of ListCriterionParts that count at least
-// MinPatientCount patients. Over all parts it skips no canonical profile.
+// MinPatientCount patients. Over all parts it skips no canonical profile and no set of rows.
 // visit must not retain its arguments.
 func (e *Enumerator) VisitProfiles(part Part, visit func(*ProfileGroup, *Selection)) {
 	var group ProfileGroup
@@ -73,7 +73,7 @@ func (e *Enumerator) VisitProfiles(part Part, visit func(*ProfileGroup, *Selecti
 		visit(&group, s)
 	}
 	for _, list := range part.lists {
-		group.CancerTypes = group.CancerTypes[:0]
+		group.CancerTypes, group.IsCanonical = group.CancerTypes[:0], true
 		for _, other := range e.getSelectableLists(list.criterion) {
 			if other.start == list.start {
 				group.CancerTypes = append(group.CancerTypes, e.CancerTypes[other.cancerType])
@@ -87,13 +87,19 @@ func (e *Enumerator) VisitProfiles(part Part, visit func(*ProfileGroup, *Selecti
 		e.visitPartners(list, func(partner uint32, postings []posting) {
 			second := e.getCriterion(partner)
 			// A canonical profile has no biomarker that its other one implies.
-			if len(postings) < int(list.end-list.start) || !first.Matches(second) && !second.Matches(first) {
+			group.IsCanonical = len(postings) < int(list.end-list.start) || !first.Matches(second) && !second.Matches(first)
+			if group.IsCanonical || !e.isImplied(list, partner, postings) {
 				p.Biomarkers = append(p.Biomarkers[:0], first, second)
 				slices.SortFunc(p.Biomarkers, profile.CompareBiomarkers)
 				e.visitStrata(list.getQuery(partner), postings, visitQuery)
 			}
 		})
 	}
+}
+
+// isImplied reports whether adding partner, which postings of list meet, to a query changes none of its rows.
+func (x *Index) isImplied(list criterionList, partner uint32, postings []posting) bool {
+	return len(postings) == int(list.end-list.start) && x.NamedTherapies[partner]&^x.NamedTherapies[list.criterion] == 0
 }
 
 func (l *criterionList) getQuery(partner uint32) Query {

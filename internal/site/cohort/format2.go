@@ -1,5 +1,7 @@
 package cohort
 
+import "slices"
+
 // Evidence format 2 stored a Table with one row per course, for the response endpoint, and
 // neither therapy names nor a Source.
 
@@ -12,7 +14,13 @@ func (t *Table) UpgradeFormat2() {
 		t.RowPatients = append(t.RowPatients, row.Patient)
 		t.CourseCounts[row.Patient]++
 	}
-	for therapy := range t.TargetGenes {
+	t.NamedTherapies = make([]uint64, len(t.CriterionEnds))
+	for therapy, genes := range t.TargetGenes {
+		for criterion := range t.NamedTherapies {
+			if slices.Contains(genes, t.getCriterion(uint32(criterion)).Gene) {
+				t.NamedTherapies[criterion] |= 1 << therapy
+			}
+		}
 		t.TherapyIDs = append(t.TherapyIDs, uint16(therapy))
 	}
 }

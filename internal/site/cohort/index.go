@@ -30,9 +30,6 @@ type Index struct {
 	*Table
 	cancerTypeOf map[string]uint16
 	criterionOf  map[uint64]uint32 // keyed by hashCriterion
-	// namedTherapies holds, per criterion, the bit mask of the therapies of which
-	// it names a target gene.
-	namedTherapies []uint64
 	// lists holds the lists with at least MinPatientCount patients. Those of
 	// criterion c are at listOffsets[c] up to listOffsets[c+1], by cancer type.
 	lists       []postingList
@@ -67,7 +64,6 @@ func NewIndex(table *Table) *Index {
 	for criterion, rowIndexes := range rowsOf {
 		biomarker := table.getCriterion(uint32(criterion))
 		x.criterionOf[hashCriterion(biomarker)] = uint32(criterion)
-		x.namedTherapies = append(x.namedTherapies, table.getNamedTherapyMask(biomarker))
 		x.appendLists(rowIndexes, rowPostings, groups)
 	}
 	x.postings = slices.Clone(x.postings)

@@ -126,7 +126,7 @@ func gatherRows(buffer, rows []Row, postings []posting) []Row {
 }
 
 func (x *Index) getNamedTherapies(query Query) uint64 {
-	return x.namedTherapies[query.criteria[0]] | x.namedTherapies[query.criteria[1]]
+	return x.NamedTherapies[query.criteria[0]] | x.NamedTherapies[query.criteria[1]]
 }
 
 // getStratumMask returns the bits of the fields that stratum specifies.

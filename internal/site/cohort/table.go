@@ -137,6 +137,9 @@ type Table struct {
 	// no criterion.
 	CriterionNames string
 	CriterionEnds  []uint32
+	// NamedTherapies holds, per criterion, the bit mask of the therapies of which it names a
+	// target gene. It is stored so that a table matches alike under every later vocabulary.
+	NamedTherapies []uint64
 
 	// EndpointRows holds the rows by endpoint index. A slice is parallel to RowPatients,
 	// or empty if the endpoint counts no row.

@@ -18,7 +18,7 @@ func (v *Version) VisitReleases(newVisitor func() func(p profile.Profile, patien
 			if v.noise != nil {
 				patientCount += int(v.noise.drawNoise(r.courseHash, patientCountPosition, &scratch))
 			}
-			if p := group.Profile; patientCount >= v.stored.Policy.Floor {
+			if p := group.Profile; group.IsCanonical && patientCount >= v.stored.Policy.Floor {
 				for _, p.CancerType = range group.CancerTypes {
 					visit(p, patientCount)
 				}

@@ -36,6 +36,8 @@ type guard struct {
 	matchedHash           uint64
 	conflicts             []conflict
 	queue                 [][]uint32
+	// prefetchSum keeps the compiler from removing the loads of prefetchHistory.
+	prefetchSum uint64
 }
 
 // newGuard returns the guard of next, which input builds. retired is that of input.Previous.
@@ -52,6 +54,27 @@ func newGuard(next *Version, input *BuildInput, retired []sketch) *guard {
 		g.history.addVersion(previous, retired, input.IsUnsent)
 	}
 	return g
+}
+
+// prefetchHistory loads what the decisions on matches read first. The loads of one
+// loop are independent, so the processor waits for many of them at once.
+func (g *guard) prefetchHistory(matches []match) {
+	for index := range matches {
+		m := &matches[index]
+		g.prefetchSum += g.exceptions.offsetOf.prefetchSlot(m.CourseHash) + g.history.indexOf.prefetchSlot(m.CourseHash)
+		for _, patient := range m.sketch.Prefix {
+			g.prefetchSum += uint64(len(g.history.candidates[patient][1]))
+		}
+	}
+	for index := range matches {
+		for _, patient := range matches[index].sketch.Prefix {
+			for _, list := range &g.history.candidates[patient] {
+				if len(list) > 0 {
+					g.prefetchSum += list[0].mask + list[len(list)-1].mask
+				}
+			}
+		}
+	}
 }
 
 // getRows returns the rows of m, which are valid until the guard decides on another match.

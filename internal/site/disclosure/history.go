@@ -38,12 +38,12 @@ const releasesPerBlock = 1 << 10
 type history struct {
 	blocks       []*[releasesPerBlock]release
 	releaseCount uint32
-	indexOf      map[uint64]uint32 // keyed by hashCourses
+	indexOf      hashMap // keyed by hashCourses
 	candidates   [][minDistance][]candidate
 }
 
 func newHistory(patientCount int) *history {
-	return &history{indexOf: map[uint64]uint32{}, candidates: make([][minDistance][]candidate, patientCount)}
+	return &history{candidates: make([][minDistance][]candidate, patientCount)}
 }
 
 func (h *history) getRelease(index uint32) *release {
@@ -52,7 +52,7 @@ func (h *history) getRelease(index uint32) *release {
 
 // findRelease returns the release of exactly the given courses, or nil.
 func (h *history) findRelease(courseHash uint64) *release {
-	if index, isFound := h.indexOf[courseHash]; isFound {
+	if index, isFound := h.indexOf.getValue(courseHash); isFound {
 		return h.getRelease(index)
 	}
 	return nil
@@ -64,7 +64,7 @@ func (h *history) addRelease(s *sketch) *release {
 		h.blocks = append(h.blocks, new([releasesPerBlock]release))
 	}
 	h.releaseCount++
-	h.indexOf[s.CourseHash] = index
+	h.indexOf.setValue(s.CourseHash, index)
 	for position, patient := range s.Prefix {
 		list := &h.candidates[patient][position]
 		*list = append(*list, candidate{s.Mask, s.PatientCount, index})

@@ -50,14 +50,14 @@ func (v *Version) decideReleases(g *guard) recordTable {
 	var tallies recordBuilder
 	var scratch Scratch
 	var record []byte
-	tallyOffsets := map[uint64]uint32{} // keyed by the hashCourses of a matched set
+	var tallyOffsets hashMap // keyed by the hashCourses of a matched set
 	decideMatch := func(m *match) {
 		if m.RowCount < broadCourseCount {
 			g.decideRelease(m)
 			return
 		}
-		if offset, isKnown := tallyOffsets[m.CourseHash]; isKnown {
-			tallies.offsetOf[m.Query.GetHash()] = offset
+		if offset, isKnown := tallyOffsets.getValue(m.CourseHash); isKnown {
+			tallies.offsetOf.setValue(m.Query.GetHash(), offset)
 			return
 		}
 		if d, isDefault := g.decideRelease(m); !isDefault {
@@ -66,10 +66,11 @@ func (v *Version) decideReleases(g *guard) recordTable {
 			record = t.appendRecord(record[:0])
 			m.tally = record
 		}
-		tallyOffsets[m.CourseHash] = tallies.addRecord(m.Query.GetHash(), m.tally)
+		tallyOffsets.setValue(m.CourseHash, tallies.addRecord(m.Query.GetHash(), m.tally))
 	}
 	for batches := range parallel.MapInOrder(v.index.ListParts(), func() func(cohort.Part) []*matchBatch { return v.newMatchWorker(g) }) {
 		for _, batch := range batches {
+			g.prefetchHistory(batch.matches)
 			for index := range batch.matches {
 				decideMatch(&batch.matches[index])
 			}

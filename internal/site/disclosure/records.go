@@ -1,9 +1,8 @@
 package disclosure
 
 import (
+	"cmp"
 	"encoding/binary"
-	"maps"
-	"math/bits"
 	"slices"
 )
 
@@ -23,12 +22,8 @@ func (t *recordTable) findRecord(hash uint64) ([]byte, bool) {
 		return nil, false
 	}
 	// Two steps of interpolation search end within a few entries of the hash.
-	estimatePosition := func(hash uint64) int {
-		position, _ := bits.Mul64(hash, uint64(count))
-		return int(position)
-	}
-	position := estimatePosition(hash)
-	position = min(max(2*position-estimatePosition(t.Hashes[position]), 0), count-1)
+	position := scaleHash(hash, count)
+	position = min(max(2*position-scaleHash(t.Hashes[position], count), 0), count-1)
 	for position > 0 && t.Hashes[position] > hash {
 		position--
 	}
@@ -56,12 +51,12 @@ func cutUvarint(record *[]byte) uint64 {
 
 // recordBuilder collects the content of a recordTable. Its zero value is empty.
 type recordBuilder struct {
-	offsetOf map[uint64]uint32
+	offsetOf hashMap
 	records  []byte
 }
 
 func (b *recordBuilder) findRecord(hash uint64) ([]byte, bool) {
-	if offset, isFound := b.offsetOf[hash]; isFound {
+	if offset, isFound := b.offsetOf.getValue(hash); isFound {
 		return getRecord(b.records, offset), true
 	}
 	return nil, false
@@ -69,19 +64,19 @@ func (b *recordBuilder) findRecord(hash uint64) ([]byte, bool) {
 
 // addRecord sets the record of hash, and returns its offset. Another hash can share it through offsetOf.
 func (b *recordBuilder) addRecord(hash uint64, record []byte) uint32 {
-	if b.offsetOf == nil {
-		b.offsetOf = map[uint64]uint32{}
-	}
 	offset := uint32(len(b.records))
-	b.offsetOf[hash] = offset
+	b.offsetOf.setValue(hash, offset)
 	b.records = append(binary.AppendUvarint(b.records, uint64(len(record))), record...)
 	return offset
 }
 
+// buildTable consumes b.
 func (b *recordBuilder) buildTable() recordTable {
-	table := recordTable{Hashes: slices.Sorted(maps.Keys(b.offsetOf)), Offsets: make([]uint32, len(b.offsetOf)), Records: b.records}
-	for position, hash := range table.Hashes {
-		table.Offsets[position] = b.offsetOf[hash]
+	slots := slices.DeleteFunc(b.offsetOf.slots, func(slot hashSlot) bool { return slot.valueEnd == 0 })
+	slices.SortStableFunc(slots, func(x, y hashSlot) int { return cmp.Compare(x.hash, y.hash) }) // linear on nearly sorted input
+	table := recordTable{Hashes: make([]uint64, len(slots)), Offsets: make([]uint32, len(slots)), Records: b.records}
+	for position, slot := range slots {
+		table.Hashes[position], table.Offsets[position] = slot.hash, slot.valueEnd-1
 	}
 	return table
 }

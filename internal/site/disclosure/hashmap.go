@@ -1,0 +1,64 @@
+package disclosure
+
+import "math/bits"
+
+// hashMap maps a uniform 64-bit hash to a uint32 below the maximum, by linear probing. Unlike a built-in
+// map it can be prefetched, and its slots are nearly in the order of their hashes. Its zero value is empty.
+type hashMap struct {
+	slots      []hashSlot
+	entryCount int
+}
+
+type hashSlot struct {
+	hash uint64
+	// valueEnd is the value plus 1, and 0 in an empty slot.
+	valueEnd uint32
+}
+
+// scaleHash maps the hashes, in order, onto 0 up to count.
+func scaleHash(hash uint64, count int) int {
+	index, _ := bits.Mul64(hash, uint64(count))
+	return int(index)
+}
+
+// findSlot returns the slot of hash, or the empty one where it belongs.
+func (m *hashMap) findSlot(hash uint64) *hashSlot {
+	for index := scaleHash(hash, len(m.slots)); ; index = (index + 1) & (len(m.slots) - 1) {
+		if slot := &m.slots[index]; slot.hash == hash || slot.valueEnd == 0 {
+			return slot
+		}
+	}
+}
+
+func (m *hashMap) getValue(hash uint64) (uint32, bool) {
+	if m.entryCount == 0 {
+		return 0, false
+	}
+	valueEnd := m.findSlot(hash).valueEnd
+	return valueEnd - 1, valueEnd != 0
+}
+
+func (m *hashMap) setValue(hash uint64, value uint32) {
+	if 2*m.entryCount >= len(m.slots) {
+		previous := m.slots
+		m.slots = make([]hashSlot, max(2*len(previous), 16))
+		for _, slot := range previous {
+			if slot.valueEnd != 0 {
+				*m.findSlot(slot.hash) = slot
+			}
+		}
+	}
+	slot := m.findSlot(hash)
+	if slot.valueEnd == 0 {
+		m.entryCount++
+	}
+	*slot = hashSlot{hash, value + 1}
+}
+
+// prefetchSlot loads the first slot that a lookup of hash reads. The caller must use the result.
+func (m *hashMap) prefetchSlot(hash uint64) uint64 {
+	if m.entryCount == 0 {
+		return 0
+	}
+	return m.slots[scaleHash(hash, len(m.slots))].hash
+}
