@@ -38,7 +38,8 @@ func TestRecordsRoundTripAndVerify(t *testing.T) {
 			t.Fatalf("record %d: %v", index, err)
 		}
 		if !bytes.Equal(decoded.AnswerJSON(), record.AnswerJSON()) || !bytes.Equal(decoded.PacketsJSON(), record.PacketsJSON()) ||
-			!decoded.Inputs.Profile.Equal(record.Inputs.Profile) || decoded.Inputs.Hospital != record.Inputs.Hospital {
+			!decoded.Inputs.Profile.Equal(record.Inputs.Profile) || decoded.Inputs.Hospital != record.Inputs.Hospital ||
+			decoded.Inputs.Requester != record.Inputs.Requester {
 			t.Fatalf("record %d changed in storage", index)
 		}
 		if err := answer.Verify(record.AnswerJSON(), record.PacketsJSON()); err != nil {
@@ -163,7 +164,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 			answerJSON, _ := answergen.DrawVersion1Documents(1, index, 0)
 			return answerJSON
 		},
-		"c3e40ed338d2d2de89fe8bc05d5c2a0fc57016af6a0576ce27a850db733f223d": func(index int) []byte { return answergen.DrawRecord(1, index).AnswerJSON() },
+		"83e5be53cd2392cb498b014f9fb2bbbb5e312107d4e772de281614efc93dd649": func(index int) []byte { return answergen.DrawRecord(1, index).AnswerJSON() },
 	} {
 		hash := sha256.New()
 		for index := range 1000 {

@@ -135,6 +135,8 @@ func (d *Decision) formatResult() string {
 		return d.Ranking[0].Therapy + " ranks first, with a clear lead."
 	case len(d.Ranking) == 1:
 		return d.Ranking[0].Therapy + " is the only ranked therapy."
+	case len(tiedNames) == 0 && d.Ranking[0].SiteCount < rareSiteCount:
+		return d.Ranking[0].Therapy + " ranks first, on results from fewer than 10 sites."
 	case len(tiedNames) == 0:
 		return d.Ranking[0].Therapy + " ranks first, but the order is uncertain."
 	case len(tiedNames) > maxNamedTies:

@@ -52,14 +52,7 @@ func FitAdjusted(packets []*evidence.Packet, therapyCount int) *Fit {
 	}
 	precision, scores := f.sumComparisons(pooled.TauSquared)
 	f.covariance = invertMatrix(precision, therapyCount)
-	effects := make([]float64, therapyCount)
-	for therapy := range effects {
-		effects[therapy] = computeDotProduct(f.covariance[therapy*therapyCount:], scores)
-	}
-	meanEffect := f.computeWeightedMean(func(therapy int) float64 { return float64(pooled.Estimates[therapy].EffectiveCount * effects[therapy]) })
-	for therapy := range effects {
-		effects[therapy] -= meanEffect
-	}
+	effects := f.solveEffects(scores)
 	meanRate, meanRateCount := f.fitMeanRate(&pooled, effects)
 
 	var weights [maxTherapyCount]float64
@@ -137,6 +130,29 @@ func (f *Fit) sumComparisons(tauSquared float64) (precision, scores []float64) {
 		scores[therapy] += float64(PooledPrecision * f.Estimates[therapy].Pooled.Mean())
 	}
 	return precision, scores
+}
+
+// solveEffects returns each therapy's advantage over the average one. It overwrites scores. The first solution
+// keeps a part of the pooled rates' confounding, so it replaces them as the prior mean of a second one.
+func (f *Fit) solveEffects(scores []float64) []float64 {
+	effects := make([]float64, len(scores))
+	solveEquations := func() {
+		for therapy := range effects {
+			effects[therapy] = computeDotProduct(f.covariance[therapy*len(scores):], scores)
+		}
+	}
+	solveEquations()
+	for therapy, effect := range effects {
+		scores[therapy] += float64(PooledPrecision * (effect - f.Estimates[therapy].Pooled.Mean()))
+	}
+	solveEquations()
+	meanEffect := f.computeWeightedMean(func(therapy int) float64 {
+		return float64(f.Estimates[therapy].Pooled.EffectiveCount * effects[therapy])
+	})
+	for therapy := range effects {
+		effects[therapy] -= meanEffect
+	}
+	return effects
 }
 
 // fitMeanRate returns the rate of a therapy with the effect 0, and the effective course count behind it. It weights

@@ -45,7 +45,7 @@ func TestOverlapOfOneTherapyIsIgnored(t *testing.T) {
 // An answer's rounding would hide most differences in the last bit, so this digest is of the raw
 // values. tools/check-exactness.sh runs it for other processors.
 func TestUnroundedAdjustmentIsFrozen(t *testing.T) {
-	const expected = "8b12a395e0a278baec02e7e500aacee6a315fa037f2bbd5a4b96dcb45f52465c"
+	const expected = "119a9cb4e1f89d1feb7cb6620b9fa8e766a8d26d79944ddc9797f6cdcde1aa14"
 	random, hash := rand.New(rand.NewPCG(1, 2)), sha256.New()
 	for range 300 {
 		inputs := answergen.DrawInputs(random, answergen.DrawShape(random))

@@ -23,7 +23,7 @@ func drawQuery(seed uint64, index int) (random *rand.Rand, inputs *answer.Inputs
 // of the clinical rules too, so that a change to those rules changes no record.
 func DrawRecord(seed uint64, index int) *answer.Record {
 	random, inputs, closedBy := drawQuery(seed, index)
-	inputs.Profile.Endpoint = choose(random, profile.Endpoints[:]...)
+	inputs.Requester, inputs.Profile.Endpoint = "north/clinician", choose(random, profile.Endpoints[:]...)
 	miscodedPercent := choose(random, 0, 0, 0, 25)
 	for index := range inputs.Sites {
 		switch site := &inputs.Sites[index]; {
