@@ -191,6 +191,7 @@ func BenchmarkReadCaseFile(b *testing.B) {
 
 func FuzzReadCaseFile(f *testing.F) {
 	f.Add(testHeader + testRows)
+	f.Add(newDatedFile("start_date,end_date,death_date,last_contact_date", "1/2/2020,2020-03,2021,25/06/2021"))
 	f.Fuzz(func(t *testing.T, content string) {
 		result, err := readCaseText(t, content, "")
 		checkFuzzResult(t, result, err)

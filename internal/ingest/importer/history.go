@@ -49,7 +49,10 @@ func (r *Result) addHistory(history *cancerHistory) error {
 	for _, regimen := range timeline.DeriveRegimens(history.administrations, history.assessments) {
 		course := cohort.Course{
 			PatientID: history.patientID, CancerType: history.cancerType, Stage: history.getStage(regimen.Start),
-			Line: min(regimen.Line, profile.MaxLine), Drugs: listDrugNames(regimen.Drugs), IsCombination: regimen.IsCombination,
+			Drugs: listDrugNames(regimen.Drugs), IsCombination: regimen.IsCombination,
+		}
+		if !r.isLineAbsent {
+			course.Line = min(regimen.Line, profile.MaxLine)
 		}
 		if isResponse, isEvaluable := regimen.FindBestResponse(history.assessments); isEvaluable {
 			course.Outcomes[responseIndex] = cohort.NewOutcome(isResponse)

@@ -42,7 +42,7 @@ func Read(path string, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Format: strings.ToLower(options.Format), definition: options.Definition, dates: terms.Dates,
+	result := &Result{Format: strings.ToLower(options.Format), definition: options.Definition, dates: terms.Dates, isLineAbsent: isDeclaredAbsent(terms, columnLine),
 		therapyMasks: map[string]uint64{}, today: timeline.NewCalendarDay(time.Now())}
 	if result.Format == "" {
 		result.Format = selectFormat(path, info.IsDir())

@@ -48,6 +48,8 @@ type Result struct {
 	definition *profile.Definition
 	dates      mapping.Dates
 	today      timeline.Date
+	// isLineAbsent is set if the mapping forbids deriving lines of therapy.
+	isLineAbsent bool
 	// hasValidCourse is set if a course was understood, even one without an outcome.
 	hasValidCourse bool
 	// presumedCounts holds the number of successes per endpoint whose follow-up ends before the landmark.

@@ -152,7 +152,7 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 			continue
 		}
 		regimen := &regimens[index]
-		if !t.columns[columnLine] && !isDeclaredAbsent(t.terms, columnLine) {
+		if !t.columns[columnLine] && !t.result.isLineAbsent {
 			row.course.Line = min(regimen.Line, profile.MaxLine)
 		}
 		if t.columns.hasDate(dateNextTreatment) {

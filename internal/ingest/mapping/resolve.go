@@ -84,6 +84,9 @@ var numericCodePattern = regexp.MustCompile(`^\s*(?:[-−–](\d+)|(\d{1,2}))(\.
 
 // IsMissingValue reports whether text is a conventional spelling of an empty cell.
 func IsMissingValue(text string) bool {
+	if strings.ContainsAny(text, "0123456789") {
+		return false // Most cells have a digit, and need not be folded.
+	}
 	switch Fold(text) {
 	case "", "na", "null", "nan", "unknown", "#na", "notavailable", "notapplicable":
 		return true
