@@ -108,7 +108,7 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 		health:        newQueryHealth(options.Metrics),
 	}
 	if options.Metrics != nil {
-		options.Metrics.MustRegister(status.CoverageCollector(options.Backend.GetStatus))
+		options.Metrics.MustRegister(status.CoverageCollector(s.getStatus))
 	}
 	s.registerQueryOperations()
 	s.registerViewOperation()

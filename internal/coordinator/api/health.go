@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/status"
 	"tolvera.example/oncopool/internal/method/answer"
 )
 
@@ -31,6 +33,7 @@ var coverageReasons = []string{answer.ReasonSiteCoverage, answer.ReasonEvidenceC
 // misses, such as a store that can read and cannot write.
 type queryHealth struct {
 	coverageEscalationCount prometheus.Counter
+	lateness                status.LatenessTracker
 
 	mutex                         sync.Mutex
 	failureCount                  int // consecutive
@@ -50,6 +53,10 @@ func (h *queryHealth) recordResult(timeout time.Duration, record *answer.Record,
 	switch {
 	case err == nil:
 		h.failureCount = 0
+		if time.Since(record.Inputs.CreatedAt) > 2*client.MaxTimeout { // the repeat of a saved query
+			return
+		}
+		h.lateness.RecordAnswer(record.Inputs.Sites, time.Now())
 		if slices.ContainsFunc(record.Decision.Reasons, func(reason string) bool { return slices.Contains(coverageReasons, reason) }) {
 			h.coverageEscalationCount.Inc()
 		}
@@ -76,4 +83,14 @@ func (s *server) checkReady() error {
 		return err
 	}
 	return s.health.checkOutage()
+}
+
+// getStatus returns the backend's view of the network, with what the recent queries show.
+func (s *server) getStatus() client.NetworkStatus {
+	view := s.Backend.GetStatus()
+	s.health.lateness.MarkLateSites(&view, time.Now())
+	if err := s.checkReady(); err != nil {
+		view.Problem = "coordinator " + s.Name + " cannot answer queries: " + err.Error()
+	}
+	return view
 }

@@ -43,11 +43,7 @@ func (s *server) registerLookupOperations() {
 	register(s, local, huma.Operation{
 		OperationID: "getStatus", Method: http.MethodGet, Path: "/v1/status", Summary: "Read this coordinator's view of the network",
 	}, func(context.Context, *struct{}) (*output[client.NetworkStatus], error) {
-		view := s.Backend.GetStatus()
-		if err := s.checkReady(); err != nil {
-			view.Problem = "coordinator " + s.Name + " cannot answer queries: " + err.Error()
-		}
-		return &output[client.NetworkStatus]{view}, nil
+		return &output[client.NetworkStatus]{s.getStatus()}, nil
 	})
 	register(s, local, huma.Operation{
 		OperationID: "getSession", Method: http.MethodGet, Path: "/v1/session", Summary: "Describe the holder of the token",

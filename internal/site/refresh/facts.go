@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
@@ -75,6 +77,7 @@ type factTable struct {
 	definition     *profile.Definition
 	ids            map[fact]factID
 	courseFacts    map[uint64][]factID // by hashCourse and hashDrugs
+	therapyMasks   map[uint64]uint64   // by a hash of the therapy and drugs
 	biomarkerFacts map[profile.Biomarker][]factID
 
 	factTallies   []factTally // by factID
@@ -83,7 +86,10 @@ type factTable struct {
 }
 
 func newFactTable(definition *profile.Definition) *factTable {
-	return &factTable{definition: definition, ids: map[fact]factID{}, courseFacts: map[uint64][]factID{}, biomarkerFacts: map[profile.Biomarker][]factID{}}
+	return &factTable{
+		definition: definition, ids: map[fact]factID{}, courseFacts: map[uint64][]factID{},
+		therapyMasks: map[uint64]uint64{}, biomarkerFacts: map[profile.Biomarker][]factID{},
+	}
 }
 
 func (t *factTable) internFacts(facts []fact) []factID {
@@ -132,7 +138,12 @@ func (t *factTable) listCourseFacts(course *cohort.Course) []fact {
 		facts = append(facts, fact{field: fieldLine, value: strconv.Itoa(course.Line)})
 	}
 	outcomeScopes := []string{"", " in " + course.CancerType}
-	therapyMask := cohort.ResolveTherapies(t.definition, course.Therapy, course.Drugs)
+	regimenHash := hashPair(xxhash.Sum64String(course.Therapy), hashDrugs(course.Drugs))
+	therapyMask, isKnown := t.therapyMasks[regimenHash]
+	if !isKnown {
+		therapyMask = cohort.ResolveTherapies(t.definition, course.Therapy, course.Drugs)
+		t.therapyMasks[regimenHash] = therapyMask
+	}
 	for index, therapy := range t.definition.Therapies {
 		if therapyMask>>index&1 != 0 {
 			facts = append(facts, fact{field: fieldTherapy, value: therapy.Name})
