@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -14,6 +15,11 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // The checker otherwise spends a third of its time in the collector.
+	m.Run()
+}
 
 // releaseChecker audits a series of versions by brute force. It finds the profiles
 // and their courses with the reference matcher, and compares explicit patient lists.
@@ -109,6 +115,10 @@ func (c *releaseChecker) addVersion(version *Version, courses []cohort.Course) k
 		p := parseKey(c.t, key)
 		reply := version.ComputeReply(p, &scratch)
 		packet, isReleased := reply.Packet, reply.State == evidence.Included
+		if !isReleased && len(candidates) < DefaultFloor {
+			delete(current.candidates, key) // Most profiles are this small, and no later packet refers to them.
+			continue
+		}
 		for _, counts := range []*[]int32{&packet.Responders, &packet.NonResponders, &packet.Excess, &packet.Overlap, &packet.CombinationCourses} {
 			*counts = slices.Clone(*counts)
 		}

@@ -53,7 +53,7 @@ func selectCounted(courses []cohort.Course, candidates []int, p profile.Profile)
 // listProfiles returns every canonical profile that some course meets, with the
 // indexes of those courses.
 func listProfiles(courses []cohort.Course) map[string][]int {
-	candidates := map[string][]int{}
+	candidates := make(map[string][]int, 256*len(courses))
 	for index, course := range courses {
 		var criteria []profile.Biomarker
 		for _, biomarker := range course.Biomarkers {
