@@ -1,17 +1,23 @@
 #!/usr/bin/env bash
-# Starts a fresh synthetic cluster under peak conditions, runs `oncopool load` on it once, and stops it.
+# Starts a fresh synthetic cluster under the common conditions of docs/testing.md, runs `oncopool load` on it once, and stops it.
 #
 #   tools/benchmark.sh BINARY [LOAD_FLAG...]
 #
 # SITES, REGIONS and CLUSTER_FLAGS change the cluster. DURING_LOAD is a command that runs beside
-# the load with CLUSTER set to the cluster's directory, for example to kill a node.
+# the load with CLUSTER set to the cluster's directory, for example to kill a node; it starts with the first query.
+# NODE_BINARY runs the nodes from another release, under the traffic and pauses of BINARY.
 set -euo pipefail
 binary=$(realpath "$1")
 shift
 CLUSTER=$(mktemp -d)
 export CLUSTER
+load_flags=(--pause-share 0.01 --burst-share 0.2)
+if [ -n "${NODE_BINARY:-}" ]; then
+  load_flags+=(--other-release)
+fi
 # shellcheck disable=SC2086 # CLUSTER_FLAGS is a list of words.
-"$binary" cluster up --dir "$CLUSTER" --sites "${SITES:-400}" --regions "${REGIONS:-30}" \
+"$binary" cluster up --dir "$CLUSTER" --sites "${SITES:-400}" --regions "${REGIONS:-30}" --requesters 20000 \
+  --node-binary "$(realpath "${NODE_BINARY:-$binary}")" \
   --max-region-rtt 80ms --stall-probability 0.01 --stall-duration 5s --offline-share 0.02 ${CLUSTER_FLAGS:-} &
 cluster_pid=$!
 trap 'kill "$cluster_pid"; wait "$cluster_pid" || true; rm -rf "$CLUSTER"' EXIT
@@ -23,6 +29,8 @@ done
 sync
 sleep 5
 if [ -n "${DURING_LOAD:-}" ]; then
-  bash -c "$DURING_LOAD" &
+  preparation_seconds=15
+  load_flags+=(--start-at $((EPOCHSECONDS + preparation_seconds)))
+  (sleep "$preparation_seconds" && bash -c "$DURING_LOAD") &
 fi
-"$binary" load --cluster "$CLUSTER" "$@"
+"$binary" load --cluster "$CLUSTER" "${load_flags[@]}" "$@"

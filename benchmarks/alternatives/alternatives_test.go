@@ -38,7 +38,7 @@ func TestAlternativesGiveCorrectAnswersWithoutTheProductRelay(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer cluster.Stop()
-			report, err := (&load.Target{Manifest: cluster.Manifest}).Benchmark(t.Context(), load.Options{Rate: 50, Duration: time.Second, Seed: 1}, 1, time.Second)
+			report, err := (&load.Target{Manifest: cluster.Manifest}).Benchmark(t.Context(), load.NewOptions(50, time.Second, 1), 1, time.Second)
 			if err != nil {
 				t.Fatal(err)
 			}

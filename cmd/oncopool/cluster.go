@@ -9,13 +9,14 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 
 func init() {
 	command := &cobra.Command{Use: "cluster", Short: "Run a whole network as local processes"}
-	command.AddCommand(newClusterUpCommand(), newClusterPlanCommand())
+	command.AddCommand(newClusterUpCommand(), newClusterPlanCommand(), newClusterPauseCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -66,6 +67,9 @@ func newClusterPlanCommand() *cobra.Command {
 	var placement localcluster.Placement
 	command.Flags().StringSliceVar(&placement.Hosts, "hosts", nil, "names or IP addresses of the hosts")
 	command.Flags().StringSliceVar(&placement.StoreHosts, "store-hosts", nil, "hosts of the store nodes (default: the first of --hosts)")
+	command.Flags().StringSliceVar(&placement.SiteHosts, "site-hosts", nil, "hosts that take each region's sites in turn (default: --hosts)")
+	command.Flags().StringSliceVar(&placement.ClientHosts, "client-hosts", nil, "hosts without a node, for 'load'")
+	command.Flags().StringSliceVar(&placement.Overrides, "assign", nil, "`PATTERN=HOST` moves the nodes whose names match, such as r01-s003=h7 or 'r02-c*=h8'")
 	basePort := command.Flags().Int("base-port", 10000, "first of the consecutive ports")
 	markRequired(command, "hosts", "sites", "regions")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -76,6 +80,27 @@ func newClusterPlanCommand() *cobra.Command {
 		fmt.Fprintf(command.OutOrStdout(), "Copy %s to each host and run there: oncopool cluster up --dir %[1]s --host HOST\n", directory)
 		return nil
 	}
+	return command
+}
+
+func newClusterPauseCommand() *cobra.Command {
+	var directory string
+	var timing load.Timing
+	command := &cobra.Command{
+		Use:   "pause --dir DIR --pause-share SHARE --start-at TIME",
+		Short: "Pause this host's sites while 'load' runs on another host with the same flags",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := manifest.Read(directory)
+			if err != nil {
+				return err
+			}
+			return timing.RunPauses(command.Context(), cluster.Nodes)
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", "", "`directory` of the running cluster")
+	addTimingFlags(command.Flags(), &timing)
+	markRequired(command, "dir", "pause-share")
 	return command
 }
 
@@ -92,6 +117,7 @@ func addClusterFlags(command *cobra.Command, directory *string) *localcluster.Op
 	flags.BoolVar(&options.HasTestResults, "test-results", false, testResultsUsage)
 	flags.BoolVar(&options.HasDensePanel, "dense-panel", false, densePanelUsage)
 	flags.IntVar(&options.StoreCount, "stores", options.StoreCount, "number of store nodes: 3 or 5")
+	flags.IntVar(&options.RequesterCount, "requesters", 0, "number of ordinary clinician tokens, which 'load' then uses")
 	addDefinitionFlags(flags, &options.TherapiesFile, &options.OncoTreeFile, &options.GeneAliasesFile)
 	flags.Int64Var(&options.Budget, "budget", 0, "every site's disclosure limit in `points` (default 25 per patient)")
 	flags.Float64Var(&options.StallProbability, "stall-probability", 0, "probability that a site's reply is delayed")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/manifest"
@@ -16,6 +17,21 @@ import (
 
 // loadGCPercent trades the generator's memory for CPU that the cluster can use.
 const loadGCPercent = 400
+
+// The default first-seen share is lower above highQueryRate, where a cluster's caches fill sooner.
+const (
+	peakFirstSeenShare     = 0.3
+	highRateFirstSeenShare = 0.1
+	highQueryRate          = 1000
+)
+
+// addTimingFlags adds the flags that `load` and `cluster pause` must be given alike.
+func addTimingFlags(flags *pflag.FlagSet, timing *load.Timing) {
+	flags.DurationVar(&timing.Duration, "duration", time.Minute, "length of the timed phase")
+	flags.Uint64Var(&timing.Seed, "seed", 1, "seed of the traffic and the pauses; a new one gives new first-seen profiles")
+	flags.Float64Var(&timing.PauseShare, "pause-share", 0, "share of the time for which each site of this host is stopped, for 0.2 to 10 s at a time")
+	flags.Int64Var(&timing.StartAt, "start-at", 0, "Unix `time` of the first query, which aligns the pauses of several hosts")
+}
 
 func init() {
 	var target load.Target
@@ -47,6 +63,12 @@ func init() {
 				}
 				*token = strings.TrimSpace(string(content))
 			}
+			if options.PauseShare > 0 && clusterDirectory == "" {
+				return errors.New("--pause-share needs --cluster")
+			}
+			if options.Rate > highQueryRate && !command.Flags().Changed("first-seen-share") {
+				options.FirstSeenShare = highRateFirstSeenShare
+			}
 			debug.SetGCPercent(loadGCPercent)
 			report, err := target.Benchmark(command.Context(), options, sampleShare, windowLength)
 			if err != nil {
@@ -71,8 +93,15 @@ func init() {
 	flags.StringSliceVar(&target.DownSites, "down", nil, "sites on other hosts that are down; an escalation that only they would prevent is no miss")
 	flags.StringSliceVar(&target.ChangingSites, "changing", nil, "sites that join or leave the roster during the load; every answer must list all others")
 	flags.Float64Var(&options.Rate, "rate", 200, "queries per second")
-	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the timed phase")
-	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the traffic; a new one gives new first-seen profiles")
+	addTimingFlags(flags, &options.Timing)
+	flags.Float64Var(&options.FirstSeenShare, "first-seen-share", peakFirstSeenShare, "share of the queries with a new profile; above 1000 queries/s the default is 0.1")
+	flags.Float64Var(&options.BurstShare, "burst-share", 0, "share of the queries that arrive in bursts of 50 within 100 ms")
+	flags.Float64Var(&options.ScarceShare, "scarce-share", 0, "share of the queries with a profile that 3 to 39 sites hold")
+	flags.StringVar(&target.Clients.Kind, "client", load.ClientGo, "`kind` of client: "+load.ClientGo+", "+load.ClientHTTP+" or "+load.ClientHTTPEager)
+	flags.BoolVar(&target.Clients.UsesUnlimitedToken, "unlimited-token", false, "use the unlimited token although the cluster has --requesters")
+	flags.StringSliceVar(&target.Clients.Excluded, "exclude", nil, "`patterns` of coordinator names that get no request, such as 'r01-*'")
+	flags.StringSliceVar(&target.Clients.SingledOut, "single-out", nil, "`patterns` of coordinator names whose requesters are reported separately")
+	flags.BoolVar(&target.IsOtherRelease, "other-release", false, "the nodes run another release, so the case files only estimate their replies")
 	flags.Float64Var(&sampleShare, "check-sample", 1, "share of the answers whose packets are checked; all are re-read")
 	flags.DurationVar(&windowLength, "window", 10*time.Second, "length of the report's time windows")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")

@@ -18,14 +18,15 @@ func Verify(answerJSON, packetsJSON []byte) error {
 	if err != nil {
 		return fmt.Errorf("packets document: %w", err)
 	}
-	decision, err := recomputeDecision(query, packetsJSON)
+	decision, err := RecomputeDecision(query, packetsJSON)
 	if err != nil {
 		return fmt.Errorf("packets document: %w", err)
 	}
 	return query.Compare(decision, answerJSON, packetsJSON)
 }
 
-func recomputeDecision(q *document.Query, packetsJSON []byte) (document.Renderer, error) {
+// RecomputeDecision decides on q under its method version, with the guidance in its packets document.
+func RecomputeDecision(q *document.Query, packetsJSON []byte) (document.Renderer, error) {
 	if q.MethodVersion == version1.MethodVersion {
 		return version1.Recompute(q, packetsJSON)
 	} else if q.MethodVersion != MethodVersion {

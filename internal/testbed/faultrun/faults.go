@@ -251,7 +251,8 @@ func sendOverload(r *runner) {
 	if r.err != nil {
 		return
 	}
-	options := load.Options{Rate: r.options.OverloadRate, Duration: r.options.HoldDuration, Seed: r.random.Uint64(), Nodes: r.cluster.Manifest.Nodes}
+	options := load.NewOptions(r.options.OverloadRate, r.options.HoldDuration, r.random.Uint64())
+	options.Nodes = r.cluster.Manifest.Nodes
 	var run *load.Run
 	if run, r.err = load.Send(r.ctx, r.recorder, options); r.err == nil {
 		r.overloads = append(r.overloads, run)

@@ -82,7 +82,9 @@ func Run(ctx context.Context, cluster *localcluster.Cluster, options Options) (*
 	group.Go(func() {
 		duration := min(max(time.Duration(len(options.Faults))*(maxFaultDuration+2*options.HoldDuration), minScheduleTime),
 			time.Duration(load.MaxQueryCount/options.Rate)*time.Second)
-		steady, err = load.Send(ctx, r.recorder, load.Options{Rate: options.Rate, Duration: duration, Seed: options.Seed, Stop: stop})
+		traffic := load.NewOptions(options.Rate, duration, options.Seed)
+		traffic.Stop = stop
+		steady, err = load.Send(ctx, r.recorder, traffic)
 	})
 	group.Go(func() { r.repeatRequests(stop) })
 	result := &Result{Faults: r.injectFaults()}

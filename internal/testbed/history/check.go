@@ -55,6 +55,9 @@ type CheckOptions struct {
 	Outages []Outage
 	// RosterChanges names the only sites that an answer may omit, before they join or after they leave.
 	RosterChanges RosterChanges
+	// IsOtherRelease is set if the sites run a release whose guard omits other patients. The case files
+	// then only estimate the replies of missing sites, and no reply or bound is compared with them.
+	IsOtherRelease bool
 }
 
 // Verdict is what the check found out about one saved answer.
@@ -71,6 +74,19 @@ type Verdict struct {
 	Missing []AbsentSite
 	// IsPacketChecked is set when the packets were read and checked.
 	IsPacketChecked bool
+	// HasFigures is set when the answer shows a therapy, and IsFlagged when it has missing_could_change_top.
+	HasFigures, IsFlagged bool
+
+	// The remaining fields need case files. HasPatients is set when any site has a packet for the profile.
+	HasPatients bool
+	// LatePatientShare is the share of those packets' patients who are at missing sites outside DownNodes.
+	LatePatientShare float64
+	// IsCompared is set for a sampled answer that was compared with the answer of all sites.
+	IsCompared bool
+	// IsDifferent is set for figures with another leader or status than that answer has.
+	IsDifferent bool
+	// HasLostFigures is set when only that answer has figures.
+	HasLostFigures bool
 }
 
 // Result is the outcome of a check.
@@ -80,16 +96,20 @@ type Result struct {
 	Verdicts map[string]Verdict
 	// OmittedShare is Truth.getOmittedShare, or 0 without case files.
 	OmittedShare float64
+	// HeardShares holds, for each site outside DownNodes, the share of the answers that do not list it as missing.
+	HeardShares  map[string]float64
 	HasCaseFiles bool
 	Elapsed      time.Duration
 }
 
 type checker struct {
-	options    CheckOptions
-	recorder   *Recorder
-	truth      *Truth
-	changes    *changeChecker
-	violations *Violations
+	options  CheckOptions
+	recorder *Recorder
+	// estimate is nil without case files. truth is the same, or nil for another release.
+	estimate, truth *Truth
+	participation   participation
+	changes         *changeChecker
+	violations      *Violations
 }
 
 // Check reads every query id of the history once more and checks all
@@ -109,10 +129,13 @@ func Check(ctx context.Context, recorder *Recorder, options CheckOptions) (*Resu
 	c := &checker{options: options, recorder: recorder, changes: newChangeChecker(options.RosterChanges), violations: result.Violations}
 	if options.CaseFiles != nil {
 		var err error
-		if c.truth, err = computeTruth(ctx, &options, profiles); err != nil {
+		if c.estimate, err = computeTruth(ctx, &options, profiles); err != nil {
 			return nil, fmt.Errorf("count the case files: %w", err)
 		}
-		result.HasCaseFiles, result.OmittedShare = true, c.truth.getOmittedShare()
+		result.HasCaseFiles, result.OmittedShare = true, c.estimate.getOmittedShare()
+		if !options.IsOtherRelease {
+			c.truth = c.estimate
+		}
 	}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -130,7 +153,7 @@ func Check(ctx context.Context, recorder *Recorder, options CheckOptions) (*Resu
 	}
 	err := group.Wait()
 	c.changes.reportViolations(c.violations)
-	result.Elapsed = time.Since(start)
+	result.HeardShares, result.Elapsed = c.participation.computeHeardShares(options.DownNodes), time.Since(start)
 	return result, err
 }
 
@@ -154,7 +177,7 @@ func (c *checker) readUntilCertain(ctx context.Context, kind Kind, id string) (*
 
 // checkQuery returns nil for an id without a well-formed saved answer.
 func (c *checker) checkQuery(ctx context.Context, id string, operations []*Operation) (*Verdict, error) {
-	finalRead, answerJSON, err := c.readUntilCertain(ctx, Read, id)
+	finalRead, answerJSON, err := c.readUntilCertain(ctx, readAsAuditor, id)
 	if err != nil {
 		return nil, err
 	}
@@ -176,6 +199,10 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 
 	downSites := c.listDownSites(operations[:len(operations)-1])
 	verdict := newVerdict(&saved, downSites)
+	c.participation.addAnswer(&saved)
+	if c.estimate != nil {
+		c.estimate.measureOmission(verdict, &saved, c.options.DownNodes)
+	}
 	isSampled := float64(xxhash.Sum64String(id)) <= c.options.SampleShare*math.MaxUint64
 	if !isSampled && !verdict.IsNeedless {
 		return verdict, nil
@@ -193,12 +220,11 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 	checkPackets(&saved, &packets, packetsJSON, c.truth, c.violations)
 	if err := answer.Verify(answerJSON, packetsJSON); err != nil {
 		c.violations.Addf(PromiseCountedOnce, id, "%v", err)
-	} else if verdict.IsNeedless && c.truth != nil {
-		decision, err := decideWithAllReplies(&saved, packetsJSON, c.truth, downSites)
-		if err != nil {
+	} else if c.estimate != nil {
+		if err := c.estimate.compareWithAllSites(verdict, &saved, packetsJSON, downSites); err != nil {
 			return nil, err
 		}
-		verdict.IsNeedless = decision.Status == answer.StatusSuggestion
+		verdict.IsCompared = isSampled
 	}
 	if verdict.IsNeedless {
 		verdict.Missing = saved.Missing
@@ -222,6 +248,7 @@ func newVerdict(saved *Answer, downSites []string) *Verdict {
 	isSiteCoverageLow := saved.Coverage.Site < requiredSiteCoverage
 	couldMatter := func(site AbsentSite) bool { return site.MayHoldCases || isSiteCoverageLow }
 	verdict := &Verdict{ClosedBy: saved.ClosedBy, IsSuggestion: saved.IsSuggestion(), IsSettled: !saved.MissingCouldChangeTop}
+	verdict.HasFigures, verdict.IsFlagged = saved.HasFigures(), saved.MissingCouldChangeTop
 	verdict.IsRefused = slices.ContainsFunc(saved.Refused, func(site AbsentSite) bool { return site.Reason != "paused" })
 	if !verdict.IsSuggestion {
 		verdict.IsSettled = !slices.ContainsFunc(saved.Missing, couldMatter)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/json"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
@@ -8,26 +9,74 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 )
 
-// decideWithAllReplies returns the decision that the query would have had if every missing
-// site outside downNodes had replied from its latest case file, without the case mix.
-func decideWithAllReplies(actual *Answer, packetsJSON []byte, truth *Truth, downNodes []string) (*answer.Decision, error) {
+// compareWithAllSites sets the fields of verdict that depend on what the missing sites would have replied.
+func (t *Truth) compareWithAllSites(verdict *Verdict, actual *Answer, packetsJSON []byte, downSites []string) error {
+	if len(actual.Missing) == 0 {
+		return nil
+	}
 	query, err := document.ParsePackets(packetsJSON)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	expected := truth.profiles[actual.Profile.Key()]
+	complete, err := t.computeAnswerWithReplies(*query, actual, packetsJSON, nil)
+	if err != nil {
+		return err
+	}
+	verdict.IsDifferent = actual.HasFigures() && (actual.Status != complete.Status || actual.GetLeader() != complete.GetLeader())
+	verdict.HasLostFigures = !actual.HasFigures() && complete.HasFigures()
+	if verdict.IsNeedless {
+		reachable, err := t.computeAnswerWithReplies(*query, actual, packetsJSON, downSites)
+		if err != nil {
+			return err
+		}
+		verdict.IsNeedless = reachable.IsSuggestion()
+	}
+	return nil
+}
+
+// computeAnswerWithReplies returns the answer that query would have had, under its own method version,
+// if every missing site outside downSites had replied from its latest evidence version.
+func (t *Truth) computeAnswerWithReplies(query document.Query, actual *Answer, packetsJSON []byte, downSites []string) (*Answer, error) {
+	query.Sites = slices.Clone(query.Sites)
 	for index := range query.Sites {
 		site := &query.Sites[index]
-		versions := truth.getVersions(expected, site.Name)
-		if site.State != evidence.Missing || len(versions) == 0 || slices.Contains(downNodes, site.Name) {
+		indexes, isEnrolled := t.siteIndexes[site.Name]
+		if site.State != evidence.Missing || !isEnrolled || slices.Contains(downSites, site.Name) {
 			continue
 		}
 		site.Reply = evidence.Reply{State: evidence.Abstained}
-		if latest := versions[len(versions)-1]; latest != nil {
-			counts := latest.current
-			site.State = evidence.Included
-			site.Packet = evidence.Packet{PatientCount: counts.PatientCount, Responders: counts.Responders, NonResponders: counts.NonResponders}
+		if packet, isReleased := t.versions[indexes[1]-1].Release(actual.Profile); isReleased {
+			site.Reply = evidence.Reply{State: evidence.Included, Packet: packet}
 		}
 	}
-	return answer.Decide(&answer.Inputs{Profile: actual.Profile, Therapies: truth.definition.Therapies, Sites: query.Sites}), nil
+	decision, err := answer.RecomputeDecision(&query, packetsJSON)
+	if err != nil {
+		return nil, err
+	}
+	recomputed := &Answer{}
+	return recomputed, json.Unmarshal(query.RenderAnswer(decision), recomputed)
+}
+
+// countPatients returns the patient count of the packet of site's latest evidence version, or 0 if it abstains.
+func (t *Truth) countPatients(expected *profileTruth, site string) int {
+	versions := t.getVersions(expected, site)
+	if len(versions) == 0 || versions[len(versions)-1] == nil {
+		return 0
+	}
+	return int(versions[len(versions)-1].current.PatientCount)
+}
+
+// measureOmission sets the fields of verdict that count the patients of the sites that actual lacks.
+func (t *Truth) measureOmission(verdict *Verdict, actual *Answer, downNodes []string) {
+	expected, totalCount, lateCount := t.profiles[actual.Profile.Key()], 0, 0
+	for site := range t.siteIndexes {
+		totalCount += t.countPatients(expected, site)
+	}
+	for _, missing := range actual.Missing {
+		// The answer's own reason is ignored: a coordinator can report a paused site as offline.
+		if !slices.Contains(downNodes, missing.Site) {
+			lateCount += t.countPatients(expected, missing.Site)
+		}
+	}
+	verdict.HasPatients, verdict.LatePatientShare = totalCount > 0, float64(lateCount)/float64(max(totalCount, 1))
 }

@@ -26,6 +26,9 @@ type Answer struct {
 		PatientCount int     `json:"patient_count"`
 		SiteCount    int     `json:"site_count"`
 	} `json:"ranking"`
+	Unranked []struct {
+		Therapy string `json:"therapy"`
+	} `json:"unranked"`
 	MissingCouldChangeTop bool `json:"missing_could_change_top"`
 	Coverage              struct {
 		Site     float64 `json:"site"`
@@ -67,6 +70,9 @@ type Packet struct {
 
 // IsSuggestion reports whether the answer ranks therapies.
 func (a *Answer) IsSuggestion() bool { return a.Status == statusSuggestion }
+
+// HasFigures reports whether the answer shows any therapy.
+func (a *Answer) HasFigures() bool { return len(a.Ranking)+len(a.Unranked) > 0 }
 
 // GetLeader returns the best therapy, or "" for an escalation.
 func (a *Answer) GetLeader() string {

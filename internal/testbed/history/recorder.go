@@ -20,10 +20,11 @@ import (
 // Kind is the request of an Operation.
 type Kind uint8
 
-// The requests of the HTTP API. Only the check sends readPackets.
+// The requests of the HTTP API. Only the check sends those of the auditor.
 const (
 	Submit Kind = iota
 	Read
+	readAsAuditor
 	readPackets
 )
 
@@ -33,6 +34,8 @@ type Operation struct {
 	QueryID string
 	// Profile is set for Submit, in canonical form.
 	Profile profile.Profile
+	// Submitter replaces the recorder's own client for Submit.
+	Submitter Submitter
 
 	// Start and End are on the recorder's clock.
 	Start, End time.Duration
@@ -44,7 +47,7 @@ type Operation struct {
 }
 
 func (o *Operation) String() string {
-	name := [...]string{Submit: "submit", Read: "read", readPackets: "read packets"}[o.Kind]
+	name := [...]string{Submit: "submit", Read: "read", readAsAuditor: "final read", readPackets: "read packets"}[o.Kind]
 	return fmt.Sprintf("(%s from %v to %v: status %d, digest %x)", name, o.Start, o.End, o.StatusCode, o.Digest)
 }
 
@@ -128,9 +131,15 @@ func (r *Recorder) send(ctx context.Context, operation *Operation) []byte {
 	operation.Start = r.GetTime()
 	switch operation.Kind {
 	case Submit:
-		response, operation.Err = r.clinician.StartAt(firstIndex).Submit(ctx, client.Query{ID: operation.QueryID, Profile: operation.Profile})
+		submitter := operation.Submitter
+		if submitter == nil {
+			submitter = r.clinician.StartAt(firstIndex)
+		}
+		response, operation.Err = submitter.Submit(ctx, client.Query{ID: operation.QueryID, Profile: operation.Profile})
 	case Read:
 		response, operation.Err = r.clinician.StartAt(firstIndex).GetAnswer(ctx, operation.QueryID)
+	case readAsAuditor:
+		response, operation.Err = r.auditor.StartAt(firstIndex).GetAnswer(ctx, operation.QueryID)
 	case readPackets:
 		response, operation.Err = r.auditor.StartAt(firstIndex).GetPackets(ctx, operation.QueryID)
 	}

@@ -16,8 +16,8 @@ import (
 // from package oracle. The site's code supplies only the ids of the patients
 // that the differencing guard omits, and their share is reported.
 type Truth struct {
-	definition  *profile.Definition
-	siteIndexes map[string][2]int // the range of a site's served versions in profileTruth.packets
+	siteIndexes map[string][2]int     // the range of a site's served versions in profileTruth.packets
+	versions    []*disclosure.Version // with the same indexes
 	profiles    map[string]*profileTruth
 
 	matchedCount, omittedCount atomic.Int64
@@ -37,13 +37,14 @@ type expectedPacket struct {
 
 // computeTruth counts profiles, which must be canonical, in every case file.
 func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile.Profile) (*Truth, error) {
-	truth := &Truth{definition: options.Definition, siteIndexes: map[string][2]int{}, profiles: map[string]*profileTruth{}}
+	truth := &Truth{siteIndexes: map[string][2]int{}, profiles: map[string]*profileTruth{}}
 	sourcesBySite, servedCount := map[string][]versionSource{}, 0
 	for site := range options.CaseFiles {
 		sources, firstServedIndex := options.listVersionSources(site)
 		sourcesBySite[site], truth.siteIndexes[site] = sources, [2]int{servedCount, servedCount + len(sources) - firstServedIndex}
 		servedCount = truth.siteIndexes[site][1]
 	}
+	truth.versions = make([]*disclosure.Version, servedCount)
 	for _, query := range profiles {
 		if key := query.Key(); truth.profiles[key] == nil {
 			truth.profiles[key] = &profileTruth{query, make([]*expectedPacket, servedCount)}
@@ -66,6 +67,7 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 					return err
 				}
 				if versionIndex := indexes[1] - len(sources) + index; versionIndex >= indexes[0] {
+					truth.versions[versionIndex] = version
 					truth.countProfiles(exports[:index+1], version, source.Floor, versionIndex)
 				}
 			}
@@ -128,4 +130,20 @@ func (t *Truth) listCandidates(expected *profileTruth, site string, evidenceVers
 // sites that reach the floor, that the differencing guard omits.
 func (t *Truth) getOmittedShare() float64 {
 	return float64(t.omittedCount.Load()) / float64(max(t.matchedCount.Load(), 1))
+}
+
+// CountHolders returns, for each canonical profile, the number of sites that send a packet for it.
+func CountHolders(ctx context.Context, options *CheckOptions, profiles []profile.Profile) ([]int, error) {
+	truth, err := computeTruth(ctx, options, profiles)
+	if err != nil {
+		return nil, err
+	}
+	holderCounts := make([]int, len(profiles))
+	for index, query := range profiles {
+		expected := truth.profiles[query.Key()]
+		for site := range truth.siteIndexes {
+			holderCounts[index] += min(truth.countPatients(expected, site), 1)
+		}
+	}
+	return holderCounts, nil
 }

@@ -4,13 +4,11 @@ package load
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
-	mathrand "math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/synth"
@@ -21,18 +19,46 @@ const MaxQueryCount = 10_000_000
 
 // Options describes the traffic.
 type Options struct {
-	Rate     float64 // queries per second
-	Duration time.Duration
-	Seed     uint64
+	Timing
+	Rate float64 // mean queries per second
+	// BurstShare of the queries arrive in bursts.
+	BurstShare float64
+	// ScarceShare of the queries have a profile that few sites hold. FirstSeenShare of the others have a new one.
+	ScarceShare, FirstSeenShare float64
 	// Nodes lists the processes to measure. It may be empty.
 	Nodes []manifest.Node
 	// Stop, if it is closed, ends the schedule early.
 	Stop <-chan struct{}
+
+	// Target.Benchmark sets these. Without requesters the recorder's own client sends every query.
+	requesters     []requester
+	scarceProfiles []profile.Profile
+}
+
+// NewOptions returns Poisson traffic with the first-seen share of package synth, and no pauses.
+func NewOptions(rate float64, duration time.Duration, seed uint64) Options {
+	return Options{Timing: Timing{Duration: duration, Seed: seed}, Rate: rate, FirstSeenShare: synth.FirstSeenShare}
+}
+
+// countQueries validates the options and returns the length of the schedule.
+func (o *Options) countQueries() (int, error) {
+	for flag, share := range map[string]float64{"burst": o.BurstShare, "scarce": o.ScarceShare, "first-seen": o.FirstSeenShare} {
+		if !(share >= 0 && share <= 1) {
+			return 0, fmt.Errorf("--%s-share %v must be between 0 and 1", flag, share)
+		}
+	}
+	queryCount := o.Rate * o.Duration.Seconds()
+	if !(o.Rate > 0 && queryCount >= 1 && queryCount <= MaxQueryCount) {
+		return 0, fmt.Errorf("rate %v for duration %v gives %.0f queries; expected 1 to %d", o.Rate, o.Duration, queryCount, MaxQueryCount)
+	}
+	return int(queryCount), nil
 }
 
 // Query is one scheduled query and its outcome.
 type Query struct {
 	Class synth.Class
+	// Home is the URL of the requester's coordinator.
+	Home string
 	// Scheduled is the send time on the recorder's clock.
 	Scheduled time.Duration
 	Operation *history.Operation
@@ -47,28 +73,38 @@ type Run struct {
 	// DownNodes names the nodes that were seen stopped or absent.
 	DownNodes []string
 
-	usage map[string]RoleUsage
-	asks  askCounts
+	usage          map[string]RoleUsage
+	asks           askCounts
+	tokenCount     int
+	singledOutURLs []string
 }
 
-// Send submits Rate times Duration queries at the times of a Poisson process,
+// Send submits Rate times Duration queries at random times,
 // whether or not earlier ones have returned, and waits for them all.
 func Send(ctx context.Context, recorder *history.Recorder, options Options) (*Run, error) {
-	queryCount := options.Rate * options.Duration.Seconds()
-	if !(options.Rate > 0 && queryCount >= 1 && queryCount <= MaxQueryCount) {
-		return nil, fmt.Errorf("rate %v for duration %v gives %.0f queries; expected 1 to %d", options.Rate, options.Duration, queryCount, MaxQueryCount)
+	queryCount, err := options.countQueries()
+	if err != nil {
+		return nil, err
 	}
-	queries, offsets := buildSchedule(int(queryCount), options)
-	asksBefore := scrapeAskCounts(ctx, options.Nodes)
-	stopMonitor := startMonitor(options.Nodes)
+	queries := buildSchedule(queryCount, options)
+	start, err := options.chooseStartTime()
+	if err != nil {
+		return nil, err
+	}
+	// The scrape precedes the pauses, because a paused site does not respond.
+	waitForDelay(ctx, time.Until(start)-pauseLeadTime, nil)
+	metricsBefore := scrapeNodes(ctx, options.Nodes)
+	stopPauses := options.startPauses(ctx, options.Nodes, start)
+	waitForDelay(ctx, time.Until(start)-monitorInterval, nil)
+	stopMonitor := startMonitor(options.Nodes, options.PauseShare > 0)
 
-	run := &Run{Options: options, Start: recorder.GetTime(), Queries: queries}
+	run := &Run{Options: options, Start: recorder.GetTime() + max(time.Until(start), 0), Queries: queries}
 	var group sync.WaitGroup
 	for index := range queries {
 		query := &queries[index]
-		query.Scheduled = run.Start + offsets[index]
-		if !waitForSendTime(ctx, query.Scheduled-recorder.GetTime(), options.Stop) {
-			run.Queries, run.Options.Duration = queries[:index], offsets[index]
+		query.Scheduled += run.Start
+		if !waitForDelay(ctx, query.Scheduled-recorder.GetTime(), options.Stop) {
+			run.Queries, run.Options.Duration = queries[:index], query.Scheduled-run.Start
 			break
 		}
 		group.Go(func() { recorder.Record(ctx, query.Operation) })
@@ -76,8 +112,9 @@ func Send(ctx context.Context, recorder *history.Recorder, options Options) (*Ru
 	group.Wait()
 
 	monitor := stopMonitor()
-	run.DownNodes, run.usage = monitor.listDownNodes(), monitor.summarizeUsage(max(len(run.Queries), 1))
-	run.asks = subtractAskCounts(scrapeAskCounts(ctx, options.Nodes), asksBefore)
+	stopPauses()
+	asks, remoteUsage := compareScrapes(options.Nodes, metricsBefore, scrapeNodes(ctx, options.Nodes))
+	run.asks, run.DownNodes, run.usage = asks, monitor.listDownNodes(), monitor.summarizeUsage(max(len(run.Queries), 1), remoteUsage...)
 	return run, ctx.Err()
 }
 
@@ -93,8 +130,8 @@ func (r *Run) SelectPeriod(start, end time.Duration) *Run {
 	return period
 }
 
-// waitForSendTime returns false if the run has been stopped.
-func waitForSendTime(ctx context.Context, delay time.Duration, stop <-chan struct{}) bool {
+// waitForDelay returns false if the run has been stopped.
+func waitForDelay(ctx context.Context, delay time.Duration, stop <-chan struct{}) bool {
 	select {
 	case <-ctx.Done():
 	case <-stop:
@@ -102,20 +139,4 @@ func waitForSendTime(ctx context.Context, delay time.Duration, stop <-chan struc
 		return true
 	}
 	return false
-}
-
-// buildSchedule draws everything in advance, so that the timed phase only sends.
-// Query ids are new on every run, since a saved id is answered without a gather.
-func buildSchedule(queryCount int, options Options) (queries []Query, offsets []time.Duration) {
-	const runIDLength = 10
-	runID := rand.Text()[:runIDLength]
-	traffic, random := synth.NewTraffic(options.Seed), mathrand.New(mathrand.NewPCG(options.Seed, 0))
-	for index := range queryCount {
-		drawn := traffic.DrawQuery()
-		operation := &history.Operation{Kind: history.Submit, QueryID: fmt.Sprintf("load-%s-%d", runID, index), Profile: drawn.Profile}
-		queries = append(queries, Query{Class: drawn.Class, Operation: operation})
-		offsets = append(offsets, time.Duration(random.Int64N(int64(options.Duration))))
-	}
-	slices.Sort(offsets)
-	return queries, offsets
 }

@@ -26,7 +26,7 @@ func TestSendDoesNotWaitForResponses(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	run, err := Send(t.Context(), recorder, Options{Rate: 10 * queryCount, Duration: time.Second / 10})
+	run, err := Send(t.Context(), recorder, Options{Rate: 10 * queryCount, Timing: Timing{Duration: time.Second / 10}})
 	if err != nil || len(run.Queries) != queryCount {
 		t.Fatalf("Send returned %+v, %v", run, err)
 	}
@@ -38,7 +38,7 @@ func TestSendDoesNotWaitForResponses(t *testing.T) {
 }
 
 func TestSendRefusesAnEmptyOrOversizedSchedule(t *testing.T) {
-	for _, options := range []Options{{Rate: 0, Duration: time.Second}, {Rate: -1, Duration: -time.Second}, {Rate: 1e6, Duration: time.Hour}} {
+	for _, options := range []Options{{Rate: 0, Timing: Timing{Duration: time.Second}}, {Rate: -1, Timing: Timing{Duration: -time.Second}}, {Rate: 1e6, Timing: Timing{Duration: time.Hour}}} {
 		if _, err := Send(t.Context(), nil, options); err == nil {
 			t.Errorf("Send accepted %+v", options)
 		}
@@ -46,7 +46,7 @@ func TestSendRefusesAnEmptyOrOversizedSchedule(t *testing.T) {
 }
 
 func TestReportMeasuresFromTheScheduleAndRanksMissesLast(t *testing.T) {
-	run := &Run{Options: Options{Duration: 2 * time.Second}}
+	run := &Run{Options: Options{Timing: Timing{Duration: 2 * time.Second}}}
 	result := &history.Result{Verdicts: map[string]history.Verdict{}, Violations: history.NewViolations()}
 	addQuery := func(scheduled, wait time.Duration, statusCode int, verdict history.Verdict) {
 		id := strings.Repeat("q", len(run.Queries)+1)

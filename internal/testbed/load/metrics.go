@@ -13,32 +13,40 @@ import (
 
 const scrapeTimeout = 2 * time.Second
 
-// askCounts are one coordinator's counters of requests to sites.
+const (
+	askMetric         = "oncopool_site_asks_total"
+	repeatedAskMetric = "oncopool_site_repeated_asks_total"
+	cpuMetric         = "process_cpu_seconds_total"
+	memoryMetric      = "process_resident_memory_bytes"
+)
+
+// askCounts are the coordinators' counters of requests to sites.
 type askCounts struct{ total, repeated float64 }
 
-// scrapeAskCounts returns the counters of the coordinators that respond, by name.
-func scrapeAskCounts(ctx context.Context, nodes []manifest.Node) map[string]askCounts {
-	var mutex sync.Mutex
+// nodeMetrics holds each counter and gauge of a node, summed over its labels.
+type nodeMetrics map[string]float64
+
+func isRemote(node *manifest.Node) bool { return node.PID == 0 && !node.Offline }
+
+// scrapeNodes returns the metrics of the coordinators and of the nodes on other hosts, in the
+// order of nodes. The element of any other node, or of one that does not respond, is nil.
+func scrapeNodes(ctx context.Context, nodes []manifest.Node) []nodeMetrics {
 	var group sync.WaitGroup
-	counts := map[string]askCounts{}
-	for _, node := range nodes {
-		if node.Role != manifest.RoleCoordinator {
-			continue
+	scrapes := make([]nodeMetrics, len(nodes))
+	for index, node := range nodes {
+		if node.Role == manifest.RoleCoordinator || isRemote(&node) {
+			group.Go(func() {
+				if metrics, err := scrapeNode(ctx, node.AdminURL); err == nil {
+					scrapes[index] = metrics
+				}
+			})
 		}
-		group.Go(func() {
-			if sums, err := scrapeCounters(ctx, node.AdminURL); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				counts[node.Name] = askCounts{sums["oncopool_site_asks_total"], sums["oncopool_site_repeated_asks_total"]}
-			}
-		})
 	}
 	group.Wait()
-	return counts
+	return scrapes
 }
 
-// scrapeCounters returns each counter of a node, summed over its labels.
-func scrapeCounters(ctx context.Context, adminURL string) (map[string]float64, error) {
+func scrapeNode(ctx context.Context, adminURL string) (nodeMetrics, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, adminURL+"/metrics", nil)
@@ -51,22 +59,28 @@ func scrapeCounters(ctx context.Context, adminURL string) (map[string]float64, e
 	}
 	defer response.Body.Close()
 	families, err := new(expfmt.TextParser).TextToMetricFamilies(response.Body)
-	sums := map[string]float64{}
+	sums := nodeMetrics{}
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
-			sums[name] += metric.GetCounter().GetValue()
+			sums[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 		}
 	}
 	return sums, err
 }
 
-// subtractAskCounts sums the growth of the counters of the coordinators that are in both scrapes and did not reset.
-func subtractAskCounts(after, before map[string]askCounts) (growth askCounts) {
-	for name, last := range after {
-		if first, isKnown := before[name]; isKnown && last.total >= first.total {
-			growth.total += last.total - first.total
-			growth.repeated += last.repeated - first.repeated
+// compareScrapes returns the growth of the request counters, and the resource use of the nodes on
+// other hosts. It covers the nodes that are in both scrapes and whose counters did not reset.
+func compareScrapes(nodes []manifest.Node, before, after []nodeMetrics) (asks askCounts, remoteUsage []*processUsage) {
+	for index, last := range after {
+		first := before[index]
+		if first == nil || last == nil || last[askMetric] < first[askMetric] || last[cpuMetric] < first[cpuMetric] {
+			continue
+		}
+		asks.total += last[askMetric] - first[askMetric]
+		asks.repeated += last[repeatedAskMetric] - first[repeatedAskMetric]
+		if isRemote(&nodes[index]) {
+			remoteUsage = append(remoteUsage, &processUsage{&nodes[index], first[cpuMetric], last[cpuMetric], max(first[memoryMetric], last[memoryMetric])})
 		}
 	}
-	return growth
+	return asks, remoteUsage
 }

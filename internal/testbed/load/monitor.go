@@ -45,6 +45,8 @@ type monitor struct {
 	nodesByArguments map[string]*manifest.Node
 	processes        map[int]*processUsage
 	isDown           map[string]bool // seen stopped or absent at least once
+	// hasPauses is set if the run stops sites on purpose. A stopped site is then not down.
+	hasPauses bool
 }
 
 func newMonitor(procDirectory string, nodes []manifest.Node) *monitor {
@@ -70,8 +72,9 @@ func joinArguments(command []string) string {
 }
 
 // startMonitor samples until the returned function is called.
-func startMonitor(nodes []manifest.Node) (stop func() *monitor) {
+func startMonitor(nodes []manifest.Node, hasPauses bool) (stop func() *monitor) {
 	m := newMonitor(procfs.DefaultMountPoint, nodes)
+	m.hasPauses = hasPauses
 	m.sampleProcesses()
 	for _, usage := range m.processes {
 		usage.firstCPU = usage.lastCPU
@@ -123,7 +126,7 @@ func (m *monitor) sampleProcesses() {
 			mayBeRunning[usage.node.Name] = true
 		default:
 			usage.lastCPU, usage.peak = stat.CPUTime(), max(usage.peak, float64(stat.ResidentMemory()))
-			if stat.State == "T" {
+			if stat.State == "T" && (!m.hasPauses || usage.node.Role != manifest.RoleSite) {
 				isStopped[usage.node.Name] = true
 			} else {
 				mayBeRunning[usage.node.Name] = true
@@ -157,10 +160,11 @@ func isProcessGone(err error) bool {
 
 func (m *monitor) listDownNodes() []string { return slices.Sorted(maps.Keys(m.isDown)) }
 
-func (m *monitor) summarizeUsage(queryCount int) map[string]RoleUsage {
+// summarizeUsage covers the monitor's processes and those of remoteUsage.
+func (m *monitor) summarizeUsage(queryCount int, remoteUsage ...*processUsage) map[string]RoleUsage {
 	const bytesPerMB = 1e6
 	roles := map[string]RoleUsage{}
-	for _, usage := range m.processes {
+	for _, usage := range slices.AppendSeq(remoteUsage, maps.Values(m.processes)) {
 		if usage.node == nil || usage.peak == 0 {
 			continue
 		}

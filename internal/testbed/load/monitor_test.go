@@ -87,7 +87,7 @@ func TestMonitorFollowsRealProcesses(t *testing.T) {
 		{Name: "wrapped", Role: manifest.RoleSite, PID: wrapped.Process.Pid, Command: []string{"wrapper.sh", "wrapped-node"}},
 		{Name: "absent", Role: manifest.RoleSite, PID: otherPID, Command: []string{"oncopool", "absent-node"}},
 		{Name: "remote", Role: manifest.RoleSite},
-	})()
+	}, false)()
 	if down := m.listDownNodes(); !slices.Equal(down, []string{"absent"}) {
 		t.Errorf("the down nodes are %v, expected [absent]", down)
 	}

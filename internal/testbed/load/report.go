@@ -3,6 +3,7 @@ package load
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -21,13 +22,21 @@ type Report struct {
 	Rate            float64 `json:"rate"`
 	DurationSeconds float64 `json:"duration_s"`
 	Seed            uint64  `json:"seed"`
+	FirstSeenShare  float64 `json:"first_seen_share"`
+	BurstShare      float64 `json:"burst_share"`
+	PauseShare      float64 `json:"pause_share"`
+	TokenCount      int     `json:"token_count"`
+	// AnsweredRate is the queries that got a saved answer, per second from the start to the end of the schedule or the last answer.
+	AnsweredRate float64 `json:"answered_rate"`
 
 	Overall Latency `json:"overall"`
 	// Settled covers the answers that their missing sites cannot change, the errors and the needless escalations.
 	Settled    Latency            `json:"settled"`
 	ByClass    map[string]Latency `json:"by_class"`
 	ByClosedBy map[string]Latency `json:"by_closed_by"`
-	Windows    []Window           `json:"windows"`
+	// ByHome is empty unless coordinators are singled out.
+	ByHome  map[string]Latency `json:"by_home"`
+	Windows []Window           `json:"windows"`
 
 	SuggestionCount int            `json:"suggestion_count"`
 	EscalationCount int            `json:"escalation_count"`
@@ -47,6 +56,7 @@ type Report struct {
 	RepeatedAskCount  float64              `json:"repeated_ask_count"`
 	DownNodes         []string             `json:"down_nodes"`
 
+	Cost  Cost         `json:"cost"`
 	Check CheckSummary `json:"check"`
 }
 
@@ -55,18 +65,21 @@ type Window struct {
 	StartSeconds float64 `json:"start_s"`
 	Overall      Latency `json:"overall"`
 	Settled      Latency `json:"settled"`
+	// SingledOut covers the queries whose home coordinator is singled out. The other two fields then omit them.
+	SingledOut Latency `json:"singled_out,omitzero"`
 }
 
 // CheckSummary says how much was checked and what was found.
 type CheckSummary struct {
 	RereadCount int `json:"reread_count"`
 	// VerifiedCount answers were recomputed from their packets, which were also
-	// compared with the case files if HasCaseFiles is set.
-	VerifiedCount int                 `json:"verified_count"`
-	HasCaseFiles  bool                `json:"has_case_files"`
-	OmittedShare  float64             `json:"guard_omitted_share"`
-	Seconds       float64             `json:"seconds"`
-	Violations    *history.Violations `json:"violations"`
+	// compared with the case files if HasCaseFiles is set and IsOtherRelease is not.
+	VerifiedCount  int                 `json:"verified_count"`
+	HasCaseFiles   bool                `json:"has_case_files"`
+	IsOtherRelease bool                `json:"is_other_release,omitempty"`
+	OmittedShare   float64             `json:"guard_omitted_share"`
+	Seconds        float64             `json:"seconds"`
+	Violations     *history.Violations `json:"violations"`
 	// Notes names the sites that do not have the default policy or their first evidence version.
 	Notes []string `json:"notes,omitempty"`
 }
@@ -93,6 +106,8 @@ func (groups latencyGroups[Key]) summarize() map[Key]Latency {
 func NewReport(run *Run, result *history.Result, windowLength time.Duration) *Report {
 	report := &Report{
 		Rate: run.Options.Rate, DurationSeconds: run.Options.Duration.Seconds(), Seed: run.Options.Seed,
+		FirstSeenShare: run.Options.FirstSeenShare, BurstShare: run.Options.BurstShare, PauseShare: run.Options.PauseShare,
+		TokenCount: run.tokenCount, Cost: newCost(result),
 		Misses: map[string]int{MissError: 0, MissBudgetRefusal: 0, MissNeedlessEscalation: 0}, Errors: map[string]int{},
 		Usage: run.usage, SiteAskCount: run.asks.total, RepeatedAskCount: run.asks.repeated, DownNodes: run.DownNodes,
 		Check: CheckSummary{
@@ -111,28 +126,45 @@ func NewReport(run *Run, result *history.Result, windowLength time.Duration) *Re
 		}
 	}
 	var overall, settled latencyGroup
-	byClass, byClosedBy := latencyGroups[string]{}, latencyGroups[string]{}
-	windows, settledWindows := latencyGroups[time.Duration]{}, latencyGroups[time.Duration]{}
+	answeringDuration := run.Options.Duration
+	byClass, byClosedBy, byHome := latencyGroups[string]{}, latencyGroups[string]{}, latencyGroups[string]{}
+	windows, settledWindows, singledOutWindows := latencyGroups[time.Duration]{}, latencyGroups[time.Duration]{}, latencyGroups[time.Duration]{}
 	for _, query := range run.Queries {
 		verdict, isSaved := result.Verdicts[query.Operation.QueryID]
 		isAnswered := isSaved && query.Operation.StatusCode == http.StatusOK
 		isMiss := report.countOutcome(query, verdict, isAnswered)
 		windowStart := (query.Scheduled - run.Start).Truncate(windowLength)
-		groups := []*latencyGroup{&overall, byClass.getGroup(string(query.Class)), windows.getGroup(windowStart)}
+		groups := []*latencyGroup{&overall, byClass.getGroup(string(query.Class))}
 		if isAnswered {
 			groups = append(groups, byClosedBy.getGroup(verdict.ClosedBy))
+			answeringDuration = max(answeringDuration, query.Operation.End-run.Start)
 		}
-		if !isAnswered || verdict.IsSettled || verdict.IsNeedless {
-			groups = append(groups, &settled, settledWindows.getGroup(windowStart))
+		isSettled := !isAnswered || verdict.IsSettled || verdict.IsNeedless
+		if isSettled {
+			groups = append(groups, &settled)
+		}
+		if slices.Contains(run.singledOutURLs, query.Home) {
+			groups = append(groups, byHome.getGroup("singled_out"), singledOutWindows.getGroup(windowStart))
+		} else {
+			groups = append(groups, windows.getGroup(windowStart))
+			if isSettled {
+				groups = append(groups, settledWindows.getGroup(windowStart))
+			}
+			if len(run.singledOutURLs) > 0 {
+				groups = append(groups, byHome.getGroup("other"))
+			}
 		}
 		for _, group := range groups {
 			group.addQuery(query.Operation.End-query.Scheduled, isMiss)
 		}
 	}
 	report.Overall, report.Settled = overall.summarize(), settled.summarize()
-	report.ByClass, report.ByClosedBy = byClass.summarize(), byClosedBy.summarize()
+	report.ByClass, report.ByClosedBy, report.ByHome = byClass.summarize(), byClosedBy.summarize(), byHome.summarize()
+	report.AnsweredRate = float64(report.SuggestionCount+report.EscalationCount) / answeringDuration.Seconds()
 	for start := time.Duration(0); start < run.Options.Duration; start += windowLength {
-		report.Windows = append(report.Windows, Window{start.Seconds(), windows.getGroup(start).summarize(), settledWindows.getGroup(start).summarize()})
+		report.Windows = append(report.Windows, Window{
+			start.Seconds(), windows.getGroup(start).summarize(), settledWindows.getGroup(start).summarize(), singledOutWindows.getGroup(start).summarize(),
+		})
 	}
 	return report
 }

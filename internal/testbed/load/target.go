@@ -3,8 +3,10 @@ package load
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -28,24 +30,56 @@ type Target struct {
 	DownSites   []string
 	// ChangingSites may each join or leave the roster once during the load.
 	ChangingSites []string
+	// IsOtherRelease is history.CheckOptions.IsOtherRelease.
+	IsOtherRelease bool
+	Clients        Clients
 }
 
 func (t *Target) getManifest() *manifest.Manifest { return cmp.Or(t.Manifest, &manifest.Manifest{}) }
 
-// NewRecorder returns a recorder that spreads its requests over the target's coordinators.
-func (t *Target) NewRecorder() (*history.Recorder, error) {
+func (t *Target) buildClientOptions() (options client.Options, err error) {
 	cluster := t.getManifest()
-	options := client.Options{URLs: t.URLs, Token: cmp.Or(t.Tokens.Clinician, cluster.Tokens.Clinician)}
+	options = client.Options{URLs: slices.Clone(t.URLs), Token: cmp.Or(t.Tokens.Clinician, cluster.Tokens.Clinician)}
 	if len(options.URLs) == 0 {
 		options.URLs = cluster.ListAPIURLs()
 	}
-	if path := cmp.Or(t.CAFile, cluster.CAFile); path != "" {
-		var err error
-		if options.RootCAs, err = pki.LoadPool(path); err != nil {
-			return nil, err
-		}
+	excludedURLs, err := findCoordinatorURLs(cluster, t.Clients.Excluded)
+	options.URLs = slices.DeleteFunc(options.URLs, func(url string) bool { return slices.Contains(excludedURLs, url) })
+	if path := cmp.Or(t.CAFile, cluster.CAFile); path != "" && err == nil {
+		options.RootCAs, err = pki.LoadPool(path)
 	}
-	return history.NewRecorder(options, cmp.Or(t.Tokens.Auditor, cluster.Tokens.Auditor))
+	return options, err
+}
+
+// NewRecorder returns a recorder that spreads its requests over the target's coordinators.
+func (t *Target) NewRecorder() (*history.Recorder, error) {
+	options, err := t.buildClientOptions()
+	if err != nil {
+		return nil, err
+	}
+	return history.NewRecorder(options, cmp.Or(t.Tokens.Auditor, t.getManifest().Tokens.Auditor))
+}
+
+// sendAsRequesters is Send with the target's clients, after their sign-in.
+func (t *Target) sendAsRequesters(ctx context.Context, recorder *history.Recorder, options Options) (*Run, error) {
+	queryCount, countErr := options.countQueries()
+	clientOptions, clientErr := t.buildClientOptions()
+	singledOutURLs, patternErr := findCoordinatorURLs(t.getManifest(), t.Clients.SingledOut)
+	tokens, tokenErr := t.listTokens(clientOptions.Token, queryCount)
+	err := errors.Join(countErr, clientErr, patternErr, tokenErr)
+	if err != nil {
+		return nil, err
+	}
+	clientOptions.HTTPClient = newHTTPClient(clientOptions)
+	defer clientOptions.HTTPClient.CloseIdleConnections()
+	if options.requesters, err = signInRequesters(ctx, clientOptions, t.Clients.Kind, tokens); err != nil {
+		return nil, err
+	}
+	run, err := Send(ctx, recorder, options)
+	if err == nil {
+		run.tokenCount, run.singledOutURLs = len(slices.Compact(tokens)), singledOutURLs
+	}
+	return run, err
 }
 
 // NewCheckOptions loads the target's definition and lists its case files.
@@ -56,7 +90,7 @@ func (t *Target) NewCheckOptions() (options history.CheckOptions, err error) {
 			return options, err
 		}
 	}
-	options = history.CheckOptions{SampleShare: 1, DownNodes: t.DownSites}
+	options = history.CheckOptions{SampleShare: 1, DownNodes: t.DownSites, IsOtherRelease: t.IsOtherRelease}
 	if options.Definition, err = network.Definition(); err != nil {
 		return options, err
 	}
@@ -100,15 +134,23 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	}
 	defer recorder.CloseIdleConnections()
 	options.Nodes = t.getManifest().Nodes
-	localSites, err := listLocalSites(t.getManifest())
-	if err != nil {
-		return nil, err
+	var localSites []localSite
+	if !t.IsOtherRelease {
+		if localSites, err = listLocalSites(t.getManifest()); err != nil {
+			return nil, err
+		}
+	}
+	if options.ScarceShare > 0 {
+		if options.scarceProfiles, err = findScarceProfiles(ctx, &checkOptions, options.Seed); err != nil {
+			return nil, err
+		}
+		debug.FreeOSMemory() // The search built every site's evidence, which must not be collected during the timed phase.
 	}
 	rosterBefore, err := recorder.ReadRoster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	run, err := Send(ctx, recorder, options)
+	run, err := t.sendAsRequesters(ctx, recorder, options)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +159,7 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 		checkOptions.RosterChanges = history.CompareRosters(rosterBefore, rosterAfter, t.ChangingSites)
 	}
 	checkOptions.SampleShare, checkOptions.DownNodes = sampleShare, slices.Concat(checkOptions.DownNodes, run.DownNodes)
+	checkOptions.Downtimes = run.listDowntimes()
 	var notes []string
 	checkOptions.Policies, notes = readPolicies(localSites)
 	result, err := history.Check(ctx, recorder, checkOptions)
@@ -124,6 +167,6 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 		return nil, fmt.Errorf("the check could not finish: %w", err)
 	}
 	report := NewReport(run, result, windowLength)
-	report.Check.Notes = notes
+	report.Check.Notes, report.Check.IsOtherRelease = notes, t.IsOtherRelease
 	return report, nil
 }

@@ -12,8 +12,9 @@ import (
 // WriteText prints the report. Its last line holds the headline figures.
 func (r *Report) WriteText(output io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d queries at %g/s for %gs with seed %d; the generator was at most %g ms late.\n\n",
+	fmt.Fprintf(&text, "%d queries at %g/s for %gs with seed %d; the generator was at most %g ms late.\n",
 		r.Overall.Count, r.Rate, r.DurationSeconds, r.Seed, r.MaxSendLagMillis)
+	fmt.Fprintf(&text, "Tokens: %d. Shares: %g first seen, %g in bursts, %g of each site's time paused.\n\n", r.TokenCount, r.FirstSeenShare, r.BurstShare, r.PauseShare)
 	r.writeLatencyTable(&text)
 	fmt.Fprintf(&text, "\n%d suggestions, %d escalations. Misses: %d errors, %d budget refusals, %d needless escalations.\n",
 		r.SuggestionCount, r.EscalationCount, r.Misses[MissError], r.Misses[MissBudgetRefusal], r.Misses[MissNeedlessEscalation])
@@ -29,11 +30,15 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.SiteAskCount > 0 {
 		fmt.Fprintf(&text, "%.0f requests to sites, of which %.0f (%.2f%%) were repeats.\n", r.SiteAskCount, r.RepeatedAskCount, 100*r.RepeatedAskCount/r.SiteAskCount)
 	}
+	r.Cost.writeText(&text, r.Check.HasCaseFiles)
 	r.writeUsageTable(&text)
 	fmt.Fprintf(&text, "\nChecked in %.1fs: %d answers re-read, %d recomputed from their packets", r.Check.Seconds, r.Check.RereadCount, r.Check.VerifiedCount)
-	if r.Check.HasCaseFiles {
+	switch {
+	case r.Check.IsOtherRelease:
+		text.WriteString("; the packets of another release are not compared with the case files.\n")
+	case r.Check.HasCaseFiles:
 		fmt.Fprintf(&text, " and compared with the case files (the differencing guard omits %.2f%% of the matching patients).\n", 100*r.Check.OmittedShare)
-	} else {
+	default:
 		text.WriteString("; no case files were given to compare them with.\n")
 	}
 	for _, note := range r.Check.Notes {
@@ -43,8 +48,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, count := range r.Check.Violations.Counts {
 		violationCount += count
 	}
-	fmt.Fprintf(&text, "p50_ms=%s p99_ms=%s max_ms=%.1f misses=%d violations=%d cpu_ms_per_query=%.2f\n",
-		r.Overall.formatP50(), r.Overall.FormatP99(), r.Overall.Max, r.Overall.MissCount, violationCount, r.CPUMillisPerQuery)
+	fmt.Fprintf(&text, "p50_ms=%s p99_ms=%s max_ms=%.1f misses=%d violations=%d cpu_ms_per_query=%.2f answered_per_s=%.0f late_patient_percent=%.2f different=%d unflagged=%d\n",
+		r.Overall.formatP50(), r.Overall.FormatP99(), r.Overall.Max, r.Overall.MissCount, violationCount, r.CPUMillisPerQuery,
+		r.AnsweredRate, 100*r.Cost.LatePatientShare, r.Cost.DifferentCount, r.Cost.UnflaggedCount)
 	_, err := io.WriteString(output, text.String())
 	return err
 }
@@ -62,14 +68,19 @@ func (r *Report) writeLatencyTable(text *strings.Builder) {
 	}
 	writeRow("all", r.Overall, "")
 	writeRow("settled", r.Settled, "")
-	for _, class := range slices.Sorted(maps.Keys(r.ByClass)) {
-		writeRow("class "+class, r.ByClass[class], "")
+	writeRows := func(prefix string, latencies map[string]Latency) {
+		for _, key := range slices.Sorted(maps.Keys(latencies)) {
+			writeRow(prefix+key, latencies[key], "")
+		}
 	}
-	for _, closedBy := range slices.Sorted(maps.Keys(r.ByClosedBy)) {
-		writeRow("closed by "+closedBy, r.ByClosedBy[closedBy], "")
-	}
+	writeRows("class ", r.ByClass)
+	writeRows("closed by ", r.ByClosedBy)
+	writeRows("home ", r.ByHome)
 	for _, window := range r.Windows {
 		writeRow(fmt.Sprintf("from %gs", window.StartSeconds), window.Overall, window.Settled.FormatP99())
+		if window.SingledOut.Count > 0 {
+			writeRow("  singled out", window.SingledOut, "")
+		}
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
 }

@@ -18,7 +18,7 @@ import (
 
 // launch initializes the new nodes, starts all nodes, waits for them and writes the manifest.
 func (c *Cluster) launch(ctx context.Context) error {
-	c.Manifest.Tokens = c.plan.Tokens
+	c.Manifest.Tokens, c.Manifest.RequesterTokens = c.plan.Tokens, c.plan.RequesterTokens
 	c.isResume = !slices.ContainsFunc(c.processes, func(p *process) bool { return !p.isInitialized() })
 	stores, coordinators, sites := c.listProcesses(manifest.RoleStore), c.listProcesses(manifest.RoleCoordinator), c.listProcesses(manifest.RoleSite)
 	c.report("Starting %d store nodes, %d coordinators and %d sites in %s", len(stores), len(coordinators), len(sites), c.directory)

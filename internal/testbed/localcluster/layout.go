@@ -116,7 +116,13 @@ func (p *plan) issueTokens(directory string) error {
 	p.Tokens.Clinician, clinician = auth.GenerateToken(
 		auth.Principal{Subject: "clinician", Hospital: networkName, Role: auth.RoleClinician, Unlimited: true}, expiry)
 	p.Tokens.Auditor, auditor = auth.GenerateToken(auth.Principal{Subject: "auditor", Hospital: networkName, Role: auth.RoleAuditor}, expiry)
-	return auth.WriteTokenFile(filepath.Join(directory, TokenFileName), []auth.TokenRecord{clinician, auditor})
+	records, sites := []auth.TokenRecord{clinician, auditor}, p.listSites()
+	for index := range p.Options.RequesterCount {
+		principal := auth.Principal{Subject: fmt.Sprint("clinician-", index), Hospital: sites[index%len(sites)].Name, Role: auth.RoleClinician}
+		token, record := auth.GenerateToken(principal, expiry)
+		p.RequesterTokens, records = append(p.RequesterTokens, token), append(records, record)
+	}
+	return auth.WriteTokenFile(filepath.Join(directory, TokenFileName), records)
 }
 
 func (p *plan) issueCredentials(directory string) error {

@@ -8,7 +8,10 @@ import (
 	"time"
 )
 
-const maxSiteCount = 2000
+const (
+	maxSiteCount      = 2000
+	maxRequesterCount = 200_000
+)
 
 // Topology holds the options that are fixed when a cluster is created.
 type Topology struct {
@@ -21,6 +24,8 @@ type Topology struct {
 	HasTestResults bool   `json:"test-results"`
 	HasDensePanel  bool   `json:"dense-panel"`
 	StoreCount     int    `json:"stores"`
+	// RequesterCount is the number of ordinary clinician tokens.
+	RequesterCount int `json:"requesters"`
 	// These files are copied into the cluster directory.
 	TherapiesFile   string `json:"therapies"`
 	OncoTreeFile    string `json:"oncotree"`
@@ -69,6 +74,8 @@ func (o *Options) validate() error {
 		return errors.New("--max-cases, --test-results and --dense-panel apply to synthetic sites, not to --cases")
 	case o.StoreCount != 3 && o.StoreCount != 5:
 		return fmt.Errorf("--stores %d must be 3 or 5", o.StoreCount)
+	case o.RequesterCount < 0 || o.RequesterCount > maxRequesterCount:
+		return fmt.Errorf("--requesters %d must be between 0 and %d", o.RequesterCount, maxRequesterCount)
 	case o.Budget < 0:
 		return fmt.Errorf("--budget %d must not be negative", o.Budget)
 	case !(o.StallProbability >= 0 && o.StallProbability <= 1):

@@ -36,6 +36,8 @@ type plan struct {
 	Version int             `json:"version"`
 	Options Options         `json:"options"`
 	Tokens  manifest.Tokens `json:"tokens"`
+	// RequesterTokens has Options.RequesterCount elements.
+	RequesterTokens []string `json:"requester_tokens,omitempty"`
 	// Hosts is empty for a cluster on loopback.
 	Hosts   []string      `json:"hosts,omitempty"`
 	Regions []string      `json:"regions"`
@@ -65,53 +67,37 @@ func (n *plannedNode) getAddress(portIndex int) string {
 	return net.JoinHostPort(n.Host, strconv.Itoa(n.Ports[portIndex]))
 }
 
-// Placement assigns nodes to hosts. Its zero value puts every node on loopback.
-type Placement struct {
-	// Hosts take whole regions in turn.
-	Hosts []string
-	// StoreHosts take the store nodes in turn. If it is empty, Hosts do.
-	StoreHosts []string
-}
-
 // newPlan lists the nodes: store nodes, coordinators, then sites. Their ports are 0.
 func newPlan(options Options, placement Placement) (*plan, error) {
 	sites, err := listSites(options.Topology)
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{Version: planFormatVersion, Options: options, Hosts: slices.Concat(placement.Hosts, placement.StoreHosts)}
+	p := &plan{Version: planFormatVersion, Options: options}
 	for _, site := range sites {
 		p.Regions = append(p.Regions, site.Region)
 	}
 	slices.Sort(p.Regions)
 	p.Regions = slices.Compact(p.Regions)
-	hosts, storeHosts := placement.Hosts, placement.StoreHosts
-	if len(hosts) == 0 {
-		hosts = []string{loopbackHost}
-	}
-	if len(storeHosts) == 0 {
-		storeHosts = hosts
-	}
 	for index := range options.StoreCount {
 		p.Nodes = append(p.Nodes, plannedNode{
 			Name: fmt.Sprintf("store-%d", index), Role: manifest.RoleStore, Ports: make([]int, peerPort+1),
-			Region: p.Regions[index*len(p.Regions)/options.StoreCount], Host: storeHosts[index%len(storeHosts)],
+			Region: p.Regions[index*len(p.Regions)/options.StoreCount],
 		})
 	}
-	for regionIndex, region := range p.Regions {
+	for _, region := range p.Regions {
 		for index := range coordinatorsPerRegion {
 			p.Nodes = append(p.Nodes, plannedNode{
 				Name: fmt.Sprintf("%s-c%d", region, index), Role: manifest.RoleCoordinator, Ports: make([]int, apiPort+1),
-				Region: region, Host: hosts[regionIndex%len(hosts)],
+				Region: region,
 			})
 		}
 	}
 	for _, site := range sites {
 		site.Role, site.Ports = manifest.RoleSite, make([]int, adminPort+1)
-		site.Host = hosts[slices.Index(p.Regions, site.Region)%len(hosts)]
 		p.Nodes = append(p.Nodes, site)
 	}
-	return p, p.validateNames()
+	return p, errors.Join(p.validateNames(), p.assignHosts(placement))
 }
 
 func (p *plan) validateNames() error {
@@ -193,9 +179,13 @@ func (p *plan) getBackupRegion(region string) string {
 	return p.Regions[(slices.Index(p.Regions, region)+1)%len(p.Regions)]
 }
 
+func (p *plan) listSites() []plannedNode {
+	return slices.DeleteFunc(slices.Clone(p.Nodes), func(node plannedNode) bool { return node.Role != manifest.RoleSite })
+}
+
 // selectOfflineSites draws Options.OfflineShare of the sites from the seed.
 func (p *plan) selectOfflineSites() map[string]bool {
-	sites := slices.DeleteFunc(slices.Clone(p.Nodes), func(node plannedNode) bool { return node.Role != manifest.RoleSite })
+	sites := p.listSites()
 	order := rand.New(rand.NewPCG(p.Options.Seed, 0)).Perm(len(sites))
 	isOffline := map[string]bool{}
 	for _, index := range order[:int(math.Round(p.Options.OfflineShare*float64(len(sites))))] {

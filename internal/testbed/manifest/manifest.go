@@ -42,6 +42,8 @@ type Manifest struct {
 	CasesDir string `json:"cases_dir"`
 	// Synthetic is nil for a cluster that was created from case files.
 	Synthetic *Synthetic `json:"synthetic,omitempty"`
+	// RequesterTokens belong to distinct clinicians, to whom the requester limits apply.
+	RequesterTokens []string `json:"requester_tokens,omitempty"`
 }
 
 // Tokens holds one bearer token per role.

@@ -24,7 +24,7 @@ const (
 )
 
 const (
-	// FirstSeenShare is the probability that a query has ClassFirstSeen.
+	// FirstSeenShare is the default of Traffic.FirstSeenShare.
 	FirstSeenShare = 0.05
 
 	recurringProfileCount = 20_000
@@ -48,6 +48,9 @@ type Query struct {
 
 // Traffic is a seeded stream of queries. It is not safe for concurrent use.
 type Traffic struct {
+	// FirstSeenShare is the probability that a query has ClassFirstSeen.
+	FirstSeenShare float64
+
 	random    *rand.Rand
 	zipf      *rand.Zipf
 	generator *patientGenerator
@@ -86,7 +89,7 @@ func NewTraffic(seed uint64) *Traffic {
 	random := rand.New(rand.NewPCG(seed, 6))
 	traffic := &Traffic{
 		random: random, zipf: rand.NewZipf(random, zipfExponent, 1, recurringProfileCount-1),
-		generator: newAverageGenerator(), usedKeys: map[string]bool{},
+		FirstSeenShare: FirstSeenShare, generator: newAverageGenerator(), usedKeys: map[string]bool{},
 	}
 	for _, recurring := range getRecurringProfiles() {
 		traffic.usedKeys[recurring.Key()] = true
@@ -96,7 +99,7 @@ func NewTraffic(seed uint64) *Traffic {
 
 // DrawQuery returns the next query. Callers must not modify its biomarkers.
 func (traffic *Traffic) DrawQuery() Query {
-	if traffic.random.Float64() >= FirstSeenShare {
+	if traffic.random.Float64() >= traffic.FirstSeenShare {
 		rank := traffic.zipf.Uint64()
 		if rank < commonProfileCount {
 			return Query{getRecurringProfiles()[rank], ClassCommon}

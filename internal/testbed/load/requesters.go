@@ -1,0 +1,125 @@
+package load
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/testbed/history"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+)
+
+// Values of Clients.Kind.
+const (
+	ClientGo        = "go"
+	ClientHTTP      = "http"
+	ClientHTTPEager = "http-ignore-retry-after"
+)
+
+const (
+	// A requester's query count is Poisson with at most this mean, which is six standard deviations under the daily limit of 150.
+	maxMeanQueriesPerRequester = 90
+	minRequesterCount          = 2000
+	signInConcurrency          = 256
+	// maxConnectionCount keeps an overload run within the usual range of ephemeral ports. Latencies include the wait for a connection.
+	maxConnectionCount = 16_000
+)
+
+// Clients describes who sends the traffic.
+type Clients struct {
+	// Kind is ClientGo if it is empty.
+	Kind string
+	// UsesUnlimitedToken selects the cluster's clinician token although the cluster has ordinary ones.
+	UsesUnlimitedToken bool
+	// Excluded and SingledOut hold patterns of coordinator names. No request goes to an excluded coordinator.
+	// The report separates the queries whose home coordinator is singled out from the others.
+	Excluded, SingledOut []string
+}
+
+// requester is one clinician's client.
+type requester struct {
+	submitter history.Submitter
+	// home is the URL of the coordinator that gets each query first.
+	home string
+}
+
+// findCoordinatorURLs returns the API URLs of the coordinators whose names match one of patterns.
+func findCoordinatorURLs(cluster *manifest.Manifest, patterns []string) (urls []string, err error) {
+	for _, pattern := range patterns {
+		previousCount := len(urls)
+		for _, node := range cluster.ListNodes(manifest.RoleCoordinator) {
+			if isMatch, _ := path.Match(pattern, node.Name); isMatch {
+				urls = append(urls, node.APIURL)
+			}
+		}
+		if len(urls) == previousCount {
+			return nil, fmt.Errorf("the pattern %q matches no coordinator of --cluster", pattern)
+		}
+	}
+	return urls, nil
+}
+
+// listTokens returns one token per requester of a run of queryCount queries.
+func (t *Target) listTokens(sharedToken string, queryCount int) ([]string, error) {
+	neededCount := (queryCount + maxMeanQueriesPerRequester - 1) / maxMeanQueriesPerRequester
+	requesterCount, ordinary := max(neededCount, minRequesterCount), t.getManifest().RequesterTokens
+	switch {
+	case len(ordinary) == 0 || t.Clients.UsesUnlimitedToken || t.Tokens.Clinician != "":
+		return slices.Repeat([]string{sharedToken}, requesterCount), nil
+	case len(ordinary) < neededCount:
+		return nil, fmt.Errorf("%d queries need a cluster with --requesters %d to stay under the daily limit, but it has %d", queryCount, neededCount, len(ordinary))
+	}
+	return ordinary[:min(requesterCount, len(ordinary))], nil
+}
+
+// newHTTPClient returns the connection pool that all requesters share.
+func newHTTPClient(options client.Options) *http.Client {
+	connectionCount := maxConnectionCount / len(options.URLs)
+	return &http.Client{Transport: &http.Transport{
+		Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: options.RootCAs}, TLSHandshakeTimeout: client.MaxTimeout,
+		MaxConnsPerHost: connectionCount, MaxIdleConnsPerHost: connectionCount,
+	}}
+}
+
+// signInRequesters returns a requester per token, each with a session at its home coordinator.
+// Like real clinicians, they share no knowledge of failed coordinators and no retry budget.
+func signInRequesters(ctx context.Context, options client.Options, kind string, tokens []string) ([]requester, error) {
+	if !slices.Contains([]string{"", ClientGo, ClientHTTP, ClientHTTPEager}, kind) {
+		return nil, fmt.Errorf("--client %q must be %s, %s or %s", kind, ClientGo, ClientHTTP, ClientHTTPEager)
+	}
+	requesters := make([]requester, len(tokens))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(signInConcurrency)
+	for index, token := range tokens {
+		ownOptions := options
+		ownOptions.Token = token
+		group.Go(func() error {
+			goClient, err := client.New(ownOptions)
+			if err != nil {
+				return err
+			}
+			goClient = goClient.StartAt(index)
+			home := goClient.GetPreferredURL()
+			requesters[index] = requester{goClient, home}
+			if strings.HasPrefix(kind, ClientHTTP) {
+				requesters[index].submitter = &history.PlainSubmitter{HTTPClient: options.HTTPClient, URL: home, Token: token, IgnoresRetryAfter: kind == ClientHTTPEager}
+			}
+			if index >= len(options.URLs) && token == tokens[0] {
+				return nil // A shared token signs in once per coordinator.
+			}
+			if _, err := goClient.GetSession(groupContext); err != nil {
+				return fmt.Errorf("sign in requester %d: %w", index, err)
+			}
+			return nil
+		})
+	}
+	return requesters, errors.Join(group.Wait(), ctx.Err())
+}
