@@ -38,3 +38,5 @@ The first parser passed most of its model-labelled corpus and still misread thes
 
 Random sequences of corpus words found four canonical forms that did not parse to themselves, such as `MET:exon14del`.
 A first 20 seconds of byte-level fuzzing had found none, so both kinds of fuzz test are kept.
+Both then found that a heading with nothing after it was dropped without a report. After that fix, ten minutes of each
+(876,877 and 266,005 inputs) found no failing input.

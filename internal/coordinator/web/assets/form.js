@@ -122,7 +122,12 @@ export function createProfileForm({ onSubmit, onEdit }) {
     await waitForPointerRelease();
     const unreadItem = findings.findUnreadItem();
     if (unreadItem) {
-      showPreview(html.p({ class: "hint" }, "Correct the marked field."));
+      // The other fields' error is shown too, unless it is only that nothing else was entered.
+      const isEmpty = !profile.cancer_type && profile.biomarkers.length === 0;
+      const error = !isEmpty && await interpretProfile(profile).then(() => undefined, (cause) => cause).finally(waitForPointerRelease);
+      if (number !== requestNumber) return undefined;
+      if (error) showFailure(error, state);
+      else showPreview(html.p({ class: "hint" }, "Correct the marked field."));
       if (state.isSubmitting) findings.input.focus();
       return findings.showUnreadItem(unreadItem);
     }
