@@ -14,30 +14,6 @@ import (
 // maxRound is above the round of every correct proposer, and far below an overflow.
 const maxRound = 1 << 62
 
-// Step is what the caller of a Proposal does next. The zero Step means to keep waiting.
-type Step struct {
-	// Request is sent through Proposal.GetRequestFor to every node for which HasReport is false. The caller passes
-	// each reply or failure to Receive, and calls Retry if neither a further request nor a result follows in time.
-	Request *protocol.Request
-	// ShouldBackOff asks for Retry after a random delay of a few round trips. Replies still count meanwhile.
-	ShouldBackOff bool
-	// Chosen is an entry that the nodes should learn, in their own time.
-	Chosen *protocol.Entry
-	// IsIdle is set when a write has finished its first round trip and waits for Propose.
-	IsIdle bool
-	// Result ends the proposal.
-	Result *Result
-}
-
-// Result is the outcome of a Proposal.
-type Result struct {
-	// Value is the chosen value of a write-once key, or nil if there is none.
-	Value     *protocol.Value
-	Register  kv.Register
-	IsSwapped bool
-	Err       error
-}
-
 // Options configures a Proposal.
 type Options struct {
 	// ID is random, not zero and used by no other proposal.
