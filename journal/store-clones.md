@@ -8,7 +8,7 @@ They also forced each other into recovery without end, which failed up to 41% of
 | Random low bits in each incarnation | Rejected on paper. It is only probable, and its large steps leave no room for a bound on a client's vector. |
 | The superseded process exits | Rejected on paper. The later process wins, often one that nobody dials, and a service manager restarts the loser. |
 | A process recovers only once its peers dial it | Rejected on paper. A moved node could not recover until its peers had restarted. |
-| Peers grant an incarnation to one session (`acceptor/grant.go`) | Kept, for safety. Without it the simulation finds two values at seed 252. |
+| Peers grant an incarnation to one session (`acceptor/grant.go`) | Kept, for safety. Without it the simulation finds two values at seed 216. |
 | A peer serves the pulls of one connection per name, while that answers a probe (`peerlease.go`) | Kept, for availability. It needs no process id, so it also separates copies with equal memory. |
 
 With a clone on a loopback cluster at 20 queries/s, all 1,068 queries succeeded, also with another node stopped. The p99 was 0.24 s, against 0.27 s before the clone,

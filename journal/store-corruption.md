@@ -2,7 +2,7 @@
 
 **Gaps.** Pebble takes a damaged last MANIFEST record for a torn write, drops its table, and replays the write-ahead log on top. The node then voted with
 cursors that claimed the lost records, and empty nodes adopted them. Each batch now sets the key of its number and deletes the previous one, so an
-intact database has two such keys and the check at open is one short scan. Without it, the simulation loses a value at seed 1184.
+intact database has two such keys and the check at open is one short scan. Without it, the simulation loses a value at seed 406.
 A test flips a bit in every seventh byte of the tables, log and MANIFEST; each result is a prefix of the writes or a reported corruption.
 
 **Latent corruption** was suspected to stop a refill. It did: the source exited at the bad block, so three nodes with one flipped bit and one lost disk served nothing.

@@ -22,8 +22,7 @@ type Generation struct {
 	// SessionIDs holds the sessions whose disks the cold start merged. Several nodes can finish
 	// it at once. Each has read the other's status, so their lists have a session in common.
 	SessionIDs []uint64
-	// RestoreID and HighWaterMarks are the highest in the histories of the merged disks.
-	RestoreID      uint64
+	// HighWaterMarks bounds the writes of each node that the merged disks held.
 	HighWaterMarks []HighWaterMark
 }
 
@@ -33,8 +32,6 @@ type History struct {
 	Generations []Generation
 	// CollectedSessionIDs holds the latest sessions of the disk that a peer's recovery has read. Only those can be in a peer's generation.
 	CollectedSessionIDs []uint64
-	// RestoreID is the highest of any backup whose records may be on the disk.
-	RestoreID uint64
 	// HighWaterMarks holds the highest high-water mark of each node that the disk knows, its own included.
 	// A node stores a peer's marks before that peer's records, so they bound the records.
 	HighWaterMarks []HighWaterMark
@@ -53,10 +50,8 @@ func (g Generation) hasSession(sessionID uint64) bool {
 
 // includes reports whether the generation began with the records of a disk from the generation before it.
 // A node that took part in the cold start may have voted and copied since, before it heard of the generation.
-// That is no fork, unless it has copied from a backup that was restored later.
 func (g Generation) includes(disk History) bool {
-	isParticipant := slices.ContainsFunc(disk.CollectedSessionIDs, g.hasSession)
-	if isParticipant && disk.RestoreID <= g.RestoreID {
+	if slices.ContainsFunc(disk.CollectedSessionIDs, g.hasSession) {
 		return true
 	}
 	return slices.EqualFunc(g.HighWaterMarks, disk.HighWaterMarks, func(merged, held HighWaterMark) bool {
@@ -83,7 +78,7 @@ func canMerge(earlier, later History) bool {
 func (a *Acceptor) getHistory() History {
 	return History{
 		Generations: a.metadata.Generations, CollectedSessionIDs: a.metadata.CollectedSessionIDs,
-		RestoreID: a.metadata.SeenRestoreID, HighWaterMarks: a.listHighWaterMarks(),
+		HighWaterMarks: a.listHighWaterMarks(),
 	}
 }
 
@@ -92,10 +87,26 @@ func (a *Acceptor) mergeHistory(peer History) (isChanged bool) {
 	if isChanged = getGenerationNumber(a.metadata.Generations) < getGenerationNumber(peer.Generations); isChanged {
 		a.metadata.Generations = peer.Generations
 	}
-	if a.metadata.SeenRestoreID < peer.RestoreID {
-		a.metadata.SeenRestoreID, isChanged = peer.RestoreID, true
-	}
 	return a.mergeHighWaterMarks(peer.HighWaterMarks) || isChanged
+}
+
+// shouldDeferPage takes the status in each page, and reports whether the page must not be copied yet. Only a cold start needs
+// the log of a peer that `store restore` has filled, and it waits for every node. So the node first hears from all the
+// others again. They tell it of a generation that it has missed, and that may exclude the backup. The caller holds the mutex.
+func (a *Acceptor) shouldDeferPage(peerIndex int, status PeerStatus) bool {
+	r := &a.recovery
+	if status.RestoreID != 0 && r.restoredSessionIDs[peerIndex] != status.SessionID {
+		r.restoredSessionIDs[peerIndex], r.respondedPeers = status.SessionID, 0
+	}
+	if r.respondedPeers.Set(peerIndex, true); status.RestoreID == 0 {
+		return false
+	}
+	for index, name := range a.options.Members {
+		if index != a.selfIndex && !r.respondedPeers.Contains(index) && !slices.Contains(a.options.AbsentMembers, name) {
+			return true
+		}
+	}
+	return false
 }
 
 // recordCollection notes a pull that belongs to its sender's second collection. The caller holds the mutex, and saves the metadata.
@@ -121,7 +132,7 @@ func (a *Acceptor) beginGeneration() {
 	}
 	next := Generation{
 		Number: getGenerationNumber(generations) + 1, SessionIDs: []uint64{a.sessionID},
-		RestoreID: a.metadata.SeenRestoreID, HighWaterMarks: a.listHighWaterMarks(),
+		HighWaterMarks: a.listHighWaterMarks(),
 	}
 	for _, peer := range a.recovery.peers {
 		if peer.status.SessionID != 0 {

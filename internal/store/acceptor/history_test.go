@@ -71,3 +71,14 @@ func TestDiskFromBeforeUnreportedRollbackIsForeign(t *testing.T) {
 		s.expectForeign(t, 1, 4)
 	}
 }
+
+func TestEmptyNodeDoesNotAdoptForeignBackup(t *testing.T) {
+	s, foreignDisk := newScript(100), newScript(100).disks[0]
+	require.NoError(t, acceptor.MarkRestored(foreignDisk, s.members[0], s.members, 1))
+	s.start(0, foreignDisk)
+	s.start(1, acceptortest.NewDisk(nil))
+	if s.pull(1, 0, 2, 3, 4, 2, 3, 4, 2, 3, 4); !s.nodes[1].IsRecovered() {
+		t.Error(s.nodes[1].CheckRecovered())
+	}
+	s.expectForeign(t, 0, 1)
+}

@@ -34,9 +34,8 @@ type metadata struct {
 	HighWaterMark HighWaterMark `cbor:"Stamp"`
 	// SeenHighWaterMarks holds the highest high-water mark of each node that a peer has listed.
 	SeenHighWaterMarks []HighWaterMark `cbor:"SeenStamps"`
-	// These are the fields of the History, with SeenRestoreID as its RestoreID.
+	// CollectedSessionIDs and Generations are those of the History.
 	CollectedSessionIDs []uint64
-	SeenRestoreID       uint64
 	Generations         []Generation
 	// Grants holds the grant of the highest incarnation that each node has claimed.
 	Grants []Grant
@@ -65,8 +64,7 @@ func MarkRestored(storage Storage, name string, members []string, restoreID uint
 	}
 	// The backup's own entry covers a clock that is behind an earlier restore.
 	previous := (&Acceptor{storage: storage}).loadHeader(restoreKey)
-	state.RestoreID = max(restoreID, previous.Ballot.Round+1, state.SeenRestoreID)
-	state.SeenRestoreID = state.RestoreID
+	state.RestoreID = max(restoreID, previous.Ballot.Round+1)
 	storage.Apply(state.encode())
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 const maxFetchKeyCount = 4096
 
 // ErrPageOutdated reports that the peer restarted or replaced a record while a Page
-// was fetched, or that the PullRequest is outdated. The caller pulls again.
+// was fetched, or that the page cannot be used now. The caller pulls again.
 var ErrPageOutdated = errors.New("the peer's log changed during the fetch")
 
 // Page is a page of a peer's log that is being copied. The caller exchanges
@@ -59,8 +59,10 @@ func (a *Acceptor) admitPage(request *PullRequest, reply *PullReply) error {
 	if err := a.evaluateRefill(request, reply, isForeign); err != nil {
 		return err
 	}
-	if isForeign {
+	if isDeferred := a.shouldDeferPage(request.peerIndex, reply.Status); isForeign {
 		return ErrForeignHistory
+	} else if isDeferred {
+		return ErrPageOutdated
 	}
 	a.checkOwnHighWaterMark(reply.History.HighWaterMarks[a.selfIndex])
 	isChanged := a.mergeHistory(reply.History)

@@ -47,6 +47,10 @@ type recovery struct {
 	// that has recovered since it reported its status.
 	seenHighWaterMarks []HighWaterMark
 	peers              []peerState
+	// restoredSessionIDs holds the latest session in which each peer ran on a backup.
+	// respondedPeers holds the peers that have sent a page since the list last changed.
+	restoredSessionIDs [protocol.MaxNodeCount]uint64
+	respondedPeers     protocol.NodeSet
 }
 
 type peerState struct {

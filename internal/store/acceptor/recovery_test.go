@@ -59,8 +59,10 @@ func (s *script) startPull(reader, peer int) (*acceptor.Page, int) {
 // pull copies one page from each of peers, and returns the number of entries that it read.
 func (s *script) pull(reader int, peers ...int) (entryCount int) {
 	for _, peer := range peers {
-		if peer != reader {
-			page, count := s.startPull(reader, peer)
+		if peer == reader {
+			continue
+		}
+		if page, count := s.startPull(reader, peer); page != nil {
 			page.Finish()
 			entryCount += count
 		}

@@ -128,7 +128,7 @@ func (p *puller) handlePageRefusal(err error) {
 		p.failure = fmt.Errorf("node %d gave up an intact disk: %w", p.index, err)
 	case isRefillRequired, p.hasLostDisk && !p.isFaulty() && errors.Is(p.run.CheckRecovered(), acceptor.ErrForeignHistory):
 		p.startOnEmptyDisk()
-	case errors.Is(err, acceptor.ErrForeignHistory):
+	case errors.Is(err, acceptor.ErrForeignHistory), errors.Is(err, acceptor.ErrPageOutdated):
 		p.schedule(20, p.guard(p.callID, p.pull))
 	default:
 		panic(err)
