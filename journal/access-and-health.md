@@ -23,3 +23,6 @@ shorten it. A file beside the credentials misses stolen copies, so coordinators 
 uses the age of the token registry, which is what refuses queries, and also the results of recent queries. The second signal expires after
 10 s, since a load balancer sends nothing to a coordinator that is not ready. Low coverage leaves a coordinator ready, because it can still
 return saved answers and escalations; it raises an alert.
+
+**A site that always replied after 3.5 s was reported healthy.** Using its relay's report of silence failed, because each late reply clears it.
+The coordinator now follows the answers: a connected site is late after it has missed all of them for 15 s.

@@ -30,10 +30,10 @@ evidence from two releases compares equal. The sketch has 512 bits, and sites wi
 
 | pairs | count | distance in bits | grouped |
 |---|---|---|---|
-| independent sites | 79,800 | 191 to 294 | 0 |
-| copies | 400 | 8 to 36 | 400 |
-| copies that each omit 5% | 400 | 37 to 82 | 400 |
-| copies that each omit 10% | 400 | 59 to 109 | 400 |
+| independent sites | 79,800 | 198 to 304 | 0 |
+| copies | 400 | 17 to 46 | 400 |
+| copies that each omit 5% | 400 | 43 to 89 | 400 |
+| copies that each omit 10% | 400 | 60 to 111 | 400 |
 
 A sketch of 200,000 patients takes 0.4 s on one core.
 

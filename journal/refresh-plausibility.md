@@ -41,4 +41,4 @@ so after an upgrade the unchanged export looked new at 106 of 106 sites. A state
 
 Damage is counted where it changes at least 3 patients. The missed biomarker losses are at sites of 3, 3 and 8 patients, and the missed inversion at one of 65.
 The synthetic row is `go test ./internal/site/refresh -run PopulationRefreshes -sites 400 -max-cases 10000`.
-At 200,000 patients the checks take 3.4 s and allocate 350 MB, on a shared machine.
+At 200,000 patients the checks take 5.0 s and allocate 520 MB in one run on a busy machine; resolving therapies per course, not per regimen, took 9.1 s.
