@@ -38,14 +38,15 @@ fi
 if python3 -c 'import sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null; then
   documents=$(mktemp -d)
   trap 'rm -rf "$documents"' EXIT
+  echo "tools/verify_answer.py on the documents of the native build"
   go run ./cmd/oncopool evaluate --write-documents "$documents"
-  python3 tools/verify_answer.py "$documents"
-
-  sed 's/"enrolled":/&1/' "$documents/v2-0003.answer.json" >"$documents/altered.json"
-  if python3 tools/verify_answer.py "$documents/altered.json" "$documents/v2-0003.packets.json" >/dev/null 2>&1; then
-    echo "tools/verify_answer.py accepted an answer with an altered enrolled count" >&2
-    exit 1
+  python3 -B tools/verify_answer.py "$documents"
+  if command -v qemu-aarch64 >/dev/null; then
+    echo "tools/verify_answer.py on the documents of the arm64 build"
+    GOARCH=arm64 go run -exec qemu-aarch64 ./cmd/oncopool evaluate --write-documents "$documents/arm64"
+    python3 -B tools/verify_answer.py "$documents/arm64"
   fi
+  python3 -B tools/check_tampering.py "$documents"
 else
   echo "SKIPPED tools/verify_answer.py: Python 3.10 or later is not installed"
 fi

@@ -1,0 +1,128 @@
+"""The answer document of method version 2 and its texts, from docs/method.md."""
+
+import json
+
+from .decision import UNKNOWN_BOUND, Coverage, Decision, Ranking
+from .document import ESCALATION_MESSAGE, JsonObject, build_gather_members, build_query_members, build_site_members
+from .figures import Row, build_ranked_rows, build_unranked_rows
+from .pooling import Pool
+
+METHOD = json.loads("""
+{"version":2, "prior_strength":6, "prior_rate":0.3, "initial_tau_squared":0.09, "tau_prior_weight":200,
+ "min_tau_squared":0.01, "max_tau_squared":1, "min_working_rate":0.02, "max_working_rate":0.98, "iteration_count":3,
+ "interval_z":1.96, "min_beta":0.5, "stratum_scale":16, "pooled_precision":100, "interaction_share":0.5,
+ "adjustment_variance_divisor":16, "min_contributing_sites":3, "min_shown_count":5, "min_shown_sites":2,
+ "min_off_target_percent":20, "minority_ratio":8, "min_minority_courses":20, "rare_count":100, "rare_site_count":10,
+ "min_difference":0.04, "min_clear_difference":0.1, "benefit_z":0.75, "tie_z":1, "clear_z":3, "missing_z":3,
+ "disagreement_z":3, "min_disagreement":0.1, "offset_z":0.5, "max_offset_courses":5}""")
+COMBINATION_SENTENCE = "It was mostly given in combination."
+REASON_SENTENCES = {
+    "few_patients": "It has too few patients to be ranked against the most used therapy.",
+    "off_target": "It is not ranked, because the profile lacks its target and it has under a fifth of the courses.",
+}
+REVERSAL_SENTENCES = {
+    "sites": "Sites disagree strongly about the therapy with the best rate.",
+    "case_mix": "Few similar patients could be compared, so case mix could explain the order.",
+}
+ENDPOINT_NOTES = {
+    "response": "A rate is the share of patients with a complete or partial response.",
+    "no_next_treatment_6m": "A rate is the share of patients alive and without a next treatment 6 months after the start.",
+    "alive_12m": "A rate is the share of patients alive 12 months after the start.",
+}
+FIGURE_NOTES = (
+    "Rates are adjusted for site, cancer type, stage and line where similar patients received different therapies. "
+    "Small counts are pulled toward the average.",
+    "To protect patients, rates are rounded and have a small random offset, which the intervals allow for.",
+)
+PRIVACY_NOTE = "Privacy rules omit some matching patients, also at the sites that were heard. So does a missing outcome."
+
+
+def may_hold_cases(site: JsonObject) -> bool:
+    return bool(site["catalog_bound"] > 0 and site["reason"] != "duplicate")
+
+
+def describe_result(decision: Decision, rows: list[Row]) -> str:
+    """Return the first sentence of the headline. rows are those of ranking."""
+    if not decision.has_figures:
+        return "Insufficient evidence, escalate."
+    if decision.suggested is None:
+        return "No therapy is suggested: none that suits this patient stands out from an alternative."
+    first, tied = decision.suggested.name, [row.therapy.name for row in rows if row.tied_with_leader]
+    if decision.separation == "clear":
+        return f"{first} ranks first, with a clear lead."
+    if len(rows) == 1:
+        return f"{first} is the only ranked therapy."
+    if not tied and decision.suggested.build_count_members()["site_count"] < 10:
+        return f"{first} ranks first, on results from fewer than 10 sites."
+    if not tied:
+        return f"{first} ranks first, but the order is uncertain."
+    if len(tied) > 2:
+        return f"{first} ranks first, tied with {len(tied)} other therapies."
+    return f"{first} ranks first, tied with {' and '.join(tied)}."
+
+
+def build_headline(document: JsonObject, decision: Decision, rows: list[Row]) -> str:
+    sentences = [describe_result(decision, rows)]
+    if rows and rows[0].mostly_combined:
+        sentences.append(COMBINATION_SENTENCE)
+    sentences += [warning["message"] for warning in document["warnings"] if warning["code"] == "resistance_variant"]
+    sentences += [REVERSAL_SENTENCES[factor] for factor in decision.reversal_possible]
+    if decision.missing_could_change_top:
+        sentences.append("Sites that were not heard could change the result.")
+    if decision.suggested:
+        sentences.append("Observed rates are not proof of benefit.")
+    for site in document["sites"]:
+        if site.get("catalog_bound", 0) >= UNKNOWN_BOUND and may_hold_cases(site):
+            sentences.append(f"Site {site['site']} was not heard and may hold any number of matching patients.")
+    return " ".join(sentences)
+
+
+def build_row_members(document: JsonObject, row: Row, rank_or_reason: JsonObject) -> JsonObject:
+    sentences = (
+        document["therapy_notes"][row.therapy.index],
+        REASON_SENTENCES.get(rank_or_reason.get("reason", ""), ""),
+        COMBINATION_SENTENCE if row.mostly_combined else "",
+    )
+    note = " ".join(filter(None, sentences))
+    return {
+        "therapy": row.therapy.name,
+        "response_rate": row.response_rate,
+        "lower": row.lower,
+        "upper": row.upper,
+        **row.therapy.build_count_members(),
+        "tied_with_leader": row.tied_with_leader,
+        **rank_or_reason,
+        "combination_share": row.combination_share,
+        **({"note": note} if note else {}),
+    }
+
+
+def build_answer(document: JsonObject) -> JsonObject:
+    """Return the answer without its last member, packets_sha256."""
+    ranking, coverage = Ranking(Pool(document, document["packets"])), Coverage(document)
+    decision = Decision(ranking, coverage)
+    ranked, unranked = build_ranked_rows(ranking, decision), build_unranked_rows(ranking, decision)
+    headline = build_headline(document, decision, ranked)
+    notes = [ENDPOINT_NOTES[document["profile"]["endpoint"]], *FIGURE_NOTES] if decision.has_figures else []
+    return {
+        **build_query_members(document),
+        "status": "suggestion" if decision.suggested else "insufficient_evidence",
+        "message": headline if decision.suggested else ESCALATION_MESSAGE,
+        "headline": headline,
+        "reasons": decision.reasons,
+        "ranking": [
+            build_row_members(document, row, {"rank": 1 if row.tied_with_leader else rank}) for rank, row in enumerate(ranked, 1)
+        ],
+        "unranked": [
+            build_row_members(document, row, {"reason": ranking.find_bar(row.therapy, 0) or "no_clear_benefit"}) for row in unranked
+        ],
+        "notes": [*notes, PRIVACY_NOTE],
+        "withheld": [row.therapy.name for row in unranked if ranked and row.response_rate > ranked[0].response_rate],
+        "separation": decision.separation,
+        "reordered_within_sites": False,
+        "reversal_possible": decision.reversal_possible,
+        "missing_could_change_top": decision.missing_could_change_top,
+        **build_gather_members(document, coverage.site, coverage.evidence),
+        **build_site_members(document, may_hold_cases),
+        "method": METHOD,
+    }
