@@ -47,6 +47,7 @@ type plan struct {
 	roster   *roster.Roster
 	builtAt  time.Time
 	isOnline []bool
+	catalogs map[string]*coverage.Catalog
 	names    map[string][]string
 	// roundTrip is the longest to a relay.
 	roundTrip time.Duration
@@ -63,6 +64,7 @@ type query struct {
 	inputs   *answer.Inputs
 	gather   *gather.Gather
 	isClosed bool
+	tokens   evidence.TokenPair
 }
 
 func (e *entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record, error) {
@@ -92,7 +94,7 @@ func (e *entry) answerQuery(ctx context.Context, submitted *api.Query) (*answer.
 	} else if !errors.Is(err, kv.ErrNotFound) {
 		return nil, fmt.Errorf("read the store: %w", err)
 	}
-	record := q.awaitClose(startedAt, gather.NewTiming(q.plan.roundTrip, time.Duration(e.replyLatency.Load()), gather.GetDeadline(submitted.Timeout)))
+	record := q.awaitClose(startedAt, q.plan.roundTrip+time.Duration(e.replyLatency.Load())+gather.RetransmissionGrace, gather.GetDeadline(submitted.Timeout))
 	cancelCalls()
 	return productentry.SaveRecord(ctx, write, record)
 }
@@ -110,6 +112,8 @@ func (e *entry) getPlan() *plan {
 			built.roundTrip = max(built.roundTrip, e.topology.getRegionRoundTrip(site.Region))
 		}
 	}
+	e.holder.SetSites(context.Background(), sites.Sites, func() {})
+	built.catalogs = e.holder.ListCatalogs()
 	e.plan.Store(built)
 	return built
 }
@@ -122,11 +126,20 @@ func (e *entry) startQuery(ctx context.Context, submitted *api.Query) *query {
 		Profile: submitted.Profile, Therapies: e.topology.Definition.Therapies, Sites: make([]evidence.SiteResult, len(sites)),
 	}
 	lookup := coverage.NewLookup(submitted.Profile)
-	q.gather = gather.New(q.inputs, func(index int) int32 { return e.holder.GetBound(sites[index], lookup, &q.gather.Tokens) })
+	q.gather = gather.New(q.inputs, func(index int) int32 {
+		catalog := q.plan.catalogs[sites[index].Name]
+		if catalog == nil {
+			return sites[index].GetMaxBound()
+		}
+		bound, _ := catalog.GetBound(lookup, &q.tokens)
+		return bound
+	})
 	for index, site := range sites {
 		result := &q.inputs.Sites[index]
 		result.Name, result.Region, result.ImportedAt = site.Name, site.Region, site.ImportedAt
-		q.gather.SetOffline(index, !q.plan.isOnline[index])
+		if !q.plan.isOnline[index] {
+			q.gather.SetMissing(index, evidence.ReasonOffline)
+		}
 	}
 	digest := sha256.Sum256([]byte(submitted.ID))
 	q.encodedAsk = wire.AppendRequest(nil, &wire.Request{
@@ -173,7 +186,7 @@ func (q *query) mergeReplies(names []string, items []byte) (pendingNames []strin
 		pendingNames[nameIndex] = ""
 		index, _ := q.plan.roster.FindIndex(names[nameIndex])
 		token, encoded := wire.SplitToken(encoded)
-		q.gather.Tokens.Add(index, token)
+		q.tokens.Add(index, token)
 		if reply, err := evidence.ParseReply(encoded, len(q.inputs.Therapies)); err == nil {
 			q.gather.Merge(index, &reply)
 		} else {
@@ -189,19 +202,19 @@ func (q *query) mergeReplies(names []string, items []byte) (pendingNames []strin
 	return slices.DeleteFunc(pendingNames, func(name string) bool { return name == "" })
 }
 
-func (q *query) awaitClose(startedAt time.Time, timing gather.Timing) *answer.Record {
-	// A relay returns its region's replies together, so one late site keeps its whole region pending until timing.Stable.
-	for wait := timing.Stable - time.Since(startedAt); ; wait = checkInterval {
+func (q *query) awaitClose(startedAt time.Time, firstRound, deadline time.Duration) *answer.Record {
+	// A relay returns its region's replies together, so one late site keeps its whole region pending.
+	for wait := firstRound - time.Since(startedAt); ; wait = checkInterval {
 		select {
 		case <-q.completed:
 		case <-time.After(wait):
 		}
 		q.mutex.Lock()
-		decision, closedBy := q.gather.TryClose(timing, time.Since(startedAt))
-		q.isClosed = decision != nil
+		_, closedBy := q.gather.TryClose(time.Since(startedAt) >= deadline)
+		q.isClosed = closedBy != ""
 		q.mutex.Unlock()
-		if decision != nil {
-			return answer.NewRecord(q.inputs, decision, closedBy)
+		if closedBy != "" {
+			return q.gather.NewRecord(closedBy)
 		}
 	}
 }

@@ -121,8 +121,9 @@ func runCoordinator(ctx context.Context, configPath string, t tuning) error {
 			return err
 		}
 		close(siteRelay.started)
-		return coordinator.RunWithBackend(ctx, settings, network.Runtime, func(product api.Backend, store kv.Client, mirror *roster.Mirror, holder *coverage.Holder) api.Backend {
-			return &entry{Backend: product, store: store, mirror: mirror, holder: holder, definitionID: wire.NewDefinitionID(network.Definition.Digest()), topology: network, relay: siteRelay}
+		return coordinator.RunWithBackend(ctx, settings, network.Runtime, func(product api.Backend, store kv.Client, mirror *roster.Mirror) api.Backend {
+			return &entry{Backend: product, store: store, mirror: mirror, holder: coverage.NewHolder(store, network.Definition, network.Logger),
+				definitionID: wire.NewDefinitionID(network.Definition.Digest()), topology: network, relay: siteRelay}
 		})
 	})
 }

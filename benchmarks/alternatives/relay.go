@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/flow"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/varint"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -28,13 +29,14 @@ type carrier interface {
 type relay struct {
 	carrier carrier
 	// started is closed once carrier is set.
-	started chan struct{}
+	started   chan struct{}
+	startedAt time.Time
 
 	mutex     sync.Mutex
 	scatters  map[uint64]*scatter
 	lastAskID uint64
-	latencies map[string]*gather.LatencyEstimate // by region
-	repeats   map[string]*gather.RepeatBudget    // by site
+	latencies map[string]*flow.LatencyEstimate // by region
+	repeats   map[string]*flow.RetryBudget     // by site
 }
 
 // scatter is one relay call in progress. relay.mutex guards it.
@@ -43,7 +45,7 @@ type scatter struct {
 	hasReplied   []bool
 	pendingCount int
 	startedAt    time.Time
-	latency      *gather.LatencyEstimate
+	latency      *flow.LatencyEstimate
 	result       []byte
 	// finish ends the call, and cancels its outstanding asks.
 	finish context.CancelFunc
@@ -51,11 +53,11 @@ type scatter struct {
 
 func newRelay(network *topology) *relay {
 	r := &relay{
-		started: make(chan struct{}), scatters: map[uint64]*scatter{},
-		latencies: map[string]*gather.LatencyEstimate{}, repeats: map[string]*gather.RepeatBudget{},
+		started: make(chan struct{}), startedAt: time.Now(), scatters: map[uint64]*scatter{},
+		latencies: map[string]*flow.LatencyEstimate{}, repeats: map[string]*flow.RetryBudget{},
 	}
 	for region := range network.relays {
-		r.latencies[region] = new(gather.LatencyEstimate)
+		r.latencies[region] = new(flow.LatencyEstimate)
 		r.latencies[region].Initialize(network.getRegionRoundTrip(region) + network.siteRoundTrip)
 	}
 	return r
@@ -92,7 +94,7 @@ func (r *relay) serveCall(ctx context.Context, region string, request []byte) ([
 	r.mutex.Lock()
 	r.lastAskID++
 	ask.ID, s.latency = r.lastAskID, r.latencies[region]
-	latency := s.latency.Get()
+	latency := s.latency.GetTimeout()
 	s.result = binary.AppendVarint(make([]byte, 0, 64*len(names)), latency.Microseconds())
 	r.scatters[ask.ID] = s
 	r.mutex.Unlock()
@@ -105,7 +107,7 @@ func (r *relay) serveCall(ctx context.Context, region string, request []byte) ([
 			names = r.listRepeats(s)
 		}
 		r.carrier.askSites(ctx, region, names, ask.ID, encodedAsk, attempt > 0)
-		timer.Reset(gather.GetRepeatDelay(latency, attempt))
+		timer.Reset(max(latency, gather.RetransmissionGrace))
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
@@ -126,7 +128,7 @@ func (r *relay) listRepeats(s *scatter) (names []string) {
 			continue
 		}
 		if r.repeats[name] == nil {
-			r.repeats[name] = new(gather.RepeatBudget)
+			r.repeats[name] = new(flow.RetryBudget)
 		}
 		if r.repeats[name].TrySpend() {
 			names = append(names, name)
@@ -139,7 +141,7 @@ func (r *relay) addReply(requestID uint64, name string, reply []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if budget := r.repeats[name]; budget != nil {
-		budget.RecordReply()
+		budget.RecordResponse()
 	}
 	s := r.scatters[requestID]
 	if s == nil {
@@ -151,7 +153,7 @@ func (r *relay) addReply(requestID uint64, name string, reply []byte) {
 	}
 	s.hasReplied[index] = true
 	s.result = varint.AppendBytes(binary.AppendUvarint(s.result, uint64(index)), reply)
-	s.latency.Record(time.Since(s.startedAt))
+	s.latency.Record(time.Since(s.startedAt), time.Since(r.startedAt))
 	if s.pendingCount--; s.pendingCount == 0 {
 		s.finish()
 	}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -174,14 +175,16 @@ type testCoordinator struct {
 	*testNode
 	*services
 	registry *prometheus.Registry
+	// definition replaces the network's.
+	definition *profile.Definition
 }
 
 func (c *testCoordinator) start() {
 	ctx, listener := c.startProcess(), c.listen()
 	c.registry = prometheus.NewRegistry()
-	started := startServices(ctx, c.cluster.store, node.Runtime{
+	started := startServices(ctx, c.cluster.store, config.RelayTuning{}, node.Runtime{
 		Logger: slog.New(slog.DiscardHandler), Metrics: c.registry,
-		Endpoint: c.testNode.endpoint, Network: &c.cluster.network, Definition: definition,
+		Endpoint: c.testNode.endpoint, Network: &c.cluster.network, Definition: cmp.Or(c.definition, definition),
 	})
 	c.services = started
 	go func() {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/internal/coordinator/api"
-	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/web"
 	"tolvera.example/oncopool/internal/platform/config"
@@ -33,13 +32,13 @@ const (
 
 // Run serves until ctx is done and the queries in flight have finished.
 func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime) error {
-	return RunWithBackend(ctx, settings, runtime, func(backend api.Backend, _ kv.Client, _ *roster.Mirror, _ *coverage.Holder) api.Backend {
+	return RunWithBackend(ctx, settings, runtime, func(backend api.Backend, _ kv.Client, _ *roster.Mirror) api.Backend {
 		return backend
 	})
 }
 
 // BackendWrapper returns the backend that the API uses in place of the coordinator's own.
-type BackendWrapper func(api.Backend, kv.Client, *roster.Mirror, *coverage.Holder) api.Backend
+type BackendWrapper func(api.Backend, kv.Client, *roster.Mirror) api.Backend
 
 // RunWithBackend is Run with another way to gather, for benchmarks/alternatives.
 func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime node.Runtime, wrapBackend BackendWrapper) error {
@@ -58,9 +57,9 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	connectionContext, closeConnections := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeConnections()
 	store := storeclient.New(connectionContext, runtime.Endpoint, runtime.Network.ListStorePeers())
-	parts := startServices(connectionContext, store, runtime)
+	parts := startServices(connectionContext, store, settings.RelayTuning, runtime)
 	apiHandler, err := api.NewHandler(connectionContext, api.Options{
-		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(parts.entry, store, parts.mirror, parts.holder), Definition: runtime.Definition, Store: store,
+		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(parts.entry, store, parts.mirror), Definition: runtime.Definition, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	if err != nil {
@@ -78,7 +77,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		if err := apiHandler.CheckReady(); err != nil {
 			return err
 		}
-		return parts.entry.CheckReady()
+		return parts.checkReady()
 	})
 
 	tasks, ctx := errgroup.WithContext(ctx)

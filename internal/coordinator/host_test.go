@@ -69,8 +69,13 @@ func TestEveryAttemptIsAnsweredFromTheStartOfAHostOutage(t *testing.T) {
 						results = append(results, c.startQuery(remoteEntryIndex, query))
 						time.Sleep(100 * time.Millisecond)
 					}
-					for _, result := range results {
-						c.requireAnswer(<-result, expectation{escalation, "deadline", markMissing(evidence.ReasonLate, 0, 1, 2, 3), timeout})
+					for index, result := range results {
+						actual, expected := <-result, expectation{escalation, "deadline", markMissing(evidence.ReasonLate, 0, 1, 2, 3), timeout}
+						// After 3 s of silence the sites may count as offline.
+						if time.Duration(index)*100*time.Millisecond+actual.latency >= 3*time.Second && actual.err == nil && actual.record.ClosedBy == "complete" {
+							expected.closedBy, expected.missing = "complete", markMissing(evidence.ReasonOffline, 0, 1, 2, 3)
+						}
+						c.requireAnswer(actual, expected)
 					}
 				})
 			})

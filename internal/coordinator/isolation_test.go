@@ -44,20 +44,21 @@ func TestStartUpIsNoIsolation(t *testing.T) {
 
 func TestRefusalNamesTheObservedCause(t *testing.T) {
 	for expected, injectFault := range map[string]func(*cluster){
-		"the store saves late": func(c *cluster) { time.AfterFunc(2*storeRoundTrip-time.Millisecond, c.store.pause) },
-		"half of the sites reply late": func(c *cluster) {
-			for _, coordinator := range c.coordinators {
-				coordinator.extraDelay.Store(int64(120 * time.Millisecond))
+		"save the answer": func(c *cluster) { time.AfterFunc(2*storeRoundTrip-time.Millisecond, c.store.pause) },
+		"such as r1-s0, were shed under load, or their relays did not respond": func(c *cluster) {
+			for _, route := range c.sites[rareHolder].routes {
+				route.pause()
 			}
+		},
+		"reaches only 0 of 6 coordinators": func(c *cluster) {
+			c.coordinators[1].pause()
+			time.Sleep(2 * offlineTime)
 		},
 	} {
 		t.Run(expected, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *cluster) {
 				injectFault(c)
-				c.submit(rareProfile)
-				retry := c.newQuery(rareProfile)
-				retry.Timeout = time.Second
-				refused := <-c.startQuery(1, retry)
+				refused := c.submit(rareProfile)
 				c.requireUnavailable(refused)
 				if text := refused.err.Error(); !strings.Contains(text, expected) || strings.Contains(text, "overloaded") {
 					t.Errorf("error is %q, expected %q", text, expected)

@@ -68,7 +68,7 @@ func TestAttachThatOverlapsFencingIsRefused(t *testing.T) {
 		time.AfterFunc(2*defaultHostDelay+storeRoundTrip*3/4, func() {
 			site.register(func() { site.incarnation++ })
 			mirror := roster.NewMirror(c.store.Client, site.endpoint.Logger)
-			mirror.Run(c.ctx, coordinator.relay.FenceStreams)
+			mirror.Run(c.ctx, func(current *roster.Roster) { coordinator.relay.SetRoster(c.ctx, current) })
 		})
 		_, err := wire.Call[wire.Registration](c.ctx, conn, wire.KindAttach, wire.AttachRequest{Incarnation: 1, EvidenceVersion: 1, DefinitionDigest: definitionDigest})
 		require.ErrorContains(t, err, "newer process")

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
@@ -12,8 +15,9 @@ import (
 // sendGathers asks the relay of conn for the reply of siteName, gatherCount times.
 func sendGathers(t *testing.T, conn *transport.Conn, siteName string, gatherCount int) {
 	t.Helper()
-	ask := wire.AppendRequest(nil, &wire.Request{ProfileKey: []byte(commonProfile.Key())})
-	gather := wire.AppendTarget(wire.AppendGatherPrefix(nil, queryTimeout, ask), wire.Target{Name: []byte(siteName)})
+	body := wire.AppendRequestBody(nil, &wire.Request{Definition: wire.NewDefinitionID(definitionDigest), ProfileKey: []byte(commonProfile.Key())})
+	gather := wire.AppendGather(nil, &wire.Gather{Remaining: queryTimeout, Body: body})
+	wire.SendOrClose(conn, wire.KindPlan, wire.Marshal(wire.Plan{Targets: []wire.Target{{Name: siteName}}}))
 	for range gatherCount {
 		if err := conn.Send(wire.KindGather, gather); err != nil {
 			t.Fatal(err)
@@ -33,40 +37,86 @@ func TestBurstFromIdleIsAnswered(t *testing.T) {
 	})
 }
 
+// unavailable is the key of countResults for status 503.
+const unavailable = "unavailable"
+
+// limitRate makes the site serve requestRate requests a second from one queue.
+func (s *scriptedSite) limitRate(requestRate int) {
+	var idleAt atomic.Int64
+	s.setAskHandler(func(ask receivedAsk) {
+		now := time.Now().UnixNano()
+		for previous := idleAt.Load(); previous < now && !idleAt.CompareAndSwap(previous, now); {
+			previous = idleAt.Load()
+		}
+		ask.sendReplyAfter(time.Duration(idleAt.Add(int64(time.Second)/int64(requestRate)) - now))
+	})
+}
+
+// sendLoad starts queryRate queries a second for duration, in turn at each of entryIndexes.
+func (c *cluster) sendLoad(requested profile.Profile, queryRate int, duration time.Duration, entryIndexes ...int) (results []<-chan outcome) {
+	for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(time.Second / time.Duration(queryRate)) {
+		results = append(results, c.startQuery(entryIndexes[len(results)%len(entryIndexes)], c.newQuery(requested)))
+	}
+	return results
+}
+
+func (c *cluster) countResults(results []<-chan outcome) map[string]int {
+	counts := map[string]int{}
+	for _, result := range results {
+		if actual := <-result; actual.err != nil {
+			c.requireUnavailable(actual)
+			counts[unavailable]++
+		} else {
+			counts[actual.record.Decision.Status]++
+		}
+	}
+	c.t.Log(counts)
+	return counts
+}
+
 func TestOverloadedSitesCauseNoEscalationAndLatencyRecovers(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
-		// Each site serves 100 asks per second from one queue, and the load is ten times that.
-		const serviceTime = 10 * time.Millisecond
 		for _, site := range c.sites {
-			var idleAt atomic.Int64
-			site.setAskHandler(func(ask receivedAsk) {
-				now := time.Now().UnixNano()
-				for previous := idleAt.Load(); previous < now && !idleAt.CompareAndSwap(previous, now); {
-					previous = idleAt.Load()
+			site.limitRate(100)
+		}
+		results := c.sendLoad(rareProfile, 1000, 10*time.Second, 0, 1, 2, 3, 4, 5)
+		time.Sleep(2 * time.Second)
+		c.requireFullAnswer(c.submit(rareProfile), 100*time.Millisecond)
+		if counts := c.countResults(results); counts[escalation] > 0 || counts[suggestion] < 500 {
+			t.Errorf("results are %v, expected no escalation, and suggestions for half of the sites' capacity", counts)
+		}
+	})
+}
+
+func TestConstantDelayAtEverySiteCausesNoRefusalAndSlowsNoRead(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *cluster) {
+				saved := c.submit(commonProfile)
+				for _, site := range c.sites {
+					site.addAskDelay(delay)
 				}
-				ask.sendReplyAfter(time.Duration(idleAt.Add(int64(serviceTime)) - now))
+				results := c.sendLoad(commonProfile, 20, 30*time.Second, 1)
+				startedAt := time.Now()
+				if _, err := c.coordinators[1].entry.Get(c.ctx, saved.queryID); err != nil || time.Since(startedAt) > storeRoundTrip {
+					t.Errorf("a read took %v and returned the error %v", time.Since(startedAt), err)
+				}
+				for _, result := range results {
+					c.requireFullAnswer(<-result, delay+saved.latency+2*wire.MaxRoundInterval)
+				}
 			})
+		})
+	}
+}
+
+func TestSiteThatIsAlwaysLateDelaysOnlyTheQueriesThatNeedIt(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		unloaded := c.submit(commonProfile).latency
+		c.sites[smallSite].addAskDelay(time.Second)
+		for _, result := range c.sendLoad(commonProfile, 100, 5*time.Second, 1)[20:] {
+			c.requireAnswer(<-result, expectation{suggestion, "stable", markMissing(evidence.ReasonLate, smallSite), unloaded + config.RelayTuning{}.GetMinRoundInterval()})
 		}
-		var results []<-chan outcome
-		for index := range 8000 {
-			results = append(results, c.startQuery(index%len(c.coordinators), c.newQuery(rareProfile)))
-			time.Sleep(serviceTime / 10)
-		}
-		time.Sleep(5 * time.Second)
-		c.requireFullAnswer(c.submit(rareProfile), promptLatency)
-		countByResult := map[string]int{}
-		for _, result := range results {
-			if actual := <-result; actual.err != nil {
-				c.requireUnavailable(actual)
-				countByResult["unavailable"]++
-			} else {
-				countByResult[actual.record.Decision.Status]++
-			}
-		}
-		t.Log(countByResult)
-		if countByResult[escalation] > 0 || countByResult[suggestion] == 0 {
-			t.Errorf("results are %v, expected suggestions and no escalation", countByResult)
-		}
+		c.requireFullAnswer(c.submit(tiedProfile), time.Second+unloaded)
 	})
 }
 

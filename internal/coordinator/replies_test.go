@@ -35,14 +35,14 @@ func markMissing(reason evidence.Reason, siteIndexes ...int) map[int]evidence.Re
 	return missing
 }
 
-func TestEverySiteIsAskedOnceAndEveryCoordinatorReadsTheAnswer(t *testing.T) {
+func TestEverySiteIsAskedOncePerPathAndEveryCoordinatorReadsTheAnswer(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		saved := c.submit(rareProfile)
 		c.requireAnswer(saved, expectation{suggestion, "complete", nil, 100 * time.Millisecond})
 		time.Sleep(queryTimeout)
 		for _, site := range c.sites {
-			if askCount := site.askCount.Load(); askCount != 1 {
-				t.Errorf("%s received %d asks, expected 1", site.identity.Name, askCount)
+			if askCount := site.askCount.Load(); askCount != 2 {
+				t.Errorf("%s received %d asks, expected one on each path", site.identity.Name, askCount)
 			}
 		}
 		for _, coordinator := range c.coordinators {
@@ -160,26 +160,18 @@ func TestSiteCannotReplyForAnotherSite(t *testing.T) {
 	})
 }
 
-func TestReplyToAnotherSitesAskIsCounted(t *testing.T) {
+func TestReplyToAnUnsentRequestIsCounted(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
-		const metricName = "oncopool_unrequested_replies_total"
-		relay, conn := c.coordinators[2], c.coordinators[5].connect(c.coordinators[2])
-		c.sites[rareHolder].setAskHandler(ignoreAsk)
-		c.sites[emptySite].setAskHandler(func(ask receivedAsk) {
-			ask.sendReply()
-			ask.sendReply()
-			ask.id--
-			ask.sendReply()
-		})
-		c.submit(commonProfile)
-		if count, err := testutil.GatherAndCount(relay.registry, metricName); count != 0 || err != nil {
-			t.Fatalf("a duplicate reply gave %d series and the error %v", count, err)
-		}
-		sendGathers(t, conn, c.sites[rareHolder].identity.Name, 1)
-		sendGathers(t, conn, c.sites[emptySite].identity.Name, 1)
-		time.Sleep(promptLatency)
-		if count, err := testutil.GatherAndCount(relay.registry, metricName); count != 1 || err != nil {
-			t.Errorf("a reply to another site's ask gave %d series and the error %v", count, err)
+		for expectedCount := range 2 {
+			c.sites[emptySite].setAskHandler(func(ask receivedAsk) {
+				ask.sendReply()
+				ask.id += uint64(expectedCount) // 0 is a duplicate reply
+				ask.sendReply()
+			})
+			c.requireFullAnswer(c.submit(commonProfile), promptLatency)
+			if count, err := testutil.GatherAndCount(c.coordinators[2].registry, "oncopool_unrequested_replies_total"); count != expectedCount || err != nil {
+				t.Fatalf("%d series and the error %v, expected %d", count, err, expectedCount)
+			}
 		}
 	})
 }

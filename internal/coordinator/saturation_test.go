@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -46,10 +45,11 @@ func (c *cluster) delayRareReplies(delay time.Duration) *atomic.Bool {
 	return &wasHedged
 }
 
-func TestLateSiteIsHedgedOnlyWithoutSaturation(t *testing.T) {
+func TestLateSiteGetsASecondPathOnlyWithSpareCredit(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		wasHedged := c.delayRareReplies(1200 * time.Millisecond)
-		c.saturateHolderRelay(2 * time.Second)
+		go c.sendLoad(commonProfile, 1000, 3*time.Second, 1)
+		time.Sleep(1500 * time.Millisecond)
 		for _, isHedgeExpected := range []bool{false, true} {
 			c.requireFullAnswer(c.submit(rareProfile), gatherDeadline)
 			if wasHedged.Load() != isHedgeExpected {
@@ -60,11 +60,13 @@ func TestLateSiteIsHedgedOnlyWithoutSaturation(t *testing.T) {
 	})
 }
 
-func TestSiteWithABacklogUnderSaturationCausesNoSavedEscalation(t *testing.T) {
-	runCluster(t, func(_ *testing.T, c *cluster) {
-		c.delayRareReplies(queryTimeout)
-		c.saturateHolderRelay(queryTimeout)
-		c.requireUnavailable(c.submit(rareProfile))
+func TestSiteWithABacklogCausesNoSavedEscalation(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.sites[rareHolder].limitRate(20)
+		counts := c.countResults(c.sendLoad(rareProfile, 200, 6*time.Second, 1))
+		if counts[escalation] > 0 || counts[unavailable] == 0 {
+			t.Errorf("results are %v, expected refusals and no escalation", counts)
+		}
 	})
 }
 
@@ -85,25 +87,20 @@ func TestSaturatedRelayIsReplacedWhenItPauses(t *testing.T) {
 	})
 }
 
-// submitRetry submits a query whose timeout is too short for a congested network.
+// submitRetry submits a query with what a retry has left of the timeout.
 func (c *cluster) submitRetry() outcome {
 	retry := c.newQuery(rareProfile)
 	retry.Timeout = 1900 * time.Millisecond
 	return <-c.startQuery(1, retry)
 }
 
-func TestBacklogOfOneSaturatedRelayIsCongestion(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *cluster) {
+func TestBacklogOfOneSaturatedRelayDelaysNoQuery(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
 		c.saturateHolderRelay(6 * time.Second)
 		for step := range 40 {
 			c.coordinators[holderRelayIndex].extraDelay.Store(int64(min(step, 24)) * int64(25*time.Millisecond))
-			c.startQuery(1, c.newQuery(rareProfile))
-			time.Sleep(100 * time.Millisecond)
-		}
-		refused := c.submitRetry()
-		c.requireUnavailable(refused)
-		if expected := "responds late under a high load"; !strings.Contains(refused.err.Error(), expected) {
-			t.Errorf("error is %q, expected %q", refused.err, expected)
+			c.requireFullAnswer(c.submitRetry(), 100*time.Millisecond)
+			time.Sleep(40 * time.Millisecond)
 		}
 	})
 }

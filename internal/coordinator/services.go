@@ -2,11 +2,13 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 
-	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
@@ -18,41 +20,52 @@ import (
 
 // services is a coordinator without its HTTP API.
 type services struct {
-	endpoint *transport.Endpoint
-	mirror   *roster.Mirror
-	holder   *coverage.Holder
-	relay    *relay.Relay
-	entry    *entry.Entry
+	endpoint    *transport.Endpoint
+	mirror      *roster.Mirror
+	relay       *relay.Relay
+	entry       *entry.Entry
+	hadCatalogs atomic.Bool
 	// wrapSiteHandler is node.Runtime.WrapSiteHandler.
 	wrapSiteHandler func(string, transport.Handler) transport.Handler
 }
 
 // startServices dials the other coordinators until ctx is done. The caller must call servePeers.
-func startServices(ctx context.Context, store kv.Client, runtime node.Runtime) *services {
+func startServices(ctx context.Context, store kv.Client, tuning config.RelayTuning, runtime node.Runtime) *services {
 	mirror := roster.NewMirror(store, runtime.Logger)
-	holder := coverage.NewHolder(store, runtime.Definition, runtime.Logger)
+	heldRegions := mapHeldRegions(runtime.Network)
 	return &services{
-		endpoint: runtime.Endpoint, mirror: mirror, holder: holder, wrapSiteHandler: runtime.WrapSiteHandler,
-		relay: relay.New(store, runtime.Definition.Digest(), runtime.Logger, runtime.Metrics),
+		endpoint: runtime.Endpoint, mirror: mirror, wrapSiteHandler: runtime.WrapSiteHandler,
+		relay: relay.New(relay.Options{
+			Store: store, Definition: runtime.Definition, HeldRegions: heldRegions[runtime.Endpoint.Credentials.Identity().Region],
+			Tuning: tuning, Logger: runtime.Logger, Metrics: runtime.Metrics,
+		}),
 		entry: entry.Start(ctx, entry.Options{
-			Store: store, Mirror: mirror, Holder: holder, Definition: runtime.Definition, Endpoint: runtime.Endpoint,
-			Peers: listPeers(runtime.Network), StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
+			Store: store, Mirror: mirror, Definition: runtime.Definition, Endpoint: runtime.Endpoint,
+			Peers: listPeers(runtime.Network, heldRegions), StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 		}),
 	}
 }
 
+// checkReady returns why the coordinator should get no queries, or nil. A later import does not make it unready again.
+func (s *services) checkReady() error {
+	if err := s.entry.CheckReady(); err != nil {
+		return err
+	}
+	if !s.hadCatalogs.Load() && !s.relay.HasCatalogs() {
+		return errors.New("the sites' catalogs are not loaded yet")
+	}
+	s.hadCatalogs.Store(true)
+	return nil
+}
+
 // servePeers follows the roster and serves sites and coordinators until ctx is done.
 func (s *services) servePeers(ctx context.Context, listener net.Listener) error {
-	var mirroring sync.WaitGroup
-	defer mirroring.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	mirroring.Go(func() {
-		s.mirror.Run(ctx, func(current *roster.Roster) {
-			s.relay.FenceStreams(current)
-			s.holder.SetSites(ctx, current.Sites, func() {})
-		})
-	})
+	tasks.Go(func() { s.mirror.Run(ctx, func(current *roster.Roster) { s.relay.SetRoster(ctx, current) }) })
+	tasks.Go(func() { s.relay.Run(ctx) })
 	connections := siteConnections{counts: map[string]int{}}
 	return s.endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
 		switch peer := conn.Peer(); peer.Role {
@@ -79,11 +92,32 @@ func (s *services) servePeers(ctx context.Context, listener net.Listener) error 
 	})
 }
 
-func listPeers(network *config.Network) []entry.Peer {
+// mapHeldRegions returns, for each region, the regions whose catalogs its coordinators hold. A region's catalogs are held by
+// itself and by the next two along the backup regions, which the operator chooses to fail independently.
+func mapHeldRegions(network *config.Network) map[string][]string {
+	const holderCount = 3
+	held := map[string][]string{}
+	for index, region := range network.Regions {
+		holders := []string{region.Name}
+		for offset := 1; len(holders) < min(holderCount, len(network.Regions)); {
+			next := network.FindRegion(holders[len(holders)-1]).BackupRegion
+			for ; next == "" || slices.Contains(holders, next); offset++ {
+				next = network.Regions[(index+offset)%len(network.Regions)].Name
+			}
+			holders = append(holders, next)
+		}
+		for _, holder := range holders {
+			held[holder] = append(held[holder], region.Name)
+		}
+	}
+	return held
+}
+
+func listPeers(network *config.Network, heldRegions map[string][]string) []entry.Peer {
 	var peers []entry.Peer
 	for _, region := range network.Regions {
 		for _, coordinator := range region.Coordinators {
-			peers = append(peers, entry.Peer{Peer: transport.Peer{Name: coordinator.Name, Address: coordinator.Address}, Region: region.Name})
+			peers = append(peers, entry.Peer{Peer: transport.Peer{Name: coordinator.Name, Address: coordinator.Address}, Region: region.Name, HeldRegions: heldRegions[region.Name]})
 		}
 	}
 	return peers

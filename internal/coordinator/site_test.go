@@ -47,7 +47,7 @@ type receivedAsk struct {
 }
 
 func (a receivedAsk) sendBytes(encoded []byte) {
-	_ = a.conn.Send(wire.KindReply, wire.AppendReplyPrefix(nil, a.id), a.token[:], encoded)
+	_ = a.conn.Send(wire.KindReply, wire.AppendReplyPrefix(nil, a.id, len(a.token)+len(encoded)), a.token[:], encoded)
 }
 
 func (a receivedAsk) sendReply() { a.sendBytes(evidence.AppendReply(nil, &a.reply)) }

@@ -103,7 +103,7 @@ func (n *testNetwork) startCoordinator(name string) config.CoordinatorPeer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(n.t, err)
 	endpoint := n.issuer.NewEndpoint(transport.Identity{Role: transport.RoleCoordinator, Name: name, Region: "home"})
-	siteRelay := relay.New(n.store, testDefinition().Digest(), slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	siteRelay := relay.New(relay.Options{Store: n.store, Definition: testDefinition(), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
 	ctx := n.t.Context()
 	var server sync.WaitGroup
 	n.t.Cleanup(server.Wait)

@@ -59,7 +59,7 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 	case ledger.OverShare:
 		p.sendRefusal(evidence.ReasonRequesterLimit)
 	case ledger.Unavailable:
-		r.metrics.countRequest(outcomeUnanswered)
+		r.sendUnavailable(p.writer, p.requestID)
 	}
 	*p = pendingRelease{charge: ledger.Charge{Done: p.charge.Done}}
 	releasePool.Put(p)

@@ -31,13 +31,18 @@ type responder struct {
 
 func (r *responder) answerRequest(writer ReplyWriter, request *wire.Request, now time.Time) {
 	cache := r.current.Load()
-	if cache == nil || request.Definition != r.definitionID {
+	if request.Definition != r.definitionID {
+		r.sendUnavailable(writer, request.ID)
+		return
+	}
+	// A site that is stopping says nothing, so that a query that needs it waits for its restart.
+	if cache == nil {
 		r.metrics.countRequest(outcomeUnanswered)
 		return
 	}
 	switch entry, outcome := r.prepareReply(cache, request, now); outcome {
 	case outcomeUnanswered:
-		r.metrics.countRequest(outcome)
+		r.sendUnavailable(writer, request.ID)
 	case outcomeReleased:
 		r.chargeAndSend(writer, request, now, cache, entry)
 	case outcomeReplayed, outcomeAbstained, outcomeRefused:
@@ -108,6 +113,13 @@ func (c *replyCache) describeEntry(entry cacheEntry) audit.Release {
 	}
 }
 
+var unavailableMessage = evidence.AppendReply(make([]byte, len(evidence.Token{})), &evidence.Reply{Reason: evidence.ReasonUnavailable})
+
+// sendUnavailable says that the site cannot answer, so that the query does not wait for it.
+func (r *responder) sendUnavailable(writer ReplyWriter, requestID uint64) {
+	r.sendReply(writer, requestID, unavailableMessage, outcomeUnanswered)
+}
+
 func (r *responder) sendReply(writer ReplyWriter, requestID uint64, encoded []byte, outcome requestOutcome) {
 	r.metrics.countRequest(outcome)
 	if r.replyDelay != nil {
@@ -127,8 +139,8 @@ type ReplyWriter interface {
 // streamWriter has the size of a pointer, so its conversion to ReplyWriter does not allocate.
 type streamWriter struct{ conn *transport.Conn }
 
-// WriteReply drops the reply if the stream is closed or full; the coordinator requests again.
+// WriteReply drops the reply if the stream is closed or full; the relay retransmits.
 func (w streamWriter) WriteReply(requestID uint64, encoded []byte) {
-	var prefix [binary.MaxVarintLen64]byte
-	_ = w.conn.Send(wire.KindReply, wire.AppendReplyPrefix(prefix[:0], requestID), encoded)
+	var prefix [2 * binary.MaxVarintLen64]byte
+	_ = w.conn.Send(wire.KindReply, wire.AppendReplyPrefix(prefix[:0], requestID, len(encoded)), encoded)
 }

@@ -163,7 +163,7 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
 			if kind != wire.KindRequest {
-				return fmt.Errorf("unexpected message of kind %d", kind)
+				return nil
 			}
 			return batch.addRequest(payload)
 		},
@@ -174,7 +174,7 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 	}, nil
 }
 
-// attach requests requests on a stream as soon as the site answers, and retries until it gets them.
+// attach asks for requests on a stream as soon as the site answers, and retries until it gets them.
 func (s *streams) attach(ctx context.Context, opened *stream) {
 	// A process that resumed from a memory snapshot needs new streams, so it reads its budget
 	// before it gets a request. At a start, that read overlaps the registration.

@@ -17,22 +17,22 @@ type defect struct {
 var defects = []defect{
 	{
 		name: "double-merge", faults: "kill-coordinator", promise: "counted_once",
-		// Every request to a relay is retried at once.
+		// The entry passes on both paths' copies of a reply.
 		conditions: []patch{{
-			"internal/coordinator/entry/query.go",
-			"q.sendRequests(q.routes.requests, q.id, now)",
-			"q.sendRequests(q.routes.requests, q.id, now); q.sendRequests(q.routes.requests, q.id, now)",
+			"internal/coordinator/entry/inbox.go",
+			"site.replyNumber != 0 && bytes.Equal(",
+			"site.replyNumber < 0 && bytes.Equal(",
 		}},
 		bug: []patch{{
 			"internal/method/gather/gather.go",
-			"if site.State == evidence.Missing || isPreferred(reply, &site.Reply) {",
-			`if site.State == evidence.Included && reply.State == evidence.Included {
+			"if site := &g.inputs.Sites[siteIndex]; !hasReplied(site) ||",
+			`if site := &g.inputs.Sites[siteIndex]; site.State == evidence.Included && reply.State == evidence.Included {
 				site.Packet.PatientCount += reply.Packet.PatientCount
 				for therapy := range site.Packet.Responders {
 					site.Packet.Responders[therapy] += reply.Packet.Responders[therapy]
 					site.Packet.NonResponders[therapy] += reply.Packet.NonResponders[therapy]
 				}
-			} else if site.State == evidence.Missing || isPreferred(reply, &site.Reply) {`,
+			} else if !hasReplied(site) ||`,
 		}},
 	},
 	{
@@ -52,7 +52,7 @@ var defects = []defect{
 	{
 		name: "reply-before-save", faults: "kill-all-stores,kill-all-stores", promise: "saved",
 		bug: []patch{{
-			"internal/coordinator/entry/entry.go",
+			"internal/coordinator/entry/submit.go",
 			"saved, err := write.Commit(ctx, proposed)",
 			`ctx, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
 			defer cancel()

@@ -48,7 +48,7 @@ type Query struct {
 
 // Backend computes, saves and reads answers.
 type Backend interface {
-	// CheckCapacity returns ErrUnavailable if Submit and Get would refuse a request at once.
+	// CheckCapacity returns ErrUnavailable if Submit would refuse a query at once.
 	CheckCapacity() error
 	// Submit returns the record that is saved under query.ID, which can be an earlier query's.
 	Submit(ctx context.Context, query Query) (*answer.Record, error)
@@ -158,6 +158,8 @@ type access struct {
 	role auth.Role // empty for either role
 	// isLocal marks an operation that returns no evidence and stays available during a store outage.
 	isLocal bool
+	// needsCredit marks an operation that asks the sites.
+	needsCredit bool
 }
 
 // caller is the context value of an authenticated request.
@@ -187,7 +189,7 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 	operation.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
 		request, writer := humago.Unwrap(ctx)
 		// An overloaded coordinator spends nothing on a request that it will refuse.
-		if !rule.isLocal {
+		if rule.needsCredit {
 			if err := s.Backend.CheckCapacity(); err != nil {
 				s.convertError(err).write(writer)
 				return

@@ -120,18 +120,6 @@ func (h *Holder) IsComplete() bool {
 	return h.loads != nil
 }
 
-// GetBound returns the bound of site, which is that of every profile unless the holder has its registered catalog.
-func (h *Holder) GetBound(site *roster.Site, lookup *Lookup, tokens *evidence.TokenPair) int32 {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	held := h.loads[site.Name]
-	if held == nil || held.catalog == nil || held.digest != site.CatalogDigest || !site.IsCatalogCurrent {
-		return site.GetMaxBound()
-	}
-	bound, _ := held.catalog.GetBound(lookup, tokens)
-	return min(bound, site.GetMaxBound())
-}
-
 // FindGene reports whether a held catalog has an alteration of gene, and whether every catalog has been read.
 func (h *Holder) FindGene(gene string) (isFound, isComplete bool) {
 	probe := evidence.NewCatalogProbe(profile.Profile{Biomarkers: []profile.Biomarker{{Gene: gene}}})

@@ -1,167 +1,143 @@
 package entry
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-// itemBuffers holds the storage of drained inboxes.
-var itemBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// inbox collects one query's replies, still encoded, from the goroutines that read the relays.
+// inbox is what the relays have reported about a query's sites.
 type inbox struct {
-	routes    *routes
-	startedAt time.Duration
-	// changed fires for the last awaited reply, and for messages from wakesAt on.
-	changed chan struct{}
-	wakesAt time.Duration
-
-	mutex      sync.Mutex
-	items      *[]byte
-	hasReplied []bool
-	replyCount int
-	// respondedRelays have responded to a request that names sites.
-	respondedRelays []*relayConn
-	// confirmedRelays have responded to the final request.
-	confirmedRelays []*relayConn
-	// hedgedAt holds the time of the first request to each relay that is not in routes.requests.
-	hedgedAt    map[*relayConn]time.Duration
-	hedgedSites map[*relayConn][]int
+	// sites follows the roster. repliedCount counts those with a reply, and unreportedCount those without any status.
+	sites                         []siteInbox
+	repliedCount, unreportedCount int
+	lastReplyAt                   time.Duration
+	tokens                        evidence.TokenPair
+	// replies holds each site's first reply, and later ones that differ from it. The first mergedCount are decoded.
+	replies     []encodedReply
+	mergedCount int
+	// unconfirmed holds the packets whose evidence version is newer than the roster's.
+	unconfirmed []encodedReply
+	// Of the plannedCount first requests, busyCount had a response without spare credit.
+	plannedCount, busyCount int
 }
 
-func newInbox(planned *routes, startedAt, wakesAt time.Duration) *inbox {
-	return &inbox{
-		routes: planned, startedAt: startedAt, wakesAt: wakesAt, changed: make(chan struct{}, 1),
-		hasReplied:      make([]bool, len(planned.roster.Sites)),
-		respondedRelays: make([]*relayConn, 0, len(planned.requests)),
-	}
+type siteInbox struct {
+	// replyNumber is 1 more than the index of the site's first reply, or 0.
+	replyNumber int32
+	bound       int32
+	boundKind   wire.ItemKind
+	isReported  bool
 }
 
-// add stores the items of a KindReplies message, and tells admission how long half of the relays and half of the sites took.
-func (b *inbox) add(relay *relayConn, replies *wire.Replies, now time.Duration, admission *admitter) error {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if replies.RequestID&finalRequestFlag != 0 {
-		b.confirmedRelays = append(b.confirmedRelays, relay)
-		return nil
+type encodedReply struct {
+	siteIndex int
+	data      []byte
+}
+
+func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Response, now time.Duration) error {
+	if response.RequestIndex >= uint64(len(q.requests)) || q.requests[response.RequestIndex].relay != source || q.requests[response.RequestIndex].sentAt == 0 {
+		return fmt.Errorf("%s responded to request %d, which it was not sent", source.Name, response.RequestIndex)
 	}
-	isRequested, hadHalfOfSites := true, b.hasHalfOfSites()
-	err := wire.VisitSiteReplies(replies.Items, func(siteIndex uint64, _ []byte) {
-		if isRequested = isRequested && b.wasRequested(relay, siteIndex); isRequested && !b.hasReplied[siteIndex] {
-			b.hasReplied[siteIndex] = true
-			b.replyCount++
+	sent := &q.requests[response.RequestIndex]
+	if sent.scatterID == 0 && sent.slot != wire.SlotSingleUse {
+		if response.ScatterID != 0 {
+			source.latency.Record(now-sent.sentAt, now)
 		}
+		// One relay's backlog is a reason for the second path, so only a majority suspends it.
+		if !response.HasSpareCredit {
+			if q.busyCount++; 2*q.busyCount > q.plannedCount {
+				m.suspendSecondPath(now)
+			}
+		}
+	}
+	if sent.scatterID = response.ScatterID; response.ScatterID == 0 && sent.slot == wire.SlotSecondPath {
+		sent.sentAt = 0
+	} else if response.ScatterID == 0 {
+		sent.isDeclined = true
+	}
+	if q.replies == nil {
+		q.replies = make([]encodedReply, 0, len(q.sites))
+	}
+	err := wire.VisitItems(bytes.Clone(response.Items), len(sent.targets), func(position int, kind wire.ItemKind, data []byte) {
+		q.addItem(sent, position, kind, data, now)
 	})
-	if err != nil || !isRequested {
-		return fmt.Errorf("the replies of %s are malformed or name a site that it was not asked for", relay.peer.Name)
+	if q.unreportedCount == 0 || q.gather != nil {
+		q.Notify()
 	}
-	if b.items == nil {
-		b.items = itemBuffers.Get().(*[]byte)
-	}
-	*b.items = append(*b.items, replies.Items...)
-	linkDelay := b.routes.roundTrip + relay.siteLinkDelay
-	// The time before a hedge was spent on a lost relay, so it is no sign of congestion.
-	delay := now - max(b.startedAt, b.hedgedAt[relay]) - linkDelay
-	if !hadHalfOfSites && b.hasHalfOfSites() {
-		// A relay also responds when its sites do not, so only their replies may grow the window.
-		if now-b.startedAt-linkDelay <= congestedGatherDelay {
-			admission.recordPromptGather()
-		} else if delay > congestedSiteDelay {
-			admission.recordCongestion(causeSlowSites)
-		}
-	}
-	if !slices.Contains(b.respondedRelays, relay) {
-		b.respondedRelays = append(b.respondedRelays, relay)
-		if len(b.respondedRelays) == (len(b.routes.requests)+1)/2 && delay > congestedGatherDelay {
-			admission.recordCongestion(causeSlowRelays)
-		}
-		// The requests that waited out a pause or a partition saturate a relay too, but they are older than that.
-		if delay > congestedRelayDelay && relay.isSaturatedSince(b.startedAt) {
-			admission.recordCongestion(causeBacklog)
-		}
-	}
-	// With a backlog every message is late, and a decision after each would prolong it.
-	isMoreQueued := relay.isSaturated() && len(b.respondedRelays) < len(b.routes.requests)
-	if b.replyCount >= b.routes.reachableCount || now >= b.wakesAt && !isMoreQueued {
-		select {
-		case b.changed <- struct{}{}:
-		default:
-		}
-	}
-	return nil
+	return err
 }
 
-func (b *inbox) wasRequested(relay *relayConn, siteIndex uint64) bool {
-	return siteIndex < uint64(len(b.hasReplied)) && (slices.Index(b.routes.candidates[siteIndex], relay) == 0 || slices.Contains(b.hedgedSites[relay], int(siteIndex)))
-}
-
-func (b *inbox) addHedgedSite(relay *relayConn, siteIndex int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.hedgedSites == nil {
-		b.hedgedSites = map[*relayConn][]int{}
+func (b *inbox) addItem(sent *request, position int, kind wire.ItemKind, data []byte, now time.Duration) {
+	siteIndex := sent.siteIndexes[position]
+	site := &b.sites[siteIndex]
+	switch kind {
+	case wire.ItemToken:
+		token, _ := wire.SplitToken(data)
+		b.tokens.Add(siteIndex, token)
+	case wire.ItemBound, wire.ItemCoarseBound:
+		if bound, byteCount := binary.Uvarint(data); byteCount > 0 && site.boundKind != wire.ItemBound {
+			site.bound, site.boundKind = int32(min(bound, evidence.UnknownBound)), kind
+		}
+	case wire.ItemReply:
+		if sent.mode == wire.ModeBounds || site.replyNumber != 0 && bytes.Equal(b.replies[site.replyNumber-1].data, data) {
+			return
+		}
+		if b.replies = append(b.replies, encodedReply{siteIndex, data}); site.replyNumber == 0 {
+			site.replyNumber, b.lastReplyAt = int32(len(b.replies)), now
+			b.repliedCount++
+		}
+		b.markReported(site)
+	case wire.ItemLate, wire.ItemSuspected, wire.ItemOffline, wire.ItemTimeout, wire.ItemShed, wire.ItemExpired:
+		if sent.statuses == nil {
+			sent.statuses = make([]wire.ItemKind, len(sent.targets))
+		}
+		sent.statuses[position] = kind
+		b.markReported(site)
+	default: // a later release's
 	}
-	b.hedgedSites[relay] = append(b.hedgedSites[relay], siteIndex)
 }
 
-// recordHedge records a request to relay after the first requests.
-func (b *inbox) recordHedge(relay *relayConn, now time.Duration) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.hedgedAt[relay] != 0 || hasRequestTo(b.routes.requests, relay) {
+func (b *inbox) markReported(site *siteInbox) {
+	if !site.isReported {
+		site.isReported = true
+		b.unreportedCount--
+	}
+}
+
+// mergeReplies decodes the replies that arrived since the last call.
+func (m *Machine) mergeReplies(q *Query) {
+	if q.gather == nil {
+		m.startGather(q)
+	}
+	for ; q.mergedCount < len(q.replies); q.mergedCount++ {
+		m.mergeReply(q, q.replies[q.mergedCount], false)
+	}
+}
+
+// mergeReply accepts only a registered evidence version. isRosterNewer says whether q.confirmed was read after the reply arrived.
+func (m *Machine) mergeReply(q *Query, encoded encodedReply, isRosterNewer bool) {
+	site := q.routes.roster.Sites[encoded.siteIndex]
+	reply, err := evidence.ParseReply(encoded.data, len(m.Therapies))
+	// An unreadable registration has no version to compare with.
+	if version := reply.Packet.EvidenceVersion; version > site.EvidenceVersion && site.EvidenceVersion != 0 {
+		if !isRosterNewer {
+			q.unconfirmed = append(q.unconfirmed, encoded)
+			q.gather.MergeInvalid(encoded.siteIndex)
+			return
+		}
+		if registered := q.confirmed.FindSite(site.Name).EvidenceVersion; version > registered {
+			err = fmt.Errorf("evidence version %d is above the registered version %d", version, registered)
+		}
+	}
+	if err != nil {
+		m.OnInvalidReply(site.Name, err)
+		q.gather.MergeInvalid(encoded.siteIndex)
 		return
 	}
-	if b.hedgedAt == nil {
-		b.hedgedAt = map[*relayConn]time.Duration{}
-	}
-	b.hedgedAt[relay] = now
-}
-
-func (b *inbox) hasHalfOfSites() bool { return 2*b.replyCount >= b.routes.reachableCount }
-
-// isFull reports whether as many sites have replied as were asked at first.
-func (b *inbox) isFull() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.replyCount >= b.routes.reachableCount
-}
-
-// hasResponded reports whether relay has responded to a request that names sites.
-func (b *inbox) hasResponded(relay *relayConn) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return slices.Contains(b.respondedRelays, relay)
-}
-
-// hasConfirmed reports whether relay has responded to the final request too.
-func (b *inbox) hasConfirmed(relay *relayConn) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return slices.Contains(b.respondedRelays, relay) && slices.Contains(b.confirmedRelays, relay)
-}
-
-// hasHalfOfRelays reports whether half as many relays have responded as were asked at first.
-func (b *inbox) hasHalfOfRelays() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return 2*len(b.respondedRelays) >= max(len(b.routes.requests), 1)
-}
-
-// drain passes each reply that arrived since the last call to visit, which must not keep it.
-func (b *inbox) drain(visit func(siteIndex int, reply []byte)) {
-	b.mutex.Lock()
-	items := b.items
-	b.items = nil
-	b.mutex.Unlock()
-	if items == nil {
-		return
-	}
-	// add has validated the items.
-	_ = wire.VisitSiteReplies(*items, func(siteIndex uint64, reply []byte) { visit(int(siteIndex), reply) })
-	*items = (*items)[:0]
-	itemBuffers.Put(items)
+	q.gather.Merge(encoded.siteIndex, &reply)
 }

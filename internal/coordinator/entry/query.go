@@ -1,14 +1,11 @@
 package entry
 
 import (
-	"context"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/api"
-	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -16,188 +13,155 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-const (
-	// checkInterval is how often an open gather looks for new routes to its pending sites.
-	checkInterval = 50 * time.Millisecond
-	// finalRequestFlag marks the ask id of a query's final requests. A query's own id is even.
-	finalRequestFlag = 1
-)
+// Query is one query in a Machine. Its owner sets the exported fields and calls, in this order:
+//
+//  1. Admit, and waits until IsAdmitted;
+//  2. Start, and meanwhile reads the current roster from the store;
+//  3. ConfirmRoster;
+//  4. Advance, until the Progress has a result;
+//  5. NewRecord, and saves the record;
+//  6. Finish, also after leaving out any of steps 2 to 5.
+type Query struct {
+	api.Query
+	CreatedAt time.Time
+	// Notify asks the owner to check IsAdmitted or to call Advance. It must not block or call the machine.
+	Notify func()
 
-// query is one gather at the entry. Only inbox is shared with the goroutines that read the relays.
-type query struct {
-	entry     *Entry
-	submitted *api.Query
-	id        uint64
-	// ask gets its ID from each sendRequests.
-	ask wire.Request
-	// routes is the plan of the first requests.
-	routes    *routes
-	timing    gather.Timing
+	submittedAt, admittedAt time.Duration
+	hasCredit, isClosed     bool
+	// confirmed is the newest roster passed to ConfirmRoster.
+	confirmed *roster.Roster
+	scatter
+}
+
+// scatter is what a query has sent and received under one roster.
+type scatter struct {
+	id     uint64
+	routes *routes
+	body   []byte
+	// requests starts with one for each of routes.plans. extraPaths lists each site's positions in the later ones.
+	requests   []request
+	extraPaths map[int][]path
+	inbox
+
 	startedAt time.Duration
-	inbox     *inbox
-
-	// inputs and gather are nil until the gather may close, so that
-	// the replies are decoded, pooled and rendered while they are in the cache.
-	inputs *answer.Inputs
+	// overdueAt is when the slowest of the planned relays should have responded.
+	overdueAt time.Duration
+	// gather is nil until the first round may be over, so that
+	// the replies are decoded, pooled and rendered while they are in the processor's cache.
 	gather *gather.Gather
-	// hedges holds the relays, other than the planned one, through which each site was asked.
-	hedges   map[int][]usedRoute
-	hedgedAt time.Duration
-	// finalRequestAt is 0 until sendFinalRequests.
-	finalRequestAt time.Duration
+	// isWaiting is set once the closing rule has found that the query needs a late site.
+	isWaiting bool
+	// boundRequestCount requests for bounds have been sent, and another may follow at nextBoundRequestAt.
+	boundRequestCount  int
+	nextBoundRequestAt time.Duration
 }
 
-// startQuery sends the query to every site of sites. The caller must call stop.
-func (e *Entry) startQuery(submitted *api.Query, sites *roster.Roster, deadline time.Duration) *query {
-	now := e.readClock()
-	q := &query{entry: e, submitted: submitted, routes: e.router.getRoutes(sites, now), startedAt: now}
-	e.admitter.setRoundTrip(q.routes.roundTrip)
-	q.timing = gather.NewTiming(q.routes.roundTrip, q.routes.replyLatency, deadline-now)
-	q.inbox = newInbox(q.routes, now, now+q.timing.FirstRound)
-	q.id = e.addInbox(q.inbox)
-	digest := sha256.Sum256([]byte(submitted.ID))
-	q.ask = wire.Request{
-		QueryHash: wire.QueryHash(digest[:]), Definition: e.definitionID, IsUnlimited: submitted.Principal.Unlimited,
-		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
-	}
-	q.sendRequests(q.routes.requests, q.id, now)
-	return q
+// request is one wire.Gather.
+type request struct {
+	*plan
+	mode wire.GatherMode
+	// sentAt is 0 if the request was not sent, or the relay declined it as a second copy.
+	sentAt time.Duration
+	// scatterID is 0 until the relay has accepted the request. isDeclined is set if it did not.
+	scatterID  uint64
+	isDeclined bool
+	// statuses is nil, or holds the last status of each site of the plan.
+	statuses []wire.ItemKind
 }
 
-// stop discards the replies that arrive from now on.
-func (q *query) stop() { q.entry.removeInbox(q.id) }
-
-// sendRequests ignores a failure: a relay that does not respond is replaced by hedgePending.
-func (q *query) sendRequests(requests []request, requestID uint64, now time.Duration) {
-	if len(requests) == 0 {
-		return
-	}
-	q.ask.ID = requestID
-	prefix := wire.AppendGatherPrefix(nil, q.startedAt+q.timing.Deadline-now, wire.AppendRequest(nil, &q.ask))
-	for _, planned := range requests {
-		planned.relay.unansweredSince.CompareAndSwap(0, int64(now))
-		_ = planned.relay.conn.Send(wire.KindGather, prefix, planned.targets)
-	}
-}
-
-func (q *query) startGather() {
-	sites := q.routes.roster.Sites
-	q.inputs = &answer.Inputs{
-		QueryID: q.submitted.ID, Hospital: q.submitted.Principal.Hospital, Requester: q.submitted.Principal.Requester(), CreatedAt: time.Now(),
-		Profile: q.submitted.Profile, Therapies: q.entry.therapies,
-		Sites: slices.Clone(q.routes.roster.EmptyResults), SiteTable: q.routes.roster.SiteTable,
-	}
-	lookup := coverage.NewLookup(q.submitted.Profile)
-	q.gather = gather.New(q.inputs, func(index int) int32 {
-		return q.entry.holder.GetBound(sites[index], lookup, &q.gather.Tokens)
-	})
-	q.gather.DuplicateGroups = q.routes.roster.DuplicateGroups
-	q.markOfflineSites(q.routes)
-}
-
-// markOfflineSites marks none right after an outage of the store, during which no site could attach.
-func (q *query) markOfflineSites(current *routes) {
-	if q.entry.mirror.GetTimeSinceOutage() < offlineDelay {
-		return
-	}
-	for index, isOffline := range current.isOffline {
-		q.gather.SetOffline(index, isOffline)
-	}
-}
-
-// checkVersion returns an error for an evidence version that the site has not registered.
-func (q *query) checkVersion(ctx context.Context, site *roster.Site, version uint64) error {
-	if version <= site.EvidenceVersion || site.EvidenceVersion == 0 {
-		return nil
-	}
-	// The site may have registered it after the query confirmed its roster.
-	current, err := q.entry.mirror.SyncRoster(ctx)
-	if err == nil && version > current.FindSite(site.Name).EvidenceVersion {
-		err = fmt.Errorf("evidence version %d is not registered", version)
-	}
-	return err
-}
-
-func (q *query) mergeReply(ctx context.Context, siteIndex int, message []byte) {
-	token, encoded := wire.SplitToken(message)
-	reply, err := evidence.ParseReply(encoded, len(q.inputs.Therapies))
-	if err == nil {
-		err = q.checkVersion(ctx, q.routes.roster.Sites[siteIndex], reply.Packet.EvidenceVersion)
-	}
-	if err != nil {
-		q.entry.reportInvalidReply(q.inputs.Sites[siteIndex].Name, err)
-		q.gather.MergeInvalid(siteIndex)
-		return
-	}
-	q.gather.Tokens.Add(siteIndex, token)
-	q.gather.Merge(siteIndex, &reply)
-}
-
-// awaitClose returns the answer once the gather closes. It returns an error instead
-// of an answer that this coordinator's own trouble may have caused.
-func (q *query) awaitClose(ctx context.Context, slot *admissionSlot) (*answer.Record, error) {
-	timer := time.NewTimer(q.timing.Deadline)
-	defer timer.Stop()
-	for {
-		now := q.entry.readClock()
-		if decision, closedBy := q.tryClose(ctx, now, slot); decision != nil {
-			if err := q.checkFairness(decision, closedBy, now); err != nil {
-				return nil, err
-			}
-			return q.gather.NewRecord(closedBy), nil
-		}
-		nextCheckAt := q.startedAt + q.getNextCheck(now-q.startedAt)
-		timer.Reset(nextCheckAt - now)
-		select {
-		case <-q.inbox.changed:
-		case <-timer.C:
-		case <-ctx.Done():
-			return nil, fmt.Errorf("gather: %w", ctx.Err())
-		}
-	}
-}
-
-// getFirstCheck returns the elapsed time before which only the last awaited reply can change anything.
-func (q *query) getFirstCheck() time.Duration { return min(q.timing.FirstRound, q.timing.LastHedge) }
-
-func (q *query) getNextCheck(elapsed time.Duration) time.Duration {
+func (r *request) getStatus(position int) wire.ItemKind {
 	switch {
-	case elapsed < q.getFirstCheck():
-		return q.getFirstCheck()
-	case elapsed < q.timing.Stable:
-		return min(elapsed+checkInterval, q.timing.Stable)
+	case r.isDeclined:
+		return wire.ItemExpired
+	case r.statuses == nil:
+		return wire.ItemNone
 	}
-	return min(elapsed+checkInterval, q.timing.Deadline)
+	return r.statuses[position]
 }
 
-func (q *query) areMostSitesPending() bool {
-	return 2*q.gather.CountPending() > q.routes.reachableCount
+// IsAdmitted reports whether the query may start.
+func (q *Query) IsAdmitted() bool { return q.admittedAt != 0 }
+
+func (q *Query) getDeadline() time.Duration { return q.submittedAt + gather.GetDeadline(q.Timeout) }
+
+// NewRecord renders the answer of a closed query. It does not use the machine, so it may run beside its calls.
+func (q *Query) NewRecord(closedBy string) *answer.Record { return q.gather.NewRecord(closedBy) }
+
+// Start sends q to every site of sites, which may be outdated.
+func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
+	delete(m.queries, q.id)
+	m.lastQueryID++
+	digest, planned := sha256.Sum256([]byte(q.ID)), m.getRoutes(sites, now)
+	q.scatter = scatter{
+		id: m.lastQueryID, routes: planned, startedAt: now, overdueAt: now, requests: make([]request, len(planned.plans)),
+		inbox: inbox{sites: make([]siteInbox, len(sites.Sites)), unreportedCount: len(sites.Sites)},
+		body: wire.AppendRequestBody(nil, &wire.Request{
+			QueryHash: wire.QueryHash(digest[:]), Definition: m.Definition, IsUnlimited: q.Principal.Unlimited,
+			Requester: []byte(q.Principal.Requester()), ProfileKey: q.Profile.AppendKey(nil),
+		}),
+	}
+	m.queries[q.id] = q
+	for index, plan := range planned.plans {
+		if q.requests[index].plan = plan; plan.slot == wire.SlotFirstPath || m.hasSpareCredit(now) {
+			m.sendRequest(q, index, now)
+			q.plannedCount++
+			q.overdueAt = max(q.overdueAt, now+plan.relay.getTimeout())
+		}
+	}
+	// A request to another relay must leave its sites the time that a timeout requires.
+	q.overdueAt = min(q.overdueAt, now+(q.getDeadline()-now)/8)
 }
 
-func (q *query) tryClose(ctx context.Context, now time.Duration, slot *admissionSlot) (*answer.Decision, string) {
-	elapsed := now - q.startedAt
-	if elapsed < q.getFirstCheck() && !q.inbox.isFull() {
-		return nil, ""
+// ConfirmRoster takes a roster that the store has confirmed since the query was submitted, or since Advance asked
+// for one. If the first is not the one that q started with, it starts again, so that no site is judged by an old catalog.
+func (m *Machine) ConfirmRoster(q *Query, current *roster.Roster, now time.Duration) {
+	if q.confirmed == nil && current != q.routes.roster {
+		m.Start(q, current, now)
 	}
-	if q.gather == nil {
-		q.startGather()
+	q.confirmed = current
+	for _, held := range q.unconfirmed {
+		m.mergeReply(q, held, true)
 	}
-	q.inbox.drain(func(siteIndex int, message []byte) { q.mergeReply(ctx, siteIndex, message) })
-	decision, closedBy := q.gather.TryClose(q.timing, elapsed)
-	if closedBy == gather.ClosedByStable && q.isPrematureEscalation(decision, now) {
-		decision, closedBy = nil, ""
-	}
-	if decision == nil && elapsed >= q.getFirstCheck() && now-q.hedgedAt >= checkInterval {
-		current := q.entry.router.getRoutes(q.routes.roster, now)
-		if elapsed >= q.timing.Stable && !q.areMostSitesPending() && !q.isAwaitingQueuedSite(current, now) {
-			slot.leaveWindow()
-		}
-		q.hedgedAt = now
-		q.hedgePending(current, now)
-		finalRequestTime := q.timing.Deadline - q.timing.FirstRound - congestedGatherDelay - checkInterval
-		if q.finalRequestAt == 0 && elapsed >= max(finalRequestTime, q.timing.FirstRound, q.timing.LastHedge) {
-			q.sendFinalRequests(now)
+	q.unconfirmed = nil
+}
+
+func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
+	sent := &q.requests[requestIndex]
+	relay := sent.relay
+	if previous := relay.plans[sent.slot]; previous != sent.plan {
+		if relay.plans[sent.slot] = sent.plan; previous == nil || !slices.Equal(previous.targets, sent.targets) {
+			wire.SendOrClose(relay.sender, wire.KindPlan, wire.Marshal(wire.Plan{Slot: sent.slot, Targets: sent.targets}))
 		}
 	}
-	return decision, closedBy
+	if sent.sentAt = now; relay.unansweredSince == 0 {
+		relay.unansweredSince = now
+	}
+	m.message = wire.AppendGather(m.message[:0], &wire.Gather{
+		QueryID: q.id, RequestIndex: uint64(requestIndex), Slot: sent.slot, Mode: sent.mode, Tokens: q.tokens, Body: q.body,
+		// The final statuses then arrive just before the query's deadline.
+		Remaining: q.getDeadline() - now - relay.liveness.RoundTrip - gather.RetransmissionGrace,
+	})
+	wire.SendOrClose(relay.sender, wire.KindGather, m.message)
+}
+
+func (m *Machine) startGather(q *Query) {
+	sites := q.routes.roster
+	q.gather = gather.New(&answer.Inputs{
+		QueryID: q.ID, Hospital: q.Principal.Hospital, Requester: q.Principal.Requester(), CreatedAt: q.CreatedAt,
+		Profile: q.Profile, Therapies: m.Therapies, Sites: slices.Clone(sites.EmptyResults), SiteTable: sites.SiteTable,
+	}, q.getBound)
+	q.gather.DuplicateGroups = sites.DuplicateGroups
+}
+
+// getBound returns the lowest bound of a site that the query knows.
+func (q *Query) getBound(siteIndex int) int32 {
+	site, received := q.routes.roster.Sites[siteIndex], &q.sites[siteIndex]
+	switch {
+	case !site.IsCatalogCurrent:
+		return evidence.UnknownBound
+	case received.boundKind == wire.ItemNone:
+		return site.GetMaxBound()
+	}
+	return min(received.bound, site.GetMaxBound())
 }

@@ -2,9 +2,7 @@ package entry
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
@@ -15,159 +13,168 @@ const (
 	// offlineDelay is how long a site without a stream is still waited for. It covers
 	// a restart of the site, and its move to the backup region.
 	offlineDelay = 3 * time.Second
-	// maxRoutesAge bounds how long routes miss a change that only time brings about:
-	// a site becoming offline, or a relay becoming unresponsive.
-	maxRoutesAge = 200 * time.Millisecond
+	// isolationRecoveryTime is how long the sites' streams may take to recover after the entry's own.
+	isolationRecoveryTime = 5 * time.Second
+	// pathCount is the number of relays through which a site is asked at once.
+	pathCount = 2
 )
 
-// router knows which relays have a stream of each site.
+// router knows which relays are reachable, and which of them have a stream of each site.
 type router struct {
-	mutex  sync.Mutex
-	relays map[*relayConn]struct{}
-	// lastSeenAt is when each site last had a stream.
-	lastSeenAt map[string]time.Duration
-	current    *routes
-	isolation  isolation
+	// relays is sorted by name.
+	relays  []*RelayConn
+	streams map[string]*siteStreams
+	// routes is the last result of getRoutes. isStale is set once a relay has changed.
+	routes  *routes
+	isStale bool
+
+	peerCount, reachableCount int
+	// hasReachedMajority is false during start-up, which is no isolation.
+	hasReachedMajority bool
+	isolationEndsAt    time.Duration
 }
 
-// routes is an immutable plan for reaching the sites of one roster. Slices follow roster.Sites.
+type siteStreams struct {
+	relays []*RelayConn
+	// offlineAt is from when the site is offline if it has no relay.
+	offlineAt time.Duration
+}
+
+// plan is an immutable list of sites that one relay is to ask.
+type plan struct {
+	relay *RelayConn
+	slot  wire.PlanSlot
+	// siteIndexes follows targets.
+	targets     []wire.Target
+	siteIndexes []int
+}
+
+func (p *plan) addSite(index int, site *roster.Site) (position int) {
+	p.targets = append(p.targets, wire.Target{Name: site.Name, Incarnation: site.Incarnation, CatalogDigest: site.CatalogDigest})
+	p.siteIndexes = append(p.siteIndexes, index)
+	return len(p.targets) - 1
+}
+
+// path is a site's position in one of a list of plans, or of a query's requests.
+type path struct{ planIndex, position int }
+
+// routes is an immutable set of plans that reaches each site of a roster on up to pathCount paths.
 type routes struct {
-	roster  *roster.Roster
-	builtAt time.Duration
-	// candidates holds the relays that have a stream of each site, best first.
-	candidates [][]*relayConn
-	isOffline  []bool
-	// isSilent is the report of each site's best relay.
-	isSilent []bool
-	// requests asks every site that has a stream through its best relay.
-	requests []request
-	// reachableCount is the number of sites in requests.
-	reachableCount int
-	// roundTrip and replyLatency are the longest among the relays of requests.
-	roundTrip    time.Duration
-	replyLatency time.Duration
-	// responsiveCount is the number of connected relays that are not unresponsive.
-	responsiveCount int
+	roster *roster.Roster
+	plans  []*plan
+	// paths follows roster.Sites.
+	paths [][]path
 }
 
-// request is the encoded list of sites that one relay is to ask.
-type request struct {
-	relay   *relayConn
-	targets []byte
-}
-
-func newRouter(peerCount int) *router {
-	return &router{relays: map[*relayConn]struct{}{}, lastSeenAt: map[string]time.Duration{}, isolation: isolation{peerCount: peerCount}}
-}
-
-func (r *router) setPresence(relay *relayConn, presence wire.Presence, now time.Duration) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.markSitesSeen(relay, now)
-	r.updateIsolation(now)
-	relay.presence, r.relays[relay] = presence, struct{}{}
-	r.updateIsolation(now)
-}
-
-func (r *router) removeRelay(relay *relayConn, now time.Duration) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.markSitesSeen(relay, now)
-	delete(r.relays, relay)
-}
-
-// markSitesSeen runs before the sites of relay change, and invalidates the routes.
-func (r *router) markSitesSeen(relay *relayConn, now time.Duration) {
-	for _, name := range relay.presence.Sites {
-		r.lastSeenAt[name] = now
+// changeRelay runs change, which may alter the relay's presence and reachability.
+func (r *router) changeRelay(relay *RelayConn, now time.Duration, change func()) {
+	if r.isInMinority() && r.hasReachedMajority {
+		r.isolationEndsAt = now + isolationRecoveryTime
 	}
-	r.current = nil
-}
-
-func (r *router) countRelays() int {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return len(r.relays)
-}
-
-func (r *router) getRoutes(sites *roster.Roster, now time.Duration) *routes {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.current == nil || r.current.roster != sites || now-r.current.builtAt > maxRoutesAge {
-		r.current = r.buildRoutes(sites, now)
+	if relay.isReachable() {
+		r.reachableCount--
+		for _, name := range relay.presence.Sites {
+			site := r.streams[name]
+			site.relays, site.offlineAt = slices.DeleteFunc(site.relays, func(other *RelayConn) bool { return other == relay }), now+offlineDelay
+		}
 	}
-	return r.current
-}
-
-func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
-	built := &routes{
-		roster: sites, builtAt: now,
-		candidates: make([][]*relayConn, len(sites.Sites)), isOffline: make([]bool, len(sites.Sites)), isSilent: make([]bool, len(sites.Sites)),
-	}
-	var relays []*relayConn
-	relays, built.responsiveCount = r.sortRelays(now)
-	for _, tier := range [][]*relayConn{relays[:built.responsiveCount], relays[built.responsiveCount:]} {
-		// Within a tier, a site's own region comes before its standby stream to the backup region.
-		for _, isOwnRegion := range []bool{true, false} {
-			for _, relay := range tier {
-				for _, name := range relay.presence.Sites {
-					if index, isEnrolled := sites.FindIndex(name); isEnrolled && (sites.Sites[index].Region == relay.peer.Region) == isOwnRegion {
-						built.candidates[index] = append(built.candidates[index], relay)
-					}
-				}
+	if change(); relay.isReachable() {
+		r.reachableCount++
+		for _, name := range relay.presence.Sites {
+			if r.streams[name] == nil {
+				r.streams[name] = &siteStreams{}
+			}
+			r.streams[name].relays = append(r.streams[name].relays, relay)
+		}
+		for _, name := range relay.presence.SilentSites {
+			if site := r.streams[name]; site != nil {
+				site.offlineAt = now // The relay has already waited for it.
 			}
 		}
 	}
-	for index, site := range sites.Sites {
-		if len(built.candidates[index]) > 0 {
-			built.requests = addTarget(built.requests, built.candidates[index][0], index, site)
-			built.reachableCount++
-			built.isSilent[index] = slices.Contains(built.candidates[index][0].presence.SilentSites, site.Name)
-			continue
-		}
-		// A site attaches after it registers, so a new registration restarts the delay.
-		built.isOffline[index] = min(now-r.lastSeenAt[site.Name], time.Since(site.LoadedAt)) >= offlineDelay
+	r.isStale, r.hasReachedMajority = true, r.hasReachedMajority || 2*r.reachableCount > r.peerCount
+}
+
+func (r *router) isInMinority() bool { return 2*r.reachableCount < r.peerCount }
+
+// isIsolated reports whether a missing site may be due to the entry's own connectivity.
+func (r *router) isIsolated(now time.Duration) bool {
+	return r.isInMinority() || now < r.isolationEndsAt
+}
+
+// getStreams returns the reachable relays that have a stream of the named site, and from when it is offline without any.
+func (r *router) getStreams(siteName string) siteStreams {
+	if site := r.streams[siteName]; site != nil {
+		return *site
 	}
-	for _, relay := range relays {
-		if !hasRequestTo(built.requests, relay) {
-			// A spare relay is asked only during faults, so its last report would delay the hedges of the next one.
-			relay.replyLatency.Store(0)
-			continue
+	return siteStreams{offlineAt: offlineDelay}
+}
+
+// listHolders returns the reachable relays that hold the catalog of site, best first.
+func (r *router) listHolders(site *roster.Site, now time.Duration) []*RelayConn {
+	var holders []*RelayConn
+	for _, relay := range r.relays {
+		if relay.isReachable() && slices.Contains(relay.HeldRegions, site.Region) {
+			holders = append(holders, relay)
 		}
-		built.roundTrip = max(built.roundTrip, relay.conn.RoundTrip())
-		built.replyLatency = max(built.replyLatency, relay.getReplyLatency())
+	}
+	return sortRelays(holders, site, now)
+}
+
+// sortRelays puts responsive relays first, then those of the site's region, and then sorts by name. Without
+// a second path every entry thus uses the same relay, and a site gets one series of batches instead of two.
+func sortRelays(relays []*RelayConn, site *roster.Site, now time.Duration) []*RelayConn {
+	rank := func(relay *RelayConn) (rank int) {
+		if !relay.isResponsive(now) {
+			rank += 2
+		}
+		if relay.Region != site.Region {
+			rank++
+		}
+		return rank
+	}
+	slices.SortFunc(relays, func(a, b *RelayConn) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.Name, b.Name)) })
+	return relays
+}
+
+func (r *router) getRoutes(sites *roster.Roster, now time.Duration) *routes {
+	for _, relay := range r.relays {
+		if isResponsive := relay.isResponsive(now); isResponsive != relay.wasResponsive {
+			relay.wasResponsive, r.isStale = isResponsive, true
+		}
+	}
+	if r.isStale || r.routes == nil || r.routes.roster != sites {
+		r.routes, r.isStale = r.buildRoutes(sites, now), false
+	}
+	return r.routes
+}
+
+func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
+	built := &routes{roster: sites, paths: make([][]path, len(sites.Sites))}
+	paths := make([]path, pathCount*len(sites.Sites))
+	var relays []*RelayConn
+	for index, site := range sites.Sites {
+		// A site without a stream is planned too: the relay reports its bound, and asks it if it attaches.
+		if relays = sortRelays(append(relays[:0], r.getStreams(site.Name).relays...), site, now); len(relays) == 0 {
+			relays = r.listHolders(site, now)
+		}
+		built.paths[index] = paths[pathCount*index:][:min(len(relays), pathCount):pathCount]
+		for slot := range built.paths[index] {
+			built.plans, built.paths[index][slot] = addToPlans(built.plans, relays[slot], wire.PlanSlot(slot), index, site)
+		}
 	}
 	return built
 }
 
-// sortRelays returns the responsive relays first, and then sorts by name. Every entry thus prefers
-// the same relay in a region, and a site receives its asks in one stream of batches instead of two.
-func (r *router) sortRelays(now time.Duration) (relays []*relayConn, responsiveCount int) {
-	var unresponsive []*relayConn
-	for _, relay := range slices.SortedFunc(maps.Keys(r.relays), func(a, b *relayConn) int { return cmp.Compare(a.peer.Name, b.peer.Name) }) {
-		if relay.isUnresponsive(now) {
-			unresponsive = append(unresponsive, relay)
-		} else {
-			relays = append(relays, relay)
-		}
+// addToPlans adds a site to the plan of relay and slot, which it appends if there is none.
+func addToPlans(plans []*plan, relay *RelayConn, slot wire.PlanSlot, siteIndex int, site *roster.Site) ([]*plan, path) {
+	// The sites of a region tend to be adjacent, so the search starts at the end.
+	planIndex := len(plans) - 1
+	for planIndex >= 0 && (plans[planIndex].relay != relay || plans[planIndex].slot != slot) {
+		planIndex--
 	}
-	return append(relays, unresponsive...), len(relays)
-}
-
-func hasRequestTo(requests []request, relay *relayConn) bool {
-	return slices.ContainsFunc(requests, func(candidate request) bool { return candidate.relay == relay })
-}
-
-// addTarget adds site to the request of relay.
-func addTarget(requests []request, relay *relayConn, siteIndex int, site *roster.Site) []request {
-	index := len(requests) - 1
-	for index >= 0 && requests[index].relay != relay {
-		index--
+	if planIndex < 0 {
+		planIndex, plans = len(plans), append(plans, &plan{relay: relay, slot: slot})
 	}
-	if index < 0 {
-		index, requests = len(requests), append(requests, request{relay: relay})
-	}
-	target := wire.Target{Index: uint64(siteIndex), Incarnation: site.Incarnation, Name: []byte(site.Name)}
-	requests[index].targets = wire.AppendTarget(requests[index].targets, target)
-	return requests
+	return plans, path{planIndex, plans[planIndex].addSite(siteIndex, site)}
 }

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/client"
@@ -8,16 +9,26 @@ import (
 
 // GetStatus returns this coordinator's view of the network.
 func (e *Entry) GetStatus() client.NetworkStatus {
-	current := e.router.getRoutes(e.mirror.GetRoster(), e.readClock())
-	status := client.NetworkStatus{Sites: make([]client.SiteStatus, len(current.roster.Sites))}
-	for index, site := range current.roster.Sites {
-		status.Sites[index] = client.SiteStatus{
-			Name: site.Name, Region: site.Region, EvidenceVersion: site.EvidenceVersion,
-			ImportedAt: time.Unix(site.ImportedAt, 0).UTC(), Online: len(current.candidates[index]) > 0, Paused: site.IsPaused,
-			Late: current.isSilent[index], PatientBound: int(site.PatientBound),
+	current := e.Mirror.GetRoster()
+	status := client.NetworkStatus{Sites: make([]client.SiteStatus, len(current.Sites))}
+	isReachable := map[string]bool{}
+	e.runLocked(func(time.Duration) {
+		for index, site := range current.Sites {
+			relays := e.machine.getStreams(site.Name).relays
+			isTimely := slices.ContainsFunc(relays, func(relay *RelayConn) bool {
+				return !slices.Contains(relay.presence.LateSites, site.Name) && relay.Region == site.Region
+			})
+			isLate := !isTimely && slices.ContainsFunc(relays, func(relay *RelayConn) bool { return slices.Contains(relay.presence.LateSites, site.Name) })
+			status.Sites[index] = client.SiteStatus{
+				Name: site.Name, Region: site.Region, EvidenceVersion: site.EvidenceVersion, ImportedAt: time.Unix(site.ImportedAt, 0).UTC(),
+				Online: len(relays) > 0, Paused: site.IsPaused, Late: isLate, PatientBound: int(site.PatientBound),
+			}
 		}
-	}
-	for _, group := range current.roster.DuplicateGroups {
+		for _, relay := range e.machine.relays {
+			isReachable[relay.Name] = relay.isReachable()
+		}
+	})
+	for _, group := range current.DuplicateGroups {
 		for _, index := range group {
 			for _, other := range group {
 				if other != index {
@@ -26,11 +37,11 @@ func (e *Entry) GetStatus() client.NetworkStatus {
 			}
 		}
 	}
-	for _, peer := range e.peers {
-		status.Coordinators = append(status.Coordinators, client.NodeStatus{Name: peer.Name, Region: peer.Region, Reachable: e.links[peer.Name].Conn() != nil})
+	for _, peer := range e.Peers {
+		status.Coordinators = append(status.Coordinators, client.NodeStatus{Name: peer.Name, Region: peer.Region, Reachable: isReachable[peer.Name]})
 	}
-	for _, store := range e.store.GetNodeStatus() {
-		status.Stores = append(status.Stores, client.NodeStatus{Name: store.Name, Region: e.storeRegions[store.Name], Reachable: store.IsReachable})
+	for _, store := range e.Store.GetNodeStatus() {
+		status.Stores = append(status.Stores, client.NodeStatus{Name: store.Name, Region: e.StoreRegions[store.Name], Reachable: store.IsReachable})
 	}
 	return status
 }

@@ -1,10 +1,13 @@
-// Package relay is the regional half of a coordinator. It holds the streams of
-// its sites, asks them on behalf of entry coordinators, and asks late ones again.
+// Package relay is the regional half of a coordinator. It holds the streams of its sites, and reports each
+// site's reply or status to the entries. Machine is the logic; Relay connects it to sockets, a timer and the store.
 package relay
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,122 +15,166 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
-// Relay serves the connections that sites and entry coordinators open.
+// Options holds a relay's dependencies.
+type Options struct {
+	Store      kv.Client
+	Definition *profile.Definition
+	// HeldRegions are those whose catalogs the relay holds.
+	HeldRegions []string
+	Tuning      config.RelayTuning
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+// Relay serves the connections that sites and entries open.
 type Relay struct {
-	store            kv.Client
+	Options
 	definitionDigest string
-	askCount         prometheus.Counter
-	repeatedAskCount prometheus.Counter
-	logger           *slog.Logger
-	// unrequestedReplyLog keeps a faulty site from flooding the log.
-	unrequestedReplyLog   rate.Sometimes
-	unrequestedReplyCount *prometheus.CounterVec
+	holder           *coverage.Holder
+	startedAt        time.Time
 
 	mutex   sync.Mutex
-	streams map[string]*stream
-	entries map[*transport.Conn]struct{}
-	// roster is the last one passed to FenceStreams, and nil before that.
+	machine *Machine
+	// timer runs machine.Tick at timerAt.
+	timer   *time.Timer
+	timerAt time.Duration
+	// attached holds the connections that have a stream.
+	attached map[*siteConn]struct{}
+	// roster is the last one passed to SetRoster, and nil before that.
 	roster *roster.Roster
-	// scatters is indexed by the ask id modulo its length.
-	scatters     []*scatter
-	lastAskID    uint64
-	replyCount   uint64
-	replyLatency gather.LatencyEstimate
-	rounds       rounds
-	// siteRoundTrip is the value in the presence, which updateSiteRoundTrip computed at siteRoundTripAt.
-	siteRoundTrip   time.Duration
-	siteRoundTripAt time.Time
-	// saturatedAt is when detectSaturation last found a high rate, or zero after expireSaturation.
-	saturatedAt     time.Time
-	saturationLimit *rate.Limiter
 }
 
-// stream is a site's connection. Relay.mutex guards it.
-type stream struct {
-	conn        *transport.Conn
-	name        string
-	isAttached  bool
-	incarnation uint64
-	repeats     gather.RepeatBudget
-	// lastRepliedID is the newest scatter to which the site has replied.
-	lastRepliedID uint64
-	// unansweredSince is the time of the oldest ask that no reply has followed. It is zero if there is none, or no scatter is open.
-	unansweredSince time.Time
-	isSilent        bool
-	// minRoundTrip is the shortest that was observed, which load does not raise. It is 0 before the first.
-	minRoundTrip time.Duration
-}
-
-// New returns a relay that attaches only the sites with definitionDigest.
-func New(store kv.Client, definitionDigest string, logger *slog.Logger, registry prometheus.Registerer) *Relay {
-	metrics := promauto.With(registry)
+// New returns a relay. The caller must call Run.
+func New(options Options) *Relay {
 	r := &Relay{
-		store: store, definitionDigest: definitionDigest, logger: logger, unrequestedReplyLog: rate.Sometimes{Interval: 10 * time.Second},
-		streams: map[string]*stream{}, entries: map[*transport.Conn]struct{}{}, scatters: make([]*scatter, maxScatterCount),
-		saturationLimit: rate.NewLimiter(saturationRate, saturationBurst),
-		askCount: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "oncopool_site_asks_total", Help: "Requests sent to sites, repeated ones included.",
-		}),
-		unrequestedReplyCount: metrics.NewCounterVec(prometheus.CounterOpts{
-			Name: "oncopool_unrequested_replies_total", Help: "Replies to an ask that went to other sites only, which were excluded.",
-		}, []string{"site"}),
-		repeatedAskCount: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "oncopool_site_repeated_asks_total", Help: "Requests sent again to a late site.",
-		}),
+		Options: options, definitionDigest: options.Definition.Digest(), holder: coverage.NewHolder(options.Store, options.Definition, options.Logger),
+		startedAt: time.Now(), timerAt: Never, attached: map[*siteConn]struct{}{},
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "oncopool_attached_sites", Help: "Sites with a stream to this coordinator."}, func() float64 {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		return float64(len(r.streams))
+	r.machine = NewMachine(Settings{
+		Definition: wire.NewDefinitionID(r.definitionDigest), MinRoundInterval: options.Tuning.GetMinRoundInterval(), SecondPathRate: options.Tuning.GetSecondPathRate(),
 	})
+	r.timer = time.AfterFunc(Never, func() {
+		now := r.lock()
+		defer r.unlock()
+		r.timerAt = Never
+		r.machine.Tick(now)
+	})
+	r.registerMetrics()
 	return r
 }
 
-// AcceptEntry returns the handler of a connection from an entry coordinator.
-func (r *Relay) AcceptEntry(conn *transport.Conn) transport.Handler {
+// lock returns the machine's time, which is positive and never decreases.
+func (r *Relay) lock() time.Duration {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.entries[conn] = struct{}{}
-	sendPresence(conn, r.encodePresence())
-	var request wire.Gather
-	return transport.Handler{
-		OnMessage: func(kind transport.Kind, payload []byte) error {
-			if kind != wire.KindGather {
-				return fmt.Errorf("unexpected message of kind %d from a coordinator", kind)
-			}
-			if err := wire.ParseGather(payload, &request); err != nil {
-				return fmt.Errorf("gather request: %w", err)
-			}
-			r.startScatter(conn, &request, time.Now())
-			return nil
-		},
-		OnClose: func(error) {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			delete(r.entries, conn)
-		},
-	}
+	return time.Since(r.startedAt) + 1
 }
 
-// FenceStreams closes the stream of each site that has left or was started again elsewhere.
-func (r *Relay) FenceStreams(current *roster.Roster) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.roster = current
-	for name, attached := range r.streams {
-		if err := r.checkIncarnation(name, attached.incarnation); err != nil {
-			attached.conn.Close(err)
+func (r *Relay) unlock() {
+	if wakeAt := r.machine.GetWakeTime(); wakeAt < r.timerAt {
+		r.timerAt = wakeAt
+		r.timer.Reset(wakeAt - time.Since(r.startedAt) - 1)
+	}
+	r.mutex.Unlock()
+}
+
+func (r *Relay) registerMetrics() {
+	factory := promauto.With(r.Metrics)
+	readLocked := func(read func() uint64) func() float64 {
+		return func() float64 {
+			r.lock()
+			defer r.unlock()
+			return float64(read())
 		}
 	}
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "oncopool_site_asks_total", Help: "Requests sent to sites, retransmissions included."},
+		readLocked(func() uint64 { return r.machine.RequestCount }))
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "oncopool_site_repeated_asks_total", Help: "Requests sent again to a late site."},
+		readLocked(func() uint64 { return r.machine.RetransmissionCount }))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "oncopool_attached_sites", Help: "Sites with a stream to this coordinator."},
+		readLocked(func() uint64 { return uint64(len(r.attached)) }))
+	unrequestedCount := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "oncopool_unrequested_replies_total", Help: "Replies to a request that the site was not sent, which were excluded.",
+	}, []string{"site"})
+	log := rate.Sometimes{Interval: 10 * time.Second}
+	r.machine.OnUnrequestedReply = func(siteName string) {
+		unrequestedCount.WithLabelValues(siteName).Inc()
+		log.Do(func() { r.Logger.Warn("reply to an unknown request was excluded", "site", siteName) })
+	}
 }
 
+// Run passes the liveness of the streams to the machine until ctx is done.
+func (r *Relay) Run(ctx context.Context) {
+	transport.PollLiveness(ctx, func() {
+		now := r.lock()
+		defer r.unlock()
+		for site := range r.attached {
+			r.machine.SetLiveness(site.stream, site.conn.CheckLiveness(), now)
+		}
+		r.machine.UpdatePresence(now)
+	})
+}
+
+// AcceptEntry returns the handler of a connection from an entry.
+func (r *Relay) AcceptEntry(conn *transport.Conn) transport.Handler {
+	r.lock()
+	defer r.unlock()
+	entry := r.machine.AddEntry(conn)
+	return transport.Handler{
+		OnMessage: func(kind transport.Kind, payload []byte) error {
+			now := r.lock()
+			defer r.unlock()
+			return r.machine.ReceiveFromEntry(entry, kind, payload, now)
+		},
+		OnCall: func(call transport.Call, payload []byte) {
+			var gene string
+			if call.Kind != wire.KindFindGene || wire.Unmarshal(payload, &gene) != nil {
+				call.Fail(fmt.Errorf("unknown or malformed call of kind %d", call.Kind))
+				return
+			}
+			var result wire.GeneResult
+			result.IsFound, result.IsComplete = r.holder.FindGene(gene)
+			call.Respond(wire.Marshal(result))
+		},
+		OnClose: func(error) {
+			r.lock()
+			defer r.unlock()
+			r.machine.RemoveEntry(entry)
+		},
+	}
+}
+
+// SetRoster closes the stream of each site that has left or was started
+// again elsewhere, and loads the catalogs of the held regions until ctx is done.
+func (r *Relay) SetRoster(ctx context.Context, current *roster.Roster) {
+	r.lock()
+	defer r.unlock()
+	r.roster = current
+	for site := range r.attached {
+		if err := r.checkIncarnation(site.conn.Peer().Name, site.stream.incarnation); err != nil {
+			site.conn.Close(err)
+		}
+	}
+	held := slices.DeleteFunc(slices.Clone(current.Sites), func(site *roster.Site) bool { return !slices.Contains(r.HeldRegions, site.Region) })
+	r.holder.SetSites(ctx, held, func() {
+		r.lock()
+		defer r.unlock()
+		r.machine.SetCatalogs(r.holder.ListCatalogs())
+	})
+}
+
+// HasCatalogs reports whether the relay has read every catalog that it holds.
+func (r *Relay) HasCatalogs() bool { return r.holder.IsComplete() }
+
+// checkIncarnation requires r.mutex.
 func (r *Relay) checkIncarnation(siteName string, incarnation uint64) error {
 	if r.roster == nil {
 		return nil
@@ -138,36 +185,18 @@ func (r *Relay) checkIncarnation(siteName string, incarnation uint64) error {
 	return nil
 }
 
-func (r *Relay) addStream(added *stream, incarnation uint64) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	// A connection that closes after this check is removed by its OnClose.
-	if err := added.conn.Err(); err != nil {
+func (r *Relay) addStream(site *siteConn, incarnation uint64) error {
+	now := r.lock()
+	defer r.unlock()
+	name := site.conn.Peer().Name
+	// A connection that closes after this check is removed by its OnClose. The roster may have changed since the caller read the registration.
+	if err := cmp.Or(site.conn.Err(), r.checkIncarnation(name, incarnation)); err != nil {
 		return err
 	}
-	name := added.name
-	// The roster may have changed since the caller read the registration.
-	if err := r.checkIncarnation(name, incarnation); err != nil {
-		return err
+	stream, err := r.machine.Attach(name, incarnation, site.conn, now)
+	if err == nil {
+		site.stream, r.attached[site] = stream, struct{}{}
+		r.machine.SetLiveness(stream, transport.Liveness{RoundTrip: site.conn.RoundTrip()}, now)
 	}
-	if old := r.streams[name]; old != nil && old != added {
-		if old.incarnation > incarnation {
-			return fmt.Errorf("incarnation %d of site %s is already attached", old.incarnation, name)
-		}
-		old.isAttached = false
-		old.conn.Close(fmt.Errorf("site %s opened a newer stream", name))
-	}
-	added.isAttached, added.incarnation, r.streams[name] = true, incarnation, added
-	r.broadcastPresence()
-	return nil
-}
-
-func (r *Relay) removeStream(removed *stream) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if removed.isAttached {
-		removed.isAttached = false
-		delete(r.streams, removed.name)
-		r.broadcastPresence()
-	}
+	return err
 }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -9,112 +11,185 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-const (
-	// busyScatterCount is the number of new scatters in a round from which the replies, too, wait for the next round.
-	busyScatterCount = 32
-	// earlyRepeatCount is how many repeats may come before their delay, if the site has skipped the ask.
-	earlyRepeatCount = 2
-)
+// intervalPerQueueingDelay is the ratio of the round interval to the queueing delay of a
+// round's replies. A write costs far more than a request, so slow receivers get larger batches.
+const intervalPerQueueingDelay = 4
 
-// rounds schedules the relay's writes. One round sends every new ask, every repeat and, on a busy
-// relay, every reply, so that each peer gets one write and a query waits for one schedule, not three.
-// Relay.mutex guards it.
+// rounds paces the writes to the sites. A round sends all new requests and retransmissions, so that each site gets one write.
 type rounds struct {
-	// lastAskedID is the newest scatter whose first asks have been sent.
-	lastAskedID uint64
-	// open holds the scatters that the next round visits, oldest first.
-	open   []*scatter
-	isBusy bool
-	pacer  transport.Pacer
-	timer  *time.Timer
-	// allowedAt is the earliest time of the next round, and dueAt its scheduled time, or zero.
-	allowedAt, dueAt time.Time
+	pacer transport.Pacer
+	// nextRoundAt is the earliest time of the next round.
+	nextRoundAt   time.Duration
+	roundInterval time.Duration
+	// queueingDelay follows the median over the sites, so that a few slow ones do not move it.
+	queueingDelay time.Duration
+	wakeAt        time.Duration
+	// resumedAt is the end of the last stall of this process, during which it read no reply.
+	resumedAt time.Duration
+	// spareCredit is a token bucket of gathers, last refilled at refilledAt.
+	spareCredit float64
+	refilledAt  time.Duration
 }
 
-// scheduleRound makes a round run at dueAt, or as soon after it as the pacing allows.
-func (r *Relay) scheduleRound(now, dueAt time.Time) {
-	schedule := &r.rounds
-	if dueAt.Before(schedule.allowedAt) {
-		dueAt = schedule.allowedAt
+func (m *Machine) recordQueueingDelay(delay time.Duration) {
+	m.queueingDelay += time.Duration(cmp.Compare(delay, m.queueingDelay)) * max(m.queueingDelay/32, 50*time.Microsecond)
+	m.queueingDelay = min(m.queueingDelay, wire.MaxRoundInterval/intervalPerQueueingDelay)
+	m.roundInterval = max((intervalPerQueueingDelay * m.queueingDelay).Round(time.Millisecond), m.MinRoundInterval)
+}
+
+// spendSpareCredit counts a gather, and reports whether the relay has spare credit.
+// A sustained excess keeps the bucket in debt, so that the second path stays off.
+func (m *Machine) spendSpareCredit(now time.Duration) bool {
+	limit := m.SecondPathRate / 2
+	m.spareCredit = max(min(m.spareCredit+m.SecondPathRate*(now-m.refilledAt).Seconds(), limit)-1, -limit)
+	m.refilledAt = now
+	return m.spareCredit >= 1
+}
+
+// GetWakeTime returns when Tick is due, or Never.
+func (m *Machine) GetWakeTime() time.Duration { return m.wakeAt }
+
+// activate makes the next round visit s.
+func (m *Machine) activate(s *scatter, now time.Duration) {
+	if !s.isActive {
+		s.isActive, s.checkAt, m.active = true, s.deadline, append(m.active, s)
 	}
-	if !schedule.dueAt.IsZero() && !dueAt.Before(schedule.dueAt) {
+	s.sendAt, m.wakeAt = now, min(m.wakeAt, max(now, m.nextRoundAt))
+}
+
+// Tick runs the timers that are due, and a round if one is allowed.
+func (m *Machine) Tick(now time.Duration) {
+	if now-m.wakeAt > gather.MinSiteTimeout/4 {
+		m.resumedAt = now
+	}
+	isRound, previousCount := now >= m.nextRoundAt, m.RequestCount
+	sendAt, checkAt := Never, Never
+	m.active = slices.DeleteFunc(m.active, func(s *scatter) bool {
+		if s.pendingCount > 0 && (now >= s.checkAt || isRound && now >= s.sendAt) {
+			m.advanceScatter(s, isRound, now)
+		}
+		if s.pendingCount == 0 {
+			m.free = append(m.free, s)
+		}
+		if s.isActive = s.pendingCount > 0 && (s.awaitedCount > 0 || s.mode == wire.ModeWait); s.isActive {
+			sendAt, checkAt = min(sendAt, s.sendAt), min(checkAt, s.checkAt)
+		}
+		return !s.isActive
+	})
+	if m.RequestCount > previousCount {
+		m.nextRoundAt = m.pacer.RecordWrite(wire.NewPacing(m.roundInterval), now)
+	}
+	m.wakeAt = min(checkAt, max(sendAt, m.nextRoundAt))
+}
+
+func (m *Machine) advanceScatter(s *scatter, isRound bool, now time.Duration) {
+	if isRound && s.sentAt == 0 {
+		s.sentAt = now
+	}
+	s.sendAt, s.checkAt = Never, s.deadline
+	for position := range s.states {
+		switch state := &s.states[position]; {
+		case isFinal(state.status):
+		case now >= s.deadline:
+			s.setStatus(state, m.getFinalStatus(s, position, now))
+		default:
+			m.advanceTarget(s, position, isRound, now)
+		}
+	}
+	// A timer means that a site is overdue, and the other path may have its reply.
+	if now > s.sentAt || s.awaitedCount == 0 {
+		m.respond(s, now)
+	}
+	if now >= s.deadline {
+		m.closeScatter(s)
+	}
+}
+
+// advanceTarget sends a site its request if that is due, updates its status, and lowers the timers of s.
+func (m *Machine) advanceTarget(s *scatter, position int, isRound bool, now time.Duration) {
+	state, stream := &s.states[position], s.targets[position].findStream()
+	if stream == nil {
+		s.setStatus(state, wire.ItemOffline)
 		return
 	}
-	schedule.dueAt = dueAt
-	if schedule.timer == nil {
-		schedule.timer = time.AfterFunc(dueAt.Sub(now), r.runRound)
+	if state.stream != stream {
+		state.stream, state.requestCount, state.firstRequestID, state.firstSentAt = stream, 0, 0, 0
+	}
+	timeout := stream.latency.GetTimeout()
+	if isRound && now >= state.getSendTime(timeout) {
+		m.sendRequest(s, state, now)
+	}
+	if sendAt := state.getSendTime(timeout); sendAt <= now && isRound { // no credit
+		s.sendAt = min(s.sendAt, now+m.roundInterval)
 	} else {
-		schedule.timer.Reset(dueAt.Sub(now))
+		s.sendAt = min(s.sendAt, sendAt)
+	}
+
+	switch lateAt := cmp.Or(s.sentAt, now) + min(timeout, gather.MaxAwaitedLatency) + gather.RetransmissionGrace; {
+	case state.status == wire.ItemOffline, state.status == wire.ItemNone && stream.suspectedSince != 0 && now == s.sentAt:
+		s.setStatus(state, wire.ItemSuspected)
+	case state.status != wire.ItemNone:
+	case now < lateAt:
+		s.checkAt = min(s.checkAt, lateAt)
+	default:
+		s.setStatus(state, wire.ItemLate)
+		if stream.acknowledgedID < state.firstRequestID {
+			stream.suspectedSince = cmp.Or(stream.suspectedSince, now)
+		}
 	}
 }
 
-func (r *Relay) runRound() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	schedule, now := &r.rounds, time.Now()
-	schedule.dueAt = time.Time{}
-	var newCount, askCount, repeatedAskCount int
-	var nextDueAt time.Time
-	schedule.open = slices.DeleteFunc(schedule.open, func(s *scatter) bool {
-		switch {
-		case len(s.pending) == 0 || !now.Before(s.deadline):
-			s.forwardReplies()
-			r.scatters[s.id%maxScatterCount] = nil
-			freeScatters.Put(s)
-			return true
-		case s.precedingID == 0:
-			schedule.lastAskedID = s.id
-			newCount++
-			askCount += r.askPending(s, now)
-		case !now.Before(s.repeatAt) || s.repeatCount < earlyRepeatCount && s.isSkipped():
-			s.forwardReplies()
-			s.repeatCount++
-			repeatedAskCount += r.askPending(s, now)
-		case s.repeatCount > 0:
-			s.forwardReplies()
-		}
-		if nextDueAt.IsZero() || s.repeatAt.Before(nextDueAt) {
-			nextDueAt = s.repeatAt
-		}
-		return false
-	})
-	r.updateSilentSites(now)
-	r.updateSiteRoundTrip(now)
-	r.askCount.Add(float64(askCount + repeatedAskCount))
-	r.repeatedAskCount.Add(float64(repeatedAskCount))
-	schedule.isBusy = newCount >= busyScatterCount
-	pacing := wire.RoundPacing
-	if schedule.isBusy {
-		pacing, nextDueAt = wire.BusyRoundPacing, now
+// isQueued reports whether the request waits behind others, at the relay or at the site.
+func (t *targetState) isQueued(s *scatter) bool {
+	return t.stream.hasBacklog(s.startedAt) && (t.firstRequestID == 0 || t.stream.acknowledgedID < t.firstRequestID)
+}
+
+// getSendTime returns when the next request is due. The interval doubles from the third request on.
+func (t *targetState) getSendTime(timeout time.Duration) time.Duration {
+	if t.requestCount == 0 {
+		return 0
 	}
-	if askCount+repeatedAskCount > 0 {
-		schedule.allowedAt = schedule.pacer.RecordWrite(pacing, now)
+	return t.lastSentAt + max(timeout, gather.RetransmissionGrace)<<min(max(t.requestCount-2, 0), 3)
+}
+
+// sendRequest leaves a request due if the site has no credit. It counts
+// one that the retry budget prevents, so that the next attempt waits too.
+func (m *Machine) sendRequest(s *scatter, state *targetState, now time.Duration) {
+	stream, isRetransmission := state.stream, state.requestCount > 0
+	if !stream.checkCredit(s.deadline, now) {
+		return
 	}
-	if !nextDueAt.IsZero() {
-		r.scheduleRound(now, nextDueAt)
+	state.requestCount++
+	if state.lastSentAt = now; isRetransmission && (state.isQueued(s) || !stream.retryBudget.TrySpend()) {
+		return
+	}
+	requestID := stream.recordRequest(s.id, now)
+	m.message = append(binary.AppendUvarint(m.message[:0], requestID), s.body...)
+	wire.SendOrClose(stream.sender, wire.KindRequest, m.message)
+	if m.RequestCount++; isRetransmission {
+		m.RetransmissionCount++
+	} else {
+		state.firstRequestID, state.firstSentAt = requestID, now
 	}
 }
 
-// askPending asks the sites that have not replied, and returns how many asks it sent.
-func (r *Relay) askPending(s *scatter, now time.Time) (askCount int) {
-	for index := range s.pending {
-		if r.askSite(s, &s.pending[index], s.precedingID != 0, now) {
-			askCount++
-		}
+// getFinalStatus returns ItemTimeout only if neither load nor lack of time explains the missing reply.
+func (m *Machine) getFinalStatus(s *scatter, position int, now time.Duration) wire.ItemKind {
+	state, stream := &s.states[position], s.targets[position].findStream()
+	hasHadTime := func(since time.Duration) bool {
+		return since != 0 && now-max(since, m.resumedAt) >= gather.MinSiteTimeout
 	}
-	// The latency counts from the start of a scatter, and so does the delay of its first repeat.
-	waitStartedAt := now
-	if s.precedingID == 0 {
-		waitStartedAt = s.startedAt
+	switch {
+	case stream == nil && state.stream != nil && state.stream.isSilent:
+		return wire.ItemTimeout
+	case stream == nil:
+		return wire.ItemOffline
+	case hasHadTime(stream.unansweredSince):
+		return wire.ItemTimeout
+	case state.stream == stream && state.isQueued(s):
+		return wire.ItemShed
+	case state.stream != stream || !hasHadTime(state.firstSentAt):
+		return wire.ItemExpired
 	}
-	s.precedingID = r.rounds.lastAskedID
-	if s.repeatAt = waitStartedAt.Add(gather.GetRepeatDelay(r.replyLatency.Get(), s.repeatCount)); s.repeatAt.After(s.deadline) {
-		s.repeatAt = s.deadline
-	}
-	return askCount
-}
-
-// isSkipped reports whether every pending site has replied to an ask that it received after this scatter's.
-func (s *scatter) isSkipped() bool {
-	return !slices.ContainsFunc(s.pending, func(pending target) bool { return !pending.isAsked || pending.stream.lastRepliedID <= s.precedingID })
+	return wire.ItemTimeout
 }

@@ -1,170 +1,197 @@
 package relay
 
 import (
+	"encoding/binary"
 	"slices"
-	"sync"
 	"time"
 
-	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/coordinator/coverage"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-const (
-	// maxScatterCount bounds the gathers that one relay starts while an earlier one is still open.
-	maxScatterCount = 1 << 15
-	// latencySampleInterval is the number of replies per reading of the clock.
-	latencySampleInterval = 4
-	// maxPromptLatency is the reply latency up to which the first response may wait for the first repeat.
-	// Above it, one late site would delay the response so long that the entry takes it for congestion.
-	maxPromptLatency = 125 * time.Millisecond
-)
-
-// scatter is one entry's request to some of the relay's sites. Relay.mutex guards it.
+// scatter is the state of one wire.Gather.
 type scatter struct {
-	id uint64
-	// pending is the start of targets. The sites that have replied follow it.
-	targets, pending []target
-	// message is the KindReplies payload under construction.
-	message     []byte
-	prefixBytes int
-	// hasUnforwarded is set while message has replies, or the entry has had no response yet.
-	hasUnforwarded bool
-	// earlyForwardCount is the length of pending at which a relay that is not busy forwards before all have replied.
-	earlyForwardCount int
-	// precedingID is the id of the newest scatter whose first asks went out no later than this one's latest. It is 0 before those.
-	precedingID uint64
-	repeatCount int
-	entry       *transport.Conn
-	encodedAsk  []byte
-	startedAt   time.Time
-	repeatAt    time.Time
-	deadline    time.Time
+	id                    uint64
+	entry                 *EntryConn
+	queryID, requestIndex uint64
+	mode                  wire.GatherMode
+	body                  []byte
+	targets               []target
+	// states follows targets. awaitedCount counts those with ItemNone, and pendingCount those without a final status.
+	states                     []targetState
+	awaitedCount, pendingCount int
+
+	tokens evidence.TokenPair
+	// lookup is nil until a bound is needed.
+	lookup *coverage.Lookup
+	// items are those of the next response.
+	items []byte
+
+	startedAt, deadline time.Duration
+	// sentAt is the time of the first requests, or 0 before them.
+	sentAt time.Duration
+	// isActive is set while the scatter is in Machine.active. It then needs a round at sendAt, and a Tick at checkAt.
+	isActive        bool
+	sendAt, checkAt time.Duration
 }
 
-type target struct {
-	// Once isAsked is set, stream is the only one whose reply counts for the target.
-	stream      *stream
-	isAsked     bool
-	index       uint64
-	incarnation uint64
-	name        string
+type targetState struct {
+	// status is the site's, and reportedStatus the last one that the entry was sent.
+	status, reportedStatus wire.ItemKind
+	// reportedBound is the kind of the last bound that the entry was sent. It is ItemBound too if the site needs none.
+	reportedBound wire.ItemKind
+	// stream has had requestCount requests, the first with firstRequestID at firstSentAt. Only its reply counts.
+	stream                  *Stream
+	requestCount            int
+	firstRequestID          uint64
+	firstSentAt, lastSentAt time.Duration
 }
 
-// freeScatters keeps finished scatters for the sake of their buffers.
-var freeScatters = sync.Pool{New: func() any { return new(scatter) }}
+func isFinal(status wire.ItemKind) bool {
+	return status == wire.ItemReply || status == wire.ItemTimeout || status == wire.ItemShed || status == wire.ItemExpired
+}
 
-func (r *Relay) startScatter(entry *transport.Conn, request *wire.Gather, now time.Time) {
-	s := freeScatters.Get().(*scatter)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.replyLatency.Get() == 0 {
-		// A stream may attach before its first round trip is measured.
-		for _, attached := range r.streams {
-			r.replyLatency.Initialize(attached.conn.RoundTrip())
-		}
+// setStatus changes a status that is not final to one other than ItemNone.
+func (s *scatter) setStatus(state *targetState, status wire.ItemKind) {
+	if state.status == wire.ItemNone {
+		s.awaitedCount--
 	}
-	s.message = wire.AppendRepliesPrefix(s.message[:0], request.Request.ID, r.replyLatency.Get())
-	r.lastAskID++
-	r.detectSaturation(now)
-	if r.scatters[r.lastAskID%maxScatterCount] != nil {
-		_ = entry.Send(wire.KindOverloaded, s.message)
+	if state.status = status; isFinal(status) {
+		s.pendingCount--
+	}
+}
+
+func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, now time.Duration) {
+	m.closeExpired(now)
+	hasSpareCredit := gather.Slot == wire.SlotSingleUse || m.spendSpareCredit(now)
+	if gather.Slot == wire.SlotSecondPath && !hasSpareCredit || m.scatters[(m.lastID+1)%maxScatterCount] != nil {
+		m.sendResponse(&scatter{entry: source, queryID: gather.QueryID, requestIndex: gather.RequestIndex, startedAt: now}, now)
 		return
 	}
-	id := r.lastAskID
-	request.Request.ID = id
+	var s *scatter
+	if last := len(m.free) - 1; last >= 0 {
+		s, m.free = m.free[last], m.free[:last]
+	} else {
+		s = new(scatter)
+	}
+	m.lastID++
+	targets := source.plans[gather.Slot]
 	*s = scatter{
-		id: id, entry: entry, encodedAsk: wire.AppendRequest(s.encodedAsk[:0], &request.Request), startedAt: now,
-		deadline: now.Add(request.Remaining), pending: s.targets[:0], message: s.message, prefixBytes: len(s.message),
-		hasUnforwarded: true,
+		id: m.lastID, entry: source, queryID: gather.QueryID, requestIndex: gather.RequestIndex, mode: gather.Mode, tokens: gather.Tokens,
+		body: append(s.body[:0], gather.Body...), items: s.items[:0], startedAt: now, deadline: now + gather.Remaining,
+		targets: targets, states: append(s.states[:0], make([]targetState, len(targets))...), awaitedCount: len(targets), pendingCount: len(targets),
 	}
-	for _, requested := range request.Targets {
-		added := target{index: requested.Index, incarnation: requested.Incarnation, stream: r.streams[string(requested.Name)]}
-		if added.stream == nil {
-			added.name = string(requested.Name)
-		} else {
-			added.name = added.stream.name
-		}
-		s.pending = append(s.pending, added)
-	}
-	s.targets = s.pending
-	if r.replyLatency.Get() > maxPromptLatency {
-		s.earlyForwardCount = len(s.targets) / 2
-	}
-	r.scatters[id%maxScatterCount] = s
-	r.rounds.open = append(r.rounds.open, s)
-	r.scheduleRound(now, now)
-}
-
-// askSite asks the site's current stream, unless its process is older than the one in the entry's roster.
-func (r *Relay) askSite(s *scatter, pending *target, isRepeat bool, now time.Time) (isSent bool) {
-	attached := pending.stream
-	if attached == nil || !attached.isAttached {
-		attached = r.streams[pending.name]
-	}
-	if attached == nil || attached.incarnation < pending.incarnation || isRepeat && !attached.repeats.TrySpend() {
-		return false
-	}
-	pending.stream, pending.isAsked = attached, true
-	if attached.unansweredSince.IsZero() {
-		attached.unansweredSince = now
-	}
-	return attached.conn.Send(wire.KindRequest, s.encodedAsk) == nil
-}
-
-func (r *Relay) findScatter(id uint64) *scatter {
-	if s := r.scatters[id%maxScatterCount]; s != nil && s.id == id {
-		return s
-	}
-	return nil
-}
-
-// receiveReply adds a reply to its scatter. The site is the one in the certificate of the stream.
-func (r *Relay) receiveReply(source *stream, requestID uint64, reply []byte) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	source.repeats.RecordReply()
-	if source.unansweredSince = (time.Time{}); source.isSilent {
-		source.isSilent = false
-		r.broadcastPresence()
-	}
-	s := r.findScatter(requestID)
-	if s == nil || !source.isAttached {
+	m.scatters[s.id%maxScatterCount] = s
+	if s.mode == wire.ModeBounds || len(targets) == 0 {
+		m.appendStatuses(s)
+		m.sendResponse(s, now)
+		m.closeScatter(s)
 		return
 	}
-	index := 0
-	for index < len(s.pending) && (s.pending[index].stream != source || !s.pending[index].isAsked) {
-		index++
-	}
-	if index == len(s.pending) {
-		if !slices.ContainsFunc(s.targets, func(requested target) bool { return requested.name == source.name }) {
-			r.reportUnrequestedReply(source.name)
+	m.activate(s, now)
+}
+
+// closeExpired closes the scatters that were kept only to forward late replies.
+func (m *Machine) closeExpired(now time.Duration) {
+	for ; m.oldestID <= m.lastID; m.oldestID++ {
+		if s := m.findScatter(m.oldestID); s != nil {
+			if s.isActive || now < s.deadline {
+				return
+			}
+			m.closeScatter(s)
 		}
+	}
+}
+
+// closeScatter leaves an active scatter in m.active, from which the next Tick frees it.
+func (m *Machine) closeScatter(s *scatter) {
+	m.scatters[s.id%maxScatterCount], s.pendingCount = nil, 0
+	if !s.isActive {
+		m.free = append(m.free, s)
+	}
+}
+
+func (m *Machine) addReply(s *scatter, source *Stream, message []byte, now time.Duration) {
+	position := slices.IndexFunc(s.targets, func(candidate target) bool { return candidate.site == source.site })
+	state := &s.states[position]
+	if state.stream != source || isFinal(state.status) {
 		return
 	}
-	s.message = wire.AppendSiteReply(s.message, s.pending[index].index, reply)
-	last := len(s.pending) - 1
-	s.pending[index], s.pending[last] = s.pending[last], s.pending[index]
-	s.pending = s.pending[:last]
-	if r.replyCount++; r.replyCount%latencySampleInterval == 0 {
-		r.replyLatency.Record(time.Since(s.startedAt))
+	token, reply := wire.SplitToken(message)
+	if !s.tokens.IsComplete() && token != (evidence.Token{}) {
+		s.tokens.Add(position, token)
+		s.items = wire.AppendItem(s.items, position, wire.ItemToken, token[:])
 	}
-	source.lastRepliedID = max(source.lastRepliedID, requestID)
-	s.hasUnforwarded = true
-	if !r.rounds.isBusy && (len(s.pending) == 0 || len(s.pending) == s.earlyForwardCount || s.repeatCount > 0) {
-		s.forwardReplies()
+	s.items = wire.AppendItem(s.items, position, wire.ItemReply, reply)
+	s.setStatus(state, wire.ItemReply)
+	state.reportedStatus = wire.ItemReply
+	if len(reply) > 0 && (evidence.PeekState(reply) == evidence.Included || evidence.PeekState(reply) == evidence.Abstained) {
+		state.reportedBound = wire.ItemBound
+	}
+	if s.awaitedCount == 0 {
+		m.respond(s, now)
+	}
+	if s.pendingCount == 0 {
+		m.closeScatter(s)
 	}
 }
 
-// reportUnrequestedReply records that a site has replied to an ask that went to other sites only.
-func (r *Relay) reportUnrequestedReply(siteName string) {
-	r.unrequestedReplyCount.WithLabelValues(siteName).Inc()
-	r.unrequestedReplyLog.Do(func() { r.logger.Warn("reply to another site's ask was excluded", "site", siteName) })
+// respond sends the entry what it has not been sent yet.
+func (m *Machine) respond(s *scatter, now time.Duration) {
+	if m.appendStatuses(s); len(s.items) > 0 {
+		m.sendResponse(s, now)
+	}
 }
 
-// forwardReplies ignores a failure: the entry then asks the sites through another coordinator.
-func (s *scatter) forwardReplies() {
-	if s.hasUnforwarded {
-		_ = s.entry.Send(wire.KindReplies, s.message)
-		s.message, s.hasUnforwarded = s.message[:s.prefixBytes], false
+// appendStatuses adds the changed statuses to s.items, and the bound of each site that has a status but no packet.
+func (m *Machine) appendStatuses(s *scatter) {
+	for position := range s.states {
+		state := &s.states[position]
+		if state.status != state.reportedStatus {
+			s.items, state.reportedStatus = wire.AppendItem(s.items, position, state.status, nil), state.status
+		}
+		canImprove := state.reportedBound == wire.ItemNone || state.reportedBound == wire.ItemCoarseBound && s.tokens.IsComplete()
+		if canImprove && (state.status != wire.ItemNone || s.mode == wire.ModeBounds) {
+			m.appendBound(s, position)
+		}
 	}
+}
+
+// appendBound adds nothing unless the relay holds the catalog that is in the entry's roster.
+func (m *Machine) appendBound(s *scatter, position int) {
+	catalog := m.catalogs[s.targets[position].name]
+	if catalog == nil || catalog.Digest != s.targets[position].catalogDigest {
+		return
+	}
+	if s.lookup == nil {
+		request, _ := wire.ParseRequestBody(s.body)
+		requested, err := profile.ParseKey(string(request.ProfileKey))
+		if err != nil {
+			return
+		}
+		s.lookup = coverage.NewLookup(requested)
+	}
+	bound, isTight := catalog.GetBound(s.lookup, &s.tokens)
+	kind := wire.ItemCoarseBound
+	if isTight {
+		kind = wire.ItemBound
+	}
+	var encoded [binary.MaxVarintLen32]byte
+	s.items = wire.AppendItem(s.items, position, kind, binary.AppendUvarint(encoded[:0], uint64(bound)))
+	s.states[position].reportedBound = kind
+}
+
+func (m *Machine) sendResponse(s *scatter, now time.Duration) {
+	if entry := s.entry; entry.roundInterval != m.roundInterval {
+		entry.roundInterval = m.roundInterval
+		entry.sender.SetPacing(wire.NewPacing(m.roundInterval - m.MinRoundInterval))
+	}
+	m.message = wire.AppendResponse(m.message[:0], &wire.Response{
+		QueryID: s.queryID, RequestIndex: s.requestIndex, ScatterID: s.id, HasSpareCredit: m.spareCredit >= 1,
+		RoundInterval: m.roundInterval, Elapsed: now - s.startedAt, Items: s.items,
+	})
+	wire.SendOrClose(s.entry.sender, wire.KindResponse, m.message)
+	s.items = s.items[:0]
 }

@@ -17,26 +17,30 @@ const (
 	siteCallTimeout = 5 * time.Second
 	// maxConcurrentSiteCalls bounds the store calls of one stream.
 	maxConcurrentSiteCalls = 8
-	// maxReplyBytes is above the size of a packet with the most therapies. A longer reply
-	// is truncated, so that it fails validation at the entry without being relayed whole.
-	maxReplyBytes = 4096
-	// siteQueueLimit holds about the asks of one deadline at full capacity.
-	siteQueueLimit = 512 << 10
 )
+
+// siteConn is a connection from a site.
+type siteConn struct {
+	conn *transport.Conn
+	// stream is nil until the site has attached. Relay.mutex guards it.
+	stream *Stream
+}
 
 // AcceptSite returns the handler of a connection from a site. Its store calls end when ctx is done.
 func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.Handler {
-	conn.SetQueueLimit(siteQueueLimit)
-	opened := &stream{conn: conn, name: conn.Peer().Name}
+	opened := &siteConn{conn: conn}
 	callSlots := make(chan struct{}, maxConcurrentSiteCalls)
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
-			requestID, reply, err := wire.SplitReply(payload)
-			if kind != wire.KindReply || err != nil {
-				return fmt.Errorf("unexpected or malformed message of kind %d from a site", kind)
+			if kind == wire.KindGather {
+				return fmt.Errorf("site %s sent a gather, which only a coordinator may", conn.Peer().Name)
 			}
-			r.receiveReply(opened, requestID, reply[:min(len(reply), maxReplyBytes)])
-			return nil
+			now := r.lock()
+			defer r.unlock()
+			if opened.stream == nil {
+				return nil
+			}
+			return r.machine.ReceiveFromSite(opened.stream, kind, payload, now)
 		},
 		OnCall: func(call transport.Call, payload []byte) {
 			select {
@@ -57,11 +61,17 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 				call.Respond(wire.Marshal(result))
 			}(append([]byte(nil), payload...))
 		},
-		OnClose: func(error) { r.removeStream(opened) },
+		OnClose: func(error) {
+			now := r.lock()
+			defer r.unlock()
+			if delete(r.attached, opened); opened.stream != nil {
+				r.machine.Detach(opened.stream, now)
+			}
+		},
 	}
 }
 
-func (r *Relay) serveSiteCall(ctx context.Context, opened *stream, kind transport.Kind, payload []byte) (any, error) {
+func (r *Relay) serveSiteCall(ctx context.Context, opened *siteConn, kind transport.Kind, payload []byte) (any, error) {
 	site := opened.conn.Peer()
 	switch kind {
 	case wire.KindAttach:
@@ -78,15 +88,15 @@ func (r *Relay) serveSiteCall(ctx context.Context, opened *stream, kind transpor
 		if err := r.checkDefinition(request.DefinitionDigest); err != nil {
 			return nil, err
 		}
-		return roster.Register(ctx, r.store, site, &request)
+		return roster.Register(ctx, r.Store, site, &request)
 	case wire.KindUploadCatalog:
 		var part wire.CatalogPart
 		if err := wire.Unmarshal(payload, &part); err != nil {
 			return nil, err
 		}
-		return nil, roster.SaveCatalogPart(ctx, r.store, site.Name, &part)
+		return nil, roster.SaveCatalogPart(ctx, r.Store, site.Name, &part)
 	case wire.KindReadRegistration:
-		return roster.ReadRegistration(ctx, r.store, site.Name)
+		return roster.ReadRegistration(ctx, r.Store, site.Name)
 	case wire.KindReadRegister, wire.KindSwapRegister:
 		// A RegisterName decodes as a SwapRequest without version and data.
 		var request wire.SwapRequest
@@ -105,11 +115,11 @@ func (r *Relay) checkDefinition(digest string) error {
 	return nil
 }
 
-func (r *Relay) attachSite(ctx context.Context, opened *stream, request *wire.AttachRequest) (wire.Registration, error) {
+func (r *Relay) attachSite(ctx context.Context, opened *siteConn, request *wire.AttachRequest) (wire.Registration, error) {
 	if err := r.checkDefinition(request.DefinitionDigest); err != nil {
 		return wire.Registration{}, err
 	}
-	registration, err := roster.ReadRegistration(ctx, r.store, opened.name)
+	registration, err := roster.ReadRegistration(ctx, r.Store, opened.conn.Peer().Name)
 	switch {
 	case err != nil:
 	case registration.EvidenceVersion == 0 || registration.HasLeft:
@@ -119,7 +129,7 @@ func (r *Relay) attachSite(ctx context.Context, opened *stream, request *wire.At
 	case request.EvidenceVersion != registration.EvidenceVersion:
 		err = fmt.Errorf("evidence version %d is not the registered version %d", request.EvidenceVersion, registration.EvidenceVersion)
 	default:
-		if err = roster.Confirm(ctx, r.store, opened.name, &registration); err == nil {
+		if err = roster.Confirm(ctx, r.Store, opened.conn.Peer().Name, &registration); err == nil {
 			err = r.addStream(opened, request.Incarnation)
 		}
 	}
@@ -136,9 +146,9 @@ func (r *Relay) accessRegister(ctx context.Context, siteName string, request *wi
 	var isSwapped bool
 	var err error
 	if isSwap {
-		register, isSwapped, err = r.store.CompareAndSwap(ctx, key, request.ExpectedVersion, request.Data)
+		register, isSwapped, err = r.Store.CompareAndSwap(ctx, key, request.ExpectedVersion, request.Data)
 	} else {
-		register, err = r.store.ReadRegister(ctx, key)
+		register, err = r.Store.ReadRegister(ctx, key)
 	}
 	return wire.RegisterState{Version: register.Version, Data: register.Data, IsSwapped: isSwapped}, err
 }

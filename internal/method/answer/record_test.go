@@ -140,7 +140,7 @@ func TestAnswerIsIndependentOfOrderDuplicatesAndRelays(t *testing.T) {
 					}
 				}
 			}
-			decision, closedBy := entry.TryClose(gather.Timing{}, 0)
+			decision, closedBy := entry.TryClose(true)
 			return answer.NewRecord(inputs, decision, closedBy).AnswerJSON()
 		}
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 
@@ -13,8 +12,6 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 )
-
-var testTiming = NewTiming(80*time.Millisecond, 20*time.Millisecond, 2*time.Second)
 
 func newTestGather(bounds []int32) (*Gather, *answer.Inputs) {
 	inputs := &answer.Inputs{
@@ -44,29 +41,29 @@ func TestClosingRules(t *testing.T) {
 		name             string
 		bounds           []int32
 		silent, offline  []int
-		closesAt         time.Duration
 		closedBy, status string
 	}{
-		{"every site replies", common, nil, nil, 0, ClosedByComplete, answer.StatusSuggestion},
-		{"an offline site is not awaited", common, nil, []int{0}, 0, ClosedByComplete, answer.StatusSuggestion},
-		{"a silent site holds nothing", rare, []int{39}, nil, testTiming.FirstRound, ClosedByComplete, answer.StatusSuggestion},
-		{"a silent site cannot change the result", common, []int{0}, nil, testTiming.Stable, ClosedByStable, answer.StatusSuggestion},
-		{"a silent holder is awaited", rare, []int{0}, nil, testTiming.Deadline, ClosedByDeadline, answer.StatusInsufficientEvidence},
-		{"an offline holder escalates at once", rare, nil, []int{0}, 0, ClosedByComplete, answer.StatusInsufficientEvidence},
-		{"site coverage is awaited", rare, []int{31, 32, 33, 34, 35, 36, 37, 38, 39}, nil, testTiming.Deadline, ClosedByDeadline, answer.StatusInsufficientEvidence},
+		{"every site replies", common, nil, nil, ClosedByComplete, answer.StatusSuggestion},
+		{"an offline site is not awaited", common, nil, []int{0}, ClosedByComplete, answer.StatusSuggestion},
+		{"a silent site holds nothing", rare, []int{39}, nil, ClosedByComplete, answer.StatusSuggestion},
+		{"a silent site cannot change the result", common, []int{0}, nil, ClosedByStable, answer.StatusSuggestion},
+		{"a silent holder is awaited", rare, []int{0}, nil, ClosedByDeadline, answer.StatusInsufficientEvidence},
+		{"an offline holder escalates at once", rare, nil, []int{0}, ClosedByComplete, answer.StatusInsufficientEvidence},
+		{"site coverage is awaited", rare, []int{31, 32, 33, 34, 35, 36, 37, 38, 39}, nil, ClosedByDeadline, answer.StatusInsufficientEvidence},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			g, _ := newTestGather(test.bounds)
 			for index, bound := range test.bounds {
-				g.SetOffline(index, slices.Contains(test.offline, index))
-				if g.IsPending(index) && !slices.Contains(test.silent, index) {
+				if slices.Contains(test.offline, index) {
+					g.SetMissing(index, evidence.ReasonOffline)
+				} else if !slices.Contains(test.silent, index) {
 					g.Merge(index, newReply(bound))
 				}
 			}
-			if decision, closedBy := g.TryClose(testTiming, test.closesAt-1); test.closesAt > 0 && decision != nil {
+			if _, closedBy := g.TryClose(false); test.closedBy == ClosedByDeadline && closedBy != "" {
 				t.Fatalf("closed early by %s", closedBy)
 			}
-			if decision, closedBy := g.TryClose(testTiming, test.closesAt); closedBy != test.closedBy || decision.Status != test.status {
+			if decision, closedBy := g.TryClose(test.closedBy == ClosedByDeadline); closedBy != test.closedBy || decision.Status != test.status {
 				t.Fatalf("closed by %q with %+v", closedBy, decision)
 			}
 		})
@@ -86,7 +83,9 @@ func TestScheduleDoesNotChangeTheAnswer(t *testing.T) {
 		for site, bound := range bounds {
 			for range rapid.IntRange(0, 3).Draw(t, "replyCount") {
 				reply := newReply(bound)
-				switch rapid.IntRange(0, 4).Draw(t, "kind") {
+				switch rapid.IntRange(0, 5).Draw(t, "kind") {
+				case 2:
+					reply = &evidence.Reply{Reason: evidence.ReasonUnavailable}
 				case 0:
 					reply = nil
 				case 1:
@@ -101,15 +100,15 @@ func TestScheduleDoesNotChangeTheAnswer(t *testing.T) {
 		runSchedule := func(events []event) []byte {
 			g, inputs := newTestGather(bounds)
 			for _, next := range events {
-				g.SetOffline(next.site, rapid.Bool().Draw(t, "isOffline"))
-				g.TryClose(testTiming, testTiming.Stable)
+				g.SetMissing(next.site, rapid.SampledFrom([]evidence.Reason{evidence.ReasonOffline, evidence.ReasonLate, evidence.ReasonShed}).Draw(t, "reason"))
+				g.TryClose(false)
 				if next.reply == nil {
 					g.MergeInvalid(next.site)
 				} else {
 					g.Merge(next.site, next.reply)
 				}
 			}
-			decision, closedBy := g.TryClose(testTiming, testTiming.Deadline)
+			decision, closedBy := g.TryClose(true)
 			return answer.NewRecord(inputs, decision, closedBy).AnswerJSON()
 		}
 		duplicated := rapid.Permutation(slices.Concat(events, events[:len(events)/2])).Draw(t, "schedule")
@@ -119,93 +118,44 @@ func TestScheduleDoesNotChangeTheAnswer(t *testing.T) {
 	})
 }
 
-func TestRepeatBudgetRefillsOnlyFromReplies(t *testing.T) {
-	var budget RepeatBudget
-	repeatCount := 0
-	for repeatCount < 1000 && budget.TrySpend() {
-		repeatCount++
-	}
-	for range repliesPerRepeat {
-		budget.RecordReply()
-	}
-	if repeatCount != maxRepeatBurst || !budget.TrySpend() || budget.TrySpend() {
-		t.Fatalf("burst of %d repeats, and %+v after %d replies", repeatCount, budget, repliesPerRepeat)
-	}
-}
-
-func TestLatencyEstimateResistsRareLateReplies(t *testing.T) {
-	var estimate LatencyEstimate
-	for index := range 1000 {
-		if estimate.Record(20 * time.Millisecond); index%100 == 99 {
-			estimate.Record(2 * time.Second)
-		}
-	}
-	if latency := estimate.Get(); latency < 19*time.Millisecond || latency > 22*time.Millisecond {
-		t.Fatalf("estimate = %v, expected about 20ms", latency)
-	}
-}
-
-func TestWindowGrowsWhenUsedShrinksUnderCongestionAndRecovers(t *testing.T) {
-	var window Window
-	countEntered := func(now time.Duration) (count int) {
-		for count <= MaxWindowSize && window.TryEnter(now) {
-			count++
-		}
-		return count
-	}
-	if count := countEntered(0); count != initialWindowSize {
-		t.Fatalf("%d queries entered at first", count)
-	}
-	for range 10 {
-		window.RecordLatency(0, false)
-	}
-	if count := countEntered(0); count != 10 {
-		t.Fatalf("%d more queries entered after 10 prompt ones", count)
-	}
-	for step := range 20 {
-		window.RecordLatency(time.Duration(step)*decreaseInterval, true)
-	}
-	for range initialWindowSize + 10 {
-		window.Leave()
-	}
-	if count := countEntered(20 * decreaseInterval); count != minWindowSize {
-		t.Fatalf("%d queries entered under congestion", count)
-	}
-	if count := countEntered(20*decreaseInterval + RecoveryTime); count != initialWindowSize-minWindowSize {
-		t.Fatalf("%d more queries entered after the recovery time", count)
-	}
-}
-
 func TestDecisionFollowsSiteThatComesBackOnline(t *testing.T) {
 	g, _ := newTestGather(append([]int32{8, 8, 8}, make([]int32, 37)...))
 	for index := 1; index < 40; index++ {
 		g.Merge(index, newReply(int32(8*min(1, 2/index))))
 	}
-	g.SetOffline(0, true)
-	if decision, _ := g.TryClose(testTiming, testTiming.Stable); decision == nil {
+	g.SetMissing(0, evidence.ReasonOffline)
+	if _, closedBy := g.TryClose(false); closedBy == "" {
 		t.Fatal("the gather waits for an offline site")
 	}
-	g.SetOffline(0, false)
-	if _, closedBy := g.TryClose(testTiming, testTiming.Stable); closedBy != "" {
+	g.SetMissing(0, evidence.ReasonLate)
+	if _, closedBy := g.TryClose(false); closedBy != "" {
 		t.Errorf("the gather closed as %s while the third holder can reply", closedBy)
 	}
 }
 
-func TestCollapsedWindowStaysAtItsMinimumUntilTheCongestionEnds(t *testing.T) {
-	var window Window
-	window.TryEnter(0)
-	window.RecordLatency(0, true)
-	window.Collapse()
-	usedCount := 1
-	for _, step := range []struct {
-		now           time.Duration
-		expectedCount int
-	}{{0, minWindowSize}, {RecoveryTime - 1, minWindowSize}, {RecoveryTime, initialWindowSize}} {
-		for usedCount <= MaxWindowSize && window.TryEnter(step.now) {
-			usedCount++
+func TestGroupOfDuplicatesCountsOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		replying       []int
+		expectedStates []evidence.State
+		coverage       float64
+	}{
+		"all reply":          {[]int{0, 1, 2}, []evidence.State{evidence.Included, evidence.Refused, evidence.Refused}, 1},
+		"only the last does": {[]int{2}, []evidence.State{evidence.Refused, evidence.Refused, evidence.Included}, 1},
+		"none does":          {nil, []evidence.State{evidence.Missing, evidence.Refused, evidence.Refused}, 0.75},
+	} {
+		g, _ := newTestGather([]int32{60, 64, 60, 64, 64, 64})
+		g.DuplicateGroups = [][]int{{0, 1, 2}}
+		for _, index := range append(test.replying, 3, 4, 5) {
+			g.Merge(index, newReply(64))
 		}
-		if usedCount != step.expectedCount {
-			t.Errorf("%d queries have entered at %v, expected %d", usedCount, step.now, step.expectedCount)
+		decision, closedBy := g.TryClose(true)
+		for index, site := range g.NewRecord(closedBy).Inputs.Sites[:3] {
+			if site.State != test.expectedStates[index] || (site.State == evidence.Refused) != (site.Reason == evidence.ReasonDuplicate) {
+				t.Errorf("%s: site %d has state %d and reason %q", name, index, site.State, site.Reason)
+			}
+		}
+		if decision.EvidenceCoverage != test.coverage {
+			t.Errorf("%s: the coverage is %v, expected %v", name, decision.EvidenceCoverage, test.coverage)
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package config
 
-import "errors"
+import (
+	"cmp"
+	"errors"
+	"time"
+)
 
 // Coordinator is the configuration file of a coordinator.
 type Coordinator struct {
@@ -16,7 +20,24 @@ type Coordinator struct {
 	APIKeyFile         string `toml:"api_key_file,omitempty"`
 	// TokenFile holds the hashes of static bearer tokens.
 	TokenFile string `toml:"token_file,omitempty"`
+	RelayTuning
 }
+
+// RelayTuning trades a relay's CPU and bytes for latency. See journal/query-path.md.
+type RelayTuning struct {
+	// MinRoundInterval is the least time between the writes to a site. The relay lengthens it by itself under load.
+	MinRoundInterval Duration `toml:"min_round_interval,omitempty"`
+	// SecondPathRate is the network's number of queries a second up to which each site is asked on two paths.
+	SecondPathRate *float64 `toml:"second_path_rate,omitempty"`
+}
+
+// GetMinRoundInterval returns min_round_interval or its default.
+func (t RelayTuning) GetMinRoundInterval() time.Duration {
+	return cmp.Or(time.Duration(t.MinRoundInterval), 10*time.Millisecond)
+}
+
+// GetSecondPathRate returns second_path_rate or its default, which is three times the peak load.
+func (t RelayTuning) GetSecondPathRate() float64 { return *cmp.Or(t.SecondPathRate, new(600.0)) }
 
 // LoadCoordinator reads and validates a coordinator's configuration file.
 func LoadCoordinator(path string) (*Coordinator, error) {
@@ -37,6 +58,9 @@ func (c *Coordinator) Validate() error {
 	}
 	if (c.APICertificateFile == "") != (c.APIKeyFile == "") {
 		problems = append(problems, errors.New("api_certificate_file and api_key_file must be set together"))
+	}
+	if c.MinRoundInterval < 0 || c.GetMinRoundInterval() > 60*time.Millisecond || c.GetSecondPathRate() < 0 {
+		problems = append(problems, errors.New("min_round_interval must be from 0 to 60ms, and second_path_rate must not be negative"))
 	}
 	return errors.Join(problems...)
 }

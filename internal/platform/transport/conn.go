@@ -50,7 +50,7 @@ var (
 // the reading goroutine, so they must not block. A payload is valid only until
 // the function returns. Each function may be nil.
 type Handler struct {
-	// OnMessage receives what the peer passed to Send. An error closes the connection.
+	// OnMessage receives what the peer passed to Send. It skips a kind that it does not know. An error closes the connection.
 	OnMessage func(kind Kind, payload []byte) error
 	// OnCall receives a call. Any goroutine may respond to it later.
 	OnCall func(call Call, payload []byte)
@@ -66,6 +66,7 @@ type Conn struct {
 	stream, socket net.Conn
 	peer           Identity
 	certificate    *x509.Certificate
+	protocol       string
 	wakeWriter     chan struct{}
 	done           chan struct{}
 	heartbeat      heartbeat
@@ -80,7 +81,8 @@ type Conn struct {
 
 func newConn(stream *tls.Conn, peer Identity, certificate *x509.Certificate) *Conn {
 	return &Conn{
-		stream: stream, socket: stream.NetConn(), peer: peer, certificate: certificate, queueLimit: defaultQueueLimit,
+		stream: stream, socket: stream.NetConn(), peer: peer, certificate: certificate, protocol: stream.ConnectionState().NegotiatedProtocol,
+		queueLimit: defaultQueueLimit,
 		wakeWriter: make(chan struct{}, 1), done: make(chan struct{}),
 		heartbeat: heartbeat{openedAt: time.Now()},
 	}
@@ -91,6 +93,9 @@ func (c *Conn) Peer() Identity { return c.peer }
 
 // Certificate returns the peer's verified certificate.
 func (c *Conn) Certificate() *x509.Certificate { return c.certificate }
+
+// Protocol returns the newest protocol version that both sides have.
+func (c *Conn) Protocol() string { return c.protocol }
 
 // Done is closed when the connection is closed.
 func (c *Conn) Done() <-chan struct{} { return c.done }
@@ -140,6 +145,7 @@ func (c *Conn) Send(kind Kind, parts ...[]byte) error {
 		default:
 		}
 	}
+	c.heartbeat.expectsResponse = c.heartbeat.expectsResponse || kind != kindPong
 	c.queue = appendHeader(c.queue, kind, length)
 	for _, part := range parts {
 		c.queue = append(c.queue, part...)
@@ -209,8 +215,8 @@ func (c *Conn) writeFrames() {
 			batch = nil
 		}
 		if pacing.Interval > 0 {
-			now := time.Now()
-			time.Sleep(pacer.RecordWrite(pacing, now).Sub(now))
+			now := time.Since(c.heartbeat.openedAt)
+			time.Sleep(pacer.RecordWrite(pacing, now) - now)
 		}
 	}
 }
@@ -278,7 +284,7 @@ func (c *Conn) dispatch(handler Handler, kind Kind, payload []byte) error {
 		return fmt.Errorf("%s rejected the connection: %s", c.peer.Name, payload)
 	}
 	if handler.OnMessage == nil {
-		return fmt.Errorf("unexpected message of kind %d", kind)
+		return nil
 	}
 	return handler.OnMessage(kind, payload)
 }

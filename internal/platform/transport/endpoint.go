@@ -22,6 +22,9 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
+// ProtocolVersion2 is the first protocol version that peers negotiate.
+const ProtocolVersion2 = "oncopool/2"
+
 // Role is the kind of certificate holder.
 type Role string
 
@@ -80,6 +83,8 @@ type Endpoint struct {
 	Dial DialFunc
 	// WrapStream, if set, wraps each authenticated stream. Test clusters inject delay with it.
 	WrapStream func(peer Identity, isDialed bool, stream net.Conn) net.Conn
+	// Protocols lists the protocol versions that the node speaks, newest first. It defaults to those of this release.
+	Protocols []string
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
@@ -123,7 +128,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, accept Acce
 			continue
 		}
 		connections.Go(func() {
-			conn, handler, err := e.open(ctx, tls.Server(wrapSocket(stream), e.Credentials.ServerTLSConfig()), false, accept)
+			conn, handler, err := e.open(ctx, tls.Server(wrapSocket(stream), e.offerProtocols(e.Credentials.ServerTLSConfig())), false, accept)
 			if err != nil {
 				e.getLogger().Warn("connection rejected", "remote_address", stream.RemoteAddr().String(), "error", err)
 				return
@@ -155,11 +160,20 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, accept AcceptFunc) (*Con
 	if err != nil {
 		return nil, Handler{}, fmt.Errorf("dial %s at %s: %w", peer.Name, peer.Address, err)
 	}
-	conn, handler, err := e.open(ctx, tls.Client(stream, e.Credentials.ClientTLSConfig(peer.Name)), true, accept)
+	conn, handler, err := e.open(ctx, tls.Client(stream, e.offerProtocols(e.Credentials.ClientTLSConfig(peer.Name))), true, accept)
 	if err != nil {
 		return nil, Handler{}, fmt.Errorf("connect to %s at %s: %w", peer.Name, peer.Address, err)
 	}
 	return conn, handler, nil
+}
+
+// offerProtocols has the TLS handshake select the version, through ALPN.
+func (e *Endpoint) offerProtocols(settings *tls.Config) *tls.Config {
+	settings = settings.Clone()
+	if settings.NextProtos = e.Protocols; e.Protocols == nil {
+		settings.NextProtos = []string{ProtocolVersion2}
+	}
+	return settings
 }
 
 // open completes the handshake and authorizes the peer. It closes stream on failure.
@@ -196,6 +210,9 @@ func (e *Endpoint) authenticate(ctx context.Context, stream *tls.Conn) (*Conn, e
 	}
 	identity, err := e.Credentials.Identify(certificates[0])
 	conn := newConn(stream, identity, certificates[0])
+	if err == nil && conn.protocol == "" {
+		err = fmt.Errorf("%s negotiates no protocol version; upgrade it to a release with %s", identity.Name, ProtocolVersion2)
+	}
 	if err != nil {
 		conn.reject(err)
 		return nil, err

@@ -31,6 +31,11 @@ type heartbeat struct {
 	// Used by sendHeartbeat only, whose runs do not overlap.
 	lastReadCount   uint64
 	silentIntervals int
+
+	// Conn.mutex guards these. expectsResponse is set if a frame was sent since CheckLiveness last saw one arrive.
+	expectsResponse bool
+	polledReadCount uint64
+	silentPollCount int
 }
 
 // RoundTrip returns the shortest recent round trip, or 0 before the first measurement.

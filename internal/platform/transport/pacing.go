@@ -14,14 +14,14 @@ type Pacing struct {
 // Pacer applies a Pacing to a series of writes. The zero value is idle.
 type Pacer struct {
 	// pacedUntil advances by one interval with each write, and never lags the clock.
-	pacedUntil time.Time
+	pacedUntil time.Duration
 }
 
 // RecordWrite counts a write at now, and returns the earliest time of the next.
-func (p *Pacer) RecordWrite(pacing Pacing, now time.Time) time.Time {
+func (p *Pacer) RecordWrite(pacing Pacing, now time.Duration) time.Duration {
 	burstTime := time.Duration(pacing.Burst) * pacing.Interval
 	// The limit applies only after a change to a shorter interval.
-	lead := min(max(p.pacedUntil.Sub(now), 0), burstTime)
-	p.pacedUntil = now.Add(lead + pacing.Interval)
-	return p.pacedUntil.Add(-burstTime)
+	lead := min(max(p.pacedUntil-now, 0), burstTime)
+	p.pacedUntil = now + lead + pacing.Interval
+	return p.pacedUntil - burstTime
 }

@@ -1,5 +1,8 @@
 // Package wire defines the messages between sites and coordinators and between
 // coordinators. Messages sent for every query are varint fields; the rest are CBOR.
+//
+// A later release may add kinds of messages, CBOR fields, and varint fields at the end of a message.
+// A receiver skips them. Any other change needs a new protocol version in package transport.
 package wire
 
 import (

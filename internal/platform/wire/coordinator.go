@@ -2,116 +2,236 @@ package wire
 
 import (
 	"encoding/binary"
+	"fmt"
+	"math"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/varint"
 )
 
-// The messages on a connection that an entry coordinator opens to a relaying one.
+// The messages and calls on a connection that an entry opens to a relay.
 const (
-	// KindGather is a message from the entry: a Gather.
-	KindGather transport.Kind = iota + 32
-	// KindReplies is a message from the relay: AppendRepliesPrefix, then any number of
-	// AppendSiteReply items. The relay sends at least one for each Gather that it accepts.
-	KindReplies
-	// KindOverloaded is a message from the relay: the AppendRepliesPrefix of a Gather that it does not accept.
-	KindOverloaded
 	// KindPresence is a message from the relay, on connecting and after each change: a Presence.
-	KindPresence
+	KindPresence transport.Kind = iota + 32
+	// KindPlan is a message from the entry: a Plan.
+	KindPlan
+	// KindGather is a message from the entry: a Gather.
+	KindGather
+	// KindResponse is a message from the relay: a Response. Each Gather gets at least one.
+	KindResponse
+	// KindWait is a message from the entry: a Wait.
+	KindWait
+	// KindFindGene is a call from the entry: a gene symbol, with a GeneResult.
+	KindFindGene
 )
 
 // maxGatherTime bounds how long a peer can make a relay hold a gather.
 const maxGatherTime = 10 * time.Second
 
-// Presence lists the sites that are attached to a coordinator.
+// Sender is the sending half of a connection, and the only output of the entry's and the relay's
+// state machines. Its methods do not block, retain their arguments or call back.
+type Sender interface {
+	Send(kind transport.Kind, parts ...[]byte) error
+	SetPacing(transport.Pacing)
+	Close(cause error)
+}
+
+// SendOrClose closes conn if it cannot take the message, because later messages depend on earlier ones.
+func SendOrClose(conn Sender, kind transport.Kind, payload []byte) {
+	if err := conn.Send(kind, payload); err != nil {
+		conn.Close(err)
+	}
+}
+
+// Presence describes a relay's streams.
 type Presence struct {
 	Definition DefinitionID
-	Sites      []string
-	// SilentSites are those among them that have asks outstanding and have replied to none for gather.MinFairWait.
+	// Sites have a usable stream. LateSites are those among them that have been late for a while.
+	Sites, LateSites []string
+	// SilentSites have a stream that has carried nothing, not even a heartbeat, for 3 s.
 	SilentSites []string
-	// SiteRoundTrip is the median of the sites' shortest round trips, or 0 until the relay has asked them.
-	SiteRoundTrip time.Duration
-	// IsSaturated is set far above the peak load, where a late reply is probably queued and a second request would delay it further.
-	IsSaturated bool
 }
 
-// Target is a site that a relay is to ask.
+// PlanSlot names one of the lists of sites that a relay keeps for each entry.
+type PlanSlot uint8
+
+// The slots of the first path, of the second path, and of a single Gather.
+const (
+	SlotFirstPath PlanSlot = iota
+	SlotSecondPath
+	SlotSingleUse
+	PlanSlotCount
+)
+
+// Plan sets the sites of the later gathers with its slot. A response names a site by its
+// position in Targets, so a relay cannot speak for a site that it was not asked about.
+type Plan struct {
+	Slot    PlanSlot
+	Targets []Target
+}
+
+// Target is a site as the entry's roster has it.
 type Target struct {
-	// Index is the site's index in the entry's roster. The relay returns it with the reply.
-	Index uint64
+	Name string `cbor:"1,keyasint"`
 	// Incarnation is the lowest incarnation of the site that may reply.
-	Incarnation uint64
-	Name        []byte
+	Incarnation uint64 `cbor:"2,keyasint"`
+	// CatalogDigest names the only catalog whose bound counts.
+	CatalogDigest string `cbor:"3,keyasint"`
 }
 
-// Gather asks a relay for the replies of some of its sites. The relay responds to one
-// without Targets in its next round, after the replies that are due for earlier ones.
+// GatherMode says how far a relay follows a Gather.
+type GatherMode uint8
+
+const (
+	// ModeFirstRound asks the sites and reports those that miss the first round. Later replies are still forwarded.
+	ModeFirstRound GatherMode = iota
+	// ModeWait also retransmits until the deadline, and then reports each site's final status.
+	ModeWait
+	// ModeBounds asks no site, and reports only bounds.
+	ModeBounds
+)
+
+// Gather asks a relay for the replies of the sites of a plan. After ParseGather, Body aliases the payload.
 type Gather struct {
-	// Remaining is the time until the entry's deadline. Clocks are never compared.
+	// QueryID and RequestIndex identify the Gather at the entry.
+	QueryID, RequestIndex uint64
+	Slot                  PlanSlot
+	Mode                  GatherMode
+	// Remaining is the time until the relay's deadline. Clocks are never compared.
 	Remaining time.Duration
-	Request   Request
-	Targets   []Target
+	// Tokens is empty, or complete from other relays' sites.
+	Tokens evidence.TokenPair
+	// Body is the result of AppendRequestBody.
+	Body []byte
 }
 
-// AppendGatherPrefix appends the part of a KindGather payload that precedes its AppendTarget items.
-func AppendGatherPrefix(buffer []byte, remaining time.Duration, encodedAsk []byte) []byte {
-	return varint.AppendBytes(binary.AppendVarint(buffer, remaining.Milliseconds()), encodedAsk)
+// AppendGather appends the encoding of gather.
+func AppendGather(buffer []byte, gather *Gather) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, gather.QueryID), gather.RequestIndex)
+	buffer = binary.AppendVarint(append(buffer, byte(gather.Slot), byte(gather.Mode)), gather.Remaining.Milliseconds())
+	for index := range gather.Tokens.Tokens {
+		var token []byte
+		if gather.Tokens.IsComplete() {
+			token = gather.Tokens.Tokens[index][:]
+		}
+		buffer = varint.AppendBytes(buffer, token)
+	}
+	return varint.AppendBytes(buffer, gather.Body)
 }
 
-// AppendTarget appends one target of a Gather.
-func AppendTarget(buffer []byte, target Target) []byte {
-	return varint.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(buffer, target.Index), target.Incarnation), target.Name)
-}
-
-// ParseGather decodes a KindGather payload into gather, whose Targets it reuses. The result aliases payload.
-func ParseGather(payload []byte, gather *Gather) error {
+// ParseGather decodes a KindGather payload.
+func ParseGather(payload []byte) (Gather, error) {
 	reader := varint.NewReader(payload)
-	gather.Remaining = time.Duration(min(max(reader.ReadInt(), 0), maxGatherTime.Milliseconds())) * time.Millisecond
-	var err error
-	if gather.Request, err = ParseRequest(reader.ReadBytes()); err != nil {
-		return err
+	gather := Gather{
+		QueryID: reader.ReadUint(), RequestIndex: reader.ReadUint(), Slot: PlanSlot(reader.ReadUint()), Mode: GatherMode(reader.ReadUint()),
+		Remaining: time.Duration(min(max(reader.ReadInt(), 0), maxGatherTime.Milliseconds())) * time.Millisecond,
 	}
-	gather.Targets = gather.Targets[:0]
-	for reader.Len() > 0 {
-		gather.Targets = append(gather.Targets, Target{Index: reader.ReadUint(), Incarnation: reader.ReadUint(), Name: reader.ReadBytes()})
+	for index := range gather.Tokens.Tokens {
+		token, _ := SplitToken(reader.ReadBytes())
+		gather.Tokens.Add(-1-index, token)
 	}
-	return reader.Finish()
+	gather.Body = reader.ReadBytes()
+	return gather, skipUnknownFields(&reader)
 }
 
-// Replies is a decoded KindReplies or KindOverloaded message.
-type Replies struct {
-	RequestID uint64
-	// ReplyLatency is the relay's estimate of how long its sites take to reply.
-	ReplyLatency time.Duration
-	// Items is for VisitSiteReplies.
+// Wait changes the mode of an earlier Gather to ModeWait. Only the queries that
+// need a late site send it, so only they draw on its retransmission budget.
+type Wait struct {
+	ScatterID uint64 `cbor:"1,keyasint"`
+}
+
+// Response carries what a relay has learned about a Gather since its last one. After ParseResponse, Items aliases the payload.
+type Response struct {
+	QueryID, RequestIndex uint64
+	// ScatterID identifies the Gather at the relay. It is 0 if the relay lacked the credit to accept it.
+	ScatterID uint64
+	// HasSpareCredit is set while the relay could serve every query twice.
+	HasSpareCredit bool
+	// RoundInterval is the time between the relay's writes, which more frequent gathers would not shorten.
+	RoundInterval time.Duration
+	// Elapsed is how long the relay has had the Gather.
+	Elapsed time.Duration
+	// Items is a series of AppendItem results.
 	Items []byte
 }
 
-// AppendRepliesPrefix appends the part of a KindReplies payload that precedes its items.
-func AppendRepliesPrefix(buffer []byte, requestID uint64, replyLatency time.Duration) []byte {
-	return binary.AppendVarint(binary.AppendUvarint(buffer, requestID), replyLatency.Microseconds())
+// AppendResponse appends the encoding of response.
+func AppendResponse(buffer []byte, response *Response) []byte {
+	for _, number := range [...]uint64{
+		response.QueryID, response.RequestIndex, response.ScatterID, encodeFlag(response.HasSpareCredit),
+		uint64(response.RoundInterval.Milliseconds()), uint64(response.Elapsed.Milliseconds()),
+	} {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	return varint.AppendBytes(buffer, response.Items)
 }
 
-// ParseReplies decodes a KindReplies or KindOverloaded payload. The result aliases payload.
-func ParseReplies(payload []byte) (Replies, error) {
+// ParseResponse decodes a KindResponse payload.
+func ParseResponse(payload []byte) (Response, error) {
 	reader := varint.NewReader(payload)
-	replies := Replies{RequestID: reader.ReadUint(), ReplyLatency: time.Duration(reader.ReadInt()) * time.Microsecond, Items: reader.ReadRest()}
-	return replies, reader.Finish()
+	response := Response{
+		QueryID: reader.ReadUint(), RequestIndex: reader.ReadUint(), ScatterID: reader.ReadUint(), HasSpareCredit: reader.ReadUint()&1 != 0,
+		RoundInterval: time.Duration(min(reader.ReadUint(), uint64(MaxRoundInterval.Milliseconds()))) * time.Millisecond,
+		Elapsed:       time.Duration(reader.ReadUint()) * time.Millisecond, Items: reader.ReadBytes(),
+	}
+	return response, skipUnknownFields(&reader)
 }
 
-// AppendSiteReply appends one site's encoded reply to a KindReplies payload.
-func AppendSiteReply(buffer []byte, targetIndex uint64, reply []byte) []byte {
-	return varint.AppendBytes(binary.AppendUvarint(buffer, targetIndex), reply)
+// ItemKind says what an item of a Response reports about one site. A receiver skips a kind that it does not know.
+type ItemKind uint8
+
+const (
+	// ItemNone is no item: the site is still within its usual round trip.
+	ItemNone ItemKind = iota
+	// ItemReply holds the site's encoded evidence.Reply.
+	ItemReply
+	// ItemLate says that the site has just missed the first round.
+	ItemLate
+	// ItemSuspected says that the site was already late, so that the first round did not wait for it.
+	ItemSuspected
+	// ItemOffline says that the relay has no usable stream of the site.
+	ItemOffline
+	// ItemTimeout is final: the site had enough time, and its silence is its own.
+	ItemTimeout
+	// ItemShed is final: the site replies, but has a backlog.
+	ItemShed
+	// ItemExpired is final: the site had too little time to tell a timeout from a backlog.
+	ItemExpired
+	// ItemToken holds the evidence.Token that the site sent.
+	ItemToken
+	// ItemBound holds the site's bound as a varint.
+	ItemBound
+	// ItemCoarseBound is an ItemBound that complete tokens could lower.
+	ItemCoarseBound
+)
+
+// AppendItem appends an item about the site at position in the plan.
+func AppendItem(buffer []byte, position int, kind ItemKind, data []byte) []byte {
+	return varint.AppendBytes(append(varint.AppendCount(buffer, position), byte(kind)), data)
 }
 
-// VisitSiteReplies calls visit for each AppendSiteReply item in items.
-func VisitSiteReplies(items []byte, visit func(targetIndex uint64, reply []byte)) error {
+// VisitItems calls visit for each item. It returns an error at one with a position that is not below targetCount.
+func VisitItems(items []byte, targetCount int, visit func(position int, kind ItemKind, data []byte)) error {
 	reader := varint.NewReader(items)
 	for reader.Len() > 0 {
-		if targetIndex, reply := reader.ReadUint(), reader.ReadBytes(); reply != nil {
-			visit(targetIndex, reply)
+		position, kind, data := reader.ReadUint(), reader.ReadUint(), reader.ReadBytes()
+		if data == nil || position >= uint64(targetCount) {
+			return fmt.Errorf("an item is truncated, or its position %d is not among the %d requested sites", position, targetCount)
 		}
+		visit(int(position), ItemKind(min(kind, math.MaxUint8)), data)
 	}
-	return reader.Finish()
+	return nil
+}
+
+// GeneResult says whether a catalog that a relay holds has an alteration of a gene, and whether it has read all its catalogs.
+type GeneResult struct{ IsFound, IsComplete bool }
+
+// MaxRoundInterval bounds the time between the writes of a busy connection. See journal/query-path.md.
+const MaxRoundInterval = 60 * time.Millisecond
+
+// NewPacing returns the pacing of a relay's rounds, and of the writes between it and an entry.
+func NewPacing(roundInterval time.Duration) transport.Pacing {
+	return transport.Pacing{Interval: roundInterval, Burst: 2}
 }

@@ -11,11 +11,11 @@ import (
 )
 
 // The messages and calls on a stream that a site opens to a coordinator. A site
-// may make store calls at once; it receives asks only after KindAttach.
+// may make store calls at once; it receives requests only after KindAttach.
 const (
 	// KindRequest is a message from the coordinator: a Request.
 	KindRequest transport.Kind = iota
-	// KindReply is a message from the site: the ask's id (AppendReplyPrefix), then an
+	// KindReply is a message from the site: the request's id (AppendReplyPrefix), then a token and an
 	// encoded evidence.Reply. A site that cannot answer yet replies later or never.
 	KindReply
 	// KindAttach is a call from the site: AttachRequest, with a Registration as result.
@@ -46,10 +46,10 @@ func NewDefinitionID(digest string) (id DefinitionID) {
 // QueryHash is the start of the SHA-256 of a query id. Sites never see the id.
 type QueryHash [16]byte
 
-// Request requests one site's reply. The coordinator repeats it to a late site with
-// the same ID. After ParseRequest, its slices alias the payload.
+// Request requests one site's reply. The relay retransmits it to a late site.
+// After ParseRequest, its slices alias the payload.
 type Request struct {
-	// ID identifies the gather at the coordinator that asks.
+	// ID identifies the gather at the relay.
 	ID        uint64
 	QueryHash QueryHash
 	// Definition names the therapies and vocabulary under which the entry reads the reply.
@@ -62,39 +62,47 @@ type Request struct {
 	ProfileKey []byte
 }
 
-// AppendRequest appends the encoding of ask.
-func AppendRequest(buffer []byte, ask *Request) []byte {
-	buffer = append(binary.AppendUvarint(buffer, ask.ID), ask.QueryHash[:]...)
-	buffer = append(buffer, ask.Definition[:]...)
-	var flags byte
-	if ask.IsUnlimited {
-		flags = 1
-	}
-	return varint.AppendBytes(varint.AppendBytes(append(buffer, flags), ask.Requester), ask.ProfileKey)
+// AppendRequest appends the encoding of request: its ID, and then its body.
+func AppendRequest(buffer []byte, request *Request) []byte {
+	return AppendRequestBody(binary.AppendUvarint(buffer, request.ID), request)
+}
+
+// AppendRequestBody appends the fields of request that a relay passes on unchanged.
+func AppendRequestBody(buffer []byte, request *Request) []byte {
+	buffer = append(append(buffer, request.QueryHash[:]...), request.Definition[:]...)
+	buffer = binary.AppendUvarint(buffer, encodeFlag(request.IsUnlimited))
+	return varint.AppendBytes(varint.AppendBytes(buffer, request.Requester), request.ProfileKey)
 }
 
 // ParseRequest decodes the payload of a KindRequest message.
 func ParseRequest(payload []byte) (Request, error) {
 	reader := varint.NewReader(payload)
-	ask := Request{ID: reader.ReadUint()}
-	copy(ask.QueryHash[:], reader.ReadFixed(uint64(len(ask.QueryHash))))
-	copy(ask.Definition[:], reader.ReadFixed(uint64(len(ask.Definition))))
-	ask.IsUnlimited = reader.ReadUint()&1 != 0
-	ask.Requester = reader.ReadBytes()
-	ask.ProfileKey = reader.ReadBytes()
-	return ask, reader.Finish()
+	id := reader.ReadUint()
+	request, err := ParseRequestBody(reader.ReadRest())
+	request.ID = id
+	return request, err
 }
 
-// AppendReplyPrefix appends the part of a KindReply payload that precedes the reply.
-func AppendReplyPrefix(buffer []byte, requestID uint64) []byte {
-	return binary.AppendUvarint(buffer, requestID)
+// ParseRequestBody decodes the result of AppendRequestBody.
+func ParseRequestBody(body []byte) (request Request, err error) {
+	reader := varint.NewReader(body)
+	copy(request.QueryHash[:], reader.ReadFixed(uint64(len(request.QueryHash))))
+	copy(request.Definition[:], reader.ReadFixed(uint64(len(request.Definition))))
+	request.IsUnlimited = reader.ReadUint()&1 != 0
+	request.Requester, request.ProfileKey = reader.ReadBytes(), reader.ReadBytes()
+	return request, skipUnknownFields(&reader)
 }
 
-// SplitReply returns the ask id and the encoded reply of a KindReply payload.
+// AppendReplyPrefix appends the part of a KindReply payload that precedes a reply of replyLength bytes.
+func AppendReplyPrefix(buffer []byte, requestID uint64, replyLength int) []byte {
+	return varint.AppendCount(binary.AppendUvarint(buffer, requestID), replyLength)
+}
+
+// SplitReply returns the request id and the reply of a KindReply payload.
 func SplitReply(payload []byte) (requestID uint64, reply []byte, err error) {
 	reader := varint.NewReader(payload)
-	requestID, reply = reader.ReadUint(), reader.ReadRest()
-	return requestID, reply, reader.Finish()
+	requestID, reply = reader.ReadUint(), reader.ReadBytes()
+	return requestID, reply, skipUnknownFields(&reader)
 }
 
 // SplitToken returns the token that starts a site's reply, and the encoded evidence.Reply after it.
@@ -105,7 +113,7 @@ func SplitToken(reply []byte) (token evidence.Token, encoded []byte) {
 	return evidence.Token(reply), reply[len(token):]
 }
 
-// AttachRequest starts the asks on a stream. The coordinator refuses it if the
+// AttachRequest starts the requests on a stream. The coordinator refuses it if the
 // definition differs or the site's registration is newer, and closes the stream
 // when a higher incarnation registers or the site leaves.
 type AttachRequest struct {

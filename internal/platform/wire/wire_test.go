@@ -5,62 +5,76 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"tolvera.example/oncopool/internal/method/evidence"
 )
 
-func encodeGather(gather *Gather) []byte {
-	payload := AppendGatherPrefix(nil, gather.Remaining, AppendRequest(nil, &gather.Request))
-	for _, target := range gather.Targets {
-		payload = AppendTarget(payload, target)
+var (
+	sampleRequest = Request{ID: 300, QueryHash: QueryHash{9}, Definition: DefinitionID{4}, Requester: []byte("h/a"), IsUnlimited: true, ProfileKey: []byte("LUAD")}
+	sampleGather  = Gather{
+		QueryID: 7, RequestIndex: 59, Slot: SlotSecondPath, Mode: ModeBounds, Remaining: 1900 * time.Millisecond, Body: AppendRequestBody(nil, &sampleRequest),
+		Tokens: evidence.TokenPair{Tokens: [2]evidence.Token{{1}, {2}}, SiteIndexes: [2]int{-1, -2}, Count: 2},
 	}
-	return payload
+	sampleResponse = Response{
+		QueryID: 7, RequestIndex: 59, ScatterID: 1 << 40, HasSpareCredit: true, RoundInterval: 10 * time.Millisecond, Elapsed: time.Second,
+		Items: AppendItem(nil, 3, ItemReply, []byte("reply")),
+	}
+)
+
+// checkCodec requires that payload parses as expected, also with a later release's field, and that no prefix of it parses.
+func checkCodec[Message any](t *testing.T, payload []byte, parse func([]byte) (Message, error), expected Message) {
+	t.Helper()
+	for _, input := range [][]byte{payload, append(bytes.Clone(payload), 0xff, 1)} {
+		if parsed, err := parse(input); err != nil || !reflect.DeepEqual(parsed, expected) {
+			t.Errorf("parsed %+v with the error %v, expected %+v", parsed, err, expected)
+		}
+	}
+	for length := range payload {
+		if _, err := parse(payload[:length]); err == nil {
+			t.Errorf("parsed %d of the %d bytes of a %T", length, len(payload), expected)
+		}
+	}
 }
 
-var sampleGather = Gather{
-	Remaining: 1900 * time.Millisecond,
-	Request:   Request{ID: 300, QueryHash: QueryHash{9}, Requester: []byte("h/a"), IsUnlimited: true, ProfileKey: []byte("LUAD")},
-	Targets:   []Target{{Index: 0, Incarnation: 2, Name: []byte("a")}, {Index: 399, Incarnation: 1, Name: []byte("b")}},
-}
-
-func TestGatherRoundTrip(t *testing.T) {
-	var parsed Gather
-	payload := encodeGather(&sampleGather)
-	if err := ParseGather(payload, &parsed); err != nil || !reflect.DeepEqual(parsed, sampleGather) {
-		t.Fatalf("parsed %+v, error %v", parsed, err)
-	}
-	if err := ParseGather(payload[:len(payload)-1], &parsed); err == nil {
-		t.Fatal("parsed a truncated gather")
-	}
+func TestMessagesSkipUnknownFieldsAndRefuseTruncation(t *testing.T) {
+	checkCodec(t, AppendRequest(nil, &sampleRequest), ParseRequest, sampleRequest)
+	checkCodec(t, AppendGather(nil, &sampleGather), ParseGather, sampleGather)
+	checkCodec(t, AppendResponse(nil, &sampleResponse), ParseResponse, sampleResponse)
+	checkCodec(t, append(AppendReplyPrefix(nil, 300, 5), "reply"...), func(payload []byte) ([]any, error) {
+		id, reply, err := SplitReply(payload)
+		return []any{id, string(reply)}, err
+	}, []any{uint64(300), "reply"})
 }
 
 func FuzzParseGather(f *testing.F) {
-	f.Add(encodeGather(&sampleGather))
+	f.Add(AppendGather(nil, &sampleGather))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		var parsed, again Gather
-		if ParseGather(payload, &parsed) != nil {
+		parsed, err := ParseGather(payload)
+		if err != nil {
 			return
 		}
-		if err := ParseGather(encodeGather(&parsed), &again); err != nil || !reflect.DeepEqual(parsed, again) {
+		if !parsed.Tokens.IsComplete() {
+			parsed.Tokens = evidence.TokenPair{}
+		}
+		if again, err := ParseGather(AppendGather(nil, &parsed)); err != nil || !reflect.DeepEqual(parsed, again) {
 			t.Fatalf("re-encoded %+v as %+v, error %v", parsed, again, err)
 		}
 	})
 }
 
-func FuzzReplies(f *testing.F) {
-	f.Add(uint64(7), uint64(399), []byte("reply"), []byte{0x80})
-	f.Fuzz(func(t *testing.T, requestID, index uint64, reply, trailing []byte) {
-		payload := AppendSiteReply(AppendRepliesPrefix(nil, requestID, time.Millisecond), index, reply)
-		replies, err := ParseReplies(append(payload, trailing...))
-		if err != nil || replies.RequestID != requestID || replies.ReplyLatency != time.Millisecond {
-			t.Fatalf("parsed %+v, error %v", replies, err)
-		}
+func FuzzVisitItems(f *testing.F) {
+	f.Add(uint8(3), []byte("reply"), []byte{0x80})
+	f.Add(uint8(13), []byte{}, []byte{})
+	f.Fuzz(func(t *testing.T, position uint8, reply, trailing []byte) {
+		const targetCount = 13
 		visitCount := 0
-		_ = VisitSiteReplies(replies.Items, func(visitedIndex uint64, visitedReply []byte) {
-			if visitCount++; visitCount == 1 && (visitedIndex != index || !bytes.Equal(visitedReply, reply)) {
-				t.Fatalf("first item is %d %x", visitedIndex, visitedReply)
+		err := VisitItems(append(AppendItem(nil, int(position), ItemReply, reply), trailing...), targetCount, func(visited int, _ ItemKind, data []byte) {
+			if visitCount++; visited >= targetCount || visitCount == 1 && (visited != int(position) || !bytes.Equal(data, reply)) {
+				t.Fatalf("item %d is %d %x", visitCount, visited, data)
 			}
 		})
-		if visitCount == 0 {
-			t.Fatal("visited no item")
+		if isRequested := position < targetCount; isRequested != (visitCount > 0) || !isRequested && err == nil {
+			t.Fatalf("position %d gave %d items and the error %v", position, visitCount, err)
 		}
 	})
 }

@@ -94,7 +94,7 @@ type verdict struct {
 func (s *simulation) classifyOutcome(result outcome) verdict {
 	leader, expectedLeader := getLeader(result.decision, s.workload.therapies), getLeader(s.query.allSites, s.workload.therapies)
 	v := verdict{
-		hasWaited: result.closedAt >= timing.Deadline, isFlagged: result.decision.MissingCouldChangeTop,
+		hasWaited: result.closedAt >= gatherDeadline, isFlagged: result.decision.MissingCouldChangeTop,
 		isLost:    leader < 0 && expectedLeader >= 0,
 		isChanged: leader >= 0 && expectedLeader >= 0 && leader != expectedLeader, isUpgraded: leader >= 0 && expectedLeader < 0,
 	}
@@ -117,7 +117,7 @@ func (s *simulation) isAnswerable(expectedLeader int) bool {
 		patientCount += float64(reply.Packet.PatientCount)
 	}
 	for _, next := range s.arrivals {
-		if site := (evidence.SiteResult{Reply: *next.reply}); next.at <= timing.Deadline && site.IsHeard() {
+		if site := (evidence.SiteResult{Reply: *next.reply}); next.at <= gatherDeadline && site.IsHeard() {
 			reachable.Sites = append(reachable.Sites, site)
 			heardPatientCount += float64(site.Packet.PatientCount)
 		}

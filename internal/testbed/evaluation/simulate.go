@@ -21,9 +21,10 @@ const (
 	stallProbability   = 0.01
 	gatherDeadline     = 2 * time.Second
 	lateDelay          = time.Second
+	// firstRoundTime is when the most distant relay has reported its late sites.
+	firstRoundTime  = maxRegionRoundTrip + 2*gather.RetransmissionGrace
+	fixedCutOffTime = 205 * time.Millisecond
 )
-
-var timing = gather.NewTiming(maxRegionRoundTrip, siteRoundTrip, gatherDeadline)
 
 // fault is a site's condition during one query.
 type fault int
@@ -55,8 +56,8 @@ func newSimulation(w *workload, q *query, faults []fault, random *rand.Rand) *si
 	for index, siteFault := range faults {
 		regionRoundTrip := time.Duration(xxhash.Sum64String(w.sites[index].Region) % uint64(maxRegionRoundTrip))
 		next := arrival{index, regionRoundTrip + siteRoundTrip, &q.replies[index]}
-		for repeatCount := 0; random.Float64() < stallProbability; repeatCount++ {
-			next.at += gather.GetRepeatDelay(siteRoundTrip, repeatCount)
+		for random.Float64() < stallProbability {
+			next.at += gather.RetransmissionGrace
 		}
 		switch {
 		case siteFault == offline || siteFault == paused:
@@ -80,31 +81,35 @@ type closingRule struct {
 	usesCatalogs bool
 }
 
-var productRule = closingRule{"this method", func(g *gather.Gather, _ *answer.Inputs, elapsed time.Duration) *answer.Decision {
-	decision, _ := g.TryClose(timing, elapsed)
-	return decision
-}, true}
+func tryProductRule(g *gather.Gather, _ *answer.Inputs, elapsed time.Duration) *answer.Decision {
+	if g.CountPending() > 0 && elapsed < firstRoundTime {
+		return nil
+	}
+	if decision, closedBy := g.TryClose(elapsed >= gatherDeadline); closedBy != "" {
+		return decision
+	}
+	return nil
+}
+
+var productRule = closingRule{"this method", tryProductRule, true}
 
 var baselineRules = []closingRule{
 	{"wait for all sites", func(g *gather.Gather, _ *answer.Inputs, elapsed time.Duration) *answer.Decision {
-		if g.CountPending() > 0 && elapsed < timing.Deadline {
+		if g.CountPending() > 0 && elapsed < gatherDeadline {
 			return nil
 		}
-		decision, _ := g.TryClose(timing, timing.Deadline)
+		decision, _ := g.TryClose(true)
 		return decision
 	}, true},
 	{"fixed cut-off", func(g *gather.Gather, inputs *answer.Inputs, elapsed time.Duration) *answer.Decision {
-		if g.CountPending() > 0 && elapsed < timing.Stable {
+		if g.CountPending() > 0 && elapsed < fixedCutOffTime {
 			return nil
 		}
 		heard := *inputs
 		heard.Sites = slices.DeleteFunc(slices.Clone(inputs.Sites), func(site evidence.SiteResult) bool { return !site.IsHeard() })
 		return answer.Decide(&heard)
 	}, false},
-	{"site-count coverage", func(g *gather.Gather, _ *answer.Inputs, elapsed time.Duration) *answer.Decision {
-		decision, _ := g.TryClose(timing, elapsed)
-		return decision
-	}, false},
+	{"site-count coverage", tryProductRule, false},
 }
 
 // outcome is a closed gather.
@@ -125,9 +130,11 @@ func (s *simulation) run(rule *closingRule) outcome {
 		return computeBound(&s.query.replies[siteIndex].Packet)
 	})
 	for index, siteFault := range s.faults {
-		g.SetOffline(index, siteFault == offline)
+		if siteFault == offline {
+			g.SetMissing(index, evidence.ReasonOffline)
+		}
 	}
-	arrivals, timers := s.arrivals, []time.Duration{timing.FirstRound, timing.Stable, timing.Deadline}
+	arrivals, timers := s.arrivals, []time.Duration{firstRoundTime, fixedCutOffTime, gatherDeadline}
 	for {
 		elapsed := timers[0]
 		if len(arrivals) > 0 && arrivals[0].at <= elapsed {

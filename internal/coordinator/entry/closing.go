@@ -1,0 +1,149 @@
+package entry
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/gather"
+)
+
+// minFirstRound is how long a query waits for a site that has only just become late. The most distant
+// regions take that long anyway, and on a fast network it keeps scheduling noise from omitting sites.
+const minFirstRound = 125 * time.Millisecond
+
+// Progress is the result of Advance. Exactly one field is set.
+type Progress struct {
+	// WakeAt is when the owner must call Advance again, unless Notify comes first.
+	WakeAt time.Duration
+	// NeedsRoster asks the owner to call ConfirmRoster with a new read of the roster, and then Advance.
+	NeedsRoster bool
+	// ClosedBy is set if the query has an answer.
+	ClosedBy string
+	// Err says why no answer may be saved: a retry could give another.
+	Err error
+}
+
+// survey summarizes the sites of a query that have not replied.
+type survey struct {
+	// firstRoundEndsAt is in the future while a site is awaited whether or not it matters.
+	firstRoundEndsAt time.Duration
+	// unresolvedCount counts the sites that are not offline.
+	unresolvedCount int
+	// hasBacklog is set if a site lacks a status although its relay responds.
+	hasBacklog bool
+	// canChange is set if a site can still reply, and expectsStatus if a relay may still report a timeout.
+	canChange, expectsStatus bool
+	// shedSite is the name of a site that counts as shed, or empty.
+	shedSite string
+}
+
+// Advance applies the closing rule to q, and sends the further requests that it needs.
+// storeReturnedAt is the end of the last outage of the store, during which no site could attach.
+func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress {
+	if q.unreportedCount > 0 && now < q.overdueAt {
+		return Progress{WakeAt: q.overdueAt}
+	}
+	if m.mergeReplies(q); len(q.unconfirmed) > 0 {
+		return Progress{NeedsRoster: true}
+	}
+	progress := m.tryClose(q, m.surveySites(q, storeReturnedAt, now), now)
+	if progress.WakeAt == 0 {
+		q.isClosed = true
+		delete(m.queries, q.id)
+	} else if now < q.getDeadline() {
+		m.rerouteSites(q, now)
+		progress.WakeAt = min(progress.WakeAt, q.getDeadline())
+	}
+	return progress
+}
+
+func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
+	deadline, nextCheckAt := q.getDeadline(), now+2*gather.RetransmissionGrace
+	// Once a query has had to wait, it also waits while replies keep arriving: closing at the least sufficient coverage would omit many patients.
+	closesAt := sites.firstRoundEndsAt
+	if q.isWaiting && sites.unresolvedCount > 0 {
+		closesAt = max(closesAt, q.lastReplyAt+gather.RetransmissionGrace)
+	}
+	if now < min(closesAt, deadline) {
+		return Progress{WakeAt: min(closesAt, nextCheckAt)}
+	}
+	decision, closedBy := q.gather.TryClose(now >= deadline)
+	lacksBound := false
+	if decision == nil && 2*q.repliedCount >= len(q.sites) || decision != nil && (!decision.HasFigures() || decision.MissingCouldChangeTop) {
+		// Below the site coverage, a lower bound would not change the result.
+		lacksBound = m.requestBounds(q, now) && decision != nil && decision.SiteCoverage >= answer.RequiredSiteCoverage
+	}
+	// A final status may be a little late. The save keeps most of its quarter of the timeout.
+	switch statusDeadline := deadline + q.Timeout/16; {
+	case closedBy != "" && !decision.ShedCouldChangeResult && !lacksBound:
+		return Progress{ClosedBy: closedBy}
+	case now >= deadline && now < statusDeadline && sites.expectsStatus:
+		return Progress{WakeAt: statusDeadline}
+	case now >= deadline || !sites.canChange && !lacksBound:
+		return Progress{Err: m.explainFailure(q, sites, now)}
+	}
+	// A query that only waits for a few late sites is no load.
+	if q.isWaiting = true; !sites.hasBacklog && sites.unresolvedCount <= q.repliedCount {
+		m.returnCredit(q, true, now)
+	}
+	return Progress{WakeAt: nextCheckAt}
+}
+
+// surveySites gives the gather the reason of each site that has not replied.
+func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sites survey) {
+	isExpired, isIsolated := now >= q.getDeadline(), m.isIsolated(now)
+	// A site that had less time does not time out, also if it was silent before the query.
+	hasHadTime := gather.GetDeadline(q.Timeout) >= gather.MinSiteTimeout
+	for index, site := range q.routes.roster.Sites {
+		if q.sites[index].replyNumber != 0 {
+			continue
+		}
+		streams, paths := m.getStreams(site.Name), q.summarizePaths(index, now)
+		hasStream := len(streams.relays) > 0
+		reason := evidence.ReasonLate
+		switch {
+		// A site attaches after it registers, and only while the store is up.
+		case !hasStream && !isIsolated && now >= max(streams.offlineAt, max(storeReturnedAt, q.convertTime(site.LoadedAt))+offlineDelay):
+			q.gather.SetMissing(index, evidence.ReasonOffline)
+			continue
+		case isIsolated, isExpired && !hasHadTime, hasStream && !paths.hasTimedOut && (isExpired || !paths.isPending):
+			reason, sites.shedSite = evidence.ReasonShed, cmp.Or(sites.shedSite, site.Name)
+			sites.expectsStatus = sites.expectsStatus || paths.isOpen
+		}
+		q.gather.SetMissing(index, reason)
+		sites.unresolvedCount++
+		sites.canChange = sites.canChange || paths.isOpen || reason == evidence.ReasonLate || !hasStream ||
+			slices.ContainsFunc(streams.relays, func(relay *RelayConn) bool { return !q.hasRequested(index, relay) })
+		if hasStream && !paths.isSuspected {
+			sites.firstRoundEndsAt = max(sites.firstRoundEndsAt, q.startedAt+minFirstRound)
+		}
+		if hasStream && !paths.isPending && !paths.hasTimedOut {
+			sites.firstRoundEndsAt = max(sites.firstRoundEndsAt, paths.overdueAt)
+			sites.hasBacklog = sites.hasBacklog || paths.isResponsive
+		}
+	}
+	return sites
+}
+
+// convertTime returns the machine's time at the wall time instant.
+func (q *Query) convertTime(instant time.Time) time.Duration {
+	return q.submittedAt + instant.Sub(q.CreatedAt)
+}
+
+func (m *Machine) explainFailure(q *Query, sites survey, now time.Duration) error {
+	switch {
+	case m.isInMinority():
+		return fmt.Errorf("this coordinator reaches only %d of %d coordinators", m.reachableCount, m.peerCount)
+	case m.isIsolated(now):
+		return fmt.Errorf("sites are missing, and this coordinator reached fewer than half of the %d coordinators within the last %v", m.peerCount, isolationRecoveryTime)
+	case gather.GetDeadline(q.Timeout) < gather.MinSiteTimeout:
+		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", gather.GetDeadline(q.Timeout).Milliseconds())
+	case sites.shedSite != "":
+		return fmt.Errorf("sites that could change the answer, such as %s, were shed under load, or their relays did not respond in time", sites.shedSite)
+	}
+	return fmt.Errorf("no coordinator that holds the catalogs of the missing sites gave their bounds within %v", now-q.startedAt)
+}

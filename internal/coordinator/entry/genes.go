@@ -1,0 +1,54 @@
+package entry
+
+import (
+	"context"
+	"fmt"
+
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/wire"
+)
+
+// geneCacheSize is above the number of genes that the vocabulary lacks.
+const geneCacheSize = 4096
+
+// IsKnownGene reports whether some site's catalog holds gene. It asks the relays, which hold the catalogs.
+func (e *Entry) IsKnownGene(gene string) (bool, error) {
+	if e.knownGenes.Contains(gene) {
+		return true, nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), gather.MinSiteTimeout)
+	defer cancel()
+	type peerResult struct {
+		wire.GeneResult
+		heldRegions []string
+	}
+	results, unsearchedRegions := make(chan peerResult, len(e.Peers)), map[string]bool{}
+	for _, peer := range e.Peers {
+		unsearchedRegions[peer.Region] = true
+		conn := e.links[peer.Name].Conn()
+		go func() {
+			result := peerResult{heldRegions: peer.HeldRegions}
+			if conn != nil {
+				result.GeneResult, _ = wire.Call[wire.GeneResult](ctx, conn, wire.KindFindGene, gene)
+			}
+			results <- result
+		}()
+	}
+	for range e.Peers {
+		result := <-results
+		for _, region := range result.heldRegions {
+			if result.IsComplete {
+				delete(unsearchedRegions, region)
+			}
+		}
+		if result.IsFound || len(unsearchedRegions) == 0 {
+			// A relay may learn of a registration after the entry, so an absence is not cached.
+			if result.IsFound {
+				e.knownGenes.Add(gene, struct{}{})
+			}
+			return result.IsFound, nil
+		}
+	}
+	return false, fmt.Errorf("%w: gene %q is not in the vocabulary, and the sites' catalogs are not loaded yet", api.ErrUnavailable, gene)
+}

@@ -1,0 +1,158 @@
+package entry
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/flow"
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
+)
+
+// Settings are the fixed parameters of a Machine.
+type Settings struct {
+	Therapies  []profile.Therapy
+	Definition wire.DefinitionID
+	// PeerCount is the number of coordinators, this one included.
+	PeerCount int
+	// OnInvalidReply reports a reply that was excluded.
+	OnInvalidReply func(siteName string, cause error)
+}
+
+// Machine is the entry's logic. It has no I/O, clock, randomness or goroutine: equal calls cause
+// equal messages and results. It is not safe for concurrent use. Query describes the order of the calls.
+type Machine struct {
+	Settings
+	// ReroutedCount counts the sites that were asked through a relay other than their planned ones.
+	ReroutedCount uint64
+
+	router
+	admission
+	// queries holds the started queries that are not closed, by id.
+	queries     map[uint64]*Query
+	lastQueryID uint64
+	// secondPathResumesAt is in the future while the network has no spare credit.
+	secondPathResumesAt time.Duration
+	// rerouteBudget limits the requests to further relays until then.
+	rerouteBudget flow.RetryBudget
+	message       []byte
+}
+
+// Peer is a coordinator that can relay for the entry, which includes the entry's own process.
+type Peer struct {
+	transport.Peer
+	Region string
+	// HeldRegions are those whose catalogs it holds.
+	HeldRegions []string
+}
+
+// RelayConn is one connection to a peer.
+type RelayConn struct {
+	Peer
+	sender wire.Sender
+	// presence is nil until the relay has sent one.
+	presence     *wire.Presence
+	liveness     transport.Liveness
+	minRoundTrip time.Duration
+	// plans holds what the relay has in each slot.
+	plans [wire.PlanSlotCount]*plan
+	// latency is that of the first response to a request.
+	latency flow.LatencyEstimate
+	// unansweredSince is the time of the oldest request that no message has followed, or 0.
+	unansweredSince time.Duration
+	// wasResponsive is isResponsive when the routes were built.
+	wasResponsive bool
+	// roundInterval is that of the sender's pacing.
+	roundInterval time.Duration
+	isClosed      bool
+}
+
+func (r *RelayConn) isReachable() bool {
+	return !r.isClosed && r.presence != nil && !r.liveness.IsSilent
+}
+
+// getTimeout returns the time after which the relay's first response is overdue.
+func (r *RelayConn) getTimeout() time.Duration {
+	return r.latency.GetTimeout() + gather.RetransmissionGrace
+}
+
+// isResponsive is true also for a relay with a backlog, whose sites another relay would only load further.
+func (r *RelayConn) isResponsive(now time.Duration) bool {
+	return r.isReachable() && (r.unansweredSince == 0 || now-r.unansweredSince < r.getTimeout())
+}
+
+// NewMachine returns an entry without connections. Its time starts at 0, and every call passes a later one.
+func NewMachine(settings Settings) *Machine {
+	return &Machine{Settings: settings, queries: map[uint64]*Query{}, router: router{peerCount: settings.PeerCount, streams: map[string]*siteStreams{}}}
+}
+
+// AddRelay starts to use a connection to peer.
+func (m *Machine) AddRelay(peer Peer, sender wire.Sender) *RelayConn {
+	added := &RelayConn{Peer: peer, sender: sender}
+	index, _ := slices.BinarySearchFunc(m.relays, peer.Name, func(other *RelayConn, name string) int { return cmp.Compare(other.Name, name) })
+	m.relays = slices.Insert(m.relays, index, added)
+	return added
+}
+
+// RemoveRelay forgets a closed connection.
+func (m *Machine) RemoveRelay(removed *RelayConn, now time.Duration) {
+	m.changeRelay(removed, now, func() { removed.isClosed = true })
+	m.relays = slices.DeleteFunc(m.relays, func(other *RelayConn) bool { return other == removed })
+}
+
+// SetLiveness takes what the heartbeats of a connection show. The owner calls it several times a second.
+func (m *Machine) SetLiveness(relay *RelayConn, liveness transport.Liveness, now time.Duration) {
+	if liveness.IsSilent != relay.liveness.IsSilent {
+		m.changeRelay(relay, now, func() { relay.liveness = liveness })
+	}
+	if relay.liveness = liveness; liveness.RoundTrip > 0 {
+		relay.latency.Initialize(liveness.RoundTrip + gather.RetransmissionGrace)
+	}
+	if relay.minRoundTrip == 0 || liveness.RoundTrip < relay.minRoundTrip {
+		relay.minRoundTrip = liveness.RoundTrip
+		m.window.RoundTrip = slices.MaxFunc(m.relays, func(a, b *RelayConn) int { return cmp.Compare(a.minRoundTrip, b.minRoundTrip) }).minRoundTrip
+	}
+}
+
+// Receive handles a relay's message. After an error, the caller must close the connection.
+func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte, now time.Duration) error {
+	switch kind {
+	case wire.KindPresence:
+		var presence wire.Presence
+		if err := wire.Unmarshal(payload, &presence); err != nil {
+			return err
+		}
+		if presence.Definition != m.Definition {
+			return fmt.Errorf("%s has other therapies or another vocabulary (digest %x) than this coordinator (%x)", source.Name, presence.Definition, m.Definition)
+		}
+		m.changeRelay(source, now, func() { source.presence = &presence })
+	case wire.KindResponse:
+		response, err := wire.ParseResponse(payload)
+		if err != nil {
+			return fmt.Errorf("response of %s: %w", source.Name, err)
+		}
+		source.unansweredSince = 0
+		m.rerouteBudget.RecordResponse()
+		if response.RoundInterval != source.roundInterval {
+			source.roundInterval = response.RoundInterval
+			source.sender.SetPacing(wire.NewPacing(response.RoundInterval))
+		}
+		if q := m.queries[response.QueryID]; q != nil {
+			return m.addResponse(q, source, &response, now)
+		}
+	}
+	return nil
+}
+
+// suspendSecondPath stops all redundant requests for a while.
+func (m *Machine) suspendSecondPath(now time.Duration) {
+	m.secondPathResumesAt = now + gather.MinSiteTimeout
+}
+
+func (m *Machine) hasSpareCredit(now time.Duration) bool {
+	return now >= m.secondPathResumesAt && !m.window.IsReduced()
+}

@@ -1,0 +1,131 @@
+package entry
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/platform/wire"
+)
+
+// pathSummary is what the requests that name a site say about it.
+type pathSummary struct {
+	// isOpen is set if a reachable relay has not given a final status, and overdueAt is when the last such relay should have responded.
+	isOpen    bool
+	overdueAt time.Duration
+	// isResponsive is set if such a relay responds and has not reported that it lacks a stream.
+	isResponsive bool
+	// isPending is set if such a relay has asked the site and reported it late. isSuspected is set if it was late before.
+	isPending, isSuspected bool
+	// hasTimedOut is set if a relay reports a timeout and none a backlog.
+	hasTimedOut bool
+}
+
+// listRequests yields each sent request that asks for the reply of a site, with the site's status in it.
+func (q *Query) listRequests(siteIndex int) iter.Seq2[*request, wire.ItemKind] {
+	return func(yield func(*request, wire.ItemKind) bool) {
+		for _, paths := range [...][]path{q.routes.paths[siteIndex], q.extraPaths[siteIndex]} {
+			for _, path := range paths {
+				if sent := &q.requests[path.planIndex]; sent.sentAt != 0 && !yield(sent, sent.getStatus(path.position)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (q *Query) hasRequested(siteIndex int, relay *RelayConn) bool {
+	for sent := range q.listRequests(siteIndex) {
+		if sent.relay == relay {
+			return true
+		}
+	}
+	return false
+}
+
+func (q *Query) summarizePaths(siteIndex int, now time.Duration) (summary pathSummary) {
+	isShed := false
+	for sent, status := range q.listRequests(siteIndex) {
+		isShed = isShed || status == wire.ItemShed
+		summary.hasTimedOut = (summary.hasTimedOut || status == wire.ItemTimeout) && !isShed
+		if status == wire.ItemTimeout || status == wire.ItemShed || status == wire.ItemExpired || !sent.relay.isReachable() {
+			continue
+		}
+		summary.isOpen = true
+		summary.isResponsive = summary.isResponsive || status != wire.ItemOffline && sent.relay.isResponsive(now)
+		summary.isPending = summary.isPending || status == wire.ItemLate || status == wire.ItemSuspected
+		summary.isSuspected = summary.isSuspected || status == wire.ItemSuspected
+		if status == wire.ItemNone {
+			summary.overdueAt = max(summary.overdueAt, sent.sentAt+sent.relay.getTimeout())
+		}
+	}
+	return summary
+}
+
+// rerouteSites asks a site through its other relays if none that was asked is responsive. A waiting
+// query also has its relays retransmit, and uses all other relays while there is spare credit.
+func (m *Machine) rerouteSites(q *Query, now time.Duration) {
+	// If most sites are late, they are slow or overloaded, and further requests would not help.
+	canHedge := q.isWaiting && m.hasSpareCredit(now) && 2*q.repliedCount >= len(q.sites)
+	var plans []*plan
+	for index, site := range q.routes.roster.Sites {
+		if q.sites[index].replyNumber != 0 {
+			continue
+		}
+		for sent := range q.listRequests(index) {
+			if q.isWaiting && sent.mode == wire.ModeFirstRound && sent.scatterID != 0 {
+				sent.mode = wire.ModeWait
+				wire.SendOrClose(sent.relay.sender, wire.KindWait, wire.Marshal(wire.Wait{ScatterID: sent.scatterID}))
+			}
+		}
+		if !canHedge && q.summarizePaths(index, now).isResponsive {
+			continue
+		}
+		for _, relay := range m.getStreams(site.Name).relays {
+			if !q.hasRequested(index, relay) {
+				plans, _ = addToPlans(plans, relay, wire.SlotSingleUse, index, site)
+			}
+		}
+	}
+	for _, plan := range plans {
+		if now+plan.relay.getTimeout() > q.getDeadline() || !m.hasSpareCredit(now) && !m.rerouteBudget.TrySpend() {
+			continue
+		}
+		if q.extraPaths == nil {
+			q.extraPaths = map[int][]path{}
+		}
+		for position, siteIndex := range plan.siteIndexes {
+			q.extraPaths[siteIndex] = append(q.extraPaths[siteIndex], path{len(q.requests), position})
+		}
+		m.ReroutedCount += uint64(len(plan.targets))
+		q.requests = append(q.requests, request{plan: plan})
+		m.sendRequest(q, len(q.requests)-1, now)
+	}
+}
+
+// requestBounds reports whether a reachable relay could lower the bound of a site
+// without a packet. It asks one holder of each such site, and the next one after each timeout.
+func (m *Machine) requestBounds(q *Query, now time.Duration) (lacksBound bool) {
+	var plans []*plan
+	for index, site := range q.routes.roster.Sites {
+		kind := q.sites[index].boundKind
+		if kind == wire.ItemBound || kind == wire.ItemCoarseBound && !q.tokens.IsComplete() || q.gather.IsHeard(index) || !site.IsCatalogCurrent || q.getBound(index) == 0 {
+			continue
+		}
+		if holders := m.listHolders(site, now); len(holders) > 0 {
+			if now < q.nextBoundRequestAt {
+				return true
+			}
+			// A relay that ignored the previous request has become unresponsive, and one that is still loading the catalog has not.
+			responsiveCount := slices.IndexFunc(append(holders, nil), func(holder *RelayConn) bool { return holder == nil || !holder.isResponsive(now) })
+			plans, _ = addToPlans(plans, holders[q.boundRequestCount%max(responsiveCount, 1)], wire.SlotSingleUse, index, site)
+		}
+	}
+	for _, plan := range plans {
+		q.requests = append(q.requests, request{plan: plan, mode: wire.ModeBounds})
+		m.sendRequest(q, len(q.requests)-1, now)
+		q.nextBoundRequestAt = max(q.nextBoundRequestAt, now+plan.relay.getTimeout())
+	}
+	q.boundRequestCount += min(len(plans), 1)
+	return len(plans) > 0
+}

@@ -1,0 +1,167 @@
+package entry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/store/kv"
+)
+
+const (
+	answerKeyPrefix = "answer/"
+	// minTimeout is the least timeout with which the sites are asked at all.
+	minTimeout  = 134 * time.Millisecond
+	readTimeout = 2500 * time.Millisecond
+)
+
+// CheckCapacity returns the error with which Submit would refuse a query at once, or nil.
+func (e *Entry) CheckCapacity() error {
+	if err := callMachine(e, e.machine.CheckCapacity); err != nil {
+		return e.failQuery(resultOverloaded, err)
+	}
+	return nil
+}
+
+func (e *Entry) failQuery(result string, cause error) error {
+	e.metrics.countResult(result)
+	return fmt.Errorf("%w: %w", api.ErrUnavailable, cause)
+}
+
+// Submit returns the answer that is saved under the query's id, and computes and saves one if there is none.
+func (e *Entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, submitted.Timeout)
+	defer cancel()
+	// Asking the sites would spend their budget on packets that cannot be saved.
+	if e.savedIDs.contains(submitted.ID) {
+		if record, err := e.Get(ctx, submitted.ID); !errors.Is(err, api.ErrNotFound) {
+			return record, err
+		}
+	}
+	notified := make(chan struct{}, 1)
+	q := &Query{Query: submitted, CreatedAt: time.Now(), Notify: func() {
+		select {
+		case notified <- struct{}{}:
+		default:
+		}
+	}}
+	if err := callMachine(e, func(now time.Duration) error { return e.machine.Admit(q, now) }); err != nil {
+		return nil, e.failQuery(resultOverloaded, err)
+	}
+	defer e.runLocked(func(now time.Duration) { e.machine.Finish(q, now) })
+	select {
+	case <-notified:
+	case <-time.After(min(MaxAdmissionWait, submitted.Timeout/4)):
+		return nil, e.failQuery(resultOverloaded, errNoCredit)
+	}
+	record, err := e.answerQuery(ctx, q, notified)
+	if err != nil {
+		return nil, e.failQuery(resultUnavailable, err)
+	}
+	e.savedIDs.add(submitted.ID)
+	e.metrics.countResult(record.Decision.Status)
+	e.metrics.queryDuration.Observe(time.Since(q.CreatedAt).Seconds())
+	return record, nil
+}
+
+func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struct{}) (*answer.Record, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("wait for admission: %w", err)
+	}
+	// The prepare of the write, the read of the roster and the requests to the sites overlap.
+	write := e.Store.Begin(ctx, answerKeyPrefix+q.ID)
+	var startError error
+	if q.Timeout < minTimeout {
+		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites, which takes at least %d", q.Timeout.Milliseconds(), minTimeout.Milliseconds())
+	} else {
+		e.runLocked(func(now time.Duration) { e.machine.Start(q, e.Mirror.GetRoster(), now) })
+		startError = e.confirmRoster(ctx, q)
+	}
+	switch existing, err := write.AwaitExisting(ctx); {
+	case err == nil:
+		return answer.DecodeRecord(existing.Body, existing.Chunks)
+	case startError != nil:
+		return nil, startError
+	case !errors.Is(err, kv.ErrNotFound):
+		return nil, fmt.Errorf("read the store: %w", err)
+	}
+	closedBy, err := e.awaitClose(ctx, q, notified)
+	if err != nil {
+		return nil, err
+	}
+	record := q.NewRecord(closedBy)
+	defer prometheus.NewTimer(e.metrics.saveDuration).ObserveDuration()
+	return SaveRecord(ctx, write, record)
+}
+
+func (e *Entry) confirmRoster(ctx context.Context, q *Query) error {
+	current, err := e.Mirror.SyncRoster(ctx)
+	if err == nil {
+		e.runLocked(func(now time.Duration) { e.machine.ConfirmRoster(q, current, now) })
+	}
+	return err
+}
+
+func (e *Entry) awaitClose(ctx context.Context, q *Query, notified <-chan struct{}) (closedBy string, err error) {
+	timer := time.NewTimer(q.Timeout)
+	defer timer.Stop()
+	for {
+		sinceOutage := e.Mirror.GetTimeSinceOutage()
+		switch progress := callMachine(e, func(now time.Duration) Progress { return e.machine.Advance(q, now-sinceOutage, now) }); {
+		case progress.NeedsRoster:
+			if err := e.confirmRoster(ctx, q); err != nil {
+				return "", err
+			}
+		case progress.WakeAt == 0:
+			return progress.ClosedBy, progress.Err
+		default:
+			timer.Reset(progress.WakeAt - time.Since(e.startedAt) - 1)
+			select {
+			case <-notified:
+			case <-timer.C:
+			case <-ctx.Done():
+				return "", fmt.Errorf("gather: %w", ctx.Err())
+			}
+		}
+	}
+}
+
+// SaveRecord returns the record that the store keeps, which is another entry's if that one came first.
+func SaveRecord(ctx context.Context, write kv.Write, record *answer.Record) (*answer.Record, error) {
+	var proposed kv.Value
+	proposed.Body, proposed.Chunks = record.Encode()
+	saved, err := write.Commit(ctx, proposed)
+	if err != nil {
+		return nil, fmt.Errorf("save the answer: %w", err)
+	}
+	if saved.Equal(proposed) {
+		return record, nil
+	}
+	return answer.DecodeRecord(saved.Body, saved.Chunks)
+}
+
+// Get returns the saved answer of queryID.
+func (e *Entry) Get(ctx context.Context, queryID string) (*answer.Record, error) {
+	select {
+	case e.readSlots <- struct{}{}:
+		defer func() { <-e.readSlots }()
+	default:
+		return nil, fmt.Errorf("%w: %w", api.ErrUnavailable, errRequestLimit)
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	saved, err := e.Store.Get(ctx, answerKeyPrefix+queryID)
+	if errors.Is(err, kv.ErrNotFound) {
+		return nil, api.ErrNotFound
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: read the store: %w", api.ErrUnavailable, err)
+	}
+	e.savedIDs.add(queryID)
+	return answer.DecodeRecord(saved.Body, saved.Chunks)
+}

@@ -1,0 +1,59 @@
+// Package flow holds the estimators and limits with which a coordinator controls its
+// load. It has no clock: callers pass monotonic time as a time.Duration.
+package flow
+
+import "time"
+
+const (
+	// minTimeoutMargin keeps scheduling noise on a steady link from causing retransmissions.
+	minTimeoutMargin = 5 * time.Millisecond
+	// A RetryBudget allows maxRetryBurst retransmissions, and then one for every responsesPerRetry responses.
+	maxRetryBurst     = 64
+	responsesPerRetry = 10
+)
+
+// LatencyEstimate is the smoothed latency of a peer and its variation, as in RFC 6298.
+type LatencyEstimate struct {
+	smoothed, variation time.Duration
+	sampledAt           time.Duration
+}
+
+// Initialize sets the estimate if it has no value yet.
+func (e *LatencyEstimate) Initialize(latency time.Duration) {
+	if e.smoothed == 0 {
+		e.smoothed, e.variation = latency, latency/8
+	}
+}
+
+// Record adds a sample. It takes one per round trip, and limits it to twice the
+// timeout, so that the backlog of a peer that was paused barely moves the estimate.
+func (e *LatencyEstimate) Record(latency, now time.Duration) {
+	if e.Initialize(latency); now-e.sampledAt < e.smoothed {
+		return
+	}
+	deviation := min(latency, 2*e.GetTimeout()) - e.smoothed
+	e.variation += (deviation.Abs() - e.variation) / 4
+	e.smoothed += deviation / 8
+	e.sampledAt = now
+}
+
+// GetTimeout returns the time after which a response is overdue.
+func (e *LatencyEstimate) GetTimeout() time.Duration {
+	return e.smoothed + max(4*e.variation, minTimeoutMargin)
+}
+
+// RetryBudget limits retransmissions. Only responses refill it, so a silent
+// or overloaded peer soon receives none. The zero value is full.
+type RetryBudget struct{ spentTokenCount int }
+
+// TrySpend reports whether one more retransmission is allowed, and counts it if so.
+func (b *RetryBudget) TrySpend() bool {
+	if b.spentTokenCount > (maxRetryBurst-1)*responsesPerRetry {
+		return false
+	}
+	b.spentTokenCount += responsesPerRetry
+	return true
+}
+
+// RecordResponse credits one response.
+func (b *RetryBudget) RecordResponse() { b.spentTokenCount = max(b.spentTokenCount-1, 0) }

@@ -1,0 +1,93 @@
+package flow
+
+import "time"
+
+const (
+	// initialCredit is per initialCreditRoundTrip of the round trip to the relays, and admits three times the peak load at one entry.
+	initialCredit          = 64
+	initialCreditRoundTrip = 100 * time.Millisecond
+	minCredit              = 4
+	// maxQueueingDelay is the latency above the unloaded one at which the credit shrinks. It leaves room for the longest batching intervals.
+	maxQueueingDelay = 300 * time.Millisecond
+)
+
+// Window grants the credit for concurrent queries from their queueing delay, wherever that arises:
+// at the entry, a link, the relays, the sites or the store. The zero value is ready for use.
+//
+// It adjusts the credit once per epoch, which ends with the first query to complete of those that started in it.
+type Window struct {
+	// RoundTrip is the longest unloaded round trip to a relay.
+	RoundTrip time.Duration
+
+	credit, usedCredit int
+	epochStartedAt     time.Duration
+	// wasExhausted is set if a query lacked credit in this epoch, and exhaustedAt is when one last did.
+	wasExhausted bool
+	exhaustedAt  time.Duration
+	// baseLatency is the lowest latency of an epoch, and lastLatency that of the previous epoch.
+	baseLatency, lastLatency time.Duration
+	isQueueing               bool
+}
+
+func (w *Window) getInitialCredit() int {
+	return int(initialCredit * max(w.RoundTrip, initialCreditRoundTrip) / initialCreditRoundTrip)
+}
+
+// HasCredit reports whether Acquire would succeed.
+func (w *Window) HasCredit(now time.Duration) bool {
+	// An overload ends when the credit has sufficed for a while.
+	if w.credit == 0 || now-max(w.exhaustedAt, w.epochStartedAt) > w.lastLatency+maxQueueingDelay && w.usedCredit == 0 {
+		w.credit, w.isQueueing = max(w.credit, w.getInitialCredit()), false
+	}
+	if w.usedCredit < w.credit {
+		return true
+	}
+	w.wasExhausted, w.exhaustedAt = true, now
+	return false
+}
+
+// Acquire takes the credit for one query, if there is any. The caller must then call Release or Complete.
+func (w *Window) Acquire(now time.Duration) bool {
+	hasCredit := w.HasCredit(now)
+	if hasCredit {
+		w.usedCredit++
+	}
+	return hasCredit
+}
+
+// IsQueueing reports whether the last epoch reduced the credit.
+func (w *Window) IsQueueing() bool { return w.isQueueing }
+
+// IsReduced reports whether queueing has reduced the credit, and it has not recovered yet.
+func (w *Window) IsReduced() bool { return w.isQueueing || w.credit < initialCredit }
+
+// Release returns the credit of a query whose latency says nothing about the load.
+func (w *Window) Release() { w.usedCredit-- }
+
+// Complete returns the credit that a query acquired at startedAt.
+func (w *Window) Complete(startedAt, now time.Duration) {
+	defer w.Release()
+	if startedAt < w.epochStartedAt {
+		return
+	}
+	latency := now - startedAt
+	// A delay that remains at the least credit is not this entry's queue.
+	if w.baseLatency == 0 || latency < w.baseLatency || w.credit == minCredit {
+		w.baseLatency = latency
+	}
+	limit := w.baseLatency + maxQueueingDelay
+	// If every query has credit and the latency is still not rising, the network keeps up: the delay is constant, and no queue.
+	isRising := w.lastLatency > limit && latency > w.lastLatency+maxQueueingDelay
+	switch w.isQueueing = latency > limit && (w.wasExhausted || isRising); {
+	case w.isQueueing:
+		factor := max(0.9*limit.Seconds()/latency.Seconds(), 0.25)
+		w.credit = max(int(factor*float64(min(w.credit, w.usedCredit))), minCredit)
+	case !w.wasExhausted:
+		w.credit = max(w.credit, min(2*w.credit, w.getInitialCredit()))
+	case latency < w.baseLatency+maxQueueingDelay/4:
+		w.credit *= 2
+	default:
+		w.credit += 1 + w.credit/16
+	}
+	w.epochStartedAt, w.lastLatency, w.wasExhausted = now, latency, false
+}

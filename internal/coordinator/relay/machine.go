@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/coverage"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
+)
+
+// maxScatterCount bounds the gathers that a relay accepts while an earlier one is still open, and so its memory.
+const maxScatterCount = 1 << 15
+
+// Never is the wake time of a machine that has nothing to do.
+const Never = time.Duration(1<<63 - 1)
+
+// Settings are the fixed parameters of a Machine.
+type Settings struct {
+	Definition wire.DefinitionID
+	// MinRoundInterval is the time between the writes to a site while nothing queues.
+	MinRoundInterval time.Duration
+	// SecondPathRate is the number of gathers a second up to which the relay has spare credit.
+	SecondPathRate float64
+	// OnUnrequestedReply reports a site's reply to a request that it was not sent.
+	OnUnrequestedReply func(siteName string)
+}
+
+// Machine is the relay's logic. It has no I/O, clock, randomness or goroutine: equal calls cause equal
+// messages. It is not safe for concurrent use. Its owner calls Tick at GetWakeTime, which any call can lower.
+type Machine struct {
+	Settings
+	// RequestCount counts the requests to sites, and RetransmissionCount those among them that repeat one.
+	RequestCount, RetransmissionCount uint64
+
+	sites    map[string]*site
+	catalogs map[string]*coverage.Catalog
+	entries  []*EntryConn
+	// presence is the last one that the entries were sent.
+	presence []byte
+
+	// scatters holds each open scatter at its id modulo the length. None is older than oldestID.
+	scatters         []*scatter
+	oldestID, lastID uint64
+	// active holds the scatters that have a timer, oldest first. free holds closed ones, for their buffers.
+	active, free []*scatter
+	rounds
+	message []byte
+}
+
+// EntryConn is a connection from an entry.
+type EntryConn struct {
+	sender wire.Sender
+	plans  [wire.PlanSlotCount][]target
+	// roundInterval is that of the sender's pacing.
+	roundInterval time.Duration
+}
+
+// target is a site of a plan.
+type target struct {
+	*site
+	incarnation   uint64
+	catalogDigest string
+}
+
+// NewMachine returns a relay without connections.
+func NewMachine(settings Settings) *Machine {
+	return &Machine{
+		Settings: settings, sites: map[string]*site{}, presence: wire.Marshal(wire.Presence{Definition: settings.Definition}),
+		scatters: make([]*scatter, maxScatterCount), oldestID: 1,
+		rounds: rounds{wakeAt: Never, roundInterval: settings.MinRoundInterval, spareCredit: settings.SecondPathRate / 2},
+	}
+}
+
+// AddEntry starts to serve an entry.
+func (m *Machine) AddEntry(sender wire.Sender) *EntryConn {
+	added := &EntryConn{sender: sender}
+	m.entries = append(m.entries, added)
+	wire.SendOrClose(sender, wire.KindPresence, m.presence)
+	return added
+}
+
+// RemoveEntry forgets a closed connection.
+func (m *Machine) RemoveEntry(removed *EntryConn) {
+	m.entries = slices.DeleteFunc(m.entries, func(other *EntryConn) bool { return other == removed })
+}
+
+// SetCatalogs replaces the catalogs from which the relay gives bounds, by site name.
+func (m *Machine) SetCatalogs(catalogs map[string]*coverage.Catalog) { m.catalogs = catalogs }
+
+// ReceiveFromEntry handles a message. After an error, the caller must close the connection.
+func (m *Machine) ReceiveFromEntry(source *EntryConn, kind transport.Kind, payload []byte, now time.Duration) error {
+	switch kind {
+	case wire.KindPlan:
+		var plan wire.Plan
+		if err := wire.Unmarshal(payload, &plan); err != nil || plan.Slot >= wire.PlanSlotCount {
+			return err
+		}
+		targets := make([]target, len(plan.Targets))
+		for position, planned := range plan.Targets {
+			targets[position] = target{m.getSite(planned.Name), planned.Incarnation, planned.CatalogDigest}
+		}
+		source.plans[plan.Slot] = targets
+	case wire.KindGather:
+		gather, err := wire.ParseGather(payload)
+		if err != nil || gather.Slot >= wire.PlanSlotCount {
+			return err
+		}
+		if request, err := wire.ParseRequestBody(gather.Body); err != nil || request.Definition != m.Definition {
+			return fmt.Errorf("a request is malformed or has the definition %x, expected %x", request.Definition, m.Definition)
+		}
+		m.startScatter(source, &gather, now)
+	case wire.KindWait:
+		var wait wire.Wait
+		if err := wire.Unmarshal(payload, &wait); err != nil {
+			return err
+		}
+		if s := m.findScatter(wait.ScatterID); s != nil && s.entry == source {
+			s.mode = wire.ModeWait
+			m.activate(s, now)
+		}
+	}
+	return nil
+}
+
+func (m *Machine) findScatter(id uint64) *scatter {
+	if s := m.scatters[id%maxScatterCount]; s != nil && s.id == id {
+		return s
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package relay
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
+)
+
+// maxReplyBytes is above the size of a packet with the most therapies. A longer reply
+// is truncated, so that it fails validation at the entry without being relayed whole.
+const maxReplyBytes = 4096
+
+// site outlives its streams, so that plans can refer to it.
+type site struct {
+	name string
+	// stream is nil while the site has none.
+	stream *Stream
+}
+
+// Stream is an attached connection from a site.
+type Stream struct {
+	site        *site
+	sender      wire.Sender
+	incarnation uint64
+	// isSilent makes the site offline while it keeps its connection.
+	isSilent bool
+
+	siteFlow
+}
+
+func (m *Machine) getSite(name string) *site {
+	if m.sites[name] == nil {
+		m.sites[name] = &site{name: name}
+	}
+	return m.sites[name]
+}
+
+// findStream returns the stream that may reply for t, or nil.
+func (t *target) findStream() *Stream {
+	if t.stream == nil || t.stream.isSilent || t.stream.incarnation < t.incarnation {
+		return nil
+	}
+	return t.stream
+}
+
+// Attach makes sender the stream of a site, and closes its previous one.
+func (m *Machine) Attach(siteName string, incarnation uint64, sender wire.Sender, now time.Duration) (*Stream, error) {
+	attached := m.getSite(siteName)
+	if old := attached.stream; old != nil && old.incarnation > incarnation {
+		return nil, fmt.Errorf("incarnation %d of site %s is already attached", old.incarnation, siteName)
+	} else if old != nil && old.sender != sender {
+		old.sender.Close(fmt.Errorf("site %s opened a newer stream", siteName))
+	}
+	attached.stream = &Stream{site: attached, sender: sender, incarnation: incarnation}
+	m.handleStreamChange(now)
+	return attached.stream, nil
+}
+
+// Detach forgets a closed stream.
+func (m *Machine) Detach(closed *Stream, now time.Duration) {
+	if closed.site.stream == closed {
+		closed.site.stream = nil
+		m.handleStreamChange(now)
+	}
+}
+
+// SetLiveness takes what the heartbeats of a stream show. The owner calls it after Attach, and then several times a second.
+func (m *Machine) SetLiveness(stream *Stream, liveness transport.Liveness, now time.Duration) {
+	stream.latency.Initialize(liveness.RoundTrip)
+	if stream.isSilent != liveness.IsSilent {
+		stream.isSilent = liveness.IsSilent
+		m.handleStreamChange(now)
+	}
+}
+
+func (m *Machine) handleStreamChange(now time.Duration) {
+	for _, s := range m.active {
+		m.activate(s, now)
+	}
+	m.UpdatePresence(now)
+}
+
+// UpdatePresence sends the entries the presence if it has changed. The owner calls it about once a second.
+func (m *Machine) UpdatePresence(now time.Duration) {
+	presence := wire.Presence{Definition: m.Definition}
+	for _, name := range slices.Sorted(maps.Keys(m.sites)) {
+		switch stream := m.sites[name].stream; {
+		case stream == nil:
+		case stream.isSilent:
+			presence.SilentSites = append(presence.SilentSites, name)
+		default:
+			presence.Sites = append(presence.Sites, name)
+			if stream.suspectedSince != 0 && now-stream.suspectedSince >= gather.MinSiteTimeout {
+				presence.LateSites = append(presence.LateSites, name)
+			}
+		}
+	}
+	if encoded := wire.Marshal(presence); !bytes.Equal(encoded, m.presence) {
+		m.presence = encoded
+		for _, entry := range m.entries {
+			wire.SendOrClose(entry.sender, wire.KindPresence, encoded)
+		}
+	}
+}
+
+// ReceiveFromSite handles a message. After an error, the caller must close the connection.
+func (m *Machine) ReceiveFromSite(source *Stream, kind transport.Kind, payload []byte, now time.Duration) error {
+	if kind != wire.KindReply || source.site.stream != source {
+		return nil
+	}
+	requestID, reply, err := wire.SplitReply(payload)
+	if err != nil {
+		return fmt.Errorf("reply of site %s: %w", source.site.name, err)
+	}
+	m.SetLiveness(source, transport.Liveness{}, now)
+	if requestID == 0 || requestID > source.lastRequestID {
+		m.OnUnrequestedReply(source.site.name)
+		return nil
+	}
+	scatterID, queueingDelay := source.recordReply(requestID, now)
+	if queueingDelay >= 0 {
+		m.recordQueueingDelay(queueingDelay)
+	}
+	if s := m.findScatter(scatterID); s != nil {
+		m.addReply(s, source, reply[:min(len(reply), maxReplyBytes)], now)
+	}
+	return nil
+}
