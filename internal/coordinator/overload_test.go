@@ -184,3 +184,12 @@ func TestEntryThatDoesNotReadBlocksNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestSiteThatMissesEveryDeadlineGivesEscalations(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.sites[rareHolder].addAskDelay(3500 * time.Millisecond)
+		if counts := c.countResults(c.sendLoad(rareProfile, 50, 10*time.Second, 1)); len(counts) != 1 || counts[escalation] == 0 {
+			t.Errorf("results are %v, expected only escalations", counts)
+		}
+	})
+}

@@ -188,7 +188,7 @@ func (m *Machine) getFinalStatus(s *scatter, position int, now time.Duration) wi
 		return wire.ItemTimeout
 	case state.stream == stream && state.isQueued(s):
 		return wire.ItemShed
-	case state.stream != stream || !hasHadTime(state.firstSentAt):
+	case state.stream != stream || !hasHadTime(state.firstSentAt) && stream.lastLatency < gather.MaxDeadline:
 		return wire.ItemExpired
 	}
 	return wire.ItemTimeout

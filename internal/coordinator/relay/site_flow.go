@@ -52,16 +52,17 @@ func (f *siteFlow) getRequest(id uint64) *sentRequest { return &f.requests[id%ma
 func (f *siteFlow) checkCredit(deadline, now time.Duration) bool {
 	usedCredit := f.lastRequestID - f.acknowledgedID
 	if usedCredit == 0 || now-f.getRequest(f.lastRequestID).sentAt >= gather.MinSiteTimeout/4 ||
-		usedCredit < min(max(f.replyCounts[0]+f.replyCounts[1], minSiteCredit), maxSiteCredit/2) && (!f.isLatencyChanging || now+f.lastLatency < deadline) {
+		usedCredit < min(max(f.replyCounts[0]+f.replyCounts[1], minSiteCredit), maxSiteCredit/2) && now+f.lastLatency < deadline {
 		return true
 	}
 	f.lackedCreditAt = now
 	return false
 }
 
-// hasBacklog reports whether a site that replies is slower than its requests arrive.
+// hasBacklog reports whether a site that replies is slower than its requests arrive. One that
+// misses every deadline gets only probes, so a queue would drain: if its latency stays the same, it is just slow.
 func (f *siteFlow) hasBacklog(since time.Duration) bool {
-	return f.isLatencyChanging || f.lackedCreditAt >= since
+	return f.isLatencyChanging || f.lackedCreditAt >= since && f.lastLatency < gather.MaxDeadline
 }
 
 // recordRequest returns the id of a new request.

@@ -24,11 +24,12 @@ const (
 	RetransmissionGrace = 25 * time.Millisecond
 	// MinSiteTimeout is how long a site must have had to reply before an answer that it could change is saved without it.
 	MinSiteTimeout = time.Second
-	maxDeadline    = 2 * time.Second
+	// MaxDeadline is the longest that a gather takes.
+	MaxDeadline = 2 * time.Second
 )
 
 // GetDeadline returns the part of a query's timeout that is for the gather. The rest is for the save.
-func GetDeadline(timeout time.Duration) time.Duration { return min(timeout*3/4, maxDeadline) }
+func GetDeadline(timeout time.Duration) time.Duration { return min(timeout*3/4, MaxDeadline) }
 
 // Gather is the set of replies to one query, keyed by site. It is not safe for concurrent use.
 type Gather struct {
