@@ -36,6 +36,8 @@ const (
 	clearZ   = 3
 	// missingZ is the shift, in its own standard deviations, that missing patients may cause.
 	missingZ = 3
+	// sparseMissingZ replaces it in sparse evidence, where one packet can add a large part of a therapy's courses.
+	sparseMissingZ = 5
 	// Sites disagree beyond disagreementZ standard deviations of chance, and a deviation between them of minDisagreement.
 	disagreementZ   = 3
 	minDisagreement = 0.1
@@ -71,6 +73,7 @@ var methodJSON = document.FormatMethod(MethodVersion, []document.Constant{
 	{Name: "tie_z", Value: tieZ},
 	{Name: "clear_z", Value: clearZ},
 	{Name: "missing_z", Value: missingZ},
+	{Name: "sparse_missing_z", Value: sparseMissingZ},
 	{Name: "disagreement_z", Value: disagreementZ},
 	{Name: "min_disagreement", Value: minDisagreement},
 	{Name: "offset_z", Value: offsetZ},

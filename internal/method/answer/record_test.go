@@ -164,7 +164,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 			answerJSON, _ := answergen.DrawVersion1Documents(1, index, 0)
 			return answerJSON
 		},
-		"83e5be53cd2392cb498b014f9fb2bbbb5e312107d4e772de281614efc93dd649": func(index int) []byte { return answergen.DrawRecord(1, index).AnswerJSON() },
+		"f72fd7d006a877ea58b7d684755c8550e12711c0fe6565671f6420be9b0d73d1": func(index int) []byte { return answergen.DrawRecord(1, index).AnswerJSON() },
 	} {
 		hash := sha256.New()
 		for index := range 1000 {

@@ -9,7 +9,11 @@ func (r *ranking) couldChange(leader int, c *coverage, absent siteGroup) bool {
 	if absent.bound == 0 {
 		return false
 	}
-	margin := float64(missingZ * math.Sqrt(float64(absent.bound)/float64(c.heardPatientCount+absent.bound)))
+	z := float64(missingZ)
+	if r.isSparse() {
+		z = sparseMissingZ
+	}
+	margin := float64(z * math.Sqrt(float64(absent.bound)/float64(c.heardPatientCount+absent.bound)))
 	isBestSecure := r.best >= 0 && r.isRanked(r.best, -margin)
 	if leader >= 0 && (!isBestSecure || !r.hasBenefit(leader, -margin)) {
 		return true
