@@ -82,4 +82,10 @@ count, and one goroutine decides in order. CPU seconds for 200,000 patients with
 | sum hashes per stratum instead of copying rows, in batches of fixed size | 3.9 in slice growth | 1.1, but more time in row loads |
 | load rows in groups of 64 without a branch | 10.9 in filtering and summing | 6.5 |
 
-Prefetching the history for 256 matches at a time, with open-addressing maps, gave no gain that this machine could resolve.
+The deciding goroutine limits the wall time. Its CPU seconds on the default cohort, in three alternating runs at a load of 65:
+
+| variant | runs |
+|---|---|
+| prefetch the history for 256 matches | 3.7, 3.6, 3.1 |
+| workers pass on the rows of small sets | 3.2, 3.4, 3.2 |
+| **both** | 2.6, 2.9, 3.2 |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -57,7 +58,13 @@ func NewSource(courses []Course, definition *profile.Definition, key []byte, pre
 	if previous != nil {
 		s.Pseudonyms = slices.Clone(previous.Pseudonyms)
 	}
-	patients := s.assignPatients(courses, NewHasher(key))
+	var patients []uint32
+	var assignment sync.WaitGroup
+	assignment.Go(func() { patients = s.assignPatients(courses, NewHasher(key)) })
+	unsorted, err := s.internCourses(courses)
+	if assignment.Wait(); err != nil {
+		return nil, err
+	}
 	// Counting sort: nextIndexes[p] is the index in s.Courses of the next course of patient p.
 	nextIndexes := make([]uint32, len(s.Pseudonyms)+1)
 	for _, patient := range patients {
@@ -66,6 +73,17 @@ func NewSource(courses []Course, definition *profile.Definition, key []byte, pre
 	for patient := range s.Pseudonyms {
 		nextIndexes[patient+1] += nextIndexes[patient]
 	}
+	for index, course := range unsorted {
+		course.Patient = patients[index]
+		s.Courses[nextIndexes[course.Patient]] = course
+		nextIndexes[course.Patient]++
+	}
+	return s, nil
+}
+
+// internCourses adds the terms of courses to s, and returns the courses without their patients.
+func (s *Source) internCourses(courses []Course) ([]sourceCourse, error) {
+	interned := make([]sourceCourse, len(courses))
 	cancerTypeIndexes, regimenIndexes, findingIndexes := map[string]uint32{}, map[string]uint32{}, map[profile.Biomarker]uint32{}
 	var stored sourceCourse
 	var regimenKey []byte
@@ -88,11 +106,10 @@ func NewSource(courses []Course, definition *profile.Definition, key []byte, pre
 		}
 		stored.Regimen = internValue(&s.Regimens, regimenIndexes, string(regimenKey), regimen{course.Therapy, course.Drugs})
 		stored.CancerType = internValue(&s.CancerTypes, cancerTypeIndexes, course.CancerType, course.CancerType)
-		stored.Patient, stored.Outcomes = patients[index], course.Outcomes
-		s.Courses[nextIndexes[stored.Patient]] = stored
-		nextIndexes[stored.Patient]++
+		stored.Outcomes = course.Outcomes
+		interned[index] = stored
 	}
-	return s, nil
+	return interned, nil
 }
 
 // internValue returns the index in values of the value with the given key, and appends value if there is none.

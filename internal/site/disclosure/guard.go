@@ -79,6 +79,9 @@ func (g *guard) prefetchHistory(matches []match) {
 
 // getRows returns the rows of m, which are valid until the guard decides on another match.
 func (g *guard) getRows(m *match) []cohort.Row {
+	if m.rows != nil {
+		return m.rows
+	}
 	if g.matchedHash != m.CourseHash {
 		g.matched, g.matchedHash = g.index.AppendRows(g.matched[:0], &m.Selection), m.CourseHash
 	}

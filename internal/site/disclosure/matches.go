@@ -31,13 +31,16 @@ type match struct {
 	defaultGeneration uint16
 	sketch            sketch
 	previous          previousDecision
+	// rows is set unless the query is broad, so that the guard does not wait for them on a conflict.
+	rows []cohort.Row
 	// tally is the record of the tally of all rows under the default decision, if the query is broad.
 	tally []byte
 }
 
-// matchBatch holds up to matchesPerBatch consecutive matches, and the array that their tallies share.
+// matchBatch holds up to matchesPerBatch consecutive matches, and the arrays that their slices share.
 type matchBatch struct {
 	matches []match
+	rows    []cohort.Row
 	tallies []byte
 }
 
@@ -75,7 +78,7 @@ func (v *Version) decideReleases(g *guard) recordTable {
 				decideMatch(&batch.matches[index])
 			}
 			clear(batch.matches) // The pool must not retain the index.
-			*batch = matchBatch{batch.matches[:0], batch.tallies[:0]}
+			*batch = matchBatch{batch.matches[:0], batch.rows[:0], batch.tallies[:0]}
 			batchPool.Put(batch)
 		}
 	}
@@ -111,6 +114,9 @@ func (v *Version) newMatchWorker(g *guard) func(cohort.Part) []*matchBatch {
 				t, start := v.newTally(rows, m.defaultGeneration, &scratch), len(batch.tallies)
 				batch.tallies = t.appendRecord(batch.tallies)
 				m.tally = batch.tallies[start:]
+			} else {
+				batch.rows = append(batch.rows, rows...)
+				m.rows = batch.rows[len(batch.rows)-len(rows):]
 			}
 		})
 		return batches
