@@ -10,3 +10,6 @@
   A forged vector within the lead still does that, so coordinators remain trusted for availability.
 - **Rounds** need no bound at the node. A proposer that sees a round of 2^62 raises the vector, and starts again in the next epoch.
 - **Calls** are canceled 1 s after their operation. Canceling at once would lose the slower nodes' acknowledgements of chunks, which would then be sent every time.
+
+Together with batch numbers and generations, these checks raised the CPU of a write from 0.79 to 0.80 ms to 0.82 to 0.86 ms, in three alternating runs of
+`BenchmarkWrites` at 2,500/s on three cores. Other jobs saturated the machine, and both builds had errors in two runs, so the latencies show nothing. The changes were not measured singly.
