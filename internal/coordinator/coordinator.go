@@ -28,6 +28,8 @@ const (
 	requestTimeout = 10 * time.Second
 	idleTimeout    = 2 * time.Minute
 	maxHeaderBytes = 32 << 10
+	// leaseReturnTimeout bounds the wait at shutdown for a store that is down.
+	leaseReturnTimeout = 2 * time.Second
 )
 
 // Run serves until ctx is done and the queries in flight have finished.
@@ -84,7 +86,11 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	tasks.Go(func() error { return parts.servePeers(connectionContext, peerListener) })
 	tasks.Go(func() error {
 		defer closeConnections()
-		return serveAPI(ctx, apiListener, handler, runtime.Logger)
+		err := serveAPI(ctx, apiListener, handler, runtime.Logger)
+		returnContext, cancel := context.WithTimeout(connectionContext, leaseReturnTimeout)
+		defer cancel()
+		apiHandler.ReturnLeases(returnContext)
+		return err
 	})
 	return tasks.Wait()
 }

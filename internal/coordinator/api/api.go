@@ -102,7 +102,7 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 		Options:       options,
 		api:           humago.New(mux, newHumaConfig()),
 		authenticator: authenticator,
-		limiter:       quota.NewLimiter(options.Store, options.Network.RequesterLimits),
+		limiter:       quota.NewLimiter(ctx, options.Store, options.Name, options.Network.RequesterLimits),
 		readLog:       readlog.NewWriter(options.Store, options.Name),
 		refusalLog:    newRefusalLog(options.Logger, options.Metrics),
 		health:        newQueryHealth(options.Metrics),
@@ -130,6 +130,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // CheckReady returns why the handler fails every query, or nil.
 func (h *Handler) CheckReady() error { return h.server.checkReady() }
+
+// ReturnLeases returns the requesters' unused allowance to the store. Call it after the last request.
+func (h *Handler) ReturnLeases(ctx context.Context) { h.server.limiter.ReturnLeases(ctx) }
 
 // escapeDotID protects the valid query ids "." and "..". ServeMux would resolve
 // them as path segments and redirect to a 404, although the answer is saved.

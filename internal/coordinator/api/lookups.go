@@ -3,12 +3,15 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/profile"
 )
+
+const signInLeaseTimeout = time.Second
 
 type interpretationRequest struct {
 	Profile profileInput `json:"profile"`
@@ -47,7 +50,9 @@ func (s *server) registerLookupOperations() {
 	})
 	register(s, local, huma.Operation{
 		OperationID: "getSession", Method: http.MethodGet, Path: "/v1/session", Summary: "Describe the holder of the token",
+		Description: "Also prepares this coordinator for a clinician's queries, which makes the first one faster.",
 	}, func(ctx context.Context, _ *struct{}) (*output[client.Session], error) {
+		s.leaseQuota(ctx, signInLeaseTimeout)
 		session := getSession(ctx)
 		return &output[client.Session]{client.Session{
 			Subject: session.Subject, Hospital: session.Hospital, Role: string(session.Role), ExpiresAt: session.ExpiresAt,
@@ -55,11 +60,12 @@ func (s *server) registerLookupOperations() {
 	})
 }
 
-func (s *server) interpretProfile(_ context.Context, input *struct{ Body interpretationRequest }) (*output[client.Interpretation], error) {
+func (s *server) interpretProfile(ctx context.Context, input *struct{ Body interpretationRequest }) (*output[client.Interpretation], error) {
 	canonical, err := s.normalizeProfile(&input.Body.Profile)
 	if err != nil {
 		return nil, err
 	}
+	s.leaseQuota(ctx, 0) // a query usually follows, and the lease of the sign-in may have expired
 	result := client.Interpretation{
 		Profile: canonical, Description: canonical.String(), CancerTypeName: s.Definition.Vocabulary.GetCancerTypeName(canonical.CancerType),
 		Warnings: append([]client.Warning{}, profile.FindWarnings(canonical, s.Definition.Therapies, nil)...), Broader: []client.BroaderProfile{},

@@ -93,6 +93,16 @@ func (s *server) submitQuery(ctx context.Context, input *struct{ Body queryReque
 	return newDocumentOutput(record.AnswerJSON()), nil
 }
 
+// leaseQuota prepares for the queries of a clinician, and waits at most timeout for the store.
+func (s *server) leaseQuota(ctx context.Context, timeout time.Duration) {
+	if session := getSession(ctx); session.Role == auth.RoleClinician && !session.Unlimited && s.authenticator.CheckReady() == nil {
+		select {
+		case <-s.limiter.RequestLease(session.Requester()):
+		case <-time.After(timeout):
+		}
+	}
+}
+
 // submitWithinLimits counts the profile before any site is asked, because asking spends budget.
 func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.Record, error) {
 	if query.Principal.Unlimited {
@@ -101,7 +111,7 @@ func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.R
 	deadline := time.Now().Add(query.Timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	err := s.limiter.Admit(ctx, query.Principal.Requester(), query.Profile.Key())
+	err := s.limiter.Admit(ctx, query.Principal.Requester(), quota.FormatProfileKey(query.Profile))
 	if _, isExceeded := errors.AsType[*quota.ExceededError](err); isExceeded {
 		// A saved answer discloses nothing new, so the limit does not apply to it.
 		if record, getError := s.Backend.Get(ctx, query.ID); !errors.Is(getError, ErrNotFound) {
@@ -147,12 +157,16 @@ func (s *server) readRecord(ctx context.Context, queryID, documentName string) (
 // checkIndependentAuditor refuses an auditor who chose the profile as a clinician, before a change of role. Any query
 // with that profile has the same packets, so the requester's profile history counts as well as the saved submitter.
 func (s *server) checkIndependentAuditor(ctx context.Context, auditor string, inputs *answer.Inputs) error {
-	hasQueried, err := quota.HasQueried(ctx, s.Store, auditor, inputs.Profile.Key())
+	hasQueried, isUnknown, err := s.limiter.HasQueried(ctx, auditor, quota.FormatProfileKey(inputs.Profile))
 	if err != nil {
 		return markUnavailable(err)
 	}
 	if hasQueried || auth.IsSameRequester(auditor, inputs.Requester) {
 		return newProblem(http.StatusForbidden, "query_id: %s has submitted the profile of %q, so another auditor must read its packets", auditor, inputs.QueryID)
+	}
+	if isUnknown {
+		return newProblem(http.StatusForbidden, "query_id: a coordinator failed before it recorded which profiles %s submitted as a clinician, "+
+			"so another auditor must read the packets of %q; `oncopool token reset-limit` clears that history", auditor, inputs.QueryID)
 	}
 	return nil
 }

@@ -169,10 +169,28 @@ func TestEnumerationStopsAtRequesterLimit(t *testing.T) {
 
 		f.backend.scattered = nil
 		f.store.SetFailure(errors.New("no quorum"))
-		f.expect(503, f.clinician, postQuery, formatQuery("uncounted", "V600K"), "profile count")
+		f.expect(503, f.colleague, postQuery, formatQuery("uncounted", "V600K"), "profile count")
 		if len(f.backend.scattered) != 0 {
 			t.Error("a profile that was not counted reached the sites")
 		}
+	})
+}
+
+func TestSignedInRequesterNeedsNoStoreAndEndpointsCountOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, config.Network{RequesterLimits: config.RequesterLimits{ProfilesPerDay: 2}})
+		synctest.Wait() // for the first read of the token registry
+		for range f.handlers {
+			f.expect(200, f.clinician, "GET /v1/session", "")
+		}
+		f.store.SetFailure(errors.New("no quorum"))
+		for _, endpoint := range profile.Endpoints {
+			f.expect(200, f.clinician, postQuery, fmt.Sprintf(`{"profile":{"cancer_type":"LUAD","endpoint":%q}}`, endpoint))
+		}
+		synctest.Wait()
+		f.store.SetFailure(nil)
+		f.expect(200, f.clinician, postQuery, formatQuery("second", "V600E"))
+		f.expect(429, f.clinician, postQuery, formatQuery("third", "V600K"))
 	})
 }
 

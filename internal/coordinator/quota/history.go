@@ -4,17 +4,22 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
 
 const (
-	formatVersion = 1
-	digestLength  = 16
-	entryLength   = digestLength + 8
+	// A register without leases has format 1.
+	formatWithoutLeases = 1
+	formatWithLeases    = 2
+	digestLength        = 16
+	admissionLength     = digestLength + 8
+	leaseLength         = 8 + 8 + 1 + 1
 )
 
 // digest identifies a profile. It is too long for a requester to find two profiles that share one.
+// The zero digest stands for an unknown profile of a forfeited lease.
 type digest [digestLength]byte
 
 func hashProfile(requester, profileKey string) digest {
@@ -27,10 +32,23 @@ type admission struct {
 	time    time.Time
 }
 
-// history holds a requester's latest admissions in commit order. Entries leave
-// by count and never by age, so a coordinator with a wrong clock cannot erase
-// what the others count.
-type history []admission
+// lease lets one process admit size profiles from memory until expiresAt. It counts as size
+// admissions at expiresAt, so every admission has a durable entry that is dated no earlier.
+type lease struct {
+	id        uint64
+	expiresAt time.Time
+	size      int
+	// isRecalled asks the holder to return the lease. Nobody else knows how much of it is unused.
+	isRecalled bool
+}
+
+// history is the content of a requester's register. Admissions leave by count and never
+// by age, so a coordinator with a wrong clock cannot erase what the others count.
+type history struct {
+	admissions []admission
+	// leases are in the order of their latest renewal.
+	leases []lease
+}
 
 // window allows limit admissions in any period of its length.
 type window struct {
@@ -39,20 +57,73 @@ type window struct {
 	limit  int
 }
 
-// contains reports whether profile was admitted less than maxAge before now.
-func (h history) contains(profile digest, now time.Time, maxAge time.Duration) bool {
-	return slices.ContainsFunc(h, func(a admission) bool { return a.profile == profile && now.Sub(a.time) < maxAge })
+// containsProfile reports whether profile was admitted less than maxAge before now.
+func containsProfile(admissions []admission, profile digest, now time.Time, maxAge time.Duration) bool {
+	return slices.ContainsFunc(admissions, func(a admission) bool { return a.profile == profile && now.Sub(a.time) < maxAge })
 }
 
-// checkRoom returns nil if every window allows one more admission at now. That
-// is so when the admission that is limit positions back is a window's length old.
-func (h history) checkRoom(windows []window, now time.Time) *ExceededError {
-	var exceeded *ExceededError
+// addAdmission ignores a repeat.
+func (h *history) addAdmission(added admission) {
+	if !containsProfile(h.admissions, added.profile, added.time, repeatPeriod) {
+		h.admissions = append(h.admissions, added)
+	}
+}
+
+// forfeitLeases counts the leases that expired before cutoff as fully used.
+func (h *history) forfeitLeases(cutoff time.Time) {
+	h.leases = slices.DeleteFunc(h.leases, func(l lease) bool {
+		if l.expiresAt.Before(cutoff) {
+			h.admissions = append(h.admissions, slices.Repeat([]admission{{time: l.expiresAt}}, l.size)...)
+		}
+		return l.expiresAt.Before(cutoff)
+	})
+}
+
+// keepLatest drops all but the latest admissionCount admissions.
+func (h *history) keepLatest(admissionCount int) {
+	slices.SortStableFunc(h.admissions, func(left, right admission) int { return left.time.Compare(right.time) })
+	h.admissions = h.admissions[max(0, len(h.admissions)-admissionCount):]
+}
+
+// listTimes returns the time at which each admission and each leased profile counts.
+func (h *history) listTimes() []time.Time {
+	times := make([]time.Time, len(h.admissions), len(h.admissions)+len(h.leases)*maxLeaseSize)
+	for index, a := range h.admissions {
+		times[index] = a.time
+	}
+	for _, l := range h.leases {
+		for range l.size {
+			times = append(times, l.expiresAt)
+		}
+	}
+	return times
+}
+
+// countAvailable returns how many more admissions every window allows at now.
+func (h *history) countAvailable(windows []window, now time.Time) int {
+	availableCount, times := math.MaxInt, h.listTimes()
 	for _, w := range windows {
-		if len(h) < w.limit {
+		remainingCount, start := w.limit, now.Add(-w.length)
+		for _, countedAt := range times {
+			if countedAt.After(start) {
+				remainingCount--
+			}
+		}
+		availableCount = min(availableCount, remainingCount)
+	}
+	return max(availableCount, 0)
+}
+
+// checkLimits returns nil if every window allows one more admission at now.
+func (h *history) checkLimits(windows []window, now time.Time) *ExceededError {
+	var exceeded *ExceededError
+	times := h.listTimes()
+	slices.SortFunc(times, time.Time.Compare)
+	for _, w := range windows {
+		if len(times) < w.limit {
 			continue
 		}
-		wait := min(w.length, h[len(h)-w.limit].time.Add(w.length).Sub(now))
+		wait := min(w.length, times[len(times)-w.limit].Add(w.length).Sub(now))
 		if wait > 0 && (exceeded == nil || wait > exceeded.RetryAfter) {
 			exceeded = &ExceededError{Limit: w.limit, Period: w.name, RetryAfter: wait}
 		}
@@ -60,10 +131,20 @@ func (h history) checkRoom(windows []window, now time.Time) *ExceededError {
 	return exceeded
 }
 
-// encode returns the format version, then each digest and Unix time in seconds.
-func (h history) encode() []byte {
-	data := append(make([]byte, 0, 1+len(h)*entryLength), formatVersion)
-	for _, a := range h {
+// encode returns the format, then in format 2 the lease count and the leases, then each digest and Unix time in seconds.
+func (h *history) encode() []byte {
+	data := append(make([]byte, 0, 3+len(h.leases)*leaseLength+len(h.admissions)*admissionLength), formatWithoutLeases)
+	if len(h.leases) > 0 {
+		data[0] = formatWithLeases
+		data = binary.BigEndian.AppendUint16(data, uint16(len(h.leases)))
+	}
+	for _, l := range h.leases {
+		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, l.id), uint64(l.expiresAt.Unix()))
+		if data = append(data, byte(l.size), 0); l.isRecalled {
+			data[len(data)-1] = 1
+		}
+	}
+	for _, a := range h.admissions {
 		data = binary.BigEndian.AppendUint64(append(data, a.profile[:]...), uint64(a.time.Unix()))
 	}
 	return data
@@ -71,14 +152,26 @@ func (h history) encode() []byte {
 
 func parseHistory(data []byte) (history, error) {
 	if len(data) == 0 {
-		return nil, nil
+		return history{}, nil
 	}
-	if data[0] != formatVersion || (len(data)-1)%entryLength != 0 {
-		return nil, fmt.Errorf("requester history has format %d and %d bytes; expected format %d", data[0], len(data), formatVersion)
+	leaseStart, leaseEnd := 1, 1
+	if data[0] == formatWithLeases && len(data) >= 3 {
+		leaseStart, leaseEnd = 3, 3+int(binary.BigEndian.Uint16(data[1:]))*leaseLength
 	}
-	var h history
-	for entry := range slices.Chunk(data[1:], entryLength) {
-		h = append(h, admission{digest(entry), time.Unix(int64(binary.BigEndian.Uint64(entry[digestLength:])), 0)})
+	if (data[0] != formatWithoutLeases && leaseEnd == leaseStart) || leaseEnd > len(data) || (len(data)-leaseEnd)%admissionLength != 0 {
+		return history{}, fmt.Errorf("requester history has format %d and %d bytes; expected whole entries of format %d or %d",
+			data[0], len(data), formatWithoutLeases, formatWithLeases)
+	}
+	parseTime := func(field []byte) time.Time { return time.Unix(int64(binary.BigEndian.Uint64(field)), 0) }
+	h := history{admissions: make([]admission, 0, len(data)/admissionLength)}
+	for entry := range slices.Chunk(data[leaseStart:leaseEnd], leaseLength) {
+		if entry[17] > 1 {
+			return history{}, fmt.Errorf("requester history has a lease with recall flag %d; expected 0 or 1", entry[17])
+		}
+		h.leases = append(h.leases, lease{binary.BigEndian.Uint64(entry), parseTime(entry[8:]), int(entry[16]), entry[17] == 1})
+	}
+	for entry := range slices.Chunk(data[leaseEnd:], admissionLength) {
+		h.admissions = append(h.admissions, admission{digest(entry), parseTime(entry[digestLength:])})
 	}
 	return h, nil
 }

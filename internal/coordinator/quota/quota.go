@@ -1,24 +1,24 @@
 // Package quota limits the distinct profiles that one requester can query, over
 // all coordinators. Every profile counts as narrow: a coordinator cannot know
 // before it asks whether some site holds only a few matching patients.
+//
+// A coordinator leases part of the allowance ahead of need, so that a query does not wait for the
+// store. Leases are recalled before a profile is refused. See journal/requester-limits.md.
 package quota
 
 import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
-	"slices"
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
-// The default limits. See journal/requester-limits.md.
+// The default limits.
 const (
 	DefaultProfilesPerDay    = 150
 	DefaultProfilesPer30Days = 1000
@@ -28,8 +28,8 @@ const (
 	keyPrefix = "quota/"
 	day       = 24 * time.Hour
 	// repeatPeriod is how long an admitted profile can be queried again without counting.
-	repeatPeriod         = 30 * day
-	cachedRequesterCount = 1024
+	repeatPeriod = 30 * day
+	storeTimeout = 3 * time.Second
 )
 
 // ExceededError reports that a requester has reached a limit.
@@ -45,150 +45,155 @@ func (e *ExceededError) Error() string {
 		"queried remain available, and a new profile is accepted in %v", e.Limit, e.Period, e.RetryAfter.Round(time.Second))
 }
 
+// FormatProfileKey returns the key under which canonical counts. The endpoints of a profile share it.
+func FormatProfileKey(canonical profile.Profile) string {
+	canonical.Endpoint = profile.EndpointResponse
+	return canonical.Key()
+}
+
 // Limiter admits profiles. It is safe for concurrent use.
 type Limiter struct {
-	store      kv.Client
-	windows    []window
-	readClock  func() time.Time
-	requesters *lru.Cache[string, *requester]
+	// ctx bounds the store exchanges, which requests share and which therefore outlive them.
+	ctx       context.Context
+	store     kv.Client
+	windows   []window
+	readClock func() time.Time
+	recalls   *recallWriter
+
+	mutex sync.Mutex // also guards every account
+	// accounts is nonempty exactly while maintainAccounts is scheduled.
+	accounts map[string]*account
 }
 
-// requester caches one register. The store alone decides, so eviction loses nothing.
-type requester struct {
-	key        string
-	writerLock chan struct{} // held for one store exchange
-
-	mutex   sync.Mutex
-	version uint64
-	history history
-	waiting []*digest // the profiles that the next exchange admits together
-}
-
-// NewLimiter returns a limiter whose state is in store.
-func NewLimiter(store kv.Client, limits config.RequesterLimits) *Limiter {
-	requesters, _ := lru.New[string, *requester](cachedRequesterCount) // fails only for a size below 1
+// NewLimiter returns the limiter of the coordinator nodeName. Its background work ends when ctx is done.
+func NewLimiter(ctx context.Context, store kv.Client, nodeName string, limits config.RequesterLimits) *Limiter {
 	startedAt := time.Now()
 	return &Limiter{
-		store: store,
+		ctx: ctx, store: store, accounts: map[string]*account{}, recalls: &recallWriter{store: store, key: recallKeyPrefix + nodeName},
 		windows: []window{
 			{"day", day, cmp.Or(limits.ProfilesPerDay, DefaultProfilesPerDay)},
 			{"30 days", 30 * day, cmp.Or(limits.ProfilesPer30Days, DefaultProfilesPer30Days)},
 		},
 		// The monotonic clock advances this, so a step of the wall clock has no effect on a running process.
-		readClock:  func() time.Time { return startedAt.Round(0).Add(time.Since(startedAt)) },
-		requesters: requesters,
+		readClock: func() time.Time { return startedAt.Round(0).Add(time.Since(startedAt)) },
 	}
 }
 
-// Admit durably counts profileKey against requesterName, or returns an
-// *ExceededError. A repeat that this process has seen needs no store access.
+// Admit durably counts profileKey against requesterName, or returns an *ExceededError. It waits
+// for the store unless this process holds a lease or has seen the profile.
 func (l *Limiter) Admit(ctx context.Context, requesterName, profileKey string) error {
-	r, profile := l.getRequester(requesterName), hashProfile(requesterName, profileKey)
-	isAdmitted := func() bool {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		return r.history.contains(profile, l.readClock(), repeatPeriod)
-	}
-	if isAdmitted() {
+	hashed := hashProfile(requesterName, profileKey)
+	l.mutex.Lock()
+	a, now := l.getAccount(requesterName), l.readClock()
+	if a.admitFromMemory(hashed, now) {
+		if a.needsRenewal(now) {
+			a.demand = max(a.demand, demandRenewal)
+			l.startSync(a)
+		}
+		l.mutex.Unlock()
 		return nil
 	}
-	defer r.addWaiting(&profile)()
+	waiting := &waiter{ctx: ctx, profile: hashed, result: make(chan error, 1)}
+	a.waiters = append(a.waiters, waiting)
+	l.startSync(a)
+	l.mutex.Unlock()
 	select {
-	case r.writerLock <- struct{}{}:
-		defer func() { <-r.writerLock }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	for isCurrent := false; !isAdmitted(); isCurrent = true {
-		version, next, exceeded := l.planAdmissions(r, profile)
-		var register kv.Register
-		var err error
-		switch {
-		case exceeded != nil && isCurrent:
-			return exceeded
-		case exceeded != nil: // another coordinator may have admitted this profile
-			register, err = l.store.ReadRegister(ctx, r.key)
-		default:
-			register, _, err = l.store.CompareAndSwap(ctx, r.key, version, next.encode())
-		}
-		if err == nil {
-			err = r.setRegister(register)
-		}
-		if err != nil {
-			return fmt.Errorf("update the requester's profile count: %w", err)
-		}
-	}
-	return nil
-}
-
-func (l *Limiter) getRequester(name string) *requester {
-	if r, isCached := l.requesters.Get(name); isCached {
-		return r
-	}
-	r := &requester{key: keyPrefix + name, writerLock: make(chan struct{}, 1)}
-	if previous, isCached, _ := l.requesters.PeekOrAdd(name, r); isCached {
-		return previous
-	}
-	return r
-}
-
-// planAdmissions returns the cached history with profile and as many waiting profiles as fit.
-func (l *Limiter) planAdmissions(r *requester, profile digest) (version uint64, next history, exceeded *ExceededError) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	now := l.readClock()
-	if exceeded := r.history.checkRoom(l.windows, now); exceeded != nil {
-		return 0, nil, exceeded
-	}
-	next = append(slices.Clone(r.history), admission{profile, now})
-	for _, other := range r.waiting {
-		if next.checkRoom(l.windows, now) == nil && !next.contains(*other, now, repeatPeriod) {
-			next = append(next, admission{*other, now})
-		}
-	}
-	keptCount := max(l.windows[0].limit, l.windows[1].limit)
-	return r.version, next[max(0, len(next)-keptCount):], nil
-}
-
-func (r *requester) addWaiting(profile *digest) (remove func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.waiting = append(r.waiting, profile)
-	return func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.waiting = slices.DeleteFunc(r.waiting, func(other *digest) bool { return other == profile })
-	}
-}
-
-func (r *requester) setRegister(register kv.Register) error {
-	parsed, err := parseHistory(register.Data)
-	if err != nil {
+	case err := <-waiting.result:
 		return err
+	case <-ctx.Done():
+		return fmt.Errorf("update the requester's profile count in the store: %w", ctx.Err())
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.version, r.history = register.Version, parsed
-	return nil
 }
 
-// HasQueried reports whether the history of requesterName holds profileKey, at any age.
-func HasQueried(ctx context.Context, store kv.Client, requesterName, profileKey string) (bool, error) {
-	register, err := store.ReadRegister(ctx, keyPrefix+requesterName)
-	if err != nil {
-		return false, fmt.Errorf("read the requester's profiles: %w", err)
+// RequestLease prepares for queries of requesterName. The channel is closed once the attempt has ended, with or without a lease.
+func (l *Limiter) RequestLease(requesterName string) <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	a := l.getAccount(requesterName)
+	if a.unusedCount == 0 || a.needsRenewal(l.readClock()) {
+		a.demand = demandSignIn
+		l.startSync(a)
 	}
-	admissions, err := parseHistory(register.Data)
-	return admissions.contains(hashProfile(requesterName, profileKey), time.Now(), math.MaxInt64), err
+	return a.synced
 }
 
-// Reset clears the history of requesterName and returns how many admissions it held.
-func Reset(ctx context.Context, store kv.Client, requesterName string) (admissionCount int, err error) {
-	_, err = kv.UpdateRegister(ctx, store, keyPrefix+requesterName, func(data []byte) ([]byte, error) {
-		if admissionCount = len(data) / entryLength; admissionCount == 0 {
-			return nil, nil
+// ReturnLeases returns every lease to the store, or as many as it can until ctx is done. Call it after the last Admit.
+func (l *Limiter) ReturnLeases(ctx context.Context) {
+	var pending []<-chan struct{}
+	l.mutex.Lock()
+	for _, a := range l.accounts {
+		if a.demand = demandNone; a.lease.id != 0 {
+			l.startReturn(a)
+			pending = append(pending, a.synced)
 		}
-		return history{}.encode(), nil
-	})
-	return admissionCount, err
+	}
+	l.mutex.Unlock()
+	for _, synced := range pending {
+		select {
+		case <-synced:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// getAccount creates the account if there is none. The caller holds the mutex.
+func (l *Limiter) getAccount(requesterName string) *account {
+	a := l.accounts[requesterName]
+	if a == nil {
+		if len(l.accounts) == 0 {
+			time.AfterFunc(maintenanceInterval, l.maintainAccounts)
+		}
+		a = &account{key: keyPrefix + requesterName, windows: l.windows}
+		l.accounts[requesterName] = a
+	}
+	a.usedAt = l.readClock()
+	return a
+}
+
+// startReturn disables the account's lease and returns it. The caller holds the mutex.
+func (l *Limiter) startReturn(a *account) {
+	a.disableLease()
+	l.startSync(a)
+}
+
+// startSync runs the account's store exchanges, one at a time, until it needs none. The caller holds the mutex.
+func (l *Limiter) startSync(a *account) {
+	if a.isSyncing {
+		return
+	}
+	a.isSyncing, a.synced = true, make(chan struct{})
+	go func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for a.needsExchange() {
+			planned := a.planExchange(l.readClock())
+			l.mutex.Unlock()
+			register, isApplied, err := l.runExchange(a.key, planned)
+			l.mutex.Lock()
+			if err == nil {
+				err = a.finishExchange(planned, register, isApplied, l.readClock())
+			}
+			if err != nil {
+				a.failWaiters(fmt.Errorf("update the requester's profile count: %w", err))
+				break // maintainAccounts repeats a failed return, and the next query a failed renewal
+			}
+			l.recalls.announce(l.ctx, a.listRecalledIDs())
+		}
+		a.isSyncing = false
+		close(a.synced)
+	}()
+}
+
+// runExchange returns the current register, and whether it holds what was planned.
+func (l *Limiter) runExchange(key string, planned *exchange) (register kv.Register, isApplied bool, err error) {
+	ctx, cancel := context.WithTimeout(l.ctx, storeTimeout)
+	defer cancel()
+	if planned.data != nil {
+		return l.store.CompareAndSwap(ctx, key, planned.version, planned.data)
+	}
+	if planned.isPoll {
+		time.Sleep(recallPollInterval)
+	}
+	register, err = l.store.ReadRegister(ctx, key)
+	return register, register.Version == planned.version, err
 }

@@ -26,11 +26,19 @@ var smallLimits = config.RequesterLimits{ProfilesPerDay: 10, ProfilesPer30Days: 
 type slowStore struct{ kv.Client }
 
 func (s slowStore) CompareAndSwap(ctx context.Context, key string, version uint64, data []byte) (kv.Register, bool, error) {
-	time.Sleep(roundTrip)
-	return s.Client.CompareAndSwap(ctx, key, version, data)
+	select {
+	case <-time.After(roundTrip):
+		return s.Client.CompareAndSwap(ctx, key, version, data)
+	case <-ctx.Done():
+		return kv.Register{}, false, ctx.Err()
+	}
 }
 
-var lastProfileNumber atomic.Int64
+var lastProfileNumber, lastNodeNumber atomic.Int64
+
+func newLimiter(t *testing.T, store kv.Client, limits config.RequesterLimits) *Limiter {
+	return NewLimiter(t.Context(), store, fmt.Sprint("c", lastNodeNumber.Add(1)), limits)
+}
 
 // countAdmitted offers attemptCount new profiles at once, spread over limiters.
 func countAdmitted(t *testing.T, attemptCount int, limiters ...*Limiter) int {
@@ -56,12 +64,12 @@ func TestLimitHoldsAcrossConcurrentCoordinatorsAndRestarts(t *testing.T) {
 		store := slowStore{kvmemory.New()}
 		var limiters []*Limiter
 		for range 60 {
-			limiters = append(limiters, NewLimiter(store, config.RequesterLimits{}))
+			limiters = append(limiters, newLimiter(t, store, config.RequesterLimits{}))
 		}
 		if count := countAdmitted(t, 1000, limiters...); count != DefaultProfilesPerDay {
 			t.Errorf("%d profiles were admitted, expected %d", count, DefaultProfilesPerDay)
 		}
-		restarted := NewLimiter(store, config.RequesterLimits{})
+		restarted := newLimiter(t, store, config.RequesterLimits{})
 		if count := countAdmitted(t, 10, restarted); count != 0 {
 			t.Errorf("a restarted coordinator admitted %d profiles", count)
 		}
@@ -73,7 +81,7 @@ func TestLimitHoldsAcrossConcurrentCoordinatorsAndRestarts(t *testing.T) {
 
 func TestBothWindowsRoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := NewLimiter(kvmemory.New(), smallLimits)
+		limiter := newLimiter(t, kvmemory.New(), smallLimits)
 		for _, step := range []struct {
 			wait, retryAfter time.Duration
 			admittedCount    int
@@ -91,7 +99,7 @@ func TestBothWindowsRoll(t *testing.T) {
 func TestRepeatIsFreeAtEveryCoordinator(t *testing.T) {
 	store := kvmemory.New()
 	limits := config.RequesterLimits{ProfilesPerDay: 1}
-	first, second := NewLimiter(store, limits), NewLimiter(store, limits)
+	first, second := newLimiter(t, store, limits), newLimiter(t, store, limits)
 	for _, limiter := range []*Limiter{first, second, first} {
 		if err := limiter.Admit(t.Context(), requesterName, "profile"); err != nil {
 			t.Fatal(err)
@@ -110,7 +118,7 @@ func TestRepeatIsFreeAtEveryCoordinator(t *testing.T) {
 func TestWrongClocksGrantBoundedResets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := kvmemory.New()
-		limiters := []*Limiter{NewLimiter(store, smallLimits), NewLimiter(store, smallLimits), NewLimiter(store, smallLimits)}
+		limiters := []*Limiter{newLimiter(t, store, smallLimits), newLimiter(t, store, smallLimits), newLimiter(t, store, smallLimits)}
 		limiters[0].readClock = func() time.Time { return time.Now().Add(-365 * day) }
 		limiters[2].readClock = func() time.Time { return time.Now().Add(365 * day) }
 		// Stop one short of the limit at the right clock, then make the fast one write.
@@ -135,7 +143,7 @@ func TestTumorBoardBurstSharesRoundTrips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const profileCount = 40 * 3 // cases, and profiles tried for each
 		start := time.Now()
-		count := countAdmitted(t, profileCount, NewLimiter(slowStore{kvmemory.New()}, config.RequesterLimits{}))
+		count := countAdmitted(t, profileCount, newLimiter(t, slowStore{kvmemory.New()}, config.RequesterLimits{}))
 		if duration := time.Since(start); count != profileCount || duration > 2*roundTrip {
 			t.Errorf("%d of %d profiles were admitted in %v", count, profileCount, duration)
 		}
@@ -143,7 +151,9 @@ func TestTumorBoardBurstSharesRoundTrips(t *testing.T) {
 }
 
 func FuzzParseHistory(f *testing.F) {
-	f.Add(history{{hashProfile("a", "b"), time.Unix(1e9, 0)}}.encode())
+	admissions := []admission{{hashProfile("a", "b"), time.Unix(1e9, 0)}}
+	f.Add((&history{admissions: admissions}).encode())
+	f.Add((&history{admissions, []lease{{1, time.Unix(1e9, 0), 16, true}}}).encode())
 	f.Add([]byte{2})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if parsed, err := parseHistory(data); err == nil && len(data) > 0 && string(parsed.encode()) != string(data) {

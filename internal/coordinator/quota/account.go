@@ -1,0 +1,241 @@
+package quota
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/store/kv"
+)
+
+const (
+	// A crash of the holder forfeits its lease, so a lease grows to maxLeaseSize only once it is being used.
+	initialLeaseSize = 16
+	maxLeaseSize     = 32
+	// reserveCount is the number of profiles that are left when a lease is renewed, or the other leases are recalled.
+	reserveCount = 8
+	// maxLeaseCount bounds the writers that contend for a register after a recall.
+	maxLeaseCount = 8
+	leaseDuration = 30 * time.Minute
+	// forfeitDelay is how long after its expiry a lease can still be returned.
+	forfeitDelay = 10 * time.Minute
+)
+
+// leaseDemand is the reason to lease in the next exchange, in ascending priority.
+type leaseDemand int
+
+const (
+	demandNone leaseDemand = iota
+	demandRenewal
+	demandSignIn
+)
+
+// account is one process's state of one requester. It performs no I/O and reads no clock.
+type account struct {
+	key     string
+	windows []window
+	usedAt  time.Time
+
+	// version and stored cache the register.
+	version uint64
+	stored  history
+	// lease has a nonzero id while the register may hold it. Whatever the outcome of an exchange,
+	// the size in the register covers unusedCount and the part of unwritten that the register lacks.
+	lease       lease
+	unusedCount int
+	unwritten   []admission
+
+	demand  leaseDemand
+	waiters []*waiter
+	// blockedAt is when a waiter first found this version of the register full, or zero.
+	blockedAt time.Time
+	isSyncing bool
+	synced    chan struct{} // closed when isSyncing becomes false
+}
+
+// waiter is a call of Admit that needs the store.
+type waiter struct {
+	ctx     context.Context
+	profile digest
+	result  chan error
+	// isPlanned is set once an exchange has started after the call. Only such an exchange can refuse it.
+	isPlanned bool
+}
+
+// exchange is a swap of the register at version, or a read if data is nil.
+type exchange struct {
+	version uint64
+	data    []byte
+	// isPoll marks a repeated read that waits for recalled leases.
+	isPoll bool
+	demand leaseDemand
+	// lease is the account's lease in data, or zero. addedCount is by how much it raises unusedCount.
+	lease      lease
+	addedCount int
+	// writtenCount is the length of the prefix of unwritten that data holds.
+	writtenCount int
+}
+
+func (a *account) admitFromMemory(profile digest, now time.Time) bool {
+	if containsProfile(a.stored.admissions, profile, now, repeatPeriod) || containsProfile(a.unwritten, profile, now, repeatPeriod) {
+		return true
+	}
+	if a.unusedCount == 0 || !now.Before(a.lease.expiresAt) {
+		return false
+	}
+	a.unusedCount--
+	a.unwritten = append(a.unwritten, admission{profile, now})
+	return true
+}
+
+func (a *account) needsRenewal(now time.Time) bool {
+	return a.lease.size > 0 && !a.lease.isRecalled &&
+		(a.unusedCount <= min(reserveCount, a.lease.size/2) || a.lease.expiresAt.Sub(now) < leaseDuration/2)
+}
+
+func (a *account) disableLease() { a.lease.isRecalled, a.unusedCount = true, 0 }
+
+func (a *account) needsExchange() bool {
+	a.waiters = slices.DeleteFunc(a.waiters, func(w *waiter) bool { return w.ctx.Err() != nil })
+	return len(a.waiters) > 0 || a.demand != demandNone || a.lease.isRecalled
+}
+
+// buildSettledHistory returns the cached history with this process's lease replaced by the profiles that it admitted.
+func (a *account) buildSettledHistory(now time.Time) *history {
+	settled := &history{slices.Clone(a.stored.admissions), slices.Clone(a.stored.leases)}
+	settled.leases = slices.DeleteFunc(settled.leases, func(l lease) bool { return l.id == a.lease.id })
+	settled.forfeitLeases(now.Add(-forfeitDelay))
+	for _, admitted := range a.unwritten {
+		settled.addAdmission(admitted)
+	}
+	return settled
+}
+
+// planExchange writes the admitted profiles, admits as many waiters as fit, and renews or returns the lease.
+func (a *account) planExchange(now time.Time) *exchange {
+	planned := &exchange{version: a.version, demand: a.demand, writtenCount: len(a.unwritten), isPoll: len(a.waiters) > 0}
+	next := a.buildSettledHistory(now)
+	// Admit keeps spending unusedCount during the exchange, so that much stays leased.
+	availableCount := max(next.countAvailable(a.windows, now)-a.unusedCount, 0)
+	for _, w := range a.waiters {
+		planned.isPoll, w.isPlanned = planned.isPoll && w.isPlanned, true
+		if availableCount > 0 && !containsProfile(next.admissions, w.profile, now, repeatPeriod) {
+			next.admissions = append(next.admissions, admission{w.profile, now})
+			availableCount--
+		}
+	}
+	if a.lease.isRecalled {
+		planned.demand = min(a.demand, demandRenewal) // a sign-in gets a new lease in the next exchange
+	} else {
+		planned.addedCount = a.allocateLease(next.leases, availableCount)
+	}
+	if size := a.unusedCount + planned.addedCount; size > 0 {
+		if a.lease.id == 0 {
+			a.lease.id = rand.Uint64() | 1
+		}
+		planned.lease = lease{id: a.lease.id, expiresAt: now.Add(leaseDuration).Truncate(time.Second), size: size}
+		next.leases = append(next.leases, planned.lease)
+	}
+	next.keepLatest(max(a.windows[0].limit, a.windows[1].limit))
+	if data := next.encode(); !bytes.Equal(data, a.stored.encode()) {
+		planned.data = data
+	}
+	return planned
+}
+
+// allocateLease returns how much of availableCount to add to the lease, and marks those of others that must be returned.
+func (a *account) allocateLease(others []lease, availableCount int) (addedCount int) {
+	var active []*lease
+	for index := range others {
+		if availableCount < reserveCount {
+			others[index].isRecalled = true
+		} else if !others[index].isRecalled {
+			active = append(active, &others[index])
+		}
+	}
+	// Queries that rotate over the coordinators would otherwise recall each other's leases.
+	if a.demand == demandNone && a.lease.size == 0 && (len(active) >= maxLeaseCount || availableCount < 4*initialLeaseSize) {
+		return 0
+	}
+	if len(active) >= maxLeaseCount {
+		active[0].isRecalled = true
+	}
+	targetSize := initialLeaseSize
+	if len(a.unwritten)+len(a.waiters) >= reserveCount {
+		targetSize = maxLeaseSize
+	}
+	return max(min(targetSize-a.unusedCount, (availableCount+1)/2), 0)
+}
+
+// finishExchange takes the register after planned, and ends the waiters that it decides.
+func (a *account) finishExchange(planned *exchange, register kv.Register, isApplied bool, now time.Time) error {
+	stored, err := parseHistory(register.Data)
+	if err != nil {
+		return err
+	}
+	if register.Version != a.version {
+		a.blockedAt = time.Time{}
+	}
+	a.version, a.stored = register.Version, stored
+	isRecalled := a.lease.isRecalled || slices.ContainsFunc(stored.leases, func(l lease) bool { return l.id == a.lease.id && l.isRecalled })
+	if isApplied {
+		a.lease, a.unwritten = planned.lease, slices.Delete(a.unwritten, 0, planned.writtenCount)
+		a.unusedCount += planned.addedCount
+		if a.demand <= planned.demand {
+			a.demand = demandNone
+		}
+	}
+	if isRecalled && a.lease.id != 0 {
+		a.disableLease()
+	}
+	a.decideWaiters(now)
+	if isApplied && planned.addedCount > 0 && a.needsRenewal(now) {
+		a.demand = max(a.demand, demandRenewal)
+	}
+	return nil
+}
+
+func (a *account) decideWaiters(now time.Time) {
+	a.endWaiters(nil, func(w *waiter) bool { return a.admitFromMemory(w.profile, now) })
+	if len(a.waiters) == 0 {
+		return
+	}
+	settled := a.buildSettledHistory(now)
+	exceeded := settled.checkLimits(a.windows, now)
+	if exceeded == nil {
+		return
+	}
+	if a.blockedAt.IsZero() {
+		a.blockedAt = now
+	}
+	if len(settled.leases) == 0 || now.Sub(a.blockedAt) >= recallTimeout {
+		a.endWaiters(exceeded, func(w *waiter) bool { return w.isPlanned })
+	}
+}
+
+func (a *account) failWaiters(cause error) {
+	a.demand = demandNone
+	a.endWaiters(cause, func(*waiter) bool { return true })
+}
+
+func (a *account) endWaiters(result error, isSelected func(*waiter) bool) {
+	a.waiters = slices.DeleteFunc(a.waiters, func(w *waiter) bool {
+		if !isSelected(w) {
+			return false
+		}
+		w.result <- result
+		return true
+	})
+}
+
+// listRecalledIDs returns the recalled leases of other processes.
+func (a *account) listRecalledIDs() (leaseIDs []uint64) {
+	for _, l := range a.stored.leases {
+		if l.isRecalled && l.id != a.lease.id {
+			leaseIDs = append(leaseIDs, l.id)
+		}
+	}
+	return leaseIDs
+}

@@ -1,0 +1,173 @@
+package quota
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func signIn(t *testing.T, store kv.Client) *Limiter {
+	limiter := newLimiter(t, store, config.RequesterLimits{})
+	<-limiter.RequestLease(requesterName)
+	return limiter
+}
+
+func TestSignedInRequesterNeverWaitsForTheStore(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 14 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			store := slowStore{kvmemory.New()}
+			limiter := signIn(t, store)
+			signIn(t, store) // the client's second coordinator
+			for index := range DefaultProfilesPerDay {
+				if index >= initialLeaseSize { // the first profiles are a burst
+					time.Sleep(interval)
+				}
+				start := time.Now()
+				if count := countAdmitted(t, 1, limiter); count != 1 || time.Since(start) > 0 {
+					t.Fatalf("profile %d: %d admitted after %v", index, count, time.Since(start))
+				}
+			}
+			register, err := store.ReadRegister(t.Context(), keyPrefix+requesterName)
+			require.NoError(t, err)
+			if t.Logf("interval %v: %d writes", interval, register.Version); interval == time.Second && register.Version > DefaultProfilesPerDay/8 {
+				t.Errorf("%d profiles took %d writes", DefaultProfilesPerDay, register.Version)
+			}
+		})
+	}
+}
+
+func TestFullAllowanceAfterManySignIns(t *testing.T) {
+	for _, usedCount := range []int{1, 3, 60} {
+		for _, burstSize := range []int{1, 200} {
+			synctest.Test(t, func(t *testing.T) {
+				store := slowStore{kvmemory.New()}
+				var limiters []*Limiter
+				for range 60 {
+					limiters = append(limiters, signIn(t, store))
+				}
+				admittedCount := 0
+				for index := 0; index < 200; index += burstSize {
+					admittedCount += countAdmitted(t, burstSize, limiters[index%usedCount:usedCount]...)
+					if expected := min(index+burstSize, DefaultProfilesPerDay); admittedCount != expected {
+						t.Fatalf("%d coordinators, bursts of %d: %d profiles were admitted, expected %d", usedCount, burstSize, admittedCount, expected)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyACrashForfeitsALease(t *testing.T) {
+	for name, test := range map[string]struct {
+		beforeStop func(context.Context, *Limiter)
+		lostCount  int
+	}{
+		"crash":    {func(context.Context, *Limiter) {}, initialLeaseSize},
+		"shutdown": {func(ctx context.Context, limiter *Limiter) { limiter.ReturnLeases(ctx) }, 3},
+		"expiry":   {func(context.Context, *Limiter) { time.Sleep(leaseDuration + time.Second) }, 3},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			store := slowStore{kvmemory.New()}
+			ctx, stop := context.WithCancel(t.Context())
+			stopped, other := NewLimiter(ctx, store, "stopped", config.RequesterLimits{}), signIn(t, store)
+			<-stopped.RequestLease(requesterName)
+			countAdmitted(t, 3, stopped)
+			test.beforeStop(ctx, stopped)
+			stop()
+			for _, expected := range []int{DefaultProfilesPerDay - test.lostCount, 0, DefaultProfilesPerDay} {
+				if count := countAdmitted(t, 200, other); count != expected {
+					t.Errorf("%s: %d profiles were admitted, expected %d", name, count, expected)
+				}
+				if _, isUnknown, err := other.HasQueried(t.Context(), requesterName, "other"); err != nil || isUnknown != (name == "crash") {
+					t.Errorf("%s: isUnknown is %t, error %v", name, isUnknown, err)
+				}
+				time.Sleep(13 * time.Hour)
+			}
+		})
+	}
+}
+
+func TestOtherNodesSeeLeasedAdmissions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := slowStore{kvmemory.New()}
+		require.NoError(t, signIn(t, store).Admit(t.Context(), requesterName, "first"))
+		if hasQueried, _, err := signIn(t, store).HasQueried(t.Context(), requesterName, "first"); !hasQueried {
+			t.Errorf("the profile is not in the history; error %v", err)
+		}
+		limiter := signIn(t, store)
+		require.NoError(t, limiter.Admit(t.Context(), requesterName, "second"))
+		require.NoError(t, signIn(t, store).Admit(t.Context(), requesterName, "second"))
+		if count, err := Reset(t.Context(), store, requesterName); count != 2 || err != nil {
+			t.Errorf("Reset returned %d, %v; expected 2 admissions", count, err)
+		}
+		if count := countAdmitted(t, 200, limiter); count != DefaultProfilesPerDay {
+			t.Errorf("%d profiles were admitted after the reset", count)
+		}
+	})
+}
+
+// lossyStore fails every fifth swap while isLossy is set, alternately before and after it takes effect.
+type lossyStore struct {
+	kv.Client
+	isLossy   atomic.Bool
+	swapCount atomic.Int64
+}
+
+func (s *lossyStore) CompareAndSwap(ctx context.Context, key string, version uint64, data []byte) (kv.Register, bool, error) {
+	number := s.swapCount.Add(1)
+	if number%5 != 0 || !s.isLossy.Load() {
+		return s.Client.CompareAndSwap(ctx, key, version, data)
+	}
+	if number%2 == 0 {
+		_, _, _ = s.Client.CompareAndSwap(ctx, key, version, data)
+	}
+	return kv.Register{}, false, errors.New("no reply")
+}
+
+func TestLimitIsExactAfterSwapsWithUnknownOutcome(t *testing.T) {
+	for seed := range uint64(30) {
+		synctest.Test(t, func(t *testing.T) {
+			store, random := &lossyStore{Client: slowStore{kvmemory.New()}}, rand.New(rand.NewPCG(seed, 0))
+			store.isLossy.Store(true)
+			limiters := make([]*Limiter, 1+random.IntN(12))
+			for index := range limiters {
+				limiters[index] = signIn(t, store)
+			}
+			var isAdmitted [2 * DefaultProfilesPerDay]atomic.Bool
+			for range random.IntN(600) {
+				limiter, index := limiters[random.IntN(len(limiters))], random.IntN(len(isAdmitted))
+				go func() {
+					if index%10 == 0 {
+						limiter.RequestLease(requesterName)
+					} else if limiter.Admit(t.Context(), requesterName, fmt.Sprint(index)) == nil {
+						isAdmitted[index].Store(true)
+					}
+				}()
+				time.Sleep(time.Duration(random.IntN(40)) * time.Millisecond)
+			}
+			store.isLossy.Store(false)
+			time.Sleep(10 * time.Second)
+			admittedCount := 0
+			for index := range isAdmitted {
+				if err := limiters[0].Admit(t.Context(), requesterName, fmt.Sprint(index)); err == nil {
+					admittedCount++
+				} else if isAdmitted[index].Load() {
+					t.Errorf("seed %d: the repeat of profile %d got %v", seed, index, err)
+				}
+			}
+			if admittedCount != DefaultProfilesPerDay {
+				t.Errorf("seed %d: %d profiles were admitted", seed, admittedCount)
+			}
+		})
+	}
+}
