@@ -203,6 +203,10 @@ func (c *Cases) parseField(column int, text string) (parsedField, error) {
 		gene, variant, _ := strings.Cut(text, ":")
 		var biomarker profile.Biomarker
 		biomarker, err = vocabulary.NormalizeBiomarker(gene, variant)
+		if _, isNonAlteration := errors.AsType[*profile.NonAlteration](err); isNonAlteration {
+			err = nil // A synonymous or benign change meets no criterion.
+			break
+		}
 		for _, matched := range profile.MatchedCriteria(biomarker) {
 			criteria = append(criteria, criterion{biomarker: matched})
 		}

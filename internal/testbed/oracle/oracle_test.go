@@ -19,7 +19,7 @@ b,LUAD,IV,1,egfr_inhibitor,PR,EGFR:L858R;EGFR:T790M
 a,LUAD,IV,2,platinum,CR,EGFR:L858R
 a,LUAD,IV,2,platinum,SD,EGFR:L858R
 c,LUSC,,1,egfr_inhibitor,PD,EGFR:wildtype
-d,COAD,III,3,platinum,SD,
+d,COAD,III,3,platinum,SD,EGFR:Q787Q
 `), definition, nil)
 	if err != nil {
 		t.Fatal(err)
