@@ -1,8 +1,7 @@
 package site
 
 import (
-	"time"
-
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
@@ -20,6 +19,20 @@ type requestBatch struct {
 	writer    ReplyWriter
 	requests  []wire.Request
 	payloads  []byte // backs the slices in requests
+}
+
+// newStreamHandler returns the handler of the messages of one stream, whose replies go to writer.
+func (r *responder) newStreamHandler(writer ReplyWriter) transport.Handler {
+	batch := &requestBatch{responder: r, writer: writer}
+	return transport.Handler{
+		OnMessage: func(kind transport.Kind, payload []byte) error {
+			if kind != wire.KindRequest {
+				return nil
+			}
+			return batch.addRequest(payload)
+		},
+		OnDrained: batch.answerRequests,
+	}
 }
 
 // addRequest returns an error only for a malformed frame. The caller must call
@@ -48,7 +61,7 @@ func (b *requestBatch) answerRequests() {
 	if cache := b.responder.current.Load(); cache != nil {
 		cache.prefetch(b.requests)
 	}
-	now := time.Now()
+	now := b.responder.getTime()
 	for index := range b.requests {
 		b.responder.answerRequest(b.writer, &b.requests[index], now)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,7 +34,7 @@ func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 	require.NoError(t, err)
 	version, err := versionStore.OpenNewest()
 	require.NoError(t, err)
-	r := &responder{metrics: newMetrics(prometheus.NewRegistry())}
+	r := &responder{getTime: time.Now, metrics: newMetrics(prometheus.NewRegistry())}
 	cache := &replyCache{version: &versions.Loaded{Version: version}}
 	for group := range 4 {
 		// A reply with the state Abstained needs no ledger. The packet after it identifies the group.

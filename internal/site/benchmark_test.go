@@ -60,7 +60,7 @@ func newReplayLoop(t testing.TB, caseCount, askCount int) func() {
 	require.NoError(t, err)
 	auditLog, err := audit.OpenLog(t.TempDir())
 	require.NoError(t, err)
-	r := &responder{ledger: ledger.New(ledger.Options{History: history}), auditLog: auditLog, metrics: newMetrics(prometheus.NewRegistry())}
+	r := &responder{getTime: time.Now, ledger: ledger.New(ledger.Options{History: history}), auditLog: auditLog, metrics: newMetrics(prometheus.NewRegistry())}
 	t.Cleanup(func() { require.NoError(t, r.auditLog.Close()) })
 	versionStore, err := versions.NewStore(n.cfg, testDefinition())
 	require.NoError(t, err)
@@ -132,7 +132,7 @@ func BenchmarkColdBatches(b *testing.B) {
 			require.NoError(b, err)
 			storage := &reliableStorage{}
 			r := &responder{
-				ledger:   ledger.New(ledger.Options{History: ledger.NewHistory(), Journal: storage, Register: storage, Owner: [16]byte{1}, Now: time.Now}),
+				getTime: time.Now, ledger: ledger.New(ledger.Options{History: ledger.NewHistory(), Journal: storage, Register: storage, Owner: [16]byte{1}, Now: time.Now}),
 				auditLog: auditLog, metrics: newMetrics(prometheus.NewRegistry()),
 			}
 			b.Cleanup(func() { require.NoError(b, r.auditLog.Close()) })

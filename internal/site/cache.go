@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 	"sync"
@@ -35,6 +36,8 @@ var cacheSeed = maphash.MakeSeed()
 type replyCache struct {
 	version  *versions.Loaded
 	isPaused bool
+	// arenaBytes replaces cacheArenaBytes unless it is 0. It must not be larger.
+	arenaBytes int
 
 	// mutex guards the fields below and the header of every entry.
 	mutex      sync.Mutex
@@ -127,9 +130,9 @@ func (c *replyCache) find(key []byte) cacheEntry {
 
 // add stores the reply of a key that has no entry.
 func (c *replyCache) add(key, reply []byte) cacheEntry {
-	if c.slots == nil || c.entryCount == maxCacheEntries || len(c.arena)+entryHeaderBytes+len(key)+len(reply) > cacheArenaBytes {
+	if c.slots == nil || c.entryCount == maxCacheEntries || len(c.arena)+entryHeaderBytes+len(key)+len(reply) > cap(c.arena) {
 		// The old arena is not reused, because replies that wait to be sent still refer to it.
-		c.slots, c.arena, c.entryCount = make([]uint32, cacheSlotCount), make([]byte, 1, cacheArenaBytes), 0
+		c.slots, c.arena, c.entryCount = make([]uint32, cacheSlotCount), make([]byte, 1, cmp.Or(c.arenaBytes, cacheArenaBytes)), 0
 	}
 	_, slot, tag := c.probe(key)
 	offset := len(c.arena)

@@ -52,7 +52,7 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 			r.answerRequest(p.writer, &wire.Request{
 				ID: p.requestID, QueryHash: p.charge.QueryHash, Definition: r.definitionID, IsUnlimited: !p.charge.IsLimited,
 				Requester: []byte(p.charge.Requester), ProfileKey: p.entry.getKey(),
-			}, time.Now())
+			}, r.getTime())
 		}
 	case ledger.OverBudget:
 		p.sendRefusal(evidence.ReasonBudgetExhausted)

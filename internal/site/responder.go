@@ -20,6 +20,7 @@ type responder struct {
 	ledger     *ledger.Ledger
 	auditLog   *audit.Log
 	metrics    *metrics
+	getTime    func() time.Time
 	replyDelay func() time.Duration // nil without injected faults
 	// definitionID is that of every version that the site serves.
 	definitionID wire.DefinitionID

@@ -99,7 +99,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 		return nil, err
 	}
 	s := &site{
-		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), replyDelay: runtime.ReplyDelay},
+		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), getTime: time.Now, replyDelay: runtime.ReplyDelay},
 		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1), holdSignal: make(chan struct{}, 1),
 		definitionDigest: runtime.Definition.Digest(), credentials: runtime.Credentials, pause: loadLocalPause(cfg.DataDir),
 	}

@@ -159,19 +159,11 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 		s.open = slices.Insert(s.open, index, opened)
 	})
 	go s.attach(ctx, opened)
-	batch := &requestBatch{responder: s.responder, writer: streamWriter{opened.conn}}
-	return transport.Handler{
-		OnMessage: func(kind transport.Kind, payload []byte) error {
-			if kind != wire.KindRequest {
-				return nil
-			}
-			return batch.addRequest(payload)
-		},
-		OnDrained: batch.answerRequests,
-		OnClose: func(error) {
-			s.update(func() { s.open = slices.DeleteFunc(s.open, func(other *stream) bool { return other == opened }) })
-		},
-	}, nil
+	handler := s.responder.newStreamHandler(streamWriter{opened.conn})
+	handler.OnClose = func(error) {
+		s.update(func() { s.open = slices.DeleteFunc(s.open, func(other *stream) bool { return other == opened }) })
+	}
+	return handler, nil
 }
 
 // attach asks for requests on a stream as soon as the site answers, and retries until it gets them.

@@ -49,7 +49,7 @@ type Relay struct {
 	timerAt time.Duration
 	// attached holds the connections that have a stream.
 	attached map[*siteConn]struct{}
-	// roster is the last one passed to SetRoster, and nil before that.
+	// roster is the last one passed to SetRoster, and empty before that.
 	roster *roster.Roster
 }
 
@@ -57,7 +57,7 @@ type Relay struct {
 func New(options Options) *Relay {
 	r := &Relay{
 		Options: options, definitionDigest: options.Definition.Digest(), holder: coverage.NewHolder(options.Store, options.Definition, options.Logger),
-		startedAt: time.Now(), timerAt: Never, attached: map[*siteConn]struct{}{},
+		startedAt: time.Now(), timerAt: Never, attached: map[*siteConn]struct{}{}, roster: roster.NewEmpty(),
 	}
 	r.machine = NewMachine(Settings{
 		Definition: wire.NewDefinitionID(r.definitionDigest), MinRoundInterval: options.Tuning.GetMinRoundInterval(), SecondPathRate: options.Tuning.GetSecondPathRate(),
@@ -159,7 +159,7 @@ func (r *Relay) SetRoster(ctx context.Context, current *roster.Roster) {
 	defer r.unlock()
 	r.roster = current
 	for site := range r.attached {
-		if err := r.checkIncarnation(site.conn.Peer().Name, site.stream.incarnation); err != nil {
+		if err := r.roster.CheckIncarnation(site.conn.Peer().Name, site.stream.incarnation); err != nil {
 			site.conn.Close(err)
 		}
 	}
@@ -174,23 +174,12 @@ func (r *Relay) SetRoster(ctx context.Context, current *roster.Roster) {
 // HasCatalogs reports whether the relay has read every catalog that it holds.
 func (r *Relay) HasCatalogs() bool { return r.holder.IsComplete() }
 
-// checkIncarnation requires r.mutex.
-func (r *Relay) checkIncarnation(siteName string, incarnation uint64) error {
-	if r.roster == nil {
-		return nil
-	}
-	if site := r.roster.FindSite(siteName); site != nil && (site.Incarnation > incarnation || site.Incarnation == incarnation && site.HasLeft) {
-		return fmt.Errorf("site %s has left or has a newer process than incarnation %d", siteName, incarnation)
-	}
-	return nil
-}
-
 func (r *Relay) addStream(site *siteConn, incarnation uint64) error {
 	now := r.lock()
 	defer r.unlock()
 	name := site.conn.Peer().Name
 	// A connection that closes after this check is removed by its OnClose. The roster may have changed since the caller read the registration.
-	if err := cmp.Or(site.conn.Err(), r.checkIncarnation(name, incarnation)); err != nil {
+	if err := cmp.Or(site.conn.Err(), r.roster.CheckIncarnation(name, incarnation)); err != nil {
 		return err
 	}
 	stream, err := r.machine.Attach(name, incarnation, site.conn, now)

@@ -29,6 +29,10 @@ type siteConn struct {
 // AcceptSite returns the handler of a connection from a site. Its store calls end when ctx is done.
 func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.Handler {
 	opened := &siteConn{conn: conn}
+	calls := &SiteCalls{
+		Store: r.Store, DefinitionDigest: r.definitionDigest, Site: conn.Peer(),
+		AddStream: func(incarnation uint64) error { return r.addStream(opened, incarnation) },
+	}
 	callSlots := make(chan struct{}, maxConcurrentSiteCalls)
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
@@ -52,7 +56,7 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 			go func(request []byte) {
 				ctx, cancel := context.WithTimeout(ctx, siteCallTimeout)
 				defer cancel()
-				result, err := r.serveSiteCall(ctx, opened, call.Kind, request)
+				result, err := calls.Serve(ctx, call.Kind, request)
 				<-callSlots
 				if err != nil {
 					call.Fail(err)
@@ -71,55 +75,65 @@ func (r *Relay) AcceptSite(ctx context.Context, conn *transport.Conn) transport.
 	}
 }
 
-func (r *Relay) serveSiteCall(ctx context.Context, opened *siteConn, kind transport.Kind, payload []byte) (any, error) {
-	site := opened.conn.Peer()
+// SiteCalls serves the calls of one connection from a site. Its only I/O is through Store.
+type SiteCalls struct {
+	Store            kv.Client
+	DefinitionDigest string
+	// Site comes from the connection's certificate.
+	Site transport.Identity
+	// AddStream starts the requests on the connection.
+	AddStream func(incarnation uint64) error
+}
+
+// Serve returns the result of one call.
+func (c *SiteCalls) Serve(ctx context.Context, kind transport.Kind, payload []byte) (any, error) {
 	switch kind {
 	case wire.KindAttach:
 		var request wire.AttachRequest
 		if err := wire.Unmarshal(payload, &request); err != nil {
 			return nil, err
 		}
-		return r.attachSite(ctx, opened, &request)
+		return c.attachSite(ctx, &request)
 	case wire.KindRegister:
 		var request wire.RegisterRequest
 		if err := wire.Unmarshal(payload, &request); err != nil {
 			return nil, err
 		}
-		if err := r.checkDefinition(request.DefinitionDigest); err != nil {
+		if err := c.checkDefinition(request.DefinitionDigest); err != nil {
 			return nil, err
 		}
-		return roster.Register(ctx, r.Store, site, &request)
+		return roster.Register(ctx, c.Store, c.Site, &request)
 	case wire.KindUploadCatalog:
 		var part wire.CatalogPart
 		if err := wire.Unmarshal(payload, &part); err != nil {
 			return nil, err
 		}
-		return nil, roster.SaveCatalogPart(ctx, r.Store, site.Name, &part)
+		return nil, roster.SaveCatalogPart(ctx, c.Store, c.Site.Name, &part)
 	case wire.KindReadRegistration:
-		return roster.ReadRegistration(ctx, r.Store, site.Name)
+		return roster.ReadRegistration(ctx, c.Store, c.Site.Name)
 	case wire.KindReadRegister, wire.KindSwapRegister:
 		// A RegisterName decodes as a SwapRequest without version and data.
 		var request wire.SwapRequest
 		if err := wire.Unmarshal(payload, &request); err != nil {
 			return nil, err
 		}
-		return r.accessRegister(ctx, site.Name, &request, kind == wire.KindSwapRegister)
+		return c.accessRegister(ctx, &request, kind == wire.KindSwapRegister)
 	}
 	return nil, fmt.Errorf("unknown call of kind %d", kind)
 }
 
-func (r *Relay) checkDefinition(digest string) error {
-	if digest != r.definitionDigest {
-		return fmt.Errorf("the site's therapies or vocabulary (digest %.64s) differ from the network's (digest %s)", digest, r.definitionDigest)
+func (c *SiteCalls) checkDefinition(digest string) error {
+	if digest != c.DefinitionDigest {
+		return fmt.Errorf("the site's therapies or vocabulary (digest %.64s) differ from the network's (digest %s)", digest, c.DefinitionDigest)
 	}
 	return nil
 }
 
-func (r *Relay) attachSite(ctx context.Context, opened *siteConn, request *wire.AttachRequest) (wire.Registration, error) {
-	if err := r.checkDefinition(request.DefinitionDigest); err != nil {
+func (c *SiteCalls) attachSite(ctx context.Context, request *wire.AttachRequest) (wire.Registration, error) {
+	if err := c.checkDefinition(request.DefinitionDigest); err != nil {
 		return wire.Registration{}, err
 	}
-	registration, err := roster.ReadRegistration(ctx, r.Store, opened.conn.Peer().Name)
+	registration, err := roster.ReadRegistration(ctx, c.Store, c.Site.Name)
 	switch {
 	case err != nil:
 	case registration.EvidenceVersion == 0 || registration.HasLeft:
@@ -129,26 +143,26 @@ func (r *Relay) attachSite(ctx context.Context, opened *siteConn, request *wire.
 	case request.EvidenceVersion != registration.EvidenceVersion:
 		err = fmt.Errorf("evidence version %d is not the registered version %d", request.EvidenceVersion, registration.EvidenceVersion)
 	default:
-		if err = roster.Confirm(ctx, r.Store, opened.conn.Peer().Name, &registration); err == nil {
-			err = r.addStream(opened, request.Incarnation)
+		if err = roster.Confirm(ctx, c.Store, c.Site.Name, &registration); err == nil {
+			err = c.AddStream(request.Incarnation)
 		}
 	}
 	return registration, err
 }
 
-// accessRegister reads or swaps a register in the key space of siteName, which no other site can reach.
-func (r *Relay) accessRegister(ctx context.Context, siteName string, request *wire.SwapRequest, isSwap bool) (wire.RegisterState, error) {
+// accessRegister reads or swaps a register in the key space of c.Site, which no other site can reach.
+func (c *SiteCalls) accessRegister(ctx context.Context, request *wire.SwapRequest, isSwap bool) (wire.RegisterState, error) {
 	if !slices.Contains(wire.RegisterNames, request.Name) || len(request.Data) > wire.MaxRegisterDataBytes {
 		return wire.RegisterState{}, fmt.Errorf("a site has the registers %q, each of at most %d bytes", wire.RegisterNames, wire.MaxRegisterDataBytes)
 	}
-	key := "site/" + siteName + "/" + request.Name
+	key := "site/" + c.Site.Name + "/" + request.Name
 	var register kv.Register
 	var isSwapped bool
 	var err error
 	if isSwap {
-		register, isSwapped, err = r.Store.CompareAndSwap(ctx, key, request.ExpectedVersion, request.Data)
+		register, isSwapped, err = c.Store.CompareAndSwap(ctx, key, request.ExpectedVersion, request.Data)
 	} else {
-		register, err = r.Store.ReadRegister(ctx, key)
+		register, err = c.Store.ReadRegister(ctx, key)
 	}
 	return wire.RegisterState{Version: register.Version, Data: register.Data, IsSwapped: isSwapped}, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +44,7 @@ type snapshot struct {
 // NewMirror returns a mirror with an empty roster. Run fills it.
 func NewMirror(store kv.Client, logger *slog.Logger) *Mirror {
 	mirror := &Mirror{store: store, logger: logger, offers: make(chan *kv.Directory)}
-	mirror.current.Store(&snapshot{roster: newRoster(map[string]*Site{}, 0), replaced: make(chan struct{})})
+	mirror.current.Store(&snapshot{roster: NewEmpty(), replaced: make(chan struct{})})
 	return mirror
 }
 
@@ -136,28 +135,9 @@ func (m *Mirror) load(ctx context.Context, directory *kv.Directory) (err error) 
 	if previous.source == directory {
 		return nil
 	}
-	roster := previous.roster
-	if newer := roster.findNewerRegisters(directory); len(newer) > 0 {
-		roster = m.applyRegisters(roster, newer, max(roster.restoreID, getRestoreID(directory)))
-	}
+	roster := previous.roster.ApplyDirectory(directory, time.Now(), m.logger)
 	m.current.Store(&snapshot{roster: roster, source: directory, replaced: make(chan struct{})})
 	m.isLoaded.Store(true)
 	close(previous.replaced)
 	return nil
-}
-
-// applyRegisters contains an unreadable registration to its site.
-func (m *Mirror) applyRegisters(previous *Roster, registers map[string]kv.Register, restoreID uint64) *Roster {
-	byName := maps.Clone(previous.byName)
-	for name, register := range registers {
-		registration, err := decodeRegistration(register.Data)
-		if err != nil {
-			m.logger.Error("a registration is unreadable; queries escalate while its site is missing", "site", name, "error", err)
-		}
-		byName[name] = &Site{
-			Name: name, Registration: registration, LoadedAt: time.Now(), registerVersion: register.Version,
-			IsCatalogCurrent: registration.CatalogDigest != "" && registration.RestoreID >= restoreID,
-		}
-	}
-	return newRoster(byName, restoreID)
 }

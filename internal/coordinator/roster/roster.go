@@ -3,6 +3,9 @@
 package roster
 
 import (
+	"fmt"
+	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -76,6 +79,38 @@ func newRoster(byName map[string]*Site, restoreID uint64) *Roster {
 	roster.SiteTable = answer.NewSiteTable(roster.EmptyResults)
 	roster.DuplicateGroups = duplicates.GroupSites(sketches)
 	return roster
+}
+
+// NewEmpty returns a roster without sites.
+func NewEmpty() *Roster { return newRoster(map[string]*Site{}, 0) }
+
+// ApplyDirectory returns r if it holds every registration in directory, and otherwise a
+// roster that does. It contains an unreadable registration to its site.
+func (r *Roster) ApplyDirectory(directory *kv.Directory, now time.Time, logger *slog.Logger) *Roster {
+	registers := r.findNewerRegisters(directory)
+	if len(registers) == 0 {
+		return r
+	}
+	byName, restoreID := maps.Clone(r.byName), max(r.restoreID, getRestoreID(directory))
+	for name, register := range registers {
+		registration, err := decodeRegistration(register.Data)
+		if err != nil {
+			logger.Error("a registration is unreadable; queries escalate while its site is missing", "site", name, "error", err)
+		}
+		byName[name] = &Site{
+			Name: name, Registration: registration, LoadedAt: now, registerVersion: register.Version,
+			IsCatalogCurrent: registration.CatalogDigest != "" && registration.RestoreID >= restoreID,
+		}
+	}
+	return newRoster(byName, restoreID)
+}
+
+// CheckIncarnation returns an error if the site has left or was started again after incarnation.
+func (r *Roster) CheckIncarnation(siteName string, incarnation uint64) error {
+	if site := r.FindSite(siteName); site != nil && (site.Incarnation > incarnation || site.Incarnation == incarnation && site.HasLeft) {
+		return fmt.Errorf("site %s has left or has a newer process than incarnation %d", siteName, incarnation)
+	}
+	return nil
 }
 
 // FindIndex returns the index in Sites of the named site.

@@ -1,0 +1,39 @@
+package site
+
+import (
+	"time"
+
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/site/versions"
+)
+
+// standaloneArenaBytes lets one process hold thousands of responders, and makes their caches fill often.
+const standaloneArenaBytes = 4 << 10
+
+// StandaloneResponder is a site's query path without files, sockets, timers or goroutines, for package simulation.
+type StandaloneResponder struct{ responder }
+
+// NewStandaloneResponder returns a responder that answers nothing until SetVersion.
+func NewStandaloneResponder(budget *ledger.Ledger, definitionID wire.DefinitionID, catalogKey []byte, getTime func() time.Time) *StandaloneResponder {
+	r := &StandaloneResponder{responder{ledger: budget, auditLog: audit.NewMemoryLog(), metrics: newMetrics(nil), getTime: getTime, definitionID: definitionID}}
+	r.catalogKey.Store(&catalogKey)
+	return r
+}
+
+// SetVersion replaces the served evidence version. Nil stops the replies.
+func (r *StandaloneResponder) SetVersion(version *disclosure.Version) {
+	var cache *replyCache
+	if version != nil {
+		cache = &replyCache{version: &versions.Loaded{Version: version}, arenaBytes: standaloneArenaBytes}
+	}
+	r.current.Store(cache)
+}
+
+// AcceptStream returns the handler of the messages of one stream, whose replies go to writer.
+func (r *StandaloneResponder) AcceptStream(writer ReplyWriter) transport.Handler {
+	return r.newStreamHandler(writer)
+}
