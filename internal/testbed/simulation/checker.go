@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/disclosure"
+)
+
+// The checker has its own copy of the promised figures, so that a change of the product's cannot pass.
+const (
+	requiredSitePercent    = 80
+	requiredPatientPercent = 90
+	minPacketPatientCount  = 3
+	costNumerator          = 30
+)
+
+// sentReply is a packet, or with a zero releaseID an abstention, that left a site for a query.
+type sentReply struct {
+	queryHash wire.QueryHash
+	releaseID evidence.ReleaseID
+}
+
+func (h *host) checkDisclosure(sent []byte) {
+	if bytes.Contains(sent, []byte(patientIDPrefix)) {
+		h.reportViolation("privacy", "%s sent a patient id", h.Name)
+	}
+}
+
+// recordReply counts the budget from the packets that leave any process of the site, not from a ledger.
+func (n *siteNode) recordReply(queryHash wire.QueryHash, reply evidence.Reply) {
+	h, packet := n.hospital, &reply.Packet
+	if reply.State == evidence.Abstained {
+		h.sentReplies[sentReply{queryHash: queryHash}] = true
+	}
+	if reply.State != evidence.Included {
+		return
+	}
+	if h.sentReplies[sentReply{queryHash, packet.ReleaseID}] = true; packet.PatientCount < minPacketPatientCount {
+		n.reportViolation("privacy", "%s sent a packet of %d patients", h.name, packet.PatientCount)
+	}
+	if !slices.ContainsFunc(n.frames[:n.syncedCount], func(frame []byte) bool { return bytes.Contains(frame, packet.ReleaseID[:]) }) {
+		n.reportViolation("budget", "%s sent packet %x before its charge was durable", h.name, packet.ReleaseID)
+	}
+	if !h.sentReleases[packet.ReleaseID] {
+		h.sentReleases[packet.ReleaseID] = true
+		if h.sentPoints += uint64(costNumerator / max(packet.PatientCount, 1)); h.sentPoints > h.budgetLimit {
+			n.reportViolation("budget", "%s sent packets worth %d points under a limit of %d", h.name, h.sentPoints, h.budgetLimit)
+		}
+	}
+}
+
+// checkAnswer checks an answer that a client has received.
+func (c *cluster) checkAnswer(q *query, record *answer.Record) {
+	c.traceBytes(record.AnswerJSON())
+	if q.answerJSON != nil {
+		if c.counts["re-read"]++; !bytes.Equal(q.answerJSON, record.AnswerJSON()) {
+			c.reportViolation("saved", "%s has two answers: %s and %s", q.ID, q.answerJSON, record.AnswerJSON())
+		}
+		return
+	}
+	q.answerJSON = record.AnswerJSON()
+	c.counts[record.Decision.Status]++
+	if !slices.EqualFunc(record.Inputs.Sites, c.hospitals, func(site evidence.SiteResult, h *hospital) bool { return site.Name == h.name }) {
+		c.reportViolation("counted_once", "%s does not list each of the %d sites once", q.ID, len(c.hospitals))
+		return
+	}
+	c.checkPackets(q, record)
+	if err := answer.Verify(record.AnswerJSON(), record.PacketsJSON()); err != nil {
+		c.reportViolation("counted_once", "%s cannot be recomputed: %v", q.ID, err)
+	}
+	c.checkCoverage(q, record)
+	c.checkLoadIndependence(q, record)
+}
+
+// checkPackets compares each heard site with its courses, and with what it sent for this query.
+func (c *cluster) checkPackets(q *query, record *answer.Record) {
+	queryHash := hashQueryID(q.ID)
+	for index, h := range c.hospitals {
+		site := &record.Inputs.Sites[index]
+		if !site.IsHeard() {
+			c.counts["site "+site.Reason.String()]++
+			continue
+		}
+		if !h.sentReplies[sentReply{queryHash, site.Packet.ReleaseID}] {
+			c.reportViolation("privacy", "%s lists a reply that %s did not send for it", q.ID, h.name)
+		}
+		if site.State != evidence.Included {
+			continue
+		}
+		packet, expected := &site.Packet, h.versions[site.Packet.EvidenceVersion-1].counts[q.profileIndex]
+		if packet.PatientCount != expected.patientCount || !slices.Equal(packet.Responders, expected.responders) || !slices.Equal(packet.NonResponders, expected.nonResponders) {
+			c.reportViolation("counted_once", "%s lists %d patients of %s with %v responders, and its courses give %v", q.ID, packet.PatientCount, h.name, packet.Responders, expected)
+		}
+	}
+}
+
+// checkCoverage counts an unheard site with the version that it had registered before the query.
+func (c *cluster) checkCoverage(q *query, record *answer.Record) {
+	var heardSiteCount, heardPatientCount, unheardPatientCount int
+	for index, h := range c.hospitals {
+		site := &record.Inputs.Sites[index]
+		if site.IsHeard() {
+			heardSiteCount++
+			heardPatientCount += int(site.Packet.PatientCount)
+			continue
+		}
+		patientCount := h.versions[q.registeredVersions[index]-1].counts[q.profileIndex].patientCount
+		if unheardPatientCount += int(patientCount); site.Bound < patientCount {
+			c.reportViolation("coverage", "%s bounds %s by %d, and it has %d patients", q.ID, h.name, site.Bound, patientCount)
+		}
+	}
+	totalPatientCount := heardPatientCount + unheardPatientCount
+	if (record.Decision.Status == answer.StatusSuggestion || record.Decision.HasFigures()) &&
+		(100*heardSiteCount < requiredSitePercent*len(c.hospitals) || 100*heardPatientCount < requiredPatientPercent*totalPatientCount) {
+		c.reportViolation("coverage", "%s has figures from %d of %d sites and %d of %d patients", q.ID, heardSiteCount, len(c.hospitals), heardPatientCount, totalPatientCount)
+	}
+}
+
+// isHealthy reports whether only load can explain that the site is missing: neither it nor its coordinators had a fault.
+func (h *hospital) isHealthy() bool {
+	return !h.node.hadFault && !slices.ContainsFunc(h.routes, func(route *coordinatorNode) bool { return route.hadFault })
+}
+
+// checkLoadIndependence decides again with the replies of the healthy sites that are missing. They must not turn an answer without figures
+// into a suggestion. The closing rule accepts a small chance that a late site changes the leader of one with figures, so that is only counted.
+func (c *cluster) checkLoadIndependence(q *query, record *answer.Record) {
+	hadStoreFault := slices.ContainsFunc(c.stores, func(n *storeNode) bool { return n.hadFault })
+	completed, omittedName := *record.Inputs, ""
+	completed.Sites = slices.Clone(completed.Sites)
+	for index, h := range c.hospitals {
+		// A site cannot reserve budget without the store.
+		if site := &completed.Sites[index]; site.State == evidence.Missing && h.isHealthy() && (site.Reason != evidence.ReasonUnavailable || !hadStoreFault) {
+			site.Reply, omittedName = h.versions[q.registeredVersions[index]-1].ComputeReply(q.Profile, &disclosure.Scratch{}), h.name
+		}
+	}
+	if omittedName == "" {
+		return
+	}
+	c.counts["answer without a healthy site"]++
+	switch actual, expected := record.Decision, answer.Decide(&completed); {
+	case !actual.HasFigures() && expected.Status == answer.StatusSuggestion:
+		c.reportViolation("load", "%s escalates only for lack of healthy sites such as %s: %s", q.ID, omittedName, &response{record: record})
+	case getLeader(actual) != getLeader(expected) && !actual.MissingCouldChangeTop:
+		c.counts["unflagged change of leader"]++
+	}
+}
+
+func getLeader(decision *answer.Decision) string {
+	if len(decision.Ranking) == 0 {
+		return ""
+	}
+	return decision.Ranking[0].Therapy
+}

@@ -1,0 +1,277 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/coverage"
+	"tolvera.example/oncopool/internal/coordinator/entry"
+	"tolvera.example/oncopool/internal/coordinator/relay"
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/store/kv"
+)
+
+const (
+	answerKeyPrefix = "answer/"
+	// answerCost is the assumed processor time of deciding, rendering and encoding an answer.
+	answerCost = 300 * time.Microsecond
+)
+
+// coordinatorNode is a coordinator's host.
+type coordinatorNode struct {
+	*host
+	peer entry.Peer
+	// current is the latest process, which may be dead.
+	current *coordinatorProcess
+}
+
+// coordinatorProcess models entry.Entry, relay.Relay, roster.Mirror and coverage.Holder around the real machines.
+type coordinatorProcess struct {
+	*process
+	heldRegions []string
+	startedAt   time.Duration
+	store       *storeClient
+
+	entry  *entry.Machine
+	relays []relayConn
+
+	relay   *relay.Machine
+	streams []*siteStream
+	// tickAt is the machine's time of the next relay.Tick.
+	tickAt time.Duration
+
+	roster                  *roster.Roster
+	directory               *kv.Directory
+	syncedAt, outageEndedAt time.Duration
+	// catalogDigests holds the digest of each catalog that is loaded or being read.
+	catalogDigests map[string]string
+	catalogs       map[string]*coverage.Catalog
+}
+
+type relayConn struct {
+	*conn
+	state *entry.RelayConn
+}
+
+type siteStream struct {
+	*conn
+	state       *relay.Stream
+	incarnation uint64
+}
+
+func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
+	started := &coordinatorProcess{
+		process: p, heldRegions: node.peer.HeldRegions, startedAt: p.now, store: newStoreClient(p, c.stores), tickAt: relay.Never,
+		roster: roster.NewEmpty(), syncedAt: -never, catalogDigests: map[string]string{}, catalogs: map[string]*coverage.Catalog{},
+		entry: entry.NewMachine(entry.Settings{
+			Therapies: definition.Therapies, Definition: definitionID, PeerCount: len(c.coordinators),
+			OnInvalidReply: func(name string, cause error) { p.reportViolation("protocol", "invalid reply of %s: %v", name, cause) },
+		}),
+		relay: relay.NewMachine(relay.Settings{
+			Definition: definitionID, MinRoundInterval: config.RelayTuning{}.GetMinRoundInterval(), SecondPathRate: config.RelayTuning{}.GetSecondPathRate(),
+			OnUnrequestedReply: func(name string) { p.logf("%s excludes an unrequested reply of %s", p.Name, name) },
+		}),
+	}
+	node.current, p.accept, p.afterWork = started, started.acceptConn, started.scheduleTick
+	for _, other := range c.coordinators {
+		p.startLink(other.host, func(opened *conn) { started.addRelay(opened, other.peer) })
+	}
+	p.runPeriodically(livenessPollInterval, started.pollLiveness)
+	p.startTask(func(t *task) {
+		for ; !t.isDead; t.sleep(time.Second) {
+			_, _ = started.syncRoster() // fails only once the process is dead
+		}
+	})
+}
+
+// getTime returns the time of the machines.
+func (c *coordinatorProcess) getTime() time.Duration { return c.now - c.startedAt + 1 }
+
+func (c *coordinatorProcess) addRelay(opened *conn, peer entry.Peer) {
+	state := c.entry.AddRelay(peer, opened)
+	c.relays = append(c.relays, relayConn{opened, state})
+	opened.handler = transport.Handler{
+		OnMessage: func(kind transport.Kind, payload []byte) error {
+			return c.entry.Receive(state, kind, payload, c.getTime())
+		},
+		OnClose: func(error) {
+			c.relays = slices.DeleteFunc(c.relays, func(other relayConn) bool { return other.conn == opened })
+			c.entry.RemoveRelay(state, c.getTime())
+		},
+	}
+}
+
+func (c *coordinatorProcess) acceptConn(opened *conn) {
+	if opened.peer.Role == transport.RoleSite {
+		c.acceptSite(&siteStream{conn: opened})
+		return
+	}
+	state := c.relay.AddEntry(opened)
+	opened.handler = transport.Handler{
+		OnMessage: func(kind transport.Kind, payload []byte) error {
+			return c.relay.ReceiveFromEntry(state, kind, payload, c.getTime())
+		},
+		OnClose: func(error) { c.relay.RemoveEntry(state) },
+	}
+}
+
+func (c *coordinatorProcess) acceptSite(stream *siteStream) {
+	stream.service = &relay.SiteCalls{
+		Store: c.store, DefinitionDigest: definitionDigest, Site: stream.peer.Identity,
+		AddStream: func(incarnation uint64) error { return c.addStream(stream, incarnation) },
+	}
+	stream.handler = transport.Handler{
+		OnMessage: func(kind transport.Kind, payload []byte) error {
+			return c.relay.ReceiveFromSite(stream.state, kind, payload, c.getTime())
+		},
+		OnClose: func(error) {
+			if stream.state != nil {
+				c.streams = slices.DeleteFunc(c.streams, func(other *siteStream) bool { return other == stream })
+				c.relay.Detach(stream.state, c.getTime())
+			}
+		},
+	}
+}
+
+func (c *coordinatorProcess) addStream(stream *siteStream, incarnation uint64) error {
+	if stream.isClosed {
+		return errClosed
+	} else if err := c.roster.CheckIncarnation(stream.peer.Name, incarnation); err != nil {
+		return err
+	}
+	state, err := c.relay.Attach(stream.peer.Name, incarnation, stream.conn, c.getTime())
+	if err != nil {
+		return err
+	}
+	if stream.state == nil {
+		c.streams = append(c.streams, stream)
+	}
+	stream.state, stream.incarnation = state, incarnation
+	c.relay.SetLiveness(state, transport.Liveness{RoundTrip: stream.getRoundTrip()}, c.getTime())
+	return nil
+}
+
+func (c *coordinatorProcess) scheduleTick() {
+	if wakeAt := c.relay.GetWakeTime(); wakeAt < c.tickAt {
+		c.tickAt = wakeAt
+		c.runAfter(wakeAt-c.getTime(), func() {
+			if c.tickAt == wakeAt {
+				c.tickAt = relay.Never
+				c.spendTime(messageCost)
+				c.relay.Tick(c.getTime())
+			}
+		})
+	}
+}
+
+func (c *coordinatorProcess) pollLiveness() {
+	for _, peer := range c.relays {
+		c.entry.SetLiveness(peer.state, peer.checkLiveness(), c.getTime())
+	}
+	for _, stream := range c.streams {
+		c.relay.SetLiveness(stream.state, stream.checkLiveness(), c.getTime())
+	}
+	c.relay.UpdatePresence(c.getTime())
+}
+
+func (c *coordinatorProcess) syncRoster() (*roster.Roster, error) {
+	directory, err := c.store.SyncDirectory(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	if c.getTime()-c.syncedAt >= 3*time.Second {
+		c.outageEndedAt = c.getTime()
+	}
+	if c.syncedAt = c.getTime(); directory == c.directory {
+		return c.roster, nil
+	}
+	c.directory, c.roster = directory, c.roster.ApplyDirectory(directory, c.getWallTime(), slog.Default())
+	for _, stream := range c.streams {
+		if err := c.roster.CheckIncarnation(stream.peer.Name, stream.incarnation); err != nil {
+			stream.Close(err)
+		}
+	}
+	for _, site := range c.roster.Sites {
+		if slices.Contains(c.heldRegions, site.Region) && c.catalogDigests[site.Name] != site.CatalogDigest {
+			c.catalogDigests[site.Name] = site.CatalogDigest
+			c.startTask(func(*task) { c.loadCatalog(site) })
+		}
+	}
+	return c.roster, nil
+}
+
+// loadCatalog relies on catalogs of one part: ReadCatalog then has one goroutine, which acts as the task while that is blocked.
+func (c *coordinatorProcess) loadCatalog(site *roster.Site) {
+	bounds, err := roster.ReadCatalog(context.Background(), c.store, site)
+	if (err == nil || errors.Is(err, roster.ErrUnreadableCatalog)) && c.catalogDigests[site.Name] == site.CatalogDigest {
+		c.catalogs[site.Name] = coverage.NewCatalog(site.CatalogDigest, bounds, definitionDigest, definition.Vocabulary)
+		c.relay.SetCatalogs(maps.Clone(c.catalogs))
+	}
+}
+
+// submitQuery makes the calls that entry.Query prescribes.
+func (c *coordinatorProcess) submitQuery(t *task, submitted api.Query) (*answer.Record, error) {
+	ctx, notified := context.Background(), &signal{}
+	t.deadline = t.now + submitted.Timeout
+	q := &entry.Query{Query: submitted, CreatedAt: c.getWallTime(), Notify: notified.set}
+	if err := c.entry.Admit(q, c.getTime()); err != nil {
+		return nil, err
+	}
+	defer func() { c.entry.Finish(q, c.getTime()) }()
+	if !t.awaitSignal(notified, t.now+min(entry.MaxAdmissionWait, submitted.Timeout/4)) {
+		return nil, errors.New("no credit")
+	}
+	write := c.store.Begin(ctx, answerKeyPrefix+q.ID)
+	c.entry.Start(q, c.roster, c.getTime())
+	if err := c.confirmRoster(q); err != nil {
+		return nil, err
+	}
+	if existing, err := write.AwaitExisting(ctx); !errors.Is(err, kv.ErrNotFound) {
+		return decodeRecord(existing, err)
+	}
+	for !t.isDead && t.now < t.deadline {
+		switch progress := c.entry.Advance(q, c.outageEndedAt, c.getTime()); {
+		case progress.Err != nil:
+			return nil, progress.Err
+		case progress.NeedsRoster:
+			if err := c.confirmRoster(q); err != nil {
+				return nil, err
+			}
+		case progress.ClosedBy != "":
+			c.spendTime(answerCost)
+			return entry.SaveRecord(ctx, write, q.NewRecord(progress.ClosedBy))
+		default:
+			c.spendTime(messageCost)
+			t.awaitSignal(notified, t.now+max(progress.WakeAt-c.getTime(), messageCost))
+		}
+	}
+	return nil, errTimeout
+}
+
+func (c *coordinatorProcess) confirmRoster(q *entry.Query) error {
+	current, err := c.syncRoster()
+	if err == nil {
+		c.entry.ConfirmRoster(q, current, c.getTime())
+	}
+	return err
+}
+
+func (c *coordinatorProcess) readAnswer(t *task, queryID string) (*answer.Record, error) {
+	t.deadline = t.now + queryTimeout
+	return decodeRecord(c.store.Get(context.Background(), answerKeyPrefix+queryID))
+}
+
+func decodeRecord(value kv.Value, err error) (*answer.Record, error) {
+	if err != nil {
+		return nil, err
+	}
+	return answer.DecodeRecord(value.Body, value.Chunks)
+}

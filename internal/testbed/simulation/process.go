@@ -1,0 +1,233 @@
+package simulation
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/platform/transport"
+)
+
+var errTimeout = errors.New("timeout")
+
+// host is a machine with one core and at most one process.
+type host struct {
+	*simulator
+	transport.Identity
+	regionIndex int
+	// process is nil while none runs. startRole starts the role's work in a new one.
+	process   *process
+	startRole func(*process)
+	// dropUnsyncedWrites is the effect of a power loss on the host's disk, and nil without one.
+	dropUnsyncedWrites func()
+	isPoweredOff       bool
+	conditions
+	// hadFault is set by every fault other than load.
+	hadFault bool
+	// messageCount counts the messages and calls that the host has sent, without heartbeats.
+	messageCount int
+}
+
+// conditions are the faults that last for a while. The zero value has none.
+type conditions struct {
+	// Hosts with different values of partitionID cannot reach each other.
+	partitionID     int
+	lossProbability float64
+	extraDelay      time.Duration
+	extraSyncTime   time.Duration
+	isDiskFull      bool
+	// slowdown is the further processor time of the host's work, as a multiple.
+	slowdown int
+}
+
+// process runs its work in order, while it is not paused and its processor is free.
+type process struct {
+	*host
+	isDead, isPaused bool
+	queue            []func()
+	busyUntil        time.Duration
+	isScheduled      bool
+	tasks            []*task
+	conns            []*conn
+	// accept sets the handler of a connection that another process has opened.
+	accept func(*conn)
+	// afterWork, unless it is nil, follows each item of the queue.
+	afterWork func()
+}
+
+// startProcess has no effect if one runs.
+func (h *host) startProcess() {
+	if h.process == nil {
+		h.process, h.isPoweredOff = &process{host: h}, false
+		h.process.startHeartbeats()
+		h.startRole(h.process)
+	}
+}
+
+// killProcess makes every wait of the process's tasks fail at once, so that they return. It sends and writes nothing more.
+func (h *host) killProcess() {
+	p := h.process
+	if p == nil {
+		return
+	}
+	h.process, p.isDead, p.queue = nil, true, nil
+	for _, c := range slices.Clone(p.conns) {
+		c.Close(nil)
+	}
+	for len(p.tasks) > 0 {
+		p.tasks[0].resume()
+	}
+}
+
+// cutPower kills the process without closing its connections.
+func (h *host) cutPower() {
+	h.isPoweredOff = true
+	if h.killProcess(); h.dropUnsyncedWrites != nil {
+		h.dropUnsyncedWrites()
+	}
+}
+
+func (h *host) setPaused(isPaused bool) {
+	if p := h.process; p != nil {
+		p.isPaused = isPaused
+		p.enqueue(func() {})
+	}
+}
+
+func (p *process) enqueue(work func()) {
+	if p.isDead {
+		return
+	}
+	if p.queue = append(p.queue, work); !p.isScheduled {
+		p.isScheduled = true
+		p.schedule(p.busyUntil-p.now, p.runQueue)
+	}
+}
+
+func (p *process) runQueue() {
+	for len(p.queue) > 0 && !p.isPaused && p.now >= p.busyUntil {
+		work := p.queue[0]
+		if p.queue[0] = nil; len(p.queue) == 1 {
+			p.queue = p.queue[:0]
+		} else {
+			p.queue = p.queue[1:]
+		}
+		if work(); p.afterWork != nil {
+			p.afterWork()
+		}
+	}
+	if p.isScheduled = len(p.queue) > 0 && !p.isPaused; p.isScheduled {
+		p.schedule(p.busyUntil-p.now, p.runQueue)
+	}
+}
+
+// spendTime delays the process's later work by cost.
+func (p *process) spendTime(cost time.Duration) {
+	p.busyUntil = max(p.busyUntil, p.now) + cost*time.Duration(1+p.slowdown)
+}
+
+func (p *process) runAfter(delay time.Duration, work func()) {
+	if delay <= 0 {
+		p.enqueue(work)
+	} else {
+		p.schedule(delay, func() { p.enqueue(work) })
+	}
+}
+
+func (p *process) runPeriodically(interval time.Duration, work func()) {
+	var run func()
+	run = func() {
+		work()
+		p.runAfter(interval, run)
+	}
+	p.runAfter(p.drawDuration(interval), run)
+}
+
+// task is a coroutine of a process. Its body must return once its waits fail and the process is dead.
+type task struct {
+	*process
+	// deadline ends the task's calls to the store. It stands for the deadline of a context.
+	deadline        time.Duration
+	next            func() (struct{}, bool)
+	yield           func(struct{}) bool
+	index           int
+	timerAt         time.Duration
+	isWoken, isDone bool
+}
+
+func (p *process) startTask(body func(*task)) {
+	t := &task{process: p, deadline: never, index: len(p.tasks)}
+	t.next, _ = iter.Pull(func(yield func(struct{}) bool) {
+		t.yield = yield
+		body(t)
+	})
+	p.tasks = append(p.tasks, t)
+	t.wake()
+}
+
+func (t *task) wake() {
+	if !t.isWoken && !t.isDone {
+		t.isWoken = true
+		t.enqueue(t.resume)
+	}
+}
+
+func (t *task) resume() {
+	if t.isDone {
+		return
+	}
+	previous := t.currentTask
+	t.currentTask, t.isWoken = t, false
+	if _, isWaiting := t.next(); !isWaiting {
+		last := t.tasks[len(t.tasks)-1]
+		t.tasks[t.index], last.index = last, t.index
+		t.tasks, t.isDone, t.next, t.yield = t.tasks[:len(t.tasks)-1], true, nil, nil
+	}
+	t.currentTask = previous
+}
+
+// waitUntil checks condition after each wake. It returns false at deadline, and once the process is dead.
+func (t *task) waitUntil(deadline time.Duration, condition func() bool) bool {
+	for !t.isDead && !condition() {
+		if t.now >= deadline {
+			return false
+		}
+		if deadline != never && deadline != t.timerAt {
+			t.timerAt = deadline
+			t.schedule(deadline-t.now, t.wake)
+		}
+		t.yield(struct{}{})
+	}
+	return !t.isDead
+}
+
+func (t *task) sleep(duration time.Duration) {
+	t.waitUntil(t.now+duration, func() bool { return false })
+}
+
+// retryUntilDone repeats attempt, with backoff, until it returns true.
+func (t *task) retryUntilDone(maxDelay time.Duration, attempt func() bool) {
+	for failureCount := 0; !t.isDead && !attempt(); failureCount++ {
+		t.sleep(t.drawBackoff(failureCount, maxDelay))
+	}
+}
+
+// signal is a channel with a buffer of one, and one receiver.
+type signal struct {
+	isSet    bool
+	receiver *task
+}
+
+func (s *signal) set() {
+	if s.isSet = true; s.receiver != nil {
+		s.receiver.wake()
+	}
+}
+
+func (t *task) awaitSignal(s *signal, deadline time.Duration) bool {
+	s.receiver = t
+	isSet := t.waitUntil(deadline, func() bool { return s.isSet })
+	s.isSet, s.receiver = false, nil
+	return isSet
+}
