@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -40,7 +41,12 @@ func newQueryCommand() *cobra.Command {
 	flags.DurationVar(&query.Timeout, "timeout", client.MaxTimeout, "time for all attempts")
 	isJSON := flags.Bool("json", false, "print the answer document")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		query.Profile.Biomarkers, query.Profile.Context = splitBiomarkers(*biomarkers), splitBiomarkers(*contextBiomarkers)
+		if query.Profile.Biomarkers, err = splitBiomarkers(*biomarkers); err != nil {
+			return err
+		}
+		if query.Profile.Context, err = splitBiomarkers(*contextBiomarkers); err != nil {
+			return err
+		}
 		if query.Profile.Line, err = profile.NormalizeLine(*line); err != nil {
 			return err
 		}
@@ -81,17 +87,26 @@ func printBroaderProfiles(command *cobra.Command, apiClient *client.Client, resp
 
 // splitBiomarkers leaves the reading of flag values to the coordinator, whose vocabulary applies.
 // Only a value without spaces is a comma-separated list: "EGFR, ALK: negative" is one statement.
-func splitBiomarkers(values []string) (biomarkers []profile.Biomarker) {
+func splitBiomarkers(values []string) (biomarkers []profile.Biomarker, _ error) {
 	for _, value := range values {
 		if strings.ContainsFunc(strings.TrimSpace(value), unicode.IsSpace) || strings.Contains(value, ";") {
 			biomarkers = append(biomarkers, profile.Biomarker{Gene: value})
 			continue
 		}
+		isAfterBareGene := false
 		for item := range strings.FieldsFuncSeq(value, func(r rune) bool { return r == ',' }) {
-			biomarkers = append(biomarkers, profile.SplitBiomarker(item))
+			vocabulary := profile.BuiltinVocabulary()
+			if isAfterBareGene && slices.ContainsFunc(vocabulary.ParseFindings(item, nil).Findings, isNegativeResult) {
+				return nil, fmt.Errorf("%q: the result of %s can also be meant for the gene before it; give each gene its own result, or its own flag", value, item)
+			}
+			biomarkers, isAfterBareGene = append(biomarkers, profile.SplitBiomarker(item)), vocabulary.IsListedGene(item)
 		}
 	}
-	return biomarkers
+	return biomarkers, nil
+}
+
+func isNegativeResult(finding profile.Biomarker) bool {
+	return finding.Variant == "negative" || finding.Variant == "wildtype"
 }
 
 func newGetCommand() *cobra.Command {

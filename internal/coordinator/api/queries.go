@@ -76,6 +76,11 @@ func (s *server) submitQuery(ctx context.Context, input *struct{ Body queryReque
 	}
 	var err error
 	if query.Profile, err = s.normalizeProfile(&input.Body.Profile); err != nil {
+		if input.Body.QueryID != nil {
+			if record := s.findVersion1Record(ctx, query, &input.Body.Profile); record != nil {
+				return newDocumentOutput(record.AnswerJSON()), nil
+			}
+		}
 		return nil, err
 	}
 	record, err := s.submitWithinLimits(ctx, query)

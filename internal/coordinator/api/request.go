@@ -44,16 +44,20 @@ func (t *textOrInteger) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*string)(t))
 }
 
+func (p *profileInput) toProfile(line int) profile.Profile {
+	return profile.Profile{
+		CancerType: p.CancerType, Biomarkers: p.Biomarkers, Stage: string(p.Stage), Line: line,
+		Endpoint: profile.Endpoint(p.Endpoint), Context: p.Context, PriorTherapies: p.PriorTherapies,
+	}
+}
+
 func (s *server) normalizeProfile(input *profileInput) (profile.Profile, error) {
 	line, err := profile.NormalizeLine(string(input.Line))
 	if err != nil {
 		return profile.Profile{}, err
 	}
 	genes := geneLookup{backend: s.Backend}
-	canonical, err := s.Definition.NormalizeProfile(profile.Profile{
-		CancerType: input.CancerType, Biomarkers: input.Biomarkers, Stage: string(input.Stage), Line: line,
-		Endpoint: profile.Endpoint(input.Endpoint), Context: input.Context, PriorTherapies: input.PriorTherapies,
-	}, genes.isKnownGene)
+	canonical, err := s.Definition.NormalizeProfile(input.toProfile(line), genes.isKnownGene)
 	return canonical, cmp.Or(genes.err, err)
 }
 

@@ -79,6 +79,13 @@ type cancerNames struct {
 	byKey   map[string][]string // by foldName
 }
 
+func (n cancerNames) findCodes(words string) []string {
+	if codes := n.byWords[words]; codes != nil {
+		return codes
+	}
+	return n.byKey[foldName(words)]
+}
+
 // buildCancerNames takes a few milliseconds, so it runs when the first name that is not a code is read.
 func (v *Vocabulary) buildCancerNames() cancerNames {
 	names := cancerNames{map[string][]string{}, map[string][]string{}}
@@ -141,10 +148,7 @@ func (v *Vocabulary) findCancerTypes(text string) []string {
 		shortened = words[1:]
 	}
 	for _, name := range [...]string{words, shortened} {
-		codes := names.byWords[name]
-		if codes == nil {
-			codes = names.byKey[foldName(name)]
-		}
+		codes := names.findCodes(name)
 		if lineage := v.Lineage(strings.ToUpper(name)); lineage != nil && strings.Contains(text, lineage[0]) && lineage[0] != "MBC" {
 			codes = lineage[:1]
 		}
@@ -153,7 +157,27 @@ func (v *Vocabulary) findCancerTypes(text string) []string {
 			return codes
 		}
 	}
+	if codes := v.findNameWithOrgan(strings.Fields(shortened)); codes != nil {
+		return codes
+	}
 	return v.findAbbreviatedName(text)
+}
+
+// findNameWithOrgan reads an organ before or after the name of one of its own types, as in "bone chordoma".
+func (v *Vocabulary) findNameWithOrgan(words []string) []string {
+	names := v.getCancerNames()
+	for index := 1; index < len(words); index++ {
+		head, tail := strings.Join(words[:index], " "), strings.Join(words[index:], " ")
+		for _, parts := range [...][2]string{{head, tail}, {tail, head}} {
+			if organ := names.findCodes(parts[0]); len(organ) == 1 {
+				codes := slices.DeleteFunc(slices.Clone(names.findCodes(parts[1])), func(code string) bool { return v.getTissue(code) != organ[0] })
+				if len(codes) > 0 {
+					return codes
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // findAbbreviatedName reads a name that repeats itself in parentheses, as in "Lung Adenocarcinoma (LUAD)".

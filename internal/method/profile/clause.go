@@ -31,10 +31,28 @@ func newConflictError(gene string) (reading, *FieldError) {
 	return reading{}, newFieldError("variant", nil, "the words about %s contradict each other or describe more than one finding; separate findings with \";\"", gene)
 }
 
+func newNoResultError(gene string) (reading, *FieldError) {
+	return reading{}, newFieldError("variant", nil, "no result is given for %s", gene)
+}
+
+// namesOnlyTest reports whether the alteration in tokens is the name of a test without its result, as in
+// "BRAF V600E mutation analysis" and "tested for MET amplification", and unlike "EGFR mutation status: L858R".
+func namesOnlyTest(tokens []token) bool {
+	index := slices.Index(tokens, token{kind: labelToken, value: "test"})
+	if index < 0 || !hasSubject(tokens) || hasResult(tokens) || containsKind(tokens, numberToken) {
+		return false
+	}
+	rest := tokens[index+1:]
+	return isBare(rest) || rest[0].kind == prepositionToken && !containsKind(rest, colonToken)
+}
+
 // interpretClause returns the meaning of the tokens that apply to gene, which can be a pair.
 func interpretClause(gene string, tokens []token) (reading, *FieldError) {
 	if first, second, isPair := strings.Cut(gene, fusionSeparator); isPair {
 		gene = newFusion(first, second).Gene
+	}
+	if namesOnlyTest(tokens) {
+		return newNoResultError(gene)
 	}
 	isStain := !hasSpecificSubject(tokens) && hasOnlyClasses(tokens, "expression") && !containsValue(tokens, resultToken, "wildtype", "unmethylated")
 	switch {
@@ -127,8 +145,9 @@ func interpretNegation(gene string, tokens []token) (reading, *FieldError) {
 	case !isWholeGene || listLevels(tokens) != nil:
 	case lossStainedGenes[gene] && isStained(tokens) && hasOnlyClasses(tokens, "expression") && !containsValue(tokens, resultToken, "wildtype"):
 		return newReading(gene, "loss")
-	case lossStainedGenes[gene] && !hasSubject(tokens) && !containsKind(tokens, resultToken):
-		return reading{}, newFieldError("variant", []string{"loss", "wildtype"}, "an absent %s can be a lost protein or no mutation", gene)
+	case lossStainedGenes[gene] && !hasSubject(tokens) && !containsKind(tokens, resultToken),
+		mismatchRepairGenes[gene] && !hasSubject(tokens) && containsValue(tokens, resultToken, "negative", "minus"):
+		return reading{}, newFieldError("variant", []string{"loss", "wildtype"}, "an absent or negative %s can be a lost protein or no mutation", gene)
 	case class == "" && (hasSubject(tokens) || containsValue(tokens, resultToken, "wildtype")), class == "promoter" && gene == "TERT",
 		class == "" && sequencedGenes[gene] && !containsValue(tokens, resultToken, "negative", "minus"):
 		return newReading(gene, "wildtype")
@@ -170,7 +189,7 @@ func interpretClasses(gene string, tokens []token) (reading, *FieldError) {
 	case phrase == "expression", phrase == "high" && gene == "ERBB2", phrase == "" && isPositive && !hasSubject(tokens) && !containsKind(tokens, pathogenicToken):
 		return interpretPositiveResult(gene, tokens)
 	case phrase == "" && isBare(tokens) && containsKind(tokens, labelToken, prepositionToken):
-		return reading{}, newFieldError("variant", nil, "no result is given for %s", gene)
+		return newNoResultError(gene)
 	case phrase == "" || isValidClass(gene, phrase):
 		return newReading(gene, phrase)
 	case len(words) == 1:
@@ -332,6 +351,8 @@ func interpretExon(gene string, tokens []token) (reading, *FieldError) {
 		return interpretClasses(gene, tokens)
 	case len(exons) > 1:
 		return newConflictError(gene)
+	case strings.Contains(exons[0], ",") && suffix == "del" && !oncogenes[gene] && isSingleGene(gene): // in an oncogene, such a deletion can activate
+		return newReading(gene, "loss")
 	case strings.Contains(exons[0], ",") || exons[0][0] == '0':
 		return newReading(gene, getMutationVariant(gene))
 	}

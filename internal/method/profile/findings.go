@@ -87,6 +87,8 @@ type textParser struct {
 	previous          string
 	previousHasResult bool
 	previousCount     int
+	// bareGeneCount is the number of findings at the end of parsed.Findings whose statements named genes and nothing else.
+	bareGeneCount int
 }
 
 func (p *textParser) addError(statement string, err *FieldError) {
@@ -95,10 +97,14 @@ func (p *textParser) addError(statement string, err *FieldError) {
 }
 
 func (p *textParser) parseStatement(statement string) {
-	previous := p.previous
-	p.previous, p.emptyHeading = "", ""
+	previous, bareGeneCount := p.previous, p.bareGeneCount
+	p.previous, p.emptyHeading, p.bareGeneCount = "", "", 0
 	input := SplitBiomarker(statement)
-	if symbol := p.vocabulary.geneSpellings[input.Gene]; symbol != "" && p.heading == nil && !p.isInGeneList && isCanonicalVariant(symbol, input.Variant) {
+	if symbol := p.vocabulary.geneSpellings[input.Gene]; symbol != "" && p.heading == nil && !p.isInGeneList && isCanonicalVariant(symbol, input.Variant) &&
+		(bareGeneCount == 0 && !mismatchRepairGenes[symbol] || !strings.Contains(statement, " ")) {
+		if input.Variant == "" {
+			p.bareGeneCount = bareGeneCount + 1
+		}
 		p.addFindings(statement, []Biomarker{{symbol, input.Variant}}, markerVariants[symbol] != nil && input.Variant != "")
 		return
 	}
@@ -126,6 +132,9 @@ func (p *textParser) parseStatement(statement string) {
 		}
 		tokens = slices.Concat(p.heading, tokens)
 	}
+	if geneIndex == 0 && deniesAlteration(tokens) && !hasSpecificSubject(tokens) && strings.Contains(statement, " ") {
+		p.rejectBareGenes(bareGeneCount, tokens[0].value)
+	}
 	findings, nonAlterations, err := interpretStatement(statement, tokens)
 	if p.isInGeneList = p.isInGeneList || containsKind(tokens[:geneIndex], labelToken); p.isInGeneList && isBare(tokens) &&
 		slices.ContainsFunc(findings, func(b Biomarker) bool { return !strings.Contains(b.Variant, fusionSeparator) }) {
@@ -137,6 +146,22 @@ func (p *textParser) parseStatement(statement string) {
 	}
 	p.parsed.NonAlterations = append(p.parsed.NonAlterations, nonAlterations...)
 	p.addFindings(statement, findings, hasResult(tokens))
+	if isBare(tokens) {
+		p.bareGeneCount = bareGeneCount + len(findings)
+	}
+}
+
+// rejectBareGenes replaces the last count findings by errors, because the denial for gene can be meant for them too:
+// "EGFR; ALK; ROS1: negative". The canonical form, in which a statement has no space, never shares a result.
+func (p *textParser) rejectBareGenes(count int, gene string) {
+	for range count {
+		last := len(p.parsed.Findings) - 1
+		if !canShareResult(p.parsed.Findings[last].Gene, gene) {
+			return
+		}
+		p.addError(p.parsed.Findings[last].Gene, newScopeError(p.parsed.Findings[last].Gene))
+		p.parsed.Findings = p.parsed.Findings[:last]
+	}
 }
 
 func (p *textParser) addFindings(statement string, findings []Biomarker, hasOwnResult bool) {

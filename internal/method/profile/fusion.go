@@ -19,7 +19,7 @@ var (
 	// upstreamFusionGenes are the fusionGenes that form the 5' end, and are written first.
 	upstreamFusionGenes = newWordSet("FGFR2 FGFR3 EGFR KMT2A NUP98 EWSR1 SS18 FUS CBFB TCF3 ETV6 RUNX1 CIC BCOR MYB YAP1 WWTR1 JAZF1 ESR1")
 	// commonPartners are written with a fusion gene only as its partner, so "EML4/ALK" is a fusion and "EGFR/ALK" a list.
-	commonPartners = newWordSet(`EML4 KIF5B CCDC6 NCOA4 CD74 SLC34A2 EZR SDC4 TPM3 LMNA TPR STRN TFG GOPC ETV6 BCR PML TACC3 TACC1 BICC1 KIAA1549 TMPRSS2
+	commonPartners = newWordSet(`EML4 KIF5B CCDC6 NCOA4 CD74 SLC34A2 EZR SDC4 TPM3 LMNA TPR STRN TFG GOPC ETV6 BCR PML TACC3 TACC1 BICC1 BAIAP2L1 AHCYL1 KIAA1549 TMPRSS2
 		FLI1 FIP1L1 RUNX1T1 MYH11 MLLT3 AFF1 PBX1 SSX1 SSX2 PAX3 PAX7 IGH COL1A1 DNAJB1 NAB2 DDIT3 ASPSCR1 BRD4 NFIB DEK PCM1`)
 	targetedKinases = fusionGenes[:slices.Index(fusionGenes, "RARA")]
 )

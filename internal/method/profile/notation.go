@@ -28,6 +28,7 @@ var loadNotations = sync.OnceValue(func() []notation {
 	convertDNA := func(groups []string) []token {
 		return []token{{kind: dnaToken, value: strings.ReplaceAll(groups[1], " ", "")}}
 	}
+	convertOpaqueDNA := func([]string) []token { return []token{{kind: dnaToken}} }
 	convertChromosome := func(groups []string) []token {
 		class := map[string]string{"DEL": "loss", "MONOSOMY": "loss", "GAIN": "gain", "TRISOMY": "gain", "AMP": "amp"}[groups[1]]
 		return []token{{kind: geneToken, value: "CHR" + groups[2]}, {kind: classToken, value: class}}
@@ -48,10 +49,11 @@ var loadNotations = sync.OnceValue(func() []notation {
 			score := float64(groups[1][0] - '0')
 			return []token{{kind: labelToken, value: "ihc"}, {kind: numberToken, value: "+", lower: score, upper: score}}
 		}},
-		{"-123456789", compile(`(-1\d\d ?[ACGT]>[ACGT]|\d{3,5}(?:DEL|INS|DUP)[ACGT]+|\d{2,5}[-+]\d+[ACGT]>[ACGT])\b`), convertDNA},
+		{"-123456789", compile(`(-1\d\d ?[ACGT]>[ACGT]|\d{3,5}(?:DEL|INS|DUP)[ACGT]+|\d{2,5}(?:[-+]\d+)?[ACGT]>[ACGT])\b`), convertDNA},
+		{"ACGT", compile(`[ACGT]{3}>[ACGT]{3}\b`), convertOpaqueDNA}, // a codon's bases: GGT>GAT
 		{"NXEL", compile(`(?:[NX][MPCG]_|ENS[TP]|LRG_)\d+(?:\.\d+)?\b`), nil},
 		{"RC", compile(`(?:RS|COS[MV])\d{3,}\b`), nil},
-		{"CG", compile(`(?:CHR\w\w?:(?:G\.)?|G\.)\d+(?:_\d+)?` + dnaEditPattern + `\b`), func([]string) []token { return []token{{kind: dnaToken}} }},
+		{"CG", compile(`(?:CHR\w\w?:(?:G\.)?|G\.)\d+(?:_\d+)?` + dnaEditPattern + `\b`), convertOpaqueDNA},
 		// The breakpoints of a fusion: (q34;q11.2), (E13;A20), variant 3a/b, e13a2.
 		{"(VE", compile(`\([PQ][\d.]+;?[PQ][\d.]+\)|\([A-Z]\d\d?[;:] ?[A-Z]\d\d?\)|V(?:ARIANT )?[1-5](?:A/B|A|B)?\b|E\d\d?A[23]\b|E\d\d?::E\d\d?\b`), func([]string) []token {
 			return []token{{kind: classToken, value: "breakpoint"}}
@@ -66,7 +68,7 @@ var loadNotations = sync.OnceValue(func() []notation {
 
 // scanNotation scans a notation that is longer than minLength.
 func (t *tokenizer) scanNotation(minLength int) bool {
-	if !strings.ContainsAny(t.text[:min(len(t.text), 12)], digits) {
+	if !strings.ContainsAny(t.text[:min(len(t.text), 12)], digits+">") {
 		return false
 	}
 	for _, rule := range loadNotations() {
@@ -85,7 +87,7 @@ func (t *tokenizer) scanNotation(minLength int) bool {
 	return false
 }
 
-var numberPattern = regexp.MustCompile(`^(>=|<=|>|<|~)? ?(\d{1,6}(?:\.\d+)?)(?:%? ?(?:-|TO) ?(\d{1,3})\b)?( ?%|\+|/8|X\b)?`)
+var numberPattern = regexp.MustCompile(`^(>=|<=|>|<|~|LESS THAN|MORE THAN|GREATER THAN|AT LEAST)? ?(\d{1,6}(?:\.\d+)?)(?:%? ?(?:-|TO) ?(\d{1,3})\b)?( ?%|\+|/8|X\b)?`)
 
 // scanNumber scans a number, a range or a comparison, with its unit.
 func (t *tokenizer) scanNumber() bool {
@@ -96,9 +98,9 @@ func (t *tokenizer) scanNumber() bool {
 	lower, lowerError := strconv.ParseFloat(groups[2], 64)
 	upper, upperError := strconv.ParseFloat(cmp.Or(groups[3], groups[2]), 64)
 	switch groups[1] {
-	case ">", ">=":
+	case ">", ">=", "MORE THAN", "GREATER THAN", "AT LEAST":
 		upper = math.Inf(1)
-	case "<":
+	case "<", "LESS THAN":
 		lower, upper = 0, math.Nextafter(upper, 0)
 	case "<=":
 		lower = 0

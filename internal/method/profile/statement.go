@@ -103,6 +103,8 @@ func splitSegments(tokens []token) ([]clause, *FieldError) {
 			current.tokens = append(current.tokens, next)
 		case current.gene == "":
 			current.gene, current.prefix, current.tokens = next.value, current.tokens, filterTokens([]token{next}, pairToken)
+		case next.value == current.gene && containsKind(current.tokens, exonToken) && current.tokens[len(current.tokens)-1].kind == classToken && next.kind == geneToken:
+			segments = append(segments, clause{gene: next.value}) // EGFR exon 19 del EGFR T790M
 		case sharesGene(current.gene, next.value):
 			current.tokens = append(current.tokens, filterTokens([]token{next}, pairToken)...)
 		case len(current.tokens) > 0 && containsKind(current.tokens[len(current.tokens)-1:], prepositionToken, negatorToken, colonToken) && !isBare(current.tokens):
