@@ -96,7 +96,7 @@ class Coverage:
         U = sum(bound + (2**44 if bound >= UNKNOWN_BOUND else 0) for bound in bounds)
         self.site = round6((len(sites) - len(bounds)) / max(len(sites), 1))
         self.evidence = 1 if U == 0 else (20 * H // (H + U)) / 20
-        self.margin = None if U == 0 else 3 * sqrt(float(U) / float(H + U))
+        self.missing_share = 0 if U == 0 else float(U) / float(H + U)
 
 
 class Decision:
@@ -106,12 +106,14 @@ class Decision:
         pool, best = ranking.pool, ranking.best
         disagree, contradicted = ranking.compute_disagreement()
         leader = best if best and not contradicted and ranking.has_benefit(best, 0) else None
-        could_change = coverage.margin is not None and ranking.could_change_leader(leader, coverage.margin)
+        is_sparse = len(pool.packets) < 10 and pool.total < 100
+        k = (5 if is_sparse else 3) * sqrt(coverage.missing_share)
+        could_change = k > 0 and ranking.could_change_leader(leader, k)
 
         low_site, low_evidence = coverage.site < 0.8, coverage.evidence < 0.9
         too_few_sites, too_few_patients = len(pool.packets) < 3, not any(map(is_shown, pool.therapies))
         minimums_met = not (low_site or low_evidence or too_few_sites or too_few_patients)
-        decisive = minimums_met and leader is not None and could_change and len(pool.packets) < 10 and pool.total < 100
+        decisive = minimums_met and leader is not None and could_change and is_sparse
         exhausted = any(site.get("reason") == "budget_exhausted" for site in pool.document["sites"])
         conditions = {
             "site_coverage": low_site,

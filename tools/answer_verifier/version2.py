@@ -14,7 +14,7 @@ METHOD = json.loads("""
  "adjustment_variance_divisor":16, "min_contributing_sites":3, "min_shown_count":5, "min_shown_sites":2,
  "min_off_target_percent":20, "minority_ratio":8, "min_minority_courses":20, "rare_count":100, "rare_site_count":10,
  "min_difference":0.04, "min_clear_difference":0.1, "benefit_z":0.75, "tie_z":1, "clear_z":3, "missing_z":3,
- "disagreement_z":3, "min_disagreement":0.1, "offset_z":0.5, "max_offset_courses":5}""")
+ "sparse_missing_z":5, "disagreement_z":3, "min_disagreement":0.1, "offset_z":0.5, "max_offset_courses":5}""")
 COMBINATION_SENTENCE = "It was mostly given in combination."
 REASON_SENTENCES = {
     "few_patients": "It has too few patients to be ranked against the most used therapy.",
