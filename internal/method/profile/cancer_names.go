@@ -125,9 +125,10 @@ func (v *Vocabulary) buildCancerNames() cancerNames {
 	return names
 }
 
-// qualifierPattern matches the words that describe a cancer's extent or course and not its type.
+// qualifierPattern matches the words that describe a cancer's extent, course or position in its organ and not its type.
 var qualifierPattern = regexp.MustCompile(`\b(?:(?:non)?metastatic|locally|advanced|recurrent|relapsed|refractory|r r|(?:un)?resectable|(?:early|extensive|limited)(?: stage)?|newly diagnosed|` +
-	`(?:castration|castrate|hormone|platinum|radioiodine) (?:resistant|sensitive|refractory)|(?:non)?muscle invasive|nos|malignant|primary|adult|childhood|pediatric)\b`)
+	`(?:castration|castrate|hormone|platinum|radioiodine) (?:resistant|sensitive|refractory)|(?:non)?muscle invasive|nos|malignant|primary|adult|childhood|pediatric|` +
+	`unspecified(?: site| part)?|overlapping sites|left|right|bilateral|female|ascending|transverse|descending|(?:head|body|tail) of|(?:upper|middle|lower) (?:lobe|(?:inner|outer) quadrant))\b`)
 
 // findCancerTypes returns the codes that text can mean.
 func (v *Vocabulary) findCancerTypes(text string) []string {
@@ -147,7 +148,11 @@ func (v *Vocabulary) findCancerTypes(text string) []string {
 	if len(text) > 3 && text[0] == 'm' && text[1:] == code[1:] { // mCRC
 		shortened = words[1:]
 	}
-	for _, name := range [...]string{words, shortened} {
+	spellings := []string{words, shortened}
+	if organ, isCancer := strings.CutPrefix(shortened, "neoplasm of "); isCancer && strings.Contains(words, "malignant neoplasm") { // as in ICD-10
+		spellings = append(spellings, organ+" cancer")
+	}
+	for _, name := range spellings {
 		codes := names.findCodes(name)
 		if lineage := v.Lineage(strings.ToUpper(name)); lineage != nil && strings.Contains(text, lineage[0]) && lineage[0] != "MBC" {
 			codes = lineage[:1]

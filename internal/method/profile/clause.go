@@ -39,6 +39,9 @@ func newNoResultError(gene string) (reading, *FieldError) {
 // "BRAF V600E mutation analysis" and "tested for MET amplification", and unlike "EGFR mutation status: L858R".
 func namesOnlyTest(tokens []token) bool {
 	index := slices.Index(tokens, token{kind: labelToken, value: "test"})
+	if last := len(tokens) - 1; last > 0 && tokens[last].kind == colonToken { // "EGFR mutation:"
+		index = last
+	}
 	if index < 0 || !hasSubject(tokens) || hasResult(tokens) || containsKind(tokens, numberToken) {
 		return false
 	}
@@ -351,6 +354,8 @@ func interpretExon(gene string, tokens []token) (reading, *FieldError) {
 		return interpretClasses(gene, tokens)
 	case len(exons) > 1:
 		return newConflictError(gene)
+	case strings.Contains(exons[0], ",") && !containsKind(tokens, classToken, resultToken): // the exons that a test covers
+		return newNoResultError(gene)
 	case strings.Contains(exons[0], ",") && suffix == "del" && !oncogenes[gene] && isSingleGene(gene): // in an oncogene, such a deletion can activate
 		return newReading(gene, "loss")
 	case strings.Contains(exons[0], ",") || exons[0][0] == '0':

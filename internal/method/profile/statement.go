@@ -324,6 +324,10 @@ func interpretStatement(statement string, tokens []token) (findings []Biomarker,
 		return nil, nil, err
 	}
 	for index, next := range clauses {
+		if index > 0 && next.joiner == "slash" && markerVariants[clauses[index-1].gene] != nil && isBare(tokens) { // "ER/PR/HER2" names a panel
+			_, err := newNoResultError(next.gene)
+			return nil, nil, err
+		}
 		result, err := interpretClause(next.gene, slices.Concat(next.prefix, next.tokens))
 		if err != nil {
 			return nil, nil, err

@@ -1,0 +1,54 @@
+package profile
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// checkIndependentCorpus compares the sorted terms that parse returns, with "-" for a refusal, to a file in testdata.
+func checkIndependentCorpus(t *testing.T, name string, parse func(text string) (terms []string, isRefused bool)) {
+	t.Helper()
+	for text, expected := range iterateCorpus(t, name) {
+		terms, isRefused := parse(text)
+		if isRefused {
+			terms = append(terms, "-")
+		}
+		slices.Sort(terms)
+		if actual := strings.Join(slices.Compact(terms), " "); actual != expected {
+			t.Errorf("%q is %q, expected %q", text, actual, expected)
+		}
+	}
+}
+
+func TestIndependentCorpusOfFindings(t *testing.T) {
+	checkIndependentCorpus(t, "independent_findings.txt", func(text string) ([]string, bool) {
+		parsed := BuiltinVocabulary().ParseFindings(text, nil)
+		return strings.Fields(joinBiomarkers(parsed.Findings, " ")), len(parsed.Errors)+len(parsed.NonAlterations) > 0
+	})
+}
+
+func TestIndependentCorpusOfCancerTypes(t *testing.T) {
+	checkIndependentCorpus(t, "independent_cancer_types.txt", func(text string) ([]string, bool) {
+		code, _, err := BuiltinVocabulary().ParseDiagnosis(text)
+		return strings.Fields(code), err != nil
+	})
+}
+
+func TestIndependentCorpusOfDrugs(t *testing.T) {
+	data, err := os.ReadFile("../../../docs/examples/all-drug-classes.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	therapies, err := ParseTherapies(bytes.NewReader(data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	definition := Definition{Vocabulary: BuiltinVocabulary(), Therapies: therapies}
+	checkIndependentCorpus(t, "independent_drugs.txt", func(text string) ([]string, bool) {
+		names, err := definition.ParsePriorTherapy(text)
+		return names, err != nil
+	})
+}
