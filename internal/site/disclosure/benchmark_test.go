@@ -78,6 +78,7 @@ func BenchmarkOpen(b *testing.B) {
 func measureHeap() float64 {
 	var statistics runtime.MemStats
 	runtime.GC()
+	runtime.GC() // frees the pooled batches
 	runtime.ReadMemStats(&statistics)
 	return float64(statistics.HeapAlloc)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -164,6 +165,12 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 // finishVersion resolves state.source, and passes every profile through the differencing guard.
 // state.retired is that of input.Previous.
 func finishVersion(stored *storedVersion, input *BuildInput, previousTable *cohort.Table, state buildState) (*Version, error) {
+	earlier := newHistory(len(state.source.Pseudonyms))
+	var historyLoad sync.WaitGroup
+	defer historyLoad.Wait()
+	if input.Previous != nil {
+		historyLoad.Go(func() { earlier.addVersion(input.Previous, state.retired, input.IsUnsent) })
+	}
 	var err error
 	if stored.Table, stored.Changes, err = cohort.Build(state.source, input.Definition, input.Key, previousTable); err != nil {
 		return nil, err
@@ -172,7 +179,8 @@ func finishVersion(stored *storedVersion, input *BuildInput, previousTable *coho
 	if err != nil {
 		return nil, err
 	}
-	g := newGuard(version, input, state.retired)
+	historyLoad.Wait()
+	g := newGuard(version, input, earlier)
 	stored.Tallies = version.decideReleases(g)
 	stored.Exceptions, state.retired = g.exceptions.buildTable(), g.history.listRetired()
 	version.loadBuildState = func() (buildState, error) { return state, nil }

@@ -40,18 +40,11 @@ type guard struct {
 	prefetchSum uint64
 }
 
-// newGuard returns the guard of next, which input builds. retired is that of input.Previous.
-func newGuard(next *Version, input *BuildInput, retired []sketch) *guard {
-	table := next.stored.Table
-	g := &guard{
-		index: next.index, history: newHistory(len(table.Pseudonyms)), generation: table.Generation,
-		floor: next.stored.Policy.Floor, isPruned: input.IsUnsent != nil,
-	}
-	if previous := input.Previous; previous != nil {
-		if previous.stored.Policy.Floor == g.floor {
-			g.previous = previous.stored.Exceptions
-		}
-		g.history.addVersion(previous, retired, input.IsUnsent)
+// newGuard returns the guard of next, which input builds. earlier holds the releases of earlier generations.
+func newGuard(next *Version, input *BuildInput, earlier *history) *guard {
+	g := &guard{index: next.index, history: earlier, generation: next.stored.Table.Generation, floor: next.stored.Policy.Floor, isPruned: input.IsUnsent != nil}
+	if previous := input.Previous; previous != nil && previous.stored.Policy.Floor == g.floor {
+		g.previous = previous.stored.Exceptions
 	}
 	return g
 }
