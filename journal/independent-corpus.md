@@ -47,13 +47,15 @@ classes `nonv600` and `nong12c`, FGFR2 N550K renumbered as N549K, bleomycin list
 | `EGFR; ALK; ROS1: negative` (not from a corpus) | EGFR and ALK altered | those two are refused |
 
 Most refused cancer types had one of two causes: an organ before one of its own types (`bone chordoma`), and ICD-10's "malignant neoplasm of" with a subsite.
-Both are rules now. The other refusals needed words, names or notations.
+The first is a rule now, and subsites are skipped. Reading "malignant neoplasm of colon" as COAD was tried and withdrawn: it assumes a histology,
+and a FHIR export with that display imported without the mapping that it must ask for. The code is suggested instead. The other refusals needed words, names or notations.
 
 ### What remains
 
 - `EGFR mutation by PCR`, `BRAF mutation NGS` and `ALK rearrangement FISH` are read as alterations. The same words name a test and state a finding. They are left out of the test.
 - `EGFR;ALK;ROS1:negative` is the canonical form of two alterations and one negative result, and is read so.
-- Refused: `TP53 R213X` (a stop, or any residue), `carbo/pem/pembro`, `liver cholangiocarcinoma`, `Carcinoma, Lobular` and `Endometrial Neoplasms`.
+- Refused: `TP53 R213X` (a stop, or any residue), `carbo/pem/pembro`, `liver cholangiocarcinoma`, `Carcinoma, Lobular` and `Endometrial Neoplasms`,
+  and 11 ICD-10 names of the bowel.
 
 `go test ./internal/method/profile -run IndependentCorpus` holds the texts, with the labels in canonical spelling. It guards against regressions and no longer estimates accuracy.
 

@@ -148,11 +148,7 @@ func (v *Vocabulary) findCancerTypes(text string) []string {
 	if len(text) > 3 && text[0] == 'm' && text[1:] == code[1:] { // mCRC
 		shortened = words[1:]
 	}
-	spellings := []string{words, shortened}
-	if organ, isCancer := strings.CutPrefix(shortened, "neoplasm of "); isCancer && strings.Contains(words, "malignant neoplasm") { // as in ICD-10
-		spellings = append(spellings, organ+" cancer")
-	}
-	for _, name := range spellings {
+	for _, name := range [...]string{words, shortened} {
 		codes := names.findCodes(name)
 		if lineage := v.Lineage(strings.ToUpper(name)); lineage != nil && strings.Contains(text, lineage[0]) && lineage[0] != "MBC" {
 			codes = lineage[:1]
@@ -207,6 +203,12 @@ func (v *Vocabulary) findAbbreviatedName(text string) []string {
 func (v *Vocabulary) suggestCancerTypes(text string) (codes []string) {
 	if len(text) > maxTermLength {
 		return nil
+	}
+	// ICD-10's "malignant neoplasm of colon" gives no histology, so the organ's usual one is suggested and not assumed.
+	if organ, isTopography := strings.CutPrefix(strings.ToLower(text), "malignant neoplasm of "); isTopography {
+		if usual := v.findCancerTypes(organ + " cancer"); len(usual) == 1 {
+			return slices.Clone(usual)
+		}
 	}
 	upper := strings.ToUpper(text)
 	for _, code := range append(listTranspositions(upper), string(slices.Compact([]byte(upper)))) {

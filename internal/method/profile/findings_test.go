@@ -75,6 +75,7 @@ func TestNoOncoTreeNameIsReadAsAnotherType(t *testing.T) {
 func TestCancerTypeSuggestionsStayInTheOrgan(t *testing.T) {
 	for text, expected := range map[string]string{
 		"LAUD": "LUAD", "glioblastma": "GB", "bladder sarcomatosis": "BLADDER", "Bladdder Cancer": "BLADDER", "gall bladder sarcoma": "",
+		"Malignant neoplasm of ascending colon": "COAD", "Malignant neoplasm of anus, unspecified": "ANSC",
 		"XUAD": "", "FIBC": "", "liver metastases": "", "lung or breast cancer": "",
 	} {
 		_, err := BuiltinVocabulary().NormalizeCancerType(text)
