@@ -137,3 +137,24 @@ still isolated 2.1%**, which no rule for the figures can remove.
   error grows with the root of the number of sites. That is site noise ([noise.md](noise.md)).
 - **Leaving out a site's therapies with 1 or 2 courses.** This closes the attack, but sparse answers consist of such counts.
 - **Hiding which sites are missing.** The answer must list them, so that a clinician can judge it.
+
+## Method version 2: imports, a year and three endpoints
+
+The observer now reads every row of an answer, because the case-mix adjustment spreads one outcome over all therapies. It
+combines any number of answers by integrating over their common level on a grid. A normal approximation of the rounding was
+not used: rounding errors do not average out when the offset is smaller than a step. It is told the exact effect of the other
+sites' outages, and uses at most 64 answers that count the target.
+
+Percent of outcomes whose odds change tenfold, for response / 6 months / 12 months:
+
+| network and offset | outcomes per cell | import | one outage | year |
+|---|---|---|---|---|
+| **400 sites, half a deviation, at most 5 courses** | 1,000 | 1.0 / 1.9 / 1.0 | 5.3 / 4.0 / 3.0 | 21.7 / 19.3 / 15.4 |
+| the same | 400 | 1.2 / 2.5 / 0.8 | 6.0 / 4.2 / 3.2 | 23.0 / 19.2 / 17.0 |
+| 0.7 deviations, at most 7 courses | 400 | 0.5 / 1.2 / 0.2 | 4.5 / 1.8 / 1.8 | 18.2 / 15.5 / 13.0 |
+| 400 sites of a tenth the size | 300 | 1.7 / 1.0 / 1.0 | 9.0 / 3.3 / 2.7 | 28.0 / 24.0 / 21.7 |
+| 60 sites of at most 2,500 patients | 150 | 2.0 / 2.0 / 0.7 | 12.0 / 8.0 / 5.3 | 31.3 / 18.7 / 20.0 |
+
+The last two rows precede codon and gene-family criteria. The larger offset doubles its variance for about 4 points over a
+year, so the smaller one stays. The targets of 7, 7 and 25% hold for the full network, and not for the response endpoint of
+the small ones.
