@@ -105,5 +105,6 @@ func init() {
 	flags.Float64Var(&sampleShare, "check-sample", 1, "share of the answers whose packets are checked; all are re-read")
 	flags.DurationVar(&windowLength, "window", 10*time.Second, "length of the report's time windows")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
+	command.AddCommand(newLoadRecordCommand(), newLoadCheckCommand())
 	rootCommand.AddCommand(command)
 }

@@ -20,6 +20,7 @@ const (
 	minRankedPatientCount    = 5
 	minRankedSiteCount       = 2
 	minFairGatherMillis      = 1000
+	callTimeoutMillis        = 3000
 	revocationMillis         = 5000
 	suspensionCommand        = "token resume" // named by every 503 of a suspended API
 )
@@ -27,34 +28,16 @@ const (
 func computeCost(patientCount int) int64 { return int64(30 / max(patientCount, 1)) }
 
 type checkInput struct {
-	sites, stores            []string
-	requests                 []*request
-	calls                    []*call
-	answers                  []*answerSummary
-	packets                  []*packetsSummary
-	releases, tracedReleases []*release
-	budgets                  []*budgetSample
-	faults                   []fault
-	scans                    []*scanResult
-}
-
-func (in *checkInput) add(e *event) {
-	switch {
-	case e.Request != nil:
-		in.requests = append(in.requests, e.Request)
-	case e.Call != nil:
-		in.calls = append(in.calls, e.Call)
-	case e.Answer != nil:
-		in.answers = append(in.answers, e.Answer)
-	case e.Packets != nil:
-		in.packets = append(in.packets, e.Packets)
-	case e.Release != nil:
-		in.releases = append(in.releases, e.Release)
-	case e.Budget != nil:
-		in.budgets = append(in.budgets, e.Budget)
-	case e.Scan != nil:
-		in.scans = append(in.scans, e.Scan)
-	}
+	sites, stores, offlineSites []string
+	seenKeys                    map[string]bool // of the bodies and releases that have been added
+	requests                    []*request
+	calls                       []*call
+	answers                     []*answerSummary
+	packets                     []*packetsSummary
+	releases, tracedReleases    []*release
+	budgets                     []*budgetSample
+	faults                      []fault
+	scans                       []*scanResult
 }
 
 // violations maps the name of a check to a description of each violation.
@@ -125,7 +108,9 @@ func checkPromises(in *checkInput) violations {
 	for _, answer := range in.answers {
 		checkAnswer(found, answer)
 	}
-	checkAcrossAnswers(found, in)
+	isRefreshed := findRefreshedSites(in)
+	checkAcrossAnswers(found, in, isRefreshed)
+	checkTrueCoverage(found, isRefreshed, histories)
 	checkEvidenceVersions(found, in.sites, histories)
 	checkBudgets(found, in)
 	checkRefusals(found, in, histories)
@@ -213,7 +198,7 @@ func checkAnswer(found violations, answer *answerSummary) {
 	if !slices.Contains([]string{"complete", "stable", "deadline"}, answer.ClosedBy) || answer.ClosedBy == "complete" && answer.LateHolderCount > 0 {
 		found.add("coverage/closed", "%s: closed_by is %q with %d late sites that may hold cases", id, answer.ClosedBy, answer.LateHolderCount)
 	}
-	siteCoverage := float64(countStates(answer.States, stateIncluded, stateAbstained)) / float64(len(answer.States))
+	siteCoverage := float64(countStates(answer.States, stateIncluded, stateAbstained)) / float64(len(answer.States)-countStates(answer.States, stateDuplicate))
 	if math.Abs(siteCoverage-answer.SiteCoverage) > 1e-6 {
 		found.add("coverage/site", "%s: coverage.site is %v, expected %v", id, answer.SiteCoverage, siteCoverage)
 	}
@@ -221,13 +206,15 @@ func checkAnswer(found violations, answer *answerSummary) {
 		if answer.Status != statusEscalation || answer.Message != escalationMessage || len(answer.Ranking) > 0 || len(answer.Reasons) == 0 {
 			found.add("coverage/escalation", "%s: status %q, message %q, reasons %q, ranking %v", id, answer.Status, answer.Message, answer.Reasons, answer.Ranking)
 		}
-		return
+		if len(answer.Unranked) == 0 {
+			return
+		}
 	}
 	includedCount := countStates(answer.States, stateIncluded)
 	if siteCoverage < requiredSiteCoverage || answer.EvidenceCoverage < requiredEvidenceCoverage || includedCount < 3 {
-		found.add("coverage/suggestion", "%s: suggestion from %d sites at coverages %v and %v", id, includedCount, siteCoverage, answer.EvidenceCoverage)
+		found.add("coverage/suggestion", "%s: figures from %d sites at coverages %v and %v", id, includedCount, siteCoverage, answer.EvidenceCoverage)
 	}
-	for _, therapy := range answer.Ranking {
+	for _, therapy := range slices.Concat(answer.Ranking, answer.Unranked) {
 		if therapy.PatientCount < minRankedPatientCount || therapy.SiteCount < minRankedSiteCount {
 			found.add("disclosure/ranking", "%s: %+v", id, therapy)
 		}
@@ -245,7 +232,7 @@ func checkPackets(found violations, answer *answerSummary, packets *packetsSumma
 			found.add("once/packets", "%s: site %d is %c in the packets and %c in the answer", id, index, state, answer.States[index])
 		}
 	}
-	for _, therapy := range answer.Ranking {
+	for _, therapy := range slices.Concat(answer.Ranking, answer.Unranked) {
 		if expected := (packets.Courses[therapy.Therapy] + 2) / 5 * 5; therapy.PatientCount != expected {
 			found.add("once/sum", "%s: %s has patient_count %d, expected %d", id, therapy.Therapy, therapy.PatientCount, expected)
 		}
@@ -260,9 +247,22 @@ func checkPackets(found violations, answer *answerSummary, packets *packetsSumma
 	}
 }
 
+// findRefreshedSites reports for each site whether an answer shows an evidence version above 1.
+func findRefreshedSites(in *checkInput) []bool {
+	isRefreshed := make([]bool, len(in.sites))
+	for _, answer := range in.answers {
+		for index := range answer.RefreshedSites {
+			if index < len(in.sites) {
+				isRefreshed[index] = true
+			}
+		}
+	}
+	return isRefreshed
+}
+
 // checkAcrossAnswers uses the answers to one profile as each other's oracle. It skips sites whose evidence changed.
-func checkAcrossAnswers(found violations, in *checkInput) {
-	holders, isRefreshed := map[string][]bool{}, make([]bool, len(in.sites))
+func checkAcrossAnswers(found violations, in *checkInput, isRefreshed []bool) {
+	holders := map[string][]bool{}
 	for _, answer := range in.answers {
 		if holders[answer.Profile] == nil {
 			holders[answer.Profile] = make([]bool, len(in.sites))
@@ -270,11 +270,6 @@ func checkAcrossAnswers(found violations, in *checkInput) {
 		for index := range in.sites {
 			if answer.States[index] == stateIncluded {
 				holders[answer.Profile][index] = true
-			}
-		}
-		for index := range answer.RefreshedSites {
-			if index < len(in.sites) {
-				isRefreshed[index] = true
 			}
 		}
 	}
@@ -308,7 +303,9 @@ func checkBudgets(found violations, in *checkInput) {
 		samples[sample.Site] = append(samples[sample.Site], sample)
 	}
 	for _, site := range in.sites {
-		checkSiteBudget(found, site, releases[site], samples[site])
+		if len(releases[site]) > 0 || !slices.Contains(in.offlineSites, site) {
+			checkSiteBudget(found, site, releases[site], samples[site])
+		}
 	}
 }
 

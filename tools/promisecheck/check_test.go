@@ -46,6 +46,42 @@ func addLaterAnswer(in *checkInput, firstVersion, laterVersion int) {
 	in.requests = append(in.requests, &request{Operation: operationSubmit, QueryID: "later", Profile: "LUAD", Start: 2000, End: 2100, Status: 200, IsFinalRead: true})
 }
 
+// addAnswerWithLastSite adds an answer for profile in which site s4, which the first answer lacks, has 20 patients.
+func addAnswerWithLastSite(in *checkInput, profile string) {
+	addLaterAnswer(in, 2, 2)
+	in.answers[0].States, in.answers[1].States, in.answers[1].SiteCoverage = "iiiaM", "iiiai", 1
+	in.answers[1].Profile, in.requests[len(in.requests)-1].Profile = profile, profile
+	packets := *in.packets[0]
+	packets.QueryID, packets.States, packets.SitePatientCounts = "later", "iii.i", []int32{3, 3, 3, 0, 20}
+	in.packets = append(in.packets, &packets)
+}
+
+func TestEndpointsAreSeparateProfiles(t *testing.T) {
+	formatKey := func(endpoint string) string {
+		return (&tumorProfile{CancerType: "LUAD", Endpoint: endpoint}).formatKey()
+	}
+	if formatKey("") != formatKey("response") || formatKey("") == formatKey("alive_12m") {
+		t.Errorf("keys = %q, %q and %q, expected only the first two to be equal", formatKey(""), formatKey("response"), formatKey("alive_12m"))
+	}
+	in := buildValidInput()
+	addAnswerWithLastSite(in, formatKey("alive_12m"))
+	if found := checkPromises(in); len(found) > 0 {
+		t.Fatalf("violations = %v, expected none", found)
+	}
+}
+
+func TestCoverageIgnoresDuplicateSites(t *testing.T) {
+	in := buildValidInput()
+	summary, err := summarizeAnswer("q", []byte(`{"refused": [{"site": "s4", "reason": "duplicate"}]}`), in.sites)
+	if err != nil {
+		t.Fatal(err)
+	}
+	in.answers[0].States, in.answers[0].SiteCoverage = "iiia"+summary.States[4:], 1
+	if found := checkPromises(in); len(found) > 0 {
+		t.Fatalf("violations = %v, expected none", found)
+	}
+}
+
 func TestNewerVersionAndJustifiedRefusalPass(t *testing.T) {
 	in := buildValidInput()
 	in.answers[0].ExhaustedSites, in.budgets[5].Spent = []int{3}, 11
@@ -90,6 +126,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		"coverage/evidence":   func(in *checkInput) { in.packets[0].UnheardBound = 4 },
 		"coverage/suggestion": func(in *checkInput) { in.answers[0].States, in.answers[0].SiteCoverage = "iiimm", 0.6 },
 		"coverage/escalation": func(in *checkInput) { in.answers[0].Status = statusEscalation },
+		"coverage/true":       func(in *checkInput) { addAnswerWithLastSite(in, "LUAD") },
 		"coverage/closed":     func(in *checkInput) { in.answers[0].LateHolderCount = 1 },
 		"coverage/fair": func(in *checkInput) {
 			answer := in.answers[0]

@@ -10,22 +10,19 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 )
 
 // historyVersion is the format in the first line of a history file.
-const historyVersion = 3
+const historyVersion = 4
 
 // An event is one line of a history. Exactly one field is set. All times are Unix milliseconds of the recorder's clock.
 type event struct {
-	Version int             `json:"version,omitempty"`
-	Request *request        `json:"request,omitempty"`
-	Call    *call           `json:"call,omitempty"`
-	Answer  *answerSummary  `json:"answer,omitempty"`
-	Packets *packetsSummary `json:"packets,omitempty"`
-	Release *release        `json:"release,omitempty"`
-	Budget  *budgetSample   `json:"budget,omitempty"`
-	Scan    *scanResult     `json:"scan,omitempty"`
+	Version int            `json:"version,omitempty"`
+	Request *loggedRequest `json:"request,omitempty"`
+	Call    *call          `json:"call,omitempty"`
+	Fault   *fault         `json:"fault,omitempty"`
+	Budget  *budgetSample  `json:"budget,omitempty"`
+	Scan    *scanResult    `json:"scan,omitempty"`
 }
 
 const (
@@ -34,6 +31,7 @@ const (
 	operationReadPackets = "packets"
 	operationVerify      = "verify"
 
+	operationFinalRead              = "final-read"
 	operationReadPacketsAsClinician = "clinician-packets"
 	operationReadWithIssuedToken    = "issued-token-read"
 )
@@ -42,31 +40,38 @@ const (
 type request struct {
 	Operation   string `json:"op"`
 	QueryID     string `json:"id"`
-	Profile     string `json:"profile,omitempty"`
 	Coordinator string `json:"to"`
 	Start       int64  `json:"start"`
 	End         int64  `json:"end"`
 	Status      int    `json:"status"`
-	Digest      string `json:"digest,omitempty"`
-	Detail      string `json:"detail,omitempty"`
-	IsFinalRead bool   `json:"final,omitempty"`
+
+	// addRequest derives these.
+	Profile, Digest, Detail string `json:"-"`
+	IsFinalRead             bool   `json:"-"`
 }
 
-// A call is one submission with its retries, from the scheduled send time. Status is 0 without a final response.
+// A loggedRequest is a request as the history holds it.
+type loggedRequest struct {
+	request
+	TumorProfile         tumorProfile `json:"profile"`
+	SHA256, Header, Body string
+}
+
+// A call is one operation with its retries. Status is that of the last response. A racing call has no deadline.
 type call struct {
-	QueryID string `json:"id"`
-	Start   int64  `json:"start"`
-	End     int64  `json:"end"`
-	Status  int    `json:"status"`
+	Operation string `json:"op"`
+	QueryID   string `json:"id"`
+	Start     int64  `json:"start"`
+	End       int64  `json:"end"`
+	Status    int    `json:"status"`
+	IsRacing  bool   `json:"racing"`
 }
 
-// A release is a packet, recorded at the time when it was first read.
+// A release is a packet, with the time when it was first read.
 type release struct {
-	Site         string `json:"site"`
-	ID           string `json:"id"`
-	PatientCount int    `json:"patients"`
-	CountsDigest string `json:"counts"`
-	Time         int64  `json:"time"`
+	Site, ID, CountsDigest string
+	PatientCount           int
+	Time                   int64
 }
 
 type budgetSample struct {
@@ -91,11 +96,9 @@ type fault struct {
 }
 
 type manifest struct {
-	Tokens struct{ Clinician, Auditor, Issued string }
-	Nodes  []struct {
+	Nodes []struct {
 		Name, Role string
-		AdminURL   string `json:"admin_url"`
-		APIURL     string `json:"api_url"`
+		Offline    bool
 	}
 }
 
@@ -123,7 +126,6 @@ func (m *manifest) listNames(role string) []string {
 }
 
 type historyWriter struct {
-	mutex      sync.Mutex
 	file       *os.File
 	compressor *gzip.Writer
 	err        error
@@ -141,8 +143,6 @@ func createHistory(path string) (*historyWriter, error) {
 
 // writeEvent keeps the first error for Close.
 func (w *historyWriter) writeEvent(e event) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	if w.err == nil {
 		w.err = json.NewEncoder(w.compressor).Encode(e)
 	}
@@ -166,7 +166,7 @@ func readLines(path string, visit func([]byte) error) error {
 		}
 	}
 	scanner := bufio.NewScanner(reader)
-	scanner.Buffer(nil, 1<<20)
+	scanner.Buffer(nil, 1<<26)
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
 		if err := visit(scanner.Bytes()); err != nil {
 			return fmt.Errorf("%s:%d: %w", path, lineNumber, err)

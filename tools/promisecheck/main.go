@@ -1,5 +1,5 @@
-// Command promisecheck records what the clients of a network send and receive, and checks the record against the documented
-// promises. It shares no code with the product.
+// Command promisecheck checks a history from `oncopool load record` against the documented promises.
+// It shares no code with the product.
 package main
 
 import (
@@ -7,7 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"time"
 )
 
 func main() {
@@ -19,45 +18,29 @@ func main() {
 
 func runCommand(arguments []string) error {
 	if len(arguments) == 0 {
-		return errors.New("usage: promisecheck mark|record|reread|scan|check [flags] [PATH...]")
-	}
-	if arguments[0] == "mark" {
-		return visitPaths(arguments[1:], markCaseFile)
+		return errors.New("usage: promisecheck mark|scan|check [flags] [PATH...]")
 	}
 	flags := flag.NewFlagSet(arguments[0], flag.ExitOnError)
-	clusterPath := flags.String("cluster", "cluster.json", "manifest with the tokens and each node's URLs")
-	if arguments[0] == "check" {
+	switch arguments[0] {
+	case "mark":
+		return visitPaths(arguments[1:], markCaseFile)
+	case "check":
+		clusterPath := flags.String("cluster", "cluster.json", "manifest that lists the nodes")
 		faultsPath := flags.String("faults", "", "file with one fault interval per line")
 		releasesPath := flags.String("releases", "", "the coordinators' release traces, concatenated")
 		_ = flags.Parse(arguments[1:]) // ExitOnError
 		return checkFiles(*clusterPath, *faultsPath, *releasesPath, flags.Args())
-	}
-	caPath := flags.String("ca-file", "", "root certificate of the API, if it uses TLS")
-	outputPath := flags.String("output", "history.gz", "history file to create")
-	var work func(*recorder) error
-	switch arguments[0] {
-	case "record":
-		var options workloadOptions
-		flags.StringVar(&options.tracePath, "trace", "queries.ndjson", "query trace from `oncopool synth --queries`")
-		flags.DurationVar(&options.duration, "duration", time.Minute, "duration of the load")
-		flags.Float64Var(&options.rate, "rate", 200, "new queries per second")
-		flags.Uint64Var(&options.seed, "seed", 1, "seed of the arrivals and of the offset in the trace")
-		work = func(r *recorder) error { return r.runWorkload(options) }
-	case "reread":
-		work = func(r *recorder) error { return r.rereadAll(flags.Args()) }
 	case "scan":
-		work = func(r *recorder) error {
-			return visitPaths(flags.Args(), func(root string) error { return scanTree(root, r.history) })
+		outputPath := flags.String("output", "scan.gz", "history file to create")
+		_ = flags.Parse(arguments[1:]) // ExitOnError
+		history, err := createHistory(*outputPath)
+		if err != nil {
+			return err
 		}
+		return errors.Join(visitPaths(flags.Args(), func(root string) error { return scanTree(root, history) }), history.Close())
 	default:
-		return fmt.Errorf("unknown command %q: expected mark, record, reread, scan or check", arguments[0])
+		return fmt.Errorf("unknown command %q: expected mark, scan or check; `oncopool load record` and `oncopool load check` write the history", arguments[0])
 	}
-	_ = flags.Parse(arguments[1:]) // ExitOnError
-	r, err := newRecorder(*clusterPath, *caPath, *outputPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(work(r), r.history.Close())
 }
 
 func visitPaths(paths []string, visit func(string) error) error {
@@ -78,6 +61,11 @@ func checkFiles(clusterPath, faultsPath, releasesPath string, historyPaths []str
 		return err
 	}
 	input := checkInput{sites: network.listNames("site"), stores: network.listNames("store")}
+	for _, node := range network.Nodes {
+		if node.Offline {
+			input.offlineSites = append(input.offlineSites, node.Name)
+		}
+	}
 	if err := visitPaths(historyPaths, func(path string) error { return readJSONLines(path, input.add) }); err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func checkDownNodes(found violations, in *checkInput, histories map[string]*quer
 		}
 		for _, site := range listDownNodes(siteOutages, history.firstSubmitTime, history.savedTime) {
 			index, _ := slices.BinarySearch(in.sites, site)
-			if state := history.answer.States[index]; state != stateMissingHolder && state != stateMissingNoCases {
+			if state := history.answer.States[index]; state != stateMissingHolder && state != stateMissingNoCases && state != stateDuplicate {
 				found.add("disclosure/cached", "%s: %s was down, but is listed as %c", id, site, state)
 			}
 		}
@@ -61,4 +61,6 @@ func checkAvailability(found violations, in *checkInput) {
 	}
 }
 
-func (c *call) isTimely() bool { return c.Status != 0 && c.End-c.Start <= callTimeout.Milliseconds() }
+func (c *call) isTimely() bool {
+	return (c.Status == http.StatusOK || c.Status == http.StatusConflict) && c.End-c.Start <= callTimeoutMillis
+}

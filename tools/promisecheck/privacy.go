@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,8 +17,8 @@ import (
 // patientMarker starts every patient id of a marked case file. Its length is a multiple of 3, so its base64 has no padding.
 const patientMarker = "QZ7XJ4VK9WQX"
 
-// probeQuery matches only the two patients that markCaseFile adds, which is one fewer than patientFloor.
-var probeQuery = query{profile: json.RawMessage(`{"biomarkers":[{"gene":"TP53","variant":"W9973Y"}]}`), key: "|TP53:W9973Y||0"}
+// probeProfileKey matches only the two patients that markCaseFile adds, which is one fewer than patientFloor.
+const probeProfileKey = "|TP53:W9973Y||0|response"
 
 // markerPatterns is patientMarker as text, as hexadecimal, and as base64 at each of the three alignments.
 var markerPatterns = [][]byte{
@@ -56,7 +55,10 @@ func markCaseFile(path string) error {
 	if containsMarker(content) {
 		return fmt.Errorf("%s is already marked", path)
 	}
-	content = append(content, "probe1,LUAD,IV,1,platinum,CR,TP53:W9973Y\nprobe2,LUAD,IV,1,platinum,PD,TP53:W9973Y"...)
+	const probeColumnCount = 7
+	header, _, _ := bytes.Cut(content, []byte("\n"))
+	emptyCells := bytes.Repeat([]byte(","), max(bytes.Count(header, []byte(","))+1-probeColumnCount, 0))
+	content = fmt.Appendf(content, "probe1,LUAD,IV,1,platinum,CR,TP53:W9973Y%s\nprobe2,LUAD,IV,1,platinum,PD,TP53:W9973Y%[1]s", emptyCells)
 	return os.WriteFile(path, append(bytes.ReplaceAll(content, []byte("\n"), []byte("\n"+patientMarker)), '\n'), 0o600)
 }
 
@@ -101,7 +103,7 @@ func checkPrivacy(found violations, in *checkInput) {
 	}
 	isProbe := map[string]bool{} // by the digest of the packets
 	for _, answer := range in.answers {
-		if answer.Profile != probeQuery.key {
+		if answer.Profile != probeProfileKey {
 			continue
 		}
 		if isProbe[answer.PacketsDigest] = true; countStates(answer.States, stateIncluded)+len(answer.ExhaustedSites) > 0 {

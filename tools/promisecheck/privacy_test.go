@@ -4,8 +4,6 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +15,7 @@ import (
 
 func addProbeAnswer(in *checkInput, states string, catalogBound int) {
 	in.answers = append(in.answers, &answerSummary{
-		QueryID: "probe", Profile: probeQuery.key, Status: statusEscalation, Message: escalationMessage, Reasons: []string{"too_few_sites"},
+		QueryID: "probe", Profile: probeProfileKey, Status: statusEscalation, Message: escalationMessage, Reasons: []string{"too_few_sites"},
 		States: states, SiteCoverage: 1, ClosedBy: "complete", PacketsDigest: "probe",
 	})
 	in.packets = append(in.packets, &packetsSummary{QueryID: "probe", Digest: "probe", HeardBound: catalogBound})
@@ -34,7 +32,7 @@ func TestMarkerIsFoundInEachEncoding(t *testing.T) {
 	}
 }
 
-func TestMarkerIsFoundInFilesDatabasesAndResponses(t *testing.T) {
+func TestMarkerIsFoundInFilesAndDatabases(t *testing.T) {
 	root, historyPath := t.TempDir(), filepath.Join(t.TempDir(), "history.gz")
 	markedPath, databasePath, cases := filepath.Join(root, "marked.csv"), filepath.Join(root, "registers"), []byte("patient_id\nP1\n")
 	history, historyErr := createHistory(historyPath)
@@ -42,9 +40,6 @@ func TestMarkerIsFoundInFilesDatabasesAndResponses(t *testing.T) {
 	if err != nil || historyErr != nil {
 		t.Fatal(err, historyErr)
 	}
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, patientMarker, http.StatusNotFound) }))
-	defer server.Close()
-	(&recorder{client: server.Client(), history: history}).exchange(http.MethodGet, server.URL, "", nil)
 	// Compression replaces the marker by references to its halves, so the table file does not hold it.
 	value := strings.Repeat(patientMarker[:8]+"-"+patientMarker[4:]+"-", 2) + patientMarker + strings.Repeat("-", 1000)
 	var sources []string
@@ -57,8 +52,17 @@ func TestMarkerIsFoundInFilesDatabasesAndResponses(t *testing.T) {
 				sources = append(sources, e.Scan.Source)
 			}
 		}))
-	if expected := []string{"the response to GET " + server.URL, markedPath, databasePath}; err != nil || !slices.Equal(sources, expected) {
+	if expected := []string{markedPath, databasePath}; err != nil || !slices.Equal(sources, expected) {
 		t.Fatalf("sources with the marker = %q, err = %v, expected %q", sources, err, expected)
+	}
+}
+
+func TestMarkerIsFoundInResponses(t *testing.T) {
+	for _, logged := range []loggedRequest{{Body: patientMarker}, {Header: patientMarker}} {
+		var in checkInput
+		if in.addRequest(&logged); len(in.scans) != 1 || !in.scans[0].HasMarker {
+			t.Errorf("scans of %+v = %v, expected one with the marker", logged, in.scans)
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ func printStatistics(output io.Writer, in *checkInput) {
 		if history.isLost {
 			lostCount++
 		}
-		if history.answer != nil && history.answer.Profile == probeQuery.key {
+		if history.answer != nil && history.answer.Profile == probeProfileKey {
 			probeCount++
 		}
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -17,6 +18,7 @@ const (
 	stateIncluded       = 'i'
 	stateAbstained      = 'a'
 	stateRefused        = 'r'
+	stateDuplicate      = 'd' // refused because another site has its records
 	stateMissingHolder  = 'M' // may_hold_cases is true
 	stateMissingNoCases = 'm'
 )
@@ -43,7 +45,7 @@ func (p *tumorProfile) formatKey() string {
 		biomarkers = append(biomarkers, biomarker.Gene+":"+biomarker.Variant)
 	}
 	slices.Sort(biomarkers)
-	return fmt.Sprintf("%s|%s|%s|%d", p.CancerType, strings.Join(biomarkers, ";"), p.Stage, p.Line)
+	return fmt.Sprintf("%s|%s|%s|%d|%s", p.CancerType, strings.Join(biomarkers, ";"), p.Stage, p.Line, cmp.Or(p.Endpoint, "response"))
 }
 
 type rankedTherapy struct {
@@ -54,35 +56,36 @@ type rankedTherapy struct {
 
 // An answerSummary holds what the checks need of one distinct answer body.
 type answerSummary struct {
-	QueryID          string          `json:"id"`
-	Digest           string          `json:"digest"`
-	BodyQueryID      string          `json:"body_id"`
-	Profile          string          `json:"profile"`
-	Status           string          `json:"status"`
-	Message          string          `json:"message,omitempty"` // of an escalation
-	Reasons          []string        `json:"reasons,omitempty"`
-	Ranking          []rankedTherapy `json:"ranking,omitempty"`
-	SiteCoverage     float64         `json:"site_coverage"`
-	EvidenceCoverage float64         `json:"evidence_coverage"`
-	States           string          `json:"states"`
-	UnknownSiteCount int             `json:"unknown_sites,omitempty"`
-	RefreshedSites   map[int]int     `json:"versions,omitempty"`  // evidence versions above 1, by site index
-	ExhaustedSites   []int           `json:"exhausted,omitempty"` // indexes of sites that refused with "budget_exhausted"
-	PacketsDigest    string          `json:"packets_digest"`
-	ClosedBy         string          `json:"closed_by"`
-	LateHolderCount  int             `json:"late_holders,omitempty"` // missing sites with reason "late" and may_hold_cases
+	QueryID           string
+	Digest            string
+	BodyQueryID       string
+	Profile           string
+	Status            string
+	Message           string // of an escalation
+	Reasons           []string
+	Ranking, Unranked []rankedTherapy
+	SiteCoverage      float64
+	EvidenceCoverage  float64
+	States            string
+	UnknownSiteCount  int
+	RefreshedSites    map[int]int // evidence versions above 1, by site index
+	ExhaustedSites    []int       // indexes of sites that refused with "budget_exhausted"
+	PacketsDigest     string
+	ClosedBy          string
+	LateHolderCount   int // missing sites with reason "late" and may_hold_cases
 }
 
 // A packetsSummary holds what the checks need of one distinct packets document.
 type packetsSummary struct {
-	QueryID      string         `json:"id"`
-	Digest       string         `json:"digest"`
-	States       string         `json:"states"` // stateIncluded for each packet
-	Courses      map[string]int `json:"courses"`
-	PatientCount int            `json:"patients"`
-	HeardBound   int            `json:"heard_bound"`
-	UnheardBound int            `json:"unheard_bound"`
-	SchemaError  string         `json:"schema_error,omitempty"`
+	QueryID           string
+	Digest            string
+	States            string // stateIncluded for each packet
+	Courses           map[string]int
+	PatientCount      int
+	HeardBound        int
+	UnheardBound      int
+	SitePatientCounts []int32 // by site index
+	SchemaError       string
 }
 
 type stateBuilder struct {
@@ -115,7 +118,7 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 		Status, Message            string
 		ClosedBy                   string `json:"closed_by"`
 		Reasons, Abstained         []string
-		Ranking                    []rankedTherapy
+		Ranking, Unranked          []rankedTherapy
 		Coverage                   struct{ Site, Evidence float64 }
 		PacketsSHA256              string `json:"packets_sha256"`
 		Included, Refused, Missing []struct {
@@ -129,7 +132,7 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 	}
 	summary := &answerSummary{
 		QueryID: queryID, BodyQueryID: document.QueryID, Profile: document.Profile.formatKey(), Status: document.Status, ClosedBy: document.ClosedBy,
-		Reasons: document.Reasons, Ranking: document.Ranking, SiteCoverage: document.Coverage.Site, RefreshedSites: map[int]int{},
+		Reasons: document.Reasons, Ranking: document.Ranking, Unranked: document.Unranked, SiteCoverage: document.Coverage.Site, RefreshedSites: map[int]int{},
 		EvidenceCoverage: document.Coverage.Evidence, PacketsDigest: fmt.Sprintf("%.*s", digestLength, document.PacketsSHA256), Digest: computeDigest(body),
 	}
 	if document.Status != statusSuggestion {
@@ -145,7 +148,9 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 		builder.setState(site, stateAbstained)
 	}
 	for _, site := range document.Refused {
-		if index := builder.setState(site.Site, stateRefused); site.Reason == "budget_exhausted" {
+		if site.Reason == "duplicate" {
+			builder.setState(site.Site, stateDuplicate)
+		} else if index := builder.setState(site.Site, stateRefused); site.Reason == "budget_exhausted" {
 			summary.ExhaustedSites = append(summary.ExhaustedSites, index)
 		}
 	}
@@ -168,14 +173,14 @@ func summarizePackets(queryID string, body []byte, sites []string) (*packetsSumm
 	if err != nil {
 		return nil, nil, err
 	}
-	summary := &packetsSummary{QueryID: queryID, Digest: computeDigest(body), Courses: map[string]int{}}
+	summary := &packetsSummary{QueryID: queryID, Digest: computeDigest(body), Courses: map[string]int{}, SitePatientCounts: make([]int32, len(sites))}
 	if schemaErr != nil {
 		summary.SchemaError = schemaErr.Error()
 	}
 	for _, site := range document.Sites {
 		if site.State == "included" || site.State == "abstained" {
 			summary.HeardBound += site.CatalogBound
-		} else {
+		} else if site.Reason != "duplicate" {
 			summary.UnheardBound += site.CatalogBound
 		}
 	}
@@ -185,7 +190,9 @@ func summarizePackets(queryID string, body []byte, sites []string) (*packetsSumm
 		if len(packet.Responders) != len(document.Therapies) || len(packet.NonResponders) != len(document.Therapies) {
 			return nil, nil, fmt.Errorf("packet of %s does not have %d therapies", packet.Site, len(document.Therapies))
 		}
-		builder.setState(packet.Site, stateIncluded)
+		if index := builder.setState(packet.Site, stateIncluded); index < len(sites) && sites[index] == packet.Site {
+			summary.SitePatientCounts[index] = int32(packet.PatientCount)
+		}
 		summary.PatientCount += packet.PatientCount
 		for index, therapy := range document.Therapies {
 			summary.Courses[therapy] += packet.Responders[index] + packet.NonResponders[index]

@@ -3,6 +3,7 @@ package endtoend
 import (
 	"flag"
 	"math/rand/v2"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"tolvera.example/oncopool/internal/testbed/faultrun"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
+	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -37,6 +39,10 @@ func runFaults(t *testing.T, clusterOptions localcluster.Options, options faultr
 	require.NoError(t, err)
 	t.Log(result)
 	require.NoError(t, result.Violations.Err())
+	if output, err := exec.CommandContext(t.Context(), "go", "run", "tolvera.example/oncopool/tools/promisecheck", "check",
+		"-cluster", filepath.Join(c.directory, manifest.FileName), result.HistoryFile).CombinedOutput(); err != nil {
+		t.Errorf("promisecheck: %v\n%s", err, output)
+	}
 	for _, fault := range result.Faults {
 		if fault.IsTolerated && fault.Report.SuggestionCount+fault.Report.EscalationCount == 0 {
 			t.Errorf("no query was answered during %s, so the run shows nothing about it", fault.Name)

@@ -26,7 +26,9 @@ type FaultResult struct {
 
 // Result is a finished run.
 type Result struct {
-	Faults []FaultResult
+	// HistoryFile is the path of the recorded history, for tools/promisecheck.
+	HistoryFile string
+	Faults      []FaultResult
 	// Overloads covers the additional queries of each overload.
 	Overloads      []*load.Report
 	OperationCount int

@@ -3,11 +3,13 @@
 package faultrun
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -22,8 +24,6 @@ const (
 	// maxFaultDuration sizes the query schedule, which is drawn in advance.
 	maxFaultDuration = 30 * time.Second
 	minScheduleTime  = 20 * time.Minute
-	// probeShare is the rate of the repeated requests, relative to Options.Rate.
-	probeShare = 0.5
 )
 
 // Options describes a run.
@@ -36,7 +36,7 @@ type Options struct {
 	Seed                         uint64
 	// SampleShare is history.CheckOptions.SampleShare.
 	SampleShare float64
-	// ScratchDirectory is an absolute path for snapshots and later exports.
+	// ScratchDirectory is an absolute path for snapshots, later exports and the history file.
 	ScratchDirectory string
 	Logf             func(format string, arguments ...any)
 }
@@ -62,38 +62,58 @@ type runner struct {
 // TraceReleases. An error means that the run could not finish, as when a node does not
 // recover; broken promises are in the result.
 func Run(ctx context.Context, cluster *localcluster.Cluster, options Options) (*Result, error) {
-	target := &load.Target{Manifest: cluster.Manifest}
 	r := &runner{
 		ctx: ctx, options: options, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 1)), traffic: synth.NewTraffic(options.Seed + 1),
 		budgets: budgetReadings{}, isDiskReplaced: map[string]bool{},
 	}
-	var err error
-	if r.check, err = target.NewCheckOptions(); err != nil {
+	result := &Result{HistoryFile: filepath.Join(options.ScratchDirectory, "history.gz")}
+	if err := os.MkdirAll(options.ScratchDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	if r.recorder, err = target.NewRecorder(); err != nil {
-		return nil, err
-	}
-	defer r.recorder.CloseIdleConnections()
-
-	stop := make(chan struct{})
 	var steady *load.Run
+	err := WithWorkload(cluster.Manifest, result.HistoryFile, func(workload *Workload) (err error) {
+		steady, result.Faults, err = r.recordRun(workload)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	calls, err := history.ReadCalls(result.HistoryFile)
+	if err != nil {
+		return nil, err
+	}
+	return result, WithWorkload(cluster.Manifest, result.HistoryFile, func(workload *Workload) error { return r.checkRun(workload, calls, steady, result) })
+}
+
+// recordRun injects the faults under workload, and logs their periods.
+func (r *runner) recordRun(workload *Workload) (steady *load.Run, faults []FaultResult, err error) {
+	r.recorder = workload.Recorder
+	if r.check, err = workload.Target.NewCheckOptions(); err != nil {
+		return nil, nil, err
+	}
+	options, stop := r.options, make(chan struct{})
 	var group sync.WaitGroup
 	group.Go(func() {
 		duration := min(max(time.Duration(len(options.Faults))*(maxFaultDuration+2*options.HoldDuration), minScheduleTime),
 			time.Duration(load.MaxQueryCount/options.Rate)*time.Second)
 		traffic := load.NewOptions(options.Rate, duration, options.Seed)
 		traffic.Stop = stop
-		steady, err = load.Send(ctx, r.recorder, traffic)
+		steady, err = workload.Send(r.ctx, traffic)
 	})
-	group.Go(func() { r.repeatRequests(stop) })
-	result := &Result{Faults: r.injectFaults()}
+	faults = r.injectFaults()
 	close(stop)
 	group.Wait()
-	if err = errors.Join(r.err, err); err != nil {
-		return nil, err
+	logPeriod := func(period history.FaultPeriod, start, end time.Duration) {
+		period.Start, period.End = history.ToUnixMillis(start), history.ToUnixMillis(end)
+		workload.Target.Log.WriteEvent(history.Event{Fault: &period})
 	}
-	return result, r.checkRun(steady, result)
+	for _, fault := range faults {
+		logPeriod(history.FaultPeriod{Name: fault.Name, MayFail: !fault.IsTolerated}, fault.Start, fault.End)
+	}
+	for _, outage := range r.check.Outages {
+		logPeriod(history.FaultPeriod{Down: outage.Site}, outage.Start, cmp.Or(outage.End, r.recorder.GetTime()))
+	}
+	return steady, faults, errors.Join(r.err, err)
 }
 
 func (r *runner) injectFaults() (results []FaultResult) {
@@ -125,33 +145,7 @@ func (r *runner) injectFaults() (results []FaultResult) {
 	return results
 }
 
-// repeatRequests reads or submits again earlier query ids, mostly recent ones, until stop is closed.
-func (r *runner) repeatRequests(stop <-chan struct{}) {
-	const resubmitShare, maxAge = 0.2, 10_000
-	random := rand.New(rand.NewPCG(r.options.Seed, 2))
-	ticker := time.NewTicker(time.Duration(float64(time.Second) / (probeShare * r.options.Rate)))
-	defer ticker.Stop()
-	var group sync.WaitGroup
-	defer group.Wait()
-	for {
-		select {
-		case <-stop:
-			return
-		case <-ticker.C:
-		}
-		earlier := r.recorder.GetRecentOperation(int(math.Pow(maxAge, random.Float64())) - 1)
-		if earlier == nil {
-			continue
-		}
-		operation := &history.Operation{Kind: history.Read, QueryID: earlier.QueryID}
-		if earlier.Kind == history.Submit && random.Float64() < resubmitShare {
-			operation.Kind, operation.Profile = history.Submit, earlier.Profile
-		}
-		group.Go(func() { r.recorder.Record(r.ctx, operation) })
-	}
-}
-
-func (r *runner) checkRun(steady *load.Run, result *Result) error {
+func (r *runner) checkRun(workload *Workload, calls history.Calls, steady *load.Run, result *Result) error {
 	if last := len(result.Faults) - 1; last >= 0 && steady.Start+steady.Options.Duration < result.Faults[last].Ready {
 		return fmt.Errorf("the query schedule of %v ended before the last fault", steady.Options.Duration)
 	}
@@ -161,7 +155,7 @@ func (r *runner) checkRun(steady *load.Run, result *Result) error {
 			r.check.DownNodes = append(r.check.DownNodes, target.Name)
 		}
 	}
-	checked, err := history.Check(r.ctx, r.recorder, r.check)
+	checked, err := workload.Check(r.ctx, calls, r.check)
 	if err != nil {
 		return err
 	}
@@ -169,8 +163,8 @@ func (r *runner) checkRun(steady *load.Run, result *Result) error {
 		return err
 	}
 	operations := r.recorder.ListOperations()
-	checkAvailability(operations, result.Faults, checked.Violations)
 	result.OperationCount, result.Violations = len(operations), checked.Violations
+	checkAvailability(slices.DeleteFunc(operations, func(operation *history.Operation) bool { return operation.IsRacing }), result.Faults, checked.Violations)
 	for index := range result.Faults {
 		fault := &result.Faults[index]
 		fault.Report = load.NewReport(steady.SelectPeriod(fault.Start, fault.End), checked, time.Second)

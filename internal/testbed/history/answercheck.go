@@ -29,9 +29,13 @@ func (c *checker) checkAnswer(answer *Answer, operations []*Operation) {
 	for _, site := range answer.Abstained {
 		listCounts[site]++
 	}
+	duplicateCount := 0
 	for _, absent := range slices.Concat(answer.Refused, answer.Missing) {
 		listCounts[absent.Site]++
-		if absent.Reason == "invalid_reply" {
+		switch absent.Reason {
+		case reasonDuplicate:
+			duplicateCount++
+		case "invalid_reply":
 			violations.Addf(PromiseCountedOnce, id, "site %s sent an invalid reply", absent.Site)
 		}
 	}
@@ -43,9 +47,11 @@ func (c *checker) checkAnswer(answer *Answer, operations []*Operation) {
 	c.changes.addAnswer(id, listCounts, operations)
 	if truth != nil {
 		c.checkRoster(answer, listCounts)
+		c.checkTrueCoverage(answer)
+		c.checkDuplicates(answer)
 	}
 
-	siteCoverage := float64(len(answer.Included)+len(answer.Abstained)) / float64(max(len(listCounts), 1))
+	siteCoverage := float64(len(answer.Included)+len(answer.Abstained)) / float64(max(len(listCounts)-duplicateCount, 1))
 	if math.Abs(siteCoverage-answer.Coverage.Site) > 1e-6 {
 		violations.Addf(PromiseCoverage, id, "coverage.site is %v, but the site lists give %v", answer.Coverage.Site, siteCoverage)
 	}
@@ -54,17 +60,43 @@ func (c *checker) checkAnswer(answer *Answer, operations []*Operation) {
 			violations.Addf(PromiseCoverage, id, "malformed escalation: status %q, message %q, %d ranked therapies, reasons %v",
 				answer.Status, answer.Message, len(answer.Ranking), answer.Reasons)
 		}
-		return
+		if len(answer.Unranked) == 0 {
+			return
+		}
 	}
 	if siteCoverage < requiredSiteCoverage || answer.Coverage.Evidence < requiredEvidenceCoverage ||
-		len(answer.Included) < minContributingSiteCount || len(answer.Ranking) == 0 {
-		violations.Addf(PromiseCoverage, id, "suggestion with site coverage %v, evidence coverage %v, %d included sites and %d ranked therapies",
-			siteCoverage, answer.Coverage.Evidence, len(answer.Included), len(answer.Ranking))
+		len(answer.Included) < minContributingSiteCount || answer.IsSuggestion() && len(answer.Ranking) == 0 {
+		violations.Addf(PromiseCoverage, id, "%s with site coverage %v, evidence coverage %v, %d included sites and %d ranked therapies",
+			answer.Status, siteCoverage, answer.Coverage.Evidence, len(answer.Included), len(answer.Ranking))
 	}
-	for _, ranked := range answer.Ranking {
+	for _, ranked := range slices.Concat(answer.Ranking, answer.Unranked) {
 		if ranked.PatientCount < minRankedPatientCount || ranked.SiteCount < minRankedSiteCount {
-			violations.Addf(PromiseDisclosure, id, "%s is ranked on %d patients at %d sites", ranked.Therapy, ranked.PatientCount, ranked.SiteCount)
+			violations.Addf(PromiseDisclosure, id, "%s is shown with %d patients at %d sites", ranked.Therapy, ranked.PatientCount, ranked.SiteCount)
 		}
+	}
+}
+
+// checkTrueCoverage checks that coverage.evidence does not exceed the heard share of the patients in the case files.
+// A site with several possible packets counts with the one that favors the answer.
+func (c *checker) checkTrueCoverage(answer *Answer) {
+	expected := c.truth.profiles[answer.Profile.Key()]
+	var heardCount, unheardCount int32
+	for _, included := range answer.Included {
+		var maxCount int32
+		for _, counts := range c.truth.listCandidates(expected, included.Site, included.EvidenceVersion) {
+			maxCount = max(maxCount, counts.PatientCount)
+		}
+		heardCount += maxCount
+	}
+	for _, absent := range slices.Concat(answer.Refused, answer.Missing) {
+		versions := c.truth.getVersions(expected, absent.Site)
+		if absent.Reason != reasonDuplicate && len(versions) > 0 && !slices.Contains(versions, nil) {
+			unheardCount += slices.MinFunc(versions, func(a, b *expectedPacket) int { return int(a.current.PatientCount - b.current.PatientCount) }).current.PatientCount
+		}
+	}
+	if answer.Coverage.Evidence*float64(heardCount+unheardCount) > float64(heardCount)+1e-6 {
+		c.violations.Addf(PromiseCoverage, answer.QueryID, "coverage.evidence is %v, but the case files have %d heard and %d unheard patients",
+			answer.Coverage.Evidence, heardCount, unheardCount)
 	}
 }
 

@@ -207,7 +207,7 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 	if !isSampled && !verdict.IsNeedless {
 		return verdict, nil
 	}
-	packetsRead, packetsJSON, err := c.readUntilCertain(ctx, readPackets, id)
+	packetsRead, packetsJSON, err := c.readUntilCertain(ctx, ReadPackets, id)
 	if err != nil {
 		return nil, err
 	}
@@ -249,7 +249,7 @@ func newVerdict(saved *Answer, downSites []string) *Verdict {
 	couldMatter := func(site AbsentSite) bool { return site.MayHoldCases || isSiteCoverageLow }
 	verdict := &Verdict{ClosedBy: saved.ClosedBy, IsSuggestion: saved.IsSuggestion(), IsSettled: !saved.MissingCouldChangeTop}
 	verdict.HasFigures, verdict.IsFlagged = saved.HasFigures(), saved.MissingCouldChangeTop
-	verdict.IsRefused = slices.ContainsFunc(saved.Refused, func(site AbsentSite) bool { return site.Reason != "paused" })
+	verdict.IsRefused = slices.ContainsFunc(saved.Refused, func(site AbsentSite) bool { return site.Reason != "paused" && site.Reason != reasonDuplicate })
 	if !verdict.IsSuggestion {
 		verdict.IsSettled = !slices.ContainsFunc(saved.Missing, couldMatter)
 		verdict.IsNeedless = slices.ContainsFunc(saved.Missing, func(site AbsentSite) bool {
@@ -277,7 +277,8 @@ func (c *checker) checkSubmissions(saved *Answer, operations []*Operation) bool 
 	}
 	for _, outage := range c.options.Outages {
 		if outage.Start < firstSubmitted && firstSeen < cmp.Or(outage.End, math.MaxInt64) &&
-			!slices.ContainsFunc(saved.Missing, func(site AbsentSite) bool { return site.Site == outage.Site }) {
+			!slices.ContainsFunc(saved.Missing, func(site AbsentSite) bool { return site.Site == outage.Site }) &&
+			!slices.Contains(saved.Refused, AbsentSite{Site: outage.Site, Reason: reasonDuplicate}) {
 			c.violations.Addf(PromiseDisclosure, saved.QueryID, "site %s is not missing, but it was down from %v to %v", outage.Site, outage.Start, outage.End)
 		}
 	}

@@ -92,7 +92,7 @@ func (test *checkerTest) run(t *testing.T) {
 		_, _ = response.Write(body)
 	}))
 	defer server.Close()
-	recorder, err := NewRecorder(client.Options{URLs: []string{server.URL}}, "")
+	recorder, err := NewRecorder(client.Options{URLs: []string{server.URL}}, "", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -177,6 +177,9 @@ func TestCheckFindsEachKindOfViolation(t *testing.T) {
 		"outdated catalog": {changeInputs: func(inputs *answer.Inputs) { late(inputs); inputs.Sites[0].Bound = 0 }, violation: "may_hold_cases false"},
 		"suggestion under the coverage": {
 			changeInputs: late, changeAnswer: [2]string{statusEscalation, statusSuggestion}, violation: "suggestion with site coverage"},
+		"coverage above the true one": {
+			changeInputs: func(inputs *answer.Inputs) { late(inputs); inputs.Sites[0].Bound = 4 }, violation: "48 heard and 12 unheard patients"},
+		"duplicate site":       {changeInputs: setFirstReply(evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonDuplicate})},
 		"remembered packet":    {options: CheckOptions{Outages: []Outage{{Site: "s0"}}}, violation: "it was down"},
 		"needless escalation":  {changeInputs: late, isNeedless: true},
 		"necessary escalation": {changeInputs: late, options: CheckOptions{DownNodes: []string{"s0"}}},

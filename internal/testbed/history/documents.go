@@ -13,23 +13,14 @@ const (
 
 // Answer is the documented part of an answer.
 type Answer struct {
-	QueryID string          `json:"query_id"`
-	Profile profile.Profile `json:"profile"`
-	Status  string          `json:"status"`
-	Message string          `json:"message"`
-	Reasons []string        `json:"reasons"`
-	Ranking []struct {
-		Therapy      string  `json:"therapy"`
-		ResponseRate float64 `json:"response_rate"`
-		Lower        float64 `json:"lower"`
-		Upper        float64 `json:"upper"`
-		PatientCount int     `json:"patient_count"`
-		SiteCount    int     `json:"site_count"`
-	} `json:"ranking"`
-	Unranked []struct {
-		Therapy string `json:"therapy"`
-	} `json:"unranked"`
-	MissingCouldChangeTop bool `json:"missing_could_change_top"`
+	QueryID               string          `json:"query_id"`
+	Profile               profile.Profile `json:"profile"`
+	Status                string          `json:"status"`
+	Message               string          `json:"message"`
+	Reasons               []string        `json:"reasons"`
+	Ranking               []Row           `json:"ranking"`
+	Unranked              []Row           `json:"unranked"`
+	MissingCouldChangeTop bool            `json:"missing_could_change_top"`
 	Coverage              struct {
 		Site     float64 `json:"site"`
 		Evidence float64 `json:"evidence"`
@@ -43,6 +34,16 @@ type Answer struct {
 	Refused       []AbsentSite `json:"refused"`
 	Missing       []AbsentSite `json:"missing"`
 	PacketsSHA256 string       `json:"packets_sha256"`
+}
+
+// Row is an element of Answer.Ranking or Answer.Unranked.
+type Row struct {
+	Therapy      string  `json:"therapy"`
+	ResponseRate float64 `json:"response_rate"`
+	Lower        float64 `json:"lower"`
+	Upper        float64 `json:"upper"`
+	PatientCount int     `json:"patient_count"`
+	SiteCount    int     `json:"site_count"`
 }
 
 // AbsentSite is an element of Answer.Refused or Answer.Missing.

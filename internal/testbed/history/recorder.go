@@ -4,11 +4,14 @@ package history
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,14 +21,17 @@ import (
 )
 
 // Kind is the request of an Operation.
-type Kind uint8
+type Kind string
 
-// The requests of the HTTP API. Only the check sends those of the auditor.
+// The requests of the HTTP API, as a history file names them. Record takes Submit and Read, and SendProbe the exported others.
 const (
-	Submit Kind = iota
-	Read
-	readAsAuditor
-	readPackets
+	Submit                 Kind = "submit"
+	Read                   Kind = "read"
+	ReadPackets            Kind = "packets"
+	Verify                 Kind = "verify"
+	ReadPacketsAsClinician Kind = "clinician-packets"
+	ReadWithIssuedToken    Kind = "issued-token-read"
+	readAsAuditor          Kind = "final-read"
 )
 
 // Operation is one call of the client, with all of its retries and hedges.
@@ -36,6 +42,8 @@ type Operation struct {
 	Profile profile.Profile
 	// Submitter replaces the recorder's own client for Submit.
 	Submitter Submitter
+	// IsRacing marks a call that competes with others on its id. It must be linearizable, but need not succeed.
+	IsRacing bool
 
 	// Start and End are on the recorder's clock.
 	Start, End time.Duration
@@ -47,40 +55,70 @@ type Operation struct {
 }
 
 func (o *Operation) String() string {
-	name := [...]string{Submit: "submit", Read: "read", readAsAuditor: "final read", readPackets: "read packets"}[o.Kind]
-	return fmt.Sprintf("(%s from %v to %v: status %d, digest %x)", name, o.Start, o.End, o.StatusCode, o.Digest)
+	return fmt.Sprintf("(%s from %v to %v: status %d, digest %x)", o.Kind, o.Start, o.End, o.StatusCode, o.Digest)
 }
 
 // Recorder sends operations, each to the next coordinator first, and keeps them.
 // It is safe for concurrent use.
 type Recorder struct {
 	clinician, auditor *client.Client
-	origin             time.Time
+	requestCount       atomic.Int64
+	// log and transport are nil for a history that is only in memory.
+	log       *Log
+	transport http.RoundTripper
 
-	mutex        sync.Mutex
-	requestCount int
-	operations   []*Operation
+	mutex      sync.Mutex
+	operations []*Operation
 	// inFlight counts the operations that began since the last WaitForInFlight.
 	inFlight *sync.WaitGroup
 }
 
-// NewRecorder starts the recorder's clock. options.Token must be a clinician's.
-func NewRecorder(options client.Options, auditorToken string) (*Recorder, error) {
-	clinician, err := client.New(options)
-	if err != nil {
+// NewRecorder returns a recorder that also writes to log, unless that is nil. options.Token must be a clinician's.
+func NewRecorder(options client.Options, auditorToken string, log *Log) (r *Recorder, err error) {
+	r = &Recorder{log: log, inFlight: &sync.WaitGroup{}}
+	if log != nil {
+		const maxIdleConnectionCount = 2048
+		r.transport = loggingTransport{&http.Transport{TLSClientConfig: &tls.Config{RootCAs: options.RootCAs}, MaxIdleConnsPerHost: maxIdleConnectionCount}, r}
+		options.HTTPClient = &http.Client{Transport: r.transport}
+	}
+	if r.clinician, err = client.New(options); err != nil {
 		return nil, err
 	}
 	options.Token = auditorToken
-	auditor, err := client.New(options)
-	return &Recorder{clinician: clinician, auditor: auditor, origin: time.Now(), inFlight: &sync.WaitGroup{}}, err
+	r.auditor, err = client.New(options)
+	return r, err
 }
 
+// clockOrigin is the zero of the monotonic clock that all recorders of the process share.
+var clockOrigin = time.Now()
+
 // GetTime reads the recorder's clock.
-func (r *Recorder) GetTime() time.Duration { return time.Since(r.origin) }
+func (*Recorder) GetTime() time.Duration { return time.Since(clockOrigin) }
+
+// ToUnixMillis converts a reading of the recorder's clock to the time of a history file.
+func ToUnixMillis(reading time.Duration) int64 { return clockOrigin.Add(reading).UnixMilli() }
+
+// AddCalls adds the operations of a history file to the history.
+func (r *Recorder) AddCalls(calls Calls) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, call := range calls {
+		r.operations = append(r.operations, &Operation{
+			Kind: call.Kind, QueryID: call.QueryID, Profile: call.Profile, IsRacing: call.IsRacing, StatusCode: call.Status, Digest: call.Digest,
+			Start: time.UnixMilli(call.Start).Sub(clockOrigin), End: time.UnixMilli(call.End).Sub(clockOrigin),
+		})
+	}
+}
 
 // Record sends operation, fills in its result, adds it to the history and returns the response's body.
 func (r *Recorder) Record(ctx context.Context, operation *Operation) []byte {
 	body := r.send(ctx, operation)
+	if r.log != nil {
+		r.log.WriteEvent(Event{Call: &loggedCall{
+			exchange{operation.Kind, operation.QueryID, operation.Profile, ToUnixMillis(operation.Start), ToUnixMillis(operation.End), operation.StatusCode},
+			operation.Digest, operation.IsRacing,
+		}})
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.operations = append(r.operations, operation)
@@ -113,6 +151,16 @@ func (r *Recorder) GetRecentOperation(age int) *Operation {
 	return r.operations[len(r.operations)-1-age]
 }
 
+// GetRandomOperation returns one of the finished operations, or nil.
+func (r *Recorder) GetRandomOperation(random *rand.Rand) *Operation {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.operations) == 0 {
+		return nil
+	}
+	return r.operations[random.IntN(len(r.operations))]
+}
+
 // CloseIdleConnections releases the recorder's sockets.
 func (r *Recorder) CloseIdleConnections() {
 	r.clinician.CloseIdleConnections()
@@ -121,12 +169,14 @@ func (r *Recorder) CloseIdleConnections() {
 
 func (r *Recorder) send(ctx context.Context, operation *Operation) []byte {
 	r.mutex.Lock()
-	r.requestCount++
-	firstIndex, inFlight := r.requestCount, r.inFlight
+	firstIndex, inFlight := int(r.requestCount.Add(1)), r.inFlight
 	inFlight.Add(1)
 	r.mutex.Unlock()
 	defer inFlight.Done()
 
+	if r.log != nil {
+		ctx = context.WithValue(ctx, operationKey{}, operation)
+	}
 	var response *client.Response
 	operation.Start = r.GetTime()
 	switch operation.Kind {
@@ -140,7 +190,7 @@ func (r *Recorder) send(ctx context.Context, operation *Operation) []byte {
 		response, operation.Err = r.clinician.StartAt(firstIndex).GetAnswer(ctx, operation.QueryID)
 	case readAsAuditor:
 		response, operation.Err = r.auditor.StartAt(firstIndex).GetAnswer(ctx, operation.QueryID)
-	case readPackets:
+	case ReadPackets:
 		response, operation.Err = r.auditor.StartAt(firstIndex).GetPackets(ctx, operation.QueryID)
 	}
 	operation.End = r.GetTime()

@@ -8,6 +8,7 @@ import (
 
 	"tolvera.example/oncopool/internal/ingest/importer"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/oracle"
 )
@@ -64,10 +65,11 @@ func (o *CheckOptions) listVersionSources(site string) (sources []versionSource,
 	return sources, 0
 }
 
-func (s *versionSource) buildVersion(definition *profile.Definition, previous *disclosure.Version) (*disclosure.Version, error) {
+// buildVersion also returns the courses of the case file.
+func (s *versionSource) buildVersion(definition *profile.Definition, previous *disclosure.Version) (*disclosure.Version, []cohort.Course, error) {
 	export, err := importer.Read(s.path, importer.Options{Definition: definition})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// The omitted patients do not depend on the key.
 	input := disclosure.BuildInput{
@@ -81,7 +83,8 @@ func (s *versionSource) buildVersion(definition *profile.Definition, previous *d
 			input.Withdrawn = append(input.Withdrawn, disclosure.GetPseudonym(input.Key, course.PatientID))
 		}
 	}
-	return disclosure.Build(input)
+	version, err := disclosure.Build(input)
+	return version, export.Courses, err
 }
 
 func (s *versionSource) readCases(definition *profile.Definition) (*oracle.Cases, error) {

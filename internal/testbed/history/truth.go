@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/oracle"
 )
@@ -18,6 +19,7 @@ import (
 type Truth struct {
 	siteIndexes map[string][2]int     // the range of a site's served versions in profileTruth.packets
 	versions    []*disclosure.Version // with the same indexes
+	records     map[string]*recordSet // of each site's latest case file
 	profiles    map[string]*profileTruth
 
 	matchedCount, omittedCount atomic.Int64
@@ -37,12 +39,12 @@ type expectedPacket struct {
 
 // computeTruth counts profiles, which must be canonical, in every case file.
 func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile.Profile) (*Truth, error) {
-	truth := &Truth{siteIndexes: map[string][2]int{}, profiles: map[string]*profileTruth{}}
+	truth := &Truth{siteIndexes: map[string][2]int{}, records: map[string]*recordSet{}, profiles: map[string]*profileTruth{}}
 	sourcesBySite, servedCount := map[string][]versionSource{}, 0
 	for site := range options.CaseFiles {
 		sources, firstServedIndex := options.listVersionSources(site)
 		sourcesBySite[site], truth.siteIndexes[site] = sources, [2]int{servedCount, servedCount + len(sources) - firstServedIndex}
-		servedCount = truth.siteIndexes[site][1]
+		servedCount, truth.records[site] = truth.siteIndexes[site][1], &recordSet{}
 	}
 	truth.versions = make([]*disclosure.Version, servedCount)
 	for _, query := range profiles {
@@ -55,12 +57,13 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 	for site, sources := range sourcesBySite {
 		group.Go(func() (err error) {
 			var version *disclosure.Version
+			var courses []cohort.Course
 			exports, indexes := make([]*oracle.Cases, len(sources)), truth.siteIndexes[site]
 			for index, source := range sources {
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
-				if version, err = source.buildVersion(options.Definition, version); err != nil {
+				if version, courses, err = source.buildVersion(options.Definition, version); err != nil {
 					return err
 				}
 				if exports[index], err = source.readCases(options.Definition); err != nil {
@@ -71,6 +74,7 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 					truth.countProfiles(exports[:index+1], version, source.Floor, versionIndex)
 				}
 			}
+			*truth.records[site] = newRecordSet(courses, truth.records)
 			return nil
 		})
 	}

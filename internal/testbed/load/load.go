@@ -29,6 +29,8 @@ type Options struct {
 	Nodes []manifest.Node
 	// Stop, if it is closed, ends the schedule early.
 	Stop <-chan struct{}
+	// SendQuery, if set, replaces the plain recording of the query with this index in the schedule.
+	SendQuery func(index int, operation *history.Operation)
 
 	// Target.Benchmark sets these. Without requesters the recorder's own client sends every query.
 	requesters     []requester
@@ -40,8 +42,8 @@ func NewOptions(rate float64, duration time.Duration, seed uint64) Options {
 	return Options{Timing: Timing{Duration: duration, Seed: seed}, Rate: rate, FirstSeenShare: synth.FirstSeenShare}
 }
 
-// countQueries validates the options and returns the length of the schedule.
-func (o *Options) countQueries() (int, error) {
+// CountQueries validates the options and returns the length of the schedule.
+func (o *Options) CountQueries() (int, error) {
 	for flag, share := range map[string]float64{"burst": o.BurstShare, "scarce": o.ScarceShare, "first-seen": o.FirstSeenShare} {
 		if !(share >= 0 && share <= 1) {
 			return 0, fmt.Errorf("--%s-share %v must be between 0 and 1", flag, share)
@@ -82,9 +84,12 @@ type Run struct {
 // Send submits Rate times Duration queries at random times,
 // whether or not earlier ones have returned, and waits for them all.
 func Send(ctx context.Context, recorder *history.Recorder, options Options) (*Run, error) {
-	queryCount, err := options.countQueries()
+	queryCount, err := options.CountQueries()
 	if err != nil {
 		return nil, err
+	}
+	if options.SendQuery == nil {
+		options.SendQuery = func(_ int, operation *history.Operation) { recorder.Record(ctx, operation) }
 	}
 	queries := buildSchedule(queryCount, options)
 	start, err := options.chooseStartTime()
@@ -107,7 +112,7 @@ func Send(ctx context.Context, recorder *history.Recorder, options Options) (*Ru
 			run.Queries, run.Options.Duration = queries[:index], query.Scheduled-run.Start
 			break
 		}
-		group.Go(func() { recorder.Record(ctx, query.Operation) })
+		group.Go(func() { options.SendQuery(index, query.Operation) })
 	}
 	group.Wait()
 

@@ -131,7 +131,8 @@ func NewReport(run *Run, result *history.Result, windowLength time.Duration) *Re
 	windows, settledWindows, singledOutWindows := latencyGroups[time.Duration]{}, latencyGroups[time.Duration]{}, latencyGroups[time.Duration]{}
 	for _, query := range run.Queries {
 		verdict, isSaved := result.Verdicts[query.Operation.QueryID]
-		isAnswered := isSaved && query.Operation.StatusCode == http.StatusOK
+		// 409 is right if a racing submission won, and otherwise a violation.
+		isAnswered := isSaved && (query.Operation.StatusCode == http.StatusOK || query.Operation.StatusCode == http.StatusConflict)
 		isMiss := report.countOutcome(query, verdict, isAnswered)
 		windowStart := (query.Scheduled - run.Start).Truncate(windowLength)
 		groups := []*latencyGroup{&overall, byClass.getGroup(string(query.Class))}

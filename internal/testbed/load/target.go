@@ -32,7 +32,9 @@ type Target struct {
 	ChangingSites []string
 	// IsOtherRelease is history.CheckOptions.IsOtherRelease.
 	IsOtherRelease bool
-	Clients        Clients
+	// Log may be nil. It gets the requests of NewRecorder's own clients.
+	Log     *history.Log
+	Clients Clients
 }
 
 func (t *Target) getManifest() *manifest.Manifest { return cmp.Or(t.Manifest, &manifest.Manifest{}) }
@@ -57,12 +59,12 @@ func (t *Target) NewRecorder() (*history.Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return history.NewRecorder(options, cmp.Or(t.Tokens.Auditor, t.getManifest().Tokens.Auditor))
+	return history.NewRecorder(options, cmp.Or(t.Tokens.Auditor, t.getManifest().Tokens.Auditor), t.Log)
 }
 
 // sendAsRequesters is Send with the target's clients, after their sign-in.
 func (t *Target) sendAsRequesters(ctx context.Context, recorder *history.Recorder, options Options) (*Run, error) {
-	queryCount, countErr := options.countQueries()
+	queryCount, countErr := options.CountQueries()
 	clientOptions, clientErr := t.buildClientOptions()
 	singledOutURLs, patternErr := findCoordinatorURLs(t.getManifest(), t.Clients.SingledOut)
 	tokens, tokenErr := t.listTokens(clientOptions.Token, queryCount)

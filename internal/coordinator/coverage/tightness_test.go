@@ -1,0 +1,120 @@
+package coverage
+
+import (
+	"cmp"
+	"flag"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/testbed/require"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+var (
+	syntheticSiteCount    = flag.Int("sites", 50, "number of sites of TestBoundIsTightOnSyntheticSites")
+	syntheticMaxCaseCount = flag.Int("max-cases", 2000, "patients at the largest of them")
+	queryCount            = flag.Int("queries", 1500, "queries of each tightness test, over all endpoints")
+)
+
+// requireTightBound takes 2% of the sites offline. Under 0.5% of the answers with a true coverage of
+// at least 0.95 may then escalate for coverage, for each endpoint. So that profiles that nobody
+// holds cannot dilute that share, it must also hold among the answers with enough packets for figures.
+func (n *testNetwork) requireTightBound(t *testing.T) {
+	t.Helper()
+	const outagesPerQuery, offlineShare, minTrueCoverage, maxNeedlessShare = 25, 0.02, 0.95, 0.005
+	random, offlineCount := rand.New(rand.NewPCG(1, 1)), int(math.Round(offlineShare*float64(len(n.sites))))
+	for endpointIndex, endpoint := range endpoints {
+		var all, withPackets struct{ coveredCount, needlessCount int }
+		answerCount, escalationCount, requiredCount := 0, 0, 0
+		for profileIndex := endpointIndex; profileIndex < len(n.profiles); profileIndex += len(endpoints) {
+			for range outagesPerQuery {
+				decision, trueCoverage, packetCount := n.decideWithout(profileIndex, random.Perm(len(n.sites))[:offlineCount])
+				if answerCount++; decision.EvidenceCoverage > trueCoverage {
+					t.Fatalf("%s has coverage %v, but the true one is %v", n.profiles[profileIndex].Key(), decision.EvidenceCoverage, trueCoverage)
+				}
+				escalations := 0
+				if slices.Contains(decision.Reasons, answer.ReasonEvidenceCoverage) || slices.Contains(decision.Reasons, answer.ReasonSiteCoverage) {
+					escalations = 1
+				}
+				if escalationCount += escalations; trueCoverage < answer.RequiredEvidenceCoverage {
+					requiredCount++
+				}
+				if trueCoverage < minTrueCoverage {
+					continue
+				}
+				all.coveredCount, all.needlessCount = all.coveredCount+1, all.needlessCount+escalations
+				if packetCount >= answer.MinContributingSites {
+					withPackets.coveredCount, withPackets.needlessCount = withPackets.coveredCount+1, withPackets.needlessCount+escalations
+				}
+			}
+		}
+		t.Logf("%s: %d of %d answers escalate for coverage, and %d must; all %+v; with enough packets %+v", endpoint, escalationCount, answerCount, requiredCount, all, withPackets)
+		if float64(all.needlessCount) >= maxNeedlessShare*float64(all.coveredCount) || float64(withPackets.needlessCount) >= maxNeedlessShare*float64(withPackets.coveredCount) {
+			t.Errorf("%s: expected a needless share under %v", endpoint, maxNeedlessShare)
+		}
+	}
+	n.logCatalogSizes(t)
+}
+
+func (n *testNetwork) logCatalogSizes(t *testing.T) {
+	t.Helper()
+	sites := slices.SortedFunc(slices.Values(n.sites), func(a, b testSite) int { return cmp.Compare(a.patientCount, b.patientCount) })
+	var total testSite
+	for _, site := range sites {
+		total.patientCount += site.patientCount
+		total.catalogByteCount += site.catalogByteCount
+		total.coarseByteCount += site.coarseByteCount
+		total.guardDuration += site.guardDuration
+		total.catalogDuration += site.catalogDuration
+	}
+	for index, site := range []testSite{sites[len(sites)/2], sites[len(sites)-1], total} {
+		t.Logf("%s: %d patients, %d catalog bytes of which %d are coarse, catalog %v, guard %v", [...]string{"median site", "largest site", "total"}[index],
+			site.patientCount, site.catalogByteCount, site.coarseByteCount, site.catalogDuration.Round(time.Millisecond), site.guardDuration.Round(time.Millisecond))
+	}
+}
+
+func TestBoundIsTightOnSyntheticSites(t *testing.T) {
+	sites := require.Value(synth.NewNetwork(synth.Options{
+		SiteCount: *syntheticSiteCount, RegionCount: 30, Seed: 1, MaxCaseCount: *syntheticMaxCaseCount, HasTestResults: true,
+	})).Sites
+	network, traffic := &testNetwork{definition: profile.DefaultDefinition()}, synth.NewTraffic(1)
+	traffic.FirstSeenShare = 0.3
+	for index := range *queryCount {
+		drawn := traffic.DrawQuery().Profile
+		drawn.Endpoint = endpoints[index%len(endpoints)]
+		network.profiles = append(network.profiles, drawn)
+	}
+	network.buildSites(t, len(sites), func(index int) siteInput {
+		return siteInput{courses: sites[index].ListCourses(0), maxKeyCount: evidence.MaxTableKeyCount}
+	})
+	network.requireTightBound(t)
+}
+
+func TestBoundIsTightOnTCGA(t *testing.T) {
+	paths := require.Value(filepath.Glob("../../../../shared/data/tcga-courses/cases/*/*.csv"))
+	if len(paths) == 0 {
+		t.Skip("the TCGA course files are absent")
+	}
+	network, random := &testNetwork{definition: profile.DefaultDefinition()}, rand.New(rand.NewPCG(1, 0))
+	var exports [][]cohort.Course
+	for _, path := range paths {
+		exports = append(exports, require.Value(importer.Read(path, importer.Options{Definition: network.definition})).Courses)
+	}
+	allCourses := slices.Concat(exports...)
+	for index := range *queryCount {
+		network.profiles = append(network.profiles, drawProfile(random, allCourses, endpoints[index%len(endpoints)]))
+	}
+	network.buildSites(t, len(exports), func(index int) siteInput {
+		return siteInput{courses: exports[index], maxKeyCount: evidence.MaxTableKeyCount}
+	})
+	network.requireTightBound(t)
+}
