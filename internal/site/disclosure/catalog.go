@@ -32,38 +32,20 @@ func (v *Version) VisitReleases(newVisitor func() func(p profile.Profile, patien
 
 // CountCatalogPatients returns the number of patients under each catalog key that reaches the floor, and in
 // the whole site. It counts every course with any outcome, so it holds under any therapy list and
-// endpoint. Under noise a count is raised to the largest patient count of a packet under its key.
+// endpoint. Under noise a count is raised by the largest possible draw, because another list gives other draws.
 func (v *Version) CountCatalogPatients() (patientCounts map[evidence.CatalogKey]int, total int) {
 	patientCounts = map[evidence.CatalogKey]int{}
+	margin := 0
+	if v.noise != nil {
+		margin = v.noise.getMaxMagnitude()
+	}
 	for holding := range v.index.ListHoldings() {
 		if holding.PatientCount >= v.stored.Policy.Floor {
-			patientCounts[evidence.CatalogKey{CancerType: holding.CancerType, Biomarker: holding.Criterion}] = holding.PatientCount
+			patientCounts[evidence.CatalogKey{CancerType: holding.CancerType, Biomarker: holding.Criterion}] = holding.PatientCount + margin
 		}
 	}
 	if len(patientCounts) > 0 {
-		total = v.index.CountIndexedPatients()
-	}
-	if v.noise == nil {
-		return patientCounts, total
-	}
-	var maximaByWorker []map[evidence.CatalogKey]int
-	v.VisitReleases(func() func(profile.Profile, int) {
-		maxima, noBiomarker := map[evidence.CatalogKey]int{}, []profile.Biomarker{{}}
-		maximaByWorker = append(maximaByWorker, maxima)
-		return func(p profile.Profile, patientCount int) {
-			if len(p.Biomarkers) == 0 {
-				p.Biomarkers = noBiomarker
-			}
-			for _, biomarker := range p.Biomarkers {
-				key := evidence.CatalogKey{CancerType: p.CancerType, Biomarker: biomarker}
-				maxima[key] = max(maxima[key], patientCount)
-			}
-		}
-	})
-	for _, maxima := range maximaByWorker {
-		for key, patientCount := range maxima {
-			patientCounts[key], total = max(patientCounts[key], patientCount), max(total, patientCount)
-		}
+		total = v.index.CountIndexedPatients() + margin
 	}
 	return patientCounts, total
 }

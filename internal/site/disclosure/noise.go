@@ -63,6 +63,9 @@ func (s *storedVersion) listNoisePositions() []int {
 	return append(successPositions, failurePositions...)
 }
 
+// getMaxMagnitude bounds the absolute value of every draw.
+func (n *noiseSource) getMaxMagnitude() int { return len(n.thresholds) - 1 }
+
 func (n *noiseSource) drawNoise(courseHash uint64, position int, scratch *Scratch) int32 {
 	block := scratch.encryptPair(n.cipher, courseHash, uint64(n.variance)<<32|uint64(position))
 	uniform := binary.LittleEndian.Uint64(block[:])
