@@ -9,6 +9,8 @@ import (
 	"strconv"
 
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
@@ -108,7 +110,24 @@ func (r *runner) importNextMonth(site manifest.Node) {
 		if err := synth.WriteCaseFiles(directory, sites, month); err != nil {
 			return err
 		}
-		r.check.CaseFiles[site.Name] = append(r.check.CaseFiles[site.Name], sites[0].GetCasePath(directory))
-		return r.cluster.ImportCases(r.ctx, site.Name, sites[0].GetCasePath(directory))
+		caseFile := sites[0].GetCasePath(directory)
+		r.check.CaseFiles[site.Name] = append(r.check.CaseFiles[site.Name], caseFile)
+		if err := r.cluster.ImportCases(r.ctx, site.Name, caseFile); err != nil {
+			return err
+		}
+		r.check.StoredVersions[caseFile], err = openNewestVersion(site.ConfigFile)
+		return err
 	})
+}
+
+func openNewestVersion(configFile string) (*disclosure.Version, error) {
+	cfg, err := config.LoadSite(configFile)
+	if err != nil {
+		return nil, err
+	}
+	store, err := versions.NewStore(cfg, nil)
+	if err != nil {
+		return nil, err
+	}
+	return store.OpenNewest()
 }

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
@@ -91,6 +92,7 @@ func (r *runner) recordRun(workload *Workload) (steady *load.Run, faults []Fault
 	if r.check, err = workload.Target.NewCheckOptions(); err != nil {
 		return nil, nil, err
 	}
+	r.check.StoredVersions = map[string]*disclosure.Version{}
 	options, stop := r.options, make(chan struct{})
 	var group sync.WaitGroup
 	group.Go(func() {

@@ -44,7 +44,7 @@ type loggedCall struct {
 type loggedRequest struct {
 	exchange
 	Coordinator string `json:"to"`
-	// SHA256 is that of the response's body. Header and Body are left out if the id has had this body before.
+	// SHA256 is that of the response's body. Header and Body are left out for an answer or packets document that the file already holds.
 	SHA256 string `json:"sha256,omitempty"`
 	Header string `json:"header,omitempty"`
 	Body   string `json:"body,omitempty"`

@@ -49,18 +49,20 @@ type VersionPolicy struct {
 type versionSource struct {
 	VersionPolicy
 	path string
+	// stored is nil if the version follows from the case files.
+	stored *disclosure.Version
 }
 
 // listVersionSources returns the versions of site from version 1, and the index of the first that may have served.
 func (o *CheckOptions) listVersionSources(site string) (sources []versionSource, firstServedIndex int) {
 	if policy, hasPolicy := o.Policies[site]; hasPolicy {
 		for _, version := range policy.Versions {
-			sources = append(sources, versionSource{version, o.CaseFiles[site][0]})
+			sources = append(sources, versionSource{version, o.CaseFiles[site][0], nil})
 		}
 		return sources, policy.FirstServedVersion - 1
 	}
 	for _, path := range o.CaseFiles[site] {
-		sources = append(sources, versionSource{VersionPolicy{Floor: packetFloor}, path})
+		sources = append(sources, versionSource{VersionPolicy{Floor: packetFloor}, path, o.StoredVersions[path]})
 	}
 	return sources, 0
 }
@@ -70,6 +72,9 @@ func (s *versionSource) buildVersion(definition *profile.Definition, previous *d
 	export, err := importer.Read(s.path, importer.Options{Definition: definition})
 	if err != nil {
 		return nil, nil, err
+	}
+	if s.stored != nil {
+		return s.stored, export.Courses, nil
 	}
 	// The omitted patients do not depend on the key.
 	input := disclosure.BuildInput{

@@ -49,7 +49,7 @@ func (t loggingTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return nil, err
 	}
 	logged.Status, logged.SHA256 = response.StatusCode, fmt.Sprintf("%x", sha256.Sum256(body))
-	if _, isRepeat := log.loggedBodies.LoadOrStore(logged.QueryID+logged.SHA256, true); !isRepeat || logged.Status != http.StatusOK {
+	if _, isRepeat := log.loggedBodies.LoadOrStore(logged.QueryID+logged.SHA256, true); !isRepeat || logged.Status != http.StatusOK || logged.Kind == Verify {
 		logged.Header, logged.Body = fmt.Sprint(response.Header), string(body)
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
