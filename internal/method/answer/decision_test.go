@@ -167,7 +167,7 @@ func TestUnheardSites(t *testing.T) {
 		{"rare variant, holder late", newInputs(egfrProfile, newHolders(2), others, newUnheard(1, late, 16)), "[evidence_coverage too_few_sites waits]"},
 		{"rare variant, holder offline", newInputs(egfrProfile, newHolders(2), others, newUnheard(1, offline, 16)), "[evidence_coverage too_few_sites]"},
 		{"a late holder cannot make three", newInputs(egfrProfile, others, newUnheard(1, late, 16)), "[evidence_coverage too_few_sites too_few_patients]"},
-		{"one packet could lift a rare rival", newLungInputs(newIncluded(5, 6, 4, 0, 1), newIncluded(1, 1, 1, 2, 0), others, newUnheard(1, offline, 4)), "[decisive_site_missing]"},
+		{"one packet could lift a rare rival", newLungInputs(newIncluded(3, 6, 4, 0, 1), newIncluded(2, 5, 5, 0, 1), newIncluded(1, 1, 1, 2, 0), others, newUnheard(1, offline, 4)), "[decisive_site_missing]"},
 		{"a strong lead in sparse evidence", newInputs(egfrProfile, newHolders(5), others, newUnheard(1, offline, 4)), "[egfr_inhibitor platinum close case_mix]"},
 		{"covered but decisive", newLungInputs(newIncluded(5, 5, 1, 5, 1, 0, 0, 0, 4), others, newUnheard(1, offline, 4)), "[decisive_site_missing]"},
 	})
