@@ -24,8 +24,8 @@ import (
 const (
 	// MaxTimeout is the longest and the default timeout of a query, and the timeout of a read.
 	MaxTimeout = 3 * time.Second
-	// DefaultHedgeDelay is above the latency of nearly every answer, and leaves
-	// the next coordinator enough time for a full gather.
+	// DefaultHedgeDelay applies to a responsive coordinator until the client has measured a latency.
+	// It is above that of nearly every answer, and leaves the next coordinator enough time for a full gather.
 	DefaultHedgeDelay = 600 * time.Millisecond
 
 	// maxIdleConnections covers 5,000 queries/s at 400 ms to a single coordinator.
@@ -42,7 +42,7 @@ type Options struct {
 	// HTTPClient replaces the default client, which reuses connections and applies RootCAs.
 	HTTPClient *http.Client
 	// HedgeDelay is how long a coordinator may be silent before the request also
-	// goes to another one. Zero means DefaultHedgeDelay.
+	// goes to another one. Zero derives it from the measured latency.
 	HedgeDelay time.Duration
 	// OnAttempt observes each finished HTTP request. Calls are concurrent, and the
 	// call for a canceled hedge can come after its method has returned.
@@ -94,6 +94,7 @@ type Client struct {
 	coordinators []*coordinator
 	firstIndex   int
 	retryBudget  *rate.Limiter
+	latencies    *latencies
 }
 
 // New returns a client. It refuses plain HTTP to a host other than loopback,
@@ -102,12 +103,11 @@ func New(options Options) (*Client, error) {
 	if len(options.URLs) == 0 {
 		return nil, errors.New("at least one coordinator URL is required")
 	}
-	options.HedgeDelay = cmp.Or(options.HedgeDelay, DefaultHedgeDelay)
 	if options.HTTPClient == nil {
 		options.HTTPClient = &http.Client{
 			Transport: &http.Transport{
 				Proxy:               http.ProxyFromEnvironment,
-				TLSClientConfig:     &tls.Config{RootCAs: options.RootCAs},
+				TLSClientConfig:     &tls.Config{RootCAs: options.RootCAs, ClientSessionCache: tls.NewLRUClientSessionCache(len(options.URLs))},
 				TLSHandshakeTimeout: MaxTimeout,
 				DialContext:         (&net.Dialer{Timeout: MaxTimeout}).DialContext,
 				MaxIdleConnsPerHost: maxIdleConnections,
@@ -116,7 +116,11 @@ func New(options Options) (*Client, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
 	}
-	client := &Client{options: options, retryBudget: rate.NewLimiter(retriesPerSecond, maxRetryBurst)}
+	client := &Client{options: options, retryBudget: rate.NewLimiter(retriesPerSecond, maxRetryBurst), latencies: &latencies{
+		acknowledgement: latencyEstimator{initialDelay: minHedgeDelay},
+		submission:      latencyEstimator{initialDelay: DefaultHedgeDelay},
+		read:            latencyEstimator{initialDelay: DefaultHedgeDelay},
+	}}
 	for _, baseURL := range options.URLs {
 		if err := CheckURL(baseURL); err != nil {
 			return nil, err
@@ -173,18 +177,22 @@ func (c *Client) Submit(ctx context.Context, query Query) (*Response, error) {
 			Profile   Profile `json:"profile"`
 		}{query.ID, max(remaining.Round(time.Millisecond).Milliseconds(), 1), query.Profile})
 	}
-	return c.call(ctx, request{query.ID, http.MethodPost, "/v1/queries", encodeBody}, cmp.Or(query.Timeout, MaxTimeout))
+	submission := request{
+		queryID: query.ID, method: http.MethodPost, path: "/v1/queries", encodeBody: encodeBody,
+		latency: &c.latencies.submission, needsAcknowledgement: len(c.coordinators) > 1 && c.options.HedgeDelay == 0,
+	}
+	return c.call(ctx, submission, cmp.Or(query.Timeout, MaxTimeout))
 }
 
 // GetAnswer returns the saved answer of queryID. A *Problem with status 404
 // means that it is certainly not saved.
 func (c *Client) GetAnswer(ctx context.Context, queryID string) (*Response, error) {
-	return c.call(ctx, newReadRequest(queryID, ""), MaxTimeout)
+	return c.call(ctx, c.newReadRequest(queryID, ""), MaxTimeout)
 }
 
 // GetPackets returns the packets document of queryID. It needs the auditor role.
 func (c *Client) GetPackets(ctx context.Context, queryID string) (*Response, error) {
-	return c.call(ctx, newReadRequest(queryID, "/packets"), MaxTimeout)
+	return c.call(ctx, c.newReadRequest(queryID, "/packets"), MaxTimeout)
 }
 
 // InterpretProfile returns the canonical form of input and its broader profiles. It asks no site.
@@ -198,15 +206,20 @@ func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
 	return decodeJSON[NetworkStatus](c.call(ctx, request{method: http.MethodGet, path: "/v1/status"}, MaxTimeout))
 }
 
-// GetSession describes the holder of the client's token.
+// GetSession describes the holder of the client's token. It also prepares the preferred
+// coordinator and the one that would get a hedge for the holder's queries, which makes them faster.
 func (c *Client) GetSession(ctx context.Context) (*Session, error) {
-	return decodeJSON[Session](c.call(ctx, request{method: http.MethodGet, path: "/v1/session"}, MaxTimeout))
+	r := request{method: http.MethodGet, path: "/v1/session"}
+	if standby := c.selectCoordinator(map[*coordinator]attemptState{c.selectCoordinator(nil): {isPending: true}}); standby != nil {
+		go c.sendDetached(standby, r)
+	}
+	return decodeJSON[Session](c.call(ctx, r, MaxTimeout))
 }
 
-func newReadRequest(queryID, suffix string) request {
+func (c *Client) newReadRequest(queryID, suffix string) request {
 	segment := url.PathEscape(queryID)
 	if segment == "." || segment == ".." { // valid ids that a server would resolve as path segments
 		segment = strings.Repeat("%2E", len(segment))
 	}
-	return request{queryID: queryID, method: http.MethodGet, path: "/v1/queries/" + segment + suffix}
+	return request{queryID: queryID, method: http.MethodGet, path: "/v1/queries/" + segment + suffix, latency: &c.latencies.read}
 }

@@ -17,6 +17,13 @@ func (c *Client) sendObserved(ctx context.Context, target *coordinator, r reques
 	return attempt
 }
 
+// sendDetached sends a request that belongs to no call.
+func (c *Client) sendDetached(target *coordinator, r request) Attempt {
+	ctx, cancel := context.WithTimeout(context.Background(), MaxTimeout)
+	defer cancel()
+	return c.send(ctx, target, r, MaxTimeout)
+}
+
 func (c *Client) send(ctx context.Context, target *coordinator, r request, remaining time.Duration) Attempt {
 	attempt := Attempt{QueryID: r.queryID, Method: r.method, URL: target.url, Path: r.path, Start: time.Now()}
 	attempt.Status, attempt.Body, attempt.Err = c.exchange(ctx, target.url, r, remaining)
@@ -36,6 +43,10 @@ func (c *Client) exchange(ctx context.Context, baseURL string, r request, remain
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	httpRequest.Header.Set("Content-Type", "application/json")
+	if r.needsAcknowledgement {
+		// The default transport has no ExpectContinueTimeout, so it sends the body without waiting.
+		httpRequest.Header.Set("Expect", "100-continue")
+	}
 	response, err := c.options.HTTPClient.Do(httpRequest)
 	if err != nil {
 		return 0, nil, err

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,9 @@ const (
 type request struct {
 	queryID, method, path string
 	encodeBody            func(remaining time.Duration) ([]byte, error) // nil without a body
+	// latency is nil for a request that is hedged after DefaultHedgeDelay.
+	latency              *latencyEstimator
+	needsAcknowledgement bool
 }
 
 // attemptState is what one call knows about a coordinator that it has tried.
@@ -39,7 +43,8 @@ type attemptState struct {
 }
 
 type attemptResult struct {
-	target *coordinator
+	target   *coordinator
+	progress *progress
 	Attempt
 }
 
@@ -60,6 +65,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 	var lastFailure error
 	// watched is the coordinator of the latest attempt while that is pending.
 	var watched *coordinator
+	var watchedProgress *progress
 	var watchedResponseCount uint64
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -70,13 +76,17 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			if remaining <= 0 || pendingCount == maxConcurrentAttempts {
 				continue
 			}
-			// A coordinator that completes other calls is slow, not lost, and a hedge would only add load.
-			if watched != nil && watched.responseCount.Load() != watchedResponseCount {
-				watchedResponseCount = watched.responseCount.Load()
-				timer.Reset(c.options.HedgeDelay / 2)
-				continue
-			}
 			if watched != nil {
+				wait, estimator := c.computeHedgeWait(r, watchedProgress)
+				// A coordinator that completes other calls is slow, not lost, and a hedge would only add load.
+				if responseCount := watched.responseCount.Load(); responseCount != watchedResponseCount {
+					watchedResponseCount, wait = responseCount, max(wait, time.Since(watchedProgress.startedAt)/2)
+				}
+				if wait > 0 {
+					timer.Reset(wait)
+					continue
+				}
+				watchedProgress.exceeded = estimator
 				watched.failedAt.Store(new(time.Now()))
 			}
 			target := c.selectCoordinator(states)
@@ -86,7 +96,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			}
 			if attemptCount > 0 && c.areMostFailing() && !c.retryBudget.Allow() {
 				if pendingCount > 0 {
-					timer.Reset(c.options.HedgeDelay / 2)
+					timer.Reset(cmp.Or(c.options.HedgeDelay, DefaultHedgeDelay) / 2)
 					continue
 				}
 				return nil, newUnavailableError(r, attemptCount, lastFailure)
@@ -95,8 +105,8 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			attemptCount++
 			pendingCount++
 			states[target] = attemptState{isPending: true, number: attemptCount}
-			go func() { results <- attemptResult{target, c.sendObserved(ctx, target, r, remaining)} }()
-			timer.Reset(c.options.HedgeDelay)
+			watchedProgress = c.startAttempt(ctx, target, r, remaining, results)
+			timer.Reset(cmp.Or(c.options.HedgeDelay, minHedgeDelay))
 		case result := <-results:
 			pendingCount--
 			if result.target == watched {
@@ -108,6 +118,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 				if result.Err != nil {
 					return nil, result.Err
 				}
+				c.recordLatencies(r, result.progress)
 				return &Response{Body: result.Body, URL: result.URL, AttemptCount: attemptCount}, nil
 			}
 			if ctx.Err() != nil {
@@ -129,6 +140,15 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			return nil, newUnavailableError(r, attemptCount, lastFailure)
 		}
 	}
+}
+
+func (c *Client) startAttempt(ctx context.Context, target *coordinator, r request, remaining time.Duration, results chan<- attemptResult) *progress {
+	started := &progress{startedAt: time.Now()}
+	if r.needsAcknowledgement {
+		ctx = started.attachTrace(ctx)
+	}
+	go func() { results <- attemptResult{target, started, c.sendObserved(ctx, target, r, remaining)} }()
+	return started
 }
 
 func newUnavailableError(r request, attemptCount int, cause error) error {

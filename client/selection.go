@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"sync/atomic"
 	"time"
 )
@@ -92,9 +91,7 @@ func (c *Client) startProbe(target *coordinator) {
 	}
 	time.AfterFunc(probeInterval, func() {
 		defer target.isProbing.Store(false)
-		ctx, cancel := context.WithTimeout(context.Background(), MaxTimeout)
-		defer cancel()
-		if attempt := c.send(ctx, target, newReadRequest(NewQueryID(), ""), MaxTimeout); attempt.isFinal() {
+		if attempt := c.sendDetached(target, c.newReadRequest(NewQueryID(), "")); attempt.isFinal() {
 			target.isSuspect.Store(false)
 		}
 	})

@@ -4,6 +4,7 @@ package api
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -194,6 +195,8 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 		// An overloaded coordinator spends nothing on a request that it will refuse.
 		if rule.needsCredit {
 			if err := s.Backend.CheckCapacity(); err != nil {
+				// With "Expect: 100-continue", an unread body would close the connection, and each retry would cost a TLS handshake.
+				_, _ = io.CopyN(io.Discard, request.Body, maxBodyBytes)
 				s.convertError(err).write(writer)
 				return
 			}

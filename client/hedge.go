@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minHedgeDelay is above the scheduling delays of a busy coordinator.
+	minHedgeDelay = 100 * time.Millisecond
+	// maxHedgeDelay leaves the next coordinator most of the timeout.
+	maxHedgeDelay = 1200 * time.Millisecond
+	// After a needless hedge, this many calls wait at least DefaultHedgeDelay. That bounds the load that early hedges add.
+	callsPerNeedlessHedge = 10
+	maxSuppressedCount    = 10 * callsPerNeedlessHedge
+)
+
+// latencyEstimator derives a hedge delay from the latencies of one kind of event, as TCP
+// derives its retransmission timeout (RFC 6298). It is safe for concurrent use.
+type latencyEstimator struct {
+	initialDelay time.Duration
+
+	mutex           sync.Mutex
+	mean, deviation time.Duration
+	suppressedCount int
+}
+
+func (e *latencyEstimator) getHedgeDelay() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delay := e.initialDelay
+	if e.mean > 0 {
+		delay = min(max(e.mean+max(4*e.deviation, e.mean/5), minHedgeDelay), maxHedgeDelay)
+	}
+	if e.suppressedCount > 0 {
+		return max(delay, DefaultHedgeDelay)
+	}
+	return delay
+}
+
+// addSample takes the latency of a call's successful attempt. wasHedged reports that it had exceeded the hedge delay.
+func (e *latencyEstimator) addSample(latency time.Duration, wasHedged bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.suppressedCount = max(e.suppressedCount-1, 0); wasHedged {
+		e.suppressedCount = min(e.suppressedCount+callsPerNeedlessHedge, maxSuppressedCount)
+	}
+	if e.mean == 0 {
+		e.mean, e.deviation = latency, latency/8
+		return
+	}
+	// One query that waits 2 s for a late site says little about the next.
+	difference := min(latency-e.mean, e.mean+minHedgeDelay)
+	e.mean += difference / 8
+	e.deviation += (difference.Abs() - e.deviation) / 4
+}
+
+// latencies is what a client and those derived from it have measured.
+type latencies struct{ acknowledgement, submission, read latencyEstimator }
+
+// progress follows one attempt. A submission asks for "100 Continue", which a running coordinator sends at once.
+// A paused or unreachable one is thus found long before its answer is overdue.
+type progress struct {
+	startedAt time.Time
+	// advancedAfter is the time from startedAt to the latest completed step of opening the connection.
+	advancedAfter atomic.Int64
+	// acknowledgementLatency is the time from that step to the first byte of any response, or 0.
+	acknowledgementLatency atomic.Int64
+	// isTraced stays false with an http.RoundTripper that reports no steps.
+	isTraced atomic.Bool
+	// exceeded is the estimator whose delay caused a hedge of this attempt, or nil.
+	exceeded *latencyEstimator
+}
+
+func (p *progress) attachTrace(ctx context.Context) context.Context {
+	recordStep := func() { p.advancedAfter.Store(int64(time.Since(p.startedAt))) }
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn:          func(string) { p.isTraced.Store(true) },
+		ConnectDone:      func(string, string, error) { recordStep() },
+		TLSHandshakeDone: func(tls.ConnectionState, error) { recordStep() },
+		GotFirstResponseByte: func() {
+			p.acknowledgementLatency.Store(max(int64(time.Since(p.startedAt))-p.advancedAfter.Load(), 1))
+		},
+	})
+}
+
+// computeHedgeWait returns the time until the attempt p of r is overdue, and the estimator that says so, if any.
+func (c *Client) computeHedgeWait(r request, p *progress) (time.Duration, *latencyEstimator) {
+	elapsed := time.Since(p.startedAt)
+	switch {
+	case c.options.HedgeDelay > 0:
+		return c.options.HedgeDelay - elapsed, nil
+	case r.latency == nil:
+		return DefaultHedgeDelay - elapsed, nil
+	case p.isTraced.Load() && p.acknowledgementLatency.Load() == 0:
+		acknowledgement := &c.latencies.acknowledgement
+		return time.Duration(p.advancedAfter.Load()) + acknowledgement.getHedgeDelay() - elapsed, acknowledgement
+	}
+	return r.latency.getHedgeDelay() - elapsed, r.latency
+}
+
+// recordLatencies takes the attempt p of r, which has just succeeded.
+func (c *Client) recordLatencies(r request, p *progress) {
+	if r.latency != nil {
+		r.latency.addSample(time.Since(p.startedAt), p.exceeded == r.latency)
+	}
+	if latency, acknowledgement := p.acknowledgementLatency.Load(), &c.latencies.acknowledgement; latency > 0 {
+		acknowledgement.addSample(time.Duration(latency), p.exceeded == acknowledgement)
+	}
+}
