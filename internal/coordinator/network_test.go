@@ -205,9 +205,12 @@ func (s *remoteStore) SyncDirectory(ctx context.Context) (*kv.Directory, error) 
 	return callRemote(ctx, s, func() (*kv.Directory, error) { return s.Client.SyncDirectory(ctx) })
 }
 
-func (s *remoteStore) Begin(_ context.Context, key string) kv.Write { return remoteWrite{s, key} }
+func (s *remoteStore) Begin(ctx context.Context, key string) kv.Write {
+	return remoteWrite{s.Client.Begin(ctx, key), s, key}
+}
 
 type remoteWrite struct {
+	kv.Write
 	store *remoteStore
 	key   string
 }
@@ -217,5 +220,5 @@ func (w remoteWrite) AwaitExisting(ctx context.Context) (kv.Value, error) {
 }
 
 func (w remoteWrite) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
-	return callRemote(ctx, w.store, func() (kv.Value, error) { return w.store.Client.Begin(ctx, w.key).Commit(ctx, value) })
+	return callRemote(ctx, w.store, func() (kv.Value, error) { return w.Write.Commit(ctx, value) })
 }

@@ -62,7 +62,7 @@ func (s *Server) handleClientCall(call transport.Call, payload []byte, mayWrite 
 		call.Fail(err)
 	case s.syncer.isFull():
 		s.refuse(call)
-	case request.Operation == protocol.OperationRead:
+	case request.Operation == protocol.OperationRead || request.Operation == protocol.OperationReadBases:
 		s.enqueue(s.reads, call, func() { s.execute(call, request, mayWrite) })
 	default:
 		runCall(call, func() { s.execute(call, request, mayWrite) })
@@ -75,6 +75,11 @@ func (s *Server) execute(call transport.Call, request *protocol.Request, mayWrit
 	if reply.Status == protocol.StatusDenied {
 		s.metrics.deniedWrites.Inc()
 	}
+	var acceptCount uint64
+	if request.Operation == protocol.OperationAccept && request.Key.Space() == protocol.SpaceValue {
+		acceptCount = 1
+	}
+	reply.AcceptRate = s.syncer.accepts.addEvents(acceptCount)
 	payload := protocol.AppendReply(make([]byte, 0, 48), reply)
 	if request.Operation == protocol.OperationRead {
 		s.syncer.respond(call, payload, writeCount)

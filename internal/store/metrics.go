@@ -44,6 +44,7 @@ func newMetrics(server *Server) *metrics {
 			protocol.OperationPrepare:       requests.WithLabelValues("prepare"),
 			protocol.OperationAccept:        requests.WithLabelValues("accept"),
 			protocol.OperationPublish:       requests.WithLabelValues("publish"),
+			protocol.OperationReadBases:     requests.WithLabelValues("read_bases"),
 			protocol.OperationSyncDirectory: requests.WithLabelValues("sync_directory"),
 		},
 		refusals:       factory.NewCounter(prometheus.CounterOpts{Name: "oncopool_store_overload_refusals_total", Help: "Calls refused because a queue was full."}),

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/store/protocol"
 )
 
 // The limits past which a node refuses requests until its disk has caught up.
@@ -15,12 +16,8 @@ const (
 	maxHeldReplyBytes = 64 << 20
 )
 
-// An fsync costs far more CPU than a vote, so the next one starts no earlier than syncIntervalPerReply for
-// each reply of the previous one. That reaches maxSyncInterval above 2,000 replies per second.
-const (
-	syncIntervalPerReply = 500 * time.Microsecond
-	maxSyncInterval      = 10 * time.Millisecond
-)
+// syncsPerBatchInterval spaces the fsyncs of a loaded node, because one costs far more CPU than a vote.
+const syncsPerBatchInterval = 3
 
 // syncer holds replies back until the writes that they depend on are durable.
 // One fsync releases every reply that was held when it began.
@@ -30,8 +27,9 @@ type syncer struct {
 	observeSync   func(seconds float64)
 	wake          chan struct{}
 	durableCount  atomic.Uint64
-	// isBusy is set while the fsyncs follow each other at maxSyncInterval and take less than that.
-	isBusy atomic.Bool
+	// isBusy is set while the fsyncs are spaced, and take less than their interval.
+	isBusy  atomic.Bool
+	accepts rateMeter
 
 	mutex     sync.Mutex
 	held      []heldReply
@@ -104,8 +102,8 @@ func (s *syncer) run(ctx context.Context) {
 			reply.call.Respond(reply.payload)
 		}
 		clear(batch)
-		interval, elapsed := min(time.Duration(len(batch))*syncIntervalPerReply, maxSyncInterval), time.Since(startedAt)
-		s.isBusy.Store(interval == maxSyncInterval && elapsed < interval)
+		interval, elapsed := protocol.GetBatchInterval(s.accepts.addEvents(0))/syncsPerBatchInterval, time.Since(startedAt)
+		s.isBusy.Store(elapsed < interval)
 		time.Sleep(interval - elapsed)
 	}
 }

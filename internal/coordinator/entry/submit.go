@@ -75,6 +75,7 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 	}
 	// The prepare of the write, the read of the roster and the requests to the sites overlap.
 	write := e.Store.Begin(ctx, answerKeyPrefix+q.ID)
+	write.PrefetchBases(answer.ListChunkFamilies(q.Profile, len(e.Mirror.GetRoster().Sites)))
 	var startError error
 	if q.Timeout < minTimeout {
 		startError = fmt.Errorf("timeout_ms %d is too short to ask the sites, which takes at least %d", q.Timeout.Milliseconds(), minTimeout.Milliseconds())
@@ -134,7 +135,7 @@ func (e *Entry) awaitClose(ctx context.Context, q *Query, notified <-chan struct
 // SaveRecord returns the record that the store keeps, which is another entry's if that one came first.
 func SaveRecord(ctx context.Context, write kv.Write, record *answer.Record) (*answer.Record, error) {
 	var proposed kv.Value
-	proposed.Body, proposed.Chunks = record.Encode()
+	proposed.Body, proposed.Chunks = record.EncodeWithBases(write.GetBase)
 	saved, err := write.Commit(ctx, proposed)
 	if err != nil {
 		return nil, fmt.Errorf("save the answer: %w", err)

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/version1"
 	"tolvera.example/oncopool/internal/platform/varint"
 )
@@ -16,6 +17,18 @@ import (
 //	per therapy: standing, note; warnings; status, separation, reasons, reversal_possible, missing_could_change_top,
 //	both coverages; ranking and unranked, per row: figures, reason, combination share, whether that exceeds half
 func (r *Record) Encode() (body []byte, chunks [][]byte) {
+	return r.EncodeWithBases(func(uint64) []byte { return nil })
+}
+
+// ListChunkFamilies returns the families for which EncodeWithBases calls getBase.
+func ListChunkFamilies(queried profile.Profile, siteCount int) []uint64 {
+	return document.ListFamilies(hashProfile(queried), siteCount)
+}
+
+func hashProfile(queried profile.Profile) uint64 { return xxhash.Sum64String(queried.Key()) }
+
+// EncodeWithBases is Encode that reuses the stored chunks that getBase returns, where they are similar.
+func (r *Record) EncodeWithBases(getBase func(family uint64) []byte) (body []byte, chunks [][]byte) {
 	d, buffer := r.Decision, make([]byte, 0, 2048)
 	for therapy, standing := range d.guidance.Standings {
 		buffer = document.AppendTexts(buffer, standing, d.guidance.Notes[therapy])
@@ -24,7 +37,7 @@ func (r *Record) Encode() (body []byte, chunks [][]byte) {
 	buffer = document.AppendList(document.AppendList(buffer, d.Reasons, varint.AppendBytes), d.ReversalPossible, varint.AppendBytes)
 	buffer = document.AppendMillionths(document.AppendFlag(buffer, d.MissingCouldChangeTop), d.SiteCoverage, d.EvidenceCoverage)
 	buffer = document.AppendList(document.AppendList(buffer, d.Ranking, appendRow), d.Unranked, appendRow)
-	return r.query.Encode(buffer, r.answerJSON, xxhash.Sum64String(r.Inputs.Profile.Key()))
+	return r.query.Encode(buffer, r.answerJSON, hashProfile(r.Inputs.Profile), getBase)
 }
 
 func appendRow(buffer []byte, row Row) []byte {

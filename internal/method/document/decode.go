@@ -97,8 +97,9 @@ func (q *Query) readReplies(reader *varint.Reader, chunks [][]byte) error {
 	}
 	for remaining := sites; len(remaining) > 0; {
 		var segment []byte
+		location := reader.ReadUint()
 		switch {
-		case reader.ReadUint() == segmentInBody:
+		case location == segmentInBody:
 			segment = reader.ReadBytes()
 		case len(chunks) == 0:
 			return errors.New("a segment chunk is absent")
@@ -106,7 +107,11 @@ func (q *Query) readReplies(reader *varint.Reader, chunks [][]byte) error {
 			segment, chunks = chunks[0][familyBytes:], chunks[1:]
 		}
 		siteCount := min(sitesPerSegment, uint64(len(remaining)))
-		if err := q.parseSegment(segment, remaining[:siteCount]); err != nil {
+		err := q.parseSegment(segment, remaining[:siteCount])
+		if err == nil && location == segmentPatched {
+			err = q.applyPatch(reader, remaining[:siteCount])
+		}
+		if err != nil {
 			return err
 		}
 		remaining = remaining[siteCount:]

@@ -18,11 +18,11 @@ import (
 //	         the number of sites skipped before it, evidence.AppendPacket
 //	body     format, method version, query id, hospital, closed_by, creation time, profile, requester, the method's decision;
 //	         per missing or refusing site: index, state, reason, bound;
-//	         sites per segment; per segment: 0 for the next chunk, or 1 and the segment without its family;
+//	         sites per segment; per segment: 0 for the next chunk, 1 and the segment without its family, or 2 and a patch of the next chunk;
 //	         xxHash of the answer document, which contains the digest of the packets document
 //
 // A segment does not say whether a site without a packet replied, so it changes only when the packets do.
-// The store then keeps its difference from an earlier chunk of the same family.
+// A patched chunk can hold packets that are no part of the answer.
 // Method version 1 has no endpoint or requester, and has the bounds in its segments: see readVersion1Entry.
 const (
 	recordFormat = 1
@@ -34,11 +34,22 @@ const (
 
 	segmentInChunk = 0
 	segmentInBody  = 1
+	segmentPatched = 2
 )
+
+// ListFamilies returns the family of each segment of an answer with siteCount sites. See Encode for family.
+func ListFamilies(family uint64, siteCount int) []uint64 {
+	families := make([]uint64, (siteCount+segmentSiteCount-1)/segmentSiteCount)
+	for index := range families {
+		families[index] = family + uint64(index)
+	}
+	return families
+}
 
 // Encode returns the stored form of an answer of the current method version. decision is the
 // method's own part of the body, and family is equal for the queries of one profile.
-func (q *Query) Encode(decision, answerJSON []byte, family uint64) (body []byte, chunks [][]byte) {
+// getBase returns a stored chunk of a family, or nil. Its content affects only the size of the result.
+func (q *Query) Encode(decision, answerJSON []byte, family uint64, getBase func(family uint64) []byte) (body []byte, chunks [][]byte) {
 	body = append(q.appendHeader(make([]byte, 0, 512+len(decision))), decision...)
 	unheardIndexes := make([]int, 0, 64)
 	for index := range q.Sites {
@@ -56,13 +67,20 @@ func (q *Query) Encode(decision, answerJSON []byte, family uint64) (body []byte,
 	chunks = append(make([][]byte, 0, 2+len(q.Sites)/segmentSiteCount), append(roster, q.SiteTable.encoded...))
 	body = varint.AppendCount(body, segmentSiteCount)
 	for segmentSites := range slices.Chunk(q.Sites, segmentSiteCount) {
-		chunk := appendSegment(binary.BigEndian.AppendUint64(scratch[:0], family), segmentSites)
+		chunk, base := binary.BigEndian.AppendUint64(scratch[:0], family), getBase(family)
+		family++
+		if len(base) > familyBytes {
+			if patched, isPatched := q.appendPatch(append(body, segmentPatched), base[familyBytes:], segmentSites); isPatched {
+				body, chunks = patched, append(chunks, base)
+				continue
+			}
+		}
+		chunk = appendSegment(chunk, segmentSites)
 		if len(chunk) < minChunkBytes {
 			body = varint.AppendBytes(append(body, segmentInBody), chunk[familyBytes:])
 		} else {
 			body, chunks = append(body, segmentInChunk), append(chunks, append([]byte(nil), chunk...))
 		}
-		family++
 	}
 	return binary.BigEndian.AppendUint64(body, xxhash.Sum64(answerJSON)), chunks
 }

@@ -109,6 +109,9 @@ func (a *Acceptor) HandleRequest(request *protocol.Request, mayWrite WritePermis
 		// Loading the header outside the mutex keeps a cold read from delaying votes.
 		return a.handleRead(request)
 	}
+	if request.Operation == protocol.OperationReadBases {
+		return &protocol.Reply{Status: protocol.StatusOK, Value: a.loadBases(request.Value.Body)}, 0
+	}
 	reply, header, writeCount := a.executeUnderMutex(request, mayWrite)
 	if header.logIndex != 0 && (request.Operation == protocol.OperationPrepare || header.isFinal(request.Key)) {
 		content := a.loadContent(request.Key, header)
@@ -209,7 +212,10 @@ func (a *Acceptor) vote(request *protocol.Request) (*protocol.Reply, storedHeade
 	if promised.IsBelow(header.Ballot) {
 		promised = header.Ballot
 	}
-	if header.isFinal(key) || ballot.IsBelow(promised) {
+	// A writer in round 0 has no value yet, so a hedged query must not preempt the original, which is about to commit.
+	isSecondPassiveWriter := request.Operation == protocol.OperationPrepare && ballot.Round == 0 && promised.Epoch == ballot.Epoch &&
+		promised.ProposerID != 0 && promised != ballot
+	if header.isFinal(key) || ballot.IsBelow(promised) || isSecondPassiveWriter {
 		return &protocol.Reply{Status: protocol.StatusRejected, Promised: promised, Header: header.Header}, header
 	}
 	switch {

@@ -2,6 +2,7 @@ package acceptor
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -35,6 +36,19 @@ func (a *Acceptor) encodeChunk(chunk []byte, logIndex uint64) ([]Write, *protoco
 		}
 	}
 	return []Write{encodeHeader(familyKey, storedHeader{logIndex: logIndex})}, &protocol.Value{Body: chunk}
+}
+
+// loadBases returns the bases of the concatenated families. They are a hint, so it needs no lock, recovery or sync.
+func (a *Acceptor) loadBases(families []byte) *protocol.Value {
+	bases := &protocol.Value{}
+	for family := range slices.Chunk(families, kv.ChunkFamilyBytes) {
+		key := protocol.NewKey(protocol.SpaceFamily, string(family))
+		if _, content := a.loadRecord(key); content != nil {
+			base := a.decodeContent(key, content).Body
+			bases.Hashes, bases.Chunks = append(bases.Hashes, protocol.HashChunk(base)), append(bases.Chunks, base)
+		}
+	}
+	return bases
 }
 
 // expandChainedDelta returns the value to store for a peer's record of a chunk. That is the whole chunk if its base is

@@ -81,6 +81,10 @@ type Write interface {
 	// AwaitExisting waits for the first round trip. It returns the value that is already
 	// saved, or ErrNotFound if it saw none, which Commit may still find.
 	AwaitExisting(ctx context.Context) (Value, error)
+	// PrefetchBases looks for a stored chunk of each family, which is a chunk's prefix as a big-endian number. It does not block.
+	PrefetchBases(families []uint64)
+	// GetBase returns such a chunk, or nil if none is known yet. A value that includes it costs almost nothing to send or store.
+	GetBase(family uint64) []byte
 	// Commit proposes value and returns the value that is durably saved under the key,
 	// which is another one if another writer came first. Call it at most once.
 	Commit(ctx context.Context, value Value) (Value, error)

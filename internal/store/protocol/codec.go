@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tolvera.example/oncopool/internal/platform/varint"
+	"tolvera.example/oncopool/internal/store/kv"
 )
 
 // The kinds of the frames that a store node receives.
@@ -219,6 +220,11 @@ func (r *Request) validate(nodeCount int) error {
 		if r.Ballot.Epoch != r.Vector.Epoch() {
 			return fmt.Errorf("ballot has epoch %d, but its vector has epoch %d", r.Ballot.Epoch, r.Vector.Epoch())
 		}
+	case OperationReadBases:
+		if len(r.Value.Body) > MaxFamilyCount*kv.ChunkFamilyBytes {
+			return fmt.Errorf("request names more than %d families", MaxFamilyCount)
+		}
+		return nil
 	case OperationRead:
 	default:
 		return fmt.Errorf("request has the unknown operation %d", r.Operation)
@@ -254,7 +260,7 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 	if reply.Value != nil {
 		buffer = AppendValue(buffer, reply.Value)
 	}
-	return appendDirectory(buffer, reply.Directory)
+	return binary.AppendUvarint(appendDirectory(buffer, reply.Directory), reply.AcceptRate)
 }
 
 // ParseReply decodes a reply from a store of nodeCount nodes. The result aliases data.
@@ -269,7 +275,7 @@ func ParseReply(data []byte, nodeCount int) (*Reply, error) {
 	if flags&2 != 0 {
 		reply.Value = new(d.readValue())
 	}
-	reply.Directory = d.readDirectory()
+	reply.Directory, reply.AcceptRate = d.readDirectory(), d.ReadUint()
 	d.skipExtensions()
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("reply: %w", err)

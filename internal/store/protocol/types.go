@@ -14,6 +14,7 @@ const (
 	MaxValueBytes    = 16 << 20
 	MaxChunkCount    = 16384
 	MaxRegisterBytes = 2 << 20
+	MaxFamilyCount   = 256
 )
 
 // GetQuorumSize returns the size of a majority of nodeCount nodes.
@@ -149,6 +150,8 @@ const (
 	OperationPublish
 	// OperationSyncDirectory returns the directory records from Position on.
 	OperationSyncDirectory
+	// OperationReadBases returns a stored chunk of each family in Value.Body that has one, as the chunks of a value.
+	OperationReadBases
 )
 
 // Position is an index into the log of one run of one node.
@@ -210,6 +213,9 @@ type Reply struct {
 	Directory   []DirectoryEntry
 	Position    Position
 	IsTruncated bool
+
+	// AcceptRate is the node's load: the accepts of write-once values per second that it has executed lately.
+	AcceptRate uint64
 }
 
 // Entry names one ballot of one key.

@@ -39,8 +39,8 @@ func (g *callGroup) cancel() {
 // connSet holds the connection to each node, or nil.
 type connSet [protocol.MaxNodeCount]*transport.Conn
 
-func (c *Client) getConns() (conns connSet) {
-	for index, link := range c.links {
+func getConns(links []*transport.Link) (conns connSet) {
+	for index, link := range links {
 		conns[index] = link.Conn()
 	}
 	return conns
@@ -77,6 +77,7 @@ func (c *Client) call(group *callGroup, conn *transport.Conn, nodeIndex int, req
 			reply = &protocol.Reply{Status: protocol.StatusUnavailable}
 		} else {
 			c.failures[nodeIndex].Store(nil)
+			c.observeLoad(conn, reply.AcceptRate)
 		}
 		if reply.Status == protocol.StatusStaleVector {
 			c.mergeVector(reply.Vector)

@@ -47,6 +47,12 @@ func (c *chunkIndex) addHolder(hashes []protocol.Hash, knownHolders []protocol.N
 	}
 }
 
+func (c *chunkIndex) setHeldByAll(hash protocol.Hash) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.holders.Set(hash, ^protocol.NodeSet(0))
+}
+
 // omitHeldChunks returns chunks with nil in place of each that the node holds, or nil if it holds all.
 func omitHeldChunks(chunks [][]byte, holders []protocol.NodeSet, nodeIndex int) (remaining [][]byte) {
 	for index, chunk := range chunks {

@@ -1,5 +1,5 @@
 // Package storeclient is the kv.Client of the store. It runs the state machines
-// of package proposer over one connection to each node. Every request goes to all nodes
+// of package proposer over its connections to each node. Every request goes to all nodes
 // and the first quorum decides, so a slow or dead minority delays nothing.
 package storeclient
 
@@ -11,9 +11,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/store/cache"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/proposer"
 	"tolvera.example/oncopool/internal/store/protocol"
@@ -25,20 +25,22 @@ const (
 	maxConcurrentGets = 128
 )
 
-// requestPacing lets the requests of a busy client share writes, and so their replies too.
-var requestPacing = transport.Pacing{Interval: 30 * time.Millisecond, Burst: 4}
-
 var errRecovering = errors.New("recovering")
 
 // Client implements kv.Client.
 type Client struct {
 	links       []*transport.Link
 	heldChunks  *chunkIndex
+	bases       baseCache
 	directory   directorySync
 	guard       rollbackGuard
 	getSlots    chan struct{}
 	bufferPool  sync.Pool
 	nearestNode atomic.Int32
+	// copyLinks holds a second link to each node, for copies of accepts.
+	copyLinks []*transport.Link
+	// acceptRate is that of the latest reply.
+	acceptRate atomic.Uint64
 	// failures holds why each node's latest call failed, or nil. It explains a timeout.
 	failures []atomic.Pointer[error]
 
@@ -57,17 +59,19 @@ func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Pe
 		failures: make([]atomic.Pointer[error], len(nodes)), bufferPool: sync.Pool{New: func() any { return new([]byte) }},
 	}
 	c.directory.client, c.directory.mirror = c, proposer.NewMirror(len(nodes))
+	c.bases.byFamily = cache.New[uint64, hashedChunk](basesPerGeneration)
 	c.guard.client, c.guard.wake = c, make(chan struct{}, 1)
 	for _, node := range slices.SortedFunc(slices.Values(nodes), func(left, right transport.Peer) int { return strings.Compare(left.Name, right.Name) }) {
-		c.links = append(c.links, endpoint.StartLink(ctx, node, func(conn *transport.Conn) (transport.Handler, error) {
-			conn.SetQueueLimit(sendQueueBytes)
-			conn.SetPacing(requestPacing)
-			c.guard.requestCheck()
-			return transport.Handler{}, nil
-		}))
+		c.links, c.copyLinks = append(c.links, endpoint.StartLink(ctx, node, c.acceptConn)), append(c.copyLinks, endpoint.StartLink(ctx, node, c.acceptConn))
 	}
 	go c.guard.runChecks(ctx)
 	return c
+}
+
+func (c *Client) acceptConn(conn *transport.Conn) (transport.Handler, error) {
+	conn.SetQueueLimit(sendQueueBytes)
+	c.guard.requestCheck()
+	return transport.Handler{}, nil
 }
 
 // releaseValue converts result, once it is known not to come from a rolled-back store.

@@ -105,6 +105,7 @@ func TestOneNodeAnswersReadAfterLearning(t *testing.T) {
 
 func TestChunksAreOmittedOnlyWhileNodeHoldsThem(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.acceptRate.Store(maxCopyAcceptRate + 1) // so that no accept is copied
 		client, value := c.newClient(), kv.Value{Body: []byte("body"), Chunks: [][]byte{[]byte("chunk"), nil}}
 		// listSentChunks returns whether each accept of key at node 0 had the chunks.
 		listSentChunks := func(key string) (areSent []bool) {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,8 @@ type testCluster struct {
 	issuer  *pkitest.Issuer
 	members []string
 	peers   []transport.Peer
+	// acceptRate is the load that every node reports.
+	acceptRate atomic.Uint64
 
 	mutex sync.Mutex
 	nodes []*testNode
@@ -141,6 +144,7 @@ func (c *testCluster) newHandler(nodeIndex int, node *testNode) transport.Handle
 			if c.shouldDrop == nil || !c.shouldDrop(nodeIndex, request) {
 				node.requests = append(node.requests, request)
 				reply, _ := node.acceptor.HandleRequest(request, acceptor.AllowEveryWrite)
+				reply.AcceptRate = c.acceptRate.Load()
 				if payload := protocol.AppendReply(nil, reply); c.replyDelay == 0 {
 					call.Respond(payload)
 				} else {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// minRoundInterval bounds the rate of rounds. An idle client starts one at once.
-	minRoundInterval = 40 * time.Millisecond
+	// minRoundInterval plus the store's batch interval spaces the rounds, which run during the gather. An idle client starts one at once.
+	minRoundInterval = 10 * time.Millisecond
 	// unavailableRoundInterval replaces it after a round that found no quorum.
 	unavailableRoundInterval = 50 * time.Millisecond
 	// lateListingTimeout is how long after a round a reply can still advance the mirror. It allows for a full reply on a slow link.
@@ -83,7 +83,7 @@ func (d *directorySync) joinRound() *sharedRound {
 
 // startRound sends the round's requests. The caller holds the mutex.
 func (d *directorySync) startRound(shared *sharedRound) {
-	d.nextStartAt = time.Now().Add(minRoundInterval)
+	d.nextStartAt = time.Now().Add(minRoundInterval + protocol.GetBatchInterval(d.client.acceptRate.Load()))
 	shared.round = d.mirror.NewRound(d.client.getVector())
 	// The callers start another round, and a late reply to this one still advances the mirror.
 	shared.timeout = time.AfterFunc(2*attemptTimeout, func() {

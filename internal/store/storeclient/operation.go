@@ -35,7 +35,9 @@ type operation struct {
 	proposal *proposer.Proposal
 	// conns carried the latest request.
 	conns connSet
-	timer *time.Timer
+	// copyConns are older than every ballot of the operation, so a copy needs no restart.
+	copyConns connSet
+	timer     *time.Timer
 	// retryAt is zero while no retry is due. It tells a timer that was stopped too late from a live one.
 	retryAt  time.Time
 	sentAt   time.Time
@@ -44,7 +46,10 @@ type operation struct {
 }
 
 func (c *Client) newOperation(proposal *proposer.Proposal) *operation {
-	return &operation{client: c, calls: &callGroup{}, proposal: proposal, conns: c.getConns(), idle: make(chan struct{}), done: make(chan struct{})}
+	return &operation{
+		client: c, calls: &callGroup{}, proposal: proposal, conns: getConns(c.links), copyConns: getConns(c.copyLinks),
+		idle: make(chan struct{}), done: make(chan struct{}),
+	}
 }
 
 func (o *operation) start() { o.advance((*proposer.Proposal).Start) }
@@ -104,7 +109,7 @@ func (o *operation) execute(step proposer.Step) {
 }
 
 func (o *operation) broadcast(request *protocol.Request) {
-	c, conns := o.client, o.client.getConns()
+	c, conns := o.client, getConns(o.client.links)
 	// New connections are the only sign of a restored store, or of a resume of this process from a memory snapshot.
 	if o.proposal.CanRestart() && !conns.isSubsetOf(&o.conns) {
 		request = o.proposal.Restart(newProposerID()).Request
@@ -124,6 +129,7 @@ func (o *operation) broadcast(request *protocol.Request) {
 			unreachableNodes = append(unreachableNodes, nodeIndex)
 		}
 	}
+	o.scheduleCopies(request, holders)
 	for _, nodeIndex := range unreachableNodes {
 		// A failure alone never ends a proposal or starts another request.
 		o.execute(o.proposal.Receive(request, nodeIndex, &protocol.Reply{Status: protocol.StatusUnavailable}))

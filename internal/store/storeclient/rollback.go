@@ -33,6 +33,8 @@ type rollbackGuard struct {
 	// latestCheck is closed when the latest requested check ends, and is nil afterwards.
 	latestCheck    chan struct{}
 	isCheckStarted bool
+	// startedChecks holds the running check and the canceled ones before it.
+	startedChecks []chan struct{}
 	// checkStartedAt and cancelCheck belong to the running check.
 	checkStartedAt time.Time
 	cancelCheck    context.CancelFunc
@@ -42,17 +44,17 @@ type rollbackGuard struct {
 func (g *rollbackGuard) requestCheck() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.err != nil || !g.hasWrite && g.directory == nil || g.latestCheck != nil && !g.isCheckStarted {
+	if g.err != nil || !g.hasWrite && g.directory == nil {
 		return
 	}
-	if g.latestCheck == nil || time.Since(g.checkStartedAt) < attemptTimeout {
-		g.latestCheck = make(chan struct{})
-	} else {
-		// The running check has reached a long backoff, so its waiters move to the new one.
+	if g.cancelCheck != nil && time.Since(g.checkStartedAt) >= attemptTimeout {
+		// A running check has reached a long backoff, so the next one releases its waiters.
 		g.cancelCheck()
 	}
-	g.isCheckStarted = false
-	g.wake <- struct{}{}
+	if g.latestCheck == nil || g.isCheckStarted {
+		g.latestCheck, g.isCheckStarted = make(chan struct{}), false
+		g.wake <- struct{}{}
+	}
 }
 
 // awaitCheck returns nil if a result that the caller already has may be returned.
@@ -117,7 +119,8 @@ func (g *rollbackGuard) runCheck(ctx context.Context) (restoreVersion uint64, is
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g.mutex.Lock()
-	check, key, value, hasWrite := g.latestCheck, g.latestKey, g.latestValue, g.hasWrite
+	g.startedChecks = append(g.startedChecks, g.latestCheck)
+	key, value, hasWrite := g.latestKey, g.latestValue, g.hasWrite
 	g.isCheckStarted, g.checkStartedAt, g.cancelCheck = true, time.Now(), cancel
 	g.mutex.Unlock()
 
@@ -135,21 +138,21 @@ func (g *rollbackGuard) runCheck(ctx context.Context) (restoreVersion uint64, is
 	if errors.Join(err, reads.Wait()) != nil {
 		return 0, false // both retry until ctx is done
 	}
-	return g.finishCheck(check, isLost)
+	return g.finishCheck(isLost)
 }
 
-// finishCheck releases the waiters of check, unless they have moved to the next one. If the
+// finishCheck releases the waiters of the started checks. If the
 // store does not know of its loss, it returns the version of kv.RestoreKey that suspends the other coordinators.
-func (g *rollbackGuard) finishCheck(check chan struct{}, isLost bool) (restoreVersion uint64, isUnreported bool) {
+func (g *rollbackGuard) finishCheck(isLost bool) (restoreVersion uint64, isUnreported bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if isUnreported = isLost && g.err == nil; isUnreported {
 		g.err = kv.ErrRolledBack
 	}
-	if check != g.latestCheck {
+	for _, check := range g.startedChecks {
 		close(check)
-	} else if g.isCheckStarted {
-		close(check)
+	}
+	if g.startedChecks = nil; g.isCheckStarted {
 		g.latestCheck = nil
 	}
 	return g.restoreVersion + 1, isUnreported

@@ -52,7 +52,7 @@ func (w *write) Commit(ctx context.Context, value kv.Value) (kv.Value, error) {
 	}
 	proposed := &protocol.Value{Body: value.Body, Hashes: make([]protocol.Hash, len(value.Chunks)), Chunks: slices.Clone(value.Chunks)}
 	for index, chunk := range value.Chunks {
-		proposed.Hashes[index] = protocol.HashChunk(chunk)
+		proposed.Hashes[index] = c.bases.addChunk(chunk)
 		if chunk == nil {
 			// On the wire, nil stands for an omitted chunk.
 			proposed.Chunks[index] = []byte{}

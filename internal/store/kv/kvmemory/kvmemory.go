@@ -91,6 +91,10 @@ type write struct {
 
 func (w write) AwaitExisting(ctx context.Context) (kv.Value, error) { return w.store.Get(ctx, w.key) }
 
+func (write) PrefetchBases([]uint64) {}
+
+func (write) GetBase(uint64) []byte { return nil }
+
 func (w write) Commit(_ context.Context, value kv.Value) (kv.Value, error) {
 	s := w.store
 	s.mutex.Lock()
