@@ -244,3 +244,8 @@ func (o *operation) scheduleRetry(delay time.Duration) {
 		}
 	})
 }
+
+// PrefetchBases does nothing: bases affect only the size of a value.
+func (*operation) PrefetchBases([]uint64) {}
+
+func (*operation) GetBase(uint64) []byte { return nil }
