@@ -81,3 +81,29 @@ waits for them.
 The load generator marked a node as down whenever it could not read its `/proc` entry. One overloaded run listed 190 healthy sites, probably for
 lack of file descriptors, and down sites excuse escalations: the check was laxest under overload. Only "no such process" and a stopped or zombie state
 count now. It also missed nodes behind a wrapper script, and now follows the manifest's pid. A reused pid can only make a node seem up, which is the strict side.
+
+## Fault schedules of the first release
+
+Results on a 32-core AMD EPYC machine that was also running other work:
+
+| flags | requests | faults | violations |
+|---|---|---|---|
+| `-faults all -rounds 7 -sites 40 -regions 8 -rate 300 -overload-rate 3000 -settle 500ms -seed 2` | 668,774 | 203 | 0 |
+| `-sites 400 -regions 30 -max-cases 200000 -offline-share 0.02 -rate 200`, without `rolling-restart`, `overload` and 4 of the 6 store outages | 40,258 | 23 | 0 |
+
+In the 400-site run no query failed during a fault that does not allow it, and the longest wait was 2.1 s. The settled p99 of
+those faults was 261 to 480 ms, and 540 ms for `kill-site`.
+
+## One history for both checkers
+
+Each checker had its own recorder, so `promisecheck` never saw the fault schedules, and its copy of the retry policy drifted from the client.
+
+| option | result |
+|---|---|
+| keep `promisecheck`'s format, which holds its summaries of the bodies | the shared recorder would do the parsing, so the second checker would no longer be independent |
+| **log raw responses, once per id and body** | chosen; files are larger, and `promisecheck` loses its recorder, retry policy and workload |
+
+The benchmark keeps only hashes in memory, because logging bodies would take CPU from the cluster.
+
+When imports began to drop unsent releases, the checker reported 4 false violations after `import-version`: it rebuilt the guard with the whole history.
+It now takes a later version's omitted ids from the site's stored version. Counts still come from the case files.

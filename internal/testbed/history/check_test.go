@@ -58,14 +58,15 @@ func newTestNetwork(t *testing.T) (CaseFiles, *answer.Inputs) {
 
 // checkerTest changes one part of a correct exchange.
 type checkerTest struct {
-	changeInputs  func(*answer.Inputs)
-	changeAnswer  [2]string // old and new text in every response
-	changeReread  [2]string // in the responses after the first
-	changePackets [2]string
-	isLost        bool
-	options       CheckOptions
-	violation     string
-	isNeedless    bool
+	changeInputs   func(*answer.Inputs)
+	changeAnswer   [2]string // old and new text in every response
+	changeReread   [2]string // in the responses after the first
+	changePackets  [2]string
+	isLost         bool
+	options        CheckOptions
+	violation      string
+	isNeedless     bool
+	hasLostFigures bool
 }
 
 func (test *checkerTest) run(t *testing.T) {
@@ -106,6 +107,12 @@ func (test *checkerTest) run(t *testing.T) {
 	requireViolation(t, result.Violations, test.violation)
 	if verdict := result.Verdicts[testQueryID]; test.violation == "" && (verdict.IsNeedless != test.isNeedless || !verdict.IsPacketChecked) {
 		t.Errorf("the verdict is %+v, expected checked packets and IsNeedless %t", verdict, test.isNeedless)
+	} else if test.hasLostFigures {
+		// Site s0 has a fifth of the patients. It is late in a needless escalation, and otherwise down.
+		heardShare, isRated := result.HeardShares["s0"]
+		if !verdict.HasLostFigures || (verdict.LatePatientShare == 0.2) != test.isNeedless || isRated != test.isNeedless || heardShare != 0 || result.HeardShares["s1"] != 1 {
+			t.Errorf("the verdict is %+v, and the heard shares are %v", verdict, result.HeardShares)
+		}
 	}
 }
 
@@ -181,8 +188,8 @@ func TestCheckFindsEachKindOfViolation(t *testing.T) {
 			changeInputs: func(inputs *answer.Inputs) { late(inputs); inputs.Sites[0].Bound = 4 }, violation: "48 heard and 12 unheard patients"},
 		"duplicate site":       {changeInputs: setFirstReply(evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonDuplicate})},
 		"remembered packet":    {options: CheckOptions{Outages: []Outage{{Site: "s0"}}}, violation: "it was down"},
-		"needless escalation":  {changeInputs: late, isNeedless: true},
-		"necessary escalation": {changeInputs: late, options: CheckOptions{DownNodes: []string{"s0"}}},
+		"needless escalation":  {changeInputs: late, isNeedless: true, hasLostFigures: true},
+		"necessary escalation": {changeInputs: late, hasLostFigures: true, options: CheckOptions{DownNodes: []string{"s0"}}},
 	} {
 		t.Run(name, test.run)
 	}

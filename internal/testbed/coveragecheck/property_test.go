@@ -1,4 +1,4 @@
-package coverage
+package coveragecheck
 
 import (
 	"flag"

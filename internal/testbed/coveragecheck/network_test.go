@@ -1,4 +1,4 @@
-package coverage
+package coveragecheck
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -93,7 +94,7 @@ func (n *testNetwork) buildSite(site *testSite, input siteInput) (err error) {
 			return err
 		}
 	}
-	catalog, tokenizer := NewCatalog("", bounds, n.definition.Digest(), n.definition.Vocabulary), evidence.NewTokenizer(catalogKey)
+	catalog, tokenizer := coverage.NewCatalog("", bounds, n.definition.Digest(), n.definition.Vocabulary), evidence.NewTokenizer(catalogKey)
 	site.packets, site.bounds = make([]*evidence.Packet, len(n.profiles)), make([]int32, len(n.profiles))
 	for index, query := range n.profiles {
 		if packet, isReleased := version.Release(query); isReleased {
@@ -103,7 +104,7 @@ func (n *testNetwork) buildSite(site *testSite, input siteInput) (err error) {
 		for senderIndex := range tokens.Tokens {
 			tokens.Add(senderIndex, tokenizer.ComputeToken(query.AppendKey(nil)))
 		}
-		site.bounds[index], _ = catalog.GetBound(NewLookup(query), &tokens)
+		site.bounds[index], _ = catalog.GetBound(coverage.NewLookup(query), &tokens)
 	}
 	return nil
 }
