@@ -16,6 +16,8 @@ type VersionPolicy struct {
 	IsWithdrawn func(patientID string) bool
 	// HasNewExport is set for a version after the first whose import changed a patient.
 	HasNewExport bool
+	// Stored is the version itself, and nil if it is the site's only one.
+	Stored *disclosure.Version
 }
 
 // ReadNewestVersionNumber returns the newest evidence version in data_dir, or 0 if there is none.
@@ -59,7 +61,7 @@ func ListVersionPolicies(cfg *config.Site) ([]VersionPolicy, error) {
 		}
 		changes, withdrawn := version.Changes(), version.ListWithdrawn()
 		isChanged := changes.Added+changes.Extended+changes.Corrected > 0 || changes.Removed > len(withdrawn)-previousWithdrawnCount
-		policies[index], previousWithdrawnCount = VersionPolicy{version.Policy(), newPredicate(withdrawn), index > 0 && isChanged}, len(withdrawn)
+		policies[index], previousWithdrawnCount = VersionPolicy{version.Policy(), newPredicate(withdrawn), index > 0 && isChanged, version}, len(withdrawn)
 	}
 	newest := &policies[newestNumber-1]
 	newest.Policy, newest.IsWithdrawn = disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance}, newPredicate(current.Withdrawn)

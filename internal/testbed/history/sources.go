@@ -43,26 +43,27 @@ type VersionPolicy struct {
 	Floor int
 	// IsWithdrawn may be nil.
 	IsWithdrawn func(patientID string) bool
+	// Stored, if not nil, is the site's own version. Its omitted patients can depend on the packets
+	// that were sent and on the guard of an earlier release, which the case file does not show.
+	Stored *disclosure.Version
 }
 
 // versionSource is what one evidence version was built from.
 type versionSource struct {
 	VersionPolicy
 	path string
-	// stored is nil if the version follows from the case files.
-	stored *disclosure.Version
 }
 
 // listVersionSources returns the versions of site from version 1, and the index of the first that may have served.
 func (o *CheckOptions) listVersionSources(site string) (sources []versionSource, firstServedIndex int) {
 	if policy, hasPolicy := o.Policies[site]; hasPolicy {
 		for _, version := range policy.Versions {
-			sources = append(sources, versionSource{version, o.CaseFiles[site][0], nil})
+			sources = append(sources, versionSource{version, o.CaseFiles[site][0]})
 		}
 		return sources, policy.FirstServedVersion - 1
 	}
 	for _, path := range o.CaseFiles[site] {
-		sources = append(sources, versionSource{VersionPolicy{Floor: packetFloor}, path, o.StoredVersions[path]})
+		sources = append(sources, versionSource{VersionPolicy{Floor: packetFloor, Stored: o.StoredVersions[path]}, path})
 	}
 	return sources, 0
 }
@@ -73,8 +74,8 @@ func (s *versionSource) buildVersion(definition *profile.Definition, previous *d
 	if err != nil {
 		return nil, nil, err
 	}
-	if s.stored != nil {
-		return s.stored, export.Courses, nil
+	if s.Stored != nil {
+		return s.Stored, export.Courses, nil
 	}
 	// The omitted patients do not depend on the key.
 	input := disclosure.BuildInput{

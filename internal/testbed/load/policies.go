@@ -72,7 +72,7 @@ func (s *localSite) readPolicy() (history.SitePolicy, error) {
 		return policy, errors.New("it adds noise")
 	}
 	for _, version := range versionPolicies {
-		policy.Versions = append(policy.Versions, history.VersionPolicy{Floor: version.Floor, IsWithdrawn: version.IsWithdrawn})
+		policy.Versions = append(policy.Versions, history.VersionPolicy{Floor: version.Floor, IsWithdrawn: version.IsWithdrawn, Stored: version.Stored})
 	}
 	return policy, nil
 }
