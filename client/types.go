@@ -163,9 +163,11 @@ type Packet struct {
 
 // NetworkStatus is one coordinator's view of the network.
 type NetworkStatus struct {
-	Sites        []SiteStatus `json:"sites"`
+	Coordinator  string       `json:"coordinator,omitempty" doc:"Whose view this is."`
+	Sites        []SiteStatus `json:"sites" doc:"Worst first."`
 	Coordinators []NodeStatus `json:"coordinators"`
 	Stores       []NodeStatus `json:"stores"`
+	SlowLinks    []LinkStatus `json:"slow_links,omitempty" doc:"At most 20 connections of any coordinator with a round trip of 200 ms or more, slowest first."`
 	Problem      string       `json:"problem,omitempty" doc:"Why this coordinator fails every query, such as a store without a quorum."`
 }
 
@@ -179,16 +181,44 @@ type SiteStatus struct {
 	Paused          bool      `json:"paused" doc:"Whether the site's privacy officer has paused it, so that it refuses every query."`
 	Late            bool      `json:"late,omitempty" doc:"Whether the site is connected, but has not replied in time to its recent queries."`
 	Duplicates      []string  `json:"duplicates,omitempty" doc:"The other sites that hold nearly the same records. An answer counts one site of the group."`
+	DiskFailing     bool      `json:"disk_failing,omitempty" doc:"Whether the site's writes fail or hang, so that it releases no new packet."`
+	Budget          string    `json:"budget,omitempty" enum:"ok,low,spent" doc:"The state of the disclosure budget. Absent while the site is offline."`
+	RoundTripMS     int64     `json:"round_trip_ms,omitempty" doc:"To the site's nearest coordinator."`
+	HeardLastHour   *float64  `json:"heard_last_hour,omitempty" doc:"Share of the answers to which the site replied in time while it was not paused and its disk worked. Absent without answers."`
+	HeardLastWeek   *float64  `json:"heard_last_week,omitempty"`
+	LastSeenAt      time.Time `json:"last_seen_at,omitzero" required:"false"`
+	Problem         string    `json:"problem,omitempty" doc:"Why answers lack the site."`
+	Warning         string    `json:"warning,omitempty"`
 	// PatientBound is the site's rounded total of patients. It stays within the coordinator, for its metrics.
 	PatientBound int `json:"-"`
 }
 
 // NodeStatus describes a coordinator or a store node.
 type NodeStatus struct {
-	Name      string `json:"name"`
-	Region    string `json:"region"`
-	Reachable bool   `json:"reachable"`
+	Name         string  `json:"name"`
+	Region       string  `json:"region"`
+	Reachable    bool    `json:"reachable"`
+	Unresponsive bool    `json:"unresponsive,omitempty" doc:"Whether the node is connected, but did not respond to a probe within 1 s."`
+	RoundTripMS  int64   `json:"round_trip_ms,omitempty"`
+	StallShare   float64 `json:"stall_share,omitempty" doc:"Share of the last 10 s in which a coordinator's process did not run."`
+	SyncMS       int64   `json:"sync_ms,omitempty" doc:"How long an fsync takes at a store node."`
+	Problem      string  `json:"problem,omitempty"`
+	Warning      string  `json:"warning,omitempty"`
 }
+
+// LinkStatus describes the connection from a coordinator to another node.
+type LinkStatus struct {
+	From        string `json:"from"`
+	To          string `json:"to"`
+	RoundTripMS int64  `json:"round_trip_ms"`
+}
+
+// The values of SiteStatus.Budget.
+const (
+	BudgetOK    = "ok"
+	BudgetLow   = "low"
+	BudgetSpent = "spent"
+)
 
 // Session describes the holder of a token.
 type Session struct {

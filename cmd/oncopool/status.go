@@ -15,7 +15,7 @@ import (
 
 func init() {
 	command := &cobra.Command{
-		Use: "status (--cluster DIR | --url URL)", Short: "Show each node's health and each site's evidence version", Args: cobra.NoArgs,
+		Use: "status (--cluster DIR | --url URL)", Short: "Show each node's health, with the worst sites first", Args: cobra.NoArgs,
 		Long: "Shows the network as one coordinator sees it. With --cluster it also asks every node for its readiness.",
 	}
 	connection := addConnectionFlags(command)
@@ -47,9 +47,9 @@ func init() {
 			rows = status.AddReadiness(command.Context(), rows, nodes)
 		}
 		if *isJSON {
-			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"nodes": rows, "problem": view.Problem})
+			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"nodes": rows, "problem": view.Problem, "coordinator": view.Coordinator, "slow_links": view.SlowLinks})
 		} else {
-			err = status.WriteTable(command.OutOrStdout(), rows)
+			err = status.WriteTable(command.OutOrStdout(), rows, view.SlowLinks)
 		}
 		if count := status.CountProblems(rows); err == nil && *isCheck && count > 0 {
 			err = fmt.Errorf("%d of %d nodes are unhealthy", count, len(rows))

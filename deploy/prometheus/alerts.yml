@@ -105,7 +105,25 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Site {{ $labels.site }} is offline, paused or late"
+          summary: "Site {{ $labels.site }} is offline, paused or late, or has a failing disk or a spent budget"
+      - alert: OncopoolSiteCondition
+        expr: max by (site, condition) (oncopool_site_condition) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} reports {{ $labels.condition }}"
+      - alert: OncopoolSiteOftenMissing
+        expr: avg by (site) (oncopool_site_heard_ratio{period="hour"}) < 0.9 unless avg by (site) (oncopool_site_unavailable) >= 0.5
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 10% of the answers lack site {{ $labels.site }}"
+      - alert: OncopoolSiteLinkSlow
+        expr: min by (site) (oncopool_site_round_trip_seconds) > 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The round trip to site {{ $labels.site }} exceeds 150 ms"
       - alert: OncopoolSiteBudgetLow
         expr: oncopool_site_budget_spent_points > 0.8 * oncopool_site_budget_limit_points
         for: 5m

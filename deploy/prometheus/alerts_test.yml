@@ -83,7 +83,7 @@ tests:
         alertname: OncopoolSiteUnavailable
         exp_alerts:
           - exp_labels: {severity: warning, site: large}
-            exp_annotations: {summary: "Site large is offline, paused or late"}
+            exp_annotations: {summary: "Site large is offline, paused or late, or has a failing disk or a spent budget"}
   - name: a store node stays damaged, and denies one write
     interval: 1m
     input_series:
@@ -102,3 +102,27 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: "a denied a write that the client's certificate does not cover"}
+  - name: site a has a low budget and a slow link and is often missing, and site b is healthy
+    interval: 1m
+    input_series:
+      - {series: 'oncopool_site_condition{site="a", condition="budget_low"}', values: 1+0x70}
+      - {series: 'oncopool_site_heard_ratio{site="a", period="hour"}', values: 0.7+0x70}
+      - {series: 'oncopool_site_heard_ratio{site="b", period="hour"}', values: 0.98+0x70}
+      - {series: 'oncopool_site_round_trip_seconds{site="a"}', values: 0.3+0x70}
+      - {series: 'oncopool_site_round_trip_seconds{site="b"}', values: 0.02+0x70}
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: OncopoolSiteCondition
+        exp_alerts:
+          - exp_labels: {severity: warning, site: a, condition: budget_low}
+            exp_annotations: {summary: "Site a reports budget_low"}
+      - eval_time: 65m
+        alertname: OncopoolSiteOftenMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, site: a}
+            exp_annotations: {summary: "More than 10% of the answers lack site a"}
+      - eval_time: 65m
+        alertname: OncopoolSiteLinkSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, site: a}
+            exp_annotations: {summary: "The round trip to site a exceeds 150 ms"}

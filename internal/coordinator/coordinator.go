@@ -60,8 +60,9 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	defer closeConnections()
 	store := storeclient.New(connectionContext, runtime.Endpoint, runtime.Network.ListStorePeers())
 	parts := startServices(connectionContext, store, settings.RelayTuning, runtime)
+	backend, saveDiagnostics := parts.startDiagnostics(connectionContext, wrapBackend(parts.entry, store, parts.mirror), store, runtime)
 	apiHandler, err := api.NewHandler(connectionContext, api.Options{
-		Name: runtime.Credentials.Identity().Name, Backend: wrapBackend(parts.entry, store, parts.mirror), Definition: runtime.Definition, Store: store,
+		Name: runtime.Credentials.Identity().Name, Backend: backend, Definition: runtime.Definition, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	if err != nil {
@@ -90,6 +91,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		returnContext, cancel := context.WithTimeout(connectionContext, leaseReturnTimeout)
 		defer cancel()
 		apiHandler.ReturnLeases(returnContext)
+		saveDiagnostics(returnContext)
 		return err
 	})
 	return tasks.Wait()

@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 
 	"tolvera.example/oncopool/internal/coordinator/entry"
+	"tolvera.example/oncopool/internal/coordinator/probe"
 	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/coordinator/timing"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -24,6 +26,7 @@ type services struct {
 	mirror      *roster.Mirror
 	relay       *relay.Relay
 	entry       *entry.Entry
+	prober      *probe.Prober
 	hadCatalogs atomic.Bool
 	// wrapSiteHandler is node.Runtime.WrapSiteHandler.
 	wrapSiteHandler func(string, transport.Handler) transport.Handler
@@ -33,15 +36,17 @@ type services struct {
 func startServices(ctx context.Context, store kv.Client, tuning config.RelayTuning, runtime node.Runtime) *services {
 	mirror := roster.NewMirror(store, runtime.Logger)
 	heldRegions := mapHeldRegions(runtime.Network)
+	peers, prober := listPeers(runtime.Network, heldRegions), &probe.Prober{Name: runtime.Endpoint.Credentials.Identity().Name}
 	return &services{
-		endpoint: runtime.Endpoint, mirror: mirror, wrapSiteHandler: runtime.WrapSiteHandler,
+		endpoint: runtime.Endpoint, mirror: mirror, prober: prober, wrapSiteHandler: runtime.WrapSiteHandler,
 		relay: relay.New(relay.Options{
 			Store: store, Definition: runtime.Definition, HeldRegions: heldRegions[runtime.Endpoint.Credentials.Identity().Region],
 			Tuning: tuning, Logger: runtime.Logger, Metrics: runtime.Metrics,
 		}),
 		entry: entry.Start(ctx, entry.Options{
 			Store: store, Mirror: mirror, Definition: runtime.Definition, Endpoint: runtime.Endpoint,
-			Peers: listPeers(runtime.Network, heldRegions), StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
+			Timings: timing.NewRecorder(store, prober, len(peers), runtime.Logger, runtime.Metrics),
+			Peers:   peers, StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 		}),
 	}
 }
@@ -85,7 +90,7 @@ func (s *services) servePeers(ctx context.Context, listener net.Listener) error 
 			return handler, nil
 		case transport.RoleCoordinator:
 			s.entry.RedialPeer(peer.Name)
-			return s.relay.AcceptEntry(conn), nil
+			return s.prober.WrapHandler(s.relay.AcceptEntry(conn)), nil
 		default:
 			return transport.Handler{}, fmt.Errorf("%s has the role %s; a coordinator accepts sites and coordinators", peer.Name, peer.Role)
 		}

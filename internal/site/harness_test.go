@@ -127,7 +127,10 @@ func (n *testNetwork) startCoordinator(name string) config.CoordinatorPeer {
 	return config.CoordinatorPeer{Name: name, Address: listener.Addr().String()}
 }
 
-func (n *testNetwork) receiveReply(_ transport.Kind, payload []byte) error {
+func (n *testNetwork) receiveReply(kind transport.Kind, payload []byte) error {
+	if kind != wire.KindReply {
+		return nil
+	}
 	requestID, reply, err := wire.SplitReply(payload)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -144,6 +144,7 @@ func (s *site) serve(ctx context.Context, network *config.Network) error {
 
 	s.tasks.Go(func() { control.ServeCommands(ctx, listener, s.logger, s.handleCommand) })
 	s.tasks.Go(func() { s.runReconciliations(ctx) })
+	s.tasks.Go(func() { s.reportHealth(ctx) })
 	s.tasks.Go(func() { s.runOnSignal(ctx, "ledger commit", s.ledger.CommitSignal, s.commitLedger) })
 	s.tasks.Go(func() { s.runOnSignal(ctx, "budget reservation", s.ledger.ReserveSignal, s.reserveBudget) })
 	s.tasks.Go(func() { s.runOnSignal(ctx, "hold of first releases", s.holdSignal, s.endHold) })

@@ -36,6 +36,8 @@ type stream struct {
 	conn       *transport.Conn
 	isBackup   bool
 	isAttached bool
+	// reportedHealth is what the coordinator knows.
+	reportedHealth wire.SiteHealth
 }
 
 // streams keeps the site's outbound connections. An open stream carries store

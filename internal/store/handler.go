@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -52,6 +53,10 @@ func (s *Server) accept(ctx context.Context, conn *transport.Conn) (transport.Ha
 // handleClientCall votes on the connection's goroutine, which saves a handoff and slows a
 // sender while the disk stalls. Reads may be cold and large, so workers execute them.
 func (s *Server) handleClientCall(call transport.Call, payload []byte, mayWrite acceptor.WritePermission) {
+	if call.Kind == protocol.KindDiskHealth {
+		call.Respond(wire.Marshal(s.syncTimer.getHealth(time.Now())))
+		return
+	}
 	if call.Kind != protocol.KindRequest {
 		call.Fail(fmt.Errorf("unexpected call of kind %d", call.Kind))
 		return

@@ -91,6 +91,7 @@ type Server struct {
 	logger       *slog.Logger
 	acceptor     *acceptor.Acceptor
 	syncer       *syncer
+	syncTimer    syncTimer
 	metrics      *metrics
 	reads        chan func()
 	peerCalls    chan func()
@@ -134,7 +135,7 @@ func Open(options Options) (*Server, error) {
 	s.metrics = newMetrics(s)
 	options.Metrics.MustRegister(s.metrics.registry)
 	s.syncer = &syncer{
-		getWriteCount: s.acceptor.GetWriteCount, sync: s.database.sync, observeSync: s.metrics.syncSeconds.Observe, wake: make(chan struct{}, 1),
+		getWriteCount: s.acceptor.GetWriteCount, sync: s.syncDatabase, observeSync: s.metrics.syncSeconds.Observe, wake: make(chan struct{}, 1),
 	}
 	return s, nil
 }

@@ -19,7 +19,6 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/readlog"
-	"tolvera.example/oncopool/internal/coordinator/status"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -45,6 +44,8 @@ type Query struct {
 	Profile   profile.Profile
 	// Timeout is the time that remains to gather and save.
 	Timeout time.Duration
+	// RequestTime is how long the coordinator has had the request.
+	RequestTime time.Duration
 }
 
 // Backend computes, saves and reads answers.
@@ -108,11 +109,9 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 		refusalLog:    newRefusalLog(options.Logger, options.Metrics),
 		health:        newQueryHealth(options.Metrics),
 	}
-	if options.Metrics != nil {
-		options.Metrics.MustRegister(status.CoverageCollector(s.getStatus))
-	}
 	s.registerQueryOperations()
 	s.registerViewOperation()
+	s.registerExplainOperation()
 	s.registerLookupOperations()
 	s.registerSignIn(mux)
 	mux.HandleFunc("/", s.serveUnknownRoute(mux))
@@ -168,8 +167,9 @@ type access struct {
 
 // caller is the context value of an authenticated request.
 type caller struct {
-	session auth.Session
-	request *http.Request
+	session    auth.Session
+	request    *http.Request
+	receivedAt time.Time
 }
 
 type callerKey struct{}
@@ -201,12 +201,13 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 				return
 			}
 		}
+		receivedAt := time.Now()
 		session, err := s.authorizeRequest(request, rule)
 		if err != nil {
 			s.reportError(request, err).write(writer)
 			return
 		}
-		next(huma.WithValue(ctx, callerKey{}, &caller{session, request}))
+		next(huma.WithValue(ctx, callerKey{}, &caller{session, request, receivedAt}))
 	}}
 	huma.Register(s.api, operation, func(ctx context.Context, input *I) (*O, error) {
 		output, err := handler(ctx, input)

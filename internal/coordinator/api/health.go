@@ -29,11 +29,15 @@ const (
 // coverageReasons are the reasons of an escalation that missing or refusing sites caused.
 var coverageReasons = []string{answer.ReasonSiteCoverage, answer.ReasonEvidenceCoverage, answer.ReasonBudgetExhausted, answer.ReasonDecisiveSiteMissing}
 
+// LacksCoverage reports whether record escalates because sites were missing or refused.
+func LacksCoverage(record *answer.Record) bool {
+	return slices.ContainsFunc(record.Decision.Reasons, func(reason string) bool { return slices.Contains(coverageReasons, reason) })
+}
+
 // queryHealth observes the results of queries. It finds the outages that a probe
 // misses, such as a store that can read and cannot write.
 type queryHealth struct {
 	coverageEscalationCount prometheus.Counter
-	lateness                status.LatenessTracker
 
 	mutex                         sync.Mutex
 	failureCount                  int // consecutive
@@ -56,8 +60,7 @@ func (h *queryHealth) recordResult(timeout time.Duration, record *answer.Record,
 		if time.Since(record.Inputs.CreatedAt) > 2*client.MaxTimeout { // the repeat of a saved query
 			return
 		}
-		h.lateness.RecordAnswer(record.Inputs.Sites, time.Now())
-		if slices.ContainsFunc(record.Decision.Reasons, func(reason string) bool { return slices.Contains(coverageReasons, reason) }) {
+		if LacksCoverage(record) {
 			h.coverageEscalationCount.Inc()
 		}
 	case errors.Is(err, ErrUnavailable) && timeout >= minObservedTimeout:
@@ -88,7 +91,7 @@ func (s *server) checkReady() error {
 // getStatus returns the backend's view of the network, with what the recent queries show.
 func (s *server) getStatus() client.NetworkStatus {
 	view := s.Backend.GetStatus()
-	s.health.lateness.MarkLateSites(&view, time.Now())
+	status.AssessView(&view)
 	if err := s.checkReady(); err != nil {
 		view.Problem = "coordinator " + s.Name + " cannot answer queries: " + err.Error()
 	}

@@ -111,6 +111,7 @@ func (s *server) leaseQuota(ctx context.Context, timeout time.Duration) {
 // submitWithinLimits counts the profile before any site is asked, because asking spends budget.
 func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.Record, error) {
 	if query.Principal.Unlimited {
+		query.RequestTime = time.Since(getCaller(ctx).receivedAt)
 		return s.Backend.Submit(ctx, query)
 	}
 	deadline := time.Now().Add(query.Timeout)
@@ -127,7 +128,7 @@ func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.R
 	if err != nil {
 		return nil, markUnavailable(err)
 	}
-	query.Timeout = time.Until(deadline)
+	query.Timeout, query.RequestTime = time.Until(deadline), time.Since(getCaller(ctx).receivedAt)
 	return s.Backend.Submit(ctx, query)
 }
 

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/coordinator/timing"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -31,6 +32,7 @@ type Options struct {
 	Peers []Peer
 	// StoreRegions holds the region of each store node, by name.
 	StoreRegions map[string]string
+	Timings      *timing.Recorder
 	Logger       *slog.Logger
 	Metrics      prometheus.Registerer
 }

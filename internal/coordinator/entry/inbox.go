@@ -43,6 +43,7 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 	if response.RequestIndex >= uint64(len(q.requests)) || q.requests[response.RequestIndex].relay != source || q.requests[response.RequestIndex].sentAt == 0 {
 		return fmt.Errorf("%s responded to request %d, which it was not sent", source.Name, response.RequestIndex)
 	}
+	q.recordArrival(response, now)
 	sent := &q.requests[response.RequestIndex]
 	if sent.scatterID == 0 && sent.slot != wire.SlotSingleUse {
 		if response.ScatterID != 0 {

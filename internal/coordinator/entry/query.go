@@ -31,6 +31,7 @@ type Query struct {
 	hasCredit, isClosed     bool
 	// confirmed is the newest roster passed to ConfirmRoster.
 	confirmed *roster.Roster
+	phaseTimer
 	scatter
 }
 
@@ -43,6 +44,7 @@ type scatter struct {
 	requests   []request
 	extraPaths map[int][]path
 	inbox
+	lateResponses []lateResponse
 
 	startedAt time.Duration
 	// overdueAt is when the slowest of the planned relays should have responded.

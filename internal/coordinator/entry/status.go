@@ -1,10 +1,12 @@
 package entry
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 // GetStatus returns this coordinator's view of the network.
@@ -23,6 +25,7 @@ func (e *Entry) GetStatus() client.NetworkStatus {
 				Name: site.Name, Region: site.Region, EvidenceVersion: site.EvidenceVersion, ImportedAt: time.Unix(site.ImportedAt, 0).UTC(),
 				Online: len(relays) > 0, Paused: site.IsPaused, Late: isLate, PatientBound: int(site.PatientBound),
 			}
+			addSiteHealth(&status.Sites[index], relays)
 		}
 		for _, relay := range e.machine.relays {
 			isReachable[relay.Name] = relay.isReachable()
@@ -45,3 +48,25 @@ func (e *Entry) GetStatus() client.NetworkStatus {
 	}
 	return status
 }
+
+// addSiteHealth adds what the site has reported to any of its relays.
+func addSiteHealth(site *client.SiteStatus, relays []*RelayConn) {
+	if len(relays) > 0 {
+		site.Budget = client.BudgetOK
+	}
+	for _, relay := range relays {
+		for _, impaired := range relay.presence.ImpairedSites {
+			if impaired.Name != site.Name {
+				continue
+			}
+			if site.DiskFailing = site.DiskFailing || impaired.IsDiskFailing; impaired.IsBudgetSpent {
+				site.Budget = client.BudgetSpent
+			} else if impaired.IsBudgetLow && site.Budget == client.BudgetOK {
+				site.Budget = client.BudgetLow
+			}
+		}
+	}
+}
+
+// ListLinks returns the link to each coordinator, for diagnostic calls.
+func (e *Entry) ListLinks() []*transport.Link { return slices.Collect(maps.Values(e.links)) }

@@ -34,7 +34,7 @@ func (e *Entry) failQuery(result string, cause error) error {
 }
 
 // Submit returns the answer that is saved under the query's id, and computes and saves one if there is none.
-func (e *Entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record, error) {
+func (e *Entry) Submit(ctx context.Context, submitted api.Query) (record *answer.Record, err error) {
 	ctx, cancel := context.WithTimeout(ctx, submitted.Timeout)
 	defer cancel()
 	// Asking the sites would spend their budget on packets that cannot be saved.
@@ -53,13 +53,14 @@ func (e *Entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record
 	if err := callMachine(e, func(now time.Duration) error { return e.machine.Admit(q, now) }); err != nil {
 		return nil, e.failQuery(resultOverloaded, err)
 	}
-	defer e.runLocked(func(now time.Duration) { e.machine.Finish(q, now) })
+	defer func() { e.finishQuery(q, record, errors.Is(ctx.Err(), context.Canceled)) }()
 	select {
 	case <-notified:
 	case <-time.After(min(MaxAdmissionWait, submitted.Timeout/4)):
 		return nil, e.failQuery(resultOverloaded, errNoCredit)
 	}
-	record, err := e.answerQuery(ctx, q, notified)
+	q.startPhase(phaseStoreRead)
+	record, err = e.answerQuery(ctx, q, notified)
 	if err != nil {
 		return nil, e.failQuery(resultUnavailable, err)
 	}
@@ -91,11 +92,14 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 	case !errors.Is(err, kv.ErrNotFound):
 		return nil, fmt.Errorf("read the store: %w", err)
 	}
+	q.startPhase(phaseGather)
 	closedBy, err := e.awaitClose(ctx, q, notified)
 	if err != nil {
 		return nil, err
 	}
+	q.startPhase(phaseCompute)
 	record := q.NewRecord(closedBy)
+	q.startPhase(phaseSave)
 	defer prometheus.NewTimer(e.metrics.saveDuration).ObserveDuration()
 	return SaveRecord(ctx, write, record)
 }

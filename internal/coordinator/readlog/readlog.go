@@ -25,7 +25,7 @@ type Read struct {
 	Time        time.Time `json:"time"`
 	Auditor     string    `json:"auditor"`
 	QueryID     string    `json:"query_id"`
-	Document    string    `json:"document"` // answer, packets or verification
+	Document    string    `json:"document"` // answer, packets, verification or timings
 	Coordinator string    `json:"coordinator"`
 }
 

@@ -30,6 +30,7 @@ type Stream struct {
 	incarnation uint64
 	// isSilent makes the site offline while it keeps its connection.
 	isSilent bool
+	health   wire.SiteHealth
 
 	siteFlow
 }
@@ -96,6 +97,9 @@ func (m *Machine) UpdatePresence(now time.Duration) {
 			presence.SilentSites = append(presence.SilentSites, name)
 		default:
 			presence.Sites = append(presence.Sites, name)
+			if stream.health != (wire.SiteHealth{}) {
+				presence.ImpairedSites = append(presence.ImpairedSites, wire.ImpairedSite{Name: name, SiteHealth: stream.health})
+			}
 			if stream.suspectedSince != 0 && now-stream.suspectedSince >= gather.MinSiteTimeout {
 				presence.LateSites = append(presence.LateSites, name)
 			}
@@ -111,6 +115,9 @@ func (m *Machine) UpdatePresence(now time.Duration) {
 
 // ReceiveFromSite handles a message. After an error, the caller must close the connection.
 func (m *Machine) ReceiveFromSite(source *Stream, kind transport.Kind, payload []byte, now time.Duration) error {
+	if kind == wire.KindSiteHealth {
+		return wire.Unmarshal(payload, &source.health)
+	}
 	if kind != wire.KindReply || source.site.stream != source {
 		return nil
 	}

@@ -8,14 +8,22 @@ import (
 
 var (
 	siteCoverageMetric = prometheus.NewDesc("oncopool_site_coverage_ratio",
-		"Share of the sites that are not offline, paused or late. Absent while no site is registered.", nil, nil)
+		"Share of the sites that have no problem in `oncopool status`. Absent while no site is registered.", nil, nil)
 	patientCoverageMetric = prometheus.NewDesc("oncopool_patient_coverage_ratio",
 		"Share of the patients at those sites, by the sites' rounded totals.", nil, nil)
 	unavailableSiteMetric = prometheus.NewDesc("oncopool_site_unavailable",
-		"1 if the site is offline, paused or late, otherwise 0.", []string{"site"}, nil)
+		"1 if the site is offline, paused or late, or has a failing disk or a spent budget, otherwise 0.", []string{"site"}, nil)
+	siteConditionMetric = prometheus.NewDesc("oncopool_site_condition",
+		"1 while the site has the condition disk_failing, budget_low or budget_spent, otherwise absent.", []string{"site", "condition"}, nil)
+	siteRoundTripMetric = prometheus.NewDesc("oncopool_site_round_trip_seconds",
+		"Heartbeat round trip of a site that is connected to this coordinator.", []string{"site"}, nil)
+	siteHeardMetric = prometheus.NewDesc("oncopool_site_heard_ratio",
+		"Share of this coordinator's answers of the last hour or week that heard the site.", []string{"site", "period"}, nil)
+	siteLastSeenMetric = prometheus.NewDesc("oncopool_site_last_seen_timestamp_seconds",
+		"When the site was last online.", []string{"site"}, nil)
 )
 
-// CoverageCollector exports the coverage of the view that it returns. Sites accept
+// CoverageCollector exports the coverage and the sites' health in the view that it returns. Sites accept
 // no connections, so the network's operator can observe them only through coordinators.
 type CoverageCollector func() client.NetworkStatus
 
@@ -24,6 +32,10 @@ func (CoverageCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- siteCoverageMetric
 	descriptions <- patientCoverageMetric
 	descriptions <- unavailableSiteMetric
+	descriptions <- siteConditionMetric
+	descriptions <- siteRoundTripMetric
+	descriptions <- siteHeardMetric
+	descriptions <- siteLastSeenMetric
 }
 
 // Collect implements prometheus.Collector.
@@ -39,11 +51,29 @@ func (getView CoverageCollector) Collect(metrics chan<- prometheus.Metric) {
 			availablePatientCount += site.PatientBound
 		}
 		metrics <- prometheus.MustNewConstMetric(unavailableSiteMetric, prometheus.GaugeValue, unavailability, site.Name)
+		collectSiteHealth(metrics, site)
 	}
 	if len(sites) > 0 {
 		metrics <- prometheus.MustNewConstMetric(siteCoverageMetric, prometheus.GaugeValue, float64(availableSiteCount)/float64(len(sites)))
 	}
 	if patientCount > 0 {
 		metrics <- prometheus.MustNewConstMetric(patientCoverageMetric, prometheus.GaugeValue, float64(availablePatientCount)/float64(patientCount))
+	}
+}
+
+func collectSiteHealth(metrics chan<- prometheus.Metric, site client.SiteStatus) {
+	collectIf := func(isPresent bool, description *prometheus.Desc, value float64, labels ...string) {
+		if isPresent {
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, append([]string{site.Name}, labels...)...)
+		}
+	}
+	collectIf(site.DiskFailing, siteConditionMetric, 1, "disk_failing")
+	collectIf(site.Budget == client.BudgetLow || site.Budget == client.BudgetSpent, siteConditionMetric, 1, "budget_"+site.Budget)
+	collectIf(site.RoundTripMS > 0, siteRoundTripMetric, float64(site.RoundTripMS)/1000)
+	collectIf(!site.LastSeenAt.IsZero(), siteLastSeenMetric, float64(site.LastSeenAt.Unix()))
+	for period, share := range map[string]*float64{"hour": site.HeardLastHour, "week": site.HeardLastWeek} {
+		if share != nil {
+			collectIf(true, siteHeardMetric, *share, period)
+		}
 	}
 }

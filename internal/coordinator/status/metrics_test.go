@@ -4,6 +4,7 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -14,7 +15,7 @@ import (
 var unevenView = client.NetworkStatus{Sites: []client.SiteStatus{
 	{Name: "offline", PatientBound: 700},
 	{Name: "paused", Online: true, Paused: true, PatientBound: 50},
-	{Name: "late", Online: true, Late: true, PatientBound: 50},
+	{Name: "late", Online: true, Late: true, Budget: client.BudgetLow, RoundTripMS: 250, HeardLastWeek: new(0.5), LastSeenAt: time.Unix(1e9, 0), PatientBound: 50},
 	{Name: "east", Online: true, PatientBound: 100, Duplicates: []string{"west"}},
 	{Name: "west", Online: true, PatientBound: 100, Duplicates: []string{"east"}},
 }}
@@ -28,7 +29,10 @@ func TestCoverageMetricsWeighSitesByPatients(t *testing.T) {
 			sums[family.GetName()] += metric.GetGauge().GetValue()
 		}
 	}
-	expected := map[string]float64{"oncopool_site_coverage_ratio": 0.4, "oncopool_patient_coverage_ratio": 0.2, "oncopool_site_unavailable": 3}
+	expected := map[string]float64{
+		"oncopool_site_coverage_ratio": 0.4, "oncopool_patient_coverage_ratio": 0.2, "oncopool_site_unavailable": 3, "oncopool_site_condition": 1,
+		"oncopool_site_round_trip_seconds": 0.25, "oncopool_site_heard_ratio": 0.5, "oncopool_site_last_seen_timestamp_seconds": 1e9,
+	}
 	if !maps.Equal(sums, expected) {
 		t.Errorf("metrics = %v; expected %v", sums, expected)
 	}
@@ -36,8 +40,9 @@ func TestCoverageMetricsWeighSitesByPatients(t *testing.T) {
 
 func TestTableNamesDuplicatesAndLateSites(t *testing.T) {
 	var table strings.Builder
+	AssessView(&unevenView)
 	rows := ListRows(&unevenView)
-	require.NoError(t, WriteTable(&table, rows))
+	require.NoError(t, WriteTable(&table, rows, nil))
 	if CountProblems(rows) != 3 || rows[2].Problem != "late" || !strings.Contains(table.String(), "ok; duplicate of west, counted once") {
 		t.Errorf("unexpected table:\n%s", &table)
 	}

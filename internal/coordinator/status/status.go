@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/probe"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
@@ -37,6 +38,18 @@ type Row struct {
 	ImportedAt      time.Time `json:"imported_at,omitzero"`
 	// Duplicates names the other sites with nearly the same records. Answers count them once, so they are no Problem.
 	Duplicates []string `json:"duplicates,omitempty"`
+
+	// client.SiteStatus and client.NodeStatus describe the remaining fields.
+	Warning       string    `json:"warning,omitempty"`
+	RoundTripMS   int64     `json:"round_trip_ms,omitempty"`
+	HeardLastHour *float64  `json:"heard_last_hour,omitempty"`
+	HeardLastWeek *float64  `json:"heard_last_week,omitempty"`
+	LastSeenAt    time.Time `json:"last_seen_at,omitzero"`
+	Budget        string    `json:"budget,omitempty"`
+	StallShare    float64   `json:"stall_share,omitempty"`
+	SyncMS        int64     `json:"sync_ms,omitempty"`
+
+	isOnline bool
 }
 
 // ListRows converts a coordinator's view of the network.
@@ -44,35 +57,22 @@ func ListRows(view *client.NetworkStatus) []Row {
 	var rows []Row
 	addPeers := func(role string, peers []client.NodeStatus) {
 		for _, peer := range peers {
-			row := Row{Name: peer.Name, Role: role, Region: peer.Region}
-			if !peer.Reachable {
-				row.Problem = "unreachable"
-			}
-			rows = append(rows, row)
+			rows = append(rows, Row{
+				Name: peer.Name, Role: role, Region: peer.Region, Problem: peer.Problem, Warning: peer.Warning,
+				RoundTripMS: peer.RoundTripMS, StallShare: peer.StallShare, SyncMS: peer.SyncMS,
+			})
 		}
 	}
 	addPeers(string(transport.RoleStore), view.Stores)
 	addPeers(string(transport.RoleCoordinator), view.Coordinators)
 	for _, site := range view.Sites {
 		rows = append(rows, Row{
-			Name: site.Name, Role: string(transport.RoleSite), Region: site.Region, Problem: describeSiteProblem(site),
-			EvidenceVersion: site.EvidenceVersion, ImportedAt: site.ImportedAt, Duplicates: site.Duplicates,
+			Name: site.Name, Role: string(transport.RoleSite), Region: site.Region, Problem: site.Problem, Warning: site.Warning,
+			EvidenceVersion: site.EvidenceVersion, ImportedAt: site.ImportedAt, Duplicates: site.Duplicates, RoundTripMS: site.RoundTripMS,
+			HeardLastHour: site.HeardLastHour, HeardLastWeek: site.HeardLastWeek, LastSeenAt: site.LastSeenAt, Budget: site.Budget, isOnline: site.Online,
 		})
 	}
 	return rows
-}
-
-// describeSiteProblem returns why answers lack a site, or "".
-func describeSiteProblem(site client.SiteStatus) string {
-	switch {
-	case !site.Online:
-		return "offline"
-	case site.Paused:
-		return "paused"
-	case site.Late:
-		return "late"
-	}
-	return ""
 }
 
 // Node is a process whose admin address is reachable.
@@ -109,25 +109,53 @@ func CountProblems(rows []Row) int {
 	return len(slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return row.Problem == "" }))
 }
 
-// WriteTable prints one line per node, and the number of healthy nodes per role.
-func WriteTable(output io.Writer, rows []Row) error {
+func formatPercent(share *float64) string {
+	if share == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f%%", *share*100)
+}
+
+func (r *Row) listCells() []string {
+	version, importedAt, lastSeen := "-", "-", "-"
+	if r.EvidenceVersion > 0 {
+		version, importedAt = fmt.Sprint(r.EvidenceVersion), r.ImportedAt.Format(time.DateOnly)
+	}
+	if r.isOnline {
+		lastSeen = "now"
+	} else if !r.LastSeenAt.IsZero() {
+		lastSeen = r.LastSeenAt.Format(time.RFC3339)
+	}
+	health := cmp.Or(r.Problem, r.Warning, "ok")
+	if r.Problem != "" && r.Warning != "" {
+		health += "; " + r.Warning
+	}
+	if len(r.Duplicates) > 0 {
+		health += "; duplicate of " + strings.Join(r.Duplicates, ", ") + ", counted once"
+	}
+	return []string{
+		r.Name, r.Role, cmp.Or(r.Region, "-"), version, importedAt, probe.FormatMilliseconds(r.RoundTripMS),
+		formatPercent(r.HeardLastHour), formatPercent(r.HeardLastWeek), lastSeen, cmp.Or(r.Budget, "-"), health,
+	}
+}
+
+// WriteTable prints one line per node and slow link, and the number of healthy nodes per role.
+func WriteTable(output io.Writer, rows []Row, slowLinks []client.LinkStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tROLE\tREGION\tEVIDENCE VERSION\tIMPORTED\tHEALTH")
+	fmt.Fprintln(table, "NAME\tROLE\tREGION\tEVIDENCE VERSION\tIMPORTED\tROUND TRIP\tHEARD 1H\tHEARD 7D\tLAST SEEN\tBUDGET\tHEALTH")
 	totalCounts, healthyCounts := map[string]int{}, map[string]int{}
 	for _, row := range rows {
-		version, importedAt := "-", "-"
-		if row.EvidenceVersion > 0 {
-			version, importedAt = fmt.Sprint(row.EvidenceVersion), row.ImportedAt.Format(time.DateOnly)
-		}
-		health := cmp.Or(row.Problem, "ok")
-		if len(row.Duplicates) > 0 {
-			health += "; duplicate of " + strings.Join(row.Duplicates, ", ") + ", counted once"
-		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", row.Name, row.Role, cmp.Or(row.Region, "-"), version, importedAt, health)
+		fmt.Fprintln(table, strings.Join(row.listCells(), "\t"))
 		totalCounts[row.Role]++
 		if row.Problem == "" {
 			healthyCounts[row.Role]++
 		}
+	}
+	if len(slowLinks) > 0 {
+		fmt.Fprintln(table, "\nSLOW LINK FROM\tTO\tROUND TRIP")
+	}
+	for _, link := range slowLinks {
+		fmt.Fprintf(table, "%s\t%s\t%d ms\n", link.From, link.To, link.RoundTripMS)
 	}
 	formatShare := func(role string) string { return fmt.Sprintf("%d of %d", healthyCounts[role], totalCounts[role]) }
 	fmt.Fprintf(table, "\nHealthy: %s store nodes, %s coordinators, %s sites\n",

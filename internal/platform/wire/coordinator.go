@@ -52,6 +52,8 @@ type Presence struct {
 	Sites, LateSites []string
 	// SilentSites have a stream that has carried nothing, not even a heartbeat, for 3 s.
 	SilentSites []string
+	// ImpairedSites are among Sites. Only status displays use them.
+	ImpairedSites []ImpairedSite
 }
 
 // PlanSlot names one of the lists of sites that a relay keeps for each entry.

@@ -15,18 +15,37 @@ function renderCount(label, members, isUp) {
 }
 
 function renderNodes(title, nodes) {
-  return [html.h2(title), html.ul({ class: "nodes" }, nodes.map((node) => html.li(renderState(node.reachable, [node.name, !node.reachable && " unreachable"]))))];
+  const renderNode = ({ name, problem, warning }) => html.li(renderState(!problem && !warning, [name, problem ?? warning].filter(Boolean).join(" ")));
+  return [html.h2(title), html.ul({ class: "nodes" }, nodes.map(renderNode))];
+}
+
+function formatShare(share) {
+  return share === undefined ? "–" : `${(100 * share).toFixed(1)}%`;
+}
+
+function needsAttention(site) {
+  return Boolean(site.problem ?? site.warning);
+}
+
+function renderSites(caption, sites) {
+  const headings = ["Site", "State", "Evidence version", "Imported", "Round trip", "Heard, last hour", "Heard, last week", "Last seen", "Budget"];
+  return createTable(caption, headings, sites.map((site) => [
+    site.name, renderState(!needsAttention(site), site.problem ?? site.warning ?? "online"), site.evidence_version,
+    `${formatDate(site.imported_at)} (${formatAge(site.imported_at, Date.now())})`, site.round_trip_ms ? `${site.round_trip_ms} ms` : "–",
+    formatShare(site.heard_last_hour), formatShare(site.heard_last_week),
+    site.online ? "now" : site.last_seen_at ? formatTime(site.last_seen_at) : "–", site.budget ?? "–",
+  ]));
 }
 
 function renderRegion([region, sites], isOpen) {
   const onlineCount = sites.filter((site) => site.online).length;
-  const isComplete = onlineCount === sites.length;
-  return html.details({ class: "region", open: isOpen || !isComplete },
-    html.summary(html.strong(region), renderState(isComplete, `${onlineCount} of ${sites.length} online`)),
-    createTable(`Sites of ${region}`, ["Site", "State", "Evidence version", "Imported", "Age"], sites.map((site) => [
-      site.name, renderState(site.online && !site.paused, site.online ? (site.paused ? "paused" : "online") : "offline"), site.evidence_version,
-      formatDate(site.imported_at), formatAge(site.imported_at, Date.now()),
-    ])));
+  return html.details({ class: "region", open: isOpen },
+    html.summary(html.strong(region), renderState(onlineCount === sites.length, `${onlineCount} of ${sites.length} online`)),
+    renderSites(`Sites of ${region}`, sites));
+}
+
+function renderSlowLinks(links) {
+  return [html.h2("Slow links"), createTable("Slow links", ["From", "To", "Round trip"], links.map((link) => [link.from, link.to, `${link.round_trip_ms} ms`]))];
 }
 
 function renderStatus(status) {
@@ -38,6 +57,8 @@ function renderStatus(status) {
     html.dl({ class: "figures" }, renderCount("Sites online", sites, (site) => site.online),
       renderCount("Coordinators reachable", coordinators, isReachable), renderCount("Store nodes reachable", stores, isReachable)),
     renderNodes("Store nodes", stores), renderNodes("Coordinators", coordinators),
+    sites.some(needsAttention) && [html.h2("Sites that need attention"), renderSites("Sites that need attention, worst first", sites.filter(needsAttention))],
+    status.slow_links && renderSlowLinks(status.slow_links),
     html.h2("Sites by region"), regions.map((region) => renderRegion(region, regions.length <= 3)),
   ];
 }

@@ -1,0 +1,144 @@
+package entry
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/timing"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/platform/wire"
+)
+
+// phase is a step of Submit. client.Timing describes each.
+type phase int
+
+const (
+	phaseAdmission phase = iota
+	phaseStoreRead
+	phaseGather
+	phaseCompute
+	phaseSave
+	phaseCount
+)
+
+// phaseTimer belongs to the goroutine that submits a query. The machine does not use it.
+type phaseTimer struct {
+	currentPhase phase
+	// phaseEnds holds the time from Query.CreatedAt to the end of each phase before currentPhase.
+	phaseEnds [phaseCount]time.Duration
+}
+
+// startPhase ends every phase before next.
+func (q *Query) startPhase(next phase) {
+	for elapsed := time.Since(q.CreatedAt); q.currentPhase < next; q.currentPhase++ {
+		q.phaseEnds[q.currentPhase] = elapsed
+	}
+}
+
+// lateResponse is a response that arrived timing.LateResponse or more after the scatter began. A fast query has none.
+type lateResponse struct {
+	requestIndex int
+	// firstReplyIndex is the length of inbox.replies before the response.
+	firstReplyIndex    int
+	isFirst            bool
+	arrivedAt, elapsed time.Duration
+}
+
+// recordArrival must precede every other use of response.
+func (q *Query) recordArrival(response *wire.Response, now time.Duration) {
+	if index := int(response.RequestIndex); now-q.startedAt >= timing.LateResponse && response.ScatterID != 0 {
+		q.lateResponses = append(q.lateResponses, lateResponse{index, len(q.replies), q.requests[index].scatterID == 0, now, response.Elapsed})
+	}
+}
+
+// finishQuery ends q, and has its timings saved if it was slow, failed or lacked coverage. record is nil after a failure.
+func (e *Entry) finishQuery(q *Query, record *answer.Record, isCanceled bool) {
+	isNetworkBusy := callMachine(e, func(now time.Duration) bool {
+		e.machine.Finish(q, now)
+		return now < e.machine.secondPathResumesAt
+	})
+	q.startPhase(phaseCount)
+	result := timing.ResultAnswered
+	if record == nil {
+		result = timing.ResultFailed
+	} else if api.LacksCoverage(record) {
+		result = timing.ResultEscalated
+	}
+	// A client cancels the slower of two hedged attempts, which is no failure.
+	if q.RequestTime+q.phaseEnds[phaseSave] >= timing.SlowQuery || result != timing.ResultAnswered && !isCanceled {
+		e.Timings.Record(isNetworkBusy, func() *client.Timing { return q.buildTiming(result) })
+	}
+}
+
+// buildTiming runs after Finish, when the machine no longer changes q.
+func (q *Query) buildTiming(result string) *client.Timing {
+	getDuration := func(ended phase) int64 {
+		return q.phaseEnds[ended].Milliseconds() - q.phaseEnds[ended-1].Milliseconds()
+	}
+	built := &client.Timing{
+		QueryID: q.ID, ReceivedAt: q.CreatedAt.Add(-q.RequestTime), Result: result, TotalMS: q.RequestTime.Milliseconds() + q.phaseEnds[phaseSave].Milliseconds(),
+		RequestMS: q.RequestTime.Milliseconds(), AdmissionMS: q.phaseEnds[phaseAdmission].Milliseconds(), StoreReadMS: getDuration(phaseStoreRead),
+		GatherMS: getDuration(phaseGather), ComputeMS: getDuration(phaseCompute), SaveMS: getDuration(phaseSave),
+	}
+	closedAt := q.submittedAt + q.phaseEnds[phaseGather]
+	for index := range q.sites {
+		if site, isLate := q.buildSiteTiming(index, closedAt); isLate {
+			site.Site = q.routes.roster.Sites[index].Name
+			built.LateSites = append(built.LateSites, site)
+		}
+	}
+	addRelay := func(sent *request, endedAt time.Duration) {
+		if wait := endedAt - sent.sentAt; wait >= timing.LateResponse &&
+			!slices.ContainsFunc(built.LateRelays, func(other client.RelayTiming) bool { return other.Relay == sent.relay.Name }) {
+			built.LateRelays = append(built.LateRelays, client.RelayTiming{Relay: sent.relay.Name, Responded: sent.scatterID != 0, WaitMS: wait.Milliseconds()})
+		}
+	}
+	for _, response := range q.lateResponses {
+		if response.isFirst {
+			addRelay(&q.requests[response.requestIndex], response.arrivedAt)
+		}
+	}
+	for index := range q.requests {
+		if sent := &q.requests[index]; sent.sentAt != 0 && sent.scatterID == 0 && !sent.isDeclined {
+			addRelay(sent, closedAt)
+		}
+	}
+	return built
+}
+
+// buildSiteTiming uses only whether and when the site's reply arrived, and never its content or the site's bound.
+func (q *Query) buildSiteTiming(siteIndex int, closedAt time.Duration) (site client.SiteTiming, isLate bool) {
+	if replyNumber := int(q.sites[siteIndex].replyNumber); replyNumber != 0 {
+		count := sort.Search(len(q.lateResponses), func(index int) bool { return q.lateResponses[index].firstReplyIndex >= replyNumber })
+		if count == 0 {
+			return site, false
+		}
+		response := q.lateResponses[count-1]
+		sent, wait := &q.requests[response.requestIndex], response.arrivedAt-q.startedAt
+		site = client.SiteTiming{Relay: sent.relay.Name, Replied: true, WaitMS: wait.Milliseconds(), TransitMS: (response.arrivedAt - sent.sentAt - response.elapsed).Milliseconds()}
+		// If the entry turned to this relay because another was silent, the time until then is the other's.
+		for earlier := range q.listRequests(siteIndex) {
+			if delay := sent.sentAt - earlier.sentAt; earlier.scatterID == 0 && 2*delay > wait {
+				site.Relay, site.TransitMS = earlier.relay.Name, delay.Milliseconds()
+				break
+			}
+		}
+		return site, true
+	}
+	site.Hop = timing.HopOffline
+	waitMS, isReportedOffline := max(closedAt-q.startedAt, 0).Milliseconds(), false
+	for sent, status := range q.listRequests(siteIndex) {
+		switch {
+		case status == wire.ItemOffline:
+			site, isReportedOffline = client.SiteTiming{Hop: timing.HopOffline}, true
+		case sent.scatterID != 0:
+			return client.SiteTiming{Relay: sent.relay.Name, WaitMS: waitMS}, true
+		case !isReportedOffline:
+			site = client.SiteTiming{Relay: sent.relay.Name, WaitMS: waitMS, TransitMS: waitMS}
+		}
+	}
+	return site, true
+}

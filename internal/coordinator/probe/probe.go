@@ -1,0 +1,157 @@
+// Package probe asks coordinators and store nodes what they have measured about themselves and
+// their links. It runs on demand, for a status display or after a slow query, and never within a query.
+package probe
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// Timeout is how long a node has to respond to a probe.
+const Timeout = time.Second
+
+// Request is the payload of a wire.KindProbe call.
+type Request struct{ IncludesHistory bool }
+
+// Report is one coordinator's result of a probe.
+type Report struct {
+	Stalls []Stall
+	// RoundTrips holds the heartbeat round trip to each connected site, coordinator and store node, by name.
+	RoundTrips map[string]time.Duration
+	// History is by site name.
+	History map[string]SiteHistory
+	// CreatedAt is on the receiver's clock.
+	CreatedAt time.Time `cbor:"-"`
+}
+
+// SiteHistory is what one entry has seen of a site.
+type SiteHistory struct {
+	_          struct{} `cbor:",toarray"`
+	Hour, Week Tally
+	// LastSeenAt is a Unix time in seconds, or 0.
+	LastSeenAt int64
+}
+
+// Tally counts the answers that list a site, and those among them that heard it.
+type Tally struct {
+	_                       struct{} `cbor:",toarray"`
+	AnswerCount, HeardCount uint64
+}
+
+// Add adds the counts of other.
+func (t *Tally) Add(other Tally) {
+	t.AnswerCount += other.AnswerCount
+	t.HeardCount += other.HeardCount
+}
+
+// SumStalls returns how long the coordinator did not run between start and end.
+func (r Report) SumStalls(start, end time.Time) (total time.Duration) {
+	for _, stall := range r.Stalls {
+		total += max(min(stall.StartAge, r.CreatedAt.Sub(start))-max(stall.EndAge, r.CreatedAt.Sub(end)), 0)
+	}
+	return total
+}
+
+// Results holds the responses to one round of probes, by node name. A node that did not respond is absent.
+type Results struct {
+	Coordinators map[string]Report
+	Stores       map[string]protocol.DiskHealth
+}
+
+// Prober sends and serves the probes of one coordinator. Its owner sets the exported fields and calls Run.
+type Prober struct {
+	Name                         string
+	CoordinatorLinks, StoreLinks []*transport.Link
+	// MapSiteRoundTrips returns a new map.
+	MapSiteRoundTrips func() map[string]time.Duration
+	SummarizeHistory  func(now time.Time) map[string]SiteHistory
+
+	stalls stallDetector
+}
+
+// Run detects the stalls of this process until ctx is done.
+func (p *Prober) Run(ctx context.Context) { p.stalls.run(ctx) }
+
+// NewReport returns this coordinator's own report.
+func (p *Prober) NewReport(request Request) Report {
+	now := time.Now()
+	report := Report{Stalls: p.stalls.listStalls(now), RoundTrips: p.MapSiteRoundTrips(), CreatedAt: now}
+	for _, links := range [...][]*transport.Link{p.CoordinatorLinks, p.StoreLinks} {
+		for _, link := range links {
+			if conn := link.Conn(); conn != nil {
+				report.RoundTrips[link.Peer().Name] = conn.RoundTrip()
+			}
+		}
+	}
+	if request.IncludesHistory {
+		report.History = p.SummarizeHistory(now)
+	}
+	return report
+}
+
+// WrapHandler adds the serving of probes to the handler of a connection from a coordinator.
+func (p *Prober) WrapHandler(handler transport.Handler) transport.Handler {
+	serveOther := handler.OnCall
+	handler.OnCall = func(call transport.Call, payload []byte) {
+		var request Request
+		if call.Kind != wire.KindProbe || wire.Unmarshal(payload, &request) != nil {
+			serveOther(call, payload)
+			return
+		}
+		call.Respond(wire.Marshal(p.NewReport(request)))
+	}
+	return handler
+}
+
+// ProbeNodes asks the store nodes and the selected coordinators. The results always hold this coordinator's report.
+func (p *Prober) ProbeNodes(ctx context.Context, request Request, isSelected func(coordinator string) bool) Results {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	results := Results{Coordinators: map[string]Report{p.Name: p.NewReport(request)}, Stores: map[string]protocol.DiskHealth{}}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, link := range p.CoordinatorLinks {
+		if conn, name := link.Conn(), link.Peer().Name; conn != nil && name != p.Name && isSelected(name) {
+			calls.Go(func() {
+				if report, err := wire.Call[Report](ctx, conn, wire.KindProbe, request); err == nil {
+					report.CreatedAt = time.Now()
+					mutex.Lock()
+					defer mutex.Unlock()
+					results.Coordinators[name] = report
+				}
+			})
+		}
+	}
+	for _, link := range p.StoreLinks {
+		if conn := link.Conn(); conn != nil {
+			calls.Go(func() {
+				if health, err := wire.Call[protocol.DiskHealth](ctx, conn, protocol.KindDiskHealth, nil); err == nil {
+					mutex.Lock()
+					defer mutex.Unlock()
+					results.Stores[link.Peer().Name] = health
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return results
+}
+
+// CeilMilliseconds rounds up, so that only an unknown duration is 0.
+func CeilMilliseconds(duration time.Duration) int64 {
+	return (duration + time.Millisecond - 1).Milliseconds()
+}
+
+// FormatMilliseconds returns a table cell, which is "-" for 0.
+func FormatMilliseconds(count int64) string {
+	if count == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%d ms", count)
+}

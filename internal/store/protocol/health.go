@@ -1,0 +1,12 @@
+package protocol
+
+import "time"
+
+// KindDiskHealth is a call without a request. Its result is a DiskHealth in CBOR.
+const KindDiskHealth = 64
+
+// DiskHealth describes a node's fsyncs, the one in progress included. It serves only status displays.
+type DiskHealth struct {
+	// TypicalSync is a moving average. LongestSync is the maximum of the last 3 to 6 s.
+	TypicalSync, LongestSync time.Duration
+}
