@@ -15,3 +15,6 @@ its median doubled, from about 200 to 405 ms. A closing rule can also buy speed 
 An earlier release's guard omits other patients: comparing its packets with the case files gave 2,165 false violations in 1,000 answers. With `--other-release`
 its answers are still re-read and recomputed, and the all-sites answer uses its method, but the missing packets come from the present guard and lack its stage and line mix.
 Its `different` count is therefore an estimate.
+
+The first all-sites comparison rebuilt every site's evidence and kept it in memory. With 400 sites, a client of 8 cores and 32 GB ran for 3 minutes and was killed.
+The check now keeps only packets, opens the stored versions of local sites, and rebuilds at most 40 others.

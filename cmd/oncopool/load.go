@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -14,9 +13,6 @@ import (
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
-
-// loadGCPercent trades the generator's memory for CPU that the cluster can use.
-const loadGCPercent = 400
 
 // The default first-seen share is lower above highQueryRate, where a cluster's caches fill sooner.
 const (
@@ -69,7 +65,7 @@ func init() {
 			if options.Rate > highQueryRate && !command.Flags().Changed("first-seen-share") {
 				options.FirstSeenShare = highRateFirstSeenShare
 			}
-			debug.SetGCPercent(loadGCPercent)
+			target.Progress = command.ErrOrStderr()
 			report, err := target.Benchmark(command.Context(), options, sampleShare, windowLength)
 			if err != nil {
 				return err
@@ -103,6 +99,7 @@ func init() {
 	flags.StringSliceVar(&target.Clients.SingledOut, "single-out", nil, "`patterns` of coordinator names whose requesters are reported separately")
 	flags.BoolVar(&target.IsOtherRelease, "other-release", false, "the nodes run another release, so the case files only estimate their replies")
 	flags.Float64Var(&sampleShare, "check-sample", 1, "share of the answers whose packets are checked; all are re-read")
+	flags.IntVar(&target.MaxRebuiltSiteCount, "check-sites", load.DefaultMaxRebuiltSiteCount, "most sites of other hosts or releases whose evidence the check rebuilds; the rest are estimated")
 	flags.DurationVar(&windowLength, "window", 10*time.Second, "length of the report's time windows")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.AddCommand(newLoadRecordCommand(), newLoadCheckCommand())

@@ -90,7 +90,7 @@ func (c *checker) checkTrueCoverage(answer *Answer) {
 	}
 	for _, absent := range slices.Concat(answer.Refused, answer.Missing) {
 		versions := c.truth.getVersions(expected, absent.Site)
-		if absent.Reason != reasonDuplicate && len(versions) > 0 && !slices.Contains(versions, nil) {
+		if absent.Reason != reasonDuplicate && !c.truth.isEstimated[absent.Site] && len(versions) > 0 && !slices.Contains(versions, nil) {
 			unheardCount += slices.MinFunc(versions, func(a, b *expectedPacket) int { return int(a.current.PatientCount - b.current.PatientCount) }).current.PatientCount
 		}
 	}
@@ -115,12 +115,12 @@ func (c *checker) checkRoster(answer *Answer, listCounts map[string]int) {
 		}
 	}
 	for _, site := range answer.Abstained {
-		if !slices.Contains(truth.getVersions(expected, site), nil) {
+		if !truth.isEstimated[site] && !slices.Contains(truth.getVersions(expected, site), nil) {
 			violations.Addf(PromiseCountedOnce, id, "site %s abstained, but its cases match %s", site, answer.Profile.Key())
 		}
 	}
 	for _, missing := range answer.Missing {
-		if !missing.MayHoldCases && !slices.Contains(truth.getVersions(expected, missing.Site), nil) {
+		if !missing.MayHoldCases && !truth.isEstimated[missing.Site] && !slices.Contains(truth.getVersions(expected, missing.Site), nil) {
 			violations.Addf(PromiseCoverage, id, "missing site %s has may_hold_cases false, but its cases match %s", missing.Site, answer.Profile.Key())
 		}
 	}
@@ -148,7 +148,7 @@ func checkPackets(answer *Answer, document *PacketsDocument, packetsJSON []byte,
 		if packet.PatientCount < packetFloor {
 			violations.Addf(PromiseDisclosure, id, "the packet of %s has %d patients", packet.Site, packet.PatientCount)
 		}
-		if expected == nil {
+		if expected == nil || truth.isEstimated[packet.Site] {
 			continue
 		}
 		candidates := truth.listCandidates(expected, packet.Site, packet.EvidenceVersion)

@@ -51,6 +51,9 @@ type CheckOptions struct {
 	// SampleShare is the share of the answers whose packets are checked, up to 1.
 	// Every answer is re-read, and every possibly needless escalation is examined.
 	SampleShare float64
+	// EstimatedSites names the sites whose guard is not rebuilt, which saves most of the check's time. Their
+	// replies are not compared with the case files, and a missing one is estimated by the unguarded counts.
+	EstimatedSites map[string]bool
 	// An escalation is not needless if only the replies of these sites would have prevented it:
 	// those in DownNodes, and those with a period in Downtimes that overlaps the query.
 	DownNodes []string

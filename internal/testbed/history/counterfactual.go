@@ -37,16 +37,20 @@ func (t *Truth) compareWithAllSites(verdict *Verdict, actual *Answer, packetsJSO
 // computeAnswerWithReplies returns the answer that query would have had, under its own method version,
 // if every missing site outside downSites had replied from its latest evidence version.
 func (t *Truth) computeAnswerWithReplies(query document.Query, actual *Answer, packetsJSON []byte, downSites []string) (*Answer, error) {
+	expected := t.profiles[actual.Profile.Key()]
 	query.Sites = slices.Clone(query.Sites)
 	for index := range query.Sites {
 		site := &query.Sites[index]
-		indexes, isEnrolled := t.siteIndexes[site.Name]
-		if site.State != evidence.Missing || !isEnrolled || slices.Contains(downSites, site.Name) {
+		versions := t.getVersions(expected, site.Name)
+		if site.State != evidence.Missing || len(versions) == 0 || slices.Contains(downSites, site.Name) {
 			continue
 		}
 		site.Reply = evidence.Reply{State: evidence.Abstained}
-		if packet, isReleased := t.versions[indexes[1]-1].Release(actual.Profile); isReleased {
-			site.Reply = evidence.Reply{State: evidence.Included, Packet: packet}
+		if latest := versions[len(versions)-1]; latest != nil {
+			site.State, site.Packet = evidence.Included, evidence.Packet{
+				PatientCount: latest.current.PatientCount, Responders: latest.current.Responders, NonResponders: latest.current.NonResponders,
+				Excess: latest.excess, Overlap: latest.overlap, CombinationCourses: latest.combinationCourses,
+			}
 		}
 	}
 	decision, err := answer.RecomputeDecision(&query, packetsJSON)

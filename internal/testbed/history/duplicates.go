@@ -1,7 +1,7 @@
 package history
 
 import (
-	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -30,26 +30,31 @@ type recordSet struct {
 	hasSimilarSite func() bool
 }
 
-// newRecordSet describes courses. network holds every site's set by the time of the first hasSimilarSite.
-func newRecordSet(courses []cohort.Course, network map[string]*recordSet) recordSet {
-	hashByPatient := map[string]uint64{}
+// newRecordSet describes patients, whose courses have no ids. network holds every site's set by the time of the first hasSimilarSite.
+func newRecordSet(patients iter.Seq2[uint64, []cohort.Course], network map[string]*recordSet) recordSet {
+	var set recordSet
 	var text []byte
-	for _, course := range courses {
-		patientID := course.PatientID
-		course.PatientID = ""
-		text = fmt.Append(text[:0], course)
-		hashByPatient[patientID] += xxhash.Sum64(text)
-	}
-	set := recordSet{patientCount: len(hashByPatient)}
-	for _, hash := range hashByPatient {
-		set.digest, set.hashes = set.digest+hash, append(set.hashes, hash)
+	for _, courses := range patients {
+		var hash uint64
+		for _, course := range courses {
+			text = append(append(append(append(text[:0], course.CancerType...), course.Stage...), byte(course.Line)), course.Therapy...)
+			for _, outcome := range course.Outcomes {
+				text = append(text, byte(outcome))
+			}
+			for _, biomarker := range course.Biomarkers {
+				text = append(append(text, biomarker.Gene...), biomarker.Variant...)
+			}
+			hash += xxhash.Sum64(text)
+		}
+		set.patientCount, set.digest, set.hashes = set.patientCount+1, set.digest+hash, append(set.hashes, hash)
 	}
 	slices.Sort(set.hashes)
 	set.hashes = slices.Compact(set.hashes)
 	set.hasSimilarSite = sync.OnceValue(func() bool {
 		similarCount := 0 // includes the site itself
 		for _, other := range network {
-			if set.computeSimilarity(other) >= minDuplicateSimilarity {
+			// The records of an estimated site are unknown, so it may be the similar one.
+			if other == nil || set.computeSimilarity(other) >= minDuplicateSimilarity {
 				similarCount++
 			}
 		}

@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"testing"
 
 	"tolvera.example/oncopool/internal/site/cohort"
@@ -12,11 +13,11 @@ import (
 func TestCheckDuplicates(t *testing.T) {
 	truth := &Truth{records: map[string]*recordSet{}}
 	for site, cancerType := range map[string]string{"first": "LUAD", "copy": "LUAD", "other": "PAAD"} {
-		var courses []cohort.Course
+		patients := map[uint64][]cohort.Course{}
 		for index := range minDuplicatePatientCount {
-			courses = append(courses, cohort.Course{PatientID: fmt.Sprint(site, index), CancerType: cancerType, Therapy: fmt.Sprint(index)})
+			patients[uint64(index)] = []cohort.Course{{CancerType: cancerType, Therapy: fmt.Sprint(index)}}
 		}
-		truth.records[site] = new(newRecordSet(courses, truth.records))
+		truth.records[site] = new(newRecordSet(maps.All(patients), truth.records))
 	}
 	for document, violation := range map[string]string{
 		`{"included": [{"site": "first"}, {"site": "other"}], "refused": [{"site": "copy", "reason": "duplicate"}]}`: "",

@@ -8,7 +8,6 @@ import (
 
 	"tolvera.example/oncopool/internal/ingest/importer"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/oracle"
 )
@@ -43,6 +42,8 @@ type VersionPolicy struct {
 	Floor int
 	// IsWithdrawn may be nil.
 	IsWithdrawn func(patientID string) bool
+	// OpenStored may be nil. It loads the site's own copy of the version, which is much faster than a rebuild.
+	OpenStored func() (*disclosure.Version, error)
 	// Stored, if not nil, is the site's own version. Its omitted patients can depend on the packets
 	// that were sent and on the guard of an earlier release, which the case file does not show.
 	Stored *disclosure.Version
@@ -68,14 +69,15 @@ func (o *CheckOptions) listVersionSources(site string) (sources []versionSource,
 	return sources, 0
 }
 
-// buildVersion also returns the courses of the case file.
-func (s *versionSource) buildVersion(definition *profile.Definition, previous *disclosure.Version) (*disclosure.Version, []cohort.Course, error) {
+func (s *versionSource) buildVersion(definition *profile.Definition, previous *disclosure.Version) (*disclosure.Version, error) {
+	if s.Stored != nil {
+		return s.Stored, nil
+	} else if s.OpenStored != nil {
+		return s.OpenStored()
+	}
 	export, err := importer.Read(s.path, importer.Options{Definition: definition})
 	if err != nil {
-		return nil, nil, err
-	}
-	if s.Stored != nil {
-		return s.Stored, export.Courses, nil
+		return nil, err
 	}
 	// The omitted patients do not depend on the key.
 	input := disclosure.BuildInput{
@@ -89,8 +91,7 @@ func (s *versionSource) buildVersion(definition *profile.Definition, previous *d
 			input.Withdrawn = append(input.Withdrawn, disclosure.GetPseudonym(input.Key, course.PatientID))
 		}
 	}
-	version, err := disclosure.Build(input)
-	return version, export.Courses, err
+	return disclosure.Build(input)
 }
 
 func (s *versionSource) readCases(definition *profile.Definition) (*oracle.Cases, error) {

@@ -3,12 +3,12 @@ package history
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/oracle"
 )
@@ -17,9 +17,9 @@ import (
 // from package oracle. The site's code supplies only the ids of the patients
 // that the differencing guard omits, and their share is reported.
 type Truth struct {
-	siteIndexes map[string][2]int     // the range of a site's served versions in profileTruth.packets
-	versions    []*disclosure.Version // with the same indexes
-	records     map[string]*recordSet // of each site's latest case file
+	siteIndexes map[string][2]int // the range of a site's served versions in profileTruth.packets
+	isEstimated map[string]bool
+	records     map[string]*recordSet // of each site's latest case file; nil for an estimated site
 	profiles    map[string]*profileTruth
 
 	matchedCount, omittedCount atomic.Int64
@@ -35,6 +35,8 @@ type profileTruth struct {
 type expectedPacket struct {
 	current  oracle.Counts
 	replayed []oracle.Counts // by earlier version
+	// These come from the site's code, for the answer of all sites. No check relies on them.
+	excess, overlap, combinationCourses []int32
 }
 
 // computeTruth counts profiles, which must be canonical, in every case file.
@@ -44,9 +46,11 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 	for site := range options.CaseFiles {
 		sources, firstServedIndex := options.listVersionSources(site)
 		sourcesBySite[site], truth.siteIndexes[site] = sources, [2]int{servedCount, servedCount + len(sources) - firstServedIndex}
-		servedCount, truth.records[site] = truth.siteIndexes[site][1], &recordSet{}
+		if servedCount, truth.records[site] = truth.siteIndexes[site][1], nil; !options.EstimatedSites[site] {
+			truth.records[site] = &recordSet{}
+		}
 	}
-	truth.versions = make([]*disclosure.Version, servedCount)
+	truth.isEstimated = options.EstimatedSites
 	for _, query := range profiles {
 		if key := query.Key(); truth.profiles[key] == nil {
 			truth.profiles[key] = &profileTruth{query, make([]*expectedPacket, servedCount)}
@@ -57,38 +61,52 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 	for site, sources := range sourcesBySite {
 		group.Go(func() (err error) {
 			var version *disclosure.Version
-			var courses []cohort.Course
 			exports, indexes := make([]*oracle.Cases, len(sources)), truth.siteIndexes[site]
 			for index, source := range sources {
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
-				if version, courses, err = source.buildVersion(options.Definition, version); err != nil {
-					return err
+				if !truth.isEstimated[site] {
+					if version, err = source.buildVersion(options.Definition, version); err != nil {
+						return err
+					}
 				}
 				if exports[index], err = source.readCases(options.Definition); err != nil {
 					return err
 				}
 				if versionIndex := indexes[1] - len(sources) + index; versionIndex >= indexes[0] {
-					truth.versions[versionIndex] = version
 					truth.countProfiles(exports[:index+1], version, source.Floor, versionIndex)
 				}
 			}
-			*truth.records[site] = newRecordSet(courses, truth.records)
-			return nil
+			if version == nil {
+				return nil
+			}
+			patients, err := version.ListPatients(options.Definition)
+			if err == nil {
+				*truth.records[site] = newRecordSet(patients, truth.records)
+			}
+			return err
 		})
 	}
 	return truth, group.Wait()
 }
 
 // countProfiles fills in what version releases. exports holds its case file last, after the earlier ones.
+// A nil version omits nobody. The result must not refer to version, because all sites' versions do not fit in memory.
 func (t *Truth) countProfiles(exports []*oracle.Cases, version *disclosure.Version, floor, versionIndex int) {
 	latest := exports[len(exports)-1]
-	membership := version.NewMembership(latest.ListPatientIDs()...)
+	var membership *disclosure.Membership
+	if version != nil {
+		membership = version.NewMembership(latest.ListPatientIDs()...)
+	}
 	var matchedCount, releasedCount int64
 	for _, expected := range t.profiles {
 		counts := latest.Count(expected.profile, nil)
 		if int(counts.PatientCount) < floor {
+			continue
+		}
+		if version == nil {
+			expected.packets[versionIndex] = &expectedPacket{current: counts}
 			continue
 		}
 		matchedCount += int64(counts.PatientCount)
@@ -99,7 +117,10 @@ func (t *Truth) countProfiles(exports []*oracle.Cases, version *disclosure.Versi
 			continue
 		}
 		releasedCount += int64(counts.PatientCount)
-		packet := &expectedPacket{current: counts}
+		released, _ := version.Release(expected.profile)
+		packet := &expectedPacket{
+			current: counts, excess: slices.Clone(released.Excess), overlap: slices.Clone(released.Overlap), combinationCourses: slices.Clone(released.CombinationCourses),
+		}
 		for _, earlier := range exports[:len(exports)-1] {
 			packet.replayed = append(packet.replayed, earlier.CountOnly(expected.profile, membership.ListIncluded(expected.profile)))
 		}

@@ -1,12 +1,19 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"math"
 	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/manifest"
@@ -71,8 +78,33 @@ func (s *localSite) readPolicy() (history.SitePolicy, error) {
 	case slices.ContainsFunc(versionPolicies[s.startVersion-1:], func(version versions.VersionPolicy) bool { return version.NoiseVariance > 0 }):
 		return policy, errors.New("it adds noise")
 	}
-	for _, version := range versionPolicies {
-		policy.Versions = append(policy.Versions, history.VersionPolicy{Floor: version.Floor, IsWithdrawn: version.IsWithdrawn, Stored: version.Stored})
+	store, err := versions.NewStore(s.cfg, nil)
+	for index, version := range versionPolicies {
+		policy.Versions = append(policy.Versions, history.VersionPolicy{
+			Floor: version.Floor, IsWithdrawn: version.IsWithdrawn, Stored: version.Stored,
+			OpenStored: func() (*disclosure.Version, error) { return store.OpenWithAnyDefinition(uint64(index + 1)) },
+		})
 	}
-	return policy, nil
+	return policy, err
+}
+
+// selectEstimatedSites limits the sites whose guard the check rebuilds, because their versions are not on this host,
+// to maxRebuiltCount. It prefers those that were missing longest, since they decide the answer of all sites.
+func selectEstimatedSites(options *history.CheckOptions, maxRebuiltCount int) map[string]bool {
+	downtimes := map[string]time.Duration{}
+	for _, downtime := range options.Downtimes {
+		downtimes[downtime.Site] += downtime.End - downtime.Start
+	}
+	for _, site := range options.DownNodes {
+		downtimes[site] = math.MaxInt64
+	}
+	sites := slices.DeleteFunc(slices.Collect(maps.Keys(options.CaseFiles)), func(site string) bool { return options.Policies[site].Versions != nil })
+	slices.SortFunc(sites, func(a, b string) int {
+		return cmp.Or(cmp.Compare(downtimes[b], downtimes[a]), cmp.Compare(xxhash.Sum64String(a), xxhash.Sum64String(b)))
+	})
+	isEstimated := map[string]bool{}
+	for _, site := range sites[min(max(maxRebuiltCount, 0), len(sites)):] {
+		isEstimated[site] = true
+	}
+	return isEstimated
 }

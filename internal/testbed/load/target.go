@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -16,6 +17,13 @@ import (
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+const (
+	// DefaultMaxRebuiltSiteCount keeps the check of 400 remote sites to a few minutes of CPU time.
+	DefaultMaxRebuiltSiteCount = 40
+	// sendGCPercent trades the generator's memory for CPU that the cluster can use.
+	sendGCPercent = 400
 )
 
 // Target is a cluster to load. A manifest supplies every field that is empty.
@@ -32,6 +40,10 @@ type Target struct {
 	ChangingSites []string
 	// IsOtherRelease is history.CheckOptions.IsOtherRelease.
 	IsOtherRelease bool
+	// MaxRebuiltSiteCount is the limit of selectEstimatedSites. Zero means DefaultMaxRebuiltSiteCount.
+	MaxRebuiltSiteCount int
+	// Progress, if set, gets the latencies before the check begins.
+	Progress io.Writer
 	// Log may be nil. It gets the requests of NewRecorder's own clients.
 	Log     *history.Log
 	Clients Clients
@@ -77,6 +89,7 @@ func (t *Target) sendAsRequesters(ctx context.Context, recorder *history.Recorde
 	if options.requesters, err = signInRequesters(ctx, clientOptions, t.Clients.Kind, tokens); err != nil {
 		return nil, err
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(sendGCPercent))
 	run, err := Send(ctx, recorder, options)
 	if err == nil {
 		run.tokenCount, run.singledOutURLs = len(slices.Compact(tokens)), singledOutURLs
@@ -143,6 +156,7 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 		}
 	}
 	if options.ScarceShare > 0 {
+		checkOptions.Policies, _ = readPolicies(localSites)
 		if options.scarceProfiles, err = findScarceProfiles(ctx, &checkOptions, options.Seed); err != nil {
 			return nil, err
 		}
@@ -156,6 +170,9 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	if err != nil {
 		return nil, err
 	}
+	if t.Progress != nil {
+		fmt.Fprintln(t.Progress, run.describeUncheckedLatency())
+	}
 	// An overloaded cluster still gets its report; every site is then expected in every answer.
 	if rosterAfter, err := recorder.ReadRoster(ctx); err == nil {
 		checkOptions.RosterChanges = history.CompareRosters(rosterBefore, rosterAfter, t.ChangingSites)
@@ -164,6 +181,9 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	checkOptions.Downtimes = run.listDowntimes()
 	var notes []string
 	checkOptions.Policies, notes = readPolicies(localSites)
+	if checkOptions.EstimatedSites = selectEstimatedSites(&checkOptions, cmp.Or(t.MaxRebuiltSiteCount, DefaultMaxRebuiltSiteCount)); len(checkOptions.EstimatedSites) > 0 {
+		notes = append(notes, fmt.Sprintf("%d sites exceed --check-sites: their packets are not compared with the case files, and their missing ones are estimated", len(checkOptions.EstimatedSites)))
+	}
 	result, err := history.Check(ctx, recorder, checkOptions)
 	if err != nil {
 		return nil, fmt.Errorf("the check could not finish: %w", err)

@@ -55,6 +55,17 @@ func (r *Report) WriteText(output io.Writer) error {
 	return err
 }
 
+// describeUncheckedLatency counts only errors as misses, because the check finds the other kinds.
+func (r *Run) describeUncheckedLatency() string {
+	var group latencyGroup
+	for _, query := range r.Queries {
+		group.addQuery(query.Operation.End-query.Scheduled, query.Operation.Err != nil)
+	}
+	latency := group.summarize()
+	return fmt.Sprintf("Before the check: %d queries, %d errors, p50 %s ms, p99 %s ms, max %.1f ms.",
+		latency.Count, latency.MissCount, latency.formatP50(), latency.FormatP99(), latency.Max)
+}
+
 func newTable(text *strings.Builder) *tabwriter.Writer {
 	return tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
 }
