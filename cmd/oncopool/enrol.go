@@ -1,15 +1,17 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"net"
+	"net/url"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/identity/authority"
 	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/proxy"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
@@ -35,11 +37,8 @@ func init() {
 			return err
 		}
 		enrolment, err := authority.Enrol(command.Context(), options)
-		if _, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && options.ProxyURL == "" {
-			return fmt.Errorf("%w; check that `oncopool network serve` runs, and pass --proxy if this host needs an HTTP proxy", err)
-		}
 		if err != nil {
-			return err
+			return addDiagnosis(command.Context(), options.ProxyURL, err)
 		}
 		identity, output := enrolment.Identity, command.OutOrStdout()
 		fmt.Fprintf(output, "Enrolled %s as a %s in region %s.\nCertificate SHA-256: %s\n", identity.Name, identity.Role, identity.Region, enrolment.Fingerprint)
@@ -53,4 +52,17 @@ func init() {
 		return nil
 	}
 	rootCommand.AddCommand(command)
+}
+
+// addDiagnosis appends the cause of a failed request to the authority.
+func addDiagnosis(ctx context.Context, proxyURL string, err error) error {
+	if failure, isRequestError := errors.AsType[*url.Error](err); isRequestError && failure.Op != "parse" {
+		// The request was sent, so both URLs are valid.
+		target, _ := url.Parse(failure.URL)
+		dial, _ := proxy.NewDialFunc(proxyURL)
+		if diagnosis := node.DiagnoseConnection(ctx, dial, transport.Peer{Address: target.Host}, err); diagnosis != "" {
+			return fmt.Errorf("%w\n%s", err, diagnosis)
+		}
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"text/tabwriter"
 
@@ -38,8 +39,13 @@ func init() {
 		if err := table.Flush(); err != nil || failureCount == 0 {
 			return err
 		}
-		return fmt.Errorf("%d of %d connections failed; the site needs outbound TCP to each address, or proxy_url in %s, "+
-			"and a new enrolment token if its own certificate is revoked or expired", failureCount, len(results), *configFile)
+		for _, result := range results {
+			if result.Err != nil {
+				fmt.Fprintf(command.OutOrStdout(), "\n%s: %s\n", result.Name, cmp.Or(result.Diagnosis,
+					"The network path works. If the site's certificate is revoked or expired, ask the network's operator for a new enrolment token."))
+			}
+		}
+		return fmt.Errorf("%d of %d connections failed", failureCount, len(results))
 	}
 	siteCommand.AddCommand(command)
 }

@@ -4,11 +4,7 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
-	"net"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,15 +18,8 @@ import (
 	"tolvera.example/oncopool/internal/store/storeclient"
 )
 
-const (
-	// drainTimeout lets the queries in flight finish at shutdown.
-	drainTimeout   = 3 * time.Second
-	requestTimeout = 10 * time.Second
-	idleTimeout    = 2 * time.Minute
-	maxHeaderBytes = 32 << 10
-	// leaseReturnTimeout bounds the wait at shutdown for a store that is down.
-	leaseReturnTimeout = 2 * time.Second
-)
+// leaseReturnTimeout bounds the wait at shutdown for a store that is down.
+const leaseReturnTimeout = 2 * time.Second
 
 // Run serves until ctx is done and the queries in flight have finished.
 func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime) error {
@@ -44,15 +33,11 @@ type BackendWrapper func(api.Backend, kv.Client, *roster.Mirror) api.Backend
 
 // RunWithBackend is Run with another way to gather, for benchmarks/alternatives.
 func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime node.Runtime, wrapBackend BackendWrapper) error {
-	peerListener, err := net.Listen("tcp", settings.ListenAddress)
+	peerListener, apiListener, err := node.ListenCoordinator(settings, runtime.Credentials)
 	if err != nil {
-		return fmt.Errorf("listen_address: %w", err)
+		return err
 	}
 	defer peerListener.Close()
-	apiListener, err := node.ListenAPI(settings, runtime.Credentials)
-	if err != nil {
-		return fmt.Errorf("api_address: %w", err)
-	}
 	defer apiListener.Close()
 
 	// The connections outlive ctx, because draining queries need them.
@@ -72,7 +57,11 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	if err != nil {
 		return err
 	}
+	server := &apiServer{handler: handler, runtime: runtime, shutdownDelay: settings.ShutdownDelay}
 	runtime.SetReadinessCheck(func() error {
+		if server.isStopping.Load() {
+			return errStopping
+		}
 		if err := store.CheckRollback(); err != nil {
 			return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 		}
@@ -87,7 +76,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	tasks.Go(func() error { return parts.servePeers(connectionContext, peerListener) })
 	tasks.Go(func() error {
 		defer closeConnections()
-		err := serveAPI(ctx, apiListener, handler, runtime.Logger)
+		err := server.serveRequests(ctx, apiListener)
 		returnContext, cancel := context.WithTimeout(connectionContext, leaseReturnTimeout)
 		defer cancel()
 		apiHandler.ReturnLeases(returnContext)
@@ -95,25 +84,4 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		return err
 	})
 	return tasks.Wait()
-}
-
-// serveAPI serves until ctx is done, and then waits for the requests in flight.
-func serveAPI(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
-	server := &http.Server{
-		Handler: handler, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
-	}
-	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(listener) }()
-	select {
-	case err := <-failure:
-		return fmt.Errorf("serve the API: %w", err)
-	case <-ctx.Done():
-	}
-	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
-	defer cancel()
-	if err := server.Shutdown(drainContext); errors.Is(err, context.DeadlineExceeded) {
-		return server.Close()
-	}
-	return nil
 }

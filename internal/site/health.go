@@ -12,8 +12,9 @@ const healthInterval = time.Second
 func (s *site) getHealth() wire.SiteHealth {
 	status, _ := s.ledger.GetStatus() // DiskErr is valid in every state
 	health := wire.SiteHealth{IsDiskFailing: status.DiskErr != nil || s.auditLog.GetError() != nil}
-	if budget := s.getBudget(); budget != nil && budget.Warning != "" {
-		health.IsBudgetLow, health.IsBudgetSpent = budget.Spent < budget.Limit, budget.Spent >= budget.Limit
+	if budget := s.getBudget(); budget != nil {
+		health.IsBudgetSpent = budget.Spent >= budget.Limit
+		health.IsBudgetLow = budget.Warning != "" && !health.IsBudgetSpent
 	}
 	return health
 }

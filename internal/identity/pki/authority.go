@@ -29,7 +29,7 @@ const (
 	AuthorityLifetime = 20 * 365 * 24 * time.Hour
 	// clockSkew backdates certificates for peers whose clock is behind.
 	clockSkew = 24 * time.Hour
-	// serverName is in every server certificate. Peers are told apart by the
+	// serverName is in every server certificate, for load balancers. Peers are told apart by the
 	// subject, because a node's name need not be a DNS name.
 	serverName = "node.oncopool.invalid"
 )

@@ -181,10 +181,14 @@ func LoadPool(path string) (*x509.CertPool, error) {
 }
 
 // NewClientTLSConfig is ClientTLSConfig for a client that has no certificate.
+// Its ServerName is only sent, for firewalls that filter by host name: the root and peerName identify the peer.
 func NewClientTLSConfig(roots *x509.CertPool, peerName string) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: serverName,
+		MinVersion: tls.VersionTLS13, InsecureSkipVerify: true, // VerifyConnection verifies the chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
+			if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: roots}); err != nil { // requires ExtKeyUsageServerAuth
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
 			if name := state.PeerCertificates[0].Subject.CommonName; name != peerName {
 				return fmt.Errorf("the peer's certificate names %q; expected %q", name, peerName)
 			}

@@ -12,7 +12,7 @@ type Coordinator struct {
 	// ListenAddress accepts mutual-TLS connections from sites and coordinators.
 	ListenAddress string `toml:"listen_address"`
 	// APIAddress serves the HTTP API, with TLS unless it is a loopback address
-	// and APICertificateFile is empty.
+	// and APICertificateFile is empty. It may equal ListenAddress.
 	APIAddress string `toml:"api_address"`
 	// APICertificateFile and APIKeyFile replace the node's own certificate on
 	// the API listener, for clients that trust only public authorities.
@@ -20,6 +20,9 @@ type Coordinator struct {
 	APIKeyFile         string `toml:"api_key_file,omitempty"`
 	// TokenFile holds the hashes of static bearer tokens.
 	TokenFile string `toml:"token_file,omitempty"`
+	// ShutdownDelay is how long a stopping coordinator serves on after /readyz fails. The
+	// default is 3 s if /readyz was ever requested on APIAddress, and otherwise 0.
+	ShutdownDelay *Duration `toml:"shutdown_delay,omitempty"`
 	RelayTuning
 }
 
@@ -58,6 +61,9 @@ func (c *Coordinator) Validate() error {
 	}
 	if (c.APICertificateFile == "") != (c.APIKeyFile == "") {
 		problems = append(problems, errors.New("api_certificate_file and api_key_file must be set together"))
+	}
+	if c.ShutdownDelay != nil && *c.ShutdownDelay < 0 {
+		problems = append(problems, errors.New("shutdown_delay must not be negative"))
 	}
 	if c.MinRoundInterval < 0 || c.GetMinRoundInterval() > 60*time.Millisecond || c.GetSecondPathRate() < 0 {
 		problems = append(problems, errors.New("min_round_interval must be from 0 to 60ms, and second_path_rate must not be negative"))

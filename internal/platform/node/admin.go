@@ -24,6 +24,8 @@ import (
 // needsOperatorHeader is set on a /readyz response whose cause wraps ErrNeedsOperator.
 const needsOperatorHeader = "Oncopool-Needs-Operator"
 
+const adminDescriptorShare = 0.0625
+
 // ErrNeedsOperator marks a readiness error that waiting does not resolve.
 var ErrNeedsOperator = errors.New("operator action is required")
 
@@ -64,6 +66,7 @@ func startAdminServer(address string, shared *Runtime) (*http.Server, error) {
 		}
 		return (*roleCheck.Load())()
 	}
+	shared.CheckReadiness = checkReadiness
 	promauto.With(shared.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "oncopool_ready", Help: "1 while /readyz succeeds, otherwise 0.",
 	}, func() float64 {
@@ -97,7 +100,7 @@ func startAdminServer(address string, shared *Runtime) (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("admin_address: %w", err)
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, ConnState: NewConnectionLimit(adminDescriptorShare).SetState}
 	logger := shared.Logger
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -9,9 +9,9 @@ import (
 	"tolvera.example/oncopool/internal/platform/config"
 )
 
-// ListenAPI opens a coordinator's API listener. It is plain TCP only on a
-// loopback address without api_certificate_file, and TLS otherwise.
-func ListenAPI(settings *config.Coordinator, credentials *pki.Credentials) (net.Listener, error) {
+// ListenCoordinator opens a coordinator's listeners, which share a port if their addresses are equal. That of
+// the API is plain TCP only on a loopback address without api_certificate_file, and TLS otherwise.
+func ListenCoordinator(settings *config.Coordinator, credentials *pki.Credentials) (peerListener, apiListener net.Listener, err error) {
 	getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return credentials.KeyPair(), nil }
 	if settings.APICertificateFile != "" {
 		// Each handshake reads the files, so a renewed certificate needs no restart.
@@ -20,17 +20,22 @@ func ListenAPI(settings *config.Coordinator, credentials *pki.Credentials) (net.
 			return &pair, err
 		}
 		if _, err := getCertificate(nil); err != nil {
-			return nil, fmt.Errorf("api_certificate_file and api_key_file: %w", err)
+			return nil, nil, fmt.Errorf("api_certificate_file and api_key_file: %w", err)
 		}
 	}
-	listener, err := net.Listen("tcp", settings.APIAddress)
-	if err != nil {
-		return nil, fmt.Errorf("api_address: %w", err)
+	if peerListener, err = net.Listen("tcp", settings.ListenAddress); err != nil {
+		return nil, nil, fmt.Errorf("listen_address: %w", err)
+	}
+	if settings.APIAddress == settings.ListenAddress {
+		peerListener, apiListener = splitListener(peerListener)
+	} else if apiListener, err = net.Listen("tcp", settings.APIAddress); err != nil {
+		_ = peerListener.Close()
+		return nil, nil, fmt.Errorf("api_address: %w", err)
 	}
 	if settings.APICertificateFile == "" && config.IsLoopbackAddress(settings.APIAddress) {
-		return listener, nil
+		return peerListener, apiListener, nil
 	}
-	return tls.NewListener(listener, &tls.Config{
+	return peerListener, tls.NewListener(apiListener, &tls.Config{
 		MinVersion: tls.VersionTLS12, GetCertificate: getCertificate, NextProtos: []string{"h2", "http/1.1"},
 	}), nil
 }

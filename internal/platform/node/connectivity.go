@@ -22,6 +22,8 @@ type ConnectivityResult struct {
 	// Duration covers the connection, the TLS handshake and one exchange.
 	Duration time.Duration
 	Err      error
+	// Diagnosis is the result of DiagnoseConnection.
+	Diagnosis string
 }
 
 // CheckSiteConnectivity connects to every peer of a site as the site itself does,
@@ -31,7 +33,7 @@ func CheckSiteConnectivity(ctx context.Context, settings *config.Node) ([]Connec
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectivityTimeout)
+	checkContext, cancel := context.WithTimeout(ctx, connectivityTimeout)
 	defer cancel()
 	var results []ConnectivityResult
 	addCoordinators := func(region *config.Region, purpose string) {
@@ -53,11 +55,12 @@ func CheckSiteConnectivity(ctx context.Context, settings *config.Node) ([]Connec
 		group.Go(func() {
 			result, startedAt := &results[index], time.Now()
 			if result.Peer == authorityPeer {
-				result.Err = checkAuthority(ctx, shared, filepath.Dir(settings.NetworkFile))
+				result.Err = checkAuthority(checkContext, shared, filepath.Dir(settings.NetworkFile))
 			} else {
-				result.Err = checkPeer(ctx, shared.Endpoint, result.Peer)
+				result.Err = checkPeer(checkContext, shared.Endpoint, result.Peer)
 			}
 			result.Duration = time.Since(startedAt)
+			result.Diagnosis = DiagnoseConnection(ctx, shared.Endpoint.Dial, result.Peer, result.Err)
 		})
 	}
 	group.Wait()

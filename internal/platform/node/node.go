@@ -37,10 +37,12 @@ type Runtime struct {
 	// SetReadinessCheck sets what /readyz reports. Until it is called, the node
 	// is not ready.
 	SetReadinessCheck func(check func() error)
-	Endpoint          *transport.Endpoint
-	Credentials       *pki.Credentials
-	Network           *config.Network
-	Definition        *profile.Definition
+	// CheckReadiness returns what /readyz reports.
+	CheckReadiness func() error
+	Endpoint       *transport.Endpoint
+	Credentials    *pki.Credentials
+	Network        *config.Network
+	Definition     *profile.Definition
 	// ReplyDelay returns the injected delay of one reply. It is nil without faults.
 	ReplyDelay func() time.Duration
 	// WrapSiteHandler lets a test observe the messages of a site at a coordinator. It is nil without faults.
@@ -149,7 +151,7 @@ func newRuntime(options Options) (Runtime, error) {
 	logger := slog.New(handler).With("node", settings.Name, "role", options.Role)
 	return Runtime{
 		Logger: logger, Metrics: newRegistry(credentials, network), Admin: http.NewServeMux(),
-		Endpoint:    &transport.Endpoint{Credentials: credentials, Dial: dial, Logger: logger},
+		Endpoint:    &transport.Endpoint{Credentials: credentials, Dial: dial, Logger: logger, ReplacesSilentConnections: options.Role == transport.RoleSite},
 		Credentials: credentials, Network: network, Definition: definition,
 	}, nil
 }

@@ -216,7 +216,10 @@ func TestListenAPI(t *testing.T) {
 		{config.Coordinator{APIAddress: ":0"}, true},
 		{config.Coordinator{APIAddress: "127.0.0.1:0", APICertificateFile: keyPairFile, APIKeyFile: keyPairFile}, true},
 	} {
-		listener := require.Value(ListenAPI(&test.settings, credentials))
+		test.settings.ListenAddress = "localhost:0"
+		peerListener, listener, listenErr := ListenCoordinator(&test.settings, credentials)
+		require.NoError(t, listenErr)
+		require.NoError(t, peerListener.Close())
 		server := &http.Server{Handler: http.NotFoundHandler(), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0)}
 		go func() { _ = server.Serve(listener) }()
 		_, port, _ := net.SplitHostPort(listener.Addr().String())

@@ -22,8 +22,11 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
+// ProtocolPrefix starts the ALPN name of every protocol version.
+const ProtocolPrefix = "oncopool/"
+
 // ProtocolVersion2 is the first protocol version that peers negotiate.
-const ProtocolVersion2 = "oncopool/2"
+const ProtocolVersion2 = ProtocolPrefix + "2"
 
 // Role is the kind of certificate holder.
 type Role string
@@ -62,16 +65,6 @@ type Credentials interface {
 	Identify(certificate *x509.Certificate) (Identity, error)
 }
 
-// DialFunc opens the byte stream under a connection.
-type DialFunc func(ctx context.Context, peer Peer) (net.Conn, error)
-
-// DialTCP is the DialFunc of a node that uses no proxy.
-func DialTCP(ctx context.Context, peer Peer) (net.Conn, error) {
-	var dialer net.Dialer
-	conn, err := dialer.DialContext(ctx, "tcp", peer.Address)
-	return wrapSocket(conn), err
-}
-
 // AcceptFunc authorizes a new connection and returns its handler. It runs before
 // any frame is read: it may send, but it must not wait for the result of a call.
 type AcceptFunc func(*Conn) (Handler, error)
@@ -85,6 +78,8 @@ type Endpoint struct {
 	WrapStream func(peer Identity, isDialed bool, stream net.Conn) net.Conn
 	// Protocols lists the protocol versions that the node speaks, newest first. It defaults to those of this release.
 	Protocols []string
+	// ReplacesSilentConnections is for a node behind a NAT or firewall. Its links dial again after 2 s of silence instead of 10 s.
+	ReplacesSilentConnections bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
@@ -128,7 +123,11 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, accept Acce
 			continue
 		}
 		connections.Go(func() {
-			conn, handler, err := e.open(ctx, tls.Server(wrapSocket(stream), e.offerProtocols(e.Credentials.ServerTLSConfig())), false, accept)
+			var handler Handler
+			conn, err := e.open(ctx, tls.Server(wrapSocket(stream), e.offerProtocols(e.Credentials.ServerTLSConfig())), false)
+			if err == nil {
+				handler, err = e.admit(conn, accept)
+			}
 			if err != nil {
 				e.getLogger().Warn("connection rejected", "remote_address", stream.RemoteAddr().String(), "error", err)
 				return
@@ -141,7 +140,11 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, accept Acce
 // Connect opens one connection to peer. It stays open until ctx is done, it is
 // closed or it fails.
 func (e *Endpoint) Connect(ctx context.Context, peer Peer, accept AcceptFunc) (*Conn, error) {
-	conn, handler, err := e.dial(ctx, peer, accept)
+	conn, err := e.dialPeer(ctx, peer)
+	if err != nil {
+		return nil, err
+	}
+	handler, err := e.admit(conn, accept)
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +152,8 @@ func (e *Endpoint) Connect(ctx context.Context, peer Peer, accept AcceptFunc) (*
 	return conn, nil
 }
 
-func (e *Endpoint) dial(ctx context.Context, peer Peer, accept AcceptFunc) (*Conn, Handler, error) {
+// dialPeer returns an authenticated connection, which the caller must admit or close.
+func (e *Endpoint) dialPeer(ctx context.Context, peer Peer) (*Conn, error) {
 	dial := e.Dial
 	if dial == nil {
 		dial = DialTCP
@@ -158,13 +162,15 @@ func (e *Endpoint) dial(ctx context.Context, peer Peer, accept AcceptFunc) (*Con
 	stream, err := dial(dialContext, peer)
 	cancel()
 	if err != nil {
-		return nil, Handler{}, fmt.Errorf("dial %s at %s: %w", peer.Name, peer.Address, err)
+		return nil, fmt.Errorf("dial %s at %s: %w", peer.Name, peer.Address, err)
 	}
-	conn, handler, err := e.open(ctx, tls.Client(stream, e.offerProtocols(e.Credentials.ClientTLSConfig(peer.Name))), true, accept)
+	settings := e.offerProtocols(e.Credentials.ClientTLSConfig(peer.Name))
+	settings.ServerName, _, _ = net.SplitHostPort(peer.Address)
+	conn, err := e.open(ctx, tls.Client(stream, settings), true)
 	if err != nil {
-		return nil, Handler{}, fmt.Errorf("connect to %s at %s: %w", peer.Name, peer.Address, err)
+		return nil, fmt.Errorf("connect to %s at %s: %w", peer.Name, peer.Address, err)
 	}
-	return conn, handler, nil
+	return conn, nil
 }
 
 // offerProtocols has the TLS handshake select the version, through ALPN.
@@ -176,26 +182,29 @@ func (e *Endpoint) offerProtocols(settings *tls.Config) *tls.Config {
 	return settings
 }
 
-// open completes the handshake and authorizes the peer. It closes stream on failure.
-func (e *Endpoint) open(ctx context.Context, stream *tls.Conn, isDialed bool, accept AcceptFunc) (*Conn, Handler, error) {
+// open completes the handshake. It closes stream on failure.
+func (e *Endpoint) open(ctx context.Context, stream *tls.Conn, isDialed bool) (*Conn, error) {
 	conn, err := e.authenticate(ctx, stream)
 	if err != nil {
 		_ = stream.NetConn().Close()
-		return nil, Handler{}, err
+		return nil, err
 	}
 	if e.WrapStream != nil {
 		conn.stream = e.WrapStream(conn.peer, isDialed, stream)
 	}
-	var handler Handler
+	return conn, nil
+}
+
+// admit authorizes the peer. It closes conn on failure.
+func (e *Endpoint) admit(conn *Conn, accept AcceptFunc) (handler Handler, err error) {
 	if err = e.register(conn); err == nil && accept != nil {
 		handler, err = accept(conn)
 	}
 	if err != nil {
 		e.unregister(conn)
 		conn.reject(err)
-		return nil, Handler{}, err
 	}
-	return conn, handler, nil
+	return handler, err
 }
 
 func (e *Endpoint) authenticate(ctx context.Context, stream *tls.Conn) (*Conn, error) {

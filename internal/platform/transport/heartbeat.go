@@ -53,8 +53,12 @@ func (c *Conn) sendHeartbeat() {
 	if c.Err() != nil {
 		return
 	}
-	_ = c.Send(kindPing, binary.AppendVarint(nil, int64(time.Since(h.openedAt))))
+	c.sendPing()
 	time.AfterFunc(heartbeatInterval, c.sendHeartbeat)
+}
+
+func (c *Conn) sendPing() {
+	_ = c.Send(kindPing, binary.AppendVarint(nil, int64(time.Since(c.heartbeat.openedAt))))
 }
 
 func (h *heartbeat) recordPong(payload []byte) error {

@@ -2,14 +2,12 @@ package transport
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
-const (
-	dialTimeout    = 2 * time.Second
-	maxRedialDelay = time.Second
-)
+const maxRedialDelay = time.Second
 
 // Link keeps one connection to a peer open, and redials with jittered backoff.
 type Link struct {
@@ -48,15 +46,20 @@ func (l *Link) run(ctx context.Context, endpoint *Endpoint, accept AcceptFunc) {
 	defer close(l.done)
 	backoff := Backoff{MaxDelay: maxRedialDelay}
 	isFailureLogged := false
+	var replacement *Conn
 	for {
-		conn, handler, err := endpoint.dial(ctx, l.peer, accept)
+		var err error
+		conn := replacement
+		if conn == nil {
+			conn, err = endpoint.dialPeer(ctx, l.peer)
+		}
 		if err == nil {
 			connectedAt := time.Now()
-			l.current.Store(conn)
-			endpoint.run(ctx, conn, handler)
-			l.current.Store(nil)
-			err = conn.Err()
-			if time.Since(connectedAt) > maxRedialDelay {
+			if replacement, err = l.serveConn(ctx, endpoint, conn, accept); replacement != nil {
+				endpoint.getLogger().Warn("connection replaced", "peer", l.peer.Name, "error", err)
+				continue
+			}
+			if time.Since(connectedAt) > maxRedialDelay && conn.RoundTrip() > 0 {
 				backoff.Reset()
 				isFailureLogged = false
 			}
@@ -76,4 +79,21 @@ func (l *Link) run(ctx context.Context, endpoint *Endpoint, accept AcceptFunc) {
 		case <-time.After(delay):
 		}
 	}
+}
+
+// serveConn returns why conn has closed, and the connection that replaces it, if any.
+func (l *Link) serveConn(ctx context.Context, endpoint *Endpoint, conn *Conn, accept AcceptFunc) (replacement *Conn, err error) {
+	handler, err := endpoint.admit(conn, accept)
+	if err != nil {
+		return nil, err
+	}
+	var watcher sync.WaitGroup
+	if endpoint.ReplacesSilentConnections {
+		watcher.Go(func() { replacement = endpoint.awaitReplacement(ctx, l.peer, conn) })
+	}
+	l.current.Store(conn)
+	endpoint.run(ctx, conn, handler)
+	l.current.Store(nil)
+	watcher.Wait()
+	return replacement, conn.Err()
 }

@@ -77,10 +77,15 @@ type daemon struct {
 
 func (s *shell) start(commandLine string) *daemon {
 	s.t.Helper()
+	return s.startProgram(s.newCommand(commandLine))
+}
+
+func (s *shell) startProgram(command *exec.Cmd) *daemon {
+	s.t.Helper()
 	log, err := os.CreateTemp(s.directory, "*.log")
 	require.NoError(s.t, err)
 	defer log.Close()
-	d := &daemon{Cmd: s.newCommand(commandLine), logFile: log.Name(), exited: make(chan struct{})}
+	d := &daemon{Cmd: command, logFile: log.Name(), exited: make(chan struct{})}
 	d.Stdout, d.Stderr = log, log
 	require.NoError(s.t, d.Start())
 	go func() {
@@ -90,7 +95,7 @@ func (s *shell) start(commandLine string) *daemon {
 	s.t.Cleanup(func() {
 		d.stop(syscall.SIGTERM)
 		if s.t.Failed() {
-			s.t.Logf("output of oncopool %s:\n%s", commandLine, d.readLog())
+			s.t.Logf("output of %s:\n%s", command, d.readLog())
 		}
 	})
 	return d
