@@ -1,6 +1,7 @@
 package status
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
@@ -78,5 +79,16 @@ func TestSharesSpanCoordinatorsAndRestartsAndExpire(t *testing.T) {
 		if hourShare != expected.hourShare || weekShare != expected.weekShare || !view[0].LastSeenAt.Equal(start) {
 			t.Errorf("shares %s and %s, last seen %v; expected %+v and %v", hourShare, weekShare, view[0].LastSeenAt, expected, start)
 		}
+	}
+}
+
+func BenchmarkRecordAnswer(b *testing.B) {
+	var history History
+	sites := make([]evidence.SiteResult, 400)
+	for index := range sites {
+		sites[index] = evidence.SiteResult{Name: fmt.Sprint("site-", index), Reply: evidence.Reply{State: evidence.Abstained}}
+	}
+	for b.Loop() {
+		history.RecordAnswer(sites, time.Now())
 	}
 }
