@@ -163,12 +163,14 @@ type Packet struct {
 
 // NetworkStatus is one coordinator's view of the network.
 type NetworkStatus struct {
-	Coordinator  string       `json:"coordinator,omitempty" doc:"Whose view this is."`
-	Sites        []SiteStatus `json:"sites" doc:"Worst first."`
-	Coordinators []NodeStatus `json:"coordinators"`
-	Stores       []NodeStatus `json:"stores"`
-	SlowLinks    []LinkStatus `json:"slow_links,omitempty" doc:"At most 20 connections of any coordinator with a round trip of 200 ms or more, slowest first."`
-	Problem      string       `json:"problem,omitempty" doc:"Why this coordinator fails every query, such as a store without a quorum."`
+	Coordinator    string       `json:"coordinator,omitempty" doc:"Whose view this is."`
+	Sites          []SiteStatus `json:"sites" doc:"Worst first."`
+	Coordinators   []NodeStatus `json:"coordinators"`
+	Stores         []NodeStatus `json:"stores"`
+	SlowLinks      []LinkStatus `json:"slow_links,omitempty" doc:"At most 20 connections of any coordinator with a round trip of 200 ms or more, slowest first."`
+	Problem        string       `json:"problem,omitempty" doc:"Why this coordinator fails every query, such as a store without a quorum."`
+	Definition     string       `json:"definition,omitempty" doc:"Identifies the active therapies and vocabulary, once the store holds them."`
+	NextDefinition string       `json:"next_definition,omitempty" doc:"Identifies the proposed definition that the sites are preparing."`
 }
 
 // SiteStatus describes an enrolled site.
@@ -177,6 +179,7 @@ type SiteStatus struct {
 	Region          string    `json:"region"`
 	EvidenceVersion uint64    `json:"evidence_version"`
 	ImportedAt      time.Time `json:"imported_at"`
+	Prepared        bool      `json:"prepared,omitempty" doc:"The site can answer under next_definition."`
 	Online          bool      `json:"online"`
 	Paused          bool      `json:"paused" doc:"Whether the site's privacy officer has paused it, so that it refuses every query."`
 	Late            bool      `json:"late,omitempty" doc:"Whether the site is connected, but has not replied in time to its recent queries."`

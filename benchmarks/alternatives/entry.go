@@ -31,13 +31,12 @@ const (
 // entry replaces Submit of the product's backend, and makes the same store calls.
 type entry struct {
 	api.Backend
-	store        kv.Client
-	mirror       *roster.Mirror
-	holder       *coverage.Holder
-	definitionID wire.DefinitionID
-	topology     *topology
-	relay        *relay
-	plan         atomic.Pointer[plan]
+	store    kv.Client
+	mirror   *roster.Mirror
+	holder   *coverage.Holder
+	topology *topology
+	relay    *relay
+	plan     atomic.Pointer[plan]
 	// replyLatency is the last estimate that a relay returned.
 	replyLatency atomic.Int64
 }
@@ -47,7 +46,7 @@ type plan struct {
 	roster   *roster.Roster
 	builtAt  time.Time
 	isOnline []bool
-	catalogs map[string]*coverage.Catalog
+	catalogs map[coverage.Key]*coverage.Catalog
 	names    map[string][]string
 	// roundTrip is the longest to a relay.
 	roundTrip time.Duration
@@ -123,11 +122,11 @@ func (e *entry) startQuery(ctx context.Context, submitted *api.Query) *query {
 	sites := q.plan.roster.Sites
 	q.inputs = &answer.Inputs{
 		QueryID: submitted.ID, Hospital: submitted.Principal.Hospital, CreatedAt: time.Now(),
-		Profile: submitted.Profile, Therapies: e.topology.Definition.Therapies, Sites: make([]evidence.SiteResult, len(sites)),
+		Profile: submitted.Profile, Therapies: submitted.Definition.Therapies, Sites: make([]evidence.SiteResult, len(sites)),
 	}
-	lookup := coverage.NewLookup(submitted.Profile)
+	lookup := coverage.NewLookup(submitted.Profile, submitted.Definition)
 	q.gather = gather.New(q.inputs, func(index int) int32 {
-		catalog := q.plan.catalogs[sites[index].Name]
+		catalog := q.plan.catalogs[coverage.Key{SiteName: sites[index].Name, CatalogDigest: sites[index].CatalogDigest}]
 		if catalog == nil {
 			return sites[index].GetMaxBound()
 		}
@@ -143,7 +142,7 @@ func (e *entry) startQuery(ctx context.Context, submitted *api.Query) *query {
 	}
 	digest := sha256.Sum256([]byte(submitted.ID))
 	q.encodedAsk = wire.AppendRequest(nil, &wire.Request{
-		QueryHash: wire.QueryHash(digest[:]), Definition: e.definitionID, IsUnlimited: submitted.Principal.Unlimited,
+		QueryHash: wire.QueryHash(digest[:]), Definition: submitted.Definition.ID, IsUnlimited: submitted.Principal.Unlimited,
 		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
 	})
 	for region, names := range q.plan.names {

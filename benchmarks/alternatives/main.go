@@ -23,7 +23,6 @@ import (
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
-	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/fault"
@@ -122,8 +121,8 @@ func runCoordinator(ctx context.Context, configPath string, t tuning) error {
 		}
 		close(siteRelay.started)
 		return coordinator.RunWithBackend(ctx, settings, network.Runtime, func(product api.Backend, store kv.Client, mirror *roster.Mirror) api.Backend {
-			return &entry{Backend: product, store: store, mirror: mirror, holder: coverage.NewHolder(store, network.Definition, network.Logger),
-				definitionID: wire.NewDefinitionID(network.Definition.Digest()), topology: network, relay: siteRelay}
+			return &entry{Backend: product, store: store, mirror: mirror, holder: coverage.NewHolder(store, network.Logger),
+				topology: network, relay: siteRelay}
 		})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"text/tabwriter"
 	"time"
 
@@ -25,7 +26,7 @@ var networkCommand = &cobra.Command{Use: "network", Short: "Create a network, an
 func init() {
 	networkCommand.AddCommand(newNetworkServeCommand(), newNetworkListCommand())
 	networkCommand.AddCommand(logAdministration(
-		newNetworkInitCommand(), newNetworkReplaceRootCommand(),
+		newNetworkInitCommand(), newNetworkReplaceRootCommand(), newNetworkDefineCommand(),
 		newNetworkAddCommand(transport.RoleStore), newNetworkAddCommand(transport.RoleCoordinator), newNetworkAddCommand(transport.RoleSite),
 		newNetworkInviteCommand(), newNetworkRevokeCommand(), newNetworkRemoveCommand())...)
 	rootCommand.AddCommand(networkCommand)
@@ -122,7 +123,9 @@ func newNetworkServeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return directory.Serve(command.Context(), listener, slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("role", "authority"))
+		logger := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("role", "authority")
+		go proposeEditedDefinitions(command.Context(), filepath.Dir(directory.GetNetworkFile()), logger)
+		return directory.Serve(command.Context(), listener, logger)
 	})
 }
 

@@ -47,8 +47,12 @@ func init() {
 			rows = status.AddReadiness(command.Context(), rows, nodes)
 		}
 		if *isJSON {
-			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"nodes": rows, "problem": view.Problem, "coordinator": view.Coordinator, "slow_links": view.SlowLinks})
+			err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{
+				"nodes": rows, "problem": view.Problem, "coordinator": view.Coordinator, "slow_links": view.SlowLinks,
+				"definition": view.Definition, "next_definition": view.NextDefinition,
+			})
 		} else {
+			fmt.Fprint(command.OutOrStdout(), status.DescribeDefinition(view))
 			err = status.WriteTable(command.OutOrStdout(), rows, view.SlowLinks)
 		}
 		if count := status.CountProblems(rows); err == nil && *isCheck && count > 0 {

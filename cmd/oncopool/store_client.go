@@ -25,22 +25,35 @@ func setStoreAction(command *cobra.Command, defaultTimeout time.Duration, run fu
 	markRequired(command, "dir")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "time to wait for the store")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		storePeers, err := config.LoadStorePeers(filepath.Join(*directory, config.NetworkFileName))
-		if err != nil {
-			return err
-		}
-		credentials, err := pki.LoadCredentials(filepath.Join(*directory, authority.OperatorDirName))
-		if err != nil {
-			return err
-		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		endpoint := &transport.Endpoint{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}
-		err = run(ctx, storeclient.New(ctx, endpoint, storePeers), arguments)
+		store, err := connectStore(ctx, *directory)
+		if err != nil {
+			return err
+		}
+		err = run(ctx, store, arguments)
 		if errors.Is(err, context.DeadlineExceeded) {
 			return fmt.Errorf("the store did not finish within --timeout %v, so a change may or may not have been made: %w", *timeout, err)
 		}
 		return err
 	}
 	return command
+}
+
+// connectStore returns a client with the operator's credentials in directory, which works until ctx is done.
+func connectStore(ctx context.Context, directory string) (*storeclient.Client, error) {
+	storePeers, err := config.LoadStorePeers(filepath.Join(directory, config.NetworkFileName))
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := newOperatorEndpoint(directory)
+	if err != nil {
+		return nil, err
+	}
+	return storeclient.New(ctx, endpoint, storePeers), nil
+}
+
+func newOperatorEndpoint(directory string) (*transport.Endpoint, error) {
+	credentials, err := pki.LoadCredentials(filepath.Join(directory, authority.OperatorDirName))
+	return &transport.Endpoint{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}, err
 }

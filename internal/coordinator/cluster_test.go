@@ -23,6 +23,7 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -204,7 +205,8 @@ type outcome struct {
 
 func (c *cluster) newQuery(asked profile.Profile) api.Query {
 	return api.Query{
-		ID: fmt.Sprint("query-", c.lastQueryID.Add(1)), Profile: asked, Timeout: queryTimeout,
+		Definition: loadedDefinition,
+		ID:         fmt.Sprint("query-", c.lastQueryID.Add(1)), Profile: asked, Timeout: queryTimeout,
 		Principal: auth.Principal{Subject: "clinician", Hospital: "r0-s0"},
 	}
 }
@@ -274,3 +276,5 @@ func (c *cluster) requireUnavailable(actual outcome) {
 		c.t.Fatalf("reading %s returned %v, expected ErrNotFound", actual.queryID, err)
 	}
 }
+
+var loadedDefinition = definitions.NewLoaded(definition)

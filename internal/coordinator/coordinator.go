@@ -47,7 +47,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	parts := startServices(connectionContext, store, settings.RelayTuning, runtime)
 	backend, saveDiagnostics := parts.startDiagnostics(connectionContext, wrapBackend(parts.entry, store, parts.mirror), store, runtime)
 	apiHandler, err := api.NewHandler(connectionContext, api.Options{
-		Name: runtime.Credentials.Identity().Name, Backend: backend, Definition: runtime.Definition, Store: store,
+		Name: runtime.Credentials.Identity().Name, Backend: backend, GetDefinitions: parts.mirror.GetDefinitions, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	if err != nil {

@@ -34,7 +34,7 @@ type services struct {
 
 // startServices dials the other coordinators until ctx is done. The caller must call servePeers.
 func startServices(ctx context.Context, store kv.Client, tuning config.RelayTuning, runtime node.Runtime) *services {
-	mirror := roster.NewMirror(store, runtime.Logger)
+	mirror := roster.NewMirror(store, runtime.Definition, runtime.Logger)
 	heldRegions := mapHeldRegions(runtime.Network)
 	peers, prober := listPeers(runtime.Network, heldRegions), &probe.Prober{Name: runtime.Endpoint.Credentials.Identity().Name}
 	return &services{
@@ -69,7 +69,10 @@ func (s *services) servePeers(ctx context.Context, listener net.Listener) error 
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	tasks.Go(func() { s.mirror.Run(ctx, func(current *roster.Roster) { s.relay.SetRoster(ctx, current) }) })
+	tasks.Go(func() {
+		s.mirror.Run(ctx, func(current *roster.Roster) { s.relay.SetRoster(ctx, current, s.mirror.GetDefinitions()) })
+	})
+	tasks.Go(func() { s.advanceDefinitions(ctx, s.entry.Logger) })
 	tasks.Go(func() { s.relay.Run(ctx) })
 	connections := siteConnections{counts: map[string]int{}}
 	return s.endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {

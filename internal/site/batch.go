@@ -26,6 +26,9 @@ func (r *responder) newStreamHandler(writer ReplyWriter) transport.Handler {
 	batch := &requestBatch{responder: r, writer: writer}
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
+			if kind == wire.KindDefinitionState && r.onDefinitionState != nil {
+				r.onDefinitionState(payload)
+			}
 			if kind != wire.KindRequest {
 				return nil
 			}

@@ -36,6 +36,9 @@ var cacheSeed = maphash.MakeSeed()
 type replyCache struct {
 	version  *versions.Loaded
 	isPaused bool
+	// definitionID is that of version. paired is the cache of version.Paired, or nil.
+	definitionID wire.DefinitionID
+	paired       *replyCache
 	// arenaBytes replaces cacheArenaBytes unless it is 0. It must not be larger.
 	arenaBytes int
 
@@ -50,6 +53,14 @@ type replyCache struct {
 	scratch    disclosure.Scratch
 	// prefetchSum keeps the compiler from removing the loads of prefetch.
 	prefetchSum byte
+}
+
+// selectDefinition returns the cache that answers under a definition, or nil. c may be nil. A pause applies under any definition.
+func (c *replyCache) selectDefinition(id wire.DefinitionID) *replyCache {
+	for c != nil && c.definitionID != id && !c.isPaused {
+		c = c.paired
+	}
+	return c
 }
 
 // cacheEntry is a view of the arena. Its key and reply never change.

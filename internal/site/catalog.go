@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
 // maxConcurrentUploads overlaps the store's round trips, and leaves a stream calls for the budget.
@@ -27,23 +28,44 @@ func (s *site) readCatalogKey() []byte {
 	return *cmp.Or(s.catalogKey.Load(), new([]byte))
 }
 
-// uploadCatalog stores the catalog of s.loaded and returns its description, or nil if that catalog is registered.
-func (s *site) uploadCatalog(ctx context.Context, registered *wire.Registration, incarnation uint64) (*wire.CatalogDescription, error) {
+// addCatalogs uploads the catalogs of s.loaded that are not registered. It describes them in request unless nothing has changed.
+func (s *site) addCatalogs(ctx context.Context, request *wire.RegisterRequest, registered *wire.Registration) error {
 	key := s.readCatalogKey()
-	keyID := evidence.NewTokenizer(key).KeyID()
-	if registered.EvidenceVersion == s.loaded.Number() && registered.CatalogPartCount > 0 && !registered.HasLeft && (keyID == 0 || keyID == registered.CatalogKeyID) {
-		return nil, nil
+	keyID, retained := evidence.NewTokenizer(key).KeyID(), registered.ListCatalogs()
+	previous := [...]wire.CatalogDescription{registered.CatalogDescription, registered.PairedCatalog}
+	var catalogs [len(previous)]wire.CatalogDescription
+	for index, version := range [...]*disclosure.Version{s.loaded.Version, s.loaded.Paired} {
+		if version == nil {
+			continue
+		}
+		if catalogs[index] = previous[index]; registered.EvidenceVersion == s.loaded.Number() && !registered.HasLeft &&
+			previous[index].CatalogPartCount > 0 && (keyID == 0 || keyID == previous[index].CatalogKeyID) {
+			continue
+		}
+		uploaded, err := s.uploadCatalog(ctx, version, key, retained, request.Incarnation)
+		if err != nil {
+			return err
+		}
+		catalogs[index], retained = *uploaded, append(retained, *uploaded)
 	}
+	if catalogs != previous {
+		request.Catalog, request.PairedCatalog = &catalogs[0], catalogs[1]
+	}
+	return nil
+}
+
+func (s *site) uploadCatalog(ctx context.Context, version *disclosure.Version, key []byte, retained []wire.CatalogDescription, incarnation uint64) (*wire.CatalogDescription, error) {
+	definition := s.definitions.Load().Find(wire.NewDefinitionID(version.DefinitionDigest()))
 	defer debug.FreeOSMemory()
-	bounds, sketch, err := s.versions.BuildCatalog(s.loaded, key)
+	bounds, sketch, err := s.versions.WithDefinition(definition).BuildCatalog(version, key)
 	if err != nil {
 		return nil, err
 	}
-	parts, description, err := wire.SplitCatalog(bounds, registered, incarnation)
+	parts, description, err := wire.SplitCatalog(bounds, retained, incarnation)
 	if err != nil {
 		return nil, err
 	}
-	description.CatalogKeyID = keyID
+	description.Definition, description.CatalogKeyID = definition.Key.ID, evidence.NewTokenizer(key).KeyID()
 	copy(description.Sketch[:], sketch)
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(maxConcurrentUploads)

@@ -11,6 +11,7 @@ import (
 
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/ledger"
@@ -218,12 +219,20 @@ func (s *site) replaceCache(selectVersion func(*replyCache) *versions.Loaded) {
 	isPaused := version == nil || s.pause.isPending() || s.view.Load().settings.GetMode(s.cfg) != control.ModeEnabled
 	isChanged := version != nil && (cache == nil || cache.version != version || cache.isPaused != isPaused)
 	if isChanged {
-		s.current.Store(&replyCache{version: version, isPaused: isPaused})
+		s.current.Store(newReplyCache(version, isPaused))
 	}
 	s.servingMutex.Unlock()
 	if isChanged {
 		s.logger.Info("serving", "evidence_version", version.Number(), "is_paused", isPaused)
 	}
+}
+
+func newReplyCache(version *versions.Loaded, isPaused bool) *replyCache {
+	cache := &replyCache{version: version, isPaused: isPaused, definitionID: wire.NewDefinitionID(version.DefinitionDigest())}
+	if version.Paired != nil {
+		cache.paired = newReplyCache(&versions.Loaded{Version: version.Paired}, isPaused)
+	}
+	return cache
 }
 
 // loadHead makes s.loaded the newest version on disk.

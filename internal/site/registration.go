@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"runtime/debug"
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
-	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -21,16 +19,29 @@ var errRemoved = errors.New("the network's operator removed the site; ask for a 
 
 // publish registers the newest version under the current settings, and then serves it.
 func (s *site) publish(ctx context.Context) error {
-	registered, err := callStore[wire.Registration](ctx, s.streams, storeCallTimeout, wire.KindReadRegistration, nil)
+	record, err := callStore[wire.SiteRecord](ctx, s.streams, storeCallTimeout, wire.KindReadRegistration, nil)
 	if err != nil {
 		return err
 	}
+	// A definition that the site cannot load or build must not block a withdrawal, so it fails only itself.
+	followErr := s.followDefinitions(ctx, record.Definitions)
+	if followErr != nil && !record.Definitions.Allows(s.definitions.Load().Active.Key) {
+		return followErr
+	}
+	err = s.publishVersion(ctx, record.Registration)
+	if definitionErr := errors.Join(followErr, s.nextVersionErr); definitionErr != nil {
+		s.logger.Error("the site is not prepared for the network's next definition; it retries every minute", "error", definitionErr)
+	}
+	return err
+}
+
+func (s *site) publishVersion(ctx context.Context, registered wire.Registration) error {
 	incarnation, err := s.resolveIncarnation(ctx, registered)
 	if err != nil {
 		return err
 	}
 	request := wire.RegisterRequest{
-		Incarnation: incarnation, DefinitionDigest: s.definitionDigest,
+		Incarnation: incarnation, DefinitionDigest: s.definitions.Load().Active.HexDigest,
 		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt,
 		HasLeft: registered.HasLeft || s.settings.GetMode(s.cfg) == control.ModeLeft, IsPaused: s.settings.GetMode(s.cfg) == control.ModePaused,
 	}
@@ -38,7 +49,7 @@ func (s *site) publish(ctx context.Context) error {
 	canServe := prepareErr == nil && s.settings.GetMode(s.cfg) != control.ModeLeft
 	if canServe && s.settings.GetMode(s.cfg) == control.ModeEnabled {
 		request.EvidenceVersion, request.ImportedAt, request.HasLeft = s.loaded.Number(), s.loaded.Head.ImportedAt, false
-		if request.Catalog, err = s.uploadCatalog(ctx, &registered, incarnation); err != nil {
+		if err := s.addCatalogs(ctx, &request, &registered); err != nil {
 			return err
 		}
 	}
@@ -93,7 +104,7 @@ func (s *site) recordEnrolmentID() { s.attachedEnrolmentID.Store(s.getEnrolmentI
 
 // prepareVersion makes s.loaded a version that may be served under the current
 // settings. If the site is enabled, it records that version as published.
-func (s *site) prepareVersion(ctx context.Context) error {
+func (s *site) prepareVersion(ctx context.Context) (err error) {
 	if err := s.loadHead(); err != nil {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 	}
@@ -107,15 +118,8 @@ func (s *site) prepareVersion(ctx context.Context) error {
 	if s.loaded == nil {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, versions.ErrNoEvidence)
 	}
-	if !s.versions.CanServe(s.loaded, &s.settings) {
-		rebuilt, err := s.versions.Rebuild(ctx, s.loaded, &s.settings)
-		if errors.Is(err, disclosure.ErrUnknownTherapies) {
-			return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
-		} else if err != nil {
-			return fmt.Errorf("apply the officer's settings and the network's definition to evidence version %d: %w", s.loaded.Number(), err)
-		}
-		s.loaded = rebuilt
-		debug.FreeOSMemory()
+	if s.nextVersionErr, err = s.rebuildVersions(ctx); err != nil {
+		return err
 	}
 	changed := s.settings
 	changed.MaxPatientCount = max(changed.MaxPatientCount, uint64(s.loaded.PatientCount()))

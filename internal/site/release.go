@@ -46,11 +46,11 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 		p.entry.markReleased()
 		p.cache.mutex.Unlock()
 		// A withdrawal or a pause during the fsync also stops this packet.
-		if outcome == ledger.Released && r.current.Load() == p.cache {
+		if outcome == ledger.Released && r.current.Load().selectDefinition(p.cache.definitionID) == p.cache {
 			r.sendReply(p.writer, p.requestID, p.entry.getMessage(), outcomeReleased)
 		} else {
 			r.answerRequest(p.writer, &wire.Request{
-				ID: p.requestID, QueryHash: p.charge.QueryHash, Definition: r.definitionID, IsUnlimited: !p.charge.IsLimited,
+				ID: p.requestID, QueryHash: p.charge.QueryHash, Definition: p.cache.definitionID, IsUnlimited: !p.charge.IsLimited,
 				Requester: []byte(p.charge.Requester), ProfileKey: p.entry.getKey(),
 			}, r.getTime())
 		}

@@ -22,8 +22,8 @@ type responder struct {
 	metrics    *metrics
 	getTime    func() time.Time
 	replyDelay func() time.Duration // nil without injected faults
-	// definitionID is that of every version that the site serves.
-	definitionID wire.DefinitionID
+	// onDefinitionState takes the payload of a wire.KindDefinitionState message. It may be nil.
+	onDefinitionState func(payload []byte)
 	// catalogKey is nil until the site has the key.
 	catalogKey atomic.Pointer[[]byte]
 	// current is nil while the site does not answer.
@@ -32,13 +32,13 @@ type responder struct {
 
 func (r *responder) answerRequest(writer ReplyWriter, request *wire.Request, now time.Time) {
 	cache := r.current.Load()
-	if request.Definition != r.definitionID {
-		r.sendUnavailable(writer, request.ID)
-		return
-	}
 	// A site that is stopping says nothing, so that a query that needs it waits for its restart.
 	if cache == nil {
 		r.metrics.countRequest(outcomeUnanswered)
+		return
+	}
+	if cache = cache.selectDefinition(request.Definition); cache == nil {
+		r.sendUnavailable(writer, request.ID)
 		return
 	}
 	switch entry, outcome := r.prepareReply(cache, request, now); outcome {

@@ -16,6 +16,7 @@ import (
 
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -36,7 +37,7 @@ type site struct {
 	logger           *slog.Logger
 	credentials      *pki.Credentials
 	versions         *versions.Store
-	definitionDigest string
+	definitions      atomic.Pointer[definitions.Set]
 	streams          *streams
 	settingsRegister *sealedRegister[control.Settings]
 	reconcileSignal  chan struct{}
@@ -58,6 +59,11 @@ type site struct {
 	settingsVersion uint64
 	// loaded is the newest version on disk, or nil. It may not be registered.
 	loaded *versions.Loaded
+	// prepareNextAt is when the site builds a version under a proposed definition.
+	prepareNextAt time.Time
+	// nextVersionErr says why that build failed.
+	nextVersionErr      error
+	areDefinitionsSaved bool
 }
 
 // Run serves the site until ctx is done. Every start is a recovery: the site
@@ -101,9 +107,10 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	s := &site{
 		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), getTime: time.Now, replyDelay: runtime.ReplyDelay},
 		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1), holdSignal: make(chan struct{}, 1),
-		definitionDigest: runtime.Definition.Digest(), credentials: runtime.Credentials, pause: loadLocalPause(cfg.DataDir),
+		credentials: runtime.Credentials, pause: loadLocalPause(cfg.DataDir),
 	}
-	s.definitionID = wire.NewDefinitionID(s.definitionDigest)
+	s.definitions.Store(definitions.NewSet(runtime.Definition))
+	s.onDefinitionState = s.handleDefinitionState
 	s.recordEnrolmentID()
 	if s.settings, err = versions.ReadSettings(cfg); err != nil {
 		s.logger.Warn("the local copy of the settings is unreadable; using the store's", "error", err)

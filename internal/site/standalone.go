@@ -18,8 +18,8 @@ const standaloneArenaBytes = 4 << 10
 type StandaloneResponder struct{ responder }
 
 // NewStandaloneResponder returns a responder that answers nothing until SetVersion.
-func NewStandaloneResponder(budget *ledger.Ledger, definitionID wire.DefinitionID, catalogKey []byte, getTime func() time.Time) *StandaloneResponder {
-	r := &StandaloneResponder{responder{ledger: budget, auditLog: audit.NewMemoryLog(), metrics: newMetrics(nil), getTime: getTime, definitionID: definitionID}}
+func NewStandaloneResponder(budget *ledger.Ledger, catalogKey []byte, getTime func() time.Time) *StandaloneResponder {
+	r := &StandaloneResponder{responder{ledger: budget, auditLog: audit.NewMemoryLog(), metrics: newMetrics(nil), getTime: getTime}}
 	r.catalogKey.Store(&catalogKey)
 	return r
 }
@@ -28,7 +28,7 @@ func NewStandaloneResponder(budget *ledger.Ledger, definitionID wire.DefinitionI
 func (r *StandaloneResponder) SetVersion(version *disclosure.Version) {
 	var cache *replyCache
 	if version != nil {
-		cache = &replyCache{version: &versions.Loaded{Version: version}, arenaBytes: standaloneArenaBytes}
+		cache = &replyCache{version: &versions.Loaded{Version: version}, definitionID: wire.NewDefinitionID(version.DefinitionDigest()), arenaBytes: standaloneArenaBytes}
 	}
 	r.current.Store(cache)
 }

@@ -20,7 +20,7 @@ func newWritePermission(client transport.Identity) acceptor.WritePermission {
 		valuePatterns = []string{"answer/", "catalog/", "auditor-read/" + client.Name + "/"}
 		registerPatterns = []string{
 			"quota/", "site/", "coverage/", kv.DirectoryPrefix + "site/", kv.DirectoryPrefix + "auditor-read/" + client.Name, kv.RestoreKey,
-			kv.DirectoryPrefix + "quota-recall/" + client.Name, "timing/", "site-history/" + client.Name,
+			kv.DirectoryPrefix + "quota-recall/" + client.Name, "timing/", "site-history/" + client.Name, kv.DefinitionKey,
 		}
 	case transport.RoleOperator:
 		valuePatterns = []string{"auditor-read/"}

@@ -23,6 +23,7 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -42,6 +43,8 @@ type Query struct {
 	ID        string
 	Principal auth.Principal
 	Profile   profile.Profile
+	// Definition is the one under which Profile is canonical. Every packet of the answer uses it.
+	Definition *definitions.Loaded
 	// Timeout is the time that remains to gather and save.
 	Timeout time.Duration
 	// RequestTime is how long the coordinator has had the request.
@@ -65,9 +68,9 @@ type Backend interface {
 // Options configures NewHandler. Only TokenFile and Metrics are optional.
 type Options struct {
 	// Name is the coordinator's name.
-	Name       string
-	Backend    Backend
-	Definition *profile.Definition
+	Name           string
+	Backend        Backend
+	GetDefinitions func() *definitions.Set
 	// Store holds issued tokens, requester limits and the log of auditors' reads.
 	Store kv.Client
 	// Network supplies the OpenID Connect issuers and the requester limits.

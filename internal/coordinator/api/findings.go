@@ -33,10 +33,10 @@ type findingError struct {
 
 func (s *server) parseFindings(_ context.Context, input *struct{ Body findingsRequest }) (*output[findingsResponse], error) {
 	genes := geneLookup{backend: s.Backend}
-	parsed := s.Definition.Vocabulary.ParseFindings(input.Body.Text, genes.isKnownGene)
+	parsed := s.GetDefinitions().Active.Vocabulary.ParseFindings(input.Body.Text, genes.isKnownGene)
 	response := findingsResponse{[]rankedFinding{}, append([]profile.NonAlteration{}, parsed.NonAlterations...), []findingError{}}
 	for _, finding := range parsed.Findings {
-		response.Findings = append(response.Findings, rankedFinding{finding, s.Definition.RankFinding(finding)})
+		response.Findings = append(response.Findings, rankedFinding{finding, s.GetDefinitions().Active.RankFinding(finding)})
 	}
 	for _, invalid := range parsed.Errors {
 		item := findingError{Text: invalid.Text, Message: invalid.Message}

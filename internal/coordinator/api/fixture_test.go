@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 )
 
@@ -103,7 +104,7 @@ func newFixture(t testing.TB, network config.Network) *fixture {
 	for index := range f.handlers {
 		var err error
 		if f.handlers[index], err = NewHandler(t.Context(), Options{
-			Name: fmt.Sprint("c", index), Backend: f.backend, Definition: profile.DefaultDefinition(), Store: f.store,
+			Name: fmt.Sprint("c", index), Backend: f.backend, GetDefinitions: getDefaultDefinitions, Store: f.store,
 			Network: &network, Logger: slog.New(slog.DiscardHandler),
 		}); err != nil {
 			t.Fatal(err)
@@ -149,3 +150,5 @@ const postQuery = "POST /v1/queries"
 func formatQuery(queryID, variant string) string {
 	return fmt.Sprintf(`{"query_id": %q, "profile": {"cancer_type": "LUAD", "biomarkers": [{"gene": "BRAF", "variant": %q}]}}`, queryID, variant)
 }
+
+var getDefaultDefinitions = sync.OnceValue(func() *definitions.Set { return definitions.NewSet(profile.DefaultDefinition()) })

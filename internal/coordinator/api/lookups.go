@@ -61,16 +61,16 @@ func (s *server) registerLookupOperations() {
 }
 
 func (s *server) interpretProfile(ctx context.Context, input *struct{ Body interpretationRequest }) (*output[client.Interpretation], error) {
-	canonical, err := s.normalizeProfile(&input.Body.Profile)
+	canonical, err := s.normalizeProfile(s.GetDefinitions().Active, &input.Body.Profile)
 	if err != nil {
 		return nil, err
 	}
 	s.leaseQuota(ctx, 0) // a query usually follows, and the lease of the sign-in may have expired
 	result := client.Interpretation{
-		Profile: canonical, Description: canonical.String(), CancerTypeName: s.Definition.Vocabulary.GetCancerTypeName(canonical.CancerType),
-		Warnings: append([]client.Warning{}, profile.FindWarnings(canonical, s.Definition.Therapies, nil)...), Broader: []client.BroaderProfile{},
+		Profile: canonical, Description: canonical.String(), CancerTypeName: s.GetDefinitions().Active.Vocabulary.GetCancerTypeName(canonical.CancerType),
+		Warnings: append([]client.Warning{}, profile.FindWarnings(canonical, s.GetDefinitions().Active.Therapies, nil)...), Broader: []client.BroaderProfile{},
 	}
-	for _, broader := range s.Definition.ListBroaderProfiles(canonical) {
+	for _, broader := range s.GetDefinitions().Active.ListBroaderProfiles(canonical) {
 		result.Broader = append(result.Broader, client.BroaderProfile{Description: broader.String(), Profile: broader})
 	}
 	return &output[client.Interpretation]{result}, nil
@@ -78,7 +78,7 @@ func (s *server) interpretProfile(ctx context.Context, input *struct{ Body inter
 
 func (s *server) completeTerm(_ context.Context, input *completionInput) (*output[completions], error) {
 	var terms []profile.Term
-	switch vocabulary := s.Definition.Vocabulary; input.Kind {
+	switch vocabulary := s.GetDefinitions().Active.Vocabulary; input.Kind {
 	case "cancer_types":
 		terms = vocabulary.CompleteCancerType(input.Text)
 	case "genes":
@@ -86,7 +86,7 @@ func (s *server) completeTerm(_ context.Context, input *completionInput) (*outpu
 	case "variants":
 		terms = vocabulary.CompleteVariant(input.Gene, input.Text)
 	case "therapies":
-		terms = s.Definition.CompleteTherapy(input.Text)
+		terms = s.GetDefinitions().Active.CompleteTherapy(input.Text)
 	}
 	return &output[completions]{completions{terms[:min(len(terms), input.Limit)]}}, nil
 }

@@ -65,7 +65,7 @@ func (s *server) registerQueryOperations() {
 }
 
 func (s *server) submitQuery(ctx context.Context, input *struct{ Body queryRequest }) (*documentOutput, error) {
-	query := Query{Principal: getSession(ctx).Principal, Timeout: client.MaxTimeout}
+	query := Query{Principal: getSession(ctx).Principal, Definition: s.GetDefinitions().Active, Timeout: client.MaxTimeout}
 	if input.Body.QueryID != nil {
 		query.ID = *input.Body.QueryID
 	} else {
@@ -75,7 +75,7 @@ func (s *server) submitQuery(ctx context.Context, input *struct{ Body queryReque
 		query.Timeout = time.Duration(*input.Body.TimeoutMS) * time.Millisecond
 	}
 	var err error
-	if query.Profile, err = s.normalizeProfile(&input.Body.Profile); err != nil {
+	if query.Profile, err = s.normalizeProfile(query.Definition, &input.Body.Profile); err != nil {
 		if input.Body.QueryID != nil {
 			if record := s.findVersion1Record(ctx, query, &input.Body.Profile); record != nil {
 				return newDocumentOutput(record.AnswerJSON()), nil

@@ -207,7 +207,7 @@ func TestAuditorReadBehindStalledBatchTimesOut(t *testing.T) {
 		f := newFixture(t, config.Network{})
 		f.expect(200, f.clinician, postQuery, formatQuery("q", "V600E"))
 		handler := require.Value(NewHandler(t.Context(), Options{
-			Name: "stalled", Backend: f.backend, Definition: profile.DefaultDefinition(), Store: stalledStore{f.store},
+			Name: "stalled", Backend: f.backend, GetDefinitions: getDefaultDefinitions, Store: stalledStore{f.store},
 			Network: &config.Network{}, Logger: slog.New(slog.DiscardHandler),
 		}))
 		f.handlers = [2]http.Handler{handler, handler}

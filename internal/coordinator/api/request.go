@@ -8,6 +8,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/definitions"
 )
 
 // queryRequest is the body of POST /v1/queries. huma validates the last of repeated
@@ -51,13 +52,13 @@ func (p *profileInput) toProfile(line int) profile.Profile {
 	}
 }
 
-func (s *server) normalizeProfile(input *profileInput) (profile.Profile, error) {
+func (s *server) normalizeProfile(definition *definitions.Loaded, input *profileInput) (profile.Profile, error) {
 	line, err := profile.NormalizeLine(string(input.Line))
 	if err != nil {
 		return profile.Profile{}, err
 	}
 	genes := geneLookup{backend: s.Backend}
-	canonical, err := s.Definition.NormalizeProfile(input.toProfile(line), genes.isKnownGene)
+	canonical, err := definition.NormalizeProfile(input.toProfile(line), genes.isKnownGene)
 	return canonical, cmp.Or(genes.err, err)
 }
 
@@ -71,6 +72,6 @@ func (s *server) isSavedProfile(saved profile.Profile, input *profileInput, cano
 		return true
 	}
 	saved.Endpoint = cmp.Or(saved.Endpoint, profile.EndpointResponse)
-	current, err := s.Definition.NormalizeProfile(saved, func(string) bool { return true })
+	current, err := s.GetDefinitions().Active.NormalizeProfile(saved, func(string) bool { return true })
 	return err == nil && current.Equal(canonical)
 }

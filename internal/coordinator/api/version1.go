@@ -30,7 +30,7 @@ func (s *server) findVersion1Record(ctx context.Context, query Query, input *pro
 
 // listTerms returns the sorted terms of p in lower case, each in its canonical form if it has one.
 func (s *server) listTerms(p profile.Profile) []string {
-	vocabulary := s.Definition.Vocabulary
+	vocabulary := s.GetDefinitions().Active.Vocabulary
 	if code, err := vocabulary.NormalizeCancerType(p.CancerType); err == nil {
 		p.CancerType = code
 	}

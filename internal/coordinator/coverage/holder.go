@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -21,31 +22,25 @@ const (
 
 // Holder loads registered catalogs in the background, each by itself, so that no query waits for one.
 type Holder struct {
-	store            kv.Client
-	definitionDigest string
-	vocabulary       *profile.Vocabulary
-	logger           *slog.Logger
-	loadSlots        chan struct{}
+	store     kv.Client
+	logger    *slog.Logger
+	loadSlots chan struct{}
 
 	mutex sync.Mutex
 	// loads is nil until the first SetSites.
-	loads map[string]*load
+	loads map[Key]*load
 }
 
 // load is the read of one registered catalog.
 type load struct {
-	digest string
 	cancel context.CancelFunc
 	// catalog is nil until the read has ended.
 	catalog *Catalog
 }
 
 // NewHolder returns a holder without catalogs.
-func NewHolder(store kv.Client, definition *profile.Definition, logger *slog.Logger) *Holder {
-	return &Holder{
-		store: store, definitionDigest: definition.Digest(), vocabulary: definition.Vocabulary, logger: logger,
-		loadSlots: make(chan struct{}, maxConcurrentLoads),
-	}
+func NewHolder(store kv.Client, logger *slog.Logger) *Holder {
+	return &Holder{store: store, logger: logger, loadSlots: make(chan struct{}, maxConcurrentLoads)}
 }
 
 // SetSites makes the holder keep the catalogs of exactly these sites. Until
@@ -54,29 +49,34 @@ func (h *Holder) SetSites(ctx context.Context, sites []*roster.Site, onLoad func
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	previous := h.loads
-	h.loads = make(map[string]*load, len(sites))
+	h.loads = make(map[Key]*load, len(sites))
 	for _, site := range sites {
-		if kept := previous[site.Name]; kept != nil && kept.digest == site.CatalogDigest {
-			h.loads[site.Name] = kept
-			delete(previous, site.Name)
-		} else if site.CatalogDigest != "" {
-			ctx, cancel := context.WithCancel(ctx)
-			started := &load{digest: site.CatalogDigest, cancel: cancel}
-			h.loads[site.Name] = started
-			go func() {
-				defer cancel()
-				if catalog := h.loadCatalog(ctx, site); catalog != nil {
-					h.mutex.Lock()
-					started.catalog = catalog
-					h.mutex.Unlock()
-					onLoad()
-				}
-			}()
+		for _, description := range site.ListCatalogs() {
+			key := Key{site.Name, description.CatalogDigest}
+			if h.loads[key] = previous[key]; h.loads[key] == nil {
+				h.loads[key] = h.startLoad(ctx, &roster.Site{Name: site.Name, Registration: wire.Registration{CatalogDescription: description}}, onLoad)
+			}
+			delete(previous, key)
 		}
 	}
 	for _, superseded := range previous {
 		superseded.cancel()
 	}
+}
+
+func (h *Holder) startLoad(ctx context.Context, site *roster.Site, onLoad func()) *load {
+	ctx, cancel := context.WithCancel(ctx)
+	started := &load{cancel: cancel}
+	go func() {
+		defer cancel()
+		if catalog := h.loadCatalog(ctx, site); catalog != nil {
+			h.mutex.Lock()
+			started.catalog = catalog
+			h.mutex.Unlock()
+			onLoad()
+		}
+	}()
+	return started
 }
 
 // loadCatalog retries until the store answers, and returns nil if ctx is done first.
@@ -92,18 +92,18 @@ func (h *Holder) loadCatalog(ctx context.Context, site *roster.Site) *Catalog {
 		} else if err != nil {
 			continue
 		}
-		return NewCatalog(site.CatalogDigest, bounds, h.definitionDigest, h.vocabulary)
+		return NewCatalog(bounds)
 	}
 	return nil
 }
 
-// ListCatalogs returns the held catalogs by site name. One that is still being read is nil.
-func (h *Holder) ListCatalogs() map[string]*Catalog {
+// ListCatalogs returns the held catalogs. One that is still being read is nil.
+func (h *Holder) ListCatalogs() map[Key]*Catalog {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	catalogs := make(map[string]*Catalog, len(h.loads))
-	for name, held := range h.loads {
-		catalogs[name] = held.catalog
+	catalogs := make(map[Key]*Catalog, len(h.loads))
+	for key, held := range h.loads {
+		catalogs[key] = held.catalog
 	}
 	return catalogs
 }

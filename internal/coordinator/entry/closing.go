@@ -44,6 +44,10 @@ type survey struct {
 // Advance applies the closing rule to q, and sends the further requests that it needs.
 // storeReturnedAt is the end of the last outage of the store, during which no site could attach.
 func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress {
+	// The sites serve a definition for longer than a query lasts after the store last allowed it.
+	if state := q.routes.roster.DefinitionState; !state.Allows(q.Definition.Key) {
+		return Progress{Err: fmt.Errorf("the profile was read before the network switched to definition %s", state.Active.FormatHex())}
+	}
 	if q.unreportedCount > 0 && now < q.overdueAt {
 		return Progress{WakeAt: q.overdueAt}
 	}

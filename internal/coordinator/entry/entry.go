@@ -62,7 +62,7 @@ func Start(ctx context.Context, options Options) *Entry {
 	e.knownGenes, _ = lru.New[string, struct{}](geneCacheSize) // fails only for a size below 1
 	log := rate.Sometimes{Interval: 10 * time.Second}
 	e.machine = NewMachine(Settings{
-		Therapies: options.Definition.Therapies, Definition: wire.NewDefinitionID(options.Definition.Digest()), PeerCount: len(options.Peers),
+		Definition: wire.NewDefinitionID(options.Definition.Digest()), PeerCount: len(options.Peers),
 		OnInvalidReply: func(siteName string, cause error) {
 			e.metrics.invalidReplyCount.WithLabelValues(siteName).Inc()
 			log.Do(func() { e.Logger.Warn("reply is invalid and was excluded", "site", siteName, "error", cause) })

@@ -8,14 +8,13 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/flow"
 	"tolvera.example/oncopool/internal/method/gather"
-	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // Settings are the fixed parameters of a Machine.
 type Settings struct {
-	Therapies  []profile.Therapy
+	// Definition is that of the coordinator's files. Each query names the one that it uses.
 	Definition wire.DefinitionID
 	// PeerCount is the number of coordinators, this one included.
 	PeerCount int
@@ -126,7 +125,7 @@ func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte
 		if err := wire.Unmarshal(payload, &presence); err != nil {
 			return err
 		}
-		if presence.Definition != m.Definition {
+		if !presence.Definition.IsZero() && presence.Definition != m.Definition {
 			return fmt.Errorf("%s has other therapies or another vocabulary (digest %x) than this coordinator (%x)", source.Name, presence.Definition, m.Definition)
 		}
 		m.changeRelay(source, now, func() { source.presence = &presence })

@@ -99,7 +99,7 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 		id: m.lastQueryID, routes: planned, startedAt: now, overdueAt: now, requests: make([]request, len(planned.plans)),
 		inbox: inbox{sites: make([]siteInbox, len(sites.Sites)), unreportedCount: len(sites.Sites)},
 		body: wire.AppendRequestBody(nil, &wire.Request{
-			QueryHash: wire.QueryHash(digest[:]), Definition: m.Definition, IsUnlimited: q.Principal.Unlimited,
+			QueryHash: wire.QueryHash(digest[:]), Definition: q.Definition.ID, IsUnlimited: q.Principal.Unlimited,
 			Requester: []byte(q.Principal.Requester()), ProfileKey: q.Profile.AppendKey(nil),
 		}),
 	}
@@ -151,7 +151,7 @@ func (m *Machine) startGather(q *Query) {
 	sites := q.routes.roster
 	q.gather = gather.New(&answer.Inputs{
 		QueryID: q.ID, Hospital: q.Principal.Hospital, Requester: q.Principal.Requester(), CreatedAt: q.CreatedAt,
-		Profile: q.Profile, Therapies: m.Therapies, Sites: slices.Clone(sites.EmptyResults), SiteTable: sites.SiteTable,
+		Profile: q.Profile, Therapies: q.Definition.Therapies, Sites: slices.Clone(sites.EmptyResults), SiteTable: sites.SiteTable,
 	}, q.getBound)
 	q.gather.DuplicateGroups = sites.DuplicateGroups
 }

@@ -13,6 +13,7 @@ import (
 func (e *Entry) GetStatus() client.NetworkStatus {
 	current := e.Mirror.GetRoster()
 	status := client.NetworkStatus{Sites: make([]client.SiteStatus, len(current.Sites))}
+	status.Definition, status.NextDefinition = current.DefinitionState.Active.FormatHex(), current.DefinitionState.Next.FormatHex()
 	isReachable := map[string]bool{}
 	e.runLocked(func(time.Duration) {
 		for index, site := range current.Sites {
@@ -24,6 +25,7 @@ func (e *Entry) GetStatus() client.NetworkStatus {
 			status.Sites[index] = client.SiteStatus{
 				Name: site.Name, Region: site.Region, EvidenceVersion: site.EvidenceVersion, ImportedAt: time.Unix(site.ImportedAt, 0).UTC(),
 				Online: len(relays) > 0, Paused: site.IsPaused, Late: isLate, PatientBound: int(site.PatientBound),
+				Prepared: site.IsPrepared(current.DefinitionState.Next),
 			}
 			addSiteHealth(&status.Sites[index], relays)
 		}

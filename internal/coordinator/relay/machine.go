@@ -2,10 +2,12 @@ package relay
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/coverage"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
@@ -18,7 +20,8 @@ const Never = time.Duration(1<<63 - 1)
 
 // Settings are the fixed parameters of a Machine.
 type Settings struct {
-	Definition wire.DefinitionID
+	// Definitions changes with SetDefinitions.
+	Definitions *definitions.Set
 	// MinRoundInterval is the time between the writes to a site while nothing queues.
 	MinRoundInterval time.Duration
 	// SecondPathRate is the number of gathers a second up to which the relay has spare credit.
@@ -35,7 +38,7 @@ type Machine struct {
 	RequestCount, RetransmissionCount uint64
 
 	sites    map[string]*site
-	catalogs map[string]*coverage.Catalog
+	catalogs map[coverage.Key]*coverage.Catalog
 	entries  []*EntryConn
 	// presence is the last one that the entries were sent.
 	presence []byte
@@ -67,7 +70,7 @@ type target struct {
 // NewMachine returns a relay without connections.
 func NewMachine(settings Settings) *Machine {
 	return &Machine{
-		Settings: settings, sites: map[string]*site{}, presence: wire.Marshal(wire.Presence{Definition: settings.Definition}),
+		Settings: settings, sites: map[string]*site{}, presence: wire.Marshal(wire.Presence{Definition: settings.Definitions.GetRequiredID()}),
 		scatters: make([]*scatter, maxScatterCount), oldestID: 1,
 		rounds: rounds{wakeAt: Never, roundInterval: settings.MinRoundInterval, spareCredit: settings.SecondPathRate / 2},
 	}
@@ -86,8 +89,26 @@ func (m *Machine) RemoveEntry(removed *EntryConn) {
 	m.entries = slices.DeleteFunc(m.entries, func(other *EntryConn) bool { return other == removed })
 }
 
-// SetCatalogs replaces the catalogs from which the relay gives bounds, by site name.
-func (m *Machine) SetCatalogs(catalogs map[string]*coverage.Catalog) { m.catalogs = catalogs }
+// SetCatalogs replaces the catalogs from which the relay gives bounds.
+func (m *Machine) SetCatalogs(catalogs map[coverage.Key]*coverage.Catalog) { m.catalogs = catalogs }
+
+// SetDefinitions replaces Definitions, and prompts the sites to follow a new state.
+func (m *Machine) SetDefinitions(set *definitions.Set, now time.Duration) {
+	isChanged := set.State != m.Definitions.State
+	if m.Definitions = set; !isChanged {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.sites)) {
+		m.sendDefinitionState(m.sites[name].stream)
+	}
+	m.UpdatePresence(now)
+}
+
+func (m *Machine) sendDefinitionState(stream *Stream) {
+	if state := m.Definitions.State; stream != nil && !state.Active.IsZero() {
+		wire.SendOrClose(stream.sender, wire.KindDefinitionState, wire.Marshal(state))
+	}
+}
 
 // ReceiveFromEntry handles a message. After an error, the caller must close the connection.
 func (m *Machine) ReceiveFromEntry(source *EntryConn, kind transport.Kind, payload []byte, now time.Duration) error {
@@ -107,8 +128,8 @@ func (m *Machine) ReceiveFromEntry(source *EntryConn, kind transport.Kind, paylo
 		if err != nil || gather.Slot >= wire.PlanSlotCount {
 			return err
 		}
-		if request, err := wire.ParseRequestBody(gather.Body); err != nil || request.Definition != m.Definition {
-			return fmt.Errorf("a request is malformed or has the definition %x, expected %x", request.Definition, m.Definition)
+		if _, err := wire.ParseRequestBody(gather.Body); err != nil {
+			return fmt.Errorf("a request is malformed: %w", err)
 		}
 		m.startScatter(source, &gather, now)
 	case wire.KindWait:

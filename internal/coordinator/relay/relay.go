@@ -19,6 +19,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -56,11 +57,11 @@ type Relay struct {
 // New returns a relay. The caller must call Run.
 func New(options Options) *Relay {
 	r := &Relay{
-		Options: options, definitionDigest: options.Definition.Digest(), holder: coverage.NewHolder(options.Store, options.Definition, options.Logger),
+		Options: options, definitionDigest: options.Definition.Digest(), holder: coverage.NewHolder(options.Store, options.Logger),
 		startedAt: time.Now(), timerAt: Never, attached: map[*siteConn]struct{}{}, roster: roster.NewEmpty(),
 	}
 	r.machine = NewMachine(Settings{
-		Definition: wire.NewDefinitionID(r.definitionDigest), MinRoundInterval: options.Tuning.GetMinRoundInterval(), SecondPathRate: options.Tuning.GetSecondPathRate(),
+		Definitions: definitions.NewSet(options.Definition), MinRoundInterval: options.Tuning.GetMinRoundInterval(), SecondPathRate: options.Tuning.GetSecondPathRate(),
 	})
 	r.timer = time.AfterFunc(Never, func() {
 		now := r.lock()
@@ -154,9 +155,10 @@ func (r *Relay) AcceptEntry(conn *transport.Conn) transport.Handler {
 
 // SetRoster closes the stream of each site that has left or was started
 // again elsewhere, and loads the catalogs of the held regions until ctx is done.
-func (r *Relay) SetRoster(ctx context.Context, current *roster.Roster) {
-	r.lock()
+func (r *Relay) SetRoster(ctx context.Context, current *roster.Roster, set *definitions.Set) {
+	now := r.lock()
 	defer r.unlock()
+	r.machine.SetDefinitions(set, now)
 	r.roster = current
 	for site := range r.attached {
 		if err := r.roster.CheckIncarnation(site.conn.Peer().Name, site.stream.incarnation); err != nil {
@@ -169,6 +171,7 @@ func (r *Relay) SetRoster(ctx context.Context, current *roster.Roster) {
 		defer r.unlock()
 		r.machine.SetCatalogs(r.holder.ListCatalogs())
 	})
+	r.machine.SetCatalogs(r.holder.ListCatalogs()) // releases the catalogs of a retired definition
 }
 
 // HasCatalogs reports whether the relay has read every catalog that it holds.

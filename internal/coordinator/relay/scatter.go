@@ -161,17 +161,18 @@ func (m *Machine) appendStatuses(s *scatter) {
 
 // appendBound adds nothing unless the relay holds the catalog that is in the entry's roster.
 func (m *Machine) appendBound(s *scatter, position int) {
-	catalog := m.catalogs[s.targets[position].name]
-	if catalog == nil || catalog.Digest != s.targets[position].catalogDigest {
+	catalog := m.catalogs[coverage.Key{SiteName: s.targets[position].name, CatalogDigest: s.targets[position].catalogDigest}]
+	if catalog == nil {
 		return
 	}
 	if s.lookup == nil {
 		request, _ := wire.ParseRequestBody(s.body)
 		requested, err := profile.ParseKey(string(request.ProfileKey))
-		if err != nil {
+		definition := m.Definitions.Find(request.Definition)
+		if err != nil || definition == nil {
 			return
 		}
-		s.lookup = coverage.NewLookup(requested)
+		s.lookup = coverage.NewLookup(requested, definition)
 	}
 	bound, isTight := catalog.GetBound(s.lookup, &s.tokens)
 	kind := wire.ItemCoarseBound

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -99,7 +100,7 @@ func (c *SiteCalls) Serve(ctx context.Context, kind transport.Kind, payload []by
 		if err := wire.Unmarshal(payload, &request); err != nil {
 			return nil, err
 		}
-		if err := c.checkDefinition(request.DefinitionDigest); err != nil {
+		if err := c.checkDefinition(ctx, request.DefinitionDigest); err != nil {
 			return nil, err
 		}
 		return roster.Register(ctx, c.Store, c.Site, &request)
@@ -110,7 +111,9 @@ func (c *SiteCalls) Serve(ctx context.Context, kind transport.Kind, payload []by
 		}
 		return nil, roster.SaveCatalogPart(ctx, c.Store, c.Site.Name, &part)
 	case wire.KindReadRegistration:
-		return roster.ReadRegistration(ctx, c.Store, c.Site.Name)
+		return c.readRecord(ctx)
+	case wire.KindReadDefinition:
+		return c.readDefinition(ctx, payload)
 	case wire.KindReadRegister, wire.KindSwapRegister:
 		// A RegisterName decodes as a SwapRequest without version and data.
 		var request wire.SwapRequest
@@ -122,15 +125,38 @@ func (c *SiteCalls) Serve(ctx context.Context, kind transport.Kind, payload []by
 	return nil, fmt.Errorf("unknown call of kind %d", kind)
 }
 
-func (c *SiteCalls) checkDefinition(digest string) error {
-	if digest != c.DefinitionDigest {
-		return fmt.Errorf("the site's therapies or vocabulary (digest %.64s) differ from the network's (digest %s)", digest, c.DefinitionDigest)
+func (c *SiteCalls) readRecord(ctx context.Context) (record wire.SiteRecord, err error) {
+	if record.Registration, err = roster.ReadRegistration(ctx, c.Store, c.Site.Name); err == nil {
+		record.Definitions, err = definitions.ReadState(ctx, c.Store)
 	}
-	return nil
+	return record, err
+}
+
+func (c *SiteCalls) readDefinition(ctx context.Context, payload []byte) ([]byte, error) {
+	var key wire.DefinitionKey
+	if err := wire.Unmarshal(payload, &key); err != nil {
+		return nil, err
+	}
+	directory, err := c.Store.SyncDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return definitions.GetEncoded(directory, key)
+}
+
+// checkDefinition accepts any digest once the store holds a definition, which the site then follows by itself.
+func (c *SiteCalls) checkDefinition(ctx context.Context, digest string) error {
+	if digest == c.DefinitionDigest {
+		return nil
+	}
+	if state, err := definitions.ReadState(ctx, c.Store); err != nil || !state.Active.IsZero() {
+		return err
+	}
+	return fmt.Errorf("the site's therapies or vocabulary (digest %.64s) differ from the network's (digest %s)", digest, c.DefinitionDigest)
 }
 
 func (c *SiteCalls) attachSite(ctx context.Context, request *wire.AttachRequest) (wire.Registration, error) {
-	if err := c.checkDefinition(request.DefinitionDigest); err != nil {
+	if err := c.checkDefinition(ctx, request.DefinitionDigest); err != nil {
 		return wire.Registration{}, err
 	}
 	registration, err := roster.ReadRegistration(ctx, c.Store, c.Site.Name)

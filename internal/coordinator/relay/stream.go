@@ -59,6 +59,7 @@ func (m *Machine) Attach(siteName string, incarnation uint64, sender wire.Sender
 		old.sender.Close(fmt.Errorf("site %s opened a newer stream", siteName))
 	}
 	attached.stream = &Stream{site: attached, sender: sender, incarnation: incarnation}
+	m.sendDefinitionState(attached.stream)
 	m.handleStreamChange(now)
 	return attached.stream, nil
 }
@@ -89,7 +90,7 @@ func (m *Machine) handleStreamChange(now time.Duration) {
 
 // UpdatePresence sends the entries the presence if it has changed. The owner calls it about once a second.
 func (m *Machine) UpdatePresence(now time.Duration) {
-	presence := wire.Presence{Definition: m.Definition}
+	presence := wire.Presence{Definition: m.Definitions.GetRequiredID()}
 	for _, name := range slices.Sorted(maps.Keys(m.sites)) {
 		switch stream := m.sites[name].stream; {
 		case stream == nil:

@@ -40,7 +40,7 @@ func SaveCatalogPart(ctx context.Context, store kv.Client, siteName string, part
 	if err != nil {
 		return err
 	}
-	if part.Incarnation < registered.Incarnation || registered.CatalogPartCount > 0 && part.Slot == registered.CatalogSlot {
+	if part.Incarnation < registered.Incarnation || wire.IsSlotUsed(registered.ListCatalogs(), part.Slot) {
 		return fmt.Errorf("incarnation %d may not write slot %d: incarnation %d has registered slot %d", part.Incarnation, part.Slot, registered.Incarnation, registered.CatalogSlot)
 	}
 	_, err = kv.UpdateRegister(ctx, store, formatPartKey(siteName, part.Slot, part.Index), func(data []byte) ([]byte, error) {

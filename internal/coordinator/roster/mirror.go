@@ -8,6 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -36,20 +39,24 @@ type Mirror struct {
 
 // snapshot is a roster that holds every registration in source.
 type snapshot struct {
-	roster   *Roster
-	source   *kv.Directory
-	replaced chan struct{}
+	roster      *Roster
+	definitions *definitions.Set
+	source      *kv.Directory
+	replaced    chan struct{}
 }
 
-// NewMirror returns a mirror with an empty roster. Run fills it.
-func NewMirror(store kv.Client, logger *slog.Logger) *Mirror {
+// NewMirror returns a mirror with an empty roster. Run fills it. configured applies while the store holds no definition.
+func NewMirror(store kv.Client, configured *profile.Definition, logger *slog.Logger) *Mirror {
 	mirror := &Mirror{store: store, logger: logger, offers: make(chan *kv.Directory)}
-	mirror.current.Store(&snapshot{roster: NewEmpty(), replaced: make(chan struct{})})
+	mirror.current.Store(&snapshot{roster: NewEmpty(), definitions: definitions.NewSet(configured), replaced: make(chan struct{})})
 	return mirror
 }
 
 // GetRoster returns the latest loaded roster, which may be outdated.
 func (m *Mirror) GetRoster() *Roster { return m.current.Load().roster }
+
+// GetDefinitions returns the definitions of the latest loaded roster.
+func (m *Mirror) GetDefinitions() *definitions.Set { return m.current.Load().definitions }
 
 // IsLoaded reports whether the mirror has loaded the directory at least once.
 func (m *Mirror) IsLoaded() bool { return m.isLoaded.Load() }
@@ -85,7 +92,7 @@ func (m *Mirror) SyncRoster(ctx context.Context) (*Roster, error) {
 	}
 	for {
 		current := m.current.Load()
-		if current.source == directory || len(current.roster.findNewerRegisters(directory)) == 0 {
+		if current.source == directory || current.roster.isCurrent(directory) {
 			return current.roster, nil
 		}
 		select {
@@ -136,7 +143,14 @@ func (m *Mirror) load(ctx context.Context, directory *kv.Directory) (err error) 
 		return nil
 	}
 	roster := previous.roster.ApplyDirectory(directory, time.Now(), m.logger)
-	m.current.Store(&snapshot{roster: roster, source: directory, replaced: make(chan struct{})})
+	set := previous.definitions
+	if state := roster.DefinitionState; state != set.State {
+		if set, err = set.Resolve(state, func(key wire.DefinitionKey) ([]byte, error) { return definitions.GetEncoded(directory, key) }); err != nil {
+			m.logger.Error("a definition is unreadable; this coordinator refuses queries while it is active", "error", err)
+		}
+		m.logger.Info("definition", "active", state.Active.FormatHex(), "next", state.Next.FormatHex(), "previous", state.Previous.FormatHex())
+	}
+	m.current.Store(&snapshot{roster: roster, definitions: set, source: directory, replaced: make(chan struct{})})
 	m.isLoaded.Store(true)
 	close(previous.replaced)
 	return nil

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -10,7 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
-// registrationFormat 2 adds the catalog's parts, total and sketch, and the restore id.
+// registrationFormat 2 adds the catalog's parts, total and sketch, the paired catalog, and the restore id.
 const registrationFormat = 2
 
 // ReadRegistration returns the site's current registration. It is zero if the
@@ -42,7 +43,7 @@ func Register(ctx context.Context, store kv.Client, site transport.Identity, req
 	var restoreID uint64
 	var err error
 	if request.Catalog != nil {
-		if err := validateCatalog(request.Catalog); err != nil {
+		if err := errors.Join(validateCatalog(request.Catalog), validateCatalog(&request.PairedCatalog)); err != nil {
 			return result, err
 		}
 		if restoreID, err = readRestoreID(ctx, store); err != nil {
@@ -56,7 +57,7 @@ func Register(ctx context.Context, store kv.Client, site transport.Identity, req
 		current.Region, current.Incarnation, current.HasLeft, current.IsPaused = site.Region, request.Incarnation, request.HasLeft, request.IsPaused
 		current.EvidenceVersion, current.ImportedAt = request.EvidenceVersion, request.ImportedAt
 		if request.Catalog != nil {
-			current.CatalogDescription, current.RestoreID = *request.Catalog, restoreID
+			current.CatalogDescription, current.PairedCatalog, current.RestoreID = *request.Catalog, request.PairedCatalog, restoreID
 		}
 	})
 	return result, err
@@ -117,7 +118,7 @@ func decodeRegistration(data []byte) (wire.Registration, error) {
 	if registration.Format < 1 || registration.Format > registrationFormat {
 		return wire.Registration{}, fmt.Errorf("registration has format %d, and this release reads up to format %d", registration.Format, registrationFormat)
 	}
-	if err := validateCatalog(&registration.CatalogDescription); err != nil {
+	if err := errors.Join(validateCatalog(&registration.CatalogDescription), validateCatalog(&registration.PairedCatalog)); err != nil {
 		return wire.Registration{}, err
 	}
 	return registration, nil

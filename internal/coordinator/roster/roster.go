@@ -13,6 +13,7 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/duplicates"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
@@ -22,7 +23,7 @@ const siteKeyPrefix = kv.DirectoryPrefix + "site/"
 // Site is a site's registration.
 type Site struct {
 	Name string
-	// Registration is zero if the store holds an unreadable one.
+	// Registration is zero if the store holds an unreadable one. Of two catalogs, PairedCatalog is not that of the active definition.
 	wire.Registration
 	// IsCatalogCurrent is false if the site may hold anything: it has no readable
 	// registration, or it has not confirmed its evidence version since a restore of the store.
@@ -41,6 +42,11 @@ func (s *Site) GetMaxBound() int32 {
 	return s.PatientBound
 }
 
+// IsPrepared reports whether the site has registered evidence under the definition with key.
+func (s *Site) IsPrepared(key wire.DefinitionKey) bool {
+	return !key.IsZero() && (s.Definition == key.ID || s.PairedCatalog.Definition == key.ID)
+}
+
 // Roster is an immutable list of the enrolled sites.
 type Roster struct {
 	// Sites is sorted by name, and has no site that has left.
@@ -50,7 +56,11 @@ type Roster struct {
 	SiteTable    *answer.SiteTable
 	// DuplicateGroups lists the indexes of each set of sites with nearly the same records.
 	DuplicateGroups [][]int
+	// DefinitionState is that of the same directory as the registrations.
+	DefinitionState wire.DefinitionState
 
+	// definitionVersion is the version of kv.DefinitionKey.
+	definitionVersion uint64
 	// restoreID is the version of kv.RestoreKey against which the registrations were read.
 	restoreID uint64
 	// byName also holds the sites that have left.
@@ -87,22 +97,44 @@ func NewEmpty() *Roster { return newRoster(map[string]*Site{}, 0) }
 // ApplyDirectory returns r if it holds every registration in directory, and otherwise a
 // roster that does. It contains an unreadable registration to its site.
 func (r *Roster) ApplyDirectory(directory *kv.Directory, now time.Time, logger *slog.Logger) *Roster {
-	registers := r.findNewerRegisters(directory)
-	if len(registers) == 0 {
+	if r.isCurrent(directory) {
 		return r
 	}
+	state, definitionVersion := r.DefinitionState, r.definitionVersion
+	if r.hasOlderDefinition(directory) {
+		stored, err := definitions.GetState(directory)
+		if err != nil {
+			logger.Error("the state of the network's definition is unreadable", "error", err)
+		} else {
+			state = stored
+		}
+		definitionVersion = directory.Registers[kv.DefinitionKey].Version
+	}
 	byName, restoreID := maps.Clone(r.byName), max(r.restoreID, getRestoreID(directory))
-	for name, register := range registers {
+	for name, register := range r.findNewerRegisters(directory) {
 		registration, err := decodeRegistration(register.Data)
 		if err != nil {
 			logger.Error("a registration is unreadable; queries escalate while its site is missing", "site", name, "error", err)
+		}
+		if !state.Active.IsZero() && registration.PairedCatalog.Definition == state.Active.ID {
+			registration.CatalogDescription, registration.PairedCatalog = registration.PairedCatalog, registration.CatalogDescription
 		}
 		byName[name] = &Site{
 			Name: name, Registration: registration, LoadedAt: now, registerVersion: register.Version,
 			IsCatalogCurrent: registration.CatalogDigest != "" && registration.RestoreID >= restoreID,
 		}
 	}
-	return newRoster(byName, restoreID)
+	updated := newRoster(byName, restoreID)
+	updated.DefinitionState, updated.definitionVersion = state, definitionVersion
+	return updated
+}
+
+func (r *Roster) isCurrent(directory *kv.Directory) bool {
+	return !r.hasOlderDefinition(directory) && len(r.findNewerRegisters(directory)) == 0
+}
+
+func (r *Roster) hasOlderDefinition(directory *kv.Directory) bool {
+	return r.definitionVersion < directory.Registers[kv.DefinitionKey].Version
 }
 
 // CheckIncarnation returns an error if the site has left or was started again after incarnation.
@@ -124,10 +156,10 @@ func (r *Roster) FindSite(name string) *Site { return r.byName[name] }
 
 // findNewerRegisters returns the site registers of directory that r lacks, by site name.
 func (r *Roster) findNewerRegisters(directory *kv.Directory) map[string]kv.Register {
-	newer := map[string]kv.Register{}
+	newer, areAllOutdated := map[string]kv.Register{}, r.restoreID < getRestoreID(directory) || r.hasOlderDefinition(directory)
 	for key, register := range directory.Registers {
 		name, isSite := strings.CutPrefix(key, siteKeyPrefix)
-		if site := r.byName[name]; isSite && (site == nil || site.registerVersion < register.Version || r.restoreID < getRestoreID(directory)) {
+		if site := r.byName[name]; isSite && (site == nil || site.registerVersion < register.Version || areAllOutdated) {
 			newer[name] = register
 		}
 	}

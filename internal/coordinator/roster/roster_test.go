@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -109,7 +110,7 @@ func (s *restorableStore) SyncDirectory(ctx context.Context) (*kv.Directory, err
 func runMirror(t *testing.T, test func(t *testing.T, store *restorableStore, syncRoster func() *Roster)) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &restorableStore{Client: kvmemory.New()}
-		mirror := NewMirror(store, slog.New(slog.DiscardHandler))
+		mirror := NewMirror(store, profile.DefaultDefinition(), slog.New(slog.DiscardHandler))
 		go mirror.Run(t.Context(), func(*Roster) {})
 		mustRegister(t, store, wire.RegisterRequest{EvidenceVersion: 1, Catalog: buildCatalog("first")})
 		test(t, store, func() *Roster {
@@ -184,7 +185,7 @@ func TestSiteUploadsOnlyIntoItsUnregisteredSlot(t *testing.T) {
 	require.NoError(t, SaveCatalogPart(t.Context(), store, testSite.Name, &wire.CatalogPart{Incarnation: 2, Slot: 1, Data: []byte{1}}))
 	for name, part := range map[string]wire.CatalogPart{
 		"registered slot":   {Incarnation: 2},
-		"third slot":        {Incarnation: 2, Slot: 2},
+		"too many slots":    {Incarnation: 2, Slot: wire.CatalogSlotCount},
 		"older incarnation": {Incarnation: 1, Slot: 1},
 		"too many parts":    {Incarnation: 2, Slot: 1, Index: wire.MaxCatalogPartCount},
 		"oversized":         {Incarnation: 2, Slot: 1, Data: make([]byte, wire.CatalogPartBytes+1)},

@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -143,7 +144,7 @@ func startCoordinator(t *testing.T, replies scenario, definition *profile.Defini
 		fakeBackend: &fakeBackend{therapies: definition.Therapies, scenario: replies, records: map[string]*answer.Record{}}, t: t, store: kvmemory.New(),
 	}
 	apiHandler, err := api.NewHandler(t.Context(), api.Options{
-		Name: "c0", Backend: c.fakeBackend, Definition: definition, Store: c.store,
+		Name: "c0", Backend: c.fakeBackend, GetDefinitions: sync.OnceValue(func() *definitions.Set { return definitions.NewSet(definition) }), Store: c.store,
 		Network: &config.Network{OIDCIssuers: issuers}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

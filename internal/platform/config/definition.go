@@ -24,6 +24,18 @@ func (n *Network) getDefinitionPaths() []*string {
 	return []*string{&n.TherapiesFile, &n.OncoTreeFile, &n.GeneAliasesFile}
 }
 
+// findDefinitionFiles sets each empty definition path whose standard file exists in directory.
+func (n *Network) findDefinitionFiles(directory string) error {
+	directory, err := filepath.Abs(directory)
+	for index, path := range n.getDefinitionPaths() {
+		standardPath := filepath.Join(directory, DefinitionFileNames[index])
+		if _, statErr := os.Stat(standardPath); *path == "" && statErr == nil {
+			*path = standardPath
+		}
+	}
+	return err
+}
+
 // CheckDefinitionFileNames returns an error unless each definition file of a
 // loaded network has its standard name, which is the only one that nodes receive.
 func (n *Network) CheckDefinitionFileNames(directory string) error {
@@ -65,18 +77,38 @@ func (n *Network) UseCopiedDefinitionFiles() {
 	}
 }
 
-// Definition loads the therapies and the vocabulary that the network pins.
-func (n *Network) Definition() (*profile.Definition, error) {
-	var readers [3]io.Reader
+// DefinitionFiles holds the contents of the files of DefinitionFileNames. Nil selects the built-in one.
+type DefinitionFiles [len(DefinitionFileNames)][]byte
+
+// ReadDefinitionFiles reads the files that the network names.
+func (n *Network) ReadDefinitionFiles() (files DefinitionFiles, err error) {
 	for index, path := range n.getDefinitionPaths() {
 		if *path == "" {
 			continue
 		}
-		data, err := os.ReadFile(*path)
-		if err != nil {
-			return nil, fmt.Errorf("load the network's definition: %w", err)
+		if files[index], err = os.ReadFile(*path); err != nil {
+			return files, fmt.Errorf("load the network's definition: %w", err)
 		}
-		readers[index] = bytes.NewReader(data)
+	}
+	return files, nil
+}
+
+// Definition loads the therapies and the vocabulary that the network names.
+func (n *Network) Definition() (*profile.Definition, error) {
+	files, err := n.ReadDefinitionFiles()
+	if err != nil {
+		return nil, err
+	}
+	return n.ParseDefinition(files)
+}
+
+// ParseDefinition returns the definition of files. Its errors cite the network's file names.
+func (n *Network) ParseDefinition(files DefinitionFiles) (*profile.Definition, error) {
+	var readers [len(files)]io.Reader
+	for index, data := range files {
+		if data != nil {
+			readers[index] = bytes.NewReader(data)
+		}
 	}
 	vocabulary, err := profile.LoadVocabulary(readers[1], readers[2])
 	if err != nil {

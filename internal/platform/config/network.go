@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path/filepath"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/profile"
@@ -18,7 +19,7 @@ type Network struct {
 	// AuthorityAddress is where nodes enrol, renew certificates and receive
 	// revocations. Empty means that the network has no online authority.
 	AuthorityAddress string `toml:"authority_address,omitempty"`
-	// An empty file name selects the built-in therapies or vocabulary.
+	// An empty file name selects that of DefinitionFileNames if it exists, and otherwise the built-in content.
 	TherapiesFile   string `toml:"therapies_file,omitempty"`
 	OncoTreeFile    string `toml:"oncotree_file,omitempty"`
 	GeneAliasesFile string `toml:"gene_aliases_file,omitempty"`
@@ -58,7 +59,10 @@ type StorePeer struct {
 // LoadNetwork reads and validates a network file.
 func LoadNetwork(path string) (*Network, error) {
 	network := &Network{}
-	return network, loadFile(path, network)
+	if err := loadFile(path, network); err != nil {
+		return network, err
+	}
+	return network, network.findDefinitionFiles(filepath.Dir(path))
 }
 
 // EditNetwork applies change to a network file. Paths stay as they are written;

@@ -9,13 +9,26 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 )
 
-// SplitCatalog returns the parts in which a site with the registration registered uploads bounds, and their description.
-func SplitCatalog(bounds *evidence.Bounds, registered *Registration, incarnation uint64) ([]CatalogPart, *CatalogDescription, error) {
+// ListCatalogs returns the registered catalogs.
+func (r *Registration) ListCatalogs() []CatalogDescription {
+	return slices.DeleteFunc([]CatalogDescription{r.CatalogDescription, r.PairedCatalog}, func(c CatalogDescription) bool { return c.CatalogDigest == "" })
+}
+
+// IsSlotUsed reports whether one of catalogs has parts in slot.
+func IsSlotUsed(catalogs []CatalogDescription, slot uint8) bool {
+	return slices.ContainsFunc(catalogs, func(c CatalogDescription) bool { return c.CatalogPartCount > 0 && c.CatalogSlot == slot })
+}
+
+// SplitCatalog returns the parts in which a site uploads bounds without overwriting the retained catalogs, and their description.
+func SplitCatalog(bounds *evidence.Bounds, retained []CatalogDescription, incarnation uint64) ([]CatalogPart, *CatalogDescription, error) {
 	encoded := bounds.Encode()
 	if len(encoded) > MaxCatalogPartCount*CatalogPartBytes {
 		return nil, nil, fmt.Errorf("the catalog has %d bytes, and the limit is %d", len(encoded), MaxCatalogPartCount*CatalogPartBytes)
 	}
-	digest, slot := sha256.Sum256(encoded), (registered.CatalogSlot+1)%CatalogSlotCount
+	digest, slot := sha256.Sum256(encoded), uint8(0)
+	for IsSlotUsed(retained, slot) {
+		slot++
+	}
 	var parts []CatalogPart
 	for data := range slices.Chunk(encoded, CatalogPartBytes) {
 		parts = append(parts, CatalogPart{Incarnation: incarnation, Slot: slot, Index: uint8(len(parts)), Data: data})

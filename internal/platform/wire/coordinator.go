@@ -47,6 +47,7 @@ func SendOrClose(conn Sender, kind transport.Kind, payload []byte) {
 
 // Presence describes a relay's streams.
 type Presence struct {
+	// Definition is that of the relay's files, or zero if it follows the definition in the store.
 	Definition DefinitionID
 	// Sites have a usable stream. LateSites are those among them that have been late for a while.
 	Sites, LateSites []string

@@ -22,7 +22,7 @@ const (
 	KindAttach
 	// KindRegister is a call from the site: RegisterRequest, with a RegisterResult.
 	KindRegister
-	// KindReadRegistration is a call from the site: no request, with a Registration as
+	// KindReadRegistration is a call from the site: no request, with a SiteRecord as
 	// result. Its EvidenceVersion is 0 if the site has never registered.
 	KindReadRegistration
 	// KindReadRegister is a call from the site: RegisterName, with a RegisterState.
@@ -113,8 +113,8 @@ func SplitToken(reply []byte) (token evidence.Token, encoded []byte) {
 	return evidence.Token(reply), reply[len(token):]
 }
 
-// AttachRequest starts the requests on a stream. The coordinator refuses it if the
-// definition differs or the site's registration is newer, and closes the stream
+// AttachRequest starts the requests on a stream. The coordinator refuses it if the definition
+// differs and the store holds none, or if the site's registration is newer, and closes the stream
 // when a higher incarnation registers or the site leaves.
 type AttachRequest struct {
 	Incarnation      uint64
@@ -126,6 +126,8 @@ type AttachRequest struct {
 type CatalogDescription struct {
 	// CatalogDigest is the hex SHA-256 of the encoded catalog.
 	CatalogDigest string
+	// Definition is the key of the definition under which the catalog is tight.
+	Definition DefinitionID
 	// The catalog is the first CatalogPartCount parts of slot CatalogSlot. A registration of
 	// format 1 has no parts: its catalog is only an evidence.Catalog, stored under its digest.
 	CatalogSlot, CatalogPartCount uint8
@@ -137,8 +139,8 @@ type CatalogDescription struct {
 	Sketch [duplicates.SketchSize]byte
 }
 
-// CatalogPart is a piece of an encoded catalog. A site uploads into the slot that it
-// has not registered, so that a registered catalog stays readable and no third one is stored.
+// CatalogPart is a piece of an encoded catalog. A site uploads into the lowest slot that it has
+// not registered, so that a registered catalog stays readable. Only a change of definition uses more than two.
 type CatalogPart struct {
 	Incarnation uint64
 	Slot, Index uint8
@@ -156,6 +158,8 @@ type Registration struct {
 	// ImportedAt is the Unix time of the import of EvidenceVersion, in seconds.
 	ImportedAt int64
 	CatalogDescription
+	// PairedCatalog is zero unless the site also serves the same courses under a second definition.
+	PairedCatalog CatalogDescription `cbor:",omitzero"`
 	// RestoreID is the version of kv.RestoreKey when the site last confirmed that it serves EvidenceVersion.
 	// After a later restore, the store may have lost the registration of a newer version.
 	RestoreID uint64
@@ -173,9 +177,11 @@ type RegisterRequest struct {
 	ImportedAt       int64
 	DefinitionDigest string
 	// Catalog describes the parts that the site has uploaded. It may be nil when EvidenceVersion is already registered.
-	Catalog  *CatalogDescription
-	HasLeft  bool
-	IsPaused bool
+	Catalog *CatalogDescription
+	// PairedCatalog counts only with Catalog.
+	PairedCatalog CatalogDescription `cbor:",omitzero"`
+	HasLeft       bool
+	IsPaused      bool
 }
 
 // RegisterResult is the site's registration after a RegisterRequest. The request is not
@@ -211,6 +217,6 @@ const (
 	// CatalogPartBytes delays the replies on a link of 5 Mbit/s by 0.4 s.
 	CatalogPartBytes     = 256 << 10
 	MaxCatalogPartCount  = 128
-	CatalogSlotCount     = 2
+	CatalogSlotCount     = 4
 	MaxRegisterDataBytes = 1 << 20
 )

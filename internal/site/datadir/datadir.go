@@ -19,6 +19,7 @@ const (
 	HeadFileName          = "head.cbor"
 	ImportLockFileName    = "import.lock"
 	SettingsFileName      = "settings.cbor"
+	DefinitionsFileName   = "definitions.cbor"
 	PauseFileName         = "pause-pending"
 )
 

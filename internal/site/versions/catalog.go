@@ -13,16 +13,17 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/refresh"
 )
 
 // BuildCatalog returns what the site registers with a version that it can serve. catalogKey may be nil.
-func (v *Store) BuildCatalog(loaded *Loaded, catalogKey []byte) (*evidence.Bounds, duplicates.Sketch, error) {
-	patients, err := loaded.ListPatients(v.definition)
+func (v *Store) BuildCatalog(version *disclosure.Version, catalogKey []byte) (*evidence.Bounds, duplicates.Sketch, error) {
+	patients, err := version.ListPatients(v.definition)
 	if err != nil {
 		return nil, nil, err
 	}
-	return loaded.BuildBounds(v.definition.Vocabulary, catalogKey, evidence.MaxTableKeyCount), refresh.ComputeSketch(catalogKey, patients), nil
+	return version.BuildBounds(v.definition.Vocabulary, catalogKey, evidence.MaxTableKeyCount), refresh.ComputeSketch(catalogKey, patients), nil
 }
 
 // WriteCatalog prints the catalog of the newest evidence version on disk. With

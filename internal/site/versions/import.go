@@ -68,17 +68,21 @@ type ImportReport struct {
 // Import stores an export as the site's next evidence version. A running site
 // registers and serves it before Import returns, and a stopped one when it
 // starts. After an error the previous version stays in use; the report is not
-// nil if only a confirmation is missing.
-func Import(ctx context.Context, cfg *config.Site, definition *profile.Definition, options ImportOptions) (*ImportReport, error) {
+// nil if only a confirmation is missing. configured applies until the site has read a definition from the store.
+func Import(ctx context.Context, cfg *config.Site, configured *profile.Definition, options ImportOptions) (*ImportReport, error) {
 	if options.OnStage == nil {
 		options.OnStage = func(string) {}
 	}
-	versions, err := NewStore(cfg, definition)
+	set, err := readDefinitions(cfg, configured)
+	if err != nil {
+		return nil, err
+	}
+	versions, err := NewStore(cfg, set.Active.Definition)
 	if err != nil {
 		return nil, err
 	}
 	options.OnStage("reading the export")
-	options.Reader.Definition = definition
+	options.Reader.Definition = set.Active.Definition
 	export, err := importer.Read(options.Path, options.Reader)
 	if err != nil {
 		return nil, err
@@ -86,7 +90,7 @@ func Import(ctx context.Context, cfg *config.Site, definition *profile.Definitio
 	if err := export.CheckImportable(); err != nil {
 		return nil, fmt.Errorf("%s: %w; `oncopool site check` prints the details", options.Path, err)
 	}
-	report, err := buildVersion(ctx, versions, export, &options)
+	report, err := buildVersion(ctx, versions, export, &options, set.Other == nil)
 	if err != nil || !report.IsStored {
 		return report, err
 	}
@@ -100,9 +104,9 @@ func Import(ctx context.Context, cfg *config.Site, definition *profile.Definitio
 	return report, nil
 }
 
-func buildVersion(ctx context.Context, versions *Store, export *importer.Result, options *ImportOptions) (*ImportReport, error) {
+func buildVersion(ctx context.Context, versions *Store, export *importer.Result, options *ImportOptions, hasOneDefinition bool) (*ImportReport, error) {
 	// A pruned version holds the site's first releases until it is served, so the site must be able to
-	// publish. The command precedes the lock because it can start a rebuild.
+	// publish without a second build. The command precedes the lock because it can start a rebuild.
 	status, statusErr := control.SendCommand(ctx, versions.cfg, control.Command{IsReadOnly: options.IsDryRun})
 	lock, err := LockImports(ctx, versions.cfg)
 	if err != nil {
@@ -122,7 +126,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	input.Courses = export.Courses
 	input.WithdrawMergedIDs(export.MergedPatientIDs)
 	var sent *SentReleases
-	if statusErr == nil && status.Problem == "" {
+	if statusErr == nil && status.Problem == "" && hasOneDefinition {
 		sent = pruneHistory(ctx, versions.cfg, &input)
 	}
 	version, err := disclosure.Build(input)
@@ -156,6 +160,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 		return nil, err
 	}
 	options.OnStage("writing the version")
+	head.PairedNumber = 0
 	head.Imports = append(head.Imports, ImportRecord{version.Number(), time.Now().UnixMilli(), control.GetActor(), options.ConfirmationFlags})
 	if _, err := versions.commit(head, version, &current); err != nil {
 		return nil, err

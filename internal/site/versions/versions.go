@@ -45,6 +45,9 @@ type Head struct {
 	// ContentDates gives an export that is imported again its earlier ImportedAt.
 	ContentDates []refresh.ContentDate
 	Imports      []ImportRecord
+	// PairedNumber is 0, or the preceding version if only its definition differs. This version's guard
+	// knows every release of that one, sent or not, so both may serve at once.
+	PairedNumber uint64
 }
 
 // GetName returns the zero name if there is no version.
@@ -64,6 +67,8 @@ func (h *Head) IsDescendantOf(published control.VersionName) bool {
 type Loaded struct {
 	*disclosure.Version
 	Head Head
+	// Paired is version Head.PairedNumber while the site serves two definitions, and otherwise nil.
+	Paired *disclosure.Version
 }
 
 // Store reads and appends the evidence versions in data_dir. Old versions
@@ -102,7 +107,7 @@ func (v *Store) Open(head Head) (*Loaded, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Loaded{version, head}, nil
+	return &Loaded{Version: version, Head: head}, nil
 }
 
 // OpenWithAnyDefinition loads a version that need not match the network's current definition.
@@ -162,7 +167,7 @@ func (v *Store) commit(head Head, version *disclosure.Version, current *control.
 	if err := version.WriteFile(v.getPath(name.Number)); err != nil {
 		return nil, err
 	}
-	return &Loaded{version, head}, datadir.WriteStateFile(filepath.Join(v.cfg.DataDir, datadir.HeadFileName), head)
+	return &Loaded{Version: version, Head: head}, datadir.WriteStateFile(filepath.Join(v.cfg.DataDir, datadir.HeadFileName), head)
 }
 
 // removePlaintext encrypts the evidence files of format 2, and deletes the temporary files of interrupted
@@ -204,5 +209,12 @@ func (v *Store) Rebuild(ctx context.Context, loaded *Loaded, current *control.Se
 	if err != nil {
 		return nil, err
 	}
-	return v.commit(head, version, current)
+	if head.PairedNumber = 0; head.Rules == current.ComputeRules(v.cfg) {
+		head.PairedNumber = previous.Number()
+	}
+	rebuilt, err := v.commit(head, version, current)
+	if err == nil && head.PairedNumber != 0 {
+		rebuilt.Paired = previous.Version
+	}
+	return rebuilt, err
 }

@@ -16,6 +16,9 @@ const DirectoryPrefix = "directory/"
 // disks may have lost writes. Its version grows with each such event. Only SyncDirectory returns it.
 const RestoreKey = DirectoryPrefix + "restore"
 
+// DefinitionKey is the directory entry that names the therapies and the vocabulary in use.
+const DefinitionKey = DirectoryPrefix + "definition"
+
 // ErrNotFound reports that no value was saved under a key when the read began.
 // Any other error leaves the outcome of a read or a write unknown.
 var ErrNotFound = errors.New("no value is saved under this key")

@@ -14,6 +14,7 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -94,7 +95,8 @@ func (n *testNetwork) buildSite(site *testSite, input siteInput) (err error) {
 			return err
 		}
 	}
-	catalog, tokenizer := coverage.NewCatalog("", bounds, n.definition.Digest(), n.definition.Vocabulary), evidence.NewTokenizer(catalogKey)
+	catalog, tokenizer := coverage.NewCatalog(bounds), evidence.NewTokenizer(catalogKey)
+	definition := definitions.NewLoaded(n.definition)
 	site.packets, site.bounds = make([]*evidence.Packet, len(n.profiles)), make([]int32, len(n.profiles))
 	for index, query := range n.profiles {
 		if packet, isReleased := version.Release(query); isReleased {
@@ -104,7 +106,7 @@ func (n *testNetwork) buildSite(site *testSite, input siteInput) (err error) {
 		for senderIndex := range tokens.Tokens {
 			tokens.Add(senderIndex, tokenizer.ComputeToken(query.AppendKey(nil)))
 		}
-		site.bounds[index], _ = catalog.GetBound(coverage.NewLookup(query), &tokens)
+		site.bounds[index], _ = catalog.GetBound(coverage.NewLookup(query, definition), &tokens)
 	}
 	return nil
 }

@@ -34,7 +34,8 @@ type response struct {
 
 func (c *cluster) newQuery(profileIndex int) *query {
 	q := &query{profileIndex: profileIndex, Query: api.Query{
-		ID: fmt.Sprint("query-", len(c.queries)), Profile: profiles[profileIndex], Timeout: queryTimeout,
+		Definition: definitionSet.Active,
+		ID:         fmt.Sprint("query-", len(c.queries)), Profile: profiles[profileIndex], Timeout: queryTimeout,
 		Principal: auth.Principal{Subject: "clinician", Hospital: c.hospitals[0].name},
 	}}
 	for _, h := range c.hospitals {

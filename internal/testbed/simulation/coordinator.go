@@ -53,7 +53,7 @@ type coordinatorProcess struct {
 	syncedAt, outageEndedAt time.Duration
 	// catalogDigests holds the digest of each catalog that is loaded or being read.
 	catalogDigests map[string]string
-	catalogs       map[string]*coverage.Catalog
+	catalogs       map[coverage.Key]*coverage.Catalog
 }
 
 type relayConn struct {
@@ -70,13 +70,13 @@ type siteStream struct {
 func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 	started := &coordinatorProcess{
 		process: p, heldRegions: node.peer.HeldRegions, startedAt: p.now, store: newStoreClient(p, c.stores), tickAt: relay.Never,
-		roster: roster.NewEmpty(), syncedAt: -never, catalogDigests: map[string]string{}, catalogs: map[string]*coverage.Catalog{},
+		roster: roster.NewEmpty(), syncedAt: -never, catalogDigests: map[string]string{}, catalogs: map[coverage.Key]*coverage.Catalog{},
 		entry: entry.NewMachine(entry.Settings{
-			Therapies: definition.Therapies, Definition: definitionID, PeerCount: len(c.coordinators),
+			Definition: definitionID, PeerCount: len(c.coordinators),
 			OnInvalidReply: func(name string, cause error) { p.reportViolation("protocol", "invalid reply of %s: %v", name, cause) },
 		}),
 		relay: relay.NewMachine(relay.Settings{
-			Definition: definitionID, MinRoundInterval: config.RelayTuning{}.GetMinRoundInterval(), SecondPathRate: config.RelayTuning{}.GetSecondPathRate(),
+			Definitions: definitionSet, MinRoundInterval: config.RelayTuning{}.GetMinRoundInterval(), SecondPathRate: config.RelayTuning{}.GetSecondPathRate(),
 			OnUnrequestedReply: func(name string) { p.logf("%s excludes an unrequested reply of %s", p.Name, name) },
 		}),
 	}
@@ -212,7 +212,7 @@ func (c *coordinatorProcess) syncRoster() (*roster.Roster, error) {
 func (c *coordinatorProcess) loadCatalog(site *roster.Site) {
 	bounds, err := roster.ReadCatalog(context.Background(), c.store, site)
 	if (err == nil || errors.Is(err, roster.ErrUnreadableCatalog)) && c.catalogDigests[site.Name] == site.CatalogDigest {
-		c.catalogs[site.Name] = coverage.NewCatalog(site.CatalogDigest, bounds, definitionDigest, definition.Vocabulary)
+		c.catalogs[coverage.Key{SiteName: site.Name, CatalogDigest: site.CatalogDigest}] = coverage.NewCatalog(bounds)
 		c.relay.SetCatalogs(maps.Clone(c.catalogs))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/site/disclosure"
@@ -24,6 +25,7 @@ const (
 var (
 	definition       = profile.DefaultDefinition()
 	definitionDigest = definition.Digest()
+	definitionSet    = definitions.NewSet(definition)
 	definitionID     = wire.NewDefinitionID(definitionDigest)
 	catalogKey       = []byte("catalog key of the simulation")
 	stages           = []string{"I", "II", "III", "IV"}

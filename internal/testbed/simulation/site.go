@@ -75,7 +75,7 @@ func (n *siteNode) startSite(p *process) {
 		require.Value(0, options.History.AddFrame(journaled))
 	}
 	s.ledger = ledger.New(options)
-	s.responder = site.NewStandaloneResponder(s.ledger, definitionID, catalogKey, p.getWallTime)
+	s.responder = site.NewStandaloneResponder(s.ledger, catalogKey, p.getWallTime)
 	n.current, n.syncedCount, p.afterWork = s, len(n.frames), s.forwardSignals
 	for _, route := range n.hospital.routes {
 		p.startLink(route.host, s.openStream)
@@ -179,7 +179,7 @@ func (s *siteProcess) registerVersion(served *wire.AttachRequest, bounds *eviden
 	request := wire.RegisterRequest{Incarnation: served.Incarnation, EvidenceVersion: served.EvidenceVersion, DefinitionDigest: definitionDigest}
 	if registered.EvidenceVersion < served.EvidenceVersion {
 		var parts []wire.CatalogPart
-		parts, request.Catalog, err = wire.SplitCatalog(bounds, &registered, served.Incarnation)
+		parts, request.Catalog, err = wire.SplitCatalog(bounds, registered.ListCatalogs(), served.Incarnation)
 		for _, part := range require.Value(parts, err) {
 			if _, err := callStore[any](s, uploadTimeout, wire.KindUploadCatalog, part); err != nil {
 				return err

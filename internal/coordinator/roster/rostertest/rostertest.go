@@ -17,7 +17,7 @@ import (
 func Register(t testing.TB, store kv.Client, site transport.Identity, request wire.RegisterRequest, bounds *evidence.Bounds) {
 	ctx := context.Background()
 	registered, readErr := roster.ReadRegistration(ctx, store, site.Name)
-	parts, description, err := wire.SplitCatalog(bounds, &registered, request.Incarnation)
+	parts, description, err := wire.SplitCatalog(bounds, registered.ListCatalogs(), request.Incarnation)
 	for _, part := range parts {
 		err = errors.Join(err, roster.SaveCatalogPart(ctx, store, site.Name, &part))
 	}

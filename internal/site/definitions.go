@@ -1,0 +1,72 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/versions"
+)
+
+// handleDefinitionState takes the payload of a wire.KindDefinitionState message.
+func (s *site) handleDefinitionState(payload []byte) {
+	var state wire.DefinitionState
+	if wire.Unmarshal(payload, &state) != nil || state != s.definitions.Load().State {
+		s.requestReconcile()
+	}
+}
+
+// followDefinitions makes s.definitions those of state, which comes from the store.
+func (s *site) followDefinitions(ctx context.Context, state wire.DefinitionState) error {
+	previous := s.definitions.Load()
+	if state == previous.State && s.areDefinitionsSaved {
+		return nil
+	}
+	set, err := previous.Resolve(state, func(key wire.DefinitionKey) ([]byte, error) {
+		return callStore[[]byte](ctx, s.streams, uploadTimeout, wire.KindReadDefinition, key)
+	})
+	if state.Next != previous.State.Next || state.Spread != previous.State.Spread {
+		// The delay spreads the catalogs' uploads, and the rebuilds of the sites that share a host.
+		delay := rand.N(max(state.Spread, 1))
+		s.prepareNextAt = time.Now().Add(delay)
+		time.AfterFunc(delay, s.requestReconcile)
+	}
+	if s.definitions.Store(set); err == nil {
+		err = versions.WriteDefinitions(s.cfg, set)
+	}
+	s.areDefinitionsSaved = err == nil
+	return err
+}
+
+// rebuildVersions makes s.loaded serve the active definition and, once that is due, the next
+// one. nextErr concerns only the latter, and the site then still serves the active one.
+func (s *site) rebuildVersions(ctx context.Context) (nextErr, err error) {
+	set := s.definitions.Load()
+	if err = s.rebuildVersion(ctx, set, set.Active); err != nil || set.Other == nil || set.State.Next.IsZero() || time.Now().Before(s.prepareNextAt) {
+		return nil, err
+	}
+	nextErr = s.rebuildVersion(ctx, set, set.Other)
+	// An import between the rebuilds may have replaced the version of the active definition.
+	return nextErr, s.rebuildVersion(ctx, set, set.Active)
+}
+
+func (s *site) rebuildVersion(ctx context.Context, set *definitions.Set, required *definitions.Loaded) error {
+	prepared, err := s.versions.Prepare(ctx, s.loaded, &s.settings, set, required)
+	if prepared != s.loaded {
+		s.loaded = prepared
+		debug.FreeOSMemory()
+	}
+	if errors.Is(err, disclosure.ErrUnknownTherapies) {
+		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
+	} else if err != nil {
+		return fmt.Errorf("apply the officer's settings and the network's definition to evidence version %d: %w", s.loaded.Number(), err)
+	}
+	return nil
+}

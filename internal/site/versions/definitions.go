@@ -1,0 +1,76 @@
+package versions
+
+import (
+	"context"
+	"path/filepath"
+
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
+)
+
+// savedDefinitions is the copy in data_dir from which an import learns the network's definition.
+type savedDefinitions struct {
+	State   wire.DefinitionState
+	Encoded map[string][]byte
+}
+
+// WriteDefinitions copies set to data_dir.
+func WriteDefinitions(cfg *config.Site, set *definitions.Set) error {
+	saved := savedDefinitions{set.State, map[string][]byte{set.Active.Key.FormatHex(): set.Active.Encoded}}
+	if set.Other != nil {
+		saved.Encoded[set.Other.Key.FormatHex()] = set.Other.Encoded
+	}
+	return datadir.WriteStateFile(filepath.Join(cfg.DataDir, datadir.DefinitionsFileName), saved)
+}
+
+// readDefinitions returns the copy in data_dir, or the set of configured if there is none.
+func readDefinitions(cfg *config.Site, configured *profile.Definition) (*definitions.Set, error) {
+	saved, err := datadir.ReadStateFile[savedDefinitions](filepath.Join(cfg.DataDir, datadir.DefinitionsFileName))
+	if err != nil {
+		return nil, err
+	}
+	return definitions.NewSet(configured).Resolve(saved.State, func(key wire.DefinitionKey) ([]byte, error) { return saved.Encoded[key.FormatHex()], nil })
+}
+
+// WithDefinition returns a store that builds versions and catalogs under definition.
+func (v *Store) WithDefinition(definition *definitions.Loaded) *Store {
+	return &Store{v.cfg, definition.Definition, func() string { return definition.HexDigest }, v.Secret}
+}
+
+// Prepare returns loaded, or a successor, that serves required under the current settings, and no
+// definition outside set. After an error it returns the newest version that it has loaded.
+func (v *Store) Prepare(ctx context.Context, loaded *Loaded, current *control.Settings, set *definitions.Set, required *definitions.Loaded) (*Loaded, error) {
+	builder := v.WithDefinition(required)
+	if loaded = v.updatePair(loaded, current, set); loaded.Paired != nil || builder.CanServe(loaded, current) {
+		return loaded, nil
+	}
+	rebuilt, err := builder.Rebuild(ctx, loaded, current)
+	if err != nil {
+		return loaded, err
+	}
+	return v.updatePair(rebuilt, current, set), nil
+}
+
+// updatePair returns loaded with Paired set exactly if the two versions serve the two definitions of set.
+func (v *Store) updatePair(loaded *Loaded, current *control.Settings, set *definitions.Set) *Loaded {
+	paired := loaded.Paired
+	if set.Other == nil || loaded.Head.PairedNumber == 0 || loaded.Head.Rules != current.ComputeRules(v.cfg) {
+		paired = nil
+	} else if paired == nil {
+		paired, _ = v.OpenWithAnyDefinition(loaded.Head.PairedNumber) // a rebuild replaces an unreadable one
+	}
+	canServe := func(newest, earlier *definitions.Loaded) bool {
+		return loaded.CanServe(newest.HexDigest) && paired.CanServe(earlier.HexDigest)
+	}
+	if paired != nil && !canServe(set.Active, set.Other) && !canServe(set.Other, set.Active) {
+		paired = nil
+	}
+	if paired == loaded.Paired {
+		return loaded
+	}
+	return &Loaded{loaded.Version, loaded.Head, paired}
+}
