@@ -92,7 +92,7 @@ type server struct {
 
 // Handler serves /v1/, /auth/ and /openapi*.
 type Handler struct {
-	mux    *http.ServeMux
+	routes http.Handler
 	server *server
 }
 
@@ -118,7 +118,8 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 	s.registerLookupOperations()
 	s.registerSignIn(mux)
 	mux.HandleFunc("/", s.serveUnknownRoute(mux))
-	return &Handler{mux: mux, server: s}, nil
+	routes, err := compressResponses(mux)
+	return &Handler{routes: routes, server: s}, err
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -128,7 +129,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// authorizes a request, so a cross-site form gains nothing from this.
 	r.Header.Del("Content-Type")
 	escapeDotID(r.URL)
-	h.mux.ServeHTTP(w, r)
+	h.routes.ServeHTTP(w, r)
 }
 
 // CheckReady returns why the handler fails every query, or nil.

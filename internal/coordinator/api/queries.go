@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/quota"
@@ -149,13 +150,15 @@ func (s *server) readRecord(ctx context.Context, queryID, documentName string) (
 		s.Logger.Info("answer read", "requester", session.Requester(), "query_id", queryID)
 		return record, nil
 	}
+	var independence errgroup.Group // its store read overlaps with the log's write
+	if documentName == packetsDocumentName {
+		independence.Go(func() error { return s.checkIndependentAuditor(ctx, session.Requester(), record.Inputs) })
+	}
 	if err := s.readLog.Append(ctx, session.Requester(), queryID, documentName); err != nil {
 		return nil, markUnavailable(err)
 	}
-	if documentName == packetsDocumentName {
-		if err := s.checkIndependentAuditor(ctx, session.Requester(), record.Inputs); err != nil {
-			return nil, err
-		}
+	if err := independence.Wait(); err != nil {
+		return nil, err
 	}
 	return record, nil
 }

@@ -18,6 +18,8 @@ const (
 	// writerKeyPrefix starts one register per coordinator that has a sequence, so that no two write the same key.
 	writerKeyPrefix = kv.DirectoryPrefix + "auditor-read/"
 	writeTimeout    = 3 * time.Second
+	// preparedLifetime is how long the write of the next batch stays prepared.
+	preparedLifetime = 10 * time.Minute
 )
 
 // Read is one auditor's access to one query.
@@ -62,6 +64,15 @@ type Writer struct {
 	// Only the flushing goroutine uses these. Every key below nextIndex is written.
 	isRegistered bool
 	nextIndex    uint64
+	prepared     *preparedWrite
+}
+
+// preparedWrite is the write of a batch, begun ahead of need so that an auditor waits one round trip and not two.
+type preparedWrite struct {
+	kv.Write
+	index   uint64
+	begunAt time.Time
+	abandon context.CancelFunc
 }
 
 type batch struct {
@@ -120,7 +131,7 @@ func (w *Writer) writeBatch(reads []Read) error {
 	}
 	for err == nil {
 		var saved kv.Value
-		if saved, err = w.store.Begin(ctx, formatBatchKey(w.coordinator, w.nextIndex)).Commit(ctx, kv.Value{Body: body}); err != nil {
+		if saved, err = w.commitNextKey(ctx, kv.Value{Body: body}); err != nil {
 			break
 		}
 		w.nextIndex++
@@ -130,6 +141,26 @@ func (w *Writer) writeBatch(reads []Read) error {
 		err = w.seekEnd(ctx) // an earlier process of this name, or a write that timed out, took the key
 	}
 	return fmt.Errorf("log the auditor's read: %w", err)
+}
+
+// commitNextKey proposes value at nextIndex, and meanwhile prepares the key after it.
+func (w *Writer) commitNextKey(ctx context.Context, value kv.Value) (kv.Value, error) {
+	write := w.prepared
+	if write != nil && (write.index != w.nextIndex || time.Since(write.begunAt) > preparedLifetime-writeTimeout) {
+		write.abandon()
+		write = nil
+	}
+	if write == nil {
+		write = w.beginWrite(w.nextIndex)
+	}
+	defer write.abandon()
+	w.prepared = w.beginWrite(w.nextIndex + 1)
+	return write.Commit(ctx, value)
+}
+
+func (w *Writer) beginWrite(index uint64) *preparedWrite {
+	ctx, cancel := context.WithTimeout(context.Background(), preparedLifetime)
+	return &preparedWrite{w.store.Begin(ctx, formatBatchKey(w.coordinator, index)), index, time.Now(), cancel}
 }
 
 func (w *Writer) register(ctx context.Context) error {

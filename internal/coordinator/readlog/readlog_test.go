@@ -88,7 +88,7 @@ func TestFailedWriteLeavesNoGap(t *testing.T) {
 	store := kvmemory.New()
 	writer := NewWriter(store, "c0")
 	for index, current := range []kv.Client{uncertainStore{store, false}, store, uncertainStore{store, true}, store} {
-		writer.store = current
+		writer.store, writer.prepared = current, nil // a prepared write belongs to the previous store
 		if err := writer.Append(t.Context(), "h/a", fmt.Sprint(index), "answer"); (err == nil) != (index%2 == 1) {
 			t.Fatalf("append %d: error is %v", index, err)
 		}

@@ -25,6 +25,9 @@ func (q *Query) Compare(renderer Renderer, answerJSON, packetsJSON []byte) error
 
 // compareDocuments names the members in which the actual document differs from the expected one.
 func compareDocuments(name string, actual, expected []byte) error {
+	if bytes.Equal(actual, expected) {
+		return nil
+	}
 	var compacted bytes.Buffer
 	if err := json.Compact(&compacted, actual); err != nil {
 		return fmt.Errorf("%s document: %w", name, err)

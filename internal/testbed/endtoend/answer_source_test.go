@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -26,12 +27,17 @@ import (
 const (
 	// cohortCount bounds the import time. In a larger network, cohorts repeat under other release ids.
 	cohortCount = 400
-	// answersPerMonth spreads 450 million answers over 10 years. Each site refreshes once a month.
-	answersPerMonth = 3_750_000
 	// One site in offlinePeriod is offline, and another one after every answersPerOutage answers.
 	offlinePeriod    = 50
 	answersPerOutage = 100_000
-	lateProbability  = 0.0004
+	// lateProbability is the share of the time for which a site is paused.
+	lateProbability = 0.01
+)
+
+var (
+	answersPerRefresh = flag.Int("refresh-answers", 865_000, "answers between two imports of a site; the default is a week of 450 million in 10 years")
+	firstSeenShare    = flag.Float64("first-seen-share", 0.3, "share of the stored answers that have a new profile")
+	usesBases         = flag.Bool("bases", true, "encode answers as patches of earlier chunks, as a coordinator does")
 )
 
 // answerSource computes the records of synthetic traffic as a coordinator would, without the sites' processes.
@@ -41,6 +47,8 @@ type answerSource struct {
 	versions   []*disclosure.Version
 	// replies caches the replies of the cohorts to each recurring profile.
 	replies sync.Map
+	// bases holds the latest chunk of each family of a recurring profile.
+	bases sync.Map
 
 	mutex       sync.Mutex
 	traffic     *synth.Traffic
@@ -54,6 +62,7 @@ func newAnswerSource(b *testing.B, siteCount int) *answerSource {
 		definition: profile.DefaultDefinition(), sites: network.Sites, traffic: synth.NewTraffic(1),
 		versions: make([]*disclosure.Version, min(siteCount, cohortCount)),
 	}
+	s.traffic.FirstSeenShare = *firstSeenShare
 	directory := b.TempDir()
 	require.NoError(b, synth.WriteCaseFiles(directory, s.sites[:len(s.versions)], 0))
 	var imports errgroup.Group
@@ -104,9 +113,9 @@ func (s *answerSource) createAnswer() (string, kv.Value) {
 		Therapies: s.definition.Therapies, Sites: make([]evidence.SiteResult, len(s.sites)),
 	}
 	for index, site := range s.sites {
-		phase := int(xxhash.Sum64String(site.Name) % answersPerMonth)
-		month := (answerIndex + phase) / answersPerMonth
-		result := evidence.SiteResult{Name: site.Name, Region: site.Region, ImportedAt: 1_800_000_000 + int64(month*answersPerMonth-phase), Reply: replies[index%len(replies)]}
+		phase := int(xxhash.Sum64String(site.Name) % uint64(*answersPerRefresh))
+		refreshCount := (answerIndex + phase) / *answersPerRefresh
+		result := evidence.SiteResult{Name: site.Name, Region: site.Region, ImportedAt: 1_800_000_000 + int64(refreshCount*(*answersPerRefresh)-phase), Reply: replies[index%len(replies)]}
 		result.Bound = (result.Packet.PatientCount + 3) / 4 * 4
 		switch {
 		case (phase+(answerIndex+phase)/answersPerOutage)%offlinePeriod == 0:
@@ -114,13 +123,22 @@ func (s *answerSource) createAnswer() (string, kv.Value) {
 		case rand.Float64() < lateProbability:
 			result.Reply = evidence.Reply{State: evidence.Missing, Reason: evidence.ReasonLate}
 		case result.State == evidence.Included:
-			result.Packet.EvidenceVersion += uint64(month)
-			salt := binary.BigEndian.AppendUint64(result.Packet.ReleaseID[:], uint64(index)<<32|uint64(month))
+			result.Packet.EvidenceVersion += uint64(refreshCount)
+			salt := binary.BigEndian.AppendUint64(result.Packet.ReleaseID[:], uint64(index)<<32|uint64(refreshCount))
 			binary.BigEndian.PutUint64(result.Packet.ReleaseID[:], xxhash.Sum64(salt))
 			binary.BigEndian.PutUint64(result.Packet.ReleaseID[8:], xxhash.Sum64(salt[1:]))
 		}
 		inputs.Sites[index] = result
 	}
-	body, chunks := answer.NewRecord(inputs, answer.Decide(inputs), gather.ClosedByComplete).Encode()
+	body, chunks := answer.NewRecord(inputs, answer.Decide(inputs), gather.ClosedByComplete).EncodeWithBases(func(family uint64) []byte {
+		stored, _ := s.bases.Load(family)
+		base, _ := stored.([]byte)
+		return base
+	})
+	for _, chunk := range chunks {
+		if *usesBases && query.Class != synth.ClassFirstSeen {
+			s.bases.Store(binary.BigEndian.Uint64(chunk), chunk)
+		}
+	}
 	return inputs.QueryID, kv.Value{Body: body, Chunks: chunks}
 }

@@ -71,18 +71,23 @@ func BenchmarkStoreCPU(b *testing.B) {
 // createDistinctValues returns the first answers of a new network. Equal chunks share memory.
 func createDistinctValues(b *testing.B) []kv.Value {
 	source, values := newAnswerSource(b, cohortCount), make([]kv.Value, storeLoadAnswerCount)
-	chunks := map[protocol.Hash][]byte{}
+	chunks, byteCounts, totalByteCount := map[protocol.Hash][]byte{}, make([]int, len(values)), 0
 	for index := range values {
 		_, values[index] = source.createAnswer()
 		for chunkIndex, chunk := range values[index].Chunks {
 			hash := protocol.HashChunk(chunk)
 			if chunks[hash] == nil {
 				chunks[hash] = slices.Clone(chunk)
+				byteCounts[index] += len(chunk)
 			}
 			values[index].Chunks[chunkIndex] = chunks[hash]
 		}
 		values[index].Body = slices.Clone(values[index].Body)
+		byteCounts[index] += len(values[index].Body)
+		totalByteCount += byteCounts[index]
 	}
+	slices.Sort(byteCounts)
+	b.Logf("bytes of the body and new chunks: mean %d, p50 %d, p99 %d", totalByteCount/len(values), byteCounts[len(values)/2], byteCounts[len(values)*99/100])
 	b.Logf("%.2f new chunks per answer", float64(len(chunks))/storeLoadAnswerCount)
 	return values
 }

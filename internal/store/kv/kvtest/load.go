@@ -3,6 +3,7 @@ package kvtest
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
@@ -79,7 +80,13 @@ func createChunks() [][]byte {
 
 // SaveAnswer writes value as a query does: it prepares, confirms the directory, and commits at gatheredAt.
 func SaveAnswer(ctx context.Context, client kv.Client, key string, value kv.Value, gatheredAt time.Time) error {
-	write := client.Begin(ctx, key)
+	write, families := client.Begin(ctx, key), make([]uint64, 0, len(value.Chunks))
+	for _, chunk := range value.Chunks {
+		if len(chunk) >= kv.ChunkFamilyBytes {
+			families = append(families, binary.BigEndian.Uint64(chunk))
+		}
+	}
+	write.PrefetchBases(families)
 	if _, err := client.SyncDirectory(ctx); err != nil {
 		return err
 	}
