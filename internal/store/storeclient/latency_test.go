@@ -64,6 +64,19 @@ func TestLostAcceptsCostOnlyTheCopyDelay(t *testing.T) {
 	})
 }
 
+func TestLargeChunkIsSentOnce(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		client, value := c.newClientAt(ringRoundTrips), kv.Value{Chunks: [][]byte{make([]byte, 2*maxCopyBytes)}}
+		for _, expectedCount := range []int{1, 2} { // the second value omits the chunk, so it is copied
+			require.Value(kvtest.Put(c.ctx, client, fmt.Sprint(expectedCount), value))
+			time.Sleep(time.Second)
+			if acceptCount := len(c.takeRequests(0, protocol.OperationAccept)); acceptCount != expectedCount {
+				t.Errorf("the node got %d accepts, expected %d", acceptCount, expectedCount)
+			}
+		}
+	})
+}
+
 func TestBaseOfAnotherClientIsNotSentAgain(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		const family = 7

@@ -14,6 +14,8 @@ import (
 const (
 	// maxCopyAcceptRate is the protocol.Reply.AcceptRate up to which accepts are sent twice.
 	maxCopyAcceptRate = 700
+	// maxCopyBytes excludes the first answer of a widely held profile, whose copies would be a third of the bytes to the store.
+	maxCopyBytes = 6 << 10
 	// copyDelay keeps a copy out of the burst of losses that hit the original.
 	copyDelay = 5 * time.Millisecond
 	// pacingBurst is how many writes of a paced connection may follow one without waiting.
@@ -42,6 +44,9 @@ func (o *operation) scheduleCopies(request *protocol.Request, holders []protocol
 				}
 				variant := *request
 				variant.Value.Chunks = omitHeldChunks(request.Value.Chunks, holders, nodeIndex)
+				if countValueBytes(&variant.Value) > maxCopyBytes {
+					continue
+				}
 				c.call(o.calls, o.copyConns[nodeIndex], nodeIndex, &variant, func(reply *protocol.Reply) {
 					if reply.Status == protocol.StatusOK { // the original's reply decides every other case
 						o.receive(request, holders, nodeIndex, reply)
@@ -51,6 +56,14 @@ func (o *operation) scheduleCopies(request *protocol.Request, holders []protocol
 			return proposer.Step{}
 		})
 	})
+}
+
+func countValueBytes(value *protocol.Value) int {
+	byteCount := len(value.Body)
+	for _, chunk := range value.Chunks {
+		byteCount += len(chunk)
+	}
+	return byteCount
 }
 
 // listNearest returns the indexes of at most count connected nodes, by ascending round trip.
