@@ -70,6 +70,8 @@ func (o *socketOperation) run(name string, await func(func(uintptr) bool) error,
 	return o.count, nil
 }
 
+func (s *rawSocket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
+
 func (s *rawSocket) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/cache"
@@ -21,6 +22,8 @@ import (
 
 const (
 	sendQueueBytes = 16 << 20
+	// userTimeout allows three retransmissions over a distant link.
+	userTimeout = 2500 * time.Millisecond
 	// maxConcurrentGets bounds the value bytes that a node queues for this client.
 	maxConcurrentGets = 128
 )
@@ -70,6 +73,7 @@ func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Pe
 
 func (c *Client) acceptConn(conn *transport.Conn) (transport.Handler, error) {
 	conn.SetQueueLimit(sendQueueBytes)
+	conn.SetUserTimeout(userTimeout)
 	c.guard.requestCheck()
 	return transport.Handler{}, nil
 }
