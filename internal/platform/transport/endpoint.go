@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"time"
 )
@@ -176,10 +177,15 @@ func (e *Endpoint) dialPeer(ctx context.Context, peer Peer) (*Conn, error) {
 // offerProtocols has the TLS handshake select the version, through ALPN.
 func (e *Endpoint) offerProtocols(settings *tls.Config) *tls.Config {
 	settings = settings.Clone()
-	if settings.NextProtos = e.Protocols; e.Protocols == nil {
-		settings.NextProtos = []string{ProtocolVersion2}
-	}
+	settings.NextProtos = e.listProtocols()
 	return settings
+}
+
+func (e *Endpoint) listProtocols() []string {
+	if e.Protocols == nil {
+		return []string{ProtocolVersion2}
+	}
+	return e.Protocols
 }
 
 // open completes the handshake. It closes stream on failure.
@@ -211,6 +217,10 @@ func (e *Endpoint) authenticate(ctx context.Context, stream *tls.Conn) (*Conn, e
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := stream.HandshakeContext(ctx); err != nil {
+		// Over TCP, crypto/tls has no exported type for this alert or its cause.
+		if strings.Contains(err.Error(), "application protocol") {
+			err = fmt.Errorf("the nodes have no protocol version in common; this node has %v; upgrade the older one: %w", e.listProtocols(), err)
+		}
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	certificates := stream.ConnectionState().PeerCertificates

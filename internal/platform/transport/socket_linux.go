@@ -1,5 +1,3 @@
-//go:build !race
-
 package transport
 
 import (
@@ -59,7 +57,9 @@ func (o *socketOperation) tryCall(descriptor uintptr) bool {
 // run waits for the socket with await and makes one system call on buffer, which is not empty.
 func (o *socketOperation) run(name string, await func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	o.buffer = buffer
+	recordOrdering()
 	err := await(o.attempt)
+	recordOrdering()
 	o.buffer = nil
 	if err == nil && o.errno != 0 {
 		err = os.NewSyscallError(name, o.errno)

@@ -1,9 +1,8 @@
-//go:build !linux || race
+//go:build !linux
 
 package transport
 
 import "net"
 
-// wrapSocket changes nothing. Raw system calls are a stable interface only on
-// Linux, and the race detector does not see the ordering that they provide.
+// wrapSocket changes nothing. Raw system calls are a stable interface only on Linux.
 func wrapSocket(conn net.Conn) net.Conn { return conn }

@@ -22,7 +22,7 @@ type fixture struct {
 	peer           transport.Peer
 }
 
-func startServer(t *testing.T, accept transport.AcceptFunc) fixture {
+func startServer(t *testing.T, accept transport.AcceptFunc, protocols ...string) fixture {
 	t.Helper()
 	issuer := pkitest.New(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -33,6 +33,7 @@ func startServer(t *testing.T, accept transport.AcceptFunc) fixture {
 		server: issuer.NewEndpoint(serverIdentity), client: issuer.NewEndpoint(clientIdentity),
 		peer: transport.Peer{Name: serverIdentity.Name, Address: listener.Addr().String()},
 	}
+	f.server.Protocols = protocols
 	result := make(chan error, 1)
 	go func() { result <- f.server.Serve(t.Context(), listener, accept) }()
 	t.Cleanup(func() {
