@@ -34,7 +34,10 @@ func (r *responder) chargeAndSend(writer ReplyWriter, request *wire.Request, now
 	p.charge.Request = audit.Request{Time: now, QueryHash: request.QueryHash, Requester: string(request.Requester)}
 	p.charge.Release = cache.describeEntry(entry)
 	p.charge.IsLimited = !request.IsUnlimited
-	r.ledger.Submit(&p.charge)
+	needsBlock := r.ledger.Submit(&p.charge)
+	if stream, isStream := writer.(deferralWriter); needsBlock && isStream {
+		stream.WriteDeferral(request.ID)
+	}
 }
 
 // complete acts on the ledger's outcome, and returns p to releasePool.

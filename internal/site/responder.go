@@ -137,6 +137,11 @@ type ReplyWriter interface {
 	WriteReply(requestID uint64, encoded []byte)
 }
 
+// deferralWriter is a ReplyWriter whose receiver understands wire.KindDeferral.
+type deferralWriter interface {
+	WriteDeferral(requestID uint64)
+}
+
 // streamWriter has the size of a pointer, so its conversion to ReplyWriter does not allocate.
 type streamWriter struct{ conn *transport.Conn }
 
@@ -144,4 +149,8 @@ type streamWriter struct{ conn *transport.Conn }
 func (w streamWriter) WriteReply(requestID uint64, encoded []byte) {
 	var prefix [2 * binary.MaxVarintLen64]byte
 	_ = w.conn.Send(wire.KindReply, wire.AppendReplyPrefix(prefix[:0], requestID, len(encoded)), encoded)
+}
+
+func (w streamWriter) WriteDeferral(requestID uint64) {
+	_ = w.conn.Send(wire.KindDeferral, wire.Marshal(requestID))
 }

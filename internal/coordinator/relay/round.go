@@ -184,6 +184,8 @@ func (m *Machine) getFinalStatus(s *scatter, position int, now time.Duration) wi
 		return wire.ItemTimeout
 	case stream == nil:
 		return wire.ItemOffline
+	case state.isDeferred:
+		return wire.ItemShed
 	case hasHadTime(stream.unansweredSince):
 		return wire.ItemTimeout
 	case state.stream == stream && state.isQueued(s):

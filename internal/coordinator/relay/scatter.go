@@ -47,6 +47,8 @@ type targetState struct {
 	requestCount            int
 	firstRequestID          uint64
 	firstSentAt, lastSentAt time.Duration
+	// isDeferred is set once the site has said that its reply waits for the store.
+	isDeferred bool
 }
 
 func isFinal(status wire.ItemKind) bool {
@@ -113,8 +115,24 @@ func (m *Machine) closeScatter(s *scatter) {
 	}
 }
 
+// findPosition requires that the site was sent a request of s.
+func (s *scatter) findPosition(requested *site) int {
+	return slices.IndexFunc(s.targets, func(candidate target) bool { return candidate.site == requested })
+}
+
+func (m *Machine) addDeferral(source *Stream, payload []byte) error {
+	var requestID uint64
+	if err := wire.Unmarshal(payload, &requestID); err != nil || requestID == 0 || requestID > source.lastRequestID || source.lastRequestID-requestID >= maxSiteCredit {
+		return err
+	}
+	if s := m.findScatter(source.getRequest(requestID).scatterID); s != nil {
+		s.states[s.findPosition(source.site)].isDeferred = true
+	}
+	return nil
+}
+
 func (m *Machine) addReply(s *scatter, source *Stream, message []byte, now time.Duration) {
-	position := slices.IndexFunc(s.targets, func(candidate target) bool { return candidate.site == source.site })
+	position := s.findPosition(source.site)
 	state := &s.states[position]
 	if state.stream != source || isFinal(state.status) {
 		return

@@ -119,6 +119,9 @@ func (m *Machine) ReceiveFromSite(source *Stream, kind transport.Kind, payload [
 	if kind == wire.KindSiteHealth {
 		return wire.Unmarshal(payload, &source.health)
 	}
+	if kind == wire.KindDeferral {
+		return m.addDeferral(source, payload)
+	}
 	if kind != wire.KindReply || source.site.stream != source {
 		return nil
 	}

@@ -198,7 +198,7 @@ const (
 	ItemOffline
 	// ItemTimeout is final: the site had enough time, and its silence is its own.
 	ItemTimeout
-	// ItemShed is final: the site replies, but has a backlog.
+	// ItemShed is final: the site replies, but has a backlog or waits for the store.
 	ItemShed
 	// ItemExpired is final: the site had too little time to tell a timeout from a backlog.
 	ItemExpired

@@ -31,6 +31,9 @@ const (
 	KindSwapRegister
 	// KindUploadCatalog is a call from the site: CatalogPart, with no result.
 	KindUploadCatalog
+	// KindDeferral is a message from the site: the id of a request, as CBOR. Its reply waits for a budget
+	// reservation in the store. That delay is the network's, so the relay does not report a timeout of the site.
+	KindDeferral
 )
 
 // DefinitionID is the start of a profile.Definition's digest.

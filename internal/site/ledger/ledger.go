@@ -184,14 +184,17 @@ func (l *Ledger) CountPending() int {
 	return l.pendingCount
 }
 
-// Submit decides charge, now or after a Commit or Reserve.
-func (l *Ledger) Submit(charge *Charge) {
+// Submit decides charge, now or after a Commit or Reserve. It reports whether charge waits for the store.
+func (l *Ledger) Submit(charge *Charge) (needsBlock bool) {
 	l.mutex.Lock()
+	previousCount := l.blockWaitCount
 	isDecided := l.admit(charge)
+	needsBlock = l.blockWaitCount > previousCount
 	l.mutex.Unlock()
 	if isDecided {
 		charge.Done(charge.outcome)
 	}
+	return needsBlock
 }
 
 // admit sets charge.outcome and returns true, or queues charge and returns false.

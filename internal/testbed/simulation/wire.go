@@ -47,3 +47,7 @@ func (r *streamRecorder) WriteReply(requestID uint64, message []byte) {
 	r.node.recordReply(r.queryHashes[requestID], evidence.PeekReply(encoded))
 	delete(r.queryHashes, requestID)
 }
+
+func (r *streamRecorder) WriteDeferral(requestID uint64) {
+	_ = r.conn.Send(wire.KindDeferral, wire.Marshal(requestID))
+}
