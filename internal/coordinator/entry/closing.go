@@ -60,6 +60,7 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 		delete(m.queries, q.id)
 	} else if now < q.getDeadline() {
 		m.rerouteSites(q, now)
+		m.probeRelays(q, now)
 		progress.WakeAt = min(progress.WakeAt, q.getDeadline())
 	}
 	return progress

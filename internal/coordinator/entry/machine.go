@@ -108,6 +108,7 @@ func (m *Machine) SetLiveness(relay *RelayConn, liveness transport.Liveness, now
 	if liveness.IsSilent != relay.liveness.IsSilent {
 		m.changeRelay(relay, now, func() { relay.liveness = liveness })
 	}
+	m.detectPartition(relay, now)
 	if relay.liveness = liveness; liveness.RoundTrip > 0 {
 		relay.latency.Initialize(liveness.RoundTrip + gather.RetransmissionGrace)
 	}

@@ -32,6 +32,8 @@ type router struct {
 	// hasReachedMajority is false during start-up, which is no isolation.
 	hasReachedMajority bool
 	isolationEndsAt    time.Duration
+	// nextProbeAt limits the rate of probeRelays.
+	nextProbeAt time.Duration
 }
 
 type siteStreams struct {

@@ -56,6 +56,7 @@ func (e *Entry) Submit(ctx context.Context, submitted api.Query) (record *answer
 	defer func() { e.finishQuery(q, record, errors.Is(ctx.Err(), context.Canceled)) }()
 	select {
 	case <-notified:
+	case <-ctx.Done():
 	case <-time.After(min(MaxAdmissionWait, submitted.Timeout/4)):
 		return nil, e.failQuery(resultOverloaded, errNoCredit)
 	}
