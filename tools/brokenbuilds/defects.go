@@ -8,8 +8,11 @@ type defect struct {
 	name string
 	// conditions make a rare situation frequent. A build with them alone must pass.
 	conditions []patch
-	bug        []patch
-	faults     string
+	// processConditions are those that the simulation does not need.
+	processConditions []patch
+	bug               []patch
+	// faults are those of TestFaultSchedule. Without any, only the simulation runs.
+	faults string
 	// promise is the one that the checker must report as violated.
 	promise string
 }
@@ -38,7 +41,7 @@ var defects = []defect{
 	{
 		name: "send-before-fsync", faults: "kill-all-sites,kill-all-sites", promise: "budget",
 		// Records stay in memory for the length of a slow fsync, so a kill loses them as a power loss would.
-		conditions: []patch{{
+		processConditions: []patch{{
 			"internal/site/ledger/commit.go",
 			"err := l.options.Journal.Append(records)",
 			"time.Sleep(100 * time.Millisecond); err := l.options.Journal.Append(records)",
@@ -57,13 +60,13 @@ var defects = []defect{
 			`ctx, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
 			defer cancel()
 			saved, err := write.Commit(ctx, proposed)
-			if ctx.Err() != nil { return record, nil }`,
+			if err != nil { return record, nil }`,
 		}},
 	},
 	{
 		name: "vote-from-empty-disk", faults: "wipe-store-in-cold-start", promise: "saved",
 		// The coordinators' rollback check is off. It would find the loss and refuse every request, which hides it from the checker.
-		conditions: []patch{{
+		processConditions: []patch{{
 			"internal/store/storeclient/rollback.go",
 			"isLost = err != nil || !saved.Equal(value)",
 			"_, _, _ = saved, err, value",
@@ -82,6 +85,31 @@ var defects = []defect{
 			"internal/site/ledger/reservation.go",
 			"reserved := max(l.stored.Reserved, l.history.spent)",
 			"reserved := l.history.spent",
+		}},
+	},
+	{
+		name: "outdated-catalog", promise: "coverage",
+		// A query keeps the roster that it started with, although the store has a newer one.
+		bug: []patch{{"internal/coordinator/entry/query.go", "q.confirmed == nil && current != q.routes.roster", "q.confirmed == nil && len(current.Sites) != len(q.routes.roster.Sites)"}},
+	},
+	{
+		name: "shed-as-timeout", promise: "load",
+		// The entry saves an answer that a shed site could change.
+		bug: []patch{{"internal/coordinator/entry/closing.go", "!decision.ShedCouldChangeResult", "true"}},
+	},
+	{
+		name: "reply-of-another-query", promise: "disclosure",
+		// A relay also gives a reply to the next query about the same profile.
+		bug: []patch{{
+			"internal/coordinator/relay/scatter.go",
+			"token, reply := wire.SplitToken(message)",
+			`if next := m.findScatter(s.id + 1); next != nil && next.sentAt != 0 && next.findPosition(source.site) >= 0 {
+				first, _ := wire.ParseRequestBody(s.body)
+				if second, _ := wire.ParseRequestBody(next.body); string(first.ProfileKey) == string(second.ProfileKey) {
+					m.addReply(next, source, message, now)
+				}
+			}
+			token, reply := wire.SplitToken(message)`,
 		}},
 	},
 }

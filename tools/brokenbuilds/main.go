@@ -1,17 +1,17 @@
-// Command brokenbuilds shows that the history checker catches deliberate defects. For
-// each one it runs a fault schedule on a control build, which must pass, and on a
-// broken build, which must violate the expected promise. The builds use
-// `go build -overlay`, so no source file changes.
+// Command brokenbuilds shows that the simulation and the history checker catch deliberate defects. For
+// each one it runs them on a control build, which must pass, and on a broken build, which must
+// violate the expected promise. The builds use `go build -overlay`, so no source file changes.
 //
-//	go run ./tools/brokenbuilds [TEST_FLAG...]
+//	go run ./tools/brokenbuilds [-only simulation|processes] [-- TEST_FLAG...]
 //
-// Run it in the repository's root. The flags, such as -rate, go to TestFaultSchedule.
+// Run it in the repository's root. The test flags, such as -rate, go to TestFaultSchedule.
 package main
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -21,30 +21,56 @@ import (
 	"strings"
 )
 
+// checker runs a test on the build with the overlay file at overlayPath, and returns its output.
+type checker func(ctx context.Context, current *defect, overlayPath string) ([]byte, error)
+
 func main() {
-	if err := checkDefects(context.Background(), os.Args[1:]); err != nil {
+	only := flag.String("only", "", "run only the `checker` simulation or processes")
+	flag.Parse()
+	if !slices.Contains([]string{"", "simulation", "processes"}, *only) {
+		flag.Usage()
+		os.Exit(2)
+	}
+	var failures []error
+	for _, current := range defects {
+		if *only != "processes" {
+			failures = append(failures, checkDefect(context.Background(), &current, "simulation", current.conditions, runSimulation))
+		}
+		if *only != "simulation" && current.faults != "" {
+			failures = append(failures, checkDefect(context.Background(), &current, "processes", slices.Concat(current.conditions, current.processConditions), runProcesses))
+		}
+	}
+	if err := errors.Join(failures...); err != nil {
 		fmt.Fprintln(os.Stderr, "brokenbuilds:", err)
 		os.Exit(1)
 	}
 }
 
-func checkDefects(ctx context.Context, testFlags []string) error {
-	var failures []error
-	for _, current := range defects {
-		flags := append([]string{"-faults", current.faults}, testFlags...)
-		if output, err := runPatched(ctx, current.conditions, flags); err != nil {
-			failures = append(failures, fmt.Errorf("%s: the control build failed: %w\n%s", current.name, err, output))
-			continue
-		}
-		output, err := runPatched(ctx, slices.Concat(current.conditions, current.bug), flags)
-		finding := regexp.MustCompile(`promise "` + current.promise + `" was violated.*\n.*`).Find(output)
-		if err == nil || finding == nil {
-			failures = append(failures, fmt.Errorf("%s: no violation of %q was found (error: %v)\n%s", current.name, current.promise, err, output)) //nolint:errorlint // err can be nil.
-			continue
-		}
-		fmt.Printf("%s: the control passed, and %s\n", current.name, strings.Join(strings.Fields(string(finding)), " "))
+func checkDefect(ctx context.Context, current *defect, checkerName string, conditions []patch, run checker) error {
+	name := current.name + ", " + checkerName
+	if output, err := runPatched(ctx, current, conditions, run); err != nil {
+		return fmt.Errorf("%s: the control build failed: %w\n%s", name, err, output)
 	}
-	return errors.Join(failures...)
+	output, err := runPatched(ctx, current, slices.Concat(conditions, current.bug), run)
+	finding := regexp.MustCompile(`(-seed \d+: )?promise "` + current.promise + `" was violated.*\n.*`).Find(output)
+	if err == nil || finding == nil {
+		return fmt.Errorf("%s: no violation of %q was found (error: %v)\n%s", name, current.promise, err, output) //nolint:errorlint // err can be nil.
+	}
+	fmt.Printf("%s: the control passed, and %.200s\n", name, strings.Join(strings.Fields(string(finding)), " "))
+	return nil
+}
+
+func runSimulation(ctx context.Context, _ *defect, overlayPath string) ([]byte, error) {
+	return exec.CommandContext(ctx, "go", "test", "-overlay", overlayPath, "-vet=off", "./internal/testbed/simulation", "-run", "^TestSchedules$", "-schedules", "500").CombinedOutput()
+}
+
+func runProcesses(ctx context.Context, current *defect, overlayPath string) ([]byte, error) {
+	executable := filepath.Join(filepath.Dir(overlayPath), "oncopool")
+	if output, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlayPath, "-o", executable, "./cmd/oncopool").CombinedOutput(); err != nil {
+		return output, err
+	}
+	arguments := []string{"test", "./internal/testbed/endtoend", "-count=1", "-run", "^TestFaultSchedule$", "-executable", executable, "-faults", current.faults}
+	return exec.CommandContext(ctx, "go", append(arguments, flag.Args()...)...).CombinedOutput()
 }
 
 // applyPatches returns the patched content of each changed file under root, by relative path.
@@ -67,8 +93,8 @@ func applyPatches(root string, patches []patch) (map[string]string, error) {
 	return contents, nil
 }
 
-// runPatched builds oncopool with patches and returns the output of TestFaultSchedule on it.
-func runPatched(ctx context.Context, patches []patch, testFlags []string) ([]byte, error) {
+// runPatched returns the output of run on the source with patches.
+func runPatched(ctx context.Context, current *defect, patches []patch, run checker) ([]byte, error) {
 	contents, err := applyPatches(".", patches)
 	if err != nil {
 		return nil, err
@@ -83,14 +109,10 @@ func runPatched(ctx context.Context, patches []patch, testFlags []string) ([]byt
 		replacements[path] = filepath.Join(directory, strings.ReplaceAll(path, "/", "_"))
 		err = errors.Join(err, os.WriteFile(replacements[path], []byte(content), 0o600))
 	}
-	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "oncopool")
+	overlayPath := filepath.Join(directory, "overlay.json")
 	overlay, encodeErr := json.Marshal(map[string]any{"Replace": replacements})
 	if err := errors.Join(err, encodeErr, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return nil, err
 	}
-	if output, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlayPath, "-o", executable, "./cmd/oncopool").CombinedOutput(); err != nil {
-		return output, err
-	}
-	arguments := []string{"test", "./internal/testbed/endtoend", "-count=1", "-run", "^TestFaultSchedule$", "-executable", executable}
-	return exec.CommandContext(ctx, "go", append(arguments, testFlags...)...).CombinedOutput()
+	return run(ctx, current, overlayPath)
 }

@@ -6,6 +6,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
@@ -26,7 +27,7 @@ type sentReply struct {
 
 func (h *host) checkDisclosure(sent []byte) {
 	if bytes.Contains(sent, []byte(patientIDPrefix)) {
-		h.reportViolation("privacy", "%s sent a patient id", h.Name)
+		h.reportViolation("disclosure", "%s sent a patient id", h.Name)
 	}
 }
 
@@ -40,7 +41,7 @@ func (n *siteNode) recordReply(queryHash wire.QueryHash, reply evidence.Reply) {
 		return
 	}
 	if h.sentReplies[sentReply{queryHash, packet.ReleaseID}] = true; packet.PatientCount < minPacketPatientCount {
-		n.reportViolation("privacy", "%s sent a packet of %d patients", h.name, packet.PatientCount)
+		n.reportViolation("disclosure", "%s sent a packet of %d patients", h.name, packet.PatientCount)
 	}
 	if !slices.ContainsFunc(n.frames[:n.syncedCount], func(frame []byte) bool { return bytes.Contains(frame, packet.ReleaseID[:]) }) {
 		n.reportViolation("budget", "%s sent packet %x before its charge was durable", h.name, packet.ReleaseID)
@@ -73,6 +74,7 @@ func (c *cluster) checkAnswer(q *query, record *answer.Record) {
 		c.reportViolation("counted_once", "%s cannot be recomputed: %v", q.ID, err)
 	}
 	c.checkCoverage(q, record)
+	c.checkClosing(q, record)
 	c.checkLoadIndependence(q, record)
 }
 
@@ -86,7 +88,7 @@ func (c *cluster) checkPackets(q *query, record *answer.Record) {
 			continue
 		}
 		if !h.sentReplies[sentReply{queryHash, site.Packet.ReleaseID}] {
-			c.reportViolation("privacy", "%s lists a reply that %s did not send for it", q.ID, h.name)
+			c.reportViolation("disclosure", "%s lists a reply that %s did not send for it", q.ID, h.name)
 		}
 		if site.State != evidence.Included {
 			continue
@@ -120,31 +122,54 @@ func (c *cluster) checkCoverage(q *query, record *answer.Record) {
 	}
 }
 
-// isHealthy reports whether only load can explain that the site is missing: neither it nor its coordinators had a fault.
+// isHealthy reports whether neither the site nor all of its coordinators had a fault other than load.
 func (h *hospital) isHealthy() bool {
-	return !h.node.hadFault && !slices.ContainsFunc(h.routes, func(route *coordinatorNode) bool { return route.hadFault })
+	return !h.node.hadFault && slices.ContainsFunc(h.routes, func(route *coordinatorNode) bool { return !route.hadFault })
 }
 
-// checkLoadIndependence decides again with the replies of the healthy sites that are missing. They must not turn an answer without figures
-// into a suggestion. The closing rule accepts a small chance that a late site changes the leader of one with figures, so that is only counted.
-func (c *cluster) checkLoadIndependence(q *query, record *answer.Record) {
-	hadStoreFault := slices.ContainsFunc(c.stores, func(n *storeNode) bool { return n.hadFault })
-	completed, omittedName := *record.Inputs, ""
+// decideWithReplies decides again, with the replies of the missing sites for which isAdded holds. It returns nil if there is none.
+func (c *cluster) decideWithReplies(q *query, record *answer.Record, isAdded func(*hospital, evidence.Reason) bool) *answer.Decision {
+	completed, isChanged := *record.Inputs, false
 	completed.Sites = slices.Clone(completed.Sites)
 	for index, h := range c.hospitals {
-		// A site cannot reserve budget without the store.
-		if site := &completed.Sites[index]; site.State == evidence.Missing && h.isHealthy() && (site.Reason != evidence.ReasonUnavailable || !hadStoreFault) {
-			site.Reply, omittedName = h.versions[q.registeredVersions[index]-1].ComputeReply(q.Profile, &disclosure.Scratch{}), h.name
+		if site := &completed.Sites[index]; site.State == evidence.Missing && isAdded(h, site.Reason) {
+			site.Reply, isChanged = h.versions[q.registeredVersions[index]-1].ComputeReply(q.Profile, &disclosure.Scratch{}), true
 		}
 	}
-	if omittedName == "" {
+	if !isChanged {
+		return nil
+	}
+	return answer.Decide(&completed)
+}
+
+func isNeedlessEscalation(actual, expected *answer.Decision) bool {
+	return !actual.HasFigures() && expected != nil && expected.Status == answer.StatusSuggestion
+}
+
+// checkClosing requires a query to wait until its deadline for the late sites that it needs, whatever made them late.
+func (c *cluster) checkClosing(q *query, record *answer.Record) {
+	isPending := func(_ *hospital, reason evidence.Reason) bool {
+		return reason == evidence.ReasonLate || reason == evidence.ReasonShed
+	}
+	hasPendingHolder := slices.ContainsFunc(record.Inputs.Sites, func(site evidence.SiteResult) bool { return isPending(nil, site.Reason) && site.Bound > 0 })
+	c.counts["closed by "+record.ClosedBy]++
+	if record.ClosedBy == gather.ClosedByComplete && hasPendingHolder ||
+		record.ClosedBy != gather.ClosedByDeadline && isNeedlessEscalation(record.Decision, c.decideWithReplies(q, record, isPending)) {
+		c.reportViolation("closing", "%s closed too early: %s", q.ID, &response{record: record})
+	}
+}
+
+// checkLoadIndependence requires that the replies of the healthy sites would not turn an answer without figures into a suggestion.
+// The closing rule accepts a small chance that a late site changes the leader of one with figures, so that is only counted.
+func (c *cluster) checkLoadIndependence(q *query, record *answer.Record) {
+	expected := c.decideWithReplies(q, record, func(h *hospital, _ evidence.Reason) bool { return h.isHealthy() })
+	if expected == nil {
 		return
 	}
 	c.counts["answer without a healthy site"]++
-	switch actual, expected := record.Decision, answer.Decide(&completed); {
-	case !actual.HasFigures() && expected.Status == answer.StatusSuggestion:
-		c.reportViolation("load", "%s escalates only for lack of healthy sites such as %s: %s", q.ID, omittedName, &response{record: record})
-	case getLeader(actual) != getLeader(expected) && !actual.MissingCouldChangeTop:
+	if actual := record.Decision; isNeedlessEscalation(actual, expected) {
+		c.reportViolation("load", "%s escalates only for lack of healthy sites: %s", q.ID, &response{record: record})
+	} else if getLeader(actual) != getLeader(expected) && !actual.MissingCouldChangeTop {
 		c.counts["unflagged change of leader"]++
 	}
 }

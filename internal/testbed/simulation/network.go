@@ -120,7 +120,7 @@ func (c *conn) receiveFrames(frames []frame) {
 func (c *conn) readFrames() {
 	frames := c.incoming
 	c.incoming, c.silentIntervalCount, c.silentPollCount = nil, 0, 0
-	c.spendTime(systemCallCost + time.Duration(len(frames))*messageCost)
+	c.spendTime(systemCallCost + time.Duration(len(frames))*(messageCost+c.extraMessageCost))
 	for _, received := range frames {
 		switch {
 		case c.isClosed:

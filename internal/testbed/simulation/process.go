@@ -39,6 +39,8 @@ type conditions struct {
 	isDiskFull      bool
 	// slowdown is the further processor time of the host's work, as a multiple.
 	slowdown int
+	// extraMessageCost is further processor time for each received message.
+	extraMessageCost time.Duration
 }
 
 // process runs its work in order, while it is not paused and its processor is free.

@@ -58,7 +58,7 @@ func TestSchedules(t *testing.T) {
 	}
 	expectedNames := []string{
 		answer.StatusSuggestion, answer.StatusInsufficientEvidence, "failed submission", "re-read", "answer without a healthy site",
-		"site budget_exhausted", "site late", "site offline", "site shed", "site unavailable",
+		"site budget_exhausted", "site late", "site offline", "site shed", "site unavailable", "closed by complete", "closed by stable", "closed by deadline",
 	}
 	for _, injected := range allFaults {
 		expectedNames = append(expectedNames, "fault "+injected.name)

@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// Each fault leaves every site healthy, so the checker rejects any escalation. It starts
+// at each phase of a query and lasts until just before or after that query's deadline.
+func TestFaultOfTheNetworkSavesNoEscalation(t *testing.T) {
+	rareIndex := slices.IndexFunc(profiles, func(p profile.Profile) bool { return p.CancerType == "PAAD" && p.Stage == "I" })
+	for name, setFault := range map[string]func(c *cluster, isActive bool){
+		"paused entry": func(c *cluster, isActive bool) { c.coordinators[0].setPaused(isActive) },
+		"entry's region is cut off": func(c *cluster, isActive bool) {
+			for _, h := range c.hosts {
+				if h.partitionID = 0; isActive && h.regionIndex == 0 {
+					h.partitionID = 1
+				}
+			}
+		},
+		"sites cannot reserve budget": func(c *cluster, isActive bool) {
+			for _, node := range c.stores {
+				node.setPaused(isActive)
+			}
+			for _, h := range c.hospitals {
+				if isActive {
+					h.node.current.ledger.SuspectResume() // forfeits the block
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(24) {
+				start, duration := time.Duration(seed%8)*25*time.Millisecond, time.Duration(1500+seed/8*350)*time.Millisecond
+				c := newCluster(seed, 3, datasetCount, nil)
+				var retry *response
+				violation := c.runScenario(func(driver *task) {
+					driver.sleep(4 * time.Second)
+					q := c.newQuery(rareIndex)
+					c.submitQuery(c.coordinators[0], q)
+					driver.sleep(start)
+					setFault(c, true)
+					driver.sleep(duration)
+					setFault(c, false)
+					driver.sleep(queryTimeout)
+					retry = c.submitQuery(c.coordinators[0], q)
+					c.waitForResults(driver)
+				})
+				if violation != nil || retry.err != nil || retry.record.Decision.Status != answer.StatusSuggestion {
+					t.Fatalf("fault after %v for %v: the violation is %v and the retry gave %v, expected a suggestion", start, duration, violation, retry)
+				}
+			}
+		})
+	}
+}
