@@ -26,7 +26,8 @@ func TestRetryBudgetFollowsItsHistory(t *testing.T) {
 			}
 			if budget.TrySpend() != isExpected {
 				t.Fatalf("seed %d: TrySpend is %t after %d retransmissions and %d responses", seed, !isExpected, len(responseCountsAtRetry), responseCount)
-			} else if isExpected {
+			}
+			if isExpected {
 				responseCountsAtRetry = append(responseCountsAtRetry, responseCount)
 			} else {
 				refusalCount++

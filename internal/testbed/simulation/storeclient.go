@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -25,6 +26,7 @@ type storeClient struct {
 	links  []*link
 	vector protocol.Vector
 	mirror *proposer.Mirror
+	bases  map[uint64][]byte
 	// nearestIndex is the node that replied first to the latest request.
 	nearestIndex int
 	// nextRound is nil, or has not been sent. It starts at nextRoundAt.
@@ -33,7 +35,7 @@ type storeClient struct {
 }
 
 func newStoreClient(p *process, nodes []*storeNode) *storeClient {
-	client := &storeClient{process: p, vector: protocol.NewVector(len(nodes)), mirror: proposer.NewMirror(len(nodes))}
+	client := &storeClient{process: p, vector: protocol.NewVector(len(nodes)), mirror: proposer.NewMirror(len(nodes)), bases: map[uint64][]byte{}}
 	for _, node := range nodes {
 		client.links = append(client.links, p.startLink(node.host, func(c *conn) { c.SetPacing(transport.Pacing{Interval: 30 * time.Millisecond, Burst: 4}) }))
 	}
@@ -178,6 +180,9 @@ func (o *operation) AwaitExisting(context.Context) (kv.Value, error) {
 func (o *operation) Commit(_ context.Context, value kv.Value) (kv.Value, error) {
 	proposed := &protocol.Value{Body: value.Body}
 	for _, chunk := range value.Chunks {
+		if len(chunk) >= kv.ChunkFamilyBytes {
+			o.client.bases[binary.BigEndian.Uint64(chunk)] = chunk
+		}
 		proposed.Hashes, proposed.Chunks = append(proposed.Hashes, protocol.HashChunk(chunk)), append(proposed.Chunks, append([]byte{}, chunk...))
 	}
 	o.advance(func() proposer.Step { return o.proposal.Propose(proposed, o.client.vector) })
@@ -245,7 +250,7 @@ func (o *operation) scheduleRetry(delay time.Duration) {
 	})
 }
 
-// PrefetchBases does nothing: bases affect only the size of a value.
+// PrefetchBases does nothing: GetBase knows only the chunks that this client has proposed.
 func (*operation) PrefetchBases([]uint64) {}
 
-func (*operation) GetBase(uint64) []byte { return nil }
+func (o *operation) GetBase(family uint64) []byte { return o.client.bases[family] }
