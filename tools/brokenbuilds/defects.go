@@ -93,23 +93,17 @@ var defects = []defect{
 		bug: []patch{{"internal/coordinator/entry/query.go", "q.confirmed == nil && current != q.routes.roster", "q.confirmed == nil && len(current.Sites) != len(q.routes.roster.Sites)"}},
 	},
 	{
-		name: "shed-as-timeout", promise: "load",
+		name: "ignored-shedding", promise: "closing",
 		// The entry saves an answer that a shed site could change.
 		bug: []patch{{"internal/coordinator/entry/closing.go", "!decision.ShedCouldChangeResult", "true"}},
 	},
 	{
-		name: "reply-of-another-query", promise: "disclosure",
-		// A relay also gives a reply to the next query about the same profile.
-		bug: []patch{{
-			"internal/coordinator/relay/scatter.go",
-			"token, reply := wire.SplitToken(message)",
-			`if next := m.findScatter(s.id + 1); next != nil && next.sentAt != 0 && next.findPosition(source.site) >= 0 {
-				first, _ := wire.ParseRequestBody(s.body)
-				if second, _ := wire.ParseRequestBody(next.body); string(first.ProfileKey) == string(second.ProfileKey) {
-					m.addReply(next, source, message, now)
-				}
-			}
-			token, reply := wire.SplitToken(message)`,
-		}},
+		name: "timeout-while-waiting-for-store", promise: "load",
+		bug: []patch{{"internal/coordinator/relay/round.go", "case state.isDeferred:", "case false:"}},
+	},
+	{
+		name: "release-for-another-query", promise: "disclosure",
+		// The sites see, and log, one query for each profile.
+		bug: []patch{{"internal/coordinator/entry/query.go", "sha256.Sum256([]byte(q.ID))", "sha256.Sum256(q.Profile.AppendKey(nil))"}},
 	},
 }

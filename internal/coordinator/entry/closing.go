@@ -102,7 +102,8 @@ func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
 func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sites survey) {
 	isExpired, isIsolated := now >= q.getDeadline(), m.isIsolated(now)
 	// A site that had less time does not time out, also if it was silent before the query.
-	hasHadTime := gather.GetDeadline(q.Timeout) >= gather.MinSiteTimeout
+	// Nor does any if the entry could not reach the store: the same partition may have cut off the site.
+	hasHadTime := gather.GetDeadline(q.Timeout) >= gather.MinSiteTimeout && q.submittedAt >= storeReturnedAt
 	for index, site := range q.routes.roster.Sites {
 		if q.sites[index].replyNumber != 0 {
 			continue
