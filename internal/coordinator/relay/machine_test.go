@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -17,6 +19,8 @@ const (
 	roundInterval = 10 * time.Millisecond
 	gatherTime    = 2 * time.Second
 )
+
+var definitionSet = definitions.NewSet(profile.DefaultDefinition())
 
 // fixture is a Machine between one scripted entry and scripted sites, on a manual clock.
 type fixture struct {
@@ -61,7 +65,8 @@ func (s *fakeSender) Close(cause error) { s.closeCause = cause }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, now: time.Second, Machine: NewMachine(Settings{
-		MinRoundInterval: roundInterval, SecondPathRate: 600, OnUnrequestedReply: func(name string) { t.Errorf("unrequested reply of %s", name) },
+		Definitions: definitionSet, MinRoundInterval: roundInterval, SecondPathRate: 600,
+		OnUnrequestedReply: func(name string) { t.Errorf("unrequested reply of %s", name) },
 	})}
 	f.entry = f.AddEntry(&fakeSender{onSend: f.recordMessage})
 	return f
@@ -89,7 +94,8 @@ func (f *fixture) sendGather(slot wire.PlanSlot, mode wire.GatherMode, siteNames
 	for _, name := range siteNames {
 		plan.Targets = append(plan.Targets, wire.Target{Name: name, Incarnation: 1})
 	}
-	request := wire.Gather{QueryID: uint64(len(f.gathers)), Slot: slot, Mode: mode, Remaining: gatherTime, Body: wire.AppendRequestBody(nil, &wire.Request{})}
+	body := wire.AppendRequestBody(nil, &wire.Request{Definition: definitionSet.GetRequiredID()})
+	request := wire.Gather{QueryID: uint64(len(f.gathers)), Slot: slot, Mode: mode, Remaining: gatherTime, Body: body}
 	sent := &sentGather{sentAt: f.now, statuses: make([]wire.ItemKind, len(siteNames)), latencies: make([]time.Duration, len(siteNames))}
 	f.gathers = append(f.gathers, sent)
 	require.NoError(f.t, f.ReceiveFromEntry(f.entry, wire.KindPlan, wire.Marshal(plan), f.now))
