@@ -5,6 +5,8 @@ import { renderFigure } from "./coverage.js";
 import { createAlert, createButton, createTable, createTitle, html, setChildren } from "./dom.js";
 import { formatAge, formatDate, formatTime, groupBy } from "./format.js";
 
+const refreshIntervalMs = 15_000;
+
 function renderState(isUp, label) {
   return html.span({ class: isUp ? "state up" : "state down" }, label);
 }
@@ -67,5 +69,10 @@ export function createNetworkView() {
   const content = html.div({ id: "network" });
   const refreshStatus = () => getStatus().then(renderStatus, (error) => createAlert(error.message)).then((children) => setChildren(content, children));
   refreshStatus();
+  // A refresh would close the region that the user has opened, and move the focus.
+  const timer = setInterval(() => {
+    if (!content.isConnected) clearInterval(timer);
+    else if (!document.hidden && !content.contains(document.activeElement)) refreshStatus();
+  }, refreshIntervalMs);
   return html.section({ class: "card network" }, html.header(createTitle("Network status"), createButton("Refresh", refreshStatus)), content);
 }
