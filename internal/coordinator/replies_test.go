@@ -109,7 +109,7 @@ func TestDuplicateAndChangingRepliesCountOnce(t *testing.T) {
 		})
 		saved := c.submit(rareProfile)
 		c.requireFullAnswer(saved, gatherDeadline)
-		if actual, expected := saved.record.Inputs.Sites[rareHolder].Reply, buildReply(changing.identity.Name, 3, "PAAD", 24); !reflect.DeepEqual(actual, expected) {
+		if actual, expected := saved.record.Inputs.Sites[rareHolder].Reply, buildReply(changing.identity.Name, 3, "PAAD", 24); !isReceivedFormOf(actual, expected) {
 			t.Errorf("kept %+v, expected the newest version %+v", actual, expected)
 		}
 	})
@@ -187,4 +187,10 @@ func TestRepeatsToASilentSiteAreCapped(t *testing.T) {
 			t.Errorf("%d queries caused %d asks", queryCount, askCount)
 		}
 	})
+}
+
+// isReceivedFormOf compares every field, including the encoding that an entry keeps with a packet.
+func isReceivedFormOf(actual, sent evidence.Reply) bool {
+	expected, err := evidence.ParseSharedReply(evidence.AppendReply(nil, &sent), len(sent.Packet.Responders))
+	return err == nil && reflect.DeepEqual(actual, expected)
 }

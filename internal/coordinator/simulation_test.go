@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -172,7 +171,7 @@ func (s *schedule) checkRecord(record *answer.Record) error {
 		heardSiteCount++
 		heardPatientCount += patientCount
 		version := min(result.Packet.EvidenceVersion, site.getVersion())
-		if expected := buildReply(site.identity.Name, version, cancerType, patientCount); result.Name != site.identity.Name || !reflect.DeepEqual(result.Reply, expected) {
+		if expected := buildReply(site.identity.Name, version, cancerType, patientCount); result.Name != site.identity.Name || !isReceivedFormOf(result.Reply, expected) {
 			return fmt.Errorf("site %s is listed with %+v, but it sent %+v", result.Name, result.Reply, expected)
 		}
 	}

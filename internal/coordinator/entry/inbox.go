@@ -123,7 +123,7 @@ func (m *Machine) mergeReplies(q *Query) {
 // mergeReply accepts only a registered evidence version. isRosterNewer says whether q.confirmed was read after the reply arrived.
 func (m *Machine) mergeReply(q *Query, encoded encodedReply, isRosterNewer bool) {
 	site := q.routes.roster.Sites[encoded.siteIndex]
-	reply, err := evidence.ParseReply(encoded.data, len(q.Definition.Therapies))
+	reply, err := evidence.ParseSharedReply(encoded.data, len(q.Definition.Therapies))
 	// An unreadable registration has no version to compare with.
 	if version := reply.Packet.EvidenceVersion; version > site.EvidenceVersion && site.EvidenceVersion != 0 {
 		if !isRosterNewer {

@@ -3,6 +3,7 @@ package answer_test
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/testbed/answergen"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // makeSitesLate returns a copy of inputs in which up to lateCount more sites are missing.
@@ -20,6 +22,23 @@ func makeSitesLate(random *rand.Rand, inputs *answer.Inputs, lateCount int) *ans
 		changed.Sites[random.IntN(len(changed.Sites))].Reply = evidence.Reply{Reason: evidence.ReasonLate}
 	}
 	return &changed
+}
+
+// reparseReplies returns a copy of inputs with the packets as an entry holds them.
+func reparseReplies(inputs *answer.Inputs) *answer.Inputs {
+	received := makeSitesLate(nil, inputs, 0)
+	for index := range received.Sites {
+		if reply := &received.Sites[index].Reply; reply.State == evidence.Included {
+			*reply = require.Value(evidence.ParseSharedReply(evidence.AppendReply(nil, reply), len(inputs.Therapies)))
+		}
+	}
+	return received
+}
+
+func TestReceivedPacketsHaveTheSameStoredForm(t *testing.T) {
+	if inputs := newCommonInputs(); !maps.EqualFunc(indexChunks(inputs), indexChunks(reparseReplies(inputs)), bytes.Equal) {
+		t.Error("the chunks differ")
+	}
 }
 
 func indexChunks(inputs *answer.Inputs) map[uint64][]byte {

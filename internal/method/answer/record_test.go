@@ -289,7 +289,9 @@ func BenchmarkQuery(b *testing.B) {
 	for _, packet := range evidence.ListPackets(inputs.Sites) {
 		replies = append(replies, evidence.AppendReply(nil, &evidence.Reply{State: evidence.Included, Packet: *packet}))
 	}
+	received := newRecord(reparseReplies(inputs))
 	for name, run := range map[string]func(){
+		"EncodeReceived": func() { received.Encode() },
 		"ParseReplies": func() {
 			for _, reply := range replies {
 				_, _ = evidence.ParseReply(reply, len(inputs.Therapies))

@@ -14,6 +14,9 @@ import (
 //
 //	column: bit width; the zigzag value of each therapy with a nonzero count, packed from the low bit up
 func AppendPacket(buffer []byte, packet *Packet) []byte {
+	if packet.encoding != nil {
+		return append(buffer, packet.encoding...)
+	}
 	buffer = AppendOutcomes(buffer, packet)
 	mask := packet.ComputeTherapyMask()
 	for _, column := range [...][]int32{packet.Excess, packet.Overlap, packet.CombinationCourses} {

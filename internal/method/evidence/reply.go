@@ -41,6 +41,9 @@ type Packet struct {
 	Overlap []int32
 	// CombinationCourses counts the courses whose regimen has several drugs.
 	CombinationCourses []int32
+
+	// encoding is what ParseSharedReply decoded the packet from, or nil.
+	encoding []byte
 }
 
 // State is a site's part in an answer.

@@ -35,6 +35,18 @@ func PeekReply(data []byte) Reply {
 	return reply
 }
 
+// ParseSharedReply is ParseReply for data that nobody modifies afterwards. The packet keeps it, so that AppendPacket only copies.
+func ParseSharedReply(data []byte, therapyCount int) (Reply, error) {
+	reply, err := ParseReply(data, therapyCount)
+	if reply.State == Included {
+		reader := varint.NewReader(data)
+		reader.ReadUint() // the state
+		reader.ReadUint() // the therapy count
+		reply.Packet.encoding = reader.ReadRest()
+	}
+	return reply, err
+}
+
 // ParseReply decodes and validates a site's reply. The result does not alias data.
 func ParseReply(data []byte, therapyCount int) (Reply, error) {
 	reader := varint.NewReader(data)
