@@ -22,3 +22,32 @@ The figures are from tests on a virtual clock (`client/client_test.go`).
 
 The price is up to two extra scatters for a query that waits for the deadline. They replay the same packets, so they cost
 no budget.
+
+## Hedging from measurements
+
+With answers near 170 ms, 600 ms was too late. A delay from measured latency alone is about 200 ms, which leaves the hedge no margin
+for 400 ms, and a new client has no sample. A query now also asks for `100 Continue`, and is hedged after 100 ms without it.
+
+| option | finding |
+|---|---|
+| A fixed 200 ms | Rejected on paper: it doubles the load as soon as the median passes 200 ms. |
+| A probe after 100 ms | Rejected on paper: a second request for every query. |
+| **`Expect: 100-continue`, plus the mean and four deviations** | Chosen. The extra write costs the coordinator about 0.07 ms. A proxy that sends the 100 itself leaves only the second rule. |
+
+One of 10 coordinators was paused for 3 s at 500 queries/s, in one run each. The slowest query sent to it took 1,040 ms before and 341 ms after.
+The slowest that was already running took 1,143 and 703 ms; that fits a client without a sample. On a fake clock, with 10 samples, it is under 400 ms.
+
+## Recovery after a power loss of the whole store
+
+Calls had failed for 5 to 7 s after the store's return. The client was the first suspect, wrongly. Killing the five processes
+did not reproduce it, and neither did a blackhole route: both recovered in under 2 s. Dropping packets silently did.
+
+A host without power sends no reset. A coordinator found its dead connections only at TCP's next retransmission, whose interval doubles,
+or after 10 s without a heartbeat. Store connections now have a TCP user timeout of 2.5 s. Closing after 3 s of silence was rejected, because it would also reconnect to a paused node.
+
+| after 7.3 s without power, at 150 queries/s; three runs | before | after |
+|---|---|---|
+| failed calls that started from 0.3 s before the return | 219, 141, 446 | 18, 35, 1 |
+| latest second after the return in which a failed call started | 6, 6, 6 | 3, 3, 1 |
+
+The nodes themselves needed 1.2 to 1.8 s. A second cause appeared on a fake clock: a queued rollback check waited 3.3 s behind one in its backoff.

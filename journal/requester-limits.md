@@ -47,3 +47,31 @@ The count must be durable before the scatter. Each coordinator caches the regist
 compare-and-swap and a repeat costs nothing. Waiting profiles of one requester share a swap: 120 at once take two round
 trips in place of 120. On a local cluster, 400 concurrent new profiles through 4 coordinators were admitted up to
 exactly 150. A burst of one requester over many coordinators still serializes on the register, one round trip each.
+
+## Leases
+
+That swap still preceded the scatter: an ordinary token's median was 334 ms against 192. A coordinator now leases part of the allowance.
+
+| option | finding |
+|---|---|
+| Count during the scatter | Rejected: a requester over the limit would reach the sites. |
+| Blocks of 8 that return only at expiry | Rejected on paper: each sign-in at another coordinator takes 8 of the 150, and a renewal is needed every 4 profiles. |
+| Reclaim a lease after a timeout | Unsound: only its holder knows how much it has used. |
+| Each holder polls its registers for a recall | Rejected on paper: 2,000 requesters would cost 5,000 reads a second. |
+| **16 at sign-in and 32 in use, recalled through one directory entry per coordinator** | Chosen. One directory round every 400 ms watches all of a holder's leases. |
+
+On a fake clock, 16 profiles at once and then one a second never waited, and 150 took 16 writes instead of 150. Exactly 150 were admitted
+after sign-ins at 60 coordinators, and after swaps with an unknown outcome.
+
+One run on a busy machine, with 400 sites and up to 80 ms between regions:
+
+| requester | ms |
+|---|---|
+| unlimited token, median of 8 | 185 |
+| signed in, median of 8 | 165 |
+| no lease, median of 8 | 246 |
+| 30 profiles with 3 endpoints at once, no sign-in | 604, 448, 409 |
+
+The price: a crash forfeits the lease and the digests of the profiles that it admitted. Such a requester cannot later read packets as an
+auditor, since any profile may have been theirs. Forfeiting at each new store connection would also stop a resumed memory snapshot from
+spending a lease twice. It was rejected, because every store outage would then cost every requester up to 32 profiles.

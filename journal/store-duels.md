@@ -19,3 +19,6 @@ The slowest of 100 writers that start at once took 676 ms in the median trial, a
 Two more rules were prototyped together and not built: nodes refuse a round-0 prepare while another promise stands, and a delayed retry prepares round 1 during its gather.
 They took the first answer from 160 to 124 ms behind a slow writer, and from 80 to 40 ms behind a dead one. The slower of two simultaneous writers rose from 120 to 160 ms.
 They need the client to mark its retry.
+
+The first of the two was built once clients hedged early, since a hedge must not delay a slow original. It took the first answer behind a slow
+writer from 160 to 91 ms, and the slower writer from 200 to 120 ms. Simultaneous writers, which no client causes, rose from 120/120 to 135/160 ms.
