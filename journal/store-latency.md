@@ -37,6 +37,7 @@ with 1% of sites late. Each row is one run on a busy machine.
 
 | | bytes to a node: mean, p50, p99 | new chunks per answer | store CPU, ms per answer |
 |---|---|---|---|
+| whole chunks (`-bases=false`); the store saturated | 17,208, 18,492, 41,178 | 2.46 | 1.86 |
 | patches | 4,020, 2,300, 30,141 | 0.58 | 0.92 |
 
 `BenchmarkStoreHistory -history-answers 200000 -refresh-answers 100000` stored 4,107 bytes per answer, with 30% new profiles and imports 8.6 times
