@@ -42,6 +42,7 @@ func (c *Client) exchange(ctx context.Context, baseURL string, r request, remain
 		return 0, nil, err
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
+	c.setUserHeader(httpRequest)
 	httpRequest.Header.Set("Content-Type", "application/json")
 	if r.needsAcknowledgement {
 		// The default transport has no ExpectContinueTimeout, so it sends the body without waiting.

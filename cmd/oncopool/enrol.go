@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
 	"os"
 
@@ -15,7 +16,9 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
-func init() {
+func init() { rootCommand.AddCommand(newEnrolCommand(printStepAfterEnrolment)) }
+
+func newEnrolCommand(printNextStep func(io.Writer, *authority.Enrolment)) *cobra.Command {
 	command := &cobra.Command{
 		Use: "enrol --token-file FILE --dir DIR", Aliases: []string{"enroll"}, Args: cobra.NoArgs,
 		Short: "Join a network as a site, coordinator or store node",
@@ -42,16 +45,20 @@ func init() {
 		}
 		identity, output := enrolment.Identity, command.OutOrStdout()
 		fmt.Fprintf(output, "Enrolled %s as a %s in region %s.\nCertificate SHA-256: %s\n", identity.Name, identity.Role, identity.Region, enrolment.Fingerprint)
-		nextStep := map[transport.Role]string{
-			transport.RoleSite: "site test-connection", transport.RoleCoordinator: "coordinator run", transport.RoleStore: "store run",
-		}[identity.Role]
-		if identity.Role == transport.RoleStore {
-			fmt.Fprintf(output, "In a new network only: oncopool store init --config %s\n", enrolment.ConfigFile)
-		}
-		fmt.Fprintf(output, "Next: oncopool %s --config %s\n", nextStep, enrolment.ConfigFile)
+		printNextStep(output, enrolment)
 		return nil
 	}
-	rootCommand.AddCommand(command)
+	return command
+}
+
+func printStepAfterEnrolment(output io.Writer, enrolment *authority.Enrolment) {
+	nextStep := map[transport.Role]string{
+		transport.RoleSite: "site test-connection", transport.RoleCoordinator: "coordinator run", transport.RoleStore: "store run",
+	}[enrolment.Identity.Role]
+	if enrolment.Identity.Role == transport.RoleStore {
+		fmt.Fprintf(output, "In a new network only: oncopool store init --config %s\n", enrolment.ConfigFile)
+	}
+	fmt.Fprintf(output, "Next: oncopool %s --config %s\n", nextStep, enrolment.ConfigFile)
 }
 
 // addDiagnosis appends the cause of a failed request to the authority.

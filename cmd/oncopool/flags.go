@@ -37,7 +37,7 @@ func addDefinitionLoaderFlags(command *cobra.Command) func() (*profile.Definitio
 		if *networkFile == "" {
 			return (&config.Network{TherapiesFile: *therapiesFile}).Definition()
 		}
-		network, err := config.LoadNetwork(*networkFile)
+		network, err := config.LoadDistributedNetwork(*networkFile)
 		if err != nil {
 			return nil, err
 		}

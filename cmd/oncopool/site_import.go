@@ -33,7 +33,7 @@ func init() {
 		"publish although the record of earlier releases is lost; new packets may then differ from earlier ones by one patient")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	setSiteAction(command, addConfigFlag(command), func(settings *config.Site, arguments []string) error {
-		network, err := config.LoadNetwork(settings.NetworkFile)
+		network, err := config.LoadDistributedNetwork(settings.NetworkFile)
 		if err != nil {
 			return err
 		}

@@ -40,6 +40,7 @@ func newTokenIssueCommand() *cobra.Command {
 	flags.StringVar(&principal.Hospital, "hospital", "", "the holder's hospital")
 	flags.StringVar(&principal.Subject, "subject", "", "the holder's `name` in audit logs; limits apply per hospital and subject")
 	flags.StringVar((*string)(&principal.Role), "role", string(auth.RoleClinician), "clinician or auditor")
+	flags.BoolVar(&principal.PerUser, "per-user", false, "give each user that the service names its own limits; for a hospital's cds-hooks")
 	flags.BoolVar(&principal.Unlimited, "unlimited", false, "exempt from requester limits; only for a service that applies its own per person")
 	lifetime := flags.Duration("lifetime", 90*24*time.Hour, "time until the token expires; at most a year")
 	markRequired(command, "hospital", "subject")

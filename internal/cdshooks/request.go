@@ -28,6 +28,7 @@ type hookRequest struct {
 	Hook         string `json:"hook"`
 	HookInstance string `json:"hookInstance"`
 	Context      struct {
+		UserID      string          `json:"userId"`
 		PatientID   string          `json:"patientId"`
 		Selections  []string        `json:"selections"`
 		DraftOrders json.RawMessage `json:"draftOrders"`

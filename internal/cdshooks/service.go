@@ -4,6 +4,7 @@
 package cdshooks
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -158,7 +159,7 @@ func (s *service) listCards(writer http.ResponseWriter, request *http.Request, h
 		case hook == patientViewHook:
 			cards[index] = newProfileCard(s.WebURL, subject)
 		default:
-			queries.Go(func() { cards[index] = s.submitQuery(request, subject) })
+			queries.Go(func() { cards[index] = s.submitQuery(client.WithUser(request.Context(), call.Context.UserID), subject) })
 		}
 	}
 	queries.Wait()
@@ -166,9 +167,9 @@ func (s *service) listCards(writer http.ResponseWriter, request *http.Request, h
 }
 
 // submitQuery uses a random query id: one derived from the call could link the answer to the patient.
-func (s *service) submitQuery(request *http.Request, subject tumor) card {
+func (s *service) submitQuery(ctx context.Context, subject tumor) card {
 	var answer *client.Answer
-	response, err := s.Client.Submit(request.Context(), client.Query{Profile: subject.profile})
+	response, err := s.Client.Submit(ctx, client.Query{Profile: subject.profile})
 	if err == nil {
 		answer, err = response.DecodeAnswer()
 	}

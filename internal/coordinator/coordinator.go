@@ -53,6 +53,12 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	if err != nil {
 		return err
 	}
+	runtime.WatchNetwork(func(network *config.Network) {
+		heldRegions := mapHeldRegions(network)
+		parts.relay.SetHeldRegions(connectionContext, heldRegions[settings.Region])
+		parts.entry.SetPeers(connectionContext, listPeers(network, heldRegions))
+		apiHandler.SetNetwork(connectionContext, network)
+	})
 	handler, err := web.NewHandler(apiHandler)
 	if err != nil {
 		return err

@@ -156,12 +156,14 @@ type testRequest struct {
 	coordinator, profileKey, queryID string
 	// requester is limited to its share; "" is an unlimited one.
 	requester string
+	// definition defaults to that of testDefinition.
+	definition wire.DefinitionID
 }
 
 func (n *testNetwork) startRequest(request testRequest) <-chan []byte {
 	digest := sha256.Sum256([]byte(request.queryID))
 	message := wire.Request{
-		Definition: testDefinitionID(),
+		Definition: cmp.Or(request.definition, testDefinitionID()),
 		ID:         n.lastRequestID.Add(1), QueryHash: wire.QueryHash(digest[:]), ProfileKey: []byte(request.profileKey),
 		Requester: []byte(request.requester), IsUnlimited: request.requester == "",
 	}

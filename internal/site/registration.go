@@ -9,6 +9,7 @@ import (
 
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
@@ -41,7 +42,7 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration)
 		return err
 	}
 	request := wire.RegisterRequest{
-		Incarnation: incarnation, DefinitionDigest: s.definitions.Load().Active.HexDigest,
+		Incarnation: incarnation, NewestVersion: transport.NewestVersion, DefinitionDigest: s.definitions.Load().Active.HexDigest,
 		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt,
 		HasLeft: registered.HasLeft || s.settings.GetMode(s.cfg) == control.ModeLeft, IsPaused: s.settings.GetMode(s.cfg) == control.ModePaused,
 	}

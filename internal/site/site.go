@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/big"
 	"path/filepath"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,7 +91,7 @@ func RunWithTransport(ctx context.Context, cfg *config.Site, runtime node.Runtim
 		err = startTransport(func(writer ReplyWriter, request *wire.Request) { s.answerRequest(writer, request, time.Now()) })
 	}
 	if err == nil {
-		err = s.serve(ctx, runtime.Network)
+		err = s.serve(ctx, runtime)
 	}
 	return errors.Join(err, journal.Close(), auditLog.Close())
 }
@@ -136,7 +137,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	return s, nil
 }
 
-func (s *site) serve(ctx context.Context, network *config.Network) error {
+func (s *site) serve(ctx context.Context, runtime node.Runtime) error {
 	listener, err := control.ListenForCommands(s.cfg.DataDir)
 	if err != nil {
 		return err
@@ -146,8 +147,7 @@ func (s *site) serve(ctx context.Context, network *config.Network) error {
 	var streamTask sync.WaitGroup
 	defer streamTask.Wait()
 	defer closeStreams()
-	region := network.FindRegion(s.cfg.Region)
-	streamTask.Go(func() { s.streams.run(streamContext, s.cfg.Name, region, network.FindRegion(region.BackupRegion)) })
+	streamTask.Go(func() { s.runStreams(streamContext, runtime) })
 
 	s.tasks.Go(func() { control.ServeCommands(ctx, listener, s.logger, s.handleCommand) })
 	s.tasks.Go(func() { s.runReconciliations(ctx) })
@@ -160,6 +160,31 @@ func (s *site) serve(ctx context.Context, network *config.Network) error {
 	s.current.Store(nil)
 	s.returnBlock(streamContext)
 	return s.ledger.Commit()
+}
+
+// runStreams keeps the streams until ctx is done, and opens them again when the site's coordinators change.
+func (s *site) runStreams(ctx context.Context, runtime node.Runtime) {
+	var mutex sync.Mutex
+	var current [2]*config.Region
+	stop := func() {}
+	apply := func(network *config.Network) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		region := network.FindRegion(s.cfg.Region)
+		if regions := [...]*config.Region{region, network.FindRegion(region.BackupRegion)}; !reflect.DeepEqual(regions, current) && ctx.Err() == nil {
+			stop()
+			runContext, cancel := context.WithCancel(ctx)
+			var task sync.WaitGroup
+			task.Go(func() { s.streams.run(runContext, s.cfg.Name, regions[0], regions[1]) })
+			current, stop = regions, func() { cancel(); task.Wait() }
+		}
+	}
+	apply(runtime.Network)
+	runtime.WatchNetwork(apply)
+	<-ctx.Done()
+	mutex.Lock()
+	defer mutex.Unlock()
+	stop()
 }
 
 // runOnSignal calls work after each signal, and repeats it until it succeeds.

@@ -1,7 +1,8 @@
 package main
 
-// patch replaces the only occurrence of original in the file at path.
-type patch struct{ path, original, replacement string }
+import "tolvera.example/oncopool/internal/testbed/overlay"
+
+type patch = overlay.Patch
 
 // defect is one deliberately broken build.
 type defect struct {

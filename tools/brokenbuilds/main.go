@@ -9,7 +9,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -19,6 +18,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/testbed/overlay"
 )
 
 // checker runs a test on the build with the overlay file at overlayPath, and returns its output.
@@ -73,45 +74,15 @@ func runProcesses(ctx context.Context, current *defect, overlayPath string) ([]b
 	return exec.CommandContext(ctx, "go", append(arguments, flag.Args()...)...).CombinedOutput()
 }
 
-// applyPatches returns the patched content of each changed file under root, by relative path.
-func applyPatches(root string, patches []patch) (map[string]string, error) {
-	contents := map[string]string{}
-	for _, change := range patches {
-		content, isLoaded := contents[change.path]
-		if !isLoaded {
-			data, err := os.ReadFile(filepath.Join(root, change.path))
-			if err != nil {
-				return nil, err
-			}
-			content = string(data)
-		}
-		if count := strings.Count(content, change.original); count != 1 {
-			return nil, fmt.Errorf("%s has %d occurrences of %q, expected 1; update tools/brokenbuilds/defects.go", change.path, count, change.original)
-		}
-		contents[change.path] = strings.Replace(content, change.original, change.replacement, 1)
-	}
-	return contents, nil
-}
-
 // runPatched returns the output of run on the source with patches.
 func runPatched(ctx context.Context, current *defect, patches []patch, run checker) ([]byte, error) {
-	contents, err := applyPatches(".", patches)
-	if err != nil {
-		return nil, err
-	}
 	directory, err := os.MkdirTemp("", "brokenbuilds")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	replacements := map[string]string{}
-	for path, content := range contents {
-		replacements[path] = filepath.Join(directory, strings.ReplaceAll(path, "/", "_"))
-		err = errors.Join(err, os.WriteFile(replacements[path], []byte(content), 0o600))
-	}
-	overlayPath := filepath.Join(directory, "overlay.json")
-	overlay, encodeErr := json.Marshal(map[string]any{"Replace": replacements})
-	if err := errors.Join(err, encodeErr, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+	overlayPath, err := overlay.Write(".", patches, directory)
+	if err != nil {
 		return nil, err
 	}
 	return run(ctx, current, overlayPath)

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -82,6 +83,8 @@ type Options struct {
 
 type server struct {
 	Options
+	// network starts as Options.Network.
+	network       atomic.Pointer[config.Network]
 	api           huma.API
 	authenticator *auth.Authenticator
 	limiter       *quota.Limiter
@@ -112,6 +115,7 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 		refusalLog:    newRefusalLog(options.Logger, options.Metrics),
 		health:        newQueryHealth(options.Metrics),
 	}
+	s.network.Store(options.Network)
 	s.registerQueryOperations()
 	s.registerViewOperation()
 	s.registerExplainOperation()
@@ -130,6 +134,13 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r.Header.Del("Content-Type")
 	escapeDotID(r.URL)
 	h.routes.ServeHTTP(w, r)
+}
+
+// SetNetwork replaces Options.Network. The new issuers' background work ends when ctx is done.
+func (h *Handler) SetNetwork(ctx context.Context, network *config.Network) {
+	h.server.authenticator.SetIssuers(ctx, network.OIDCIssuers)
+	h.server.limiter.SetLimits(network.RequesterLimits)
+	h.server.network.Store(network)
 }
 
 // CheckReady returns why the handler fails every query, or nil.
@@ -232,6 +243,9 @@ func (s *server) authorizeRequest(request *http.Request, rule access) (auth.Sess
 		authenticate = s.authenticator.AuthenticateFromCache
 	}
 	session, err := authenticate(request.Context(), token)
+	if err == nil {
+		session, err = s.authenticator.SelectUser(session, request.Header.Get(client.UserHeader))
+	}
 	if err != nil {
 		return auth.Session{}, markUnavailable(err)
 	}

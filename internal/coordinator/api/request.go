@@ -58,7 +58,9 @@ func (s *server) normalizeProfile(definition *definitions.Loaded, input *profile
 		return profile.Profile{}, err
 	}
 	genes := geneLookup{backend: s.Backend}
-	canonical, err := definition.NormalizeProfile(input.toProfile(line), genes.isKnownGene)
+	current := *definition.Definition
+	current.DefaultEndpoint = cmp.Or(s.network.Load().DefaultEndpoint, profile.EndpointResponse)
+	canonical, err := current.NormalizeProfile(input.toProfile(line), genes.isKnownGene)
 	return canonical, cmp.Or(genes.err, err)
 }
 

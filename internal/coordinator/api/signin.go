@@ -36,15 +36,21 @@ type issuerEntry struct {
 
 // registerSignIn adds the browser sign-in, which needs no token.
 func (s *server) registerSignIn(mux *http.ServeMux) {
-	list := issuerList{Issuers: []issuerEntry{}}
-	for _, issuer := range s.Network.OIDCIssuers {
-		list.Issuers = append(list.Issuers, issuerEntry{issuer.Name, issuer.Hospital, "/auth/login?issuer=" + url.QueryEscape(issuer.Name)})
-	}
 	huma.Register(s.api, huma.Operation{
 		OperationID: "listIssuers", Method: http.MethodGet, Path: "/auth/issuers", Summary: "List the providers that a browser can sign in with",
-	}, func(context.Context, *struct{}) (*output[issuerList], error) { return &output[issuerList]{list}, nil })
+	}, s.listIssuers)
 	mux.HandleFunc("GET /auth/login", s.beginSignIn)
 	mux.HandleFunc("GET "+callbackPath+"{issuer}", s.finishSignIn)
+}
+
+// listIssuers starts each sign-in at public_url, so that a provider knows only that redirect address.
+func (s *server) listIssuers(context.Context, *struct{}) (*output[issuerList], error) {
+	list, network := issuerList{Issuers: []issuerEntry{}}, s.network.Load()
+	for _, issuer := range network.OIDCIssuers {
+		signInURL := strings.TrimSuffix(network.PublicURL, "/") + "/auth/login?issuer=" + url.QueryEscape(issuer.Name)
+		list.Issuers = append(list.Issuers, issuerEntry{issuer.Name, issuer.Hospital, signInURL})
+	}
+	return &output[issuerList]{list}, nil
 }
 
 // getOrigin can use the Host header because a provider redirects only to registered URLs.

@@ -17,7 +17,7 @@ import (
 
 const (
 	loadTimeout        = time.Minute
-	maxConcurrentLoads = 4
+	maxConcurrentLoads = 2
 )
 
 // Holder loads registered catalogs in the background, each by itself, so that no query waits for one.

@@ -28,7 +28,7 @@ type Options struct {
 	Mirror     *roster.Mirror
 	Definition *profile.Definition
 	Endpoint   *transport.Endpoint
-	// Peers lists every coordinator, this one included.
+	// Peers lists every coordinator, this one included, until SetPeers.
 	Peers []Peer
 	// StoreRegions holds the region of each store node, by name.
 	StoreRegions map[string]string
@@ -41,7 +41,6 @@ type Options struct {
 type Entry struct {
 	Options
 	metrics    *metrics
-	links      map[string]*transport.Link
 	startedAt  time.Time
 	savedIDs   savedIDs
 	knownGenes *lru.Cache[string, struct{}]
@@ -50,13 +49,14 @@ type Entry struct {
 
 	mutex   sync.Mutex
 	machine *Machine
+	links   []peerLink
 	conns   map[*transport.Conn]*RelayConn
 }
 
 // Start returns an entry that stays connected to its peers until ctx is done.
 func Start(ctx context.Context, options Options) *Entry {
 	e := &Entry{
-		Options: options, links: map[string]*transport.Link{}, conns: map[*transport.Conn]*RelayConn{},
+		Options: options, conns: map[*transport.Conn]*RelayConn{},
 		startedAt: time.Now(), readSlots: make(chan struct{}, maxRequestCount),
 	}
 	e.knownGenes, _ = lru.New[string, struct{}](geneCacheSize) // fails only for a size below 1
@@ -71,11 +71,7 @@ func Start(ctx context.Context, options Options) *Entry {
 	e.metrics = newMetrics(options.Metrics, func() float64 {
 		return callMachine(e, func(time.Duration) float64 { return float64(e.machine.ReroutedCount) })
 	})
-	for _, peer := range options.Peers {
-		e.links[peer.Name] = options.Endpoint.StartLink(ctx, peer.Peer, func(conn *transport.Conn) (transport.Handler, error) {
-			return e.acceptRelay(conn, peer)
-		})
-	}
+	e.SetPeers(ctx, options.Peers)
 	go transport.PollLiveness(ctx, func() {
 		e.runLocked(func(now time.Duration) {
 			for conn, relay := range e.conns {
@@ -105,6 +101,7 @@ func (e *Entry) acceptRelay(conn *transport.Conn, peer Peer) (transport.Handler,
 		return transport.Handler{}, fmt.Errorf("%s has the role %s, expected %s", peer.Name, role, transport.RoleCoordinator)
 	}
 	relay := callMachine(e, func(time.Duration) *RelayConn {
+		peer.HeldRegions = findPeerLink(e.links, peer.Name).HeldRegions
 		e.conns[conn] = e.machine.AddRelay(peer, conn)
 		return e.conns[conn]
 	})
@@ -123,7 +120,7 @@ func (e *Entry) acceptRelay(conn *transport.Conn, peer Peer) (transport.Handler,
 
 // RedialPeer ends the backoff of the link to a coordinator that is known to be up.
 func (e *Entry) RedialPeer(name string) {
-	if link := e.links[name]; link != nil && link.Conn() == nil {
+	if link := findPeerLink(e.listPeerLinks(), name).link; link != nil && link.Conn() == nil {
 		link.Redial()
 	}
 }
@@ -135,8 +132,8 @@ func (e *Entry) CheckReady() error {
 	}
 	return callMachine(e, func(now time.Duration) error {
 		// A new process gives its links as long as a site gets before it counts as offline.
-		if count := e.machine.reachableCount; e.machine.isInMinority() || count < len(e.Peers) && now < offlineDelay {
-			return fmt.Errorf("connected to %d of %d coordinators with the same therapies and vocabulary", count, len(e.Peers))
+		if count := e.machine.reachableCount; e.machine.isInMinority() || count < len(e.links) && now < offlineDelay {
+			return fmt.Errorf("connected to %d of %d coordinators with the same therapies and vocabulary", count, len(e.links))
 		}
 		return nil
 	})

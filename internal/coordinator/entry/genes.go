@@ -23,10 +23,11 @@ func (e *Entry) IsKnownGene(gene string) (bool, error) {
 		wire.GeneResult
 		heldRegions []string
 	}
-	results, unsearchedRegions := make(chan peerResult, len(e.Peers)), map[string]bool{}
-	for _, peer := range e.Peers {
+	peers := e.listPeerLinks()
+	results, unsearchedRegions := make(chan peerResult, len(peers)), map[string]bool{}
+	for _, peer := range peers {
 		unsearchedRegions[peer.Region] = true
-		conn := e.links[peer.Name].Conn()
+		conn := peer.link.Conn()
 		go func() {
 			result := peerResult{heldRegions: peer.HeldRegions}
 			if conn != nil {
@@ -35,7 +36,7 @@ func (e *Entry) IsKnownGene(gene string) (bool, error) {
 			results <- result
 		}()
 	}
-	for range e.Peers {
+	for range peers {
 		result := <-results
 		for _, region := range result.heldRegions {
 			if result.IsComplete {

@@ -1,12 +1,10 @@
 package entry
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/platform/transport"
 )
 
 // GetStatus returns this coordinator's view of the network.
@@ -42,7 +40,7 @@ func (e *Entry) GetStatus() client.NetworkStatus {
 			}
 		}
 	}
-	for _, peer := range e.Peers {
+	for _, peer := range e.listPeerLinks() {
 		status.Coordinators = append(status.Coordinators, client.NodeStatus{Name: peer.Name, Region: peer.Region, Reachable: isReachable[peer.Name]})
 	}
 	for _, store := range e.Store.GetNodeStatus() {
@@ -69,6 +67,3 @@ func addSiteHealth(site *client.SiteStatus, relays []*RelayConn) {
 		}
 	}
 }
-
-// ListLinks returns the link to each coordinator, for diagnostic calls.
-func (e *Entry) ListLinks() []*transport.Link { return slices.Collect(maps.Values(e.links)) }

@@ -66,8 +66,9 @@ type Results struct {
 
 // Prober sends and serves the probes of one coordinator. Its owner sets the exported fields and calls Run.
 type Prober struct {
-	Name                         string
-	CoordinatorLinks, StoreLinks []*transport.Link
+	Name                 string
+	ListCoordinatorLinks func() []*transport.Link
+	StoreLinks           []*transport.Link
 	// MapSiteRoundTrips returns a new map.
 	MapSiteRoundTrips func() map[string]time.Duration
 	SummarizeHistory  func(now time.Time) map[string]SiteHistory
@@ -82,7 +83,7 @@ func (p *Prober) Run(ctx context.Context) { p.stalls.run(ctx) }
 func (p *Prober) NewReport(request Request) Report {
 	now := time.Now()
 	report := Report{Stalls: p.stalls.listStalls(now), RoundTrips: p.MapSiteRoundTrips(), CreatedAt: now}
-	for _, links := range [...][]*transport.Link{p.CoordinatorLinks, p.StoreLinks} {
+	for _, links := range [...][]*transport.Link{p.ListCoordinatorLinks(), p.StoreLinks} {
 		for _, link := range links {
 			if conn := link.Conn(); conn != nil {
 				report.RoundTrips[link.Peer().Name] = conn.RoundTrip()
@@ -116,7 +117,7 @@ func (p *Prober) ProbeNodes(ctx context.Context, request Request, isSelected fun
 	results := Results{Coordinators: map[string]Report{p.Name: p.NewReport(request)}, Stores: map[string]protocol.DiskHealth{}}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, link := range p.CoordinatorLinks {
+	for _, link := range p.ListCoordinatorLinks() {
 		if conn, name := link.Conn(), link.Peer().Name; conn != nil && name != p.Name && isSelected(name) {
 			calls.Go(func() {
 				if report, err := wire.Call[Report](ctx, conn, wire.KindProbe, request); err == nil {

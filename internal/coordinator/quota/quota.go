@@ -70,12 +70,26 @@ func NewLimiter(ctx context.Context, store kv.Client, nodeName string, limits co
 	startedAt := time.Now()
 	return &Limiter{
 		ctx: ctx, store: store, accounts: map[string]*account{}, recalls: &recallWriter{store: store, key: recallKeyPrefix + nodeName},
-		windows: []window{
-			{"day", day, cmp.Or(limits.ProfilesPerDay, DefaultProfilesPerDay)},
-			{"30 days", 30 * day, cmp.Or(limits.ProfilesPer30Days, DefaultProfilesPer30Days)},
-		},
+		windows: newWindows(limits),
 		// The monotonic clock advances this, so a step of the wall clock has no effect on a running process.
 		readClock: func() time.Time { return startedAt.Round(0).Add(time.Since(startedAt)) },
+	}
+}
+
+func newWindows(limits config.RequesterLimits) []window {
+	return []window{
+		{"day", day, cmp.Or(limits.ProfilesPerDay, DefaultProfilesPerDay)},
+		{"30 days", 30 * day, cmp.Or(limits.ProfilesPer30Days, DefaultProfilesPer30Days)},
+	}
+}
+
+// SetLimits replaces the limits. A lease that was granted under the earlier ones stays valid.
+func (l *Limiter) SetLimits(limits config.RequesterLimits) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.windows = newWindows(limits)
+	for _, a := range l.accounts {
+		a.windows = l.windows
 	}
 }
 

@@ -165,7 +165,20 @@ func (r *Relay) SetRoster(ctx context.Context, current *roster.Roster, set *defi
 			site.conn.Close(err)
 		}
 	}
-	held := slices.DeleteFunc(slices.Clone(current.Sites), func(site *roster.Site) bool { return !slices.Contains(r.HeldRegions, site.Region) })
+	r.loadCatalogs(ctx)
+}
+
+// SetHeldRegions replaces HeldRegions, and loads their catalogs until ctx is done.
+func (r *Relay) SetHeldRegions(ctx context.Context, regions []string) {
+	r.lock()
+	defer r.unlock()
+	if r.HeldRegions = regions; len(r.roster.Sites) > 0 {
+		r.loadCatalogs(ctx)
+	}
+}
+
+func (r *Relay) loadCatalogs(ctx context.Context) {
+	held := slices.DeleteFunc(slices.Clone(r.roster.Sites), func(site *roster.Site) bool { return !slices.Contains(r.HeldRegions, site.Region) })
 	r.holder.SetSites(ctx, held, func() {
 		r.lock()
 		defer r.unlock()

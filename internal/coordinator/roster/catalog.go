@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -20,7 +18,6 @@ import (
 const (
 	// formatOneCatalogPrefix starts the key of the catalog of a registration of format 1.
 	formatOneCatalogPrefix = "catalog/"
-	maxConcurrentPartReads = 4
 )
 
 // ErrUnreadableCatalog reports that the store answered, but not with the registered catalog.
@@ -79,16 +76,14 @@ func readCatalogBytes(ctx context.Context, store kv.Client, site *Site) ([]byte,
 		value, err := store.Get(ctx, formatOneCatalogPrefix+site.CatalogDigest)
 		return value.Body, err
 	}
+	// Concurrent reads of restarting coordinators would fill the store's connections, and delay the saves of answers.
 	parts := make([][]byte, site.CatalogPartCount)
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxConcurrentPartReads)
 	for index := range site.CatalogPartCount {
-		reads.Go(func() error {
-			register, err := store.ReadRegister(ctx, formatPartKey(site.Name, site.CatalogSlot, index))
-			parts[index] = register.Data
-			return err
-		})
+		register, err := store.ReadRegister(ctx, formatPartKey(site.Name, site.CatalogSlot, index))
+		if err != nil {
+			return nil, err
+		}
+		parts[index] = register.Data
 	}
-	err := reads.Wait()
-	return slices.Concat(parts...), err
+	return slices.Concat(parts...), nil
 }

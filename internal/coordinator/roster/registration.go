@@ -55,7 +55,7 @@ func Register(ctx context.Context, store kv.Client, site transport.Identity, req
 			return
 		}
 		current.Region, current.Incarnation, current.HasLeft, current.IsPaused = site.Region, request.Incarnation, request.HasLeft, request.IsPaused
-		current.EvidenceVersion, current.ImportedAt = request.EvidenceVersion, request.ImportedAt
+		current.EvidenceVersion, current.ImportedAt, current.NewestVersion = request.EvidenceVersion, request.ImportedAt, request.NewestVersion
 		if request.Catalog != nil {
 			current.CatalogDescription, current.PairedCatalog, current.RestoreID = *request.Catalog, request.PairedCatalog, restoreID
 		}

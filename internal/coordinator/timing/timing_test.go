@@ -9,6 +9,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/probe"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -46,7 +47,7 @@ func TestRecorderIsBounded(t *testing.T) {
 	for isNetworkBusy, expectedCount := range map[bool]int{false: maxPendingCount, true: maxPendingCount / busyRecordCost} {
 		synctest.Test(t, func(t *testing.T) {
 			store, builtCount := kvmemory.New(), 0
-			prober := &probe.Prober{Name: "c0", MapSiteRoundTrips: func() map[string]time.Duration { return nil }}
+			prober := &probe.Prober{Name: "c0", ListCoordinatorLinks: func() []*transport.Link { return nil }, MapSiteRoundTrips: func() map[string]time.Duration { return nil }}
 			recorder := NewRecorder(store, prober, 60, slog.New(slog.DiscardHandler), nil)
 			for range 10_000 {
 				recorder.Record(isNetworkBusy, func() *client.Timing {

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -57,4 +58,15 @@ func TestInvalidTokenReturnsToSignIn(t *testing.T) {
 	b.waitForText(".sign-in [role=alert]", "expired or was revoked")
 	b.fillInput("#token", c.issueToken(auth.RoleClinician))
 	b.waitForText(".verdict", "ranks first")
+}
+
+func TestManyHospitalsAreSearchable(t *testing.T) {
+	var issuers []config.OIDCIssuer
+	for index := range 400 {
+		issuers = append(issuers, config.OIDCIssuer{Name: fmt.Sprint("sso-", index), Hospital: fmt.Sprint("clinic-", index)})
+	}
+	b := openTab(t, startCoordinator(t, newScenario(), profile.DefaultDefinition(), issuers...).url)
+	b.waitForText(".sign-in", "among 400")
+	b.fillInput("#hospital", "Clinic-317")
+	b.waitUntil(`[...document.querySelectorAll(".issuers a")].map((link) => link.search).join() === "?issuer=sso-317"`)
 }

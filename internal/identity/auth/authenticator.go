@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,7 +39,7 @@ type Authenticator struct {
 	store      kv.Client
 	logger     *slog.Logger
 	fileTokens []TokenRecord
-	issuers    []*issuer
+	issuers    atomic.Pointer[[]*issuer]
 
 	refreshMutex sync.Mutex // orders the writes of snapshot
 	snapshot     atomic.Pointer[registrySnapshot]
@@ -54,15 +56,32 @@ func NewAuthenticator(ctx context.Context, store kv.Client, tokenFile string, is
 		}
 	}
 	a.snapshot.Store(&registrySnapshot{registryIndex: newRegistryIndex(&Registry{}, a.fileTokens)})
-	for _, settings := range issuers {
-		issuer := newIssuer(ctx, settings)
-		if _, err := issuer.readClientSecret(); err != nil {
-			logger.Error("browsers cannot sign in with this issuer", "issuer", settings.Name, "error", err)
-		}
-		a.issuers = append(a.issuers, issuer)
-	}
+	a.issuers.Store(new([]*issuer))
+	a.SetIssuers(ctx, issuers)
 	go a.followRegistry(ctx)
 	return a, nil
+}
+
+// SetIssuers replaces the accepted providers. An unchanged one keeps its keys. Calls must not overlap.
+func (a *Authenticator) SetIssuers(ctx context.Context, issuers []config.OIDCIssuer) {
+	var current []*issuer
+	removed := slices.Clone(*a.issuers.Load())
+	for _, settings := range issuers {
+		if index := slices.IndexFunc(removed, func(known *issuer) bool { return reflect.DeepEqual(known.OIDCIssuer, settings) }); index >= 0 {
+			current = append(current, removed[index])
+			removed = slices.Delete(removed, index, index+1)
+			continue
+		}
+		added := newIssuer(ctx, settings)
+		if _, err := added.readClientSecret(); err != nil {
+			a.logger.Error("browsers cannot sign in with this issuer", "issuer", settings.Name, "error", err)
+		}
+		current = append(current, added)
+	}
+	a.issuers.Store(&current)
+	for _, stale := range removed {
+		stale.cancel()
+	}
 }
 
 func (a *Authenticator) followRegistry(ctx context.Context) {

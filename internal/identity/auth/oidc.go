@@ -36,6 +36,7 @@ type issuer struct {
 	discovery singleflight.Group
 	// lifetime ends the refreshing of the provider's keys.
 	lifetime context.Context
+	cancel   context.CancelFunc
 }
 
 // provider is the result of a discovery.
@@ -45,7 +46,8 @@ type provider struct {
 }
 
 func newIssuer(ctx context.Context, settings config.OIDCIssuer) *issuer {
-	return &issuer{OIDCIssuer: settings, httpClient: jwks.NewHTTPClient(providerTimeout), lifetime: ctx}
+	ctx, cancel := context.WithCancel(ctx)
+	return &issuer{OIDCIssuer: settings, httpClient: jwks.NewHTTPClient(providerTimeout), lifetime: ctx, cancel: cancel}
 }
 
 // readClientSecret is called for each sign-in, so a missing file affects only this issuer, and only until it is in place.
@@ -129,7 +131,7 @@ func (a *Authenticator) verifyJWT(ctx context.Context, rawToken string) (Session
 // selectIssuer tells the hospitals that share a provider apart by the token's audience.
 func (a *Authenticator) selectIssuer(claims routingClaims) (*issuer, error) {
 	err := fmt.Errorf("%w: issuer %.200q is not configured", ErrInvalidToken, claims.Issuer)
-	for _, issuer := range a.issuers {
+	for _, issuer := range *a.issuers.Load() {
 		if issuer.URL == claims.Issuer {
 			if err = issuer.checkAudience(claims); err == nil {
 				return issuer, nil

@@ -100,7 +100,7 @@ func TestProviderOutageIsNotAnInvalidToken(t *testing.T) {
 		}
 	}
 	checkUndecided("discovery")
-	_, err := authenticator.issuers[0].discoverProvider(t.Context())
+	_, err := (*authenticator.issuers.Load())[0].discoverProvider(t.Context())
 	require.NoError(t, err)
 	checkUndecided("fetching the keys")
 	checkToken(t, token, nil, authenticator)

@@ -21,11 +21,12 @@ type SignIn struct {
 }
 
 func (a *Authenticator) configureSignIn(ctx context.Context, issuerName, redirectURL string) (*issuer, *oauth2.Config, error) {
-	index := slices.IndexFunc(a.issuers, func(i *issuer) bool { return i.Name == issuerName })
+	issuers := *a.issuers.Load()
+	index := slices.IndexFunc(issuers, func(i *issuer) bool { return i.Name == issuerName })
 	if index < 0 {
 		return nil, nil, fmt.Errorf("issuer %.200q is not configured", issuerName)
 	}
-	i := a.issuers[index]
+	i := issuers[index]
 	clientSecret, err := i.readClientSecret()
 	if err != nil {
 		return nil, nil, err

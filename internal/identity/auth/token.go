@@ -39,6 +39,8 @@ type Principal struct {
 	Role     Role   `json:"role"`
 	// Unlimited exempts a token that stands for many clinicians from requester limits.
 	Unlimited bool `json:"unlimited,omitempty"`
+	// PerUser lets a service name the person behind each request, who is then a requester with its own limits.
+	PerUser bool `json:"per_user,omitempty"`
 }
 
 // Requester returns "HOSPITAL/SUBJECT", the name that limits and audit logs use.

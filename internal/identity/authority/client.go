@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
@@ -28,6 +30,7 @@ const requestTimeout = 20 * time.Second
 // for concurrent use.
 type Client struct {
 	address     string
+	dial        transport.DialFunc
 	httpClient  *http.Client
 	credentials *pki.Credentials
 	filesDigest string
@@ -41,7 +44,7 @@ func NewClient(address string, dial transport.DialFunc, credentials *pki.Credent
 }
 
 func newClient(address string, dial transport.DialFunc, tlsConfig *tls.Config) *Client {
-	return &Client{address: address, httpClient: &http.Client{Timeout: requestTimeout, Transport: &http.Transport{
+	return &Client{address: address, dial: dial, httpClient: &http.Client{Timeout: requestTimeout, Transport: &http.Transport{
 		TLSClientConfig: tlsConfig,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return dial(ctx, transport.Peer{Name: serviceName, Address: address})
@@ -61,6 +64,10 @@ func (c *Client) Update(ctx context.Context, directory string) ([]string, error)
 	if err := c.post(ctx, updatePath, held, &response); err != nil {
 		return nil, err
 	}
+	filesErr := c.checkFiles(ctx, response.Files, directory)
+	if filesErr != nil {
+		filesErr, response.Files, response.FilesDigest = fmt.Errorf("the authority's files are refused: %w", filesErr), nil, ""
+	}
 	changedNames, err := response.apply(c.credentials, directory)
 	if err == nil && response.FilesDigest != "" {
 		c.filesDigest = response.FilesDigest
@@ -68,7 +75,36 @@ func (c *Client) Update(ctx context.Context, directory string) ([]string, error)
 	if lists := c.credentials.EncodeRevocationsBeyond(response.RevocationNumber); lists != nil && err == nil {
 		err = c.post(ctx, recoverPath, recoverRequest{Revocations: lists}, &struct{}{})
 	}
-	return changedNames, err
+	return changedNames, errors.Join(err, filesErr)
+}
+
+// checkFiles returns an error unless the node could start with files and then reach the authority,
+// through which a revert would come. If they name another address of the authority, c moves to it.
+func (c *Client) checkFiles(ctx context.Context, files map[string][]byte, directory string) error {
+	if len(files) == 0 {
+		return nil
+	}
+	stagingDirectory, err := os.MkdirTemp(directory, ".staged-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(stagingDirectory)
+	for _, name := range listSharedFileNames() {
+		if data, isSent := files[name]; isSent {
+			err = errors.Join(err, os.WriteFile(filepath.Join(stagingDirectory, name), data, 0o600))
+		}
+	}
+	network, loadErr := config.LoadNodeNetwork(filepath.Join(stagingDirectory, config.NetworkFileName), c.credentials.Identity())
+	if err = errors.Join(err, loadErr); err != nil || network.AuthorityAddress == c.address {
+		return err
+	}
+	moved := NewClient(network.AuthorityAddress, c.dial, c.credentials)
+	if err := moved.post(ctx, updatePath, updateRequest{}, &update{}); err != nil {
+		return fmt.Errorf("authority_address %q: %w", network.AuthorityAddress, err)
+	}
+	c.Close()
+	*c = *moved
+	return nil
 }
 
 func (u *update) apply(credentials *pki.Credentials, directory string) (changedNames []string, err error) {

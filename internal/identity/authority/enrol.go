@@ -108,7 +108,7 @@ func writeNodeConfig(directory string, role transport.Role, shared config.Node) 
 		}
 		return config.WriteFile(path, &config.Site{Node: shared, Floor: config.MinFloor, SecretFile: secretFile})
 	}
-	network, err := config.LoadNetwork(filepath.Join(directory, config.NetworkFileName))
+	network, err := config.LoadDistributedNetwork(filepath.Join(directory, config.NetworkFileName))
 	if err != nil {
 		return err
 	}

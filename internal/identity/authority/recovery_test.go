@@ -92,7 +92,11 @@ func TestRecoveryIgnoresIdentitiesThatTheNetworkContradicts(t *testing.T) {
 		require.Value(f.root.IssueCredentials(directory, request))
 		client := NewClient(f.address, transport.DialTCP, require.Value(pki.LoadCredentials(directory)))
 		t.Cleanup(client.Close)
-		require.Value(client.Update(t.Context(), directory))
+		if _, err := client.Update(t.Context(), directory); identity.Region == "south" {
+			require.ErrorContains(t, err, `files are refused: region "south" is not listed`)
+		} else {
+			require.NoError(t, err)
+		}
 		if members := f.describeMembers(); !reflect.DeepEqual(members, expected) {
 			t.Errorf("%+v was recorded as %q", identity, members[identity.Name])
 			expected = members

@@ -57,7 +57,7 @@ func (d *Directory) readSnapshot(previous *snapshot) (*snapshot, error) {
 	if previous != nil && previous.filesDigest == current.filesDigest {
 		current.filesError = previous.filesError
 	} else {
-		current.filesError = d.validateSharedFiles()
+		current.filesError = d.ValidateSharedFiles()
 	}
 	return current, nil
 }
@@ -67,7 +67,8 @@ func listSharedFileNames() []string {
 	return append(config.DefinitionFileNames[:], config.NetworkFileName)
 }
 
-func (d *Directory) validateSharedFiles() error {
+// ValidateSharedFiles returns why the service would withhold the shared files, or nil.
+func (d *Directory) ValidateSharedFiles() error {
 	network, err := config.LoadNetwork(d.GetNetworkFile())
 	if err != nil {
 		return err

@@ -34,6 +34,9 @@ func (d *Definition) Digest() string {
 	text := fmt.Appendln(nil, "version", normalizationVersion, "drugs", drug.ComputeDigest())
 	for _, therapy := range d.Therapies {
 		text = fmt.Appendln(text, "therapy", therapy.Name, therapy.TargetGenes, therapy.Prerequisites)
+		if therapy.FormerName != "" {
+			text = fmt.Appendln(text, "formerly", therapy.FormerName)
+		}
 	}
 	for _, code := range slices.Sorted(maps.Keys(d.Vocabulary.cancerTypes)) {
 		text = fmt.Appendln(text, "type", d.Vocabulary.Lineage(code))
@@ -60,11 +63,20 @@ func (d *Definition) NormalizeTherapy(text string) (string, error) {
 	return "", newFieldError("therapy", suggestions, "%s is not one of the network's therapies", quoteTerm(text))
 }
 
+// GetOriginalName returns the first name of the therapy that is now called name, and any other name unchanged.
+func (d *Definition) GetOriginalName(name string) string {
+	for index := range d.Therapies {
+		if therapy := &d.Therapies[index]; therapy.FormerName != "" && therapy.Name == name {
+			return therapy.FormerName
+		}
+	}
+	return name
+}
+
 func (d *Definition) findTherapy(text string) string {
 	index := slices.IndexFunc(d.Therapies, func(t Therapy) bool { return t.Name == text })
 	if index < 0 {
-		folded := foldTherapyName(text)
-		if index = slices.IndexFunc(d.Therapies, func(t Therapy) bool { return foldTherapyName(t.Name) == folded }); index < 0 {
+		if index = slices.IndexFunc(d.Therapies, func(t Therapy) bool { return t.hasName(text) }); index < 0 {
 			return ""
 		}
 	}

@@ -63,7 +63,7 @@ func (t Therapy) getIndication() Indication {
 	if t.Indication != nil {
 		return *t.Indication
 	}
-	return defaultIndications[t.Name]
+	return defaultIndications[t.GetOriginalName()]
 }
 
 // excludesVariant reports whether the alteration b is certainly not targeted. KRAS:G12 can be G12C, so it is not excluded.

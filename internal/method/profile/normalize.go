@@ -53,7 +53,7 @@ func (d *Definition) ParsePriorTherapy(text string) ([]string, *FieldError) {
 	for _, given := range drugs {
 		count := len(names)
 		for _, therapy := range d.Therapies {
-			if given.BelongsTo(therapy.Name) {
+			if given.BelongsTo(therapy.GetOriginalName()) {
 				names = append(names, therapy.Name)
 			}
 		}

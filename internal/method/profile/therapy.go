@@ -25,6 +25,17 @@ type Therapy struct {
 	Prerequisites []Biomarker `json:"prerequisites,omitempty"`
 	// Indication is nil unless the therapies file states a rule. The rules of the default therapy with this name then apply.
 	Indication *Indication `json:"-"`
+	// FormerName is empty, or the first name of a renamed therapy.
+	FormerName string `json:"-"`
+}
+
+// GetOriginalName returns the name under which courses, the drug dictionary and the guard's history know the therapy.
+func (t Therapy) GetOriginalName() string { return cmp.Or(t.FormerName, t.Name) }
+
+// hasName reports whether text spells the therapy's name or its former one.
+func (t Therapy) hasName(text string) bool {
+	folded := foldTherapyName(text)
+	return foldTherapyName(t.Name) == folded || t.FormerName != "" && foldTherapyName(t.FormerName) == folded
 }
 
 // DefaultTherapies returns the therapies of a network that configures none.
@@ -71,7 +82,9 @@ func ParseTherapies(reader io.Reader) ([]Therapy, error) {
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
-		case slices.ContainsFunc(therapies, func(other Therapy) bool { return foldTherapyName(other.Name) == foldTherapyName(therapy.Name) }):
+		case slices.ContainsFunc(therapies, func(other Therapy) bool {
+			return other.hasName(therapy.Name) || other.hasName(therapy.GetOriginalName())
+		}):
 			return nil, fmt.Errorf("line %d: therapy %q is listed twice", lineNumber, therapy.Name)
 		case len(therapies) == MaxTherapyCount:
 			return nil, fmt.Errorf("line %d: more than %d therapies", lineNumber, MaxTherapyCount)
@@ -91,6 +104,10 @@ func parseTherapy(words []string) (Therapy, error) {
 		return Therapy{}, fmt.Errorf("therapy name %s must be at most %d letters, digits and _-+./", quoteTerm(therapy.Name), maxTermLength)
 	}
 	for _, word := range words[1:] {
+		if name, isRenamed := strings.CutPrefix(word, "formerly="); isRenamed {
+			therapy.FormerName = name
+			continue
+		}
 		list, isPrerequisite := strings.CutPrefix(word, "requires=")
 		key, ruleList, isRule := strings.Cut(list, "=")
 		if isRule {

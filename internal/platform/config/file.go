@@ -48,11 +48,15 @@ type document interface {
 // loadFile decodes and validates path. Relative paths in the file are resolved
 // from the file's directory.
 func loadFile(path string, target document) error {
-	absolutePath, err := filepath.Abs(path)
-	if err != nil {
+	if err := decodeFile(path, target); err != nil {
 		return err
 	}
-	if err := decodeFile(path, target); err != nil {
+	return resolveAndValidate(path, target)
+}
+
+func resolveAndValidate(path string, target document) error {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
 		return err
 	}
 	for _, field := range target.getPaths() {
@@ -91,11 +95,13 @@ func describeDocument(target document) string {
 	return "a network file"
 }
 
+var errUnknownKey = errors.New("unknown key")
+
 // DescribeDecodeError adds the line number to an error of the TOML decoder.
 func DescribeDecodeError(err error) error {
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := strict.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(strict.Errors[0].Key(), "."))
+		return fmt.Errorf("line %d: %w %q", line, errUnknownKey, strings.Join(strict.Errors[0].Key(), "."))
 	}
 	if decode, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := decode.Position()

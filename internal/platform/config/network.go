@@ -1,12 +1,15 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
@@ -16,6 +19,8 @@ import (
 type Network struct {
 	Version int    `toml:"version"`
 	Name    string `toml:"name"`
+	// NetworkVersion is the version whose stored formats the nodes may write. 0 means 2.
+	NetworkVersion int `toml:"network_version,omitempty"`
 	// AuthorityAddress is where nodes enrol, renew certificates and receive
 	// revocations. Empty means that the network has no online authority.
 	AuthorityAddress string `toml:"authority_address,omitempty"`
@@ -30,6 +35,11 @@ type Network struct {
 
 	OIDCIssuers     []OIDCIssuer    `toml:"oidc_issuers,omitempty"`
 	RequesterLimits RequesterLimits `toml:"requester_limits,omitempty"`
+	// PublicURL is empty, or the one origin at which browsers sign in. It leads to any of the coordinators.
+	PublicURL string `toml:"public_url,omitempty"`
+
+	// Ignored says which settings LoadDistributedNetwork skipped.
+	Ignored []string `toml:"-"`
 }
 
 // Region is a group of sites and the coordinators that they connect to.
@@ -117,6 +127,12 @@ func (n *Network) getPaths() []*string {
 // with nodes missing, is valid; see ValidateComplete.
 func (n *Network) Validate() error {
 	problems := []error{validateVersion(n.Version), ValidateName("name", n.Name), n.validateIdentity()}
+	if version := cmp.Or(n.NetworkVersion, 2); version < transport.OldestVersion || version > transport.NewestVersion {
+		problems = append(problems, fmt.Errorf("network_version is %d, and this release supports %d to %d", version, transport.OldestVersion, transport.NewestVersion))
+	}
+	if parsed, err := url.Parse(n.PublicURL); n.PublicURL != "" && (err != nil || client.CheckURL(n.PublicURL) != nil || strings.TrimSuffix(n.PublicURL, "/") != parsed.Scheme+"://"+parsed.Host) {
+		problems = append(problems, fmt.Errorf("public_url %q must be https://HOST[:PORT], without a path", n.PublicURL))
+	}
 	if n.AuthorityAddress != "" {
 		problems = append(problems, validateAddress("authority_address", n.AuthorityAddress))
 	}

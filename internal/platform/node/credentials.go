@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,18 +19,18 @@ import (
 // defaultMaintenanceInterval bounds how long a revoked peer stays connected.
 const defaultMaintenanceInterval = 5 * time.Second
 
-// maintainCredentials keeps the credentials and the shared files in
-// sharedFilesDir current, and disconnects revoked peers, until ctx is done.
-func maintainCredentials(ctx context.Context, shared Runtime, sharedFilesDir string, interval time.Duration) {
+// maintainCredentials keeps the credentials and the shared files beside
+// networkFile current, applies that file, and disconnects revoked peers, until ctx is done.
+func maintainCredentials(ctx context.Context, shared Runtime, networkFile string, interval time.Duration) {
 	factory := promauto.With(shared.Metrics)
 	maintainer := &maintainer{
-		Runtime: shared, sharedFilesDir: sharedFilesDir,
+		Runtime: shared, networkFile: networkFile,
 		lastContact: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "oncopool_authority_last_contact_timestamp_seconds",
 			Help: "When the node last fetched the revocation list; NaN in a network without an authority.",
 		}),
 		restartNeeded: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "oncopool_restart_needed", Help: "1 if the network's files changed after the node started.",
+			Name: "oncopool_restart_needed", Help: "1 if the list of store nodes changed after the node started.",
 		}),
 	}
 	if address := shared.Network.AuthorityAddress; address != "" {
@@ -43,9 +44,10 @@ func maintainCredentials(ctx context.Context, shared Runtime, sharedFilesDir str
 	for hasFailed := false; ; {
 		err := maintainer.refresh(ctx)
 		if err != nil && !hasFailed && ctx.Err() == nil {
-			shared.Logger.Warn("credentials are not being refreshed", "error", err)
+			shared.Logger.Warn("credentials or shared files are not being refreshed", "error", err)
 		}
 		hasFailed = err != nil
+		maintainer.reloadNetwork()
 		select {
 		case <-ctx.Done():
 			return
@@ -56,7 +58,8 @@ func maintainCredentials(ctx context.Context, shared Runtime, sharedFilesDir str
 
 type maintainer struct {
 	Runtime
-	sharedFilesDir string
+	networkFile    string
+	networkContent []byte
 	lastContact    prometheus.Gauge
 	restartNeeded  prometheus.Gauge
 	// client is nil in a network without an authority.
@@ -74,13 +77,9 @@ func (m *maintainer) refresh(ctx context.Context) error {
 		// The open connection presents the previous certificate.
 		m.client.Close()
 	}
-	changedNames, err := m.client.Update(ctx, m.sharedFilesDir)
+	_, err := m.client.Update(ctx, filepath.Dir(m.networkFile))
 	// A list that could not be stored is still in force.
 	closeRevokedConnections(m.Runtime)
-	if len(changedNames) > 0 {
-		m.Logger.Warn("the network's files changed; restart the node to apply them", "files", changedNames)
-		m.restartNeeded.Set(1)
-	}
 	if err != nil {
 		return errors.Join(reloadError, err)
 	}

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -47,6 +46,8 @@ type Runtime struct {
 	ReplyDelay func() time.Duration
 	// WrapSiteHandler lets a test observe the messages of a site at a coordinator. It is nil without faults.
 	WrapSiteHandler func(site string, handler transport.Handler) transport.Handler
+
+	watchers *networkWatchers
 }
 
 // RoleFunc runs a role until ctx is done, and then returns nil.
@@ -98,7 +99,7 @@ func Run(ctx context.Context, options Options, runRole RoleFunc) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	interval := cmp.Or(options.maintenanceInterval, defaultMaintenanceInterval)
-	background.Go(func() { maintainCredentials(ctx, shared, filepath.Dir(settings.NetworkFile), interval) })
+	background.Go(func() { maintainCredentials(ctx, shared, settings.NetworkFile, interval) })
 
 	shared.Logger.Info("starting", "version", GetVersion(), "pid", os.Getpid(), "has_faults", settings.Faults != nil)
 	if err := runRole(ctx, shared); err != nil {
@@ -120,20 +121,6 @@ func tuneRuntime(settings *config.Node) {
 
 func newRuntime(options Options) (Runtime, error) {
 	settings := options.Config
-	network, err := config.LoadNetwork(settings.NetworkFile)
-	if err != nil {
-		return Runtime{}, err
-	}
-	if err := network.ValidateComplete(); err != nil {
-		return Runtime{}, fmt.Errorf("%s: %w", settings.NetworkFile, err)
-	}
-	if options.Role != transport.RoleStore && network.FindRegion(settings.Region) == nil {
-		return Runtime{}, fmt.Errorf("region %q is not listed in %s", settings.Region, settings.NetworkFile)
-	}
-	definition, err := network.Definition()
-	if err != nil {
-		return Runtime{}, err
-	}
 	credentials, err := pki.LoadCredentials(settings.CredentialsDir)
 	if err != nil {
 		return Runtime{}, err
@@ -147,11 +134,19 @@ func newRuntime(options Options) (Runtime, error) {
 	if err != nil {
 		return Runtime{}, err
 	}
+	network, err := loadNetwork(settings.NetworkFile, dial, credentials)
+	if err != nil {
+		return Runtime{}, err
+	}
+	definition, err := network.Definition()
+	if err != nil {
+		return Runtime{}, err
+	}
 	handler := slog.NewJSONHandler(options.LogOutput, &slog.HandlerOptions{Level: settings.LogLevel})
 	logger := slog.New(handler).With("node", settings.Name, "role", options.Role)
 	return Runtime{
 		Logger: logger, Metrics: newRegistry(credentials, network), Admin: http.NewServeMux(),
 		Endpoint:    &transport.Endpoint{Credentials: credentials, Dial: dial, Logger: logger, ReplacesSilentConnections: options.Role == transport.RoleSite},
-		Credentials: credentials, Network: network, Definition: definition,
+		Credentials: credentials, Network: network, Definition: definition, watchers: &networkWatchers{},
 	}, nil
 }

@@ -183,7 +183,7 @@ func (e *Endpoint) offerProtocols(settings *tls.Config) *tls.Config {
 
 func (e *Endpoint) listProtocols() []string {
 	if e.Protocols == nil {
-		return []string{ProtocolVersion2}
+		return ListProtocols(OldestVersion)
 	}
 	return e.Protocols
 }

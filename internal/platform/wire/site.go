@@ -166,6 +166,8 @@ type Registration struct {
 	// RestoreID is the version of kv.RestoreKey when the site last confirmed that it serves EvidenceVersion.
 	// After a later restore, the store may have lost the registration of a newer version.
 	RestoreID uint64
+	// NewestVersion is transport.NewestVersion of the site's release.
+	NewestVersion int
 	// HasLeft removes the site from the roster.
 	HasLeft bool
 	// IsPaused is for status displays. Queries go to a paused site too.
@@ -175,6 +177,7 @@ type Registration struct {
 // RegisterRequest publishes an evidence version or a new incarnation, or leaves
 // the network. Repeating it is safe.
 type RegisterRequest struct {
+	NewestVersion    int
 	Incarnation      uint64
 	EvidenceVersion  uint64
 	ImportedAt       int64

@@ -66,10 +66,10 @@ func Build(source *Source, definition *profile.Definition, key []byte, previous 
 func (b *builder) resolveRegimens(definition *profile.Definition) error {
 	t := b.table
 	for _, therapy := range definition.Therapies {
-		if !slices.Contains(t.TherapyNames, therapy.Name) {
-			t.TherapyNames = append(t.TherapyNames, therapy.Name)
+		if !slices.Contains(t.TherapyNames, therapy.GetOriginalName()) {
+			t.TherapyNames = append(t.TherapyNames, therapy.GetOriginalName())
 		}
-		t.TherapyIDs = append(t.TherapyIDs, uint16(slices.Index(t.TherapyNames, therapy.Name)))
+		t.TherapyIDs = append(t.TherapyIDs, uint16(slices.Index(t.TherapyNames, therapy.GetOriginalName())))
 		t.TargetGenes = append(t.TargetGenes, therapy.TargetGenes)
 	}
 	if len(t.TherapyNames) > therapyIDLimit {

@@ -65,6 +65,14 @@ func NewSource(courses []Course, definition *profile.Definition, key []byte, pre
 	if assignment.Wait(); err != nil {
 		return nil, err
 	}
+	// A renamed therapy is stored under its first name, which a further renaming keeps.
+	for index := range s.Regimens {
+		stored := &s.Regimens[index]
+		stored.Therapy, stored.Drugs = definition.GetOriginalName(stored.Therapy), slices.Clone(stored.Drugs)
+		for drugIndex, name := range stored.Drugs {
+			stored.Drugs[drugIndex] = definition.GetOriginalName(name)
+		}
+	}
 	// Counting sort: nextIndexes[p] is the index in s.Courses of the next course of patient p.
 	nextIndexes := make([]uint32, len(s.Pseudonyms)+1)
 	for _, patient := range patients {

@@ -11,7 +11,7 @@ import (
 // course with the given Course.Therapy and Course.Drugs counts for. It can be 0. The result
 // may depend only on what definition.Digest covers.
 func ResolveTherapies(definition *profile.Definition, therapy string, drugs []string) uint64 {
-	given := parseDrugNames(drugs...)
+	given, therapy := parseDrugNames(drugs...), definition.GetOriginalName(therapy)
 	if therapy != "" {
 		// The row speaks for the stated therapy only: the regimen's other drugs can have their own rows.
 		given = slices.DeleteFunc(given, func(d drug.Drug) bool { return !d.BelongsTo(therapy) })
@@ -19,7 +19,7 @@ func ResolveTherapies(definition *profile.Definition, therapy string, drugs []st
 	}
 	var mask uint64
 	for index, listed := range definition.Therapies {
-		if slices.Contains(drugs, listed.Name) || containsTherapy(given, listed.Name) {
+		if slices.Contains(drugs, listed.Name) || slices.Contains(drugs, listed.GetOriginalName()) || containsTherapy(given, listed.GetOriginalName()) {
 			mask |= 1 << index
 		}
 	}

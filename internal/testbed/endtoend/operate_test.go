@@ -79,10 +79,11 @@ func TestOperatorSetsUpANetwork(t *testing.T) {
 	sites := []string{"r01-s001", "r01-s002", "r01-s003"}
 	for _, name := range sites {
 		s.writeFile(name+".token", s.run("network add-site "+name+" --dir authority --region north"))
-		enrol(name, "--proxy "+proxy.URL)
+		s.run(fmt.Sprintf("site join cases/r01/%s.csv --token-file %[1]s.token --dir %[1]s --admin-address 127.0.0.1:0 --proxy %s", name, proxy.URL))
 		configFlag := " --config " + name + "/node.toml"
-		s.run("site test-connection" + configFlag)
-		s.run("site import cases/r01/" + name + ".csv" + configFlag)
+		if catalog := string(require.Value(os.ReadFile(s.getPath(name + "/catalog.txt")))); catalog != s.run("site catalog"+configFlag) {
+			t.Errorf("catalog.txt differs from the output of `site catalog`:\n%.200s", catalog)
+		}
 		startNode("site", name)
 		s.waitForOutput("site status"+configFlag, "site enable")
 	}

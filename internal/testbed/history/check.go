@@ -39,6 +39,8 @@ type Outage struct {
 // CheckOptions describes the cluster that a history was recorded on.
 type CheckOptions struct {
 	Definition *profile.Definition
+	// NextDefinition is nil, or has the other therapies under which each site built its evidence version 2 during the history.
+	NextDefinition *profile.Definition
 	// CaseFiles may be nil, which skips the comparison with the case files and
 	// counts every escalation that a live site could have changed as needless.
 	CaseFiles CaseFiles
@@ -71,6 +73,8 @@ type CheckOptions struct {
 type Verdict struct {
 	ClosedBy     string
 	IsSuggestion bool
+	// HasNextDefinition is set for an answer under CheckOptions.NextDefinition.
+	HasNextDefinition bool
 	// IsSettled is set when the answer says that its missing sites cannot change it.
 	IsSettled bool
 	// IsRefused is set when a site refused for its budget.
@@ -114,9 +118,11 @@ type checker struct {
 	recorder *Recorder
 	// estimate is nil without case files. truth is the same, or nil for another release.
 	estimate, truth *Truth
-	participation   participation
-	changes         *changeChecker
-	violations      *Violations
+	// next checks the answers under CheckOptions.NextDefinition.
+	next          *checker
+	participation *participation
+	changes       *changeChecker
+	violations    *Violations
 }
 
 // Check reads every query id of the history once more and checks all
@@ -133,16 +139,12 @@ func Check(ctx context.Context, recorder *Recorder, options CheckOptions) (*Resu
 		}
 	}
 	result := &Result{Violations: NewViolations(), Verdicts: make(map[string]Verdict, len(operationsByID))}
-	c := &checker{options: options, recorder: recorder, changes: newChangeChecker(options.RosterChanges), violations: result.Violations}
+	c := &checker{options: options, recorder: recorder, participation: &participation{}, changes: newChangeChecker(options.RosterChanges), violations: result.Violations}
 	if options.CaseFiles != nil {
-		var err error
-		if c.estimate, err = computeTruth(ctx, &options, profiles); err != nil {
-			return nil, fmt.Errorf("count the case files: %w", err)
+		if err := c.computeTruths(ctx, profiles); err != nil {
+			return nil, err
 		}
 		result.HasCaseFiles, result.OmittedShare = true, c.estimate.getOmittedShare()
-		if !options.IsOtherRelease {
-			c.truth = c.estimate
-		}
 	}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -202,10 +204,14 @@ func (c *checker) checkQuery(ctx context.Context, id string, operations []*Opera
 	if !c.checkSubmissions(&saved, operations) {
 		return nil, nil
 	}
+	if c, err = c.selectDefinition(ctx, id); err != nil {
+		return nil, err
+	}
 	c.checkAnswer(&saved, operations)
 
 	downSites := c.listDownSites(operations[:len(operations)-1])
 	verdict := newVerdict(&saved, downSites)
+	verdict.HasNextDefinition = c.options.NextDefinition != nil
 	c.participation.addAnswer(&saved)
 	if c.estimate != nil {
 		c.estimate.measureOmission(verdict, &saved, c.options.DownNodes)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
@@ -57,6 +58,9 @@ type versionSource struct {
 
 // listVersionSources returns the versions of site from version 1, and the index of the first that may have served.
 func (o *CheckOptions) listVersionSources(site string) (sources []versionSource, firstServedIndex int) {
+	if o.NextDefinition != nil {
+		return slices.Repeat([]versionSource{{VersionPolicy{Floor: packetFloor}, o.CaseFiles[site][0]}}, 2), 1
+	}
 	if policy, hasPolicy := o.Policies[site]; hasPolicy {
 		for _, version := range policy.Versions {
 			sources = append(sources, versionSource{version, o.CaseFiles[site][0]})

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -63,19 +64,23 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 			var version *disclosure.Version
 			exports, indexes := make([]*oracle.Cases, len(sources)), truth.siteIndexes[site]
 			for index, source := range sources {
+				definition := options.Definition
+				if index > 0 {
+					definition = cmp.Or(options.NextDefinition, definition)
+				}
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
 				if !truth.isEstimated[site] {
-					if version, err = source.buildVersion(options.Definition, version); err != nil {
+					if version, err = source.buildVersion(definition, version); err != nil {
 						return err
 					}
 				}
-				if exports[index], err = source.readCases(options.Definition); err != nil {
+				if exports[index], err = source.readCases(definition); err != nil {
 					return err
 				}
 				if versionIndex := indexes[1] - len(sources) + index; versionIndex >= indexes[0] {
-					truth.countProfiles(exports[:index+1], version, source.Floor, versionIndex)
+					truth.countProfiles(options, exports[:index+1], version, source.Floor, versionIndex)
 				}
 			}
 			if version == nil {
@@ -93,7 +98,7 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 
 // countProfiles fills in what version releases. exports holds its case file last, after the earlier ones.
 // A nil version omits nobody. The result must not refer to version, because all sites' versions do not fit in memory.
-func (t *Truth) countProfiles(exports []*oracle.Cases, version *disclosure.Version, floor, versionIndex int) {
+func (t *Truth) countProfiles(options *CheckOptions, exports []*oracle.Cases, version *disclosure.Version, floor, versionIndex int) {
 	latest := exports[len(exports)-1]
 	var membership *disclosure.Membership
 	if version != nil {
@@ -122,7 +127,7 @@ func (t *Truth) countProfiles(exports []*oracle.Cases, version *disclosure.Versi
 			current: counts, excess: slices.Clone(released.Excess), overlap: slices.Clone(released.Overlap), combinationCourses: slices.Clone(released.CombinationCourses),
 		}
 		for _, earlier := range exports[:len(exports)-1] {
-			packet.replayed = append(packet.replayed, earlier.CountOnly(expected.profile, membership.ListIncluded(expected.profile)))
+			packet.replayed = append(packet.replayed, options.convertCounts(earlier.CountOnly(expected.profile, membership.ListIncluded(expected.profile))))
 		}
 		expected.packets[versionIndex] = packet
 	}

@@ -108,3 +108,14 @@ func selectEstimatedSites(options *history.CheckOptions, maxRebuiltCount int) ma
 	}
 	return isEstimated
 }
+
+func describeDefinitionChange(result *history.Result) string {
+	answerCounts, suggestionCounts := map[bool]int{}, map[bool]int{}
+	for _, verdict := range result.Verdicts {
+		if answerCounts[verdict.HasNextDefinition]++; verdict.IsSuggestion {
+			suggestionCounts[verdict.HasNextDefinition]++
+		}
+	}
+	return fmt.Sprintf("the therapies changed: %d of %d answers under the earlier list are suggestions, and %d of %d under the new one",
+		suggestionCounts[false], answerCounts[false], suggestionCounts[true], answerCounts[true])
+}

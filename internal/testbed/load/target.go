@@ -101,7 +101,7 @@ func (t *Target) sendAsRequesters(ctx context.Context, recorder *history.Recorde
 func (t *Target) NewCheckOptions() (options history.CheckOptions, err error) {
 	cluster, network := t.getManifest(), &config.Network{}
 	if path := cmp.Or(t.NetworkFile, cluster.NetworkFile); path != "" {
-		if network, err = config.LoadNetwork(path); err != nil {
+		if network, err = config.LoadDistributedNetwork(path); err != nil {
 			return options, err
 		}
 	}
@@ -180,13 +180,20 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	checkOptions.SampleShare, checkOptions.DownNodes = sampleShare, slices.Concat(checkOptions.DownNodes, run.DownNodes)
 	checkOptions.Downtimes = run.listDowntimes()
 	var notes []string
-	checkOptions.Policies, notes = readPolicies(localSites)
+	if current, err := t.NewCheckOptions(); err == nil && current.Definition.Digest() != checkOptions.Definition.Digest() {
+		checkOptions.NextDefinition = current.Definition
+	} else {
+		checkOptions.Policies, notes = readPolicies(localSites)
+	}
 	if checkOptions.EstimatedSites = selectEstimatedSites(&checkOptions, cmp.Or(t.MaxRebuiltSiteCount, DefaultMaxRebuiltSiteCount)); len(checkOptions.EstimatedSites) > 0 {
 		notes = append(notes, fmt.Sprintf("%d sites exceed --check-sites: their packets are not compared with the case files, and their missing ones are estimated", len(checkOptions.EstimatedSites)))
 	}
 	result, err := history.Check(ctx, recorder, checkOptions)
 	if err != nil {
 		return nil, fmt.Errorf("the check could not finish: %w", err)
+	}
+	if checkOptions.NextDefinition != nil {
+		notes = append(notes, describeDefinitionChange(result))
 	}
 	report := NewReport(run, result, windowLength)
 	report.Check.Notes, report.Check.IsOtherRelease = notes, t.IsOtherRelease

@@ -16,11 +16,21 @@ export function takeReturnHash() {
   return hash;
 }
 
+const maxIssuerCount = 6;
+
 /** onToken receives a typed token. */
 export function createSignInView(errorMessage, onToken) {
   const issuerList = html.div({ class: "issuers" });
   const renderIssuer = (issuer) => html.a({ class: "button primary", href: issuer.sign_in_url, onclick: saveReturnHash }, `Sign in with ${issuer.hospital} (${issuer.name})`);
-  listIssuers().then((issuers) => issuers.map(renderIssuer), (error) => createAlert(error.message)).then((children) => setChildren(issuerList, children));
+  const showIssuers = (issuers) => {
+    const showMatches = (text) => setChildren(issuerList, issuers.filter((issuer) => `${issuer.hospital} ${issuer.name}`.toLowerCase().includes(text)).slice(0, maxIssuerCount).map(renderIssuer));
+    if (issuers.length > maxIssuerCount) {
+      issuerList.before(html.div({ class: "field" }, html.label({ for: "hospital" }, `Find your hospital among ${issuers.length}`),
+        html.input({ id: "hospital", type: "search", oninput: (event) => showMatches(event.target.value.trim().toLowerCase()) })));
+    }
+    showMatches("");
+  };
+  listIssuers().then(showIssuers, (error) => setChildren(issuerList, createAlert(error.message)));
   const input = html.input({ id: "token", type: "password", required: true, autocomplete: "off", "aria-describedby": "token-hint" });
   const handleSubmit = (event) => {
     event.preventDefault();

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/internal/coordinator/rollout"
+	"tolvera.example/oncopool/internal/identity/authority"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/store/kv"
+)
+
+func init() {
+	networkCommand.AddCommand(append(logAdministration(newNetworkRaiseVersionCommand()), newNetworkCheckCommand())...)
+}
+
+func newNetworkRaiseVersionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "raise-version --dir DIR", Short: "Let the nodes write this release's formats, once all of them run it", Args: cobra.NoArgs,
+		Long: "Sets network_version to that of this release. Afterwards no node can return to the earlier release.",
+	}
+	isForced := command.Flags().Bool("force", false, "raise it although nodes are outdated or unreachable; they must upgrade before they work again")
+	return setStoreAction(command, time.Minute, func(ctx context.Context, store kv.Client, _ []string) error {
+		directory := command.Flag("dir").Value.String()
+		path := filepath.Join(directory, config.NetworkFileName)
+		network, err := config.LoadNetwork(path)
+		if err != nil {
+			return err
+		}
+		endpoint, err := newOperatorEndpoint(directory)
+		if err != nil {
+			return err
+		}
+		if outdated, err := rollout.ListOutdatedNodes(ctx, store, endpoint, network); err != nil {
+			return err
+		} else if len(outdated) > 0 && !*isForced {
+			return fmt.Errorf("%d nodes may not support network version %d; upgrade and start them, or pass --force:\n%s",
+				len(outdated), transport.NewestVersion, strings.Join(outdated, "\n"))
+		}
+		err = config.EditNetwork(path, func(network *config.Network) error { network.NetworkVersion = transport.NewestVersion; return nil })
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "The network's version is %d.\n", transport.NewestVersion)
+		}
+		return err
+	})
+}
+
+func newNetworkCheckCommand() *cobra.Command {
+	command := &cobra.Command{Use: "check --dir DIR", Short: "Validate the shared files, as the authority does before it distributes them", Args: cobra.NoArgs}
+	return setAuthorityAction(command, func(directory *authority.Directory, _ []string) error {
+		err := directory.ValidateSharedFiles()
+		if err == nil {
+			fmt.Fprintln(command.OutOrStdout(), "The shared files are valid.")
+		}
+		return err
+	})
+}

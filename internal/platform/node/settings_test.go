@@ -1,0 +1,56 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/identity/authority"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestNodeRefusesAndRepairsUnusableFiles(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t, time.Hour)
+	original := string(require.Value(os.ReadFile(network.site.NetworkFile)))
+	withoutRegion := strings.ReplaceAll(original, "north", "south")
+	require.NoError(t, os.WriteFile(network.site.NetworkFile, []byte(withoutRegion), 0o600))
+	runtime := startNode(t, network.site, transport.RoleSite)
+	applied := make(chan *config.Network, 8)
+	runtime.WatchNetwork(func(changed *config.Network) { applied <- changed })
+
+	// The second file names a closed port of this test as the authority.
+	require.NoError(t, network.coordinatorListener.Close())
+	for content, expected := range map[string]string{
+		withoutRegion: `region "north"`,
+		strings.Replace(original, runtime.Network.AuthorityAddress, network.coordinatorListener.Addr().String(), 1): "authority_address",
+	} {
+		require.NoError(t, durable.WriteFile(network.authority.GetNetworkFile(), []byte(content), 0o600))
+		client := authority.NewClient(runtime.Network.AuthorityAddress, runtime.Endpoint.Dial, runtime.Credentials)
+		defer client.Close()
+		require.WaitUntil(t, testTimeout, "the files are refused for "+expected, func() bool {
+			_, err := client.Update(t.Context(), filepath.Dir(network.site.NetworkFile))
+			return err != nil && strings.Contains(err.Error(), expected)
+		})
+	}
+	require.NoError(t, durable.WriteFile(network.authority.GetNetworkFile(), []byte("default_endpoint = 'alive_12m'\n"+original), 0o600))
+	if first := <-applied; first.DefaultEndpoint != "alive_12m" {
+		t.Errorf("the first applied file is %+v, expected the valid one", first)
+	}
+}
+
+func TestNodeSkipsUnknownAndInvalidOptionalSettings(t *testing.T) {
+	network := newTestNetwork(t, time.Hour)
+	const issuer = "[[oidc_issuers]]\nhospital = 'north'\nclient_id = 'pool'\nclinician_groups = ['oncology']\n"
+	content := "contact = 'x'\ndefault_endpoint = 'cured'\n" + string(require.Value(os.ReadFile(network.site.NetworkFile))) +
+		issuer + "name = 'bad'\nurl = 'ftp://a.invalid'\n" + issuer + "name = 'good'\nurl = 'https://b.invalid'\n"
+	require.NoError(t, os.WriteFile(network.site.NetworkFile, []byte(content), 0o600))
+	if loaded := startNode(t, network.site, transport.RoleSite).Network; len(loaded.Ignored) != 3 || len(loaded.OIDCIssuers) != 1 || loaded.OIDCIssuers[0].Name != "good" {
+		t.Errorf("got %+v, expected 3 ignored settings and the valid issuer", loaded)
+	}
+}

@@ -1,0 +1,90 @@
+package site
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/versions"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// proposeTherapies returns the default definition, which it makes active, and the proposed one.
+func (n *testNetwork) proposeTherapies(text string) (active, proposed *definitions.Loaded) {
+	path := filepath.Join(n.t.TempDir(), "therapies.txt")
+	require.NoError(n.t, os.WriteFile(path, []byte(text), 0o600))
+	active, proposed = require.Value(definitions.ReadFiles(&config.Network{})), require.Value(definitions.ReadFiles(&config.Network{TherapiesFile: path}))
+	for _, definition := range []*definitions.Loaded{active, proposed} {
+		require.NoError(n.t, definitions.Propose(n.t.Context(), n.store, definition, time.Nanosecond, 0))
+	}
+	n.sendCommand(control.Command{})
+	return active, proposed
+}
+
+func (n *testNetwork) requestPacket(definition *definitions.Loaded, group int, expectedCount int32) evidence.Packet {
+	n.t.Helper()
+	_, encoded := wire.SplitToken(<-n.startRequest(testRequest{profileKey: getGroupKey(group), definition: definition.ID}))
+	reply := require.Value(evidence.ParseReply(encoded, len(definition.Therapies)))
+	if reply.Packet.PatientCount != expectedCount {
+		n.t.Fatalf("group %d under %d therapies: got %+v, expected %d patients", group, len(definition.Therapies), reply, expectedCount)
+	}
+	return reply.Packet
+}
+
+func TestSiteServesTwoDefinitionsUnderOneGuardAndBudget(t *testing.T) {
+	t.Parallel()
+	// The added therapy gives group 0 no patient, group 1 one, which the guard must hide, and group 2 five.
+	cases := formatCases(20, 20, 20)
+	for index, group := range []int{1, 2, 2, 2, 2, 2} {
+		cases += fmt.Sprintf("added-%d,LUAD,IV,1,met_inhibitor,PR,TP53:R%dH\n", index, 100+group)
+	}
+	n := newTestNetwork(t)
+	n.importCases(cases)
+	s := n.startSite()
+	active, proposed := n.proposeTherapies("met_inhibitor MET\nplatinum_agent formerly=platinum\n")
+	checkPackets := func(firstGroupSize int32) {
+		t.Helper()
+		for group, patientCount := range []int32{firstGroupSize, 20} {
+			earlier, spent := n.requestPacket(active, group, patientCount), s.getBudget().Spent
+			later := n.requestPacket(proposed, group, patientCount)
+			if later.ReleaseID != earlier.ReleaseID || later.Responders[1] != earlier.Responders[0] || s.getBudget().Spent != spent {
+				t.Errorf("group %d: %+v is not a free replay of %+v", group, later, earlier)
+			}
+		}
+		n.requestPacket(active, 2, 20)
+		n.requestPacket(proposed, 2, 25)
+	}
+	checkPackets(20)
+	spent := s.getBudget().Spent
+
+	require.Value(versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0), getPatientID(0, 1), getPatientID(0, 2)}, false))
+	checkPackets(17)
+	n.importCases(cases)
+	checkPackets(17)
+	s.stop()
+	versionNumber := n.readRegistration().EvidenceVersion
+	s = n.startSite()
+	checkPackets(17)
+	// The withdrawal changes group 0. Each of the two rebuilt pairs also renews the packet
+	// with courses that only one definition counts, which docs/upgrades.md states as a limit.
+	if actual := s.getBudget().Spent; actual != spent+3 || n.readRegistration().EvidenceVersion != versionNumber {
+		t.Errorf("spent %d at version %d, expected %d at version %d", actual, n.readRegistration().EvidenceVersion, spent+3, versionNumber)
+	}
+
+	for range 2 {
+		require.NoError(t, definitions.Advance(t.Context(), n.store, require.Value(definitions.ReadState(t.Context(), n.store))))
+	}
+	n.sendCommand(control.Command{})
+	n.requestPacket(active, 2, 0)
+	n.requestPacket(proposed, 2, 25)
+	if registered := n.readRegistration(); registered.Definition != proposed.ID || len(registered.ListCatalogs()) != 1 {
+		t.Errorf("the registered catalogs are %+v, expected one of definition %x", registered.ListCatalogs(), proposed.ID)
+	}
+}

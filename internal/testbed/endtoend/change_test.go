@@ -1,0 +1,115 @@
+package endtoend
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
+	"tolvera.example/oncopool/internal/testbed/load"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/overlay"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+var changeRate = flag.Int("change-rate", 10, "queries per second during a change of definition or an upgrade")
+
+// runUnderLoad calls change while `load` runs, and requires that no query fails, escalates needlessly or breaks a promise.
+func (s *shell) runUnderLoad(duration time.Duration, change func()) (report load.Report) {
+	s.t.Helper()
+	var output string
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		output, err = s.try(fmt.Sprintf("load --cluster cluster --json --rate %d --duration %v", *changeRate, duration))
+	}()
+	s.t.Cleanup(func() { <-done })
+	time.Sleep(2 * time.Second)
+	startedAt := time.Now()
+	change()
+	s.t.Logf("the change took %v of %v", time.Since(startedAt), duration)
+	if <-done; err != nil {
+		s.t.Fatalf("load: %v\n%s", err, output[max(0, len(output)-4000):])
+	}
+	require.NoError(s.t, json.Unmarshal([]byte(output), &report))
+	s.t.Logf("%d suggestions, %d escalations, misses %v, latency %s, %v",
+		report.SuggestionCount, report.EscalationCount, report.Misses, require.Value(json.Marshal(report.Overall)), report.Check.Notes)
+	if report.SuggestionCount == 0 || report.Misses[load.MissError]+report.Misses[load.MissNeedlessEscalation] > 0 {
+		s.t.Errorf("expected suggestions and no miss; first error %q, needless escalations %q", report.FirstError, report.NeedlessExamples)
+	}
+	return report
+}
+
+func TestDefinitionChangesUnderLoad(t *testing.T) {
+	s := newShell(t)
+	s.writeFile("classes.txt", string(require.Value(os.ReadFile("../../../docs/examples/all-drug-classes.txt"))))
+	s.writeFile("invalid.txt", "platinum\nplatinum\n")
+	_, cluster := s.startClusterUp("--sites 50 --regions 2 --stores 3 --max-cases 3000 --offline-share 0.02 --budget 100000000 --unpinned")
+	s.requireFailure("network define --dir cluster --therapies invalid.txt", "listed twice")
+	s.runUnderLoad(15*time.Second, func() { s.run("network define --dir cluster --therapies classes.txt --spread 3s") })
+
+	sites := cluster.ListNodes(manifest.RoleSite)
+	offline := sites[slices.IndexFunc(sites, func(site manifest.Node) bool { return !isRunning(site) })]
+	// The returning site has only the built-in therapies, so it must follow the store.
+	require.NoError(t, os.Remove(s.getPath("cluster/therapies.txt")))
+	s.start(strings.Join(offline.Command[1:], " "))
+	var answer client.Answer
+	if !pollUntil(func() bool { answer = s.submitQuery("--biomarker TP53"); return len(answer.Missing) == 0 }) {
+		t.Fatalf("sites are still missing: %+v", answer.Missing)
+	}
+	if packets := s.readQuery(cluster, answer.QueryID, "").Packets; !strings.Contains(packets, "anthracycline") || !strings.Contains(packets, offline.Name) {
+		t.Errorf("the packets lack an added therapy or %s: %.500s", offline.Name, packets)
+	}
+}
+
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	s := newShell(t)
+	next := s.getPath("oncopool-next")
+	require.NoError(t, overlay.Build(t.Context(), "../../..", overlay.NextRelease, next))
+	runNext := func(commandLine string) string {
+		command := s.newCommand(commandLine)
+		command.Path = next
+		output, _ := command.CombinedOutput() // the callers check the text
+		return string(output)
+	}
+	_, cluster := s.startClusterUp("--sites 10 --regions 2 --stores 3 --max-cases 3000 --budget 100000000 --unpinned")
+	if output := runNext("network raise-version --dir cluster"); !strings.Contains(output, "17 nodes") {
+		t.Fatalf("raise-version before the upgrade printed: %s", output)
+	}
+	site := cluster.ListNodes(manifest.RoleSite)[0]
+	hasLogged := func(text string) bool {
+		return strings.Contains(string(require.Value(os.ReadFile(site.LogFile))), text)
+	}
+	s.runUnderLoad(25*time.Second, func() {
+		s.writeFile("cluster/network.toml", "contact = 'operator@alliance.example'\n"+string(require.Value(os.ReadFile(s.getPath("cluster/network.toml")))))
+		// Each role then has nodes of both releases. One site returns to the earlier release, which must read its files.
+		s.run("cluster restart --dir cluster --node-binary " + next + " store-0 r01-c0 r02-c1 " + site.Name)
+		s.run("site budget --limit 200000000 --config " + site.ConfigFile)
+		s.run("cluster restart --dir cluster " + site.Name)
+		s.run("cluster restart --dir cluster --node-binary " + next)
+		if output := runNext("network raise-version --dir cluster"); !strings.Contains(output, "version is 3") {
+			t.Errorf("raise-version after the upgrade printed: %s", output)
+		}
+		if !pollUntil(func() bool { return hasLogged(`"network_version":3`) }) {
+			t.Error("the site did not apply network version 3")
+		}
+		runNext("site budget --limit 300000000 --config " + site.ConfigFile)
+	})
+	for _, expected := range []string{"operator@alliance.example", overlay.GreetingText} {
+		if !hasLogged(expected) {
+			t.Errorf("the upgraded site did not log %q", expected)
+		}
+	}
+	s.requireFailure("site run --config "+site.ConfigFile, "network_version is 3")
+	_, err := datadir.ReadStateFile[control.Settings](filepath.Join(site.DataDir, datadir.SettingsFileName))
+	require.ErrorContains(t, err, "unsupported format 3")
+}

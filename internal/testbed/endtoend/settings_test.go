@@ -1,0 +1,53 @@
+package endtoend
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestSettingsApplyWithoutRestart(t *testing.T) {
+	s := newShell(t)
+	_, cluster := s.startClusterUp("--sites 6 --regions 2 --stores 3 --max-cases 500")
+	url := cluster.ListNodes(manifest.RoleCoordinator)[0].APIURL
+	require.NoError(t, config.EditNetwork(cluster.NetworkFile, func(network *config.Network) error {
+		network.DefaultEndpoint, network.RequesterLimits.ProfilesPerDay, network.PublicURL = "alive_12m", 1, "https://pool.example"
+		network.OIDCIssuers = []config.OIDCIssuer{{Name: "north", URL: url, Hospital: "north", ClientID: "pool", ClinicianGroups: []string{"oncology"}}}
+		network.Regions[1].Coordinators = network.Regions[1].Coordinators[:1]
+		return nil
+	}))
+	if !pollUntil(func() bool {
+		response := require.Value(http.Get(url + "/auth/issuers"))
+		defer response.Body.Close()
+		return strings.Contains(string(require.Value(io.ReadAll(response.Body))), "https://pool.example/auth/login?issuer=north")
+	}) {
+		t.Fatal("the coordinator does not offer the added issuer at public_url")
+	}
+	// Each user of the per-user token has one profile a day. Naming users gains an ordinary token nothing.
+	for flags, expected := range map[string][]bool{"--subject ehr --per-user": {false, false, true}, "--subject person": {false, true, true}} {
+		token := strings.TrimSpace(s.run("token issue --dir cluster --hospital north " + flags))
+		apiClient := require.Value(client.New(client.Options{URLs: []string{url}, Token: token}))
+		var areLimited []bool
+		for _, request := range [][2]string{{"ann", "LUAD"}, {"bob", "SKCM"}, {"ann", "COAD"}} {
+			response, err := apiClient.Submit(client.WithUser(t.Context(), request[0]), client.Query{Profile: client.Profile{CancerType: request[1]}})
+			problem, isProblem := errors.AsType[*client.Problem](err)
+			if areLimited = append(areLimited, isProblem && problem.Status == http.StatusTooManyRequests); !areLimited[len(areLimited)-1] {
+				require.NoError(t, err)
+				if endpoint := require.Value(response.DecodeAnswer()).Profile.Endpoint; endpoint != "alive_12m" {
+					t.Errorf("the answer has the endpoint %q, expected alive_12m", endpoint)
+				}
+			}
+		}
+		if coordinators := require.Value(apiClient.GetStatus(t.Context())).Coordinators; !slices.Equal(areLimited, expected) || len(coordinators) != 3 {
+			t.Errorf("%s: got limited = %v and %d coordinators, expected %v and 3", flags, areLimited, len(coordinators), expected)
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package history
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/oracle"
+)
+
+// selectDefinition returns the checker of the definition whose therapies the packets of a saved answer list.
+func (c *checker) selectDefinition(ctx context.Context, id string) (*checker, error) {
+	if c.next == nil {
+		return c, nil
+	}
+	_, packetsJSON, err := c.readUntilCertain(ctx, ReadPackets, id)
+	var packets struct{ Therapies []string }
+	if json.Unmarshal(packetsJSON, &packets) == nil && slices.EqualFunc(packets.Therapies, c.next.options.NextDefinition.Therapies,
+		func(name string, therapy profile.Therapy) bool { return name == therapy.Name }) {
+		return c.next, nil
+	}
+	return c, err
+}
+
+// computeTruths sets the truth of c, and adds the checker of options.NextDefinition.
+func (c *checker) computeTruths(ctx context.Context, profiles []profile.Profile) (err error) {
+	if c.options.NextDefinition != nil {
+		c.next = new(*c)
+		c.options.NextDefinition = nil
+	}
+	for current := c; current != nil; current = current.next {
+		if current.estimate, err = computeTruth(ctx, &current.options, profiles); err != nil {
+			return fmt.Errorf("count the case files: %w", err)
+		}
+		if !c.options.IsOtherRelease {
+			current.truth = current.estimate
+		}
+	}
+	return nil
+}
+
+// convertCounts returns counts under o.Definition by the therapies of o.NextDefinition, if there is one.
+func (o *CheckOptions) convertCounts(counts oracle.Counts) oracle.Counts {
+	if o.NextDefinition == nil {
+		return counts
+	}
+	therapies := o.NextDefinition.Therapies
+	converted := oracle.Counts{PatientCount: counts.PatientCount, Responders: make([]int32, len(therapies)), NonResponders: make([]int32, len(therapies))}
+	for index := range counts.Responders {
+		if target := slices.IndexFunc(therapies, func(t profile.Therapy) bool { return t.Name == o.Definition.Therapies[index].Name }); target >= 0 {
+			converted.Responders[target], converted.NonResponders[target] = counts.Responders[index], counts.NonResponders[index]
+		}
+	}
+	return converted
+}
