@@ -238,10 +238,15 @@ type Interpretation struct {
 	CancerTypeName string           `json:"cancer_type_name,omitempty"`
 	Warnings       []Warning        `json:"warnings" doc:"The warnings that do not depend on the ranking."`
 	Broader        []BroaderProfile `json:"broader" doc:"Profiles with one criterion removed or generalized, to offer after an escalation."`
+	Relaxations    []Relaxation     `json:"relaxations" doc:"The cumulative steps of automatic broadening."`
 }
+
+// Relaxation is one step of automatic broadening.
+type Relaxation = profile.Relaxation
 
 // BroaderProfile relaxes one criterion of a profile.
 type BroaderProfile struct {
-	Description string  `json:"description"`
-	Profile     Profile `json:"profile"`
+	Description    string  `json:"description"`
+	Profile        Profile `json:"profile"`
+	CancerTypeName string  `json:"cancer_type_name,omitempty"`
 }

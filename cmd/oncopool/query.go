@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,9 +15,16 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/coordinator/boardlist"
+	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/profile"
 )
+
+// maxQueryIDPrefixLength leaves room for a row number, a step and an endpoint within the 128 bytes of a query id.
+const maxQueryIDPrefixLength = 80
+
+var errIncomplete = errors.New("a further query has no answer yet")
 
 func init() {
 	rootCommand.AddCommand(newQueryCommand(), newGetCommand())
@@ -26,7 +34,8 @@ func newQueryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "query", Short: "Submit a tumor profile and print its saved answer", Args: cobra.NoArgs,
 		Example: `  oncopool query --cluster DIR --cancer-type LUAD --biomarker EGFR:L858R --stage IV --line 2
-  oncopool query --cluster DIR --cancer-type IDC --biomarker HER2:amp --context ER:negative --prior-therapy taxane`,
+  oncopool query --cluster DIR --cancer-type IDC --biomarker HER2:amp --context ER:negative --prior-therapy taxane --broaden
+  oncopool query --cluster DIR --file board.xlsx --csv > results.csv`,
 	}
 	connection, flags := addConnectionFlags(command), command.Flags()
 	var query client.Query
@@ -40,7 +49,21 @@ func newQueryCommand() *cobra.Command {
 	flags.StringVar(&query.ID, "query-id", "", "`id` to save the answer under (default: random)")
 	flags.DurationVar(&query.Timeout, "timeout", client.MaxTimeout, "time for all attempts")
 	isJSON := flags.Bool("json", false, "print the answer document")
+	shouldBroaden := flags.Bool("broaden", false, "if too few patients match, also print the closest broader answer")
+	hasAllEndpoints := flags.Bool("all-endpoints", false, "also ask the other endpoints, and print them side by side")
+	listPath := flags.String("file", "", "ask every patient of this CSV or .xlsx `file` (- for stdin), as with --broaden --all-endpoints")
+	isCSV := flags.Bool("csv", false, "with --file, print the results as CSV")
+	for _, name := range strings.Fields("cancer-type biomarker context stage line endpoint prior-therapy") {
+		command.MarkFlagsMutuallyExclusive("file", name)
+	}
+	command.MarkFlagsMutuallyExclusive("csv", "json")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		isConsultation := *shouldBroaden || *hasAllEndpoints || *listPath != ""
+		if *isCSV && *listPath == "" {
+			return errors.New("--csv needs --file")
+		} else if isConsultation && len(query.ID) > maxQueryIDPrefixLength {
+			return fmt.Errorf("--query-id starts the ids of further queries, so its limit is %d characters", maxQueryIDPrefixLength)
+		}
 		if query.Profile.Biomarkers, err = splitBiomarkers(*biomarkers); err != nil {
 			return err
 		}
@@ -57,18 +80,64 @@ func newQueryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		response, err := apiClient.Submit(command.Context(), query)
-		if errors.Is(err, client.ErrUnavailable) {
+		switch {
+		case *listPath != "":
+			run := boardRun{command, apiClient, consultation.NewClientFetch(apiClient, query.Timeout), query.ID, boardlist.WriteText}
+			if *isCSV {
+				run.writeResults = boardlist.WriteCSV
+			} else if *isJSON {
+				run.writeResults = writeResultsJSON
+			}
+			return run.queryFile(*listPath)
+		case isConsultation:
+			err = printConsultation(command, apiClient, query, consultationOptions{*shouldBroaden, *hasAllEndpoints, *isJSON})
+		default:
+			err = printAnswer(command, apiClient, query, *isJSON)
+		}
+		if errors.Is(err, client.ErrUnavailable) || errors.Is(err, errIncomplete) {
 			return fmt.Errorf("%w\nrun the command again with --query-id %s", err, query.ID)
-		} else if err != nil {
-			return err
 		}
-		if err := printResponse(command.OutOrStdout(), response, *isJSON); err != nil || *isJSON {
-			return err
-		}
-		return printBroaderProfiles(command, apiClient, response)
+		return err
 	}
 	return command
+}
+
+func printAnswer(command *cobra.Command, apiClient *client.Client, query client.Query, isJSON bool) error {
+	response, err := apiClient.Submit(command.Context(), query)
+	if err != nil {
+		return err
+	}
+	if err := printResponse(command.OutOrStdout(), response, isJSON); err != nil || isJSON {
+		return err
+	}
+	return printBroaderProfiles(command, apiClient, response)
+}
+
+type consultationOptions struct{ shouldBroaden, hasAllEndpoints, isJSON bool }
+
+func printConsultation(command *cobra.Command, apiClient *client.Client, query client.Query, options consultationOptions) error {
+	interpretation, err := apiClient.InterpretProfile(command.Context(), query.Profile)
+	if err != nil {
+		return err
+	}
+	if !options.shouldBroaden {
+		interpretation.Relaxations = nil
+	}
+	request := consultation.Request{QueryID: query.ID, Interpretation: *interpretation, HasAllEndpoints: options.hasAllEndpoints}
+	result, err := consultation.Build(command.Context(), request, consultation.NewClientFetch(apiClient, query.Timeout))
+	if err != nil {
+		return err
+	}
+	output := command.OutOrStdout()
+	if options.isJSON {
+		err = json.NewEncoder(output).Encode(result)
+	} else if err = result.WriteText(output); err == nil && result.GetClosest().View.CanBroaden {
+		err = answertext.WriteBroaderProfiles(output, interpretation.Broader)
+	}
+	if err == nil && result.IsIncomplete {
+		return errIncomplete
+	}
+	return err
 }
 
 // printBroaderProfiles lists the flags of the broader profiles after an escalation that they could resolve.
@@ -107,29 +176,6 @@ func splitBiomarkers(values []string) (biomarkers []profile.Biomarker, _ error) 
 
 func isNegativeResult(finding profile.Biomarker) bool {
 	return finding.Variant == "negative" || finding.Variant == "wildtype"
-}
-
-func newGetCommand() *cobra.Command {
-	command := &cobra.Command{Use: "get QUERY_ID", Short: "Print a saved answer", Args: cobra.ExactArgs(1)}
-	connection := addConnectionFlags(command)
-	isJSON := command.Flags().Bool("json", false, "print the answer document")
-	isPackets := command.Flags().Bool("packets", false, "print the packets document; needs the auditor role")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		role, read := auth.RoleClinician, (*client.Client).GetAnswer
-		if *isPackets {
-			role, read = auth.RoleAuditor, (*client.Client).GetPackets
-		}
-		apiClient, err := connection.newClient(role)
-		if err != nil {
-			return err
-		}
-		response, err := read(apiClient, command.Context(), arguments[0])
-		if err != nil {
-			return err
-		}
-		return printResponse(command.OutOrStdout(), response, *isJSON || *isPackets)
-	}
-	return command
 }
 
 // printResponse writes an answer as text, or a document as its exact bytes. Only

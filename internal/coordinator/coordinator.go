@@ -87,6 +87,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		defer cancel()
 		apiHandler.ReturnLeases(returnContext)
 		saveDiagnostics(returnContext)
+		apiHandler.FlushRecentQueries(returnContext)
 		return err
 	})
 	return tasks.Wait()

@@ -19,7 +19,7 @@ func newWritePermission(client transport.Identity) acceptor.WritePermission {
 	case transport.RoleCoordinator:
 		valuePatterns = []string{"answer/", "catalog/", "auditor-read/" + client.Name + "/"}
 		registerPatterns = []string{
-			"quota/", "site/", "coverage/", kv.DirectoryPrefix + "site/", kv.DirectoryPrefix + "auditor-read/" + client.Name, kv.RestoreKey,
+			"quota/", "recent/", "site/", "coverage/", kv.DirectoryPrefix + "site/", kv.DirectoryPrefix + "auditor-read/" + client.Name, kv.RestoreKey,
 			kv.DirectoryPrefix + "quota-recall/" + client.Name, "timing/", "site-history/" + client.Name, kv.DefinitionKey,
 		}
 	case transport.RoleOperator:

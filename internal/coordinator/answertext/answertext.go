@@ -48,10 +48,11 @@ func Write(writer io.Writer, answer *client.Answer) error {
 		writeFigures(text, view)
 	}
 	writeCoverage(text, answer, view)
-	return writePrintable(writer, text)
+	return WritePrintable(writer, text)
 }
 
-func writePrintable(writer io.Writer, text *bytes.Buffer) error {
+// WritePrintable writes text with its control characters replaced, except newlines.
+func WritePrintable(writer io.Writer, text *bytes.Buffer) error {
 	_, err := writer.Write(bytes.Map(func(r rune) rune {
 		if r != '\n' && !unicode.IsPrint(r) {
 			return unicode.ReplacementChar

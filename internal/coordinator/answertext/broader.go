@@ -17,6 +17,11 @@ func NeedsBroaderProfile(answer *client.Answer) bool {
 	return hasReason("budget_exhausted") || len(answer.Reasons) > 0 && !hasReason("site_coverage") && !hasReason("evidence_coverage")
 }
 
+// HasRankableTherapy reports whether answer has enough evidence on a therapy that the patient could receive, with or without a clear benefit.
+func HasRankableTherapy(answer *client.Answer) bool {
+	return len(answer.Ranking) > 0 || slices.ContainsFunc(answer.Unranked, func(row client.RankedTherapy) bool { return row.Reason == "no_clear_benefit" })
+}
+
 // WriteBroaderProfiles writes each profile as the flags of the query command.
 func WriteBroaderProfiles(writer io.Writer, profiles []client.BroaderProfile) error {
 	if len(profiles) == 0 {
@@ -43,7 +48,7 @@ func WriteBroaderProfiles(writer io.Writer, profiles []client.BroaderProfile) er
 		writeFlag(text, "prior-therapy", strings.Join(p.PriorTherapies, ","))
 		text.WriteByte('\n')
 	}
-	return writePrintable(writer, text)
+	return WritePrintable(writer, text)
 }
 
 // writeFlag writes nothing for an empty value, and quotes a value that a POSIX shell would interpret, such as R213*.

@@ -20,6 +20,7 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/readlog"
+	"tolvera.example/oncopool/internal/coordinator/recent"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -89,6 +90,7 @@ type server struct {
 	authenticator *auth.Authenticator
 	limiter       *quota.Limiter
 	readLog       *readlog.Writer
+	recent        *recent.Index
 	refusalLog    *refusalLog
 	health        *queryHealth
 }
@@ -112,12 +114,17 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 		authenticator: authenticator,
 		limiter:       quota.NewLimiter(ctx, options.Store, options.Name, options.Network.RequesterLimits),
 		readLog:       readlog.NewWriter(options.Store, options.Name),
+		recent:        recent.NewIndex(ctx, options.Store, options.Logger),
 		refusalLog:    newRefusalLog(options.Logger, options.Metrics),
 		health:        newQueryHealth(options.Metrics),
 	}
 	s.network.Store(options.Network)
 	s.registerQueryOperations()
 	s.registerViewOperation()
+	s.registerConsultationOperations()
+	s.registerRecentOperation()
+	s.registerRowsOperation()
+	s.registerFailoverOperation()
 	s.registerExplainOperation()
 	s.registerLookupOperations()
 	s.registerSignIn(mux)
@@ -129,6 +136,9 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if allowCrossOrigin(w, r) {
+		return
+	}
 	// Every body is JSON, also from curl without a Content-Type. No cookie
 	// authorizes a request, so a cross-site form gains nothing from this.
 	r.Header.Del("Content-Type")

@@ -39,16 +39,20 @@ func (s *server) parseFindings(_ context.Context, input *struct{ Body findingsRe
 		response.Findings = append(response.Findings, rankedFinding{finding, s.GetDefinitions().Active.RankFinding(finding)})
 	}
 	for _, invalid := range parsed.Errors {
-		item := findingError{Text: invalid.Text, Message: invalid.Message}
-		pattern := regexp.MustCompile("(?i)" + regexp.QuoteMeta(strings.ToValidUTF8(invalid.Term, "")))
-		if location := pattern.FindStringIndex(invalid.Text); location != nil && invalid.Term != "" {
-			for _, suggestion := range invalid.Suggestions {
-				item.Suggestions = append(item.Suggestions, invalid.Text[:location[0]]+suggestion+invalid.Text[location[1]:])
-			}
-		}
-		response.Errors = append(response.Errors, item)
+		response.Errors = append(response.Errors, findingError{invalid.Text, invalid.Message, listCorrections(invalid)})
 	}
 	return &output[findingsResponse]{response}, genes.err
+}
+
+// listCorrections returns invalid.Text with its unknown term replaced by each suggestion.
+func listCorrections(invalid *profile.FieldError) (corrections []string) {
+	pattern := regexp.MustCompile("(?i)" + regexp.QuoteMeta(strings.ToValidUTF8(invalid.Term, "")))
+	if location := pattern.FindStringIndex(invalid.Text); location != nil && invalid.Term != "" {
+		for _, suggestion := range invalid.Suggestions {
+			corrections = append(corrections, invalid.Text[:location[0]]+suggestion+invalid.Text[location[1]:])
+		}
+	}
+	return corrections
 }
 
 // geneLookup adapts Backend.IsKnownGene to the profile package, and keeps its first error.

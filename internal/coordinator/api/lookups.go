@@ -66,14 +66,20 @@ func (s *server) interpretProfile(ctx context.Context, input *struct{ Body inter
 		return nil, err
 	}
 	s.leaseQuota(ctx, 0) // a query usually follows, and the lease of the sign-in may have expired
+	return &output[client.Interpretation]{s.describeProfile(canonical)}, nil
+}
+
+func (s *server) describeProfile(canonical profile.Profile) client.Interpretation {
+	definition := s.GetDefinitions().Active
+	getName := definition.Vocabulary.GetCancerTypeName
 	result := client.Interpretation{
-		Profile: canonical, Description: canonical.String(), CancerTypeName: s.GetDefinitions().Active.Vocabulary.GetCancerTypeName(canonical.CancerType),
-		Warnings: append([]client.Warning{}, profile.FindWarnings(canonical, s.GetDefinitions().Active.Therapies, nil)...), Broader: []client.BroaderProfile{},
+		Profile: canonical, Description: canonical.String(), CancerTypeName: getName(canonical.CancerType), Relaxations: definition.ListRelaxations(canonical),
+		Warnings: append([]client.Warning{}, profile.FindWarnings(canonical, definition.Therapies, nil)...), Broader: []client.BroaderProfile{},
 	}
-	for _, broader := range s.GetDefinitions().Active.ListBroaderProfiles(canonical) {
-		result.Broader = append(result.Broader, client.BroaderProfile{Description: broader.String(), Profile: broader})
+	for _, broader := range definition.ListBroaderProfiles(canonical) {
+		result.Broader = append(result.Broader, client.BroaderProfile{Description: broader.String(), Profile: broader, CancerTypeName: getName(broader.CancerType)})
 	}
-	return &output[client.Interpretation]{result}, nil
+	return result
 }
 
 func (s *server) completeTerm(_ context.Context, input *completionInput) (*output[completions], error) {

@@ -2,12 +2,10 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
 )
 
@@ -24,9 +22,9 @@ func (s *server) getAnswerView(ctx context.Context, input *queryPath) (*output[*
 	if err != nil {
 		return nil, err
 	}
-	var saved client.Answer
-	if err := json.Unmarshal(record.AnswerJSON(), &saved); err != nil {
+	saved, err := decodeAnswer(record.AnswerJSON())
+	if err != nil {
 		return nil, err
 	}
-	return &output[*answertext.AnswerView]{answertext.NewView(&saved)}, nil
+	return &output[*answertext.AnswerView]{answertext.NewView(saved)}, nil
 }

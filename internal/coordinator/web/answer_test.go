@@ -81,7 +81,7 @@ func TestVersion1AnswerIsDisplayed(t *testing.T) {
 		Refused: []client.UnheardSite{}, Missing: []client.UnheardSite{{Reason: "offline", MayHoldCases: true}},
 	}
 	b := startCoordinator(t, newScenario(), profile.DefaultDefinition()).openSignedIn(auth.RoleClinician, "")
-	b.evaluate(fmt.Sprintf(`import("/assets/answer.js").then((module) => document.querySelector("#result").replaceChildren(module.renderAnswer(%s, %s)))`,
+	b.evaluate(fmt.Sprintf(`import("/assets/answer.js").then((module) => document.querySelector("#result").replaceChildren(module.renderAnswer({answer: %s, view: %s}, {id: "answer"})))`,
 		quoteScript(saved), quoteScript(answertext.NewView(saved))))
 	b.waitForText("#answer", "Taxane ranks first", "the lead is uncertain; differences in line", "1 Taxane 50%", "2 Platinum", "3 Anti-PD-1", "small random offset")
 }

@@ -4,14 +4,19 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -79,10 +84,11 @@ func (b *fakeBackend) update(change func()) {
 	change()
 }
 
+// listQueries returns the submissions of exact queries.
 func (b *fakeBackend) listQueries() []api.Query {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return slices.Clone(b.queries)
+	return slices.DeleteFunc(slices.Clone(b.queries), func(query api.Query) bool { return consultation.IsDerivedID(query.ID) })
 }
 
 func (b *fakeBackend) Submit(_ context.Context, query api.Query) (*answer.Record, error) {
@@ -131,35 +137,72 @@ func (b *fakeBackend) GetStatus() client.NetworkStatus {
 	return status
 }
 
-// testCoordinator serves the page and the API on a loopback port.
+// testCoordinator serves the page and the API of two coordinators on loopback ports. url is the first one's.
 type testCoordinator struct {
 	*fakeBackend
-	t     *testing.T
-	store *kvmemory.Store
-	url   string
+	t        *testing.T
+	store    *kvmemory.Store
+	url      string
+	servers  [2]*httptest.Server
+	tokenIDs []string
+	// isPaused makes the first coordinator accept requests without responding.
+	isPaused atomic.Bool
+	// requestLog holds every byte of every request. The backend's mutex guards it.
+	requestLog strings.Builder
 }
 
 func startCoordinator(t *testing.T, replies scenario, definition *profile.Definition, issuers ...config.OIDCIssuer) *testCoordinator {
 	c := &testCoordinator{
 		fakeBackend: &fakeBackend{therapies: definition.Therapies, scenario: replies, records: map[string]*answer.Record{}}, t: t, store: kvmemory.New(),
 	}
-	apiHandler, err := api.NewHandler(t.Context(), api.Options{
-		Name: "c0", Backend: c.fakeBackend, GetDefinitions: sync.OnceValue(func() *definitions.Set { return definitions.NewSet(definition) }), Store: c.store,
-		Network: &config.Network{OIDCIssuers: issuers}, Logger: slog.New(slog.DiscardHandler),
-	})
-	require.NoError(t, err)
-	handler, err := NewHandler(apiHandler)
-	require.NoError(t, err)
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	c.url = server.URL
+	var peers []config.CoordinatorPeer
+	for index := range c.servers {
+		c.servers[index] = httptest.NewUnstartedServer(nil)
+		peers = append(peers, config.CoordinatorPeer{Name: fmt.Sprint("c", index), APIURL: "http://" + c.servers[index].Listener.Addr().String()})
+	}
+	for index, server := range c.servers {
+		apiHandler, err := api.NewHandler(t.Context(), api.Options{
+			Name: peers[index].Name, Backend: c.fakeBackend, GetDefinitions: sync.OnceValue(func() *definitions.Set { return definitions.NewSet(definition) }), Store: c.store,
+			Network: &config.Network{OIDCIssuers: issuers, Regions: []config.Region{{Name: "r00", Coordinators: peers}}}, Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		handler, err := NewHandler(apiHandler)
+		require.NoError(t, err)
+		server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			dump, _ := httputil.DumpRequest(r, true) // fails only for an aborted request
+			c.update(func() { c.requestLog.Write(dump) })
+			if index == 0 && c.isPaused.Load() {
+				<-r.Context().Done()
+				return
+			}
+			handler.ServeHTTP(w, r)
+		})
+		server.Start()
+		t.Cleanup(func() {
+			server.CloseClientConnections()
+			server.Close()
+		})
+	}
+	c.url = c.servers[0].URL
 	return c
 }
 
 func (c *testCoordinator) issueToken(role auth.Role) string {
-	token, _, err := auth.IssueToken(c.t.Context(), c.store, auth.Principal{Subject: "board-" + string(role), Hospital: "north", Role: role}, time.Now(), time.Hour)
+	return c.issueTokenTo(auth.Principal{Subject: "board-" + string(role), Hospital: "north", Role: role}, time.Hour)
+}
+
+func (c *testCoordinator) issueTokenTo(principal auth.Principal, lifetime time.Duration) string {
+	token, record, err := auth.IssueToken(c.t.Context(), c.store, principal, time.Now(), lifetime)
 	require.NoError(c.t, err)
+	c.tokenIDs = append(c.tokenIDs, record.ID())
 	return token
+}
+
+func (c *testCoordinator) revokeTokens() {
+	for _, tokenID := range c.tokenIDs {
+		_, err := auth.RevokeToken(c.t.Context(), c.store, tokenID)
+		require.NoError(c.t, err)
+	}
 }
 
 // saveAnswer saves the answer to a canonical profile under the query id "q1".

@@ -119,19 +119,19 @@ func TestLinkFillsFormWithoutSubmitting(t *testing.T) {
 
 func TestRetriesKeepQueryID(t *testing.T) {
 	c := startCoordinator(t, newScenario(), profile.DefaultDefinition())
-	c.update(func() { c.errorCount = 3 })
+	c.update(func() { c.errorCount = 6 }) // three submissions at each of two coordinators
 	b := c.openSignedIn(auth.RoleClinician, "")
 	b.fillInput("#finding", "EGFR L858R")
 	b.waitForText(".criteria", "Any cancer type")
 	b.click("#submit")
-	b.waitForText(".failure", "may already be saved")
+	b.waitForText(".failure", "may already be saved", "cannot answer right now")
 	b.saveScreenshot("unavailable")
 	b.click("#retry")
 	b.waitForText("#answer", "ranks first")
 	queries := c.listQueries()
 	for _, query := range queries {
-		if len(queries) != 4 || query.ID != queries[0].ID {
-			t.Fatalf("submissions are %+v, expected 4 with one id", queries)
+		if len(queries) != 7 || query.ID != queries[0].ID {
+			t.Fatalf("submissions are %+v, expected 7 with one id", queries)
 		}
 	}
 	b.waitUntil(`location.hash === "#query=%s"`, queries[0].ID)

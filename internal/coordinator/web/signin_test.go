@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/oauth2-proxy/mockoidc"
 
@@ -14,7 +15,7 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-func TestOIDCSignInReturnsToPermanentLink(t *testing.T) {
+func startWithProvider(t *testing.T) (*testCoordinator, *mockoidc.MockOIDC) {
 	provider, err := mockoidc.Run()
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = provider.Server.Close() })
@@ -24,6 +25,58 @@ func TestOIDCSignInReturnsToPermanentLink(t *testing.T) {
 		Name: "sso", URL: provider.Issuer(), Hospital: "north", ClientID: provider.ClientID, ClientSecretFile: secretFile,
 		Scopes: []string{"groups"}, ClinicianGroups: []string{"oncology"},
 	})
+	return c, provider
+}
+
+func TestOIDCSignInReturnsToPrefilledLink(t *testing.T) {
+	c, provider := startWithProvider(t)
+	provider.QueueUser(&mockoidc.MockUser{Subject: "u1", Groups: []string{"oncology"}})
+	b := openTab(t, c.url+"/#cancer_type=IDC&biomarker=HER2+&stage=IVB&line=2L&prior_therapy=paclitaxel")
+	b.click(".issuers a")
+	b.waitForText("#interpretation", "(IDC) · ERBB2 positive · stage IV · line 2", "Taxane")
+	c.expectSubmittedProfiles()
+	b.submitForm()
+	c.expectSubmittedProfiles("IDC|ERBB2:positive|IV|2 [] [taxane]")
+}
+
+func TestRevocationKeepsTheUnsentProfileForItsOwner(t *testing.T) {
+	c, b := openForm(t, "")
+	b.fillInput("#finding", "KRAS G12C")
+	b.waitForText(".criteria", "KRAS G12C")
+	c.revokeTokens()
+	// A coordinator can take 5 s to learn of a revocation.
+	b.waitUntil(`window.isRefused || void fetch("/v1/recent-answers", { headers: { Authorization: "Bearer " + sessionStorage.getItem("oncopool.token") } })
+		.then((response) => (window.isRefused ||= response.status === 401))`)
+	b.click("#submit")
+	b.waitForText(".sign-in [role=alert]", "expired or was revoked")
+	b.waitUntil(`document.activeElement.id === "token"`)
+	c.expectSubmittedProfiles()
+	b.fillInput("#token", c.issueToken(auth.RoleClinician))
+	b.waitForText(".criteria", "KRAS G12C")
+
+	b.click("nav a")
+	b.fillInput("#finding", "BRAF V600E")
+	b.waitForText(".criteria", "BRAF V600E")
+	b.evaluate(fmt.Sprintf(`location.hash = "token=%s"`, c.issueTokenTo(auth.Principal{Subject: "other", Hospital: "north", Role: auth.RoleClinician}, time.Hour)))
+	b.waitForText("#account", "other")
+	b.waitForText("#interpretation", "Enter a cancer type")
+}
+
+func TestExpiredTokenReturnsToSignIn(t *testing.T) {
+	c, b := openForm(t, "")
+	c.saveAnswer(newLungProfile())
+	// Replacing the token keeps the sign-in from racing with the expiry.
+	principal := auth.Principal{Subject: "board-clinician", Hospital: "north", Role: auth.RoleClinician}
+	expiredToken, _, err := auth.IssueToken(t.Context(), c.store, principal, time.Now().Add(-2*time.Hour), time.Hour)
+	require.NoError(t, err)
+	b.evaluate(fmt.Sprintf(`(sessionStorage.setItem("oncopool.token", %q), location.hash = "query=q1")`, expiredToken))
+	b.waitForText(".sign-in [role=alert]", "expired or was revoked")
+	b.fillInput("#token", c.issueToken(auth.RoleClinician))
+	b.waitForText(".verdict", "ranks first")
+}
+
+func TestOIDCSignInReturnsToPermanentLink(t *testing.T) {
+	c, provider := startWithProvider(t)
 	c.saveAnswer(newLungProfile())
 	provider.QueueUser(&mockoidc.MockUser{Subject: "u0", Groups: []string{"billing"}})
 	provider.QueueUser(&mockoidc.MockUser{Subject: "<b>u1</b>", Groups: []string{"oncology"}})

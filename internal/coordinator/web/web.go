@@ -8,16 +8,19 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"strings"
 	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/boardlist"
 )
 
 //go:embed assets
 var assetFiles embed.FS
 
-// contentSecurityPolicy allows only this origin's files. Its Trusted Types directives
+// contentSecurityPolicy allows only this origin's files, and requests to the failover origins that follow it. Its Trusted Types directives
 // make the browser refuse any string that a script passes to an HTML parser.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self'"
 
 // contentTypes replaces package mime, whose table depends on the host's configuration.
 var contentTypes = map[string]string{
@@ -29,12 +32,20 @@ type asset struct {
 	contentType, etag string
 }
 
+// API is the coordinator's HTTP API.
+type API interface {
+	http.Handler
+	// ListFailoverOrigins returns the origins of the other coordinators that the page may call.
+	ListFailoverOrigins() []string
+}
+
 // NewHandler serves the page at / and its files under /assets/, and passes every other request to api.
-func NewHandler(api http.Handler) (http.Handler, error) {
+func NewHandler(api API) (http.Handler, error) {
 	assets, err := loadAssets()
 	if err != nil {
 		return nil, fmt.Errorf("load the web page: %w", err)
 	}
+	policy := strings.Join(append([]string{contentSecurityPolicy}, api.ListFailoverOrigins()...), " ")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		file := assets[r.URL.Path]
 		if file == nil || (r.Method != http.MethodGet && r.Method != http.MethodHead) {
@@ -45,12 +56,16 @@ func NewHandler(api http.Handler) (http.Handler, error) {
 		header.Set("Content-Type", file.contentType)
 		header.Set("ETag", file.etag)
 		header.Set("Cache-Control", "no-cache") // revalidation keeps the modules of two releases from mixing
-		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("Content-Security-Policy", policy)
 		header.Set("Cross-Origin-Opener-Policy", "same-origin")
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("X-Content-Type-Options", "nosniff")
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file.content))
 	}), nil
+}
+
+func newAsset(content []byte, extension string) *asset {
+	return &asset{content, contentTypes[extension], fmt.Sprintf(`"%x"`, sha256.Sum256(content))}
 }
 
 // loadAssets returns the embedded files by URL path.
@@ -59,7 +74,7 @@ func loadAssets() (map[string]*asset, error) {
 	if err != nil {
 		return nil, err
 	}
-	assets := map[string]*asset{}
+	assets := map[string]*asset{"/assets/columns.js": newAsset(append([]byte("export default "), boardlist.ColumnsJSON...), ".js")}
 	for _, entry := range entries {
 		name := path.Join("assets", entry.Name())
 		content, err := assetFiles.ReadFile(name)
@@ -70,7 +85,7 @@ func loadAssets() (map[string]*asset, error) {
 		if entry.Name() == "index.html" {
 			urlPath = "/"
 		}
-		assets[urlPath] = &asset{content, contentTypes[path.Ext(name)], fmt.Sprintf(`"%x"`, sha256.Sum256(content))}
+		assets[urlPath] = newAsset(content, path.Ext(name))
 	}
 	return assets, nil
 }

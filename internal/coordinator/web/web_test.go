@@ -7,8 +7,13 @@ import (
 	"testing"
 )
 
+type teapotAPI struct{}
+
+func (teapotAPI) ServeHTTP(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) }
+func (teapotAPI) ListFailoverOrigins() []string                    { return nil }
+
 func newTestHandler(t testing.TB) http.Handler {
-	handler, err := NewHandler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) }))
+	handler, err := NewHandler(teapotAPI{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-// Package demo shows a suggestion and an escalation on a small synthetic cluster.
+// Package demo shows a clear answer, a failed therapy and a broadened variant on a small synthetic cluster.
 package demo
 
 import (
@@ -6,32 +6,53 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 
-// NewOptions returns a cluster that starts in a few seconds on two cores.
+// NewOptions returns a cluster that starts in a few seconds on two cores. A clear lead needs 10 sites.
 func NewOptions() localcluster.Options {
 	options := localcluster.NewOptions()
-	options.SiteCount, options.RegionCount, options.MaxCaseCount, options.StoreCount = 8, 2, 60_000, 3
+	options.SiteCount, options.RegionCount, options.MaxCaseCount, options.StoreCount = 12, 2, 60_000, 3
 	options.HasTestResults = true
 	return options
 }
 
-var steps = []struct {
-	title, expectedStatus string
-	profile               client.Profile
-}{
+func newLungProfile(variant string) client.Profile {
+	return client.Profile{CancerType: "LUAD", Biomarkers: []client.Biomarker{{Gene: "EGFR", Variant: variant}}}
+}
+
+type step struct {
+	title           string
+	profile         client.Profile
+	hasAllEndpoints bool
+	// isExpected reports whether the result shows what title announces.
+	isExpected func(*consultation.Consultation) bool
+}
+
+var steps = []step{
 	{
-		"A common profile: lung adenocarcinoma with EGFR L858R", client.StatusSuggestion,
-		client.Profile{CancerType: "LUAD", Biomarkers: []client.Biomarker{{Gene: "EGFR", Variant: "L858R"}}},
+		"A common profile, with every outcome: lung adenocarcinoma with EGFR L858R", newLungProfile("L858R"), true,
+		func(c *consultation.Consultation) bool {
+			return c.Exact.Answer.Separation == "clear" && c.Exact.Endpoints != nil
+		},
 	},
 	{
-		"A profile that too few patients share: uveal melanoma with BRAF V600E, third line", client.StatusInsufficientEvidence,
-		client.Profile{CancerType: "UM", Biomarkers: []client.Biomarker{{Gene: "BRAF", Variant: "V600E"}}, Line: 3},
+		"After a failed therapy: melanoma with BRAF V600E, which has progressed on dabrafenib and trametinib",
+		client.Profile{CancerType: "SKCM", Biomarkers: []client.Biomarker{{Gene: "BRAF", Variant: "V600E"}}, PriorTherapies: []string{"dabrafenib + trametinib"}}, false,
+		func(c *consultation.Consultation) bool {
+			return slices.ContainsFunc(c.Exact.Answer.Unranked, func(row client.RankedTherapy) bool { return row.Reason == "failed" })
+		},
+	},
+	{
+		"A variant that too few patients share, and the closest evidence: a rare EGFR exon 19 deletion", newLungProfile("L747_A755delinsSKG"), false,
+		func(c *consultation.Consultation) bool {
+			return c.Exact.Answer.Status == client.StatusInsufficientEvidence && c.GetClosest().Answer.Status == client.StatusSuggestion
+		},
 	},
 }
 
@@ -52,20 +73,28 @@ func Run(ctx context.Context, cluster *manifest.Manifest, output io.Writer) erro
 	fmt.Fprintln(output, "All patients in this demo are synthetic.")
 	for index, step := range steps {
 		fmt.Fprintf(output, "\n=== %d. %s ===\n\n", index+1, step.title)
-		response, err := apiClient.Submit(ctx, client.Query{ID: formatQueryID(index), Profile: step.profile})
-		if err != nil {
+		if err := step.showAnswer(ctx, apiClient, formatQueryID(index), output); err != nil {
 			return err
 		}
-		answer, err := response.DecodeAnswer()
-		if err != nil {
-			return err
-		}
-		if err := answertext.Write(output, answer); err != nil {
-			return err
-		}
-		if answer.Status != step.expectedStatus {
-			return fmt.Errorf("query %s has the status %s; expected %s", answer.QueryID, answer.Status, step.expectedStatus)
-		}
+	}
+	return nil
+}
+
+func (s *step) showAnswer(ctx context.Context, apiClient *client.Client, queryID string, output io.Writer) error {
+	interpretation, err := apiClient.InterpretProfile(ctx, s.profile)
+	if err != nil {
+		return err
+	}
+	request := consultation.Request{QueryID: queryID, Interpretation: *interpretation, HasAllEndpoints: s.hasAllEndpoints}
+	result, err := consultation.Build(ctx, request, consultation.NewClientFetch(apiClient, client.MaxTimeout))
+	if err != nil {
+		return err
+	}
+	if err := result.WriteText(output); err != nil {
+		return err
+	}
+	if !s.isExpected(result) {
+		return fmt.Errorf("the answer of query %s does not show what its title announces", queryID)
 	}
 	return nil
 }

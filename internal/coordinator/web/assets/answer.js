@@ -1,27 +1,32 @@
-// The view of one saved answer, on screen and in print.
+// The view of one patient's consultation, on screen and in print. A result is {answer, view, cancer_type_name, relaxed, endpoints}.
 
 import { renderCoverage } from "./coverage.js";
 import { createButton, createTitle, html } from "./dom.js";
-import { renderNextSteps } from "./escalation.js";
+import { renderEndpoints } from "./endpoints.js";
 import { renderUnmatchedFields } from "./form.js";
-import { formatTherapy, formatTime, listCriteria } from "./format.js";
+import { createNameFormatter, formatTime, listCriteria } from "./format.js";
 import { renderForestPlot } from "./plot.js";
 
 export function getAnswerHash(queryId) {
   return `#${new URLSearchParams({ query: queryId })}`;
 }
 
-/** Returns a function that writes the answer's therapies in a text by their display names. */
-function createNameFormatter(answer, view) {
-  const names = new Set([...view.ranked, ...view.unranked, ...answer.warnings].map((item) => item.therapy));
-  return (text) => text.replace(/[\w-]+/g, (word) => (names.has(word) ? formatTherapy(word) : word)).replace(/^./, (letter) => letter.toUpperCase());
+export function getPermanentLink(queryId) {
+  return new URL(`/${getAnswerHash(queryId)}`, location).href;
 }
 
-function renderVerdict(answer, view, formatNames) {
-  const isSuggestion = answer.status === "suggestion";
-  return html.section({ class: isSuggestion ? "verdict" : `verdict ${view.unranked.length > 0 ? "undecided" : "escalation"}` }, html.h2(formatNames(view.headline)),
+export function getVerdictClass({ answer, view }) {
+  if (answer.status === "suggestion") return "suggestion";
+  return view.unranked.length > 0 ? "undecided" : "escalation";
+}
+
+const hasFigures = (view) => view.ranked.length + view.unranked.length > 0;
+
+function renderVerdict(result, formatNames) {
+  const { answer, view } = result;
+  return html.section({ class: `verdict ${getVerdictClass(result)}` }, html.h2(formatNames(view.headline)),
     view.caveats.map((caveat) => html.p(formatNames(caveat))),
-    !isSuggestion && [html.ul(view.reasons.map((reason) => html.li(reason.text))),
+    answer.status !== "suggestion" && [html.ul(view.reasons.map((reason) => html.li(reason.text))),
       html.p({ class: "disclaimer" }, "Refer the case for expert review. This is not evidence against any therapy.")]);
 }
 
@@ -32,20 +37,38 @@ function renderToolbar(link) {
   return html.div({ class: "actions screen-only" }, status, createButton("Copy link", copyLink), createButton("Print", () => print()));
 }
 
-/** view holds the answer's texts. interpretation is undefined if it could not be loaded, and onSubmit if the user may not submit. */
-export function renderAnswer(answer, view, interpretation, onSubmit) {
-  const link = new URL(`/${getAnswerHash(answer.query_id)}`, location).href;
-  const formatNames = createNameFormatter(answer, view);
-  return html.article({ id: "answer", class: "card answer" },
-    html.header(html.p({ class: "hint" }, html.span({ class: "print-only" }, "oncopool · "), `Answer saved ${formatTime(answer.created_at)}`), renderToolbar(link)),
-    createTitle(listCriteria(answer.profile, interpretation?.cancer_type_name).join(" · ")), renderUnmatchedFields(answer.profile),
-    renderVerdict(answer, view, formatNames),
+/** parts.notice follows the verdict, and parts.closing the figures. */
+export function renderAnswer(result, { id, patientLabel, hasCoverage = true, ...parts }) {
+  const { answer, view, relaxed, endpoints } = result;
+  const link = getPermanentLink(answer.query_id);
+  const formatNames = createNameFormatter(result);
+  return html.article({ id, class: relaxed ? "card answer broader" : "card answer" },
+    patientLabel !== undefined && html.p({ class: "patient-label" }, html.bdi(patientLabel)),
+    relaxed && html.p({ class: "notice relaxed" }, html.strong("Closest evidence, not this patient's exact profile: "), `${relaxed}.`),
+    html.header(html.p({ class: "hint" }, html.span({ class: "print-only" }, "oncopool · "), `Answer saved ${formatTime(answer.created_at)}`), !relaxed && renderToolbar(link)),
+    createTitle(listCriteria(answer.profile, result.cancer_type_name).join(" · ")), renderUnmatchedFields(answer.profile),
+    renderVerdict(result, formatNames), parts.notice,
     view.warnings.length > 0 && html.ul({ class: "notice caveats", "aria-label": "Warnings" }, view.warnings.map((warning) => html.li(formatNames(warning)))),
-    view.ranked.length + view.unranked.length > 0 ? renderForestPlot(view, formatNames) : html.p({ class: "hint" }, `Endpoint: ${view.endpoint}`),
-    onSubmit !== undefined && renderNextSteps(answer, view, interpretation?.broader ?? [], onSubmit),
-    renderCoverage(answer, view),
+    hasFigures(view) ? renderForestPlot(view, formatNames) : html.p({ class: "hint" }, `Endpoint: ${view.endpoint}`),
+    endpoints && renderEndpoints(endpoints, formatNames, getAnswerHash),
+    parts.closing, hasCoverage && renderCoverage(answer, view),
     html.footer({ class: "hint" },
       html.p("Query id ", html.code(answer.query_id)),
-      html.p("Permanent link ", html.a({ id: "permanent-link", href: link }, link)),
+      html.p("Permanent link ", html.a({ id: id === "answer" && "permanent-link", href: link }, link)),
       html.p("Packets SHA-256 ", html.code(answer.packets_sha256))));
+}
+
+function renderSteps(steps, formatNames) {
+  return steps.length > 0 && html.section({ class: "steps" }, html.h2("Broader profiles that were asked"),
+    html.ol(steps.map((step) => html.li(`With ${step.relaxed}: `, html.a({ href: getAnswerHash(step.query_id) }, formatNames(step.headline))))));
+}
+
+/** Returns the exact answer and then the broader one. patientLabel is given in a printed pack, and the elements nextSteps and retryButton on screen. */
+export function renderConsultation({ exact, broader, steps, notes }, { patientLabel, nextSteps, retryButton }) {
+  const isAlone = patientLabel === undefined;
+  const notice = [renderSteps(steps, createNameFormatter(exact, broader)), notes.length > 0 && html.div({ class: "notice" }, notes.map((note) => html.p(note)), retryButton)];
+  return [
+    renderAnswer(exact, { id: isAlone && "answer", patientLabel, notice, closing: !broader && nextSteps, hasCoverage: !broader || hasFigures(exact.view) || exact.view.can_retry }),
+    broader && renderAnswer(broader, { id: isAlone && "broader-answer", patientLabel, closing: nextSteps }),
+  ];
 }

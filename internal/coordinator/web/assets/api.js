@@ -1,23 +1,11 @@
-// Calls to the coordinator that served the page.
+// The calls of the HTTP API.
+
+import { addFailoverOrigins, fetchWithFailover } from "./failover.js";
 
 const tokenKey = "oncopool.token";
-const requestTimeoutMs = 8000;
-const maxAttemptCount = 3;
-
-/** An error response. status is 0 if the coordinator did not respond. */
-export class ApiError extends Error {
-  constructor(status, problem, retryAfterSeconds) {
-    super(problem.detail ?? `The coordinator responded with status ${status}.`);
-    this.status = status;
-    this.fieldErrors = problem.errors ?? [];
-    this.retryAfterSeconds = retryAfterSeconds || 1;
-  }
-
-  /** Whether the outcome is unknown, so that the same request should be repeated. */
-  get isTransient() {
-    return this.status === 0 || this.status >= 500;
-  }
-}
+const lookupHedgeDelayMs = 700;
+const consultationHedgeDelayMs = 1500; // above six queries in sequence
+const maxSubmissionCount = 3;
 
 export function hasToken() {
   return sessionStorage.getItem(tokenKey) !== null;
@@ -31,54 +19,55 @@ export function clearToken() {
   sessionStorage.removeItem(tokenKey);
 }
 
-/** Returns the response's exact text. Status 401 also dispatches the window event "unauthorized". */
-async function requestText(method, path, body) {
+/** Returns the response's exact text. Status 401 for the current token also dispatches the window event "unauthorized". */
+async function requestText(method, path, body, hedgeDelayMs = lookupHedgeDelayMs) {
+  const token = sessionStorage.getItem(tokenKey);
   // A header cannot hold other characters, and no valid token has them.
-  const token = (sessionStorage.getItem(tokenKey) ?? "").replace(/[^!-~]/g, "?");
-  let response, text;
+  const headers = { Authorization: `Bearer ${(token ?? "").replace(/[^!-~]/g, "?")}` };
   try {
-    response = await fetch(path, {
-      method, body: JSON.stringify(body), headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(requestTimeoutMs),
-    });
-    text = await response.text();
-  } catch {
-    throw new ApiError(0, { detail: "The coordinator did not respond." });
+    return await fetchWithFailover(path, { method, body: JSON.stringify(body), headers }, hedgeDelayMs);
+  } catch (error) {
+    if (error.status === 401 && token === sessionStorage.getItem(tokenKey)) dispatchEvent(new Event("unauthorized"));
+    throw error;
   }
-  if (response.ok) return text;
-  const isProblem = response.headers.get("Content-Type") === "application/problem+json";
-  const error = new ApiError(response.status, isProblem ? JSON.parse(text) : {}, Number(response.headers.get("Retry-After")));
-  if (error.status === 401) dispatchEvent(new Event("unauthorized"));
-  throw error;
 }
 
-async function requestJSON(method, path, body) {
-  return JSON.parse(await requestText(method, path, body));
+async function requestJSON(...parameters) {
+  return JSON.parse(await requestText(...parameters));
 }
 
 const getQueryPath = (queryId) => `/v1/queries/${encodeURIComponent(queryId)}`;
 
 export const parseFindings = (text) => requestJSON("POST", "/v1/interpretations/findings", { text });
-export const getSession = () => requestJSON("GET", "/v1/session");
-export const getStatus = () => requestJSON("GET", "/v1/status");
+export const getStatus = () => requestJSON("GET", "/v1/status", undefined, consultationHedgeDelayMs);
 export const listIssuers = async () => (await requestJSON("GET", "/auth/issuers")).issuers;
 export const interpretProfile = (profile) => requestJSON("POST", "/v1/interpretations", { profile });
+export const interpretRows = async (rows) => (await requestJSON("POST", "/v1/interpretations/rows", { rows })).rows;
+export const listRecentAnswers = async () => (await requestJSON("GET", "/v1/recent-answers", undefined, consultationHedgeDelayMs)).answers;
 export const getAnswerText = (queryId) => requestText("GET", getQueryPath(queryId));
-export const getAnswerView = (queryId) => requestJSON("GET", `${getQueryPath(queryId)}/view`);
+export const getConsultation = (queryId) => requestJSON("GET", `${getQueryPath(queryId)}/consultation`, undefined, consultationHedgeDelayMs);
 export const getPacketsText = (queryId) => requestText("GET", `${getQueryPath(queryId)}/packets`);
 export const verifyAnswer = (queryId) => requestJSON("POST", `${getQueryPath(queryId)}/verification`);
+
+/** Also loads the coordinators that later calls can fail over to. */
+export async function getSession() {
+  const [session, failover] = await Promise.all([requestJSON("GET", "/v1/session"), requestJSON("GET", "/v1/failover")]);
+  addFailoverOrigins(failover.origins);
+  return session;
+}
 
 export async function listTerms(kind, text, gene = "") {
   return (await requestJSON("GET", `/v1/vocabulary/${kind}?${new URLSearchParams({ q: text, gene, limit: 12 })}`)).terms;
 }
 
-/** Returns the answer's text. Every attempt has the same queryId, so at most one answer is saved. */
-export async function submitQuery(queryId, profile, onRetry) {
-  for (let attemptCount = 1; ; attemptCount++) {
+/** Every attempt has the same queryId, so each part of the consultation is saved at most once. */
+export async function submitConsultation(queryId, profile, onRetry) {
+  for (let submissionCount = 1; ; submissionCount++) {
     try {
-      return await requestText("POST", "/v1/queries", { query_id: queryId, profile });
+      return await requestJSON("POST", "/v1/consultations", { query_id: queryId, profile }, consultationHedgeDelayMs);
     } catch (error) {
-      if (!error.isTransient || attemptCount === maxAttemptCount) throw error;
-      onRetry();
+      if (!error.isTransient || submissionCount === maxSubmissionCount) throw error;
+      onRetry?.();
       await new Promise((resolve) => setTimeout(resolve, 1000 * error.retryAfterSeconds));
     }
   }

@@ -1,18 +1,12 @@
 // The auditor's section of an answer. Packets are read only on request, because each read is logged.
 
-import { getPacketsText, verifyAnswer } from "./api.js";
-import { createAlert, createButton, createTable, html, setChildren } from "./dom.js";
+import { getAnswerText, getPacketsText, verifyAnswer } from "./api.js";
+import { createAlert, createButton, createTable, downloadText, html, setChildren } from "./dom.js";
 import { formatTherapy } from "./format.js";
 
 async function computeDigest(text) {
   const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
   return [...new Uint8Array(digest)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
-}
-
-function downloadText(fileName, text) {
-  const url = URL.createObjectURL(new Blob([text], { type: "application/json" }));
-  html.a({ href: url, download: fileName }).click();
-  setTimeout(() => URL.revokeObjectURL(url), 60_000);
 }
 
 function renderPackets({ therapies, packets }) {
@@ -31,13 +25,16 @@ function renderPackets({ therapies, packets }) {
   ];
 }
 
-export function renderAudit(answer, answerText) {
+export function renderAudit(answer) {
+  const [answerFileName, packetsFileName] = ["answer", "packets"].map((kind) => `${kind}-${answer.query_id.replaceAll(":", "_")}.json`);
   const status = html.div({ id: "verification", role: "status" });
   const packetsArea = html.div({ id: "packets" });
   let packetsText;
   const loadPackets = async () => (packetsText ??= await getPacketsText(answer.query_id));
-  const createAction = (label, run, attributes) =>
-    createButton(label, () => run().catch((error) => setChildren(status, createAlert(error.message))), attributes);
+  const createAction = (label, run, attributes) => createButton(label, () => {
+    status.querySelector(".request-error")?.remove(); // a failed verification stays
+    run().catch((error) => setChildren(status, html.div({ class: error.status !== undefined && "request-error" }, createAlert(error.message))));
+  }, attributes);
 
   async function runVerification() {
     setChildren(status, html.p("Verifying…"));
@@ -53,8 +50,8 @@ export function renderAudit(answer, answerText) {
     html.div({ class: "actions" },
       createAction("Verify", runVerification, { id: "verify", class: "primary" }),
       createAction("Show packets", async () => setChildren(packetsArea, renderPackets(JSON.parse(await loadPackets()))), { id: "show-packets" }),
-      createAction("Download answer", async () => downloadText("answer.json", answerText)),
-      createAction("Download packets", async () => downloadText("packets.json", await loadPackets()))),
+      createAction("Download answer", async () => downloadText(answerFileName, "application/json", await getAnswerText(answer.query_id))),
+      createAction("Download packets", async () => downloadText(packetsFileName, "application/json", await loadPackets()))),
     status, packetsArea,
-    html.p({ class: "hint" }, "To recompute without trusting the coordinator: ", html.code("oncopool verify --answer answer.json --packets packets.json")));
+    html.p({ class: "hint" }, "To recompute without trusting the coordinator: ", html.code(`oncopool verify --answer ${answerFileName} --packets ${packetsFileName}`)));
 }

@@ -35,6 +35,16 @@ export function createAlert(...children) {
   return html.div({ class: "notice danger", role: "alert" }, children);
 }
 
+export function setDocumentTitle(title) {
+  document.title = `${title} · oncopool`;
+}
+
+export function downloadText(fileName, type, text) {
+  const url = URL.createObjectURL(new Blob([text], { type }));
+  html.a({ href: url, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(url), 60_000);
+}
+
 /** Returns a heading that takes the focus when its view is shown. */
 export function createTitle(...children) {
   return html.h1({ tabindex: -1 }, children);

@@ -1,24 +1,30 @@
-// The queries that could give a suggestion where an answer has none.
+// The queries that could give a suggestion where a consultation has none. They go beyond the automatic steps, so the clinician chooses.
 
 import { createButton, html } from "./dom.js";
 import { listCriteria } from "./format.js";
 
-function describeRelaxation(profile, broader) {
+function describeRelaxation(profile, { profile: broader, cancer_type_name: cancerTypeName }) {
   const [before, after] = [listCriteria(profile), listCriteria(broader)];
   const removed = before.filter((criterion) => !after.includes(criterion)).join(", ");
   const added = after.filter((criterion) => !before.includes(criterion)).join(", ");
   if (profile.line && !broader.line) return "Any line of therapy";
   if (profile.stage && !broader.stage) return "Any stage";
-  if (profile.cancer_type && !broader.cancer_type) return "Any cancer type";
+  if (profile.cancer_type !== broader.cancer_type) return broader.cancer_type ? `All of ${cancerTypeName}` : "Any cancer type";
   return added ? `${added} instead of ${removed}` : `Without ${removed}`;
 }
 
-/** broaderProfiles comes from the interpretation. onSubmit starts a new query for a profile. */
-export function renderNextSteps(answer, view, broaderProfiles, onSubmit) {
-  const createOption = (title, note, profile) => createButton([html.strong(title), " ", html.span(note)], () => onSubmit(profile));
+/** interpretation is of the exact profile, or undefined. onSubmit starts a new query for a profile. */
+export function renderNextSteps({ exact, broader, steps }, interpretation, onSubmit) {
+  const { profile } = exact.answer;
+  const createOption = (title, note, chosen) => createButton([html.strong(title), " ", html.span(note)], () => onSubmit(chosen));
+  // An offer that relaxes nothing beyond the automatic steps has fewer patients than they had.
+  const widest = interpretation?.relaxations[steps.length - 1]?.profile;
+  const isCovered = (offered) => widest !== undefined && ["cancer_type", "biomarkers", "stage", "line"]
+    .every((name) => [profile, widest].some((asked) => JSON.stringify(asked[name]) === JSON.stringify(offered[name])));
+  const offers = (broader ?? exact).view.can_broaden ? (interpretation?.broader ?? []).filter((offer) => !isCovered(offer.profile)) : [];
   const options = [
-    view.can_retry && createOption("Ask again", "Same profile, once the sites are back. This answer stays saved.", answer.profile),
-    ...(view.can_broaden ? broaderProfiles : []).map(({ profile }) => createOption(describeRelaxation(answer.profile, profile), listCriteria(profile).join(" · "), profile)),
+    exact.view.can_retry && createOption("Ask again", "Same profile, once the sites are back. This answer stays saved.", profile),
+    ...offers.map((offer) => createOption(describeRelaxation(profile, offer), listCriteria(offer.profile, offer.cancer_type_name).join(" · "), offer.profile)),
   ].filter(Boolean);
   return options.length > 0 && html.section({ class: "next-steps screen-only" }, html.h2("What to try next"), html.div(options));
 }

@@ -26,13 +26,18 @@ export function createField({ label, hint }, combobox, control = combobox.elemen
       errorArea.replaceChildren();
       for (const item of this.element.querySelectorAll(".invalid")) item.classList.remove("invalid");
     },
-    showError({ message, suggestions = [] }, onSuggestion) {
+    /** Adds an error below those that are shown. loadName resolves to the name of a suggestion that is a code. */
+    showError({ message, suggestions = [] }, onSuggestion, loadName) {
       input.setAttribute("aria-invalid", "true");
-      setChildren(errorArea, html.p(message), suggestions.length > 0 && html.p({ class: "suggestions" }, "Did you mean ",
-        suggestions.map((suggestion) => createButton(suggestion, () => {
+      const createSuggestion = (suggestion) => {
+        const button = createButton(suggestion, () => {
           onSuggestion(suggestion);
           input.focus();
-        }))));
+        });
+        loadName?.(suggestion).finally(waitForPointerRelease).then((name) => name && setChildren(button, `${name} (${suggestion})`), () => {}); // the code suffices
+        return button;
+      };
+      errorArea.append(html.div(html.p(message), suggestions.length > 0 && html.p({ class: "suggestions" }, "Did you mean ", suggestions.map(createSuggestion))));
     },
   };
 }

@@ -54,20 +54,18 @@ export function createFindingsField(onChange) {
 
   function renderControls(item) {
     if (item.reason) return html.span({ class: "match" }, `Not used: ${reasonLabels[item.reason]}`);
-    if (item.message) {
-      return createButton("Edit", () => {
-        field.removeItem(item);
-        field.input.value = item.text;
-      }, { class: "match", "aria-label": `Edit ${item.text}` });
-    }
-    return html.label({ class: "match" }, html.input({
+    const editButton = createButton("Edit", () => {
+      field.input.value = formatItem(item);
+      field.removeItem(item);
+    }, { class: "edit", "aria-label": `Edit ${formatItem(item)}` });
+    return [!item.message && html.label({ class: "match" }, html.input({
       type: "checkbox", checked: item.isMatched, "aria-label": `Match ${formatItem(item)}`,
       onchange(event) {
         item.isMatched = event.target.checked;
         hasChosenMatches = true;
         onChange();
       },
-    }), "Match");
+    }), "Match"), editButton];
   }
 
   return Object.assign(field, {
@@ -78,13 +76,20 @@ export function createFindingsField(onChange) {
       hasChosenMatches = biomarkers.length + context.length > 0;
       field.setItems([...biomarkers.map((item) => ({ ...item, isMatched: true })), ...context.map((item) => ({ ...item, isMatched: false }))]);
     },
-    findUnreadItem: () => field.items.find((item) => item.message),
-    showUnreadItem(item) {
-      field.items.filter((other) => other.message).forEach(field.markInvalid);
-      field.showError(item, (suggestion) => {
-        field.removeItem(item);
-        addText(suggestion);
-      });
+    getState: () => ({ items: field.items, hasChosenMatches }),
+    setState(state) {
+      hasChosenMatches = state.hasChosenMatches;
+      field.setItems(state.items);
+    },
+    hasUnreadItems: () => field.items.some((item) => item.message),
+    showUnreadItems() {
+      for (const item of field.items.filter(({ message }) => message)) {
+        field.markInvalid(item);
+        field.showError(item, (suggestion) => {
+          field.removeItem(item);
+          addText(suggestion);
+        });
+      }
     },
   });
 }

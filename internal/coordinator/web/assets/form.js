@@ -26,7 +26,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
   const findings = createFindingsField(handleEdit);
   const priorTherapies = createListField({
     id: "prior-therapy", label: "Prior therapies", hint: "Those that have failed. They are never suggested.", placeholder: "Drug, regimen or class",
-    listOptions: (text) => listTerms("therapies", text), addText: addPriorTherapies, formatItem: (item) => item.name, onRemove: handleEdit,
+    listOptions: (text) => listTerms("therapies", text), addText: addPriorTherapies, formatItem: (item) => formatTherapy(item.name), onRemove: handleEdit,
   });
   const preview = html.div({ id: "interpretation", class: "interpretation", role: "status" });
   // With no button of type submit, Enter in a field cannot send a partial profile, which would spend budget.
@@ -44,6 +44,8 @@ export function createProfileForm({ onSubmit, onEdit }) {
   cancerType.input.addEventListener("blur", () => {
     if (isErrorDeferred) updatePreview();
   });
+
+  for (const { input } of [findings, priorTherapies]) input.addEventListener("input", onEdit);
 
   async function addPriorTherapies(text) {
     for (const name of text.split(/[,;\r\n]/).map((part) => part.trim())) {
@@ -73,6 +75,18 @@ export function createProfileForm({ onSubmit, onEdit }) {
     updatePreview();
   }
 
+  /** Returns everything that the user has entered, also if it is invalid or not added yet. */
+  function getState() {
+    return { profile: readProfile(), findings: findings.getState(), texts: [findings.input.value, priorTherapies.input.value] };
+  }
+
+  function setState(state) {
+    setProfile(state.profile);
+    findings.setState(state.findings);
+    [findings.input.value, priorTherapies.input.value] = state.texts;
+    updatePreview();
+  }
+
   function clearForm() {
     setProfile({});
     onEdit();
@@ -91,7 +105,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
       cancerType.showError(fieldError, (suggestion) => {
         cancerType.input.value = suggestion;
         handleEdit();
-      });
+      }, async (code) => (await listTerms("cancer_types", code)).find((term) => term.value === code)?.label);
       return cancerType;
     }
     const field = name === "prior_therapies" ? priorTherapies : findings;
@@ -120,8 +134,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
     const profile = readProfile();
     isErrorDeferred = Boolean(state.isTyping);
     await waitForPointerRelease();
-    const unreadItem = findings.findUnreadItem();
-    if (unreadItem) {
+    if (findings.hasUnreadItems()) {
       // The other fields' error is shown too, unless it is only that nothing else was entered.
       const isEmpty = !profile.cancer_type && profile.biomarkers.length === 0;
       const error = !isEmpty && await interpretProfile(profile).then(() => undefined, (cause) => cause).finally(waitForPointerRelease);
@@ -129,7 +142,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
       if (error) showFailure(error, state);
       else showPreview(html.p({ class: "hint" }, "Correct the marked field."));
       if (state.isSubmitting) findings.input.focus();
-      return findings.showUnreadItem(unreadItem);
+      return findings.showUnreadItems();
     }
     if (!state.isSubmitting && !profile.cancer_type && findings.items.length === 0) {
       return showPreview(html.p({ class: "hint" }, "Enter a cancer type or a finding."));
@@ -169,5 +182,5 @@ export function createProfileForm({ onSubmit, onEdit }) {
   }
 
   updatePreview();
-  return { element: form, setProfile, focus: () => cancerType.input.focus() };
+  return { element: form, setProfile, getState, setState, focus: () => cancerType.input.focus() };
 }

@@ -10,12 +10,25 @@ export function formatTherapy(name) {
   return text.charAt(0).toUpperCase() + text.slice(1);
 }
 
+/** Returns text as a sentence, with each of therapyNames written as its display name. */
+export function formatTherapiesIn(text, therapyNames) {
+  return text.replace(/[\w-]+/g, (word) => (therapyNames.includes(word) ? formatTherapy(word) : word)).replace(/^./, (letter) => letter.toUpperCase());
+}
+
+/** Returns formatTherapiesIn for the therapies that the given results of a consultation mention. */
+export function createNameFormatter(...results) {
+  const items = results.filter(Boolean).flatMap(({ answer, view, endpoints }) => [...view.ranked, ...view.unranked, ...answer.warnings, ...(endpoints?.rows ?? [])]);
+  const therapyNames = items.map((item) => item.therapy);
+  return (text) => formatTherapiesIn(text, therapyNames);
+}
+
 export function formatWarning({ message, therapy }) {
   return therapy ? message.replace(therapy, () => formatTherapy(therapy)) : message;
 }
 
 export function formatBiomarker({ gene, variant }) {
-  return variant ? `${gene} ${variant}` : gene;
+  const name = gene === "CD274" ? "PD-L1" : gene; // no report names this marker by its gene symbol
+  return variant ? `${name} ${variant}` : name;
 }
 
 /** Returns the matched criteria of a canonical profile. */

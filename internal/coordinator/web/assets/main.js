@@ -1,9 +1,12 @@
-// Session and routing. The URL fragment selects the view: #query=ID, #network, a profile for the form, or nothing.
+// Session and routing. The URL fragment selects the view: #query=ID, #board, #recent, #network, a profile for the form, or nothing.
 // It can also carry token=TOKEN or error=MESSAGE, which are removed from the URL at once.
 
 import { clearToken, getSession, hasToken, setToken } from "./api.js";
-import { createButton, html, setChildren } from "./dom.js";
+import { createBoard } from "./board.js";
+import { createButton, html, setChildren, setDocumentTitle } from "./dom.js";
+import { clearDrafts, openDrafts } from "./drafts.js";
 import { createNetworkView } from "./network.js";
+import { createRecentView } from "./recent.js";
 import { createSignInView, takeReturnHash } from "./signin.js";
 import { createWorkspace } from "./workspace.js";
 
@@ -11,18 +14,25 @@ const maxErrorLength = 300;
 const [main, navigation, account] = ["main", "navigation", "account"].map((id) => document.getElementById(id));
 let session;
 let workspace;
+let board; // created on its first visit, and kept so that its queries continue behind another view
+
+const views = [
+  { name: "board", label: "Board list", role: "clinician", getElement: () => (board ??= createBoard(openDrafts(session))) },
+  { name: "recent", label: "Recent", role: "clinician", getElement: createRecentView },
+  { name: "network", label: "Network", getElement: createNetworkView },
+];
 
 function showView(view, title) {
-  document.title = `${title} · oncopool`;
+  setDocumentTitle(title);
   main.replaceChildren(view);
 }
 
 function showSignIn(errorMessage) {
-  session = workspace = undefined;
+  session = workspace = board = undefined;
   navigation.replaceChildren();
   account.replaceChildren();
   showView(createSignInView(errorMessage, signIn), "Sign in");
-  main.querySelector("h1").focus();
+  main.querySelector(errorMessage ? "#token" : "h1").focus();
 }
 
 function signIn(token) {
@@ -32,6 +42,7 @@ function signIn(token) {
 
 function signOut() {
   clearToken();
+  clearDrafts();
   history.replaceState(null, "", "/");
   showSignIn();
 }
@@ -44,7 +55,7 @@ async function startSession() {
     showSignIn(`Sign-in failed. ${error.message.replace(/^Authorization: ./, (prefix) => prefix.at(-1).toUpperCase())}`);
     return;
   }
-  workspace = createWorkspace(session);
+  workspace = createWorkspace(session, openDrafts(session));
   setChildren(account, html.span(html.bdi(session.subject), " · ", html.bdi(session.hospital), " ", html.span({ class: "tag" }, session.role)),
     createButton("Sign out", signOut, { id: "sign-out" }));
   showRoute();
@@ -63,12 +74,13 @@ function readLinkedProfile(route) {
 
 function showRoute() {
   const route = readRoute();
-  const isNetwork = route.has("network");
+  const allowedViews = views.filter(({ role = session.role }) => role === session.role);
+  const view = allowedViews.find(({ name }) => route.has(name));
   const queryLabel = session.role === "clinician" ? "New query" : "Audit";
-  setChildren(navigation, html.a({ href: "#", "aria-current": !isNetwork && "page", onclick: workspace.startNewQuery }, queryLabel),
-    html.a({ href: "#network", "aria-current": isNetwork && "page" }, "Network"));
-  if (isNetwork) {
-    showView(createNetworkView(), "Network status");
+  setChildren(navigation, html.a({ href: "#", "aria-current": !view && "page", onclick: workspace.startNewQuery }, queryLabel),
+    allowedViews.map((listed) => html.a({ href: `#${listed.name}`, "aria-current": listed === view && "page" }, listed.label)));
+  if (view) {
+    showView(view.getElement(), view.label);
     main.querySelector("h1").focus();
   } else {
     showView(workspace.element, "Query");

@@ -24,7 +24,8 @@ function renderRow(row, isPrinted, maxPatientCount) {
     html.th({ scope: "row" }, formatTherapy(row.therapy), row.rank_text === "1=" && [" ", html.span({ class: "tag" }, "tied")]),
     html.td({ class: "plot" }, renderInterval(row, maxPatientCount)),
     html.td({ class: "number" }, html.strong(row.rate_text)), html.td({ class: "number bounds" }, row.interval_text),
-    [`≈${row.patient_count.toLocaleString("en")}`, row.site_count.toLocaleString("en"), row.combination_text || "unknown"].map((text) => html.td({ class: "number" }, text)));
+    [`≈${row.patient_count.toLocaleString("en")}`, row.site_count.toLocaleString("en"), row.combination_text || "unknown"]
+      .map((text, index) => html.td({ class: "number", "data-label": numberHeadings[2 + index] }, text)));
 }
 
 export function renderForestPlot({ ranked, unranked, endpoint, notes }, formatNames) {

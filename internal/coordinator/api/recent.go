@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/errgroup"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/coordinator/consultation"
+	"tolvera.example/oncopool/internal/identity/auth"
+)
+
+const maxRecentReaderCount = 20
+
+type recentAnswers struct {
+	Answers []client.RecentAnswer `json:"answers" doc:"At most 60, newest first."`
+}
+
+func (s *server) registerRecentOperation() {
+	register(s, access{role: auth.RoleClinician}, huma.Operation{
+		OperationID: "listRecentAnswers", Method: http.MethodGet, Path: "/v1/recent-answers", Summary: "List the caller's latest answers",
+		Description: "An answer from another coordinator appears after a few seconds, or later under heavy load.",
+	}, s.listRecentAnswers)
+}
+
+// recordRecentQuery lists a consultation once, under its exact query.
+func (s *server) recordRecentQuery(query *Query) {
+	if !consultation.IsDerivedID(query.ID) {
+		s.recent.AddQuery(query.Principal.Requester(), query.ID)
+	}
+}
+
+func (s *server) listRecentAnswers(ctx context.Context, _ *struct{}) (*output[recentAnswers], error) {
+	ctx, cancel := context.WithTimeout(ctx, client.MaxTimeout)
+	defer cancel()
+	queryIDs, err := s.recent.ListQueryIDs(ctx, getSession(ctx).Requester())
+	if err != nil {
+		return nil, markUnavailable(err)
+	}
+	answers := make([]client.RecentAnswer, len(queryIDs))
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(maxRecentReaderCount)
+	for index, queryID := range queryIDs {
+		readers.Go(func() (err error) {
+			if answers[index], err = s.readRecentAnswer(ctx, queryID); errors.Is(err, ErrNotFound) {
+				return nil // a restored store can lack a listed answer
+			}
+			return err
+		})
+	}
+	err = readers.Wait()
+	return &output[recentAnswers]{recentAnswers{slices.DeleteFunc(answers, func(a client.RecentAnswer) bool { return a.QueryID == "" })}}, err
+}
+
+func (s *server) readRecentAnswer(ctx context.Context, queryID string) (client.RecentAnswer, error) {
+	record, err := s.readRecord(ctx, queryID, "view")
+	if err != nil {
+		return client.RecentAnswer{}, err
+	}
+	saved, err := decodeAnswer(record.AnswerJSON())
+	if err != nil {
+		return client.RecentAnswer{}, err
+	}
+	view, therapies := answertext.NewView(saved), []string{}
+	for _, row := range saved.Ranking {
+		therapies = append(therapies, row.Therapy)
+	}
+	return client.RecentAnswer{
+		QueryID: queryID, CreatedAt: saved.CreatedAt, Profile: saved.Profile, CancerTypeName: s.GetDefinitions().Active.Vocabulary.GetCancerTypeName(saved.Profile.CancerType),
+		Endpoint: view.Endpoint, Headline: view.Headline, Therapies: therapies,
+	}, nil
+}
+
+// FlushRecentQueries writes the ids that the lists of recent answers still lack. Call it after the last request.
+func (h *Handler) FlushRecentQueries(ctx context.Context) { h.server.recent.Flush(ctx) }

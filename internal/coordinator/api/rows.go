@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// emptyCellValues are the ways in which a list says that a cell has no value.
+var emptyCellValues = []string{"", "-", "–", "—", "n/a", "na", "#n/a", "none", "nil", "null", "unknown"}
+
+type rowsRequest struct {
+	Rows []client.BoardRow `json:"rows" maxItems:"50"`
+}
+
+type rowsResponse struct {
+	Rows []client.RowInterpretation `json:"rows"`
+}
+
+func (s *server) registerRowsOperation() {
+	register(s, access{isLocal: true}, huma.Operation{
+		OperationID: "interpretRows", Method: http.MethodPost, Path: "/v1/interpretations/rows", Summary: "Read the rows of a board list",
+		Description: "Returns each row's profile or all of its errors. No site is asked and nothing is saved.",
+		Errors:      []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge},
+	}, func(ctx context.Context, input *struct{ Body rowsRequest }) (*output[rowsResponse], error) {
+		s.leaseQuota(ctx, 0) // the rows' queries usually follow
+		genes, response := geneLookup{backend: s.Backend}, rowsResponse{[]client.RowInterpretation{}}
+		for _, row := range input.Body.Rows {
+			response.Rows = append(response.Rows, s.interpretRow(row, &genes))
+		}
+		return &output[rowsResponse]{response}, genes.err
+	})
+}
+
+func normalizeCell(text string) string {
+	if text = strings.TrimSpace(text); slices.Contains(emptyCellValues, strings.ToLower(text)) {
+		return ""
+	}
+	return text
+}
+
+// interpretRow checks each cell by itself, so that one error does not hide another.
+func (s *server) interpretRow(row client.BoardRow, genes *geneLookup) client.RowInterpretation {
+	definition, result := s.GetDefinitions().Active, client.RowInterpretation{Errors: []client.FieldProblem{}, Unused: []string{}}
+	addError := func(column string, err error) {
+		if invalid, isInvalid := errors.AsType[*profile.FieldError](err); isInvalid {
+			result.Errors = append(result.Errors, client.FieldProblem{Field: column, Message: invalid.Message, Suggestions: invalid.Suggestions})
+		}
+	}
+	// addItemError reports one item of a list cell. Its suggestions become values of the whole cell.
+	addItemError := func(column, cell, item, message string, suggestions []string) {
+		invalid := client.FieldProblem{Field: column, Message: message}
+		for _, suggestion := range suggestions {
+			if strings.Count(cell, item) == 1 {
+				invalid.Suggestions = append(invalid.Suggestions, strings.Replace(cell, item, suggestion, 1))
+			}
+		}
+		result.Errors = append(result.Errors, invalid)
+	}
+	tumor := profile.Profile{CancerType: normalizeCell(row.CancerType), Stage: strings.TrimSuffix(normalizeCell(row.Stage), ".")}
+	var err error
+	if tumor.CancerType != "" {
+		_, _, err = definition.Vocabulary.ParseDiagnosis(tumor.CancerType)
+		addError("cancer_type", err)
+	}
+	parsed := definition.Vocabulary.ParseFindings(normalizeCell(row.Findings), genes.isKnownGene)
+	for _, invalid := range parsed.Errors {
+		addItemError("findings", row.Findings, invalid.Text, invalid.Message, listCorrections(invalid))
+	}
+	for _, item := range parsed.NonAlterations {
+		result.Unused = append(result.Unused, item.Error())
+	}
+	definition.SortFindings(parsed.Findings)
+	for _, finding := range parsed.Findings {
+		if len(tumor.Biomarkers) == profile.MaxBiomarkerCount {
+			tumor.Context = append(tumor.Context, finding)
+		} else if !slices.Contains(tumor.Biomarkers, finding) {
+			tumor.Biomarkers = append(tumor.Biomarkers, finding)
+		}
+	}
+	_, err = profile.NormalizeStage(tumor.Stage)
+	addError("stage", err)
+	tumor.Line, err = profile.NormalizeLine(strings.TrimSuffix(normalizeCell(row.Line), "."))
+	addError("line", err)
+	for item := range strings.FieldsFuncSeq(row.PriorTherapies, func(r rune) bool { return strings.ContainsRune(",;\r\n", r) }) {
+		if item = normalizeCell(item); item == "" {
+			continue
+		}
+		tumor.PriorTherapies = append(tumor.PriorTherapies, item)
+		if len(tumor.PriorTherapies) > profile.MaxTherapyCount {
+			break // NormalizeProfile reports the limit
+		}
+		if _, invalid := definition.ParsePriorTherapy(item); invalid != nil {
+			addItemError("prior_therapies", row.PriorTherapies, item, invalid.Message, invalid.Suggestions)
+		}
+	}
+	tumor.Endpoint, err = profile.NormalizeEndpoint(normalizeCell(row.Endpoint))
+	if addError("endpoint", err); len(result.Errors) > 0 {
+		return result
+	}
+	canonical, err := definition.NormalizeProfile(tumor, genes.isKnownGene)
+	if err == nil {
+		result.Interpretation = new(s.describeProfile(canonical))
+	} else if invalid, isInvalid := errors.AsType[*profile.FieldError](err); isInvalid && slices.Contains([]string{"cancer_type", "stage", "prior_therapies"}, invalid.Field) {
+		addError(invalid.Field, err)
+	} else {
+		addItemError("findings", "", "", err.Error(), nil)
+	}
+	return result
+}

@@ -1,0 +1,178 @@
+// Package consultation collects the evidence for one patient: the exact answer, the closest broader one
+// and their other endpoints. The web page, through the API, and the terminal both use it.
+//
+// Every part is an ordinary saved query, under an id that is derived from the exact query's. A consultation therefore
+// needs no storage of its own, and a retry at any coordinator continues it.
+package consultation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+const idSeparator = ":"
+
+// ErrNotAsked is the result of a Fetch that only reads, for an id without an answer to the profile.
+var ErrNotAsked = errors.New("the query was not submitted")
+
+// Fetch submits or reads the query with queryID and tumor. Calls are concurrent.
+type Fetch func(ctx context.Context, queryID string, tumor client.Profile) (*client.Answer, error)
+
+// Request describes a consultation.
+type Request struct {
+	QueryID string
+	// Interpretation holds the exact profile. Without Relaxations, it is not broadened.
+	Interpretation  client.Interpretation
+	HasAllEndpoints bool
+}
+
+// Consultation is the evidence for one patient.
+type Consultation struct {
+	Exact   *Result  `json:"exact"`
+	Broader *Result  `json:"broader,omitempty" doc:"The closest evidence, if the exact profile has too few patients."`
+	Steps   []Step   `json:"steps" doc:"The broader queries that were saved, in order."`
+	Notes   []string `json:"notes" doc:"Why a part is absent."`
+	// IsIncomplete marks a failure that the same request can resolve later.
+	IsIncomplete bool    `json:"is_incomplete" doc:"Whether a further query failed. Repeat the request to complete it."`
+	Summary      Summary `json:"summary"`
+}
+
+// Result is the evidence for one profile.
+type Result struct {
+	Answer         *client.Answer         `json:"answer"`
+	View           *answertext.AnswerView `json:"view"`
+	CancerTypeName string                 `json:"cancer_type_name,omitempty"`
+	Relaxed        string                 `json:"relaxed,omitempty" doc:"How the profile differs from the exact one."`
+	Endpoints      *answertext.Comparison `json:"endpoints,omitempty"`
+}
+
+// Step is a saved broader query.
+type Step struct {
+	QueryID  string `json:"query_id"`
+	Relaxed  string `json:"relaxed"`
+	Headline string `json:"headline"`
+}
+
+// IsDerivedID reports whether queryID has the form of a consultation's further query.
+func IsDerivedID(queryID string) bool {
+	index := strings.LastIndex(queryID, idSeparator)
+	suffix := queryID[index+1:]
+	return index >= 0 && (slices.Contains(profile.RelaxationNames[:], suffix) || slices.Contains(profile.Endpoints[:], profile.Endpoint(suffix)))
+}
+
+type builder struct {
+	Request
+	Consultation
+	fetch Fetch
+}
+
+// Build fetches the parts of a consultation. It fails only if the exact query does; another failure becomes a note.
+func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, error) {
+	b := &builder{request, Consultation{Steps: []Step{}, Notes: []string{}}, fetch}
+	exact, err := fetch(ctx, request.QueryID, request.Interpretation.Profile)
+	if err != nil {
+		return nil, err
+	}
+	// The further queries start only now, so that a refused or conflicting id saves nothing under its derived ids.
+	b.Exact = &Result{Answer: exact, View: answertext.NewView(exact), CancerTypeName: request.Interpretation.CancerTypeName}
+	waitForExact := b.startEndpoints(ctx, b.Exact)
+	if b.broadenProfile(ctx); b.Broader != nil {
+		b.startEndpoints(ctx, b.Broader)()
+	}
+	waitForExact()
+	b.Summary = b.buildSummary()
+	return &b.Consultation, nil
+}
+
+// hasUnheardEvidence reports whether answer escalates because of sites that were not heard. Their patients exist, so broadening would hide them.
+func hasUnheardEvidence(answer *client.Answer) bool {
+	return slices.ContainsFunc(answer.Reasons, func(reason string) bool {
+		return reason != "too_few_sites" && reason != "too_few_patients" && reason != "no_clear_benefit"
+	})
+}
+
+// broadenProfile stops at the first rankable therapy. Going on to the first suggestion would select a chance result.
+// If no step has one, it keeps the first figures.
+func (b *builder) broadenProfile(ctx context.Context) {
+	if answertext.HasRankableTherapy(b.Exact.Answer) || hasUnheardEvidence(b.Exact.Answer) {
+		return
+	}
+	for _, step := range b.Interpretation.Relaxations {
+		relaxed := strings.Join(step.Changes, ", ")
+		answer, err := b.fetch(ctx, b.QueryID+idSeparator+step.Name, step.Profile)
+		if err != nil {
+			b.recordFailure("The query with "+relaxed, err)
+			return
+		}
+		view, isRankable := answertext.NewView(answer), answertext.HasRankableTherapy(answer)
+		b.Steps = append(b.Steps, Step{answer.QueryID, relaxed, view.Headline})
+		if isRankable || view.HasFigures() && b.Broader == nil && !b.Exact.View.HasFigures() {
+			b.Broader = &Result{Answer: answer, View: view, CancerTypeName: step.CancerTypeName, Relaxed: relaxed}
+		}
+		if isRankable {
+			return
+		}
+		if hasUnheardEvidence(answer) {
+			b.Notes = append(b.Notes, "Broadening stopped at "+relaxed+", because sites that may hold such patients were not heard. Ask again later.")
+			return
+		}
+	}
+	if len(b.Steps) > 0 {
+		b.Notes = append(b.Notes, "Even with "+b.Steps[len(b.Steps)-1].Relaxed+", no therapy that this patient could receive has enough patients.")
+	}
+}
+
+// startEndpoints fetches the other endpoints of result's profile. The returned function waits for them and sets result.Endpoints.
+func (b *builder) startEndpoints(ctx context.Context, result *Result) (wait func()) {
+	var tasks sync.WaitGroup
+	var answers [profile.EndpointCount]*client.Answer
+	var failures [profile.EndpointCount]error
+	for index, endpoint := range profile.Endpoints {
+		if tumor := result.Answer.Profile; b.HasAllEndpoints && index != tumor.Endpoint.Index() {
+			tumor.Endpoint = endpoint
+			tasks.Go(func() {
+				answers[index], failures[index] = b.fetch(ctx, result.Answer.QueryID+idSeparator+string(endpoint), tumor)
+			})
+		}
+	}
+	return func() {
+		tasks.Wait()
+		compared := []*client.Answer{result.Answer}
+		for index, answer := range answers {
+			if failures[index] != nil {
+				b.recordFailure("Another outcome", failures[index])
+			} else if answer != nil {
+				compared = append(compared, answer)
+			}
+		}
+		if len(compared) > 1 {
+			result.Endpoints = answertext.CompareEndpoints(compared)
+		}
+	}
+}
+
+func (b *builder) recordFailure(subject string, err error) {
+	if errors.Is(err, ErrNotAsked) {
+		return
+	}
+	cause := "the network did not respond in time"
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Status < 500 {
+		cause = problem.Detail
+	}
+	if note := fmt.Sprintf("%s has no answer yet: %s.", subject, cause); !slices.Contains(b.Notes, note) {
+		b.Notes = append(b.Notes, note)
+	}
+	b.IsIncomplete = true
+}
+
+// GetClosest returns the result that a reader should see first.
+func (c *Consultation) GetClosest() *Result { return cmp.Or(c.Broader, c.Exact) }

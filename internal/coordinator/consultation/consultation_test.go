@@ -1,0 +1,74 @@
+package consultation
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// buildFrom answers each query id with its outcome: an escalation's reason, "failed", or the suggested therapy. Another id fails.
+func buildFrom(t *testing.T, outcomes map[string]string, hasAllEndpoints bool) *Consultation {
+	tumor := client.Profile{CancerType: "LUAD", Stage: "IV", Line: 2}
+	request := Request{"q", client.Interpretation{Profile: tumor, Relaxations: profile.DefaultDefinition().ListRelaxations(tumor)}, hasAllEndpoints}
+	result, err := Build(t.Context(), request, func(_ context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
+		outcome := outcomes[queryID]
+		answer := &client.Answer{QueryID: queryID, Profile: tumor, Headline: outcome, Message: outcome}
+		switch outcome {
+		case "":
+			return nil, client.ErrUnavailable
+		case "platinum", "taxane":
+			answer.Ranking = []client.RankedTherapy{{Therapy: outcome}}
+		case "failed", "no_clear_benefit":
+			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "anti_pd1", Reason: outcome}}
+		default:
+			answer.Reasons = strings.Fields(outcome)
+		}
+		return answer, nil
+	})
+	require.NoError(t, err)
+	return result
+}
+
+func TestBroadeningStopsAtFirstRankableTherapy(t *testing.T) {
+	// Each key holds the outcomes of the exact query and of the three steps. Each value is the step count, the closest result and IsIncomplete.
+	for outcomes, expected := range map[[4]string]string{
+		{"platinum", "taxane"}:                                 "0 q false",
+		{"no_clear_benefit", "taxane"}:                         "0 q false",
+		{"site_coverage too_few_sites", "taxane"}:              "0 q false",
+		{"evidence_coverage too_few_patients", "taxane"}:       "0 q false",
+		{"decisive_site_missing", "taxane"}:                    "0 q false",
+		{"too_few_sites", "evidence_coverage", "taxane"}:       "1 q false",
+		{"too_few_sites", "no_clear_benefit", "taxane"}:        "1 q:parent_type false",
+		{"failed", "too_few_patients", "taxane", "platinum"}:   "2 q:any_line false",
+		{"too_few_sites", "too_few_sites", "failed", "failed"}: "3 q:any_line false",
+		{"too_few_sites", "", "taxane"}:                        "0 q true",
+	} {
+		result := buildFrom(t, map[string]string{"q": outcomes[0], "q:parent_type": outcomes[1], "q:any_line": outcomes[2], "q:any_stage": outcomes[3]}, false)
+		if actual := fmt.Sprintf("%d %s %v", len(result.Steps), result.GetClosest().Answer.QueryID, result.IsIncomplete); actual != expected {
+			t.Errorf("outcomes %q give %q, expected %q", outcomes, actual, expected)
+		}
+	}
+}
+
+func TestEndpointsDisagreeOnlyOnAnotherLeader(t *testing.T) {
+	for outcomes, expected := range map[[3]string]bool{
+		{"platinum", "platinum", "no_clear_benefit"}:    false,
+		{"too_few_sites", "taxane", "taxane"}:           false,
+		{"platinum", "platinum", "taxane"}:              true,
+		{"no_clear_benefit", "too_few_sites", "taxane"}: true,
+	} {
+		result := buildFrom(t, map[string]string{"q": outcomes[0], "q:no_next_treatment_6m": outcomes[1], "q:alive_12m": outcomes[2]}, true)
+		var text strings.Builder
+		require.NoError(t, result.WriteText(&text))
+		for _, display := range []string{text.String(), result.Summary.Cautions} {
+			if strings.Contains(display, `"Alive at 12 months" favors taxane`) != expected {
+				t.Errorf("outcomes %q: expected a disagreement to be %v in:\n%s", outcomes, expected, display)
+			}
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package consultation
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/coordinator/answertext"
+)
+
+// Summary is a consultation as one row of a board list. Its members are the columns of the export, in order.
+type Summary struct {
+	Profile         string `json:"profile"`
+	PriorTherapies  string `json:"prior_therapies"`
+	Endpoint        string `json:"endpoint"`
+	Status          string `json:"status" doc:"Of the exact answer."`
+	Headline        string `json:"headline" doc:"Of the exact answer."`
+	Relaxed         string `json:"relaxed"`
+	BroaderHeadline string `json:"broader_headline"`
+	Leader          string `json:"leader" doc:"The figures of the suggested therapy, from the broader answer if there is one."`
+	Cautions        string `json:"cautions" doc:"That answer's caveats, reasons and warnings, a disagreement of the endpoints, and the notes."`
+	QueryID         string `json:"query_id"`
+}
+
+// SummaryColumns holds the JSON names of a Summary's members.
+var SummaryColumns = strings.Fields("profile prior_therapies endpoint status headline relaxed broader_headline leader cautions query_id")
+
+// ListCells returns the value for each of SummaryColumns.
+func (s *Summary) ListCells() []string {
+	return []string{s.Profile, s.PriorTherapies, s.Endpoint, s.Status, s.Headline, s.Relaxed, s.BroaderHeadline, s.Leader, s.Cautions, s.QueryID}
+}
+
+func (c *Consultation) buildSummary() Summary {
+	exact, closest := c.Exact.Answer, c.GetClosest()
+	view := closest.View
+	summary := Summary{
+		Profile: exact.Profile.String(), PriorTherapies: strings.Join(exact.Profile.PriorTherapies, ", "), Endpoint: view.Endpoint,
+		Status: exact.Status, Headline: c.Exact.View.Headline, Relaxed: closest.Relaxed, QueryID: exact.QueryID,
+	}
+	if c.Broader != nil {
+		summary.BroaderHeadline = view.Headline
+	}
+	if len(view.Ranked) > 0 {
+		row := view.Ranked[0]
+		summary.Leader = fmt.Sprintf("%s: %s (%s), ~%d patients", row.Therapy, row.RateText, row.IntervalText, row.PatientCount)
+	}
+	cautions := slices.Clone(view.Caveats)
+	if view.CanRetry {
+		cautions = append(cautions, "Ask again once the sites are back.")
+	}
+	for _, warning := range view.Warnings {
+		cautions = append(cautions, "Warning: "+strings.TrimSuffix(warning, ".")+".")
+	}
+	if closest.Endpoints != nil && closest.Endpoints.Disagreement != "" {
+		cautions = append(cautions, closest.Endpoints.Disagreement)
+	}
+	if others := c.Exact.Endpoints; !c.Exact.View.HasFigures() && others != nil && len(others.Rows) > 0 {
+		cautions = append(cautions, "The exact profile has figures for another outcome.")
+	}
+	summary.Cautions = strings.Join(append(cautions, c.Notes...), " ")
+	return summary
+}
+
+// WriteText writes the consultation for a terminal.
+func (c *Consultation) WriteText(writer io.Writer) error {
+	text := &bytes.Buffer{}
+	c.Exact.writeText(text)
+	if len(c.Steps) > 0 {
+		text.WriteString("\nBroader queries:\n")
+	}
+	for _, step := range c.Steps {
+		fmt.Fprintf(text, "  %s: %s (%s)\n", step.Relaxed, step.Headline, step.QueryID)
+	}
+	if c.Broader != nil {
+		fmt.Fprintf(text, "\n--- Closest evidence, not this patient's exact profile: %s ---\n\n", c.Broader.Relaxed)
+		c.Broader.writeText(text)
+	}
+	for _, note := range c.Notes {
+		fmt.Fprintf(text, "\n%s\n", note)
+	}
+	return answertext.WritePrintable(writer, text)
+}
+
+// writeText ignores errors, because a bytes.Buffer does not fail.
+func (r *Result) writeText(text *bytes.Buffer) {
+	_ = answertext.Write(text, r.Answer)
+	if r.Endpoints != nil {
+		_ = answertext.WriteComparison(text, r.Endpoints)
+	}
+}

@@ -1,0 +1,189 @@
+// Package recent keeps the ids of each requester's latest queries in one register of the store.
+//
+// A query only adds its id to memory. A background writer merges the ids into the register at a bounded rate, so
+// the store's load does not grow with the query rate. A crash loses the unwritten ids from the list, never the answers.
+package recent
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"tolvera.example/oncopool/internal/store/kv"
+)
+
+// MaxEntryCount is the length of a requester's list: two board lists of 30 patients.
+const MaxEntryCount = 60
+
+const (
+	formatVersion = 1
+	keyPrefix     = "recent/"
+	// flushInterval lets the queries of a board list share a write.
+	flushInterval   = time.Second
+	writesPerSecond = 2
+	maxWriteBurst   = 4
+	writeTimeout    = 3 * time.Second
+	maxWriterCount  = 32
+	// maxPendingCount bounds the requesters in memory while the store is down or the writer is behind.
+	maxPendingCount = 20_000
+)
+
+type entry struct {
+	QueryID string `json:"id"`
+	// Time is in Unix milliseconds.
+	Time int64 `json:"t"`
+}
+
+type document struct {
+	Version int     `json:"version"`
+	Entries []entry `json:"entries"` // newest first
+}
+
+// Index is one coordinator's access to the lists. It is safe for concurrent use.
+type Index struct {
+	store  kv.Client
+	logger *slog.Logger
+
+	mutex sync.Mutex
+	// pending holds each requester's entries, oldest first, until their write is confirmed.
+	pending map[string][]entry
+	// queue holds the keys of pending that are not being written, longest waiting first.
+	queue        []string
+	droppedCount int
+}
+
+// NewIndex returns an index that writes in the background until ctx is done.
+func NewIndex(ctx context.Context, store kv.Client, logger *slog.Logger) *Index {
+	index := &Index{store: store, logger: logger, pending: map[string][]entry{}}
+	go func() {
+		limiter := rate.NewLimiter(writesPerSecond, maxWriteBurst)
+		for ticks := time.Tick(flushInterval); ; {
+			select {
+			case <-ticks:
+				index.writeQueued(ctx, limiter.Allow)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return index
+}
+
+// AddQuery records that requester got the answer of queryID. It does not wait for the store.
+func (x *Index) AddQuery(requester, queryID string) {
+	added := entry{queryID, time.Now().UnixMilli()}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	entries, isPending := x.pending[requester]
+	if !isPending {
+		if len(x.pending) >= maxPendingCount {
+			x.droppedCount++
+			return
+		}
+		x.queue = append(x.queue, requester)
+	}
+	x.pending[requester] = append(entries[max(len(entries)+1-MaxEntryCount, 0):], added)
+}
+
+// ListQueryIDs returns requester's latest query ids, newest first, with those that this coordinator has not written yet.
+func (x *Index) ListQueryIDs(ctx context.Context, requester string) ([]string, error) {
+	unwritten := x.copyPending(requester) // before the read, so that a write in between hides nothing
+	register, err := x.store.ReadRegister(ctx, keyPrefix+requester)
+	if err != nil {
+		return nil, fmt.Errorf("read the recent queries: %w", err)
+	}
+	entries, err := mergeEntries(register.Data, unwritten)
+	var queryIDs []string
+	for _, listed := range entries {
+		queryIDs = append(queryIDs, listed.QueryID)
+	}
+	return queryIDs, err
+}
+
+// Flush writes every pending list, or as many as it can until ctx is done.
+func (x *Index) Flush(ctx context.Context) {
+	x.writeQueued(ctx, func() bool { return true })
+}
+
+func (x *Index) copyPending(requester string) []entry {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.Clone(x.pending[requester])
+}
+
+// writeQueued writes one queued list for each time that allowWrite returns true.
+func (x *Index) writeQueued(ctx context.Context, allowWrite func() bool) {
+	x.mutex.Lock()
+	count := 0
+	for count < len(x.queue) && allowWrite() {
+		count++
+	}
+	requesters, droppedCount := x.queue[:count], x.droppedCount
+	x.queue, x.droppedCount = x.queue[count:], 0
+	x.mutex.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	var writers errgroup.Group
+	writers.SetLimit(maxWriterCount)
+	for _, requester := range requesters {
+		writers.Go(func() error { return x.writeList(ctx, requester) })
+	}
+	if err := writers.Wait(); err != nil || droppedCount > 0 {
+		x.logger.Warn("lists of recent queries are incomplete", "dropped_count", droppedCount, "error", err)
+	}
+}
+
+// writeList queues requester again if the write fails or more entries have arrived.
+func (x *Index) writeList(ctx context.Context, requester string) error {
+	written := x.copyPending(requester)
+	_, err := kv.UpdateRegister(ctx, x.store, keyPrefix+requester, func(data []byte) ([]byte, error) {
+		entries, err := mergeEntries(data, written)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(document{formatVersion, entries})
+	})
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if err == nil {
+		x.pending[requester] = slices.DeleteFunc(x.pending[requester], func(e entry) bool { return slices.Contains(written, e) })
+	}
+	if len(x.pending[requester]) > 0 {
+		x.queue = append(x.queue, requester)
+	} else {
+		delete(x.pending, requester)
+	}
+	return err
+}
+
+// mergeEntries returns the newest distinct entries of a register's data and of added.
+func mergeEntries(data []byte, added []entry) ([]entry, error) {
+	stored := document{Version: formatVersion}
+	if len(data) > 0 {
+		if err := json.Unmarshal(data, &stored); err != nil {
+			return nil, fmt.Errorf("list of recent queries: %w", err)
+		}
+	}
+	if stored.Version != formatVersion {
+		return nil, fmt.Errorf("list of recent queries: version is %d; this program reads version %d", stored.Version, formatVersion)
+	}
+	entries := slices.Concat(added, stored.Entries)
+	slices.Reverse(entries[:len(added)])
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(b.Time, a.Time) })
+	seen := map[string]bool{}
+	entries = slices.DeleteFunc(entries, func(e entry) bool {
+		isRepeated := seen[e.QueryID]
+		seen[e.QueryID] = true
+		return isRepeated
+	})
+	return entries[:min(len(entries), MaxEntryCount)], nil
+}

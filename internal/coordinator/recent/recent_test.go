@@ -1,0 +1,77 @@
+package recent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+type countingStore struct {
+	kv.Client
+	writeCount atomic.Int64
+	isDown     atomic.Bool
+}
+
+func (s *countingStore) CompareAndSwap(ctx context.Context, key string, version uint64, data []byte) (kv.Register, bool, error) {
+	if s.writeCount.Add(1); s.isDown.Load() {
+		return kv.Register{}, false, errors.New("no quorum")
+	}
+	return s.Client.CompareAndSwap(ctx, key, version, data)
+}
+
+func TestCoordinatorsMergeListsAfterOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &countingStore{Client: kvmemory.New()}
+		indexes := []*Index{NewIndex(t.Context(), store, discardLogger), NewIndex(t.Context(), store, discardLogger), NewIndex(t.Context(), store, discardLogger)}
+		store.isDown.Store(true)
+		for number := range 200 {
+			indexes[number%2].AddQuery("north/a", fmt.Sprint("q", number/2)) // each id at two coordinators, as after a hedge
+			time.Sleep(30 * time.Millisecond)
+		}
+		store.isDown.Store(false)
+		time.Sleep(2 * flushInterval)
+		queryIDs, err := indexes[2].ListQueryIDs(t.Context(), "north/a")
+		require.NoError(t, err)
+		if len(queryIDs) != MaxEntryCount || queryIDs[0] != "q99" || queryIDs[MaxEntryCount-1] != "q40" {
+			t.Errorf("query ids are %v, expected q99 down to q40", queryIDs)
+		}
+	})
+}
+
+func TestWriteRateIsBoundedAtHighQueryRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const secondCount = 10
+		store := &countingStore{Client: kvmemory.New()}
+		index := NewIndex(t.Context(), store, discardLogger)
+		for second := range secondCount {
+			for requester := range 6000 {
+				index.AddQuery(fmt.Sprint("north/", requester), fmt.Sprint("q", second))
+			}
+			time.Sleep(time.Second)
+		}
+		if count := store.writeCount.Load(); count == 0 || count > maxWriteBurst+secondCount*writesPerSecond {
+			t.Errorf("%d writes in %d s", count, secondCount)
+		}
+	})
+}
+
+func BenchmarkAddQuery(b *testing.B) {
+	index, requesters := NewIndex(b.Context(), kvmemory.New(), discardLogger), make([]string, 2000)
+	for number := range requesters {
+		requesters[number] = fmt.Sprint("north/", number)
+	}
+	for number := 0; b.Loop(); number++ {
+		index.AddQuery(requesters[number%len(requesters)], "q")
+	}
+}

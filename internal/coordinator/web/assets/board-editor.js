@@ -1,0 +1,90 @@
+// The steps of the board list before any site is asked: its source, and the table in which it is corrected.
+
+import { createAlert, createButton, html, setChildren } from "./dom.js";
+import { renderUnmatchedFields } from "./form.js";
+import { listCriteria } from "./format.js";
+import { parseListText, readListFile } from "./table.js";
+
+const maxSuggestionCount = 3;
+const columnLabels = { cancer_type: "Cancer type", findings: "Findings", stage: "Stage", line: "Line", prior_therapies: "Prior therapies" };
+const exampleText = `Label,Cancer type,Findings,Stage,Line,Prior therapies
+Bed 4,lung adenocarcinoma,EGFR L858R; TP53 R273H,IV,2,osimertinib
+Bed 7,melanoma,BRAF V600E,IV,1,`;
+
+/** onLoad receives the list from parseListText. */
+export function renderListSource(onLoad) {
+  const errorArea = html.div({ id: "board-error" });
+  const textArea = html.textarea({ id: "board-text", rows: 9, wrap: "off", placeholder: exampleText, spellcheck: "false", autocomplete: "off" });
+  async function loadList(readList) {
+    try {
+      onLoad(await readList());
+    } catch (error) {
+      setChildren(errorArea, createAlert(`${error.message}.`));
+    }
+  }
+  function handleFile({ target }) {
+    const [file] = target.files;
+    target.value = ""; // otherwise choosing the corrected file again fires no event
+    loadList(() => readListFile(file));
+  }
+  return [
+    html.p("One row per patient, below a header with the columns ", html.strong("Label, Cancer type, Findings, Stage, Line and Prior therapies"),
+      " (those that have failed). Labels and all other columns stay in this browser."),
+    html.div({ class: "field" }, html.label({ for: textArea.id }, "Paste from a spreadsheet"), textArea),
+    errorArea,
+    html.div({ class: "actions" }, createButton("Read the list", () => loadList(() => parseListText(textArea.value)), { id: "board-read", class: "primary" }),
+      html.label({ for: "board-file" }, "or open a CSV or .xlsx file"), html.input({ id: "board-file", type: "file", accept: ".csv,.tsv,.txt,.xlsx", onchange: handleFile })),
+  ];
+}
+
+/** Spell checking is off, because a browser can send the text to a service for it. */
+function createCellInput(label, value, onInput) {
+  return html.textarea({ rows: 1, "aria-label": label, spellcheck: "false", autocomplete: "off", oninput: (event) => onInput(event.target.value) }, value);
+}
+
+/** Returns the editable row of patient. onValueEdit receives the row. */
+export function createEditorRow(patient, onLabelEdit, onValueEdit) {
+  let checkNumber = 0; // the result for an earlier text is dropped
+  const preview = html.div();
+  const setValue = (column, value) => {
+    patient.values[column] = value;
+    onValueEdit(row);
+  };
+  const inputs = Object.fromEntries(Object.entries({ ...columnLabels, endpoint: "Endpoint" })
+    .map(([column, label]) => [column, createCellInput(label, patient.values[column], (value) => setValue(column, value))]));
+  const labelInput = createCellInput("Label", patient.label, (value) => {
+    patient.label = value;
+    onLabelEdit();
+  });
+  const renderError = ({ field, message, suggestions = [] }) => html.div({ class: "field-error" }, html.p(message),
+    suggestions.length > 0 && html.p({ class: "suggestions" }, "Did you mean ", suggestions.slice(0, field === "stage" ? undefined : maxSuggestionCount).map((suggestion) => createButton(suggestion, () => {
+      setValue(field, (inputs[field].value = suggestion));
+      inputs[field].focus();
+    }))));
+
+  function showResult({ interpretation, errors, unused }) {
+    row.isValid = interpretation !== undefined;
+    for (const [column, input] of Object.entries(inputs)) input.ariaInvalid = errors.some((error) => error.field === column) ? "true" : null;
+    setChildren(preview, errors.map(renderError), interpretation && [
+      html.p({ class: "criteria" }, listCriteria(interpretation.profile, interpretation.cancer_type_name).join(" · ")), renderUnmatchedFields(interpretation.profile),
+    ], unused.map((note) => html.p({ class: "preview-warning" }, note)));
+  }
+
+  const row = {
+    patient,
+    isValid: false,
+    element: html.tr(html.td({ "data-label": "Label" }, labelInput), Object.entries(columnLabels).map(([column, label]) => html.td({ "data-label": label }, inputs[column])),
+      html.td({ "data-label": "Interpreted as" }, preview, patient.values.endpoint !== "" && inputs.endpoint)),
+    /** Returns the function that shows the interpretation of the current values. */
+    beginCheck() {
+      const number = ++checkNumber;
+      return (result) => number === checkNumber && showResult(result);
+    },
+  };
+  return row;
+}
+
+export function renderEditor(rows) {
+  return html.table({ class: "board-editor stacked" },
+    html.thead(html.tr(["Label", ...Object.values(columnLabels), "Interpreted as"].map((heading) => html.th({ scope: "col" }, heading)))), html.tbody(rows.map((row) => row.element)));
+}

@@ -1,0 +1,75 @@
+// Sends a request to the coordinator that responded last, and to further ones if it fails or is silent.
+// Every request of the page can be repeated, because a submission carries its query id.
+
+const requestTimeoutMs = 10_000;
+const maxAttemptCount = 4;
+
+let origins = [location.origin]; // the preferred one first
+
+/** An error response. status is 0 if no coordinator responded. */
+export class ApiError extends Error {
+  constructor(status, problem, retryAfterSeconds) {
+    super(problem.detail ?? `The coordinator responded with status ${status}.`);
+    this.status = status;
+    this.fieldErrors = problem.errors ?? [];
+    this.retryAfterSeconds = retryAfterSeconds || 1;
+    if (this.isTransient) {
+      this.technicalDetail = this.message;
+      this.message = status === 0 ? "The network cannot be reached. Check this computer's connection, and try again."
+        : "The network cannot answer right now. Try again in a minute, and tell the network's operator if this continues.";
+    }
+  }
+
+  /** Whether the outcome is unknown, so that the same request should be repeated. */
+  get isTransient() {
+    return this.status === 0 || this.status >= 500;
+  }
+}
+
+export function addFailoverOrigins(added) {
+  origins = [...new Set([...origins, ...added])];
+}
+
+async function fetchText(url, options) {
+  let response, text;
+  try {
+    response = await fetch(url, options);
+    text = await response.text();
+  } catch {
+    throw new ApiError(0, { detail: "No coordinator responded." });
+  }
+  if (response.ok) return text;
+  const isProblem = response.headers.get("Content-Type") === "application/problem+json";
+  throw new ApiError(response.status, isProblem ? JSON.parse(text) : {}, Number(response.headers.get("Retry-After")));
+}
+
+/** Returns the text of the first final response. After a transient failure or hedgeDelayMs of silence, it also asks the next coordinator. */
+export function fetchWithFailover(path, options, hedgeDelayMs) {
+  const untried = origins.slice(0, maxAttemptCount);
+  const controller = new AbortController();
+  const deadlineTimer = setTimeout(() => controller.abort(), requestTimeoutMs);
+  let pendingCount = 0;
+  let hedgeTimer, reportedError;
+  return new Promise((resolve, reject) => {
+    async function startAttempt() {
+      const origin = untried.shift();
+      clearTimeout(hedgeTimer);
+      if (untried.length > 0) hedgeTimer = setTimeout(startAttempt, hedgeDelayMs);
+      pendingCount++;
+      try {
+        resolve(await fetchText(origin + path, { ...options, signal: controller.signal }));
+        origins = [...new Set([origin, ...origins])];
+      } catch (error) {
+        pendingCount--;
+        if (!reportedError?.status) reportedError = error; // a response explains more than silence
+        if (!error.isTransient) reject(error);
+        else if (untried.length > 0 && !controller.signal.aborted) startAttempt();
+        else if (pendingCount === 0) reject(reportedError);
+      }
+    }
+    startAttempt();
+  }).finally(() => {
+    [hedgeTimer, deadlineTimer].forEach((timer) => clearTimeout(timer));
+    controller.abort();
+  });
+}

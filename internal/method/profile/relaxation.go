@@ -1,0 +1,80 @@
+package profile
+
+import (
+	"fmt"
+	"slices"
+)
+
+// RelaxationNames lists the steps of ListRelaxations in order. The order is that of the mean
+// change in rates that each step caused in real data; see journal/tumor-board.md.
+var RelaxationNames = [...]string{"parent_type", "variant_class", "any_line", "any_stage"}
+
+// Relaxation is one step of automatic broadening.
+type Relaxation struct {
+	Name           string   `json:"name" enum:"parent_type,variant_class,any_line,any_stage"`
+	Changes        []string `json:"changes" doc:"Every difference from the exact profile, in words."`
+	Profile        Profile  `json:"profile"`
+	CancerTypeName string   `json:"cancer_type_name,omitempty"`
+}
+
+// ListRelaxations returns the cumulative steps that may be taken from the canonical profile p without the
+// clinician's choice. Unlike ListBroaderProfiles, they never reach a whole organ or gene, and remove no biomarker.
+func (d *Definition) ListRelaxations(p Profile) []Relaxation {
+	steps, changes := []Relaxation{}, []string{}
+	for index, relax := range [len(RelaxationNames)]func(*Profile) []string{d.relaxCancerType, relaxVariants, relaxLine, relaxStage} {
+		candidate := p
+		stepChanges := relax(&candidate)
+		if len(stepChanges) == 0 {
+			continue
+		}
+		if canonical, err := d.normalizeTumor(candidate, func(string) bool { return true }); err == nil && canonical.Key() != p.Key() {
+			p, changes = canonical, slices.Concat(changes, stepChanges)
+			steps = append(steps, Relaxation{RelaxationNames[index], changes, p, d.Vocabulary.GetCancerTypeName(p.CancerType)})
+		}
+	}
+	return steps
+}
+
+// organWideTypes are below an organ in OncoTree, and still hold all of its cancers.
+var organWideTypes = newWordSet(`LNM MNM`)
+
+func (d *Definition) relaxCancerType(p *Profile) []string {
+	lineage := d.Vocabulary.Lineage(p.CancerType) // its last element is the organ
+	if len(lineage) < 3 || organWideTypes[lineage[1]] {
+		return nil
+	}
+	p.CancerType = lineage[1]
+	return []string{d.Vocabulary.GetCancerTypeName(lineage[1]) + " instead of " + d.Vocabulary.GetCancerTypeName(lineage[0])}
+}
+
+// relaxVariants replaces each variant by its narrowest class. The variant moves to the context, so that its warnings remain.
+func relaxVariants(p *Profile) (changes []string) {
+	p.Biomarkers, p.Context = slices.Clone(p.Biomarkers), slices.Clone(p.Context)
+	for index, biomarker := range p.Biomarkers {
+		classes := findClasses(biomarker)
+		if _, isMarker := markerVariants[biomarker.Gene]; isMarker || !biomarker.IsAlteration() || len(classes) == 0 {
+			continue
+		}
+		if class := (Biomarker{biomarker.Gene, classes[0]}); !class.IsRegion() {
+			p.Biomarkers[index], p.Context = class, append(p.Context, biomarker)
+			changes = append(changes, fmt.Sprintf("any %s %s instead of %s", class.Gene, class.Variant, biomarker.Variant))
+		}
+	}
+	return changes
+}
+
+func relaxLine(p *Profile) []string {
+	if p.Line == 0 {
+		return nil
+	}
+	p.Line = 0
+	return []string{"any line of therapy"}
+}
+
+func relaxStage(p *Profile) []string {
+	if p.Stage == "" {
+		return nil
+	}
+	p.Stage = ""
+	return []string{"any stage"}
+}

@@ -1,0 +1,51 @@
+package endtoend
+
+import (
+	"encoding/csv"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestBoardListIsSavedAndListed(t *testing.T) {
+	s := newShell(t)
+	s.startClusterUp("--sites 4 --regions 1 --max-cases 20000 --stores 3")
+	s.writeFile("north", s.run("token issue --dir cluster --hospital north --subject lee"))
+	s.writeFile("south", s.run("token issue --dir cluster --hospital south --subject lee"))
+	const header, connection = "Label,Cancer type,Findings,Stage\n", " --cluster cluster --token-file north"
+
+	s.writeFile("board.csv", header+"A,LUAD,,\nB,LAUD,EGRF L858R,VII\n")
+	for _, expected := range []string{"row 3, cancer_type", `did you mean "EGFR L858R"`, "row 3, stage"} {
+		s.requireFailure("query --file board.csv --query-id monday"+connection, expected)
+	}
+	s.requireFailure("get monday-2"+connection, "no answer is saved")
+
+	s.writeFile("board.csv", header+"=1+1,LUAD,EGFR L858R,\n007,LUAD,EGFR L747_A755delinsSKG,\n")
+	export := s.run("query --file board.csv --csv --query-id monday" + connection)
+	records := require.Value(csv.NewReader(strings.NewReader(export)).ReadAll())
+	if len(records) != 3 || records[1][0] != "'=1+1" || records[2][0] != "'007" || records[2][4] != "insufficient_evidence" || !strings.Contains(records[2][6], "any EGFR exon19del") {
+		t.Errorf("the export is %q", records)
+	}
+	if repeated := s.run("query --file board.csv --csv --query-id monday" + connection); repeated != export {
+		t.Errorf("the same id gives another export:\n%s", repeated)
+	}
+	asked := s.run("query --cancer-type LUAD --biomarker EGFR:L747_A755delinsSKG --broaden --all-endpoints --query-id monday-3" + connection)
+	if read := s.run("get monday-3 --all" + connection); !strings.HasPrefix(asked, read) || !strings.Contains(read, "monday-3:variant_class:alive_12m") {
+		t.Errorf("query prints:\n%s\nget --all prints:\n%s", asked, read)
+	}
+	s.run("verify --cluster cluster monday-3:variant_class")
+
+	s.waitForOutput("get --recent"+connection, "monday-3")
+	if list := s.run("get --recent --cluster cluster --token-file south"); strings.Contains(list, "monday") {
+		t.Errorf("another hospital's list is:\n%s", list)
+	}
+	s.requireFailure("get monday-3 --all --cluster cluster --token-file south", "another hospital")
+
+	// An answer to another profile under a derived id is no part of the consultation.
+	s.run("query --cancer-type LUAD --query-id plain" + connection)
+	s.run("query --cancer-type PAAD --endpoint alive_12m --query-id plain:alive_12m" + connection)
+	if read := s.run("get plain --all" + connection); strings.Contains(read, "plain:alive_12m") {
+		t.Errorf("get --all prints:\n%s", read)
+	}
+}
