@@ -104,23 +104,27 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 	// A site that had less time does not time out, also if it was silent before the query.
 	// Nor does any if the entry could not reach the store: the same partition may have cut off the site.
 	hasHadTime := gather.GetDeadline(q.Timeout) >= gather.MinSiteTimeout && q.submittedAt >= storeReturnedAt
+	var paths pathSummary
 	for index, site := range q.routes.roster.Sites {
 		if q.sites[index].replyNumber != 0 {
 			continue
 		}
-		streams, paths := m.getStreams(site.Name), q.summarizePaths(index, now)
+		if !q.hasPreviousRequests(index) {
+			paths = q.summarizePaths(index, now)
+		}
+		streams := q.routes.streams[index]
 		hasStream := len(streams.relays) > 0
 		reason := evidence.ReasonLate
 		switch {
 		// A site attaches after it registers, and only while the store is up.
 		case !hasStream && !isIsolated && now >= max(streams.offlineAt, max(storeReturnedAt, q.convertTime(site.LoadedAt))+offlineDelay):
-			q.gather.SetMissing(index, evidence.ReasonOffline)
+			q.setMissing(index, evidence.ReasonOffline)
 			continue
 		case isIsolated, isExpired && !hasHadTime, hasStream && !paths.hasTimedOut && (isExpired || !paths.isPending):
 			reason, sites.shedSite = evidence.ReasonShed, cmp.Or(sites.shedSite, site.Name)
 			sites.expectsStatus = sites.expectsStatus || paths.isOpen
 		}
-		q.gather.SetMissing(index, reason)
+		q.setMissing(index, reason)
 		sites.unresolvedCount++
 		sites.canChange = sites.canChange || paths.isOpen || reason == evidence.ReasonLate || !hasStream ||
 			slices.ContainsFunc(streams.relays, func(relay *RelayConn) bool { return !q.hasRequested(index, relay) })
@@ -133,6 +137,14 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		}
 	}
 	return sites
+}
+
+// setMissing touches the gather's large site entry only if the reason has changed.
+func (q *Query) setMissing(siteIndex int, reason evidence.Reason) {
+	if site := &q.sites[siteIndex]; site.reason != reason {
+		site.reason = reason
+		q.gather.SetMissing(siteIndex, reason)
+	}
 }
 
 // convertTime returns the machine's time at the wall time instant.

@@ -32,6 +32,8 @@ type siteInbox struct {
 	bound       int32
 	boundKind   wire.ItemKind
 	isReported  bool
+	// reason is the last one that the gather was given for a site without a reply.
+	reason evidence.Reason
 }
 
 type encodedReply struct {

@@ -40,9 +40,9 @@ type scatter struct {
 	id     uint64
 	routes *routes
 	body   []byte
-	// requests starts with one for each of routes.plans. extraPaths lists each site's positions in the later ones.
+	// requests starts with one for each of routes.plans. extraPaths is nil, or lists each site's positions in the later ones.
 	requests   []request
-	extraPaths map[int][]path
+	extraPaths [][]path
 	inbox
 	lateResponses []lateResponse
 

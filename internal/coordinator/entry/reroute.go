@@ -24,7 +24,7 @@ type pathSummary struct {
 // listRequests yields each sent request that asks for the reply of a site, with the site's status in it.
 func (q *Query) listRequests(siteIndex int) iter.Seq2[*request, wire.ItemKind] {
 	return func(yield func(*request, wire.ItemKind) bool) {
-		for _, paths := range [...][]path{q.routes.paths[siteIndex], q.extraPaths[siteIndex]} {
+		for _, paths := range [...][]path{q.routes.paths[siteIndex], q.getExtraPaths(siteIndex)} {
 			for _, path := range paths {
 				if sent := &q.requests[path.planIndex]; sent.sentAt != 0 && !yield(sent, sent.getStatus(path.position)) {
 					return
@@ -32,6 +32,20 @@ func (q *Query) listRequests(siteIndex int) iter.Seq2[*request, wire.ItemKind] {
 			}
 		}
 	}
+}
+
+func (q *Query) getExtraPaths(siteIndex int) []path {
+	if q.extraPaths == nil {
+		return nil
+	}
+	return q.extraPaths[siteIndex]
+}
+
+// hasPreviousRequests reports whether a site and the one before it are in the same requests, and neither has a
+// reply or a status. In a backlog that holds for most sites of each region, which then share one pathSummary.
+func (q *Query) hasPreviousRequests(siteIndex int) bool {
+	return q.routes.hasPreviousPlans[siteIndex] && !q.sites[siteIndex].isReported && !q.sites[siteIndex-1].isReported &&
+		(q.extraPaths == nil || haveSamePlans(q.extraPaths[siteIndex], q.extraPaths[siteIndex-1]))
 }
 
 func (q *Query) hasRequested(siteIndex int, relay *RelayConn) bool {
@@ -67,32 +81,37 @@ func (q *Query) summarizePaths(siteIndex int, now time.Duration) (summary pathSu
 func (m *Machine) rerouteSites(q *Query, now time.Duration) {
 	// If most sites are late, they are slow or overloaded, and further requests would not help.
 	canHedge := q.isWaiting && m.hasSpareCredit(now) && 2*q.repliedCount >= len(q.sites)
+	canSend := m.hasSpareCredit(now) || m.rerouteBudget.CanSpend()
 	var plans []*plan
+	var needsRelay bool
 	for index, site := range q.routes.roster.Sites {
 		if q.sites[index].replyNumber != 0 {
 			continue
 		}
-		for sent := range q.listRequests(index) {
-			if q.isWaiting && sent.mode == wire.ModeFirstRound && sent.scatterID != 0 {
-				sent.mode = wire.ModeWait
-				wire.SendOrClose(sent.relay.sender, wire.KindWait, wire.Marshal(wire.Wait{ScatterID: sent.scatterID}))
+		if !q.hasPreviousRequests(index) {
+			for sent := range q.listRequests(index) {
+				if q.isWaiting && sent.mode == wire.ModeFirstRound && sent.scatterID != 0 {
+					sent.mode = wire.ModeWait
+					wire.SendOrClose(sent.relay.sender, wire.KindWait, wire.Marshal(wire.Wait{ScatterID: sent.scatterID}))
+				}
 			}
+			needsRelay = canSend && (canHedge || !q.summarizePaths(index, now).isResponsive)
 		}
-		if !canHedge && q.summarizePaths(index, now).isResponsive {
+		if !needsRelay {
 			continue
 		}
-		for _, relay := range m.getStreams(site.Name).relays {
-			if !q.hasRequested(index, relay) {
+		for _, relay := range q.routes.streams[index].relays {
+			if now+relay.getTimeout() <= q.getDeadline() && !q.hasRequested(index, relay) {
 				plans, _ = addToPlans(plans, relay, wire.SlotSingleUse, index, site)
 			}
 		}
 	}
 	for _, plan := range plans {
-		if now+plan.relay.getTimeout() > q.getDeadline() || !m.hasSpareCredit(now) && !m.rerouteBudget.TrySpend() {
+		if !m.hasSpareCredit(now) && !m.rerouteBudget.TrySpend() {
 			continue
 		}
 		if q.extraPaths == nil {
-			q.extraPaths = map[int][]path{}
+			q.extraPaths = make([][]path, len(q.sites))
 		}
 		for position, siteIndex := range plan.siteIndexes {
 			q.extraPaths[siteIndex] = append(q.extraPaths[siteIndex], path{len(q.requests), position})

@@ -60,12 +60,19 @@ func (p *plan) addSite(index int, site *roster.Site) (position int) {
 // path is a site's position in one of a list of plans, or of a query's requests.
 type path struct{ planIndex, position int }
 
+func haveSamePlans(a, b []path) bool {
+	return slices.EqualFunc(a, b, func(a, b path) bool { return a.planIndex == b.planIndex })
+}
+
 // routes is an immutable set of plans that reaches each site of a roster on up to pathCount paths.
 type routes struct {
 	roster *roster.Roster
 	plans  []*plan
-	// paths follows roster.Sites.
-	paths [][]path
+	// paths, streams and hasPreviousPlans follow roster.Sites. The streams themselves do change.
+	paths   [][]path
+	streams []*siteStreams
+	// hasPreviousPlans is set for a site that is in the same plans as the site before it.
+	hasPreviousPlans []bool
 }
 
 // changeRelay runs change, which may alter the relay's presence and reachability.
@@ -83,10 +90,8 @@ func (r *router) changeRelay(relay *RelayConn, now time.Duration, change func())
 	if change(); relay.isReachable() {
 		r.reachableCount++
 		for _, name := range relay.presence.Sites {
-			if r.streams[name] == nil {
-				r.streams[name] = &siteStreams{}
-			}
-			r.streams[name].relays = append(r.streams[name].relays, relay)
+			site := r.getStreams(name)
+			site.relays = append(site.relays, relay)
 		}
 		for _, name := range relay.presence.SilentSites {
 			if site := r.streams[name]; site != nil {
@@ -105,11 +110,13 @@ func (r *router) isIsolated(now time.Duration) bool {
 }
 
 // getStreams returns the reachable relays that have a stream of the named site, and from when it is offline without any.
-func (r *router) getStreams(siteName string) siteStreams {
-	if site := r.streams[siteName]; site != nil {
-		return *site
+func (r *router) getStreams(siteName string) *siteStreams {
+	site := r.streams[siteName]
+	if site == nil {
+		site = &siteStreams{offlineAt: offlineDelay}
+		r.streams[siteName] = site
 	}
-	return siteStreams{offlineAt: offlineDelay}
+	return site
 }
 
 // listHolders returns the reachable relays that hold the catalog of site, best first.
@@ -152,18 +159,25 @@ func (r *router) getRoutes(sites *roster.Roster, now time.Duration) *routes {
 }
 
 func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
-	built := &routes{roster: sites, paths: make([][]path, len(sites.Sites))}
+	built := &routes{roster: sites, paths: make([][]path, len(sites.Sites)), hasPreviousPlans: make([]bool, len(sites.Sites))}
+	if r.routes != nil && r.routes.roster == sites {
+		built.streams = r.routes.streams
+	}
+	for _, site := range sites.Sites[len(built.streams):] {
+		built.streams = append(built.streams, r.getStreams(site.Name))
+	}
 	paths := make([]path, pathCount*len(sites.Sites))
 	var relays []*RelayConn
 	for index, site := range sites.Sites {
 		// A site without a stream is planned too: the relay reports its bound, and asks it if it attaches.
-		if relays = sortRelays(append(relays[:0], r.getStreams(site.Name).relays...), site, now); len(relays) == 0 {
+		if relays = sortRelays(append(relays[:0], built.streams[index].relays...), site, now); len(relays) == 0 {
 			relays = r.listHolders(site, now)
 		}
 		built.paths[index] = paths[pathCount*index:][:min(len(relays), pathCount):pathCount]
 		for slot := range built.paths[index] {
 			built.plans, built.paths[index][slot] = addToPlans(built.plans, relays[slot], wire.PlanSlot(slot), index, site)
 		}
+		built.hasPreviousPlans[index] = index > 0 && haveSamePlans(built.paths[index], built.paths[index-1])
 	}
 	return built
 }

@@ -46,9 +46,14 @@ func (e *LatencyEstimate) GetTimeout() time.Duration {
 // or overloaded peer soon receives none. The zero value is full.
 type RetryBudget struct{ spentTokenCount int }
 
-// TrySpend reports whether one more retransmission is allowed, and counts it if so.
+// CanSpend reports whether one more retransmission is allowed.
+func (b *RetryBudget) CanSpend() bool {
+	return b.spentTokenCount <= (maxRetryBurst-1)*responsesPerRetry
+}
+
+// TrySpend is CanSpend that also counts an allowed retransmission.
 func (b *RetryBudget) TrySpend() bool {
-	if b.spentTokenCount > (maxRetryBurst-1)*responsesPerRetry {
+	if !b.CanSpend() {
 		return false
 	}
 	b.spentTokenCount += responsesPerRetry
