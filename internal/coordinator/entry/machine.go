@@ -38,7 +38,7 @@ type Machine struct {
 	secondPathResumesAt time.Duration
 	// rerouteBudget limits the requests to further relays until then.
 	rerouteBudget flow.RetryBudget
-	message       []byte
+	message       wire.MessageBuffer
 }
 
 // Peer is a coordinator that can relay for the entry, which includes the entry's own process.

@@ -139,12 +139,11 @@ func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 	if sent.sentAt = now; relay.unansweredSince == 0 {
 		relay.unansweredSince = now
 	}
-	m.message = wire.AppendGather(m.message[:0], &wire.Gather{
+	m.message.SendOrClose(relay.sender, wire.KindGather, wire.AppendGather(m.message.Reset(), &wire.Gather{
 		QueryID: q.id, RequestIndex: uint64(requestIndex), Slot: sent.slot, Mode: sent.mode, Tokens: q.tokens, Body: q.body,
 		// The final statuses then arrive just before the query's deadline.
 		Remaining: q.getDeadline() - now - relay.liveness.RoundTrip - gather.RetransmissionGrace,
-	})
-	wire.SendOrClose(relay.sender, wire.KindGather, m.message)
+	}))
 }
 
 func (m *Machine) startGather(q *Query) {

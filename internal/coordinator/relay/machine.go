@@ -49,7 +49,7 @@ type Machine struct {
 	// active holds the scatters that have a timer, oldest first. free holds closed ones, for their buffers.
 	active, free []*scatter
 	rounds
-	message []byte
+	message wire.MessageBuffer
 }
 
 // EntryConn is a connection from an entry.

@@ -164,8 +164,7 @@ func (m *Machine) sendRequest(s *scatter, state *targetState, now time.Duration)
 		return
 	}
 	requestID := stream.recordRequest(s.id, now)
-	m.message = append(binary.AppendUvarint(m.message[:0], requestID), s.body...)
-	wire.SendOrClose(stream.sender, wire.KindRequest, m.message)
+	m.message.SendOrClose(stream.sender, wire.KindRequest, append(binary.AppendUvarint(m.message.Reset(), requestID), s.body...))
 	if m.RequestCount++; isRetransmission {
 		m.RetransmissionCount++
 	} else {

@@ -207,10 +207,9 @@ func (m *Machine) sendResponse(s *scatter, now time.Duration) {
 		entry.roundInterval = m.roundInterval
 		entry.sender.SetPacing(wire.NewPacing(m.roundInterval - m.MinRoundInterval))
 	}
-	m.message = wire.AppendResponse(m.message[:0], &wire.Response{
+	m.message.SendOrClose(s.entry.sender, wire.KindResponse, wire.AppendResponse(m.message.Reset(), &wire.Response{
 		QueryID: s.queryID, RequestIndex: s.requestIndex, ScatterID: s.id, HasSpareCredit: m.spareCredit >= 1,
 		RoundInterval: m.roundInterval, Elapsed: now - s.startedAt, Items: s.items,
-	})
-	wire.SendOrClose(s.entry.sender, wire.KindResponse, m.message)
+	}))
 	s.items = s.items[:0]
 }

@@ -40,7 +40,19 @@ type Sender interface {
 
 // SendOrClose closes conn if it cannot take the message, because later messages depend on earlier ones.
 func SendOrClose(conn Sender, kind transport.Kind, payload []byte) {
-	if err := conn.Send(kind, payload); err != nil {
+	new(MessageBuffer).SendOrClose(conn, kind, payload)
+}
+
+// MessageBuffer sends frequent messages without allocating their payload, or the argument list of Sender.Send.
+type MessageBuffer struct{ parts [1][]byte }
+
+// Reset returns an empty slice with the capacity of the last payload.
+func (b *MessageBuffer) Reset() []byte { return b.parts[0][:0] }
+
+// SendOrClose is the function of that name for a payload that was appended to the result of Reset.
+func (b *MessageBuffer) SendOrClose(conn Sender, kind transport.Kind, payload []byte) {
+	b.parts[0] = payload
+	if err := conn.Send(kind, b.parts[:]...); err != nil {
 		conn.Close(err)
 	}
 }
