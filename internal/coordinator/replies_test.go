@@ -191,6 +191,6 @@ func TestRepeatsToASilentSiteAreCapped(t *testing.T) {
 
 // isReceivedFormOf compares every field, including the encoding that an entry keeps with a packet.
 func isReceivedFormOf(actual, sent evidence.Reply) bool {
-	expected, err := evidence.ParseSharedReply(evidence.AppendReply(nil, &sent), len(sent.Packet.Responders))
-	return err == nil && reflect.DeepEqual(actual, expected)
+	expected, err := new(evidence.ReplyParser).Parse(evidence.AppendReply(nil, &sent), len(sent.Packet.Responders))
+	return err == nil && reflect.DeepEqual(actual, *expected)
 }

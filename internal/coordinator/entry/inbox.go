@@ -125,9 +125,10 @@ func (m *Machine) mergeReplies(q *Query) {
 // mergeReply accepts only a registered evidence version. isRosterNewer says whether q.confirmed was read after the reply arrived.
 func (m *Machine) mergeReply(q *Query, encoded encodedReply, isRosterNewer bool) {
 	site := q.routes.roster.Sites[encoded.siteIndex]
-	reply, err := evidence.ParseSharedReply(encoded.data, len(q.Definition.Therapies))
+	reply, err := m.parser.Parse(encoded.data, len(q.Definition.Therapies))
 	// An unreadable registration has no version to compare with.
-	if version := reply.Packet.EvidenceVersion; version > site.EvidenceVersion && site.EvidenceVersion != 0 {
+	if err == nil && reply.Packet.EvidenceVersion > site.EvidenceVersion && site.EvidenceVersion != 0 {
+		version := reply.Packet.EvidenceVersion
 		if !isRosterNewer {
 			q.unconfirmed = append(q.unconfirmed, encoded)
 			q.gather.MergeInvalid(encoded.siteIndex)
@@ -142,5 +143,5 @@ func (m *Machine) mergeReply(q *Query, encoded encodedReply, isRosterNewer bool)
 		q.gather.MergeInvalid(encoded.siteIndex)
 		return
 	}
-	q.gather.Merge(encoded.siteIndex, &reply)
+	q.gather.Merge(encoded.siteIndex, reply)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/flow"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -39,6 +40,7 @@ type Machine struct {
 	// rerouteBudget limits the requests to further relays until then.
 	rerouteBudget flow.RetryBudget
 	message       wire.MessageBuffer
+	parser        evidence.ReplyParser
 }
 
 // Peer is a coordinator that can relay for the entry, which includes the entry's own process.

@@ -29,7 +29,7 @@ func reparseReplies(inputs *answer.Inputs) *answer.Inputs {
 	received := makeSitesLate(nil, inputs, 0)
 	for index := range received.Sites {
 		if reply := &received.Sites[index].Reply; reply.State == evidence.Included {
-			*reply = require.Value(evidence.ParseSharedReply(evidence.AppendReply(nil, reply), len(inputs.Therapies)))
+			*reply = *require.Value(new(evidence.ReplyParser).Parse(evidence.AppendReply(nil, reply), len(inputs.Therapies)))
 		}
 	}
 	return received

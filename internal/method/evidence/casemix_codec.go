@@ -27,15 +27,23 @@ func AppendPacket(buffer []byte, packet *Packet) []byte {
 
 // ReadPacket decodes and validates what AppendPacket wrote. Every array gets therapyCount elements.
 func ReadPacket(reader *varint.Reader, packet *Packet, therapyCount int) error {
-	counts := make([]int32, 5*therapyCount)
-	if err := ReadOutcomes(reader, packet, counts[:2*therapyCount:2*therapyCount]); err != nil {
+	var packed packedValues
+	return readPacket(reader, packet, make([]int32, packetArrayCount*therapyCount), &packed)
+}
+
+// packetArrayCount is the number of a packet's arrays by therapy.
+const packetArrayCount = 5
+
+// readPacket stores the arrays in counts, which must hold packetArrayCount zeros per therapy.
+func readPacket(reader *varint.Reader, packet *Packet, counts []int32, packed *packedValues) error {
+	therapyCount := len(counts) / packetArrayCount
+	if err := readOutcomes(reader, packet, counts[:2*therapyCount:2*therapyCount], packed); err != nil {
 		return err
 	}
 	counts = counts[2*therapyCount:]
 	mask := packet.ComputeTherapyMask()
-	var packed packedValues
 	for index := range 3 {
-		if err := readColumn(reader, counts[index*therapyCount:], mask, &packed); err != nil {
+		if err := readColumn(reader, counts[index*therapyCount:], mask, packed); err != nil {
 			return err
 		}
 	}
@@ -73,6 +81,9 @@ func readColumn(reader *varint.Reader, column []int32, mask uint64, packed *pack
 	width := reader.ReadUint()
 	if width > maxCountWidth {
 		return fmt.Errorf("packet has a column of %d bits", width)
+	}
+	if width == 0 {
+		return nil
 	}
 	copy(packed[:], reader.ReadFixed((width*uint64(bits.OnesCount64(mask))+7)/8))
 	for bitOffset := uint64(0); mask != 0; mask, bitOffset = mask&(mask-1), bitOffset+width {

@@ -74,13 +74,17 @@ func readPacketHeader(reader *varint.Reader, packet *Packet) (width uint64, bias
 // ReadOutcomes decodes what AppendOutcomes wrote, without validating the counts. It stores them in
 // counts, which must hold two zeros per therapy.
 func ReadOutcomes(reader *varint.Reader, packet *Packet, counts []int32) error {
+	var packed packedValues
+	return readOutcomes(reader, packet, counts, &packed)
+}
+
+func readOutcomes(reader *varint.Reader, packet *Packet, counts []int32, packed *packedValues) error {
 	therapyCount := len(counts) / 2
 	width, bias := readPacketHeader(reader, packet)
 	mask := reader.ReadUint()
 	if width > maxCountWidth || mask>>therapyCount != 0 {
 		return fmt.Errorf("packet has counts of %d bits or beyond therapy %d", width, therapyCount)
 	}
-	var packed packedValues
 	copy(packed[:], reader.ReadFixed((2*width*uint64(bits.OnesCount64(mask))+7)/8))
 	unpackCount := func(bitOffset uint64) int32 {
 		return bias + int32(packed.getValue(bitOffset, width))

@@ -42,7 +42,7 @@ type Packet struct {
 	// CombinationCourses counts the courses whose regimen has several drugs.
 	CombinationCourses []int32
 
-	// encoding is what ParseSharedReply decoded the packet from, or nil.
+	// encoding is what a ReplyParser decoded the packet from, or nil.
 	encoding []byte
 }
 

@@ -35,44 +35,65 @@ func PeekReply(data []byte) Reply {
 	return reply
 }
 
-// ParseSharedReply is ParseReply for data that nobody modifies afterwards. The packet keeps it, so that AppendPacket only copies.
-func ParseSharedReply(data []byte, therapyCount int) (Reply, error) {
-	reply, err := ParseReply(data, therapyCount)
-	if reply.State == Included {
-		reader := varint.NewReader(data)
-		reader.ReadUint() // the state
-		reader.ReadUint() // the therapy count
-		reply.Packet.encoding = reader.ReadRest()
-	}
-	return reply, err
-}
-
 // ParseReply decodes and validates a site's reply. The result does not alias data.
 func ParseReply(data []byte, therapyCount int) (Reply, error) {
-	reader := varint.NewReader(data)
+	var parser ReplyParser
+	if _, err := parser.Parse(data, therapyCount); err != nil {
+		return Reply{}, err
+	}
+	parser.reply.Packet.encoding = nil
+	return parser.reply, nil
+}
+
+// ReplyParser decodes a series of replies, whose counts share allocations. The zero value is ready for use.
+type ReplyParser struct {
+	reply  Reply
+	packed packedValues
+	// unusedCounts is the rest of the last allocation, which was for blockPacketCount packets.
+	unusedCounts     []int32
+	blockPacketCount int
+}
+
+// maxBlockPacketCount bounds the memory that one retained packet keeps from being freed.
+const maxBlockPacketCount = 64
+
+func (p *ReplyParser) allocateCounts(length int) []int32 {
+	if len(p.unusedCounts) < length {
+		p.blockPacketCount = min(2*p.blockPacketCount+1, maxBlockPacketCount)
+		p.unusedCounts = make([]int32, p.blockPacketCount*length)
+	}
+	counts := p.unusedCounts[:length:length]
+	p.unusedCounts = p.unusedCounts[length:]
+	return counts
+}
+
+// Parse is ParseReply for data that nobody modifies afterwards. The packet keeps it, so that
+// AppendPacket only copies. The next call overwrites the result, but not a copy of it.
+func (p *ReplyParser) Parse(data []byte, therapyCount int) (*Reply, error) {
+	p.reply = Reply{}
+	reply, reader := &p.reply, varint.NewReader(data)
 	state := reader.ReadUint()
-	var reply Reply
 	var err error
 	switch state {
 	case uint64(Abstained):
 		reply.State = Abstained
 	case uint64(Missing):
 		if reason := reader.ReadUint(); reason != uint64(ReasonUnavailable) {
-			return Reply{}, fmt.Errorf("unknown reason %d of a missing reply", reason)
+			return nil, fmt.Errorf("unknown reason %d of a missing reply", reason)
 		}
 		reply.Reason = ReasonUnavailable
 	case uint64(Refused):
 		reason := reader.ReadUint()
 		if reason < uint64(ReasonBudgetExhausted) || reason > uint64(ReasonRequesterLimit) {
-			return Reply{}, fmt.Errorf("unknown refusal reason %d", reason)
+			return nil, fmt.Errorf("unknown refusal reason %d", reason)
 		}
 		reply.State, reply.Reason = Refused, Reason(reason)
 	case uint64(Included):
 		if count := reader.ReadUint(); count != uint64(therapyCount) {
-			return Reply{}, fmt.Errorf("packet has %d therapies, expected %d", count, therapyCount)
+			return nil, fmt.Errorf("packet has %d therapies, expected %d", count, therapyCount)
 		}
-		reply.State = Included
-		err = ReadPacket(&reader, &reply.Packet, therapyCount)
+		reply.State, reply.Packet.encoding = Included, data[len(data)-reader.Len():len(data):len(data)]
+		err = readPacket(&reader, &reply.Packet, p.allocateCounts(packetArrayCount*therapyCount), &p.packed)
 	default:
 		err = fmt.Errorf("unknown reply state %d", state)
 	}
@@ -80,7 +101,7 @@ func ParseReply(data []byte, therapyCount int) (Reply, error) {
 		err = reader.Finish()
 	}
 	if err != nil {
-		return Reply{}, err
+		return nil, err
 	}
 	return reply, nil
 }
