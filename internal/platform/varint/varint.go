@@ -21,7 +21,9 @@ func AppendBytes[T ~string | ~[]byte](buffer []byte, data T) []byte {
 // Reader consumes fields from a byte slice. After a failure every method returns
 // a zero value, so a caller checks Finish once.
 type Reader struct {
-	data     []byte
+	data []byte
+	// offset is that of the next field. Advancing data instead would cost a write barrier per field during a garbage collection.
+	offset   int
 	isFailed bool
 }
 
@@ -29,11 +31,11 @@ type Reader struct {
 func NewReader(data []byte) Reader { return Reader{data: data} }
 
 // Len returns the number of unread bytes.
-func (r *Reader) Len() int { return len(r.data) }
+func (r *Reader) Len() int { return len(r.data) - r.offset }
 
 // Finish returns ErrMalformed unless the fields read so far were exactly the input.
 func (r *Reader) Finish() error {
-	if r.isFailed || len(r.data) != 0 {
+	if r.isFailed || r.Len() != 0 {
 		return ErrMalformed
 	}
 	return nil
@@ -41,16 +43,16 @@ func (r *Reader) Finish() error {
 
 // ReadUint reads what binary.AppendUvarint wrote.
 func (r *Reader) ReadUint() uint64 {
-	if data := r.data; len(data) > 0 && data[0] < 0x80 {
-		r.data = data[1:]
-		return uint64(data[0])
+	if data, offset := r.data, uint(r.offset); offset < uint(len(data)) && data[offset] < 0x80 {
+		r.offset++
+		return uint64(data[offset])
 	}
-	value, byteCount := binary.Uvarint(r.data)
+	value, byteCount := binary.Uvarint(r.data[r.offset:])
 	if byteCount <= 0 {
 		r.fail()
 		return 0
 	}
-	r.data = r.data[byteCount:]
+	r.offset += byteCount
 	return value
 }
 
@@ -65,16 +67,16 @@ func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadUint()) }
 
 // ReadFixed reads length bytes.
 func (r *Reader) ReadFixed(length uint64) []byte {
-	if length > uint64(len(r.data)) {
+	if length > uint64(r.Len()) {
 		r.fail()
 		return nil
 	}
-	field := r.data[:length:length]
-	r.data = r.data[length:]
-	return field
+	start := r.offset
+	r.offset += int(length)
+	return r.data[start:r.offset:r.offset]
 }
 
 // ReadRest reads every remaining byte.
-func (r *Reader) ReadRest() []byte { return r.ReadFixed(uint64(len(r.data))) }
+func (r *Reader) ReadRest() []byte { return r.ReadFixed(uint64(r.Len())) }
 
-func (r *Reader) fail() { r.data, r.isFailed = nil, true }
+func (r *Reader) fail() { *r = Reader{isFailed: true} }
