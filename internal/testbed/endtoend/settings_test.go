@@ -25,7 +25,8 @@ func TestSettingsApplyWithoutRestart(t *testing.T) {
 		return nil
 	}))
 	if !pollUntil(func() bool {
-		response := require.Value(http.Get(url + "/auth/issuers"))
+		response, err := http.Get(url + "/auth/issuers")
+		require.NoError(t, err)
 		defer response.Body.Close()
 		return strings.Contains(string(require.Value(io.ReadAll(response.Body))), "https://pool.example/auth/login?issuer=north")
 	}) {
