@@ -119,8 +119,13 @@ func (r *Roster) ApplyDirectory(directory *kv.Directory, now time.Time, logger *
 		if !state.Active.IsZero() && registration.PairedCatalog.Definition == state.Active.ID {
 			registration.CatalogDescription, registration.PairedCatalog = registration.PairedCatalog, registration.CatalogDescription
 		}
+		// Queries wait for a site that has just registered, which a change of the definition's state does not imply.
+		loadedAt := now
+		if known := r.byName[name]; known != nil && known.registerVersion == register.Version && restoreID == r.restoreID {
+			loadedAt = known.LoadedAt
+		}
 		byName[name] = &Site{
-			Name: name, Registration: registration, LoadedAt: now, registerVersion: register.Version,
+			Name: name, Registration: registration, LoadedAt: loadedAt, registerVersion: register.Version,
 			IsCatalogCurrent: registration.CatalogDigest != "" && registration.RestoreID >= restoreID,
 		}
 	}

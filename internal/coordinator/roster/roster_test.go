@@ -8,9 +8,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -193,5 +195,25 @@ func TestSiteUploadsOnlyIntoItsUnregisteredSlot(t *testing.T) {
 		if SaveCatalogPart(t.Context(), store, testSite.Name, &part) == nil {
 			t.Errorf("%s: the part was accepted", name)
 		}
+	}
+}
+
+func TestSwitchSelectsThePairedCatalogAndKeepsTheLoadTime(t *testing.T) {
+	store, current := kvmemory.New(), NewEmpty()
+	first, second := buildCatalog("first"), buildCatalog("second")
+	for index, catalog := range []*wire.CatalogDescription{first, second} {
+		catalog.Definition = wire.DefinitionID{byte(index + 1)}
+		require.NoError(t, definitions.Propose(t.Context(), store, &definitions.Loaded{Key: wire.DefinitionKey{ID: catalog.Definition}}, 0, 0))
+	}
+	mustRegister(t, store, wire.RegisterRequest{Incarnation: 1, EvidenceVersion: 2, Catalog: second, PairedCatalog: *first})
+	for index, expected := range []*wire.CatalogDescription{first, second, second} {
+		current = current.ApplyDirectory(require.Value(store.SyncDirectory(t.Context())), time.Unix(int64(index), 0), slog.Default())
+		if site := current.Sites[0]; site.CatalogDescription != *expected || site.LoadedAt.Unix() != 0 {
+			t.Errorf("step %d: got the catalog of %x loaded at %v, expected that of %x and the first load time", index, site.Definition, site.LoadedAt, expected.Definition)
+		}
+		if isAllowed := current.DefinitionState.Allows(wire.DefinitionKey{ID: first.Definition}); isAllowed != (index < 2) {
+			t.Errorf("step %d: the first definition has Allows = %v", index, isAllowed)
+		}
+		require.NoError(t, definitions.Advance(t.Context(), store, current.DefinitionState))
 	}
 }

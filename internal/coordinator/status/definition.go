@@ -14,7 +14,7 @@ const minPreparedShare = 0.9
 // Preparation is the progress toward a proposed definition. It leaves out paused sites, which release nothing.
 type Preparation struct {
 	SiteCount, PreparedCount int
-	// PatientShare is the prepared sites' share of the catalogs' totals.
+	// PatientShare is the prepared sites' share of the catalogs' totals, which only a coordinator knows.
 	PatientShare float64
 	// AwaitedSites are online and not prepared, so a switch would lose their packets.
 	AwaitedSites []string
@@ -44,7 +44,7 @@ func (p Preparation) IsSufficient() bool {
 }
 
 func (p Preparation) String() string {
-	text := fmt.Sprintf("%d of %d sites are prepared, with %.0f%% of the patients", p.PreparedCount, p.SiteCount, 100*p.PatientShare)
+	text := fmt.Sprintf("%d of %d sites are prepared", p.PreparedCount, p.SiteCount)
 	if count := len(p.AwaitedSites); count > 0 {
 		text += fmt.Sprintf("; waiting for %d online sites, first %s", count, strings.Join(p.AwaitedSites[:min(count, 5)], ", "))
 	}
