@@ -16,12 +16,12 @@ import (
 //go:embed cancer_names.txt
 var cancerNamesText string
 
-// iterateNameEntries yields the words before "=" and each name after it, for the entries of cancer_names.txt of one kind: "~", "?" or "".
+// iterateNameEntries yields the words before "=" and each name after it, for the entries of cancer_names.txt of one kind: "~", "?", "@" or "".
 func iterateNameEntries(kind string) iter.Seq2[[]string, string] {
 	return func(yield func([]string, string) bool) {
 		for line := range strings.Lines(cancerNamesText) {
 			head, names, isEntry := strings.Cut(strings.TrimSpace(line), " = ")
-			if words := strings.TrimLeft(head, "~?#"); isEntry && head == kind+words {
+			if words := strings.TrimLeft(head, "~?@#"); isEntry && head == kind+words {
 				for name := range strings.SplitSeq(names, ", ") {
 					if !yield(strings.Fields(words), name) {
 						return
@@ -67,8 +67,8 @@ func foldName(name string) string {
 	}
 	slices.Sort(words)
 	key := strings.Join(slices.Compact(words), " ")
-	if key == "cancer kidney" && slices.ContainsFunc(splitName(name), func(word string) bool { return word == "cell" || word == "rcc" }) {
-		return "cancer cell kidney" // only here does "cell" distinguish a type from its organ
+	if key == "cancer kidney" && slices.ContainsFunc(splitName(name), func(word string) bool { return word == "cell" || word == "rcc" || word == "carcinoma" }) {
+		return "cancer cell kidney" // only here does "cell" or "carcinoma" distinguish a type from its organ
 	}
 	return key
 }
@@ -77,6 +77,8 @@ func foldName(name string) string {
 type cancerNames struct {
 	byWords map[string][]string // by the words of splitName, which prevails
 	byKey   map[string][]string // by foldName
+	// tissuesBySubsite has the parts of an organ, by foldName. They are no cancer types by themselves.
+	tissuesBySubsite map[string][]string
 }
 
 func (n cancerNames) findCodes(words string) []string {
@@ -88,7 +90,10 @@ func (n cancerNames) findCodes(words string) []string {
 
 // buildCancerNames takes a few milliseconds, so it runs when the first name that is not a code is read.
 func (v *Vocabulary) buildCancerNames() cancerNames {
-	names := cancerNames{map[string][]string{}, map[string][]string{}}
+	names := cancerNames{map[string][]string{}, map[string][]string{}, map[string][]string{}}
+	for tissue, subsite := range iterateNameEntries("@") {
+		names.tissuesBySubsite[foldName(subsite)] = tissue
+	}
 	for code, entry := range v.cancerTypes {
 		words, key := strings.Join(splitName(entry.name), " "), foldName(entry.name)
 		names.byWords[words], names.byKey[key] = append(names.byWords[words], code), append(names.byKey[key], code)
@@ -102,6 +107,11 @@ func (v *Vocabulary) buildCancerNames() cancerNames {
 					}
 				}
 			}
+		}
+	}
+	for key, codes := range v.deriveCancerNames() {
+		if slices.Sort(codes); names.byKey[key] == nil {
+			names.byKey[key] = slices.Compact(codes)
 		}
 	}
 	addName := func(codes []string, name string) {
@@ -125,9 +135,29 @@ func (v *Vocabulary) buildCancerNames() cancerNames {
 	return names
 }
 
-// qualifierPattern matches the words that describe a cancer's extent, course or position in its organ and not its type.
+// deriveCancerNames returns the codes of the keys that the tree's names imply: each of the synonyms in "Solitary
+// Fibrous Tumor/Hemangiopericytoma", and "Activated B-cell Type" together with the name of its parent.
+func (v *Vocabulary) deriveCancerNames() map[string][]string {
+	codesByKey := map[string][]string{}
+	for code, entry := range v.cancerTypes {
+		names := strings.Split(entry.name, "/")
+		if len(entry.lineage) > 1 && strings.HasSuffix(entry.name, " Type") {
+			names = []string{strings.TrimSuffix(v.cancerTypes[entry.lineage[1]].name, ", NOS") + " " + entry.name}
+		} else if len(names) == 1 || slices.ContainsFunc(names, func(name string) bool { return !tumorNamePattern.MatchString(name) }) {
+			continue // in "Myxoid/Round-Cell Liposarcoma", the slash separates words and not names
+		}
+		for _, name := range names {
+			codesByKey[foldName(name)] = append(codesByKey[foldName(name)], code)
+		}
+	}
+	return codesByKey
+}
+
+var tumorNamePattern = regexp.MustCompile(`(?:oma| Tumor)$`)
+
+// qualifierPattern matches the words that describe a cancer's cause, extent, course or position in its organ and not its type.
 var qualifierPattern = regexp.MustCompile(`\b(?:(?:non)?metastatic|locally|advanced|recurrent|relapsed|refractory|r r|(?:un)?resectable|(?:early|extensive|limited)(?: stage)?|newly diagnosed|` +
-	`(?:castration|castrate|hormone|platinum|radioiodine) (?:resistant|sensitive|refractory)|(?:non)?muscle invasive|nos|malignant|primary|adult|childhood|pediatric|` +
+	`(?:castration|castrate|hormone|platinum|radioiodine) (?:resistant|sensitive|refractory)|(?:non)?muscle invasive|nos|malignant|primary|adult|childhood|pa?ediatric|hereditary|familial|sporadic|multifocal|` +
 	`unspecified(?: site| part)?|overlapping sites|left|right|bilateral|female|ascending|transverse|descending|(?:head|body|tail) of|(?:upper|middle|lower) (?:lobe|(?:inner|outer) quadrant))\b`)
 
 // findCancerTypes returns the codes that text can mean.
@@ -161,16 +191,32 @@ func (v *Vocabulary) findCancerTypes(text string) []string {
 	if codes := v.findNameWithOrgan(strings.Fields(shortened)); codes != nil {
 		return codes
 	}
+	// Only a name that is unknown with its grade is read without: poorly differentiated thyroid cancer has its own code.
+	if ungraded := strings.Join(strings.Fields(gradePattern.ReplaceAllString(shortened, "")), " "); ungraded != shortened && !gradedTypePattern.MatchString(foldName(ungraded)) {
+		if codes := names.findCodes(ungraded); len(codes) == 1 && len(v.Lineage(codes[0])) > 1 {
+			return codes
+		}
+	}
 	return v.findAbbreviatedName(text)
 }
 
-// findNameWithOrgan reads an organ before or after the name of one of its own types, as in "bone chordoma".
+var (
+	gradePattern = regexp.MustCompile(`\b(?:(?:well|moderately|poorly) differentiated|invasive)\b`)
+	// gradedTypePattern matches the key of a tumor whose grade decides its code.
+	gradedTypePattern = regexp.MustCompile(`neuroendocrine|carcinoid|liposarcoma|thyroid|mole\b`)
+)
+
+// findNameWithOrgan reads an organ or a subsite before or after the name of one of its own types, as in "bone chordoma".
 func (v *Vocabulary) findNameWithOrgan(words []string) []string {
 	names := v.getCancerNames()
 	for index := 1; index < len(words); index++ {
 		head, tail := strings.Join(words[:index], " "), strings.Join(words[index:], " ")
 		for _, parts := range [...][2]string{{head, tail}, {tail, head}} {
-			if organ := names.findCodes(parts[0]); len(organ) == 1 {
+			organ := names.findCodes(parts[0])
+			if tissue := names.tissuesBySubsite[foldName(parts[0])]; tissue != nil {
+				organ = tissue
+			}
+			if len(organ) == 1 {
 				codes := slices.DeleteFunc(slices.Clone(names.findCodes(parts[1])), func(code string) bool { return v.getTissue(code) != organ[0] })
 				if len(codes) > 0 {
 					return codes

@@ -35,20 +35,6 @@ func newNoResultError(gene string) (reading, *FieldError) {
 	return reading{}, newFieldError("variant", nil, "no result is given for %s", gene)
 }
 
-// namesOnlyTest reports whether the alteration in tokens is the name of a test without its result, as in
-// "BRAF V600E mutation analysis" and "tested for MET amplification", and unlike "EGFR mutation status: L858R".
-func namesOnlyTest(tokens []token) bool {
-	index := slices.Index(tokens, token{kind: labelToken, value: "test"})
-	if last := len(tokens) - 1; last > 0 && tokens[last].kind == colonToken { // "EGFR mutation:"
-		index = last
-	}
-	if index < 0 || !hasSubject(tokens) || hasResult(tokens) || containsKind(tokens, numberToken) {
-		return false
-	}
-	rest := tokens[index+1:]
-	return isBare(rest) || rest[0].kind == prepositionToken && !containsKind(rest, colonToken)
-}
-
 // interpretClause returns the meaning of the tokens that apply to gene, which can be a pair.
 func interpretClause(gene string, tokens []token) (reading, *FieldError) {
 	if first, second, isPair := strings.Cut(gene, fusionSeparator); isPair {
@@ -254,6 +240,9 @@ func interpretSpecificSubject(gene string, tokens []token) (reading, *FieldError
 	}
 	var variants []string
 	for _, text := range listValues(tokens, changeToken) {
+		if canMeanExon(gene, text) {
+			return reading{}, newFieldError("variant", nil, "%s %s can mean an exon or a codon; write \"exon %s\" or the protein change", gene, text, text[1:])
+		}
 		variant, err := normalizeChange(gene, text)
 		if err != nil {
 			return reading{}, err
@@ -276,6 +265,13 @@ func interpretSpecificSubject(gene string, tokens []token) (reading, *FieldError
 		return interpretExon(gene, tokens)
 	}
 	return interpretClasses(gene, append(slices.Clip(tokens), token{kind: classToken, value: "mutation"}))
+}
+
+// canMeanExon reports whether the codon in text can abbreviate an exon, as in "KIT e11". E17 is the hotspot of the AKT genes.
+func canMeanExon(gene, text string) bool {
+	const maxExonNumber = 30
+	number, err := strconv.Atoi(text[1:])
+	return text[0] == 'E' && err == nil && number <= maxExonNumber && !strings.HasPrefix(gene, "AKT")
 }
 
 func interpretFusion(gene string, tokens []token) (reading, *FieldError) {

@@ -54,8 +54,8 @@ var loadNotations = sync.OnceValue(func() []notation {
 		{"NXEL", compile(`(?:[NX][MPCG]_|ENS[TP]|LRG_)\d+(?:\.\d+)?\b`), nil},
 		{"RC", compile(`(?:RS|COS[MV])\d{3,}\b`), nil},
 		{"CG", compile(`(?:CHR\w\w?:(?:G\.)?|G\.)\d+(?:_\d+)?` + dnaEditPattern + `\b`), convertOpaqueDNA},
-		// The breakpoints of a fusion: (q34;q11.2), (E13;A20), variant 3a/b, e13a2.
-		{"(VE", compile(`\([PQ][\d.]+;?[PQ][\d.]+\)|\([A-Z]\d\d?[;:] ?[A-Z]\d\d?\)|V(?:ARIANT )?[1-5](?:A/B|A|B)?\b|E\d\d?A[23]\b|E\d\d?::E\d\d?\b`), func([]string) []token {
+		// The breakpoints of a fusion: (q34;q11.2), (E13;A20), variant 3a/b, e13a2, e6-e20.
+		{"(VE", compile(`\([PQ][\d.]+;?[PQ][\d.]+\)|\([A-Z]\d\d?[;:] ?[A-Z]\d\d?\)|V(?:ARIANT )?[1-5](?:A/B|A|B)?\b|E\d\d?A[23]\b|E\d\d?(?:::?|-)E\d\d?\b`), func([]string) []token {
 			return []token{{kind: classToken, value: "breakpoint"}}
 		}},
 		{"DGA", compile(`(DEL|GAIN|AMP) ?\(?` + chromosomeArmPattern + bandPattern + `\b`), convertChromosome},
