@@ -51,7 +51,7 @@ type referenceSegment struct {
 var referenceSegments = map[string]referenceSegment{
 	"EGFR":  {729, "GLWIPEGEKVKIPVAIKELREATSPKANKEILDEAYVMASVDNPHVCRLLGI"},
 	"ERBB2": {753, "KVLRENTSPKANKEILDEAYVMAGVGSPYVSRLLG"},
-	"KIT":   {550, "KPMYEVQWKVVEEINGNNYVYIDPTQLPYDHKWEFPRNRLSF"},
+	"KIT":   {499, "KTSAYFNFAFKGNNKEQIHPHTLFTPLLIGFVIVAGMMCIIVMILTYKYLQKPMYEVQWKVVEEINGNNYVYIDPTQLPYDHKWEFPRNRLSF"},
 	"BRAF":  {594, "DFGLATVKSRW"},
 }
 
@@ -67,6 +67,9 @@ func normalizeChange(gene, text string) (string, *FieldError) {
 	change, ok := parseProteinChange(text)
 	if !ok {
 		return "", newFieldError("variant", nil, "unknown %s codon %s; give it with its residue, as in V600", gene, quoteTerm(text))
+	}
+	if change.kind == insertion && change.firstResidue != "" && change.end > change.start+1 {
+		return "", newFieldError("variant", nil, "the codons of the %s insertion %s are not adjacent; write delins if they are replaced", gene, quoteTerm(text))
 	}
 	codon := change.formatCodon()
 	// X is a stop in older reports and any residue in newer ones. A stop does not activate an oncogene.

@@ -13,6 +13,9 @@ type reading struct {
 }
 
 func newReading(gene, variant string) (reading, *FieldError) {
+	if gene == "HR" && (variant == "positive" || variant == "negative") { // the gene HR and the hormone receptors in one statement
+		return newConflictError(gene)
+	}
 	finding, family := Biomarker{gene, variant}, geneFamilies[gene]
 	if family.members == nil || slices.Contains(family.variants, variant) {
 		return reading{findings: []Biomarker{finding}}, nil
