@@ -94,3 +94,11 @@ func TestOneBiomarkerTextCanStateSeveralFindings(t *testing.T) {
 		}
 	}
 }
+
+func TestSensitizingExon20InsertionIsNotExcluded(t *testing.T) {
+	for variant, expected := range map[string]bool{"A763_Y764insFQEA": false, "A767_V769dup": true, "exon20ins": true} {
+		if actual := defaultIndications["egfr_inhibitor"].excludesVariant(Biomarker{"EGFR", variant}); actual != expected {
+			t.Errorf("excludesVariant(EGFR:%s) = %t, expected %t", variant, actual, expected)
+		}
+	}
+}

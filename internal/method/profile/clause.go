@@ -12,8 +12,14 @@ type reading struct {
 	reason   NonAlterationReason
 }
 
+var (
+	// stainHomonyms are the symbols that mean another marker when they have one of stainResults.
+	stainHomonyms = newWordSet("HR PGR TTF1")
+	stainResults  = newWordSet("positive negative high low intermediate stable proficient")
+)
+
 func newReading(gene, variant string) (reading, *FieldError) {
-	if gene == "HR" && (variant == "positive" || variant == "negative") { // the gene HR and the hormone receptors in one statement
+	if stainHomonyms[gene] && stainResults[variant] { // the words describe both the gene and the stain
 		return newConflictError(gene)
 	}
 	finding, family := Biomarker{gene, variant}, geneFamilies[gene]
@@ -243,12 +249,12 @@ func interpretSpecificSubject(gene string, tokens []token) (reading, *FieldError
 	}
 	var variants []string
 	for _, text := range listValues(tokens, changeToken) {
-		if canMeanExon(gene, text) {
-			return reading{}, newFieldError("variant", nil, "%s %s can mean an exon or a codon; write \"exon %s\" or the protein change", gene, text, text[1:])
-		}
 		variant, err := normalizeChange(gene, text)
 		if err != nil {
 			return reading{}, err
+		}
+		if canMeanExon(gene, variant) {
+			return reading{}, newFieldError("variant", nil, "%s %s can mean an exon or a codon; write \"exon %s\" or the protein change", gene, variant, variant[1:])
 		}
 		variants = append(variants, variant)
 	}
@@ -273,8 +279,9 @@ func interpretSpecificSubject(gene string, tokens []token) (reading, *FieldError
 // canMeanExon reports whether the codon in text can abbreviate an exon, as in "KIT e11". E17 is the hotspot of the AKT genes.
 func canMeanExon(gene, text string) bool {
 	const maxExonNumber = 30
-	number, err := strconv.Atoi(text[1:])
-	return text[0] == 'E' && err == nil && number <= maxExonNumber && !strings.HasPrefix(gene, "AKT")
+	position, isGlutamate := strings.CutPrefix(text, "E")
+	number, err := strconv.Atoi(position)
+	return isGlutamate && err == nil && number <= maxExonNumber && !strings.HasPrefix(gene, "AKT")
 }
 
 func interpretFusion(gene string, tokens []token) (reading, *FieldError) {

@@ -123,7 +123,7 @@ func (c *proteinChange) findClasses(gene string) (classes []string) {
 		return []string{"exon14skip"}
 	case c.kind == frameshift, c.kind == splice, strings.Contains(c.sequence, "*") && c.firstResidue != "*":
 		return []string{"truncating"}
-	case c.kind == substitution && oncogenes[gene] && c.firstResidue != "*" && c.start >= minCodonPosition:
+	case c.kind == substitution && oncogenes[gene] && c.firstResidue != "*" && c.start >= minCodonPosition && !canMeanExon(gene, c.formatCodon()):
 		classes = append(classes, c.formatCodon())
 	}
 	exon := findExon(gene, c.start)

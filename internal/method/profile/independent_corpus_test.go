@@ -24,10 +24,12 @@ func checkIndependentCorpus(t *testing.T, name string, parse func(text string) (
 }
 
 func TestIndependentCorpusOfFindings(t *testing.T) {
-	checkIndependentCorpus(t, "independent_findings.txt", func(text string) ([]string, bool) {
-		parsed := BuiltinVocabulary().ParseFindings(text, nil)
-		return strings.Fields(joinBiomarkers(parsed.Findings, " ")), len(parsed.Errors)+len(parsed.NonAlterations) > 0
-	})
+	for _, name := range []string{"independent_findings.txt", "fourth_corpus_findings.txt", "fifth_corpus_findings.txt"} {
+		checkIndependentCorpus(t, name, func(text string) ([]string, bool) {
+			parsed := BuiltinVocabulary().ParseFindings(text, nil)
+			return strings.Fields(joinBiomarkers(parsed.Findings, " ")), len(parsed.Errors)+len(parsed.NonAlterations) > 0
+		})
+	}
 }
 
 func TestIndependentCorpusOfCancerTypes(t *testing.T) {

@@ -21,7 +21,7 @@ var defaultIndications = map[string]Indication{
 	"egfr_inhibitor": {
 		StandardIn:     []string{"COADREAD", "HNSC"},
 		ExceptVariants: splitBiomarkers("EGFR:exon20ins EGFR:amp EGFR:gain EGFR:viii EGFR:expression EGFR:truncating EGFR:loss"),
-		Resistance: splitBiomarkers(`EGFR:T790M EGFR:C797S EGFR:C797G EGFR:L718Q EGFR:L718V EGFR:G724S EGFR:L792H EGFR:G796S EGFR:S492R EGFR:G465R
+		Resistance: splitBiomarkers(`EGFR:T790M EGFR:D761Y EGFR:C797S EGFR:C797G EGFR:L718Q EGFR:L718V EGFR:G724S EGFR:L792H EGFR:G796S EGFR:S492R EGFR:G465R
 			MET:amp ERBB2:amp KRAS NRAS RAS BRAF:V600E`),
 	},
 	"alk_inhibitor": {
@@ -68,6 +68,9 @@ func (t Therapy) getIndication() Indication {
 
 // excludesVariant reports whether the alteration b is certainly not targeted. KRAS:G12 can be G12C, so it is not excluded.
 func (i Indication) excludesVariant(b Biomarker) bool {
+	if b == (Biomarker{"EGFR", "A763_Y764insFQEA"}) && len(i.Variants) == 0 { // unlike its class, this exon 20 insertion is sensitizing
+		return slices.Contains(i.ExceptVariants, b)
+	}
 	isRestricted := slices.ContainsFunc(i.Variants, func(variant Biomarker) bool { return variant.Gene == b.Gene })
 	canBeListed := slices.ContainsFunc(i.Variants, func(variant Biomarker) bool { return b.Matches(variant) || variant.Matches(b) })
 	isUnmappedExon := strings.HasPrefix(b.Variant, "exon") && isDigit(b.Variant[len(b.Variant)-1]) && !b.IsRegion()

@@ -39,6 +39,11 @@ func (v *Vocabulary) RenormalizeFinding(stored Biomarker) []Biomarker {
 	return parsed.Findings
 }
 
+// CanReadStoredFinding reports whether stored has a meaning, which can be that it is no alteration. An ambiguous symbol such as MLL4 has none.
+func (v *Vocabulary) CanReadStoredFinding(stored Biomarker) bool {
+	return len(v.parseBiomarker(stored, acceptAnyGene).Errors) == 0 || len(v.RenormalizeFinding(stored)) > 0
+}
+
 func acceptAnyGene(string) bool { return true }
 
 // parseBiomarker reads input, whose Gene can also be free text. The result has at least one item.
