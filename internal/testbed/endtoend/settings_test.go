@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ func TestSettingsApplyWithoutRestart(t *testing.T) {
 	s := newShell(t)
 	_, cluster := s.startClusterUp("--sites 6 --regions 2 --stores 3 --max-cases 500")
 	url := cluster.ListNodes(manifest.RoleCoordinator)[0].APIURL
+	original := require.Value(os.ReadFile(cluster.NetworkFile))
 	require.NoError(t, config.EditNetwork(cluster.NetworkFile, func(network *config.Network) error {
 		network.DefaultEndpoint, network.RequesterLimits.ProfilesPerDay, network.PublicURL = "alive_12m", 1, "https://pool.example"
 		network.OIDCIssuers = []config.OIDCIssuer{{Name: "north", URL: url, Hospital: "north", ClientID: "pool", ClinicianGroups: []string{"oncology"}}}
@@ -50,5 +52,16 @@ func TestSettingsApplyWithoutRestart(t *testing.T) {
 		if coordinators := require.Value(apiClient.GetStatus(t.Context())).Coordinators; !slices.Equal(areLimited, expected) || len(coordinators) != 3 {
 			t.Errorf("%s: got limited = %v and %d coordinators, expected %v and 3", flags, areLimited, len(coordinators), expected)
 		}
+	}
+
+	// The revert adds a coordinator, to which the entries and the sites connect.
+	s.writeFile("cluster/network.toml", string(original))
+	apiClient := require.Value(client.New(client.Options{URLs: []string{url}, Token: cluster.Tokens.Clinician}))
+	if !pollUntil(func() bool {
+		coordinators := require.Value(apiClient.GetStatus(t.Context())).Coordinators
+		return len(coordinators) == 4 && !slices.ContainsFunc(coordinators, func(node client.NodeStatus) bool { return !node.Reachable }) &&
+			len(s.submitQuery("--biomarker TP53").Missing) == 0
+	}) {
+		t.Error("the added coordinator or a site is not connected")
 	}
 }

@@ -1,0 +1,51 @@
+# Changing the definition online
+
+## Problem
+
+Every node read the therapies and the vocabulary from its own files at its start. Appending one therapy escalated every
+query until 80% of the sites had imported again and restarted.
+
+## Options
+
+Only the last one was built. The others were rejected by reasoning, so they have no numbers.
+
+| option | result |
+|---|---|
+| accept the earlier digest after an additive change | mixes definitions in one answer, and covers no alias or retirement |
+| each site switches when it is ready | no definition has enough coverage in between |
+| two independent evidence versions per site | their packets can differ by one patient, which no guard sees |
+| one catalog, replaced after the switch | all bounds are coarse at the switch, and all relays load all catalogs at once |
+| consecutive versions that both serve, with both catalogs | chosen |
+
+The later version's guard holds every release of the earlier one, so both may serve. One register in the store's directory
+names the active definition. Each query already confirms that directory, so the check costs no round trip. The previous
+definition serves for 4 s after the switch, which outlasts every query that the store confirmed under it.
+
+Coordinators decide on the switch, because only they know which sites are online. A fixed share of prepared sites would
+switch before the largest ones, which build longest.
+
+## Measurements
+
+50 synthetic sites, one of them offline, at 200 queries/s on one shared 32-core machine; 12 therapies to 47. Each row is one run.
+The four-host runs use `cluster plan` on loopback addresses with 1% of replies stalled, and start with a rolling upgrade of all 58 running nodes.
+
+| run | queries | errors | needless escalations | p99 | suggestions before, after |
+|---|---|---|---|---|---|
+| `TestDefinitionChangesUnderLoad`, first build | 3,000 | 0 | 0 | 2,006 ms | 52%, 37% |
+| the same, with the load time kept | 3,000 | 0 | 0 | 1,028 ms | 52%, 37% |
+| four hosts, first build | 12,000 | 0 | 1 | 2,005 ms | 55%, 35% |
+| four hosts, with the load time kept | 12,000 | 0 | 1 | 165 ms | 55%, 35% |
+| four hosts, no change | 12,000 | 0 | 0 | 85 ms | 55% |
+
+Both needless escalations closed as `stable` without one late site, during the upgrade's restarts.
+
+The fall in suggestions is the price of the offline site's coarse bound: the synthetic cases use only the first 12 therapies.
+`load` does not count these as needless, because no live site would have prevented them. A second keyed table that holds
+under any therapy list could avoid most of it, for about twice the catalog's size. It was not built.
+
+## What went wrong
+
+- The digest was the first key of a stored definition. It omits indications, so an edited rule would never have applied. The key now includes a hash of the files.
+- Each step reloaded every registration with a new load time. Queries then waited up to 2 s for the offline site, three times per change.
+- An import or withdrawal while both definitions serve builds two further versions. Courses that only one definition counts
+  return under a new generation, so their packets are charged again. `TestSiteServesTwoDefinitionsUnderOneGuardAndBudget` pins that cost.
