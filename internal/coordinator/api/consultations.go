@@ -85,8 +85,7 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 		}
 		// Anyone can choose a derived id, so its answer counts only with the expected hospital and profile.
 		record, err := s.readRecord(ctx, queryID, "answer")
-		if _, isForbidden := errors.AsType[*problem](err); isForbidden || errors.Is(err, ErrNotFound) ||
-			err == nil && (record.Inputs.Hospital != exact.Inputs.Hospital || !record.Inputs.Profile.Equal(tumor)) {
+		if isAbsentOrForbidden(err) || err == nil && (record.Inputs.Hospital != exact.Inputs.Hospital || !record.Inputs.Profile.Equal(tumor)) {
 			return nil, consultation.ErrNotAsked
 		} else if err != nil {
 			return nil, err
@@ -96,6 +95,12 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 	request := consultation.Request{QueryID: input.QueryID, Interpretation: s.describeProfile(exact.Inputs.Profile), HasAllEndpoints: true}
 	result, err := consultation.Build(ctx, request, readPart)
 	return &consultationOutput{result}, err
+}
+
+// isAbsentOrForbidden reports whether readRecord has found that the caller has no answer under the id.
+func isAbsentOrForbidden(err error) bool {
+	refusal, isRefusal := errors.AsType[*problem](err)
+	return errors.Is(err, ErrNotFound) || isRefusal && refusal.Status == http.StatusForbidden
 }
 
 func newProfileInput(p client.Profile) profileInput {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 
@@ -47,8 +46,8 @@ func (s *server) listRecentAnswers(ctx context.Context, _ *struct{}) (*output[re
 	readers.SetLimit(maxRecentReaderCount)
 	for index, queryID := range queryIDs {
 		readers.Go(func() (err error) {
-			if answers[index], err = s.readRecentAnswer(ctx, queryID); errors.Is(err, ErrNotFound) {
-				return nil // a restored store can lack a listed answer
+			if answers[index], err = s.readRecentAnswer(ctx, queryID); isAbsentOrForbidden(err) {
+				return nil // a restored store can lack a listed answer, and another hospital can then take its id
 			}
 			return err
 		})

@@ -145,7 +145,8 @@ func readCSVRows(reader *csv.Reader) (rows []tableRow, _ error) {
 			return rows, nil
 		} else if err != nil {
 			return nil, err
-		} else if !slices.ContainsFunc(cells, hasText) {
+		}
+		if !slices.ContainsFunc(cells, hasText) {
 			continue
 		}
 		number, _ := reader.FieldPos(0)

@@ -1,6 +1,6 @@
 // The calls of the HTTP API.
 
-import { addFailoverOrigins, fetchWithFailover } from "./failover.js";
+import { addFailoverOrigins, fetchWithFailover, probeStandby } from "./failover.js";
 
 const tokenKey = "oncopool.token";
 const lookupHedgeDelayMs = 700;
@@ -19,13 +19,16 @@ export function clearToken() {
   sessionStorage.removeItem(tokenKey);
 }
 
+function createHeaders() {
+  // A header cannot hold other characters, and no valid token has them.
+  return { Authorization: `Bearer ${(sessionStorage.getItem(tokenKey) ?? "").replace(/[^!-~]/g, "?")}` };
+}
+
 /** Returns the response's exact text. Status 401 for the current token also dispatches the window event "unauthorized". */
 async function requestText(method, path, body, hedgeDelayMs = lookupHedgeDelayMs) {
   const token = sessionStorage.getItem(tokenKey);
-  // A header cannot hold other characters, and no valid token has them.
-  const headers = { Authorization: `Bearer ${(token ?? "").replace(/[^!-~]/g, "?")}` };
   try {
-    return await fetchWithFailover(path, { method, body: JSON.stringify(body), headers }, hedgeDelayMs);
+    return await fetchWithFailover(path, { method, body: JSON.stringify(body), headers: createHeaders() }, hedgeDelayMs);
   } catch (error) {
     if (error.status === 401 && token === sessionStorage.getItem(tokenKey)) dispatchEvent(new Event("unauthorized"));
     throw error;
@@ -48,6 +51,9 @@ export const getAnswerText = (queryId) => requestText("GET", getQueryPath(queryI
 export const getConsultation = (queryId) => requestJSON("GET", `${getQueryPath(queryId)}/consultation`, undefined, consultationHedgeDelayMs);
 export const getPacketsText = (queryId) => requestText("GET", `${getQueryPath(queryId)}/packets`);
 export const verifyAnswer = (queryId) => requestJSON("POST", `${getQueryPath(queryId)}/verification`);
+
+/** Signs in at a second coordinator, so that it can take part of a board list. */
+export const prepareStandby = () => probeStandby("/v1/session", { headers: createHeaders() });
 
 /** Also loads the coordinators that later calls can fail over to. */
 export async function getSession() {

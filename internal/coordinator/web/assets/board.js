@@ -1,18 +1,18 @@
 // The board list: load a list, correct it, ask about every patient, and print or export the results.
 // A patient is {label, values, queryId, isAnswered}. Only values and the profile read from them are ever sent.
 
-import { getConsultation, interpretRows, submitConsultation } from "./api.js";
+import { getConsultation, interpretRows, prepareStandby, submitConsultation } from "./api.js";
 import { createEditorRow, renderEditor, renderListSource } from "./board-editor.js";
 import { exportResults, renderPack, renderResultTable } from "./board-results.js";
 import { createAlert, createButton, createTitle, html, setChildren } from "./dom.js";
+import { getConcurrencyLimit } from "./failover.js";
 import { formatCount } from "./format.js";
 
 const rowsPerRequest = 15; // keeps a request with whole reports below the API's body limit
-const maxConcurrentCount = 6; // a browser queues further HTTP/1.1 requests to one host, which would look like a silent coordinator
 
 async function runConcurrently(items, handleItem) {
   const queue = [...items];
-  await Promise.all(Array.from({ length: maxConcurrentCount }, async () => {
+  await Promise.all(Array.from({ length: getConcurrencyLimit() }, async () => {
     while (queue.length > 0) await handleItem(queue.shift());
   }));
 }
@@ -120,6 +120,7 @@ export function createBoard(drafts) {
     else showResults();
   }
 
+  prepareStandby();
   showList();
   return element;
 }

@@ -3,8 +3,11 @@
 
 const requestTimeoutMs = 10_000;
 const maxAttemptCount = 4;
+const connectionsPerOrigin = 6; // a browser queues further HTTP/1.1 requests, which would look like a silent coordinator
 
-let origins = [location.origin]; // the preferred one first
+let origins = [location.origin]; // by their latest response, and then in the order of the network's list
+const responsiveOrigins = new Set();
+const pendingOrigins = []; // one element for each request in flight
 
 /** An error response. status is 0 if no coordinator responded. */
 export class ApiError extends Error {
@@ -30,13 +33,30 @@ export function addFailoverOrigins(added) {
   origins = [...new Set([...origins, ...added])];
 }
 
-async function fetchText(url, options) {
+/** Returns how many requests can be in flight without waiting for a connection. */
+export const getConcurrencyLimit = () => connectionsPerOrigin * Math.max(responsiveOrigins.size, 1);
+
+/** Sends a request to the second coordinator. If it responds, it takes the requests for which the first has no connection. */
+export function probeStandby(path, options) {
+  if (origins.length > 1) fetchText(origins[1], path, { ...options, signal: AbortSignal.timeout(requestTimeoutMs) }).catch(() => {});
+}
+
+function hasFreeConnection(origin) {
+  return responsiveOrigins.has(origin) && pendingOrigins.filter((other) => other === origin).length < connectionsPerOrigin;
+}
+
+async function fetchText(origin, path, options) {
   let response, text;
+  pendingOrigins.push(origin);
   try {
-    response = await fetch(url, options);
+    response = await fetch(origin + path, options);
     text = await response.text();
+    responsiveOrigins.add(origin);
   } catch {
+    responsiveOrigins.delete(origin);
     throw new ApiError(0, { detail: "No coordinator responded." });
+  } finally {
+    pendingOrigins.splice(pendingOrigins.indexOf(origin), 1);
   }
   if (response.ok) return text;
   const isProblem = response.headers.get("Content-Type") === "application/problem+json";
@@ -45,7 +65,7 @@ async function fetchText(url, options) {
 
 /** Returns the text of the first final response. After a transient failure or hedgeDelayMs of silence, it also asks the next coordinator. */
 export function fetchWithFailover(path, options, hedgeDelayMs) {
-  const untried = origins.slice(0, maxAttemptCount);
+  const untried = [...new Set([...origins.filter(hasFreeConnection), ...origins])].slice(0, maxAttemptCount);
   const controller = new AbortController();
   const deadlineTimer = setTimeout(() => controller.abort(), requestTimeoutMs);
   let pendingCount = 0;
@@ -57,7 +77,7 @@ export function fetchWithFailover(path, options, hedgeDelayMs) {
       if (untried.length > 0) hedgeTimer = setTimeout(startAttempt, hedgeDelayMs);
       pendingCount++;
       try {
-        resolve(await fetchText(origin + path, { ...options, signal: controller.signal }));
+        resolve(await fetchText(origin, path, { ...options, signal: controller.signal }));
         origins = [...new Set([origin, ...origins])];
       } catch (error) {
         pendingCount--;

@@ -106,6 +106,10 @@ function handleLocation() {
   else showSignIn();
 }
 
+// The second click of a double click would submit again, or reach the button that has replaced the first.
+main.addEventListener("click", (event) => {
+  if (event.detail > 1 && event.target.closest("button")) event.stopPropagation();
+}, { capture: true });
 addEventListener("hashchange", handleLocation);
 addEventListener("unauthorized", () => {
   if (!session) return;

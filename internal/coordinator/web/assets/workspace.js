@@ -179,10 +179,6 @@ export function createWorkspace(session, drafts) {
   }
 
   const element = html.div({ class: isClinician ? "workspace" : "workspace single" }, form?.element, html.div({ class: "result-column" }, staleNotice, result));
-  // The second click of a double click would submit again, or reach the button that has replaced the first.
-  element.addEventListener("click", (event) => {
-    if (event.detail > 1 && event.target.closest("button")) event.stopPropagation();
-  }, { capture: true });
   if (form && drafts.load("form")) {
     form.setState(drafts.load("form").state);
     setFormEdited(!drafts.load("unresolvedQuery"));
