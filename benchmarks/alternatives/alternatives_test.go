@@ -27,7 +27,7 @@ func TestAlternativesGiveCorrectAnswersWithoutTheProductRelay(t *testing.T) {
 	}
 	t.Setenv("ONCOPOOL", buildBinary(t, "../../cmd/oncopool"))
 	executable := buildBinary(t, ".")
-	for _, flags := range []string{"-kind grpc -write-interval 5ms", "-kind nats -write-interval 5ms", "-kind grpc -direct", "-kind nats -direct -relays 2"} {
+	for _, flags := range []string{"-kind grpc -write-interval 5ms", "-kind nats -write-interval 5ms", "-kind grpc -relays 2", "-kind nats -relays 2"} {
 		t.Run(flags, func(t *testing.T) {
 			t.Setenv("ALTERNATIVE", flags)
 			options := localcluster.NewOptions()

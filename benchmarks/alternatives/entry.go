@@ -11,13 +11,11 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/api"
-	"tolvera.example/oncopool/internal/coordinator/coverage"
 	productentry "tolvera.example/oncopool/internal/coordinator/entry"
+	"tolvera.example/oncopool/internal/coordinator/flow"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
-	"tolvera.example/oncopool/internal/platform/varint"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
@@ -25,7 +23,6 @@ import (
 const (
 	answerKeyPrefix = "answer/"
 	maxPlanAge      = time.Second
-	checkInterval   = 50 * time.Millisecond
 )
 
 // entry replaces Submit of the product's backend, and makes the same store calls.
@@ -33,37 +30,30 @@ type entry struct {
 	api.Backend
 	store    kv.Client
 	mirror   *roster.Mirror
-	holder   *coverage.Holder
 	topology *topology
 	relay    *relay
 	plan     atomic.Pointer[plan]
-	// replyLatency is the last estimate that a relay returned.
-	replyLatency atomic.Int64
+
+	mutex sync.Mutex
+	// latencies holds that of a first call to each region's relay.
+	latencies map[string]*flow.LatencyEstimate
 }
 
-// plan lists the online sites of a roster by region.
+// plan lists the sites of a roster by region.
 type plan struct {
-	roster   *roster.Roster
-	builtAt  time.Time
-	isOnline []bool
-	catalogs map[coverage.Key]*coverage.Catalog
-	names    map[string][]string
-	// roundTrip is the longest to a relay.
-	roundTrip time.Duration
+	roster  *roster.Roster
+	builtAt time.Time
+	// online and offline hold indexes into the roster. online has every region as a key.
+	online, offline map[string][]int
 }
 
-// query is one gather.
-type query struct {
-	plan       *plan
-	encodedAsk []byte
-	// completed receives a value when no site is pending.
-	completed chan struct{}
-
-	mutex    sync.Mutex
-	inputs   *answer.Inputs
-	gather   *gather.Gather
-	isClosed bool
-	tokens   evidence.TokenPair
+func newEntry(product api.Backend, store kv.Client, mirror *roster.Mirror, siteRelay *relay) *entry {
+	e := &entry{Backend: product, store: store, mirror: mirror, topology: siteRelay.topology, relay: siteRelay, latencies: map[string]*flow.LatencyEstimate{}}
+	for region := range e.topology.relays {
+		e.latencies[region] = new(flow.LatencyEstimate)
+		e.latencies[region].Initialize(e.topology.getRegionRoundTrip(region) + gather.RetransmissionGrace)
+	}
+	return e
 }
 
 func (e *entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record, error) {
@@ -77,8 +67,9 @@ func (e *entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record
 }
 
 func (e *entry) answerQuery(ctx context.Context, submitted *api.Query) (*answer.Record, error) {
-	startedAt := time.Now()
+	deadline := time.Now().Add(gather.GetDeadline(submitted.Timeout))
 	write := e.store.Begin(ctx, answerKeyPrefix+submitted.ID)
+	write.PrefetchBases(answer.ListChunkFamilies(submitted.Profile, len(e.mirror.GetRoster().Sites)))
 	// The calls carry no deadline: gRPC would send it in a header that HPACK cannot reuse, and start a timer for it.
 	callContext, cancelCalls := context.WithCancel(context.Background())
 	defer cancelCalls()
@@ -93,7 +84,7 @@ func (e *entry) answerQuery(ctx context.Context, submitted *api.Query) (*answer.
 	} else if !errors.Is(err, kv.ErrNotFound) {
 		return nil, fmt.Errorf("read the store: %w", err)
 	}
-	record := q.awaitClose(startedAt, q.plan.roundTrip+time.Duration(e.replyLatency.Load())+gather.RetransmissionGrace, gather.GetDeadline(submitted.Timeout))
+	record := q.awaitClose(deadline)
 	cancelCalls()
 	return productentry.SaveRecord(ctx, write, record)
 }
@@ -103,117 +94,66 @@ func (e *entry) getPlan() *plan {
 	if current := e.plan.Load(); current != nil && current.roster == sites && time.Since(current.builtAt) < maxPlanAge {
 		return current
 	}
-	built := &plan{roster: sites, builtAt: time.Now(), isOnline: make([]bool, len(sites.Sites)), names: map[string][]string{}}
+	built := &plan{roster: sites, builtAt: time.Now(), online: map[string][]int{}, offline: map[string][]int{}}
+	for _, site := range sites.Sites {
+		built.online[site.Region] = nil
+	}
 	for _, site := range e.GetStatus().Sites {
 		if index, isEnrolled := sites.FindIndex(site.Name); isEnrolled && site.Online {
-			built.isOnline[index] = true
-			built.names[site.Region] = append(built.names[site.Region], site.Name)
-			built.roundTrip = max(built.roundTrip, e.topology.getRegionRoundTrip(site.Region))
+			built.online[site.Region] = append(built.online[site.Region], index)
+		} else if isEnrolled {
+			built.offline[site.Region] = append(built.offline[site.Region], index)
 		}
 	}
-	e.holder.SetSites(context.Background(), sites.Sites, func() {})
-	built.catalogs = e.holder.ListCatalogs()
 	e.plan.Store(built)
 	return built
 }
 
 func (e *entry) startQuery(ctx context.Context, submitted *api.Query) *query {
-	q := &query{plan: e.getPlan(), completed: make(chan struct{}, 1)}
-	sites := q.plan.roster.Sites
-	q.inputs = &answer.Inputs{
-		QueryID: submitted.ID, Hospital: submitted.Principal.Hospital, CreatedAt: time.Now(),
-		Profile: submitted.Profile, Therapies: submitted.Definition.Therapies, Sites: make([]evidence.SiteResult, len(sites)),
-	}
-	lookup := coverage.NewLookup(submitted.Profile, submitted.Definition)
-	q.gather = gather.New(q.inputs, func(index int) int32 {
-		catalog := q.plan.catalogs[coverage.Key{SiteName: sites[index].Name, CatalogDigest: sites[index].CatalogDigest}]
-		if catalog == nil {
-			return sites[index].GetMaxBound()
-		}
-		bound, _ := catalog.GetBound(lookup, &q.tokens)
-		return bound
-	})
-	for index, site := range sites {
-		result := &q.inputs.Sites[index]
-		result.Name, result.Region, result.ImportedAt = site.Name, site.Region, site.ImportedAt
-		if !q.plan.isOnline[index] {
-			q.gather.SetMissing(index, evidence.ReasonOffline)
-		}
-	}
+	q := newQuery(e.getPlan(), submitted)
 	digest := sha256.Sum256([]byte(submitted.ID))
-	q.encodedAsk = wire.AppendRequest(nil, &wire.Request{
+	body := wire.AppendRequestBody(nil, &wire.Request{
 		QueryHash: wire.QueryHash(digest[:]), Definition: submitted.Definition.ID, IsUnlimited: submitted.Principal.Unlimited,
-		Requester: []byte(submitted.Principal.Requester()), ProfileKey: []byte(submitted.Profile.Key()),
+		Requester: []byte(submitted.Principal.Requester()), ProfileKey: submitted.Profile.AppendKey(nil),
 	})
-	for region, names := range q.plan.names {
-		go e.gatherRegion(ctx, q, region, names)
+	firstRound := productentry.MinFirstRound
+	e.mutex.Lock()
+	for _, latency := range e.latencies {
+		firstRound = max(firstRound, latency.GetTimeout()+gather.RetransmissionGrace)
+	}
+	e.mutex.Unlock()
+	q.overdueAt = time.Now().Add(firstRound)
+	for region := range q.plan.online {
+		go e.gatherRegion(ctx, q, region, body)
 	}
 	return q
 }
 
-// gatherRegion calls the relay of region until the named sites have replied or ctx is done.
-func (e *entry) gatherRegion(ctx context.Context, q *query, region string, names []string) {
-	callRelay := e.relay.carrier.callRelay
-	if e.topology.isDirect {
-		callRelay = e.relay.serveCall
-	}
-	for len(names) > 0 && ctx.Err() == nil {
-		result, err := callRelay(ctx, region, appendRequest(make([]byte, 0, 512), q.encodedAsk, names))
+// gatherRegion calls the relay of region for the first round, and then for its late sites while q waits and ctx is not done.
+func (e *entry) gatherRegion(ctx context.Context, q *query, region string, body []byte) {
+	mode, online, offline := wire.ModeFirstRound, q.plan.online[region], q.plan.offline[region]
+	for ctx.Err() == nil {
+		siteIndexes, names, sentAt := slices.Concat(online, offline), make([]string, 0, 32), time.Now()
+		for _, index := range siteIndexes {
+			names = append(names, q.plan.roster.Sites[index].Name)
+		}
+		items, err := e.relay.carrier.callRelay(ctx, region, appendCall(make([]byte, 0, 256), body, mode, len(online), names))
 		if err != nil {
 			time.Sleep(checkInterval)
 			continue
 		}
-		reader := varint.NewReader(result)
-		e.replyLatency.Store(reader.ReadInt() * int64(time.Microsecond))
-		names = q.mergeReplies(names, reader.ReadRest())
-	}
-}
-
-// mergeReplies returns those of names that items has no reply of.
-func (q *query) mergeReplies(names []string, items []byte) (pendingNames []string) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.isClosed {
-		return nil
-	}
-	pendingNames = slices.Clone(names)
-	for reader := varint.NewReader(items); reader.Len() > 0; {
-		nameIndex, encoded := reader.ReadUint(), reader.ReadBytes()
-		if nameIndex >= uint64(len(names)) {
-			break
+		if mode == wire.ModeFirstRound {
+			e.mutex.Lock()
+			e.latencies[region].Record(time.Since(sentAt), time.Since(e.relay.startedAt))
+			e.mutex.Unlock()
 		}
-		pendingNames[nameIndex] = ""
-		index, _ := q.plan.roster.FindIndex(names[nameIndex])
-		token, encoded := wire.SplitToken(encoded)
-		q.tokens.Add(index, token)
-		if reply, err := evidence.ParseReply(encoded, len(q.inputs.Therapies)); err == nil {
-			q.gather.Merge(index, &reply)
-		} else {
-			q.gather.MergeInvalid(index)
+		mode, online, offline = wire.ModeWait, q.addItems(siteIndexes, len(online), mode, items), nil
+		if len(online) == 0 {
+			return
 		}
-	}
-	if q.gather.CountPending() == 0 {
 		select {
-		case q.completed <- struct{}{}:
-		default:
-		}
-	}
-	return slices.DeleteFunc(pendingNames, func(name string) bool { return name == "" })
-}
-
-func (q *query) awaitClose(startedAt time.Time, firstRound, deadline time.Duration) *answer.Record {
-	// A relay returns its region's replies together, so one late site keeps its whole region pending.
-	for wait := firstRound - time.Since(startedAt); ; wait = checkInterval {
-		select {
-		case <-q.completed:
-		case <-time.After(wait):
-		}
-		q.mutex.Lock()
-		_, closedBy := q.gather.TryClose(time.Since(startedAt) >= deadline)
-		q.isClosed = closedBy != ""
-		q.mutex.Unlock()
-		if closedBy != "" {
-			return q.gather.NewRecord(closedBy)
+		case <-q.waiting:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -127,14 +127,7 @@ func serveGRPCSite(ctx context.Context, network *topology, answerRequest site.Re
 			return nil, ctx.Err()
 		}
 	})
-	callers := network.listOwnRelays()
-	if network.isDirect {
-		callers = nil
-		for _, region := range network.Network.Regions {
-			callers = append(callers, region.Coordinators...)
-		}
-	}
-	for _, peer := range callers {
+	for _, peer := range network.listOwnRelays() {
 		go func() {
 			for ; ctx.Err() == nil; time.Sleep(redialDelay) {
 				if stream, err := dialTLS(ctx, network, peer); err == nil {
@@ -162,9 +155,7 @@ func startGRPCCoordinator(ctx context.Context, network *topology, siteRelay *rel
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	c := &grpcCarrier{topology: network, relay: siteRelay, relays: map[string]*grpc.ClientConn{}}
-	entries := startGRPCServer(relayWorkerCount, func(ctx context.Context, request []byte) ([]byte, error) {
-		return siteRelay.serveCall(ctx, network.self.Region, request)
-	})
+	entries := startGRPCServer(relayWorkerCount, siteRelay.serveCall)
 	go func() {
 		for {
 			socket, err := transport.Listener{Listener: listener}.Accept()
@@ -224,7 +215,7 @@ func (c *grpcCarrier) acceptStream(ctx context.Context, stream *tls.Conn, entrie
 	return nil
 }
 
-func (c *grpcCarrier) askSites(ctx context.Context, _ string, names []string, requestID uint64, encodedAsk []byte, _ bool) {
+func (c *grpcCarrier) askSites(ctx context.Context, names []string, requestID uint64, encodedAsk []byte, _ bool) {
 	for _, name := range names {
 		if client, isConnected := c.sites.Load(name); isConnected {
 			go func() {

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -42,7 +43,6 @@ var kinds = map[string]kind{
 // tuning holds the settings whose effects are in journal/transport-alternatives.md.
 type tuning struct {
 	kind
-	isDirect      bool
 	relayCount    int
 	writeInterval time.Duration
 	gcPercent     int
@@ -52,8 +52,6 @@ func parseTuning(arguments []string) (tuning, error) {
 	var t tuning
 	flags := flag.NewFlagSet("ALTERNATIVE", flag.ContinueOnError)
 	kindName := flags.String("kind", "", "grpc or nats")
-	// -direct saves the relay's hop, but repeats then cross regions; it was slower for both kinds.
-	flags.BoolVar(&t.isDirect, "direct", false, "ask every site from the entry, without a relay in the site's region")
 	// A second relay halves the asks that share a write, and cost 20 to 40% more CPU.
 	flags.IntVar(&t.relayCount, "relays", 1, "coordinators of each region that relay or run a broker")
 	flags.DurationVar(&t.writeInterval, "write-interval", 0, "shortest time between two writes toward a site; benchmark.sh sets each kind's best")
@@ -121,8 +119,10 @@ func runCoordinator(ctx context.Context, configPath string, t tuning) error {
 		}
 		close(siteRelay.started)
 		return coordinator.RunWithBackend(ctx, settings, network.Runtime, func(product api.Backend, store kv.Client, mirror *roster.Mirror) api.Backend {
-			return &entry{Backend: product, store: store, mirror: mirror, holder: coverage.NewHolder(store, network.Logger),
-				topology: network, relay: siteRelay}
+			if slices.Contains(network.listOwnRelays(), network.ownPeer) {
+				go siteRelay.loadCatalogs(ctx, mirror, coverage.NewHolder(store, network.Logger))
+			}
+			return newEntry(product, store, mirror, siteRelay)
 		})
 	})
 }

@@ -96,8 +96,9 @@ func serveNATSSite(ctx context.Context, network *topology, answerRequest site.Re
 
 type natsCarrier struct {
 	replySubject string
-	// Both are by region. They differ in the injected delay: sites' includes the site round trip.
-	relays, sites map[string]*nats.Conn
+	// relays is by region. sites is a relay's connection to its own broker, with the injected site round trip.
+	relays map[string]*nats.Conn
+	sites  *nats.Conn
 }
 
 func startBroker(network *topology) (*server.Server, error) {
@@ -126,21 +127,19 @@ func startNATSCoordinator(ctx context.Context, network *topology, siteRelay *rel
 			return nil, err
 		}
 	}
-	c := &natsCarrier{replySubject: replyPrefix + network.self.Name, relays: map[string]*nats.Conn{}, sites: map[string]*nats.Conn{}}
+	c := &natsCarrier{replySubject: replyPrefix + network.self.Name, relays: map[string]*nats.Conn{}}
 	for region, peer := range network.relays {
 		isOwnRelay := peer == network.ownPeer
-		if !network.isDirect {
-			c.relays[region], err = connectBroker(ctx, network, peer, broker, func(stream net.Conn) net.Conn {
-				return fault.DelayWrites(stream, network.getRegionRoundTrip(region))
-			})
-			if err == nil && isOwnRelay {
-				_, err = c.relays[region].Subscribe(relaySubject, func(message *nats.Msg) { go serveRelayMessage(ctx, siteRelay, region, message) })
-			}
+		c.relays[region], err = connectBroker(ctx, network, peer, broker, func(stream net.Conn) net.Conn {
+			return fault.DelayWrites(stream, network.getRegionRoundTrip(region))
+		})
+		if err == nil && isOwnRelay {
+			_, err = c.relays[region].Subscribe(relaySubject, func(message *nats.Msg) { go serveRelayMessage(ctx, siteRelay, message) })
 		}
-		if err == nil && (network.isDirect || isOwnRelay) {
-			c.sites[region], err = connectBroker(ctx, network, peer, broker, func(stream net.Conn) net.Conn { return network.wrapSiteStream(stream, region) })
+		if err == nil && isOwnRelay {
+			c.sites, err = connectBroker(ctx, network, peer, broker, func(stream net.Conn) net.Conn { return network.wrapSiteStream(stream, region) })
 			if err == nil {
-				_, err = c.sites[region].Subscribe(c.replySubject, func(message *nats.Msg) {
+				_, err = c.sites.Subscribe(c.replySubject, func(message *nats.Msg) {
 					reader := varint.NewReader(message.Data)
 					siteRelay.addReply(reader.ReadUint(), string(reader.ReadBytes()), reader.ReadRest())
 				})
@@ -153,21 +152,21 @@ func startNATSCoordinator(ctx context.Context, network *topology, siteRelay *rel
 	return c, nil
 }
 
-func serveRelayMessage(ctx context.Context, siteRelay *relay, region string, message *nats.Msg) {
-	if result, err := siteRelay.serveCall(ctx, region, message.Data); err == nil {
+func serveRelayMessage(ctx context.Context, siteRelay *relay, message *nats.Msg) {
+	if result, err := siteRelay.serveCall(ctx, message.Data); err == nil {
 		_ = message.Respond(result) // The entry closes the gather without this region.
 	}
 }
 
 // askSites publishes once for the whole region, and addresses only the late sites by name.
-func (c *natsCarrier) askSites(_ context.Context, region string, names []string, _ uint64, encodedAsk []byte, isRepeat bool) {
+func (c *natsCarrier) askSites(_ context.Context, names []string, _ uint64, encodedAsk []byte, isRepeat bool) {
 	// After a failure the sites are late, and are asked again.
 	if !isRepeat && len(names) > 1 {
-		_ = c.sites[region].PublishRequest(broadcastSubject, c.replySubject, encodedAsk)
+		_ = c.sites.PublishRequest(broadcastSubject, c.replySubject, encodedAsk)
 		return
 	}
 	for _, name := range names {
-		_ = c.sites[region].PublishRequest(sitePrefix+name, c.replySubject, encodedAsk)
+		_ = c.sites.PublishRequest(sitePrefix+name, c.replySubject, encodedAsk)
 	}
 }
 

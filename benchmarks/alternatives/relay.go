@@ -2,159 +2,207 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/flow"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/varint"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-// attemptCount is how often one relay call asks a late site. The entry calls again for the sites that remain.
-const attemptCount = 4
+// waitAttemptCount is how often a call with wire.ModeWait asks a late site. The entry calls again for the sites that remain.
+const waitAttemptCount = 4
 
 // carrier is the part that differs between the alternatives.
 type carrier interface {
-	// askSites sends encodedAsk to the named sites of region, and passes their
+	// askSites sends encodedAsk to the named sites, and passes their
 	// replies to relay.addReply until ctx is done. It does not wait for them.
-	askSites(ctx context.Context, region string, names []string, requestID uint64, encodedAsk []byte, isRepeat bool)
+	askSites(ctx context.Context, names []string, requestID uint64, encodedAsk []byte, isRepeat bool)
 	// callRelay returns the result of relay.serveCall at the relay of region.
 	callRelay(ctx context.Context, region string, request []byte) ([]byte, error)
 }
 
-// relay asks the sites of one region, and asks late ones again by the product's rules.
+// relay asks the sites of its region, and ends their first round by the product's rules.
 type relay struct {
-	carrier carrier
+	carrier  carrier
+	topology *topology
 	// started is closed once carrier is set.
 	started   chan struct{}
 	startedAt time.Time
+	// catalogs is nil until the roster is loaded.
+	catalogs atomic.Pointer[regionCatalogs]
 
-	mutex     sync.Mutex
-	scatters  map[uint64]*scatter
+	mutex    sync.Mutex
+	scatters map[uint64]*scatter
+	// lastAskID is a time in microseconds since startedAt, so a reply to a closed scatter still has a latency.
 	lastAskID uint64
-	latencies map[string]*flow.LatencyEstimate // by region
-	repeats   map[string]*flow.RetryBudget     // by site
+	sites     map[string]*siteState
+}
+
+// siteState is what the relay has learned from a site's replies.
+type siteState struct {
+	latency       flow.LatencyEstimate
+	retryBudget   flow.RetryBudget
+	lastRepliedID uint64
+	// isSuspected keeps a first round from waiting for the site.
+	isSuspected bool
 }
 
 // scatter is one relay call in progress. relay.mutex guards it.
 type scatter struct {
-	names        []string
-	hasReplied   []bool
-	pendingCount int
-	startedAt    time.Time
-	latency      *flow.LatencyEstimate
-	result       []byte
+	targets      []target
+	awaitedCount int
+	tokens       evidence.TokenPair
+	items        []byte
 	// finish ends the call, and cancels its outstanding asks.
 	finish context.CancelFunc
 }
 
-func newRelay(network *topology) *relay {
-	r := &relay{
-		started: make(chan struct{}), startedAt: time.Now(), scatters: map[uint64]*scatter{},
-		latencies: map[string]*flow.LatencyEstimate{}, repeats: map[string]*flow.RetryBudget{},
-	}
-	for region := range network.relays {
-		r.latencies[region] = new(flow.LatencyEstimate)
-		r.latencies[region].Initialize(network.getRegionRoundTrip(region) + network.siteRoundTrip)
-	}
-	return r
+type target struct {
+	name string
+	// site is nil if the site is offline.
+	site                           *siteState
+	isAwaited, hasReplied, isHeard bool
 }
 
-// appendRequest appends a relay call: the encoded ask, then the names of the sites.
-func appendRequest(buffer, encodedAsk []byte, names []string) []byte {
-	buffer = varint.AppendBytes(buffer, encodedAsk)
+func newRelay(network *topology) *relay {
+	return &relay{topology: network, started: make(chan struct{}), startedAt: time.Now(), scatters: map[uint64]*scatter{}, sites: map[string]*siteState{}}
+}
+
+// appendCall appends a relay call. The first onlineCount of names are asked, and the others only get a bound.
+func appendCall(buffer, body []byte, mode wire.GatherMode, onlineCount int, names []string) []byte {
+	buffer = varint.AppendCount(append(varint.AppendBytes(buffer, body), byte(mode)), onlineCount)
 	for _, name := range names {
-		buffer = varint.AppendBytes(buffer, []byte(name))
+		buffer = varint.AppendBytes(buffer, name)
 	}
 	return buffer
 }
 
-// serveCall returns the reply latency in microseconds, then an index into the request's names and a reply for each site that replied.
-func (r *relay) serveCall(ctx context.Context, region string, request []byte) ([]byte, error) {
-	reader := varint.NewReader(request)
-	ask, err := wire.ParseRequest(reader.ReadBytes())
+// serveCall returns a series of wire.AppendItem results: the replies, and the bounds of the sites without a packet.
+func (r *relay) serveCall(ctx context.Context, call []byte) ([]byte, error) {
+	reader := varint.NewReader(call)
+	ask, err := wire.ParseRequestBody(reader.ReadBytes())
 	if err != nil {
 		return nil, err
 	}
-	names := make([]string, 0, 16)
+	isWaiting, onlineCount, names := wire.GatherMode(reader.ReadUint()) == wire.ModeWait, int(reader.ReadUint()), make([]string, 0, 16)
 	for reader.Len() > 0 {
 		names = append(names, string(reader.ReadBytes()))
 	}
-	if err := reader.Finish(); err != nil {
-		return nil, err
+	if reader.Finish() != nil || uint(onlineCount) > uint(len(names)) {
+		return nil, varint.ErrMalformed
 	}
 	<-r.started
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := &scatter{names: names, hasReplied: make([]bool, len(names)), pendingCount: len(names), startedAt: time.Now(), finish: cancel}
-
-	r.mutex.Lock()
-	r.lastAskID++
-	ask.ID, s.latency = r.lastAskID, r.latencies[region]
-	latency := s.latency.GetTimeout()
-	s.result = binary.AppendVarint(make([]byte, 0, 64*len(names)), latency.Microseconds())
-	r.scatters[ask.ID] = s
-	r.mutex.Unlock()
-
-	encodedAsk := wire.AppendRequest(make([]byte, 0, len(request)), &ask)
-	timer := time.NewTimer(time.Hour)
+	s := &scatter{targets: make([]target, len(names)), items: make([]byte, 0, 112*len(names)), finish: cancel}
+	for position, name := range names {
+		s.targets[position].name = name
+	}
+	var timeout time.Duration
+	ask.ID, timeout = r.openScatter(s, onlineCount, isWaiting)
+	// A first round is the usual round trip, and a grace for one more attempt.
+	waits := []time.Duration{min(timeout, gather.MaxAwaitedLatency), gather.RetransmissionGrace}
+	if isWaiting {
+		waits = slices.Repeat([]time.Duration{timeout}, waitAttemptCount)
+	}
+	encodedAsk, timer := wire.AppendRequest(make([]byte, 0, len(call)), &ask), time.NewTimer(time.Hour)
 	defer timer.Stop()
-	for attempt := 0; attempt < attemptCount && ctx.Err() == nil; attempt++ {
+	names = names[:onlineCount]
+	for attempt := 0; attempt < len(waits) && ctx.Err() == nil; attempt++ {
 		if attempt > 0 {
 			names = r.listRepeats(s)
 		}
-		r.carrier.askSites(ctx, region, names, ask.ID, encodedAsk, attempt > 0)
-		timer.Reset(max(latency, gather.RetransmissionGrace))
+		r.carrier.askSites(ctx, names, ask.ID, encodedAsk, isWaiting || attempt > 0)
+		timer.Reset(waits[attempt])
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
 		}
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	delete(r.scatters, ask.ID)
-	return s.result, nil
+	r.closeScatter(s, ask.ID)
+	return r.catalogs.Load().appendBounds(s, &ask), nil
 }
 
-// listRepeats returns the late sites whose repeat budget allows another ask.
+// openScatter returns the id of the ask, and the usual round trip of the slowest awaited site.
+func (r *relay) openScatter(s *scatter, onlineCount int, isWaiting bool) (askID uint64, timeout time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for position := range onlineCount {
+		asked := &s.targets[position]
+		if asked.site = r.sites[asked.name]; asked.site == nil {
+			asked.site = new(siteState)
+			asked.site.latency.Initialize(r.topology.siteRoundTrip)
+			r.sites[asked.name] = asked.site
+		}
+		if asked.isAwaited = isWaiting || !asked.site.isSuspected; asked.isAwaited {
+			s.awaitedCount++
+			timeout = max(timeout, asked.site.latency.GetTimeout())
+		}
+	}
+	r.lastAskID = max(r.lastAskID+1, uint64(time.Since(r.startedAt).Microseconds()))
+	r.scatters[r.lastAskID] = s
+	return r.lastAskID, max(timeout, gather.RetransmissionGrace)
+}
+
+// closeScatter suspects each awaited site that has replied neither to this ask nor to a later one.
+func (r *relay) closeScatter(s *scatter, askID uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.scatters, askID)
+	for _, asked := range s.targets {
+		if asked.isAwaited && asked.site.lastRepliedID < askID {
+			asked.site.isSuspected = true
+		}
+	}
+}
+
+// listRepeats returns the awaited sites whose retry budget allows another ask.
 func (r *relay) listRepeats(s *scatter) (names []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for index, name := range s.names {
-		if s.hasReplied[index] {
-			continue
-		}
-		if r.repeats[name] == nil {
-			r.repeats[name] = new(flow.RetryBudget)
-		}
-		if r.repeats[name].TrySpend() {
-			names = append(names, name)
+	for _, asked := range s.targets {
+		if asked.isAwaited && !asked.hasReplied && asked.site.retryBudget.TrySpend() {
+			names = append(names, asked.name)
 		}
 	}
 	return names
 }
 
-func (r *relay) addReply(requestID uint64, name string, reply []byte) {
+func (r *relay) addReply(askID uint64, name string, message []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if budget := r.repeats[name]; budget != nil {
-		budget.RecordResponse()
+	site := r.sites[name]
+	if site == nil {
+		return
 	}
-	s := r.scatters[requestID]
+	if site.retryBudget.RecordResponse(); askID > site.lastRepliedID {
+		now := time.Since(r.startedAt)
+		latency := max(now-time.Duration(askID)*time.Microsecond, 1)
+		site.latency.Record(latency, now)
+		site.lastRepliedID, site.isSuspected = askID, latency > gather.MaxAwaitedLatency
+	}
+	s := r.scatters[askID]
 	if s == nil {
 		return
 	}
-	index := slices.Index(s.names, name)
-	if index < 0 || s.hasReplied[index] {
+	position := slices.IndexFunc(s.targets, func(asked target) bool { return asked.site == site && !asked.hasReplied })
+	if position < 0 {
 		return
 	}
-	s.hasReplied[index] = true
-	s.result = varint.AppendBytes(binary.AppendUvarint(s.result, uint64(index)), reply)
-	s.latency.Record(time.Since(s.startedAt), time.Since(r.startedAt))
-	if s.pendingCount--; s.pendingCount == 0 {
-		s.finish()
+	token, reply := wire.SplitToken(message)
+	s.tokens.Add(position, token)
+	s.items = wire.AppendItem(s.items, position, wire.ItemReply, reply)
+	asked := &s.targets[position]
+	asked.hasReplied = true
+	asked.isHeard = len(reply) > 0 && (evidence.PeekState(reply) == evidence.Included || evidence.PeekState(reply) == evidence.Abstained)
+	if asked.isAwaited {
+		if s.awaitedCount--; s.awaitedCount == 0 {
+			s.finish()
+		}
 	}
 }

@@ -11,9 +11,9 @@ import (
 	"tolvera.example/oncopool/internal/method/gather"
 )
 
-// minFirstRound is how long a query waits for a site that has only just become late. The most distant
+// MinFirstRound is how long a query waits for a site that has only just become late. The most distant
 // regions take that long anyway, and on a fast network it keeps scheduling noise from omitting sites.
-const minFirstRound = 125 * time.Millisecond
+const MinFirstRound = 125 * time.Millisecond
 
 // Progress is the result of Advance. Exactly one field is set.
 type Progress struct {
@@ -129,7 +129,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		sites.canChange = sites.canChange || paths.isOpen || reason == evidence.ReasonLate || !hasStream ||
 			slices.ContainsFunc(streams.relays, func(relay *RelayConn) bool { return !q.hasRequested(index, relay) })
 		if hasStream && !paths.isSuspected {
-			sites.firstRoundEndsAt = max(sites.firstRoundEndsAt, q.startedAt+minFirstRound)
+			sites.firstRoundEndsAt = max(sites.firstRoundEndsAt, q.startedAt+MinFirstRound)
 		}
 		if hasStream && !paths.isPending && !paths.hasTimedOut {
 			sites.firstRoundEndsAt = max(sites.firstRoundEndsAt, paths.overdueAt)
