@@ -3,13 +3,14 @@ package site
 import (
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/audit"
 )
 
 const (
 	// maxRequestSize bounds what one request adds to the cache and the audit log.
 	maxRequestSize = 2048
 	// maxBatchSize is more requests than a processor can have cache misses in flight.
-	maxBatchSize = 32
+	maxBatchSize = audit.MaxPrefetchCount
 )
 
 // requestBatch collects the requests that a stream has already received, so that their cache
@@ -64,6 +65,11 @@ func (b *requestBatch) answerRequests() {
 	if cache := b.responder.current.Load(); cache != nil {
 		cache.prefetch(b.requests)
 	}
+	var requesters [maxBatchSize][]byte
+	for index := range b.requests {
+		requesters[index] = b.requests[index].Requester
+	}
+	b.responder.auditLog.PrefetchRequesters(requesters[:len(b.requests)])
 	now := b.responder.getTime()
 	for index := range b.requests {
 		b.responder.answerRequest(b.writer, &b.requests[index], now)

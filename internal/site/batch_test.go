@@ -34,7 +34,9 @@ func TestBatchAnswersEachAskFromAReusedFrameBuffer(t *testing.T) {
 	require.NoError(t, err)
 	version, err := versionStore.OpenNewest()
 	require.NoError(t, err)
-	r := &responder{getTime: time.Now, metrics: newMetrics(prometheus.NewRegistry())}
+	auditLog := require.Value(audit.OpenLog(t.TempDir()))
+	t.Cleanup(func() { require.NoError(t, auditLog.Close()) })
+	r := &responder{getTime: time.Now, auditLog: auditLog, metrics: newMetrics(prometheus.NewRegistry())}
 	cache := &replyCache{version: &versions.Loaded{Version: version}}
 	for group := range 4 {
 		// A reply with the state Abstained needs no ledger. The packet after it identifies the group.

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -112,6 +113,7 @@ func (discardingWriter) WriteReply(uint64, []byte) {}
 // evicted from the processor's caches. It leaves out the network and the ledger's disk.
 func BenchmarkColdBatches(b *testing.B) {
 	const siteCount, batchSize, batchCount = 48, 200, 200
+	const requesterCount = 20_011 // a prime, so that the squares take about 10,000 values
 	n := newTestNetwork(b)
 	n.importSyntheticSite(40_000)
 	versionStore, err := versions.NewStore(n.cfg, testDefinition())
@@ -119,8 +121,8 @@ func BenchmarkColdBatches(b *testing.B) {
 	traffic := synth.NewTraffic(1)
 	payloads := make([][]byte, batchSize*batchCount)
 	for index := range payloads {
-		key := traffic.DrawQuery().Profile.Key()
-		payloads[index] = wire.AppendRequest(nil, &wire.Request{ID: uint64(index), IsUnlimited: true, Requester: []byte("hospital/clinician"), ProfileKey: []byte(key)})
+		key, requester := traffic.DrawQuery().Profile.Key(), fmt.Appendf(nil, "hospital/clinician-%d", index*index%requesterCount)
+		payloads[index] = wire.AppendRequest(nil, &wire.Request{ID: uint64(index), IsUnlimited: true, Requester: requester, ProfileKey: []byte(key)})
 	}
 	var elapsed time.Duration
 	for b.Loop() {

@@ -66,12 +66,14 @@ type Log struct {
 	segmentSize  int
 	generation   uint32
 	releaseCount uint32
-	requesters   map[string]uint64
+	requesters   requesterDictionary
 	lastMillis   int64
 	timer        *time.Timer
 	syncDelay    time.Duration
 	// flushStart is zero unless a Flush is in progress.
 	flushStart time.Time
+	// prefetchSum keeps the compiler from removing the loads of PrefetchRequesters.
+	prefetchSum byte
 }
 
 // OpenLog starts a segment in directory, and moves the previous process's staged
@@ -108,10 +110,8 @@ func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte,
 	}
 	l.beginRecord(now)
 	buffer := l.buffer
-	requesterIndex, isDefined := l.requesters[string(requester)]
-	if !isDefined {
-		requesterIndex = uint64(len(l.requesters))
-		l.requesters[string(requester)] = requesterIndex
+	requesterIndex, isNew := l.requesters.findOrAdd(requester)
+	if isNew {
 		buffer = varint.AppendBytes(append(buffer, tagRequester), requester)
 	}
 	generation, index := reference[:4], reference[4:]
@@ -123,7 +123,7 @@ func (l *Log) RecordReplay(now time.Time, queryHash *[16]byte, requester []byte,
 		buffer = appendRelease(append(buffer, tagRelease), &release)
 	}
 	replayOffset := len(buffer)
-	buffer = binary.AppendUvarint(append(buffer, tagReplay), requesterIndex)
+	buffer = binary.AppendUvarint(append(buffer, tagReplay), uint64(requesterIndex))
 	buffer = binary.AppendUvarint(buffer, uint64(binary.LittleEndian.Uint32(index)))
 	buffer = append(buffer, queryHash[:]...)
 	l.buffer = buffer
@@ -185,7 +185,7 @@ func (l *Log) beginFrame() {
 	l.buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(l.buffer, l.runID), l.sequence)
 	if l.segmentSize == 0 {
 		l.generation++
-		l.releaseCount, l.lastMillis, l.requesters = 0, -1, map[string]uint64{}
+		l.releaseCount, l.lastMillis, l.requesters = 0, -1, newRequesterDictionary()
 		l.buffer = append(l.buffer, tagReset)
 	}
 }

@@ -26,6 +26,9 @@ func hashRequester(requester string) uint64 { return xxhash.Sum64String(requeste
 
 func (h *History) listTopRequesters() (top TopRequesters) {
 	for hash, points := range h.requesterPoints {
+		if points < top[len(top)-1].Points {
+			continue
+		}
 		total := RequesterTotal{Hash: hash, Points: points}
 		index, _ := slices.BinarySearchFunc(top[:], total, func(left, right RequesterTotal) int {
 			return cmp.Or(cmp.Compare(right.Points, left.Points), cmp.Compare(left.Hash, right.Hash))
