@@ -50,6 +50,8 @@ type Machine struct {
 	active, free []*scatter
 	rounds
 	message wire.MessageBuffer
+	// prefetchSum keeps the compiler from removing the loads of prefetchScatters.
+	prefetchSum byte
 }
 
 // EntryConn is a connection from an entry.

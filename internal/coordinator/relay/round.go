@@ -117,7 +117,7 @@ func (m *Machine) advanceTarget(s *scatter, position int, isRound bool, now time
 	}
 	timeout := stream.latency.GetTimeout()
 	if isRound && now >= state.getSendTime(timeout) {
-		m.sendRequest(s, state, now)
+		m.sendRequest(s, position, now)
 	}
 	if sendAt := state.getSendTime(timeout); sendAt <= now && isRound { // no credit
 		s.sendAt = min(s.sendAt, now+m.roundInterval)
@@ -154,7 +154,8 @@ func (t *targetState) getSendTime(timeout time.Duration) time.Duration {
 
 // sendRequest leaves a request due if the site has no credit. It counts
 // one that the retry budget prevents, so that the next attempt waits too.
-func (m *Machine) sendRequest(s *scatter, state *targetState, now time.Duration) {
+func (m *Machine) sendRequest(s *scatter, position int, now time.Duration) {
+	state := &s.states[position]
 	stream, isRetransmission := state.stream, state.requestCount > 0
 	if !stream.checkCredit(s.deadline, now) {
 		return
@@ -163,7 +164,7 @@ func (m *Machine) sendRequest(s *scatter, state *targetState, now time.Duration)
 	if state.lastSentAt = now; isRetransmission && (state.isQueued(s) || !stream.retryBudget.TrySpend()) {
 		return
 	}
-	requestID := stream.recordRequest(s.id, now)
+	requestID := stream.recordRequest(s.id, position, now)
 	m.message.SendOrClose(stream.sender, wire.KindRequest, append(binary.AppendUvarint(m.message.Reset(), requestID), s.body...))
 	if m.RequestCount++; isRetransmission {
 		m.RetransmissionCount++

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/coverage"
@@ -115,9 +114,23 @@ func (m *Machine) closeScatter(s *scatter) {
 	}
 }
 
-// findPosition requires that the site was sent a request of s.
-func (s *scatter) findPosition(requested *site) int {
-	return slices.IndexFunc(s.targets, func(candidate target) bool { return candidate.site == requested })
+// prefetchCount is the number of replies whose cache misses prefetchScatters overlaps.
+const prefetchCount = 16
+
+const cacheLineBytes = 64
+
+// prefetchScatters loads what addReply will use for the requests of source from firstID on. A site replies
+// in order, and its relay's memory has left the processor's cache since the round. It changes no state.
+func (m *Machine) prefetchScatters(source *Stream, firstID uint64) {
+	for id := firstID; id < firstID+prefetchCount && id <= source.lastRequestID; id++ {
+		request := source.getRequest(id)
+		if s := m.findScatter(request.scatterID); s != nil {
+			m.prefetchSum += byte(s.states[request.position].status)
+			if spare := s.items[len(s.items):cap(s.items)]; len(spare) > 0 {
+				m.prefetchSum += spare[min(len(spare)-1, cacheLineBytes)]
+			}
+		}
+	}
 }
 
 func (m *Machine) addDeferral(source *Stream, payload []byte) error {
@@ -126,13 +139,12 @@ func (m *Machine) addDeferral(source *Stream, payload []byte) error {
 		return err
 	}
 	if s := m.findScatter(source.getRequest(requestID).scatterID); s != nil {
-		s.states[s.findPosition(source.site)].isDeferred = true
+		s.states[source.getRequest(requestID).position].isDeferred = true
 	}
 	return nil
 }
 
-func (m *Machine) addReply(s *scatter, source *Stream, message []byte, now time.Duration) {
-	position := s.findPosition(source.site)
+func (m *Machine) addReply(s *scatter, source *Stream, position int, message []byte, now time.Duration) {
 	state := &s.states[position]
 	if state.stream != source || isFinal(state.status) {
 		return

@@ -42,7 +42,9 @@ type siteFlow struct {
 
 type sentRequest struct {
 	scatterID uint64
-	sentAt    time.Duration
+	// position is the site's in the scatter.
+	position int
+	sentAt   time.Duration
 }
 
 func (f *siteFlow) getRequest(id uint64) *sentRequest { return &f.requests[id%maxSiteCredit] }
@@ -66,12 +68,12 @@ func (f *siteFlow) hasBacklog(since time.Duration) bool {
 }
 
 // recordRequest returns the id of a new request.
-func (f *siteFlow) recordRequest(scatterID uint64, now time.Duration) uint64 {
+func (f *siteFlow) recordRequest(scatterID uint64, position int, now time.Duration) uint64 {
 	f.lastRequestID++
 	for uint64(len(f.requests)) <= f.lastRequestID%maxSiteCredit {
 		f.requests = append(f.requests, sentRequest{})
 	}
-	*f.getRequest(f.lastRequestID) = sentRequest{scatterID, now}
+	*f.getRequest(f.lastRequestID) = sentRequest{scatterID, position, now}
 	f.unansweredSince = cmp.Or(f.unansweredSince, now)
 	return f.lastRequestID
 }

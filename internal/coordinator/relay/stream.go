@@ -134,12 +134,15 @@ func (m *Machine) ReceiveFromSite(source *Stream, kind transport.Kind, payload [
 		m.OnUnrequestedReply(source.site.name)
 		return nil
 	}
+	if requestID%prefetchCount == 0 {
+		m.prefetchScatters(source, requestID)
+	}
 	scatterID, queueingDelay := source.recordReply(requestID, now)
 	if queueingDelay >= 0 {
 		m.recordQueueingDelay(queueingDelay)
 	}
 	if s := m.findScatter(scatterID); s != nil {
-		m.addReply(s, source, reply[:min(len(reply), maxReplyBytes)], now)
+		m.addReply(s, source, source.getRequest(requestID).position, reply[:min(len(reply), maxReplyBytes)], now)
 	}
 	return nil
 }
