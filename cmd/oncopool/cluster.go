@@ -16,7 +16,7 @@ import (
 
 func init() {
 	command := &cobra.Command{Use: "cluster", Short: "Run a whole network as local processes"}
-	command.AddCommand(newClusterUpCommand(), newClusterPlanCommand(), newClusterPauseCommand(), newClusterRestartCommand())
+	command.AddCommand(newClusterUpCommand(), newClusterPlanCommand(), newClusterPauseCommand(), newClusterRestartCommand(), newClusterAddStoreCommand())
 	rootCommand.AddCommand(command)
 }
 

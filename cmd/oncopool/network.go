@@ -217,16 +217,17 @@ func newNetworkRevokeCommand() *cobra.Command {
 
 func newNetworkRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "remove NAME --dir DIR", Short: "Revoke a site or coordinator and take it out of the network", Args: cobra.ExactArgs(1),
+		Use: "remove NAME --dir DIR", Short: "Revoke a node and take it out of the network", Args: cobra.ExactArgs(1),
 		Long: "A removed site no longer counts toward coverage; saved answers keep its packets.\n" +
-			"A removed coordinator is deleted from the network file. A store node is replaced, not removed.",
+			"A removed coordinator or store node is deleted from the network file. A store node must have been replaced first.",
 	}
 	return setStoreAction(command, 15*time.Second, func(ctx context.Context, store kv.Client, arguments []string) error {
 		directory, err := openAuthority(command.Flag("dir").Value.String())
 		if err != nil {
 			return err
 		}
-		if err := directory.Remove(arguments[0], func() error { return roster.Remove(ctx, store, arguments[0]) }); err != nil {
+		checkStoreNode := func() error { return checkNotStoreMember(ctx, command.Flag("dir").Value.String(), arguments[0]) }
+		if err := directory.Remove(arguments[0], func() error { return roster.Remove(ctx, store, arguments[0]) }, checkStoreNode); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Removed %s.\n", arguments[0])

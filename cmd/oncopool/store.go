@@ -17,8 +17,8 @@ import (
 const backupLockFileName = "backup.lock"
 
 func init() {
-	storeCommand := &cobra.Command{Use: "store", Short: "Run, back up or restore a node of the replicated answer store"}
-	storeCommand.AddCommand(newStoreInitCommand(), newStoreRunCommand(), newStoreBackupCommand(), newStoreRestoreCommand())
+	storeCommand := &cobra.Command{Use: "store", Short: "Run, back up, restore or change the nodes of the replicated answer store"}
+	storeCommand.AddCommand(newStoreInitCommand(), newStoreRunCommand(), newStoreBackupCommand(), newStoreRestoreCommand(), newStoreSetMembersCommand())
 	rootCommand.AddCommand(storeCommand)
 }
 

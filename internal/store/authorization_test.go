@@ -21,13 +21,13 @@ func (c *testCluster) sendRequest(role transport.Role, nodeIndex int, request pr
 		request.Vector = c.getVector()
 	}
 	payload := require.Value(conn.Call(c.newContext(testTimeout), protocol.KindRequest, protocol.AppendRequest(nil, &request)))
-	return require.Value(protocol.ParseReply(payload, len(c.nodes)))
+	return require.Value(protocol.ParseReply(payload))
 }
 
 func (c *testCluster) getVector() protocol.Vector {
 	vector := protocol.NewVector(len(c.nodes))
 	for _, node := range c.nodes {
-		vector = vector.Merge(node.acceptor.NewPullRequest(0).Vector)
+		vector = vector.Merge(node.acceptor.NewPullRequest("store-0").Vector)
 	}
 	return vector
 }

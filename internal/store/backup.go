@@ -28,10 +28,7 @@ func Backup(ctx context.Context, options Options, endpoint *transport.Endpoint, 
 	if err != nil {
 		return err
 	}
-	selfIndex := slices.Index(members, options.Name)
-	if selfIndex < 0 {
-		return fmt.Errorf("node %q is not one of the store nodes %v", options.Name, members)
-	}
+	selfIndex := slices.IndexFunc(options.Nodes, func(node transport.Peer) bool { return node.Name == options.Name })
 	conn, err := endpoint.Connect(ctx, options.Nodes[selfIndex], nil)
 	if err != nil {
 		return fmt.Errorf("the node must be running: %w", err)

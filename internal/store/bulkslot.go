@@ -18,43 +18,43 @@ type catchUpLease struct {
 	mutex sync.Mutex
 	// timeout is 0 while the slot is free. It doubles with each takeover, so that the pullers
 	// of a slow link do not keep taking the slot from each other.
-	timeout     time.Duration
-	holderIndex int
-	renewedAt   time.Time
+	timeout    time.Duration
+	holderName string
+	renewedAt  time.Time
 }
 
-func (s *catchUpLease) isHeldBy(peerIndex int) bool {
-	return s.timeout > 0 && s.holderIndex == peerIndex
+func (s *catchUpLease) isHeldBy(peerName string) bool {
+	return s.timeout > 0 && s.holderName == peerName
 }
 
 func (s *catchUpLease) isAvailable() bool { return time.Since(s.renewedAt) >= s.timeout }
 
-// tryAcquire reports whether the puller of peerIndex holds the slot now.
-func (s *catchUpLease) tryAcquire(peerIndex int) bool {
+// tryAcquire reports whether the puller of peerName holds the slot now.
+func (s *catchUpLease) tryAcquire(peerName string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isHeldBy(peerIndex) {
+	if !s.isHeldBy(peerName) {
 		if !s.isAvailable() {
 			return false
 		}
-		s.holderIndex, s.timeout = peerIndex, min(max(2*s.timeout, minCatchUpLeaseTimeout), maxCatchUpLeaseTimeout)
+		s.holderName, s.timeout = peerName, min(max(2*s.timeout, minCatchUpLeaseTimeout), maxCatchUpLeaseTimeout)
 	}
 	s.renewedAt = time.Now()
 	return true
 }
 
-func (s *catchUpLease) renew(peerIndex int) {
+func (s *catchUpLease) renew(peerName string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isHeldBy(peerIndex) {
+	if s.isHeldBy(peerName) {
 		s.renewedAt = time.Now()
 	}
 }
 
-func (s *catchUpLease) release(peerIndex int) {
+func (s *catchUpLease) release(peerName string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isHeldBy(peerIndex) {
+	if s.isHeldBy(peerName) {
 		s.timeout = 0
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,21 +14,21 @@ func TestCatchUpLeaseExpiresWithoutProgress(t *testing.T) {
 			t.Helper()
 			startedAt := time.Now()
 			slot.waitUntilAvailable(t.Context())
-			if isAcquired, wait := slot.tryAcquire(peerIndex), time.Since(startedAt); !isAcquired || wait != expectedWait {
+			if isAcquired, wait := slot.tryAcquire(fmt.Sprint("store-", peerIndex)), time.Since(startedAt); !isAcquired || wait != expectedWait {
 				t.Fatalf("peer %d waited %v and acquired the slot: %t, expected it after %v", peerIndex, wait, isAcquired, expectedWait)
 			}
 		}
 		expectTakeover(0, 0)
 		for range 5 {
 			time.Sleep(minCatchUpLeaseTimeout / 2)
-			if slot.renew(0); slot.tryAcquire(1) {
+			if slot.renew("store-0"); slot.tryAcquire("store-1") {
 				t.Fatal("a second peer acquired a renewed slot")
 			}
 		}
 		expectTakeover(1, minCatchUpLeaseTimeout)
-		slot.release(0)
+		slot.release("store-0")
 		expectTakeover(2, 2*minCatchUpLeaseTimeout)
-		slot.release(2)
+		slot.release("store-2")
 		expectTakeover(3, 0)
 		expectTakeover(0, minCatchUpLeaseTimeout)
 	})

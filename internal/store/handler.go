@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -36,8 +35,8 @@ func (s *Server) accept(ctx context.Context, conn *transport.Conn) (transport.Ha
 		}, nil
 	case peer.Role == transport.RoleStore && peer.Name == s.options.Name:
 		return transport.Handler{OnCall: s.handleBackupCall}, nil
-	case peer.Role == transport.RoleStore && slices.Contains(s.members, peer.Name):
-		lease := &s.peerLeases[slices.Index(s.members, peer.Name)]
+	case peer.Role == transport.RoleStore && s.acceptor.GetMembership().MayCopy(peer.Name):
+		lease := &s.peers.getPeer(peer.Name).lease
 		return transport.Handler{OnCall: func(call transport.Call, payload []byte) {
 			if call.Kind == protocol.KindPull && !lease.tryAcquire(ctx, conn) {
 				call.Fail(errDuplicateProcess)
@@ -57,11 +56,15 @@ func (s *Server) handleClientCall(call transport.Call, payload []byte, mayWrite 
 		call.Respond(wire.Marshal(s.syncTimer.getHealth(time.Now())))
 		return
 	}
+	if call.Kind == protocol.KindNodeState {
+		call.Respond(wire.Marshal(s.acceptor.GetNodeState()))
+		return
+	}
 	if call.Kind != protocol.KindRequest {
 		call.Fail(fmt.Errorf("unexpected call of kind %d", call.Kind))
 		return
 	}
-	request, err := protocol.ParseRequest(payload, len(s.members))
+	request, err := protocol.ParseRequest(payload)
 	switch {
 	case err != nil:
 		call.Fail(err)

@@ -33,7 +33,7 @@ var errCatchUpLeaseHeld = errors.New("another peer's backlog is being fetched")
 // puller copies one peer's log, both to recover and afterwards, so that every node gets every value.
 type puller struct {
 	server     *Server
-	peerIndex  int
+	peerName   string
 	link       *transport.Link
 	stopServer context.CancelCauseFunc
 }
@@ -41,7 +41,11 @@ type puller struct {
 func (p *puller) run(ctx context.Context) {
 	lastFailure := ""
 	for ctx.Err() == nil {
-		conn, outdated := p.link.Conn(), p.server.acceptor.NewPullRequest(p.peerIndex).Outdated()
+		var outdated <-chan struct{}
+		if request := p.server.acceptor.NewPullRequest(p.peerName); request != nil {
+			outdated = request.Outdated()
+		}
+		conn := p.link.Conn()
 		var err error
 		if conn != nil {
 			if err = p.copyLog(ctx, conn); errors.Is(err, acceptor.ErrRefillRequired) {
@@ -61,12 +65,12 @@ func (p *puller) run(ctx context.Context) {
 		}
 		remoteError, isRemoteError := errors.AsType[*transport.RemoteError](err)
 		if conn == nil || isRemoteError {
-			p.server.acceptor.DropRefillSource(p.peerIndex)
+			p.server.acceptor.DropRefillSource(p.peerName)
 		}
 		isRefused := isRemoteError && remoteError.Message == errDuplicateProcess.Error()
-		p.server.isRefusedByPeer[p.peerIndex].Store(isRefused)
+		p.server.peers.getPeer(p.peerName).servesDuplicate.Store(isRefused)
 		interval := pullInterval
-		if !p.server.acceptor.IsRecovered() && !isRefused && !errors.Is(err, acceptor.ErrForeignHistory) {
+		if p.server.acceptor.IsRecovering() && !isRefused && !errors.Is(err, acceptor.ErrForeignHistory) {
 			interval = recoveringPullInterval
 		}
 		select {
@@ -81,7 +85,7 @@ func (p *puller) run(ctx context.Context) {
 // copyLog copies pages until it reaches the head of the peer's log. It requests
 // further records and pages while it stores the earlier ones, in the order of the log.
 func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
-	defer p.server.catchUpLease.release(p.peerIndex)
+	defer p.server.catchUpLease.release(p.peerName)
 	steps := make(chan func() error, queuedStepCount)
 	storing, ctx := errgroup.WithContext(ctx)
 	storing.Go(func() error {
@@ -93,7 +97,7 @@ func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
 			if err := acceptor.CatchCorruption(step); err != nil {
 				return err
 			}
-			p.server.catchUpLease.renew(p.peerIndex)
+			p.server.catchUpLease.renew(p.peerName)
 		}
 		return nil
 	})
@@ -112,7 +116,7 @@ func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
 // requestPages passes the steps that store each page to enqueue.
 func (p *puller) requestPages(ctx context.Context, conn *transport.Conn, enqueue func(step func() error)) error {
 	s := p.server
-	for request := s.acceptor.NewPullRequest(p.peerIndex); ; {
+	for request := s.acceptor.NewPullRequest(p.peerName); request != nil; {
 		reply, err := pullPage(ctx, conn, request)
 		if err != nil {
 			return err
@@ -128,11 +132,11 @@ func (p *puller) requestPages(ctx context.Context, conn *transport.Conn, enqueue
 			fetches, keyCount = append(fetches, fetch), keyCount+len(fetch.Keys)
 		}
 		switch {
-		case keyCount >= bulkFetchKeyCount && !s.catchUpLease.tryAcquire(p.peerIndex):
+		case keyCount >= bulkFetchKeyCount && !s.catchUpLease.tryAcquire(p.peerName):
 			return errCatchUpLeaseHeld
 		case keyCount < bulkFetchKeyCount && !reply.IsAtHead():
 			// A long log of known records, as that of a peer that refills its disk, must not hold up the others.
-			s.catchUpLease.release(p.peerIndex)
+			s.catchUpLease.release(p.peerName)
 		}
 		for _, fetch := range fetches {
 			enqueue(p.startFetch(ctx, conn, page, fetch))
@@ -146,6 +150,7 @@ func (p *puller) requestPages(ctx context.Context, conn *transport.Conn, enqueue
 		}
 		request = page.NewNextPullRequest()
 	}
+	return acceptor.ErrPageOutdated
 }
 
 // pullPage returns acceptor.ErrPageOutdated as soon as a recovery needs a newer request, which saves it a round trip.
@@ -183,7 +188,7 @@ func (p *puller) startFetch(ctx context.Context, conn *transport.Conn, page *acc
 			return err
 		}
 		// The reply was cut off at its size limit.
-		p.server.catchUpLease.renew(p.peerIndex)
+		p.server.catchUpLease.renew(p.peerName)
 		return p.startFetch(ctx, conn, page, &acceptor.FetchRequest{Keys: request.Keys[len(reply.Records):]})()
 	}
 }

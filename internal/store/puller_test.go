@@ -16,7 +16,7 @@ func (c *testCluster) fill(valueCount int, nodes ...*testNode) {
 	random := rand.NewChaCha8([32]byte{})
 	vector := protocol.NewVector(len(c.nodes))
 	for _, node := range nodes {
-		vector = vector.Merge(node.acceptor.NewPullRequest(0).Vector)
+		vector = vector.Merge(node.acceptor.NewPullRequest("store-0").Vector)
 	}
 	var hashes []protocol.Hash
 	for index := range valueCount {
@@ -46,10 +46,10 @@ func (c *testCluster) fill(valueCount int, nodes ...*testNode) {
 // awaitCopies waits until each of nodes has read the whole log of each other one.
 func (c *testCluster) awaitCopies(nodes ...*testNode) {
 	for _, reader := range nodes {
-		for peerIndex, peer := range c.nodes {
+		for _, peer := range c.nodes {
 			if peer != reader && peer.address.Load() != nil {
 				require.WaitUntil(c.test, testTimeout, reader.options.Name+" has read the log of "+peer.options.Name, func() bool {
-					reply, _, err := peer.acceptor.HandlePull(reader.acceptor.NewPullRequest(peerIndex))
+					reply, _, err := peer.acceptor.HandlePull(reader.acceptor.NewPullRequest(peer.options.Name))
 					return err == nil && len(reply.Entries) == 0
 				})
 			}

@@ -170,7 +170,7 @@ func TestLatentCorruptionDoesNotStopRefillOfAnotherNode(t *testing.T) {
 	c.start(empty)
 	require.WaitUntil(t, testTimeout, "the empty node has pulled from the node that knows of its damage", func() bool {
 		server := getServer()
-		return server != nil && server.database.damage.Err() != nil && server.peerLeases[1].holder.Load() != nil
+		return server != nil && server.database.damage.Err() != nil && server.peers.getPeer("store-1").lease.holder.Load() != nil
 	})
 	if len(listQuarantines(damaged)) > 0 {
 		t.Error("the node gave up its disk while no majority could refill it")

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
@@ -25,14 +24,9 @@ const (
 type resumeGuard struct {
 	acceptor *acceptor.Acceptor
 	logger   *slog.Logger
-	// peerConns holds the latest admitted connection to each peer.
-	peerConns []atomic.Pointer[transport.Conn]
+	peers    *peerTable
 	// waitingSessionID is the latest session for which minorityTimeout has started.
 	waitingSessionID atomic.Uint64
-}
-
-func newResumeGuard(node *acceptor.Acceptor, logger *slog.Logger, nodeCount int) *resumeGuard {
-	return &resumeGuard{acceptor: node, logger: logger, peerConns: make([]atomic.Pointer[transport.Conn], nodeCount)}
 }
 
 // admitConn returns once a connection that is open by now may be used: the
@@ -44,20 +38,15 @@ func (g *resumeGuard) admitConn(ctx context.Context) {
 	}
 }
 
-// admitPeerConn is admitConn for a dialed connection, which later probes use.
-func (g *resumeGuard) admitPeerConn(ctx context.Context, peerIndex int, conn *transport.Conn) {
-	g.admitConn(ctx)
-	g.peerConns[peerIndex].Store(conn)
-}
-
 // probeQuorum reports whether the node and the peers that reply form a quorum. Fewer
 // would not do: a connection survives between two nodes that resume from one group snapshot.
 func (g *resumeGuard) probeQuorum(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	results, pendingCount := make(chan error, len(g.peerConns)), 0
-	for index := range g.peerConns {
-		if conn := g.peerConns[index].Load(); conn != nil {
+	members := g.acceptor.GetMembership().Members
+	results, pendingCount := make(chan error, len(members)), 0
+	for _, name := range members {
+		if conn := g.peers.getPeer(name).admittedConn.Load(); conn != nil {
 			pendingCount++
 			go func() {
 				_, err := conn.Call(ctx, protocol.KindProbe, nil)
@@ -65,7 +54,7 @@ func (g *resumeGuard) probeQuorum(ctx context.Context) bool {
 			}()
 		}
 	}
-	missingCount := protocol.GetQuorumSize(len(g.peerConns)) - 1
+	missingCount := protocol.GetQuorumSize(len(members)) - 1
 	for ; missingCount > 0 && missingCount <= pendingCount; pendingCount-- {
 		if <-results == nil {
 			missingCount--

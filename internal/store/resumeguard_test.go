@@ -20,7 +20,7 @@ func (c *testCluster) breakConnections(nodes ...*testNode) {
 
 // readOnNewConnection returns the status of a read under the node's own vector.
 func (c *testCluster) readOnNewConnection(nodeIndex int) protocol.Status {
-	return c.sendRequest(transport.RoleCoordinator, nodeIndex, protocol.Request{Operation: protocol.OperationRead, Vector: c.nodes[nodeIndex].acceptor.NewPullRequest(0).Vector, Key: "vanswer"}).Status
+	return c.sendRequest(transport.RoleCoordinator, nodeIndex, protocol.Request{Operation: protocol.OperationRead, Vector: c.nodes[nodeIndex].acceptor.NewPullRequest("store-0").Vector, Key: "vanswer"}).Status
 }
 
 func pauseNodes(isPaused bool, nodes ...*testNode) {
@@ -59,7 +59,7 @@ func TestNewConnectionBesidePausedMinorityNeedsNoRecovery(t *testing.T) {
 	c := startCluster(t, 5)
 	node := c.nodes[0]
 	require.WaitUntil(t, testTimeout, "the node is connected to its running peers", func() bool {
-		return node.resumeGuard.peerConns[1].Load() != nil && node.resumeGuard.peerConns[2].Load() != nil
+		return node.peers.getPeer("store-1").admittedConn.Load() != nil && node.peers.getPeer("store-2").admittedConn.Load() != nil
 	})
 	sessionID := node.acceptor.GetVotingSession()
 	pauseNodes(true, c.nodes[3:]...)

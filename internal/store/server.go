@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,7 +25,7 @@ import (
 // Options configures a node.
 type Options struct {
 	Name string
-	// Nodes lists all 3 or 5 nodes, including this one.
+	// Nodes lists the configured nodes, including this one. They are the members only of a new store.
 	Nodes         []transport.Peer
 	DataDirectory string
 	// CacheBytes is the size of the block cache. Zero selects the default.
@@ -40,9 +39,9 @@ type Options struct {
 	Metrics    prometheus.Registerer
 }
 
-// normalize fills in the defaults and sorts the nodes. It returns their names.
+// normalize fills in the defaults and sorts the nodes. It returns the members that an empty disk assumes.
 func (o *Options) normalize() (members []string, err error) {
-	if len(o.Nodes) != 3 && len(o.Nodes) != 5 {
+	if len(o.Nodes) < protocol.MinNodeCount {
 		return nil, fmt.Errorf("the store has %d nodes, expected 3 or 5", len(o.Nodes))
 	}
 	o.FileSystem, o.Logger = cmp.Or(o.FileSystem, vfs.Default), cmp.Or(o.Logger, slog.Default())
@@ -53,7 +52,13 @@ func (o *Options) normalize() (members []string, err error) {
 	for _, node := range o.Nodes {
 		members = append(members, node.Name)
 	}
-	return members, nil
+	if !slices.Contains(members, o.Name) {
+		return nil, fmt.Errorf("node %q is not one of the store nodes %v", o.Name, members)
+	}
+	if len(members) < protocol.MaxNodeCount {
+		return members[:protocol.MinNodeCount], nil
+	}
+	return members[:protocol.MaxNodeCount], nil
 }
 
 func (o *Options) getDatabasePath() string {
@@ -66,6 +71,9 @@ func Initialize(options Options) error {
 	members, err := options.normalize()
 	if err != nil {
 		return err
+	}
+	if len(members) != len(options.Nodes) {
+		return fmt.Errorf("a new store has %d nodes, expected 3 or 5; a node that joins an existing store needs no init", len(options.Nodes))
 	}
 	return updateDatabase(options, options.getDatabasePath(), func(storage acceptor.Storage) error {
 		return acceptor.Initialize(storage, options.Name, members)
@@ -86,19 +94,16 @@ func updateDatabase(options Options, directory string, update func(acceptor.Stor
 
 // Server is one run of a node.
 type Server struct {
-	options      Options
-	members      []string
-	logger       *slog.Logger
-	acceptor     *acceptor.Acceptor
-	syncer       *syncer
-	syncTimer    syncTimer
-	metrics      *metrics
-	reads        chan func()
-	peerCalls    chan func()
-	catchUpLease catchUpLease
-	peerLeases   []peerLease
-	// isRefusedByPeer is set for each peer that serves another process of this node.
-	isRefusedByPeer    []atomic.Bool
+	options            Options
+	logger             *slog.Logger
+	acceptor           *acceptor.Acceptor
+	syncer             *syncer
+	syncTimer          syncTimer
+	metrics            *metrics
+	reads              chan func()
+	peerCalls          chan func()
+	catchUpLease       catchUpLease
+	peers              peerTable
 	resumeGuard        *resumeGuard
 	newWritePermission func(client transport.Identity) acceptor.WritePermission
 
@@ -114,8 +119,7 @@ func Open(options Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		options: options, members: members, logger: options.Logger, newWritePermission: newWritePermission,
-		peerLeases: make([]peerLease, len(members)), isRefusedByPeer: make([]atomic.Bool, len(members)),
+		options: options, logger: options.Logger, newWritePermission: newWritePermission,
 		reads: make(chan func(), maxQueuedReads), peerCalls: make(chan func(), maxQueuedPeerCalls),
 	}
 	if s.database, err = openDatabase(options, options.getDatabasePath(), createIfMissing); err != nil {
@@ -131,7 +135,7 @@ func Open(options Options) (*Server, error) {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), s.database.close())
 	}
 	s.database.filter.startLoading(s.database)
-	s.resumeGuard = newResumeGuard(s.acceptor, s.logger, len(members))
+	s.resumeGuard = &resumeGuard{acceptor: s.acceptor, logger: s.logger, peers: &s.peers}
 	s.metrics = newMetrics(s)
 	options.Metrics.MustRegister(s.metrics.registry)
 	s.syncer = &syncer{
@@ -155,27 +159,13 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 	for range peerWorkerCount {
 		workers.Go(func() { runTasks(ctx, s.peerCalls) })
 	}
-	linkByName := map[string]*transport.Link{}
-	for index, node := range s.options.Nodes {
-		if node.Name != s.options.Name {
-			link := endpoint.StartLink(ctx, node, func(conn *transport.Conn) (transport.Handler, error) {
-				s.resumeGuard.admitPeerConn(ctx, index, conn)
-				return transport.Handler{OnCall: answerProbe}, nil
-			})
-			linkByName[node.Name] = link
-			peer := &puller{server: s, peerIndex: index, link: link, stopServer: cancel}
-			workers.Go(func() {
-				peer.run(ctx)
-				<-peer.link.Done()
-			})
-		}
-	}
+	workers.Go(func() { s.runPullers(ctx, endpoint, cancel) })
 	err := endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
 		handler, err := s.accept(ctx, conn)
 		if err != nil {
 			return handler, err
 		}
-		if link := linkByName[conn.Peer().Name]; link != nil {
+		if link := s.peers.getPeer(conn.Peer().Name).link.Load(); link != nil {
 			link.Redial()
 		}
 		s.resumeGuard.admitConn(ctx)
@@ -191,12 +181,12 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 // The error wraps node.ErrNeedsOperator if waiting cannot help.
 func (s *Server) CheckReady() error {
 	err := s.acceptor.CheckRecovered()
-	for index, name := range s.members {
-		if err != nil && s.isRefusedByPeer[index].Load() {
+	for _, name := range s.acceptor.GetMembership().Members {
+		if err != nil && s.peers.getPeer(name).servesDuplicate.Load() {
 			return fmt.Errorf("%w: %s reports that %w", node.ErrNeedsOperator, name, errDuplicateProcess)
 		}
 	}
-	if errors.Is(err, acceptor.ErrTooFewDisks) || errors.Is(err, acceptor.ErrForeignHistory) {
+	if errors.Is(err, acceptor.ErrTooFewDisks) || errors.Is(err, acceptor.ErrForeignHistory) || errors.Is(err, acceptor.ErrNotMember) {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 	}
 	return err

@@ -164,7 +164,7 @@ func TestReplacedNodeCopiesFetchesThatAreCutOff(t *testing.T) {
 	c.start(node)
 	c.awaitReady(node)
 	reply, _ := node.acceptor.HandleRequest(&protocol.Request{
-		Operation: protocol.OperationRead, Vector: node.acceptor.NewPullRequest(1).Vector, Key: "vanswer", IsValueRequested: true,
+		Operation: protocol.OperationRead, Vector: node.acceptor.NewPullRequest("store-1").Vector, Key: "vanswer", IsValueRequested: true,
 	}, acceptor.AllowEveryWrite)
 
 	if reply.Value == nil || !value.Equal(kv.Value{Body: reply.Value.Body, Chunks: reply.Value.Chunks}) {

@@ -68,7 +68,7 @@ type Results struct {
 type Prober struct {
 	Name                 string
 	ListCoordinatorLinks func() []*transport.Link
-	StoreLinks           []*transport.Link
+	ListStoreLinks       func() []*transport.Link
 	// MapSiteRoundTrips returns a new map.
 	MapSiteRoundTrips func() map[string]time.Duration
 	SummarizeHistory  func(now time.Time) map[string]SiteHistory
@@ -83,7 +83,7 @@ func (p *Prober) Run(ctx context.Context) { p.stalls.run(ctx) }
 func (p *Prober) NewReport(request Request) Report {
 	now := time.Now()
 	report := Report{Stalls: p.stalls.listStalls(now), RoundTrips: p.MapSiteRoundTrips(), CreatedAt: now}
-	for _, links := range [...][]*transport.Link{p.ListCoordinatorLinks(), p.StoreLinks} {
+	for _, links := range [...][]*transport.Link{p.ListCoordinatorLinks(), p.ListStoreLinks()} {
 		for _, link := range links {
 			if conn := link.Conn(); conn != nil {
 				report.RoundTrips[link.Peer().Name] = conn.RoundTrip()
@@ -129,7 +129,7 @@ func (p *Prober) ProbeNodes(ctx context.Context, request Request, isSelected fun
 			})
 		}
 	}
-	for _, link := range p.StoreLinks {
+	for _, link := range p.ListStoreLinks() {
 		if conn := link.Conn(); conn != nil {
 			calls.Go(func() {
 				if health, err := wire.Call[protocol.DiskHealth](ctx, conn, protocol.KindDiskHealth, nil); err == nil {

@@ -116,7 +116,7 @@ func (r *Recorder) completeBatch(ctx context.Context, batch []*client.Timing) {
 	}
 	results := r.prober.ProbeNodes(ctx, probe.Request{}, func(name string) bool { return isInvolved[name] })
 	var storeNames []string
-	for _, link := range r.prober.StoreLinks {
+	for _, link := range r.prober.ListStoreLinks() {
 		storeNames = append(storeNames, link.Peer().Name)
 	}
 	for _, timing := range batch {

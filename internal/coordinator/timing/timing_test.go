@@ -47,7 +47,8 @@ func TestRecorderIsBounded(t *testing.T) {
 	for isNetworkBusy, expectedCount := range map[bool]int{false: maxPendingCount, true: maxPendingCount / busyRecordCost} {
 		synctest.Test(t, func(t *testing.T) {
 			store, builtCount := kvmemory.New(), 0
-			prober := &probe.Prober{Name: "c0", ListCoordinatorLinks: func() []*transport.Link { return nil }, MapSiteRoundTrips: func() map[string]time.Duration { return nil }}
+			listNoLinks := func() []*transport.Link { return nil }
+			prober := &probe.Prober{Name: "c0", ListCoordinatorLinks: listNoLinks, ListStoreLinks: listNoLinks, MapSiteRoundTrips: func() map[string]time.Duration { return nil }}
 			recorder := NewRecorder(store, prober, 60, slog.New(slog.DiscardHandler), nil)
 			for range 10_000 {
 				recorder.Record(isNetworkBusy, func() *client.Timing {

@@ -190,8 +190,8 @@ func TestInvalidMembersChangeNothing(t *testing.T) {
 		_, err := f.addSite(test[0], test[1])
 		require.ErrorContains(t, err, test[2])
 	}
-	require.ErrorContains(t, f.Remove("north-c0", nil), "last coordinator")
-	require.ErrorContains(t, f.Remove("store-0", nil), "is a store node")
+	require.ErrorContains(t, f.Remove("north-c0", nil, nil), "last coordinator")
+	require.ErrorContains(t, f.Remove("store-0", nil, func() error { return errors.New("is a store node in use") }), "is a store node")
 	require.ErrorContains(t, f.Revoke("nobody"), `no node named "nobody"`)
 	if members := require.Value(f.ListMembers()); len(members) != 4 || !strings.HasPrefix(members[0].DescribeState(), "invited") {
 		t.Errorf("members = %+v", members)

@@ -87,9 +87,6 @@ func addToNetwork(network *config.Network, added NewMember) error {
 	removeFromNetwork(network, added.Name)
 	switch added.Role {
 	case transport.RoleStore:
-		if len(network.Stores) == 5 {
-			return errors.New("the network already lists 5 store nodes; to replace one, use `oncopool network invite`")
-		}
 		network.Stores = append(network.Stores, config.StorePeer{Name: added.Name, Region: added.Region, Address: added.Address})
 	case transport.RoleCoordinator:
 		if !strings.HasPrefix(added.APIURL, "https://") {
@@ -140,9 +137,10 @@ func (d *Directory) Revoke(name string) error {
 	})
 }
 
-// Remove revokes a site or coordinator and takes it out of the network. For a site it
+// Remove revokes a node and takes it out of the network. For a site it
 // calls removeFromRoster, and keeps the name taken: the store holds its budget under it.
-func (d *Directory) Remove(name string, removeFromRoster func() error) error {
+// A store node is removed only if checkStoreNode returns nil.
+func (d *Directory) Remove(name string, removeFromRoster, checkStoreNode func() error) error {
 	state, err := d.readRegistry()
 	if err != nil {
 		return err
@@ -152,9 +150,12 @@ func (d *Directory) Remove(name string, removeFromRoster func() error) error {
 	case err != nil:
 		return err
 	case member.Role == transport.RoleStore:
-		return fmt.Errorf("%s is a store node, which cannot be removed; to replace it use `oncopool network invite`", name)
+		if err := checkStoreNode(); err != nil {
+			return err
+		}
+		return d.removeListedNode(name)
 	case member.Role == transport.RoleCoordinator:
-		return d.removeCoordinator(name)
+		return d.removeListedNode(name)
 	}
 	if err := d.Revoke(name); err != nil {
 		return err
@@ -165,7 +166,7 @@ func (d *Directory) Remove(name string, removeFromRoster func() error) error {
 	return nil
 }
 
-func (d *Directory) removeCoordinator(name string) error {
+func (d *Directory) removeListedNode(name string) error {
 	return d.updateMember(name, func(state *registry, member *Member) error {
 		state.revoke(member)
 		delete(state.Members, name)

@@ -173,7 +173,7 @@ func (n *Network) Validate() error {
 
 // ValidateComplete checks that the network lists enough nodes to run.
 func (n *Network) ValidateComplete() error {
-	if len(n.Stores) != 3 && len(n.Stores) != 5 {
+	if len(n.Stores) < 3 {
 		return fmt.Errorf("the network lists %d store nodes; it needs 3 or 5", len(n.Stores))
 	}
 	if len(n.Regions) == 0 {

@@ -39,7 +39,7 @@ func DefaultLimits() Limits {
 // Options configures one run of a node.
 type Options struct {
 	Name string
-	// Members names every node, in the order that all nodes and clients use.
+	// Members is what an empty disk assumes until it has heard from a peer with data.
 	Members []string
 	// AbsentMembers are the nodes that a cold start does not wait for, by an operator's decision.
 	AbsentMembers []string
@@ -51,13 +51,13 @@ type Options struct {
 // Acceptor is one run of a store node. It is safe for concurrent use.
 type Acceptor struct {
 	options    Options
-	selfIndex  int
 	storage    Storage
 	writeCount atomic.Uint64
 
 	mutex              sync.Mutex
 	metadata           *metadata
 	metadataWriteCount uint64
+	selfIndex          int
 	nextLogIndex       uint64
 	sessionID          uint64
 	// logEndsAtPull holds, for each peer, nextLogIndex as of the latest pull that the peer answered.
@@ -70,8 +70,8 @@ type Acceptor struct {
 	directory   directoryIndex
 	recovery    recovery
 	refill      refillState
-	// isCursorAtHead is set for each peer whose latest page ended at the head of its log.
-	isCursorAtHead []bool
+	// peersAtHead holds each peer whose latest page ended at the head of its log.
+	peersAtHead protocol.NodeSet
 }
 
 // Open starts a run of the node on storage, which may be empty or rolled back. The
@@ -81,13 +81,14 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkAbsentMembers(options); err != nil {
+	if err := checkAbsentMembers(options, state.Members); err != nil {
 		return nil, err
 	}
+	nodeCount := len(state.Members)
 	a := &Acceptor{
-		options: options, selfIndex: slices.Index(options.Members, options.Name), storage: storage, metadata: state,
-		nextLogIndex: 1, promises: map[protocol.Key]protocol.Ballot{}, isCursorAtHead: make([]bool, len(options.Members)),
-		recovery:    recovery{pullsOutdated: make(chan struct{}), peers: make([]peerState, len(options.Members))},
+		options: options, selfIndex: slices.Index(state.Members, options.Name), storage: storage, metadata: state,
+		nextLogIndex: 1, promises: map[protocol.Key]protocol.Ballot{},
+		recovery:    recovery{pullsOutdated: make(chan struct{}), peers: make([]peerState, nodeCount)},
 		headerCache: cache.New[protocol.Key, storedHeader](options.Limits.CacheEntryCount),
 		chunkCache:  cache.New[protocol.Hash, struct{}](16 * options.Limits.CacheEntryCount),
 	}
@@ -95,7 +96,7 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 		a.nextLogIndex = binary.BigEndian.Uint64(lastKey[1:]) + 1
 	}
 	a.loadDirectory()
-	a.logEndsAtPull = slices.Repeat([]uint64{a.nextLogIndex}, len(options.Members))
+	a.logEndsAtPull = slices.Repeat([]uint64{a.nextLogIndex}, nodeCount)
 	a.startRecovery()
 	return a, nil
 }
@@ -149,12 +150,14 @@ func (a *Acceptor) admit(vector protocol.Vector) *protocol.Reply {
 	if !a.isVectorPlausible(vector) {
 		return &protocol.Reply{Status: protocol.StatusUnavailable}
 	}
-	a.mergeVector(vector)
+	if len(vector) == len(a.metadata.Vector) {
+		a.mergeVector(vector)
+	}
 	if !a.recovery.isComplete {
 		return &protocol.Reply{Status: protocol.StatusUnavailable}
 	}
 	if !vector.Covers(a.metadata.Vector) {
-		return &protocol.Reply{Status: protocol.StatusStaleVector, Vector: a.metadata.Vector}
+		return &protocol.Reply{Status: protocol.StatusStaleVector, Vector: a.metadata.Vector, Membership: new(a.metadata.Membership)}
 	}
 	return nil
 }
@@ -185,7 +188,7 @@ func (a *Acceptor) handleRead(request *protocol.Request) (*protocol.Reply, uint6
 // execute returns the reply without its value, and the header that the reply reports.
 func (a *Acceptor) execute(request *protocol.Request, mayWrite WritePermission) (*protocol.Reply, storedHeader) {
 	if len(a.promises) >= a.options.Limits.PromiseCount {
-		a.mergeVector(a.metadata.Vector.Increment(len(a.options.Members)))
+		a.mergeVector(a.metadata.Vector.Increment(len(a.metadata.Members)))
 	}
 	if refusal := a.admit(request.Vector); refusal != nil {
 		return refusal, storedHeader{}
@@ -266,7 +269,7 @@ func (a *Acceptor) mergeVector(vector protocol.Vector) {
 	if a.metadata.Vector.Covers(vector) {
 		return
 	}
-	if vector[a.selfIndex] > max(a.metadata.Vector[a.selfIndex], a.recovery.incarnation) {
+	if a.selfIndex >= 0 && vector[a.selfIndex] > max(a.metadata.Vector[a.selfIndex], a.recovery.incarnation) {
 		// Another run of this node took a higher incarnation, so this one must recover again.
 		a.startRecovery()
 	}

@@ -11,10 +11,10 @@ import (
 // PullRequest asks a peer for the next entries of its log. It is encoded as CBOR.
 type PullRequest struct {
 	Version, MinVersion uint64
-	Members             []string
+	Membership          protocol.Membership
 	Vector              protocol.Vector
 	Cursor              Cursor
-	// SenderIndex is the index in Members of the node that the remaining fields describe.
+	// SenderIndex is the index of the node that the remaining fields describe, or -1 if it is not a member.
 	SenderIndex int
 	History     History
 	// Claim is zero except during the second collection.
@@ -35,7 +35,9 @@ type PullReply struct {
 	IsDamaged bool
 	// IsForeign is set if the two disks cannot be merged. The remaining fields are then empty.
 	IsForeign bool
-	Vector    protocol.Vector
+	// If Membership differs from that of the request, only History follows.
+	Membership protocol.Membership
+	Vector     protocol.Vector
 	// Entries is a list of protocol.Entry.
 	Entries []byte
 	// Cursor follows Entries.
@@ -61,13 +63,17 @@ type FetchedRecord struct {
 	Content []byte `cbor:"2,keyasint"`
 }
 
-// NewPullRequest returns the request for the next page of the log of the peer at peerIndex.
-func (a *Acceptor) NewPullRequest(peerIndex int) *PullRequest {
+// NewPullRequest returns the request for the next page of the log of the peer called peerName, or nil if that is not a member.
+func (a *Acceptor) NewPullRequest(peerName string) *PullRequest {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	peerIndex := slices.Index(a.metadata.Members, peerName)
+	if peerIndex < 0 {
+		return nil
+	}
 	return &PullRequest{
 		Version: protocol.Version, MinVersion: protocol.MinVersion,
-		Members: a.options.Members, Vector: a.metadata.Vector, Cursor: a.metadata.Cursors[peerIndex],
+		Membership: a.metadata.Membership, Vector: a.metadata.Vector, Cursor: a.metadata.Cursors[peerIndex],
 		SenderIndex: a.selfIndex, History: a.getHistory(), Claim: a.getClaim(), IsDamaged: a.refill.damage != nil,
 		peerIndex: peerIndex, outdated: a.recovery.pullsOutdated, ownLogEnd: a.nextLogIndex,
 	}
@@ -79,14 +85,14 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 	if err := protocol.CheckVersions(request.MinVersion, request.Version); err != nil {
 		return nil, 0, err
 	}
-	if !slices.Equal(request.Members, a.options.Members) || len(request.Vector) != len(request.Members)+1 {
-		return nil, 0, fmt.Errorf("pull is for a store of nodes %v, but this store has %v", request.Members, a.options.Members)
-	}
-	if request.SenderIndex < 0 || request.SenderIndex >= len(request.Members) {
-		return nil, 0, fmt.Errorf("pull has the sender index %d in a store of %d nodes", request.SenderIndex, len(request.Members))
+	members := request.Membership.Members
+	if request.Vector.GetNodeCount() != len(members) || request.SenderIndex < -1 || request.SenderIndex >= len(members) {
+		return nil, 0, fmt.Errorf("pull has the sender index %d and the vector %v in a store of nodes %v", request.SenderIndex, request.Vector, members)
 	}
 	if reply = a.admitPull(request); reply.IsForeign {
 		return reply, 0, nil
+	} else if !reply.Membership.Equal(request.Membership) {
+		return reply, a.writeCount.Load(), nil
 	}
 	cursor := &reply.Cursor
 	entryCount, isAtHead := 0, true
@@ -110,18 +116,24 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.refill.damagedPeers.Set(request.SenderIndex, request.IsDamaged)
+	isFromMember := request.SenderIndex >= 0
+	if isFromMember {
+		a.refill.damagedPeers.Set(request.SenderIndex, request.IsDamaged)
+	}
 	if !canMerge(request.History, a.getHistory()) {
 		return &PullReply{Status: a.getOwnStatus(), IsDamaged: a.refill.damage != nil, IsForeign: true}
 	}
+	if a.mergeMembership(request.Membership, request.History.Generations); !a.hasMembership(request.Membership) {
+		return &PullReply{Membership: a.metadata.Membership, History: a.getHistory()}
+	}
 	// From here on the node votes for no ballot that was prepared under an older vector.
 	a.mergeVector(request.Vector)
-	if isCollected := a.recordCollection(request); a.mergeGrant(request.SenderIndex, request.Claim) || isCollected {
+	if isCollected := a.recordCollection(request); isFromMember && a.mergeGrant(request.SenderIndex, request.Claim) || isCollected {
 		a.saveMetadata()
 	}
 	return &PullReply{
 		Status: a.getOwnStatus(), IsDamaged: a.refill.damage != nil, Vector: a.metadata.Vector, History: a.getHistory(), Grants: slices.Clone(a.metadata.Grants),
-		Cursor: request.Cursor.resume(a.metadata.Sessions), PeerCursors: slices.Clone(a.metadata.Cursors),
+		Membership: a.metadata.Membership, Cursor: request.Cursor.resume(a.metadata.Sessions), PeerCursors: slices.Clone(a.metadata.Cursors),
 	}
 }
 

@@ -54,7 +54,7 @@ func (g Generation) includes(disk History) bool {
 	if slices.ContainsFunc(disk.CollectedSessionIDs, g.hasSession) {
 		return true
 	}
-	return slices.EqualFunc(g.HighWaterMarks, disk.HighWaterMarks, func(merged, held HighWaterMark) bool {
+	return slices.EqualFunc(resize(g.HighWaterMarks, len(disk.HighWaterMarks), HighWaterMark{}), disk.HighWaterMarks, func(merged, held HighWaterMark) bool {
 		return !merged.isBelow(held) || g.hasSession(held.SessionID)
 	})
 }
@@ -101,7 +101,7 @@ func (a *Acceptor) shouldDeferPage(peerIndex int, status PeerStatus) bool {
 	if r.respondedPeers.Set(peerIndex, true); status.RestoreID == 0 {
 		return false
 	}
-	for index, name := range a.options.Members {
+	for index, name := range a.metadata.Members {
 		if index != a.selfIndex && !r.respondedPeers.Contains(index) && !slices.Contains(a.options.AbsentMembers, name) {
 			return true
 		}

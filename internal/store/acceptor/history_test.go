@@ -27,7 +27,7 @@ func convertToFormat1(disk *acceptortest.Disk) *acceptortest.Disk {
 func (s *script) expectForeign(t *testing.T, first, second int) {
 	t.Helper()
 	for reader, peer := range map[int]int{first: second, second: first} {
-		request := s.nodes[reader].NewPullRequest(peer)
+		request := s.nodes[reader].NewPullRequest(s.members[peer])
 		reply, _, err := s.nodes[peer].HandlePull(request)
 		if _, err := s.nodes[reader].OpenPage(request, require.Value(reply, err)); !errors.Is(err, acceptor.ErrForeignHistory) {
 			t.Errorf("node %d opened a page of node %d with error %v", reader, peer, err)

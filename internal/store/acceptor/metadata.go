@@ -17,9 +17,10 @@ var ErrAlreadyInitialized = errors.New("the data directory already belongs to a 
 
 // metadata is the durable state of a node other than its records.
 type metadata struct {
-	Format  int
-	Name    string
-	Members []string
+	Format int
+	Name   string
+	// Membership has only its Members in format 1.
+	protocol.Membership
 	// IsInitialized is set by Initialize and by a completed recovery, so it is clear on a wiped disk.
 	IsInitialized bool
 	// IsFounding is set by Initialize, and RestoreID by MarkRestored. A completed recovery clears both.
@@ -43,6 +44,9 @@ type metadata struct {
 
 // Initialize marks storage as a founding member of a new store. The caller syncs it.
 func Initialize(storage Storage, name string, members []string) error {
+	if !slices.Contains(members, name) {
+		return fmt.Errorf("node %q is not one of the store nodes %v", name, members)
+	}
 	state, err := loadMetadata(storage, name, members)
 	if err != nil {
 		return err
@@ -78,15 +82,14 @@ func Verify(storage Storage, name string, members []string) error {
 	return err
 }
 
+// loadMetadata uses members only if storage is empty.
 func loadMetadata(storage Storage, name string, members []string) (*metadata, error) {
-	if !slices.Contains(members, name) {
-		return nil, fmt.Errorf("node %q is not one of the store nodes %v", name, members)
-	}
-	state := &metadata{SeenHighWaterMarks: make([]HighWaterMark, len(members)), Grants: make([]Grant, len(members))}
+	state := &metadata{}
 	data := storage.Get([]byte{prefixMetadata})
 	if data == nil {
 		state.Format, state.Name, state.Members = storageFormat, name, members
 		state.Vector, state.Cursors = protocol.NewVector(len(members)), make([]Cursor, len(members))
+		state.SeenHighWaterMarks, state.Grants = make([]HighWaterMark, len(members)), make([]Grant, len(members))
 		return state, nil
 	}
 	switch err := wire.Unmarshal(data, state); {
@@ -97,9 +100,9 @@ func loadMetadata(storage Storage, name string, members []string) (*metadata, er
 	case state.Name != name:
 		// The records state which ballots their node voted for, so they cannot change owner.
 		return nil, fmt.Errorf("the data belongs to node %q, not to %q", state.Name, name)
-	case !slices.Equal(state.Members, members):
-		return nil, fmt.Errorf("the data belongs to a store of nodes %v, but the configuration lists %v", state.Members, members)
 	}
+	state.SeenHighWaterMarks = resize(state.SeenHighWaterMarks, len(state.Members), HighWaterMark{})
+	state.Grants = resize(state.Grants, len(state.Members), Grant{})
 	if state.Format == 1 && state.IsInitialized && !state.IsFounding {
 		state.Generations = []Generation{state.inferGeneration()}
 	}

@@ -31,8 +31,8 @@ func (a *Acceptor) OpenPage(request *PullRequest, reply *PullReply) (*Page, erro
 	if err != nil {
 		return nil, fmt.Errorf("log page: %w", err)
 	}
-	nodeCount := len(request.Members)
-	if !reply.IsForeign && (len(reply.Vector) != nodeCount+1 || len(reply.PeerCursors) != nodeCount || len(reply.History.HighWaterMarks) != nodeCount || len(reply.Grants) != nodeCount) {
+	nodeCount := len(request.Membership.Members)
+	if reply.Membership.Equal(request.Membership) && (len(reply.Vector) != nodeCount+1 || len(reply.PeerCursors) != nodeCount || len(reply.History.HighWaterMarks) != nodeCount || len(reply.Grants) != nodeCount) {
 		return nil, fmt.Errorf("log page is from a store of %d nodes, expected %d", len(reply.PeerCursors), nodeCount)
 	}
 	if err := a.admitPage(request, reply); err != nil {
@@ -56,6 +56,15 @@ func (a *Acceptor) admitPage(request *PullRequest, reply *PullReply) error {
 	defer a.mutex.Unlock()
 	// The node may have adopted another peer's history since it sent request.
 	isForeign := reply.IsForeign || !canMerge(a.getHistory(), reply.History)
+	if !isForeign {
+		a.mergeMembership(reply.Membership, reply.History.Generations)
+	}
+	if !a.hasMembership(request.Membership) {
+		return ErrPageOutdated
+	}
+	if !isForeign && !a.hasMembership(reply.Membership) {
+		return fmt.Errorf("%w: the peer has %v, and this node %v", ErrMembersDiffer, reply.Membership.Members, a.metadata.Members)
+	}
 	if err := a.evaluateRefill(request, reply, isForeign); err != nil {
 		return err
 	}
@@ -64,7 +73,9 @@ func (a *Acceptor) admitPage(request *PullRequest, reply *PullReply) error {
 	} else if isDeferred {
 		return ErrPageOutdated
 	}
-	a.checkOwnHighWaterMark(reply.History.HighWaterMarks[a.selfIndex])
+	if a.selfIndex >= 0 {
+		a.checkOwnHighWaterMark(reply.History.HighWaterMarks[a.selfIndex])
+	}
 	isChanged := a.mergeHistory(reply.History)
 	for index, grant := range reply.Grants {
 		isChanged = a.mergeGrant(index, grant) || isChanged
@@ -106,10 +117,10 @@ func (p *Page) NewFetchRequest(skippedCount int) *FetchRequest {
 }
 
 // NewNextPullRequest returns the request for the page after this one, which need not be finished.
-// The caller finishes the pages in order.
+// The caller finishes the pages in order. It returns nil if the peer is no longer a member.
 func (p *Page) NewNextPullRequest() *PullRequest {
-	request := p.acceptor.NewPullRequest(p.request.peerIndex)
-	if !request.Cursor.isAhead(p.reply.Cursor) {
+	request := p.acceptor.NewPullRequest(p.request.Membership.Members[p.request.peerIndex])
+	if request != nil && !request.Cursor.isAhead(p.reply.Cursor) {
 		request.Cursor = p.reply.Cursor
 	}
 	return request
@@ -157,18 +168,21 @@ func (p *Page) Finish() {
 	a, peerIndex := p.acceptor, p.request.peerIndex
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if !a.hasMembership(p.request.Membership) {
+		return
+	}
 	cursors := a.metadata.Cursors
 	isChanged := len(p.reply.Entries) > 0 || !slices.Equal(cursors[peerIndex].Sessions, p.reply.Cursor.Sessions)
 	// Another peer's cursor may have been adopted while this page was copied.
 	if !cursors[peerIndex].isAhead(p.reply.Cursor) {
 		cursors[peerIndex] = p.reply.Cursor
 	}
-	a.isCursorAtHead[peerIndex] = p.reply.IsAtHead()
+	a.peersAtHead.Set(peerIndex, p.reply.IsAtHead())
 	if p.reply.IsAtHead() {
 		// The node now holds all that the peer held, so the peer's cursors are valid here too.
 		// Adopting them lets an empty node read one whole log instead of four.
 		for index, cursor := range p.reply.PeerCursors {
-			if index != a.selfIndex && !a.isCursorAtHead[index] && cursors[index].Next < cursor.Next {
+			if index != a.selfIndex && !a.peersAtHead.Contains(index) && cursors[index].Next < cursor.Next {
 				cursors[index], isChanged = cursor, true
 			}
 		}
@@ -179,7 +193,7 @@ func (p *Page) Finish() {
 	a.mergeVector(p.reply.Vector)
 	a.logEndsAtPull[peerIndex] = max(a.logEndsAtPull[peerIndex], p.request.ownLogEnd)
 	switch claim := p.request.Claim; {
-	case a.recovery.isComplete || a.refill.decision != nil || p.request.outdated != a.recovery.pullsOutdated:
+	case a.recovery.isComplete || a.selfIndex < 0 || a.refill.decision != nil || p.request.outdated != a.recovery.pullsOutdated:
 	case claim.Incarnation != 0 && p.reply.Grants[a.selfIndex] != claim:
 		a.startRecovery()
 	case p.reply.IsAtHead():

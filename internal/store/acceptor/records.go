@@ -136,6 +136,12 @@ func (a *Acceptor) storeRecord(key protocol.Key, previous storedHeader, header p
 		// Each chunk is applied before the next read, which may panic, so that the caches name only stored records.
 		a.apply(a.appendRecord(newChunkKey(hash), protocol.Header{}, &protocol.Value{Body: value.Chunks[index]}))
 	}
+	if key == membershipKey {
+		// The metadata is written first, so that no crash leaves the entry without its effect.
+		if membership, err := protocol.ParseMembership(value.Body); err == nil {
+			a.mergeMembership(membership, nil)
+		}
+	}
 	writes := a.appendRecord(key, header, &protocol.Value{Body: value.Body, Hashes: value.Hashes})
 	if previous.logIndex != 0 {
 		writes = append(writes, Write{Key: encodeIndexKey(prefixLog, previous.logIndex)}, Write{Key: encodeIndexKey(prefixContent, previous.logIndex)})

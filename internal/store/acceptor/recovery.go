@@ -82,14 +82,14 @@ func (a *Acceptor) startRecovery() {
 	a.saveMetadata()
 }
 
-func checkAbsentMembers(options Options) error {
+func checkAbsentMembers(options Options, members []string) error {
 	for _, name := range options.AbsentMembers {
-		if name == options.Name || !slices.Contains(options.Members, name) {
-			return fmt.Errorf("absent node %q is not another of the store nodes %v", name, options.Members)
+		if name == options.Name || !slices.Contains(members, name) {
+			return fmt.Errorf("absent node %q is not another of the store nodes %v", name, members)
 		}
 	}
-	if limit := len(options.Members) - protocol.GetQuorumSize(len(options.Members)); len(options.AbsentMembers) > limit {
-		return fmt.Errorf("%d absent nodes leave no quorum: at most %d of %d can be absent", len(options.AbsentMembers), limit, len(options.Members))
+	if limit := len(members) - protocol.GetQuorumSize(len(members)); len(options.AbsentMembers) > limit {
+		return fmt.Errorf("%d absent nodes leave no quorum: at most %d of %d can be absent", len(options.AbsentMembers), limit, len(members))
 	}
 	return nil
 }
@@ -139,7 +139,7 @@ func (a *Acceptor) finishCollection() {
 	}
 	progress := a.getProgress()
 	isLossPossible := a.publishPossibleLoss(progress)
-	isColdStart := a.recovery.isConfirming && progress.recoveredCount < protocol.GetQuorumSize(len(a.options.Members))
+	isColdStart := a.recovery.isConfirming && progress.recoveredCount < a.getQuorumSize()
 	// An operator who names absent nodes states that the others are current. A new generation would exclude the absent disks.
 	if isColdStart && (len(a.options.AbsentMembers) == 0 || isLossPossible || len(a.metadata.Generations) == 0) {
 		a.beginGeneration()
@@ -173,7 +173,7 @@ func (a *Acceptor) getProgress() progress {
 	var result progress
 	initializedCount, interruptedCount := 0, 0
 	for index, peer := range a.recovery.peers {
-		name := a.options.Members[index]
+		name := a.metadata.Members[index]
 		if index == a.selfIndex {
 			peer = peerState{status: a.getOwnStatus(), isConfirmed: true}
 		}
@@ -221,7 +221,10 @@ func (a *Acceptor) CheckRecovered() error {
 	if a.recovery.isComplete {
 		return nil
 	}
-	progress, quorumSize := a.getProgress(), protocol.GetQuorumSize(len(a.options.Members))
+	if err := a.checkMember(); err != nil {
+		return err
+	}
+	progress, quorumSize := a.getProgress(), a.getQuorumSize()
 	if len(progress.silentPeers) == 0 && !progress.hasInitializedQuorum {
 		return fmt.Errorf("%w: nodes %v are empty, but %d nodes must hold data: restore backups, or run `oncopool store init` on the empty nodes to start without their data",
 			ErrTooFewDisks, progress.uninitializedNodes, quorumSize)
@@ -235,6 +238,13 @@ func (a *Acceptor) CheckRecovered() error {
 	}
 	return fmt.Errorf("recovering: needs the logs of %d recovered peers or of all peers; has %d recovered, and waits for %v",
 		quorumSize, progress.recoveredCount, progress.silentPeers)
+}
+
+// IsRecovering reports whether the node is a member that has yet to recover.
+func (a *Acceptor) IsRecovering() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.selfIndex >= 0 && !a.recovery.isComplete
 }
 
 // IsRecovered reports whether the node votes.

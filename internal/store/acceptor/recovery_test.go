@@ -76,7 +76,9 @@ func (s *script) wipe(index int) {
 	s.pull(index, 4)
 }
 
-func (s *script) getVector(index int) protocol.Vector { return s.nodes[index].NewPullRequest(0).Vector }
+func (s *script) getVector(index int) protocol.Vector {
+	return s.nodes[index].NewPullRequest(s.members[0]).Vector
+}
 
 // accept sends a value to voters under the vector of the first one, and returns the number of votes.
 func (s *script) accept(name string, round uint64, voters ...int) (voteCount int) {
@@ -205,8 +207,6 @@ func TestOpenRefusesMismatchedConfiguration(t *testing.T) {
 		expectedError string
 	}{
 		{s.disks[0], acceptor.Options{Name: "b", Members: s.members}, `belongs to node "a"`},
-		{s.disks[0], acceptor.Options{Name: "a", Members: s.members[:3]}, "configuration lists [a b c]"},
-		{s.disks[0], acceptor.Options{Name: "x", Members: s.members}, "not one of the store nodes"},
 		{s.disks[0], acceptor.Options{Name: "a", Members: s.members, AbsentMembers: []string{"a"}}, `absent node "a"`},
 		{s.disks[0], acceptor.Options{Name: "a", Members: s.members, AbsentMembers: s.members[2:]}, "leave no quorum"},
 		{futureDisk, acceptor.Options{Name: "a", Members: s.members}, "has format 3"},
@@ -241,7 +241,7 @@ func TestIncarnationOfPeerDoesNotRestartFirstCollection(t *testing.T) {
 	s.start(1, s.disks[1])
 	s.pull(0, 2, 3)
 	s.pull(1, 2, 3, 4, 4)
-	request := s.nodes[0].NewPullRequest(2)
+	request := s.nodes[0].NewPullRequest(s.members[2])
 	if s.pull(0, 4, 2, 3, 4); !s.nodes[0].IsRecovered() {
 		t.Error(s.nodes[0].CheckRecovered())
 	}

@@ -3,6 +3,7 @@ package acceptor
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tolvera.example/oncopool/internal/store/protocol"
 )
@@ -31,11 +32,13 @@ func (a *Acceptor) MarkDamaged(cause error) {
 	a.refill.damage = cause
 }
 
-// DropRefillSource records that the log of the peer at peerIndex cannot be read at present.
-func (a *Acceptor) DropRefillSource(peerIndex int) {
+// DropRefillSource records that the log of the peer called peerName cannot be read at present.
+func (a *Acceptor) DropRefillSource(peerName string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.refill.sources.Set(peerIndex, false)
+	if peerIndex := slices.Index(a.metadata.Members, peerName); peerIndex >= 0 {
+		a.refill.sources.Set(peerIndex, false)
+	}
 }
 
 // evaluateRefill takes the status in a page, and returns the decision. The caller holds the mutex.
@@ -48,9 +51,11 @@ func (a *Acceptor) evaluateRefill(request *PullRequest, reply *PullReply, isFore
 	r.sources.Set(peerIndex, isCurrent && (isForeign || request.IsDamaged && !isPeerFirst))
 	r.votingPeers.Set(peerIndex, reply.Status.IsRecovered)
 	r.undamagedPeers.Set(peerIndex, !reply.IsDamaged)
-	nodeCount := len(a.options.Members)
+	nodeCount := len(a.metadata.Members)
 	hasSources := (r.sources&r.votingPeers).Len() >= protocol.GetQuorumSize(nodeCount) || r.sources.Len() == nodeCount-1
-	if r.decision == nil && hasSources && r.sources&r.undamagedPeers != 0 {
+	// A cold start does not wait for a candidate, which may therefore hold copies of writes that it abandoned.
+	isForeignCandidate := a.selfIndex < 0 && r.foreignPeers.Len() >= a.getQuorumSize()
+	if r.decision == nil && (hasSources && r.sources&r.undamagedPeers != 0 || isForeignCandidate) {
 		cause := r.damage
 		if cause == nil {
 			cause = ErrForeignHistory

@@ -40,7 +40,7 @@ func (a *Acceptor) listHighWaterMarks() []HighWaterMark {
 	if a.recovery.isComplete {
 		own = HighWaterMark{a.recovery.incarnation, a.nextLogIndex, a.sessionID}
 	}
-	if highWaterMarks[a.selfIndex].isBelow(own) {
+	if a.selfIndex >= 0 && highWaterMarks[a.selfIndex].isBelow(own) {
 		highWaterMarks[a.selfIndex] = own
 	}
 	return highWaterMarks
@@ -61,7 +61,7 @@ func (a *Acceptor) mergeHighWaterMarks(highWaterMarks []HighWaterMark) (isChange
 // does not report it again: that would undo the operator's command. The caller holds the mutex.
 func (a *Acceptor) publishPossibleLoss(progress progress) (isPublished bool) {
 	var version uint64
-	switch quorumSize := protocol.GetQuorumSize(len(a.options.Members)); {
+	switch quorumSize := a.getQuorumSize(); {
 	case progress.restoreID != 0 && progress.intactCount < quorumSize:
 		version = progress.restoreID
 	case progress.intactCount+progress.foundingCount < quorumSize && slices.ContainsFunc(progress.rolledBackIndexes, a.isRollbackUnreported):

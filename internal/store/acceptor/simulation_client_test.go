@@ -21,6 +21,7 @@ type client struct {
 	*simulation
 	index      int
 	vector     protocol.Vector
+	membership protocol.Membership
 	mirror     *proposer.Mirror
 	versions   map[string]uint64
 	finalReads []protocol.Key
@@ -28,7 +29,11 @@ type client struct {
 }
 
 func newClient(s *simulation, index int) *client {
-	c := &client{simulation: s, index: index, vector: protocol.NewVector(len(s.nodes)), mirror: proposer.NewMirror(len(s.nodes)), versions: map[string]uint64{}}
+	nodeCount := len(s.memberships[0].Members)
+	c := &client{
+		simulation: s, index: index, membership: s.memberships[0], vector: protocol.NewVector(nodeCount), mirror: proposer.NewMirror(nodeCount),
+		versions: map[string]uint64{},
+	}
 	if index%2 == 0 {
 		for keyIndex := range faultDuration/ticksPerValueKey + 1 {
 			c.finalReads = append(c.finalReads, protocol.NewKey(protocol.SpaceValue, fmt.Sprint("answer-", keyIndex)))
@@ -41,9 +46,12 @@ func newClient(s *simulation, index int) *client {
 }
 
 func (c *client) call(nodeIndex int, request protocol.Request, onReply func(*protocol.Reply)) {
-	c.nodes[nodeIndex].call(c.index, request, func(reply *protocol.Reply) {
+	c.findNode(c.membership.Members[nodeIndex]).call(c.index, request, func(reply *protocol.Reply) {
 		if reply.Status == protocol.StatusStaleVector {
 			c.vector = c.vector.Merge(reply.Vector)
+			if reply.Membership.Version > c.membership.Version {
+				c.membership = *reply.Membership
+			}
 		}
 		onReply(reply)
 	})
@@ -99,7 +107,7 @@ func (c *client) syncDirectory() {
 	}
 	var broadcast func()
 	broadcast = func() {
-		for nodeIndex := range c.nodes {
+		for nodeIndex := range round.GetNodeCount() {
 			request := round.GetRequestFor(nodeIndex)
 			c.call(nodeIndex, request, func(reply *protocol.Reply) {
 				switch round.Receive(request.Operation, nodeIndex, reply) {
@@ -127,6 +135,8 @@ type operation struct {
 	input        input
 	timerID      int
 	isEnded      bool
+	// onResult is set for an operation that is not part of the history.
+	onResult func()
 }
 
 func (c *client) runProposal(proposal *proposer.Proposal, in input) *operation {
@@ -170,6 +180,9 @@ func (o *operation) execute(step proposer.Step) {
 		}
 	}
 	switch {
+	case step.Result != nil && o.onResult != nil:
+		o.isEnded = true
+		o.onResult()
 	case step.Result != nil:
 		if step.Result.Err != nil {
 			panic(step.Result.Err)
@@ -181,7 +194,7 @@ func (o *operation) execute(step proposer.Step) {
 		o.execute(o.proposal.Restart(o.random.Uint64() | 1))
 	case step.Request != nil:
 		o.scheduleRetry(pick[int64](o.simulation, 60, 60, 400))
-		for nodeIndex := range o.nodes {
+		for nodeIndex := range step.Request.Vector.GetNodeCount() {
 			if !o.proposal.HasReport(nodeIndex) {
 				o.sendRequest(step.Request, nodeIndex)
 			}

@@ -20,6 +20,7 @@ var extraFaults = map[string]struct {
 }{
 	"corrupt files":       {func(s *simulation, _ uint64) { s.hasCorruptFiles = true }, opensWithGap},
 	"duplicate processes": {func(s *simulation, _ uint64) { s.schedule(200+s.random.Int64N(400), s.cloneNode) }, sharesIncarnation},
+	"membership changes":  {(*simulation).addMembershipChanges, joinsWithoutRecovery},
 	"foreign backups":     {(*simulation).createForeignBackups, mergesForeignHistory},
 }
 
@@ -123,12 +124,14 @@ func (s *simulation) createForeignBackups(seed uint64) {
 // handlePageRefusal does what a node or its operator does about the error of OpenPage.
 func (p *puller) handlePageRefusal(err error) {
 	isRefillRequired := errors.Is(err, acceptor.ErrRefillRequired)
+	// A cold start leaves a replaced node out, so its disk can become foreign.
+	isReplaced := slices.Contains(p.memberships[len(p.memberships)-1].Retired, p.members[p.index])
 	switch {
-	case isRefillRequired && !p.nodes[p.index].countsAsLost():
-		p.failure = fmt.Errorf("node %d gave up an intact disk: %w", p.index, err)
+	case isRefillRequired && !isReplaced && !p.nodes[p.index].countsAsLost():
+		p.failure = fmt.Errorf("node %d gave up an intact disk under the memberships %v: %w", p.index, p.memberships, err)
 	case isRefillRequired, p.hasLostDisk && !p.isFaulty() && errors.Is(p.run.CheckRecovered(), acceptor.ErrForeignHistory):
 		p.startOnEmptyDisk()
-	case errors.Is(err, acceptor.ErrForeignHistory), errors.Is(err, acceptor.ErrPageOutdated):
+	case errors.Is(err, acceptor.ErrForeignHistory), errors.Is(err, acceptor.ErrPageOutdated), errors.Is(err, acceptor.ErrMembersDiffer):
 		p.schedule(20, p.guard(p.callID, p.pull))
 	default:
 		panic(err)

@@ -14,7 +14,9 @@ import (
 type node struct {
 	*simulation
 	index int
-	disk  *acceptortest.Disk
+	// assumedMembers is acceptor.Options.Members.
+	assumedMembers []string
+	disk           *acceptortest.Disk
 	// acceptor is nil while the node is down.
 	acceptor *acceptor.Acceptor
 	// The lengths of the disk's journal when the run began and when it was last synced.
@@ -39,7 +41,8 @@ func (n *node) countsAsLost() bool { return n.hasLostDisk || n.unreadableKey != 
 
 func newNode(s *simulation, index int) *node {
 	n := &node{
-		simulation: s, index: index, disk: acceptortest.NewDisk(nil), syncLimit: pick[int64](s, 3, 3, 30), pullLimit: pick[int64](s, 300, 1500),
+		simulation: s, index: index, assumedMembers: s.members,
+		disk: acceptortest.NewDisk(nil), syncLimit: pick[int64](s, 3, 3, 30), pullLimit: pick[int64](s, 300, 1500),
 		limits: acceptor.Limits{
 			PromiseCount: pick(s, 6, 1000), CacheEntryCount: pick(s, 1, 100), PageEntryCount: pick(s, 4, 1000),
 			ReplyBytes: pick(s, 60, 1<<20), SessionCount: pick(s, 2, 32),
@@ -65,7 +68,7 @@ func (n *node) start() {
 	if n.hasCorruptFiles {
 		storage = &corruptibleDisk{n.disk, n, batchNumber}
 	}
-	options := acceptor.Options{Name: n.members[n.index], Members: n.members, NewSessionID: newSessionID, Limits: n.limits}
+	options := acceptor.Options{Name: n.members[n.index], Members: n.assumedMembers, NewSessionID: newSessionID, Limits: n.limits}
 	if gapError != nil && n.defect != opensWithGap || !completesWithoutCorruption(func() { n.acceptor = require.Value(acceptor.Open(storage, options)) }) {
 		n.startOnEmptyDisk()
 		return
@@ -137,14 +140,14 @@ func (n *node) call(from int, request protocol.Request, onReply func(*protocol.R
 	n.send(from, n.index, func() {
 		reply, writeCount := &protocol.Reply{Status: protocol.StatusUnavailable}, uint64(0)
 		if n.acceptor != nil {
-			if n.isRecoverySkipped {
+			if n.isRecoverySkipped || n.shouldJoinWithoutRecovery(request.Vector) {
 				n.acceptor.SkipRecovery(request.Vector)
 			}
 			completesWithoutCorruption(func() {
-				reply, writeCount = n.acceptor.HandleRequest(require.Value(protocol.ParseRequest(payload, len(n.nodes))), acceptor.AllowEveryWrite)
+				reply, writeCount = n.acceptor.HandleRequest(require.Value(protocol.ParseRequest(payload)), acceptor.AllowEveryWrite)
 			})
 		}
-		parsed := require.Value(protocol.ParseReply(protocol.AppendReply(nil, reply), len(n.nodes)))
+		parsed := require.Value(protocol.ParseReply(protocol.AppendReply(nil, reply)))
 		respond := func() {
 			n.send(n.index, from, func() { onReply(parsed) })
 			if reply.Status == protocol.StatusOK && request.Ballot != (protocol.Ballot{}) {
@@ -193,10 +196,14 @@ func (p *puller) callPeer(serve func() (onReply func(), writeCount uint64)) {
 	})
 }
 
-func (p *puller) pull() { p.requestPage(p.run.NewPullRequest(p.peer.index), nil) }
+func (p *puller) pull() { p.requestPage(p.run.NewPullRequest(p.members[p.peer.index]), nil) }
 
 // requestPage adds a page to openPages. It may request the next one before any of them is stored, as a node does.
 func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*acceptor.Page) {
+	if request == nil {
+		p.schedule(20, p.guard(p.callID, p.pull))
+		return
+	}
 	p.callPeer(func() (func(), uint64) {
 		if p.defect == mergesForeignHistory {
 			request.History.Generations = nil

@@ -43,6 +43,7 @@ const (
 	opensWithGap
 	sharesIncarnation
 	mergesForeignHistory
+	joinsWithoutRecovery
 )
 
 func TestMain(m *testing.M) {
@@ -142,6 +143,10 @@ type simulation struct {
 	events     eventQueue
 	failure    error
 
+	// memberships holds the current membership, and the next one during a change.
+	memberships       []protocol.Membership
+	isChangingMembers bool
+	// members names all of nodes, also those that are added later.
 	members []string
 	nodes   []*node
 	clients []*client
@@ -169,13 +174,19 @@ func newSimulation(seed uint64, bug defect) *simulation {
 	for index := range s.members {
 		s.nodes = append(s.nodes, newNode(s, index))
 	}
-	for index := range 4 {
+	s.memberships = []protocol.Membership{{Members: s.members}}
+	s.addClients(4)
+	return s
+}
+
+func (s *simulation) addClients(count int) {
+	for index := range count {
 		s.clients = append(s.clients, newClient(s, len(s.nodes)+index))
 	}
-	for range len(s.nodes) + len(s.clients) {
-		s.delayLimits = append(s.delayLimits, slices.Repeat([]int64{10}, len(s.nodes)+len(s.clients)))
+	s.delayLimits = make([][]int64, len(s.nodes)+count)
+	for index := range s.delayLimits {
+		s.delayLimits[index] = slices.Repeat([]int64{10}, len(s.delayLimits))
 	}
-	return s
 }
 
 func pick[T any](s *simulation, choices ...T) T { return choices[s.random.IntN(len(choices))] }
@@ -214,7 +225,7 @@ func (s *simulation) run() error {
 		next := heap.Pop(&s.events).(event)
 		// A search for a defect needs only safety violations, so it leaves a stalled schedule sooner.
 		if s.now = next.time; s.now > maxDuration || s.defect != noDefect && s.now > 3*faultDuration {
-			s.failure = errors.New("the store did not recover, finish the operations and replicate the values after the faults ended")
+			s.failure = s.describeStall()
 		}
 		next.run()
 	}
@@ -230,20 +241,31 @@ func (s *simulation) run() error {
 	return s.failure
 }
 
+func (s *simulation) describeStall() error {
+	causes := []error{errors.New("the store did not recover, finish the operations and replicate the values after the faults ended")}
+	for _, n := range s.nodes {
+		if n.acceptor != nil && !n.acceptor.IsRecovered() {
+			causes = append(causes, fmt.Errorf("%s of %v: %w", s.members[n.index], n.acceptor.GetMembership().Members, n.acceptor.CheckRecovered()))
+		}
+	}
+	return errors.Join(causes...)
+}
+
 func (s *simulation) isFinished() bool {
 	for _, c := range s.clients {
 		if !c.isFinished {
 			return false
 		}
 	}
-	for _, n := range s.nodes {
+	for _, member := range s.memberships[0].Members {
+		n := s.findNode(member)
 		for name := range s.savedValues {
 			if n.acceptor == nil || !n.acceptor.IsRecovered() || n.disk.Get([]byte("h"+protocol.NewKey(protocol.SpaceValue, name))) == nil {
 				return false
 			}
 		}
 	}
-	return true
+	return !s.isChangingMembers
 }
 
 // changeLinks lets each process reach a bare quorum quickly, and the other nodes late or never.
@@ -286,7 +308,7 @@ func (s *simulation) injectFault() {
 
 // crashAfterReply sometimes crashes a node whose vote or promise is still in flight.
 func (s *simulation) crashAfterReply(victim *node) {
-	isAnyRecovering := slices.ContainsFunc(s.nodes, func(n *node) bool { return n.acceptor == nil || !n.acceptor.IsRecovered() })
+	isAnyRecovering := slices.ContainsFunc(s.nodes, func(n *node) bool { return n.acceptor == nil || n.acceptor.IsRecovering() })
 	if s.isFaulty() && !isAnyRecovering && s.random.IntN(15) == 0 {
 		s.schedule(0, victim.crash)
 	}
@@ -294,11 +316,16 @@ func (s *simulation) crashAfterReply(victim *node) {
 
 // canLoseDisk reports whether one more lost disk leaves a quorum of intact or recovered ones.
 func (s *simulation) canLoseDisk(victim *node) bool {
-	lostCount := 1
-	for _, n := range s.nodes {
-		if n.index != victim.index && n.countsAsLost() {
+	return !slices.ContainsFunc(s.memberships, func(membership protocol.Membership) bool { return !s.hasIntactQuorum(membership, victim) })
+}
+
+// hasIntactQuorum reports whether most members are intact or recovered, and are not victim, which may be nil.
+func (s *simulation) hasIntactQuorum(membership protocol.Membership, victim *node) bool {
+	lostCount := 0
+	for _, name := range membership.Members {
+		if n := s.findNode(name); n.countsAsLost() || victim != nil && n.index == victim.index {
 			lostCount++
 		}
 	}
-	return lostCount <= len(s.nodes)/2
+	return lostCount <= len(membership.Members)/2
 }

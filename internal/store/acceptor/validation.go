@@ -28,6 +28,9 @@ func isWithinLead(received, held, maxLead uint64) bool {
 
 // isVectorPlausible reports whether a client's vector may be merged. The caller holds the mutex.
 func (a *Acceptor) isVectorPlausible(vector protocol.Vector) bool {
+	if len(vector) > len(a.metadata.Vector) {
+		return false
+	}
 	for index, element := range vector {
 		if !isWithinLead(element, a.metadata.Vector[index], maxVectorLead) {
 			return false

@@ -33,7 +33,7 @@ type listing struct {
 	epoch uint64
 }
 
-// NewMirror returns an empty mirror of a store of nodeCount nodes.
+// NewMirror returns an empty mirror of a store of at least nodeCount nodes.
 func NewMirror(nodeCount int) *Mirror {
 	return &Mirror{positions: make([]protocol.Position, nodeCount), registers: map[string]kv.Register{}, unconfirmed: map[string][]listing{}}
 }
@@ -110,7 +110,7 @@ type Round struct {
 	vector    protocol.Vector
 	operation protocol.Operation
 	// sessionIDs holds the session of each node that has listed its changes, and otherwise 0.
-	sessionIDs []uint64
+	sessionIDs [protocol.MaxNodeCount]uint64
 	// writeBack holds the entries of those sessions that were unconfirmed when they formed a quorum.
 	writeBack            []protocol.DirectoryEntry
 	isWriteBackTruncated bool
@@ -134,8 +134,14 @@ const (
 
 // NewRound starts a round. Rounds may overlap, and vector covers that of every earlier round.
 func (m *Mirror) NewRound(vector protocol.Vector) *Round {
-	return &Round{mirror: m, vector: vector, operation: protocol.OperationSyncDirectory, sessionIDs: make([]uint64, len(m.positions))}
+	for len(m.positions) < vector.GetNodeCount() {
+		m.positions = append(m.positions, protocol.Position{})
+	}
+	return &Round{mirror: m, vector: vector, operation: protocol.OperationSyncDirectory}
 }
+
+// GetNodeCount returns the number of nodes that get the round's requests.
+func (r *Round) GetNodeCount() int { return r.vector.GetNodeCount() }
 
 // GetRequestFor returns the round's current request to the node at nodeIndex.
 func (r *Round) GetRequestFor(nodeIndex int) protocol.Request {
@@ -166,8 +172,8 @@ func (r *Round) Receive(operation protocol.Operation, nodeIndex int, reply *prot
 }
 
 func (r *Round) evaluate(reply *protocol.Reply) RoundStatus {
-	m := r.mirror
-	hasQuorum := r.succeeded.Len() >= m.getQuorumSize()
+	m, quorumSize := r.mirror, protocol.GetQuorumSize(r.GetNodeCount())
+	hasQuorum := r.succeeded.Len() >= quorumSize
 	switch {
 	case hasQuorum && r.operation == protocol.OperationSyncDirectory:
 		if r.collectWriteBack(); len(r.writeBack) == 0 {
@@ -187,7 +193,7 @@ func (r *Round) evaluate(reply *protocol.Reply) RoundStatus {
 		!slices.ContainsFunc(r.writeBack, func(entry protocol.DirectoryEntry) bool { return !m.isConfirmed(entry) }):
 		// The lists of the slower nodes have confirmed the entries first.
 		return RoundComplete
-	case reply.Status == protocol.StatusStaleVector || reply.IsTruncated || r.failed.Len() > len(m.positions)-m.getQuorumSize():
+	case reply.Status == protocol.StatusStaleVector || reply.IsTruncated || r.failed.Len() > r.GetNodeCount()-quorumSize:
 		return RoundFailed
 	}
 	return RoundPending

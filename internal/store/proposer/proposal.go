@@ -54,8 +54,8 @@ type Proposal struct {
 
 func newProposal(key protocol.Key, options Options) *Proposal {
 	return &Proposal{
-		key: key, id: options.ID, ballotID: options.ID, vector: options.Vector, sourceIndex: options.SourceIndex,
-		replies: make([]*protocol.Reply, len(options.Vector)-1),
+		key: key, id: options.ID, ballotID: options.ID, vector: options.Vector, sourceIndex: options.SourceIndex % options.Vector.GetNodeCount(),
+		replies: make([]*protocol.Reply, options.Vector.GetNodeCount()),
 	}
 }
 
@@ -212,6 +212,9 @@ func (p *Proposal) send(request *protocol.Request) Step {
 	request.Vector = p.vector
 	p.request, p.isBackingOff = request, false
 	clear(p.replies)
+	if nodeCount := p.vector.GetNodeCount(); nodeCount != len(p.replies) {
+		p.replies = make([]*protocol.Reply, nodeCount)
+	}
 	return Step{Request: request}
 }
 
@@ -220,7 +223,7 @@ func (p *Proposal) send(request *protocol.Request) Step {
 func (p *Proposal) prepare() Step {
 	if p.highestSeen.Epoch == p.vector.Epoch() && p.highestSeen.Round >= maxRound {
 		// A faulty proposer has used up the key's rounds. They start again in the next epoch.
-		p.vector = p.vector.Increment(len(p.replies))
+		p.vector = p.vector.Increment(p.vector.GetNodeCount())
 	}
 	ballot := protocol.Ballot{Epoch: p.vector.Epoch(), Round: 1, ProposerID: p.ballotID}
 	switch {

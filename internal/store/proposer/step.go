@@ -7,7 +7,7 @@ import (
 
 // Step is what the caller of a Proposal does next. The zero Step means to keep waiting.
 type Step struct {
-	// Request is sent through Proposal.GetRequestFor to every node for which HasReport is false. The caller passes
+	// Request is sent through Proposal.GetRequestFor to every node of its vector for which HasReport is false. The caller passes
 	// each reply or failure to Receive, and calls Retry if neither a further request nor a result follows in time.
 	Request *protocol.Request
 	// ShouldBackOff asks for Retry after a random delay of a few round trips. Replies still count meanwhile.

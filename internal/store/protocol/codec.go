@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tolvera.example/oncopool/internal/platform/varint"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -186,8 +187,8 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 	return appendDirectory(AppendValue(buffer, &request.Value), request.Directory)
 }
 
-// ParseRequest decodes and validates a request to a store of nodeCount nodes. Its byte slices alias data.
-func ParseRequest(data []byte, nodeCount int) (*Request, error) {
+// ParseRequest decodes and validates a request. Its byte slices alias data.
+func ParseRequest(data []byte) (*Request, error) {
 	d := newDecoder(data)
 	maxVersion, minVersion := d.ReadUint(), d.ReadUint()
 	if err := CheckVersions(minVersion, maxVersion); err != nil {
@@ -201,12 +202,12 @@ func ParseRequest(data []byte, nodeCount int) (*Request, error) {
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("request: %w", err)
 	}
-	return request, request.validate(nodeCount)
+	return request, request.validate()
 }
 
-func (r *Request) validate(nodeCount int) error {
-	if len(r.Vector) != nodeCount+1 {
-		return fmt.Errorf("request is for a store of %d nodes, but this store has %d", len(r.Vector)-1, nodeCount)
+func (r *Request) validate() error {
+	if !isNodeCountValid(r.Vector.GetNodeCount()) {
+		return fmt.Errorf("request is for a store of %d nodes, expected 3 or 5", r.Vector.GetNodeCount())
 	}
 	switch r.Operation {
 	case OperationSyncDirectory, OperationPublish:
@@ -257,14 +258,17 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 	buffer = appendVector(append(buffer, byte(reply.Status)), reply.Vector)
 	buffer = appendPosition(AppendHeader(appendBallot(buffer, reply.Promised), reply.Header), reply.Position)
 	buffer = appendFlags(buffer, reply.IsTruncated, reply.Value != nil)
+	if reply.Status == StatusStaleVector {
+		buffer = varint.AppendBytes(buffer, wire.Marshal(reply.Membership))
+	}
 	if reply.Value != nil {
 		buffer = AppendValue(buffer, reply.Value)
 	}
 	return binary.AppendUvarint(appendDirectory(buffer, reply.Directory), reply.AcceptRate)
 }
 
-// ParseReply decodes a reply from a store of nodeCount nodes. The result aliases data.
-func ParseReply(data []byte, nodeCount int) (*Reply, error) {
+// ParseReply decodes a reply. The result aliases data.
+func ParseReply(data []byte) (*Reply, error) {
 	d := newDecoder(data)
 	reply := &Reply{
 		Status: Status(d.ReadUint()), Vector: d.readVector(), Promised: d.readBallot(),
@@ -272,6 +276,10 @@ func ParseReply(data []byte, nodeCount int) (*Reply, error) {
 	}
 	flags := d.ReadUint()
 	reply.IsTruncated = flags&1 != 0
+	var encodedMembership []byte
+	if reply.Status == StatusStaleVector {
+		encodedMembership = d.ReadBytes()
+	}
 	if flags&2 != 0 {
 		reply.Value = new(d.readValue())
 	}
@@ -280,8 +288,14 @@ func ParseReply(data []byte, nodeCount int) (*Reply, error) {
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("reply: %w", err)
 	}
-	if reply.Status == StatusStaleVector && len(reply.Vector) != nodeCount+1 {
-		return nil, fmt.Errorf("reply is from a store of %d nodes, expected %d", len(reply.Vector)-1, nodeCount)
+	if reply.Status == StatusStaleVector {
+		membership, err := ParseMembership(encodedMembership)
+		if err != nil {
+			return nil, fmt.Errorf("reply: %w", err)
+		}
+		if reply.Membership = &membership; reply.Vector.GetNodeCount() != len(membership.Members) {
+			return nil, fmt.Errorf("reply has the vector of a store of %d nodes, expected %d", reply.Vector.GetNodeCount(), len(membership.Members))
+		}
 	}
 	return reply, nil
 }

@@ -25,14 +25,15 @@ func newSampleReply() *Reply {
 	return &Reply{
 		Status: StatusStaleVector, Vector: sampleVector, Promised: sampleBallot, Header: Header{Ballot: sampleBallot, IsChosen: true},
 		Value: &sampleValue, Directory: []DirectoryEntry{{"directory/a", 2, []byte("data")}}, Position: Position{7, 8}, IsTruncated: true,
+		Membership: &Membership{Version: 2, Members: []string{"a", "d", "c"}, Retired: []string{"b"}},
 	}
 }
 
 func TestMessagesRoundTrip(t *testing.T) {
-	if request, err := ParseRequest(AppendRequest(nil, newSampleRequest()), 3); err != nil || !reflect.DeepEqual(request, newSampleRequest()) {
+	if request, err := ParseRequest(AppendRequest(nil, newSampleRequest())); err != nil || !reflect.DeepEqual(request, newSampleRequest()) {
 		t.Errorf("got request %+v with error %v", request, err)
 	}
-	if reply, err := ParseReply(AppendReply(nil, newSampleReply()), 3); err != nil || !reflect.DeepEqual(reply, newSampleReply()) {
+	if reply, err := ParseReply(AppendReply(nil, newSampleReply())); err != nil || !reflect.DeepEqual(reply, newSampleReply()) {
 		t.Errorf("got reply %+v with error %v", reply, err)
 	}
 }
@@ -49,7 +50,7 @@ func TestStoredEncodingIsStable(t *testing.T) {
 
 func TestInvalidRequestIsRefused(t *testing.T) {
 	for expectedError, change := range map[string]func(*Request){
-		"store of 5 nodes":     func(r *Request) { r.Vector = NewVector(5) },
+		"store of 4 nodes":     func(r *Request) { r.Vector = NewVector(4) },
 		"unknown operation 9":  func(r *Request) { r.Operation = 9 },
 		`key ""`:               func(r *Request) { r.Key = "" },
 		`key "cx"`:             func(r *Request) { r.Key = NewKey(SpaceChunk, "x") },
@@ -59,7 +60,7 @@ func TestInvalidRequestIsRefused(t *testing.T) {
 	} {
 		request := newSampleRequest()
 		change(request)
-		if _, err := ParseRequest(AppendRequest(nil, request), 3); !strings.Contains(fmt.Sprint(err), expectedError) {
+		if _, err := ParseRequest(AppendRequest(nil, request)); !strings.Contains(fmt.Sprint(err), expectedError) {
 			t.Errorf("got error %v, expected %q", err, expectedError)
 		}
 	}
@@ -71,7 +72,7 @@ func TestRequestNeedsACommonVersion(t *testing.T) {
 	} {
 		data := AppendRequest(nil, newSampleRequest())
 		copy(data, versions[:])
-		if _, err := ParseRequest(data, 3); (err == nil) != isAccepted || err != nil && !strings.Contains(err.Error(), "protocol version") {
+		if _, err := ParseRequest(data); (err == nil) != isAccepted || err != nil && !strings.Contains(err.Error(), "protocol version") {
 			t.Errorf("versions %d down to %d: got error %v", versions[0], versions[1], err)
 		}
 	}
@@ -79,13 +80,13 @@ func TestRequestNeedsACommonVersion(t *testing.T) {
 
 func TestUnknownExtensionFieldsAreSkipped(t *testing.T) {
 	const extensions = "\x01\x03new\x09\x00"
-	if request, err := ParseRequest(append(AppendRequest(nil, newSampleRequest()), extensions...), 3); err != nil || !reflect.DeepEqual(request, newSampleRequest()) {
+	if request, err := ParseRequest(append(AppendRequest(nil, newSampleRequest()), extensions...)); err != nil || !reflect.DeepEqual(request, newSampleRequest()) {
 		t.Errorf("got request %+v with error %v", request, err)
 	}
-	if reply, err := ParseReply(append(AppendReply(nil, newSampleReply()), extensions...), 3); err != nil || !reflect.DeepEqual(reply, newSampleReply()) {
+	if reply, err := ParseReply(append(AppendReply(nil, newSampleReply()), extensions...)); err != nil || !reflect.DeepEqual(reply, newSampleReply()) {
 		t.Errorf("got reply %+v with error %v", reply, err)
 	}
-	if _, err := ParseReply(append(AppendReply(nil, newSampleReply()), extensions[:3]...), 3); err == nil {
+	if _, err := ParseReply(append(AppendReply(nil, newSampleReply()), extensions[:3]...)); err == nil {
 		t.Error("a truncated extension field was accepted")
 	}
 }
@@ -93,12 +94,12 @@ func TestUnknownExtensionFieldsAreSkipped(t *testing.T) {
 func TestTruncatedMessageIsRefused(t *testing.T) {
 	request, reply := AppendRequest(nil, newSampleRequest()), AppendReply(nil, newSampleReply())
 	for length := range request {
-		if _, err := ParseRequest(request[:length], 3); err == nil {
+		if _, err := ParseRequest(request[:length]); err == nil {
 			t.Errorf("the first %d bytes of a request were accepted", length)
 		}
 	}
 	for length := range reply {
-		if _, err := ParseReply(reply[:length], 3); err == nil {
+		if _, err := ParseReply(reply[:length]); err == nil {
 			t.Errorf("the first %d bytes of a reply were accepted", length)
 		}
 	}
@@ -110,13 +111,13 @@ func FuzzParse(f *testing.F) {
 	f.Add(AppendReply(nil, newSampleReply()))
 	f.Add(AppendEntry(nil, Entry{"vkey", sampleBallot}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if request, err := ParseRequest(data, 3); err == nil {
-			if again, err := ParseRequest(AppendRequest(nil, request), 3); err != nil || !reflect.DeepEqual(request, again) {
+		if request, err := ParseRequest(data); err == nil {
+			if again, err := ParseRequest(AppendRequest(nil, request)); err != nil || !reflect.DeepEqual(request, again) {
 				t.Errorf("request %+v became %+v with error %v", request, again, err)
 			}
 		}
-		if reply, err := ParseReply(data, 3); err == nil {
-			if again, err := ParseReply(AppendReply(nil, reply), 3); err != nil || !bytes.Equal(AppendReply(nil, reply), AppendReply(nil, again)) {
+		if reply, err := ParseReply(data); err == nil {
+			if again, err := ParseReply(AppendReply(nil, reply)); err != nil || !bytes.Equal(AppendReply(nil, reply), AppendReply(nil, again)) {
 				t.Errorf("reply %+v became %+v with error %v", reply, again, err)
 			}
 		}

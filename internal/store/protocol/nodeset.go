@@ -2,8 +2,11 @@ package protocol
 
 import "math/bits"
 
-// MaxNodeCount is the size of the largest store.
-const MaxNodeCount = 5
+// The two sizes of a store.
+const (
+	MinNodeCount = 3
+	MaxNodeCount = 5
+)
 
 // NodeSet has bit i set if it contains the node at index i.
 type NodeSet uint8

@@ -61,13 +61,20 @@ func HashChunk(chunk []byte) Hash {
 
 // Vector is a crash vector: the newest known incarnation of each node, followed by a
 // counter that a node increments to discard its promises. It is never modified in place.
+// Its length determines the quorum. When a store grows, the counter becomes the first added node's previous incarnation.
 type Vector []uint64
 
 // NewVector returns the initial vector of a store of nodeCount nodes.
 func NewVector(nodeCount int) Vector { return make(Vector, nodeCount+1) }
 
-// Covers reports whether no element of v is lower than that of other, which has the same length.
+// GetNodeCount returns the size of the store that v belongs to.
+func (v Vector) GetNodeCount() int { return len(v) - 1 }
+
+// Covers reports whether v is at least as long as other, and has no lower element.
 func (v Vector) Covers(other Vector) bool {
+	if len(v) < len(other) {
+		return false
+	}
 	for index, element := range other {
 		if v[index] < element {
 			return false
@@ -76,12 +83,13 @@ func (v Vector) Covers(other Vector) bool {
 	return true
 }
 
-// Merge returns the element-wise maximum of two vectors of the same length.
+// Merge returns the element-wise maximum of two vectors, with the length of the longer one.
 func (v Vector) Merge(other Vector) Vector {
 	if v.Covers(other) {
 		return v
 	}
-	merged := slices.Clone(v)
+	merged := make(Vector, max(len(v), len(other)))
+	copy(merged, v)
 	for index, element := range other {
 		merged[index] = max(merged[index], element)
 	}
@@ -201,8 +209,9 @@ type DirectoryEntry struct {
 // Reply is a node's result of a Request.
 type Reply struct {
 	Status Status
-	// Vector is set with StatusStaleVector.
-	Vector Vector
+	// Vector and Membership are set with StatusStaleVector.
+	Vector     Vector
+	Membership *Membership
 	// Promised is set with StatusRejected.
 	Promised Ballot
 	Header   Header

@@ -71,7 +71,7 @@ func (w *write) PrefetchBases(families []uint64) {
 	}
 	nodeIndex := int(c.nearestNode.Load())
 	request := &protocol.Request{Operation: protocol.OperationReadBases, Vector: c.getVector(), Value: protocol.Value{Body: unknown}}
-	c.call(w.operation.calls, c.links[nodeIndex].Conn(), nodeIndex, request, func(reply *protocol.Reply) {
+	c.call(w.operation.calls, c.ListLinks()[nodeIndex].Conn(), nodeIndex, request, func(reply *protocol.Reply) {
 		if reply.Value == nil {
 			return
 		}

@@ -40,7 +40,7 @@ func (g *callGroup) cancel() {
 type connSet [protocol.MaxNodeCount]*transport.Conn
 
 func getConns(links []*transport.Link) (conns connSet) {
-	for index, link := range links {
+	for index, link := range links[:min(len(links), len(conns))] {
 		conns[index] = link.Conn()
 	}
 	return conns
@@ -67,7 +67,7 @@ func (c *Client) call(group *callGroup, conn *transport.Conn, nodeIndex int, req
 	pending, err := conn.StartCall(protocol.KindRequest, *buffer, func(payload []byte, err error) {
 		var reply *protocol.Reply
 		if err == nil {
-			reply, err = protocol.ParseReply(bytes.Clone(payload), len(c.links))
+			reply, err = protocol.ParseReply(bytes.Clone(payload))
 		}
 		if err == nil && reply.Status == protocol.StatusUnavailable {
 			err = errRecovering
@@ -80,6 +80,7 @@ func (c *Client) call(group *callGroup, conn *transport.Conn, nodeIndex int, req
 			c.observeLoad(conn, reply.AcceptRate)
 		}
 		if reply.Status == protocol.StatusStaleVector {
+			c.mergeMembership(reply.Membership)
 			c.mergeVector(reply.Vector)
 		}
 		onReply(reply)

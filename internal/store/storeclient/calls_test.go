@@ -36,7 +36,7 @@ func TestWriteDoesNotUseBallotFromBeforeNewConnections(t *testing.T) {
 		write := client.Begin(c.ctx, "answer")
 		time.Sleep(time.Second)
 		prepared := c.takeRequests(0, protocol.OperationPrepare)[0].Ballot
-		for _, link := range client.links {
+		for _, link := range client.ListLinks() {
 			link.Conn().Close(nil)
 		}
 		time.Sleep(2 * time.Second)

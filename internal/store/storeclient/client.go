@@ -32,7 +32,12 @@ var errRecovering = errors.New("recovering")
 
 // Client implements kv.Client.
 type Client struct {
-	links       []*transport.Link
+	configuredNodes []transport.Peer
+	startLinks      func(node transport.Peer) (link, copyLink *transport.Link, cancel context.CancelFunc)
+	// linkSet is replaced under the mutex, and before vector, so it has a link for each node of the vector.
+	linkSet                   atomic.Pointer[linkSet]
+	membershipRegisterVersion atomic.Uint64
+
 	heldChunks  *chunkIndex
 	bases       baseCache
 	directory   directorySync
@@ -40,8 +45,6 @@ type Client struct {
 	getSlots    chan struct{}
 	bufferPool  sync.Pool
 	nearestNode atomic.Int32
-	// copyLinks holds a second link to each node, for copies of accepts.
-	copyLinks []*transport.Link
 	// acceptRate is that of the latest reply.
 	acceptRate atomic.Uint64
 	// failures holds why each node's latest call failed, or nil. It explains a timeout.
@@ -58,15 +61,22 @@ var _ kv.Client = (*Client)(nil)
 // New returns a client that keeps a connection to each of nodes until ctx is done.
 func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Peer) *Client {
 	c := &Client{
-		heldChunks: newChunkIndex(), getSlots: make(chan struct{}, maxConcurrentGets), vector: protocol.NewVector(len(nodes)),
-		failures: make([]atomic.Pointer[error], len(nodes)), bufferPool: sync.Pool{New: func() any { return new([]byte) }},
+		heldChunks: newChunkIndex(), getSlots: make(chan struct{}, maxConcurrentGets), vector: protocol.NewVector(protocol.MinNodeCount),
+		failures: make([]atomic.Pointer[error], max(len(nodes), protocol.MaxNodeCount)), bufferPool: sync.Pool{New: func() any { return new([]byte) }},
 	}
-	c.directory.client, c.directory.mirror = c, proposer.NewMirror(len(nodes))
+	c.directory.client, c.directory.mirror = c, proposer.NewMirror(protocol.MinNodeCount)
 	c.bases.byFamily = cache.New[uint64, hashedChunk](basesPerGeneration)
 	c.guard.client, c.guard.wake = c, make(chan struct{}, 1)
-	for _, node := range slices.SortedFunc(slices.Values(nodes), func(left, right transport.Peer) int { return strings.Compare(left.Name, right.Name) }) {
-		c.links, c.copyLinks = append(c.links, endpoint.StartLink(ctx, node, c.acceptConn)), append(c.copyLinks, endpoint.StartLink(ctx, node, c.acceptConn))
+	c.configuredNodes = nodes
+	c.startLinks = func(node transport.Peer) (link, copyLink *transport.Link, cancel context.CancelFunc) {
+		linkContext, cancel := context.WithCancel(ctx)
+		return endpoint.StartLink(linkContext, node, c.acceptConn), endpoint.StartLink(linkContext, node, c.acceptConn), cancel
 	}
+	initial := &linkSet{}
+	for _, node := range slices.SortedFunc(slices.Values(nodes), func(left, right transport.Peer) int { return strings.Compare(left.Name, right.Name) }) {
+		initial.addNode(c.startLinks(node))
+	}
+	c.linkSet.Store(initial)
 	go c.guard.runChecks(ctx)
 	return c
 }
@@ -138,6 +148,7 @@ func (c *Client) SyncDirectory(ctx context.Context) (*kv.Directory, error) {
 	directory, err := c.directory.sync(ctx)
 	if err == nil {
 		c.guard.observeDirectory(directory)
+		c.observeMembership(directory)
 	}
 	return directory, err
 }
@@ -147,8 +158,9 @@ func (c *Client) CheckRollback() error { return c.guard.getError() }
 
 // GetNodeStatus implements kv.Client.
 func (c *Client) GetNodeStatus() []kv.NodeStatus {
-	statuses := make([]kv.NodeStatus, len(c.links))
-	for index, link := range c.links {
+	links := c.ListLinks()
+	statuses := make([]kv.NodeStatus, len(links))
+	for index, link := range links {
 		statuses[index] = kv.NodeStatus{Name: link.Peer().Name, IsReachable: link.Conn() != nil}
 	}
 	return statuses
@@ -188,7 +200,7 @@ func (c *Client) mergeVector(vector protocol.Vector) {
 // explain returns the error of an operation whose ctx is done.
 func (c *Client) explain(ctx context.Context) error {
 	var causes strings.Builder
-	for index, link := range c.links {
+	for index, link := range c.ListLinks() {
 		if link.Conn() == nil {
 			fmt.Fprintf(&causes, "; %s: not connected", link.Peer().Name)
 		} else if failure := c.failures[index].Load(); failure != nil {

@@ -138,7 +138,7 @@ func (c *testCluster) restart(disks map[int]*acceptortest.Disk) {
 func (c *testCluster) newHandler(nodeIndex int, node *testNode) transport.Handler {
 	return transport.Handler{
 		OnCall: func(call transport.Call, payload []byte) {
-			request := require.Value(protocol.ParseRequest(slices.Clone(payload), len(c.members)))
+			request := require.Value(protocol.ParseRequest(slices.Clone(payload)))
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			if c.shouldDrop == nil || !c.shouldDrop(nodeIndex, request) {

@@ -95,10 +95,12 @@ func (d *directorySync) startRound(shared *sharedRound) {
 }
 
 func (d *directorySync) broadcast(shared *sharedRound) {
-	for nodeIndex, link := range d.client.links {
+	d.client.discoverMembership(shared.calls)
+	conns := getConns(d.client.ListLinks())
+	for nodeIndex, conn := range conns[:shared.round.GetNodeCount()] {
 		request := shared.round.GetRequestFor(nodeIndex)
 		operation := request.Operation
-		isSent := d.client.call(shared.calls, link.Conn(), nodeIndex, &request, func(reply *protocol.Reply) {
+		isSent := d.client.call(shared.calls, conn, nodeIndex, &request, func(reply *protocol.Reply) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
 			d.receive(shared, operation, nodeIndex, reply)

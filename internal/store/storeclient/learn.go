@@ -3,6 +3,7 @@ package storeclient
 import (
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -21,8 +22,8 @@ func (c *Client) announceChosen(entry protocol.Entry) {
 
 func (c *Client) flushChosen() {
 	entries := c.takeChosen()
-	for nodeIndex := range c.links {
-		c.sendChosen(nodeIndex, entries)
+	for _, link := range c.ListLinks() {
+		sendChosen(link.Conn(), entries)
 	}
 }
 
@@ -35,8 +36,8 @@ func (c *Client) takeChosen() []byte {
 }
 
 // sendChosen ignores failures: a read of an unmarked record counts votes instead.
-func (c *Client) sendChosen(nodeIndex int, entries []byte) {
-	if conn := c.links[nodeIndex].Conn(); conn != nil && entries != nil {
+func sendChosen(conn *transport.Conn, entries []byte) {
+	if conn != nil && entries != nil {
 		_ = conn.Send(protocol.KindLearn, entries)
 	}
 }

@@ -38,8 +38,10 @@ func (o *operation) scheduleCopies(request *protocol.Request, holders []protocol
 	}
 	time.AfterFunc(copyDelay, func() {
 		o.advance(func(proposal *proposer.Proposal) proposer.Step {
-			for _, nodeIndex := range o.conns.listNearest(protocol.GetQuorumSize(len(c.links))) {
-				if !o.sentAt.Equal(sentAt) || proposal.HasReport(nodeIndex) {
+			// An index can have led to another node when the operation began.
+			nodeCount, copyConns := request.Vector.GetNodeCount(), c.getCopyConns()
+			for _, nodeIndex := range o.conns.listNearest(protocol.GetQuorumSize(nodeCount)) {
+				if !o.sentAt.Equal(sentAt) || nodeIndex >= nodeCount || copyConns[nodeIndex] != o.copyConns[nodeIndex] || proposal.HasReport(nodeIndex) {
 					continue
 				}
 				variant := *request

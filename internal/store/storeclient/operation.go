@@ -47,7 +47,7 @@ type operation struct {
 
 func (c *Client) newOperation(proposal *proposer.Proposal) *operation {
 	return &operation{
-		client: c, calls: &callGroup{}, proposal: proposal, conns: getConns(c.links), copyConns: getConns(c.copyLinks),
+		client: c, calls: &callGroup{}, proposal: proposal, conns: getConns(c.ListLinks()), copyConns: c.getCopyConns(),
 		idle: make(chan struct{}), done: make(chan struct{}),
 	}
 }
@@ -109,7 +109,7 @@ func (o *operation) execute(step proposer.Step) {
 }
 
 func (o *operation) broadcast(request *protocol.Request) {
-	c, conns := o.client, getConns(o.client.links)
+	c, conns := o.client, getConns(o.client.ListLinks())
 	// New connections are the only sign of a restored store, or of a resume of this process from a memory snapshot.
 	if o.proposal.CanRestart() && !conns.isSubsetOf(&o.conns) {
 		request = o.proposal.Restart(newProposerID()).Request
@@ -118,8 +118,9 @@ func (o *operation) broadcast(request *protocol.Request) {
 	o.scheduleRetry(attemptTimeout << min(o.proposal.GetRetryCount(), 2))
 	holders, chosenEntries := c.heldChunks.getHolders(request.Value.Hashes), c.takeChosen()
 	var unreachableNodes []int
-	for nodeIndex := range c.links {
-		c.sendChosen(nodeIndex, chosenEntries)
+	c.discoverMembership(o.calls)
+	for nodeIndex := range request.Vector.GetNodeCount() {
+		sendChosen(conns[nodeIndex], chosenEntries)
 		if o.proposal.HasReport(nodeIndex) {
 			continue
 		}
@@ -140,7 +141,7 @@ func (o *operation) receive(request *protocol.Request, holders []protocol.NodeSe
 	if reply.Status == protocol.StatusMissingChunks && slices.ContainsFunc(holders, func(set protocol.NodeSet) bool { return set.Contains(nodeIndex) }) {
 		// The hint was wrong, so the request goes out once more with every chunk.
 		noHolders := make([]protocol.NodeSet, len(holders))
-		if o.client.call(o.calls, o.client.links[nodeIndex].Conn(), nodeIndex, request, func(reply *protocol.Reply) { o.receive(request, noHolders, nodeIndex, reply) }) {
+		if o.client.call(o.calls, o.client.ListLinks()[nodeIndex].Conn(), nodeIndex, request, func(reply *protocol.Reply) { o.receive(request, noHolders, nodeIndex, reply) }) {
 			return
 		}
 	}

@@ -137,17 +137,19 @@ func (p *plan) issueCredentials(directory string) error {
 	if _, err := root.IssueCredentials(filepath.Join(directory, authority.OperatorDirName), pki.Request{Identity: operator, Lifetime: credentialLifetime}); err != nil {
 		return err
 	}
-	return p.forEachNode(func(node *plannedNode) error {
-		credentialsDir := getNodePath(directory, node.Name, credentialsDirName)
-		_, err := root.IssueCredentials(credentialsDir, pki.Request{
-			Identity: transport.Identity{Role: transport.Role(node.Role), Name: node.Name, Region: node.Region},
-			Hosts:    []string{node.Host}, Lifetime: credentialLifetime,
-		})
-		if err == nil && node.Role == manifest.RoleSite {
-			err = (&config.Site{SecretFile: filepath.Join(credentialsDir, config.SecretFileName)}).CreateSecret()
-		}
-		return err
+	return p.forEachNode(func(node *plannedNode) error { return node.issueCredentials(directory, root) })
+}
+
+func (n *plannedNode) issueCredentials(directory string, root *pki.Authority) error {
+	credentialsDir := getNodePath(directory, n.Name, credentialsDirName)
+	_, err := root.IssueCredentials(credentialsDir, pki.Request{
+		Identity: transport.Identity{Role: transport.Role(n.Role), Name: n.Name, Region: n.Region},
+		Hosts:    []string{n.Host}, Lifetime: credentialLifetime,
 	})
+	if err == nil && n.Role == manifest.RoleSite {
+		err = (&config.Site{SecretFile: filepath.Join(credentialsDir, config.SecretFileName)}).CreateSecret()
+	}
+	return err
 }
 
 func (p *plan) forEachNode(visit func(*plannedNode) error) error {

@@ -78,7 +78,7 @@ func (h *host) drawSyncTime() time.Duration {
 }
 
 func (s *storeProcess) serveRequest(payload []byte, respond func([]byte)) {
-	request := require.Value(protocol.ParseRequest(payload, storeNodeCount))
+	request := require.Value(protocol.ParseRequest(payload))
 	reply, writeCount := s.acceptor.HandleRequest(request, acceptor.AllowEveryWrite)
 	encoded := protocol.AppendReply(nil, reply)
 	s.traceBytes(encoded)
@@ -97,11 +97,11 @@ func (s *storeProcess) runPuller(t *task, c *conn, peerIndex int) {
 			t.sleep(10 * time.Millisecond)
 		}
 	}
-	s.acceptor.DropRefillSource(peerIndex)
+	s.acceptor.DropRefillSource(s.acceptor.GetMembership().Members[peerIndex])
 }
 
 func (s *storeProcess) copyPage(t *task, c *conn, peerIndex int) (isAtHead bool, err error) {
-	request := s.acceptor.NewPullRequest(peerIndex)
+	request := s.acceptor.NewPullRequest(s.acceptor.GetMembership().Members[peerIndex])
 	reply, err := awaitCall(t, c, never, func(server *conn, respond func(*acceptor.PullReply)) {
 		peer := server.service.(*storeProcess)
 		reply, writeCount, err := peer.acceptor.HandlePull(request)

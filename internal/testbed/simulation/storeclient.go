@@ -52,7 +52,7 @@ func (c *storeClient) callNode(nodeIndex int, request protocol.Request, onReply 
 	sendCall(c.links[nodeIndex].conn, func(server *conn, respond func([]byte)) {
 		server.service.(*storeProcess).serveRequest(payload, respond)
 	}, func(encoded []byte) {
-		reply := require.Value(protocol.ParseReply(encoded, len(c.links)))
+		reply := require.Value(protocol.ParseReply(encoded))
 		if reply.Status == protocol.StatusStaleVector {
 			c.vector = c.vector.Merge(reply.Vector)
 		}

@@ -9,7 +9,7 @@ import (
 
 // CopyPage makes reader copy the next page of the log of peer. The caller finishes the page, which is nil if reader defers it.
 func CopyPage(reader, peer *acceptor.Acceptor, peerIndex int) (*acceptor.Page, *acceptor.PullReply) {
-	request := reader.NewPullRequest(peerIndex)
+	request := reader.NewPullRequest(reader.GetMembership().Members[peerIndex])
 	reply, _, err := peer.HandlePull(request)
 	page, err := reader.OpenPage(request, require.Value(reply, err))
 	if errors.Is(err, acceptor.ErrPageOutdated) {

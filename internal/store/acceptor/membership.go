@@ -1,0 +1,107 @@
+package acceptor
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+// A node learns a membership from the published register or from a peer, and two nodes exchange
+// log pages only under the same one. A node that is not a member has the index -1, and never ends its recovery.
+
+// ErrNotMember reports a node that the membership does not list.
+var ErrNotMember = errors.New("the node is not a member of the store")
+
+// ErrMembersDiffer reports two memberships of which neither replaces the other.
+var ErrMembersDiffer = errors.New("the nodes have different members")
+
+var membershipKey = protocol.NewKey(protocol.SpaceDirectory, protocol.MembershipKey)
+
+// GetMembership returns the newest membership that the node knows.
+func (a *Acceptor) GetMembership() protocol.Membership {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.metadata.Membership
+}
+
+// GetNodeState returns what an operator checks before a change of the membership.
+func (a *Acceptor) GetNodeState() protocol.NodeState {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return protocol.NodeState{
+		Membership: a.metadata.Membership, IsRecovered: a.recovery.isComplete && a.refill.damage == nil,
+		IsCaughtUp: a.peersAtHead.Len() >= a.getQuorumSize(),
+	}
+}
+
+func (a *Acceptor) getQuorumSize() int { return protocol.GetQuorumSize(len(a.metadata.Members)) }
+
+func (a *Acceptor) hasMembership(other protocol.Membership) bool {
+	return other.Equal(a.metadata.Membership)
+}
+
+// checkMember returns an error that wraps ErrNotMember, or nil. The caller holds the mutex.
+func (a *Acceptor) checkMember() error {
+	switch {
+	case a.selfIndex >= 0:
+		return nil
+	case slices.Contains(a.metadata.Retired, a.options.Name):
+		return fmt.Errorf("%w: it was replaced, and the members are %v; stop it", ErrNotMember, a.metadata.Members)
+	}
+	return fmt.Errorf("%w: the members are %v; `oncopool store set-members` adds it", ErrNotMember, a.metadata.Members)
+}
+
+// mergeMembership adopts other if it is newer than the node's. generations is from the disk that holds other.
+// A disk without records has only assumed its members from the configuration. The caller holds the mutex.
+func (a *Acceptor) mergeMembership(other protocol.Membership, generations []Generation) {
+	own := a.metadata.Membership
+	if other.Equal(own) || protocol.CheckMembers(other.Members) != nil {
+		return
+	}
+	isMoreReliable := other.Version > own.Version || other.Version == own.Version && len(generations) > 0
+	if other.CanFollow(own) || len(a.metadata.Generations) == 0 && isMoreReliable {
+		a.setMembership(other)
+	}
+}
+
+func (a *Acceptor) setMembership(membership protocol.Membership) {
+	state, nodeCount := a.metadata, len(membership.Members)
+	for index, name := range state.Members {
+		if index >= nodeCount || membership.Members[index] != name {
+			state.Cursors[index] = Cursor{}
+			a.peersAtHead.Set(index, false)
+		}
+	}
+	switch {
+	case nodeCount > len(state.Members):
+		// No shorter vector covers this one, so the node takes part in no further quorum of the smaller store.
+		state.Vector = state.Vector.Merge(protocol.NewVector(nodeCount).Increment(nodeCount))
+		clear(a.promises)
+	case nodeCount < len(state.Members):
+		state.Vector = protocol.NewVector(nodeCount)
+	}
+	state.Membership = membership
+	state.Cursors, state.Grants = resize(state.Cursors, nodeCount, Cursor{}), resize(state.Grants, nodeCount, Grant{})
+	state.SeenHighWaterMarks = resize(state.SeenHighWaterMarks, nodeCount, HighWaterMark{})
+	a.logEndsAtPull = resize(a.logEndsAtPull, nodeCount, slices.Min(a.logEndsAtPull))
+	a.refill = refillState{damage: a.refill.damage, damagedPeers: a.refill.damagedPeers, decision: a.refill.decision}
+	a.recovery.peers = make([]peerState, nodeCount)
+	a.recovery.restartCollection()
+	if selfIndex := slices.Index(membership.Members, a.options.Name); selfIndex != a.selfIndex {
+		if a.selfIndex = selfIndex; selfIndex < 0 {
+			// Initialize on a node that joins an existing store must not make its disk count as intact.
+			state.IsInitialized, state.IsFounding = false, false
+		}
+		a.startRecovery()
+	}
+	a.saveMetadata()
+}
+
+// resize returns a copy of list that is cut to length, or extended with padding.
+func resize[Element any](list []Element, length int, padding Element) []Element {
+	resized := slices.Repeat([]Element{padding}, length)
+	copy(resized, list)
+	return resized
+}
