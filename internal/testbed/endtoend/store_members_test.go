@@ -49,7 +49,8 @@ func TestStoreGrowsAndReplacesNodeUnderLoad(t *testing.T) {
 	waitForQueries()
 	s.run("store set-members store-1 store-2 added-0 added-1 added-2 --timeout 1m --dir " + c.directory)
 	waitForQueries()
-	s.waitForOutput("status --cluster "+c.directory, "5 of 5 store nodes")
+	// The status also lists the replaced node, from the manifest.
+	s.waitForOutput("status --cluster "+c.directory, "5 of 6 store nodes")
 
 	for _, name := range []string{"store-0", "store-1", "store-2"} {
 		require.NoError(t, syscall.Kill(c.findNode(name).PID, syscall.SIGKILL))
