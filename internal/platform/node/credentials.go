@@ -30,7 +30,7 @@ func maintainCredentials(ctx context.Context, shared Runtime, networkFile string
 			Help: "When the node last fetched the revocation list; NaN in a network without an authority.",
 		}),
 		restartNeeded: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "oncopool_restart_needed", Help: "1 if the list of store nodes changed after the node started.",
+			Name: "oncopool_restart_needed", Help: "1 if the address of a store node changed after the node started.",
 		}),
 	}
 	if address := shared.Network.AuthorityAddress; address != "" {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 
 	"tolvera.example/oncopool/internal/identity/authority"
@@ -75,8 +76,15 @@ func (m *maintainer) reloadNetwork() {
 		apply(network)
 	}
 	m.Logger.Info("the network file is applied", "network_version", config.GetNetworkVersion())
-	if m.restartNeeded.Set(0); identity.Role != transport.RoleSite && !reflect.DeepEqual(network.Stores, m.Network.Stores) {
-		m.Logger.Warn("the list of store nodes changed; restart the node to apply it")
+	if m.restartNeeded.Set(0); identity.Role != transport.RoleSite && hasMovedStore(m.Network, network) {
+		m.Logger.Warn("the address of a store node changed; restart the node to apply it")
 		m.restartNeeded.Set(1)
 	}
+}
+
+// hasMovedStore ignores added and removed store nodes, since the store announces its members itself.
+func hasMovedStore(previous, next *config.Network) bool {
+	return slices.ContainsFunc(previous.Stores, func(before config.StorePeer) bool {
+		return slices.ContainsFunc(next.Stores, func(after config.StorePeer) bool { return after.Name == before.Name && after.Address != before.Address })
+	})
 }
