@@ -14,7 +14,7 @@ var (
 	unavailableSiteMetric = prometheus.NewDesc("oncopool_site_unavailable",
 		"1 if the site is offline, paused or late, or has a failing disk or a spent budget, otherwise 0.", []string{"site"}, nil)
 	siteConditionMetric = prometheus.NewDesc("oncopool_site_condition",
-		"1 while the site has the condition disk_failing, budget_low or budget_spent, otherwise absent.", []string{"site", "condition"}, nil)
+		"1 while the site has the condition disk_failing, budget_low or budget_spent, otherwise 0.", []string{"site", "condition"}, nil)
 	siteRoundTripMetric = prometheus.NewDesc("oncopool_site_round_trip_seconds",
 		"Heartbeat round trip of a site that is connected to this coordinator.", []string{"site"}, nil)
 	siteHeardMetric = prometheus.NewDesc("oncopool_site_heard_ratio",
@@ -67,8 +67,15 @@ func collectSiteHealth(metrics chan<- prometheus.Metric, site client.SiteStatus)
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, append([]string{site.Name}, labels...)...)
 		}
 	}
-	collectIf(site.DiskFailing, siteConditionMetric, 1, "disk_failing")
-	collectIf(site.Budget == client.BudgetLow || site.Budget == client.BudgetSpent, siteConditionMetric, 1, "budget_"+site.Budget)
+	for condition, isActive := range map[string]bool{
+		"disk_failing": site.DiskFailing, "budget_low": site.Budget == client.BudgetLow, "budget_spent": site.Budget == client.BudgetSpent,
+	} {
+		value := 0.0
+		if isActive {
+			value = 1
+		}
+		collectIf(true, siteConditionMetric, value, condition)
+	}
 	collectIf(site.RoundTripMS > 0, siteRoundTripMetric, float64(site.RoundTripMS)/1000)
 	collectIf(!site.LastSeenAt.IsZero(), siteLastSeenMetric, float64(site.LastSeenAt.Unix()))
 	for period, share := range map[string]*float64{"hour": site.HeardLastHour, "week": site.HeardLastWeek} {
