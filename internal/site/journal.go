@@ -53,8 +53,8 @@ func loadHistory(dataDirectory string, auditLog *audit.Log, logger *slog.Logger)
 }
 
 func (s *site) commitLedger(context.Context) error {
-	s.commitPacer.waitForPause(s.ledger.CommitSignal)
-	start, chargeCount := time.Now(), s.ledger.CountPending()
+	s.commitPacer.waitForPause()
+	start := time.Now()
 	timer := time.AfterFunc(ledger.CommitTimeout, func() {
 		if s.ledger.ExpireCommit() {
 			s.logger.Warn("the site sends no first release", "error", ledger.ErrCommitTimeout)
@@ -64,6 +64,6 @@ func (s *site) commitLedger(context.Context) error {
 	timer.Stop()
 	duration := time.Since(start)
 	s.metrics.commitSeconds.Observe(duration.Seconds())
-	s.commitPacer.startPause(duration, chargeCount)
+	s.commitPacer.startPause(duration)
 	return err
 }

@@ -14,12 +14,13 @@ import (
 )
 
 // Kind identifies a message or a call. Each protocol numbers its own from 0 up
-// to, and not including, 250.
+// to, and not including, 249.
 type Kind byte
 
 // The frame kinds of the transport itself.
 const (
-	kindPing Kind = 250 + iota
+	kindReferences Kind = 249 + iota
+	kindPing
 	kindPong
 	kindCall
 	kindResult
@@ -71,6 +72,7 @@ type Conn struct {
 	done           chan struct{}
 	heartbeat      heartbeat
 	calls          pendingCalls
+	dictionary     dictionary
 
 	mutex      sync.Mutex
 	queue      []byte
@@ -146,6 +148,10 @@ func (c *Conn) Send(kind Kind, parts ...[]byte) error {
 		}
 	}
 	c.heartbeat.expectsResponse = c.heartbeat.expectsResponse || kind != kindPong
+	if len(parts) > 1 && kind < kindReferences && len(c.queue) < maxDictionaryQueueBytes {
+		c.queue = c.dictionary.appendFrame(c.queue, kind, parts)
+		return nil
+	}
 	c.queue = appendHeader(c.queue, kind, length)
 	for _, part := range parts {
 		c.queue = append(c.queue, part...)
@@ -271,6 +277,12 @@ func (c *Conn) readFrames(handler Handler) error {
 
 func (c *Conn) dispatch(handler Handler, kind Kind, payload []byte) error {
 	switch kind {
+	case kindReferences:
+		kind, payload, err := c.dictionary.expand(payload)
+		if err != nil {
+			return err
+		}
+		return c.dispatch(handler, kind, payload)
 	case kindPing:
 		_ = c.Send(kindPong, payload)
 		return nil
