@@ -34,6 +34,11 @@ type rounds struct {
 func (m *Machine) recordQueueingDelay(delay time.Duration) {
 	m.queueingDelay += time.Duration(cmp.Compare(delay, m.queueingDelay)) * max(m.queueingDelay/32, 50*time.Microsecond)
 	m.queueingDelay = min(m.queueingDelay, wire.MaxRoundInterval/intervalPerQueueingDelay)
+	// With spare credit there are too few requests for larger batches to pay, and the delay is the links' jitter.
+	if m.spareCredit >= 1 {
+		m.roundInterval = m.MinRoundInterval
+		return
+	}
 	m.roundInterval = max((intervalPerQueueingDelay * m.queueingDelay).Round(time.Millisecond), m.MinRoundInterval)
 }
 
@@ -165,7 +170,8 @@ func (m *Machine) sendRequest(s *scatter, position int, now time.Duration) {
 		return
 	}
 	requestID := stream.recordRequest(s.id, position, now)
-	m.message.SendOrClose(stream.sender, wire.KindRequest, append(binary.AppendUvarint(m.message.Reset(), requestID), s.body...))
+	query, requester, profile := wire.SplitRequestBody(s.body)
+	m.message.SendOrClose(stream.sender, wire.KindRequest, append(binary.AppendUvarint(m.message.Reset(), requestID), query...), requester, profile)
 	if m.RequestCount++; isRetransmission {
 		m.RetransmissionCount++
 	} else {

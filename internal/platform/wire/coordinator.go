@@ -44,15 +44,15 @@ func SendOrClose(conn Sender, kind transport.Kind, payload []byte) {
 }
 
 // MessageBuffer sends frequent messages without allocating their payload, or the argument list of Sender.Send.
-type MessageBuffer struct{ parts [1][]byte }
+type MessageBuffer struct{ parts [3][]byte }
 
 // Reset returns an empty slice with the capacity of the last payload.
 func (b *MessageBuffer) Reset() []byte { return b.parts[0][:0] }
 
-// SendOrClose is the function of that name for a payload that was appended to the result of Reset.
-func (b *MessageBuffer) SendOrClose(conn Sender, kind transport.Kind, payload []byte) {
+// SendOrClose is the function of that name for a payload that was appended to the result of Reset, and at most two further parts.
+func (b *MessageBuffer) SendOrClose(conn Sender, kind transport.Kind, payload []byte, rest ...[]byte) {
 	b.parts[0] = payload
-	if err := conn.Send(kind, b.parts[:]...); err != nil {
+	if err := conn.Send(kind, b.parts[:1+copy(b.parts[1:], rest)]...); err != nil {
 		conn.Close(err)
 	}
 }
