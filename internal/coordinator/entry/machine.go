@@ -69,7 +69,9 @@ type RelayConn struct {
 	wasResponsive bool
 	// roundInterval is that of the sender's pacing.
 	roundInterval time.Duration
-	isClosed      bool
+	// lacksSpareCredit is the report of the last response.
+	lacksSpareCredit bool
+	isClosed         bool
 }
 
 func (r *RelayConn) isReachable() bool {
@@ -83,7 +85,12 @@ func (r *RelayConn) getTimeout() time.Duration {
 
 // isResponsive is true also for a relay with a backlog, whose sites another relay would only load further.
 func (r *RelayConn) isResponsive(now time.Duration) bool {
-	return r.isReachable() && (r.unansweredSince == 0 || now-r.unansweredSince < r.getTimeout())
+	timeout := r.getTimeout()
+	// Leaving a loaded relay halves the batches of both, so it gets time for the three writes that may be paced.
+	if r.lacksSpareCredit {
+		timeout += 3 * r.roundInterval
+	}
+	return r.isReachable() && (r.unansweredSince == 0 || now-r.unansweredSince < timeout)
 }
 
 // NewMachine returns an entry without connections. Its time starts at 0, and every call passes a later one.
@@ -137,7 +144,7 @@ func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte
 		if err != nil {
 			return fmt.Errorf("response of %s: %w", source.Name, err)
 		}
-		source.unansweredSince = 0
+		source.unansweredSince, source.lacksSpareCredit = 0, !response.HasSpareCredit
 		m.rerouteBudget.RecordResponse()
 		if response.RoundInterval != source.roundInterval {
 			source.roundInterval = response.RoundInterval

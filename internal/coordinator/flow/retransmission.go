@@ -37,6 +37,9 @@ func (e *LatencyEstimate) Record(latency, now time.Duration) {
 	e.sampledAt = now
 }
 
+// GetLatency returns the usual latency.
+func (e *LatencyEstimate) GetLatency() time.Duration { return e.smoothed }
+
 // GetTimeout returns the time after which a response is overdue.
 func (e *LatencyEstimate) GetTimeout() time.Duration {
 	return e.smoothed + max(4*e.variation, minTimeoutMargin)

@@ -13,7 +13,7 @@ import (
 
 // intervalPerQueueingDelay is the ratio of the round interval to the queueing delay of a
 // round's replies. A write costs far more than a request, so slow receivers get larger batches.
-const intervalPerQueueingDelay = 4
+const intervalPerQueueingDelay = 8
 
 // rounds paces the writes to the sites. A round sends all new requests and retransmissions, so that each site gets one write.
 type rounds struct {
@@ -130,7 +130,7 @@ func (m *Machine) advanceTarget(s *scatter, position int, isRound bool, now time
 		s.sendAt = min(s.sendAt, sendAt)
 	}
 
-	switch lateAt := cmp.Or(s.sentAt, now) + min(timeout, gather.MaxAwaitedLatency) + gather.RetransmissionGrace; {
+	switch lateAt := cmp.Or(s.sentAt, now) + stream.getFirstRound(); {
 	case state.status == wire.ItemOffline, state.status == wire.ItemNone && stream.suspectedSince != 0 && now == s.sentAt:
 		s.setStatus(state, wire.ItemSuspected)
 	case state.status != wire.ItemNone:

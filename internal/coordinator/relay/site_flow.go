@@ -113,3 +113,9 @@ func (f *siteFlow) recordLatency(latency, now time.Duration) {
 		f.trendLatency, f.trendStartedAt = latency, now
 	}
 }
+
+// getFirstRound returns how long after its request the site is late: its usual latency
+// and the time for one retransmission, or longer if its latency varies by more.
+func (f *siteFlow) getFirstRound() time.Duration {
+	return min(max(f.latency.GetLatency()+gather.RetransmissionGrace, f.latency.GetTimeout()), gather.MaxAwaitedLatency+gather.RetransmissionGrace)
+}

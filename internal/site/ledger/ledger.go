@@ -177,13 +177,6 @@ func (l *Ledger) IsReleased(releaseID [16]byte) bool {
 	return isReleased
 }
 
-// CountPending returns the number of charges that wait for a block or a commit.
-func (l *Ledger) CountPending() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.pendingCount
-}
-
 // Submit decides charge, now or after a Commit or Reserve. It reports whether charge waits for the store.
 func (l *Ledger) Submit(charge *Charge) (needsBlock bool) {
 	l.mutex.Lock()
