@@ -31,6 +31,8 @@ var defects = []defect{
 			"internal/method/gather/gather.go",
 			"if site := &g.inputs.Sites[siteIndex]; !hasReplied(site) ||",
 			`if site := &g.inputs.Sites[siteIndex]; site.State == evidence.Included && reply.State == evidence.Included {
+				// A decoded copy has no cached encoding, so the sum is what the entry saves.
+				site.Reply, _ = evidence.ParseReply(evidence.AppendReply(nil, &site.Reply), len(site.Packet.Responders))
 				site.Packet.PatientCount += reply.Packet.PatientCount
 				for therapy := range site.Packet.Responders {
 					site.Packet.Responders[therapy] += reply.Packet.Responders[therapy]

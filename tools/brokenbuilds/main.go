@@ -9,18 +9,23 @@ package main
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"tolvera.example/oncopool/internal/testbed/overlay"
 )
+
+// coresPerCheck limits the concurrent checks, because a control build's cluster must meet its deadlines.
+const coresPerCheck = 8
 
 // checker runs a test on the build with the overlay file at overlayPath, and returns its output.
 type checker func(ctx context.Context, current *defect, overlayPath string) ([]byte, error)
@@ -32,17 +37,26 @@ func main() {
 		flag.Usage()
 		os.Exit(2)
 	}
-	var failures []error
+	var checks errgroup.Group
+	checks.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerCheck))
+	startCheck := func(current *defect, checkerName string, conditions []patch, run checker) {
+		checks.Go(func() error {
+			err := checkDefect(context.Background(), current, checkerName, conditions, run)
+			if err != nil {
+				fmt.Fprintln(os.Stderr, "brokenbuilds:", err)
+			}
+			return err
+		})
+	}
 	for _, current := range defects {
-		if *only != "processes" {
-			failures = append(failures, checkDefect(context.Background(), &current, "simulation", current.conditions, runSimulation))
-		}
 		if *only != "simulation" && current.faults != "" {
-			failures = append(failures, checkDefect(context.Background(), &current, "processes", slices.Concat(current.conditions, current.processConditions), runProcesses))
+			startCheck(&current, "processes", slices.Concat(current.conditions, current.processConditions), runProcesses)
+		}
+		if *only != "processes" {
+			startCheck(&current, "simulation", current.conditions, runSimulation)
 		}
 	}
-	if err := errors.Join(failures...); err != nil {
-		fmt.Fprintln(os.Stderr, "brokenbuilds:", err)
+	if checks.Wait() != nil {
 		os.Exit(1)
 	}
 }
