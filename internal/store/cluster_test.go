@@ -37,6 +37,8 @@ type testCluster struct {
 	roundTrip time.Duration
 	// hasWritePermissions applies the production rules. Without it, every client may write every key.
 	hasWritePermissions bool
+	// prepareServer, if set, runs between Open and Run.
+	prepareServer func(*Server)
 	// clientBytes counts what the clients have sent.
 	clientBytes       atomic.Int64
 	closedStreamCount atomic.Int64
@@ -170,6 +172,9 @@ func (c *testCluster) start(nodes ...*testNode) {
 		server, err := Open(node.options)
 		require.NoError(c.test, err)
 		c.setPermissions(server)
+		if c.prepareServer != nil {
+			c.prepareServer(server)
+		}
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error, 1)
 		go func() { result <- server.Run(ctx, node.endpoint, listener) }()

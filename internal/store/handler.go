@@ -16,7 +16,7 @@ const (
 	sendQueueBytes  = 32 << 20
 	readWorkerCount = 16
 	maxQueuedReads  = 1 << 15
-	// A peer has one pull and up to 4 fetches outstanding.
+	// A peer has one pull, up to 4 fetches and one call for its summary outstanding.
 	peerWorkerCount    = 8
 	maxQueuedPeerCalls = 32
 )
@@ -125,6 +125,11 @@ func (s *Server) handlePeerCall(call transport.Call, payload []byte) {
 		if err = wire.Unmarshal(payload, &request); err == nil {
 			s.enqueue(s.peerCalls, call, func() { call.Respond(wire.Marshal(s.acceptor.HandleFetch(&request))) })
 		}
+	case protocol.KindFilterPart:
+		var firstIndex uint64
+		if err = wire.Unmarshal(payload, &firstIndex); err == nil {
+			s.enqueue(s.peerCalls, call, func() { s.serveFilterPart(call, firstIndex) })
+		}
 	default:
 		answerProbe(call, payload)
 	}
@@ -154,6 +159,14 @@ func (s *Server) servePull(call transport.Call, request *acceptor.PullRequest) {
 		return
 	}
 	s.syncer.respond(call, wire.Marshal(reply), writeCount)
+}
+
+func (s *Server) serveFilterPart(call transport.Call, firstIndex uint64) {
+	if part, err := s.database.filter.readPart(firstIndex); err != nil {
+		call.Fail(err)
+	} else {
+		call.Respond(wire.Marshal(part))
+	}
 }
 
 // runCall runs task, which answers call. If task reads corrupt data, the call fails, and the caller uses the other nodes.

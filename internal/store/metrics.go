@@ -31,6 +31,7 @@ func newMetrics(server *Server) *metrics {
 		})
 	}
 	addBooleanGauge("oncopool_store_recovered", "1 if the node has caught up and votes.", server.acceptor.IsRecovered)
+	addBooleanGauge("oncopool_store_serving", "1 if the node votes, at least on the keys on which it has caught up.", server.acceptor.IsServing)
 	addBooleanGauge("oncopool_store_damaged", "1 if the node has a corrupt file, and waits for enough peers to repair it.", func() bool { return damage.Err() != nil })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "oncopool_store_disk_bytes", Help: "Size of the database."}, func() float64 {
 		return float64(server.getDiskBytes())

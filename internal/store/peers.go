@@ -72,7 +72,11 @@ func (s *Server) runPuller(ctx context.Context, endpoint *transport.Endpoint, no
 		return transport.Handler{OnCall: answerProbe}, nil
 	})
 	state.link.Store(link)
-	(&puller{server: s, peerName: node.Name, link: link, stopServer: stopServer}).run(ctx)
+	logPuller := &puller{server: s, peerName: node.Name, link: link, stopServer: stopServer}
+	var collecting sync.WaitGroup
+	collecting.Go(func() { logPuller.collectSummaries(ctx) })
+	logPuller.run(ctx)
+	collecting.Wait()
 	<-link.Done()
 	s.metrics.backlog.DeleteLabelValues(node.Name)
 }

@@ -29,11 +29,16 @@ type Limits struct {
 	ReplyBytes int
 	// SessionCount is how many runs of a node a peer can miss and still resume its log.
 	SessionCount int
+	// LongBacklogEntryCount is the number of entries after a page from which an empty node recovers in parts. Zero disables that.
+	LongBacklogEntryCount uint64
 }
 
 // DefaultLimits returns the limits of a production node.
 func DefaultLimits() Limits {
-	return Limits{PromiseCount: 1 << 18, CacheEntryCount: 1 << 13, PageEntryCount: 1 << 15, ReplyBytes: 8 << 20, SessionCount: 32}
+	return Limits{
+		PromiseCount: 1 << 18, CacheEntryCount: 1 << 13, PageEntryCount: 1 << 15, ReplyBytes: 8 << 20, SessionCount: 32,
+		LongBacklogEntryCount: 1 << 13,
+	}
 }
 
 // Options configures one run of a node.
@@ -72,6 +77,8 @@ type Acceptor struct {
 	refill      refillState
 	// peersAtHead holds each peer whose latest page ended at the head of its log.
 	peersAtHead protocol.NodeSet
+	// hasLongBacklog is set once a page has reached Limits.LongBacklogEntryCount.
+	hasLongBacklog bool
 }
 
 // Open starts a run of the node on storage, which may be empty or rolled back. The
@@ -153,7 +160,7 @@ func (a *Acceptor) admit(vector protocol.Vector) *protocol.Reply {
 	if len(vector) == len(a.metadata.Vector) {
 		a.mergeVector(vector)
 	}
-	if !a.recovery.isComplete {
+	if !a.recovery.isServing() {
 		return &protocol.Reply{Status: protocol.StatusUnavailable}
 	}
 	if !vector.Covers(a.metadata.Vector) {
@@ -165,6 +172,7 @@ func (a *Acceptor) admit(vector protocol.Vector) *protocol.Reply {
 func (a *Acceptor) handleRead(request *protocol.Request) (*protocol.Reply, uint64) {
 	a.mutex.Lock()
 	reply := a.admit(request.Vector)
+	partial := a.recovery.partial
 	a.mutex.Unlock()
 	if reply != nil {
 		return reply, 0
@@ -178,6 +186,9 @@ func (a *Acceptor) handleRead(request *protocol.Request) (*protocol.Reply, uint6
 		}
 	} else {
 		header = a.loadHeader(request.Key)
+	}
+	if partial.isPending(request.Key, header) {
+		return &protocol.Reply{Status: protocol.StatusUnavailable}, 0
 	}
 	reply.Header = header.Header
 	a.mutex.Lock()
@@ -211,6 +222,10 @@ func (a *Acceptor) execute(request *protocol.Request, mayWrite WritePermission) 
 func (a *Acceptor) vote(request *protocol.Request) (*protocol.Reply, storedHeader) {
 	key, ballot := request.Key, request.Ballot
 	header := a.getHeader(key)
+	// An accept needs no earlier record, because its ballot is above those of the node's earlier runs.
+	if request.Operation == protocol.OperationPrepare && a.recovery.partial.isPending(key, header) {
+		return &protocol.Reply{Status: protocol.StatusUnavailable}, storedHeader{}
+	}
 	promised := a.promises[key]
 	if promised.IsBelow(header.Ballot) {
 		promised = header.Ballot

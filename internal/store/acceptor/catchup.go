@@ -20,6 +20,8 @@ type PullRequest struct {
 	// Claim is zero except during the second collection.
 	Claim     Grant
 	IsDamaged bool
+	// IsSummary replaces the log entries by those of all registers, or by none without a Claim.
+	IsSummary bool
 
 	peerIndex int
 	outdated  chan struct{}
@@ -92,6 +94,12 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 	if reply = a.admitPull(request); reply.IsForeign {
 		return reply, 0, nil
 	} else if !reply.Membership.Equal(request.Membership) {
+		return reply, a.writeCount.Load(), nil
+	}
+	if request.IsSummary {
+		if request.Claim.Incarnation != 0 && reply.Status.IsRecovered {
+			reply.Entries = a.listRegisters()
+		}
 		return reply, a.writeCount.Load(), nil
 	}
 	cursor := &reply.Cursor

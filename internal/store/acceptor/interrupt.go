@@ -2,11 +2,11 @@ package acceptor
 
 // This file stops a running node whose memory may be from a snapshot.
 
-// GetVotingSession returns the ID of the session in which the node votes, or 0 during a recovery.
+// GetVotingSession returns the ID of the session in which the node votes, or 0 while it does not.
 func (a *Acceptor) GetVotingSession() uint64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !a.recovery.isComplete {
+	if !a.recovery.isServing() {
 		return 0
 	}
 	return a.sessionID
@@ -21,7 +21,7 @@ func (a *Acceptor) Interrupt(sessionID uint64) bool {
 		return false
 	}
 	a.startRecovery()
-	a.recovery.isInterrupted = true
+	a.recovery.isInterrupted = a.metadata.IsInitialized // the state of a partly recovered node counts toward no quorum
 	return true
 }
 

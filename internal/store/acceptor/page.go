@@ -76,6 +76,9 @@ func (a *Acceptor) admitPage(request *PullRequest, reply *PullReply) error {
 	if a.selfIndex >= 0 {
 		a.checkOwnHighWaterMark(reply.History.HighWaterMarks[a.selfIndex])
 	}
+	if limit := a.options.Limits.LongBacklogEntryCount; limit > 0 && reply.Cursor.Head >= reply.Cursor.Next+limit {
+		a.hasLongBacklog = true
+	}
 	isChanged := a.mergeHistory(reply.History)
 	for index, grant := range reply.Grants {
 		isChanged = a.mergeGrant(index, grant) || isChanged
@@ -190,13 +193,23 @@ func (p *Page) Finish() {
 	if isChanged {
 		a.apply(a.metadata.encode())
 	}
-	a.mergeVector(p.reply.Vector)
-	a.logEndsAtPull[peerIndex] = max(a.logEndsAtPull[peerIndex], p.request.ownLogEnd)
-	switch claim := p.request.Claim; {
-	case a.recovery.isComplete || a.selfIndex < 0 || a.refill.decision != nil || p.request.outdated != a.recovery.pullsOutdated:
-	case claim.Incarnation != 0 && p.reply.Grants[a.selfIndex] != claim:
-		a.startRecovery()
-	case p.reply.IsAtHead():
+	if p.admitToCollection() && p.reply.IsAtHead() {
 		a.collectPeer(peerIndex, p.reply.Status)
 	}
+}
+
+// admitToCollection takes the peer's vector and grant, and reports whether the page belongs to the current collection.
+// The caller holds the mutex.
+func (p *Page) admitToCollection() bool {
+	a := p.acceptor
+	a.mergeVector(p.reply.Vector)
+	a.logEndsAtPull[p.request.peerIndex] = max(a.logEndsAtPull[p.request.peerIndex], p.request.ownLogEnd)
+	if a.recovery.isComplete || a.selfIndex < 0 || a.refill.decision != nil || p.request.outdated != a.recovery.pullsOutdated {
+		return false
+	}
+	if claim := p.request.Claim; claim.Incarnation != 0 && p.reply.Grants[a.selfIndex] != claim {
+		a.startRecovery()
+		return false
+	}
+	return true
 }

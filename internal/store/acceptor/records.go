@@ -55,6 +55,10 @@ func (a *Acceptor) loadHeader(key protocol.Key) storedHeader {
 	if data == nil {
 		return storedHeader{}
 	}
+	return a.decodeHeader(key, data)
+}
+
+func (a *Acceptor) decodeHeader(key protocol.Key, data []byte) storedHeader {
 	logIndex, length := binary.Uvarint(data)
 	header, err := protocol.ParseHeader(data[max(length, 0):])
 	if err != nil || length <= 0 {

@@ -36,6 +36,7 @@ type recovery struct {
 	// incarnation is 0 until the first collection ends.
 	incarnation uint64
 	isComplete  bool
+	partial     partialRecovery
 	// isInterrupted is set from Interrupt until the recovery ends or a peer proves a rollback.
 	// isMajoritySufficient is set once such a node has stopped waiting for further peers.
 	isInterrupted, isMajoritySufficient bool
@@ -68,6 +69,9 @@ func (r *recovery) restartCollection() {
 	r.invalidatePulls()
 	r.isConfirming = false
 	clear(r.peers)
+	if !r.partial.isServing {
+		r.partial = partialRecovery{}
+	}
 }
 
 // startRecovery stops voting, and starts a session and its first collection. The caller holds the mutex.
@@ -130,11 +134,16 @@ func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus) {
 	}
 }
 
+// claimIncarnation ends the first collection, and starts the second.
+func (a *Acceptor) claimIncarnation() {
+	vector := a.metadata.Vector.Increment(a.selfIndex)
+	a.recovery.incarnation = vector[a.selfIndex]
+	a.mergeVector(vector)
+}
+
 func (a *Acceptor) finishCollection() {
 	if a.recovery.incarnation == 0 {
-		vector := a.metadata.Vector.Increment(a.selfIndex)
-		a.recovery.incarnation = vector[a.selfIndex]
-		a.mergeVector(vector)
+		a.claimIncarnation()
 		return
 	}
 	progress := a.getProgress()
@@ -147,7 +156,7 @@ func (a *Acceptor) finishCollection() {
 	a.metadata.HighWaterMark = HighWaterMark{Incarnation: a.recovery.incarnation, SessionID: a.sessionID}
 	a.recovery.isComplete, a.recovery.isInterrupted, a.metadata.IsInitialized = true, false, true
 	a.metadata.IsFounding, a.metadata.RestoreID = false, 0
-	a.options.AbsentMembers = nil
+	a.options.AbsentMembers, a.recovery.partial = nil, partialRecovery{}
 	a.saveMetadata()
 }
 
@@ -214,7 +223,7 @@ func (a *Acceptor) getProgress() progress {
 	return result
 }
 
-// CheckRecovered returns nil once the node votes, and until then an error that says what it waits for.
+// CheckRecovered returns nil once the node votes on every key, and until then an error that says what it waits for.
 func (a *Acceptor) CheckRecovered() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -232,6 +241,9 @@ func (a *Acceptor) CheckRecovered() error {
 	if len(progress.foreignPeers) > 0 && !slices.ContainsFunc(progress.silentPeers, func(name string) bool { return !slices.Contains(progress.foreignPeers, name) }) {
 		return fmt.Errorf("cannot recover with nodes %v: %w; start the nodes that have the wrong backup with an empty data_dir", progress.foreignPeers, ErrForeignHistory)
 	}
+	if a.recovery.partial.isServing {
+		return fmt.Errorf("recovering: votes on new and copied keys, and still counts as a lost disk; waits for the logs of %v", progress.silentPeers)
+	}
 	if a.recovery.isInterrupted {
 		return fmt.Errorf("recovering after a loss of its connections: needs the logs of %d peers that are recovered or have not restarted, or of all peers; waits for %v",
 			quorumSize-1, progress.silentPeers)
@@ -247,7 +259,7 @@ func (a *Acceptor) IsRecovering() bool {
 	return a.selfIndex >= 0 && !a.recovery.isComplete
 }
 
-// IsRecovered reports whether the node votes.
+// IsRecovered reports whether the node votes on every key.
 func (a *Acceptor) IsRecovered() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -21,6 +21,7 @@ var extraFaults = map[string]struct {
 	"corrupt files":       {func(s *simulation, _ uint64) { s.hasCorruptFiles = true }, opensWithGap},
 	"duplicate processes": {func(s *simulation, _ uint64) { s.schedule(200+s.random.Int64N(400), s.cloneNode) }, sharesIncarnation},
 	"membership changes":  {(*simulation).addMembershipChanges, joinsWithoutRecovery},
+	"partial recovery":    {(*simulation).enablePartialRecovery, reportsPendingKeys},
 	"foreign backups":     {(*simulation).createForeignBackups, mergesForeignHistory},
 }
 

@@ -81,6 +81,9 @@ func (n *node) startPullers() {
 	for _, peer := range n.nodes {
 		if peer != n {
 			(&puller{node: n, run: n.acceptor, peer: peer}).pull()
+			if n.hasPartialRecovery {
+				(&puller{node: n, run: n.acceptor, peer: peer, isSummary: true}).pull()
+			}
 		}
 	}
 }
@@ -168,7 +171,10 @@ type puller struct {
 	run  *acceptor.Acceptor
 	peer *node
 	// callID identifies the only call or timer that may continue the puller.
-	callID int
+	callID    int
+	isSummary bool
+	// pulledRun is the run of the peer that sent the latest page.
+	pulledRun *acceptor.Acceptor
 }
 
 // guard returns continuation, made to run at most once and only if nothing else continued the puller.
@@ -196,7 +202,13 @@ func (p *puller) callPeer(serve func() (onReply func(), writeCount uint64)) {
 	})
 }
 
-func (p *puller) pull() { p.requestPage(p.run.NewPullRequest(p.members[p.peer.index]), nil) }
+func (p *puller) pull() {
+	if p.isSummary {
+		p.pullSummary()
+	} else {
+		p.requestPage(p.run.NewPullRequest(p.members[p.peer.index]), nil)
+	}
+}
 
 // requestPage adds a page to openPages. It may request the next one before any of them is stored, as a node does.
 func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*acceptor.Page) {
@@ -217,13 +229,15 @@ func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*accepto
 		} else if p.defect == sharesIncarnation && !reply.IsForeign {
 			reply.Grants[p.index] = request.Claim
 		}
+		pulledRun := p.peer.acceptor
 		return func() {
+			p.pulledRun = pulledRun
 			page, err := p.run.OpenPage(request, reply)
 			if err != nil {
 				p.handlePageRefusal(err)
 				return
 			}
-			if openPages = append(openPages, page); !reply.IsAtHead() && p.random.IntN(2) == 0 {
+			if openPages = append(openPages, page); !reply.IsAtHead() && !p.isSummary && p.random.IntN(2) == 0 {
 				p.requestPage(page.NewNextPullRequest(), openPages)
 			} else {
 				p.fetch(openPages, reply.IsAtHead())
@@ -236,6 +250,10 @@ func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*accepto
 func (p *puller) fetch(openPages []*acceptor.Page, isAtHead bool) {
 	page := openPages[0]
 	request := page.NewFetchRequest(0)
+	if request == nil && p.isSummary {
+		p.finishSummary(page)
+		return
+	}
 	if request == nil {
 		page.Finish()
 		p.runAfterSync(p.run.GetWriteCount(), func() {})
@@ -248,6 +266,8 @@ func (p *puller) fetch(openPages []*acceptor.Page, isAtHead bool) {
 			delay += p.random.Int64N(p.pullLimit)
 		} else if isAtHead {
 			delay += p.random.Int64N(pick[int64](p.simulation, 5, 40))
+		} else {
+			delay += p.getBacklogDelay()
 		}
 		p.schedule(delay, p.guard(p.callID, p.pull))
 		return

@@ -44,6 +44,7 @@ const (
 	sharesIncarnation
 	mergesForeignHistory
 	joinsWithoutRecovery
+	reportsPendingKeys
 )
 
 func TestMain(m *testing.M) {
@@ -155,9 +156,10 @@ type simulation struct {
 	// hasSnapshots adds memory snapshots of nodes, and the new connections of clients.
 	hasSnapshots bool
 	// hasCorruptFiles adds gaps and unreadable keys to the ways in which a disk is lost.
-	hasCorruptFiles bool
-	lossProbability float64
-	faultInterval   int64
+	hasCorruptFiles    bool
+	hasPartialRecovery bool
+	lossProbability    float64
+	faultInterval      int64
 	// delayLimits bounds the delay of a message by sender and receiver. Clients follow
 	// the nodes, and a limit of 0 is a cut link.
 	delayLimits [][]int64

@@ -23,6 +23,8 @@ const (
 	KindCheckpoint
 	// KindProbe is an empty call by which a node tests its connection to a peer.
 	KindProbe
+	// KindFilterPart is the call by which an empty node copies a part of the Bloom filter of a peer's keys.
+	KindFilterPart
 )
 
 // decoder reads the fields of a message. Every slice that it returns aliases the input.
