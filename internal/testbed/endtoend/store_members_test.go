@@ -64,3 +64,42 @@ func TestStoreGrowsAndReplacesNodeUnderLoad(t *testing.T) {
 	c.checkHistory()
 	t.Logf("%d queries", queryCount.Load())
 }
+
+// TestOperatorReplacesStoreNode follows docs/store.md.
+func TestOperatorReplacesStoreNode(t *testing.T) {
+	s := newShell(t)
+	ports, release, err := localcluster.ReservePorts(5)
+	require.NoError(t, err)
+	t.Cleanup(release)
+	s.run(fmt.Sprintf("network init pool --dir authority --authority 127.0.0.1:%d", ports[4]))
+	s.run("network add-coordinator c0 --dir authority --region north --api-url https://c0.invalid --address c0.invalid:7100")
+	addStore := func(index int) {
+		s.writeFile(fmt.Sprintf("store-%d.token", index), s.run(fmt.Sprintf("network add-store store-%d --dir authority --region north --address 127.0.0.1:%d", index, ports[index])))
+	}
+	enrolStore := func(index int) {
+		s.run(fmt.Sprintf("enrol --token-file store-%d.token --dir store-%[1]d --admin-address 127.0.0.1:0", index))
+	}
+	startStore := func(index int) *daemon { return s.start(fmt.Sprintf("store run --config store-%d/node.toml", index)) }
+	for index := range 3 {
+		addStore(index)
+	}
+	s.startAuthority("")
+	var stores []*daemon
+	for index := range 3 {
+		enrolStore(index)
+		s.run(fmt.Sprintf("store init --config store-%d/node.toml", index))
+		stores = append(stores, startStore(index))
+	}
+	s.run("token issue --dir authority --hospital st-mary --subject board")
+
+	stores[0].stop(syscall.SIGKILL)
+	addStore(3)
+	enrolStore(3)
+	s.requireFailure("store init --config store-3/node.toml", "needs no init")
+	startStore(3)
+	s.requireFailure("network remove store-0 --dir authority", "replace it first")
+	s.run("store set-members store-1 store-2 store-3 --timeout 1m --dir authority")
+	s.run("network remove store-0 --dir authority")
+	stores[1].stop(syscall.SIGKILL)
+	s.waitForOutput("token list --dir authority", "board")
+}
