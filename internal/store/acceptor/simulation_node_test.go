@@ -262,11 +262,12 @@ func (p *puller) fetch(openPages []*acceptor.Page, isAtHead bool) {
 			return
 		}
 		delay := int64(1)
-		if isAtHead && p.run.IsRecovered() && !p.isRecoverySkipped {
+		switch {
+		case isAtHead && p.run.IsRecovered() && !p.isRecoverySkipped:
 			delay += p.random.Int64N(p.pullLimit)
-		} else if isAtHead {
+		case isAtHead:
 			delay += p.random.Int64N(pick[int64](p.simulation, 5, 40))
-		} else {
+		default:
 			delay += p.getBacklogDelay()
 		}
 		p.schedule(delay, p.guard(p.callID, p.pull))
