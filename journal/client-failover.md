@@ -51,3 +51,13 @@ or after 10 s without a heartbeat. Store connections now have a TCP user timeout
 | latest second after the return in which a failed call started | 6, 6, 6 | 3, 3, 1 |
 
 The nodes themselves needed 1.2 to 1.8 s. A second cause appeared on a fake clock: a queued rollback check waited 3.3 s behind one in its backoff.
+
+## Cost of the API in the first release
+
+Measured with `go test -run '^$' -bench . -count 3 -cpu 4 ./client ./internal/coordinator/api` on a shared
+32-core AMD EPYC machine.
+
+| benchmark | result |
+|---|---|
+| Handler of one submission, without the gather | 29 to 31 µs |
+| One client and a server in one process, 16 KB responses, 4 threads | 11,400 to 12,800 requests/s |

@@ -66,7 +66,7 @@ answered that query too. A defect that names the wrong query replaced it.
 
 The overload answers only 604 queries/s of the sites' 1,000. At first the baseline ended where the fault began, which raised its p99 to 477 ms and weakened the test.
 
-[Testing](../docs/testing.md#simulated-cluster) has the sizes. Messages are four per site and query. Connections are still quadratic in the
+[Growth](#growth) has the sizes. Messages are four per site and query. Connections are still quadratic in the
 coordinators: 40,000 of the 47,020 at 2,000 sites. The 10,000 sites therefore ran in 100 regions, which took 11 minutes.
 
 ## The scenarios of the earlier query path
@@ -92,3 +92,15 @@ Each test that the rebuilt query path deleted or rewrote was compared with its v
 
 A first credit of 512 instead of 128 serves the burst in one round trip. But a site at five times its capacity then has a backlog of 4.7 s,
 and overloaded sites answer 85 queries instead of over 500. The credit stays at 128.
+
+## Growth
+
+`-v -run 'Latency|Messages' -sites N -regions N -timeout 0` gives the figures below, at 200 queries/s. Times are simulated, so they show no capacity.
+
+| sites | regions | connections | per coordinator | coordinator state | messages per query |
+|---|---|---|---|---|---|
+| 400 | 30 | 5,120 | 146 | 6 MB | 1,766 |
+| 2,000 | 100 | 47,020 | 435 | 11 MB | 8,545 |
+| 10,000 | 100 | 71,020 | 555 | 54 MB | 40,555 |
+
+The state excludes connection buffers, and its catalogs are far smaller than real ones.

@@ -2,7 +2,7 @@
 
 **Problem.** The packages were written in parallel, so logic could stand twice and the removed Raft store could have left parts behind.
 A model that had not written the code reviewed it. It ran `deadcode` with and without tests, listed exported names without an outside
-caller, searched for repeated runs of lines and for helpers with one job, and compared the names in comments and docs with the code.
+caller, searched for repeated runs of lines and for functions with the same job, and compared the names in comments and docs with the code.
 It read `cmd/oncopool` and the changed checker closely, and the other packages only where a search pointed.
 
 ## The roster check had become weaker
@@ -27,7 +27,7 @@ Fault runs never declared a change, so their results stand. A declared site's ch
 | four readers of versioned JSON, and two streamed atomic writes | `durable.ReadJSON`, `durable.WriteStream` |
 | two jittered backoffs | `transport.Backoff` |
 | two or more copies each: fault injection, the list of store peers, loading a CA file, locating a TOML error, appending a count, comparing values | one function each |
-| copies of four test helpers in most test packages | `internal/testbed/require`; every timeout is unchanged |
+| copies of four test utilities in most test packages | `internal/testbed/require`; every timeout is unchanged |
 | seven files with two jobs | split |
 | one function that only tests called, and seven exported names without an outside caller | removed, or unexported |
 | "ruling", "pay", "judge", "cure", and "rival" for a ballot | technical terms |

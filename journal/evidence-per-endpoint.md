@@ -89,3 +89,19 @@ The deciding goroutine limits the wall time. Its CPU seconds on the default coho
 | prefetch the history for 256 matches | 3.7, 3.6, 3.1 |
 | workers pass on the rows of small sets | 3.2, 3.4, 3.2 |
 | **both** | 2.6, 2.9, 3.2 |
+
+## Speed of the final format
+
+One synthetic site with three endpoints, on 8 cores of a shared AMD EPYC. Builds show the range of three runs.
+
+    go test ./internal/site/disclosure -run NONE -bench '/patients=2000?00$' -cpu 8
+
+| patients | 20,000 | 200,000 |
+|---|---|---|
+| first build, with the guard | 0.4 to 0.5 s | 3.6 to 4.0 s |
+| monthly refresh | 0.4 s | 4.4 to 4.8 s |
+| open | 0.03 s | 0.4 s |
+| file | 6 MB | 55 MB |
+| live heap while serving | 7 MB | 65 MB |
+| uncached packet: common profile | 1.1 µs | 1.5 µs |
+| first-seen profile | 2.0 µs | 2.8 µs |

@@ -1,5 +1,5 @@
 # Alert rules for nodes that Prometheus scrapes under job="oncopool".
-# docs/operations.md says what to do about each alert.
+# docs/monitoring.md says what to do about each alert.
 groups:
   - name: oncopool-nodes
     rules:
