@@ -37,6 +37,16 @@ Every NATS run above 600/s, here and below, fell into a period in which the host
 quiet one. The runs last 10 s from cold caches, when first releases and their fsyncs are frequent; a warm cluster was
 not measured. Compare with the product at the same `--duration`.
 
+## The closing rule and the bounds
+
+With per-profile catalogs, an alternative's entry loaded all of them, about 1 GB per coordinator, and its relay waited four attempts for a paused site.
+Both handicapped the alternatives. A relay now holds its region's catalogs, ends the first round by the product's rule, suspects late sites, and returns the bounds
+of those that it did not hear. The entry calls again only if the closing rule needs a late site. It also uses the product's reply parser and patched saves.
+
+A unary call cannot forward a reply that arrives after it returned, and the alternatives have no second path. With 60 sites at 200/s and site pauses, one run each on a busy machine,
+no answer failed its check. Late sites held 4.1% of the patients with the product, 4.7% with NATS and 5.5% with gRPC. The medians were 168, 211 and 218 ms, and
+20, 22 and 22 of 1,200 queries were misses. `-direct` has no relay to hold catalogs and was slower, so it was removed; commit 44c5638 has it.
+
 ## What is the same, and what differs
 
 The processes, evidence files, reply cache, ledger, audit log, repeat rules, closing rules, pooling, store client and API are
