@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,10 +67,13 @@ func TestBackupOfAGrowingSegmentHasNoGap(t *testing.T) {
 }
 
 // recordReplays records up to 1,000 replays per second, 30% of them of a release that the segment has not defined.
-// The query hash holds the number that is also the release's profile.
-func recordReplays(ctx context.Context, auditLog *audit.Log) {
+// The query hash holds the number that is also the release's profile. Each replay takes one from remainingCount.
+func recordReplays(ctx context.Context, auditLog *audit.Log, remainingCount *atomic.Int64) {
 	references := []*audit.Reference{{}}
 	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		if remainingCount.Add(-1) < 0 {
+			continue
+		}
 		index := rand.N(len(references))
 		if rand.N(10) < 3 {
 			index, references = len(references), append(references, &audit.Reference{})
@@ -90,10 +94,13 @@ func TestBackupOfRunningSiteHasReadableAuditLog(t *testing.T) {
 	var replays sync.WaitGroup
 	defer replays.Wait()
 	defer cancel()
-	replays.Go(func() { recordReplays(ctx, auditLog) })
+	var remainingCount atomic.Int64
+	replays.Go(func() { recordReplays(ctx, auditLog, &remainingCount) })
 
 	restoredDirectory := filepath.Join(t.TempDir(), "restored")
 	for range 100 {
+		// Without a limit per backup, the log grows with the time to read it: exponentially, on a slow machine.
+		remainingCount.Store(100)
 		var archive bytes.Buffer
 		require.NoError(t, writeArchive(ctx, cfg, &archive))
 		require.NoError(t, os.RemoveAll(restoredDirectory))
