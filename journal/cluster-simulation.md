@@ -44,6 +44,10 @@ A final "busy" reply from the site would also cure the first finding. It needs a
 
 The first checker excused a site once any of its coordinators had a fault, which would have hidden the partitions. It now does so only if all three had one.
 
+After these fixes, 100,000 schedules took 27 minutes on 10 busy cores and checked 4,600,842 answers. None broke one of the five promises or liveness.
+**One failed the load check and is not fixed** (seed 43,657). Overlapping partitions cut region 0 off from the entry for a whole query, while the entry's
+side had most coordinators for about half of it. The entry saved an escalation, as in an outage of that region, and the checker counts those sites as healthy.
+
 ## Broken builds
 
 Each of the nine defects fails a schedule among the first 135, of the 500 that the tool runs. The rarest are the missing deferral (seed 135)
