@@ -56,6 +56,7 @@ func (s *simulation) addEmptyNode() string {
 func (o *operator) startChange() {
 	next := o.remaining[0]
 	if !o.hasIntactQuorum(next, nil) {
+		o.scrubDisks()
 		o.schedule(10, o.startChange)
 		return
 	}
@@ -63,6 +64,15 @@ func (o *operator) startChange() {
 	proposal := proposer.NewSwap(protocol.MembershipKey, next.Version-1, wire.Marshal(next), proposer.Options{ID: o.random.Uint64() | 1, Vector: o.vector})
 	swap := &operation{client: o.client, proposal: proposal, onResult: o.finishChange}
 	swap.execute(proposal.Start())
+}
+
+// scrubDisks finds the corrupt keys that no request reads.
+func (o *operator) scrubDisks() {
+	for _, n := range o.nodes {
+		if n.unreadableKey != nil && n.acceptor != nil {
+			n.acceptor.MarkDamaged(fmt.Errorf("key %q is unreadable", n.unreadableKey))
+		}
+	}
 }
 
 // finishChange waits until a new node has recovered. From then on, a majority of the earlier members may lose their disks.
