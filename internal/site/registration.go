@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -109,6 +110,9 @@ func (s *site) prepareVersion(ctx context.Context) (err error) {
 	if err := s.loadHead(); err != nil {
 		return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 	}
+	if err := s.reproducePublished(ctx); err != nil {
+		return fmt.Errorf("rebuild the published evidence version %d: %w", s.settings.Published.Number, err)
+	}
 	var head versions.Head
 	if s.loaded != nil {
 		head = s.loaded.Head
@@ -131,6 +135,21 @@ func (s *site) prepareVersion(ctx context.Context) (err error) {
 		return nil
 	}
 	return s.saveSettings(ctx, changed)
+}
+
+// reproducePublished brings a disk that is one rebuild behind up to the published version.
+func (s *site) reproducePublished(ctx context.Context) error {
+	if s.loaded == nil || s.loaded.Head.IsDescendantOf(s.settings.Published) || s.loaded.Head.GetName() == s.outdatedVersion {
+		return nil
+	}
+	reproduced, err := s.versions.ReproducePublished(ctx, s.loaded, &s.settings, s.definitions.Load())
+	if errors.Is(err, versions.ErrNotReproducible) || errors.Is(err, disclosure.ErrUnknownTherapies) {
+		s.outdatedVersion = s.loaded.Head.GetName()
+		return nil
+	} else if err == nil {
+		s.loaded = reproduced
+	}
+	return err
 }
 
 func (s *site) register(ctx context.Context, request *wire.RegisterRequest) error {

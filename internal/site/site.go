@@ -60,6 +60,8 @@ type site struct {
 	settingsVersion uint64
 	// loaded is the newest version on disk, or nil. It may not be registered.
 	loaded *versions.Loaded
+	// outdatedVersion names a version whose rebuild was not the published one, so that it is tried once.
+	outdatedVersion control.VersionName
 	// prepareNextAt is when the site builds a version under a proposed definition.
 	prepareNextAt time.Time
 	// nextVersionErr says why that build failed.

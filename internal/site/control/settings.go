@@ -34,8 +34,9 @@ const (
 	ModeLeft Mode = "left"
 )
 
-// VersionName identifies an evidence version. Its random ID tells apart two
+// VersionName identifies an evidence version. Its ID tells apart two
 // versions that got the same number on a disk and on a snapshot of that disk.
+// The ID is random for an import, and a digest of the parent and the content for a rebuild.
 type VersionName struct {
 	Number uint64
 	ID     [16]byte

@@ -48,7 +48,7 @@ func (v *Store) Prepare(ctx context.Context, loaded *Loaded, current *control.Se
 	if loaded = v.updatePair(loaded, current, set); loaded.Paired != nil || builder.CanServe(loaded, current) {
 		return loaded, nil
 	}
-	rebuilt, err := builder.Rebuild(ctx, loaded, current)
+	rebuilt, err := builder.rebuildVersion(ctx, loaded, current)
 	if err != nil {
 		return loaded, err
 	}

@@ -2,6 +2,7 @@ package versions
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -162,7 +163,9 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	options.OnStage("writing the version")
 	head.PairedNumber = 0
 	head.Imports = append(head.Imports, ImportRecord{version.Number(), time.Now().UnixMilli(), control.GetActor(), options.ConfirmationFlags})
-	if _, err := versions.commit(head, version, &current); err != nil {
+	name := control.VersionName{Number: version.Number()}
+	rand.Read(name.ID[:])
+	if _, err := versions.commit(head, name, version, &current); err != nil {
 		return nil, err
 	}
 	report.IsStored = true

@@ -3,7 +3,6 @@ package versions
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -101,7 +100,7 @@ func (v *Store) CanServe(loaded *Loaded, current *control.Settings) bool {
 	return loaded.CanServe(v.getDefinitionDigest()) && loaded.Head.Rules == current.ComputeRules(v.cfg)
 }
 
-// Open loads the version of head. It needs a Rebuild unless CanServe allows it.
+// Open loads the version of head. It needs a rebuild unless CanServe allows it.
 func (v *Store) Open(head Head) (*Loaded, error) {
 	version, err := v.OpenWithAnyDefinition(head.GetName().Number)
 	if err != nil {
@@ -154,9 +153,7 @@ func (v *Store) newBuildInput(head *Head, previous *disclosure.Version, current 
 }
 
 // commit makes version the successor of head. The caller holds the import lock.
-func (v *Store) commit(head Head, version *disclosure.Version, current *control.Settings) (*Loaded, error) {
-	name := control.VersionName{Number: version.Number()}
-	rand.Read(name.ID[:])
+func (v *Store) commit(head Head, name control.VersionName, version *disclosure.Version, current *control.Settings) (*Loaded, error) {
 	head.Lineage, head.Rules = append(slices.Clip(head.Lineage), name), current.ComputeRules(v.cfg)
 	if err := durable.MkdirAll(filepath.Dir(v.getPath(name.Number))); err != nil {
 		return nil, err
@@ -185,9 +182,9 @@ func (v *Store) removePlaintext() error {
 	return err
 }
 
-// Rebuild commits a version that applies current and the network's definition to the courses of the newest one.
+// rebuildVersion commits a version that applies current and the network's definition to the courses of the newest one.
 // If that is loaded, it is not read again, since a second copy would raise the peak memory.
-func (v *Store) Rebuild(ctx context.Context, loaded *Loaded, current *control.Settings) (*Loaded, error) {
+func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *control.Settings) (*Loaded, error) {
 	lock, err := LockImports(ctx, v.cfg)
 	if err != nil {
 		return nil, err
@@ -209,10 +206,14 @@ func (v *Store) Rebuild(ctx context.Context, loaded *Loaded, current *control.Se
 	if err != nil {
 		return nil, err
 	}
+	name := control.VersionName{Number: version.Number(), ID: [16]byte(version.ComputeReleasesDigest(head.GetName().ID))}
+	if !head.IsDescendantOf(current.Published) && name != current.Published {
+		return nil, ErrNotReproducible
+	}
 	if head.PairedNumber = 0; head.Rules == current.ComputeRules(v.cfg) {
 		head.PairedNumber = previous.Number()
 	}
-	rebuilt, err := v.commit(head, version, current)
+	rebuilt, err := v.commit(head, name, version, current)
 	if err == nil && head.PairedNumber != 0 {
 		rebuilt.Paired = previous.Version
 	}
