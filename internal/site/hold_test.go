@@ -49,3 +49,22 @@ func TestLedgerOfAnOldDiskIsCompleteOnlyFromTheNextVersion(t *testing.T) {
 		n.importCases(formatCases(40))
 	}
 }
+
+func TestHeldRequestIsChargedOnlyForThePacketThatItGets(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40, 3))
+	s := n.startSite()
+	n.expectPatientCount(getGroupKey(0), 40)
+	var heldReply <-chan []byte
+	require.Value(n.tryImport(formatCases(40, 5), versions.ImportOptions{OnStage: func(name string) {
+		if name == "writing the version" {
+			heldReply = n.startRequest(testRequest{profileKey: getGroupKey(1)})
+			n.expectPatientCount(getGroupKey(0), 40) // follows the held request on its stream
+		}
+	}}))
+	n.expectPatientCount(getGroupKey(1), 5)
+	if spent := s.getBudget().Spent; spent != 30/5 || heldReply == nil {
+		t.Errorf("spent is %d, expected %d for one packet of 5 patients", spent, 30/5)
+	}
+}

@@ -52,11 +52,10 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 		if outcome == ledger.Released && r.current.Load().selectDefinition(p.cache.definitionID) == p.cache {
 			r.sendReply(p.writer, p.requestID, p.entry.getMessage(), outcomeReleased)
 		} else {
-			r.answerRequest(p.writer, &wire.Request{
-				ID: p.requestID, QueryHash: p.charge.QueryHash, Definition: p.cache.definitionID, IsUnlimited: !p.charge.IsLimited,
-				Requester: []byte(p.charge.Requester), ProfileKey: p.entry.getKey(),
-			}, r.getTime())
+			p.repeatRequest()
 		}
+	case ledger.Resumed:
+		p.repeatRequest()
 	case ledger.OverBudget:
 		p.sendRefusal(evidence.ReasonBudgetExhausted)
 	case ledger.OverShare:
@@ -66,6 +65,14 @@ func (p *pendingRelease) complete(outcome ledger.Outcome) {
 	}
 	*p = pendingRelease{charge: ledger.Charge{Done: p.charge.Done}}
 	releasePool.Put(p)
+}
+
+// repeatRequest answers the request from the version that is now served.
+func (p *pendingRelease) repeatRequest() {
+	p.responder.answerRequest(p.writer, &wire.Request{
+		ID: p.requestID, QueryHash: p.charge.QueryHash, Definition: p.cache.definitionID, IsUnlimited: !p.charge.IsLimited,
+		Requester: []byte(p.charge.Requester), ProfileKey: p.entry.getKey(),
+	}, p.responder.getTime())
 }
 
 func (p *pendingRelease) sendRefusal(reason evidence.Reason) {

@@ -12,12 +12,16 @@ func (l *Ledger) HoldReleases(expectedCount int) bool {
 	return true
 }
 
-// ResumeReleases undoes HoldReleases.
+// ResumeReleases undoes HoldReleases. It charges no waiting packet, since its evidence version may have been replaced.
 func (l *Ledger) ResumeReleases() {
 	l.mutex.Lock()
-	l.isHeld = false
+	blocked := l.blocked
+	l.isHeld, l.blocked = false, nil
+	l.pendingCount -= len(blocked)
 	l.mutex.Unlock()
-	l.RetryBlocked()
+	for _, charge := range blocked {
+		charge.Done(Resumed)
+	}
 }
 
 // CountReleases returns the number of distinct packets in the journal.

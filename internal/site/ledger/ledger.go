@@ -48,6 +48,8 @@ const (
 	OverBudget
 	// OverShare means that the cost exceeds what remains of the requester's share.
 	OverShare
+	// Resumed means that a hold has ended and nothing was charged. The caller selects the packet again.
+	Resumed
 )
 
 // Charge asks for permission to send a packet.
