@@ -129,6 +129,9 @@ func (b *builder) broadenProfile(ctx context.Context) {
 	if len(b.Steps) > 0 {
 		b.Notes = append(b.Notes, "Even with "+b.Steps[len(b.Steps)-1].Relaxed+", no therapy that this patient could receive has enough patients.")
 	}
+	if len(b.Interpretation.Profile.Biomarkers) > 1 { // No step drops a finding.
+		b.Notes = append(b.Notes, "Few patients have both findings. Try matching only one.")
+	}
 }
 
 // startEndpoints fetches the other endpoints of result's profile. The returned function waits for them and sets result.Endpoints.

@@ -13,7 +13,10 @@ import (
 
 // buildFrom answers each query id with its outcome: an escalation's reason, "failed", or the suggested therapy. Another id fails.
 func buildFrom(t *testing.T, outcomes map[string]string, hasAllEndpoints bool) *Consultation {
-	tumor := client.Profile{CancerType: "LUAD", Stage: "IV", Line: 2}
+	return buildForProfile(t, client.Profile{CancerType: "LUAD", Stage: "IV", Line: 2}, outcomes, hasAllEndpoints)
+}
+
+func buildForProfile(t *testing.T, tumor client.Profile, outcomes map[string]string, hasAllEndpoints bool) *Consultation {
 	request := Request{"q", client.Interpretation{Profile: tumor, Relaxations: profile.DefaultDefinition().ListRelaxations(tumor)}, hasAllEndpoints}
 	result, err := Build(t.Context(), request, func(_ context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
 		outcome := outcomes[queryID]
@@ -25,6 +28,8 @@ func buildFrom(t *testing.T, outcomes map[string]string, hasAllEndpoints bool) *
 			answer.Ranking = []client.RankedTherapy{{Therapy: outcome}}
 		case "failed", "no_clear_benefit":
 			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "anti_pd1", Reason: outcome}}
+		case "site_coverage":
+			answer.Reasons, answer.Missing = []string{outcome}, []client.UnheardSite{{Site: "s0"}}
 		default:
 			answer.Reasons = strings.Fields(outcome)
 		}
@@ -51,6 +56,21 @@ func TestBroadeningStopsAtFirstRankableTherapy(t *testing.T) {
 		result := buildFrom(t, map[string]string{"q": outcomes[0], "q:parent_type": outcomes[1], "q:any_line": outcomes[2], "q:any_stage": outcomes[3]}, false)
 		if actual := fmt.Sprintf("%d %s %v", len(result.Steps), result.GetClosest().Answer.QueryID, result.IsIncomplete); actual != expected {
 			t.Errorf("outcomes %q give %q, expected %q", outcomes, actual, expected)
+		}
+	}
+}
+
+func TestSummaryShowsContextAndTheNextAction(t *testing.T) {
+	tumor := client.Profile{Biomarkers: []client.Biomarker{{Gene: "BRAF"}, {Gene: "KRAS"}}, Context: []client.Biomarker{{Gene: "TP53"}}}
+	for outcome, expected := range map[string]string{"too_few_sites": "matching only one", "no_clear_benefit": "expert review", "site_coverage": "Ask again", "taxane": ""} {
+		summary := buildForProfile(t, tumor, map[string]string{"q": outcome}, false).Summary
+		for _, action := range []string{"matching only one", "expert review", "Ask again"} {
+			if strings.Contains(summary.Cautions, action) != (action == expected) {
+				t.Errorf("%s: the cautions are %q, expected only the action %q", outcome, summary.Cautions, expected)
+			}
+		}
+		if !strings.HasSuffix(summary.Profile, "not matched: TP53") {
+			t.Errorf("%s: the profile %q lacks the context", outcome, summary.Profile)
 		}
 	}
 }

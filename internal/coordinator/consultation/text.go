@@ -39,6 +39,9 @@ func (c *Consultation) buildSummary() Summary {
 		Profile: exact.Profile.String(), PriorTherapies: strings.Join(exact.Profile.PriorTherapies, ", "), Endpoint: view.Endpoint,
 		Status: exact.Status, Headline: c.Exact.View.Headline, Relaxed: closest.Relaxed, QueryID: exact.QueryID,
 	}
+	if len(exact.Profile.Context) > 0 {
+		summary.Profile += "; not matched: " + strings.Trim(fmt.Sprint(exact.Profile.Context), "[]")
+	}
 	if c.Broader != nil {
 		summary.BroaderHeadline = view.Headline
 	}
@@ -59,7 +62,11 @@ func (c *Consultation) buildSummary() Summary {
 	if others := c.Exact.Endpoints; !c.Exact.View.HasFigures() && others != nil && len(others.Rows) > 0 {
 		cautions = append(cautions, "The exact profile has figures for another outcome.")
 	}
-	summary.Cautions = strings.Join(append(cautions, c.Notes...), " ")
+	cautions = append(cautions, c.Notes...)
+	if len(view.Ranked) == 0 && view.HasFigures() {
+		cautions = append(cautions, "Refer the case for expert review; the full answer has the figures.")
+	}
+	summary.Cautions = strings.Join(cautions, " ")
 	return summary
 }
 
