@@ -99,7 +99,7 @@ func init() {
 	flags.StringSliceVar(&target.Clients.SingledOut, "single-out", nil, "`patterns` of coordinator names whose requesters are reported separately")
 	flags.BoolVar(&target.IsOtherRelease, "other-release", false, "the nodes run another release, so the case files only estimate their replies")
 	flags.Float64Var(&sampleShare, "check-sample", 1, "share of the answers whose packets are checked; all are re-read")
-	flags.IntVar(&target.MaxRebuiltSiteCount, "check-sites", load.DefaultMaxRebuiltSiteCount, "most sites of other hosts or releases whose evidence the check rebuilds; the rest are estimated")
+	flags.IntVar(&target.MaxRebuiltSiteCount, "check-sites", load.DefaultMaxRebuiltSiteCount, "most sites of this host, and of other hosts or releases, whose evidence the check rebuilds; it opens or estimates the rest")
 	flags.DurationVar(&windowLength, "window", 10*time.Second, "length of the report's time windows")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.AddCommand(newLoadRecordCommand(), newLoadCheckCommand())

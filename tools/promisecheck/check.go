@@ -303,7 +303,8 @@ func checkBudgets(found violations, in *checkInput) {
 		samples[sample.Site] = append(samples[sample.Site], sample)
 	}
 	for _, site := range in.sites {
-		if len(releases[site]) > 0 || !slices.Contains(in.offlineSites, site) {
+		// A site that is stopped throughout has no budget to read.
+		if len(releases[site])+len(samples[site]) > 0 || !slices.Contains(in.offlineSites, site) {
 			checkSiteBudget(found, site, releases[site], samples[site])
 		}
 	}

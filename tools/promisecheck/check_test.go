@@ -200,3 +200,14 @@ func TestSummariesMarkRepeatedAndUnlistedSites(t *testing.T) {
 		t.Errorf("packets = %+v, releases = %v, err = %v", packets, releases, err)
 	}
 }
+
+func TestOfflineSiteIsExemptOnlyWithoutSamplesAndReleases(t *testing.T) {
+	found := violations{}
+	checkBudgets(found, &checkInput{
+		sites: []string{"stopped", "sampled", "releasing"}, offlineSites: []string{"stopped", "sampled", "releasing"},
+		budgets: []*budgetSample{{Site: "sampled", Limit: 1, Spent: 2}}, releases: []*release{{Site: "releasing", PatientCount: 3}},
+	})
+	if len(found["budget/exceeded"]) != 1 || len(found["budget/unreadable"]) != 1 {
+		t.Errorf("violations = %v, expected one exceeded and one unreadable budget", found)
+	}
+}

@@ -18,6 +18,8 @@ func (in *checkInput) add(e *event) {
 		in.calls = append(in.calls, e.Call)
 	case e.Budget != nil:
 		in.budgets = append(in.budgets, e.Budget)
+	case e.SiteResponse != nil && containsMarker([]byte(e.SiteResponse.Text)):
+		in.scans = append(in.scans, &scanResult{Source: "a budget response of " + e.SiteResponse.Site, HasMarker: true})
 	case e.Fault != nil:
 		in.faults = append(in.faults, *e.Fault)
 	case e.Scan != nil:

@@ -23,6 +23,8 @@ type event struct {
 	Fault   *fault         `json:"fault,omitempty"`
 	Budget  *budgetSample  `json:"budget,omitempty"`
 	Scan    *scanResult    `json:"scan,omitempty"`
+
+	SiteResponse *struct{ Site, Text string } `json:"site_response,omitempty"`
 }
 
 const (

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/base64"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -63,6 +64,20 @@ func TestMarkerIsFoundInResponses(t *testing.T) {
 		if in.addRequest(&logged); len(in.scans) != 1 || !in.scans[0].HasMarker {
 			t.Errorf("scans of %+v = %v, expected one with the marker", logged, in.scans)
 		}
+	}
+}
+
+func TestMarkerIsFoundInBudgetResponses(t *testing.T) {
+	var in checkInput
+	for _, text := range []string{"P1", patientMarker + "P1"} {
+		var logged event
+		if err := json.Unmarshal([]byte(`{"site_response": {"site": "s0", "text": "`+text+`"}}`), &logged); err != nil {
+			t.Fatal(err)
+		}
+		in.add(&logged)
+	}
+	if len(in.scans) != 1 || !in.scans[0].HasMarker {
+		t.Errorf("scans = %v, expected one with the marker", in.scans)
 	}
 }
 

@@ -81,6 +81,11 @@ func (v *Version) ListPatients(definition *profile.Definition) (iter.Seq2[uint64
 	return state.source.ListPatients(), nil
 }
 
+// IsPruned reports whether the version's build dropped unsent releases from the guard's history.
+func (v *Version) IsPruned() bool {
+	return v.stored.PrunedGeneration > 0 && int(v.stored.PrunedGeneration) == len(v.stored.Numbers)-1
+}
+
 // DefinitionDigest returns the digest of the definition that the version was built with.
 func (v *Version) DefinitionDigest() string { return v.stored.DefinitionDigest }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
-	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/cohort"
@@ -183,10 +182,7 @@ func pruneHistory(ctx context.Context, cfg *config.Site, input *disclosure.Build
 	if err != nil || sent.CompleteSince > input.Previous.Number() {
 		return nil
 	}
-	input.IsUnsent = func(id evidence.ReleaseID, evidenceVersion uint64) bool {
-		_, isSent := sent.IDs[id]
-		return !isSent && evidenceVersion >= sent.CompleteSince
-	}
+	input.IsUnsent = sent.IsUnsent
 	return sent
 }
 

@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,8 +17,9 @@ type VersionPolicy struct {
 	IsWithdrawn func(patientID string) bool
 	// HasNewExport is set for a version after the first whose import changed a patient.
 	HasNewExport bool
-	// Stored is the version itself, and nil if it is the site's only one.
-	Stored *disclosure.Version
+	// NeedsStoredCopy is set if the export does not determine the omitted patients: they
+	// depend on the packets that were sent, an earlier definition or an earlier release's guard.
+	NeedsStoredCopy bool
 }
 
 // ReadNewestVersionNumber returns the newest evidence version in data_dir, or 0 if there is none.
@@ -53,7 +55,7 @@ func ListVersionPolicies(cfg *config.Site) ([]VersionPolicy, error) {
 		}
 	}
 	policies := make([]VersionPolicy, newestNumber)
-	previousWithdrawnCount := 0
+	previousWithdrawnCount, firstDigest := 0, ""
 	for index := 0; index < len(policies) && newestNumber > 1; index++ {
 		version, err := versions.OpenWithAnyDefinition(uint64(index + 1))
 		if err != nil {
@@ -61,7 +63,9 @@ func ListVersionPolicies(cfg *config.Site) ([]VersionPolicy, error) {
 		}
 		changes, withdrawn := version.Changes(), version.ListWithdrawn()
 		isChanged := changes.Added+changes.Extended+changes.Corrected > 0 || changes.Removed > len(withdrawn)-previousWithdrawnCount
-		policies[index], previousWithdrawnCount = VersionPolicy{version.Policy(), newPredicate(withdrawn), index > 0 && isChanged, version}, len(withdrawn)
+		firstDigest = cmp.Or(firstDigest, version.DefinitionDigest())
+		needsStoredCopy := version.IsPruned() || !version.CanServe(firstDigest)
+		policies[index], previousWithdrawnCount = VersionPolicy{version.Policy(), newPredicate(withdrawn), index > 0 && isChanged, needsStoredCopy}, len(withdrawn)
 	}
 	newest := &policies[newestNumber-1]
 	newest.Policy, newest.IsWithdrawn = disclosure.Policy{Floor: rules.Floor, NoiseVariance: rules.NoiseVariance}, newPredicate(current.Withdrawn)

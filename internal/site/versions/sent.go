@@ -7,6 +7,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/control"
@@ -20,6 +21,12 @@ type SentReleases struct {
 	// CompleteSince is an evidence version such that IDs holds every packet that was sent while it or a
 	// later one was served. It exceeds the newest version on disk if there is none.
 	CompleteSince uint64
+}
+
+// IsUnsent is a disclosure.BuildInput.IsUnsent.
+func (r *SentReleases) IsUnsent(id evidence.ReleaseID, evidenceVersion uint64) bool {
+	_, isSent := r.IDs[id]
+	return !isSent && evidenceVersion >= r.CompleteSince
 }
 
 // ReadSentReleases reads the ledger and the audit log. It fails unless the site runs and has

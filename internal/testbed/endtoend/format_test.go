@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -222,6 +223,16 @@ func TestStoredFormatsRestore(t *testing.T) {
 		cluster := s.waitForCluster(up)
 		s.requireQueries(cluster, expected)
 		s.fetchBody(cluster.ListAPIURLs()[0]+"/v1/session", expected.ValidToken, http.StatusUnauthorized)
+	})
+}
+
+func TestStoredSiteBackupRestoresAfterTheMigration(t *testing.T) {
+	forEachFixture(t, func(s *shell, expected *expectedState) {
+		up, _ := s.startClusterUp("")
+		up.stop(syscall.SIGTERM)
+		s.run("site restore site-backup.zip" + fixtureSiteFlag)
+		_, cluster := s.startClusterUp("")
+		s.requireQueries(cluster, expected)
 	})
 }
 

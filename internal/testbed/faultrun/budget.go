@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -22,7 +23,12 @@ const ledgerDirectoryName = "ledger"
 type budgetReadings map[string][]history.Budget
 
 // ReadBudget returns a site's response to GET /v1/budget.
-func ReadBudget(ctx context.Context, site manifest.Node) (budget history.Budget, err error) {
+func ReadBudget(ctx context.Context, site manifest.Node) (history.Budget, error) {
+	return fetchBudget(ctx, site, io.Discard)
+}
+
+// fetchBudget also copies the response's header and body to transcript.
+func fetchBudget(ctx context.Context, site manifest.Node, transcript io.Writer) (budget history.Budget, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, site.AdminURL+"/v1/budget", nil)
 	if err != nil {
 		return budget, err
@@ -32,10 +38,15 @@ func ReadBudget(ctx context.Context, site manifest.Node) (budget history.Budget,
 		return budget, err
 	}
 	defer response.Body.Close()
+	fmt.Fprintln(transcript, response.Header)
+	body, err := io.ReadAll(io.TeeReader(response.Body, transcript))
+	if err != nil {
+		return budget, err
+	}
 	if response.StatusCode != http.StatusOK {
 		return budget, fmt.Errorf("the budget of %s has status %d", site.Name, response.StatusCode)
 	}
-	return budget, json.NewDecoder(response.Body).Decode(&budget)
+	return budget, json.Unmarshal(body, &budget)
 }
 
 // readSites adds a reading of each site among nodes that can give one.

@@ -9,8 +9,8 @@ import (
 	"strconv"
 
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/versions"
+	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
@@ -115,19 +115,27 @@ func (r *runner) importNextMonth(site manifest.Node) {
 		if err := r.cluster.ImportCases(r.ctx, site.Name, caseFile); err != nil {
 			return err
 		}
-		r.check.StoredVersions[caseFile], err = openNewestVersion(site.ConfigFile)
-		return err
+		return r.recordPruning(site, caseFile)
 	})
 }
 
-func openNewestVersion(configFile string) (*disclosure.Version, error) {
-	cfg, err := config.LoadSite(configFile)
+// recordPruning gives the check the site's ledger, if the import of caseFile dropped the releases that it lacks.
+func (r *runner) recordPruning(site manifest.Node, caseFile string) error {
+	cfg, err := config.LoadSite(site.ConfigFile)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	store, err := versions.NewStore(cfg, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return store.OpenNewest()
+	if version, err := store.OpenNewest(); err != nil || !version.IsPruned() {
+		return err
+	}
+	// A packet that was first sent after the import has a new id, so it does not change the result.
+	sent, err := versions.ReadSentReleases(r.ctx, cfg)
+	if err == nil {
+		r.check.PrunedImports[caseFile] = history.PrunedImport{Key: store.Secret, IsUnsent: sent.IsUnsent}
+	}
+	return err
 }

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/history"
 	"tolvera.example/oncopool/internal/testbed/load"
 	"tolvera.example/oncopool/internal/testbed/localcluster"
@@ -92,7 +91,7 @@ func (r *runner) recordRun(workload *Workload) (steady *load.Run, faults []Fault
 	if r.check, err = workload.Target.NewCheckOptions(); err != nil {
 		return nil, nil, err
 	}
-	r.check.StoredVersions = map[string]*disclosure.Version{}
+	r.check.PrunedImports = map[string]history.PrunedImport{}
 	options, stop := r.options, make(chan struct{})
 	var group sync.WaitGroup
 	group.Go(func() {

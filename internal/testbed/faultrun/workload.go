@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -102,7 +103,12 @@ func waitForTick(stop <-chan struct{}, tick <-chan time.Time) bool {
 
 func (w *Workload) logBudget(ctx context.Context, site manifest.Node) {
 	start := history.ToUnixMillis(w.Recorder.GetTime())
-	if budget, err := ReadBudget(ctx, site); err == nil {
+	var transcript strings.Builder
+	budget, err := fetchBudget(ctx, site, &transcript)
+	if transcript.Len() > 0 {
+		w.Target.Log.WriteEvent(history.Event{SiteResponse: &history.SiteResponse{Site: site.Name, Text: transcript.String()}})
+	}
+	if err == nil {
 		w.Target.Log.WriteEvent(history.Event{Budget: &history.BudgetSample{Budget: budget, Site: site.Name, Start: start}})
 	}
 }

@@ -19,7 +19,6 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
 const (
@@ -44,9 +43,8 @@ type CheckOptions struct {
 	// CaseFiles may be nil, which skips the comparison with the case files and
 	// counts every escalation that a live site could have changed as needless.
 	CaseFiles CaseFiles
-	// StoredVersions holds, by the path of its case file, each version that a running site built after its first. The
-	// guard then omits patients according to the packets that had been sent, which the case files do not show.
-	StoredVersions map[string]*disclosure.Version
+	// PrunedImports is keyed by the path of the import's case file.
+	PrunedImports map[string]PrunedImport
 	// Policies describes, by site, the evidence versions that were built from its one case
 	// file. A site without an entry has the default floor and no withdrawn patient.
 	Policies map[string]SitePolicy

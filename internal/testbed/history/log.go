@@ -22,6 +22,14 @@ type Event struct {
 	Request *loggedRequest `json:"request,omitempty"`
 	Budget  *BudgetSample  `json:"budget,omitempty"`
 	Fault   *FaultPeriod   `json:"fault,omitempty"`
+
+	SiteResponse *SiteResponse `json:"site_response,omitempty"`
+}
+
+// SiteResponse holds the header and body of a response of any status from a site's admin port.
+type SiteResponse struct {
+	Site string `json:"site"`
+	Text string `json:"text"`
 }
 
 // exchange is what a call and each of its HTTP requests have in common. Status is 0 without a complete response.

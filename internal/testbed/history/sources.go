@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/importer"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/oracle"
@@ -43,40 +44,53 @@ type VersionPolicy struct {
 	Floor int
 	// IsWithdrawn may be nil.
 	IsWithdrawn func(patientID string) bool
-	// OpenStored may be nil. It loads the site's own copy of the version, which is much faster than a rebuild.
+	// OpenStored may be nil. It loads the site's own copy of the version instead of a
+	// rebuild, so the check then accepts whichever patients the site omits.
 	OpenStored func() (*disclosure.Version, error)
-	// Stored, if not nil, is the site's own version. Its omitted patients can depend on the packets
-	// that were sent and on the guard of an earlier release, which the case file does not show.
-	Stored *disclosure.Version
 }
 
 // versionSource is what one evidence version was built from.
 type versionSource struct {
 	VersionPolicy
 	path string
+	// key is the site's secret, or nil if no version of the site has isUnsent.
+	key      []byte
+	isUnsent func(evidence.ReleaseID, uint64) bool
+}
+
+// PrunedImport describes an import that dropped unsent releases from the guard's history.
+type PrunedImport struct {
+	// Key is the site's secret, on which the release ids depend.
+	Key []byte
+	// IsUnsent is that of disclosure.BuildInput.
+	IsUnsent func(id evidence.ReleaseID, evidenceVersion uint64) bool
 }
 
 // listVersionSources returns the versions of site from version 1, and the index of the first that may have served.
 func (o *CheckOptions) listVersionSources(site string) (sources []versionSource, firstServedIndex int) {
 	if o.NextDefinition != nil {
-		return slices.Repeat([]versionSource{{VersionPolicy{Floor: packetFloor}, o.CaseFiles[site][0]}}, 2), 1
+		return slices.Repeat([]versionSource{{VersionPolicy: VersionPolicy{Floor: packetFloor}, path: o.CaseFiles[site][0]}}, 2), 1
 	}
 	if policy, hasPolicy := o.Policies[site]; hasPolicy {
 		for _, version := range policy.Versions {
-			sources = append(sources, versionSource{version, o.CaseFiles[site][0]})
+			sources = append(sources, versionSource{VersionPolicy: version, path: o.CaseFiles[site][0]})
 		}
 		return sources, policy.FirstServedVersion - 1
 	}
+	var key []byte
 	for _, path := range o.CaseFiles[site] {
-		sources = append(sources, versionSource{VersionPolicy{Floor: packetFloor, Stored: o.StoredVersions[path]}, path})
+		if pruned, isPruned := o.PrunedImports[path]; isPruned {
+			key = pruned.Key
+		}
+	}
+	for _, path := range o.CaseFiles[site] {
+		sources = append(sources, versionSource{VersionPolicy{Floor: packetFloor}, path, key, o.PrunedImports[path].IsUnsent})
 	}
 	return sources, 0
 }
 
 func (s *versionSource) buildVersion(definition *profile.Definition, previous *disclosure.Version) (*disclosure.Version, error) {
-	if s.Stored != nil {
-		return s.Stored, nil
-	} else if s.OpenStored != nil {
+	if s.OpenStored != nil {
 		return s.OpenStored()
 	}
 	export, err := importer.Read(s.path, importer.Options{Definition: definition})
@@ -86,6 +100,9 @@ func (s *versionSource) buildVersion(definition *profile.Definition, previous *d
 	// The omitted patients do not depend on the key.
 	input := disclosure.BuildInput{
 		Number: 1, Courses: export.Courses, Previous: previous, Definition: definition, Key: make([]byte, 32), Policy: disclosure.Policy{Floor: s.Floor},
+	}
+	if s.key != nil {
+		input.Key, input.IsUnsent = s.key, s.isUnsent
 	}
 	if previous != nil {
 		input.Number = previous.Number() + 1

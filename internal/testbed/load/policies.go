@@ -49,10 +49,11 @@ func listLocalSites(cluster *manifest.Manifest) ([]localSite, error) {
 
 // readPolicies returns the floors and withdrawals of sites, and a note on each site that
 // does not have the defaults. A site that the check cannot follow is held to the defaults.
-func readPolicies(sites []localSite) (policies map[string]history.SitePolicy, notes []string) {
+// The check rebuilds the versions of up to maxRebuiltCount sites, and opens the stored ones of the others.
+func readPolicies(sites []localSite, maxRebuiltCount int) (policies map[string]history.SitePolicy, notes []string) {
 	policies = map[string]history.SitePolicy{}
-	for _, local := range sites {
-		policy, err := local.readPolicy()
+	for index, local := range sites {
+		policy, err := local.readPolicy(index < maxRebuiltCount)
 		if err != nil {
 			notes = append(notes, fmt.Sprintf("site %s is held to its case file and the default policy, so its violations may be false: %v", local.name, err))
 			continue
@@ -65,7 +66,7 @@ func readPolicies(sites []localSite) (policies map[string]history.SitePolicy, no
 	return policies, notes
 }
 
-func (s *localSite) readPolicy() (history.SitePolicy, error) {
+func (s *localSite) readPolicy(canRebuild bool) (history.SitePolicy, error) {
 	policy := history.SitePolicy{FirstServedVersion: int(s.startVersion)}
 	versionPolicies, err := versions.ListVersionPolicies(s.cfg)
 	switch {
@@ -79,11 +80,12 @@ func (s *localSite) readPolicy() (history.SitePolicy, error) {
 		return policy, errors.New("it adds noise")
 	}
 	store, err := versions.NewStore(s.cfg, nil)
+	canRebuild = canRebuild && !slices.ContainsFunc(versionPolicies, func(version versions.VersionPolicy) bool { return version.NeedsStoredCopy })
 	for index, version := range versionPolicies {
-		policy.Versions = append(policy.Versions, history.VersionPolicy{
-			Floor: version.Floor, IsWithdrawn: version.IsWithdrawn, Stored: version.Stored,
-			OpenStored: func() (*disclosure.Version, error) { return store.OpenWithAnyDefinition(uint64(index + 1)) },
-		})
+		policy.Versions = append(policy.Versions, history.VersionPolicy{Floor: version.Floor, IsWithdrawn: version.IsWithdrawn})
+		if !canRebuild {
+			policy.Versions[index].OpenStored = func() (*disclosure.Version, error) { return store.OpenWithAnyDefinition(uint64(index + 1)) }
+		}
 	}
 	return policy, err
 }

@@ -156,7 +156,7 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 		}
 	}
 	if options.ScarceShare > 0 {
-		checkOptions.Policies, _ = readPolicies(localSites)
+		checkOptions.Policies, _ = readPolicies(localSites, 0)
 		if options.scarceProfiles, err = findScarceProfiles(ctx, &checkOptions, options.Seed); err != nil {
 			return nil, err
 		}
@@ -180,12 +180,13 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	checkOptions.SampleShare, checkOptions.DownNodes = sampleShare, slices.Concat(checkOptions.DownNodes, run.DownNodes)
 	checkOptions.Downtimes = run.listDowntimes()
 	var notes []string
+	maxRebuiltCount := cmp.Or(t.MaxRebuiltSiteCount, DefaultMaxRebuiltSiteCount)
 	if current, err := t.NewCheckOptions(); err == nil && current.Definition.Digest() != checkOptions.Definition.Digest() {
 		checkOptions.NextDefinition = current.Definition
 	} else {
-		checkOptions.Policies, notes = readPolicies(localSites)
+		checkOptions.Policies, notes = readPolicies(localSites, maxRebuiltCount)
 	}
-	if checkOptions.EstimatedSites = selectEstimatedSites(&checkOptions, cmp.Or(t.MaxRebuiltSiteCount, DefaultMaxRebuiltSiteCount)); len(checkOptions.EstimatedSites) > 0 {
+	if checkOptions.EstimatedSites = selectEstimatedSites(&checkOptions, maxRebuiltCount); len(checkOptions.EstimatedSites) > 0 {
 		notes = append(notes, fmt.Sprintf("%d sites exceed --check-sites: their packets are not compared with the case files, and their missing ones are estimated", len(checkOptions.EstimatedSites)))
 	}
 	result, err := history.Check(ctx, recorder, checkOptions)
