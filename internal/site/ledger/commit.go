@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -66,8 +67,9 @@ func (l *Ledger) ExpireCommit() bool {
 	isExpired := l.isCommitting
 	if isExpired {
 		l.diskErr = ErrCommitTimeout
-		for releaseID, charges := range l.uncommitted {
-			expired, l.uncommitted[releaseID] = append(expired, charges...), nil
+		// The order of the replies is fixed, so that a simulated run replays exactly.
+		for _, releaseID := range slices.SortedFunc(maps.Keys(l.uncommitted), func(a, b [16]byte) int { return slices.Compare(a[:], b[:]) }) {
+			expired, l.uncommitted[releaseID] = append(expired, l.uncommitted[releaseID]...), nil
 		}
 		l.pendingCount -= len(expired)
 	}
