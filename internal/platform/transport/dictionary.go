@@ -51,7 +51,7 @@ func (d *dictionary) appendFrame(queue []byte, kind Kind, parts [][]byte) []byte
 		if index > 0 && len(part) >= minStoredBytes && len(part) <= maxStoredBytes {
 			hash := xxhash.Sum64(part)
 			if slot := hash % dictionarySlotCount; d.sentHashes[slot] == hash {
-				field, part = slot<<tagBitCount|tagReference, nil
+				field, part = slot<<tagBitCount+tagReference, nil
 			} else {
 				field, d.sentHashes[slot] = uint64(len(part))<<tagBitCount|tagDefinition, hash
 			}

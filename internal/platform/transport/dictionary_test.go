@@ -33,7 +33,7 @@ func TestDictionaryRefusesMalformedFrames(t *testing.T) {
 	for name, frame := range map[string][]byte{
 		"empty":          nil,
 		"nested":         {byte(kindReferences)},
-		"undefined slot": {1, 5<<tagBitCount | tagReference},
+		"undefined slot": {1, 5<<tagBitCount + tagReference},
 		"truncated":      {1, 5<<tagBitCount | tagLiteral, 0},
 		"unknown tag":    {1, 3},
 	} {
