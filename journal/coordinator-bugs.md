@@ -63,3 +63,19 @@ Each of these defects, applied with `go test -overlay`, failed all 8 default see
 | no hedges | needless escalation | 24 |
 | the gather closes as `stable` whatever is missing | needless escalation | 10 |
 | no check of evidence coverage | suggestion below the coverage | 15 |
+
+## A site's queue outlasted an overload
+
+`TestOverloadedSitesCauseNoEscalationAndLatencyRecovers` failed now and then. Printing a site's queue showed why: a stream that had been idle
+still had 128 credits and a short last latency, so it added over a second of work just before the deadlines. Each row adds to the one above.
+
+| change | failed runs | fewest suggestions (500 are required) |
+|---|---|---|
+| none | 5 of 120 | 471 |
+| a minimum credit of 32 for 10 s after a backlog of over 1 s | 5 of 120 | 434 |
+| after any backlog, and half the credit from replies | 10 of 180 | 611 |
+| credit shrinks with the time to the deadline | 3 of 240 | 621 |
+| a third of a second of margin after a backlog | 1 of 360, but a constant delay of 1.5 s counted as a backlog | 583 |
+| a backlog needs two changes of latency in a row (chosen) | 1 of 360 | 576 |
+
+In the remaining failure, the query 2 s after the overload took 170 ms, against a limit of 100 ms. Before, it took up to 1.9 s.

@@ -13,6 +13,8 @@ import (
 const (
 	minSiteCredit = 128
 	maxSiteCredit = 4096
+	// backlogHoldTime is how long a stream has less credit after a backlog.
+	backlogHoldTime = 5 * gather.MaxDeadline
 )
 
 // siteFlow is the flow control of one stream. Its requests are numbered from 1. A site reads
@@ -26,6 +28,8 @@ type siteFlow struct {
 	secondStartedAt time.Duration
 	retryBudget     flow.RetryBudget
 	lackedCreditAt  time.Duration
+	// backlogExpiresAt is backlogHoldTime after the stream last lacked credit while its latency grew.
+	backlogExpiresAt time.Duration
 
 	latency     flow.LatencyEstimate
 	lastLatency time.Duration
@@ -49,12 +53,28 @@ type sentRequest struct {
 
 func (f *siteFlow) getRequest(id uint64) *sentRequest { return &f.requests[id%maxSiteCredit] }
 
+// getCredit returns how many unacknowledged requests may precede one that is useless after deadline. The site serves them
+// first, so the credit shrinks with the remaining time. It is lower after a backlog, to which all of a site's streams add.
+func (f *siteFlow) getCredit(deadline, now time.Duration) uint64 {
+	replyCount, minCredit := f.replyCounts[0]+f.replyCounts[1], uint64(minSiteCredit)
+	if now < f.backlogExpiresAt {
+		replyCount, minCredit = replyCount/2, minCredit/4
+	}
+	scaleCredit := func(credit uint64, period time.Duration) uint64 {
+		return credit * uint64(min(max(deadline-now, 0), period)) / uint64(period)
+	}
+	return min(max(scaleCredit(replyCount, time.Second), scaleCredit(minCredit, gather.MaxDeadline*7/8)), maxSiteCredit/2)
+}
+
 // checkCredit reports whether the site may get a request that is useless after deadline. It always
 // allows an occasional probe, since a site may have dropped all unacknowledged requests.
 func (f *siteFlow) checkCredit(deadline, now time.Duration) bool {
 	usedCredit := f.lastRequestID - f.acknowledgedID
+	if now < f.backlogExpiresAt {
+		deadline -= gather.MinSiteTimeout / 3 // lastLatency lags behind a queue that grows.
+	}
 	if usedCredit == 0 || now-f.getRequest(f.lastRequestID).sentAt >= gather.MinSiteTimeout/4 ||
-		usedCredit < min(max(f.replyCounts[0]+f.replyCounts[1], minSiteCredit), maxSiteCredit/2) && now+f.lastLatency < deadline {
+		usedCredit < f.getCredit(deadline, now) && now+f.lastLatency < deadline {
 		return true
 	}
 	f.lackedCreditAt = now
@@ -109,7 +129,12 @@ func (f *siteFlow) recordLatency(latency, now time.Duration) {
 		f.suspectedSince = 0
 	}
 	if elapsed := now - f.trendStartedAt; elapsed >= gather.MinSiteTimeout/4 {
+		wasChanging := f.isLatencyChanging
 		f.isLatencyChanging = f.trendLatency != 0 && (latency-f.trendLatency).Abs() > elapsed/8
+		// A slower link raises the latency in one step, and a queue in several.
+		if wasChanging && f.isLatencyChanging && latency > f.trendLatency && f.lackedCreditAt > now-latency {
+			f.backlogExpiresAt = now + backlogHoldTime
+		}
 		f.trendLatency, f.trendStartedAt = latency, now
 	}
 }
