@@ -1,9 +1,9 @@
-# Performance
+# Performance of the first release
 
 Latency runs from a query's scheduled send time to its saved answer. Errors, budget refusals and needless escalations count as misses.
 TLS, audit and fsync are on. Unless a section says otherwise, the cluster has 400 sites with 17 million patients, 60 coordinators and 5 store nodes,
 up to 80 ms between regions, 1% of replies stalled for 5 s and 2% of sites offline. All 465 processes and the generator share one virtual machine with
-32 AMD EPYC cores and one disk. [Testing](testing.md#load) describes the traffic and the checks.
+32 AMD EPYC cores and one disk. [Testing](../docs/testing.md) describes the traffic and the checks.
 
 | load | target | measured |
 |---|---|---|
@@ -11,8 +11,8 @@ up to 80 ms between regions, 1% of replies stalled for 5 s and 2% of sites offli
 | peak with a fault | p99 ≤ 500 ms where the missing sites cannot change the answer | 251 to 451 ms |
 | capacity on 32 cores | 5,000/s at p99 ≤ 500 ms | 390 to 413 ms from the third second; **523 to 626 ms over the first 10 s** of a new cluster |
 | 2,000 sites | 1,000/s at p99 ≤ 500 ms | on 30 machines 433 and 496 ms warm, and **1,113 ms cold**; on 55, an earlier commit had 388 to 442 ms |
-| 1 million answers | ≤ 4 KB each; re-read p99 ≤ 150 ms | 1.0 KB and 104 ms; 3.5 KB and 124 ms with 2,000 sites ([store.md](store.md#history)) |
-| 200,000-case site | import in 15 s, restart in 2 s, 250 MB | 3.1 to 6.7 s, 0.6 to 1.6 s, 64 MB; 206 MB during a withdrawal ([site.md](site.md)) |
+| 1 million answers | ≤ 4 KB each; re-read p99 ≤ 150 ms | 1.0 KB and 104 ms; 3.5 KB and 124 ms with 2,000 sites ([store.md](../docs/store.md)) |
+| 200,000-case site | import in 15 s, restart in 2 s, 250 MB | 3.1 to 6.7 s, 0.6 to 1.6 s, 64 MB; 206 MB during a withdrawal ([site.md](../docs/site.md)) |
 | cluster start | 3 minutes | 16 to 21 s |
 
 ## Peak
@@ -54,7 +54,7 @@ A query sent to a paused coordinator waits 100 ms for the client's hedge, which 
 
 Each run is a burst from idle on a new cluster, and lasts 10 s unless stated. Runs of `baseline`, the first version (commit `36c6e8f`), alternated with oncopool's. The gRPC and NATS runs are from an earlier commit.
 Every answer was re-read and a sample recomputed. A dagger marks a run on a contended host. Only the first NATS run had misses, and the first on a restarted cluster up to 9.
-Except in `baseline`, `cluster up` gives each region [its own core](local-cluster.md).
+Except in `baseline`, `cluster up` gives each region [its own core](../docs/local-cluster.md).
 
     tools/benchmark.sh bin/oncopool --rate RATE --duration 10s --check-sample 0.02
     TUNING="-write-interval 30ms" benchmarks/alternatives/benchmark.sh nats 2000 --duration 10s --check-sample 0.01
@@ -92,7 +92,7 @@ With 400 sites on [10 machines](#growth), two runs of 10 s at 12,000/s returned 
 
 Virtual machines have 8 AMD EPYC cores, and the network adds 40 or 80 ms between five groups of them. The store has five more machines, and the generators have their own.
 Traffic passes through a tunnel in user space, whose CPU is not counted. The machines' speeds can differ by a factor of 2, and vary between runs.
-[Local cluster](local-cluster.md#several-hosts) has the commands; the plans add `--coordinator-procs 2 --store-procs 6 --unpinned`.
+[Local cluster](../docs/local-cluster.md) has the commands; the plans add `--coordinator-procs 2 --store-procs 6 --unpinned`.
 Figures marked ‡ are from the earlier commit `39cc0ad`, before the current rules for saturated relays and audit syncs; the others are from `cf78333`.
 A latency is that of the worst of 1 to 9 generators. Each row is three runs of 30 s at 1,000/s on one cluster, of which the first is cold.
 
@@ -149,7 +149,7 @@ of the medians and the largest maximum.
 
 The first three rows are set by the store connection, which writes every 30 ms when requests follow each other without a pause. A re-read
 takes one such interval, and an auditor's read three, because it is logged first. `oncopool verify` makes two such reads.
-[store.md](store.md#history) has re-reads of large histories.
+[store.md](../docs/store.md) has re-reads of large histories.
 
 `oncopool verify` takes 40 ms on the largest documents of `oncopool evaluate --write-documents DIR` (400 sites, 442 KB).
 `oncopool site audit` takes 10 ms for 74 rows and 40 ms for 14,939 at a site of 50,000 patients. With `--patient`, which opens the
@@ -169,4 +169,4 @@ Ranges are over three runs, on a fully loaded machine.
 
 Time and memory grow about linearly. A synthetic case file of 2 million patients with all endpoints imported in 158 s and 7.9 GiB.
 `site check` took 89 s and 7.0 GiB for a study of that size, and 88 s and 3.6 GiB for a workbook of a million rows.
-[evidence.md](evidence.md#speed) has the guard's cost for larger sites.
+[evidence.md](../docs/evidence.md) has the guard's cost for larger sites.
