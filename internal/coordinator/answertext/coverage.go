@@ -45,7 +45,7 @@ func (g ViewSiteGroup) String() string {
 
 var siteReasonLabels = map[string]string{
 	"budget_exhausted": "Disclosure budget spent", "paused": "Paused by the hospital", "requester_limit": "Your share of the site's budget is spent",
-	"offline": "Offline", "late": "No reply in time", "invalid_reply": "Invalid reply", "unavailable": "Temporarily unavailable", "shed": "Not asked because of overload",
+	"offline": "Offline", "late": "No reply in time", "invalid_reply": "Invalid reply", "unavailable": "Temporarily unavailable", "shed": "Left out because of load",
 }
 
 func describeUnheardSite(site client.UnheardSite) string {
