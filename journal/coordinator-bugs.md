@@ -76,6 +76,8 @@ still had 128 credits and a short last latency, so it added over a second of wor
 | after any backlog, and half the credit from replies | 10 of 180 | 611 |
 | credit shrinks with the time to the deadline | 3 of 240 | 621 |
 | a third of a second of margin after a backlog | 1 of 360, but a constant delay of 1.5 s counted as a backlog | 583 |
-| a backlog needs two changes of latency in a row (chosen) | 1 of 360 | 576 |
+| a backlog needs two changes of latency in a row (chosen) | 3 of 510 | 571 |
+| a quarter of the minimum credit for a query with under 1.75 s left | 0 of 360, but 32 of 800 queries failed behind a paused relay | 593 |
 
-In the remaining failure, the query 2 s after the overload took 170 ms, against a limit of 100 ms. Before, it took up to 1.9 s.
+In the remaining failures, the query 2 s after the overload took up to 265 ms, against a limit of 100 ms. Before, it took up to 1.9 s.
+The queue still jumps by about 60 requests as the overload ends, probably from queries that are rerouted through an idle stream.
