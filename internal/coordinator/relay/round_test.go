@@ -45,10 +45,12 @@ func TestBusyRelayBatchesRequestsAndForwardsEveryReply(t *testing.T) {
 	gathers := f.sendLoad("a", gatherCount, loadTime/gatherCount)
 	f.advanceTime(gatherTime)
 	for index, sent := range gathers {
-		// The site's credit has grown by the second half.
-		if f.requireStatus(sent, 0, wire.ItemReply, loadTime/2); index >= gatherCount/2 {
-			f.requireStatus(sent, 0, wire.ItemReply, siteRoundTrip+maxReplyDelay+wire.MaxRoundInterval)
+		maxLatency := siteRoundTrip + maxReplyDelay + roundInterval
+		// While the site's credit grows, a gather may wait one round trip for it.
+		if time.Duration(index)*loadTime/gatherCount < 4*siteRoundTrip {
+			maxLatency += siteRoundTrip
 		}
+		f.requireStatus(sent, 0, wire.ItemReply, maxLatency)
 	}
 	maxWriteCount := int((slices.Max(site.requestTimes)-site.requestTimes[0])/roundInterval) + 1 + wire.NewPacing(roundInterval).Burst
 	if writeCount := len(slices.Compact(site.requestTimes)); writeCount > maxWriteCount {

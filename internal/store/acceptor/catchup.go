@@ -35,7 +35,7 @@ func (r *PullRequest) Outdated() <-chan struct{} { return r.outdated }
 type PullReply struct {
 	Status    PeerStatus
 	IsDamaged bool
-	// IsForeign is set if the two disks cannot be merged. The remaining fields are then empty.
+	// IsForeign is set if the two disks cannot be merged. Of the remaining fields, only History.Generations is then set.
 	IsForeign bool
 	// If Membership differs from that of the request, only History follows.
 	Membership protocol.Membership
@@ -129,7 +129,7 @@ func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
 		a.refill.damagedPeers.Set(request.SenderIndex, request.IsDamaged)
 	}
 	if !canMerge(request.History, a.getHistory()) {
-		return &PullReply{Status: a.getOwnStatus(), IsDamaged: a.refill.damage != nil, IsForeign: true}
+		return &PullReply{Status: a.getOwnStatus(), IsDamaged: a.refill.damage != nil, IsForeign: true, History: History{Generations: a.metadata.Generations}}
 	}
 	if a.mergeMembership(request.Membership, request.History.Generations); !a.hasMembership(request.Membership) {
 		return &PullReply{Membership: a.metadata.Membership, History: a.getHistory()}

@@ -125,8 +125,9 @@ func (s *simulation) createForeignBackups(seed uint64) {
 // handlePageRefusal does what a node or its operator does about the error of OpenPage.
 func (p *puller) handlePageRefusal(err error) {
 	isRefillRequired := errors.Is(err, acceptor.ErrRefillRequired)
-	// A cold start leaves a replaced node out, so its disk can become foreign.
-	isReplaced := slices.Contains(p.memberships[len(p.memberships)-1].Retired, p.members[p.index])
+	// A cold start leaves a replaced node out, so its disk can become foreign. A replacement that is only proposed does not count.
+	// A foreign page carries no membership, so only its sender may know of the replacement.
+	isReplaced := slices.Contains(slices.Concat(p.run.GetMembership().Retired, p.pulledRun.GetMembership().Retired), p.members[p.index])
 	switch {
 	case isRefillRequired && !isReplaced && !p.nodes[p.index].countsAsLost():
 		p.failure = fmt.Errorf("node %d gave up an intact disk under the memberships %v: %w", p.index, p.memberships, err)

@@ -7,12 +7,14 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/transport"
 )
+
+var rareIndex = slices.IndexFunc(profiles, func(p profile.Profile) bool { return p.CancerType == "PAAD" && p.Stage == "I" })
 
 // Each fault leaves every site healthy, so the checker rejects any escalation. It starts
 // at each phase of a query and lasts until just before or after that query's deadline.
 func TestFaultOfTheNetworkSavesNoEscalation(t *testing.T) {
-	rareIndex := slices.IndexFunc(profiles, func(p profile.Profile) bool { return p.CancerType == "PAAD" && p.Stage == "I" })
 	for name, setFault := range map[string]func(c *cluster, isActive bool){
 		"paused entry": func(c *cluster, isActive bool) { c.coordinators[0].setPaused(isActive) },
 		"entry's region is cut off": func(c *cluster, isActive bool) {
@@ -56,5 +58,34 @@ func TestFaultOfTheNetworkSavesNoEscalation(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Region 0 is unreachable for the whole query, and region 2 for a part of it. Below 1 s
+// that equals an outage of region 0, which gives an escalation. From 1 s on, the entry is isolated.
+func TestOverlappingPartitionsGiveAnEscalationOrAnError(t *testing.T) {
+	for seed := range uint64(6) {
+		overlap := time.Duration(seed) * 375 * time.Millisecond
+		c := newCluster(seed, 3, datasetCount, nil)
+		setPartitions := func(partitionIDs ...int) {
+			for _, h := range c.hosts {
+				if h.Role != transport.RoleStore {
+					h.partitionID, h.hadFault = partitionIDs[h.regionIndex], h.regionIndex == 0
+				}
+			}
+		}
+		var actual *response
+		violation := c.runScenario(func(driver *task) {
+			driver.sleep(4 * time.Second)
+			setPartitions(1, 0, 1)
+			actual = c.submitQuery(c.coordinators[2], c.newQuery(rareIndex))
+			driver.sleep(overlap)
+			setPartitions(1, 0, 0)
+			c.waitForResults(driver)
+		})
+		isErrorExpected := overlap >= time.Second
+		if violation != nil || (actual.err != nil) != isErrorExpected || actual.err == nil && actual.record.Decision.HasFigures() {
+			t.Errorf("overlap %v: the violation is %v and the result %v, expected an escalation, or an error from 1 s on", overlap, violation, actual)
+		}
 	}
 }
