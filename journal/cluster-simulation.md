@@ -47,6 +47,7 @@ The first checker excused a site once any of its coordinators had a fault, which
 After these fixes, 100,000 schedules took 27 minutes on 10 busy cores and checked 4,600,842 answers. None broke one of the five promises or liveness.
 **One failed the load check and is not fixed** (seed 43,657). Overlapping partitions cut region 0 off from the entry for a whole query, while the entry's
 side had most coordinators for about half of it. The entry saved an escalation, as in an outage of that region, and the checker counts those sites as healthy.
+The seed no longer replays. In a scripted version, the entry saves an escalation if it lacks a majority for up to 750 ms, and returns an error from 1 s on.
 
 ## Broken builds
 
@@ -84,12 +85,12 @@ Each test that the rebuilt query path deleted or rewrote was compared with its v
 | Late site of a saturated relay | The load had moved to the entry. The old scenario still gets a full answer. | added again |
 | A site that is 3 s late for one profile, at a saturated relay | **Changed:** a saved escalation, where it was 503. It is the result without load too. | tested in both states |
 | Silent site that is unlikely to cure an escalation | **Weaker:** every query waits 2 s, where they took at most 1.8 s and then 0.5 s. A bound cannot call a site unlikely. | accepted |
-| Host outage | **Weaker:** accepts `offline` for `late` after 3 s. It failed in 3 of 25 runs, on a mix of both. | accepts either for each site |
+| Host outage | **Weaker:** accepts `offline` for `late` after 3 s. It failed in 3 of 25 runs, on a mix of both. | accepts either for each site, and then requires `offline` |
 | Refusals name their cause | The retry of 1 s was dropped. With slow coordinators it now gets an answer. | added again |
 | Four tests of admission | No replacement. **Regression:** a canceled query waited 600 ms. The queue's own limit is gone, and the 2,048 open queries bound it. | fixed, added again |
 | Fairness after a stall, or without responses | No replacement. **Regression:** the short partition above. | fixed, added again |
 | Burst of 500 gathers at one relay | No replacement. **Weaker:** three round trips (313 ms), where it was one. | tested as it is |
-| 2,000 gathers/s from idle | **Weaker:** early gathers wait for credit, some over 200 ms at a round trip of 100 ms. | tested as it is |
+| 2,000 gathers/s from idle | **Weaker:** early gathers wait for credit, some over 200 ms at a round trip of 100 ms. | at most 230 ms, and 130 ms after 0.4 s |
 | The other five tests of rounds | No replacement. They hold, but only a waiting query is retransmitted. | added again |
 | Retry budget, latency estimate and window | No replacement. **Weaker:** a collapsed window overshoots to four times its minimum. | added again |
 | Gather simulation | Its merge and early-close checks are here. Late closing and the grace have only example tests, and invalid replies are in `TestRandomSchedules`. | |

@@ -27,11 +27,24 @@ they assume wrong indexes. 12,000 schedules pass. A node that votes with its cop
 
 - Seeds 806 and 4035 stalled. The members took the candidate's disk for foreign, since a cold start does not wait for a candidate.
   After the switch a second cold start waited for that disk. A candidate that a majority calls foreign now refills itself.
-- At seed 438 a replaced node gave up an intact disk, for the same reason. That is harmless, and the check now exempts replaced nodes.
+- At seed 438 a replaced node gave up an intact disk, for the same reason. That is harmless, and the check exempts a node once it or the page's sender
+  knows of its replacement. The node's own knowledge is not enough, because a foreign page carries no membership (seed 5357, with a duplicate process).
 - One run combined changes, and refills in parts, with corrupt files, duplicate processes and memory snapshots: six pairs of 4,000 schedules.
-  All histories were linearizable. Two schedules of changes with a duplicate process failed otherwise, and are not fixed.
-  By the nodes' final state, the duplicate took part in a cold start, so the generation excluded the original's writes.
-  At seed 2567 an intact new node refilled itself. At seed 2861 the growth stalled, because it needs all three earlier nodes and one was foreign.
+  All histories were linearizable. Two schedules of changes with a duplicate process failed otherwise.
+
+## A generation that few nodes know
+
+The first guess for those two schedules was that the duplicate had taken part in a cold start. Their traces show that it had not.
+A node can end a cold start alone, while a majority votes in the earlier generation. A node that recovers from that majority
+is outside the new generation, and becomes foreign once it spreads.
+
+- Seed 2861: the node that began the generation lost its disk, and only the candidates kept it. They spread it after the switch.
+  That node was then foreign, and the growth, which needs all three earlier nodes, stalled. A candidate now refills itself when a voting member
+  of an earlier generation is foreign to it. The stall remains possible if the switch comes before the candidate's next page from that member.
+- Seed 2567 **is not fixed**: a recovered node quarantined its intact disk and refilled itself while a majority voted.
+  A script without a duplicate or a change of members did the same in 51 of 200 orders of pulls. The value that the node had voted for reached all five nodes each time.
+
+Not built: a node votes only after a majority has stored its generation. That should remove the cause, but it adds a phase to the recovery.
 
 ## Measurement
 
