@@ -52,7 +52,7 @@ We built both relays, because a dead, slow or lossy relay then needs no detectio
 
 ## What failed
 
-The first five are from the scripted cluster on a fake clock.
+The first five rows are from the scripted cluster on a fake clock.
 
 | attempt | result | change |
 |---|---|---|
@@ -64,6 +64,21 @@ The first five are from the scripted cluster on a fake clock.
 | a site without credit is always shed | 11% of queries got 503 over a site that always took 3.5 s | such a site gets only probes; if its latency stays flat, it times out. 1 to 2% remained, so that check is marginal |
 | rounds lengthened by queueing delay at any load | on real machines, jitter gave rounds of 27 ms at 200/s | lengthen them only without spare credit |
 | 16 catalog parts in flight per coordinator | after a restart of all nodes, sites were ready after 81 s | 2 parts: 14 to 18 s; the catalogs take 47 to 59 s |
+| a second path limited only by the query rate | at 1% loss the coordinators' tunnels saturated, and 13, 24 and 40% of the queries failed | see below |
+
+## Congested links
+
+16 machines, 1% loss, sites of up to 12,000 cases, 6,000 queries in 30 s from a cold start, one run each.
+
+| build | failed | p50 ms | p99 ms | kept |
+|---|---|---|---|---|
+| 4eecf71 | 0 | 542 | 2,228 | |
+| before the fix, two runs | 2,421 and 1,435 | 1,994 and 496 | failed | |
+| suspend the second path when most responses are delayed in transit | 315 | 296 | failed | yes |
+| and rounds of up to 60 ms on a large queueing delay | 0 | 227 | 426 | no: a step in every site's latency then omitted a site, or cost over 160 ms more |
+| and rounds of up to 20 ms | 13, all in the first 10 s | 223 | 2,147; about 400 to 470 later | yes |
+
+The problem is reduced, not solved. Probes to idle relays and the client's hedges also add load during congestion, and were not changed.
 
 ## Measurements
 
@@ -84,6 +99,7 @@ The dictionary cut the bytes that sites send from 89 to 59 KB per query, in one 
 
 With the small sites, 8987aa3 answered 5,000/s at a p99 of 479 and 591 ms and 5.9 ms of CPU; 4eecf71 had 1,346 and 1,364 ms at 4.8 ms. The contended run of each had errors.
 With full-size sites, 6,000/s is beyond capacity: 41, 44 and 80% of the queries failed, against 1, 17 and 44% for 4eecf71. [query-cpu.md](query-cpu.md) has the profiles.
+At 2e9353b, 2,000/s had a p99 of 561, 459 and 437 ms (4eecf71: 1,046, 872, 873), and at 4,000/s 17, 5 and 3% failed (4eecf71: one query). The fix for congested links came later.
 
 ## Next
 

@@ -136,3 +136,21 @@ func TestBurstDoesNotDelayTheReplacementOfAPausedRelay(t *testing.T) {
 		c.requireFullAnswer(c.submit(rareProfile), promptLatency)
 	})
 }
+
+func TestCongestedLinkSuspendsTheSecondPath(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		for _, step := range []struct {
+			queueingDelay time.Duration
+			expectedCount int64
+		}{{40 * time.Millisecond, 1}, {0, 2}} {
+			c.coordinators[1].extraDelay.Store(int64(step.queueingDelay))
+			c.countResults(c.sendLoad(commonProfile, 10, 3*time.Second, 1))
+			time.Sleep(promptLatency)
+			previousCount := c.sites[largeSite].askCount.Load()
+			c.requireFullAnswer(c.submit(commonProfile), promptLatency)
+			if count := c.sites[largeSite].askCount.Load() - previousCount; count != step.expectedCount {
+				t.Errorf("with a queueing delay of %v a site received %d requests, expected %d", step.queueingDelay, count, step.expectedCount)
+			}
+		}
+	})
+}

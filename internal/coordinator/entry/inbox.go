@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
@@ -52,7 +53,8 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 			source.latency.Record(now-sent.sentAt, now)
 		}
 		// One relay's backlog is a reason for the second path, so only a majority suspends it.
-		if !response.HasSpareCredit {
+		// A delay in transit means a congested link, which redundant requests would congest further.
+		if !response.HasSpareCredit || now-sent.sentAt-response.Elapsed > source.minRoundTrip+2*gather.RetransmissionGrace {
 			if q.busyCount++; 2*q.busyCount > q.plannedCount {
 				m.suspendSecondPath(now)
 			}

@@ -34,12 +34,12 @@ type rounds struct {
 func (m *Machine) recordQueueingDelay(delay time.Duration) {
 	m.queueingDelay += time.Duration(cmp.Compare(delay, m.queueingDelay)) * max(m.queueingDelay/32, 50*time.Microsecond)
 	m.queueingDelay = min(m.queueingDelay, wire.MaxRoundInterval/intervalPerQueueingDelay)
-	// With spare credit there are too few requests for larger batches to pay, and the delay is the links' jitter.
-	if m.spareCredit >= 1 {
-		m.roundInterval = m.MinRoundInterval
-		return
-	}
 	m.roundInterval = max((intervalPerQueueingDelay * m.queueingDelay).Round(time.Millisecond), m.MinRoundInterval)
+	// With spare credit a small delay is the links' jitter, and only a congested link needs fewer writes.
+	// The interval then stays within the time for which an entry waits for the next reply.
+	if m.spareCredit >= 1 {
+		m.roundInterval = max(m.roundInterval/3, m.MinRoundInterval)
+	}
 }
 
 // spendSpareCredit counts a gather, and reports whether the relay has spare credit.
