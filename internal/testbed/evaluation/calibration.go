@@ -132,9 +132,7 @@ func runCalibration(m *model, options *Options, report *Report) {
 		}
 		if r.isCalibrationRequired {
 			coverage := result.method.coverage.computePercent()
-			if lowestCoverage = min(lowestCoverage, coverage); r.hasCaseMix() {
-				highestCoverage = max(highestCoverage, coverage)
-			}
+			lowestCoverage, highestCoverage = min(lowestCoverage, coverage), max(highestCoverage, coverage)
 			largestBias = max(largestBias, math.Abs(result.method.bias.computePercent()))
 		}
 	}
