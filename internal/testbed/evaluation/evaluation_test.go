@@ -22,6 +22,10 @@ func requireWithin(t *testing.T, name string, actual, lower, upper float64) {
 	}
 }
 
+// hasCaseMix reports whether any site sends its case mix. Without it, intervals allow for
+// confounding that a regime need not have, so runCalibration reports a miss of the upper coverage target.
+func (r *regime) hasCaseMix() bool { return r.noiseVariance == 0 || r.exactSiteCount > 0 }
+
 func TestIntervalsAreCalibrated(t *testing.T) {
 	t.Parallel()
 	m := newHeldOutModel()

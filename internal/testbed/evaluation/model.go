@@ -148,10 +148,6 @@ type regime struct {
 	isCalibrationRequired bool
 }
 
-// hasCaseMix reports whether any site sends its case mix. Without it, intervals allow for
-// confounding that a regime need not have, so their coverage has no upper target.
-func (r *regime) hasCaseMix() bool { return r.noiseVariance == 0 || r.exactSiteCount > 0 }
-
 // trial is one profile's replies and its ground truth.
 type trial struct {
 	sites []evidence.SiteResult
