@@ -33,7 +33,30 @@ func (f *fixture) spendPoints(firstPacketNumber, packetCount uint64) (points uin
 	return points
 }
 
+// The resumed process has no hint of the resume, and detects it from the original's last swap alone.
 func TestResumedSnapshotKeepsTheBudget(t *testing.T) {
+	const limit = 30_000
+	for name, packetCount := range map[string]uint64{"within a block": 2, "after several blocks": 300, "after the whole budget": 3000} {
+		t.Run(name, func(t *testing.T) {
+			original, resumed := newSnapshotPair(t, limit)
+			points := original.spendPoints(0, packetCount)
+			original.RequestSwap()
+			require.NoError(t, original.Reserve(t.Context()))
+			if err := resumed.Verify(t.Context()); !errors.Is(err, ErrNotAcquired) {
+				t.Fatalf("the resumed process got %v, expected ErrNotAcquired", err)
+			}
+			require.NoError(t, resumed.Acquire(t.Context()))
+			if points += resumed.spendPoints(5000, 3100); points > limit || points < limit-limit/maxBlockDivisor {
+				t.Errorf("released packets worth %d points, expected the limit of %d less at most one block", points, limit)
+			}
+			if err := original.Verify(t.Context()); !errors.Is(err, ErrFenced) {
+				t.Errorf("the original process got %v, expected ErrFenced", err)
+			}
+		})
+	}
+}
+
+func TestSuspectedResumeKeepsTheBudget(t *testing.T) {
 	const limit = 30_000
 	for name, packetCount := range map[string]uint64{"within a block": 2, "after several blocks": 300, "after the whole budget": 3000} {
 		t.Run(name, func(t *testing.T) {
