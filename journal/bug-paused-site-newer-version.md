@@ -18,7 +18,7 @@ excess is positive.
 
 A coordinator of the previous release drops that number, so a site registers again at each new stream until it is stored.
 
-An import at a stopped site still cannot tell the network; `TestKnownIssueImportAtAStoppedSiteKeepsItsBounds` shows it.
+[An import at a stopped site](bug-stopped-import-keeps-bounds.md) registers the same number.
 
 **Test.** `TestPausedSiteRefusesAndBoundsItsNewestVersion` and `TestEnableServesNoReplacedVersion` in `internal/site`, and `TestBoundExcessRaisesEveryBound` in
 `internal/coordinator/roster`.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/site"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -66,6 +69,13 @@ func init() {
 			if stageCount++; stageCount > 1 {
 				_ = bar.Set(readStepCount + (100-readStepCount)*(stageCount-2)/(versions.ImportStageCount-1))
 			}
+		}
+		options.RegisterBounds = func(ctx context.Context) error {
+			runtime, err := node.NewSiteCommandRuntime(&settings.Node)
+			if err != nil {
+				return err
+			}
+			return site.RegisterStoredBounds(ctx, settings, runtime)
 		}
 		report, err := versions.Import(command.Context(), settings, definition, options)
 		_ = bar.Finish()

@@ -23,9 +23,9 @@ func (s *site) handleDefinitionState(payload []byte) {
 	}
 }
 
-func (s *site) newDefinitionReader(ctx context.Context) func(wire.DefinitionKey) ([]byte, error) {
+func (s *streams) newDefinitionReader(ctx context.Context) func(wire.DefinitionKey) ([]byte, error) {
 	return func(key wire.DefinitionKey) ([]byte, error) {
-		return callStore[[]byte](ctx, s.streams, uploadTimeout, wire.KindReadDefinition, key)
+		return callStore[[]byte](ctx, s, uploadTimeout, wire.KindReadDefinition, key)
 	}
 }
 
@@ -35,7 +35,7 @@ func (s *site) followDefinitions(ctx context.Context, state wire.DefinitionState
 	if state == previous.State && s.areDefinitionsSaved {
 		return nil
 	}
-	set, err := previous.Resolve(state, s.newDefinitionReader(ctx))
+	set, err := previous.Resolve(state, s.streams.newDefinitionReader(ctx))
 	if state.Next != previous.State.Next || state.Spread != previous.State.Spread {
 		// The delay spreads the catalogs' uploads, and the rebuilds of the sites that share a host.
 		delay := rand.N(max(state.Spread, 1))

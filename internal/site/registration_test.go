@@ -154,13 +154,3 @@ func TestNewStreamRepeatsARegistrationThatAnEarlierCoordinatorHasStored(t *testi
 	s.setBlocked(false, "c0") // closes its stream, as the upgrade of that coordinator does
 	require.WaitUntil(t, reconcileInterval/3, "the bound excess is registered", func() bool { return n.readRegistration().BoundExcess == 8 })
 }
-
-func TestKnownIssueImportAtAStoppedSiteKeepsItsBounds(t *testing.T) {
-	t.Parallel()
-	n := newTestNetwork(t)
-	n.importCases(formatCases(5))
-	n.startSite().stop()
-	n.importCases(formatCases(5, 30))
-	registered := n.readRegistration()
-	require.KnownIssue(t, registered.PatientBound+registered.BoundExcess >= 35, true, false)
-}

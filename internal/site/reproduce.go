@@ -36,7 +36,7 @@ func (s *site) reproducePublished(ctx context.Context) error {
 	log, _, err := s.newRebuildRegister().Load(ctx)
 	for err == nil && !s.loaded.Head.IsDescendantOf(s.settings.Published) {
 		var reproduced *versions.Loaded
-		if reproduced, err = s.versions.RepeatRebuild(ctx, s.loaded, &log, s.definitions.Load(), s.newDefinitionReader(ctx)); err == nil {
+		if reproduced, err = s.versions.RepeatRebuild(ctx, s.loaded, &log, s.definitions.Load(), s.streams.newDefinitionReader(ctx)); err == nil {
 			s.loaded = reproduced
 			s.logger.Info("repeated a rebuild that this disk lacked", "evidence_version", reproduced.Number())
 		}

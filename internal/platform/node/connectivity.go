@@ -29,7 +29,7 @@ type ConnectivityResult struct {
 // CheckSiteConnectivity connects to every peer of a site as the site itself does,
 // through its proxy and with its certificate. It is safe while the site runs.
 func CheckSiteConnectivity(ctx context.Context, settings *config.Node) ([]ConnectivityResult, error) {
-	shared, err := newRuntime(Options{Config: settings, Role: transport.RoleSite, LogOutput: io.Discard})
+	shared, err := NewSiteCommandRuntime(settings)
 	if err != nil {
 		return nil, err
 	}
@@ -92,4 +92,9 @@ func checkPeer(ctx context.Context, endpoint *transport.Endpoint, peer transport
 		}
 	}
 	return nil
+}
+
+// NewSiteCommandRuntime returns the runtime of a command that dials with a site's credentials. It logs nothing and takes no lock.
+func NewSiteCommandRuntime(settings *config.Node) (Runtime, error) {
+	return newRuntime(Options{Config: settings, Role: transport.RoleSite, LogOutput: io.Discard})
 }

@@ -45,6 +45,8 @@ type ImportOptions struct {
 	ConfirmationFlags []string
 	// OnStage, if set, receives the name of each of ImportStageCount stages as it begins.
 	OnStage func(name string)
+	// RegisterBounds, if set, runs after a version was stored at a stopped site that has published one.
+	RegisterBounds func(context.Context) error
 }
 
 // ImportStageCount is the number of stages of a complete Import.
@@ -101,6 +103,14 @@ func Import(ctx context.Context, cfg *config.Site, configured *profile.Definitio
 		report.PendingReason = err.Error()
 	} else if status.EvidenceVersion < report.EvidenceVersion {
 		report.PendingReason = status.Problem
+	}
+	if errors.Is(err, control.ErrNotRunning) && options.RegisterBounds != nil {
+		if current, err := control.ReadLocalSettings(cfg); err != nil || current.Published.Number == 0 {
+			return report, err
+		}
+		if err := options.RegisterBounds(ctx); err != nil {
+			report.PendingReason += fmt.Sprintf(". Until it starts, answers bound its patients by the published version, because the new bounds were not registered: %v", err)
+		}
 	}
 	return report, nil
 }

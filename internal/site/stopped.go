@@ -1,0 +1,90 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/versions"
+)
+
+// RegisterStoredBounds raises the registered bounds of a stopped site to those of the newest version on its disk, as a paused
+// site does. It takes no budget and no incarnation, so it fences no process, and a site that starts meanwhile supersedes it.
+func RegisterStoredBounds(ctx context.Context, cfg *config.Site, runtime node.Runtime) error {
+	ctx, cancel := context.WithCancel(ctx) // closes the connections
+	defer cancel()
+	calls, err := connectForStoreCalls(ctx, cfg, runtime)
+	if err != nil {
+		return err
+	}
+	record, err := callStore[wire.SiteRecord](ctx, calls, uploadTimeout, wire.KindReadRegistration, nil)
+	registered := &record.Registration
+	if err != nil || registered.HasLeft || registered.EvidenceVersion == 0 {
+		return err
+	}
+	set, err := definitions.NewSet(runtime.Definition).Resolve(record.Definitions, calls.newDefinitionReader(ctx))
+	if err != nil {
+		return err
+	}
+	excess, err := computeStoredExcess(cfg, set.Active, registered)
+	if err != nil || excess <= registered.BoundExcess {
+		return err
+	}
+	result, err := callStore[wire.RegisterResult](ctx, calls, uploadTimeout, wire.KindRegister, wire.RegisterRequest{
+		NewestVersion: registered.NewestVersion, Incarnation: registered.Incarnation, Sequence: registered.Sequence, EnrolmentID: registered.EnrolmentID,
+		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt, IsPaused: registered.IsPaused,
+		DefinitionDigest: set.Active.HexDigest, BoundExcess: excess,
+	})
+	if err == nil && result.IsAccepted && result.Registration.BoundExcess != excess {
+		return errors.New("the coordinator is an earlier release, which stores no bound excess")
+	}
+	return err
+}
+
+func computeStoredExcess(cfg *config.Site, active *definitions.Loaded, registered *wire.Registration) (int32, error) {
+	store, err := versions.NewStore(cfg, active.Definition)
+	if err != nil {
+		return 0, err
+	}
+	version, err := store.OpenNewest()
+	if err != nil {
+		return 0, err
+	}
+	if !version.CanServe(active.HexDigest) { // The site rebuilds it when it starts, so its packets are unknown.
+		return evidence.RoundUpToBound(version.PatientCount()), nil
+	}
+	catalogKey, err := pki.ReadCatalogKey(cfg.CredentialsDir)
+	return store.ComputeBoundExcess(&versions.Loaded{Version: version}, registered, catalogKey), err
+}
+
+// connectForStoreCalls returns streams that carry no requests, to those of the site's coordinators that accept a connection within uploadTimeout.
+func connectForStoreCalls(ctx context.Context, cfg *config.Site, runtime node.Runtime) (*streams, error) {
+	calls := &streams{changed: make(chan struct{})}
+	calls.setNetwork(cfg, runtime.Network)
+	peers := slices.Concat(calls.routes.home, calls.routes.standby, calls.routes.fallback)
+	failureCount := 0
+	for _, peer := range peers {
+		go func() {
+			conn, err := runtime.Endpoint.Connect(ctx, peer, func(*transport.Conn) (transport.Handler, error) { return transport.Handler{}, nil })
+			calls.update(func() {
+				if err != nil {
+					failureCount++
+				} else {
+					calls.open = append(calls.open, &stream{conn: conn, peer: peer})
+				}
+			})
+		}()
+	}
+	calls.waitWithTimeout(ctx, uploadTimeout, func() bool { return len(calls.open) > 0 || failureCount == len(peers) })
+	if len(calls.listOpen()) == 0 {
+		return nil, errNoCoordinator
+	}
+	return calls, nil
+}
