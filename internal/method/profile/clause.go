@@ -277,7 +277,7 @@ func interpretPositiveResult(gene string, tokens []token) (reading, *FieldError)
 		return newReading(gene, "proficient")
 	case lossStainedGenes[gene]:
 		return reading{}, newFieldError("variant", []string{"proficient", "mutation"}, "a positive %s can be a retained protein or a mutation", gene)
-	case isGenotyped(gene) && isStained(tokens):
+	case (isGenotyped(gene) || unstainedGenes[gene]) && isStained(tokens):
 		return newReading(gene, "expression")
 	case sequencedGenes[gene]:
 		return newReading(gene, "")

@@ -63,15 +63,25 @@ func (b Biomarker) matchesAny(criteria []Biomarker) bool {
 }
 
 // MatchedCriteria returns every criterion that the canonical finding b meets: b itself, its classes from narrow
-// to wide, the gene alone if b is an alteration, and then the criteria of its fusion partner and its gene family.
+// to wide, the gene alone if b alters it, and then the criteria of its fusion partner and its gene family.
 func MatchedCriteria(b Biomarker) []Biomarker {
-	if b.IsDeferred() {
-		return nil
+	if b.IsExpressionOnly() && !b.IsDeferred() {
+		return listClassCriteria(b)
 	}
+	return ListSignatureCriteria(b)
+}
+
+// listClassCriteria returns b and its classes.
+func listClassCriteria(b Biomarker) []Biomarker {
 	criteria := append(make([]Biomarker, 0, 6), b)
 	for _, class := range findClasses(b) {
 		criteria = append(criteria, Biomarker{b.Gene, class})
 	}
+	return criteria
+}
+
+// appendGeneCriteria adds the gene of the alteration b, its fusion partner and their families to criteria.
+func appendGeneCriteria(criteria []Biomarker, b Biomarker) []Biomarker {
 	if !b.IsAlteration() {
 		return criteria
 	}

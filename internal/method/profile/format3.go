@@ -7,7 +7,7 @@ var format3BoundaryCodons = map[string][]int{"KIT": {449, 514, 592, 714}, "PDGFR
 
 // ListFormat3Criteria is MatchedCriteria as the release with evidence format 3 computed it. It took the exon from a change's first codon alone.
 func ListFormat3Criteria(b Biomarker) []Biomarker {
-	criteria := MatchedCriteria(b)
+	criteria := ListSignatureCriteria(b)
 	change, isChange := parseProteinChange(b.Variant)
 	switch {
 	case !isChange:

@@ -49,7 +49,7 @@ var defaultIndications = map[string]Indication{
 	},
 	"parp_inhibitor": {
 		StandardIn:     []string{"OVT", "HGSFT", "PSEC"},
-		ExceptVariants: splitBiomarkers("BRCA1:amp BRCA1:gain BRCA2:amp BRCA2:gain PALB2:amp PALB2:gain"),
+		ExceptVariants: splitBiomarkers("BRCA1:amp BRCA1:gain BRCA1:expression BRCA2:amp BRCA2:gain BRCA2:expression PALB2:amp PALB2:gain"),
 		Resistance:     splitBiomarkers("BRCA1:reversion BRCA2:reversion"),
 
 		alternativeTargets: splitBiomarkers("PALB2 HRD:positive"), // olaparib

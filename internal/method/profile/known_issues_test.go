@@ -18,13 +18,6 @@ func checkKnownMisreadings(t *testing.T, criteriaByText map[string]string) {
 	}
 }
 
-func TestKnownIssuePositiveStainMatchesMutationQuery(t *testing.T) {
-	for stain, query := range map[string]string{"EGFR IHC 3+": "EGFR mutation", "CD117 positive": "KIT mutation", "BRCA1 IHC positive": "BRCA1 mutation"} {
-		criterion := require.Value(BuiltinVocabulary().NormalizeBiomarker(query, ""))
-		checkKnownMisreadings(t, map[string]string{stain: criterion.String()})
-	}
-}
-
 func TestKnownIssueWordAfterCommaDescribesNextGene(t *testing.T) {
 	checkKnownMisreadings(t, map[string]string{"BRCA2 N372H, benign TP53 mutation": "BRCA2", "EGFR, L858R mutant TP53": "TP53:L858R"})
 }

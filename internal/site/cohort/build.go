@@ -208,6 +208,10 @@ func (b *builder) parseFindings(findings []profile.Biomarker) []parsedFinding {
 			if canonical.IsAlteration() {
 				parsed.targetedTherapies |= b.table.getNamedTherapyMask(canonical)
 			}
+			if canonical.IsExpressionOnly() && !b.isFormat3 {
+				// Format 3 matched it with its gene. Another fingerprint makes the guard treat the row as corrected.
+				parsed.hash = MixBits(parsed.hash)
+			}
 			parsed.matched = append(parsed.matched, listCriteria(canonical)...)
 		}
 	}

@@ -118,3 +118,20 @@ func TestKnownIssueSecondTargetedVariantCounts(t *testing.T) {
 	isRankable := profile.AssessTherapies(p, definition.Therapies)[therapyIndex].Standing == profile.StandingEligible
 	require.KnownIssue(t, isRankable && len(index.Match(nil, query)) > 0, false, true)
 }
+
+func TestStainIsCorrectedAfterAFormat3Build(t *testing.T) {
+	course := newCourse("", 1, "taxane", true)
+	course.Biomarkers = []profile.Biomarker{{Gene: "EGFR", Variant: "expression"}}
+	source := require.Value(NewSource(repeatForPatients(course), testDefinition, NewHasher(testKey), nil))
+	var table *Table
+	for index, expected := range []struct{ matchedCount, correctedCount int }{{MinPatientCount, 0}, {0, MinPatientCount}, {0, 0}} {
+		next, changes, err := resolveSource(source, testDefinition, testKey, table, index == 0)
+		if table = next; err != nil {
+			t.Fatal(err)
+		}
+		_, matchedCount := NewIndex(table).Resolve(profile.Profile{Biomarkers: []profile.Biomarker{{Gene: "EGFR"}}})
+		if matchedCount != expected.matchedCount || changes.Corrected != expected.correctedCount {
+			t.Errorf("build %d: EGFR matches %d patients with changes %+v, expected %+v", index, matchedCount, changes, expected)
+		}
+	}
+}

@@ -112,7 +112,7 @@ func (s *signer) hashFinding(finding profile.Biomarker) []uint64 {
 	hashes, isKnown := s.findingHashes[finding]
 	if !isKnown {
 		for _, canonical := range s.definition.Vocabulary.RenormalizeFinding(finding) {
-			for _, criterion := range profile.MatchedCriteria(canonical) {
+			for _, criterion := range profile.ListSignatureCriteria(canonical) {
 				hashes = append(hashes, s.hasher.HashTerm(criterion.String()))
 			}
 		}
