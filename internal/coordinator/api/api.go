@@ -75,7 +75,7 @@ type Backend interface {
 	GetStatus() client.NetworkStatus
 }
 
-// Options configures NewHandler. Only TokenFile, Metrics and RecordFailure are optional.
+// Options configures NewHandler. Only TokenFile, Metrics, GetOrFence and RecordFailure are optional.
 type Options struct {
 	// Name is the coordinator's name.
 	Name           string
@@ -88,6 +88,8 @@ type Options struct {
 	TokenFile string
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
+	// GetOrFence is Backend.Get, but after its ErrNotFound no submission that has ended can still be saved.
+	GetOrFence func(ctx context.Context, queryID string) (*answer.Record, error)
 	// RecordFailure takes the timing of a query that failed before it reached Backend.
 	RecordFailure func(*client.Timing)
 }

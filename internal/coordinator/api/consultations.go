@@ -129,7 +129,7 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 			return nil, consultation.ErrNotAsked
 		}
 		// Anyone can choose a derived id, so its answer counts only with the expected hospital and profile.
-		record, err := s.readRecord(ctx, queryID, "answer")
+		record, err := s.readRecordWith(ctx, s.Backend.Get, queryID, "answer")
 		if isAbsentOrForbidden(err) || err == nil && (record.Inputs.Hospital != exact.Inputs.Hospital || !record.Inputs.Profile.Equal(tumor)) {
 			return nil, consultation.ErrNotAsked
 		} else if err != nil {
@@ -138,7 +138,7 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 		return decodeAnswer(record.AnswerJSON())
 	}
 	request := consultation.Request{QueryID: input.QueryID, Interpretation: s.describeProfile(exact.Inputs.Profile), HasAllEndpoints: true}
-	origin, relaxed, err := s.findOrigin(exact.Inputs, func(queryID string) (*answer.Record, error) { return s.readRecord(ctx, queryID, "answer") })
+	origin, relaxed, err := s.findOrigin(exact.Inputs, func(queryID string) (*answer.Record, error) { return s.readRecordWith(ctx, s.Backend.Get, queryID, "answer") })
 	if err != nil {
 		return nil, err
 	}

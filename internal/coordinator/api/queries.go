@@ -20,6 +20,9 @@ import (
 // packetsDocumentName is the readlog.Read.Document of an answer's packets.
 const packetsDocumentName = "packets"
 
+// fencingNetworkVersion is the first at which every coordinator knows the store's fences.
+const fencingNetworkVersion = 3
+
 type queryPath struct {
 	QueryID string `path:"query_id" pattern:"^[A-Za-z0-9._:-]+$" maxLength:"128"`
 }
@@ -161,9 +164,20 @@ func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.R
 	return s.Backend.Submit(ctx, query)
 }
 
-// readRecord returns a record that the caller may read. An auditor's read is logged first.
+// readRecord returns a record that the caller may read, or an ErrNotFound that holds until the next submission of queryID.
 func (s *server) readRecord(ctx context.Context, queryID, documentName string) (*answer.Record, error) {
-	record, err := s.Backend.Get(ctx, queryID)
+	getRecord := s.Backend.Get
+	if s.GetOrFence != nil && s.network.Load().NetworkVersion >= fencingNetworkVersion {
+		getRecord = s.GetOrFence
+	}
+	return s.readRecordWith(ctx, getRecord, queryID, documentName)
+}
+
+// readRecordWith returns the result of getRecord if the caller may read it. An auditor's read is logged first.
+func (s *server) readRecordWith(
+	ctx context.Context, getRecord func(context.Context, string) (*answer.Record, error), queryID, documentName string,
+) (*answer.Record, error) {
+	record, err := getRecord(ctx, queryID)
 	if err != nil {
 		return nil, err
 	}

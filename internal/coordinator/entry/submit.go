@@ -169,6 +169,15 @@ func SaveRecord(ctx context.Context, write kv.Write, record *answer.Record) (*an
 
 // Get returns the saved answer of queryID.
 func (e *Entry) Get(ctx context.Context, queryID string) (*answer.Record, error) {
+	return e.readAnswer(ctx, queryID, e.Store.Get)
+}
+
+// GetOrFence is Get with the guarantee of kv.Client.GetOrFence.
+func (e *Entry) GetOrFence(ctx context.Context, queryID string) (*answer.Record, error) {
+	return e.readAnswer(ctx, queryID, e.Store.GetOrFence)
+}
+
+func (e *Entry) readAnswer(ctx context.Context, queryID string, getValue func(context.Context, string) (kv.Value, error)) (*answer.Record, error) {
 	select {
 	case e.readSlots <- struct{}{}:
 		defer func() { <-e.readSlots }()
@@ -177,7 +186,7 @@ func (e *Entry) Get(ctx context.Context, queryID string) (*answer.Record, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	saved, err := e.Store.Get(ctx, answerKeyPrefix+queryID)
+	saved, err := getValue(ctx, answerKeyPrefix+queryID)
 	if errors.Is(err, kv.ErrNotFound) {
 		return nil, api.ErrNotFound
 	}

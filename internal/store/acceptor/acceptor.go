@@ -181,11 +181,15 @@ func (a *Acceptor) handleRead(request *protocol.Request) (*protocol.Reply, uint6
 	a.mutex.Lock()
 	reply := a.admit(request.Vector)
 	partial := a.recovery.partial
+	var promised protocol.Ballot
+	if request.IsPromiseRequested {
+		promised = a.promises[request.Key] // before the header, because an accept moves the ballot from here to there
+	}
 	a.mutex.Unlock()
 	if reply != nil {
 		return reply, 0
 	}
-	reply = &protocol.Reply{Status: protocol.StatusOK}
+	reply = &protocol.Reply{Status: protocol.StatusOK, Promised: promised}
 	var header storedHeader
 	if request.IsValueRequested {
 		var content []byte

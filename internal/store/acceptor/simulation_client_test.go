@@ -84,8 +84,11 @@ func (c *client) startOperation() {
 		version := c.versions[registerKey.Name()] + pick[uint64](c.simulation, 0, 0, 0, 1)
 		c.runProposal(proposer.NewSwap(registerKey.Name(), version, []byte(data), options), input{key: registerKey, expectedVersion: version, data: data})
 	case 5, 6:
-		key := pick(c.simulation, valueKey, registerKey)
-		c.runProposal(proposer.NewRead(key, options), input{key: key})
+		if key := pick(c.simulation, valueKey, registerKey); c.hasFences && c.random.IntN(4) > 0 {
+			c.runProposal(c.newFencingRead(valueKey, options), input{key: valueKey, isFencing: true})
+		} else {
+			c.runProposal(proposer.NewRead(key, options), input{key: key})
+		}
 	default:
 		c.syncDirectory()
 	}
@@ -154,7 +157,7 @@ func (c *client) runProposal(proposal *proposer.Proposal, in input) *operation {
 
 func (o *operation) end() {
 	if !o.isEnded {
-		o.isEnded = true
+		o.isEnded, o.endTimes[o.historyIndex] = true, o.clock
 		o.schedule(1+o.random.Int64N(20), o.startOperation)
 	}
 }

@@ -18,6 +18,7 @@ type input struct {
 	key             protocol.Key
 	expectedVersion uint64
 	data            string
+	isFencing       bool
 }
 
 type state struct {
@@ -48,6 +49,8 @@ type history struct {
 	clock          int64
 	completedCount int
 	savedValues    map[string]bool
+	// endTimes holds the clock at which a client stopped working on each operation, with or without a result.
+	endTimes map[int]int64
 }
 
 func (h *history) recordCall(in input) int {

@@ -46,6 +46,7 @@ const (
 	joinsWithoutRecovery
 	reportsPendingKeys
 	votesFromCheckpoint
+	omitsFences
 )
 
 func TestMain(m *testing.M) {
@@ -156,6 +157,8 @@ type simulation struct {
 
 	// hasSnapshots adds memory snapshots of nodes, and the new connections of clients.
 	hasSnapshots bool
+	// hasFences turns most reads into fencing reads.
+	hasFences bool
 	// hasCorruptFiles adds gaps and unreadable keys to the ways in which a disk is lost.
 	hasCorruptFiles    bool
 	hasPartialRecovery bool
@@ -168,7 +171,7 @@ type simulation struct {
 }
 
 func newSimulation(seed uint64, bug defect) *simulation {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), defect: bug, history: history{savedValues: map[string]bool{}}}
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), defect: bug, history: history{savedValues: map[string]bool{}, endTimes: map[int]int64{}}}
 	s.lossProbability = pick(s, 0, 0, 0.02, 0.1)
 	s.faultInterval = pick[int64](s, 200, 1000, 3000)
 	for index := range pick(s, 3, 5) {
@@ -232,7 +235,7 @@ func (s *simulation) run() error {
 		}
 		next.run()
 	}
-	if err := s.checkLinearizable(); err != nil {
+	if err := errors.Join(s.checkLinearizable(), s.checkFences()); err != nil {
 		return err
 	}
 	for _, n := range s.nodes {

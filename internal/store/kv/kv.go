@@ -66,6 +66,9 @@ type Client interface {
 	Begin(ctx context.Context, key string) Write
 	// Get returns the value saved under key, or ErrNotFound.
 	Get(ctx context.Context, key string) (Value, error)
+	// GetOrFence is Get, but after ErrNotFound no Commit that had returned before the call can still save a value. It writes
+	// a record for that, which a client before network version 3 would take for a value.
+	GetOrFence(ctx context.Context, key string) (Value, error)
 	// ReadRegister returns the current state of key.
 	ReadRegister(ctx context.Context, key string) (Register, error)
 	// PeekRegister returns one node's copy of key, which may be outdated or never chosen. It is for

@@ -9,7 +9,7 @@ const maxPollCount = 2
 
 // shouldPoll reports whether the write continues with pollPreemptor. A quorum has reported counts.
 func (p *Proposal) shouldPoll(counts tally) bool {
-	isPreempted := p.highestSeen.Round > 0 && p.ballot.IsBelow(p.highestSeen) && counts.okCount < p.getQuorumSize()
+	isPreempted := p.highestSeen.Round > 0 && !p.highestSeen.IsFence() && p.ballot.IsBelow(p.highestSeen) && counts.okCount < p.getQuorumSize()
 	return p.ownValue != nil && (p.request.Operation == protocol.OperationRead || isPreempted && p.pollCount < maxPollCount)
 }
 

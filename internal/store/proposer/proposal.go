@@ -31,6 +31,7 @@ type Proposal struct {
 	vector       protocol.Vector
 	sourceIndex  int
 	isRead       bool
+	isFencing    bool
 	// ownValue is nil in a write until Propose. swap is nil unless the operation is one.
 	ownValue *protocol.Value
 	swap     *swap
@@ -92,7 +93,7 @@ func (p *Proposal) Start() Step {
 		return p.publish()
 	case p.isRead && p.unresolvedReadCount < 2:
 		// An unresolved ballot usually belongs to a live writer, which a prepare would preempt.
-		return p.send(&protocol.Request{Operation: protocol.OperationRead, Key: p.key})
+		return p.send(&protocol.Request{Operation: protocol.OperationRead, Key: p.key, IsPromiseRequested: p.isFencing})
 	}
 	return p.prepare()
 }
@@ -221,10 +222,7 @@ func (p *Proposal) send(request *protocol.Request) Step {
 // prepare starts a ballot above every earlier one of this proposal. The first attempt ignores other
 // proposers: equal rounds are decided by the ID, whereas outbidding at once would let no proposer finish.
 func (p *Proposal) prepare() Step {
-	if p.highestSeen.Epoch == p.vector.Epoch() && p.highestSeen.Round >= maxRound {
-		// A faulty proposer has used up the key's rounds. They start again in the next epoch.
-		p.vector = p.vector.Increment(p.vector.GetNodeCount())
-	}
+	p.leaveExhaustedEpoch()
 	ballot := protocol.Ballot{Epoch: p.vector.Epoch(), Round: 1, ProposerID: p.ballotID}
 	switch {
 	case p.isPassive():
@@ -235,12 +233,22 @@ func (p *Proposal) prepare() Step {
 	if p.retryCount > 0 && !p.isPassive() && p.highestSeen.Epoch == ballot.Epoch {
 		ballot.Round = max(ballot.Round, p.highestSeen.Round+1)
 	}
+	if p.highestSeen.IsFence() && !p.isPassive() && p.highestSeen.Epoch == ballot.Epoch {
+		ballot.Round = max(ballot.Round, p.highestSeen.Round) // every ProposerID is above that of a fence
+	}
 	// A ballot under which no value was proposed may be prepared again.
 	if p.ballot.Epoch == ballot.Epoch && !p.isPassive() {
 		ballot.Round = max(ballot.Round, p.ballot.Round+1)
 	}
 	p.ballot = ballot
 	return p.send(&protocol.Request{Operation: protocol.OperationPrepare, Key: p.key, Ballot: ballot})
+}
+
+// leaveExhaustedEpoch moves to the next epoch, in which the rounds start again, if a faulty proposer has used up the key's rounds.
+func (p *Proposal) leaveExhaustedEpoch() {
+	if p.highestSeen.Epoch == p.vector.Epoch() && p.highestSeen.Round >= maxRound {
+		p.vector = p.vector.Increment(p.vector.GetNodeCount())
+	}
 }
 
 // accept asks for votes for value. ballot is the proposal's own, or one under which a node reported value.
@@ -276,7 +284,12 @@ func (p *Proposal) evaluate() Step {
 	case protocol.OperationRead:
 		switch {
 		case counts.emptyCount >= quorumSize:
-			return p.finish(nil)
+			if !p.needsFence(counts) {
+				return p.finish(nil)
+			}
+			if !p.hasSeenActiveWriter() {
+				return p.prepareFence()
+			}
 		case isChosen && counts.value != nil:
 			return p.finish(counts.value)
 		case isChosen && p.replies[p.sourceIndex] != nil:
@@ -291,6 +304,8 @@ func (p *Proposal) evaluate() Step {
 			return p.finish(counts.value)
 		case p.isAwaitingValue() && counts.emptyCount >= quorumSize:
 			return Step{IsIdle: true}
+		case counts.okCount >= quorumSize && p.isFencing:
+			return p.proposeFence(counts.promisedValue)
 		case counts.okCount >= quorumSize:
 			return p.proposeOver(counts.promisedValue)
 		case hasReports && p.isWriteOnce() && p.canRepeatAccept(counts):
@@ -301,6 +316,9 @@ func (p *Proposal) evaluate() Step {
 			return p.prepare()
 		}
 	case protocol.OperationAccept:
+		if counts.okCount >= quorumSize && p.request.Ballot.IsFence() {
+			return p.finish(nil)
+		}
 		if counts.okCount >= quorumSize {
 			chosen := &protocol.Entry{Key: p.key, Ballot: p.request.Ballot}
 			step := p.finish(p.proposed)

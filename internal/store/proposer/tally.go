@@ -7,10 +7,10 @@ type tally struct {
 	okCount int
 	// failureCount includes deniedCount.
 	failureCount, deniedCount int
-	// reportCount counts the replies that report a header, and emptyCount those with no record.
+	// reportCount counts the replies that report a header, and emptyCount those with no record above the highest fence.
 	reportCount int
 	emptyCount  int
-	// highest is the highest reported ballot, and value its value if a reply carried it.
+	// highest is the highest reported ballot, and value its value if a reply carried it. A fence has none.
 	highest protocol.Ballot
 	value   *protocol.Value
 	// isChosen is set if the replies prove that highest is chosen.
@@ -22,7 +22,7 @@ type tally struct {
 // countReplies takes one reply for each node, which is nil while the node is silent.
 func countReplies(replies []*protocol.Reply) tally {
 	var result tally
-	var highestPromised protocol.Ballot
+	var highestPromised, highestFence protocol.Ballot
 	for _, reply := range replies {
 		if reply == nil {
 			continue
@@ -36,8 +36,8 @@ func countReplies(replies []*protocol.Reply) tally {
 		}
 		ballot := reply.Header.Ballot
 		result.reportCount++
-		if ballot == (protocol.Ballot{}) {
-			result.emptyCount++
+		if ballot.IsFence() && highestFence.IsBelow(ballot) {
+			highestFence = ballot
 		}
 		if result.highest.IsBelow(ballot) {
 			result.highest = ballot
@@ -49,9 +49,19 @@ func countReplies(replies []*protocol.Reply) tally {
 			}
 		}
 	}
+	if highestPromised.IsFence() {
+		result.promisedValue = nil
+	}
 	voteCount := 0
 	for _, reply := range replies {
-		if reply == nil || !isReport(reply) || reply.Header.Ballot != result.highest {
+		if reply == nil || !isReport(reply) {
+			continue
+		}
+		if !highestFence.IsBelow(reply.Header.Ballot) {
+			result.emptyCount++
+			continue
+		}
+		if reply.Header.Ballot != result.highest {
 			continue
 		}
 		if reply.Header.IsVote {

@@ -188,7 +188,7 @@ func (d *decoder) readDirectory() (entries []DirectoryEntry) {
 func AppendRequest(buffer []byte, request *Request) []byte {
 	buffer = appendVector(append(buffer, Version, MinVersion, byte(request.Operation)), request.Vector)
 	buffer = appendBallot(varint.AppendBytes(buffer, request.Key), request.Ballot)
-	buffer = appendPosition(appendFlags(buffer, request.IsValueRequested), request.Position)
+	buffer = appendPosition(appendFlags(buffer, request.IsValueRequested, request.IsPromiseRequested), request.Position)
 	return appendDirectory(AppendValue(buffer, &request.Value), request.Directory)
 }
 
@@ -199,10 +199,10 @@ func ParseRequest(data []byte) (*Request, error) {
 	if err := CheckVersions(minVersion, maxVersion); err != nil {
 		return nil, err
 	}
-	request := &Request{
-		Operation: Operation(d.ReadUint()), Vector: d.readVector(), Key: Key(d.ReadBytes()), Ballot: d.readBallot(),
-		IsValueRequested: d.ReadUint() != 0, Position: d.readPosition(), Value: d.readValue(), Directory: d.readDirectory(),
-	}
+	request := &Request{Operation: Operation(d.ReadUint()), Vector: d.readVector(), Key: Key(d.ReadBytes()), Ballot: d.readBallot()}
+	flags := d.ReadUint()
+	request.IsValueRequested, request.IsPromiseRequested = flags&1 != 0, flags&2 != 0
+	request.Position, request.Value, request.Directory = d.readPosition(), d.readValue(), d.readDirectory()
 	d.skipExtensions()
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("request: %w", err)

@@ -123,6 +123,10 @@ func (b Ballot) IsBelow(other Ballot) bool {
 	return cmp.Or(cmp.Compare(b.Epoch, other.Epoch), cmp.Compare(b.Round, other.Round), cmp.Compare(b.ProposerID, other.ProposerID)) < 0
 }
 
+// IsFence reports whether b is the ballot of a fence: a record of a write-once key which states that no lower ballot
+// can be chosen. It holds no value and is never final. All readers share these ballots, because they propose the same.
+func (b Ballot) IsFence() bool { return b.Round > 0 && b.ProposerID == 0 }
+
 // Header describes the record that a node holds for a key. It is zero if there is none.
 type Header struct {
 	Ballot Ballot
@@ -174,9 +178,11 @@ type Request struct {
 	Key              Key
 	Ballot           Ballot
 	IsValueRequested bool
-	Value            Value
-	Position         Position
-	Directory        []DirectoryEntry
+	// IsPromiseRequested asks a read for Reply.Promised.
+	IsPromiseRequested bool
+	Value              Value
+	Position           Position
+	Directory          []DirectoryEntry
 }
 
 // Status is the outcome of a Request at one node.
@@ -210,7 +216,7 @@ type Reply struct {
 	// Vector and Membership are set with StatusStaleVector.
 	Vector     Vector
 	Membership *Membership
-	// Promised is set with StatusRejected.
+	// Promised is set with StatusRejected. For a read that requests it, it is the promise above Header, if there is one.
 	Promised Ballot
 	Header   Header
 	// Value belongs to Header, with all its chunks. It is nil unless it was requested.

@@ -113,6 +113,15 @@ func convertValue(result *proposer.Result) (kv.Value, error) {
 
 // Get implements kv.Client.
 func (c *Client) Get(ctx context.Context, key string) (kv.Value, error) {
+	return c.readValue(ctx, key, proposer.NewRead(protocol.NewKey(protocol.SpaceValue, key), c.newOptions()))
+}
+
+// GetOrFence implements kv.Client.
+func (c *Client) GetOrFence(ctx context.Context, key string) (kv.Value, error) {
+	return c.readValue(ctx, key, proposer.NewFencingRead(key, c.newOptions()))
+}
+
+func (c *Client) readValue(ctx context.Context, key string, read *proposer.Proposal) (kv.Value, error) {
 	if err := protocol.CheckLimits(key, nil, nil); err != nil {
 		return kv.Value{}, err
 	}
@@ -122,7 +131,7 @@ func (c *Client) Get(ctx context.Context, key string) (kv.Value, error) {
 	case <-ctx.Done():
 		return kv.Value{}, c.explain(ctx)
 	}
-	return c.releaseValue(ctx, c.run(ctx, proposer.NewRead(protocol.NewKey(protocol.SpaceValue, key), c.newOptions())))
+	return c.releaseValue(ctx, c.run(ctx, read))
 }
 
 // ReadRegister implements kv.Client.

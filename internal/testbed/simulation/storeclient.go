@@ -72,6 +72,10 @@ func (c *storeClient) Get(_ context.Context, key string) (kv.Value, error) {
 	return convertResult(c.startOperation(proposer.NewRead(protocol.NewKey(protocol.SpaceValue, key), c.newOptions())).awaitResult())
 }
 
+func (c *storeClient) GetOrFence(_ context.Context, key string) (kv.Value, error) {
+	return convertResult(c.startOperation(proposer.NewFencingRead(key, c.newOptions())).awaitResult())
+}
+
 func (c *storeClient) ReadRegister(_ context.Context, key string) (kv.Register, error) {
 	result := c.startOperation(proposer.NewRead(protocol.NewKey(protocol.SpaceRegister, key), c.newOptions())).awaitResult()
 	return result.Register, result.Err

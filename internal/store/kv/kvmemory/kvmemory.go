@@ -48,6 +48,9 @@ func (s *Store) Get(_ context.Context, key string) (kv.Value, error) {
 	return value, s.failure
 }
 
+// GetOrFence implements kv.Client.
+func (s *Store) GetOrFence(ctx context.Context, key string) (kv.Value, error) { return s.Get(ctx, key) }
+
 // ReadRegister implements kv.Client.
 func (s *Store) ReadRegister(_ context.Context, key string) (kv.Register, error) {
 	s.mutex.Lock()

@@ -1,0 +1,63 @@
+package acceptor_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/anishathalye/porcupine"
+
+	"tolvera.example/oncopool/internal/store/proposer"
+	"tolvera.example/oncopool/internal/store/protocol"
+)
+
+func (c *client) newFencingRead(key protocol.Key, options proposer.Options) *proposer.Proposal {
+	if c.defect == omitsFences {
+		return proposer.NewRead(key, options)
+	}
+	return proposer.NewFencingRead(key.Name(), options)
+}
+
+// checkFences returns an error if a value was returned although a fencing read that started after its write had ended found none.
+func (h *history) checkFences() error {
+	for _, read := range h.operations {
+		in, out := read.Input.(input), read.Output.(output)
+		if !in.isFencing || !out.isKnown || out.version != 0 {
+			continue
+		}
+		for index, endTime := range h.endTimes {
+			written := h.operations[index].Input.(input)
+			isReturned := func(other porcupine.Operation) bool { return other.Output.(output).data == written.data }
+			if written.key == in.key && written.data != "" && endTime < read.Call && slices.ContainsFunc(h.operations, isReturned) {
+				return fmt.Errorf("%w: an abandoned write of key %q completed after a fence", errUnsafe, in.key)
+			}
+		}
+	}
+	return nil
+}
+
+// runWithFences adds memory snapshots to a third of the seeds, and changes of the members to another third.
+func runWithFences(seed uint64, bug defect) error {
+	s := newSimulation(seed, bug)
+	s.hasFences = true
+	if s.hasSnapshots = seed%3 == 1; s.hasSnapshots {
+		s.schedule(200, s.injectSnapshot)
+	} else if seed%3 == 2 {
+		s.addMembershipChanges(seed)
+	}
+	return s.run()
+}
+
+func TestSimulationWithFences(t *testing.T) {
+	runSchedules(*scheduleCount, func(seed uint64) bool {
+		err := runWithFences(seed, noDefect)
+		if err != nil {
+			t.Errorf("-seed %d: %v", seed, err)
+		}
+		return err == nil
+	})
+}
+
+func TestPlainReadLetsAnAbandonedWriteComplete(t *testing.T) {
+	expectSafetyViolation(t, func(seed uint64) error { return runWithFences(seed, omitsFences) })
+}
