@@ -6,11 +6,11 @@ After `profiles_per_day` was lowered to 5, a requester with 5 profiles got 15 mo
 **Cause.** The account's key was the name as written. A lease stayed valid under new limits.
 
 **Fix.** Accounts are kept under the folded name, as blocks are. A history that an earlier release kept under another spelling cannot be moved, because its digests include that
-spelling. So it is only read: it counts, and its profiles stay free, for requests with that spelling. A site's share of the budget was split in the same way, and now follows the folded name too.
+spelling. So it is only read: it counts, and its profiles stay free, for every spelling. To find those histories, a coordinator lists the keys under `quota/` at its start and a minute later. A site's share of the budget was split in the same way, and now follows the folded name too.
 Folding also unifies composed and decomposed letters. A lowered limit returns every lease.
 
-**Cost.** A name with capitals takes one more read at its first request to a coordinator; its time was not measured. Accounts are folded only from network version 3
+**Cost.** A name with capitals takes one more read at its first request to a coordinator, and a list takes about 40 bytes for each requester; times were not measured. Accounts are folded only from network version 3
 ([why](bug-mixed-releases-double-limit.md)).
 
 **Tests.** `TestSpellingsShareOneLimitAndHistory`, `TestHistoryOfAnEarlierReleaseStillCounts`, `TestSpellingsOfARequesterHaveOneShare` and `TestLoweredLimitEndsTheLeases`.
-`TestKnownIssueEarlierHistoryCountsOnlyForItsSpelling` shows what remains: the store cannot list its keys, so other spellings cannot be found.
+`TestEarlierHistoryCountsForEverySpelling` covers the list.

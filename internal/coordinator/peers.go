@@ -11,6 +11,7 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/coordinator/probe"
+	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -75,7 +76,7 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 }
 
 // delegateAdmission is a quota.Delegate. It chooses among the connected coordinators by rendezvous hashing.
-func (s *services) delegateAdmission(ctx context.Context, requesterName, profileKey string) (isAdmitted bool, err error) {
+func (s *services) delegateAdmission(ctx context.Context, requesterName, profileKey string) (verdict quota.Verdict, err error) {
 	chosen := s.mesh.Name
 	for name := range s.mesh.MapRoundTrips() {
 		if xxhash.Sum64String(name+" "+requesterName) > xxhash.Sum64String(chosen+" "+requesterName) {
@@ -83,8 +84,8 @@ func (s *services) delegateAdmission(ctx context.Context, requesterName, profile
 		}
 	}
 	if chosen == s.mesh.Name {
-		return false, errors.New("this coordinator is the requester's delegate")
+		return verdict, errors.New("this coordinator is the requester's delegate")
 	}
-	err = s.mesh.Call(ctx, chosen, wire.KindAdmitProfile, wire.AdmitRequest{Requester: requesterName, ProfileKey: profileKey}, &isAdmitted)
-	return isAdmitted, err
+	err = s.mesh.Call(ctx, chosen, wire.KindAdmitProfile, wire.AdmitRequest{Requester: requesterName, ProfileKey: profileKey}, &verdict)
+	return verdict, err
 }

@@ -13,6 +13,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/coordinator/probe"
+	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/timing"
@@ -32,7 +33,7 @@ type services struct {
 	prober      *probe.Prober
 	hadCatalogs atomic.Bool
 	// tryAdmit serves wire.KindAdmitProfile. It is set before setNetwork, or is nil.
-	tryAdmit func(requesterName, profileKey string) bool
+	tryAdmit func(requesterName, profileKey string) quota.Verdict
 	// wrapSiteHandler is node.Runtime.WrapSiteHandler.
 	wrapSiteHandler func(string, transport.Handler) transport.Handler
 }

@@ -41,7 +41,7 @@ type account struct {
 	// version and stored cache the register.
 	version uint64
 	stored  history
-	// spellings holds the history that an earlier release kept under each name in use that differs from the folded one.
+	// spellings holds the history that an earlier release kept under each name that differs from the folded one.
 	spellings map[string]history
 	// lease has a nonzero id while the register may hold it. Whatever the outcome of an exchange,
 	// the size in the register covers unusedCount and the part of unwritten that the register lacks.
@@ -53,6 +53,8 @@ type account struct {
 
 	demand  leaseDemand
 	waiters []*waiter
+	// delegated holds the waiter of each profile for which other coordinators are polling.
+	delegated map[digest]*waiter
 	// blockedAt is when a waiter first found this version of the register full, or zero.
 	blockedAt time.Time
 	isSyncing bool
@@ -111,7 +113,7 @@ func (a *account) needsExchange() bool {
 
 // buildSettledHistory returns the cached history with this process's lease replaced by the profiles that it admitted.
 func (a *account) buildSettledHistory(now time.Time) *history {
-	settled := &history{admissions: slices.Clone(a.stored.admissions), leases: slices.Clone(a.stored.leases)}
+	settled := &history{admissions: slices.Clone(a.stored.admissions), leases: slices.Clone(a.stored.leases), isSealed: a.stored.isSealed}
 	for _, inherited := range a.spellings {
 		settled.inheritedTimes = append(settled.inheritedTimes, inherited.listTimes()...)
 	}
@@ -214,6 +216,9 @@ func (a *account) finishExchange(planned *exchange, register kv.Register, isAppl
 
 func (a *account) decideWaiters(now time.Time) {
 	a.endWaiters(nil, func(w *waiter) bool { return a.admitFromMemory(w.profile, now) })
+	if a.stored.isSealed {
+		a.failWaiters(errSealed)
+	}
 	if len(a.waiters) == 0 {
 		return
 	}

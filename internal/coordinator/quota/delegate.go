@@ -3,6 +3,7 @@ package quota
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 )
 
@@ -10,38 +11,83 @@ import (
 // contend for it, they pass their profiles to one of them, which writes them all in one swap.
 const (
 	// maxConflictCount is above 1, because the first conflict only shows that the cached register was old.
-	maxConflictCount     = 2
+	maxConflictCount = 2
+	// delegateTimeout bounds one call, and verdictTimeout the polls of a delegate that responds. That allows for a recall of the leases.
 	delegateTimeout      = time.Second
+	verdictTimeout       = 1500 * time.Millisecond
 	delegatePollInterval = 50 * time.Millisecond
 )
 
 var errContended = errors.New("other coordinators are writing the requester's profile count")
 
-// Delegate calls TryAdmit at the coordinator that all others choose for requesterName. It fails if that is this one.
-type Delegate func(ctx context.Context, requesterName, profileKey string) (isAdmitted bool, err error)
-
-// TryAdmit is Admit for another coordinator. It does not block: after false, a later call finds the profile if the limits allow it.
-func (l *Limiter) TryAdmit(requesterName, profileKey string) (isAdmitted bool) {
-	accountName := l.getAccountName(requesterName)
-	if !l.prefetchSpelling(accountName, requesterName) {
-		return false
-	}
-	ctx, cancel := context.WithCancel(l.ctx)
-	time.AfterFunc(delegateTimeout, cancel)
-	return l.startAdmission(ctx, accountName, profileKey, false) == nil
+// Verdict is the result of TryAdmit. The zero Verdict is undecided.
+type Verdict struct {
+	IsAdmitted bool
+	Exceeded   *ExceededError
 }
 
-// admitThroughDelegate never refuses a profile: after false, this process decides.
-func (l *Limiter) admitThroughDelegate(ctx context.Context, requesterName, profileKey string) (isAdmitted bool) {
-	ctx, cancel := context.WithTimeout(ctx, delegateTimeout)
+// Delegate calls TryAdmit at the coordinator that all others choose for requesterName. It fails if that is this one.
+type Delegate func(ctx context.Context, requesterName, profileKey string) (Verdict, error)
+
+// TryAdmit is Admit for another coordinator. It does not block: the first call starts the admission, and a later one finds its result.
+func (l *Limiter) TryAdmit(requesterName, profileKey string) Verdict {
+	accountName := l.getAccountName(requesterName)
+	if !l.prefetchSpellings(accountName, requesterName) {
+		return Verdict{}
+	}
+	hashed := hashProfile(accountName, profileKey)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	a := l.getAccount(accountName)
+	if waiting := a.delegated[hashed]; waiting != nil {
+		select {
+		case err := <-waiting.result:
+			delete(a.delegated, hashed)
+			exceeded, isExceeded := errors.AsType[*ExceededError](err)
+			if isExceeded && len(a.spellings) > 0 {
+				go l.reloadSpellings(l.ctx, maps.Clone(a.spellings))
+			}
+			return Verdict{IsAdmitted: err == nil, Exceeded: exceeded}
+		default:
+			return Verdict{}
+		}
+	}
+	ctx, cancel := context.WithCancel(l.ctx)
+	waiting := l.queueAdmission(ctx, a, hashed, false)
+	if waiting == nil {
+		cancel()
+		return Verdict{IsAdmitted: true}
+	}
+	if a.delegated == nil {
+		a.delegated = map[digest]*waiter{}
+	}
+	a.delegated[hashed] = waiting
+	time.AfterFunc(verdictTimeout, func() {
+		cancel()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if a.delegated[hashed] == waiting {
+			delete(a.delegated, hashed)
+		}
+	})
+	return Verdict{}
+}
+
+// awaitVerdict polls the delegate. After an undecided result, this process decides.
+func (l *Limiter) awaitVerdict(ctx context.Context, requesterName, profileKey string) Verdict {
+	ctx, cancel := context.WithTimeout(ctx, verdictTimeout)
 	defer cancel()
 	for {
-		if isAdmitted, err := l.Delegate(ctx, requesterName, profileKey); isAdmitted || err != nil {
-			return err == nil
+		callContext, cancelCall := context.WithTimeout(ctx, delegateTimeout)
+		verdict, err := l.Delegate(callContext, requesterName, profileKey)
+		if cancelCall(); err != nil {
+			return Verdict{}
+		} else if verdict != (Verdict{}) {
+			return verdict
 		}
 		select {
 		case <-ctx.Done():
-			return false
+			return Verdict{}
 		case <-time.After(delegatePollInterval):
 		}
 	}

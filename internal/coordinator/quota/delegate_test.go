@@ -9,7 +9,6 @@ import (
 
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
-	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func newDelegatingLimiters(t *testing.T, count int) []*Limiter {
@@ -17,9 +16,9 @@ func newDelegatingLimiters(t *testing.T, count int) []*Limiter {
 	var limiters []*Limiter
 	for index := range count {
 		limiters = append(limiters, newLimiter(t, store, config.RequesterLimits{}))
-		limiters[index].Delegate = func(_ context.Context, requesterName, profileKey string) (bool, error) {
+		limiters[index].Delegate = func(_ context.Context, requesterName, profileKey string) (Verdict, error) {
 			if index == 0 {
-				return false, errors.New("this is the delegate")
+				return Verdict{}, errors.New("this is the delegate")
 			}
 			time.Sleep(roundTrip)
 			return limiters[0].TryAdmit(requesterName, profileKey), nil
@@ -41,12 +40,13 @@ func TestBurstOverManyCoordinatorsIsAdmittedThroughOne(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBurstAtTheLimitWaitsForTheDelegate(t *testing.T) {
+func TestDelegateRefusesABurstAtTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiters := newDelegatingLimiters(t, 12)
 		countAdmitted(t, DefaultProfilesPerDay-20, limiters...)
 		startedAt := time.Now()
-		countAdmitted(t, 40, limiters...)
-		require.KnownIssue(t, time.Since(startedAt) < delegateTimeout, true, false)
+		if count := countAdmitted(t, 40, limiters...); count != 20 || time.Since(startedAt) >= delegateTimeout {
+			t.Errorf("%d profiles were admitted in %v, expected 20 within %v", count, time.Since(startedAt), delegateTimeout)
+		}
 	})
 }

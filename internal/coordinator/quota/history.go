@@ -13,9 +13,11 @@ const (
 	// A register without leases has format 1.
 	formatWithoutLeases = 1
 	formatWithLeases    = 2
-	digestLength        = 16
-	admissionLength     = digestLength + 8
-	leaseLength         = 8 + 8 + 1 + 1
+	// formatSealed has the layout of formatWithLeases, also without a lease.
+	formatSealed    = 3
+	digestLength    = 16
+	admissionLength = digestLength + 8
+	leaseLength     = 8 + 8 + 1 + 1
 )
 
 // digest identifies a profile. It is too long for a requester to find two profiles that share one.
@@ -48,6 +50,8 @@ type history struct {
 	admissions []admission
 	// leases are in the order of their latest renewal.
 	leases []lease
+	// isSealed is set once the requester's new profiles count under the folded name only.
+	isSealed bool
 	// inheritedTimes are those of the requester's histories under other spellings. They count, and are not encoded.
 	inheritedTimes []time.Time
 }
@@ -103,6 +107,9 @@ func (h *history) listTimes() []time.Time {
 
 // countAvailable returns how many more admissions every window allows at now.
 func (h *history) countAvailable(windows []window, now time.Time) int {
+	if h.isSealed {
+		return 0
+	}
 	availableCount, times := math.MaxInt, h.listTimes()
 	for _, w := range windows {
 		remainingCount, start := w.limit, now.Add(-w.length)
@@ -133,11 +140,13 @@ func (h *history) checkLimits(windows []window, now time.Time) *ExceededError {
 	return exceeded
 }
 
-// encode returns the format, then in format 2 the lease count and the leases, then each digest and Unix time in seconds.
+// encode returns the format, then from format 2 the lease count and the leases, then each digest and Unix time in seconds.
 func (h *history) encode() []byte {
 	data := append(make([]byte, 0, 3+len(h.leases)*leaseLength+len(h.admissions)*admissionLength), formatWithoutLeases)
-	if len(h.leases) > 0 {
-		data[0] = formatWithLeases
+	if len(h.leases) > 0 || h.isSealed {
+		if data[0] = formatWithLeases; h.isSealed {
+			data[0] = formatSealed
+		}
 		data = binary.BigEndian.AppendUint16(data, uint16(len(h.leases)))
 	}
 	for _, l := range h.leases {
@@ -157,15 +166,15 @@ func parseHistory(data []byte) (history, error) {
 		return history{}, nil
 	}
 	leaseStart, leaseEnd := 1, 1
-	if data[0] == formatWithLeases && len(data) >= 3 {
+	if (data[0] == formatWithLeases || data[0] == formatSealed) && len(data) >= 3 {
 		leaseStart, leaseEnd = 3, 3+int(binary.BigEndian.Uint16(data[1:]))*leaseLength
 	}
-	if (data[0] != formatWithoutLeases && leaseEnd == leaseStart) || leaseEnd > len(data) || (len(data)-leaseEnd)%admissionLength != 0 {
-		return history{}, fmt.Errorf("requester history has format %d and %d bytes; expected whole entries of format %d or %d",
-			data[0], len(data), formatWithoutLeases, formatWithLeases)
+	if (data[0] != formatWithoutLeases && leaseEnd == leaseStart && (data[0] != formatSealed || len(data) < 3)) || leaseEnd > len(data) || (len(data)-leaseEnd)%admissionLength != 0 {
+		return history{}, fmt.Errorf("requester history has format %d and %d bytes; expected whole entries of format %d to %d",
+			data[0], len(data), formatWithoutLeases, formatSealed)
 	}
 	parseTime := func(field []byte) time.Time { return time.Unix(int64(binary.BigEndian.Uint64(field)), 0) }
-	h := history{admissions: make([]admission, 0, len(data)/admissionLength)}
+	h := history{admissions: make([]admission, 0, len(data)/admissionLength), isSealed: data[0] == formatSealed}
 	for entry := range slices.Chunk(data[leaseStart:leaseEnd], leaseLength) {
 		if entry[17] > 1 {
 			return history{}, fmt.Errorf("requester history has a lease with recall flag %d; expected 0 or 1", entry[17])

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -72,6 +73,9 @@ type Limiter struct {
 	recalls   *recallWriter
 	// foldsNames is set from foldingNetworkVersion on.
 	foldsNames atomic.Bool
+	// indexLoaded is closed once spellingIndex is set, which only foldsNames starts.
+	indexLoaded   chan struct{}
+	spellingIndex atomic.Pointer[spellingIndex]
 
 	mutex sync.Mutex // also guards every account
 	// accounts is nonempty exactly while maintainAccounts is scheduled.
@@ -82,7 +86,7 @@ type Limiter struct {
 func NewLimiter(ctx context.Context, store kv.Client, nodeName string, limits config.RequesterLimits) *Limiter {
 	return &Limiter{
 		ctx: ctx, store: store, accounts: map[string]*account{}, recalls: &recallWriter{store: store, key: recallKeyPrefix + nodeName},
-		windows: newWindows(limits), readClock: func() time.Time { return time.Now().Round(0) },
+		indexLoaded: make(chan struct{}), windows: newWindows(limits), readClock: func() time.Time { return time.Now().Round(0) },
 	}
 }
 
@@ -114,16 +118,17 @@ func (l *Limiter) SetLimits(limits config.RequesterLimits) {
 // for the store unless this process holds a lease or has seen the profile.
 func (l *Limiter) Admit(ctx context.Context, requesterName, profileKey string) error {
 	accountName := l.getAccountName(requesterName)
-	inherited, err := l.loadSpelling(ctx, accountName, requesterName)
-	if err != nil || containsProfile(inherited.admissions, hashProfile(requesterName, profileKey), l.readClock(), repeatPeriod) {
+	inherited, err := l.loadSpellings(ctx, accountName, requesterName)
+	if err != nil || l.hasInheritedProfile(inherited, profileKey) {
 		return err
 	}
 	err = l.admitProfile(ctx, accountName, requesterName, profileKey)
-	if _, isExceeded := errors.AsType[*ExceededError](err); isExceeded && len(inherited.listTimes()) > 0 {
-		// A reset or a returned lease may have shortened that history.
-		if current, readErr := l.readSpelling(ctx, requesterName); readErr == nil && len(current.listTimes()) < len(inherited.listTimes()) {
-			return l.admitProfile(ctx, accountName, requesterName, profileKey)
-		}
+	if _, isExceeded := errors.AsType[*ExceededError](err); isExceeded && l.reloadSpellings(ctx, inherited) {
+		return l.admitProfile(ctx, accountName, requesterName, profileKey)
+	}
+	if errors.Is(err, errSealed) && accountName != auth.FoldRequester(requesterName) {
+		l.SetNetworkVersion(foldingNetworkVersion)
+		return l.Admit(ctx, requesterName, profileKey)
 	}
 	return err
 }
@@ -133,8 +138,10 @@ func (l *Limiter) admitProfile(ctx context.Context, accountName, requesterName, 
 	if !errors.Is(err, errContended) {
 		return err
 	}
-	if l.admitThroughDelegate(ctx, requesterName, profileKey) {
+	if verdict := l.awaitVerdict(ctx, requesterName, profileKey); verdict.IsAdmitted {
 		return nil
+	} else if verdict.Exceeded != nil {
+		return verdict.Exceeded
 	}
 	return awaitResult(ctx, l.startAdmission(ctx, accountName, profileKey, false))
 }
@@ -144,7 +151,12 @@ func (l *Limiter) startAdmission(ctx context.Context, accountName, profileKey st
 	hashed := hashProfile(accountName, profileKey)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	a, now := l.getAccount(accountName), l.readClock()
+	return l.queueAdmission(ctx, l.getAccount(accountName), hashed, canDelegate)
+}
+
+// queueAdmission is startAdmission for a caller that holds the mutex.
+func (l *Limiter) queueAdmission(ctx context.Context, a *account, hashed digest, canDelegate bool) *waiter {
+	now := l.readClock()
 	if a.admitFromMemory(hashed, now) {
 		if a.needsRenewal(now) {
 			a.demand = max(a.demand, demandRenewal)
@@ -174,7 +186,7 @@ func awaitResult(ctx context.Context, waiting *waiter) error {
 // RequestLease prepares for queries of requesterName. The channel is closed once the attempt has ended, with or without a lease.
 func (l *Limiter) RequestLease(requesterName string) <-chan struct{} {
 	accountName := l.getAccountName(requesterName)
-	l.prefetchSpelling(accountName, requesterName)
+	l.prefetchSpellings(accountName, requesterName)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	a := l.getAccount(accountName)

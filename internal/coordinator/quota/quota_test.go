@@ -132,7 +132,7 @@ func TestWrongClocksGrantBoundedResets(t *testing.T) {
 		if maxCount := len(limiters) * smallLimits.ProfilesPerDay; admittedCount > maxCount {
 			t.Errorf("%d profiles were admitted, expected at most %d", admittedCount, maxCount)
 		}
-		if _, err := Reset(t.Context(), store, requesterName); err != nil {
+		if _, err := Reset(t.Context(), store, foldingNetworkVersion, requesterName); err != nil {
 			t.Fatal(err)
 		}
 		if count := countAdmitted(t, 30, limiters[1]); count != smallLimits.ProfilesPerDay {

@@ -136,7 +136,11 @@ func (w *recallWriter) readCompleteHistory(ctx context.Context, requesterName st
 // HasQueried reports whether the history of requesterName holds profileKey, at any age. Otherwise isUnknown
 // reports that it may be among the profiles of a lease that a failed coordinator did not return.
 func (l *Limiter) HasQueried(ctx context.Context, requesterName, profileKey string) (hasQueried, isUnknown bool, err error) {
-	for _, name := range listSpellings(requesterName) {
+	index, err := l.getSpellingIndex(ctx)
+	if err != nil {
+		return false, false, err
+	}
+	for _, name := range index.listNames(requesterName) {
 		stored, err := l.recalls.readCompleteHistory(ctx, name, l.readClock())
 		if containsProfile(stored.admissions, hashProfile(name, profileKey), time.Now(), math.MaxInt64) {
 			return true, false, nil
@@ -149,9 +153,15 @@ func (l *Limiter) HasQueried(ctx context.Context, requesterName, profileKey stri
 }
 
 // Reset clears the history of requesterName and returns how many admissions it held.
-func Reset(ctx context.Context, store kv.Client, requesterName string) (admissionCount int, err error) {
+func Reset(ctx context.Context, store kv.Client, networkVersion int, requesterName string) (admissionCount int, err error) {
+	var index spellingIndex
+	if networkVersion >= foldingNetworkVersion {
+		if index, err = readSpellingIndex(ctx, store); err != nil {
+			return 0, err
+		}
+	}
 	recalls := &recallWriter{store: store, key: recallKeyPrefix}
-	for _, name := range listSpellings(requesterName) {
+	for _, name := range index.listNames(requesterName) {
 		// An unreadable history is cleared too, and the update reports an unavailable store.
 		stored, _ := recalls.readCompleteHistory(ctx, name, time.Now())
 		admissionCount += len(stored.admissions)
@@ -159,7 +169,7 @@ func Reset(ctx context.Context, store kv.Client, requesterName string) (admissio
 			if len(data) <= 1 {
 				return nil, nil
 			}
-			return new(history).encode(), nil
+			return (&history{isSealed: stored.isSealed}).encode(), nil
 		}); err != nil {
 			return 0, err
 		}

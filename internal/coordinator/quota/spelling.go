@@ -2,22 +2,64 @@ package quota
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/store/kv"
 )
 
 // From foldingNetworkVersion on, an account is kept under auth.FoldRequester. Before it there is one for each spelling of the name,
-// because a coordinator of an earlier release reads no other.
-// Afterwards such a history is only read: it counts for the requests with its spelling until its profiles are 30 days old.
+// because a coordinator of an earlier release reads no other. Afterwards such a history counts until its profiles are 30 days old.
+// It is sealed before it is read, so that a coordinator that has yet to learn the version adds nothing to it.
 const foldingNetworkVersion = 3
+
+// indexRefreshDelay is when the spellings are listed a second time, to find those of coordinators that learned the version later.
+const indexRefreshDelay = time.Minute
+
+var errSealed = errors.New("the requester's profiles are now counted under the folded name")
+
+// spellingIndex holds, by folded name, the other spellings that have a history.
+type spellingIndex map[string][]string
+
+func readSpellingIndex(ctx context.Context, store kv.Client) (spellingIndex, error) {
+	keys, err := store.ListRegisters(ctx, keyPrefix)
+	if err != nil {
+		return nil, fmt.Errorf("list the requesters' histories: %w", err)
+	}
+	index := spellingIndex{}
+	for _, key := range keys {
+		name := strings.TrimPrefix(key, keyPrefix)
+		if folded := auth.FoldRequester(name); folded != name {
+			index[folded] = append(index[folded], name)
+		}
+	}
+	return index, nil
+}
+
+// listNames returns the names under which a history of requesterName can be stored, the folded one first.
+func (index spellingIndex) listNames(requesterName string) []string {
+	folded := auth.FoldRequester(requesterName)
+	names := append([]string{folded}, index[folded]...)
+	if !slices.Contains(names, requesterName) {
+		names = append(names, requesterName)
+	}
+	return names
+}
 
 // SetNetworkVersion selects the accounts' names. At foldingNetworkVersion it returns the leases of the accounts that are no longer written.
 func (l *Limiter) SetNetworkVersion(version int) {
 	if version < foldingNetworkVersion || l.foldsNames.Swap(true) {
 		return
 	}
+	go func() {
+		l.loadSpellingIndex()
+		close(l.indexLoaded)
+		time.AfterFunc(indexRefreshDelay, l.loadSpellingIndex)
+	}()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for name, a := range l.accounts {
@@ -28,6 +70,35 @@ func (l *Limiter) SetNetworkVersion(version int) {
 	}
 }
 
+// loadSpellingIndex repeats the read until it succeeds or the limiter ends.
+func (l *Limiter) loadSpellingIndex() {
+	for l.ctx.Err() == nil {
+		if index, err := readSpellingIndex(l.ctx, l.store); err == nil {
+			l.spellingIndex.Store(&index)
+			return
+		}
+		select {
+		case <-time.After(recallPollInterval):
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+// getSpellingIndex waits for the first index. It is empty before foldingNetworkVersion.
+func (l *Limiter) getSpellingIndex(ctx context.Context) (spellingIndex, error) {
+	if !l.foldsNames.Load() {
+		return nil, nil
+	}
+	select {
+	case <-l.indexLoaded:
+	case <-ctx.Done():
+	}
+	if index := l.spellingIndex.Load(); index != nil {
+		return *index, nil
+	}
+	return nil, fmt.Errorf("list the requesters' histories in the store: %w", errors.Join(ctx.Err(), l.ctx.Err()))
+}
+
 // getAccountName returns the name under which new profiles of requesterName count.
 func (l *Limiter) getAccountName(requesterName string) string {
 	if l.foldsNames.Load() {
@@ -36,48 +107,80 @@ func (l *Limiter) getAccountName(requesterName string) string {
 	return requesterName
 }
 
-// listSpellings returns the names under which a history of requesterName can be stored, the folded one first.
-func listSpellings(requesterName string) []string {
-	return slices.Compact([]string{auth.FoldRequester(requesterName), requesterName})
-}
-
-// findSpelling returns the history under requesterName, which is empty if that is accountName.
-func (l *Limiter) findSpelling(accountName, requesterName string) (inherited history, isLoaded bool) {
-	if requesterName == accountName {
-		return history{}, true
+// findSpellings returns the other histories that the account holds by name, and the names of those that it lacks.
+func (l *Limiter) findSpellings(index spellingIndex, accountName, requesterName string) (inherited map[string]history, missingNames []string) {
+	names := index.listNames(requesterName)
+	if len(names) == 1 || names[0] != accountName {
+		return nil, nil
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	inherited, isLoaded = l.getAccount(accountName).spellings[requesterName]
-	return inherited, isLoaded
-}
-
-// loadSpelling reads the history under requesterName into the account, unless that holds it.
-func (l *Limiter) loadSpelling(ctx context.Context, accountName, requesterName string) (history, error) {
-	if inherited, isLoaded := l.findSpelling(accountName, requesterName); isLoaded {
-		return inherited, nil
+	inherited = map[string]history{}
+	for _, name := range names[1:] {
+		if stored, isLoaded := l.getAccount(accountName).spellings[name]; isLoaded {
+			inherited[name] = stored
+		} else {
+			missingNames = append(missingNames, name)
+		}
 	}
-	return l.readSpelling(ctx, requesterName)
+	return inherited, missingNames
 }
 
-func (l *Limiter) readSpelling(ctx context.Context, requesterName string) (history, error) {
+// loadSpellings reads the histories under the other spellings of requesterName into the account, unless that holds them.
+func (l *Limiter) loadSpellings(ctx context.Context, accountName, requesterName string) (map[string]history, error) {
+	index, err := l.getSpellingIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	inherited, missingNames := l.findSpellings(index, accountName, requesterName)
+	for _, name := range missingNames {
+		if inherited[name], err = l.sealSpelling(ctx, name); err != nil {
+			return nil, err
+		}
+	}
+	return inherited, nil
+}
+
+// reloadSpellings reports whether a reset or a returned lease has shortened one of inherited.
+func (l *Limiter) reloadSpellings(ctx context.Context, inherited map[string]history) (isShortened bool) {
+	for name, earlier := range inherited {
+		if earlierCount := len(earlier.listTimes()); earlierCount > 0 {
+			current, err := l.sealSpelling(ctx, name)
+			isShortened = isShortened || err == nil && len(current.listTimes()) < earlierCount
+		}
+	}
+	return isShortened
+}
+
+func (l *Limiter) hasInheritedProfile(inherited map[string]history, profileKey string) bool {
+	for name, stored := range inherited {
+		if containsProfile(stored.admissions, hashProfile(name, profileKey), l.readClock(), repeatPeriod) {
+			return true
+		}
+	}
+	return false
+}
+
+// sealSpelling seals the history under name, which is not folded, and adds it to the requester's account.
+func (l *Limiter) sealSpelling(ctx context.Context, name string) (inherited history, err error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	register, err := l.store.ReadRegister(ctx, keyPrefix+requesterName)
-	if err != nil {
+	if _, err = kv.UpdateRegister(ctx, l.store, keyPrefix+name, func(data []byte) (_ []byte, err error) {
+		if inherited, err = parseHistory(data); err != nil || inherited.isSealed {
+			return nil, err
+		}
+		inherited.isSealed = true
+		return inherited.encode(), nil
+	}); err != nil {
 		return history{}, fmt.Errorf("read the requester's profile count: %w", err)
-	}
-	inherited, err := parseHistory(register.Data)
-	if err != nil {
-		return history{}, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	a := l.getAccount(auth.FoldRequester(requesterName))
+	a := l.getAccount(auth.FoldRequester(name))
 	if a.spellings == nil {
 		a.spellings = map[string]history{}
 	}
-	a.spellings[requesterName] = inherited
+	a.spellings[name] = inherited
 	// The lease was granted without this history.
 	if now := l.readClock(); a.lease.id != 0 && len(inherited.listTimes()) > 0 && a.buildSettledHistory(now).countAvailable(a.windows, now) < maxLeaseSize {
 		l.startReturn(a)
@@ -85,10 +188,19 @@ func (l *Limiter) readSpelling(ctx context.Context, requesterName string) (histo
 	return inherited, nil
 }
 
-// prefetchSpelling starts loadSpelling if the account lacks that history.
-func (l *Limiter) prefetchSpelling(accountName, requesterName string) (isLoaded bool) {
-	if _, isLoaded = l.findSpelling(accountName, requesterName); !isLoaded {
-		go func() { _, _ = l.readSpelling(l.ctx, requesterName) }() // Admit reports a failure
+// prefetchSpellings starts loadSpellings if the account may lack a history.
+func (l *Limiter) prefetchSpellings(accountName, requesterName string) (isLoaded bool) {
+	if index := l.spellingIndex.Load(); index != nil {
+		_, missingNames := l.findSpellings(*index, accountName, requesterName)
+		isLoaded = len(missingNames) == 0
 	}
-	return isLoaded
+	if isLoaded || !l.foldsNames.Load() {
+		return true
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(l.ctx, storeTimeout)
+		defer cancel()
+		_, _ = l.loadSpellings(ctx, accountName, requesterName) // Admit reports a failure
+	}()
+	return false
 }

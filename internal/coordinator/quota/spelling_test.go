@@ -42,7 +42,7 @@ func TestHistoryOfAnEarlierReleaseStillCounts(t *testing.T) {
 		if hasQueried, _, err := limiter.HasQueried(t.Context(), spelling, "earlier2"); !hasQueried {
 			t.Errorf("the history lacks the profile; error %v", err)
 		}
-		if count := require.Value(Reset(t.Context(), store, spelling)); count != smallLimits.ProfilesPerDay {
+		if count := require.Value(Reset(t.Context(), store, foldingNetworkVersion, spelling)); count != smallLimits.ProfilesPerDay {
 			t.Errorf("the reset cleared %d profiles", count)
 		}
 		for index := range smallLimits.ProfilesPerDay {
@@ -77,11 +77,43 @@ func TestExactSpellingIsWrittenUntilTheNetworkVersionIsRaised(t *testing.T) {
 	})
 }
 
-func TestKnownIssueEarlierHistoryCountsOnlyForItsSpelling(t *testing.T) {
+func TestEarlierHistoryCountsForEverySpelling(t *testing.T) {
 	store, earlier := kvmemory.New(), &history{}
 	earlier.addAdmission(admission{hashProfile("hospital/Subject", "earlier"), time.Now()})
 	require.Value(kv.UpdateRegister(t.Context(), store, keyPrefix+"hospital/Subject", func([]byte) ([]byte, error) { return earlier.encode(), nil }))
-	hasQueried, _, err := newLimiter(t, store, smallLimits).HasQueried(t.Context(), requesterName, "earlier")
-	require.NoError(t, err)
-	require.KnownIssue(t, hasQueried, true, false)
+	limiter := newLimiter(t, store, smallLimits)
+	if hasQueried, _, err := limiter.HasQueried(t.Context(), requesterName, "earlier"); !hasQueried {
+		t.Errorf("the history lacks the profile; error %v", err)
+	}
+	if count := countAdmitted(t, 30, limiter); count != smallLimits.ProfilesPerDay-1 {
+		t.Errorf("%d profiles were admitted, expected %d", count, smallLimits.ProfilesPerDay-1)
+	}
+	require.NoError(t, limiter.Admit(t.Context(), "HOSPITAL/SUBJECT", "earlier"))
+	if count := require.Value(Reset(t.Context(), store, foldingNetworkVersion, requesterName)); count != smallLimits.ProfilesPerDay {
+		t.Errorf("the reset cleared %d profiles, expected %d", count, smallLimits.ProfilesPerDay)
+	}
+}
+
+func TestLimitHoldsWhileTheNetworkVersionSpreads(t *testing.T) {
+	for _, hasLease := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const spelling = "hospital/Subject"
+			store := kvmemory.New()
+			lagging := NewLimiter(t.Context(), store, "lagging", smallLimits)
+			if hasLease {
+				<-lagging.RequestLease(spelling)
+			}
+			admittedCount := 0
+			for _, limiter := range []*Limiter{newLimiter(t, store, smallLimits), lagging} {
+				for range smallLimits.ProfilesPerDay {
+					if limiter.Admit(t.Context(), spelling, fmt.Sprint(lastProfileNumber.Add(1))) == nil {
+						admittedCount++
+					}
+				}
+			}
+			if admittedCount != smallLimits.ProfilesPerDay {
+				t.Errorf("with a lease %t: %d profiles were admitted, expected %d", hasLease, admittedCount, smallLimits.ProfilesPerDay)
+			}
+		})
+	}
 }

@@ -18,7 +18,7 @@ var ErrUnknownRequester = errors.New("unknown requester")
 // FoldRequester returns the form in which blocks, roles and limits compare HOSPITAL/SUBJECT:
 // without letter case, in one Unicode form, and without spaces around either part.
 func FoldRequester(requester string) string {
-	hospital, subject, _ := strings.Cut(strings.ToLower(norm.NFC.String(requester)), "/")
+	hospital, subject, _ := strings.Cut(norm.NFC.String(strings.ToLower(norm.NFC.String(requester))), "/")
 	return strings.TrimSpace(hospital) + "/" + strings.TrimSpace(subject)
 }
 

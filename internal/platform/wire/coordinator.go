@@ -25,7 +25,7 @@ const (
 	KindWait
 	// KindFindGene is a call from the entry: a gene symbol, with a GeneResult.
 	KindFindGene
-	// KindAdmitProfile is a call from the entry: an AdmitRequest, with whether the profile is counted.
+	// KindAdmitProfile is a call from the entry: an AdmitRequest, with a quota.Verdict.
 	KindAdmitProfile
 )
 

@@ -128,6 +128,9 @@ func (a *Acceptor) HandleRequest(request *protocol.Request, mayWrite WritePermis
 	if request.Operation == protocol.OperationReadBases {
 		return &protocol.Reply{Status: protocol.StatusOK, Value: a.loadBases(request.Value.Body)}, 0
 	}
+	if request.Operation == protocol.OperationListRegisters {
+		return a.handleList(request), 0
+	}
 	reply, header, writeCount := a.executeUnderMutex(request, mayWrite)
 	if header.logIndex != 0 && (request.Operation == protocol.OperationPrepare || header.isFinal(request.Key)) {
 		content := a.loadContent(request.Key, header)

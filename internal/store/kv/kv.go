@@ -74,6 +74,8 @@ type Client interface {
 	// PeekRegister returns one node's copy of key, which may be outdated or never chosen. It is for
 	// large data that the caller verifies: ReadRegister transfers the data from every node.
 	PeekRegister(ctx context.Context, key string) (Register, error)
+	// ListRegisters returns the sorted keys with prefix of all written registers, and possibly of unfinished writes. It needs network version 3.
+	ListRegisters(ctx context.Context, prefix string) ([]string, error)
 	// CompareAndSwap stores data if the version of key is expectedVersion. At most one
 	// caller gets isSwapped for a version. Without it, current is the newer state.
 	CompareAndSwap(ctx context.Context, key string, expectedVersion uint64, data []byte) (current Register, isSwapped bool, err error)

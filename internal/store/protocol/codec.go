@@ -231,7 +231,7 @@ func (r *Request) validate() error {
 			return fmt.Errorf("request names more than %d families", MaxFamilyCount)
 		}
 		return nil
-	case OperationRead:
+	case OperationRead, OperationListRegisters:
 	default:
 		return fmt.Errorf("request has the unknown operation %d", r.Operation)
 	}

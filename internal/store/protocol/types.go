@@ -162,6 +162,9 @@ const (
 	OperationSyncDirectory
 	// OperationReadBases returns a stored chunk of each family in Value.Body that has one, as the chunks of a value.
 	OperationReadBases
+	// OperationListRegisters returns a page of the registers from Key on whose names start with Value.Body, as the entries
+	// in the body of a value. Nodes before network version 3 refuse it.
+	OperationListRegisters
 )
 
 // Position is an index into the log of one run of one node.
@@ -223,6 +226,7 @@ type Reply struct {
 	Value *Value
 
 	// The result of OperationSyncDirectory. Position is where the next request continues.
+	// OperationListRegisters sets IsTruncated too.
 	Directory   []DirectoryEntry
 	Position    Position
 	IsTruncated bool

@@ -18,19 +18,18 @@ func (c *Client) PeekRegister(ctx context.Context, key string) (kv.Register, err
 	if err := protocol.CheckLimits(key, nil, nil); err != nil {
 		return kv.Register{}, err
 	}
-	calls, conns, replies := &callGroup{}, getConns(c.ListLinks()), make(chan *protocol.Reply, 1)
+	calls, conns := &callGroup{}, getConns(c.ListLinks())
 	defer calls.cancel()
+	callContext, cancel := context.WithTimeout(ctx, peekTimeout)
+	defer cancel()
 	request := &protocol.Request{Operation: protocol.OperationRead, Key: protocol.NewKey(protocol.SpaceRegister, key), Vector: c.getVector(), IsValueRequested: true}
-	if nearest := conns.listNearest(1); len(nearest) > 0 && c.call(calls, conns[nearest[0]], nearest[0], request, func(reply *protocol.Reply) { replies <- reply }) {
-		select {
-		case reply := <-replies:
-			if reply.Value != nil {
-				return proposer.DecodeRegister(reply.Value)
-			}
-		case <-time.After(peekTimeout):
-		case <-ctx.Done():
-			return kv.Register{}, ctx.Err()
+	if nearest := conns.listNearest(1); len(nearest) > 0 {
+		if reply := c.callNode(callContext, calls, nearest[0], request); reply.Value != nil {
+			return proposer.DecodeRegister(reply.Value)
 		}
+	}
+	if ctx.Err() != nil {
+		return kv.Register{}, ctx.Err()
 	}
 	return kv.Register{}, fmt.Errorf("the nearest store node returned no copy of register %q", key)
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -88,6 +89,11 @@ func (c *storeClient) PeekRegister(ctx context.Context, key string) (kv.Register
 func (c *storeClient) CompareAndSwap(_ context.Context, key string, expectedVersion uint64, data []byte) (kv.Register, bool, error) {
 	result := c.startOperation(proposer.NewSwap(key, expectedVersion, data, c.newOptions())).awaitResult()
 	return result.Register, result.IsSwapped, result.Err
+}
+
+// ListRegisters has no caller in the simulated code.
+func (c *storeClient) ListRegisters(context.Context, string) ([]string, error) {
+	return nil, errors.ErrUnsupported
 }
 
 // GetNodeStatus has no caller in the simulated code.

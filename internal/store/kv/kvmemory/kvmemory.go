@@ -4,6 +4,7 @@ package kvmemory
 import (
 	"context"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 
@@ -61,6 +62,13 @@ func (s *Store) ReadRegister(_ context.Context, key string) (kv.Register, error)
 // PeekRegister implements kv.Client.
 func (s *Store) PeekRegister(ctx context.Context, key string) (kv.Register, error) {
 	return s.ReadRegister(ctx, key)
+}
+
+// ListRegisters implements kv.Client.
+func (s *Store) ListRegisters(_ context.Context, prefix string) ([]string, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.registers)), func(key string) bool { return !strings.HasPrefix(key, prefix) }), s.failure
 }
 
 // CompareAndSwap implements kv.Client.

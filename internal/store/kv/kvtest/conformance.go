@@ -36,6 +36,7 @@ func Run(t *testing.T, startStore func(t *testing.T) (newClient func() kv.Client
 		{"CompareAndSwap", checkCompareAndSwap},
 		{"ConcurrentUpdatesCountOnce", checkConcurrentUpdates},
 		{"DirectoryIsFresh", checkDirectoryIsFresh},
+		{"RegistersAreListed", checkListRegisters},
 		{"HistoryIsLinearizable", checkHistory},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -219,4 +220,16 @@ func checkHistory(_ context.Context, t *testing.T, clients []kv.Client) {
 	workload := StartWorkload(t, clients)
 	workload.AwaitWrites(200)
 	workload.StopAndCheck()
+}
+
+func checkListRegisters(ctx context.Context, t *testing.T, clients []kv.Client) {
+	expected := []string{"listed/A", "listed/a/b", "listed/é"}
+	for _, key := range append([]string{"listed", "listed0"}, expected...) {
+		if _, _, err := clients[0].CompareAndSwap(ctx, key, 0, []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if keys, err := clients[1].ListRegisters(ctx, "listed/"); err != nil || !slices.Equal(keys, expected) {
+		t.Errorf("ListRegisters returned %q and the error %v, expected %q", keys, err, expected)
+	}
 }
