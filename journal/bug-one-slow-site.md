@@ -1,11 +1,16 @@
-# Redundant requests overload one slow site (open)
+# Redundant requests overloaded one slow site
 
 **Found by** a review of the rebuilt query path, by a model.
 
-**Symptom.** A site whose capacity is a third above the query rate gives 503 to some of the queries that need it.
+**Symptom.** A site whose capacity was a third above the query rate gave 503 to most of the queries that needed it.
 
-**Cause.** It gets the second path's copy and each waiting query's hedges too. A relay stops those only if most of its sites reply late.
+**Cause.** It got the second path's copy and each waiting query's hedges too. A relay stopped those only if most of its sites replied late.
 
-**Fix.** None yet. [design-review.md](design-review.md) records an estimate of the service time that answered every query, and why it was not kept.
+**Fix.** A relay that sees four rounds in a row each queue for longer withholds the second copies from that site for 5 s, and says so. The entry then sends no
+hedge, unless the first path is unresponsive or its stream silent. It also waits for that report before any hedge; without this wait, half of the queries still
+hedged, and some got 503.
 
-**Test.** `TestKnownIssueRedundantRequestsOverloadOneSlowSite` in `internal/coordinator`.
+A threshold on the latency alone was tried first. It took a constant delay for a backlog, and `TestRandomSchedules` found a needless escalation. In the
+simulated case all 751 queries now get a suggestion within 340 ms, from 815 requests. The cost is one path for such a site.
+
+**Test.** `TestRedundantRequestsDoNotOverloadOneSlowSite` and `TestSiteWithABacklogIsHeardAfterItsFirstRelayPauses` in `internal/coordinator`.

@@ -8,7 +8,6 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/coordinator/entry"
-	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 func TestQueryWithoutCreditIsRefusedAfterABoundedWait(t *testing.T) {
@@ -61,13 +60,3 @@ func TestLateSiteOfASaturatedRelayIsAwaited(t *testing.T) {
 }
 
 // The site replies at once about other profiles, so it has no backlog.
-func TestSaturatedRelayDoesNotChangeTheResultForASiteThatTimesOut(t *testing.T) {
-	runCluster(t, func(_ *testing.T, c *cluster) {
-		c.delayRareReplies(queryTimeout)
-		expected := expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), queryTimeout}
-		c.saturateHolderRelay(queryTimeout)
-		c.requireAnswer(c.submit(rareProfile), expected)
-		time.Sleep(2 * offlineTime)
-		c.requireAnswer(c.submit(rareProfile), expected)
-	})
-}

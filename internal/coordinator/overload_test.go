@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,6 +95,31 @@ func TestRedundantRequestsDoNotOverloadSitesBelowTheirCapacity(t *testing.T) {
 			site.limitRate(100)
 		}
 		if counts := c.countResults(c.sendLoad(rareProfile, 75, 10*time.Second, 0, 1, 2, 3, 4, 5)); len(counts) != 1 || counts[suggestion] == 0 {
+			t.Errorf("results are %v, expected only suggestions", counts)
+		}
+	})
+}
+
+func TestRedundantRequestsDoNotOverloadOneSlowSite(t *testing.T) {
+	for _, entryIndexes := range [][]int{{1}, {0, 1, 2, 3, 4, 5}} {
+		for _, capacity := range []int{20, 100} {
+			t.Run(fmt.Sprintf("%d entries, capacity %d", len(entryIndexes), capacity), func(t *testing.T) {
+				runCluster(t, func(t *testing.T, c *cluster) {
+					c.sites[rareHolder].limitRate(capacity)
+					if counts := c.countResults(c.sendLoad(rareProfile, capacity*3/4, 10*time.Second, entryIndexes...)); len(counts) != 1 || counts[suggestion] == 0 {
+						t.Errorf("results are %v, expected only suggestions", counts)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestSiteWithABacklogIsHeardAfterItsFirstRelayPauses(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.sites[rareHolder].limitRate(100)
+		time.AfterFunc(2*time.Second, c.coordinators[holderRelayIndex].pause)
+		if counts := c.countResults(c.sendLoad(rareProfile, 60, 5*time.Second, 1)); len(counts) != 1 || counts[suggestion] == 0 {
 			t.Errorf("results are %v, expected only suggestions", counts)
 		}
 	})

@@ -71,6 +71,16 @@ func TestSiteWithABacklogCausesNoSavedEscalation(t *testing.T) {
 	})
 }
 
+func TestSiteWithABacklogUnderSaturationCausesNoSavedEscalation(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		c.delayRareReplies(queryTimeout)
+		c.saturateHolderRelay(queryTimeout)
+		c.requireUnavailable(c.submit(rareProfile))
+		time.Sleep(2 * offlineTime)
+		c.requireAnswer(c.submit(rareProfile), expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), queryTimeout})
+	})
+}
+
 func TestPausedSiteGivesAnEscalationUnderSaturation(t *testing.T) {
 	runCluster(t, func(_ *testing.T, c *cluster) {
 		c.saturateHolderRelay(queryTimeout)

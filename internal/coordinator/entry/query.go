@@ -85,6 +85,11 @@ func (r *request) getStatus(position int) wire.ItemKind {
 	return r.statuses[position]
 }
 
+// isWithheld reports whether the relay has left a site with a backlog to the first path.
+func (r *request) isWithheld(position int) bool {
+	return r.slot == wire.SlotSecondPath && r.getStatus(position) == wire.ItemExpired
+}
+
 // IsAdmitted reports whether the query may start.
 func (q *Query) IsAdmitted() bool { return q.admittedAt != 0 }
 

@@ -29,12 +29,17 @@ func (q *Query) listRequests(siteIndex int) iter.Seq2[*request, wire.ItemKind] {
 	return func(yield func(*request, wire.ItemKind) bool) {
 		for _, paths := range [...][]path{q.routes.paths[siteIndex], q.getExtraPaths(siteIndex)} {
 			for _, path := range paths {
-				if sent := &q.requests[path.planIndex]; sent.sentAt != 0 && !yield(sent, sent.getStatus(path.position)) {
+				if sent := &q.requests[path.planIndex]; sent.sentAt != 0 && !sent.isWithheld(path.position) && !yield(sent, sent.getStatus(path.position)) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// hasBacklog reports whether a relay has withheld the second copy of the request from a site. A hedge would overload it too.
+func (q *Query) hasBacklog(siteIndex int) bool {
+	return slices.ContainsFunc(q.routes.paths[siteIndex], func(planned path) bool { return q.requests[planned.planIndex].isWithheld(planned.position) })
 }
 
 func (q *Query) getExtraPaths(siteIndex int) []path {
@@ -112,7 +117,9 @@ func (m *Machine) rerouteSites(q *Query, now time.Duration) {
 					wire.SendOrClose(sent.relay.sender, wire.KindWait, wire.Marshal(wire.Wait{ScatterID: sent.scatterID}))
 				}
 			}
-			needsRelay = canSend && (canHedge || !q.summarizePaths(index, now).isResponsive)
+			// Only the report of the second path shows a backlog.
+			paths := q.summarizePaths(index, now)
+			needsRelay = canSend && (canHedge && now >= paths.overdueAt && !q.hasBacklog(index) || !paths.isResponsive)
 		}
 		isReplacement := !needsRelay && awaitsFewSites && q.needsSecondPath(index)
 		if !needsRelay && !isReplacement {

@@ -34,8 +34,8 @@ func (c *testConn) Send(kind transport.Kind, parts ...[]byte) error {
 func (*testConn) SetPacing(transport.Pacing) {}
 func (c *testConn) Close(error)              { c.isClosed = true }
 func (*testConn) RoundTrip() time.Duration   { return time.Millisecond }
-func (*testConn) CheckLiveness() transport.Liveness {
-	return transport.Liveness{RoundTrip: time.Millisecond}
+func (c *testConn) CheckLiveness() transport.Liveness {
+	return transport.Liveness{RoundTrip: time.Millisecond, IsSilent: c.isStalled || c.peer.isStalled}
 }
 
 // testNetwork has relays that echo each message, and reject the payload "invalid".
@@ -159,6 +159,22 @@ func TestInvalidMessageClosesOnlyItsChannel(t *testing.T) {
 	n.pollNodes()
 	n.sendText("r0-c0", "r1-c0", "new channel")
 	n.requireReceived(t, "r1-c0 to r0-c0: new channel")
+}
+
+func TestEntryReachesARelayWhileItsLinkToTheRelaysForwarderIsSilent(t *testing.T) {
+	n := newTestNetwork(4, 1, false)
+	homeName := n.nodes["r1-c0"].home.forwarderName
+	link := n.findConn("r3-c1", homeName, kindJoin)
+	for _, link.isStalled = range []bool{true, false} {
+		for range requestPollCount {
+			n.pollNodes()
+		}
+		n.sendText("r3-c1", "r1-c0", "request")
+		n.requireReceived(t, "r1-c0 to r3-c1: request")
+	}
+	if name := n.nodes["r3-c1"].relays.byName["r1-c0"].Conn.(*channel).uplink.forwarderName; name != homeName {
+		t.Errorf("after the silence the channel uses %s, expected %s", name, homeName)
+	}
 }
 
 func TestMemberCannotSpeakForAnother(t *testing.T) {

@@ -34,6 +34,8 @@ const (
 	// kindCall and kindResult each hold a callMessage.
 	kindCall
 	kindResult
+	// kindRequestOpen asks a relay to open a channel through the forwarder that carries the request.
+	kindRequestOpen
 )
 
 // retirementDelay keeps an obsolete link until the other coordinators have read the new topology too.

@@ -88,6 +88,18 @@ func (r *relayConn) closeHandler(cause error) {
 	}
 }
 
+// hasWorkingConn checks only a channel's liveness, because the entry polls that of a direct connection.
+func (t *relayTable) hasWorkingConn(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	conn := t.byName[name]
+	if conn == nil {
+		return false
+	}
+	forwarded, isForwarded := conn.Conn.(*channel)
+	return !isForwarded || !forwarded.CheckLiveness().IsSilent
+}
+
 func (t *relayTable) closeUnlisted(topology *Topology) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -21,15 +21,20 @@ const (
 	roundTripTolerance = 5 * time.Millisecond
 	// movePollCount is for how many polls another forwarder must be better before the relay leaves one that works.
 	movePollCount = 8
+	// requestPollCount is the number of polls between an entry's requests for a missing channel. A relay that moves is faster.
+	requestPollCount = 4
 )
 
 // uplinkSet holds a node's connections to the forwarders. Its entry uses all of them, and its relay only home. So the
 // gathers of all entries share the writes to a relay, and the responses of nearby relays share the writes to an entry.
+// An entry that cannot reach a relay's home asks for a channel through another forwarder.
 type uplinkSet struct {
 	uplinks []*uplink
 	home    *uplink
 	// inferiorPollCount counts the consecutive polls at which home was not the best choice.
 	inferiorPollCount int
+	// missingPollCounts counts the consecutive polls at which the entry had no working channel, by the relay's name.
+	missingPollCounts map[string]int
 }
 
 // uplink is a connection to a forwarder.
@@ -78,6 +83,33 @@ func (n *Node) pollUplinks() {
 		n.inferiorPollCount = 0
 	} else if n.inferiorPollCount++; n.home == nil || n.home.isSilent.Load() || n.inferiorPollCount >= movePollCount {
 		n.setHome(best)
+	}
+	n.requestMissingChannels()
+}
+
+// requestMissingChannels tries the forwarders in turn that reach both the entry and a relay without a working channel.
+func (n *Node) requestMissingChannels() {
+	topology, previousCounts := n.topology.Load(), n.missingPollCounts
+	n.missingPollCounts = map[string]int{}
+	for _, peer := range topology.peers {
+		if topology.isDirect(n.Name, peer.Name) || n.relays.hasWorkingConn(peer.Name) {
+			continue
+		}
+		pollCount := previousCounts[peer.Name] + 1
+		if n.missingPollCounts[peer.Name] = pollCount; pollCount%requestPollCount != 0 {
+			continue
+		}
+		var candidates []*channel
+		for _, u := range n.uplinks {
+			u.visitMembers(func(remote *remoteMember) {
+				if state := remote.state.Load(); state.Name == peer.Name && !state.IsSilent && !u.isSilent.Load() {
+					candidates = append(candidates, &channel{uplink: u, remote: remote, direction: kindToRelay})
+				}
+			})
+		}
+		if len(candidates) > 0 {
+			_ = candidates[pollCount/requestPollCount%len(candidates)].sendMessage(kindRequestOpen, nil)
+		}
 	}
 }
 
@@ -132,7 +164,15 @@ func (u *uplink) updateChannels(remote *remoteMember) {
 			removeChannel(slot)
 		}
 	}
-	if u.isHome.Load() && remote.toEntry == nil && !u.node.topology.Load().isSameRegion(remote.state.Load().Name, u.node.Name) {
+	if u.isHome.Load() && remote.toEntry == nil {
+		u.openChannel(remote)
+	}
+}
+
+// openChannel replaces the channel to the entry of remote, unless that one dials the relay.
+func (u *uplink) openChannel(remote *remoteMember) {
+	if !u.node.topology.Load().isSameRegion(remote.state.Load().Name, u.node.Name) {
+		removeChannel(&remote.toEntry)
 		u.lastChannelID++
 		opened := &channel{uplink: u, remote: remote, direction: kindToEntry, id: u.lastChannelID}
 		_ = opened.sendMessage(kindOpen, nil)
@@ -188,6 +228,8 @@ func (u *uplink) deliverMessage(remote *remoteMember, direction transport.Kind, 
 		} else {
 			opened.handler, *slot = u.node.addRelay(name, opened), opened
 		}
+	case kind == kindRequestOpen && direction == kindToRelay:
+		u.openChannel(remote)
 	case current == nil || current.id != channelID || current.isClosed.Load():
 	case kind == kindClose || current.handler.OnMessage(kind, payload) != nil:
 		current.Close(nil)

@@ -33,6 +33,8 @@ type rounds struct {
 	// spareCredit is a token bucket of gathers, last refilled at refilledAt.
 	spareCredit float64
 	refilledAt  time.Duration
+	// The latest period without spare credit began at saturatedSince, and its last gather came at saturatedAt.
+	saturatedSince, saturatedAt time.Duration
 	// gatherCount gathers have arrived since countedSince. The relay is busy until busyUntil.
 	gatherCount             int
 	countedSince, busyUntil time.Duration
@@ -66,8 +68,19 @@ func (m *Machine) spendSpareCredit(now time.Duration) bool {
 	// The bucket holds one tumor board's burst. In a larger one, the copies would queue on the links.
 	limit := m.SecondPathRate / 20
 	m.spareCredit = max(min(m.spareCredit+m.SecondPathRate*(now-m.refilledAt).Seconds(), limit)-1, -limit)
-	m.refilledAt = now
+	if m.refilledAt = now; m.spareCredit < 1 {
+		if now-m.saturatedAt >= gather.MinSiteTimeout || m.saturatedAt == 0 {
+			m.saturatedSince = now
+		}
+		m.saturatedAt = now
+	}
 	return m.spareCredit >= 1
+}
+
+// hasHadSpareCredit reports whether the relay had spare credit for gather.MinSiteTimeout without a break after since.
+// Without it, requests on the other paths are withheld.
+func (m *Machine) hasHadSpareCredit(since, now time.Duration) bool {
+	return m.saturatedAt < since || max(m.saturatedSince-since, now-m.saturatedAt) >= gather.MinSiteTimeout
 }
 
 // GetWakeTime returns when Tick is due, or Never.
@@ -138,6 +151,10 @@ func (m *Machine) advanceTarget(s *scatter, position int, isRound bool, now time
 	state, stream := &s.states[position], s.targets[position].findStream()
 	if stream == nil {
 		s.setStatus(state, wire.ItemOffline)
+		return
+	}
+	if s.isSecondPath && state.requestCount == 0 && now < stream.backlogEndsAt {
+		s.setStatus(state, wire.ItemExpired)
 		return
 	}
 	if state.stream != stream {
@@ -216,7 +233,7 @@ func (m *Machine) getFinalStatus(s *scatter, position int, now time.Duration) wi
 		return wire.ItemShed
 	case hasHadTime(stream.unansweredSince), stream.hasTimedOut && hasHadTime(s.startedAt):
 		return wire.ItemTimeout
-	case stream.acknowledgedAt > s.startedAt && (!state.wasRetransmitted || stream.acknowledgedID < state.firstRequestID):
+	case stream.acknowledgedAt > s.startedAt && (!state.wasRetransmitted || stream.acknowledgedID < state.firstRequestID || !m.hasHadSpareCredit(s.startedAt, now)):
 		return wire.ItemShed
 	case state.stream != stream || !hasHadTime(state.firstSentAt):
 		return wire.ItemExpired

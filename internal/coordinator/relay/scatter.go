@@ -18,8 +18,10 @@ type scatter struct {
 	entry                 *EntryConn
 	queryID, requestIndex uint64
 	mode                  wire.GatherMode
-	body                  []byte
-	targets               []target
+	// isSecondPath is set if another relay asks the same sites. A site with a backlog then gets no request.
+	isSecondPath bool
+	body         []byte
+	targets      []target
 	// states follows targets. awaitedCount counts those with ItemNone, and pendingCount those without a final status.
 	states                     []targetState
 	awaitedCount, pendingCount int
@@ -91,7 +93,7 @@ func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, now time.
 		id: m.lastID, entry: source, queryID: gather.QueryID, requestIndex: gather.RequestIndex, mode: gather.Mode, tokens: gather.Tokens,
 		body: append(s.body[:0], gather.Body...), items: s.items[:0], startedAt: now, deadline: now + gather.Remaining,
 		targets: targets, states: append(s.states[:0], make([]targetState, len(targets))...), awaitedCount: len(targets), pendingCount: len(targets),
-		boundTargets: source.boundPlans[gather.Slot],
+		boundTargets: source.boundPlans[gather.Slot], isSecondPath: gather.Slot == wire.SlotSecondPath,
 	}
 	m.scatters[s.id%maxScatterCount] = s
 	if s.mode == wire.ModeBounds || len(targets) == 0 {

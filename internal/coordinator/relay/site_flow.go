@@ -11,6 +11,10 @@ import (
 // requestHistoryCount is the number of a stream's latest requests whose replies count.
 const requestHistoryCount = 4096
 
+// A site has a backlog for backlogDuration after backlogRoundCount rounds in a row have each queued for longer than the one before.
+// A constant delay does not, and the rounds behind a pause or a lost segment count once. The duration is several times that in which second copies build a backlog.
+const backlogRoundCount, backlogDuration = 4, 5 * time.Second
+
 // siteFlow is the flow control of one stream. Its requests are numbered from 1. A site reads
 // them in order, so a reply also acknowledges the earlier ones, whose replies may still follow.
 type siteFlow struct {
@@ -33,6 +37,9 @@ type siteFlow struct {
 	// minLatencies holds the lowest latency of the current second, which began at secondStartedAt, and of the previous one.
 	minLatencies    [2]time.Duration
 	secondStartedAt time.Duration
+	// queuedRoundCount counts the consecutive rounds that have queued at the site, which has a backlog until backlogEndsAt.
+	queuedRoundCount int
+	backlogEndsAt    time.Duration
 }
 
 type sentRequest struct {
@@ -82,6 +89,7 @@ func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID u
 		return request.scatterID, -1
 	}
 	isFirstOfRound, gap := request.sentAt != f.getRequest(f.acknowledgedID).sentAt, now-f.acknowledgedAt
+	isRising := now-request.sentAt > f.lastLatency
 	f.acknowledgedID, f.acknowledgedAt, f.lastLatency = requestID, now, max(now-request.sentAt, 1)
 	if !isFirstOfRound {
 		// One gap may be a write to the disk, so only a series of gaps raises the estimate.
@@ -91,6 +99,10 @@ func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID u
 	// The rounds that a pause has held back arrive together, and count once.
 	if queueingDelay = f.recordRound(now); gap < time.Millisecond {
 		queueingDelay = -1
+	} else if queueingDelay <= 2*gather.RetransmissionGrace || !isRising {
+		f.queuedRoundCount = 0
+	} else if f.queuedRoundCount++; f.queuedRoundCount >= backlogRoundCount {
+		f.backlogEndsAt = now + backlogDuration
 	}
 	return request.scatterID, queueingDelay
 }

@@ -227,7 +227,7 @@ const (
 	ItemTimeout
 	// ItemShed is final: the site replies, but has a backlog or waits for the store.
 	ItemShed
-	// ItemExpired is final: the site had too little time to tell a timeout from a backlog.
+	// ItemExpired is final: the site had too little time to tell a timeout from a backlog, or has a backlog and was not sent a second copy.
 	ItemExpired
 	// ItemToken holds the evidence.Token that the site sent.
 	ItemToken
