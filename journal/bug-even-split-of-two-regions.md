@@ -10,8 +10,7 @@ and nginx passed on its 503s.
 ignored the even split, and the refusal came after the 2 s gather, too late for a retry by nginx.
 
 **Fix.** Exactly half of the relays count as an interruption until their heartbeats fail. A region whose sites mostly reply shows that the entry is not cut off.
-An entry with at most half of the coordinators and no site fails `/readyz` and refuses at once. The cost is 503 in place of an escalation in the first seconds
-after one of two coordinators freezes.
+An entry with at most half of the coordinators and no site fails `/readyz` and refuses at once. The first rule was [narrowed later](bug-one-of-two-regions-fails-calls.md).
 
-**Test.** `TestShortEvenSplitSavesNoEscalation`, `TestOutageOfALargeRegionEscalatesUnderSteadyQueries` and `TestCoordinatorWithoutPeersAndSitesRefusesAtOnce` in
+**Test.** `TestShortEvenSplitSavesNoEscalationOnTheSideWithoutTheStore`, `TestOutageOfALargeRegionEscalatesUnderSteadyQueries` and `TestCoordinatorWithoutPeersAndSitesRefusesAtOnce` in
 `internal/coordinator`.

@@ -103,20 +103,49 @@ func TestOneOfTwoCoordinatorsEscalatesOnlyIfItHearsSites(t *testing.T) {
 	})
 }
 
-func TestShortEvenSplitSavesNoEscalation(t *testing.T) {
+func TestShortEvenSplitSavesNoEscalationOnTheSideWithoutTheStore(t *testing.T) {
 	runTopology(t, topology{regionCount: 2, sitesPerRegion: sitesPerRegion}, func(_ *testing.T, c *cluster) {
-		for _, coordinator := range c.coordinators[2:] {
-			coordinator.pause()
-		}
-		for _, site := range c.sites[sitesPerRegion:] {
-			site.pause()
-		}
+		c.pauseSecondRegion()
+		c.store.pause()
+		time.AfterFunc(2200*time.Millisecond, c.store.resume)
 		c.requireUnavailable(c.submit(rareProfile))
 		time.Sleep(20 * time.Second)
-		if lasting := c.submit(rareProfile); lasting.err != nil {
-			t.Errorf("a lasting outage gives %v, expected an answer", lasting.err)
+		require.NoError(t, c.submit(rareProfile).err)
+	})
+}
+
+func (c *cluster) pauseSecondRegion() {
+	for _, coordinator := range c.coordinators[2:] {
+		coordinator.pause()
+	}
+	for _, site := range c.sites[sitesPerRegion:] {
+		site.pause()
+	}
+}
+
+func TestOutageOfOneOfTwoRegionsFailsNoQueryInTheOther(t *testing.T) {
+	runTopology(t, topology{regionCount: 2, sitesPerRegion: sitesPerRegion}, func(t *testing.T, c *cluster) {
+		c.pauseSecondRegion()
+		if counts := c.countResults(c.sendLoad(rareProfile, 20, 10*time.Second, 0, 1)); len(counts) != 1 || counts[escalation] == 0 {
+			t.Errorf("results are %v, expected only escalations", counts)
 		}
 	})
+}
+
+func TestCoordinatorsThatAreCutOffTogetherSaveNoEscalation(t *testing.T) {
+	for name, storeCutDelay := range map[string]time.Duration{"before the roster is read": 0, "after it": 2 * storeRoundTrip} {
+		t.Run(name, func(t *testing.T) {
+			runTopology(t, topology{regionCount: 1, sitesPerRegion: siteCount}, func(_ *testing.T, c *cluster) {
+				for _, site := range c.sites {
+					site.pause()
+				}
+				time.AfterFunc(storeCutDelay, c.store.pause)
+				// The store's connections return before the sites' streams.
+				time.AfterFunc(1500*time.Millisecond, c.store.resume)
+				c.requireUnavailable(c.submit(rareProfile))
+			})
+		})
+	}
 }
 
 func TestCoordinatorWithoutPeersAndSitesRefusesAtOnce(t *testing.T) {

@@ -54,7 +54,8 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 	if q.isReceivingBacklog(now) {
 		return Progress{WakeAt: min(q.nextReplyDueAt, q.getDeadline())}
 	}
-	if m.mergeReplies(q); len(q.unconfirmed) > 0 {
+	if m.mergeReplies(q); len(q.unconfirmed) > 0 || q.needsStoreProbe(now) {
+		q.rosterRequestedAt = now
 		return Progress{NeedsRoster: true}
 	}
 	progress := m.tryClose(q, m.surveySites(q, storeReturnedAt, now), now)
@@ -123,7 +124,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 	// A site that had less time does not time out, also if it was silent before the query.
 	// Nor does any if the entry could not reach the store: the same partition may have cut off the site.
 	// Nor does any in an overload: the same load may have silenced it.
-	hasHadTime := q.hasTimeForLateSites() && !q.wasInterrupted && q.submittedAt >= storeReturnedAt && q.submittedAt >= m.overloadEndsAt
+	hasHadTime := q.hasTimeForLateSites() && !q.wasInterrupted && !q.wasStoreSlow && q.submittedAt >= storeReturnedAt && q.submittedAt >= m.overloadEndsAt
 	var paths pathSummary
 	for index, site := range q.routes.roster.Sites {
 		if q.sites[index].replyNumber != 0 {
@@ -183,6 +184,8 @@ func (m *Machine) explainFailure(q *Query, sites survey, now time.Duration) erro
 		return fmt.Errorf("sites are missing, and this coordinator reached at most half of the %d coordinators within the last %v", m.peerCount, isolationRecoveryTime)
 	case !q.hasTimeForLateSites():
 		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", gather.GetDeadline(q.Timeout).Milliseconds())
+	case q.wasStoreSlow:
+		return fmt.Errorf("sites are missing, and the store did not respond to this coordinator for over %v meanwhile", maxStoreDelay)
 	case sites.shedSite != "":
 		return fmt.Errorf("sites that could change the answer, such as %s, were shed under load, or their relays did not respond in time", sites.shedSite)
 	}

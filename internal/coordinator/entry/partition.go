@@ -15,6 +15,10 @@ import (
 // minInterruptionTime is the silence of half of the relays that keeps a query from saving its missing sites as late.
 const minInterruptionTime = gather.MinSiteTimeout / 4
 
+// maxStoreDelay is the longest read of the roster that shows the entry to be connected. A partition that
+// keeps a site silent for the whole gather lasts longer.
+const maxStoreDelay = 3 * gather.MinSiteTimeout / 4
+
 // isOverdue reports whether the relay has ignored a request for timeout.
 func (r *RelayConn) isOverdue(timeout, now time.Duration) bool {
 	return r.unansweredSince != 0 && now-r.unansweredSince >= timeout
@@ -48,8 +52,19 @@ func (r *router) detectInterruption(q *Query, now time.Duration) {
 		return
 	}
 	// Exactly half of the relays count only until heartbeats confirm their outage. Otherwise no query would escalate during it.
+	// With a responding region and the store, the entry is on the side that serves.
 	overdueCount, reachableOverdueCount := r.countOverdueRelays(minInterruptionTime, now)
-	q.wasInterrupted = 2*overdueCount > r.peerCount || 2*reachableOverdueCount == r.peerCount
+	q.wasInterrupted = 2*overdueCount > r.peerCount || 2*reachableOverdueCount == r.peerCount && !q.hasRespondingRegion()
+}
+
+// needsStoreProbe reports, once, that q has waited for long enough to read the roster again. A partition
+// that began after the first read, and separates no coordinators, shows only in the delay of that read.
+func (q *Query) needsStoreProbe(now time.Duration) bool {
+	if !q.isWaiting || q.hasProbedStore || now-q.startedAt < minInterruptionTime {
+		return false
+	}
+	q.hasProbedStore = true
+	return true
 }
 
 // detectEvenSplit makes the entry isolated if only half of the coordinators respond, and it has lost the store

@@ -32,6 +32,9 @@ type Query struct {
 	hasCredit, isClosed     bool
 	// confirmed is the newest roster passed to ConfirmRoster.
 	confirmed *roster.Roster
+	// rosterRequestedAt is when the owner began the latest read of the roster. wasStoreSlow is set if one took over maxStoreDelay.
+	rosterRequestedAt            time.Duration
+	wasStoreSlow, hasProbedStore bool
 	phaseTimer
 	scatter
 }
@@ -106,6 +109,7 @@ func (q *Query) NewRecord(closedBy string) *answer.Record { return q.gather.NewR
 // Start sends q to every site of sites, which may be outdated.
 func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 	delete(m.queries, q.id)
+	q.rosterRequestedAt = now
 	m.lastQueryID++
 	digest, planned := sha256.Sum256([]byte(q.ID)), m.getRoutes(sites, now)
 	q.scatter = scatter{
@@ -128,6 +132,7 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 // ConfirmRoster takes a roster that the store has confirmed since the query was submitted, or since Advance asked
 // for one. If the first is not the one that q started with, it starts again, so that no site is judged by an old catalog.
 func (m *Machine) ConfirmRoster(q *Query, current *roster.Roster, now time.Duration) {
+	q.wasStoreSlow = q.wasStoreSlow || now-q.rosterRequestedAt > maxStoreDelay
 	if q.confirmed == nil && current != q.routes.roster {
 		m.Start(q, current, now)
 	}
