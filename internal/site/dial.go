@@ -12,7 +12,7 @@ import (
 
 const (
 	// backupStartDelay is how long the site waits for a coordinator of its own
-	// region before it dials every coordinator of the backup region.
+	// region, or for its standby, before it dials every coordinator of the backup region.
 	backupStartDelay = 500 * time.Millisecond
 	// backupStopDelay lets the gathers on the backup streams end after the site's
 	// own region has returned.
@@ -22,7 +22,7 @@ const (
 // routes lists the coordinators that a site dials. It is immutable.
 type routes struct {
 	// home holds those of the site's region. standby holds at most one of the backup region, through which queries
-	// reach the site as soon as home falls silent, and fallback the others, which it dials while home has no usable stream.
+	// reach the site as soon as home falls silent, and fallback the others, which it dials while home or standby has no usable stream.
 	home, standby, fallback []transport.Peer
 }
 
@@ -55,9 +55,9 @@ func (s *streams) run(ctx context.Context) {
 	}()
 	var current *routes
 	hasChanged := func() bool { return s.routes != current }
-	isRegionUp := func() bool {
+	hasUsableStream := func(peers []transport.Peer) bool {
 		return slices.ContainsFunc(s.open, func(opened *stream) bool {
-			return slices.Contains(current.home, opened.peer) && (opened.isAttached || s.attachRequest == nil)
+			return slices.Contains(peers, opened.peer) && (opened.isAttached || s.attachRequest == nil)
 		})
 	}
 	for usesFallback := false; ctx.Err() == nil; {
@@ -86,11 +86,13 @@ func (s *streams) run(ctx context.Context) {
 		if usesFallback {
 			delay = backupStopDelay
 		}
-		shouldSwitch := func() bool { return len(current.fallback) > 0 && isRegionUp() == usesFallback }
+		shouldSwitch := func() bool {
+			return len(current.fallback) > 0 && (hasUsableStream(current.home) && hasUsableStream(current.standby)) == usesFallback
+		}
 		if s.waitUntil(ctx.Done(), func() bool { return hasChanged() || shouldSwitch() }) &&
 			!s.waitWithTimeout(ctx, delay, func() bool { return hasChanged() || !shouldSwitch() }) && ctx.Err() == nil {
 			if usesFallback = !usesFallback; usesFallback {
-				s.logger.Warn("no coordinator of the site's region is reachable; dialing its backup region")
+				s.logger.Warn("no coordinator of the site's region is reachable, or its standby is not; dialing its backup region")
 			}
 		}
 	}

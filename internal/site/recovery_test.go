@@ -206,6 +206,20 @@ func TestSiteMovesToTheBackupRegionAndBack(t *testing.T) {
 	n.expectPatientCount(getGroupKey(0), 3)
 }
 
+func TestSiteReplacesAnUnreachableStandby(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(5))
+	s := n.startSite()
+	require.WaitUntil(t, testTimeout, "the site has one standby stream", func() bool { return (n.getConn("c2") == nil) != (n.getConn("c3") == nil) })
+	standby, other := "c2", "c3"
+	if n.getConn(standby) == nil {
+		standby, other = other, standby
+	}
+	s.setBlocked(true, standby)
+	require.WaitUntil(t, testTimeout, "the site attaches to the other coordinator of the backup region", func() bool { return n.getConn(other) != nil })
+}
+
 func TestRestoreRefusesAWrongBackup(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)

@@ -50,7 +50,7 @@ func listFailoverOrigins(network *config.Network, ownName string) []string {
 	origins := []string{}
 	for _, peer := range peers {
 		// CheckURL refuses a URL that would expose the token.
-		if peer.Name == ownName || len(origins) == maxFailoverCount || client.CheckURL(peer.APIURL) != nil {
+		if peer.Name == ownName || peer.IsPending || len(origins) == maxFailoverCount || client.CheckURL(peer.APIURL) != nil {
 			continue
 		}
 		parsed, _ := url.Parse(peer.APIURL) // CheckURL has parsed it

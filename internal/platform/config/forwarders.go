@@ -15,20 +15,36 @@ const (
 	defaultForwarderCount     = 20
 )
 
+// stableForwardersVersion is the network version from which added coordinators change no forwarder. All nodes must compute the same list.
+const stableForwardersVersion = 3
+
 // ListForwarders returns the coordinators through which entries reach the relays of other regions, or none if they
 // dial them. The default is chosen by hash, which spreads it over the regions and keeps it stable when some are added.
 func (n *Network) ListForwarders() (names []string) {
-	if len(n.Forwarders) > 0 || len(n.ListCoordinators()) <= cmp.Or(n.MaxDirectCoordinators, maxDirectCoordinatorCount) {
+	if len(n.Forwarders) > 0 {
 		return n.Forwarders
 	}
 	regions := slices.SortedFunc(slices.Values(n.Regions), func(a, b Region) int {
 		return cmp.Compare(xxhash.Sum64String(a.Name), xxhash.Sum64String(b.Name))
 	})
+	coordinatorCount := 0
 	for _, region := range regions {
-		// Under high load a region's first coordinator relays alone, so its last has CPU to spare.
-		if count := len(region.Coordinators); count > 0 && len(names) < defaultForwarderCount {
-			names = append(names, region.Coordinators[count-1].Name)
+		candidates := region.Coordinators
+		if n.NetworkVersion >= stableForwardersVersion {
+			candidates = region.ListEnrolled()
 		}
+		coordinatorCount += len(candidates)
+		// Under high load a region's first coordinator relays alone, so its second has CPU to spare. A later one may not run yet.
+		index := len(candidates) - 1
+		if n.NetworkVersion >= stableForwardersVersion {
+			index = min(index, 1)
+		}
+		if index >= 0 && len(names) < defaultForwarderCount {
+			names = append(names, candidates[index].Name)
+		}
+	}
+	if coordinatorCount <= cmp.Or(n.MaxDirectCoordinators, maxDirectCoordinatorCount) {
+		return nil
 	}
 	return names
 }

@@ -121,6 +121,11 @@ func (n *Network) ListCoordinators() []CoordinatorPeer {
 	return coordinators
 }
 
+// ListEnrolled returns the region's coordinators that are not pending.
+func (r *Region) ListEnrolled() []CoordinatorPeer {
+	return slices.DeleteFunc(slices.Clone(r.Coordinators), func(peer CoordinatorPeer) bool { return peer.IsPending })
+}
+
 func (n *Network) getPaths() []*string {
 	paths := n.getDefinitionPaths()
 	for index := range n.OIDCIssuers {
