@@ -8,7 +8,8 @@
 
 **Cost.** Two or three more reads of the store's directory and one file write for each command; times were not measured.
 
-**Limit.** A directory that lacks the lost change still hides it: a second or restored copy, or one where an earlier release or root (in another user's directory) made the change. Other registers of the directory can be passed in the same way.
-A list of each register's recent checksums would close this, but it changes the store's format, and was not attempted.
+**Second fix.** A directory that lacked the lost change still hid it, and other registers could be passed in the same way. Now each holder of a watermark writes a *witness*, a register of its own,
+within 1 s after it has seen the directory change. A store that lost the change has lost the witness too, and no other client's write raises it. A list of each register's recent checksums would have changed the store's format.
+The witness is under `quota/`, because nodes of the earlier release deny any new prefix. It costs each coordinator at most one register write a second, and each `token` command one more.
 
-**Tests.** `TestTokenCommandReportsRollbackBeforeItWrites`; `TestKnownIssueWritesWithoutWatermarkHideRollback` shows the limit.
+**Tests.** `TestTokenCommandReportsRollbackBeforeItWrites` and `TestWritesOfAnotherClientHideNoRollback`.

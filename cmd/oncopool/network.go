@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -137,7 +138,12 @@ func newNetworkServeCommand() *cobra.Command {
 		ignoreClosedLog()
 		logger := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("role", "authority")
 		go proposeEditedDefinitions(command.Context(), filepath.Dir(directory.GetNetworkFile()), logger)
-		return directory.Serve(command.Context(), listener, logger)
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		ctx, cancel := context.WithCancel(command.Context())
+		defer cancel()
+		watching.Go(func() { watchStore(ctx, filepath.Dir(directory.GetNetworkFile()), logger) })
+		return directory.Serve(ctx, listener, logger)
 	})
 }
 

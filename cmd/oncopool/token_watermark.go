@@ -34,3 +34,22 @@ func setRegistryAction(command *cobra.Command, defaultTimeout time.Duration, run
 		return nil
 	})
 }
+
+// watchStore reports a rollback of the store, also one that includes the coordinators' disks, until ctx is done.
+// It shares the watermark in directory with the token commands.
+func watchStore(ctx context.Context, directory string, logger *slog.Logger) {
+	// Each session reads the credentials and the store's addresses again, and writes the watermark at its end.
+	const sessionDuration, retryInterval = 10 * time.Minute, time.Second
+	for ctx.Err() == nil && node.CheckOwner(directory) == nil {
+		nextAttempt := time.After(retryInterval)
+		sessionContext, cancel := context.WithTimeout(ctx, sessionDuration)
+		if store, err := connectStore(sessionContext, directory); err == nil { // a new network has no store yet
+			store.WatchForRollback(sessionContext, filepath.Join(directory, storeclient.WatermarkFileName), logger)
+		}
+		cancel()
+		select {
+		case <-nextAttempt:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -54,7 +55,7 @@ func TestRestartedClientReportsRollbackOfEveryDiskOnce(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRollbackOfStoreAndCoordinatorsIsUndetected(t *testing.T) {
+func TestKnownIssueRollbackOfEveryWatermarkIsUndetected(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	rollBack := c.snapshotDisks(c.nodes...)
@@ -65,7 +66,7 @@ func TestKnownIssueRollbackOfStoreAndCoordinatorsIsUndetected(t *testing.T) {
 	require.KnownIssue(t, isReported, true, false)
 }
 
-func TestKnownIssueWritesWithoutWatermarkHideRollback(t *testing.T) {
+func TestWritesOfAnotherClientHideNoRollback(t *testing.T) {
 	t.Parallel()
 	const key = kv.DirectoryPrefix + "tokens"
 	c, path := startCluster(t, 3), filepath.Join(t.TempDir(), "watermark.json")
@@ -78,5 +79,45 @@ func TestKnownIssueWritesWithoutWatermarkHideRollback(t *testing.T) {
 		c.setRegister(client, key, "first token")
 		c.setRegister(client, key, "second token")
 	})
-	require.KnownIssue(t, c.runClient(path, func(kv.Client) {}) > 0, true, false)
+	if c.runClient(path, func(kv.Client) {}) == 0 {
+		t.Error("the rollback was not reported")
+	}
+}
+
+func TestWatcherReportsRollbackOfStoreAndCoordinators(t *testing.T) {
+	t.Parallel()
+	c, path := newCluster(t, 3), filepath.Join(t.TempDir(), "watermark.json")
+	c.hasWritePermissions = true
+	c.create()
+	readWitnessVersion := func() (version uint64) {
+		client, ctx := c.newClient(), c.newContext(testTimeout)
+		for _, key := range require.Value(client.ListRegisters(ctx, "quota//witness/")) {
+			version = require.Value(client.ReadRegister(ctx, key)).Version
+		}
+		return version
+	}
+	// The third write shows that the watcher has confirmed the second, which started after the call.
+	watchUntilWritten := func() (restoreVersion uint64) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		defer cancel()
+		firstVersion := readWitnessVersion()
+		watching.Go(func() {
+			storeclient.New(ctx, c.newEndpoint(transport.RoleOperator, "operator"), c.peers).WatchForRollback(ctx, path, slog.Default())
+		})
+		require.WaitUntil(t, testTimeout, "the witness is written", func() bool { return readWitnessVersion() >= firstVersion+3 })
+		return require.Value(c.newClient().SyncDirectory(ctx)).Registers[kv.RestoreKey].Version
+	}
+	watchUntilWritten()
+	rollBack := c.snapshotDisks(c.nodes...)
+	c.putOnce("answer/lost")
+	if version := watchUntilWritten(); version != 0 {
+		t.Fatalf("%s has version %d without a rollback", kv.RestoreKey, version)
+	}
+	rollBack()
+	c.start(c.nodes...)
+	if version := watchUntilWritten(); version != 1 {
+		t.Errorf("%s has version %d, expected 1", kv.RestoreKey, version)
+	}
 }

@@ -33,7 +33,7 @@
 // of the disks are current, they raise directory/restore. A disk from `store restore` is never current,
 // nor is one from `store init` in a network that has had a store. A running coordinator reads its latest write again after each
 // new connection, and compares the directory with its mirror. It raises that entry if the write or a version is gone.
-// A starting coordinator does the same with what its previous run wrote to disk.
+// A starting coordinator does the same with what its previous run wrote to disk. The authority does so with a register that it writes every second.
 // The other coordinators then serve the old state for about 2 s more.
 //
 // Each cold start begins a generation. Nodes exchange nothing with a disk from another store, or with one that holds

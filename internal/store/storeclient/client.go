@@ -33,6 +33,8 @@ var errRecovering = errors.New("recovering")
 
 // Client implements kv.Client.
 type Client struct {
+	// ctx ends the connections.
+	ctx        context.Context
 	startLinks func(node transport.Peer) (link, copyLink *transport.Link, cancel context.CancelFunc)
 	// linkSet is replaced under the mutex, and before vector, so it has a link for each node of the vector.
 	linkSet                   atomic.Pointer[linkSet]
@@ -67,7 +69,7 @@ var _ kv.Client = (*Client)(nil)
 // New returns a client that keeps a connection to each of nodes until ctx is done.
 func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Peer) *Client {
 	c := &Client{
-		heldChunks: newChunkIndex(), getSlots: make(chan struct{}, maxConcurrentGets), vector: protocol.NewVector(protocol.MinNodeCount),
+		ctx: ctx, heldChunks: newChunkIndex(), getSlots: make(chan struct{}, maxConcurrentGets), vector: protocol.NewVector(protocol.MinNodeCount),
 		failures: make([]atomic.Pointer[error], max(len(nodes), protocol.MaxNodeCount)), bufferPool: sync.Pool{New: func() any { return new([]byte) }},
 	}
 	c.directory.client, c.directory.mirror = c, proposer.NewMirror(protocol.MinNodeCount)

@@ -15,7 +15,7 @@ import (
 
 // rollbackGuard finds a rollback of which no store node knows. A node on an old disk needs a new connection,
 // and its recovery raises the vector. After either event, results wait until the store has shown that it
-// still holds the client's latest write and its directory, and that it has not raised kv.RestoreKey.
+// still holds the client's latest write, its witness and its directory, and that it has not raised kv.RestoreKey.
 type rollbackGuard struct {
 	client *Client
 	// wake holds one element while a requested check has not started.
@@ -29,6 +29,7 @@ type rollbackGuard struct {
 	latestKey   string
 	latestValue kv.Value
 	hasWrite    bool
+	witness     witness
 	// restoreVersion is that of kv.RestoreKey in the first directory. directory is the latest one.
 	restoreVersion uint64
 	directory      *kv.Directory
@@ -124,18 +125,22 @@ func (g *rollbackGuard) runChecks(ctx context.Context) {
 	}
 }
 
-// runCheck reads the directory and the latest write.
+// runCheck reads the directory, the witness and the latest write.
 func (g *rollbackGuard) runCheck(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g.mutex.Lock()
 	g.startedChecks = append(g.startedChecks, g.latestCheck)
-	key, value, hasWrite := g.latestKey, g.latestValue, g.hasWrite
+	key, value, hasWrite, expectedWitness := g.latestKey, g.latestValue, g.hasWrite, g.witness
 	g.isCheckStarted, g.checkStartedAt, g.cancelCheck = true, time.Now(), cancel
 	g.mutex.Unlock()
 
-	var isLost bool
+	var isLost, isWitnessLost bool
 	var reads errgroup.Group
+	reads.Go(func() (err error) {
+		isWitnessLost, err = g.client.isWitnessLost(ctx, expectedWitness)
+		return err
+	})
 	if hasWrite {
 		reads.Go(func() error {
 			result := g.client.run(ctx, proposer.NewRead(protocol.NewKey(protocol.SpaceValue, key), g.client.newOptions()))
@@ -146,9 +151,9 @@ func (g *rollbackGuard) runCheck(ctx context.Context) {
 	}
 	_, err := g.client.SyncDirectory(ctx)
 	if errors.Join(err, reads.Wait()) != nil {
-		return // both retry until ctx is done
+		return // all retry until ctx is done
 	}
-	g.finishCheck(isLost)
+	g.finishCheck(isLost || isWitnessLost)
 }
 
 // finishCheck releases the waiters of the started checks.

@@ -2,10 +2,12 @@ package storeclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"time"
@@ -21,8 +23,9 @@ const WatermarkFileName = "store-watermark.json"
 
 const (
 	watermarkFormatVersion = 1
-	// watermarkInterval is how far the file can lag. It also bounds the wait for the disk at the end.
+	// watermarkInterval is how far the file can lag. It also bounds the waits for the store and for the disk at the end.
 	watermarkInterval = time.Second
+	watchTimeout      = 5 * time.Second
 )
 
 // watermark is what the rollbackGuard knows, on disk. It shows a rollback of every store node that occurs while the client is stopped.
@@ -33,6 +36,7 @@ type watermark struct {
 	LatestKey    []byte                              `json:"latest_key,omitempty"`
 	LatestDigest []byte                              `json:"latest_digest,omitempty"`
 	Registers    map[string]proposer.RegisterVersion `json:"registers"`
+	Witness      witness                             `json:"witness"`
 }
 
 func computeDigest(value kv.Value) []byte {
@@ -44,57 +48,123 @@ func computeDigest(value kv.Value) []byte {
 	return hash.Sum(nil)
 }
 
+// watermarkFile is the file of one run of a client.
+type watermarkFile struct {
+	path   string
+	logger *slog.Logger
+	// previous is the content at the start, or zero.
+	previous  watermark
+	saved     []byte
+	hasFailed bool
+}
+
+// openWatermark makes SyncDirectory compare the store with the file at path before it first returns.
+func (c *Client) openWatermark(path string, logger *slog.Logger) *watermarkFile {
+	file := &watermarkFile{path: path, logger: logger}
+	if err := durable.ReadJSON(path, watermarkFormatVersion, &file.previous); err == nil {
+		c.unverifiedWatermark.Store(&file.previous)
+	} else if file.previous = (watermark{}); !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("a rollback of the store since the last run can go unnoticed", "error", err)
+	}
+	c.guard.mutex.Lock()
+	defer c.guard.mutex.Unlock()
+	c.guard.witness.Key = cmp.Or(file.previous.Witness.Key, fmt.Sprintf("%s%x", witnessKeyPrefix, protocol.NewRandomID()))
+	return file
+}
+
+// save writes data unless it is nil or the file holds it.
+func (f *watermarkFile) save(data []byte) {
+	if data == nil || bytes.Equal(data, f.saved) {
+		return
+	}
+	err := durable.WriteFile(f.path, data, 0o600)
+	if err == nil {
+		f.saved = data
+	} else if !f.hasFailed {
+		f.logger.Warn("a rollback of the store before the next run can go unnoticed", "error", err)
+	}
+	f.hasFailed = err != nil
+}
+
 // KeepWatermark compares the store with the file at path before SyncDirectory first returns, and keeps that file current
 // until stop is called. A store that lacks any of it is reported through kv.RestoreKey. It must precede the client's first use.
 func (c *Client) KeepWatermark(path string, logger *slog.Logger) (stop func()) {
-	var previous watermark
-	if err := durable.ReadJSON(path, watermarkFormatVersion, &previous); err == nil {
-		c.unverifiedWatermark.Store(&previous)
-	} else if previous = (watermark{}); !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("a rollback of the store since the last run can go unnoticed", "error", err)
-	}
+	file := c.openWatermark(path, logger)
 	stopping, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(stopped)
-		var saved []byte
-		hasFailed := false
+		var witnessed *kv.Directory
 		for ticks, isStopping := time.Tick(watermarkInterval), false; !isStopping; {
 			select {
 			case <-ticks:
 			case <-stopping:
 				isStopping = true
 			}
-			data := c.guard.encodeWatermark(previous)
-			if data == nil || bytes.Equal(data, saved) {
-				continue
+			if directory := c.guard.getDirectory(); directory != witnessed {
+				ctx, cancel := context.WithTimeout(c.ctx, watermarkInterval)
+				if c.guard.advanceWitness(ctx) == nil {
+					witnessed = directory
+				}
+				cancel()
 			}
-			err := durable.WriteFile(path, data, 0o600)
-			if err == nil {
-				saved = data
-			} else if !hasFailed {
-				logger.Warn("a rollback of the store before the next run can go unnoticed", "error", err)
-			}
-			hasFailed = err != nil
+			file.save(c.guard.encodeWatermark(file.previous))
 		}
 	}()
 	return func() {
 		close(stopping)
 		select {
 		case <-stopped:
-		case <-time.After(watermarkInterval):
+		case <-time.After(2 * watermarkInterval):
 		}
 	}
 }
 
-// encodeWatermark returns nil before the first directory and after a rollback. It keeps the value in previous until there is a later one.
+// WatchForRollback is KeepWatermark for a client that saves no values. It writes its witness every second, so that it notices the
+// loss of any client's writes. It returns once ctx is done, a rollback is known or the store has failed for watchTimeout,
+// and writes the file only then. A rollback may not have been reported by that time, so the caller repeats it with a new client.
+func (c *Client) WatchForRollback(ctx context.Context, path string, logger *slog.Logger) {
+	file := c.openWatermark(path, logger)
+	var latest []byte
+	defer func() { file.save(latest) }()
+	for ticks := time.Tick(watermarkInterval); ; {
+		roundContext, cancel := context.WithTimeout(ctx, watchTimeout)
+		_, err := c.SyncDirectory(roundContext)
+		if err == nil {
+			err = c.guard.advanceWitness(roundContext)
+		}
+		if cancel(); err != nil {
+			return
+		}
+		if data := c.guard.encodeWatermark(file.previous); data != nil {
+			latest = data
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *rollbackGuard) getDirectory() *kv.Directory {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.directory
+}
+
+// encodeWatermark returns nil before the first directory and after a rollback. It keeps the value and the witness in previous until there are later ones.
 func (g *rollbackGuard) encodeWatermark(previous watermark) []byte {
 	g.mutex.Lock()
 	directory, restoreVersion, key, value, hasWrite, err := g.directory, g.restoreVersion, g.latestKey, g.latestValue, g.hasWrite, g.err
+	currentWitness := g.witness
 	g.mutex.Unlock()
 	if directory == nil || err != nil {
 		return nil
 	}
-	current := watermark{Version: watermarkFormatVersion, RestoreVersion: restoreVersion, Registers: map[string]proposer.RegisterVersion{}}
+	current := watermark{Version: watermarkFormatVersion, RestoreVersion: restoreVersion, Registers: map[string]proposer.RegisterVersion{}, Witness: currentWitness}
+	if currentWitness.Version == 0 && previous.RestoreVersion == restoreVersion {
+		current.Witness.Version = previous.Witness.Version
+	}
 	if hasWrite {
 		current.LatestKey, current.LatestDigest = []byte(key), computeDigest(value)
 	} else if previous.RestoreVersion == restoreVersion {
@@ -113,7 +183,10 @@ func (c *Client) verifyWatermark(ctx context.Context, expected *watermark) error
 	if err != nil || directory.Registers[kv.RestoreKey].Version > expected.RestoreVersion {
 		return err
 	}
-	isLost := false
+	isLost, err := c.isWitnessLost(ctx, expected.Witness)
+	if err != nil {
+		return err
+	}
 	for name, version := range expected.Registers {
 		register := directory.Registers[name]
 		isLost = isLost || !proposer.NewRegisterVersion(register.Version, register.Data).Covers(version)
