@@ -4,11 +4,10 @@
 
 **Cause.** A per-user query is saved as `HOSPITAL/SUBJECT#USER`, which was not related to its holder. A method 1 record names no requester, and an unlimited token has no profile history.
 
-**Fix.** The check removes the user, and compares every name in the auditor's JWT. The registry remembers who has had an unlimited clinician token,
-and such an auditor gets no method 1 packets of the own hospital.
+**Fix.** The check removes the user, and compares every name in the auditor's JWT. The registry remembers who has had an unlimited or per-user clinician token,
+and such an auditor gets no packets at all: another person's query with a profile that the service once submitted has the same packets.
+A history for these tokens would need a store write for each of their profiles, and would still lack those from before the upgrade.
 
-**Cost and limits.** Another auditor must read those. A token that an earlier release revoked is not remembered. A former service can still read the packets of
-someone else's query with a profile that it once submitted, because it has no single history.
+**Cost and limits.** Another auditor must read those. A token that an earlier release revoked is not remembered, so only its own queries are refused.
 
-**Test.** `TestFormerServiceCannotReadOwnPackets`.
-`TestKnownIssueFormerServiceReadsPacketsOfItsProfile` shows the limit. Closing it needs a store write for each profile of an unlimited token, which I did not try.
+**Tests.** `TestFormerServiceCannotReadOwnPackets` and `TestFormerServiceCannotReadPacketsOfItsProfile`.

@@ -10,8 +10,7 @@ Until the root is replaced, no check can help: every node accepts what that key 
 
 **Cost.** A real site that enrolled after the authority's backup needs one `network invite` at a later replacement of the root.
 
-**Not changed.** A connection still outlasts the expiry of its certificate. A thief can renew, so only a revocation stops one, and that closes connections within 5 s.
-Closing them at expiry would drop all connections of a node at once, which forfeits budget. API clients still learn of no revoked coordinator:
+**Not changed.** API clients still learn of no revoked coordinator:
 Go's TLS client and browsers fetch no list from a private root.
 
 **Test.** `TestForgedEnrolmentGetsNoTokenUnderTheNewRoot`.

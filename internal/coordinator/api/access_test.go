@@ -133,10 +133,18 @@ func TestFormerServiceCannotReadOwnPackets(t *testing.T) {
 	}
 	require.Value(auth.RevokeToken(t.Context(), f.store, auth.ComputeTokenID(f.gateway)))
 	auditor := issueToken(auth.Principal{Hospital: "north", Subject: "d", Role: auth.RoleAuditor})
-	for queryID, status := range map[string]int{"per-user": 403, "first-release": 403, "other-user": 200, "other-hospital": 200} {
+	for queryID, status := range map[string]int{"per-user": 403, "first-release": 403, "other-user": 403, "other-hospital": 403} {
 		f.expect(status, auditor, "GET /v1/queries/"+queryID+"/packets", "")
 	}
-	f.expect(200, issueToken(auth.Principal{Hospital: "north", Subject: "f", Role: auth.RoleAuditor}), "GET /v1/queries/first-release/packets", "")
+	f.expect(200, auditor, "GET /v1/queries/other-user", "")
+	independent := issueToken(auth.Principal{Hospital: "north", Subject: "f", Role: auth.RoleAuditor})
+	for queryID := range f.backend.records {
+		f.expect(200, independent, "GET /v1/queries/"+queryID+"/packets", "")
+	}
+	// An earlier release remembers no revoked token, so only the record names this holder.
+	unremembered := issueToken(auth.Principal{Hospital: "north", Subject: "e", Role: auth.RoleAuditor})
+	f.expect(403, unremembered, "GET /v1/queries/other-user/packets", "")
+	f.expect(200, unremembered, "GET /v1/queries/per-user/packets", "")
 }
 
 // slowDirectoryStore takes 900 ms to read the directory, and never completes a swap.
@@ -179,12 +187,16 @@ func TestAuthenticationCountsAgainstTheDeadlineAndAFailureHasTimings(t *testing.
 	}
 }
 
-func TestKnownIssueFormerServiceReadsPacketsOfItsProfile(t *testing.T) {
-	f := newFixture(t, config.Network{})
-	f.expect(200, f.gateway, postQuery, formatQuery("own", "V600E"))
-	f.expect(200, f.colleague, postQuery, formatQuery("same-profile", "V600E"))
-	require.Value(auth.RevokeToken(t.Context(), f.store, auth.ComputeTokenID(f.gateway)))
-	auditor, _, err := auth.IssueToken(t.Context(), f.store, auth.Principal{Hospital: "north", Subject: "d", Role: auth.RoleAuditor}, time.Now(), time.Hour)
-	require.NoError(t, err)
-	require.KnownIssue(t, f.send(auditor, "GET /v1/queries/same-profile/packets", "").Code, 403, 200)
+func TestFormerServiceCannotReadPacketsOfItsProfile(t *testing.T) {
+	for _, isPerUser := range []bool{false, true} {
+		f := newFixture(t, config.Network{})
+		principal := auth.Principal{Hospital: "north", Subject: "service", Role: auth.RoleClinician, Unlimited: !isPerUser, PerUser: isPerUser}
+		_, record, err := auth.IssueToken(t.Context(), f.store, principal, time.Now(), time.Hour)
+		require.NoError(t, err)
+		f.expect(200, f.colleague, postQuery, formatQuery("same-profile", "V600E"))
+		require.Value(auth.RevokeToken(t.Context(), f.store, record.ID()))
+		auditor, _, err := auth.IssueToken(t.Context(), f.store, auth.Principal{Hospital: "north", Subject: "Service", Role: auth.RoleAuditor}, time.Now(), time.Hour)
+		require.NoError(t, err)
+		f.expect(403, auditor, "GET /v1/queries/same-profile/packets", "")
+	}
 }

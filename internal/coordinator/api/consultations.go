@@ -138,7 +138,9 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 		return decodeAnswer(record.AnswerJSON())
 	}
 	request := consultation.Request{QueryID: input.QueryID, Interpretation: s.describeProfile(exact.Inputs.Profile), HasAllEndpoints: true}
-	origin, relaxed, err := s.findOrigin(exact.Inputs, func(queryID string) (*answer.Record, error) { return s.readRecordWith(ctx, s.Backend.Get, queryID, "answer") })
+	origin, relaxed, err := s.findOrigin(exact.Inputs, func(queryID string) (*answer.Record, error) {
+		return s.readRecordWith(ctx, s.Backend.Get, queryID, "answer")
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -206,9 +206,9 @@ func (s *server) readRecordWith(
 // with that profile has the same packets, so the requester's profile history counts as well as the saved submitter.
 func (s *server) checkIndependentAuditor(ctx context.Context, session *auth.Session, inputs *answer.Inputs) error {
 	auditor := session.Requester()
-	if inputs.Requester == "" && strings.EqualFold(inputs.Hospital, session.Hospital) && s.authenticator.HasBeenUnlimited(auditor) {
-		return newProblem(http.StatusForbidden, "query_id: %s has held an unlimited clinician token, and the first release did not record who submitted %q, "+
-			"so another auditor must read its packets", auditor, inputs.QueryID)
+	if slices.ContainsFunc(session.ListNames(), s.authenticator.HasBeenService) {
+		return newProblem(http.StatusForbidden, "query_id: %s has held an unlimited or per-user clinician token, whose profiles have no single history, "+
+			"so another auditor must read the packets of %q", auditor, inputs.QueryID)
 	}
 	hasQueried, isUnknown, err := s.limiter.HasQueried(ctx, auditor, quota.FormatProfileKey(inputs.Profile))
 	if err != nil {

@@ -184,8 +184,8 @@ func (a *Authenticator) CheckSuspension() error {
 	return nil
 }
 
-// HasBeenUnlimited reports whether requester is known to have held an unlimited clinician token.
-func (a *Authenticator) HasBeenUnlimited(requester string) bool {
+// HasBeenService reports whether requester is known to have held an unlimited or per-user clinician token.
+func (a *Authenticator) HasBeenService(requester string) bool {
 	return slices.Contains(a.snapshot.Load().listUnlimitedRequesters(a.fileTokens), FoldRequester(requester))
 }
 

@@ -29,7 +29,7 @@ type Registry struct {
 	RevokedIDs []string `json:"revoked_ids"`
 	// BlockedRequesters lose access with every token, including their provider's JWTs.
 	BlockedRequesters []string `json:"blocked_requesters"`
-	// UnlimitedRequesters holds, folded, each requester that has had an unlimited clinician token. They have no profile history.
+	// UnlimitedRequesters holds, folded, each requester that has had an unlimited or per-user clinician token. They have no single profile history.
 	UnlimitedRequesters []string `json:"unlimited_requesters,omitempty"`
 	// RestoreID is the version of kv.RestoreKey at the last ResumeAccess.
 	RestoreID uint64 `json:"restore_id,omitempty"`
@@ -65,7 +65,7 @@ func (r *Registry) ListTokens(fileTokens []TokenRecord) []TokenRecord {
 func (r *Registry) listUnlimitedRequesters(fileTokens []TokenRecord) []string {
 	requesters := slices.Clone(r.UnlimitedRequesters)
 	for _, record := range slices.Concat(r.Tokens, fileTokens) {
-		if record.Unlimited && record.Role == RoleClinician {
+		if (record.Unlimited || record.PerUser) && record.Role == RoleClinician {
 			requesters = insertSorted(requesters, FoldRequester(record.Requester()))
 		}
 	}

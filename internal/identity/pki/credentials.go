@@ -37,7 +37,7 @@ type Credentials struct {
 	revocations atomic.Pointer[revocationList]
 	// updateMutex serializes changes of the files and of the two pointers.
 	updateMutex sync.Mutex
-	// hasUnsavedRevocations is set while a restart would lose revocations. updateMutex guards it.
+	// hasUnsavedRevocations is set while RevocationsFileName lacks revocations. updateMutex guards it.
 	hasUnsavedRevocations bool
 }
 
@@ -68,6 +68,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err := credentials.Reload(); err != nil {
 		return nil, err
 	}
+	credentials.adoptReserve()
 	return credentials, nil
 }
 

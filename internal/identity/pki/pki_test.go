@@ -158,14 +158,18 @@ func TestReloadRepeatsAFailedWriteOfRevocations(t *testing.T) {
 	require.ErrorContains(t, require.Value(pki.LoadCredentials(directory)).CheckRevocation(site), "revoked")
 }
 
-func TestKnownIssueRestartOnAFullDiskLosesARevocation(t *testing.T) {
+func TestRevocationSurvivesARestartOnAFullDisk(t *testing.T) {
 	issuer := pkitest.New(t)
 	directory := issuer.WriteCredentials(coordinatorIdentity)
 	site, coordinator := issuer.NewCredentials(siteIdentity).KeyPair().Leaf, require.Value(pki.LoadCredentials(directory))
 	path := filepath.Join(directory, pki.RevocationsFileName)
+	require.NoError(t, coordinator.ReserveRevocationSpace())
 	require.NoError(t, os.Mkdir(path, 0o700))
 	err := coordinator.ApplyRevocations(require.Value(issuer.Authority.SignRevocations(1, []*big.Int{pki.GetEnrolmentID(site)})))
 	require.ErrorContains(t, err, pki.RevocationsFileName)
 	require.NoError(t, os.Remove(path))
-	require.KnownIssue(t, require.Value(pki.LoadCredentials(directory)).CheckRevocation(site) != nil, true, false)
+	restarted := require.Value(pki.LoadCredentials(directory))
+	require.ErrorContains(t, restarted.CheckRevocation(site), "revoked")
+	require.NoError(t, restarted.Reload())
+	require.Value(os.Stat(path))
 }

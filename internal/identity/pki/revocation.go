@@ -86,9 +86,12 @@ func (c *Credentials) saveRevocations() error {
 	if !c.hasUnsavedRevocations {
 		return nil
 	}
-	err := durable.WriteFile(filepath.Join(c.directory, RevocationsFileName), c.revocations.Load().encode(), 0o644)
-	c.hasUnsavedRevocations = err != nil
-	return err
+	data := c.revocations.Load().encode()
+	err := durable.WriteFile(filepath.Join(c.directory, RevocationsFileName), data, 0o644)
+	if c.hasUnsavedRevocations = err != nil; c.hasUnsavedRevocations {
+		return errors.Join(err, c.overwriteReserve(data))
+	}
+	return nil
 }
 
 func (c *Credentials) reloadRevocations() error {

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"path/filepath"
 	"time"
@@ -19,8 +22,14 @@ import (
 // defaultMaintenanceInterval bounds how long a revoked peer stays connected.
 const defaultMaintenanceInterval = 5 * time.Second
 
+// expirySpread is the period in which the connections of an expired certificate are closed. A peer that has renewed it
+// connects again, and would forfeit its leases or its reserved budget if it lost all connections at once.
+const expirySpread = 10 * time.Minute
+
+var expirySeed = maphash.MakeSeed()
+
 // maintainCredentials keeps the credentials and the shared files beside
-// networkFile current, applies that file, and disconnects revoked peers, until ctx is done.
+// networkFile current, applies that file, and disconnects revoked and expired peers, until ctx is done.
 func maintainCredentials(ctx context.Context, shared Runtime, networkFile string, interval time.Duration) {
 	factory := promauto.With(shared.Metrics)
 	maintainer := &maintainer{
@@ -69,6 +78,7 @@ func (m *maintainer) refresh(ctx context.Context) error {
 	if m.client == nil {
 		return reloadError
 	}
+	reloadError = errors.Join(reloadError, m.Credentials.ReserveRevocationSpace())
 	if !m.Credentials.KeyPair().Leaf.Equal(previous) {
 		// The open connection presents the previous certificate.
 		m.client.Close()
@@ -90,8 +100,16 @@ func (m *maintainer) refresh(ctx context.Context) error {
 
 func closeRevokedConnections(shared Runtime) {
 	shared.Endpoint.SetPeerCheck(func(conn *transport.Conn) error {
-		return shared.Credentials.CheckRevocation(conn.Certificate())
+		return cmp.Or(shared.Credentials.CheckRevocation(conn.Certificate()), checkExpiry(conn.Certificate(), maphash.Comparable(expirySeed, conn), time.Now()))
 	})
+}
+
+// checkExpiry returns an error from a time within expirySpread after the expiry of certificate, which connectionHash selects.
+func checkExpiry(certificate *x509.Certificate, connectionHash uint64, now time.Time) error {
+	if now.Sub(certificate.NotAfter) > time.Duration(connectionHash%uint64(expirySpread)) {
+		return fmt.Errorf("the certificate that %s presented on this connection expired at %s", certificate.Subject.CommonName, certificate.NotAfter.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func checkOwnCertificate(credentials *pki.Credentials) error {
