@@ -6,7 +6,8 @@ The `clients` tester, a model, found it. Lung patients who got megestrol on day 
 **Cause.** The dictionary has one class per drug, whatever the cancer.
 
 **Fix.** Seven drugs with a common other use count only in the tissues whose cancers they treat, by a model-labelled list. Elsewhere they are skipped
-with a remark, unless the mapping names them. Megestrol for cachexia in breast cancer, and methotrexate or octreotide for another condition, still
-count unless a FHIR reason says otherwise.
+with a remark, unless the mapping names them. 
+In a cancer that it also treats, the text or the row decides. Megestrol from 400 mg or as a suspension, and any drug "for appetite" or "for arthritis", is supportive. A therapy, a line, a response or a FHIR reason makes it a treatment.
+Without either sign, the regimens are derived with and without the drug, and only what agrees is kept. That also covers methotrexate and octreotide. It costs the courses of such drugs that have only dates, until the mapping names them.
 
-**Test.** `TestDrugWithAnotherUseDependsOnTheCancerType`.
+**Tests.** `TestDrugWithAnotherUseDependsOnTheCancerType`, `TestDrugWithAnotherUseEndsACourseOnlyAsATreatment`, `TestDoseWithoutAReasonMayBeSupportive`.

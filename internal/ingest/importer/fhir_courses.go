@@ -180,7 +180,8 @@ func (i chartImporter) addDose(history *cancerHistory, dose mcode.Dose) {
 		}
 	}
 	for _, administration.Drug = range dose.Medication.Drugs {
-		if reason := i.terms.DescribeOtherUse(administration.Drug, history.cancerType); reason != "" {
+		administration.MayBeSupportive = !dose.IsForCancer && i.terms.MayHaveOtherUse(administration.Drug, history.cancerType)
+		if reason := i.terms.DescribeOtherUse(administration.Drug, history.cancerType, dose.Medication.Name); reason != "" {
 			i.result.addDropped(dose.Key, reason)
 		} else {
 			history.administrations = append(history.administrations, administration)

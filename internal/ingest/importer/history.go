@@ -14,6 +14,9 @@ import (
 // maxHistoryLength bounds the administrations of one cancer, because each regimen is compared with them.
 const maxHistoryLength = 100_000
 
+const reasonUnclearUse = "the drug has a common other use, and nothing shows that it was given for the cancer, so a line or an outcome that depends on it is unknown; " +
+	`in [drugs] of a mapping file, give it its therapy or "ignore"`
+
 // cancerHistory is the dated record of one cancer of one patient, in any format.
 // Its calendar dates are plausible or unknown.
 type cancerHistory struct {
@@ -88,6 +91,9 @@ func (r *Result) addHistory(history *cancerHistory) error {
 		dropReason := cmp.Or(history.dropReason, regimen.DropReason)
 		if dropReason == "" && regimen.IsAdjuvant {
 			dropReason = reasonAdjuvant
+		}
+		if dropReason == "" && regimen.MayBeSupportive {
+			dropReason = reasonUnclearUse
 		}
 		if dropReason == "" {
 			dropReason = r.completeCourse(&course, followUp, true)

@@ -18,7 +18,9 @@ const (
 	// maxPresumedPercent is the share of the successes that short follow-up can reach without a note.
 	maxPresumedPercent = 15
 	// minUnverifiedCount is the number of courses with short follow-up from which an export without any death, or any visit, has an endpoint withheld.
-	minUnverifiedCount   = 20
+	minUnverifiedCount = 20
+	// minMetastaticCount replaces it for stage IV, in which an export without any death is much less plausible.
+	minMetastaticCount   = 3
 	adviceDeathsComplete = "; the site withholds this endpoint until [dates] deaths_complete = true in the mapping file confirms that every death is recorded"
 )
 
@@ -48,8 +50,12 @@ func (r *Result) completeCourse(course *cohort.Course, followUp timeline.FollowU
 		if result == timeline.PresumedSuccess {
 			r.presumedCounts[index]++
 		}
-		if index == aliveIndex && result == timeline.Undecided && followUp.IsLostEarly() {
+		isLost := index == aliveIndex && result == timeline.Undecided && followUp.IsLostEarly()
+		if isLost {
 			r.lostCount++
+		}
+		if course.Stage == "IV" && (isLost || result == timeline.PresumedSuccess) {
+			r.metastaticShortCounts[index]++
 		}
 	}
 	if course.Outcomes != (cohort.Outcomes{}) {
@@ -76,7 +82,7 @@ func (r *Result) checkPresumedSuccesses() {
 		}
 		reason := fmt.Sprintf("%d of %d successes of %s have their last contact before the landmark, so an unrecorded death would count as a success",
 			presumedCount, successCount, profile.Endpoints[index])
-		if presumedCount >= minCount || presumedCount >= minUnverifiedCount && !r.hasRecordedDeath {
+		if presumedCount >= minCount || (presumedCount >= minUnverifiedCount || r.metastaticShortCounts[index] >= minMetastaticCount) && !r.hasRecordedDeath {
 			r.withholdEndpoint(index)
 			reason += adviceDeathsComplete
 		}
@@ -95,7 +101,7 @@ func (r *Result) checkAbsentDeaths() {
 	}
 	reason := fmt.Sprintf("the export has no death, and %s have their last contact before the landmark of %s, so unrecorded deaths would leave only successes",
 		formatCount(shortCount, "course"), profile.EndpointAlive)
-	if shortCount >= minUnverifiedCount {
+	if shortCount >= minUnverifiedCount || r.metastaticShortCounts[aliveIndex] >= minMetastaticCount {
 		r.withholdEndpoint(aliveIndex)
 		reason += adviceDeathsComplete
 	}

@@ -14,6 +14,9 @@ func TestRemarkInRegimenCountsNoAbsentDrug(t *testing.T) {
 		"FOLFOX (2 cycles only)": "fluorouracil+oxaliplatin", "ac": "doxorubicin+cyclophosphamide",
 		"cisplatin + gemcitabine (cisplatin day 1 only)": "cisplatin+gemcitabine", "cisplatin + gemcitabine (cisplatin only on day 1)": "cisplatin+gemcitabine",
 		"FOLFOX (oxaliplatin 2 cycles only)": "fluorouracil+oxaliplatin", "FOLFOX (5-FU only, 6 cycles)": "(other)", "FOLFOX (2 cycles only; 5-FU only)": "(other)",
+		"CAPOX (capecitabine d1-14 monotherapy)": "(other)", "FOLFOX (5-FU every 2 weeks alone)": "(other)", "FOLFOX w/o oxaliplatin": "folfox without oxaliplatin",
+		"cisplatin + gemcitabine (cisplatin only day 1)": "cisplatin+gemcitabine", "FOLFOX (oxaliplatin only for 6 cycles)": "fluorouracil+oxaliplatin",
+		"FOLFOX (oxaliplatin x6 only)": "fluorouracil+oxaliplatin", "carboplatin + paclitaxel (carboplatin four cycles only)": "carboplatin+paclitaxel",
 		"carboplatin + pemetrexed, then pemetrexed alone": "carboplatin+pemetrexed",
 	} {
 		t.Run(regimen, func(t *testing.T) {

@@ -65,6 +65,9 @@ type Result struct {
 	hasValidCourse bool
 	// presumedCounts holds the number of successes per endpoint whose follow-up ends before the landmark.
 	presumedCounts [profile.EndpointCount]int
+	// metastaticShortCounts holds the number of stage IV courses per endpoint that have no event, and whose follow-up ends before the landmark.
+	// no_next_treatment_6m counts only successes.
+	metastaticShortCounts [profile.EndpointCount]int
 	// lostCount is the number of courses whose follow-up is too short for alive_12m.
 	lostCount            int
 	hasRecordedDeath     bool

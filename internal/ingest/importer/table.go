@@ -48,6 +48,8 @@ type tableRow struct {
 	hasTherapy bool
 	// hasOutcome is set if the outcome cell has a value, which can be NE.
 	hasOutcome bool
+	// statesTreatment is set if a therapy, a line or a response shows that the row's drug was given for the cancer.
+	statesTreatment bool
 }
 
 func newCourseTable(locationPrefix string, columns columnSet, expectedRowCount int, terms *mapping.Mapping, result *Result) *courseTable {
@@ -198,8 +200,14 @@ func (t *courseTable) parseTreatment(row *tableRow, fields *record) {
 		row.dropIf(true, "therapy and regimen are empty")
 		return
 	}
-	if therapy == nil {
-		regimen = t.removeOtherUses(row, regimen)
+	outcome, _ := t.parseOutcome(fields[columnOutcome]) // parseResults reports the errors
+	line, _ := t.parseLine(fields[columnLine])
+	if row.statesTreatment = therapy != nil || line > 0 || outcome != "" && outcome != mapping.NotEvaluable; therapy == nil {
+		product := fields[columnRegimen]
+		if row.statesTreatment && len(regimen.drugs) == 1 {
+			product = ""
+		}
+		regimen = t.removeOtherUses(row, regimen, product)
 		row.drugs = regimen
 	}
 	row.course.Drugs, row.course.IsCombination = row.drugs.names, len(row.drugs.drugs) > 1
@@ -224,9 +232,9 @@ func (t *courseTable) parseTreatment(row *tableRow, fields *record) {
 }
 
 // removeOtherUses returns regimen without the drugs that are no treatment of the row's cancer type.
-func (t *courseTable) removeOtherUses(row *tableRow, regimen *drugCell) *drugCell {
+func (t *courseTable) removeOtherUses(row *tableRow, regimen *drugCell, product string) *drugCell {
 	for _, given := range regimen.drugs {
-		if reason := t.terms.DescribeOtherUse(given, row.course.CancerType); reason != "" {
+		if reason := t.terms.DescribeOtherUse(given, row.course.CancerType, product); reason != "" {
 			t.addCellNote(row, columnRegimen, reason)
 			regimen = new(*regimen) // Rows share a cell.
 			regimen.drugs = slices.DeleteFunc(slices.Clone(regimen.drugs), func(other timeline.Drug) bool { return other == given })

@@ -91,16 +91,16 @@ func (d *dateReader) newCell(text string) *dateCell {
 	return cell
 }
 
-var shortYearPattern = regexp.MustCompile(`^\d\d?[-/.](\d\d?|\pL{3})[-/.]\d\d?($|\D)`)
+var shortYearPattern = regexp.MustCompile(`^\d\d?[-/.](\d\d?|\pL{3,9})[-/.]\d\d?($|\D)`)
 
-// checkYearPosition sets isYearAmbiguous if the dates with a two-digit year fit better with the year first. With hyphens
-// between numbers, which also suggest ISO 8601, an equal fit is enough. A date does not fit if it is invalid, follows latestDay, or is an event before the start.
+// checkYearPosition sets isYearAmbiguous if the dates with a two-digit year fit better with the year first. Where the month
+// is a number, an equal fit is enough. A date does not fit if it is invalid, follows latestDay, or is an event before the start.
 func (d *dateReader) checkYearPosition(rows []tableRow, latestDay timeline.Date) {
 	if d.order != "" || !d.hasShortYears {
 		return
 	}
 	var misfitCounts [3]int
-	hasHyphens, hasNumericMonths, startCount := false, false, 0
+	hasNumericMonths, startCount := false, 0
 	for _, row := range rows {
 		var starts [3]timeline.Date
 		for kind, cell := range row.dates[:dateBirth] {
@@ -108,7 +108,7 @@ func (d *dateReader) checkYearPosition(rows []tableRow, latestDay timeline.Date)
 				continue
 			}
 			if cell.hasShortYear && !strings.ContainsFunc(cell.text[:4], unicode.IsLetter) {
-				hasNumericMonths, hasHyphens = true, hasHyphens || strings.Contains(cell.text[:3], "-")
+				hasNumericMonths = true
 			}
 			if kind == dateStart {
 				startCount++
@@ -128,7 +128,7 @@ func (d *dateReader) checkYearPosition(rows []tableRow, latestDay timeline.Date)
 		// 15-Mar-21 rarely has the year first, so errors in one of 20 rows, rounded, are no evidence of that.
 		yearLastCount -= (startCount + 10) / 20
 	}
-	d.isYearAmbiguous = misfitCounts[2] < yearLastCount || hasHyphens && misfitCounts[2] == yearLastCount
+	d.isYearAmbiguous = misfitCounts[2] < yearLastCount || hasNumericMonths && misfitCounts[2] == yearLastCount
 }
 
 var digitSeparatorRemover = strings.NewReplacer(",", "", " ", "", "'", "")

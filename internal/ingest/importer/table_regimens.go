@@ -22,6 +22,7 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 		for _, given := range row.drugs.drugs {
 			administrations = append(administrations, timeline.Administration{
 				Drug: given, Start: row.start, End: row.end, IsAdjuvant: row.isAdjuvant, IsAdvanced: !row.isAdjuvant, Line: int(row.statedLine),
+				MayBeSupportive: !row.statesTreatment && t.terms.MayHaveOtherUse(given, row.course.CancerType),
 			})
 		}
 		if row.isProgression && row.start.IsKnown {
@@ -37,6 +38,7 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 			continue
 		}
 		regimen := &regimens[index]
+		row.dropIf(regimen.MayBeSupportive, reasonUnclearUse)
 		if !t.columns[columnLine] && !t.result.isLineAbsent {
 			row.course.Line = min(regimen.Line, profile.MaxLine)
 		}

@@ -138,7 +138,7 @@ func (m *Mapping) resolveDrugName(name string) (drugs []timeline.Drug, isKnown b
 	if drugs, isMapped := m.lookupDrugNames(name); isMapped {
 		return drugs, true
 	}
-	if noTreatmentPattern.MatchString(name) {
+	if noTreatmentPattern.MatchString(name) || statesOtherPurpose(name) {
 		return nil, true
 	}
 	if therapy, err := m.Definition.NormalizeTherapy(name); err == nil {

@@ -2,9 +2,11 @@ package mapping
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 
 	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/method/drug"
 )
 
 var hormoneDependentTissues = []string{"BREAST", "UTERUS", "OVARY", "PERITONEUM", "PROSTATE"}
@@ -21,17 +23,70 @@ var treatedTissues = map[string][]string{
 	"isotretinoin":        {"PNS", "BRAIN", "SKIN", "LYMPH", "MYELOID"},
 }
 
-// DescribeOtherUse returns why given is no treatment of cancerType, or "" if it is one. An entry of [drugs] for its generic name makes it one.
-func (m *Mapping) DescribeOtherUse(given timeline.Drug, cancerType string) string {
+// methotrexateTissues are those whose cancers it treats as a single agent. It is model-labelled.
+var methotrexateTissues = []string{"LYMPH", "MYELOID", "BONE", "BRAIN", "HEAD_NECK", "UTERUS", "SOFT_TISSUE"}
+
+var (
+	// neuroendocrinePattern matches the names of the cancer types, or of their ancestors, that a somatostatin analog treats.
+	neuroendocrinePattern = regexp.MustCompile(`(?i)neuroendocrine|carcinoid|merkel|pheochromocytoma|paraganglioma|pituitary|thym|meningi|medullary thyroid`)
+	// appetiteProductPattern matches megestrol as a suspension, or in a dose of at least 400 mg. Its tablets treat cancer at up to 320 mg.
+	appetiteProductPattern = regexp.MustCompile(`(?i)\b(megestrol|megace)\b[^+,;a-z]*((acetate|oral)\b[^+,;a-z]*)*(susp|es\b|mg ?/ ?\d* ?ml|\b[4-9]\d\d ?mg)`)
+	// otherPurposePattern matches one drug with a purpose that is not the cancer. Its group is the drug.
+	otherPurposePattern = regexp.MustCompile(`(?i)^([^+,;(]+?)[\s,(-]+(?:(?:for|as)\s+(?:an?\s+)?)?` +
+		`(?:(?:poor )?appetite(?: stimula\w+)?|cachexia|anorexia|weight (?:loss|gain)|hot fl[au]shes|(?:rheumatoid )?arthritis|psoriasis|contraception|osteoporosis|acne)\)?\s*$`)
+)
+
+// statesOtherPurpose reports whether name is one drug that was not given for a cancer, as in "megestrol for appetite".
+func statesOtherPurpose(name string) bool {
+	groups := otherPurposePattern.FindStringSubmatch(name)
+	if groups == nil {
+		return false
+	}
+	entries, unknownNames := drug.ParseRegimen(groups[1])
+	return len(entries) == 1 && len(unknownNames) == 0
+}
+
+// findTissue returns the OncoTree tissue of cancerType. It returns "" if that is unknown, or if [drugs] names given and so makes it a treatment.
+func (m *Mapping) findTissue(given timeline.Drug, cancerType string) string {
+	lineage := m.Definition.Vocabulary.Lineage(cancerType)
+	if _, isMapped := Lookup(m.Drugs, NewTerm(given.Key)); isMapped || len(lineage) == 0 {
+		return ""
+	}
+	return lineage[len(lineage)-1]
+}
+
+// DescribeOtherUse returns why given is no treatment of cancerType, or "" if it can be one. product is the text that names it,
+// or "" if the export shows that it was given for the cancer. An entry of [drugs] for its generic name makes it a treatment.
+func (m *Mapping) DescribeOtherUse(given timeline.Drug, cancerType, product string) string {
+	const advice = "; an entry for it in [drugs] of a mapping file makes it a treatment"
 	tissues := treatedTissues[given.Key]
 	if tissues == nil {
 		return ""
 	}
-	lineage := m.Definition.Vocabulary.Lineage(cancerType)
-	if _, isMapped := Lookup(m.Drugs, NewTerm(given.Key)); isMapped || len(lineage) == 0 || slices.Contains(tissues, lineage[len(lineage)-1]) {
-		return ""
+	switch tissue := m.findTissue(given, cancerType); {
+	case tissue == "":
+	case !slices.Contains(tissues, tissue):
+		return fmt.Sprintf("%s is read as supportive in this cancer type%s", given.Key, advice)
+	case given.Key == "megestrol" && appetiteProductPattern.MatchString(product):
+		return "megestrol is read as supportive in this dose or form" + advice
 	}
-	return fmt.Sprintf("%s is read as supportive in this cancer type; an entry for it in [drugs] of a mapping file makes it a treatment", given.Key)
+	return ""
+}
+
+// MayHaveOtherUse reports whether given, if it starts alone, is commonly no treatment of cancerType although it can be one.
+func (m *Mapping) MayHaveOtherUse(given timeline.Drug, cancerType string) bool {
+	switch given.Key {
+	case "megestrol", "medroxyprogesterone":
+		return m.findTissue(given, cancerType) != ""
+	case "methotrexate":
+		tissue := m.findTissue(given, cancerType)
+		return tissue != "" && !slices.Contains(methotrexateTissues, tissue)
+	case "octreotide", "lanreotide":
+		vocabulary := m.Definition.Vocabulary
+		return m.findTissue(given, cancerType) != "" &&
+			!slices.ContainsFunc(vocabulary.Lineage(cancerType), func(code string) bool { return neuroendocrinePattern.MatchString(vocabulary.GetCancerTypeName(code)) })
+	}
+	return false
 }
 
 // FindAmbiguousAcronym returns an acronym in the regimen text that has several meanings in cancerType and no entry in [drugs], or "".

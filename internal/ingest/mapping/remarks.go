@@ -18,6 +18,8 @@ var abbreviationRewrites = []struct {
 	{regexp.MustCompile(`(?i)(^|[\s,;+(])f\s*/\s*u\b`), "${1}follow-up"},
 	{regexp.MustCompile(`(?i)\(i\.\s?e\.,?\s*`), "("},
 	{regexp.MustCompile(`(?i),?\s+i\.\s?e\.,?\s+([^()]+)$`), " (${1})"},
+	{regexp.MustCompile(`(?i)\bw/ ?or w/o\b`), "with or without"},
+	{regexp.MustCompile(`(?i)\bw/o\b`), "without"},
 	// After a dose or a frequency, "ac" means before meals.
 	{regexp.MustCompile(`\b((?i:\d*mg|daily|qd|od|bid|tid|po))\s+(?:ac\b|a\.c\b\.?)`), "${1}"},
 }
@@ -41,7 +43,8 @@ func restrictsRegimen(name string) bool {
 	return slices.ContainsFunc(restrictionPattern.FindAllStringIndex(name, maxRestrictionCount), func(bounds []int) bool {
 		groups := restrictionPattern.FindStringSubmatch(name[bounds[0]:bounds[1]])
 		subject := strings.Join(groups[1:], "")
-		isSchedule := schedulePattern.MatchString(groups[1]) || scheduleSuffixPattern.MatchString(name[bounds[1]:])
+		// "alone" and "monotherapy" never restrict a schedule.
+		isSchedule := strings.HasSuffix(strings.ToLower(groups[0]), "only") && (schedulePattern.MatchString(groups[1]) || scheduleSuffixPattern.MatchString(name[bounds[1]:]))
 		if isSchedule || laterPhasePattern.MatchString(subject) {
 			return false
 		}
@@ -59,9 +62,9 @@ const maxRestrictionCount = 16
 
 var (
 	// schedulePattern matches the days or cycles that "only" restricts in "cisplatin day 1 only".
-	schedulePattern = regexp.MustCompile(`(?i)\b(?:(?:days?|d|cycles?|c|weeks?|wk) ?\d|(?:\d+|one|two|first|last) (?:cycles?|doses?|days?|weeks?)\b|once\b)`)
+	schedulePattern = regexp.MustCompile(`(?i)\b(?:(?:days?|d|cycles?|c|weeks?|wk|x) ?\d|(?:\d+|one|two|three|four|five|six|eight|first|last) (?:cycles?|doses?|days?|weeks?)\b|once\b)`)
 	// scheduleSuffixPattern matches the schedule after "only" in "cisplatin only on day 1".
-	scheduleSuffixPattern = regexp.MustCompile(`(?i)^\s+(?:on|in) (?:days?|d|cycles?|c|weeks?) ?\d`)
+	scheduleSuffixPattern = regexp.MustCompile(`(?i)^\s+(?:(?:(?:on|in) )?(?:days?|d|cycles?|c|weeks?) ?\d|for (?:\d+|one|two|three|four|five|six|eight) (?:cycles?|doses?))`)
 )
 
 // laterPhasePattern matches a remark about the time after the whole regimen was given.

@@ -125,7 +125,7 @@ func (i *inventory) checkPages() error {
 		}
 	}
 	if i.openPageCount < 0 {
-		return &IncompleteError{"has earlier pages, which the previous link of a Bundle names"}
+		return &IncompleteError{"has earlier pages, by the previous link or the self link of a Bundle"}
 	}
 	return nil
 }

@@ -47,7 +47,10 @@ var (
 		`astrocytoma|mesothelioma|seminoma`)
 	otherConditionPattern = regexp.MustCompile(`(?i)history|\bh/o\b|\bf?hx\b|screening|suspect|suspici|possible|rule out|family|\brisk (of|for)|at risk|fear|susceptib|predispos|hereditary|` +
 		`pain|fatigue|cachexia|an(a)?emia|due to|(cancer|malignancy)[- ](related|associated)|associated with|benign|in situ|ameloblastoma|survivor|antigen|no evidence`)
-	metastasisPattern = regexp.MustCompile(`(?i)^secondary (malignant|\w*carcinoma|cancer)|^metastatic (malignant neoplasm|\w*carcinoma|cancer) to|^metastas[ie]s|^\w+( \w+)? (metastas[ie]s|mets)$|carcinomatosis`)
+	metastasisPattern = regexp.MustCompile(`(?i)^secondary (malignant|\w*carcinoma|cancer)|^metastatic (malignant neoplasm|\w*carcinoma|cancer) to|carcinomatosis|` +
+		`\bmetastas[ie]s\b|\w\W+mets\b|^mets (to|in)\b|\bmetastatic (disease|lesions?|deposits?|spread|involvement|to)\b|\bsecondaries\b`)
+	// unconfirmedPattern matches the name of a metastasis that is only looked for, or is another person's. METs are also a unit of exercise.
+	unconfirmedPattern = regexp.MustCompile(`(?i)family|screening|suspect|suspici|possible|rule[sd]? out|\br/o\b|excluded|\brisk\b|fear|(evaluation|work-?up|surveillance|concern\w*) (for|of)|prevent|prophyla|\?|\d ?mets\b`)
 	// spreadPattern matches a primary cancer whose name states a metastasis or a relapse. Its group denies it.
 	spreadPattern = regexp.MustCompile(`(?i)\b(non-? ?|(?:no|without|negative for|free of|risk of) (?:(?:evidence|signs?|of|for|known|any|distant|local|or) )*(?:\w+ )?)?(?:metasta\w+|mets|recurren\w+|relapsed?)\b`)
 	// organPattern matches a distant site. Its group marks the site of a primary cancer instead.
@@ -154,12 +157,20 @@ func (c *Collector) classifyCondition(item *resource, diagnosis mapping.Term) co
 	// Only a full name counts: an abbreviation such as "ES" or "MDS" has other meanings in a problem list.
 	case slices.ContainsFunc(diagnosis.Names, c.mapping.Definition.Vocabulary.IsCancerTypeName):
 		return kindCancer
-	case slices.ContainsFunc(diagnosis.Names, metastasisPattern.MatchString):
+	case slices.ContainsFunc(diagnosis.Names, isMetastasisName):
 		return kindMetastasis
 	case slices.ContainsFunc(diagnosis.Names, malignancyPattern.MatchString) && !slices.ContainsFunc(diagnosis.Names, otherConditionPattern.MatchString):
 		return kindCancer
 	}
 	return kindNone
+}
+
+// isMetastasisName reports whether the subject of name is a metastasis. In "breast cancer with liver metastases" it is the primary cancer.
+func isMetastasisName(name string) bool {
+	stated := extractSpreadSites(strings.ToLower(name), true)
+	bounds := metastasisPattern.FindStringIndex(stated)
+	return bounds != nil && !unconfirmedPattern.MatchString(name) &&
+		(strings.Contains(stated, "carcinomatosis") || !malignancyPattern.MatchString(stated[:bounds[0]+1]) || len(strings.Fields(stated)) <= 3)
 }
 
 func (c *Collector) readCondition(item *resource) content {

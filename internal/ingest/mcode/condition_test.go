@@ -25,3 +25,17 @@ func TestOnlySitesOfMetastasisAreDistant(t *testing.T) {
 		}
 	}
 }
+
+func TestMetastasisIsRecognizedByItsName(t *testing.T) {
+	for name, expected := range map[string]bool{
+		"Liver metastases": true, "Metastasis to bone": true, "Brain mets": true, "Peritoneal carcinomatosis": true, "Secondary malignant neoplasm of bone": true,
+		"Liver and lung metastases": true, "Metastatic disease to liver": true, "Liver metastases (HCC)": true, "Multiple bilateral lung metastases": true,
+		"Brain metastases s/p SRS": true, "Bone metastases from breast cancer": true, "Pain due to bone metastases": true, "Melanoma metastasis": true,
+		"Breast cancer with liver metastases": false, "Metastatic breast cancer": false, "No evidence of metastasis": false, "No distant metastases": false,
+		"Suspected liver metastases": false, "Rule out brain metastases": false, "Metastatic calcification": false, "Exercise capacity under 4 METs": false, "MetS": false,
+	} {
+		if actual := isMetastasisName(name); actual != expected {
+			t.Errorf("isMetastasisName(%q) is %t, expected %t", name, actual, expected)
+		}
+	}
+}

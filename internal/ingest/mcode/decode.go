@@ -162,8 +162,11 @@ func (c *Collector) appendBundleEntries(entries []entry, document []byte, parent
 		return nil, describeJSONError(document, err)
 	}
 	page := &searchPage{total: bundle.Total}
+	firstURL := ""
 	for _, link := range bundle.Link {
 		switch link.Relation {
+		case "first":
+			firstURL = link.URL
 		case "self":
 			page.selfURL = link.URL
 		case "next":
@@ -172,6 +175,7 @@ func (c *Collector) appendBundleEntries(entries []entry, document []byte, parent
 			page.hasPrevious = true
 		}
 	}
+	page.hasPrevious = page.hasPrevious || isLaterPage(page.selfURL, firstURL)
 	for index, item := range bundle.Entry {
 		if item.Request.Method == http.MethodDelete || item.Response.Status >= "400" {
 			return nil, &IncompleteError{fmt.Sprintf("has a deletion or a failed request in entry[%d]", index)}

@@ -23,6 +23,8 @@ type testResult struct {
 	// testCode holds the codes and names of the test. It is empty for a genomic variant observation.
 	testCode   string
 	isGermline bool
+	// isEquivocalStain is true for the HER2 score 2+.
+	isEquivocalStain bool
 }
 
 func (r *testResult) addFinding(biomarker profile.Biomarker) {
@@ -41,7 +43,8 @@ type finding struct {
 	// hasPlaceholderDate is true if the finding is not known to precede any date but Now.
 	hasPlaceholderDate bool
 	// hasNoFinding is true for a result that only replaces others. biomarker then names what was tested.
-	hasNoFinding bool
+	hasNoFinding     bool
+	isEquivocalStain bool
 	// These identify the test and the sample, and order the results of both.
 	method, testCode, specimen                 string
 	statusRank                                 int
@@ -58,7 +61,7 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 	}
 	next := finding{
 		Origin: Origin{Key: item.key, Date: cmp.Or(b.cleanDate(sampleDate), reportDate)}, reportDate: reportDate,
-		isMarkerResult: read.kind == kindMarkerTest, isGermline: read.result.isGermline,
+		isMarkerResult: read.kind == kindMarkerTest, isGermline: read.result.isGermline, isEquivocalStain: read.result.isEquivocalStain,
 		testCode: read.result.testCode, specimen: b.resolveReference(item.references.Value().specimen), statusRank: read.statusRank, issueTime: item.issueTime,
 	}
 	next.hasOnlyIssueDate = stated.start == "" && next.Date == reportDate
@@ -131,6 +134,12 @@ func (f *finding) isOverruledBy(other *finding) bool {
 	return f.biomarker.Variant == resultNegative && other.biomarker.Variant == "low" && other.Date <= f.Date && f.Date <= addDays(other.Date, workupDayCount)
 }
 
+// resolvesAsLow reports whether f is the negative hybridization that follows the HER2 score 2+ of stain.
+func (f *finding) resolvesAsLow(stain *finding) bool {
+	return stain.isEquivocalStain && !f.hasNoFinding && f.method == methodHybridization && f.biomarker.Variant == resultNegative &&
+		stain.Date <= addDays(f.Date, workupDayCount) && f.Date <= addDays(stain.Date, workupDayCount)
+}
+
 // ListFindings returns the findings that are inherited or belong to cancer.
 func (c *Chart) ListFindings(cancer *Cancer) []timeline.Finding {
 	var findings []timeline.Finding
@@ -152,6 +161,9 @@ func (c *Chart) ListFindings(cancer *Cancer) []timeline.Finding {
 		for index, item := range results {
 			if item.isMarkerResult && (item.biomarker.IsAlteration() && !item.hasNoFinding || !slices.ContainsFunc(listNeighbors(results, index), item.isOverruledBy)) {
 				findings = append(findings, item.toTimeline())
+				if slices.ContainsFunc(listNeighbors(results, index), item.resolvesAsLow) {
+					findings[len(findings)-1].Biomarker.Variant = "low"
+				}
 			}
 		}
 	}

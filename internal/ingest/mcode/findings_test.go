@@ -99,3 +99,37 @@ func TestMarkerTests(t *testing.T) {
 		"serum HER2":            {newLocalResult("HER2 [Presence] in Serum by Immunoassay", "Positive"), "[]", ""},
 	})
 }
+
+func TestOtherAssayDoesNotReplaceAMarker(t *testing.T) {
+	newTest := func(date, name, value string) fhir.Object {
+		return fhir.NewObservation("", date, "", "").With("id", name+date).With("code", fhir.Object{"text": name}).With("valueCodeableConcept", fhir.Object{"text": value})
+	}
+	newPair := func(name, value, laterName, laterValue string) objects {
+		return objects{newTest("2020-01-01", name, value), newTest("2020-06-01", laterName, laterValue)}
+	}
+	newSingle := func(name, value string) objects { return objects{newTest("2020-01-01", name, value)} }
+	newReflex := func(score, date, result string) objects {
+		return objects{newTest("2020-01-01", "HER2 IHC", score), newTest(date, "HER2 FISH", result)}
+	}
+	checkFindings(t, map[string]findingsCase{
+		"HER2 mutation absent": {newPair("HER2 IHC", "3+", "ERBB2 mutation status", "Not detected"), "[ERBB2:positive]", "absent"},
+		"HER2 in plasma":       {newPair("HER2 IHC", "3+", "ERBB2 amplification, plasma ctDNA", "Not detected"), "[ERBB2:positive]", "plasma"},
+		"HER2 stain":           {newPair("HER2 IHC", "3+", "HER2 IHC", "Negative"), "[ERBB2:negative]", ""},
+		"ESR1 absent":          {newPair("Estrogen receptor", "Positive", "Estrogen receptor 1 (ESR1) mutation analysis", "Not detected"), "[ER:positive]", "absent"},
+		"ALK in plasma":        {newPair("ALK FISH", "Positive", "ALK fusion, plasma ctDNA", "Not detected"), "[ALK:fusion]", "plasma"},
+		"PD-L1 amplification":  {newPair("PD-L1 IHC", "High", "PD-L1 (CD274) gene amplification", "Not detected"), "[CD274:high]", "absent"},
+		"positive plasma":      {newSingle("ALK fusion, plasma ctDNA", "Detected"), "[ALK:fusion]", ""},
+		"ESR1 present":         {newSingle("Estrogen receptor 1 (ESR1) mutation analysis", "Detected"), "[ESR1]", "unspecified"},
+		"HER2 mutation":        {newSingle("HER2 mutation status", "Detected"), "[ERBB2]", "unspecified"},
+		"PD-L1 threshold":      {newSingle("PD-L1 TPS >= 50%", "Negative"), "[]", "no readable result"},
+		"PD-L1 from 1%":        {newSingle("PD-L1 TPS >= 1%", "Negative"), "[CD274:negative]", ""},
+		"wild type":            {newSingle("KRAS gene wild type", "Detected"), "[]", "not one of an alteration"},
+		"expression":           {newSingle("EGFR gene expression IHC", "Positive"), "[]", "not one of an alteration"},
+		"deficiency":           {newSingle("Mismatch repair deficiency", "Detected"), "[MMR:deficient]", ""},
+		"no deficiency":        {newSingle("Mismatch repair deficiency", "Not detected"), "[MMR:proficient]", ""},
+		"2+ and negative":      {newReflex("2+", "2020-01-08", "Negative"), "[ERBB2:low]", "result"},
+		"2+ on the same day":   {newReflex("2+", "2020-01-01", "Negative"), "[ERBB2:low]", "result"},
+		"2+ and positive":      {newReflex("2+", "2020-01-08", "Positive"), "[ERBB2:positive]", "result"},
+		"2+ of another sample": {newReflex("2+", "2020-09-01", "Negative"), "[ERBB2:negative]", "result"},
+	})
+}

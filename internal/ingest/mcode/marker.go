@@ -35,7 +35,8 @@ var markerAssays = []struct {
 	},
 	{assay{"CD274", "positive", false}, "83052-1 83054-7 83055-4 83056-2 83057-0", regexp.MustCompile(`(?im)^PD-?L1\b`)},
 	{assay{"MSI", "high", false}, "81695-9 62862-8", regexp.MustCompile(`(?im)^(microsatellite (instability|status)|MSI\b)`)},
-	{assay{"MMR", "", false}, "", regexp.MustCompile(`(?im)^(DNA )?mismatch repair (status|deficiency)`)},
+	{assay{"MMR", "", false}, "", regexp.MustCompile(`(?im)^(DNA )?mismatch repair status`)},
+	{assay{"MMR", "deficient", false}, "", regexp.MustCompile(`(?im)^(DNA )?mismatch repair deficiency`)},
 	{assay{"TMB", "high", false}, "94076-7", regexp.MustCompile(`(?im)^tumou?r mutation(al)? burden`)},
 	{assay{"ALK", "fusion", false}, "78205-2 47303-3", regexp.MustCompile(`(?im)^ALK\b.*(rearrang|fusion|transloc|FISH|IHC|immune stain|immunohisto)`)},
 	{assay{"ROS1", "fusion", false}, "", regexp.MustCompile(`(?im)^(ROS-?1|Chromosome region 6q22)\b.*(rearrang|fusion|transloc|FISH)`)},
@@ -78,6 +79,19 @@ var (
 	hybridizationPattern = regexp.MustCompile(`(?i)\b[FCSD]?ISH\b|hybridi`)
 	// volumeUnitPattern matches the JSON of a concentration, which is no score of a tumor.
 	volumeUnitPattern = regexp.MustCompile(`/[dmu]?[Ll]"`)
+	// sequenceTestPattern and copyNumberTestPattern match a test of a marker's gene, whose result is not the marker's status.
+	sequenceTestPattern   = regexp.MustCompile(`(?i)\bmutations?\b|\bmutational analysis|\bexon\b|methylation`)
+	copyNumberTestPattern = regexp.MustCompile(`(?i)amplif|copy number`)
+	// symbolPrefixPattern matches a gene's full name before its symbol, as in "Estrogen receptor 1 (ESR1)".
+	symbolPrefixPattern = regexp.MustCompile(`^[^(]*\(([A-Z][A-Z0-9]{2,7})\)`)
+	// otherPropertyPattern matches a test of a gene whose positive result is no alteration of its sequence.
+	otherPropertyPattern = regexp.MustCompile(`(?i)wild[- ]?type|expression|\bIHC\b|immunohisto|methylation`)
+	// plasmaPattern matches a test of circulating DNA, which misses many alterations of the tumor.
+	plasmaPattern = regexp.MustCompile(`(?i)\b(?:plasma|c[tf]DNA|liquid biopsy|cell[- ]free|circulating)\b`)
+	// thresholdPattern matches the name of a test of a score above 1, whose negative result includes lower positive scores.
+	thresholdPattern = regexp.MustCompile(`(?:>=?|≥) ?(?:[2-9]|\d\d)`)
+	// equivocalStainPattern matches the HER2 score 2+.
+	equivocalStainPattern = regexp.MustCompile(`(?i)(?:^|[^\d+-])2 ?\+|^equivocal$`)
 	// otherSpecimenPattern matches a test of a circulating protein, which is not the tumor's status.
 	otherSpecimenPattern = regexp.MustCompile(`(?i)\bserum\b`)
 )
@@ -103,11 +117,15 @@ func findAssay(item *resource) assay {
 		return assay{}
 	}
 	for _, candidate := range markerAssays {
-		if candidate.namePattern != nil && candidate.namePattern.MatchString(names) {
+		if candidate.namePattern != nil && candidate.namePattern.MatchString(names) && (candidate.gene == "TMB" || !sequenceTestPattern.MatchString(names)) &&
+			(candidate.gene == "ERBB2" || !copyNumberTestPattern.MatchString(names)) {
 			return candidate.assay
 		}
 	}
 	for name := range strings.Lines(names) {
+		if !geneTestPattern.MatchString(name) {
+			name = symbolPrefixPattern.ReplaceAllString(name, "$1")
+		}
 		if match := geneTestPattern.FindStringSubmatch(name); match != nil && hasCategory {
 			return assay{gene: match[1], positiveVariant: findTestedVariant(name[len(match[1]):]), isMutationTest: true}
 		}
@@ -230,11 +248,19 @@ func (c *Collector) readMarkerTest(item *resource) content {
 		read.note = "the test is not one of a known gene or marker"
 		return read
 	}
+	if named, err := c.normalizeBiomarker(test.gene, ""); err == nil && test.isMutationTest {
+		test.gene = named.Gene // the name of a test can have an alias, such as HER2
+	}
 	result := findBinaryResult(item)
 	if assayDetailPattern.MatchString(strings.ReplaceAll(joinNames(item.Code), "ene family", "ene")) {
 		if read.note = "the Observation describes the test, and is no result"; test.isMutationTest && result == resultPositive {
 			read.result.unreadGenes = newStringList([]string{test.gene})
 		}
+		return read
+	}
+	names := joinNames(item.Code)
+	if test.isMutationTest && result == resultPositive && test.positiveVariant == "" && otherPropertyPattern.MatchString(names) && !strings.Contains(strings.ToLower(names), "mutation") {
+		read.note = "the test is not one of an alteration of the gene"
 		return read
 	}
 	spellings := append(listResults(item.getValue()), slices.DeleteFunc(listResults(item.Interpretation...), func(spelling string) bool {
@@ -275,12 +301,23 @@ func (c *Collector) readMarkerTest(item *resource) content {
 		return read
 	case result == resultPositive:
 		spellings = []string{test.positiveVariant}
+	case result == resultNegative && test.gene == "CD274" && thresholdPattern.MatchString(names):
+		spellings = nil
+	case result == resultNegative && test.positiveVariant == "deficient":
+		spellings = []string{"proficient"}
 	case result == resultNegative:
 		spellings = []string{resultNegative}
 	}
 	if !c.addFirstFinding(&read, test.gene, spellings) {
 		read.note, read.result.unreadGenes = fmt.Sprintf("the %s test has no readable result category", test.gene), newStringList([]string{test.gene})
 	}
+	if findings := read.result.biomarkers.listItems(); !test.isMutationTest && plasmaPattern.MatchString(names) &&
+		(len(findings) == 0 || !(profile.Biomarker{Gene: findings[0], Variant: findings[1]}).IsAlteration()) {
+		read.note, read.result = "the plasma test is not positive, which leaves the tumor's status open", testResult{name: read.result.name}
+		return read
+	}
+	read.result.isEquivocalStain = test.gene == "ERBB2" && !test.isMutationTest && read.result.method == methodStain && read.result.biomarkers == "" &&
+		slices.ContainsFunc(spellings, equivocalStainPattern.MatchString)
 	// A test that failed or has no value is no later result.
 	if isFailed := read.note == describeNonAlteration(profile.ReasonFailed); read.result.biomarkers == "" && !isFailed && (item.hasCodedValue() || item.hasNumericValue() && !test.isMutationTest) {
 		if !test.isMutationTest {

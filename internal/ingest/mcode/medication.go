@@ -39,6 +39,8 @@ type Dose struct {
 	Medication *Medication
 	// Start is a long range if only the date of the record is known.
 	Start, End timeline.Date
+	// IsForCancer is set if a reason, an intent or the resource's profile ties the drug to a cancer.
+	IsForCancer bool
 	DoseState
 }
 
@@ -225,6 +227,7 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 	if dose.Medication.isLocalForm {
 		exclusion = reasonLocalRoute
 	}
+	dose.IsForCancer = isRelated || read.isCancerRelated || dose.IsAdjuvant || dose.HasNoResponse
 	b.setPeriod(&dose, item.dates.Value())
 	if dose.Cancers = b.selectCancers(named, dose.Date); len(dose.Cancers) == 0 {
 		exclusion = cmp.Or(exclusion, reasonBeforeDiagnosis)

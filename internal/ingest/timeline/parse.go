@@ -18,8 +18,8 @@ const (
 )
 
 var (
-	timeOfDayPattern = regexp.MustCompile(`(?i)(T|:|,?\s+)\d{1,2}:\d\d(:\d\d([.,]\d+)?)?\s*([ap]m)?\s*(z|utc|gmt)?\s*([+-]\d\d(:?\d\d)?)?$`)
-	weekdayPattern   = regexp.MustCompile(`(?i)^(mon|tue|wed|thu|fri|sat|sun)[a-z]*`)
+	timeOfDayPattern = regexp.MustCompile(`(?i)((T|:|,?\s+)\d{1,2}:\d\d(:\d\d([.,]\d+)?)?|\s+\d{1,2}\.\d\d\.\d\d([.,]\d+)?)\s*([ap]m)?\s*(z|utc|gmt)?\s*([+-]\d\d(:?\d\d)?)?$`)
+	weekdayPattern   = regexp.MustCompile(`(?i)^(mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,]*`)
 	datePartPattern  = regexp.MustCompile(`(?i)(\d+)(?:(?:st|nd|rd|th)\b|[年月日])?|(\pL+|[^\s,./-])`)
 )
 
@@ -30,8 +30,8 @@ var dateLayouts = []struct {
 	monthCount int       // the length of a partial date
 }{
 	{"2006 1 2", "", 0}, {"20060102", "", 0}, {"2006 Jan 2", "", 0}, {"2006 January 2", "", 0},
-	{"2 1 2006", DayFirst, 0}, {"2 1 06", DayFirst, 0}, {"1 2 2006", MonthFirst, 0}, {"1 2 06", MonthFirst, 0}, {"06 1 2", YearFirst, 0}, {"06 Jan 2", YearFirst, 0},
-	{"2 Jan 2006", "", 0}, {"2 January 2006", "", 0}, {"2 Jan 06", "", 0}, {"Jan 2 2006", "", 0}, {"January 2 2006", "", 0},
+	{"2 1 2006", DayFirst, 0}, {"2 1 06", DayFirst, 0}, {"1 2 2006", MonthFirst, 0}, {"1 2 06", MonthFirst, 0}, {"06 1 2", YearFirst, 0}, {"06 Jan 2", YearFirst, 0}, {"06 January 2", YearFirst, 0},
+	{"2 Jan 2006", "", 0}, {"2 January 2006", "", 0}, {"2 Jan 06", "", 0}, {"2 January 06", "", 0}, {"Jan 2 06", "", 0}, {"January 2 06", "", 0}, {"Jan 2 2006", "", 0}, {"January 2 2006", "", 0},
 	{"2006 1", "", 1}, {"1 2006", "", 1}, {"Jan 2006", "", 1}, {"January 2006", "", 1}, {"2006", "", 12},
 }
 
@@ -51,7 +51,8 @@ func ParseDate(text string, order DateOrder) Date {
 	if date := ParseISODay(text); date.IsKnown {
 		return date
 	}
-	text = weekdayPattern.ReplaceAllString(timeOfDayPattern.ReplaceAllString(text, ""), "")
+	// The weekday goes first, so that "Mon 22.09.23" has no time of day.
+	text = timeOfDayPattern.ReplaceAllString(strings.TrimSpace(weekdayPattern.ReplaceAllString(text, "")), "")
 	var parts []string
 	for _, match := range datePartPattern.FindAllStringSubmatch(text, 4) {
 		if strings.EqualFold(match[2], "sept") {

@@ -53,6 +53,8 @@ type Administration struct {
 	SupplyDayCount int32
 	// IsAdvanced is set if the treatment is known not to be adjuvant. With neither flag, it has the setting of the treatment that it continues.
 	IsAdjuvant, IsAdvanced bool
+	// MayBeSupportive is set if the drug has a common other use, and the export does not say why it was given.
+	MayBeSupportive bool
 	// Relapse is the last recorded progression or metastasis up to Start. It ends an adjuvant treatment.
 	Relapse Date
 	// Line is the line of therapy that the export states, or 0.
@@ -94,6 +96,8 @@ type Regimen struct {
 	IsAdjuvant bool
 	// DropReason is that of the first administration that has one.
 	DropReason string
+	// MayBeSupportive is set if it is for every administration. The regimen is then no course, and only possibly a line or a next treatment.
+	MayBeSupportive bool
 	// IsCombination is also set if a drug of an earlier regimen continues.
 	IsCombination bool
 	// NextTreatment and HasUndatedTreatment are the values for FollowUp.
@@ -109,6 +113,8 @@ type Regimen struct {
 	followsProgression bool
 	// responseEnd is the last day of an assessment that belongs to the regimen. Unknown is no limit.
 	responseEnd Date
+	// otherResponseEnd is set to the responseEnd without the regimens that may be supportive, if there are any.
+	otherResponseEnd *Date
 }
 
 // HasAnyDrug reports whether one of drugs starts with r.
@@ -133,7 +139,7 @@ func FindCertainNextTreatment(regimens []Regimen) Date {
 	for index := 1; index < len(regimens); index++ {
 		later := &regimens[index]
 		isSameLine := first.statedLine > 0 && first.statedLine < profile.MaxLine && later.statedLine == first.statedLine // MaxLine can stand for any later line.
-		if later.transition == newLine && (later.followsProgression || !isSameLine && slices.ContainsFunc(later.Drugs, isNew)) {
+		if later.transition == newLine && !later.MayBeSupportive && (later.followsProgression || !isSameLine && slices.ContainsFunc(later.Drugs, isNew)) {
 			return regimens[index-1].NextTreatment
 		}
 	}
@@ -184,7 +190,38 @@ func (b delayBound) getDelay(from, to Date) int32 {
 
 // DeriveRegimens groups the administrations for one cancer into regimens, in order of their start.
 // A line or a next treatment that depends on the unknown day of a partial date is unknown, or a range.
+// So is one that depends on a regimen that may be supportive.
 func DeriveRegimens(administrations []Administration, assessments []Assessment) []Regimen {
+	regimens := deriveAllRegimens(administrations, assessments)
+	if !slices.ContainsFunc(administrations, func(a Administration) bool { return a.MayBeSupportive }) {
+		return regimens
+	}
+	var certain []Administration
+	certainIndexes := slices.Repeat([]int{-1}, len(regimens)) // in certain, of one administration of each regimen
+	for index := range regimens {
+		regimens[index].MayBeSupportive = !slices.ContainsFunc(regimens[index].episodes, func(e *episode) bool { return !e.MayBeSupportive })
+	}
+	for index, regimenIndex := range ListRegimenIndexes(regimens, len(administrations)) {
+		if regimenIndex >= 0 && regimens[regimenIndex].MayBeSupportive {
+			continue
+		} else if regimenIndex >= 0 {
+			certainIndexes[regimenIndex] = len(certain)
+		}
+		certain = append(certain, administrations[index])
+	}
+	others := deriveAllRegimens(certain, assessments)
+	otherIndexes := ListRegimenIndexes(others, len(certain))
+	for index, certainIndex := range certainIndexes {
+		if certainIndex >= 0 {
+			regimen, other := &regimens[index], &others[otherIndexes[certainIndex]]
+			regimen.keepAgreedValues(other)
+			regimen.otherResponseEnd = &other.responseEnd
+		}
+	}
+	return regimens
+}
+
+func deriveAllRegimens(administrations []Administration, assessments []Assessment) []Regimen {
 	regimens := deriveWithBound(administrations, assessments, longestDelay)
 	if slices.ContainsFunc(administrations, func(a Administration) bool { return a.Start.isPartial() || a.End.isPartial() }) ||
 		slices.ContainsFunc(assessments, func(a Assessment) bool { return a.Date.isPartial() }) {
@@ -321,6 +358,7 @@ func (e *episode) addAdministration(next *Administration, index int) {
 	}
 	e.lastDate, e.End = SelectLater(e.lastDate, SelectLater(next.Start, next.End)), next.End
 	e.IsAdjuvant, e.IsAdvanced = e.IsAdjuvant || next.IsAdjuvant && !e.IsAdvanced, e.IsAdvanced || next.IsAdvanced
+	e.MayBeSupportive = e.MayBeSupportive && next.MayBeSupportive
 	e.Line, e.administrationIndexes = cmp.Or(e.Line, next.Line), append(e.administrationIndexes, index)
 }
 

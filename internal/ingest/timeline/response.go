@@ -31,8 +31,18 @@ func (r *Regimen) getEffectEnd() (end Date) {
 // FindBestResponse examines the assessments that certainly lie after the start of r and
 // before other drugs replace it, up to the first progression.
 func (r *Regimen) FindBestResponse(assessments []Assessment) (isResponse, isEvaluable bool) {
+	isResponse, isEvaluable = r.findBestResponseUntil(r.responseEnd, assessments)
+	if r.otherResponseEnd != nil {
+		if isOtherResponse, _ := r.findBestResponseUntil(*r.otherResponseEnd, assessments); isOtherResponse != isResponse {
+			return false, false
+		}
+	}
+	return isResponse, isEvaluable
+}
+
+func (r *Regimen) findBestResponseUntil(end Date, assessments []Assessment) (isResponse, isEvaluable bool) {
 	own := slices.DeleteFunc(slices.Clone(assessments), func(a Assessment) bool {
-		return !r.Start.IsBefore(a.Date) || r.responseEnd.IsKnown && !a.Date.IsAtOrBefore(r.responseEnd)
+		return !r.Start.IsBefore(a.Date) || end.IsKnown && !a.Date.IsAtOrBefore(end)
 	})
 	slices.SortStableFunc(own, func(a, b Assessment) int { return cmp.Compare(a.Date.First, b.Date.First) })
 	index := slices.IndexFunc(own, func(a Assessment) bool { return a.IsResponse || a.IsProgression })

@@ -1,0 +1,102 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+
+	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestDrugWithAnotherUseEndsACourseOnlyAsATreatment(t *testing.T) {
+	for _, test := range []struct{ cancerType, laterRow, mapping, expected string }{
+		{"IDC", "megestrol 800 mg,,", "", "SSS"},
+		{"IDC", "Megace oral suspension 40 mg/mL,,", "", "SSS"},
+		{"UCEC", "megestrol for appetite,,", "", "SSS"},
+		{"LUAD", "methotrexate (rheumatoid arthritis),,", "", "SSS"},
+		{"IDC", "megestrol,,", "", "S-S"},
+		{"IDC", "megestrol 160 mg,NE,", "", "S-S"},
+		{"LUAD", "methotrexate,,", "", "S-S"},
+		{"COAD", "octreotide,,", "", "S-S"},
+		{"IDC", "megestrol,,", `drugs.megestrol = "ignore"`, "SSS"},
+		{"IDC", "megestrol,,", `drugs.megestrol = "endocrine"`, "SFS -SS"},
+		{"IDC", "megestrol,SD,", "", "SFS FSS"},
+		{"UCEC", "megestrol 800 mg,PR,", "", "SFS SSS"},
+		{"IDC", "megestrol,,2", "", "SFS -SS"},
+		{"IDC", "cyclophosphamide + methotrexate,,", "", "SFS -SS"},
+		{"HNSC", "methotrexate,,", "", "SFS -SS"},
+		{"PANET", "octreotide,,", "", "SFS -SS"},
+	} {
+		text := "patient_id,cancer_type,stage,biomarkers,regimen,outcome,line,start_day,death_day,last_contact_day\n" +
+			"a," + test.cancerType + ",IV,,capecitabine,PR,,0,,500\na," + test.cancerType + ",IV,," + test.laterRow + ",120,,500\n"
+		result, err := readCaseText(t, text, test.mapping)
+		require.NoError(t, getRefusal(result, err))
+		if actual := formatOutcomes(result); actual != test.expected {
+			t.Errorf("%+v: got the outcomes %s", test, actual)
+		}
+		if test.expected == "S-S" {
+			requireRemark(t, result.Dropped, "row 3", "common other use")
+		}
+	}
+}
+
+func TestDoseWithoutAReasonMayBeSupportive(t *testing.T) {
+	dose, visit := fhir.NewAdministration("2020-05-10", "methotrexate"), fhir.NewDiseaseStatus("2021-06-01", "SD")
+	result, err := readResources(t, firstDose, response, visit, dose.With("meta", nil))
+	requireRegimens(t, result, err, "LUAD /1 cisplatin S?S []")
+	result, err = readResources(t, firstDose, response, visit, dose)
+	requireRegimens(t, result, err, "LUAD /1 cisplatin SFS []", "LUAD /2 methotrexate ?SS []")
+}
+
+func TestSmallExportWithoutDeathsInStageFourIsWithheld(t *testing.T) {
+	for _, test := range []struct {
+		stage, rows, mapping string
+		isWithheld           bool
+	}{
+		{"IV", strings.Repeat("0,,100 0,,500 ", minUnverifiedCount-1), "", true},
+		{"IV", "0,,100 0,,200 0,,300 0,,500", "", true},
+		{"IV", "0,,200 0,,200 0,,300 0,,500", "", true},
+		{"IV", "0,,100 0,,200 0,,300 0,,500", "dates.deaths_complete = true", false},
+		{"IV", "0,,100 0,,200 0,,300 0,250,250", "", false},
+		{"IV", "0,,100 0,,200 0,,500", "", false},
+		{"IV", "0,,100 0,,100 0,,100" + strings.Repeat(" 0,,500", 20), "", false},
+		{"II", "0,,100 0,,200 0,,300 0,,500", "", false},
+	} {
+		text := strings.ReplaceAll(newDatedFile("start_day,death_day,last_contact_day", strings.Fields(test.rows)...), ",IV,", ","+test.stage+",")
+		result, err := readCaseText(t, text, test.mapping)
+		require.NoError(t, err)
+		if actual := NewReport(result).Endpoints[aliveIndex].IsWithheld; actual != test.isWithheld {
+			t.Errorf("%+v: alive_12m is withheld: %v", test, actual)
+		}
+	}
+}
+
+func TestSearchWithoutItsFirstPageIsRefused(t *testing.T) {
+	const base = "https://fhir.example/"
+	newPage := func(links ...string) fhir.Object {
+		var objects []fhir.Object
+		for index := 0; index < len(links); index += 2 {
+			objects = append(objects, fhir.Object{"relation": links[index], "url": base + links[index+1]})
+		}
+		return fhir.NewBundle(response).With("link", objects)
+	}
+	for _, test := range []struct{ first, later string }{
+		{"page1", "page2"}, {"Observation?_page=1", "Observation?_page=2"}, {"Observation?page=0", "Observation?page=1"},
+		{"Observation", "?_getpages=a&_getpagesoffset=20"}, {"Observation", "Observation?_page_token=x"}, {"Observation", "Observation?ct=x"},
+	} {
+		laterPage := newPage("first", test.first, "self", test.later)
+		_, err := readDocuments(t, laterPage)
+		requireError(t, err, "has earlier pages")
+		_, err = readDocuments(t, laterPage, newPage("first", test.first, "self", test.first, "next", test.later))
+		require.NoError(t, err)
+	}
+	_, err := readDocuments(t, newPage("self", "Observation?_offset=50"))
+	requireError(t, err, "has earlier pages")
+	for self, first := range map[string]string{
+		"Observation?code=1": "Observation?_page=1&code=1", "Observation?_page=1": "Observation", "Observation?_count=50": "?_getpages=a&_getpagesoffset=0",
+		"Observation?_offset=0": "Observation", "Patient/7/$everything": "Patient/7/$everything?page=1", "Observation/_search": "page1",
+	} {
+		_, err := readDocuments(t, newPage("first", first, "self", self))
+		require.NoError(t, err)
+	}
+}
