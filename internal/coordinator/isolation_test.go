@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -163,6 +164,33 @@ func TestCoordinatorWithoutPeersAndSitesRefusesAtOnce(t *testing.T) {
 			t.Errorf("refused after %v, expected under %v", refused.latency, promptLatency)
 		}
 	})
+}
+
+func TestIdleOrRestartedCoordinatorWithFewSitesSavesNoEscalation(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"idle": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			runTopology(t, topology{regionCount: 1, sitesPerRegion: siteCount}, func(t *testing.T, c *cluster) {
+				c.coordinators[0].kill()
+				for _, site := range c.sites[1:] {
+					site.kill()
+				}
+				if isRestarted {
+					c.coordinators[1].kill()
+					c.coordinators[1].start()
+				}
+				time.Sleep(20 * time.Second)
+				require.ErrorContains(t, c.coordinators[1].checkReady(), "connected to 1 of 2 coordinators")
+				c.requireUnavailable(c.submit(rareProfile))
+				for _, site := range slices.Concat(c.sites[1:rareHolder], c.sites[rareHolder+1:]) {
+					site.start()
+				}
+				time.Sleep(time.Second)
+				c.requireUnavailable(c.submit(rareProfile))
+				time.Sleep(20 * time.Second)
+				require.NoError(t, c.submit(rareProfile).err)
+			})
+		})
+	}
 }
 
 func TestOutageOfALargeRegionEscalatesUnderSteadyQueries(t *testing.T) {

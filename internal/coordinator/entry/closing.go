@@ -120,7 +120,7 @@ func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
 func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sites survey) {
 	m.detectInterruption(q, now)
 	m.detectEvenSplit(q, storeReturnedAt, now)
-	isExpired, isIsolated := now >= q.getDeadline(), m.isIsolated(now)
+	isExpired, isIsolated := now >= q.getDeadline(), m.isIsolated(q.routes.roster, now)
 	// A site that had less time does not time out, also if it was silent before the query.
 	// Nor does any if the entry could not reach the store: the same partition may have cut off the site.
 	// Nor does any in an overload: the same load may have silenced it.
@@ -158,7 +158,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		}
 	}
 	// A load balancer retries only a prompt refusal at another coordinator.
-	sites.canChange = sites.canChange && !m.isCutOffFromSites()
+	sites.canChange = sites.canChange && !m.isCutOffFromSites(q.routes.roster)
 	q.expectedReplyCount = q.repliedCount + sites.unresolvedCount
 	return sites
 }
@@ -180,7 +180,7 @@ func (m *Machine) explainFailure(q *Query, sites survey, now time.Duration) erro
 	switch {
 	case m.isInMinority():
 		return fmt.Errorf("this coordinator reaches only %d of %d coordinators", m.reachableCount, m.peerCount)
-	case m.isIsolated(now):
+	case m.isIsolated(q.routes.roster, now):
 		return fmt.Errorf("sites are missing, and this coordinator reached at most half of the %d coordinators within the last %v", m.peerCount, isolationRecoveryTime)
 	case !q.hasTimeForLateSites():
 		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", gather.GetDeadline(q.Timeout).Milliseconds())

@@ -79,6 +79,7 @@ func Start(ctx context.Context, options Options) *Entry {
 			for conn, relay := range e.conns {
 				e.machine.SetLiveness(relay, conn.CheckLiveness(), now)
 			}
+			e.machine.detectCutOff(e.Mirror.GetRoster(), now)
 		})
 	})
 	return e
@@ -104,7 +105,7 @@ func (e *Entry) CheckReady() error {
 	}
 	return callMachine(e, func(now time.Duration) error {
 		// A new process gives its links as long as a site gets before it counts as offline.
-		if count := e.machine.reachableCount; e.machine.isInMinority() || e.machine.isCutOffFromSites() || count < e.machine.peerCount && now < offlineDelay {
+		if count := e.machine.reachableCount; e.machine.isInMinority() || e.machine.isCutOffFromSites(e.Mirror.GetRoster()) || count < e.machine.peerCount && now < offlineDelay {
 			return fmt.Errorf("connected to %d of %d coordinators with the same therapies and vocabulary", count, e.machine.peerCount)
 		}
 		// In a rolling restart, a site that has not dialed this process yet would lose its last stream, and so its budget block.

@@ -91,19 +91,41 @@ func (r *router) detectEvenSplit(q *Query, storeReturnedAt, now time.Duration) {
 // hasRespondingRegion reports whether over half of the sites of some region have replied. The other sites are then
 // in the outage of their own regions, and not behind a fault of the entry's network.
 func (q *Query) hasRespondingRegion() bool {
+	return hasRegionMajority(q.routes.roster, func(siteIndex int) bool { return q.sites[siteIndex].replyNumber != 0 })
+}
+
+// hasRegionMajority reports whether isIncluded holds for over half of the sites of some region.
+func hasRegionMajority(sites *roster.Roster, isIncluded func(siteIndex int) bool) bool {
 	surplusByRegion := map[string]int{}
-	for index, site := range q.routes.roster.Sites {
-		if surplusByRegion[site.Region]--; q.sites[index].replyNumber != 0 {
+	for index, site := range sites.Sites {
+		if surplusByRegion[site.Region]--; isIncluded(index) {
 			surplusByRegion[site.Region] += 2
 		}
 	}
-	return slices.ContainsFunc(q.routes.roster.Sites, func(site *roster.Site) bool { return surplusByRegion[site.Region] > 0 })
+	return slices.ContainsFunc(sites.Sites, func(site *roster.Site) bool { return surplusByRegion[site.Region] > 0 })
 }
 
-// isCutOffFromSites reports whether at most half of the coordinators are reachable, and none of them has the stream of a site.
-func (r *router) isCutOffFromSites() bool {
-	return r.hasReachedMajority && 2*r.reachableCount <= r.peerCount &&
-		!slices.ContainsFunc(r.relays, func(relay *RelayConn) bool { return relay.isReachable() && len(relay.presence.Sites) > 0 })
+// isCutOffFromSites reports whether at most half of the coordinators are reachable, and they have the streams of under a
+// quarter of sites and of no region's majority. It depends on no earlier query, so it holds at an idle or restarted entry too.
+func (r *router) isCutOffFromSites(sites *roster.Roster) bool {
+	if 2*r.reachableCount > r.peerCount {
+		return false
+	}
+	hasStream := func(siteIndex int) bool { return len(r.getStreams(sites.Sites[siteIndex].Name).relays) > 0 }
+	streamCount := 0
+	for index := range sites.Sites {
+		if hasStream(index) {
+			streamCount++
+		}
+	}
+	return 4*streamCount < len(sites.Sites) && !hasRegionMajority(sites, hasStream)
+}
+
+// detectCutOff keeps the entry isolated while its sites return one by one. The owner calls it several times a second.
+func (r *router) detectCutOff(sites *roster.Roster, now time.Duration) {
+	if now >= offlineDelay && r.isCutOffFromSites(sites) {
+		r.isolationEndsAt = now + isolationRecoveryTime
+	}
 }
 
 // probeRelays sends an empty request to the idle relays while q waits and some relay

@@ -110,8 +110,8 @@ func (r *router) changeRelay(relay *RelayConn, now time.Duration, change func())
 func (r *router) isInMinority() bool { return 2*r.reachableCount < r.peerCount }
 
 // isIsolated reports whether a missing site may be due to the entry's own connectivity.
-func (r *router) isIsolated(now time.Duration) bool {
-	return r.isInMinority() || r.isCutOffFromSites() || now < r.isolationEndsAt
+func (r *router) isIsolated(sites *roster.Roster, now time.Duration) bool {
+	return r.isInMinority() || r.isCutOffFromSites(sites) || now < r.isolationEndsAt
 }
 
 // getStreams returns the reachable relays that have a stream of the named site, and from when it is offline without any.
