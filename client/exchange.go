@@ -45,6 +45,9 @@ func (c *Client) exchange(ctx context.Context, attempt *Attempt, r request, rema
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	c.setUserHeader(httpRequest)
+	if digest := GetSourceDigest(httpRequest.Context()); digest != "" {
+		httpRequest.Header.Set(SourceHeader, digest)
+	}
 	httpRequest.Header.Set("Content-Type", "application/json")
 	if r.needsAcknowledgement {
 		// The default transport has no ExpectContinueTimeout, so it sends the body without waiting.

@@ -14,8 +14,16 @@ On a real network upgraded from af72ff6, all 181 saved requests of a model-writt
 
 **Cost.** 17 bytes in each record. A consultation with an invalid profile reads the store once. Times were not measured.
 
-**Limits.** A record without a digest still gives 409 or 422 if its text is now read otherwise, and it accepts a request without `endpoint` whatever endpoint it had.
-If a new OncoTree changes a broader step, a repeated consultation notes the conflict for that step. `query --file` submits each row as it is read today.
+**Derived profiles.** `query --file` submits each row's interpretation, and a consultation its broader steps, and both change with the definition. They now send the digest of what the profile
+was derived from (the row; the exact profile and the step's name), and the record holds that. A step that was saved under another OncoTree is labelled from its own profile, with codes in place of names.
+A row that the new definition refuses still stops the list, and a step that it no longer takes is not shown.
 
-**Tests.** `TestIdenticalRequestReturnsItsAnswerAfterAChange`, `TestRequestDigestDecidesWhereTheCanonicalFormCannot`, `TestFirstReleaseRequestMatchesItsRecord` and `TestRequestDigestIsStoredFromVersion3`.
-`TestKnownIssueRepeatWithoutRequestDigest` and `TestKnownIssueRepeatOfAnInterpretedProfile` show the limits.
+**Open, with no fix possible.** A record from before network version 3 has no digest, because the earlier release must still read it.
+
+- `LUAD` under the default `alive_12m` and `LUAD` with that endpoint stated give the same record. A repeat without `endpoint` must be accepted for the first, so it is accepted for the second. The answer names its endpoint.
+- A text that is now read otherwise could be recognized only by the earlier grammar. Its reading was wrong, and is today's right reading of another text. Matching through it would give
+  a patient with the first text the answer that was saved for the second, so the repeat gets 409, and `GET` returns the answer.
+- A coordinator of the earlier release compares a repeat with its own reading, and its code cannot change. Only saving its wrong reading until `raise-version` would satisfy it, which is a wrong answer in place of a 409.
+
+**Tests.** `TestIdenticalRequestReturnsItsAnswerAfterAChange`, `TestRequestDigestDecidesWhereTheCanonicalFormCannot`, `TestFirstReleaseRequestMatchesItsRecord`, `TestRequestDigestIsStoredFromVersion3`,
+`TestRepeatOfAnInterpretedProfileReturnsItsAnswer` and `TestConsultationKeepsItsStepsAfterAChangeOfOncoTree`. `TestKnownIssueRepeatWithoutRequestDigest` and `TestKnownIssueEarlierReleaseRefusesACorrectedProfile` show what is open.

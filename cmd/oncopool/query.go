@@ -118,25 +118,15 @@ func printConsultation(command *cobra.Command, apiClient *client.Client, query c
 	if err != nil {
 		return err
 	}
-	saved := exact.Profile
-	saved.Endpoint = cmp.Or(saved.Endpoint, profile.EndpointResponse) // a version 1 answer predates default_endpoint
-	interpretation, err := apiClient.InterpretProfile(command.Context(), saved)
-	if refusal, isRefusal := errors.AsType[*client.Problem](err); isRefusal && refusal.Status == http.StatusUnprocessableEntity {
-		command.PrintErrln("Broader profiles are unavailable:", err)
-		interpretation = &client.Interpretation{Profile: saved}
-	} else if err != nil {
+	interpretation, err := interpretSavedProfile(command, apiClient, exact)
+	if err != nil {
 		return err
 	}
 	if !options.shouldBroaden {
 		interpretation.Relaxations = nil
 	}
 	request := consultation.Request{QueryID: query.ID, Interpretation: *interpretation, HasAllEndpoints: options.hasAllEndpoints}
-	result, err := consultation.Build(command.Context(), request, func(ctx context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
-		if queryID == query.ID {
-			return exact, nil
-		}
-		return submit(ctx, queryID, tumor)
-	})
+	result, err := consultation.Build(command.Context(), request, skipSavedQuery(submit, exact))
 	if err != nil {
 		return err
 	}
@@ -150,6 +140,28 @@ func printConsultation(command *cobra.Command, apiClient *client.Client, query c
 		return errIncomplete
 	}
 	return err
+}
+
+// interpretSavedProfile returns the interpretation from which the further queries of exact are derived.
+func interpretSavedProfile(command *cobra.Command, apiClient *client.Client, exact *client.Answer) (*client.Interpretation, error) {
+	saved := exact.Profile
+	saved.Endpoint = cmp.Or(saved.Endpoint, profile.EndpointResponse) // a version 1 answer predates default_endpoint
+	interpretation, err := apiClient.InterpretProfile(command.Context(), saved)
+	if refusal, isRefusal := errors.AsType[*client.Problem](err); isRefusal && refusal.Status == http.StatusUnprocessableEntity {
+		command.PrintErrln("Broader profiles are unavailable:", err)
+		return &client.Interpretation{Profile: saved}, nil
+	}
+	return interpretation, err
+}
+
+// skipSavedQuery returns submit, except that the id of exact gives that answer without a request.
+func skipSavedQuery(submit consultation.Fetch, exact *client.Answer) consultation.Fetch {
+	return func(ctx context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
+		if queryID == exact.QueryID {
+			return exact, nil
+		}
+		return submit(ctx, queryID, tumor)
+	}
 }
 
 // printBroaderProfiles lists the flags of the broader profiles after an escalation that they could resolve.

@@ -151,8 +151,7 @@ func (b *boardRun) interpretPatients(patients []boardlist.Patient) (interpretati
 
 func (b *boardRun) queryPatient(ctx context.Context, patient boardlist.Patient, interpretation *client.Interpretation) (boardlist.Result, error) {
 	result := boardlist.Result{Label: patient.Label}
-	request := consultation.Request{QueryID: fmt.Sprintf("%s-%d", b.idPrefix, patient.RowNumber), Interpretation: *interpretation, HasAllEndpoints: true}
-	built, err := consultation.Build(ctx, request, b.fetch)
+	built, err := b.buildConsultation(ctx, patient, interpretation)
 	if err != nil {
 		result.Profile, result.Error = interpretation.Description, err.Error()
 		return result, fmt.Errorf("row %d: %w", patient.RowNumber, err)
@@ -161,4 +160,17 @@ func (b *boardRun) queryPatient(ctx context.Context, patient boardlist.Patient, 
 		return result, fmt.Errorf("row %d: %w", patient.RowNumber, errIncomplete)
 	}
 	return result, nil
+}
+
+// buildConsultation submits the row as the source of its profile, so that a repeat finds its answer although the interpretation has changed.
+func (b *boardRun) buildConsultation(ctx context.Context, patient boardlist.Patient, interpretation *client.Interpretation) (*consultation.Consultation, error) {
+	row, _ := json.Marshal(patient.BoardRow) // strings always encode
+	exact, err := b.fetch(client.WithSource(ctx, row), fmt.Sprintf("%s-%d", b.idPrefix, patient.RowNumber), interpretation.Profile)
+	if err == nil && !exact.Profile.Equal(interpretation.Profile) {
+		interpretation, err = interpretSavedProfile(b.command, b.apiClient, exact)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return consultation.Build(ctx, consultation.Request{QueryID: exact.QueryID, Interpretation: *interpretation, HasAllEndpoints: true}, skipSavedQuery(b.fetch, exact))
 }

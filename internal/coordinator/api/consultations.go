@@ -104,7 +104,7 @@ func (s *server) submitPart(ctx context.Context, queryID string, input profileIn
 		adjustQuery(query)
 	}
 	ctx, body := context.WithValue(ctx, callerKey{}, &partCaller), queryRequest{QueryID: &queryID, Profile: input}
-	document, err := s.submitQuery(ctx, &struct{ Body queryRequest }{body})
+	document, err := s.submitQuery(ctx, &submission{client.GetSourceDigest(ctx), body})
 	if err != nil {
 		if ctx.Err() != nil {
 			err = markUnavailable(err)
@@ -130,7 +130,7 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 		}
 		// Anyone can choose a derived id, so its answer counts only with the expected hospital and profile.
 		record, err := s.readRecordWith(ctx, s.Backend.Get, queryID, "answer")
-		if isAbsentOrForbidden(err) || err == nil && (record.Inputs.Hospital != exact.Inputs.Hospital || !record.Inputs.Profile.Equal(tumor)) {
+		if isAbsentOrForbidden(err) || err == nil && (record.Inputs.Hospital != exact.Inputs.Hospital || !record.Inputs.Profile.Equal(tumor) && !hasSource(ctx, record.Inputs)) {
 			return nil, consultation.ErrNotAsked
 		} else if err != nil {
 			return nil, err

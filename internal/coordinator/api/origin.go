@@ -1,10 +1,12 @@
 package api
 
 import (
+	"context"
 	"strings"
 
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // findOrigin returns the exact query of the consultation that part is a further query of, and how part's profile is relaxed.
@@ -25,6 +27,9 @@ func (s *server) findOrigin(part *answer.Inputs, getRecord func(queryID string) 
 		if step.Name == stepName {
 			expected, relaxed = step.Profile, strings.Join(step.Changes, ", ")
 		}
+	}
+	if hasSource(consultation.WithStepSource(context.Background(), exact.Inputs.Profile, stepName), part) && !expected.Equal(part.Profile) {
+		expected, relaxed = part.Profile, strings.Join(profile.ListChanges(exact.Inputs.Profile, part.Profile), ", ")
 	}
 	if endpoint != "" {
 		expected.Endpoint = endpoint

@@ -27,6 +27,11 @@ type queryPath struct {
 	QueryID string `path:"query_id" pattern:"^[A-Za-z0-9._:-]+$" maxLength:"128"`
 }
 
+type submission struct {
+	SourceDigest string `header:"Oncopool-Source" pattern:"^[0-9a-f]{64}$" doc:"The SHA-256 of the input from which the profile was derived, such as a list's row. With it, a repeat of query_id returns the saved answer although that input is now read differently."`
+	Body         queryRequest
+}
+
 // documentOutput writes a saved document without re-encoding it.
 type documentOutput struct {
 	ContentType   string `header:"Content-Type" hidden:"true"`
@@ -73,11 +78,14 @@ func (s *server) registerQueryOperations() {
 	}, s.verifyAnswer)
 }
 
-func (s *server) submitQuery(ctx context.Context, input *struct{ Body queryRequest }) (*documentOutput, error) {
+func (s *server) submitQuery(ctx context.Context, input *submission) (*documentOutput, error) {
 	startedAt := time.Now().Add(-getCaller(ctx).authenticationTime)
 	query := Query{
 		Principal: getSession(ctx).Principal, Definition: s.GetDefinitions().Active, Timeout: client.MaxTimeout,
 		RequestDigest: input.Body.Profile.computeDigest(), Phases: &timing.Phases{},
+	}
+	if input.SourceDigest != "" {
+		query.RequestDigest = hashSource(input.SourceDigest)
 	}
 	if adjust := getCaller(ctx).adjustQuery; adjust != nil {
 		adjust(&query)

@@ -48,7 +48,7 @@ func (s *server) recordRecentQuery(ctx context.Context, query *Query, record *an
 			if origin, _, _ := s.findOrigin(&inputs, func(exactID string) (*answer.Record, error) { return s.Backend.Get(ctx, exactID) }); origin == nil {
 				s.recent.AddQuery(requester, queryID)
 			}
-		}(answer.Inputs{QueryID: queryID, Hospital: record.Inputs.Hospital, Profile: record.Inputs.Profile})
+		}(answer.Inputs{QueryID: queryID, Hospital: record.Inputs.Hospital, Profile: record.Inputs.Profile, RequestDigest: record.Inputs.RequestDigest})
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -23,6 +24,17 @@ func (p *profileInput) computeDigest() string {
 	encoded, _ := json.Marshal(p)
 	digest := sha256.Sum256(encoded)
 	return string(digest[:requestDigestLength])
+}
+
+// hashSource returns the request digest of a profile that was derived from the input with sourceDigest. No profile's JSON has this prefix.
+func hashSource(sourceDigest string) string {
+	digest := sha256.Sum256([]byte("source " + sourceDigest))
+	return string(digest[:requestDigestLength])
+}
+
+// hasSource reports whether saved was submitted with the client.WithSource of ctx.
+func hasSource(ctx context.Context, saved *answer.Inputs) bool {
+	return saved.RequestDigest == hashSource(client.GetSourceDigest(ctx))
 }
 
 // findRepeatedRecord returns the saved answer that query repeats, or else refusal, the error for its profile.

@@ -1,14 +1,19 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
@@ -160,14 +165,55 @@ func TestKnownIssueRepeatWithoutRequestDigest(t *testing.T) {
 }
 
 // `query --file` submits the interpretation of each row, and not its text.
-func TestKnownIssueRepeatOfAnInterpretedProfile(t *testing.T) {
+func TestRepeatOfAnInterpretedProfileReturnsItsAnswer(t *testing.T) {
 	f := newFixture(t, config.Network{})
-	submitInterpretation := func() int {
-		var interpretation struct{ Profile json.RawMessage }
-		require.NoError(t, json.Unmarshal(f.expect(200, f.gateway, "POST /v1/interpretations", `{"profile": {"cancer_type": "LUAD"}}`).Body.Bytes(), &interpretation))
-		return f.send(f.gateway, postQuery, fmt.Sprintf(`{"query_id": "row", "profile": %s}`, interpretation.Profile)).Code
+	listener := httptest.NewServer(f.handlers[0])
+	defer listener.Close()
+	apiClient := require.Value(client.New(client.Options{URLs: []string{listener.URL}, Token: f.gateway}))
+	submitInterpretation := func(cancerType string) (*client.Response, error) {
+		interpretation := require.Value(apiClient.InterpretProfile(t.Context(), client.Profile{CancerType: cancerType}))
+		return apiClient.Submit(client.WithSource(t.Context(), []byte(cancerType)), client.Query{ID: "row", Profile: interpretation.Profile})
 	}
-	submitInterpretation()
+	first := require.Value(submitInterpretation("LUAD"))
 	f.changeNetwork()
-	require.KnownIssue(t, submitInterpretation(), 200, 409)
+	if repeated := require.Value(submitInterpretation("LUAD")); !bytes.Equal(repeated.Body, first.Body) {
+		t.Errorf("the repeat returned %.300s", repeated.Body)
+	}
+	_, err := submitInterpretation("LUSC")
+	require.ErrorContains(t, err, "different profile")
+}
+
+// abstainingBackend saves answers without a packet, so that a consultation takes every step.
+type abstainingBackend struct{ *fakeBackend }
+
+func (b abstainingBackend) Submit(ctx context.Context, query Query) (*answer.Record, error) {
+	inputs := buildRecord(query).Inputs
+	inputs.Sites = inputs.Sites[:1]
+	b.mutex.Lock()
+	if b.records[query.ID] == nil {
+		b.records[query.ID] = answer.NewRecord(inputs, answer.Decide(inputs), "complete")
+	}
+	b.mutex.Unlock()
+	return b.Get(ctx, query.ID)
+}
+
+func TestConsultationKeepsItsStepsAfterAChangeOfOncoTree(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	setParent := func(parent string) {
+		tree := fmt.Sprintf(`{"TISSUE": {"name": "Tissue", "children": {"LUNG": {"name": "Lung", "children": {
+			%q: {"name": "Parent", "children": {"LUAD": {"name": "Lung Adenocarcinoma"}}}}}}}}`, parent)
+		changed := definitions.NewSet(profile.NewDefinition(profile.DefaultTherapies(), require.Value(profile.LoadVocabulary(strings.NewReader(tree), nil)), ""))
+		for _, handler := range f.handlers {
+			server := handler.(*Handler).server
+			server.GetDefinitions, server.Backend = func() *definitions.Set { return changed }, abstainingBackend{f.backend}
+		}
+	}
+	request := formatRequest("q", `"cancer_type": "LUAD", "line": 2`)
+	setParent("NSCLC")
+	f.expect(200, f.gateway, postConsultation, request, `"query_id":"q:any_line"`)
+	setParent("OTHER")
+	expectedParts := []string{`"is_incomplete":false`, `"query_id":"q:any_line","relaxed":"NSCLC instead of LUAD, any line of therapy"`}
+	f.expect(200, f.gateway, postConsultation, request, expectedParts...)
+	f.expect(200, f.gateway, "GET /v1/queries/q/consultation", "", expectedParts...)
+	f.expect(200, f.gateway, "GET /v1/queries/q:parent_type/consultation", "", `"origin":{"query_id":"q"`)
 }

@@ -146,6 +146,11 @@ func hasUnheardEvidence(answer *client.Answer) bool {
 	})
 }
 
+// WithStepSource returns the context of the broader query stepName of exact. It finds its saved answer after a change of the definition.
+func WithStepSource(ctx context.Context, exact client.Profile, stepName string) context.Context {
+	return client.WithSource(ctx, []byte(stepName+" "+exact.Key()))
+}
+
 // broadenProfile stops at the first rankable therapy. Going on to the first suggestion would select a chance result.
 // If no step has one, it keeps the first figures.
 func (b *builder) broadenProfile(ctx context.Context) {
@@ -154,10 +159,13 @@ func (b *builder) broadenProfile(ctx context.Context) {
 	}
 	for _, step := range b.Interpretation.Relaxations {
 		relaxed := strings.Join(step.Changes, ", ")
-		answer, err := b.fetch(ctx, b.QueryID+idSeparator+step.Name, step.Profile)
+		answer, err := b.fetch(WithStepSource(ctx, b.Exact.Answer.Profile, step.Name), b.QueryID+idSeparator+step.Name, step.Profile)
 		if err != nil {
 			b.recordFailure("The query with "+relaxed, err)
 			return
+		}
+		if answer.Profile.Key() != step.Profile.Key() { // saved under another definition
+			relaxed, step.CancerTypeName = strings.Join(profile.ListChanges(b.Exact.Answer.Profile, answer.Profile), ", "), ""
 		}
 		view, isRankable := answertext.NewView(answer), answertext.HasRankableTherapy(answer)
 		b.Steps = append(b.Steps, Step{answer.QueryID, relaxed, view.Headline})

@@ -85,3 +85,22 @@ func relaxStage(p *Profile) []string {
 	p.Stage = ""
 	return []string{"any stage"}
 }
+
+// ListChanges is Relaxation.Changes for a step that was taken under another definition. It gives cancer types as codes.
+func ListChanges(exact, broader Profile) (changes []string) {
+	if broader.CancerType != exact.CancerType {
+		changes = append(changes, broader.CancerType+" instead of "+exact.CancerType)
+	}
+	for _, biomarker := range broader.Biomarkers {
+		if !slices.Contains(exact.Biomarkers, biomarker) {
+			changes = append(changes, fmt.Sprintf("any %s %s", biomarker.Gene, biomarker.Variant))
+		}
+	}
+	if broader.Line == 0 {
+		changes = append(changes, relaxLine(&exact)...)
+	}
+	if broader.Stage == "" {
+		changes = append(changes, relaxStage(&exact)...)
+	}
+	return changes
+}
