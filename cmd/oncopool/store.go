@@ -97,7 +97,7 @@ func setStoreDirectoryAction(command *cobra.Command, lockFileName string, run fu
 		if err := node.CheckOwner(settings.CredentialsDir); err != nil {
 			return err
 		}
-		network, err := config.LoadNetwork(settings.NetworkFile)
+		network, err := config.LoadDistributedNetwork(settings.NetworkFile)
 		if err != nil {
 			return err
 		}

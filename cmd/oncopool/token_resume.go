@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -102,14 +103,28 @@ func applySiteRemovals(ctx context.Context, store kv.Client, directoryPath strin
 	} else if err != nil {
 		return nil, err
 	}
+	isRemoved, err := directory.ReadRemovals()
+	if err != nil {
+		return nil, err
+	}
+	// A restored authority can lack a site that was added and removed after its backup.
+	rosterNames, err := roster.ListRegisteredNames(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range rosterNames {
+		if !slices.ContainsFunc(members, func(member *authority.Member) bool { return member.Name == name }) {
+			members = append(members, &authority.Member{Name: name, Role: transport.RoleSite})
+		}
+	}
 	for _, member := range members {
 		isExpected := false
 		switch {
 		case member.Role != transport.RoleSite:
+		case member.EnrolmentID == nil && (member.Departure == authority.DepartureRemoved || isRemoved(member.Name)):
+			err = roster.Remove(ctx, store, member.Name, nil)
 		case member.EnrolmentID != nil || member.Departure == authority.DepartureRevoked:
 			isExpected = true
-		case member.Departure == authority.DepartureRemoved:
-			err = roster.Remove(ctx, store, member.Name, nil)
 		case member.IsRevoked && member.Departure == "":
 			// Only the store can tell whether this site was also removed.
 			var registration wire.Registration

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"strings"
 
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -56,4 +57,18 @@ func AddUnknownSites(ctx context.Context, store kv.Client, enrolled []transport.
 		}
 	}
 	return addedNames, nil
+}
+
+// ListRegisteredNames returns the name of each site that has a registration, also one that has left.
+func ListRegisteredNames(ctx context.Context, store kv.Client) (names []string, err error) {
+	directory, err := store.SyncDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for key := range directory.Registers {
+		if name, isSite := strings.CutPrefix(key, siteKeyPrefix); isSite {
+			names = append(names, name)
+		}
+	}
+	return names, nil
 }

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"math/big"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -127,6 +128,32 @@ func TestForgedEnrolmentGetsNoTokenUnderTheNewRoot(t *testing.T) {
 			if _, err := os.Stat(filepath.Join(tokenDirectory, name+".token")); (err == nil) != isExpected {
 				t.Errorf("%s: the token's file has error %v", name, err)
 			}
+		}
+	}
+}
+
+func TestRestoredAuthorityRecoversRemovals(t *testing.T) {
+	f := newFixture(t)
+	registryPath := filepath.Join(f.path, registryFileName)
+	node, nodeDirectory := f.connect(require.Value(f.addSite("running", "north")))
+	for _, name := range []string{"removed", "revoked", "readmitted"} {
+		f.connect(require.Value(f.addSite(name, "north")))
+	}
+	backup := require.Value(os.ReadFile(registryPath))
+	f.connect(require.Value(f.addSite("added-and-removed", "north")))
+	for _, name := range []string{"removed", "readmitted", "added-and-removed"} {
+		require.NoError(t, f.Remove(name, func(*big.Int) error { return nil }, nil))
+	}
+	f.connect(require.Value(f.Invite("readmitted", time.Hour)))
+	require.NoError(t, f.Revoke("revoked"))
+	f.waitForNewestList(node, nodeDirectory)
+
+	require.NoError(t, os.WriteFile(registryPath, backup, 0o600))
+	f.updateUntil(node, nodeDirectory, func([]string) bool { return require.Value(f.readRegistry()).Members["revoked"].IsRevoked })
+	isRemoved := require.Value(f.ReadRemovals())
+	for name, expected := range map[string]bool{"removed": true, "added-and-removed": true, "revoked": false, "readmitted": false, "running": false} {
+		if isRemoved(name) != expected {
+			t.Errorf("%s is removed: %t, expected %t", name, !expected, expected)
 		}
 	}
 }

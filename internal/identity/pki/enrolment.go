@@ -48,6 +48,15 @@ func (r RevokedIDs) Contains(id *big.Int) bool {
 	return index < len(r) && haveSameName(r[index], id)
 }
 
+// GetSequenceNumber returns the highest revoked sequence number of the name whose first id is firstID, or 0.
+func (r RevokedIDs) GetSequenceNumber(firstID *big.Int) int64 {
+	if !r.Contains(firstID) {
+		return 0
+	}
+	index, _ := slices.BinarySearchFunc(r, firstID, (*big.Int).Cmp)
+	return new(big.Int).Sub(r[index], firstID).Int64()
+}
+
 // Add revokes id, and reports whether that changed the set.
 func (r *RevokedIDs) Add(id *big.Int) bool {
 	if r.Contains(id) {

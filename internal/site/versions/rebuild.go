@@ -63,7 +63,7 @@ func (v *Store) readOwnFiles() []byte {
 		return nil
 	}
 	// Files that have become unreadable or have changed since the start must not block a withdrawal.
-	network, err := config.LoadNetwork(v.cfg.NetworkFile)
+	network, err := config.LoadDistributedNetwork(v.cfg.NetworkFile)
 	if err != nil {
 		return nil
 	}
