@@ -11,9 +11,10 @@ both negative results, in place of a finding that predicts no response. It does 
 The first fix moved the negative result in every case. A later tester, a model, showed that a lone `BRCA1:wildtype` was then answered from BRCA1-mutated patients, which reversed the leader.
 The second displaced any other finding, and another tester, a model, showed that dropping `TMB high` reversed the leader too.
 
-**Open.** Beside such a marker the PARP inhibitor is still unranked, because a third criterion cannot be matched. `TestKnownIssueSplitNegativeResultUnranksTherapy` shows it.
+The third kept `BRCA1:wildtype` beside such a marker, which left the PARP inhibitor unranked. Now the marker is matched alone if every target is stated to be negative, and sites then omit
+the PARP inhibitor's courses with a BRCA alteration. An exact match needs a criterion for two negative genes, which a site would not have until its next build; it would answer with no patients until then.
 
 **Cost.** The other therapies of such a profile are counted without the negative result. During an upgrade, a coordinator of the earlier release still matches `BRCA1:wildtype`, so it gives 409
 for the repeat of such a query that an upgraded one saved. Waiting for `raise-version` would avoid that, but would save wrong suggestions until then.
 
-**Test.** `TestDefaultClassCombinesItsTargetsAndExceptions`, `TestNegativeResultOfSomeTargetsIsUnmatchedOnlyBesideADriver`. `TestKnownIssueEarlierReleaseRefusesACorrectedProfile` shows the cause of the 409.
+**Test.** `TestMovingNegativeResultsLosesNoCriterionThatDecides` checks on every combination that no earlier reversal returns. Also `TestDefaultClassCombinesItsTargetsAndExceptions`, `TestNegativeResultOfSomeTargetsIsUnmatchedOnlyBesideADriver`. `TestKnownIssueEarlierReleaseRefusesACorrectedProfile` shows the cause of the 409.

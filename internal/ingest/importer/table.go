@@ -292,15 +292,16 @@ func (t *courseTable) parseResults(row *tableRow, fields *record) {
 	row.dropIf(hasUnreadTarget, "a finding in a target gene of the therapy is not understood")
 }
 
-// removeOppositeResults returns biomarkers without the results of a marker that is both positive and negative. It does not modify its argument.
+// removeOppositeResults returns biomarkers without the results that exclude each other. It does not modify its argument.
 func (t *courseTable) removeOppositeResults(row *tableRow, biomarkers []profile.Biomarker) []profile.Biomarker {
-	for _, negative := range biomarkers {
-		if positive := (profile.Biomarker{Gene: negative.Gene, Variant: "positive"}); negative.Variant == "negative" && slices.Contains(biomarkers, positive) {
-			t.addCellNote(row, columnBiomarkers, negative.Gene+" is both positive and negative; it is read as unknown")
-			biomarkers = slices.DeleteFunc(slices.Clone(biomarkers), func(listed profile.Biomarker) bool { return listed == negative || listed == positive })
-		}
+	opposite := profile.ListContradictoryFindings(biomarkers)
+	if opposite == nil {
+		return biomarkers
 	}
-	return biomarkers
+	for _, result := range slices.CompactFunc(slices.Clone(opposite), func(a, b profile.Biomarker) bool { return a.Gene == b.Gene }) {
+		t.addCellNote(row, columnBiomarkers, result.Gene+" is both positive and negative; it is read as unknown")
+	}
+	return slices.DeleteFunc(slices.Clone(biomarkers), func(listed profile.Biomarker) bool { return slices.Contains(opposite, listed) })
 }
 
 // mergeBiomarkers returns the union of a and b, and modifies neither.

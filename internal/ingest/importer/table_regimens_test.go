@@ -241,4 +241,6 @@ func TestOppositeResultsInOneCellAreUnknown(t *testing.T) {
 	result, err := readCaseText(t, testHeader+"a,IDC,IV,1,paclitaxel,PR,ER:positive;ER:negative;PR:negative\n", "")
 	requireCourses(t, result, err, "a IDC IV/1 paclitaxel true [PR:negative]")
 	requireRemark(t, result.Notes, "row 2", "both positive and negative")
+	result, err = readCaseText(t, testHeader+"a,IDC,IV,1,paclitaxel,PR,ERBB2:amp;ERBB2:negative;MSI:high;MSI:stable;KRAS:G12D;KRAS:wildtype;TP53:R175H\n", "")
+	requireCourses(t, result, err, "a IDC IV/1 paclitaxel true [TP53:R175H]")
 }

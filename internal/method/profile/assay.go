@@ -15,6 +15,9 @@ func namesOnlyTest(tokens []token) bool {
 	if tokens[len(tokens)-1].kind == colonToken || namesAssayTarget(tokens) { // "EGFR mutation:"
 		return true
 	}
+	if index := slices.Index(tokens, token{kind: prepositionToken, value: "for"}); index > 0 && tokens[index-1].kind == labelToken && !containsKind(tokens[index:], colonToken) {
+		return true // "NGS for EGFR L858R"
+	}
 	index := slices.Index(tokens, token{kind: labelToken, value: "test"})
 	rest := tokens[index+1:]
 	return index >= 0 && (isBare(rest) || rest[0].kind == prepositionToken && !containsKind(rest, colonToken))

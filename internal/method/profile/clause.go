@@ -166,7 +166,7 @@ func interpretNegation(gene string, tokens []token) (reading, *FieldError) {
 		return reading{}, newFieldError("variant", []string{"loss", "wildtype"}, "an absent or negative %s can be a lost protein or no mutation", gene)
 	case sequencedGenes[gene] && isStained(tokens), containsValue(tokens, labelToken, "ish") && !rearrangedGenes[gene] && gene != "RET" && gene != "MYCN",
 		(isGenotyped(gene) || class == "" && hasSubject(tokens)) && containsValue(tokens, labelToken, "ratio", "copies"): // the test does not read the gene's sequence
-	case (rearrangedGenes[gene] || sequencedGenes[gene] && mutationClassGenes[gene]) && deniesOnlyMutation(tokens): // it leaves a fusion open, and wildtype would match negative
+	case (rearrangedGenes[gene] || mutationClassGenes[gene]) && deniesOnlyMutation(tokens): // it leaves the gene's usual alteration, a fusion or an amplification, open
 	case class == "" && (hasSubject(tokens) || containsValue(tokens, resultToken, "wildtype")), class == "promoter" && gene == "TERT",
 		class == "" && sequencedGenes[gene] && !containsValue(tokens, resultToken, "negative", "minus"):
 		return newReading(gene, "wildtype")
@@ -215,8 +215,12 @@ func interpretClasses(gene string, tokens []token) (reading, *FieldError) {
 		return reading{}, newFieldError("variant", nil, "a splice variant of %s can activate or truncate it; give the exon or the DNA change", gene)
 	case phrase == "" && hasSubject(tokens) && containsValue(tokens, labelToken, "copies") && !containsKind(tokens, numberToken):
 		return reading{}, newFieldError("variant", []string{"amp", "gain", "loss"}, "a copy number change of %s can be a gain or a loss", gene)
+	case phrase == "promoter" && (gene == "MGMT" || gene == "MLH1"):
+		return reading{}, newFieldError("variant", []string{"methylated", "unmethylated"}, "the promoter of %s is tested for methylation; give the result", gene)
 	case phrase == "insertion" && needsIndelPosition(gene, tokens), (gene == "EGFR" || gene == "KIT") && slices.Equal(words, []string{"deletion"}):
 		return reading{}, newFieldError("variant", nil, "%s %s is incomplete; give the exon or the protein change, or write \"loss\" for the whole gene", gene, words[0])
+	case (gene == "ERBB2" || gene == "CD274") && phrase == "loss" && !containsValue(tokens, classToken, "deletion") && !containsValue(tokens, labelToken, "measure"):
+		return reading{}, newFieldError("variant", []string{"negative", "deletion"}, "a loss of %s can be a negative stain or a deletion", gene)
 	case oncogenes[gene] && phrase == "loss" && containsValue(tokens, classToken, "loss") && containsValue(tokens, classToken, "mutation"), // "loss of the EGFR mutation"
 		listLevels(tokens) != nil && containsValue(tokens, classToken, "mutation"),
 		phrase == "expression" && containsValue(tokens, classToken, "alteration", "mutation"): // "abnormal expression" can be a loss
@@ -269,6 +273,8 @@ func interpretPositiveResult(gene string, tokens []token) (reading, *FieldError)
 	switch {
 	case rearrangedGenes[gene] && gene != "ALK" && !isHybridization && isStained(tokens) && !containsValue(tokens, classToken, "expression"):
 		return reading{}, newFieldError("variant", nil, "a stain of %s only screens for a fusion; give the result of the confirming test", gene)
+	case gene == "ALK" && !isHybridization && slices.ContainsFunc(tokens, func(t token) bool { return t.kind == numberToken && t.value == "+" && t.lower < 3 }):
+		return reading{}, newFieldError("variant", nil, "an ALK stain below 3+ is equivocal; give the result of the confirming test")
 	case isHybridization && (rearrangedGenes[gene] || gene == "RET"), rearrangedGenes[gene] && !containsValue(tokens, classToken, "expression"):
 		return newReading(gene, "fusion")
 	case isHybridization:
@@ -279,6 +285,8 @@ func interpretPositiveResult(gene string, tokens []token) (reading, *FieldError)
 		return reading{}, newFieldError("variant", []string{"proficient", "mutation"}, "a positive %s can be a retained protein or a mutation", gene)
 	case (isGenotyped(gene) || unstainedGenes[gene]) && isStained(tokens):
 		return newReading(gene, "expression")
+	case gene == "EGFR" && listMeasurements(tokens).percentages != nil && listMethods(tokens) == nil:
+		return reading{}, newFieldError("variant", []string{"expression", "mutation"}, "a percentage of EGFR can be a stain or an allele frequency")
 	case sequencedGenes[gene]:
 		return newReading(gene, "")
 	}

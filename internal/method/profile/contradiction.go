@@ -44,6 +44,21 @@ func excludesWildtype(b Biomarker) bool {
 	return isChange || b.Variant == "" || b.Variant == "mutation" || b.Variant == "truncating" || strings.HasPrefix(b.Variant, "exon")
 }
 
+// ListContradictoryFindings returns the canonical findings that another one of the same gene excludes, or that exclude one.
+func ListContradictoryFindings(findings []Biomarker) (contradictory []Biomarker) {
+	for _, result := range findings {
+		if result.IsAlteration() {
+			continue
+		}
+		for _, finding := range findings {
+			if finding.Gene == result.Gene && excludesFinding(result, finding) {
+				contradictory = append(contradictory, result, finding)
+			}
+		}
+	}
+	return contradictory
+}
+
 // findContradiction returns one of findings that excludes one of others, or is excluded by it.
 func findContradiction(findings, others []Biomarker) (finding, other Biomarker, isFound bool) {
 	for _, finding := range findings {
@@ -97,15 +112,15 @@ func namesStructuralChange(tokens []token) bool {
 	return containsKind(tokens, pairToken) || containsValue(tokens, classToken, "fusion", "amp", "gain")
 }
 
-// listStructurallyAltered returns the genotyped genes that findings give a fusion or another copy number, and no sequence change.
+// listStructurallyAltered returns the drivers that findings give a fusion or another copy number, and no sequence change.
 func listStructurallyAltered(findings []Biomarker) map[string]bool {
 	isStructural := map[string]bool{}
 	for _, finding := range findings {
-		if !isGenotyped(finding.Gene) || !finding.IsAlteration() {
+		if !isGenotyped(finding.Gene) && !mutationClassGenes[finding.Gene] || !finding.IsAlteration() {
 			continue
 		}
 		wasStructural, isKnown := isStructural[finding.Gene]
-		isStructural[finding.Gene] = (wasStructural || !isKnown) && finding.matchesAny([]Biomarker{{finding.Gene, "fusion"}, {finding.Gene, "amp"}, {finding.Gene, "gain"}, {finding.Gene, "loss"}})
+		isStructural[finding.Gene] = (wasStructural || !isKnown) && finding.matchesAny([]Biomarker{{finding.Gene, "fusion"}, {finding.Gene, "amp"}, {finding.Gene, "gain"}, {finding.Gene, "loss"}, {"ERBB2", "positive"}})
 	}
 	return isStructural
 }
@@ -121,6 +136,29 @@ func (r *statementReading) omitMutationDenials(isStructural map[string]bool) {
 	}
 }
 
+func (r *statementReading) listMutationDenials() (denials []clause) {
+	for _, current := range r.clauses {
+		if !current.isAlteration && deniesOnlyMutation(current.listTokens()) {
+			denials = append(denials, current)
+		}
+	}
+	return denials
+}
+
+// omitSeparateMutationDenials is omitMutationDenials for the separate texts of one profile.
+func omitSeparateMutationDenials(texts []ParsedFindings) {
+	var findings []Biomarker
+	for _, parsed := range texts {
+		findings = append(findings, parsed.Findings...)
+	}
+	isStructural := listStructurallyAltered(findings)
+	for index, parsed := range texts {
+		whole := statementReading{parsed.Findings, parsed.NonAlterations, parsed.mutationDenials}
+		whole.omitMutationDenials(isStructural)
+		texts[index].Findings, texts[index].NonAlterations = whole.findings, whole.nonAlterations
+	}
+}
+
 func (p *textParser) omitMutationDenials() {
 	var findings []Biomarker
 	for _, current := range p.statements {
@@ -133,9 +171,8 @@ func (p *textParser) omitMutationDenials() {
 }
 
 // refuseContradictions refuses each two statements whose findings exclude each other, and an alteration that another statement denies.
-// A case file's list of GENE:variant can hold the results of several tests, and is kept.
 func (p *textParser) refuseContradictions() {
-	if !slices.ContainsFunc(p.statements, func(s *statement) bool { return !s.isCompact() && len(s.words) > 1 }) {
+	if len(p.statements) < 2 && !slices.ContainsFunc(p.statements, func(s *statement) bool { return len(s.nonAlterations) > 0 }) {
 		return
 	}
 	var findings, denied []Biomarker

@@ -34,6 +34,8 @@ type ParsedFindings struct {
 	Findings       []Biomarker // canonical alterations and explicit normal results, in text order
 	NonAlterations []NonAlteration
 	Errors         []*FieldError // items that were not understood; Text holds the item
+	// mutationDenials are the clauses that deny only the mutations of a gene. Another text can give that gene an amplification.
+	mutationDenials []clause
 }
 
 var reasonDescriptions = map[NonAlterationReason]string{

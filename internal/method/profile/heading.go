@@ -19,6 +19,10 @@ type testScope struct {
 	isKindList bool
 	// isKindOuter is true if kind has a method as its subheading, so that the next method does not end it.
 	isKindOuter bool
+	// hasSeveralKinds is true if an item has any one word of kind, as under "Mutations and fusions:".
+	hasSeveralKinds bool
+	// isKindParticiple is true under "Lost:", which can list both genes and alterations that have disappeared.
+	isKindParticiple bool
 }
 
 // headingForm is how a statement introduces those after it.
@@ -62,10 +66,11 @@ func (s *testScope) enterHeading(words []token, form headingForm) {
 	}
 	switch {
 	case kind != nil && form.isSubheading && !isGeneralKind(s.kind):
-		s.kind = listKindWords(slices.Concat(s.kind, kind))
+		s.kind, s.hasSeveralKinds = listKindWords(slices.Concat(s.kind, kind)), false
 	case kind != nil:
-		s.kind, s.isKindList, s.isKindOuter = kind, true, false
-	case isSibling && !s.isKindOuter && (method != nil || specimen != ""):
+		s.kind, s.isKindList, s.isKindOuter, s.hasSeveralKinds = kind, true, false, listsSeveralKinds(words)
+		s.isKindParticiple = isPredicate(words)
+	case isSibling && (!s.isKindOuter && (method != nil || specimen != "") || containsValue(words, qualifierToken, "overall")):
 		s.kind = nil
 	case isSibling && (hasResult(words) || containsKind(words, pathogenicToken) || containsValue(words, qualifierToken, "section")):
 		s.isKindList = false
@@ -153,8 +158,23 @@ func (s *testScope) changesMeaning(current *statement, isFirstItem bool) bool {
 		return true
 	}
 	return (s.method != nil || s.kind != nil) && slices.ContainsFunc(current.clauses, func(c clause) bool {
-		return s.changesResult(c) || !current.isInherited && s.changesAlteration(c, isFirstItem)
+		return !slices.ContainsFunc(s.listAlternatives(c), func(test testScope) bool {
+			return !test.changesResult(c) && (current.isInherited || !test.changesAlteration(c, isFirstItem))
+		})
 	})
+}
+
+// listAlternatives returns a scope for each kind of s that c can have. Only a change or a result selects among several.
+func (s *testScope) listAlternatives(c clause) (alternatives []testScope) {
+	tokens := c.listTokens()
+	if !s.hasSeveralKinds || len(s.kind) != len(filterTokens(s.kind, classToken)) || s.kind == nil || !containsKind(tokens, changeToken, pairToken) && !hasResult(tokens) {
+		return []testScope{*s}
+	}
+	for index := range s.kind {
+		alternatives = append(alternatives, *s)
+		alternatives[index].kind = s.kind[index : index+1]
+	}
+	return alternatives
 }
 
 // changesResult reports whether c has a result, such as "negative" or "no alteration", that means something else in s.

@@ -40,6 +40,8 @@ type token struct {
 	isImplied bool
 	// isCollective is true for a class whose wording is about several genes, as in "are amplified" and "co-deletion".
 	isCollective bool
+	// isLink is true for a word that is read as a comma, such as "but" and "with". No list continues across it.
+	isLink bool
 }
 
 //go:embed lexicon.txt

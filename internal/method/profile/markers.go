@@ -101,7 +101,7 @@ func interpretPDL1Score(tokens []token) (reading, *FieldError) {
 	numbers, levels := filterTokens(tokens, numberToken), listLevels(tokens)
 	result, isCombinedScore := "", containsValue(tokens, labelToken, "cps")
 	if number := numbers[0]; len(numbers) == 1 && number.lower <= 100 && !containsValue(tokens, labelToken, "ic", "measure") &&
-		(number.value == "%" || number.value == "" && (isCombinedScore || containsValue(tokens, labelToken, "tps"))) {
+		(number.value == "%" || number.value == "" && (isCombinedScore || containsValue(tokens, labelToken, "tps") && !isFraction(number))) {
 		if result = compareScore(number, 1, "negative", "positive"); number.lower >= 50 && !isCombinedScore {
 			result = "high"
 		}
@@ -213,3 +213,6 @@ func interpretHER2Status(tokens []token) (reading, *FieldError) {
 	}
 	return reading{reason: ReasonUncertain}, nil
 }
+
+// isFraction reports whether number is between 0 and 1, as a spreadsheet exports a percentage without its unit.
+func isFraction(number token) bool { return number.lower > 0 && number.lower < 1 }

@@ -115,10 +115,12 @@ func (d *Definition) normalizeTumor(input Profile, isKnownGene func(string) bool
 	if diagnosis.Stage != "" && diagnosis.Stage != canonical.Stage {
 		return Profile{}, newFieldError("stage", []string{diagnosis.Stage}, "stage %s contradicts stage %s in the cancer type", canonical.Stage, diagnosis.Stage)
 	}
-	if canonical.Biomarkers, err = v.normalizeQueryBiomarkers("biomarkers", input.Biomarkers, isKnownGene); err != nil {
+	texts := v.parseQueryBiomarkers(slices.Concat(input.Biomarkers, input.Context), isKnownGene)
+	matchedTextCount := min(len(input.Biomarkers), len(texts))
+	if canonical.Biomarkers, err = collectQueryFindings("biomarkers", texts[:matchedTextCount]); err != nil {
 		return Profile{}, err
 	}
-	if canonical.Context, err = v.normalizeQueryBiomarkers("context", input.Context, isKnownGene); err != nil {
+	if canonical.Context, err = collectQueryFindings("context", texts[matchedTextCount:]); err != nil {
 		return Profile{}, err
 	}
 	return d.arrangeFindings(canonical, diagnosis.Findings)
@@ -132,10 +134,25 @@ func newContextLimitError(context []Biomarker) error {
 	return newFieldError("context", nil, "%d biomarkers given; the limit is %d", len(context), MaxContextCount)
 }
 
-// normalizeQueryBiomarkers returns the findings of inputs, each of which can state several.
-func (v *Vocabulary) normalizeQueryBiomarkers(field string, inputs []Biomarker, isKnownGene func(string) bool) (findings []Biomarker, _ error) {
-	for index, input := range inputs {
+// parseQueryBiomarkers returns the readings of inputs, up to the first one that collectQueryFindings is certain to refuse.
+func (v *Vocabulary) parseQueryBiomarkers(inputs []Biomarker, isKnownGene func(string) bool) (texts []ParsedFindings) {
+	itemCount := 0
+	for _, input := range inputs {
 		parsed := v.parseBiomarker(input, isKnownGene)
+		texts, itemCount = append(texts, parsed), itemCount+len(parsed.Findings)+len(parsed.NonAlterations)
+		if itemCount > 2*(MaxBiomarkerCount+MaxContextCount) {
+			return texts
+		} else if len(parsed.Errors) > 0 {
+			break
+		}
+	}
+	omitSeparateMutationDenials(texts)
+	return texts
+}
+
+// collectQueryFindings returns the findings of texts, each of which can state several.
+func collectQueryFindings(field string, texts []ParsedFindings) (findings []Biomarker, _ error) {
+	for index, parsed := range texts {
 		if len(parsed.NonAlterations) > 0 {
 			parsed.Errors = append(parsed.Errors, newFieldError("variant", nil, "%s; remove it", &parsed.NonAlterations[0]))
 		}

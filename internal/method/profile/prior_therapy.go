@@ -15,7 +15,9 @@ var (
 	abbreviationPattern = regexp.MustCompile(`(?i)(?:^|[ ,;(])([a-z](?:[./][a-z])+)\b`)
 	// restrictionPattern matches a word that can withdraw the other drugs of its text.
 	restrictionPattern = regexp.MustCompile(`(?i)\b(?:only|alone|monotherapy|single[- ]agent)\b`)
-	shortWordPattern   = regexp.MustCompile(`(?:^|[ ,;(])([A-Za-z]{2,4})\b( \d[\d.]* ?(?:mg|mcg|g)\b)?`)
+	// absencePattern matches the signs and words by which a drug was not given, or is only planned.
+	absencePattern   = regexp.MustCompile(`(?i)\( ?- ?\)|[ :]-$|^for |(?:^|[ (])0+(?:\.0+)? ?(?:mg|mcg|g)\b`)
+	shortWordPattern = regexp.MustCompile(`(?:^|[ ,;(])([A-Za-z]{2,4})\b( \d[\d.]* ?(?:mg|mcg|g)\b)?`)
 )
 
 // checkPriorTherapyText returns an error if text, whose drugs are known, can mean fewer of them.
@@ -29,7 +31,7 @@ func checkPriorTherapyText(text string, drugs []drug.Drug) *FieldError {
 	}
 	regimen, omitted, hasDash := strings.Cut(strings.Replace(text, "(-", " -", 1), " -")
 	hasOmission := hasDash && len(listDrugs(regimen)) == len(drugs) && listDrugs(strings.Trim(omitted, " )")) != nil // "FOLFOX (-oxaliplatin)"
-	if len(drugs) > 1 && (hasOmission || restrictionPattern.MatchString(text) && strings.ContainsAny(text, "(,;:")) {
+	if absencePattern.MatchString(strings.TrimSpace(text)) || len(drugs) > 1 && (hasOmission || restrictionPattern.MatchString(text) && strings.ContainsAny(text, "(,;:")) {
 		return newFieldError("prior_therapies", nil, "it is unclear which drugs of %s were given; list only those", quoteTerm(text))
 	}
 	for _, groups := range abbreviationPattern.FindAllStringSubmatch(text, -1) {

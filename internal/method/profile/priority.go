@@ -39,6 +39,7 @@ func (d *Definition) ChooseFindings(findings, diagnosisFindings []Biomarker) (ma
 
 // resolvePartialNegatives changes the criteria of p if matched negative results for only some of a therapy's targets bar it:
 // BRCA1:wildtype alone also matches patients with a BRCA2 alteration. They become context beside a driver or an alternative target.
+// So they do beside a predictive marker if every target is negative: sites then omit the therapy's courses with an altered target.
 // Otherwise the other targets' negative results are matched too, in place of a finding that predicts no response.
 func (d *Definition) resolvePartialNegatives(p Profile) Profile {
 	// TP53 is in priorityGenes for its prognosis, and selects no therapy.
@@ -58,8 +59,11 @@ func (d *Definition) resolvePartialNegatives(p Profile) Profile {
 		negatives := slices.DeleteFunc(slices.Clone(findings), func(b Biomarker) bool { return !isNegativeTarget(b) })
 		rules := therapy.newTargetRules(p.CancerType)
 		changed := p
+		isEveryTargetNegative := !slices.ContainsFunc(rules.genes, func(gene string) bool { return !isStatedNormal(findings, gene) })
 		switch {
-		case slices.ContainsFunc(otherCriteria, func(b Biomarker) bool { return d.IsDriver(b) || rules.isAlternativeTarget(b) }):
+		case slices.ContainsFunc(otherCriteria, func(b Biomarker) bool {
+			return d.IsDriver(b) || rules.isAlternativeTarget(b) || isEveryTargetNegative && isPredictive(b)
+		}):
 			changed.Biomarkers = otherCriteria
 		case len(negatives) <= MaxBiomarkerCount && !slices.ContainsFunc(otherCriteria, isPredictive):
 			changed.Biomarkers = negatives

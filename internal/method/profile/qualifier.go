@@ -97,7 +97,7 @@ func applyQualifier(statement []token, index int, gene string, scope []token) *F
 		isValid = !isBare(statement) && !describesSpecimen(before, after, gene)
 	case "normal": // "in tumor and normal DNA" names a control, and a normal HER2 can be a stain
 		isValid = !containsValue(after[:min(len(after), 1)], qualifierToken, "specimen") && (!hasSubject(scope) || !containsValue(before, qualifierToken, "specimen")) &&
-			(gene != "ERBB2" || hasSubject(scope))
+			(gene != "ERBB2" || hasSubject(scope)) && !containsKind(before[max(index-2, 0):], prepositionToken)
 	case "attribute": // its denial says nothing about the alteration, as in "mutation, not biallelic"
 		isValid = !isNegated(scope)
 	case "transitive":
@@ -111,6 +111,11 @@ func applyQualifier(statement []token, index int, gene string, scope []token) *F
 	case "protein":
 		isValid = !isBare(statement) || containsValue(statement, separatorToken, "hyphen", "pair")
 		if !hasSpecificSubject(scope) && hasOnlyClasses(scope, "expression") && !containsKind(scope[min(len(scope), 1):], pairToken) && !isBare(scope) {
+			*qualifier = token{kind: labelToken, value: "protein"}
+		}
+	case "stain": // "EGFR strongly positive" is no mutation
+		isSequenced := isGenotyped(gene) || unstainedGenes[gene] || gene == "KIT" || gene == "TP53"
+		if isSequenced && !isBare(scope) && !hasSpecificSubject(scope) && hasOnlyClasses(scope, "expression") && listMethods(scope) == nil {
 			*qualifier = token{kind: labelToken, value: "protein"}
 		}
 	case "analyte": // "EGFR ctDNA" names a test

@@ -112,8 +112,9 @@ func TestNegativeResultOfSomeTargetsIsUnmatchedOnlyBesideADriver(t *testing.T) {
 		{"HGSOC", "BRCA:wildtype HRD:positive", "HRD:positive"},
 		{"HGSOC", "BRCA1:wildtype TP53:R175H", "BRCA1:wildtype TP53:R175H"},
 		{"HGSOC", "BRCA:wildtype TP53:R175H", "BRCA1:wildtype BRCA2:wildtype"},
-		{"HGSOC", "BRCA:wildtype CD274:high", "BRCA1:wildtype CD274:high"},
-		{"HGSOC", "BRCA:wildtype TMB:high", "BRCA1:wildtype TMB:high"},
+		{"HGSOC", "BRCA:wildtype CD274:high", "CD274:high"},
+		{"HGSOC", "BRCA:wildtype TMB:high", "TMB:high"},
+		{"HGSOC", "BRCA1:wildtype TMB:high", "BRCA1:wildtype TMB:high"},
 		{"HGSOC", "BRCA1:wildtype", "BRCA1:wildtype"},
 		{"IDC", "BRCA:wildtype PALB2:truncating", "PALB2:truncating"},
 		{"HGSOC", "BRCA:wildtype", "BRCA1:wildtype BRCA2:wildtype"},
@@ -179,8 +180,34 @@ func TestKnownIssueEarlierReleaseRefusesACorrectedProfile(t *testing.T) {
 	require.KnownIssue(t, joinBiomarkers(saved.Biomarkers, " "), "BRCA1:wildtype HRD:positive", "HRD:positive")
 }
 
-func TestKnownIssueSplitNegativeResultUnranksTherapy(t *testing.T) {
+// TestMovingNegativeResultsLosesNoCriterionThatDecides compares each profile with the findings that ChooseFindings alone would match.
+func TestMovingNegativeResultsLosesNoCriterionThatDecides(t *testing.T) {
 	definition := DefaultDefinition()
-	p := require.Value(definition.NormalizeProfile(Profile{CancerType: "HGSOC", Biomarkers: splitBiomarkers("BRCA:wildtype TMB:high")}, nil))
-	require.KnownIssue(t, getStanding(p, definition, "parp_inhibitor"), StandingEligible, StandingOtherVariant)
+	for _, facts := range listCombinations([]string{"HGSOC", "IDC", "COAD"}, []string{"BRCA1:wildtype", "BRCA2:wildtype", "BRCA1:wildtype BRCA2:wildtype"},
+		[]string{"", "TMB:high", "CD274:high", "HRD:positive", "PIK3CA:H1047R"}, []string{"", "TP53:R175H", "CCNE1:amp", "MSI:stable", "KRAS:wildtype", "PTEN:loss"}) {
+		findings := splitBiomarkers(strings.Join(facts[1:], " "))
+		for range 2 {
+			slices.Reverse(findings)
+			chosen := Profile{CancerType: facts[0]}
+			chosen.Biomarkers, chosen.Context = definition.ChooseFindings(findings, nil)
+			p := require.Value(definition.NormalizeReport(Profile{CancerType: facts[0], Biomarkers: findings}, nil))
+			for _, criterion := range chosen.Biomarkers {
+				isDecisive := criterion.IsAlteration() && criterion.Gene != "TP53" && criterion.Gene != "CCNE1" ||
+					strings.HasPrefix(criterion.Gene, "BRCA") && !slices.ContainsFunc(p.Biomarkers, Biomarker.IsAlteration)
+				if isDecisive && !slices.Contains(p.Biomarkers, criterion) {
+					t.Errorf("%q as %s: %s is not matched", facts, p, criterion)
+				}
+			}
+			for _, therapy := range definition.Therapies {
+				isExpected := !isBarred(getStanding(chosen, definition, therapy.Name)) ||
+					therapy.Name == "parp_inhibitor" && facts[0] == "HGSOC" && slices.Contains(facts, "BRCA1:wildtype") && slices.Contains(facts, "BRCA2:wildtype")
+				if isExpected && isBarred(getStanding(p, definition, therapy.Name)) {
+					t.Errorf("%q as %s: %s is unranked", facts, p, therapy.Name)
+				}
+			}
+			if again := require.Value(definition.NormalizeProfile(p, nil)); !again.Equal(p) || len(p.Biomarkers)+len(p.Context) != len(findings) {
+				t.Errorf("%q: canonical %s becomes %s", facts, p, again)
+			}
+		}
+	}
 }

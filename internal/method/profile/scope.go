@@ -31,6 +31,10 @@ type scope struct {
 	hasSubheading bool
 	// isFromResult is true if coverage comes only from the results of earlier genes, so that an alteration ends it.
 	isFromResult bool
+	// isTitle is true if the unread text is a line without a colon, such as a report's title, so that any heading ends it.
+	isTitle bool
+	// isOtherSubject is true if the unread text names another person or an earlier time, which can have its own "Results:".
+	isOtherSubject bool
 	// denial is the statement that set coversUnasserted outside a section.
 	denial *statement
 }
@@ -53,7 +57,7 @@ func (s *scope) enterHeading(words []token, isCertain, isSubheading bool) {
 	switch {
 	case isSubheading && s.coverage > coversBareGenes && (!hasVerdict(words) || s.coverage >= coversAlterations):
 		s.heading, s.hasSubheading = nil, true // "Not detected:" and then "Mutations:"
-	case s.hasSubheading && s.coverage == coversEverything && hasResult(words): // "Family history:", "Positive:" and later "Negative:"
+	case s.coverage == coversEverything && !s.endsUnreadSection(words): // "Family history:" and later "Positive:"
 	case deniesAlteration(words):
 		*s = scope{coverage: getDenialCoverage(words), isSection: true}
 	case containsValue(words, qualifierToken, "other"): // reports list variants of uncertain significance there
@@ -72,6 +76,19 @@ func (s *scope) enterHeading(words []token, isCertain, isSubheading bool) {
 		}
 	}
 	s.extendCoverage(coversBareGenes)
+}
+
+// enterUnreadSection updates s for text that was not understood, and can be the heading of the next statements.
+func (s *scope) enterUnreadSection() {
+	*s = scope{coverage: coversEverything, isSection: true, isOtherSubject: s.isOtherSubject}
+}
+
+// endsUnreadSection reports whether the heading with words is certainly no subheading of the unread text that set coversEverything.
+func (s *scope) endsUnreadSection(words []token) bool {
+	if s.isTitle && (!s.hasSubheading || !hasResult(words)) || containsValue(words, qualifierToken, "tissue", "somatic") {
+		return true
+	}
+	return !s.isOtherSubject && containsValue(words, qualifierToken, "section") && (!s.hasSubheading || !hasResult(words))
 }
 
 // canInherit reports whether the words of the heading apply to current.
@@ -312,5 +329,6 @@ func endsGenePanel(earlier []*statement, last *statement) bool {
 			memberCount++
 		}
 	}
-	return memberCount > 1 || memberCount == 1 && (isRetained && lossStainedGenes[last.getFirstGene()] || containsKind(last.words, reasonToken))
+	isTyped := SplitBiomarker(last.text).Gene != last.getFirstGene() // an export has the symbol, and not "PD-L1"
+	return memberCount > 1 || memberCount == 1 && (isTyped || isRetained && lossStainedGenes[last.getFirstGene()] || containsKind(last.words, reasonToken))
 }

@@ -43,6 +43,8 @@ var generatedTextCount = flag.Int("generated-texts", 5000, "number of texts in e
 
 type textGenerator struct{ *rand.Rand }
 
+func newTextGenerator() textGenerator { return textGenerator{rand.New(rand.NewPCG(33, 1))} }
+
 func (g textGenerator) pickOne(choices []string) string { return choices[g.IntN(len(choices))] }
 
 // pickItems returns 1 to 4 items of different genes in a random order.
@@ -78,7 +80,7 @@ func checkGeneratedTexts(t *testing.T, generate func(textGenerator) string, isMi
 	t.Helper()
 	const maxFailureCount = 20
 	textCount := *generatedTextCount
-	g, failureCount, readCount := textGenerator{rand.New(rand.NewPCG(33, 1))}, 0, 0
+	g, failureCount, readCount := newTextGenerator(), 0, 0
 	for range textCount {
 		text := generate(g)
 		parsed := BuiltinVocabulary().ParseFindings(text, nil)

@@ -26,6 +26,7 @@ type clause struct {
 	tokens []token // the tokens after the gene, and those that the clause shares with its list
 	// isListMember is true if the clause was a gene alone and took the tokens of a later clause.
 	isListMember bool
+	isLinked     bool // joiner is a word such as "but"
 	// isContinuation is true if the clause has no gene of its own, and isAlteration if its reading has an alteration.
 	isContinuation, isAlteration bool
 	nonAlteration                NonAlteration // the clause's reading, if it has no finding
@@ -121,10 +122,37 @@ func parseClauses(tokens []token) ([]clause, *FieldError) {
 		listsSeveralKinds(tokens[:slices.IndexFunc(tokens, isGeneOrPair)]) { // "Mutations and fusions: EGFR, ALK"
 		return nil, newScopeError(first.gene)
 	}
+	written := slices.Clone(clauses)
 	if err := shareSuffixes(clauses); err != nil {
 		return nil, err
 	}
-	return clauses, sharePrefixes(clauses)
+	if err := sharePrefixes(clauses); err != nil {
+		return nil, err
+	}
+	for index := 1; index < len(clauses); index++ {
+		sharesDenial := deniesAlteration(clauses[index].listTokens()) && !deniesAlteration(written[index].listTokens()) ||
+			clauses[index-1].isListMember && deniesAlteration(clauses[index-1].tokens)
+		if written[index].isLinked && sharesDenial || canDescribePrevious(written[index], clauses[index-1]) { // "no EGFR but ALK"
+			return nil, newScopeError(clauses[index-1].gene)
+		}
+	}
+	return clauses, nil
+}
+
+// canDescribePrevious reports whether the words between a comma and the gene of current can instead complete previous,
+// and would change its meaning, as in "BRCA2 N372H, benign TP53 mutation".
+func canDescribePrevious(current, previous clause) bool {
+	tokens := previous.listTokens()
+	if current.joiner != "comma" || current.isContinuation || isBare(current.prefix) || containsKind(current.prefix, prepositionToken, colonToken, negatorToken) {
+		return false
+	}
+	// Without the words, current must remain an item: a gene alone is one only beside another gene alone.
+	if isBare(current.tokens) && (!isBare(tokens) || markerVariants[current.gene] != nil) || deniesAlteration(tokens) {
+		return false
+	}
+	alone, _ := interpretClause(previous.gene, tokens)
+	joint, err := interpretClause(previous.gene, slices.Concat(tokens, current.prefix))
+	return err == nil && !slices.Equal(alone.findings, joint.findings)
 }
 
 // checkSegments refuses a negative result that is not that of the alteration before it.
@@ -133,6 +161,10 @@ func checkSegments(segments []clause) *FieldError {
 	for index, segment := range segments {
 		if gene == "" && segment.gene != "" && index > 0 && segment.joiner == "comma" && deniesAlteration(segments[index-1].tokens) {
 			return newScopeError(segment.gene) // "negative, BRCA2" can end the previous line
+		}
+		if gene == "" && segment.gene != "" && index > 0 && len(segment.prefix) == 0 && (segment.joiner == "comma" || isConjunction(segment.joiner)) &&
+			!isBare(segment.tokens) && endsEarlierItem(segments[index-1].tokens) {
+			return newScopeError(segment.gene)
 		}
 		if gene != "" && segment.joiner == "comma" && isDescribedTwice(segment) {
 			return newScopeError(segment.gene)
@@ -148,6 +180,11 @@ func checkSegments(segments []clause) *FieldError {
 		}
 	}
 	return nil
+}
+
+// endsEarlierItem reports whether tokens, which a separator follows, can be the end of the previous line, as in "G12C, TP53 mutation".
+func endsEarlierItem(tokens []token) bool {
+	return (hasSubject(tokens) || hasResult(tokens)) && !containsKind(tokens, colonToken)
 }
 
 // isDescribedTwice reports whether segment has a change or a result on both sides of its gene.
@@ -171,9 +208,9 @@ func splitSegments(tokens []token) ([]clause, *FieldError) {
 			}
 			segments = append(segments, clause{})
 		case next.kind == separatorToken && current.gene == "" && len(current.tokens) == 0:
-			current.joiner = next.value
+			current.joiner, current.isLinked = next.value, current.isLinked || next.isLink
 		case next.kind == separatorToken:
-			segments = append(segments, clause{joiner: next.value})
+			segments = append(segments, clause{joiner: next.value, isLinked: next.isLink})
 		case next.kind != geneToken && next.kind != pairToken:
 			current.tokens = append(current.tokens, next)
 		case current.gene == "":

@@ -49,6 +49,8 @@ type textParser struct {
 	// isSentenceLimited is true if that has denied a gene in the germline or plasma.
 	sentenceStart     int
 	isSentenceLimited bool
+	// isSentenceUnread is true if it starts with a heading that was not understood.
+	isSentenceUnread bool
 	// subject is the last statement that named a gene, while a statement without one can still describe it.
 	// subjectText is its text with those statements.
 	subject      *statement
@@ -56,6 +58,8 @@ type textParser struct {
 	emptyHeading string // the last statement if it was a heading that was understood
 	// isAfterHeading is true if the last statement was a heading, so that another one is its subheading.
 	isAfterHeading bool
+	// fieldSubject is the statement with a gene directly before that heading, which can then be the label of its result.
+	fieldSubject *statement
 }
 
 func (v *Vocabulary) parseText(text string, isKnownGene func(string) bool) *textParser {
@@ -76,6 +80,7 @@ func (v *Vocabulary) parseText(text string, isKnownGene func(string) bool) *text
 	if p.emptyHeading != "" {
 		p.statements = append(p.statements, &statement{text: p.emptyHeading, err: newFieldError("gene", nil, "no finding follows the heading %s", quoteTerm(p.emptyHeading))})
 	}
+	p.refuseUnreadGenes()
 	p.omitMutationDenials()
 	p.refuseContradictions()
 	return p
@@ -93,6 +98,7 @@ func (p *textParser) collectResults() ParsedFindings {
 	parsed := ParsedFindings{Findings: make([]Biomarker, 0, len(p.statements))}
 	for _, current := range p.statements {
 		parsed.Findings, parsed.NonAlterations = append(parsed.Findings, current.findings...), append(parsed.NonAlterations, current.nonAlterations...)
+		parsed.mutationDenials = append(parsed.mutationDenials, current.listMutationDenials()...)
 		if current.err != nil {
 			current.err.Text = current.text
 			parsed.Errors = append(parsed.Errors, current.err)
@@ -104,6 +110,9 @@ func (p *textParser) collectResults() ParsedFindings {
 
 func (p *textParser) parseStatement(current *statement) {
 	isAfterHeading := p.isAfterHeading
+	if !isAfterHeading {
+		p.fieldSubject = nil
+	}
 	p.emptyHeading, p.isAfterHeading = "", false
 	current.words, current.err = p.scanStatement(current.text)
 	switch {
@@ -114,11 +123,12 @@ func (p *textParser) parseStatement(current *statement) {
 	default:
 		p.parseStatementWithoutGene(current, isAfterHeading)
 	}
+	p.applyRemarkScope(current)
 	if p.statements = append(p.statements, current); current.err != nil {
 		p.errorCount++
 	}
 	if current.terminator == '.' || current.terminator == '\n' {
-		p.sentenceStart, p.isSentenceLimited = len(p.statements), false
+		p.sentenceStart, p.isSentenceLimited, p.isSentenceUnread = len(p.statements), false, false
 	}
 }
 
@@ -155,7 +165,10 @@ func (p *textParser) parseStatementWithGene(current *statement, isAfterHeading b
 	current.test = p.test
 	switch {
 	case hasHeading && containsKind(prefix, unknownToken):
-		p.scope = scope{coverage: max(p.scope.coverage, getDenialCoverage(prefix)), isSection: true}
+		if p.scope.coverage < coversEverything {
+			p.scope = scope{coverage: max(p.scope.coverage, getDenialCoverage(prefix)), isSection: true}
+		}
+		p.isSentenceUnread = containsKind(prefix[:slices.IndexFunc(prefix, func(t token) bool { return t.kind == colonToken })], unknownToken)
 	case hasHeading:
 		p.scope.enterHeading(prefix, false, isAfterHeading)
 		if !deniesAlteration(prefix) && p.scope.coverage == coversBareGenes { // the heading has ended the outer section
@@ -173,12 +186,12 @@ func (p *textParser) parseStatementWithGene(current *statement, isAfterHeading b
 		} else {
 			p.interpretWords(current, current.words)
 		}
-		if outerScope.covers(current) || p.test.changesMeaning(current, isAfterHeading) || p.hasAmbiguousSign(current) || current.hasSign && current.hasBareGene() {
+		if p.isSentenceUnread || outerScope.covers(current) || p.test.changesMeaning(current, isAfterHeading) || p.hasAmbiguousSign(current) || current.hasSign && current.hasBareGene() {
 			current.refuse(newScopeError(current.getFirstGene()))
 		}
 	}
 	p.shareLimitedTest(current)
-	if slices.ContainsFunc(current.findings, isSuppressorLoss) {
+	if !p.test.isKindParticiple && slices.ContainsFunc(current.findings, isSuppressorLoss) {
 		p.test.isKindList = false
 	}
 	if !current.isInherited {
@@ -203,11 +216,17 @@ func (p *textParser) checkLineBreak(current *statement) {
 		current.refuse(newLineBreakError())
 	}
 	previous := p.subject
-	if previous == nil || previous != p.statements[len(p.statements)-1] || previous.terminator != '\n' || current.hasListMarker || previous.isInherited ||
-		previous.isCompact() && current.isCompact() {
+	if previous == nil || p.statements[len(p.statements)-1].terminator != '\n' || current.hasListMarker {
 		return
 	}
-	isWrapped := (current.err != nil || strings.HasSuffix(previous.text, "-")) && startsWithLowerCase(current.text) && !isGeneOrPair(current.words[0]) && !startsDenial(current.words[:1])
+	if fragment := current.getLeadingFragment(); !isBare(fragment) && (current.err != nil || startsWithLowerCase(current.text) || deniesAlteration(fragment)) {
+		previous.refuse(newLineBreakError())
+		current.refuse(newLineBreakError())
+	}
+	if previous != p.statements[len(p.statements)-1] || previous.isInherited || previous.isCompact() && current.isCompact() {
+		return
+	}
+	isWrapped := (current.err != nil || strings.HasSuffix(previous.text, "-")) && startsWithLowerCase(current.text) && !isGeneOrPair(current.words[0]) && !introducesDeniedItem(current.words)
 	separate := slices.Concat(previous.findings, current.findings)
 	for _, space := range []string{" ", ""} {
 		if space == "" && !strings.HasSuffix(previous.text, "-") {
@@ -220,6 +239,21 @@ func (p *textParser) checkLineBreak(current *statement) {
 		previous.refuse(newLineBreakError())
 		current.refuse(newLineBreakError())
 	}
+}
+
+// getLeadingFragment returns the first words of s if a separator parts them from its first gene, so that they can end the line above.
+func (s *statement) getLeadingFragment() []token {
+	prefix := s.words[:slices.IndexFunc(s.words, isGeneOrPair)]
+	end := slices.IndexFunc(prefix, func(t token) bool { return t.kind == separatorToken && t.value != "hyphen" })
+	if end < 0 || containsKind(prefix, colonToken) {
+		return nil
+	}
+	return prefix[:end]
+}
+
+// introducesDeniedItem reports whether words start as "no ALK fusion" and "negative for ALK" do, and unlike "not detected".
+func introducesDeniedItem(words []token) bool {
+	return len(words) > 1 && startsDenial(words[:1]) && (containsValue(words[1:2], prepositionToken, "for") || words[0].kind == negatorToken && !isQualifier(words[1]))
 }
 
 // endsWithAdjective reports whether s is a line without a finding whose last word can describe the gene on the next, as "no high" does.
@@ -271,14 +305,20 @@ func (p *textParser) parseStatementWithoutGene(current *statement, isAfterHeadin
 	words, isRead := current.words, current.err == nil
 	if current.endsWithColon() && !hasSpecificSubject(words) {
 		p.test.enterHeading(words, headingForm{isCertain: true, isSubheading: isAfterHeading})
+		if p.subject != nil && p.subject == p.statements[len(p.statements)-1] {
+			p.fieldSubject = p.subject
+		}
 		if p.subject, p.isAfterHeading = nil, true; isRead {
 			p.scope.enterHeading(words, true, isAfterHeading)
 			p.emptyHeading = current.text
 		} else {
-			p.scope = scope{coverage: coversEverything, isSection: true}
+			p.scope.enterUnreadSection()
 			p.test.enterUnreadHeading()
 		}
 		return
+	}
+	if isAfterHeading {
+		p.checkFieldValue(current)
 	}
 	switch {
 	case !isRead:
@@ -319,7 +359,9 @@ func (p *textParser) parseStatementWithoutGene(current *statement, isAfterHeadin
 	switch {
 	case !isRead && isLine && !containsKind(words, colonToken):
 		p.test.enterUnreadHeading()
-		p.scope = scope{coverage: coversEverything, isSection: true}
+		isTitle := p.scope.coverage < coversEverything || p.scope.isTitle
+		p.scope.enterUnreadSection()
+		p.scope.isTitle = isTitle
 	case containsValue(words, reasonToken, string(ReasonFailed)) && !isLine:
 		p.scope.extendCoverage(coversBareGenes)
 	case deniesAlteration(words) || isLine && !containsKind(words, numberToken) && !hasSpecificSubject(words) && listLevels(words) == nil:

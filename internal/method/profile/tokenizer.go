@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -15,6 +16,7 @@ type tokenizer struct {
 	lastGene           string
 	isAfterWord        bool // no space precedes text
 	isAfterParenthesis bool // no gene or separator has followed the last closing parenthesis
+	needsResult        bool // a filler such as "is" or "on" was omitted, beside which a gene alone is no finding
 }
 
 // scanWords returns the tokens of text before applyQualifiers, and its first error.
@@ -49,6 +51,9 @@ func (t *tokenizer) scanText(text string) (err *FieldError) {
 			}
 			t.skipUnknownWord()
 		}
+	}
+	if err == nil && t.needsResult && t.lastGene != "" && isBare(t.tokens) && !containsKind(t.tokens, colonToken) {
+		_, err = newNoResultError(t.lastGene)
 	}
 	return err
 }
@@ -109,6 +114,8 @@ func (t *tokenizer) emitTokens(length int, tokens ...token) bool {
 			next.isCollective = (next.value == "amp" || next.value == "deletion") && strings.HasPrefix(phrase, "CO") && !strings.HasPrefix(phrase, "COPY") ||
 				containsValue(t.tokens[max(len(t.tokens)-1, 0):], qualifierToken, "plural", "quantifier")
 		}
+		next.isLink = len(tokens) == 1 && next.value == "comma" && isLetter(phrase[0])
+		t.needsResult = t.needsResult || next == token{kind: fillerToken, value: "dependent"}
 		if next.kind != fillerToken {
 			t.tokens = append(t.tokens, next)
 		}
@@ -135,6 +142,8 @@ func (t *tokenizer) scanWord() bool {
 	switch {
 	case length == len("kit") && strings.HasPrefix(t.text, "KIT") && t.original[1] == 'i' && t.lastGene != "" && containsKind(t.tokens[max(len(t.tokens)-1, 0):], classToken, labelToken):
 		return false // "EGFR mutation kit" names a test
+	case strings.HasPrefix(t.original, "eGFR"), length == len("pH") && strings.HasPrefix(t.original, "pH"): // laboratory values, unlike EGFR and Ph
+		return false
 	case t.isFusionPartner() && length <= measureWord(t.text, "") && t.scanUnlistedGene(0):
 		return true
 	case t.scanNotation(length), t.scanExonRange(), t.scanUnlistedGene(max(length, measureWord(t.text, ""))):
@@ -238,6 +247,9 @@ func (t *tokenizer) scanProteinChange() bool {
 			continue
 		}
 		text := strings.Replace(body[:length], " ", "", 1)
+		if !strings.HasPrefix(t.text, "P.") && t.isTumorCategory(text, t.original[len(t.text)-len(body)+length-1]) {
+			return false
+		}
 		if len(body) == len(t.text) && isNucleotideChange(t.lastGene, text) {
 			return t.emitTokens(length, token{kind: dnaToken, value: formatNucleotideChange(text)})
 		}
@@ -246,6 +258,14 @@ func (t *tokenizer) scanProteinChange() bool {
 		}
 	}
 	return false
+}
+
+// tumorCategoryPattern matches the TNM categories that also spell a substitution.
+var tumorCategoryPattern = regexp.MustCompile(`^(?:T[1-4]|N[1-3]|M1)[A-D]$`)
+
+// isTumorCategory reports whether the next word, whose last byte in the original is lastLetter, can be a category such as M1a.
+func (t *tokenizer) isTumorCategory(word string, lastLetter byte) bool {
+	return len(word) == len("M1A") && tumorCategoryPattern.MatchString(word) && (!isLetter(lastLetter) || containsKind(t.tokens[max(len(t.tokens)-1, 0):], separatorToken))
 }
 
 func (t *tokenizer) scanPunctuation() bool {

@@ -78,7 +78,7 @@ func (v *Vocabulary) parseBiomarker(input Biomarker, isKnownGene func(string) bo
 	if err == nil {
 		var result statementReading
 		result, err = interpretStatement(text, words)
-		parsed.Findings, parsed.NonAlterations = result.findings, result.nonAlterations
+		parsed.Findings, parsed.NonAlterations, parsed.mutationDenials = result.findings, result.nonAlterations, result.listMutationDenials()
 	}
 	if err == nil {
 		return parsed
