@@ -13,6 +13,8 @@ var (
 	// neutralFieldPattern matches the whole of a field or remark that says nothing about a finding.
 	neutralFieldPattern = regexp.MustCompile(`(?i)^(?:(?:(?:estimated )?(?:tumou?r )?(?:purity|cellularity|(?:cell )?content)|tumou?r (?:fraction|size)|(?:mean |median )?coverage|` +
 		`age|ecog(?: ps)?|ps|kps|(?:nottingham |nuclear |histologic )?grade|g|gleason(?: score)?)[ :=~<>]*[1-9I][\dI.+= ]*(?:[%x]|[cm]m)?|ecog[ :]*0|` +
+		`(?:synaptophysin|chromogranin|napsin(?: a)?|(?:pan-?)?(?:cyto)?keratin|vimentin|desmin|calretinin|mammaglobin|inhibin|melan-?a|(?:lymph[ -])?nodes?|margins?)[ :-]*(?:positive|negative|[+-])|` +
+		`(?:oncotype(?: dx)?|recurrence score)[ :]*\d+|(?:adeno|squamous cell )?carcinoma|foundation ?one(?: cdx)?|caris|tempus|` +
 		`(?:report |collection )?date[ :]+[\d./-]+|(?:never|non|ex|former|current)?[ -]?smoker|male|female|(?:pre|post)-?menopausal|` +
 		`(?:method|platform|panel|lab|laboratory) ?:.*|(?:specimen|sample|site) ?:(?:[ ,]+(?:left|right|lung|liver|breast|colon|skin|bone|marrow|brain|pleural|fluid|lymph|node|` +
 		`core|needle|biopsy|resection|excision|cytology|ffpe|block|tumou?r|tissue|blood|primary|metastasis|[A-Z]{0,3}\d[\dA-Z-]*))+)\.?$`)
@@ -43,7 +45,9 @@ func (p *textParser) applyRemarkScope(current *statement) {
 }
 
 func (p *textParser) applyUnreadRemark(remark *statement) {
-	if p.isNeutralRemark(remark.text) {
+	name, _, _ := strings.Cut(remark.text, " ")
+	namesUnknownGene := name == strings.ToUpper(name) && containsKind(remark.words[1:], classToken) && !containsKind(remark.words[1:], unknownToken)
+	if namesUnknownGene || p.isNeutralRemark(remark.text) {
 		return
 	}
 	isSymbol := remark.isOneWord() && remark.text == strings.ToUpper(remark.text)
@@ -62,8 +66,10 @@ func (p *textParser) checkFieldValue(value *statement) {
 	if subject == nil || !deniesAlteration(value.words) || !slices.ContainsFunc(subject.findings, Biomarker.IsAlteration) {
 		return
 	}
-	isOtherList := containsKind(label, classToken, reasonToken) || containsValue(label, qualifierToken, "other") // "Fusions:" and "None"
-	if !isOtherList || !hasSpecificSubject(subject.words) && !hasResult(subject.words) {
+	isOtherList := !hasOnlyClasses(label, listValues(subject.words, classToken)...) || containsKind(label, reasonToken) || // "Fusions:" and "None"
+		namesLimitedTest(label) || containsValue(label, qualifierToken, "other")
+	isClassification := len(listValues(value.words, reasonToken, string(ReasonFailed))) > 0
+	if subject.hasBareGene() || !isOtherList && (isClassification || !hasVerdict(subject.words)) {
 		subject.refuse(newRemarkError(value.text))
 	}
 }

@@ -130,7 +130,7 @@ func parseClauses(tokens []token) ([]clause, *FieldError) {
 		return nil, err
 	}
 	for index := 1; index < len(clauses); index++ {
-		sharesDenial := deniesAlteration(clauses[index].listTokens()) && !deniesAlteration(written[index].listTokens()) ||
+		sharesDenial := deniesAlteration(clauses[index].prefix) && !deniesAlteration(written[index].prefix) ||
 			clauses[index-1].isListMember && deniesAlteration(clauses[index-1].tokens)
 		if written[index].isLinked && sharesDenial || canDescribePrevious(written[index], clauses[index-1]) { // "no EGFR but ALK"
 			return nil, newScopeError(clauses[index-1].gene)
@@ -184,7 +184,7 @@ func checkSegments(segments []clause) *FieldError {
 
 // endsEarlierItem reports whether tokens, which a separator follows, can be the end of the previous line, as in "G12C, TP53 mutation".
 func endsEarlierItem(tokens []token) bool {
-	return (hasSubject(tokens) || hasResult(tokens)) && !containsKind(tokens, colonToken)
+	return (!isGeneralKind(listKindWords(tokens)) || deniesAlteration(tokens)) && !containsKind(tokens, colonToken)
 }
 
 // isDescribedTwice reports whether segment has a change or a result on both sides of its gene.

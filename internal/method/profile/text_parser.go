@@ -245,7 +245,7 @@ func (p *textParser) checkLineBreak(current *statement) {
 func (s *statement) getLeadingFragment() []token {
 	prefix := s.words[:slices.IndexFunc(s.words, isGeneOrPair)]
 	end := slices.IndexFunc(prefix, func(t token) bool { return t.kind == separatorToken && t.value != "hyphen" })
-	if end < 0 || containsKind(prefix, colonToken) {
+	if end < 0 || containsKind(prefix, colonToken) || introducesDeniedItem(prefix) || prefix[end].value == "parenthesis" && prefix[len(prefix)-1].value == "for" {
 		return nil
 	}
 	return prefix[:end]
