@@ -169,7 +169,7 @@ func collectQueryFindings(field string, texts []ParsedFindings) (findings []Biom
 }
 
 // arrangeFindings reduces the biomarkers of p to the MaxBiomarkerCount that decide most, moves the others to
-// the context, and sorts both. The findings of the diagnosis are matched only while there is room.
+// the context, and sorts both.
 func (d *Definition) arrangeFindings(p Profile, diagnosisFindings []Biomarker) (Profile, error) {
 	stated := slices.Concat(p.Biomarkers, p.Context)
 	if finding, _, isFound := findContradiction(stated, diagnosisFindings); isFound {

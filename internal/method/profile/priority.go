@@ -15,14 +15,22 @@ func ListPriorityGenes() []string { return slices.Clone(priorityGenes) }
 var driverGenes = newWordSet(`ABL1 AKT1 ALK BRAF BRCA1 BRCA2 EGFR ER ERBB2 ESR1 EZH2 FGFR1 FGFR2 FGFR3 FLT3 HRAS HRD IDH1 IDH2
 	JAK2 KIT KRAS MET MMR MSI NPM1 NRAS NRG1 NTRK1 NTRK2 NTRK3 PALB2 PDGFRA PIK3CA POLE RARA RET ROS1`)
 
+// predictiveMarkers select a therapy that has no target gene.
+var predictiveMarkers = newWordSet("CD274 MGMT PR TMB")
+
+// isPredictive reports whether b can predict a response. TP53 is in priorityGenes only for its prognosis.
+func isPredictive(b Biomarker) bool {
+	return b.IsAlteration() && b.Gene != "TP53" && slices.Contains(priorityGenes, b.Gene)
+}
+
 func isDriverGene(gene string) bool {
 	return driverGenes[gene] || familyByGene[gene] != "" || geneFamilies[gene].members != nil
 }
 
 // ChooseFindings returns the criteria of the MaxBiomarkerCount canonical findings that decide the treatment most, and the other
-// findings. A finding that another one implies is in neither list. diagnosisFindings are matched only while there is room.
+// findings. A finding that another one implies is in neither list. diagnosisFindings follow the others of their rank, and their normal results all others.
 func (d *Definition) ChooseFindings(findings, diagnosisFindings []Biomarker) (matched, others []Biomarker) {
-	candidates := slices.Clone(findings)
+	candidates := slices.Concat(findings, slices.DeleteFunc(slices.Clone(diagnosisFindings), func(b Biomarker) bool { return !b.IsAlteration() }))
 	if len(candidates) > MaxBiomarkerCount {
 		slices.SortStableFunc(candidates, func(a, b Biomarker) int { return d.RankFinding(a) - d.RankFinding(b) })
 	}
@@ -42,10 +50,6 @@ func (d *Definition) ChooseFindings(findings, diagnosisFindings []Biomarker) (ma
 // So they do beside a predictive marker if every target is negative: sites then omit the therapy's courses with an altered target.
 // Otherwise the other targets' negative results are matched too, in place of a finding that predicts no response.
 func (d *Definition) resolvePartialNegatives(p Profile) Profile {
-	// TP53 is in priorityGenes for its prognosis, and selects no therapy.
-	isPredictive := func(b Biomarker) bool {
-		return b.IsAlteration() && b.Gene != "TP53" && slices.Contains(priorityGenes, b.Gene)
-	}
 	for _, therapy := range d.Therapies {
 		isNegativeTarget := func(b Biomarker) bool { return !b.IsAlteration() && therapy.IsTargetNamedBy(b) }
 		if !slices.ContainsFunc(p.Biomarkers, isNegativeTarget) {
@@ -104,12 +108,16 @@ func (d *Definition) RankFinding(b Biomarker) int {
 		return 0
 	case b.IsAlteration() && isDriver && !isIncidental:
 		return 1
-	case b.IsAlteration() && slices.Contains(priorityGenes, b.Gene):
+	case b.IsAlteration() && predictiveMarkers[b.Gene] && !isIncidental:
 		return 2
-	case b.IsAlteration():
+	case isPredictive(b):
 		return 3
-	case isTarget || isDriver:
+	case b.IsAlteration() && b.Gene == "TP53":
 		return 4
+	case b.IsAlteration():
+		return 5
+	case isTarget || isDriver:
+		return 6
 	}
-	return 5
+	return 7
 }

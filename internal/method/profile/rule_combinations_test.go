@@ -211,3 +211,25 @@ func TestMovingNegativeResultsLosesNoCriterionThatDecides(t *testing.T) {
 		}
 	}
 }
+
+func TestDecisiveFindingIsMatchedAtAnyPosition(t *testing.T) {
+	for _, test := range []struct{ cancerType, findings, expected string }{
+		{"HER2+ breast cancer", "TP53 mutation; PIK3CA mutation", "ERBB2:positive PIK3CA"},
+		{"HER2+ breast cancer", "BRCA wildtype", "BRCA1:wildtype ERBB2:positive"},
+		{"MSI-H colorectal cancer", "TP53 R175H; KRAS G12D; APC", "KRAS:G12D MSI:high"},
+		{"EGFR-mutant lung adenocarcinoma", "TP53 R175H; EGFR L858R", "EGFR:L858R TP53:R175H"},
+		{"TNBC", "TP53 R175H; MYC amplification", "MYC:amp TP53:R175H"},
+		{"TNBC", "BRCA wildtype", "BRCA1:wildtype BRCA2:wildtype"},
+		{"LUAD", "TP53 mutation; STK11 mutation; TMB high", "STK11 TMB:high"},
+		{"LUAD", "KRAS G12D; TP53 mutation; STK11 mutation; PD-L1 TPS 80%", "CD274:high KRAS:G12D"},
+	} {
+		items := strings.Split(test.findings, "; ")
+		for range 2 {
+			slices.Reverse(items)
+			p := require.Value(DefaultDefinition().NormalizeProfile(Profile{CancerType: test.cancerType, Biomarkers: []Biomarker{{Gene: strings.Join(items, "; ")}}}, nil))
+			if actual := joinBiomarkers(p.Biomarkers, " "); actual != test.expected {
+				t.Errorf("%s with %q: matched %s, expected %s", test.cancerType, items, actual, test.expected)
+			}
+		}
+	}
+}
