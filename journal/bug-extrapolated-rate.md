@@ -19,8 +19,7 @@ What failed on the way:
 - The `answers` tester, a model, then showed that the limit suggests a therapy that is worse in every stratum if real confounding is strong. Such packets look like the example's.
   So nothing is suggested if the limit reverses an order by over a standard deviation and 4 points (`TestLimitedAdjustmentSuggestsNoTherapyThatIsWorseInEveryStratum`).
 
-**Still open.** With confined therapies, intervals are too narrow and many leaders are wrong, as they are in small confounded networks (`TestKnownIssueNarrowIntervals`, `TestKnownIssueWrongLeaders`).
-[Evaluation](../docs/evaluation.md) has the figures.
+**Still open.** With confined therapies, [intervals are too narrow](bug-narrow-intervals.md) and [many leaders are wrong](bug-wrong-leaders.md).
 
 **Cost.** Under all recorded confounders, `clear` fell from about 45% to 26% of the answers. With one confounder it fell by about 2 points.
 

@@ -25,6 +25,13 @@ Every answer was checked, and none failed or changed without a flag. The median 
 and 1.60 to 1.73 s. Of 4,000 queries, 30 to 32 closed at the deadline before and 38 or 39 after. Suggestions fell from 2,775–2,777 to 2,770–2,771.
 
 **Tests.** `TestFlagAndWaitFollowWhatAMissingSiteCouldDo`, and `TestUnevenNetworksChangeNoAnswerSilently` on 100,000 gathers of 5 to 80 sites that differ in size,
-prescribing, effect and overlap. There, unflagged changes fell from 0.145% to 0.003%, and flags rose from 8.7% to 16.3%. Needless escalations rose from 0.37% to 0.40%,
-so these small networks miss the target of 0.1% under both versions (`TestKnownIssueNeedlessEscalationsInSmallNetworks`).
-A therapy without a target in the profile that only under 5% of the holders use can still change an answer unflagged (`TestKnownIssueUntargetedTherapyOfFewMissingSites`).
+prescribing, effect and overlap. There, unflagged changes fell from 0.145% to 0.003%, and flags rose from 8.7% to 16.3%. Needless escalations rose from 0.37% to 0.40%; see [their entry](bug-needless-escalations.md).
+
+**A therapy of few sites.** Two missing sites of 42 that alone used a therapy without a target in the profile still changed the leader unflagged. Flagging that possibility flags
+every answer of a large network, because some therapy is always unused. Such a therapy is now ranked only if 5% of the contributing sites gave it, so the sites that the
+deviant test skips cannot bring it by themselves. Its row is still shown. The test also applies where heard sites give it to 3 or more patients each, and the missing ones could
+complete the 5%. On 100 synthetic sites, flags rose from 22.2 to 22.4% (`TestUntargetedTherapyOfFewSitesChangesNoLeaderSilently`).
+
+**Still open.** Few missing sites can change the leader unflagged with a therapy that heard sites give only to single patients
+(`TestKnownIssueFewMissingSitesPrescribeUnlikeTheOthers`). Testing every therapy of under 10 sites raised the flags to 38% and the waits for the deadline from 4.7 to 11.1%.
+Testing those below the 5% gave 27.5% and 6.1%. Both still miss a therapy that more heard sites give rarely.

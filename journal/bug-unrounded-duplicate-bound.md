@@ -1,9 +1,10 @@
-# Open: an answer of method version 2 can list a duplicate's bound unrounded
+# An answer of method version 2 listed a duplicate's bound unrounded
 
-Found by a model that reviewed a change to `tools/promisecheck`. Before `raise-version`, an upgraded coordinator saves the uncovered part of a duplicate
-as its `catalog_bound`, as it does under method version 3. The earlier release saved 0. Method version 2 ignores the value, but the packets document shows it,
-and `promisecheck` reports a bound that is not rounded.
+**Found by** a model that reviewed a change to `tools/promisecheck`. Before `raise-version`, an upgraded coordinator saved the uncovered part of a duplicate
+as its `catalog_bound`. The earlier release saved 0. Method version 2 ignores the value, but the packets document showed it.
 
-The cause is that the choice among duplicates does not depend on the method version. No fix was tried.
+**Cause.** The choice among duplicates did not depend on the method version.
 
-Test: `TestKnownIssueMethod2ListsAnUnroundedDuplicateBound` in `internal/method/gather`.
+**Fix.** Under version 2 the bound is recorded as 0. `promisecheck` requires that, and under version 3 a bound that the specification's table can produce. It costs nothing.
+
+**Tests.** `TestMethod2RecordsNoBoundOfADuplicate` and `TestBoundOfADuplicateFollowsTheSpecification`.

@@ -1,7 +1,7 @@
 """The section "Case mix" of method versions 2 and 3."""
 
 from dataclasses import dataclass
-from math import sqrt
+from math import floor, sqrt
 
 from .pooling import Pool, Therapy, clamp, sum_in_order
 
@@ -14,6 +14,10 @@ class Contrast:
     difference: float
     deviation: float
     extrapolation: float
+    confounding: float = 0
+
+    def compute_required_lead(self) -> float:
+        return max(0.5 * self.confounding - 0.02, 0)
 
     def is_ahead(self, z: float, x: float, k: float) -> bool:
         return self.difference + k * self.deviation >= max(z * self.deviation, x)
@@ -143,6 +147,17 @@ def compute_supports(pool: Pool) -> list[float]:
     return support
 
 
+def compute_dispersion(pool: Pool, v: float) -> float:
+    """Return dispersion of method version 3."""
+    capacity, top, bottom = min(1 / (pool.tau2 * v), 50), 1.0, 1
+    for t in pool.therapies:
+        counts = [t.get_counts(packet) for packet in pool.packets if packet["noise_variance"] == 0]
+        terms = [(r - c * t.rate) * (r - c * t.rate) / (c * (capacity + (c - 1))) for r, c in counts if c > 0]
+        top += sum_in_order(terms) * capacity / (t.rate * (1 - t.rate))
+        bottom += max(len(terms) - 1, 0)
+    return max(floor(8 * top / bottom) / 8, 1)
+
+
 class CaseMix:
     """The adjusted rates of a pool, and the contrasts between them."""
 
@@ -169,13 +184,15 @@ class CaseMix:
         self.unlimited = self.adjusted.copy()
         self.comparing = count_sites(pool, is_single_stratum) if pool.has_limits else [0 for _ in therapies]
         self.support, self.extra = [1.0 for _ in therapies], [0.0 for _ in therapies]
-        if pool.has_limits and not is_single_stratum:
+        self.dispersion = compute_dispersion(pool, self.v) if pool.has_limits else 1
+        self.has_confounding = pool.has_limits and not is_single_stratum
+        if self.has_confounding:
             self.support = compute_supports(pool)
             for t, (r, x, support) in enumerate(zip(own, self.adjusted, self.support, strict=True)):
                 L, o = 1 + 3 * support, x * (1 - r) / (r * (1 - x))
                 L = clamp(2 * L * L / max(o, 1 / o), 1, L)
                 self.adjusted[t] = clamp(x, r / (r + (1 - r) * L), r * L / (r * L + (1 - r)))
-                a, b = (x - self.adjusted[t]) / 2, 0.2 * max(1 - support / 0.5, 0)
+                a, b = (x - self.adjusted[t]) / 2, 0.2 * max(1 - support / 0.7, 0)
                 self.extra[t] = a * a + b * b
 
     def compute_contrast(self, a: Therapy, group: list[Therapy]) -> Contrast:
@@ -185,10 +202,13 @@ class CaseMix:
         w[a.index] += 1
         form = compute_dot_product(w, [compute_dot_product(row, w) for row in self.C])
         pooled_variance = sum_in_order(w[t.index] * w[t.index] * t.var for t in self.therapies)
-        extrapolation = sqrt(sum_in_order(x * x * extra for x, extra in zip(w, self.extra, strict=True)))
-        return Contrast(form, compute_dot_product(w, self.adjusted), sqrt(max(form, pooled_variance)), extrapolation)
+        extra = sum_in_order(x * x * extra for x, extra in zip(w, self.extra, strict=True))
+        s = compute_dot_product(w, [self.adjusted[t.index] - t.rate for t in self.therapies])
+        confounding = sqrt(max(form - pooled_variance, 0) + extra + s * s / 16) if self.has_confounding else 0
+        return Contrast(form, compute_dot_product(w, self.adjusted), sqrt(max(form, pooled_variance)), sqrt(extra), confounding)
 
     def compute_size(self, t: Therapy) -> float:
         s = self.adjusted[t.index] - t.rate
         form = self.compute_contrast(t, self.therapies).form
-        return min(t.n + 7, self.v / (form + self.v / (self.W + 7) + s * s / 16 + self.extra[t.index]))
+        scale = self.dispersion + 32 * max(1 - t.n / max(t.courses, 1), 0) * (self.dispersion - 1) / max(t.sites, 1)
+        return min((t.n + 7) / scale, self.v / (scale * (form + self.v / (self.W + 7)) + s * s / 16 + self.extra[t.index]))

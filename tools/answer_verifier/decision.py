@@ -43,11 +43,15 @@ class Ranking:
     def find_bar(self, t: Therapy, k: float) -> str | None:
         if t not in self.candidates:
             return self.standings[t.index]
-        return self.find_count_bar(t, shift_count(t.courses, k), lambda rival: self.case_mix.compute_contrast(t, [rival]).is_ahead(3, 0.1, k))
+        bar = self.find_count_bar(t, shift_count(t.courses, k), lambda rival: self.case_mix.compute_contrast(t, [rival]).is_ahead(3, 0.1, k))
+        return bar or (None if self.has_enough_sites(t, shift_count(t.sites, max(k, 0)), len(self.pool.packets)) else "few_patients")
+
+    def has_enough_sites(self, t: Therapy, x: float, y: int) -> bool:
+        return self.version < 3 or self.standings[t.index] == "targeted" or 100 * x >= 5 * y
 
     def find_count_bar(self, t: Therapy, c: float, is_ahead_of: Callable[[Therapy], bool]) -> str | None:
         standing = self.standings[t.index]
-        if standing == "off_target" and 100 * c < (50 if self.version >= 3 else 20) * self.pool.course_count:
+        if standing == "off_target" and (self.version >= 3 or 100 * c < 20 * self.pool.course_count):
             return "off_target"
         if self.most_used and c < 100 and 8 * c < self.most_used.courses:
             if [standing == "targeted", c >= 20, is_ahead_of(self.most_used)].count(True) < 2:
@@ -69,11 +73,15 @@ class Ranking:
                 return True
         return False
 
+    def is_confounded(self, t: Therapy, k: float) -> bool:
+        contrasts = (self.case_mix.compute_contrast(t, [u]) for u in self.pool.therapies if self.version >= 3 and u is not t and self.is_ranked(u, -k))
+        return any((required := contrast.compute_required_lead()) > 0 and not contrast.is_ahead(0, required, k) for contrast in contrasts)
+
     def has_benefit(self, t: Therapy, k: float) -> bool:
         visible_count = sum(u.courses for u in self.pool.therapies if self.exceeds_noise(u, 5, k))
         if self.noise > 0 and 100 * visible_count < 70 * sum(packet["patient_count"] for packet in self.pool.packets):
             return False
-        if self.is_contested(t, k):
+        if self.is_contested(t, k) or self.is_confounded(t, k):
             return False
         others = self.list_other_candidates(t)
         return bool(others) and self.case_mix.compute_contrast(t, others).is_ahead(0.75, 0.04, k)
@@ -107,7 +115,7 @@ class Ranking:
             return False
         contrasts = [self.case_mix.compute_contrast(self.best, [t]) for t in self.ranked if t is not self.best]
         is_uncertain = any(contrast.extrapolation >= 0.05 and contrast.difference < 2 * contrast.extrapolation for contrast in contrasts)
-        return is_uncertain or self.case_mix.support[self.best.index] < 0.25 or self.is_contested(self.best, 0)
+        return is_uncertain or self.case_mix.support[self.best.index] < 0.25 or self.is_contested(self.best, 0) or self.is_confounded(self.best, 0)
 
     def could_change_leader(self, leader: Therapy | None, k: float) -> bool:
         secure_best = self.best if self.best and self.is_ranked(self.best, -k) else None
@@ -136,12 +144,26 @@ class Ranking:
     def could_deviant_sites_change(self, leader: Therapy | None, bounds: list[int]) -> bool:
         if self.version < 3 or not bounds:
             return False
-        is_large_part = 100 * len(bounds) >= 5 * (len(self.pool.packets) + len(bounds))
+        holder_count = len(self.pool.packets) + len(bounds)
+        if self.best and not self.has_enough_sites(self.best, self.best.sites, holder_count):
+            return True
         return any(
             self.could_therapy_change(t, leader, bounds)
             for t, standing in zip(self.pool.therapies, self.standings, strict=True)
-            if standing in CANDIDATE_STANDINGS and (is_large_part or (t.sites < 10 if t in self.ranked else standing == "targeted"))
+            if standing in CANDIDATE_STANDINGS and (100 * len(bounds) >= 5 * holder_count or self.is_specialized(t, len(bounds)))
         )
+
+    def is_specialized(self, t: Therapy, missing_count: int) -> bool:
+        holder_count = len(self.pool.packets) + missing_count
+        has_few_sites = t.sites < 10 or not self.has_enough_sites(t, t.sites, holder_count)
+        if t in self.ranked:
+            return has_few_sites
+        if self.standings[t.index] == "eligible":
+            return has_few_sites and t.courses >= 3 * t.sites and self.has_enough_sites(t, t.sites + missing_count, holder_count)
+        return self.standings[t.index] == "targeted"
+
+    def add_required_lead(self, x: float, best: Therapy, rival: Therapy) -> float:
+        return x + self.case_mix.compute_contrast(best, [rival]).compute_required_lead()
 
     def could_therapy_change(self, t: Therapy, leader: Therapy | None, bounds: list[int]) -> bool:
         largest, adjusted = sorted(bounds)[-3:], self.case_mix.adjusted
@@ -153,12 +175,13 @@ class Ranking:
             if leader is None:
                 return disagree or bool(others) and contrast.difference + rise >= 0.04
             keeps_benefit = replace(contrast, difference=contrast.difference - drop).is_ahead(0.75, 0.04, 0)
-            return disagree or not keeps_benefit or any(adjusted[rival.index] >= x - drop for rival in self.ranked if rival is not t)
+            rivals = (rival for rival in self.ranked if rival is not t)
+            return disagree or not keeps_benefit or any(self.add_required_lead(adjusted[rival.index], t, rival) >= x - drop for rival in rivals)
         is_rankable = t.n + a >= 5 and t.sites + len(bounds) >= 2 and not self.find_count_bar(t, t.courses + sum(largest), lambda _: True)
         if self.best is None:
             return is_rankable
         y = adjusted[self.best.index]
-        return is_rankable and x + rise >= y or leader is None and y - (x - drop) >= 0.04
+        return is_rankable and self.add_required_lead(x + rise, self.best, t) >= y or leader is None and y - (x - drop) >= 0.04
 
 
 def get_unheard_bound(document: JsonObject, site: JsonObject) -> int:

@@ -16,19 +16,22 @@ METHOD_2 = json.loads("""
  "min_difference":0.04, "min_clear_difference":0.1, "benefit_z":0.75, "tie_z":1, "clear_z":3, "missing_z":3,
  "sparse_missing_z":5, "disagreement_z":3, "min_disagreement":0.1, "offset_z":0.5, "max_offset_courses":5}""")
 ADDED_CONSTANTS_3 = json.loads("""
-{"max_site_count":50, "odds_ratio_per_support":3, "full_support":0.5, "unsupported_deviation":0.2, "min_comparable_share":0.9,
+{"max_site_count":50, "odds_ratio_per_support":3, "full_support":0.7, "unsupported_deviation":0.2, "min_comparable_share":0.9,
  "lost_courses_per_site":20, "min_support_count":20, "overlap_tolerance":0.5, "extrapolation_z":2, "min_extrapolation_deviation":0.05,
  "min_leader_support":0.25, "support_penalty":0.2, "even_support":0.85, "noise_z":4, "min_visible_percent":70, "deviant_site_count":3,
- "deviant_rate":0.9, "deviant_failure_rate":0.1, "min_deviant_percent":5, "noisy_sites_z":3, "pooled_comparison_weight":40, "majority_percent":50}""")
+ "deviant_rate":0.9, "deviant_failure_rate":0.1, "min_deviant_percent":5, "noisy_sites_z":3, "pooled_comparison_weight":40, "min_specialized_courses":3,
+ "confounding_z":0.5, "confounding_tolerance":0.02, "few_sites_correction":32, "dispersion_step_count":8}""")
 METHODS = {2: METHOD_2, 3: METHOD_2 | {"version": 3} | ADDED_CONSTANTS_3}
 COMBINATION_SENTENCE = "It was mostly given in combination."
-REASON_SENTENCES = {
-    "few_patients": "It has too few patients to be ranked against the most used therapy.",
-    "off_target": "It is not ranked, because the profile lacks its target and it has under a fifth of the courses.",
-}
 REASON_SENTENCES_BY_VERSION = {
-    2: REASON_SENTENCES,
-    3: REASON_SENTENCES | {"off_target": REASON_SENTENCES["off_target"].replace("a fifth", "half")},
+    2: {
+        "few_patients": "It has too few patients to be ranked against the most used therapy.",
+        "off_target": "It is not ranked, because the profile lacks its target and it has under a fifth of the courses.",
+    },
+    3: {
+        "few_patients": "It has too few patients or sites to be ranked against the most used therapy.",
+        "off_target": "It is not ranked, because the matched biomarkers lack its target.",
+    },
 }
 REVERSAL_SENTENCES = {
     "sites": "Sites disagree strongly about the therapy with the best rate.",

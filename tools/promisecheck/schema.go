@@ -61,10 +61,12 @@ func decodePackets(body []byte, sites []string) (document packetsDocument, schem
 	}
 	for _, site := range document.Sites {
 		_, isKnown := slices.BinarySearch(sites, site.Site)
-		// From method version 3, the bound of a duplicate is a difference from the counts of a packet.
-		isDifference := document.MethodVersion >= 3 && site.Reason == "duplicate" && site.CatalogBound >= 0 && site.CatalogBound <= unknownBound
-		if !isKnown || !siteStatePattern.MatchString(site.State+"/"+site.Reason) || !isDifference && !isRoundedBound(site.CatalogBound) {
-			return document, fmt.Errorf("site entry %+v needs a known site, a known state and a rounded catalog_bound", site), nil
+		isBoundValid := isRoundedBound(site.CatalogBound)
+		if site.Reason == "duplicate" {
+			isBoundValid = site.State == "refused" && document.isDuplicateBound(site.CatalogBound)
+		}
+		if !isKnown || !siteStatePattern.MatchString(site.State+"/"+site.Reason) || !isBoundValid {
+			return document, fmt.Errorf("site entry %+v needs a known site, a known state and a catalog_bound that the method allows", site), nil
 		}
 	}
 	for _, packet := range document.Packets {
@@ -73,6 +75,20 @@ func decodePackets(body []byte, sites []string) (document packetsDocument, schem
 		}
 	}
 	return document, nil, nil
+}
+
+// isDuplicateBound applies the table under "Coverage" in tools/answer_verifier/method-3.md. A positive bound is at most the patient count
+// of a packet that counts, or what a rounded bound has beyond that of an unheard site that counts, which is at least half of it.
+func (d *packetsDocument) isDuplicateBound(bound int) bool {
+	if bound <= 0 || d.MethodVersion < 3 {
+		return bound == 0
+	}
+	for _, site := range d.Sites {
+		if total := site.CatalogBound + bound; site.Reason != "" && site.Reason != "duplicate" && bound <= site.CatalogBound && total < unknownBound && isRoundedBound(total) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(d.Packets, func(packet sitePacket) bool { return bound <= packet.PatientCount })
 }
 
 const unknownBound = 1<<24 + 1

@@ -106,6 +106,7 @@ func (b *fakeBackend) Submit(_ context.Context, query api.Query) (*answer.Record
 		inputs := &answer.Inputs{
 			QueryID: query.ID, Hospital: query.Principal.Hospital, CreatedAt: time.Now(), Profile: query.Profile,
 			Therapies: b.therapies, Sites: b.scenario.listSites(query, len(b.therapies)),
+			IsSingleStratum: profile.BuiltinVocabulary().IsSingleStratum(query.Profile),
 		}
 		b.records[query.ID] = answer.NewRecord(inputs, answer.Decide(inputs), "complete")
 	}

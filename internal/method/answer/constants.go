@@ -37,10 +37,8 @@ const (
 	// A therapy has figures from this effective course count and this many sites.
 	minShownCount = 5
 	minShownSites = 2
-	// minOffTargetPercent is the share of the courses from which an off-target therapy is ranked.
+	// minOffTargetPercent is the share of the courses from which an off-target therapy is ranked in version 2. Version 3 never ranks one.
 	minOffTargetPercent = 20
-	// majorityPercent replaces it from version 3. Most patients receive a therapy without a recorded target only where it is standard.
-	majorityPercent = 50
 	// A therapy is a minority below rareCount courses, if the most used one has over minorityRatio times as many.
 	minorityRatio = 8
 	// minMinorityCourses is one of the three grounds for ranking a minority; see isMinorityRankable.
@@ -76,6 +74,9 @@ const (
 	extrapolationZ            = 2
 	minExtrapolationDeviation = 0.05
 	minLeaderSupport          = 0.25
+	// A suggestion needs a lead over each rival of confoundingZ deviations from case mix, less confoundingTolerance.
+	confoundingZ         = 0.5
+	confoundingTolerance = 0.02
 	// A clear lead must add supportPenalty times the support that each of the two therapies lacks to evenSupport.
 	supportPenalty = 0.2
 	evenSupport    = 0.85
@@ -86,11 +87,13 @@ const (
 	// pooledComparisonWeight is the site weight whose comparisons weigh about as much as the pooled rates do.
 	pooledComparisonWeight = 40
 	// The deviantSiteCount largest missing sites may give one therapy to all patients, with deviantRate or deviantFailureRate,
-	// once the missing sites are minDeviantPercent of those that may hold cases.
+	// once the missing sites are minDeviantPercent of those that may hold cases. A therapy without a target in the profile needs that share of the packets.
 	deviantSiteCount   = 3
 	deviantRate        = 0.9
 	deviantFailureRate = 0.1
 	minDeviantPercent  = 5
+	// A site specializes in a therapy from minSpecializedCourses courses.
+	minSpecializedCourses = 3
 )
 
 // minAwaitedPercent is the share of the patients or of the weight that pending sites must be able to hold to delay a
@@ -126,7 +129,11 @@ var version3Constants = []document.Constant{
 	{Name: "min_deviant_percent", Value: minDeviantPercent},
 	{Name: "noisy_sites_z", Value: pooling.NoisySitesZ},
 	{Name: "pooled_comparison_weight", Value: pooledComparisonWeight},
-	{Name: "majority_percent", Value: majorityPercent},
+	{Name: "min_specialized_courses", Value: minSpecializedCourses},
+	{Name: "confounding_z", Value: confoundingZ},
+	{Name: "confounding_tolerance", Value: confoundingTolerance},
+	{Name: "few_sites_correction", Value: pooling.FewSitesCorrection},
+	{Name: "dispersion_step_count", Value: pooling.DispersionStepCount},
 }
 
 var version2Constants = []document.Constant{
@@ -195,5 +202,5 @@ const (
 	resistanceCode    = "resistance_variant"
 )
 
-// ReasonFewPatients is the Row.Reason of a minority therapy that is not ranked.
+// ReasonFewPatients is the Row.Reason of a therapy with too few courses or sites to be ranked.
 const ReasonFewPatients = "few_patients"

@@ -131,7 +131,7 @@ func TestHeadlineRules(t *testing.T) {
 		{"only a failed therapy", newInputs(afterEGFRInhibitor, newIncluded(40, 0, 0, 0, 0, 16, 4)), "[no_clear_benefit -egfr_inhibitor:failed]"},
 		{"off target in a minority", newLungInputs(newIncluded(40, 12, 8, 5, 15, 3, 0)), "[platinum taxane close -egfr_inhibitor:off_target]"},
 		{"off target in a third", newLungInputs(newIncluded(40, 7, 5, 2, 10, 11, 1)), "[platinum taxane close -egfr_inhibitor:off_target]"},
-		{"off target in most", newLungInputs(newIncluded(40, 2, 8, 0, 0, 14, 6)), "[egfr_inhibitor platinum clear]"},
+		{"off target in most", newLungInputs(newIncluded(40, 2, 8, 0, 0, 14, 6)), "[no_clear_benefit -egfr_inhibitor:off_target -platinum]"},
 		{"ten lucky patients", newLungInputs(commonSites, newIncluded(5, 12, 8, 5, 15, 0, 0, 2, 0)), "[platinum taxane close -anti_pd1:few_patients]"},
 		{"a minority that is as good", newLungInputs(commonSites, newIncluded(10, 12, 8, 5, 15, 0, 0, 2, 1)), "[platinum taxane close -anti_pd1:few_patients]"},
 		{"a minority that is far better", newLungInputs(newIncluded(40, 8, 12, 5, 15, 0, 0, 1, 0)), "[anti_pd1 platinum taxane close]"},
@@ -194,6 +194,15 @@ func TestEvidenceCoverageIsDecidedExactlyAndShownRoundedDown(t *testing.T) {
 		if decision.SiteCoverage != 0.947368 || decision.EvidenceCoverage != expected || decision.HasFigures() != (bound <= 40) {
 			t.Errorf("bound %d beside 360 patients gives %+v, expected the evidence coverage %v", bound, decision.Outcome, expected)
 		}
+	}
+}
+
+func TestOneCourseDoesNotShowInTheFigures(t *testing.T) {
+	sites := newIncluded(40, 12, 8, 5, 15)
+	before := answer.Decide(newInputs(stratifiedProfile, sites, newIncluded(1, 0, 0, 2, 3))).Ranking[1]
+	after := answer.Decide(newInputs(stratifiedProfile, sites, newIncluded(1, 0, 0, 2, 4))).Ranking[1]
+	if before != after || before.PatientCount != 805 {
+		t.Errorf("figures change from %+v to %+v, expected both with 805 patients", before, after)
 	}
 }
 

@@ -6,22 +6,35 @@ import "tolvera.example/oncopool/internal/method/pooling"
 // if they prescribe unlike the heard sites: they give one therapy to all their patients, with an extreme result.
 //
 // If absent is a small part of the holders, the heard sites show well enough how sites prescribe. The test then applies only
-// to the therapies of specialized sites: a ranked one that few sites give, and an unranked one that targets the patient's alteration.
+// to the therapies of specialized sites.
 func (r *ranking) couldDeviantSitesChange(leader int, c *coverage, absent siteGroup) bool {
 	if r.methodVersion == MethodVersion2 || absent.bound == 0 {
 		return false
 	}
-	isLargePart := 100*absent.holderCount >= minDeviantPercent*(c.packetCount+absent.holderCount)
+	holderCount := c.packetCount + absent.holderCount
+	isLargePart := 100*absent.holderCount >= minDeviantPercent*holderCount
 	for therapy, standing := range r.standings {
-		isSpecialized := standing == standingTargeted
-		if r.ranked.Contains(therapy) {
-			isSpecialized = r.fit.Estimates[therapy].Pooled.SiteCount < rareSiteCount
-		}
-		if isAllowed(standing) && (isLargePart || isSpecialized) && r.couldTherapyChange(therapy, leader, absent) {
+		if therapy == r.best && !r.hasEnoughSites(therapy, float64(r.fit.Estimates[therapy].Pooled.SiteCount), holderCount) ||
+			isAllowed(standing) && (isLargePart || r.isSpecialized(therapy, c, absent)) && r.couldTherapyChange(therapy, leader, absent) {
 			return true
 		}
 	}
 	return false
+}
+
+// isSpecialized reports whether therapy is ranked and given at few sites, or unranked although it targets the patient's
+// alteration, or unranked and given to several patients each at few sites that absent could make enough.
+func (r *ranking) isSpecialized(therapy int, c *coverage, absent siteGroup) bool {
+	pooled, holderCount := &r.fit.Estimates[therapy].Pooled, c.packetCount+absent.holderCount
+	hasFewSites := pooled.SiteCount < rareSiteCount || !r.hasEnoughSites(therapy, float64(pooled.SiteCount), holderCount)
+	switch {
+	case r.ranked.Contains(therapy):
+		return hasFewSites
+	case r.standings[therapy] == standingEligible:
+		return hasFewSites && pooled.PatientCount >= int64(minSpecializedCourses*pooled.SiteCount) &&
+			r.hasEnoughSites(therapy, float64(pooled.SiteCount+absent.holderCount), holderCount)
+	}
+	return r.standings[therapy] == standingTargeted
 }
 
 // couldTherapyChange is couldDeviantSitesChange for the sites giving therapy.
@@ -41,21 +54,22 @@ func (r *ranking) couldTherapyChange(therapy, leader int, absent siteGroup) bool
 			return hasDisagreement || hasOthers && contrast.Difference+rise >= minDifference
 		}
 		contrast.Difference -= drop
-		return hasDisagreement || !isAhead(contrast, benefitZ, minDifference, 0) || r.hasRankedRivalFrom(rate-drop)
+		return hasDisagreement || !isAhead(contrast, benefitZ, minDifference, 0) || r.isRivalWithinReach(drop)
 	}
 	canBeRanked := pooled.EffectiveCount+effectiveCount >= minShownCount && pooled.SiteCount+absent.holderCount >= minShownSites &&
-		r.findCountReason(therapy, float64(pooled.PatientCount)+courseCount, func() bool { return true }) == ""
+		r.findCountReason(therapy, float64(pooled.PatientCount)+courseCount, true, func() bool { return true }) == ""
 	if r.best < 0 {
 		return canBeRanked
 	}
 	bestRate := r.fit.Estimates[r.best].Rate
-	return canBeRanked && rate+rise >= bestRate || leader < 0 && bestRate-(rate-drop) >= minDifference
+	return canBeRanked && rate+rise+computeRequiredLead(r.compareTherapies(r.best, therapy)) >= bestRate || leader < 0 && bestRate-(rate-drop) >= minDifference
 }
 
-// hasRankedRivalFrom reports whether a ranked therapy other than the best has at least minRate.
-func (r *ranking) hasRankedRivalFrom(minRate float64) bool {
+// isRivalWithinReach reports whether the best therapy would lack the required lead over a ranked one if its rate fell by drop.
+func (r *ranking) isRivalWithinReach(drop float64) bool {
 	for rival := range r.standings {
-		if rival != r.best && r.ranked.Contains(rival) && r.fit.Estimates[rival].Rate >= minRate {
+		if rival != r.best && r.ranked.Contains(rival) &&
+			r.fit.Estimates[rival].Rate+computeRequiredLead(r.compareTherapies(r.best, rival)) >= r.fit.Estimates[r.best].Rate-drop {
 			return true
 		}
 	}

@@ -3,15 +3,17 @@ package answer_test
 import (
 	"testing"
 
-	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-// Its patients may have had an alteration that the export lacks, and the answer only warns of that.
-func TestKnownIssueUntestedTargetLeads(t *testing.T) {
-	inputs := newInputs(profile.Profile{CancerType: "LUAD"}, newIncluded(12, 18, 6, 4, 12))
-	inputs.Therapies = append([]profile.Therapy{{Name: "alk_inhibitor", TargetGenes: []string{"ALK"}}}, testTherapies[1:]...)
-	decision := answer.Decide(inputs)
-	require.KnownIssue(t, decision.Status == answer.StatusSuggestion && decision.Ranking[0].Therapy == "alk_inhibitor", false, true)
+// Its patients may have had an alteration that the export lacks.
+func TestTherapyWithAnUntestedTargetDoesNotLead(t *testing.T) {
+	majority, worseMajority := newIncluded(12, 4, 12, 0, 0, 18, 6), newIncluded(12, 12, 4, 2, 6, 8, 32)
+	runDecisionTests(t, []decisionTest{
+		{"it has most courses and the best rate", newLungInputs(majority), "[no_clear_benefit -egfr_inhibitor:off_target -platinum]"},
+		{"another therapy is better", newLungInputs(worseMajority), "[platinum taxane clear -egfr_inhibitor:off_target]"},
+		{"the profile has its target", newInputs(egfrProfile, majority), "[egfr_inhibitor platinum clear]"},
+		{"it is standard without a target", newInputs(profile.Profile{CancerType: "COAD"}, majority), "[egfr_inhibitor platinum clear]"},
+		{"version 2", setVersion2(newLungInputs(majority)), "[egfr_inhibitor platinum clear]"},
+	})
 }

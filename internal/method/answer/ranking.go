@@ -75,24 +75,33 @@ func (r *ranking) findUnrankedReason(therapy int, margin float64) string {
 	if !r.candidates.Contains(therapy) {
 		return r.standings[therapy]
 	}
-	return r.findCountReason(therapy, shiftCount(float64(r.fit.Estimates[therapy].Pooled.PatientCount), margin), func() bool {
+	pooled := &r.fit.Estimates[therapy].Pooled
+	hasEnoughSites := r.hasEnoughSites(therapy, shiftCount(float64(pooled.SiteCount), max(margin, 0)), len(r.fit.Packets))
+	return r.findCountReason(therapy, shiftCount(float64(pooled.PatientCount), margin), hasEnoughSites, func() bool {
 		return isAhead(r.compareTherapies(therapy, r.mostUsed), clearZ, minClearDifference, margin)
 	})
 }
 
 // findCountReason returns why an allowed therapy with courseCount courses is not ranked, or "".
 // isFarAhead reports whether it is far ahead of the most used one.
-func (r *ranking) findCountReason(therapy int, courseCount float64, isFarAhead func() bool) string {
+func (r *ranking) findCountReason(therapy int, courseCount float64, hasEnoughSites bool, isFarAhead func() bool) string {
 	switch standing := r.standings[therapy]; {
-	// The few patients of an off-target therapy were probably chosen for an alteration that is not
-	// among its configured targets, as ROS1 fusions are for an ALK inhibitor.
-	case standing == standingOffTarget && 100*courseCount < float64(r.getMinOffTargetPercent()*r.courseCount):
+	// The patients of an off-target therapy were probably chosen for an alteration that their records lack.
+	case standing == standingOffTarget && (r.methodVersion != MethodVersion2 || 100*courseCount < float64(minOffTargetPercent*r.courseCount)):
 		return standing
+	case !hasEnoughSites:
+		return ReasonFewPatients
 	case r.mostUsed >= 0 && courseCount < rareCount && minorityRatio*courseCount < float64(r.fit.Estimates[r.mostUsed].Pooled.PatientCount) &&
 		!r.isMinorityRankable(therapy, courseCount, isFarAhead):
 		return ReasonFewPatients
 	}
 	return ""
+}
+
+// hasEnoughSites reports whether siteCount of packetCount sites suffice to rank therapy. Without a target in the profile, the results of a few
+// specialized sites do not describe the network. Missing sites below minDeviantPercent therefore cannot bring a leader by themselves.
+func (r *ranking) hasEnoughSites(therapy int, siteCount float64, packetCount int) bool {
+	return r.methodVersion == MethodVersion2 || r.standings[therapy] == standingTargeted || 100*siteCount >= float64(minDeviantPercent*packetCount)
 }
 
 // isMinorityRankable requires two of three grounds, so that a truly better rare therapy can lead and a lucky handful cannot.
@@ -122,7 +131,26 @@ func (r *ranking) compareWithOtherCandidates(therapy int) (pooling.Contrast, boo
 // hasBenefit reports whether therapy stands out from the other candidates.
 func (r *ranking) hasBenefit(therapy int, margin float64) bool {
 	contrast, hasOthers := r.compareWithOtherCandidates(therapy)
-	return hasOthers && isAhead(contrast, benefitZ, minDifference, margin) && !r.hidesManyPatients(margin) && !r.isOrderContested(therapy, margin)
+	return hasOthers && isAhead(contrast, benefitZ, minDifference, margin) && !r.hidesManyPatients(margin) && !r.isOrderContested(therapy, margin) &&
+		!r.isLeadConfounded(therapy, margin)
+}
+
+// computeRequiredLead returns the difference below which case mix could well hide a rival that is better by confoundingTolerance.
+func computeRequiredLead(contrast pooling.Contrast) float64 {
+	return max(float64(confoundingZ*contrast.ConfoundingDeviation)-confoundingTolerance, 0)
+}
+
+// isLeadConfounded reports whether therapy lacks the required lead over a ranked rival.
+func (r *ranking) isLeadConfounded(therapy int, margin float64) bool {
+	for rival := range r.standings {
+		if r.methodVersion != MethodVersion2 && rival != therapy && r.isRanked(rival, -margin) {
+			contrast := r.compareTherapies(therapy, rival)
+			if requiredLead := computeRequiredLead(contrast); requiredLead > 0 && !isAhead(contrast, 0, requiredLead, margin) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isOrderContested reports whether a ranked rival is behind therapy in the shown rates, but ahead on a reading of the packets that is as credible:
@@ -189,12 +217,5 @@ func (r *ranking) isOrderExtrapolated() bool {
 			}
 		}
 	}
-	return r.fit.Estimates[r.best].Support < minLeaderSupport || r.isOrderContested(r.best, 0)
-}
-
-func (r *ranking) getMinOffTargetPercent() int64 {
-	if r.methodVersion >= MethodVersion {
-		return majorityPercent
-	}
-	return minOffTargetPercent
+	return r.fit.Estimates[r.best].Support < minLeaderSupport || r.isOrderContested(r.best, 0) || r.isLeadConfounded(r.best, 0)
 }

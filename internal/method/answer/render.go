@@ -17,6 +17,17 @@ var endpointNotes = map[string]string{
 	"alive_12m":            "A rate is the share of patients alive 12 months after the start.",
 }
 
+var reasonNotesByVersion = map[int]map[string]string{
+	MethodVersion2: {
+		ReasonFewPatients: "It has too few patients to be ranked against the most used therapy.",
+		standingOffTarget: "It is not ranked, because the profile lacks its target and it has under a fifth of the courses.",
+	},
+	MethodVersion: {
+		ReasonFewPatients: "It has too few patients or sites to be ranked against the most used therapy.",
+		standingOffTarget: "It is not ranked, because the matched biomarkers lack its target.",
+	},
+}
+
 const (
 	adjustmentNote = "Rates are adjusted for site, cancer type, stage and line where similar patients received different therapies. " +
 		"Small counts are pulled toward the average."
@@ -85,15 +96,8 @@ func (d *Decision) formatNote(row *Row, q *document.Query) string {
 	if note := d.guidance.Notes[slices.Index(q.Therapies, row.Therapy)]; note != "" {
 		sentences = append(sentences, note)
 	}
-	switch row.Reason {
-	case ReasonFewPatients:
-		sentences = append(sentences, "It has too few patients to be ranked against the most used therapy.")
-	case standingOffTarget:
-		share := "a fifth"
-		if d.methodVersion >= MethodVersion {
-			share = "half"
-		}
-		sentences = append(sentences, "It is not ranked, because the profile lacks its target and it has under "+share+" of the courses.")
+	if sentence := reasonNotesByVersion[d.methodVersion][row.Reason]; sentence != "" {
+		sentences = append(sentences, sentence)
 	}
 	if row.IsMostlyCombined {
 		sentences = append(sentences, combinationNote)

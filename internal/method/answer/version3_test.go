@@ -129,8 +129,47 @@ func TestNoiseInventsNoSecondSite(t *testing.T) {
 	runDecisionTests(t, []decisionTest{{"one site and noise", inputs, "[platinum taxane close case_mix]"}})
 }
 
-func TestKnownIssueUntargetedTherapyOfFewMissingSites(t *testing.T) {
-	complete := answer.Decide(newLungInputs(commonSites, newIncluded(2, 3, 3, 1, 5, 0, 0, 46, 4)))
-	partial := answer.Decide(newLungInputs(commonSites, newUnheard(2, evidence.ReasonOffline, 64)))
+func TestUntargetedTherapyOfFewSitesChangesNoLeaderSilently(t *testing.T) {
+	specialized, offline := newIncluded(3, 3, 3, 1, 5, 0, 0, 46, 4), newUnheard(3, evidence.ReasonOffline, 64)
+	runDecisionTests(t, []decisionTest{
+		{"2 of 42 sites give it", newLungInputs(commonSites, specialized[:2]), "[platinum taxane close -anti_pd1:few_patients]"},
+		{"they are missing", newLungInputs(commonSites, offline[:2]), "[platinum taxane clear]"},
+		{"3 of 43 sites give it", newLungInputs(commonSites, specialized), "[anti_pd1 platinum taxane close]"},
+		{"one of them is missing", newLungInputs(commonSites, specialized[:2], offline[:1]), "[platinum taxane close -anti_pd1:few_patients flagged]"},
+		{"two of them are missing", newLungInputs(commonSites, specialized[:1], offline[:2]), "[platinum taxane clear flagged]"},
+		{"a missing site would put it below 5%", newLungInputs(commonSites[:38], specialized[:2], newUnheard(1, evidence.ReasonOffline, 4)), "[anti_pd1 platinum taxane close flagged]"},
+		{"2 of 42 sites give a targeted one", newInputs(egfrProfile, commonSites, newIncluded(2, 3, 3, 1, 5, 46, 4)), "[egfr_inhibitor platinum taxane close]"},
+	})
+}
+
+// A heard site gives the therapy to one patient, and the missing sites give it to nearly all.
+func TestKnownIssueFewMissingSitesPrescribeUnlikeTheOthers(t *testing.T) {
+	heard := slices.Concat(commonSites, newIncluded(1, 12, 8, 5, 15, 0, 0, 0, 1))
+	complete := answer.Decide(newLungInputs(heard, newIncluded(2, 3, 3, 1, 5, 0, 0, 46, 4)))
+	partial := answer.Decide(newLungInputs(heard, newUnheard(2, evidence.ReasonOffline, 64)))
 	require.KnownIssue(t, partial.MissingCouldChangeTop || partial.Ranking[0].Therapy == complete.Ranking[0].Therapy, true, false)
+}
+
+func TestLeadWithinTheUncertaintyOfCaseMixIsNoSuggestion(t *testing.T) {
+	// No stratum has two therapies.
+	newSeparate := func(responderCount int32) *answer.Inputs {
+		return newLungInputs(newStratified(20, newStratum(responderCount, 50-responderCount), newStratum(0, 0, 25, 25), newStratum(0, 0, 0, 0, 0, 0, 5, 45)))
+	}
+	runDecisionTests(t, []decisionTest{
+		{"4 points", newSeparate(27), "[no_clear_benefit case_mix -platinum -taxane -anti_pd1]"},
+		{"30 points", newSeparate(40), "[platinum taxane anti_pd1 close case_mix]"},
+		{"4 points within a stratum", newLungInputs(newIncluded(20, 27, 23, 25, 25, 0, 0, 5, 45)), "[platinum taxane anti_pd1 close]"},
+	})
+}
+
+func TestIntervalFollowsTheDispersionOfFewSites(t *testing.T) {
+	computeWidth := func(sites ...[]evidence.SiteResult) float64 {
+		row := answer.Decide(newLungInputs(sites...)).Ranking[0]
+		return row.Upper - row.Lower
+	}
+	// The sites have 30% or 80%, so a t interval is 57 points wide.
+	dispersed, equal := computeWidth(newIncluded(3, 30, 70, 10, 90), newIncluded(3, 80, 20, 50, 50)), computeWidth(newIncluded(6, 55, 45, 30, 70))
+	if dispersed < 0.4 || equal > 0.2 {
+		t.Errorf("interval widths = %v for dispersed and %v for equal sites, expected at least 0.4 and at most 0.2", dispersed, equal)
+	}
 }

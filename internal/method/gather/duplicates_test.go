@@ -93,11 +93,12 @@ func TestKnownIssueDuplicatesWithOtherPatientsAndEqualCounts(t *testing.T) {
 	require.KnownIssue(t, computePairCoverage(newReply(66), other), 0.6, 1)
 }
 
-// tools/promisecheck requires a rounded bound before method version 3.
-func TestKnownIssueMethod2ListsAnUnroundedDuplicateBound(t *testing.T) {
+func TestMethod2RecordsNoBoundOfADuplicate(t *testing.T) {
 	g, inputs := newTestGather([]int32{80, 80})
 	inputs.MethodVersion, g.DuplicatesBySite = 2, [][]int{{1}, {0}}
 	g.Merge(0, newReply(66))
 	_, closedBy := g.TryClose(true)
-	require.KnownIssue(t, g.NewRecord(closedBy).Inputs.Sites[1].Bound, 0, 14)
+	if site := g.NewRecord(closedBy).Inputs.Sites[1]; site.Reason != evidence.ReasonDuplicate || site.Bound != 0 {
+		t.Errorf("site has the reason %q and the bound %d, expected duplicate and 0", site.Reason, site.Bound)
+	}
 }

@@ -47,7 +47,7 @@ type Fit struct {
 	// SiteCapacity is the effective course count that a therapy's weight at one site approaches.
 	SiteCapacity float64
 
-	hasLimits bool
+	hasLimits, isSingleStratum bool
 	// outcomeVariance is v, the variance of one outcome at the prior mean.
 	outcomeVariance float64
 	// covariance is C, by rows. Only contrasts of it are meaningful.
@@ -70,7 +70,10 @@ func FitWithLimits(packets []*evidence.Packet, therapyCount int, isSingleStratum
 func fitPackets(packets []*evidence.Packet, therapyCount int, isSingleStratum, hasLimits bool) *Fit {
 	pooled := poolPackets(packets, therapyCount, hasLimits)
 	priorMean := clamp(pooled.PriorMean, MinWorkingRate, MaxWorkingRate)
-	f := &Fit{Estimates: make([]AdjustedEstimate, therapyCount), Packets: packets, hasLimits: hasLimits, outcomeVariance: float64(priorMean * (1 - priorMean))}
+	f := &Fit{
+		Estimates: make([]AdjustedEstimate, therapyCount), Packets: packets, hasLimits: hasLimits, isSingleStratum: isSingleStratum,
+		outcomeVariance: float64(priorMean * (1 - priorMean)),
+	}
 	f.SiteCapacity = min(1/float64(pooled.TauSquared*f.outcomeVariance), MaxSiteCount)
 	for therapy := range f.Estimates {
 		f.Estimates[therapy].Pooled = pooled.Estimates[therapy]
@@ -87,6 +90,10 @@ func fitPackets(packets []*evidence.Packet, therapyCount int, isSingleStratum, h
 	if hasLimits && !isSingleStratum {
 		supports = f.computeSupports()
 	}
+	dispersion := 1.0
+	if hasLimits {
+		dispersion = f.computeDispersion()
+	}
 	var weights [maxTherapyCount]float64
 	for therapy := range f.Estimates {
 		estimate := &f.Estimates[therapy]
@@ -96,9 +103,10 @@ func fitPackets(packets []*evidence.Packet, therapyCount int, isSingleStratum, h
 			estimate.limitExtrapolation(ownRates[therapy])
 		}
 		shift := estimate.Rate - estimate.Pooled.Mean()
-		variance := f.computeCovarianceForm(f.setContrastWeights(&weights, therapy, math.MaxUint64)) +
-			f.outcomeVariance/meanRateCount + float64(float64(shift*shift)/AdjustmentVarianceDivisor) + estimate.ExtrapolationVariance
-		estimate.EquivalentCount = min(estimate.Pooled.EffectiveCount+(PriorStrength+1), f.outcomeVariance/variance)
+		scale := estimate.Pooled.computeVarianceScale(dispersion)
+		samplingVariance := f.computeCovarianceForm(f.setContrastWeights(&weights, therapy, math.MaxUint64)) + f.outcomeVariance/meanRateCount
+		variance := float64(scale*samplingVariance) + float64(float64(shift*shift)/AdjustmentVarianceDivisor) + estimate.ExtrapolationVariance
+		estimate.EquivalentCount = min((estimate.Pooled.EffectiveCount+(PriorStrength+1))/scale, f.outcomeVariance/variance)
 	}
 	return f
 }

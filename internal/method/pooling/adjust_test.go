@@ -75,7 +75,7 @@ func TestUnroundedAdjustmentIsFrozen(t *testing.T) {
 }
 
 func TestUnroundedLimitsAreFrozen(t *testing.T) {
-	const expected = "05b8337941e6e2d2b8654297c7980d872bae3724de936db3caf4fa6b1ff319bb"
+	const expected = "7b795024a7989799740ae6ba90f66ccbb27bc1545b1e4f34f09a2f72f362adce"
 	random, hash := rand.New(rand.NewPCG(1, 2)), sha256.New()
 	for range 300 {
 		inputs := answergen.DrawInputs(random, answergen.DrawShape(random))

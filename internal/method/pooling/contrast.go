@@ -13,6 +13,9 @@ type Contrast struct {
 	Deviation float64
 	// ExtrapolationDeviation is the further standard deviation from patients who did not receive the therapies.
 	ExtrapolationDeviation float64
+	// ConfoundingDeviation is the standard deviation that case mix adds to that of the pooled rates, with ExtrapolationDeviation.
+	// It is 0 in a single stratum, and without limits.
+	ConfoundingDeviation float64
 	// IsStratified reports that comparisons within strata weigh more in Difference than the pooled rates do, and
 	// that most are exact. ComputeHeterogeneity cannot check the others.
 	IsStratified bool
@@ -22,18 +25,23 @@ type Contrast struct {
 func (f *Fit) ComputeContrast(therapy int, group uint64) Contrast {
 	var buffer [maxTherapyCount]float64
 	weights := f.setContrastWeights(&buffer, therapy, group)
-	var difference, pooledVariance, extrapolationVariance float64
+	var difference, shift, pooledVariance, extrapolationVariance float64
 	for index, weight := range weights {
 		if weight != 0 {
 			difference += float64(weight * f.Estimates[index].Rate)
+			shift += float64(weight * (f.Estimates[index].Rate - f.Estimates[index].Pooled.Mean()))
 			pooledVariance += float64(float64(weight*weight) * f.Estimates[index].Pooled.Variance())
 			extrapolationVariance += float64(float64(weight*weight) * f.Estimates[index].ExtrapolationVariance)
 		}
 	}
 	variance := f.computeCovarianceForm(weights)
+	var confoundingVariance float64
+	if f.hasLimits && !f.isSingleStratum {
+		confoundingVariance = max(variance-pooledVariance, 0) + extrapolationVariance + float64(float64(shift*shift)/AdjustmentVarianceDivisor)
+	}
 	return Contrast{
 		Difference: difference, Deviation: math.Sqrt(max(variance, pooledVariance)), ExtrapolationDeviation: math.Sqrt(extrapolationVariance),
-		IsStratified: variance < 1.0/PooledPrecision && f.exactWeightLead >= 0,
+		ConfoundingDeviation: math.Sqrt(confoundingVariance), IsStratified: variance < 1.0/PooledPrecision && f.exactWeightLead >= 0,
 	}
 }
 

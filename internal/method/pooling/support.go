@@ -14,7 +14,7 @@ const (
 	// A rate's odds change by a factor of at most 1 + OddsRatioPerSupport times the support.
 	OddsRatioPerSupport = 3
 	// Below FullSupport, a therapy's rate in the other patients is uncertain by up to UnsupportedDeviation.
-	FullSupport          = 0.5
+	FullSupport          = 0.7
 	UnsupportedDeviation = 0.2
 	// At least MinComparableShare of the courses are assumed to have a stage and a line, and a site to
 	// lose the comparisons of at most LostCoursesPerSite courses to small strata.

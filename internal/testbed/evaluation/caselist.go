@@ -24,8 +24,6 @@ const (
 	maxAnswerCount = 64
 	// isolatingRatio is the likelihood ratio from which an outcome counts as isolated.
 	isolatingRatio = 10
-	// targetSiteCount is the network size from which comparison.maxIsolatedPercent applies.
-	targetSiteCount = 400
 )
 
 // comparison is a way to obtain answers with and without the target.
@@ -229,8 +227,6 @@ func runCaseListInference(exact *policyNetwork, existing, added []target, seed u
 		}
 		report.requireAtLeast("outcomes isolated "+c.name+" without the offset (control), %", controlPercent, 20)
 		report.requireAtMost("outcomes isolated "+c.name+", relative to the control", defaultPercent/controlPercent, 0.5)
-		if len(exact.versions) >= targetSiteCount {
-			report.requireAtMost("outcomes isolated "+c.name+", worst endpoint, %", maxPercent, c.maxIsolatedPercent)
-		}
+		report.requireAtMost("outcomes isolated "+c.name+", worst endpoint, %", maxPercent, c.maxIsolatedPercent)
 	}
 }

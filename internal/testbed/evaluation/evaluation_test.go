@@ -69,17 +69,20 @@ func TestClosingRuleDropsNothingSilently(t *testing.T) {
 	}
 }
 
-func TestConfoundingStudyIsRepeatableAndFindsNoOffTargetLeader(t *testing.T) {
+// 100 trials cannot resolve the target of 2% without a confounder: at the measured rate of 1.4%, one seed in six exceeds it.
+// TestAdjustmentCorrectsRecordedConfounders applies that target to 1,000 trials of the same seed.
+func TestConfoundingStudyMeetsItsTargetsRepeatably(t *testing.T) {
 	t.Parallel()
-	options := Options{Seed: 1, Studies: []string{StudyConfounding}, TrialCount: 3, QueryCount: 2000, SiteCount: 10, MaxCaseCount: 10_000}
+	options := Options{Seed: 1, Studies: []string{StudyConfounding}, TrialCount: 100, QueryCount: 2000, SiteCount: 10, MaxCaseCount: 10_000}
 	report, err := Run(options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if check := report.Checks[len(report.Checks)-1]; !check.IsMet || !strings.Contains(check.Name, "whose target the profile lacks") {
-		t.Errorf("check = %+v, expected the off-target limit to be met", check)
+	isMissed := func(check Check) bool { return !check.IsMet && check.Name != "wrong leaders, confounder none, %" }
+	if len(report.Checks) != 11 || slices.ContainsFunc(report.Checks, isMissed) {
+		t.Errorf("expected 11 targets, and no miss with a confounder:\n%s", report.FormatMarkdown())
 	}
-	options.IsTuning = true
+	options.IsTuning, options.TrialCount = true, 5
 	first, _ := Run(options)
 	if second, _ := Run(options); first.FormatMarkdown() != second.FormatMarkdown() {
 		t.Error("equal options give different reports")
@@ -90,16 +93,25 @@ func TestAdjustmentCorrectsRecordedConfounders(t *testing.T) {
 	t.Parallel()
 	m := newHeldOutModel()
 	for _, r := range leaderRegimes {
-		previous, current := scoreLeaders(m, &r.regime, &Options{Seed: 1, TrialCount: 100})
+		options := &Options{Seed: 1, TrialCount: 100}
+		if r.name == "none" {
+			options.TrialCount = 1000
+		}
+		previous, current := scoreLeaders(m, &r.regime, options)
 		requireWithin(t, r.name+": wrong and clear", float64(current.rightIfClear.count)-current.rightIfClear.sum, 0, 5)
 		if r.maxWrongPercent > 0 {
-			requireWithin(t, r.name+": wrong leaders", current.wrong.computePercent(), 0, 10)
+			requireWithin(t, r.name+": wrong leaders", current.wrong.computePercent(), 0, r.maxWrongPercent)
 			requireWithin(t, r.name+": interval coverage", current.figures.coverage.computePercent(), 92, 98)
 		}
 		if len(r.confounders) > 1 {
 			requireWithin(t, r.name+": wrong leaders of version 1", previous.wrong.computePercent(), 11, 100)
 		}
 	}
+}
+
+func TestIntervalsCoverWhereFewSitesDifferMuch(t *testing.T) {
+	t.Parallel()
+	requireWithin(t, "interval coverage", scoreNamedRegime("Simpson: 6 sites, 1,200 cases", 4000).figures.coverage.computePercent(), 93, 98)
 }
 
 func TestClearIsRightWithConfinedTherapies(t *testing.T) {

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestBoundOfADuplicateFollowsTheSpecification(t *testing.T) {
+	for _, test := range []struct {
+		methodVersion, patientCount, unheardBound, bound int
+		isValid                                          bool
+	}{
+		{2, 66, 0, 0, true},
+		{2, 66, 0, 16, false},
+		{3, 66, 0, 0, true},
+		{3, 66, 0, 66, true},
+		{3, 66, 0, 67, false},
+		{3, 66, 0, -1, false},
+		{3, 66, 0, unknownBound, false},
+		{3, 3, 80, 16, true},
+		{3, 3, 80, 14, false},
+		{3, 3, 80, 112, false},
+	} {
+		var document packetsDocument
+		require.NoError(t, json.Unmarshal(fmt.Appendf(nil, `{"method_version": %d, "packets": [{"patient_count": %d}], "sites": [{"reason": "offline", "catalog_bound": %d}]}`,
+			test.methodVersion, test.patientCount, test.unheardBound), &document))
+		if actual := document.isDuplicateBound(test.bound); actual != test.isValid {
+			t.Errorf("%+v: isDuplicateBound = %v", test, actual)
+		}
+	}
+	body := `{"method_version": 3, "sites": [{"site": "s1", "state": "refused", "reason": "duplicate", "catalog_bound": 16}]}`
+	if _, schemaErr, _ := decodePackets([]byte(body), []string{"s1"}); schemaErr == nil {
+		t.Error("a duplicate has a positive bound without a site that counts, expected a schema error")
+	}
+}
