@@ -34,12 +34,17 @@ func (s *server) registerRecentOperation() {
 
 // recordRecentQuery lists a consultation once, under its exact query. A client can submit the further queries
 // itself, so only the store tells them from a query whose id merely has their form.
-func (s *server) recordRecentQuery(ctx context.Context, query *Query, record *answer.Record) {
+// A single query waits for its entry for at most half of the time until deadline.
+func (s *server) recordRecentQuery(ctx context.Context, query *Query, record *answer.Record, deadline time.Time) {
 	requester, queryID := query.Principal.Requester(), query.ID
 	switch {
 	case query.MaySave != nil: // a further query of this coordinator's consultation
 	case query.OnStart != nil || !consultation.IsDerivedID(queryID):
-		s.recent.AddQuery(requester, queryID)
+		if s.recent.AddQuery(requester, queryID); query.OnStart == nil && s.recent.AllowWait() {
+			ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+			defer cancel()
+			s.saveRecentQuery(ctx, queryID)
+		}
 	default:
 		go func(inputs answer.Inputs) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.MaxTimeout)
@@ -52,7 +57,7 @@ func (s *server) recordRecentQuery(ctx context.Context, query *Query, record *an
 	}
 }
 
-// saveRecentQuery writes a consultation's id before the response, because the page's user has no other record of it.
+// saveRecentQuery writes queryID before the response, so that a crash cannot omit it.
 func (s *server) saveRecentQuery(ctx context.Context, queryID string) {
 	ctx, cancel := context.WithTimeout(ctx, recentWriteTimeout)
 	defer cancel()

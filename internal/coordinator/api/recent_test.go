@@ -38,3 +38,12 @@ func TestConsultationIsListedBeforeItsResponse(t *testing.T) {
 		}
 	})
 }
+
+func TestSingleQueryIsListedBeforeItsResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, config.Network{})
+		synctest.Wait()
+		f.expect(http.StatusOK, f.gateway, postQuery, formatQuery("q", "V600E"))
+		f.expect(http.StatusOK, f.gateway, getRecent, "", `"q"`)
+	})
+}
