@@ -34,3 +34,13 @@ func (c *Client) InterpretRows(ctx context.Context, rows []BoardRow) ([]RowInter
 	}
 	return response.Rows, nil
 }
+
+// ProfileWords holds the words of a network's own cancer types, genes and therapies.
+type ProfileWords struct {
+	Words map[string][]string `json:"words" doc:"In lower case, by the member of a row in which they can occur."`
+}
+
+// GetProfileWords returns the words that the network adds to the built-in vocabulary.
+func (c *Client) GetProfileWords(ctx context.Context) (*ProfileWords, error) {
+	return decodeJSON[ProfileWords](c.call(ctx, request{method: http.MethodGet, path: "/v1/profile-words"}, MaxTimeout))
+}

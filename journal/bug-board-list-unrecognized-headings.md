@@ -1,11 +1,20 @@
-# Open: headings in unknown words are not recognized
+# Headings in unknown words sent names and asked wrong profiles
 
-Found while fixing the `page` tester's lists; the tester is a model. A second header whose words are all unknown (`Nr, Vorname, Histologie`) is read as a patient, so a name below it can be sent as a cancer type.
-A full row of unknown group headings above the header (`Patient, Tumor, Class 5, Class 3`) is only named as not read, and the cells below it are asked as findings.
+Found while fixing the `page` tester's lists, and by the `web` tester; both are models. A second header in unknown words (`Nr, Vorname, Histologie`) was read as a patient, so a name below it was sent as a cancer type.
+Cells under unknown group headings (`Class 3`) were asked as findings, and so was a test whose result was in the next column (`ALK fusion | pending`, `EGFR | none`).
 
-Recognition by words and by layout ended the cases with one known heading, an identifier's heading, a merged heading or a negative word. The remaining rows have the layout of a patient or of a title.
-Only the vocabulary could tell them apart, and the reader must not send a cell to the coordinator to find out. Refusing every row above the header would refuse ordinary titles.
+**Cause.** The readers sent every cell of a profile's column, and refused only the layouts on a list. Only the coordinator had the vocabulary.
 
-Test: `TestKnownIssueUnrecognizedHeadings` in `internal/coordinator/boardlist`.
+**Fix.** The page and the terminal now have the vocabulary's words, taken from the parsers' dictionaries and the network's definition. A cell is sent only if all its words are known and one belongs in its column,
+so no layout can send a name that is not also such a word. Spelling suggestions are computed locally, because asking for them would send the word.
+A row without any fitting term, unknown text directly above a column of findings or therapies, and a possible result beside a test refuse the list.
 
-The same test shows a test and its result in two columns: `ALK fusion` under Biomarker and `pending` under Findings is asked as an ALK fusion, with a note. It has the layout of `MSI-H` beside `NGS: pending`.
+The words also tell a row with trimmed trailing tabs from a copied table with a merged cell. Such a row is read again unless a cell also fits a later column, as `2` fits a stage and a line.
+
+**Rejected.** Sending near misses for the coordinator's suggestions would send names such as Melanie. The terminal could run the parser itself, but the page could not, and their results would differ.
+
+**Cost.** The page loads the words once. Of 1,758 texts from tests and testers that a parser reads, 3 are withheld; the list was completed with these same texts. Of about 75 common names, 9 pass as a whole cell because they are also terms, such as Max, Kit, Young and Small.
+A title above a column of findings is refused unless it has a word such as board, hospital or Dr, or a date.
+
+**Tests.** `TestNameInAColumnOfTheProfileIsNotSent`, `TestPageAndTerminalWithholdTheSameCells`, `TestHeadingsInUnknownWordsAreRefused`, `TestResultInTheNextColumnIsRefused`,
+`TestRowWithoutTrailingTabsIsReadUnlessAmbiguous` and `TestTextThatTheParsersReadIsSent`.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -113,17 +114,39 @@ func chunkPatients(patients []boardlist.Patient) (chunks [][]boardlist.Patient, 
 	return chunks, nil
 }
 
+// loadWords adds the network's own words if a cell of patients needs them.
+func (b *boardRun) loadWords(patients []boardlist.Patient) (boardlist.Words, error) {
+	words := boardlist.LoadBuiltinWords()
+	if !slices.ContainsFunc(patients, func(patient boardlist.Patient) bool {
+		_, problems := words.WithholdUnknownCells(patient.BoardRow)
+		return problems != nil
+	}) {
+		return words, nil
+	}
+	added, err := b.apiClient.GetProfileWords(b.command.Context())
+	if refusal, isRefused := errors.AsType[*client.Problem](err); isRefused && refusal.Status == http.StatusNotFound {
+		return words, nil // a coordinator of the earlier release
+	} else if err != nil {
+		return nil, err
+	}
+	return words.WithPhrases(added.Words), nil
+}
+
 // interpretPatients returns an error that names every cell that is not understood.
 func (b *boardRun) interpretPatients(patients []boardlist.Patient) (interpretations []client.RowInterpretation, _ error) {
 	chunks, err := chunkPatients(patients)
 	if err != nil {
 		return nil, err
 	}
+	words, err := b.loadWords(patients)
+	if err != nil {
+		return nil, err
+	}
 	var problems []string
 	for _, chunk := range chunks {
-		var rows []client.BoardRow
-		for _, patient := range chunk {
-			rows = append(rows, patient.BoardRow)
+		rows, withheld := make([]client.BoardRow, len(chunk)), make([][]client.FieldProblem, len(chunk))
+		for index, patient := range chunk {
+			rows[index], withheld[index] = words.WithholdUnknownCells(patient.BoardRow)
 		}
 		results, err := b.apiClient.InterpretRows(b.command.Context(), rows)
 		if err != nil {
@@ -134,7 +157,12 @@ func (b *boardRun) interpretPatients(patients []boardlist.Patient) (interpretati
 			for _, note := range result.Unused {
 				b.command.PrintErrf("row %d: %s\n", chunk[index].RowNumber, note)
 			}
-			for _, invalid := range result.Errors {
+			if withheld[index] != nil && rows[index].CancerType+rows[index].Findings == "" {
+				result.Errors = slices.DeleteFunc(result.Errors, func(invalid client.FieldProblem) bool {
+					return invalid.Field == "findings" || invalid.Field == "cancer_type"
+				})
+			}
+			for _, invalid := range slices.Concat(withheld[index], result.Errors) {
 				problem := fmt.Sprintf("row %d, %s: %s", chunk[index].RowNumber, invalid.Field, invalid.Message)
 				if len(invalid.Suggestions) > 0 {
 					problem += ` (did you mean "` + strings.Join(invalid.Suggestions, `", "`) + `"?)`

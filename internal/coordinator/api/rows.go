@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/boardlist"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -32,6 +33,13 @@ func (s *server) registerRowsOperation() {
 		Description: "Returns each row's profile or all of its errors. No site is asked and nothing is saved.",
 		Errors:      []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge},
 	}, s.interpretRows)
+	register(s, access{}, huma.Operation{
+		OperationID: "listProfileWords", Method: http.MethodGet, Path: "/v1/profile-words", Summary: "List the words that this network adds to the built-in vocabulary",
+		Description: "A client sends a cell of a board list only if it knows all its words.",
+	}, func(context.Context, *struct{}) (*output[client.ProfileWords], error) {
+		builtin := boardlist.LoadBuiltinWords()
+		return &output[client.ProfileWords]{client.ProfileWords{Words: builtin.WithPhrases(s.GetDefinitions().Active.ListPhrases()).ListAdded(builtin)}}, nil
+	})
 }
 
 func (s *server) interpretRows(ctx context.Context, input *struct{ Body rowsRequest }) (*output[rowsResponse], error) {

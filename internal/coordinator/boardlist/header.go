@@ -43,7 +43,10 @@ var (
 	// statusPattern matches a group heading whose cells are not failed therapies or finished assays. A title can start with the same words.
 	statusPattern = regexp.MustCompile(`(?i)^\W*(ongoing|current|planned)\b`)
 	// titlePattern matches a text about the meeting or the document, which says nothing about a column.
-	titlePattern = regexp.MustCompile(`(?i)\b(board|meeting|conference|mdt|mtb|agenda|cases|patients|room)\b|^\W*((current )?as (of|at)|current (list|week|version)|date|(last )?updated|printed|version|week)\b`)
+	titlePattern = regexp.MustCompile(`(?i)\b(board|meeting|conference|mdt|mtb|agenda|cases|patients|room|hospital|clinic|cent(er|re)|department|oncology|confidential|page|dr|prof|chair|held on)\b|^\W*((current )?as (of|at)|current (list|week|version)|date|(last )?updated|printed|version|week)\b`)
+	// neutralPattern matches a group heading that leaves the meaning of its columns unchanged.
+	neutralPattern = regexp.MustCompile(`(?i)^(\W*(molecular|genomics?|genetics?|pathology|tumou?r|somatic|pathogenic|detected|positive|clinical|disease|profil(e|ing)|results?|reports?|data|details|information|` +
+		`findings|biomarkers|mutations|alterations|ngs|prior|previous|treatments?|therapy|therapies|history|and|required|optional|free text)\b)+\W*$`)
 	// datePattern matches a text that starts with a date, or with a workbook's serial number of one.
 	datePattern = regexp.MustCompile(`(?i)^\W*((mon|tue|wed|thu|fri|sat|sun)[a-z]*\W+)?(\d{4}|\d\d?[./-]\d\d?[./-]\d|(\d\d?(st|nd|rd|th)?\W*)?(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?)\b)`)
 )
@@ -134,12 +137,58 @@ func (h *header) checkRepetition(row workbook.Row) (bool, error) {
 			movedCount++
 		}
 	}
-	if isHeader(row) && movedCount == 0 && sameCount == len(h.columns) {
+	switch {
+	case isHeader(row) && movedCount == 0 && sameCount == len(h.columns):
 		return true, nil
-	} else if h.isAnotherHeader(row) {
+	case h.isAnotherHeader(row):
 		return false, fmt.Errorf("row %d is a second header with other columns; give all patients the same columns", row.Number)
+	case h.hasOnlyUnknownText(row):
+		return false, fmt.Errorf("row %d has no term that fits its column, so it may be a second header; correct or remove it, and give all patients the same columns", row.Number)
 	}
 	return false, nil
+}
+
+// hasOnlyUnknownText reports whether row has unknown words in several columns of the profile, and profile text in none.
+func (h *header) hasOnlyUnknownText(row workbook.Row) bool {
+	words, unknownCount := LoadBuiltinWords(), 0
+	for _, cell := range listOwnCells(row) {
+		switch column := h.columns[cell.Column]; {
+		case !isSentColumn(column) || row.IsHidden:
+		case words.isTypicalOf(column, cell.Value), column == "cancer_type" && words.resemblesColumn(column, cell.Value):
+			return false
+		case !strings.HasPrefix(cell.Value, "#") && lettersPattern.MatchString(words.findUnknownText(column, cell.Value)):
+			unknownCount++
+		}
+	}
+	return unknownCount > 1
+}
+
+// isAligned reports whether the cells of row, which has missingCount fields too few, are certainly under their own headings.
+func (h *header) isAligned(row workbook.Row, missingCount int) bool {
+	// A shifted cell shifts all that follow it, so the cells before one that is certainly not shifted need no comparison.
+	words, hasKeyCell, isAnchored := LoadBuiltinWords(), false, false
+	for _, cell := range slices.Backward(row.Cells) {
+		column := h.columns[cell.Column]
+		isTypical := isSentColumn(column) && words.resemblesColumn(column, cell.Value)
+		if isSentColumn(column) && !isTypical && words.findUnknownText(column, cell.Value) != "" {
+			return false
+		}
+		hasKeyCell = hasKeyCell || isTypical && (column == "cancer_type" || column == "findings" && !h.hasCancerType)
+		if isAnchored || placeholderPattern.MatchString(cell.Value) || !isSentColumn(column) && numberPattern.MatchString(cell.Value) {
+			continue
+		}
+		for index, later := range h.columns {
+			if index <= cell.Column || index > cell.Column+missingCount || later == column || !isSentColumn(later) {
+				continue
+			}
+			// The dictionaries share words, so only a stage, a line or an endpoint outweighs a word of the cell's own column.
+			if (!isTypical || later != "cancer_type" && !isListColumn(later)) && words.isTypicalOf(later, cell.Value) && words.findUnknownText(later, cell.Value) == "" {
+				return false
+			}
+		}
+		isAnchored = isTypical
+	}
+	return hasKeyCell
 }
 
 func (h *header) repeatsHeading(cell workbook.Cell) bool {
@@ -202,9 +251,17 @@ func (h *header) hasGroupHeadings(row workbook.Row) bool {
 		isPaired := slices.ContainsFunc(cells, func(left workbook.Cell) bool { return left.Column == cell.Column-1 && !hasTitleText(left) })
 		return !isQualifier(cell.Value, h.columns[cell.Column-1]) && (hasTitleText(cell) || h.columns[cell.Column] == "" && !isPaired)
 	}
+	// A patient above the header is named in a note.
+	isPatient := slices.ContainsFunc(cells, func(cell workbook.Cell) bool {
+		return h.columns[cell.Column] == "findings" && slices.ContainsFunc(wordPattern.FindAllString(cell.Value, -1), func(word string) bool { return LoadBuiltinWords()[symbolsKey][word] != "" })
+	}) && slices.ContainsFunc(cells, func(cell workbook.Cell) bool {
+		return h.columns[cell.Column] == "cancer_type" && !neutralPattern.MatchString(cell.Value) && LoadBuiltinWords().isTypicalOf("cancer_type", cell.Value)
+	})
 	return h.dividesHeading(row, isTitle) ||
 		slices.ContainsFunc(cells, func(cell workbook.Cell) bool {
-			return cell.Column > 0 && isQualifier(cell.Value, h.columns[cell.Column])
+			column := h.columns[cell.Column]
+			isUnknownHeading := isListColumn(column) && !isPatient && !hasTitleText(cell) && !neutralPattern.MatchString(cell.Value) && !statusPattern.MatchString(cell.Value)
+			return cell.Column > 0 && isQualifier(cell.Value, column) || isUnknownHeading && (cell.Column > 0 || len(cells) > 1)
 		})
 }
 

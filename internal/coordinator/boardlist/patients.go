@@ -23,7 +23,11 @@ var (
 	resultPattern   = regexp.MustCompile(`(?i)^\s*(\++|pos(itive)?|neg(ative)?|(not )?detected|present|absent|yes|no|mutated|wild.?type|wt)\s*$`)
 	// symbolPattern matches a text whose last item is only a gene symbol.
 	symbolPattern = regexp.MustCompile(`(?i)(^|[,;/\n]|\band )\s*[a-z][a-z\d]*(-l?\d)?\s*$`)
-	countPattern  = regexp.MustCompile(`(?i)^\s*\d+( patients?)?\s*$`)
+	// resultHeadingPattern matches the folded heading, or the blank one, of a column that can hold the result of the test to its left.
+	resultHeadingPattern = regexp.MustCompile(`^(test|ngs|biomarker|mutation|variant)?(results?|findings?|status|interpretation|class(ification)?|significance|call|detected)$|^$`)
+	// absencePattern matches a result other than an alteration, beside those of qualifierPattern.
+	absencePattern = regexp.MustCompile(`(?i)^\s*(no|false|normal|equivocal|indeterminate|inconclusive|ordered|requested|sent|tbd|\?|not .*|(likely )?benign|(results? )?(pending|await).*)\s*$`)
+	countPattern   = regexp.MustCompile(`(?i)^\s*\d+( patients?)?\s*$`)
 )
 
 // Patient is one row of a list, or the rows of one merged label.
@@ -187,6 +191,29 @@ func canBeResult(cell workbook.Cell, row workbook.Row, h *header, resultIndexes 
 	return h.columns[left.Column] == "findings" && left.Value != "" && (resultIndexes[cell.Column] || symbolPattern.MatchString(left.Value))
 }
 
+// canDenyFinding reports whether cell can say that the test in the column to its left found nothing or has no result.
+// The coordinator reads a negative result in a column of findings itself.
+func canDenyFinding(cell workbook.Cell, row workbook.Row, h *header, resultIndexes map[int]bool) bool {
+	text, left := strings.TrimSpace(cell.Value), row.FindCell(cell.Column-1).Value
+	if h.columns[cell.Column-1] != "findings" || h.isContinued[cell.Column] || left == "" || placeholderPattern.MatchString(left) || noResultPattern.MatchString(left) {
+		return false
+	}
+	heading, leftHeading := foldHeading(h.headings[cell.Column]), foldHeading(h.headings[cell.Column-1])
+	isResultHeading, isTestHeading := resultHeadingPattern.MatchString(heading), leftHeading == "biomarker"
+	isSymbol := symbolPattern.MatchString(left)
+	switch column := h.columns[cell.Column]; {
+	case column == "" && placeholderPattern.MatchString(text):
+		return isResultHeading && heading != ""
+	case column == "":
+		return (isResultHeading || isSymbol) && (noResultPattern.MatchString(text) || qualifierPattern.MatchString(text)) || isResultHeading && absencePattern.MatchString(text)
+	case column != "findings" || heading == leftHeading:
+		return false
+	case placeholderPattern.MatchString(text):
+		return resultIndexes[cell.Column] || isTestHeading && isResultHeading || isSymbol && (isTestHeading || isResultHeading)
+	}
+	return noResultPattern.MatchString(text) && (isResultHeading || isTestHeading)
+}
+
 // buildPatient keeps an error value such as #N/A as text, which the coordinator refuses as it does in a CSV file.
 func buildPatient(rows []workbook.Row, h *header, resultIndexes map[int]bool, book *workbook.Workbook) (Patient, error) {
 	values, isUnread := map[string][]string{}, map[string]bool{}
@@ -196,6 +223,8 @@ func buildPatient(rows []workbook.Row, h *header, resultIndexes map[int]bool, bo
 			column, text := h.columns[cell.Column], cell.Value
 			var err error
 			switch {
+			case canDenyFinding(cell, row, h, resultIndexes):
+				err = fmt.Errorf("%q can be the result of the test to its left; write the test and its result in one cell, or empty this cell", strings.TrimSpace(text))
 			case column == "":
 				if text = h.describeColumn(cell.Column); isUnread[text] {
 					continue

@@ -1,7 +1,7 @@
 // Package boardlist reads a tumor board's list of patients and writes its results, for the terminal.
 //
 // A list names its patients, so it is never sent to a coordinator. The web page therefore has its own reader,
-// web/assets/table.js, header.js and patients.js, with the same rules and columns; the page's tests run both on the same files.
+// web/assets/table.js, header.js, patients.js and words.js, with the same rules and columns; the page's tests run both on the same files.
 package boardlist
 
 import (
@@ -130,17 +130,21 @@ func readTextTable(content []byte) (*table, error) {
 	return nil, errNoHeader
 }
 
-// checkRecords refuses a row whose cells may be shifted, because part of a label could then be sent as a cancer type. A short row
-// between tabs is no exception: a browser copies no tab for a merged cell, so the missing cell can be in any column.
+// checkRecords refuses a row whose cells may be shifted. A short row between tabs can lack only its empty last cells, as editors
+// trim them, or any cell, as a browser copies no tab for a merged one. Its content must tell which.
 func checkRecords(records iter.Seq[record], separator string) (rows []workbook.Row, _ error) {
-	expectedCount := 0
+	expectedCount, h := 0, (*header)(nil)
 	for current := range records {
 		switch count := current.fieldCount; {
 		case current.isMalformed:
 			return nil, fmt.Errorf("row %d has a misplaced or unclosed double quote", current.Number)
 		case expectedCount == 0:
+			var err error
+			if h, err = readHeader(current.Row); err != nil {
+				return nil, err
+			}
 			expectedCount = count
-		case len(current.Cells) == 0:
+		case len(current.Cells) == 0, separator == "\t" && count < expectedCount && h.isAligned(current.Row, expectedCount-count):
 		case count != expectedCount:
 			remedy := fmt.Sprintf("put a value that contains %q or a line break in double quotes", separator)
 			if separator == "\t" {

@@ -181,6 +181,17 @@ func TestListWithUncertainColumnsSendsNothing(t *testing.T) {
 	c.expectNoRequestWith("SECRET")
 }
 
+func TestNameInAColumnOfTheProfileIsNotSent(t *testing.T) {
+	c, b := openForm(t, "board")
+	b.readListText("MRN,Dx,Findings,Prior\n1,LUAD,EGFR L858R,\nNr,Vorname,,\n2,SECRET,,\n3,LUAD,KRAS G12C (SECRET),\n4,LUAD,,carboplatin SECRET\n")
+	b.waitForText("#board-status", "Not understood: 4 of 5")
+	b.waitUntil(`document.querySelectorAll("tr:nth-child(2) .field-error").length === 1`)
+	b.click("#board-ask")
+	b.waitForText("#board-status", "1 of 5 patients answered")
+	c.expectNoRequestWith("SECRET")
+	c.expectSubmittedProfiles("LUAD|EGFR:L858R|| [] []")
+}
+
 func TestRetryIncludesRowWhoseBroadeningMetAnOutage(t *testing.T) {
 	c, b := openForm(t, "board")
 	c.update(func() {

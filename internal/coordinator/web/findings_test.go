@@ -52,6 +52,7 @@ func TestEditKeepsItsHeadingUntilItIsCanceled(t *testing.T) {
 	b.typeKeys("KRAS G12C", kb.Enter)
 	b.waitUntil(`document.querySelector('[aria-label="Match KRAS G12C"]')`)
 	b.click(`[aria-label="Remove BRFA V600E"]`)
+	b.waitForText(".criteria", "KRAS G12C") // the preview moves the button
 	b.submitForm()
 	c.expectSubmittedProfiles("LUAD|KRAS:G12C|| [] []")
 }
@@ -70,4 +71,12 @@ func TestCorrectionOfALinkOrRegimenChangesOneWord(t *testing.T) {
 		b.click(".suggestions button")
 		b.waitForText(".profile-form", expected, "(LUAD)")
 	}
+}
+
+func TestMatchBoxesShowTheMatchedFindings(t *testing.T) {
+	_, b := openForm(t, "cancer_type=HGSOC")
+	b.waitForText(".criteria", "HGSOC")
+	b.fillInput("#finding", "BRCA wildtype; TP53 R175H")
+	b.waitForText(".criteria", "BRCA1 wildtype · BRCA2 wildtype")
+	b.waitUntil(`[...document.querySelectorAll("#finding-items li:has(:checked) .item-text")].map((item) => item.innerText).join() === "BRCA1 wildtype,BRCA2 wildtype"`)
 }

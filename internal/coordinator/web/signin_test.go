@@ -82,6 +82,20 @@ func TestSignInAfterFailoverKeepsTheLink(t *testing.T) {
 	b.waitForText(".criteria", "(IDC) · ERBB2 positive")
 }
 
+func TestSignInAtAnotherOriginLeavesNoListBehind(t *testing.T) {
+	c, _ := startWithProvider(t)
+	b := c.openSignedIn(auth.RoleClinician, "board")
+	b.readListText(lungList)
+	b.waitForText("#board-status", "all understood")
+	c.servers[0].Close()
+	b.evaluate(`location.hash = "network"`)
+	b.waitForText("#network", "Sites online")
+	b.waitUntil(`window.isMoved || void import("/assets/failover.js").then((module) => (window.isMoved = module.getLiveOrigin() !== location.origin))`)
+	b.evaluate(fmt.Sprintf(`(addEventListener("click", (event) => event.preventDefault()), sessionStorage.setItem("oncopool.token", %q), location.hash = "recent")`, c.issueExpiredToken()))
+	b.click(".issuers a")
+	b.waitUntil(`!JSON.stringify(sessionStorage).includes("SECRET")`)
+}
+
 func TestExpiredTokenReturnsToSignIn(t *testing.T) {
 	c, b := openForm(t, "")
 	c.saveAnswer(newLungProfile())

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/boardlist"
 	"tolvera.example/oncopool/internal/platform/workbook/workbooktest"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -105,8 +107,8 @@ func TestEveryCellIsUsedOrNamed(t *testing.T) {
 func TestShiftedCellsAndSecondHeadersAreRefused(t *testing.T) {
 	const patient = "A\tLUAD\tEGFR\t2\n"
 	expectLists(t, map[string]string{
-		tabHeader + "A\tLUAD\tEGFR\nKRAS\t2\n":        "error: the cell count of row 2 is 3",
-		tabHeader + "A\tLUAD\tEGFR\n\nKRAS\t2\n":      "error: the cell count of row 2 is 3",
+		tabHeader + "A\tLUAD\tEGFR\nKRAS\t2\n":        "error: the cell count of row 3 is 2",
+		tabHeader + "A\tLUAD\tEGFR\n\nKRAS\t2\n":      "error: the cell count of row 4 is 2",
 		tabHeader + "\t\t\nKRAS\t2\n":                 "error: the cell count of row 3 is 2",
 		"Dx\tFindings\tName\nLUAD\tEGFR\tJane\nDoe\n": "error: the cell count of row 3 is 1",
 		// A browser copies no tab for a cell that rowspan or colspan covers.
@@ -228,4 +230,81 @@ func TestValuesThatResembleHeadingsOrResultsAreRead(t *testing.T) {
 		buildMergedFile(t, merged+"+", "B1:C1"):                                                               "Row 2|LUAD|KRAS G12C; -|/Row 3|COAD|MSI-H; n/a|/Row 4|LUAD|ALK fusion; +|",
 		"Dx,Biomarkers,NGS\nCOAD,MSI-H,not done\nLUAD,EGFR,pending":                                           `Row 2|COAD|MSI-H||No result: "NGS" (not done)./Row 3|LUAD|EGFR; pending|`,
 	})
+}
+
+func TestRowWithoutTrailingTabsIsReadUnlessAmbiguous(t *testing.T) {
+	const header, refused = "Label\tDx\tFindings\tStage\tLine\tPrior\tNotes\n", "error: the cell count of row"
+	expectLists(t, map[string]string{
+		header + "A\tLUAD\tEGFR L858R\nB\tbreast cancer\n\tPAAD\tKRAS G12D\tIV":          "A|LUAD|EGFR L858R|/B|breast cancer||/Row 4|PAAD|KRAS G12D|",
+		header + "A\tmelanoma\tBRAF V600E\t4\t2\nB\tGIST\tnone\tStage III\t1L\timatinib": "A|melanoma|BRAF V600E|2/B|GIST||1L",
+		header + "A\tmelanmoa\tEGRF L858R\nB\tLUAD\t\t\t2":                               "A|melanmoa|EGRF L858R|/B|LUAD||2",
+		"MRN\tName\tDx\tNGS\tLine\n12\tJo Small\tLUAD\tALK fusion":                       "12 Jo Small|LUAD|ALK fusion|",
+		header + "A\tLUAD\tEGFR\t2":                                                      refused, // a stage or a line
+		header + "A\tLUAD\tIV":                                                           refused,
+		header + "A\tLUAD\tKRAS\tFOLFOX":                                                 refused,
+		header + "LUAD\tKRAS G12C\tIV":                                                   refused,
+		header + "A\tKRAS G12C\tIV\t2":                                                   refused,
+		header + "A\tLUAD\tEGFR\nKRAS":                                                   refused,
+		header + "A\tLUAD\tEGFR\nKRAS\tIV\t2":                                            refused,
+		"Dx\tFindings\tName\nLUAD\tJane Doe":                                             refused,
+		"Dx\tName\tFindings\nLUAD\tKRAS G12C":                                            refused,
+	})
+}
+
+func TestHeadingsInUnknownWordsAreRefused(t *testing.T) {
+	const list, above = "\nMRN,Dx,NGS 1,NGS 2\n1,LUAD,,EGFR A289V", "error: row 1 may be a second level"
+	const noted = "1|LUAD|EGFR A289V|/Not read (above the header): row 1."
+	expectLists(t, map[string]string{
+		"MRN,Dx,Findings\n1,LUAD,KRAS\nNr,Vorname,Histologie\n2,Jane,LUAD": "error: row 3 has no term that fits",
+		"MRN,Dx,Findings\n1,LUAD,KRAS\n编号,姓名,诊断\n2,王伟,LUAD":                "error: row 3 has no term that fits",
+		"MRN,Dx,Findings\n1,LAUD,EGRF\n2,#REF!,#REF!":                      "1|LAUD|EGRF|/2|#REF!|#REF!|",
+		"Patient,Tumor,Class 5,Class 3" + list:                             above,
+		"Wer,Was,Gefunden,Fraglich" + list:                                 above,
+		",,Germline," + list:                                               above,
+		"Patient,Tumor,Molecular results," + list:                          noted,
+		"Thoracic,,St Mary's Hospital,Dr Lee" + list:                       noted,
+	})
+}
+
+func TestResultInTheNextColumnIsRefused(t *testing.T) {
+	const refused = "error: can be the result of the test to its left"
+	expectLists(t, map[string]string{
+		"Dx,Biomarker,Findings\nLUAD,ALK fusion,pending":     refused,
+		"Dx,Biomarker,Findings\nLUAD,ALK fusion,none":        refused,
+		"Dx,Mutation,Result\nLUAD,EGFR L858R,not detected":   refused,
+		"Dx,Mutation,Classification\nIDC,BRCA2 N372H,VUS":    refused,
+		"Dx,Biomarker,Mutation\nLUAD,EGFR,none":              refused,
+		"Dx,Biomarkers,Ergebnis\nLUAD,EGFR,negative":         refused,
+		"Dx,Findings,\nLUAD,ALK fusion,negative":             refused,
+		"Dx,Mutation,Result\nLUAD,EGFR L858R,detected":       `Row 2|LUAD|EGFR L858R||Not read: "Result".`,
+		"Dx,Findings,Smoker\nLUAD,EGFR L858R,no":             `Row 2|LUAD|EGFR L858R||Not read: "Smoker".`,
+		"Dx,Biomarker,Mutation\nCOAD,MSI-H,none":             "Row 2|COAD|MSI-H|",
+		"Dx,Biomarker 1,Biomarker 2\nLUAD,KRAS G12C,pending": `Row 2|LUAD|KRAS G12C||No result: "Biomarker 2" (pending).`,
+	})
+}
+
+func TestPageAndTerminalWithholdTheSameCells(t *testing.T) {
+	_, b := openForm(t, "")
+	for row, isSent := range map[client.BoardRow]bool{
+		{CancerType: "Jane"}: false, {CancerType: "Mrs Doe"}: false, {CancerType: "Li Wu"}: false, {CancerType: "J.D."}: false, {CancerType: "王伟"}: false, {CancerType: "MAX"}: false,
+		{CancerType: "00123456"}: false, {Findings: "1961-03-12"}: false, {Findings: "EGFR L858R (Jane Doe)"}: false, {Findings: "EGFR L858R, 00123456"}: false,
+		{Findings: "TP53; EGRF L858R"}: false, {Stage: "Müller"}: false, {Line: "123456"}: false, {PriorTherapies: "carboplatin + pemetrxd"}: false, {Endpoint: "Smith"}: false,
+		{CancerType: "advanced gastric cancer (AGC)", Findings: "gBRCA1m; HER2pos; KRASG12C; t(8;21)", Stage: "FIGO IIIC", Line: "2nd line"}:    true,
+		{CancerType: "acute myeloid leukaemia", PriorTherapies: "7+3", Stage: "n/a", Line: "99", Endpoint: "alive_12m"}:                         true,
+		{CancerType: "TNBC", Findings: "NM_004333.6(BRAF):c.1799T>A (p.Val600Glu), VAF 31%", PriorTherapies: "Keytruda™, Capécitabine 1000 mg"}: true,
+	} {
+		sent, problems := boardlist.LoadBuiltinWords().WithholdUnknownCells(row)
+		if isSent && (sent != row || problems != nil) || !isSent && (sent != client.BoardRow{} || len(problems) != 1) {
+			t.Errorf("the terminal sends %+v of %+v, with the problems %v", sent, row, problems)
+		}
+		var expected []string
+		for _, problem := range problems {
+			expected = append(append(expected, problem.Field, problem.Message), problem.Suggestions...)
+		}
+		b.evaluate(fmt.Sprintf(`(window.checked = undefined, import("/assets/words.js").then((module) => (window.checked = module.withholdUnknownCells(%s))))`, require.Value(json.Marshal(row))))
+		b.waitUntil("window.checked")
+		if actual := b.evaluate(`checked.errors.flatMap((error) => [error.field, error.message, ...error.suggestions ?? []]).join("|")`); actual != strings.Join(expected, "|") {
+			t.Errorf("the page reports %q for %+v, expected %q", actual, row, expected)
+		}
+	}
 }

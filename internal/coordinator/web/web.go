@@ -13,7 +13,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"embed"
+	"encoding/json"
 	"fmt"
+	"html"
 	"net/http"
 	"path"
 	"strings"
@@ -29,6 +31,9 @@ var assetFiles embed.FS
 // make the browser refuse any string that a script passes to an HTML parser.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self'"
+
+// originsPlaceholder stands for the failover origins in index.html.
+const originsPlaceholder = "FAILOVER_ORIGINS"
 
 // contentTypes replaces package mime, whose table depends on the host's configuration.
 var contentTypes = map[string]string{
@@ -59,11 +64,16 @@ func NewHandler(api API) (http.Handler, error) {
 			api.ServeHTTP(w, r)
 			return
 		}
+		// Behind a load balancer another coordinator answers the page's next request, so the page gets its origins together with their policy.
+		origins := api.ListFailoverOrigins()
+		if r.URL.Path == "/" {
+			file = newAsset(bytes.Replace(file.content, []byte(originsPlaceholder), []byte(html.EscapeString(strings.Join(origins, " "))), 1), ".html")
+		}
 		header := w.Header()
 		header.Set("Content-Type", file.contentType)
 		header.Set("ETag", file.etag)
 		header.Set("Cache-Control", "no-cache") // revalidation keeps the modules of two releases from mixing
-		header.Set("Content-Security-Policy", strings.Join(append([]string{contentSecurityPolicy}, api.ListFailoverOrigins()...), " "))
+		header.Set("Content-Security-Policy", strings.Join(append([]string{contentSecurityPolicy}, origins...), " "))
 		header.Set("Cross-Origin-Opener-Policy", "same-origin")
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("X-Content-Type-Options", "nosniff")
@@ -81,7 +91,12 @@ func loadAssets() (map[string]*asset, error) {
 	if err != nil {
 		return nil, err
 	}
-	assets := map[string]*asset{"/assets/columns.js": newAsset(append([]byte("export default "), boardlist.ColumnsJSON...), ".js")}
+	wordsJSON, err := json.Marshal(boardlist.LoadBuiltinWords().ListAdded(nil))
+	if err != nil {
+		return nil, err
+	}
+	newModule := func(value []byte) *asset { return newAsset(append([]byte("export default "), value...), ".js") }
+	assets := map[string]*asset{"/assets/columns.js": newModule(boardlist.ColumnsJSON), "/assets/builtin-words.js": newModule(wordsJSON)}
 	for _, entry := range entries {
 		name := path.Join("assets", entry.Name())
 		content, err := assetFiles.ReadFile(name)

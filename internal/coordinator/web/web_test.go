@@ -5,12 +5,14 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
-type teapotAPI struct{}
+type teapotAPI struct{ origins []string }
 
 func (teapotAPI) ServeHTTP(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) }
-func (teapotAPI) ListFailoverOrigins() []string                    { return nil }
+func (a teapotAPI) ListFailoverOrigins() []string                  { return a.origins }
 
 func newTestHandler(t testing.TB) http.Handler {
 	handler, err := NewHandler(teapotAPI{})
@@ -37,6 +39,18 @@ func TestEveryAssetHasPolicyAndRevalidates(t *testing.T) {
 		response = httptest.NewRecorder()
 		if handler.ServeHTTP(response, request); response.Code != http.StatusNotModified {
 			t.Errorf("%s with its ETag: status %d, expected 304", path, response.Code)
+		}
+	}
+}
+
+func TestPageListsTheOriginsThatItsPolicyAllows(t *testing.T) {
+	etag := "" // of the page that the load balancer took from the other coordinator
+	for _, origin := range []string{"https://a.example", "https://b.example"} {
+		request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.Header.Set("If-None-Match", etag)
+		require.Value(NewHandler(teapotAPI{[]string{origin}})).ServeHTTP(response, request)
+		if etag = response.Header().Get("ETag"); !strings.HasSuffix(response.Header().Get("Content-Security-Policy"), origin) || !strings.Contains(response.Body.String(), `content="`+origin+`"`) {
+			t.Errorf("the page has the headers %v and the body %q, expected %s in both", response.Header(), response.Body, origin)
 		}
 	}
 }

@@ -59,6 +59,7 @@ export const getStatus = () => requestJSON("GET", "/v1/status", undefined, consu
 export const listIssuers = async () => (await requestJSON("GET", "/auth/issuers")).issuers;
 export const interpretProfile = (profile) => requestJSON("POST", "/v1/interpretations", { profile });
 export const interpretRows = async (rows) => (await requestJSON("POST", "/v1/interpretations/rows", { rows })).rows;
+export const getProfileWords = async () => (await requestJSON("GET", "/v1/profile-words")).words;
 export const listRecentAnswers = async () => (await requestJSON("GET", "/v1/recent-answers", undefined, consultationHedgeDelayMs)).answers;
 export const getAnswerText = (queryId) => requestText("GET", getQueryPath(queryId));
 export const getConsultation = (queryId) => requestJSON("GET", `${getQueryPath(queryId)}/consultation`, undefined, consultationHedgeDelayMs);
@@ -69,10 +70,10 @@ export const verifyAnswer = (queryId) => requestJSON("POST", `${getQueryPath(que
 /** Signs in at a second coordinator, so that it can take part of a board list. */
 export const prepareStandby = () => probeStandby("/v1/session", { headers: createHeaders() });
 
-/** Also loads the coordinators that later calls can fail over to. */
+/** Also adds the coordinators that later calls can fail over to. */
 export async function getSession() {
-  const [session, failover] = await Promise.all([requestJSON("GET", "/v1/session"), requestJSON("GET", "/v1/failover")]);
-  addFailoverOrigins(failover.origins);
+  const session = await requestJSON("GET", "/v1/session");
+  addFailoverOrigins(document.querySelector("meta[name=failover-origins]").content.split(" ").filter(Boolean));
   return session;
 }
 

@@ -1,28 +1,40 @@
 // The board list: load a list, correct it, ask about every patient, and print or export the results.
-// A patient is {label, values, notes, queryId, unusedItems}. Only values and the profile read from them are ever sent.
+// A patient is {label, values, notes, queryId, unusedItems}. Only the values that are profile text, and the profile read from them, are ever sent.
 
-import { interpretRows, prepareStandby } from "./api.js";
+import { getProfileWords, interpretRows, prepareStandby } from "./api.js";
 import { createEditorRow, isEmptyPatient, renderEditor, renderListSource } from "./board-editor.js";
 import { exportResults, renderPack, renderResultTable } from "./board-results.js";
 import { openConsultations } from "./consultations.js";
 import { createAlert, createButton, createTitle, html, setChildren } from "./dom.js";
 import { getConcurrencyLimit } from "./failover.js";
 import { formatCount } from "./format.js";
+import { addWords, withholdUnknownCells } from "./words.js";
 
 const maxRowsPerRequest = 15;
 const maxRequestSize = 60_000; // below the API's body limit
 
-/** Returns the interpretation of each patient's current values. A row that fits into no request gets an error. */
+const getSize = (values) => new Blob([JSON.stringify(values)]).size;
+
+/** Returns the interpretation of each patient's current values. A row that fits into no request, or has a cell that is not sent, gets an error. */
 async function interpretPatients(patients) {
+  const rows = patients.map(({ values }) => ({ ...values }));
+  const checkRows = () => rows.map((row) => (getSize(row) > maxRequestSize
+    ? { row: {}, errors: [{ message: `the row has ${getSize(row)} bytes; the limit is ${maxRequestSize}` }] } : withholdUnknownCells(row)));
+  let checked = checkRows();
+  if (checked.some(({ errors }) => errors.length > 0)) {
+    addWords(await getProfileWords());
+    checked = checkRows();
+  }
   const chunks = [];
-  for (const { values } of patients) {
-    const size = new Blob([JSON.stringify(values)]).size;
+  for (const { row: values } of checked) {
+    const size = getSize(values);
     if (!chunks.length || chunks.at(-1).rows.length === maxRowsPerRequest || chunks.at(-1).size + size > maxRequestSize) chunks.push({ rows: [], size: 0 });
     chunks.at(-1).rows.push(values);
     chunks.at(-1).size += size;
   }
-  const describeOversizedRow = ({ size }) => [{ errors: [{ message: `the row has ${size} bytes; the limit is ${maxRequestSize}` }], unused: [] }];
-  return (await Promise.all(chunks.map((chunk) => (chunk.size > maxRequestSize ? describeOversizedRow(chunk) : interpretRows(chunk.rows))))).flat();
+  const results = (await Promise.all(chunks.map((chunk) => interpretRows(chunk.rows)))).flat();
+  // An error in an empty cell is only the result of the cells that were not sent.
+  return checked.map(({ row, errors }, index) => (errors.length > 0 ? { errors: [...errors, ...results[index].errors.filter(({ field }) => row[field])], unused: [] } : results[index]));
 }
 
 async function runConcurrently(items, handleItem) {

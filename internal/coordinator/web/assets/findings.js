@@ -1,4 +1,4 @@
-// The findings field. The coordinator reads all text; an item is a finding {gene, variant, rank, isImplied, isMatched, isPinned, savedMatches},
+// The findings field. The coordinator reads all text; an item is a finding {gene, variant, rank, isImplied, isMatched, isOverruled, isPinned, savedMatches},
 // a recognized non-alteration {text, reason}, text that was not understood {text, message, source},
 // or text that the coordinator has not read yet {text, isUnparsed}, with a message if its request has failed.
 // The items of one entered text share a sourceId. A heading or a list gives an item its meaning, so a correction reads that whole text again.
@@ -12,6 +12,7 @@ const maxMatchedCount = 2;
 const reasonLabels = { synonymous: "synonymous", benign: "benign", uncertain: "uncertain", failed: "no result", absent: "not found" };
 
 const formatItem = (item) => item.text ?? formatBiomarker(item);
+const isChecked = (item) => Boolean(item.isMatched) !== Boolean(item.isOverruled);
 const getItemKey = (item) => JSON.stringify([item.gene, item.variant, item.text, item.reason]);
 
 async function listFindingOptions(text) {
@@ -56,7 +57,7 @@ export function createFindingsField(onChange) {
   async function handleChange() {
     const freeCount = maxMatchedCount - listFindings(true).filter((item) => item.isPinned).length;
     listAllFindings().filter((item) => !item.isPinned).sort((a, b) => Boolean(a.isImplied) - Boolean(b.isImplied) || a.rank - b.rank)
-      .forEach((item, index) => { item.isMatched = index < freeCount; });
+      .forEach((item, index) => Object.assign(item, { isMatched: index < freeCount, isOverruled: false }));
     onChange();
     await waitForPointerRelease();
     field.setItems(field.items);
@@ -152,10 +153,10 @@ export function createFindingsField(onChange) {
     // An edit must fit into the input, and have one position in the source.
     if (item.message) return item.source?.text.split(item.text).length === 2 && !/[\r\n]/.test(item.text) && editButton;
     return [html.label({ class: "match" }, html.input({
-      type: "checkbox", checked: item.isMatched, "aria-label": `Match ${formatItem(item)}`,
+      type: "checkbox", checked: isChecked(item), "aria-label": `Match ${formatItem(item)}`,
       onchange(event) {
+        for (const other of field.items) Object.assign(other, { isMatched: isChecked(other), isOverruled: false, isPinned: true, savedMatches: undefined });
         item.isMatched = event.target.checked;
-        for (const other of field.items) Object.assign(other, { isPinned: true, savedMatches: undefined });
         onChange();
       },
     }), "Match"), editButton];
@@ -169,6 +170,15 @@ export function createFindingsField(onChange) {
     setFindings(biomarkers = [], context = []) {
       const matched = biomarkers.map((item) => ({ ...item, isMatched: true }));
       field.setItems([...matched, ...context.map((item) => ({ ...item, isMatched: false, isPinned: true, savedMatches: matched.length === maxMatchedCount ? matched : undefined }))]);
+    },
+    /** Makes the Match boxes show the findings that the canonical profile matches, which can differ from the requested ones. */
+    showMatches({ biomarkers = [], context = [] }) {
+      const isListed = (item, list) => list.some((other) => formatParameter(other) === formatParameter(item));
+      // A finding whose gene is matched by a broader criterion is in the context too.
+      const changed = listAllFindings().filter((item) => Boolean(item.isOverruled) !==
+        (item.isMatched ? isListed(item, context) && !biomarkers.some(({ gene }) => gene === item.gene) : isListed(item, biomarkers)));
+      for (const item of changed) item.isOverruled = !item.isOverruled;
+      if (changed.length > 0) field.setItems(field.items);
     },
     /** Corrects a link's finding, whose whole text is in gene, with the coordinator's suggestion at suggestionIndex. */
     async correctLinkedFinding(item, suggestionIndex) {

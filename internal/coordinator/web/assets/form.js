@@ -164,6 +164,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
     try {
       const result = await interpretProfile(profile).finally(waitForPointerRelease);
       if (number !== requestNumber) return undefined;
+      findings.showMatches(result.profile);
       showPreview(html.p({ class: "criteria" }, listCriteria(result.profile, result.cancer_type_name).join(" · ")),
         html.p({ class: "unmatched" }, html.span("Outcome: "), endpointLabels[result.profile.endpoint ?? "response"]),
         renderUnmatchedFields(result.profile), result.warnings.map((warning) => html.p({ class: "preview-warning" }, formatWarning(warning))));

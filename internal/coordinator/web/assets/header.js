@@ -2,6 +2,7 @@
 
 import headingsByColumn from "./columns.js";
 import { groupBy } from "./format.js";
+import { findUnknownText, hasGeneSymbol, isTypicalOf, resemblesColumn } from "./words.js";
 
 const columnByHeading = new Map(Object.entries(headingsByColumn).flatMap(([column, headings]) => headings.map((heading) => [heading, column])));
 /** The values that fold to a heading, such as the gene ID3. */
@@ -9,15 +10,19 @@ const valuePattern = /\d|^(no|failed)\W*$/i;
 /** The folded headings of a patient's identifiers, also those that are not in headingsByColumn. */
 const identifierPattern = /^(pt|pat|patient|full|first|last|family|given|sur|fore)?s?(name|initials|mrn|dob|dateofbirth)$|^(pt|patient|hospital)(no|number|id)$/;
 /** A group heading whose cells are not alterations. */
-const qualifierPattern = /^\W*(not (detected|found)|undetected|absent|(pertinent )?neg(atives?)?|wild.?type|wt|vus|(variants of )?(uncertain|unknown) significance|benign)\b|^\(?[-−–]\)?$/i;
+export const qualifierPattern = /^\W*(not (detected|found)|undetected|absent|(pertinent )?neg(atives?)?|wild.?type|wt|vus|(variants of )?(uncertain|unknown) significance|benign)\b|^\(?[-−–]\)?$/i;
 /** A group heading whose cells are not failed therapies or finished assays. A title can start with the same words. */
 const statusPattern = /^\W*(ongoing|current|planned)\b/i;
 /** A text about the meeting or the document, which says nothing about a column. */
-const titlePattern = /\b(board|meeting|conference|mdt|mtb|agenda|cases|patients|room)\b|^\W*((current )?as (of|at)|current (list|week|version)|date|(last )?updated|printed|version|week)\b/i;
+const titlePattern = /\b(board|meeting|conference|mdt|mtb|agenda|cases|patients|room|hospital|clinic|cent(er|re)|department|oncology|confidential|page|dr|prof|chair|held on)\b|^\W*((current )?as (of|at)|current (list|week|version)|date|(last )?updated|printed|version|week)\b/i;
+/** A group heading that leaves the meaning of its columns unchanged. */
+const neutralPattern = /^(\W*(molecular|genomics?|genetics?|pathology|tumou?r|somatic|pathogenic|detected|positive|clinical|disease|profil(e|ing)|results?|reports?|data|details|information|findings|biomarkers|mutations|alterations|ngs|prior|previous|treatments?|therapy|therapies|history|and|required|optional|free text)\b)+\W*$/i;
+/** A cell that has no value. Joined to another cell, it would be a result. */
+export const placeholderPattern = /^([-–—]|n\/?a|none|nil)$/i;
 /** A text that starts with a date, or with a workbook's serial number of one. */
 const datePattern = /^\W*((mon|tue|wed|thu|fri|sat|sun)[a-z]*\W+)?(\d{4}|\d\d?[./-]\d\d?[./-]\d|(\d\d?(st|nd|rd|th)?\W*)?(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?)\b)/i;
 
-const foldHeading = (heading) => heading.normalize("NFKC").toLowerCase().replace(/\P{L}/gu, "");
+export const foldHeading = (heading) => heading.normalize("NFKC").toLowerCase().replace(/\P{L}/gu, "");
 /** A heading such as "Biomarkers (-)" is unknown, because its cells are not alterations. "Biomarkers (+/-)" is known. */
 const findColumn = (heading) => (/(^|[^+/\s])\s*[-−–](\s*[)\]]|[\s:]*$)/.test(heading) ? undefined : columnByHeading.get(foldHeading(heading)));
 const isSentColumn = (column) => column !== undefined && column !== "label";
@@ -73,7 +78,32 @@ export function checkRepeatedHeader(row, header) {
   const isSame = (cell) => findColumn(cell.text) === header.columns.get(cell.column);
   if (isHeader(row) && known.every((cell) => isSame(cell) || repeatsHeading(cell, header)) && known.filter(isSame).length === header.columns.size) return true;
   if (isAnotherHeader(row, header)) throw new Error(`row ${row.number} is a second header with other columns; give all patients the same columns`);
+  if (hasOnlyUnknownText(row, header)) throw new Error(`row ${row.number} has no term that fits its column, so it may be a second header; correct or remove it, and give all patients the same columns`);
   return false;
+}
+
+/** Returns whether row has unknown words in several columns of the profile, and profile text in none. */
+function hasOnlyUnknownText(row, { columns }) {
+  const cells = listOwnCells(row).map(({ column, text }) => [columns.get(column), text]).filter(([column]) => isSentColumn(column) && !row.isHidden);
+  return !cells.some(([column, text]) => (column === "cancer_type" ? resemblesColumn : isTypicalOf)(column, text)) &&
+    cells.filter(([column, text]) => !text.startsWith("#") && /\p{L}/u.test(findUnknownText(column, text))).length > 1;
+}
+
+/** Returns whether the cells of a row that has missingCount fields too few are certainly under their own headings. */
+export function isAligned(cells, missingCount, { columns, hasCancerType }) {
+  let isAnchored = false; // a shifted cell shifts all that follow it, so the cells before one that is certainly not shifted need no comparison
+  return cells.some(({ column, text }) => columns.get(column) === (hasCancerType ? "cancer_type" : "findings") && resemblesColumn(columns.get(column), text)) &&
+    cells.toReversed().every(({ column: index, text }) => {
+      const column = columns.get(index);
+      const isTypical = isSentColumn(column) && resemblesColumn(column, text);
+      if (isSentColumn(column) && !isTypical && findUnknownText(column, text)) return false;
+      if (isAnchored || placeholderPattern.test(text) || (!isSentColumn(column) && /^\d{1,3}$/.test(text))) return true;
+      isAnchored = isTypical;
+      // The dictionaries share words, so only a stage, a line or an endpoint outweighs a word of the cell's own column.
+      return ![...columns].some(([laterIndex, later]) => laterIndex > index && laterIndex <= index + missingCount &&
+        isSentColumn(later) && later !== column && (!isTypical || (later !== "cancer_type" && !isListColumn(later))) &&
+        isTypicalOf(later, text) && !findUnknownText(later, text));
+    });
 }
 
 /**
@@ -106,7 +136,12 @@ function hasGroupHeadings(row, header) {
     const isPaired = cells.some((left) => left.column === cell.column - 1 && !hasTitleText(left));
     return !isQualifier(cell.text, columns.get(cell.column - 1)) && (hasTitleText(cell) || (!columns.has(cell.column) && !isPaired));
   };
-  return dividesHeading(row, header, isTitle) || cells.some((cell) => cell.column > 0 && isQualifier(cell.text, columns.get(cell.column)));
+  // A patient above the header is named in a note.
+  const isPatient = cells.some(({ column, text }) => columns.get(column) === "findings" && hasGeneSymbol(text)) &&
+    cells.some(({ column, text }) => columns.get(column) === "cancer_type" && !neutralPattern.test(text) && isTypicalOf("cancer_type", text));
+  const isUnknownHeading = (cell) => isListColumn(columns.get(cell.column)) && !isPatient && !hasTitleText(cell) && !neutralPattern.test(cell.text) && !statusPattern.test(cell.text);
+  return dividesHeading(row, header, isTitle) ||
+    cells.some((cell) => (cell.column > 0 && isQualifier(cell.text, columns.get(cell.column))) || (isUnknownHeading(cell) && (cell.column > 0 || cells.length > 1)));
 }
 
 export function createSubheadingsError(rowNumber) {

@@ -2,15 +2,17 @@
 
 import headingsByColumn from "./columns.js";
 import { groupBy } from "./format.js";
-import { checkRepeatedHeader, checkSubheadings, createSubheadingsError, isListColumn, isRowCounter, listOwnCells, readHeader } from "./header.js";
+import { checkRepeatedHeader, checkSubheadings, createSubheadingsError, foldHeading, isListColumn, isRowCounter, listOwnCells, placeholderPattern, qualifierPattern, readHeader } from "./header.js";
 
 const maxPatientCount = 150;
 const maxNamedRowCount = 10;
-/** A cell that has no value. Joined to another cell, it would be a result. */
-const placeholderPattern = /^([-–—]|n\/?a|none|nil)$/i;
 /** The state of an assay that has no result. */
 const noResultPattern = /^(pending|awaited|not (done|tested|performed|available)|unknown|failed|insufficient|qns)$/i;
 const resultPattern = /^(\++|pos(itive)?|neg(ative)?|(not )?detected|present|absent|yes|no|mutated|wild.?type|wt)$/i;
+/** The folded heading, or the blank one, of a column that can hold the result of the test to its left. */
+const resultHeadingPattern = /^(test|ngs|biomarker|mutation|variant)?(results?|findings?|status|interpretation|class(ification)?|significance|call|detected)$|^$/;
+/** A result other than an alteration, beside those of qualifierPattern. */
+const absencePattern = /^(no|false|normal|equivocal|indeterminate|inconclusive|ordered|requested|sent|tbd|\?|not .*|(likely )?benign|(results? )?(pending|await).*)$/i;
 /** A text whose last item is only a gene symbol. */
 const symbolPattern = /(^|[,;/\n]|\band )[^\S\n]*[a-z][a-z\d]*(-l?\d)?$/i;
 /** The ways in which a row identifies its patient, in ascending order of strength. */
@@ -50,11 +52,28 @@ function groupRows(rows, header) {
   return groups;
 }
 
+/** Returns whether the cell at index can say that the test to its left found nothing or has no result. The coordinator reads a negative result in a column of findings itself. */
+function canDenyFinding(index, row, { columns, headings, continuedIndexes }, resultIndexes) {
+  const [text, left] = [index, index - 1].map((position) => findCell(row, position)?.text);
+  if (columns.get(index - 1) !== "findings" || continuedIndexes.has(index) || !left || placeholderPattern.test(left) || noResultPattern.test(left)) return false;
+  const [heading, leftHeading] = [index, index - 1].map((position) => foldHeading(headings.get(position) ?? ""));
+  const [isResultHeading, isTestHeading] = [resultHeadingPattern.test(heading), leftHeading === "biomarker"];
+  const [isSymbol, isPlaceholder] = [symbolPattern.test(left), placeholderPattern.test(text)];
+  if (!columns.has(index) && isPlaceholder) return isResultHeading && heading !== "";
+  if (!columns.has(index)) return ((isResultHeading || isSymbol) && (noResultPattern.test(text) || qualifierPattern.test(text))) || (isResultHeading && absencePattern.test(text));
+  if (columns.get(index) !== "findings" || heading === leftHeading) return false;
+  if (isPlaceholder) return resultIndexes.has(index) || (isTestHeading && isResultHeading) || (isSymbol && (isTestHeading || isResultHeading));
+  return noResultPattern.test(text) && (isResultHeading || isTestHeading);
+}
+
 /** resultIndexes are the columns in which some cell is only a result, such as "positive". */
 function buildPatient(rows, header, resultIndexes) {
   const { columns, headings, continuedIndexes } = header;
   const notes = [];
   const cells = rows.flatMap((row) => listOwnCells(row).filter(({ column, text, problem }) => {
+    if (canDenyFinding(column, row, header, resultIndexes)) {
+      throw new Error(`row ${row.number}, column ${formatColumnIndex(column)}: "${text}" can be the result of the test to its left; write the test and its result in one cell, or empty this cell`);
+    }
     if (problem || [undefined, "label", "cancer_type"].includes(columns.get(column))) return true;
     const canBeResult = () => {
       const left = columns.get(column - 1) === "findings" && findCell(row, column - 1);

@@ -2,12 +2,19 @@
 
 import { listIssuers } from "./api.js";
 import { createAlert, createTitle, html, setChildren } from "./dom.js";
+import { clearDrafts } from "./drafts.js";
 import { getLiveOrigin } from "./failover.js";
 
 const returnHashKey = "oncopool.returnHash";
 
 function saveReturnHash() {
   sessionStorage.setItem(returnHashKey, location.hash);
+}
+
+/** A sign-out at another origin cannot reach this one's storage, so the drafts do not stay behind. */
+function prepareSignIn({ currentTarget: link }) {
+  if (link.origin === location.origin) saveReturnHash();
+  else clearDrafts();
 }
 
 /** A sign-in at another origin starts at that origin's page, because only its storage can keep the URL fragment. */
@@ -35,7 +42,7 @@ const maxIssuerCount = 6;
 /** onToken receives a typed token. */
 export function createSignInView(errorMessage, onToken) {
   const issuerList = html.div({ class: "issuers" });
-  const renderIssuer = (issuer) => html.a({ class: "button primary", href: getSignInURL(issuer), onclick: saveReturnHash }, `Sign in with ${issuer.hospital} (${issuer.name})`);
+  const renderIssuer = (issuer) => html.a({ class: "button primary", href: getSignInURL(issuer), onclick: prepareSignIn }, `Sign in with ${issuer.hospital} (${issuer.name})`);
   const showIssuers = (issuers) => {
     const showMatches = (text) => setChildren(issuerList, issuers.filter((issuer) => `${issuer.hospital} ${issuer.name}`.toLowerCase().includes(text)).slice(0, maxIssuerCount).map(renderIssuer));
     if (issuers.length > maxIssuerCount) {

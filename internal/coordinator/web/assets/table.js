@@ -1,7 +1,7 @@
 // Reads a board list and writes its export, with the rules of the Go package boardlist. Nothing here makes a request.
 // A row is {number, cells, isHidden}, and a cell {column, text, label, isMergedLeft, isMergedAbove, isColumnHidden, problem}. Blank cells are omitted.
 
-import { isHeader } from "./header.js";
+import { isAligned, isHeader, readHeader } from "./header.js";
 import { buildList, hasText } from "./patients.js";
 import { readSheets } from "./workbook.js";
 
@@ -34,16 +34,17 @@ function* parseRecords(text, separator, firstNumber) {
 }
 
 /**
- * Refuses a row whose cells may be shifted, because part of a label could then be sent as a cancer type. A short row
- * between tabs is no exception: a browser copies no tab for a merged cell, so the missing cell can be in any column.
+ * Refuses a row whose cells may be shifted. A short row between tabs can lack only its empty last cells, as editors
+ * trim them, or any cell, as a browser copies no tab for a merged one. Its content must tell which.
  */
 function checkRecords(rows, separator) {
   const expectedCount = rows[0].fieldCount;
   const remedy = separator === "\t" ? "give each row all its tabs, unmerge its cells or use an .xlsx file, remove a line break in a cell"
     : `put a value that contains "${separator}" or a line break in double quotes`;
+  const header = readHeader(rows[0]);
   for (const { number, cells, fieldCount, isMalformed } of rows) {
     if (isMalformed) throw new Error(`row ${number} has a misplaced or unclosed double quote`);
-    if (cells.length > 0 && fieldCount !== expectedCount) {
+    if (cells.length > 0 && fieldCount !== expectedCount && !(separator === "\t" && fieldCount < expectedCount && isAligned(cells, expectedCount - fieldCount, header))) {
       throw new Error(`the cell count of row ${number} is ${fieldCount}, but the header's is ${expectedCount}; ${remedy}, and remove a row that is no patient`);
     }
   }

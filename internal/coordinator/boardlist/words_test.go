@@ -1,0 +1,43 @@
+package boardlist
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// A failure names a word that the parsers read. Add it to words.txt, unless it is also a common name.
+func TestTextThatTheParsersReadIsSent(t *testing.T) {
+	definition, words := profile.DefaultDefinition(), LoadBuiltinWords()
+	isReadByColumn := map[string]func(string) bool{
+		"findings": func(text string) bool { return len(definition.Vocabulary.ParseFindings(text, nil).Errors) == 0 },
+		"cancer_type": func(text string) bool {
+			_, err := definition.Vocabulary.ParseDiagnosis(text)
+			return err == nil
+		},
+		"prior_therapies": func(text string) bool {
+			_, invalid := definition.ParsePriorTherapy(text)
+			return invalid == nil
+		},
+	}
+	for column, pattern := range map[string]string{"findings": "*findings.txt", "cancer_type": "*cancer_types.txt", "prior_therapies": "*_drugs.txt"} {
+		paths := require.Value(filepath.Glob("../../method/profile/testdata/" + pattern))
+		if len(paths) == 0 {
+			t.Fatalf("no corpus matches %s", pattern)
+		}
+		for _, path := range paths {
+			for line := range strings.Lines(string(require.Value(os.ReadFile(path)))) {
+				_, texts, _ := strings.Cut(strings.NewReplacer(`\n`, "\n", `\t`, "\t").Replace(line), "<= ")
+				for text := range strings.SplitSeq(texts, " ¦ ") {
+					if unknown := words.findUnknownText(column, text); unknown != "" && !strings.HasPrefix(line, "#") && isReadByColumn[column](text) {
+						t.Errorf("%s: %q is withheld because of %q", column, text, unknown)
+					}
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,121 @@
+// Decides which cells of a board list are profile text, with the rules of boardlist/words.go. No other cell is sent.
+
+import builtinWords from "./builtin-words.js";
+
+const maxSuggestionCount = 3;
+const maxWordLength = 128;
+const minFoldedLength = 8;
+const wordPattern = /[\p{L}\p{N}]+/gu;
+const partPattern = /\p{Lu}{2,}|\p{Lu}?\p{Ll}+|\p{L}+/gu;
+const joinedGenePattern = /^([a-z][a-z\d]+?)([a-z]\d{2,4}[a-z]?|(ex|exon|del)\d\d?|mut|wt|amp|viii|pos|neg)$/i;
+const notationPatterns = [
+  /^[AC-IK-NP-TVWY]+(del|dup)?$/,
+  /^([a-z]{1,2}|[a-z]{0,3}(del|ins|dup|fs|ext)[a-z]*|(ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter|ext)+|[acgt]+)$/i,
+];
+const codePattern = /^([A-Z]{2,7}\d{1,4}[A-Z]?\d?|[ACGT]{3,})$/;
+const recordNumberPattern = /(?:^|[\s(#,;])([A-Za-z]?\d{6,})/;
+const wordlessPattern = /^[^\p{L}\p{N}]*(n\W?a[^\p{L}\p{N}]*)?$/iu;
+const valuePatterns = {
+  stage: /^(stage\W*)?y?[cp]?(iv|i{1,3}|[0-4x])(\.0|\W?[a-es]\d?)?\W*$/i,
+  line: /^\W*((l|line)\W*)?(\d\d?(\.0|st|nd|rd|th)?|first|second|third)\W*((l|line)\W*)?$/i,
+  findings: /\b(t|inv|del)\(\d|[A-Z]\d{1,4}([A-Z]\b|\*)/,
+  prior_therapies: /^\d\+\d$/,
+  endpoint: /^(response|no.next.treatment|alive)/i,
+};
+const columnNouns = { cancer_type: "cancer type", findings: "word or gene", prior_therapies: "therapy" };
+const spellings = { ae: "e", oe: "e", ks: "x", k: "c", y: "i", ph: "f", th: "t" };
+
+const normalizeText = (text) => text.replaceAll("™", "").normalize("NFKD").replace(/\p{Mn}/gu, "").trim();
+const listMatches = (text, pattern) => text.match(pattern) ?? [];
+const foldWord = (word) => (word.length < minFoldedLength ? word.toLowerCase()
+  : word.toLowerCase().replace(/ae|oe|ks|k|y|ph|th/g, (letters) => spellings[letters]).replace(/(e|a|o|um)$/, ""));
+
+const { symbols: symbolList, ...builtinWordsByColumn } = builtinWords;
+const symbols = new Set(symbolList);
+/** By column, a map from the result of foldWord to the word. */
+const dictionaries = {};
+
+/** Adds the words of each column, as GET /v1/profile-words returns them. */
+export function addWords(wordsByColumn) {
+  for (const [column, words] of Object.entries(wordsByColumn)) {
+    dictionaries[column] ??= new Map();
+    for (const word of words) dictionaries[column].set(foldWord(word), word);
+  }
+}
+addWords(builtinWordsByColumn);
+
+const hasWord = (column, word) => dictionaries[column]?.has(foldWord(word)) ||
+  (column === "findings" && (symbols.has(word) || dictionaries.findings.has(joinedGenePattern.exec(word)?.[1].toLowerCase())));
+const isListed = (word) => Object.keys(dictionaries).some((column) => hasWord(column, word));
+
+export const hasGeneSymbol = (text) => listMatches(text, wordPattern).some((word) => symbols.has(word));
+
+function isKnown(word) {
+  return isListed(word) || codePattern.test(word) || valuePatterns.stage.test(word) || listMatches(word, /\p{L}+/gu).every((letters) => isListed(letters) ||
+    (letters !== word && notationPatterns.some((pattern) => pattern.test(letters))) || listMatches(letters, partPattern).every((part) => /^[a-zα-ω]$/i.test(part) || isListed(part)));
+}
+
+/** Returns whether text has a word of column's dictionary, or is a usual value of it. */
+export function isTypicalOf(column, text) {
+  const normalized = normalizeText(text);
+  return valuePatterns[column]?.test(normalized) ||
+    listMatches(normalized, wordPattern).some((word) => hasWord(column, word) || listMatches(word, partPattern).some((part) => part.length > 2 && hasWord(column, part)));
+}
+
+/** Returns whether word is in parentheses and abbreviates the text before them. */
+function isAcronymIn(word, text) {
+  const end = text.indexOf(`(${word})`);
+  if (end < 0 || !/^[A-Z]{2,6}$/.test(word)) return false;
+  const before = text.slice(0, end).toUpperCase();
+  let index = before.search(new RegExp(`\\b${word[0]}`));
+  return index >= 0 && [...word.slice(1)].every((letter) => (index = before.indexOf(letter, index + 1)) >= 0);
+}
+
+/** Returns the first word that keeps the cell from being sent in column, or its text if no word belongs there, or "". */
+export function findUnknownText(column, cell) {
+  const text = normalizeText(cell);
+  if (wordlessPattern.test(text) || (["stage", "line"].includes(column) && (/^\d{1,3}$/.test(text) || isTypicalOf(column, text)))) return "";
+  return listMatches(text, wordPattern).find((word) => !isKnown(word) && !isAcronymIn(word, text)) ?? recordNumberPattern.exec(text)?.[1] ??
+    (isTypicalOf(column, text) || isTypicalOf("any", text) ? "" : text);
+}
+
+/** Returns the Levenshtein distance. */
+function computeDistance(first, second) {
+  let row = Array.from({ length: second.length + 1 }, (_, index) => index);
+  for (const letter of first) {
+    const previous = row;
+    row = [previous[0] + 1];
+    for (let index = 0; index < second.length; index++) row.push(Math.min(previous[index] + (letter === second[index] ? 0 : 1), previous[index + 1] + 1, row[index] + 1));
+  }
+  return row.at(-1);
+}
+
+/** Returns the words of column that are nearest to word. Two exchanged letters are nearest. */
+function listSuggestions(column, word) {
+  const [folded, maxDistance] = [word.toLowerCase(), Math.min(Math.floor(word.length / 4), 2)];
+  const sortLetters = (text) => [...text].sort().join("");
+  return [...dictionaries[column]?.values() ?? []].filter((candidate) => Math.abs(candidate.length - folded.length) <= maxDistance).sort().map((candidate) => {
+    const distance = computeDistance(folded, candidate);
+    return { candidate, distance: distance === 2 && sortLetters(folded) === sortLetters(candidate) ? 0 : distance };
+  }).filter(({ distance }) => distance <= maxDistance).sort((first, second) => first.distance - second.distance).slice(0, maxSuggestionCount)
+    .map(({ candidate }) => (word === word.toUpperCase() ? candidate.toUpperCase() : candidate));
+}
+
+/** Returns whether text is typical of column, or would be after a correction of its first unknown word. */
+export const resemblesColumn = (column, text) => isTypicalOf(column, text) || listSuggestions(column, findUnknownText(column, text)).length > 0;
+
+/** Returns {row, errors}: values without the cells that may not be sent, and an error for each of them. */
+export function withholdUnknownCells(values) {
+  const [row, errors] = [{ ...values }, []];
+  for (const [column, cell] of Object.entries(values)) {
+    const unknown = findUnknownText(column, cell);
+    if (!unknown) continue;
+    const match = [...cell.matchAll(wordPattern)].find(([word]) => word === unknown);
+    errors.push({
+      field: column, message: `unknown ${columnNouns[column] ?? column} ${JSON.stringify(unknown.slice(0, maxWordLength))}; the cell is not sent until that is corrected or removed`,
+      suggestions: match && listSuggestions(column, unknown).map((word) => cell.slice(0, match.index) + word + cell.slice(match.index + unknown.length)),
+    });
+    row[column] = "";
+  }
+  return { row, errors };
+}
