@@ -287,7 +287,7 @@ func interpretPositiveResult(gene string, tokens []token) (reading, *FieldError)
 		return newReading(gene, "expression")
 	case gene == "EGFR" && listMeasurements(tokens).percentages != nil && listMethods(tokens) == nil:
 		return reading{}, newFieldError("variant", []string{"expression", "mutation"}, "a percentage of EGFR can be a stain or an allele frequency")
-	case sequencedGenes[gene]:
+	case sequencedGenes[gene], containsValue(tokens, labelToken, "sequencing", "pcr") && !isStained(tokens) && !proteinMarkerGenes[gene]:
 		return newReading(gene, "")
 	}
 	return newReading(gene, "positive")

@@ -196,6 +196,8 @@ func interpretHER2Status(tokens []token) (reading, *FieldError) {
 		isAmplified && !isPredicate(hybridization) && isNegated(stain) && !isStained(stain) && score < 0,        // "negative for HER2 amplification, high"
 		isPositive && !isAmplified && (isNotAmplified || score == 0 || score == 1):
 		return newConflictError("ERBB2")
+	case isPositive && hybridization == nil && score < 0 && !isStained(stain) && containsValue(stain, labelToken, "sequencing"):
+		return reading{}, newFieldError("variant", []string{"amp", "mutation"}, "a positive sequencing result of HER2 can be an amplification or a mutation")
 	case containsKind(hybridization, reasonToken):
 	case isAmplified:
 		return newReading("ERBB2", "amp")

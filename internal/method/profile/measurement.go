@@ -127,8 +127,10 @@ func (m *measurements) supportMarker(finding Biomarker, tokens []token) bool {
 		}
 		return isAbnormal && !canBeBelow(m.percentages, 1) && numbers[0].lower > 0 || !isAbnormal && !isAnyAtLeast(m.percentages, 1)
 	case "TMB":
-		score := classifyScore("TMB", tokens)
-		return score == "" || score == finding.Variant || finding.Variant == "intermediate"
+		return finding.Variant == "intermediate" || !slices.ContainsFunc(numbers, func(number token) bool {
+			score := classifyScore("TMB", []token{number})
+			return score != "" && score != finding.Variant
+		})
 	case "MSI": // the first number counts the unstable markers
 		return isAbnormal == (numbers[0].lower >= minUnstableMarkerCount) && (!isAbnormal || containsValue(tokens, resultToken, "high")) ||
 			!isAbnormal && m.percentages != nil && !isAnyAtLeast(m.percentages, 20)

@@ -330,6 +330,9 @@ func interpretStatement(text string, words []token) (statementReading, *FieldErr
 	if last := words[len(words)-1]; last.kind == separatorToken && isConjunction(last.value) {
 		return statementReading{}, newFieldError("variant", nil, "%s ends before its last item", quoteTerm(text))
 	}
+	if deniesNormalResult(words) {
+		return statementReading{}, newFieldError("variant", nil, "%s can deny or repeat a normal result; state the result that the tumor has", quoteTerm(text))
+	}
 	tokens, err := applyQualifiers(slices.Clone(words))
 	if err != nil {
 		return statementReading{}, err
@@ -358,6 +361,27 @@ func interpretStatement(text string, words []token) (statementReading, *FieldErr
 		return statementReading{}, newContradictionError("variant", a, b)
 	}
 	return whole, nil
+}
+
+// deniesNormalResult reports whether words have a normal result as the label of a negative answer, as in "KRAS wild-type: no" and "pMMR negative".
+func deniesNormalResult(words []token) bool {
+	words = slices.DeleteFunc(slices.Clone(words), func(t token) bool { return t.kind == colonToken || isQualifier(t) })
+	for index := 1; index < len(words); index++ {
+		label, answer, rest := words[index-1:index], words[index:index+1], words[index+1:]
+		isNotDetected := containsValue(rest[:min(len(rest), 1)], resultToken, "detected")
+		if isNotDetected {
+			rest = rest[1:]
+		}
+		if !isNegated(answer) || answer[0].value == "wildtype" || len(rest) > 0 && rest[0].kind != separatorToken {
+			continue
+		}
+		// "negative - not detected" and "<1% negative" repeat themselves.
+		isNegative := containsValue(label, resultToken, "negative") || label[0].kind == numberToken && label[0].lower == 0
+		if isNegative && (label[0].isImplied || answer[0].kind == negatorToken && !isNotDetected) || containsValue(label, resultToken, "wildtype", "proficient", "stable", "low", "unmethylated") {
+			return true
+		}
+	}
+	return false
 }
 
 // addClause adds the meaning of the clause at index.
