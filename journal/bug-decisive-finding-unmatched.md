@@ -5,7 +5,7 @@ In `TP53 mutation; STK11 mutation; TMB high`, the marker became context without 
 
 **Cause.** The findings of a cancer's name were appended after the sort by rank, and all frequent genes and markers below the drivers had one rank.
 
-**Fix.** A name's alterations are sorted with the others. Its negative results still come last, so that `TNBC` displaces no stated finding. TMB, PD-L1, PR and MGMT rank above the other frequent genes, and TP53 below them.
+**Fix.** A name's alterations are sorted with the others. Its negative results still come last, so that `TNBC` displaces no stated finding. TMB, PD-L1, PR and MGMT rank above the frequent genes. Ranking TP53 below those too was tried and undone: it changed which finding a reopened profile keeps matched.
 
 **Cost.** Such texts are matched otherwise than by the earlier release.
 

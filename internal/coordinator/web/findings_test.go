@@ -80,3 +80,14 @@ func TestMatchBoxesShowTheMatchedFindings(t *testing.T) {
 	b.waitForText(".criteria", "BRCA1 wildtype · BRCA2 wildtype")
 	b.waitUntil(`[...document.querySelectorAll("#finding-items li:has(:checked) .item-text")].map((item) => item.innerText).join() === "BRCA1 wildtype,BRCA2 wildtype"`)
 }
+
+func TestSeparateHER2EntriesAreOneResult(t *testing.T) {
+	_, b := openLungForm(t)
+	for _, entries := range [][2]string{{"HER2 2+", "HER2 FISH negative"}, {"HER2 FISH negative", "HER2 2+"}} {
+		b.typeKeys(entries[0], kb.Enter, entries[1], kb.Enter)
+		b.waitForText(".criteria", "ERBB2 low")
+		b.click(`[aria-label="Remove ERBB2 low"]`)
+		b.waitUntil(`!document.querySelector(".criteria")?.innerText.includes("ERBB2")`)
+		b.click("#finding")
+	}
+}

@@ -110,14 +110,12 @@ func (d *Definition) RankFinding(b Biomarker) int {
 		return 1
 	case b.IsAlteration() && predictiveMarkers[b.Gene] && !isIncidental:
 		return 2
-	case isPredictive(b):
+	case b.IsAlteration() && slices.Contains(priorityGenes, b.Gene):
 		return 3
-	case b.IsAlteration() && b.Gene == "TP53":
-		return 4
 	case b.IsAlteration():
-		return 5
+		return 4
 	case isTarget || isDriver:
-		return 6
+		return 5
 	}
-	return 7
+	return 6
 }

@@ -1,4 +1,4 @@
-// The findings field. The coordinator reads all text; an item is a finding {gene, variant, rank, isImplied, isMatched, isOverruled, isPinned, savedMatches},
+// The findings field. The coordinator reads all text; an item is a finding {gene, variant, rank, isImplied, isMatched, isOverruled, isPinned, savedMatches, wholeText},
 // a recognized non-alteration {text, reason}, text that was not understood {text, message, source},
 // or text that the coordinator has not read yet {text, isUnparsed}, with a message if its request has failed.
 // The items of one entered text share a sourceId. A heading or a list gives an item its meaning, so a correction reads that whole text again.
@@ -22,6 +22,12 @@ async function listFindingOptions(text) {
   const options = (await listTerms("variants", variant, gene)).map((term) => ({ value: `${gene} ${term.value}` }));
   return variant === "" ? [{ value: gene, label: "any alteration, or type a change" }, ...options] : options;
 }
+
+const her2StatusPattern = /^(?:her-?2|erbb2)\b(?! in )/i;
+const isEquivocalStain = (item) => item.reason === "uncertain" && her2StatusPattern.test(item.text) && /2 ?\+|\+\+|equivocal/i.test(item.text);
+
+/** Reports whether a and b are an equivocal HER2 stain and the further result that decides it, which have a meaning only as one text. */
+const areOneHER2Result = (a, b) => [[a, b], [b, a]].some(([stain, other]) => isEquivocalStain(stain) && other.gene === "ERBB2" && other.wholeText !== undefined);
 
 const formatParameter = ({ gene, variant }) => [gene, variant].filter(Boolean).join(":");
 
@@ -86,6 +92,12 @@ export function createFindingsField(onChange) {
     const { text, sourceId, removedKeys } = unparsed;
     const items = [...response.findings, ...response.non_alterations, ...response.errors];
     const source = { text, keys: items.map(getItemKey) };
+    if (items.length === 1 && !text.includes(";") && her2StatusPattern.test(text)) items[0].wholeText = text;
+    const partner = items.length === 1 && field.items.find((item) => item.sourceId !== sourceId && areOneHER2Result(item, items[0]));
+    if (partner) {
+      field.items = field.items.filter((item) => item !== unparsed && item !== partner && item.sourceId !== sourceId);
+      return appendText(`${partner.wholeText ?? partner.text}; ${text}`, sourceId, []);
+    }
     field.items = field.items.filter((item) => item !== unparsed && (item.sourceId !== sourceId || source.keys.includes(getItemKey(item))));
     for (const item of items.filter((other) => !removedKeys.includes(getItemKey(other)))) {
       if (item.message) field.items.push({ ...item, sourceId, source });
@@ -165,7 +177,10 @@ export function createFindingsField(onChange) {
   return Object.assign(field, {
     listFindings,
     retryFailedTexts,
-    waitForPendingTexts: () => pendingTexts,
+    /** A response can queue a further text. */
+    async waitForPendingTexts() {
+      for (let awaited; awaited !== pendingTexts;) await (awaited = pendingTexts);
+    },
     /** A driver that is added later can displace one of biomarkers. context stays unmatched until loadOrder has compared it with them. */
     setFindings(biomarkers = [], context = []) {
       const matched = biomarkers.map((item) => ({ ...item, isMatched: true }));
