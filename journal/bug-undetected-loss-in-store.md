@@ -12,4 +12,11 @@ With every trusted disk in an earlier state, that state is a valid one (`TestKno
 
 **A gap behind the cursors.** A disk from format 1 or from a file-by-file copy can lack a record that no checksum misses. Each node now reads its peers' logs again, slowly and weekly, and copies what it lacks. Resetting the cursors once would have been shorter, but a recovery reads to the head of each log, and would then take hours on a large store. The pause limits the cost to 3,300 lookups a second for each peer; its effect on latency was not measured. Test: `TestComparisonFillsGapBehindTheCursors`.
 
-**A node resumed from a memory snapshot** can still lose a write in the three cases of `internal/store/protocol/doc.go`. In the first and third, every message that the node can receive is one that it would also receive without the snapshot, so no protocol can tell the two apart. The first could be closed only by never serving on a bare majority after a long pause, which gives up the tolerance of a lost minority. The second would need a probe of the peers for every request. Neither was built. The manual keeps forbidding memory snapshots, and `TestKnownIssueResumedNodeForgetsItsVote` shows the first case.
+**A node resumed from a memory snapshot** looked like one that had been cut off, and completed a bare majority with its old state. The two differ in the clock: a resumed machine usually continues its monotonic clock from the snapshot.
+Each page of a log now carries the peer's time. An interrupted node whose own clock has lost over 1 s against it recovers as after a restart. A partition or `SIGSTOP` loses no time, so those still need only a bare majority.
+The cost: after a frozen virtual machine, or a peer's clock jump during a partition, a store with a minority down waits for one more node. The tests inject the clock; no hypervisor was run.
+Tests: `TestNodeWhoseClockLostTimeDoesNotCompleteABareMajority` and `TestNodeThatDistrustsItsMemoryRecoversItsVote`.
+
+Three cases remain (`internal/store/protocol/doc.go`). If the hypervisor advances the clock, or the snapshot is from the end of a recovery, every input of the node is one that it would also get after a pause, so no protocol can tell them apart.
+The first could be closed only by never serving on a bare majority after a long pause, which turns a paused node beside a dead one into an outage without end. A surviving connection would need a probe of the peers for every request.
+The manual keeps forbidding memory snapshots, and `TestKnownIssueResumedNodeForgetsItsVote` shows the first case.

@@ -197,6 +197,7 @@ func (s *Server) servePull(call transport.Call, request *acceptor.PullRequest) {
 		call.Fail(err)
 		return
 	}
+	reply.UnixMillis = time.Now().UnixMilli()
 	s.syncer.respond(call, wire.Marshal(reply), writeCount)
 }
 

@@ -38,6 +38,7 @@ type puller struct {
 	endpoint           *transport.Endpoint
 	stopServer         context.CancelCauseFunc
 	checkpointFailedAt time.Time
+	clock              peerClock
 }
 
 func (p *puller) run(ctx context.Context) {
@@ -119,9 +120,13 @@ func (p *puller) copyLog(ctx context.Context, conn *transport.Conn) error {
 func (p *puller) requestPages(ctx context.Context, conn *transport.Conn, enqueue func(step func() error)) error {
 	s := p.server
 	for request := s.acceptor.NewPullRequest(p.peerName); request != nil; {
+		sentAt := s.getUptime()
 		reply, err := pullPage(ctx, conn, request)
 		if err != nil {
 			return err
+		}
+		if p.clock.addSample(reply.UnixMillis, sentAt, s.getUptime()) && s.acceptor.DistrustMemory() {
+			s.logger.Warn("recovering as after a restart, because the clock has lost time, as after a memory snapshot", "peer", p.peerName)
 		}
 		s.metrics.backlog.WithLabelValues(p.link.Peer().Name).Set(float64(reply.Cursor.Head - reply.Cursor.Next))
 		page, err := s.acceptor.OpenPage(request, &reply)

@@ -139,6 +139,8 @@ type Server struct {
 	resumeGuard        *resumeGuard
 	newWritePermission func(client transport.Identity) acceptor.WritePermission
 	runID              uint64
+	// getUptime reads the monotonic clock.
+	getUptime func() time.Duration
 	// checkpointMutex is held by the puller that copies its peer's files. checkpointTasks serve the peers that copy this node's.
 	checkpointMutex sync.Mutex
 	checkpointTasks sync.WaitGroup
@@ -154,8 +156,10 @@ func Open(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	startedAt := time.Now()
 	s := &Server{
-		options: options, logger: options.Logger, newWritePermission: newWritePermission, runID: protocol.NewRandomID(),
+		getUptime: func() time.Duration { return time.Since(startedAt) },
+		options:   options, logger: options.Logger, newWritePermission: newWritePermission, runID: protocol.NewRandomID(),
 		reads: make(chan func(), maxQueuedReads), peerCalls: make(chan func(), maxQueuedPeerCalls),
 	}
 	if s.database, err = openDatabase(options, options.getDatabasePath(), createIfMissing); err != nil {

@@ -61,6 +61,8 @@ type PullReply struct {
 	PeerCursors []Cursor
 	History     History
 	Grants      []Grant
+	// UnixMillis is the peer's clock, which the caller of HandlePull sets. A node of the second release omits it.
+	UnixMillis int64 `cbor:",omitempty"`
 }
 
 // FetchRequest asks a peer for its records of Keys. It is encoded as CBOR.

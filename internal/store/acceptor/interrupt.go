@@ -45,6 +45,18 @@ func (a *Acceptor) AllowMajorityRecovery(sessionID uint64) {
 	}
 }
 
+// DistrustMemory makes an interrupted node recover as after a restart, because its memory is probably from a snapshot.
+// It reports whether the node was interrupted.
+func (a *Acceptor) DistrustMemory() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	wasInterrupted := a.recovery.isInterrupted
+	if wasInterrupted {
+		a.startRecovery()
+	}
+	return wasInterrupted
+}
+
 // checkOwnHighWaterMark starts a recovery if a peer lists a high-water mark of this node that the node does not remember.
 // It runs before the peer's records are copied, because they lengthen the log and so raise the node's high-water mark.
 // The caller holds the mutex.

@@ -3,7 +3,9 @@ package acceptor_test
 import (
 	"testing"
 
+	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
+	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -62,7 +64,8 @@ func TestHighWaterMarkOfLostHistoryRequiresFullRecovery(t *testing.T) {
 	}
 }
 
-func TestKnownIssueResumedNodeForgetsItsVote(t *testing.T) {
+// resumeWithoutVote interrupts node 0 in a state from before its vote for a value that nodes 1 and 2 lack.
+func resumeWithoutVote(t *testing.T) *script {
 	s := newScript(100)
 	resume := s.snapshotMemory(0)
 	if voteCount := s.accept("answer", 1, 0, 3, 4); voteCount != 3 {
@@ -70,8 +73,32 @@ func TestKnownIssueResumedNodeForgetsItsVote(t *testing.T) {
 	}
 	resume()
 	s.interrupt(0)
+	return s
+}
+
+func TestNodeThatDistrustsItsMemoryRecoversItsVote(t *testing.T) {
+	s := resumeWithoutVote(t)
+	s.nodes[0].DistrustMemory()
+	if s.recoverAmong(0, 1, 2); s.nodes[0].IsRecovered() {
+		t.Fatal("the node votes without the value that it had accepted")
+	}
+	if s.recoverAmong(0, 1, 2, 3); !s.nodes[0].IsRecovered() || !s.holds(0, "answer") {
+		t.Errorf("beside three recovered peers: %v", s.nodes[0].CheckRecovered())
+	}
+}
+
+// Nothing calls DistrustMemory if the hypervisor advances the monotonic clock at the resume.
+func TestKnownIssueResumedNodeForgetsItsVote(t *testing.T) {
+	s := resumeWithoutVote(t)
 	s.recoverAmong(0, 1, 2)
 	require.KnownIssue(t, s.nodes[0].IsRecovered() && !s.holds(0, "answer"), false, true)
+}
+
+func TestKnownIssueForgedVectorStartsARecovery(t *testing.T) {
+	node := newScript(100).nodes[0]
+	forged := node.NewPullRequest("b").Vector.Increment(0)
+	node.HandleRequest(&protocol.Request{Operation: protocol.OperationRead, Vector: forged, Key: "vanswer"}, acceptor.AllowEveryWrite)
+	require.KnownIssue(t, node.IsRecovered(), true, false)
 }
 
 func TestPeerRereadsLogIndexesThatResumedNodeReused(t *testing.T) {

@@ -47,11 +47,12 @@
 //
 // A resumed or cloned virtual machine needs new connections. A coordinator prepares a new ballot on them. A node uses one only
 // after a majority has answered a probe on earlier connections. Until then it refuses a client's requests, and for a peer it recovers
-// first, as it does after a partition of over 10 s. If it then reaches only a bare majority of running nodes, itself included, it recovers from those after 1.5 s.
+// first, as it does after a partition of over 10 s. If it then reaches only a bare majority of running nodes, itself included, it recovers from those after 1.5 s,
+// unless its monotonic clock has lost over 1 s against a peer's clock. It then recovers as after a restart.
 //
 // A write that the resumed node voted for, and that two other nodes lack, can still be lost or saved again:
 //
-//   - if those two are the only peers that the node reaches, and neither has a later mark of it;
+//   - if those two are the only peers that the node reaches, neither has a later mark of it, and the hypervisor advanced its monotonic clock;
 //   - over a coordinator's connection that survived, until the node next reads a peer's log;
 //   - if the snapshot is from the last round trips of a recovery.
 //
