@@ -14,7 +14,7 @@ The words also tell a row with trimmed trailing tabs from a copied table with a 
 **Rejected.** Sending near misses for the coordinator's suggestions would send names such as Melanie. The terminal could run the parser itself, but the page could not, and their results would differ.
 
 **Cost.** The page loads the words once. Of 1,758 texts from tests and testers that a parser reads, 3 are withheld; the list was completed with these same texts. Of about 75 common names, 9 pass as a whole cell because they are also terms, such as Max, Kit, Young and Small.
-A title above a column of findings is refused unless it has a word such as board, hospital or Dr, or a date.
+A row directly above the header is refused if it has several unknown texts above the profile's columns, or one that is neither a title, a date nor a remark beside a title.
 
 **Tests.** `TestNameInAColumnOfTheProfileIsNotSent`, `TestPageAndTerminalWithholdTheSameCells`, `TestHeadingsInUnknownWordsAreRefused`, `TestResultInTheNextColumnIsRefused`,
 `TestRowWithoutTrailingTabsIsReadUnlessAmbiguous` and `TestTextThatTheParsersReadIsSent`.

@@ -257,10 +257,16 @@ func (h *header) hasGroupHeadings(row workbook.Row) bool {
 	}) && slices.ContainsFunc(cells, func(cell workbook.Cell) bool {
 		return h.columns[cell.Column] == "cancer_type" && !neutralPattern.MatchString(cell.Value) && LoadBuiltinWords().isTypicalOf("cancer_type", cell.Value)
 	})
+	// One remark to the right of a title, such as a name or a weekday, is no heading unless it has a word of the notation.
+	isRemark := func(cell workbook.Cell) bool {
+		others := slices.DeleteFunc(slices.Clone(cells[1:]), func(other workbook.Cell) bool { return hasTitleText(other) || !isSentColumn(h.columns[other.Column]) })
+		return len(others) == 1 && others[0].Column == cell.Column && cells[0].Column == 0 && findColumn(cells[0]) == "" && !isListColumn(h.columns[0]) &&
+			!LoadBuiltinWords().isTypicalOf("findings", cell.Value) && !LoadBuiltinWords().isTypicalOf(anyColumn, cell.Value)
+	}
 	return h.dividesHeading(row, isTitle) ||
 		slices.ContainsFunc(cells, func(cell workbook.Cell) bool {
 			column := h.columns[cell.Column]
-			isUnknownHeading := isListColumn(column) && !isPatient && !hasTitleText(cell) && !neutralPattern.MatchString(cell.Value) && !statusPattern.MatchString(cell.Value)
+			isUnknownHeading := isListColumn(column) && !isPatient && !hasTitleText(cell) && !isRemark(cell) && !neutralPattern.MatchString(cell.Value) && !statusPattern.MatchString(cell.Value)
 			return cell.Column > 0 && isQualifier(cell.Value, column) || isUnknownHeading && (cell.Column > 0 || len(cells) > 1)
 		})
 }

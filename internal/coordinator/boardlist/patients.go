@@ -205,7 +205,8 @@ func canDenyFinding(cell workbook.Cell, row workbook.Row, h *header, resultIndex
 	case column == "" && placeholderPattern.MatchString(text):
 		return isResultHeading && heading != ""
 	case column == "":
-		return (isResultHeading || isSymbol) && (noResultPattern.MatchString(text) || qualifierPattern.MatchString(text)) || isResultHeading && absencePattern.MatchString(text)
+		isNamedTest := isSymbol && strings.HasPrefix(leftHeading, "biomarker")
+		return (isResultHeading || isNamedTest) && qualifierPattern.MatchString(text) || isResultHeading && (noResultPattern.MatchString(text) || absencePattern.MatchString(text))
 	case column != "findings" || heading == leftHeading:
 		return false
 	case placeholderPattern.MatchString(text):

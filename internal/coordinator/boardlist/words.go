@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -21,7 +22,9 @@ const (
 	// anyColumn is the key of the words that are valid in every column.
 	anyColumn = "any"
 	// symbolsKey is the key of the HGNC symbols. Some are also given names, so they match in upper case only.
-	symbolsKey         = "symbols"
+	symbolsKey = "symbols"
+	// genericNamesKey is the key of the words of the generic drug names. The dictionary also has their misspellings, which are no suggestions.
+	genericNamesKey    = "generic_names"
 	maxSuggestionCount = 3
 	maxWordLength      = 128
 	minFoldedLength    = 8
@@ -79,6 +82,9 @@ var LoadBuiltinWords = sync.OnceValue(func() Words {
 		}
 	}
 	phrases := profile.ListBuiltinPhrases()
+	for _, entry := range drug.ListDrugs() {
+		phrases[genericNamesKey] = append(phrases[genericNamesKey], entry.Name)
+	}
 	for line := range strings.Lines(parserWords) {
 		column, text, _ := strings.Cut(line, ":")
 		phrases[column] = append(phrases[column], strings.Fields(text)...)
@@ -193,6 +199,11 @@ func (w Words) findUnknownText(column, text string) string {
 
 // listSuggestions returns the words of column that are nearest to word, in its letter case. Two exchanged letters are nearest.
 func (w Words) listSuggestions(column, word string) (suggestions []string) {
+	if column == "prior_therapies" {
+		if suggestions = w.listSuggestions(genericNamesKey, word); suggestions != nil {
+			return suggestions
+		}
+	}
 	folded, distances := strings.ToLower(word), map[string]int{}
 	sortLetters := func(text string) string { return string(slices.Sorted(slices.Values([]rune(text)))) }
 	maxDistance := min(len(folded)/4, 2)

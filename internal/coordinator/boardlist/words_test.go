@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -39,5 +40,21 @@ func TestTextThatTheParsersReadIsSent(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestCorrectionOfADrugIsItsGenericName(t *testing.T) {
+	_, problems := LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{PriorTherapies: "osimertinib + carboplatn"})
+	if len(problems) != 1 || strings.Join(problems[0].Suggestions, "|") != "osimertinib + carboplatin" {
+		t.Errorf("the problems are %v, expected one with the suggestion osimertinib + carboplatin", problems)
+	}
+}
+
+func TestNetworkAddsTheWordsOfItsDefinition(t *testing.T) {
+	builtin, definition := LoadBuiltinWords(), profile.DefaultDefinition()
+	definition.Therapies = []profile.Therapy{{Name: "zephyr_taxane"}}
+	added := builtin.WithPhrases(definition.ListPhrases()).ListAdded(builtin)
+	if builtin.findUnknownText("prior_therapies", "Zephyr taxane") == "" || builtin.WithPhrases(added).findUnknownText("prior_therapies", "Zephyr taxane") != "" || len(added["findings"]) > 0 {
+		t.Errorf("the added words are %v, expected only those of the therapy", added)
 	}
 }

@@ -261,6 +261,10 @@ func TestHeadingsInUnknownWordsAreRefused(t *testing.T) {
 		"Patient,Tumor,Class 5,Class 3" + list:                             above,
 		"Wer,Was,Gefunden,Fraglich" + list:                                 above,
 		",,Germline," + list:                                               above,
+		"Thoracic,,Class 3," + list:                                        above,
+		"Patient,,Fraglich," + list:                                        above,
+		"Thoracic,,Tuesday," + list:                                        noted,
+		"Lung,,Presenter: J Smith," + list:                                 noted,
 		"Patient,Tumor,Molecular results," + list:                          noted,
 		"Thoracic,,St Mary's Hospital,Dr Lee" + list:                       noted,
 	})
@@ -277,6 +281,7 @@ func TestResultInTheNextColumnIsRefused(t *testing.T) {
 		"Dx,Biomarkers,Ergebnis\nLUAD,EGFR,negative":         refused,
 		"Dx,Findings,\nLUAD,ALK fusion,negative":             refused,
 		"Dx,Mutation,Result\nLUAD,EGFR L858R,detected":       `Row 2|LUAD|EGFR L858R||Not read: "Result".`,
+		"Dx,Findings,HPV\nLUAD,KRAS,negative":                `Row 2|LUAD|KRAS||Not read: "HPV".`,
 		"Dx,Findings,Smoker\nLUAD,EGFR L858R,no":             `Row 2|LUAD|EGFR L858R||Not read: "Smoker".`,
 		"Dx,Biomarker,Mutation\nCOAD,MSI-H,none":             "Row 2|COAD|MSI-H|",
 		"Dx,Biomarker 1,Biomarker 2\nLUAD,KRAS G12C,pending": `Row 2|LUAD|KRAS G12C||No result: "Biomarker 2" (pending).`,

@@ -139,7 +139,11 @@ function hasGroupHeadings(row, header) {
   // A patient above the header is named in a note.
   const isPatient = cells.some(({ column, text }) => columns.get(column) === "findings" && hasGeneSymbol(text)) &&
     cells.some(({ column, text }) => columns.get(column) === "cancer_type" && !neutralPattern.test(text) && isTypicalOf("cancer_type", text));
-  const isUnknownHeading = (cell) => isListColumn(columns.get(cell.column)) && !isPatient && !hasTitleText(cell) && !neutralPattern.test(cell.text) && !statusPattern.test(cell.text);
+  // One remark to the right of a title, such as a name or a weekday, is no heading unless it has a word of the notation.
+  const others = cells.slice(1).filter((cell) => !hasTitleText(cell) && isSentColumn(columns.get(cell.column)));
+  const isRemark = (cell) => others.length === 1 && others[0] === cell && cells[0].column === 0 && !findColumn(cells[0].text) && !isListColumn(columns.get(0)) &&
+    !isTypicalOf("findings", cell.text) && !isTypicalOf("any", cell.text);
+  const isUnknownHeading = (cell) => isListColumn(columns.get(cell.column)) && !isPatient && !hasTitleText(cell) && !isRemark(cell) && !neutralPattern.test(cell.text) && !statusPattern.test(cell.text);
   return dividesHeading(row, header, isTitle) ||
     cells.some((cell) => (cell.column > 0 && isQualifier(cell.text, columns.get(cell.column))) || (isUnknownHeading(cell) && (cell.column > 0 || cells.length > 1)));
 }

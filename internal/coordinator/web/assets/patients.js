@@ -60,7 +60,8 @@ function canDenyFinding(index, row, { columns, headings, continuedIndexes }, res
   const [isResultHeading, isTestHeading] = [resultHeadingPattern.test(heading), leftHeading === "biomarker"];
   const [isSymbol, isPlaceholder] = [symbolPattern.test(left), placeholderPattern.test(text)];
   if (!columns.has(index) && isPlaceholder) return isResultHeading && heading !== "";
-  if (!columns.has(index)) return ((isResultHeading || isSymbol) && (noResultPattern.test(text) || qualifierPattern.test(text))) || (isResultHeading && absencePattern.test(text));
+  const isNamedTest = isSymbol && leftHeading.startsWith("biomarker");
+  if (!columns.has(index)) return ((isResultHeading || isNamedTest) && qualifierPattern.test(text)) || (isResultHeading && (noResultPattern.test(text) || absencePattern.test(text)));
   if (columns.get(index) !== "findings" || heading === leftHeading) return false;
   if (isPlaceholder) return resultIndexes.has(index) || (isTestHeading && isResultHeading) || (isSymbol && (isTestHeading || isResultHeading));
   return noResultPattern.test(text) && (isResultHeading || isTestHeading);

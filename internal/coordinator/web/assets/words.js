@@ -92,6 +92,8 @@ function computeDistance(first, second) {
 
 /** Returns the words of column that are nearest to word. Two exchanged letters are nearest. */
 function listSuggestions(column, word) {
+  const genericNames = column === "prior_therapies" ? listSuggestions("generic_names", word) : []; // the dictionary also has their misspellings
+  if (genericNames.length > 0) return genericNames;
   const [folded, maxDistance] = [word.toLowerCase(), Math.min(Math.floor(word.length / 4), 2)];
   const sortLetters = (text) => [...text].sort().join("");
   return [...dictionaries[column]?.values() ?? []].filter((candidate) => Math.abs(candidate.length - folded.length) <= maxDistance).sort().map((candidate) => {
