@@ -1,6 +1,6 @@
 # A word between two genes described the wrong one
 
-Found by models that repaired the findings grammar, and by a new property test. `BRCA2 N372H, benign TP53 mutation` counted BRCA2, `no EGFR but ALK` made ALK negative, and `EGFR;PD-L1:negative` altered EGFR.
+Found by models that repaired the findings grammar, and by a new property test. `BRCA2 N372H, benign TP53 mutation` counted BRCA2, `no EGFR but ALK` made ALK negative, and `EGFR;PD-L1:negative` and `EGFR L858R, ALK fusion: none detected` altered EGFR.
 Across a line break, `KRAS` above `G12C mutation, PD-L1 TPS 60%` gave `CD274:G12C`, and `EGFR mutation` above `Result:` and `Pending` counted EGFR.
 
 **Cause.** Words before a gene always went to that gene, "but" and "with" were commas, and a heading always ended the item above it.

@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -92,6 +93,14 @@ func checkListScopes(clauses []clause, isCompact, hasPluralDenial bool) *FieldEr
 func hasPluralDenial(words []token) bool {
 	index := slices.Index(words, token{kind: qualifierToken, value: "plural"})
 	return index >= 0 && deniesAlteration(words[index:])
+}
+
+var nonePattern = regexp.MustCompile(`(?i)\bnone\b`)
+
+// endsInCollectiveDenial reports whether "none" follows a list of alterations that have no labels of their own, as in "EGFR L858R, ALK fusion: none detected".
+func endsInCollectiveDenial(text string, clauses []clause) bool {
+	last := len(clauses) - 1
+	return last > 0 && hasSubject(clauses[last].tokens) && !containsKind(clauses[0].tokens, colonToken) && nonePattern.MatchString(text)
 }
 
 // deniesNextSubject reports whether tokens have a denial before a change or an exon, as "negative for L858R" does.

@@ -352,7 +352,7 @@ func interpretStatement(text string, words []token) (statementReading, *FieldErr
 			return statementReading{}, err
 		}
 	}
-	if err := checkListScopes(clauses, isCompactText(text), hasPluralDenial(words)); err != nil {
+	if err := checkListScopes(clauses, isCompactText(text), hasPluralDenial(words) || endsInCollectiveDenial(text, clauses)); err != nil {
 		return statementReading{}, err
 	}
 	whole.findings = ListSpecificFindings(mergeCodeletion(whole.findings))
