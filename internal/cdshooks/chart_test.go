@@ -107,3 +107,30 @@ func TestUnusedObservationOfAnotherPatientIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAVariantOfOpenEffectGivesAReviewCard(t *testing.T) {
+	newVariant := func(gene, code, value string) fhir.Object {
+		return fhir.NewVariant("2026-01-02", gene, code).With("component", []fhir.Object{fhir.NewComponent("48018-6", "", gene), fhir.NewComponent(code, value, "")})
+	}
+	gain, sequenced := newVariant("ERBB2", "48019-4", "SO:0001742"), fhir.NewObservation("local", "2026-01-02", "", "Not detected").With("code", fhir.Object{"text": "ALK fusion by NGS"})
+	for description, test := range map[string]struct {
+		results    []fhir.Object
+		isReviewed bool
+	}{
+		"ERBB2 gain":                 {[]fhir.Object{gain}, true},
+		"ERBB2 gain and stain":       {[]fhir.Object{gain, fhir.NewObservation("85319-2", "2026-01-02", "", "3+")}, false},
+		"EGFR gain":                  {[]fhir.Object{newVariant("EGFR", "48019-4", "SO:0001742")}, false},
+		"EGFR gain and unread test":  {[]fhir.Object{newVariant("EGFR", "48019-4", "SO:0001742"), fhir.NewObservation("21665-5", "2026-01-02", "", "see addendum")}, true},
+		"EGFR DNA change":            {[]fhir.Object{newVariant("EGFR", "48004-6", "c.2361G>A")}, true},
+		"EGFR DNA insertion":         {[]fhir.Object{newVariant("EGFR", "48004-6", "c.2300_2308dup")}, true},
+		"passenger DNA change":       {[]fhir.Object{newVariant("APC", "48004-6", "c.100G>A")}, false},
+		"driver before the onset":    {[]fhir.Object{fhir.NewVariant("2021-06-01", "EGFR", "p.L858R")}, true},
+		"passenger before the onset": {[]fhir.Object{fhir.NewVariant("2021-06-01", "APC", "p.R1450*")}, false},
+		"later negative sequencing":  {[]fhir.Object{fhir.NewObservation("78205-2", "2024-01-02", "", "Positive"), sequenced}, true},
+	} {
+		cards := newFixture(t).getCards(profilePath, newPatientView(lungCancer.With("onsetDateTime", "2024-01-02"), test.results...))
+		if actual := strings.HasPrefix(cards[0].Summary, "Review"); actual != test.isReviewed {
+			t.Errorf("%s: got %+v, expected isReviewed %t", description, cards, test.isReviewed)
+		}
+	}
+}

@@ -83,11 +83,11 @@ func (t *tumor) checkWithdrawnResults(definition *profile.Definition, results []
 const sampleDayCount = 30
 
 // addNotes lists the results that the profile lacks. An unread result that can select a therapy requires a review, because the
-// answer for the remaining profile would name another therapy. An alteration of its gene in the same or a later sample outweighs it.
+// answer for the remaining profile would name another therapy. A conclusive alteration of its gene in the same or a later sample outweighs it.
 func (t *tumor) addNotes(definition *profile.Definition, chart *mcode.Chart, cancer *mcode.Cancer, results []timeline.Finding, findings []profile.Biomarker) {
 	alterationDates := map[string]timeline.Date{}
 	for _, result := range results {
-		if _, isHeld := slices.BinarySearchFunc(findings, result.Biomarker, profile.CompareBiomarkers); isHeld && result.Biomarker.IsAlteration() {
+		if _, isHeld := slices.BinarySearchFunc(findings, result.Biomarker, profile.CompareBiomarkers); isHeld && isConclusive(definition, result.Biomarker) {
 			alterationDates[result.Biomarker.Gene] = timeline.SelectLater(alterationDates[result.Biomarker.Gene], result.Sampled)
 		}
 	}
@@ -107,6 +107,12 @@ func (t *tumor) addNotes(definition *profile.Definition, chart *mcode.Chart, can
 	}
 	slices.Sort(t.notes)
 	t.notes = slices.Compact(t.notes)
+}
+
+// isConclusive reports whether finding is an alteration beside which an unread result of its gene is unlikely to select another therapy.
+// An unspecified alteration is not, and nor is an incidental one of a driver gene, such as a gain.
+func isConclusive(definition *profile.Definition, finding profile.Biomarker) bool {
+	return finding.IsAlteration() && finding.Variant != "" && (definition.IsDriver(finding) || !definition.IsDriver(profile.Biomarker{Gene: finding.Gene}))
 }
 
 // Uses of a finding. The first two are in order of priority for the matched positions.

@@ -27,6 +27,7 @@ type study struct {
 	sampleRows              []*sample
 	// tumorSamples maps a patient id to its tumor samples, in file order.
 	tumorSamples map[string][]*sample
+	statusCells  []statusCell
 	hasSurvival  bool
 	// normalizeBiomarker takes a gene and a variant, joined by a tab.
 	normalizeBiomarker func(string) (profile.Biomarker, error)
@@ -85,6 +86,7 @@ func readStudy(path string, files *inputFiles, terms *mapping.Mapping, result *R
 	if err := readStudyFiles(path, files, studyFiles); err != nil {
 		return err
 	}
+	s.addStatuses()
 	if name := s.selectCourseFile(directory); name != "" {
 		studyFiles = append(studyFiles, studyFile{name, s.newCourseHandler})
 		if err := readStudyFiles(path, files, studyFiles[len(studyFiles)-1:]); err != nil {
@@ -239,13 +241,15 @@ func (s *study) newSampleHandler(table *studyTable) (func(studyRow) error, error
 			return nil
 		}
 		added := &sample{clinicalRow: clinical, isNormal: slices.ContainsFunc(positions[1:], func(position int) bool {
-			return slices.Contains(strings.Fields(strings.ToLower(strings.ReplaceAll(row.getField(position), "_", " "))), "normal")
+			return isNormalSampleType(row.getField(position))
 		})}
 		s.samples[id], s.sampleRows = added, append(s.sampleRows, added)
 		if !added.isNormal {
 			s.tumorSamples[clinical.patientID] = append(s.tumorSamples[clinical.patientID], added)
 			for index, gene := range statusGenes {
-				s.addStatus(row, added, gene, statusPositions[index])
+				if text := row.getField(statusPositions[index]); text != "" {
+					s.statusCells = append(s.statusCells, statusCell{added, gene, table.header[statusPositions[index]], strings.Clone(text)})
+				}
 			}
 		}
 		return nil

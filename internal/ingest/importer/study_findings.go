@@ -21,28 +21,49 @@ var (
 
 // nonCodingClasses holds the folded MAF classifications and VEP consequences that leave the protein unchanged.
 var nonCodingClasses = []string{"silent", "intron", "igr", "rna", "lincrna", "3'utr", "5'utr", "3'flank", "5'flank", "synonymousvariant", "intronvariant",
-	"intergenicvariant", "3primeutrvariant", "5primeutrvariant", "upstreamgenevariant", "downstreamgenevariant", "noncodingtranscriptexonvariant"}
+	"intergenicvariant", "3primeutrvariant", "5primeutrvariant", "upstreamgenevariant", "downstreamgenevariant", "noncodingtranscriptexonvariant",
+	"noncodingtranscriptvariant", "stopretainedvariant"}
 
-// callFilters lists the annotation columns, and the folded values, that make a call no alteration.
+// hasOnlyNonCodingClasses reads a folded list of consequences, which VEP joins with "," or "&".
+func hasOnlyNonCodingClasses(list string) bool {
+	for class := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' || r == '&' }) {
+		if !slices.Contains(nonCodingClasses, class) {
+			return false
+		}
+	}
+	return list != ""
+}
+
+// callFilters lists the annotation columns, and the values, that make a call no alteration.
 var callFilters = []struct {
 	names []string
 	// isSignificance is set for a judgment that a driver annotation overrides.
 	isSignificance bool
-	isExcluded     func(foldedValue string) bool
+	isExcluded     func(value string) bool
 	reason         string
 }{
-	{[]string{"Mutation_Status", "SV_Status"}, false, regexp.MustCompile(`^(wildtype|none|uncalled|loh)$`).MatchString, "does not report the variant as present"},
-	{[]string{"Validation_Status"}, false, regexp.MustCompile(`^(wildtype|invalid|redacted|fail)`).MatchString, "says that the call failed validation"},
+	{[]string{"Mutation_Status", "SV_Status"}, false, newFoldedMatcher(`^(wildtype|none|uncalled|loh)$`), "does not report the variant as present"},
+	{[]string{"Validation_Status"}, false, newFoldedMatcher(`^(wildtype|invalid|redacted|fail)`), "says that the call failed validation"},
 	{[]string{"FILTER"}, false, hasFailedFilter, "says that the call failed a filter"},
-	{[]string{"cbp_driver"}, false, regexp.MustCompile(`passenger`).MatchString, "marks the variant as a passenger"},
-	{[]string{"ONCOGENIC", "Oncogenicity"}, true, regexp.MustCompile(`neutral|benign|inconclusive|unknown|uncertain|^vus$`).MatchString, "marks the variant as neutral or uncertain"},
-	{[]string{"Clinical_Significance", "Pathogenicity", "CLIN_SIG", "CLNSIG"}, true,
-		regexp.MustCompile(`^(notprovided|other|[,&;|])*(((likely)?benign|(variantof)?(uncertain|unknown)significance|uncertain|vus)(notprovided|other|[,&;|])*)+$`).MatchString, "marks the variant as benign or uncertain"},
+	{[]string{"cbp_driver"}, false, newFoldedMatcher(`passenger`), "marks the variant as a passenger"},
+	{[]string{"ONCOGENIC", "Oncogenicity"}, true, newFoldedMatcher(`neutral|benign|inconclusive|unknown|uncertain|^vus$`), "marks the variant as neutral or uncertain"},
+	{[]string{"Clinical_Significance", "Pathogenicity", "CLIN_SIG", "CLNSIG"}, true, isBenignOrUncertain, "marks the variant as benign or uncertain"},
+}
+
+// newFoldedMatcher returns a function that matches the folded form of a value with pattern.
+func newFoldedMatcher(pattern string) func(value string) bool {
+	compiled := regexp.MustCompile(pattern)
+	return func(value string) bool { return compiled.MatchString(mapping.Fold(value)) }
+}
+
+func isBenignOrUncertain(value string) bool {
+	significance := mapping.ClassifySignificanceList(value)
+	return significance == mapping.SignificanceBenign || significance == mapping.SignificanceUncertain
 }
 
 // hasFailedFilter follows VCF, in which FILTER is PASS, "." if no filter was applied, or else the list of the failed filters.
-func hasFailedFilter(foldedValue string) bool {
-	return slices.ContainsFunc(strings.FieldsFunc(foldedValue, func(r rune) bool { return strings.ContainsRune(";,|", r) }), func(name string) bool {
+func hasFailedFilter(value string) bool {
+	return slices.ContainsFunc(strings.FieldsFunc(mapping.Fold(value), func(r rune) bool { return strings.ContainsRune(";,|", r) }), func(name string) bool {
 		return name != "pass" && name != "passed" && !mapping.IsMissingValue(name)
 	})
 }
@@ -50,8 +71,9 @@ func hasFailedFilter(foldedValue string) bool {
 // filterCalls returns a handler that notes the rows that callFilters exclude, and passes the others to handleRow.
 func (s *study) filterCalls(table *studyTable, handleRow func(studyRow) error) (func(studyRow) error, error) {
 	nameLists := [][]string{{"cbp_driver"}, {"ONCOGENIC", "Oncogenicity"}}
+	var isExcluded []func(string) bool
 	for _, filter := range callFilters {
-		nameLists = append(nameLists, filter.names)
+		nameLists, isExcluded = append(nameLists, filter.names), append(isExcluded, memoizeFunction(filter.isExcluded))
 	}
 	positions, err := table.findColumns(0, nameLists...)
 	foldValue := memoizeFunction(mapping.Fold)
@@ -59,7 +81,7 @@ func (s *study) filterCalls(table *studyTable, handleRow func(studyRow) error) (
 		isDriver := foldValue(row.getField(positions[0])) == "putativedriver" ||
 			slices.Contains([]string{"oncogenic", "likelyoncogenic", "predictedoncogenic", "resistance"}, foldValue(row.getField(positions[1])))
 		for index, filter := range callFilters {
-			if position := positions[2+index]; position != absentColumn && (!isDriver || !filter.isSignificance) && filter.isExcluded(foldValue(row.getField(position))) {
+			if position := positions[2+index]; position != absentColumn && (!isDriver || !filter.isSignificance) && isExcluded[index](row.getField(position)) {
 				s.result.addNote(row.getLocation(), table.header[position]+" "+filter.reason)
 				return nil
 			}
@@ -95,19 +117,6 @@ func (s *study) addFinding(row studyRow, sampleID, gene string, variants ...stri
 	s.result.addNote(row.getLocation(), cmp.Or(reason, fmt.Sprintf("%.64q is not the symbol of one gene", gene)))
 }
 
-// addStatus reads the result of a test for gene from a column of the sample file.
-func (s *study) addStatus(row studyRow, target *sample, gene string, position int) {
-	text := row.getField(position)
-	if mapping.IsMissingValue(text) {
-		return
-	}
-	if biomarker, err := s.normalizeBiomarker(gene + "\t" + text); err == nil && biomarker.Variant != "" {
-		target.biomarkers = append(target.biomarkers, biomarker)
-	} else {
-		s.result.addNote(row.getLocation(), fmt.Sprintf("%s %.64q is not a definite result and is left out", row.table.header[position], text))
-	}
-}
-
 func (s *study) newMutationHandler(table *studyTable) (func(studyRow) error, error) {
 	positions, err := table.findColumns(3, geneColumnNames, sampleColumnNames, []string{"HGVSp_Short", "Protein_Change", "Amino_Acid_Change", "HGVSp"},
 		[]string{"Variant_Classification"}, []string{"Consequence"}, []string{"HGVSc", "cDNA_Change"})
@@ -127,7 +136,7 @@ func (s *study) newMutationHandler(table *studyTable) (func(studyRow) error, err
 		case slices.Contains(classes, "splicesite") && strings.HasSuffix(change, "="):
 			s.addFinding(row, sampleID, gene)
 		case strings.HasSuffix(change, "="), slices.Contains(classes, "spliceregion") && mapping.IsMissingValue(change),
-			slices.Contains(nonCodingClasses, classes[0]) || slices.Contains(nonCodingClasses, classes[1]):
+			slices.ContainsFunc(classes, hasOnlyNonCodingClasses):
 			s.result.addNote(row.getLocation(), "the variant is synonymous or non-coding")
 		default:
 			s.addFinding(row, sampleID, gene, change)
@@ -150,14 +159,18 @@ func (s *study) newCopyNumberHandler(table *studyTable) (func(studyRow) error, e
 	if err != nil {
 		return nil, err
 	}
+	foldValue := memoizeFunction(mapping.Fold)
 	addEvent := func(row studyRow, sampleID, value string) error {
-		switch value = strings.TrimSuffix(strings.ToLower(value), ".0"); value {
-		case "2", "amp", "amplification":
+		switch foldValue(value) {
+		case "2", "+2", "amp", "amplification":
 			s.addFinding(row, sampleID, row.getField(positions[0]), "amp")
-		case "-2", "-1.5", "deepdel", "homdel":
+		case "-2", "-1.5", "deepdel", "deepdeletion", "homdel":
 			s.addFinding(row, sampleID, row.getField(positions[0]), "loss")
-		case "0", "1", "-1", "", "na", "gain", "hetloss", "shallowdel", "diploid":
+		case "0", "-0", "1", "+1", "-1", "gain", "hetloss", "shallowdel", "shallowdeletion", "diploid":
 		default:
+			if mapping.IsMissingValue(value) {
+				return nil
+			}
 			return fmt.Errorf("copy number value %.64q is not discrete, expected -2 to 2, AMP or DeepDel", value)
 		}
 		return nil

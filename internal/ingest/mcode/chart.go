@@ -131,6 +131,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 	}
 	slices.SortStableFunc(b.findings, func(first, second finding) int { return strings.Compare(first.Date, second.Date) })
 	b.removeReplacedResults()
+	b.removeOtherAssayResults()
 	b.noteStaleSequencing()
 	b.sortStageGroups()
 	return b.Chart
@@ -174,8 +175,9 @@ func (b *chartBuilder) addFact(item *record) {
 	read, stated := item.content.Value(), item.dates.Value()
 	origin := Origin{Key: item.key, Date: cmp.Or(b.cleanDate(stated.start), b.cleanDate(stated.recorded))}
 	switch read.kind {
-	case kindMetastasis:
-		b.spreads = append(b.spreads, spread{date: cmp.Or(origin.Date, unknownDate), spreadState: read.condition.spreadState})
+	case kindMetastasis, kindRelapse:
+		named, _, _ := b.resolveTargets(item, &read)
+		b.spreads = append(b.spreads, spread{cmp.Or(origin.Date, unknownDate), read.condition.spreadState, named})
 	case kindDose:
 		b.addDose(item, &read)
 	case kindVariant, kindMarkerTest:
@@ -195,7 +197,7 @@ func (b *chartBuilder) addFact(item *record) {
 			if read.isPathologic {
 				group.precedence++
 			}
-			origin.Cancers[0].stageGroups = append(origin.Cancers[0].stageGroups, group)
+			origin.Cancers[0].stageGroups, exclusion = append(origin.Cancers[0].stageGroups, group), read.note
 		case origin.Date == "":
 			exclusion = "the disease status has no date"
 		default:

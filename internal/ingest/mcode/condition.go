@@ -37,7 +37,7 @@ const organWords = `(?:liver|hepatic|lungs?|pulmonary|bones?|osseous|skelet\w+|s
 
 var (
 	// ICD-10 codes, without the dot.
-	secondaryCodePattern    = regexp.MustCompile(`^C(7[789B]|800)`)
+	secondaryCodePattern    = regexp.MustCompile(`^(C7[789B]|C800|J910|R180)`)
 	neoplasmCodePattern     = regexp.MustCompile(`^(C\d|D[0-3]|D4[0-9]|Z51[01])`)
 	nonMalignantCodePattern = regexp.MustCompile(`^(Z|D[0-2]|D3[0-6])`) // a history, a screening, or a tumor that is in situ or benign
 	lateralSiteCodePattern  = regexp.MustCompile(`^C(?:34[0-9]|50[0-9][12]|56|64)([12])$`)
@@ -48,7 +48,10 @@ var (
 	otherConditionPattern = regexp.MustCompile(`(?i)history|\bh/o\b|\bf?hx\b|screening|suspect|suspici|possible|rule out|family|\brisk (of|for)|at risk|fear|susceptib|predispos|hereditary|` +
 		`pain|fatigue|cachexia|an(a)?emia|due to|(cancer|malignancy)[- ](related|associated)|associated with|benign|in situ|ameloblastoma|survivor|antigen|no evidence`)
 	metastasisPattern = regexp.MustCompile(`(?i)^secondary (malignant|\w*carcinoma|cancer)|^metastatic (malignant neoplasm|\w*carcinoma|cancer) to|carcinomatosis|` +
-		`\bmetastas[ie]s\b|\w\W+mets\b|^mets (to|in)\b|\bmetastatic (disease|lesions?|deposits?|spread|involvement|to)\b|\bsecondaries\b`)
+		`\bmetastas[ie]s\b|\w\W+mets\b|^mets (to|in)\b|\bmetastatic (disease|lesions?|deposits?|spread|involvement|to)\b|\bsecondaries\b|` +
+		`(^|[^-\w])malignant (\w+ ){0,2}(effusion|ascites)|\bleptomeningeal (disease|spread)|\boligometasta\w+ disease|\bcarcinomatous meningitis`)
+	// relapsePattern matches the whole name of a relapse that names no disease, unlike "recurrent pneumonia".
+	relapsePattern = regexp.MustCompile(`(?i)^(?:(?:left|right|local|loco-?regional|regional|distant|nodal|lymph node|axillary|pelvic|chest wall|tumou?r|disease) )+(?:recurrence|relapse)$`)
 	// unconfirmedPattern matches the name of a metastasis that is only looked for, or is another person's. METs are also a unit of exercise.
 	unconfirmedPattern = regexp.MustCompile(`(?i)family|screening|suspect|suspici|possible|rule[sd]? out|\br/o\b|excluded|\brisk\b|fear|(evaluation|work-?up|surveillance|concern\w*) (for|of)|prevent|prophyla|\?|\d ?mets\b`)
 	// spreadPattern matches a primary cancer whose name states a metastasis or a relapse. Its group denies it.
@@ -64,7 +67,7 @@ var (
 	nodalSitePattern   = regexp.MustCompile(`node|nodal (?:metasta|mets)`)
 	// otherSitePattern matches a name in which lymph nodes are not the only site of the metastasis.
 	otherSitePattern  = regexp.MustCompile(`periton|oment|soft tissue|(?:\band|&) nodal|(?:\band|,|&) (?:lymph )?node|nodes?(?: and|,| &) \w`)
-	organCodePattern  = regexp.MustCompile(`^C(?:78[0-37]|79[2-57]|7B0[23])`)
+	organCodePattern  = regexp.MustCompile(`^(?:C78[0-37]|C79[2-57]|C7B0[23]|J910)`)
 	cancerCarePattern = regexp.MustCompile(`(?i)neoplas|tumou?r|metasta|chemo|immunotherap|oncolog|progression|protocol|palliat|adjuvant|maintenance|\bcycle\b|\bline\b`)
 	sidePattern       = regexp.MustCompile(`(?i)\b(left|right)\b`)
 )
@@ -161,6 +164,8 @@ func (c *Collector) classifyCondition(item *resource, diagnosis mapping.Term) co
 		return kindMetastasis
 	case slices.ContainsFunc(diagnosis.Names, malignancyPattern.MatchString) && !slices.ContainsFunc(diagnosis.Names, otherConditionPattern.MatchString):
 		return kindCancer
+	case slices.ContainsFunc(diagnosis.Names, relapsePattern.MatchString):
+		return kindRelapse
 	}
 	return kindNone
 }
@@ -179,7 +184,7 @@ func (c *Collector) readCondition(item *resource) content {
 	state := findSpread(item, read.kind == kindMetastasis)
 	if read.kind != kindCancer {
 		read.condition.spreadState = state
-		read.isCancerRelated = read.kind == kindMetastasis || isCancerRelated(item.Code)
+		read.isCancerRelated = read.kind != kindNone || isCancerRelated(item.Code)
 		return read
 	}
 	categories := decodeList[concept](item.Category)

@@ -19,6 +19,7 @@ const (
 	kindNone contentKind = iota
 	kindCancer
 	kindMetastasis
+	kindRelapse
 	kindDose
 	kindAssessment
 	kindStageGroup
@@ -61,12 +62,12 @@ func (t storedTerm) toTerm() mapping.Term {
 
 // ListObservationCodes returns the codes of the observations that give a stage or a biomarker.
 func ListObservationCodes() []string {
-	return slices.Concat(stageGroupCodes, []string{variantCode, implicationCode}, namedTestCodes, slices.Sorted(maps.Keys(assaysByCode)))
+	return slices.Concat(stageGroupCodes, metastasisCategoryCodes, []string{variantCode, implicationCode}, namedTestCodes, slices.Sorted(maps.Keys(assaysByCode)))
 }
 
 func isUsedObservation(item *resource) bool {
 	return item.isVariant() || item.Code.hasCode(implicationCode) || item.Code.hasCode(diseaseStatusCodes...) || item.Code.hasCode(stageGroupCodes...) ||
-		item.hasProfile("mcode-tumor-marker") || findAssay(item).gene != "" || len(item.listPanelTests()) > 0
+		item.Code.hasCode(metastasisCategoryCodes...) || item.hasProfile("mcode-tumor-marker") || findAssay(item).gene != "" || len(item.listPanelTests()) > 0
 }
 
 func (c *Collector) readContent(item *resource, isTestData bool) (read content) {
@@ -74,7 +75,9 @@ func (c *Collector) readContent(item *resource, isTestData bool) (read content) 
 	switch {
 	case item.ResourceType == "Medication", isMedication && item.isVoid():
 		read = readDrug(item) // for references to it, and for FindOrderedMedication
-	case item.isVoid(), item.ResourceType == "Specimen":
+	case item.isVoid():
+	case item.ResourceType == "Specimen":
+		read.result.isPlasma = item.isPlasma()
 	case isTestData:
 		read.kind, read.note = kindSkipped, "the resource is labelled as test data"
 	case len(item.ModifierExtension) > 0:
@@ -87,6 +90,8 @@ func (c *Collector) readContent(item *resource, isTestData bool) (read content) 
 		return c.readCondition(item)
 	default:
 		read = c.readObservation(item)
+		read.result.isPlasma = (read.kind == kindMarkerTest || read.kind == kindVariant) && item.isPlasma()
+		read.result.isSequencing = read.kind == kindMarkerTest && item.isSequencing()
 		if read.statusRank = getStatusRank(item.Status); read.kind == kindMarkerTest || read.kind == kindVariant && !item.isVariant() {
 			code := item.Code.toTerm()
 			read.result.testCode = strings.Join(slices.Concat(code.Codes, code.Names), "\n")
@@ -103,10 +108,12 @@ func (c *Collector) readObservation(item *resource) content {
 		}
 		return content{kind: kindAssessment, term: newStoredTerm(item.getValue().toTerm())}
 	case item.Code.hasCode(stageGroupCodes...):
-		return content{kind: kindStageGroup, stage: parseStageGroup(item.getValue()), isPathologic: item.Code.hasCode(pathologicStageCodes...)}
+		return readStageGroup(item)
+	case item.Code.hasCode(metastasisCategoryCodes...):
+		return readMetastasisCategory(item.getValue())
 	case item.Code.hasCode(implicationCode):
 		if significances := item.listComponents(significanceCode); len(significances) > 0 {
-			return content{kind: kindImplication, exclusion: checkSignificance(significances)}
+			return content{kind: kindImplication, exclusion: readSignificance(significances).exclusion}
 		}
 		return content{}
 	case item.isVariant():

@@ -116,7 +116,8 @@ func (c *Collector) decodeUsedResource(document []byte, envelope *envelope, pare
 		item.MedicationCodeableConcept, item.Ingredient = medication.Code, medication.Ingredient
 	}
 	if id, isContained := strings.CutPrefix(item.Specimen.Reference, "#"); isContained {
-		item.Collection = findContained(envelope.Contained, id).Collection
+		specimen := findContained(envelope.Contained, id)
+		item.Collection, item.Type = specimen.Collection, specimen.Type
 	}
 	if err := item.checkPairSize(); err != nil {
 		return err

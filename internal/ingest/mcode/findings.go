@@ -16,13 +16,15 @@ type testResult struct {
 	name string
 	// biomarkers holds a gene and a variant for each finding.
 	biomarkers, unreadGenes stringList
+	// panelVariants is like biomarkers, for the mutation tests of a panel, which no marker result replaces.
+	panelVariants stringList
 	// emptyResults holds a gene and a variant for each result that is no finding, but can replace one: it is absent, equivocal or only a number.
 	emptyResults stringList
 	// method distinguishes the tests of one gene. It is empty for an observation or a test of one variant.
 	method string
 	// testCode holds the codes and names of the test. It is empty for a genomic variant observation.
-	testCode   string
-	isGermline bool
+	testCode                           string
+	isGermline, isPlasma, isSequencing bool
 	// isEquivocalStain is true for the HER2 score 2+.
 	isEquivocalStain bool
 }
@@ -49,6 +51,7 @@ type finding struct {
 	method, testCode, specimen                 string
 	statusRank                                 int
 	issueTime                                  int64
+	isPlasma, isSequencing                     bool
 	hasOnlyIssueDate                           bool
 	isReplaced, isContradicted, mayBeCorrected bool
 }
@@ -56,12 +59,13 @@ type finding struct {
 func (b *chartBuilder) addFindings(item *record, read *content) {
 	stated := item.dates.Value()
 	sampleDate, reportDate := cmp.Or(stated.start, stated.recorded), cmp.Or(b.cleanDate(stated.recorded), b.cleanDate(stated.start))
+	isPlasma := read.result.isPlasma
 	if specimen := b.records[b.resolveReference(item.references.Value().specimen)]; specimen != nil {
-		sampleDate = cmp.Or(b.cleanDate(specimen.dates.Value().start), sampleDate)
+		sampleDate, isPlasma = cmp.Or(b.cleanDate(specimen.dates.Value().start), sampleDate), isPlasma || specimen.content.Value().result.isPlasma
 	}
 	next := finding{
 		Origin: Origin{Key: item.key, Date: cmp.Or(b.cleanDate(sampleDate), reportDate)}, reportDate: reportDate,
-		isMarkerResult: read.kind == kindMarkerTest, isGermline: read.result.isGermline, isEquivocalStain: read.result.isEquivocalStain,
+		isGermline: read.result.isGermline, isPlasma: isPlasma,
 		testCode: read.result.testCode, specimen: b.resolveReference(item.references.Value().specimen), statusRank: read.statusRank, issueTime: item.issueTime,
 	}
 	next.hasOnlyIssueDate = stated.start == "" && next.Date == reportDate
@@ -76,16 +80,26 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 		exclusion = reasonBeforeDiagnosis
 	}
 	if exclusion = cmp.Or(b.exclusionsByKey[item.key], exclusion); exclusion != "" {
-		addNote(exclusion)
+		var genes []string
+		// The onset on a problem list can be that of a relapse, so the alteration can still be this cancer's.
+		for pair := range slices.Chunk((read.result.biomarkers + read.result.panelVariants).listItems(), 2) {
+			if exclusion == reasonBeforeDiagnosis && (profile.Biomarker{Gene: pair[0], Variant: pair[1]}).IsAlteration() {
+				genes = append(genes, pair[0])
+			}
+		}
+		addNote(exclusion, genes...)
 		return
 	}
 	if read.note != "" {
 		addNote(read.note, read.result.unreadGenes.listItems()...)
 	}
 	var genes []string
-	for index, results := range []stringList{read.result.biomarkers, read.result.emptyResults} {
+	for index, results := range []stringList{read.result.biomarkers, read.result.emptyResults, read.result.panelVariants} {
 		for pair := range slices.Chunk(results.listItems(), 2) {
 			next.biomarker, next.hasNoFinding, next.method = profile.Biomarker{Gene: pair[0], Variant: pair[1]}, index == 1, read.result.method
+			next.isMarkerResult, next.isEquivocalStain = read.kind == kindMarkerTest && index < 2, read.result.isEquivocalStain && next.hasNoFinding && pair[0] == "ERBB2"
+			// Sequencing is the standard test of the genome-wide markers.
+			next.isSequencing = read.result.isSequencing && pair[0] != "MSI" && pair[0] != "TMB"
 			if b.findings = append(b.findings, next); !next.hasNoFinding {
 				genes = append(genes, pair[0])
 			}
@@ -134,9 +148,10 @@ func (f *finding) isOverruledBy(other *finding) bool {
 	return f.biomarker.Variant == resultNegative && other.biomarker.Variant == "low" && other.Date <= f.Date && f.Date <= addDays(other.Date, workupDayCount)
 }
 
-// resolvesAsLow reports whether f is the negative hybridization that follows the HER2 score 2+ of stain.
+// resolvesAsLow reports whether f is the negative hybridization or overall status that resolves the HER2 score 2+ of stain.
 func (f *finding) resolvesAsLow(stain *finding) bool {
-	return stain.isEquivocalStain && !f.hasNoFinding && f.method == methodHybridization && f.biomarker.Variant == resultNegative &&
+	isOtherTest := f.method != stain.method || f.testCode != stain.testCode || f.Key == stain.Key
+	return stain.isEquivocalStain && !f.hasNoFinding && isOtherTest && f.biomarker.Variant == resultNegative &&
 		stain.Date <= addDays(f.Date, workupDayCount) && f.Date <= addDays(stain.Date, workupDayCount)
 }
 

@@ -63,7 +63,7 @@ func TestVariants(t *testing.T) {
 		"fusion":             {withComponents(newGene("EML4"), newGene("ALK")), "[ALK:EML4::ALK]", ""},
 		"loss of two":        {withComponents(newGene("CDKN2A"), newGene("MTAP"), newConsequence("SO:0001743")), "[CDKN2A:loss MTAP:loss]", ""},
 		"deletion of two":    {withComponents(newGene("CDKN2A"), newGene("CDKN2B"), fhir.NewComponent(changeTypeCode, "SO:0000159", "")), "[CDKN2A:loss CDKN2B:loss]", ""},
-		"gain of two":        {withComponents(newGene("CDK4"), newGene("MDM2"), newConsequence("SO:0001742")), "[CDK4 MDM2]", "unspecified"},
+		"gain of two":        {withComponents(newGene("CDK4"), newGene("MDM2"), newConsequence("SO:0001742")), "[CDK4:gain MDM2:gain]", ""},
 	})
 }
 
@@ -120,11 +120,11 @@ func TestOtherAssayDoesNotReplaceAMarker(t *testing.T) {
 		"PD-L1 amplification":  {newPair("PD-L1 IHC", "High", "PD-L1 (CD274) gene amplification", "Not detected"), "[CD274:high]", "absent"},
 		"positive plasma":      {newSingle("ALK fusion, plasma ctDNA", "Detected"), "[ALK:fusion]", ""},
 		"ESR1 present":         {newSingle("Estrogen receptor 1 (ESR1) mutation analysis", "Detected"), "[ESR1]", "unspecified"},
-		"HER2 mutation":        {newSingle("HER2 mutation status", "Detected"), "[ERBB2]", "unspecified"},
+		"HER2 mutation":        {newSingle("HER2 mutation status", "Detected"), "[ERBB2:mutation]", ""},
 		"PD-L1 threshold":      {newSingle("PD-L1 TPS >= 50%", "Negative"), "[]", "no readable result"},
 		"PD-L1 from 1%":        {newSingle("PD-L1 TPS >= 1%", "Negative"), "[CD274:negative]", ""},
-		"wild type":            {newSingle("KRAS gene wild type", "Detected"), "[]", "not one of an alteration"},
-		"expression":           {newSingle("EGFR gene expression IHC", "Positive"), "[]", "not one of an alteration"},
+		"wild type":            {newSingle("KRAS gene wild type", "Detected"), "[]", "wild type"},
+		"expression":           {newSingle("EGFR gene expression IHC", "Positive"), "[EGFR:expression]", ""},
 		"deficiency":           {newSingle("Mismatch repair deficiency", "Detected"), "[MMR:deficient]", ""},
 		"no deficiency":        {newSingle("Mismatch repair deficiency", "Not detected"), "[MMR:proficient]", ""},
 		"2+ and negative":      {newReflex("2+", "2020-01-08", "Negative"), "[ERBB2:low]", "result"},

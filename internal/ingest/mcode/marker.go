@@ -80,20 +80,21 @@ var (
 	// volumeUnitPattern matches the JSON of a concentration, which is no score of a tumor.
 	volumeUnitPattern = regexp.MustCompile(`/[dmu]?[Ll]"`)
 	// sequenceTestPattern and copyNumberTestPattern match a test of a marker's gene, whose result is not the marker's status.
-	sequenceTestPattern   = regexp.MustCompile(`(?i)\bmutations?\b|\bmutational analysis|\bexon\b|methylation`)
+	sequenceTestPattern   = regexp.MustCompile(`(?i)\b(?:mutations?|variants?|mutational (?:analysis|status)|exon)\b|methylation`)
 	copyNumberTestPattern = regexp.MustCompile(`(?i)amplif|copy number`)
 	// symbolPrefixPattern matches a gene's full name before its symbol, as in "Estrogen receptor 1 (ESR1)".
 	symbolPrefixPattern = regexp.MustCompile(`^[^(]*\(([A-Z][A-Z0-9]{2,7})\)`)
-	// otherPropertyPattern matches a test of a gene whose positive result is no alteration of its sequence.
-	otherPropertyPattern = regexp.MustCompile(`(?i)wild[- ]?type|expression|\bIHC\b|immunohisto|methylation`)
-	// plasmaPattern matches a test of circulating DNA, which misses many alterations of the tumor.
-	plasmaPattern = regexp.MustCompile(`(?i)\b(?:plasma|c[tf]DNA|liquid biopsy|cell[- ]free|circulating)\b`)
+	// otherPropertyPattern matches a test of another property of a gene than a mutation.
+	otherPropertyPattern = regexp.MustCompile(`(?i)expression|\bIHC\b|immunohisto|immune stain|methylation|deletion|\bloss\b|\bgain\b|copy number|polymorphism|wild[- ]?type`)
+	// sequenceChangePattern matches a test for mutations, which include deletions.
+	sequenceChangePattern = regexp.MustCompile(`(?i)mutation|duplication|insertion|\bexons?\b`)
+	wildTypePattern       = regexp.MustCompile(`(?i)wild[- ]?type`)
 	// thresholdPattern matches the name of a test of a score above 1, whose negative result includes lower positive scores.
 	thresholdPattern = regexp.MustCompile(`(?:>=?|≥) ?(?:[2-9]|\d\d)`)
 	// equivocalStainPattern matches the HER2 score 2+.
-	equivocalStainPattern = regexp.MustCompile(`(?i)(?:^|[^\d+-])2 ?\+|^equivocal$`)
-	// otherSpecimenPattern matches a test of a circulating protein, which is not the tumor's status.
-	otherSpecimenPattern = regexp.MustCompile(`(?i)\bserum\b`)
+	equivocalStainPattern = regexp.MustCompile(`(?i)(?:^|[^\d+-])2 ?\+|^(?:equivocal|2)$`)
+	// otherSpecimenPattern matches a test of a circulating protein or of another receptor, which is not the tumor's status.
+	otherSpecimenPattern = regexp.MustCompile(`(?i)\bserum\b|\bsoluble\b|receptor[- ]beta\b`)
 )
 
 // findAssay returns the zero assay for an Observation that is no known test.
@@ -226,18 +227,20 @@ func (r *resource) hasHighExpression() bool {
 
 func (c *Collector) readPanel(item *resource) content {
 	read := content{kind: kindMarkerTest, result: testResult{method: methodStain}}
-	var biomarkers, unreadGenes []string
 	for _, test := range item.listPanelTests() {
 		part := c.readMarkerTest(test)
-		biomarkers, unreadGenes = append(biomarkers, part.result.biomarkers.listItems()...), append(unreadGenes, part.result.unreadGenes.listItems()...)
+		read.result.unreadGenes += part.result.unreadGenes
 		if part.kind == kindMarkerTest {
+			read.result.biomarkers += part.result.biomarkers
 			read.result.emptyResults += part.result.emptyResults
+			read.result.isEquivocalStain = read.result.isEquivocalStain || part.result.isEquivocalStain
+		} else {
+			read.result.panelVariants += part.result.biomarkers
 		}
 		if part.note != "" {
 			read.note, read.result.name = part.note, part.result.name
 		}
 	}
-	read.result.biomarkers, read.result.unreadGenes = newStringList(biomarkers), newStringList(unreadGenes)
 	return read
 }
 
@@ -259,9 +262,9 @@ func (c *Collector) readMarkerTest(item *resource) content {
 		return read
 	}
 	names := joinNames(item.Code)
-	if test.isMutationTest && result == resultPositive && test.positiveVariant == "" && otherPropertyPattern.MatchString(names) && !strings.Contains(strings.ToLower(names), "mutation") {
-		read.note = "the test is not one of an alteration of the gene"
-		return read
+	isSequenceTest := sequenceChangePattern.MatchString(names)
+	if test.isMutationTest && test.positiveVariant == "" && !isSequenceTest && (otherPropertyPattern.MatchString(names) || hybridizationPattern.MatchString(names)) {
+		return c.readPropertyTest(item, test.gene, result)
 	}
 	spellings := append(listResults(item.getValue()), slices.DeleteFunc(listResults(item.Interpretation...), func(spelling string) bool {
 		return test.gene != "TMB" && test.gene != "MSI" && isRangeFlag(spelling) && (test.gene != "CD274" || mapping.Fold(spelling) != "high" || !item.hasHighExpression())
@@ -286,9 +289,10 @@ func (c *Collector) readMarkerTest(item *resource) content {
 			}
 		}
 	}
-	switch significance := checkSignificance(item.Interpretation); {
+	isEquivocalStain := test.gene == "ERBB2" && !test.isMutationTest && read.result.method == methodStain && slices.ContainsFunc(spellings, equivocalStainPattern.MatchString)
+	switch significance := readSignificance(item.Interpretation).exclusion; {
 	case significance != "":
-		if read.note = significance; !test.isMutationTest {
+		if read.note, read.result.isEquivocalStain = significance, isEquivocalStain; !test.isMutationTest {
 			c.addEmptyResult(&read, test.gene, test.positiveVariant)
 		}
 		return read
@@ -297,7 +301,14 @@ func (c *Collector) readMarkerTest(item *resource) content {
 		c.addEmptyResult(&read, test.gene, test.positiveVariant)
 		return read
 	case result == resultPositive && test.isMutationTest:
-		c.addAlteration(&read, test.gene, []string{test.positiveVariant})
+		// The value can name a class, and ERBB2 alone would include HER2-positive tumors.
+		spellings = slices.DeleteFunc(item.getValue().toTerm().Names, func(name string) bool {
+			return !slices.Contains([]string{"amplified", "rearranged"}, mapping.Fold(name))
+		})
+		if isSequenceTest && test.gene == "ERBB2" {
+			spellings = append(spellings, "mutation")
+		}
+		c.addAlteration(&read, test.gene, slices.Insert(spellings, 0, test.positiveVariant))
 		return read
 	case result == resultPositive:
 		spellings = []string{test.positiveVariant}
@@ -311,19 +322,38 @@ func (c *Collector) readMarkerTest(item *resource) content {
 	if !c.addFirstFinding(&read, test.gene, spellings) {
 		read.note, read.result.unreadGenes = fmt.Sprintf("the %s test has no readable result category", test.gene), newStringList([]string{test.gene})
 	}
-	if findings := read.result.biomarkers.listItems(); !test.isMutationTest && plasmaPattern.MatchString(names) &&
-		(len(findings) == 0 || !(profile.Biomarker{Gene: findings[0], Variant: findings[1]}).IsAlteration()) {
-		read.note, read.result = "the plasma test is not positive, which leaves the tumor's status open", testResult{name: read.result.name}
-		return read
-	}
-	read.result.isEquivocalStain = test.gene == "ERBB2" && !test.isMutationTest && read.result.method == methodStain && read.result.biomarkers == "" &&
-		slices.ContainsFunc(spellings, equivocalStainPattern.MatchString)
+	read.result.isEquivocalStain = isEquivocalStain && read.result.biomarkers == ""
 	// A test that failed or has no value is no later result.
 	if isFailed := read.note == describeNonAlteration(profile.ReasonFailed); read.result.biomarkers == "" && !isFailed && (item.hasCodedValue() || item.hasNumericValue() && !test.isMutationTest) {
 		if !test.isMutationTest {
 			test.positiveVariant = cmp.Or(test.positiveVariant, "deficient")
 		}
 		c.addEmptyResult(&read, test.gene, test.positiveVariant)
+	}
+	return read
+}
+
+// readPropertyTest passes the name of a test of gene, such as its methylation, with its value or binary result to the profile grammar.
+func (c *Collector) readPropertyTest(item *resource, gene, result string) content {
+	name := cmp.Or(item.Code.toTerm().Names...)
+	read := content{kind: kindVariant, result: testResult{name: name, method: name}}
+	_, property, _ := strings.Cut(name, " ")
+	var spellings []string
+	for _, value := range appendName(item.getValue().toTerm().Names, result) {
+		spellings = append(spellings, property+": "+value)
+	}
+	isWildTypeTest := wildTypePattern.MatchString(name)
+	if isWildTypeTest && result == resultPositive {
+		read.note = "the gene is reported as wild type"
+	} else if isWildTypeTest || !c.addFirstFinding(&read, gene, spellings) {
+		if read.note = "the test is not one of a known alteration of the gene"; result != resultNegative || isWildTypeTest {
+			read.result.unreadGenes = newStringList([]string{gene})
+		}
+	}
+	// A negative test of one property does not make the gene normal, but can correct a positive one.
+	if findings := read.result.biomarkers.listItems(); len(findings) == 0 || findings[1] == "wildtype" || findings[1] == resultNegative {
+		read.note, read.result.biomarkers = cmp.Or(read.note, "the tested variants are reported as absent"), ""
+		c.addEmptyResult(&read, gene, "")
 	}
 	return read
 }

@@ -76,8 +76,9 @@ type resource struct {
 	DispenseRequest           *dispenseRequest `json:"dispenseRequest"`
 
 	// Specimen and Encounter
-	Collection collection `json:"collection"`
-	Period     period     `json:"period"`
+	Type       json.RawMessage `json:"type"`
+	Collection collection      `json:"collection"`
+	Period     period          `json:"period"`
 }
 
 // decodeList decodes an element that is one object or an array. An absent element gives no item.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -14,6 +15,10 @@ import (
 var (
 	pathologicStageCodes = []string{"399588009", "21902-2"}
 	stageGroupCodes      = []string{"399390009", "399537006", "399588009", "21908-9", "21902-2", "21914-7"}
+	// metastasisCategoryCodes are the SNOMED CT and LOINC codes of the clinical, pathologic and unspecified M category.
+	metastasisCategoryCodes = []string{"399387003", "371497001", "277208005", "21907-1", "21901-4"}
+	// distantCategoryPattern matches M1 with any prefix and subcategory, also within a TNM formula.
+	distantCategoryPattern = regexp.MustCompile(`(?i)(?:\b|\d[a-d]?)[yr]{0,2}[cpa]?M1(?:[a-d]\d?)?\b|^[cp]?1[a-d]?$`)
 	// otherScalePattern matches the type of a Condition's stage that is no stage group.
 	otherScalePattern = regexp.MustCompile(`(?i)grad(e|ing)|gleason|score|category|performance|ecog|risk|differentiat`)
 )
@@ -58,6 +63,24 @@ func parseStageGroup(value concept) string {
 		}
 	}
 	return ""
+}
+
+func readStageGroup(item *resource) content {
+	read := content{kind: kindStageGroup, stage: parseStageGroup(item.getValue()), isPathologic: item.Code.hasCode(pathologicStageCodes...)}
+	if names := item.getValue().toTerm().Names; read.stage == "" && item.hasCodedValue() && !slices.ContainsFunc(names, mapping.IsMissingValue) {
+		read.note = "the value is no stage group from I to IV"
+	}
+	return read
+}
+
+// readMetastasisCategory reads M1 as a distant metastasis. It gives no stage, since M1 is stage II or III in some cancers.
+func readMetastasisCategory(value concept) content {
+	term := value.toTerm()
+	// The SNOMED CT codes of cM1a to cM1c.
+	if !value.hasCode("1229904003", "1229907005", "1229910003") && !slices.ContainsFunc(slices.Concat(term.Names, term.Codes), distantCategoryPattern.MatchString) {
+		return content{}
+	}
+	return content{kind: kindMetastasis, condition: conditionState{spreadState: spreadState{isSpread: true, isDistant: true, isInOrgan: true}}}
 }
 
 // readConditionStage returns the pathologic stage group of a Condition, or else the one on which its entries agree.

@@ -42,6 +42,9 @@ func (f *finding) hasSameSample(other *finding) bool {
 	if f.specimen != "" && other.specimen != "" {
 		return f.specimen == other.specimen
 	}
+	if f.isPlasma != other.isPlasma {
+		return false
+	}
 	return f.Date == other.Date || f.hasOnlyIssueDate && other.Date <= f.Date && f.Date <= other.reportDate
 }
 
@@ -108,7 +111,7 @@ func (b *chartBuilder) removeReplacedResults() {
 	}
 	for _, results := range resultsByTest {
 		for index, item := range results {
-			item.isReplaced = !item.hasNoFinding && slices.ContainsFunc(listNeighbors(results, index), item.isReplacedBy)
+			item.isReplaced = (!item.hasNoFinding || item.isEquivocalStain) && slices.ContainsFunc(listNeighbors(results, index), item.isReplacedBy)
 		}
 		for index, item := range results {
 			item.mayBeCorrected = !item.hasNoFinding && slices.ContainsFunc(listNeighbors(results, index), item.mayBeCorrectedBy) &&

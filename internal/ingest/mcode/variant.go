@@ -27,6 +27,7 @@ const (
 	significanceCode      = "53037-8"
 	sourceClassCode       = "48002-0"
 	copyNumberCode        = "82155-3"
+	copyNumberChangeCode  = "62378-5"
 	germlineCode          = "LA6683-2"
 )
 
@@ -36,10 +37,12 @@ const (
 	classSynonymous = "synonymous"
 )
 
-// classesByCode maps a Sequence Ontology code, or the folded name of a consequence, to a variant class. A copy number
-// gain (SO:0001742) is absent, because it need not be an amplification.
+// classGain is a copy number gain, which need not be an amplification.
+const classGain = "gain"
+
+// classesByCode maps a Sequence Ontology code, or the folded name of a consequence, to a variant class.
 var classesByCode = map[string]string{
-	"SO:0001743": "loss", "SO:0001893": "loss",
+	"SO:0001743": "loss", "SO:0001893": "loss", "LA14034-5": "loss", "SO:0001786": "loh", "SO:0001742": classGain, "LA14033-7": classGain,
 	"SO:0001880": "amp", "SO:0001889": "amp",
 	"SO:0001565": "fusion", "SO:0001886": "fusion", "SO:1000044": "fusion", "SO:0000199": "fusion", "SO:0002062": "fusion",
 	"SO:0001587": "truncating", "SO:0001589": "truncating",
@@ -47,6 +50,8 @@ var classesByCode = map[string]string{
 	"SO:0001627": classNonCoding, "SO:0001623": classNonCoding, "SO:0001624": classNonCoding, "SO:0001628": classNonCoding,
 	"SO:0001631": classNonCoding, "SO:0001632": classNonCoding, "SO:0001619": classNonCoding, "SO:0001792": classNonCoding,
 
+	"copynumbergain": classGain, "copynumberincrease": classGain, "gain": classGain, "lossofheterozygosity": "loh", "loh": "loh", "copynumberdecrease": "loss",
+	"copynumberamplification": "amp", "featureamplification": "amp", "transcriptamplification": "amp", "homozygousdeletion": "loss", "loss": "loss",
 	"copynumberloss": "loss", "amplification": "amp", "fusion": "fusion", "genefusion": "fusion", "rearrangement": "fusion", "translocation": "fusion",
 	"nonsense": "truncating", "stopgained": "truncating", "frameshift": "truncating", "synonymous": classSynonymous, "silent": classSynonymous,
 	"intron": classNonCoding, "intronic": classNonCoding, "intergenic": classNonCoding, "3primeutr": classNonCoding, "noncoding": classNonCoding,
@@ -60,19 +65,55 @@ var (
 	furtherChangePattern = regexp.MustCompile(`(?:\bp\.|[,;/+&] ?|\band )[\[(]*([A-Z](?:[a-z]{2})?\d+(?:[A-Z*=]|[a-z]{3}|fs|_)[\w*=]*)`)
 	// intronicChangePattern matches a substitution in an intron, beyond the two bases of a splice site.
 	intronicChangePattern = regexp.MustCompile(`\bc\.\d+[+-]([3-9]|\d\d+)[ACGT]>`)
-	benignPattern         = regexp.MustCompile(`(?i)benign|polymorphism|passenger|neutral|not pathogenic|tier (IV|4)\b`)
-	uncertainPattern      = regexp.MustCompile(`(?i)(uncertain|unknown|unclear) (clinical )?significance|^uncertain|\bVO?US\b|conflicting|tier (III|3)\b`)
+	// substitutionPattern matches a single base change, which can be synonymous.
+	substitutionPattern = regexp.MustCompile(`\bc\.\d+[ACGT]>[ACGT]\b`)
+	// copyNumberTypePattern matches a change type that states no direction.
+	copyNumberTypePattern = regexp.MustCompile(`(?i)copy[ _]number|\bCN[VA]\b`)
 )
 
-// checkSignificance returns why a variant with these classifications is not an alteration, or "".
-func checkSignificance(classifications []concept) string {
-	switch names := joinNames(classifications...); {
-	case hasAnyCode(classifications, "LA6675-8", "LA26334-5") || benignPattern.MatchString(names):
-		return "the variant is reported as benign"
-	case hasAnyCode(classifications, "LA26333-7", "LA6682-4") || uncertainPattern.MatchString(names):
-		return "the variant is reported as of uncertain significance"
+// classification is what the clinical significances of a variant state together.
+type classification struct {
+	// exclusion says why the variant is not an alteration, or is empty.
+	exclusion string
+	// isAmbiguous is true if the variant is excluded, but can be pathogenic.
+	isAmbiguous, isPathogenic, isUnreadable bool
+}
+
+func readSignificance(values []concept) classification {
+	isStated, isUnknown := map[mapping.Significance]bool{}, false
+	for _, value := range values {
+		for _, name := range value.toTerm().Names {
+			isStated[mapping.ClassifySignificance(name)], isUnknown = true, isUnknown || strings.EqualFold(name, "unknown")
+		}
 	}
-	return ""
+	read := classification{isPathogenic: isStated[mapping.SignificancePathogenic] || hasAnyCode(values, "LA6668-3", "LA26332-9")}
+	switch {
+	case hasAnyCode(values, "LA6675-8", "LA26334-5") || isStated[mapping.SignificanceBenign]:
+		read.exclusion, read.isAmbiguous = "the variant is reported as benign", read.isPathogenic
+	case hasAnyCode(values, "LA26333-7", "LA6682-4") || isStated[mapping.SignificanceUncertain]:
+		read.exclusion, read.isAmbiguous = "the variant is reported as of uncertain significance", read.isPathogenic
+	case isUnknown && !read.isPathogenic: // It can be a classification or a missing value.
+		read.exclusion, read.isAmbiguous = "the variant's significance is unknown", true
+	default:
+		read.isUnreadable = isStated[mapping.SignificanceUnreadable] && !read.isPathogenic
+	}
+	return read
+}
+
+// getCopyNumber returns the value of a variant's copy number component.
+func (r *resource) getCopyNumber() (count float64, isStated bool) {
+	for _, part := range r.Component {
+		if values := decodeList[quantity](part.ValueQuantity); part.Code.hasCode(copyNumberCode) && len(values) == 1 && values[0].Value != nil {
+			return *values[0].Value, true
+		}
+	}
+	return 0, false
+}
+
+// isUnclassifiedCopyNumber reports whether a variant without a protein change or a class is a copy number result.
+func (r *resource) isUnclassifiedCopyNumber() bool {
+	types := r.listComponents(changeTypeCode, consequenceCode, copyNumberChangeCode)
+	return len(r.listComponents(copyNumberCode)) > 0 || hasAnyCode(types, "SO:0001019", "SO:0001563") || copyNumberTypePattern.MatchString(joinNames(types...))
 }
 
 func (r *resource) isVariant() bool {
@@ -84,12 +125,15 @@ func (c *Collector) readVariant(item *resource) content {
 	genes, hasInvalidGene := c.listGenes(item)
 	read.result = testResult{name: strings.Join(genes, ", "), isGermline: hasAnyCode(item.listComponents(sourceClassCode), germlineCode)}
 	spellings, exclusion := listVariantSpellings(item, genes)
-	switch significance, result := checkSignificance(append(item.listComponents(significanceCode), item.Interpretation...)), findBinaryResult(item); {
+	significance := readSignificance(append(item.listComponents(significanceCode), item.Interpretation...))
+	switch result := findBinaryResult(item); {
 	case result == resultNegative, hasAnyCode(item.listComponents(changeTypeCode, proteinChangeTypeCode), wildTypeCode):
 		read.note = "the variant is reported as absent"
 		c.addEmptyVariants(&read, genes, spellings)
-	case significance != "":
-		read.note = significance
+	case significance.exclusion != "":
+		if read.note = significance.exclusion; significance.isAmbiguous {
+			read.result.unreadGenes = newStringList(genes)
+		}
 		c.addEmptyVariants(&read, genes, spellings)
 	case exclusion == classNonCoding && slices.Contains(genes, "MET"):
 		read.note, read.result.unreadGenes = "the variant is non-coding, and the report does not say whether it skips exon 14", newStringList(genes)
@@ -102,14 +146,22 @@ func (c *Collector) readVariant(item *resource) content {
 		if item.hasCodedValue() {
 			c.addEmptyVariants(&read, genes, spellings)
 		}
+	case len(spellings) == 0 && item.isUnclassifiedCopyNumber():
+		read.note = "the copy number is not classified as an amplification, a gain or a loss"
+		if count, _ := item.getCopyNumber(); count != 2 {
+			read.result.unreadGenes = newStringList(genes)
+		}
 	case len(genes) == 1 && hasQualifiedChange(item, genes[0]):
 		c.addQualifiedChanges(&read, item, genes[0])
 	default:
 		if hasInvalidGene {
 			read.note = "a gene has no valid symbol in its display or text"
 		}
+		if readSignificance(item.listComponents(significanceCode)).isUnreadable {
+			read.note = "the variant's significance is not readable; it is kept"
+		}
 		for _, gene := range genes {
-			c.addAlteration(&read, gene, spellings)
+			c.addPresentVariant(&read, item, gene, spellings, significance.isPathogenic)
 		}
 		for _, change := range listProteinChanges(item) {
 			if biomarker, err := c.normalizeBiomarker(genes[0], change); len(genes) == 1 && err == nil {
@@ -206,6 +258,34 @@ func describeNonAlteration(reason profile.NonAlterationReason) string {
 	return "the result is " + string(reason)
 }
 
+// addPresentVariant is addAlteration for a genomic variant. It marks gene as unread if the variant's description leaves open whether it selects a therapy.
+func (c *Collector) addPresentVariant(read *content, item *resource, gene string, spellings []string, isPathogenic bool) {
+	isDriver := func(variant string) bool {
+		return c.mapping.Definition.IsDriver(profile.Biomarker{Gene: gene, Variant: variant})
+	}
+	hasConsequence := len(item.listComponents(consequenceCode, proteinChangeTypeCode, proteinChangeCode)) > 0
+	switch {
+	case c.addFirstFinding(read, gene, spellings):
+		if !strings.HasSuffix(string(read.result.biomarkers), string(newStringList([]string{gene, classGain}))) || !isDriver("amp") {
+			return
+		}
+		read.note = "the report does not say whether the copy number gain is an amplification"
+	case !isPathogenic && !hasConsequence && slices.ContainsFunc(spellings, substitutionPattern.MatchString):
+		read.note = "the DNA change has no protein change, consequence or classification, and can be synonymous"
+	default:
+		c.addAlteration(read, gene, nil)
+		isUnreadable := func(spelling string) bool {
+			_, err := c.normalizeBiomarker(gene, spelling)
+			return err != nil
+		}
+		// The therapy for a tumor suppressor does not depend on the variant.
+		if !slices.ContainsFunc(spellings, isUnreadable) || (isPathogenic || hasConsequence) && isDriver("truncating") {
+			return
+		}
+	}
+	read.result.unreadGenes += newStringList([]string{gene})
+}
+
 // addAlteration adds the first readable spelling of a variant of gene that is known to be present.
 func (c *Collector) addAlteration(read *content, gene string, spellings []string) {
 	if !c.addFirstFinding(read, gene, spellings) {
@@ -273,8 +353,17 @@ func listVariantSpellings(item *resource, genes []string) (spellings []string, e
 			}
 		}
 	}
-	consequences, changeTypes := item.listComponents(consequenceCode, proteinChangeTypeCode), item.listComponents(changeTypeCode)
+	consequences, changeTypes := item.listComponents(consequenceCode, proteinChangeTypeCode), item.listComponents(changeTypeCode, copyNumberChangeCode)
 	classes := listClasses(slices.Concat(consequences, changeTypes))
+	count, hasCount := item.getCopyNumber()
+	switch {
+	case slices.Contains(classes, "amp"): // An amplification is coded as a gain too.
+		classes = slices.DeleteFunc(classes, func(class string) bool { return class == classGain })
+	case hasCount && count == 0 && len(classes) == 0:
+		classes = []string{"loss"}
+	case hasCount && count == 1 && (slices.Contains(classes, "loss") || len(classes) == 0 && hasAnyCode(changeTypes, "SO:0000159", "LA6692-3")):
+		classes = []string{"single copy loss"}
+	}
 	isNonCoding := len(proteinChanges) == 0 && hasOnlyNonCodingEffects(consequences, classes, otherTexts)
 	switch listed := listProteinChanges(item); {
 	case len(genes) == 1 && slices.ContainsFunc(listed, func(change string) bool { return !strings.HasSuffix(change, "=") }):
@@ -291,7 +380,7 @@ func listVariantSpellings(item *resource, genes []string) (spellings []string, e
 	case len(genes) == 2 && (slices.Contains(classes, "fusion") || hasAnyCode(changeTypes, "SO:1000036") || len(consequences)+len(changeTypes)+len(proteinChanges) == 0 &&
 		len(item.listComponents(copyNumberCode)) == 0):
 		return []string{genes[0] + "::" + genes[1], "fusion"}, ""
-	case hasAnyCode(changeTypes, "SO:0000159"): // a deletion that spans several genes
+	case len(classes) == 0 && hasAnyCode(changeTypes, "SO:0000159"): // a deletion that spans several genes
 		return []string{"loss"}, ""
 	}
 	return classes, ""
