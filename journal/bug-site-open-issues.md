@@ -2,10 +2,7 @@
 
 The `site` testers, all models, found these, or the manual already stated them. All but the last have a test that is expected to fail.
 
-**An id change without a link or a recognizable record.** The guard, `site withdraw` and the import's check recognize a patient by a link, or by half of the record in the import that replaces the id.
-With less, or in a later import, the new id cannot be told from a new patient, and treating every new patient as every removed one would stop each refresh. `site audit --patient` follows only ids that are certain.
-Superseded packets are stored as sums, which cannot be renumbered; probing each new packet under its patients' earlier indexes would cover them, and was not built. The signatures of withdrawn patients are not in the store, so they are lost with the disk.
-Tests: `TestKnownIssueGuardMissesAChangedID`, `TestKnownIssueWithdrawalMissesAChangedID`, `TestKnownIssueWithdrawnPatientReturnsUnderANewID`, `TestKnownIssuePatientAuditMissesAChangedID`.
+**An id change without a link or a recognizable record.** [No site can decide it](bug-changed-id-without-a-link.md).
 
 **Snapshots.** Spending within a block, and replays, leave no trace in the store. A resumed process whose streams survive has the same memory and gets the same replies as the original, so only a store write before each packet would reveal it. That was not built.
 [The requester's total](bug-spending-after-restore.md) and [the missing gap](bug-audit-import-rows.md) have the same cause. The tests model the snapshot with the ledger's and the log's own calls; none takes one of a real process.

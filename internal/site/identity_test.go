@@ -122,3 +122,60 @@ func TestWithdrawalSkipsACorruptVersion(t *testing.T) {
 		t.Errorf("got %d patients, expected 39", status.PatientCount)
 	}
 }
+
+func TestWithdrawalOfAnIDWithoutCoursesIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	for name, records := range map[string][2]string{
+		"the record has mostly changed": {"old,LUAD,II,1,platinum,PR,\n", "new,LUAD,I,1,platinum,PR,\n"},
+		"another patient has half":      {"old,LUAD,II,1,platinum,PR,\nold,BRCA,IV,1,taxane,PR,\n", "new,LUAD,II,1,platinum,PR,\nnew,BRCA,III,1,taxane,PR,\n"},
+	} {
+		n, others := newTestNetwork(t), formatCases(40)+"twin,LUAD,II,1,platinum,PR,\n"
+		n.importCases(others + records[0])
+		n.startSite()
+		n.importCases(others + records[1])
+		if _, err := versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0), "old"}, false); !errors.Is(err, versions.ErrMovedPatient) || !strings.Contains(err.Error(), "position 2") {
+			t.Errorf("%s: got %v, expected ErrMovedPatient for the second id", name, err)
+		}
+		require.Value(versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0), "new"}, false))
+		if status := require.Value(versions.Withdraw(t.Context(), n.cfg, []string{"old"}, true)); status.PatientCount != 40 {
+			t.Errorf("%s: got %d patients, expected 40", name, status.PatientCount)
+		}
+	}
+}
+
+func TestImportAfterALostDiskStopsIfAWithdrawnIDIsGone(t *testing.T) {
+	t.Parallel()
+	const record = ",COAD,IV,1,platinum,PR,RET:M918T\n"
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40) + "old" + record)
+	s := n.startSite()
+	require.Value(versions.Withdraw(t.Context(), n.cfg, []string{"old", "never"}, true))
+	s.stop()
+	n.restoreSnapshot("")
+	n.launchSite(n.cfg, nil).waitForProblem("discard-guard-history")
+	options := versions.ImportOptions{DiscardGuardHistory: true, IsDryRun: true}
+	require.Value(n.tryImport(formatCases(40)+"old"+record, options))
+	if _, err := n.tryImport(formatCases(40)+"new"+record, options); !errors.Is(err, versions.ErrRekeyedIDs) {
+		t.Errorf("got %v, expected ErrRekeyedIDs", err)
+	}
+	// The command reports that the site has no evidence to publish.
+	_, _ = versions.Withdraw(t.Context(), n.cfg, []string{"new"}, true)
+	if report := require.Value(n.tryImport(formatCases(40)+"new"+record, options)); report.PatientCount != 40 {
+		t.Errorf("got %d patients, expected 40", report.PatientCount)
+	}
+}
+
+func TestPatientAuditShowsAnUncertainIDChangeAsAGap(t *testing.T) {
+	t.Parallel()
+	const record = ",LUAD,IV,1,platinum,PR,TP53:R100H\n"
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40) + "old" + record)
+	n.startSite()
+	n.expectPatientCount(getGroupKey(0), 41)
+	n.importCases(formatCases(40) + "new" + record + "added,COAD,III,1,taxane,PD,APC\n")
+	for patientID, expected := range map[string]int{"old": 1, "new": 1, "added": 0, getPatientID(0, 0): 0} {
+		if gaps := n.listGaps(archive.AuditFilter{PatientID: patientID}); len(gaps) != expected {
+			t.Errorf("the export for %s has the gaps %+v, expected %d", patientID, gaps, expected)
+		}
+	}
+}

@@ -44,17 +44,6 @@ func TestKnownIssueBackupFromBeforeTheLastImportDoesNotServe(t *testing.T) {
 	require.KnownIssue(t, status.Problem == "", true, false)
 }
 
-func TestKnownIssuePatientAuditMissesAChangedID(t *testing.T) {
-	t.Parallel()
-	const record = ",LUAD,IV,1,platinum,PR,TP53:R100H\n"
-	n := newTestNetwork(t)
-	n.importCases(formatCases(40) + "old" + record)
-	n.startSite()
-	n.expectPatientCount(getGroupKey(0), 41)
-	n.importCases(formatCases(40) + "new" + record)
-	require.KnownIssue(t, len(n.listEvents(archive.AuditFilter{PatientID: "new"})), 1, 0)
-}
-
 // The token opens the profile's entry in the keyed catalog, which is its packet's rounded patient count.
 func TestKnownIssuePausedSiteSendsCatalogTokens(t *testing.T) {
 	t.Parallel()

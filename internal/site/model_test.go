@@ -94,7 +94,14 @@ func (m *siteModel) importExport() {
 
 func (m *siteModel) withdrawPatient() {
 	patient := m.random.IntN(len(m.patientIDs))
-	_, err := versions.Withdraw(m.t.Context(), m.cfg, []string{m.pickID(patient)}, m.withdrawn>>patient&1 != 0)
+	patientIDs, isWithdrawn := []string{m.pickID(patient)}, m.withdrawn>>patient&1 != 0
+	_, err := versions.Withdraw(m.t.Context(), m.cfg, patientIDs, isWithdrawn)
+	if !isWithdrawn && m.removed>>patient&1 != 0 {
+		if !errors.Is(err, versions.ErrMovedPatient) {
+			m.t.Fatalf("the withdrawal of the removed patient %v gave %v, expected ErrMovedPatient", patientIDs, err)
+		}
+		_, err = versions.Withdraw(m.t.Context(), m.cfg, patientIDs, true)
+	}
 	require.NoError(m.t, err)
 	m.withdrawn |= 1 << patient
 }

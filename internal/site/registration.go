@@ -171,6 +171,7 @@ func (s *site) prepareVersion(ctx context.Context) (err error) {
 		return err
 	}
 	changed := s.settings
+	changed.ExportedWithdrawnCount = s.loaded.CountExportedWithdrawn()
 	if changed.GetMode(s.cfg) == control.ModeEnabled {
 		if err := s.saveRebuildLog(ctx); err != nil {
 			return fmt.Errorf("save the rebuild log: %w", err)

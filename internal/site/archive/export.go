@@ -51,14 +51,19 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 	}
 	queryDigest := sha256.Sum256([]byte(filter.QueryID))
 	patient := patientFilter{versions: versionStore, patientID: versions.NormalizePatientID(filter.PatientID)}
+	var uncertainNumber uint64
 	if filter.PatientID != "" {
-		if patient.pseudonyms, err = versionStore.ListPatientPseudonyms(patient.patientID); err != nil {
+		if patient.pseudonyms, uncertainNumber, err = versionStore.ListPatientPseudonyms(patient.patientID); err != nil {
 			return nil, err
 		}
 	}
 	head, err := versionStore.ReadHead()
 	// The other rows are exported even if the head is damaged.
 	imports, headErr := head.ListImportEvents(), err
+	if uncertainNumber != 0 {
+		cause := fmt.Sprintf("the import of evidence version %d may have changed the patient's id without a link; only the packets under the other id are missing", uncertainNumber)
+		imports = append(imports, &audit.Event{Kind: audit.KindGap, Request: audit.Request{Time: time.Now()}, Action: cause})
+	}
 	visitIfSelected := func(event *audit.Event) error {
 		switch {
 		case event.Kind == audit.KindGap:

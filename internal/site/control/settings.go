@@ -63,6 +63,8 @@ type Settings struct {
 	// HeldFor names an import that dropped the unsent releases of Published from the guard's history.
 	// It is cleared before Published makes another first release.
 	HeldFor VersionName `cbor:",omitzero"`
+	// ExportedWithdrawnCount is the number of withdrawn patients in the last export, for an import after the loss of their records.
+	ExportedWithdrawnCount int `cbor:",omitempty"`
 }
 
 // MergeSettings returns the later of stored and local, with the withdrawals of both.

@@ -112,6 +112,7 @@ func NewDraft(input BuildInput) (*Draft, error) {
 	if input.Previous != nil || len(d.stored.Withdrawn)+len(input.MergedIDs) > 0 {
 		matcher := newPatientMatcher(&d.stored, &input, d.previousTable)
 		if input.Previous != nil {
+			matcher.matchReturnedRecords()
 			d.RekeyedCount = matcher.matchRemovedPatients(input.Previous.getSource(d.state, input.Definition))
 		}
 		input.Courses, d.stored.returnedIndexes = matcher.excludeWithdrawn(input.FormerRecords)
@@ -121,7 +122,9 @@ func NewDraft(input BuildInput) (*Draft, error) {
 		return nil, err
 	}
 	d.state.source.DefinitionDependentRowCount = input.DefinitionDependentRowCount
-	d.successors = convertToIndexes(successors, d.state.source.Pseudonyms)
+	if d.successors = convertToIndexes(successors, d.state.source.Pseudonyms); d.previousTable != nil {
+		d.stored.Links = appendLinks(d.stored.Links, d.successors, d.previousTable)
+	}
 	return d, nil
 }
 
@@ -199,6 +202,7 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		Withdrawn:           slices.Clone(input.Withdrawn),
 		WithdrawnSignatures: map[uint64]signature{},
 		Aliases:             cohort.Aliases{},
+		RemovedRecords:      map[uint64]uint64{},
 	}
 	if previous := input.Previous; previous != nil {
 		if err := previous.stored.checkKey(input.Key); err != nil {
@@ -218,6 +222,10 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 		}
 		maps.Copy(stored.WithdrawnSignatures, previous.stored.WithdrawnSignatures)
 		maps.Copy(stored.Aliases, previous.stored.Aliases)
+		if !input.IsFormat3 { // That release dropped both.
+			stored.Links = slices.Clip(previous.stored.Links)
+			maps.Copy(stored.RemovedRecords, previous.stored.RemovedRecords)
+		}
 		stored.AbsentWithdrawn = previous.stored.AbsentWithdrawn
 		stored.Withdrawn = append(stored.Withdrawn, previous.stored.Withdrawn...)
 	}

@@ -57,7 +57,11 @@ type storedVersion struct {
 	AbsentWithdrawn []uint64
 	// Aliases has no chains. Withdrawn holds all pseudonyms of a patient, or none.
 	Aliases cohort.Aliases
-	Table   *cohort.Table
+	// Links is sorted by generation.
+	Links []idLink
+	// RemovedRecords maps the signature's sum of a removed patient, who alone had that record, to their pseudonym.
+	RemovedRecords map[uint64]uint64
+	Table          *cohort.Table
 	// NoiseGeneration is the generation that last changed Policy.NoiseVariance.
 	NoiseGeneration uint16
 	// Format2TherapyCount and Format2GenerationCount describe the site's last version of format 2, or are 0.

@@ -18,6 +18,8 @@ type FormerRecord struct {
 	// In that import it suffices to gain half of the record, if no other patient has half.
 	// A successor stays one through later corrections and id changes.
 	Successors []uint64
+	// HasWithdrawnSuccessor is set if a further one is withdrawn.
+	HasWithdrawnSuccessor bool
 }
 
 // Opener returns the newest readable version whose number is below limit, or nil if there is none.
@@ -59,7 +61,9 @@ func FindFormerRecords(newest *Version, pseudonyms []uint64, definition *profile
 		}
 	}
 	for pseudonym, record := range records {
-		record.Successors = slices.DeleteFunc(listReachable(successorsOf, pseudonym), func(patient uint64) bool { return courseCounts[patient] == 0 })
+		reachable := listReachable(successorsOf, pseudonym)
+		record.HasWithdrawnSuccessor = slices.ContainsFunc(reachable, newest.stored.isWithdrawn)
+		record.Successors = slices.DeleteFunc(reachable, func(patient uint64) bool { return courseCounts[patient] == 0 })
 		records[pseudonym] = record
 	}
 	return records, nil
@@ -145,7 +149,7 @@ func (v *Version) addSuccessors(records map[uint64]FormerRecord, pseudonyms []ui
 	holderCounts, laterHolders := map[uint64]int{}, map[uint64][]uint64{}
 	addSuccessor := func(pseudonym, successor uint64) {
 		if record := records[pseudonym]; !slices.Contains(record.Successors, successor) {
-			records[pseudonym] = FormerRecord{record.signature, append(record.Successors, successor)}
+			records[pseudonym] = FormerRecord{signature: record.signature, Successors: append(record.Successors, successor)}
 		}
 	}
 	for patient, courses := range patients {

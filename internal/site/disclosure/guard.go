@@ -29,11 +29,14 @@ type guard struct {
 	// previous holds the exceptions of the previous or the reverted generation, if it had the same floor.
 	previous recordTable
 	// isPruned is set if the history lacks the unsent releases of the previous generation.
-	isPruned   bool
-	exceptions recordBuilder
+	isPruned    bool
+	exceptions  recordBuilder
+	links       linkIndex
+	walkResults map[[2]uint32]walkResult
 
 	record                          []byte
 	matched, rows, subset, released []cohort.Row
+	unlinked, renumbered, lowest    []cohort.Row
 	matchedHash                     uint64
 	conflicts                       []conflict
 	queue                           [][]uint32
@@ -46,6 +49,7 @@ func newGuard(next *Version, input *BuildInput, earlier *history) *guard {
 	g := &guard{
 		version: next, previousVersion: input.Previous, history: earlier,
 		generation: next.stored.Table.Generation, floor: next.stored.Policy.Floor, isPruned: input.IsUnsent != nil,
+		links: newLinkIndex(next.stored.Links, len(next.stored.Table.Pseudonyms)), walkResults: map[[2]uint32]walkResult{},
 	}
 	if previous := cmp.Or(input.Reverted, input.Previous); previous != nil && previous.stored.Policy.Floor == g.floor {
 		g.previous = previous.stored.Exceptions
@@ -175,6 +179,9 @@ func (g *guard) searchRelease(m *match) (*release, []uint32) {
 		}
 		areCoursesNear := func(other *release) bool { return g.areCoursesNear(g.getRemainingRows(m, omitted), other) }
 		if g.conflicts = g.history.appendConflicts(g.conflicts[:0], &s, areCoursesNear); len(g.conflicts) == 0 {
+			g.conflicts = g.appendLinkedConflicts(g.conflicts, &s, func() []cohort.Row { return g.getRemainingRows(m, omitted) })
+		}
+		if len(g.conflicts) == 0 {
 			return g.history.addRelease(&s, m.Query), omitted
 		}
 		rows := g.getRemainingRows(m, omitted)

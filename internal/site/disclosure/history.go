@@ -1,7 +1,6 @@
 package disclosure
 
 import (
-	"cmp"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -65,11 +64,14 @@ type history struct {
 	near, overflowed []uint32
 	// momentsOf holds, by sketch.getMomentsKey, the moments of the retired releases and of those that have been compared.
 	momentsOf map[uint64]moments
+	// firstRetiredGenerations holds, by patient count, the first generation of the releases that were retired before the previous version.
+	firstRetiredGenerations map[uint32]uint16
 }
 
 func newHistory(patientCount int) *history {
 	return &history{
 		candidates: make([][minDistance][]candidate, patientCount), isListFull: make([][minDistance]bool, patientCount), momentsOf: map[uint64]moments{},
+		firstRetiredGenerations: map[uint32]uint16{},
 	}
 }
 
@@ -136,6 +138,9 @@ func (h *history) addVersion(version *Version, retired []retiredRelease, isUnsen
 		if r := &retired[index]; !canDrop(r.CourseHash, r.Generation, &scratch) {
 			h.addRetired(&sketch{r.CourseHash, r.Mask, r.IndexSquareSum, r.IndexSum, r.PatientCount, r.Prefix, r.NextPatients, r.ClassHashes, r.Generation, r.Endpoint},
 				moments{r.Moments, r.StratumMoments, r.CombinationMoments})
+			if first, isListed := h.firstRetiredGenerations[r.PatientCount]; !isListed || r.Generation < first {
+				h.firstRetiredGenerations[r.PatientCount] = r.Generation
+			}
 		}
 	}
 	type rankedRelease struct {
@@ -197,7 +202,7 @@ func renumberRelease(original *sketch, rows []cohort.Row, successors map[uint32]
 			}
 			renumbered[index] = row
 		}
-		slices.SortFunc(renumbered, func(a, b cohort.Row) int { return cmp.Compare(a.Patient, b.Patient) })
+		slices.SortFunc(renumbered, comparePatientIndexes)
 		s := newSketch(renumbered, original.Endpoint, original.Generation)
 		if s != *original && !slices.ContainsFunc(releases, func(r renumberedRelease) bool { return r.sketch == s }) {
 			releases = append(releases, renumberedRelease{s, computeMoments(renumbered)})

@@ -141,7 +141,7 @@ func TestWithdrawnRecordIsFoundUnderAnotherID(t *testing.T) {
 		"an existing id":              {buildNext(withdrawn, "a2"+record), []int{2}},
 		"a record that has grown":     {buildNext(withdrawn, "new"+record+" STK11", "new COAD III"), []int{6}},
 		"after an export without it":  {buildNext(buildNext(withdrawn), "new"+record), []int{6}},
-		"the withdrawn id is present": {buildNext(withdrawn, "w"+record, "x COAD IV", "new"+record), nil},
+		"the withdrawn id is present": {buildNext(withdrawn, "w"+record, "x COAD IV", "new"+record), []int{8}},
 		"another record":              {buildNext(withdrawn, "new LUAD IV KRAS:G12C"), nil},
 		"after a confirmation":        {buildNext(confirmed, "new"+record, "x COAD IV", "newer"+record), nil},
 	} {

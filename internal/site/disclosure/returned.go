@@ -38,6 +38,9 @@ func (m *patientMatcher) excludeWithdrawn(formerRecords map[uint64]FormerRecord)
 	s.AbsentWithdrawn = absent
 	grown := slices.DeleteFunc(m.listGrownPatients(), s.isWithdrawn)
 	returned = slices.Concat(returned, m.findRelatedIDs(grown), m.findMovedRecords(grown, moved), m.findChangedRecords(newlyAbsent))
+	if slices.ContainsFunc(grown, func(patient uint64) bool { return m.previousCounts[patient] == 0 }) {
+		returned = append(returned, m.findDistinctiveRecords()...)
+	}
 	for _, pseudonym := range returned {
 		if indexes := m.courseIndexes[s.Aliases.Resolve(pseudonym)]; indexes != nil && !s.isWithdrawn(pseudonym) {
 			returnedIndexes = append(returnedIndexes, indexes[0])
@@ -136,3 +139,13 @@ func (m *patientMatcher) findRelatedIDs(candidates []uint64) (found []uint64) {
 // ListReturnedCourses returns the index in BuildInput.Courses of the first course of each patient who may be a withdrawn one
 // under another id. Only the result of Build has any. Such a version must not be stored without the operator's confirmation.
 func (v *Version) ListReturnedCourses() []int { return v.stored.returnedIndexes }
+
+// CountExportedWithdrawn returns the number of withdrawn patients whose courses the last export had.
+func (v *Version) CountExportedWithdrawn() (count int) {
+	for pseudonym, known := range v.stored.WithdrawnSignatures {
+		if len(known) > 0 && v.stored.Aliases.Resolve(pseudonym) == pseudonym && !containsSorted(v.stored.AbsentWithdrawn, pseudonym) {
+			count++
+		}
+	}
+	return count
+}

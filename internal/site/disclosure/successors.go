@@ -2,6 +2,7 @@ package disclosure
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"tolvera.example/oncopool/internal/site/cohort"
@@ -73,6 +74,30 @@ type recordGroup struct {
 	matches []recordMatch
 }
 
+// matchReturnedRecords makes each new id with one of RemovedRecords a successor of that patient.
+func (m *patientMatcher) matchReturnedRecords() {
+	removed := m.stored.RemovedRecords
+	maps.DeleteFunc(removed, func(_, patient uint64) bool { return m.courseIndexes[m.stored.Aliases.Resolve(patient)] != nil })
+	if len(removed) == 0 {
+		return
+	}
+	holdersBySum := map[uint64][]uint64{}
+	for _, patient := range m.listGrownPatients() {
+		if _, isKnown := m.previousCounts[patient]; !isKnown {
+			sum := m.signer.computeSignature(m.listCourses(patient)).computeSum()
+			holdersBySum[sum] = append(holdersBySum[sum], patient)
+		}
+	}
+	for sum, holders := range holdersBySum {
+		if patient, isRemoved := removed[sum]; isRemoved {
+			successors := repeatSuccessor(holders[0])
+			copy(successors[:], holders)
+			m.successors[patient] = successors
+			delete(removed, sum)
+		}
+	}
+}
+
 // matchRemovedPatients finds the successors of the patients of previous whom the export lacks. It returns the number that became aliases.
 func (m *patientMatcher) matchRemovedPatients(previous *cohort.Source) (aliasCount int) {
 	isRemoved := func(patient uint64) bool {
@@ -80,7 +105,7 @@ func (m *patientMatcher) matchRemovedPatients(previous *cohort.Source) (aliasCou
 	}
 	// A withdrawn patient has no previous courses, and so seems to grow in every export.
 	grown := slices.DeleteFunc(m.listGrownPatients(), func(patient uint64) bool { return len(m.stored.WithdrawnSignatures[patient]) > 0 })
-	if len(grown) == 0 || !slices.ContainsFunc(previous.Pseudonyms, isRemoved) {
+	if !slices.ContainsFunc(previous.Pseudonyms, isRemoved) {
 		return 0
 	}
 	var groups []*recordGroup
@@ -121,6 +146,11 @@ func (m *patientMatcher) matchRemovedPatients(previous *cohort.Source) (aliasCou
 		aliasCount++
 		return true
 	})
+	for _, group := range groups {
+		if sum := group.signature.computeSum(); holderCounts[sum] == 1 {
+			m.stored.RemovedRecords[sum] = group.removed[0]
+		}
+	}
 	m.pairGroups(groups)
 	for alias := range m.stored.Aliases {
 		m.stored.Aliases[alias] = m.stored.Aliases.Resolve(alias)

@@ -173,6 +173,11 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 			"If it is that patient, run `oncopool site withdraw --allow-unknown` for the new id; pass --confirm-rekeyed-ids if it is another patient",
 			ErrRekeyedIDs, len(indexes), indexes[0]+1)
 	}
+	if (isHeadLost || previous == nil) && report.WithdrawnCount < current.ExportedWithdrawnCount && !options.ConfirmRekeyedIDs {
+		return report, fmt.Errorf("%w: the last export had %d withdrawn patients and this one has %d, and the site has lost the records by which it would recognize the others. "+
+			"Run `oncopool site withdraw --allow-unknown` for their new ids; pass --confirm-rekeyed-ids if they have left the export",
+			ErrRekeyedIDs, current.ExportedWithdrawnCount, report.WithdrawnCount)
+	}
 	if err := errors.Join(checkChanges(report.Changes, draft.RekeyedCount, options), refreshErr); err != nil || options.IsDryRun {
 		return report, err
 	}

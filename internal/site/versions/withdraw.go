@@ -76,13 +76,25 @@ func Withdraw(ctx context.Context, cfg *config.Site, patientIDs []string, allowU
 		return status, err
 	}
 	// This follows the command, which waits for a running import.
-	movedIndexes, err := versions.findMovedPatients(command.Withdrawn)
+	movedIndexes, absentIndexes, err := versions.findRemovedPatients(command.Withdrawn)
 	if err != nil {
 		return status, fmt.Errorf("%w: search the earlier evidence versions: %w", ErrMovedPatient, err)
-	} else if len(movedIndexes) == 0 {
+	}
+	var problems []string
+	if len(movedIndexes) > 0 {
+		problems = append(problems, describeIDs(movedIndexes, "were removed by an import, and another id gained their courses and findings"))
+	}
+	absentIndexes = slices.DeleteFunc(absentIndexes, func(index int) bool {
+		_, isUnknown := slices.BinarySearch(unknownIndexes, index)
+		return isUnknown
+	})
+	if len(absentIndexes) > 0 {
+		problems = append(problems, describeIDs(absentIndexes, "are not in the current evidence, and excluded nobody"))
+	}
+	if problems == nil {
 		return status, nil
 	}
-	summary := describeIDs(movedIndexes, "were removed by an import, and another id gained their courses and findings") + ". Withdraw the patient's id in the latest export too"
+	summary := strings.Join(problems, "; ") + ". Withdraw the patient's id in the latest export too"
 	if !allowUnknown {
 		return status, fmt.Errorf("%w: %s, or pass --allow-unknown if there is none", ErrMovedPatient, summary)
 	}
@@ -145,43 +157,50 @@ func (v *Store) FindUnknownPatients(patientIDs []string) ([]int, error) {
 	return nil, nil
 }
 
-// ListPatientPseudonyms returns the pseudonym of every id that the newest readable version has for the patient with patientID.
-func (v *Store) ListPatientPseudonyms(patientID string) ([]uint64, error) {
+// ListPatientPseudonyms returns the pseudonym of every id that the newest readable version has for the patient with patientID,
+// and the result of its FindUncertainIDChange.
+func (v *Store) ListPatientPseudonyms(patientID string) (pseudonyms []uint64, uncertainNumber uint64, _ error) {
 	head, err := v.ReadHead()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	pseudonym := disclosure.GetPseudonym(v.Secret, patientID)
+	pseudonyms = []uint64{disclosure.GetPseudonym(v.Secret, patientID)}
 	version, err := v.newOpener(&head)(math.MaxUint64)
 	if version == nil {
-		return []uint64{pseudonym}, err
+		return pseudonyms, 0, err
 	}
-	return version.ListAllPseudonyms(pseudonym), nil
+	return version.ListAllPseudonyms(pseudonyms...), version.FindUncertainIDChange(pseudonyms), nil
 }
 
-// findMovedPatients returns the indexes of the withdrawn pseudonyms whose patient the newest version may hold under another id.
-func (v *Store) findMovedPatients(pseudonyms []uint64) (movedIndexes []int, err error) {
+// findRemovedPatients returns the indexes of the withdrawn pseudonyms that had no course at their withdrawal, until an import has searched for them.
+// movedIndexes holds those whose record another id has gained, and absentIndexes the others, unless an id that gained it is withdrawn too.
+func (v *Store) findRemovedPatients(pseudonyms []uint64) (movedIndexes, absentIndexes []int, err error) {
 	head, err := v.ReadHead()
 	if err != nil || head.GetName().Number == 0 {
-		return nil, err
+		return nil, nil, err
 	}
 	newest, err := v.OpenWithAnyDefinition(head.GetName().Number)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// Both sides of each comparison are stored records, so any definition reads them alike.
 	records, err := disclosure.FindFormerRecords(newest, pseudonyms, profile.DefaultDefinition(), v.newOpener(&head))
-	var moved []uint64
-	for patient, record := range records {
-		if len(record.Successors) > 0 {
+	var moved, absent []uint64
+	for _, patient := range newest.ListUntraced(pseudonyms) {
+		if record := records[patient]; len(record.Successors) > 0 {
 			moved = append(moved, patient)
+		} else if !record.HasWithdrawnSuccessor {
+			absent = append(absent, patient)
 		}
 	}
-	moved = newest.ListAllPseudonyms(moved...)
-	for index, pseudonym := range pseudonyms {
-		if _, isMoved := slices.BinarySearch(moved, pseudonym); isMoved {
-			movedIndexes = append(movedIndexes, index)
+	listIndexes := func(patients []uint64) (indexes []int) {
+		patients = newest.ListAllPseudonyms(patients...)
+		for index, pseudonym := range pseudonyms {
+			if _, isListed := slices.BinarySearch(patients, pseudonym); isListed {
+				indexes = append(indexes, index)
+			}
 		}
+		return indexes
 	}
-	return movedIndexes, err
+	return listIndexes(moved), listIndexes(absent), err
 }

@@ -1,0 +1,208 @@
+package disclosure
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+// A retired release is stored as sums, which cannot be renumbered. So a version keeps every possible id change,
+// and the guard also compares a new set under the indexes that its patients may have had before.
+
+// maxLinkedCountDelta is the largest difference between the patient counts of a set and a retired release for which the guard
+// follows the links. It allows for minDistance−1 other patients, and for as many merges.
+const maxLinkedCountDelta = 2 * (minDistance - 1)
+
+// idLink says that the import of Generation may have moved the courses of the patient index Predecessor to Successor.
+type idLink struct {
+	Predecessor, Successor uint32
+	Generation             uint16
+	// IsMerge is set if Successor had courses before.
+	IsMerge bool
+}
+
+// appendLinks appends the links of successors, the likeliest first. previous is the table of the preceding generation.
+func appendLinks(links []idLink, successors map[uint32]pairings[uint32], previous *cohort.Table) []idLink {
+	predecessors := slices.Sorted(maps.Keys(successors))
+	for pairing := range pairingCount {
+		for _, predecessor := range predecessors {
+			if listed := successors[predecessor]; listed[pairing] != predecessor && !slices.Contains(listed[:pairing], listed[pairing]) {
+				successor := listed[pairing]
+				isMerge := int(successor) < len(previous.CourseCounts) && previous.CourseCounts[successor] > 0
+				links = append(links, idLink{predecessor, successor, previous.Generation + 1, isMerge})
+			}
+		}
+	}
+	return links
+}
+
+// FindUncertainIDChange returns the first evidence version whose import may have moved a record from or to one of pseudonyms, or 0.
+func (v *Version) FindUncertainIDChange(pseudonyms []uint64) uint64 {
+	all, patients := v.stored.listAllPseudonyms(pseudonyms), v.stored.Table.Pseudonyms
+	for _, link := range v.stored.Links {
+		if containsSorted(all, patients[link.Predecessor]) != containsSorted(all, patients[link.Successor]) {
+			return v.stored.Numbers[link.Generation]
+		}
+	}
+	return 0
+}
+
+// linkIndex holds the links to each patient index, the latest generation first.
+type linkIndex [][]idLink
+
+// newLinkIndex returns nil if there are no links.
+func newLinkIndex(links []idLink, patientCount int) linkIndex {
+	if len(links) == 0 {
+		return nil
+	}
+	index := make(linkIndex, patientCount)
+	for _, link := range links {
+		index[link.Successor] = append(index[link.Successor], link)
+	}
+	for _, list := range index {
+		slices.SortStableFunc(list, func(a, b idLink) int { return cmp.Compare(b.Generation, a.Generation) })
+	}
+	return index
+}
+
+// linkWalk follows the links of the generations above after.
+type linkWalk struct {
+	links linkIndex
+	after int
+	// nextGeneration is the latest generation with a link that the walk has met and not followed, or 0.
+	nextGeneration int
+	// results holds each result of getEarlierIndexes by patient and after.
+	results map[[2]uint32]walkResult
+}
+
+type walkResult struct {
+	alternatives   [][]uint32
+	nextGeneration int
+}
+
+// getEarlierIndexes is listEarlierIndexes over all links, with a cache.
+func (w *linkWalk) getEarlierIndexes(patient uint32) [][]uint32 {
+	key := [2]uint32{patient, uint32(w.after)}
+	result, isKnown := w.results[key]
+	if !isKnown {
+		single := linkWalk{links: w.links, after: w.after}
+		result.alternatives = single.listEarlierIndexes(patient, math.MaxInt)
+		result.nextGeneration = single.nextGeneration
+		w.results[key] = result
+	}
+	w.nextGeneration = max(w.nextGeneration, result.nextGeneration)
+	return result.alternatives
+}
+
+// listEarlierIndexes returns up to pairingCount alternatives for the indexes that patient had in generation w.after. It ignores the links from generation before on.
+func (w *linkWalk) listEarlierIndexes(patient uint32, before int) (alternatives [][]uint32) {
+	links := w.links[patient]
+	for len(links) > 0 && int(links[0].Generation) >= before {
+		links = links[1:]
+	}
+	if len(links) == 0 {
+		return [][]uint32{{patient}}
+	}
+	generation := int(links[0].Generation)
+	if generation <= w.after {
+		w.nextGeneration = max(w.nextGeneration, generation)
+		return [][]uint32{{patient}}
+	}
+	var own [][]uint32
+	if links[0].IsMerge {
+		own = w.listEarlierIndexes(patient, generation)
+	}
+	for ; len(links) > 0 && int(links[0].Generation) == generation && len(alternatives) < pairingCount; links = links[1:] {
+		earlier := w.listEarlierIndexes(links[0].Predecessor, generation)
+		if alternatives = append(alternatives, earlier...); own != nil {
+			alternatives = append(alternatives, slices.Concat(earlier[0], own[0]))
+		}
+	}
+	alternatives = append(alternatives, own...)
+	return alternatives[:min(len(alternatives), pairingCount)]
+}
+
+// appendLinkedConflicts appends the retired releases that are near to the set of s under its patients' earlier indexes.
+// Those are not the indexes of getRows, so such a conflict names no extra patient.
+func (g *guard) appendLinkedConflicts(conflicts []conflict, s *sketch, getRows func() []cohort.Row) []conflict {
+	if g.links == nil {
+		return conflicts
+	}
+	firstGeneration, walk := g.history.findFirstRetiredGeneration(s.PatientCount), linkWalk{links: g.links, results: g.walkResults}
+	if firstGeneration == math.MaxInt {
+		return conflicts
+	}
+	var linked []cohort.Row
+	unlinked := g.unlinked[:0]
+	for _, row := range getRows() {
+		if links := g.links[row.Patient]; links != nil && int(links[0].Generation) > firstGeneration {
+			linked, walk.nextGeneration = append(linked, row), max(walk.nextGeneration, int(links[0].Generation))
+		} else {
+			unlinked = append(unlinked, row)
+		}
+	}
+	if g.unlinked = unlinked; linked == nil {
+		return conflicts
+	}
+	unlinkedSketch, alternatives := newSketch(unlinked, s.Endpoint, s.Generation), make([][][]uint32, len(linked))
+	for walk.nextGeneration > firstGeneration && len(conflicts) == 0 {
+		walk.after, walk.nextGeneration = walk.nextGeneration-1, 0
+		alternativeCount := 1
+		for index, row := range linked {
+			alternatives[index] = walk.getEarlierIndexes(row.Patient)
+			alternativeCount = max(alternativeCount, len(alternatives[index]))
+		}
+		for alternative := range alternativeCount {
+			g.renumbered = g.renumbered[:0]
+			for index, row := range linked {
+				for _, row.Patient = range alternatives[index][alternative%len(alternatives[index])] {
+					g.renumbered = append(g.renumbered, row)
+				}
+			}
+			conflicts = g.appendRenumberedConflicts(conflicts, unlinkedSketch, walk.after)
+		}
+	}
+	return conflicts
+}
+
+// appendRenumberedConflicts appends the releases up to lastGeneration that are near to the union of g.unlinked, which s summarizes, and g.renumbered.
+func (g *guard) appendRenumberedConflicts(conflicts []conflict, s sketch, lastGeneration int) []conflict {
+	slices.SortFunc(g.renumbered, comparePatientIndexes)
+	s.addRows(g.renumbered, 1)
+	g.lowest = appendLowestPatients(appendLowestPatients(g.lowest[:0], g.unlinked), g.renumbered)
+	slices.SortFunc(g.lowest, comparePatientIndexes)
+	s.setPrefix(g.lowest, nil)
+	areCoursesNear := func(other *release) bool { return g.areCoursesNear(slices.Concat(g.unlinked, g.renumbered), other) }
+	for _, c := range g.history.appendConflicts(nil, &s, areCoursesNear) {
+		if int(c.release.Generation) <= lastGeneration {
+			conflicts = append(conflicts, conflict{difference{missingCount: c.getDistance()}, c.release})
+		}
+	}
+	return conflicts
+}
+
+func comparePatientIndexes(a, b cohort.Row) int { return cmp.Compare(a.Patient, b.Patient) }
+
+// appendLowestPatients appends a row of each patient of rows, which are sorted, that sketch.setPrefix reads.
+func appendLowestPatients(lowest, rows []cohort.Row) []cohort.Row {
+	for index, end := 0, len(lowest)+2*minDistance-1; index < len(rows) && len(lowest) < end; index++ {
+		if index == 0 || rows[index].Patient != rows[index-1].Patient {
+			lowest = append(lowest, rows[index])
+		}
+	}
+	return lowest
+}
+
+// findFirstRetiredGeneration returns the first generation of a retired release within maxLinkedCountDelta of patientCount, or math.MaxInt.
+func (h *history) findFirstRetiredGeneration(patientCount uint32) int {
+	first := math.MaxInt
+	for count := patientCount - min(patientCount, maxLinkedCountDelta); count <= patientCount+maxLinkedCountDelta; count++ {
+		if generation, isListed := h.firstRetiredGenerations[count]; isListed {
+			first = min(first, int(generation))
+		}
+	}
+	return first
+}
