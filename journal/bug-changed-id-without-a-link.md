@@ -21,7 +21,7 @@ Their signatures stay out of the store, since they describe a patient. Tests: `T
 | needless stops in 471 imports of TCGA sites that grow by a tenth, with 5% withdrawn | 9 | 12 |
 | the same in 12 monthly imports of 20,000 synthetic patients, with 1% withdrawn and half of those absent | 6 | 6 |
 | patients in all packets after 12 such imports that each remove 1 id in 600 and replace another, with the whole history | 7,242,508 | 7,237,914 |
-| the last of those builds | 2.5 s | TIME |
+| the last of those builds | 2.5 s | 2.8 s |
 
 The first version sorted each whole set for each alternative, and took 24 s.
 

@@ -64,6 +64,9 @@ func (c *replyCache) selectDefinition(id wire.DefinitionID) *replyCache {
 	for c != nil && c.definitionID != id && !c.isPaused {
 		c = c.paired
 	}
+	if c != nil && !c.isPaused && c.version.ListChangedTerms() != nil {
+		return nil
+	}
 	return c
 }
 

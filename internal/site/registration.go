@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -65,6 +66,9 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 	} else if canServe && !request.HasLeft {
 		request.BoundExcess = s.getBoundExcess(&registered)
 	}
+	if canServe && !request.HasLeft && request.EvidenceVersion > 0 {
+		request.BoundExcess = addImportExcess(request.BoundExcess, s.loaded)
+	}
 	// After a restore of the store, every enrolled site is on the roster until it says that it has published nothing.
 	hasPublished := s.settings.Published.Number > 0
 	if request.EvidenceVersion == 0 && !hasPublished && (prepareErr == nil || errors.Is(prepareErr, versions.ErrNoEvidence)) {
@@ -93,6 +97,15 @@ func (s *site) publishVersion(ctx context.Context, registered wire.Registration,
 		return nil
 	}
 	return prepareErr
+}
+
+// addImportExcess also covers a proposed definition, since coordinators switch to it before the site registers again.
+func addImportExcess(excess int32, loaded *versions.Loaded) int32 {
+	added := loaded.ComputeImportExcess()
+	if loaded.Paired != nil {
+		added = max(added, loaded.Paired.ComputeImportExcess())
+	}
+	return min(excess+added, evidence.UnknownBound)
 }
 
 // boundExcess is a result of versions.Store.ComputeBoundExcess, which takes as long as the build of a catalog.

@@ -59,6 +59,9 @@ func (s *site) checkReadiness() error {
 	if cache := s.current.Load(); cache == nil || cache.isPaused {
 		return cmp.Or(view.err, errors.New("the newest evidence version is not registered"))
 	}
+	if err := s.checkActiveVersion(); err != nil {
+		return err
+	}
 	if heldAt := s.heldAt.Load(); heldAt != nil && time.Since(*heldAt) > maxReadyHoldDuration {
 		return errors.New("the site sends no new packet until it serves the version that an import is storing")
 	}

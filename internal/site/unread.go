@@ -6,8 +6,13 @@ import (
 	"strings"
 
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/versions"
 )
+
+// maxNameCount bounds the terms that a message names.
+const maxNameCount = 50
 
 // describeUnreadFindings returns a warning about the imported terms that definition reads differently from an import, or "".
 // It names only the symbols of findings, because a rare variant can identify a patient.
@@ -21,7 +26,6 @@ func describeUnreadFindings(version *disclosure.Version, definition *profile.Def
 	}
 	var warnings []string
 	addWarning := func(names []string, format string) {
-		const maxNameCount = 50
 		slices.Sort(names)
 		if names = slices.Compact(names); len(names) > maxNameCount {
 			names = append(names[:maxNameCount], fmt.Sprintf("%d more", len(names)-maxNameCount))
@@ -32,7 +36,6 @@ func describeUnreadFindings(version *disclosure.Version, definition *profile.Def
 	}
 	addWarning(terms.Findings, "the imported findings of %s match no profile; name each symbol's gene under [genes] in the mapping file, and import again")
 	addWarning(terms.CancerTypes, "the vocabulary lacks the imported cancer types %s, whose patients match only the wider types; give them current codes, and import again")
-	addWarning(terms.GeneAliases, "the gene aliases %s have changed, and findings that the export spelled so still count for the earlier gene; import again")
 	if terms.RowCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("the last import left out all or part of %d rows that the current definition may read; import again", terms.RowCount))
 	}
@@ -43,4 +46,29 @@ func describeUnreadFindings(version *disclosure.Version, definition *profile.Def
 func (c *replyCache) getUnreadWarning(definition *profile.Definition) string {
 	c.unreadOnce.Do(func() { c.unreadWarning = describeUnreadFindings(c.version.Version, definition) })
 	return c.unreadWarning
+}
+
+// checkChangedTerms returns why the site sends no packet of version, or nil.
+func checkChangedTerms(version *disclosure.Version) error {
+	if terms := version.ListChangedTerms(); terms != nil {
+		return fmt.Errorf("%w: the network's definition reads %s otherwise than the last import did, so the site counts as missing; import again",
+			node.ErrNeedsOperator, strings.Join(terms[:min(len(terms), maxNameCount)], ", "))
+	}
+	return nil
+}
+
+// getActiveVersion returns the version of loaded that serves the network's active definition.
+func (s *site) getActiveVersion(loaded *versions.Loaded) *disclosure.Version {
+	if loaded.Paired != nil && loaded.Paired.CanServe(s.definitions.Load().Active.HexDigest) {
+		return loaded.Paired
+	}
+	return loaded.Version
+}
+
+// checkActiveVersion is checkChangedTerms for the version that the site serves under the active definition.
+func (s *site) checkActiveVersion() error {
+	if cache := s.current.Load(); cache != nil {
+		return checkChangedTerms(s.getActiveVersion(cache.version))
+	}
+	return nil
 }

@@ -1,36 +1,64 @@
 package site
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
+
+func (n *testNetwork) activateDefinition(network *config.Network) *definitions.Loaded {
+	t, definition := n.t, require.Value(definitions.ReadFiles(network))
+	require.NoError(t, definitions.Propose(t.Context(), n.store, definition, time.Nanosecond, 0))
+	for range 2 {
+		n.sendCommand(control.Command{})
+		require.NoError(t, definitions.Advance(t.Context(), n.store, require.Value(definitions.ReadState(t.Context(), n.store))))
+	}
+	n.sendCommand(control.Command{})
+	return definition
+}
+
+func TestSiteIsMissingUntilItImportsUnderAChangedDefinition(t *testing.T) {
+	t.Parallel()
+	n, cases := newTestNetwork(t), formatCases(20)
+	for index := range 10 {
+		cases += fmt.Sprintf("listed-%d,LUAD,IV,1,platinum,PR,\"Not detected: KRAS, ZQX1\"\n", index)
+	}
+	n.importCases(cases)
+	s := n.startSite()
+	path := filepath.Join(t.TempDir(), "aliases.csv")
+	require.NoError(t, os.WriteFile(path, []byte("symbol,aliases\nZQX1,\n"), 0o600))
+	request := testRequest{profileKey: "LUAD|KRAS:wildtype||", definition: n.activateDefinition(&config.Network{GeneAliasesFile: path}).ID}
+	s.waitForProblem("ZQX1")
+	if reply := n.awaitReply(n.startRequest(request)); reply.State != evidence.Missing || n.readRegistration().BoundExcess < 10 {
+		t.Errorf("got %+v and the registration %+v, expected a missing site with a bound of at least 10", reply, n.readRegistration())
+	}
+	require.Value(n.tryImport(cases, versions.ImportOptions{ConfirmChanges: true}))
+	s.waitUntilReady()
+	if reply := n.awaitReply(n.startRequest(request)); reply.Packet.PatientCount != 10 || n.readRegistration().BoundExcess != 0 {
+		t.Errorf("got %+v and the registration %+v, expected 10 patients and no excess", reply, n.readRegistration())
+	}
+}
 
 func TestStatusNamesUnreadSymbolsUntilNextImport(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)
 	n.importCases(formatCases(20))
 	s := n.startSite()
-	activateDefinition := func(network *config.Network) {
-		require.NoError(t, definitions.Propose(t.Context(), n.store, require.Value(definitions.ReadFiles(network)), time.Nanosecond, 0))
-		for range 2 {
-			n.sendCommand(control.Command{})
-			require.NoError(t, definitions.Advance(t.Context(), n.store, require.Value(definitions.ReadState(t.Context(), n.store))))
-		}
-		n.sendCommand(control.Command{})
-	}
 	path := filepath.Join(t.TempDir(), "aliases.csv")
 	require.NoError(t, os.WriteFile(path, []byte("symbol,aliases\nMLL4,WBP7\n"), 0o600))
-	activateDefinition(&config.Network{GeneAliasesFile: path})
+	n.activateDefinition(&config.Network{GeneAliasesFile: path})
 	n.importCases(formatCases(20) + "added,LUAD,IV,1,platinum,PR,MLL4:A12V\n")
-	activateDefinition(&config.Network{})
+	n.activateDefinition(&config.Network{})
 	s.stop()
 	n.startSite()
 	warnings := n.sendCommand(control.Command{IsReadOnly: true}).Warnings

@@ -55,6 +55,7 @@ func addSiteHealth(site *client.SiteStatus, relays []*RelayConn) {
 			if impaired.Name != site.Name {
 				continue
 			}
+			site.NeedsImport = site.NeedsImport || impaired.NeedsImport
 			if site.DiskFailing = site.DiskFailing || impaired.IsDiskFailing; impaired.IsBudgetSpent {
 				site.Budget = client.BudgetSpent
 			} else if impaired.IsBudgetLow && site.Budget == client.BudgetOK {

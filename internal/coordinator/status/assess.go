@@ -151,6 +151,8 @@ func describeSiteProblem(site client.SiteStatus) string {
 		return "paused"
 	case site.DiskFailing:
 		return "disk failing"
+	case site.NeedsImport:
+		return "needs import"
 	case site.Late:
 		return "late"
 	case site.Budget == client.BudgetSpent:

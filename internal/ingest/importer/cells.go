@@ -21,6 +21,7 @@ import (
 // once, so equal values also share their memory.
 type cellParser struct {
 	vocabulary       *profile.Vocabulary
+	aliasRecorder    *profile.AliasRecorder
 	parseDiagnosis   func(string) (profile.Diagnosis, error)
 	parseStage       func(string) (string, error)
 	parseLine        func(string) (int, error)
@@ -86,13 +87,15 @@ type findingsCell struct {
 	unreadGenes []string
 	// storedGenes are the known ones of those, without the genes of deferred items.
 	storedGenes []string
-	// needsVocabulary is set if an item that is not deferred fails at an upper-case word that can be an unknown gene.
-	needsVocabulary bool
+	// unknownSymbols holds the upper-case words that can be unknown genes, and at which items failed that are not deferred.
+	unknownSymbols []string
+	// deferredSymbols holds the unknown genes of the deferred items.
+	deferredSymbols []string
 }
 
 func newCellParser(terms *mapping.Mapping) *cellParser {
 	p := &cellParser{
-		vocabulary: terms.Definition.Vocabulary,
+		vocabulary: terms.Definition.Vocabulary, aliasRecorder: terms.AliasRecorder,
 		parseDiagnosis: memoizeParser(func(text string) (profile.Diagnosis, error) {
 			return terms.ParseDiagnosis(mapping.NewTerm(text))
 		}),
@@ -225,6 +228,7 @@ func (p *cellParser) parseFindingsText(text string) findingsCell {
 	if text == "" || mapping.IsMissingValue(text) || mapping.Fold(text) == "none" {
 		return findingsCell{}
 	}
+	p.aliasRecorder.RecordText(text)
 	parsed := p.vocabulary.ParseFindings(text, nil)
 	cell := findingsCell{biomarkers: append(parsed.Findings, p.vocabulary.ListDeferredFindings(text, parsed)...)}
 	for _, item := range parsed.NonAlterations {
@@ -234,9 +238,12 @@ func (p *cellParser) parseFindingsText(text string) findingsCell {
 		cell.notes = append(cell.notes, fmt.Sprintf("the finding %.128q is not understood and is left out: %s", err.Text, err.Message))
 		genes := p.vocabulary.ListMentionedGenes(err.Text)
 		cell.unreadGenes = append(cell.unreadGenes, genes...)
-		if !slices.ContainsFunc(cell.biomarkers, func(b profile.Biomarker) bool { return b.IsDeferred() && b.Variant == err.Text }) {
-			symbol := strings.ToUpper(err.Term)
-			cell.needsVocabulary = cell.needsVocabulary || slices.Contains(genes, symbol) && !p.vocabulary.HasGene(symbol) && strings.Contains(err.Text, symbol)
+		if symbol := strings.ToUpper(err.Term); slices.ContainsFunc(cell.biomarkers, func(b profile.Biomarker) bool { return b.IsDeferred() && b.Variant == err.Text }) {
+			cell.deferredSymbols = append(cell.deferredSymbols, symbol)
+		} else {
+			if slices.Contains(genes, symbol) && !p.vocabulary.HasGene(symbol) && strings.Contains(err.Text, symbol) {
+				cell.unknownSymbols = append(cell.unknownSymbols, symbol)
+			}
 			cell.storedGenes = append(cell.storedGenes, slices.DeleteFunc(genes, func(gene string) bool { return !p.vocabulary.HasGene(gene) })...)
 		}
 	}

@@ -38,6 +38,7 @@ func Read(path string, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	terms.AliasRecorder = options.Definition.Vocabulary.NewAliasRecorder()
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -63,6 +64,7 @@ func Read(path string, options Options) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	result.DependentTerms.GeneAliases = terms.AliasRecorder.ListUsedAliases()
 	result.checkPresumedSuccesses()
 	result.countPatients()
 	return result, nil

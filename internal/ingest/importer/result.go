@@ -53,6 +53,7 @@ type Result struct {
 	MergedPatientIDs map[string]string
 	// DefinitionDependentRowCount is the number of rows that were dropped or lost a finding, and that another definition may read.
 	DefinitionDependentRowCount int
+	DependentTerms              cohort.DependentTerms
 	// ColumnUsage is zero for FHIR.
 	ColumnUsage ColumnUsage
 

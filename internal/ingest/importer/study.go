@@ -72,6 +72,7 @@ type sample struct {
 func readStudy(path string, files *inputFiles, terms *mapping.Mapping, result *Result) error {
 	s := &study{terms: terms, result: result, patients: map[string]*clinicalRow{}, samples: map[string]*sample{}, tumorSamples: map[string][]*sample{}}
 	s.normalizeBiomarker = memoizeParser(func(text string) (profile.Biomarker, error) {
+		terms.AliasRecorder.RecordText(text)
 		gene, variant, _ := strings.Cut(text, "\t")
 		return terms.Definition.Vocabulary.NormalizeBiomarker(gene, variant)
 	})

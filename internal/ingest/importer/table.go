@@ -286,8 +286,12 @@ func (t *courseTable) parseResults(row *tableRow, fields *record) {
 	course.Biomarkers = mergeBiomarkers(t.removeOppositeResults(row, findings.biomarkers), course.Biomarkers)
 	course.UnreadGenes = findings.storedGenes
 	hasUnreadTarget := cohort.HasUnreadTarget(t.terms.Definition, therapyMask, findings.unreadGenes)
-	if row.dropReason == "" && (hasUnreadTarget || findings.needsVocabulary) {
+	if row.dropReason == "" && (hasUnreadTarget || findings.unknownSymbols != nil) {
 		t.result.DefinitionDependentRowCount++
+		if t.result.DependentTerms.AddUnknownSymbols(findings.unknownSymbols); hasUnreadTarget {
+			t.result.DependentTerms.AddUnknownSymbols(findings.deferredSymbols)
+			t.result.DependentTerms.AddDroppedCourse(t.terms.Definition, course, findings.unreadGenes)
+		}
 	}
 	row.dropIf(hasUnreadTarget, "a finding in a target gene of the therapy is not understood")
 }

@@ -53,6 +53,8 @@ type Study struct {
 // immutable and safe for concurrent use.
 type Mapping struct {
 	Definition *profile.Definition `toml:"-"`
+	// AliasRecorder receives each text that is read as a finding. It may be nil.
+	AliasRecorder *profile.AliasRecorder `toml:"-"`
 
 	Version int `toml:"version"`
 	// Columns maps a case file column to the export's column. "" declares it absent.

@@ -39,6 +39,7 @@ func (c *Collector) normalizeBiomarker(gene, variant string) (profile.Biomarker,
 	resolved, isCached := c.biomarkers[key]
 	c.biomarkerMutex.RUnlock()
 	if !isCached {
+		c.mapping.AliasRecorder.RecordText(gene + " " + variant)
 		resolved.biomarker, resolved.err = c.mapping.Definition.Vocabulary.NormalizeBiomarker(gene, variant)
 		c.biomarkerMutex.Lock()
 		c.biomarkers[key] = resolved

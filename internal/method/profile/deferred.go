@@ -3,6 +3,7 @@ package profile
 import (
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 )
 
@@ -34,7 +35,7 @@ func (v *Vocabulary) ListDeferredFindings(text string, parsed ParsedFindings) (d
 
 // ListMentionedGenes returns the words of an item that was not understood, each as the gene that it would name.
 func (v *Vocabulary) ListMentionedGenes(text string) (genes []string) {
-	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
+	for _, word := range splitAlphanumeric(text) {
 		if named, err := v.NormalizeBiomarker(word, ""); err == nil {
 			genes = append(genes, named.Gene)
 		}
@@ -48,18 +49,54 @@ func (v *Vocabulary) HasGene(symbol string) bool { return v.findGene(symbol) != 
 // GeneAlias is another spelling of a gene's symbol.
 type GeneAlias struct{ Spelling, Symbol string }
 
-// ListOwnAliases returns, sorted, the aliases of the genes of findings that are not built in.
-func (v *Vocabulary) ListOwnAliases(findings []Biomarker) (aliases []GeneAlias) {
-	isFound := map[string]bool{}
-	for _, finding := range findings {
-		for _, gene := range listInvolvedGenes(finding) {
-			isFound[gene] = true
+// AliasRecorder finds the aliases that are not built in and that texts use. It is safe for concurrent use, and nil finds none.
+type AliasRecorder struct {
+	// aliases is keyed by the spelling's letters and digits.
+	aliases map[string]GeneAlias
+	used    sync.Map
+}
+
+// NewAliasRecorder returns nil if v has only the built-in aliases.
+func (v *Vocabulary) NewAliasRecorder() *AliasRecorder {
+	aliases := map[string]GeneAlias{}
+	for spelling, symbol := range v.geneSpellings {
+		if spelling != symbol && !strings.HasSuffix(spelling, newSymbolSuffix) && BuiltinVocabulary().findGene(spelling) != symbol {
+			aliases[strings.Join(splitAlphanumeric(spelling), "")] = GeneAlias{spelling, symbol}
 		}
 	}
-	for spelling, symbol := range v.geneSpellings {
-		if isFound[symbol] && spelling != symbol && !strings.HasSuffix(spelling, newSymbolSuffix) && BuiltinVocabulary().findGene(spelling) != symbol {
-			aliases = append(aliases, GeneAlias{spelling, symbol})
+	if len(aliases) == 0 {
+		return nil
+	}
+	return &AliasRecorder{aliases: aliases}
+}
+
+func splitAlphanumeric(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+}
+
+// RecordText records the aliases in text, in any letter case and with any punctuation.
+func (r *AliasRecorder) RecordText(text string) {
+	if r == nil {
+		return
+	}
+	const maxPartCount = 3
+	parts := splitAlphanumeric(strings.ToUpper(foldCharacters(text)))
+	for start := range parts {
+		for end := start + 1; end <= min(start+maxPartCount, len(parts)); end++ {
+			if alias, isListed := r.aliases[strings.Join(parts[start:end], "")]; isListed {
+				r.used.Store(alias, nil)
+			}
 		}
+	}
+}
+
+// ListUsedAliases returns the recorded aliases, sorted.
+func (r *AliasRecorder) ListUsedAliases() (aliases []GeneAlias) {
+	if r == nil {
+		return nil
+	}
+	for alias := range r.used.Range {
+		aliases = append(aliases, alias.(GeneAlias))
 	}
 	slices.SortFunc(aliases, func(a, b GeneAlias) int { return strings.Compare(a.Spelling, b.Spelling) })
 	return aliases

@@ -13,6 +13,8 @@ const (
 // SiteHealth is what a site says about itself, whatever it is asked.
 type SiteHealth struct {
 	IsDiskFailing, IsBudgetLow, IsBudgetSpent bool
+	// NeedsImport is set while the site sends no packet, because the active definition reads its export otherwise.
+	NeedsImport bool `cbor:",omitempty"`
 }
 
 // ImpairedSite is a site whose SiteHealth is not the zero value.

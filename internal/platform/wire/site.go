@@ -199,7 +199,8 @@ type Registration struct {
 	IsRemoved          bool   `cbor:",omitempty"`
 	RemovedEnrolmentID string `cbor:",omitempty"`
 	// BoundExcess is the most by which a packet of the site's newest version exceeds its bound in the catalogs.
-	// It is 0 unless a paused or stopped site has a newer version than EvidenceVersion, whose catalog it does not disclose.
+	// It is 0 unless a paused or stopped site has a newer version than EvidenceVersion, whose catalog it does not disclose,
+	// or the site needs an import under a changed definition.
 	BoundExcess int32 `cbor:",omitempty"`
 	// HasLeft removes the site from the roster.
 	HasLeft bool

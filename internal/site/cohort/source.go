@@ -18,12 +18,11 @@ type Source struct {
 	// DefinitionDigest names the definition under which CancerTypes and Findings are canonical.
 	DefinitionDigest string
 	// Pseudonyms becomes Table.Pseudonyms.
-	Pseudonyms  []uint64
-	CancerTypes []string
-	Regimens    []regimen
-	Findings    []profile.Biomarker
-	// GeneAliases holds the network's aliases by which the export may have named the genes of Findings.
-	GeneAliases []profile.GeneAlias
+	Pseudonyms     []uint64
+	CancerTypes    []string
+	Regimens       []regimen
+	Findings       []profile.Biomarker
+	DependentTerms DependentTerms
 	// DefinitionDependentRowCount is the number of the export's rows that only a new import can read under another definition.
 	DefinitionDependentRowCount int
 	// Courses is sorted by patient, and then in file order.
@@ -72,7 +71,6 @@ func NewSource(courses []Course, definition *profile.Definition, hasher *Hasher,
 	if assignment.Wait(); err != nil {
 		return nil, err
 	}
-	s.GeneAliases = definition.Vocabulary.ListOwnAliases(s.Findings)
 	// A renamed therapy is stored under its first name, which a further renaming keeps.
 	for index := range s.Regimens {
 		stored := &s.Regimens[index]

@@ -8,7 +8,8 @@ import (
 )
 
 // BuildBounds returns the catalog that the site registers for the version, which was built under
-// vocabulary. Equal arguments give an equal result. Without catalogKey it has no table.
+// vocabulary. Equal arguments give an equal result. It has no table without catalogKey, or with changed terms, since the guard
+// would decide otherwise after an import.
 func (v *Version) BuildBounds(vocabulary *profile.Vocabulary, catalogKey []byte, maxKeyCount int) *evidence.Bounds {
 	patientCounts, total := v.CountCatalogPatients()
 	bounds := &evidence.Bounds{
@@ -18,7 +19,7 @@ func (v *Version) BuildBounds(vocabulary *profile.Vocabulary, catalogKey []byte,
 	if v.stored.Table.HasDeferredPartners {
 		bounds.Vocabulary = profile.VocabularySummary(bounds.Vocabulary).MarkDeferredPartners()
 	}
-	if catalogKey != nil {
+	if catalogKey != nil && v.stored.ChangedTerms == nil {
 		builder := evidence.TableBuilder{CatalogKey: catalogKey, PriorityGenes: profile.ListPriorityGenes(), MaxKeyCount: maxKeyCount}
 		v.VisitReleases(builder.NewVisitor)
 		builder.Finish(bounds, binary.BigEndian.Uint64(deriveKey(v.key, "bound table seed"))+v.Number()<<32)

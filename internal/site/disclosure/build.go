@@ -44,6 +44,7 @@ type BuildInput struct {
 	MergedIDs map[string]string
 	// DefinitionDependentRowCount is the number of the export's rows that Courses lacks, wholly or in part, and that another definition may read.
 	DefinitionDependentRowCount int
+	DependentTerms              cohort.DependentTerms
 	// FormerRecords is the result of FindFormerRecords for the withdrawn patients, or nil.
 	FormerRecords map[uint64]FormerRecord
 	// Previous is the site's latest version, or nil for the first one. It carries
@@ -121,7 +122,7 @@ func NewDraft(input BuildInput) (*Draft, error) {
 	if d.state.source, err = cohort.NewSource(input.Courses, input.Definition, d.NewHasher(), d.previousTable); err != nil {
 		return nil, err
 	}
-	d.state.source.DefinitionDependentRowCount = input.DefinitionDependentRowCount
+	d.state.source.DefinitionDependentRowCount, d.state.source.DependentTerms = input.DefinitionDependentRowCount, input.DependentTerms
 	if d.successors = convertToIndexes(successors, d.state.source.Pseudonyms); d.previousTable != nil {
 		d.stored.Links = appendLinks(d.stored.Links, d.successors, d.previousTable)
 	}
@@ -173,6 +174,7 @@ func Rebuild(input BuildInput) (*Version, error) {
 		}
 	}
 	state.source = state.source.RemovePatients(stored.isWithdrawn)
+	stored.ChangedTerms, stored.ChangedPatientCount = state.source.FindChangedTerms(input.Definition)
 	version, err := finishVersion(stored, &input, previousTable, state, nil)
 	if err != nil {
 		return nil, err

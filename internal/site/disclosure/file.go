@@ -72,6 +72,9 @@ type storedVersion struct {
 	ChangedGeneration uint16
 	// RedefinedGenerations lists the generations whose definition differs from that of the preceding one.
 	RedefinedGenerations []uint16
+	// ChangedTerms and ChangedPatientCount are the results of cohort.Source.FindChangedTerms.
+	ChangedTerms        []string
+	ChangedPatientCount int
 	// Exceptions maps the hashCourses of a matched set to its decision, unless that is
 	// the default. Profiles that match the same courses share a record.
 	Exceptions recordTable

@@ -1,6 +1,9 @@
 package disclosure
 
-import "tolvera.example/oncopool/internal/method/profile"
+import (
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+)
 
 // UnreadTerms holds the terms of an import that a later vocabulary does not read alike.
 type UnreadTerms struct {
@@ -8,8 +11,6 @@ type UnreadTerms struct {
 	Findings []string
 	// CancerTypes match only their remaining ancestors.
 	CancerTypes []string
-	// GeneAliases have lost their meaning. A finding that the export spelled with one still counts for its earlier gene.
-	GeneAliases []string
 	// RowCount is the number of the export's rows that the import did not keep whole, and that an import under the later definition might.
 	RowCount int
 }
@@ -31,10 +32,22 @@ func (v *Version) ListUnreadTerms(definition *profile.Definition) (terms UnreadT
 			terms.CancerTypes = append(terms.CancerTypes, code)
 		}
 	}
-	for _, alias := range state.source.GeneAliases {
-		if !definition.Vocabulary.HasAlias(alias) {
-			terms.GeneAliases = append(terms.GeneAliases, alias.Spelling)
-		}
-	}
 	return terms, nil
+}
+
+// ListChangedTerms returns the export's terms that the version's definition reads otherwise than its import did.
+// A version with any must send no packet, because its counts differ from those of a new import.
+func (v *Version) ListChangedTerms() []string { return v.stored.ChangedTerms }
+
+// ComputeImportExcess returns the most by which a packet of a new import can exceed the coarse catalog, rounded up. It is 0 without changed terms.
+func (v *Version) ComputeImportExcess() int32 {
+	if v.stored.ChangedTerms == nil {
+		return 0
+	}
+	// The catalog omits the counts below the floor.
+	margin := v.stored.Policy.Floor - 1
+	if v.noise != nil {
+		margin += v.noise.getMaxMagnitude()
+	}
+	return evidence.RoundUpToBound(max(v.stored.ChangedPatientCount+margin, evidence.MinPatientCount))
 }

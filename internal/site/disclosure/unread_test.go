@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -33,9 +34,11 @@ func TestRebuildListsRemovedCancerTypesAndAliases(t *testing.T) {
 	}
 	first := require.Value(profile.LoadVocabulary(nil, strings.NewReader("symbol,aliases\nTP53,ZQX1\nKRAS,ZQX2\n")))
 	second := require.Value(profile.LoadVocabulary(strings.NewReader(`{"TISSUE":{"children":{"LUNG":{}}}}`), nil))
-	version := require.Value(Build(BuildInput{Number: 1, Courses: courses, Definition: profile.NewDefinition(testDefinition.Therapies, first, ""), Key: testKey}))
-	actual := require.Value(version.ListUnreadTerms(profile.NewDefinition(testDefinition.Therapies, second, "")))
-	if !slices.Equal(actual.CancerTypes, []string{"LUSC"}) || !slices.Equal(actual.GeneAliases, []string{"ZQX1"}) {
-		t.Errorf("unread terms are %+v, expected LUSC and ZQX1", actual)
+	version := require.Value(Build(BuildInput{Number: 1, Courses: courses, Definition: profile.NewDefinition(testDefinition.Therapies, first, ""), Key: testKey,
+		DependentTerms: cohort.DependentTerms{GeneAliases: []profile.GeneAlias{{Spelling: "ZQX1", Symbol: "TP53"}}}}))
+	next := profile.NewDefinition(testDefinition.Therapies, second, "")
+	actual, changed := require.Value(version.ListUnreadTerms(next)), rebuildUnder(t, version, next).ListChangedTerms()
+	if !slices.Equal(actual.CancerTypes, []string{"LUSC"}) || !slices.Equal(changed, []string{"ZQX1"}) {
+		t.Errorf("unread terms are %+v and changed ones %v, expected LUSC and ZQX1", actual, changed)
 	}
 }

@@ -138,7 +138,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	}
 	input := versions.newBuildInput(&head, previous, current.ComputeRules(versions.cfg), current.Withdrawn)
 	input.Courses, input.MergedIDs = export.Courses, export.MergedPatientIDs
-	input.DefinitionDependentRowCount = export.DefinitionDependentRowCount
+	input.DefinitionDependentRowCount, input.DependentTerms = export.DefinitionDependentRowCount, export.DependentTerms
 	if input.FormerRecords, err = disclosure.FindFormerRecords(previous, current.Withdrawn, versions.definition, versions.newOpener(&head)); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,23 +51,47 @@ func TestRebuildIsRepeatedByTheRulesOfItsRelease(t *testing.T) {
 	}
 }
 
-// A site stores findings and not their text, so only an import reads them under the later aliases.
-func TestKnownIssueRebuildDiffersFromImport(t *testing.T) {
+func TestRebuildEqualsAnImportOrHasChangedTerms(t *testing.T) {
 	loadDefinition := func(aliasRows string) *profile.Definition {
 		return profile.NewDefinition(profile.DefaultTherapies(), require.Value(profile.LoadVocabulary(nil, strings.NewReader("symbol,aliases\n"+aliasRows))), "")
 	}
-	for name, test := range map[string]struct{ earlierAliases, laterAliases, cells, criterion string }{
-		"changed alias":             {"TP53,ZQX1", "KRAS,ZQX1", "taxane,PR,ZQX1 amplification", "KRAS"},
-		"row with an unread target": {"", "ZQX1,", "alk_inhibitor,PR,ZQX1::ALK fusion", "ALK:fusion"},
-		"list with an unknown gene": {"", "ZQX1,", `taxane,PR,"Not detected: KRAS, ZQX1"`, "KRAS:wildtype"},
+	for name, test := range map[string]struct{ earlierAliases, laterAliases, cells, criterion, expectedTerms string }{
+		"changed alias":             {"TP53,ZQX1", "KRAS,ZQX1", "taxane,PR,ZQX1 amplification", "KRAS", "ZQX1"},
+		"respelled alias":           {"TP53,ZQX-1", "KRAS,ZQX-1", "taxane,PR,zqx-1 amplification", "KRAS", "ZQX-1"},
+		"row with an unread target": {"", "ZQX1,ZQX8", "alk_inhibitor,PR,ZQX1::ALK fusion", "ALK:fusion", "ZQX1"},
+		"list with an unknown gene": {"", "ZQX1,ZQX8", `taxane,PR,"Not detected: KRAS, ZQX1"`, "KRAS:wildtype", "ZQX1"},
+		"unused alias":              {"TP53,ZQX1", "KRAS,ZQX1", "taxane,PR,TP53 amplification", "TP53", ""},
+		"unchanged alias":           {"TP53,ZQX1", "TP53,ZQX1\nZQX2,ZQX9", "taxane,PR,ZQX1 amplification", "TP53", ""},
+		"deferred item":             {"", "ZQX1,ZQX8", "taxane,PR,ZQX1 amplification", "ZQX1", ""},
+		"row and another gene":      {"", "ZQX2,ZQX9", "alk_inhibitor,PR,ZQX1::ALK fusion", "ALK:fusion", ""},
+		"list and another gene":     {"", "ZQX2,ZQX9", `taxane,PR,"Not detected: KRAS, ZQX1"`, "KRAS:wildtype", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			later := loadDefinition(test.laterAliases)
 			store, parent := importPatients(t, loadDefinition(test.earlierAliases), test.cells)
 			input := store.newBuildInput(&parent.Head, parent.Version, parent.Head.Rules, nil)
 			input.Definition = later
+			rebuilt := require.Value(disclosure.Rebuild(input))
 			_, imported := importPatients(t, later, test.cells)
-			require.KnownIssue(t, hasPacket(require.Value(disclosure.Rebuild(input)), test.criterion), hasPacket(imported.Version, test.criterion), false)
+			terms, isEqual := strings.Join(rebuilt.ListChangedTerms(), " "), hasPacket(rebuilt, test.criterion) == hasPacket(imported.Version, test.criterion)
+			if terms != test.expectedTerms || isEqual != (terms == "") || !isEqual && rebuilt.ComputeImportExcess() < 10 {
+				t.Errorf("got the terms %q, equal packets %t and the excess %d; expected the terms %q", terms, isEqual, rebuilt.ComputeImportExcess(), test.expectedTerms)
+			}
 		})
+	}
+}
+
+func TestRebuildHasChangedTermsIfADroppedCourseWouldCount(t *testing.T) {
+	store, parent := importPatients(t, profile.DefaultDefinition(), "alk_inhibitor,PR,ZQX1::ALK fusion")
+	for _, expected := range []bool{false, true} {
+		therapies := append(profile.DefaultTherapies(), profile.Therapy{Name: "sunitinib"})
+		if expected {
+			therapies[slices.IndexFunc(therapies, func(therapy profile.Therapy) bool { return therapy.Name == "alk_inhibitor" })].TargetGenes = []string{"ROS1"}
+		}
+		input := store.newBuildInput(&parent.Head, parent.Version, parent.Head.Rules, nil)
+		input.Definition = profile.NewDefinition(therapies, profile.BuiltinVocabulary(), "")
+		if terms := require.Value(disclosure.Rebuild(input)).ListChangedTerms(); (terms != nil) != expected {
+			t.Errorf("got the terms %v after a change of the targets: %t", terms, expected)
+		}
 	}
 }

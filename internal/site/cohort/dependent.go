@@ -1,0 +1,80 @@
+package cohort
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// DependentTerms holds what an import has read by its definition in a way that a rebuild cannot repeat without the export's text.
+type DependentTerms struct {
+	// GeneAliases are the network's own aliases that the export uses.
+	GeneAliases []profile.GeneAlias
+	// UnknownSymbols are the words at which findings failed that are not deferred.
+	UnknownSymbols []string
+	// DroppedRegimens holds the treatments and unread genes of the courses that were dropped for an unread target.
+	DroppedRegimens []regimen
+}
+
+// AddUnknownSymbols adds those of symbols that are not listed.
+func (t *DependentTerms) AddUnknownSymbols(symbols []string) {
+	for _, symbol := range symbols {
+		if index, isListed := slices.BinarySearch(t.UnknownSymbols, symbol); !isListed {
+			t.UnknownSymbols = slices.Insert(t.UnknownSymbols, index, strings.Clone(symbol))
+		}
+	}
+}
+
+// AddDroppedCourse records that course was dropped under definition, because one of unreadGenes is a target of its therapy.
+func (t *DependentTerms) AddDroppedCourse(definition *profile.Definition, course *Course, unreadGenes []string) {
+	added := regimen{Therapy: definition.GetOriginalName(course.Therapy)}
+	for _, name := range course.Drugs {
+		added.Drugs = append(added.Drugs, definition.GetOriginalName(name))
+	}
+	added.UnreadGenes = slices.DeleteFunc(slices.Clone(unreadGenes), func(gene string) bool { return !definition.Vocabulary.HasGene(gene) })
+	index, isListed := slices.BinarySearchFunc(t.DroppedRegimens, added, func(a, b regimen) int {
+		return cmp.Or(strings.Compare(a.Therapy, b.Therapy), slices.Compare(a.Drugs, b.Drugs), slices.Compare(a.UnreadGenes, b.UnreadGenes))
+	})
+	if !isListed {
+		t.DroppedRegimens = slices.Insert(t.DroppedRegimens, index, added)
+	}
+}
+
+// FindChangedTerms returns, sorted, the terms by which an import under definition would give other courses
+// than those of s, and an upper bound of the number of patients whom that concerns.
+func (s *Source) FindChangedTerms(definition *profile.Definition) (terms []string, patientCount int) {
+	if s.DefinitionDigest == definition.Digest() {
+		return nil, 0
+	}
+	var changedGenes []string
+	for _, alias := range s.DependentTerms.GeneAliases {
+		if !definition.Vocabulary.HasAlias(alias) {
+			terms, changedGenes = append(terms, alias.Spelling), append(changedGenes, alias.Symbol)
+		}
+	}
+	for _, symbol := range s.DependentTerms.UnknownSymbols {
+		if definition.Vocabulary.HasGene(symbol) {
+			terms = append(terms, symbol)
+		}
+	}
+	for _, dropped := range s.DependentTerms.DroppedRegimens {
+		if mask := ResolveTherapies(definition, dropped.Therapy, dropped.Drugs); mask != 0 && !HasUnreadTarget(definition, mask, dropped.UnreadGenes) {
+			terms = append(terms, dropped.UnreadGenes...)
+		}
+	}
+	if terms == nil {
+		return nil, 0
+	}
+	hasChangedGene := func(finding profile.Biomarker) bool {
+		return slices.ContainsFunc(changedGenes, func(gene string) bool { return finding.Gene == gene || strings.Contains(finding.Variant, gene) })
+	}
+	for _, courses := range s.ListPatients() {
+		if slices.ContainsFunc(courses, func(course Course) bool { return slices.ContainsFunc(course.Biomarkers, hasChangedGene) }) {
+			patientCount++
+		}
+	}
+	slices.Sort(terms)
+	return slices.Compact(terms), patientCount + s.DefinitionDependentRowCount
+}
