@@ -5,6 +5,3 @@ Found by the `site` tester, a model. After a damaged `head.cbor` and `site impor
 Those rows are stored in the head, so that they commit with their version, and the import started from an empty head. Its own record now notes that the head was lost or old, and the export derives a gap from that. The cost is one optional field.
 
 Test: `TestLostImportRowsShowAsAGap`.
-
-Rows can still be lost without a gap when a memory snapshot is resumed before the site's next swap, which comes within 90 s. The resumed process sees only that all its connections broke, as in any outage, and does not know the snapshot's time.
-A gap for each outage would have to cover the whole run, so the export would mark nearly every period as incomplete. A store write per replay would close it, at a round trip for each.

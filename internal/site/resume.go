@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -11,8 +12,9 @@ import (
 func (s *streams) checkContinuity(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, storeCallTimeout)
 	defer cancel()
+	contactTime := *cmp.Or(s.contactTime.Load(), new(time.Now()))
 	if findResponsiveStream(ctx, s.listOpen()) == nil {
 		s.responder.ledger.SuspectResume()
-		s.responder.auditLog.RecordSuspectedResume(time.Now())
+		s.responder.auditLog.RecordSuspectedResume(contactTime)
 	}
 }

@@ -68,6 +68,9 @@ func TestBlockIsForfeitedOnlyWhenNoStreamSurvives(t *testing.T) {
 	if after := s.getBudget(); before.Spent != 10 || after.Spent < before.Reserved+10 {
 		t.Errorf("got %+v and then %+v, expected a forfeit only after the loss of every stream", before, after)
 	}
+	if gaps := n.listGaps(archive.AuditFilter{}); len(gaps) != 1 {
+		t.Errorf("got the audit gaps %+v, expected one for the loss of every stream", gaps)
+	}
 }
 
 func TestStoreOutageDuringAReconnectForfeitsNothing(t *testing.T) {

@@ -48,6 +48,8 @@ type streams struct {
 	onMismatch func()
 	// isOffRoster is set while the site has left or has published nothing.
 	isOffRoster atomic.Bool
+	// contactTime is the start of the last store call that succeeded, or nil.
+	contactTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// routes is nil until setNetwork.
@@ -212,6 +214,7 @@ func callStore[Result any](ctx context.Context, s *streams, timeout time.Duratio
 		}
 		chosen = findResponsiveStream(ctx, s.listOpen())
 	}
+	start := time.Now()
 	result, err := wire.Call[Result](ctx, chosen.conn, kind, request)
 	if err != nil {
 		s.update(func() {
@@ -221,5 +224,6 @@ func callStore[Result any](ctx context.Context, s *streams, timeout time.Duratio
 		})
 		return result, fmt.Errorf("store call through %s: %w", chosen.conn.Peer().Name, err)
 	}
+	s.contactTime.Store(&start)
 	return result, nil
 }

@@ -46,14 +46,14 @@ func (l *Log) Flush() error {
 	if l.writer == nil {
 		return errNotOpen
 	}
-	// Without a mapping no replay is accepted, so syncBuffer leaves none that only the old staging file holds.
+	// Without an open staging file no replay is accepted, so syncBuffer leaves none that only the old staging file holds.
 	l.mutex.Lock()
-	isUnmapped := l.staging == nil
+	isClosed := l.staging == nil
 	l.flushStart = time.Now()
 	l.mutex.Unlock()
 	var created *staging
 	err := l.syncBuffer()
-	if err == nil && isUnmapped {
+	if err == nil && isClosed {
 		created, err = createStaging(l.stagingPath)
 	}
 	l.mutex.Lock()

@@ -1,9 +1,6 @@
 package audit
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // gapMargin extends a gap backwards. A row has the time of its ask, and a first
 // release can reach the disk after later replays, having waited for a block and a commit.
@@ -15,6 +12,7 @@ const (
 	causeMissingFrames = "a file of the audit log is damaged or was removed"
 	causeEpochMismatch = "the disk lacks the previous start that the store counted; it is old or was wiped, or the store was restored"
 	causeResume        = "the site resumed from a memory snapshot, or the store was rolled back"
+	causeInterruption  = "the site lost every connection; rows are missing only if it resumed from a memory snapshot"
 	causeRestore       = "the site was restored from a backup"
 	causeUnverified    = "the site is stopped or has not compared its disk with the store; rows are missing only after a power loss or on an old disk"
 )
@@ -32,7 +30,19 @@ type gapDetector struct {
 	isRunOpen bool
 }
 
-func (d *gapDetector) openGap(cause string) { d.cause = cmp.Or(d.cause, cause) }
+// openGap keeps an earlier cause, except the weakest.
+func (d *gapDetector) openGap(cause string) {
+	if d.cause == "" || d.cause == causeInterruption {
+		d.cause = cause
+	}
+}
+
+// openInterruption opens a gap from contactTime, which precedes any snapshot from which the process has resumed.
+func (d *gapDetector) openInterruption(contactTime time.Time) {
+	if d.cause == "" {
+		d.cause, d.servedTime = causeInterruption, contactTime
+	}
+}
 
 func (d *gapDetector) beginRun() {
 	if d.isRunOpen {

@@ -105,3 +105,40 @@ func TestPowerLossExportsItsInterval(t *testing.T) {
 		}
 	})
 }
+
+// The log is that of a process that resumed from a memory snapshot before the original's next swap, and so lacks the original's later replays.
+func TestSuspectedResumeIsAGapFromTheLastContact(t *testing.T) {
+	directory, contactTime, resumeTime := t.TempDir(), testTime.Add(time.Hour), testTime.Add(2*time.Hour)
+	log := require.Value(OpenLog(directory))
+	defer log.Close()
+	log.RecordSuspectedResume(testTime) // the first stream of a start
+	log.RecordAcquiredEpoch(testTime, 1)
+	recordReplay(log, testTime)
+	recordReplay(log, resumeTime) // a request that the snapshot held
+	for range 3 {
+		log.RecordSuspectedResume(contactTime)
+	}
+	recordReplay(log, resumeTime)
+	gaps := readEvents(t, directory, true, KindGap)
+	if len(gaps) != 1 || !gaps[0].MissingSince.Equal(contactTime.Add(-gapMargin)) || !gaps[0].Time.Equal(resumeTime) {
+		t.Errorf("got the gaps %+v, expected one from %v to %v", gaps, contactTime, resumeTime)
+	}
+}
+
+func TestZeroedLastFrameIsAGap(t *testing.T) {
+	directory := t.TempDir()
+	log := require.Value(OpenLog(directory))
+	log.RecordAcquiredEpoch(testTime, 1)
+	require.NoError(t, log.Flush())
+	path := slices.DeleteFunc(require.Value(filepath.Glob(filepath.Join(directory, "*"))), func(path string) bool { return path == log.stagingPath })[0]
+	withFirstFrame := require.Value(os.ReadFile(path))
+	recordReplay(log, testTime)
+	require.NoError(t, log.Close())
+	require.NoError(t, os.WriteFile(path, withFirstFrame, 0o600)) // A segment is extended with zeros.
+	log = require.Value(OpenLog(directory))
+	defer log.Close()
+	log.RecordAcquiredEpoch(testTime, 2)
+	if replays, gaps := readEvents(t, directory, true, KindReplay), readEvents(t, directory, true, KindGap); len(replays) != 0 || len(gaps) != 1 {
+		t.Errorf("got the replays %+v and the gaps %+v, expected only one gap", replays, gaps)
+	}
+}

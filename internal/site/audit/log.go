@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
@@ -155,8 +156,10 @@ func (l *Log) RecordRestore(now time.Time, actor string) {
 	l.addRecord(now, varint.AppendBytes([]byte{tagAttributedRestore}, actor))
 }
 
-// RecordSuspectedResume records that the process cannot exclude a resume from a memory snapshot.
-func (l *Log) RecordSuspectedResume(now time.Time) { l.addRecord(now, []byte{tagSuspectedResume}) }
+// RecordSuspectedResume records that the process cannot exclude a resume from a memory snapshot that was taken after contactTime.
+func (l *Log) RecordSuspectedResume(contactTime time.Time) {
+	l.addRecord(contactTime, []byte{tagSuspectedResume})
+}
 
 // RecordAcquiredEpoch records the ledger's epoch after an Acquire. Each Acquire adds 1 to it
 // in the store, so a reader can tell whether the log holds the previous process's records.
@@ -207,13 +210,13 @@ func (l *Log) stageBuffer() {
 		return
 	}
 	if err := l.staging.mirrorFrame(l.sequence, l.buffer); err != nil {
-		l.closeStaging(err)
+		l.closeStaging(fmt.Errorf("write the audit log's staging file: %w", err))
 	}
 }
 
 func (l *Log) closeStaging(cause error) {
 	if l.staging != nil {
-		l.staging, l.stagingErr = nil, errors.Join(cause, l.staging.unmapFile())
+		l.staging, l.stagingErr = nil, errors.Join(cause, l.staging.file.Close())
 	}
 }
 

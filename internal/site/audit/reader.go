@@ -134,6 +134,7 @@ func (p *logParser) parseRecord(reader *varint.Reader) error {
 	case tagSuspectedResume:
 		if !p.gaps.acquireTime.IsZero() { // before that, the epoch reveals a resume
 			event.Kind = KindSuspectedResume
+			p.gaps.openInterruption(p.time)
 		}
 	case tagClose:
 		p.gaps.isRunOpen = false

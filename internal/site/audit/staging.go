@@ -9,12 +9,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"runtime/debug"
 	"slices"
-	"sync/atomic"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
+	"time"
 )
 
 // The staging file is sparse and has two slots: for the frame that is being filled, and for the
@@ -25,59 +21,82 @@ const (
 	slotHeaderSize  = 8
 	// slotSize bounds the records that wait for a slow disk.
 	slotSize = 4 << 20
+	// The timeout of a write passes in steps, so that a pause of the whole process uses only one.
+	stagingTimeoutStep      = 250 * time.Millisecond
+	stagingTimeoutStepCount = 4
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// staging is a shared mapping of the staging file. A store to it is in the kernel's
-// page cache without a system call, and therefore outlives the process.
+var errStagingTimeout = fmt.Errorf("the write has been blocked for over %v", stagingTimeoutStepCount*stagingTimeoutStep)
+
+// stagingFile is the part of os.File that staging uses.
+type stagingFile interface {
+	io.WriterAt
+	io.Closer
+}
+
+// staging writes the staging file, and never syncs it. The kernel's page cache outlives the process.
+// It maps no memory, because a page fault that waits for the file system stops every goroutine at the next garbage collection.
 type staging struct {
-	mapping []byte
+	file stagingFile
 	// The frame of the last mirrorFrame, and how much of it is in its slot.
 	sequence uint64
 	length   int
 	checksum uint32
+	// added is a copy of the frame's last bytes, since a write can outlast mirrorFrame.
+	added  []byte
+	header [slotHeaderSize]byte
+	// writeAdded sends the result of writeSlot on results. As a field, it starts as a goroutine without an allocation.
+	writeAdded func()
+	results    chan error
+	timer      *time.Timer
 }
 
-// createStaging discards the previous content of path.
+// createStaging replaces path by a new file, which no blocked write of an earlier staging can reach.
 func createStaging(path string) (*staging, error) {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_TRUNC|os.O_RDWR, 0o600)
+	if err := os.RemoveAll(path); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	if err := file.Truncate(slotCount * slotSize); err != nil {
-		return nil, err
-	}
-	mapping, err := unix.Mmap(int(file.Fd()), 0, slotCount*slotSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		return nil, &fs.PathError{Op: "mmap", Path: path, Err: err}
-	}
-	_ = unix.Madvise(mapping, unix.MADV_RANDOM) // only keeps readahead from caching the file's holes
-	return &staging{mapping: mapping}, nil
+	s := &staging{file: file, results: make(chan error, 1), timer: time.NewTimer(stagingTimeoutStep)}
+	s.writeAdded = func() { s.results <- s.writeSlot() }
+	return s, nil
 }
 
-// mirrorFrame copies the bytes that frame has gained since the last call with the same sequence.
-// One atomic store then publishes them, so a kill at any instruction leaves only whole records.
-func (s *staging) mirrorFrame(sequence uint64, frame []byte) (err error) {
-	// The kernel raises SIGBUS if it cannot allocate or read the block behind a page.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("write the audit log's staging file; the disk may be full: %v", cause)
-		}
-	}()
+// mirrorFrame writes the bytes that frame has gained since the last call with the same sequence. After an error, s must only be closed.
+func (s *staging) mirrorFrame(sequence uint64, frame []byte) error {
 	if sequence != s.sequence {
 		s.sequence, s.length, s.checksum = sequence, 0, 0
 	}
-	slot, added := s.mapping[sequence%slotCount*slotSize:][:slotSize:slotSize], frame[s.length:]
-	copy(slot[slotHeaderSize+s.length:][:len(added)], added)
-	s.length, s.checksum = len(frame), crc32.Update(s.checksum, checksumTable, added)
-	(*atomic.Uint64)(unsafe.Pointer(&slot[0])).Store(formatSlotHeader(s.length, s.checksum))
-	return nil
+	s.added = append(s.added[:0], frame[s.length:]...)
+	s.length, s.checksum = len(frame), crc32.Update(s.checksum, checksumTable, s.added)
+	go s.writeAdded()
+	defer s.timer.Stop()
+	for range stagingTimeoutStepCount {
+		s.timer.Reset(stagingTimeoutStep)
+		select {
+		case err := <-s.results:
+			return err
+		case <-s.timer.C:
+		}
+	}
+	return errStagingTimeout
 }
 
-func (s *staging) unmapFile() error { return unix.Munmap(s.mapping) }
+// writeSlot writes the header last, so a kill at any instruction leaves only whole records.
+func (s *staging) writeSlot() error {
+	offset := int64(s.sequence % slotCount * slotSize)
+	if _, err := s.file.WriteAt(s.added, offset+int64(slotHeaderSize+s.length-len(s.added))); err != nil {
+		return err
+	}
+	binary.NativeEndian.PutUint64(s.header[:], formatSlotHeader(s.length, s.checksum))
+	_, err := s.file.WriteAt(s.header[:], offset)
+	return err
+}
 
 // readStagedFrames returns the intact frames in path, oldest first. The file is never
 // synced, so after a power loss a frame can be outdated, and a slot or the file incomplete.

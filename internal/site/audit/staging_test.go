@@ -74,14 +74,14 @@ func TestKillLosesNoSentReplay(t *testing.T) {
 	}
 }
 
-// A store beyond the end of the file raises SIGBUS, as one to a hole does on a full disk.
+// A write to a closed file fails, as one does on a full disk.
 func TestStagingFaultRefusesTheReplayAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := t.TempDir()
 		log := require.Value(OpenLog(directory))
 		defer log.Close()
 		recordReplay(log, testTime)
-		require.NoError(t, os.Truncate(log.stagingPath, 0))
+		require.NoError(t, log.staging.file.Close())
 		if recordReplay(log, testTime) {
 			t.Error("a replay that was not staged was accepted")
 		}
@@ -137,7 +137,7 @@ func (w hookedWriter) Append(payload []byte) error {
 	return w.memoryWriter.Append(payload)
 }
 
-// The flush has found a mapping, and then takes the frame whose timer would have caused the next flush.
+// The flush has found an open staging file, and then takes the frame whose timer would have caused the next flush.
 func TestStagingFaultDuringAFlushRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, writer := newMemoryLog(t)
@@ -148,7 +148,7 @@ func TestStagingFaultDuringAFlushRecovers(t *testing.T) {
 		log.RecordAcquiredEpoch(testTime, 1)
 		log.flushMutex.Lock()
 		log.writer = hookedWriter{writer, sync.OnceFunc(func() {
-			require.NoError(t, os.Truncate(log.stagingPath, 0))
+			require.NoError(t, log.staging.file.Close())
 			log.RecordRaisedEpoch(testTime, 2)
 		})}
 		log.flushMutex.Unlock()
@@ -202,5 +202,43 @@ func TestBlockedSyncIsReportedAndBlocksNoReplay(t *testing.T) {
 		log.timer.Stop() // a second Flush would wait for a mutex, which stops the fake clock
 		time.Sleep(time.Minute)
 		require.NoError(t, log.GetError())
+	})
+}
+
+// blockedFile blocks each write until isResumed is closed, as a frozen file system does.
+type blockedFile struct {
+	stagingFile
+	isResumed chan struct{}
+}
+
+func (f blockedFile) WriteAt(data []byte, offset int64) (int, error) {
+	<-f.isResumed
+	return f.stagingFile.WriteAt(data, offset)
+}
+
+func TestBlockedStagingFileRefusesTheReplayAndBlocksNoCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		log, isResumed := require.Value(OpenLog(directory)), make(chan struct{})
+		defer log.Close()
+		time.Sleep(maxSyncDelay)
+		log.flushMutex.Lock() // Flush blocks on that file system too.
+		log.timer.Stop()
+		log.syncDelay = time.Hour
+		log.staging.file = blockedFile{log.staging.file, isResumed}
+		start := time.Now()
+		isAccepted := recordReplay(log, testTime) || recordReplay(log, testTime)
+		log.RecordAction(testTime, "officer", "mode paused")
+		if err := log.GetError(); isAccepted || !errors.Is(err, errStagingTimeout) || time.Since(start) > time.Second {
+			t.Errorf("after %v a replay is accepted: %t, and the error is %v; expected refusals and a timeout within 1 s", time.Since(start), isAccepted, err)
+		}
+		log.flushMutex.Unlock()
+		require.NoError(t, log.Flush())
+		recordReplay(log, testTime)
+		close(isResumed)
+		synctest.Wait()
+		if replays, actions := readEvents(t, directory, true, KindReplay), readEvents(t, directory, true, KindAction); len(replays) != 1 || len(actions) != 1 {
+			t.Errorf("got the replays %+v and the actions %+v, expected one of each", replays, actions)
+		}
 	})
 }
