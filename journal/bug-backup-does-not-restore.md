@@ -8,5 +8,4 @@ The digest in the version's name still proves the result before it is stored. Th
 ## What no restore can recover
 
 - A backup from before the last import lacks the courses of packets that were sent. The guard needs them, and they may not leave the hospital, so the store cannot supply them. Importing the same export again does not give the same version either, since its decisions depended on the lost ledger.
-- The rebuild log holds about 7,000 rebuilds, or 100,000 withdrawals, since the last import. A longer one needs several registers; that was not built. A newer backup avoids the limit.
 - A pause given while the store is down exists only on the site's disk. If that is lost too, nothing distinguishes the site from one that was never paused. Starting every restored site paused would break the promise that a restore keeps the site's mode.

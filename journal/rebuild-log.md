@@ -28,7 +28,7 @@ A name is a keyed digest of the parent and of all decisions, so a repeated rebui
 - A backup from before the last import lacks courses that only the hospital has.
 - Rebuilds by the first release have random names and no log. A backup must follow the last of them, as it had to then.
 - A later release that changes the guard's decisions or the built-in vocabulary cannot repeat this release's rebuilds. Its upgrade needs a current backup.
-- The log drops its oldest entries at 1 MB.
+- The log drops its oldest entries at [16 MB](bug-full-rebuild-log.md).
 
 `TestEveryBackupSinceTheImportRestores` restores backups that are one to six rebuilds behind.
 `TestStoredSiteBackupRestoresAfterDefinitionChanges` restores the first release's backup after the upgrade and three definitions.

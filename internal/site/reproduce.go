@@ -5,27 +5,58 @@ import (
 	"context"
 	"errors"
 
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
-func (s *site) newRebuildRegister() *sealedRegister[versions.RebuildLog] {
-	return &sealedRegister[versions.RebuildLog]{s.streams, "rebuilds", uploadTimeout, s.settingsRegister.aead, settingsSizeStep}
+const rebuildLogName = "rebuilds"
+
+func (s *site) newRebuildRegister(name string) *sealedRegister[versions.RebuildLog] {
+	return &sealedRegister[versions.RebuildLog]{s.streams, name, uploadTimeout, s.settingsRegister.aead, settingsSizeStep}
 }
 
 // saveRebuildLog copies the log of s.loaded to the store. It precedes the version's publication,
 // and every reconciliation repeats it, because a restore of the store can lose the copy.
 func (s *site) saveRebuildLog(ctx context.Context) error {
-	log, register := s.loaded.Head.RebuildLog, s.newRebuildRegister()
+	log, pages := s.loaded.Head.RebuildLog, s.loaded.Head.EarlierRebuildLogs
 	if len(log.Rebuilds) == 0 {
 		return nil
 	}
-	stored, version, err := register.Load(ctx)
-	if err == nil && !bytes.Equal(wire.Marshal(stored.Rebuilds), wire.Marshal(log.Rebuilds)) {
-		_, err = register.CompareAndSwap(ctx, version, log)
+	log.EarlierPageCount = len(pages)
+	err := s.saveRebuildPage(ctx, rebuildLogName, log, pages)
+	if err != nil && len(pages) > 0 && config.GetNetworkVersion() < 3 { // A coordinator of the earlier release must not block a withdrawal.
+		return s.saveRebuildPage(ctx, rebuildLogName, s.loaded.Head.RebuildLog, nil)
 	}
 	return err
+}
+
+// saveRebuildPage writes earlierPages and then page, unless the register name already holds page.
+func (s *site) saveRebuildPage(ctx context.Context, name string, page versions.RebuildLog, earlierPages []versions.RebuildLog) error {
+	register := s.newRebuildRegister(name)
+	stored, version, err := register.Load(ctx)
+	if err != nil || stored.EarlierPageCount == page.EarlierPageCount && bytes.Equal(wire.Marshal(stored.Rebuilds), wire.Marshal(page.Rebuilds)) {
+		return err
+	}
+	for index, earlier := range earlierPages {
+		if err := s.saveRebuildPage(ctx, wire.FormatEarlierRebuildLogName(index), earlier, nil); err != nil {
+			return err
+		}
+	}
+	_, err = register.CompareAndSwap(ctx, version, page)
+	return err
+}
+
+// loadRebuildLog returns the entries of every page in the store.
+func (s *site) loadRebuildLog(ctx context.Context) (versions.RebuildLog, error) {
+	log, _, err := s.newRebuildRegister(rebuildLogName).Load(ctx)
+	for index := log.EarlierPageCount - 1; index >= 0 && err == nil; index-- {
+		var page versions.RebuildLog
+		page, _, err = s.newRebuildRegister(wire.FormatEarlierRebuildLogName(index)).Load(ctx)
+		log.PrependPage(page)
+	}
+	return log, err
 }
 
 // reproducePublished brings a disk that lacks only rebuilds up to the published version.
@@ -33,7 +64,7 @@ func (s *site) reproducePublished(ctx context.Context) error {
 	if s.loaded == nil || s.loaded.Head.IsDescendantOf(s.settings.Published) || s.loaded.Head.GetName() == s.outdatedVersion {
 		return nil
 	}
-	log, _, err := s.newRebuildRegister().Load(ctx)
+	log, err := s.loadRebuildLog(ctx)
 	for err == nil && !s.loaded.Head.IsDescendantOf(s.settings.Published) {
 		var reproduced *versions.Loaded
 		if reproduced, err = s.versions.RepeatRebuild(ctx, s.loaded, &log, s.definitions.Load(), s.streams.newDefinitionReader(ctx)); err == nil {

@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -107,6 +108,36 @@ func TestOnlyTheParentOfARebuildReproducesIt(t *testing.T) {
 	n.restoreSnapshot(parentSnapshot)
 	n.startSite()
 	if packet := n.expectPatientCount(getGroupKey(0), 17); !reflect.DeepEqual(packet, expected) {
+		t.Errorf("got %+v, expected %+v", packet, expected)
+	}
+}
+
+func TestBackupRestoresAfterTheRebuildLogOutgrowsOneRegister(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(20))
+	s := n.startSite()
+	backupPath, withdrawn := n.writeBackup(), make([]uint64, control.MaxWithdrawnCount)
+	for index := range withdrawn {
+		withdrawn[index] = 1<<63 + uint64(index)
+	}
+	n.sendCommand(control.Command{Withdrawn: withdrawn})
+	s.stop()
+	// This stands for the site's own definition files, which the test's sites do not have.
+	headPath := filepath.Join(n.cfg.DataDir, datadir.HeadFileName)
+	head := require.Value(datadir.ReadStateFile[versions.Head](headPath))
+	head.RebuildLog.Definitions = map[string][]byte{"own": make([]byte, 200<<10)}
+	require.NoError(t, datadir.WriteStateFile(headPath, head))
+	s = n.startSite()
+	n.sendCommand(control.Command{Floor: new(5)})
+	expected := n.expectPatientCount(getGroupKey(0), 20)
+	s.stop()
+
+	n.restoreSnapshot("")
+	require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+	n.launchSite(n.cfg, nil).getBudget()
+	n.sendCommand(control.Command{Mode: control.ModeEnabled})
+	if packet := n.expectPatientCount(getGroupKey(0), 20); !reflect.DeepEqual(packet, expected) {
 		t.Errorf("got %+v, expected %+v", packet, expected)
 	}
 }

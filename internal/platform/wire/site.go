@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/big"
+	"strconv"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -264,7 +265,19 @@ type RegisterState struct {
 }
 
 // RegisterNames lists the private registers that a site has.
-var RegisterNames = []string{"budget", "settings", "rebuilds"}
+var RegisterNames = func() []string {
+	names := []string{"budget", "settings", "rebuilds"}
+	for index := range EarlierRebuildLogCount {
+		names = append(names, FormatEarlierRebuildLogName(index))
+	}
+	return names
+}()
+
+// EarlierRebuildLogCount is the number of registers for the entries that "rebuilds" has no room for. A coordinator of network version 2 refuses them.
+const EarlierRebuildLogCount = 15
+
+// FormatEarlierRebuildLogName returns the name of one of those registers.
+func FormatEarlierRebuildLogName(index int) string { return "rebuilds-" + strconv.Itoa(index) }
 
 // Limits of the store calls of a site.
 const (

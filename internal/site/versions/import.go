@@ -195,7 +195,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 		return nil, err
 	}
 	options.OnStage("writing the version")
-	head.PairedNumber, head.RebuildLog = 0, RebuildLog{}
+	head.PairedNumber, head.RebuildLog, head.EarlierRebuildLogs = 0, RebuildLog{}, nil
 	head.Imports = append(head.Imports, ImportRecord{version.Number(), time.Now().UnixMilli(), control.GetActor(), options.ConfirmationFlags, isHeadLost})
 	// The site adds the further ids of withdrawn patients to its settings before it serves the version.
 	current.Withdrawn = version.ListWithdrawn()

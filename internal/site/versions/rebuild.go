@@ -26,6 +26,8 @@ type RebuildLog struct {
 	Rebuilds []Rebuild
 	// Definitions holds, by DefinitionKey.FormatHex, the encoded files of the definitions that the store lacks.
 	Definitions map[string][]byte
+	// EarlierPageCount is the length of Head.EarlierRebuildLogs. Only the copy in the store has it.
+	EarlierPageCount int `cbor:",omitempty"`
 }
 
 // Rebuild is what determines a version, besides its parent.
@@ -41,20 +43,41 @@ type Rebuild struct {
 	FileFormat int `cbor:",omitempty"`
 }
 
-// addRebuild returns the log with rebuild, and with the encodedFiles of its definition unless they are nil.
-// Above maxRebuildLogBytes it drops the oldest entries.
-func (l RebuildLog) addRebuild(rebuild Rebuild, encodedFiles []byte) RebuildLog {
-	next := RebuildLog{append(slices.Clip(l.Rebuilds), rebuild), map[string][]byte{}}
+// appendRebuild returns the log with rebuild, and with the encodedFiles of its definition unless they are nil.
+func (l RebuildLog) appendRebuild(rebuild Rebuild, encodedFiles []byte) RebuildLog {
+	next := RebuildLog{Rebuilds: append(slices.Clip(l.Rebuilds), rebuild), Definitions: map[string][]byte{}}
 	if maps.Copy(next.Definitions, l.Definitions); encodedFiles != nil {
 		next.Definitions[rebuild.Definition.FormatHex()] = encodedFiles
 	}
-	for len(wire.Marshal(next)) > maxRebuildLogBytes {
-		key := next.Rebuilds[0].Definition
-		if next.Rebuilds = next.Rebuilds[1:]; !slices.ContainsFunc(next.Rebuilds, func(r Rebuild) bool { return r.Definition == key }) {
-			delete(next.Definitions, key.FormatHex())
+	return next
+}
+
+func (l RebuildLog) isOversized() bool { return len(wire.Marshal(l)) > maxRebuildLogBytes }
+
+// addRebuild logs rebuild. Above maxRebuildLogBytes, the oldest entries move to EarlierRebuildLogs.
+func (h *Head) addRebuild(rebuild Rebuild, encodedFiles []byte) {
+	log, pages := h.RebuildLog.appendRebuild(rebuild, encodedFiles), slices.Clone(h.EarlierRebuildLogs)
+	for log.isOversized() {
+		oldest := log.Rebuilds[0]
+		files := log.Definitions[oldest.Definition.FormatHex()]
+		if log.Rebuilds = log.Rebuilds[1:]; !slices.ContainsFunc(log.Rebuilds, func(r Rebuild) bool { return r.Definition == oldest.Definition }) {
+			delete(log.Definitions, oldest.Definition.FormatHex())
+		}
+		if last := len(pages) - 1; last >= 0 && !pages[last].appendRebuild(oldest, files).isOversized() {
+			pages[last] = pages[last].appendRebuild(oldest, files)
+		} else if page := (RebuildLog{}).appendRebuild(oldest, files); !page.isOversized() {
+			pages = append(pages, page)
 		}
 	}
-	return next
+	h.RebuildLog, h.EarlierRebuildLogs = log, pages[max(len(pages)-wire.EarlierRebuildLogCount, 0):]
+}
+
+// PrependPage adds the entries of an earlier page before those of l.
+func (l *RebuildLog) PrependPage(page RebuildLog) {
+	definitions := map[string][]byte{}
+	maps.Copy(definitions, page.Definitions)
+	maps.Copy(definitions, l.Definitions)
+	l.Rebuilds, l.Definitions = slices.Concat(page.Rebuilds, l.Rebuilds), definitions
 }
 
 // readOwnFiles returns the encoded definition files of the site, if it builds under those and not under the store's.
@@ -130,7 +153,7 @@ func (v *Store) applyRebuild(previous *Loaded, reverted *disclosure.Version, reb
 	if head.PairedNumber = 0; head.Rules == rebuild.Rules {
 		head.PairedNumber = previous.Number()
 	}
-	head.RebuildLog = head.RebuildLog.addRebuild(rebuild, encodedFiles)
+	head.addRebuild(rebuild, encodedFiles)
 	rebuilt, err := v.commit(head, name, version, rebuild.Rules)
 	if err == nil && head.PairedNumber != 0 {
 		rebuilt.Paired = previous.Version

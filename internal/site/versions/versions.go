@@ -47,6 +47,8 @@ type Head struct {
 	// knows every release of that one, sent or not, so both may serve at once.
 	PairedNumber uint64
 	RebuildLog   RebuildLog
+	// EarlierRebuildLogs holds the entries that precede RebuildLog, in pages of one register each.
+	EarlierRebuildLogs []RebuildLog `cbor:",omitempty"`
 	// Pruned names the last import in Lineage that dropped unsent releases from the guard's history.
 	Pruned control.VersionName `cbor:",omitzero"`
 	// ColumnUsage is that of the last import, for the checks of the next one.
