@@ -10,4 +10,6 @@ counted, and a new death mostly adds one.
 deaths within 12 months need `--confirm-changes` from 10% of the patients, plus 2, if they outnumber new survivors tenfold. A first linkage with a
 death registry can therefore need the flag.
 
+An export in which every TCGA patient is dead within 12 months is held at 108 of 111 sites. The other three have 4 or 5 patients, which is within the tolerance of one value.
+
 **Test.** `TestInvertedResponsesOfFewPatientsAreHeld` and `TestDeathsWithoutNewSurvivorsAreHeld`.

@@ -2,7 +2,6 @@ package site
 
 import (
 	"bytes"
-	"errors"
 	"path/filepath"
 	"testing"
 
@@ -16,18 +15,7 @@ import (
 
 func TestKnownIssuePauseWithoutTheStoreIsLostWithTheDisk(t *testing.T) {
 	t.Parallel()
-	n := newTestNetwork(t)
-	n.importCases(formatCases(40))
-	s := n.startSite()
-	backup := n.writeBackup()
-	n.store.SetFailure(errors.New("no quorum"))
-	n.sendCommand(control.Command{Mode: control.ModePaused})
-	s.crash()
-	n.restoreSnapshot("")
-	require.Value(archive.Restore(t.Context(), n.cfg, backup))
-	n.store.SetFailure(nil)
-	n.launchSite(n.cfg, nil).waitUntilAttached()
-	require.KnownIssue(t, n.askProfile(getGroupKey(0)).Reason == evidence.ReasonPaused, true, false)
+	require.KnownIssue(t, isPausedAfterLostDataDirectory(t, true), true, false)
 }
 
 func TestKnownIssueBackupFromBeforeTheLastImportDoesNotServe(t *testing.T) {

@@ -59,3 +59,34 @@ func TestPauseTakesEffectWhileTheDiskIsBlocked(t *testing.T) {
 	n.sendCommand(control.Command{Mode: control.ModePaused})
 	n.expectPausedReply()
 }
+
+// isPausedAfterLostDataDirectory pauses a site without the store, and restores its data_dir from an earlier backup.
+func isPausedAfterLostDataDirectory(t *testing.T, areCredentialsLost bool) bool {
+	n := newTestNetwork(t)
+	n.cfg.CredentialsDir = t.TempDir()
+	n.importCases(formatCases(40))
+	s := n.startSite()
+	backup := n.writeBackup()
+	n.store.SetFailure(errors.New("no quorum"))
+	n.sendCommand(control.Command{Mode: control.ModePaused})
+	s.crash()
+	if n.restoreSnapshot(""); areCredentialsLost {
+		n.cfg.CredentialsDir = t.TempDir()
+	}
+	require.Value(archive.Restore(t.Context(), n.cfg, backup))
+	n.store.SetFailure(nil)
+	s = n.launchSite(n.cfg, nil)
+	s.waitUntilAttached()
+	isPaused := n.askProfile(getGroupKey(0)).Reason == evidence.ReasonPaused
+	n.sendCommand(control.Command{Mode: control.ModeEnabled})
+	s.stop()
+	n.startSite()
+	return isPaused
+}
+
+func TestPauseWithoutTheStoreSurvivesTheLossOfTheDataDirectory(t *testing.T) {
+	t.Parallel()
+	if !isPausedAfterLostDataDirectory(t, false) {
+		t.Error("the restored site answers, expected a pause")
+	}
+}

@@ -129,7 +129,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	s := &site{
 		responder: responder{auditLog: auditLog, metrics: newMetrics(runtime.Metrics), getTime: time.Now, replyDelay: runtime.ReplyDelay},
 		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1), holdSignal: make(chan struct{}, 1),
-		credentials: runtime.Credentials, pause: loadLocalPause(cfg.DataDir), ownsProcess: runtime.OwnsProcess, syncPath: durable.SyncPath,
+		credentials: runtime.Credentials, pause: loadLocalPause(cfg), ownsProcess: runtime.OwnsProcess, syncPath: durable.SyncPath,
 	}
 	s.definitions.Store(definitions.NewSet(runtime.Definition))
 	s.onDefinitionState = s.handleDefinitionState
