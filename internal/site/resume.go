@@ -13,8 +13,15 @@ func (s *streams) checkContinuity(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, storeCallTimeout)
 	defer cancel()
 	contactTime := *cmp.Or(s.contactTime.Load(), new(time.Now()))
-	if findResponsiveStream(ctx, s.listOpen()) == nil {
-		s.responder.ledger.SuspectResume()
+	s.mutex.Lock()
+	isAnswering := s.attachRequest != nil
+	s.mutex.Unlock()
+	if findResponsiveStream(ctx, s.listOpen()) != nil {
+		return
+	}
+	s.responder.ledger.SuspectResume()
+	// A site that does not answer holds no block, so a copy of it has sent no packet without a swap that reveals it.
+	if isAnswering {
 		s.responder.auditLog.RecordSuspectedResume(contactTime)
 	}
 }
