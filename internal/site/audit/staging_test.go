@@ -227,7 +227,7 @@ func TestBlockedStagingFileRefusesTheReplayAndBlocksNoCaller(t *testing.T) {
 		log.syncDelay = time.Hour
 		log.staging.file = blockedFile{log.staging.file, isResumed}
 		start := time.Now()
-		isAccepted := recordReplay(log, testTime) || recordReplay(log, testTime)
+		isAccepted := recordReplay(log, testTime) || recordReplay(log, testTime.Add(time.Second))
 		log.RecordAction(testTime, "officer", "mode paused")
 		if err := log.GetError(); isAccepted || !errors.Is(err, errStagingTimeout) || time.Since(start) > time.Second {
 			t.Errorf("after %v a replay is accepted: %t, and the error is %v; expected refusals and a timeout within 1 s", time.Since(start), isAccepted, err)
