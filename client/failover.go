@@ -102,6 +102,9 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 				if responseCount := watched.successCounts[r.kind].Load(); responseCount != watchedResponseCount {
 					watchedResponseCount, wait = responseCount, max(wait, time.Since(watchedProgress.startedAt)/2)
 				}
+				if c.isOverloaded() {
+					wait = max(wait, watchedProgress.getSilenceWait())
+				}
 				if wait > 0 {
 					timer.Reset(wait)
 					continue
@@ -152,8 +155,12 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			if problem, ok := errors.AsType[*Problem](result.Err); ok {
 				state.retryAt = time.Now().Add(problem.RetryAfter)
 				// A client with few calls cannot see an overload in the retry budget, but two refusals suggest one.
+				if c.isOverloaded() {
+					delay = max(delay, problem.RetryAfter)
+				}
 				if refusalCount++; refusalCount >= immediateRetryCount {
 					delay = max(delay, problem.RetryAfter/2)
+					c.latencies.overloadedAt.Store(new(time.Now()))
 				}
 			}
 			states[result.target] = state

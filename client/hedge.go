@@ -68,7 +68,17 @@ func (e *latencyEstimator) addSample(latency time.Duration, wasHedged bool) {
 }
 
 // latencies is what a client and those derived from it have measured.
-type latencies struct{ acknowledgement, submission, read latencyEstimator }
+type latencies struct {
+	acknowledgement, submission, read latencyEstimator
+	// overloadedAt is when a call last got its second refusal, and nil before that.
+	overloadedAt atomic.Pointer[time.Time]
+}
+
+// isOverloaded reports whether recent refusals suggest an overload. A hedge of a slow attempt would then only take another query's turn.
+func (c *Client) isOverloaded() bool {
+	overloadedAt := c.latencies.overloadedAt.Load()
+	return overloadedAt != nil && time.Since(*overloadedAt) < MaxTimeout
+}
 
 // progress follows one attempt. A submission asks for "100 Continue", which a running coordinator sends at once.
 // A paused or unreachable one is thus found long before its answer is overdue.
@@ -92,6 +102,11 @@ type progress struct {
 // isSilent reports whether no response has begun within DefaultHedgeDelay of the last step of opening the connection.
 func (p *progress) isSilent() bool {
 	return p.acknowledgementLatency.Load() == 0 && p.receivedAfter.Load() == 0 && time.Since(p.startedAt)-time.Duration(p.advancedAfter.Load()) >= DefaultHedgeDelay
+}
+
+// getSilenceWait returns the time until the coordinator will have sent nothing for DefaultHedgeDelay.
+func (p *progress) getSilenceWait() time.Duration {
+	return time.Duration(max(p.advancedAfter.Load()+p.acknowledgementLatency.Load(), p.heartbeatAfter.Load())) + DefaultHedgeDelay - time.Since(p.startedAt)
 }
 
 func (p *progress) attachTrace(ctx context.Context) context.Context {

@@ -20,9 +20,9 @@ const usualLatency = 170 * time.Millisecond
 // pipeServer is a real HTTP server behind in-memory connections, so that it runs on a virtual clock.
 type pipeServer struct {
 	net.Listener
-	conns                            chan net.Conn
-	isPaused, isLinkSlow             atomic.Bool
-	latency, queryCount, signInCount atomic.Int64
+	conns                                             chan net.Conn
+	isPaused, isLinkSlow, isRefusing, sendsHeartbeats atomic.Bool
+	latency, queryCount, signInCount                  atomic.Int64
 }
 
 func (s *pipeServer) Accept() (net.Conn, error) {
@@ -44,7 +44,18 @@ func (s *pipeServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(time.Minute)
 	}
 	_, _ = io.Copy(io.Discard, r.Body)
-	if r.URL.Path != "/v1/interpretations" {
+	if s.isRefusing.Load() {
+		w.Header().Set("Retry-After", "1")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	if r.Header.Get(client.HeartbeatHeader) != "" && s.sendsHeartbeats.Load() {
+		for remaining := time.Duration(s.latency.Load()); remaining > 0; remaining -= client.HeartbeatInterval {
+			w.Header().Set(client.HeartbeatHeader, "1")
+			w.WriteHeader(http.StatusContinue)
+			time.Sleep(min(remaining, client.HeartbeatInterval))
+		}
+	} else if r.URL.Path != "/v1/interpretations" {
 		time.Sleep(time.Duration(s.latency.Load()))
 	}
 	for index := 0; s.isLinkSlow.Load() && index < 20; index++ {
@@ -190,6 +201,38 @@ func TestArrivingResponseIsNotHedged(t *testing.T) {
 		home.isLinkSlow.Store(true)
 		if _, err := apiClient.GetPackets(t.Context(), "q"); err != nil || standby.signInCount.Load() > 0 {
 			t.Errorf("the read gave %v, and the standby got %d requests", err, standby.signInCount.Load())
+		}
+	})
+}
+
+func TestOverloadGetsFewAttemptsAndOnlySilenceIsHedged(t *testing.T) {
+	runWithServerCount(t, 8, func(t *testing.T, apiClient *client.Client, servers []*pipeServer) {
+		countAttempts := func(isRefusing bool) (attemptCount int64, err error) {
+			for _, server := range servers {
+				server.isRefusing.Store(isRefusing)
+				server.sendsHeartbeats.Store(true)
+				server.latency.Store(int64(1500 * time.Millisecond))
+			}
+			_, err = apiClient.Submit(t.Context(), client.Query{})
+			for _, server := range servers {
+				attemptCount += server.queryCount.Swap(0)
+			}
+			return attemptCount, err
+		}
+		for _, maxCount := range []int64{5, 3} {
+			if attemptCount, err := countAttempts(true); attemptCount > maxCount || err == nil {
+				t.Errorf("a refused call made %d attempts and returned %v, expected at most %d and an error", attemptCount, err, maxCount)
+			}
+		}
+		if attemptCount, err := countAttempts(false); attemptCount != 1 || err != nil {
+			t.Errorf("a slow call made %d attempts and returned %v, expected 1 and no error", attemptCount, err)
+		}
+		_, _ = countAttempts(true)
+		for _, server := range servers {
+			server.isPaused.Store(true)
+		}
+		if attemptCount, _ := countAttempts(false); attemptCount < 3 {
+			t.Errorf("a call to silent coordinators made %d attempts, expected at least 3", attemptCount)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"net/http"
 	"sync/atomic"
 	"time"
 )
@@ -105,15 +106,14 @@ func (c *Client) selectCoordinator(states map[*coordinator]attemptState) *coordi
 }
 
 // startProbe tests a suspect coordinator in the background, so that no query
-// waits to find out whether it has recovered. Status 404 for an unused id shows
-// that it reaches the store.
+// waits to find out whether it has recovered. A read of an unused id would cost the store a write.
 func (c *Client) startProbe(target *coordinator) {
 	if !target.isProbing.CompareAndSwap(false, true) {
 		return
 	}
 	time.AfterFunc(probeInterval, func() {
 		defer target.isProbing.Store(false)
-		if attempt := c.sendDetached(target, c.newReadRequest(NewQueryID(), "")); attempt.isFinal() {
+		if attempt := c.sendDetached(target, request{method: http.MethodGet, path: "/readyz"}); attempt.isFinal() {
 			target.suspectedAt.Store(nil)
 		} else {
 			target.suspectedAt.Store(new(time.Now()))

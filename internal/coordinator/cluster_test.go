@@ -184,6 +184,21 @@ type testCoordinator struct {
 	definition *profile.Definition
 }
 
+// restartWithCutLinks starts a process that cannot dial the named coordinators.
+func (c *testCoordinator) restartWithCutLinks(peerNames ...string) {
+	c.kill()
+	time.Sleep(time.Second)
+	synctest.Wait()
+	dial := c.testNode.endpoint.Dial
+	c.testNode.endpoint.Dial = func(ctx context.Context, peer transport.Peer) (net.Conn, error) {
+		if slices.Contains(peerNames, peer.Name) {
+			return nil, errors.New("the link is cut")
+		}
+		return dial(ctx, peer)
+	}
+	c.start()
+}
+
 func (c *testCoordinator) start() {
 	ctx, listener := c.startProcess(), c.listen()
 	c.registry = prometheus.NewRegistry()

@@ -1,17 +1,11 @@
 package coordinator
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"net"
-	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -101,19 +95,8 @@ func TestCutLinksToForwardersHideNoSite(t *testing.T) {
 	runTopology(t, layout, func(_ *testing.T, c *cluster) {
 		c.makeFirstSiteDecisive()
 		// The relays of the first site use these forwarders. The entry reaches the others, and so do those relays.
-		cutNames, entryIndex := []string{"r0-c1", "r2-c1"}, len(c.coordinators)-2
-		entry := c.coordinators[entryIndex]
-		entry.kill()
-		time.Sleep(time.Second)
-		synctest.Wait()
-		dial := entry.testNode.endpoint.Dial
-		entry.testNode.endpoint.Dial = func(ctx context.Context, peer transport.Peer) (net.Conn, error) {
-			if slices.Contains(cutNames, peer.Name) {
-				return nil, errors.New("the link is cut")
-			}
-			return dial(ctx, peer)
-		}
-		entry.start()
+		entryIndex := len(c.coordinators) - 2
+		c.coordinators[entryIndex].restartWithCutLinks("r0-c1", "r2-c1")
 		time.Sleep(5 * offlineTime)
 		c.requireFullAnswer(<-c.startQuery(entryIndex, c.newQuery(rareProfile)), promptLatency)
 	})

@@ -256,3 +256,20 @@ func TestSitesThatAreStillAttachingCauseNoEscalation(t *testing.T) {
 		c.requireAnswer(c.submit(rareProfile), expectation{escalation, "complete", markMissing(evidence.ReasonOffline, rareHolder), promptLatency})
 	})
 }
+
+func TestBrokenPathToARegionSavesNoEscalation(t *testing.T) {
+	runTopology(t, topology{regionCount: 4, sitesPerRegion: 3}, func(t *testing.T, c *cluster) {
+		// The sites of r2 have streams to r2 and r3 only, and r0-c1 reaches no relay of the first.
+		c.coordinators[1].restartWithCutLinks("r2-c0", "r2-c1", "r3-c0")
+		for range 2 {
+			time.Sleep(2 * offlineTime)
+			c.requireUnavailable(c.submit(rareProfile))
+			c.requireFullAnswer(<-c.startQuery(0, c.newQuery(rareProfile)), promptLatency)
+		}
+		c.coordinators[4].kill()
+		c.coordinators[5].kill()
+		c.sites[6].kill()
+		time.Sleep(2 * offlineTime)
+		require.NoError(t, c.submit(rareProfile).err)
+	})
+}

@@ -64,7 +64,10 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 	var gene string
 	var request probe.Request
 	var admission wire.AdmitRequest
+	var names []string
 	switch {
+	case kind == wire.KindProbePeers && wire.Unmarshal(payload, &names) == nil:
+		return s.entry.ProbePeers(names), nil
 	case kind == wire.KindAdmitProfile && s.tryAdmit != nil && wire.Unmarshal(payload, &admission) == nil:
 		return s.tryAdmit(admission.Requester, admission.ProfileKey), nil
 	case kind == wire.KindFindGene && wire.Unmarshal(payload, &gene) == nil:

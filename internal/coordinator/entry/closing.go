@@ -136,12 +136,13 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		streams := q.routes.streams[index]
 		hasStream := len(streams.relays) > 0
 		reason, isAttaching := evidence.ReasonLate, !hasStream && m.mayBeAttaching(site)
+		isCutOff := isIsolated || m.isPathBroken(site.Region, now)
 		switch {
 		// A site attaches after it registers, and only while the store is up.
-		case !hasStream && !isIsolated && !isAttaching && now >= max(streams.offlineAt, max(storeReturnedAt, q.convertTime(site.LoadedAt))+offlineDelay):
+		case !hasStream && !isCutOff && !isAttaching && now >= max(streams.offlineAt, max(storeReturnedAt, q.convertTime(site.LoadedAt))+offlineDelay):
 			q.setMissing(index, evidence.ReasonOffline)
 			continue
-		case isIsolated, isAttaching, isExpired && !hasHadTime, hasStream && !paths.hasTimedOut && (isExpired || !paths.isPending):
+		case isCutOff, isAttaching, isExpired && !hasHadTime, hasStream && !paths.hasTimedOut && (isExpired || !paths.isPending):
 			reason, sites.shedSite = evidence.ReasonShed, cmp.Or(sites.shedSite, site.Name)
 			sites.expectsStatus = sites.expectsStatus || paths.isOpen
 		}
@@ -157,8 +158,8 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 			sites.hasBacklog = sites.hasBacklog || paths.isResponsive
 		}
 	}
-	// A load balancer retries only a prompt refusal at another coordinator.
-	sites.canChange = sites.canChange && !m.isCutOffFromSites(q.routes.roster)
+	// A load balancer retries only a prompt refusal at another coordinator. A new process is still connecting.
+	sites.canChange = sites.canChange && (now < offlineDelay || !m.isCutOffFromSites(q.routes.roster))
 	q.expectedReplyCount = q.repliedCount + sites.unresolvedCount
 	return sites
 }

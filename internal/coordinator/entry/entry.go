@@ -54,12 +54,13 @@ type Entry struct {
 	mutex   sync.Mutex
 	machine *Machine
 	conns   map[mesh.Conn]*RelayConn
+	probes  map[string]peerProbe
 }
 
 // Start returns an entry that follows the liveness of its connections until ctx is done.
 func Start(ctx context.Context, options Options) *Entry {
 	e := &Entry{
-		Options: options, conns: map[mesh.Conn]*RelayConn{},
+		Options: options, conns: map[mesh.Conn]*RelayConn{}, probes: map[string]peerProbe{},
 		startedAt: time.Now(), readSlots: make(chan struct{}, maxRequestCount),
 	}
 	e.knownGenes, _ = lru.New[string, struct{}](geneCacheSize) // fails only for a size below 1
@@ -80,6 +81,7 @@ func Start(ctx context.Context, options Options) *Entry {
 				e.machine.SetLiveness(relay, conn.CheckLiveness(), now)
 			}
 			e.machine.detectCutOff(e.Mirror.GetRoster(), now)
+			e.askWitnesses(ctx, now)
 		})
 	})
 	return e

@@ -27,6 +27,8 @@ const (
 	KindFindGene
 	// KindAdmitProfile is a call from the entry: an AdmitRequest, with a quota.Verdict.
 	KindAdmitProfile
+	// KindProbePeers is a call from the entry: names of coordinators, with those of them that have just responded to the callee.
+	KindProbePeers
 )
 
 // AdmitRequest asks a coordinator to count a profile against a requester's limits.

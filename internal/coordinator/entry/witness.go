@@ -1,0 +1,104 @@
+package entry
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/wire"
+)
+
+// An entry cannot tell a region's outage from a failure of its own path to that region. It therefore asks
+// coordinators of other regions, the witnesses, to probe the region. If one gets a response, the region's missing sites are shed.
+
+const (
+	maxWitnessCount = 3
+	// maxProbeAge is the age up to which a witness reports a probe, and witnessLifetime how long its report holds at the entry.
+	maxProbeAge     = gather.MinSiteTimeout
+	witnessLifetime = gather.MaxDeadline
+)
+
+// peerProbe is the state of this coordinator's probes of one peer.
+type peerProbe struct {
+	isPending bool
+	// answeredAt is the start of the latest probe that got a response, or 0.
+	answeredAt time.Duration
+}
+
+func (r *RelayConn) isHeard(now time.Duration) bool {
+	return r.isReachable() && !r.isOverdue(minInterruptionTime, now)
+}
+
+func (r *router) isRegionHeard(region string, now time.Duration) bool {
+	return slices.ContainsFunc(r.relays, func(relay *RelayConn) bool { return relay.Region == region && relay.isHeard(now) })
+}
+
+// isPathBroken reports whether a witness reaches region, and the entry does not.
+func (r *router) isPathBroken(region string, now time.Duration) bool {
+	return now < r.witnessedUntil[region] && !r.isRegionHeard(region, now)
+}
+
+// listWitnesses returns heard relays of different regions. It starts behind ownName, which spreads the calls of all entries.
+func (r *router) listWitnesses(ownName string, now time.Duration) (witnesses []Peer) {
+	ownIndex := slices.IndexFunc(r.relays, func(relay *RelayConn) bool { return relay.Name == ownName })
+	for _, relay := range slices.Concat(r.relays[ownIndex+1:], r.relays[:max(ownIndex, 0)]) {
+		if len(witnesses) < maxWitnessCount && relay.isHeard(now) && !slices.ContainsFunc(witnesses, func(other Peer) bool { return other.Region == relay.Region }) {
+			witnesses = append(witnesses, relay.Peer)
+		}
+	}
+	return witnesses
+}
+
+// askWitnesses asks about the coordinators of each region that the entry does not hear. The caller holds the mutex.
+func (e *Entry) askWitnesses(ctx context.Context, now time.Duration) {
+	var names []string
+	for _, peer := range e.Peers {
+		if !peer.IsPending && !e.machine.isRegionHeard(peer.Region, now) {
+			names = append(names, peer.Name)
+		}
+	}
+	if len(names) == 0 {
+		return
+	}
+	for _, witness := range e.machine.listWitnesses(e.Mesh.Name, now) {
+		go func() {
+			answeredNames, _ := e.callProbePeers(ctx, witness.Name, names) // A failure is no evidence.
+			e.runLocked(func(now time.Duration) {
+				for _, name := range answeredNames {
+					e.machine.witnessedUntil[e.findPeer(name).Region] = now + witnessLifetime
+				}
+			})
+		}()
+	}
+}
+
+func (e *Entry) callProbePeers(ctx context.Context, peerName string, names []string) (answeredNames []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxProbeAge)
+	defer cancel()
+	err = e.Mesh.Call(ctx, peerName, wire.KindProbePeers, names, &answeredNames)
+	return answeredNames, err
+}
+
+// ProbePeers returns those of names that have answered a recent probe, and starts the next probes. It does not block.
+func (e *Entry) ProbePeers(names []string) (answeredNames []string) {
+	e.runLocked(func(now time.Duration) {
+		for _, name := range names {
+			probe := e.probes[name]
+			if probe.answeredAt != 0 && now-probe.answeredAt < maxProbeAge {
+				answeredNames = append(answeredNames, name)
+			}
+			if probe.isPending || e.findPeer(name).Region == "" {
+				continue
+			}
+			e.probes[name] = peerProbe{isPending: true, answeredAt: probe.answeredAt}
+			go func() {
+				if _, err := e.callProbePeers(context.Background(), name, nil); err == nil {
+					probe.answeredAt = now
+				}
+				e.runLocked(func(time.Duration) { e.probes[name] = probe })
+			}()
+		}
+	})
+	return answeredNames
+}

@@ -1,0 +1,16 @@
+# One failed path between two regions saved escalations in both
+
+**Found by** the tester of the core under load, a model.
+
+**Symptom.** With five regions, only the path between one and its backup region dropped packets. From then on their coordinators saved escalations with healthy
+sites as `late` or `offline`, while the other six gave suggestions.
+
+**Cause.** All three streams of a site end in those two regions. The entry reached most coordinators, so it was not isolated, and it could not tell the broken
+path from the region's outage.
+
+**Fix.** An entry that hears no relay of a region asks up to three coordinators of other regions to probe it. If one gets a response, the region's missing sites
+count as shed, so the query gets 503 and the client uses another coordinator. A list of reachable peers in the presence was rejected: it stays outdated for 3 s
+after a real outage, and every query would fail meanwhile. The cost is up to 12 small calls a second per entry while a region is silent. A coordinator of the
+second release neither probes nor answers a probe.
+
+**Test.** `TestBrokenPathToARegionSavesNoEscalation` in `internal/coordinator`.
