@@ -12,6 +12,8 @@ Rejected: a 404 only when every node has answered would turn each 404 into a 503
 A final tombstone with a new key for the next attempt would grow by one key for each read.
 
 **Cost.** The first 404 for an id takes 3 round trips and an fsync in place of 1 round trip, and leaves a record with the id for good. A submission of that id then takes one more round trip.
+The second release's Go client probes a suspect coordinator with a random id, and leaves one fence for each successful probe.
+A fence is smaller than an answer, which any clinician can repeat under new ids without a limit, and it is copied, backed up and restored like one.
 An earlier coordinator would read a fence as an answer, so fences start at network version 3. Lookups that no client sees as a 404 do not fence.
 
 **Tests.** `TestFailedSaveCannotCompleteAfterNotFound`, `TestPollingReadersDoNotStarveAWriter`, `TestNotFoundIsFencedFromVersion3` and `TestSimulationWithFences`.

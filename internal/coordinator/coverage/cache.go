@@ -1,15 +1,42 @@
 package coverage
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/evidence"
 )
 
 // A cache file is named by its catalog's digest. Every read verifies that, so a write need not be atomic or durable.
+
+// diskTimeout bounds the delay of a catalog by a blocked disk.
+const diskTimeout = 2 * time.Second
+
+var errDiskBlocked = errors.New("the disk does not respond")
+
+// runOnDisk returns the result of task, or errDiskBlocked after diskTimeout. It starts no task while an earlier one is overdue.
+func (h *Holder) runOnDisk(task func() error) error {
+	if h.overdueDiskTaskCount.Load() > 0 {
+		return errDiskBlocked
+	}
+	result := make(chan error, 1)
+	go func() { result <- task() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(diskTimeout):
+		h.overdueDiskTaskCount.Add(1)
+		go func() {
+			<-result
+			h.overdueDiskTaskCount.Add(-1)
+		}()
+		return errDiskBlocked
+	}
+}
 
 // readCache returns nil unless the cache has the catalog that site has registered.
 func (h *Holder) readCache(site *roster.Site) *evidence.Bounds {

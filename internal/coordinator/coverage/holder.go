@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
@@ -21,9 +22,11 @@ type Holder struct {
 	// CacheDirectory, if set before the first SetSites, holds a copy of each catalog for the next start.
 	CacheDirectory string
 
-	store     *pacedStore
-	logger    *slog.Logger
-	loadSlots chan struct{}
+	store  *pacedStore
+	logger *slog.Logger
+	// overdueDiskTaskCount counts the running tasks for which runOnDisk has stopped waiting.
+	overdueDiskTaskCount atomic.Int32
+	loadSlots            chan struct{}
 
 	mutex sync.Mutex
 	// loads is nil until the first SetSites.
@@ -76,7 +79,10 @@ func (h *Holder) startLoad(ctx context.Context, site *roster.Site, onLoad func()
 			started.catalog = catalog
 			h.mutex.Unlock()
 			onLoad()
-			h.pruneCache()
+			_ = h.runOnDisk(func() error {
+				h.pruneCache()
+				return nil
+			})
 		}
 	}()
 	return started
@@ -97,7 +103,7 @@ func (h *Holder) loadCatalog(ctx context.Context, site *roster.Site) *Catalog {
 		bounds, err := roster.DecodeCatalog(site, data)
 		if err != nil {
 			h.logger.Error("a catalog is unreadable; its site counts with all its patients while it is missing", "site", site.Name, "error", err)
-		} else if err := h.writeCache(site, data); err != nil {
+		} else if err := h.runOnDisk(func() error { return h.writeCache(site, data) }); err != nil {
 			h.logger.Warn("a catalog was not cached; the next start reads it from the store", "site", site.Name, "error", err)
 		}
 		return NewCatalog(bounds)

@@ -76,9 +76,8 @@ func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 // keeps in directory. It returns the names of the files that changed. An authority
 // that was restored from a backup is sent the revocations that it lacks.
 func (c *Client) Update(ctx context.Context, directory string) ([]string, error) {
-	held := updateRequest{RevocationNumber: c.credentials.GetRevocationNumber(), FilesDigest: c.filesDigest, NewestVersion: transport.NewestVersion}
-	var response update
-	if err := c.post(ctx, updatePath, held, &response); err != nil {
+	response, err := c.fetchUpdate(ctx)
+	if err != nil {
 		return nil, err
 	}
 	filesErr := c.checkFiles(ctx, response.Files, directory)
@@ -93,6 +92,28 @@ func (c *Client) Update(ctx context.Context, directory string) ([]string, error)
 		err = c.post(ctx, recoverPath, recoverRequest{Revocations: lists}, &struct{}{})
 	}
 	return changedNames, errors.Join(err, filesErr)
+}
+
+// Clone returns a client for another goroutine, which has its own connection.
+func (c *Client) Clone() *Client {
+	clone := NewClient(c.address, c.dial, c.credentials)
+	clone.filesDigest = c.filesDigest
+	return clone
+}
+
+// UpdateRevocations puts the authority's revocation list in force. Unlike Update, it does not use the disk.
+func (c *Client) UpdateRevocations(ctx context.Context) error {
+	_, err := c.fetchUpdate(ctx)
+	return err
+}
+
+// fetchUpdate adopts the revocations of the response before anything can wait for the disk.
+func (c *Client) fetchUpdate(ctx context.Context) (response update, err error) {
+	held := updateRequest{RevocationNumber: c.credentials.GetRevocationNumber(), FilesDigest: c.filesDigest, NewestVersion: transport.NewestVersion}
+	if err = c.post(ctx, updatePath, held, &response); err == nil && response.Revocations != nil {
+		err = c.credentials.AdoptRevocations(response.Revocations)
+	}
+	return response, err
 }
 
 // checkFiles returns an error unless the node could start with files and then reach the authority,

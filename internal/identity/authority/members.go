@@ -34,7 +34,7 @@ type Member struct {
 	IsRevoked bool      `json:"is_revoked,omitempty"`
 	// IsUnconfirmed marks a member that only a certificate has admitted, which a stolen root key can forge. A new token clears it.
 	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
-	// Departure is empty unless the operator has revoked the member with this release or a later one.
+	// Departure is empty unless the operator has revoked the member, or replaced the root, with this release or a later one.
 	Departure Departure `json:"departure,omitempty"`
 }
 
@@ -177,7 +177,7 @@ func (d *Directory) revokeMember(name string, isRemoved bool) error {
 			departure = DepartureRemoved
 		case member.EnrolmentID != nil:
 			departure = DepartureRevoked
-		case !member.IsRevoked:
+		case !member.IsRevoked && departure == "":
 			departure = DepartureNeverEnrolled
 		}
 		state.revoke(member)

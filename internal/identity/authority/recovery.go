@@ -37,6 +37,9 @@ func (d *Directory) recoverRevocations(lists []byte) (isChanged bool, err error)
 			if addedIDs.Contains(pki.NewEnrolmentID(name, 0)) && (member.EnrolmentID == nil || addedIDs.Contains(member.EnrolmentID)) {
 				member.markRevoked()
 			}
+			if member.EnrolmentID == nil && state.isRemoved(name) {
+				member.Departure = DepartureRemoved
+			}
 		}
 		state.RevocationNumber = max(state.RevocationNumber, number)
 		state.advanceRevocationNumber()

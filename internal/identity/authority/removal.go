@@ -15,8 +15,13 @@ func newRemovalID(siteName string, sequenceNumber int64) *big.Int {
 // ReadRemovals returns a function that reports whether the latest revocation of a site was its removal, also if the registry lacks the site.
 func (d *Directory) ReadRemovals() (isRemoved func(siteName string) bool, err error) {
 	state, err := d.readRegistry()
-	return func(siteName string) bool {
-		removalNumber := state.RevokedIDs.GetSequenceNumber(newRemovalID(siteName, 0))
-		return removalNumber > 0 && removalNumber >= state.RevokedIDs.GetSequenceNumber(pki.NewEnrolmentID(siteName, 0))
-	}, err
+	if err != nil {
+		return nil, err
+	}
+	return state.isRemoved, nil
+}
+
+func (r *registry) isRemoved(siteName string) bool {
+	removalNumber := r.RevokedIDs.GetSequenceNumber(newRemovalID(siteName, 0))
+	return removalNumber > 0 && removalNumber >= r.RevokedIDs.GetSequenceNumber(pki.NewEnrolmentID(siteName, 0))
 }

@@ -37,14 +37,18 @@ func ReplaceRoot(path, tokenDirectory string, tokenLifetime time.Duration) (*x50
 			return err
 		}
 		for _, member := range state.Members {
+			departure := member.Departure
+			if member.Role == transport.RoleSite && member.EnrolmentID != nil {
+				departure = DepartureRevoked // it stays on the roster, also if it never enrols again
+			}
 			if member.IsUnconfirmed {
 				member.markRevoked()
-				member.IsUnconfirmed = true
+				member.IsUnconfirmed, member.Departure = true, departure
 			}
 			if member.IsRevoked && !member.isInvited() {
 				continue
 			}
-			*member = Member{Name: member.Name, Role: member.Role, Region: member.Region}
+			*member = Member{Name: member.Name, Role: member.Role, Region: member.Region, Departure: departure}
 			token, err := d.issueToken(member, tokenLifetime)
 			if err != nil {
 				return err

@@ -49,3 +49,22 @@ func TestReplaceOperatorRevokesEveryEarlierCredential(t *testing.T) {
 		require.NoError(t, node.credentials.CheckRevocation(require.Value(pki.LoadCredentials(operatorDirectory)).KeyPair().Leaf))
 	}
 }
+
+func TestSiteStaysExpectedOnTheRosterAfterReplaceRoot(t *testing.T) {
+	f := newFixture(t)
+	for _, name := range []string{"enrolled", "revoked-later"} {
+		f.connect(require.Value(f.addSite(name, "north")))
+	}
+	require.Value(f.addSite("invited", "north"))
+	for range 2 {
+		require.Value(ReplaceRoot(f.path, t.TempDir(), time.Hour))
+	}
+	replaced := require.Value(Open(f.path))
+	require.NoError(t, replaced.Revoke("revoked-later"))
+	members := require.Value(replaced.readRegistry()).Members
+	for name, expected := range map[string]Departure{"enrolled": DepartureRevoked, "revoked-later": DepartureRevoked, "invited": ""} {
+		if members[name].Departure != expected {
+			t.Errorf("the departure of %s is %q, expected %q", name, members[name].Departure, expected)
+		}
+	}
+}

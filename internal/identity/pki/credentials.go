@@ -35,10 +35,10 @@ type Credentials struct {
 	identity    transport.Identity
 	keyPair     atomic.Pointer[tls.Certificate]
 	revocations atomic.Pointer[revocationList]
-	// updateMutex serializes changes of the files and of the two pointers.
+	// updateMutex serializes changes of the files and of keyPair. A blocked disk can hold it, so no revocation waits for it.
 	updateMutex sync.Mutex
-	// hasUnsavedRevocations is set while RevocationsFileName lacks revocations. updateMutex guards it.
-	hasUnsavedRevocations bool
+	// hasUnsavedRevocations is set while RevocationsFileName lacks revocations.
+	hasUnsavedRevocations atomic.Bool
 }
 
 // WriteRoot creates a credentials directory that holds only the root certificate.

@@ -38,10 +38,7 @@ func (c *Credentials) overwriteReserve(data []byte) error {
 }
 
 // adoptReserve takes the lists in the reserve file. It skips one that is absent, empty, torn or from a replaced root.
-// It runs before c is shared.
 func (c *Credentials) adoptReserve() {
 	data, _ := os.ReadFile(filepath.Join(c.directory, reserveFileName))
-	if isNewer, _ := c.adoptRevocations(data); isNewer {
-		c.hasUnsavedRevocations = true
-	}
+	_ = c.AdoptRevocations(data)
 }

@@ -74,21 +74,30 @@ func (c *Credentials) EncodeRevocationsBeyond(number int64) []byte {
 // ApplyRevocations verifies, applies and stores a PEM revocation list. It
 // ignores a list that is not newer than the one in use. Reload repeats a failed write.
 func (c *Credentials) ApplyRevocations(data []byte) error {
+	err := c.AdoptRevocations(data)
 	c.updateMutex.Lock()
 	defer c.updateMutex.Unlock()
-	isNewer, err := c.adoptRevocations(data)
-	c.hasUnsavedRevocations = c.hasUnsavedRevocations || isNewer
 	return errors.Join(err, c.saveRevocations())
+}
+
+// AdoptRevocations is ApplyRevocations without the write, which it leaves to the next Reload.
+func (c *Credentials) AdoptRevocations(data []byte) error {
+	isNewer, err := c.mergeRevocations(data)
+	if isNewer {
+		c.hasUnsavedRevocations.Store(true)
+	}
+	return err
 }
 
 // saveRevocations writes the list in use unless the file holds it. The caller holds updateMutex.
 func (c *Credentials) saveRevocations() error {
-	if !c.hasUnsavedRevocations {
+	if !c.hasUnsavedRevocations.Swap(false) {
 		return nil
 	}
 	data := c.revocations.Load().encode()
 	err := durable.WriteFile(filepath.Join(c.directory, RevocationsFileName), data, 0o644)
-	if c.hasUnsavedRevocations = err != nil; c.hasUnsavedRevocations {
+	if err != nil {
+		c.hasUnsavedRevocations.Store(true)
 		return errors.Join(err, c.overwriteReserve(data))
 	}
 	return nil
@@ -101,7 +110,7 @@ func (c *Credentials) reloadRevocations() error {
 		return nil
 	}
 	if err == nil {
-		_, err = c.adoptRevocations(data)
+		_, err = c.mergeRevocations(data)
 	}
 	if err != nil {
 		return fmt.Errorf("load %s: %w", path, err)
@@ -109,12 +118,17 @@ func (c *Credentials) reloadRevocations() error {
 	return nil
 }
 
-func (c *Credentials) adoptRevocations(data []byte) (isNewer bool, err error) {
-	list, err := c.revocations.Load().mergePEM(data, c.root)
-	if err != nil {
-		return false, err
+func (c *Credentials) mergeRevocations(data []byte) (isNewer bool, err error) {
+	for {
+		previous := c.revocations.Load()
+		list, err := previous.mergePEM(data, c.root)
+		if err != nil {
+			return false, err
+		}
+		if c.revocations.CompareAndSwap(previous, list) {
+			return list != previous, nil
+		}
 	}
-	return c.revocations.Swap(list) != list, nil
 }
 
 // mergePEM returns the union of r and the newer PEM lists in data, which are ordered by number.

@@ -22,6 +22,9 @@ import (
 // defaultMaintenanceInterval bounds how long a revoked peer stays connected.
 const defaultMaintenanceInterval = 5 * time.Second
 
+// overdueDelay is how long a refresh may take before revocations are enforced beside it.
+const overdueDelay = 500 * time.Millisecond
+
 // expirySpread is the period in which the connections of an expired certificate are closed. A peer that has renewed it
 // connects again, and would forfeit its leases or its reserved budget if it lost all connections at once.
 const expirySpread = 10 * time.Minute
@@ -47,16 +50,17 @@ func maintainCredentials(ctx context.Context, shared Runtime, networkFile string
 	}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
-	for hasFailed := false; ; {
-		err := maintainer.refresh(ctx)
-		if err != nil && !hasFailed && ctx.Err() == nil {
-			shared.Logger.Warn("credentials or shared files are not being refreshed", "error", err)
-		}
-		hasFailed = err != nil
-		maintainer.reloadNetwork()
+	for hasFailed := false; ctx.Err() == nil; {
+		maintainer.enforceRevocationsDuring(ctx, interval, func() {
+			err := maintainer.refresh(ctx)
+			if err != nil && !hasFailed && ctx.Err() == nil {
+				shared.Logger.Warn("credentials or shared files are not being refreshed", "error", err)
+			}
+			hasFailed = err != nil
+			maintainer.reloadNetwork()
+		})
 		select {
 		case <-ctx.Done():
-			return
 		case <-ticker.C:
 		}
 	}
@@ -69,6 +73,42 @@ type maintainer struct {
 	lastContact    prometheus.Gauge
 	// client is nil in a network without an authority.
 	client *authority.Client
+}
+
+// enforceRevocationsDuring runs task. While that is overdue, as on a blocked disk, it fetches and enforces revocations
+// every interval without the disk. It leaves a task that does not end within defaultMaintenanceInterval after ctx is done.
+func (m *maintainer) enforceRevocationsDuring(ctx context.Context, interval time.Duration, task func()) {
+	var fallback *authority.Client
+	if m.client != nil {
+		fallback = m.client.Clone()
+		defer fallback.Close()
+	}
+	taskContext, markDone := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer markDone()
+		task()
+	}()
+	for overdue, stopping := time.After(overdueDelay), ctx.Done(); ; {
+		select {
+		case <-taskContext.Done():
+			return
+		case <-stopping:
+			overdue, stopping = time.After(defaultMaintenanceInterval), nil
+		case <-overdue:
+			if stopping == nil {
+				return
+			}
+			overdue = time.After(interval)
+			if closeRevokedConnections(m.Runtime); fallback != nil {
+				requestContext, cancel := context.WithCancel(ctx)
+				stop := context.AfterFunc(taskContext, cancel)
+				_ = fallback.UpdateRevocations(requestContext) // refresh reports an authority that is out of reach
+				stop()
+				cancel()
+				closeRevokedConnections(m.Runtime)
+			}
+		}
+	}
 }
 
 func (m *maintainer) refresh(ctx context.Context) error {
