@@ -13,4 +13,6 @@ count as shed, so the query gets 503 and the client uses another coordinator. A 
 after a real outage, and every query would fail meanwhile. The cost is up to 12 small calls a second per entry while a region is silent. A coordinator of the
 second release neither probes nor answers a probe.
 
+A report counts only if it began in the query's first second. Without that limit, 2 of 865 calls failed as a region's cut healed, because a witness reconnected first.
+
 **Test.** `TestBrokenPathToARegionSavesNoEscalation` in `internal/coordinator`.

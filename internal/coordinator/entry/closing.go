@@ -136,7 +136,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		streams := q.routes.streams[index]
 		hasStream := len(streams.relays) > 0
 		reason, isAttaching := evidence.ReasonLate, !hasStream && m.mayBeAttaching(site)
-		isCutOff := isIsolated || m.isPathBroken(site.Region, now)
+		isCutOff := isIsolated || m.isPathBroken(q, site.Region, now)
 		switch {
 		// A site attaches after it registers, and only while the store is up.
 		case !hasStream && !isCutOff && !isAttaching && now >= max(streams.offlineAt, max(storeReturnedAt, q.convertTime(site.LoadedAt))+offlineDelay):

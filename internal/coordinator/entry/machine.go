@@ -103,7 +103,7 @@ func (r *RelayConn) isResponsive(now time.Duration) bool {
 // NewMachine returns an entry without connections. Its time starts at 0, and every call passes a later one.
 func NewMachine(settings Settings) *Machine {
 	return &Machine{Settings: settings, loadedEntryCount: float64(settings.PeerCount), queries: map[uint64]*Query{}, router: router{
-		peerCount: settings.PeerCount, hasOneRelayPerSite: settings.HasOneRelayPerSite, streams: map[string]*siteStreams{}, witnessedUntil: map[string]time.Duration{},
+		peerCount: settings.PeerCount, hasOneRelayPerSite: settings.HasOneRelayPerSite, streams: map[string]*siteStreams{}, witnessPeriods: map[string]witnessPeriod{},
 	}}
 }
 

@@ -34,8 +34,8 @@ type router struct {
 	// hasReachedMajority is false during start-up, which is no isolation.
 	hasReachedMajority bool
 	isolationEndsAt    time.Duration
-	// witnessedUntil holds, by region, until when the report lasts that a witness reaches it.
-	witnessedUntil map[string]time.Duration
+	// witnessPeriods holds the latest period of each region.
+	witnessPeriods map[string]witnessPeriod
 	// nextProbeAt limits the rate of probeRelays.
 	nextProbeAt time.Duration
 }

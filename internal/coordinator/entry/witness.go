@@ -34,9 +34,23 @@ func (r *router) isRegionHeard(region string, now time.Duration) bool {
 	return slices.ContainsFunc(r.relays, func(relay *RelayConn) bool { return relay.Region == region && relay.isHeard(now) })
 }
 
-// isPathBroken reports whether a witness reaches region, and the entry does not.
-func (r *router) isPathBroken(region string, now time.Duration) bool {
-	return now < r.witnessedUntil[region] && !r.isRegionHeard(region, now)
+// witnessPeriod is the time during which witnesses have reached a region without a break.
+type witnessPeriod struct{ startedAt, endsAt time.Duration }
+
+func (r *router) recordWitness(region string, now time.Duration) {
+	period := r.witnessPeriods[region]
+	if now >= period.endsAt {
+		period.startedAt = now
+	}
+	period.endsAt = now + witnessLifetime
+	r.witnessPeriods[region] = period
+}
+
+// isPathBroken reports whether a witness has reached region since early in q, and the entry does not.
+// A later report means that the region's outage has just ended, and that the witness was the first to reconnect.
+func (r *router) isPathBroken(q *Query, region string, now time.Duration) bool {
+	period := r.witnessPeriods[region]
+	return now < period.endsAt && period.startedAt <= q.startedAt+gather.MinSiteTimeout && !r.isRegionHeard(region, now)
 }
 
 // listWitnesses returns heard relays of different regions. It starts behind ownName, which spreads the calls of all entries.
@@ -66,7 +80,7 @@ func (e *Entry) askWitnesses(ctx context.Context, now time.Duration) {
 			answeredNames, _ := e.callProbePeers(ctx, witness.Name, names) // A failure is no evidence.
 			e.runLocked(func(now time.Duration) {
 				for _, name := range answeredNames {
-					e.machine.witnessedUntil[e.findPeer(name).Region] = now + witnessLifetime
+					e.machine.recordWitness(e.findPeer(name).Region, now)
 				}
 			})
 		}()
