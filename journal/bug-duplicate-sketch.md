@@ -19,4 +19,8 @@ sites with mostly unique records send none. In simulation, copies that share 90%
 13 of 720 with 48 (81 of 240 if each stratum has only 2), and 19 of 240 with 24. No independent pair of 56,640 matched. With 16 or fewer distinct
 records they are not found: the counts of independent sites agree as well.
 
+**Still open.** No sketch of the records can find those. Without ids, a site is its counts of each record. The χ² distance of two independent samples with k + 1 distinct records follows χ²(k), and that of
+two copies that share 90% follows a tenth of it. With 8 records, a threshold that finds 99% of the copies (1.85) also joins 3% of the independent pairs of one population and size. With 4 records it joins 23%.
+Either copies count twice or hospitals disappear, and the second is worse.
+
 **Tests.** `TestKnownIssueNearCopyWithFewDistinctRecords` for what is left, `TestCommonRecordsAreDuplicatesOnlyIfShared`, `TestIndependentSitesWithFewDistinctRecordsAreNoDuplicates` and `TestSketchMatchesThatOfAnEarlierRelease`.

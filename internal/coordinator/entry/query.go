@@ -181,7 +181,7 @@ func (m *Machine) startGather(q *Query) {
 		Profile: q.Profile, Therapies: q.Definition.Therapies, Sites: sites.EmptyResults, SiteTable: sites.SiteTable,
 		IsSingleStratum: q.Definition.Vocabulary.IsSingleStratum(q.Profile), MethodVersion: q.MethodVersion,
 	}, q.getBound)
-	q.gather.DuplicatesBySite = sites.DuplicatesBySite
+	q.gather.DuplicatesBySite, q.gather.AreExactCopies = sites.DuplicatesBySite, sites.AreExactCopies
 }
 
 // getBound returns the lowest bound of a site that the query knows.

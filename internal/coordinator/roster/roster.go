@@ -155,6 +155,12 @@ func (r *Roster) listDuplicates(sites []*Site) [][]int {
 	return duplicates.ListDuplicates(sketches, isSettled)
 }
 
+// AreExactCopies reports whether the newest evidence of the sites at two indexes has the same records.
+func (r *Roster) AreExactCopies(firstIndex, secondIndex int) bool {
+	first, second := r.Sites[firstIndex], r.Sites[secondIndex]
+	return first.BoundExcess == 0 && second.BoundExcess == 0 && duplicates.AreExactCopies(first.getSketch(), second.getSketch())
+}
+
 // getSketch returns nil for a site that always counts.
 func (s *Site) getSketch() duplicates.Sketch {
 	if !s.IsCatalogCurrent {

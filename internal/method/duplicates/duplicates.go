@@ -16,7 +16,7 @@ const (
 	MinPatientCount = 1000
 	// SketchSize is the length of the plain part of a Sketch in bytes. Rosters hold those of earlier releases, so its formula is frozen.
 	SketchSize = sha512.Size
-	// SketchVersion is 1 from the release that computes extensions.
+	// SketchVersion is 1 from the release that computes extensions and digests.
 	SketchVersion = 1
 	// minRecordCount is the number of distinct records below which independent sites can have equal counts by chance.
 	minRecordCount = 4
@@ -34,7 +34,7 @@ const (
 
 // Sketch is a keyed SimHash of a site's records. Each bit is the sign of a sum over all of them,
 // so no bit belongs to one patient. It is empty for a site that always counts.
-// It has a plain part of SketchSize bytes, and then an extension if the site's records repeat.
+// It has a plain part of SketchSize bytes, then an extension if the site's records repeat, and then a digest.
 type Sketch []byte
 
 // Record identifies the record of one patient. Its hashes must not depend on patient ids or on the site.
@@ -111,8 +111,8 @@ func countDifferentBits(first, second []byte) (count int) {
 
 // areDuplicates compares the extensions if both sketches have one, because the plain sketch fails for common records.
 func areDuplicates(first, second Sketch) bool {
-	if len(first) == extendedSketchSize && len(second) == extendedSketchSize {
-		return haveSimilarExtensions(first, second)
+	if len(first) >= extendedSketchSize && len(second) >= extendedSketchSize {
+		return haveSimilarExtensions(first[:extendedSketchSize], second[:extendedSketchSize])
 	}
 	return ComputeDistance(first, second) <= maxDistance
 }

@@ -8,11 +8,12 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 )
 
-// countDuplicatesOnce returns inputs, or a copy in which no two sites that share their records both have a packet.
+// countDuplicatesOnce returns g.inputs, or a copy in which no two sites that share their records both have a packet.
 //
 // A site that counts stands for its own duplicates, and not for theirs. Those are refused, and keep as their bound
 // the patients that it does not cover, because sites that share most records can differ in all the patients of a rare profile.
-func countDuplicatesOnce(inputs *answer.Inputs, duplicatesBySite [][]int) *answer.Inputs {
+func (g *Gather) countDuplicatesOnce() *answer.Inputs {
+	inputs, duplicatesBySite := g.inputs, g.DuplicatesBySite
 	if len(duplicatesBySite) == 0 {
 		return inputs
 	}
@@ -38,7 +39,7 @@ func countDuplicatesOnce(inputs *answer.Inputs, duplicatesBySite [][]int) *answe
 				continue
 			}
 			original, site := &inputs.Sites[other], &resolved.Sites[other]
-			uncoveredCount, canStandFor := countUncoveredPatients(original, &inputs.Sites[index])
+			uncoveredCount, canStandFor := countUncoveredPatients(original, &inputs.Sites[index], g.AreExactCopies != nil && g.AreExactCopies(index, other))
 			if canStandFor && (site.Reason != evidence.ReasonDuplicate || uncoveredCount < site.Bound) {
 				site.Reply = evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonDuplicate}
 				site.Bound, site.CanReply = uncoveredCount, original.CanReply && uncoveredCount > 0
@@ -74,12 +75,16 @@ func getMaxPatientCount(site *evidence.SiteResult) int32 {
 
 // countUncoveredPatients returns the patients of site that its duplicate counted, which ranks before it, does not have.
 // An unheard site keeps its own state and reason if that is most of its bound, or if a retry could hear it.
-func countUncoveredPatients(site, counted *evidence.SiteResult) (uncoveredCount int32, canStandFor bool) {
+func countUncoveredPatients(site, counted *evidence.SiteResult, isExactCopy bool) (uncoveredCount int32, canStandFor bool) {
 	switch site.State {
 	case evidence.Included:
 		return countSurplusCourses(&site.Packet, &counted.Packet), true
 	case evidence.Abstained:
 		return 0, counted.IsHeard()
+	}
+	// The bound of an exact copy exceeds the packet only by its rounding, unless the sites' privacy rules omit different patients.
+	if isExactCopy && counted.State == evidence.Included && site.Bound <= evidence.RoundUpToStep(int(counted.Packet.PatientCount)) {
+		return 0, true
 	}
 	uncoveredCount = max(site.Bound-getMaxPatientCount(counted), 0)
 	return uncoveredCount, uncoveredCount == 0 || 2*uncoveredCount <= site.Bound && site.Reason != evidence.ReasonShed && site.Bound < evidence.UnknownBound

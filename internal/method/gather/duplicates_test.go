@@ -70,9 +70,9 @@ func TestSiteStandsOnlyForWhatItCovers(t *testing.T) {
 }
 
 // computePairCoverage returns the evidence coverage of two duplicates with the bound 80, beside 2 sites of 20 patients.
-func computePairCoverage(first, second *evidence.Reply) float64 {
+func computePairCoverage(first, second *evidence.Reply, isExactCopy bool) float64 {
 	g, _ := newTestGather([]int32{80, 80, 20, 20})
-	g.DuplicatesBySite = [][]int{{1}, {0}, nil, nil}
+	g.DuplicatesBySite, g.AreExactCopies = [][]int{{1}, {0}, nil, nil}, func(int, int) bool { return isExactCopy }
 	for index, reply := range []*evidence.Reply{first, second, newReply(20), newReply(20)} {
 		if reply != nil {
 			g.Merge(index, reply)
@@ -82,15 +82,24 @@ func computePairCoverage(first, second *evidence.Reply) float64 {
 	return decision.EvidenceCoverage
 }
 
-func TestKnownIssueMissingExactCopyLowersTheCoverage(t *testing.T) {
-	require.KnownIssue(t, computePairCoverage(newReply(66), nil), 1, 0.85)
+func TestMissingExactCopyKeepsTheCoverage(t *testing.T) {
+	for name, test := range map[string]struct{ actual, expected float64 }{
+		"an exact copy":                    {computePairCoverage(newReply(66), nil, true), 1},
+		"a near copy":                      {computePairCoverage(newReply(66), nil, false), 0.85},
+		"a copy that omits fewer patients": {computePairCoverage(newReply(60), nil, true), 0.8},
+		"a copy of a site that abstains":   {computePairCoverage(newReply(0), nil, true), 0.3},
+	} {
+		if test.actual != test.expected {
+			t.Errorf("%s is missing: coverage = %v, expected %v", name, test.actual, test.expected)
+		}
+	}
 }
 
 // Each site has its own 66 patients of the profile, so 106 of 172 are counted.
 func TestKnownIssueDuplicatesWithOtherPatientsAndEqualCounts(t *testing.T) {
 	other := newReply(66)
 	other.Packet.ReleaseID[0] = 1
-	require.KnownIssue(t, computePairCoverage(newReply(66), other), 0.6, 1)
+	require.KnownIssue(t, computePairCoverage(newReply(66), other, false), 0.6, 1)
 }
 
 func TestMethod2RecordsNoBoundOfADuplicate(t *testing.T) {

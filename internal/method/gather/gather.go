@@ -35,6 +35,8 @@ func GetDeadline(timeout time.Duration) time.Duration { return min(timeout*3/4, 
 type Gather struct {
 	// DuplicatesBySite is nil, or lists for each site the indexes of those with nearly the same records.
 	DuplicatesBySite [][]int
+	// AreExactCopies is nil, or reports whether the duplicates at two indexes have the same records.
+	AreExactCopies func(firstIndex, secondIndex int) bool
 
 	inputs       *answer.Inputs
 	lookUpBound  func(siteIndex int) int32
@@ -118,7 +120,7 @@ func isPreferred(a, b *evidence.Reply) bool {
 func (g *Gather) TryClose(isExpired bool) (decision *answer.Decision, closedBy string) {
 	isHolderPending := g.updateBounds()
 	if g.decision == nil {
-		g.decided = countDuplicatesOnce(g.inputs, g.DuplicatesBySite)
+		g.decided = g.countDuplicatesOnce()
 		// answer.Decide would only advise to wait, at a cost that grows with a backlog and so prolongs it.
 		if !isExpired && answer.IsSiteCoveragePending(g.decided) {
 			return nil, ""

@@ -9,6 +9,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/duplicates"
 	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
 var (
@@ -84,4 +85,19 @@ func BenchmarkLargestSite(b *testing.B) {
 			ComputeSketch(testKey, next)
 		}
 	})
+}
+
+func TestOnlyEqualRecordsAreExactCopies(t *testing.T) {
+	site := slices.MaxFunc(listSyntheticSites(*siteCount, *maxCaseCount), func(a, b synth.Site) int { return a.CaseCount - b.CaseCount })
+	courses := site.ListCourses(0)
+	edited := slices.Clone(courses)
+	course := &edited[slices.IndexFunc(edited, func(course cohort.Course) bool { return len(course.Biomarkers) > 0 })]
+	course.Biomarkers = slices.Clone(course.Biomarkers)
+	course.Biomarkers[0].Variant = "A999V"
+	sketch := ComputeSketch(testKey, groupPatients(courses))
+	for name, other := range map[string][]cohort.Course{"other ids": editCourses(courses, replaceID), "one other variant": edited, "one course less": courses[1:]} {
+		if actual := duplicates.AreExactCopies(sketch, ComputeSketch(testKey, groupPatients(other))); actual != (name == "other ids") {
+			t.Errorf("%s: AreExactCopies = %v", name, actual)
+		}
+	}
 }

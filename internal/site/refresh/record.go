@@ -79,11 +79,27 @@ func hashStratum(courses []cohort.Course) uint64 {
 	return hashRecord(untreated)
 }
 
+// hashContent identifies all values of a patient's courses in their order, which decides the course that a packet counts.
+func hashContent(courses []cohort.Course) (hash uint64) {
+	findingHashes := make([]uint64, 0, 64)
+	for index := range courses {
+		course := &courses[index]
+		findingHashes = findingHashes[:0]
+		for _, biomarker := range course.Biomarkers {
+			findingHashes = append(findingHashes, hashPair(xxhash.Sum64String(biomarker.Gene), xxhash.Sum64String(biomarker.Variant)))
+		}
+		hash = hashPair(hashPair(hash, hashCourse(course)), hashPair(hashDrugs(course.Drugs), hashSet(findingHashes)))
+	}
+	return hash
+}
+
 // ComputeSketch returns the sketch by which coordinators find the site's duplicates, or nil if it has none.
 func ComputeSketch(catalogKey []byte, patients Patients) duplicates.Sketch {
 	var records []duplicates.Record
+	var contentHashes []uint64
 	for _, courses := range patients {
 		records = append(records, duplicates.Record{Hash: hashRecord(courses), StratumHash: hashStratum(courses)})
+		contentHashes = append(contentHashes, hashContent(courses))
 	}
-	return duplicates.ComputeSketch(catalogKey, records)
+	return duplicates.AppendDigest(duplicates.ComputeSketch(catalogKey, records), catalogKey, contentHashes)
 }
