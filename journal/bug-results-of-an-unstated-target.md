@@ -2,12 +2,15 @@
 
 Found by the `answer` and `followup` testers, both models.
 
-**A second variant.** A matched variant that a therapy does not target unranks it, because its patients may also have a targeted one. EGFR exon 20 insertions, BRAF fusions and a default
-class's standard cancers are exempt, since some drugs do treat them. There, a patient with a second, targeted variant still counts. Unranking would hide approved drugs. Leaving such courses out
-would make the clinical rules part of the matching, so that every site would rebuild and changed packets would be charged again; it was not built.
+**A second variant.** A matched variant that a therapy does not target unranks it, because its patients may also have a targeted one. EGFR exon 20 insertions and BRAF fusions are exempt,
+since some drugs do treat them. There, the results of patients who received the class for L858R or V600E still counted. Unranking would hide approved drugs, and removing the insertion from
+such a course would lose it for a query with both variants. A row now has a bit for a second, targeted variant, and counts only if the profile names the gene by more than the partly targeted variant.
+
+The earlier release would ignore the bit and release sets of courses on which the guard has not ruled, so only an import at network version 3 sets it. The bit is a part of the
+fingerprint: those few patients count as corrected once, and their packets are charged again. In a class's standard cancers nothing changes, since it needs no target there.
 
 **An untested target.** Sites leave out the courses of patients with a recorded target, but cannot see one that the export lacks. An ALK inhibitor with half of the courses therefore led
 for a lung cancer without any finding. Method version 3 never ranks a therapy whose target the matched biomarkers lack. It stays an alternative, so a worse therapy is not suggested in its place.
 The cost is that a network must state `standard_in` for a therapy that is standard without its target; the default therapies and the example file do.
 
-**Tests.** `TestKnownIssueSecondTargetedVariantCounts`, `TestTherapyWithAnUntestedTargetDoesNotLead`.
+**Tests.** `TestCourseWithASecondTargetedVariantDoesNotCount`, `TestGuardCoversCoursesWithASecondTargetedVariant`, `TestStartOfTheSecondTargetRuleIsolatesNoPatient` and `TestTherapyWithAnUntestedTargetDoesNotLead`.

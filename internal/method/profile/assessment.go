@@ -142,7 +142,7 @@ func (r *targetRules) assessUntargetedCriterion(criterion Biomarker, findings []
 	case exceptionIndex >= 0:
 		return Assessment{StandingOtherVariant, fmt.Sprintf("It targets %s, but these results are of any %s.", findings[exceptionIndex], criterion)}
 	case hasTarget:
-		return Assessment{StandingEligible, fmt.Sprintf("Its results are of patients with %s, with or without a targeted variant.", criterion)}
+		return Assessment{StandingEligible, fmt.Sprintf("Its results are of patients with %s, who need not have a targeted variant.", criterion)}
 	case r.indication.isPartlyTargeted(criterion), r.toleratesUntargetedVariants():
 		return Assessment{StandingEligible, fmt.Sprintf("Most drugs of this class do not target %s.", criterion)}
 	}

@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// Indication holds the clinical rules of a therapy. They decide what an answer
-// may suggest and never which cases match, so they are not part of the digest.
+// Indication holds the clinical rules of a therapy. They decide what an answer may suggest, and are not part of the
+// digest. Only the default rules of a therapy with partlyTargeted also decide which cases match; see IsPartlyTargeted.
 type Indication struct {
 	CancerTypes    []string    // the tumors that it treats; empty means any
 	StandardIn     []string    // the tumors in which it is used without an altered target
@@ -103,6 +103,21 @@ func (i Indication) isAlternativeTarget(b Biomarker) bool {
 }
 
 func (i Indication) isPartlyTargeted(b Biomarker) bool { return b.matchesAny(i.partlyTargeted) }
+
+// IsPartlyTargeted reports whether criterion is a variant that only a few drugs of the default class t target. Its
+// courses count for such a criterion only without a finding for which IsFullyTargeted holds. A network's own rules do not apply.
+func (t Therapy) IsPartlyTargeted(criterion Biomarker) bool {
+	indication := defaultIndications[t.GetOriginalName()]
+	return indication.isPartlyTargeted(criterion) && indication.excludesVariant(criterion)
+}
+
+// IsFullyTargeted reports whether t is a default class with partly targeted variants, and finding is another variant that it targets.
+func (t Therapy) IsFullyTargeted(finding Biomarker) bool {
+	indication := defaultIndications[t.GetOriginalName()]
+	return slices.ContainsFunc(indication.partlyTargeted, func(variant Biomarker) bool {
+		return variant.Gene == finding.Gene && finding.IsAlteration() && !finding.IsRegion() && !variant.implies(finding) && !indication.excludesVariant(finding)
+	})
+}
 
 // causesResistance reports whether b meets a resistance rule, or is the codon of a listed substitution, as EGFR:C797 is.
 func (i Indication) causesResistance(b Biomarker) bool {

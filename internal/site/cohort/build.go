@@ -18,6 +18,8 @@ type resolvedFinding struct {
 	hash              uint64
 	criteria          []uint32
 	targetedTherapies uint64 // bit mask of the therapies whose target gene it alters
+	// fullyTargetedTherapies is the part of targetedTherapies for which profile.Therapy.IsFullyTargeted holds.
+	fullyTargetedTherapies uint64
 	// unreadTherapies is the bit mask of the therapies whose target gene it names, if it is deferred and still unread.
 	unreadTherapies uint64
 }
@@ -26,6 +28,7 @@ type resolvedFinding struct {
 type builder struct {
 	table      *Table
 	source     *Source
+	therapies  []profile.Therapy
 	vocabulary *profile.Vocabulary
 	hasher     *Hasher
 	// isCanonical is set if the source's terms need no normalization.
@@ -64,7 +67,10 @@ func resolveSource(source *Source, definition *profile.Definition, key []byte, p
 	default:
 		t.Generation, t.TherapyNames = previous.Generation+1, slices.Clone(previous.TherapyNames)
 	}
-	b := &builder{table: t, source: source, vocabulary: definition.Vocabulary, hasher: NewHasher(key), isCanonical: source.DefinitionDigest == definition.Digest(), isFormat3: isFormat3}
+	b := &builder{
+		table: t, source: source, therapies: definition.Therapies, vocabulary: definition.Vocabulary, hasher: NewHasher(key),
+		isCanonical: source.DefinitionDigest == definition.Digest(), isFormat3: isFormat3,
+	}
 	if err := b.resolveRegimens(definition); err != nil {
 		return nil, Changes{}, err
 	}
@@ -206,7 +212,9 @@ func (b *builder) parseFindings(findings []profile.Biomarker) []parsedFinding {
 		}
 		for _, canonical := range canonicalFindings {
 			if canonical.IsAlteration() {
-				parsed.targetedTherapies |= b.table.getNamedTherapyMask(canonical)
+				named := b.table.getNamedTherapyMask(canonical)
+				parsed.targetedTherapies |= named
+				parsed.fullyTargetedTherapies |= b.filterForSecondTargets(named, canonical, profile.Therapy.IsFullyTargeted)
 			}
 			if canonical.IsExpressionOnly() && !b.isFormat3 {
 				// Format 3 matched it with its gene. Another fingerprint makes the guard treat the row as corrected.
@@ -227,6 +235,16 @@ func (t *Table) getNamedTherapyMask(criterion profile.Biomarker) uint64 {
 		}
 	}
 	return mask
+}
+
+// filterForSecondTargets returns the therapies of mask for which predicate holds with biomarker, or none without Source.ExcludesSecondTargets.
+func (b *builder) filterForSecondTargets(mask uint64, biomarker profile.Biomarker, predicate func(profile.Therapy, profile.Biomarker) bool) (filtered uint64) {
+	for ; mask != 0 && b.source.ExcludesSecondTargets; mask &= mask - 1 {
+		if therapy := bits.TrailingZeros64(mask); predicate(b.therapies[therapy], biomarker) {
+			filtered |= 1 << therapy
+		}
+	}
+	return filtered
 }
 
 // numberCriteria removes the criteria with fewer than MinPatientCount patients, and numbers
@@ -268,12 +286,14 @@ func (b *builder) numberCriteria(criteria []profile.Biomarker) {
 	t := b.table
 	var names strings.Builder
 	numbers := make([]uint32, len(criteria))
-	t.CriterionEnds, t.NamedTherapies = []uint32{0}, []uint64{0}
+	t.CriterionEnds, t.NamedTherapies, t.PartlyNamedTherapies = []uint32{0}, []uint64{0}, []uint64{0}
 	for _, criterion := range kept {
 		numbers[criterion] = uint32(len(t.CriterionEnds))
 		names.WriteString(criteria[criterion].Gene + ":" + criteria[criterion].Variant)
 		t.CriterionEnds = append(t.CriterionEnds, uint32(names.Len()))
-		t.NamedTherapies = append(t.NamedTherapies, t.getNamedTherapyMask(criteria[criterion]))
+		named := t.getNamedTherapyMask(criteria[criterion])
+		t.NamedTherapies = append(t.NamedTherapies, named)
+		t.PartlyNamedTherapies = append(t.PartlyNamedTherapies, b.filterForSecondTargets(named, criteria[criterion], profile.Therapy.IsPartlyTargeted))
 	}
 	t.CriterionNames = names.String()
 	for index := range b.findings {
@@ -370,6 +390,9 @@ func (b *builder) appendRow(course *sourceCourse, therapy int) {
 	} else if len(t.TargetGenes[therapy]) == 0 {
 		template.Attributes &^= targetAlteredBit
 	}
+	if merged.fullyTargetedTherapies>>therapy&1 != 0 {
+		template.Attributes |= fullyTargetedBit
+	}
 	t.completeRow(&template, cancerType)
 	var contentHashes [OutcomeSuccess + 1]uint64 // by outcome, since endpoints share them
 	for endpoint, outcome := range course.Outcomes {
@@ -403,6 +426,7 @@ func (b *builder) mergeFindings(course *sourceCourse) *resolvedFinding {
 		finding := &b.findings[index]
 		b.hashes, merged.criteria = append(b.hashes, finding.hash), append(merged.criteria, finding.criteria...)
 		merged.targetedTherapies |= finding.targetedTherapies
+		merged.fullyTargetedTherapies |= finding.fullyTargetedTherapies
 	}
 	slices.Sort(merged.criteria)
 	merged.criteria = slices.Compact(merged.criteria)

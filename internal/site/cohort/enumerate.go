@@ -101,7 +101,7 @@ func (e *Enumerator) VisitProfiles(part Part, group *ProfileGroup, visit Selecti
 
 // isImplied reports whether adding partner, which postings of list meet, to a query changes none of its rows.
 func (x *Index) isImplied(list criterionList, partner uint32, postings []posting) bool {
-	return len(postings) == int(list.end-list.start) && x.NamedTherapies[partner]&^x.NamedTherapies[list.criterion] == 0
+	return len(postings) == int(list.end-list.start) && x.getNamedTherapies(list.getQuery(partner)) == x.getNamedTherapies(list.getQuery(0))
 }
 
 func (l *criterionList) getQuery(partner uint32) Query {
@@ -189,14 +189,13 @@ func (e *Enumerator) visitStrata(query Query, postings []posting, visit Selectio
 }
 
 // gatherMatchable sets e.gathered to the posted rows for which Row.canMatch holds, without a branch on a row.
-func (e *Enumerator) gatherMatchable(rows []Row, postings []posting, namedTherapies uint64) {
+func (e *Enumerator) gatherMatchable(rows []Row, postings []posting, namedTherapies targetMasks) {
 	gathered, count := gatherRows(slices.Grow(e.gathered[:0], len(postings)), rows, postings), 0
 	for index := range gathered {
 		row := &gathered[index]
 		isCounted := (row.Fingerprint | -row.Fingerprint) >> 63
-		isAllowed := uint64(^row.Attributes/targetAlteredBit) | namedTherapies>>row.Attributes.GetTherapy()
 		gathered[count] = *row
-		count += int(isCounted & isAllowed)
+		count += int(isCounted & namedTherapies.getAllowedBit(row.Attributes))
 	}
 	e.gathered = gathered[:count]
 }

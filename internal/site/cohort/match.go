@@ -130,8 +130,24 @@ func gatherRows(buffer, rows []Row, postings []posting) []Row {
 	return buffer
 }
 
-func (x *Index) getNamedTherapies(query Query) uint64 {
-	return x.NamedTherapies[query.criteria[0]] | x.NamedTherapies[query.criteria[1]]
+// targetMasks holds the therapies of which a query names a target gene, and those that it names by more than a partly targeted variant.
+type targetMasks struct{ named, fullyNamed uint64 }
+
+func (x *Index) getNamedTherapies(query Query) (masks targetMasks) {
+	for _, criterion := range query.criteria {
+		named := x.NamedTherapies[criterion]
+		if masks.named |= named; len(x.PartlyNamedTherapies) > 0 {
+			named &^= x.PartlyNamedTherapies[criterion]
+		}
+		masks.fullyNamed |= named
+	}
+	return masks
+}
+
+// getAllowedBit returns 1 if a row with attributes passes the target-gene rule, and otherwise 0. It has no branch.
+func (m targetMasks) getAllowedBit(attributes Attributes) uint64 {
+	therapy := attributes.GetTherapy()
+	return (uint64(^attributes/targetAlteredBit) | m.named>>therapy) & (uint64(^attributes/fullyTargetedBit) | m.fullyNamed>>therapy) & 1
 }
 
 // getStratumMask returns the bits of the fields that stratum specifies.
@@ -161,10 +177,9 @@ func skipBelow(postings []posting, target posting) []posting {
 	return postings
 }
 
-// canMatch reports whether the row is counted, and passes the target-gene rule for a profile
-// that names a target gene of the therapies in the bit mask namedTherapies.
-func (r *Row) canMatch(namedTherapies uint64) bool {
-	return r.isCounted() && (r.Attributes&targetAlteredBit == 0 || namedTherapies>>r.Attributes.GetTherapy()&1 != 0)
+// canMatch reports whether the row is counted, and passes the target-gene rule for a profile with namedTherapies.
+func (r *Row) canMatch(namedTherapies targetMasks) bool {
+	return r.isCounted() && namedTherapies.getAllowedBit(r.Attributes) != 0
 }
 
 // appendCounted appends row unless its patient and therapy are already counted.

@@ -106,17 +106,40 @@ func TestCourseWithADeferredTargetCountsOnceItIsRead(t *testing.T) {
 	}
 }
 
-// The therapy is ranked for an exon 20 insertion, although these patients received it for L858R.
-func TestKnownIssueSecondTargetedVariantCounts(t *testing.T) {
+func TestCourseWithASecondTargetedVariantDoesNotCount(t *testing.T) {
+	const insertion = "EGFR:A767_V769dup"
 	definition := profile.DefaultDefinition()
-	courses := repeatForPatients(newCourse("", 1, "egfr_inhibitor", true, "EGFR:L858R", "EGFR:A767_V769dup"))
-	table, _, err := Build(require.Value(NewSource(courses, definition, NewHasher(testKey), nil)), definition, testKey, nil)
-	require.NoError(t, err)
-	p, index := profile.Profile{CancerType: "LUAD", Biomarkers: []profile.Biomarker{{Gene: "EGFR", Variant: "exon20ins"}}}, NewIndex(table)
-	query, _ := index.Resolve(p)
-	therapyIndex := slices.IndexFunc(definition.Therapies, func(therapy profile.Therapy) bool { return therapy.Name == "egfr_inhibitor" })
-	isRankable := profile.AssessTherapies(p, definition.Therapies)[therapyIndex].Standing == profile.StandingEligible
-	require.KnownIssue(t, isRankable && len(index.Match(nil, query)) > 0, false, true)
+	for _, test := range []struct {
+		therapy, findings, criteria string
+		isCounted                   bool
+	}{
+		{"egfr_inhibitor", "EGFR:L858R " + insertion, "EGFR:exon20ins", false},
+		{"egfr_inhibitor", "EGFR:L858R TP53 " + insertion, insertion + " TP53", false},
+		{"egfr_inhibitor", "EGFR:E746_A750del " + insertion, "EGFR:exon20ins", false},
+		{"egfr_inhibitor", "EGFR:L858R " + insertion, "EGFR:L858R EGFR:exon20ins", true},
+		{"egfr_inhibitor", "EGFR:L858R " + insertion, "EGFR:L858R", true},
+		{"egfr_inhibitor", "EGFR:L858R " + insertion, "EGFR", true},
+		{"egfr_inhibitor", insertion, "EGFR:exon20ins", true},
+		{"egfr_inhibitor", "EGFR EGFR:exon20 EGFR:amp TP53:R175H " + insertion, "EGFR:exon20ins", true},
+		{"egfr_inhibitor", "EGFR:A763_Y764insFQEA", "EGFR:A763_Y764insFQEA", true},
+		{"egfr_inhibitor", "TP53 " + insertion, "TP53", false},
+		{"platinum", "EGFR:L858R " + insertion, "EGFR:exon20ins", true},
+		{"braf_mek_inhibitor", "BRAF:V600E BRAF:fusion", "BRAF:fusion", false},
+		{"braf_mek_inhibitor", "BRAF:G469A BRAF:fusion", "BRAF:fusion", true},
+	} {
+		courses := repeatForPatients(newCourse("", 1, test.therapy, true, strings.Fields(test.findings)...))
+		source := require.Value(NewSource(courses, definition, NewHasher(testKey), nil))
+		source.ExcludesSecondTargets = true
+		table, _, err := Build(source, definition, testKey, nil)
+		require.NoError(t, err)
+		p, index := profile.Profile{CancerType: "LUAD"}, NewIndex(table)
+		for criterion := range strings.FieldsSeq(test.criteria) {
+			p.Biomarkers = append(p.Biomarkers, profile.SplitBiomarker(criterion))
+		}
+		if query, holderCount := index.Resolve(p); holderCount == 0 || len(index.Match(nil, query)) > 0 != test.isCounted {
+			t.Errorf("%+v: %d patients hold the criteria, and %d courses count", test, holderCount, len(index.Match(nil, query)))
+		}
+	}
 }
 
 func TestStainIsCorrectedAfterAFormat3Build(t *testing.T) {

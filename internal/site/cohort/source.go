@@ -25,6 +25,8 @@ type Source struct {
 	DependentTerms DependentTerms
 	// DefinitionDependentRowCount is the number of the export's rows that only a new import can read under another definition.
 	DefinitionDependentRowCount int
+	// ExcludesSecondTargets enables fullyTargetedBit. A reader of evidence format 3 would ignore that bit, and match sets of courses on which the guard has not ruled.
+	ExcludesSecondTargets bool
 	// Courses is sorted by patient, and then in file order.
 	Courses []sourceCourse
 	// FindingLists concatenates lists of indexes into Findings. Courses can share a list.

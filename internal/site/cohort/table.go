@@ -31,7 +31,8 @@ var stages = []string{"", "I", "II", "III", "IV"}
 
 // Attributes packs the small fields of a row: bits 0-1 hold the line, 2-4 the stage
 // index, 5-10 the therapy index, 11 the outcome, 12 whether the course has an alteration
-// in a target gene of the therapy, and 13 whether its regimen has several drugs.
+// in a target gene of the therapy, 13 whether its regimen has several drugs, and 14 whether
+// profile.Therapy.IsFullyTargeted holds for one of those alterations.
 type Attributes uint16
 
 const (
@@ -43,6 +44,7 @@ const (
 	successBit        = 1 << 11
 	targetAlteredBit  = 1 << 12
 	combinationBit    = 1 << 13
+	fullyTargetedBit  = 1 << 14
 	therapyIndexLimit = 64
 )
 
@@ -140,6 +142,8 @@ type Table struct {
 	// NamedTherapies holds, per criterion, the bit mask of the therapies of which it names a
 	// target gene. It is stored so that a table matches alike under every later vocabulary.
 	NamedTherapies []uint64
+	// PartlyNamedTherapies holds the part of each of those for which profile.Therapy.IsPartlyTargeted holds. It is empty before evidence format 4.
+	PartlyNamedTherapies []uint64
 	// HasDeferredPartners is set if a finding that meets no criterion for an unknown gene also names a known one.
 	HasDeferredPartners bool
 

@@ -13,6 +13,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
@@ -123,6 +124,7 @@ func NewDraft(input BuildInput) (*Draft, error) {
 		return nil, err
 	}
 	d.state.source.DefinitionDependentRowCount, d.state.source.DependentTerms = input.DefinitionDependentRowCount, input.DependentTerms
+	d.state.source.ExcludesSecondTargets = config.GetNetworkVersion() >= 3
 	if d.successors = convertToIndexes(successors, d.state.source.Pseudonyms); d.previousTable != nil {
 		d.stored.Links = appendLinks(d.stored.Links, d.successors, d.previousTable)
 	}

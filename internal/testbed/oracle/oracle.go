@@ -49,6 +49,7 @@ type row struct {
 	patient, therapy, line int
 	outcomes               [profile.EndpointCount]outcome
 	hasTargetAlteration    bool    // in a target gene of therapy
+	isFullyTargeted        bool    // by one of those alterations
 	criteria               []int32 // every criterion that the row meets
 }
 
@@ -66,9 +67,9 @@ type Cases struct {
 }
 
 type parsedField struct {
-	criteria    []int32
-	line        int
-	alteredGene string
+	criteria   []int32
+	line       int
+	alteration profile.Biomarker
 }
 
 // ReadCases parses a comma-separated case file, without the patients for whom isExcluded, which may be nil, returns true.
@@ -155,7 +156,7 @@ func (c *Cases) addRow(fields []string) error {
 		c.patientIndexes[strings.Clone(fields[patientColumn])] = patient
 	}
 	added := row{patient: patient, outcomes: outcomes, criteria: make([]int32, 0, 12)}
-	var alteredGenes []string
+	var alterations []profile.Biomarker
 	addField := func(column int, text string) error {
 		if text == "" {
 			return nil
@@ -163,7 +164,7 @@ func (c *Cases) addRow(fields []string) error {
 		parsed, err := c.parseField(column, text)
 		added.criteria = append(added.criteria, parsed.criteria...)
 		added.line = max(added.line, parsed.line)
-		alteredGenes = append(alteredGenes, parsed.alteredGene)
+		alterations = append(alterations, parsed.alteration)
 		return err
 	}
 	err = errors.Join(addField(cancerTypeColumn, fields[cancerTypeColumn]), addField(stageColumn, fields[stageColumn]), addField(lineColumn, fields[lineColumn]))
@@ -171,7 +172,9 @@ func (c *Cases) addRow(fields []string) error {
 		err = errors.Join(err, addField(biomarkersColumn, item))
 	}
 	for _, added.therapy = range therapies {
-		added.hasTargetAlteration = slices.ContainsFunc(c.definition.Therapies[added.therapy].TargetGenes, func(gene string) bool { return slices.Contains(alteredGenes, gene) })
+		therapy := c.definition.Therapies[added.therapy]
+		added.hasTargetAlteration = slices.ContainsFunc(alterations, func(b profile.Biomarker) bool { return slices.Contains(therapy.TargetGenes, b.Gene) })
+		added.isFullyTargeted = added.hasTargetAlteration && slices.ContainsFunc(alterations, therapy.IsFullyTargeted)
 		c.rows = append(c.rows, added)
 	}
 	return err
@@ -211,7 +214,7 @@ func (c *Cases) parseField(column int, text string) (parsedField, error) {
 			criteria = append(criteria, criterion{biomarker: matched})
 		}
 		if biomarker.IsAlteration() {
-			parsed.alteredGene = biomarker.Gene
+			parsed.alteration = biomarker
 		}
 	}
 	for _, met := range criteria {
@@ -264,7 +267,7 @@ func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isLi
 	for _, index := range roaring.FastAnd(required...).ToArray() {
 		row := &c.rows[index]
 		result := row.outcomes[query.Endpoint.Index()]
-		if result == noOutcome || isListed[row.patient] != isListedCounted || row.hasTargetAlteration && !namesTargetGene(query, c.definition.Therapies[row.therapy]) {
+		if result == noOutcome || isListed[row.patient] != isListedCounted || row.hasTargetAlteration && !namesTargetGene(query, c.definition.Therapies[row.therapy], row.isFullyTargeted) {
 			continue
 		}
 		if counts.PatientCount == 0 {
@@ -286,6 +289,8 @@ func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isLi
 	return counts
 }
 
-func namesTargetGene(query profile.Profile, therapy profile.Therapy) bool {
-	return slices.ContainsFunc(query.Biomarkers, therapy.IsTargetNamedBy)
+func namesTargetGene(query profile.Profile, therapy profile.Therapy, ignoresPartlyTargeted bool) bool {
+	return slices.ContainsFunc(query.Biomarkers, func(b profile.Biomarker) bool {
+		return therapy.IsTargetNamedBy(b) && (!ignoresPartlyTargeted || !therapy.IsPartlyTargeted(b))
+	})
 }
