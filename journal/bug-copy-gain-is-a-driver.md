@@ -8,4 +8,4 @@ Found by the `web` tester, a model. A copy number gain of EGFR was sent as any E
 
 The cost is more review cards, and that an export with only unannotated base changes loses them, with a note. The time cost was not measured.
 
-**Tests.** `TestVariantWithoutAProteinChangeIsNotGuessed`, `TestSignificanceSpellings`, `TestPropertyOfAGeneIsReadByTheGrammar`, `TestOnlyAVariantOfOpenEffectGivesAReviewCard`.
+**Tests.** `TestVariantWithoutAProteinChangeIsNotGuessed`, `TestSignificanceSpellings`, `TestWordsInATestNameApplyToItsValue`, `TestOnlyAVariantOfOpenEffectGivesAReviewCard`.

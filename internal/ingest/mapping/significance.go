@@ -26,8 +26,8 @@ var significancePatterns = []struct {
 	significance Significance
 	pattern      *regexp.Regexp
 }{
-	{SignificanceBenign, regexp.MustCompile(`benign|polymorphism|passenger|neutral|art[ie]fact|\bno[tn] ?(?:pathogenic|oncogenic)|\bno clinical significance|tier (?:iv|4)\b|^class [12]$|^l?b$`)},
-	{SignificanceUncertain, regexp.MustCompile(`(?:uncertain|unknown|unclear|undetermined) ?(?:clinical )?significance|^uncertain|\bvo?us\b|conflicting|inconclusive|tier (?:iii|3)\b|^class 3\b`)},
+	{SignificanceBenign, regexp.MustCompile(`benign|polymorphism|passenger|neutral|art[ie]fact|\bno[tn] ?(?:pathogenic|oncogenic)|\bno clinical significance|tier (?:iv|4)\b|^class [12]$|^lb$`)},
+	{SignificanceUncertain, regexp.MustCompile(`(?:uncertain|unknown|unclear|undetermined) ?(?:clinical )?significance|^uncertain|\bvo?us\b|conflicting|inconclusive|tier (?:iii|3)[ab]?\b|^class 3\b`)},
 	{SignificanceDrugResponse, regexp.MustCompile(`drug ?response|confers ?sensitivity`)},
 	{SignificancePathogenic, regexp.MustCompile(`pathogenic|oncogenic|deleterious|actionable|^resistance$|(?:strong|potential) clinical significance|tier (?:i|ii|1|2)[a-d]?\b|^class [45]\b|^l?p$`)},
 	{SignificanceUnstated, regexp.MustCompile(`^(?:not ?provided|other|risk ?factor|association.*|protective|affects|.*risk allele|low penetrance)$`)},

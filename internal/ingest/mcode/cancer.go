@@ -187,6 +187,10 @@ func (b *chartBuilder) addSpread(condition *Cancer) {
 			return
 		}
 	}
+	// A name without a site or a translation, such as "metastatic cancer", can describe any cancer of the chart.
+	if state.isSpread && condition.Err != nil && state.siteCode == "" {
+		cancers = b.Cancers
+	}
 	b.spreads = append(b.spreads, spread{date, state.spreadState, cancers})
 }
 

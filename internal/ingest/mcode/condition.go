@@ -52,8 +52,12 @@ var (
 		`(^|[^-\w])malignant (\w+ ){0,2}(effusion|ascites)|\bleptomeningeal (disease|spread)|\boligometasta\w+ disease|\bcarcinomatous meningitis`)
 	// relapsePattern matches the whole name of a relapse that names no disease, unlike "recurrent pneumonia".
 	relapsePattern = regexp.MustCompile(`(?i)^(?:(?:left|right|local|loco-?regional|regional|distant|nodal|lymph node|axillary|pelvic|chest wall|tumou?r|disease) )+(?:recurrence|relapse)$`)
-	// unconfirmedPattern matches the name of a metastasis that is only looked for, or is another person's. METs are also a unit of exercise.
-	unconfirmedPattern = regexp.MustCompile(`(?i)family|screening|suspect|suspici|possible|rule[sd]? out|\br/o\b|excluded|\brisk\b|fear|(evaluation|work-?up|surveillance|concern\w*) (for|of)|prevent|prophyla|\?|\d ?mets\b`)
+	// unconfirmedPattern matches the words up to a metastasis that is only looked for, or is another person's. METs are also a unit of exercise.
+	unconfirmedPattern = regexp.MustCompile(`(?i)family|\bfhx\b|screening|suspect|suspici|possible|rule[sd]? out|\br/o\b|excluded|\brisk\b|fear|(evaluation|work-?up|surveillance|concern\w*) (for|of)|prevent|prophyla|\?|\d ?mets\b`)
+	// laterDoubtPattern is unconfirmedPattern for the words after it, which can also describe its course or treatment.
+	laterDoubtPattern = regexp.MustCompile(`(?i)\b(?:suspected|possible|ruled out|r/o|excluded|not confirmed|unconfirmed)\W*$|^ (?:screening|risk|prophylaxis|prevention|surveillance|work-?up)\b|\?|\bfamily\b`)
+	// otherSpreadPattern matches "metastatic" before any word. Its group marks a disease that is no cancer.
+	otherSpreadPattern = regexp.MustCompile(`\bmetastatic\b( (?:\w+ )?(?:calci|abscess|infect|endophthalm|crohn))?`)
 	// spreadPattern matches a primary cancer whose name states a metastasis or a relapse. Its group denies it.
 	spreadPattern = regexp.MustCompile(`(?i)\b(non-? ?|(?:no|without|negative for|free of|risk of) (?:(?:evidence|signs?|of|for|known|any|distant|local|or) )*(?:\w+ )?)?(?:metasta\w+|mets|recurren\w+|relapsed?)\b`)
 	// organPattern matches a distant site. Its group marks the site of a primary cancer instead.
@@ -164,6 +168,8 @@ func (c *Collector) classifyCondition(item *resource, diagnosis mapping.Term) co
 		return kindMetastasis
 	case slices.ContainsFunc(diagnosis.Names, malignancyPattern.MatchString) && !slices.ContainsFunc(diagnosis.Names, otherConditionPattern.MatchString):
 		return kindCancer
+	case slices.ContainsFunc(diagnosis.Names, mentionsMetastasis):
+		return kindMetastasis
 	case slices.ContainsFunc(diagnosis.Names, relapsePattern.MatchString):
 		return kindRelapse
 	}
@@ -174,8 +180,23 @@ func (c *Collector) classifyCondition(item *resource, diagnosis mapping.Term) co
 func isMetastasisName(name string) bool {
 	stated := extractSpreadSites(strings.ToLower(name), true)
 	bounds := metastasisPattern.FindStringIndex(stated)
-	return bounds != nil && !unconfirmedPattern.MatchString(name) &&
+	return bounds != nil && isConfirmed(stated, bounds[1]) &&
 		(strings.Contains(stated, "carcinomatosis") || !malignancyPattern.MatchString(stated[:bounds[0]+1]) || len(strings.Fields(stated)) <= 3)
+}
+
+// isConfirmed reports whether nothing in name doubts the metastasis whose words end at endIndex.
+func isConfirmed(name string, endIndex int) bool {
+	return !unconfirmedPattern.MatchString(name[:endIndex]) && !laterDoubtPattern.MatchString(name[endIndex:])
+}
+
+// mentionsMetastasis reports whether name, which is that of no primary cancer, states a metastasis, as in "pain due to metastatic cancer".
+func mentionsMetastasis(name string) bool {
+	stated := extractSpreadSites(strings.ToLower(name), true)
+	if bounds := metastasisPattern.FindStringIndex(stated); bounds != nil {
+		return isConfirmed(stated, bounds[1])
+	}
+	bounds := otherSpreadPattern.FindStringSubmatchIndex(stated)
+	return bounds != nil && bounds[2] < 0 && isConfirmed(stated, bounds[1])
 }
 
 func (c *Collector) readCondition(item *resource) content {

@@ -31,7 +31,7 @@ var markerAssays = []struct {
 	{assay{"PR", "positive", false}, "85339-0 16113-3 40557-1", regexp.MustCompile(`(?im)^(progesterone receptor|Pg?R (status|(by )?IHC))`)},
 	{
 		assay{"ERBB2", "positive", false}, "48676-1 85319-2 85318-4 18474-7 31150-6 72383-3 49683-6 74860-8 74885-5",
-		regexp.MustCompile(`(?im)^(HER-?2|ERBB2)(/neu)?($|\b.*(IHC|immun|ISH\b|hybridi|status|amplif))`),
+		regexp.MustCompile(`(?im)^(HER-?2|ERBB2)(/neu)?($|\b.*(IHC|immun|ISH\b|hybridi|status|amplif|overexpress))`),
 	},
 	{assay{"CD274", "positive", false}, "83052-1 83054-7 83055-4 83056-2 83057-0", regexp.MustCompile(`(?im)^PD-?L1\b`)},
 	{assay{"MSI", "high", false}, "81695-9 62862-8", regexp.MustCompile(`(?im)^(microsatellite (instability|status)|MSI\b)`)},
@@ -66,7 +66,7 @@ var assaysByCode = func() map[string]assay {
 
 var (
 	// geneTestPattern matches names such as "NRAS gene mutations found", "EGFR T790M" and "NTRK1 fusion".
-	geneTestPattern = regexp.MustCompile(`(?m)^([A-Z][A-Z0-9]{2,7}) (?:[Gg]ene\b|.*\b(?i:mutation|rearrangement|fusion|amplification)|(?:p\.)?[A-Z]\d+[A-Z]\b)`)
+	geneTestPattern = regexp.MustCompile(`(?m)^([A-Z][A-Z0-9]{2,7})(?:(?:/|::)[A-Z0-9]{1,8})* (?:[Gg]ene\b|.*\b(?i:mutation|rearrangement|fusion|amplification|exon \d)|(?:p\.)?[A-Z]\d+[A-Z]\b)`)
 	// testedVariantPattern finds the variant in the name of a test.
 	testedVariantPattern = regexp.MustCompile(`\b(?:[A-Z]\d+[A-Z]|[A-Z][a-z]{2}\d+[A-Z][a-z]{2})\b|(?i:exon \d+ (?:deletion|insertion|skipping)|rearrangement|fusion|amplification)`)
 	// widerTestPattern matches the name of a test that covers more than the variant that it names, or excludes it.
@@ -75,7 +75,7 @@ var (
 	scorePattern = regexp.MustCompile(`(?i)\b(?:(CPS|combined positive)|(IC\d?|immune cells?))\b`)
 	// assayDetailPattern matches the name of an Observation that describes a test or its order, and not the tumor.
 	assayDetailPattern = regexp.MustCompile(`(?i)\b(?:(?:tested|screened|assayed) for|(?:mutation|variant|alteration|exon|region|gene|codon)s? (?:tested|analy[sz]ed|examined|covered|interrogated|studied|assessed)|` +
-		`controls?|coverage|adequa\w+|limit of detection|detection limit|family|ordered|requested|indication)\b`)
+		`controls?|coverage|adequa\w+|limit of detection|detection limit|family|history|heterogeneity|fixati\w+|ischemi\w+|polysomy|ordered|requested|indication)\b`)
 	hybridizationPattern = regexp.MustCompile(`(?i)\b[FCSD]?ISH\b|hybridi`)
 	// volumeUnitPattern matches the JSON of a concentration, which is no score of a tumor.
 	volumeUnitPattern = regexp.MustCompile(`/[dmu]?[Ll]"`)
@@ -262,6 +262,13 @@ func (c *Collector) readMarkerTest(item *resource) content {
 		return read
 	}
 	names := joinNames(item.Code)
+	if test.isMutationTest && c.readSharedTest(&read, item, result) {
+		return read
+	}
+	if test.isMutationTest && passengerTestPattern.MatchString(names) && !strings.Contains(strings.ToLower(names), "pathogenic") {
+		read.note = "the test is one of benign, uncertain or synonymous variants"
+		return read
+	}
 	isSequenceTest := sequenceChangePattern.MatchString(names)
 	if test.isMutationTest && test.positiveVariant == "" && !isSequenceTest && (otherPropertyPattern.MatchString(names) || hybridizationPattern.MatchString(names)) {
 		return c.readPropertyTest(item, test.gene, result)
@@ -282,14 +289,18 @@ func (c *Collector) readMarkerTest(item *resource) content {
 		}
 		// The vocabulary reads a phrase such as "no mutation detected" as a result of the whole gene.
 		if stated, err := c.mapping.Definition.Vocabulary.NormalizeBiomarker(test.gene, cmp.Or(spellings...)); err == nil && len(spellings) > 0 {
-			if !stated.IsAlteration() {
+			switch {
+			case stated.Variant == "low": // A low level of a variant is no normal result.
+				spellings = nil
+			case !stated.IsAlteration():
 				result = resultNegative
-			} else if stated.Variant == "" || stated.Variant == resultPositive {
+			case stated.Variant == "" || stated.Variant == resultPositive:
 				result = resultPositive
 			}
 		}
 	}
 	isEquivocalStain := test.gene == "ERBB2" && !test.isMutationTest && read.result.method == methodStain && slices.ContainsFunc(spellings, equivocalStainPattern.MatchString)
+	namedResult := findNamedResult(test, read.result.name)
 	switch significance := readSignificance(item.Interpretation).exclusion; {
 	case significance != "":
 		if read.note, read.result.isEquivocalStain = significance, isEquivocalStain; !test.isMutationTest {
@@ -310,6 +321,10 @@ func (c *Collector) readMarkerTest(item *resource) content {
 		}
 		c.addAlteration(&read, test.gene, slices.Insert(spellings, 0, test.positiveVariant))
 		return read
+	case result == resultPositive && namedResult != "":
+		spellings = []string{namedResult}
+	case result == resultNegative && namedResult != "" && !strings.ContainsAny(namedResult, ">≥"):
+		spellings = nil
 	case result == resultPositive:
 		spellings = []string{test.positiveVariant}
 	case result == resultNegative && test.gene == "CD274" && thresholdPattern.MatchString(names):
@@ -329,31 +344,6 @@ func (c *Collector) readMarkerTest(item *resource) content {
 			test.positiveVariant = cmp.Or(test.positiveVariant, "deficient")
 		}
 		c.addEmptyResult(&read, test.gene, test.positiveVariant)
-	}
-	return read
-}
-
-// readPropertyTest passes the name of a test of gene, such as its methylation, with its value or binary result to the profile grammar.
-func (c *Collector) readPropertyTest(item *resource, gene, result string) content {
-	name := cmp.Or(item.Code.toTerm().Names...)
-	read := content{kind: kindVariant, result: testResult{name: name, method: name}}
-	_, property, _ := strings.Cut(name, " ")
-	var spellings []string
-	for _, value := range appendName(item.getValue().toTerm().Names, result) {
-		spellings = append(spellings, property+": "+value)
-	}
-	isWildTypeTest := wildTypePattern.MatchString(name)
-	if isWildTypeTest && result == resultPositive {
-		read.note = "the gene is reported as wild type"
-	} else if isWildTypeTest || !c.addFirstFinding(&read, gene, spellings) {
-		if read.note = "the test is not one of a known alteration of the gene"; result != resultNegative || isWildTypeTest {
-			read.result.unreadGenes = newStringList([]string{gene})
-		}
-	}
-	// A negative test of one property does not make the gene normal, but can correct a positive one.
-	if findings := read.result.biomarkers.listItems(); len(findings) == 0 || findings[1] == "wildtype" || findings[1] == resultNegative {
-		read.note, read.result.biomarkers = cmp.Or(read.note, "the tested variants are reported as absent"), ""
-		c.addEmptyResult(&read, gene, "")
 	}
 	return read
 }

@@ -50,7 +50,8 @@ func TestResultReplacesOnlyItsKindOfSpecimenAndTest(t *testing.T) {
 		"variants of two panels":   {objects{newPanel(first, "EGFR L858R", "Detected"), newPanel(later, "EGFR T790M", "Detected")}, "[EGFR:L858R EGFR:T790M]", ""},
 		"mutation in a panel": {objects{newNamedTest(first, "HER2 IHC", "Negative"), newPanel(later, "ERBB2 V777L", "Detected"), newNamedTest("2020-09-01", "HER2 IHC", "3+")},
 			"[ERBB2:V777L ERBB2:positive]", ""},
-		"other receptor": {objects{newNamedTest(first, "Estrogen receptor", "Positive"), newNamedTest(later, "Estrogen receptor beta", "Negative")}, "[ER:positive]", ""},
+		"corrected gene family": {objects{newNamedTest(first, "BRCA1/2 mutation", "Positive"), newNamedTest(first, "BRCA1/2 mutation", "Negative").With("status", "corrected")}, "[]", "replaces"},
+		"other receptor":        {objects{newNamedTest(first, "Estrogen receptor", "Positive"), newNamedTest(later, "Estrogen receptor beta", "Negative")}, "[ER:positive]", ""},
 	})
 }
 
@@ -66,19 +67,38 @@ func TestEquivocalHER2StainIsResolved(t *testing.T) {
 	})
 }
 
-func TestPropertyOfAGeneIsReadByTheGrammar(t *testing.T) {
+func TestWordsInATestNameApplyToItsValue(t *testing.T) {
 	newCase := func(name, value, expected, note string) findingsCase {
 		return findingsCase{objects{newNamedTest("2020-01-02", name, value)}, expected, note}
 	}
 	checkFindings(t, map[string]findingsCase{
-		"methylation":    newCase("MGMT gene promoter methylation", "Positive", "[MGMT:methylated]", ""),
-		"deletion":       newCase("CDKN2A gene deletion", "Detected", "[CDKN2A:loss]", ""),
-		"gain":           newCase("EGFR gene copy number gain", "Detected", "[EGFR:gain]", ""),
-		"amplified":      newCase("EGFR gene analysis", "Amplified", "[EGFR:amp]", ""),
-		"hybridization":  newCase("EGFR gene by FISH", "Amplified", "[EGFR:amp]", ""),
-		"negative probe": newCase("EGFR gene by FISH", "Negative", "[]", "the"),
-		"large change":   newCase("BRCA1 gene deletion and duplication analysis", "Positive", "[BRCA1]", "unspecified"),
-		"polymorphism":   newCase("EGFR gene polymorphism", "Detected", "[]", "benign"),
-		"copy number":    newCase("EGFR gene copy number", "Positive", "[]", "not one of a known alteration"),
+		"methylation":             newCase("MGMT gene promoter methylation", "Positive", "[MGMT:methylated]", ""),
+		"deletion":                newCase("CDKN2A gene deletion", "Detected", "[CDKN2A:loss]", ""),
+		"gain":                    newCase("EGFR gene copy number gain", "Detected", "[EGFR:gain]", ""),
+		"amplified":               newCase("EGFR gene analysis", "Amplified", "[EGFR:amp]", ""),
+		"hybridization":           newCase("EGFR gene by FISH", "Amplified", "[EGFR:amp]", ""),
+		"negative probe":          newCase("EGFR gene by FISH", "Negative", "[]", "the"),
+		"large change":            newCase("BRCA1 gene deletion and duplication analysis", "Positive", "[BRCA1]", "unspecified"),
+		"exon":                    newCase("EGFR exon 19 deletion", "Detected", "[EGFR:exon19del]", ""),
+		"low level":               newCase("KRAS G12C", "Low-level detected", "[]", "no readable result"),
+		"uncertain variant":       newCase("BRCA2 gene variant of uncertain significance", "Detected", "[]", "uncertain"),
+		"family history":          newCase("BRCA2 gene family history", "Positive", "[]", "describes the test"),
+		"gene family":             newCase("BRCA1/2 mutation", "Positive", "[BRCA]", ""),
+		"fusion":                  newCase("EML4/ALK fusion", "Detected", "[ALK:EML4::ALK]", ""),
+		"two genes":               newCase("KRAS and NRAS gene mutation", "Detected", "[]", "which of the tested genes"),
+		"one of two genes":        newCase("KRAS/NRAS mutation", "NRAS Q61K", "[NRAS:Q61K]", ""),
+		"two normal genes":        newCase("KRAS/NRAS mutation", "Wild type", "[]", "absent"),
+		"heterogeneity":           newCase("HER2 heterogeneity status", "Present", "[]", "describes the test"),
+		"named low":               newCase("HER2 low status", "Positive", "[ERBB2:low]", ""),
+		"denied low":              newCase("HER2-low status", "Negative", "[]", "no readable result"),
+		"named stable":            newCase("MSI stable", "Detected", "[MSI:stable]", ""),
+		"denied high":             newCase("MSI-High", "Not detected", "[MSI:stable]", ""),
+		"under a threshold":       newCase("PD-L1 TPS <1%", "Present", "[CD274:negative]", ""),
+		"over a threshold":        newCase("PD-L1 TPS >= 50%", "Positive", "[CD274:high]", ""),
+		"threshold in a remark":   newCase("PD-L1 22C3 (negative if <1%)", "Positive", "[CD274:positive]", ""),
+		"no variant of two genes": newCase("BRCA1 and BRCA2 gene mutation", "Negative for pathogenic variants", "[]", "absent"),
+		"legend":                  newCase("HER2 status positive/negative", "Positive", "[ERBB2:positive]", ""),
+		"polymorphism":            newCase("EGFR gene polymorphism", "Detected", "[]", "benign"),
+		"copy number":             newCase("EGFR gene copy number", "Positive", "[]", "not one of a known alteration"),
 	})
 }

@@ -17,10 +17,14 @@ func TestLaterSpreadOutdatesAnEarlyStage(t *testing.T) {
 		"": {
 			newCategory("cM1b"), newCategory("American Joint Committee on Cancer pM1 (qualifier value)"), newCategory("T2N1M1"), newProblem("J91.0", ""),
 			newProblem("", "Malignant pleural effusion"), newProblem("", "Malignant ascites"), newProblem("", "Leptomeningeal disease"), newProblem("", "Chest wall recurrence"),
+			newProblem("", "Metastatic bone disease"), newProblem("", "Cord compression due to metastatic cancer"), newProblem("", "Liver metastases, possible progression"),
+			newProblem("", "Bone metastases, fracture risk"), newProblem("", "Metastatic cancer"), newProblem("", "Cancer metastatic to bone"), newProblem("", "Recurrent cancer"),
 		},
 		"II": {
 			newCategory("cM0"), newCategory("cM0(i+)"), newCategory("MX"), newCategory("M1").With("status", "entered-in-error"), newProblem("J90", "Pleural effusion"),
 			newProblem("", "Suspected malignant pleural effusion"), newProblem("", "Non-malignant ascites"), newProblem("", "Recurrent pneumonia"), newProblem("", "Crohn disease relapse"),
+			newProblem("", "Liver metastases, suspected"), newProblem("", "Brain metastasis screening"), newProblem("", "Metastatic pulmonary calcification"),
+			newProblem("", "Family history of metastatic cancer"), newProblem("", "No evidence of metastatic disease"), newProblem("", "Metastatic workup"),
 		},
 	} {
 		for _, later := range resources {

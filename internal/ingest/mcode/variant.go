@@ -67,6 +67,7 @@ var (
 	intronicChangePattern = regexp.MustCompile(`\bc\.\d+[+-]([3-9]|\d\d+)[ACGT]>`)
 	// substitutionPattern matches a single base change, which can be synonymous.
 	substitutionPattern = regexp.MustCompile(`\bc\.\d+[ACGT]>[ACGT]\b`)
+	bloodClonePattern   = regexp.MustCompile(`(?im)^(?:likely )?(?:clonal ha?ematopoiesis|CHIP\b)`)
 	// copyNumberTypePattern matches a change type that states no direction.
 	copyNumberTypePattern = regexp.MustCompile(`(?i)copy[ _]number|\bCN[VA]\b`)
 )
@@ -123,7 +124,8 @@ func (r *resource) isVariant() bool {
 func (c *Collector) readVariant(item *resource) content {
 	read := content{kind: kindVariant}
 	genes, hasInvalidGene := c.listGenes(item)
-	read.result = testResult{name: strings.Join(genes, ", "), isGermline: hasAnyCode(item.listComponents(sourceClassCode), germlineCode)}
+	sources := item.listComponents(sourceClassCode)
+	read.result = testResult{name: strings.Join(genes, ", "), isGermline: hasAnyCode(sources, germlineCode) || strings.EqualFold(joinNames(sources...), "germline")}
 	spellings, exclusion := listVariantSpellings(item, genes)
 	significance := readSignificance(append(item.listComponents(significanceCode), item.Interpretation...))
 	switch result := findBinaryResult(item); {
@@ -135,6 +137,8 @@ func (c *Collector) readVariant(item *resource) content {
 			read.result.unreadGenes = newStringList(genes)
 		}
 		c.addEmptyVariants(&read, genes, spellings)
+	case bloodClonePattern.MatchString(joinNames(append(item.listComponents(significanceCode), sources...)...)):
+		read.note = "the variant is reported as clonal hematopoiesis"
 	case exclusion == classNonCoding && slices.Contains(genes, "MET"):
 		read.note, read.result.unreadGenes = "the variant is non-coding, and the report does not say whether it skips exon 14", newStringList(genes)
 	case exclusion != "":
