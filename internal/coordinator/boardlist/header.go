@@ -154,13 +154,16 @@ func (h *header) hasOnlyUnknownText(row workbook.Row) bool {
 	for _, cell := range listOwnCells(row) {
 		switch column := h.columns[cell.Column]; {
 		case !isSentColumn(column) || row.IsHidden:
-		case words.isTypicalOf(column, cell.Value), column == "cancer_type" && words.resemblesColumn(column, cell.Value):
+		case words.isTypicalOf(column, cell.Value):
 			return false
 		case !strings.HasPrefix(cell.Value, "#") && lettersPattern.MatchString(words.findUnknownText(column, cell.Value)):
 			unknownCount++
 		}
 	}
-	return unknownCount > 1
+	// The search for a correction is slow, so it comes last.
+	return unknownCount > 1 && !slices.ContainsFunc(row.Cells, func(cell workbook.Cell) bool {
+		return h.columns[cell.Column] == "cancer_type" && words.resemblesColumn("cancer_type", cell.Value)
+	})
 }
 
 // isAligned reports whether the cells of row, which has missingCount fields too few, are certainly under their own headings.

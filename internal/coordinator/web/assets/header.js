@@ -85,8 +85,9 @@ export function checkRepeatedHeader(row, header) {
 /** Returns whether row has unknown words in several columns of the profile, and profile text in none. */
 function hasOnlyUnknownText(row, { columns }) {
   const cells = listOwnCells(row).map(({ column, text }) => [columns.get(column), text]).filter(([column]) => isSentColumn(column) && !row.isHidden);
-  return !cells.some(([column, text]) => (column === "cancer_type" ? resemblesColumn : isTypicalOf)(column, text)) &&
-    cells.filter(([column, text]) => !text.startsWith("#") && /\p{L}/u.test(findUnknownText(column, text))).length > 1;
+  return !cells.some(([column, text]) => isTypicalOf(column, text)) &&
+    cells.filter(([column, text]) => !text.startsWith("#") && /\p{L}/u.test(findUnknownText(column, text))).length > 1 &&
+    !cells.some(([column, text]) => column === "cancer_type" && resemblesColumn(column, text)); // the search for a correction is slow, so it comes last
 }
 
 /** Returns whether the cells of a row that has missingCount fields too few are certainly under their own headings. */
