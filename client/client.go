@@ -9,7 +9,7 @@
 // an overload: each refusal delays its call by all of Retry-After, and only a silence of [DefaultHedgeDelay] causes a hedge. It
 // avoids a failed or overtaken coordinator until a background probe succeeds or the client has been idle.
 // When over half of the coordinators have failed within 2 s, all calls share 100 further attempts a second,
-// after a burst of 500. A call without any attempt left fails at once.
+// after a burst of 500. A call without any attempt left fails at once, unless another one has succeeded since its start.
 //
 // # Hedges
 //

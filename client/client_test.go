@@ -150,6 +150,30 @@ func TestRetriesAreLimitedOnlyWhileMostCoordinatorsFail(t *testing.T) {
 	}
 }
 
+func TestCallWaitsForTheRetryBudgetOnceTheNetworkAnswersAgain(t *testing.T) {
+	refusing := behavior{status: 503, retryAfter: "1"}
+	simulate(t, []behavior{refusing, refusing}, func(t *testing.T, apiClient *client.Client, simulated *network) {
+		// The first calls use up the budget. The later ones are refused once, and exceed the 100 attempts that it has regained by their retry.
+		var calls sync.WaitGroup
+		for range 1000 {
+			calls.Go(func() { _, _ = apiClient.Submit(t.Context(), client.Query{Timeout: 1100 * time.Millisecond}) })
+		}
+		time.Sleep(1050 * time.Millisecond)
+		for range 200 {
+			calls.Go(func() {
+				if _, err := apiClient.Submit(t.Context(), client.Query{}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		simulated.setBehavior("c0", behavior{})
+		simulated.setBehavior("c1", behavior{})
+		_, _ = apiClient.Submit(t.Context(), client.Query{})
+		calls.Wait()
+	})
+}
+
 func TestHedgeThatExceedsTheRetryBudgetIsSentLater(t *testing.T) {
 	refusing := behavior{status: 503, retryAfter: "1"}
 	simulate(t, []behavior{{delay: time.Hour}, refusing}, func(t *testing.T, apiClient *client.Client, simulated *network) {

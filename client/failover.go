@@ -77,6 +77,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 	states := map[*coordinator]attemptState{}
 	var attemptCount, pendingCount, refusalCount int
 	var lastFailure error
+	initialSuccessCount := c.countSuccesses(r.kind)
 	// watched is the coordinator of the latest attempt while that is pending.
 	var watched *coordinator
 	var watchedProgress *progress
@@ -118,7 +119,8 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 				continue
 			}
 			if attemptCount > 0 && c.areMostFailing() && !c.retryBudget.Allow() {
-				if pendingCount > 0 {
+				// A network that answers again, as after an outage, soon leaves a part of the budget to this call.
+				if pendingCount > 0 || remaining > DefaultHedgeDelay && c.countSuccesses(r.kind) != initialSuccessCount {
 					timer.Reset(cmp.Or(c.options.HedgeDelay, DefaultHedgeDelay) / 2)
 					continue
 				}
@@ -175,6 +177,13 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			return nil, newUnavailableError(r, attemptCount, lastFailure)
 		}
 	}
+}
+
+func (c *Client) countSuccesses(kind requestKind) (successCount uint64) {
+	for _, target := range c.coordinators {
+		successCount += target.successCounts[kind].Load()
+	}
+	return successCount
 }
 
 func (c *Client) startAttempt(ctx context.Context, target *coordinator, r request, remaining time.Duration, results chan<- attemptResult) *progress {
