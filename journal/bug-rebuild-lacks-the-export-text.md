@@ -15,4 +15,4 @@ Its bound is the coarse catalog plus the number of patients concerned. The keyed
 **Cost.** Until that import, the hospital's evidence is absent and rare profiles escalate. In a network with its own aliases, an import scans each distinct findings text once more; that was not measured.
 Evidence that an earlier release imported lacks the terms.
 
-**Tests.** `TestRebuildEqualsAnImportOrHasChangedTerms`, `TestRebuildHasChangedTermsIfADroppedCourseWouldCount`, `TestSiteIsMissingUntilItImportsUnderAChangedDefinition`.
+**Tests.** `TestRebuildEqualsAnImportOrHasChangedTerms`, `TestRebuildHasChangedTermsIfADroppedCourseWouldCount`, `TestSiteIsMissingUntilItImportsUnderAChangedDefinition`, `TestSiteThatNeedsAnImportIsNotHeard`.

@@ -44,7 +44,7 @@ type siteRecord struct {
 	name string
 	// pending is not in the buckets yet.
 	pending       probe.Tally
-	isDiskFailing bool
+	isUnavailable bool
 	// The site was connected and missed the last missCount answers.
 	missCount               int
 	firstMissAt, lastMissAt time.Time
@@ -92,7 +92,7 @@ func (h *History) RecordAnswer(sites []evidence.SiteResult, now time.Time) {
 			h.ordered[index] = record
 		}
 		hasReplied := site.State != evidence.Missing || site.Reason == evidence.ReasonUnavailable
-		if record.pending.AnswerCount++; hasReplied && !record.isDiskFailing && site.Reason != evidence.ReasonPaused {
+		if record.pending.AnswerCount++; hasReplied && !record.isUnavailable && site.Reason != evidence.ReasonPaused {
 			record.pending.HeardCount++
 		}
 		if hasReplied || site.Reason == evidence.ReasonOffline {
@@ -112,7 +112,7 @@ func (h *History) RecordView(sites []client.SiteStatus, now time.Time) {
 	defer h.mutex.Unlock()
 	for _, site := range sites {
 		record := h.getRecord(site.Name)
-		if record.isDiskFailing = site.DiskFailing; site.Online {
+		if record.isUnavailable = site.DiskFailing || site.NeedsImport; site.Online {
 			record.LastSeenAt = now.Unix()
 		}
 		record.flushPending(now)

@@ -92,3 +92,13 @@ func BenchmarkRecordAnswer(b *testing.B) {
 		history.RecordAnswer(sites, time.Now())
 	}
 }
+
+func TestSiteThatNeedsAnImportIsNotHeard(t *testing.T) {
+	var history History
+	now, view := time.Unix(1e9, 0), []client.SiteStatus{{Name: "a", Online: true, NeedsImport: true}}
+	history.RecordView(view, now)
+	history.RecordAnswer([]evidence.SiteResult{{Name: "a", Reply: evidence.Reply{Reason: evidence.ReasonUnavailable}}}, now)
+	if tally := history.getRecord("a").pending; tally.AnswerCount != 1 || tally.HeardCount != 0 || describeSiteProblem(view[0]) != "needs import" {
+		t.Errorf("got %+v and the problem %q, expected one answer without the site, which needs an import", tally, describeSiteProblem(view[0]))
+	}
+}
