@@ -109,15 +109,15 @@ def solve_advantages(pool: Pool, A: Matrix, B: list[float], C: Matrix, own: list
 
 
 def count_sites(pool: Pool, is_single_stratum: bool) -> list[int]:
-    """Return comparing of method version 3, and remove from each therapy's sites those that noise can explain."""
+    """Return comparing of method version 3, remove from each therapy's sites those that noise can explain, and set its secure_sites."""
     noisy_packets = [packet for packet in pool.packets if packet["noise_variance"] > 0]
-    threshold = 3 * sqrt(sum(2 * packet["noise_variance"] for packet in noisy_packets))
+    noise = sqrt(sum(2 * packet["noise_variance"] for packet in noisy_packets))
     comparing = []
     for t in pool.therapies:
         counts = [t.get_counts(packet)[1] for packet in noisy_packets]
         positive_count, total = sum(c > 0 for c in counts), sum_in_order(counts)
-        real_count = 0 if total < threshold else 1 if total - max([0, *counts]) < threshold else positive_count
-        t.sites -= positive_count - real_count
+        real_count, secure_count = (0 if total < z * noise else 1 if total - max([0, *counts]) < z * noise else positive_count for z in (3, 4.5))
+        t.sites, t.secure_sites = t.sites - positive_count + real_count, t.sites - positive_count + secure_count
         comparing.append(sum(packet["overlap"][t.index] > 0 for packet in pool.packets) + (real_count if is_single_stratum else 0))
     return comparing
 

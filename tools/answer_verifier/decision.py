@@ -31,11 +31,17 @@ class Ranking:
         self.ranked = [t for t in pool.therapies if self.is_ranked(t, 0)]
         self.best = max(self.ranked, key=lambda t: self.case_mix.adjusted[t.index], default=None)
 
+    def shift_courses(self, t: Therapy, k: float) -> float:
+        return shift_count(t.courses, k) + k * self.noise
+
+    def get_site_count(self, t: Therapy, k: float) -> int:
+        return t.sites if self.noise == 0 or k == 0 else t.secure_sites if k < 0 else len(self.pool.packets)
+
     def exceeds_noise(self, t: Therapy, x: float, k: float) -> bool:
-        return self.noise == 0 or shift_count(self.exact[t.index], max(k, 0)) >= x or shift_count(t.courses, k) >= max(x, (4 - k) * self.noise)
+        return self.noise == 0 or shift_count(self.exact[t.index], max(k, 0)) >= x or self.shift_courses(t, k) >= max(x, (4 - k) * self.noise)
 
     def is_shown(self, t: Therapy, k: float = 0) -> bool:
-        return shift_count(t.n, max(k, 0)) >= 5 and (t.sites >= 2 or k > 0) and self.exceeds_noise(t, 5, k)
+        return shift_count(t.n, max(k, 0)) >= 5 and (self.get_site_count(t, k) >= 2 or k > 0) and self.exceeds_noise(t, 5, k)
 
     def list_other_candidates(self, t: Therapy) -> list[Therapy]:
         return [other for other in self.candidates if other is not t and self.exceeds_noise(other, 1, 0)]
@@ -43,8 +49,8 @@ class Ranking:
     def find_bar(self, t: Therapy, k: float) -> str | None:
         if t not in self.candidates:
             return self.standings[t.index]
-        bar = self.find_count_bar(t, shift_count(t.courses, k), lambda rival: self.case_mix.compute_contrast(t, [rival]).is_ahead(3, 0.1, k))
-        return bar or (None if self.has_enough_sites(t, shift_count(t.sites, max(k, 0)), len(self.pool.packets)) else "few_patients")
+        bar = self.find_count_bar(t, self.shift_courses(t, k), lambda rival: self.case_mix.compute_contrast(t, [rival]).is_ahead(3, 0.1, k))
+        return bar or (None if self.has_enough_sites(t, shift_count(self.get_site_count(t, k), max(k, 0)), len(self.pool.packets)) else "few_patients")
 
     def has_enough_sites(self, t: Therapy, x: float, y: int) -> bool:
         return self.version < 3 or self.standings[t.index] == "targeted" or 100 * x >= 5 * y
@@ -68,7 +74,7 @@ class Ranking:
                 continue
             unlimited = replace(case_mix.compute_contrast(u, [t]), difference=case_mix.unlimited[u.index] - case_mix.unlimited[t.index])
             pooled = Contrast(form=0, difference=u.rate - t.rate, deviation=sqrt(u.var + t.var), extrapolation=0)
-            has_few_sites = min(case_mix.comparing[t.index], case_mix.comparing[u.index]) < 3
+            has_few_sites = k <= 0 and min(case_mix.comparing[t.index], case_mix.comparing[u.index]) < 3
             if unlimited.is_ahead(1, 0.04, -k) or has_few_sites and pooled.is_ahead(3, 0.04, -k):
                 return True
         return False
@@ -78,8 +84,10 @@ class Ranking:
         return any((required := contrast.compute_required_lead()) > 0 and not contrast.is_ahead(0, required, k) for contrast in contrasts)
 
     def has_benefit(self, t: Therapy, k: float) -> bool:
-        visible_count = sum(u.courses for u in self.pool.therapies if self.exceeds_noise(u, 5, k))
-        if self.noise > 0 and 100 * visible_count < 70 * sum(packet["patient_count"] for packet in self.pool.packets):
+        visible = [u for u in self.pool.therapies if self.exceeds_noise(u, 5, k)]
+        visible_count = sum(u.courses if u in visible else self.exact[u.index] for u in self.pool.therapies)
+        H = sum(packet["patient_count"] for packet in self.pool.packets)
+        if self.noise > 0 and 100 * (visible_count + k * (abs(k) * H / 9 + self.noise * sqrt(len(visible)))) < 70 * H:
             return False
         if self.is_contested(t, k) or self.is_confounded(t, k):
             return False
@@ -212,7 +220,8 @@ class Decision:
         disagree, contradicted = ranking.compute_disagreement()
         leader = best if best and not contradicted and ranking.has_benefit(best, 0) else None
         is_sparse = len(pool.packets) < 10 and pool.total < 100
-        k = (5 if is_sparse else 3) * sqrt(max(coverage.missing_share, ranking.compute_weight_share(coverage.bounds, is_sparse)))
+        noisy_share = 2 * len(coverage.bounds) / (len(pool.packets) + 2 * len(coverage.bounds)) if ranking.noise > 0 else 0
+        k = (5 if is_sparse else 3) * sqrt(max(coverage.missing_share, noisy_share, ranking.compute_weight_share(coverage.bounds, is_sparse)))
         could_change = k > 0 and (ranking.could_change_leader(leader, k) or ranking.could_deviant_sites_change(leader, coverage.bounds))
 
         low_site, low_evidence = coverage.site < 0.8, coverage.evidence < 0.9

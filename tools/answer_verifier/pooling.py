@@ -77,7 +77,7 @@ class Therapy:
     def __init__(self, index: int, document: JsonObject, packets: list[JsonObject]) -> None:
         self.index = index
         self.name: str = document["therapies"][index]
-        self.courses = self.sites = 0
+        self.courses = self.sites = self.secure_sites = 0
         self.q = 0.3
         self.n = self.r = self.alpha = self.beta = self.rate = self.var = 0.0
         self.surplus_n = self.surplus_r = 0.0

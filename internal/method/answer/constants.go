@@ -82,6 +82,8 @@ const (
 	evenSupport    = 0.85
 	// noiseZ is the number of standard deviations of a course count that noise alone can explain.
 	noiseZ = 4
+	// Beside packets with noise, a missing site has at least the share of noisyShareFactor sites.
+	noisyShareFactor = 2
 	// A suggestion needs therapies beyond the noise for minVisiblePercent of the patients.
 	minVisiblePercent = 70
 	// pooledComparisonWeight is the site weight whose comparisons weigh about as much as the pooled rates do.
@@ -130,6 +132,8 @@ var version3Constants = []document.Constant{
 	{Name: "noisy_sites_z", Value: pooling.NoisySitesZ},
 	{Name: "pooled_comparison_weight", Value: pooledComparisonWeight},
 	{Name: "min_specialized_courses", Value: minSpecializedCourses},
+	{Name: "noisy_share_factor", Value: noisyShareFactor},
+	{Name: "secure_sites_z", Value: pooling.SecureSitesZ},
 	{Name: "confounding_z", Value: confoundingZ},
 	{Name: "confounding_tolerance", Value: confoundingTolerance},
 	{Name: "few_sites_correction", Value: pooling.FewSitesCorrection},

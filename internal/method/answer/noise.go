@@ -28,19 +28,40 @@ func summarizeNoise(packets []*evidence.Packet) (summary noiseSummary) {
 	return summary
 }
 
+// shiftCourseCount returns the course count of therapy after the change that margin allows, by further patients and further noise.
+func (r *ranking) shiftCourseCount(therapy int, margin float64) float64 {
+	return shiftCount(float64(r.fit.Estimates[therapy].Pooled.PatientCount), margin) + float64(margin*r.noise.deviation)
+}
+
+// getSiteCount returns the site count of therapy. With a margin, further noise can hide its sites or reveal any number.
+func (r *ranking) getSiteCount(therapy int, margin float64) int {
+	switch {
+	case r.noise.deviation == 0 || margin == 0:
+		return r.fit.Estimates[therapy].Pooled.SiteCount
+	case margin < 0:
+		return r.fit.Estimates[therapy].SecureSiteCount
+	}
+	return len(r.fit.Packets)
+}
+
 // exceedsNoise reports whether therapy has minCourseCount courses that noise cannot explain.
 func (r *ranking) exceedsNoise(therapy int, minCourseCount, margin float64) bool {
 	return r.noise.deviation == 0 || shiftCount(float64(r.noise.exactCourseCounts[therapy]), max(margin, 0)) >= minCourseCount ||
-		shiftCount(float64(r.fit.Estimates[therapy].Pooled.PatientCount), margin) >= max(minCourseCount, (noiseZ-margin)*r.noise.deviation)
+		r.shiftCourseCount(therapy, margin) >= max(minCourseCount, (noiseZ-margin)*r.noise.deviation)
 }
 
 // hidesManyPatients reports whether noise hides the therapies of so many patients that the best one may well be among them.
+// A margin also allows for the noise of missing sites, and for all their patients being hidden or visible.
 func (r *ranking) hidesManyPatients(margin float64) bool {
-	var visibleCount int64
+	var visibleCount, visibleTherapyCount int64
 	for therapy := range r.standings {
 		if r.exceedsNoise(therapy, minShownCount, margin) {
-			visibleCount += r.fit.Estimates[therapy].Pooled.PatientCount
+			visibleCount, visibleTherapyCount = visibleCount+r.fit.Estimates[therapy].Pooled.PatientCount, visibleTherapyCount+1
+		} else {
+			visibleCount += r.noise.exactCourseCounts[therapy]
 		}
 	}
-	return r.noise.deviation > 0 && 100*visibleCount < minVisiblePercent*r.noise.patientCount
+	patientCount := float64(r.noise.patientCount)
+	allowance := float64(math.Abs(margin)*patientCount)/(missingZ*missingZ) + float64(r.noise.deviation*math.Sqrt(float64(visibleTherapyCount)))
+	return r.noise.deviation > 0 && 100*(float64(visibleCount)+float64(margin*allowance)) < minVisiblePercent*patientCount
 }

@@ -62,7 +62,7 @@ func shiftCount(count, margin float64) float64 {
 // isShown ignores a negative margin, because more packets remove no course.
 func (r *ranking) isShown(therapy int, margin float64) bool {
 	pooled := &r.fit.Estimates[therapy].Pooled
-	return shiftCount(pooled.EffectiveCount, max(margin, 0)) >= minShownCount && (pooled.SiteCount >= minShownSites || margin > 0) &&
+	return shiftCount(pooled.EffectiveCount, max(margin, 0)) >= minShownCount && (r.getSiteCount(therapy, margin) >= minShownSites || margin > 0) &&
 		r.exceedsNoise(therapy, minShownCount, margin)
 }
 
@@ -75,9 +75,8 @@ func (r *ranking) findUnrankedReason(therapy int, margin float64) string {
 	if !r.candidates.Contains(therapy) {
 		return r.standings[therapy]
 	}
-	pooled := &r.fit.Estimates[therapy].Pooled
-	hasEnoughSites := r.hasEnoughSites(therapy, shiftCount(float64(pooled.SiteCount), max(margin, 0)), len(r.fit.Packets))
-	return r.findCountReason(therapy, shiftCount(float64(pooled.PatientCount), margin), hasEnoughSites, func() bool {
+	hasEnoughSites := r.hasEnoughSites(therapy, shiftCount(float64(r.getSiteCount(therapy, margin)), max(margin, 0)), len(r.fit.Packets))
+	return r.findCountReason(therapy, r.shiftCourseCount(therapy, margin), hasEnoughSites, func() bool {
 		return isAhead(r.compareTherapies(therapy, r.mostUsed), clearZ, minClearDifference, margin)
 	})
 }
@@ -155,6 +154,7 @@ func (r *ranking) isLeadConfounded(therapy int, margin float64) bool {
 
 // isOrderContested reports whether a ranked rival is behind therapy in the shown rates, but ahead on a reading of the packets that is as credible:
 // without the limit on extrapolation, which real confounding can exceed, or in the pooled rates if only a few sites compare the two.
+// Any further site can end the latter, so it does not hold with a positive margin.
 func (r *ranking) isOrderContested(therapy int, margin float64) bool {
 	own := &r.fit.Estimates[therapy]
 	for rival := range r.standings {
@@ -165,7 +165,7 @@ func (r *ranking) isOrderContested(therapy int, margin float64) bool {
 		unlimited := pooling.Contrast{Difference: other.UnlimitedRate - own.UnlimitedRate, Deviation: r.compareTherapies(rival, therapy).Deviation}
 		pooled := pooling.Contrast{Difference: other.Pooled.Mean() - own.Pooled.Mean(), Deviation: math.Sqrt(other.Pooled.Variance() + own.Pooled.Variance())}
 		if isAhead(unlimited, tieZ, minDifference, -margin) ||
-			min(own.ComparingSiteCount, other.ComparingSiteCount) < MinContributingSites && isAhead(pooled, clearZ, minDifference, -margin) {
+			margin <= 0 && min(own.ComparingSiteCount, other.ComparingSiteCount) < MinContributingSites && isAhead(pooled, clearZ, minDifference, -margin) {
 			return true
 		}
 	}

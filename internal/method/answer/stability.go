@@ -21,6 +21,9 @@ func (r *ranking) couldSimilarSitesChange(leader int, c *coverage, absent siteGr
 	} else {
 		share = max(share, r.computeComparisonShare(absent))
 	}
+	if r.noise.deviation > 0 { // A site adds the same noise whatever its size.
+		share = max(share, float64(noisyShareFactor*absent.holderCount)/float64(c.packetCount+noisyShareFactor*absent.holderCount))
+	}
 	margin := float64(z * math.Sqrt(share))
 	isBestSecure := r.best >= 0 && r.isRanked(r.best, -margin)
 	if leader >= 0 && (!isBestSecure || !r.hasBenefit(leader, -margin)) {

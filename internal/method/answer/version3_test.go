@@ -173,3 +173,11 @@ func TestIntervalFollowsTheDispersionOfFewSites(t *testing.T) {
 		t.Errorf("interval widths = %v for dispersed and %v for equal sites, expected at least 0.4 and at most 0.2", dispersed, equal)
 	}
 }
+
+func TestThirdComparingSiteIsAwaited(t *testing.T) {
+	separate, comparing := slices.Concat(newIncluded(11, 9, 21), newIncluded(11, 0, 0, 24, 6)), newIncluded(3, 10, 6, 5, 11)
+	runDecisionTests(t, []decisionTest{
+		{"three sites compare", newLungInputs(separate, comparing), "[platinum taxane close]"},
+		{"one is late", newLungInputs(separate, comparing[:2], newUnheard(1, evidence.ReasonLate, 32)), "[no_clear_benefit case_mix -platinum -taxane flagged waits]"},
+	})
+}

@@ -36,6 +36,8 @@ type AdjustedEstimate struct {
 	UnlimitedRate float64
 	// ComparingSiteCount counts the sites that compare the therapy with another one. It is 0 without limits.
 	ComparingSiteCount int
+	// SecureSiteCount is the part of Pooled.SiteCount that the noise of further packets would not remove. It is 0 without limits.
+	SecureSiteCount int
 }
 
 // Fit is the adjusted result for all therapies.

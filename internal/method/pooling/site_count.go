@@ -9,7 +9,10 @@ import (
 // NoisySitesZ is the number of standard deviations by which noisy counts must show that a site, or a further one, has a therapy.
 const NoisySitesZ = 3
 
-// countSites sets each ComparingSiteCount, and removes from Pooled.SiteCount the sites whose courses can be noise alone.
+// SecureSitesZ replaces it for AdjustedEstimate.SecureSiteCount.
+const SecureSitesZ = 4.5
+
+// countSites sets each ComparingSiteCount and SecureSiteCount, and removes from Pooled.SiteCount the sites whose courses can be noise alone.
 func (f *Fit) countSites(isSingleStratum bool) {
 	var noisyCourses, largestNoisyCourses [maxTherapyCount]int64
 	var noisySiteCounts [maxTherapyCount]int
@@ -30,15 +33,18 @@ func (f *Fit) countSites(isSingleStratum bool) {
 			}
 		}
 	}
-	threshold := NoisySitesZ * math.Sqrt(float64(variance))
-	for therapy := range f.Estimates {
-		realSiteCount := noisySiteCounts[therapy]
-		if float64(noisyCourses[therapy]) < threshold {
-			realSiteCount = 0
-		} else if float64(noisyCourses[therapy]-largestNoisyCourses[therapy]) < threshold {
-			realSiteCount = 1
+	countRealSites := func(therapy int, z float64) int {
+		switch threshold := float64(z * math.Sqrt(float64(variance))); {
+		case float64(noisyCourses[therapy]) < threshold:
+			return 0
+		case float64(noisyCourses[therapy]-largestNoisyCourses[therapy]) < threshold:
+			return 1
 		}
-		f.Estimates[therapy].Pooled.SiteCount -= noisySiteCounts[therapy] - realSiteCount
+		return noisySiteCounts[therapy]
+	}
+	for therapy := range f.Estimates {
+		exactSiteCount, realSiteCount := f.Estimates[therapy].Pooled.SiteCount-noisySiteCounts[therapy], countRealSites(therapy, NoisySitesZ)
+		f.Estimates[therapy].Pooled.SiteCount, f.Estimates[therapy].SecureSiteCount = exactSiteCount+realSiteCount, exactSiteCount+countRealSites(therapy, SecureSitesZ)
 		if isSingleStratum {
 			f.Estimates[therapy].ComparingSiteCount += realSiteCount
 		}

@@ -29,5 +29,5 @@ func TestKnownIssueNarrowIntervals(t *testing.T) {
 }
 
 func TestKnownIssueNeedlessEscalationsInSmallNetworks(t *testing.T) {
-	require.KnownIssue(t, scoreUnevenNetworks(answer.MethodVersion, 1, 1000).needless.computePercent() <= 0.1, true, false)
+	require.KnownIssue(t, scoreUnevenNetworks(answer.MethodVersion, 1, 1000, 0).needless.computePercent() <= 0.1, true, false)
 }

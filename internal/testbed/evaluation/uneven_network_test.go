@@ -28,7 +28,8 @@ var (
 	unevenProfile   = profile.Profile{CancerType: "LUAD", Stage: "IV", Line: 1, Biomarkers: []profile.Biomarker{{Gene: "ALK", Variant: "fusion"}}}
 )
 
-func drawUnevenNetwork(random *rand.Rand) *unevenNetwork {
+// drawUnevenNetwork lets noisyShare of the sites add noise. There are then no duplicates, whose packets would differ by their noise alone.
+func drawUnevenNetwork(noisyShare float64, random *rand.Rand) *unevenNetwork {
 	siteCount, maxPatientCount := int(drawLogUniform(5, 80, random)), drawLogUniform(10, 2000, random)
 	tau, practiceDeviation, specializedShare := 0.6*random.Float64(), 1.5*random.Float64(), drawLogUniform(0.02, 0.5, random)
 	logOdds, usage := make([]float64, len(unevenTherapies)), make([]float64, len(unevenTherapies))
@@ -56,7 +57,7 @@ func drawUnevenNetwork(random *rand.Rand) *unevenNetwork {
 	strata := answergen.NewStrata(siteCount, len(unevenTherapies))
 	for site, stratum := range strata {
 		source, patientCount := site, int(drawLogUniform(1, maxPatientCount, random))
-		if site%2 == 1 && random.IntN(8) == 0 {
+		if noisyShare == 0 && site%2 == 1 && random.IntN(8) == 0 {
 			source, patientCount = site-1, patientCount*random.IntN(2)
 			n.duplicatesBySite[site], n.duplicatesBySite[source] = []int{source}, []int{site}
 			copy(stratum.Responders, strata[source].Responders)
@@ -64,7 +65,11 @@ func drawUnevenNetwork(random *rand.Rand) *unevenNetwork {
 		}
 		addPatients(stratum, patientCount)
 		reply := evidence.Reply{State: evidence.Abstained}
-		if packet := drawPacket([]answergen.Stratum{stratum}, 0, random); packet.PatientCount >= evidence.MinPatientCount {
+		var noiseVariance int32
+		if noisyShare > 0 && random.Float64() < noisyShare {
+			noiseVariance = 1 + random.Int32N(4)
+		}
+		if packet := drawPacket([]answergen.Stratum{stratum}, noiseVariance, random); packet.PatientCount >= evidence.MinPatientCount {
 			reply = evidence.Reply{State: evidence.Included, Packet: packet}
 		}
 		n.replies, n.sourceIndexes = append(n.replies, reply), append(n.sourceIndexes, source)
@@ -114,10 +119,10 @@ func (n *unevenNetwork) computeHeardShare(isHeard func(site int) bool) float64 {
 }
 
 // scoreUnevenNetworks compares 10 gathers of each network, with 2% of the sites offline and 2% late, with the answer of all sites.
-func scoreUnevenNetworks(methodVersion int, seed uint64, networkCount int) *closingScore {
+func scoreUnevenNetworks(methodVersion int, seed uint64, networkCount int, noisyShare float64) *closingScore {
 	return scoreVerdicts(slices.Concat(mapInParallel(networkCount, func(index int) (verdicts []verdict) {
 		random := newRandom(seed, "uneven", index)
-		n := drawUnevenNetwork(random)
+		n := drawUnevenNetwork(noisyShare, random)
 		complete, _ := n.closeGather(methodVersion, make([]fault, len(n.replies)))
 		expectedLeader := getLeader(complete, unevenTherapies)
 		for range 10 {
@@ -150,7 +155,7 @@ func scoreUnevenNetworks(methodVersion int, seed uint64, networkCount int) *clos
 func TestUnevenNetworksChangeNoAnswerSilently(t *testing.T) {
 	t.Parallel()
 	const networkCount = 10_000
-	previous, current := scoreUnevenNetworks(answer.MethodVersion2, 1, networkCount), scoreUnevenNetworks(answer.MethodVersion, 1, networkCount)
+	previous, current := scoreUnevenNetworks(answer.MethodVersion2, 1, networkCount, 0), scoreUnevenNetworks(answer.MethodVersion, 1, networkCount, 0)
 	t.Log(closingHeader, previous.formatRow(fmt.Sprint("version ", answer.MethodVersion2)), current.formatRow(fmt.Sprint("version ", answer.MethodVersion)))
 	requireWithin(t, "overstated coverages", current.overstated.sum, 0, 0)
 	requireWithin(t, "silent changes", current.silentlyChanged.computePercent(), 0, 0.01)
@@ -159,4 +164,14 @@ func TestUnevenNetworksChangeNoAnswerSilently(t *testing.T) {
 	requireWithin(t, "flags", current.flagged.computePercent(), 0, 30)
 	requireWithin(t, "overstated coverages of version 2", previous.overstated.computePercent(), 0.01, 100)
 	requireWithin(t, "silent changes of version 2", previous.silentlyChanged.computePercent(), 0.1, 100)
+}
+
+func TestMissingSitesWithNoiseChangeNoAnswerSilently(t *testing.T) {
+	t.Parallel()
+	for _, noisyShare := range []float64{0.1, 0.3, 1} {
+		score := scoreUnevenNetworks(answer.MethodVersion, 1, 4000, noisyShare)
+		t.Log(score.formatRow(fmt.Sprint("noise at ", noisyShare)))
+		requireWithin(t, "silent changes", score.silentlyChanged.computePercent(), 0, 0.01)
+		requireWithin(t, "flags", score.flagged.computePercent(), 0, 30)
+	}
 }
