@@ -5,8 +5,8 @@
 // # Retries
 //
 // After a connection error or a 5xx status, a call tries another coordinator: twice at once, then after 50 to 400 ms.
-// It honors Retry-After, and after two refusals waits half of it before any attempt. For the next 3 s the client assumes
-// an overload: each refusal delays its call by all of Retry-After, and only a silence of [DefaultHedgeDelay] causes a hedge. It
+// It honors Retry-After, and after two refusals waits half of it before any attempt. For 3 s after two with [OverloadHeader],
+// each such refusal delays its call by all of Retry-After, and only a silence of [DefaultHedgeDelay] causes a hedge. It
 // avoids a failed or overtaken coordinator until a background probe succeeds or the client has been idle.
 // When over half of the coordinators have failed within 2 s, all calls share 100 further attempts a second,
 // after a burst of 500. A call without any attempt left fails at once, unless another one has succeeded since its start.

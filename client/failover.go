@@ -75,7 +75,7 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 	defer cancel()
 	results := make(chan attemptResult, maxConcurrentAttempts)
 	states := map[*coordinator]attemptState{}
-	var attemptCount, pendingCount, refusalCount int
+	var attemptCount, pendingCount, refusalCount, overloadCount int
 	var lastFailure error
 	initialSuccessCount := c.countSuccesses(r.kind)
 	// watched is the coordinator of the latest attempt while that is pending.
@@ -157,12 +157,16 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			if problem, ok := errors.AsType[*Problem](result.Err); ok {
 				state.retryAt = time.Now().Add(problem.RetryAfter)
 				// A client with few calls cannot see an overload in the retry budget, but two refusals suggest one.
-				if c.isOverloaded() {
-					delay = max(delay, problem.RetryAfter)
-				}
 				if refusalCount++; refusalCount >= immediateRetryCount {
 					delay = max(delay, problem.RetryAfter/2)
-					c.latencies.overloadedAt.Store(new(time.Now()))
+				}
+				if problem.isOverload {
+					if c.isOverloaded() {
+						delay = max(delay, problem.RetryAfter)
+					}
+					if overloadCount++; overloadCount >= immediateRetryCount {
+						c.latencies.overloadedAt.Store(new(time.Now()))
+					}
 				}
 			}
 			states[result.target] = state

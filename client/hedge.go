@@ -70,7 +70,7 @@ func (e *latencyEstimator) addSample(latency time.Duration, wasHedged bool) {
 // latencies is what a client and those derived from it have measured.
 type latencies struct {
 	acknowledgement, submission, read latencyEstimator
-	// overloadedAt is when a call last got its second refusal, and nil before that.
+	// overloadedAt is when a call last got its second refusal with OverloadHeader, and nil before that.
 	overloadedAt atomic.Pointer[time.Time]
 }
 

@@ -46,6 +46,7 @@ func (s *pipeServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.Copy(io.Discard, r.Body)
 	if s.isRefusing.Load() {
 		w.Header().Set("Retry-After", "1")
+		w.Header().Set(client.OverloadHeader, "1")
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// OverloadHeader marks the refusal of a query for which the coordinator had no capacity.
+const OverloadHeader = "Oncopool-Overload"
+
 // Problem is an RFC 9457 error response. Find it with errors.As.
 type Problem struct { //nolint:errname // the RFC's term, and the name of its OpenAPI schema
 	Title  string         `json:"title"`
@@ -17,6 +20,8 @@ type Problem struct { //nolint:errname // the RFC's term, and the name of its Op
 	Errors []FieldProblem `json:"errors,omitempty"`
 	// RetryAfter is the value of the Retry-After header.
 	RetryAfter time.Duration `json:"-"`
+	// isOverload is set if the response has OverloadHeader.
+	isOverload bool
 }
 
 // FieldProblem is one invalid field of a request.
@@ -38,7 +43,7 @@ func parseProblem(response *http.Response, body []byte) *Problem {
 		problem = &Problem{Title: http.StatusText(response.StatusCode)}
 		problem.Detail = strconv.Quote(strings.TrimSpace(string(body[:min(len(body), 200)])))
 	}
-	problem.Status = response.StatusCode
+	problem.Status, problem.isOverload = response.StatusCode, response.Header.Get(OverloadHeader) != ""
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {
 		problem.RetryAfter = time.Duration(seconds) * time.Second
 	}

@@ -14,4 +14,6 @@ silent for 600 ms. Probes use `/readyz`. Alternating with the earlier client on 
 That is still below the capacity, because a refusal costs processor time too. Ending a call at its second refusal gave 4,697 in one run. It was rejected,
 because two coordinators of a region that is cut off refuse in the same way.
 
+The refusals that count have the header `Oncopool-Overload`. When any 503 counted, as in these runs, a call lost its hedge after a partition and failed.
+
 **Test.** `TestOverloadGetsFewAttemptsAndOnlySilenceIsHedged` in `client`.

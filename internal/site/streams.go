@@ -204,16 +204,19 @@ func (s *streams) countStreams() (openCount, attachedCount int, attachErr error)
 
 // callStore makes one store call. After an error the next call tries another stream first.
 func callStore[Result any](ctx context.Context, s *streams, timeout time.Duration, kind transport.Kind, request any) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	pingContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// A silent coordinator would otherwise cost the whole timeout, while queries wait for a budget block.
 	var chosen *stream
 	for chosen == nil {
-		if !s.waitUntil(ctx.Done(), func() bool { return slices.ContainsFunc(s.open, (*stream).isOpen) }) || ctx.Err() != nil {
+		if !s.waitUntil(pingContext.Done(), func() bool { return slices.ContainsFunc(s.open, (*stream).isOpen) }) || pingContext.Err() != nil {
 			return *new(Result), errNoCoordinator
 		}
-		chosen = findResponsiveStream(ctx, s.listOpen())
+		chosen = findResponsiveStream(pingContext, s.listOpen())
 	}
+	// On a slow link the ping takes most of a timeout, so the call gets its own.
+	ctx, cancel = context.WithTimeout(ctx, timeout)
+	defer cancel()
 	start := time.Now()
 	result, err := wire.Call[Result](ctx, chosen.conn, kind, request)
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+
+	"tolvera.example/oncopool/client"
 )
 
 // encodedRefusal is the response to every query that is refused for cause.
@@ -30,6 +32,7 @@ func (s *server) refuseExcessQuery(w http.ResponseWriter, request *http.Request)
 		response := s.convertError(err)
 		refusal = &encodedRefusal{cause: err.Error(), status: response.Status, header: response.GetHeaders()}
 		refusal.header.Set("Content-Type", problemContentType)
+		refusal.header.Set(client.OverloadHeader, "1")
 		refusal.body, _ = json.Marshal(response) // a problem has only strings and numbers
 		s.lastRefusal.Store(refusal)
 	}

@@ -138,8 +138,8 @@ func TestBackendFailureIsNeverNotFound(t *testing.T) {
 func TestFullCoordinatorRefusesBeforeItReadsTheRequest(t *testing.T) {
 	f := newFixture(t, config.Network{})
 	f.backend.capacityErr = fmt.Errorf("%w: window is full", ErrUnavailable)
-	if response := f.expect(503, f.clinician, postQuery, "not JSON", "window is full"); response.Header().Get("Retry-After") != "1" {
-		t.Errorf("Retry-After is %q", response.Header().Get("Retry-After"))
+	if response := f.expect(503, f.clinician, postQuery, "not JSON", "window is full"); response.Header().Get("Retry-After") != "1" || response.Header().Get(client.OverloadHeader) == "" {
+		t.Errorf("the headers are %v", response.Header())
 	}
 	f.expect(200, f.clinician, "GET /v1/status", "")
 }
