@@ -22,10 +22,10 @@ import (
 
 // behavior is how a simulated coordinator responds. Its zero value answers at once.
 type behavior struct {
-	delay      time.Duration
-	status     int
-	retryAfter string
-	isDown     bool
+	delay                time.Duration
+	status               int
+	retryAfter           string
+	isDown, isOverloaded bool
 }
 
 type submission struct {
@@ -61,6 +61,9 @@ func (n *network) RoundTrip(request *http.Request) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
 	if current.status != 0 {
 		recorder.Header().Set("Retry-After", current.retryAfter)
+		if current.isOverloaded {
+			recorder.Header().Set(client.OverloadHeader, "1")
+		}
 		recorder.WriteHeader(current.status)
 	}
 	_, _ = fmt.Fprintf(recorder, `{"detail": %q}`, request.URL.Host)
@@ -151,7 +154,7 @@ func TestRetriesAreLimitedOnlyWhileMostCoordinatorsFail(t *testing.T) {
 }
 
 func TestCallWaitsForTheRetryBudgetOnceTheNetworkAnswersAgain(t *testing.T) {
-	refusing := behavior{status: 503, retryAfter: "1"}
+	refusing := behavior{status: 503, retryAfter: "1", isOverloaded: true}
 	simulate(t, []behavior{refusing, refusing}, func(t *testing.T, apiClient *client.Client, simulated *network) {
 		// The first calls use up the budget. The later ones are refused once, and exceed the 100 attempts that it has regained by their retry.
 		var calls sync.WaitGroup

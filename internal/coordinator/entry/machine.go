@@ -95,6 +95,11 @@ func (r *RelayConn) getTimeout() time.Duration {
 	return timeout
 }
 
+// getRoundTrip limits the round trip of the heartbeats. After a partition or a pause, that is as long as the fault was.
+func (r *RelayConn) getRoundTrip() time.Duration {
+	return min(r.liveness.RoundTrip, max(r.minRoundTrip, gather.MinSiteTimeout/4))
+}
+
 // isResponsive is true also for a relay with a backlog, whose sites another relay would only load further.
 func (r *RelayConn) isResponsive(now time.Duration) bool {
 	return r.isReachable() && (r.unansweredSince == 0 || now-r.unansweredSince < r.getTimeout())

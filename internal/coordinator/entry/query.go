@@ -157,7 +157,7 @@ func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 	m.message.SendOrClose(relay.sender, wire.KindGather, wire.AppendGather(m.message.Reset(), &wire.Gather{
 		QueryID: q.id, RequestIndex: uint64(requestIndex), Slot: sent.slot, Mode: sent.mode, Tokens: q.tokens, Body: q.body,
 		// The final statuses then arrive just before the query's deadline.
-		Remaining: q.getDeadline() - now - relay.liveness.RoundTrip - gather.RetransmissionGrace,
+		Remaining: q.getDeadline() - now - relay.getRoundTrip() - gather.RetransmissionGrace,
 		Slack:     m.assignSlack(sent.plan),
 	}))
 }
