@@ -15,6 +15,6 @@ therapy keeps its sites only if they exceed the noise by 4.5 standard deviations
 | 30% | 0.005 → 0.005% | 18.4 → 20.6% |
 | all | 0.105 → 0.009% | 19.4 → 23.6% |
 
-These are 40,000 gathers each of 5 to 80 uneven sites, on the seed of the test, which also served to find the causes.
+These are 40,000 gathers each of 5 to 80 uneven sites, on the seed of the test, which also served to find the causes. A new seed gives 0.008, 0.004 and 0.006% in 100,000 each.
 
 **Tests.** `TestThirdComparingSiteIsAwaited` and `TestMissingSitesWithNoiseChangeNoAnswerSilently`.

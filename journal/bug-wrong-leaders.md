@@ -16,7 +16,8 @@ A profile of one stratum is unaffected. Right and wrong leaders in percent of th
 | under 1 such deviation | 80 / 1.1 | 68 / 12.2 | 23 / 4.8 | 46 / 7.4 |
 | under 1 deviation of all errors | 83 / 1.2 | 58 / 6.8 | 22 / 4.6 | 48 / 7.5 |
 
-The [wider uncertainty from extrapolation](bug-narrow-intervals.md) came afterwards and adds to the effect. On traffic of 100 synthetic sites, suggestions fell from 1,112 to 1,106 of 1,500.
+The [wider uncertainty from extrapolation](bug-narrow-intervals.md) came afterwards and adds to the effect. On a new seed with all recorded confounders, wrong leaders fell from 4.75 to 2.65% and right ones from 95.1 to 86.7%.
+Suggestions fell from 1,112 to 1,106 of 1,500 queries on 100 synthetic sites, and from 26 to 25 of 66 on the sites of The Cancer Genome Atlas.
 
 **Still open.** No rule brings small networks to 5%. Their errors are mostly sampling errors between nearly equal therapies: without any confounder, 25% of the leaders of 500 cases are wrong.
 The strictest rule above gives up a quarter of the right suggestions at 30 sites and still misses. In over half of the wrong answers there, the best therapy is shown as tied with the leader.
