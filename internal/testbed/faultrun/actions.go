@@ -16,8 +16,6 @@ import (
 const (
 	readyTimeout = time.Minute
 	pollInterval = 25 * time.Millisecond
-	// stopDelay covers the time in which SIGSTOP reaches every thread of a process.
-	stopDelay = 100 * time.Millisecond
 )
 
 // The methods of this file and of disk.go are the steps of a fault. After the first error, which
@@ -81,7 +79,6 @@ func (r *runner) terminate(nodes ...manifest.Node) {
 
 func (r *runner) pause(nodes ...manifest.Node) {
 	r.signal(syscall.SIGSTOP, nodes)
-	r.sleep(stopDelay)
 	r.beginOutage(nodes)
 }
 
