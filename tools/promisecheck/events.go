@@ -14,7 +14,7 @@ func (in *checkInput) add(e *event) {
 	switch {
 	case e.Request != nil:
 		in.addRequest(e.Request)
-	case e.Call != nil && e.Call.Operation == operationSubmit && !e.Call.IsRacing:
+	case e.Call != nil && (e.Call.Operation == operationSubmit || e.Call.Operation == operationRead):
 		in.calls = append(in.calls, e.Call)
 	case e.Budget != nil:
 		in.budgets = append(in.budgets, e.Budget)

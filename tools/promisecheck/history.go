@@ -59,14 +59,13 @@ type loggedRequest struct {
 	SHA256, Header, Body string
 }
 
-// A call is one operation with its retries. Status is that of the last response. A racing call has no deadline.
+// A call is one operation with its retries. Status is that of the last response.
 type call struct {
 	Operation string `json:"op"`
 	QueryID   string `json:"id"`
 	Start     int64  `json:"start"`
 	End       int64  `json:"end"`
 	Status    int    `json:"status"`
-	IsRacing  bool   `json:"racing"`
 }
 
 // A release is a packet, with the time when it was first read.

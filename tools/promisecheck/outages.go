@@ -62,5 +62,6 @@ func checkAvailability(found violations, in *checkInput) {
 }
 
 func (c *call) isTimely() bool {
-	return (c.Status == http.StatusOK || c.Status == http.StatusConflict) && c.End-c.Start <= callTimeoutMillis
+	isFinal := c.Status == http.StatusOK || c.Status == http.StatusConflict || c.Status == http.StatusNotFound && c.Operation == operationRead
+	return isFinal && c.End-c.Start <= callTimeoutMillis
 }

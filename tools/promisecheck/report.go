@@ -58,7 +58,7 @@ func printStatistics(output io.Writer, in *checkInput) {
 	printLatencyByFault(output, in)
 }
 
-// printLatencyByFault assigns a call to the first named fault in the file whose interval holds its start.
+// printLatencyByFault assigns a submission to the first named fault in the file whose interval holds its start.
 func printLatencyByFault(output io.Writer, in *checkInput) {
 	lacksCoverage := map[string]bool{}
 	for _, answer := range in.answers {
@@ -67,6 +67,9 @@ func printLatencyByFault(output io.Writer, in *checkInput) {
 	}
 	groups := map[string][]*call{}
 	for _, c := range in.calls {
+		if c.Operation != operationSubmit {
+			continue
+		}
 		name := ""
 		if index := slices.IndexFunc(in.faults, func(f fault) bool { return f.Name != "" && f.Start <= c.Start && c.Start < f.End }); index >= 0 {
 			name = in.faults[index].Name

@@ -119,7 +119,8 @@ func (r *runner) recordRun(workload *Workload) (steady *load.Run, faults []Fault
 		logPeriod(history.FaultPeriod{Name: fault.Name, MayFail: !fault.IsTolerated}, fault.Start, fault.End)
 	}
 	for _, outage := range r.check.Outages {
-		logPeriod(history.FaultPeriod{Down: outage.Site}, outage.Start, cmp.Or(outage.End, r.recorder.GetTime()))
+		// The log truncates times to milliseconds, so the start is rounded up.
+		logPeriod(history.FaultPeriod{Down: outage.Site}, outage.Start+time.Millisecond, cmp.Or(outage.End, r.recorder.GetTime()))
 	}
 	return steady, faults, errors.Join(r.err, err)
 }
@@ -172,7 +173,7 @@ func (r *runner) checkRun(workload *Workload, calls history.Calls, steady *load.
 	}
 	operations := r.recorder.ListOperations()
 	result.OperationCount, result.Violations = len(operations), checked.Violations
-	checkAvailability(slices.DeleteFunc(operations, func(operation *history.Operation) bool { return operation.IsRacing }), result.Faults, checked.Violations)
+	checkAvailability(operations, result.Faults, checked.Violations)
 	for index := range result.Faults {
 		fault := &result.Faults[index]
 		fault.Report = load.NewReport(steady.SelectPeriod(fault.Start, fault.End), checked, time.Second)

@@ -35,6 +35,7 @@ func (c *checker) computeTruths(ctx context.Context, profiles []profile.Profile)
 		}
 		if !c.options.IsOtherRelease {
 			current.truth = current.estimate
+			current.truth.reportGuardErrors(c.violations)
 		}
 	}
 	return nil

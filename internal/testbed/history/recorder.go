@@ -4,7 +4,7 @@
 //   - saved: the calls on each id are linearizable for a write-once register. The packets have the answer's digest.
 //   - counted_once: each packet equals a naive count of its case file. Equal sites count once. Verification reproduces the answer.
 //   - coverage: every site is listed. Stated coverage never exceeds that of the case files. Figures meet both coverages.
-//   - disclosure: nothing is under the floors. In fault runs, a site that was down throughout is missing.
+//   - disclosure: nothing is under the floors, and no two packets of an evidence version differ by 1 or 2 patients. In fault runs, a site that was down throughout is missing.
 //   - budget: in fault runs, every packet that reached a coordinator is charged and logged, within the limit.
 //   - available: in fault runs, calls end within 3 s under tolerated faults. Overload saves no needless escalation.
 //
@@ -52,7 +52,7 @@ type Operation struct {
 	Profile profile.Profile
 	// Submitter replaces the recorder's own client for Submit, and for Read if it is a *client.Client.
 	Submitter Submitter
-	// IsRacing marks a call that competes with others on its id. It must be linearizable, but need not succeed.
+	// IsRacing marks a call that competes with others on its id. It goes to the next coordinator, and not to its requester's usual one.
 	IsRacing bool
 
 	// Start and End are on the recorder's clock.
@@ -90,7 +90,7 @@ type Recorder struct {
 func NewRecorder(options client.Options, auditorToken string, log *Log) (r *Recorder, err error) {
 	r = &Recorder{log: log, inFlight: &sync.WaitGroup{}}
 	if log != nil {
-		r.transport = loggingTransport{client.NewTransport(options.RootCAs), r}
+		r.transport = r.WrapTransport(client.NewTransport(options.RootCAs))
 		options.HTTPClient = &http.Client{Transport: r.transport}
 	}
 	if r.clinician, err = client.New(options); err != nil {

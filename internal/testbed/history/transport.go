@@ -22,8 +22,13 @@ type loggingTransport struct {
 	recorder *Recorder
 }
 
-// GetLoggingTransport returns the transport that a Submitter needs for its requests to reach the log. It is nil without a log.
-func (r *Recorder) GetLoggingTransport() http.RoundTripper { return r.transport }
+// WrapTransport returns the transport that a Submitter needs for its requests to reach the log. Without a log, that is transport itself.
+func (r *Recorder) WrapTransport(transport *http.Transport) http.RoundTripper {
+	if r.log == nil {
+		return transport
+	}
+	return loggingTransport{transport, r}
+}
 
 // RoundTrip ignores the cancellation of a hedge that lost, because its response must equal the winner's.
 func (t loggingTransport) RoundTrip(request *http.Request) (*http.Response, error) {

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -16,7 +17,7 @@ import (
 
 // Truth holds the packet that each site must give for each profile. Counts come
 // from package oracle. The site's code supplies only the ids of the patients
-// that the differencing guard omits, and their share is reported.
+// that the differencing guard omits. guardChecker checks them, and their share is reported.
 type Truth struct {
 	siteIndexes map[string][2]int // the range of a site's served versions in profileTruth.packets
 	isEstimated map[string]bool
@@ -24,6 +25,8 @@ type Truth struct {
 	profiles    map[string]*profileTruth
 
 	matchedCount, omittedCount atomic.Int64
+	// guardErrors holds a breach of the differencing guard, or nil, for each served version.
+	guardErrors []error
 }
 
 type profileTruth struct {
@@ -54,7 +57,7 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 			truth.records[site] = &recordSet{}
 		}
 	}
-	truth.isEstimated = options.EstimatedSites
+	truth.isEstimated, truth.guardErrors = options.EstimatedSites, make([]error, servedCount)
 	for _, query := range profiles {
 		if key := query.Key(); truth.profiles[key] == nil {
 			truth.profiles[key] = &profileTruth{query, make([]*expectedPacket, servedCount)}
@@ -109,7 +112,8 @@ func (t *Truth) countProfiles(exports []*oracle.Cases, version *disclosure.Versi
 		membership = version.NewMembership(latest.ListPatientIDs()...)
 	}
 	var matchedCount, releasedCount int64
-	for _, expected := range t.profiles {
+	var guard guardChecker
+	for key, expected := range t.profiles {
 		counts := latest.Count(expected.profile, nil)
 		if int(counts.PatientCount) < floor {
 			continue
@@ -119,13 +123,17 @@ func (t *Truth) countProfiles(exports []*oracle.Cases, version *disclosure.Versi
 			continue
 		}
 		matchedCount += int64(counts.PatientCount)
-		if omitted := membership.ListOmitted(expected.profile); len(omitted) > 0 {
+		omitted := membership.ListOmitted(expected.profile)
+		if len(omitted) > 0 {
 			counts = latest.Count(expected.profile, omitted)
 		}
 		if int(counts.PatientCount) < floor {
 			continue
 		}
 		releasedCount += int64(counts.PatientCount)
+		if err := guard.addPacket(key, latest.ListCountedPatients(expected.profile, omitted)); err != nil {
+			t.guardErrors[versionIndex] = err
+		}
 		released, _ := version.Release(expected.profile)
 		packet := &expectedPacket{
 			current: counts, excess: slices.Clone(released.Excess), overlap: slices.Clone(released.Overlap), combinationCourses: slices.Clone(released.CombinationCourses),
@@ -138,6 +146,14 @@ func (t *Truth) countProfiles(exports []*oracle.Cases, version *disclosure.Versi
 	}
 	t.matchedCount.Add(matchedCount)
 	t.omittedCount.Add(matchedCount - releasedCount)
+}
+
+func (t *Truth) reportGuardErrors(violations *Violations) {
+	for site, indexes := range t.siteIndexes {
+		if err := errors.Join(t.guardErrors[indexes[0]:indexes[1]]...); err != nil {
+			violations.Addf(PromiseDisclosure, site, "%v", err)
+		}
+	}
 }
 
 // getVersions returns the expected packets of site by serving version, or none for an unknown site.

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +19,16 @@ import (
 
 // Values of Clients.Kind.
 const (
-	ClientGo        = "go"
+	// ClientGo gives each requester its own connections. Every second one speaks only HTTP/1.1.
+	ClientGo = "go"
+	// ClientGoShared shares one connection pool between the Go clients, as a hospital's gateway would.
+	ClientGoShared  = "go-shared"
 	ClientHTTP      = "http"
 	ClientHTTPEager = "http-ignore-retry-after"
 )
+
+// ClientKinds lists the values of Clients.Kind.
+var ClientKinds = []string{ClientGo, ClientGoShared, ClientHTTP, ClientHTTPEager}
 
 const (
 	// A requester's query count is Poisson with at most this mean, which is six standard deviations under the daily limit of 150.
@@ -30,6 +37,8 @@ const (
 	signInConcurrency          = 256
 	// maxConnectionCount keeps an overload run within the usual range of ephemeral ports. Latencies include the wait for a connection.
 	maxConnectionCount = 16_000
+	// maxIdleConnectionsPerRequester keeps the requesters' own connections within the usual limit of open files.
+	maxIdleConnectionsPerRequester = 3
 )
 
 // Clients describes who sends the traffic.
@@ -79,20 +88,37 @@ func (t *Target) listTokens(sharedToken string, queryCount int) ([]string, error
 	return ordinary[:min(requesterCount, len(ordinary))], nil
 }
 
-// newHTTPClient returns the connection pool that all requesters share.
-func newHTTPClient(options client.Options) *http.Client {
-	connectionCount := maxConnectionCount / len(options.URLs)
-	transport := client.NewTransport(options.RootCAs)
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = connectionCount, connectionCount
-	return &http.Client{Transport: transport}
+// newTransports returns the transport of each of count requesters.
+func newTransports(options client.Options, kind string, count int) []*http.Transport {
+	if kind != ClientGo {
+		shared, connectionCount := client.NewTransport(options.RootCAs), maxConnectionCount/len(options.URLs)
+		shared.MaxConnsPerHost, shared.MaxIdleConnsPerHost = connectionCount, connectionCount
+		return slices.Repeat([]*http.Transport{shared}, count)
+	}
+	transports := make([]*http.Transport, count)
+	for index := range transports {
+		transports[index] = client.NewTransport(options.RootCAs)
+		// The home coordinator follows from the index too, and each must get both protocols.
+		if transports[index].MaxIdleConns = maxIdleConnectionsPerRequester; index/len(options.URLs)%2 == 1 {
+			transports[index].Protocols = &http.Protocols{}
+			transports[index].Protocols.SetHTTP1(true)
+		}
+	}
+	return transports
 }
 
 // signInRequesters returns a requester per token, each with a session at its home coordinator.
-// Like real clinicians, they share no knowledge of failed coordinators and no retry budget. The end of ctx closes the plain clients' connections.
-func signInRequesters(ctx context.Context, options client.Options, kind string, tokens []string) ([]requester, error) {
-	if !slices.Contains([]string{"", ClientGo, ClientHTTP, ClientHTTPEager}, kind) {
-		return nil, fmt.Errorf("--client %q must be %s, %s or %s", kind, ClientGo, ClientHTTP, ClientHTTPEager)
+// Like real clinicians, they share no knowledge of failed coordinators and no retry budget. The end of ctx closes their connections.
+func signInRequesters(ctx context.Context, recorder *history.Recorder, options client.Options, kind string, tokens []string) ([]requester, error) {
+	if kind = cmp.Or(kind, ClientGo); !slices.Contains(ClientKinds, kind) {
+		return nil, fmt.Errorf("--client %q must be one of %s", kind, strings.Join(ClientKinds, ", "))
 	}
+	transports := newTransports(options, kind, len(tokens))
+	context.AfterFunc(ctx, func() {
+		for _, transport := range transports {
+			transport.CloseIdleConnections()
+		}
+	})
 	requesters, pools := make([]requester, len(tokens)), make([]*history.ConnectionPool, len(options.URLs))
 	for index, url := range options.URLs {
 		var err error
@@ -105,7 +131,7 @@ func signInRequesters(ctx context.Context, options client.Options, kind string, 
 	group.SetLimit(signInConcurrency)
 	for index, token := range tokens {
 		ownOptions := options
-		ownOptions.Token = token
+		ownOptions.Token, ownOptions.HTTPClient = token, &http.Client{Transport: recorder.WrapTransport(transports[index])}
 		group.Go(func() error {
 			goClient, err := client.New(ownOptions)
 			if err != nil {

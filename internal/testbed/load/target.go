@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -19,12 +20,8 @@ import (
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
-const (
-	// DefaultMaxRebuiltSiteCount keeps the check of 400 remote sites to a few minutes of CPU time.
-	DefaultMaxRebuiltSiteCount = 40
-	// sendGCPercent trades the generator's memory for CPU that the cluster can use.
-	sendGCPercent = 400
-)
+// sendGCPercent trades the generator's memory for CPU that the cluster can use.
+const sendGCPercent = 400
 
 // Target is a cluster to load. A manifest supplies every field that is empty.
 type Target struct {
@@ -40,7 +37,7 @@ type Target struct {
 	ChangingSites []string
 	// IsOtherRelease is history.CheckOptions.IsOtherRelease.
 	IsOtherRelease bool
-	// MaxRebuiltSiteCount is the limit of selectEstimatedSites. Zero means DefaultMaxRebuiltSiteCount.
+	// MaxRebuiltSiteCount is the limit of selectEstimatedSites. Zero means no limit.
 	MaxRebuiltSiteCount int
 	// Progress, if set, gets the latencies before the check begins.
 	Progress io.Writer
@@ -86,12 +83,7 @@ func (t *Target) SendAsRequesters(ctx context.Context, recorder *history.Recorde
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	clientOptions.HTTPClient = newHTTPClient(clientOptions)
-	if t.Log != nil {
-		clientOptions.HTTPClient.Transport = recorder.GetLoggingTransport()
-	}
-	defer clientOptions.HTTPClient.CloseIdleConnections()
-	if options.requesters, err = signInRequesters(ctx, clientOptions, t.Clients.Kind, tokens); err != nil {
+	if options.requesters, err = signInRequesters(ctx, recorder, clientOptions, t.Clients.Kind, tokens); err != nil {
 		return nil, err
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(sendGCPercent))
@@ -185,7 +177,7 @@ func (t *Target) Benchmark(ctx context.Context, options Options, sampleShare flo
 	checkOptions.SampleShare, checkOptions.DownNodes = sampleShare, slices.Concat(checkOptions.DownNodes, run.DownNodes)
 	checkOptions.Downtimes = run.listDowntimes()
 	var notes []string
-	maxRebuiltCount := cmp.Or(t.MaxRebuiltSiteCount, DefaultMaxRebuiltSiteCount)
+	maxRebuiltCount := cmp.Or(t.MaxRebuiltSiteCount, math.MaxInt)
 	if current, err := t.NewCheckOptions(); err == nil && current.Definition.Digest() != checkOptions.Definition.Digest() {
 		checkOptions.NextDefinition = current.Definition
 	} else {

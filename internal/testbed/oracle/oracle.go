@@ -233,15 +233,23 @@ func (c *Cases) ListPatientIDs() []string { return slices.Collect(maps.Keys(c.pa
 // Count returns the counts for a canonical profile over every patient except omittedPatientIDs.
 // Its slices are nil when no patient matches.
 func (c *Cases) Count(query profile.Profile, omittedPatientIDs []string) Counts {
-	return c.countRows(query, omittedPatientIDs, false)
+	return c.countRows(query, omittedPatientIDs, false, nil)
+}
+
+// ListCountedPatients returns the indexes, within c, of the patients that Count counts.
+func (c *Cases) ListCountedPatients(query profile.Profile, omittedPatientIDs []string) *roaring.Bitmap {
+	patients := roaring.New()
+	c.countRows(query, omittedPatientIDs, false, patients)
+	return patients
 }
 
 // CountOnly is Count over the given patients alone.
 func (c *Cases) CountOnly(query profile.Profile, patientIDs []string) Counts {
-	return c.countRows(query, patientIDs, true)
+	return c.countRows(query, patientIDs, true, nil)
 }
 
-func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isListedCounted bool) Counts {
+// countRows adds each counted patient to patients, unless that is nil.
+func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isListedCounted bool, patients *roaring.Bitmap) Counts {
 	criteria := []criterion{{cancerType: query.CancerType}, {stage: query.Stage}, {line: query.Line}}
 	for _, biomarker := range query.Biomarkers {
 		criteria = append(criteria, criterion{biomarker: biomarker})
@@ -275,7 +283,9 @@ func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isLi
 		}
 		if row.patient != lastPatient {
 			lastPatient, countedTherapies = row.patient, 0
-			counts.PatientCount++
+			if counts.PatientCount++; patients != nil {
+				patients.AddInt(row.patient)
+			}
 		}
 		switch {
 		case countedTherapies&(1<<row.therapy) != 0:

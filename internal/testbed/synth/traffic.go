@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -153,12 +152,20 @@ func (generator *patientGenerator) drawProfile(random *rand.Rand) profile.Profil
 	if random.Float64() < 0.3 {
 		drawn.Line = patient.Courses[len(patient.Courses)-1].Line
 	}
-	// Normalization can move a negative result to Context, and the history check compares canonical profiles.
-	canonical, err := profile.DefaultDefinition().NormalizeProfile(drawn, func(string) bool { return true })
-	if err != nil {
-		panic(fmt.Sprintf("generated profile %s is invalid: %v", drawn, err))
+	return moveNegativeResultToContext(drawn)
+}
+
+// driverPassengerGenes are those of passengerGenes whose alteration selects a treatment.
+var driverPassengerGenes = []string{"ALK", "BRAF", "BRCA2", "EGFR", "ERBB2", "FGFR2", "KIT", "MET", "NTRK1", "RET", "ROS1"}
+
+// moveNegativeResultToContext applies the rule of docs/profiles.md for a BRCA1 wildtype beside a driver. The checkers compare
+// each saved profile with the submitted one, so the traffic must be canonical without the product's normalizer.
+func moveNegativeResultToContext(drawn profile.Profile) profile.Profile {
+	negative := profile.Biomarker{Gene: "BRCA1", Variant: "wildtype"}
+	if index := slices.Index(drawn.Biomarkers, negative); index >= 0 && len(drawn.Biomarkers) == 2 && slices.Contains(driverPassengerGenes, drawn.Biomarkers[1-index].Gene) {
+		drawn.Biomarkers, drawn.Context = slices.Delete(drawn.Biomarkers, index, index+1), []profile.Biomarker{negative}
 	}
-	return canonical
+	return drawn
 }
 
 // WriteQueryTrace writes the first queryCount queries of NewTraffic(seed) to path as JSON lines.
