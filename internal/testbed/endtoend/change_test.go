@@ -80,11 +80,7 @@ func TestVocabularyChangesUnderLoad(t *testing.T) {
 	s.writeFile("aliases.csv", "symbol,aliases\nKRAS,LOCAL1\n")
 	s.writeFile("unrelated.csv", "symbol,aliases\nKRAS,LOCAL2\n")
 	_, cluster := s.startClusterUp("--cases cases --stores 3 --offline-share 0.1 --budget 100000000 --unpinned")
-	countPackets := func(answer client.Answer) int {
-		var document client.Packets
-		require.NoError(t, json.Unmarshal([]byte(s.readQuery(cluster, answer.QueryID, "").Packets), &document))
-		return len(document.Packets)
-	}
+	countPackets := func(answer client.Answer) int { return len(s.listSentPackets(cluster, answer)) }
 	// The stopped site is late for its first 3 s.
 	if !pollUntil(func() bool {
 		return strings.Contains(s.run("query --cluster cluster --biomarker KRAS --json"), `"offline"`)
@@ -103,6 +99,7 @@ func TestVocabularyChangesUnderLoad(t *testing.T) {
 	after := s.submitQuery("--biomarker LOCAL1")
 	s.requireEqual("the canonical gene", after.Profile.Biomarkers[0].Gene, "KRAS")
 	s.requireEqual("the packet count with the alias", countPackets(after), 9)
+	after.Missing = slices.DeleteFunc(after.Missing, func(site client.UnheardSite) bool { return isOmitted(after, site) })
 	if len(after.Missing) != 1 || !after.Missing[0].MayHoldCases {
 		t.Errorf("the missing sites are %+v, expected the offline one with may_hold_cases", after.Missing)
 	}

@@ -6,15 +6,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -67,20 +64,9 @@ func (s *shell) requireFailure(commandLine, expected string) {
 	}
 }
 
-// runQuery returns an answer without a late site. The closing rule may omit a slow site before the deadline,
-// so only such an answer is requested again. One that closed at the deadline is returned as it is.
 func (s *shell) runQuery(commandLine string) (answer client.Answer) {
 	s.t.Helper()
-	isLate := func(site client.UnheardSite) bool { return site.Reason == evidence.ReasonLate.String() }
-	const maxAttemptCount = 3
-	for range maxAttemptCount {
-		answer = client.Answer{}
-		require.NoError(s.t, json.Unmarshal([]byte(s.run(commandLine+" --json")), &answer))
-		if answer.ClosedBy == gather.ClosedByDeadline || !slices.ContainsFunc(answer.Missing, isLate) {
-			return answer
-		}
-	}
-	s.t.Fatalf("%d answers of oncopool %s have a late site: %+v", maxAttemptCount, commandLine, answer.Missing)
+	require.NoError(s.t, json.Unmarshal([]byte(s.run(commandLine+" --json")), &answer))
 	return answer
 }
 

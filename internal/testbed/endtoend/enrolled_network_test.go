@@ -16,11 +16,11 @@ type enrolledNetwork struct {
 	*shell
 	stores, sites []string
 	// connectionFlags select the API of the only coordinator.
-	connectionFlags string
-	startRole       func(role, commandLine string) *daemon
-	roles           map[string]string
-	daemons         map[string]*daemon
-	freePorts       []int
+	connectionFlags, apiURL string
+	startRole               func(role, commandLine string) *daemon
+	roles                   map[string]string
+	daemons                 map[string]*daemon
+	freePorts               []int
 }
 
 const enrolledCoordinator = "north-c0"
@@ -41,7 +41,8 @@ func (s *shell) startEnrolledNetwork(startRole func(role, commandLine string) *d
 	}
 	apiAddress := n.takeAddress()
 	// A coordinator serves plain HTTP on a loopback address.
-	n.connectionFlags = " --token-file api.token --url http://" + apiAddress
+	n.apiURL = "http://" + apiAddress
+	n.connectionFlags = " --token-file api.token --url " + n.apiURL
 	n.addNode("coordinator", enrolledCoordinator, "--api-url https://"+apiAddress+" --address "+n.takeAddress())
 	n.daemons["authority"] = startRole("authority", "network serve --dir authority --listen "+authorityAddress)
 	for _, name := range n.stores {

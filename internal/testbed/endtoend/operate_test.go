@@ -89,13 +89,7 @@ func TestOperatorSetsUpANetwork(t *testing.T) {
 	requireSites := func(expectedIncluded, expectedMissing []string) {
 		t.Helper()
 		answer := s.runQuery("query --biomarker TP53" + connection)
-		var included, missing []string
-		for _, site := range answer.Included {
-			included = append(included, site.Site)
-		}
-		for _, site := range answer.Missing {
-			missing = append(missing, site.Site)
-		}
+		included, missing := s.splitSites(answer, expectedMissing)
 		if !slices.Equal(included, expectedIncluded) || !slices.Equal(missing, expectedMissing) || len(answer.Abstained)+len(answer.Refused) > 0 {
 			t.Fatalf("included %v and missing %v; expected %v and %v in %+v", included, missing, expectedIncluded, expectedMissing, answer)
 		}

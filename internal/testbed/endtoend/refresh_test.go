@@ -1,9 +1,7 @@
 package endtoend
 
 import (
-	"encoding/json"
 	"os"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -53,16 +51,12 @@ func (s *shell) checkRefreshes(region, site, queryFlags string, lostColumns ...s
 	s.writeFile(path, caseFile{complete.columns, complete.rows[:len(complete.rows)*9/10]}.format())
 	_, cluster := s.startClusterUp("--cases cases --stores 3")
 	queryPackets := func() []client.Packet {
-		var answer client.Answer
-		if !pollUntil(func() bool {
-			answer = s.submitQuery(queryFlags)
-			return !slices.ContainsFunc(answer.Missing, func(site client.UnheardSite) bool { return site.MayHoldCases })
-		}) || len(answer.Ranking)+len(answer.Unranked) == 0 {
-			s.t.Fatalf("no complete answer has figures: %+v", answer)
+		answer := s.submitQuery(queryFlags)
+		if slices.ContainsFunc(answer.Missing, func(site client.UnheardSite) bool { return site.MayHoldCases && !isOmitted(answer, site) }) ||
+			len(answer.Ranking)+len(answer.Unranked) == 0 {
+			s.t.Fatalf("the answer lacks a site or has no figures: %+v", answer)
 		}
-		var document client.Packets
-		require.NoError(s.t, json.Unmarshal([]byte(s.readQuery(cluster, answer.QueryID, "").Packets), &document))
-		return document.Packets
+		return s.listSentPackets(cluster, answer)
 	}
 	countPatients := func(packets []client.Packet) (patientCount int) {
 		for _, packet := range packets {
@@ -84,7 +78,7 @@ func (s *shell) checkRefreshes(region, site, queryFlags string, lostColumns ...s
 		s.t.Helper()
 		s.writeFile("refresh.csv", damaged.format())
 		s.requireFailure(importCommand, flag)
-		if !reflect.DeepEqual(queryPackets(), expected) {
+		if !slices.EqualFunc(queryPackets(), expected, isSamePacket) {
 			s.t.Error("a held export changed the packets")
 		}
 	}
@@ -95,7 +89,7 @@ func (s *shell) checkRefreshes(region, site, queryFlags string, lostColumns ...s
 		checkHeld(complete.editColumn(column, func(string) string { return "" }), "--confirm-changes")
 	}
 	s.run(importCommand + " --confirm-changes")
-	if reflect.DeepEqual(queryPackets(), expected) {
+	if slices.EqualFunc(queryPackets(), expected, isSamePacket) {
 		s.t.Error("the confirmed export did not change the packets")
 	}
 	s.writeFile("refresh.csv", complete.format())

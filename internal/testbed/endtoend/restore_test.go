@@ -1,7 +1,6 @@
 package endtoend
 
 import (
-	"encoding/json"
 	"os"
 	"regexp"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -44,22 +42,29 @@ func (n *enrolledNetwork) restoreStore(getSubcommand func(name string) string) {
 
 func getRestoreSubcommand(name string) string { return "restore " + name + ".backup" }
 
+func (n *enrolledNetwork) readSiteStatuses() []client.SiteStatus {
+	n.t.Helper()
+	n.waitForStatus("store nodes")
+	token := strings.TrimSpace(string(require.Value(os.ReadFile(n.getPath("api.token")))))
+	apiClient := require.Value(client.New(client.Options{URLs: []string{n.apiURL}, Token: token}))
+	defer apiClient.CloseIdleConnections()
+	return require.Value(apiClient.GetStatus(n.t.Context())).Sites
+}
+
 // requireRoster fails unless a new answer hears heardCount sites, and lists exactly the sites expectedUnheard as missing or refused.
 func (n *enrolledNetwork) requireRoster(heardCount int, expectedUnheard ...string) client.Answer {
 	n.t.Helper()
-	n.waitForStatus("store nodes")
-	// An offline site counts as late for the first seconds of a coordinator.
-	var answer client.Answer
-	pollUntil(func() bool {
-		answer = client.Answer{}
-		require.NoError(n.t, json.Unmarshal([]byte(n.run("query --json --biomarker TP53"+n.connectionFlags)), &answer))
-		return !slices.ContainsFunc(answer.Missing, func(site client.UnheardSite) bool { return site.Reason == evidence.ReasonLate.String() })
-	})
-	var unheard []string
-	for _, site := range slices.Concat(answer.Missing, answer.Refused) {
+	// A site that has not attached since the restore gets no query.
+	isAwaited := func(site client.SiteStatus) bool { return !site.Online && !slices.Contains(expectedUnheard, site.Name) }
+	if !pollUntil(func() bool { return !slices.ContainsFunc(n.readSiteStatuses(), isAwaited) }) {
+		n.t.Fatalf("sites other than %v are offline: %+v", expectedUnheard, n.readSiteStatuses())
+	}
+	answer := n.runQuery("query --biomarker TP53" + n.connectionFlags)
+	senders, unheard := n.splitSites(answer, expectedUnheard)
+	for _, site := range answer.Refused {
 		unheard = append(unheard, site.Site)
 	}
-	if slices.Sort(unheard); len(answer.Included)+len(answer.Abstained) != heardCount || !slices.Equal(unheard, expectedUnheard) {
+	if slices.Sort(unheard); len(senders)+len(answer.Abstained) != heardCount || !slices.Equal(unheard, expectedUnheard) {
 		n.t.Fatalf("the answer includes %v and lacks %v, expected %d heard sites and %v", answer.Included, unheard, heardCount, expectedUnheard)
 	}
 	return answer
@@ -79,7 +84,15 @@ func TestRestoreKeepsSitesThatJoinedOrReturned(t *testing.T) {
 	n.stopNodes(offline, laterSite)
 	n.run("network revoke " + laterSite + " --dir authority")
 	n.restoreStore(getRestoreSubcommand)
-	if answer := n.requireRoster(1, offline, paused, laterSite); len(answer.Refused) != 1 {
+	if !pollUntil(func() bool {
+		return slices.ContainsFunc(n.readSiteStatuses(), func(site client.SiteStatus) bool { return site.Name == paused && site.Online && site.Paused })
+	}) {
+		t.Fatalf("`status` does not list %s as online and paused: %+v", paused, n.readSiteStatuses())
+	}
+	// No reply can give the site coverage, so the closing rule may omit the refusal.
+	answer := n.requireRoster(1, offline, paused, laterSite)
+	isRefusalOmitted := slices.ContainsFunc(answer.Missing, func(site client.UnheardSite) bool { return site.Site == paused && isOmitted(answer, site) })
+	if isRefused := len(answer.Refused) == 1 && answer.Refused[0].Site == paused; !isRefused && !isRefusalOmitted {
 		t.Errorf("the answer has the refusals %v, expected that of %s", answer.Refused, paused)
 	}
 }

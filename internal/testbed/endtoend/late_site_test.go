@@ -1,0 +1,87 @@
+package endtoend
+
+import (
+	"crypto/sha256"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// The closing rule may omit a healthy site that is late and cannot change the result. Tests do not repeat such a query.
+// Every query goes to every site, so they require that site's reply to the same query in its audit log.
+// The rule omits none of up to four sites that all reply, because three of four are below the site coverage.
+
+// isOmitted reports whether answer closed before its deadline without the reply of site.
+func isOmitted(answer client.Answer, site client.UnheardSite) bool {
+	return site.Reason == evidence.ReasonLate.String() && answer.ClosedBy != gather.ClosedByDeadline
+}
+
+// waitForAuditedPacket returns the packet that site sent for queryID, without the counts per therapy, which the audit log lacks.
+func (s *shell) waitForAuditedPacket(site, configFile, queryID string) (packet client.Packet) {
+	s.t.Helper()
+	digest := sha256.Sum256([]byte(queryID))
+	if !pollUntil(func() bool {
+		rows := require.Value(csv.NewReader(strings.NewReader(s.run("site audit --config " + configFile))).ReadAll())
+		for _, row := range rows[1:] {
+			if getCell := func(column string) string { return row[slices.Index(rows[0], column)] }; getCell("query_hash") == fmt.Sprintf("%x", digest[:16]) {
+				packet = client.Packet{Site: site, ReleaseID: getCell("release_id"), PatientCount: require.Value(strconv.Atoi(getCell("patient_count")))}
+				return true
+			}
+		}
+		return false
+	}) {
+		s.t.Fatalf("answer %s omits site %s, whose audit log has no packet for it", queryID, site)
+	}
+	s.t.Logf("answer %s omits site %s, which replied late", queryID, site)
+	return packet
+}
+
+// listSentPackets returns the packets of answer and those of the sites that it omits, sorted by site.
+func (s *shell) listSentPackets(cluster *manifest.Manifest, answer client.Answer) []client.Packet {
+	s.t.Helper()
+	var document client.Packets
+	require.NoError(s.t, json.Unmarshal([]byte(s.readQuery(cluster, answer.QueryID, "").Packets), &document))
+	for _, site := range answer.Missing {
+		if isOmitted(answer, site) && site.MayHoldCases {
+			document.Packets = append(document.Packets, s.waitForAuditedPacket(site.Site, "cluster/nodes/"+site.Site+"/node.toml", answer.QueryID))
+		}
+	}
+	slices.SortFunc(document.Packets, func(a, b client.Packet) int { return strings.Compare(a.Site, b.Site) })
+	return document.Packets
+}
+
+// isSamePacket compares two results of listSentPackets. A release id is a digest of the packet's courses.
+func isSamePacket(a, b client.Packet) bool {
+	if a.Responders == nil || b.Responders == nil {
+		return a.Site == b.Site && a.ReleaseID == b.ReleaseID && a.PatientCount == b.PatientCount
+	}
+	return reflect.DeepEqual(a, b)
+}
+
+// splitSites returns the sorted names of the enrolled sites that sent a packet for answer, and of those that it lists as
+// missing for another cause. silentSites are known to send none.
+func (s *shell) splitSites(answer client.Answer, silentSites []string) (senders, missing []string) {
+	s.t.Helper()
+	for _, site := range answer.Included {
+		senders = append(senders, site.Site)
+	}
+	for _, site := range answer.Missing {
+		if isOmitted(answer, site) && !slices.Contains(silentSites, site.Site) {
+			senders = append(senders, s.waitForAuditedPacket(site.Site, site.Site+"/node.toml", answer.QueryID).Site)
+		} else {
+			missing = append(missing, site.Site)
+		}
+	}
+	slices.Sort(senders)
+	return senders, missing
+}
