@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -42,11 +43,22 @@ func TestEscalationWaitsForASlowSiteThatCouldCureIt(t *testing.T) {
 	})
 }
 
+// A bound cannot tell that a site is unlikely to give figures, and its silence in earlier queries does not predict the next reply.
+// So every such query waits until the gather's deadline, and no longer.
 func TestEscalationWaitsUntilTheDeadlineForASilentSiteThatCouldGiveFigures(t *testing.T) {
-	runCluster(t, func(_ *testing.T, c *cluster) {
+	runCluster(t, func(t *testing.T, c *cluster) {
 		c.addSparseCases()
 		c.sites[rareHolder].setAskHandler(ignoreAsk)
-		c.requireAnswer(c.submit(sparseProfile), expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), queryTimeout})
+		for range 2 {
+			actual := c.submit(sparseProfile)
+			c.requireAnswer(actual, expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), gather.MaxDeadline + 2*storeRoundTrip})
+			if actual.latency < gather.MaxDeadline {
+				t.Errorf("the escalation was saved after %v, before the deadline of %v", actual.latency, gather.MaxDeadline)
+			}
+		}
+		const replyDelay = 900 * time.Millisecond
+		c.sites[rareHolder].setAskHandler(func(ask receivedAsk) { ask.sendReplyAfter(replyDelay) })
+		c.requireFullAnswer(c.submit(sparseProfile), replyDelay+promptLatency)
 	})
 }
 

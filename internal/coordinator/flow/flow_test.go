@@ -105,14 +105,13 @@ func TestWindowBoundsTheQueueUnderOverloadAndRecovers(t *testing.T) {
 	}
 }
 
-// At minCredit the window probes for a constant delay: it doubles once before it sees its own queue.
-func TestCollapsedWindowStillAdmitsAndRecovers(t *testing.T) {
+func TestCollapsedWindowStaysAtItsMinimumAndRecovers(t *testing.T) {
 	model := queueModel{delay: 100 * time.Millisecond}
 	model.sendLoad(200, time.Second)
 	model.serviceTime = 200 * time.Millisecond
 	model.sendLoad(200, time.Minute)
-	if admittedRate, maxLatency := model.sendLoad(200, 20*time.Second); admittedRate < 4 || maxLatency > 2*minCredit*model.serviceTime || !model.IsReduced() {
-		t.Errorf("%.1f queries a second took up to %v, expected about the capacity of 5, and at most twice minCredit in the queue", admittedRate, maxLatency)
+	if admittedRate, maxLatency := model.sendLoad(200, 20*time.Second); admittedRate < 4 || maxLatency > minCredit*model.serviceTime || !model.IsReduced() {
+		t.Errorf("%.1f queries a second took up to %v, expected about the capacity of 5, and at most minCredit in the queue", admittedRate, maxLatency)
 	}
 	model.serviceTime = 0
 	model.sendLoad(200, model.idleAt-model.now+2*time.Second)

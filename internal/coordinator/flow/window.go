@@ -89,8 +89,8 @@ func (w *Window) Complete(startedAt, now time.Duration) {
 		return
 	}
 	latency := now - startedAt
-	// A delay that remains at the least credit is not this entry's queue.
-	if w.credit == minCredit && (latency-w.lastLatency).Abs() < latency/8 {
+	// A delay that remains at the least credits is not this entry's queue.
+	if w.credit <= minCredit && (latency-w.lastLatency).Abs() < latency/8 {
 		w.baseLatency = max(w.baseLatency, latency-MaxQueueingDelay/2)
 	}
 	w.baseLatency = min(cmp.Or(w.baseLatency, latency), latency)
@@ -99,8 +99,12 @@ func (w *Window) Complete(startedAt, now time.Duration) {
 	isRising := w.lastLatency > limit && latency > w.lastLatency*9/8 && w.usedCredit > initialCredit/2
 	switch w.isQueueing = latency > limit && (w.wasExhausted || isRising); {
 	case w.isQueueing:
-		factor := max(0.9*limit.Seconds()/latency.Seconds(), 0.25)
-		w.credit = max(int(factor*float64(min(w.credit, w.usedCredit))), minCredit)
+		factor, lowestCredit := max(0.9*limit.Seconds()/latency.Seconds(), 0.25), minCredit
+		// A collapsed credit alternates with a lower one. At a fixed credit, this entry's own queue would pass for a constant delay.
+		if w.credit == minCredit {
+			lowestCredit--
+		}
+		w.credit = max(int(factor*float64(min(w.credit, w.usedCredit))), lowestCredit)
 		// An entry that starts under overload has never seen the unloaded latency.
 		if !w.wasReduced {
 			w.wasReduced, w.baseLatency = true, min(w.baseLatency, 3*max(w.RoundTrip, initialCreditRoundTrip))
