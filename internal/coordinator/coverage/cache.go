@@ -31,7 +31,7 @@ func (h *Holder) runOnDisk(task func() error) error {
 	case <-time.After(diskTimeout):
 		h.overdueDiskTaskCount.Add(1)
 		go func() {
-			<-result
+			<-result //nolint:errcheck // The cache is optional.
 			h.overdueDiskTaskCount.Add(-1)
 		}()
 		return errDiskBlocked

@@ -25,10 +25,11 @@ func (c *Client) ListRegisters(ctx context.Context, prefix string) ([]string, er
 		}()
 	}
 	var names []string
-	for nodeCount := 0; nodeCount < protocol.GetQuorumSize(c.getVector().GetNodeCount()); nodeCount++ {
+	// A node's reply can show that the store has grown.
+	for nodeCount := 0; nodeCount < protocol.GetQuorumSize(c.getVector().GetNodeCount()); {
 		select {
 		case nodeNames := <-results:
-			names = append(names, nodeNames...)
+			names, nodeCount = append(names, nodeNames...), nodeCount+1
 		case <-ctx.Done():
 			return nil, c.explain(ctx)
 		}
