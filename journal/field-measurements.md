@@ -3,7 +3,7 @@
 ## Problem
 
 On 16 machines the peak had a p99 of 609 ms, against a target of 200 and a floor of 165. With 1% loss it had 2,147 ms and 13 failures.
-Nobody had traced a slow query. [performance.md](../docs/performance.md) has the layouts and the current figures.
+Nobody had traced a slow query. [second-release-performance.md](second-release-performance.md) has the layouts and the figures.
 
 ## Method
 

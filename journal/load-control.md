@@ -72,4 +72,4 @@ Two experiments on 32 cores decided nothing, because the host took up to a quart
 
 ## Result on one machine
 
-[Performance](../docs/performance.md#one-machine) has three alternating runs of a417871 and 4eecf71. Its cold runs at 5,000/s are the three of 76993f0 above, before the threshold.
+[Performance](second-release-performance.md#one-machine) has three alternating runs of a417871 and 4eecf71. Its cold runs at 5,000/s are the three of 76993f0 above, before the threshold.
