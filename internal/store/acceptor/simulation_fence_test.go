@@ -61,3 +61,10 @@ func TestSimulationWithFences(t *testing.T) {
 func TestPlainReadLetsAnAbandonedWriteComplete(t *testing.T) {
 	expectSafetyViolation(t, func(seed uint64) error { return runWithFences(seed, omitsFences) })
 }
+
+// In this schedule an empty node assumes members of which none holds records, so only a node that it does not list can correct it.
+func TestEmptyNodeLearnsTheMembersFromAnOutsider(t *testing.T) {
+	if err := runWithFences(703433, noDefect); err != nil {
+		t.Error(err)
+	}
+}

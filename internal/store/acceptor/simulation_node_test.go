@@ -213,6 +213,11 @@ func (p *puller) pull() {
 // requestPage adds a page to openPages. It may request the next one before any of them is stored, as a node does.
 func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*acceptor.Page) {
 	if request == nil {
+		// A recovering node also asks the nodes that it does not list. A late start leaves the other ways of learning the members under test.
+		if p.now > 3*faultDuration && p.peer.acceptor != nil {
+			reply, _ := p.peer.acceptor.DescribeMembership()
+			p.run.MergeOutsiderReply(reply)
+		}
 		p.schedule(20, p.guard(p.callID, p.pull))
 		return
 	}
