@@ -14,6 +14,8 @@ func TestDrugWithAnotherUseEndsACourseOnlyAsATreatment(t *testing.T) {
 		{"IDC", "Megace oral suspension 40 mg/mL,,", "", "SSS"},
 		{"UCEC", "megestrol for appetite,,", "", "SSS"},
 		{"LUAD", "methotrexate (rheumatoid arthritis),,", "", "SSS"},
+		{"LUAD", "pembrolizumab (arthritis),,", "", "SFS -SS"},
+		{"LUAD", "osimertinib (acne),,", "", "SFS -SS"},
 		{"IDC", "megestrol,,", "", "S-S"},
 		{"IDC", "megestrol 160 mg,NE,", "", "S-S"},
 		{"LUAD", "methotrexate,,", "", "S-S"},
@@ -46,6 +48,19 @@ func TestDoseWithoutAReasonMayBeSupportive(t *testing.T) {
 	requireRegimens(t, result, err, "LUAD /1 cisplatin S?S []")
 	result, err = readResources(t, firstDose, response, visit, dose)
 	requireRegimens(t, result, err, "LUAD /1 cisplatin SFS []", "LUAD /2 methotrexate ?SS []")
+	result, err = readResources(t, firstDose, response, visit, dose.With("reasonCode", []fhir.Object{{"text": "Immunotherapy-induced arthritis"}}))
+	requireRegimens(t, result, err, "LUAD /1 cisplatin SSS []")
+}
+
+func TestMetastasisBelongsToThePrimaryThatItNames(t *testing.T) {
+	for name, isCounted := range map[string]bool{"Liver metastases from lung adenocarcinoma": true, "Liver metastases from lung cancer": true, "Liver metastases from colorectal cancer": false} {
+		metastasis := fhir.NewProblem("", "").With("id", "m").With("code", fhir.Object{"text": name}).With("onsetDateTime", "2020-01-05")
+		result, err := readResources(t, fhir.NewStageGroup("2019-12-20", "II"), metastasis, firstDose, response)
+		require.NoError(t, err)
+		if actual := formatCourses(result); strings.Contains(actual, "LUAD") != isCounted || strings.Contains(actual, "II/") {
+			t.Errorf("%q: got the courses %q", name, actual)
+		}
+	}
 }
 
 func TestSmallExportWithoutDeathsInStageFourIsWithheld(t *testing.T) {
@@ -91,6 +106,16 @@ func TestSearchWithoutItsFirstPageIsRefused(t *testing.T) {
 		require.NoError(t, err)
 	}
 	_, err := readDocuments(t, newPage("self", "Observation?_offset=50"))
+	requireError(t, err, "has earlier pages")
+	for _, pages := range [][]fhir.Object{
+		{newPage("self", "Observation?_offset=50"), newPage("self", "Observation?_offset=0"), newPage("self", "Observation?_offset=100")},
+		{newPage("self", "Observation?_offset=1", "next", "Observation?_offset=51"), newPage("self", "Observation?_offset=51")},
+		{newPage("self", "Observation?cursor=*", "next", "Observation?cursor=x"), newPage("self", "Observation?cursor=x")},
+	} {
+		_, err = readDocuments(t, pages...)
+		require.NoError(t, err)
+	}
+	_, err = readDocuments(t, newPage("self", "Observation?_offset=50"), newPage("self", "Condition?_offset=0"))
 	requireError(t, err, "has earlier pages")
 	for self, first := range map[string]string{
 		"Observation?code=1": "Observation?_page=1&code=1", "Observation?_page=1": "Observation", "Observation?_count=50": "?_getpages=a&_getpagesoffset=0",

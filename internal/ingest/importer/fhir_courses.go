@@ -181,7 +181,11 @@ func (i chartImporter) addDose(history *cancerHistory, dose mcode.Dose) {
 	}
 	for _, administration.Drug = range dose.Medication.Drugs {
 		administration.MayBeSupportive = !dose.IsForCancer && i.terms.MayHaveOtherUse(administration.Drug, history.cancerType)
-		if reason := i.terms.DescribeOtherUse(administration.Drug, history.cancerType, dose.Medication.Name); reason != "" {
+		reason := i.terms.DescribeOtherUse(administration.Drug, history.cancerType, dose.Medication.Name)
+		if administration.MayBeSupportive && dose.IsForSymptom {
+			reason = "the drug was given for a symptom or a side effect"
+		}
+		if reason != "" {
 			i.result.addDropped(dose.Key, reason)
 		} else {
 			history.administrations = append(history.administrations, administration)

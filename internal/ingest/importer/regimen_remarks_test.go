@@ -17,6 +17,9 @@ func TestRemarkInRegimenCountsNoAbsentDrug(t *testing.T) {
 		"CAPOX (capecitabine d1-14 monotherapy)": "(other)", "FOLFOX (5-FU every 2 weeks alone)": "(other)", "FOLFOX w/o oxaliplatin": "folfox without oxaliplatin",
 		"cisplatin + gemcitabine (cisplatin only day 1)": "cisplatin+gemcitabine", "FOLFOX (oxaliplatin only for 6 cycles)": "fluorouracil+oxaliplatin",
 		"FOLFOX (oxaliplatin x6 only)": "fluorouracil+oxaliplatin", "carboplatin + paclitaxel (carboplatin four cycles only)": "carboplatin+paclitaxel",
+		"mFOLFOX6 w/o bolus": "fluorouracil+oxaliplatin", "FOLFOX without 5-FU bolus": "fluorouracil+oxaliplatin", "carboplatin + paclitaxel w/o bevacizumab": "carboplatin+paclitaxel",
+		"cisplatin w/o RT": "cisplatin", "FOLFOX w/o leucovorin": "fluorouracil+oxaliplatin", "FOLFOX w/o platinum": "folfox without platinum",
+		"CAPOX (capecitabine only for 8 cycles)": "(other)", "CAPOX (capecitabine x8 only)": "(other)", "FOLFOX (5-FU only for 6 cycles)": "(other)",
 		"carboplatin + pemetrexed, then pemetrexed alone": "carboplatin+pemetrexed",
 	} {
 		t.Run(regimen, func(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -91,7 +90,9 @@ func (d *dateReader) newCell(text string) *dateCell {
 	return cell
 }
 
-var shortYearPattern = regexp.MustCompile(`^\d\d?[-/.](\d\d?|\pL{3,9})[-/.]\d\d?($|\D)`)
+var shortYearPattern = regexp.MustCompile(`^(?:\pL{3,9}[.,]* )?\d\d?[-/.](\d\d?|\pL{3,9})[-/.]\d\d?($|\D)`)
+
+var numericMonthPattern = regexp.MustCompile(`^\PN*\pN+\PL\pN`)
 
 // checkYearPosition sets isYearAmbiguous if the dates with a two-digit year fit better with the year first. Where the month
 // is a number, an equal fit is enough. A date does not fit if it is invalid, follows latestDay, or is an event before the start.
@@ -107,7 +108,7 @@ func (d *dateReader) checkYearPosition(rows []tableRow, latestDay timeline.Date)
 			if cell == nil {
 				continue
 			}
-			if cell.hasShortYear && !strings.ContainsFunc(cell.text[:4], unicode.IsLetter) {
+			if cell.hasShortYear && numericMonthPattern.MatchString(cell.text) {
 				hasNumericMonths = true
 			}
 			if kind == dateStart {

@@ -37,7 +37,7 @@ func (m *Mapping) ResolveDrugs(term Term) (drugs []timeline.Drug, missing []*Mis
 			unclear.Cause = fmt.Errorf("it is unclear which drugs of %.128q were given", name)
 			return []timeline.Drug{{Key: Fold(name), Name: Other}}, []*MissingError{unclear}
 		}
-		term.Names[index] = rewriteAbbreviations(name)
+		term.Names[index] = removeAbsentItem(rewriteAbbreviations(name))
 	}
 	isSupportive := false // One name of a product can be that of its diluent.
 	for _, name := range term.Names {

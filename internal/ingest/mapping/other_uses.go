@@ -31,9 +31,9 @@ var (
 	neuroendocrinePattern = regexp.MustCompile(`(?i)neuroendocrine|carcinoid|merkel|pheochromocytoma|paraganglioma|pituitary|thym|meningi|medullary thyroid`)
 	// appetiteProductPattern matches megestrol as a suspension, or in a dose of at least 400 mg. Its tablets treat cancer at up to 320 mg.
 	appetiteProductPattern = regexp.MustCompile(`(?i)\b(megestrol|megace)\b[^+,;a-z]*((acetate|oral)\b[^+,;a-z]*)*(susp|es\b|mg ?/ ?\d* ?ml|\b[4-9]\d\d ?mg)`)
-	// otherPurposePattern matches one drug with a purpose that is not the cancer. Its group is the drug.
-	otherPurposePattern = regexp.MustCompile(`(?i)^([^+,;(]+?)[\s,(-]+(?:(?:for|as)\s+(?:an?\s+)?)?` +
-		`(?:(?:poor )?appetite(?: stimula\w+)?|cachexia|anorexia|weight (?:loss|gain)|hot fl[au]shes|(?:rheumatoid )?arthritis|psoriasis|contraception|osteoporosis|acne)\)?\s*$`)
+	// otherPurposePattern matches one drug with a purpose that is not the cancer. Its groups are the drug, the preposition and the purpose.
+	otherPurposePattern = regexp.MustCompile(`(?i)^([^+,;(]+?)[\s,(-]+((?:for|as)\s+(?:an?\s+)?)?` +
+		`((?:poor )?appetite(?: stimula\w+)?|cachexia|anorexia|weight (?:loss|gain)|hot fl[au]shes|(?:rheumatoid )?arthritis|psoriasis|contraception|osteoporosis|acne)\)?\s*$`)
 )
 
 // statesOtherPurpose reports whether name is one drug that was not given for a cancer, as in "megestrol for appetite".
@@ -43,7 +43,17 @@ func statesOtherPurpose(name string) bool {
 		return false
 	}
 	entries, unknownNames := drug.ParseRegimen(groups[1])
-	return len(entries) == 1 && len(unknownNames) == 0
+	if len(entries) != 1 || len(unknownNames) > 0 {
+		return false
+	}
+	// Without a preposition, as in "osimertinib (acne)", the word can be a side effect.
+	usualPurpose := usualPurposePatterns[entries[0].Name]
+	return groups[2] != "" || usualPurpose != nil && usualPurpose.MatchString(groups[3])
+}
+
+var usualPurposePatterns = map[string]*regexp.Regexp{
+	"megestrol":    regexp.MustCompile(`(?i)appetite|cachexia|anorexia|weight loss`),
+	"methotrexate": regexp.MustCompile(`(?i)arthritis|psoriasis`),
 }
 
 // findTissue returns the OncoTree tissue of cancerType. It returns "" if that is unknown, or if [drugs] names given and so makes it a treatment.

@@ -31,6 +31,30 @@ func rewriteAbbreviations(name string) string {
 	return name
 }
 
+var (
+	// absencePattern matches a regimen and what it was given without.
+	absencePattern = regexp.MustCompile(`(?i)^(.+?)[\s,(]+without\s+([^+,;()]+)\)?\s*$`)
+	// nonDrugPattern matches what a regimen can lack without losing a drug.
+	nonDrugPattern = regexp.MustCompile(`(?i)^(?:(?:the |5-?FU |fluorouracil )*bolus(?: 5-?FU| fluorouracil)?|chemo(?:therapy)?|x?rt|radiation|radiotherapy|surgery|maintenance)\s*$`)
+)
+
+// removeAbsentItem removes "without X" from name, unless X can be one of its drugs.
+func removeAbsentItem(name string) string {
+	groups := absencePattern.FindStringSubmatch(name)
+	if groups == nil {
+		return name
+	}
+	regimen, unknownNames := drug.ParseRegimen(groups[1])
+	absent, unknownAbsent := drug.ParseRegimen(groups[2])
+	isRemoved := func(given drug.Drug) bool {
+		return !given.IsSupportive() && slices.ContainsFunc(absent, func(other drug.Drug) bool { return given.BelongsTo(other.Name) })
+	}
+	if len(unknownNames) > 0 || !nonDrugPattern.MatchString(groups[2]) && (len(unknownAbsent) > 0 || slices.ContainsFunc(regimen, isRemoved)) {
+		return name
+	}
+	return groups[1]
+}
+
 // restrictionPattern matches a remark such as "(5-FU only)" or "(-oxaliplatin)". One of its groups has the remark's subject.
 var restrictionPattern = regexp.MustCompile(`(?i)[(,;:]\s*(?:([^(),;:]+?)\s+(?:only|alone|monotherapy)\b|(?:only|single[- ]agent)\s([^(),;:]+))|\(\s*[-−–]([^()]+)\)`)
 
@@ -45,10 +69,15 @@ func restrictsRegimen(name string) bool {
 		subject := strings.Join(groups[1:], "")
 		// "alone" and "monotherapy" never restrict a schedule.
 		isSchedule := strings.HasSuffix(strings.ToLower(groups[0]), "only") && (schedulePattern.MatchString(groups[1]) || scheduleSuffixPattern.MatchString(name[bounds[1]:]))
+		named := listDrugs(subject)
+		// A platinum or an anthracycline commonly ends early. "Capecitabine only for 8 cycles" can also mean that it was the only drug.
+		if cycleCountPattern.MatchString(groups[1]+" "+scheduleSuffixPattern.FindString(name[bounds[1]:])) &&
+			slices.ContainsFunc(listDrugs(cycleCountPattern.ReplaceAllString(subject, "")), func(entry drug.Drug) bool { return entry.Class != "platinum" && entry.Class != "anthracycline" }) {
+			isSchedule, named = false, listDrugs(cycleCountPattern.ReplaceAllString(subject, ""))
+		}
 		if isSchedule || laterPhasePattern.MatchString(subject) {
 			return false
 		}
-		named := listDrugs(subject)
 		if len(named) == 0 {
 			return false
 		}
@@ -62,7 +91,8 @@ const maxRestrictionCount = 16
 
 var (
 	// schedulePattern matches the days or cycles that "only" restricts in "cisplatin day 1 only".
-	schedulePattern = regexp.MustCompile(`(?i)\b(?:(?:days?|d|cycles?|c|weeks?|wk|x) ?\d|(?:\d+|one|two|three|four|five|six|eight|first|last) (?:cycles?|doses?|days?|weeks?)\b|once\b)`)
+	schedulePattern   = regexp.MustCompile(`(?i)\b(?:(?:days?|d|cycles?|c|weeks?|wk|x) ?\d|(?:\d+|one|two|three|four|five|six|eight|first|last) (?:cycles?|doses?|days?|weeks?)\b|once\b)`)
+	cycleCountPattern = regexp.MustCompile(`(?i)\bx ?\d+|\b(?:\d+|two|three|four|five|six|eight) cycles\b`)
 	// scheduleSuffixPattern matches the schedule after "only" in "cisplatin only on day 1".
 	scheduleSuffixPattern = regexp.MustCompile(`(?i)^\s+(?:(?:(?:on|in) )?(?:days?|d|cycles?|c|weeks?) ?\d|for (?:\d+|one|two|three|four|five|six|eight) (?:cycles?|doses?))`)
 )

@@ -42,7 +42,9 @@ func checkOperationOutcome(document []byte) error {
 type searchPage struct {
 	selfURL, nextURL     string
 	hasNext, hasPrevious bool
-	total, matchCount    int
+	// isLater is set if selfURL states a position after the first page.
+	isLater           bool
+	total, matchCount int
 }
 
 // countEntry counts an entry as Bundle.total does, which excludes included resources and outcomes.
@@ -81,6 +83,8 @@ type inventory struct {
 	// openPageCount is the number of pages with a next link, less that of the pages with a previous link that are not known to be complete.
 	openPageCount int
 	manifests     []*manifest
+	// pages holds every page that has a link.
+	pages []*searchPage
 }
 
 func (i *inventory) addEntry(item entry) {
@@ -91,6 +95,9 @@ func (i *inventory) addEntry(item entry) {
 	if page := item.page; page != nil {
 		if page.hasPrevious && i.selfURLs[page.selfURL] && i.lastPages[*page] {
 			return // a copy of the last page
+		}
+		if page.selfURL != "" || page.hasNext {
+			i.pages = append(i.pages, page)
 		}
 		i.lastPages[*page] = !page.hasNext
 		i.selfURLs[page.selfURL] = page.selfURL != ""
@@ -124,7 +131,7 @@ func (i *inventory) checkPages() error {
 			return &IncompleteError{fmt.Sprintf("has %d of %d results, by the total of a Bundle", matchCounts[page.total], searchCounts[page.total]*page.total)}
 		}
 	}
-	if i.openPageCount < 0 {
+	if i.openPageCount < 0 || lacksFirstPage(i.pages) {
 		return &IncompleteError{"has earlier pages, by the previous link or the self link of a Bundle"}
 	}
 	return nil

@@ -203,6 +203,10 @@ func (c *Collector) readCondition(item *resource) content {
 	diagnosis := item.getDiagnosis()
 	read := content{kind: c.classifyCondition(item, diagnosis)}
 	state := findSpread(item, read.kind == kindMetastasis)
+	side := findSide(item)
+	if primary := c.findNamedPrimary(item); read.kind == kindMetastasis && primary != "" {
+		read.kind, diagnosis, side = kindCancer, mapping.NewTerm(primary), "" // It can be another cancer than those of the chart.
+	}
 	if read.kind != kindCancer {
 		read.condition.spreadState = state
 		read.isCancerRelated = read.kind != kindNone || isCancerRelated(item.Code)
@@ -210,7 +214,7 @@ func (c *Collector) readCondition(item *resource) content {
 	}
 	categories := decodeList[concept](item.Category)
 	read.term, read.condition = newStoredTerm(diagnosis), conditionState{
-		siteCode: findSiteCode(item.Code), side: findSide(item),
+		siteCode: findSiteCode(item.Code), side: side,
 		spreadState: state, hasRelapseStatus: item.ClinicalStatus.hasCode("recurrence", "relapse"),
 		isVisit: !hasAnyCode(categories, "problem-list-item") &&
 			(hasAnyCode(categories, "encounter-diagnosis") || len(categories) == 0 && item.Encounter.Reference != "" && len(item.ClinicalStatus.Coding) == 0),

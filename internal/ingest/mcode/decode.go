@@ -176,7 +176,7 @@ func (c *Collector) appendBundleEntries(entries []entry, document []byte, parent
 			page.hasPrevious = true
 		}
 	}
-	page.hasPrevious = page.hasPrevious || isLaterPage(page.selfURL, firstURL)
+	page.isLater = isLaterPage(page.selfURL, firstURL)
 	for index, item := range bundle.Entry {
 		if item.Request.Method == http.MethodDelete || item.Response.Status >= "400" {
 			return nil, &IncompleteError{fmt.Sprintf("has a deletion or a failed request in entry[%d]", index)}

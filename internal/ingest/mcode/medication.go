@@ -41,6 +41,8 @@ type Dose struct {
 	Start, End timeline.Date
 	// IsForCancer is set if a reason, an intent or the resource's profile ties the drug to a cancer.
 	IsForCancer bool
+	// IsForSymptom is set if the only reason is a symptom or a side effect, such as cancer cachexia.
+	IsForSymptom bool
 	DoseState
 }
 
@@ -215,6 +217,9 @@ func getDoseKind(item *resource) DoseKind {
 	return Administered
 }
 
+// symptomPattern matches a reason for supportive care, which can also mention the cancer or its therapy.
+var symptomPattern = regexp.MustCompile(`(?i)cachexia|anorexia|appetite|weight loss|hot fl[au]sh|diarrho?ea|nausea|vomiting|obstruction|arthritis|psoriasis|\binduced\b|immune[- ]related`)
+
 const reasonLocalRoute = "the drug was applied to the eye or the skin, so it is not a systemic treatment"
 
 func (b *chartBuilder) addDose(item *record, read *content) {
@@ -227,7 +232,9 @@ func (b *chartBuilder) addDose(item *record, read *content) {
 	if dose.Medication.isLocalForm {
 		exclusion = reasonLocalRoute
 	}
-	dose.IsForCancer = isRelated || read.isCancerRelated || dose.IsAdjuvant || dose.HasNoResponse
+	hasSymptom := slices.ContainsFunc(read.reason.toTerm().Names, symptomPattern.MatchString)
+	dose.IsForCancer = !hasSymptom && (len(named) > 0 || read.hasCancerReason || read.isCancerRelated) || dose.IsAdjuvant || dose.HasNoResponse
+	dose.IsForSymptom = hasSymptom && len(named) == 0
 	b.setPeriod(&dose, item.dates.Value())
 	if dose.Cancers = b.selectCancers(named, dose.Date); len(dose.Cancers) == 0 {
 		exclusion = cmp.Or(exclusion, reasonBeforeDiagnosis)
