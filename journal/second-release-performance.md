@@ -91,3 +91,16 @@ Each site has a machine of one core. Each region and store node has two cores. A
 | 200/s | | 238/386 | 527/1,497 |
 | 500/s | | 442/1,000 | 631/1,374 |
 | 1,000/s, cold | 350 | 36% fail | 55% fail |
+
+## Imports
+
+`site import` with `GOMAXPROCS=2` on a busy machine. The CSV files are from `oncopool synth`, and the others from `tools/paths/imports.py`.
+
+| format | patients | CPU-seconds | peak MiB | runs |
+|---|---|---|---|---|
+| CSV | 200,000 | 12 | 405 to 449 | 2 |
+| CSV | 2 million | 127 | 3,096 | 1 |
+| cBioPortal | 10,000 | 1.2 | 86 | 1 |
+| cBioPortal | 100,000 | 9.4 | 355 | 1 |
+| FHIR | 10,000 | 3.5 | 114 | 1 |
+| FHIR | 100,000 | 30 to 38 | 612 to 678 | 3 |
