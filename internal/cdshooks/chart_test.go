@@ -134,3 +134,13 @@ func TestOnlyAVariantOfOpenEffectGivesAReviewCard(t *testing.T) {
 		}
 	}
 }
+
+func TestUnclearSpreadGivesAReviewCardOnlyBelowStageFour(t *testing.T) {
+	for stage, expected := range map[string]bool{"II": true, "IV": false} {
+		cancer := lungCancer.With("onsetDateTime", "2024-01-02").With("stage", []fhir.Object{{"summary": fhir.Object{"text": stage}}})
+		unclear := fhir.NewProblem("", "Liver lesion, metastasis versus hemangioma").With("id", "other").With("onsetDateTime", "2025-01-02")
+		if cards := newFixture(t).getCards(profilePath, withConditions(newPatientView(nil), cancer, unclear)); strings.HasPrefix(cards[0].Summary, "Review") != expected {
+			t.Errorf("stage %s: got %+v, expected isReviewed %t", stage, cards, expected)
+		}
+	}
+}

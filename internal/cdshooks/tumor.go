@@ -47,6 +47,9 @@ func listTumors(chart *mcode.Chart, definition *profile.Definition, endpoint pro
 			next.profile.Endpoint = endpoint
 			next.checkWithdrawnResults(definition, results, findings)
 			next.addNotes(definition, chart, cancer, results, findings)
+			if chart.HasUnclearStage(cancer, mcode.Now) {
+				next.reviewReason = "The chart has a stage below IV, and a record that does not clearly state or deny a metastasis or a relapse."
+			}
 		}
 		if cancer.IsVisitOnly && hasProblemList {
 			next.reviewReason = "Only the diagnosis of a visit records this cancer, and the problem list has another."

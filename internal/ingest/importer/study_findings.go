@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
@@ -159,7 +160,12 @@ func (s *study) newCopyNumberHandler(table *studyTable) (func(studyRow) error, e
 	if err != nil {
 		return nil, err
 	}
-	foldValue := memoizeFunction(mapping.Fold)
+	foldValue := memoizeFunction(func(value string) string {
+		if number, err := strconv.ParseFloat(strings.TrimSpace(value), 64); err == nil { // mapping.Fold would read ".2" as 2.
+			return strconv.FormatFloat(number, 'g', -1, 64)
+		}
+		return mapping.Fold(value)
+	})
 	addEvent := func(row studyRow, sampleID, value string) error {
 		switch foldValue(value) {
 		case "2", "+2", "amp", "amplification":

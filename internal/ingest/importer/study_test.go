@@ -118,6 +118,7 @@ func TestInvalidStudyNamesTheCause(t *testing.T) {
 		"no clinical file has":            {patientFile: "PATIENT_ID|BR\nsecret|PR\n"},
 		"hold the same kind of data":      {"data_mutations_extended.txt": ""},
 		"data_mutations.txt: file has no": {mutationFile: "Hugo_Symbol|Tumor_Sample_Barcode|HGVSp\n"},
+		`".2" is not discrete`:            {"data_cna.txt": "Hugo_Symbol|t1\nMET|.2\n"},
 		"not discrete":                    {"data_cna.txt": "Hugo_Symbol|t1\nMET|0.37\n"},
 	} {
 		requireError(t, getRefusal(readFiles(t, newStudyFiles(overrides), "", studyMapping)), expected)

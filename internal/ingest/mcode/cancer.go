@@ -191,7 +191,7 @@ func (b *chartBuilder) addSpread(condition *Cancer) {
 	if state.isSpread && condition.Err != nil && state.siteCode == "" {
 		cancers = b.Cancers
 	}
-	b.spreads = append(b.spreads, spread{date, state.spreadState, cancers})
+	b.spreads = append(b.spreads, spread{key: condition.key, date: date, spreadState: state.spreadState, cancers: cancers})
 }
 
 func filterCancers(cancers []*Cancer, isKept func(*Cancer) bool) []*Cancer {

@@ -48,7 +48,8 @@ type Note struct {
 	// Date is that of the sample, if the resource is a dated result.
 	Date timeline.Date
 	// ConflictGene is set if the chart's finding for that gene contradicts the resource.
-	ConflictGene string
+	ConflictGene  string
+	measuredGenes stringList
 }
 
 // Chart holds the oncology facts of one person. No date in it is a placeholder.
@@ -91,6 +92,8 @@ type chartBuilder struct {
 	otherConditions map[string]bool
 	// exclusionsByKey says why the implications of a variant make it no alteration. It is "" if one of them does not.
 	exclusionsByKey map[string]string
+	// isPathogenicByKey and isAmbiguousByKey mark the variants with such an implication.
+	isPathogenicByKey, isAmbiguousByKey map[string]bool
 }
 
 func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
@@ -101,6 +104,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 	b := &chartBuilder{
 		Collector: c, Chart: &Chart{PatientID: patientID, HasPatient: source.patient != nil, HasEncounter: source.hasEncounter, LastContact: toRange(source.contactDate)},
 		cancersByKey: map[string][]*Cancer{}, otherConditions: map[string]bool{}, exclusionsByKey: map[string]string{},
+		isPathogenicByKey: map[string]bool{}, isAmbiguousByKey: map[string]bool{},
 	}
 	if birth := toRange(person.birthDate); birth.IsBefore(b.latestDay) {
 		b.birth = birth
@@ -133,7 +137,9 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 	b.removeReplacedResults()
 	b.removeOtherAssayResults()
 	b.noteStaleSequencing()
+	b.markUnreadMeasurements()
 	b.sortStageGroups()
+	b.resolveSpreads()
 	return b.Chart
 }
 
@@ -162,6 +168,7 @@ func (b *chartBuilder) addReferenceTargets(records []*record) {
 		case read.kind == kindImplication:
 			for _, target := range item.references.Value().focus.listItems() {
 				key := b.resolveReference(target)
+				b.isPathogenicByKey[key], b.isAmbiguousByKey[key] = b.isPathogenicByKey[key] || read.isPathogenic, b.isAmbiguousByKey[key] || read.isAmbiguous
 				if _, isClassified := b.exclusionsByKey[key]; !isClassified || read.exclusion == "" {
 					b.exclusionsByKey[key] = read.exclusion
 				}
@@ -177,7 +184,11 @@ func (b *chartBuilder) addFact(item *record) {
 	switch read.kind {
 	case kindMetastasis, kindRelapse:
 		named, _, _ := b.resolveTargets(item, &read)
-		b.spreads = append(b.spreads, spread{cmp.Or(origin.Date, unknownDate), read.condition.spreadState, named})
+		next := spread{key: item.key, date: cmp.Or(origin.Date, unknownDate), spreadState: read.condition.spreadState, cancers: named}
+		if !item.hasType("Condition") {
+			next.isCategory, next.isPathologic, next.statusRank = true, read.isPathologic, read.statusRank
+		}
+		b.spreads = append(b.spreads, next)
 	case kindDose:
 		b.addDose(item, &read)
 	case kindVariant, kindMarkerTest:

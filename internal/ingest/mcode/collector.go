@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
@@ -30,6 +31,8 @@ type Collector struct {
 	latestDay             timeline.Date
 	diagnoses             map[storedTerm]diagnosisTranslation
 	medications, mixtures map[storedTerm]*Medication
+	wordsByName           sync.Map // of nameWords
+	cachedNameCount       atomic.Int64
 	biomarkerMutex        sync.RWMutex
 	biomarkers            map[profile.Biomarker]biomarkerTranslation
 	// records is indexed by "Type/id", so a resource that is exported twice counts once.

@@ -31,6 +31,8 @@ type spreadState struct {
 	isSpread, isDistant, isRelapse bool
 	// isInOrgan is set for a metastasis in a site that only stage IV includes, such as the liver.
 	isInOrgan bool
+	// isUnclear is set if the record can also deny the spread.
+	isUnclear bool
 }
 
 const organWords = `(?:liver|hepatic|lungs?|pulmonary|bones?|osseous|skelet\w+|spine|brain|cerebr\w+|pleura\w*|adrenal|skin|visceral?|\w*mening\w+|distant)`
@@ -50,14 +52,10 @@ var (
 	metastasisPattern = regexp.MustCompile(`(?i)^secondary (malignant|\w*carcinoma|cancer)|^metastatic (malignant neoplasm|\w*carcinoma|cancer) to|carcinomatosis|` +
 		`\bmetastas[ie]s\b|\w\W+mets\b|^mets (to|in)\b|\bmetastatic (disease|lesions?|deposits?|spread|involvement|to)\b|\bsecondaries\b|` +
 		`(^|[^-\w])malignant (\w+ ){0,2}(effusion|ascites)|\bleptomeningeal (disease|spread)|\boligometasta\w+ disease|\bcarcinomatous meningitis`)
-	// relapsePattern matches the whole name of a relapse that names no disease, unlike "recurrent pneumonia".
-	relapsePattern = regexp.MustCompile(`(?i)^(?:(?:left|right|local|loco-?regional|regional|distant|nodal|lymph node|axillary|pelvic|chest wall|tumou?r|disease) )+(?:recurrence|relapse)$`)
 	// unconfirmedPattern matches the words up to a metastasis that is only looked for, or is another person's. METs are also a unit of exercise.
 	unconfirmedPattern = regexp.MustCompile(`(?i)family|\bfhx\b|screening|suspect|suspici|possible|rule[sd]? out|\br/o\b|excluded|\brisk\b|fear|(evaluation|work-?up|surveillance|concern\w*) (for|of)|prevent|prophyla|\?|\d ?mets\b`)
 	// laterDoubtPattern is unconfirmedPattern for the words after it, which can also describe its course or treatment.
 	laterDoubtPattern = regexp.MustCompile(`(?i)\b(?:suspected|possible|ruled out|r/o|excluded|not confirmed|unconfirmed)\W*$|^ (?:screening|risk|prophylaxis|prevention|surveillance|work-?up)\b|\?|\bfamily\b`)
-	// otherSpreadPattern matches "metastatic" before any word. Its group marks a disease that is no cancer.
-	otherSpreadPattern = regexp.MustCompile(`\bmetastatic\b( (?:\w+ )?(?:calci|abscess|infect|endophthalm|crohn))?`)
 	// spreadPattern matches a primary cancer whose name states a metastasis or a relapse. Its group denies it.
 	spreadPattern = regexp.MustCompile(`(?i)\b(non-? ?|(?:no|without|negative for|free of|risk of) (?:(?:evidence|signs?|of|for|known|any|distant|local|or) )*(?:\w+ )?)?(?:metasta\w+|mets|recurren\w+|relapsed?)\b`)
 	// organPattern matches a distant site. Its group marks the site of a primary cancer instead.
@@ -68,7 +66,7 @@ var (
 		`(?: (?:of|in) (?:(?:the|of|left|right|upper|middle|lower|lobe|main|bronchus|or|unspecified|part),? )*` + organWords + `\b)?`)
 	// nodalStatusPattern matches the N category, which is no site of a metastasis.
 	nodalStatusPattern = regexp.MustCompile(`node[- ](?:positive|negative)`)
-	nodalSitePattern   = regexp.MustCompile(`node|nodal (?:metasta|mets)`)
+	nodalSitePattern   = regexp.MustCompile(`node|adenopathy|nodal (?:metasta|mets)`)
 	// otherSitePattern matches a name in which lymph nodes are not the only site of the metastasis.
 	otherSitePattern  = regexp.MustCompile(`periton|oment|soft tissue|(?:\band|&) nodal|(?:\band|,|&) (?:lymph )?node|nodes?(?: and|,| &) \w`)
 	organCodePattern  = regexp.MustCompile(`^(?:C78[0-37]|C79[2-57]|C7B0[23]|J910)`)
@@ -168,10 +166,6 @@ func (c *Collector) classifyCondition(item *resource, diagnosis mapping.Term) co
 		return kindMetastasis
 	case slices.ContainsFunc(diagnosis.Names, malignancyPattern.MatchString) && !slices.ContainsFunc(diagnosis.Names, otherConditionPattern.MatchString):
 		return kindCancer
-	case slices.ContainsFunc(diagnosis.Names, mentionsMetastasis):
-		return kindMetastasis
-	case slices.ContainsFunc(diagnosis.Names, relapsePattern.MatchString):
-		return kindRelapse
 	}
 	return kindNone
 }
@@ -189,20 +183,11 @@ func isConfirmed(name string, endIndex int) bool {
 	return !unconfirmedPattern.MatchString(name[:endIndex]) && !laterDoubtPattern.MatchString(name[endIndex:])
 }
 
-// mentionsMetastasis reports whether name, which is that of no primary cancer, states a metastasis, as in "pain due to metastatic cancer".
-func mentionsMetastasis(name string) bool {
-	stated := extractSpreadSites(strings.ToLower(name), true)
-	if bounds := metastasisPattern.FindStringIndex(stated); bounds != nil {
-		return isConfirmed(stated, bounds[1])
-	}
-	bounds := otherSpreadPattern.FindStringSubmatchIndex(stated)
-	return bounds != nil && bounds[2] < 0 && isConfirmed(stated, bounds[1])
-}
-
 func (c *Collector) readCondition(item *resource) content {
 	diagnosis := item.getDiagnosis()
-	read := content{kind: c.classifyCondition(item, diagnosis)}
-	state := findSpread(item, read.kind == kindMetastasis)
+	_, isMapped := mapping.Lookup(c.mapping.Diagnoses, diagnosis)
+	kind, state := c.readSpread(item, c.classifyCondition(item, diagnosis), isMapped)
+	read := content{kind: kind}
 	side := findSide(item)
 	if primary := c.findNamedPrimary(item); read.kind == kindMetastasis && primary != "" {
 		read.kind, diagnosis, side = kindCancer, mapping.NewTerm(primary), "" // It can be another cancer than those of the chart.
@@ -243,7 +228,11 @@ func findSpread(item *resource, isMetastasis bool) spreadState {
 	if isMetastasis { // The bodySite of a primary cancer is that of the tumor.
 		concepts = append(concepts, decodeList[concept](item.BodySite)...)
 	}
-	names, state := strings.ToLower(joinNames(concepts...)), spreadState{}
+	var lines []string
+	for name := range strings.SplitSeq(joinNames(concepts...), "\n") {
+		lines = append(lines, removeDeniedClauses(name))
+	}
+	names, state := strings.Join(lines, "\n"), spreadState{}
 	sites := extractSpreadSites(names, isMetastasis)
 	for _, match := range spreadPattern.FindAllStringSubmatch(names, -1) {
 		isMetastasis = isMetastasis || match[1] == "" && strings.HasPrefix(match[0], "met")

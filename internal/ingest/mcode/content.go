@@ -47,6 +47,16 @@ type content struct {
 	condition                        conditionState
 	dose                             DoseState
 	result                           testResult
+	// isPathogenic and isAmbiguous are those of an implication's classification.
+	isPathogenic, isAmbiguous bool
+	// ifPathogenic is set for a variant with unread genes, and holds if an implication classifies it as pathogenic.
+	ifPathogenic variantReading
+}
+
+// variantReading is the part of a variant's content that depends on its classification.
+type variantReading struct {
+	biomarkers, unreadGenes stringList
+	note                    string
 }
 
 // storedTerm is a comparable mapping.Term.
@@ -65,9 +75,10 @@ func ListObservationCodes() []string {
 	return slices.Concat(stageGroupCodes, metastasisCategoryCodes, []string{variantCode, implicationCode}, namedTestCodes, slices.Sorted(maps.Keys(assaysByCode)))
 }
 
-func isUsedObservation(item *resource) bool {
+func (c *Collector) isUsedObservation(item *resource) bool {
 	return item.isVariant() || item.Code.hasCode(implicationCode) || item.Code.hasCode(diseaseStatusCodes...) || item.Code.hasCode(stageGroupCodes...) ||
-		item.Code.hasCode(metastasisCategoryCodes...) || item.hasProfile("mcode-tumor-marker") || findAssay(item).gene != "" || len(item.listPanelTests()) > 0
+		item.Code.hasCode(metastasisCategoryCodes...) || item.hasProfile("mcode-tumor-marker") || c.findAssay(item).gene != "" || len(c.listPanelTests(item)) > 0 ||
+		otherFIGOPattern.MatchString(joinNames(item.Code)) || len(c.listValueGenes(item)) > 0
 }
 
 func (c *Collector) readContent(item *resource, isTestData bool) (read content) {
@@ -107,18 +118,26 @@ func (c *Collector) readObservation(item *resource) content {
 			return content{}
 		}
 		return content{kind: kindAssessment, term: newStoredTerm(item.getValue().toTerm())}
-	case item.Code.hasCode(stageGroupCodes...):
+	case item.Code.hasCode(stageGroupCodes...), figoStagePattern.MatchString(joinNames(item.Code)):
 		return readStageGroup(item)
 	case item.Code.hasCode(metastasisCategoryCodes...):
-		return readMetastasisCategory(item.getValue())
+		return readMetastasisCategory(item)
 	case item.Code.hasCode(implicationCode):
 		if significances := item.listComponents(significanceCode); len(significances) > 0 {
-			return content{kind: kindImplication, exclusion: readSignificance(significances).exclusion}
+			stated := readSignificance(significances)
+			return content{kind: kindImplication, exclusion: stated.exclusion, isPathogenic: stated.isPathogenic, isAmbiguous: stated.isAmbiguous}
 		}
 		return content{}
 	case item.isVariant():
-		return c.readVariant(item)
-	case len(item.listPanelTests()) > 0:
+		read := c.readVariant(item, false)
+		if read.result.unreadGenes != "" {
+			other := c.readVariant(item, true)
+			read.ifPathogenic = variantReading{other.result.biomarkers, other.result.unreadGenes, other.note}
+		}
+		return read
+	case otherFIGOPattern.MatchString(joinNames(item.Code)):
+		return content{kind: kindMarkerTest, note: "the Observation mentions a FIGO stage, but its name is not that of a stage group"}
+	case len(c.listPanelTests(item)) > 0:
 		return c.readPanel(item)
 	}
 	return c.readMarkerTest(item)

@@ -108,7 +108,7 @@ func (c *Collector) decodeUsedResource(document []byte, envelope *envelope, pare
 		decoded.patient, err = decodePatient(document, item, parent)
 		return err
 	}
-	if item.ResourceType == "Observation" && !isUsedObservation(item) {
+	if item.ResourceType == "Observation" && !c.isUsedObservation(item) {
 		return nil
 	}
 	if id, isContained := strings.CutPrefix(item.MedicationReference.Reference, "#"); isContained {

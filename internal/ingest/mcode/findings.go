@@ -22,6 +22,10 @@ type testResult struct {
 	emptyResults stringList
 	// method distinguishes the tests of one gene. It is empty for an observation or a test of one variant.
 	method string
+	// measuredGenes is like unreadGenes, for a number that any finding of its gene outweighs.
+	measuredGenes stringList
+	// doubtfulGene is set if a finding of that gene is kept, but can be no alteration.
+	doubtfulGene string
 	// testCode holds the codes and names of the test. It is empty for a genomic variant observation.
 	testCode                           string
 	isGermline, isPlasma, isSequencing bool
@@ -57,6 +61,9 @@ type finding struct {
 }
 
 func (b *chartBuilder) addFindings(item *record, read *content) {
+	if other := read.ifPathogenic; other != (variantReading{}) && b.isPathogenicByKey[item.key] {
+		read.result.biomarkers, read.result.unreadGenes, read.note = other.biomarkers, other.unreadGenes, other.note
+	}
 	stated := item.dates.Value()
 	sampleDate, reportDate := cmp.Or(stated.start, stated.recorded), cmp.Or(b.cleanDate(stated.recorded), b.cleanDate(stated.start))
 	isPlasma := read.result.isPlasma
@@ -83,7 +90,7 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 		var genes []string
 		// The onset on a problem list can be that of a relapse, so the alteration can still be this cancer's.
 		for pair := range slices.Chunk((read.result.biomarkers + read.result.panelVariants).listItems(), 2) {
-			if exclusion == reasonBeforeDiagnosis && (profile.Biomarker{Gene: pair[0], Variant: pair[1]}).IsAlteration() {
+			if (exclusion == reasonBeforeDiagnosis || b.isAmbiguousByKey[item.key]) && (profile.Biomarker{Gene: pair[0], Variant: pair[1]}).IsAlteration() {
 				genes = append(genes, pair[0])
 			}
 		}
@@ -92,6 +99,7 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 	}
 	if read.note != "" {
 		addNote(read.note, read.result.unreadGenes.listItems()...)
+		b.Notes[len(b.Notes)-1].ConflictGene, b.Notes[len(b.Notes)-1].measuredGenes = read.result.doubtfulGene, read.result.measuredGenes
 	}
 	var genes []string
 	for index, results := range []stringList{read.result.biomarkers, read.result.emptyResults, read.result.panelVariants} {
@@ -118,6 +126,20 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 	}
 }
 
+// markUnreadMeasurements marks the gene of a number as unread if the chart has no finding of it.
+func (b *chartBuilder) markUnreadMeasurements() {
+	hasFinding := map[string]bool{}
+	for index := range b.findings {
+		if item := &b.findings[index]; !item.hasNoFinding {
+			hasFinding[item.biomarker.Gene] = true
+		}
+	}
+	for index := range b.Notes {
+		note := &b.Notes[index]
+		note.UnreadGenes = append(note.UnreadGenes, slices.DeleteFunc(note.measuredGenes.listItems(), func(gene string) bool { return hasFinding[gene] })...)
+	}
+}
+
 const (
 	// workupDayCount is the period in which several assays of one marker are taken to examine one sample.
 	workupDayCount = 30
@@ -132,7 +154,7 @@ func listNeighbors(results []*finding, index int) []*finding {
 // isOverruledBy reports whether the marker result f, which is normal or no finding, yields to another result of its gene.
 func (f *finding) isOverruledBy(other *finding) bool {
 	switch {
-	case other.hasNoFinding:
+	case other.hasNoFinding, f.method == methodThreshold && other.biomarker.Variant == "high":
 		return false
 	case f.hasNoFinding: // An equivocal stain does not withdraw the hybridization that examines the same sample, and nor does the latter's ratio.
 		isOtherAssay := other.method != f.method || f.method == methodHybridization && other.testCode != f.testCode

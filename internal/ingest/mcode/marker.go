@@ -20,6 +20,13 @@ type assay struct {
 	isMutationTest bool
 }
 
+// identifiedTest is the assay of one Observation.
+type identifiedTest struct {
+	assay
+	// hasCode is true if a LOINC code identifies the assay. isOnlyMentioned is true if nothing does, and gene only occurs in the name.
+	hasCode, isOnlyMentioned bool
+}
+
 // markerAssays lists the tests with their LOINC codes, and a pattern for the name of a test with another code.
 // The patterns do not match eGFR, the PR interval or "ALK PHOS".
 var markerAssays = []struct {
@@ -85,20 +92,20 @@ var (
 	// symbolPrefixPattern matches a gene's full name before its symbol, as in "Estrogen receptor 1 (ESR1)".
 	symbolPrefixPattern = regexp.MustCompile(`^[^(]*\(([A-Z][A-Z0-9]{2,7})\)`)
 	// otherPropertyPattern matches a test of another property of a gene than a mutation.
-	otherPropertyPattern = regexp.MustCompile(`(?i)expression|\bIHC\b|immunohisto|immune stain|methylation|deletion|\bloss\b|\bgain\b|copy number|polymorphism|wild[- ]?type`)
+	otherPropertyPattern = regexp.MustCompile(`(?i)expression|\bIHC\b|immunohisto|immune stain|methylation|deletion|\bloss\b|\bgain\b|copy number|wild[- ]?type`)
 	// sequenceChangePattern matches a test for mutations, which include deletions.
 	sequenceChangePattern = regexp.MustCompile(`(?i)mutation|duplication|insertion|\bexons?\b`)
 	wildTypePattern       = regexp.MustCompile(`(?i)wild[- ]?type`)
 	// thresholdPattern matches the name of a test of a score above 1, whose negative result includes lower positive scores.
-	thresholdPattern = regexp.MustCompile(`(?:>=?|≥) ?(?:[2-9]|\d\d)`)
+	thresholdPattern = regexp.MustCompile(`(?i)(?:>=?|≥|cut-?off:?) ?(?:[2-9]|\d\d)`)
 	// equivocalStainPattern matches the HER2 score 2+.
 	equivocalStainPattern = regexp.MustCompile(`(?i)(?:^|[^\d+-])2 ?\+|^(?:equivocal|2)$`)
 	// otherSpecimenPattern matches a test of a circulating protein or of another receptor, which is not the tumor's status.
 	otherSpecimenPattern = regexp.MustCompile(`(?i)\bserum\b|\bsoluble\b|receptor[- ]beta\b`)
 )
 
-// findAssay returns the zero assay for an Observation that is no known test.
-func findAssay(item *resource) assay {
+// findAssay returns the zero value for an Observation whose code and name mention no gene or marker.
+func (c *Collector) findAssay(item *resource) identifiedTest {
 	for _, code := range item.Code.Coding {
 		if found, isListed := assaysByCode[code.Code]; isListed {
 			for _, name := range item.Code.toTerm().Names {
@@ -106,21 +113,20 @@ func findAssay(item *resource) assay {
 					found.positiveVariant = cmp.Or(found.positiveVariant, findTestedVariant(strings.TrimPrefix(name, found.gene)))
 				}
 			}
-			return found
+			return identifiedTest{assay: found, hasCode: true}
 		}
 	}
 	hasCategory := item.hasCodedValue() || hasAnyCode(item.Interpretation, "POS", "NEG", "DET", "ND")
 	if !hasCategory && (!item.hasNumericValue() || volumeUnitPattern.Match(item.ValueQuantity)) {
-		return assay{}
+		return identifiedTest{}
 	}
 	names := joinNames(item.Code)
 	if otherSpecimenPattern.MatchString(names) {
-		return assay{}
+		return identifiedTest{}
 	}
 	for _, candidate := range markerAssays {
-		if candidate.namePattern != nil && candidate.namePattern.MatchString(names) && (candidate.gene == "TMB" || !sequenceTestPattern.MatchString(names)) &&
-			(candidate.gene == "ERBB2" || !copyNumberTestPattern.MatchString(names)) {
-			return candidate.assay
+		if candidate.namePattern != nil && candidate.namePattern.MatchString(names) && !namesOtherProperty(candidate.gene, names) {
+			return identifiedTest{assay: candidate.assay}
 		}
 	}
 	for name := range strings.Lines(names) {
@@ -128,10 +134,19 @@ func findAssay(item *resource) assay {
 			name = symbolPrefixPattern.ReplaceAllString(name, "$1")
 		}
 		if match := geneTestPattern.FindStringSubmatch(name); match != nil && hasCategory {
-			return assay{gene: match[1], positiveVariant: findTestedVariant(name[len(match[1]):]), isMutationTest: true}
+			test := identifiedTest{assay: assay{match[1], findTestedVariant(name[len(match[1]):]), true}}
+			if c.mapping.Definition.Vocabulary.IsListedGene(test.gene) {
+				return test
+			}
+			return cmp.Or(c.findMentionedTest(item), test)
 		}
 	}
-	return assay{}
+	return c.findMentionedTest(item)
+}
+
+// namesOtherProperty reports whether names are those of a test of the gene of marker, and not of its status. MSI, MMR and TMB have no gene.
+func namesOtherProperty(marker, names string) bool {
+	return !slices.Contains([]string{"MSI", "MMR", "TMB"}, marker) && (sequenceTestPattern.MatchString(names) || marker != "ERBB2" && copyNumberTestPattern.MatchString(names))
 }
 
 // findTestedVariant returns the one variant in the name of a test, or "".
@@ -193,12 +208,17 @@ func findBinaryResult(item *resource) string {
 	return ""
 }
 
-// listPanelTests returns, as Observations, the marker tests among the components of an Observation without a value.
-func (r *resource) listPanelTests() []*resource {
+// listPanelTests returns, as Observations, the marker tests among the components of an Observation that has no result of a test itself.
+func (c *Collector) listPanelTests(item *resource) []*resource {
+	if len(item.Component) == 0 {
+		return nil
+	}
+	if test := c.findAssay(item); item.hasCodedValue() && test.gene != "" && !test.isOnlyMentioned {
+		return nil
+	}
 	var tests []*resource
-	for index := 0; index < len(r.Component) && !r.hasCodedValue(); index++ {
-		part := r.Component[index]
-		if test := (&resource{Code: part.Code, ValueCodeableConcept: part.ValueCodeableConcept, ValueString: part.ValueString, ValueQuantity: part.ValueQuantity}); findAssay(test).gene != "" {
+	for _, part := range item.Component {
+		if test := (&resource{Code: part.Code, ValueCodeableConcept: part.ValueCodeableConcept, ValueString: part.ValueString, ValueQuantity: part.ValueQuantity}); c.findAssay(test).gene != "" {
 			tests = append(tests, test)
 		}
 	}
@@ -211,6 +231,7 @@ const (
 	methodHybridization = "hybridization"
 	methodCombinedScore = "CPS"
 	methodImmuneScore   = "IC"
+	methodThreshold     = "threshold" // a PD-L1 score that is only known to be below a threshold
 )
 
 // isRangeFlag reports whether an interpretation compares a number with a reference range. ER of 0% is "low", but not low-positive.
@@ -227,9 +248,10 @@ func (r *resource) hasHighExpression() bool {
 
 func (c *Collector) readPanel(item *resource) content {
 	read := content{kind: kindMarkerTest, result: testResult{method: methodStain}}
-	for _, test := range item.listPanelTests() {
+	for _, test := range c.listPanelTests(item) {
 		part := c.readMarkerTest(test)
 		read.result.unreadGenes += part.result.unreadGenes
+		read.result.measuredGenes += part.result.measuredGenes
 		if part.kind == kindMarkerTest {
 			read.result.biomarkers += part.result.biomarkers
 			read.result.emptyResults += part.result.emptyResults
@@ -245,29 +267,30 @@ func (c *Collector) readPanel(item *resource) content {
 }
 
 func (c *Collector) readMarkerTest(item *resource) content {
-	test, code := findAssay(item), item.Code.toTerm()
+	identified, code, names := c.findAssay(item), item.Code.toTerm(), joinNames(item.Code)
+	test, words, result := identified.assay, c.splitNames(item.Code), findBinaryResult(item)
 	read := content{kind: kindMarkerTest, result: testResult{name: cmp.Or(slices.Concat(code.Names, []string{test.gene}, code.Codes)...)}}
+	isDetail := assayDetailPattern.MatchString(strings.ReplaceAll(names, "ene family", "ene"))
 	if !c.mapping.Definition.Vocabulary.IsListedGene(test.gene) {
-		read.note = "the test is not one of a known gene or marker"
+		if read.note = "the test is not one of a known gene or marker"; !isDetail {
+			read.result.unreadGenes = newStringList(c.listOpenGenes(item, c.listValueGenes(item)))
+		}
 		return read
 	}
 	if named, err := c.normalizeBiomarker(test.gene, ""); err == nil && test.isMutationTest {
 		test.gene = named.Gene // the name of a test can have an alias, such as HER2
 	}
-	result := findBinaryResult(item)
-	if assayDetailPattern.MatchString(strings.ReplaceAll(joinNames(item.Code), "ene family", "ene")) {
+	if isDetail {
 		if read.note = "the Observation describes the test, and is no result"; test.isMutationTest && result == resultPositive {
 			read.result.unreadGenes = newStringList([]string{test.gene})
 		}
 		return read
 	}
-	names := joinNames(item.Code)
-	if test.isMutationTest && c.readSharedTest(&read, item, result) {
+	if c.readPassengerTest(&read, item, test, words) || c.readSharedTest(&read, item, test, words) {
 		return read
 	}
-	if test.isMutationTest && passengerTestPattern.MatchString(names) && !strings.Contains(strings.ToLower(names), "pathogenic") {
-		read.note = "the test is one of benign, uncertain or synonymous variants"
-		return read
+	if identified.isOnlyMentioned {
+		return c.readUnidentifiedTest(read, item, test.gene, words)
 	}
 	isSequenceTest := sequenceChangePattern.MatchString(names)
 	if test.isMutationTest && test.positiveVariant == "" && !isSequenceTest && (otherPropertyPattern.MatchString(names) || hybridizationPattern.MatchString(names)) {
@@ -300,11 +323,20 @@ func (c *Collector) readMarkerTest(item *resource) content {
 		}
 	}
 	isEquivocalStain := test.gene == "ERBB2" && !test.isMutationTest && read.result.method == methodStain && slices.ContainsFunc(spellings, equivocalStainPattern.MatchString)
-	namedResult := findNamedResult(test, read.result.name)
-	switch significance := readSignificance(item.Interpretation).exclusion; {
-	case significance != "":
-		if read.note, read.result.isEquivocalStain = significance, isEquivocalStain; !test.isMutationTest {
+	namedResult, isAccounted := resolveNamedResult(item, identified, words, result)
+	switch significance := readSignificance(item.Interpretation); {
+	// For a marker, the interpretation "unknown" is a missing value.
+	case significance.exclusion != "" && (test.isMutationTest || significance.exclusion != reasonUnknownSignificance):
+		if read.note, read.result.isEquivocalStain = significance.exclusion, isEquivocalStain; !test.isMutationTest {
 			c.addEmptyResult(&read, test.gene, test.positiveVariant)
+		}
+		if significance.isAmbiguous && result != resultNegative || !test.isMutationTest && result == resultPositive {
+			read.result.unreadGenes = newStringList([]string{test.gene})
+		}
+		return read
+	case result != "" && !isAccounted:
+		if read.note, read.result.unreadGenes = reasonUnreadName, newStringList([]string{test.gene}); !test.isMutationTest {
+			c.addEmptyResult(&read, test.gene, cmp.Or(test.positiveVariant, "deficient"))
 		}
 		return read
 	case result == resultNegative && test.isMutationTest:
@@ -313,29 +345,29 @@ func (c *Collector) readMarkerTest(item *resource) content {
 		return read
 	case result == resultPositive && test.isMutationTest:
 		// The value can name a class, and ERBB2 alone would include HER2-positive tumors.
-		spellings = slices.DeleteFunc(item.getValue().toTerm().Names, func(name string) bool {
-			return !slices.Contains([]string{"amplified", "rearranged"}, mapping.Fold(name))
-		})
+		spellings = slices.DeleteFunc(item.getValue().toTerm().Names, func(name string) bool { return !isClassValue(name) })
 		if isSequenceTest && test.gene == "ERBB2" {
 			spellings = append(spellings, "mutation")
 		}
 		c.addAlteration(&read, test.gene, slices.Insert(spellings, 0, test.positiveVariant))
 		return read
 	case result == resultPositive && namedResult != "":
-		spellings = []string{namedResult}
+		spellings, isEquivocalStain = []string{namedResult}, test.gene == "ERBB2" && read.result.method == methodStain && equivocalStainPattern.MatchString(namedResult)
 	case result == resultNegative && namedResult != "" && !strings.ContainsAny(namedResult, ">≥"):
 		spellings = nil
 	case result == resultPositive:
 		spellings = []string{test.positiveVariant}
 	case result == resultNegative && test.gene == "CD274" && thresholdPattern.MatchString(names):
-		spellings = nil
+		spellings, read.result.method = nil, methodThreshold
 	case result == resultNegative && test.positiveVariant == "deficient":
 		spellings = []string{"proficient"}
 	case result == resultNegative:
 		spellings = []string{resultNegative}
 	}
 	if !c.addFirstFinding(&read, test.gene, spellings) {
-		read.note, read.result.unreadGenes = fmt.Sprintf("the %s test has no readable result category", test.gene), newStringList([]string{test.gene})
+		read.note, read.result.unreadGenes = fmt.Sprintf("the %s test has no readable result category", test.gene), newStringList(appendDistinct(words.genes, test.gene))
+	} else if read.note == "" && len(words.listOtherGenes(test)) > 0 {
+		read.note = "the test names several genes or markers, and its result is read for the first"
 	}
 	read.result.isEquivocalStain = isEquivocalStain && read.result.biomarkers == ""
 	// A test that failed or has no value is no later result.

@@ -19,6 +19,10 @@ var (
 	metastasisCategoryCodes = []string{"399387003", "371497001", "277208005", "21907-1", "21901-4"}
 	// distantCategoryPattern matches M1 with any prefix and subcategory, also within a TNM formula.
 	distantCategoryPattern = regexp.MustCompile(`(?i)(?:\b|\d[a-d]?)[yr]{0,2}[cpa]?M1(?:[a-d]\d?)?\b|^[cp]?1[a-d]?$`)
+	localCategoryPattern   = regexp.MustCompile(`(?i)(?:\b|\d[a-d]?)[yr]{0,2}[cpa]?M0\b|^[cp]?0$`)
+	// figoStagePattern matches the whole name of a FIGO stage, whose groups are those of TNM.
+	figoStagePattern = regexp.MustCompile(`(?im)^(?:(?:clinical|pathologic(?:al)?|surgical|final) )?FIGO(?: \(?\d{4}\)?)?(?: clinical| pathologic(?:al)?| surgical)? stag(?:e|ing)(?: group)?(?: \(?\d{4}\)?)?$`)
+	otherFIGOPattern = regexp.MustCompile(`(?i)\bFIGO\b.*\bstag|\bstag.*\bFIGO\b`)
 	// otherScalePattern matches the type of a Condition's stage that is no stage group.
 	otherScalePattern = regexp.MustCompile(`(?i)grad(e|ing)|gleason|score|category|performance|ecog|risk|differentiat`)
 )
@@ -43,8 +47,11 @@ type stageGroup struct {
 
 // spread is a metastasis or a relapse.
 type spread struct {
-	date string
+	key, date string
 	spreadState
+	// isCategory is true for an M category. M0 has an empty spreadState.
+	isCategory, isPathologic bool
+	statusRank               int
 	// cancers is nil if the record does not name its cancer.
 	cancers []*Cancer
 }
@@ -53,6 +60,7 @@ type spread struct {
 func parseStageGroup(value concept) string {
 	for _, name := range value.toTerm().Names {
 		name = strings.TrimPrefix(strings.TrimPrefix(name, "American Joint Committee on Cancer "), "AJCC ")
+		name = strings.TrimPrefix(name, "FIGO ")
 		if stage, _ := profile.NormalizeStage(name); stage != "" {
 			return stage
 		}
@@ -74,13 +82,49 @@ func readStageGroup(item *resource) content {
 }
 
 // readMetastasisCategory reads M1 as a distant metastasis. It gives no stage, since M1 is stage II or III in some cancers.
-func readMetastasisCategory(value concept) content {
-	term := value.toTerm()
+func readMetastasisCategory(item *resource) content {
+	value := item.getValue()
+	term, read := value.toTerm(), content{kind: kindMetastasis, isPathologic: item.Code.hasCode("371497001", "21901-4")}
 	// The SNOMED CT codes of cM1a to cM1c.
-	if !value.hasCode("1229904003", "1229907005", "1229910003") && !slices.ContainsFunc(slices.Concat(term.Names, term.Codes), distantCategoryPattern.MatchString) {
+	if texts := slices.Concat(term.Names, term.Codes); value.hasCode("1229904003", "1229907005", "1229910003") || slices.ContainsFunc(texts, distantCategoryPattern.MatchString) {
+		read.condition.spreadState = spreadState{isSpread: true, isDistant: true, isInOrgan: true}
+	} else if !slices.ContainsFunc(texts, localCategoryPattern.MatchString) {
 		return content{}
 	}
-	return content{kind: kindMetastasis, condition: conditionState{spreadState: spreadState{isSpread: true, isDistant: true, isInOrgan: true}}}
+	return read
+}
+
+// resolveSpreads applies each M0 to the M1 of its workup, removes it, and reports the unclear spreads.
+func (b *chartBuilder) resolveSpreads() {
+	isLocal := func(item spread) bool { return item.isCategory && !item.isSpread }
+	denials := slices.DeleteFunc(slices.Clone(b.spreads), func(item spread) bool { return !isLocal(item) })
+	slices.SortStableFunc(denials, func(first, second spread) int { return strings.Compare(first.date, second.date) })
+	var kept []spread
+	for _, item := range slices.DeleteFunc(b.spreads, isLocal) {
+		isReplaced := false
+		position, _ := slices.BinarySearchFunc(denials, item.date, func(denial spread, date string) int { return strings.Compare(denial.date, date) })
+		for _, denial := range denials[position:min(position+maxWorkupResultCount, len(denials))] {
+			isSameDate := denial.date == item.date
+			if item.isCategory && denial.isPathologic == item.isPathologic && denial.statusRank >= item.statusRank && slices.Equal(denial.cancers, item.cancers) &&
+				(isSameDate || item.date != unknownDate && denial.date <= addDays(item.date, workupDayCount)) {
+				item.isUnclear, isReplaced = true, isReplaced || denial.statusRank > item.statusRank && (isSameDate || item.statusRank == rankPreliminary)
+			}
+		}
+		if isReplaced {
+			b.Notes = append(b.Notes, Note{Key: item.key, Reason: "a final or corrected M0 replaces the M category", Cancers: item.cancers})
+			continue
+		}
+		if kept = append(kept, item); item.isUnclear {
+			b.Notes = append(b.Notes, Note{Key: item.key, Reason: reasonUnclearSpread, Cancers: item.cancers})
+		}
+	}
+	b.spreads = kept
+}
+
+// HasUnclearStage reports whether only records that can also deny their spread make the stage of cancer unknown on day.
+func (c *Chart) HasUnclearStage(cancer *Cancer, day timeline.Date) bool {
+	certain := Chart{spreads: slices.DeleteFunc(slices.Clone(c.spreads), func(item spread) bool { return item.isUnclear })}
+	return certain.GetStage(cancer, day) != c.GetStage(cancer, day)
 }
 
 // readConditionStage returns the pathologic stage group of a Condition, or else the one on which its entries agree.
@@ -191,7 +235,7 @@ func (s spread) fitsStageThree(cancer *Cancer) bool {
 // ListRelapseDates returns the dates of the metastases, relapses and stages IV that can belong to cancer.
 func (c *Chart) ListRelapseDates(cancer *Cancer) (dates []timeline.Date) {
 	for _, item := range c.spreads {
-		if item.date != unknownDate && (item.isDistant && item.cancers == nil || slices.Contains(item.cancers, cancer)) {
+		if item.date != unknownDate && !item.isUnclear && (item.isDistant && item.cancers == nil || slices.Contains(item.cancers, cancer)) {
 			dates = append(dates, toRange(item.date))
 		}
 	}

@@ -72,6 +72,8 @@ var (
 	copyNumberTypePattern = regexp.MustCompile(`(?i)copy[ _]number|\bCN[VA]\b`)
 )
 
+const reasonUnknownSignificance = "the variant's significance is unknown"
+
 // classification is what the clinical significances of a variant state together.
 type classification struct {
 	// exclusion says why the variant is not an alteration, or is empty.
@@ -83,6 +85,9 @@ type classification struct {
 func readSignificance(values []concept) classification {
 	isStated, isUnknown := map[mapping.Significance]bool{}, false
 	for _, value := range values {
+		if slices.ContainsFunc(value.Coding, func(code coding) bool { return strings.HasSuffix(code.System, "NullFlavor") }) && value.hasCode("UNK") && slices.Contains([]string{"", "unknown"}, strings.ToLower(value.Text)) {
+			continue // a missing value
+		}
 		for _, name := range value.toTerm().Names {
 			isStated[mapping.ClassifySignificance(name)], isUnknown = true, isUnknown || strings.EqualFold(name, "unknown")
 		}
@@ -94,7 +99,7 @@ func readSignificance(values []concept) classification {
 	case hasAnyCode(values, "LA26333-7", "LA6682-4") || isStated[mapping.SignificanceUncertain]:
 		read.exclusion, read.isAmbiguous = "the variant is reported as of uncertain significance", read.isPathogenic
 	case isUnknown && !read.isPathogenic: // It can be a classification or a missing value.
-		read.exclusion, read.isAmbiguous = "the variant's significance is unknown", true
+		read.exclusion, read.isAmbiguous = reasonUnknownSignificance, true
 	default:
 		read.isUnreadable = isStated[mapping.SignificanceUnreadable] && !read.isPathogenic
 	}
@@ -121,12 +126,16 @@ func (r *resource) isVariant() bool {
 	return r.Code.hasCode(variantCode) || r.hasProfile("mcode-genomic-variant") || len(r.listComponents(proteinChangeCode, codingChangeCode)) > 0
 }
 
-func (c *Collector) readVariant(item *resource) content {
+// readVariant takes isPathogenic from outside item.
+func (c *Collector) readVariant(item *resource, isPathogenic bool) content {
 	read := content{kind: kindVariant}
 	genes, hasInvalidGene := c.listGenes(item)
 	sources := item.listComponents(sourceClassCode)
 	read.result = testResult{name: strings.Join(genes, ", "), isGermline: hasAnyCode(sources, germlineCode) || strings.EqualFold(joinNames(sources...), "germline")}
 	spellings, exclusion := listVariantSpellings(item, genes)
+	if len(spellings) == 0 && len(genes) == 1 {
+		spellings = c.listStatedClasses(item, genes[0])
+	}
 	significance := readSignificance(append(item.listComponents(significanceCode), item.Interpretation...))
 	switch result := findBinaryResult(item); {
 	case result == resultNegative, hasAnyCode(item.listComponents(changeTypeCode, proteinChangeTypeCode), wildTypeCode):
@@ -162,10 +171,10 @@ func (c *Collector) readVariant(item *resource) content {
 			read.note = "a gene has no valid symbol in its display or text"
 		}
 		if readSignificance(item.listComponents(significanceCode)).isUnreadable {
-			read.note = "the variant's significance is not readable; it is kept"
+			read.note, read.result.doubtfulGene = "the variant's significance is not readable; it is kept", genes[0]
 		}
 		for _, gene := range genes {
-			c.addPresentVariant(&read, item, gene, spellings, significance.isPathogenic)
+			c.addPresentVariant(&read, item, gene, spellings, isPathogenic || significance.isPathogenic)
 		}
 		for _, change := range listProteinChanges(item) {
 			if biomarker, err := c.normalizeBiomarker(genes[0], change); len(genes) == 1 && err == nil {
@@ -283,7 +292,8 @@ func (c *Collector) addPresentVariant(read *content, item *resource, gene string
 			return err != nil
 		}
 		// The therapy for a tumor suppressor does not depend on the variant.
-		if !slices.ContainsFunc(spellings, isUnreadable) || (isPathogenic || hasConsequence) && isDriver("truncating") {
+		hasOnlyType := len(spellings) == 0 && len(item.listComponents(changeTypeCode)) > 0
+		if !hasOnlyType && !slices.ContainsFunc(spellings, isUnreadable) || (isPathogenic || hasConsequence) && isDriver("truncating") {
 			return
 		}
 	}
@@ -388,6 +398,19 @@ func listVariantSpellings(item *resource, genes []string) (spellings []string, e
 		return []string{"loss"}, ""
 	}
 	return classes, ""
+}
+
+// listStatedClasses returns the amplifications, losses and fusions that the profile grammar reads in the type or the value of a variant of gene.
+func (c *Collector) listStatedClasses(item *resource, gene string) (classes []string) {
+	for name := range strings.Lines(joinNames(append(item.listComponents(changeTypeCode, consequenceCode, copyNumberChangeCode), item.getValue())...)) {
+		// One word, such as the type "deletion", can describe one base. "Positive" says only that the variant is present.
+		if name = strings.TrimSpace(name); strings.Contains(name, " ") && !strings.Contains(strings.ToLower(name), resultPositive) || isClassValue(name) {
+			if stated, err := c.normalizeBiomarker(gene, name); err == nil && (isStructural(stated) || stated.Variant == "loss" || stated.Variant == classGain) {
+				classes = append(classes, stated.Variant)
+			}
+		}
+	}
+	return classes
 }
 
 func listClasses(values []concept) []string {

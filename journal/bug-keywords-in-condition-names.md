@@ -1,0 +1,13 @@
+# A denied metastasis removed the stage
+
+Found by the imports tester, a model. "No CT evidence of metastases" and "Liver cyst, not metastasis" removed stage II without a note, and so did a preliminary cM1 that a cM0 corrected.
+"Peritoneal implants" and "Recurrent disease" left the stage.
+
+A mention was a spread unless a listed denial stood beside it. Now a clause is denied only if it is nothing but a denial of a spread, and the rest states one only if every word is listed
+or the diagnosis grammar reads it. Otherwise the spread is unclear: it makes a lower stage unknown, with a note or a review card, and dates no relapse. M0 is kept, and replaces or contradicts the M1 of its workup.
+
+The cost: a true metastasis with an unlisted word, such as a drug, no longer ends an adjuvant setting.
+Tests: `TestSpreadIsStatedDeniedOrReported`, `TestStageFollowsCategoriesAndFIGO`, `TestUnclearSpreadGivesAReviewCardOnlyBelowStageFour`.
+
+Still open (`TestKnownIssueRelapseUnderAnUnlistedName`): "recurrence" counts as a mention only beside a cancer or a common site. The word alone also describes hernias, infections and depression,
+whose patients would lose their stage.
