@@ -59,6 +59,13 @@ var (
 	deniedClausePattern = regexp.MustCompile(`^[,;( -]*(?:(?:with|but|and) )?(?:(?:(?:` + denialWords + `) |\?)(.*)|(.*)(?: (?:` + doubtWords + `)|\?)\)?)$`)
 )
 
+// spreadStems holds a part of every mention of a spread. The patterns are too slow to run on each name of a large chart.
+var spreadStems = strings.Fields("metasta mets recurr relaps secondar effusion ascites carcinomato leptomening implant seeding spread deposit lymphangit stage")
+
+func hasSpreadStem(name string) bool {
+	return slices.ContainsFunc(spreadStems, func(stem string) bool { return strings.Contains(name, stem) })
+}
+
 // hasOnlySpreadWords reports whether every word of text is in spreadSiteWords or in otherWords.
 func hasOnlySpreadWords(text string, otherWords wordSet) bool {
 	return !slices.ContainsFunc(wordPattern.FindAllString(text, -1), func(word string) bool {
@@ -68,7 +75,10 @@ func hasOnlySpreadWords(text string, otherWords wordSet) bool {
 
 // removeDeniedClauses returns name in lower case, without each clause that is nothing but a denied or suspected spread.
 func removeDeniedClauses(name string) string {
-	name = finalDoubtPattern.ReplaceAllString(otherMeaningPattern.ReplaceAllString(strings.ToLower(name), ""), " $1")
+	if name = strings.ToLower(name); !hasSpreadStem(name) {
+		return name
+	}
+	name = finalDoubtPattern.ReplaceAllString(otherMeaningPattern.ReplaceAllString(name, ""), " $1")
 	return strings.Join(slices.DeleteFunc(strings.Split(clauseStartPattern.ReplaceAllString(name, "\n$0"), "\n"), func(clause string) bool {
 		match := deniedClausePattern.FindStringSubmatch(clause)
 		if match == nil {
@@ -87,6 +97,9 @@ func mentionsDistantSpread(name string) bool {
 func (c *Collector) readSpreadClaim(names []string) (claim spreadClaim, isMetastasis bool) {
 	for _, name := range names {
 		stated := removeDeniedClauses(name)
+		if !hasSpreadStem(stated) {
+			continue
+		}
 		isDistant := mentionsDistantSpread(stated)
 		isRelapse := relapseMentionPattern.MatchString(stated) || malignancyPattern.MatchString(stated) && spreadPattern.MatchString(stated)
 		if isMetastasis = isMetastasis || isDistant; !isDistant && !isRelapse {

@@ -55,6 +55,7 @@ func TestStageFollowsCategoriesAndFIGO(t *testing.T) {
 		"M0 after treatment": {resources: objects{final, newCategory("21907-1", "2019-01-22", "cM0", "final")}, expected: ""},
 		"pathologic M1":      {resources: objects{newCategory("21901-4", diagnosisDate, "pM1", "final"), newCategory("21907-1", diagnosisDate, "cM0", "corrected")}, expected: ""},
 		"regional nodes":     {resources: objects{newLaterProblem("Metastatic axillary lymphadenopathy").With("onsetDateTime", diagnosisDate)}, expected: "II"},
+		"FIGO by code":       {resources: objects{fhir.NewObservation("385361009", "2018-02-01", "C96256", "FIGO Stage IIIA")}, expected: "III"},
 		"FIGO":               {resources: objects{newNamedTest("2018-02-01", "FIGO stage", "FIGO IIIC")}, expected: "III"},
 	} {
 		if actual := describeStage(t, test.resources...); actual != test.expected {

@@ -14,7 +14,7 @@ import (
 
 var (
 	pathologicStageCodes = []string{"399588009", "21902-2"}
-	stageGroupCodes      = []string{"399390009", "399537006", "399588009", "21908-9", "21902-2", "21914-7"}
+	stageGroupCodes      = []string{"399390009", "399537006", "399588009", "21908-9", "21902-2", "21914-7", "385361009"} // the last is the FIGO stage
 	// metastasisCategoryCodes are the SNOMED CT and LOINC codes of the clinical, pathologic and unspecified M category.
 	metastasisCategoryCodes = []string{"399387003", "371497001", "277208005", "21907-1", "21901-4"}
 	// distantCategoryPattern matches M1 with any prefix and subcategory, also within a TNM formula.
