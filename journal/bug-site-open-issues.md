@@ -1,6 +1,6 @@
 # What a site still gets wrong
 
-The `site` testers, all models, found these, or the manual already stated them. All but the last have a test that is expected to fail.
+The `site` testers, all models, found these, or the manual already stated them. Each has a test that is expected to fail.
 
 **An id change without a link or a recognizable record.** [No site can decide it](bug-changed-id-without-a-link.md).
 
@@ -14,7 +14,15 @@ That was built as a prototype: each commit of a paid release swapped the budget 
 | blocks, kept | 128, 122 | 198, 200 | 1.27, 1.27 |
 | a swap before each paid reply | 190, 191 | 721, 725 | 1.68, 1.75 |
 
-It breaks the README's cold latency by a factor of over two, and its store load grows with the number of sites, for a trigger that [the manual forbids](../docs/store.md#memory-snapshots). Charging every requester at each crash
+Latency alone would not rule it out, so it was also run with 400 sites at 200 queries/s, 8 sites killed and one coordinator paused for 8 s, in three alternating runs of 6,000 queries:
+
+| build | failed calls | needless escalations | patients at late sites | store CPU per query, ms |
+|---|---|---|---|---|
+| blocks, kept | 0, 0, 0 | 0, 0, 0 | 1.0% | 9.2 to 9.9 |
+| a swap before each paid reply | 1, 2, 2 | 0, 1, 0 | 2.7% | 18.7 to 18.9 |
+
+All failures came in the half with the pause. The prototype thus broke the deadline under one ordinary fault, to prevent a loss whose trigger [the manual forbids](../docs/store.md#memory-snapshots). Sending the swap through two coordinators at once was not tried.
+Charging every requester at each crash
 would lock out the requesters of small sites. The loss stays below one block. The tests model the snapshot with the ledger's own calls; none takes one of a real process.
 Tests: `TestKnownIssueUnnoticedResumeSpendsABlockTwice`, `TestKnownIssueSnapshotLowersARequestersTotal`.
 
@@ -26,6 +34,3 @@ Whatever a coordinator can learn about such a site, it can also learn about a pa
 Nor does withdrawing its table, of which the coordinators have copies. A key for each site would leave only the coarse bound for an offline one, with which [suggestions fell from 55% to 35%](online-definitions.md),
 against the target of 0.1% needless escalations.
 Test: `TestKnownIssuePausedSiteSendsCatalogTokens`.
-
-**Small networks.** A patient weighs more in a smaller pool, and the offset of the rates does not grow with that. A larger offset was not tried.
-No quick test shows it. With 20 sites of up to 600 cases, 500 trials give 7.2% across an outage against the target of 7%; 50 trials give 12%, which is sampling error.

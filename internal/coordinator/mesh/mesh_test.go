@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // testConn is one end of a connection, whose messages wait for deliverMessages.
@@ -240,4 +241,13 @@ func TestCopiesStopAtAHighRateAndResume(t *testing.T) {
 	originals.isStalled = true
 	n.sendText("r0-c0", "r1-c0", "with a copy")
 	n.requireReceived(t, "r1-c0 to r0-c0: with a copy")
+}
+
+func TestKnownIssueForwarderSpeaksForAnotherRelay(t *testing.T) {
+	n := newTestNetwork(4, 1, false)
+	victim := n.nodes["r3-c1"].relays.byName["r1-c0"].Conn.(*channel)
+	header := append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, victim.remote.state.Load().Address), victim.id), byte(wire.KindResponse))
+	wire.SendOrClose(n.findConn("r3-c1", victim.uplink.forwarderName, kindJoin).peer, kindToEntry, append(header, "forged"...))
+	n.deliverMessages()
+	require.KnownIssue(t, slices.Contains(n.received, "r1-c0 to r3-c1: forged"), false, true)
 }
