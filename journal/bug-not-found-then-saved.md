@@ -6,7 +6,7 @@
 
 **Fix.** Before a 404, the read gets a majority's durable vote for a *fence*: a record without a value, at a ballot above all that they know. Paxos then never adopts a lower one.
 A fence is never marked as chosen, so a later submission outbids it. Its ballot has proposer 0, which no writer uses. Nodes therefore need no new record type, and concurrent readers share a ballot and do not compete.
-A later read that finds the fence, and no promise above it, writes nothing. One that finds a writer with a value backs off first, so polling cannot starve a submission.
+A later read that finds the fence, and no promise above it, writes nothing. One that finds a writer with a value waits at least 600 ms before it outbids, so that [polling does not starve a submission](bug-polling-starves-submission.md).
 
 Rejected: a 404 only when every node has answered would turn each 404 into a 503 while one node is down, and would miss an accept that is still in a socket's buffer.
 A final tombstone with a new key for the next attempt would grow by one key for each read.

@@ -337,7 +337,7 @@ func (p *Proposal) evaluate() Step {
 		return Step{}
 	}
 	p.isBackingOff = true
-	return Step{ShouldBackOff: true}
+	return Step{ShouldBackOff: true, IsAwaitingWriter: p.isFencing && p.request.Operation == protocol.OperationRead && p.hasSeenActiveWriter()}
 }
 
 // isDecidedBy reports whether a chosen value ends the proposal without a write.

@@ -12,6 +12,8 @@ type Step struct {
 	Request *protocol.Request
 	// ShouldBackOff asks for Retry after a random delay of a few round trips. Replies still count meanwhile.
 	ShouldBackOff bool
+	// IsAwaitingWriter extends that delay to the round trip of any other client, which may be much farther from the nodes.
+	IsAwaitingWriter bool
 	// Chosen is an entry that the nodes should learn, in their own time.
 	Chosen *protocol.Entry
 	// IsIdle is set when a write has finished its first round trip and waits for Propose.

@@ -3,6 +3,8 @@ package storeclient
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,4 +66,51 @@ func TestPollingReadersDoNotStarveAWriter(t *testing.T) {
 		time.Sleep(time.Second)
 		expectValue(t, "answer", 3, func() (kv.Value, error) { return write.Commit(ctx, kvtest.NewValue("answer")) })
 	})
+}
+
+func TestNearReaderDoesNotPreemptADistantWriter(t *testing.T) {
+	for _, roundTripCount := range []int{1, 2, 3, 4, 6} {
+		for _, pollInterval := range []time.Duration{0, 20 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond} {
+			roundTrip := time.Duration(roundTripCount) * testRoundTrip
+			t.Run(fmt.Sprintf("round trip %v, poll interval %v", roundTrip, pollInterval), func(t *testing.T) {
+				runWithCluster(t, func(t *testing.T, c *testCluster) {
+					writer, reader := c.newClientAt(slices.Repeat([]time.Duration{roundTrip}, len(c.members))), c.newNearClient()
+					ctx := c.newContext(testTimeout)
+					write := writer.Begin(ctx, "answer")
+					go func() {
+						for err := kv.ErrNotFound; errors.Is(err, kv.ErrNotFound); time.Sleep(pollInterval) {
+							_, err = reader.GetOrFence(ctx, "answer")
+						}
+					}()
+					time.Sleep(time.Second)
+					expectValue(t, "answer", 3*roundTripCount, func() (kv.Value, error) { return write.Commit(ctx, kvtest.NewValue("answer")) })
+				})
+			})
+		}
+	}
+}
+
+func TestReadFencesAWriterThatStoppedAfterItsPrepare(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		writer, reader := c.newClient(), c.newNearClient()
+		c.expectNotFound(reader.GetOrFence, "answer")
+		c.dropRequests(func(_ int, request *protocol.Request) bool { return request.Operation == protocol.OperationAccept })
+		if _, err := kvtest.Put(c.newContext(5*testRoundTrip), writer, "answer", kvtest.NewValue("answer")); err == nil {
+			t.Fatal("the write succeeded although its accepts were dropped")
+		}
+		time.Sleep(time.Second)
+		c.dropRequests(nil)
+		for _, maxDuration := range []time.Duration{time.Second, testRoundTrip} {
+			startedAt := time.Now()
+			c.expectNotFound(reader.GetOrFence, "answer")
+			if elapsed := time.Since(startedAt); elapsed > maxDuration {
+				t.Errorf("the read took %v, expected at most %v", elapsed, maxDuration)
+			}
+		}
+	})
+}
+
+// newNearClient is newClient with a round trip of 10 ms.
+func (c *testCluster) newNearClient() *Client {
+	return c.newClientAt(slices.Repeat([]time.Duration{10 * time.Millisecond}, len(c.members)))
 }

@@ -21,6 +21,9 @@ const (
 	minRoundTrip     = 2 * time.Millisecond
 	maxBackoff       = 700 * time.Millisecond
 	backoffGrowth    = 1.5
+	// minWriterBackoff is the minimum delay for proposer.Step.IsAwaitingWriter. A fencing read backs off twice
+	// before it preempts a writer, so the writer has 600 ms from its prepare to its accept.
+	minWriterBackoff = 300 * time.Millisecond
 )
 
 // operation runs one Proposal on the goroutines that read the connections.
@@ -98,7 +101,11 @@ func (o *operation) execute(step proposer.Step) {
 		roundTrip := max(time.Since(o.sentAt), minRoundTrip)
 		factor := math.Pow(backoffGrowth, float64(min(o.proposal.GetRetryCount(), 12)))
 		limit := min(time.Duration(4*factor*float64(roundTrip)), maxBackoff)
-		o.scheduleRetry(limit/2 + rand.N(limit/2))
+		delay := limit/2 + rand.N(limit/2)
+		if step.IsAwaitingWriter {
+			delay = max(delay, minWriterBackoff)
+		}
+		o.scheduleRetry(delay)
 	case step.IsIdle:
 		o.cancelRetry()
 		if !o.isIdle {
