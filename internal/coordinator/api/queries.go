@@ -98,8 +98,7 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 	if input.Body.TimeoutMS != nil {
 		query.Timeout = time.Duration(*input.Body.TimeoutMS) * time.Millisecond
 	}
-	deadline := startedAt.Add(query.Timeout)
-	lookupContext, cancel := context.WithDeadline(ctx, deadline)
+	lookupContext, cancel := context.WithDeadline(ctx, startedAt.Add(query.Timeout))
 	defer cancel()
 	canonical, err := s.normalizeProfile(lookupContext, query.Definition, &input.Body.Profile)
 	// The backend requires a positive timeout.
@@ -111,7 +110,7 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 		if err != nil {
 			return nil, err
 		}
-		s.recordRecentQuery(ctx, &query, record, deadline)
+		s.recordRecentQuery(ctx, &query, record)
 		return newDocumentOutput(record.AnswerJSON()), nil
 	}
 	query.Profile = canonical
@@ -127,7 +126,7 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 	case !isRepeat(record.Inputs, &query, &input.Body.Profile):
 		return nil, newProblem(http.StatusConflict, "query_id: %q is saved with a different profile; choose another id", query.ID)
 	}
-	s.recordRecentQuery(ctx, &query, record, deadline)
+	s.recordRecentQuery(ctx, &query, record)
 	record.Release()
 	result := newDocumentOutput(record.AnswerJSON())
 	result.ServerTiming = query.Phases.FormatHeader()

@@ -34,17 +34,12 @@ func (s *server) registerRecentOperation() {
 
 // recordRecentQuery lists a consultation once, under its exact query. A client can submit the further queries
 // itself, so only the store tells them from a query whose id merely has their form.
-// A single query waits for its entry for at most half of the time until deadline.
-func (s *server) recordRecentQuery(ctx context.Context, query *Query, record *answer.Record, deadline time.Time) {
+func (s *server) recordRecentQuery(ctx context.Context, query *Query, record *answer.Record) {
 	requester, queryID := query.Principal.Requester(), query.ID
 	switch {
 	case query.MaySave != nil: // a further query of this coordinator's consultation
 	case query.OnStart != nil || !consultation.IsDerivedID(queryID):
-		if s.recent.AddQuery(requester, queryID); query.OnStart == nil && s.recent.AllowWait() {
-			ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
-			defer cancel()
-			s.saveRecentQuery(ctx, queryID)
-		}
+		s.recent.AddQuery(requester, queryID)
 	default:
 		go func(inputs answer.Inputs) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.MaxTimeout)
@@ -57,7 +52,7 @@ func (s *server) recordRecentQuery(ctx context.Context, query *Query, record *an
 	}
 }
 
-// saveRecentQuery writes queryID before the response, so that a crash cannot omit it.
+// saveRecentQuery writes a consultation's id before the response, because the page's user has no other record of it.
 func (s *server) saveRecentQuery(ctx context.Context, queryID string) {
 	ctx, cancel := context.WithTimeout(ctx, recentWriteTimeout)
 	defer cancel()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const getRecent = "GET /v1/recent-answers"
@@ -39,11 +40,15 @@ func TestConsultationIsListedBeforeItsResponse(t *testing.T) {
 	})
 }
 
-func TestSingleQueryIsListedBeforeItsResponse(t *testing.T) {
+func TestSingleQueryDoesNotWaitForItsRecentEntry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, config.Network{})
 		synctest.Wait()
 		f.expect(http.StatusOK, f.gateway, postQuery, formatQuery("q", "V600E"))
+		if keys := require.Value(f.store.ListRegisters(t.Context(), "recent/")); len(keys) > 0 {
+			t.Errorf("the registers %q were written before the response, expected none", keys)
+		}
+		time.Sleep(2 * time.Second)
 		f.expect(http.StatusOK, f.gateway, getRecent, "", `"q"`)
 	})
 }

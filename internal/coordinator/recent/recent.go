@@ -2,7 +2,7 @@
 //
 // A query only adds its id to memory. A background writer merges the ids into the register at a bounded rate, so
 // the store's load does not grow with the query rate. A crash loses the unwritten ids from the list, never the answers.
-// A caller that cannot accept that loss uses WaitForWrite, and AllowWait keeps the rate of such writes bounded too.
+// A caller that cannot accept that loss uses WaitForWrite.
 package recent
 
 import (
@@ -32,11 +32,8 @@ const (
 	flushInterval   = time.Second
 	writesPerSecond = 2
 	maxWriteBurst   = 4
-	// waitsPerSecond is far above what people ask one coordinator, and maxWaitBurst covers the longest board list.
-	waitsPerSecond = 10
-	maxWaitBurst   = 150
-	writeTimeout   = 3 * time.Second
-	maxWriterCount = 32
+	writeTimeout    = 3 * time.Second
+	maxWriterCount  = 32
 	// maxPendingCount bounds the requesters in memory while the store is down or the writer is behind.
 	maxPendingCount = 20_000
 )
@@ -58,7 +55,6 @@ type Index struct {
 	logger *slog.Logger
 	// writes lets the callers of WaitForWrite share one write for each requester.
 	writes singleflight.Group
-	waits  *rate.Limiter
 
 	mutex sync.Mutex
 	// pending holds each requester's entries, oldest first, until their write is confirmed.
@@ -70,7 +66,7 @@ type Index struct {
 
 // NewIndex returns an index that writes in the background until ctx is done.
 func NewIndex(ctx context.Context, store kv.Client, logger *slog.Logger) *Index {
-	index := &Index{store: store, logger: logger, waits: rate.NewLimiter(waitsPerSecond, maxWaitBurst), pending: map[string][]entry{}}
+	index := &Index{store: store, logger: logger, pending: map[string][]entry{}}
 	go func() {
 		limiter := rate.NewLimiter(writesPerSecond, maxWriteBurst)
 		for ticks := time.Tick(flushInterval); ; {
@@ -100,9 +96,6 @@ func (x *Index) AddQuery(requester, queryID string) {
 	}
 	x.pending[requester] = append(entries[max(len(entries)+1-MaxEntryCount, 0):], added)
 }
-
-// AllowWait reports whether one more query may use WaitForWrite. A write for every query would triple the store's operations at full load.
-func (x *Index) AllowWait() bool { return x.waits.Allow() }
 
 // WaitForWrite writes requester's list at once. It returns when the list holds queryID from AddQuery, when a write
 // fails or when ctx is done. In the last two cases the background writer still has the id.

@@ -49,18 +49,12 @@ func TestCoordinatorsMergeListsAfterOutage(t *testing.T) {
 	})
 }
 
-func TestKnownIssueCrashUnderLoadOmitsRecentAnswer(t *testing.T) {
+func TestKnownIssueCrashOmitsRecentAnswer(t *testing.T) {
 	var queryIDs []string
 	synctest.Test(t, func(t *testing.T) {
 		store := kvmemory.New()
 		ctx, stopWriter := context.WithCancel(t.Context())
-		index := NewIndex(ctx, store, discardLogger)
-		for range maxWaitBurst {
-			index.AllowWait()
-		}
-		if index.AddQuery("north/a", "q1"); index.AllowWait() {
-			index.WaitForWrite(ctx, "north/a", "q1")
-		}
+		NewIndex(ctx, store, discardLogger).AddQuery("north/a", "q1")
 		stopWriter()
 		time.Sleep(2 * flushInterval)
 		queryIDs = require.Value(NewIndex(t.Context(), store, discardLogger).ListQueryIDs(t.Context(), "north/a"))
