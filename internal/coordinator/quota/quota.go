@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
@@ -76,6 +78,8 @@ type Limiter struct {
 	// indexLoaded is closed once spellingIndex is set, which only foldsNames starts.
 	indexLoaded   chan struct{}
 	spellingIndex atomic.Pointer[spellingIndex]
+	// seals lets concurrent requests share one sealSpelling for each name.
+	seals singleflight.Group
 
 	mutex sync.Mutex // also guards every account
 	// accounts is nonempty exactly while maintainAccounts is scheduled.

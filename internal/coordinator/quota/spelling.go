@@ -134,8 +134,15 @@ func (l *Limiter) loadSpellings(ctx context.Context, accountName, requesterName 
 	}
 	inherited, missingNames := l.findSpellings(index, accountName, requesterName)
 	for _, name := range missingNames {
-		if inherited[name], err = l.sealSpelling(ctx, name); err != nil {
-			return nil, err
+		// The seal outlives a request, because others share it.
+		select {
+		case result := <-l.seals.DoChan(name, func() (any, error) { return l.sealSpelling(l.ctx, name, slices.Contains(index[accountName], name)) }):
+			if result.Err != nil {
+				return nil, result.Err
+			}
+			inherited[name], _ = result.Val.(history)
+		case <-ctx.Done():
+			return nil, fmt.Errorf("read the requester's profile count: %w", ctx.Err())
 		}
 	}
 	return inherited, nil
@@ -145,7 +152,7 @@ func (l *Limiter) loadSpellings(ctx context.Context, accountName, requesterName 
 func (l *Limiter) reloadSpellings(ctx context.Context, inherited map[string]history) (isShortened bool) {
 	for name, earlier := range inherited {
 		if earlierCount := len(earlier.listTimes()); earlierCount > 0 {
-			current, err := l.sealSpelling(ctx, name)
+			current, err := l.sealSpelling(ctx, name, true)
 			isShortened = isShortened || err == nil && len(current.listTimes()) < earlierCount
 		}
 	}
@@ -161,17 +168,28 @@ func (l *Limiter) hasInheritedProfile(inherited map[string]history, profileKey s
 	return false
 }
 
+// sealRegister returns the sealed history under key. Unless isListed, the register is probably absent, so the first swap needs no read.
+func sealRegister(ctx context.Context, store kv.Client, key string, isListed bool) (stored history, err error) {
+	var register kv.Register
+	if isListed {
+		register, err = store.ReadRegister(ctx, key)
+	}
+	for err == nil {
+		if stored, err = parseHistory(register.Data); err != nil || stored.isSealed {
+			break
+		}
+		stored.isSealed = true
+		register, _, err = store.CompareAndSwap(ctx, key, register.Version, stored.encode())
+	}
+	return stored, err
+}
+
 // sealSpelling seals the history under name, which is not folded, and adds it to the requester's account.
-func (l *Limiter) sealSpelling(ctx context.Context, name string) (inherited history, err error) {
+func (l *Limiter) sealSpelling(ctx context.Context, name string, isListed bool) (history, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	if _, err = kv.UpdateRegister(ctx, l.store, keyPrefix+name, func(data []byte) (_ []byte, err error) {
-		if inherited, err = parseHistory(data); err != nil || inherited.isSealed {
-			return nil, err
-		}
-		inherited.isSealed = true
-		return inherited.encode(), nil
-	}); err != nil {
+	inherited, err := sealRegister(ctx, l.store, keyPrefix+name, isListed)
+	if err != nil {
 		return history{}, fmt.Errorf("read the requester's profile count: %w", err)
 	}
 	l.mutex.Lock()

@@ -1,7 +1,10 @@
 package quota
 
 import (
+	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -116,4 +119,59 @@ func TestLimitHoldsWhileTheNetworkVersionSpreads(t *testing.T) {
 			}
 		})
 	}
+}
+
+// keyCountingStore counts the reads and swaps of key.
+type keyCountingStore struct {
+	kv.Client
+	key            string
+	operationCount atomic.Int64
+}
+
+func (s *keyCountingStore) ReadRegister(ctx context.Context, key string) (kv.Register, error) {
+	if key == s.key {
+		s.operationCount.Add(1)
+	}
+	return s.Client.ReadRegister(ctx, key)
+}
+
+func (s *keyCountingStore) CompareAndSwap(ctx context.Context, key string, version uint64, data []byte) (kv.Register, bool, error) {
+	if key == s.key {
+		s.operationCount.Add(1)
+	}
+	return s.Client.CompareAndSwap(ctx, key, version, data)
+}
+
+func TestFirstBurstSealsANewSpellingInOneOperation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spelling = "hospital/Subject"
+		store := &keyCountingStore{Client: slowStore{kvmemory.New()}, key: keyPrefix + spelling}
+		limiter := newLimiter(t, store, smallLimits)
+		var group sync.WaitGroup
+		for index := range smallLimits.ProfilesPerDay {
+			group.Go(func() {
+				if err := limiter.Admit(t.Context(), spelling, fmt.Sprint(index)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		group.Wait()
+		if count := store.operationCount.Load(); count != 1 {
+			t.Errorf("the seal took %d store operations, expected 1", count)
+		}
+	})
+}
+
+func TestHistoryWrittenAfterTheIndexWasReadCounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spelling = "hospital/Subject"
+		store := kvmemory.New()
+		limiter := newLimiter(t, store, smallLimits)
+		synctest.Wait()
+		lagging := NewLimiter(t.Context(), store, "lagging", smallLimits)
+		for index := range smallLimits.ProfilesPerDay {
+			require.NoError(t, lagging.Admit(t.Context(), spelling, fmt.Sprint(index)))
+		}
+		require.ErrorContains(t, limiter.Admit(t.Context(), spelling, "excess"), "reached its limit")
+	})
 }
