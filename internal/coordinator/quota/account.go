@@ -57,8 +57,10 @@ type account struct {
 	delegated map[digest]*waiter
 	// blockedAt is when a waiter first found this version of the register full, or zero.
 	blockedAt time.Time
-	isSyncing bool
-	synced    chan struct{} // closed when isSyncing becomes false
+	// delegatesUntil is the end of the period in which a waiter that canDelegate starts no exchange.
+	delegatesUntil time.Time
+	isSyncing      bool
+	synced         chan struct{} // closed when isSyncing becomes false
 }
 
 // waiter is a call of Admit that needs the store.
@@ -205,7 +207,11 @@ func (a *account) finishExchange(planned *exchange, register kv.Register, isAppl
 	if a.decideWaiters(now); !isApplied && planned.data != nil {
 		a.endWaiters(errContended, func(w *waiter) bool {
 			w.conflictCount++
-			return w.canDelegate && w.conflictCount >= maxConflictCount
+			isContended := w.canDelegate && w.conflictCount >= maxConflictCount
+			if isContended {
+				a.delegatesUntil, a.demand = now.Add(delegationPeriod), demandNone
+			}
+			return isContended
 		})
 	}
 	if isApplied && planned.addedCount > 0 && a.needsRenewal(now) {

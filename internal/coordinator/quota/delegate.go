@@ -16,6 +16,8 @@ const (
 	delegateTimeout      = time.Second
 	verdictTimeout       = 1500 * time.Millisecond
 	delegatePollInterval = 50 * time.Millisecond
+	// For delegationPeriod after maxConflictCount conflicts, new profiles go to the delegate at once, so that its swaps meet no contention.
+	delegationPeriod = 3 * time.Second
 )
 
 var errContended = errors.New("other coordinators are writing the requester's profile count")

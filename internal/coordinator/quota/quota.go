@@ -169,6 +169,10 @@ func (l *Limiter) queueAdmission(ctx context.Context, a *account, hashed digest,
 		return nil
 	}
 	waiting := &waiter{ctx: ctx, profile: hashed, result: make(chan error, 1), canDelegate: canDelegate}
+	if canDelegate && now.Before(a.delegatesUntil) {
+		waiting.result <- errContended
+		return waiting
+	}
 	a.waiters = append(a.waiters, waiting)
 	l.startSync(a)
 	return waiting
