@@ -77,7 +77,28 @@ func TestImportStopsAtTheDistinctiveRecordOfAWithdrawnPatient(t *testing.T) {
 	}
 }
 
+func TestImportAcceptsAsMuchOfAWithdrawnRecordAsOtherPatientsShare(t *testing.T) {
+	const (
+		withdrawn = "old LUAD IV KRAS:G12C TP53:R273H,"
+		pair      = "x BRCA II PIK3CA:H1047R NRAS:Q61K IDH1:R132H,y BRCA II PIK3CA:H1047R NRAS:Q61K JAK2:V617F"
+	)
+	for record, expected := range map[string]int{
+		"new LUAD IV KRAS:G12C TP53:R175H":     0,
+		"new LUAD IV KRAS:G12C TP53:R273H":     1,
+		"new LUAD IV KRAS:G12C TP53:R273H APC": 1,
+	} {
+		if actual := countReturned(t, withdrawn+pair, pair, pair+","+record); actual != expected {
+			t.Errorf("%s: the import stops at %d ids, expected %d", record, actual, expected)
+		}
+	}
+}
+
 // The exports are also those of a site that gained a patient.
 func TestKnownIssueWithdrawnPatientReturnsUnderANewID(t *testing.T) {
 	require.KnownIssue(t, countReturned(t, "old COAD IV", "old COAD IV,new COAD IV"), 1, 0)
+}
+
+// The new patient is another person, but the exports are also those of a withdrawn patient with a new id and a corrected finding.
+func TestKnownIssueSimilarPatientStopsAnImport(t *testing.T) {
+	require.KnownIssue(t, countReturned(t, "old LUAD IV KRAS:G12C TP53:R273H", "new LUAD IV KRAS:G12C STK11"), 0, 1)
 }
