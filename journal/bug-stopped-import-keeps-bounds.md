@@ -10,6 +10,6 @@ Refusing such imports was rejected, because the manual allows them. Running the 
 
 **Cost.** One more catalog build in such an import, and up to 10 s if the coordinators are silent. Rare profiles escalate until the site starts.
 
-**Limit.** If the hospital reaches no coordinator, nothing can tell the network: it sees the same as without the import. The report then says so.
+**Limit.** If the hospital reaches no coordinator, nothing can tell the network: it sees the same as without the import. The report then says so. This part is open: `TestKnownIssueDisconnectedImportKeepsItsBounds`.
 
 **Tests.** `TestImportAtAStoppedSiteRaisesItsBounds`, `TestImportAtAStoppedSiteKeepsItOffTheRoster`.

@@ -53,3 +53,15 @@ func TestImportAtAStoppedSiteKeepsItOffTheRoster(t *testing.T) {
 		t.Errorf("the registration is %+v, expected %+v", n.readRegistration(), expected)
 	}
 }
+
+// No message leaves the hospital, so the registered bounds remain those of the earlier catalog.
+func TestKnownIssueDisconnectedImportKeepsItsBounds(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(5))
+	s := n.startSite()
+	s.stop()
+	s.setBlocked(true, "c0", "c1", "c2", "c3")
+	n.importAtStoppedSite(s, formatCases(5, 30))
+	require.KnownIssue(t, int(n.readRegistration().BoundExcess), 32, 0)
+}

@@ -20,6 +20,8 @@ type resolvedFinding struct {
 	targetedTherapies uint64 // bit mask of the therapies whose target gene it alters
 	// fullyTargetedTherapies is the part of targetedTherapies for which profile.Therapy.IsFullyTargeted holds.
 	fullyTargetedTherapies uint64
+	// partlyTargetedTherapies is the union of Table.PartlyNamedTherapies over the criteria that it meets, also the rare ones.
+	partlyTargetedTherapies uint64
 	// unreadTherapies is the bit mask of the therapies whose target gene it names, if it is deferred and still unread.
 	unreadTherapies uint64
 }
@@ -211,16 +213,18 @@ func (b *builder) parseFindings(findings []profile.Biomarker) []parsedFinding {
 			}
 		}
 		for _, canonical := range canonicalFindings {
-			if canonical.IsAlteration() {
+			if canonical.IsExpressionOnly() && !b.isFormat3 {
+				// Format 3 matched it with its gene. Another fingerprint makes the guard treat the row as corrected.
+				parsed.hash = MixBits(parsed.hash)
+			} else if canonical.IsAlteration() {
 				named := b.table.getNamedTherapyMask(canonical)
 				parsed.targetedTherapies |= named
 				parsed.fullyTargetedTherapies |= b.filterForSecondTargets(named, canonical, profile.Therapy.IsFullyTargeted)
 			}
-			if canonical.IsExpressionOnly() && !b.isFormat3 {
-				// Format 3 matched it with its gene. Another fingerprint makes the guard treat the row as corrected.
-				parsed.hash = MixBits(parsed.hash)
-			}
 			parsed.matched = append(parsed.matched, listCriteria(canonical)...)
+		}
+		for _, criterion := range parsed.matched {
+			parsed.partlyTargetedTherapies |= b.filterForSecondTargets(b.table.getNamedTherapyMask(criterion), criterion, profile.Therapy.IsPartlyTargeted)
 		}
 	}
 	return results
@@ -390,7 +394,8 @@ func (b *builder) appendRow(course *sourceCourse, therapy int) {
 	} else if len(t.TargetGenes[therapy]) == 0 {
 		template.Attributes &^= targetAlteredBit
 	}
-	if merged.fullyTargetedTherapies>>therapy&1 != 0 {
+	// Without a partly targeted criterion, the bit would change the fingerprint and no match.
+	if (merged.fullyTargetedTherapies&merged.partlyTargetedTherapies)>>therapy&1 != 0 {
 		template.Attributes |= fullyTargetedBit
 	}
 	t.completeRow(&template, cancerType)
@@ -427,6 +432,7 @@ func (b *builder) mergeFindings(course *sourceCourse) *resolvedFinding {
 		b.hashes, merged.criteria = append(b.hashes, finding.hash), append(merged.criteria, finding.criteria...)
 		merged.targetedTherapies |= finding.targetedTherapies
 		merged.fullyTargetedTherapies |= finding.fullyTargetedTherapies
+		merged.partlyTargetedTherapies |= finding.partlyTargetedTherapies
 	}
 	slices.Sort(merged.criteria)
 	merged.criteria = slices.Compact(merged.criteria)

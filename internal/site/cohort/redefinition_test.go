@@ -158,3 +158,78 @@ func TestStainIsCorrectedAfterAFormat3Build(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondTargetRuleCorrectsOnlyCoursesWithBothVariants(t *testing.T) {
+	for _, test := range []struct {
+		therapy, findings string
+		correctedCount    int
+	}{
+		{"egfr_inhibitor", "EGFR:L858R", 0},
+		{"egfr_inhibitor", "EGFR:L858R EGFR:T790M BRAF:fusion", 0},
+		{"egfr_inhibitor", "EGFR:A767_V769dup", 0},
+		{"braf_mek_inhibitor", "BRAF:V600E", 0},
+		{"platinum", "EGFR:L858R EGFR:A767_V769dup", 0},
+		{"egfr_inhibitor", "EGFR:L858R EGFR:A767_V769dup", MinPatientCount},
+		{"braf_mek_inhibitor", "BRAF:V600E BRAF:fusion", MinPatientCount},
+	} {
+		definition := profile.DefaultDefinition()
+		courses := repeatForPatients(newCourse("", 1, test.therapy, true, strings.Fields(test.findings)...))
+		source := require.Value(NewSource(courses, definition, NewHasher(testKey), nil))
+		previous, _, err := Build(source, definition, testKey, nil)
+		require.NoError(t, err)
+		source.ExcludesSecondTargets = true
+		_, changes, err := Build(source, definition, testKey, previous)
+		require.NoError(t, err)
+		if changes.Corrected != test.correctedCount {
+			t.Errorf("%+v: changes are %+v", test, changes)
+		}
+	}
+}
+
+func TestStainDoesNotExcludeATargetedCourse(t *testing.T) {
+	definition := profile.DefaultDefinition()
+	for _, test := range []struct {
+		variants     string
+		isFormat3    bool
+		matchedCount int
+	}{
+		{"expression", false, MinPatientCount},
+		{"high", false, MinPatientCount},
+		{"expression L858R", false, 0},
+		{"amp", false, 0},
+		{"expression", true, 0},
+	} {
+		course := newCourse("", 1, "egfr_inhibitor", true, "KRAS:wildtype")
+		p := profile.Profile{Biomarkers: slices.Clone(course.Biomarkers)}
+		for variant := range strings.FieldsSeq(test.variants) {
+			course.Biomarkers = append(course.Biomarkers, profile.Biomarker{Gene: "EGFR", Variant: variant})
+		}
+		source := require.Value(NewSource(repeatForPatients(course), definition, NewHasher(testKey), nil))
+		table, _, err := resolveSource(source, definition, testKey, nil, test.isFormat3)
+		require.NoError(t, err)
+		index := NewIndex(table)
+		if query, holderCount := index.Resolve(p); holderCount == 0 || len(index.Match(nil, query)) != test.matchedCount {
+			t.Errorf("%+v: %d patients hold the criterion, and %d courses count", test, holderCount, len(index.Match(nil, query)))
+		}
+	}
+}
+
+// The packet of a profile without a gene has the same courses, but other row hashes, so it is charged again.
+func TestKnownIssueStainChangesPacketsWithoutItsGene(t *testing.T) {
+	course := newCourse("", 1, "taxane", true)
+	course.Biomarkers = []profile.Biomarker{{Gene: "KIT", Variant: "expression"}}
+	source := require.Value(NewSource(repeatForPatients(course), testDefinition, NewHasher(testKey), nil))
+	previous, _, err := BuildAsFormat3(source, testDefinition, testKey, nil)
+	require.NoError(t, err)
+	table, _, err := Build(source, testDefinition, testKey, previous)
+	require.NoError(t, err)
+	sumHashes := func(table *Table) (sum uint64) {
+		index := NewIndex(table)
+		query, _ := index.Resolve(profile.Profile{CancerType: course.CancerType})
+		for _, row := range index.Match(nil, query) {
+			sum += row.GetHash()
+		}
+		return sum
+	}
+	require.KnownIssue(t, sumHashes(table) == sumHashes(previous), true, false)
+}

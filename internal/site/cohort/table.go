@@ -32,7 +32,7 @@ var stages = []string{"", "I", "II", "III", "IV"}
 // Attributes packs the small fields of a row: bits 0-1 hold the line, 2-4 the stage
 // index, 5-10 the therapy index, 11 the outcome, 12 whether the course has an alteration
 // in a target gene of the therapy, 13 whether its regimen has several drugs, and 14 whether
-// profile.Therapy.IsFullyTargeted holds for one of those alterations.
+// profile.Therapy.IsFullyTargeted holds for one of those alterations and IsPartlyTargeted for one of its criteria.
 type Attributes uint16
 
 const (

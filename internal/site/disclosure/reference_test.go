@@ -22,11 +22,12 @@ var (
 
 func passesTargetRule(course *cohort.Course, p profile.Profile) bool {
 	therapy := testDefinition.Therapies[findTherapy(course.Therapy)]
-	if slices.ContainsFunc(course.Biomarkers, therapy.IsFullyTargeted) {
+	findings := slices.DeleteFunc(slices.Clone(course.Biomarkers), profile.Biomarker.IsExpressionOnly)
+	if slices.ContainsFunc(findings, therapy.IsFullyTargeted) {
 		return slices.ContainsFunc(p.Biomarkers, func(b profile.Biomarker) bool { return therapy.IsTargetNamedBy(b) && !therapy.IsPartlyTargeted(b) })
 	}
 	return slices.ContainsFunc(p.Biomarkers, therapy.IsTargetNamedBy) ||
-		!slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool { return therapy.IsTargetNamedBy(b) && b.IsAlteration() })
+		!slices.ContainsFunc(findings, func(b profile.Biomarker) bool { return therapy.IsTargetNamedBy(b) && b.IsAlteration() })
 }
 
 func findTherapy(name string) int {

@@ -215,7 +215,9 @@ func (c *caseList) findCountedCourse(t *target, patientID string, p *profile.Pro
 			(p.CancerType == "" || slices.Contains(c.definition.Vocabulary.Lineage(course.CancerType), p.CancerType)) &&
 			cmp.Or(p.Stage, course.Stage) == course.Stage && cmp.Or(p.Line, course.Line) == course.Line &&
 			(slices.ContainsFunc(p.Biomarkers, therapy.IsTargetNamedBy) ||
-				!slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool { return b.IsAlteration() && therapy.IsTargetNamedBy(b) }))
+				!slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool {
+					return b.IsAlteration() && !b.IsExpressionOnly() && therapy.IsTargetNamedBy(b)
+				}))
 		for _, criterion := range p.Biomarkers {
 			isMatch = isMatch && slices.ContainsFunc(course.Biomarkers, func(b profile.Biomarker) bool { return b.Matches(criterion) })
 		}

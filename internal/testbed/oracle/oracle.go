@@ -213,7 +213,7 @@ func (c *Cases) parseField(column int, text string) (parsedField, error) {
 		for _, matched := range profile.MatchedCriteria(biomarker) {
 			criteria = append(criteria, criterion{biomarker: matched})
 		}
-		if biomarker.IsAlteration() {
+		if biomarker.IsAlteration() && !biomarker.IsExpressionOnly() {
 			parsed.alteration = biomarker
 		}
 	}
