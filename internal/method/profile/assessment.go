@@ -297,7 +297,9 @@ func overlapsCancerTypes(cancerType string, codes []string) bool {
 
 // listDecisiveFindings returns the findings of p without those that a more specific one implies.
 func listDecisiveFindings(p Profile) []Biomarker {
-	findings := removeImpliedFindings(slices.Concat(p.Biomarkers, p.Context))
+	// A matched gene alone is a broader criterion for its findings in the context, and no mutation beside them.
+	criteria := slices.DeleteFunc(slices.Clone(p.Biomarkers), func(criterion Biomarker) bool { return slices.ContainsFunc(p.Context, criterion.isMutationBeside) })
+	findings := removeImpliedFindings(slices.Concat(criteria, p.Context))
 	if len(findings) < 2 {
 		return findings
 	}
@@ -314,12 +316,19 @@ func removeImpliedFindings(findings []Biomarker) []Biomarker {
 	}
 	var specific []Biomarker
 	for _, finding := range findings {
-		isImplied := slices.ContainsFunc(findings, func(other Biomarker) bool { return other.Matches(finding) && !finding.Matches(other) })
-		if !isImplied && !slices.ContainsFunc(specific, finding.Matches) {
+		isImplied := slices.ContainsFunc(findings, func(other Biomarker) bool {
+			return other.Matches(finding) && !finding.Matches(other) && !finding.isMutationBeside(other)
+		})
+		if !isImplied && !slices.ContainsFunc(specific, func(other Biomarker) bool { return finding.Matches(other) && other.Matches(finding) }) {
 			specific = append(specific, finding)
 		}
 	}
 	return specific
+}
+
+// isMutationBeside reports whether b is a gene alone, the canonical form of its mutation, and other is a copy number change of that gene.
+func (b Biomarker) isMutationBeside(other Biomarker) bool {
+	return b == Biomarker{Gene: other.Gene} && !mutationClassGenes[b.Gene] && slices.Contains([]string{"amp", "gain", "loh", "loss"}, other.Variant)
 }
 
 func joinBiomarkers(biomarkers []Biomarker, separator string) string {

@@ -283,11 +283,17 @@ func interpretPositiveResult(gene string, tokens []token) (reading, *FieldError)
 		return newReading(gene, "proficient")
 	case lossStainedGenes[gene]:
 		return reading{}, newFieldError("variant", []string{"proficient", "mutation"}, "a positive %s can be a retained protein or a mutation", gene)
+	case gene == "IDH1" && !containsValue(tokens, classToken, "expression"): // its routine antibody binds only the mutant protein
+		return newReading(gene, "")
 	case (isGenotyped(gene) || unstainedGenes[gene]) && isStained(tokens):
 		return newReading(gene, "expression")
 	case gene == "EGFR" && listMeasurements(tokens).percentages != nil && listMethods(tokens) == nil:
 		return reading{}, newFieldError("variant", []string{"expression", "mutation"}, "a percentage of EGFR can be a stain or an allele frequency")
-	case sequencedGenes[gene], containsValue(tokens, labelToken, "sequencing", "pcr") && !isStained(tokens) && !proteinMarkerGenes[gene]:
+	case gene == "MGMT" && isDNATest(tokens):
+		return reading{}, newFieldError("variant", []string{"methylated", "mutation"}, "a positive DNA test of MGMT can be a methylated promoter or a mutation")
+	case gene == "AR" && containsValue(tokens, labelToken, "pcr") && !isStained(tokens):
+		return reading{}, newFieldError("variant", []string{"v7", "expression", "mutation"}, "a positive PCR of AR can be a splice variant, an expression or a mutation")
+	case sequencedGenes[gene], isDNATest(tokens) && !proteinMarkerGenes[gene]:
 		return newReading(gene, "")
 	}
 	return newReading(gene, "positive")

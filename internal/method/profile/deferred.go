@@ -74,7 +74,7 @@ func splitAlphanumeric(text string) []string {
 	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }
 
-// RecordText records the aliases in text, in any letter case and with any punctuation.
+// RecordText records the aliases in text, in any letter case, with any punctuation and with an attached result.
 func (r *AliasRecorder) RecordText(text string) {
 	if r == nil {
 		return
@@ -83,9 +83,21 @@ func (r *AliasRecorder) RecordText(text string) {
 	parts := splitAlphanumeric(strings.ToUpper(foldCharacters(text)))
 	for start := range parts {
 		for end := start + 1; end <= min(start+maxPartCount, len(parts)); end++ {
-			if alias, isListed := r.aliases[strings.Join(parts[start:end], "")]; isListed {
-				r.used.Store(alias, nil)
+			word := strings.Join(parts[start:end], "")
+			r.recordPrefixes(word)
+			if strings.ContainsAny(word[:1], "GST") { // germline, somatic or tumor, as in "gBRCA1m"
+				r.recordPrefixes(word[1:])
 			}
+		}
+	}
+}
+
+// recordPrefixes records the aliases that word starts with, because the grammar reads an attached result, as in "EGFRamp".
+func (r *AliasRecorder) recordPrefixes(word string) {
+	for length := 1; length <= min(len(word), maxSymbolLength); length++ {
+		splitsNumber := length < len(word) && isDigit(word[length-1]) && isDigit(word[length])
+		if alias, isListed := r.aliases[word[:length]]; isListed && !splitsNumber {
+			r.used.Store(alias, nil)
 		}
 	}
 }

@@ -34,3 +34,17 @@ func TestDeferredFindingsAreReadOnceTheirGeneIsKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestAliasWithAnAttachedResultIsRecorded(t *testing.T) {
+	aliased, err := LoadVocabulary(nil, strings.NewReader("symbol,aliases\nBRAF,ZQA|LOCAL1\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for text, expectedCount := range map[string]int{"ZQA amp": 1, "ZQAamp": 1, "ZQAm": 1, "gZQAm": 1, "ZQAV600E": 1, "LOCAL1mut": 1, "LOCAL12 amp": 0, "BRAF V600E": 0} {
+		recorder := aliased.NewAliasRecorder()
+		recorder.RecordText(text)
+		if actual := recorder.ListUsedAliases(); len(actual) != expectedCount {
+			t.Errorf("%q records %v, expected %d aliases", text, actual, expectedCount)
+		}
+	}
+}

@@ -24,7 +24,7 @@ type Indication struct {
 var defaultIndications = map[string]Indication{
 	"egfr_inhibitor": {
 		StandardIn:     []string{"COADREAD", "HNSC"},
-		ExceptVariants: splitBiomarkers("EGFR:exon20ins EGFR:amp EGFR:gain EGFR:viii EGFR:expression EGFR:truncating EGFR:loss"),
+		ExceptVariants: splitBiomarkers("EGFR:exon20ins EGFR:amp EGFR:gain EGFR:viii EGFR:expression EGFR:high EGFR:truncating EGFR:loss"),
 		Resistance: splitBiomarkers(`EGFR:T790M EGFR:D761Y EGFR:C797S EGFR:C797G EGFR:L718Q EGFR:L718V EGFR:G724S EGFR:L792H EGFR:G796S EGFR:S492R EGFR:G465R
 			MET:amp ERBB2:amp KRAS NRAS RAS BRAF:V600E`),
 		partlyTargeted: splitBiomarkers("EGFR:exon20ins"), // amivantamab, sunvozertinib
@@ -49,7 +49,7 @@ var defaultIndications = map[string]Indication{
 	},
 	"parp_inhibitor": {
 		StandardIn:     []string{"OVT", "HGSFT", "PSEC"},
-		ExceptVariants: splitBiomarkers("BRCA1:amp BRCA1:gain BRCA1:expression BRCA2:amp BRCA2:gain BRCA2:expression PALB2:amp PALB2:gain"),
+		ExceptVariants: splitBiomarkers("BRCA1:amp BRCA1:gain BRCA1:expression BRCA1:high BRCA2:amp BRCA2:gain BRCA2:expression BRCA2:high PALB2:amp PALB2:gain"),
 		Resistance:     splitBiomarkers("BRCA1:reversion BRCA2:reversion"),
 
 		alternativeTargets: splitBiomarkers("PALB2 HRD:positive"), // olaparib

@@ -132,6 +132,22 @@ func isHER2Status(tokens []token) bool {
 		len(listValues(tokens, reasonToken, string(ReasonUncertain))) == 0
 }
 
+// moveHybridizationBeforeResult rewrites "equivocal by FISH," as "FISH equivocal,". Without the comma, the result would be that of the stain.
+func moveHybridizationBeforeResult(tokens []token) []token {
+	index := slices.Index(tokens, token{kind: labelToken, value: "equivocal"})
+	if index < 1 || isStained(tokens) || containsKind(tokens[:index], numberToken) {
+		return tokens
+	}
+	next := index + 1
+	if next < len(tokens) && tokens[next].value == "parenthesis" {
+		next++
+	}
+	if next+1 >= len(tokens) || tokens[next].value != "ish" || tokens[next+1].value != "comma" {
+		return tokens
+	}
+	return slices.Concat(tokens[:index-1], tokens[next:next+1], tokens[index-1:index+1], tokens[next+1:])
+}
+
 // splitHER2Tests separates the tokens about in situ hybridization from those about the stain or the overall status.
 func splitHER2Tests(tokens []token) (stain, hybridization []token, score int, ok bool) {
 	isHybridization, isMeasure, score := false, false, -1

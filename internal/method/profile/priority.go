@@ -16,7 +16,7 @@ var driverGenes = newWordSet(`ABL1 AKT1 ALK BRAF BRCA1 BRCA2 EGFR ER ERBB2 ESR1 
 	JAK2 KIT KRAS MET MMR MSI NPM1 NRAS NRG1 NTRK1 NTRK2 NTRK3 PALB2 PDGFRA PIK3CA POLE RARA RET ROS1`)
 
 // predictiveMarkers select a therapy that has no target gene.
-var predictiveMarkers = newWordSet("CD274 MGMT PR TMB")
+var predictiveMarkers = newWordSet("CD274 MGMT TMB")
 
 // isPredictive reports whether b can predict a response. TP53 is in priorityGenes only for its prognosis.
 func isPredictive(b Biomarker) bool {
@@ -28,15 +28,24 @@ func isDriverGene(gene string) bool {
 }
 
 // ChooseFindings returns the criteria of the MaxBiomarkerCount canonical findings that decide the treatment most, and the other
-// findings. A finding that another one implies is in neither list. diagnosisFindings follow the others of their rank, and their normal results all others.
+// findings. A finding that another one implies is in neither list. diagnosisFindings follow the others of their rank, and their
+// normal results, and PR beside ER, all others.
 func (d *Definition) ChooseFindings(findings, diagnosisFindings []Biomarker) (matched, others []Biomarker) {
-	candidates := slices.Concat(findings, slices.DeleteFunc(slices.Clone(diagnosisFindings), func(b Biomarker) bool { return !b.IsAlteration() }))
+	candidates := slices.Concat(findings, slices.DeleteFunc(slices.Clone(diagnosisFindings), func(b Biomarker) bool {
+		return !b.IsAlteration() && !d.isAlternativeTarget(b) || b.Gene == "PR" && slices.Contains(diagnosisFindings, Biomarker{"ER", "positive"})
+	}))
 	if len(candidates) > MaxBiomarkerCount {
 		slices.SortStableFunc(candidates, func(a, b Biomarker) int { return d.RankFinding(a) - d.RankFinding(b) })
 	}
-	for _, finding := range removeImpliedFindings(append(candidates, diagnosisFindings...)) {
+	candidates = removeImpliedFindings(append(candidates, diagnosisFindings...))
+	for _, finding := range candidates {
 		if len(matched) < MaxBiomarkerCount {
-			matched = removeImpliedFindings(append(matched, findMatchableCriterion(finding)))
+			criterion := findMatchableCriterion(finding)
+			// The mutation becomes context: listDecisiveFindings would read the matched gene as a broader form of the copy number change.
+			if index := slices.IndexFunc(candidates, finding.isMutationBeside); index >= 0 {
+				criterion = candidates[index]
+			}
+			matched = removeImpliedFindings(append(matched, criterion))
 		}
 		if !slices.Contains(matched, finding) {
 			others = append(others, finding)
@@ -101,21 +110,30 @@ func (d *Definition) IsDriver(b Biomarker) bool { return d.RankFinding(b) <= 1 }
 func (d *Definition) RankFinding(b Biomarker) int {
 	isTarget, isDriver := isTargetGene(d.Therapies, b.Gene), isDriverGene(b.Gene)
 	// An oncogene drives a tumor when it is mutated or fused, and only ERBB2 and MET when they are amplified.
-	isIncidental := slices.Contains([]string{"gain", "loh", "expression"}, b.Variant) || b.Variant == "amp" && b.Gene != "ERBB2" && b.Gene != "MET" ||
+	isIncidental := slices.Contains([]string{"gain", "loh", "expression"}, b.Variant) || b.IsExpressionOnly() || b.Variant == "amp" && b.Gene != "ERBB2" && b.Gene != "MET" ||
 		oncogenes[b.Gene] && (b.Variant == "loss" || b.Matches(Biomarker{b.Gene, "truncating"}))
 	switch {
 	case b.IsAlteration() && isTarget && !isIncidental:
 		return 0
-	case b.IsAlteration() && isDriver && !isIncidental:
+	case b.IsAlteration() && isDriver && b.Gene != "PR" && !isIncidental:
 		return 1
 	case b.IsAlteration() && predictiveMarkers[b.Gene] && !isIncidental:
 		return 2
-	case b.IsAlteration() && slices.Contains(priorityGenes, b.Gene):
+	case !b.IsAlteration() && d.isAlternativeTarget(b):
 		return 3
-	case b.IsAlteration():
+	case b.IsAlteration() && b.Gene == "PR": // it selects the same therapy as ER
 		return 4
-	case isTarget || isDriver:
+	case b.IsAlteration() && slices.Contains(priorityGenes, b.Gene):
 		return 5
+	case b.IsAlteration():
+		return 6
+	case isTarget || isDriver:
+		return 7
 	}
-	return 6
+	return 8
+}
+
+// isAlternativeTarget reports whether a drug of one of d.Therapies is approved for b, as for ERBB2:low.
+func (d *Definition) isAlternativeTarget(b Biomarker) bool {
+	return slices.ContainsFunc(d.Therapies, func(t Therapy) bool { return t.getIndication().isAlternativeTarget(b) })
 }

@@ -9,6 +9,7 @@ func isQualifier(t token) bool { return t.kind == qualifierToken }
 
 // applyQualifiers returns tokens with the meaning of each qualifierToken moved into the other tokens.
 func applyQualifiers(tokens []token) ([]token, *FieldError) {
+	tokens = moveHybridizationBeforeResult(tokens)
 	tokens = extendLimitedTest(removeLoci(tokens))
 	markReportingVerbs(tokens)
 	var err *FieldError
@@ -159,6 +160,8 @@ func applyQualifier(statement []token, index int, gene string, scope []token) *F
 		isValid = (qualifier.value != "germline" || !isBare(scope) || !isNegated(after)) && !isDeniedAlone(before, after)
 		if isNegated(scope) && markerVariants[gene] == nil {
 			*qualifier = token{kind: classToken, value: "submutation"}
+		} else if canBePositiveStain(gene, scope) && listMethods(scope) == nil {
+			*qualifier = sequencingLabel
 		}
 	case "somatic": // it leaves a germline variant open
 		isValid = !isNegated(scope) || !hasSubject(before) && !isDeniedAlone(before, after)

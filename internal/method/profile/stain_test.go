@@ -40,3 +40,23 @@ func TestStainDoesNotReplaceTheMutationOfAProfile(t *testing.T) {
 		t.Errorf("matched %s", actual)
 	}
 }
+
+func TestPositiveResultIsReadByItsTest(t *testing.T) {
+	for text, expected := range map[string]string{
+		"TP53 positive in ctDNA": "TP53", "Germline TP53 positive": "TP53", "NGS:\nTP53 positive\nKRAS positive": "TP53 KRAS", "KIT positive (VAF 30%)": "KIT",
+		"Plasma:\nTP53 positive": "TP53", "IDH1 positive by IHC": "IDH1", "IDH1 expression": "IDH1:expression", "RAD54L positive": "RAD54L:positive",
+		"NGS:\nKRAS G12C\nIHC:\nTP53 positive": "KRAS:G12C TP53:positive", "NGS:\nKIT positive by IHC": "KIT:positive", "NGS:\nER positive": "ER:positive",
+		"NGS:\np53 positive": "TP53:positive", "NGS:\nCD117 positive": "KIT:positive", "EGFR positive in plasma": "EGFR",
+		"HER2 equivocal, FISH not amplified": "ERBB2:low", "HER2 IHC equivocal, FISH not amplified": "ERBB2:low",
+		"HER2 equivocal by FISH, not amplified": "", "HER2 equivocal (FISH), not amplified": "", "MGMT positive by pyrosequencing": "", "AR positive by RT-PCR": "", "NGS:\nMGMT positive": "",
+	} {
+		if actual := joinBiomarkers(BuiltinVocabulary().ParseFindings(text, nil).Findings, " "); actual != expected {
+			t.Errorf("%q gives %q, expected %q", text, actual, expected)
+		}
+	}
+	for _, gene := range []string{"RAD54L", "PTCH1", "SPOP", "FANCL", "MYCN"} {
+		if !(Biomarker{gene, "positive"}).Matches(Biomarker{Gene: gene}) {
+			t.Errorf("%s:positive does not match its gene", gene)
+		}
+	}
+}

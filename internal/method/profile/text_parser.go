@@ -97,6 +97,7 @@ func (p *textParser) refuseUnreadRest(rest string) {
 func (p *textParser) collectResults() ParsedFindings {
 	parsed := ParsedFindings{Findings: make([]Biomarker, 0, len(p.statements))}
 	for _, current := range p.statements {
+		current.test.applyDNATest(current)
 		parsed.Findings, parsed.NonAlterations = append(parsed.Findings, current.findings...), append(parsed.NonAlterations, current.nonAlterations...)
 		parsed.mutationDenials = append(parsed.mutationDenials, current.listMutationDenials()...)
 		if current.err != nil {
