@@ -142,6 +142,18 @@ func TestCourseWithASecondTargetedVariantDoesNotCount(t *testing.T) {
 	}
 }
 
+func TestKnownIssueAmplificationCountsSecondTargets(t *testing.T) {
+	definition := profile.DefaultDefinition()
+	courses := repeatForPatients(newCourse("", 1, "egfr_inhibitor", true, "EGFR:A767_V769dup", "EGFR:L858R", "EGFR:amp"))
+	source := require.Value(NewSource(courses, definition, NewHasher(testKey), nil))
+	source.ExcludesSecondTargets = true
+	table, _, err := Build(source, definition, testKey, nil)
+	require.NoError(t, err)
+	index := NewIndex(table)
+	query, _ := index.Resolve(profile.Profile{CancerType: "LUAD", Biomarkers: []profile.Biomarker{{Gene: "EGFR", Variant: "A767_V769dup"}, {Gene: "EGFR", Variant: "amp"}}})
+	require.KnownIssue(t, len(index.Match(nil, query)), 0, len(courses))
+}
+
 func TestStainIsCorrectedAfterAFormat3Build(t *testing.T) {
 	course := newCourse("", 1, "taxane", true)
 	course.Biomarkers = []profile.Biomarker{{Gene: "EGFR", Variant: "expression"}}
