@@ -22,4 +22,7 @@ The cost is wider intervals and more ties in such networks. No leader changes.
 now starts at a support of 0.7 instead of 0.5, which raises the two confined regimes from 76 and 83% to 80 and 87%. A term that reaches 91 and 95% makes the regime
 with all recorded confounders cover 99.6%, above its limit of 98%. Telling them apart needs each therapy's counts by cancer type, which packets must not hold.
 
+The test of few sites runs 4,000 trials, where its known-issue form ran 200. Those 200 still give 89.75% against the limit of 93%.
+A second model took that for sampling error, since seeds 1 to 6 give 93.4 to 94.0% with 4,000.
+
 **Tests.** `TestIntervalFollowsTheDispersionOfFewSites`, `TestIntervalsCoverWhereFewSitesDifferMuch` and `TestKnownIssueNarrowIntervals`.

@@ -104,15 +104,22 @@ func TestOneOfTwoCoordinatorsEscalatesOnlyIfItHearsSites(t *testing.T) {
 	})
 }
 
+// storeCutDelays holds times after a query's start at which its entry loses the store.
+var storeCutDelays = map[string]time.Duration{"before the roster is read": 0, "after it": 2 * storeRoundTrip}
+
 func TestShortEvenSplitSavesNoEscalationOnTheSideWithoutTheStore(t *testing.T) {
-	runTopology(t, topology{regionCount: 2, sitesPerRegion: sitesPerRegion}, func(_ *testing.T, c *cluster) {
-		c.pauseSecondRegion()
-		c.store.pause()
-		time.AfterFunc(2200*time.Millisecond, c.store.resume)
-		c.requireUnavailable(c.submit(rareProfile))
-		time.Sleep(20 * time.Second)
-		require.NoError(t, c.submit(rareProfile).err)
-	})
+	for name, storeCutDelay := range storeCutDelays {
+		t.Run(name, func(t *testing.T) {
+			runTopology(t, topology{regionCount: 2, sitesPerRegion: sitesPerRegion}, func(t *testing.T, c *cluster) {
+				c.pauseSecondRegion()
+				time.AfterFunc(storeCutDelay, c.store.pause)
+				time.AfterFunc(2200*time.Millisecond, c.store.resume)
+				c.requireUnavailable(c.submit(rareProfile))
+				time.Sleep(20 * time.Second)
+				require.NoError(t, c.submit(rareProfile).err)
+			})
+		})
+	}
 }
 
 func (c *cluster) pauseSecondRegion() {
@@ -134,7 +141,7 @@ func TestOutageOfOneOfTwoRegionsFailsNoQueryInTheOther(t *testing.T) {
 }
 
 func TestCoordinatorsThatAreCutOffTogetherSaveNoEscalation(t *testing.T) {
-	for name, storeCutDelay := range map[string]time.Duration{"before the roster is read": 0, "after it": 2 * storeRoundTrip} {
+	for name, storeCutDelay := range storeCutDelays {
 		t.Run(name, func(t *testing.T) {
 			runTopology(t, topology{regionCount: 1, sitesPerRegion: siteCount}, func(_ *testing.T, c *cluster) {
 				for _, site := range c.sites {

@@ -60,3 +60,8 @@ func TestPositiveResultIsReadByItsTest(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueBarePositiveIsAStain(t *testing.T) {
+	finding := require.Value(BuiltinVocabulary().NormalizeBiomarker("TP53 positive", ""))
+	require.KnownIssue(t, finding.Matches(require.Value(BuiltinVocabulary().NormalizeBiomarker("TP53 mutation", ""))), true, false)
+}

@@ -95,6 +95,9 @@ func TestRestoreKeepsSitesThatJoinedOrReturned(t *testing.T) {
 	if isRefused := len(answer.Refused) == 1 && answer.Refused[0].Site == paused; !isRefused && !isRefusalOmitted {
 		t.Errorf("the answer has the refusals %v, expected that of %s", answer.Refused, paused)
 	}
+	if isRefusalOmitted && !pollUntil(func() bool { return len(n.requireRoster(1, offline, paused, laterSite).Refused) == 1 }) {
+		t.Errorf("no later answer has the refusal of %s either", paused)
+	}
 }
 
 func TestResumeAddsNoSiteThatIsOffTheRoster(t *testing.T) {
