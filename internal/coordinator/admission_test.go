@@ -58,5 +58,3 @@ func TestLateSiteOfASaturatedRelayIsAwaited(t *testing.T) {
 		c.requireFullAnswer(c.submit(rareProfile), gatherDeadline)
 	})
 }
-
-// The site replies at once about other profiles, so it has no backlog.
