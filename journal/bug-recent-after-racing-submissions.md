@@ -1,9 +1,11 @@
-# Recent is wrong after racing submissions of one id
+# Recent was wrong after racing submissions
 
-**Found by** the tester of the core under load, a model.
+**Found by** the `core` tester, a model, in the [index entries](bug-recent-omits-answers.md). After a 409, the loser of a race saw a colleague's answer in 10 of 12 races. After a crash, 11 of 55 hedged queries were omitted.
 
-**Symptom.** A clinician who got 409 had a colleague's answer in Recent in 19 of 24 races. With each id submitted twice at once, Recent omitted 9 to 11 of 55 answers after a crash.
+**Cause.** Each submission that sends an accept leaves an entry, also one that loses. The listing took 60 entries before it removed duplicates.
 
-**Cause**, from reading. Since 123cd94 each submission stores its own index name, also with an adopted value, and the listing takes 60 names before it removes duplicates.
+**Fix.** An id that only the index lists shows only to the answer's submitter. The listing continues to 60 distinct ids.
 
-**Open**, without a test.
+**Cost.** Recent reads 120 names in place of 60, and more if most are duplicates.
+
+**Test.** `TestRecentAfterRacingSubmissions`.

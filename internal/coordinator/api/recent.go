@@ -89,7 +89,7 @@ func (s *server) saveRecentQuery(ctx context.Context, queryID string) {
 func (s *server) listRecentAnswers(ctx context.Context, _ *struct{}) (*output[recentAnswers], error) {
 	ctx, cancel := context.WithTimeout(ctx, client.MaxTimeout)
 	defer cancel()
-	queryIDs, err := s.recent.ListQueryIDs(ctx, getSession(ctx).Requester(), s.network.Load().NetworkVersion)
+	queryIDs, isOnlyIndexed, err := s.recent.ListQueryIDs(ctx, getSession(ctx).Requester(), s.network.Load().NetworkVersion)
 	if err != nil {
 		return nil, markUnavailable(err)
 	}
@@ -98,7 +98,7 @@ func (s *server) listRecentAnswers(ctx context.Context, _ *struct{}) (*output[re
 	readers.SetLimit(maxRecentReaderCount)
 	for index, queryID := range queryIDs {
 		readers.Go(func() (err error) {
-			if answers[index], err = s.readRecentAnswer(ctx, queryID); isAbsentOrForbidden(err) {
+			if answers[index], err = s.readRecentAnswer(ctx, queryID, isOnlyIndexed[queryID]); isAbsentOrForbidden(err) {
 				return nil // a restored store can lack a listed answer, and another hospital can then take its id
 			}
 			return err
@@ -108,10 +108,13 @@ func (s *server) listRecentAnswers(ctx context.Context, _ *struct{}) (*output[re
 	return &output[recentAnswers]{recentAnswers{slices.DeleteFunc(answers, func(a client.RecentAnswer) bool { return a.QueryID == "" })}}, err
 }
 
-func (s *server) readRecentAnswer(ctx context.Context, queryID string) (client.RecentAnswer, error) {
+func (s *server) readRecentAnswer(ctx context.Context, queryID string, mustBeSubmitter bool) (client.RecentAnswer, error) {
 	record, err := s.readRecordWith(ctx, s.Backend.Get, queryID, "view")
 	if err != nil {
 		return client.RecentAnswer{}, err
+	}
+	if mustBeSubmitter && !auth.IsSameRequester(getSession(ctx).Requester(), record.Inputs.Requester) {
+		return client.RecentAnswer{}, ErrNotFound
 	}
 	saved, err := decodeAnswer(record.AnswerJSON())
 	if err != nil {

@@ -2,12 +2,16 @@ package api
 
 import (
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/recent"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -59,5 +63,24 @@ func TestSingleQueryDoesNotWaitForItsRecentEntry(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		f.expect(http.StatusOK, f.gateway, getRecent, "", `"q"`)
+	})
+}
+
+func TestRecentAfterRacingSubmissions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, config.Network{NetworkVersion: 3})
+		synctest.Wait()
+		f.expect(http.StatusOK, f.clinician, postQuery, formatQuery("first", "V600E"))
+		f.expect(http.StatusOK, f.colleague, postQuery, formatQuery("raced", "V600E"))
+		f.backend.records["crashed"] = buildRecord(Query{ID: "crashed", Principal: f.backend.scattered[0].Principal, Profile: f.backend.scattered[0].Profile})
+		// Each submission that sends an accept leaves an index entry, also one that loses.
+		for number, queryID := range append([]string{"crashed", "raced"}, slices.Repeat([]string{"first"}, recent.MaxEntryCount-1)...) {
+			write := f.store.Begin(t.Context(), strconv.Itoa(number))
+			write.SetIndexName(recent.FormatIndexName("north/a", queryID, time.Now().Add(time.Duration(number)*time.Second)))
+			require.Value(write.Commit(t.Context(), kv.Value{}))
+		}
+		if body := f.expect(http.StatusOK, f.clinician, getRecent, "").Body.String(); strings.Contains(body, `"raced"`) || !strings.Contains(body, `"crashed"`) {
+			t.Errorf("the list is %s, expected first and crashed", body)
+		}
 	})
 }

@@ -117,7 +117,8 @@ func (x *Index) WaitForWrite(ctx context.Context, requester, queryID string) {
 }
 
 // ListQueryIDs returns requester's latest query ids, newest first, with those that this coordinator has not written yet.
-func (x *Index) ListQueryIDs(ctx context.Context, requester string, networkVersion int) ([]string, error) {
+// isOnlyIndexed holds the ids that only an index entry lists. Another requester may have won the race for such an id.
+func (x *Index) ListQueryIDs(ctx context.Context, requester string, networkVersion int) (queryIDs []string, isOnlyIndexed map[string]bool, err error) {
 	unwritten := x.copyPending(requester) // before the read, so that a write in between hides nothing
 	var submissions []entry
 	var listing errgroup.Group
@@ -129,14 +130,18 @@ func (x *Index) ListQueryIDs(ctx context.Context, requester string, networkVersi
 	}
 	register, err := x.store.ReadRegister(ctx, keyPrefix+requester)
 	if err := cmp.Or(err, listing.Wait()); err != nil {
-		return nil, fmt.Errorf("read the recent queries: %w", err)
+		return nil, nil, fmt.Errorf("read the recent queries: %w", err)
+	}
+	confirmed, _ := mergeEntries(register.Data, unwritten) // the next call returns the same error
+	isOnlyIndexed = collectQueryIDs(submissions)
+	for _, listed := range confirmed {
+		delete(isOnlyIndexed, listed.QueryID)
 	}
 	entries, err := mergeEntries(register.Data, append(submissions, unwritten...))
-	var queryIDs []string
 	for _, listed := range entries {
 		queryIDs = append(queryIDs, listed.QueryID)
 	}
-	return queryIDs, err
+	return queryIDs, isOnlyIndexed, err
 }
 
 // Flush writes every pending list, or as many as it can until ctx is done.

@@ -24,10 +24,26 @@ func FormatIndexName(requester, queryID string, now time.Time) string {
 	return fmt.Sprintf("%s%x/%s", formatIndexPrefix(requester), maxMillis-now.UnixMilli(), queryID)
 }
 
-// listSubmissions returns the entries of requester's latest new answers, newest first.
+// listSubmissions returns the entries of requester's latest new answers, newest first. Concurrent submissions of an id leave one each.
 func (x *Index) listSubmissions(ctx context.Context, requester string) ([]entry, error) {
-	prefix := formatIndexPrefix(requester)
-	names, err := x.store.ListIndex(ctx, prefix, MaxEntryCount)
+	for maxCount := 2 * MaxEntryCount; ; maxCount *= 4 {
+		entries, err := x.readIndex(ctx, formatIndexPrefix(requester), maxCount)
+		if err != nil || len(entries) < maxCount || len(collectQueryIDs(entries)) >= MaxEntryCount {
+			return entries, err
+		}
+	}
+}
+
+func collectQueryIDs(entries []entry) map[string]bool {
+	queryIDs := map[string]bool{}
+	for _, listed := range entries {
+		queryIDs[listed.QueryID] = true
+	}
+	return queryIDs
+}
+
+func (x *Index) readIndex(ctx context.Context, prefix string, maxCount int) ([]entry, error) {
+	names, err := x.store.ListIndex(ctx, prefix, maxCount)
 	entries := make([]entry, len(names))
 	for index, name := range names {
 		var remainingMillis int64
