@@ -23,6 +23,11 @@ var (
 	propertyWords = newWordSet(`expression overexpression nuclear methylation hypermethylation loss gain copy number homozygous wild wildtype genotype genotyping amp amplifications`)
 	// denialTestWords can invert a value, so a LOINC code does not account for them.
 	denialTestWords = newWordSet(`no not non none without absent absence negative neg unstained undetected unmutated unmethylated unamplified normal`)
+	// otherSubjectWords name another cell, compartment, person or time than the patient's tumor in this test, so a LOINC code does not account for them.
+	otherSubjectWords = newWordSet(`control controls background cytoplasm cytoplasmic lymphocyte lymphocytes lymphoid macrophage macrophages inflammatory stromal myoepithelial
+		previous previously prior historical history relative maternal paternal donor artifact artefact suspected expected predicted risk`)
+	// zeroPattern matches a count or a percentage of 0.
+	zeroPattern = regexp.MustCompile(`(?:^|[ (:=])0(?:[.,]0+)?(?:$|[ %)])`)
 	// remarkWords occur in a value without changing its category.
 	remarkWords = newWordSet(`strong strongly moderate moderately weak weakly intensity diffuse diffusely vaf see note below qualifier is was are were`)
 	// positiveValueWords and negativeValueWords can repeat the code of a value.
@@ -65,11 +70,17 @@ func (c *Collector) readMarkerTest(item *resource) content {
 	if len(genes) == 0 && read.result.unreadGenes == "" && findBinaryResult(item) == resultNegative && c.mapping.Definition.Vocabulary.IsListedGene(test.gene) {
 		words := c.splitNames(item.Code)
 		isDenial := func(word string) bool { return denialTestWords[word] && !geneTestWords[word] }
-		if genes = appendDistinct(words.genes, test.gene); (slices.ContainsFunc(words.otherWords, isDenial) || read.result.emptyResults != "" && c.canConfirmProcedure(item)) && !assayDetailPattern.MatchString(joinNames(item.Code)) {
+		// In "PTEN retention: Negative" the unlisted word is what the value denies.
+		canDenyUnlistedWord := !test.hasCode && len(words.genes) > 0 && c.hasUnlistedWord(item, test) && !completionPattern.MatchString(joinNames(item.Code)) &&
+			(item.hasBooleanValue() || !alterationTestPattern.MatchString(joinNames(item.Code)))
+		if genes = appendDistinct(words.genes, test.gene); (canDenyUnlistedWord || slices.ContainsFunc(words.otherWords, isDenial) || read.result.emptyResults != "" && c.canConfirmProcedure(item)) && !assayDetailPattern.MatchString(joinNames(item.Code)) {
 			reason = reasonUnreadName
 		} else if read.result.emptyResults != "" && (hasOppositeInterpretation(item, profile.Biomarker{}) || !c.isSupportedByValue(item, test.assay, false)) {
 			reason = reasonUnreadValue
 		}
+	}
+	if reason == "" && read.note == "" && len(genes) > 0 && test.hasCode && c.hasUnlistedWord(item, test) {
+		read.note = "the test is read by its code, and its name has words that are not understood"
 	}
 	if reason != "" {
 		if read.note, read.result.biomarkers, read.result.unreadGenes = reason, "", newStringList(genes); read.kind == kindMarkerTest && !test.isMutationTest {
@@ -122,20 +133,33 @@ func (c *Collector) isSupportedByName(item *resource, test identifiedTest, findi
 }
 
 // hasOnlyKnownWords reports whether every word in the name of item is listed for test, or the profile grammar reads the name and the value as finding.
-// A LOINC code accounts for unlisted words, unless they can deny the value or be the subject of a percentage.
+// A LOINC code accounts for unlisted words, unless they can deny the value, name another subject or property, or be the subject of a percentage.
 func (c *Collector) hasOnlyKnownWords(item *resource, test identifiedTest, finding profile.Biomarker) bool {
 	name, value := c.joinSpecificNames(item.Code), getValueText(item)
 	words := c.splitName(inclusionRemarkPattern.ReplaceAllString(name, ""))
-	canTestGene := test.isMutationTest || len(words.listOtherGenes(test.assay)) > 0 || test.gene == "MSI" || test.gene == "TMB"
 	isPercentage := item.hasOnlyNumber() && strings.HasSuffix(value, "%")
 	words.otherWords = slices.DeleteFunc(slices.Clone(words.otherWords), func(word string) bool {
-		return canTestGene && (geneTestWords[word] || propertyWords[word]) || test.hasCode && !denialTestWords[word] && !isPercentage
+		return words.isWordOfGeneTest(test.assay, word) ||
+			test.hasCode && !denialTestWords[word] && !otherSubjectWords[word] && !isPercentage && !mutationWordPattern.MatchString(word) && !strings.Contains(word, "methylat")
 	})
 	if _, hasUnknownWord := words.classifyWords(test.assay); !hasUnknownWord {
 		return true
 	}
 	stated, err := c.normalizeBiomarker(name, value)
 	return err == nil && stated == finding && !slices.ContainsFunc(words.otherWords, denialTestWords.hasWord)
+}
+
+// isWordOfGeneTest reports whether word describes the alterations of a gene that test, with the name w, can examine.
+func (w nameWords) isWordOfGeneTest(test assay, word string) bool {
+	return (geneTestWords[word] || propertyWords[word]) && (test.isMutationTest || len(w.listOtherGenes(test)) > 0 || test.gene == "MSI" || test.gene == "TMB")
+}
+
+// hasUnlistedWord reports whether the name of item has a word that is not listed for test.
+func (c *Collector) hasUnlistedWord(item *resource, test identifiedTest) bool {
+	words := c.splitName(inclusionRemarkPattern.ReplaceAllString(c.joinSpecificNames(item.Code), ""))
+	words.otherWords = slices.DeleteFunc(slices.Clone(words.otherWords), func(word string) bool { return words.isWordOfGeneTest(test.assay, word) })
+	_, hasUnknownWord := words.classifyWords(test.assay)
+	return hasUnknownWord
 }
 
 // agreesWithNamedResult reports whether finding, which is read from a value that is not binary, fits a category in the name of a marker test.
@@ -199,10 +223,32 @@ func (c *Collector) agreesWithResult(test assay, text string, isPositive bool) b
 			return isPositive == (len(alterations) > 0)
 		}
 	}
-	return !slices.ContainsFunc(c.splitName(text).otherWords, func(word string) bool {
+	return !hasOppositeScore(test, text, isPositive) && !slices.ContainsFunc(c.splitName(text).otherWords, func(word string) bool {
 		if denialTestWords[word] || negativeValueWords[word] || positiveValueWords[word] {
 			return isPositive != positiveValueWords[word]
 		}
-		return !remarkWords[word] && !geneTestWords[word] && !testWordsByMarker[test.gene][word] && !strings.ContainsAny(word, digits)
+		return !remarkWords[word] && !geneTestWords[word] && !testWordsByMarker[test.gene][word] && !test.isNotationWord(word)
+	})
+}
+
+// hasOppositeScore reports whether text, a value of test, has a score that contradicts a result that is positive or not.
+func hasOppositeScore(test assay, text string, isPositive bool) bool {
+	text = legendPattern.ReplaceAllString(text, " ")
+	if !isPositive {
+		return strings.Contains(text, "3+")
+	}
+	return zeroPattern.MatchString(text) || test.gene == "ERBB2" && strings.Contains(text, "1+")
+}
+
+// isSupportedVariant reports whether the name, the value and the interpretation of a variant Observation of genes agree with its binary result.
+func (c *Collector) isSupportedVariant(item *resource, genes []string) bool {
+	names, isPositive := joinNames(item.Code), findBinaryResult(item) == resultPositive
+	words := c.splitName(inclusionRemarkPattern.ReplaceAllString(names, "")).otherWords
+	isDenial := func(word string) bool { return denialTestWords[word] && !geneTestWords[word] }
+	if slices.ContainsFunc(words, isDenial) || isPositive && (slices.ContainsFunc(words, otherSubjectWords.hasWord) || passengerPattern.MatchString(strings.Join(words, " "))) {
+		return false
+	}
+	return !hasOppositeInterpretation(item, profile.Biomarker{}) && slices.ContainsFunc(genes, func(gene string) bool {
+		return c.isSupportedByValue(item, assay{gene: gene, isMutationTest: true}, isPositive)
 	})
 }

@@ -118,7 +118,24 @@ func TestResultNeedsTheSupportOfNameAndValue(t *testing.T) {
 48676-1|HER2 in DCIS||Positive|[] note[ERBB2]
 16112-5|Estrogen receptor, benign ducts||Positive|[] note[ER]
 |Estrogen receptor, carcinoma in situ||Positive|[] note[ER]
-85318-4|HER2 by in situ hybridization||Positive|[ERBB2:positive]`
+85318-4|HER2 by in situ hybridization||Positive|[ERBB2:positive]
+85318-4|ERBB2 Dp Br ca spec Ql FISH||Positive|[ERBB2:positive]
+78205-2|ALK gene rear Bld/T Ql FISH||Positive|[ALK:fusion]
+48676-1|HER2 cytoplasmic staining||Positive|[] note[ERBB2]
+48676-1|HER2 mutation||Positive|[] note[ERBB2]
+21665-5|EGFR previous result||L858R|[] note[EGFR]
+|HER2 status (ASCO/CAP 2018)||Positive|[ERBB2:positive]
+|ER IHC, 2020 ASCO/CAP guideline||Positive|[ER:positive]
+|EGFR mutation QC1||Detected|[] note[EGFR]
+|EGFR mutation rs1050171||Detected|[] note[EGFR]
+|EGFR mutation test v2||L858R|[EGFR:L858R]
+|EGFR c.2573T>G mutation, exons 18-21||L858R|[EGFR:L858R]
+|EGFR mutation|LA11882-0|Detected 0%|[] note[EGFR]
+|HER2 IHC|LA6576-8|Positive 1+|[] note[ERBB2]
+|ER status|LA6576-8|Positive (100%, 3+)|[ER:positive]
+|PTEN retention||Negative|[] note[PTEN]
+|BRCA1 function||Absent|[] note[BRCA1]
+|KRAS gene||Negative|[] note[]`
 	for row := range strings.SplitSeq(table, "\n") {
 		cells := strings.Split(row, "|")
 		test := fhir.NewObservation("", "2020-01-02", cells[2], cells[3]).With("code", fhir.NewConcept(cells[0], cells[1]))
@@ -145,6 +162,28 @@ MLH1 IHC|Intact|POS|[MLH1:proficient]`
 		cells := strings.Split(row, "|")
 		test := fhir.NewObservation("", "2020-01-02", "", cells[1]).With("code", fhir.NewConcept("", cells[0])).With("interpretation", []any{fhir.NewConcept(cells[2], "")})
 		if actual := describeResults(t, test); actual != cells[3] {
+			t.Errorf("%s: got %s", row, actual)
+		}
+	}
+}
+
+func TestVariantNeedsTheSupportOfNameValueAndInterpretation(t *testing.T) {
+	// The columns are the name, the value's code, its text, the interpretation's code and the expected description.
+	const table = `Genetic variant assessment|LA9633-4|Present|POS|[EGFR:L858R]
+Somatic variant, including VUS|LA9633-4|Detected|A|[EGFR:L858R]
+Genetic variant assessment|LA9634-2|Not detected|NEG|[] note[]
+Variant of uncertain significance|LA9633-4|Present||[] note[EGFR]
+Positive control variant|LA9633-4|Present||[] note[EGFR]
+Variant not detected||Yes||[] note[EGFR]
+|LA9633-4|Absent||[] note[EGFR]
+|LA9634-2|Present||[] note[EGFR]
+|LA9633-4|Present (VUS)||[] note[EGFR]
+|LA9633-4|Present|NEG|[] note[EGFR]`
+	for row := range strings.SplitSeq(table, "\n") {
+		cells := strings.Split(row, "|")
+		variant := fhir.NewVariant("2020-01-02", "EGFR", "p.L858R").With("code", fhir.NewConcept(variantCode, cells[0])).
+			With("valueCodeableConcept", fhir.NewConcept(cells[1], cells[2])).With("interpretation", []any{fhir.NewConcept(cells[3], "")})
+		if actual := describeResults(t, variant); actual != cells[4] {
 			t.Errorf("%s: got %s", row, actual)
 		}
 	}

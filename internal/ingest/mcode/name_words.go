@@ -34,24 +34,24 @@ var (
 		tissue tiss specimen spec sample tumor tumour tumors cancer carcinoma adenocarcinoma solid cell cells ffpe formalin fixed paraffin embedded block slide slides
 		biopsy bx core needle resection excision surgical cytology fna fluid blood bld plasma peripheral marrow bone liquid ctdna cfdna free circulating
 		primary metastatic metastasis invasive left right breast lung nsclc colon colorectal crc gastric gastroesophageal esophageal ge gi endometrial ovarian melanoma thyroid urothelial
-		pathology path marker markers biomarker biomarkers predictive prognostic somatic germline
+		ca br pathology path marker markers biomarker biomarkers predictive prognostic somatic germline
 		dako agilent ventana roche leica abbott vysis cobas therascreen idylla oncomine foundationone guardant360 tempus caris promega pharmdx herceptest pathway pathvysion inform
 		mayo arup quest labcorp neogenomics keytruda opdivo tecentriq pembrolizumab nivolumab atezolizumab
 		value comment comments description detail details name subtype phenotype varies arms snapshot multiplex rgq rabbit mouse monoclonal imfinzi durvalumab libtayo cemiplimab
 		22c3 sp142 sp263 e1l3n d5f3 5a4 4b5 cb11 sp1 sp2 sp3 1d5 6f11 1e2 ve1 sp384 d4d6`)
-	fusionWords = `fusion fusions rearrangement rearrangements rearranged translocation translocations break apart breakapart transcript transcripts chromosome region 2p23 6q22 10q11 `
+	fusionWords = `fusion fusions rear rearrangement rearrangements rearranged translocation translocations break apart breakapart transcript transcripts chromosome region 2p23 6q22 10q11 `
 	// testWordsByMarker name what a positive result of one marker means.
 	testWordsByMarker = map[string]wordSet{
 		"ER":    newWordSet(`expression nuclear allred alpha positivity percent percentage stained nuclei imstn ep1`),
 		"PR":    newWordSet(`expression nuclear allred positivity percent percentage stained nuclei imstn ep2 1a6 16 636 1294`),
-		"ERBB2": newWordSet(`expression overexpression amplification amplified amp duplication copy number ratio cep17 chromosome 17 nucleus membrane oncoprotein grade positivity imstn`),
+		"ERBB2": newWordSet(`expression overexpression amplification amplified amp duplication dp copy number ratio cep17 chromosome 17 nucleus membrane oncoprotein grade positivity imstn`),
 		"CD274": newWordSet(`expression tps cps tc ic proportion combined percent percentage stained level membranous membrane infiltrating positivity imstn`),
 		"MSI":   newWordSet(`instability dmmr lynch syndrome hnpcc bethesda pentaplex`),
 		"MMR":   newWordSet(`deficiency expression proteins nuclear lynch syndrome`),
-		"TMB":   newWordSet(`mut muts mb per megabase`),
-		"ALK":   newWordSet(fusionWords + `expression`), "ROS1": newWordSet(fusionWords), "RET": newWordSet(fusionWords),
+		"TMB":   newWordSet(`mut muts mb per megabase ratio`),
+		"ALK":   newWordSet(fusionWords + `expression t`), "ROS1": newWordSet(fusionWords), "RET": newWordSet(fusionWords),
 	}
-	// geneTestWords name the alterations that a test of a gene covers. Every word with a digit is such a word too.
+	// geneTestWords name the alterations that a test of a gene covers. So does a match of notationWordPattern.
 	geneTestWords = newWordSet(fusionWords + `mutation mutations mutational mutated mutant mut variant variants alteration alterations found identified detected present known familial specific
 		exon exons codon codons hotspot hotspots promoter domain kinase tyrosine deletion deletions del insertion insertions ins indel indels duplication duplications dup skipping splice site
 		amplification large point missense truncating itd tkd internal tandem pathogenic likely deleterious activating sensitizing sensitising resistance driver actionable common rare uncommon
@@ -61,12 +61,16 @@ var (
 
 	nameWordPattern  = regexp.MustCompile(`(?i)(?:[TC]PS ?)?(?:[<>]=?|[≤≥]) ?\d+ ?%?|\b[0-3]\+|[\pL\d]+`)
 	scoreWordPattern = regexp.MustCompile(`^[0-3]\+?$|[<>≤≥]`)
+	// notationWordPattern matches, in lower case, a number, a position, a protein or DNA change, a version or the name of a common panel.
+	notationWordPattern = regexp.MustCompile(`^(?:[<>≤≥=]+ ?\d+ ?%?|\d+\+|tso500|f1l?cdx|` +
+		`(?:(?:[a-z]|exons?|ex|codons?|introns?|ivs|chr|del|ins|ala|arg|as[np]|cys|gl[nuy]|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val)?\d+)+` +
+		`(?:[a-z]|[a-z]{0,3}(?:del|ins|dup|fs|skip)\w*|ala|arg|as[np]|cys|gl[nuy]|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter|bp)?)$`)
 	// legendPattern matches the definition of a category, the range of a score, or a list of two opposite values.
 	legendPattern = regexp.MustCompile(`(?i)\b(?:positive|negative)(?::| ?=| if\b)[^)\n]*|\b0 ?(?:-|to) ?3\+?|\bcut-?off:? 1 ?%|` +
 		`\b(?:pos|neg|equivocal)\w*(?:(?: ?[/,] ?|,? or | vs\.? )(?:pos|neg|equivocal)\w*)+`)
 	// neutralPhrasePattern matches a method, a reagent or a score whose words have another meaning on their own.
 	neutralPhrasePattern = regexp.MustCompile(`(?i)\b(?:high|low)[- ](?:resolution|throughput|sensitivity|affinity|grade)\b|\b28-8\b|\b73-10\b|combined positive score|\bH[- ]score|\bclone:? [A-Z]*\d[\w-]*|\btumou?r[-/ ]normal\b|\bPCR kit\b|\bgene family\b|` +
-		`non[- ](?:small cell|squamous|breast)|\b(?:no|without) reflex\b|\(s\)|\b(?:amino acid|protein) change\b|\ballele[- ]specific\b`)
+		`\b(?:ASCO|CAP|guidelines?)[ ,(]+20\d\d\b|\b20\d\d (?:ASCO|CAP|guidelines?)\b|non[- ](?:small cell|squamous|breast)|\b(?:no|without) reflex\b|\(s\)|\b(?:amino acid|protein) change\b|\ballele[- ]specific\b`)
 	// geneAssayPattern matches a word beside which a symbol such as MET, PR or EGFR is a gene, and no clinical abbreviation.
 	geneAssayPattern = regexp.MustCompile(`(?i:\b(?:genes?|muta\w+|variants?|fusions?|rearrang\w+|transloc\w+|amplifi\w+|exons?|codons?|IHC|immunohisto\w+|immune stain|immunostain|[FCS]?ISH|NGS|sequencing|molecular|(?:over)?expression))\b|\b[A-Z]\d{2,}[A-Z]\b`)
 	// distinctSymbolPattern matches a symbol without another clinical meaning.
@@ -175,7 +179,7 @@ func (w nameWords) classifyWords(test assay) (namedResult string, hasUnknownWord
 	for _, word := range w.otherWords {
 		switch {
 		case test.isMutationTest:
-			hasUnknownWord = hasUnknownWord || !geneTestWords[word] && word != resultPositive && !strings.ContainsAny(word, "0123456789")
+			hasUnknownWord = hasUnknownWord || !geneTestWords[word] && word != resultPositive && !test.isNotationWord(word)
 		case testWordsByMarker[test.gene][word], test.gene != "CD274" && strings.ContainsAny(word, ">≥"): // the cutoff of a positive result
 		case (resultWords[word] || scoreWordPattern.MatchString(word)) && len(results) < maxResultWordCount:
 			results = appendDistinct(results, word)
@@ -184,6 +188,11 @@ func (w nameWords) classifyWords(test assay) (namedResult string, hasUnknownWord
 		}
 	}
 	return strings.Join(results, " "), hasUnknownWord
+}
+
+// isNotationWord reports whether word matches notationWordPattern, also after the gene's symbol, or is the partner in the tested fusion.
+func (a assay) isNotationWord(word string) bool {
+	return notationWordPattern.MatchString(strings.TrimPrefix(word, strings.ToLower(a.gene))) || slices.Contains(strings.Split(a.positiveVariant, "::"), strings.ToUpper(word))
 }
 
 // maxResultWordCount bounds the words of the result in a name.

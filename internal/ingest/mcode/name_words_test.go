@@ -27,7 +27,7 @@ func TestNameDecidesOnlyIfEveryWordIsAccountedFor(t *testing.T) {
 	const table = `48676-1|HER2 status - Positive / Negative|Positive|[ERBB2:positive]
 48676-1|HER2 IHC negative/equivocal/positive|Negative|[ERBB2:negative]
 48676-1|HER2 IHC, negative: 0 or 1+|Positive|[ERBB2:positive]
-48676-1|HER2 Summit Path Assoc|Positive|[ERBB2:positive]
+48676-1|HER2 Summit Path Assoc|Positive|[ERBB2:positive] note[]
 48676-1|HER2 null|Present|[] note[ERBB2]
 74860-8|ERBB2 gene copy number/nucleus in Tissue by FISH|Not detected|[ERBB2:negative]
 |HER2 IHC cytoplasmic staining|Positive|[] note[ERBB2]
