@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"path/filepath"
 
 	"tolvera.example/oncopool/internal/site/datadir"
@@ -10,6 +11,8 @@ import (
 type Checkpoint struct {
 	// Spent includes the last forfeit, which a restore of the store would otherwise undo.
 	Spent uint64
+	// RequesterOffsets holds, by hash, how far a requester's total exceeds the records. It outlasts their entry in the register.
+	RequesterOffsets map[uint64]uint64 `cbor:",omitempty"`
 }
 
 // ReadCheckpoint returns the zero Checkpoint if there is no file.
@@ -22,9 +25,23 @@ func WriteCheckpoint(dataDirectory string, checkpoint Checkpoint) error {
 	return datadir.WriteStateFile(filepath.Join(dataDirectory, datadir.CheckpointFileName), checkpoint)
 }
 
-// AddCheckpoint applies the last checkpoint that was saved.
+// AddCheckpoint applies the last checkpoint that was saved. It follows the last AddFrame.
 func (h *History) AddCheckpoint(checkpoint Checkpoint) {
 	h.spent = max(h.spent, checkpoint.Spent)
+	for hash, offset := range checkpoint.RequesterOffsets {
+		h.requesterPoints[cmp.Or(h.foldedHashes[hash], hash)] += offset
+	}
+}
+
+// buildCheckpoint requires that the caller holds mutex.
+func (l *Ledger) buildCheckpoint() Checkpoint {
+	checkpoint := Checkpoint{Spent: l.spent, RequesterOffsets: map[uint64]uint64{}}
+	for hash, points := range l.history.requesterPoints {
+		if offset := subtractOrZero(points, l.history.journalPoints[hash]); offset > 0 {
+			checkpoint.RequesterOffsets[hash] = offset
+		}
+	}
+	return checkpoint
 }
 
 // requestCheckpoint makes the next Commit save a checkpoint. The caller holds mutex.

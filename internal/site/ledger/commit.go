@@ -19,7 +19,10 @@ var ErrCommitTimeout = fmt.Errorf("a write of the ledger has been blocked for ov
 func (l *Ledger) Commit() error {
 	l.mutex.Lock()
 	records, releaseIDs := l.records, l.recordIDs
-	checkpoint, hasCheckpoint := Checkpoint{Spent: l.spent}, l.isCheckpointDue
+	checkpoint, hasCheckpoint := Checkpoint{}, l.isCheckpointDue
+	if hasCheckpoint {
+		checkpoint = l.buildCheckpoint()
+	}
 	if len(records) == 0 && !hasCheckpoint {
 		l.mutex.Unlock()
 		return nil

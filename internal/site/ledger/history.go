@@ -16,7 +16,9 @@ const (
 // History is the state that a journal's records add up to. A record is the
 // points spent so far, as a varint, followed by the audit event.
 type History struct {
-	requesterPoints map[uint64]uint64 // by resolveRequester
+	requesterPoints map[uint64]uint64 // by resolveRequester, with forfeits
+	journalPoints   map[uint64]uint64 // the part of requesterPoints that the records hold
+	rankPoints      map[uint64]uint64 // see RankPoints
 	foldedHashes    map[uint64]uint64 // the results of resolveRequester, by hashRequester
 	dailyPoints     map[int64]uint64  // by Unix day
 	released        map[[16]byte]struct{}
@@ -25,7 +27,10 @@ type History struct {
 
 // NewHistory returns the History of an empty journal.
 func NewHistory() *History {
-	return &History{requesterPoints: map[uint64]uint64{}, foldedHashes: map[uint64]uint64{}, dailyPoints: map[int64]uint64{}, released: map[[16]byte]struct{}{}}
+	return &History{
+		requesterPoints: map[uint64]uint64{}, journalPoints: map[uint64]uint64{}, rankPoints: map[uint64]uint64{},
+		foldedHashes: map[uint64]uint64{}, dailyPoints: map[int64]uint64{}, released: map[[16]byte]struct{}{},
+	}
 }
 
 // AddFrame applies the records of one Commit.
@@ -40,7 +45,10 @@ func (h *History) AddFrame(payload []byte) error {
 
 func (h *History) addCost(event *audit.Event) {
 	if event.Cost > 0 {
-		h.requesterPoints[h.resolveRequester(event.Requester)] += event.Cost
+		hash := h.resolveRequester(event.Requester)
+		h.requesterPoints[hash] += event.Cost
+		h.journalPoints[hash] += event.Cost
+		h.rankPoints[hash] += event.Cost
 		h.dailyPoints[event.Time.Unix()/secondsPerDay] += event.Cost
 	}
 }

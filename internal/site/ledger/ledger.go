@@ -140,8 +140,8 @@ type Ledger struct {
 	isInDoubt       bool
 	isCommitting    bool
 	isCheckpointDue bool
-	// proposedRequesters holds the TopRequesters of the last confirmed swap and of the attempts since.
-	proposedRequesters []TopRequesters
+	// proposedRequesters holds the lists of the last confirmed swap and of the attempts since.
+	proposedRequesters []requesterList
 	// isRequesterSwapDue makes the next Reserve swap, to fit TopRequesters to the totals and the share.
 	isRequesterSwapDue bool
 	isHeld             bool
@@ -212,9 +212,11 @@ func (l *Ledger) admit(charge *Charge) (isDecided bool) {
 	waiters, isPaid := l.uncommitted[charge.ID]
 	// The requester's total after the charge, and its reservation. Both stay 0 if the share does not apply.
 	var requesterTotal, requesterReserved uint64
+	isRequesterListed := false
 	if !isReleased && !isPaid && cost > 0 && charge.IsLimited {
 		hash := l.history.resolveRequester(charge.Requester)
-		requesterTotal, requesterReserved = l.history.requesterPoints[hash]+cost, l.getRequesterReservation(hash)
+		requesterTotal = l.history.requesterPoints[hash] + cost
+		requesterReserved, isRequesterListed = l.getRequesterReservation(hash)
 	}
 	switch {
 	case errors.Is(l.stateErr, ErrNotAcquired):
@@ -249,7 +251,7 @@ func (l *Ledger) admit(charge *Charge) (isDecided bool) {
 		return false
 	default:
 		l.applyCharge(charge, cost)
-		if requesterTotal > 0 && l.isRequesterReservationLow(requesterTotal, requesterReserved) {
+		if isRequesterListed && l.isRequesterReservationLow(requesterTotal, requesterReserved) {
 			l.isRequesterSwapDue = true
 			sendSignal(l.ReserveSignal)
 		}

@@ -12,7 +12,7 @@ import (
 
 const (
 	// topRequesterCount bounds the size of a Reservation. A requester outside of
-	// it has spent at most 1/33 of the site's points.
+	// it has spent no more than any listed one, and so at most 1/33 of the site's points.
 	topRequesterCount = 32
 	// A requester's block, which a crash forfeits, is at most 1/requesterBlockDivisor of the remaining share
 	// above exactSharePoints. Each packet within those last points waits for its own swap.
@@ -27,26 +27,33 @@ type RequesterTotal struct {
 	Points uint64
 }
 
-// TopRequesters holds the requesters with the highest totals, and then zero values.
+// TopRequesters holds the requesters with the highest RankPoints, and then zero values.
 type TopRequesters [topRequesterCount]RequesterTotal
 
-// getReservation returns the total that the requester with hash may reach. A full list does not bound those that it lacks.
-func (t *TopRequesters) getReservation(hash uint64) uint64 {
-	for _, listed := range t {
-		if listed.Hash == hash || listed.Points == 0 {
-			return listed.Points
-		}
-	}
-	return math.MaxUint64
+// RankPoints is parallel to TopRequesters. It holds the points that each requester has spent or is waiting to spend,
+// without reservations and forfeits. It is zero in the register of an earlier release, whose totals include neither.
+type RankPoints [topRequesterCount]uint64
+
+// requesterList is the part of a Reservation that bounds the requesters.
+type requesterList struct {
+	totals     TopRequesters
+	rankPoints RankPoints
 }
 
-// getRequesterReservation returns the lowest reservation that the register may hold for hash. The caller holds mutex.
-func (l *Ledger) getRequesterReservation(hash uint64) uint64 {
-	reserved := uint64(math.MaxUint64)
-	for index := range l.proposedRequesters {
-		reserved = min(reserved, l.proposedRequesters[index].getReservation(hash))
+// getRequesterReservation returns the lowest total that a value of the register allows for hash. The caller holds mutex.
+// An unlisted requester may spend as much as the last listed one, which is 0 while the list has room.
+func (l *Ledger) getRequesterReservation(hash uint64) (reserved uint64, isListed bool) {
+	reserved, isListed = math.MaxUint64, true
+	for listIndex := range l.proposedRequesters {
+		list := &l.proposedRequesters[listIndex]
+		if index := slices.IndexFunc(list.totals[:], func(total RequesterTotal) bool { return total.Hash == hash }); index >= 0 {
+			reserved = min(reserved, list.totals[index].Points)
+		} else {
+			forfeited := subtractOrZero(l.history.requesterPoints[hash], l.history.rankPoints[hash])
+			reserved, isListed = min(reserved, forfeited+list.rankPoints[topRequesterCount-1]), false
+		}
 	}
-	return reserved
+	return reserved, isListed
 }
 
 func (l *Ledger) computeRequesterBlock(total uint64) uint64 {
@@ -60,7 +67,7 @@ func (l *Ledger) isRequesterReservationLow(total, reserved uint64) bool {
 
 // computeRequesterTargets returns reservations that cover each listed requester's blocked
 // charges and one more block, up to siteBlock points above its total. The caller holds mutex.
-func (l *Ledger) computeRequesterTargets(siteBlock uint64) TopRequesters {
+func (l *Ledger) computeRequesterTargets(siteBlock uint64) requesterList {
 	type chargeKey struct {
 		requesterHash uint64
 		releaseID     [16]byte
@@ -72,25 +79,31 @@ func (l *Ledger) computeRequesterTargets(siteBlock uint64) TopRequesters {
 			blockedPoints[key.requesterHash] += ComputeCost(charge.PatientCount)
 		}
 	}
-	var top TopRequesters
-	addRequester := func(hash uint64) {
-		total := l.history.requesterPoints[hash]
-		top.insertTotal(RequesterTotal{Hash: hash, Points: total + min(blockedPoints[hash], siteBlock, subtractOrZero(l.limits.RequesterPoints, total))})
+	getCoveredPoints := func(hash uint64) uint64 {
+		return min(blockedPoints[hash], siteBlock, subtractOrZero(l.limits.RequesterPoints, l.history.requesterPoints[hash]))
 	}
-	for hash := range l.history.requesterPoints {
+	var ranked TopRequesters
+	addRequester := func(hash uint64) {
+		ranked.insertTotal(RequesterTotal{Hash: hash, Points: l.history.rankPoints[hash] + getCoveredPoints(hash)})
+	}
+	for hash := range l.history.rankPoints {
 		addRequester(hash)
 	}
 	for hash := range blockedPoints {
-		if _, hasTotal := l.history.requesterPoints[hash]; !hasTotal {
+		if _, isRanked := l.history.rankPoints[hash]; !isRanked {
 			addRequester(hash)
 		}
 	}
-	for index := range top {
-		if listed := &top[index]; listed.Points > 0 {
-			listed.Points = min(listed.Points+l.computeRequesterBlock(listed.Points), l.history.requesterPoints[listed.Hash]+siteBlock)
+	var list requesterList
+	for index, listed := range ranked {
+		if listed.Points > 0 {
+			total := l.history.requesterPoints[listed.Hash]
+			covered := total + getCoveredPoints(listed.Hash)
+			list.totals[index] = RequesterTotal{Hash: listed.Hash, Points: min(covered+l.computeRequesterBlock(covered), total+siteBlock)}
+			list.rankPoints[index] = listed.Points
 		}
 	}
-	return top
+	return list
 }
 
 // hashRequester need not resist collisions: two requesters with one hash would share a limit.
@@ -102,9 +115,11 @@ func (h *History) resolveRequester(requester string) uint64 {
 	hash, foldedHash := hashRequester(requester), hashRequester(auth.FoldRequester(requester))
 	if hash != foldedHash {
 		h.foldedHashes[hash] = foldedHash
-		if points, isListed := h.requesterPoints[hash]; isListed {
-			h.requesterPoints[foldedHash] = max(h.requesterPoints[foldedHash], points)
-			delete(h.requesterPoints, hash)
+		for _, pointsByHash := range [...]map[uint64]uint64{h.requesterPoints, h.rankPoints} {
+			if points, isListed := pointsByHash[hash]; isListed {
+				pointsByHash[foldedHash] = max(pointsByHash[foldedHash], points)
+				delete(pointsByHash, hash)
+			}
 		}
 	}
 	return foldedHash
@@ -124,11 +139,18 @@ func (t *TopRequesters) insertTotal(total RequesterTotal) {
 	}
 }
 
-// mergeTopRequesters counts the reservations of top as spent, since the journal may be an old copy.
-func (h *History) mergeTopRequesters(top *TopRequesters) {
-	for _, total := range top {
-		if hash := cmp.Or(h.foldedHashes[total.Hash], total.Hash); total.Points > h.requesterPoints[hash] {
+// mergeTopRequesters counts the reservations of l.stored as spent, since the journal may be an old copy. The caller holds both mutexes.
+func (l *Ledger) mergeTopRequesters() {
+	h := l.history
+	for index, total := range l.stored.TopRequesters {
+		if total.Points == 0 {
+			continue
+		}
+		hash := cmp.Or(h.foldedHashes[total.Hash], total.Hash)
+		h.rankPoints[hash] = max(h.rankPoints[hash], cmp.Or(l.stored.RankPoints[index], total.Points))
+		if total.Points > h.requesterPoints[hash] {
 			h.requesterPoints[hash] = total.Points
+			l.requestCheckpoint()
 		}
 	}
 }

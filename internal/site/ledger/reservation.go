@@ -18,7 +18,8 @@ type Reservation struct {
 	// TopRequesters is to each listed requester what Reserved is to the site, so that no share rolls back with the disk.
 	TopRequesters TopRequesters
 	// SwapID tells the owner's write from that of a copy of its memory, which has the same Owner.
-	SwapID int64 `cbor:",omitempty"`
+	SwapID     int64 `cbor:",omitempty"`
+	RankPoints RankPoints
 }
 
 // Register is a linearizable compare-and-swap register. An absent register has
@@ -47,7 +48,7 @@ func (l *Ledger) Acquire(ctx context.Context) error {
 		reserved := max(l.stored.Reserved, l.history.spent)
 		l.mutex.Lock()
 		l.spent, l.forfeited = reserved, l.stored.Forfeited+subtractOrZero(reserved, max(l.stored.Spent, l.history.spent))
-		l.history.mergeTopRequesters(&l.stored.TopRequesters)
+		l.mergeTopRequesters()
 		l.mutex.Unlock()
 		if err := l.swap(ctx, l.stored.Epoch+1, reserved); err != nil {
 			return err
@@ -180,12 +181,13 @@ func (l *Ledger) swap(ctx context.Context, epoch, reserved uint64) (err error) {
 	l.maxProposed = max(l.maxProposed, reserved)
 	block := subtractOrZero(reserved, l.spent)
 	if l.isInDoubt {
-		l.history.mergeTopRequesters(&l.stored.TopRequesters)
+		l.mergeTopRequesters()
 		block = 0
 	}
-	l.stored = Reservation{l.options.Owner, epoch, reserved, l.spent, l.forfeited, l.computeRequesterTargets(block), l.lastSwap.id}
-	if !slices.Contains(l.proposedRequesters, l.stored.TopRequesters) {
-		l.proposedRequesters = append(l.proposedRequesters, l.stored.TopRequesters)
+	list := l.computeRequesterTargets(block)
+	l.stored = Reservation{l.options.Owner, epoch, reserved, l.spent, l.forfeited, list.totals, l.lastSwap.id, list.rankPoints}
+	if !slices.Contains(l.proposedRequesters, list) {
+		l.proposedRequesters = append(l.proposedRequesters, list)
 	}
 	l.mutex.Unlock()
 	l.storedVersion, err = l.options.Register.CompareAndSwap(ctx, l.storedVersion, l.stored)
@@ -195,7 +197,7 @@ func (l *Ledger) swap(ctx context.Context, epoch, reserved uint64) (err error) {
 	l.isSwapDue = false
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.proposedRequesters = append(l.proposedRequesters[:0], l.stored.TopRequesters)
+	l.proposedRequesters = append(l.proposedRequesters[:0], list)
 	if !l.isInDoubt {
 		l.maxProposed = reserved
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"tolvera.example/oncopool/internal/site/audit"
@@ -33,11 +34,15 @@ const shareTestSitePoints = 80_000
 
 // spendShare asks for packetCount new packets in turn, and returns the points of those that were released.
 func (f *fixture) spendShare(sharePoints uint64, packetCount int) (points uint64) {
+	return f.spendShareOf("north/doctor", sharePoints, packetCount)
+}
+
+func (f *fixture) spendShareOf(requester string, sharePoints uint64, packetCount int) (points uint64) {
 	f.SetLimits(Limits{SitePoints: shareTestSitePoints, RequesterPoints: sharePoints})
 	for range packetCount {
 		f.lastPacketNumber++
 		f.Submit(&Charge{
-			Request: audit.Request{Time: f.now, Requester: "north/doctor"}, Release: audit.Release{ID: newID(f.lastPacketNumber), PatientCount: 3},
+			Request: audit.Request{Time: f.now, Requester: requester}, Release: audit.Release{ID: newID(f.lastPacketNumber), PatientCount: 3},
 			IsLimited: true, Done: func(outcome Outcome) {
 				if outcome == Released {
 					points += 10
@@ -97,5 +102,63 @@ func TestRequesterSpendsNothingBeyondAnUnconfirmedSwap(t *testing.T) {
 		Request: audit.Request{Time: f.now, Requester: "north/doctor"}, Release: audit.Release{ID: newID(100), PatientCount: 3}, IsLimited: true,
 	}); !isBlocked {
 		t.Error("the charge did not wait for the store")
+	}
+}
+
+// fillRequesterList makes each of topRequesterCount requesters ask for packetCount packets.
+func (f *fixture) fillRequesterList(hospital string, sharePoints uint64, packetCount int) {
+	for index := range topRequesterCount {
+		f.spendShareOf(fmt.Sprintf("%s/doctor-%d", hospital, index), sharePoints, packetCount)
+	}
+}
+
+func TestOldDiskDoesNotRenewTheShareOfANewHighestSpender(t *testing.T) {
+	const sharePoints = 800
+	for crashCount := range uint64(4) {
+		for packetCount := 2; packetCount <= 20; packetCount++ {
+			f := newFixture(t, shareTestSitePoints)
+			f.fillRequesterList("south", sharePoints, 1)
+			for crash := range crashCount {
+				f.start(10+crash, shareTestSitePoints)
+				f.spendShareOf("south/doctor-0", sharePoints, 1)
+			}
+			frameCount, checkpoint := len(f.frames), f.checkpoint
+			points := f.spendShare(sharePoints, packetCount)
+			f.frames, f.checkpoint = f.frames[:frameCount], checkpoint
+			f.start(2, shareTestSitePoints)
+			if points += f.spendShare(sharePoints, sharePoints/10); points > sharePoints {
+				t.Fatalf("after %d crashes and %d lost packets the requester spent %d points, expected at most %d", crashCount, packetCount, points, sharePoints)
+			}
+		}
+	}
+}
+
+// The register lacks what the requester spent within the last block, so lower spenders can displace them after a restore.
+func TestDisplacedRequesterKeepsTheRestoredTotal(t *testing.T) {
+	const sharePoints = 800
+	f := newFixture(t, shareTestSitePoints)
+	points := f.spendShare(sharePoints, 5)
+	f.frames = nil
+	f.start(2, shareTestSitePoints)
+	f.fillRequesterList("south", sharePoints, 6)
+	for owner := range uint64(2) {
+		require.NoError(t, f.Close(t.Context()))
+		f.start(3+owner, shareTestSitePoints)
+		points += f.spendShare(sharePoints, 1)
+	}
+	if points += f.spendShare(sharePoints, sharePoints/10); points > sharePoints {
+		t.Errorf("the requester spent %d points, expected at most %d", points, sharePoints)
+	}
+}
+
+func TestRequesterBelowAFullListDoesNotWait(t *testing.T) {
+	f := newFixture(t, shareTestSitePoints)
+	f.fillRequesterList("south", 800, 3)
+	f.RequestSwap()
+	require.NoError(t, f.Reserve(t.Context()))
+	expected := require.Value(f.GetStatus()).BlockWaitCount
+	f.fillRequesterList("west", 800, 2)
+	if count := require.Value(f.GetStatus()).BlockWaitCount; count != expected {
+		t.Errorf("%d charges waited for the store, expected 0", count-expected)
 	}
 }
