@@ -91,6 +91,7 @@ func addWithdrawCommand() {
 		Long:  "Withdraw takes patient ids as arguments, or on standard input, which keeps them out of the process list:\none per line, or a CSV table with a patient_id column.",
 	}
 	allowUnknown := command.Flags().Bool("allow-unknown", false, "accept ids that the site has never imported, or whose patient is in no export any more")
+	isComplete := command.Flags().Bool("confirm-complete", false, "confirm that every withdrawal from before an upgrade is now repeated with the patient's current ids")
 	setSiteAction(command, addConfigFlag(command), func(settings *config.Site, patientIDs []string) error {
 		if len(patientIDs) == 0 {
 			var err error
@@ -99,6 +100,9 @@ func addWithdrawCommand() {
 			}
 		}
 		status, err := versions.Withdraw(command.Context(), settings, patientIDs, *allowUnknown)
+		if err == nil && *isComplete {
+			_, err = control.SendCommand(command.Context(), settings, control.Command{ConfirmWithdrawals: true})
+		}
 		if err == nil {
 			status.WriteText(command.OutOrStdout())
 		}

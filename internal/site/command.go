@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/versions"
@@ -24,6 +25,13 @@ var errSuperseded = errors.New("a later `oncopool site pause` or `leave` superse
 func (s *site) handleCommand(ctx context.Context, command *control.Command) (control.Status, error) {
 	err := s.executeCommand(ctx, command)
 	status := s.getStatus()
+	if command.IsReadOnly {
+		var head versions.Head
+		if cache := s.current.Load(); cache != nil {
+			head = cache.version.Head
+		}
+		status.Warnings = append(status.Warnings, listUpgradeWarnings(&head, s.view.Load().settings, config.GetNetworkVersion())...)
+	}
 	if cache := s.current.Load(); cache != nil && command.IsReadOnly {
 		if warning := cache.getUnreadWarning(s.definitions.Load().Active.Definition); warning != "" {
 			status.Warnings = append(status.Warnings, warning)

@@ -23,6 +23,8 @@ type Command struct {
 	NoiseVariance         *int32
 	// Withdrawn holds pseudonyms; see Withdraw.
 	Withdrawn []uint64
+	// ConfirmWithdrawals sets Settings.AreWithdrawalsChecked.
+	ConfirmWithdrawals bool
 	// HoldAtReleaseCount is the argument of ledger.HoldReleases. With it, the other fields are ignored.
 	HoldAtReleaseCount *int
 	// HoldFor accompanies it, and becomes Settings.HeldFor.
@@ -81,6 +83,9 @@ func (c *Command) DescribeAction() string {
 	if len(c.Withdrawn) > 0 {
 		addChange("withdrawn patients %d", len(c.Withdrawn))
 	}
+	if c.ConfirmWithdrawals {
+		addChange("withdrawals %s", "confirmed as complete")
+	}
 	return strings.Join(changes, "; ")
 }
 
@@ -99,6 +104,9 @@ func (c *Command) ApplyTo(current *Settings, cfg *config.Site) error {
 		current.Floor, current.Retained.Floor = *c.Floor, config.MinFloor
 	}
 	assignIfSet(&current.NoiseVariance, c.NoiseVariance)
+	if c.ConfirmWithdrawals || len(current.Withdrawn) == 0 && len(c.Withdrawn) > 0 {
+		current.AreWithdrawalsChecked = true
+	}
 	if current.Withdrawn = mergePseudonyms(current.Withdrawn, c.Withdrawn); len(current.Withdrawn) > MaxWithdrawnCount {
 		return fmt.Errorf("%d withdrawn patients exceed the limit of %d", len(current.Withdrawn), MaxWithdrawnCount)
 	}

@@ -65,6 +65,9 @@ type Settings struct {
 	HeldFor VersionName `cbor:",omitzero"`
 	// ExportedWithdrawnCount is the number of withdrawn patients in the last export, for an import after the loss of their records.
 	ExportedWithdrawnCount int `cbor:",omitempty"`
+	// AreWithdrawalsChecked says that no earlier release, which could miss a patient with several ids, has
+	// handled Withdrawn, or that the officer has repeated the withdrawals since. Such a release drops this field.
+	AreWithdrawalsChecked bool `cbor:",omitempty"`
 }
 
 // MergeSettings returns the later of stored and local, with the withdrawals of both.

@@ -159,6 +159,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	if statusErr == nil && status.Problem == "" && hasOneDefinition {
 		sent = pruneHistory(ctx, versions.cfg, &input)
 	}
+	networkVersion := config.GetNetworkVersion()
 	draft, err := runUntilCancelled(ctx, func() (*disclosure.Draft, error) { return disclosure.NewDraft(input) })
 	if err != nil {
 		return nil, err
@@ -209,7 +210,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	}
 	options.OnStage("writing the version")
 	head.PairedNumber, head.RebuildLog, head.EarlierRebuildLogs = 0, RebuildLog{}, nil
-	head.Imports = append(head.Imports, ImportRecord{version.Number(), time.Now().UnixMilli(), control.GetActor(), options.ConfirmationFlags, isHeadLost})
+	head.Imports = append(head.Imports, ImportRecord{version.Number(), time.Now().UnixMilli(), control.GetActor(), options.ConfirmationFlags, isHeadLost, networkVersion})
 	// The site adds the further ids of withdrawn patients to its settings before it serves the version.
 	current.Withdrawn = version.ListWithdrawn()
 	if _, err := versions.commit(head, name, version, current.ComputeRules(versions.cfg)); err != nil {

@@ -19,6 +19,8 @@ type ImportRecord struct {
 	ConfirmationFlags []string
 	// FollowsLoss says that the head was lost or outdated, so records may be missing before this one.
 	FollowsLoss bool `cbor:",omitempty"`
+	// NetworkVersion is that at the import. It is 0 if a release before network version 3 made the import, or has written the head since.
+	NetworkVersion int `cbor:",omitempty"`
 }
 
 // ListImportEvents returns the head's rows of the audit export, oldest first.

@@ -1,0 +1,29 @@
+package site
+
+import (
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/versions"
+)
+
+// secondTargetNetworkVersion is the network version from which an import sets cohort.Source.ExcludesSecondTargets.
+const secondTargetNetworkVersion = 3
+
+// listUpgradeWarnings names what the hospital must repeat after an upgrade. head is zero, and current is nil, while they are unknown.
+func listUpgradeWarnings(head *versions.Head, current *control.Settings, networkVersion int) (warnings []string) {
+	importNetworkVersion := 0
+	if count := len(head.Imports); count > 0 {
+		importNetworkVersion = head.Imports[count-1].NetworkVersion
+	}
+	switch {
+	case head.GetName().Number == 0:
+	case importNetworkVersion == 0:
+		warnings = append(warnings, "an earlier release made the last import, and could misread courses and miss merged patients; import the latest export again")
+	case importNetworkVersion < secondTargetNetworkVersion && networkVersion >= secondTargetNetworkVersion:
+		warnings = append(warnings, "the last import preceded `network raise-version`, so courses that a second variant explains still count; import the latest export again")
+	}
+	if current != nil && len(current.Withdrawn) > 0 && !current.AreWithdrawalsChecked {
+		warnings = append(warnings, "an earlier release could miss a withdrawn patient whose id changed or who has two ids, and such a patient is still counted, also after an import. "+
+			"Repeat all withdrawals with every id that those patients have in the latest export: `oncopool site withdraw --allow-unknown --confirm-complete`")
+	}
+	return warnings
+}
