@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/user"
@@ -19,6 +20,9 @@ import (
 const (
 	administrationLogFileName = "administration.log"
 	administrationLogVersion  = 1
+	// After a restore of the store, replayRefusals repeats the entries of these commands.
+	revokeCommandPath = "oncopool token revoke"
+	blockCommandPath  = "oncopool token block"
 )
 
 // administrationEntry is one line of the administration log.
@@ -46,8 +50,11 @@ func logAdministration(commands ...*cobra.Command) []*cobra.Command {
 			}
 			directory := command.Flag("dir").Value.String()
 			if _, statError := os.Stat(filepath.Join(directory, authority.OperatorDirName)); statError == nil {
-				// A full disk must not make a completed revocation look failed.
+				// The entry is written last, because a full disk must not prevent a revocation.
 				if logError := entry.appendTo(directory); logError != nil {
+					if err == nil && (entry.Command == revokeCommandPath || entry.Command == blockCommandPath) {
+						return fmt.Errorf("the change is in force, but a restore of the store would undo it; repeat the command once %s is writable: %w", administrationLogFileName, logError)
+					}
 					command.PrintErrf("Warning: %s lacks this command: %v\n", administrationLogFileName, logError)
 				}
 			}

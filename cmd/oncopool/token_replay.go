@@ -33,9 +33,9 @@ func parseLoggedRefusals(log []byte) (refusals loggedRefusals) {
 			continue
 		}
 		switch argument := entry.Arguments[0]; entry.Command {
-		case "oncopool token revoke":
+		case revokeCommandPath:
 			refusals.revokedIDs = append(refusals.revokedIDs, argument)
-		case "oncopool token block":
+		case blockCommandPath:
 			refusals.blockedRequesters = append(refusals.blockedRequesters, argument)
 		case "oncopool token unblock":
 			refusals.blockedRequesters = slices.DeleteFunc(refusals.blockedRequesters, func(other string) bool { return auth.IsSameRequester(other, argument) })
