@@ -43,6 +43,8 @@ type account struct {
 	stored  history
 	// spellings holds the history that an earlier release kept under each name that differs from the folded one.
 	spellings map[string]history
+	// spellingRecallCount is the number of running calls of recallSpelling. No waiter is refused meanwhile.
+	spellingRecallCount int
 	// lease has a nonzero id while the register may hold it. Whatever the outcome of an exchange,
 	// the size in the register covers unusedCount and the part of unwritten that the register lacks.
 	lease       lease
@@ -237,7 +239,7 @@ func (a *account) decideWaiters(now time.Time) {
 	if a.stored.isSealed {
 		a.failWaiters(errSealed)
 	}
-	if len(a.waiters) == 0 || len(a.surrendered) > 0 { // A surrendered lease may have admitted a waiter's profile.
+	if len(a.waiters) == 0 || a.spellingRecallCount > 0 || len(a.surrendered) > 0 { // A surrendered lease may have admitted a waiter's profile.
 		return
 	}
 	settled := a.buildSettledHistory(now)

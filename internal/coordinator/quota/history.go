@@ -72,6 +72,16 @@ func (h *history) hasLease(leaseID uint64) bool {
 	return slices.ContainsFunc(h.leases, func(l lease) bool { return l.id == leaseID })
 }
 
+// listReturnableLeases returns the ids of the leases that are not forfeited at now.
+func (h *history) listReturnableLeases(now time.Time) (leaseIDs []uint64) {
+	for _, l := range h.leases {
+		if !l.expiresAt.Before(now.Add(-forfeitDelay)) {
+			leaseIDs = append(leaseIDs, l.id)
+		}
+	}
+	return leaseIDs
+}
+
 // settleLease replaces the lease leaseID by the admissions that the history may lack.
 func (h *history) settleLease(leaseID uint64, unwritten []admission) {
 	h.leases = slices.DeleteFunc(h.leases, func(l lease) bool { return l.id == leaseID })

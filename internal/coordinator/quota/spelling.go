@@ -198,12 +198,41 @@ func (l *Limiter) sealSpelling(ctx context.Context, name string, isListed bool) 
 	if a.spellings == nil {
 		a.spellings = map[string]history{}
 	}
+	if _, isLoaded := a.spellings[name]; !isLoaded && len(inherited.listReturnableLeases(l.readClock())) > 0 {
+		a.spellingRecallCount++
+		go l.recallSpelling(a, name, inherited)
+	}
 	a.spellings[name] = inherited
 	// The lease was granted without this history.
 	if now := l.readClock(); a.lease.id != 0 && len(inherited.listTimes()) > 0 && a.buildSettledHistory(now).countAvailable(a.windows, now) < maxLeaseSize {
 		l.startReturn(a)
 	}
 	return inherited, nil
+}
+
+// recallSpelling recalls the leases of the sealed history under name, which count as used until they return.
+// It reloads the history until none is left, or none has returned for recallTimeout.
+func (l *Limiter) recallSpelling(a *account, name string, inherited history) {
+	defer func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		a.spellingRecallCount--
+	}()
+	for deadline := time.Now().Add(recallTimeout); time.Now().Before(deadline); {
+		leaseIDs := inherited.listReturnableLeases(l.readClock())
+		if len(leaseIDs) == 0 {
+			return
+		}
+		l.recalls.announce(l.ctx, leaseIDs)
+		select {
+		case <-time.After(recallPollInterval):
+		case <-l.ctx.Done():
+			return
+		}
+		if current, err := l.sealSpelling(l.ctx, name, true); err == nil && len(current.leases) < len(inherited.leases) {
+			inherited, deadline = current, time.Now().Add(recallTimeout)
+		}
+	}
 }
 
 // prefetchSpellings starts loadSpellings if the account may lack a history.

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -173,5 +174,82 @@ func TestHistoryWrittenAfterTheIndexWasReadCounts(t *testing.T) {
 			require.NoError(t, lagging.Admit(t.Context(), spelling, fmt.Sprint(index)))
 		}
 		require.ErrorContains(t, limiter.Admit(t.Context(), spelling, "excess"), "reached its limit")
+	})
+}
+
+// signInBeforeFolding returns limiters of the previous network version that have leased most of the allowance of spelling.
+func signInBeforeFolding(t *testing.T, store kv.Client, spelling string) (limiters []*Limiter) {
+	for index := range maxLeaseCount {
+		limiter := NewLimiter(t.Context(), store, fmt.Sprint("lagging", index), config.RequesterLimits{})
+		<-limiter.RequestLease(spelling)
+		limiters = append(limiters, limiter)
+	}
+	return limiters
+}
+
+func TestLeasesUnderAnotherSpellingAreRecalledBeforeARefusal(t *testing.T) {
+	for _, isDelegated := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const spelling = "hospital/Subject"
+			store := slowStore{kvmemory.New()}
+			signInBeforeFolding(t, store, spelling)
+			limiter := newLimiter(t, store, config.RequesterLimits{})
+			isAdmitted := func(profileKey string) bool { return limiter.Admit(t.Context(), spelling, profileKey) == nil }
+			if isDelegated {
+				caller := &Limiter{Delegate: func(_ context.Context, requesterName, profileKey string) (Verdict, error) {
+					return limiter.TryAdmit(requesterName, profileKey), nil
+				}}
+				isAdmitted = func(profileKey string) bool {
+					verdict := caller.awaitVerdict(t.Context(), spelling, profileKey)
+					return verdict.IsAdmitted || verdict.Exceeded == nil && limiter.Admit(t.Context(), spelling, profileKey) == nil
+				}
+			}
+			var admittedCount atomic.Int64
+			var group sync.WaitGroup
+			startedAt := time.Now()
+			for index := range DefaultProfilesPerDay + 5 {
+				group.Go(func() {
+					if isAdmitted(fmt.Sprint(index)) {
+						admittedCount.Add(1)
+					}
+				})
+			}
+			group.Wait()
+			if count, duration := admittedCount.Load(), time.Since(startedAt); count != DefaultProfilesPerDay || duration > 2*time.Second {
+				t.Errorf("isDelegated %t: %d profiles were admitted in %v, expected %d within 2 s", isDelegated, count, duration, DefaultProfilesPerDay)
+			}
+			time.Sleep(storeTimeout) // ends the exchanges in flight
+		})
+	}
+}
+
+func TestProfileOfALeaseUnderAnotherSpellingCountsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spelling = "hospital/Subject"
+		store := kvmemory.New()
+		require.NoError(t, signInBeforeFolding(t, store, spelling)[0].Admit(t.Context(), spelling, "leased"))
+		limiter := newLimiter(t, store, config.RequesterLimits{})
+		require.NoError(t, limiter.Admit(t.Context(), spelling, "first"))
+		time.Sleep(recallTimeout)
+		require.NoError(t, limiter.Admit(t.Context(), spelling, "leased"))
+		if count := countAdmitted(t, DefaultProfilesPerDay, limiter); count != DefaultProfilesPerDay-2 {
+			t.Errorf("%d further profiles were admitted, expected %d", count, DefaultProfilesPerDay-2)
+		}
+	})
+}
+
+func TestLostLeaseUnderAnotherSpellingDelaysOneRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spelling = "hospital/Subject"
+		store, earlier := kvmemory.New(), &history{leases: []lease{{id: 1, expiresAt: time.Now().Add(leaseDuration), size: smallLimits.ProfilesPerDay}}}
+		require.Value(kv.UpdateRegister(t.Context(), store, keyPrefix+spelling, func([]byte) ([]byte, error) { return earlier.encode(), nil }))
+		limiter := newLimiter(t, store, smallLimits)
+		for _, maxDuration := range []time.Duration{recallTimeout + 2*recallPollInterval, 0} {
+			startedAt := time.Now()
+			require.ErrorContains(t, limiter.Admit(t.Context(), spelling, "excess"), "reached its limit")
+			if duration := time.Since(startedAt); duration > maxDuration {
+				t.Errorf("the refusal took %v, expected at most %v", duration, maxDuration)
+			}
+		}
 	})
 }
