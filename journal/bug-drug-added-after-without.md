@@ -9,4 +9,7 @@ The corpus tester, a model, found that `FOLFOX without leucovorin plus bevacizum
 The next corpus tester, a model, found that this counted pertuzumab in `docetaxel (without trastuzumab plus pertuzumab)`.
 After an absent anticancer drug or chemotherapy, a further drug is now ambiguous too, unless a parenthesis closes before it.
 
+A third found that a comma ended the check: `docetaxel without trastuzumab, pertuzumab` counted for pertuzumab. The same held for `no`, `declined` and `planned`.
+A denied drug with another drug on the open side of its denial now makes the cell ambiguous, whatever the separator.
+
 **Test.** `TestRemarkInRegimenCountsNoAbsentDrug`.

@@ -24,7 +24,9 @@ func TestRemarkInRegimenCountsNoAbsentDrug(t *testing.T) {
 		"FOLFOX without bolus + bevacizumab":   "fluorouracil+oxaliplatin+bevacizumab",
 		"FOLFOX without bolus and bevacizumab": "(other)", "FOLFOX without cetuximab and bevacizumab": "fluorouracil+oxaliplatin",
 		"docetaxel without trastuzumab + pertuzumab": "(other)", "pembrolizumab (without pemetrexed + carboplatin)": "(other)", "pembrolizumab without chemotherapy with carboplatin": "(other)",
-		"FOLFOX (without bevacizumab) + cetuximab":        "fluorouracil+oxaliplatin+cetuximab",
+		"FOLFOX (without bevacizumab) + cetuximab":  "fluorouracil+oxaliplatin+cetuximab",
+		"docetaxel without trastuzumab, pertuzumab": "(other)", "docetaxel (not trastuzumab, pertuzumab)": "(other)", "docetaxel; trastuzumab + pertuzumab planned": "(other)",
+		"docetaxel, no trastuzumab": "docetaxel+no trastuzumab", "FOLFOX, surgery planned": "fluorouracil+oxaliplatin+surgery planned",
 		"carboplatin + pemetrexed, then pemetrexed alone": "carboplatin+pemetrexed",
 	} {
 		t.Run(regimen, func(t *testing.T) {

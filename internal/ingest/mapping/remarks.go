@@ -74,6 +74,28 @@ func hasOpenAbsence(name string) bool {
 	return len(items) == 2 && len(listAnticancerDrugs(items[0])) == 0 && len(listAnticancerDrugs(items[1])) > 0
 }
 
+// denialPattern matches an item with a drug that was not given. Its first group follows the denial, and its second precedes it.
+var denialPattern = regexp.MustCompile(`(?i)\b(?:without|no|not|minus|except|declined|refused|planned|recommended|omitted)\s+(.+)|` +
+	`^(.+?)[\s(]+(?:not (?:given|started)|declined|refused|planned|recommended|omitted)\)?$`)
+
+// hasOpenDenial reports whether the denial of one drug in a list can extend to another, as in "docetaxel, no trastuzumab, pertuzumab".
+func hasOpenDenial(name string) bool {
+	if !denialPattern.MatchString(name) {
+		return false
+	}
+	items := drug.SplitRegimen(name)
+	isDrug := func(index int) bool {
+		return index >= 0 && index < len(items) && len(listAnticancerDrugs(items[index])) > 0
+	}
+	for index, item := range items {
+		groups := denialPattern.FindStringSubmatch(item)
+		if groups != nil && (len(listAnticancerDrugs(groups[1])) > 0 && isDrug(index+1) || len(listAnticancerDrugs(groups[2])) > 0 && isDrug(index-1)) {
+			return true
+		}
+	}
+	return false
+}
+
 func listAnticancerDrugs(text string) []drug.Drug {
 	entries, _ := drug.ParseRegimen(text)
 	return slices.DeleteFunc(entries, drug.Drug.IsSupportive)
@@ -84,7 +106,8 @@ var restrictionPattern = regexp.MustCompile(`(?i)[(,;:]\s*(?:([^(),;:]+?)\s+(?:o
 
 // restrictsRegimen reports whether a remark in name keeps or omits only some of the drugs that precede it.
 func restrictsRegimen(name string) bool {
-	return hasOpenAbsence(rewriteAbbreviations(name)) || slices.ContainsFunc(restrictionPattern.FindAllStringIndex(name, maxRestrictionCount), func(bounds []int) bool {
+	rewritten := rewriteAbbreviations(name)
+	return hasOpenAbsence(rewritten) || hasOpenDenial(removeAbsentItem(rewritten)) || slices.ContainsFunc(restrictionPattern.FindAllStringIndex(name, maxRestrictionCount), func(bounds []int) bool {
 		groups := restrictionPattern.FindStringSubmatch(name[bounds[0]:bounds[1]])
 		subject := strings.Join(groups[1:], "")
 		// "alone" and "monotherapy" never restrict a schedule.
