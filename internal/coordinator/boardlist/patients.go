@@ -42,6 +42,17 @@ var (
 	normalValuePattern = regexp.MustCompile(`(?i)^(equivocal|(non?-?|not |un)(amplified|mutated|methylated|rearranged)|no (mutation|variant|alteration|fusion|amplification).*)$`)
 	// normalMarkerPattern matches a marker with a category or a score that is no alteration. Beside a gene, "stable" and "0" describe the patient.
 	normalMarkerPattern = regexp.MustCompile(`(?i)\b((msi|mmr) (stable|mss|msi-?l|low|pmmr|proficient|intact|retained)|(her-?2|erbb2|pd-?l1|tmb|hrd|er|pr) (low|(ihc |score )?(0|[12]\+)|(<\s*1|0)\s*%))$`)
+	// otherSubjectPattern matches an unknown heading whose cells are no result of the row's findings.
+	otherSubjectPattern = regexp.MustCompile(`(?i)\b(age|sex|gender|dob|mrn|urn?|nhs|id|no|number|ecog|kps|ps|bmi|ward|bed|room|site|dr|md|by|gp|team|plan|lab|vaf|af|tnm|ct|mri|pet|hpv|ebv|hiv|hbv|hcv|psa|cea|ldh|afp|ca|fit|new|time|type|mdt|mtb)s?\b|` +
+		`birth|name|date|perform|smok|pack|alcohol|weight|height|ethnic|race|allerg|comorbid|histor|histolog|grade|margin|node|nodal|metasta|mets|brain|imaging|scan|cytolog|` +
+		`hospital|clinic\b|cent(er|re)|insur|consult|doctor|physician|clinician|ologist|surg|nurse|present(er|ing)|refer|attending|provider|owner|` +
+		`method|assay|platform|panel|specimen|sample|biopsy|source|trial|consent|discuss|urgen|priorit|question|reason|decision|recommend|action|treatment|therap|regimen|drug|medication|response|alive|vital`)
+	// commentHeadingPattern matches the heading of free text.
+	commentHeadingPattern = regexp.MustCompile(`(?i)note|comment|remark|summary|detail`)
+	// deniedResultPattern matches a cell that is only the negative result of a test.
+	deniedResultPattern = regexp.MustCompile(`(?i)^(neg(ati[a-z]*)?|[-−–]ve|wild.?typ[a-z]*|wt|vus|absent|undetected|(not|nicht|niet|non|no|não|nao|pas|ikke|ej) (be )?(d[eé]t[eé]c?t|gedetect|found|identif|seen|mut|amplif|nachgew|nachweis|aangetoond|rilevat|påvis)\S*|(no|keine?|geen) mutati\S*( \S+)?)\W*$`)
+	// markerPattern matches the name of a test that is no gene symbol.
+	markerPattern = regexp.MustCompile(`(?i)^(her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr|brca|ntrk|ras|idh|fgfr)$`)
 	// wordListPattern matches a list whose items are single words.
 	wordListPattern = regexp.MustCompile(`^\S+(([,;/]| and) \S+)*$`)
 	// statedResultPattern matches a text whose last word has the form of a symbol, and is a result.
@@ -124,6 +135,9 @@ func buildList(source *table) (*List, error) {
 		}
 		// A spreadsheet copies and exports a merged range as one value and blank cells.
 		identity := classifyIdentity(rows[0], h)
+		if sharesPatientCell(rows[0], h) {
+			return nil, fmt.Errorf("row %d has no label, and shares a merged cell with the row above; give each patient a label under the heading Label, merged over the patient's rows", patient.RowNumber)
+		}
 		if patient.CancerType == "" && identity < previousIdentity {
 			return nil, fmt.Errorf("row %d has neither a label nor a cancer type; move its cells to the patient that it continues, or give it a label", patient.RowNumber)
 		} else if len(list.Patients) == 1 && list.Patients[0].CancerType == "" && previousIdentity == noIdentity && identity > noIdentity {
@@ -157,11 +171,25 @@ func classifyIdentity(row workbook.Row, h *header) int {
 	for _, cell := range row.Cells {
 		if h.isRowCounter(cell.Column) {
 			identity = counterIdentity
-		} else if h.columns[cell.Column] == "label" {
+		} else if h.isIdentifier(cell.Column) {
 			return labelIdentity
 		}
 	}
 	return identity
+}
+
+// isIdentifier reports whether the column at index names the patient, also if it is not read.
+func (h *header) isIdentifier(index int) bool {
+	return h.columns[index] == "label" && !h.isRowCounter(index) || identifierPattern.MatchString(foldHeading(h.headings[index]))
+}
+
+// sharesPatientCell reports whether row, which starts a group, can continue the patient above: it shares a merged cancer type or identifier, and has no identifier of its own.
+func sharesPatientCell(row workbook.Row, h *header) bool {
+	return slices.ContainsFunc(row.Cells, func(cell workbook.Cell) bool {
+		return cell.IsMergedAbove && (h.columns[cell.Column] == "cancer_type" || h.isIdentifier(cell.Column))
+	}) && !slices.ContainsFunc(row.Cells, func(cell workbook.Cell) bool {
+		return h.isIdentifier(cell.Column) && (!cell.IsMergedAbove || h.columns[cell.Column] == "label")
+	})
 }
 
 // groupRows returns the rows of each patient, without repeated headers. A label that is merged over several rows joins them.
@@ -290,6 +318,31 @@ func canDenyDistantTest(cell workbook.Cell, row workbook.Row, h *header) bool {
 	return isNormal || isNamedTest && (noResultPattern.MatchString(text) || absencePattern.MatchString(text))
 }
 
+func isTestName(word string) bool {
+	return LoadBuiltinWords()[symbolsKey][strings.ToUpper(word)] != "" || markerPattern.MatchString(word)
+}
+
+// canBeUnlabelledResult reports whether cell, under a heading that names neither a result nor another subject, can be the result of the row's test.
+// Beside the name of a test alone, any value but a confirmation can be, because its language is unknown.
+func canBeUnlabelledResult(cell workbook.Cell, row workbook.Row, h *header) bool {
+	heading, text, testIndex := h.headings[cell.Column], strings.TrimSpace(cell.Value), h.findTestIndex(cell.Column)
+	test, testHeading, folded := strings.TrimSpace(row.FindCell(testIndex).Value), foldHeading(h.headings[testIndex]), foldHeading(heading)
+	hasOwnTest := slices.ContainsFunc(wordPattern.FindAllString(heading, -1), func(word string) bool { return word == strings.ToUpper(word) && isTestName(word) }) || markerPattern.MatchString(heading)
+	switch {
+	case h.columns[cell.Column] != "", columnByHeading[folded] != "", valueHeadingPattern.MatchString(folded), otherSubjectPattern.MatchString(heading), hasOwnTest:
+		return false
+	case test == "", placeholderPattern.MatchString(test), noResultPattern.MatchString(test):
+		return false
+	case deniedResultPattern.MatchString(text):
+		return true
+	case heading == "", commentHeadingPattern.MatchString(heading):
+		return false
+	case isTestName(test):
+		return !alterationPattern.MatchString(text)
+	}
+	return (testHeading == "biomarker" || testHeading == "mutation") && (qualifierPattern.MatchString(text) || absencePattern.MatchString(text) || noResultPattern.MatchString(text))
+}
+
 // lacksResult reports whether cell only names a test, and has nothing in the next column, in which other rows have results.
 func lacksResult(cell workbook.Cell, row workbook.Row, h *header, resultIndexes map[int]bool) bool {
 	next := cell.Column + 1
@@ -328,6 +381,9 @@ func buildPatient(rows []workbook.Row, h *header, resultIndexes map[int]bool, bo
 				err = fmt.Errorf("%q can be the result of the test to its left; write the test and its result in one cell, or empty this cell", strings.TrimSpace(text))
 			case canDenyDistantTest(cell, row, h):
 				err = fmt.Errorf("%q can be the result of the test in column %s; write the test and its result in one cell, or empty this cell", strings.TrimSpace(text), workbook.FormatColumn(h.findTestIndex(cell.Column)))
+			case canBeUnlabelledResult(cell, row, h):
+				err = fmt.Errorf(`%q can be the result of the test in column %s; write that test with its result, as in "KRAS mutated" or "KRAS negative", and remove this column if the list is still refused`,
+					strings.TrimSpace(text), workbook.FormatColumn(h.findTestIndex(cell.Column)))
 			case lacksResult(cell, row, h, resultIndexes):
 				err = errors.New("the test has no result in the next column; give its result, or empty this cell")
 			case column == "":
@@ -337,6 +393,8 @@ func buildPatient(rows []workbook.Row, h *header, resultIndexes map[int]bool, bo
 				isUnread[text] = true
 			case cell.Kind != workbook.ErrorValue && cell.DescribeProblem() != "":
 				err = errors.New(cell.DescribeProblem())
+			case cell.IsStruck && column != "label" && !row.IsHidden:
+				err = errors.New("the cell has struck-through text; delete that text, or hide the row")
 			case column == "label":
 				text, err = book.FormatCell(cell)
 			case column != "cancer_type" && placeholderPattern.MatchString(text) && (!h.isContinued[cell.Column] || !canBeResult(cell, row, h, resultIndexes)):

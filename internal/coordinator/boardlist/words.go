@@ -28,6 +28,7 @@ const (
 	maxSuggestionCount = 3
 	maxWordLength      = 128
 	minFoldedLength    = 8
+	maxRunLength       = 3
 )
 
 // parserWords holds the words that the parsers read beside those of their dictionaries, as lines of "COLUMN: word word".
@@ -52,8 +53,19 @@ var (
 	notationPattern = regexp.MustCompile(`^[AC-IK-NP-TVWY]+(del|dup)?$|(?i)^([a-z]{1,2}|[a-z]{0,3}(del|ins|dup|fs|ext)[a-z]*|(ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter|ext)+|[acgt]+)$`)
 	// codePattern matches the form of a gene symbol, a drug's development code or a codon.
 	codePattern = regexp.MustCompile(`^([A-Z]{2,7}\d{1,4}[A-Z]?\d?|[ACGT]{3,})$`)
-	// recordNumberPattern matches a number that is too long for a dose, and is no part of a transcript or a position.
-	recordNumberPattern = regexp.MustCompile(`(?:^|[\s(\[#,;])([A-Za-z]?\d{6,}|\d{3}[ -]\d{3}[ -]\d{4})`)
+	// numberedNamePattern matches a word with its number, such as a drug's development code.
+	numberedNamePattern = regexp.MustCompile(`(?i)\b[a-z]+[ -]?\d+(-\d{4})?[a-z]?\b`)
+	// longNotationPattern matches the long numbers of the notation: accessions, positions, loci, fractions, codons and doses.
+	longNotationPattern = regexp.MustCompile(`(?i)\b([nx][mpcgr]_?|ens[gtp]|lrg_|rs|cos[mv]|loc)\d+(\.\d+)?|` +
+		`\b([cg]\. ?|chr\w\w?:(g\.)?)[-*acgt]?\d+([-+_*]+\d+)*|` +
+		`\b([a-z]{2}\d{6}|rp\d+-\w+)\.\d\d?\b|\b\d{1,3}\.\d{5,}\b|` +
+		`(\bp\.?|\b|_|del|ins|dup)([a-z]|ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter)\d{4}\b|` +
+		`\b\d{5}([-+_]\d+)*(del|ins|dup|[acgt]>)|\b\d{5,7} ?(m?iu|units?|u|mg|mcg|ug)\b|` +
+		`(\bp\.?|\b|_)([a-z]|ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter)\d{5}([*=_]|[ac-ik-np-tvwy]\b|[a-z]{0,3}fs|del|dup|(ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter)\b)`)
+	// recordNumberPattern matches a record, specimen or telephone number or a full date, in a text without listed names and longNotationPattern.
+	recordNumberPattern = regexp.MustCompile(`(?i)[a-z]*\d{5,}\w*|\b[a-z]{2,}-?\d{4}\b|\b[a-z]+\d\d-\d{4}\b|\b\d{3}[ .-]\d{2,3}[ .-]\d{4}\b|\b\d\d?[./-]\d\d?[./-](19|20)\d\d\b|\b(19|20)\d\d[./-]\d\d?[./-]\d\d?\b`)
+	// labelCodePattern matches a code such as PT-042, or initials.
+	labelCodePattern = regexp.MustCompile(`^\pL+[ _/-]?\d{2,}\pL?$|^\pL+\d$|^\p{Lu}([. ]*\p{Lu}){1,2}$`)
 	// digitGroupsPattern matches at least five digits, which single spaces, hyphens or slashes can divide.
 	digitGroupsPattern = regexp.MustCompile(`\d(?:[ ./-]?\d){4,}`)
 	digitRunPattern    = regexp.MustCompile(`\d{5,}`)
@@ -117,8 +129,8 @@ func (w Words) WithPhrases(phrasesByColumn map[string][]string) Words {
 		maps.Copy(extended[column], w[column])
 		for _, phrase := range phrases {
 			words := wordPattern.FindAllString(strings.ToLower(normalizeText(phrase)), -1)
-			if len(words) == 2 {
-				words = append(words, words[0]+words[1]) // the parsers ignore the hyphen of "wild-type"
+			if len(words) == 2 || len(words) == 3 && !lettersPattern.MatchString(words[1]+words[2]) {
+				words = append(words, strings.Join(words, "")) // the parsers ignore the hyphens of "wild-type" and "BAY 43-9006"
 			}
 			for _, word := range words {
 				if len(word) > 1 && lettersPattern.MatchString(word) && extended[column][foldWord(word)] == "" {
@@ -184,6 +196,17 @@ func isAcronymIn(word, text string) bool {
 	return isEnclosed && acronymPattern.MatchString(word) && regexp.MustCompile(`(?is)\b`+strings.Join(strings.Split(word, ""), ".*")).MatchString(before)
 }
 
+// findRecordNumber returns the first long number of text that is part of neither a listed name nor the notation, or "".
+func (w Words) findRecordNumber(text string) string {
+	text = numberedNamePattern.ReplaceAllStringFunc(text, func(name string) string {
+		if w.isListed(joinWords(name)) {
+			return ";"
+		}
+		return name
+	})
+	return recordNumberPattern.FindString(longNotationPattern.ReplaceAllString(text, ";"))
+}
+
 // findUnknownText returns the first word that keeps text from being sent in column, or text itself if no word belongs there, or "".
 func (w Words) findUnknownText(column, text string) string {
 	text = normalizeText(text)
@@ -193,8 +216,8 @@ func (w Words) findUnknownText(column, text string) string {
 	words := wordPattern.FindAllString(text, -1)
 	if index := slices.IndexFunc(words, func(word string) bool { return !w.isKnown(word) && !isAcronymIn(word, text) }); index >= 0 {
 		return words[index]
-	} else if groups := recordNumberPattern.FindStringSubmatch(text); groups != nil {
-		return groups[1]
+	} else if number := w.findRecordNumber(text); number != "" {
+		return number
 	} else if !w.isTypicalOf(column, text) && !w.isTypicalOf(anyColumn, text) {
 		return text
 	}
@@ -249,11 +272,38 @@ func findLabelNumber(text, label string) string {
 	return ""
 }
 
+// listWordRuns returns each sequence of up to maxRunLength words of text, with the characters between them.
+func listWordRuns(text string) (runs []string) {
+	spans := wordPattern.FindAllStringIndex(text, -1)
+	for index, first := range spans {
+		for _, last := range spans[index:min(index+maxRunLength, len(spans))] {
+			runs = append(runs, text[first[0]:last[1]])
+		}
+	}
+	return runs
+}
+
+func joinWords(text string) string { return strings.Join(wordPattern.FindAllString(text, -1), "") }
+
+// findLabelText returns the first code or initials of text that are also in label and are no term of column, or "".
+func (w Words) findLabelText(column, text, label string) string {
+	isInLabel := map[string]bool{}
+	for _, run := range listWordRuns(normalizeText(label)) {
+		isInLabel[strings.ToLower(joinWords(run))] = true
+	}
+	for _, run := range listWordRuns(normalizeText(text)) {
+		if key := joinWords(run); isInLabel[strings.ToLower(key)] && labelCodePattern.MatchString(run) && !w.isListed(key) && !valuePatterns["stage"].MatchString(key) && !w.isTypicalOf(column, key) {
+			return run
+		}
+	}
+	return ""
+}
+
 // WithholdUnknownCells returns row, which has label, without the cells that may not be sent, and a problem for each of them.
 func (w Words) WithholdUnknownCells(row client.BoardRow, label string) (_ client.BoardRow, problems []client.FieldProblem) {
 	columns := []string{"cancer_type", "findings", "stage", "line", "prior_therapies", "endpoint"}
 	for index, cell := range []*string{&row.CancerType, &row.Findings, &row.Stage, &row.Line, &row.PriorTherapies, &row.Endpoint} {
-		column, unknown := columns[index], cmp.Or(w.findUnknownText(columns[index], *cell), findLabelNumber(*cell, label))
+		column, unknown := columns[index], cmp.Or(w.findUnknownText(columns[index], *cell), findLabelNumber(*cell, label), w.findLabelText(columns[index], *cell, label))
 		if unknown == "" {
 			continue
 		}

@@ -387,3 +387,84 @@ func TestNegativeResultInAnyColumnIsRefused(t *testing.T) {
 	}
 	expectLists(t, expectedByContent)
 }
+
+func TestResultUnderAnUnknownHeadingIsRefused(t *testing.T) {
+	expectedByContent := map[string]string{
+		"Dx,Findings,Age,Referred by,Notes\nLUAD,KRAS,61,Dr Lee,fit for chemo": `Row 2|LUAD|KRAS||Not read: "Age", "Referred by", "Notes".`,
+		"Dx,Findings,PD-L1,ALK IHC,Margins\nLUAD,KRAS,5%,negative,negative":    `Row 2|LUAD|KRAS||Not read: "PD-L1", "ALK IHC", "Margins".`,
+		"Dx,Findings,Zimmer,Raucher\nLUAD,KRAS G12C,12,no":                     `Row 2|LUAD|KRAS G12C||Not read: "Zimmer", "Raucher".`,
+		"Dx,Findings,Zimmer\nCOAD,MSS,12\nLUAD,KRAS mutated,3":                 `Row 2|COAD|MSS||Not read: "Zimmer"./Row 3|LUAD|KRAS mutated||Not read: "Zimmer".`,
+		"Dx,Biomarker,Befund\nLUAD,EGFR,positive":                              `Row 2|LUAD|EGFR||Not read: "Befund".`,
+	}
+	for _, content := range []string{
+		"Dx,Biomarker,Stage,Befund\nLUAD,EGFR,IV,nicht nachgewiesen", "Dx,Findings,Ergebnis\nLUAD,egfr,unauffällig", "Dx,结果,Mutations\nLUAD,阴性,EGFR", "Dx,Biomarkers,Reading\nIDC,HER2,0",
+		"Dx,Findings,Stage,Resultado\nLUAD,ALK fusion,IV,no detectado", "Dx,Mutation,Confirmed?\nLUAD,EGFR T790M,No", "Dx,Findings,Stage,Comment\nLUAD,EGFR,IV,not detected",
+		"Dx,Findings,Stage,\nLUAD,EGFR,IV,negative", "Dx,Biomarker,Verdict\nLUAD,ALK fusion,pending", "Dx,Findings,Change\nLUAD,KRAS,G12D",
+	} {
+		expectedByContent[content] = "error: can be the result of the test in column"
+	}
+	expectLists(t, expectedByContent)
+}
+
+func TestIdentifierThatResemblesTheNotationIsWithheld(t *testing.T) {
+	_, b := openForm(t, "")
+	for expected, texts := range map[bool][]string{
+		true: {"UR1234567", "(ur1234567)", "MRN12345", "AB1234", "SMITH-1961", "SP24-1234", "S24-12345", "H12345", "12345", "ID:1234567", "-1234567", "123-45-6789", "12/03/1961", "1961-03-12", "UR12345A"},
+		false: {
+			"NM_005228.5", "ENST00000275493.7", "COSM6224", "chr7:g.55259515T>G", "c.10234_10235del", "TTN p.R25000H", "TTN p.Arg25000Ter", "BRCA2 K3326*", "ATM p.Arg3008", "PIK3CA H1047", "KIAA1549",
+			"VAF 0.3333333", "codon 1047", "exons 18-21", "AZD9291", "MK-3475", "BMS-936558", "BAY 43-9006", "10000 IU",
+		},
+	} {
+		for _, text := range texts {
+			row := client.BoardRow{Findings: "EGFR L858R " + text}
+			_, problems := boardlist.LoadBuiltinWords().WithholdUnknownCells(row, "A")
+			b.evaluate(fmt.Sprintf(`(window.checked = undefined, import("/assets/words.js").then((module) => (window.checked = module.withholdUnknownCells({findings: %q}, "A"))))`, row.Findings))
+			b.waitUntil("window.checked")
+			if sent := b.evaluate("checked.row.findings"); (problems != nil) != expected || (sent == "") != expected {
+				t.Errorf("%q: the page sends %q and the terminal reports %v, expected withheld = %t", text, sent, problems, expected)
+			}
+		}
+	}
+}
+
+func TestCodeOrInitialsOfTheLabelAreWithheld(t *testing.T) {
+	_, b := openForm(t, "")
+	const label = "PT-042 SMITH01 J.S. KRAS G12C lung cancer 12 ER"
+	for text, expected := range map[string]bool{
+		"EGFR L858R (PT-042)": true, "EGFR L858R; pt042": true, "SMITH01: EGFR L858R": true, "EGFR L858R (J.S.)": true,
+		"KRAS G12C": false, "KRAS codon 12": false, "ER positive": false, "EGFR L858R (PT-043)": false,
+	} {
+		_, problems := boardlist.LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{CancerType: "lung cancer", Findings: text}, label)
+		b.evaluate(fmt.Sprintf(`(window.checked = undefined, import("/assets/words.js").then((module) => (window.checked = module.withholdUnknownCells({findings: %q}, %q))))`, text, label))
+		b.waitUntil("window.checked")
+		if sent := b.evaluate("checked.row.findings"); (problems != nil) != expected || (sent == "") != expected {
+			t.Errorf("%q: the page sends %q and the terminal reports %v, expected withheld = %t", text, sent, problems, expected)
+		}
+	}
+}
+
+func TestUnlabelledRowOfAMergedPatientIsRefused(t *testing.T) {
+	const rows, refused = ",Dx,NGS\nAnn,LUAD,EGFR L858R\n,,EGFR T790M", "error: row 3 has no label, and shares a merged cell"
+	expectLists(t, map[string]string{
+		buildMergedFile(t, "Pt name"+rows, "A2:A3", "B2:B3"):                                 refused,
+		buildMergedFile(t, "Bed"+rows, "A2:A3", "B2:B3"):                                     refused,
+		buildMergedFile(t, "Name"+rows, "B2:B3"):                                             refused,
+		buildMergedFile(t, "Pt name,Dx,NGS\nAnn,LUAD,EGFR L858R\n,LUAD,EGFR T790M", "A2:A3"): refused,
+		"Pt name" + rows: "error: row 3 has neither a label nor a cancer type",
+		buildMergedFile(t, "Pt name,Dx,NGS\nAnn,LUAD,EGFR L858R\nBo,,KRAS G12C", "B2:B3"): `Row 2|LUAD|EGFR L858R||Not read: "Pt name"./Row 3|LUAD|KRAS G12C||Not read: "Pt name".`,
+	})
+}
+
+func TestStruckTextIsRefused(t *testing.T) {
+	const header, refused = "Dx,NGS,Notes\nLUAD,", "error: row 2, column B: the cell has struck-through text"
+	formatRuns := func(property string) string {
+		return `<c t="inlineStr"><is><r><rPr>` + property + `</rPr><t>EGFR L858R; </t></r><r><t>KRAS G12C</t></r></is></c>`
+	}
+	struckCell := fmt.Sprintf(`<c s="%d" t="inlineStr"><is><t>ALK fusion</t></is></c>`, workbooktest.StyleStruck)
+	expectLists(t, map[string]string{
+		buildMergedFile(t, header+struckCell):                          refused,
+		buildMergedFile(t, header+formatRuns("<strike/>")):             refused,
+		buildMergedFile(t, header+formatRuns(`<strike val="false"/>`)): "Row 2|LUAD|EGFR L858R; KRAS G12C|",
+		buildMergedFile(t, header+"KRAS G12C,"+struckCell):             `Row 2|LUAD|KRAS G12C||Not read: "Notes".`,
+	})
+}

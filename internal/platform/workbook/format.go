@@ -17,7 +17,27 @@ type xmlStyles struct {
 	} `xml:"numFmts>numFmt"`
 	CellStyles []struct {
 		FormatID int `xml:"numFmtId,attr"`
+		FontID   int `xml:"fontId,attr"`
 	} `xml:"cellXfs>xf"`
+	Fonts []xmlFont `xml:"fonts>font"`
+}
+
+type xmlFont struct {
+	Strike *struct {
+		Value string `xml:"val,attr"`
+	} `xml:"strike"`
+}
+
+func (f xmlFont) isStruck() bool {
+	return f.Strike != nil && f.Strike.Value != "0" && f.Strike.Value != "false"
+}
+
+func (s *xmlStyles) isStruck(styleIndex int32) bool {
+	if styleIndex < 0 || int(styleIndex) >= len(s.CellStyles) {
+		return false
+	}
+	fontID := s.CellStyles[styleIndex].FontID
+	return fontID >= 0 && fontID < len(s.Fonts) && s.Fonts[fontID].isStruck()
 }
 
 // numberFormats applies number formats. excelize exports its formatter only through a cell of a file.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -24,6 +25,8 @@ type archiveReader struct {
 	parts                                   map[string]*zip.File
 	maxSize, remainingSize, mergedCellCount int64
 	sharedStrings                           []string
+	isStringStruck                          []bool
+	styles                                  *xmlStyles
 	// isCalculationPending is set if the file asks to be recalculated when it is opened.
 	isCalculationPending bool
 }
@@ -51,7 +54,12 @@ type xmlWorkbook struct {
 // xmlString is plain or rich text. Its phonetic runs are not part of the value.
 type xmlString struct {
 	Text string   `xml:"t"`
-	Runs []string `xml:"r>t"`
+	Runs []xmlRun `xml:"r"`
+}
+
+type xmlRun struct {
+	Text string  `xml:"t"`
+	Font xmlFont `xml:"rPr"`
 }
 
 // Read decodes every sheet of content. It returns an error if any part that holds cells is
@@ -87,7 +95,7 @@ func (r *archiveReader) readWorkbook(partName string) (*Workbook, error) {
 		return nil, err
 	}
 	result, targets := &Workbook{Is1904: document.Properties.Is1904}, map[string]string{}
-	r.isCalculationPending = document.Calculation.IsPending
+	r.isCalculationPending, r.styles = document.Calculation.IsPending, &result.formats.styles
 	for _, relationship := range relationships {
 		targets[relationship.ID] = relationship.Target
 		if r.parts[relationship.Target] == nil {
@@ -141,7 +149,7 @@ func (r *archiveReader) readSharedStrings(partName string) error {
 		}
 		var item xmlString
 		err := decoder.DecodeElement(&item, start)
-		r.sharedStrings = append(r.sharedStrings, item.getText())
+		r.sharedStrings, r.isStringStruck = append(r.sharedStrings, item.getText()), append(r.isStringStruck, item.isStruck())
 		return err
 	})
 }
@@ -183,7 +191,17 @@ func (r *archiveReader) visitElements(partName string, visit func(*xml.Decoder, 
 	}
 }
 
-func (s *xmlString) getText() string { return unescapeText(s.Text + strings.Join(s.Runs, "")) }
+func (s *xmlString) getText() string {
+	parts := []string{s.Text}
+	for _, run := range s.Runs {
+		parts = append(parts, run.Text)
+	}
+	return unescapeText(strings.Join(parts, ""))
+}
+
+func (s *xmlString) isStruck() bool {
+	return slices.ContainsFunc(s.Runs, func(run xmlRun) bool { return run.Font.isStruck() })
+}
 
 // escapePattern matches the escape of ST_Xstring for a character that XML cannot hold, such as _x000D_.
 var escapePattern = regexp.MustCompile(`_x[0-9A-Fa-f]{4}_`)

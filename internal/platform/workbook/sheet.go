@@ -107,7 +107,7 @@ func (r *archiveReader) decodeRow(decoder *xml.Decoder, start *xml.StartElement,
 }
 
 func (r *archiveReader) convertCell(source *xmlCell) (Cell, error) {
-	cell := Cell{styleIndex: source.StyleIndex, IsFormula: source.Formula != nil}
+	cell := Cell{styleIndex: source.StyleIndex, IsFormula: source.Formula != nil, IsStruck: r.styles.isStruck(source.StyleIndex)}
 	if source.Value != nil {
 		cell.Value = *source.Value
 	}
@@ -119,7 +119,7 @@ func (r *archiveReader) convertCell(source *xmlCell) (Cell, error) {
 	}
 	switch {
 	case source.Inline != nil:
-		cell.Value = source.Inline.getText()
+		cell.Value, cell.IsStruck = source.Inline.getText(), cell.IsStruck || source.Inline.isStruck()
 	case cell.Value == "":
 	case isNumber:
 		cell.Kind = Number
@@ -128,7 +128,7 @@ func (r *archiveReader) convertCell(source *xmlCell) (Cell, error) {
 		if err != nil || index < 0 || index >= len(r.sharedStrings) {
 			return cell, fmt.Errorf("a cell refers to none of the %d shared strings", len(r.sharedStrings))
 		}
-		cell.Value = r.sharedStrings[index]
+		cell.Value, cell.IsStruck = r.sharedStrings[index], cell.IsStruck || r.isStringStruck[index]
 	case source.Type == "b":
 		value, err := strconv.ParseBool(cell.Value)
 		cell.Value = strings.ToUpper(strconv.FormatBool(value))

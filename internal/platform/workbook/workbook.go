@@ -63,7 +63,9 @@ type Cell struct {
 	IsMergedLeft, IsMergedAbove bool
 	IsColumnHidden              bool
 	// IsFormula is set if Value is the stored result of a formula.
-	IsFormula  bool
+	IsFormula bool
+	// IsStruck is set if the cell's font, or a part of its text, is struck through.
+	IsStruck   bool
 	styleIndex int32
 }
 

@@ -8,7 +8,7 @@ const columnByHeading = new Map(Object.entries(headingsByColumn).flatMap(([colum
 /** The values that fold to a heading, such as the gene ID3. */
 const valuePattern = /\d|^(no|failed)\W*$/i;
 /** The folded headings of a patient's identifiers, also those that are not in headingsByColumn. */
-const identifierPattern = /^(pt|pat|patient|full|first|last|family|given|sur|fore)?s?(name|initials|mrn|dob|dateofbirth)$|^(pt|patient|hospital)(no|number|id)$/;
+export const identifierPattern = /^(pt|pat|patient|full|first|last|family|given|sur|fore)?s?(name|initials|mrn|dob|dateofbirth)$|^(pt|patient|hospital)(no|number|id)$/;
 /** A group heading whose cells are not alterations. */
 export const qualifierPattern = /^\W*(not (detected|found)|undetected|absent|ruled.out|excluded( by| on|$)|(pertinent )?neg(atives?)?|wild.?type|wt|vus|(variants? of )?(uncertain|unknown) significance|benign)\b|^\(?[-−–]\)?$/i;
 /** A group heading whose cells are not failed therapies or finished assays. A title can start with the same words. */

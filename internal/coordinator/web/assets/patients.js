@@ -2,7 +2,8 @@
 
 import headingsByColumn from "./columns.js";
 import { groupBy } from "./format.js";
-import { checkRepeatedHeader, checkSubheadings, createSubheadingsError, foldHeading, isListColumn, isRowCounter, listOwnCells, placeholderPattern, qualifierPattern, readHeader } from "./header.js";
+import { checkRepeatedHeader, checkSubheadings, createSubheadingsError, foldHeading, identifierPattern, isListColumn, isRowCounter, listOwnCells, placeholderPattern, qualifierPattern, readHeader } from "./header.js";
+import { isGeneSymbol } from "./words.js";
 
 const maxPatientCount = 150;
 const maxNamedRowCount = 10;
@@ -25,6 +26,14 @@ const methodPattern = /lab|ihc|ish|score|level|value|expression/;
 const normalValuePattern = /^(equivocal|(non?-?|not |un)(amplified|mutated|methylated|rearranged)|no (mutation|variant|alteration|fusion|amplification).*)$/i;
 /** A marker with a category or a score that is no alteration. Beside a gene, "stable" and "0" describe the patient. */
 const normalMarkerPattern = /\b((msi|mmr) (stable|mss|msi-?l|low|pmmr|proficient|intact|retained)|(her-?2|erbb2|pd-?l1|tmb|hrd|er|pr) (low|(ihc |score )?(0|[12]\+)|(<\s*1|0)\s*%))$/i;
+/** An unknown heading whose cells are no result of the row's findings. */
+const otherSubjectPattern = /\b(age|sex|gender|dob|mrn|urn?|nhs|id|no|number|ecog|kps|ps|bmi|ward|bed|room|site|dr|md|by|gp|team|plan|lab|vaf|af|tnm|ct|mri|pet|hpv|ebv|hiv|hbv|hcv|psa|cea|ldh|afp|ca|fit|new|time|type|mdt|mtb)s?\b|birth|name|date|perform|smok|pack|alcohol|weight|height|ethnic|race|allerg|comorbid|histor|histolog|grade|margin|node|nodal|metasta|mets|brain|imaging|scan|cytolog|hospital|clinic\b|cent(er|re)|insur|consult|doctor|physician|clinician|ologist|surg|nurse|present(er|ing)|refer|attending|provider|owner|method|assay|platform|panel|specimen|sample|biopsy|source|trial|consent|discuss|urgen|priorit|question|reason|decision|recommend|action|treatment|therap|regimen|drug|medication|response|alive|vital/i;
+/** The heading of free text. */
+const commentHeadingPattern = /note|comment|remark|summary|detail/i;
+/** A cell that is only the negative result of a test. */
+const deniedResultPattern = /^(neg(ati[a-z]*)?|[-−–]ve|wild.?typ[a-z]*|wt|vus|absent|undetected|(not|nicht|niet|non|no|não|nao|pas|ikke|ej) (be )?(d[eé]t[eé]c?t|gedetect|found|identif|seen|mut|amplif|nachgew|nachweis|aangetoond|rilevat|påvis)\S*|(no|keine?|geen) mutati\S*( \S+)?)\W*$/i;
+/** The name of a test that is no gene symbol. */
+const markerPattern = /^(her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr|brca|ntrk|ras|idh|fgfr)$/i;
 /** A list whose items are single words. */
 const wordListPattern = /^\S+(([,;/]| and) \S+)*$/;
 /** A text that can have a heading, and one that has a heading on its own line. */
@@ -42,9 +51,19 @@ const findCell = (row, index) => row.cells.find((cell) => cell.column === index)
 const formatColumnIndex = (index) => (index < 26 ? "" : formatColumnIndex(Math.floor(index / 26) - 1)) + String.fromCharCode(65 + (index % 26));
 
 function classifyIdentity(row, header) {
-  const labels = row.cells.filter((cell) => header.columns.get(cell.column) === "label");
-  if (labels.length === 0) return noIdentity;
-  return labels.every((cell) => isRowCounter(cell.column, header)) ? counterIdentity : labelIdentity;
+  if (row.cells.some((cell) => isIdentifier(cell.column, header))) return labelIdentity;
+  return row.cells.some((cell) => header.columns.get(cell.column) === "label") ? counterIdentity : noIdentity;
+}
+
+/** Returns whether the column at index names the patient, also if it is not read. */
+function isIdentifier(index, header) {
+  return (header.columns.get(index) === "label" && !isRowCounter(index, header)) || identifierPattern.test(foldHeading(header.headings.get(index) ?? ""));
+}
+
+/** Returns whether row, which starts a group, can continue the patient above: it shares a merged cancer type or identifier, and has no identifier of its own. */
+function sharesPatientCell({ cells }, header) {
+  return cells.some(({ column, isMergedAbove }) => isMergedAbove && (header.columns.get(column) === "cancer_type" || isIdentifier(column, header))) &&
+    !cells.some(({ column, isMergedAbove }) => isIdentifier(column, header) && (!isMergedAbove || header.columns.get(column) === "label"));
 }
 
 /** Returns the rows of each patient. A label that is merged over several rows joins them. A hidden row is a group of its own. */
@@ -120,6 +139,23 @@ function canDenyDistantTest({ column: index, text }, row, header) {
   return isNormal || (isNamedTest && (noResultPattern.test(text) || absencePattern.test(text)));
 }
 
+const isTestName = (word) => isGeneSymbol(word.toUpperCase()) || markerPattern.test(word);
+
+/**
+ * Returns whether a cell, under a heading that names neither a result nor another subject, can be the result of the row's test.
+ * Beside the name of a test alone, any value but a confirmation can be, because its language is unknown.
+ */
+function canBeUnlabelledResult({ column: index, text }, row, header) {
+  const [heading, testIndex] = [header.headings.get(index) ?? "", findTestIndex(index, header)];
+  const [folded, test] = [foldHeading(heading), findCell(row, testIndex)?.text];
+  const hasOwnTest = heading.split(/[^\p{L}\p{N}]+/u).some((word) => word === word.toUpperCase() && isTestName(word)) || markerPattern.test(heading);
+  if (header.columns.has(index) || Object.values(headingsByColumn).flat().includes(folded) || valueHeadingPattern.test(folded) || otherSubjectPattern.test(heading) || hasOwnTest || isEmpty(test)) return false;
+  if (deniedResultPattern.test(text)) return true;
+  if (heading === "" || commentHeadingPattern.test(heading)) return false;
+  if (isTestName(test)) return !alterationPattern.test(text);
+  return ["biomarker", "mutation"].includes(foldHeading(header.headings.get(testIndex))) && (qualifierPattern.test(text) || absencePattern.test(text) || noResultPattern.test(text));
+}
+
 /** Returns whether a cell only names a test, and has nothing in the next column, in which other rows have results. */
 function lacksResult({ column: index, text }, row, { columns, headings }, resultIndexes) {
   return columns.get(index) === "findings" && resultIndexes.has(index + 1) && foldHeading(headings.get(index + 1) ?? "").startsWith("result") && !findCell(row, index + 1) &&
@@ -139,15 +175,21 @@ function joinFindings(cells, rows, { continuedIndexes }) {
 function buildPatient(rows, header, resultIndexes) {
   const { columns, headings, continuedIndexes } = header;
   const notes = [];
-  const cells = rows.flatMap((row) => listOwnCells(row).filter(({ column, text, problem }) => {
+  const cells = rows.flatMap((row) => listOwnCells(row).filter(({ column, text, problem, isStruck }) => {
     if (canDenyFinding(column, row, header, resultIndexes)) {
       throw new Error(`row ${row.number}, column ${formatColumnIndex(column)}: "${text}" can be the result of the test to its left; write the test and its result in one cell, or empty this cell`);
     }
     if (canDenyDistantTest({ column, text }, row, header)) {
       throw new Error(`row ${row.number}, column ${formatColumnIndex(column)}: "${text}" can be the result of the test in column ${formatColumnIndex(findTestIndex(column, header))}; write the test and its result in one cell, or empty this cell`);
     }
+    if (canBeUnlabelledResult({ column, text }, row, header)) {
+      throw new Error(`row ${row.number}, column ${formatColumnIndex(column)}: "${text}" can be the result of the test in column ${formatColumnIndex(findTestIndex(column, header))}; write that test with its result, as in "KRAS mutated" or "KRAS negative", and remove this column if the list is still refused`);
+    }
     if (lacksResult({ column, text }, row, header, resultIndexes)) {
       throw new Error(`row ${row.number}, column ${formatColumnIndex(column)}: the test has no result in the next column; give its result, or empty this cell`);
+    }
+    if (isStruck && !row.isHidden && ![undefined, "label"].includes(columns.get(column))) {
+      throw new Error(`row ${row.number}, column ${formatColumnIndex(column)}: the cell has struck-through text; delete that text, or hide the row`);
     }
     if (problem || [undefined, "label", "cancer_type"].includes(columns.get(column))) return true;
     const canBeResult = () => {
@@ -198,6 +240,9 @@ export function buildList(titleRows, [headerRow, ...rows], sheetNotes) {
       continue;
     }
     const identity = classifyIdentity(group[0], header);
+    if (sharesPatientCell(group[0], header)) {
+      throw new Error(`row ${patient.rowNumber} has no label, and shares a merged cell with the row above; give each patient a label under the heading Label, merged over the patient's rows`);
+    }
     // A spreadsheet copies and exports a merged range as one value and blank cells.
     if (!patient.values.cancer_type && identity < previousIdentity) {
       throw new Error(`row ${patient.rowNumber} has neither a label nor a cancer type; move its cells to the patient that it continues, or give it a label`);

@@ -5,6 +5,7 @@ import builtinWords from "./builtin-words.js";
 const maxSuggestionCount = 3;
 const maxWordLength = 128;
 const minFoldedLength = 8;
+const maxRunLength = 3;
 const wordPattern = /[\p{L}\p{N}]+/gu;
 const partPattern = /\p{Lu}{2,}|\p{Lu}?\p{Ll}+|\p{L}+/gu;
 const joinedGenePattern = /^([a-z][a-z\d]+?)([a-z]\d{2,4}[a-z]?|(ex|exon|del)\d\d?|mut|wt|amp|viii|pos|neg)$/i;
@@ -13,7 +14,17 @@ const notationPatterns = [
   /^([a-z]{1,2}|[a-z]{0,3}(del|ins|dup|fs|ext)[a-z]*|(ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter|ext)+|[acgt]+)$/i,
 ];
 const codePattern = /^([A-Z]{2,7}\d{1,4}[A-Z]?\d?|[ACGT]{3,})$/;
-const recordNumberPattern = /(?:^|[\s(\[#,;])([A-Za-z]?\d{6,}|\d{3}[ -]\d{3}[ -]\d{4})/;
+const numberedNamePattern = /\b[a-z]+[ -]?\d+(-\d{4})?[a-z]?\b/gi;
+const longNotationPattern = new RegExp([
+  /\b([nx][mpcgr]_?|ens[gtp]|lrg_|rs|cos[mv]|loc)\d+(\.\d+)?/,
+  /\b([cg]\. ?|chr\w\w?:(g\.)?)[-*acgt]?\d+([-+_*]+\d+)*/,
+  /\b([a-z]{2}\d{6}|rp\d+-\w+)\.\d\d?\b|\b\d{1,3}\.\d{5,}\b/,
+  /(\bp\.?|\b|_|del|ins|dup)([a-z]|ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter)\d{4}\b/,
+  /\b\d{5}([-+_]\d+)*(del|ins|dup|[acgt]>)|\b\d{5,7} ?(m?iu|units?|u|mg|mcg|ug)\b/,
+  /(\bp\.?|\b|_)([a-z]|ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter)\d{5}([*=_]|[ac-ik-np-tvwy]\b|[a-z]{0,3}fs|del|dup|(ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter)\b)/,
+].map((pattern) => pattern.source).join("|"), "gi");
+const recordNumberPattern = /[a-z]*\d{5,}\w*|\b[a-z]{2,}-?\d{4}\b|\b[a-z]+\d\d-\d{4}\b|\b\d{3}[ .-]\d{2,3}[ .-]\d{4}\b|\b\d\d?[./-]\d\d?[./-](19|20)\d\d\b|\b(19|20)\d\d[./-]\d\d?[./-]\d\d?\b/i;
+const labelCodePattern = /^\p{L}+[ _/-]?\d{2,}\p{L}?$|^\p{L}+\d$|^\p{Lu}([. ]*\p{Lu}){1,2}$/u;
 const digitGroupsPattern = /\d(?:[ ./-]?\d){4,}/g;
 const wordlessPattern = /^[^\p{L}\p{N}]*(n\W?a[^\p{L}\p{N}]*)?$/iu;
 const valuePatterns = {
@@ -28,6 +39,7 @@ const spellings = { ae: "e", oe: "e", ks: "x", k: "c", y: "i", ph: "f", th: "t" 
 
 const normalizeText = (text) => text.replaceAll("™", "").normalize("NFKD").replace(/\p{Mn}/gu, "").trim();
 const listMatches = (text, pattern) => text.match(pattern) ?? [];
+const joinWords = (text) => listMatches(text, wordPattern).join("");
 const foldWord = (word) => (word.length < minFoldedLength ? word.toLowerCase()
   : word.toLowerCase().replace(/ae|oe|ks|k|y|ph|th/g, (letters) => spellings[letters]).replace(/(e|a|o|um)$/, ""));
 
@@ -49,7 +61,8 @@ const hasWord = (column, word) => dictionaries[column]?.has(foldWord(word)) ||
   (column === "findings" && (symbols.has(word) || dictionaries.findings.has(joinedGenePattern.exec(word)?.[1].toLowerCase())));
 const isListed = (word) => Object.keys(dictionaries).some((column) => hasWord(column, word));
 
-export const hasGeneSymbol = (text) => listMatches(text, wordPattern).some((word) => symbols.has(word));
+export const isGeneSymbol = (word) => symbols.has(word);
+export const hasGeneSymbol = (text) => listMatches(text, wordPattern).some(isGeneSymbol);
 
 function isKnown(word) {
   return isListed(word) || codePattern.test(word) || valuePatterns.stage.test(word) || listMatches(word, /\p{L}+/gu).every((letters) => isListed(letters) ||
@@ -72,11 +85,17 @@ function isAcronymIn(word, text) {
   return index >= 0 && [...word.slice(1)].every((letter) => (index = before.indexOf(letter, index + 1)) >= 0);
 }
 
+/** Returns the first long number of text that is part of neither a listed name nor the notation. */
+function findRecordNumber(text) {
+  const unlisted = text.replace(numberedNamePattern, (name) => (isListed(joinWords(name)) ? ";" : name));
+  return recordNumberPattern.exec(unlisted.replace(longNotationPattern, ";"))?.[0];
+}
+
 /** Returns the first word that keeps the cell from being sent in column, or its text if no word belongs there, or "". */
 export function findUnknownText(column, cell) {
   const text = normalizeText(cell);
   if (wordlessPattern.test(text) || (["stage", "line"].includes(column) && (/^\d{1,3}$/.test(text) || isTypicalOf(column, text)))) return "";
-  return listMatches(text, wordPattern).find((word) => !isKnown(word) && !isAcronymIn(word, text)) ?? recordNumberPattern.exec(text)?.[1] ??
+  return listMatches(text, wordPattern).find((word) => !isKnown(word) && !isAcronymIn(word, text)) ?? findRecordNumber(text) ??
     (isTypicalOf(column, text) || isTypicalOf("any", text) ? "" : text);
 }
 
@@ -116,11 +135,26 @@ function findLabelNumber(cell, label) {
   });
 }
 
+/** Returns each sequence of up to maxRunLength words of text, with the characters between them. */
+function listWordRuns(text) {
+  const words = [...text.matchAll(wordPattern)];
+  return words.flatMap((first, index) => words.slice(index, index + maxRunLength).map((last) => text.slice(first.index, last.index + last[0].length)));
+}
+
+/** Returns the first code or initials of cell that are also in label and are no term of column. */
+function findLabelText(column, cell, label) {
+  const labelKeys = new Set(listWordRuns(normalizeText(label)).map((run) => joinWords(run).toLowerCase()));
+  return listWordRuns(normalizeText(cell)).find((run) => {
+    const key = joinWords(run);
+    return labelKeys.has(key.toLowerCase()) && labelCodePattern.test(run) && !isListed(key) && !valuePatterns.stage.test(key) && !isTypicalOf(column, key);
+  });
+}
+
 /** Returns {row, errors}: the values of the patient with label, without the cells that may not be sent, and an error for each of them. */
 export function withholdUnknownCells(values, label) {
   const [row, errors] = [{ ...values }, []];
   for (const [column, cell] of Object.entries(values)) {
-    const unknown = findUnknownText(column, cell) || findLabelNumber(cell, label);
+    const unknown = findUnknownText(column, cell) || findLabelNumber(cell, label) || findLabelText(column, cell, label);
     if (!unknown) continue;
     const match = [...cell.matchAll(wordPattern)].find(([word]) => word === unknown);
     errors.push({

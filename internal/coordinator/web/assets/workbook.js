@@ -60,19 +60,31 @@ function* listStartTags(xml) {
 const findTags = (xml, tagName) => [...listStartTags(xml)].filter(({ name }) => name === tagName);
 const isTrue = (value) => value === "1" || value === "true";
 
-function parseSharedStrings(xml) {
-  const strings = [];
-  for (const { name, text } of listStartTags(xml)) {
-    if (name === "si") strings.push("");
-    else if (name === "t") strings[strings.length - 1] += decodeText(text);
+const isStrike = ({ name, getAttribute }) => name === "strike" && isTrue(getAttribute("val") ?? "1");
+
+/** Returns {text, isStruck} for each element tagName of xml. */
+function parseRichTexts(xml, tagName) {
+  const items = [];
+  for (const tag of listStartTags(xml)) {
+    if (tag.name === tagName) items.push({ text: "", isStruck: false });
+    else if (tag.name === "t") items.at(-1).text += decodeText(tag.text);
+    else if (isStrike(tag)) items.at(-1).isStruck = true;
   }
-  return strings;
+  return items;
+}
+
+const listCellStyles = (xml) => findTags(xml.split(/<\/?(?:\w+:)?cellXfs\b/)[1] ?? "", "xf");
+
+/** Returns for each style index whether its font is struck through. */
+function parseStruckStyles(xml) {
+  const fonts = parseRichTexts(xml.split(/<\/?(?:\w+:)?fonts\b/)[1] ?? "", "font");
+  return listCellStyles(xml).map((tag) => fonts[tag.getAttribute("fontId") ?? 0]?.isStruck);
 }
 
 /** Returns the number format's code for each style index. */
 function parseFormatCodes(xml) {
   const codes = { ...builtInFormats, ...Object.fromEntries(findTags(xml, "numFmt").map((tag) => [tag.getAttribute("numFmtId"), tag.getAttribute("formatCode")])) };
-  return findTags(xml.split(/<\/?(?:\w+:)?cellXfs\b/)[1] ?? "", "xf").map((tag) => codes[tag.getAttribute("numFmtId")]);
+  return listCellStyles(xml).map((tag) => codes[tag.getAttribute("numFmtId")]);
 }
 
 /** Returns the column index and the row number of a reference such as B2. */
@@ -82,17 +94,18 @@ function parseReference(reference) {
   return [[...letters].reduce((sum, letter) => 26 * sum + letter.charCodeAt(0) - 64, 0) - 1, Number(digits)];
 }
 
-function convertCell({ column, type = "n", styleIndex, value, hasFormula }, book) {
+function convertCell({ column, type = "n", styleIndex, value, hasFormula, hasStruckRun }, book) {
   // A library that cannot calculate stores no result, or 0 with a request to recalculate. Only a text result can be empty.
   if (hasFormula && (value === undefined || (value === "" && type !== "str") || (value === "0" && type === "n" && book.isCalculationPending))) {
     return { column, text: "", problem: "the formula has no stored result; open the workbook in a spreadsheet program, recalculate it and save it" };
   }
   if (!value) return { column, text: "" };
-  if (type === "n") return { column, text: value, label: formatNumber(value, book.formatCodes[styleIndex], book.is1904) };
+  const shared = type === "s" ? book.sharedStrings[Number(value)] : { text: value };
+  if (shared === undefined) throw new Error("a cell refers to none of the shared strings");
+  const isStruck = hasStruckRun || shared.isStruck || book.struckStyles[styleIndex];
+  if (type === "n") return { column, text: value, isStruck, label: formatNumber(value, book.formatCodes[styleIndex], book.is1904) };
   if (type === "b") return { column, text: isTrue(value) ? "TRUE" : "FALSE" };
-  const text = type === "s" ? book.sharedStrings[Number(value)] : value;
-  if (text === undefined) throw new Error("a cell refers to none of the shared strings");
-  return { column, text: text.trim() };
+  return { column, text: shared.text.trim(), isStruck };
 }
 
 /** Copies the first cell of each range, such as B2:C3, to the range's other cells in rows. */
@@ -128,6 +141,8 @@ function parseSheet(xml, book) {
       rows.at(-1).cells.push({ column, type: getAttribute("t"), styleIndex: getAttribute("s") ?? 0 });
     } else if (name === "f") {
       cell.hasFormula = true;
+    } else if (isStrike({ name, getAttribute })) {
+      cell.hasStruckRun = true;
     } else if (name === "v" || name === "t") {
       cell.value = (cell.value ?? "") + decodeText(text);
     }
@@ -155,8 +170,9 @@ async function readArchive(buffer) {
     const name = relationships.find(({ kind }) => kind === partKind)?.target;
     return members.has(name) ? readPart(name) : "";
   };
+  const styles = await readOptionalPart("styles");
   const book = {
-    sharedStrings: parseSharedStrings(await readOptionalPart("sharedStrings")), formatCodes: parseFormatCodes(await readOptionalPart("styles")),
+    sharedStrings: parseRichTexts(await readOptionalPart("sharedStrings"), "si"), formatCodes: parseFormatCodes(styles), struckStyles: parseStruckStyles(styles),
     is1904: isTrue(findTags(workbook, "workbookPr")[0]?.getAttribute("date1904")), isCalculationPending: isTrue(findTags(workbook, "calcPr")[0]?.getAttribute("fullCalcOnLoad")),
   };
   const sheets = [];

@@ -17,6 +17,7 @@ const (
 	StyleDate   = 1 // the regional short date
 	StyleMonth  = 2 // mmm-yy
 	StylePadded = 3 // 00000000
+	StyleStruck = 4
 )
 
 // Sheet is the source of one sheet.
@@ -63,7 +64,7 @@ func BuildFile(t testing.TB, sheets ...Sheet) []byte {
 		"_rels/.rels":          "<Relationships>" + formatRelationship("main", "officeDocument", "xl/workbook.xml") + "</Relationships>",
 		"xl/sharedStrings.xml": `<sst><si><r><t>shared</t></r><r><t>_x0020_text</t></r><rPh><t>phonetic</t></rPh></si></sst>`,
 		"xl/styles.xml": `<styleSheet><numFmts><numFmt numFmtId="164" formatCode="00000000"/></numFmts>` +
-			`<cellXfs><xf numFmtId="0"/><xf numFmtId="14"/><xf numFmtId="17"/><xf numFmtId="164"/></cellXfs></styleSheet>`,
+			`<fonts><font/><font><strike/></font></fonts><cellXfs><xf numFmtId="0"/><xf numFmtId="14"/><xf numFmtId="17"/><xf numFmtId="164"/><xf numFmtId="0" fontId="1"/></cellXfs></styleSheet>`,
 	}
 	entries, relationships := "", formatRelationship("strings", "sharedStrings", "sharedStrings.xml")+formatRelationship("styles", "styles", "/xl/styles.xml")
 	for index, sheet := range sheets {

@@ -1,0 +1,11 @@
+# Struck-through text of a workbook was asked as a finding
+
+**Found by** the page tester, a model.
+
+**Symptom.** A struck `ALK fusion` gave "ALK inhibitor ranks first", with "all understood".
+
+**Cause.** Neither reader looked at fonts.
+
+**Fix.** A struck font or run in a cell of the profile refuses the list. Conditional formats and comments are not read.
+
+**Test.** `TestStruckTextIsRefused`.
