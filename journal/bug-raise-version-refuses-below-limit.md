@@ -6,7 +6,11 @@
 
 **Fix.** The coordinator that loads such a history recalls its leases and reloads it. It refuses nothing until all have returned, or none has for 2 s. The same run then had no 429.
 
+A random schedule then showed a second cause: a delegate that learned the version between two polls counted the profile under both names. It now looks in the sealed histories too.
+In 400 schedules in virtual time, with the whole limit spent within 4 s at up to 8 coordinators, 92 had a false 429 before both changes, 9 after the first and none after both. None exceeded the limit.
+Some admissions took over 3 s, which gives 503, in 24 schedules before and 13 after.
+
 **Cost.** If a holder has crashed, a refusal in those 2 s waits for their end. Until a lease has returned, a repeat of one of its profiles at another coordinator counts again, since the two spellings' digests cannot be compared.
 Waiting for the leases before every admission would avoid that, but would delay queries far below the limit by up to 2 s.
 
-**Tests.** `TestLeasesUnderAnotherSpellingAreRecalledBeforeARefusal` and `TestProfileOfALeaseUnderAnotherSpellingCountsOnce`. `TestLostLeaseUnderAnotherSpellingDelaysOneRefusal` bounds the cost.
+**Tests.** `TestLeasesUnderAnotherSpellingAreRecalledBeforeARefusal`, `TestProfileOfALeaseUnderAnotherSpellingCountsOnce` and `TestDelegateCountsAProfileOnceAcrossTheNetworkVersion`. `TestLostLeaseUnderAnotherSpellingDelaysOneRefusal` bounds the cost.

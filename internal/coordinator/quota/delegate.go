@@ -39,6 +39,12 @@ func (l *Limiter) TryAdmit(requesterName, profileKey string) Verdict {
 	if !l.prefetchSpellings(accountName, requesterName) {
 		return Verdict{}
 	}
+	if index := l.spellingIndex.Load(); index != nil {
+		// The first call can have admitted the profile before this process learned foldingNetworkVersion.
+		if inherited, _ := l.findSpellings(*index, accountName, requesterName); l.hasInheritedProfile(inherited, profileKey) {
+			return Verdict{IsAdmitted: true}
+		}
+	}
 	hashed := hashProfile(accountName, profileKey)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

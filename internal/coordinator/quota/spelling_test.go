@@ -253,3 +253,19 @@ func TestLostLeaseUnderAnotherSpellingDelaysOneRefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestDelegateCountsAProfileOnceAcrossTheNetworkVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spelling = "hospital/Subject"
+		delegate := NewLimiter(t.Context(), kvmemory.New(), "delegate", smallLimits)
+		delegate.TryAdmit(spelling, "polled")
+		synctest.Wait()
+		delegate.SetNetworkVersion(foldingNetworkVersion)
+		for delegate.TryAdmit(spelling, "polled") == (Verdict{}) {
+			time.Sleep(delegatePollInterval)
+		}
+		if count := countAdmitted(t, 30, delegate); count != smallLimits.ProfilesPerDay-1 {
+			t.Errorf("%d further profiles were admitted, expected %d", count, smallLimits.ProfilesPerDay-1)
+		}
+	})
+}
