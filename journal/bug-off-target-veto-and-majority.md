@@ -11,6 +11,6 @@ Found by the `answers` tester, a model, on local clusters. All four were regress
 
 Omitting the courses with an alternative target at the sites would remove the first cause. It was not built: it changes matched sets, so it charges packets again and needs the guard to rule on them.
 
-**Cost.** An unlisted use is never ranked. Below a fifth of the patients another therapy is suggested, and `withheld` names it. A therapy that one site alone gives has no part in the choice of the leader.
+**Cost.** An unlisted use is never ranked. Below a fifth of the patients another therapy is suggested, and `withheld` names it. The results of a therapy that [one site alone](bug-therapy-of-one-site.md) gives have no part in the choice of the leader.
 
 **Tests.** `TestOffTargetTherapyOfFewPatientsCausesNoEscalation`, `TestUnrelatedAlterationRanksNoOffTargetTherapy`, `TestSmallSitesDoNotUnrankTheMostUsedTherapy` and `TestFindingDoesNotRuleOutAUseWithoutATarget`.

@@ -17,6 +17,14 @@ The last one meets both targets and keeps the intervals calibrated, but it spoil
 rose from 10% to 20%. A therapy with 75% was shown as tied with one with 20% in 43% of the answers that rank both, instead of 16%. It was not adopted.
 
 The same offset only from 30 effective courses, with the prior's, gave 13.3% and 26.0%. From 15 it gave 4.7% and 16.7%, and the evaluation's tests passed, also the known issue's, whose 50 trials still miss a target.
-The spread of a shown rate of 150 courses rose from 2 to 3.6 points. Its effect on rare variants was not measured, so it is neither adopted nor ruled out.
+The spread of a shown rate of 150 courses rose from 2 to 3.6 points. A repeat with the threshold on the therapy's own effective courses did not confirm it. With the same command:
+
+| offset of 1.25 from | seed 1: outage; year | seed 7302: outage; year |
+|---|---|---|
+| never (kept) | 16.7%; 36.0% | not run |
+| 15 effective courses | 11.3%; 22.7% | 8.7%; 24.7% |
+| 8, which is 15 with the prior's | 7.3%; 20.0% | 6.0%; 18.0% |
+
+From 15 it misses the outage target on both seeds, and from 8 on one. A row needs 5 effective courses, so the latter is nearly the offset for every row, which spoils rare variants. Neither was adopted.
 
 **Test.** `TestKnownIssueSmallNetworksIsolateOutcomes`.

@@ -11,4 +11,4 @@ The cost is [more flags](bug-unflagged-missing-sites.md).
 
 **Tests.** `TestSmallSitesDoNotUnrankTheMostUsedTherapy` and `TestClearlyBestRegimenIsNeverReplacedByAWorseOne`.
 
-**Open.** A therapy of only one site still yields to a worse one: `TestKnownIssueTherapyOfOneSiteYieldsToAWorseOne`.
+A therapy of only one site has [its own entry](bug-therapy-of-one-site.md).

@@ -9,6 +9,6 @@ and the headline and a warning ask for the finding. The list of types is model-l
 
 Adding the finding to the profile was rejected, because exports often state it only in the diagnosis, and those patients would no longer match. Counting the courses at the sites changes matched sets on which the guard has ruled.
 
-**Cost.** One escalation until the finding is entered. A network below version 3 gets only the warning.
+**Cost.** One escalation until the finding is entered, or [every one](bug-usual-target-presumed-wrongly.md) if the exports lack it. A network below version 3 gets only the warning.
 
 **Test.** `TestCancerTypeWithAUsualTargetNeedsItsTherapy`.

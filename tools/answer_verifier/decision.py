@@ -94,25 +94,36 @@ class Ranking:
         return any((required := self.compute_required_lead(t, u)) > 0 and not self.case_mix.compute_contrast(t, [u]).is_ahead(0, required, k) for u in rivals)
 
     def can_share_regimen(self, t: Therapy, u: Therapy) -> bool:
-        combined = min(self.combined[x.index] + max(min(x.courses - self.exact[x.index], self.surplus), 0) for x in (t, u))
-        return 2 * combined > min(t.courses, u.courses)
+        return 2 * min(self.bound_combined(t), self.bound_combined(u)) > min(t.courses, u.courses)
+
+    def bound_combined(self, t: Therapy) -> float:
+        return self.combined[t.index] + max(min(t.courses - self.exact[t.index], self.surplus), 0)
+
+    def lacks_target(self, t: Therapy) -> bool:
+        return self.standings[t.index] in ("off_target", "majority_only")
 
     def compute_required_lead(self, t: Therapy, u: Therapy) -> float:
         return 0 if self.can_share_regimen(t, u) else self.case_mix.compute_contrast(t, [u]).compute_required_lead()
 
     def has_many_courses(self, u: Therapy, c: float, total: int) -> bool:
-        return c >= 20 and (self.standings[u.index] not in ("off_target", "majority_only") or 100 * c >= 20 * total)
+        return c >= 20 and (not self.lacks_target(u) or 100 * c >= 20 * total)
 
     def leads_alternatives(self, t: Therapy, z: float, x: float, k: float) -> bool:
         others = self.list_other_candidates(t)
-        outside = [u for u in others if not (t.courses + u.courses > self.H and self.can_share_regimen(t, u))]
-        groups = [others, outside] if self.version >= 3 and any(map(self.is_shown, outside)) else [others]
+        barred = max([0, *(u.courses - self.bound_combined(u) for u in self.pool.therapies if self.standings[u.index] not in CANDIDATE_STANDINGS[3])])
+        outside = [u for u in others if not (t.courses + u.courses > self.H - barred and self.can_share_regimen(t, u))]
+        rest = [u for u in outside if not self.lacks_target(u) or self.has_share(self.shift_courses(u, -k), 20)]
+        groups = [others, *(group for group in (outside, rest) if self.version >= 3 and any(map(self.is_shown, group)))]
         contrasts = (self.case_mix.compute_contrast(t, group) for group in groups if group)
         return any(replace(contrast, difference=contrast.difference + x).is_ahead(z, 0.04, k) for contrast in contrasts)
 
     def lacks_usual_therapy(self, k: float) -> bool:
         usual = [t for t in self.pool.therapies if self.version >= 3 and self.standings[t.index] == "presumed_target"]
         return bool(usual) and not any(self.is_ranked(t, k) for t in usual)
+
+    def has_single_site_therapy(self, k: float) -> bool:
+        rankable = (t for t in self.candidates if not self.lacks_target(t) and self.exceeds_noise(t, 1, 0))
+        return self.version >= 3 and k <= 0 and any(t.sites < 2 and t.courses >= 20 and self.has_share(t.courses, 30) for t in rankable)
 
     def outperforms(self, u: Therapy, t: Therapy, x: float, k: float) -> bool:
         if self.version < 3 or u is t or u not in self.candidates:
@@ -128,7 +139,7 @@ class Ranking:
             return False
         if self.is_contested(t, k) or self.is_confounded(t, k) or any(self.outperforms(u, t, 0, -k) for u in self.candidates):
             return False
-        return self.leads_alternatives(t, 0.75, 0, k) and not self.lacks_usual_therapy(k)
+        return self.leads_alternatives(t, 0.75, 0, k) and not self.lacks_usual_therapy(k) and not self.has_single_site_therapy(k)
 
     def compute_disagreement(self) -> tuple[bool, bool]:
         """Return disagree and contradicted."""

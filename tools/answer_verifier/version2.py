@@ -51,12 +51,14 @@ FIGURE_NOTES = (
 PRIVACY_NOTE = "Privacy rules omit some matching patients, also at the sites that were heard. So does a missing outcome."
 
 
-def describe_result(document: JsonObject, decision: Decision, rows: list[Row]) -> str:
+def describe_result(ranking: Ranking, decision: Decision, rows: list[Row]) -> str:
     """Return the first sentence of the headline. rows are those of ranking."""
     if not decision.has_figures:
         return "Insufficient evidence, escalate."
-    if decision.suggested is None and "presumed_target" in document["standings"]:
+    if ranking.lacks_usual_therapy(0):
         return "No therapy is suggested. The matched biomarkers lack the usual target of this cancer type."
+    if ranking.has_single_site_therapy(0):
+        return "No therapy is suggested. Many of the patients received a therapy that only one site gave, whose results cannot be shown."
     if decision.suggested is None:
         return "No therapy is suggested: none that suits this patient stands out from an alternative."
     first, tied = decision.suggested.name, [row.therapy.name for row in rows if row.tied_with_leader]
@@ -73,8 +75,8 @@ def describe_result(document: JsonObject, decision: Decision, rows: list[Row]) -
     return f"{first} ranks first, tied with {' and '.join(tied)}."
 
 
-def build_headline(document: JsonObject, decision: Decision, rows: list[Row]) -> str:
-    sentences = [describe_result(document, decision, rows)]
+def build_headline(document: JsonObject, ranking: Ranking, decision: Decision, rows: list[Row]) -> str:
+    sentences = [describe_result(ranking, decision, rows)]
     if rows and rows[0].mostly_combined:
         sentences.append(COMBINATION_SENTENCE)
     sentences += [warning["message"] for warning in document["warnings"] if warning["code"] == "resistance_variant"]
@@ -114,7 +116,7 @@ def build_answer(document: JsonObject) -> JsonObject:
     ranking, coverage = Ranking(Pool(document, document["packets"]), document["single_stratum"]), Coverage(document)
     decision = Decision(ranking, coverage)
     ranked, unranked = build_ranked_rows(ranking, decision), build_unranked_rows(ranking, decision)
-    headline = build_headline(document, decision, ranked)
+    headline = build_headline(document, ranking, decision, ranked)
     notes = [ENDPOINT_NOTES[document["profile"]["endpoint"]], *FIGURE_NOTES] if decision.has_figures else []
     return {
         **build_query_members(document),

@@ -1,6 +1,7 @@
 package answer_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -118,5 +119,119 @@ func TestDominantRegimenIsNotComparedWithItself(t *testing.T) {
 		if actual := getLeader(newInputs(profile.Profile{CancerType: "UCEC"}, sites)); actual != expected {
 			t.Errorf("alternativeResponderCount = %d: leader = %q, expected %q", alternativeResponderCount, actual, expected)
 		}
+	}
+}
+
+func TestOtherDriverEndsTheUsualTarget(t *testing.T) {
+	runClinicalCases(t, []clinicalCase{
+		{kitTherapy, 0, "GIST", "BRAF V600E", "", "", "platinum", "!Query again"},
+		{kitTherapy, 0, "GIST", "ETV6-NTRK3 fusion", "", "", "platinum", "!Query again"},
+		{kitTherapy, 0, "GIST", "SDHB loss", "", "", "platinum", "!Query again"},
+		{kitTherapy, 0, "GIST", "", "NF1 truncating", "", "platinum", "!Query again"},
+		{"sunitinib KIT", 0, "GIST", "PDGFRA D842V", "", "", "platinum", "!Query again"},
+		{kitTherapy, 0, "GIST", "BRAF amplification", "", "", "", "lack the usual target"},
+		{kitTherapy, 0, "GIST", "NF1 truncating", "KIT V560D", "", "", "lack the usual target"},
+		{kitTherapy, 0, "GIST", "", "PDGFRA D842V", "", "", "Query again with PDGFRA"},
+	})
+}
+
+func TestUsualTargetHoldsBesideOtherResultsAndRules(t *testing.T) {
+	runClinicalCases(t, []clinicalCase{
+		{kitTherapy, 0, "CML", "", "no ABL1 mutation", "", "", "lack the usual target"},
+		{kitTherapy, 20, "CML", "no ABL1 mutation", "", "", "abl_kit_inhibitor", ""},
+		{"imatinib ABL1", 20, "CML", "no ABL1 mutation", "", "", "imatinib", ""},
+		{"imatinib ABL1 except=ABL1:T315I", 20, "CML", "", "ABL1 T315I", "", "platinum", `"reason":"other_variant"`},
+		{"imatinib KIT PDGFRA", 20, "GIST", "PDGFRA wildtype", "", "", "imatinib", ""},
+		{"imatinib KIT PDGFRA", 20, "GIST", "PDGFRA wildtype", "KIT wildtype", "", "platinum", ""},
+		{"vemurafenib BRAF variants=BRAF:V600E", 0, "HCL", "", "", "", "", "lack the usual target"},
+		{kitTherapy, 0, "AMLBCRABL1", "", "", "", "", "Query again with the ABL1 result"},
+		{alkTherapy, 0, "ALKLBCL", "", "", "", "", "Query again with the ALK result"},
+		{"idh_inhibitor IDH1 IDH2", 0, "ASTR2", "", "", "", "", "Query again with the IDH1 result"},
+		{"idh_inhibitor IDH1 IDH2", 0, "ASTR4", "", "", "", "platinum", "!Query again"},
+	})
+}
+
+// newHairyCellInputs returns a query in a network that gives no BRAF inhibitor.
+func newHairyCellInputs(line int) *answer.Inputs {
+	inputs := newInputs(profile.Profile{CancerType: "HCL", Line: line}, newIncluded(12, 18, 2, 8, 12))
+	inputs.Therapies = require.Value(profile.ParseTherapies(strings.NewReader("cladribine\nrituximab\n" + brafTherapy + "\nanti_pd1")))
+	return inputs
+}
+
+func TestFirstLineNeedsNoTherapyForAnOptionalTarget(t *testing.T) {
+	for line, expected := range map[int]string{1: "cladribine", 2: ""} {
+		if actual := getLeader(newHairyCellInputs(line)); actual != expected {
+			t.Errorf("line = %d: leader = %q, expected %q", line, actual, expected)
+		}
+	}
+}
+
+func TestKnownIssueUnusedTherapyOfAUsualTargetEscalates(t *testing.T) {
+	require.KnownIssue(t, getLeader(newHairyCellInputs(0)), "cladribine", "")
+}
+
+func TestUsualTargetIsNamedOnlyAsACause(t *testing.T) {
+	runClinicalCases(t, []clinicalCase{
+		{kitTherapy, 0, "CML", "", "", "imatinib", "platinum", "!Query again"},
+		{brafTherapy, 20, "ECD", "MAP2K1 K57N", "", "", "braf_mek_inhibitor", "!No therapy in this network targets"},
+	})
+	inputs := newInputs(profile.Profile{CancerType: "GIST"}, newIncluded(12, 10, 10, 10, 10, 10, 10))
+	inputs.Therapies = require.Value(profile.ParseTherapies(strings.NewReader("platinum\ntaxane\n" + kitTherapy + "\nanti_pd1")))
+	if text := string(answer.NewRecord(inputs, answer.Decide(inputs), "complete").AnswerJSON()); !strings.Contains(text, "stands out from an alternative") {
+		t.Errorf("answer = %s, expected the headline of a tie", text)
+	}
+}
+
+func TestKRASInhibitorIsRankedForOtherVariantsInPancreaticCancer(t *testing.T) {
+	const krasTherapy = "kras_inhibitor KRAS"
+	runClinicalCases(t, []clinicalCase{
+		{krasTherapy, 20, "PAAD", "KRAS G12D", "", "", "kras_inhibitor", "Most drugs of this class do not target KRAS:G12D."},
+		{krasTherapy, 20, "PAAD", "KRAS amplification", "", "", "platinum", ""},
+		{krasTherapy, 20, "LUAD", "KRAS G12D", "", "", "platinum", ""},
+		{"sotorasib KRAS variants=KRAS:G12C", 20, "PAAD", "KRAS G12D", "", "", "platinum", ""},
+	})
+}
+
+func TestRulesHoldForFurtherUses(t *testing.T) {
+	runClinicalCases(t, []clinicalCase{
+		{parpTherapy, 4, "PRAD", "ATM truncating; TP53 R175H; PTEN loss", "", "", "platinum", "is given for ATM:truncating, which is only in the context"},
+		{parpTherapy, 20, "PRAD", "BRCA2 truncating", "ATM truncating", "", "parp_inhibitor", "!only in the context"},
+		{"her2_therapy ERBB2", 4, "IDC", "ER positive; PIK3CA H1047R; HER2 low", "", "", "platinum", "is given for ERBB2:low"},
+		{egfrTherapy, 20, "ANSC", "KRAS G12D", "", "", "egfr_inhibitor", "KRAS:G12D is a known cause"},
+		{egfrTherapy, 0, "PAAD", "KRAS G12D", "", "", "platinum", "!known cause"},
+		{brafTherapy, 20, "LGSOC", "KRAS G12D", "", "", "braf_mek_inhibitor", "!known cause"},
+		{parpTherapy, 60, "PRAD", "", "ATM wildtype", "", "", ""},
+	})
+}
+
+func TestPriorDrugOfAnotherTherapyFailsAnAlternativeTarget(t *testing.T) {
+	definition := profile.DefaultDefinition()
+	for priorTherapy, expected := range map[string]string{"cabozantinib": "failed", "amivantamab": "failed", "bevacizumab": "targeted"} {
+		input := profile.Profile{CancerType: "LUAD", Biomarkers: []profile.Biomarker{{Gene: "MET exon 14 skipping"}}, PriorTherapies: []string{priorTherapy}}
+		assessments := profile.AssessTherapies(require.Value(definition.NormalizeProfile(input, nil)), definition.Therapies)
+		index := slices.IndexFunc(definition.Therapies, func(therapy profile.Therapy) bool { return therapy.Name == "alk_inhibitor" })
+		if actual := string(assessments[index].Standing); actual != expected {
+			t.Errorf("after %s: standing = %s, expected %s", priorTherapy, actual, expected)
+		}
+	}
+}
+
+func TestRareOffTargetTherapyHidesNoLead(t *testing.T) {
+	// egfr_inhibitor has 80% responses, in 14% and in 25% of the patients.
+	for courseCount, expected := range map[int32]string{15: "platinum", 30: ""} {
+		inputs := newInputs(profile.Profile{CancerType: "LUAD"}, newIncluded(12, 24, 36, 6, 24, 4*courseCount/5, courseCount/5))
+		if actual := getLeader(inputs); actual != expected {
+			t.Errorf("courseCount = %d: leader = %q, expected %q", courseCount, actual, expected)
+		}
+	}
+}
+
+func TestDominantRegimenLeadsBesideAFailedTherapy(t *testing.T) {
+	sites := newIncluded(12, 60, 40, 60, 40, 30, 90, 1, 4)
+	for index := range sites {
+		sites[index].Packet.PatientCount, sites[index].Packet.CombinationCourses = 225, []int32{100, 100, 0, 0}
+	}
+	if actual := getLeader(newInputs(profile.Profile{CancerType: "UCEC", PriorTherapies: []string{"egfr_inhibitor"}}, sites)); actual != "platinum" {
+		t.Errorf("leader = %q, expected platinum", actual)
 	}
 }

@@ -15,7 +15,8 @@ import (
 // Encode returns the stored form of r, which must come from NewRecord. Package document defines the format, apart from the decision:
 //
 //	per therapy: standing, note; single_stratum; warnings; status, separation, reasons, reversal_possible, missing_could_change_top,
-//	both coverages; ranking and unranked, per row: figures, reason, combination share, whether that exceeds half
+//	both coverages; ranking and unranked, per row: figures, reason, combination share, whether that exceeds half;
+//	from method version 3 on, hasSingleSiteTherapy
 func (r *Record) Encode() (body []byte, chunks [][]byte) {
 	return r.EncodeWithBases(func(uint64) []byte { return nil })
 }
@@ -38,6 +39,9 @@ func (r *Record) EncodeWithBases(getBase func(family uint64) []byte) (body []byt
 	buffer = document.AppendList(document.AppendList(buffer, d.Reasons, varint.AppendBytes), d.ReversalPossible, varint.AppendBytes)
 	buffer = document.AppendMillionths(document.AppendFlag(buffer, d.MissingCouldChangeTop), d.SiteCoverage, d.EvidenceCoverage)
 	buffer = document.AppendList(document.AppendList(buffer, d.Ranking, appendRow), d.Unranked, appendRow)
+	if d.methodVersion != MethodVersion2 {
+		buffer = document.AppendFlag(buffer, d.hasSingleSiteTherapy)
+	}
 	return r.query.Encode(buffer, r.answerJSON, hashProfile(r.Inputs.Profile), getBase)
 }
 
@@ -89,5 +93,6 @@ func readDecision(reader *varint.Reader, q *document.Query) (document.Renderer, 
 		return row
 	}
 	d.Ranking, d.Unranked = document.ReadList(reader, readRow), document.ReadList(reader, readRow)
+	d.hasSingleSiteTherapy = q.MethodVersion != MethodVersion2 && reader.ReadUint() != 0
 	return d, err
 }

@@ -92,6 +92,8 @@ type Decision struct {
 
 	methodVersion int
 	guidance      guidance
+	// hasSingleSiteTherapy is ranking.hasSingleSiteTherapy in an answer with figures.
+	hasSingleSiteTherapy bool
 }
 
 // guidance is what the clinical rules say about each therapy for one profile. The packets document
@@ -183,7 +185,7 @@ func decide(methodVersion int, sites []evidence.SiteResult, therapies []string, 
 		return d
 	}
 
-	d.MissingCouldChangeTop = couldChange
+	d.MissingCouldChangeTop, d.hasSingleSiteTherapy = couldChange, r.hasSingleSiteTherapy(0)
 	isPendingShareLarge := 100*c.pending.bound >= minAwaitedPercent*(c.heardPatientCount+c.unheard.bound) ||
 		100*max(c.computeWeightShare(c.pending), r.computeComparisonShare(c.pending)) >= minAwaitedPercent
 	d.ShouldWait = couldChange && ((leader < 0 || isPendingShareLarge) && r.couldChange(leader, &c, c.pending) || r.couldDeviantSitesChange(leader, &c, c.pending))

@@ -149,11 +149,25 @@ func (r *ranking) compareWithOtherCandidates(therapy int) (pooling.Contrast, boo
 // hasBenefit reports whether therapy stands out from the other candidates.
 func (r *ranking) hasBenefit(therapy int, margin float64) bool {
 	return r.leadsAlternatives(therapy, benefitZ, 0, margin) && !r.hidesManyPatients(margin) && !r.isOrderContested(therapy, margin) &&
-		!r.isLeadConfounded(therapy, margin) && !r.isOutperformed(therapy, margin) && !r.lacksUsualTherapy(margin)
+		!r.isLeadConfounded(therapy, margin) && !r.isOutperformed(therapy, margin) && !r.lacksUsualTherapy(margin) && !r.hasSingleSiteTherapy(margin)
+}
+
+// hasSingleSiteTherapy reports whether so many patients received a rankable therapy of only one site that it may well be the best one.
+// It reads no outcome, since a decision that did would disclose that site's result. Any further site can end it, so it does not hold with a positive margin.
+func (r *ranking) hasSingleSiteTherapy(margin float64) bool {
+	for therapy := range r.standings {
+		pooled := &r.fit.Estimates[therapy].Pooled
+		if r.methodVersion != MethodVersion2 && margin <= 0 && (r.candidates &^ r.noiseOnly).Contains(therapy) && !r.lacksTarget(therapy) &&
+			pooled.SiteCount < minShownSites && pooled.PatientCount >= minMinorityCourses && r.hasPatientShare(float64(pooled.PatientCount), 100-minVisiblePercent) {
+			return true
+		}
+	}
+	return false
 }
 
 // leadsAlternatives reports whether therapy, with shift added to its rate, is z deviations and minDifference ahead of the other
 // candidates, or of those outside its regimen. The other classes of a dominant regimen have its own results, and would hide any lead.
+// So would a rare off-target therapy, whose patients had another finding that selects it.
 func (r *ranking) leadsAlternatives(therapy int, z, shift, margin float64) bool {
 	isAheadOf := func(alternatives document.TherapySet) bool {
 		contrast := r.fit.ComputeContrast(therapy, uint64(alternatives))
@@ -165,7 +179,24 @@ func (r *ranking) leadsAlternatives(therapy int, z, shift, margin float64) bool 
 		return true
 	}
 	outside := others &^ r.findRegimenPartners(therapy)
-	return outside != others && outside&r.shown != 0 && isAheadOf(outside)
+	if outside != others && outside&r.shown != 0 && isAheadOf(outside) {
+		return true
+	}
+	rest := outside &^ r.findRareOffTargetTherapies(margin)
+	return rest != outside && rest&r.shown != 0 && isAheadOf(rest)
+}
+
+// findRareOffTargetTherapies returns those that lack their target and have too few of the patients to prevent a suggestion.
+func (r *ranking) findRareOffTargetTherapies(margin float64) (therapies document.TherapySet) {
+	for therapy := range r.standings {
+		therapies.AddIf(therapy, r.methodVersion != MethodVersion2 && r.lacksTarget(therapy) && !r.hasPatientShare(r.shiftCourseCount(therapy, -margin), minOffTargetPercent))
+	}
+	return therapies
+}
+
+// lacksTarget reports whether therapy needs a target that the profile does not match.
+func (r *ranking) lacksTarget(therapy int) bool {
+	return r.standings[therapy] == standingOffTarget || r.standings[therapy] == standingMajorityOnly
 }
 
 // lacksUsualTherapy reports whether therapies have standingPresumedTarget, and none of them is ranked.

@@ -174,7 +174,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"6aee8d3c5b3b654cbe6cbc7b4cea544015a535c3fec4f9b278e4a4cd2a181358": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion2, 1, index).AnswerJSON()
 		},
-		"1d83d6ff113fcf8c9e8555b52d2580bec63b071cc91d8ec2dfe6bf4de3fa0ca2": func(index int) []byte {
+		"fd48e19d0e17a7d88df5b0c666b9cf1b1af4ded49151edcfa12caa117e6e2e4d": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

@@ -106,7 +106,7 @@ func (d *Decision) formatNote(row *Row, q *document.Query) string {
 }
 
 func (d *Decision) formatHeadline(q *document.Query) string {
-	sentences := append(make([]string, 0, 8), d.formatResult())
+	sentences := append(make([]string, 0, 8), d.formatResult(q))
 	addIf := func(holds bool, sentence string) {
 		if holds {
 			sentences = append(sentences, sentence)
@@ -129,8 +129,15 @@ func (d *Decision) formatHeadline(q *document.Query) string {
 	return strings.Join(sentences, " ")
 }
 
+// lacksUsualTherapy is ranking.lacksUsualTherapy for a decision with figures and without a suggestion.
+func (d *Decision) lacksUsualTherapy(q *document.Query) bool {
+	return slices.Contains(d.guidance.Standings, standingPresumedTarget) && !slices.ContainsFunc(d.Unranked, func(row Row) bool {
+		return row.Reason == ReasonNoClearBenefit && d.guidance.Standings[slices.Index(q.Therapies, row.Therapy)] == standingPresumedTarget
+	})
+}
+
 // formatResult returns the first sentence of the headline.
-func (d *Decision) formatResult() string {
+func (d *Decision) formatResult(q *document.Query) string {
 	var tiedNames []string
 	for rank := 1; rank < len(d.Ranking) && d.Ranking[rank].IsTiedWithLeader; rank++ {
 		tiedNames = append(tiedNames, d.Ranking[rank].Therapy)
@@ -138,8 +145,10 @@ func (d *Decision) formatResult() string {
 	switch {
 	case !d.HasFigures():
 		return "Insufficient evidence, escalate."
-	case len(d.Ranking) == 0 && slices.Contains(d.guidance.Standings, standingPresumedTarget):
+	case len(d.Ranking) == 0 && d.lacksUsualTherapy(q):
 		return "No therapy is suggested. The matched biomarkers lack the usual target of this cancer type."
+	case d.hasSingleSiteTherapy:
+		return "No therapy is suggested. Many of the patients received a therapy that only one site gave, whose results cannot be shown."
 	case len(d.Ranking) == 0:
 		return "No therapy is suggested: none that suits this patient stands out from an alternative."
 	case d.Separation == SeparationClear:

@@ -37,8 +37,7 @@ func (r *ranking) outperforms(rival, therapy int, shift, margin float64) bool {
 // hasCoursesToOutperform reports whether courseCount courses of rival, among patientCount patients, are too many to be a lucky handful.
 // A therapy without its target also needs minOffTargetPercent: a small share is that of patients with another finding that selects it.
 func (r *ranking) hasCoursesToOutperform(rival int, courseCount float64, patientCount int64) bool {
-	lacksTarget := r.standings[rival] == standingOffTarget || r.standings[rival] == standingMajorityOnly
-	return courseCount >= minMinorityCourses && (!lacksTarget || 100*courseCount >= float64(minOffTargetPercent*patientCount))
+	return courseCount >= minMinorityCourses && (!r.lacksTarget(rival) || 100*courseCount >= float64(minOffTargetPercent*patientCount))
 }
 
 // hasPatientShare reports whether courseCount courses of one therapy are those of at least percent of the heard patients.
@@ -62,10 +61,17 @@ func (r *ranking) canShareRegimen(therapy, other int) bool {
 }
 
 // findRegimenPartners returns the therapies that can share a regimen with therapy, and must share patients, since their courses outnumber those.
+// It leaves out the patients who received a barred therapy alone, such as one that has failed.
 func (r *ranking) findRegimenPartners(therapy int) (partners document.TherapySet) {
+	var barredCount int64
+	for other, standing := range r.standings {
+		if !r.isAllowed(standing) {
+			barredCount = max(barredCount, r.fit.Estimates[other].Pooled.PatientCount-r.boundCombinationCount(other))
+		}
+	}
 	for other := range r.standings {
 		courseCount := r.fit.Estimates[therapy].Pooled.PatientCount + r.fit.Estimates[other].Pooled.PatientCount
-		partners.AddIf(other, r.methodVersion != MethodVersion2 && courseCount > r.noise.patientCount && r.canShareRegimen(therapy, other))
+		partners.AddIf(other, r.methodVersion != MethodVersion2 && courseCount > r.noise.patientCount-barredCount && r.canShareRegimen(therapy, other))
 	}
 	return partners
 }

@@ -1,6 +1,7 @@
 package answer_test
 
 import (
+	"strings"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/answer"
@@ -81,7 +82,19 @@ func TestAmplificationDoesNotUnrankTheTherapyOfAnInsertion(t *testing.T) {
 	}
 }
 
+// The answer must not depend on the outcomes at that site, which it would disclose.
+func TestWidelyUsedTherapyOfOneSitePreventsASuggestion(t *testing.T) {
+	for _, responderCount := range []int32{90, 0} {
+		inputs := newLungInputs(newIncluded(1, 4, 36, 14, 26, 0, 0, responderCount, 150-responderCount), newIncluded(13, 0, 0, 1, 2), newIncluded(26, 0, 3))
+		record := answer.NewRecord(inputs, answer.Decide(inputs), "complete")
+		saved := require.Value(answer.DecodeRecord(record.Encode()))
+		if leader := getLeader(inputs); leader != "" || !strings.Contains(string(saved.AnswerJSON()), "a therapy that only one site gave") {
+			t.Errorf("responderCount = %d: leader = %q, answer = %s", responderCount, leader, saved.AnswerJSON())
+		}
+	}
+}
+
 func TestKnownIssueTherapyOfOneSiteYieldsToAWorseOne(t *testing.T) {
-	inputs := newLungInputs(newIncluded(1, 4, 36, 14, 26, 0, 0, 90, 60), newIncluded(13, 0, 0, 1, 2), newIncluded(26, 0, 3))
+	inputs := newLungInputs(newIncluded(1, 4, 36, 14, 26, 0, 0, 45, 15), newIncluded(13, 0, 0, 1, 2), newIncluded(26, 0, 3))
 	require.KnownIssue(t, getLeader(inputs), "", "taxane")
 }

@@ -61,8 +61,8 @@ func (t Therapy) assessProfile(p Profile, findings []Biomarker) Assessment {
 	indication, cancerType := t.getIndication(), t.findBuiltinCancerType(p.CancerType)
 	rules := t.newTargetRules(p.CancerType)
 	assessment := rules.applyMajorityUse(rules.assessTargets(p.Biomarkers, findings), p, findings)
-	assessment.IsTargetPresumed = (assessment.Standing == StandingEligible || assessment.Standing == StandingOffTarget && len(indication.Variants) == 0) &&
-		t.findPresumedTarget(p) != ""
+	assessment.IsTargetPresumed = (assessment.Standing == StandingEligible || assessment.Standing == StandingOffTarget) &&
+		t.findPresumedTarget(p) != "" && (!rules.usualTarget.isOptional || p.Line != 1)
 	switch {
 	case len(indication.CancerTypes) == 0, p.CancerType != "" && cancerType == "", isWithinCancerTypes(cancerType, indication.CancerTypes):
 	case cancerType != "" && !overlapsCancerTypes(cancerType, indication.CancerTypes):
@@ -90,7 +90,8 @@ type targetRules struct {
 	// genes is the result of listSelectingGenes.
 	genes []string
 	// isStandard is set if the therapy needs no altered target in the profile's cancer type.
-	isStandard bool
+	isStandard  bool
+	usualTarget usualTarget
 }
 
 // assessTargets compares the patient's findings with the patients whose courses sites count for criteria.
@@ -116,14 +117,15 @@ func (r *targetRules) assessTargets(criteria, findings []Biomarker) Assessment {
 		return r.assessUntargetedCriterion(criterion, findings, hasTarget || hasAlternativeTarget)
 	}
 	uncontrolledGenes := r.listUncontrolledGenes(criteria)
-	isSelected := hasTarget || hasAlternativeTarget || r.isStandard
+	isUsualTargetLikely := r.usualTarget.isLikelyAltered(r.therapy, findings)
+	isSelected := hasTarget || isUsualTargetLikely || hasAlternativeTarget || r.isStandard
 	untargeted, hasUntargeted := r.findUntargeted(findings)
 	switch {
 	case hasUntargeted && !r.indication.isPartlyTargeted(untargeted) && !hasTarget && !hasAlternativeTarget && !r.toleratesUntargetedVariants():
 		return Assessment{Standing: StandingOtherVariant, Note: fmt.Sprintf("It does not target %s.", untargeted)}
 	case !isSelected && len(r.genes) > 0 && !slices.ContainsFunc(r.genes, func(gene string) bool { return !isStatedNormal(findings, gene) }) && !hasUntargeted:
 		return Assessment{Standing: StandingPrerequisiteNotMet, Note: "It targets " + strings.Join(r.genes, " or ") + ", for which the profile states a negative result."}
-	case len(uncontrolledGenes) > 0 && !hasTarget:
+	case len(uncontrolledGenes) > 0 && !hasTarget && !isUsualTargetLikely:
 		return Assessment{Standing: StandingOtherVariant, Note: "Its results can include patients with an alteration of " + strings.Join(uncontrolledGenes, " or ") +
 			", which the matched biomarkers do not exclude."}
 	case slices.ContainsFunc(criteria, r.indication.isAlternativeTarget):
@@ -138,7 +140,8 @@ func (r *targetRules) assessTargets(criteria, findings []Biomarker) Assessment {
 		return Assessment{Standing: StandingOffTarget, Note: fmt.Sprintf("Its results can include %s-positive patients, because %s is not matched.", negative.Gene, negative)}
 	}
 	assessment := Assessment{Standing: StandingOffTarget}
-	if r.isStandard {
+	// A matched negative result makes sites count the courses with the usual alteration too.
+	if r.isStandard || isUsualTargetLikely && slices.ContainsFunc(criteria, r.therapy.IsTargetNamedBy) {
 		assessment.Standing = StandingEligible
 	}
 	if len(uncontrolledGenes) == 0 {
@@ -175,6 +178,8 @@ func (r *targetRules) assessUntargetedCriterion(criterion Biomarker, findings []
 	switch {
 	case exceptionIndex >= 0:
 		return Assessment{Standing: StandingOtherVariant, Note: fmt.Sprintf("It targets %s, but these results are of any %s.", findings[exceptionIndex], criterion)}
+	case r.indication.isAlternativeTarget(criterion):
+		return Assessment{Standing: StandingEligible, Note: fmt.Sprintf("Most drugs of this class do not target %s.", criterion)}
 	case hasTarget:
 		return Assessment{Standing: StandingEligible, Note: fmt.Sprintf("Its results are of patients with %s, who need not have a targeted variant.", criterion)}
 	case r.indication.isPartlyTargeted(criterion), r.toleratesUntargetedVariants():
@@ -209,7 +214,7 @@ func (r *targetRules) lacksAlternativeTargetOfCohort(criteria, findings []Biomar
 }
 
 func (t Therapy) newTargetRules(cancerType string) targetRules {
-	return targetRules{t, t.getIndicationIn(cancerType), t.listSelectingGenes(), t.isStandardIn(cancerType)}
+	return targetRules{t, t.getIndicationIn(cancerType), t.listSelectingGenes(), t.isStandardIn(cancerType), t.findUsualTarget(cancerType)}
 }
 
 // canBeTargeted reports whether b can be an alteration that the therapy targets, in a patient with findings.

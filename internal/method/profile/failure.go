@@ -43,7 +43,10 @@ func (d *Definition) appendDecisiveDrugs(names, texts []string) []string {
 		}
 	}
 	brief, detailed := newTreatmentHistory(names, d.Therapies), newTreatmentHistory(withDrugs, d.Therapies)
-	if slices.ContainsFunc(d.Therapies, func(t Therapy) bool { return brief.classifyFailure(t) != detailed.classifyFailure(t) }) {
+	if slices.ContainsFunc(d.Therapies, func(t Therapy) bool {
+		failure := brief.classifyFailure(t)
+		return failure != detailed.classifyFailure(t) || failure == failureNone && brief.countFailedAlternativeTargets(t) != detailed.countFailedAlternativeTargets(t)
+	}) {
 		return withDrugs
 	}
 	return names
@@ -130,6 +133,20 @@ func (d *Definition) FindAmbiguousAcronym(text, cancerType string) string {
 
 // classesByAlternativeTarget holds the drug class whose own target is the gene of another class's alternative target.
 var classesByAlternativeTarget = map[string]string{"MET": "met_inhibitor", "ROS1": "trk_ros1_inhibitor"}
+
+// countFailedAlternativeTargets returns the number of alternative targets of t, in any cancer type, on which a prior drug acted.
+func (h treatmentHistory) countFailedAlternativeTargets(t Therapy) (count int) {
+	targets := t.getIndication().alternativeTargets
+	for _, use := range furtherUsesByTherapy[t.GetOriginalName()] {
+		targets = slices.Concat(targets, use.findings)
+	}
+	for _, target := range targets {
+		if class, isListed := classesByAlternativeTarget[target.Gene]; isListed && drug.ContainsTherapy(h.withFurtherClasses, class) {
+			count++
+		}
+	}
+	return count
+}
 
 // hasFailedAlternativeTarget reports whether findings select t, and each that does is an alternative target on which a prior drug acted.
 func (h treatmentHistory) hasFailedAlternativeTarget(t Therapy, cancerType string, findings []Biomarker) (hasFailed bool) {

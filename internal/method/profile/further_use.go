@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// furtherUse is an approved or guideline use of a default class without an altered target.
+// furtherUse is an approved, guideline or expanded-access use of a default class without an altered target.
 // Unlike Indication.StandardIn, it does not extend to the ancestors of cancerTypes.
 type furtherUse struct {
 	cancerTypes []string
@@ -13,27 +13,33 @@ type furtherUse struct {
 	findings []Biomarker
 	// needsMajority is set if other drugs of the class are chosen for an altered target in cancerTypes; see Assessment.IsMajoritySufficient.
 	needsMajority bool
+	// hasResistance is set if Indication.Resistance holds for this use too.
+	hasResistance bool
 }
 
 // furtherUsesByTherapy applies, by name, to a therapy that states no rule of its own.
 var furtherUsesByTherapy = map[string][]furtherUse{
 	"egfr_inhibitor": {
-		{cancerTypes: strings.Fields("ANSC CHDM CSCC NPC PSCC")},
-		{cancerTypes: strings.Fields("LUSC PAAD"), needsMajority: true}, // necitumumab, afatinib, erlotinib
+		{cancerTypes: strings.Fields("ANSC CHDM CSCC NPC PSCC"), hasResistance: true},
+		{cancerTypes: strings.Fields("LUSC PAAD"), needsMajority: true, hasResistance: true}, // necitumumab, afatinib, erlotinib
 	},
 	"alk_inhibitor": {
-		{cancerTypes: strings.Fields("ALCLALKP")},
+		{cancerTypes: strings.Fields("ALCLALKP ALKLBCL")},
 		{cancerTypes: strings.Fields("NSCLC"), findings: splitBiomarkers("MET:exon14skip MET:amp")}, // crizotinib
 	},
 	"braf_mek_inhibitor": {
 		{cancerTypes: strings.Fields("HCL HDCN LGSOC NFIB PAST PMA")},
-		{cancerTypes: strings.Fields("MEL"), findings: splitBiomarkers("NRAS")}, // binimetinib
+		{cancerTypes: strings.Fields("MEL"), findings: splitBiomarkers("NRAS")},    // binimetinib
+		{cancerTypes: strings.Fields("HDCN"), findings: splitBiomarkers("MAP2K1")}, // cobimetinib
 	},
 	"parp_inhibitor": {
 		{cancerTypes: strings.Fields("PROSTATE"), findings: splitBiomarkers("ATM ATR BARD1 BRIP1 CDK12 CHEK1 CHEK2 FANCA FANCL MLH1 MRE11 NBN RAD51B RAD51C RAD51D RAD54L")},
 		{cancerTypes: strings.Fields("PROSTATE UCEC"), needsMajority: true}, // olaparib with abiraterone or durvalumab
 	},
-	"abl_kit_inhibitor":  {{cancerTypes: strings.Fields("BLLBCRABL1 CELNOS CML DFSP GIST MLNPDGFRA MLNPDGFRB MPALBCRABL1 SM")}},
+	"kras_inhibitor": {
+		{cancerTypes: strings.Fields("PAAD"), findings: splitBiomarkers("KRAS:G12 KRAS:G13 KRAS:Q61")}, // daraxonrasib
+	},
+	"abl_kit_inhibitor":  {{cancerTypes: strings.Fields("AMLBCRABL1 BLLBCRABL1 CELNOS CML DFSP GIST MLNPDGFRA MLNPDGFRB MPALBCRABL1 SM")}},
 	"fgfr_inhibitor":     {{cancerTypes: strings.Fields("MLNFGFR1")}},
 	"flt3_inhibitor":     {{cancerTypes: strings.Fields("SM")}},            // midostaurin
 	"pi3k_akt_inhibitor": {{cancerTypes: strings.Fields("CLLSLL FL MZL")}}, // idelalisib, duvelisib
@@ -60,6 +66,7 @@ func (t Therapy) getIndicationIn(cancerType string) Indication {
 
 // applyMajorityUse returns assessment, the result of r for p, after a further use with needsMajority. A finding that would
 // not bar a standard use does not rule that one out either, so the therapy is then off target, although never ranked.
+// Nor is it ranked if only the context denies an alternative target, since the majority may have had that.
 func (r *targetRules) applyMajorityUse(assessment Assessment, p Profile, findings []Biomarker) Assessment {
 	if assessment.Standing == StandingEligible || assessment.Standing == StandingTargeted ||
 		!slices.ContainsFunc(r.therapy.listFurtherUses(p.CancerType), func(use furtherUse) bool { return use.needsMajority }) {
@@ -67,7 +74,10 @@ func (r *targetRules) applyMajorityUse(assessment Assessment, p Profile, finding
 	}
 	standardRules := *r
 	if standardRules.isStandard = true; standardRules.assessTargets(p.Biomarkers, findings).Standing == StandingEligible {
-		assessment.IsMajoritySufficient, assessment.Standing = assessment.Standing == StandingOffTarget, StandingOffTarget
+		deniesTarget := slices.ContainsFunc(r.indication.alternativeTargets, func(target Biomarker) bool {
+			return isStatedNormal(findings, target.Gene) && !isStatedNormal(p.Biomarkers, target.Gene)
+		})
+		assessment.IsMajoritySufficient, assessment.Standing = assessment.Standing == StandingOffTarget && !deniesTarget, StandingOffTarget
 	}
 	return assessment
 }

@@ -105,12 +105,12 @@ func TestNormalizeStage(t *testing.T) {
 }
 
 func TestNormalizeLine(t *testing.T) {
-	for text, expected := range map[string]int{"1": 1, "2L": 2, "2nd": 2, "second-line": 2, "3+": 3, "3L+": 3, "7": 3, "21": 3, "Line 2": 2, "1st line": 1, "99": 0, "2.0": 2, "": 0} {
+	for text, expected := range map[string]int{"1": 1, "2L": 2, "2nd": 2, "second-line": 2, "3+": 3, "3L+": 3, "7": 3, "21": 3, "Line 2": 2, "1st line": 1, "1st line of therapy": 1, "99": 0, "2.0": 2, "": 0} {
 		if actual, err := NormalizeLine(text); err != nil || actual != expected {
 			t.Errorf("line %q is %d, %v; expected %d", text, actual, err, expected)
 		}
 	}
-	for _, text := range []string{"0", "-1", "2+", "1.5", "2024", "adjuvant", "2 lines of therapy", "1²", "2-"} {
+	for _, text := range []string{"0", "-1", "2+", "1.5", "2024", "adjuvant", "2 lines of therapy", "1 line of therapy", "1 line of treatment", "1²", "2-"} {
 		if actual, err := NormalizeLine(text); err == nil {
 			t.Errorf("line %q was accepted as %d", text, actual)
 		}

@@ -63,7 +63,7 @@ func TestRulesHoldTogether(t *testing.T) {
 		{"parp_inhibitor", "PRAD", "ATM:amp", "", StandingOffTarget},
 		{"parp_inhibitor", "IDC", "ATM:truncating", "", StandingOffTarget},
 		{"braf_mek_inhibitor", "NFIB", "NF1:truncating", "", StandingEligible},
-		{"braf_mek_inhibitor", "ECD", "MAP2K1:K57N", "BRAF:wildtype", StandingEligible},
+		{"braf_mek_inhibitor", "ECD", "MAP2K1:K57N", "BRAF:wildtype", StandingTargeted},
 		{"braf_mek_inhibitor", "LGSOC", "TP53", "", StandingEligible},
 		{"braf_mek_inhibitor", "OVARY", "TP53", "", StandingOffTarget},
 		{"alk_inhibitor", "LUAD", "MET:exon14skip", "ALK:negative", StandingTargeted},

@@ -61,7 +61,9 @@ func NormalizeStage(text string) (string, error) {
 var (
 	// linePattern has no plural, because "2 lines of therapy" counts the earlier lines.
 	linePattern = regexp.MustCompile(`^(>= ?)?(?:(?:LINE|LOT|L)[ :_#-]*)?(\d+|[A-Z]+)(?:\.0|ST|ND|RD|TH)?(\+)?(?:[ _-]*(?:L|LINE(?: OF)?(?: THERAPY| TREATMENT)?))?( ?\+| (?:OR|AND) (?:LATER|BEYOND|MORE))?$`)
-	ordinals    = strings.Fields("FIRST SECOND THIRD FOURTH FIFTH SIXTH SEVENTH EIGHTH NINTH TENTH")
+	// lineCountPattern matches the singular of that count.
+	lineCountPattern = regexp.MustCompile(`^1[ _-]+LINE OF`)
+	ordinals         = strings.Fields("FIRST SECOND THIRD FOURTH FIFTH SIXTH SEVENTH EIGHTH NINTH TENTH")
 )
 
 // NormalizeLine returns 1, 2 or MaxLine for spellings such as "2", "2L", "2nd",
@@ -81,7 +83,7 @@ func ParseLineNumber(text string) (int, error) {
 		return 0, nil
 	}
 	groups := linePattern.FindStringSubmatch(line)
-	if groups == nil {
+	if groups == nil || lineCountPattern.MatchString(line) {
 		return 0, newLineError(text)
 	}
 	number, err := strconv.Atoi(groups[2])

@@ -36,8 +36,9 @@ var receptorTestedTissues = []string{"", "BREAST", "OVARY", "UTERUS"}
 // and the names of the therapies in its answer's ranking.
 func FindWarnings(p Profile, therapies []Therapy, rankedNames []string) []Warning {
 	var warnings []Warning
+	history := newTreatmentHistory(p.PriorTherapies, therapies)
 	for _, therapy := range therapies {
-		warnings = therapy.appendWarnings(warnings, p, slices.Contains(rankedNames, therapy.Name))
+		warnings = therapy.appendWarnings(warnings, p, slices.Contains(rankedNames, therapy.Name), history.classifyFailure(therapy) != failureNone)
 	}
 	for index, biomarker := range p.Biomarkers {
 		_, isMarker := markerVariants[biomarker.Gene]
@@ -72,7 +73,7 @@ func FindLeaderWarnings(p Profile, therapies []Therapy, leaderNames []string) []
 	return warnings
 }
 
-func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []Warning {
+func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked, hasFailed bool) []Warning {
 	addWarning := func(code, gene, format string, arguments ...any) {
 		warnings = append(warnings, Warning{Code: code, Therapy: t.Name, Gene: gene, Message: fmt.Sprintf(format, arguments...)})
 	}
@@ -83,14 +84,19 @@ func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []
 				"%s targets %s, which is only in the context, so this answer does not reflect it. Query again with %s as a matched biomarker.", t.Name, gene, gene)
 		}
 	}
-	if gene := t.findPresumedTarget(p); gene != "" && !isRanked {
+	if finding, isFound := t.findAlternativeTargetInContext(p); isFound && !hasFailed {
+		addWarning(WarningTargetInContext, finding.Gene,
+			"%s is given for %s, which is only in the context, so this answer does not reflect it. Query again with %s as a matched biomarker.", t.Name, finding, finding)
+	}
+	if gene := t.findPresumedTarget(p); gene != "" && !isRanked && !hasFailed {
 		addWarning(WarningTargetUnconfirmed, gene, "%s targets %s, which is usually altered in this cancer type. "+
 			"Its courses with a recorded alteration are not counted. Query again with the %s result as a matched biomarker.", t.Name, gene, gene)
 	}
 	if indication := t.getIndication(); len(indication.Resistance) > 0 {
 		findings := slices.Concat(p.Biomarkers, p.Context)
+		isRankedForFurtherUse := isRanked && slices.ContainsFunc(t.listFurtherUses(p.CancerType), func(use furtherUse) bool { return use.hasResistance })
 		for _, finding := range findings {
-			if indication.causesResistance(finding) && t.isCandidate(p.CancerType, findings) && slices.Contains(removeImpliedFindings(findings), finding) &&
+			if indication.causesResistance(finding) && (isRankedForFurtherUse || t.isCandidate(p.CancerType, findings)) && slices.Contains(removeImpliedFindings(findings), finding) &&
 				!t.isGivenFor(p.CancerType, finding, findings) {
 				addWarning(WarningResistanceVariant, finding.Gene, "%s is a known cause of resistance to some or all %s drugs.", finding, t.Name)
 			}
@@ -107,6 +113,17 @@ func (t Therapy) appendWarnings(warnings []Warning, p Profile, isRanked bool) []
 		}
 	}
 	return warnings
+}
+
+// findAlternativeTargetInContext returns a finding in the context of p for which t is given, unless it alters a target gene or a matched biomarker selects t.
+func (t Therapy) findAlternativeTargetInContext(p Profile) (Biomarker, bool) {
+	for _, finding := range p.Context {
+		if t.isSelectedBy(p.CancerType, finding) && !t.isTarget(finding) &&
+			!slices.ContainsFunc(p.Biomarkers, func(b Biomarker) bool { return b.Gene == finding.Gene || t.isSelectedBy(p.CancerType, b) }) {
+			return finding, true
+		}
+	}
+	return Biomarker{}, false
 }
 
 // isCandidate reports whether cancerType or findings give a reason to consider t, so that resistance to it matters.
