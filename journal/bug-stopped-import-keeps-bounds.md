@@ -15,4 +15,7 @@ They are true of the published version, and the mistake was to confirm another o
 The version stays stored, like any write with an unknown outcome. Discarding it would change no answer during the outage, and would withhold the new patients after it.
 The cost is that a script which imports during an outage sees an error, and that a running site's failed import takes up to 20 s longer, by its timeouts.
 
-**Tests.** `TestImportAtAStoppedSiteRaisesItsBounds`, `TestImportAtAStoppedSiteKeepsItOffTheRoster`, `TestImportIsConfirmedOnlyIfItsBoundsAreRegistered`.
+**A refusal.** The import took a refused registration for success, so one that raced with another registration exited with 0 and left the earlier bounds.
+The `site` fixer, a model, reproduced that in a test. The import now reads the registration again, and exits with 1 after three refusals.
+
+**Tests.** `TestImportRepeatsARefusedRegistrationOfItsBounds`, `TestImportAtAStoppedSiteRaisesItsBounds`, `TestImportAtAStoppedSiteKeepsItOffTheRoster`, `TestImportIsConfirmedOnlyIfItsBoundsAreRegistered`.

@@ -15,6 +15,8 @@ import (
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
+var errRegistrationChanged = errors.New("the store refused the bounds, because the site's registration changed since it was read")
+
 // RegisterStoredBounds raises the registered bounds of a stopped site to those of the newest version on its disk, as a paused
 // site does. It takes no budget and no incarnation, so it fences no process, and a site that starts meanwhile supersedes it.
 func RegisterStoredBounds(ctx context.Context, cfg *config.Site, runtime node.Runtime) error {
@@ -24,6 +26,15 @@ func RegisterStoredBounds(ctx context.Context, cfg *config.Site, runtime node.Ru
 	if err != nil {
 		return err
 	}
+	for range commandAttemptCount {
+		if err = raiseBoundExcess(ctx, cfg, runtime, calls); !errors.Is(err, errRegistrationChanged) {
+			break
+		}
+	}
+	return err
+}
+
+func raiseBoundExcess(ctx context.Context, cfg *config.Site, runtime node.Runtime, calls *streams) error {
 	record, err := callStore[wire.SiteRecord](ctx, calls, uploadTimeout, wire.KindReadRegistration, nil)
 	registered := &record.Registration
 	if err != nil || registered.HasLeft || registered.EvidenceVersion == 0 {
@@ -42,7 +53,10 @@ func RegisterStoredBounds(ctx context.Context, cfg *config.Site, runtime node.Ru
 		EvidenceVersion: registered.EvidenceVersion, ImportedAt: registered.ImportedAt, IsPaused: registered.IsPaused,
 		DefinitionDigest: set.Active.HexDigest, BoundExcess: excess,
 	})
-	if err == nil && result.IsAccepted && result.Registration.BoundExcess != excess {
+	if err == nil && !result.IsAccepted {
+		return errRegistrationChanged
+	}
+	if err == nil && result.Registration.BoundExcess != excess {
 		return errors.New("the coordinator is an earlier release, which stores no bound excess")
 	}
 	return err

@@ -3,10 +3,14 @@ package site
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -81,5 +85,30 @@ func TestImportIsConfirmedOnlyIfItsBoundsAreRegistered(t *testing.T) {
 			}
 			require.WaitUntil(t, testTimeout, "the import takes effect", func() bool { return n.readRegistration().PatientBound >= 35 })
 		})
+	}
+}
+
+// Another registration arrives between the import's read and its write, with the bounds of the earlier version.
+func TestImportRepeatsARefusedRegistrationOfItsBounds(t *testing.T) {
+	t.Parallel()
+	for refusalCount, expectedErr := range map[int32]error{1: nil, 100: versions.ErrUnregistered} {
+		n := newTestNetwork(t)
+		n.importCases(formatCases(5))
+		s := n.startSite()
+		s.stop()
+		var callCount atomic.Int32
+		intercept := func(_ string, call transport.Call, _ []byte, execute func()) {
+			if call.Kind == wire.KindRegister && callCount.Add(1) <= refusalCount {
+				registered := n.readRegistration()
+				registered.Sequence++
+				require.Value(kv.UpdateRegister(t.Context(), n.store, kv.DirectoryPrefix+"site/"+testSiteName, func([]byte) ([]byte, error) { return wire.Marshal(registered), nil }))
+			}
+			execute()
+		}
+		n.interceptCall.Store(&intercept)
+		_, err := n.tryImportWithBounds(s, formatCases(5, 30))
+		if excess := n.readRegistration().BoundExcess; !errors.Is(err, expectedErr) || err == nil && excess != 32 {
+			t.Errorf("after %d refusals the import returned %v with the bound excess %d, expected %v, and 32 without an error", refusalCount, err, excess, expectedErr)
+		}
 	}
 }
