@@ -7,11 +7,14 @@ Found by the imports fixer, a model, by reading the code. Four paths accepted wo
 - A negative value was harmless by default, so "PTEN retention: Negative" got no review card.
 - A LOINC code excused every unlisted word in silence, as in "HER2 cytoplasmic staining".
 
-Variants now pass the value check of other tests. A word with a digit must match `notationWordPattern`, and a score must fit its result. A negative value beside an unlisted word needs a review,
-unless the name is that of an alteration's test. A code no longer excuses a word for another subject or property, and any other unlisted word gets a note.
+The first fix accepted only listed words on all four paths. The imports tester, a model, showed that this dropped ordinary results ("GIST panel", "GRCh37", a translated "Present"),
+and that a rejected correction no longer retracted its variant. So a variant is now left out only if its name, value or interpretation contradicts its result, and it then still replaces an earlier version.
+A word with a digit is notation unless it labels a control or a polymorphism, and a score must fit its result. A negative value beside a word for a normal state needs a review.
+A code no longer excuses another subject or property, and any other unlisted word gets a note. A panel passes its subject to its components, and a test of another tissue replaces no result.
 The year of a guideline, as in "HER2 status (ASCO/CAP 2018)", had stopped a CDS Hooks query, and is neutral again.
+A later "MSI testing: Yes" still makes the marker unknown, on purpose: it can be a newer result.
 
 **Open:** a test with the wrong code still counts if no listed word says so. Leaving out every coded test with an unlisted word would drop each result
 of a hospital that puts its laboratory's name there, and no rule tells that name from a qualifier.
 
-Tests: `TestVariantNeedsTheSupportOfNameValueAndInterpretation`, `TestResultNeedsTheSupportOfNameAndValue`, `TestKnownIssueMiscodedTestCounts`.
+Tests: `TestUnreadResultReplacesOnlyAResultOfItsSubject`, `TestVariantNeedsTheSupportOfNameValueAndInterpretation`, `TestResultNeedsTheSupportOfNameAndValue`, `TestKnownIssueMiscodedTestCounts`.

@@ -10,6 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/mcode"
 	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // chartImporter converts charts to one history per cancer.
@@ -143,9 +144,27 @@ func (i chartImporter) buildHistory(chart *mcode.Chart, cancer *mcode.Cancer) *c
 				timeline.Assessment{Date: assessment.Date, IsResponse: isResponse(outcome), IsProgression: outcome == mapping.ProgressiveDisease})
 		}
 	}
-	history.findings = chart.ListFindings(cancer)
+	history.findings, history.unreadFindings = chart.ListFindings(cancer), i.listUnreadFindings(chart, cancer)
 	history.setRelapses(chart.ListRelapseDates(cancer))
 	return history
+}
+
+// listUnreadFindings returns the value of cancerHistory.unreadFindings for cancer.
+func (i chartImporter) listUnreadFindings(chart *mcode.Chart, cancer *mcode.Cancer) (findings []timeline.Finding) {
+	firstDates := map[string]timeline.Date{}
+	for _, note := range chart.Notes {
+		for _, gene := range note.UnreadGenes {
+			first, isListed := firstDates[gene]
+			if (len(note.Cancers) == 0 || slices.Contains(note.Cancers, cancer)) && i.terms.Definition.Vocabulary.HasGene(gene) &&
+				(!isListed || !note.Date.IsKnown || note.Date.IsBefore(first)) {
+				firstDates[gene] = note.Date
+			}
+		}
+	}
+	for _, gene := range slices.Sorted(maps.Keys(firstDates)) {
+		findings = append(findings, timeline.Finding{Biomarker: profile.Biomarker{Gene: gene}, Sampled: firstDates[gene]})
+	}
+	return findings
 }
 
 // unattributedRangeDayCount widens the start of a dose that may treat another cancer beyond a usable

@@ -274,3 +274,28 @@ func TestNeoadjuvantCourseStaysIfItsDrugContinuesAsAdjuvant(t *testing.T) {
 	result, err := readResources(t, newDose("2020-02-10", "Neoadjuvant therapy"), response, newDose("2020-04-20", "Adjuvant therapy"))
 	requireRegimens(t, result, err, "LUAD /1 pembrolizumab S?? []")
 }
+
+func TestCourseIsDroppedIfAResultOfItsTargetIsUnread(t *testing.T) {
+	newTest := func(date, name string) fhir.Object {
+		return fhir.NewObservation("", date, "", "L858R").With("id", name).With("code", fhir.Object{"text": name})
+	}
+	const unreadName = "EGFR mutation, Summit Labs"
+	for description, test := range map[string]struct {
+		drug        string
+		results     []fhir.Object
+		courseCount int
+	}{
+		"unread target":         {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName)}, 0},
+		"another drug":          {"cisplatin", []fhir.Object{newTest("2020-01-05", unreadName)}, 1},
+		"later sample":          {"osimertinib", []fhir.Object{newTest("2020-06-05", unreadName)}, 1},
+		"beside a known result": {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName), newTest("2020-01-04", "EGFR mutation")}, 1},
+	} {
+		result, err := readResources(t, append(test.results, fhir.NewAdministration("2020-01-10", test.drug), response)...)
+		require.NoError(t, err)
+		if len(result.Courses) != test.courseCount {
+			t.Errorf("%s: got the courses %+v, expected %d", description, result.Courses, test.courseCount)
+		} else if test.courseCount == 0 {
+			requireRemark(t, result.Dropped, "MedicationAdministration/osimertinib-2020-01-10", reasonUnreadTarget)
+		}
+	}
+}

@@ -14,6 +14,8 @@ import (
 // maxHistoryLength bounds the administrations of one cancer, because each regimen is compared with them.
 const maxHistoryLength = 100_000
 
+const reasonUnreadTarget = "a finding in a target gene of the therapy is not understood"
+
 const reasonUnclearUse = "the drug has a common other use, and nothing shows that it was given for the cancer, so a line or an outcome that depends on it is unknown; " +
 	`in [drugs] of a mapping file, give it its therapy or "ignore"`
 
@@ -27,6 +29,8 @@ type cancerHistory struct {
 	administrations []timeline.Administration
 	assessments     []timeline.Assessment
 	findings        []timeline.Finding
+	// unreadFindings holds, sorted by gene, the date of each gene's first result that is left out, but can be an alteration.
+	unreadFindings []timeline.Finding
 	// getStage returns the stage at the start of a course.
 	getStage func(start timeline.Date) string
 	// lastContact need not cover the administrations and assessments.
@@ -51,6 +55,17 @@ func (h *cancerHistory) setRelapses(dates []timeline.Date) {
 			administration.Relapse = dates[count-1]
 		}
 	}
+}
+
+// listUnreadGenes returns the sorted genes that have an unread result up to start, and no alteration in biomarkers.
+func (h *cancerHistory) listUnreadGenes(start timeline.Date, biomarkers []profile.Biomarker) (genes []string) {
+	for _, unread := range h.unreadFindings {
+		isAltered := func(held profile.Biomarker) bool { return held.Gene == unread.Biomarker.Gene && held.IsAlteration() }
+		if (!unread.Sampled.IsKnown || unread.Sampled.IsAtOrBefore(start)) && !slices.ContainsFunc(biomarkers, isAltered) {
+			genes = append(genes, unread.Biomarker.Gene)
+		}
+	}
+	return genes
 }
 
 // addHistory derives the courses of history, and adds or drops each one.
@@ -94,6 +109,12 @@ func (r *Result) addHistory(history *cancerHistory) error {
 		}
 		if dropReason == "" && regimen.MayBeSupportive {
 			dropReason = reasonUnclearUse
+		}
+		course.UnreadGenes = history.listUnreadGenes(regimen.Start, course.Biomarkers)
+		if dropReason == "" && cohort.HasUnreadTarget(r.definition, r.resolveTherapies(&course), course.UnreadGenes) {
+			dropReason = reasonUnreadTarget
+			r.DefinitionDependentRowCount++
+			r.DependentTerms.AddDroppedCourse(r.definition, &course, course.UnreadGenes)
 		}
 		if dropReason == "" {
 			dropReason = r.completeCourse(&course, followUp, true)

@@ -293,7 +293,7 @@ func (t *courseTable) parseResults(row *tableRow, fields *record) {
 			t.result.DependentTerms.AddDroppedCourse(t.terms.Definition, course, findings.unreadGenes)
 		}
 	}
-	row.dropIf(hasUnreadTarget, "a finding in a target gene of the therapy is not understood")
+	row.dropIf(hasUnreadTarget, reasonUnreadTarget)
 }
 
 // removeOppositeResults returns biomarkers without the results that exclude each other. It does not modify its argument.

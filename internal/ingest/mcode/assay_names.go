@@ -28,13 +28,13 @@ var (
 	inclusionRemarkPattern = regexp.MustCompile(`(?i)\b(?:including|includes|incl\.?) ` + passengerList + `\b`)
 	// geneListPattern matches the genes at the start of a name, as in "BRCA1/2" and "KRAS and NRAS".
 	geneListPattern = regexp.MustCompile(`^[A-Z][A-Z0-9]{2,7}(?:(?:/|::|, | (?:and|or|&) )(?:[A-Z][A-Z0-9]{2,7}|\d)\b)+`)
-	stainPattern    = regexp.MustCompile(`(?i)\bIHC\b|immunohisto|immune stain`)
+	stainPattern    = regexp.MustCompile(`(?i)\b(?:IHC|Ag|antigen)\b|immunohisto|immune stain`)
 	// reflexPattern matches the part of a name that describes a further test.
 	reflexPattern = regexp.MustCompile(`(?i)(?:\bwith\b|\bw/|\().*\breflex.*|\breflex.*`)
 	// specificVariantPattern matches a canonical protein change, exon, named fusion or named class of variants.
 	specificVariantPattern = regexp.MustCompile(`\d|::|^(?:viii|itd|tkd)$`)
 	// alterationTestPattern matches the name of a test for alterations of a gene.
-	alterationTestPattern = regexp.MustCompile(`(?i:mutation|fusion|rearrangement|amplification|\bexon|\bIHC\b|immunohisto|immune stain|\bF?ISH\b)|\b[A-Z]\d{2,}[A-Z]\b`)
+	alterationTestPattern = regexp.MustCompile(`(?i:mutation|fusion|rearrangement|amplification|\bexon|\b(?:IHC|Ag|antigen)\b|immunohisto|immune stain|\bF?ISH\b)|\b[A-Z]\d{2,}[A-Z]\b`)
 )
 
 // isClassValue reports whether value is a positive result that names its alteration.

@@ -95,7 +95,7 @@ var (
 	// symbolPrefixPattern matches a gene's full name before its symbol, as in "Estrogen receptor 1 (ESR1)".
 	symbolPrefixPattern = regexp.MustCompile(`^[^(]*\(([A-Z][A-Z0-9]{2,7})\)`)
 	// otherPropertyPattern matches a test of another property of a gene than a mutation.
-	otherPropertyPattern = regexp.MustCompile(`(?i)expression|\bIHC\b|immunohisto|immune stain|methylation|deletion|\bloss\b|\bgain\b|copy number|wild[- ]?type`)
+	otherPropertyPattern = regexp.MustCompile(`(?i)expression|\b(?:IHC|Ag|antigen)\b|immunohisto|immune stain|methylation|deletion|\bloss\b|\bgain\b|copy number|wild[- ]?type`)
 	// sequenceChangePattern matches a test for mutations, which include deletions.
 	sequenceChangePattern = regexp.MustCompile(`(?i)mutation|duplication|insertion|\bexons?\b`)
 	wildTypePattern       = regexp.MustCompile(`(?i)wild[- ]?type`)
@@ -229,7 +229,13 @@ func (c *Collector) listPanelTests(item *resource) []*resource {
 	}
 	var tests []*resource
 	for _, part := range item.Component {
-		if test := (&resource{Code: part.Code, ValueCodeableConcept: part.ValueCodeableConcept, ValueString: part.ValueString, ValueQuantity: part.ValueQuantity}); c.findAssay(test).gene != "" {
+		test := &resource{
+			Status: item.Status, Code: part.Code, ValueCodeableConcept: part.ValueCodeableConcept, ValueString: part.ValueString, ValueQuantity: part.ValueQuantity, Interpretation: part.Interpretation,
+		}
+		if gene := c.findAssay(test).gene; gene != "" {
+			if names := joinNames(item.Code); namesOtherSubject(gene, names) { // The panel's subject is that of each test.
+				test.Code.Coding = append(slices.Clip(test.Code.Coding), coding{Display: names})
+			}
 			tests = append(tests, test)
 		}
 	}

@@ -22,10 +22,14 @@ var (
 	// propertyWords name what a test of a gene can measure, beside geneTestWords.
 	propertyWords = newWordSet(`expression overexpression nuclear methylation hypermethylation loss gain copy number homozygous wild wildtype genotype genotyping amp amplifications`)
 	// denialTestWords can invert a value, so a LOINC code does not account for them.
-	denialTestWords = newWordSet(`no not non none without absent absence negative neg unstained undetected unmutated unmethylated unamplified normal`)
-	// otherSubjectWords name another cell, compartment, person or time than the patient's tumor in this test, so a LOINC code does not account for them.
-	otherSubjectWords = newWordSet(`control controls background cytoplasm cytoplasmic lymphocyte lymphocytes lymphoid macrophage macrophages inflammatory stromal myoepithelial
-		previous previously prior historical history relative maternal paternal donor artifact artefact suspected expected predicted risk`)
+	denialTestWords = newWordSet(`no not non none without absent absence negative neg unstained undetected unmutated unmethylated unamplified normal
+		retention preservation preserved integrity function functional`)
+	// otherSubjectPattern matches another sample, person or time than the patient's tumor in this test, so a LOINC code does not account for it.
+	otherSubjectPattern = regexp.MustCompile(`(?i)\b(?:(?:positive|negative|internal|external|quality) controls?|control (?:tissue|sample|variant|only)|background|previous|prior (?:result|test)s?|historical|history|art[ei]fact|suspected|predicted)\b`)
+	// otherCellPattern matches the cells and compartments whose stain is no result of ER, PR or HER2.
+	otherCellPattern = regexp.MustCompile(`(?i)\b(?:cytoplasm(?:ic)?|lymphocytes?|macrophages?|stromal|myoepithelial)\b`)
+	// excludedVariantPattern matches, beside passengerPattern, the name or value of a variant that is absent or no alteration of the tumor.
+	excludedVariantPattern = regexp.MustCompile(`(?i)\b(?:not (?:detected|present|found)|undetected|pertinent negative|VOUS|unclear significance|tier (?:III|IV|[34])|clonal ha?ematopoiesis)\b`)
 	// zeroPattern matches a count or a percentage of 0.
 	zeroPattern = regexp.MustCompile(`(?:^|[ (:=])0(?:[.,]0+)?(?:$|[ %)])`)
 	// remarkWords occur in a value without changing its category.
@@ -42,8 +46,8 @@ var (
 	// otherTissuePattern matches a tissue whose result can differ from that of the invasive tumor.
 	otherTissuePattern = regexp.MustCompile(`(?i)\b(?:[DL]CIS|intraductal|adjacent|stroma|non-?neoplastic|carcinoma in[- ]situ|(?:in[- ]situ|non-?invasive|benign) (?:component|carcinoma|lesion|tissue|duct|gland|epithelium)s?)\b`)
 	// procedurePattern matches a word for the act of testing, methodPattern a method, and statedResultPattern a word that states a result beside either.
-	procedurePattern    = regexp.MustCompile(`(?i)\b(?:test(?:s|ing)?|analys[ie]s|assay|reflex(?:ed)?|panel|profil(?:e|ing)|screen(?:ing)?|stud(?:y|ies)|evaluation|assessment|determination|sequencing|genotyping|repeat|send[- ]?out)\b`)
-	methodPattern       = regexp.MustCompile(proteinTestPattern.String() + "|" + hybridizationPattern.String() + `|PCR\b|\bNGS\b`)
+	procedurePattern    = regexp.MustCompile(`(?i)\b(?:test(?:s|ing)?|analys[ie]s|assay|reflex(?:ed)?|panel|profil(?:e|ing)|screen(?:ing)?|stud(?:y|ies)|evaluation|assessment|determination|sequencing|genotyping|repeat|send[- ]?out|report|addendum|referral|lab(?:oratory)?|outside|external|result(?:s|ed)?|indicated)\b`)
+	methodPattern       = regexp.MustCompile(proteinTestPattern.String() + "|" + hybridizationPattern.String() + `|PCR\b|\b(?:NGS|22C3|28-8|SP\d+|D5F3|4B5)\b`)
 	statedResultPattern = regexp.MustCompile(`(?i)\b(?:positive|negative|detected|present|presence|found|identified)\b`)
 	// nonPresenceCodes are the LOINC codes of markerAssays whose value is an interpretation or a quantity.
 	nonPresenceCodes = strings.Fields("16112-5 16113-3 48676-1 49683-6 74860-8 74885-5 83054-7 83056-2 81695-9 94076-7")
@@ -53,6 +57,7 @@ var (
 func (c *Collector) readMarkerTest(item *resource) content {
 	test := c.findAssay(item)
 	read := c.readTestValue(item, test)
+	isCorrection := getStatusRank(item.Status) == rankCorrected
 	var genes []string
 	var reason string
 	for pair := range slices.Chunk(read.result.biomarkers.listItems(), 2) {
@@ -70,10 +75,7 @@ func (c *Collector) readMarkerTest(item *resource) content {
 	if len(genes) == 0 && read.result.unreadGenes == "" && findBinaryResult(item) == resultNegative && c.mapping.Definition.Vocabulary.IsListedGene(test.gene) {
 		words := c.splitNames(item.Code)
 		isDenial := func(word string) bool { return denialTestWords[word] && !geneTestWords[word] }
-		// In "PTEN retention: Negative" the unlisted word is what the value denies.
-		canDenyUnlistedWord := !test.hasCode && len(words.genes) > 0 && c.hasUnlistedWord(item, test) && !completionPattern.MatchString(joinNames(item.Code)) &&
-			(item.hasBooleanValue() || !alterationTestPattern.MatchString(joinNames(item.Code)))
-		if genes = appendDistinct(words.genes, test.gene); (canDenyUnlistedWord || slices.ContainsFunc(words.otherWords, isDenial) || read.result.emptyResults != "" && c.canConfirmProcedure(item)) && !assayDetailPattern.MatchString(joinNames(item.Code)) {
+		if genes = appendDistinct(words.genes, test.gene); (slices.ContainsFunc(words.otherWords, isDenial) || read.result.emptyResults != "" && c.canConfirmProcedure(item)) && !assayDetailPattern.MatchString(joinNames(item.Code)) {
 			reason = reasonUnreadName
 		} else if read.result.emptyResults != "" && (hasOppositeInterpretation(item, profile.Biomarker{}) || !c.isSupportedByValue(item, test.assay, false)) {
 			reason = reasonUnreadValue
@@ -85,7 +87,12 @@ func (c *Collector) readMarkerTest(item *resource) content {
 	if reason != "" {
 		if read.note, read.result.biomarkers, read.result.unreadGenes = reason, "", newStringList(genes); read.kind == kindMarkerTest && !test.isMutationTest {
 			c.addEmptyResult(&read, test.gene, cmp.Or(test.positiveVariant, "deficient"))
+		} else if read.result.emptyResults == "" && isCorrection {
+			c.addEmptyResult(&read, test.gene, test.positiveVariant)
 		}
+	}
+	if !isCorrection && namesOtherSubject(test.gene, joinNames(item.Code)) { // It is no later result of the tumor.
+		read.result.emptyResults = ""
 	}
 	return read
 }
@@ -117,7 +124,7 @@ func hasOppositeInterpretation(item *resource, finding profile.Biomarker) bool {
 func (c *Collector) isSupportedByName(item *resource, test identifiedTest, finding profile.Biomarker) bool {
 	names := joinNames(item.Code)
 	switch {
-	case !c.hasOnlyKnownWords(item, test, finding), otherTissuePattern.MatchString(names), c.canConfirmProcedure(item):
+	case !c.hasOnlyKnownWords(item, test, finding), namesOtherSubject(test.gene, names), c.canConfirmProcedure(item):
 		return false
 	case item.hasBooleanValue() && item.Code.hasCode(nonPresenceCodes...): // Only the name can state what is confirmed.
 		return len(c.splitNames(item.Code).otherWords) > 0 && !strings.Contains(strings.ToLower(names), "copy number")
@@ -133,14 +140,14 @@ func (c *Collector) isSupportedByName(item *resource, test identifiedTest, findi
 }
 
 // hasOnlyKnownWords reports whether every word in the name of item is listed for test, or the profile grammar reads the name and the value as finding.
-// A LOINC code accounts for unlisted words, unless they can deny the value, name another subject or property, or be the subject of a percentage.
+// A LOINC code accounts for unlisted words, unless they can deny the value, name another property, or be the subject of a percentage.
 func (c *Collector) hasOnlyKnownWords(item *resource, test identifiedTest, finding profile.Biomarker) bool {
 	name, value := c.joinSpecificNames(item.Code), getValueText(item)
 	words := c.splitName(inclusionRemarkPattern.ReplaceAllString(name, ""))
 	isPercentage := item.hasOnlyNumber() && strings.HasSuffix(value, "%")
 	words.otherWords = slices.DeleteFunc(slices.Clone(words.otherWords), func(word string) bool {
 		return words.isWordOfGeneTest(test.assay, word) ||
-			test.hasCode && !denialTestWords[word] && !otherSubjectWords[word] && !isPercentage && !mutationWordPattern.MatchString(word) && !strings.Contains(word, "methylat")
+			test.hasCode && !denialTestWords[word] && !isPercentage && !mutationWordPattern.MatchString(word) && !strings.Contains(word, "methylat")
 	})
 	if _, hasUnknownWord := words.classifyWords(test.assay); !hasUnknownWord {
 		return true
@@ -237,18 +244,25 @@ func hasOppositeScore(test assay, text string, isPositive bool) bool {
 	if !isPositive {
 		return strings.Contains(text, "3+")
 	}
-	return zeroPattern.MatchString(text) || test.gene == "ERBB2" && strings.Contains(text, "1+")
+	// PD-L1 has several scores, of which one can be 0.
+	return test.gene != "CD274" && zeroPattern.MatchString(text) || test.gene == "ERBB2" && strings.Contains(text, "1+")
 }
 
-// isSupportedVariant reports whether the name, the value and the interpretation of a variant Observation of genes agree with its binary result.
-func (c *Collector) isSupportedVariant(item *resource, genes []string) bool {
-	names, isPositive := joinNames(item.Code), findBinaryResult(item) == resultPositive
-	words := c.splitName(inclusionRemarkPattern.ReplaceAllString(names, "")).otherWords
-	isDenial := func(word string) bool { return denialTestWords[word] && !geneTestWords[word] }
-	if slices.ContainsFunc(words, isDenial) || isPositive && (slices.ContainsFunc(words, otherSubjectWords.hasWord) || passengerPattern.MatchString(strings.Join(words, " "))) {
-		return false
+// isContradictedVariant reports whether the name, the value or the interpretation of a variant Observation contradicts its binary result.
+// The name is often that of a panel, and the value a translation, so other words change nothing.
+func isContradictedVariant(item *resource) bool {
+	result, names := findBinaryResult(item), joinNames(item.Code)
+	if results := listResults(item.getValue()); hasOppositeInterpretation(item, profile.Biomarker{}) || slices.Contains(results, resultPositive) && slices.Contains(results, resultNegative) {
+		return true
 	}
-	return !hasOppositeInterpretation(item, profile.Biomarker{}) && slices.ContainsFunc(genes, func(gene string) bool {
-		return c.isSupportedByValue(item, assay{gene: gene, isMutationTest: true}, isPositive)
-	})
+	if result != resultPositive {
+		return item.hasBooleanValue() && excludedVariantPattern.MatchString(names)
+	}
+	text := inclusionRemarkPattern.ReplaceAllString(exclusionRemarkPattern.ReplaceAllString(joinNames(item.Code, item.getValue()), ""), "")
+	return passengerPattern.MatchString(text) || excludedVariantPattern.MatchString(text) || otherSubjectPattern.MatchString(text) || qualifierPattern.MatchString(joinNames(item.getValue()))
+}
+
+// namesOtherSubject reports whether names are those of a test of gene in another tissue, cell or sample than the tumor's.
+func namesOtherSubject(gene, names string) bool {
+	return otherTissuePattern.MatchString(names) || otherSubjectPattern.MatchString(names) || slices.Contains([]string{"ER", "PR", "ERBB2"}, gene) && otherCellPattern.MatchString(names)
 }

@@ -135,7 +135,13 @@ func TestResultNeedsTheSupportOfNameAndValue(t *testing.T) {
 |ER status|LA6576-8|Positive (100%, 3+)|[ER:positive]
 |PTEN retention||Negative|[] note[PTEN]
 |BRCA1 function||Absent|[] note[BRCA1]
-|KRAS gene||Negative|[] note[]`
+|KRAS NGS, pleural fluid||Not detected|[] note[]
+47303-3|ALK (D5F3) cytoplasmic staining||Positive|[ALK:fusion] note[]
+83052-1|PD-L1 22C3|LA6576-8|Positive (TPS 0%, CPS 10)|[CD274:positive]
+|BRAF V600E mutation (GRCh37, rs113488022)||Detected|[BRAF:V600E]
+39004-7|Epidermal growth factor receptor Ag [Presence] in Tissue||Positive|[EGFR:expression]
+|HER2 outside report||Yes|[] note[ERBB2]
+|PD-L1 22C3||Yes|[] note[CD274]`
 	for row := range strings.SplitSeq(table, "\n") {
 		cells := strings.Split(row, "|")
 		test := fhir.NewObservation("", "2020-01-02", cells[2], cells[3]).With("code", fhir.NewConcept(cells[0], cells[1]))
@@ -172,6 +178,10 @@ func TestVariantNeedsTheSupportOfNameValueAndInterpretation(t *testing.T) {
 	const table = `Genetic variant assessment|LA9633-4|Present|POS|[EGFR:L858R]
 Somatic variant, including VUS|LA9633-4|Detected|A|[EGFR:L858R]
 Genetic variant assessment|LA9634-2|Not detected|NEG|[] note[]
+Solid tumor panel with matched normal|LA9633-4|Présent||[EGFR:L858R]
+Hereditary cancer risk panel, VUS not reported|LA9633-4|Present||[EGFR:L858R]
+Pertinent negative|LA9634-2|Not detected (below limit of detection)||[] note[]
+Tier III variant|LA9633-4|Present||[] note[EGFR]
 Variant of uncertain significance|LA9633-4|Present||[] note[EGFR]
 Positive control variant|LA9633-4|Present||[] note[EGFR]
 Variant not detected||Yes||[] note[EGFR]
@@ -185,6 +195,38 @@ Variant not detected||Yes||[] note[EGFR]
 			With("valueCodeableConcept", fhir.NewConcept(cells[1], cells[2])).With("interpretation", []any{fhir.NewConcept(cells[3], "")})
 		if actual := describeResults(t, variant); actual != cells[4] {
 			t.Errorf("%s: got %s", row, actual)
+		}
+	}
+}
+
+func TestUnreadResultReplacesOnlyAResultOfItsSubject(t *testing.T) {
+	const date = "2020-01-02"
+	newTest := func(date, code, name, value string) fhir.Object {
+		return fhir.NewObservation("", date, "", value).With("id", name).With("code", fhir.NewConcept(code, name))
+	}
+	variant := fhir.NewVariant(date, "EGFR", "p.L858R")
+	newCorrection := func(valueCode, value string) fhir.Object {
+		return fhir.NewVariant(date, "EGFR", "p.L858R").With("id", "correction").With("status", "corrected").With("valueCodeableConcept", fhir.NewConcept(valueCode, value))
+	}
+	for description, test := range map[string]findingsCase{
+		"corrected to absent":    {resources: objects{variant, newCorrection("LA9634-2", "Absent - reported in error")}, expected: "[] note[] note[]"},
+		"corrected to uncertain": {resources: objects{variant, newCorrection("LA9633-4", "Present (VUS)")}, expected: "[] note[EGFR] note[]"},
+		"corrected test": {
+			resources: objects{newTest(date, "21702-6", "KRAS mutation", "G12C"), newTest(date, "21702-6", "KRAS mutation, previous result corrected", "G12D").With("status", "corrected")},
+			expected:  "[] note[KRAS] note[]",
+		},
+		"later test of DCIS": {
+			resources: objects{newTest(date, "48676-1", "HER2", "Positive"), newTest("2020-01-20", "48676-1", "HER2 in DCIS", "Negative")},
+			expected:  "[ERBB2:positive] note[ERBB2]",
+		},
+		"panel of DCIS": {resources: objects{newPanel(date, "HER2 IHC", "Positive").With("code", fhir.Object{"text": "DCIS biomarker panel"})}, expected: "[] note[ERBB2]"},
+		"interpretation of a component": {
+			resources: objects{newPanel(date).With("component", objects{fhir.NewComponent("48676-1", "", "Positive").With("interpretation", objects{fhir.NewConcept("NEG", "")})})},
+			expected:  "[] note[ERBB2]",
+		},
+	} {
+		if actual := describeResults(t, test.resources...); actual != test.expected {
+			t.Errorf("%s: got %s, expected %s", description, actual, test.expected)
 		}
 	}
 }

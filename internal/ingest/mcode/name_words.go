@@ -51,7 +51,7 @@ var (
 		"TMB":   newWordSet(`mut muts mb per megabase ratio`),
 		"ALK":   newWordSet(fusionWords + `expression t`), "ROS1": newWordSet(fusionWords), "RET": newWordSet(fusionWords),
 	}
-	// geneTestWords name the alterations that a test of a gene covers. So does a match of notationWordPattern.
+	// geneTestWords name the alterations that a test of a gene covers. So does a word for which isNotationWord holds.
 	geneTestWords = newWordSet(fusionWords + `mutation mutations mutational mutated mutant mut variant variants alteration alterations found identified detected present known familial specific
 		exon exons codon codons hotspot hotspots promoter domain kinase tyrosine deletion deletions del insertion insertions ins indel indels duplication duplications dup skipping splice site
 		amplification large point missense truncating itd tkd internal tandem pathogenic likely deleterious activating sensitizing sensitising resistance driver actionable common rare uncommon
@@ -61,10 +61,8 @@ var (
 
 	nameWordPattern  = regexp.MustCompile(`(?i)(?:[TC]PS ?)?(?:[<>]=?|[≤≥]) ?\d+ ?%?|\b[0-3]\+|[\pL\d]+`)
 	scoreWordPattern = regexp.MustCompile(`^[0-3]\+?$|[<>≤≥]`)
-	// notationWordPattern matches, in lower case, a number, a position, a protein or DNA change, a version or the name of a common panel.
-	notationWordPattern = regexp.MustCompile(`^(?:[<>≤≥=]+ ?\d+ ?%?|\d+\+|tso500|f1l?cdx|` +
-		`(?:(?:[a-z]|exons?|ex|codons?|introns?|ivs|chr|del|ins|ala|arg|as[np]|cys|gl[nuy]|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val)?\d+)+` +
-		`(?:[a-z]|[a-z]{0,3}(?:del|ins|dup|fs|skip)\w*|ala|arg|as[np]|cys|gl[nuy]|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter|bp)?)$`)
+	// labelWordPattern matches a word with digits that labels a control, a failed run or a polymorphism.
+	labelWordPattern = regexp.MustCompile(`^(?:qc|ntc|pc|nc|wt|rs|snp)\d|ctrl|control|fail|neg`)
 	// legendPattern matches the definition of a category, the range of a score, or a list of two opposite values.
 	legendPattern = regexp.MustCompile(`(?i)\b(?:positive|negative)(?::| ?=| if\b)[^)\n]*|\b0 ?(?:-|to) ?3\+?|\bcut-?off:? 1 ?%|` +
 		`\b(?:pos|neg|equivocal)\w*(?:(?: ?[/,] ?|,? or | vs\.? )(?:pos|neg|equivocal)\w*)+`)
@@ -190,9 +188,9 @@ func (w nameWords) classifyWords(test assay) (namedResult string, hasUnknownWord
 	return strings.Join(results, " "), hasUnknownWord
 }
 
-// isNotationWord reports whether word matches notationWordPattern, also after the gene's symbol, or is the partner in the tested fusion.
+// isNotationWord reports whether word has a digit, as a position, a change or the code of a panel does. The dbSNP id of the tested variant is one too.
 func (a assay) isNotationWord(word string) bool {
-	return notationWordPattern.MatchString(strings.TrimPrefix(word, strings.ToLower(a.gene))) || slices.Contains(strings.Split(a.positiveVariant, "::"), strings.ToUpper(word))
+	return strings.ContainsAny(word, digits) && (!labelWordPattern.MatchString(word) || a.positiveVariant != "" && strings.HasPrefix(word, "rs"))
 }
 
 // maxResultWordCount bounds the words of the result in a name.

@@ -134,6 +134,7 @@ type component struct {
 	ValueCodeableConcept concept         `json:"valueCodeableConcept"`
 	ValueString          string          `json:"valueString"`
 	ValueQuantity        json.RawMessage `json:"valueQuantity"`
+	Interpretation       []concept       `json:"interpretation"`
 }
 
 type reference struct {

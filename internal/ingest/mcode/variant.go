@@ -138,8 +138,9 @@ func (c *Collector) readVariant(item *resource, isPathogenic bool) content {
 	}
 	significance := readSignificance(append(item.listComponents(significanceCode), item.Interpretation...))
 	switch result := findBinaryResult(item); {
-	case result != "" && len(genes) > 0 && significance.exclusion == "" && !c.isSupportedVariant(item, genes):
-		read.note, read.result.unreadGenes = "the variant's name, value or interpretation has words that are not understood, or that contradict its result", newStringList(genes)
+	case result != "" && len(genes) > 0 && significance.exclusion == "" && isContradictedVariant(item):
+		read.note, read.result.unreadGenes = "the variant's name, value or interpretation contradicts its result", newStringList(genes)
+		c.addEmptyVariants(&read, genes, spellings)
 	case result == resultNegative, hasAnyCode(item.listComponents(changeTypeCode, proteinChangeTypeCode), wildTypeCode):
 		read.note = "the variant is reported as absent"
 		c.addEmptyVariants(&read, genes, spellings)
