@@ -105,7 +105,16 @@ func TestEntriesAreReadTogetherIfThatChangesTheirMeaning(t *testing.T) {
 		"not detected|EGFR L858R":                                        "not detected,!EGFR L858R",
 		"EGFR L858R, ALK|negative":                                       "EGFR L858R,ALK negative",
 		"MSI-H|liquid biopsy negative":                                   "MSI high,liquid biopsy negative",
-		"KRAS|EGFR|wild type":                                            "KRAS,EGFR wildtype",
+		"KRAS|EGFR|wild type":                                            "EGFR wildtype,!KRAS",
+		"ER|PR|negative":                                                 "PR negative,!ER",
+		"KRAS and NRAS|no mutations detected":                            "no mutations detected,!KRAS and NRAS",
+		"No mutations in|EGFR":                                           "No mutations in,!EGFR",
+		"EGFR mutation|not detected by PCR":                              "not detected by PCR,!EGFR mutation",
+		"ALK rearrangement|FISH negative":                                "FISH negative,!ALK rearrangement",
+		"BRCA2 T1915M|germline VUS":                                      "germline VUS,!BRCA2 T1915M",
+		"HER2 3+|FISH negative":                                          "!HER2 3+; FISH negative",
+		"HER2 1+|FISH negative":                                          "ERBB2 low,FISH negative",
+		"EGFR|KRAS G12C|EGFR|negative":                                   "KRAS G12C,EGFR negative",
 		"EGFR L858R|not detected":                                        "not detected,!EGFR L858R",
 		"EGFR|ALK negative|KRAS G12C|no other mutations found":           "EGFR,ALK negative,KRAS G12C,no other mutations found",
 	} {
@@ -135,4 +144,12 @@ func TestRemovedItemDoesNotChangeALaterEntry(t *testing.T) {
 	b.typeKeys("negative", kb.Enter)
 	b.waitForText("#interpretation", "ALK negative", "RET negative")
 	b.waitUntil(`!document.querySelector("#finding-items").innerText.includes("ROS1")`)
+}
+
+func TestImpliedFindingIsNotShownAsMatched(t *testing.T) {
+	_, b := openLungForm(t)
+	b.typeKeys("HER2 1+", kb.Enter, "HER2 FISH negative", kb.Enter)
+	b.waitForText("#finding-items", "ERBB2 negative")
+	b.waitForText(".criteria", "ERBB2 low")
+	b.waitUntil(`[...document.querySelectorAll("#finding-items li:has(:checked) .item-text")].map((item) => item.innerText).join() === "ERBB2 low"`)
 }

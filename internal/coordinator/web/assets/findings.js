@@ -1,7 +1,7 @@
 // The findings field. The coordinator reads all text; an item is a finding {gene, variant, rank, isImplied, isMatched, isOverruled, isPinned, savedMatches},
 // a recognized non-alteration {text, reason}, text that was not understood {text, message},
 // or text that the coordinator has not read yet {text, isUnparsed}, with a message if its request has failed.
-// The items of one entered text share a sourceId and a source {text, keys, previousId, isBareResult}. A heading or a list gives an item its meaning, so a correction reads that whole text again.
+// The items of one entered text share a sourceId and a source {text, keys, previousId, isResult, isBareResult}. A heading or a list gives an item its meaning, so a correction reads that whole text again.
 
 import { listTerms, parseFindings } from "./api.js";
 import { createButton, html } from "./dom.js";
@@ -31,14 +31,26 @@ const listLostKeys = (keys, response) => keys.filter((key) => !listItems(respons
 const isResultWithoutGene = (text, response) => response.findings.length + response.errors.length === 0 && !hasGeneSymbol(text);
 /** A text whose last item is one word. */
 const lastWordPattern = /(^|[,;\n])\s*[\w-]+$/;
-/** A result that names its own test or subject, so that it is complete without a gene. */
-const ownTestPattern = /\b(ngs|ihc|f?ish|pcr|(ct)?[dr]na|panel|sequencing|germline|plasma|liquid|amplifications|fusions|mutations|alterations|other|her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr)\b/i;
+/** A text that needs a gene after it. */
+const openEndPattern = /\b(in|for|of)\W*$/i;
+/** The words after a result that only say how it was obtained. */
+const methodSuffixPattern = /(\b(by|on|in|via|with|using|per)\b|[(,]).*/is;
+/** A test of many genes, or a kind of alteration. */
+const ownTestPattern = /\b(ngs|(ct)?[dr]na|panel|sequencing|germline|plasma|liquid|amplifications|fusions|mutations|alterations|other|her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr)\b/i;
 
 /** Returns the gene of an item's key, unless the item has a variant. */
 function getBareGene(key) {
   const [gene, variant] = JSON.parse(key);
   return variant ? undefined : gene;
 }
+
+/** Returns whether a result without a gene names its own test or subject, so that it is complete. A classification never is. */
+function hasOwnSubject(text, response) {
+  return ownTestPattern.test(text.replace(methodSuffixPattern, "")) && !openEndPattern.test(text) && response.non_alterations.every(({ reason }) => ["absent", "failed"].includes(reason));
+}
+
+/** Returns whether text, whose items have keys, has only the names of genes. */
+const hasOnlyGenes = ({ text, keys }) => keys.every(getBareGene) && text.split(/(?:[\s,;/&+]|\b(?:and|or)\b)+/i).filter(Boolean).length <= keys.length;
 
 /**
  * Returns {text, response} of the entry source and the later entry text as one text, or undefined if that has the meaning of the separate entries.
@@ -53,7 +65,7 @@ async function loadJointReading(source, { text, response }, isAdjacent) {
   const joint = await parseJoined(` ${cellSeparator} `);
   if (hasNewItem(joint.response.findings)) return joint;
   if (!isAdjacent) return undefined;
-  if (source.isBareResult) { // it can head this entry
+  if (source.isBareResult || (source.isResult && hasOnlyGenes({ text, keys: listItems(response).map(getItemKey) }))) { // it can head this entry
     const headed = await parseJoined("; ");
     return hasNewItem(headed.response.errors) ? headed : undefined;
   }
@@ -61,8 +73,8 @@ async function loadJointReading(source, { text, response }, isAdjacent) {
   // Only a gene alone takes the result. A complete finding is never reversed.
   const statement = lastWordPattern.test(source.text) && await parseJoined(" ");
   if (statement && hasNewItem(statement.response.findings) && !hasNewItem(statement.response.errors) &&
-    listLostKeys(source.keys, statement.response).every(getBareGene)) return statement;
-  return ownTestPattern.test(text) && (source.text.includes(" ") || !source.keys.every(getBareGene)) ? undefined : joint;
+    listLostKeys(source.keys, statement.response).every(getBareGene)) return { ...statement, isCompleted: true };
+  return hasOwnSubject(text, response) && !hasOnlyGenes(source) ? undefined : joint;
 }
 
 const formatParameter = ({ gene, variant }) => [gene, variant].filter(Boolean).join(":");
@@ -132,7 +144,17 @@ export function createFindingsField(onChange) {
       const isEntryLost = listItems(joint.response).map(getItemKey).every((key) => source.keys.includes(key) || removedKeys.includes(key));
       return !isEntryLost && { ...entry, ...joint, previousId: source.previousId, removedKeys, joinedItems };
     }));
-    return readings.findLast(Boolean) ?? entry;
+    return joinListedGenes(readings.findLast(Boolean) ?? entry, new Map(groups));
+  }
+
+  /** Returns reading together with the entries of genes alone that directly precede it, if a later result has completed its gene. They can share that result. */
+  async function joinListedGenes(reading, itemsBySourceId) {
+    const items = itemsBySourceId.get(reading.previousId);
+    const source = items?.[0].source;
+    if (!reading.isCompleted || !source || !hasOnlyGenes(source) || listRemovedKeys(source).length > 0) return reading;
+    const text = `${source.text}; ${reading.text}`;
+    itemsBySourceId.delete(reading.previousId);
+    return joinListedGenes({ ...reading, text, response: await parseFindings(text), previousId: source.previousId, joinedItems: [...items, ...reading.joinedItems] }, itemsBySourceId);
   }
 
   /** Returns the coordinator's reading of the item unparsed, with its findings ordered among those of the other texts. */
@@ -147,12 +169,17 @@ export function createFindingsField(onChange) {
   function applyReading(unparsed, { text, sourceId, previousId, response, removedKeys, joinedItems }) {
     if (joinedItems.some((item) => !field.items.includes(item))) return parseItem(unparsed); // one was removed during the requests
     const items = listItems(response);
-    const source = { text, keys: items.map(getItemKey), previousId, isBareResult: isResultWithoutGene(text, response) && !ownTestPattern.test(text) };
+    const isResult = isResultWithoutGene(text, response);
+    const source = { text, keys: items.map(getItemKey), previousId, isResult, isBareResult: isResult && !hasOwnSubject(text, response) };
     const earlierItems = field.items.filter((item) => item.sourceId === sourceId || joinedItems.includes(item));
     for (const item of earlierItems) Object.assign(item, { sourceId, source });
     field.items = field.items.filter((item) => item !== unparsed && (!earlierItems.includes(item) || (!item.message && source.keys.includes(getItemKey(item)))));
     for (const item of items.filter((other) => !removedKeys.includes(getItemKey(other)))) {
       if (item.message || !field.items.map(getItemKey).includes(getItemKey(item))) field.items.push({ ...item, sourceId, source });
+    }
+    // An entry that only repeats earlier items takes them over, so that the next entry can describe it.
+    if (!field.items.some((item) => item.sourceId === sourceId)) {
+      for (const item of field.items.filter((other) => !other.message && source.keys.includes(getItemKey(other)))) Object.assign(item, { sourceId, source });
     }
   }
 
@@ -243,7 +270,7 @@ export function createFindingsField(onChange) {
       const isListed = (item, list) => list.some((other) => formatParameter(other) === formatParameter(item));
       // A finding whose gene is matched by a broader criterion is in the context too.
       const changed = listAllFindings().filter((item) => Boolean(item.isOverruled) !==
-        (item.isMatched ? isListed(item, context) && !biomarkers.some(({ gene }) => gene === item.gene) : isListed(item, biomarkers)));
+        (item.isMatched ? (isListed(item, context) && !biomarkers.some(({ gene }) => gene === item.gene)) || (Boolean(item.isImplied) && !isListed(item, biomarkers)) : isListed(item, biomarkers)));
       for (const item of changed) item.isOverruled = !item.isOverruled;
       if (changed.length > 0) field.setItems(field.items);
     },
