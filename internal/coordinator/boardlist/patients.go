@@ -31,11 +31,15 @@ var (
 	absencePattern = regexp.MustCompile(`(?i)^\s*(no?|nd|false|0|[-−–]ve|normal|equivocal|indeterminate|inconclusive|ordered|requested|sent|tbd|\?|not .*|(likely )?benign|(results? )?(pending|await).*|` +
 		`(no|none|nil)\b.*\b(mutation|variant|alteration|fusion|rearrangement|amplification|detected|found|identified|seen).*)\s*$`)
 	// alterationPattern matches a result that only confirms the finding to its left, and does not narrow it.
-	alterationPattern = regexp.MustCompile(`(?i)^\s*(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|(likely )?(pathogenic|oncogenic)|tier (ii?|[12]))( \((VAF )?[\d.]+ ?%\))?\s*$`)
+	alterationPattern = regexp.MustCompile(`(?i)^\s*(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|confirmed|(likely )?(pathogenic|oncogenic)( variant| mutation)?|tier (ii?|[12])[a-d]?|class [45])( \(((VAF )?[\d.]+ ?%|tier (ii?|[12])[a-d]?|class [45]|(likely )?pathogenic)\))?\s*$`)
 	// valueHeadingPattern matches the folded heading of a column of results that names no test of its own, as "HPV status" does.
 	valueHeadingPattern = regexp.MustCompile(`^(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*(results?|findings?|status|outcome|conclusion|interpretation|class(ification)?|significance|call|detected|present|found|pos(itive)?neg(ative)?|pathogenicity|variant|score|value|level|expression)+(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*$`)
 	// caseHeadingPattern matches those of them that can also describe the case.
 	caseHeadingPattern = regexp.MustCompile(`^(final|overall|clinical)?(status|outcome|conclusion)$`)
+	// verdictHeadingPattern matches those whose cells confirm or deny a finding.
+	verdictHeadingPattern = regexp.MustCompile(`result|class|significance|pathogenicity|call|detected|present|found|neg`)
+	// denialWordPattern matches a text with a negative result anywhere in it.
+	denialWordPattern = regexp.MustCompile(`(?i)\b(neg(ative)?|not (detected|found|identified|seen)|wild.?type|vus|(uncertain|unknown)( clinical)? significance|benign)\b`)
 	// methodPattern matches those that can belong to another test than a finding with a description.
 	methodPattern = regexp.MustCompile(`lab|ihc|ish|score|level|value|expression`)
 	// normalValuePattern matches a result that is no alteration, whatever its test.
@@ -303,16 +307,17 @@ func canDenyDistantTest(cell workbook.Cell, row workbook.Row, h *header) bool {
 	testIndex := h.findTestIndex(cell.Column)
 	test, testHeading := strings.TrimSpace(row.FindCell(testIndex).Value), foldHeading(h.headings[testIndex])
 	isSymbol := endsWithSymbol(test) && wordListPattern.MatchString(test)
-	isNormal := !isEmpty(text) && (qualifierPattern.MatchString(text) || normalValuePattern.MatchString(text) || normalMarkerPattern.MatchString(test+" "+text))
+	isNormal := !isEmpty(text) && (qualifierPattern.MatchString(text) || denialWordPattern.MatchString(text) || normalValuePattern.MatchString(text) || normalMarkerPattern.MatchString(test+" "+text))
 	isNamedTest := isSymbol || testHeading == "biomarker" || testHeading == "mutation"
 	switch {
-	case isEmpty(test), !isSymbol && methodPattern.MatchString(heading):
+	case isEmpty(test), !isSymbol && methodPattern.MatchString(heading) && (!isNamedTest || !isNormal):
 		return false
 	case column != "":
 		return testHeading == "biomarker" && isSymbol && isEmpty(text)
 	case caseHeadingPattern.MatchString(heading) || h.columns[cell.Column-1] == "prior_therapies":
 		return isNamedTest && isNormal
-	case testHeading == "biomarker" && strings.HasPrefix(heading, "result"), isSymbol && !isEmpty(text) && (testHeading == "biomarker" || heading == "variant"):
+	case testHeading == "biomarker" && strings.HasPrefix(heading, "result"), isSymbol && !isEmpty(text) && (testHeading == "biomarker" || heading == "variant"),
+		!isEmpty(text) && verdictHeadingPattern.MatchString(heading) && !methodPattern.MatchString(heading):
 		return !alterationPattern.MatchString(text)
 	}
 	return isNormal || isNamedTest && (noResultPattern.MatchString(text) || absencePattern.MatchString(text))
@@ -333,7 +338,7 @@ func canBeUnlabelledResult(cell workbook.Cell, row workbook.Row, h *header) bool
 		return false
 	case test == "", placeholderPattern.MatchString(test), noResultPattern.MatchString(test):
 		return false
-	case deniedResultPattern.MatchString(text):
+	case deniedResultPattern.MatchString(text), denialWordPattern.MatchString(text) && !commentHeadingPattern.MatchString(heading):
 		return true
 	case heading == "", commentHeadingPattern.MatchString(heading):
 		return false

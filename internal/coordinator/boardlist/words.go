@@ -210,6 +210,9 @@ func (w Words) findRecordNumber(text string) string {
 // findUnknownText returns the first word that keeps text from being sent in column, or text itself if no word belongs there, or "".
 func (w Words) findUnknownText(column, text string) string {
 	text = normalizeText(text)
+	if strings.EqualFold(text, "#N/A") && column != "cancer_type" && !isListColumn(column) {
+		return text // the coordinator would read this failed lookup as "N/A"
+	}
 	if wordlessPattern.MatchString(text) || (column == "stage" || column == "line") && (numberPattern.MatchString(text) || w.isTypicalOf(column, text)) {
 		return ""
 	}

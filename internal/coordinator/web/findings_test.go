@@ -108,6 +108,7 @@ func TestEntriesAreReadTogetherIfThatChangesTheirMeaning(t *testing.T) {
 		"KRAS|EGFR|wild type":                                            "EGFR wildtype,!KRAS",
 		"ER|PR|negative":                                                 "PR negative,!ER",
 		"KRAS and NRAS|no mutations detected":                            "no mutations detected,!KRAS and NRAS",
+		"KRAS/NRAS|NGS negative":                                         "NGS negative,!KRAS/NRAS",
 		"No mutations in|EGFR":                                           "No mutations in,!EGFR",
 		"EGFR mutation|not detected by PCR":                              "not detected by PCR,!EGFR mutation",
 		"ALK rearrangement|FISH negative":                                "FISH negative,!ALK rearrangement",
@@ -152,4 +153,19 @@ func TestImpliedFindingIsNotShownAsMatched(t *testing.T) {
 	b.waitForText("#finding-items", "ERBB2 negative")
 	b.waitForText(".criteria", "ERBB2 low")
 	b.waitUntil(`[...document.querySelectorAll("#finding-items li:has(:checked) .item-text")].map((item) => item.innerText).join() === "ERBB2 low"`)
+}
+
+func TestInsertedLinesAreReadAsPastedLines(t *testing.T) {
+	_, b := openLungForm(t)
+	b.evaluate(`document.querySelector("#finding").dispatchEvent(new InputEvent("beforeinput", { data: "HER2 3+\nNo mutations detected" }))`)
+	b.waitForText(".criteria", "ERBB2 positive")
+	b.evaluate(`((dataTransfer) => (dataTransfer.setData("text", "PD-L1 60%\nNo fusions detected"), document.querySelector("#finding").dispatchEvent(new DragEvent("drop", { dataTransfer }))))(new DataTransfer())`)
+	b.waitForText("#finding-items", "PD-L1 high")
+}
+
+func TestEntryCompletesAReopenedFinding(t *testing.T) {
+	_, b := openForm(t, "cancer_type=IDC&biomarker=ERBB2:negative&biomarker=PIK3CA")
+	b.waitForText(".criteria", "ERBB2 negative")
+	b.fillInput("#finding", "wild type"+kb.Enter+"HER2 2+")
+	b.waitForText(".criteria", "ERBB2 low", "PIK3CA wildtype")
 }

@@ -297,7 +297,7 @@ func TestPageAndTerminalWithholdTheSameCells(t *testing.T) {
 		{Findings: "EGFR exon 19 24680"}: false, {Findings: "EGFR L858R (943.476.5919)"}: false,
 		{CancerType: "Jane"}: false, {CancerType: "Mrs Doe"}: false, {CancerType: "Li Wu"}: false, {CancerType: "J.D."}: false, {CancerType: "王伟"}: false, {CancerType: "MAX"}: false,
 		{CancerType: "00123456"}: false, {Findings: "1961-03-12"}: false, {Findings: "EGFR L858R (Jane Doe)"}: false, {Findings: "EGFR L858R, 00123456"}: false,
-		{Findings: "TP53; EGRF L858R"}: false, {Stage: "Müller"}: false, {Line: "123456"}: false, {PriorTherapies: "carboplatin + pemetrxd"}: false, {Endpoint: "Smith"}: false,
+		{Findings: "TP53; EGRF L858R"}: false, {Stage: "Müller"}: false, {Stage: "#N/A"}: false, {Line: "#N/A"}: false, {Endpoint: "#N/A"}: false, {Line: "123456"}: false, {PriorTherapies: "carboplatin + pemetrxd"}: false, {Endpoint: "Smith"}: false,
 		{CancerType: "advanced gastric cancer (AGC)", Findings: "gBRCA1m; HER2pos; KRASG12C; t(8;21)", Stage: "FIGO IIIC", Line: "2nd line"}:    true,
 		{CancerType: "acute myeloid leukaemia", PriorTherapies: "7+3", Stage: "n/a", Line: "99", Endpoint: "alive_12m"}:                         true,
 		{CancerType: "TNBC", Findings: "NM_004333.6(BRAF):c.1799T>A (p.Val600Glu), VAF 31%", PriorTherapies: "Keytruda™, Capécitabine 1000 mg"}: true,
@@ -467,4 +467,20 @@ func TestStruckTextIsRefused(t *testing.T) {
 		buildMergedFile(t, header+formatRuns(`<strike val="false"/>`)): "Row 2|LUAD|EGFR L858R; KRAS G12C|",
 		buildMergedFile(t, header+"KRAS G12C,"+struckCell):             `Row 2|LUAD|KRAS G12C||Not read: "Notes".`,
 	})
+}
+
+func TestResultOfADescribedFindingMustConfirmIt(t *testing.T) {
+	expectedByContent := map[string]string{
+		"Dx,Findings,Classification\nHGSOC,BRCA2 S1982fs,Class 5":  `Row 2|HGSOC|BRCA2 S1982fs||Not read: "Classification".`,
+		"Dx,Findings,Result\nLUAD,ALK fusion,Pathogenic (Tier IA)": `Row 2|LUAD|ALK fusion||Not read: "Result".`,
+		"Dx,Findings,Notes\nLUAD,ALK fusion,margins negative":      `Row 2|LUAD|ALK fusion||Not read: "Notes".`,
+	}
+	for _, content := range []string{
+		"Dx,Mutation,Result\nLUAD,ALK fusion,FISH negative", "Dx,Mutation,Result\nLUAD,ALK fusion,✗", "Dx,Biomarkers,Result\nLUAD,EGFR L858R,PCR: not detected",
+		"Dx,Findings,Classification\nHGSOC,BRCA2 T1915M,Class 3", "Dx,Findings,Interpretation\nHGSOC,BRCA2 T1915M,Variant of uncertain clinical significance",
+		"Dx,Mutation,FISH result\nLUAD,ALK fusion,negative", "Dx,Mutation,Status\nLUAD,ALK fusion,Fusion not detected", "Dx,Findings,Verdict\nLUAD,ALK fusion,FISH negative",
+	} {
+		expectedByContent[content] = "error: can be the result of"
+	}
+	expectLists(t, expectedByContent)
 }

@@ -57,15 +57,16 @@ export function createListField({ addText, formatItem, renderControls, onRemove,
   }, { tabindex: -1 }); // Enter does the same
   const field = createField(options, combobox, [html.div({ class: "input-row" }, combobox.element, addButton), list]);
 
-  // An input would join the lines of a pasted report with spaces.
-  field.input.addEventListener("paste", (event) => {
-    const text = event.clipboardData.getData("text").trim();
+  // An input would join the lines of a report with spaces. A touch keyboard's clipboard fires only beforeinput.
+  function handleInsertion(event) {
+    const text = ((event.clipboardData ?? event.dataTransfer)?.getData("text") ?? event.data ?? "").trim();
     if (!/[\r\n]/.test(text)) return;
     event.preventDefault();
     const { value, selectionStart, selectionEnd } = field.input;
     field.input.value = "";
     addText(value.slice(0, selectionStart) + text + value.slice(selectionEnd));
-  });
+  }
+  for (const type of ["paste", "drop", "beforeinput"]) field.input.addEventListener(type, handleInsertion);
   // Text left in the input would be submitted without a preview. The input stays active while another window has the focus.
   // Removing the view also fires blur, and then the text may be unfinished.
   field.input.addEventListener("blur", () => queueMicrotask(() => {

@@ -16,7 +16,7 @@ const reasonLabels = { synonymous: "synonymous", benign: "benign", uncertain: "u
 
 const formatItem = (item) => item.text ?? formatBiomarker(item);
 const isChecked = (item) => Boolean(item.isMatched) !== Boolean(item.isOverruled);
-const getItemKey = (item) => JSON.stringify([item.gene, item.variant, item.text, item.reason]);
+const getItemKey = (item) => JSON.stringify([item.gene, item.variant || undefined, item.text, item.reason]);
 
 async function listFindingOptions(text) {
   if (/[,;]/.test(text)) return [];
@@ -50,7 +50,10 @@ function hasOwnSubject(text, response) {
 }
 
 /** Returns whether text, whose items have keys, has only the names of genes. */
-const hasOnlyGenes = ({ text, keys }) => keys.every(getBareGene) && text.split(/(?:[\s,;/&+]|\b(?:and|or)\b)+/i).filter(Boolean).length <= keys.length;
+function hasOnlyGenes({ text, keys }) {
+  const words = text.toUpperCase().split(/(?:[\s,;/&+]|\b(?:AND|OR)\b)+/).filter(Boolean);
+  return keys.every(getBareGene) && (words.length <= keys.length || words.every(hasGeneSymbol));
+}
 
 /**
  * Returns {text, response} of the entry source and the later entry text as one text, or undefined if that has the meaning of the separate entries.
@@ -264,6 +267,12 @@ export function createFindingsField(onChange) {
     setFindings(biomarkers = [], context = []) {
       const matched = biomarkers.map((item) => ({ ...item, isMatched: true }));
       field.setItems([...matched, ...context.map((item) => ({ ...item, isMatched: false, isPinned: true, savedMatches: matched.length === maxMatchedCount ? matched : undefined }))]);
+      // Each finding is an entry, which a later one can complete. A link's gene can be a whole text.
+      lastSourceId = undefined;
+      for (const item of field.items.filter(({ gene }) => /^[A-Z\d-]+$/.test(gene))) {
+        Object.assign(item, { sourceId: crypto.randomUUID(), source: { text: formatParameter(item), keys: [getItemKey(item)], previousId: lastSourceId } });
+        lastSourceId = item.sourceId;
+      }
     },
     /** Makes the Match boxes show the findings that the canonical profile matches, which can differ from the requested ones. */
     showMatches({ biomarkers = [], context = [] }) {

@@ -15,11 +15,15 @@ const resultHeadingPattern = /^(test|ngs|biomarker|mutation|variant)?(results?|f
 /** A result other than an alteration, beside those of qualifierPattern. */
 const absencePattern = /^(no?|nd|false|0|[-−–]ve|normal|equivocal|indeterminate|inconclusive|ordered|requested|sent|tbd|\?|not .*|(likely )?benign|(results? )?(pending|await).*|(no|none|nil)\b.*\b(mutation|variant|alteration|fusion|rearrangement|amplification|detected|found|identified|seen).*)$/i;
 /** A result that only confirms the finding to its left, and does not narrow it. */
-const alterationPattern = /^(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|(likely )?(pathogenic|oncogenic)|tier (ii?|[12]))( \((VAF )?[\d.]+ ?%\))?$/i;
+const alterationPattern = /^(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|confirmed|(likely )?(pathogenic|oncogenic)( variant| mutation)?|tier (ii?|[12])[a-d]?|class [45])( \(((VAF )?[\d.]+ ?%|tier (ii?|[12])[a-d]?|class [45]|(likely )?pathogenic)\))?$/i;
 /** The folded heading of a column of results that names no test of its own, as "HPV status" does. */
 const valueHeadingPattern = /^(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*(results?|findings?|status|outcome|conclusion|interpretation|class(ification)?|significance|call|detected|present|found|pos(itive)?neg(ative)?|pathogenicity|variant|score|value|level|expression)+(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*$/;
 /** Those of them that can also describe the case. */
 const caseHeadingPattern = /^(final|overall|clinical)?(status|outcome|conclusion)$/;
+/** Those whose cells confirm or deny a finding. */
+const verdictHeadingPattern = /result|class|significance|pathogenicity|call|detected|present|found|neg/;
+/** A text with a negative result anywhere in it. */
+const denialWordPattern = /\b(neg(ative)?|not (detected|found|identified|seen)|wild.?type|vus|(uncertain|unknown)( clinical)? significance|benign)\b/i;
 /** Those that can belong to another test than a finding with a description. */
 const methodPattern = /lab|ihc|ish|score|level|value|expression/;
 /** A result that is no alteration, whatever its test. */
@@ -131,11 +135,12 @@ function canDenyDistantTest({ column: index, text }, row, header) {
   const testHeading = foldHeading(header.headings.get(testIndex));
   const isSymbol = endsWithSymbol(test) && wordListPattern.test(test);
   const isNamedTest = isSymbol || testHeading === "biomarker" || testHeading === "mutation";
-  const isNormal = !isEmpty(text) && (qualifierPattern.test(text) || normalValuePattern.test(text) || normalMarkerPattern.test(`${test} ${text}`));
-  if (!isSymbol && methodPattern.test(heading)) return false;
+  const isNormal = !isEmpty(text) && (qualifierPattern.test(text) || denialWordPattern.test(text) || normalValuePattern.test(text) || normalMarkerPattern.test(`${test} ${text}`));
+  if (!isSymbol && methodPattern.test(heading) && (!isNamedTest || !isNormal)) return false;
   if (header.columns.has(index)) return testHeading === "biomarker" && isSymbol && isEmpty(text);
   if (caseHeadingPattern.test(heading) || header.columns.get(index - 1) === "prior_therapies") return isNamedTest && isNormal;
   if ((testHeading === "biomarker" && heading.startsWith("result")) || (isSymbol && !isEmpty(text) && (testHeading === "biomarker" || heading === "variant"))) return !alterationPattern.test(text);
+  if (!isEmpty(text) && verdictHeadingPattern.test(heading) && !methodPattern.test(heading)) return !alterationPattern.test(text);
   return isNormal || (isNamedTest && (noResultPattern.test(text) || absencePattern.test(text)));
 }
 
@@ -150,7 +155,7 @@ function canBeUnlabelledResult({ column: index, text }, row, header) {
   const [folded, test] = [foldHeading(heading), findCell(row, testIndex)?.text];
   const hasOwnTest = heading.split(/[^\p{L}\p{N}]+/u).some((word) => word === word.toUpperCase() && isTestName(word)) || markerPattern.test(heading);
   if (header.columns.has(index) || Object.values(headingsByColumn).flat().includes(folded) || valueHeadingPattern.test(folded) || otherSubjectPattern.test(heading) || hasOwnTest || isEmpty(test)) return false;
-  if (deniedResultPattern.test(text)) return true;
+  if (deniedResultPattern.test(text) || (denialWordPattern.test(text) && !commentHeadingPattern.test(heading))) return true;
   if (heading === "" || commentHeadingPattern.test(heading)) return false;
   if (isTestName(test)) return !alterationPattern.test(text);
   return ["biomarker", "mutation"].includes(foldHeading(header.headings.get(testIndex))) && (qualifierPattern.test(text) || absencePattern.test(text) || noResultPattern.test(text));

@@ -94,6 +94,7 @@ function findRecordNumber(text) {
 /** Returns the first word that keeps the cell from being sent in column, or its text if no word belongs there, or "". */
 export function findUnknownText(column, cell) {
   const text = normalizeText(cell);
+  if (text.toUpperCase() === "#N/A" && ["stage", "line", "endpoint"].includes(column)) return text; // the coordinator would read this failed lookup as "N/A"
   if (wordlessPattern.test(text) || (["stage", "line"].includes(column) && (/^\d{1,3}$/.test(text) || isTypicalOf(column, text)))) return "";
   return listMatches(text, wordPattern).find((word) => !isKnown(word) && !isAcronymIn(word, text)) ?? findRecordNumber(text) ??
     (isTypicalOf(column, text) || isTypicalOf("any", text) ? "" : text);
