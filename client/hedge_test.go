@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const usualLatency = 170 * time.Millisecond
@@ -236,4 +237,24 @@ func TestOverloadGetsFewAttemptsAndOnlySilenceIsHedged(t *testing.T) {
 			t.Errorf("a call to silent coordinators made %d attempts, expected at least 3", attemptCount)
 		}
 	})
+}
+
+// If home is lost after 1.2 s, a call without a hedge has too little time left to wait for the late site elsewhere.
+func TestKnownIssueSharedClientSkipsTheHedge(t *testing.T) {
+	var isHedged bool
+	runWithServers(t, func(t *testing.T, apiClient *client.Client, home, standby *pipeServer) {
+		for _, server := range []*pipeServer{home, standby} {
+			server.sendsHeartbeats.Store(true)
+			server.latency.Store(int64(2 * time.Second)) // the wait for a late site
+		}
+		const callCount = 60
+		for range callCount {
+			go func() { _, _ = apiClient.Submit(t.Context(), client.Query{}) }()
+			time.Sleep(101 * time.Millisecond)
+		}
+		time.Sleep(client.MaxTimeout)
+		isHedged = standby.queryCount.Load() == callCount
+		t.Logf("%d of %d calls were hedged", standby.queryCount.Load(), callCount)
+	})
+	require.KnownIssue(t, isHedged, true, false)
 }
