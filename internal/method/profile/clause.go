@@ -53,6 +53,9 @@ func interpretClause(gene string, tokens []token) (reading, *FieldError) {
 	if namesOnlyTest(tokens) || isEmptyField(tokens) {
 		return newNoResultError(gene)
 	}
+	if gene != "CD274" && containsValue(tokens, labelToken, "ic") {
+		return reading{}, newFieldError("variant", nil, "a result of %s in immune cells is not that of the tumor", gene)
+	}
 	isStain := !hasSpecificSubject(tokens) && hasOnlyClasses(tokens, "expression") && !containsValue(tokens, resultToken, "wildtype", "unmethylated")
 	switch {
 	case gene == "PGR" && isStain && !isBare(tokens):
@@ -66,6 +69,11 @@ func interpretClause(gene string, tokens []token) (reading, *FieldError) {
 	}
 	if gene == "ERBB2" && isHER2Status(tokens) {
 		return interpretHER2Status(tokens)
+	}
+	if score := cutMissingHybridization(tokens); gene == "ERBB2" && score != nil && isHER2Status(score) {
+		if result, err := interpretHER2Status(score); err == nil && result.findings != nil {
+			return result, nil
+		}
 	}
 	if reasons := filterTokens(tokens, reasonToken); reasons != nil {
 		if isNegated(tokens) || containsKind(tokens, pathogenicToken) {
@@ -85,6 +93,9 @@ func interpretClause(gene string, tokens []token) (reading, *FieldError) {
 		return interpretPDL1Score(tokens)
 	case isNegated(tokens):
 		return interpretNegation(gene, tokens)
+	}
+	if index := slices.IndexFunc(tokens, func(t token) bool { return t.value == "+" }); index >= 0 && namesOnlyAmplificationTest(tokens[index+1:]) {
+		return newNoResultError(gene)
 	}
 	if err := checkNumbers(gene, tokens); err != nil {
 		return reading{}, err
@@ -124,6 +135,12 @@ func hasConflictingResults(tokens []token) bool {
 	// In "EGFR- L858R", the hyphen can be a sign or punctuation.
 	if index := slices.Index(tokens, token{kind: resultToken, value: "minus"}); index >= 0 && hasSubject(tokens[index:]) {
 		return true
+	}
+	if containsValue(tokens, resultToken, "unmethylated") && slices.Contains(tokens, token{kind: resultToken, value: "positive", isImplied: true}) {
+		return true // "methylated/unmethylated"
+	}
+	if index := slices.Index(tokens, token{kind: resultToken, value: "negative"}); index >= 0 && index+1 < len(tokens) && tokens[index+1] == (token{kind: resultToken, value: "deficient"}) {
+		return true // "MMR negative (deficient)" is no denial, unlike "negative for deficiency"
 	}
 	isNegative := containsValue(tokens, resultToken, "negative", "minus", "wildtype")
 	negatorIndex := slices.Index(tokens, token{kind: negatorToken})
@@ -166,7 +183,10 @@ func interpretNegation(gene string, tokens []token) (reading, *FieldError) {
 		unstainedSuppressors[gene] && isStained(tokens) && !containsValue(tokens, resultToken, "wildtype"):
 		return reading{}, newFieldError("variant", []string{"loss", "wildtype"}, "an absent or negative %s can be a lost protein or no mutation", gene)
 	case sequencedGenes[gene] && isStained(tokens), containsValue(tokens, labelToken, "ish") && !rearrangedGenes[gene] && gene != "RET" && gene != "MYCN",
-		(isGenotyped(gene) || class == "" && hasSubject(tokens)) && containsValue(tokens, labelToken, "ratio", "copies"): // the test does not read the gene's sequence
+		(isGenotyped(gene) || class == "" && hasSubject(tokens)) && containsValue(tokens, labelToken, "ratio", "copies"),
+		(isGenotyped(gene) || class == "" && gene != "MYCN") && deniesOnlyCopyNumber(tokens),
+		gene != "TP53" && !rearrangedGenes[gene] && !hasSubject(tokens) && containsValue(tokens, labelToken, "ihc") && containsValue(tokens, resultToken, "wildtype"): // the test does not read the gene's sequence
+	case strings.HasSuffix(gene, "RAS") && containsValue(tokens, pathogenicToken, "actionable"): // most RAS mutations have no drug
 	case (rearrangedGenes[gene] || mutationClassGenes[gene]) && deniesOnlyMutation(tokens): // it leaves the gene's usual alteration, a fusion or an amplification, open
 	case class == "" && (hasSubject(tokens) || containsValue(tokens, resultToken, "wildtype")), class == "promoter" && gene == "TERT",
 		class == "" && sequencedGenes[gene] && !containsValue(tokens, resultToken, "negative", "minus"):
@@ -177,6 +197,17 @@ func interpretNegation(gene string, tokens []token) (reading, *FieldError) {
 		return newReading(gene, "unmethylated")
 	}
 	return reading{reason: ReasonAbsent}, nil
+}
+
+// deniesOnlyCopyNumber reports whether the denial in tokens is that of a copy number test alone,
+// unlike those of "no mutations or CNV" and "wild type, CNV negative".
+func deniesOnlyCopyNumber(tokens []token) bool {
+	index := slices.IndexFunc(tokens, func(t token) bool { return containsValue([]token{t}, labelToken, "ratio", "copies", "cnv") })
+	if index < 0 || containsValue(tokens[:index], classToken, "mutation") {
+		return false
+	}
+	wildtypeIndex := slices.Index(tokens[:index], token{kind: resultToken, value: "wildtype"})
+	return wildtypeIndex < 0 || !isNegated(tokens[wildtypeIndex+1:])
 }
 
 // deniesOnlyMutation reports whether tokens deny every sequence change of their gene, and no other kind of alteration.
@@ -214,7 +245,7 @@ func interpretClasses(gene string, tokens []token) (reading, *FieldError) {
 	switch {
 	case slices.Equal(words, []string{"splice"}) && oncogenes[gene] && !hasSpecificSubject(tokens):
 		return reading{}, newFieldError("variant", nil, "a splice variant of %s can activate or truncate it; give the exon or the DNA change", gene)
-	case phrase == "" && hasSubject(tokens) && containsValue(tokens, labelToken, "copies") && !containsKind(tokens, numberToken):
+	case phrase == "" && (hasSubject(tokens) && containsValue(tokens, labelToken, "copies") || !isBare(tokens) && containsValue(tokens, labelToken, "cnv")) && !containsKind(tokens, numberToken):
 		return reading{}, newFieldError("variant", []string{"amp", "gain", "loss"}, "a copy number change of %s can be a gain or a loss", gene)
 	case phrase == "promoter" && (gene == "MGMT" || gene == "MLH1"):
 		return reading{}, newFieldError("variant", []string{"methylated", "unmethylated"}, "the promoter of %s is tested for methylation; give the result", gene)
@@ -334,11 +365,20 @@ func interpretSpecificSubject(gene string, tokens []token) (reading, *FieldError
 		return reading{}, newFieldError("variant", nil, "c.%s does not give this protein change of %s; correct either, or separate two findings with \";\"", text, gene)
 	}
 	if variants == nil {
-		for _, text := range listValues(tokens, dnaToken) {
+		texts := listValues(tokens, dnaToken)
+		for _, text := range texts {
+			if slices.ContainsFunc(texts, func(other string) bool { return isInSameCodon(other, parseSubstitutionPosition(text)) }) {
+				return reading{}, newFieldError("variant", nil, "two bases of one %s codon are changed; add the protein change", gene)
+			}
 			// A deletion across a splice site of an oncogene can keep the reading frame, and activate it.
 			if variant := translateDNAChange(gene, text); variant != "" && (variant != "truncating" || !oncogenes[gene] || !strings.Contains(text, "_")) {
 				variants = append(variants, variant)
 			}
+		}
+		if variants != nil && slices.ContainsFunc(texts, func(text string) bool {
+			return parseSubstitutionPosition(text) > 0 && translateDNAChange(gene, text) == ""
+		}) {
+			return reading{}, newFieldError("variant", nil, "the effect of one of these %s DNA changes is unknown; add the protein changes", gene)
 		}
 	}
 	switch {
@@ -363,6 +403,12 @@ func parseSubstitutionPosition(text string) (position int) {
 	return position
 }
 
+// isInSameCodon reports whether the base change in text is at another base of the codon that has position.
+func isInSameCodon(text string, position int) bool {
+	other := parseSubstitutionPosition(text)
+	return other != position && (other+2)/3 == (position+2)/3
+}
+
 // findOtherDNAChange returns a base change in tokens that gives none of their protein changes, whose canonical forms are variants, or "".
 func findOtherDNAChange(gene string, variants []string, tokens []token) string {
 	// The older numbering of histones omits the first codon, and BIC's positions of BRCA1 and BRCA2 count from the start of the transcript.
@@ -376,10 +422,7 @@ func findOtherDNAChange(gene string, variants []string, tokens []token) string {
 		if position == 0 {
 			continue
 		}
-		sharesCodon := slices.ContainsFunc(texts, func(other string) bool {
-			otherPosition := parseSubstitutionPosition(other)
-			return otherPosition != position && (otherPosition+2)/3 == (position+2)/3
-		})
+		sharesCodon := slices.ContainsFunc(texts, func(other string) bool { return isInSameCodon(other, position) })
 		known := Biomarker{gene, translateDNAChange(gene, text)}
 		isAtCodon := slices.ContainsFunc(slices.Concat(listValues(tokens, changeToken), variants), func(variant string) bool {
 			change, isChange := parseProteinChange(variant)
@@ -387,7 +430,11 @@ func findOtherDNAChange(gene string, variants []string, tokens []token) string {
 			return !isChange || max(offset, -offset) <= maxCodonOffset
 		})
 		isKnownVariant := slices.ContainsFunc(variants, func(variant string) bool { return known.Matches(Biomarker{gene, variant}) })
-		if !isKnownVariant && (!isAtCodon || isCanonicalSubstitution(known.Variant) && !sharesCodon) {
+		// A change of the codon's first or second base leaves no known variant as it is.
+		changesResidueAgain := slices.ContainsFunc(texts, func(other string) bool {
+			return isInSameCodon(other, position) && parseSubstitutionPosition(other)%3 != 0
+		})
+		if isKnownVariant && changesResidueAgain && isCanonicalSubstitution(known.Variant) && slices.Contains(variants, known.Variant) || !isKnownVariant && (!isAtCodon || isCanonicalSubstitution(known.Variant) && !sharesCodon) {
 			return text
 		}
 	}

@@ -30,6 +30,11 @@ func (v *Vocabulary) parseDiagnosis(text string) (Diagnosis, error) {
 	if err != nil {
 		return Diagnosis{}, err
 	}
+	if groups := biopsySitePattern.FindStringSubmatch(name); groups != nil && !tumorWordPattern.MatchString(groups[1]) {
+		if own, _, err := v.parseCancerName(groups[2]); err != nil || v.getTissue(own) != v.getTissue(code) || own == "MEL" && code == "SKCM" {
+			return Diagnosis{}, newFieldError("cancer_type", nil, "%s can name the site of a metastasis; name the primary cancer, as in \"metastatic lung adenocarcinoma\"", quoteTerm(text))
+		}
+	}
 	isCode := func(word string) bool { return strings.EqualFold(strings.Trim(word, ",;"), code) }
 	if homonymCodes[code] && !strings.EqualFold(strings.TrimSpace(text), code) && slices.ContainsFunc(strings.Fields(name), isCode) {
 		return Diagnosis{}, newFieldError("cancer_type", nil, "OncoTree's %s is %s, and clinicians use it for another cancer; write the name, or the code alone",
@@ -46,6 +51,13 @@ func (v *Vocabulary) parseDiagnosis(text string) (Diagnosis, error) {
 	}
 	return Diagnosis{code, stage, findings}, nil
 }
+
+var (
+	// biopsySitePattern matches a pathology report's line "SITE: metastatic HISTOLOGY".
+	biopsySitePattern = regexp.MustCompile(`(?i)^(.+?)(?:[,:;(]| [-–—] )\s*([^,:;(]*\bmetastatic [^,;()]*(?:oma|cancer|tumou?r|scc|ca)\b.*)`)
+	// tumorWordPattern matches the name of a tumor, unlike that of an organ.
+	tumorWordPattern = regexp.MustCompile(`(?i)oma\b|cancer|tumou?r|neoplasm|primary|\b(?:n?sclc|crc|hcc|rcc|pdac|tnbc)\b`)
+)
 
 // homonymCodes are the OncoTree codes that clinicians write for another cancer, or for something else.
 var homonymCodes = newWordSet(`AA ABC ABL AIS ALT AM AN ATM BA BL BMT CCS CM CPC CPT DA DES DF EP EPM FA GCT GS HS LM MAC MBC MCD MCS MF MNET MP MPC MRC MS MT

@@ -200,3 +200,12 @@ func BenchmarkParseFindings(b *testing.B) {
 		})
 	}
 }
+
+func TestEmptyCellOfAPastedTableIsNoAlteration(t *testing.T) {
+	for text, expected := range map[string]string{"EGFR\t\nKRAS\tG12C\nBRAF\t\n": "error", "TP53\t\nKRAS G12C\t\n": "TP53 KRAS:G12C"} {
+		parsed := BuiltinVocabulary().ParseFindings(text, nil)
+		if actual := formatParsedFindings(parsed); !strings.HasSuffix(actual, expected) || slices.Contains(parsed.Findings, Biomarker{Gene: "EGFR"}) {
+			t.Errorf("%q is %q, expected the suffix %q", text, actual, expected)
+		}
+	}
+}

@@ -193,6 +193,8 @@ func shareSuffix(list []clause) *FieldError {
 		return newScopeError(list[0].gene)
 	case !isDenial && testIndex >= 0 && hasSubject(source.tokens[testIndex:]): // "EGFR and KRAS testing: G12C" lists the tested genes
 		return newScopeError(list[0].gene)
+	case hasSpecificSubject(source.tokens) && describesTestedGenes(list):
+		return newScopeError(list[0].gene)
 	case hasSpecificSubject(source.tokens) || containsKind(source.tokens, numberToken) && !isExplicitList(list):
 		if isDenial || !hasSpecificSubject(source.tokens) && countInheritingGenes(list) == len(list)-1 { // "EGFR, MET amplification (CN 12)"
 			return newScopeError(list[0].gene)
@@ -217,6 +219,13 @@ func shareSuffix(list []clause) *FieldError {
 		list[index].isListMember = true
 	}
 	return nil
+}
+
+// describesTestedGenes reports whether the words after list can be the result of testing all its genes, as in "KIT, PDGFRA: exon 11 deletion".
+func describesTestedGenes(list []clause) bool {
+	source := list[len(list)-1]
+	isPanel := isConjunction(source.joiner) || isDriverGene(source.gene) && isDriverGene(list[len(list)-2].gene)
+	return isPanel && slices.Contains(source.tokens[:slices.IndexFunc(source.tokens, func(t token) bool { return hasSpecificSubject([]token{t}) })], token{kind: colonToken})
 }
 
 // countInheritingGenes returns the number of bare genes in list that would have the variant of its last clause if they shared its tokens.

@@ -34,6 +34,8 @@ func interpretMarker(marker string, tokens []token) (reading, *FieldError) {
 	switch {
 	case hasSpecificSubject(tokens) || containsValue(tokens, resultToken, "wildtype"):
 	case (marker == "TMB" || marker == "HRD") && containsValue(tokens, labelToken, "ihc", "ish"): // neither test measures them
+	case marker == "MSI" && results == nil && (containsValue(tokens, classToken, "expression") || containsValue(tokens, labelToken, "protein") ||
+		containsValue(tokens, labelToken, "ihc") && !isNegated(tokens)): // present proteins are the normal result
 	case len(results) > 1:
 		return newConflictError(marker)
 	case results != nil && !isNegated(tokens), results != nil && results[0] == normal && !containsKind(tokens, negatorToken):
@@ -192,6 +194,39 @@ func isPositiveHER2Word(word token, stain []token) bool {
 	return word.value == "positive" || word.value == "high"
 }
 
+// namesOnlyAmplificationTest reports whether tokens have no result, as "FISH for amplification" and "amplification testing" do not.
+func namesOnlyAmplificationTest(tokens []token) bool {
+	index := slices.IndexFunc(tokens, func(t token) bool { return t.kind == classToken && t.value == "amp" })
+	return index >= 0 && !hasResult(tokens) && !containsKind(tokens, numberToken) &&
+		(containsValue(tokens[:index], prepositionToken, "for") || containsValue(tokens[index+1:], labelToken, "test"))
+}
+
+// cutMissingHybridization returns the stain of tokens such as "3+, FISH not performed", if its score needs no hybridization. Otherwise it returns nil.
+func cutMissingHybridization(tokens []token) []token {
+	index, last := slices.Index(tokens, token{kind: labelToken, value: "ish"}), len(tokens)-1
+	if index < 0 || !containsValue(tokens[last:], reasonToken, string(ReasonFailed)) || !isBare(tokens[index:last]) || containsKind(tokens[:index], reasonToken) {
+		return nil
+	}
+	if _, hybridization, score, _ := splitHER2Tests(tokens[:index]); hybridization != nil || score < 0 || score == 2 {
+		return nil
+	}
+	return tokens[:index]
+}
+
+// deniesStain reports whether tokens say "IHC negative", "negative by IHC" or "no expression", which exclude the score 2+. "Negative (IHC 2+)" gives the overall status.
+func deniesStain(tokens []token) bool {
+	if containsValue(tokens, classToken, "expression") && !containsValue(tokens, labelToken, "increased") && containsKind(tokens, negatorToken) {
+		return true
+	}
+	tokens = slices.DeleteFunc(slices.Clone(tokens), func(t token) bool { return t.kind == colonToken })
+	for index := 0; index+1 < len(tokens); index++ {
+		if tokens[index].value == "ihc" && isNegated(tokens[index+1:index+2]) || index+2 == len(tokens) && isNegated(tokens[index:index+1]) && tokens[index+1].value == "ihc" {
+			return true
+		}
+	}
+	return false
+}
+
 // interpretHER2Status combines the stain's score, the in situ hybridization and the stated status, as ASCO and CAP define them.
 func interpretHER2Status(tokens []token) (reading, *FieldError) {
 	stain, hybridization, score, ok := splitHER2Tests(tokens)
@@ -211,6 +246,10 @@ func interpretHER2Status(tokens []token) (reading, *FieldError) {
 		score == 3 && slices.ContainsFunc(stain, func(t token) bool { return t.value == "%" && t.upper <= 10 }), // 3+ requires more than 10% of cells
 		isAmplified && !isPredicate(hybridization) && isNegated(stain) && !isStained(stain) && score < 0,        // "negative for HER2 amplification, high"
 		isPositive && !isAmplified && (isNotAmplified || score == 0 || score == 1):
+		return newConflictError("ERBB2")
+	case isAmplified && namesOnlyAmplificationTest(hybridization):
+		return newNoResultError("ERBB2")
+	case score == 2 && hybridization == nil && (deniesStain(tokens) || isNegative && containsValue(stain, labelToken, "sequencing")):
 		return newConflictError("ERBB2")
 	case isPositive && hybridization == nil && score < 0 && !isStained(stain) && containsValue(stain, labelToken, "sequencing"):
 		return reading{}, newFieldError("variant", []string{"amp", "mutation"}, "a positive sequencing result of HER2 can be an amplification or a mutation")

@@ -15,6 +15,7 @@ const (
 	minCopiesBesideRatio    = 4  // ASCO/CAP 2018, group 1
 	minRearrangedPercent    = 15 // of the cells, by in situ hybridization
 	minMethylatedPercent    = 10
+	minReceptorScore        = 3 // Allred
 	minP16Percent           = 70
 	minUnstableMarkerCount  = 2
 	minGenomicInstability   = 33 // the lower of the thresholds in use
@@ -125,7 +126,7 @@ func (m *measurements) supportMarker(finding Biomarker, tokens []token) bool {
 		if score := classifyScore(finding.Gene, tokens); score != "" {
 			return score == finding.Variant
 		}
-		return isAbnormal && !canBeBelow(m.percentages, 1) && numbers[0].lower > 0 || !isAbnormal && !isAnyAtLeast(m.percentages, 1)
+		return isAbnormal && !canBeBelow(m.percentages, 1) && numbers[0].lower > 0 || !isAbnormal && !isAnyAtLeast(m.percentages, 1) && !isAnyAtLeast(m.others, minReceptorScore)
 	case "TMB":
 		return !slices.ContainsFunc(numbers, func(number token) bool {
 			score := classifyScore("TMB", []token{number})

@@ -113,12 +113,13 @@ func (p *textParser) continueStatement(current *statement) bool {
 	}
 	genes := listValues(previous.words, geneToken)
 	labels := continuationLabels[append(genes, "")[0]]
+	isSecondScore := containsKind(words, numberToken) && containsKind(previous.words, numberToken) && !containsValue(words, labelToken, "ish")
 	switch {
 	case len(genes) != 1 || labels == nil:
 		return false
 	case current.namesGene(): // "HER2 2+; HER2 FISH negative"
 		if genes[0] != "ERBB2" || listValues(words, geneToken, "ERBB2") != nil || previous.isCompact() || !isHER2Status(words) || !isHER2Status(previous.words) ||
-			containsValue(words, labelToken, "ish") == containsValue(previous.words, labelToken, "ish") && previous.nonAlterations == nil {
+			containsValue(words, labelToken, "ish") == containsValue(previous.words, labelToken, "ish") && previous.nonAlterations == nil && !isSecondScore {
 			return false
 		}
 	case containsKind(words, reasonToken) && !containsValue(words, labelToken, "ish"), !containsValue(words[:1], labelToken, labels...) && (words[0].kind != numberToken || !isBare(previous.words)):

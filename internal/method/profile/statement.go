@@ -3,6 +3,7 @@ package profile
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -113,6 +114,9 @@ func parseClauses(tokens []token) ([]clause, *FieldError) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkTestedGenes(tokens); err != nil {
+		return nil, err
+	}
 	segments, err := splitSegments(tokens)
 	if err != nil {
 		return nil, err
@@ -142,6 +146,57 @@ func parseClauses(tokens []token) ([]clause, *FieldError) {
 	return clauses, nil
 }
 
+// checkTestedGenes refuses a list of genes alone whose result names one of them again, as in "KRAS, BRAF: BRAF V600E". The list has the tested genes.
+func checkTestedGenes(tokens []token) *FieldError {
+	var genes []string // the current list
+	start := 0         // of the tokens after its last gene
+	for index, next := range tokens {
+		if !isGeneOrPair(next) {
+			continue
+		}
+		between := tokens[start:index]
+		start = index + 1
+		if len(genes) > 0 && next.value == genes[len(genes)-1] && (next.isAlias || len(between) == 1 && between[0].value == "slash") { // HER2/ERBB2
+			continue
+		}
+		isMember := slices.ContainsFunc(genes, func(gene string) bool { return sharesGene(next.value, gene) })
+		if next.kind == pairToken { // "TP53, ALK (EML4-ALK)" and the canonical form list no tested genes
+			isMember = isMember && !containsValue(between, colonToken, "compact") &&
+				slices.ContainsFunc(genes, func(gene string) bool { return !sharesGene(next.value, gene) && canInheritClass(gene, "fusion") })
+		}
+		// "KRAS and TP53 mutations (KRAS G12D, TP53 R175H)" details each member.
+		isDetail := isMember && hasSubject(between) && containsValue(between, separatorToken, "parenthesis") &&
+			!slices.ContainsFunc(genes, func(gene string) bool { return !containsValue(tokens[index:], geneToken, gene) })
+		if isMember && len(genes) > 1 && !isDetail && !hasOwnDescription(between) {
+			return newScopeError(genes[0])
+		}
+		prefixStart := len(between)
+		for prefixStart > 0 && between[prefixStart-1].kind != separatorToken {
+			prefixStart--
+		}
+		switch {
+		case next.kind == pairToken || !isBare(between[prefixStart:]): // "loss of MLH1 and PMS2"
+			genes = nil
+		case !isBare(between) || index == len(between) || isMember:
+			genes = []string{next.value}
+		case genes != nil:
+			genes = append(genes, next.value)
+		}
+	}
+	return nil
+}
+
+// hasOwnDescription reports whether tokens, which lie between a list of genes and a further gene, complete the list.
+func hasOwnDescription(tokens []token) bool {
+	for index, next := range tokens {
+		if before := tokens[:index]; next.kind == separatorToken && next.value != "hyphen" &&
+			(hasResult(before) || containsValue(before, classToken, "loss") || next.value != "parenthesis" && !isBare(before)) {
+			return true
+		}
+	}
+	return containsKind(tokens, changeToken)
+}
+
 // checkSuspendedHyphens refuses a minus sign that can instead stand for the alteration after a later gene's hyphen, as in "ER- and PR-positive".
 func checkSuspendedHyphens(tokens []token) *FieldError {
 	var signedGenes []string
@@ -150,8 +205,14 @@ func checkSuspendedHyphens(tokens []token) *FieldError {
 		case next.kind == separatorToken || next.value == "minus":
 		case next.kind == geneToken && len(rest) > 0 && rest[0].value == "minus":
 			signedGenes = append(signedGenes, next.value)
-		case next.kind == geneToken && len(rest) > 1 && rest[0].value == "hyphen" && rest[1].value != "low": // HER2-low is a name of its own
-			suffix := rest[1:]
+		case next.kind == geneToken && len(rest) > 0 && (rest[0].value == "hyphen" || canEndSuspendedList(tokens, index)):
+			suffix := rest
+			for len(suffix) > 0 && suffix[0].value == "hyphen" {
+				suffix = suffix[1:]
+			}
+			if next.value == "ERBB2" && containsValue(suffix[:min(len(suffix), 1)], resultToken, "low") { // HER2-low is a name of its own
+				suffix = nil
+			}
 			if end := slices.IndexFunc(suffix, func(t token) bool { return t.kind == separatorToken || isGeneOrPair(t) }); end >= 0 {
 				suffix = suffix[:end]
 			}
@@ -166,6 +227,13 @@ func checkSuspendedHyphens(tokens []token) *FieldError {
 		}
 	}
 	return nil
+}
+
+// canEndSuspendedList reports whether the gene at index can share its result without a hyphen, as in "estrogen- and progesterone receptor positive".
+// Beside a plus sign or a score, a hyphen is a minus sign.
+func canEndSuspendedList(tokens []token, index int) bool {
+	return index > 0 && tokens[index-1].value == "and" && tokens[index].value != "CD274" && !slices.Contains(tokens, plusSign) &&
+		!containsKind(tokens[index+1:min(index+4, len(tokens))], numberToken)
 }
 
 // canDescribePrevious reports whether the words between a comma and the gene of current can instead complete previous,
@@ -195,6 +263,10 @@ func checkSegments(segments []clause) *FieldError {
 			!isBare(segment.tokens) && endsEarlierItem(segments[index-1].tokens) {
 			return newScopeError(segment.gene)
 		}
+		if namesAbnormalResult(gene) && cmp.Or(segment.gene, gene) == gene && (segment.joiner == "or" || segment.joiner == "slash") && isBare(segments[index-1].listTokens()) &&
+			containsValue(segment.tokens[:min(len(segment.tokens), 1)], resultToken, "stable", "low", "proficient") { // "MSI/MSS"
+			return newScopeError(gene)
+		}
 		if gene != "" && segment.joiner == "comma" && isDescribedTwice(segment) {
 			return newScopeError(segment.gene)
 		}
@@ -204,11 +276,20 @@ func checkSegments(segments []clause) *FieldError {
 		previous := segments[index-1].listTokens()
 		isAlternative := (segment.joiner == "or" || segment.joiner == "slash" && !containsKind(segment.tokens, labelToken)) && // "mutation or wild-type"
 			isNegated(segment.tokens) && !hasSubject(segment.tokens) && namesAlteration(gene, previous)
-		if isAlternative || segment.joiner == "comma" && namesAlteration(gene, previous) && deniesOtherTest(segment.tokens) {
+		if isAlternative || isOtherTestMissing(gene, previous, segment) || segment.joiner == "comma" && namesAlteration(gene, previous) && deniesOtherTest(segment.tokens) {
 			return newScopeError(gene)
 		}
 	}
 	return nil
+}
+
+// isOtherTestMissing reports whether previous states a finding of gene and next a test without a result, as in "ER positive, NGS pending".
+// The hybridization of HER2 is part of its status, and "BRAF V600E (PCR): pending" names one test.
+func isOtherTestMissing(gene string, previous []token, next clause) bool {
+	namesTest := listMethods(next.tokens) != nil || !hasOnlyClasses(next.tokens, "mutation", "alteration")
+	isFinding := hasResult(previous) || containsValue(previous, classToken, "loss") || containsKind(previous, changeToken) && next.joiner == "comma"
+	return namesTest && isFinding && containsValue(next.tokens, reasonToken, string(ReasonFailed)) && !containsKind(previous, reasonToken) &&
+		(gene != "ERBB2" || !containsValue(next.tokens, labelToken, "ish"))
 }
 
 // endsEarlierItem reports whether tokens, which a separator follows, can be the end of the previous line, as in "G12C, TP53 mutation".
@@ -362,6 +443,14 @@ func interpretStatement(text string, words []token) (statementReading, *FieldErr
 	if deniesNormalResult(words) {
 		return statementReading{}, newFieldError("variant", nil, "%s can deny or repeat a normal result; state the result that the tumor has", quoteTerm(text))
 	}
+	if err := checkSigns(text, words); err != nil {
+		return statementReading{}, err
+	}
+	return interpretQualifiedWords(text, words)
+}
+
+// interpretQualifiedWords is interpretStatement after the checks of its words.
+func interpretQualifiedWords(text string, words []token) (statementReading, *FieldError) {
 	tokens, err := applyQualifiers(slices.Clone(words))
 	if err != nil {
 		return statementReading{}, err
@@ -390,6 +479,61 @@ func interpretStatement(text string, words []token) (statementReading, *FieldErr
 		return statementReading{}, newContradictionError("variant", a, b)
 	}
 	return whole, nil
+}
+
+// suspendedReceptorPattern matches a hormone whose hyphen stands for a later "receptor", which the lexicon reads as part of another name.
+var suspendedReceptorPattern = regexp.MustCompile(`(?i)(?:estrogen|progesterone)-[ ,/].*receptor`)
+
+// checkSigns refuses a minus sign that can be punctuation before the result, as in "MMR- deficient", and a genotype, as in "BRCA2 -/-".
+func checkSigns(text string, words []token) *FieldError {
+	var asColons []token
+	gene := ""
+	for index, next := range words {
+		if next.kind == geneToken {
+			gene = next.value
+		}
+		if next.value != "minus" && next != plusSign || index == 0 {
+			continue
+		}
+		rest := words[index+1:]
+		if len(rest) > 1 && rest[0].value == "slash" && rest[1] == next && receptorGenes[gene] == "" && gene != "PGR" && gene != "ERBB2" {
+			return newFieldError("variant", nil, "the signs in %s can be a genotype or results; give the result in words", quoteTerm(text))
+		}
+		// "FISH-" is the usual negative result, and interpretHER2Status checks what follows it.
+		if next.value == "minus" && !containsKind(words[index-1:index], separatorToken, colonToken) && words[index-1].value != "ish" && startsWithResult(rest) {
+			if asColons == nil {
+				asColons = slices.Clone(words)
+			}
+			asColons[index] = token{kind: colonToken}
+		}
+	}
+	isUnclear := containsValue(words, resultToken, "minus") && suspendedReceptorPattern.MatchString(text)
+	if asColons != nil && !isUnclear {
+		signed, _ := interpretQualifiedWords(text, words)
+		punctuated, err := interpretQualifiedWords(text, asColons)
+		isUnclear = err != nil || !slices.Equal(signed.findings, punctuated.findings)
+	}
+	if isUnclear {
+		return newFieldError("variant", nil, `a hyphen in %s can be a minus sign or punctuation; write a colon or "negative"`, quoteTerm(text))
+	}
+	return nil
+}
+
+// startsWithResult reports whether words, which follow a minus sign, can be another result of its gene.
+// After a comma or a parenthesis, a score or an alteration is a detail of the sign, as in "HER2- (2+)".
+func startsWithResult(words []token) bool {
+	if end := slices.IndexFunc(words, isGeneOrPair); end >= 0 {
+		for end > 0 && words[end].kind != separatorToken && containsKind(words[:end], separatorToken) {
+			end--
+		}
+		words = words[:end]
+	}
+	adjacent := words
+	if end := slices.IndexFunc(words, func(t token) bool { return t.kind == separatorToken }); end >= 0 {
+		adjacent = words[:end]
+	}
+	return !isNegated(adjacent) && !isBare(adjacent) ||
+		!isNegated(words) && (listLevels(words) != nil || containsKind(words, pathogenicToken) || containsValue(words, qualifierToken, "intensity", "weak"))
 }
 
 // deniesNormalResult reports whether words have a normal result as the label of a negative answer, as in "KRAS wild-type: no" and "pMMR negative".
@@ -426,6 +570,10 @@ func (r *statementReading) addClause(text string, index int) *FieldError {
 		return err
 	}
 	if result.reason != "" {
+		if hasScoreBeforeOtherTest(next.gene, next.listTokens()) {
+			_, err := newConflictError(next.gene)
+			return err
+		}
 		if len(r.clauses) > 1 {
 			text = next.gene + " in " + text
 		}
@@ -451,6 +599,31 @@ func (r *statementReading) addClause(text string, index int) *FieldError {
 	}
 	r.findings = append(r.findings, result.findings...)
 	return nil
+}
+
+// hasScoreBeforeOtherTest reports whether tokens start with a score or a category that is a finding by itself,
+// and continue with the result of another test, as in "HER2 3+, no mutations detected".
+func hasScoreBeforeOtherTest(gene string, tokens []token) bool {
+	namesOtherTest := func(words []token, hasScore bool) bool {
+		// Without a score, the method can be that of the category: "MSI-H not detected by PCR".
+		return hasSpecificSubject(words) || !hasOnlyClasses(words, "expression") ||
+			hasScore && containsValue(words, labelToken, "sequencing", "pcr", "cnv", "ish") && !containsValue(tokens, reasonToken, string(ReasonUncertain))
+	}
+	end := slices.IndexFunc(tokens, func(t token) bool {
+		return t.kind == negatorToken || t.kind == reasonToken || namesOtherTest([]token{t}, true)
+	})
+	if end < 0 {
+		return false
+	}
+	first, hasScore := tokens[:end], containsKind(tokens[:end], numberToken)
+	if !namesOtherTest(tokens[end:], hasScore) || !hasScore && listLevels(first) == nil && (!isNegated(first) || tokens[end].kind != negatorToken) {
+		return false
+	}
+	if !hasScore && (first[end-1].kind == colonToken || tokens[end].value == "amp" && gene != "CD274" && !isStained(first)) { // a heading, or "high-level amplification"
+		return false
+	}
+	score, err := interpretClause(gene, first)
+	return score.findings != nil || err != nil && hasScore && isNegated(first)
 }
 
 // mergeCodeletion replaces the losses of both 1p and 19q by their marker, which other reports state as one finding.

@@ -68,7 +68,7 @@ func cutStatement(text string) (current *statement, rest string) {
 	} else if number == "" && strings.HasPrefix(text[end:], ". ") {
 		line, rest = "", "*"+rest // the period of a list marker
 	}
-	current.text = strings.TrimLeft(line, "-*> ")
+	current.text, current.hasDash = strings.TrimLeft(line, "-*> "), strings.HasPrefix(line, "-")
 	if current.hasSign = line == "-"+current.text; line == "-" { // a dash alone can be the result of the item before it
 		current.text, current.hasListMarker = line, false
 	}

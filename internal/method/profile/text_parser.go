@@ -14,6 +14,7 @@ type statement struct {
 	terminator    byte // ';', '|', ',', '.' or '\n', or 0 at the end of the text
 	hasListMarker bool
 	hasSign       bool    // the list marker touches the text, so it can be a minus sign
+	hasDash       bool    // the list marker is a dash
 	isInherited   bool    // it was read with the words of its heading
 	words         []token // before applyQualifiers, and with an unknownToken for each word that was not read
 	test          testScope
@@ -63,7 +64,7 @@ type textParser struct {
 }
 
 func (v *Vocabulary) parseText(text string, isKnownGene func(string) bool) *textParser {
-	p := &textParser{vocabulary: v, isKnownGene: isKnownGene, text: foldCharacters(text)}
+	p := &textParser{vocabulary: v, isKnownGene: isKnownGene, text: foldCharacters(markEmptyCells(text))}
 	for rest, isRead := p.text, true; rest != "" && isRead; {
 		var cell string
 		if cell, rest, _ = strings.Cut(rest, CellSeparator); rest != "" {
@@ -72,10 +73,91 @@ func (v *Vocabulary) parseText(text string, isKnownGene func(string) bool) *text
 		isRead = p.parseCell(cell)
 	}
 	p.refuseUnreadGenes()
+	p.refuseTestNames()
+	p.refuseMinusMarkers()
 	p.omitMutationDenials()
 	p.resolveEquivocalHER2()
 	p.refuseContradictions()
 	return p
+}
+
+var (
+	tableRowPattern  = regexp.MustCompile(`\S\t+\S`)
+	emptyCellPattern = regexp.MustCompile(`(?im)^([\w-]+(?: (?:mutation|fusion|rearrangement|amplification)s?)?) *\t[\t ]*\r?$`)
+)
+
+// markEmptyCells rewrites a row of a pasted table that has a name and an empty result as the empty field "NAME:".
+func markEmptyCells(text string) string {
+	if !strings.Contains(text, "\t") || !tableRowPattern.MatchString(text) {
+		return text
+	}
+	return emptyCellPattern.ReplaceAllString(text, "$1:")
+}
+
+// refuseTestNames refuses names alone that can be the title of the results after them:
+// a list of genes of which a later statement describes one, and "Microsatellite instability" above a normal stain.
+func (p *textParser) refuseTestNames() {
+	if !slices.ContainsFunc(p.statements, func(s *statement) bool { return s.isGeneList() || s.getTitleGenes() != nil }) {
+		return
+	}
+	isDescribed := map[string]bool{}
+	isGeneAlone := func(index int) bool {
+		return index >= 0 && index < len(p.statements) && len(p.statements[index].words) == 1 && p.statements[index].namesGene()
+	}
+	var next *statement // the next one that names a gene
+	for index, current := range slices.Backward(p.statements) {
+		genes := listValues(current.words, geneToken)
+		isList := current.isGeneList() && (len(genes) > 1 || current.terminator == '\n' && (isGeneAlone(index-1) || isGeneAlone(index+1)))
+		if isList && slices.ContainsFunc(genes, func(gene string) bool { return isDescribed[gene] }) ||
+			next != nil && slices.Contains(current.getTitleGenes(), next.getFirstGene()) && deniesAlteration(next.words) {
+			_, err := newNoResultError(genes[0])
+			current.refuse(err)
+		}
+		for _, c := range current.clauses {
+			for gene := range strings.SplitSeq(c.gene, fusionSeparator) {
+				isDescribed[gene] = isDescribed[gene] || !isBare(c.listTokens())
+			}
+		}
+		if current.namesGene() {
+			next = current
+		}
+	}
+}
+
+// isGeneList reports whether s starts with a gene alone, and has no change and no result.
+func (s *statement) isGeneList() bool {
+	return len(s.clauses) > 0 && isBare(s.clauses[0].listTokens()) && !hasResult(s.words) && !hasSpecificSubject(s.words)
+}
+
+// genesByTitle maps a marker to the genes whose results a report lists under its name.
+var genesByTitle = map[string][]string{
+	"MSI": {"MMR", "MLH1", "MSH2", "MSH6", "PMS2"}, "MMR": {"MSI", "MLH1", "MSH2", "MSH6", "PMS2"}, "HRD": {"BRCA", "BRCA1", "BRCA2"},
+}
+
+// getTitleGenes returns the genes that s can be the title of, if it is a line with only the name of a marker's abnormal result.
+func (s *statement) getTitleGenes() []string {
+	if s.terminator != '\n' || s.hasListMarker || s.isInherited || len(s.clauses) != 1 || s.isCompact() {
+		return nil
+	}
+	if gene := s.clauses[0].gene; namesAbnormalResult(gene) && isBare(s.words) || !hasVerdict(s.words) && strings.HasSuffix(strings.ToLower(s.text), " deficiency") {
+		return genesByTitle[gene]
+	}
+	return nil
+}
+
+// refuseMinusMarkers refuses the alterations after a dash, if another item starts with a plus sign or an earlier item of its line has no list marker.
+func (p *textParser) refuseMinusMarkers() {
+	hasPlusSign := slices.ContainsFunc(p.statements, func(s *statement) bool {
+		return strings.HasPrefix(strings.TrimPrefix(s.text, "("), "+") && s.namesGene()
+	})
+	isAfterUnmarkedItem := false
+	for _, current := range p.statements {
+		isSign := hasPlusSign || isAfterUnmarkedItem && !hasVerdict(current.words) && (current.hasSign || !hasSpecificSubject(current.words))
+		isAfterUnmarkedItem = current.terminator == ';' && (isAfterUnmarkedItem || !current.hasListMarker && current.namesGene() && isGeneOrPair(current.words[0]))
+		if current.hasDash && isSign && slices.ContainsFunc(current.findings, Biomarker.IsAlteration) {
+			current.refuse(newFieldError("variant", nil, "the dash before %s can be a minus sign or a bullet; give the result in words", quoteTerm(current.text)))
+		}
+	}
 }
 
 // CellSeparator joins the texts of two cells of a table's row. No heading, denial or test of one applies to the next.

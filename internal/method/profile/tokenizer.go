@@ -299,6 +299,9 @@ func (t *tokenizer) scanPunctuation() bool {
 		return emitSeparator(1, "parenthesis")
 	case ')', ']':
 		t.isAfterParenthesis = true
+		if last := len(t.tokens) - 1; last > 1 && t.tokens[last].kind == geneToken && t.tokens[last-1].value == "parenthesis" {
+			t.tokens[last].isAlias = t.tokens[last-2].value == t.tokens[last].value
+		}
 		return !t.endsOtherResult() && t.emitTokens(1)
 	case '"', '\'', '.':
 		return (t.text[0] != '.' || rest == "" || !isDigit(rest[0])) && (t.text != ".." || !isBare(t.tokens)) &&
@@ -332,6 +335,8 @@ func (t *tokenizer) scanPunctuation() bool {
 		switch {
 		case strings.HasPrefix(rest, "-"):
 			return emitSeparator(2, "pair")
+		case t.isSignBeforeItem():
+			return false
 		case isBeforeWord:
 			return emitSeparator(1, "hyphen")
 		case isBetweenWords:
@@ -340,6 +345,26 @@ func (t *tokenizer) scanPunctuation() bool {
 		return t.emitTokens(1, token{kind: resultToken, value: "minus"})
 	}
 	return false
+}
+
+// isSignBeforeItem reports whether the hyphen that starts the text can be the result of the item after it, as in "KRAS G12C, -EGFR".
+func (t *tokenizer) isSignBeforeItem() bool {
+	last := t.tokens[max(len(t.tokens)-1, 0):]
+	spaceCount := len(t.text[1:]) - len(strings.TrimLeft(t.text[1:], " "))
+	isAfterSeparator := containsKind(last, separatorToken)
+	if 1+spaceCount == len(t.text) || !isAlphanumeric(t.text[1+spaceCount]) || !isAfterSeparator && (t.isAfterWord || spaceCount > 0) {
+		return false
+	}
+	rest := tokenizer{vocabulary: t.vocabulary, original: t.original[1+spaceCount:], text: t.text[1+spaceCount:], lastGene: t.lastGene}
+	rest.scanWord()
+	isGene := slices.ContainsFunc(rest.tokens, isGeneOrPair)
+	switch {
+	case containsKind(last, colonToken): // a bullet, unless the gene is alone
+		return isGene && isBare(rest.tokens) && (rest.text == "" || rest.text[0] == ',')
+	case containsKind(last, geneToken): // "EML4 -ALK"
+		return isGene && isDriverGene(last[0].value)
+	}
+	return isGene || isAfterSeparator && hasSubject(rest.tokens) || containsKind(rest.tokens, changeToken) && containsKind(last, changeToken)
 }
 
 // plusSign is "+" as a result. For a stain, it can also be the score 1+.
