@@ -11,6 +11,8 @@ import (
 // AnyGene is in Note.UnreadGenes for a variant whose gene is not readable.
 const AnyGene = "*"
 
+const reasonOtherTissue = "the specimen is an in situ lesion or benign tissue, whose result can differ from the tumor's"
+
 // testResult is the content of a variant or of a tumor marker test.
 type testResult struct {
 	name string
@@ -27,8 +29,8 @@ type testResult struct {
 	// doubtfulGene is set if a finding of that gene is kept, but can be no alteration.
 	doubtfulGene string
 	// testCode holds the codes and names of the test. It is empty for a genomic variant observation.
-	testCode                           string
-	isGermline, isPlasma, isSequencing bool
+	testCode                                          string
+	isGermline, isPlasma, isSequencing, isOtherTissue bool
 	// isEquivocalStain is true for the HER2 score 2+.
 	isEquivocalStain bool
 }
@@ -66,9 +68,10 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 	}
 	stated := item.dates.Value()
 	sampleDate, reportDate := cmp.Or(stated.start, stated.recorded), cmp.Or(b.cleanDate(stated.recorded), b.cleanDate(stated.start))
-	isPlasma := read.result.isPlasma
+	isPlasma, isOtherTissue := read.result.isPlasma, read.result.isOtherTissue
 	if specimen := b.records[b.resolveReference(item.references.Value().specimen)]; specimen != nil {
 		sampleDate, isPlasma = cmp.Or(b.cleanDate(specimen.dates.Value().start), sampleDate), isPlasma || specimen.content.Value().result.isPlasma
+		isOtherTissue = isOtherTissue || specimen.content.Value().result.isOtherTissue
 	}
 	next := finding{
 		Origin: Origin{Key: item.key, Date: cmp.Or(b.cleanDate(sampleDate), reportDate)}, reportDate: reportDate,
@@ -85,12 +88,14 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 		next.Cancers, exclusion = b.Cancers, ""
 	} else if len(next.Cancers) == 0 {
 		exclusion = reasonBeforeDiagnosis
+	} else if isOtherTissue {
+		exclusion = cmp.Or(exclusion, reasonOtherTissue)
 	}
 	if exclusion = cmp.Or(b.exclusionsByKey[item.key], exclusion); exclusion != "" {
 		var genes []string
 		// The onset on a problem list can be that of a relapse, so the alteration can still be this cancer's.
 		for pair := range slices.Chunk((read.result.biomarkers + read.result.panelVariants).listItems(), 2) {
-			if (exclusion == reasonBeforeDiagnosis || b.isAmbiguousByKey[item.key]) && (profile.Biomarker{Gene: pair[0], Variant: pair[1]}).IsAlteration() {
+			if (exclusion == reasonBeforeDiagnosis || exclusion == reasonOtherTissue || b.isAmbiguousByKey[item.key]) && (profile.Biomarker{Gene: pair[0], Variant: pair[1]}).IsAlteration() {
 				genes = append(genes, pair[0])
 			}
 		}

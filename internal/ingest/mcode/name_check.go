@@ -109,11 +109,13 @@ func (c *Collector) canConfirmProcedure(item *resource) bool {
 		(procedurePattern.MatchString(names) || methodPattern.MatchString(names) && len(c.splitNames(item.Code).otherWords) == 0)
 }
 
-// hasOppositeInterpretation reports whether an interpretation is the opposite of the value's binary result, or else of finding.
+// hasOppositeInterpretation reports whether an interpretation doubts or contradicts the value's binary result, or else contradicts finding.
 func hasOppositeInterpretation(item *resource, finding profile.Biomarker) bool {
 	isPositive := finding.IsAlteration()
 	if result := findBinaryResult(item); result != "" {
-		isPositive = result == resultPositive
+		if isPositive = result == resultPositive; hasAnyCode(item.Interpretation, "E", "IND") || hasAnyCode(item.Interpretation, map[bool]string{true: "NR", false: "RR"}[isPositive]) {
+			return true
+		}
 	} else if finding.Gene == "CD274" || slices.Contains([]string{"low", "intermediate", "loss", "deficient", "proficient"}, finding.Variant) {
 		return false // The interpretation depends on a cutoff, or can refer to the protein as well as to its loss.
 	}

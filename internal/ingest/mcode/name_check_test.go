@@ -154,6 +154,8 @@ func TestResultNeedsTheSupportOfNameAndValue(t *testing.T) {
 func TestResultNeedsTheSupportOfItsInterpretation(t *testing.T) {
 	// The columns are the name, the value, the interpretation's code and the expected description.
 	const table = `HER2|Positive|NEG|[] note[ERBB2]
+HER2|Positive|E|[] note[ERBB2]
+HER2|Positive|NR|[] note[ERBB2]
 HER2|Negative|POS|[] note[ERBB2]
 HER2|3+|NEG|[] note[ERBB2]
 ER|90%|NEG|[] note[ER]

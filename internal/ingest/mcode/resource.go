@@ -109,8 +109,9 @@ func (m *metadata) hasLabel(codes ...string) bool {
 func (m *metadata) isTestData() bool { return m.hasLabel("HTEST", "TRAIN") }
 
 type collection struct {
-	CollectedDateTime string `json:"collectedDateTime"`
-	CollectedPeriod   period `json:"collectedPeriod"`
+	CollectedDateTime string  `json:"collectedDateTime"`
+	CollectedPeriod   period  `json:"collectedPeriod"`
+	BodySite          concept `json:"bodySite"`
 }
 
 type extension struct {

@@ -10,6 +10,7 @@ var (
 	plasmaPattern = regexp.MustCompile(`(?i)\b(?:plasma|serum|blood|c[tf]DNA|bTMB|liquid biopsy|cell[- ]free|circulating)\b`)
 	// tissuePattern matches a name that plasmaPattern misreads, such as LOINC's "in Blood or Tissue".
 	tissuePattern     = regexp.MustCompile(`(?i)\btissue\b|\bFFPE\b|plasma cell`)
+	invasivePattern   = regexp.MustCompile(`(?im)(?:^|[^-\w])(?:invasive|infiltrating|I[DL]C)\b`)
 	sequencingPattern = regexp.MustCompile(`(?i)\bNGS\b|sequencing`)
 )
 
@@ -23,6 +24,12 @@ func (r *resource) isPlasma() bool {
 		names := joinNames(value)
 		return plasmaPattern.MatchString(names) && !tissuePattern.MatchString(names)
 	})
+}
+
+// isOtherTissue reports whether the type or body site of a Specimen, or the specimen or body site of an Observation, is only DCIS or benign tissue.
+func (r *resource) isOtherTissue() bool {
+	names := joinNames(slices.Concat(decodeList[concept](r.Type), decodeList[concept](r.BodySite), []concept{r.Collection.BodySite, {Text: r.Specimen.Display}})...)
+	return otherTissuePattern.MatchString(names) && !invasivePattern.MatchString(names)
 }
 
 // isSequencing reports whether the name or method of an Observation is sequencing.

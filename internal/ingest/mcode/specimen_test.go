@@ -33,6 +33,12 @@ func TestResultReplacesOnlyItsKindOfSpecimenAndTest(t *testing.T) {
 	checkFindings(t, map[string]findingsCase{
 		"Specimen": {objects{positive, negative.With("specimen", fhir.Object{"reference": "Specimen/s"}), plasma}, "[ALK:fusion]", "plasma"},
 	})
+	inSitu := fhir.Object{"resourceType": "Specimen", "id": "s", "type": fhir.Object{"text": "DCIS"}}
+	checkFindings(t, map[string]findingsCase{
+		"in situ Specimen":  {objects{positive.With("specimen", fhir.Object{"reference": "Specimen/s"}), inSitu}, "[]", "in situ"},
+		"in situ body site": {objects{positive.With("bodySite", fhir.Object{"text": "Non-invasive component"})}, "[]", "in situ"},
+		"mixed specimen":    {objects{positive.With("specimen", fhir.Object{"display": "Invasive carcinoma with DCIS"})}, "[ALK:fusion]", ""},
+	})
 	checkFindingsInBothOrders(t, map[string]findingsCase{
 		"tissue":                   {objects{positive, negative.With("specimen", fhir.Object{"display": "Blood or Tissue"})}, "[ALK:negative]", ""},
 		"display":                  {objects{positive, inPlasma(negative)}, "[ALK:fusion]", "plasma"},
