@@ -16,6 +16,7 @@
 | `HER2 2+; HER2 IHC negative` was HER2-low | Any negative word stood for the hybridization. | A negative stain or sequence conflicts with 2+. |
 | `HER2 3+, no mutations detected` and `HER2 3+, FISH not performed` lost their score (the first from the page tester, a model) | A denial or a failed call made the whole clause no finding. | A score that is a finding by itself is refused before another test's result. It is read before a missing hybridization of HER2. |
 | `MLH1 intact in immune cells`, `MET IHC normal` and `no actionable KRAS mutation` were normal genes of the tumor | The limiting word was ignored. | The first is refused, and the others are absent calls. |
+| `HR+ neuroblastoma` had hormone receptors | HR has one meaning in the lexicon. | Refused for the cancers in which it means high risk. |
 
 A first repair looked only at a hyphen directly after a gene and at a list before a colon. About 550 further probes showed other members of each kind (`MMR IHC- deficient`, `KRAS, NRAS, BRAF (KRAS G12D)`),
 and ordinary texts that it refused (`EGFR wild type, CNV negative`, `ER/PR -/-`, `MLH1 and PMS2: loss, MLH1 promoter methylated`). Both are in the tests.

@@ -35,6 +35,9 @@ func (v *Vocabulary) parseDiagnosis(text string) (Diagnosis, error) {
 			return Diagnosis{}, newFieldError("cancer_type", nil, "%s can name the site of a metastasis; name the primary cancer, as in \"metastatic lung adenocarcinoma\"", quoteTerm(text))
 		}
 	}
+	if slices.Contains([]string{"PNS", "MYELOID", "LYMPH"}, v.getTissue(code)) && slices.ContainsFunc(findings, func(b Biomarker) bool { return b.Gene == hormoneReceptor }) {
+		return Diagnosis{}, newFieldError("cancer_type", nil, "HR in %s can mean high risk; omit it", quoteTerm(text))
+	}
 	isCode := func(word string) bool { return strings.EqualFold(strings.Trim(word, ",;"), code) }
 	if homonymCodes[code] && !strings.EqualFold(strings.TrimSpace(text), code) && slices.ContainsFunc(strings.Fields(name), isCode) {
 		return Diagnosis{}, newFieldError("cancer_type", nil, "OncoTree's %s is %s, and clinicians use it for another cancer; write the name, or the code alone",

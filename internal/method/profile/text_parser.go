@@ -112,6 +112,12 @@ func (p *textParser) refuseTestNames() {
 			next != nil && slices.Contains(current.getTitleGenes(), next.getFirstGene()) && deniesAlteration(next.words) {
 			_, err := newNoResultError(genes[0])
 			current.refuse(err)
+			for _, step := range [...]int{-1, 1} { // the other lines of the list
+				for other := index + step; isList && isGeneAlone(other) && p.statements[other].terminator == '\n'; other += step {
+					_, err := newNoResultError(p.statements[other].getFirstGene())
+					p.statements[other].refuse(err)
+				}
+			}
 		}
 		for _, c := range current.clauses {
 			for gene := range strings.SplitSeq(c.gene, fusionSeparator) {
