@@ -34,7 +34,11 @@ A second prototype hedged the swap. It ran beside the fsync, without a ping, and
 | 200 ms | a hedged swap | a miss in each run | 115, 1,117, 99 | 613, 613, 584 |
 
 On two saturated cores at 80 ms it had 0, 16 and 1 misses, and blocks had none. It was not adopted. The likely causes were not traced: a paid packet waits for the swap in flight and then
-for its own, and at 200 ms every swap is hedged, so the proposals compete. A delay that follows the round trip would remove only the second, and was not tried.
+for its own, and at 200 ms every swap is hedged, so the proposals compete. A delay that follows the round trip removes only the second.
+
+A third prototype had that delay: the smoothed duration of a swap plus four deviations, at least 1.5 times that duration, with the last responding coordinator first. 24 new sites at 200 ms got 4,800 queries of 200 requesters at 200/s,
+on four cores of a shared machine, while a coordinator paused for 8 s. It had 456 and 123 failed calls and 66 and 20 needless escalations, many of them before the pause; another job shared the cores in its first run.
+Blocks had 12 and 6 failed calls with the [same ledger](bug-forfeits-displace-a-requester.md), and no needless escalation. It was not adopted.
 
 The loss stays below one block. The test models the snapshot with the ledger's own calls, and takes none of a real process.
 Test: `TestKnownIssueUnnoticedResumeSpendsABlockTwice`.

@@ -14,3 +14,14 @@ func TestKnownIssueUnnoticedResumeSpendsABlockTwice(t *testing.T) {
 	points += resumed.spendPoints(100, 1)
 	require.KnownIssue(t, require.Value(resumed.GetStatus()).Spent >= points, true, false)
 }
+
+func TestKnownIssueCrashBeforeARequesterIsListed(t *testing.T) {
+	const sharePoints = 800
+	f := newFixture(t, shareTestSitePoints)
+	f.fillRequesterList("south", sharePoints, 1)
+	frameCount := len(f.frames)
+	points := f.spendWithoutTheStore(10)
+	f.frames = f.frames[:frameCount]
+	f.start(2, shareTestSitePoints)
+	require.KnownIssue(t, points+f.spendShare(sharePoints, sharePoints/10) <= sharePoints, true, false)
+}

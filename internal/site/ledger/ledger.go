@@ -211,12 +211,11 @@ func (l *Ledger) admit(charge *Charge) (isDecided bool) {
 	_, isReleased := l.history.released[charge.ID]
 	waiters, isPaid := l.uncommitted[charge.ID]
 	// The requester's total after the charge, and its reservation. Both stay 0 if the share does not apply.
-	var requesterTotal, requesterReserved uint64
-	isRequesterListed := false
+	var requesterTotal, requesterReserved, listingTotal uint64
 	if !isReleased && !isPaid && cost > 0 && charge.IsLimited {
 		hash := l.history.resolveRequester(charge.Requester)
 		requesterTotal = l.history.requesterPoints[hash] + cost
-		requesterReserved, isRequesterListed = l.getRequesterReservation(hash)
+		requesterReserved, listingTotal = l.getRequesterReservation(hash)
 	}
 	switch {
 	case errors.Is(l.stateErr, ErrNotAcquired):
@@ -251,7 +250,7 @@ func (l *Ledger) admit(charge *Charge) (isDecided bool) {
 		return false
 	default:
 		l.applyCharge(charge, cost)
-		if isRequesterListed && l.isRequesterReservationLow(requesterTotal, requesterReserved) {
+		if requesterTotal > 0 && l.isRequesterReservationLow(requesterTotal, requesterReserved, listingTotal) {
 			l.isRequesterSwapDue = true
 			sendSignal(l.ReserveSignal)
 		}

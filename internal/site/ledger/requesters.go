@@ -12,12 +12,15 @@ import (
 
 const (
 	// topRequesterCount bounds the size of a Reservation. A requester outside of
-	// it has spent no more than any listed one, and so at most 1/33 of the site's points.
+	// it has spent at most 1/33 of the site's points, plus maxUnlistedLead.
 	topRequesterCount = 32
 	// A requester's block, which a crash forfeits, is at most 1/requesterBlockDivisor of the remaining share
 	// above exactSharePoints. Each packet within those last points waits for its own swap.
 	requesterBlockDivisor = 4
 	exactSharePoints      = 10 * maxCost
+	// maxUnlistedLead is how far a requester may pass the last one of a full list before the swap that lists them.
+	// Without it, queries miss their deadline if a coordinator pauses. See journal/bug-forfeits-displace-a-requester.md.
+	maxUnlistedLead = 3 * maxCost
 )
 
 // RequesterTotal is an upper bound of the points that one requester has spent.
@@ -40,28 +43,36 @@ type requesterList struct {
 	rankPoints RankPoints
 }
 
-// getRequesterReservation returns the lowest total that a value of the register allows for hash. The caller holds mutex.
-// An unlisted requester may spend as much as the last listed one, which is 0 while the list has room.
-func (l *Ledger) getRequesterReservation(hash uint64) (reserved uint64, isListed bool) {
-	reserved, isListed = math.MaxUint64, true
+// getRequesterReservation returns the lowest total that a value of the register allows for hash. If one does not list
+// hash, listingTotal is the total above which it should, and otherwise math.MaxUint64. The caller holds mutex.
+func (l *Ledger) getRequesterReservation(hash uint64) (reserved, listingTotal uint64) {
+	reserved, listingTotal = math.MaxUint64, math.MaxUint64
 	for listIndex := range l.proposedRequesters {
 		list := &l.proposedRequesters[listIndex]
 		if index := slices.IndexFunc(list.totals[:], func(total RequesterTotal) bool { return total.Hash == hash }); index >= 0 {
 			reserved = min(reserved, list.totals[index].Points)
-		} else {
-			forfeited := subtractOrZero(l.history.requesterPoints[hash], l.history.rankPoints[hash])
-			reserved, isListed = min(reserved, forfeited+list.rankPoints[topRequesterCount-1]), false
+			continue
 		}
+		lastRankPoints := list.rankPoints[topRequesterCount-1]
+		total := subtractOrZero(l.history.requesterPoints[hash], l.history.rankPoints[hash]) + lastRankPoints
+		if listingTotal = min(listingTotal, total); lastRankPoints > 0 {
+			total += min(l.computeRequesterBlock(total), maxUnlistedLead)
+		}
+		reserved = min(reserved, total)
 	}
-	return reserved, isListed
+	return reserved, listingTotal
 }
 
 func (l *Ledger) computeRequesterBlock(total uint64) uint64 {
 	return subtractOrZero(l.limits.RequesterPoints, total+exactSharePoints) / requesterBlockDivisor
 }
 
-// isRequesterReservationLow reports whether less remains than half of the requester's block, and less than the site has reserved.
-func (l *Ledger) isRequesterReservationLow(total, reserved uint64) bool {
+// isRequesterReservationLow reports whether an unlisted requester should be listed. For a listed one, it reports whether less remains
+// than half of the requester's block, and less than the site has reserved.
+func (l *Ledger) isRequesterReservationLow(total, reserved, listingTotal uint64) bool {
+	if listingTotal != math.MaxUint64 {
+		return total > listingTotal
+	}
 	return reserved-total < min(l.computeRequesterBlock(total)/2, l.reserved-l.spent)
 }
 

@@ -162,3 +162,26 @@ func TestRequesterBelowAFullListDoesNotWait(t *testing.T) {
 		t.Errorf("%d charges waited for the store, expected 0", count-expected)
 	}
 }
+
+// spendWithoutTheStore asks for packetCount new packets while no swap succeeds, and returns the points of those that were released.
+func (f *fixture) spendWithoutTheStore(packetCount int) (points uint64) {
+	for range packetCount {
+		f.lastPacketNumber++
+		if isBlocked := f.Submit(&Charge{
+			Request: audit.Request{Time: f.now, Requester: "north/doctor"}, Release: audit.Release{ID: newID(f.lastPacketNumber), PatientCount: 3},
+			IsLimited: true, Done: func(Outcome) {},
+		}); !isBlocked {
+			points += 10
+		}
+		require.NoError(f.t, f.Commit())
+	}
+	return points
+}
+
+func TestUnlistedRequesterWaitsOnlyBeyondTheLead(t *testing.T) {
+	f := newFixture(t, shareTestSitePoints)
+	f.fillRequesterList("south", 800, 1)
+	if points := f.spendWithoutTheStore(10); points != 10+maxUnlistedLead {
+		t.Errorf("the requester spent %d points without the store, expected %d", points, 10+maxUnlistedLead)
+	}
+}
