@@ -132,6 +132,12 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 
 // attach asks for requests on a stream as soon as the site answers, and retries until it gets them.
 func (s *streams) attach(ctx context.Context, opened *stream) {
+	// The calls of closed streams would queue for the ledger's register, and a revoked site opens streams faster than they time out.
+	ctx, cancelCalls := context.WithCancel(ctx)
+	go func() {
+		<-opened.conn.Done()
+		cancelCalls()
+	}()
 	// A process that resumed from a memory snapshot needs new streams, so it reads its budget
 	// before it gets a request. At a start, that read overlaps the registration.
 	isVerified := s.waitUntil(opened.conn.Done(), func() bool { return s.isBudgetAcquired }) && s.responder.ledger.Verify(ctx) == nil
