@@ -19,6 +19,8 @@ A fourth site imported right after `raise-version`, and kept 4 courses that [a s
 **Fix.** Each import records the network version, and the settings record whether an earlier release has handled the withdrawals. `site status` asks for the import until there is a current one,
 and for the withdrawals until `site withdraw --confirm-complete`. After both steps, the four sites counted none of those patients.
 
+The tester of the manual, a model, found that a site that had left did not ask for the import. The status now uses the loaded version, served or not.
+
 Searching all patients at the first import was rejected. A common record would stop that import, a changed one would still be missed, and only the hospital knows a patient's ids.
 
 **Cost.** Two optional fields. A hospital with earlier withdrawals must repeat them, and the site takes its word that the list is complete.

@@ -26,11 +26,7 @@ func (s *site) handleCommand(ctx context.Context, command *control.Command) (con
 	err := s.executeCommand(ctx, command)
 	status := s.getStatus()
 	if command.IsReadOnly {
-		var head versions.Head
-		if cache := s.current.Load(); cache != nil {
-			head = cache.version.Head
-		}
-		status.Warnings = append(status.Warnings, listUpgradeWarnings(&head, s.view.Load().settings, config.GetNetworkVersion())...)
+		status.Warnings = append(status.Warnings, listUpgradeWarnings(s.loadedHead.Load(), s.view.Load().settings, config.GetNetworkVersion())...)
 	}
 	if cache := s.current.Load(); cache != nil && command.IsReadOnly {
 		if warning := cache.getUnreadWarning(s.definitions.Load().Active.Definition); warning != "" {

@@ -99,6 +99,9 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 	if err != nil && ctx.Err() == nil && (view.err == nil || view.err.Error() != err.Error()) {
 		s.logger.Warn("reconciliation with the store is incomplete", "error", err)
 	}
+	if s.loaded != nil {
+		s.loadedHead.Store(new(s.loaded.Head))
+	}
 	s.view.Store(&siteView{s.view.Load().settings, err})
 	return err
 }
@@ -263,6 +266,7 @@ func (s *site) loadHead() error {
 	opened, err := s.versions.Open(head)
 	if err == nil {
 		s.loaded = opened
+		s.loadedHead.Store(new(opened.Head))
 		debug.FreeOSMemory()
 	}
 	return err

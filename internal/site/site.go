@@ -49,6 +49,8 @@ type site struct {
 	ownsProcess bool
 	// view is the outcome of the last reconciliation.
 	view atomic.Pointer[siteView]
+	// loadedHead is the head of loaded, for the status, also while the site does not answer.
+	loadedHead atomic.Pointer[versions.Head]
 	// registeredNumber is the registered evidence version while the site answers. A paused site may hold a newer one.
 	registeredNumber atomic.Uint64
 	// attachedEnrolmentID is the enrolment under which the site started or last attached a stream.

@@ -8,14 +8,14 @@ import (
 // secondTargetNetworkVersion is the network version from which an import sets cohort.Source.ExcludesSecondTargets.
 const secondTargetNetworkVersion = 3
 
-// listUpgradeWarnings names what the hospital must repeat after an upgrade. head is zero, and current is nil, while they are unknown.
+// listUpgradeWarnings names what the hospital must repeat after an upgrade. head and current are nil while they are unknown.
 func listUpgradeWarnings(head *versions.Head, current *control.Settings, networkVersion int) (warnings []string) {
 	importNetworkVersion := 0
-	if count := len(head.Imports); count > 0 {
-		importNetworkVersion = head.Imports[count-1].NetworkVersion
+	if head != nil && len(head.Imports) > 0 {
+		importNetworkVersion = head.Imports[len(head.Imports)-1].NetworkVersion
 	}
 	switch {
-	case head.GetName().Number == 0:
+	case head == nil:
 	case importNetworkVersion == 0:
 		warnings = append(warnings, "an earlier release made the last import, and could misread courses and miss merged patients; import the latest export again")
 	case importNetworkVersion < secondTargetNetworkVersion && networkVersion >= secondTargetNetworkVersion:
