@@ -161,7 +161,7 @@ func checkTestedGenes(tokens []token) *FieldError {
 		}
 		isMember := slices.ContainsFunc(genes, func(gene string) bool { return sharesGene(next.value, gene) })
 		isMember = isMember && slices.ContainsFunc(genes, func(gene string) bool { return gene != next.value && canShareResult(gene, next.value) }) // unlike "TP53, MSI: MSS"
-		if next.kind == pairToken { // "TP53, ALK (EML4-ALK)" and the canonical form list no tested genes
+		if next.kind == pairToken {                                                                                                                 // "TP53, ALK (EML4-ALK)" and the canonical form list no tested genes
 			isMember = isMember && !containsValue(between, colonToken, "compact") &&
 				slices.ContainsFunc(genes, func(gene string) bool { return !sharesGene(next.value, gene) && canInheritClass(gene, "fusion") })
 		}
