@@ -47,16 +47,18 @@ var (
 	// normalMarkerPattern matches a marker with a category or a score that is no alteration. Beside a gene, "stable" and "0" describe the patient.
 	normalMarkerPattern = regexp.MustCompile(`(?i)\b((msi|mmr) (stable|mss|msi-?l|low|pmmr|proficient|intact|retained)|(her-?2|erbb2|pd-?l1|tmb|hrd|er|pr) (low|(ihc |score )?(0|[12]\+)|(<\s*1|0)\s*%))$`)
 	// otherSubjectPattern matches an unknown heading whose cells are no result of the row's findings.
-	otherSubjectPattern = regexp.MustCompile(`(?i)\b(age|sex|gender|dob|mrn|urn?|nhs|id|no|number|ecog|kps|ps|bmi|ward|bed|room|site|dr|md|by|gp|team|plan|lab|vaf|af|tnm|ct|mri|pet|hpv|ebv|hiv|hbv|hcv|psa|cea|ldh|afp|ca|fit|new|time|type|mdt|mtb)s?\b|` +
-		`birth|name|date|perform|smok|pack|alcohol|weight|height|ethnic|race|allerg|comorbid|histor|histolog|grade|margin|node|nodal|metasta|mets|brain|imaging|scan|cytolog|` +
+	otherSubjectPattern = regexp.MustCompile(`(?i)^[#tnm]$|^[ms]/[fn]$|\b(nr|item|mo|pi|rt|pmh|yr|unit|path|ki|age|sex|gender|dob|mrn|urn?|nhs|id|no|number|ecog|kps|ps|bmi|ward|bed|room|site|dr|md|by|gp|team|plan|lab|vaf|af|tnm|ct|mri|pet|hpv|ebv|hiv|hbv|hcv|psa|cea|ldh|afp|ca|fit|new|time|type|mdt|mtb)s?\b|` +
+		`birth|address|phone|mail|country|language|account|location|department|service|meeting|fellow|registrar|resident|lateral|purity|gleason|germline|symptom|tobacco|indication|follow|next|chemo|name|date|perform|smok|pack|alcohol|weight|height|ethnic|race|allerg|comorbid|histor|histolog|grade|margin|node|nodal|metasta|mets|brain|imaging|scan|cytolog|` +
 		`hospital|clinic\b|cent(er|re)|insur|consult|doctor|physician|clinician|ologist|surg|nurse|present(er|ing)|refer|attending|provider|owner|` +
 		`method|assay|platform|panel|specimen|sample|biopsy|source|trial|consent|discuss|urgen|priorit|question|reason|decision|recommend|action|treatment|therap|regimen|drug|medication|response|alive|vital`)
 	// commentHeadingPattern matches the heading of free text.
 	commentHeadingPattern = regexp.MustCompile(`(?i)note|comment|remark|summary|detail`)
 	// deniedResultPattern matches a cell that is only the negative result of a test.
 	deniedResultPattern = regexp.MustCompile(`(?i)^(neg(ati[a-z]*)?|[-−–]ve|wild.?typ[a-z]*|wt|vus|absent|undetected|(not|nicht|niet|non|no|não|nao|pas|ikke|ej) (be )?(d[eé]t[eé]c?t|gedetect|found|identif|seen|mut|amplif|nachgew|nachweis|aangetoond|rilevat|påvis)\S*|(no|keine?|geen) mutati\S*( \S+)?)\W*$`)
+	// quantityPattern matches a number other than 0, a date or a time. None is the result of a gene.
+	quantityPattern = regexp.MustCompile(`^([1-9]|0\d)[\d\s.,:/%-]*$`)
 	// markerPattern matches the name of a test that is no gene symbol.
-	markerPattern = regexp.MustCompile(`(?i)^(her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr|brca|ntrk|ras|idh|fgfr)$`)
+	markerPattern = regexp.MustCompile(`(?i)^(her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr|brca|erbb2|cd274|ntrk|ras|idh|fgfr)$`)
 	// wordListPattern matches a list whose items are single words.
 	wordListPattern = regexp.MustCompile(`^\S+(([,;/]| and) \S+)*$`)
 	// statedResultPattern matches a text whose last word has the form of a symbol, and is a result.
@@ -330,12 +332,14 @@ func isTestName(word string) bool {
 // canBeUnlabelledResult reports whether cell, under a heading that names neither a result nor another subject, can be the result of the row's test.
 // Beside the name of a test alone, any value but a confirmation can be, because its language is unknown.
 func canBeUnlabelledResult(cell workbook.Cell, row workbook.Row, h *header) bool {
-	heading, text, testIndex := h.headings[cell.Column], strings.TrimSpace(cell.Value), h.findTestIndex(cell.Column)
-	test, testHeading, folded := strings.TrimSpace(row.FindCell(testIndex).Value), foldHeading(h.headings[testIndex]), foldHeading(heading)
-	hasOwnTest := slices.ContainsFunc(wordPattern.FindAllString(heading, -1), func(word string) bool { return word == strings.ToUpper(word) && isTestName(word) }) || markerPattern.MatchString(heading)
-	switch {
-	case h.columns[cell.Column] != "", columnByHeading[folded] != "", valueHeadingPattern.MatchString(folded), otherSubjectPattern.MatchString(heading), hasOwnTest:
+	heading := strings.ReplaceAll(h.headings[cell.Column], "_", " ")
+	if folded := foldHeading(heading); columnByHeading[folded] != "" || valueHeadingPattern.MatchString(folded) || otherSubjectPattern.MatchString(heading) || markerPattern.MatchString(heading) ||
+		slices.ContainsFunc(wordPattern.FindAllString(heading, -1), func(word string) bool { return word == strings.ToUpper(word) && isTestName(word) }) {
 		return false
+	}
+	text, testIndex := strings.TrimSpace(cell.Value), h.findTestIndex(cell.Column)
+	test, testHeading := strings.TrimSpace(row.FindCell(testIndex).Value), foldHeading(h.headings[testIndex])
+	switch {
 	case test == "", placeholderPattern.MatchString(test), noResultPattern.MatchString(test):
 		return false
 	case deniedResultPattern.MatchString(text), denialWordPattern.MatchString(text) && !commentHeadingPattern.MatchString(heading):
@@ -343,7 +347,7 @@ func canBeUnlabelledResult(cell workbook.Cell, row workbook.Row, h *header) bool
 	case heading == "", commentHeadingPattern.MatchString(heading):
 		return false
 	case isTestName(test):
-		return !alterationPattern.MatchString(text)
+		return !alterationPattern.MatchString(text) && (markerPattern.MatchString(test) || !quantityPattern.MatchString(text))
 	}
 	return (testHeading == "biomarker" || testHeading == "mutation") && (qualifierPattern.MatchString(text) || absencePattern.MatchString(text) || noResultPattern.MatchString(text))
 }
@@ -386,7 +390,7 @@ func buildPatient(rows []workbook.Row, h *header, resultIndexes map[int]bool, bo
 				err = fmt.Errorf("%q can be the result of the test to its left; write the test and its result in one cell, or empty this cell", strings.TrimSpace(text))
 			case canDenyDistantTest(cell, row, h):
 				err = fmt.Errorf("%q can be the result of the test in column %s; write the test and its result in one cell, or empty this cell", strings.TrimSpace(text), workbook.FormatColumn(h.findTestIndex(cell.Column)))
-			case canBeUnlabelledResult(cell, row, h):
+			case column == "" && canBeUnlabelledResult(cell, row, h):
 				err = fmt.Errorf(`%q can be the result of the test in column %s; write that test with its result, as in "KRAS mutated" or "KRAS negative", and remove this column if the list is still refused`,
 					strings.TrimSpace(text), workbook.FormatColumn(h.findTestIndex(cell.Column)))
 			case lacksResult(cell, row, h, resultIndexes):

@@ -60,7 +60,7 @@ var (
 		`\b([cg]\. ?|chr\w\w?:(g\.)?)[-*acgt]?\d+([-+_*]+\d+)*|` +
 		`\b([a-z]{2}\d{6}|rp\d+-\w+)\.\d\d?\b|\b\d{1,3}\.\d{5,}\b|` +
 		`(\bp\.?|\b|_|del|ins|dup)([a-z]|ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter)\d{4}\b|` +
-		`\b\d{5}([-+_]\d+)*(del|ins|dup|[acgt]>)|\b\d{5,7} ?(m?iu|units?|u|mg|mcg|ug)\b|` +
+		`\b\d{5}([-+_]\d+)*(del|ins|dup|[acgt]>)|\d{4,7} ?(m?iu|units?|mg|mcg|ug)\b|\b\d{5} ?(u|x|reads)\b|\bcodon-?\d{4}\b|` +
 		`(\bp\.?|\b|_)([a-z]|ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter)\d{5}([*=_]|[ac-ik-np-tvwy]\b|[a-z]{0,3}fs|del|dup|(ala|arg|asn|asp|cys|gln|glu|gly|his|ile|leu|lys|met|phe|pro|ser|thr|trp|tyr|val|ter)\b)`)
 	// recordNumberPattern matches a record, specimen or telephone number or a full date, in a text without listed names and longNotationPattern.
 	recordNumberPattern = regexp.MustCompile(`(?i)[a-z]*\d{5,}\w*|\b[a-z]{2,}-?\d{4}\b|\b[a-z]+\d\d-\d{4}\b|\b\d{3}[ .-]\d{2,3}[ .-]\d{4}\b|\b\d\d?[./-]\d\d?[./-](19|20)\d\d\b|\b(19|20)\d\d[./-]\d\d?[./-]\d\d?\b`)

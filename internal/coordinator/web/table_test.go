@@ -394,6 +394,7 @@ func TestResultUnderAnUnknownHeadingIsRefused(t *testing.T) {
 		"Dx,Findings,PD-L1,ALK IHC,Margins\nLUAD,KRAS,5%,negative,negative":    `Row 2|LUAD|KRAS||Not read: "PD-L1", "ALK IHC", "Margins".`,
 		"Dx,Findings,Zimmer,Raucher\nLUAD,KRAS G12C,12,no":                     `Row 2|LUAD|KRAS G12C||Not read: "Zimmer", "Raucher".`,
 		"Dx,Findings,Zimmer\nCOAD,MSS,12\nLUAD,KRAS mutated,3":                 `Row 2|COAD|MSS||Not read: "Zimmer"./Row 3|LUAD|KRAS mutated||Not read: "Zimmer".`,
+		"#,Dx,Findings,Added,ECOG_PS\n0,LUAD,KRAS,2026-01-02,0":                `Row 2|LUAD|KRAS||Not read: "#", "Added", "ECOG_PS".`,
 		"Dx,Biomarker,Befund\nLUAD,EGFR,positive":                              `Row 2|LUAD|EGFR||Not read: "Befund".`,
 	}
 	for _, content := range []string{
@@ -412,7 +413,7 @@ func TestIdentifierThatResemblesTheNotationIsWithheld(t *testing.T) {
 		true: {"UR1234567", "(ur1234567)", "MRN12345", "AB1234", "SMITH-1961", "SP24-1234", "S24-12345", "H12345", "12345", "ID:1234567", "-1234567", "123-45-6789", "12/03/1961", "1961-03-12", "UR12345A"},
 		false: {
 			"NM_005228.5", "ENST00000275493.7", "COSM6224", "chr7:g.55259515T>G", "c.10234_10235del", "TTN p.R25000H", "TTN p.Arg25000Ter", "BRCA2 K3326*", "ATM p.Arg3008", "PIK3CA H1047", "KIAA1549",
-			"VAF 0.3333333", "codon 1047", "exons 18-21", "AZD9291", "MK-3475", "BMS-936558", "BAY 43-9006", "10000 IU",
+			"VAF 0.3333333", "codon 1047", "codon1309", "depth 12000x", "exons 18-21", "AZD9291", "MK-3475", "BMS-936558", "BAY 43-9006", "10000 IU",
 		},
 	} {
 		for _, text := range texts {

@@ -31,13 +31,15 @@ const normalValuePattern = /^(equivocal|(non?-?|not |un)(amplified|mutated|methy
 /** A marker with a category or a score that is no alteration. Beside a gene, "stable" and "0" describe the patient. */
 const normalMarkerPattern = /\b((msi|mmr) (stable|mss|msi-?l|low|pmmr|proficient|intact|retained)|(her-?2|erbb2|pd-?l1|tmb|hrd|er|pr) (low|(ihc |score )?(0|[12]\+)|(<\s*1|0)\s*%))$/i;
 /** An unknown heading whose cells are no result of the row's findings. */
-const otherSubjectPattern = /\b(age|sex|gender|dob|mrn|urn?|nhs|id|no|number|ecog|kps|ps|bmi|ward|bed|room|site|dr|md|by|gp|team|plan|lab|vaf|af|tnm|ct|mri|pet|hpv|ebv|hiv|hbv|hcv|psa|cea|ldh|afp|ca|fit|new|time|type|mdt|mtb)s?\b|birth|name|date|perform|smok|pack|alcohol|weight|height|ethnic|race|allerg|comorbid|histor|histolog|grade|margin|node|nodal|metasta|mets|brain|imaging|scan|cytolog|hospital|clinic\b|cent(er|re)|insur|consult|doctor|physician|clinician|ologist|surg|nurse|present(er|ing)|refer|attending|provider|owner|method|assay|platform|panel|specimen|sample|biopsy|source|trial|consent|discuss|urgen|priorit|question|reason|decision|recommend|action|treatment|therap|regimen|drug|medication|response|alive|vital/i;
+const otherSubjectPattern = /^[#tnm]$|^[ms]\/[fn]$|\b(nr|item|mo|pi|rt|pmh|yr|unit|path|ki|age|sex|gender|dob|mrn|urn?|nhs|id|no|number|ecog|kps|ps|bmi|ward|bed|room|site|dr|md|by|gp|team|plan|lab|vaf|af|tnm|ct|mri|pet|hpv|ebv|hiv|hbv|hcv|psa|cea|ldh|afp|ca|fit|new|time|type|mdt|mtb)s?\b|birth|address|phone|mail|country|language|account|location|department|service|meeting|fellow|registrar|resident|lateral|purity|gleason|germline|symptom|tobacco|indication|follow|next|chemo|name|date|perform|smok|pack|alcohol|weight|height|ethnic|race|allerg|comorbid|histor|histolog|grade|margin|node|nodal|metasta|mets|brain|imaging|scan|cytolog|hospital|clinic\b|cent(er|re)|insur|consult|doctor|physician|clinician|ologist|surg|nurse|present(er|ing)|refer|attending|provider|owner|method|assay|platform|panel|specimen|sample|biopsy|source|trial|consent|discuss|urgen|priorit|question|reason|decision|recommend|action|treatment|therap|regimen|drug|medication|response|alive|vital/i;
 /** The heading of free text. */
 const commentHeadingPattern = /note|comment|remark|summary|detail/i;
 /** A cell that is only the negative result of a test. */
 const deniedResultPattern = /^(neg(ati[a-z]*)?|[-−–]ve|wild.?typ[a-z]*|wt|vus|absent|undetected|(not|nicht|niet|non|no|não|nao|pas|ikke|ej) (be )?(d[eé]t[eé]c?t|gedetect|found|identif|seen|mut|amplif|nachgew|nachweis|aangetoond|rilevat|påvis)\S*|(no|keine?|geen) mutati\S*( \S+)?)\W*$/i;
+/** A number other than 0, a date or a time. None is the result of a gene. */
+const quantityPattern = /^([1-9]|0\d)[\d\s.,:\/%-]*$/;
 /** The name of a test that is no gene symbol. */
-const markerPattern = /^(her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr|brca|ntrk|ras|idh|fgfr)$/i;
+const markerPattern = /^(her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr|brca|erbb2|cd274|ntrk|ras|idh|fgfr)$/i;
 /** A list whose items are single words. */
 const wordListPattern = /^\S+(([,;/]| and) \S+)*$/;
 /** A text that can have a heading, and one that has a heading on its own line. */
@@ -151,13 +153,13 @@ const isTestName = (word) => isGeneSymbol(word.toUpperCase()) || markerPattern.t
  * Beside the name of a test alone, any value but a confirmation can be, because its language is unknown.
  */
 function canBeUnlabelledResult({ column: index, text }, row, header) {
-  const [heading, testIndex] = [header.headings.get(index) ?? "", findTestIndex(index, header)];
+  const [heading, testIndex] = [(header.headings.get(index) ?? "").replaceAll("_", " "), findTestIndex(index, header)];
   const [folded, test] = [foldHeading(heading), findCell(row, testIndex)?.text];
   const hasOwnTest = heading.split(/[^\p{L}\p{N}]+/u).some((word) => word === word.toUpperCase() && isTestName(word)) || markerPattern.test(heading);
-  if (header.columns.has(index) || Object.values(headingsByColumn).flat().includes(folded) || valueHeadingPattern.test(folded) || otherSubjectPattern.test(heading) || hasOwnTest || isEmpty(test)) return false;
+  if (Object.values(headingsByColumn).flat().includes(folded) || valueHeadingPattern.test(folded) || otherSubjectPattern.test(heading) || hasOwnTest || isEmpty(test)) return false;
   if (deniedResultPattern.test(text) || (denialWordPattern.test(text) && !commentHeadingPattern.test(heading))) return true;
   if (heading === "" || commentHeadingPattern.test(heading)) return false;
-  if (isTestName(test)) return !alterationPattern.test(text);
+  if (isTestName(test)) return !alterationPattern.test(text) && (markerPattern.test(test) || !quantityPattern.test(text));
   return ["biomarker", "mutation"].includes(foldHeading(header.headings.get(testIndex))) && (qualifierPattern.test(text) || absencePattern.test(text) || noResultPattern.test(text));
 }
 
@@ -187,7 +189,7 @@ function buildPatient(rows, header, resultIndexes) {
     if (canDenyDistantTest({ column, text }, row, header)) {
       throw new Error(`row ${row.number}, column ${formatColumnIndex(column)}: "${text}" can be the result of the test in column ${formatColumnIndex(findTestIndex(column, header))}; write the test and its result in one cell, or empty this cell`);
     }
-    if (canBeUnlabelledResult({ column, text }, row, header)) {
+    if (!columns.has(column) && canBeUnlabelledResult({ column, text }, row, header)) {
       throw new Error(`row ${row.number}, column ${formatColumnIndex(column)}: "${text}" can be the result of the test in column ${formatColumnIndex(findTestIndex(column, header))}; write that test with its result, as in "KRAS mutated" or "KRAS negative", and remove this column if the list is still refused`);
     }
     if (lacksResult({ column, text }, row, header, resultIndexes)) {
