@@ -18,8 +18,8 @@ Only the last was built, so the others have no numbers.
 | a log of the inputs in the settings register | 100,000 withdrawals already fill that register |
 | **a log of the inputs in its own sealed register** | one store write per publication of a rebuild |
 
-An entry has the version's name, the definition's key, the policy and the added withdrawals. The store keeps every definition
-that was proposed. A definition from the site's own files is in the log. The site saves the log before it publishes the version.
+An entry has the version's name, the definition's key, the policy and the added withdrawals. The definition's files are
+in the log too, since [a restored store can lack them](bug-store-restore-breaks-site-backup.md). The site saves the log before it publishes the version.
 
 A name is a keyed digest of the parent and of all decisions, so a repeated rebuild is committed only if it releases exactly the same.
 

@@ -14,6 +14,7 @@ import (
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/versions"
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -138,6 +139,38 @@ func TestBackupRestoresAfterTheRebuildLogOutgrowsOneRegister(t *testing.T) {
 	n.launchSite(n.cfg, nil).getBudget()
 	n.sendCommand(control.Command{Mode: control.ModeEnabled})
 	if packet := n.expectPatientCount(getGroupKey(0), 20); !reflect.DeepEqual(packet, expected) {
+		t.Errorf("got %+v, expected %+v", packet, expected)
+	}
+}
+
+func TestBackupRestoresAfterTheStoreLostADefinition(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(20))
+	s := n.startSite()
+	backupPath := n.writeBackup()
+	var applied []*definitions.Loaded
+	for _, text := range []string{"taxane\nplatinum\n", "platinum\n", "met_inhibitor MET\nplatinum\n"} {
+		path := filepath.Join(t.TempDir(), "therapies.txt")
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		applied = append(applied, require.Value(definitions.ReadFiles(&config.Network{TherapiesFile: path})))
+		require.NoError(t, definitions.Propose(t.Context(), n.store, applied[len(applied)-1], time.Nanosecond, 0))
+		for range 2 {
+			require.NoError(t, definitions.Advance(t.Context(), n.store, require.Value(definitions.ReadState(t.Context(), n.store))))
+		}
+		n.sendCommand(control.Command{})
+	}
+	expected := n.requestPacket(applied[2], 0, 20)
+	s.stop()
+	// After a restore of the store, the authority uploads only the current definition.
+	lostKey := kv.DirectoryPrefix + "definition-files/" + applied[0].Key.FormatHex()
+	require.Value(kv.UpdateRegister(t.Context(), n.store, lostKey, func([]byte) ([]byte, error) { return []byte{0}, nil }))
+
+	n.restoreSnapshot("")
+	require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
+	n.launchSite(n.cfg, nil).getBudget()
+	n.sendCommand(control.Command{Mode: control.ModeEnabled})
+	if packet := n.requestPacket(applied[2], 0, 20); !reflect.DeepEqual(packet, expected) {
 		t.Errorf("got %+v, expected %+v", packet, expected)
 	}
 }

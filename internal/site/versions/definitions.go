@@ -38,7 +38,7 @@ func readDefinitions(cfg *config.Site, configured *profile.Definition) (*definit
 
 // WithDefinition returns a store that builds versions and catalogs under definition.
 func (v *Store) WithDefinition(definition *definitions.Loaded) *Store {
-	return &Store{v.cfg, definition.Definition, definition.Key, func() string { return definition.HexDigest }, v.Secret}
+	return &Store{v.cfg, definition.Definition, definition.Key, definition.Encoded, func() string { return definition.HexDigest }, v.Secret}
 }
 
 // Prepare returns loaded, or a successor, that serves required under the current settings, and no

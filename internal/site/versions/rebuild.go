@@ -24,7 +24,7 @@ var ErrNotReproducible = errors.New("the published evidence version is no rebuil
 // is deterministic, so any backup since that import can repeat them. See journal/rebuild-log.md.
 type RebuildLog struct {
 	Rebuilds []Rebuild
-	// Definitions holds, by DefinitionKey.FormatHex, the encoded files of the definitions that the store lacks.
+	// Definitions holds, by DefinitionKey.FormatHex, the encoded files of the definitions, which the store may lack or lose in a restore.
 	Definitions map[string][]byte
 	// EarlierPageCount is the length of Head.EarlierRebuildLogs. Only the copy in the store has it.
 	EarlierPageCount int `cbor:",omitempty"`
@@ -57,6 +57,9 @@ func (l RebuildLog) isOversized() bool { return len(wire.Marshal(l)) > maxRebuil
 
 // addRebuild logs rebuild. Above maxRebuildLogBytes, the oldest entries move to EarlierRebuildLogs.
 func (h *Head) addRebuild(rebuild Rebuild, encodedFiles []byte) {
+	if isStored(rebuild.Definition) && (RebuildLog{}).appendRebuild(rebuild, encodedFiles).isOversized() {
+		encodedFiles = nil // The entry then relies on the store's copy.
+	}
 	log, pages := h.RebuildLog.appendRebuild(rebuild, encodedFiles), slices.Clone(h.EarlierRebuildLogs)
 	for log.isOversized() {
 		oldest := log.Rebuilds[0]
@@ -81,10 +84,10 @@ func (l *RebuildLog) PrependPage(page RebuildLog) {
 	l.Rebuilds, l.Definitions = slices.Concat(page.Rebuilds, l.Rebuilds), definitions
 }
 
-// readOwnFiles returns the encoded definition files of the site, if it builds under those and not under the store's.
-func (v *Store) readOwnFiles() []byte {
+// readDefinitionFiles returns the encoded definition files under which the site builds, or nil.
+func (v *Store) readDefinitionFiles() []byte {
 	if isStored(v.definitionKey) {
-		return nil
+		return v.encodedDefinition
 	}
 	// Files that have become unreadable or have changed since the start must not block a withdrawal.
 	network, err := config.LoadDistributedNetwork(v.cfg.NetworkFile)
@@ -115,7 +118,7 @@ func (v *Store) rebuildVersion(ctx context.Context, loaded *Loaded, current *con
 				reverted, rebuild.RevertedNumber = parent, number
 			}
 		}
-		return v.applyRebuild(previous, reverted, rebuild, v.readOwnFiles())
+		return v.applyRebuild(previous, reverted, rebuild, v.readDefinitionFiles())
 	})
 }
 

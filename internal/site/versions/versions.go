@@ -90,8 +90,9 @@ type Loaded struct {
 type Store struct {
 	cfg        *config.Site
 	definition *profile.Definition
-	// definitionKey is set by WithDefinition.
-	definitionKey wire.DefinitionKey
+	// definitionKey and encodedDefinition are set by WithDefinition.
+	definitionKey     wire.DefinitionKey
+	encodedDefinition []byte
 	// getDefinitionDigest caches definition.Digest.
 	getDefinitionDigest func() string
 	Secret              []byte
@@ -100,7 +101,7 @@ type Store struct {
 // NewStore reads the site's secret. definition may be nil if no version is opened for serving.
 func NewStore(cfg *config.Site, definition *profile.Definition) (*Store, error) {
 	secret, err := cfg.ReadSecret()
-	return &Store{cfg, definition, wire.DefinitionKey{}, sync.OnceValue(definition.Digest), secret}, err
+	return &Store{cfg, definition, wire.DefinitionKey{}, nil, sync.OnceValue(definition.Digest), secret}, err
 }
 
 func (v *Store) getPath(number uint64) string {
