@@ -4,7 +4,8 @@ Found by a model that read the rules. In pancreatic cancer with KRAS G12D, `kras
 
 **Cause.** The class holds daraxonrasib, and its rule allows only G12C.
 
-**Fix.** Variants at G12, G13 and Q61 are a further use in pancreatic adenocarcinoma, where news reports describe a positive phase 3 trial and expanded access. The row says that most drugs of the class do not target the variant.
-Other cancer types keep the bar: there, such a course can be one for a second, G12C variant. Of 123 answers for such profiles, from synthetic networks and The Cancer Genome Atlas, one gained a suggestion and none changed its leader.
+**Fix.** In pancreatic adenocarcinoma, where news reports describe a positive phase 3 trial and expanded access, variants at G12, G13 and Q61 leave the class `off_target`. A clearly worse therapy is then not suggested if a fifth of the patients received the class.
 
-**Test.** `TestKRASInhibitorIsRankedForOtherVariantsInPancreaticCancer`.
+**Tried, and undone.** Ranking the class there. It then led on sotorasib courses of patients who also had G12C, since sites count those. A network that gives such a drug lists it by name.
+
+**Test.** `TestKRASInhibitorIsNotReplacedByAWorseTherapyInPancreaticCancer`.

@@ -1,10 +1,12 @@
-# Therapies that did not suit the patient hid a lead
+# Partly open: therapies that do not suit the patient hide a lead
 
-Found by the `answers` tester, a model, on local clusters. `LUAD` escalated when 14% of the patients had a ROS1 fusion and responded to crizotinib. FOLFOX was not suggested after pembrolizumab if half of the patients had received that.
+Found by the `answers` tester, a model, on local clusters. FOLFOX was not suggested after pembrolizumab if half of the patients had received that. `LUAD` escalates if 14% of the patients have a ROS1 fusion and respond to crizotinib.
 
-**Cause.** An off-target therapy counted in the mean of the alternatives whatever its share. A dominant regimen was recognized against all patients, also those of a barred therapy.
+**Cause.** A dominant regimen was recognized against all patients, also those of a barred therapy. An off-target therapy counts in the mean of the alternatives whatever its share.
 
-**Fix.** A lead also suffices without the off-target therapies that have under a fifth of the patients. The patients of the most used barred single therapy do not count against a regimen.
-The earlier comparisons still suffice, so no suggestion is lost. Of 7,458 answers with figures, from synthetic networks and The Cancer Genome Atlas, 7 gained one.
+**Fix.** The patients of the most used barred single therapy do not count against a regimen.
 
-**Tests.** `TestRareOffTargetTherapyHidesNoLead` and `TestDominantRegimenLeadsBesideAFailedTherapy`.
+**Tried, and undone.** A lead without the off-target therapies that have under a fifth of the patients. A second tester showed two wrong answers: endocrine therapy was suggested in place of an escalation
+when HER2-low was in the context, and a missing site that moved the share across a fifth changed the result without a flag. The needless escalation stays open.
+
+**Tests.** `TestDominantRegimenLeadsBesideAFailedTherapy` and `TestKnownIssueRareOffTargetTherapyHidesALead`.

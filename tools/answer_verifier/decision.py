@@ -112,8 +112,7 @@ class Ranking:
         others = self.list_other_candidates(t)
         barred = max([0, *(u.courses - self.bound_combined(u) for u in self.pool.therapies if self.standings[u.index] not in CANDIDATE_STANDINGS[3])])
         outside = [u for u in others if not (t.courses + u.courses > self.H - barred and self.can_share_regimen(t, u))]
-        rest = [u for u in outside if not self.lacks_target(u) or self.has_share(self.shift_courses(u, -k), 20)]
-        groups = [others, *(group for group in (outside, rest) if self.version >= 3 and any(map(self.is_shown, group)))]
+        groups = [others, outside] if self.version >= 3 and any(map(self.is_shown, outside)) else [others]
         contrasts = (self.case_mix.compute_contrast(t, group) for group in groups if group)
         return any(replace(contrast, difference=contrast.difference + x).is_ahead(z, 0.04, k) for contrast in contrasts)
 

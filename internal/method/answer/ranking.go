@@ -167,7 +167,6 @@ func (r *ranking) hasSingleSiteTherapy(margin float64) bool {
 
 // leadsAlternatives reports whether therapy, with shift added to its rate, is z deviations and minDifference ahead of the other
 // candidates, or of those outside its regimen. The other classes of a dominant regimen have its own results, and would hide any lead.
-// So would a rare off-target therapy, whose patients had another finding that selects it.
 func (r *ranking) leadsAlternatives(therapy int, z, shift, margin float64) bool {
 	isAheadOf := func(alternatives document.TherapySet) bool {
 		contrast := r.fit.ComputeContrast(therapy, uint64(alternatives))
@@ -179,19 +178,7 @@ func (r *ranking) leadsAlternatives(therapy int, z, shift, margin float64) bool 
 		return true
 	}
 	outside := others &^ r.findRegimenPartners(therapy)
-	if outside != others && outside&r.shown != 0 && isAheadOf(outside) {
-		return true
-	}
-	rest := outside &^ r.findRareOffTargetTherapies(margin)
-	return rest != outside && rest&r.shown != 0 && isAheadOf(rest)
-}
-
-// findRareOffTargetTherapies returns those that lack their target and have too few of the patients to prevent a suggestion.
-func (r *ranking) findRareOffTargetTherapies(margin float64) (therapies document.TherapySet) {
-	for therapy := range r.standings {
-		therapies.AddIf(therapy, r.methodVersion != MethodVersion2 && r.lacksTarget(therapy) && !r.hasPatientShare(r.shiftCourseCount(therapy, -margin), minOffTargetPercent))
-	}
-	return therapies
+	return outside != others && outside&r.shown != 0 && isAheadOf(outside)
 }
 
 // lacksTarget reports whether therapy needs a target that the profile does not match.

@@ -174,7 +174,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"6aee8d3c5b3b654cbe6cbc7b4cea544015a535c3fec4f9b278e4a4cd2a181358": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion2, 1, index).AnswerJSON()
 		},
-		"fd48e19d0e17a7d88df5b0c666b9cf1b1af4ded49151edcfa12caa117e6e2e4d": func(index int) []byte {
+		"c0f4ee987d95f8e0644d190c1e2cf6138dadec4db51a0ca30ff74038f9300c6f": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

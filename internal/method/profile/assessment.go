@@ -60,9 +60,7 @@ func (t Therapy) assessProfile(p Profile, findings []Biomarker) Assessment {
 	}
 	indication, cancerType := t.getIndication(), t.findBuiltinCancerType(p.CancerType)
 	rules := t.newTargetRules(p.CancerType)
-	assessment := rules.applyMajorityUse(rules.assessTargets(p.Biomarkers, findings), p, findings)
-	assessment.IsTargetPresumed = (assessment.Standing == StandingEligible || assessment.Standing == StandingOffTarget) &&
-		t.findPresumedTarget(p) != "" && (!rules.usualTarget.isOptional || p.Line != 1)
+	assessment := rules.applyUsualTarget(rules.applyMajorityUse(rules.assessTargets(p.Biomarkers, findings), p, findings), p)
 	switch {
 	case len(indication.CancerTypes) == 0, p.CancerType != "" && cancerType == "", isWithinCancerTypes(cancerType, indication.CancerTypes):
 	case cancerType != "" && !overlapsCancerTypes(cancerType, indication.CancerTypes):
@@ -117,7 +115,7 @@ func (r *targetRules) assessTargets(criteria, findings []Biomarker) Assessment {
 		return r.assessUntargetedCriterion(criterion, findings, hasTarget || hasAlternativeTarget)
 	}
 	uncontrolledGenes := r.listUncontrolledGenes(criteria)
-	isUsualTargetLikely := r.usualTarget.isLikelyAltered(r.therapy, findings)
+	isUsualTargetLikely := r.usualTarget.isLikelyAltered(r.therapy, findings) && r.allowsUsualVariant()
 	isSelected := hasTarget || isUsualTargetLikely || hasAlternativeTarget || r.isStandard
 	untargeted, hasUntargeted := r.findUntargeted(findings)
 	switch {
@@ -178,8 +176,9 @@ func (r *targetRules) assessUntargetedCriterion(criterion Biomarker, findings []
 	switch {
 	case exceptionIndex >= 0:
 		return Assessment{Standing: StandingOtherVariant, Note: fmt.Sprintf("It targets %s, but these results are of any %s.", findings[exceptionIndex], criterion)}
-	case r.indication.isAlternativeTarget(criterion):
-		return Assessment{Standing: StandingEligible, Note: fmt.Sprintf("Most drugs of this class do not target %s.", criterion)}
+	case r.indication.isAlternativeTarget(criterion) && !slices.ContainsFunc(findings, func(finding Biomarker) bool { return r.canBeTargeted(finding, findings) }):
+		return Assessment{Standing: StandingOffTarget, Note: fmt.Sprintf(
+			"Only some drugs of this class target %s, and its results can come from patients who also have a targeted variant.", criterion)}
 	case hasTarget:
 		return Assessment{Standing: StandingEligible, Note: fmt.Sprintf("Its results are of patients with %s, who need not have a targeted variant.", criterion)}
 	case r.indication.isPartlyTargeted(criterion), r.toleratesUntargetedVariants():

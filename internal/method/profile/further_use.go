@@ -37,7 +37,7 @@ var furtherUsesByTherapy = map[string][]furtherUse{
 		{cancerTypes: strings.Fields("PROSTATE UCEC"), needsMajority: true}, // olaparib with abiraterone or durvalumab
 	},
 	"kras_inhibitor": {
-		{cancerTypes: strings.Fields("PAAD"), findings: splitBiomarkers("KRAS:G12 KRAS:G13 KRAS:Q61")}, // daraxonrasib
+		{cancerTypes: strings.Fields("PAAD"), findings: splitBiomarkers("KRAS:G12 KRAS:G13 KRAS:Q61")}, // daraxonrasib; never ranked, see assessUntargetedCriterion
 	},
 	"abl_kit_inhibitor":  {{cancerTypes: strings.Fields("AMLBCRABL1 BLLBCRABL1 CELNOS CML DFSP GIST MLNPDGFRA MLNPDGFRB MPALBCRABL1 SM")}},
 	"fgfr_inhibitor":     {{cancerTypes: strings.Fields("MLNFGFR1")}},
@@ -75,7 +75,7 @@ func (r *targetRules) applyMajorityUse(assessment Assessment, p Profile, finding
 	standardRules := *r
 	if standardRules.isStandard = true; standardRules.assessTargets(p.Biomarkers, findings).Standing == StandingEligible {
 		deniesTarget := slices.ContainsFunc(r.indication.alternativeTargets, func(target Biomarker) bool {
-			return isStatedNormal(findings, target.Gene) && !isStatedNormal(p.Biomarkers, target.Gene)
+			return slices.Contains(p.Context, Biomarker{target.Gene, "wildtype"})
 		})
 		assessment.IsMajoritySufficient, assessment.Standing = assessment.Standing == StandingOffTarget && !deniesTarget, StandingOffTarget
 	}

@@ -5,6 +5,8 @@ import "slices"
 // usualTarget is the gene whose alteration defines a cancer type and its subtypes, or is in most of their tumors.
 type usualTarget struct {
 	gene string
+	// variant is the usual one, or "" if there are several.
+	variant string
 	// isDefining is set if a fusion of gene defines the type. A normal result then excludes only a further mutation.
 	isDefining bool
 	// isOptional is set if the standard first line does not act on gene, so that an answer for line 1 needs no therapy that does.
@@ -14,21 +16,16 @@ type usualTarget struct {
 }
 
 var usualTargetsByCancerType = map[string]usualTarget{
-	"ALCLALKP":    {gene: "ALK", isDefining: true, isOptional: true},
-	"ALKLBCL":     {gene: "ALK", isDefining: true, isOptional: true},
-	"AMLBCRABL1":  {gene: "ABL1", isDefining: true},
-	"BLLBCRABL1":  {gene: "ABL1", isDefining: true},
-	"CML":         {gene: "ABL1", isDefining: true},
-	"MPALBCRABL1": {gene: "ABL1", isDefining: true},
-	"MLNFGFR1":    {gene: "FGFR1", isDefining: true},
-	"MLNPDGFRA":   {gene: "PDGFRA", isDefining: true},
-	"MLNPDGFRB":   {gene: "PDGFRB", isDefining: true},
-	"ASTR":        {gene: "IDH1", isOptional: true},
-	"ASTR3":       {}, // IDH inhibitors are for grade 2
-	"ASTR4":       {},
-	"ODG3":        {},
-	"ODG":         {gene: "IDH1", isOptional: true},
-	"HCL":         {gene: "BRAF", isOptional: true},
+	"ALCLALKP":    {gene: "ALK", variant: "fusion", isDefining: true, isOptional: true},
+	"ALKLBCL":     {gene: "ALK", variant: "fusion", isDefining: true, isOptional: true},
+	"AMLBCRABL1":  {gene: "ABL1", variant: "fusion", isDefining: true},
+	"BLLBCRABL1":  {gene: "ABL1", variant: "fusion", isDefining: true},
+	"CML":         {gene: "ABL1", variant: "fusion", isDefining: true},
+	"MPALBCRABL1": {gene: "ABL1", variant: "fusion", isDefining: true},
+	"MLNFGFR1":    {gene: "FGFR1", variant: "fusion", isDefining: true},
+	"MLNPDGFRA":   {gene: "PDGFRA", variant: "fusion", isDefining: true},
+	"MLNPDGFRB":   {gene: "PDGFRB", variant: "fusion", isDefining: true},
+	"HCL":         {gene: "BRAF", variant: "V600E", isOptional: true},
 	"SM":          {gene: "KIT"},
 	"GIST":        {gene: "KIT", otherDrivers: splitBiomarkers("PDGFRA BRAF NF1 KRAS SDHA SDHB SDHC SDHD NTRK:fusion")},
 }
@@ -39,10 +36,8 @@ func (t Therapy) findUsualTarget(cancerType string) usualTarget {
 		return usualTarget{}
 	}
 	for _, code := range BuiltinVocabulary().Lineage(t.findBuiltinCancerType(cancerType)) {
-		if target, isListed := usualTargetsByCancerType[code]; isListed && target.gene != "" && t.hasTargetGene(target.gene) {
+		if target, isListed := usualTargetsByCancerType[code]; isListed && t.hasTargetGene(target.gene) {
 			return target
-		} else if isListed {
-			break
 		}
 	}
 	return usualTarget{}
@@ -53,13 +48,34 @@ func (u usualTarget) isLikelyAltered(t Therapy, findings []Biomarker) bool {
 	if u.gene == "" || !u.isDefining && isStatedNormal(findings, u.gene) {
 		return false
 	}
-	isOtherDriver := func(b Biomarker) bool {
-		return !b.IsExpressionOnly() && Indication{alternativeTargets: u.otherDrivers}.isAlternativeTarget(b)
-	}
 	isAlteredTarget := func(b Biomarker) bool {
 		return t.isTarget(b) && !b.IsExpressionOnly()
 	}
-	return slices.ContainsFunc(findings, isAlteredTarget) || !slices.ContainsFunc(findings, isOtherDriver)
+	return slices.ContainsFunc(findings, isAlteredTarget) || !slices.ContainsFunc(findings, u.isOtherDriver)
+}
+
+func (u usualTarget) isOtherDriver(b Biomarker) bool {
+	return !b.IsExpressionOnly() && Indication{alternativeTargets: u.otherDrivers}.isAlternativeTarget(b)
+}
+
+// allowsUsualVariant reports whether the therapy has no variants rule, or one that lists the variant of the usual target.
+func (r *targetRules) allowsUsualVariant() bool {
+	return len(r.indication.Variants) == 0 || Biomarker{r.usualTarget.gene, r.usualTarget.variant}.impliesAny(r.indication.Variants)
+}
+
+// applyUsualTarget returns assessment, the result of r for p, after the usual target of the cancer type.
+func (r *targetRules) applyUsualTarget(assessment Assessment, p Profile) Assessment {
+	if assessment.Standing != StandingEligible && (assessment.Standing != StandingOffTarget || !r.allowsUsualVariant()) {
+		return assessment
+	}
+	switch isPresumed := r.therapy.findPresumedTarget(p) != ""; {
+	case isPresumed && (!r.usualTarget.isOptional || p.Line != 1):
+		assessment.IsTargetPresumed = true
+	// The counted patients have the matched driver too, so no unrecorded alteration of the usual target explains their results.
+	case isPresumed, slices.ContainsFunc(p.Biomarkers, r.usualTarget.isOtherDriver):
+		assessment.Standing = StandingEligible
+	}
+	return assessment
 }
 
 // findPresumedTarget returns the usual target of the cancer type of p if t has it, it is likely altered, and p matches no target of t. Otherwise it returns "".
