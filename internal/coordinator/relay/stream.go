@@ -115,6 +115,7 @@ func (m *Machine) UpdatePresence(now time.Duration) {
 // ReceiveFromSite handles a message. After an error, the caller must close the connection.
 func (m *Machine) ReceiveFromSite(source *Stream, kind transport.Kind, payload []byte, now time.Duration) error {
 	if kind == wire.KindSiteHealth {
+		source.health = wire.SiteHealth{} // the message omits a false NeedsImport
 		return wire.Unmarshal(payload, &source.health)
 	}
 	if kind == wire.KindDeferral {
