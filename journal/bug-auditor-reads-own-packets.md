@@ -8,6 +8,6 @@
 and such an auditor gets no packets at all: another person's query with a profile that the service once submitted has the same packets.
 A history for these tokens would need a store write for each of their profiles, and would still lack those from before the upgrade.
 
-**Cost and limits.** Another auditor must read those. A token that an earlier release revoked is not remembered, so only its own queries are refused.
+**Cost and limits.** Another auditor must read those. The holder of a token that an earlier release revoked is [known only from the log](bug-revoked-unlimited-token-forgotten.md).
 
 **Tests.** `TestFormerServiceCannotReadOwnPackets` and `TestFormerServiceCannotReadPacketsOfItsProfile`.

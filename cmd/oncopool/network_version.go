@@ -27,7 +27,7 @@ func newNetworkRaiseVersionCommand() *cobra.Command {
 		Long: "Sets network_version to that of this release. Afterwards no node can return to the earlier release.",
 	}
 	isForced := command.Flags().Bool("force", false, "raise it although nodes are outdated or unreachable; they must upgrade before they work again")
-	return setStoreAction(command, time.Minute, func(ctx context.Context, store kv.Client, _ []string) error {
+	return setRegistryAction(command, time.Minute, func(ctx context.Context, store kv.Client, _ []string) error {
 		directory := command.Flag("dir").Value.String()
 		network, err := config.LoadNetwork(filepath.Join(directory, config.NetworkFileName))
 		if err != nil {
@@ -53,6 +53,9 @@ func newNetworkRaiseVersionCommand() *cobra.Command {
 		if len(outdated) > 0 && !*isForced {
 			return fmt.Errorf("%d nodes may not support network version %d; upgrade and start them, or pass --force:\n%s",
 				len(outdated), transport.NewestVersion, strings.Join(outdated, "\n"))
+		}
+		if err := replayUnlimitedRequesters(ctx, command, store); err != nil {
+			return err
 		}
 		err = authority.RaiseNetworkVersion(directory)
 		if err == nil {

@@ -49,6 +49,11 @@ func newTokenIssueCommand() *cobra.Command {
 		if err := cmp.Or(principal.Validate(), err, auth.CheckSingleRole(principal, records, time.Now())); err != nil {
 			return err
 		}
+		if principal.Role == auth.RoleAuditor {
+			if err := replayUnlimitedRequesters(ctx, command, store); err != nil {
+				return err
+			}
+		}
 		token, record, err := auth.IssueToken(ctx, store, principal, time.Now(), *lifetime)
 		if err != nil {
 			return err

@@ -83,3 +83,23 @@ func replayRefusals(ctx context.Context, command *cobra.Command, store kv.Client
 	}
 	return nil
 }
+
+// replayUnlimitedRequesters gives the registry each holder of an unlimited or per-user clinician token in the administration log of --dir.
+// The registry lacks those whose tokens an earlier release has removed, and after a restore those since the backup.
+func replayUnlimitedRequesters(ctx context.Context, command *cobra.Command, store kv.Client) error {
+	log, err := os.ReadFile(filepath.Join(command.Flag("dir").Value.String(), administrationLogFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var requesters []string
+	for line := range bytes.Lines(log) {
+		var entry administrationEntry
+		if json.Unmarshal(line, &entry) != nil || entry.Error != "" || entry.Command != "oncopool token issue" {
+			continue
+		}
+		if flags := entry.Flags; flags["role"] != string(auth.RoleAuditor) && (flags["unlimited"] == "true" || flags["per-user"] == "true") {
+			requesters = append(requesters, flags["hospital"]+"/"+flags["subject"])
+		}
+	}
+	return auth.AddUnlimitedRequesters(ctx, store, requesters)
+}

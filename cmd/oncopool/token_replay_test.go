@@ -32,3 +32,19 @@ func TestReplayRepeatsUnprintableBlocksAndSkipsInvalidEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestUnlimitedTokensOfAnEarlierReleaseAreRemembered(t *testing.T) {
+	directory, store, command := t.TempDir(), kvmemory.New(), newTokenIssueCommand()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, administrationLogFileName), []byte(
+		`{"command": "oncopool token issue", "flags": {"hospital": "north", "subject": "Former", "unlimited": "true"}}
+		{"command": "oncopool token iss
+		{"command": "oncopool token issue", "flags": {"hospital": "north", "subject": "service", "per-user": "true", "role": "clinician"}}
+		{"command": "oncopool token issue", "flags": {"hospital": "north", "subject": "limited", "unlimited": "false"}}
+		{"command": "oncopool token issue", "flags": {"hospital": "north", "subject": "auditor", "unlimited": "true", "role": "auditor"}}
+		{"command": "oncopool token issue", "flags": {"hospital": "north", "subject": "refused", "unlimited": "true"}, "error": "refused"}`), 0o600))
+	require.NoError(t, command.Flags().Set("dir", directory))
+	require.NoError(t, replayUnlimitedRequesters(t.Context(), command, store))
+	if actual := require.Value(auth.ReadRegistry(t.Context(), store)).UnlimitedRequesters; !slices.Equal(actual, []string{"north/former", "north/service"}) {
+		t.Errorf("the unlimited requesters are %q, expected north/former and north/service", actual)
+	}
+}

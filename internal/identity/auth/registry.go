@@ -206,6 +206,23 @@ func RestoreBlock(ctx context.Context, store kv.Client, requester string) error 
 	})
 }
 
+// AddUnlimitedRequesters adds requesters to Registry.UnlimitedRequesters. It writes only if one is missing.
+func AddUnlimitedRequesters(ctx context.Context, store kv.Client, requesters []string) error {
+	current, err := ReadRegistry(ctx, store)
+	isMissing := func(requester string) bool {
+		return !slices.Contains(current.UnlimitedRequesters, FoldRequester(requester))
+	}
+	if err != nil || !slices.ContainsFunc(requesters, isMissing) {
+		return err
+	}
+	return updateRegistry(ctx, store, func(registry *Registry) error {
+		for _, requester := range requesters {
+			registry.UnlimitedRequesters = insertSorted(registry.UnlimitedRequesters, FoldRequester(requester))
+		}
+		return nil
+	})
+}
+
 // SetBlocked blocks or unblocks requester, which has the form of Principal.Requester, in any letter case.
 func SetBlocked(ctx context.Context, store kv.Client, requester string, isBlocked bool) error {
 	if err := CheckRequesterForm(requester); err != nil {
