@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // iterateCorpus yields each text of a file in testdata with its expected reading.
@@ -207,5 +209,24 @@ func TestEmptyCellOfAPastedTableIsNoAlteration(t *testing.T) {
 		if actual := formatParsedFindings(parsed); !strings.HasSuffix(actual, expected) || slices.Contains(parsed.Findings, Biomarker{Gene: "EGFR"}) {
 			t.Errorf("%q is %q, expected the suffix %q", text, actual, expected)
 		}
+	}
+}
+
+func TestKnownIssueUncertainTextIsRead(t *testing.T) {
+	for text, wrong := range map[string]string{
+		"KRAS; NRAS; BRAF: BRAF V600E":               "KRAS NRAS BRAF:V600E",
+		"KRAS G12C. -EGFR mutation":                  "KRAS:G12C EGFR",
+		"HR- and MMR-deficient":                      "ER:negative PR:negative MMR:deficient",
+		"MLH1 absent, methylation negative":          "MLH1:unmethylated",
+		"loss of MLH1, PMS2 and MSH6, MSH6 mutation": "MLH1:loss PMS2 MSH6",
+		"HER2 2+; HER2 FISH pending; HER2 negative":  "ERBB2:low !failed",
+	} {
+		t.Run(text, func(t *testing.T) {
+			parsed, actual := BuiltinVocabulary().ParseFindings(text, nil), "error"
+			if len(parsed.Errors) == 0 {
+				actual = formatParsedFindings(parsed)
+			}
+			require.KnownIssue(t, actual, "error", wrong)
+		})
 	}
 }
