@@ -233,7 +233,8 @@ class Ranking:
             if leader is None:
                 return disagree or self.leads_alternatives(t, 0, rise, 0)
             keeps_benefit = self.leads_alternatives(t, 0.75, -drop, 0)
-            is_reached = any(adjusted[u.index] + self.compute_required_lead(t, u) >= x - drop for u in self.ranked if u is not t)
+            raised_rates = {u: adjusted[u.index] + a / (u.n + 6 + a) * max(0.9 - adjusted[u.index], 0) for u in self.ranked if u is not t}
+            is_reached = any(rate + self.compute_required_lead(t, u) >= x - drop for u, rate in raised_rates.items())
             return disagree or not keeps_benefit or is_reached or any(self.outperforms(u, t, drop, 0) for u in self.candidates)
         c, has_sites = t.courses + sum(largest), t.sites + len(bounds) >= 2
         is_rankable = t.n + a >= 5 and has_sites and not self.find_count_bar(t, c, lambda _: True)

@@ -71,7 +71,7 @@ func (r *ranking) couldTherapyChange(therapy, leader int, absent siteGroup) bool
 		if leader < 0 {
 			return hasDisagreement || r.leadsAlternatives(therapy, 0, rise, 0)
 		}
-		return hasDisagreement || !r.leadsAlternatives(therapy, benefitZ, -drop, 0) || r.isRivalWithinReach(drop)
+		return hasDisagreement || !r.leadsAlternatives(therapy, benefitZ, -drop, 0) || r.isRivalWithinReach(drop, effectiveCount)
 	}
 	totalCount := float64(pooled.PatientCount) + courseCount
 	canBeShown := pooled.EffectiveCount+effectiveCount >= minShownCount && pooled.SiteCount+absent.holderCount >= minShownSites
@@ -93,10 +93,13 @@ func (r *ranking) couldTherapyChange(therapy, leader int, absent siteGroup) bool
 }
 
 // isRivalWithinReach reports whether the best therapy would lack the required lead over a ranked one, or be outperformed, if its rate fell by drop.
-func (r *ranking) isRivalWithinReach(drop float64) bool {
+// The ranked one also gains effectiveCount courses with deviantRate: a site that compares the two moves both rates.
+func (r *ranking) isRivalWithinReach(drop, effectiveCount float64) bool {
 	for rival := range r.standings {
+		other := &r.fit.Estimates[rival]
+		rise := float64(effectiveCount / (other.Pooled.EffectiveCount + pooling.PriorStrength + effectiveCount) * max(deviantRate-other.Rate, 0))
 		if rival != r.best && (r.outperforms(rival, r.best, drop, 0) ||
-			r.ranked.Contains(rival) && r.fit.Estimates[rival].Rate+r.computeRequiredLead(r.best, rival) >= r.fit.Estimates[r.best].Rate-drop) {
+			r.ranked.Contains(rival) && other.Rate+rise+r.computeRequiredLead(r.best, rival) >= r.fit.Estimates[r.best].Rate-drop) {
 			return true
 		}
 	}

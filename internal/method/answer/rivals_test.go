@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -97,4 +98,22 @@ func TestWidelyUsedTherapyOfOneSitePreventsASuggestion(t *testing.T) {
 func TestKnownIssueTherapyOfOneSiteYieldsToAWorseOne(t *testing.T) {
 	inputs := newLungInputs(newIncluded(1, 4, 36, 14, 26, 0, 0, 45, 15), newIncluded(13, 0, 0, 1, 2), newIncluded(26, 0, 3))
 	require.KnownIssue(t, getLeader(inputs), "", "taxane")
+}
+
+// The holder has 2 failures of platinum and 2 responses to taxane. Its comparison weighs much beside the few of the other sites.
+func TestMissingSiteThatMovesTwoTherapiesIsFlagged(t *testing.T) {
+	var heard []evidence.SiteResult
+	for text := range strings.FieldsSeq("101001 001110 200100 000112 110002 111101 301100 111000 001013 011002 002002 000104 000201 002101") {
+		var counts [6]int32
+		for index := range counts {
+			counts[index] = int32(text[index] - '0')
+		}
+		heard = append(heard, newIncluded(1, counts[0], counts[1], counts[2], counts[3], 0, 0, counts[4], counts[5])...)
+	}
+	p := profile.Profile{CancerType: "HGSOC", Stage: "IV", Line: 1}
+	complete, partial := newInputs(p, heard, newIncluded(1, 0, 2, 2, 0)), newInputs(p, heard, newUnheard(1, evidence.ReasonOffline, 4))
+	complete.IsSingleStratum, partial.IsSingleStratum = true, true
+	if getLeader(partial) != "platinum" || getLeader(complete) != "taxane" || !answer.Decide(partial).MissingCouldChangeTop {
+		t.Errorf("decision = %s, and %s with all sites; expected platinum with the flag, and taxane", summarize(answer.Decide(partial)), summarize(answer.Decide(complete)))
+	}
 }
