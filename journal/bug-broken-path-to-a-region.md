@@ -19,4 +19,7 @@ A report counts only if it began in the query's first second. Without that limit
 witnesses were always the same, and all were cut off too. An entry now asks one coordinator of each region that it hears, up to 32. The same run then saved none.
 The cost rises to 120 small calls a second per entry with 30 regions, while a region is silent. Rotating three witnesses was rejected, since it needs seconds to find the right one.
 
-**Tests.** `TestBrokenPathToARegionSavesNoEscalation` and `TestFailureOfSeveralPathsSavesNoEscalation` in `internal/coordinator`.
+**A third find**, by the `core` tester, a model. If only the second coordinator of a region kept its path, 315 of 608 queries saved an escalation. An entry now asks every coordinator that it hears, up to 64, first one of each region.
+That doubles those calls. Above 64 coordinators, a path that only an unasked one has still looks like an outage.
+
+**Tests.** `TestEveryHeardCoordinatorIsAWitnessUpToTheLimit` in `internal/coordinator/entry`; `TestBrokenPathToARegionSavesNoEscalation` and `TestFailureOfSeveralPathsSavesNoEscalation` in `internal/coordinator`.

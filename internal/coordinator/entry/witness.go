@@ -13,8 +13,8 @@ import (
 // coordinators of other regions, the witnesses, to probe the region. If one gets a response, the region's missing sites are shed.
 
 const (
-	// maxWitnessCount covers every region of a network without forwarders, since any of them can be the only one with a working path.
-	maxWitnessCount = 32
+	// maxWitnessCount covers every coordinator of a network without forwarders, since any of them can be the only one with a working path.
+	maxWitnessCount = 64
 	// maxProbeAge is the age up to which a witness reports a probe, and witnessLifetime how long its report holds at the entry.
 	maxProbeAge     = gather.MinSiteTimeout
 	witnessLifetime = gather.MaxDeadline
@@ -98,15 +98,21 @@ func (q *Query) lacksRegionalTimeout(siteIndex int) bool {
 	return slices.ContainsFunc(q.routes.streams[siteIndex].relays, func(relay *RelayConn) bool { return relay.Region == region })
 }
 
-// listWitnesses returns heard relays of different regions. It starts behind ownName, which spreads the calls of all entries.
+// listWitnesses returns the heard relays, first one of each region. It starts behind ownName, which spreads the calls of all entries.
 func (r *router) listWitnesses(ownName string, now time.Duration) (witnesses []Peer) {
 	ownIndex := slices.IndexFunc(r.relays, func(relay *RelayConn) bool { return relay.Name == ownName })
+	var further []Peer
 	for _, relay := range slices.Concat(r.relays[ownIndex+1:], r.relays[:max(ownIndex, 0)]) {
-		if len(witnesses) < maxWitnessCount && relay.isHeard(now) && !slices.ContainsFunc(witnesses, func(other Peer) bool { return other.Region == relay.Region }) {
+		switch {
+		case !relay.isHeard(now):
+		case slices.ContainsFunc(witnesses, func(other Peer) bool { return other.Region == relay.Region }):
+			further = append(further, relay.Peer)
+		default:
 			witnesses = append(witnesses, relay.Peer)
 		}
 	}
-	return witnesses
+	witnesses = append(witnesses, further...)
+	return witnesses[:min(len(witnesses), maxWitnessCount)]
 }
 
 // askWitnesses asks about the coordinators of each region that the entry does not hear. The caller holds the mutex.

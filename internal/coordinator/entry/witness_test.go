@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -28,6 +29,23 @@ func TestResponseToAnEarlierQueryDoesNotHideASilentRelay(t *testing.T) {
 		q.markUnansweredRequests()
 		if actual := relay.isHeard(respondedAt + minInterruptionTime); actual != isExpected {
 			t.Errorf("with scatterID %d isHeard is %t, expected %t", scatterID, actual, isExpected)
+		}
+	}
+}
+
+func TestEveryHeardCoordinatorIsAWitnessUpToTheLimit(t *testing.T) {
+	for _, regionCount := range []int{8, 50} {
+		routes, regions := &router{}, map[string]bool{}
+		for index := range 2 * regionCount {
+			routes.relays = append(routes.relays, &RelayConn{presence: &wire.Presence{}})
+			routes.relays[index].Name, routes.relays[index].Region = strconv.Itoa(index), strconv.Itoa(index/2)
+		}
+		witnesses := routes.listWitnesses("0", time.Second)
+		for _, witness := range witnesses {
+			regions[witness.Region] = true
+		}
+		if expected := min(2*regionCount-1, 64); len(witnesses) != expected || len(regions) != regionCount {
+			t.Errorf("%d witnesses are in %d regions, expected %d in %d", len(witnesses), len(regions), expected, regionCount)
 		}
 	}
 }
