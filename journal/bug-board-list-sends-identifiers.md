@@ -8,6 +8,8 @@
 
 **Fix.** A long number is withheld unless it belongs to a listed name or to a known notation. A code or initials of the label are withheld unless they are a term.
 
-**Cost.** A drug's development code that the dictionary lacks is withheld. A short code that is not in the label cannot be told from a variant or a clone.
+**Cost.** A drug's development code that the dictionary lacks is withheld.
+
+**Open.** A short code that is not in the label has the form of a variant, a clone or a gene that only a site knows, and is sent (`TestKnownIssueShortCodeIsSent`).
 
 **Tests.** `TestIdentifierThatResemblesTheNotationIsWithheld`, `TestCodeOrInitialsOfTheLabelAreWithheld`.

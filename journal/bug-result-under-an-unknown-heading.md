@@ -10,6 +10,7 @@
 Beside a described finding, a cell that is only a negative result does, in several languages. An earlier attempt had no list of other subjects, and refused ordinary lists with a patient's status.
 
 **Cost.** A list with a gene alone and an unusual column is refused until the gene has its result (`KRAS mutated`) or the column is removed.
-Beside a described finding, a negative result in unlisted words is still only named as not read.
+
+**Open.** Beside a described finding, a negative result in unlisted words is still only named as not read (`TestKnownIssueDenialInUnknownWords`). Refusing every unknown column there would refuse most lists.
 
 **Test.** `TestResultUnderAnUnknownHeadingIsRefused`.

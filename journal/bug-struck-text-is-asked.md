@@ -6,6 +6,6 @@
 
 **Cause.** Neither reader looked at fonts.
 
-**Fix.** A struck font or run in a cell of the profile refuses the list. Conditional formats and comments are not read.
+**Fix.** A struck font or run in a cell of the profile refuses the list. Conditional formats are not read. A note says that a sheet's comments, which the tester found dropped too, are not read.
 
-**Test.** `TestStruckTextIsRefused`.
+**Tests.** `TestStruckTextIsRefused`, `TestCommentsOfASheetAreNamed`.

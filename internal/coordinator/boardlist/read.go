@@ -178,6 +178,9 @@ func readWorkbookTable(content []byte) (*table, error) {
 			return nil, errors.New("several sheets hold a list; keep one, or save that sheet as CSV")
 		default:
 			source.titleRows, source.rows = sheet.Rows[:headerIndex], sheet.Rows[headerIndex:]
+			if sheet.HasComments {
+				source.notes = slices.Insert(source.notes, 0, "The sheet's comments and form controls are not read.")
+			}
 		}
 	}
 	if source.rows == nil {

@@ -485,3 +485,9 @@ func TestResultOfADescribedFindingMustConfirmIt(t *testing.T) {
 	}
 	expectLists(t, expectedByContent)
 }
+
+func TestCommentsOfASheetAreNamed(t *testing.T) {
+	expectLists(t, map[string]string{
+		buildSheetFile(t, formatSheet("Dx,NGS\nLUAD,EGFR L858R")+`<legacyDrawing id="rId1"/>`): "Row 2|LUAD|EGFR L858R|/The sheet's comments and form controls are not read.",
+	})
+}

@@ -112,11 +112,11 @@ func (r *archiveReader) readWorkbook(partName string) (*Workbook, error) {
 		}
 	}
 	for _, entry := range document.Sheets {
-		rows, err := r.readSheet(targets[entry.RelationshipID])
+		rows, hasComments, err := r.readSheet(targets[entry.RelationshipID])
 		if err != nil {
 			return nil, fmt.Errorf("sheet %.64q: %w", entry.Name, err)
 		}
-		result.Sheets = append(result.Sheets, Sheet{Name: entry.Name, IsHidden: entry.State != "" && entry.State != "visible", Rows: rows})
+		result.Sheets = append(result.Sheets, Sheet{Name: entry.Name, IsHidden: entry.State != "" && entry.State != "visible", HasComments: hasComments, Rows: rows})
 	}
 	return result, nil
 }

@@ -33,7 +33,7 @@ type xmlColumns struct {
 	IsHidden bool `xml:"hidden,attr"`
 }
 
-func (r *archiveReader) readSheet(partName string) (rows []Row, _ error) {
+func (r *archiveReader) readSheet(partName string) (rows []Row, hasComments bool, _ error) {
 	var mergedRanges []string
 	var hiddenColumns []xmlColumns
 	lastNumber := 0
@@ -41,6 +41,8 @@ func (r *archiveReader) readSheet(partName string) (rows []Row, _ error) {
 		switch start.Name.Local {
 		case "worksheet", "cols", "sheetData", "mergeCells":
 			return nil
+		case "legacyDrawing":
+			hasComments = true
 		case "col":
 			var columns xmlColumns
 			err := decoder.DecodeElement(&columns, start)
@@ -71,7 +73,7 @@ func (r *archiveReader) readSheet(partName string) (rows []Row, _ error) {
 		err = r.applyMergedRanges(rows, mergedRanges)
 	}
 	markHiddenColumns(rows, hiddenColumns)
-	return rows, err
+	return rows, hasComments, err
 }
 
 // decodeRow decodes the row after lastNumber. A row or cell without a reference follows the previous one.

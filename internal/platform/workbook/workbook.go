@@ -25,6 +25,8 @@ type Workbook struct {
 type Sheet struct {
 	Name     string
 	IsHidden bool
+	// HasComments is set if the sheet has comments or form controls, which are not read.
+	HasComments bool
 	// Rows is in ascending order. It omits a row that has no cell of its own, even inside a merged range.
 	Rows []Row
 }

@@ -79,7 +79,7 @@ func TestReadRefusesMalformedSheet(t *testing.T) {
 func TestReadListsHiddenAndEmptySheets(t *testing.T) {
 	book, err := Read(workbooktest.BuildFile(t, workbooktest.Sheet{Name: "A", State: "visible"}, workbooktest.Sheet{Name: "B", State: "veryHidden"}), testSizeLimit)
 	require.NoError(t, err)
-	if actual, expected := fmt.Sprint(book.Sheets), "[{A false []} {B true []}]"; actual != expected {
+	if actual, expected := fmt.Sprint(book.Sheets), "[{A false false []} {B true false []}]"; actual != expected {
 		t.Errorf("got %s, expected %s", actual, expected)
 	}
 }

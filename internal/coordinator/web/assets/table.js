@@ -73,6 +73,7 @@ async function readWorkbookList(file) {
   if (!listSheet || otherLists.length > 0) throw new Error(listSheet ? "several sheets hold a list; keep one, or copy and paste that sheet" : noHeaderMessage);
   const notes = sheets.filter((sheet) => sheet !== listSheet && sheet.rows.length > 0)
     .map((sheet) => `The sheet "${sheet.name}" is not read, because it ${sheet.isHidden ? "is hidden" : "has no header"}.`);
+  if (listSheet.hasComments) notes.unshift("The sheet's comments and form controls are not read.");
   const headerIndex = findHeaderIndex(listSheet);
   return buildList(listSheet.rows.slice(0, headerIndex), listSheet.rows.slice(headerIndex), notes);
 }

@@ -178,12 +178,12 @@ async function readArchive(buffer) {
   const sheets = [];
   for (const { getAttribute } of findTags(workbook, "sheet")) {
     const xml = await readPart(relationships.find(({ id }) => id === getAttribute("id"))?.target);
-    sheets.push({ name: getAttribute("name"), isHidden: (getAttribute("state") ?? "visible") !== "visible", rows: parseSheet(xml, book) });
+    sheets.push({ name: getAttribute("name"), isHidden: (getAttribute("state") ?? "visible") !== "visible", hasComments: /<(?:\w+:)?legacyDrawing\b/.test(xml), rows: parseSheet(xml, book) });
   }
   return sheets;
 }
 
-/** Returns each sheet as {name, isHidden, rows}, with the rows that table.js describes. */
+/** Returns each sheet as {name, isHidden, hasComments, rows}, with the rows that table.js describes. */
 export function readSheets(buffer) {
   return readArchive(buffer).catch((error) => {
     throw new Error(`the file is not a valid .xlsx workbook: ${error.message}`);
