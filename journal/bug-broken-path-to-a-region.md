@@ -20,6 +20,6 @@ witnesses were always the same, and all were cut off too. An entry now asks one 
 The cost rises to 120 small calls a second per entry with 30 regions, while a region is silent. Rotating three witnesses was rejected, since it needs seconds to find the right one.
 
 **A third find**, by the `core` tester, a model. If only the second coordinator of a region kept its path, 315 of 608 queries saved an escalation. An entry now asks every coordinator that it hears, up to 64, first one of each region.
-That doubles those calls. Above 64 coordinators, a path that only an unasked one has still looks like an outage.
+That doubles those calls. Above 64 coordinators, a path that only an unasked one has still looks like an outage (`TestKnownIssueUnaskedWitness`). Asking all of them was not tried, since the calls grow with the square of their number.
 
 **Tests.** `TestEveryHeardCoordinatorIsAWitnessUpToTheLimit` in `internal/coordinator/entry`; `TestBrokenPathToARegionSavesNoEscalation` and `TestFailureOfSeveralPathsSavesNoEscalation` in `internal/coordinator`.

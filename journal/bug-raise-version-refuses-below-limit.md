@@ -10,7 +10,7 @@ A random schedule then showed a second cause: a delegate that learned the versio
 In 400 schedules in virtual time, with the whole limit spent within 4 s at up to 8 coordinators, 92 had a false 429 before both changes, 9 after the first and none after both. None exceeded the limit.
 Some admissions took over 3 s, which gives 503, in 24 schedules before and 13 after.
 
-**Cost.** If a holder has crashed, a refusal in those 2 s waits for their end. Until a lease has returned, a repeat of one of its profiles at another coordinator counts again, since the two spellings' digests cannot be compared.
+**Cost.** If a holder has crashed, a refusal in those 2 s waits for their end. Until a lease has returned, a repeat of one of its profiles at another coordinator counts again, since the two spellings' digests cannot be compared (`TestKnownIssueRepeatDuringRaiseVersionCountsTwice`).
 Waiting for the leases before every admission would avoid that, but would delay queries far below the limit by up to 2 s.
 
 **Tests.** `TestLeasesUnderAnotherSpellingAreRecalledBeforeARefusal`, `TestProfileOfALeaseUnderAnotherSpellingCountsOnce` and `TestDelegateCountsAProfileOnceAcrossTheNetworkVersion`. `TestLostLeaseUnderAnotherSpellingDelaysOneRefusal` bounds the cost.

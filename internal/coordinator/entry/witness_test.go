@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 func TestWitnessCountsOnlyFromEarlyInTheQuery(t *testing.T) {
@@ -48,4 +49,13 @@ func TestEveryHeardCoordinatorIsAWitnessUpToTheLimit(t *testing.T) {
 			t.Errorf("%d witnesses are in %d regions, expected %d in %d", len(witnesses), len(regions), expected, regionCount)
 		}
 	}
+}
+
+func TestKnownIssueUnaskedWitness(t *testing.T) {
+	const coordinatorCount = 100
+	routes := &router{}
+	for range coordinatorCount {
+		routes.relays = append(routes.relays, &RelayConn{presence: &wire.Presence{}})
+	}
+	require.KnownIssue(t, len(routes.listWitnesses("", time.Second)), coordinatorCount-1, maxWitnessCount)
 }

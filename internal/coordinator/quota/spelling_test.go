@@ -269,3 +269,17 @@ func TestDelegateCountsAProfileOnceAcrossTheNetworkVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueRepeatDuringRaiseVersionCountsTwice(t *testing.T) {
+	var furtherCount int
+	synctest.Test(t, func(t *testing.T) {
+		const spelling = "hospital/Subject"
+		store := kvmemory.New()
+		require.NoError(t, signInBeforeFolding(t, store, spelling)[0].Admit(t.Context(), spelling, "leased"))
+		limiter := newLimiter(t, store, config.RequesterLimits{})
+		require.NoError(t, limiter.Admit(t.Context(), spelling, "leased"))
+		time.Sleep(recallTimeout)
+		furtherCount = countAdmitted(t, DefaultProfilesPerDay, limiter)
+	})
+	require.KnownIssue(t, furtherCount, DefaultProfilesPerDay-1, DefaultProfilesPerDay-2)
+}
