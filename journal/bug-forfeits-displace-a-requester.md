@@ -19,9 +19,9 @@ The checkpoint therefore holds how far each total exceeds the journal.
 |---|---|---|
 | before | 0, 0 | 1,416, 1,510 |
 | no lead | 12, 6 | 1,808, 1,562 |
-| a lead of 30 points, kept | 1, 0 | 1,409, 1,765 |
+| a lead of 30 points, kept | 1, 0, 0, 0 | 1,409, 1,765, 1,373, 1,376 |
 
-The first two alternated, and the third ran afterwards. The cause of its one failure was not traced.
+The first two alternated, and the third ran afterwards, twice with later unrelated changes. The cause of its one failure was not traced.
 
 **Cost.** More swaps, and one more field in the register and in the checkpoint, which the earlier release ignores.
 
