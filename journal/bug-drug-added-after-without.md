@@ -11,5 +11,6 @@ After an absent anticancer drug or chemotherapy, a further drug is now ambiguous
 
 A third found that a comma ended the check: `docetaxel without trastuzumab, pertuzumab` counted for pertuzumab. The same held for `no`, `declined` and `planned`.
 A denied drug with another drug on the open side of its denial now makes the cell ambiguous, whatever the separator.
+An omitted bolus, day or cycle denies no drug.
 
-**Test.** `TestRemarkInRegimenCountsNoAbsentDrug`.
+**Test.** `TestRemarkInRegimenCountsNoAbsentDrug`, `TestOmittedBolusOrDayKeepsTheOtherDrugs`.

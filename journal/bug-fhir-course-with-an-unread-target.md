@@ -4,8 +4,14 @@ Found by the imports tester, a model. Ten patients on osimertinib whose EGFR res
 
 **Cause.** Only the reader of case files gave a course its unread genes. The FHIR import used them for no more than the note.
 
-**Fix.** A history carries the first date of each gene's unread result. A course after it is dropped if its therapy targets the gene and no alteration of the gene holds.
+**Fix.** A history carries the first date of each gene's unread result. A course after it is dropped if its therapy targets the gene.
 The genes are stored with the other courses, so a later definition gives the same counts as an import.
 A test of a gene's antigen, as in mCODE's own example, was unread too; it is now an expression, so that example keeps its course.
 
-**Test.** `TestCourseIsDroppedIfAResultOfItsTargetIsUnread`.
+The next imports tester, a model, found that this dropped too much: HER2-low patients with a ratio, BRCA2 carriers with a summary of both genes, and cetuximab in colon cancer beside any mention of EGFR.
+Any readable result of the gene except a stain now keeps the course, and so does a therapy that is standard without its target. That last rule follows the definition at the time of the import.
+
+**Open.** A variant without a gene symbol drops nothing, since it would have to drop every targeted course of the chart. A comment that mentions the target drops the course, since it cannot be told from a result in free text.
+If a new target drops over a tenth of the patients, the next import of the same export needs `--confirm-removals`, as for case files.
+
+**Tests.** `TestCourseIsDroppedIfAResultOfItsTargetIsUnread`, `TestUnreadTargetKeepsATherapyThatIsStandardWithoutIt`, `TestKnownIssueVariantWithoutASymbolKeepsItsCourse`, `TestKnownIssueCommentOnATargetDropsItsCourse`.

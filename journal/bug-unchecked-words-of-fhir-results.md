@@ -13,6 +13,7 @@ A word with a digit is notation unless it labels a control or a polymorphism, an
 A code no longer excuses another subject or property, and any other unlisted word gets a note. A panel passes its subject to its components, and a test of another tissue replaces no result.
 The year of a guideline, as in "HER2 status (ASCO/CAP 2018)", had stopped a CDS Hooks query, and is neutral again.
 The core tester, a model, added that DCIS can be stated only by the specimen or body site, and that the interpretation codes for equivocal and non-reactive were ignored. Both are read now.
+The next imports tester, a model, found those rules too wide ("tumor with adjacent normal", "panel with internal controls"). A specimen or panel now counts as another tissue only if it names no invasive tumor.
 A later "MSI testing: Yes" still makes the marker unknown, on purpose: it can be a newer result.
 
 **Open:** a test with the wrong code still counts if no listed word says so. Leaving out every coded test with an unlisted word would drop each result

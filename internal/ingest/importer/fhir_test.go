@@ -286,6 +286,8 @@ func TestCourseIsDroppedIfAResultOfItsTargetIsUnread(t *testing.T) {
 		courseCount int
 	}{
 		"unread target":         {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName)}, 0},
+		"beside a stain":        {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName), newTest("2020-01-04", "EGFR IHC").With("valueCodeableConcept", fhir.Object{"text": "Positive"})}, 0},
+		"beside a low score":    {"trastuzumab", []fhir.Object{newTest("2020-01-05", "HER2 antibody clone"), newTest("2020-01-05", "HER2 IHC").With("valueCodeableConcept", fhir.Object{"text": "1+"})}, 1},
 		"another drug":          {"cisplatin", []fhir.Object{newTest("2020-01-05", unreadName)}, 1},
 		"later sample":          {"osimertinib", []fhir.Object{newTest("2020-06-05", unreadName)}, 1},
 		"beside a known result": {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName), newTest("2020-01-04", "EGFR mutation")}, 1},
@@ -297,5 +299,15 @@ func TestCourseIsDroppedIfAResultOfItsTargetIsUnread(t *testing.T) {
 		} else if test.courseCount == 0 {
 			requireRemark(t, result.Dropped, "MedicationAdministration/osimertinib-2020-01-10", reasonUnreadTarget)
 		}
+	}
+}
+
+func TestUnreadTargetKeepsATherapyThatIsStandardWithoutIt(t *testing.T) {
+	bundle := fhir.NewBundle(fhir.NewCancer("colon", "Colon adenocarcinoma"), fhir.NewPatient(fhir.PatientID), fhir.NewAdministration("2020-01-10", "cetuximab"), response,
+		fhir.NewObservation("", "2020-01-05", "", "KRAS wild type; may benefit from anti-EGFR therapy").With("code", fhir.Object{"text": "Interpretation"}))
+	result, err := readFiles(t, map[string]string{"a.json": string(bundle.Encode())}, "a.json", "")
+	require.NoError(t, err)
+	if len(result.Courses) != 1 {
+		t.Errorf("got the courses %+v, expected 1; dropped: %v", result.Courses, result.Dropped)
 	}
 }

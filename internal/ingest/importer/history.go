@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -57,11 +58,14 @@ func (h *cancerHistory) setRelapses(dates []timeline.Date) {
 	}
 }
 
-// listUnreadGenes returns the sorted genes that have an unread result up to start, and no alteration in biomarkers.
+// listUnreadGenes returns the sorted genes that have an unread result up to start, and no result in biomarkers other than a stain of a gene's product.
 func (h *cancerHistory) listUnreadGenes(start timeline.Date, biomarkers []profile.Biomarker) (genes []string) {
 	for _, unread := range h.unreadFindings {
-		isAltered := func(held profile.Biomarker) bool { return held.Gene == unread.Biomarker.Gene && held.IsAlteration() }
-		if (!unread.Sampled.IsKnown || unread.Sampled.IsAtOrBefore(start)) && !slices.ContainsFunc(biomarkers, isAltered) {
+		isResult := func(held profile.Biomarker) bool {
+			isOtherBRCAGene := strings.HasPrefix(held.Gene, "BRCA") && strings.HasPrefix(unread.Biomarker.Gene, "BRCA") && held.IsAlteration() // One test covers both.
+			return held.Gene == unread.Biomarker.Gene && !held.IsExpressionOnly() || isOtherBRCAGene
+		}
+		if (!unread.Sampled.IsKnown || unread.Sampled.IsAtOrBefore(start)) && !slices.ContainsFunc(biomarkers, isResult) {
 			genes = append(genes, unread.Biomarker.Gene)
 		}
 	}
@@ -110,7 +114,12 @@ func (r *Result) addHistory(history *cancerHistory) error {
 		if dropReason == "" && regimen.MayBeSupportive {
 			dropReason = reasonUnclearUse
 		}
-		course.UnreadGenes = history.listUnreadGenes(regimen.Start, course.Biomarkers)
+		course.UnreadGenes = slices.DeleteFunc(history.listUnreadGenes(regimen.Start, course.Biomarkers), func(gene string) bool {
+			// Cetuximab in colon cancer is given whatever a chart says of EGFR.
+			return slices.ContainsFunc(r.definition.Therapies, func(therapy profile.Therapy) bool {
+				return slices.Contains(therapy.TargetGenes, gene) && !therapy.NeedsTargetIn(course.CancerType)
+			})
+		})
 		if dropReason == "" && cohort.HasUnreadTarget(r.definition, r.resolveTherapies(&course), course.UnreadGenes) {
 			dropReason = reasonUnreadTarget
 			r.DefinitionDependentRowCount++

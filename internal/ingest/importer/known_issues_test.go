@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	fhir "tolvera.example/oncopool/internal/ingest/mcode/mcodetest"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -12,4 +13,17 @@ func TestKnownIssueEarlyStageSiteWithoutDeaths(t *testing.T) {
 	result, err := readCaseText(t, strings.ReplaceAll(text, ",IV,", ",III,"), "")
 	require.NoError(t, err)
 	require.KnownIssue(t, NewReport(result).Endpoints[aliveIndex].IsWithheld, true, false)
+}
+
+func TestKnownIssueVariantWithoutASymbolKeepsItsCourse(t *testing.T) {
+	result, err := readResources(t, fhir.NewVariant("2020-01-05", "", "p.L858R"), fhir.NewAdministration("2020-01-10", "osimertinib"), response)
+	require.NoError(t, err)
+	require.KnownIssue(t, len(result.Courses), 0, 1)
+}
+
+func TestKnownIssueCommentOnATargetDropsItsCourse(t *testing.T) {
+	comment := fhir.NewObservation("", "2020-01-05", "", "Consider EGFR mutation testing").With("code", fhir.Object{"text": "Comment"})
+	result, err := readResources(t, comment, fhir.NewAdministration("2020-01-10", "erlotinib"), response)
+	require.NoError(t, err)
+	require.KnownIssue(t, len(result.Courses), 1, 0)
 }

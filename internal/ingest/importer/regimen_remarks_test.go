@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,6 +27,7 @@ func TestRemarkInRegimenCountsNoAbsentDrug(t *testing.T) {
 		"docetaxel without trastuzumab + pertuzumab": "(other)", "pembrolizumab (without pemetrexed + carboplatin)": "(other)", "pembrolizumab without chemotherapy with carboplatin": "(other)",
 		"FOLFOX (without bevacizumab) + cetuximab":  "fluorouracil+oxaliplatin+cetuximab",
 		"docetaxel without trastuzumab, pertuzumab": "(other)", "docetaxel (not trastuzumab, pertuzumab)": "(other)", "docetaxel; trastuzumab + pertuzumab planned": "(other)",
+		"docetaxel; trastuzumab + pertuzumab declined by patient.": "(other)", "docetaxel; planned: trastuzumab + pertuzumab": "(other)",
 		"docetaxel, no trastuzumab": "docetaxel+no trastuzumab", "FOLFOX, surgery planned": "fluorouracil+oxaliplatin+surgery planned",
 		"carboplatin + pemetrexed, then pemetrexed alone": "carboplatin+pemetrexed",
 	} {
@@ -42,5 +44,18 @@ func TestRemarkInRegimenCountsNoAbsentDrug(t *testing.T) {
 				requireRemark(t, result.Notes, "row 2", "counts for no therapy")
 			}
 		})
+	}
+}
+
+func TestOmittedBolusOrDayKeepsTheOtherDrugs(t *testing.T) {
+	for regimen, expected := range map[string]string{
+		"FOLFOX + bevacizumab, 5-FU bolus omitted": "bevacizumab", "FOLFOX, no bolus 5-FU, bevacizumab": "oxaliplatin",
+		"FOLFOX (without bevacizumab), cetuximab": "cetuximab", "carboplatin + gemcitabine (day 8 omitted)": "carboplatin",
+	} {
+		result, err := readCaseText(t, "patient_id,cancer_type,stage,line,biomarkers,regimen,outcome\na,COAD,IV,1,,\""+regimen+"\",PR\n", "")
+		require.NoError(t, err)
+		if len(result.Courses) != 1 || !slices.Contains(result.Courses[0].Drugs, expected) {
+			t.Errorf("%s: got %+v, expected one course with %s", regimen, result.Courses, expected)
+		}
 	}
 }

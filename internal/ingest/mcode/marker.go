@@ -227,14 +227,20 @@ func (c *Collector) listPanelTests(item *resource) []*resource {
 	if test := c.findAssay(item); item.hasCodedValue() && test.gene != "" && !test.isOnlyMentioned {
 		return nil
 	}
+	var subject string // The panel's subject is that of each test. Its other words are not.
+	if names := joinNames(item.Code); namesOnlyOtherTissue(names) {
+		subject = "DCIS"
+	} else if earlierResultPattern.MatchString(names) {
+		subject = "previous"
+	}
 	var tests []*resource
 	for _, part := range item.Component {
 		test := &resource{
 			Status: item.Status, Code: part.Code, ValueCodeableConcept: part.ValueCodeableConcept, ValueString: part.ValueString, ValueQuantity: part.ValueQuantity, Interpretation: part.Interpretation,
 		}
-		if gene := c.findAssay(test).gene; gene != "" {
-			if names := joinNames(item.Code); namesOtherSubject(gene, names) { // The panel's subject is that of each test.
-				test.Code.Coding = append(slices.Clip(test.Code.Coding), coding{Display: names})
+		if c.findAssay(test).gene != "" {
+			if subject != "" {
+				test.Code.Coding = append(slices.Clip(test.Code.Coding), coding{Display: subject})
 			}
 			tests = append(tests, test)
 		}

@@ -25,11 +25,14 @@ var (
 	denialTestWords = newWordSet(`no not non none without absent absence negative neg unstained undetected unmutated unmethylated unamplified normal
 		retention preservation preserved integrity function functional`)
 	// otherSubjectPattern matches another sample, person or time than the patient's tumor in this test, so a LOINC code does not account for it.
-	otherSubjectPattern = regexp.MustCompile(`(?i)\b(?:(?:positive|negative|internal|external|quality) controls?|control (?:tissue|sample|variant|only)|background|previous|prior (?:result|test)s?|historical|history|art[ei]fact|suspected|predicted)\b`)
+	otherSubjectPattern = regexp.MustCompile(`(?i)\b(?:(?:positive|negative|internal|external|quality) controls?|control (?:tissue|sample|variant|only)|background|previous(?:ly reported)?|prior (?:result|test)s?|historical|history|art[ei]fact|suspected|predicted)\b`)
+	// earlierResultPattern matches the name of a panel or a variant that repeats an earlier report.
+	earlierResultPattern = regexp.MustCompile(`(?i)\b(?:previous|prior|historical) (?:\w+ )?(?:result|test|variant)s?\b`)
 	// otherCellPattern matches the cells and compartments whose stain is no result of ER, PR or HER2.
 	otherCellPattern = regexp.MustCompile(`(?i)\b(?:cytoplasm(?:ic)?|lymphocytes?|macrophages?|stromal|myoepithelial)\b`)
 	// excludedVariantPattern matches, beside passengerPattern, the name or value of a variant that is absent or no alteration of the tumor.
-	excludedVariantPattern = regexp.MustCompile(`(?i)\b(?:not (?:detected|present|found)|undetected|pertinent negative|VOUS|unclear significance|tier (?:III|IV|[34])|clonal ha?ematopoiesis)\b`)
+	excludedVariantPattern = regexp.MustCompile(`(?i)\b(?:not (?:detected|present|found)|undetected|pertinent negative|VOUS|unclear significance|tier (?:III|IV|[34])|clonal ha?ematopoiesis|` +
+		`(?:positive|quality) control|control (?:variant|only)|art[ei]fact|in (?:a )?relative|donor[- ]derived)\b`)
 	// zeroPattern matches a count or a percentage of 0.
 	zeroPattern = regexp.MustCompile(`(?:^|[ (:=])0(?:[.,]0+)?(?:$|[ %)])`)
 	// remarkWords occur in a value without changing its category.
@@ -261,7 +264,8 @@ func isContradictedVariant(item *resource) bool {
 		return item.hasBooleanValue() && excludedVariantPattern.MatchString(names)
 	}
 	text := inclusionRemarkPattern.ReplaceAllString(exclusionRemarkPattern.ReplaceAllString(joinNames(item.Code, item.getValue()), ""), "")
-	return passengerPattern.MatchString(text) || excludedVariantPattern.MatchString(text) || otherSubjectPattern.MatchString(text) || qualifierPattern.MatchString(joinNames(item.getValue()))
+	firstClause, _, _ := strings.Cut(getValueText(item), ";") // A later one can deny another variant.
+	return passengerPattern.MatchString(text) || excludedVariantPattern.MatchString(joinNames(item.Code)+"\n"+firstClause) || earlierResultPattern.MatchString(text) || qualifierPattern.MatchString(firstClause)
 }
 
 // namesOtherSubject reports whether names are those of a test of gene in another tissue, cell or sample than the tumor's.

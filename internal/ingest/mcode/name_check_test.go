@@ -183,6 +183,7 @@ Genetic variant assessment|LA9634-2|Not detected|NEG|[] note[]
 Solid tumor panel with matched normal|LA9633-4|Présent||[EGFR:L858R]
 Hereditary cancer risk panel, VUS not reported|LA9633-4|Present||[EGFR:L858R]
 Pertinent negative|LA9634-2|Not detected (below limit of detection)||[] note[]
+Panel, personal history of cancer|LA9633-4|Positive, suspected deleterious; no T790M||[EGFR:L858R]
 Tier III variant|LA9633-4|Present||[] note[EGFR]
 Variant of uncertain significance|LA9633-4|Present||[] note[EGFR]
 Positive control variant|LA9633-4|Present||[] note[EGFR]
@@ -221,7 +222,8 @@ func TestUnreadResultReplacesOnlyAResultOfItsSubject(t *testing.T) {
 			resources: objects{newTest(date, "48676-1", "HER2", "Positive"), newTest("2020-01-20", "48676-1", "HER2 in DCIS", "Negative")},
 			expected:  "[ERBB2:positive] note[ERBB2]",
 		},
-		"panel of DCIS": {resources: objects{newPanel(date, "HER2 IHC", "Positive").With("code", fhir.Object{"text": "DCIS biomarker panel"})}, expected: "[] note[ERBB2]"},
+		"panel of DCIS":       {resources: objects{newPanel(date, "HER2 IHC", "Positive").With("code", fhir.Object{"text": "DCIS biomarker panel"})}, expected: "[] note[ERBB2]"},
+		"panel with controls": {resources: objects{newPanel(date, "HER2 IHC", "Positive").With("code", fhir.Object{"text": "Breast panel with internal controls"})}, expected: "[ERBB2:positive]"},
 		"interpretation of a component": {
 			resources: objects{newPanel(date).With("component", objects{fhir.NewComponent("48676-1", "", "Positive").With("interpretation", objects{fhir.NewConcept("NEG", "")})})},
 			expected:  "[] note[ERBB2]",

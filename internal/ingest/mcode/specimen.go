@@ -9,9 +9,10 @@ var (
 	// plasmaPattern matches a specimen or test of circulating DNA, which misses many alterations of the tumor.
 	plasmaPattern = regexp.MustCompile(`(?i)\b(?:plasma|serum|blood|c[tf]DNA|bTMB|liquid biopsy|cell[- ]free|circulating)\b`)
 	// tissuePattern matches a name that plasmaPattern misreads, such as LOINC's "in Blood or Tissue".
-	tissuePattern     = regexp.MustCompile(`(?i)\btissue\b|\bFFPE\b|plasma cell`)
-	invasivePattern   = regexp.MustCompile(`(?im)(?:^|[^-\w])(?:invasive|infiltrating|I[DL]C)\b`)
-	sequencingPattern = regexp.MustCompile(`(?i)\bNGS\b|sequencing`)
+	tissuePattern      = regexp.MustCompile(`(?i)\btissue\b|\bFFPE\b|plasma cell`)
+	nonInvasivePattern = regexp.MustCompile(`(?i)\b(?:[DL]CIS|(?:adeno)?carcinoma in[- ]situ|(?:no|without|non)[- ]?invasive(?: carcinoma)?|in[- ]situ (?:component|carcinoma|lesion)|benign (?:\w+ )?(?:tissue|ducts?|glands?|epithelium))\b`)
+	invasivePattern    = regexp.MustCompile(`(?i)invasive|infiltrating|\bI[DL]C\b|carcinoma|metasta|\btumou?r (?:and|with)\b|blood|plasma|liquid`)
+	sequencingPattern  = regexp.MustCompile(`(?i)\bNGS\b|sequencing`)
 )
 
 // plasmaCodes are the SNOMED CT and HL7 v2 specimen types of blood, plasma and serum.
@@ -29,7 +30,12 @@ func (r *resource) isPlasma() bool {
 // isOtherTissue reports whether the type or body site of a Specimen, or the specimen or body site of an Observation, is only DCIS or benign tissue.
 func (r *resource) isOtherTissue() bool {
 	names := joinNames(slices.Concat(decodeList[concept](r.Type), decodeList[concept](r.BodySite), []concept{r.Collection.BodySite, {Text: r.Specimen.Display}})...)
-	return otherTissuePattern.MatchString(names) && !invasivePattern.MatchString(names)
+	return namesOnlyOtherTissue(names)
+}
+
+// namesOnlyOtherTissue reports whether the names of a specimen or a panel state an in situ lesion or benign tissue, and no invasive tumor.
+func namesOnlyOtherTissue(names string) bool {
+	return nonInvasivePattern.MatchString(names) && !invasivePattern.MatchString(nonInvasivePattern.ReplaceAllString(names, ""))
 }
 
 // isSequencing reports whether the name or method of an Observation is sequencing.

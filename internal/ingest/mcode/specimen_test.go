@@ -37,6 +37,8 @@ func TestResultReplacesOnlyItsKindOfSpecimenAndTest(t *testing.T) {
 	checkFindings(t, map[string]findingsCase{
 		"in situ Specimen":  {objects{positive.With("specimen", fhir.Object{"reference": "Specimen/s"}), inSitu}, "[]", "in situ"},
 		"in situ body site": {objects{positive.With("bodySite", fhir.Object{"text": "Non-invasive component"})}, "[]", "in situ"},
+		"no invasive tumor": {objects{positive.With("specimen", fhir.Object{"display": "DCIS, no invasive carcinoma"})}, "[]", "in situ"},
+		"adjacent tissue":   {objects{positive.With("specimen", fhir.Object{"display": "FFPE tumor with adjacent normal"})}, "[ALK:fusion]", ""},
 		"mixed specimen":    {objects{positive.With("specimen", fhir.Object{"display": "Invasive carcinoma with DCIS"})}, "[ALK:fusion]", ""},
 	})
 	checkFindingsInBothOrders(t, map[string]findingsCase{

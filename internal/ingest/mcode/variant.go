@@ -140,7 +140,9 @@ func (c *Collector) readVariant(item *resource, isPathogenic bool) content {
 	switch result := findBinaryResult(item); {
 	case result != "" && len(genes) > 0 && significance.exclusion == "" && isContradictedVariant(item):
 		read.note, read.result.unreadGenes = "the variant's name, value or interpretation contradicts its result", newStringList(genes)
-		c.addEmptyVariants(&read, genes, spellings)
+		if !earlierResultPattern.MatchString(joinNames(item.Code)) || getStatusRank(item.Status) == rankCorrected {
+			c.addEmptyVariants(&read, genes, spellings)
+		}
 	case result == resultNegative, hasAnyCode(item.listComponents(changeTypeCode, proteinChangeTypeCode), wildTypeCode):
 		read.note = "the variant is reported as absent"
 		c.addEmptyVariants(&read, genes, spellings)

@@ -35,6 +35,11 @@ type Therapy struct {
 // GetOriginalName returns the name under which courses, the drug dictionary and the guard's history know the therapy.
 func (t Therapy) GetOriginalName() string { return cmp.Or(t.FormerName, t.Name) }
 
+// NeedsTargetIn reports whether the therapy is used in cancerType only for an altered target.
+func (t Therapy) NeedsTargetIn(cancerType string) bool {
+	return len(t.TargetGenes) > 0 && !t.isStandardIn(cancerType)
+}
+
 // IsNamedIn reports whether one of texts spells the therapy's name or its former one.
 func (t Therapy) IsNamedIn(texts []string) bool { return slices.ContainsFunc(texts, t.hasName) }
 
