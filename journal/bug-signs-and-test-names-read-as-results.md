@@ -23,7 +23,7 @@ and ordinary texts that it refused (`EGFR wild type, CNV negative`, `ER/PR -/-`,
 
 **Cost.** The changelog lists the refused spellings. `HER2 2+ by IHC; HER2 negative` is refused, since its words equal those of `HER2 2+, IHC negative`.
 
-**Open.** `TestKnownIssueUncertainTextIsRead` has six probes that the repairs above do not reach.
+**Open.** `TestKnownIssueUncertainTextIsRead` has six probes that the repairs above do not reach, and two of [a later corpus](bug-copy-number-denial-and-split-fusion.md).
 Genes alone between semicolons are how case files list alterations, and a dash after a period is usually a bullet, so the checks were not extended to them.
 No repair was tried for the other four: a suspended hyphen after HR, two denials in one clause, a prefix before a repeated gene, and a negative HER2 beside a pending hybridization.
 

@@ -81,7 +81,7 @@ func interpretClause(gene string, tokens []token) (reading, *FieldError) {
 		}
 		return reading{reason: NonAlterationReason(reasons[0].value)}, nil
 	}
-	if hasConflictingResults(tokens) {
+	if hasConflictingResults(tokens) || deniesCopyNumberAfterAlteration(tokens) {
 		return newConflictError(gene)
 	}
 	switch {
@@ -208,6 +208,21 @@ func deniesOnlyCopyNumber(tokens []token) bool {
 	}
 	wildtypeIndex := slices.Index(tokens[:index], token{kind: resultToken, value: "wildtype"})
 	return wildtypeIndex < 0 || !isNegated(tokens[wildtypeIndex+1:])
+}
+
+// deniesCopyNumberAfterAlteration reports whether tokens name an alteration and then deny a copy number change,
+// as "mutation, no CNV" does, unlike "mutation negative, CNV negative".
+func deniesCopyNumberAfterAlteration(tokens []token) bool {
+	index := slices.IndexFunc(tokens, func(t token) bool { return isNegated([]token{t}) })
+	if index < 0 || !hasSubject(tokens[:index]) && !containsKind(tokens[:index], pathogenicToken) {
+		return false
+	}
+	rest := tokens[index+1:]
+	end := slices.IndexFunc(rest, func(t token) bool { return containsValue([]token{t}, labelToken, "copies", "cnv") })
+	if end < 0 || hasResult(rest[:end]) || rest[end].value == "copies" && containsKind(rest, numberToken) { // "amplification absent, copy number 2"
+		return false
+	}
+	return tokens[index].kind == negatorToken || containsValue(rest[:end], prepositionToken, "for") || !isNegated(rest) && !containsKind(rest, numberToken)
 }
 
 // deniesOnlyMutation reports whether tokens deny every sequence change of their gene, and no other kind of alteration.

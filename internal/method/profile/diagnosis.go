@@ -30,7 +30,7 @@ func (v *Vocabulary) parseDiagnosis(text string) (Diagnosis, error) {
 	if err != nil {
 		return Diagnosis{}, err
 	}
-	if groups := biopsySitePattern.FindStringSubmatch(name); groups != nil && !tumorWordPattern.MatchString(groups[1]) {
+	if groups := biopsySitePattern.FindStringSubmatch(name); groups != nil && !tumorWordPattern.MatchString(groups[1]) && !nonMetastaticPattern.MatchString(groups[2]) {
 		if own, _, err := v.parseCancerName(groups[2]); err != nil || v.getTissue(own) != v.getTissue(code) || own == "MEL" && code == "SKCM" {
 			return Diagnosis{}, newFieldError("cancer_type", nil, "%s can name the site of a metastasis; name the primary cancer, as in \"metastatic lung adenocarcinoma\"", quoteTerm(text))
 		}
@@ -58,6 +58,8 @@ func (v *Vocabulary) parseDiagnosis(text string) (Diagnosis, error) {
 var (
 	// biopsySitePattern matches a pathology report's line "SITE: metastatic HISTOLOGY".
 	biopsySitePattern = regexp.MustCompile(`(?i)^(.+?)(?:[,:;(]| [-–—] )\s*([^,:;(]*\bmetastatic [^,;()]*(?:oma|cancer|tumou?r|scc|ca)\b.*)`)
+	// nonMetastaticPattern matches a histology that starts with the denial of metastases.
+	nonMetastaticPattern = regexp.MustCompile(`(?i)^non[- ]metastatic `)
 	// tumorWordPattern matches the name of a tumor, unlike that of an organ.
 	tumorWordPattern = regexp.MustCompile(`(?i)oma\b|cancer|tumou?r|neoplasm|primary|\b(?:n?sclc|crc|hcc|rcc|pdac|tnbc)\b`)
 )

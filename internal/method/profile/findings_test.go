@@ -212,10 +212,49 @@ func TestEmptyCellOfAPastedTableIsNoAlteration(t *testing.T) {
 	}
 }
 
+func TestEmptyCellAfterAVariantIsNoAlteration(t *testing.T) {
+	for _, name := range []string{"BRCA1/2", "BRAF V600E", "MET exon 14 skipping"} {
+		const expected = "KRAS:G12C TP53:R175H error"
+		if actual := formatParsedFindings(BuiltinVocabulary().ParseFindings("KRAS\tG12C\n"+name+"\t\nTP53\tR175H", nil)); actual != expected {
+			t.Errorf("the table with an empty result of %s is %q, expected %q", name, actual, expected)
+		}
+	}
+}
+
+func TestKnownIssueEmptyLastCellIsAnAlteration(t *testing.T) {
+	parsed := BuiltinVocabulary().parseBiomarker(Biomarker{Gene: "KRAS\tG12C\nEGFR\t"}, nil)
+	require.KnownIssue(t, formatParsedFindings(parsed), "KRAS:G12C error", "KRAS:G12C EGFR")
+}
+
+func TestKnownIssueDefiniteTextIsRefused(t *testing.T) {
+	for _, test := range []struct{ text, expected, wrong string }{
+		{"BRCA1/2 negative (sequencing and CNV)", "BRCA1:negative BRCA2:negative", "!absent"},
+		{"EGFR: no CNV or mutations", "EGFR:wildtype", "!absent"},
+		{"SNV/CNV: TP53 mutation", "TP53", "error"},
+		{"HER2 2+ with amplification on FISH analysis", "ERBB2:amp", "error"},
+		{"KRAS\tG12C\nMSS\t\nTP53\tR175H", "KRAS:G12C MSI:stable TP53:R175H", "KRAS:G12C TP53:R175H error"},
+		{"EGFR-, ALK- and TMB high", "EGFR:negative ALK:negative TMB:high", "error"},
+		{"ER+ HER2- pathogenic BRCA2 variant", "ER:positive ERBB2:negative BRCA2", "error"},
+		{"EGFR and MET amplification (MET CN 12)", "EGFR:amp MET:amp", "error"},
+	} {
+		t.Run(test.text, func(t *testing.T) {
+			require.KnownIssue(t, formatParsedFindings(BuiltinVocabulary().ParseFindings(test.text, nil)), test.expected, test.wrong)
+		})
+	}
+	for text, expected := range map[string]string{"Uveal, metastatic melanoma": "UM", "Prostate, metastatic castration-resistant adenocarcinoma": "PRAD"} {
+		t.Run(text, func(t *testing.T) {
+			diagnosis, _ := BuiltinVocabulary().ParseDiagnosis(text) // an error leaves CancerType empty
+			require.KnownIssue(t, diagnosis.CancerType, expected, "")
+		})
+	}
+}
+
 func TestKnownIssueUncertainTextIsRead(t *testing.T) {
 	for text, wrong := range map[string]string{
 		"KRAS; NRAS; BRAF: BRAF V600E":               "KRAS NRAS BRAF:V600E",
 		"KRAS G12C. -EGFR mutation":                  "KRAS:G12C EGFR",
+		"EGFR mutation, not detected CNV":            "EGFR:wildtype",
+		"MMR\nMLH1 loss":                             "MMR MLH1:loss",
 		"HR- and MMR-deficient":                      "ER:negative PR:negative MMR:deficient",
 		"MLH1 absent, methylation negative":          "MLH1:unmethylated",
 		"loss of MLH1, PMS2 and MSH6, MSH6 mutation": "MLH1:loss PMS2 MSH6",

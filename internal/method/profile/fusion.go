@@ -117,6 +117,21 @@ func isFusion(first, second, joiner string, isCalledFusion bool) bool {
 	return isCalledFusion || (isFusionGene(first) || isFusionGene(second)) && (!slices.Contains(priorityGenes, first) || !slices.Contains(priorityGenes, second))
 }
 
+// isSplitFusion reports whether before ends with a gene and a minus sign, and after starts with a likely fusion partner, as in "FGFR2- BICC1 fusion".
+func isSplitFusion(before, after []token) bool {
+	last := len(before) - 1
+	if last < 1 || len(after) == 0 || before[last].value != "minus" || before[last-1].kind != geneToken || after[0].kind != geneToken {
+		return false
+	}
+	if len(after) > 2 && after[2].kind == geneToken && containsValue(after[1:2], separatorToken, "hyphen", "pair") { // "EGFR- EML4-ALK"
+		return false
+	}
+	first, second := before[last-1].value, after[0].value
+	isCalledFusion := containsValue(after[:min(2, len(after))], classToken, "fusion") || containsValue(before[:1], classToken, "fusion")
+	return isFusion(first, second, "", false) ||
+		isCalledFusion && isFusion(first, second, "hyphen", true) && (!slices.Contains(priorityGenes, first) || !slices.Contains(priorityGenes, second))
+}
+
 // isSingleGene reports whether symbol is neither a marker nor a family.
 func isSingleGene(symbol string) bool {
 	return markerVariants[symbol] == nil && geneFamilies[symbol].members == nil

@@ -39,7 +39,7 @@ func listMeasurements(tokens []token) (m measurements) {
 		if number.kind != numberToken {
 			continue
 		}
-		if label == "" && isMeasure(index+2) && tokens[index+1].value == "measure" {
+		if label == "" && isMeasure(index+2) && tokens[index+1].value == "measure" && !isScoreBeforeMeasure(tokens, index) {
 			index += 2
 			label = tokens[index].value
 		}
@@ -58,6 +58,27 @@ func listMeasurements(tokens []token) (m measurements) {
 		label = ""
 	}
 	return m
+}
+
+// isScoreBeforeMeasure reports whether the number at index is a stain's score and not the value of the label after it, as in "1+, ratio 4.5".
+func isScoreBeforeMeasure(tokens []token, index int) bool {
+	number, rest := tokens[index], tokens[index+3:]
+	return number.value == "+" || number.value == "%" && containsValue(tokens[:index], numberToken, "+") && containsKind(rest, numberToken)
+}
+
+// removeScaleMaximum returns tokens without the maximum of a receptor's scale, as in "Allred 0 of 8" and "H-score 0/300".
+func removeScaleMaximum(tokens []token) []token {
+	for index, next := range tokens {
+		isMaximum := next.kind == numberToken && next.value == "" && (next.lower == 8 || next.lower == 300)
+		before := tokens[:index]
+		if index > 0 && tokens[index-1].kind == prepositionToken {
+			before = tokens[:index-1]
+		}
+		if isMaximum && containsValue(before[max(len(before)-1, 0):], numberToken, "") {
+			return slices.Delete(slices.Clone(tokens), index, index+1)
+		}
+	}
+	return tokens
 }
 
 func canBeBelow(numbers []token, threshold float64) bool {
@@ -112,7 +133,7 @@ func (m *measurements) supportNormalResult(finding Biomarker, tokens []token) bo
 	case finding.Variant != "negative" && finding.Variant != "wildtype" && finding.Variant != "unmethylated" && finding.Gene != "ERBB2":
 		return true
 	case finding.Gene == "ERBB2" && finding.Variant != "wildtype":
-		return !m.showAmplification()
+		return !m.showAmplification() && (!containsValue(tokens, labelToken, "cnv") || !isAnyAtLeast(m.others, minAmplifiedCopies))
 	}
 	// In "EGFR 790 negative", the number is the tested codon.
 	hasOtherNumber := m.others != nil && !containsValue(tokens, labelToken, "measure") && (!isStained(tokens) || isAnyAtLeast(m.others, 2))
@@ -126,7 +147,8 @@ func (m *measurements) supportMarker(finding Biomarker, tokens []token) bool {
 		if score := classifyScore(finding.Gene, tokens); score != "" {
 			return score == finding.Variant
 		}
-		return isAbnormal && !canBeBelow(m.percentages, 1) && numbers[0].lower > 0 || !isAbnormal && !isAnyAtLeast(m.percentages, 1) && !isAnyAtLeast(m.others, minReceptorScore)
+		return isAbnormal && !canBeBelow(m.percentages, 1) && numbers[0].lower > 0 ||
+			!isAbnormal && !isAnyAtLeast(m.percentages, 1) && !isAnyAtLeast(listMeasurements(removeScaleMaximum(tokens)).others, minReceptorScore)
 	case "TMB":
 		return !slices.ContainsFunc(numbers, func(number token) bool {
 			score := classifyScore("TMB", []token{number})

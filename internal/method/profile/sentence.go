@@ -113,7 +113,7 @@ func (p *textParser) continueStatement(current *statement) bool {
 	}
 	genes := listValues(previous.words, geneToken)
 	labels := continuationLabels[append(genes, "")[0]]
-	isSecondScore := containsKind(words, numberToken) && containsKind(previous.words, numberToken) && !containsValue(words, labelToken, "ish")
+	isSecondScore := containsKind(words, numberToken) && containsKind(previous.words, numberToken) && !containsValue(words, labelToken, "ish", "cnv")
 	switch {
 	case len(genes) != 1 || labels == nil:
 		return false

@@ -497,6 +497,9 @@ func checkSigns(text string, words []token) *FieldError {
 			continue
 		}
 		rest := words[index+1:]
+		if isSplitFusion(words[:index+1], rest) {
+			return newFieldError("variant", nil, `a hyphen in %s can be a minus sign or join fusion partners; write "::" or "negative"`, quoteTerm(text))
+		}
 		if len(rest) > 1 && rest[0].value == "slash" && rest[1] == next && receptorGenes[gene] == "" && gene != "PGR" && gene != "ERBB2" {
 			return newFieldError("variant", nil, "the signs in %s can be a genotype or results; give the result in words", quoteTerm(text))
 		}

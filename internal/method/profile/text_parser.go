@@ -83,7 +83,7 @@ func (v *Vocabulary) parseText(text string, isKnownGene func(string) bool) *text
 
 var (
 	tableRowPattern  = regexp.MustCompile(`\S\t+\S`)
-	emptyCellPattern = regexp.MustCompile(`(?im)^([\w-]+(?: (?:mutation|fusion|rearrangement|amplification)s?)?) *\t[\t ]*\r?$`)
+	emptyCellPattern = regexp.MustCompile(`(?im)^([\w/-]+(?: [A-Z]\d+[A-Z]| exon \d+)?(?: (?:mutation|fusion|rearrangement|amplification|deletion|insertion|skipping)s?)?) *\t[\t ]*\r?$`)
 )
 
 // markEmptyCells rewrites a row of a pasted table that has a name and an empty result as the empty field "NAME:".
@@ -109,7 +109,7 @@ func (p *textParser) refuseTestNames() {
 		genes := listValues(current.words, geneToken)
 		isList := current.isGeneList() && (len(genes) > 1 || current.terminator == '\n' && (isGeneAlone(index-1) || isGeneAlone(index+1)))
 		if isList && slices.ContainsFunc(genes, func(gene string) bool { return isDescribed[gene] }) ||
-			next != nil && slices.Contains(current.getTitleGenes(), next.getFirstGene()) && deniesAlteration(next.words) {
+			next != nil && (!current.hasListMarker || !next.hasListMarker) && slices.Contains(current.getTitleGenes(), next.getFirstGene()) && deniesAlteration(next.words) {
 			_, err := newNoResultError(genes[0])
 			current.refuse(err)
 			for _, step := range [...]int{-1, 1} { // the other lines of the list
@@ -140,12 +140,12 @@ var genesByTitle = map[string][]string{
 	"MSI": {"MMR", "MLH1", "MSH2", "MSH6", "PMS2"}, "MMR": {"MSI", "MLH1", "MSH2", "MSH6", "PMS2"}, "HRD": {"BRCA", "BRCA1", "BRCA2"},
 }
 
-// getTitleGenes returns the genes that s can be the title of, if it is a line with only the name of a marker's abnormal result.
+// getTitleGenes returns the genes that s can be the title of, if it is a line with only the name of a marker or of its abnormal result.
 func (s *statement) getTitleGenes() []string {
-	if s.terminator != '\n' || s.hasListMarker || s.isInherited || len(s.clauses) != 1 || s.isCompact() {
+	if s.terminator != '\n' || s.isInherited || len(s.clauses) != 1 || s.isCompact() || deniesAlteration(s.words) {
 		return nil
 	}
-	if gene := s.clauses[0].gene; namesAbnormalResult(gene) && isBare(s.words) || !hasVerdict(s.words) && strings.HasSuffix(strings.ToLower(s.text), " deficiency") {
+	if gene := s.clauses[0].gene; genesByTitle[gene] != nil && isBare(s.words) || !hasVerdict(s.words) && strings.HasSuffix(strings.ToLower(s.text), " deficiency") {
 		return genesByTitle[gene]
 	}
 	return nil
