@@ -2,6 +2,8 @@
 package coverage
 
 import (
+	"slices"
+
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/definitions"
@@ -12,11 +14,20 @@ type Lookup struct {
 	profile    profile.Profile
 	probe      evidence.CatalogProbe
 	definition *definitions.Loaded
+	// isFormat3Redundant is set if the tables of the release with evidence format 3 lack the profile.
+	isFormat3Redundant bool
 }
 
 // NewLookup returns the Lookup of a profile that is canonical under definition.
 func NewLookup(p profile.Profile, definition *definitions.Loaded) *Lookup {
-	return &Lookup{p, evidence.NewCatalogProbe(p), definition}
+	return &Lookup{p, evidence.NewCatalogProbe(p), definition, isFormat3Redundant(p.Biomarkers)}
+}
+
+// isFormat3Redundant reports whether one of two biomarkers implied the other in the release with evidence format 3,
+// as a stain did its gene. That release put no such pair into a table, and a catalog does not name its release.
+func isFormat3Redundant(biomarkers []profile.Biomarker) bool {
+	return len(biomarkers) == 2 && (slices.Contains(profile.ListFormat3Criteria(biomarkers[0]), biomarkers[1]) ||
+		slices.Contains(profile.ListFormat3Criteria(biomarkers[1]), biomarkers[0]))
 }
 
 // Key names a registered catalog. A site has two during a change of definition.
@@ -35,6 +46,9 @@ func (c *Catalog) GetBound(lookup *Lookup, tokens *evidence.TokenPair) (bound in
 	case c.bounds == nil:
 		return evidence.UnknownBound, true
 	case c.bounds.DefinitionDigest == lookup.definition.HexDigest:
+		if lookup.isFormat3Redundant {
+			return c.bounds.Coarse.LookUp(lookup.probe), true
+		}
 		return c.bounds.GetBound(&lookup.profile, lookup.probe, tokens)
 	}
 	// Another definition shifts the guard's decisions for every profile, so only the coarse
