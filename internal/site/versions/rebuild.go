@@ -57,19 +57,24 @@ func (l RebuildLog) isOversized() bool { return len(wire.Marshal(l)) > maxRebuil
 
 // addRebuild logs rebuild. Above maxRebuildLogBytes, the oldest entries move to EarlierRebuildLogs.
 func (h *Head) addRebuild(rebuild Rebuild, encodedFiles []byte) {
-	if isStored(rebuild.Definition) && (RebuildLog{}).appendRebuild(rebuild, encodedFiles).isOversized() {
-		encodedFiles = nil // The entry then relies on the store's copy.
-	}
 	log, pages := h.RebuildLog.appendRebuild(rebuild, encodedFiles), slices.Clone(h.EarlierRebuildLogs)
 	for log.isOversized() {
 		oldest := log.Rebuilds[0]
 		files := log.Definitions[oldest.Definition.FormatHex()]
+		page := RebuildLog{}.appendRebuild(oldest, files)
+		if isStored(oldest.Definition) && page.isOversized() {
+			page, files = RebuildLog{}.appendRebuild(oldest, nil), nil // The entry then relies on another page, or on the store's copy.
+		}
+		if len(log.Rebuilds) == 1 && !page.isOversized() { // No page is saved while the newest one is empty.
+			log = page
+			break
+		}
 		if log.Rebuilds = log.Rebuilds[1:]; !slices.ContainsFunc(log.Rebuilds, func(r Rebuild) bool { return r.Definition == oldest.Definition }) {
 			delete(log.Definitions, oldest.Definition.FormatHex())
 		}
 		if last := len(pages) - 1; last >= 0 && !pages[last].appendRebuild(oldest, files).isOversized() {
 			pages[last] = pages[last].appendRebuild(oldest, files)
-		} else if page := (RebuildLog{}).appendRebuild(oldest, files); !page.isOversized() {
+		} else if !page.isOversized() {
 			pages = append(pages, page)
 		}
 	}

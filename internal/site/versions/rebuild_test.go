@@ -10,6 +10,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -107,5 +108,26 @@ func TestRebuildIsRepeatedAfterADowngradeDroppedItsFormat(t *testing.T) {
 	repeated := require.Value(store.applyRebuild(parent, nil, Rebuild{Name: published.Head.GetName(), Rules: parent.Head.Rules}, nil))
 	if actual := repeated.Head.RebuildLog.Rebuilds[0].FileFormat; actual != disclosure.FileFormat {
 		t.Errorf("the repeated rebuild has FileFormat %d, expected %d", actual, disclosure.FileFormat)
+	}
+}
+
+func TestLogKeepsAnEntryThatFitsOnlyWithoutItsDefinition(t *testing.T) {
+	const largeCount = 60_000
+	key, encodedFiles := wire.DefinitionKey{FilesHash: [8]byte{1}}, make([]byte, maxRebuildLogBytes/2)
+	for _, withdrawnCounts := range [][]int{{0, largeCount}, {largeCount, 0}, {0, largeCount, 0, largeCount, largeCount, 0}} {
+		var head Head
+		for index, withdrawnCount := range withdrawnCounts {
+			head.addRebuild(Rebuild{Name: control.VersionName{Number: uint64(index)}, Definition: key, Withdrawn: slices.Repeat([]uint64{1 << 63}, withdrawnCount)}, encodedFiles)
+			log := head.RebuildLog
+			if len(log.Rebuilds) == 0 || log.isOversized() || slices.ContainsFunc(head.EarlierRebuildLogs, RebuildLog.isOversized) {
+				t.Fatalf("withdrawals of %v: the newest page is empty, or a page is oversized", withdrawnCounts[:index+1])
+			}
+			for _, page := range slices.Backward(head.EarlierRebuildLogs) {
+				log.PrependPage(page)
+			}
+			if len(log.Rebuilds) != index+1 || slices.Contains(withdrawnCounts[:index+1], 0) && log.Definitions[key.FormatHex()] == nil {
+				t.Fatalf("withdrawals of %v: the log has %d entries and %d definitions", withdrawnCounts[:index+1], len(log.Rebuilds), len(log.Definitions))
+			}
+		}
 	}
 }
