@@ -81,6 +81,8 @@ func canReplace(current *wire.Registration, request *wire.RegisterRequest) bool 
 		return false
 	case request.EvidenceVersion != current.EvidenceVersion:
 		return request.EvidenceVersion > current.EvidenceVersion && catalog != nil
+	case current.HasLeft && request.ImportedAt == current.ImportedAt:
+		return true // A returning site builds the catalog again, and another release can list other profiles.
 	default:
 		// A version and a key determine the catalog, so another digest reveals other evidence under the same number.
 		return catalog == nil || catalog.CatalogDigest == current.CatalogDigest || catalog.CatalogKeyID != current.CatalogKeyID || current.CatalogPartCount == 0

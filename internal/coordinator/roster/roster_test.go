@@ -226,3 +226,19 @@ func TestBoundExcessRaisesEveryBound(t *testing.T) {
 		t.Errorf("the bounds are %v, expected %v", actual, expected)
 	}
 }
+
+func TestSiteThatHasLeftReturnsWithTheCatalogOfAnotherRelease(t *testing.T) {
+	const importedAt = 1_000_000_000
+	for _, test := range []struct {
+		hasLeft    bool
+		importedAt int64
+		isAccepted bool
+	}{{true, importedAt, true}, {true, importedAt + 1, false}, {false, importedAt, false}} {
+		store := kvmemory.New()
+		mustRegister(t, store, wire.RegisterRequest{EvidenceVersion: 5, ImportedAt: importedAt, Catalog: buildCatalog("EGFR"), HasLeft: test.hasLeft})
+		result := require.Value(Register(t.Context(), store, testSite, &wire.RegisterRequest{EvidenceVersion: 5, ImportedAt: test.importedAt, Catalog: buildCatalog("ALK")}))
+		if result.IsAccepted != test.isAccepted {
+			t.Errorf("%+v: IsAccepted is %t", test, result.IsAccepted)
+		}
+	}
+}
