@@ -25,3 +25,18 @@ func TestKnownIssueCrashBeforeARequesterIsListed(t *testing.T) {
 	f.start(2, shareTestSitePoints)
 	require.KnownIssue(t, points+f.spendShare(sharePoints, sharePoints/10) <= sharePoints, true, false)
 }
+
+// After the first restore, only the checkpoint has the total of a requester whom lower spenders displace.
+func TestKnownIssueSecondRestoreRenewsAShare(t *testing.T) {
+	const sharePoints = 800
+	f := newFixture(t, shareTestSitePoints)
+	checkpoint := f.checkpoint
+	points := f.spendShare(sharePoints, 5)
+	f.frames, f.checkpoint = nil, checkpoint
+	f.start(2, shareTestSitePoints)
+	f.fillRequesterList("south", sharePoints, 2)
+	require.NoError(t, f.Close(t.Context()))
+	f.frames, f.checkpoint = nil, checkpoint
+	f.start(3, shareTestSitePoints)
+	require.KnownIssue(t, points+f.spendShare(sharePoints, sharePoints/10) <= sharePoints, true, false)
+}
