@@ -13,4 +13,6 @@ A third found that a comma ended the check: `docetaxel without trastuzumab, pert
 A denied drug with another drug on the open side of its denial now makes the cell ambiguous, whatever the separator.
 An omitted bolus, day or cycle denies no drug.
 
+**Open.** `trastuzumab + pertuzumab doses not given` counts trastuzumab, because omitted doses usually are a part of a course (`TestKnownIssueDeniedDosesCountTheirPartner`).
+
 **Test.** `TestRemarkInRegimenCountsNoAbsentDrug`, `TestOmittedBolusOrDayKeepsTheOtherDrugs`.

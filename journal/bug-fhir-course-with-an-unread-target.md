@@ -9,9 +9,11 @@ The genes are stored with the other courses, so a later definition gives the sam
 A test of a gene's antigen, as in mCODE's own example, was unread too; it is now an expression, so that example keeps its course.
 
 The next imports tester, a model, found that this dropped too much: HER2-low patients with a ratio, BRCA2 carriers with a summary of both genes, and cetuximab in colon cancer beside any mention of EGFR.
-Any readable result of the gene except a stain now keeps the course, and so does a therapy that is standard without its target. That last rule follows the definition at the time of the import.
+Letting any result of the gene, or a standard use, keep the course brought wrong counts back, as a third tester showed: an unread ERBB2 mutation beside HER2 0, and an unread BRCA2 variant in ovarian cancer.
+So those two exceptions hold only for an unread score or mention, never for a test of variants. The standard use follows the definition at the time of the import.
 
 **Open.** A variant without a gene symbol drops nothing, since it would have to drop every targeted course of the chart. A comment that mentions the target drops the course, since it cannot be told from a result in free text.
+So does a summary such as "BRCA mutation analysis: See report" beside a variant of another gene.
 If a new target drops over a tenth of the patients, the next import of the same export needs `--confirm-removals`, as for case files.
 
 **Tests.** `TestCourseIsDroppedIfAResultOfItsTargetIsUnread`, `TestUnreadTargetKeepsATherapyThatIsStandardWithoutIt`, `TestKnownIssueVariantWithoutASymbolKeepsItsCourse`, `TestKnownIssueCommentOnATargetDropsItsCourse`.

@@ -18,5 +18,6 @@ A later "MSI testing: Yes" still makes the marker unknown, on purpose: it can be
 
 **Open:** a test with the wrong code still counts if no listed word says so. Leaving out every coded test with an unlisted word would drop each result
 of a hospital that puts its laboratory's name there, and no rule tells that name from a qualifier.
+A variant of a panel whose name mentions VUS or clonal hematopoiesis is left out, since the name can describe the variant too (`TestKnownIssueRemarkInANameDropsAVariant`).
 
 Tests: `TestResultReplacesOnlyItsKindOfSpecimenAndTest`, `TestUnreadResultReplacesOnlyAResultOfItsSubject`, `TestVariantNeedsTheSupportOfNameValueAndInterpretation`, `TestResultNeedsTheSupportOfNameAndValue`, `TestKnownIssueMiscodedTestCounts`.

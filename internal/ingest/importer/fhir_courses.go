@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -144,27 +145,36 @@ func (i chartImporter) buildHistory(chart *mcode.Chart, cancer *mcode.Cancer) *c
 				timeline.Assessment{Date: assessment.Date, IsResponse: isResponse(outcome), IsProgression: outcome == mapping.ProgressiveDisease})
 		}
 	}
-	history.findings, history.unreadFindings = chart.ListFindings(cancer), i.listUnreadFindings(chart, cancer)
+	history.findings, history.unreadResults = chart.ListFindings(cancer), i.listUnreadResults(chart, cancer)
 	history.setRelapses(chart.ListRelapseDates(cancer))
 	return history
 }
 
-// listUnreadFindings returns the value of cancerHistory.unreadFindings for cancer.
-func (i chartImporter) listUnreadFindings(chart *mcode.Chart, cancer *mcode.Cancer) (findings []timeline.Finding) {
-	firstDates := map[string]timeline.Date{}
+var (
+	variantTestPattern = regexp.MustCompile(`(?i)\bmut|fusion|variant|sequenc|\bexon|\bNGS\b|PCR\b|molecular`)
+	stainTestPattern   = regexp.MustCompile(`(?i)\bIHC\b|immunohisto|stain`)
+)
+
+// listUnreadResults returns the value of cancerHistory.unreadResults for cancer, in any order.
+func (i chartImporter) listUnreadResults(chart *mcode.Chart, cancer *mcode.Cancer) (results []unreadResult) {
+	firstDates := map[unreadResult]timeline.Date{}
 	for _, note := range chart.Notes {
 		for _, gene := range note.UnreadGenes {
-			first, isListed := firstDates[gene]
-			if (len(note.Cancers) == 0 || slices.Contains(note.Cancers, cancer)) && i.terms.Definition.Vocabulary.HasGene(gene) &&
+			// The name of a variant Observation is its gene. A stain is no alteration of most genes.
+			key := unreadResult{gene: gene, isVariantTest: note.TestName == gene || variantTestPattern.MatchString(note.TestName)}
+			isExpression := !key.isVariantTest && stainTestPattern.MatchString(note.TestName) && profile.Biomarker{Gene: gene, Variant: "positive"}.IsExpressionOnly()
+			first, isListed := firstDates[key]
+			if (len(note.Cancers) == 0 || slices.Contains(note.Cancers, cancer)) && i.terms.Definition.Vocabulary.HasGene(gene) && !isExpression &&
 				(!isListed || !note.Date.IsKnown || note.Date.IsBefore(first)) {
-				firstDates[gene] = note.Date
+				firstDates[key] = note.Date
 			}
 		}
 	}
-	for _, gene := range slices.Sorted(maps.Keys(firstDates)) {
-		findings = append(findings, timeline.Finding{Biomarker: profile.Biomarker{Gene: gene}, Sampled: firstDates[gene]})
+	for result, date := range firstDates {
+		result.sampled = date
+		results = append(results, result)
 	}
-	return findings
+	return results
 }
 
 // unattributedRangeDayCount widens the start of a dose that may treat another cancer beyond a usable

@@ -285,19 +285,21 @@ func TestCourseIsDroppedIfAResultOfItsTargetIsUnread(t *testing.T) {
 		results     []fhir.Object
 		courseCount int
 	}{
-		"unread target":         {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName)}, 0},
-		"beside a stain":        {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName), newTest("2020-01-04", "EGFR IHC").With("valueCodeableConcept", fhir.Object{"text": "Positive"})}, 0},
-		"beside a low score":    {"trastuzumab", []fhir.Object{newTest("2020-01-05", "HER2 antibody clone"), newTest("2020-01-05", "HER2 IHC").With("valueCodeableConcept", fhir.Object{"text": "1+"})}, 1},
-		"another drug":          {"cisplatin", []fhir.Object{newTest("2020-01-05", unreadName)}, 1},
-		"later sample":          {"osimertinib", []fhir.Object{newTest("2020-06-05", unreadName)}, 1},
-		"beside a known result": {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName), newTest("2020-01-04", "EGFR mutation")}, 1},
+		"unread target":               {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName)}, 0},
+		"beside a stain":              {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName), newTest("2020-01-04", "EGFR IHC").With("valueCodeableConcept", fhir.Object{"text": "Positive"})}, 0},
+		"beside a low score":          {"trastuzumab", []fhir.Object{newTest("2020-01-05", "HER2 antibody clone"), newTest("2020-01-05", "HER2 IHC").With("valueCodeableConcept", fhir.Object{"text": "1+"})}, 1},
+		"mutation beside a low score": {"trastuzumab", []fhir.Object{newTest("2020-01-05", "ERBB2 mutation, Summit Labs"), newTest("2020-01-05", "HER2 IHC").With("valueCodeableConcept", fhir.Object{"text": "1+"})}, 0},
+		"unread stain":                {"osimertinib", []fhir.Object{newTest("2020-01-05", "EGFR IHC").With("valueCodeableConcept", fhir.Object{"text": "2+"})}, 1},
+		"another drug":                {"cisplatin", []fhir.Object{newTest("2020-01-05", unreadName)}, 1},
+		"later sample":                {"osimertinib", []fhir.Object{newTest("2020-06-05", unreadName)}, 1},
+		"beside a known result":       {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName), newTest("2020-01-04", "EGFR mutation")}, 1},
 	} {
 		result, err := readResources(t, append(test.results, fhir.NewAdministration("2020-01-10", test.drug), response)...)
 		require.NoError(t, err)
 		if len(result.Courses) != test.courseCount {
 			t.Errorf("%s: got the courses %+v, expected %d", description, result.Courses, test.courseCount)
 		} else if test.courseCount == 0 {
-			requireRemark(t, result.Dropped, "MedicationAdministration/osimertinib-2020-01-10", reasonUnreadTarget)
+			requireRemark(t, result.Dropped, "MedicationAdministration/"+test.drug+"-2020-01-10", reasonUnreadTarget)
 		}
 	}
 }

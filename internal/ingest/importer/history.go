@@ -30,8 +30,7 @@ type cancerHistory struct {
 	administrations []timeline.Administration
 	assessments     []timeline.Assessment
 	findings        []timeline.Finding
-	// unreadFindings holds, sorted by gene, the date of each gene's first result that is left out, but can be an alteration.
-	unreadFindings []timeline.Finding
+	unreadResults   []unreadResult
 	// getStage returns the stage at the start of a course.
 	getStage func(start timeline.Date) string
 	// lastContact need not cover the administrations and assessments.
@@ -58,18 +57,32 @@ func (h *cancerHistory) setRelapses(dates []timeline.Date) {
 	}
 }
 
-// listUnreadGenes returns the sorted genes that have an unread result up to start, and no result in biomarkers other than a stain of a gene's product.
-func (h *cancerHistory) listUnreadGenes(start timeline.Date, biomarkers []profile.Biomarker) (genes []string) {
-	for _, unread := range h.unreadFindings {
-		isResult := func(held profile.Biomarker) bool {
-			isOtherBRCAGene := strings.HasPrefix(held.Gene, "BRCA") && strings.HasPrefix(unread.Biomarker.Gene, "BRCA") && held.IsAlteration() // One test covers both.
-			return held.Gene == unread.Biomarker.Gene && !held.IsExpressionOnly() || isOtherBRCAGene
+// unreadResult is the first result of one gene and kind of test that is left out, but can be an alteration.
+type unreadResult struct {
+	gene string
+	// isVariantTest is false for a marker's score or a mere mention of the gene.
+	isVariantTest bool
+	sampled       timeline.Date
+}
+
+// listUnreadGenes returns the sorted genes with an unread result up to start that nothing in course outweighs.
+// An alteration of the gene outweighs every result. Any result of the gene, or a therapy that needs no target, outweighs a score or a mention.
+func (h *cancerHistory) listUnreadGenes(definition *profile.Definition, course *cohort.Course, start timeline.Date) (genes []string) {
+	for _, unread := range h.unreadResults {
+		isOutweighedBy := func(held profile.Biomarker) bool {
+			isSameTest := held.Gene == unread.gene || strings.HasPrefix(held.Gene, "BRCA") && strings.HasPrefix(unread.gene, "BRCA")
+			return isSameTest && !held.IsExpressionOnly() && (held.IsAlteration() || !unread.isVariantTest)
 		}
-		if (!unread.Sampled.IsKnown || unread.Sampled.IsAtOrBefore(start)) && !slices.ContainsFunc(biomarkers, isResult) {
-			genes = append(genes, unread.Biomarker.Gene)
+		needsNoTarget := func(therapy profile.Therapy) bool {
+			return !unread.isVariantTest && slices.Contains(therapy.TargetGenes, unread.gene) && !therapy.NeedsTargetIn(course.CancerType)
+		}
+		if (!unread.sampled.IsKnown || unread.sampled.IsAtOrBefore(start)) &&
+			!slices.ContainsFunc(course.Biomarkers, isOutweighedBy) && !slices.ContainsFunc(definition.Therapies, needsNoTarget) {
+			genes = append(genes, unread.gene)
 		}
 	}
-	return genes
+	slices.Sort(genes)
+	return slices.Compact(genes)
 }
 
 // addHistory derives the courses of history, and adds or drops each one.
@@ -114,12 +127,7 @@ func (r *Result) addHistory(history *cancerHistory) error {
 		if dropReason == "" && regimen.MayBeSupportive {
 			dropReason = reasonUnclearUse
 		}
-		course.UnreadGenes = slices.DeleteFunc(history.listUnreadGenes(regimen.Start, course.Biomarkers), func(gene string) bool {
-			// Cetuximab in colon cancer is given whatever a chart says of EGFR.
-			return slices.ContainsFunc(r.definition.Therapies, func(therapy profile.Therapy) bool {
-				return slices.Contains(therapy.TargetGenes, gene) && !therapy.NeedsTargetIn(course.CancerType)
-			})
-		})
+		course.UnreadGenes = history.listUnreadGenes(r.definition, &course, regimen.Start)
 		if dropReason == "" && cohort.HasUnreadTarget(r.definition, r.resolveTherapies(&course), course.UnreadGenes) {
 			dropReason = reasonUnreadTarget
 			r.DefinitionDependentRowCount++

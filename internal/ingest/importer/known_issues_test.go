@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,4 +27,10 @@ func TestKnownIssueCommentOnATargetDropsItsCourse(t *testing.T) {
 	result, err := readResources(t, comment, fhir.NewAdministration("2020-01-10", "erlotinib"), response)
 	require.NoError(t, err)
 	require.KnownIssue(t, len(result.Courses), 1, 0)
+}
+
+func TestKnownIssueDeniedDosesCountTheirPartner(t *testing.T) {
+	result, err := readCaseText(t, "patient_id,cancer_type,stage,line,biomarkers,regimen,outcome\na,BRCA,IV,1,,docetaxel; trastuzumab + pertuzumab doses not given,PR\n", "")
+	require.NoError(t, err)
+	require.KnownIssue(t, slices.Contains(result.Courses[0].Drugs, "trastuzumab"), false, true)
 }

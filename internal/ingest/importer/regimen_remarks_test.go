@@ -50,6 +50,7 @@ func TestRemarkInRegimenCountsNoAbsentDrug(t *testing.T) {
 func TestOmittedBolusOrDayKeepsTheOtherDrugs(t *testing.T) {
 	for regimen, expected := range map[string]string{
 		"FOLFOX + bevacizumab, 5-FU bolus omitted": "bevacizumab", "FOLFOX, no bolus 5-FU, bevacizumab": "oxaliplatin",
+		"FOLFOX; bevacizumab omitted": "oxaliplatin", "carboplatin + paclitaxel as planned": "carboplatin",
 		"FOLFOX (without bevacizumab), cetuximab": "cetuximab", "carboplatin + gemcitabine (day 8 omitted)": "carboplatin",
 	} {
 		result, err := readCaseText(t, "patient_id,cancer_type,stage,line,biomarkers,regimen,outcome\na,COAD,IV,1,,\""+regimen+"\",PR\n", "")

@@ -76,14 +76,15 @@ func hasOpenAbsence(name string) bool {
 
 // denialPattern matches an item with a drug that was not given. Its first group follows the denial, and its second precedes it.
 var denialPattern = regexp.MustCompile(`(?i)\b(?:without|no|not|minus|except|declined|refused|planned|recommended|omitted)[\s:]+(.+)|` +
-	`^([^(]+?)[\s(]+(?:not (?:given|started|administered)|declined|refused|planned|recommended|omitted)(?: by [\w ]+)?\)?\.?$`)
+	`^(.+?)[\s(]+(?:not (?:given|started|administered)|declined|refused|planned|recommended|omitted)(?: by [\w ]+)?\)?\.?$`)
 
 // scheduleDenialPattern matches a denial of only a day or a cycle, or their planned count.
-var scheduleDenialPattern = regexp.MustCompile(`(?i)\b((?:days?|d|cycles?|c|weeks?) ?\d+|cycles?|doses?)\s+(?:not given|planned|omitted)\b`)
+var scheduleDenialPattern = regexp.MustCompile(`(?i)\b((?:days?|d|cycles?|c|weeks?) ?\d+|cycles?|doses?|as)\s+(?:not given|planned|omitted|declined|refused)\b`)
 
 // hasOpenDenial reports whether the denial of one drug in a list can extend to another, as in "docetaxel, no trastuzumab, pertuzumab".
 func hasOpenDenial(name string) bool {
-	items := drug.SplitRegimen(scheduleDenialPattern.ReplaceAllString(name, "$1"))
+	name = scheduleDenialPattern.ReplaceAllString(name, "$1")
+	items := drug.SplitRegimen(name)
 	isDrug := func(index int) bool {
 		return index >= 0 && index < len(items) && len(listAnticancerDrugs(items[index])) > 0
 	}
@@ -93,7 +94,8 @@ func hasOpenDenial(name string) bool {
 			continue
 		}
 		isClosed := strings.HasSuffix(groups[1], ")") && !strings.Contains(groups[1], "(")
-		if !isClosed && len(listAnticancerDrugs(groups[1])) > 0 && isDrug(index+1) || len(listAnticancerDrugs(groups[2])) > 0 && isDrug(index-1) {
+		startsClause := strings.Contains(strings.ToLower(name), "; "+strings.ToLower(item))
+		if !isClosed && len(listAnticancerDrugs(groups[1])) > 0 && isDrug(index+1) || len(listAnticancerDrugs(groups[2])) > 0 && !startsClause && isDrug(index-1) {
 			return true
 		}
 	}

@@ -294,7 +294,7 @@ func (c *Collector) readTestValue(item *resource, identified identifiedTest) con
 	code, names := item.Code.toTerm(), joinNames(item.Code)
 	test, words, result := identified.assay, c.splitNames(item.Code), findBinaryResult(item)
 	read := content{kind: kindMarkerTest, result: testResult{name: cmp.Or(slices.Concat(code.Names, []string{test.gene}, code.Codes)...)}}
-	isDetail := assayDetailPattern.MatchString(strings.ReplaceAll(names, "ene family", "ene")) ||
+	isDetail := assayDetailPattern.MatchString(includedControlPattern.ReplaceAllString(strings.ReplaceAll(names, "ene family", "ene"), "")) ||
 		completionPattern.MatchString(names) && item.hasBooleanValue()
 	if !c.mapping.Definition.Vocabulary.IsListedGene(test.gene) {
 		if read.note = "the test is not one of a known gene or marker"; !isDetail {

@@ -27,7 +27,7 @@ var (
 	// otherSubjectPattern matches another sample, person or time than the patient's tumor in this test, so a LOINC code does not account for it.
 	otherSubjectPattern = regexp.MustCompile(`(?i)\b(?:(?:positive|negative|internal|external|quality) controls?|control (?:tissue|sample|variant|only)|background|previous(?:ly reported)?|prior (?:result|test)s?|historical|history|art[ei]fact|suspected|predicted)\b`)
 	// earlierResultPattern matches the name of a panel or a variant that repeats an earlier report.
-	earlierResultPattern = regexp.MustCompile(`(?i)\b(?:previous|prior|historical) (?:\w+ )?(?:result|test|variant)s?\b`)
+	earlierResultPattern = regexp.MustCompile(`(?im)^(?:previous|prior|historical) (?:\w+ )?(?:result|test|variant)s?\b`)
 	// otherCellPattern matches the cells and compartments whose stain is no result of ER, PR or HER2.
 	otherCellPattern = regexp.MustCompile(`(?i)\b(?:cytoplasm(?:ic)?|lymphocytes?|macrophages?|stromal|myoepithelial)\b`)
 	// excludedVariantPattern matches, beside passengerPattern, the name or value of a variant that is absent or no alteration of the tumor.
@@ -41,6 +41,8 @@ var (
 	positiveValueWords, negativeValueWords = newWordSet(`positive pos reactive abnormal`), newWordSet(`n nd`)
 	// validControlPattern matches a remark that the controls of a test were valid.
 	validControlPattern = regexp.MustCompile(`(?i)[,;(] ?(?:(?:in|ex)ternal )?controls? (?:cells )?(?:present|adequate|valid|appropriate)\)?`)
+	// includedControlPattern matches a remark in a test's name that it has controls, which are then not its subject.
+	includedControlPattern = regexp.MustCompile(`(?i)\bwith (?:(?:in|ex)ternal |positive |appropriate )?controls?\b`)
 	// methylationTestPattern matches a subject that is usually tested for methylation, and mutationWordPattern a word that rules this out.
 	methylationTestPattern = regexp.MustCompile(`(?i)\bMGMT\b|\bpromoter\b`)
 	mutationWordPattern    = regexp.MustCompile(`(?i)\bmut|variant|pathogenic`)
@@ -250,7 +252,7 @@ func hasOppositeScore(test assay, text string, isPositive bool) bool {
 		return strings.Contains(text, "3+")
 	}
 	// PD-L1 has several scores, of which one can be 0.
-	return test.gene != "CD274" && zeroPattern.MatchString(text) || test.gene == "ERBB2" && strings.Contains(text, "1+")
+	return test.gene != "CD274" && zeroPattern.MatchString(text) || test.gene == "ERBB2" && strings.Contains(text, "1+") && !strings.Contains(text, "3+")
 }
 
 // isContradictedVariant reports whether the name, the value or the interpretation of a variant Observation contradicts its binary result.
@@ -265,10 +267,11 @@ func isContradictedVariant(item *resource) bool {
 	}
 	text := inclusionRemarkPattern.ReplaceAllString(exclusionRemarkPattern.ReplaceAllString(joinNames(item.Code, item.getValue()), ""), "")
 	firstClause, _, _ := strings.Cut(getValueText(item), ";") // A later one can deny another variant.
-	return passengerPattern.MatchString(text) || excludedVariantPattern.MatchString(joinNames(item.Code)+"\n"+firstClause) || earlierResultPattern.MatchString(text) || qualifierPattern.MatchString(firstClause)
+	return passengerPattern.MatchString(text) || excludedVariantPattern.MatchString(joinNames(item.Code)+"\n"+firstClause) || earlierResultPattern.MatchString(names) || qualifierPattern.MatchString(firstClause)
 }
 
 // namesOtherSubject reports whether names are those of a test of gene in another tissue, cell or sample than the tumor's.
 func namesOtherSubject(gene, names string) bool {
+	names = includedControlPattern.ReplaceAllString(names, "")
 	return otherTissuePattern.MatchString(names) || otherSubjectPattern.MatchString(names) || slices.Contains([]string{"ER", "PR", "ERBB2"}, gene) && otherCellPattern.MatchString(names)
 }

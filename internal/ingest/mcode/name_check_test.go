@@ -140,6 +140,8 @@ func TestResultNeedsTheSupportOfNameAndValue(t *testing.T) {
 83052-1|PD-L1 22C3|LA6576-8|Positive (TPS 0%, CPS 10)|[CD274:positive]
 |BRAF V600E mutation (GRCh37, rs113488022)||Detected|[BRAF:V600E]
 39004-7|Epidermal growth factor receptor Ag [Presence] in Tissue||Positive|[EGFR:expression]
+18474-7|HER2 IHC with internal controls||3+|[ERBB2:positive]
+|HER2 IHC|LA6576-8|Positive (3+ in 80%, 1+ in 20%)|[ERBB2:positive]
 |HER2 outside report||Yes|[] note[ERBB2]
 |PD-L1 22C3||Yes|[] note[CD274]`
 	for row := range strings.SplitSeq(table, "\n") {

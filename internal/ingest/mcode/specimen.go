@@ -10,8 +10,8 @@ var (
 	plasmaPattern = regexp.MustCompile(`(?i)\b(?:plasma|serum|blood|c[tf]DNA|bTMB|liquid biopsy|cell[- ]free|circulating)\b`)
 	// tissuePattern matches a name that plasmaPattern misreads, such as LOINC's "in Blood or Tissue".
 	tissuePattern      = regexp.MustCompile(`(?i)\btissue\b|\bFFPE\b|plasma cell`)
-	nonInvasivePattern = regexp.MustCompile(`(?i)\b(?:[DL]CIS|(?:adeno)?carcinoma in[- ]situ|(?:no|without|non)[- ]?invasive(?: carcinoma)?|in[- ]situ (?:component|carcinoma|lesion)|benign (?:\w+ )?(?:tissue|ducts?|glands?|epithelium))\b`)
-	invasivePattern    = regexp.MustCompile(`(?i)invasive|infiltrating|\bI[DL]C\b|carcinoma|metasta|\btumou?r (?:and|with)\b|blood|plasma|liquid`)
+	nonInvasivePattern = regexp.MustCompile(`(?i)\b(?:[DL]CIS|(?:adeno)?carcinoma in[- ]situ|(?:no|without|negative for|non)[- ]?invasi(?:ve|on)(?: (?:\w+ )?(?:carcinoma|cancer))?|in[- ]situ (?:component|carcinoma|lesion)|(?:benign|non-?neoplastic) (?:\w+ )?(?:tissue|ducts?|glands?|epithelium))\b`)
+	invasivePattern    = regexp.MustCompile(`(?i)invasi|infiltrating|\bI[DL]C\b|SCLC\b|(?:carcin|melan|sarc)oma|cancer (?:and|with)\b|metasta|\btumou?r (?:and|with)\b|blood|plasma|liquid|c[tf]DNA`)
 	sequencingPattern  = regexp.MustCompile(`(?i)\bNGS\b|sequencing`)
 )
 

@@ -39,6 +39,8 @@ func TestResultReplacesOnlyItsKindOfSpecimenAndTest(t *testing.T) {
 		"in situ body site": {objects{positive.With("bodySite", fhir.Object{"text": "Non-invasive component"})}, "[]", "in situ"},
 		"no invasive tumor": {objects{positive.With("specimen", fhir.Object{"display": "DCIS, no invasive carcinoma"})}, "[]", "in situ"},
 		"adjacent tissue":   {objects{positive.With("specimen", fhir.Object{"display": "FFPE tumor with adjacent normal"})}, "[ALK:fusion]", ""},
+		"cancer with DCIS":  {objects{positive.With("specimen", fhir.Object{"display": "Breast cancer with DCIS"})}, "[ALK:fusion]", ""},
+		"non-neoplastic":    {objects{positive.With("specimen", fhir.Object{"display": "Non-neoplastic breast tissue"})}, "[]", "in situ"},
 		"mixed specimen":    {objects{positive.With("specimen", fhir.Object{"display": "Invasive carcinoma with DCIS"})}, "[ALK:fusion]", ""},
 	})
 	checkFindingsInBothOrders(t, map[string]findingsCase{
