@@ -17,3 +17,18 @@ func TestKnownIssueShortCodeIsSent(t *testing.T) {
 	_, problems := LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{Findings: "EGFR L858R (PT-042)"}, "Ann Lee")
 	require.KnownIssue(t, problems == nil, false, true)
 }
+
+func TestKnownIssueShortLabelOutsideParenthesesIsSent(t *testing.T) {
+	_, problems := LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{Findings: "4217: EGFR L858R"}, "4217")
+	require.KnownIssue(t, problems == nil, false, true)
+}
+
+func TestKnownIssueOrdinaryListIsRefused(t *testing.T) {
+	_, err := Read(strings.NewReader("Dx,Findings,Specialty\nLUAD,KRAS,Thoracic\n"))
+	require.KnownIssue(t, err == nil, true, false)
+}
+
+func TestKnownIssueNucleotideRangeIsWithheld(t *testing.T) {
+	_, problems := LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{Findings: "EGFR del2235-2249"}, "Ann Lee")
+	require.KnownIssue(t, problems == nil, true, false)
+}

@@ -31,7 +31,7 @@ var (
 	absencePattern = regexp.MustCompile(`(?i)^\s*(no?|nd|false|0|[-−–]ve|normal|equivocal|indeterminate|inconclusive|ordered|requested|sent|tbd|\?|not .*|(likely )?benign|(results? )?(pending|await).*|` +
 		`(no|none|nil)\b.*\b(mutation|variant|alteration|fusion|rearrangement|amplification|detected|found|identified|seen).*)\s*$`)
 	// alterationPattern matches a result that only confirms the finding to its left, and does not narrow it.
-	alterationPattern = regexp.MustCompile(`(?i)^\s*(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|confirmed|(likely )?(pathogenic|oncogenic)( variant| mutation)?|tier (ii?|[12])[a-d]?|class [45])( \(((VAF )?[\d.]+ ?%|tier (ii?|[12])[a-d]?|class [45]|(likely )?pathogenic)\))?\s*$`)
+	alterationPattern = regexp.MustCompile(`(?i)^\s*(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|confirmed|actionable|(likely )?(pathogenic|oncogenic)( variant| mutation)?|tier (ii?|[12])[a-d]?|class [45])( \(((VAF )?[\d.]+ ?%|tier (ii?|[12])[a-d]?|class [45]|(likely )?pathogenic|ngs|pcr|fish|ihc)\)| (by|on) (ngs|pcr|fish|ihc)|(,| -) (VAF [1-9][\d.]* ?%|somatic|(likely )?pathogenic))?\s*$`)
 	// valueHeadingPattern matches the folded heading of a column of results that names no test of its own, as "HPV status" does.
 	valueHeadingPattern = regexp.MustCompile(`^(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*(results?|findings?|status|outcome|conclusion|interpretation|class(ification)?|significance|call|detected|present|found|pos(itive)?neg(ative)?|pathogenicity|variant|score|value|level|expression)+(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*$`)
 	// caseHeadingPattern matches those of them that can also describe the case.
@@ -48,11 +48,21 @@ var (
 	normalMarkerPattern = regexp.MustCompile(`(?i)\b((msi|mmr) (stable|mss|msi-?l|low|pmmr|proficient|intact|retained)|(her-?2|erbb2|pd-?l1|tmb|hrd|er|pr) (low|(ihc |score )?(0|[12]\+)|(<\s*1|0)\s*%))$`)
 	// otherSubjectPattern matches an unknown heading whose cells are no result of the row's findings.
 	otherSubjectPattern = regexp.MustCompile(`(?i)^[#tnm]$|^[ms]/[fn]$|\b(nr|item|mo|pi|rt|pmh|yr|unit|path|ki|age|sex|gender|dob|mrn|urn?|nhs|id|no|number|ecog|kps|ps|bmi|ward|bed|room|site|dr|md|by|gp|team|plan|lab|vaf|af|tnm|ct|mri|pet|hpv|ebv|hiv|hbv|hcv|psa|cea|ldh|afp|ca|fit|new|time|type|mdt|mtb)s?\b|` +
-		`birth|address|phone|mail|country|language|account|location|department|service|meeting|fellow|registrar|resident|lateral|purity|gleason|germline|symptom|tobacco|indication|follow|next|chemo|name|date|perform|smok|pack|alcohol|weight|height|ethnic|race|allerg|comorbid|histor|histolog|grade|margin|node|nodal|metasta|mets|brain|imaging|scan|cytolog|` +
+		`\bfamily|\bhep(atitis)? ?[bc]\b|blood group|birth|address|phone|mail|country|language|account|location|department|service|meeting|fellow|registrar|resident|lateral|purity|gleason|germline|symptom|tobacco|indication|follow|next|chemo|name|date|perform|smok|pack|alcohol|weight|height|ethnic|race|allerg|comorbid|histor|histolog|grade|margin|node|nodal|metasta|mets|brain|imaging|scan|cytolog|` +
 		`hospital|clinic\b|cent(er|re)|insur|consult|doctor|physician|clinician|ologist|surg|nurse|present(er|ing)|refer|attending|provider|owner|` +
 		`method|assay|platform|panel|specimen|sample|biopsy|source|trial|consent|discuss|urgen|priorit|question|reason|decision|recommend|action|treatment|therap|regimen|drug|medication|response|alive|vital`)
 	// commentHeadingPattern matches the heading of free text.
 	commentHeadingPattern = regexp.MustCompile(`(?i)note|comment|remark|summary|detail`)
+	// narrativeHeadingPattern matches the heading of clinical text, whose negative results are usually those of other tests.
+	narrativeHeadingPattern = regexp.MustCompile(`(?i)^\s*(pathology|radiology|background|subtype|ihc)\s*$`)
+	// molecularResultPattern matches a text that starts with a negative result, or names a molecular test or an alteration.
+	molecularResultPattern = regexp.MustCompile(`(?i)^\W*(neg|not )|wild.?type|vus|significance|\b(f?ish|pcr|ngs|ihc|[dr]na|ctdna)\b|molecular|sequenc|panel|mutat|variant|fusion|rearrang|amplif`)
+	// resultWordPattern matches a heading's word for a result.
+	resultWordPattern = regexp.MustCompile(`(?i)^(results?|mutat(ed|ions?)|sequencing|detected)$`)
+	// methodWordPattern matches a heading's word that names no subject.
+	methodWordPattern = regexp.MustCompile(`(?i)^(panel|assay|lab|test|path|pathology|liquid|tissue|biopsy|specimen|sample|next|gen|generation|by|pcr|ngs|f?ish|ihc|gene|fusion|status|type|details?|summary|date|yes|no|y|n)$`)
+	// shortDenialPattern matches a text with an abbreviated negative result.
+	shortDenialPattern = regexp.MustCompile(`(?i)\bwt\b|[-−–](ve)?([\s,;/]|$)`)
 	// deniedResultPattern matches a cell that is only the negative result of a test.
 	deniedResultPattern = regexp.MustCompile(`(?i)^(neg(ati[a-z]*)?|[-−–]ve|wild.?typ[a-z]*|wt|vus|absent|undetected|(not|nicht|niet|non|no|não|nao|pas|ikke|ej) (be )?(d[eé]t[eé]c?t|gedetect|found|identif|seen|mut|amplif|nachgew|nachweis|aangetoond|rilevat|påvis)\S*|(no|keine?|geen) mutati\S*( \S+)?)\W*$`)
 	// quantityPattern matches a number other than 0, a date or a time. None is the result of a gene.
@@ -329,12 +339,44 @@ func isTestName(word string) bool {
 	return LoadBuiltinWords()[symbolsKey][strings.ToUpper(word)] != "" || markerPattern.MatchString(word)
 }
 
+func listUppercaseWords(text string) []string {
+	return wordPattern.FindAllString(strings.ToUpper(text), -1)
+}
+
+// deniesOwnTest reports whether text is a negative result under a heading that names only a result, a method or test itself.
+func deniesOwnTest(heading, text, test string) bool {
+	words := slices.DeleteFunc(listUppercaseWords(heading), methodWordPattern.MatchString)
+	if len(words) == 0 || denialWordPattern.MatchString(test) || shortDenialPattern.MatchString(test) {
+		return false
+	}
+	isName, testWords := isTestName(test), listUppercaseWords(test)
+	for _, word := range words {
+		isOwnName := slices.Contains(testWords, word) && (isName || isTestName(word) && !markerPattern.MatchString(word))
+		if !isOwnName && !resultWordPattern.MatchString(word) {
+			return false
+		}
+	}
+	return deniedResultPattern.MatchString(text) || qualifierPattern.MatchString(text) || normalValuePattern.MatchString(text) ||
+		isName && (absencePattern.MatchString(text) || denialWordPattern.MatchString(text))
+}
+
+// isUnrelatedNarrative reports whether text, under a heading of clinical text, names neither test nor a molecular result.
+func isUnrelatedNarrative(heading, text, test string) bool {
+	if !narrativeHeadingPattern.MatchString(heading) || molecularResultPattern.MatchString(text) {
+		return false
+	}
+	isInText := map[string]bool{}
+	for _, word := range listUppercaseWords(text) {
+		isInText[word] = true
+	}
+	return !slices.ContainsFunc(listUppercaseWords(test), func(word string) bool { return isInText[word] })
+}
+
 // canBeUnlabelledResult reports whether cell, under a heading that names neither a result nor another subject, can be the result of the row's test.
 // Beside the name of a test alone, any value but a confirmation can be, because its language is unknown.
 func canBeUnlabelledResult(cell workbook.Cell, row workbook.Row, h *header) bool {
 	heading := strings.ReplaceAll(h.headings[cell.Column], "_", " ")
-	if folded := foldHeading(heading); columnByHeading[folded] != "" || valueHeadingPattern.MatchString(folded) || otherSubjectPattern.MatchString(heading) || markerPattern.MatchString(heading) ||
-		slices.ContainsFunc(wordPattern.FindAllString(heading, -1), func(word string) bool { return word == strings.ToUpper(word) && isTestName(word) }) {
+	if folded := foldHeading(heading); columnByHeading[folded] != "" || valueHeadingPattern.MatchString(folded) {
 		return false
 	}
 	text, testIndex := strings.TrimSpace(cell.Value), h.findTestIndex(cell.Column)
@@ -342,7 +384,12 @@ func canBeUnlabelledResult(cell workbook.Cell, row workbook.Row, h *header) bool
 	switch {
 	case test == "", placeholderPattern.MatchString(test), noResultPattern.MatchString(test):
 		return false
-	case deniedResultPattern.MatchString(text), denialWordPattern.MatchString(text) && !commentHeadingPattern.MatchString(heading):
+	case !placeholderPattern.MatchString(text) && deniesOwnTest(heading, text, test):
+		return true
+	case otherSubjectPattern.MatchString(heading), markerPattern.MatchString(heading),
+		slices.ContainsFunc(wordPattern.FindAllString(heading, -1), func(word string) bool { return word == strings.ToUpper(word) && isTestName(word) }):
+		return false
+	case deniedResultPattern.MatchString(text), denialWordPattern.MatchString(text) && !commentHeadingPattern.MatchString(heading) && !isUnrelatedNarrative(heading, text, test):
 		return true
 	case heading == "", commentHeadingPattern.MatchString(heading):
 		return false

@@ -290,6 +290,10 @@ func joinWords(text string) string { return strings.Join(wordPattern.FindAllStri
 
 // findLabelText returns the first code or initials of text that are also in label and are no term of column, or "".
 func (w Words) findLabelText(column, text, label string) string {
+	const minLabelCodeLength = 3
+	if len([]rune(label)) >= minLabelCodeLength && strings.ContainsAny(label, "0123456789") && strings.Contains(strings.ToLower(text), "("+strings.ToLower(label)+")") {
+		return label // in parentheses, it is no term
+	}
 	isInLabel := map[string]bool{}
 	for _, run := range listWordRuns(normalizeText(label)) {
 		isInLabel[strings.ToLower(joinWords(run))] = true

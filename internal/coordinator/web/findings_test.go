@@ -7,6 +7,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // These tests check which findings are matched, and that a correction changes one word.
@@ -109,6 +111,7 @@ func TestEntriesAreReadTogetherIfThatChangesTheirMeaning(t *testing.T) {
 		"ER|PR|negative":                                                 "PR negative,!ER",
 		"KRAS and NRAS|no mutations detected":                            "no mutations detected,!KRAS and NRAS",
 		"KRAS/NRAS|NGS negative":                                         "NGS negative,!KRAS/NRAS",
+		"EGFR gene|no mutations detected":                                "no mutations detected,!EGFR gene",
 		"No mutations in|EGFR":                                           "No mutations in,!EGFR",
 		"EGFR mutation|not detected by PCR":                              "not detected by PCR,!EGFR mutation",
 		"ALK rearrangement|FISH negative":                                "FISH negative,!ALK rearrangement",
@@ -166,6 +169,30 @@ func TestInsertedLinesAreReadAsPastedLines(t *testing.T) {
 func TestEntryCompletesAReopenedFinding(t *testing.T) {
 	_, b := openForm(t, "cancer_type=IDC&biomarker=ERBB2:negative&biomarker=PIK3CA")
 	b.waitForText(".criteria", "ERBB2 negative")
-	b.fillInput("#finding", "wild type"+kb.Enter+"HER2 2+")
-	b.waitForText(".criteria", "ERBB2 low", "PIK3CA wildtype")
+	b.fillInput("#finding", "HER2 2+")
+	b.waitForText(".criteria", "ERBB2 low", "PIK3CA")
+}
+
+// expectFindingItems enters entries, which "|" separates, and waits for the expected items. "!" marks an invalid one.
+func expectFindingItems(b *tab, entries, expected string) {
+	b.fillInput("#finding", strings.ReplaceAll(entries, "|", kb.Enter))
+	b.waitUntil(`!document.querySelector("#finding-items").innerText.includes("Reading") &&
+		[...document.querySelectorAll("#finding-items .item-text")].map((item) => (item.closest(".invalid") ? "!" : "") + item.innerText).join() === %q`, expected)
+}
+
+func TestEntryDoesNotReverseAReopenedFinding(t *testing.T) {
+	for entry, expected := range map[string]string{"NGS negative": "EGFR,NGS negative", "negative": "negative,!EGFR mutation"} {
+		t.Run(entry, func(t *testing.T) {
+			_, b := openForm(t, "cancer_type=LUAD&biomarker=EGFR")
+			b.waitForText(".criteria", "EGFR")
+			expectFindingItems(b, entry, expected)
+		})
+	}
+}
+
+func TestKnownIssueSeparateResultOmitsEarlierGenes(t *testing.T) {
+	_, b := openLungForm(t)
+	b.fillInput("#finding", "KRAS"+kb.Enter+"NRAS"+kb.Enter+"BRAF wild type")
+	b.waitForText("#finding-items", "BRAF wildtype")
+	require.KnownIssue(t, b.evaluate(`String([...document.querySelectorAll("#finding-items li:not(.invalid) .item-text")].some((item) => item.innerText === "KRAS"))`), "false", "true")
 }

@@ -491,3 +491,52 @@ func TestCommentsOfASheetAreNamed(t *testing.T) {
 		buildSheetFile(t, formatSheet("Dx,NGS\nLUAD,EGFR L858R")+`<legacyDrawing id="rId1"/>`): "Row 2|LUAD|EGFR L858R|/The sheet's comments and form controls are not read.",
 	})
 }
+
+func TestNegativeResultUnderAHeadingOfTheOwnTestIsRefused(t *testing.T) {
+	expectedByContent := map[string]string{}
+	for _, cells := range [][3]string{
+		{"EGFR", "Panel result", "negative"}, {"EGFR", "EGFR result", "negative"}, {"ALK fusion", "ALK result", "negative"}, {"ALK fusion", "ALK FISH", "negative"},
+		{"EGFR", "Mutated (yes/no)", "no"}, {"EGFR", "Result by PCR", "not detected"}, {"EGFR", "Next-generation sequencing", "not detected"},
+		{"EGFR", "Result details", "Not detected by PCR"}, {"EGFR", "Result details", "Mutation not detected"}, {"EGFR", "Mutation type", "wild type"}, {"HER2", "HER2 status", "negative"},
+	} {
+		expectedByContent[fmt.Sprintf("Dx,Findings,%s\nLUAD,%s,%s", cells[1], cells[0], cells[2])] = "error: can be the result of"
+	}
+	for _, cells := range [][3]string{
+		{"EGFR", "ALK result", "negative"}, {"EGFR", "HPV result", "negative"}, {"EGFR", "EGFR result", "positive"}, {"EGFR", "Mutation type", "missense"}, {"EGFR", "Biopsy", "no"},
+		{"EGFR L858R", "Biopsy result", "pending"}, {"EGFR L858R", "Path result", "p40 negative"}, {"EGFR L858R", "EGFR T790M", "negative"},
+		{"ALK negative", "ALK result", "negative"}, {"KRAS wt", "KRAS", "wt"}, {"HER2 1+", "HER2 status", "negative"},
+	} {
+		expectedByContent[fmt.Sprintf("Dx,Findings,%s\nLUAD,%s,%s", cells[1], cells[0], cells[2])] = fmt.Sprintf("Row 2|LUAD|%s||Not read: %q.", cells[0], cells[1])
+	}
+	expectLists(t, expectedByContent)
+}
+
+func TestClinicalTextAndConfirmationsDoNotRefuseAList(t *testing.T) {
+	expectedByContent := map[string]string{}
+	for _, cells := range [][2]string{
+		{"Pathology", "adenocarcinoma, p40 negative"}, {"Radiology", "benign liver cyst"}, {"Background", "ex-smoker, brain MRI negative"}, {"IHC", "TTF-1 positive, p40 negative"},
+		{"Subtype", "triple negative"}, {"Family Hx", "negative"}, {"Hep B", "negative"}, {"Result", "Positive by PCR"}, {"Result", "Positive (NGS)"}, {"Result", "Detected, VAF 34%"},
+		{"Classification", "Pathogenic, somatic"}, {"Classification", "Tier I - Pathogenic"}, {"Significance", "Actionable"},
+	} {
+		expectedByContent[fmt.Sprintf("Dx\tFindings\t%s\nLUAD\tEGFR L858R\t%s", cells[0], cells[1])] = fmt.Sprintf("Row 2|LUAD|EGFR L858R||Not read: %q.", cells[0])
+	}
+	for _, cells := range [][2]string{
+		{"Pathology", "adenocarcinoma, ALK negative"}, {"Pathology", "FISH negative"}, {"IHC", "negative (D5F3)"}, {"Result", "Positive by IHC, negative by FISH"}, {"Result", "Detected, VAF 0%"},
+	} {
+		expectedByContent[fmt.Sprintf("Dx\tFindings\t%s\nLUAD\tALK fusion\t%s", cells[0], cells[1])] = "error: can be the result of"
+	}
+	expectLists(t, expectedByContent)
+}
+
+func TestShortLabelInParenthesesIsWithheld(t *testing.T) {
+	_, b := openForm(t, "")
+	for label, expected := range map[string]bool{"4217": true, "042": true, "A12": true, "17B": true, "PT-7": true, "Pt 7": true, "2": false, "NGS": false} {
+		text := "EGFR L858R (" + label + ")"
+		_, problems := boardlist.LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{Findings: text}, label)
+		b.evaluate(fmt.Sprintf(`(window.checked = undefined, import("/assets/words.js").then((module) => (window.checked = module.withholdUnknownCells({findings: %q}, %q))))`, text, label))
+		b.waitUntil("window.checked")
+		if sent := b.evaluate("checked.row.findings"); (problems != nil) != expected || (sent == "") != expected {
+			t.Errorf("%q: the page sends %q and the terminal reports %v, expected withheld = %t", text, sent, problems, expected)
+		}
+	}
+}

@@ -51,7 +51,7 @@ function hasOwnSubject(text, response) {
 
 /** Returns whether text, whose items have keys, has only the names of genes. */
 function hasOnlyGenes({ text, keys }) {
-  const words = text.toUpperCase().split(/(?:[\s,;/&+]|\b(?:AND|OR)\b)+/).filter(Boolean);
+  const words = text.toUpperCase().split(/(?:[\s,;/&+]|\b(?:AND|OR|GENES?)\b)+/).filter(Boolean);
   return keys.every(getBareGene) && (words.length <= keys.length || words.every(hasGeneSymbol));
 }
 
@@ -267,10 +267,10 @@ export function createFindingsField(onChange) {
     setFindings(biomarkers = [], context = []) {
       const matched = biomarkers.map((item) => ({ ...item, isMatched: true }));
       field.setItems([...matched, ...context.map((item) => ({ ...item, isMatched: false, isPinned: true, savedMatches: matched.length === maxMatchedCount ? matched : undefined }))]);
-      // Each finding is an entry, which a later one can complete. A link's gene can be a whole text.
+      // Each finding is a complete entry, which a later result can refine or mark, but not reverse. A link's gene can be a whole text.
       lastSourceId = undefined;
       for (const item of field.items.filter(({ gene }) => /^[A-Z\d-]+$/.test(gene))) {
-        Object.assign(item, { sourceId: crypto.randomUUID(), source: { text: formatParameter(item), keys: [getItemKey(item)], previousId: lastSourceId } });
+        Object.assign(item, { sourceId: crypto.randomUUID(), source: { text: item.variant ? formatParameter(item) : `${item.gene} mutation`, keys: [getItemKey(item)], previousId: lastSourceId } });
         lastSourceId = item.sourceId;
       }
     },

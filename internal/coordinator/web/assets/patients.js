@@ -15,7 +15,7 @@ const resultHeadingPattern = /^(test|ngs|biomarker|mutation|variant)?(results?|f
 /** A result other than an alteration, beside those of qualifierPattern. */
 const absencePattern = /^(no?|nd|false|0|[-−–]ve|normal|equivocal|indeterminate|inconclusive|ordered|requested|sent|tbd|\?|not .*|(likely )?benign|(results? )?(pending|await).*|(no|none|nil)\b.*\b(mutation|variant|alteration|fusion|rearrangement|amplification|detected|found|identified|seen).*)$/i;
 /** A result that only confirms the finding to its left, and does not narrow it. */
-const alterationPattern = /^(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|confirmed|(likely )?(pathogenic|oncogenic)( variant| mutation)?|tier (ii?|[12])[a-d]?|class [45])( \(((VAF )?[\d.]+ ?%|tier (ii?|[12])[a-d]?|class [45]|(likely )?pathogenic)\))?$/i;
+const alterationPattern = /^(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|confirmed|actionable|(likely )?(pathogenic|oncogenic)( variant| mutation)?|tier (ii?|[12])[a-d]?|class [45])( \(((VAF )?[\d.]+ ?%|tier (ii?|[12])[a-d]?|class [45]|(likely )?pathogenic|ngs|pcr|fish|ihc)\)| (by|on) (ngs|pcr|fish|ihc)|(,| -) (VAF [1-9][\d.]* ?%|somatic|(likely )?pathogenic))?$/i;
 /** The folded heading of a column of results that names no test of its own, as "HPV status" does. */
 const valueHeadingPattern = /^(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*(results?|findings?|status|outcome|conclusion|interpretation|class(ification)?|significance|call|detected|present|found|pos(itive)?neg(ative)?|pathogenicity|variant|score|value|level|expression)+(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*$/;
 /** Those of them that can also describe the case. */
@@ -31,9 +31,19 @@ const normalValuePattern = /^(equivocal|(non?-?|not |un)(amplified|mutated|methy
 /** A marker with a category or a score that is no alteration. Beside a gene, "stable" and "0" describe the patient. */
 const normalMarkerPattern = /\b((msi|mmr) (stable|mss|msi-?l|low|pmmr|proficient|intact|retained)|(her-?2|erbb2|pd-?l1|tmb|hrd|er|pr) (low|(ihc |score )?(0|[12]\+)|(<\s*1|0)\s*%))$/i;
 /** An unknown heading whose cells are no result of the row's findings. */
-const otherSubjectPattern = /^[#tnm]$|^[ms]\/[fn]$|\b(nr|item|mo|pi|rt|pmh|yr|unit|path|ki|age|sex|gender|dob|mrn|urn?|nhs|id|no|number|ecog|kps|ps|bmi|ward|bed|room|site|dr|md|by|gp|team|plan|lab|vaf|af|tnm|ct|mri|pet|hpv|ebv|hiv|hbv|hcv|psa|cea|ldh|afp|ca|fit|new|time|type|mdt|mtb)s?\b|birth|address|phone|mail|country|language|account|location|department|service|meeting|fellow|registrar|resident|lateral|purity|gleason|germline|symptom|tobacco|indication|follow|next|chemo|name|date|perform|smok|pack|alcohol|weight|height|ethnic|race|allerg|comorbid|histor|histolog|grade|margin|node|nodal|metasta|mets|brain|imaging|scan|cytolog|hospital|clinic\b|cent(er|re)|insur|consult|doctor|physician|clinician|ologist|surg|nurse|present(er|ing)|refer|attending|provider|owner|method|assay|platform|panel|specimen|sample|biopsy|source|trial|consent|discuss|urgen|priorit|question|reason|decision|recommend|action|treatment|therap|regimen|drug|medication|response|alive|vital/i;
+const otherSubjectPattern = /^[#tnm]$|^[ms]\/[fn]$|\b(nr|item|mo|pi|rt|pmh|yr|unit|path|ki|age|sex|gender|dob|mrn|urn?|nhs|id|no|number|ecog|kps|ps|bmi|ward|bed|room|site|dr|md|by|gp|team|plan|lab|vaf|af|tnm|ct|mri|pet|hpv|ebv|hiv|hbv|hcv|psa|cea|ldh|afp|ca|fit|new|time|type|mdt|mtb)s?\b|\bfamily|\bhep(atitis)? ?[bc]\b|blood group|birth|address|phone|mail|country|language|account|location|department|service|meeting|fellow|registrar|resident|lateral|purity|gleason|germline|symptom|tobacco|indication|follow|next|chemo|name|date|perform|smok|pack|alcohol|weight|height|ethnic|race|allerg|comorbid|histor|histolog|grade|margin|node|nodal|metasta|mets|brain|imaging|scan|cytolog|hospital|clinic\b|cent(er|re)|insur|consult|doctor|physician|clinician|ologist|surg|nurse|present(er|ing)|refer|attending|provider|owner|method|assay|platform|panel|specimen|sample|biopsy|source|trial|consent|discuss|urgen|priorit|question|reason|decision|recommend|action|treatment|therap|regimen|drug|medication|response|alive|vital/i;
 /** The heading of free text. */
 const commentHeadingPattern = /note|comment|remark|summary|detail/i;
+/** The heading of clinical text, whose negative results are usually those of other tests. */
+const narrativeHeadingPattern = /^\s*(pathology|radiology|background|subtype|ihc)\s*$/i;
+/** A text that starts with a negative result, or names a molecular test or an alteration. */
+const molecularResultPattern = /^\W*(neg|not )|wild.?type|vus|significance|\b(f?ish|pcr|ngs|ihc|[dr]na|ctdna)\b|molecular|sequenc|panel|mutat|variant|fusion|rearrang|amplif/i;
+/** A heading's word for a result. */
+const resultWordPattern = /^(results?|mutat(ed|ions?)|sequencing|detected)$/i;
+/** A heading's word that names no subject. */
+const methodWordPattern = /^(panel|assay|lab|test|path|pathology|liquid|tissue|biopsy|specimen|sample|next|gen|generation|by|pcr|ngs|f?ish|ihc|gene|fusion|status|type|details?|summary|date|yes|no|y|n)$/i;
+/** A text with an abbreviated negative result. */
+const shortDenialPattern = /\bwt\b|[-−–](ve)?([\s,;\/]|$)/i;
 /** A cell that is only the negative result of a test. */
 const deniedResultPattern = /^(neg(ati[a-z]*)?|[-−–]ve|wild.?typ[a-z]*|wt|vus|absent|undetected|(not|nicht|niet|non|no|não|nao|pas|ikke|ej) (be )?(d[eé]t[eé]c?t|gedetect|found|identif|seen|mut|amplif|nachgew|nachweis|aangetoond|rilevat|påvis)\S*|(no|keine?|geen) mutati\S*( \S+)?)\W*$/i;
 /** A number other than 0, a date or a time. None is the result of a gene. */
@@ -147,6 +157,22 @@ function canDenyDistantTest({ column: index, text }, row, header) {
 }
 
 const isTestName = (word) => isGeneSymbol(word.toUpperCase()) || markerPattern.test(word);
+const listWords = (text) => text.toUpperCase().match(/[\p{L}\p{N}]+/gu) ?? [];
+
+/** Returns whether text is a negative result under a heading that names only a result, a method or test itself. */
+function deniesOwnTest(heading, text, test) {
+  if (denialWordPattern.test(test) || shortDenialPattern.test(test)) return false;
+  const [isName, testWords] = [isTestName(test), listWords(test)];
+  const words = listWords(heading).filter((word) => !methodWordPattern.test(word));
+  return words.length > 0 && words.every((word) => resultWordPattern.test(word) || (testWords.includes(word) && (isName || (isTestName(word) && !markerPattern.test(word))))) &&
+    (deniedResultPattern.test(text) || qualifierPattern.test(text) || normalValuePattern.test(text) || (isName && (absencePattern.test(text) || denialWordPattern.test(text))));
+}
+
+/** Returns whether text, under a heading of clinical text, names neither test nor a molecular result. */
+function isUnrelatedNarrative(heading, text, test) {
+  const words = new Set(listWords(text));
+  return narrativeHeadingPattern.test(heading) && !molecularResultPattern.test(text) && !listWords(test).some((word) => words.has(word));
+}
 
 /**
  * Returns whether a cell, under a heading that names neither a result nor another subject, can be the result of the row's test.
@@ -156,8 +182,10 @@ function canBeUnlabelledResult({ column: index, text }, row, header) {
   const [heading, testIndex] = [(header.headings.get(index) ?? "").replaceAll("_", " "), findTestIndex(index, header)];
   const [folded, test] = [foldHeading(heading), findCell(row, testIndex)?.text];
   const hasOwnTest = heading.split(/[^\p{L}\p{N}]+/u).some((word) => word === word.toUpperCase() && isTestName(word)) || markerPattern.test(heading);
-  if (Object.values(headingsByColumn).flat().includes(folded) || valueHeadingPattern.test(folded) || otherSubjectPattern.test(heading) || hasOwnTest || isEmpty(test)) return false;
-  if (deniedResultPattern.test(text) || (denialWordPattern.test(text) && !commentHeadingPattern.test(heading))) return true;
+  if (Object.values(headingsByColumn).flat().includes(folded) || valueHeadingPattern.test(folded) || isEmpty(test)) return false;
+  if (!placeholderPattern.test(text) && deniesOwnTest(heading, text, test)) return true;
+  if (otherSubjectPattern.test(heading) || hasOwnTest) return false;
+  if (deniedResultPattern.test(text) || (denialWordPattern.test(text) && !commentHeadingPattern.test(heading) && !isUnrelatedNarrative(heading, text, test))) return true;
   if (heading === "" || commentHeadingPattern.test(heading)) return false;
   if (isTestName(test)) return !alterationPattern.test(text) && (markerPattern.test(test) || !quantityPattern.test(text));
   return ["biomarker", "mutation"].includes(foldHeading(header.headings.get(testIndex))) && (qualifierPattern.test(text) || absencePattern.test(text) || noResultPattern.test(text));

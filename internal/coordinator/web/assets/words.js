@@ -6,6 +6,7 @@ const maxSuggestionCount = 3;
 const maxWordLength = 128;
 const minFoldedLength = 8;
 const maxRunLength = 3;
+const minLabelCodeLength = 3;
 const wordPattern = /[\p{L}\p{N}]+/gu;
 const partPattern = /\p{Lu}{2,}|\p{Lu}?\p{Ll}+|\p{L}+/gu;
 const joinedGenePattern = /^([a-z][a-z\d]+?)([a-z]\d{2,4}[a-z]?|(ex|exon|del)\d\d?|mut|wt|amp|viii|pos|neg)$/i;
@@ -142,8 +143,9 @@ function listWordRuns(text) {
   return words.flatMap((first, index) => words.slice(index, index + maxRunLength).map((last) => text.slice(first.index, last.index + last[0].length)));
 }
 
-/** Returns the first code or initials of cell that are also in label and are no term of column. */
+/** Returns the first code or initials of cell that are also in label and are no term of column, or a label with a digit that cell has in parentheses. */
 function findLabelText(column, cell, label) {
+  if (label.length >= minLabelCodeLength && /\d/.test(label) && cell.toLowerCase().includes(`(${label.toLowerCase()})`)) return label;
   const labelKeys = new Set(listWordRuns(normalizeText(label)).map((run) => joinWords(run).toLowerCase()));
   return listWordRuns(normalizeText(cell)).find((run) => {
     const key = joinWords(run);
