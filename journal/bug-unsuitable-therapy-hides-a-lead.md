@@ -8,5 +8,6 @@ Found by the `answers` tester, a model, on local clusters. FOLFOX was not sugges
 
 **Tried, and undone.** A lead without the off-target therapies that have under a fifth of the patients. A second tester showed two wrong answers: endocrine therapy was suggested in place of an escalation
 when HER2-low was in the context, and a missing site that moved the share across a fifth changed the result without a flag. The needless escalation stays open.
+It also affects pancreatic cancer with KRAS G12V, where [`kras_inhibitor` is off target](bug-pan-ras-inhibitor-is-barred.md): a query escalated when 8% of the patients also had G12C and responded to sotorasib.
 
-**Tests.** `TestDominantRegimenLeadsBesideAFailedTherapy` and `TestKnownIssueRareOffTargetTherapyHidesALead`.
+**Tests.** `TestDominantRegimenLeadsBesideAFailedTherapy`, `TestOffTargetTherapyOfAQuarterOfThePatientsEscalates` and `TestKnownIssueRareOffTargetTherapyHidesALead`.

@@ -117,3 +117,20 @@ func TestMissingSiteThatMovesTwoTherapiesIsFlagged(t *testing.T) {
 		t.Errorf("decision = %s, and %s with all sites; expected platinum with the flag, and taxane", summarize(answer.Decide(partial)), summarize(answer.Decide(complete)))
 	}
 }
+
+// One of 14 sites is offline, with 2 failures of platinum and 2 responses to taxane. Only 3 heard sites compare the two.
+func TestKnownIssueMissingSiteOutweighsFewComparisons(t *testing.T) {
+	var heard []evidence.SiteResult
+	for _, counts := range [][]int32{
+		{0, 0, 1, 3}, {2, 1}, {3, 1}, {2, 1}, {2, 1, 1, 0}, {2, 1, 0, 1}, {3, 0}, {4, 0}, {4, 0}, {3, 1}, {4, 0}, {3, 1}, {1, 2, 0, 1},
+	} {
+		heard = append(heard, newIncluded(1, counts...)...)
+	}
+	p := profile.Profile{CancerType: "ACC", Stage: "IV", Line: 1}
+	complete, partial := newInputs(p, heard, newIncluded(1, 0, 2, 2, 0)), newInputs(p, heard, newUnheard(1, evidence.ReasonOffline, 4))
+	complete.IsSingleStratum, partial.IsSingleStratum = true, true
+	if getLeader(partial) != "platinum" || getLeader(complete) == "platinum" {
+		t.Fatalf("decision = %s, and %s with all sites; expected platinum, and another result", summarize(answer.Decide(partial)), summarize(answer.Decide(complete)))
+	}
+	require.KnownIssue(t, answer.Decide(partial).MissingCouldChangeTop, true, false)
+}
