@@ -177,6 +177,31 @@ func TestFirstLineRanksTheTherapyOfAnOptionalTarget(t *testing.T) {
 	}
 }
 
+// crizotinib has 24 responses in 36 courses, and brentuximab_vedotin 240 in 480.
+func TestFirstLineRanksAMinorityTherapyOfAnOptionalTarget(t *testing.T) {
+	for _, line := range []int{0, 1, 2} {
+		inputs := newInputs(profile.Profile{CancerType: "ALCLALKP", Line: line}, newIncluded(12, 20, 20, 12, 28, 2, 1))
+		inputs.Therapies = require.Value(profile.ParseTherapies(strings.NewReader("brentuximab_vedotin\ndoxorubicin\ncrizotinib ALK\nanti_pd1")))
+		if actual := getLeader(inputs); actual != "crizotinib" {
+			t.Errorf("line = %d: leader = %q, expected crizotinib", line, actual)
+		}
+	}
+}
+
+func TestVariantsRuleWithTheUsualKITVariantKeepsTheUsualTarget(t *testing.T) {
+	const avapritinib, imatinib = "avapritinib KIT variants=KIT:D816V", "imatinib KIT variants=KIT:exon11,KIT:exon9"
+	runClinicalCases(t, []clinicalCase{
+		{avapritinib, 0, "SM", "", "", "", "", "lack the usual target"},
+		{avapritinib, 20, "SM", "", "", "", "avapritinib", ""},
+		{avapritinib, 20, "SM", "", "KIT wildtype", "", "platinum", ""},
+		{avapritinib, 0, "GIST", "", "", "", "platinum", ""},
+		{imatinib, 0, "GIST", "", "", "", "", "lack the usual target"},
+		{imatinib, 20, "GIST", "", "KIT D816V", "", "platinum", ""},
+		{imatinib, 0, "GIST", "SDHB loss", "", "", "platinum", ""},
+		{imatinib, 0, "SM", "", "", "", "platinum", ""},
+	})
+}
+
 // Sites omit the courses of idh_inhibitor, since their patients have a recorded IDH1 alteration.
 func TestKnownIssueGliomaOmitsItsIDHInhibitor(t *testing.T) {
 	inputs := newInputs(profile.Profile{CancerType: "ASTR2"}, newIncluded(12, 8, 12, 2, 18))
@@ -205,6 +230,9 @@ func TestKRASInhibitorIsNotReplacedByAWorseTherapyInPancreaticCancer(t *testing.
 	runClinicalCases(t, []clinicalCase{
 		{krasTherapy, 20, "PAAD", "KRAS G12D", "", "", "", "Only some drugs of this class target KRAS:G12D"},
 		{krasTherapy, 20, "PAAD", "KRAS amplification", "", "", "platinum", ""},
+		{krasTherapy, 20, "PAAD", "KRAS G12D; KRAS A146T", "", "", "", "Only some drugs of this class target KRAS:G12D"},
+		{krasTherapy, 20, "PAAD", "KRAS amplification", "KRAS G12D", "", "", "Only some drugs of this class target KRAS:G12D"},
+		{krasTherapy, 20, "PAAD", "KRAS G12D; KRAS G12C", "", "", "kras_inhibitor", ""},
 		{krasTherapy, 20, "LUAD", "KRAS G12D", "", "", "platinum", ""},
 		{"sotorasib KRAS variants=KRAS:G12C", 20, "PAAD", "KRAS G12D", "", "", "platinum", ""},
 	})
@@ -232,6 +260,13 @@ func TestPriorDrugOfAnotherTherapyFailsAnAlternativeTarget(t *testing.T) {
 		if actual := string(assessments[index].Standing); actual != expected {
 			t.Errorf("after %s: standing = %s, expected %s", priorTherapy, actual, expected)
 		}
+	}
+}
+
+// egfr_inhibitor has 80% responses, in 25% of the patients.
+func TestOffTargetTherapyOfAQuarterOfThePatientsEscalates(t *testing.T) {
+	if actual := getLeader(newInputs(profile.Profile{CancerType: "LUAD"}, newIncluded(12, 24, 36, 6, 24, 24, 6))); actual != "" {
+		t.Errorf("leader = %q, expected an escalation", actual)
 	}
 }
 

@@ -173,12 +173,14 @@ func (r *targetRules) findUntargeted(biomarkers []Biomarker) (untargeted Biomark
 // whatever else is altered, and a patient with that alteration usually received it for a second, targeted one.
 func (r *targetRules) assessUntargetedCriterion(criterion Biomarker, findings []Biomarker, hasTarget bool) Assessment {
 	exceptionIndex := slices.IndexFunc(findings, func(finding Biomarker) bool { return finding.Matches(criterion) && r.canBeTargeted(finding, findings) })
+	alterations := append([]Biomarker{criterion}, findings...)
+	furtherUseIndex := slices.IndexFunc(alterations, func(b Biomarker) bool { return r.isUntargeted(b) && r.indication.isAlternativeTarget(b) })
 	switch {
 	case exceptionIndex >= 0:
 		return Assessment{Standing: StandingOtherVariant, Note: fmt.Sprintf("It targets %s, but these results are of any %s.", findings[exceptionIndex], criterion)}
-	case r.indication.isAlternativeTarget(criterion) && !slices.ContainsFunc(findings, func(finding Biomarker) bool { return r.canBeTargeted(finding, findings) }):
+	case furtherUseIndex >= 0 && !slices.ContainsFunc(findings, func(finding Biomarker) bool { return r.canBeTargeted(finding, findings) }):
 		return Assessment{Standing: StandingOffTarget, Note: fmt.Sprintf(
-			"Only some drugs of this class target %s, and its results can come from patients who also have a targeted variant.", criterion)}
+			"Only some drugs of this class target %s, and its results can come from patients who also have a targeted variant.", alterations[furtherUseIndex])}
 	case hasTarget:
 		return Assessment{Standing: StandingEligible, Note: fmt.Sprintf("Its results are of patients with %s, who need not have a targeted variant.", criterion)}
 	case r.indication.isPartlyTargeted(criterion), r.toleratesUntargetedVariants():

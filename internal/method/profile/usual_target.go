@@ -5,7 +5,7 @@ import "slices"
 // usualTarget is the gene whose alteration defines a cancer type and its subtypes, or is in most of their tumors.
 type usualTarget struct {
 	gene string
-	// variant is the usual one, or "" if there are several.
+	// variant is the most frequent one.
 	variant string
 	// isDefining is set if a fusion of gene defines the type. A normal result then excludes only a further mutation.
 	isDefining bool
@@ -26,8 +26,8 @@ var usualTargetsByCancerType = map[string]usualTarget{
 	"MLNPDGFRA":   {gene: "PDGFRA", variant: "fusion", isDefining: true},
 	"MLNPDGFRB":   {gene: "PDGFRB", variant: "fusion", isDefining: true},
 	"HCL":         {gene: "BRAF", variant: "V600E", isOptional: true},
-	"SM":          {gene: "KIT"},
-	"GIST":        {gene: "KIT", otherDrivers: splitBiomarkers("PDGFRA BRAF NF1 KRAS SDHA SDHB SDHC SDHD NTRK:fusion")},
+	"SM":          {gene: "KIT", variant: "D816V"},
+	"GIST":        {gene: "KIT", variant: "exon11", otherDrivers: splitBiomarkers("PDGFRA BRAF NF1 KRAS SDHA SDHB SDHC SDHD NTRK:fusion")},
 }
 
 // findUsualTarget returns the usual target of cancerType if t has it, and otherwise the zero value.
@@ -71,8 +71,11 @@ func (r *targetRules) applyUsualTarget(assessment Assessment, p Profile) Assessm
 	switch isPresumed := r.therapy.findPresumedTarget(p) != ""; {
 	case isPresumed && (!r.usualTarget.isOptional || p.Line != 1):
 		assessment.IsTargetPresumed = true
+	// StandingTargeted has the ranking rules of IsTargetPresumed, without its escalation.
+	case isPresumed:
+		assessment.Standing = StandingTargeted
 	// The counted patients have the matched driver too, so no unrecorded alteration of the usual target explains their results.
-	case isPresumed, slices.ContainsFunc(p.Biomarkers, r.usualTarget.isOtherDriver):
+	case slices.ContainsFunc(p.Biomarkers, r.usualTarget.isOtherDriver):
 		assessment.Standing = StandingEligible
 	}
 	return assessment
