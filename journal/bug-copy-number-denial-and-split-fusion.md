@@ -14,11 +14,12 @@
 **Tried and dropped.** Undoing the join of two HER2 statements refused only the ratio and kept HER2-low from the score, and it refused `HER2 1+; HER2 ratio 1.1`.
 A first check of fusions refused `EGFR- EML4-ALK fusion`.
 
+The page, board rows and `parseBiomarker` each trim the tab of an empty last cell, so a name alone below a table's row is taken for such a cell (`TestEmptyLastCellIsNoAlteration`).
+
 **Cost.** A real finding such as `EGFR L858R` beside an empty cell is refused, as is `HER2 3+, copy number 4`.
 
 **Open.** No repair was tried for these.
 
-- `TestKnownIssueEmptyLastCellIsAnAlteration`: the page, board rows and `parseBiomarker` each trim the last tab before the parser sees it.
 - `TestKnownIssueDefiniteTextIsRefused`: texts that 44d70e5 newly refuses. Each is close to a text that was misread, such as `EGFR CNV negative` or `Lung, metastatic adenocarcinoma`, so the refusals stay.
 - `TestKnownIssueUncertainTextIsRead`: `EGFR mutation, not detected CNV` is wildtype, and `MMR` above `MLH1 loss` adds a finding without a result.
 

@@ -221,9 +221,14 @@ func TestEmptyCellAfterAVariantIsNoAlteration(t *testing.T) {
 	}
 }
 
-func TestKnownIssueEmptyLastCellIsAnAlteration(t *testing.T) {
-	parsed := BuiltinVocabulary().parseBiomarker(Biomarker{Gene: "KRAS\tG12C\nEGFR\t"}, nil)
-	require.KnownIssue(t, formatParsedFindings(parsed), "KRAS:G12C error", "KRAS:G12C EGFR")
+func TestEmptyLastCellIsNoAlteration(t *testing.T) {
+	for lastRow, expected := range map[string]string{
+		"EGFR\t": "KRAS:G12C error", "ALK fusion\t": "KRAS:G12C error", "MSS": "KRAS:G12C MSI:stable", "MSI-H": "KRAS:G12C MSI:high", "EGFR not detected": "KRAS:G12C EGFR:wildtype",
+	} {
+		if actual := formatParsedFindings(BuiltinVocabulary().parseBiomarker(Biomarker{Gene: "KRAS\tG12C\n" + lastRow}, nil)); actual != expected {
+			t.Errorf("the table with the last row %q is %q, expected %q", lastRow, actual, expected)
+		}
+	}
 }
 
 func TestKnownIssueDefiniteTextIsRefused(t *testing.T) {

@@ -83,6 +83,7 @@ func (v *Vocabulary) parseText(text string, isKnownGene func(string) bool) *text
 
 var (
 	tableRowPattern  = regexp.MustCompile(`\S\t+\S`)
+	lastRowPattern   = regexp.MustCompile(`\S\t+\S[^\n]*\n([\w/ ]+)$`)
 	emptyCellPattern = regexp.MustCompile(`(?im)^([\w/-]+(?: [A-Z]\d+[A-Z]| exon \d+)?(?: (?:mutation|fusion|rearrangement|amplification|deletion|insertion|skipping)s?)?) *\t[\t ]*\r?$`)
 )
 
@@ -90,6 +91,10 @@ var (
 func markEmptyCells(text string) string {
 	if !strings.Contains(text, "\t") || !tableRowPattern.MatchString(text) {
 		return text
+	}
+	// Callers trim the text, which removes the tab of an empty last cell.
+	if match := lastRowPattern.FindStringSubmatch(text); match != nil && !slices.Contains([]string{"MSS", "DMMR", "PMMR"}, strings.ToUpper(match[1])) {
+		text += "\t"
 	}
 	return emptyCellPattern.ReplaceAllString(text, "$1:")
 }
