@@ -15,12 +15,11 @@
 A first check of fusions refused `EGFR- EML4-ALK fusion`.
 
 The page, board rows and `parseBiomarker` each trim the tab of an empty last cell, so a name alone below a table's row is taken for such a cell (`TestEmptyLastCellIsNoAlteration`).
+The first version missed names with a hyphen, such as `HER-2`, as a further tester, a model, showed. The line's tokens now decide whether it has a result.
+`EGFR mutation, not detected CNV` was wildtype, and `MMR` above `MLH1 loss` added a finding without a result; both are refused.
 
 **Cost.** A real finding such as `EGFR L858R` beside an empty cell is refused, as is `HER2 3+, copy number 4`.
 
-**Open.** No repair was tried for these.
-
-- `TestKnownIssueDefiniteTextIsRefused`: texts that 44d70e5 newly refuses. Each is close to a text that was misread, such as `EGFR CNV negative` or `Lung, metastatic adenocarcinoma`, so the refusals stay.
-- `TestKnownIssueUncertainTextIsRead`: `EGFR mutation, not detected CNV` is wildtype, and `MMR` above `MLH1 loss` adds a finding without a result.
+**Open.** `TestKnownIssueDefiniteTextIsRefused`: texts that 44d70e5 newly refuses. Each is close to a text that was misread, such as `EGFR CNV negative` or `Lung, metastatic adenocarcinoma`, so the refusals stay.
 
 **Tests.** The last sections of `testdata/findings.txt` and `testdata/cancer_types.txt`, and `TestEmptyCellAfterAVariantIsNoAlteration`.

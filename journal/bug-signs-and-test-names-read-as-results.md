@@ -23,8 +23,9 @@ and ordinary texts that it refused (`EGFR wild type, CNV negative`, `ER/PR -/-`,
 
 **Cost.** The changelog lists the refused spellings. `HER2 2+ by IHC; HER2 negative` is refused, since its words equal those of `HER2 2+, IHC negative`.
 
-**Open.** `TestKnownIssueUncertainTextIsRead` has six probes that the repairs above do not reach, and two of [a later corpus](bug-copy-number-denial-and-split-fusion.md).
-Genes alone between semicolons are how case files list alterations, and a dash after a period is usually a bullet, so the checks were not extended to them.
-No repair was tried for the other four: a suspended hyphen after HR, two denials in one clause, a prefix before a repeated gene, and a negative HER2 beside a pending hybridization.
+**Later repairs.** Six probes stayed open at first, with two of [a later corpus](bug-copy-number-denial-and-split-fusion.md).
+Genes alone between semicolons are how case files list alterations, so they are refused only before a field whose result can be about all of them.
+A dash after a period is usually a bullet, so it is refused only within a line. A suspended hyphen after HR, an absent stain before another test,
+and a negative HER2 beside a pending hybridization are refused too. A prefix before a repeated gene had [a wider cause](bug-list-takes-a-later-description.md).
 
 **Tests.** The last sections of `testdata/findings.txt` and `testdata/cancer_types.txt`, and `TestEmptyCellOfAPastedTableIsNoAlteration`.

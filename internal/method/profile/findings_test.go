@@ -224,6 +224,7 @@ func TestEmptyCellAfterAVariantIsNoAlteration(t *testing.T) {
 func TestEmptyLastCellIsNoAlteration(t *testing.T) {
 	for lastRow, expected := range map[string]string{
 		"EGFR\t": "KRAS:G12C error", "ALK fusion\t": "KRAS:G12C error", "MSS": "KRAS:G12C MSI:stable", "MSI-H": "KRAS:G12C MSI:high", "EGFR not detected": "KRAS:G12C EGFR:wildtype",
+		"HER-2\t": "KRAS:G12C error", "PD-L1\t": "KRAS:G12C error", "ROS-1 fusion\t": "KRAS:G12C error", "HER2-low": "KRAS:G12C ERBB2:low",
 	} {
 		if actual := formatParsedFindings(BuiltinVocabulary().parseBiomarker(Biomarker{Gene: "KRAS\tG12C\n" + lastRow}, nil)); actual != expected {
 			t.Errorf("the table with the last row %q is %q, expected %q", lastRow, actual, expected)
@@ -250,27 +251,6 @@ func TestKnownIssueDefiniteTextIsRefused(t *testing.T) {
 		t.Run(text, func(t *testing.T) {
 			diagnosis, _ := BuiltinVocabulary().ParseDiagnosis(text) // an error leaves CancerType empty
 			require.KnownIssue(t, diagnosis.CancerType, expected, "")
-		})
-	}
-}
-
-func TestKnownIssueUncertainTextIsRead(t *testing.T) {
-	for text, wrong := range map[string]string{
-		"KRAS; NRAS; BRAF: BRAF V600E":               "KRAS NRAS BRAF:V600E",
-		"KRAS G12C. -EGFR mutation":                  "KRAS:G12C EGFR",
-		"EGFR mutation, not detected CNV":            "EGFR:wildtype",
-		"MMR\nMLH1 loss":                             "MMR MLH1:loss",
-		"HR- and MMR-deficient":                      "ER:negative PR:negative MMR:deficient",
-		"MLH1 absent, methylation negative":          "MLH1:unmethylated",
-		"loss of MLH1, PMS2 and MSH6, MSH6 mutation": "MLH1:loss PMS2 MSH6",
-		"HER2 2+; HER2 FISH pending; HER2 negative":  "ERBB2:low !failed",
-	} {
-		t.Run(text, func(t *testing.T) {
-			parsed, actual := BuiltinVocabulary().ParseFindings(text, nil), "error"
-			if len(parsed.Errors) == 0 {
-				actual = formatParsedFindings(parsed)
-			}
-			require.KnownIssue(t, actual, "error", wrong)
 		})
 	}
 }

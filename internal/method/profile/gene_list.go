@@ -24,12 +24,23 @@ func shareSuffixes(clauses []clause) *FieldError {
 			first--
 		}
 		// "loss of MLH1 and PMS2, BRAF negative" has two lists, and "no KRAS or NRAS mutation" one.
-		if prefix := clauses[first].prefix; !isBare(prefix) && hasResult(source.tokens) && !containsValue(source.tokens, resultToken, "detected") {
-			if source.joiner != "comma" && !hasResult(prefix) && deniesAlteration(source.tokens) {
+		if list := clauses[first : last+1]; !isBare(list[0].prefix) && hasResult(source.tokens) && !containsValue(source.tokens, resultToken, "detected") && !statesLostExpression(list) {
+			start := findSecondList(list)
+			// "mutations in KRAS and NRAS, BRAF and PIK3CA were negative" can be one list.
+			canBePredicate := !hasResult(list[0].prefix) && startsDenial(source.tokens) && (start < len(list)-1 || hasColonBeforeResult(source.tokens))
+			if (start == 0 || canBePredicate) && canExtendResult(list) {
 				return newScopeError(clauses[first].gene)
 			}
-			continue
+			if start == 0 || start == len(list)-1 {
+				continue
+			}
+			first += start
 		}
+		start, isCertain := findSuffixList(clauses[first : last+1])
+		if !isCertain || start > 0 && deniesAlteration(source.tokens) { // the denial can be that of both kinds
+			return newScopeError(clauses[first+max(start-1, 0)].gene)
+		}
+		first += start
 		if first > 0 && isBare(clauses[first].prefix) && mayExtendDenial(clauses[first-1], clauses[first].joiner, source) {
 			// Only like items share a denial: each names its alteration, and the denial follows the last.
 			denialIndex := slices.IndexFunc(source.tokens, func(t token) bool { return deniesAlteration([]token{t}) })
@@ -203,6 +214,8 @@ func shareSuffix(list []clause) *FieldError {
 	case isDenial && (isExplicitList(list) || len(list) > 2 || isDriverGene(list[0].gene) && isDriverGene(source.gene)):
 	case isDenial:
 		return newScopeError(list[0].gene)
+	case followsGeneralHeading(list) && countInheritingGenes(list) > 0 && !describesWholeList(source.tokens): // "Mutations: KRAS, MET amplification"
+		return newScopeError(list[0].gene)
 	case isConjunction(source.joiner) || !isBare(list[0].prefix):
 	case markerVariants[list[0].gene] != nil || lossStainedGenes[list[0].gene] && lossStainedGenes[source.gene]:
 	default:
@@ -219,6 +232,13 @@ func shareSuffix(list []clause) *FieldError {
 		list[index].isListMember = true
 	}
 	return nil
+}
+
+// followsGeneralHeading reports whether list has commas and follows words that introduce any kind of alteration.
+func followsGeneralHeading(list []clause) bool {
+	prefix, source := list[0].prefix, list[len(list)-1]
+	return !isBare(prefix) && !deniesAlteration(prefix) && hasOnlyClasses(prefix, "mutation", "alteration") && !containsKind(prefix, labelToken) &&
+		!isConjunction(source.joiner) && slices.ContainsFunc(listAlterationKinds(source.tokens), func(kind string) bool { return kind != "mutation" })
 }
 
 // describesTestedGenes reports whether the words after list can be the result of testing all its genes, as in "KIT, PDGFRA: exon 11 deletion".

@@ -298,5 +298,34 @@ func (p *textParser) resolveEquivocalHER2() {
 	}
 }
 
+// refuseUnconfirmedHER2 refuses a negative HER2 beside the score 2+ and a hybridization without a result, which alone can decide that score.
+func (p *textParser) refuseUnconfirmedHER2() {
+	var isEquivocal, isMissing bool
+	var negatives []*statement
+	for _, current := range p.statements {
+		for _, c := range current.clauses {
+			if c.gene != "ERBB2" {
+				continue
+			}
+			tokens := c.listTokens()
+			isHybridization := containsValue(tokens, labelToken, "ish")
+			isEquivocal = isEquivocal || slices.ContainsFunc(tokens, func(t token) bool { return t.kind == numberToken && t.value == "+" && t.lower == 2 })
+			switch {
+			case isHybridization && c.nonAlteration.Reason != ReasonFailed:
+				return
+			case isHybridization:
+				isMissing = true
+			case slices.Contains(current.findings, Biomarker{"ERBB2", "negative"}):
+				negatives = append(negatives, current)
+			}
+		}
+	}
+	for _, current := range negatives {
+		if isEquivocal && isMissing {
+			current.refuse(newFieldError("variant", nil, "HER2 2+ is not negative while its hybridization has no result; give only the current result"))
+		}
+	}
+}
+
 // isFraction reports whether number is between 0 and 1, as a spreadsheet exports a percentage without its unit.
 func isFraction(number token) bool { return number.lower > 0 && number.lower < 1 }

@@ -218,7 +218,8 @@ func checkSuspendedHyphens(tokens []token) *FieldError {
 				suffix = suffix[:end]
 			}
 			for _, gene := range signedGenes {
-				if shared, _ := interpretClause(gene, suffix); !isBare(suffix) && !hasSpecificSubject(suffix) && slices.ContainsFunc(shared.findings, Biomarker.IsAlteration) {
+				isRepairStatus := gene == hormoneReceptor && isConjunction(tokens[index-1].value) && containsValue(suffix, resultToken, "deficient", "proficient") // HR is also homologous recombination
+				if shared, _ := interpretClause(gene, suffix); isRepairStatus || !isBare(suffix) && !hasSpecificSubject(suffix) && slices.ContainsFunc(shared.findings, Biomarker.IsAlteration) {
 					return newFieldError("variant", nil, "the hyphen after %s can be a minus sign or share the result of %s; give each its result in words", gene, next.value)
 				}
 			}
@@ -277,11 +278,25 @@ func checkSegments(segments []clause) *FieldError {
 		previous := segments[index-1].listTokens()
 		isAlternative := (segment.joiner == "or" || segment.joiner == "slash" && !containsKind(segment.tokens, labelToken)) && // "mutation or wild-type"
 			isNegated(segment.tokens) && !hasSubject(segment.tokens) && namesAlteration(gene, previous)
-		if isAlternative || isOtherTestMissing(gene, previous, segment) || segment.joiner == "comma" && namesAlteration(gene, previous) && deniesOtherTest(segment.tokens) {
+		isOtherTestDenied := deniesOtherTest(segment.tokens) || isNegated(segment.tokens) && !hasSubject(segment.tokens) && containsValue(segment.tokens, labelToken, "cnv") &&
+			hasOnlyClasses(previous, "mutation")
+		if isAlternative || isOtherTestMissing(gene, previous, segment) || segment.joiner == "comma" && namesAlteration(gene, previous) && isOtherTestDenied {
+			return newScopeError(gene)
+		}
+		if canBeLostProtein(gene, previous, segment) {
 			return newScopeError(gene)
 		}
 	}
 	return nil
+}
+
+// canBeLostProtein reports whether the denial in previous can be a stain's result beside the other test in next, as in "MLH1 absent, methylation negative".
+// "Negative, no mutation detected" repeats one result.
+func canBeLostProtein(gene string, previous []token, next clause) bool {
+	if !isUsuallyStained(gene) || !startsDenial(previous) || !isNegated(previous) || hasSubject(previous) || hasOnlyClasses(next.tokens, "expression", "loss") {
+		return false
+	}
+	return isStained(previous) || listMethods(previous) == nil && (!containsKind(previous, resultToken) || containsValue(next.tokens, classToken, "methylated"))
 }
 
 // isOtherTestMissing reports whether previous states a finding of gene and next a test without a result, as in "ER positive, NGS pending".
@@ -376,7 +391,9 @@ func mergeSegments(segments []clause) (clauses []clause) {
 		if isBare(status) && position+1 < len(segments) && segments[position+1].gene == "" { // "HER2 (FISH): negative"
 			status = segments[position+1].tokens
 		}
-		isAnnotation := segment.joiner == "parenthesis" || isBare(previous.tokens) && isBare(previous.prefix) ||
+		endsList := segment.joiner == "comma" && isConjunction(previous.joiner) && // "loss of MSH2 and MSH6, MSH6 mutation"
+			slices.ContainsFunc(clauses, func(c clause) bool { return introducesKind(c.prefix) })
+		isAnnotation := segment.joiner == "parenthesis" || isBare(previous.tokens) && isBare(previous.prefix) && !endsList ||
 			segment.gene == "ERBB2" && isHER2Status(previous.tokens) && isHER2Status(status)
 		switch {
 		case namesFusionPartner(segment, *previous):

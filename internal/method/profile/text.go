@@ -56,6 +56,7 @@ func cutStatement(text string) (current *statement, rest string) {
 			letter == '|' && !strings.HasPrefix(text[end:], "| ") || letter == '\n' && !isWrappedLine(text[max(end-maxTermLength, 0):end], text[end+1:]) ||
 			letter == '.' && end > 2 && isBeforeSentence(text[end+1:]) && !isPrefixLetter(text[end-2:end]) {
 			current.terminator, rest = letter, text[end+1:]
+			current.endsLine = letter == '\n' || strings.HasPrefix(strings.TrimLeft(rest, " "), "\n")
 			break
 		}
 	}

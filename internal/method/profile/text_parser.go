@@ -12,6 +12,7 @@ import (
 type statement struct {
 	text          string
 	terminator    byte // ';', '|', ',', '.' or '\n', or 0 at the end of the text
+	endsLine      bool
 	hasListMarker bool
 	hasSign       bool    // the list marker touches the text, so it can be a minus sign
 	hasDash       bool    // the list marker is a dash
@@ -64,7 +65,7 @@ type textParser struct {
 }
 
 func (v *Vocabulary) parseText(text string, isKnownGene func(string) bool) *textParser {
-	p := &textParser{vocabulary: v, isKnownGene: isKnownGene, text: foldCharacters(markEmptyCells(text))}
+	p := &textParser{vocabulary: v, isKnownGene: isKnownGene, text: foldCharacters(v.markEmptyCells(text))}
 	for rest, isRead := p.text, true; rest != "" && isRead; {
 		var cell string
 		if cell, rest, _ = strings.Cut(rest, CellSeparator); rest != "" {
@@ -74,8 +75,10 @@ func (v *Vocabulary) parseText(text string, isKnownGene func(string) bool) *text
 	}
 	p.refuseUnreadGenes()
 	p.refuseTestNames()
+	p.refuseTestedGenes()
 	p.refuseMinusMarkers()
 	p.omitMutationDenials()
+	p.refuseUnconfirmedHER2()
 	p.resolveEquivocalHER2()
 	p.refuseContradictions()
 	return p
@@ -83,18 +86,20 @@ func (v *Vocabulary) parseText(text string, isKnownGene func(string) bool) *text
 
 var (
 	tableRowPattern  = regexp.MustCompile(`\S\t+\S`)
-	lastRowPattern   = regexp.MustCompile(`\S\t+\S[^\n]*\n([\w/ ]+)$`)
+	lastRowPattern   = regexp.MustCompile(`\S\t+\S[^\n]*\n([\w/ -]+)$`)
 	emptyCellPattern = regexp.MustCompile(`(?im)^([\w/-]+(?: [A-Z]\d+[A-Z]| exon \d+)?(?: (?:mutation|fusion|rearrangement|amplification|deletion|insertion|skipping)s?)?) *\t[\t ]*\r?$`)
 )
 
 // markEmptyCells rewrites a row of a pasted table that has a name and an empty result as the empty field "NAME:".
-func markEmptyCells(text string) string {
+func (v *Vocabulary) markEmptyCells(text string) string {
 	if !strings.Contains(text, "\t") || !tableRowPattern.MatchString(text) {
 		return text
 	}
-	// Callers trim the text, which removes the tab of an empty last cell.
-	if match := lastRowPattern.FindStringSubmatch(text); match != nil && !slices.Contains([]string{"MSS", "DMMR", "PMMR"}, strings.ToUpper(match[1])) {
-		text += "\t"
+	// Callers trim the text, which removes the tab of an empty last cell. A line such as "MSS" or "HER2-low" has its own result.
+	if match := lastRowPattern.FindStringSubmatch(text); match != nil && len(match[1]) <= maxTermLength {
+		if words, _ := v.scanWords(match[1], nil); !hasResult(words) {
+			text += "\t"
+		}
 	}
 	return emptyCellPattern.ReplaceAllString(text, "$1:")
 }
@@ -114,7 +119,8 @@ func (p *textParser) refuseTestNames() {
 		genes := listValues(current.words, geneToken)
 		isList := current.isGeneList() && (len(genes) > 1 || current.terminator == '\n' && (isGeneAlone(index-1) || isGeneAlone(index+1)))
 		if isList && slices.ContainsFunc(genes, func(gene string) bool { return isDescribed[gene] }) ||
-			next != nil && (!current.hasListMarker || !next.hasListMarker) && slices.Contains(current.getTitleGenes(), next.getFirstGene()) && deniesAlteration(next.words) {
+			next != nil && (!current.hasListMarker || !next.hasListMarker) && slices.Contains(current.getTitleGenes(), next.getFirstGene()) &&
+				(deniesAlteration(next.words) || slices.Contains(current.findings, Biomarker{Gene: "MMR"})) {
 			_, err := newNoResultError(genes[0])
 			current.refuse(err)
 			for _, step := range [...]int{-1, 1} { // the other lines of the list
@@ -131,6 +137,26 @@ func (p *textParser) refuseTestNames() {
 		}
 		if current.namesGene() {
 			next = current
+		}
+	}
+}
+
+// refuseTestedGenes refuses the genes alone before a field such as "BRAF: V600E", if they would be its tested genes in a list with commas.
+func (p *textParser) refuseTestedGenes() {
+	start := 0 // of the genes alone before current
+	for index, current := range p.statements {
+		if len(current.words) == 1 && current.words[0].kind == geneToken && current.terminator != '.' && !current.isInherited {
+			continue
+		}
+		genes := p.statements[start:index]
+		start = index + 1
+		isField := current.err == nil && !current.isCompact() && current.namesGene() && current.words[0].kind == geneToken && strings.Contains(current.text, ":")
+		if !isField || !hasSpecificSubject(current.words) || len(genes) == 1 && !slices.ContainsFunc(current.words[1:], isGeneOrPair) || // "KRAS; PIK3CA: H1047R"
+			slices.ContainsFunc(genes, func(gene *statement) bool { return p.readAlone(gene.text+", "+current.text).err == nil }) {
+			continue
+		}
+		for _, gene := range genes {
+			gene.refuse(newScopeError(gene.getFirstGene()))
 		}
 	}
 }
@@ -164,7 +190,7 @@ func (p *textParser) refuseMinusMarkers() {
 	isAfterUnmarkedItem := false
 	for _, current := range p.statements {
 		isSign := hasPlusSign || isAfterUnmarkedItem && !hasVerdict(current.words) && (current.hasSign || !hasSpecificSubject(current.words))
-		isAfterUnmarkedItem = current.terminator == ';' && (isAfterUnmarkedItem || !current.hasListMarker && current.namesGene() && isGeneOrPair(current.words[0]))
+		isAfterUnmarkedItem = (current.terminator == ';' || current.terminator == '.' && !current.endsLine) && (isAfterUnmarkedItem || !current.hasListMarker && current.namesGene() && isGeneOrPair(current.words[0]))
 		if current.hasDash && isSign && slices.ContainsFunc(current.findings, Biomarker.IsAlteration) {
 			current.refuse(newFieldError("variant", nil, "the dash before %s can be a minus sign or a bullet; give the result in words", quoteTerm(current.text)))
 		}

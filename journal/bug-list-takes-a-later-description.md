@@ -1,0 +1,22 @@
+# A list took the description of a later gene
+
+**Found by** the grammar's fixer, a model, with probes around the corpus tester's `loss of MLH1, PMS2 and MSH6, MSH6 mutation`.
+
+| text | was read as |
+|---|---|
+| `mutations in KRAS and TP53, MET amplification` | an amplified KRAS |
+| `loss of MLH1 and PMS2, HER2 overexpression` | a retained PMS2 |
+| `Expression of MLH1 and PMS2 is lost` | a retained MLH1 |
+| `mutations in KRAS, NRAS, BRAF: negative` | altered KRAS and NRAS |
+| `mutated EGFR, ALK and ROS1 negative` | a mutated ALK |
+
+**Cause.** `shareSuffixes` never asked where the first list ends. A kind after the last gene went to every gene, and a result only to the last one.
+
+**Fix.** `list_boundary.go` ends the first list at a conjunction followed by a comma, or where only one kind fits a gene. A gene that fits both descriptions is refused.
+
+**Tried and dropped**, on about 430 probes. Refusing every list of three genes with commas also refused `mutations in PIK3CA, TP53, HER2 negative`, so only genes that reports group are refused.
+Treating each class as another kind lost the shared detail of `mutations in APC and TP53 (frameshift)`.
+
+**Cost.** `positive for ER, PR, HER2 negative` and `wild-type KRAS, NRAS, BRAF mutated` are refused.
+
+**Tests.** The two sections on descriptions before a list in `testdata/findings.txt`.
