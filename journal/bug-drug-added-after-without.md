@@ -13,6 +13,12 @@ A third found that a comma ended the check: `docetaxel without trastuzumab, pert
 A denied drug with another drug on the open side of its denial now makes the cell ambiguous, whatever the separator.
 An omitted bolus, day or cycle denies no drug.
 
-**Open.** `trastuzumab + pertuzumab doses not given` counts trastuzumab, because omitted doses usually are a part of a course (`TestKnownIssueDeniedDosesCountTheirPartner`).
+The `imports` tester, a model, found that `carboplatin + pemetrexed (G-CSF not given)` then counted for no therapy: the denial's subject extended over the opening parenthesis.
+A denial now stays inside its parentheses if they name another known treatment. The item with the remark is still reported as an unknown drug.
+
+`trastuzumab + pertuzumab doses not given` counted trastuzumab, because every "doses" was taken for a part of a course. It now denies the drug, unless a count, a schedule or an earlier item with that drug limits it.
+The singular, `dose not given`, is still one dose.
+The `imports` fixer, a model, found that `FOLFOX; oxaliplatin omitted`, `FOLFOX, no oxaliplatin` and `FOLFOX, not given` counted for platinum, because no denial was compared with the drugs before it. They are ambiguous now.
+A first version of that rule also refused 10 of 265 trial cells that are definite, such as `capecitabine; CAPOX declined` and `FOLFOX + G-CSF (not given)`, so the subject must be one anticancer drug, or the whole clause.
 
 **Test.** `TestRemarkInRegimenCountsNoAbsentDrug`, `TestOmittedBolusOrDayKeepsTheOtherDrugs`.

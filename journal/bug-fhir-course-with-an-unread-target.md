@@ -12,8 +12,15 @@ The next imports tester, a model, found that this dropped too much: HER2-low pat
 Letting any result of the gene, or a standard use, keep the course brought wrong counts back, as a third tester showed: an unread ERBB2 mutation beside HER2 0, and an unread BRCA2 variant in ovarian cancer.
 So those two exceptions hold only for an unread score or mention, never for a test of variants. The standard use follows the definition at the time of the import.
 
-**Open.** A variant without a gene symbol drops nothing, since it would have to drop every targeted course of the chart. A comment that mentions the target drops the course, since it cannot be told from a result in free text.
+The `imports` tester, a model, then lost a cetuximab course after an EGFR test was corrected to "Not detected". A correction replaced only findings, so an unread first version kept its gene.
+A negative result of the same test and sample with a later status now clears it, for CDS Hooks too. A correction that is unread only for a remark such as "(previously reported as detected)" counts as a mention.
+
+A variant without a gene symbol dropped nothing, so osimertinib counted without its finding. It is now a mention of the targets of each therapy for which the course has no result,
+by the definition at the time of the import. A first version also dropped crizotinib beside a ROS1 fusion, and courses beside the summary "No variants detected"; both are kept.
+A comment that only recommends a first test of genes no longer drops a course.
+
+**Open.** Any other comment on a mutation of the target drops the course, since it cannot be told from a result in free text: "Consider EGFR T790M testing" implies one.
 So does a summary such as "BRCA mutation analysis: See report" beside a variant of another gene.
 If a new target drops over a tenth of the patients, the next import of the same export needs `--confirm-removals`, as for case files.
 
-**Tests.** `TestCourseIsDroppedIfAResultOfItsTargetIsUnread`, `TestUnreadTargetKeepsATherapyThatIsStandardWithoutIt`, `TestKnownIssueVariantWithoutASymbolKeepsItsCourse`, `TestKnownIssueCommentOnATargetDropsItsCourse`.
+**Tests.** `TestCourseIsDroppedIfAResultOfItsTargetIsUnread`, `TestUnreadTargetKeepsATherapyThatIsStandardWithoutIt`, `TestKnownIssueCommentOnATargetDropsItsCourse`.

@@ -16,8 +16,12 @@ The core tester, a model, added that DCIS can be stated only by the specimen or 
 The next imports tester, a model, found those rules too wide ("tumor with adjacent normal", "panel with internal controls"). A specimen or panel now counts as another tissue only if it names no invasive tumor.
 A later "MSI testing: Yes" still makes the marker unknown, on purpose: it can be a newer result.
 
+The `imports` tester, a model, found two more patterns too wide. "Lung cancer, no invasion of pleura" was benign tissue. A denied invasion of one structure now says nothing of the specimen,
+which also stops "DCIS, no stromal invasion" from counting as invasive. "HER2 run with positive control tissue" was the tumor's result, because "with positive control" was removed from the middle of its phrase.
+The remark must now end its phrase, and is not removed from the name of a control run.
+A variant of an "NGS panel with clonal hematopoiesis filtering" was left out. A last remark on what a panel filters or excludes is now ignored; any other such mention can describe the variant, and leaves it out.
+
 **Open:** a test with the wrong code still counts if no listed word says so. Leaving out every coded test with an unlisted word would drop each result
 of a hospital that puts its laboratory's name there, and no rule tells that name from a qualifier.
-A variant of a panel whose name mentions VUS or clonal hematopoiesis is left out, since the name can describe the variant too (`TestKnownIssueRemarkInANameDropsAVariant`).
 
-Tests: `TestResultReplacesOnlyItsKindOfSpecimenAndTest`, `TestUnreadResultReplacesOnlyAResultOfItsSubject`, `TestVariantNeedsTheSupportOfNameValueAndInterpretation`, `TestResultNeedsTheSupportOfNameAndValue`, `TestKnownIssueMiscodedTestCounts`.
+Tests: `TestDeniedLocalInvasionDoesNotClassifyASpecimen`, `TestResultReplacesOnlyItsKindOfSpecimenAndTest`, `TestUnreadResultReplacesOnlyAResultOfItsSubject`, `TestVariantNeedsTheSupportOfNameValueAndInterpretation`, `TestResultNeedsTheSupportOfNameAndValue`, `TestKnownIssueMiscodedTestCounts`.

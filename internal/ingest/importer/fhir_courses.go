@@ -161,10 +161,11 @@ func (i chartImporter) listUnreadResults(chart *mcode.Chart, cancer *mcode.Cance
 	for _, note := range chart.Notes {
 		for _, gene := range note.UnreadGenes {
 			// The name of a variant Observation is its gene. A stain is no alteration of most genes.
-			key := unreadResult{gene: gene, isVariantTest: note.TestName == gene || variantTestPattern.MatchString(note.TestName)}
+			key := unreadResult{gene: gene, isVariantTest: !note.IsNegativeCorrection && (note.TestName == gene || variantTestPattern.MatchString(note.TestName))}
+			isGene := i.terms.Definition.Vocabulary.HasGene(gene) || note.IsUnnamedVariant
 			isExpression := !key.isVariantTest && stainTestPattern.MatchString(note.TestName) && profile.Biomarker{Gene: gene, Variant: "positive"}.IsExpressionOnly()
 			first, isListed := firstDates[key]
-			if (len(note.Cancers) == 0 || slices.Contains(note.Cancers, cancer)) && i.terms.Definition.Vocabulary.HasGene(gene) && !isExpression &&
+			if (len(note.Cancers) == 0 || slices.Contains(note.Cancers, cancer)) && isGene && !isExpression &&
 				(!isListed || !note.Date.IsKnown || note.Date.IsBefore(first)) {
 				firstDates[key] = note.Date
 			}

@@ -280,6 +280,14 @@ func TestCourseIsDroppedIfAResultOfItsTargetIsUnread(t *testing.T) {
 		return fhir.NewObservation("", date, "", "L858R").With("id", name).With("code", fhir.Object{"text": name})
 	}
 	const unreadName = "EGFR mutation, Summit Labs"
+	newValue := func(name, value string) fhir.Object {
+		return newTest("2020-01-05", name).With("valueCodeableConcept", fhir.Object{"text": value})
+	}
+	newCorrection := func(result fhir.Object) fhir.Object {
+		return result.With("id", "correction").With("status", "corrected").With("valueCodeableConcept", fhir.Object{"text": "Not detected"})
+	}
+	unread, unnamed := newTest("2020-01-05", unreadName), fhir.NewVariant("2020-01-05", "", "p.L858R")
+	indeterminate := fhir.NewVariant("2020-01-05", "EGFR", "p.L858R").With("valueCodeableConcept", fhir.Object{"text": "Indeterminate"})
 	for description, test := range map[string]struct {
 		drug        string
 		results     []fhir.Object
@@ -290,6 +298,20 @@ func TestCourseIsDroppedIfAResultOfItsTargetIsUnread(t *testing.T) {
 		"beside a low score":          {"trastuzumab", []fhir.Object{newTest("2020-01-05", "HER2 antibody clone"), newTest("2020-01-05", "HER2 IHC").With("valueCodeableConcept", fhir.Object{"text": "1+"})}, 1},
 		"mutation beside a low score": {"trastuzumab", []fhir.Object{newTest("2020-01-05", "ERBB2 mutation, Summit Labs"), newTest("2020-01-05", "HER2 IHC").With("valueCodeableConcept", fhir.Object{"text": "1+"})}, 0},
 		"unread stain":                {"osimertinib", []fhir.Object{newTest("2020-01-05", "EGFR IHC").With("valueCodeableConcept", fhir.Object{"text": "2+"})}, 1},
+		"corrected to negative":       {"erlotinib", []fhir.Object{unread, newCorrection(unread)}, 1},
+		"negative of equal status":    {"erlotinib", []fhir.Object{unread, newCorrection(unread).With("status", "final")}, 0},
+		"another sample corrected":    {"erlotinib", []fhir.Object{unread, newCorrection(newTest("2020-01-07", unreadName))}, 0},
+		"another test corrected":      {"erlotinib", []fhir.Object{unread, newCorrection(newTest("2020-01-05", "EGFR T790M"))}, 0},
+		"variant corrected":           {"erlotinib", []fhir.Object{indeterminate, newCorrection(indeterminate)}, 1},
+		"another variant corrected":   {"erlotinib", []fhir.Object{indeterminate, newCorrection(fhir.NewVariant("2020-01-05", "EGFR", "p.T790M"))}, 0},
+		"no symbol":                   {"osimertinib", []fhir.Object{unnamed}, 0},
+		"no symbol, another drug":     {"cisplatin", []fhir.Object{unnamed}, 1},
+		"no symbol, known target":     {"olaparib", []fhir.Object{unnamed, fhir.NewVariant("2020-01-05", "BRCA2", "p.S1982fs")}, 1},
+		"no symbol, ROS1 fusion":      {"crizotinib", []fhir.Object{unnamed, newValue("ROS1 fusion", "Detected")}, 1},
+		"no symbol, no variant":       {"osimertinib", []fhir.Object{fhir.NewObservation("69548-6", "2020-01-05", "", "No variants detected")}, 1},
+		"advised test":                {"erlotinib", []fhir.Object{newValue("Comment", "Consider EGFR mutation testing")}, 1},
+		"advised resistance test":     {"erlotinib", []fhir.Object{newValue("Comment", "Consider EGFR T790M testing")}, 0},
+		"advice after a result":       {"erlotinib", []fhir.Object{newValue("Comment", "EGFR L858R. Consider ALK testing")}, 0},
 		"another drug":                {"cisplatin", []fhir.Object{newTest("2020-01-05", unreadName)}, 1},
 		"later sample":                {"osimertinib", []fhir.Object{newTest("2020-06-05", unreadName)}, 1},
 		"beside a known result":       {"osimertinib", []fhir.Object{newTest("2020-01-05", unreadName), newTest("2020-01-04", "EGFR mutation")}, 1},
@@ -305,11 +327,20 @@ func TestCourseIsDroppedIfAResultOfItsTargetIsUnread(t *testing.T) {
 }
 
 func TestUnreadTargetKeepsATherapyThatIsStandardWithoutIt(t *testing.T) {
-	bundle := fhir.NewBundle(fhir.NewCancer("colon", "Colon adenocarcinoma"), fhir.NewPatient(fhir.PatientID), fhir.NewAdministration("2020-01-10", "cetuximab"), response,
-		fhir.NewObservation("", "2020-01-05", "", "KRAS wild type; may benefit from anti-EGFR therapy").With("code", fhir.Object{"text": "Interpretation"}))
-	result, err := readFiles(t, map[string]string{"a.json": string(bundle.Encode())}, "a.json", "")
-	require.NoError(t, err)
-	if len(result.Courses) != 1 {
-		t.Errorf("got the courses %+v, expected 1; dropped: %v", result.Courses, result.Dropped)
+	for _, test := range []struct {
+		name, value, status string
+		courseCount         int
+	}{
+		{"Interpretation", "KRAS wild type; may benefit from anti-EGFR therapy", "final", 1},
+		{"EGFR mutation", "Not detected (previously reported as detected)", "corrected", 1},
+		{"EGFR mutation", "Detected (previously reported as not detected)", "corrected", 0},
+	} {
+		bundle := fhir.NewBundle(fhir.NewCancer("colon", "Colon adenocarcinoma"), fhir.NewPatient(fhir.PatientID), fhir.NewAdministration("2020-01-10", "cetuximab"), response,
+			fhir.NewObservation("", "2020-01-05", "", test.value).With("code", fhir.Object{"text": test.name}).With("status", test.status))
+		result, err := readFiles(t, map[string]string{"a.json": string(bundle.Encode())}, "a.json", "")
+		require.NoError(t, err)
+		if len(result.Courses) != test.courseCount {
+			t.Errorf("%s: got the courses %+v, expected %d; dropped: %v", test.value, result.Courses, test.courseCount, result.Dropped)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"strings"
 
+	"tolvera.example/oncopool/internal/ingest/mcode"
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
@@ -59,16 +60,43 @@ func (h *cancerHistory) setRelapses(dates []timeline.Date) {
 
 // unreadResult is the first result of one gene and kind of test that is left out, but can be an alteration.
 type unreadResult struct {
+	// gene is mcode.AnyGene for a variant without a symbol.
 	gene string
-	// isVariantTest is false for a marker's score or a mere mention of the gene.
+	// isVariantTest is false for a marker's score, a mere mention of the gene or a correction to a negative value.
 	isVariantTest bool
 	sampled       timeline.Date
+}
+
+// expandUnreadResults returns h.unreadResults, with a variant without a symbol as a mention of the targets of each therapy for which course has no result.
+func (h *cancerHistory) expandUnreadResults(definition *profile.Definition, course *cohort.Course) (results []unreadResult) {
+	for _, unread := range h.unreadResults {
+		if unread.gene != mcode.AnyGene {
+			results = append(results, unread)
+			continue
+		}
+		var targets, testedTargets []string
+		for _, therapy := range definition.Therapies {
+			targets = append(targets, therapy.TargetGenes...)
+			singleTherapy := profile.Definition{Therapies: []profile.Therapy{therapy}}
+			if slices.ContainsFunc(course.Biomarkers, func(held profile.Biomarker) bool {
+				return !held.IsExpressionOnly() && (therapy.IsTargetNamedBy(held) || held.IsAlteration() && singleTherapy.HasAlternativeTarget(held.Gene))
+			}) {
+				testedTargets = append(testedTargets, therapy.TargetGenes...)
+			}
+		}
+		for _, gene := range targets {
+			if !slices.Contains(testedTargets, gene) {
+				results = append(results, unreadResult{gene: gene, sampled: unread.sampled})
+			}
+		}
+	}
+	return results
 }
 
 // listUnreadGenes returns the sorted genes with an unread result up to start that nothing in course outweighs.
 // An alteration of the gene outweighs every result. Any result of the gene, or a therapy that needs no target, outweighs a score or a mention.
 func (h *cancerHistory) listUnreadGenes(definition *profile.Definition, course *cohort.Course, start timeline.Date) (genes []string) {
-	for _, unread := range h.unreadResults {
+	for _, unread := range h.expandUnreadResults(definition, course) {
 		isOutweighedBy := func(held profile.Biomarker) bool {
 			isSameTest := held.Gene == unread.gene || strings.HasPrefix(held.Gene, "BRCA") && strings.HasPrefix(unread.gene, "BRCA")
 			return isSameTest && !held.IsExpressionOnly() && (held.IsAlteration() || !unread.isVariantTest)

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -16,21 +15,9 @@ func TestKnownIssueEarlyStageSiteWithoutDeaths(t *testing.T) {
 	require.KnownIssue(t, NewReport(result).Endpoints[aliveIndex].IsWithheld, true, false)
 }
 
-func TestKnownIssueVariantWithoutASymbolKeepsItsCourse(t *testing.T) {
-	result, err := readResources(t, fhir.NewVariant("2020-01-05", "", "p.L858R"), fhir.NewAdministration("2020-01-10", "osimertinib"), response)
-	require.NoError(t, err)
-	require.KnownIssue(t, len(result.Courses), 0, 1)
-}
-
 func TestKnownIssueCommentOnATargetDropsItsCourse(t *testing.T) {
-	comment := fhir.NewObservation("", "2020-01-05", "", "Consider EGFR mutation testing").With("code", fhir.Object{"text": "Comment"})
+	comment := fhir.NewObservation("", "2020-01-05", "", "The block has enough tumor for EGFR mutation testing").With("code", fhir.Object{"text": "Comment"})
 	result, err := readResources(t, comment, fhir.NewAdministration("2020-01-10", "erlotinib"), response)
 	require.NoError(t, err)
 	require.KnownIssue(t, len(result.Courses), 1, 0)
-}
-
-func TestKnownIssueDeniedDosesCountTheirPartner(t *testing.T) {
-	result, err := readCaseText(t, "patient_id,cancer_type,stage,line,biomarkers,regimen,outcome\na,BRCA,IV,1,,docetaxel; trastuzumab + pertuzumab doses not given,PR\n", "")
-	require.NoError(t, err)
-	require.KnownIssue(t, slices.Contains(result.Courses[0].Drugs, "trastuzumab"), false, true)
 }

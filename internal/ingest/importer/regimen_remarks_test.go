@@ -28,6 +28,9 @@ func TestRemarkInRegimenCountsNoAbsentDrug(t *testing.T) {
 		"FOLFOX (without bevacizumab) + cetuximab":  "fluorouracil+oxaliplatin+cetuximab",
 		"docetaxel without trastuzumab, pertuzumab": "(other)", "docetaxel (not trastuzumab, pertuzumab)": "(other)", "docetaxel; trastuzumab + pertuzumab planned": "(other)",
 		"docetaxel; trastuzumab + pertuzumab declined by patient.": "(other)", "docetaxel; planned: trastuzumab + pertuzumab": "(other)",
+		"docetaxel; trastuzumab + pertuzumab doses not given": "(other)", "docetaxel; trastuzumab + pertuzumab (Perjeta) planned": "(other)",
+		"docetaxel; trastuzumab + pertuzumab (both not given)": "(other)", "carboplatin + pemetrexed (carboplatin not given)": "(other)",
+		"FOLFOX; oxaliplatin omitted": "(other)", "FOLFOX, no oxaliplatin": "(other)", "FOLFOX, not given": "(other)", "carboplatin + pemetrexed (chemo declined)": "(other)",
 		"docetaxel, no trastuzumab": "docetaxel+no trastuzumab", "FOLFOX, surgery planned": "fluorouracil+oxaliplatin+surgery planned",
 		"carboplatin + pemetrexed, then pemetrexed alone": "carboplatin+pemetrexed",
 	} {
@@ -50,6 +53,10 @@ func TestRemarkInRegimenCountsNoAbsentDrug(t *testing.T) {
 func TestOmittedBolusOrDayKeepsTheOtherDrugs(t *testing.T) {
 	for regimen, expected := range map[string]string{
 		"FOLFOX + bevacizumab, 5-FU bolus omitted": "bevacizumab", "FOLFOX, no bolus 5-FU, bevacizumab": "oxaliplatin",
+		"carboplatin + pemetrexed (pembrolizumab not given)": "carboplatin", "carboplatin + pemetrexed (G-CSF not given)": "carboplatin",
+		"carboplatin + pemetrexed (pemetrexed maintenance planned)": "carboplatin", "carboplatin + paclitaxel x6 cycles planned": "carboplatin",
+		"carboplatin + gemcitabine day 8 doses omitted": "carboplatin", "FOLFOX, oxaliplatin doses omitted": "fluorouracil", "FOLFOX, 5-FU bolus (omitted)": "fluorouracil",
+		"FOLFOX + G-CSF (not given)": "oxaliplatin", "capecitabine; CAPOX declined": "capecitabine", "dabrafenib; MEK inhibitor declined": "dabrafenib",
 		"FOLFOX; bevacizumab omitted": "oxaliplatin", "carboplatin + paclitaxel as planned": "carboplatin",
 		"FOLFOX (without bevacizumab), cetuximab": "cetuximab", "carboplatin + gemcitabine (day 8 omitted)": "carboplatin",
 	} {

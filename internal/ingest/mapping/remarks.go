@@ -46,18 +46,26 @@ func removeAbsentItem(name string) string {
 	if groups == nil {
 		return name
 	}
-	regimen, unknownNames := drug.ParseRegimen(groups[1])
-	absent, unknownAbsent := drug.ParseRegimen(groups[2])
-	isRemoved := func(given drug.Drug) bool {
-		return !given.IsSupportive() && slices.ContainsFunc(absent, func(other drug.Drug) bool { return given.BelongsTo(other.Name) })
-	}
-	if len(unknownNames) > 0 || hasOpenAbsence(name) || !nonDrugPattern.MatchString(groups[2]) && (len(unknownAbsent) > 0 || slices.ContainsFunc(regimen, isRemoved)) {
+	if !isDictionaryName(groups[1]) || hasOpenAbsence(name) || !isOtherTreatment(groups[1], groups[2]) {
 		return name
 	}
 	if groups[3] != "" {
 		return groups[1] + " + " + groups[3]
 	}
 	return groups[1]
+}
+
+// isOtherTreatment reports whether subject is a known treatment that regimen can lack without losing an anticancer drug.
+func isOtherTreatment(regimen, subject string) bool {
+	return nonDrugPattern.MatchString(subject) || isDictionaryName(subject) && !containsDrugOf(regimen, subject)
+}
+
+// containsDrugOf reports whether subject names one of the anticancer drugs of regimen, or its class.
+func containsDrugOf(regimen, subject string) bool {
+	named, _ := drug.ParseRegimen(subject)
+	return slices.ContainsFunc(listAnticancerDrugs(regimen), func(given drug.Drug) bool {
+		return slices.ContainsFunc(named, func(other drug.Drug) bool { return given.BelongsTo(other.Name) })
+	})
 }
 
 // hasOpenAbsence reports whether a drug in name can be absent or added, as in "FOLFOX without bolus and bevacizumab".
@@ -74,16 +82,75 @@ func hasOpenAbsence(name string) bool {
 	return len(items) == 2 && len(listAnticancerDrugs(items[0])) == 0 && len(listAnticancerDrugs(items[1])) > 0
 }
 
+const (
+	definiteDenial = `(?:not (?:given|started|administered)|declined|refused|omitted)`
+	trailingDenial = `(?:` + definiteDenial + `|planned|recommended)`
+)
+
 // denialPattern matches an item with a drug that was not given. Its first group follows the denial, and its second precedes it.
 var denialPattern = regexp.MustCompile(`(?i)\b(?:without|no|not|minus|except|declined|refused|planned|recommended|omitted)[\s:]+(.+)|` +
-	`^(.+?)[\s(]+(?:not (?:given|started|administered)|declined|refused|planned|recommended|omitted)(?: by [\w ]+)?\)?\.?$`)
+	`^(.+?)[\s(]+` + trailingDenial + `(?: by [\w ]+)?\)?\.?$`)
 
 // scheduleDenialPattern matches a denial of only a day or a cycle, or their planned count.
 var scheduleDenialPattern = regexp.MustCompile(`(?i)\b((?:days?|d|cycles?|c|weeks?) ?\d+|cycles?|doses?|as)\s+(?:not given|planned|omitted|declined|refused)\b`)
 
+// deniedDosesPattern matches a denial of uncounted doses. Its groups are the earlier items, the subject, the subject's last word, and the text from the denial on.
+var deniedDosesPattern = regexp.MustCompile(`(?is)^(.*[+/,;&|\n])?([^+/,;&|\n]*?([\w-]+)\)?)(?:[\s(]+all)?\s+(?:doses|cycles)(?: were)?(\s+` + trailingDenial + `\b.*)$`)
+
+// rewriteDeniedDoses rewrites "pertuzumab doses not given" as a denial of the drug. A schedule, or an earlier item with the drug, limits the denial to some doses.
+func rewriteDeniedDoses(name string) string {
+	groups := deniedDosesPattern.FindStringSubmatch(name)
+	if groups == nil || schedulePattern.MatchString(groups[2]+" doses") || len(drug.ListNameWords(groups[3])) == 0 || containsDrugOf(groups[1], groups[2]) {
+		return name
+	}
+	return groups[1] + groups[2] + groups[4]
+}
+
+// isConfinedDenial reports whether subject, which follows earlierItems and precedes a denial, ends in an open parenthesis with another treatment, as in "pemetrexed (G-CSF".
+func isConfinedDenial(earlierItems []string, subject string) bool {
+	index := strings.LastIndexAny(subject, "()")
+	if index < 0 || subject[index] != '(' {
+		return false
+	}
+	denied := strings.TrimSpace(subject[index+1:])
+	return laterPhasePattern.MatchString(denied) ||
+		!strings.Contains(strings.ToLower(denied), "chemo") && isOtherTreatment(strings.Join(earlierItems, "+")+"+"+subject[:index], denied)
+}
+
+var (
+	// finalDenialPattern matches a regimen and a last remark with a denial. Its second or third group has the denial's subject.
+	finalDenialPattern = regexp.MustCompile(`(?i)^(.+)[,;(]\s*(?:no ([^,;()]+?)|([^,;()]+?) ` + definiteDenial + `(?: by [\w ]+)?)\)?\.?$`)
+	// clauseDenialPattern matches a last clause and a remark that denies all of it. Its group is the clause.
+	clauseDenialPattern = regexp.MustCompile(`(?i)([^;]+)[,;(]\s*(?:(?:both|all|all doses|patient) )?` + definiteDenial + `(?: by [\w ]+)?\)?\.?$`)
+)
+
+// deniesListedDrug reports whether a last remark without a schedule denies a drug that name lists, as in "FOLFOX; oxaliplatin omitted" and "FOLFOX, not given".
+func deniesListedDrug(name string) bool {
+	if groups := clauseDenialPattern.FindStringSubmatch(name); groups != nil {
+		items := drug.SplitRegimen(groups[1])
+		return len(items) > 0 && len(listAnticancerDrugs(items[len(items)-1])) > 0 && !namesPartOfCourse(groups[1]) && len(listAnticancerDrugs(groups[0])) > 0
+	}
+	groups := finalDenialPattern.FindStringSubmatch(name)
+	if groups == nil {
+		return false
+	}
+	subject := groups[2] + groups[3]
+	// A form, a dose or a phase, as in "5-FU pump", denies only a part of the drug's use.
+	isUnqualified := Fold(strings.Join(drug.ListNameWords(strings.Join(drug.SplitRegimen(subject), " ")), "")) == Fold(subject)
+	// A denied regimen, or a subclass such as "MEK inhibitor", can be an alternative to the listed drug.
+	named := listAnticancerDrugs(subject)
+	isExact := len(named) == 1 && (named[0].Name != named[0].Class || Fold(subject) == Fold(named[0].Class))
+	return isUnqualified && isExact && !namesPartOfCourse(name) && containsDrugOf(groups[1], subject)
+}
+
+// namesPartOfCourse reports whether text has a day, a cycle, a later phase or a bolus, to which a denial can be limited.
+func namesPartOfCourse(text string) bool {
+	return schedulePattern.MatchString(text) || laterPhasePattern.MatchString(text) || strings.Contains(strings.ToLower(text), "bolus")
+}
+
 // hasOpenDenial reports whether the denial of one drug in a list can extend to another, as in "docetaxel, no trastuzumab, pertuzumab".
 func hasOpenDenial(name string) bool {
-	name = scheduleDenialPattern.ReplaceAllString(name, "$1")
+	name = scheduleDenialPattern.ReplaceAllString(rewriteDeniedDoses(name), "$1")
 	items := drug.SplitRegimen(name)
 	isDrug := func(index int) bool {
 		return index >= 0 && index < len(items) && len(listAnticancerDrugs(items[index])) > 0
@@ -95,7 +162,8 @@ func hasOpenDenial(name string) bool {
 		}
 		isClosed := strings.HasSuffix(groups[1], ")") && !strings.Contains(groups[1], "(")
 		startsClause := strings.Contains(strings.ToLower(name), "; "+strings.ToLower(item))
-		if !isClosed && len(listAnticancerDrugs(groups[1])) > 0 && isDrug(index+1) || len(listAnticancerDrugs(groups[2])) > 0 && !startsClause && isDrug(index-1) {
+		if !isClosed && len(listAnticancerDrugs(groups[1])) > 0 && isDrug(index+1) ||
+			len(listAnticancerDrugs(groups[2])) > 0 && !startsClause && isDrug(index-1) && !isConfinedDenial(items[:index], groups[2]) {
 			return true
 		}
 	}
@@ -113,7 +181,7 @@ var restrictionPattern = regexp.MustCompile(`(?i)[(,;:]\s*(?:([^(),;:]+?)\s+(?:o
 // restrictsRegimen reports whether a remark in name keeps or omits only some of the drugs that precede it.
 func restrictsRegimen(name string) bool {
 	rewritten := rewriteAbbreviations(name)
-	return hasOpenAbsence(rewritten) || hasOpenDenial(removeAbsentItem(rewritten)) || slices.ContainsFunc(restrictionPattern.FindAllStringIndex(name, maxRestrictionCount), func(bounds []int) bool {
+	return hasOpenAbsence(rewritten) || deniesListedDrug(rewritten) || hasOpenDenial(removeAbsentItem(rewritten)) || slices.ContainsFunc(restrictionPattern.FindAllStringIndex(name, maxRestrictionCount), func(bounds []int) bool {
 		groups := restrictionPattern.FindStringSubmatch(name[bounds[0]:bounds[1]])
 		subject := strings.Join(groups[1:], "")
 		// "alone" and "monotherapy" never restrict a schedule.

@@ -48,8 +48,12 @@ type Note struct {
 	// Date is that of the sample, if the resource is a dated result.
 	Date timeline.Date
 	// ConflictGene is set if the chart's finding for that gene contradicts the resource.
-	ConflictGene  string
-	measuredGenes stringList
+	ConflictGene string
+	// IsUnnamedVariant is true if the resource states a variant, but no symbol of its gene.
+	IsUnnamedVariant bool
+	// IsNegativeCorrection is true if the resource corrects a result to a negative value.
+	IsNegativeCorrection bool
+	measuredGenes        stringList
 }
 
 // Chart holds the oncology facts of one person. No date in it is a placeholder.
@@ -94,6 +98,8 @@ type chartBuilder struct {
 	exclusionsByKey map[string]string
 	// isPathogenicByKey and isAmbiguousByKey mark the variants with such an implication.
 	isPathogenicByKey, isAmbiguousByKey map[string]bool
+	// negativeVersions can replace unreadVersions.
+	unreadVersions, negativeVersions []resultVersion
 }
 
 func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
@@ -135,6 +141,7 @@ func (c *Collector) buildChart(patientID string, source *chartSource) *Chart {
 	}
 	slices.SortStableFunc(b.findings, func(first, second finding) int { return strings.Compare(first.Date, second.Date) })
 	b.removeReplacedResults()
+	b.clearReplacedUnreadGenes()
 	b.removeOtherAssayResults()
 	b.noteStaleSequencing()
 	b.markUnreadMeasurements()

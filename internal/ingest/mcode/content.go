@@ -103,6 +103,7 @@ func (c *Collector) readContent(item *resource, isTestData bool) (read content) 
 		read = c.readObservation(item)
 		read.result.isPlasma = (read.kind == kindMarkerTest || read.kind == kindVariant) && item.isPlasma()
 		read.result.isOtherTissue = (read.kind == kindMarkerTest || read.kind == kindVariant) && item.isOtherTissue()
+		read.result.hasNegativeValue = (read.kind == kindMarkerTest || read.kind == kindVariant) && item.hasNegativeValue()
 		read.result.isSequencing = read.kind == kindMarkerTest && item.isSequencing()
 		if read.statusRank = getStatusRank(item.Status); read.kind == kindMarkerTest || read.kind == kindVariant && !item.isVariant() {
 			code := item.Code.toTerm()

@@ -33,6 +33,9 @@ type testResult struct {
 	isGermline, isPlasma, isSequencing, isOtherTissue bool
 	// isEquivocalStain is true for the HER2 score 2+.
 	isEquivocalStain bool
+	// hasNegativeValue is true if the value is negative, with no other remark than one on its correction.
+	hasNegativeValue bool
+	isUnnamedVariant bool
 }
 
 func (r *testResult) addFinding(biomarker profile.Biomarker) {
@@ -104,8 +107,12 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 	}
 	if read.note != "" {
 		addNote(read.note, read.result.unreadGenes.listItems()...)
-		b.Notes[len(b.Notes)-1].ConflictGene, b.Notes[len(b.Notes)-1].measuredGenes = read.result.doubtfulGene, read.result.measuredGenes
+		note := &b.Notes[len(b.Notes)-1]
+		note.ConflictGene, note.measuredGenes = read.result.doubtfulGene, read.result.measuredGenes
+		note.IsUnnamedVariant = read.result.isUnnamedVariant
+		note.IsNegativeCorrection = read.result.hasNegativeValue && read.statusRank == rankCorrected
 	}
+	b.addResultVersion(&next, read)
 	var genes []string
 	for index, results := range []stringList{read.result.biomarkers, read.result.emptyResults, read.result.panelVariants} {
 		for pair := range slices.Chunk(results.listItems(), 2) {

@@ -11,8 +11,3 @@ func TestKnownIssueMiscodedTestCounts(t *testing.T) {
 	test := fhir.NewObservation("", "2020-01-02", "", "Positive").With("code", fhir.NewConcept("48676-1", "HER2 in the xenograft"))
 	require.KnownIssue(t, describeResults(t, test), "[] note[ERBB2]", "[ERBB2:positive] note[]")
 }
-
-func TestKnownIssueRemarkInANameDropsAVariant(t *testing.T) {
-	variant := fhir.NewVariant("2020-01-02", "EGFR", "p.L858R").With("code", fhir.NewConcept(variantCode, "NGS panel with clonal hematopoiesis filtering"))
-	require.KnownIssue(t, describeResults(t, variant), "[EGFR:L858R]", "[] note[EGFR]")
-}

@@ -71,6 +71,8 @@ var assaysByCode = func() map[string]assay {
 	return assays
 }()
 
+const advisedTest = `[A-Z][A-Z0-9-]+(?:(?:/|, |,? and |,? or )[A-Z0-9-]+)*(?i:(?: (?:gene|mutation|fusion|rearrangement|molecular))* (?:test|testing|analysis))`
+
 var (
 	// geneTestPattern matches names such as "NRAS gene mutations found", "EGFR T790M" and "NTRK1 fusion".
 	geneTestPattern = regexp.MustCompile(`(?m)^([A-Z][A-Z0-9]{2,7})(?:(?:/|::)[A-Z0-9]{1,8})* (?:[Gg]ene\b|.*\b(?i:mutation|rearrangement|fusion|amplification|exon \d)|(?:p\.)?[A-Z]\d+[A-Z]\b)`)
@@ -84,6 +86,8 @@ var (
 	// assayDetailPattern matches the name of an Observation that describes a test or its order, and not the tumor.
 	assayDetailPattern = regexp.MustCompile(`(?i)\b(?:(?:tested|screened|assayed) for|(?:mutation|variant|alteration|exon|region|gene|codon)s? (?:tested|analy[sz]ed|examined|covered|interrogated|studied|assessed)|` +
 		`controls?|coverage|adequa\w+|limit of detection|detection limit|family|history|heterogeneity|fixati\w+|ischemi\w+|polysomy|ordered|requested|indication|tumou?r (?:content|cellularity|purity)|percent tumou?r in)\b`)
+	// testAdvicePattern matches a value that only recommends a first test of genes. A repeated test, or one of a variant, can imply an alteration.
+	testAdvicePattern = regexp.MustCompile(`^\s*(?:(?i:(?:please )?(?:consider|recommend|suggest)) ` + advisedTest + `|` + advisedTest + `(?i: (?:is )?(?:recommended|suggested|advised)))\.?\s*$`)
 	// completionPattern matches the name of an Observation whose yes or no says whether a test took place.
 	completionPattern    = regexp.MustCompile(`(?i)\b(?:performed|done|completed|tested|available)\b`)
 	hybridizationPattern = regexp.MustCompile(`(?i)\b[FCSD]?ISH\b|hybridi`)
@@ -294,10 +298,10 @@ func (c *Collector) readTestValue(item *resource, identified identifiedTest) con
 	code, names := item.Code.toTerm(), joinNames(item.Code)
 	test, words, result := identified.assay, c.splitNames(item.Code), findBinaryResult(item)
 	read := content{kind: kindMarkerTest, result: testResult{name: cmp.Or(slices.Concat(code.Names, []string{test.gene}, code.Codes)...)}}
-	isDetail := assayDetailPattern.MatchString(includedControlPattern.ReplaceAllString(strings.ReplaceAll(names, "ene family", "ene"), "")) ||
+	isDetail := assayDetailPattern.MatchString(removeIncludedControls(strings.ReplaceAll(names, "ene family", "ene"))) ||
 		completionPattern.MatchString(names) && item.hasBooleanValue()
 	if !c.mapping.Definition.Vocabulary.IsListedGene(test.gene) {
-		if read.note = "the test is not one of a known gene or marker"; !isDetail {
+		if read.note = "the test is not one of a known gene or marker"; !isDetail && !testAdvicePattern.MatchString(joinNames(item.getValue())) {
 			read.result.unreadGenes = newStringList(c.listOpenGenes(item, c.listValueGenes(item)))
 		}
 		return read

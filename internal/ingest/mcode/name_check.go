@@ -14,6 +14,7 @@ import (
 // This file holds the check that every result of a test passes, whatever the type of its value: each word of its name and value is accounted for.
 
 const (
+	bloodCloneWords   = `clonal ha?ematopoiesis(?: variants)?`
 	digits            = "0123456789"
 	reasonUnreadValue = "the value has words that are not understood, or that contradict its code, its interpretation or another of its texts"
 )
@@ -42,7 +43,13 @@ var (
 	// validControlPattern matches a remark that the controls of a test were valid.
 	validControlPattern = regexp.MustCompile(`(?i)[,;(] ?(?:(?:in|ex)ternal )?controls? (?:cells )?(?:present|adequate|valid|appropriate)\)?`)
 	// includedControlPattern matches a remark in a test's name that it has controls, which are then not its subject.
-	includedControlPattern = regexp.MustCompile(`(?i)\bwith (?:(?:in|ex)ternal |positive |appropriate )?controls?\b`)
+	// Its group ends the phrase, because a noun such as "tissue" would name the control's material.
+	includedControlPattern = regexp.MustCompile(`(?i)\bwith (?:(?:in|ex)ternal |positive |appropriate )?controls?( *(?:$|[\n,;:.()\[\]])| +(?:[-–] |(?:and|by|in|on|using|via|present)\b))`)
+	// controlRunPattern matches the name of a run whose result can be that of its controls.
+	controlRunPattern = regexp.MustCompile(`(?i)\b(?:QC|batch|lot|validation|verification|calibration|run with (?:positive |external )?control)\b`)
+	// panelFilterPattern matches a remark on the variants that a panel does not report. Its group is the word for the panel.
+	panelFilterPattern = regexp.MustCompile(`(?im)\b(panel|assay|test|NGS|sequencing|profiling)[ ,(]+(?:with (?:` + bloodCloneWords + `|art[ei]fact|VUS) (?:filter(?:ing)?|subtraction)|` +
+		`exclud(?:ing|es) ` + bloodCloneWords + `|` + bloodCloneWords + ` (?:excluded|not reported))\)?\.?$`)
 	// methylationTestPattern matches a subject that is usually tested for methylation, and mutationWordPattern a word that rules this out.
 	methylationTestPattern = regexp.MustCompile(`(?i)\bMGMT\b|\bpromoter\b`)
 	mutationWordPattern    = regexp.MustCompile(`(?i)\bmut|variant|pathogenic`)
@@ -258,20 +265,28 @@ func hasOppositeScore(test assay, text string, isPositive bool) bool {
 // isContradictedVariant reports whether the name, the value or the interpretation of a variant Observation contradicts its binary result.
 // The name is often that of a panel, and the value a translation, so other words change nothing.
 func isContradictedVariant(item *resource) bool {
-	result, names := findBinaryResult(item), joinNames(item.Code)
+	result, names := findBinaryResult(item), panelFilterPattern.ReplaceAllString(joinNames(item.Code), "$1")
 	if results := listResults(item.getValue()); hasOppositeInterpretation(item, profile.Biomarker{}) || slices.Contains(results, resultPositive) && slices.Contains(results, resultNegative) {
 		return true
 	}
 	if result != resultPositive {
 		return item.hasBooleanValue() && excludedVariantPattern.MatchString(names)
 	}
-	text := inclusionRemarkPattern.ReplaceAllString(exclusionRemarkPattern.ReplaceAllString(joinNames(item.Code, item.getValue()), ""), "")
+	text := inclusionRemarkPattern.ReplaceAllString(exclusionRemarkPattern.ReplaceAllString(names+"\n"+joinNames(item.getValue()), ""), "")
 	firstClause, _, _ := strings.Cut(getValueText(item), ";") // A later one can deny another variant.
-	return passengerPattern.MatchString(text) || excludedVariantPattern.MatchString(joinNames(item.Code)+"\n"+firstClause) || earlierResultPattern.MatchString(names) || qualifierPattern.MatchString(firstClause)
+	return passengerPattern.MatchString(text) || excludedVariantPattern.MatchString(names+"\n"+firstClause) || earlierResultPattern.MatchString(names) || qualifierPattern.MatchString(firstClause)
 }
 
 // namesOtherSubject reports whether names are those of a test of gene in another tissue, cell or sample than the tumor's.
 func namesOtherSubject(gene, names string) bool {
-	names = includedControlPattern.ReplaceAllString(names, "")
+	names = removeIncludedControls(names)
 	return otherTissuePattern.MatchString(names) || otherSubjectPattern.MatchString(names) || slices.Contains([]string{"ER", "PR", "ERBB2"}, gene) && otherCellPattern.MatchString(names)
+}
+
+// removeIncludedControls removes from names each remark that a patient's test has controls.
+func removeIncludedControls(names string) string {
+	if !includedControlPattern.MatchString(names) || controlRunPattern.MatchString(names) {
+		return names
+	}
+	return includedControlPattern.ReplaceAllString(names, " $1")
 }

@@ -122,7 +122,7 @@ func (c *Collector) splitName(name string) nameWords {
 }
 
 func (c *Collector) parseName(name string) (words nameWords) {
-	name = includedControlPattern.ReplaceAllString(exclusionRemarkPattern.ReplaceAllString(name, " "), " ")
+	name = removeIncludedControls(exclusionRemarkPattern.ReplaceAllString(name, " "))
 	text := name
 	for _, phrase := range genePhrases {
 		text = phrase.pattern.ReplaceAllString(text, phrase.symbol)

@@ -13,6 +13,9 @@ var (
 	nonInvasivePattern = regexp.MustCompile(`(?i)\b(?:[DL]CIS|(?:adeno)?carcinoma in[- ]situ|(?:no|without|negative for|non)[- ]?invasi(?:ve|on)(?: (?:\w+ )?(?:carcinoma|cancer))?|in[- ]situ (?:component|carcinoma|lesion)|(?:benign|non-?neoplastic) (?:\w+ )?(?:tissue|ducts?|glands?|epithelium))\b`)
 	invasivePattern    = regexp.MustCompile(`(?i)invasi|infiltrating|\bI[DL]C\b|SCLC\b|(?:carcin|melan|sarc)oma|cancer (?:and|with)\b|metasta|\btumou?r (?:and|with)\b|blood|plasma|liquid|c[tf]DNA`)
 	sequencingPattern  = regexp.MustCompile(`(?i)\bNGS\b|sequencing`)
+	// localDenialPattern matches a denied invasion of one structure, such as the pleura or the margins, which an invasive tumor can have as well as an in situ lesion.
+	localDenialPattern = regexp.MustCompile(`(?i)\b(?:no|without|negative for) (?:invasion (?:of|into|through|beyond)|evidence of invasion|(?:evidence of )?(?:[\w-]+ or )?(?:[\w-]+ |micro-?)invasion)\b|` +
+		`\b(?:margins|pleura|capsule|serosa|vessels|chest wall)(?::| is| are)? (?:no|without|negative for) invasi(?:on|ve (?:carcinoma|cancer))\b`)
 )
 
 // plasmaCodes are the SNOMED CT and HL7 v2 specimen types of blood, plasma and serum.
@@ -35,6 +38,7 @@ func (r *resource) isOtherTissue() bool {
 
 // namesOnlyOtherTissue reports whether the names of a specimen or a panel state an in situ lesion or benign tissue, and no invasive tumor.
 func namesOnlyOtherTissue(names string) bool {
+	names = localDenialPattern.ReplaceAllString(names, "")
 	return nonInvasivePattern.MatchString(names) && !invasivePattern.MatchString(nonInvasivePattern.ReplaceAllString(names, ""))
 }
 

@@ -112,3 +112,17 @@ func TestWordsInATestNameApplyToItsValue(t *testing.T) {
 		"copy number":             newCase("EGFR gene copy number", "Positive", "[]", "not one of a known alteration"),
 	})
 }
+
+func TestDeniedLocalInvasionDoesNotClassifyASpecimen(t *testing.T) {
+	const kept, omitted = "[EGFR:L858R]", "[] note[EGFR]"
+	for specimen, expected := range map[string]string{
+		"Lung cancer, no invasion of pleura": kept, "Lung tumor; pleura: no invasion": kept, "Lung cancer, margins negative for invasive carcinoma": kept,
+		"DCIS, no invasion of stroma": omitted, "DCIS, no stromal invasion": omitted, "DCIS, no microinvasion": omitted,
+		"DCIS, no evidence of invasion": omitted, "Biopsy, negative for invasion": omitted, "DCIS without necrosis with microinvasion": kept,
+	} {
+		variant := fhir.NewVariant("2020-01-02", "EGFR", "p.L858R").With("specimen", fhir.Object{"display": specimen})
+		if actual := describeResults(t, variant); actual != expected {
+			t.Errorf("%s: got %s, expected %s", specimen, actual, expected)
+		}
+	}
+}

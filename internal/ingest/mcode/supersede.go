@@ -138,6 +138,66 @@ func (b *chartBuilder) removeReplacedResults() {
 	b.findings = slices.DeleteFunc(b.findings, func(item finding) bool { return item.isReplaced || item.hasNoFinding && !item.isMarkerResult })
 }
 
+// negativeValuePattern matches a negative value, alone or with a remark on its correction.
+var negativeValuePattern = regexp.MustCompile(`(?i)^(?:(?:corrected|amended)(?: result| to)?:? )?(?:not detected|negative|absent|no mutations? detected|wild[- ]?type)` +
+	`(?:\W+(?:qualifier value|(?:corrected|amended)(?: result| report)?|(?:previously )?reported in error|(?:previously(?: reported)?(?: as)?|corrected from) (?:detected|positive|present)))?[). ]*$`)
+
+func (r *resource) hasNegativeValue() bool {
+	result, names := findBinaryResult(r), r.getValue().toTerm().Names
+	return (result == resultNegative || result == "" && len(names) > 0) && !slices.ContainsFunc(names, func(name string) bool { return !negativeValuePattern.MatchString(name) })
+}
+
+// testIdentity is equal for the versions of one result. A variant Observation has variants instead of a code.
+type testIdentity struct {
+	code, name, method string
+	variants           stringList
+}
+
+// resultVersion is an unread or negative result. noteIndex is the index in Chart.Notes of an unread one.
+type resultVersion struct {
+	finding
+	test      testIdentity
+	noteIndex int
+}
+
+// addResultVersion records a result for clearReplacedUnreadGenes. The note of read must be the last of b.Notes.
+func (b *chartBuilder) addResultVersion(item *finding, read *content) {
+	test := testIdentity{code: read.result.testCode, name: read.result.name, method: read.result.method}
+	if test.code == "" {
+		if test.variants = read.result.emptyResults; test.variants == "" {
+			return
+		}
+	}
+	if read.note != "" && read.result.unreadGenes != "" {
+		b.unreadVersions = append(b.unreadVersions, resultVersion{*item, test, len(b.Notes) - 1})
+	}
+	if read.result.hasNegativeValue {
+		b.negativeVersions = append(b.negativeVersions, resultVersion{finding: *item, test: test})
+	}
+}
+
+// clearReplacedUnreadGenes removes the tested genes from the note of an unread result that a negative one of the same test and sample replaces by its status.
+func (b *chartBuilder) clearReplacedUnreadGenes() {
+	if len(b.unreadVersions) == 0 {
+		return
+	}
+	negativesByTest := map[testIdentity][]*finding{}
+	for index := range b.negativeVersions {
+		if version := &b.negativeVersions[index]; len(negativesByTest[version.test]) < maxWorkupResultCount {
+			negativesByTest[version.test] = append(negativesByTest[version.test], &version.finding)
+		}
+	}
+	for index := range b.unreadVersions {
+		unread := &b.unreadVersions[index]
+		if slices.ContainsFunc(negativesByTest[unread.test], func(later *finding) bool {
+			return later.statusRank > unread.statusRank && unread.hasSameSample(later) && slices.Equal(later.Cancers, unread.Cancers)
+		}) {
+			note, testedGenes := &b.Notes[unread.noteIndex], b.splitName(unread.test.name).genes
+			note.UnreadGenes = slices.DeleteFunc(note.UnreadGenes, func(gene string) bool { return slices.Contains(testedGenes, gene) })
+		}
+	}
+}
+
 func (b *chartBuilder) addResultNote(item *finding, reason string, isConflict bool) {
 	note := Note{Key: item.Key, Reason: reason, TestName: item.biomarker.Gene, Cancers: item.Cancers}
 	if isConflict {

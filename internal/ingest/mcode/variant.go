@@ -159,6 +159,7 @@ func (c *Collector) readVariant(item *resource, isPathogenic bool) content {
 		read.note = "the variant is " + exclusion
 	case len(genes) == 0:
 		read.note, read.result.unreadGenes = "the variant has no valid gene symbol in a display or text", newStringList([]string{AnyGene})
+		read.result.isUnnamedVariant = result == resultPositive || len(item.listComponents(proteinChangeCode, codingChangeCode, discreteVariantCode)) > 0
 	case result != resultPositive:
 		read.note, read.result.unreadGenes = "the variant is reported as neither present nor absent", newStringList(genes)
 		if item.hasCodedValue() {
