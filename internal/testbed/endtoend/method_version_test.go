@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"fmt"
+	"path"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/answer"
@@ -14,8 +15,12 @@ func TestUpgradedNetworkChangesItsMethodWithItsVersion(t *testing.T) {
 		hasMethodVersion := func(expected int) bool {
 			return fmt.Sprint(s.submitQuery("--cancer-type LUAD").Method["version"]) == fmt.Sprint(expected)
 		}
-		if !hasMethodVersion(answer.MethodVersion2) {
-			s.t.Fatalf("an answer before raise-version does not have method version %d", answer.MethodVersion2)
+		initialVersion := answer.MethodVersion
+		if fixture := path.Base(s.t.Name()); fixture == "001" || fixture == "002" {
+			initialVersion = answer.MethodVersion2
+		}
+		if !hasMethodVersion(initialVersion) {
+			s.t.Fatalf("an answer before raise-version does not have method version %d", initialVersion)
 		}
 		s.waitForOutput("network raise-version --dir cluster", "version is 3")
 		if !pollUntil(func() bool { return hasMethodVersion(answer.MethodVersion) }) {
