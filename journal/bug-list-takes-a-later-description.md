@@ -17,6 +17,11 @@
 **Tried and dropped**, on about 430 probes. Refusing every list of three genes with commas also refused `mutations in PIK3CA, TP53, HER2 negative`, so only genes that reports group are refused.
 Treating each class as another kind lost the shared detail of `mutations in APC and TP53 (frameshift)`.
 
+**Second repair.** A third corpus tester, a model, wrote 544 model-labelled blind texts: 421 right, 118 refused, 2 misread and 3 doubtful (the second release: 419, 99, 21 and 5).
+Its probes showed twelve more kinds, three of them caused by the first repair. The worst, `Loss of MLH1 and PMS2 nuclear expression`, had a retained PMS2,
+because only the exact word `expression` completed a loss. The boundary was also unknown to `sharePrefixes`, and ignored `but` and `with`.
+`findSuffixList` now decides it once for both directions. Letting any such noun continue any prefix was dropped: it denied PD-L1 in `no EGFR mutation, PD-L1 expression detected`.
+
 **Cost.** `positive for ER, PR, HER2 negative` and `wild-type KRAS, NRAS, BRAF mutated` are refused.
 
-**Tests.** The two sections on descriptions before a list in `testdata/findings.txt`.
+**Tests.** The sections on descriptions before a list in `testdata/findings.txt`.

@@ -241,6 +241,7 @@ func TestKnownIssueDefiniteTextIsRefused(t *testing.T) {
 		{"KRAS\tG12C\nMSS\t\nTP53\tR175H", "KRAS:G12C MSI:stable TP53:R175H", "KRAS:G12C TP53:R175H error"},
 		{"EGFR-, ALK- and TMB high", "EGFR:negative ALK:negative TMB:high", "error"},
 		{"ER+ HER2- pathogenic BRCA2 variant", "ER:positive ERBB2:negative BRCA2", "error"},
+		{"Loss of ATRX, IDH1 and TP53 mutated", "ATRX:loss IDH1 TP53", "error"},
 		{"EGFR and MET amplification (MET CN 12)", "EGFR:amp MET:amp", "error"},
 	} {
 		t.Run(test.text, func(t *testing.T) {

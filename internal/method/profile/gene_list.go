@@ -23,25 +23,17 @@ func shareSuffixes(clauses []clause) *FieldError {
 		for first > 0 && isBare(clauses[first].prefix) && isBare(clauses[first-1].tokens) && canShareResult(clauses[first-1].gene, source.gene) {
 			first--
 		}
-		// "loss of MLH1 and PMS2, BRAF negative" has two lists, and "no KRAS or NRAS mutation" one.
-		if list := clauses[first : last+1]; !isBare(list[0].prefix) && hasResult(source.tokens) && !containsValue(source.tokens, resultToken, "detected") && !statesLostExpression(list) {
-			start := findSecondList(list)
-			// "mutations in KRAS and NRAS, BRAF and PIK3CA were negative" can be one list.
-			canBePredicate := !hasResult(list[0].prefix) && startsDenial(source.tokens) && (start < len(list)-1 || hasColonBeforeResult(source.tokens))
-			if (start == 0 || canBePredicate) && canExtendResult(list) {
-				return newScopeError(clauses[first].gene)
-			}
-			if start == 0 || start == len(list)-1 {
-				continue
-			}
-			first += start
+		if first > 0 && isConjunction(clauses[first].joiner) && isBare(clauses[first].prefix) && isBare(clauses[first-1].tokens) &&
+			isPredicate(source.tokens) && statesLostExpression(clauses[first-1:last+1]) { // "expression of MTAP and p16 is lost"
+			return newScopeError(clauses[first-1].gene)
 		}
 		start, isCertain := findSuffixList(clauses[first : last+1])
-		if !isCertain || start > 0 && deniesAlteration(source.tokens) { // the denial can be that of both kinds
+		if !isCertain {
 			return newScopeError(clauses[first+max(start-1, 0)].gene)
 		}
 		first += start
-		if first > 0 && isBare(clauses[first].prefix) && mayExtendDenial(clauses[first-1], clauses[first].joiner, source) {
+		clauses[first].startsList = start > 0
+		if first > 0 && start == 0 && isBare(clauses[first].prefix) && mayExtendDenial(clauses[first-1], clauses[first].joiner, source) {
 			// Only like items share a denial: each names its alteration, and the denial follows the last.
 			denialIndex := slices.IndexFunc(source.tokens, func(t token) bool { return deniesAlteration([]token{t}) })
 			if hasSpecificSubject(clauses[first-1].tokens) != hasSpecificSubject(source.tokens) || !isExplicitList(clauses[first-1:last+1]) || !hasSubject(source.tokens[:denialIndex]) {
@@ -200,6 +192,8 @@ func shareSuffix(list []clause) *FieldError {
 			return nil // "mutant TP53, MLH1 loss" is two findings
 		}
 		return newScopeError(list[0].gene)
+	case source.joiner == "comma" && hasSubject(source.tokens) && !isDenial && slices.Equal(list[0].prefix, []token{{kind: resultToken, value: "negative"}}): // "negative PD-L1, EGFR mutation"
+		return newScopeError(source.gene)
 	case source.joiner == "plus" && hasResult(source.tokens): // "ER + PR -"
 		return newScopeError(list[0].gene)
 	case !isDenial && testIndex >= 0 && hasSubject(source.tokens[testIndex:]): // "EGFR and KRAS testing: G12C" lists the tested genes
@@ -234,11 +228,11 @@ func shareSuffix(list []clause) *FieldError {
 	return nil
 }
 
-// followsGeneralHeading reports whether list has commas and follows words that introduce any kind of alteration.
+// followsGeneralHeading reports whether list follows words that introduce any kind of alteration, and has commas alone or a gene that cannot have its last kind.
 func followsGeneralHeading(list []clause) bool {
 	prefix, source := list[0].prefix, list[len(list)-1]
 	return !isBare(prefix) && !deniesAlteration(prefix) && hasOnlyClasses(prefix, "mutation", "alteration") && !containsKind(prefix, labelToken) &&
-		!isConjunction(source.joiner) && slices.ContainsFunc(listAlterationKinds(source.tokens), func(kind string) bool { return kind != "mutation" })
+		(!isConjunction(source.joiner) || countInheritingGenes(list) < len(list)-1) && slices.ContainsFunc(listAlterationKinds(source.tokens), func(kind string) bool { return kind != "mutation" })
 }
 
 // describesTestedGenes reports whether the words after list can be the result of testing all its genes, as in "KIT, PDGFRA: exon 11 deletion".
@@ -293,17 +287,23 @@ func sharePrefixes(clauses []clause) *FieldError {
 	source := 0 // the clause that prefix is from
 	for index := range clauses {
 		current := &clauses[index]
-		isListItem := isBare(current.tokens) || slices.Equal(current.tokens, []token{{kind: classToken, value: "expression"}}) // loss of MLH1 and PMS2 expression
+		isListItem := isBare(current.tokens) || slices.Equal(current.tokens, []token{{kind: classToken, value: "expression"}}) ||
+			completesLoss(prefix, current.tokens) && clauses[index-1].isListMember
 		hasOwnResult := hasResult(current.tokens) &&
 			(!containsKind(prefix, negatorToken) || isNegated(current.tokens) || !containsValue(current.tokens, resultToken, "detected"))
 		switch {
 		case !isBare(current.prefix) || index == 0:
 			prefix, source = current.prefix, index
 		case isBare(prefix):
+		case current.startsList && !deniesAlteration(prefix):
+			prefix = nil
+		case current.startsList && !startsDenial(prefix) && !hasResult(current.tokens), // "wild-type EGFR and ALK, KRAS, TP53 mutated"
+			isBare(current.tokens) && listLevels(prefix) != nil && !canShareResult(clauses[source].gene, current.gene): // "stable MSI, KRAS"
+			return newScopeError(current.gene)
 		case hasOwnResult && hasResult(prefix) && containsKind(prefix, reasonToken) == containsKind(current.tokens, reasonToken),
 			!isListItem && (markerVariants[current.gene] != nil || !deniesAlteration(prefix)):
 			prefix = nil
-		case hasSpecificSubject(prefix) && deniesAlteration(prefix),
+		case hasSpecificSubject(prefix) && deniesAlteration(prefix), current.startsList && current.isListMember,
 			deniesAlteration(prefix) && clauses[source].isContinuation && current.gene != clauses[source].gene, // "EGFR L858R without T790M, TP53"
 			slices.Equal(prefix, []token{{kind: negatorToken}}) && isBare(current.tokens) && !isBare(clauses[index-1].tokens) && !current.isListMember &&
 				!slices.ContainsFunc(clauses[index:], func(c clause) bool { return c.joiner == "or" }): // "no ALK fusion, TP53"

@@ -1,6 +1,9 @@
 package profile
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // This file decides where a list of genes ends, if one description precedes it and another follows it.
 
@@ -31,58 +34,103 @@ func introducesKind(prefix []token) bool {
 	return containsKind(prefix, prepositionToken)
 }
 
+// addsKindToList reports whether segment, which has no gene, adds a kind of alteration to some gene of the list before it,
+// as in "loss of MLH1 and PMS2 with promoter methylation".
+func addsKindToList(earlier []clause, segment clause) bool {
+	first := len(earlier) - 1
+	for first > 0 && earlier[first].gene != "" && isBare(earlier[first].listTokens()) {
+		first--
+	}
+	prefix := earlier[first].prefix
+	return first < len(earlier)-1 && segment.joiner == "comma" && isBare(earlier[first].tokens) && introducesKind(prefix) &&
+		len(listOtherKinds(prefix, segment.tokens)) > 0 && !completesLoss(prefix, segment.tokens)
+}
+
+// listOtherKinds returns the kinds of alteration in suffix that prefix lacks.
+func listOtherKinds(prefix, suffix []token) []string {
+	prefixKinds := listAlterationKinds(prefix)
+	return slices.DeleteFunc(listAlterationKinds(suffix), func(kind string) bool { return slices.Contains(prefixKinds, kind) })
+}
+
+// namesOnlyExpression reports whether tokens are a noun such as "nuclear staining", which words elsewhere can call lost.
+func namesOnlyExpression(tokens []token) bool {
+	return slices.Equal(listValues(tokens, classToken), []string{"expression"}) && listValues(tokens, resultToken, "detected") == nil && !hasSpecificSubject(tokens) &&
+		!containsKind(tokens, negatorToken, reasonToken, numberToken) && !containsValue(tokens, labelToken, "increased")
+}
+
+// completesLoss reports whether suffix can name what prefix calls lost, as in "loss of MLH1 and PMS2 nuclear expression".
+func completesLoss(prefix, suffix []token) bool {
+	return containsValue(prefix, classToken, "loss") && namesOnlyExpression(suffix)
+}
+
 // statesLostExpression reports whether the words after list can be the predicate of those before it, as in "expression of MLH1 and PMS2 is lost".
 func statesLostExpression(list []clause) bool {
-	prefix, suffix := list[0].prefix, list[len(list)-1].tokens
-	return lossStainedGenes[list[0].gene] && slices.Equal(listValues(prefix, classToken), []string{"expression"}) && !hasResult(prefix) && containsValue(suffix, classToken, "loss")
+	return namesOnlyExpression(list[0].prefix) && !hasResult(list[0].prefix) && containsValue(list[len(list)-1].tokens, classToken, "loss")
 }
 
-// findSuffixList returns the index of the first clause that the words after the last of clauses describe. It is 0 unless another kind
-// of alteration precedes them, as in "mutations in KRAS and TP53, MET amplification". isCertain is false if a gene can have either kind.
-func findSuffixList(clauses []clause) (start int, isCertain bool) {
-	last := len(clauses) - 1
-	prefix, suffix := clauses[0].prefix, clauses[last].tokens
-	prefixKinds := listAlterationKinds(prefix)
-	suffixKinds := slices.DeleteFunc(listAlterationKinds(suffix), func(kind string) bool {
-		return slices.Contains(prefixKinds, kind) || kind == "expression" && slices.Contains(prefixKinds, "loss") && lossStainedGenes[clauses[last].gene] == lossStainedGenes[clauses[0].gene]
-	})
-	if last == 0 || !hasSubject(prefix) || len(suffixKinds) == 0 || hasSpecificSubject(suffix) || hasResult(prefix) && deniesAlteration(suffix) {
+// findSuffixList returns the index of the first clause that the words after list describe. It is 0 unless another description
+// precedes list, as in "mutations in KRAS and TP53, MET amplification". isCertain is false if a gene can have either.
+func findSuffixList(list []clause) (start int, isCertain bool) {
+	last := len(list) - 1
+	prefix, suffix := list[0].prefix, list[last].tokens
+	if last == 0 || isBare(prefix) {
 		return 0, true
 	}
-	if start = findSecondList(clauses); start > 0 {
+	start = findSecondList(list)
+	switch {
+	case statesLostExpression(list) && start == 0:
+		isOneList := !slices.ContainsFunc(list[1:last], func(c clause) bool {
+			return c.joiner != "comma" && (c.joiner != "slash" || list[last].joiner != "slash")
+		})
+		return 0, isOneList && (isConjunction(list[last].joiner) || containsKind(prefix, colonToken))
+	case completesLoss(prefix, suffix) && start > 0:
+		return start, hasResult(suffix) || list[start].isLinked
+	case completesLoss(prefix, suffix):
+		hasComma := slices.ContainsFunc(list[1:], func(c clause) bool { return c.joiner == "comma" })
+		return 0, !hasComma || !hasResult(suffix) && lossStainedGenes[list[last].gene]
+	case hasResult(suffix) && !containsValue(suffix, resultToken, "detected"): // "loss of MLH1 and PMS2, BRAF negative"
+		// "mutations in KRAS and NRAS, BRAF and PIK3CA were negative" can be one list.
+		canBePredicate := !hasResult(prefix) && startsDenial(suffix) && (start < last || hasColonBeforeResult(suffix))
+		return cmp.Or(start, last), start > 0 && !canBePredicate || !canExtendResult(list)
+	case deniesAlteration(suffix) && !deniesAlteration(prefix) && !hasResult(prefix) && start > 0: // "mutations in KRAS and TP53, EGFR not detected"
+		return start, false
+	case !hasSubject(prefix) || len(listOtherKinds(prefix, suffix)) == 0 || hasSpecificSubject(suffix) || hasResult(prefix) && deniesAlteration(suffix):
+		return 0, true // "no KRAS or NRAS mutation"
+	case start > 0:
 		return start, true
-	}
-	hasConjunction := isConjunction(clauses[last].joiner)
-	if statesLostExpression(clauses) { // after a comma, the earlier genes can be expressed
-		return 0, hasConjunction || containsKind(prefix, colonToken)
-	}
-	if !introducesKind(prefix) || hasConjunction && suffix[0].kind == colonToken {
+	case !introducesKind(prefix) || isConjunction(list[last].joiner) && suffix[0].kind == colonToken:
 		return 0, true
 	}
-	for start = 1; start < last && canHaveKinds(clauses[start].gene, prefixKinds); {
+	for start = 1; start < last && canHaveKinds(list[start].gene, listAlterationKinds(prefix)); {
 		start++
 	}
-	return start, start == 1 || !canHaveKinds(clauses[start-1].gene, suffixKinds)
+	// A denial can be that of both kinds.
+	return start, !deniesAlteration(suffix) && (start == 1 || !canHaveKinds(list[start-1].gene, listOtherKinds(prefix, suffix)))
 }
 
-// findSecondList returns the index after the conjunction and comma that end the first list of clauses, or 0 if there are none.
+// findSecondList returns the index after the end of the first list of clauses, or 0 if it has no certain end.
+// A word such as "but" ends it, and so does a comma after its conjunction.
 func findSecondList(clauses []clause) int {
-	for start := 2; start < len(clauses); start++ {
-		if joiner := clauses[start-1].joiner; clauses[start].joiner == "comma" && isConjunction(joiner) &&
-			(joiner != "slash" || !slices.ContainsFunc(clauses[start+1:], func(c clause) bool { return c.joiner != "slash" })) {
+	for start := 1; start < len(clauses); start++ {
+		joiner := clauses[start-1].joiner
+		isClosed := start > 1 && isConjunction(joiner) && (joiner != "slash" || !slices.ContainsFunc(clauses[start+1:], func(c clause) bool { return c.joiner != "slash" }))
+		if clauses[start].joiner == "comma" && (clauses[start].isLinked || isClosed) {
 			return start
 		}
 	}
 	return 0
 }
 
-// canExtendResult reports whether the result after list can also be about its earlier genes, as in "mutations in KRAS, NRAS, BRAF: negative".
+// canExtendResult reports whether the result after list can also be about its earlier genes and change them, as in "mutations in KRAS, NRAS, BRAF: negative".
 func canExtendResult(list []clause) bool {
-	prefix, source := list[0].prefix, list[len(list)-1]
-	if len(list) == 1 {
+	last := len(list) - 1
+	prefix, previous, source := list[0].prefix, list[last-1], list[last]
+	before, _ := interpretClause(previous.gene, prefix)
+	if after, _ := interpretClause(previous.gene, source.tokens); before.findings != nil && slices.Equal(before.findings, after.findings) {
 		return false
 	}
-	if previous := list[len(list)-2]; len(list) > 2 && previous.joiner == "comma" && (isConjunction(source.joiner) || isOnePanel(previous.gene, source.gene)) {
+	if isConjunction(source.joiner) && slices.ContainsFunc(list[1:last], func(c clause) bool { return c.joiner == "comma" }) ||
+		last > 1 && previous.joiner == "comma" && isOnePanel(previous.gene, source.gene) {
 		return true
 	}
 	isExpression := slices.Equal(listAlterationKinds(prefix), []string{"expression"})
@@ -92,7 +140,8 @@ func canExtendResult(list []clause) bool {
 	case hasResult(prefix) || !hasSubject(prefix) || !startsDenial(source.tokens) || !canHaveKinds(source.gene, listAlterationKinds(prefix)):
 		return false
 	}
-	return isExpression && !isGenotyped(source.gene) || source.gene != "ERBB2" && source.gene != "CD274" && hasColonBeforeResult(source.tokens) && !containsKind(prefix, colonToken)
+	isOwnStain := last == 1 && (source.gene == "ERBB2" || source.gene == "CD274")
+	return isExpression && !isGenotyped(source.gene) || !isOwnStain && hasColonBeforeResult(source.tokens) && !containsKind(prefix, colonToken)
 }
 
 func canHaveKinds(gene string, kinds []string) bool {

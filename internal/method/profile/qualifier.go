@@ -150,7 +150,7 @@ func applyQualifier(statement []token, index int, gene string, scope []token) *F
 		}
 		if lossStainedGenes[gene] && !isNegated(scope) {
 			*qualifier = token{kind: resultToken, value: "high"}
-		} else if gene == "ERBB2" || rearrangedGenes[gene] {
+		} else if gene == "ERBB2" || rearrangedGenes[gene] || containsValue(scope, classToken, "expression") {
 			*qualifier = token{kind: labelToken, value: "increased"}
 		}
 		isValid = !lossStainedGenes[gene] || !isNegated(scope)

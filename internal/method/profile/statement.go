@@ -27,6 +27,7 @@ type clause struct {
 	tokens []token // the tokens after the gene, and those that the clause shares with its list
 	// isListMember is true if the clause was a gene alone and took the tokens of a later clause.
 	isListMember bool
+	startsList   bool // the prefix of an earlier clause does not apply to it
 	isLinked     bool // joiner is a word such as "but"
 	// isContinuation is true if the clause has no gene of its own, and isAlteration if its reading has an alteration.
 	isContinuation, isAlteration bool
@@ -283,7 +284,7 @@ func checkSegments(segments []clause) *FieldError {
 		if isAlternative || isOtherTestMissing(gene, previous, segment) || segment.joiner == "comma" && namesAlteration(gene, previous) && isOtherTestDenied {
 			return newScopeError(gene)
 		}
-		if canBeLostProtein(gene, previous, segment) {
+		if canBeLostProtein(gene, previous, segment) || addsKindToList(segments[:index], segment) {
 			return newScopeError(gene)
 		}
 	}
