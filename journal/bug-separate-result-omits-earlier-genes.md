@@ -6,8 +6,12 @@
 
 **Cause.** `hasOnlyGenes` tests every word of the whole entry, and earlier genes are joined only after a result without a gene.
 
-**Fix.** It ignores the word `gene`, so `EGFR gene` is marked.
+**Fix.** The word `gene` is ignored. A separate result that denies mutations marks an entry that ends with genes alone, an exon or a codon.
+A gene's normal result marks the genes alone before it, if the last is of its group, such as RAS and BRAF, or if two are drivers.
+A gene under a heading such as `Detected:` no longer takes a later result; the comparison below showed that `NGS negative` reversed it.
 
-**Open.** `TestKnownIssueSeparateResultOmitsEarlierGenes`. Ignoring an exon too changed nothing, because `KRAS exon 2` has a variant. No repair was tried for the others: a test of only the last item would mark `KRAS G12C, TP53` before `no fusions detected`, and joining any earlier gene would mark `EGFR` before `ALK negative`. Both are read correctly today.
+**Rejected.** Joining any earlier gene would mark `APC`, `TP53` before `KRAS wild type`. Other genes alone, such as `EGFR` before `ALK negative`, stay alterations.
 
-**Test.** `TestEntriesAreReadTogetherIfThatChangesTheirMeaning`.
+**Cost.** The first two rules newly marked 11 of 144 sequences of entries. One who means a mutation by `KRAS` before `BRAF wild type` must write `KRAS mutation`.
+
+**Tests.** `TestEntriesAreReadTogetherIfThatChangesTheirMeaning`, `TestSeparateResultMarksEarlierGenes`, `TestMarkedGeneIsAskedAfterItsCorrection`.

@@ -7,8 +7,6 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
-
-	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // These tests check which findings are matched, and that a correction changes one word.
@@ -169,8 +167,8 @@ func TestInsertedLinesAreReadAsPastedLines(t *testing.T) {
 func TestEntryCompletesAReopenedFinding(t *testing.T) {
 	_, b := openForm(t, "cancer_type=IDC&biomarker=ERBB2:negative&biomarker=PIK3CA")
 	b.waitForText(".criteria", "ERBB2 negative")
-	b.fillInput("#finding", "HER2 2+")
-	b.waitForText(".criteria", "ERBB2 low", "PIK3CA")
+	b.fillInput("#finding", "wild type"+kb.Enter+"HER2 2+")
+	b.waitForText(".criteria", "ERBB2 low", "PIK3CA wildtype")
 }
 
 // expectFindingItems enters entries, which "|" separates, and waits for the expected items. "!" marks an invalid one.
@@ -181,7 +179,7 @@ func expectFindingItems(b *tab, entries, expected string) {
 }
 
 func TestEntryDoesNotReverseAReopenedFinding(t *testing.T) {
-	for entry, expected := range map[string]string{"NGS negative": "EGFR,NGS negative", "negative": "negative,!EGFR mutation"} {
+	for entry, expected := range map[string]string{"NGS negative": "EGFR,NGS negative", "negative": "negative,!EGFR alteration"} {
 		t.Run(entry, func(t *testing.T) {
 			_, b := openForm(t, "cancer_type=LUAD&biomarker=EGFR")
 			b.waitForText(".criteria", "EGFR")
@@ -190,9 +188,47 @@ func TestEntryDoesNotReverseAReopenedFinding(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSeparateResultOmitsEarlierGenes(t *testing.T) {
-	_, b := openLungForm(t)
-	b.fillInput("#finding", "KRAS"+kb.Enter+"NRAS"+kb.Enter+"BRAF wild type")
-	b.waitForText("#finding-items", "BRAF wildtype")
-	require.KnownIssue(t, b.evaluate(`String([...document.querySelectorAll("#finding-items li:not(.invalid) .item-text")].some((item) => item.innerText === "KRAS"))`), "false", "true")
+func TestEntryKeepsTheKindOfAReopenedGene(t *testing.T) {
+	for _, test := range []struct{ gene, entry, expected string }{
+		{"ERBB2", "IHC 3+", "ERBB2 positive"}, {"ERBB2", "IHC 1+", "ERBB2 low"}, {"ERBB2", "TP53 R175H", "ERBB2,TP53 R175H"},
+		{"ALK", "no other mutations found", "ALK,no other mutations found"}, {"KRAS", "BRAF wild type", "KRAS,BRAF wildtype"},
+	} {
+		t.Run(test.entry, func(t *testing.T) {
+			_, b := openForm(t, "cancer_type=LUAD&biomarker="+test.gene)
+			b.waitForText(".criteria", test.gene)
+			expectFindingItems(b, test.entry, test.expected)
+		})
+	}
+}
+
+func TestSeparateResultMarksEarlierGenes(t *testing.T) {
+	for entries, expected := range map[string]string{
+		"KRAS|NRAS|BRAF wild type":                 "BRAF wildtype,!KRAS,!NRAS",
+		"EGFR|ALK|ROS1 negative":                   "ROS1 negative,!EGFR,!ALK",
+		"ER|PR|HER2 negative":                      "ERBB2 negative,!ER,!PR",
+		"BRCA1|BRCA2 wild type":                    "BRCA2 wildtype,!BRCA1",
+		"KRAS exon 2|no mutations detected":        "no mutations detected,!KRAS exon 2",
+		"MSS, KRAS and NRAS|no mutations detected": "no mutations detected,!MSS, KRAS and NRAS",
+		"KRAS/NRAS|BRAF wild type":                 "BRAF wildtype,!KRAS/NRAS",
+		"Detected: KRAS, EGFR|NGS negative":        "NGS negative,!Detected: KRAS, EGFR",
+		"APC|TP53|KRAS wild type":                  "APC,TP53,KRAS wildtype",
+		"KRAS mutation|BRAF wild type":             "KRAS,BRAF wildtype",
+		"KRAS exon 2|no other mutations found":     "KRAS exon2,no other mutations found",
+	} {
+		t.Run(entries, func(t *testing.T) {
+			_, b := openLungForm(t)
+			expectFindingItems(b, entries, expected)
+		})
+	}
+}
+
+func TestMarkedGeneIsAskedAfterItsCorrection(t *testing.T) {
+	c, b := openLungForm(t)
+	expectFindingItems(b, "KRAS|BRAF wild type", "BRAF wildtype,!KRAS")
+	b.waitForText("#finding-error", "KRAS")
+	b.click(`[aria-label="Edit KRAS"]`)
+	b.typeKeys(" mutation", kb.Enter)
+	b.waitForText(".criteria", "BRAF wildtype", "KRAS")
+	b.submitForm()
+	c.expectSubmittedProfiles("LUAD|BRAF:wildtype;KRAS|| [] []")
 }

@@ -1,7 +1,7 @@
 // The findings field. The coordinator reads all text; an item is a finding {gene, variant, rank, isImplied, isMatched, isOverruled, isPinned, savedMatches},
 // a recognized non-alteration {text, reason}, text that was not understood {text, message},
 // or text that the coordinator has not read yet {text, isUnparsed}, with a message if its request has failed.
-// The items of one entered text share a sourceId and a source {text, keys, previousId, isResult, isBareResult}. A heading or a list gives an item its meaning, so a correction reads that whole text again.
+// The items of one entered text share a sourceId and a source {text, keys, previousId, isResult, isBareResult, reopenedGene}. A heading or a list gives an item its meaning, so a correction reads that whole text again.
 
 import { listTerms, parseFindings } from "./api.js";
 import { createButton, html } from "./dom.js";
@@ -31,12 +31,23 @@ const listLostKeys = (keys, response) => keys.filter((key) => !listItems(respons
 const isResultWithoutGene = (text, response) => response.findings.length + response.errors.length === 0 && !hasGeneSymbol(text);
 /** A text whose last item is one word. */
 const lastWordPattern = /(^|[,;\n])\s*[\w-]+$/;
+/** A text with a heading that gives its genes a result. */
+const detectedHeadingPattern = /\b(detected|identified|found|positive)\s*:/i;
 /** A text that needs a gene after it. */
 const openEndPattern = /\b(in|for|of)\W*$/i;
 /** The words after a result that only say how it was obtained. */
 const methodSuffixPattern = /(\b(by|on|in|via|with|using|per)\b|[(,]).*/is;
-/** A test of many genes, or a kind of alteration. */
-const ownTestPattern = /\b(ngs|(ct)?[dr]na|panel|sequencing|germline|plasma|liquid|amplifications|fusions|mutations|alterations|other|her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr)\b/i;
+/** A test for the mutations of many genes. */
+const mutationTestPattern = /\b(ngs|dna|panel|sequencing|mutations|alterations)\b/i;
+/** Another specimen, marker or kind of alteration. */
+const otherTestPattern = /\b(ct[dr]na|rna|germline|plasma|liquid|amplifications|fusions|other|her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr)\b/i;
+/** A text that ends with a region of a gene. "MET exon 14" is an alteration. */
+const regionEndPattern = /(?<!\bMET )\b(exon|codon)s? ?\d+$/i;
+const wildTypePattern = /^(wild.?type|wt)$/i;
+/** The groups of genes that a report usually gives one result. */
+const geneGroupPatterns = [/^([KNH]?RAS|BRAF)$/, /^BRCA[12]$/, /^IDH[12]$/, /^NTRK[123]$/, /^(KIT|PDGFRA)$/, /^(ER|PR|ERBB2)$/, /^(MLH1|MSH[26]|PMS2)$/];
+/** The drivers of which a tumor seldom has two. */
+const driverPattern = /^([KNH]RAS|BRAF|EGFR|ALK|ROS1|RET|MET|ERBB2|KIT|NTRK[123]?)$/;
 
 /** Returns the gene of an item's key, unless the item has a variant. */
 function getBareGene(key) {
@@ -46,7 +57,8 @@ function getBareGene(key) {
 
 /** Returns whether a result without a gene names its own test or subject, so that it is complete. A classification never is. */
 function hasOwnSubject(text, response) {
-  return ownTestPattern.test(text.replace(methodSuffixPattern, "")) && !openEndPattern.test(text) && response.non_alterations.every(({ reason }) => ["absent", "failed"].includes(reason));
+  const subject = text.replace(methodSuffixPattern, "");
+  return (mutationTestPattern.test(subject) || otherTestPattern.test(subject)) && !openEndPattern.test(text) && response.non_alterations.every(({ reason }) => ["absent", "failed"].includes(reason));
 }
 
 /** Returns whether text, whose items have keys, has only the names of genes. */
@@ -54,6 +66,30 @@ function hasOnlyGenes({ text, keys }) {
   const words = text.toUpperCase().split(/(?:[\s,;/&+]|\b(?:AND|OR|GENES?)\b)+/).filter(Boolean);
   return keys.every(getBareGene) && (words.length <= keys.length || words.every(hasGeneSymbol));
 }
+
+/** Returns the genes that the text of source names without a result after its last other item. */
+function listTrailingGenes(source) {
+  const genes = source.keys.filter((key) => JSON.parse(key)[0]).map(getBareGene);
+  if (hasOnlyGenes(source)) return genes;
+  const parts = source.text.split(/[,;/&\n]|\b(?:and|or|genes?)\b/i).map((part) => part.trim()).filter(Boolean);
+  return genes.slice(genes.findLastIndex((gene, index) => !gene || !/^[\w-]+$/.test(parts.at(index - genes.length) ?? "")) + 1);
+}
+
+/** Returns whether resultText, which names its own test, can also be the result of the genes or the exon that end source. */
+function canDenyTrailingGenes(source, resultText) {
+  return hasOnlyGenes(source) || (!otherTestPattern.test(resultText) && (listTrailingGenes(source).length > 0 || regionEndPattern.test(source.text)));
+}
+
+/** Returns whether genes, which were entered without a result directly before a finding of gene, can be a list that ends with it. */
+function canShareResult(genes, gene) {
+  return geneGroupPatterns.some((pattern) => pattern.test(gene) && pattern.test(genes.at(-1))) || genes.filter((other) => driverPattern.test(other)).length > 1;
+}
+
+/** Returns source with only the gene as its text, if it is a reopened finding without a variant. */
+const stripReopenedSource = (source) => ({ ...source, text: source.reopenedGene ?? source.text });
+
+/** Returns whether an entry has no meaning without a gene before it, as "IHC 3+" and "wild type". */
+const requiresGene = ({ text, response }) => wildTypePattern.test(text) || (response.findings.length + response.non_alterations.length === 0 && !hasGeneSymbol(text));
 
 /**
  * Returns {text, response} of the entry source and the later entry text as one text, or undefined if that has the meaning of the separate entries.
@@ -74,10 +110,10 @@ async function loadJointReading(source, { text, response }, isAdjacent) {
   }
   if (!isResultWithoutGene(text, response) || !hasNewItem(joint.response.errors)) return undefined;
   // Only a gene alone takes the result. A complete finding is never reversed.
-  const statement = lastWordPattern.test(source.text) && await parseJoined(" ");
+  const statement = lastWordPattern.test(source.text) && !detectedHeadingPattern.test(source.text) && await parseJoined(" ");
   if (statement && hasNewItem(statement.response.findings) && !hasNewItem(statement.response.errors) &&
     listLostKeys(source.keys, statement.response).every(getBareGene)) return { ...statement, isCompleted: true };
-  return hasOwnSubject(text, response) && !hasOnlyGenes(source) ? undefined : joint;
+  return hasOwnSubject(text, response) && !canDenyTrailingGenes(source, text) ? undefined : joint;
 }
 
 const formatParameter = ({ gene, variant }) => [gene, variant].filter(Boolean).join(":");
@@ -140,24 +176,44 @@ export function createFindingsField(onChange) {
     const readings = await Promise.all(groups.map(async ([sourceId, joinedItems]) => {
       const [{ source }] = joinedItems;
       const removedKeys = [...listRemovedKeys(source), ...entry.removedKeys];
-      const joint = await loadJointReading(source, entry, sourceId === entry.previousId);
+      const joint = await loadJointReading(requiresGene(entry) ? stripReopenedSource(source) : source, entry, sourceId === entry.previousId);
       const removedGenes = joint && listLostKeys(removedKeys, joint.response).map(getBareGene);
       if (!removedGenes?.every(Boolean)) return undefined;
       removedKeys.push(...joint.response.findings.filter((item) => removedGenes.includes(item.gene)).map(getItemKey));
       const isEntryLost = listItems(joint.response).map(getItemKey).every((key) => source.keys.includes(key) || removedKeys.includes(key));
       return !isEntryLost && { ...entry, ...joint, previousId: source.previousId, removedKeys, joinedItems };
     }));
-    return joinListedGenes(readings.findLast(Boolean) ?? entry, new Map(groups));
+    const itemsBySourceId = new Map(groups);
+    return joinRelatedGenes(await joinListedGenes(readings.findLast(Boolean) ?? entry, itemsBySourceId), itemsBySourceId);
   }
 
   /** Returns reading together with the entries of genes alone that directly precede it, if a later result has completed its gene. They can share that result. */
   async function joinListedGenes(reading, itemsBySourceId) {
     const items = itemsBySourceId.get(reading.previousId);
-    const source = items?.[0].source;
+    const source = items && stripReopenedSource(items[0].source);
     if (!reading.isCompleted || !source || !hasOnlyGenes(source) || listRemovedKeys(source).length > 0) return reading;
     const text = `${source.text}; ${reading.text}`;
     itemsBySourceId.delete(reading.previousId);
     return joinListedGenes({ ...reading, text, response: await parseFindings(text), previousId: source.previousId, joinedItems: [...items, ...reading.joinedItems] }, itemsBySourceId);
+  }
+
+  /** Returns reading, which starts with a normal result, together with the preceding entries whose last genes can share it, if the coordinator then marks them. */
+  async function joinRelatedGenes(reading, itemsBySourceId) {
+    const [{ gene, variant } = {}] = reading.response.findings;
+    if (!["wildtype", "negative", "proficient"].includes(variant)) return reading;
+    const genes = [];
+    let { text, previousId, joinedItems } = reading;
+    for (let items; (items = itemsBySourceId.get(previousId)) && !joinedItems.includes(items[0]);) {
+      const [{ source }] = items;
+      const trailingGenes = listTrailingGenes(source);
+      if (trailingGenes.length === 0 || listRemovedKeys(source).length > 0) break;
+      genes.unshift(...trailingGenes);
+      [text, previousId, joinedItems] = [`${source.text}; ${text}`, source.previousId, [...items, ...joinedItems]];
+      if (!hasOnlyGenes(source)) break;
+    }
+    if (text.length > maxTextLength || !canShareResult(genes, gene)) return reading;
+    const response = await parseFindings(text);
+    return response.errors.length > reading.response.errors.length ? { ...reading, text, response, previousId, joinedItems } : reading;
   }
 
   /** Returns the coordinator's reading of the item unparsed, with its findings ordered among those of the other texts. */
@@ -267,10 +323,11 @@ export function createFindingsField(onChange) {
     setFindings(biomarkers = [], context = []) {
       const matched = biomarkers.map((item) => ({ ...item, isMatched: true }));
       field.setItems([...matched, ...context.map((item) => ({ ...item, isMatched: false, isPinned: true, savedMatches: matched.length === maxMatchedCount ? matched : undefined }))]);
-      // Each finding is a complete entry, which a later result can refine or mark, but not reverse. A link's gene can be a whole text.
+      // Each finding is a complete entry, which a later result can refine or mark. Only an entry that requires a gene completes one without a variant. A link's gene can be a whole text.
       lastSourceId = undefined;
       for (const item of field.items.filter(({ gene }) => /^[A-Z\d-]+$/.test(gene))) {
-        Object.assign(item, { sourceId: crypto.randomUUID(), source: { text: item.variant ? formatParameter(item) : `${item.gene} mutation`, keys: [getItemKey(item)], previousId: lastSourceId } });
+        const entry = item.variant ? { text: formatParameter(item) } : { text: `${item.gene} alteration`, reopenedGene: item.gene };
+        Object.assign(item, { sourceId: crypto.randomUUID(), source: { ...entry, keys: [getItemKey(item)], previousId: lastSourceId } });
         lastSourceId = item.sourceId;
       }
     },
