@@ -8,6 +8,10 @@
 
 **Fix.** A cell that has the whole label in parentheses is withheld, if the label has a digit and at least three characters.
 
-**Open.** `TestKnownIssueShortLabelOutsideParenthesesIsSent`. Elsewhere in a cell, such a label can be a position or a dose; no repair was tried.
+Elsewhere in a cell, a part of the label such as `4217`, `17B` or `PT-7` is withheld, unless it is in a listed name, or its context makes it a position, a score or a dose.
 
-**Test.** `TestShortLabelInParenthesesIsWithheld`.
+**Cost.** Each number of three or four digits in five of the parsers' corpora was made its own text's label. Of these 723 worst cases, 7 are newly withheld, such as `EGFR 790 negative` in the row `790`.
+
+**Open.** `TestKnownIssueLabelInTheFormOfATermIsSent`. `A12` has the form of a term, and `24-17` that of a range.
+
+**Tests.** `TestShortLabelInParenthesesIsWithheld`, `TestShortLabelOutsideParenthesesIsWithheld`.

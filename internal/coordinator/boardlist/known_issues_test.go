@@ -18,9 +18,13 @@ func TestKnownIssueShortCodeIsSent(t *testing.T) {
 	require.KnownIssue(t, problems == nil, false, true)
 }
 
-func TestKnownIssueShortLabelOutsideParenthesesIsSent(t *testing.T) {
-	_, problems := LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{Findings: "4217: EGFR L858R"}, "4217")
-	require.KnownIssue(t, problems == nil, false, true)
+func TestKnownIssueLabelInTheFormOfATermIsSent(t *testing.T) {
+	for _, label := range []string{"A12", "24-17"} {
+		t.Run(label, func(t *testing.T) {
+			_, problems := LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{Findings: label + ": EGFR L858R"}, label)
+			require.KnownIssue(t, problems == nil, false, true)
+		})
+	}
 }
 
 func TestKnownIssueOrdinaryListIsRefused(t *testing.T) {

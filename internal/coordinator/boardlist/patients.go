@@ -32,6 +32,15 @@ var (
 		`(no|none|nil)\b.*\b(mutation|variant|alteration|fusion|rearrangement|amplification|detected|found|identified|seen).*)\s*$`)
 	// alterationPattern matches a result that only confirms the finding to its left, and does not narrow it.
 	alterationPattern = regexp.MustCompile(`(?i)^\s*(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|confirmed|actionable|(likely )?(pathogenic|oncogenic)( variant| mutation)?|tier (ii?|[12])[a-d]?|class [45])( \(((VAF )?[\d.]+ ?%|tier (ii?|[12])[a-d]?|class [45]|(likely )?pathogenic|ngs|pcr|fish|ihc)\)| (by|on) (ngs|pcr|fish|ihc)|(,| -) (VAF [1-9][\d.]* ?%|somatic|(likely )?pathogenic))?\s*$`)
+	// stainPattern matches a text that names a stain or an in situ hybridization, and stainHeadingPattern a folded heading or cell that names nothing else.
+	stainPattern        = regexp.MustCompile(`(?i)\b(ihc|fish)\b`)
+	stainHeadingPattern = regexp.MustCompile(`^(results?(by)?)?(ihc|immunohistochemistry|f?ish)(results?|status)?$`)
+	// assayHeadingPattern matches the folded heading of a column of methods.
+	assayHeadingPattern = regexp.MustCompile(`^(test(ing)?|assay|method|technique|platform|type)+$`)
+	// describedFindingPattern matches a text that names the kind of its alteration.
+	describedFindingPattern = regexp.MustCompile(`(?i)fus(ion|ed)|rearrang|transloc|\bamp|gain|loss|del|express|mut|\bpos|high|deficien|dmmr|msi-h|[+%]|::|\w{3}-(alk|ros1|ret|ntrk\d)\b|[a-z]\d{2,4}[a-z*]`)
+	// receptorPattern matches a marker that has no alteration but a positive stain.
+	receptorPattern = regexp.MustCompile(`(?i)^(er|pr)$`)
 	// valueHeadingPattern matches the folded heading of a column of results that names no test of its own, as "HPV status" does.
 	valueHeadingPattern = regexp.MustCompile(`^(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*(results?|findings?|status|outcome|conclusion|interpretation|class(ification)?|significance|call|detected|present|found|pos(itive)?neg(ative)?|pathogenicity|variant|score|value|level|expression)+(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*$`)
 	// caseHeadingPattern matches those of them that can also describe the case.
@@ -261,6 +270,23 @@ func canBeResult(cell workbook.Cell, row workbook.Row, h *header, resultIndexes 
 	return h.columns[left.Column] == "findings" && left.Value != "" && (resultIndexes[cell.Column] || endsWithSymbol(left.Value))
 }
 
+// confirmsFinding reports whether the result text adds nothing to test. A stain or a hybridization confirms only a described finding.
+func confirmsFinding(text, test string) bool {
+	return alterationPattern.MatchString(text) &&
+		(!stainPattern.MatchString(text) || receptorPattern.MatchString(test) || describedFindingPattern.MatchString(test[strings.LastIndexAny(test, ",;\n")+1:]))
+}
+
+// isStainOfGene reports whether cell, which is not read, names a stain or a hybridization as the method of a gene alone, or is positive under such a heading.
+func isStainOfGene(cell workbook.Cell, row workbook.Row, h *header) bool {
+	heading := foldHeading(h.headings[cell.Column])
+	isStain := assayHeadingPattern.MatchString(heading) && stainHeadingPattern.MatchString(foldHeading(cell.Value)) || stainHeadingPattern.MatchString(heading) && alterationPattern.MatchString(cell.Value)
+	if !isStain {
+		return false
+	}
+	test := strings.TrimSpace(row.FindCell(h.findTestIndex(cell.Column)).Value)
+	return isTestName(test) && !receptorPattern.MatchString(test)
+}
+
 // canDenyFinding reports whether cell can say that the test in a column to its left found nothing or has no result.
 // The coordinator reads a negative result in a column of findings itself.
 func canDenyFinding(cell workbook.Cell, row workbook.Row, h *header, resultIndexes map[int]bool) bool {
@@ -289,7 +315,7 @@ func canDenyFinding(cell workbook.Cell, row workbook.Row, h *header, resultIndex
 	case isPlaceholder:
 		return isResultHeading && heading != ""
 	case isSymbol && isResultHeading && heading != "" && (heading != "status" || isTestHeading):
-		return !alterationPattern.MatchString(text)
+		return !confirmsFinding(text, strings.TrimSpace(left))
 	}
 	isNamedTest := isSymbol && strings.HasPrefix(leftHeading, "biomarker")
 	return (isResultHeading || isNamedTest) && qualifierPattern.MatchString(text) || isResultHeading && (noResultPattern.MatchString(text) || absencePattern.MatchString(text))
@@ -330,7 +356,7 @@ func canDenyDistantTest(cell workbook.Cell, row workbook.Row, h *header) bool {
 		return isNamedTest && isNormal
 	case testHeading == "biomarker" && strings.HasPrefix(heading, "result"), isSymbol && !isEmpty(text) && (testHeading == "biomarker" || heading == "variant"),
 		!isEmpty(text) && verdictHeadingPattern.MatchString(heading) && !methodPattern.MatchString(heading):
-		return !alterationPattern.MatchString(text)
+		return !confirmsFinding(text, test)
 	}
 	return isNormal || isNamedTest && (noResultPattern.MatchString(text) || absencePattern.MatchString(text))
 }
@@ -394,7 +420,7 @@ func canBeUnlabelledResult(cell workbook.Cell, row workbook.Row, h *header) bool
 	case heading == "", commentHeadingPattern.MatchString(heading):
 		return false
 	case isTestName(test):
-		return !alterationPattern.MatchString(text) && (markerPattern.MatchString(test) || !quantityPattern.MatchString(text))
+		return !confirmsFinding(text, test) && (markerPattern.MatchString(test) || !quantityPattern.MatchString(text))
 	}
 	return (testHeading == "biomarker" || testHeading == "mutation") && (qualifierPattern.MatchString(text) || absencePattern.MatchString(text) || noResultPattern.MatchString(text))
 }
@@ -435,7 +461,7 @@ func buildPatient(rows []workbook.Row, h *header, resultIndexes map[int]bool, bo
 			switch {
 			case canDenyFinding(cell, row, h, resultIndexes):
 				err = fmt.Errorf("%q can be the result of the test to its left; write the test and its result in one cell, or empty this cell", strings.TrimSpace(text))
-			case canDenyDistantTest(cell, row, h):
+			case canDenyDistantTest(cell, row, h), column == "" && isStainOfGene(cell, row, h):
 				err = fmt.Errorf("%q can be the result of the test in column %s; write the test and its result in one cell, or empty this cell", strings.TrimSpace(text), workbook.FormatColumn(h.findTestIndex(cell.Column)))
 			case column == "" && canBeUnlabelledResult(cell, row, h):
 				err = fmt.Errorf(`%q can be the result of the test in column %s; write that test with its result, as in "KRAS mutated" or "KRAS negative", and remove this column if the list is still refused`,

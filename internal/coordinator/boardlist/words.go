@@ -66,6 +66,11 @@ var (
 	recordNumberPattern = regexp.MustCompile(`(?i)[a-z]*\d{5,}\w*|\b[a-z]{2,}-?\d{4}\b|\b[a-z]+\d\d-\d{4}\b|\b\d{3}[ .-]\d{2,3}[ .-]\d{4}\b|\b\d\d?[./-]\d\d?[./-](19|20)\d\d\b|\b(19|20)\d\d[./-]\d\d?[./-]\d\d?\b`)
 	// labelCodePattern matches a code such as PT-042, or initials.
 	labelCodePattern = regexp.MustCompile(`^\pL+[ _/-]?\d{2,}\pL?$|^\pL+\d$|^\p{Lu}([. ]*\p{Lu}){1,2}$`)
+	// shortLabelPattern matches a label such as 4217, 17B or PT-7. 17p is a chromosome arm.
+	shortLabelPattern = regexp.MustCompile(`(?i)^(\d{3,4}|\d{2,4}[a-or-z]|([a-z]|pt|pat|patient|case|id|no)[ .#_-]+\d{1,4})$`)
+	yearPattern       = regexp.MustCompile(`^(19|20)\d\d$`)
+	// measurePattern matches a number that its context identifies as a position, a score or a dose.
+	measurePattern = regexp.MustCompile(`(?i)\b(codons?|exons?|position|[tc]ps|score|tmb|pd-?l1|cn|number|depth|lu)[\s:=<>≥≤(]*\d+|\d+([._/]\d+)+|\d{3,}[-+]\d+|\d+ ?(%|(mg|mcg|g|gy|mut[a-z]*|cop[a-z]+|reads|bp)\b)`)
 	// digitGroupsPattern matches at least five digits, which single spaces, hyphens or slashes can divide.
 	digitGroupsPattern = regexp.MustCompile(`\d(?:[ ./-]?\d){4,}`)
 	digitRunPattern    = regexp.MustCompile(`\d{5,}`)
@@ -196,15 +201,15 @@ func isAcronymIn(word, text string) bool {
 	return isEnclosed && acronymPattern.MatchString(word) && regexp.MustCompile(`(?is)\b`+strings.Join(strings.Split(word, ""), ".*")).MatchString(before)
 }
 
-// findRecordNumber returns the first long number of text that is part of neither a listed name nor the notation, or "".
-func (w Words) findRecordNumber(text string) string {
+// removeNotation returns text with ";" instead of its listed names with a number and the long numbers of the notation.
+func (w Words) removeNotation(text string) string {
 	text = numberedNamePattern.ReplaceAllStringFunc(text, func(name string) string {
 		if w.isListed(joinWords(name)) {
 			return ";"
 		}
 		return name
 	})
-	return recordNumberPattern.FindString(longNotationPattern.ReplaceAllString(text, ";"))
+	return longNotationPattern.ReplaceAllString(text, ";")
 }
 
 // findUnknownText returns the first word that keeps text from being sent in column, or text itself if no word belongs there, or "".
@@ -219,7 +224,7 @@ func (w Words) findUnknownText(column, text string) string {
 	words := wordPattern.FindAllString(text, -1)
 	if index := slices.IndexFunc(words, func(word string) bool { return !w.isKnown(word) && !isAcronymIn(word, text) }); index >= 0 {
 		return words[index]
-	} else if number := w.findRecordNumber(text); number != "" {
+	} else if number := recordNumberPattern.FindString(w.removeNotation(text)); number != "" {
 		return number
 	} else if !w.isTypicalOf(column, text) && !w.isTypicalOf(anyColumn, text) {
 		return text
@@ -306,11 +311,28 @@ func (w Words) findLabelText(column, text, label string) string {
 	return ""
 }
 
+// findShortLabel returns the first short number or code of label that text has outside a listed name, the notation and a measure, or "".
+func (w Words) findShortLabel(text, label string) string {
+	formatKey := func(run string) string { return strings.Join(listUppercaseWords(run), " ") }
+	isInLabel := map[string]bool{}
+	for _, run := range listWordRuns(normalizeText(label)) {
+		if shortLabelPattern.MatchString(run) && (run == label || !yearPattern.MatchString(run)) {
+			isInLabel[formatKey(run)] = true
+		}
+	}
+	for _, run := range listWordRuns(w.removeNotation(measurePattern.ReplaceAllString(normalizeText(text), ";"))) {
+		if shortLabelPattern.MatchString(run) && isInLabel[formatKey(run)] {
+			return run
+		}
+	}
+	return ""
+}
+
 // WithholdUnknownCells returns row, which has label, without the cells that may not be sent, and a problem for each of them.
 func (w Words) WithholdUnknownCells(row client.BoardRow, label string) (_ client.BoardRow, problems []client.FieldProblem) {
 	columns := []string{"cancer_type", "findings", "stage", "line", "prior_therapies", "endpoint"}
 	for index, cell := range []*string{&row.CancerType, &row.Findings, &row.Stage, &row.Line, &row.PriorTherapies, &row.Endpoint} {
-		column, unknown := columns[index], cmp.Or(w.findUnknownText(columns[index], *cell), findLabelNumber(*cell, label), w.findLabelText(columns[index], *cell, label))
+		column, unknown := columns[index], cmp.Or(w.findUnknownText(columns[index], *cell), findLabelNumber(*cell, label), w.findLabelText(columns[index], *cell, label), w.findShortLabel(*cell, label))
 		if unknown == "" {
 			continue
 		}

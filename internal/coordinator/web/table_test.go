@@ -531,12 +531,53 @@ func TestClinicalTextAndConfirmationsDoNotRefuseAList(t *testing.T) {
 func TestShortLabelInParenthesesIsWithheld(t *testing.T) {
 	_, b := openForm(t, "")
 	for label, expected := range map[string]bool{"4217": true, "042": true, "A12": true, "17B": true, "PT-7": true, "Pt 7": true, "2": false, "NGS": false} {
-		text := "EGFR L858R (" + label + ")"
-		_, problems := boardlist.LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{Findings: text}, label)
-		b.evaluate(fmt.Sprintf(`(window.checked = undefined, import("/assets/words.js").then((module) => (window.checked = module.withholdUnknownCells({findings: %q}, %q))))`, text, label))
-		b.waitUntil("window.checked")
-		if sent := b.evaluate("checked.row.findings"); (problems != nil) != expected || (sent == "") != expected {
-			t.Errorf("%q: the page sends %q and the terminal reports %v, expected withheld = %t", text, sent, problems, expected)
+		expectWithheld(b, "EGFR L858R ("+label+")", label, expected)
+	}
+}
+
+// expectWithheld checks whether the page and the terminal withhold the findings text of a row with label.
+func expectWithheld(b *tab, text, label string, expected bool) {
+	_, problems := boardlist.LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{Findings: text}, label)
+	b.evaluate(fmt.Sprintf(`(window.checked = undefined, import("/assets/words.js").then((module) => (window.checked = module.withholdUnknownCells({findings: %q}, %q))))`, text, label))
+	b.waitUntil("window.checked")
+	if sent := b.evaluate("checked.row.findings"); (problems != nil) != expected || (sent == "") != expected {
+		b.t.Errorf("%q: the page sends %q and the terminal reports %v, expected withheld = %t", text, sent, problems, expected)
+	}
+}
+
+func TestShortLabelOutsideParenthesesIsWithheld(t *testing.T) {
+	_, b := openForm(t, "")
+	for expected, tests := range map[bool][][2]string{
+		true: {
+			{"4217", "4217: EGFR L858R"}, {"4217", "EGFR L858R #4217"}, {"Ann Lee 4217", "4217-EGFR L858R"}, {"4217 (row 3)", "EGFR L858R; 4217"},
+			{"042", "EGFR L858R 042"}, {"17B", "17b EGFR L858R"}, {"PT-7", "EGFR L858R, pt 7"}, {"2024", "2024: EGFR L858R"},
+		},
+		false: {
+			{"600", "BRAF V600E"}, {"600", "BRAF codon 600"}, {"100", "PD-L1 100%"}, {"100", "PD-L1 CPS = 100"}, {"2235", "EGFR c.2235_2249del"}, {"750", "EGFR del746-750"},
+			{"1821", "EGFR exons 18-21"}, {"125", "KRAS G12C VAF 0.125"}, {"102", "KRAS G12C, TAS-102"}, {"200", "KRAS G12C, 200 mg"}, {"17p", "17p loss"}, {"19", "EGFR del 19"},
+			{"L-1", "PD-L1 high"}, {"2024-017", "EGFR T790M in 2024"},
+		},
+	} {
+		for _, test := range tests {
+			expectWithheld(b, test[1], test[0], expected)
 		}
 	}
+}
+
+func TestStainOfAGeneAloneIsRefused(t *testing.T) {
+	const refused = "error: can be the result of"
+	expectedByContent := map[string]string{"Dx,Biomarker,Method,Result\nLUAD,EGFR,IHC,Positive": refused}
+	for _, cells := range [][3]string{
+		{"EGFR", "Result", "Positive by IHC"}, {"EGFR", "Result", "Positive (FISH)"}, {"EGFR gene", "Result", "Positive on FISH"}, {"MLH1", "Befund", "Positive by IHC"},
+		{"c-MET", "Result", "Positive (IHC)"}, {"EGFR", "IHC result", "Positive"}, {"MET", "FISH", "+"},
+	} {
+		expectedByContent[fmt.Sprintf("Dx,Findings,%s\nLUAD,%s,%s", cells[1], cells[0], cells[2])] = refused
+	}
+	for _, cells := range [][3]string{
+		{"ALK fusion", "Result", "Positive (FISH)"}, {"MET amplification", "Result", "Positive by FISH"}, {"BRAF V600E", "Result", "Positive by IHC"}, {"EGFR", "Result", "Positive by PCR"},
+		{"EGFR", "Method", "NGS"}, {"EGFR", "Plan", "IHC"}, {"ER", "Result", "Positive by IHC"}, {"EGFR", "ALK IHC", "Positive"}, {"ER", "IHC result", "Positive"}, {"ALK fusion", "Method", "FISH"},
+	} {
+		expectedByContent[fmt.Sprintf("Dx,Findings,%s\nLUAD,%s,%s", cells[1], cells[0], cells[2])] = fmt.Sprintf("Row 2|LUAD|%s||Not read: %q.", cells[0], cells[1])
+	}
+	expectLists(t, expectedByContent)
 }

@@ -16,6 +16,14 @@ const resultHeadingPattern = /^(test|ngs|biomarker|mutation|variant)?(results?|f
 const absencePattern = /^(no?|nd|false|0|[-−–]ve|normal|equivocal|indeterminate|inconclusive|ordered|requested|sent|tbd|\?|not .*|(likely )?benign|(results? )?(pending|await).*|(no|none|nil)\b.*\b(mutation|variant|alteration|fusion|rearrangement|amplification|detected|found|identified|seen).*)$/i;
 /** A result that only confirms the finding to its left, and does not narrow it. */
 const alterationPattern = /^(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|confirmed|actionable|(likely )?(pathogenic|oncogenic)( variant| mutation)?|tier (ii?|[12])[a-d]?|class [45])( \(((VAF )?[\d.]+ ?%|tier (ii?|[12])[a-d]?|class [45]|(likely )?pathogenic|ngs|pcr|fish|ihc)\)| (by|on) (ngs|pcr|fish|ihc)|(,| -) (VAF [1-9][\d.]* ?%|somatic|(likely )?pathogenic))?$/i;
+/** A text that names a stain or an in situ hybridization, and a folded heading or cell that names nothing else. */
+const [stainPattern, stainHeadingPattern] = [/\b(ihc|fish)\b/i, /^(results?(by)?)?(ihc|immunohistochemistry|f?ish)(results?|status)?$/];
+/** The folded heading of a column of methods. */
+const assayHeadingPattern = /^(test(ing)?|assay|method|technique|platform|type)+$/;
+/** A text that names the kind of its alteration. */
+const describedFindingPattern = /fus(ion|ed)|rearrang|transloc|\bamp|gain|loss|del|express|mut|\bpos|high|deficien|dmmr|msi-h|[+%]|::|\w{3}-(alk|ros1|ret|ntrk\d)\b|[a-z]\d{2,4}[a-z*]/i;
+/** A marker that has no alteration but a positive stain. */
+const receptorPattern = /^(er|pr)$/i;
 /** The folded heading of a column of results that names no test of its own, as "HPV status" does. */
 const valueHeadingPattern = /^(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*(results?|findings?|status|outcome|conclusion|interpretation|class(ification)?|significance|call|detected|present|found|pos(itive)?neg(ative)?|pathogenicity|variant|score|value|level|expression)+(test|assay|lab|final|overall|summary|clinical|acmg|yn|yesno|ngs|ihc|f?ish|pcr|molecular|(bio)?marker|mutation|variant)*$/;
 /** Those of them that can also describe the case. */
@@ -106,6 +114,20 @@ function groupRows(rows, header) {
   return groups;
 }
 
+/** Returns whether the result text adds nothing to test. A stain or a hybridization confirms only a described finding. */
+function confirmsFinding(text, test) {
+  return alterationPattern.test(text) && (!stainPattern.test(text) || receptorPattern.test(test) || describedFindingPattern.test(test.split(/[,;\n]/).at(-1)));
+}
+
+/** Returns whether a cell, which is not read, names a stain or a hybridization as the method of a gene alone, or is positive under such a heading. */
+function isStainOfGene({ column: index, text }, row, header) {
+  const heading = foldHeading(header.headings.get(index) ?? "");
+  const isStain = (assayHeadingPattern.test(heading) && stainHeadingPattern.test(foldHeading(text))) || (stainHeadingPattern.test(heading) && alterationPattern.test(text));
+  if (!isStain) return false;
+  const test = findCell(row, findTestIndex(index, header))?.text ?? "";
+  return isTestName(test) && !receptorPattern.test(test);
+}
+
 /** Returns whether the cell at index can say that the test in a column to its left found nothing or has no result. The coordinator reads a negative result in a column of findings itself. */
 function canDenyFinding(index, row, { columns, headings, continuedIndexes }, resultIndexes) {
   const heading = foldHeading(headings.get(index) ?? "");
@@ -124,7 +146,7 @@ function canDenyFinding(index, row, { columns, headings, continuedIndexes }, res
   const isCaseStatus = heading === "status" && !isTestHeading && leftHeading !== "mutation"; // beside a report, Status is that of the case
   if (isCaseStatus && (!isSymbol || leftIndex < index - 1)) return !isPlaceholder && qualifierPattern.test(text);
   if (isPlaceholder) return isResultHeading && heading !== "";
-  if (isSymbol && isResultHeading && heading !== "" && (heading !== "status" || isTestHeading)) return !alterationPattern.test(text);
+  if (isSymbol && isResultHeading && heading !== "" && (heading !== "status" || isTestHeading)) return !confirmsFinding(text, left);
   const isNamedTest = isSymbol && leftHeading.startsWith("biomarker");
   return ((isResultHeading || isNamedTest) && qualifierPattern.test(text)) || (isResultHeading && (noResultPattern.test(text) || absencePattern.test(text)));
 }
@@ -151,8 +173,8 @@ function canDenyDistantTest({ column: index, text }, row, header) {
   if (!isSymbol && methodPattern.test(heading) && (!isNamedTest || !isNormal)) return false;
   if (header.columns.has(index)) return testHeading === "biomarker" && isSymbol && isEmpty(text);
   if (caseHeadingPattern.test(heading) || header.columns.get(index - 1) === "prior_therapies") return isNamedTest && isNormal;
-  if ((testHeading === "biomarker" && heading.startsWith("result")) || (isSymbol && !isEmpty(text) && (testHeading === "biomarker" || heading === "variant"))) return !alterationPattern.test(text);
-  if (!isEmpty(text) && verdictHeadingPattern.test(heading) && !methodPattern.test(heading)) return !alterationPattern.test(text);
+  if ((testHeading === "biomarker" && heading.startsWith("result")) || (isSymbol && !isEmpty(text) && (testHeading === "biomarker" || heading === "variant"))) return !confirmsFinding(text, test);
+  if (!isEmpty(text) && verdictHeadingPattern.test(heading) && !methodPattern.test(heading)) return !confirmsFinding(text, test);
   return isNormal || (isNamedTest && (noResultPattern.test(text) || absencePattern.test(text)));
 }
 
@@ -187,7 +209,7 @@ function canBeUnlabelledResult({ column: index, text }, row, header) {
   if (otherSubjectPattern.test(heading) || hasOwnTest) return false;
   if (deniedResultPattern.test(text) || (denialWordPattern.test(text) && !commentHeadingPattern.test(heading) && !isUnrelatedNarrative(heading, text, test))) return true;
   if (heading === "" || commentHeadingPattern.test(heading)) return false;
-  if (isTestName(test)) return !alterationPattern.test(text) && (markerPattern.test(test) || !quantityPattern.test(text));
+  if (isTestName(test)) return !confirmsFinding(text, test) && (markerPattern.test(test) || !quantityPattern.test(text));
   return ["biomarker", "mutation"].includes(foldHeading(header.headings.get(testIndex))) && (qualifierPattern.test(text) || absencePattern.test(text) || noResultPattern.test(text));
 }
 
@@ -214,7 +236,7 @@ function buildPatient(rows, header, resultIndexes) {
     if (canDenyFinding(column, row, header, resultIndexes)) {
       throw new Error(`row ${row.number}, column ${formatColumnIndex(column)}: "${text}" can be the result of the test to its left; write the test and its result in one cell, or empty this cell`);
     }
-    if (canDenyDistantTest({ column, text }, row, header)) {
+    if (canDenyDistantTest({ column, text }, row, header) || (!columns.has(column) && isStainOfGene({ column, text }, row, header))) {
       throw new Error(`row ${row.number}, column ${formatColumnIndex(column)}: "${text}" can be the result of the test in column ${formatColumnIndex(findTestIndex(column, header))}; write the test and its result in one cell, or empty this cell`);
     }
     if (!columns.has(column) && canBeUnlabelledResult({ column, text }, row, header)) {

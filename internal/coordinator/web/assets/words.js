@@ -26,6 +26,9 @@ const longNotationPattern = new RegExp([
 ].map((pattern) => pattern.source).join("|"), "gi");
 const recordNumberPattern = /[a-z]*\d{5,}\w*|\b[a-z]{2,}-?\d{4}\b|\b[a-z]+\d\d-\d{4}\b|\b\d{3}[ .-]\d{2,3}[ .-]\d{4}\b|\b\d\d?[./-]\d\d?[./-](19|20)\d\d\b|\b(19|20)\d\d[./-]\d\d?[./-]\d\d?\b/i;
 const labelCodePattern = /^\p{L}+[ _/-]?\d{2,}\p{L}?$|^\p{L}+\d$|^\p{Lu}([. ]*\p{Lu}){1,2}$/u;
+const shortLabelPattern = /^(\d{3,4}|\d{2,4}[a-or-z]|([a-z]|pt|pat|patient|case|id|no)[ .#_-]+\d{1,4})$/i;
+const yearPattern = /^(19|20)\d\d$/;
+const measurePattern = /\b(codons?|exons?|position|[tc]ps|score|tmb|pd-?l1|cn|number|depth|lu)[\s:=<>≥≤(]*\d+|\d+([._/]\d+)+|\d{3,}[-+]\d+|\d+ ?(%|(mg|mcg|g|gy|mut[a-z]*|cop[a-z]+|reads|bp)\b)/gi;
 const digitGroupsPattern = /\d(?:[ ./-]?\d){4,}/g;
 const wordlessPattern = /^[^\p{L}\p{N}]*(n\W?a[^\p{L}\p{N}]*)?$/iu;
 const valuePatterns = {
@@ -86,10 +89,9 @@ function isAcronymIn(word, text) {
   return index >= 0 && [...word.slice(1)].every((letter) => (index = before.indexOf(letter, index + 1)) >= 0);
 }
 
-/** Returns the first long number of text that is part of neither a listed name nor the notation. */
-function findRecordNumber(text) {
-  const unlisted = text.replace(numberedNamePattern, (name) => (isListed(joinWords(name)) ? ";" : name));
-  return recordNumberPattern.exec(unlisted.replace(longNotationPattern, ";"))?.[0];
+/** Returns text with ";" instead of its listed names with a number and the long numbers of the notation. */
+function removeNotation(text) {
+  return text.replace(numberedNamePattern, (name) => (isListed(joinWords(name)) ? ";" : name)).replace(longNotationPattern, ";");
 }
 
 /** Returns the first word that keeps the cell from being sent in column, or its text if no word belongs there, or "". */
@@ -97,7 +99,7 @@ export function findUnknownText(column, cell) {
   const text = normalizeText(cell);
   if (text.toUpperCase() === "#N/A" && ["stage", "line", "endpoint"].includes(column)) return text; // the coordinator would read this failed lookup as "N/A"
   if (wordlessPattern.test(text) || (["stage", "line"].includes(column) && (/^\d{1,3}$/.test(text) || isTypicalOf(column, text)))) return "";
-  return listMatches(text, wordPattern).find((word) => !isKnown(word) && !isAcronymIn(word, text)) ?? findRecordNumber(text) ??
+  return listMatches(text, wordPattern).find((word) => !isKnown(word) && !isAcronymIn(word, text)) ?? recordNumberPattern.exec(removeNotation(text))?.[0] ??
     (isTypicalOf(column, text) || isTypicalOf("any", text) ? "" : text);
 }
 
@@ -153,11 +155,19 @@ function findLabelText(column, cell, label) {
   });
 }
 
+/** Returns the first short number or code of label that cell has outside a listed name, the notation and a measure. */
+function findShortLabel(cell, label) {
+  const listCodes = (text) => listWordRuns(text).filter((run) => shortLabelPattern.test(run));
+  const formatKey = (run) => listMatches(run.toUpperCase(), wordPattern).join(" ");
+  const labelKeys = new Set(listCodes(normalizeText(label)).filter((run) => run === label || !yearPattern.test(run)).map(formatKey));
+  return listCodes(removeNotation(normalizeText(cell).replace(measurePattern, ";"))).find((run) => labelKeys.has(formatKey(run)));
+}
+
 /** Returns {row, errors}: the values of the patient with label, without the cells that may not be sent, and an error for each of them. */
 export function withholdUnknownCells(values, label) {
   const [row, errors] = [{ ...values }, []];
   for (const [column, cell] of Object.entries(values)) {
-    const unknown = findUnknownText(column, cell) || findLabelNumber(cell, label) || findLabelText(column, cell, label);
+    const unknown = findUnknownText(column, cell) || findLabelNumber(cell, label) || findLabelText(column, cell, label) || findShortLabel(cell, label);
     if (!unknown) continue;
     const match = [...cell.matchAll(wordPattern)].find(([word]) => word === unknown);
     errors.push({
