@@ -12,7 +12,6 @@ Family history and hepatitis are other subjects. A confirmation can have a metho
 **Open.** Each repair would weaken a guard against a wrong answer or a sent identifier.
 
 - `TestKnownIssueOrdinaryListIsRefused`: a word under an unknown heading beside a gene alone. A cancer type merged over patients with their own `Study ID` is refused too.
-- `TestKnownIssueNucleotideRangeIsWithheld`: `del2235-2249` has the form of a record number. An exemption would replace the refusal by a wrong profile:
-  the grammar read 4 of 4 such deletions as written, without an error. `EGFR del2235-2249` becomes `2235_2249del`, whereas `c.2235_2249del` is `E746_A750del`.
+- `TestKnownIssueNucleotideRangeIsWithheld`: `del2235-2249` has the form of a record number. An exemption was tried and gave [a wrong profile](bug-bases-read-as-codons.md). The grammar now refuses that text too, so only the message differs.
 
 **Test.** `TestClinicalTextAndConfirmationsDoNotRefuseAList`.

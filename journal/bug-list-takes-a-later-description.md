@@ -22,6 +22,10 @@ Its probes showed twelve more kinds, three of them caused by the first repair. T
 because only the exact word `expression` completed a loss. The boundary was also unknown to `sharePrefixes`, and ignored `but` and `with`.
 `findSuffixList` now decides it once for both directions. Letting any such noun continue any prefix was dropped: it denied PD-L1 in `no EGFR mutation, PD-L1 expression detected`.
 
+**Third repair.** A fourth corpus tester, a model, wrote 521 such texts: 405 right, 113 refused, 1 misread and 2 doubtful (the second release: 400, 96, 18 and 7).
+Its probes showed nine kinds, four of them caused by the second repair, such as a list that ended at `together with`. The worst was older:
+`No mutations detected in KRAS or NRAS, BRAF mutation detected` had a wildtype BRAF. Since each new reading had caused misreadings, this repair only adds refusals.
+
 **Cost.** `positive for ER, PR, HER2 negative` and `wild-type KRAS, NRAS, BRAF mutated` are refused.
 
 **Tests.** The sections on descriptions before a list in `testdata/findings.txt`.

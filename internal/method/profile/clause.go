@@ -97,6 +97,9 @@ func interpretClause(gene string, tokens []token) (reading, *FieldError) {
 	if index := slices.IndexFunc(tokens, func(t token) bool { return t.value == "+" }); index >= 0 && namesOnlyAmplificationTest(tokens[index+1:]) {
 		return newNoResultError(gene)
 	}
+	if hasOtherTestBesideMutation(gene, tokens) {
+		return newConflictError(gene)
+	}
 	if err := checkNumbers(gene, tokens); err != nil {
 		return reading{}, err
 	}
@@ -104,6 +107,12 @@ func interpretClause(gene string, tokens []token) (reading, *FieldError) {
 		return interpretSpecificSubject(gene, tokens)
 	}
 	return interpretClasses(gene, tokens)
+}
+
+// hasOtherTestBesideMutation reports whether tokens have a sequence change and the result of a test that cannot show it, as in "HER2 S310F, IHC 3+".
+func hasOtherTestBesideMutation(gene string, tokens []token) bool {
+	return (gene == "ERBB2" || gene == "MET") && containsValue(tokens, labelToken, "ihc", "ish") && hasVerdict(tokens) && hasOnlyClasses(tokens, "mutation", "insertion", "skipping") &&
+		(containsKind(tokens, changeToken, exonToken) || containsValue(tokens, classToken, "mutation"))
 }
 
 // isEmptyField reports whether tokens are a template's field with only a dash, which can mean negative or not tested.
@@ -371,6 +380,9 @@ func interpretSpecificSubject(gene string, tokens []token) (reading, *FieldError
 		if upper := strings.ToUpper(variant); upper != "" && (&tokenizer{original: upper, text: upper, lastGene: gene}).scanExonRange() {
 			return reading{}, newFieldError("variant", nil, "%s spans an exon of %s; write the gene before it, or give the exon", variant, gene)
 		}
+		if canCountBases(gene, text, variant) {
+			return reading{}, newFieldError("variant", nil, "the positions of %s %s can be bases; add \"c.\" or give the protein change", gene, variant)
+		}
 		if canMeanExon(gene, variant) {
 			return reading{}, newFieldError("variant", nil, "%s %s can mean an exon or a codon; write \"exon %s\" or the protein change", gene, variant, variant[1:])
 		}
@@ -454,6 +466,19 @@ func findOtherDNAChange(gene string, variants []string, tokens []token) string {
 		}
 	}
 	return ""
+}
+
+var (
+	// proteinLengths has the residue count of each gene in exonRanges.
+	proteinLengths      = map[string]int{"EGFR": 1210, "ERBB2": 1255, "KIT": 976, "PDGFRA": 1089}
+	deletedBasesPattern = regexp.MustCompile(`(?i)\d(?:DEL|DUP)[ACGT]+$`)
+)
+
+// canCountBases reports whether the change in text, whose canonical form is variant, has no residue, and lists bases or lies beyond the protein.
+func canCountBases(gene, text, variant string) bool {
+	change, isChange := parseProteinChange(variant)
+	length, isKnown := proteinLengths[gene]
+	return isChange && isDigit(variant[0]) && (isKnown && change.start > length || deletedBasesPattern.MatchString(text))
 }
 
 // canMeanExon reports whether the codon in text can abbreviate an exon, as in "KIT e11". E17 is the hotspot of the AKT genes.

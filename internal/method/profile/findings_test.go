@@ -94,7 +94,7 @@ func TestRenormalizeFindingMigratesVersion1Forms(t *testing.T) {
 		"PGR:positive": "PR:positive", "TERT:C228T": "TERT:promoter", "BRAFV600E": "BRAF:V600E", "EGFRM": "EGFR", "GBRCA1": "BRCA1", "KRAS.G12D": "KRAS:G12D",
 		"HER2NEU:positive": "ERBB2:positive", "MICROSATELLITE:stable": "MSI:stable", "ROS-1:fusion": "ROS1:fusion", "METEX14": "MET:exon14skip",
 		"RAS:wildtype": "KRAS:wildtype NRAS:wildtype", "HR:positive": "HORMONE-RECEPTOR:positive", "MSI:negative": "MSI:stable", "TMB:negative": "TMB:low",
-		"ER": "ER", "ZZZ9:amp": "ZZZ9:amp", "WAS": "WAS", "EGFR:Q787Q": "", "PENDING": "", "SEP-09": "",
+		"EGFR:2235_2249del": "EGFR:2235_2249del", "ER": "ER", "ZZZ9:amp": "ZZZ9:amp", "WAS": "WAS", "EGFR:Q787Q": "", "PENDING": "", "SEP-09": "",
 	} {
 		if actual := joinBiomarkers(BuiltinVocabulary().RenormalizeFinding(SplitBiomarker(stored)), " "); actual != expected {
 			t.Errorf("%s is %q, expected %q", stored, actual, expected)
@@ -241,6 +241,7 @@ func TestKnownIssueDefiniteTextIsRefused(t *testing.T) {
 		{"KRAS\tG12C\nMSS\t\nTP53\tR175H", "KRAS:G12C MSI:stable TP53:R175H", "KRAS:G12C TP53:R175H error"},
 		{"EGFR-, ALK- and TMB high", "EGFR:negative ALK:negative TMB:high", "error"},
 		{"ER+ HER2- pathogenic BRCA2 variant", "ER:positive ERBB2:negative BRCA2", "error"},
+		{"Loss of BAP1, MTAP and NF2 expression", "BAP1:loss MTAP:loss NF2:loss", "error"},
 		{"Loss of ATRX, IDH1 and TP53 mutated", "ATRX:loss IDH1 TP53", "error"},
 		{"EGFR and MET amplification (MET CN 12)", "EGFR:amp MET:amp", "error"},
 	} {

@@ -24,7 +24,7 @@ func shareSuffixes(clauses []clause) *FieldError {
 			first--
 		}
 		if first > 0 && isConjunction(clauses[first].joiner) && isBare(clauses[first].prefix) && isBare(clauses[first-1].tokens) &&
-			isPredicate(source.tokens) && statesLostExpression(clauses[first-1:last+1]) { // "expression of MTAP and p16 is lost"
+			isPredicate(source.tokens) && canJoinStains(clauses[first-1:last+1]) {
 			return newScopeError(clauses[first-1].gene)
 		}
 		start, isCertain := findSuffixList(clauses[first : last+1])

@@ -42,6 +42,8 @@ type token struct {
 	isCollective bool
 	// isLink is true for a word that is read as a comma, such as "but" and "with". No list continues across it.
 	isLink bool
+	// isAdditive is true for a link that can also mean "and", such as "along with".
+	isAdditive bool
 	// isAlias is true for a gene alone in parentheses after its other name, as in "HER2 (ERBB2)".
 	isAlias bool
 }

@@ -42,7 +42,7 @@ func addsKindToList(earlier []clause, segment clause) bool {
 		first--
 	}
 	prefix := earlier[first].prefix
-	return first < len(earlier)-1 && segment.joiner == "comma" && isBare(earlier[first].tokens) && introducesKind(prefix) &&
+	return first < len(earlier)-1 && (segment.joiner == "comma" || segment.joiner == "parenthesis") && isBare(earlier[first].tokens) && introducesKind(prefix) &&
 		len(listOtherKinds(prefix, segment.tokens)) > 0 && !completesLoss(prefix, segment.tokens)
 }
 
@@ -68,6 +68,12 @@ func statesLostExpression(list []clause) bool {
 	return namesOnlyExpression(list[0].prefix) && !hasResult(list[0].prefix) && containsValue(list[len(list)-1].tokens, classToken, "loss")
 }
 
+// canJoinStains reports whether the first gene of list, which is no marker, can be a stain like the others,
+// as in "expression of MTAP and p16 is lost" and "WT1 and ER positive".
+func canJoinStains(list []clause) bool {
+	return statesLostExpression(list) || isBare(list[0].prefix) && markerVariants[list[0].gene] == nil && receptorGenes[list[1].gene] != ""
+}
+
 // findSuffixList returns the index of the first clause that the words after list describe. It is 0 unless another description
 // precedes list, as in "mutations in KRAS and TP53, MET amplification". isCertain is false if a gene can have either.
 func findSuffixList(list []clause) (start int, isCertain bool) {
@@ -78,13 +84,15 @@ func findSuffixList(list []clause) (start int, isCertain bool) {
 	}
 	start = findSecondList(list)
 	switch {
+	case hasUncertainBoundary(list, start):
+		return start, false
 	case statesLostExpression(list) && start == 0:
 		isOneList := !slices.ContainsFunc(list[1:last], func(c clause) bool {
 			return c.joiner != "comma" && (c.joiner != "slash" || list[last].joiner != "slash")
 		})
 		return 0, isOneList && (isConjunction(list[last].joiner) || containsKind(prefix, colonToken))
 	case completesLoss(prefix, suffix) && start > 0:
-		return start, hasResult(suffix) || list[start].isLinked
+		return start, hasResult(suffix) || list[start].isLinked && !list[start].isAdditive
 	case completesLoss(prefix, suffix):
 		hasComma := slices.ContainsFunc(list[1:], func(c clause) bool { return c.joiner == "comma" })
 		return 0, !hasComma || !hasResult(suffix) && lossStainedGenes[list[last].gene]
@@ -108,6 +116,20 @@ func findSuffixList(list []clause) (start int, isCertain bool) {
 	return start, !deniesAlteration(suffix) && (start == 1 || !canHaveKinds(list[start-1].gene, listOtherKinds(prefix, suffix)))
 }
 
+// hasUncertainBoundary reports whether list can be divided elsewhere than at start, which is the result of findSecondList.
+func hasUncertainBoundary(list []clause, start int) bool {
+	last := len(list) - 1
+	prefix, suffix, isAfterComma := list[0].prefix, list[last].tokens, list[last].joiner == "comma"
+	switch {
+	case start > 0 && start < last && (list[start].isAdditive || isAfterComma && hasResult(suffix) || hasSpecificSubject(suffix) && !hasOnlyClasses(prefix, "mutation", "alteration")):
+		return true // "intact MLH1 and PMS2, MSH2, PTEN lost"
+	case startsDenial(prefix) && hasVerdict(suffix) && !deniesAlteration(suffix): // "no fusions in ALK or ROS1, RET fusion present"
+		return containsKind(prefix, negatorToken) && containsValue(suffix, resultToken, "detected") && (start > 0 || hasSubject(prefix) && hasSubject(suffix) && list[last].joiner != "or")
+	}
+	return isAfterComma && introducesKind(prefix) && containsValue(suffix, classToken, "truncating", "splice") && // "mutation in TP53, APC frameshift"
+		!containsValue(prefix, classToken, "truncating", "splice") && !hasSpecificSubject(suffix)
+}
+
 // findSecondList returns the index after the end of the first list of clauses, or 0 if it has no certain end.
 // A word such as "but" ends it, and so does a comma after its conjunction.
 func findSecondList(clauses []clause) int {
@@ -129,7 +151,7 @@ func canExtendResult(list []clause) bool {
 	if after, _ := interpretClause(previous.gene, source.tokens); before.findings != nil && slices.Equal(before.findings, after.findings) {
 		return false
 	}
-	if isConjunction(source.joiner) && slices.ContainsFunc(list[1:last], func(c clause) bool { return c.joiner == "comma" }) ||
+	if isConjunction(source.joiner) && slices.ContainsFunc(list[1:last], func(c clause) bool { return c.joiner == "comma" || c.joiner == "and" }) ||
 		last > 1 && previous.joiner == "comma" && isOnePanel(previous.gene, source.gene) {
 		return true
 	}

@@ -122,7 +122,10 @@ func applyQualifier(statement []token, index int, gene string, scope []token) *F
 	case "analyte": // "EGFR ctDNA" names a test
 		isValid = !isBare(statement) || containsValue(statement, separatorToken, "hyphen", "pair")
 	case "intensity":
-		isValid = !isBare(scope) && (!containsKind(before, negatorToken) || !containsKind(scope, negatorToken))
+		lossIndex := slices.IndexFunc(before, func(t token) bool { return t.kind == classToken && t.value == "loss" })
+		canEndLoss := lossIndex >= 0 && statement[lossIndex+1].kind == prepositionToken && before[index-1].kind != classToken && // "loss of PMS2, MLH1 strong staining"
+			namesOnlyExpression(scope) && !hasResult(scope)
+		isValid = !canEndLoss && !isBare(scope) && (!containsKind(before, negatorToken) || !containsKind(scope, negatorToken))
 	case "partial": // such a stain of HER2 or p16 is not positive, and that of a suppressor neither retained nor lost
 		isValid = containsValue(scope, classToken, "amp", "gain", "deletion") || canBeWeaklyPositive(gene, scope)
 	case "narrative", "possession", "reporting", "further", "contrast", "quantifier":

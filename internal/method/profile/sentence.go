@@ -84,7 +84,8 @@ func applyQuantifier(statement []token, index int) bool {
 		lastGeneIndex--
 	}
 	if lastGeneIndex < 2 || statement[lastGeneIndex-1].kind != separatorToken || !isBare(statement[:lastGeneIndex]) ||
-		hasResult(statement[:index]) || !hasResult(statement[index:]) {
+		hasResult(statement[:index]) || !hasResult(statement[index:]) ||
+		slices.ContainsFunc(listValues(statement[:index], geneToken), func(gene string) bool { return !canShareResult(gene, statement[lastGeneIndex].value) }) {
 		return false
 	}
 	statement[lastGeneIndex-1].value = "and"

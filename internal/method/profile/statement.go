@@ -28,6 +28,7 @@ type clause struct {
 	// isListMember is true if the clause was a gene alone and took the tokens of a later clause.
 	isListMember bool
 	startsList   bool // the prefix of an earlier clause does not apply to it
+	isAdditive   bool // joiner is a word such as "along with"
 	isLinked     bool // joiner is a word such as "but"
 	// isContinuation is true if the clause has no gene of its own, and isAlteration if its reading has an alteration.
 	isContinuation, isAlteration bool
@@ -335,9 +336,9 @@ func splitSegments(tokens []token) ([]clause, *FieldError) {
 			}
 			segments = append(segments, clause{})
 		case next.kind == separatorToken && current.gene == "" && len(current.tokens) == 0:
-			current.joiner, current.isLinked = next.value, current.isLinked || next.isLink
+			current.joiner, current.isLinked, current.isAdditive = next.value, current.isLinked || next.isLink, next.isAdditive
 		case next.kind == separatorToken:
-			segments = append(segments, clause{joiner: next.value, isLinked: next.isLink})
+			segments = append(segments, clause{joiner: next.value, isLinked: next.isLink, isAdditive: next.isAdditive})
 		case next.kind != geneToken && next.kind != pairToken:
 			current.tokens = append(current.tokens, next)
 		case current.gene == "":

@@ -286,10 +286,20 @@ func (p *textParser) interpretWords(current *statement, words []token) {
 	current.statementReading, current.err = interpretStatement(current.text, words)
 	input := SplitBiomarker(current.text)
 	symbol := p.vocabulary.geneSpellings[input.Gene]
-	if len(words) == len(current.words) && symbol != "" && symbol == input.Gene && input.String() == current.text && isCanonicalVariant(symbol, input.Variant) {
+	if len(words) == len(current.words) && symbol != "" && symbol == input.Gene && input.String() == current.text &&
+		(isCanonicalVariant(symbol, input.Variant) || current.err != nil && isCanonicalRange(input)) {
 		only := clause{gene: symbol, tokens: words[1:], isAlteration: input.IsAlteration()}
 		current.statementReading, current.err = statementReading{findings: []Biomarker{input}, clauses: []clause{only}}, nil
 	}
+}
+
+// isCanonicalRange reports whether input is the stored form of a change that canCountBases refuses in other spellings.
+func isCanonicalRange(input Biomarker) bool {
+	if !canCountBases(input.Gene, input.Variant, input.Variant) {
+		return false
+	}
+	variant, _ := normalizeChange(input.Gene, strings.ToUpper(input.Variant))
+	return variant == input.Variant
 }
 
 func (p *textParser) parseStatementWithGene(current *statement, isAfterHeading bool) {

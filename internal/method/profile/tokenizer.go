@@ -115,6 +115,7 @@ func (t *tokenizer) emitTokens(length int, tokens ...token) bool {
 				containsValue(t.tokens[max(len(t.tokens)-1, 0):], qualifierToken, "plural", "quantifier")
 		}
 		next.isLink = len(tokens) == 1 && next.value == "comma" && isLetter(phrase[0])
+		next.isAdditive = next.isLink && (strings.HasPrefix(phrase, "ALONG") || strings.HasPrefix(phrase, "TOGETHER") || phrase == "PLUS")
 		t.needsResult = t.needsResult || next == token{kind: fillerToken, value: "dependent"}
 		if next.kind != fillerToken {
 			t.tokens = append(t.tokens, next)

@@ -70,7 +70,7 @@ func (v *Vocabulary) parseBiomarker(input Biomarker, isKnownGene func(string) bo
 		}
 		return parsed
 	}
-	if isCanonicalVariant(symbol, variant) {
+	if isCanonicalVariant(symbol, variant) || isCanonicalRange(Biomarker{symbol, variant}) {
 		return ParsedFindings{Findings: []Biomarker{{symbol, variant}}}
 	}
 	var parsed ParsedFindings

@@ -15,10 +15,7 @@ func TestUpgradedNetworkChangesItsMethodWithItsVersion(t *testing.T) {
 		hasMethodVersion := func(expected int) bool {
 			return fmt.Sprint(s.submitQuery("--cancer-type LUAD").Method["version"]) == fmt.Sprint(expected)
 		}
-		initialVersion := answer.MethodVersion
-		if fixture := path.Base(s.t.Name()); fixture == "001" || fixture == "002" {
-			initialVersion = answer.MethodVersion2
-		}
+		initialVersion := map[string]int{"001": 2, "002": 2, "003": 3}[path.Base(s.t.Name())]
 		if !hasMethodVersion(initialVersion) {
 			s.t.Fatalf("an answer before raise-version does not have method version %d", initialVersion)
 		}
