@@ -21,4 +21,11 @@ The singular, `dose not given`, is still one dose.
 The `imports` fixer, a model, found that `FOLFOX; oxaliplatin omitted`, `FOLFOX, no oxaliplatin` and `FOLFOX, not given` counted for platinum, because no denial was compared with the drugs before it. They are ambiguous now.
 A first version of that rule also refused 10 of 265 trial cells that are definite, such as `capecitabine; CAPOX declined` and `FOLFOX + G-CSF (not given)`, so the subject must be one anticancer drug, or the whole clause.
 
+The `imports` tester, a model, found five more cells that counted a drug that was not given. In `carboplatin + paclitaxel; bevacizumab + olaparib (maintenance not started)`, the denial stayed in its parentheses,
+although it can describe the whole second clause. `FOLFOX -oxaliplatin`, `FOLFOX; oxaliplatin omitted due to neuropathy`, `FOLFOX x12, declined` and `pembrolizumab 0 mg` matched no denial.
+All are ambiguous now, and count for no therapy. Of the tester's 141 cells, 13 changed, all of these kinds.
+
+**Open.** `FOLFOX + Mvasi; Avastin not given` counts for nothing, with a note (`TestKnownIssueDeniedBrandDropsItsBiosimilar`). No fix was tried: the dictionary resolves both brands to one drug, and a rule on spellings would count `pembrolizumab; Keytruda not given`.
+A denial in unlisted words, such as `FOLFOX, cancelled`, is reported as an unknown drug, and the regimen counts (`TestKnownIssueUnlistedDenialCountsItsRegimen`). The list was not extended further, since each extension refused definite cells.
+
 **Test.** `TestRemarkInRegimenCountsNoAbsentDrug`, `TestOmittedBolusOrDayKeepsTheOtherDrugs`.

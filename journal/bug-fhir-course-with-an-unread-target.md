@@ -24,3 +24,8 @@ So does a summary such as "BRCA mutation analysis: See report" beside a variant 
 If a new target drops over a tenth of the patients, the next import of the same export needs `--confirm-removals`, as for case files.
 
 **Tests.** `TestCourseIsDroppedIfAResultOfItsTargetIsUnread`, `TestUnreadTargetKeepsATherapyThatIsStandardWithoutIt`, `TestKnownIssueCommentOnATargetDropsItsCourse`.
+
+The `imports` tester, a model, found two variants without a symbol that kept their course: one with the change in its value, and one dated over a year before the onset. Neither was marked as an unnamed variant.
+Both are now (`TestCourseIsDroppedIfAResultOfItsTargetIsUnread`, `TestVariantWithoutASymbolBeforeTheOnsetIsUnread`).
+
+**Open.** The gene `CDKN2A/B` is no symbol, so it drops a targeted course without a result of its target, with a remark (`TestKnownIssueGenePairDropsATargetedCourse`). No fix was tried, since it would guess genes from free text.

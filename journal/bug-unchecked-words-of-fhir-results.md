@@ -25,3 +25,6 @@ A variant of an "NGS panel with clonal hematopoiesis filtering" was left out. A 
 of a hospital that puts its laboratory's name there, and no rule tells that name from a qualifier.
 
 Tests: `TestDeniedLocalInvasionDoesNotClassifyASpecimen`, `TestResultReplacesOnlyItsKindOfSpecimenAndTest`, `TestUnreadResultReplacesOnlyAResultOfItsSubject`, `TestVariantNeedsTheSupportOfNameValueAndInterpretation`, `TestResultNeedsTheSupportOfNameAndValue`, `TestKnownIssueMiscodedTestCounts`.
+
+The `imports` tester, a model, found that an unlisted word after "with controls", as in `EGFR mutation PCR with internal control for exons 18-21`, made the result a description of the test.
+Its course counted without the finding, and the card asked for no review. Exons, a method or a clone now end the remark. After any other word, except a control's tissue or sample, the result is unread (`TestResultWithControlsIsReadOrMarkedUnread`).

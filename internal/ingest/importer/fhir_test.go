@@ -305,6 +305,7 @@ func TestCourseIsDroppedIfAResultOfItsTargetIsUnread(t *testing.T) {
 		"variant corrected":           {"erlotinib", []fhir.Object{indeterminate, newCorrection(indeterminate)}, 1},
 		"another variant corrected":   {"erlotinib", []fhir.Object{indeterminate, newCorrection(fhir.NewVariant("2020-01-05", "EGFR", "p.T790M"))}, 0},
 		"no symbol":                   {"osimertinib", []fhir.Object{unnamed}, 0},
+		"no symbol, change as value":  {"osimertinib", []fhir.Object{fhir.NewObservation("69548-6", "2020-01-05", "", "EGFR L858R")}, 0},
 		"no symbol, another drug":     {"cisplatin", []fhir.Object{unnamed}, 1},
 		"no symbol, known target":     {"olaparib", []fhir.Object{unnamed, fhir.NewVariant("2020-01-05", "BRCA2", "p.S1982fs")}, 1},
 		"no symbol, ROS1 fusion":      {"crizotinib", []fhir.Object{unnamed, newValue("ROS1 fusion", "Detected")}, 1},

@@ -21,3 +21,21 @@ func TestKnownIssueCommentOnATargetDropsItsCourse(t *testing.T) {
 	require.NoError(t, err)
 	require.KnownIssue(t, len(result.Courses), 1, 0)
 }
+
+func TestKnownIssueDeniedBrandDropsItsBiosimilar(t *testing.T) {
+	result, err := readCaseText(t, "patient_id,cancer_type,stage,line,biomarkers,regimen,outcome\na,COAD,IV,1,,FOLFOX + Mvasi; Avastin not given,PR\n", "")
+	require.NoError(t, err)
+	require.KnownIssue(t, strings.Contains(strings.Join(result.Courses[0].Drugs, "+"), "oxaliplatin"), true, false)
+}
+
+func TestKnownIssueGenePairDropsATargetedCourse(t *testing.T) {
+	result, err := readResources(t, fhir.NewVariant("2020-01-05", "CDKN2A/B", "loss"), fhir.NewAdministration("2020-01-10", "erlotinib"), response)
+	require.NoError(t, err)
+	require.KnownIssue(t, len(result.Courses), 1, 0)
+}
+
+func TestKnownIssueUnlistedDenialCountsItsRegimen(t *testing.T) {
+	result, err := readCaseText(t, "patient_id,cancer_type,stage,line,biomarkers,regimen,outcome\na,COAD,IV,1,,FOLFOX; cancelled,PR\n", "")
+	require.NoError(t, err)
+	require.KnownIssue(t, strings.Contains(strings.Join(result.Courses[0].Drugs, "+"), "oxaliplatin"), false, true)
+}

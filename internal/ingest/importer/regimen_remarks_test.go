@@ -31,6 +31,9 @@ func TestRemarkInRegimenCountsNoAbsentDrug(t *testing.T) {
 		"docetaxel; trastuzumab + pertuzumab doses not given": "(other)", "docetaxel; trastuzumab + pertuzumab (Perjeta) planned": "(other)",
 		"docetaxel; trastuzumab + pertuzumab (both not given)": "(other)", "carboplatin + pemetrexed (carboplatin not given)": "(other)",
 		"FOLFOX; oxaliplatin omitted": "(other)", "FOLFOX, no oxaliplatin": "(other)", "FOLFOX, not given": "(other)", "carboplatin + pemetrexed (chemo declined)": "(other)",
+		"carboplatin + paclitaxel; bevacizumab + olaparib (maintenance not started)": "(other)", "carboplatin/paclitaxel, pembrolizumab/pemetrexed (maintenance declined)": "(other)",
+		"FOLFOX -oxaliplatin": "(other)", "FOLFOX - oxaliplatin + bevacizumab": "(other)", "carboplatin + pembrolizumab 0 mg": "(other)", "FOLFOX x12, declined": "(other)",
+		"FOLFOX; oxaliplatin omitted due to neuropathy": "(other)", "FOLFOX; oxaliplatin was not given": "(other)", "FOLFOX; oxaliplatin never given": "(other)",
 		"docetaxel, no trastuzumab": "docetaxel+no trastuzumab", "FOLFOX, surgery planned": "fluorouracil+oxaliplatin+surgery planned",
 		"carboplatin + pemetrexed, then pemetrexed alone": "carboplatin+pemetrexed",
 	} {
@@ -57,6 +60,8 @@ func TestOmittedBolusOrDayKeepsTheOtherDrugs(t *testing.T) {
 		"carboplatin + pemetrexed (pemetrexed maintenance planned)": "carboplatin", "carboplatin + paclitaxel x6 cycles planned": "carboplatin",
 		"carboplatin + gemcitabine day 8 doses omitted": "carboplatin", "FOLFOX, oxaliplatin doses omitted": "fluorouracil", "FOLFOX, 5-FU bolus (omitted)": "fluorouracil",
 		"FOLFOX + G-CSF (not given)": "oxaliplatin", "capecitabine; CAPOX declined": "capecitabine", "dabrafenib; MEK inhibitor declined": "dabrafenib",
+		"FOLFOX - bevacizumab": "oxaliplatin", "FOLFOX - oxaliplatin, 5-FU, leucovorin": "oxaliplatin", "carboplatin + pembrolizumab - Keytruda": "pembrolizumab",
+		"FOLFOX; oxaliplatin omitted due to neuropathy after cycle 8": "oxaliplatin", "carboplatin, pemetrexed, pembrolizumab (maintenance planned)": "carboplatin",
 		"FOLFOX; bevacizumab omitted": "oxaliplatin", "carboplatin + paclitaxel as planned": "carboplatin",
 		"FOLFOX (without bevacizumab), cetuximab": "cetuximab", "carboplatin + gemcitabine (day 8 omitted)": "carboplatin",
 	} {

@@ -83,7 +83,7 @@ func hasOpenAbsence(name string) bool {
 }
 
 const (
-	definiteDenial = `(?:not (?:given|started|administered)|declined|refused|omitted)`
+	definiteDenial = `(?:(?:not|never) (?:given|started|administered)|declined|refused|omitted)`
 	trailingDenial = `(?:` + definiteDenial + `|planned|recommended)`
 )
 
@@ -106,18 +106,52 @@ func rewriteDeniedDoses(name string) string {
 	return groups[1] + groups[2] + groups[4]
 }
 
-// isConfinedDenial reports whether subject, which follows earlierItems and precedes a denial, ends in an open parenthesis with another treatment, as in "pemetrexed (G-CSF".
-func isConfinedDenial(earlierItems []string, subject string) bool {
+// isConfinedDenial reports whether subject, which follows earlierItems in name and precedes a denial, ends in an open parenthesis with another treatment, as in "pemetrexed (G-CSF".
+func isConfinedDenial(name string, earlierItems []string, subject string) bool {
 	index := strings.LastIndexAny(subject, "()")
 	if index < 0 || subject[index] != '(' {
 		return false
 	}
 	denied := strings.TrimSpace(subject[index+1:])
-	return laterPhasePattern.MatchString(denied) ||
-		!strings.Contains(strings.ToLower(denied), "chemo") && isOtherTreatment(strings.Join(earlierItems, "+")+"+"+subject[:index], denied)
+	if laterPhasePattern.MatchString(denied) {
+		return len(listAnticancerDrugs(denied)) > 0 || !hasLaterCombination(name[:max(strings.LastIndexByte(name, '('), 0)])
+	}
+	return !strings.Contains(strings.ToLower(denied), "chemo") && isOtherTreatment(strings.Join(earlierItems, "+")+"+"+subject[:index], denied)
+}
+
+// hasLaterCombination reports whether text has a clause with a drug and then several more drugs, which a remark on a later phase can describe.
+func hasLaterCombination(text string) bool {
+	hasJoinedDrugs := drugJoinerPattern.MatchString(text)
+	return slices.ContainsFunc(clauseSeparatorPattern.FindAllStringIndex(text, maxRestrictionCount), func(bounds []int) bool {
+		return (text[bounds[0]] != ',' || hasJoinedDrugs) && len(listAnticancerDrugs(text[:bounds[0]])) > 0 && len(listAnticancerDrugs(text[bounds[1]:])) > 1
+	})
+}
+
+// subtractsListedDrug reports whether a dash in name can be a minus before one drug of a named regimen, as in "FOLFOX -oxaliplatin".
+func subtractsListedDrug(name string) bool {
+	groups := subtractionPattern.FindStringSubmatch(name)
+	return groups != nil && len(listAnticancerDrugs(groups[2])) == 1 && slices.ContainsFunc(drug.SplitRegimen(groups[1]), func(item string) bool {
+		return len(listAnticancerDrugs(item)) > len(drug.ListNameWords(item)) && containsDrugOf(item, groups[2]) && !containsDrugOf(item, groups[3])
+	})
+}
+
+// hasZeroDose reports whether name gives an anticancer drug the dose 0 mg for the whole course.
+func hasZeroDose(name string) bool {
+	groups := zeroDosePattern.FindStringSubmatch(name)
+	return groups != nil && len(listAnticancerDrugs(groups[1])) > 0 && !namesPartOfCourse(name)
 }
 
 var (
+	// clauseSeparatorPattern matches the end of a clause. A comma is one only if drugJoinerPattern matches another separator of drugs.
+	clauseSeparatorPattern = regexp.MustCompile(`(?i)[;,\n>→]|\b(?:then|followed by)\b`)
+	drugJoinerPattern      = regexp.MustCompile(`(?i)[+&]|[a-z]{3} ?/ ?[a-z]{3}`)
+	// subtractionPattern matches a dash before one word. Its groups are the earlier text, the word and the later items.
+	subtractionPattern = regexp.MustCompile(`^(.+)\s[-−–] ?([\w-]+)\s*(?:[+,;](.*))?$`)
+	zeroDosePattern    = regexp.MustCompile(`(?i)([\w-]+) \(?0 ?mg\b`)
+	// denialReasonPattern matches a last denial, which is its first group, with an auxiliary verb or a reason.
+	denialReasonPattern = regexp.MustCompile(`(?i)\b(?:(?:was|were) )?(` + definiteDenial + `)(?: (?:due to|because of|owing to|secondary to) [\w -]+)?(\)?\.?)$`)
+	// finalCountPattern matches a count of cycles before a last remark, which is its group. The count can be the planned one.
+	finalCountPattern = regexp.MustCompile(`(?i)\bx ?\d+(?: cycles)?\s*([,;(][^,;(]+)$`)
 	// finalDenialPattern matches a regimen and a last remark with a denial. Its second or third group has the denial's subject.
 	finalDenialPattern = regexp.MustCompile(`(?i)^(.+)[,;(]\s*(?:no ([^,;()]+?)|([^,;()]+?) ` + definiteDenial + `(?: by [\w ]+)?)\)?\.?$`)
 	// clauseDenialPattern matches a last clause and a remark that denies all of it. Its group is the clause.
@@ -126,6 +160,9 @@ var (
 
 // deniesListedDrug reports whether a last remark without a schedule denies a drug that name lists, as in "FOLFOX; oxaliplatin omitted" and "FOLFOX, not given".
 func deniesListedDrug(name string) bool {
+	if name = finalCountPattern.ReplaceAllString(name, "$1"); !namesPartOfCourse(denialReasonPattern.FindString(name)) {
+		name = denialReasonPattern.ReplaceAllString(name, "$1$2")
+	}
 	if groups := clauseDenialPattern.FindStringSubmatch(name); groups != nil {
 		items := drug.SplitRegimen(groups[1])
 		return len(items) > 0 && len(listAnticancerDrugs(items[len(items)-1])) > 0 && !namesPartOfCourse(groups[1]) && len(listAnticancerDrugs(groups[0])) > 0
@@ -163,7 +200,7 @@ func hasOpenDenial(name string) bool {
 		isClosed := strings.HasSuffix(groups[1], ")") && !strings.Contains(groups[1], "(")
 		startsClause := strings.Contains(strings.ToLower(name), "; "+strings.ToLower(item))
 		if !isClosed && len(listAnticancerDrugs(groups[1])) > 0 && isDrug(index+1) ||
-			len(listAnticancerDrugs(groups[2])) > 0 && !startsClause && isDrug(index-1) && !isConfinedDenial(items[:index], groups[2]) {
+			len(listAnticancerDrugs(groups[2])) > 0 && !startsClause && isDrug(index-1) && !isConfinedDenial(name, items[:index], groups[2]) {
 			return true
 		}
 	}
@@ -181,7 +218,8 @@ var restrictionPattern = regexp.MustCompile(`(?i)[(,;:]\s*(?:([^(),;:]+?)\s+(?:o
 // restrictsRegimen reports whether a remark in name keeps or omits only some of the drugs that precede it.
 func restrictsRegimen(name string) bool {
 	rewritten := rewriteAbbreviations(name)
-	return hasOpenAbsence(rewritten) || deniesListedDrug(rewritten) || hasOpenDenial(removeAbsentItem(rewritten)) || slices.ContainsFunc(restrictionPattern.FindAllStringIndex(name, maxRestrictionCount), func(bounds []int) bool {
+	return hasOpenAbsence(rewritten) || deniesListedDrug(rewritten) || subtractsListedDrug(rewritten) || hasZeroDose(rewritten) ||
+		hasOpenDenial(removeAbsentItem(rewritten)) || slices.ContainsFunc(restrictionPattern.FindAllStringIndex(name, maxRestrictionCount), func(bounds []int) bool {
 		groups := restrictionPattern.FindStringSubmatch(name[bounds[0]:bounds[1]])
 		subject := strings.Join(groups[1:], "")
 		// "alone" and "monotherapy" never restrict a schedule.

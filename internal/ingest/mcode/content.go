@@ -88,7 +88,7 @@ func (c *Collector) readContent(item *resource, isTestData bool) (read content) 
 		read = readDrug(item) // for references to it, and for FindOrderedMedication
 	case item.isVoid():
 	case item.ResourceType == "Specimen":
-		read.result.isPlasma, read.result.isOtherTissue = item.isPlasma(), item.isOtherTissue()
+		read.result.isPlasma, read.result.tissue, read.result.sample = item.isPlasma(), item.classifyTissue(), item.describeSample()
 	case isTestData:
 		read.kind, read.note = kindSkipped, "the resource is labelled as test data"
 	case len(item.ModifierExtension) > 0:
@@ -102,7 +102,9 @@ func (c *Collector) readContent(item *resource, isTestData bool) (read content) 
 	default:
 		read = c.readObservation(item)
 		read.result.isPlasma = (read.kind == kindMarkerTest || read.kind == kindVariant) && item.isPlasma()
-		read.result.isOtherTissue = (read.kind == kindMarkerTest || read.kind == kindVariant) && item.isOtherTissue()
+		if read.kind == kindMarkerTest || read.kind == kindVariant {
+			read.result.tissue, read.result.sample, read.result.statedMethod = item.classifyTissue(), item.describeSample(), foldConcepts(decodeList[concept](item.Method)...)
+		}
 		read.result.hasNegativeValue = (read.kind == kindMarkerTest || read.kind == kindVariant) && item.hasNegativeValue()
 		read.result.isSequencing = read.kind == kindMarkerTest && item.isSequencing()
 		if read.statusRank = getStatusRank(item.Status); read.kind == kindMarkerTest || read.kind == kindVariant && !item.isVariant() {

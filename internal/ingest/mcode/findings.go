@@ -29,8 +29,12 @@ type testResult struct {
 	// doubtfulGene is set if a finding of that gene is kept, but can be no alteration.
 	doubtfulGene string
 	// testCode holds the codes and names of the test. It is empty for a genomic variant observation.
-	testCode                                          string
-	isGermline, isPlasma, isSequencing, isOtherTissue bool
+	testCode                           string
+	isGermline, isPlasma, isSequencing bool
+	tissue                             tissueClass
+	sample                             sampleDescription
+	// statedMethod is the folded Observation.method.
+	statedMethod string
 	// isEquivocalStain is true for the HER2 score 2+.
 	isEquivocalStain bool
 	// hasNegativeValue is true if the value is negative, with no other remark than one on its correction.
@@ -40,6 +44,18 @@ type testResult struct {
 
 func (r *testResult) addFinding(biomarker profile.Biomarker) {
 	r.biomarkers += newStringList([]string{biomarker.Gene, biomarker.Variant})
+}
+
+// markUnread replaces the findings of c with a note and their unread genes. A marker result still outdates earlier ones.
+func (c *content) markUnread(reason string) {
+	for pair := range slices.Chunk((c.result.biomarkers + c.result.panelVariants).listItems(), 2) {
+		c.note = reason
+		c.result.unreadGenes += newStringList(pair[:1])
+	}
+	if c.kind == kindMarkerTest {
+		c.result.emptyResults += c.result.biomarkers
+	}
+	c.result.biomarkers, c.result.panelVariants = "", ""
 }
 
 // finding is a biomarker. Its Date is that of the sample.
@@ -57,12 +73,14 @@ type finding struct {
 	hasNoFinding     bool
 	isEquivocalStain bool
 	// These identify the test and the sample, and order the results of both.
-	method, testCode, specimen                 string
+	sample                                     sampleDescription
+	method, statedMethod, testCode, specimen   string
 	statusRank                                 int
 	issueTime                                  int64
 	isPlasma, isSequencing                     bool
 	hasOnlyIssueDate                           bool
 	isReplaced, isContradicted, mayBeCorrected bool
+	mayBeReplaced                              bool
 }
 
 func (b *chartBuilder) addFindings(item *record, read *content) {
@@ -71,14 +89,14 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 	}
 	stated := item.dates.Value()
 	sampleDate, reportDate := cmp.Or(stated.start, stated.recorded), cmp.Or(b.cleanDate(stated.recorded), b.cleanDate(stated.start))
-	isPlasma, isOtherTissue := read.result.isPlasma, read.result.isOtherTissue
+	isPlasma, tissue, sample := read.result.isPlasma, read.result.tissue, read.result.sample
 	if specimen := b.records[b.resolveReference(item.references.Value().specimen)]; specimen != nil {
 		sampleDate, isPlasma = cmp.Or(b.cleanDate(specimen.dates.Value().start), sampleDate), isPlasma || specimen.content.Value().result.isPlasma
-		isOtherTissue = isOtherTissue || specimen.content.Value().result.isOtherTissue
+		tissue, sample = max(tissue, specimen.content.Value().result.tissue), specimen.content.Value().result.sample.mergeWith(sample)
 	}
 	next := finding{
 		Origin: Origin{Key: item.key, Date: cmp.Or(b.cleanDate(sampleDate), reportDate)}, reportDate: reportDate,
-		isGermline: read.result.isGermline, isPlasma: isPlasma,
+		isGermline: read.result.isGermline, isPlasma: isPlasma, sample: sample, statedMethod: read.result.statedMethod,
 		testCode: read.result.testCode, specimen: b.resolveReference(item.references.Value().specimen), statusRank: read.statusRank, issueTime: item.issueTime,
 	}
 	next.hasOnlyIssueDate = stated.start == "" && next.Date == reportDate
@@ -91,7 +109,7 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 		next.Cancers, exclusion = b.Cancers, ""
 	} else if len(next.Cancers) == 0 {
 		exclusion = reasonBeforeDiagnosis
-	} else if isOtherTissue {
+	} else if tissue == tissueOther {
 		exclusion = cmp.Or(exclusion, reasonOtherTissue)
 	}
 	if exclusion = cmp.Or(b.exclusionsByKey[item.key], exclusion); exclusion != "" {
@@ -102,8 +120,16 @@ func (b *chartBuilder) addFindings(item *record, read *content) {
 				genes = append(genes, pair[0])
 			}
 		}
+		isUnnamedVariant := exclusion == reasonBeforeDiagnosis && read.result.isUnnamedVariant
+		if isUnnamedVariant {
+			genes = append(genes, AnyGene)
+		}
 		addNote(exclusion, genes...)
+		b.Notes[len(b.Notes)-1].IsUnnamedVariant = isUnnamedVariant
 		return
+	}
+	if tissue == tissueUncertain && !next.isGermline {
+		read.markUnread("the specimen's description leaves open whether it contains invasive tumor")
 	}
 	if read.note != "" {
 		addNote(read.note, read.result.unreadGenes.listItems()...)

@@ -232,7 +232,7 @@ func (c *Collector) listPanelTests(item *resource) []*resource {
 		return nil
 	}
 	var subject string // The panel's subject is that of each test. Its other words are not.
-	if names := joinNames(item.Code); namesOnlyOtherTissue(names) {
+	if names := joinNames(item.Code); classifyTissueNames(names) != tissueTumor {
 		subject = "DCIS"
 	} else if earlierResultPattern.MatchString(names) {
 		subject = "previous"
@@ -309,6 +309,12 @@ func (c *Collector) readTestValue(item *resource, identified identifiedTest) con
 	if named, err := c.normalizeBiomarker(test.gene, ""); err == nil && test.isMutationTest {
 		test.gene = named.Gene // the name of a test can have an alias, such as HER2
 	}
+	if isDetail && hasUnreadControlRemark(names) && (!test.isMutationTest || result != resultNegative) {
+		if !test.isMutationTest {
+			read.result.method = item.getMarkerMethod()
+		}
+		return c.markUnreadName(read, test)
+	}
 	if isDetail {
 		if read.note = "the Observation describes the test, and is no result"; test.isMutationTest && result == resultPositive {
 			read.result.unreadGenes = newStringList([]string{test.gene})
@@ -328,9 +334,7 @@ func (c *Collector) readTestValue(item *resource, identified identifiedTest) con
 	spellings := append(listResults(item.getValue()), slices.DeleteFunc(listResults(item.Interpretation...), func(spelling string) bool {
 		return test.gene != "TMB" && test.gene != "MSI" && isRangeFlag(spelling) && (test.gene != "CD274" || mapping.Fold(spelling) != "high" || !item.hasHighExpression())
 	})...)
-	if read.result.method = methodStain; item.Code.hasCode(hybridizationCodes...) || hybridizationPattern.MatchString(joinNames(append(decodeList[concept](item.Method), item.Code)...)) {
-		read.result.method = methodHybridization
-	}
+	read.result.method = item.getMarkerMethod()
 	if match := scorePattern.FindStringSubmatch(joinNames(item.Code, item.getValue())); match != nil && test.gene == "CD274" {
 		read.result.method = map[bool]string{true: methodCombinedScore, false: methodImmuneScore}[match[1] != ""]
 		if item.hasOnlyNumber() && getValueText(item) != "" && !tumorScorePattern.MatchString(names) { // A percentage alone would be a TPS.
@@ -367,10 +371,7 @@ func (c *Collector) readTestValue(item *resource, identified identifiedTest) con
 		}
 		return read
 	case result != "" && !isAccounted, result == "" && isMeasureOfUnknownSubject(item, identified, words), result == resultPositive && isScreeningStain(item, test):
-		if read.note, read.result.unreadGenes = reasonUnreadName, newStringList([]string{test.gene}); !test.isMutationTest {
-			c.addEmptyResult(&read, test.gene, cmp.Or(test.positiveVariant, "deficient"))
-		}
-		return read
+		return c.markUnreadName(read, test)
 	case result == resultNegative && test.isMutationTest:
 		read.note = "the tested variants are reported as absent"
 		c.addEmptyResult(&read, test.gene, test.positiveVariant)
@@ -408,6 +409,22 @@ func (c *Collector) readTestValue(item *resource, identified identifiedTest) con
 			test.positiveVariant = cmp.Or(test.positiveVariant, "deficient")
 		}
 		c.addEmptyResult(&read, test.gene, test.positiveVariant)
+	}
+	return read
+}
+
+// getMarkerMethod returns methodHybridization or methodStain.
+func (r *resource) getMarkerMethod() string {
+	if r.Code.hasCode(hybridizationCodes...) || hybridizationPattern.MatchString(joinNames(append(decodeList[concept](r.Method), r.Code)...)) {
+		return methodHybridization
+	}
+	return methodStain
+}
+
+// markUnreadName returns read as an unread result of test, whose name is not understood.
+func (c *Collector) markUnreadName(read content, test assay) content {
+	if read.note, read.result.unreadGenes = reasonUnreadName, newStringList([]string{test.gene}); !test.isMutationTest {
+		c.addEmptyResult(&read, test.gene, cmp.Or(test.positiveVariant, "deficient"))
 	}
 	return read
 }

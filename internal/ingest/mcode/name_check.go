@@ -44,7 +44,12 @@ var (
 	validControlPattern = regexp.MustCompile(`(?i)[,;(] ?(?:(?:in|ex)ternal )?controls? (?:cells )?(?:present|adequate|valid|appropriate)\)?`)
 	// includedControlPattern matches a remark in a test's name that it has controls, which are then not its subject.
 	// Its group ends the phrase, because a noun such as "tissue" would name the control's material.
-	includedControlPattern = regexp.MustCompile(`(?i)\bwith (?:(?:in|ex)ternal |positive |appropriate )?controls?( *(?:$|[\n,;:.()\[\]])| +(?:[-–] |(?:and|by|in|on|using|via|present)\b))`)
+	includedControlPattern = regexp.MustCompile(`(?i)\bwith (?:(?:in|ex)ternal |positive |appropriate )?controls?( *(?:$|[\n,;:.()\[\]])| +(?:[-–] |(?:and|by|in|on|using|via|present|for (?:exon|codon)s?)\b|(?:IHC|FISH|PCR|22C3|28-8|SP\d+|D5F3|4B5)(?:$|\n)))`)
+	// controlRemarkPattern matches any remark that a test has controls, and controlMaterialPattern the material of a control.
+	controlRemarkPattern   = regexp.MustCompile(`(?i)\b(?:with|w/|including) (?:[\w/]+ ){0,4}controls?\b`)
+	controlMaterialPattern = regexp.MustCompile(`(?i)\bcontrol (?:tissue|sample)\b`)
+	// controlsBeforeSpecimenPattern matches a plural, which cannot qualify the specimen in its group.
+	controlsBeforeSpecimenPattern = regexp.MustCompile(`(?im)\bcontrols (FFPE)$`)
 	// controlRunPattern matches the name of a run whose result can be that of its controls.
 	controlRunPattern = regexp.MustCompile(`(?i)\b(?:QC|batch|lot|validation|verification|calibration|run with (?:positive |external )?control)\b`)
 	// panelFilterPattern matches a remark on the variants that a panel does not report. Its group is the word for the panel.
@@ -103,7 +108,11 @@ func (c *Collector) readMarkerTest(item *resource) content {
 			c.addEmptyResult(&read, test.gene, test.positiveVariant)
 		}
 	}
-	if !isCorrection && namesOtherSubject(test.gene, joinNames(item.Code)) { // It is no later result of the tumor.
+	names := joinNames(item.Code)
+	if hasUnreadControlRemark(names) {
+		names = controlRemarkPattern.ReplaceAllString(names, "")
+	}
+	if !isCorrection && namesOtherSubject(test.gene, names) { // It is no later result of the tumor.
 		read.result.emptyResults = ""
 	}
 	return read
@@ -283,8 +292,15 @@ func namesOtherSubject(gene, names string) bool {
 	return otherTissuePattern.MatchString(names) || otherSubjectPattern.MatchString(names) || slices.Contains([]string{"ER", "PR", "ERBB2"}, gene) && otherCellPattern.MatchString(names)
 }
 
+// hasUnreadControlRemark reports whether names can be those of a patient's test with controls, as well as those of the controls.
+func hasUnreadControlRemark(names string) bool {
+	return controlRemarkPattern.MatchString(names) && !controlRunPattern.MatchString(names) && !controlMaterialPattern.MatchString(names) &&
+		!assayDetailPattern.MatchString(controlRemarkPattern.ReplaceAllString(names, ""))
+}
+
 // removeIncludedControls removes from names each remark that a patient's test has controls.
 func removeIncludedControls(names string) string {
+	names = controlsBeforeSpecimenPattern.ReplaceAllString(names, "controls, $1")
 	if !includedControlPattern.MatchString(names) || controlRunPattern.MatchString(names) {
 		return names
 	}

@@ -40,22 +40,22 @@ type resource struct {
 	Encounter          reference       `json:"encounter"`
 
 	// Observation, MedicationAdministration and MedicationStatement
-	EffectiveDateTime    string          `json:"effectiveDateTime"`
-	EffectiveInstant     string          `json:"effectiveInstant"`
-	Issued               string          `json:"issued"`
-	EffectivePeriod      period          `json:"effectivePeriod"`
-	Focus                []reference     `json:"focus"`
-	Specimen             reference       `json:"specimen"`
-	DerivedFrom          []reference     `json:"derivedFrom"`
-	ValueCodeableConcept concept         `json:"valueCodeableConcept"`
-	ValueString          string          `json:"valueString"`
-	ValueBoolean         *bool           `json:"valueBoolean"`
-	ValueQuantity        json.RawMessage `json:"valueQuantity"`
-	ValueInteger         json.RawMessage `json:"valueInteger"`
-	ValueRange           json.RawMessage `json:"valueRange"`
-	Method               json.RawMessage `json:"method"`
-	Interpretation       []concept       `json:"interpretation"`
-	Component            []component     `json:"component"`
+	EffectiveDateTime    string            `json:"effectiveDateTime"`
+	EffectiveInstant     string            `json:"effectiveInstant"`
+	Issued               string            `json:"issued"`
+	EffectivePeriod      period            `json:"effectivePeriod"`
+	Focus                []reference       `json:"focus"`
+	Specimen             specimenReference `json:"specimen"`
+	DerivedFrom          []reference       `json:"derivedFrom"`
+	ValueCodeableConcept concept           `json:"valueCodeableConcept"`
+	ValueString          string            `json:"valueString"`
+	ValueBoolean         *bool             `json:"valueBoolean"`
+	ValueQuantity        json.RawMessage   `json:"valueQuantity"`
+	ValueInteger         json.RawMessage   `json:"valueInteger"`
+	ValueRange           json.RawMessage   `json:"valueRange"`
+	Method               json.RawMessage   `json:"method"`
+	Interpretation       []concept         `json:"interpretation"`
+	Component            []component       `json:"component"`
 
 	// Medication, MedicationRequest, MedicationAdministration and MedicationStatement
 	Intent                    string           `json:"intent"`
@@ -76,9 +76,11 @@ type resource struct {
 	DispenseRequest           *dispenseRequest `json:"dispenseRequest"`
 
 	// Specimen and Encounter
-	Type       json.RawMessage `json:"type"`
-	Collection collection      `json:"collection"`
-	Period     period          `json:"period"`
+	Identifier          json.RawMessage `json:"identifier"`
+	AccessionIdentifier json.RawMessage `json:"accessionIdentifier"`
+	Type                json.RawMessage `json:"type"`
+	Collection          collection      `json:"collection"`
+	Period              period          `json:"period"`
 }
 
 // decodeList decodes an element that is one object or an array. An absent element gives no item.
@@ -141,6 +143,12 @@ type component struct {
 type reference struct {
 	Reference string `json:"reference"`
 	Display   string `json:"display"`
+}
+
+type specimenReference struct {
+	Reference  string          `json:"reference"`
+	Display    string          `json:"display"`
+	Identifier json.RawMessage `json:"identifier"`
 }
 
 type coding struct {

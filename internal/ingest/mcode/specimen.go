@@ -10,12 +10,44 @@ var (
 	plasmaPattern = regexp.MustCompile(`(?i)\b(?:plasma|serum|blood|c[tf]DNA|bTMB|liquid biopsy|cell[- ]free|circulating)\b`)
 	// tissuePattern matches a name that plasmaPattern misreads, such as LOINC's "in Blood or Tissue".
 	tissuePattern      = regexp.MustCompile(`(?i)\btissue\b|\bFFPE\b|plasma cell`)
-	nonInvasivePattern = regexp.MustCompile(`(?i)\b(?:[DL]CIS|(?:adeno)?carcinoma in[- ]situ|(?:no|without|negative for|non)[- ]?invasi(?:ve|on)(?: (?:\w+ )?(?:carcinoma|cancer))?|in[- ]situ (?:component|carcinoma|lesion)|(?:benign|non-?neoplastic) (?:\w+ )?(?:tissue|ducts?|glands?|epithelium))\b`)
-	invasivePattern    = regexp.MustCompile(`(?i)invasi|infiltrating|\bI[DL]C\b|SCLC\b|(?:carcin|melan|sarc)oma|cancer (?:and|with)\b|metasta|\btumou?r (?:and|with)\b|blood|plasma|liquid|c[tf]DNA`)
-	sequencingPattern  = regexp.MustCompile(`(?i)\bNGS\b|sequencing`)
+	nonInvasivePattern = regexp.MustCompile(`(?i)\b(?:[DL]CIS|(?:adeno)?carcinoma in[- ]situ|(?:no|without|negative for|non)[- ]?invasi(?:ve|on)(?: (?:\w+ )?(?:carcinoma|cancer))?|in[- ]situ (?:component|(?:ductal |lobular )?carcinoma|lesion)|(?:benign|non-?neoplastic) (?:\w+ )?(?:tissue|ducts?|glands?|epithelium))\b|` +
+		`\b(?:adeno)?carcinoma(?:, | \()in[- ]situ\)? *(?:$|[\n,;.])`)
+	invasivePattern   = regexp.MustCompile(`(?i)invasi|infiltrating|\bI[DL]C\b|SCLC\b|(?:carcin|melan|sarc)oma|cancer (?:and|with)\b|metasta|\btumou?r (?:and|with)\b|blood|plasma|liquid|c[tf]DNA`)
+	sequencingPattern = regexp.MustCompile(`(?i)\bNGS\b|sequencing`)
 	// localDenialPattern matches a denied invasion of one structure, such as the pleura or the margins, which an invasive tumor can have as well as an in situ lesion.
 	localDenialPattern = regexp.MustCompile(`(?i)\b(?:no|without|negative for) (?:invasion (?:of|into|through|beyond)|evidence of invasion|(?:evidence of )?(?:[\w-]+ or )?(?:[\w-]+ |micro-?)invasion)\b|` +
 		`\b(?:margins|pleura|capsule|serosa|vessels|chest wall)(?::| is| are)? (?:no|without|negative for) invasi(?:on|ve (?:carcinoma|cancer))\b`)
+	// tumorDenialPattern matches a denied tumor. partDenialPattern matches one whose subject is a further structure, as in "Mastectomy, nodes negative for carcinoma".
+	tumorDenialPattern = regexp.MustCompile(`(?i)` + tumorDenial)
+	partDenialPattern  = regexp.MustCompile(`(?i)(?:[,;.(]| - |\b(?:with|and)\b) *(?:[\w/-]+:? +){1,4}` + tumorDenial)
+	// structureDenialPattern matches the start of a denial in a structure that a report on an invasive tumor assesses.
+	structureDenialPattern = regexp.MustCompile(`(?i)\b(?:margins?|nodes|pleura|capsule|serosa|vessels)(?::| is| are)? (?:no|without|negative for|free of)\b`)
+	// otherDenialPattern matches a denied in situ lesion or metastasis, which says nothing of the primary tumor.
+	otherDenialPattern = regexp.MustCompile(`(?i)` + leadingDenial + `(?:` + inSituLesion + `|metastas[ie]s)\b|\b` + inSituLesion + trailingDenial)
+	// stromalDenialPattern matches a denial of the invasion that distinguishes a cancer from an in situ lesion.
+	stromalDenialPattern = regexp.MustCompile(`(?i)` + leadingDenial + `(?:(?:stromal |micro-?)invasion|invasion \w+ (?:the )?(?:stroma|basement membrane|dermis)|invasion` + phraseEnd + `)|(?:^|[\n,;]) *invasion` + trailingDenial)
+	// cancerNounPattern and tumorNounPattern match a lesion that can be invasive or in situ.
+	cancerNounPattern = regexp.MustCompile(`(?i)\b(?:cancer|NST)\b`)
+	tumorNounPattern  = regexp.MustCompile(cancerNounPattern.String() + `|\btumou?r\b`)
+)
+
+// Parts of the patterns for the denials in a specimen's description.
+const (
+	leadingDenial  = `\b(?:no|without|negative for|free of) (?:(?:evidence of|residual|definite|associated|viable) )*`
+	trailingDenial = `(?::| is)? (?:absent|not (?:identified|seen|present))\b`
+	phraseEnd      = `(?: (?:is )?(?:identified|seen|present|found))? *(?:$|[\n,;.()])`
+	inSituLesion   = `(?:[DL]CIS(?:(?: or |/)[DL]CIS)?|(?:ductal |lobular )?carcinoma in[- ]situ|in[- ]situ (?:component|carcinoma|lesion))`
+	tumorDenial    = `(?:` + leadingDenial + `(?:(?:` + inSituLesion + `|in[- ]situ|atypia|dysplasia) or )?(?:(?:invasive|metastatic) (?:\w+ )?)?(?:(?:adeno)?carcinoma|melanoma|cancer|malignancy|tumou?r)(?: or ` + inSituLesion + `)?` + phraseEnd +
+		`|\binvasive (?:carcinoma|cancer)` + trailingDenial + `)`
+)
+
+// tissueClass says whether a specimen is of the invasive tumor. Of two descriptions, the greater class holds.
+type tissueClass byte
+
+const (
+	tissueTumor tissueClass = iota
+	tissueUncertain
+	tissueOther // an in situ lesion or tissue without tumor
 )
 
 // plasmaCodes are the SNOMED CT and HL7 v2 specimen types of blood, plasma and serum.
@@ -30,16 +62,36 @@ func (r *resource) isPlasma() bool {
 	})
 }
 
-// isOtherTissue reports whether the type or body site of a Specimen, or the specimen or body site of an Observation, is only DCIS or benign tissue.
-func (r *resource) isOtherTissue() bool {
+// classifyTissue classifies the type and body site of a Specimen, or the specimen and body site of an Observation.
+func (r *resource) classifyTissue() tissueClass {
 	names := joinNames(slices.Concat(decodeList[concept](r.Type), decodeList[concept](r.BodySite), []concept{r.Collection.BodySite, {Text: r.Specimen.Display}})...)
-	return namesOnlyOtherTissue(names)
+	return classifyTissueNames(names)
 }
 
-// namesOnlyOtherTissue reports whether the names of a specimen or a panel state an in situ lesion or benign tissue, and no invasive tumor.
-func namesOnlyOtherTissue(names string) bool {
-	names = localDenialPattern.ReplaceAllString(names, "")
-	return nonInvasivePattern.MatchString(names) && !invasivePattern.MatchString(nonInvasivePattern.ReplaceAllString(names, ""))
+// classifyTissueNames classifies the names of a specimen or a panel. Names without a diagnosis are those of the tumor.
+func classifyTissueNames(names string) tissueClass {
+	affirmed := names
+	for _, pattern := range []*regexp.Regexp{tumorDenialPattern, stromalDenialPattern, localDenialPattern, otherDenialPattern} {
+		affirmed = pattern.ReplaceAllString(affirmed, ";")
+	}
+	remainder := nonInvasivePattern.ReplaceAllString(affirmed, "")
+	if remainder == names || invasivePattern.MatchString(remainder) {
+		return tissueTumor
+	}
+	firstDenial := tumorDenialPattern.FindStringIndex(names)
+	namesOtherTissue := remainder != affirmed || firstDenial != nil && !partDenialPattern.MatchString(names[:firstDenial[1]])
+	isDenied := func(text string) bool {
+		return tumorDenialPattern.MatchString(text) || stromalDenialPattern.MatchString(text)
+	}
+	switch {
+	case namesOtherTissue && cancerNounPattern.MatchString(remainder):
+		return tissueUncertain
+	case namesOtherTissue:
+		return tissueOther
+	case isDenied(structureDenialPattern.ReplaceAllString(names, ";")), !tumorNounPattern.MatchString(remainder) && (isDenied(names) || otherDenialPattern.MatchString(names)):
+		return tissueUncertain
+	}
+	return tissueTumor
 }
 
 // isSequencing reports whether the name or method of an Observation is sequencing.

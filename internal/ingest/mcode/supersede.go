@@ -37,22 +37,41 @@ func (f *finding) isLaterVersion(earlier *finding) bool {
 	return time.Duration(f.issueTime-earlier.issueTime)*time.Second >= reportDuration
 }
 
-// hasSameSample reports whether two results can be of one sample. The Date of a result that states only its issue follows that of its sample.
-func (f *finding) hasSameSample(other *finding) bool {
-	if f.specimen != "" && other.specimen != "" {
-		return f.specimen == other.specimen
-	}
-	if f.isPlasma != other.isPlasma {
+// isIssuedAfter reports whether f was issued over a day after other. A shorter period can come from an issue without a time.
+func (f *finding) isIssuedAfter(other *finding) bool {
+	return other.issueTime != 0 && time.Duration(f.issueTime-other.issueTime)*time.Second > 24*time.Hour
+}
+
+// hasSameSource reports whether two results are of one sample, and state no different methods.
+func (f *finding) hasSameSource(other *finding) bool {
+	return !areKnownToDiffer(f.statedMethod, other.statedMethod) && f.compareSample(other) == sampleSame
+}
+
+// isVersionOf reports whether the sample, the method and the issue of f fit an earlier version of later.
+// Without a higher status, only the issue orders them, so neither may state a method or a sample that the other lacks.
+func (f *finding) isVersionOf(later *finding) bool {
+	if f.statusRank == later.statusRank && (f.statedMethod != later.statedMethod || f.sample != later.sample && (f.specimen == "" || later.specimen == "")) {
 		return false
 	}
-	return f.Date == other.Date || f.hasOnlyIssueDate && other.Date <= f.Date && f.Date <= other.reportDate
+	return f.hasSameSource(later) && (f.statusRank != rankPreliminary || !f.isIssuedAfter(later))
 }
 
 // isReplacedBy reports whether later, another result of the same gene and method, makes f invalid.
 func (f *finding) isReplacedBy(later *finding) bool {
+	return f.isValueReplacedBy(later) && f.isVersionOf(later)
+}
+
+// mayBeReplacedBy reports whether later can be a version that makes f invalid, as well as the result of another sample or test.
+func (f *finding) mayBeReplacedBy(later *finding) bool {
+	return (later.statusRank > f.statusRank || later.statusRank == rankCorrected || f.hasSameSource(later)) && f.isValueReplacedBy(later) &&
+		f.compareSample(later) != sampleDifferent && (!f.isIssuedAfter(later) || f.hasSameSource(later))
+}
+
+// isValueReplacedBy is isReplacedBy for two results that are taken to be of one sample.
+func (f *finding) isValueReplacedBy(later *finding) bool {
 	hasHigherStatus := later.statusRank > f.statusRank
 	switch {
-	case f.Key == later.Key || !f.hasSameSample(later) || f.biomarker == later.biomarker && !later.hasNoFinding:
+	case f.Key == later.Key || f.biomarker == later.biomarker && !later.hasNoFinding:
 		return false
 	case !f.isMarkerResult:
 		return f.isVariantReplacedBy(later)
@@ -89,7 +108,7 @@ func (f *finding) isVariantReplacedBy(later *finding) bool {
 
 // mayBeCorrectedBy reports whether later, a corrected variant in another codon, can either replace f or add to it.
 func (f *finding) mayBeCorrectedBy(later *finding) bool {
-	return !f.isMarkerResult && !later.hasNoFinding && later.statusRank > f.statusRank && later.biomarker != f.biomarker && later.testCode == f.testCode && f.hasSameSample(later)
+	return !f.isMarkerResult && !later.hasNoFinding && later.statusRank > f.statusRank && later.biomarker != f.biomarker && later.testCode == f.testCode && f.compareSample(later) != sampleDifferent
 }
 
 // removeReplacedResults removes each result that a final or corrected one replaces. Opposite results of a marker
@@ -114,12 +133,13 @@ func (b *chartBuilder) removeReplacedResults() {
 			item.isReplaced = (!item.hasNoFinding || item.isEquivocalStain) && slices.ContainsFunc(listNeighbors(results, index), item.isReplacedBy)
 		}
 		for index, item := range results {
+			item.mayBeReplaced = !item.hasNoFinding && slices.ContainsFunc(listNeighbors(results, index), item.mayBeReplacedBy)
 			item.mayBeCorrected = !item.hasNoFinding && slices.ContainsFunc(listNeighbors(results, index), item.mayBeCorrectedBy) &&
 				!slices.ContainsFunc(listNeighbors(results, index), func(other *finding) bool {
 					return other.biomarker == item.biomarker && other.statusRank > item.statusRank
 				})
 			item.isContradicted = item.isMarkerResult && !item.isReplaced && !item.hasNoFinding && slices.ContainsFunc(listNeighbors(results, index), func(other *finding) bool {
-				return other.Key != item.Key && !other.isReplaced && !other.hasNoFinding && item.Date == other.Date && item.hasSameSample(other) &&
+				return other.Key != item.Key && !other.isReplaced && !other.hasNoFinding && item.Date == other.Date && item.compareSample(other) != sampleDifferent &&
 					other.biomarker.IsAlteration() != item.biomarker.IsAlteration()
 			})
 		}
@@ -128,6 +148,13 @@ func (b *chartBuilder) removeReplacedResults() {
 		switch item := &b.findings[index]; {
 		case item.isReplaced:
 			b.addResultNote(item, "a final or corrected result of the same sample replaces the result", false)
+		case item.mayBeReplaced && !item.isContradicted:
+			item.hasNoFinding = true
+			b.addResultNote(item, "a final or corrected result differs, and can be of the same sample and test or of another; the result is not used", item.isMarkerResult && lastDates[item.biomarker.Gene] == item.Date)
+			if note := &b.Notes[len(b.Notes)-1]; !item.isMarkerResult {
+				note.UnreadGenes, note.Date = []string{item.biomarker.Gene}, toRange(item.Date)
+				note.ConflictGene = item.biomarker.Gene
+			}
 		case item.mayBeCorrected:
 			b.addResultNote(item, "a corrected result of the same sample states another variant of the gene; both are kept", true)
 		case item.isContradicted:
@@ -190,7 +217,7 @@ func (b *chartBuilder) clearReplacedUnreadGenes() {
 	for index := range b.unreadVersions {
 		unread := &b.unreadVersions[index]
 		if slices.ContainsFunc(negativesByTest[unread.test], func(later *finding) bool {
-			return later.statusRank > unread.statusRank && unread.hasSameSample(later) && slices.Equal(later.Cancers, unread.Cancers)
+			return later.statusRank > unread.statusRank && unread.isVersionOf(later) && slices.Equal(later.Cancers, unread.Cancers)
 		}) {
 			note, testedGenes := &b.Notes[unread.noteIndex], b.splitName(unread.test.name).genes
 			note.UnreadGenes = slices.DeleteFunc(note.UnreadGenes, func(gene string) bool { return slices.Contains(testedGenes, gene) })

@@ -141,16 +141,16 @@ func (c *Collector) readVariant(item *resource, isPathogenic bool) content {
 	case result != "" && len(genes) > 0 && significance.exclusion == "" && isContradictedVariant(item):
 		read.note, read.result.unreadGenes = "the variant's name, value or interpretation contradicts its result", newStringList(genes)
 		if !earlierResultPattern.MatchString(joinNames(item.Code)) || getStatusRank(item.Status) == rankCorrected {
-			c.addEmptyVariants(&read, genes, spellings)
+			c.addEmptyVariants(&read, item, genes, spellings)
 		}
 	case result == resultNegative, hasAnyCode(item.listComponents(changeTypeCode, proteinChangeTypeCode), wildTypeCode):
 		read.note = "the variant is reported as absent"
-		c.addEmptyVariants(&read, genes, spellings)
+		c.addEmptyVariants(&read, item, genes, spellings)
 	case significance.exclusion != "":
 		if read.note = significance.exclusion; significance.isAmbiguous {
 			read.result.unreadGenes = newStringList(genes)
 		}
-		c.addEmptyVariants(&read, genes, spellings)
+		c.addEmptyVariants(&read, item, genes, spellings)
 	case bloodClonePattern.MatchString(joinNames(append(item.listComponents(significanceCode), sources...)...)):
 		read.note = "the variant is reported as clonal hematopoiesis"
 	case exclusion == classNonCoding && slices.Contains(genes, "MET"):
@@ -159,11 +159,12 @@ func (c *Collector) readVariant(item *resource, isPathogenic bool) content {
 		read.note = "the variant is " + exclusion
 	case len(genes) == 0:
 		read.note, read.result.unreadGenes = "the variant has no valid gene symbol in a display or text", newStringList([]string{AnyGene})
-		read.result.isUnnamedVariant = result == resultPositive || len(item.listComponents(proteinChangeCode, codingChangeCode, discreteVariantCode)) > 0
+		read.result.isUnnamedVariant = result == resultPositive || len(item.listComponents(proteinChangeCode, codingChangeCode, discreteVariantCode)) > 0 ||
+			furtherChangePattern.MatchString(","+testedVariantPattern.FindString(getValueText(item))) && !qualifierPattern.MatchString(getValueText(item))
 	case result != resultPositive:
 		read.note, read.result.unreadGenes = "the variant is reported as neither present nor absent", newStringList(genes)
 		if item.hasCodedValue() {
-			c.addEmptyVariants(&read, genes, spellings)
+			c.addEmptyVariants(&read, item, genes, spellings)
 		}
 	case len(spellings) == 0 && item.isUnclassifiedCopyNumber():
 		read.note = "the copy number is not classified as an amplification, a gain or a loss"
@@ -267,9 +268,15 @@ func (c *Collector) addEmptyResult(read *content, gene, variant string) {
 	}
 }
 
-func (c *Collector) addEmptyVariants(read *content, genes, spellings []string) {
+func (c *Collector) addEmptyVariants(read *content, item *resource, genes, spellings []string) {
+	variants := []string{cmp.Or(spellings...)}
+	if len(spellings) == 0 && item.isUnclassifiedCopyNumber() { // It says nothing of the gene's sequence.
+		variants = []string{"amp", classGain, "loss"}
+	}
 	for _, gene := range genes {
-		c.addEmptyResult(read, gene, cmp.Or(spellings...))
+		for _, variant := range variants {
+			c.addEmptyResult(read, gene, variant)
+		}
 	}
 }
 
