@@ -10,3 +10,7 @@
 Every reconciliation reads the newest page, and every rebuild writes it. No query failed or was late. An entry that would exceed 1 MB with the files still relies on the store's copy.
 
 **Test.** `TestBackupRestoresAfterTheStoreLostADefinition`.
+
+**Open.** `network define` refuses files that compress to over 1 MiB, and a page of the log holds 8 KiB less. On real processes, the backup restored with 1,030,000 bytes. With 1,044,000 the site stayed at 503 with `the store has no definition`,
+and answers listed it as missing; a backup from after the store's restore served. `TestKnownIssueLargestDefinitionIsNotLogged` shows it.
+Splitting the files over pages is a new stored format. A lower limit would refuse a definition that a network may already use, and would not cover a large withdrawal in the same entry.

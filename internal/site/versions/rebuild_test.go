@@ -1,7 +1,10 @@
 package versions
 
 import (
+	"encoding/base64"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +13,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
@@ -130,4 +134,23 @@ func TestLogKeepsAnEntryThatFitsOnlyWithoutItsDefinition(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueLargestDefinitionIsNotLogged(t *testing.T) {
+	// repeatRebuild logs a rebuild under a definition of about byteCount bytes, and repeats it without the store's copy.
+	errLost := errors.New("the store has no such definition")
+	repeatRebuild := func(byteCount int) error {
+		noise, path := make([]byte, byteCount*3/4), filepath.Join(t.TempDir(), "aliases.csv")
+		require.Value(rand.NewChaCha8([32]byte{}).Read(noise))
+		require.NoError(t, os.WriteFile(path, []byte("symbol,aliases,note\nKRAS,ZQX1,"+base64.StdEncoding.EncodeToString(noise)), 0o600))
+		definition := require.Value(definitions.ReadFiles(&config.Network{GeneAliasesFile: path}))
+		store, parent := importPatients(t, profile.DefaultDefinition(), "taxane,PR,")
+		published := require.Value(store.WithDefinition(definition).applyRebuild(parent, nil,
+			Rebuild{Definition: definition.Key, Rules: parent.Head.Rules, FileFormat: disclosure.FileFormat}, definition.Encoded))
+		_, err := store.RepeatRebuild(t.Context(), parent, &published.Head.RebuildLog, definitions.NewSet(profile.DefaultDefinition()),
+			func(wire.DefinitionKey) ([]byte, error) { return nil, errLost })
+		return err
+	}
+	require.NoError(t, repeatRebuild(wire.MaxRegisterDataBytes-12<<10))
+	require.KnownIssue(t, fmt.Sprint(repeatRebuild(wire.MaxRegisterDataBytes-4<<10)), "<nil>", errLost.Error())
 }
