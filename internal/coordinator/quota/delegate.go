@@ -103,6 +103,24 @@ func (l *Limiter) awaitVerdict(ctx context.Context, requesterName, profileKey st
 	}
 }
 
+// awaitLateVerdict polls the delegate again once the register has stayed full and unchanged, because the delegate's
+// recallTimeout started earlier than that of this process. Before that, a poll would make both contend for the register.
+func (l *Limiter) awaitLateVerdict(ctx context.Context, accountName, requesterName, profileKey string) Verdict {
+	for {
+		select {
+		case <-ctx.Done():
+			return Verdict{}
+		case <-time.After(delegatePollInterval):
+		}
+		l.mutex.Lock()
+		blockedAt := l.getAccount(accountName).blockedAt
+		l.mutex.Unlock()
+		if !blockedAt.IsZero() && l.readClock().Sub(blockedAt) >= recallTimeout-verdictTimeout {
+			return l.awaitVerdict(ctx, requesterName, profileKey)
+		}
+	}
+}
+
 // extendDelegation keeps the coordinators from contending again while a burst lasts.
 func (l *Limiter) extendDelegation(accountName string) {
 	l.mutex.Lock()

@@ -128,3 +128,23 @@ func TestContendedCoordinatorAdmitsWithoutItsDelegate(t *testing.T) {
 		}
 	})
 }
+
+func TestDelegatedBurstIsDecidedInTimeAfterAHolderStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiters := newDelegatingLimiters(t, 6)
+		ctx, stopHolder := context.WithCancel(t.Context())
+		<-NewLimiter(ctx, limiters[0].store, "stopped", config.RequesterLimits{}).RequestLease(requesterName)
+		stopHolder()
+		admittedCount := 0
+		for burstIndex := range 8 {
+			startedAt := time.Now()
+			if admittedCount += countAdmitted(t, 24, limiters...); time.Since(startedAt) > 2900*time.Millisecond {
+				t.Errorf("burst %d took %v, expected at most 2.9s", burstIndex, time.Since(startedAt))
+			}
+		}
+		if expected := DefaultProfilesPerDay - initialLeaseSize; admittedCount != expected {
+			t.Errorf("%d profiles were admitted, expected %d", admittedCount, expected)
+		}
+		time.Sleep(storeTimeout) // ends the exchanges in flight
+	})
+}

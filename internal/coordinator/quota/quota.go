@@ -143,9 +143,24 @@ func (l *Limiter) admitProfile(ctx context.Context, accountName, requesterName, 
 	if !errors.Is(err, errContended) {
 		return err
 	}
+	delegatedAt := time.Now()
 	verdict := l.awaitVerdict(ctx, requesterName, profileKey)
 	if verdict == (Verdict{}) {
-		return awaitResult(ctx, l.startAdmission(ctx, accountName, profileKey, false))
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		lateVerdicts := make(chan Verdict, 1)
+		if time.Since(delegatedAt) >= verdictTimeout { // The delegate responds.
+			go func() {
+				if lateVerdict := l.awaitLateVerdict(ctx, accountName, requesterName, profileKey); lateVerdict != (Verdict{}) {
+					lateVerdicts <- lateVerdict
+					cancel()
+				}
+			}()
+		}
+		if err := awaitResult(ctx, l.startAdmission(ctx, accountName, profileKey, false)); err == nil || len(lateVerdicts) == 0 {
+			return err
+		}
+		verdict = <-lateVerdicts
 	}
 	if l.extendDelegation(accountName); verdict.Exceeded != nil {
 		return verdict.Exceeded
