@@ -11,3 +11,19 @@ A history for these tokens would need a store write for each of their profiles, 
 **Cost and limits.** Another auditor must read those. The holder of a token that an earlier release revoked is [known only from the log](bug-revoked-unlimited-token-forgotten.md).
 
 **Tests.** `TestFormerServiceCannotReadOwnPackets` and `TestFormerServiceCannotReadPacketsOfItsProfile`.
+
+## A history under an earlier subject
+
+**Found by** the `core` fixer, a model, in an upgrade from the first release. That release names a person by `sub`, and later ones by `oid` for Entra ID with `api_audience`.
+Such a clinician became an auditor, and got 200 for the packets of an own query. At the daily limit before the upgrade, the same person got 200 for a new profile after it.
+
+**Cause.** Only the history under the current name was read. A change of `subject_claim` renames people in the same way.
+
+**Fix.** The auditor's check reads the history of every name in the JWT, concurrently. The person now gets 403, and 120 independent auditors with various claims get 200 as before.
+
+**Cost.** One store read for each name in an auditor's JWT, for each request for packets.
+
+**Test.** `TestHistoryUnderAnEarlierSubjectWithholdsPackets`.
+
+**Open.** The limit starts again under the new name, once: `TestKnownIssueChangedSubjectRenewsTheLimit`. The store has no link between the names, and a delegate learns only the current one.
+Counting every name of a JWT would also join two people who share an `email`, and refuse their queries.

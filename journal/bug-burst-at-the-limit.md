@@ -36,3 +36,39 @@ With both, three bursts of 200 profiles, 48 at a time to 6 coordinators, each ga
 **Cost.** One call to every coordinator for each recall near the limit. While a burst lasts, each new profile at a contended coordinator takes a round trip to the delegate. Holders of the earlier release still return one at a time.
 
 **Tests.** `TestRecallEndsWellBeforeTheDeadline`, `TestLimitIsExactWhenSurrendersAndSwapsAreLost`, `TestProfileOfASurrenderedLeaseCountsOnceAndCanBeRepeated`, `TestOneSwapIsLostInAWholeBurst` and `TestProfileDoesNotWaitForAPreemptedSwap`.
+
+## A holder that cannot be called
+
+**Found by** the `core` fixer, a model. Each burst below is 200 profiles of one requester, 24 at a time, after a sign-in at each of 6 coordinators. With one of them killed or paused, about 20 queries got 503, just after 3 s.
+
+**Cause.** The delegate refuses once the register has stayed full for 2 s. A coordinator left it after 1.5 s, and then waited 2 s of its own. That wait ended at the deadline itself.
+
+**Fix.** Once its own view of the register has stayed full for 0.5 s, the coordinator polls the delegate again. The wait ends 50 ms before the deadline, and so does a query that spent half its timeout in it.
+
+| holder | round trip | bursts | 503s before | 503s after |
+|---|---|---|---|---|
+| killed | 80 ms | 3 | 59 | 0; the slowest query took 2.55 s |
+| paused | 80 ms | 3 | 60 | 0; 2.57 s |
+| killed | 160 ms | 3 | 56 | 4; 2.96 s |
+| healthy | 160 ms | 24 | 26 | 2; 2.96 s |
+| healthy, 7 clusters on 2 cores | 160 ms | 60 | 55 | 48; 3.05 s |
+
+Polling again at once, without the 0.5 s, gave 51 failures against 7 in 30 healthy bursts, probably because both coordinators then contended for the register.
+
+**Cost.** A query that waits for its count has up to 50 ms less.
+
+**Tests.** `TestDelegatedBurstIsDecidedInTimeAfterAHolderStopped` and `TestRefusalDuringARecallPrecedesTheDeadline`.
+
+**Open.** At 160 ms some queries still get 503, as the table shows. And holders that reach the store but get no call return one swap at a time: `TestKnownIssueRecallOutlastsTheDeadline`, with 7 holders and 320 ms a swap.
+Ten runs of each attempt, of which none was kept:
+
+| attempt | seconds |
+|---|---|
+| none | 5.08 to 5.53 |
+| Announce the recall before the first swap | 4.73 to 5.23 |
+| Only read while the register is full and leases are recalled | 4.11 to 4.26 |
+| Both | 3.86 |
+| Both, and holders look for recalls every 50 ms | 3.56 to 3.61 |
+
+The announcement, 7 returns and the admission are 9 swaps in sequence, or 2.88 s, which leaves less than the 134 ms that a query needs. Parallel returns need a register for each holder, which is a new stored format.
+Reclaiming a lease without its holder could exceed the limit. Allowing fewer leases would shorten the sequence, but make more queries wait for the store; it was not tried.

@@ -11,5 +11,15 @@
 
 **Test.** `TestIdleCoordinatorHasTheKeysBeforeAnOutage`.
 
-**Open.** The keys are only in memory, so a coordinator that restarts during the outage has none: `TestKnownIssueRestartDuringAProviderOutage`. A copy on disk or in the store has not been tried.
-An old disk or a restored store would then bring back a key that the provider has withdrawn, so that copy needs a rule for its age.
+**Open.** The keys are only in memory, so a coordinator that restarts during the outage has none: `TestKnownIssueRestartDuringAProviderOutage`. It gives 503, which the Go client retries at another coordinator.
+A signature cannot be checked without the key, and each remaining source of one needs a new format or feature. None was built.
+
+| source | obstacle |
+|---|---|
+| the coordinator's disk | A new stored format. An old disk would bring back a key that the provider has withdrawn, so it also needs a rule for its age. |
+| the store, written by coordinators | The same. And one stolen node key could then add a signing key and issue tokens, which is why coordinators cannot write the token registry. |
+| another coordinator | The same trust in one node key. A vote among several is a new protocol, and fails when all restart. |
+| the authority or the network file | A new setting or register, which must follow every provider's key rotation. |
+| the token's own header | Anyone could sign a token. |
+
+Failing `/readyz` instead would let one hospital's provider take restarted coordinators out of service for all hospitals.

@@ -8,3 +8,7 @@
 A token that both the registry and the log lack has left no record of its holder.
 
 **Test.** `TestUnlimitedTokensOfAnEarlierReleaseAreRemembered`.
+
+**Open.** The first release has no log, keeps only the id of a revoked token, and saves no requester with an answer. In an upgrade of real processes, the holder of an unlimited token that it had revoked
+became an auditor and read the packets of an own query: `TestKnownIssueFirstReleaseServiceReadsOwnPackets`. No coordinator can tell that auditor from another, and refusing them all would stop the audit of earlier answers.
+In the same upgrade, the first release's issued tokens kept their limits under four kinds of spelling, and every block and revocation held.

@@ -20,7 +20,7 @@ import (
 
 const (
 	// consultationTimeout leaves time to send the response within client.MaxTimeout of the request's arrival.
-	consultationTimeout = client.MaxTimeout - 50*time.Millisecond
+	consultationTimeout = client.MaxTimeout - responseMargin
 	// minPartGatherTime keeps a part that starts late from saving an answer without a slow site. It is below
 	// a query's 2 s, so that a repeated request has time to read the saved parts first.
 	minPartGatherTime = 1500 * time.Millisecond

@@ -21,6 +21,9 @@ import (
 // packetsDocumentName is the readlog.Read.Document of an answer's packets.
 const packetsDocumentName = "packets"
 
+// responseMargin is the time before a request's deadline that is left for sending the response.
+const responseMargin = 50 * time.Millisecond
+
 type queryPath struct {
 	QueryID string `path:"query_id" pattern:"^[A-Za-z0-9._:-]+$" maxLength:"128"`
 }
@@ -152,10 +155,13 @@ func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.R
 	deadline := now.Add(query.Timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	err := s.limiter.Admit(ctx, query.Principal.Requester(), quota.FormatProfileKey(query.Profile))
+	admissionDeadline := deadline.Add(-min(responseMargin, query.Timeout/10))
+	admissionContext, cancelAdmission := context.WithDeadline(ctx, admissionDeadline)
+	defer cancelAdmission()
+	err := s.limiter.Admit(admissionContext, query.Principal.Requester(), quota.FormatProfileKey(query.Profile))
 	if _, isExceeded := errors.AsType[*quota.ExceededError](err); isExceeded {
 		// A saved answer discloses nothing new, so the limit does not apply to it.
-		if record, getError := s.Backend.Get(ctx, query.ID); !errors.Is(getError, ErrNotFound) {
+		if record, getError := s.Backend.Get(admissionContext, query.ID); !errors.Is(getError, ErrNotFound) {
 			return record, getError
 		}
 		return nil, err
@@ -166,6 +172,9 @@ func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.R
 			s.RecordFailure(&client.Timing{QueryID: query.ID, ReceivedAt: receivedAt, Result: timing.ResultFailed, TotalMS: elapsedMS, RequestMS: elapsedMS})
 		}
 		return nil, markUnavailable(err)
+	}
+	if time.Since(now) > query.Timeout/2 { // The backend may need all of the remaining time.
+		deadline = admissionDeadline
 	}
 	query.Timeout, query.Phases[timing.PhaseQuota] = time.Until(deadline), time.Since(now)
 	return s.Backend.Submit(ctx, query)
@@ -217,6 +226,16 @@ func (s *server) checkIndependentAuditor(ctx context.Context, session *auth.Sess
 		return newProblem(http.StatusForbidden, "query_id: %s has held an unlimited or per-user clinician token, whose profiles have no single history, "+
 			"so another auditor must read the packets of %q", auditor, inputs.QueryID)
 	}
+	// An earlier release or subject_claim can have kept the history under another name of the JWT.
+	var checks errgroup.Group
+	for _, name := range session.ListValidNames() {
+		checks.Go(func() error { return s.checkProfileHistory(ctx, session, name, inputs) })
+	}
+	return checks.Wait()
+}
+
+// checkProfileHistory is checkIndependentAuditor for the history under auditor, which is one name of session.
+func (s *server) checkProfileHistory(ctx context.Context, session *auth.Session, auditor string, inputs *answer.Inputs) error {
 	hasQueried, isUnknown, err := s.limiter.HasQueried(ctx, auditor, quota.FormatProfileKey(inputs.Profile))
 	if err != nil {
 		return markUnavailable(err)

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -76,6 +77,14 @@ type Session struct {
 
 // ListNames returns every HOSPITAL/SUBJECT by which the token names its holder.
 func (s *Session) ListNames() []string { return append([]string{s.Requester()}, s.aliases...) }
+
+// ListValidNames returns the distinct ListNames that pass Validate. No query was submitted under any other.
+func (s *Session) ListValidNames() []string {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(s.ListNames()))), func(name string) bool {
+		hospital, subject, _ := strings.Cut(name, "/")
+		return Principal{Subject: subject, Hospital: hospital, Role: s.Role}.Validate() != nil
+	})
+}
 
 // TokenRecord is the stored form of an issued token. It does not reveal the token.
 type TokenRecord struct {

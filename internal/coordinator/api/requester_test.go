@@ -1,0 +1,100 @@
+package api
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/oauth2-proxy/mockoidc"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/quota"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// newProviderFixture returns a network with a limit of one profile a day, and a function that signs a JWT of its provider.
+// The requester of a JWT is its oid if it has a tid, and otherwise its sub, as it always was in the first release.
+func newProviderFixture(t *testing.T) (f *fixture, signToken func(group string, claims jwt.MapClaims) string) {
+	provider := require.Value(mockoidc.Run())
+	t.Cleanup(func() { _ = provider.Server.Close() })
+	require.Value(provider.Keypair.KeyID()) // the mock caches it without a lock
+	f = newFixture(t, config.Network{
+		NetworkVersion: 3, RequesterLimits: config.RequesterLimits{ProfilesPerDay: 1},
+		OIDCIssuers: []config.OIDCIssuer{{
+			Name: "sso", URL: provider.Issuer(), Hospital: "north", ClientID: provider.ClientID, APIAudience: "api",
+			ClinicianGroups: []string{"oncology"}, AuditorGroups: []string{"audit"},
+		}},
+	})
+	return f, func(group string, claims jwt.MapClaims) string {
+		signed := jwt.MapClaims{"iss": provider.Issuer(), "aud": "api", "exp": time.Now().Add(time.Hour).Unix(), "groups": group}
+		maps.Copy(signed, claims)
+		return require.Value(provider.Keypair.SignJWT(signed))
+	}
+}
+
+func TestHistoryUnderAnEarlierSubjectWithholdsPackets(t *testing.T) {
+	f, signToken := newProviderFixture(t)
+	f.expect(200, signToken("oncology", jwt.MapClaims{"sub": "Sub-1"}), postQuery, formatQuery("own", "V600E"))
+	f.backend.records["own"].Inputs.Requester = "" // as in a record of method 1
+	f.expect(200, f.colleague, postQuery, formatQuery("same-profile", "V600E"))
+	f.expect(200, f.clinician, postQuery, formatQuery("other-profile", "V600K"))
+	auditor := signToken("audit", jwt.MapClaims{"sub": "Sub-1", "tid": "tenant", "oid": "oid-1"})
+	independent := signToken("audit", jwt.MapClaims{"sub": "Sub-2", "tid": "tenant", "oid": "oid-2", "upn": "a\x00b", "email": strings.Repeat("e", 2000)})
+	for queryID, status := range map[string]int{"own": 403, "same-profile": 403, "other-profile": 200} {
+		f.expect(status, auditor, "GET /v1/queries/"+queryID+"/packets", "")
+		f.expect(200, independent, "GET /v1/queries/"+queryID+"/packets", "")
+	}
+}
+
+func TestKnownIssueChangedSubjectRenewsTheLimit(t *testing.T) {
+	f, signToken := newProviderFixture(t)
+	earlier := signToken("oncology", jwt.MapClaims{"sub": "sub-1"})
+	f.expect(200, earlier, postQuery, formatQuery("first", "V600E"))
+	f.expect(429, earlier, postQuery, formatQuery("second", "V600K"))
+	later := signToken("oncology", jwt.MapClaims{"sub": "sub-1", "tid": "tenant", "oid": "oid-1"})
+	require.KnownIssue(t, f.send(later, postQuery, formatQuery("second", "V600K")).Code, 429, 200)
+}
+
+func TestKnownIssueFirstReleaseServiceReadsOwnPackets(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	f.expect(200, f.gateway, postQuery, formatQuery("own", "V600E"))
+	// The first release saves no requester with an answer, and keeps only the id of a revoked token.
+	f.backend.records["own"].Inputs.Requester = ""
+	require.Value(kv.UpdateRegister(t.Context(), f.store, kv.DirectoryPrefix+"tokens", func([]byte) ([]byte, error) {
+		return []byte(`{"version": 1, "revoked_ids": ["` + auth.ComputeTokenID(f.gateway) + `"]}`), nil
+	}))
+	auditor, _, err := auth.IssueToken(t.Context(), f.store, auth.Principal{Hospital: "north", Subject: "d", Role: auth.RoleAuditor}, time.Now(), time.Hour)
+	require.NoError(t, err)
+	require.KnownIssue(t, f.send(auditor, "GET /v1/queries/own/packets", "").Code, 403, 200)
+}
+
+func TestRefusalDuringARecallPrecedesTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := config.RequesterLimits{ProfilesPerDay: 2}
+		f := newFixture(t, config.Network{RequesterLimits: limits})
+		ctx, stopHolder := context.WithCancel(t.Context())
+		holder := quota.NewLimiter(ctx, f.store, "stopped", limits)
+		require.NoError(t, holder.Admit(ctx, "north/a", "profile"))
+		<-holder.RequestLease("north/a")
+		stopHolder()
+		// The delegate stays undecided while it waits for the lease. This coordinator then starts its own wait.
+		f.handlers[1] = f.handlers[0]
+		f.handlers[0].(*Handler).ShareLimiter(func(context.Context, string, string) (quota.Verdict, error) { return quota.Verdict{}, nil }, nil, time.Now)
+		startedAt := time.Now()
+		f.expect(http.StatusServiceUnavailable, f.clinician, postQuery, formatQuery("q", "V600E"), "profile count")
+		if elapsed := time.Since(startedAt); elapsed >= client.MaxTimeout {
+			t.Errorf("the refusal took %v, expected less than %v", elapsed, client.MaxTimeout)
+		}
+		time.Sleep(time.Second)
+		f.expect(http.StatusTooManyRequests, f.clinician, postQuery, formatQuery("q", "V600E"))
+		time.Sleep(time.Second) // ends the exchanges in flight
+	})
+}
