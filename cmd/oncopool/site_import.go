@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/site"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -77,6 +78,7 @@ func init() {
 			}
 			return site.RegisterStoredBounds(ctx, settings, runtime)
 		}
+		options.ReadStoredSettings = newSettingsReader(settings)
 		report, err := versions.Import(command.Context(), settings, definition, options)
 		_ = bar.Finish()
 		switch {
@@ -88,4 +90,14 @@ func init() {
 		report.WriteText(command.OutOrStdout())
 		return err
 	})
+}
+
+func newSettingsReader(settings *config.Site) versions.SettingsReader {
+	return func(ctx context.Context) (control.Settings, error) {
+		runtime, err := node.NewSiteCommandRuntime(&settings.Node)
+		if err != nil {
+			return control.Settings{}, err
+		}
+		return site.ReadStoredSettings(ctx, settings, runtime)
+	}
 }

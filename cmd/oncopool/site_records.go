@@ -25,7 +25,7 @@ func init() {
 
 	backup := &cobra.Command{Use: "backup FILE", Short: "Write the site's evidence, ledger and audit log to an encrypted file", Args: cobra.ExactArgs(1)}
 	setSiteAction(backup, addConfigFlag(backup), func(settings *config.Site, arguments []string) error {
-		number, err := archive.Backup(backup.Context(), settings, arguments[0])
+		number, err := archive.Backup(backup.Context(), settings, arguments[0], newSettingsReader(settings))
 		if err == nil {
 			fmt.Fprintf(backup.OutOrStdout(), "Wrote evidence version %d to %s.\nIt is encrypted with %s. A restore needs that file; keep a copy apart from the backups.\n",
 				number, arguments[0], settings.SecretFile)
@@ -37,7 +37,7 @@ func init() {
 	setSiteAction(restore, addConfigFlag(restore), func(settings *config.Site, arguments []string) error {
 		report, err := archive.Restore(restore.Context(), settings, arguments[0])
 		if err == nil {
-			fmt.Fprintf(restore.OutOrStdout(), "Restored evidence version %d.\n", report.EvidenceVersion)
+			fmt.Fprintf(restore.OutOrStdout(), "Restored evidence version %d.\nStart the site before the next import, so that it repeats the changes since the backup.\n", report.EvidenceVersion)
 		}
 		for _, warning := range report.Warnings {
 			fmt.Fprintln(restore.ErrOrStderr(), "warning:", warning)

@@ -34,7 +34,7 @@ func TestLostAuditRowsAppearAsAGapUnderEveryFilter(t *testing.T) {
 			n.importCases(formatCases(5))
 			n.startSite().stop()
 			snapshots, backupPath := map[string]string{"snapshot while stopped": n.takeSnapshot()}, filepath.Join(t.TempDir(), "backup.zip")
-			require.Value(archive.Backup(t.Context(), n.cfg, backupPath))
+			require.Value(archive.Backup(t.Context(), n.cfg, backupPath, nil))
 			s := n.startSite()
 			snapshots["snapshot while running"] = n.takeSnapshot()
 			for range 2 {
@@ -123,7 +123,7 @@ func TestAuditExportNamesWhoActed(t *testing.T) {
 	t.Setenv("ONCOPOOL_ACTOR", "bo")
 	n.sendCommand(control.Command{Floor: new(4)})
 	s.stop()
-	require.Value(archive.Backup(t.Context(), n.cfg, backupPath))
+	require.Value(archive.Backup(t.Context(), n.cfg, backupPath, nil))
 	require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
 	var rows string
 	for _, event := range n.listEvents(archive.AuditFilter{}) {

@@ -25,7 +25,7 @@ func TestPauseWithoutTheStoreSurvivesACrashAndARestore(t *testing.T) {
 	n.importCases(formatCases(40))
 	s := n.startSite()
 	n.expectPatientCount(getGroupKey(0), 40)
-	require.Value(archive.Backup(t.Context(), n.cfg, backupPath))
+	require.Value(archive.Backup(t.Context(), n.cfg, backupPath, nil))
 	n.store.SetFailure(errors.New("no quorum"))
 	if status := n.sendCommand(control.Command{Mode: control.ModePaused}); status.Mode != control.ModePaused {
 		t.Errorf("got %+v, expected a paused site", status)

@@ -91,7 +91,7 @@ func TestBackupIsEncryptedAndCarriesTheConfiguredPolicy(t *testing.T) {
 	n, backupPath := newTestNetwork(t), filepath.Join(t.TempDir(), "backup")
 	n.importCases(formatCases(4, 40))
 	n.cfg.Floor, n.cfg.BudgetLimit = 10, new(int64(300))
-	require.Value(archive.Backup(t.Context(), n.cfg, backupPath))
+	require.Value(archive.Backup(t.Context(), n.cfg, backupPath, nil))
 	if content := require.Value(os.ReadFile(backupPath)); !encryption.IsEncrypted(content) || bytes.Contains(content, []byte(datadir.HeadFileName)) {
 		t.Error("the backup is not encrypted")
 	}

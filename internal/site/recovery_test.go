@@ -99,7 +99,7 @@ func TestOldOrEmptyDiskDoesNotAnswerUntilItHasCaughtUp(t *testing.T) {
 			n.importCases(formatCases(10))
 			expected := n.expectPatientCount(getGroupKey(0), 10)
 			backupPath := filepath.Join(t.TempDir(), "backup.zip")
-			_, err := archive.Backup(t.Context(), n.cfg, backupPath)
+			_, err := archive.Backup(t.Context(), n.cfg, backupPath, nil)
 			require.NoError(t, err)
 			before := s.getBudget()
 			s.crash()
@@ -157,7 +157,7 @@ func TestCorruptEvidenceIsReportedAndNotServed(t *testing.T) {
 	if _, err := n.tryImport(formatCases(5), versions.ImportOptions{}); !errors.Is(err, versions.ErrHistoryLost) {
 		t.Errorf("got %v, expected ErrHistoryLost", err)
 	}
-	if _, err := archive.Backup(t.Context(), n.cfg, filepath.Join(t.TempDir(), "backup.zip")); err == nil {
+	if _, err := archive.Backup(t.Context(), n.cfg, filepath.Join(t.TempDir(), "backup.zip"), nil); err == nil {
 		t.Error("a corrupt version was backed up")
 	}
 }
@@ -225,7 +225,7 @@ func TestRestoreRefusesAWrongBackup(t *testing.T) {
 	n := newTestNetwork(t)
 	n.importCases(formatCases(5))
 	backupPath := filepath.Join(t.TempDir(), "backup.zip")
-	_, err := archive.Backup(t.Context(), n.cfg, backupPath)
+	_, err := archive.Backup(t.Context(), n.cfg, backupPath, nil)
 	require.NoError(t, err)
 	n.importCases(formatCases(10))
 	expectRefusal := func(cfg *config.Site, path, cause string) {

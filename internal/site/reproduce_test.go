@@ -24,7 +24,7 @@ func TestBackupFromBeforeADefinitionChangeRestores(t *testing.T) {
 	n.importCases(formatCases(20) + "a,LUAD,IV,1,met_inhibitor,PR,TP53:R100H\nb,LUAD,IV,1,met_inhibitor,PD,TP53:R100H\nc,LUAD,IV,2,met_inhibitor,PR,TP53:R100H\n")
 	s := n.startSite()
 	backupPath := filepath.Join(t.TempDir(), "backup")
-	require.Value(archive.Backup(t.Context(), n.cfg, backupPath))
+	require.Value(archive.Backup(t.Context(), n.cfg, backupPath, nil))
 	_, proposed := n.proposeTherapies("met_inhibitor MET\nplatinum\n")
 	expected := n.requestPacket(proposed, 0, 23)
 	s.crash()
@@ -66,7 +66,7 @@ func TestEveryBackupSinceTheImportRestores(t *testing.T) {
 		func() { switchTherapies("met_inhibitor MET\nplatinum\n") },
 	} {
 		backupPaths = append(backupPaths, filepath.Join(t.TempDir(), "backup"))
-		require.Value(archive.Backup(t.Context(), n.cfg, backupPaths[len(backupPaths)-1]))
+		require.Value(archive.Backup(t.Context(), n.cfg, backupPaths[len(backupPaths)-1], nil))
 		causeRebuild()
 	}
 	requestPackets := func() []evidence.Packet {

@@ -17,7 +17,7 @@ import (
 
 func (n *testNetwork) writeBackup() string {
 	path := filepath.Join(n.t.TempDir(), "backup")
-	require.Value(archive.Backup(n.t.Context(), n.cfg, path))
+	require.Value(archive.Backup(n.t.Context(), n.cfg, path, nil))
 	return path
 }
 

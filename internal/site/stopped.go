@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -32,6 +33,22 @@ func RegisterStoredBounds(ctx context.Context, cfg *config.Site, runtime node.Ru
 		}
 	}
 	return err
+}
+
+// ReadStoredSettings returns the store's copy of the site's settings. It writes nothing, so it fences no process.
+func ReadStoredSettings(ctx context.Context, cfg *config.Site, runtime node.Runtime) (control.Settings, error) {
+	ctx, cancel := context.WithCancel(ctx) // closes the connections
+	defer cancel()
+	secret, err := cfg.ReadSecret()
+	if err != nil {
+		return control.Settings{}, err
+	}
+	calls, err := connectForStoreCalls(ctx, cfg, runtime)
+	if err != nil {
+		return control.Settings{}, err
+	}
+	stored, _, err := newSettingsRegister(calls, secret).Load(ctx)
+	return stored, err
 }
 
 func raiseBoundExcess(ctx context.Context, cfg *config.Site, runtime node.Runtime, calls *streams) error {

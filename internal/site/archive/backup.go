@@ -45,8 +45,8 @@ func deriveBackupKey(cfg *config.Site) (encryption.Key, error) {
 
 // Backup writes the site's evidence versions, ledger, audit log and settings to path, encrypted
 // with its secret, and returns the newest version's number. The site may be running.
-// It refuses a data_dir that is known to be outdated.
-func Backup(ctx context.Context, cfg *config.Site, path string) (uint64, error) {
+// It refuses a data_dir that is known to be outdated. readStored, if set, runs unless a running site has read the settings.
+func Backup(ctx context.Context, cfg *config.Site, path string, readStored versions.SettingsReader) (uint64, error) {
 	lock, err := versions.LockImports(ctx, cfg)
 	if err != nil {
 		return 0, err
@@ -56,10 +56,14 @@ func Backup(ctx context.Context, cfg *config.Site, path string) (uint64, error) 
 	if err != nil {
 		return 0, err
 	}
-	if _, err := control.SendCommand(ctx, cfg, control.Command{IsReadOnly: true}); err != nil && !errors.Is(err, control.ErrNotRunning) {
+	status, err := control.SendCommand(ctx, cfg, control.Command{IsReadOnly: true})
+	if err != nil && !errors.Is(err, control.ErrNotRunning) {
 		return 0, err
 	}
-	if err := checkCurrent(cfg, path); err != nil {
+	if status.HasReadStore() {
+		readStored = nil
+	}
+	if err := checkCurrent(ctx, cfg, path, readStored); err != nil {
 		return 0, err
 	}
 	if err := durable.WriteStream(path, func(output io.Writer) error { return writeEncryptedArchive(ctx, cfg, output) }); err != nil {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,8 +19,8 @@ import (
 var ErrOutdatedDisk = errors.New("data_dir is outdated, so no backup was written")
 
 // checkCurrent compares data_dir with its copy of the store's settings. That copy rolls back with the
-// disk of a stopped site, so it also compares data_dir with the backup that path holds.
-func checkCurrent(cfg *config.Site, path string) error {
+// disk of a stopped site, so it also compares data_dir with the result of readStored, which may be nil, and with the backup that path holds.
+func checkCurrent(ctx context.Context, cfg *config.Site, path string, readStored versions.SettingsReader) error {
 	versionStore, err := versions.NewStore(cfg, nil)
 	if err != nil {
 		return err
@@ -48,6 +49,17 @@ func checkCurrent(cfg *config.Site, path string) error {
 	if headErr == nil && settingsErr == nil && isNewer {
 		return fmt.Errorf("%w: %s holds evidence version %d, and version %d on this disk was not built on it; restore that file, or back up to another one",
 			ErrOutdatedDisk, path, earlierHead.GetName().Number, head.GetName().Number)
+	}
+	// A head that this disk has published, or that the backup has too, needs no comparison with the store.
+	if name := head.GetName(); readStored != nil && name != settings.Published && name != earlierHead.GetName() {
+		stored, err := readStored(ctx)
+		if err != nil {
+			return fmt.Errorf("%s was not replaced, because only the store can confirm that evidence version %d is built on the published one; "+
+				"back up to another file, or repeat the command when the site has reached the store: %w", path, name.Number, err)
+		}
+		if head.CheckStoredSettings(stored, settings) != nil {
+			return fmt.Errorf("%w: %w; restore %s, start the site, and then import again", ErrOutdatedDisk, versions.DescribeLostVersion(&head, stored.Published), path)
+		}
 	}
 	return checkLogs(cfg, archive, path)
 }

@@ -72,3 +72,6 @@ func (s *Status) WriteText(output io.Writer) {
 		printLine("Warning", "%s", s.Budget.Warning)
 	}
 }
+
+// HasReadStore reports whether s is that of a running site that has read its settings and budget from the store.
+func (s *Status) HasReadStore() bool { return s.Budget != nil }

@@ -50,6 +50,8 @@ type ImportOptions struct {
 	OnStage func(name string)
 	// RegisterBounds, if set, runs if a site that has published a version did not register the one that was stored.
 	RegisterBounds func(context.Context) error
+	// ReadStoredSettings, if set, runs before the build unless a running site has read the settings.
+	ReadStoredSettings SettingsReader
 }
 
 // ImportStageCount is the number of stages of a complete Import.
@@ -144,6 +146,11 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	current, err := ReadSettings(versions.cfg)
 	if err != nil {
 		return nil, err
+	}
+	if !status.HasReadStore() && !options.IsDryRun {
+		if err := versions.checkImportParent(ctx, current, options.ReadStoredSettings); err != nil {
+			return nil, err
+		}
 	}
 	head, previous, isHeadLost, err := openPrevious(versions, &current, options.DiscardGuardHistory)
 	if err != nil {
