@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
-from math import sqrt
+from math import floor, sqrt
 
 from .case_mix import CaseMix, Contrast
 from .document import HEARD_STATES, JsonObject
@@ -22,6 +22,7 @@ class Ranking:
 
     def __init__(self, pool: Pool, is_single_stratum: bool) -> None:
         self.pool, self.case_mix = pool, CaseMix(pool, is_single_stratum)
+        self.is_single_stratum = is_single_stratum
         self.version: int = pool.document["method_version"]
         self.standings: list[str] = pool.document["standings"]
         self.noise = sqrt(sum(2 * packet["noise_variance"] for packet in pool.packets)) if self.version >= 3 else 0
@@ -164,6 +165,9 @@ class Ranking:
         disagree = surplus / sqrt(2 * (K - 1)) > 3 and sqrt(surplus * v / (SV - SVV / SV)) > max(0.1, lead / 2)
         return disagree, disagree and lead + (SX - largest_x) / (SV - largest_V) <= 0
 
+    def find_leader(self) -> Therapy | None:
+        return self.best if self.best and not self.compute_disagreement()[1] and self.has_benefit(self.best, 0) else None
+
     def is_order_extrapolated(self) -> bool:
         if self.best is None:
             return False
@@ -191,8 +195,7 @@ class Ranking:
         WH, WU = (sum_in_order(x * S / max(x + S, 1) for x in counts) for counts in (patient_counts, bounds))
         if is_sparse or self.best is None:
             return WU / max(WH + WU, 1)
-        compared_counts = [p["patient_count"] for p in self.pool.packets if p["noise_variance"] > 0 or p["overlap"][self.best.index] > 0]
-        WC = sum_in_order([40, *(x * S / max(x + S, 1) for x in compared_counts)])
+        WC = sum_in_order([40, *(x * S / max(x + S, 1) for x in self.list_compared_counts(self.best))])
         return max(WU / max(WH + WU, 1), WU / (WC + WU))
 
     def could_deviant_sites_change(self, leader: Therapy | None, bounds: list[int]) -> bool:
@@ -211,7 +214,39 @@ class Ranking:
             self.could_therapy_change(t, leader, bounds)
             for t, standing in zip(self.pool.therapies, self.standings, strict=True)
             if standing in CANDIDATE_STANDINGS[3] and (is_large_part or self.is_specialized(t, bounds))
-        )
+        ) or (leader is not None and self.could_opposing_sites_change(leader, bounds))
+
+    def could_opposing_sites_change(self, leader: Therapy, bounds: list[int]) -> bool:
+        sizes = sorted(bounds, reverse=True)
+        if remaining := sizes[3:]:
+            sizes[3:] = [(sum(remaining) + len(remaining) - 1) // len(remaining)] * len(remaining)
+        for u in self.list_opposing_rivals(leader):
+            for j in range(9):
+                added = [self.build_opposing_packet(leader, u, B * j // 8, B - B * j // 8) for B in sizes]
+                new_leader = Ranking(Pool(self.pool.document, self.pool.packets + added), self.is_single_stratum).find_leader()
+                if new_leader is None or new_leader.index != leader.index:
+                    return True
+        return False
+
+    def has_comparisons(self, t: Therapy, x: int, y: int) -> bool:
+        patient_counts = self.list_compared_counts(t)
+        return len(patient_counts) >= x and sum(patient_counts) >= y
+
+    def list_compared_counts(self, t: Therapy) -> list[int]:
+        return [p["patient_count"] for p in self.pool.packets if p["noise_variance"] > 0 or p["overlap"][t.index] > 0]
+
+    def list_opposing_rivals(self, leader: Therapy) -> list[Therapy]:
+        if self.has_comparisons(leader, 20, 1000):
+            return [u for u in self.ranked if not self.has_comparisons(u, 10, 0)]
+        first_unused = {self.standings[u.index]: u for u in reversed(self.pool.therapies) if u not in self.candidates}
+        return [u for u in self.candidates if u is not leader] + [u for standing, u in first_unused.items() if standing in CANDIDATE_STANDINGS[3]]
+
+    def build_opposing_packet(self, leader: Therapy, u: Therapy, x: int, y: int) -> JsonObject:
+        p, q = floor(0.1 * x), y - floor(0.1 * y)
+        overlap, excess = 16 * x * y // (x + y), 16 * (q * x - p * y) // (x + y)
+        pairs = {"responders": (p, q), "non_responders": (x - p, y - q), "overlap": (overlap, overlap), "excess": (-excess, excess), "combination_courses": (0, 0)}
+        counts = {name: [a if t is leader else b if t is u else 0 for t in self.pool.therapies] for name, (a, b) in pairs.items()}
+        return {"patient_count": x + y, "noise_variance": 0, **counts}
 
     def is_specialized(self, t: Therapy, bounds: list[int]) -> bool:
         holder_count, adjusted = len(self.pool.packets) + len(bounds), self.case_mix.adjusted
@@ -274,9 +309,7 @@ class Decision:
     """The section Status. suggested is the leader in a suggestion, and otherwise None."""
 
     def __init__(self, ranking: Ranking, coverage: Coverage) -> None:
-        pool, best = ranking.pool, ranking.best
-        disagree, contradicted = ranking.compute_disagreement()
-        leader = best if best and not contradicted and ranking.has_benefit(best, 0) else None
+        pool, disagree, leader = ranking.pool, ranking.compute_disagreement()[0], ranking.find_leader()
         is_sparse = len(pool.packets) < 10 and pool.total < 100
         noisy_share = 2 * len(coverage.bounds) / (len(pool.packets) + 2 * len(coverage.bounds)) if ranking.noise > 0 else 0
         k = (5 if is_sparse else 3) * sqrt(max(coverage.missing_share, noisy_share, ranking.compute_weight_share(coverage.bounds, is_sparse)))

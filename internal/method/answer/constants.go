@@ -102,6 +102,11 @@ const (
 	minDeviantPercent  = 5
 	// A site specializes in a therapy from minSpecializedCourses courses.
 	minSpecializedCourses = 3
+	// Unless ampleSiteCount sites with amplePatientCount patients together compare the leader, all missing sites may also divide their patients
+	// between it and any rival, in steps of 1/opposingStepCount.
+	ampleSiteCount    = 20
+	amplePatientCount = 1000
+	opposingStepCount = 8
 )
 
 // minAwaitedPercent is the share of the patients or of the weight that pending sites must be able to hold to delay a
@@ -146,6 +151,9 @@ var version3Constants = []document.Constant{
 	{Name: "dispersion_step_count", Value: pooling.DispersionStepCount},
 	{Name: "outperforming_z", Value: outperformingZ},
 	{Name: "majority_percent", Value: majorityPercent},
+	{Name: "ample_site_count", Value: ampleSiteCount},
+	{Name: "ample_patient_count", Value: amplePatientCount},
+	{Name: "opposing_step_count", Value: opposingStepCount},
 }
 
 var version2Constants = []document.Constant{

@@ -35,6 +35,18 @@ func (g *siteGroup) addSite(bound int32, weight float64, isDuplicate bool) {
 	}
 }
 
+// estimateBound returns the bound of the holder with index, in descending order. Beyond largestBounds it returns the mean of the remaining bounds, rounded up.
+func (g *siteGroup) estimateBound(index int) int32 {
+	if index < deviantSiteCount {
+		return g.largestBounds[index]
+	}
+	remainingBound, remainingCount := g.bound, int64(g.holderCount-deviantSiteCount)
+	for _, bound := range g.largestBounds {
+		remainingBound -= int64(bound)
+	}
+	return int32((remainingBound + remainingCount - 1) / remainingCount)
+}
+
 // coverage summarizes who was heard, and what the other sites may hold.
 type coverage struct {
 	heardSiteCount, packetCount int

@@ -162,11 +162,8 @@ func decide(methodVersion int, sites []evidence.SiteResult, therapies []string, 
 	// Below these minimums nothing in the answer depends on an outcome.
 	hasFigures := !failures.IsSiteCoverageLow && !failures.IsEvidenceCoverageLow && !failures.HasTooFewSites && !failures.HasTooFewPatients
 	leader, hasDisagreement := -1, false
-	if hasFigures && r.best >= 0 {
-		var isContradicted bool
-		if hasDisagreement, isContradicted = r.checkAgreement(); !isContradicted && r.hasBenefit(r.best, 0) {
-			leader = r.best
-		}
+	if hasFigures {
+		leader, hasDisagreement = r.findLeader()
 	}
 	couldChange := hasFigures && r.couldChange(leader, &c, c.unheard)
 	if leader >= 0 && couldChange && r.isSparse() {
@@ -188,7 +185,11 @@ func decide(methodVersion int, sites []evidence.SiteResult, therapies []string, 
 	d.MissingCouldChangeTop, d.hasSingleSiteTherapy = couldChange, r.hasSingleSiteTherapy(0)
 	isPendingShareLarge := 100*c.pending.bound >= minAwaitedPercent*(c.heardPatientCount+c.unheard.bound) ||
 		100*max(c.computeWeightShare(c.pending), r.computeComparisonShare(c.pending)) >= minAwaitedPercent
-	d.ShouldWait = couldChange && ((leader < 0 || isPendingShareLarge) && r.couldChange(leader, &c, c.pending) || r.couldDeviantSitesChange(leader, &c, c.pending))
+	if leader < 0 || isPendingShareLarge {
+		d.ShouldWait = couldChange && r.couldChange(leader, &c, c.pending)
+	} else {
+		d.ShouldWait = couldChange && r.couldDeviantSitesChange(leader, &c, c.pending)
+	}
 	d.ShedCouldChangeResult = couldChange && r.couldChange(leader, &c, c.shed)
 	if hasDisagreement {
 		d.ReversalPossible = append(d.ReversalPossible, ReversalSites)

@@ -10,7 +10,7 @@ import (
 // if they prescribe unlike the heard sites: they give one therapy to all their patients, with an extreme result.
 //
 // If absent is a small part of the holders and of the patients, the heard sites show well enough how sites prescribe. The test then applies only
-// to the therapies of specialized sites.
+// to the therapies of specialized sites. couldOpposingSitesChange applies whatever that part.
 func (r *ranking) couldDeviantSitesChange(leader int, c *coverage, absent siteGroup) bool {
 	if r.methodVersion == MethodVersion2 || absent.bound == 0 {
 		return false
@@ -24,7 +24,7 @@ func (r *ranking) couldDeviantSitesChange(leader int, c *coverage, absent siteGr
 			return true
 		}
 	}
-	return false
+	return leader >= 0 && r.couldOpposingSitesChange(leader, absent)
 }
 
 // couldBecomeRare reports whether the share of therapy would be too small for a rank among holderCount sites with patientCount patients.

@@ -200,6 +200,18 @@ func (r *ranking) lacksUsualTherapy(margin float64) (isLacking bool) {
 	return isLacking
 }
 
+// findLeader returns the therapy to suggest, or -1, and the first result of checkAgreement.
+func (r *ranking) findLeader() (leader int, hasDisagreement bool) {
+	if r.best < 0 {
+		return -1, false
+	}
+	hasDisagreement, isContradicted := r.checkAgreement()
+	if isContradicted || !r.hasBenefit(r.best, 0) {
+		return -1, hasDisagreement
+	}
+	return r.best, hasDisagreement
+}
+
 // checkAgreement reports whether sites disagree strongly about the best therapy's advantage,
 // and whether that advantage then rests on one site alone, as when a large site miscodes its outcomes.
 func (r *ranking) checkAgreement() (hasDisagreement, isContradicted bool) {

@@ -174,7 +174,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"6aee8d3c5b3b654cbe6cbc7b4cea544015a535c3fec4f9b278e4a4cd2a181358": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion2, 1, index).AnswerJSON()
 		},
-		"36934e80b7ec0c8696f04e3ddc5a0e2535b4e15d8227a5ac4cc7d04c068be688": func(index int) []byte {
+		"5e79a9b243378481410e1d989188731475f2486f9734fe63a60be3390517db0b": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

@@ -119,7 +119,7 @@ func TestMissingSiteThatMovesTwoTherapiesIsFlagged(t *testing.T) {
 }
 
 // One of 14 sites is offline, with 2 failures of platinum and 2 responses to taxane. Only 3 heard sites compare the two.
-func TestKnownIssueMissingSiteOutweighsFewComparisons(t *testing.T) {
+func TestMissingSiteThatOutweighsFewComparisonsIsFlagged(t *testing.T) {
 	var heard []evidence.SiteResult
 	for _, counts := range [][]int32{
 		{0, 0, 1, 3}, {2, 1}, {3, 1}, {2, 1}, {2, 1, 1, 0}, {2, 1, 0, 1}, {3, 0}, {4, 0}, {4, 0}, {3, 1}, {4, 0}, {3, 1}, {1, 2, 0, 1},
@@ -132,5 +132,7 @@ func TestKnownIssueMissingSiteOutweighsFewComparisons(t *testing.T) {
 	if getLeader(partial) != "platinum" || getLeader(complete) == "platinum" {
 		t.Fatalf("decision = %s, and %s with all sites; expected platinum, and another result", summarize(answer.Decide(partial)), summarize(answer.Decide(complete)))
 	}
-	require.KnownIssue(t, answer.Decide(partial).MissingCouldChangeTop, true, false)
+	if decision := answer.Decide(partial); !decision.MissingCouldChangeTop {
+		t.Errorf("decision = %s, expected the flag", summarize(decision))
+	}
 }

@@ -46,11 +46,16 @@ func (r *ranking) computeComparisonShare(absent siteGroup) float64 {
 	}
 	maxWeight, weight := r.computeMaxSiteWeight(), float64(pooledComparisonWeight)
 	for _, packet := range r.fit.Packets {
-		if packet.NoiseVariance != 0 || evidence.GetCount(packet.Overlap, r.best) > 0 {
+		if canCompare(packet, r.best) {
 			weight += computeSiteWeight(packet.PatientCount, maxWeight)
 		}
 	}
 	return absent.weight / (weight + absent.weight)
+}
+
+// canCompare reports whether packet compares therapy with another one, or has noise that hides whether it does.
+func canCompare(packet *evidence.Packet, therapy int) bool {
+	return packet.NoiseVariance != 0 || evidence.GetCount(packet.Overlap, therapy) > 0
 }
 
 // computeMaxSiteWeight returns the patient count at which a site has half of its most weight for the most used therapy.

@@ -69,6 +69,11 @@ func FitWithLimits(packets []*evidence.Packet, therapyCount int, isSingleStratum
 	return fitPackets(packets, therapyCount, isSingleStratum, true)
 }
 
+// FitWithPackets returns a new fit of f.Packets followed by added, with the settings of f.
+func (f *Fit) FitWithPackets(added []*evidence.Packet) *Fit {
+	return fitPackets(slices.Concat(f.Packets, added), len(f.Estimates), f.isSingleStratum, f.hasLimits)
+}
+
 func fitPackets(packets []*evidence.Packet, therapyCount int, isSingleStratum, hasLimits bool) *Fit {
 	pooled := poolPackets(packets, therapyCount, hasLimits)
 	priorMean := clamp(pooled.PriorMean, MinWorkingRate, MaxWorkingRate)

@@ -1,0 +1,73 @@
+package answer
+
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+)
+
+// couldOpposingSitesChange reports whether the sites of absent would end the suggestion of leader, if they had its failures and a rival's responses.
+// It decides again with such packets: where few sites compare two therapies, one more weighs far more than its share of the courses.
+func (r *ranking) couldOpposingSitesChange(leader int, absent siteGroup) bool {
+	for _, rival := range r.listOpposingRivals(leader) {
+		for step := range int32(opposingStepCount + 1) {
+			var packets []*evidence.Packet
+			for index := range absent.holderCount {
+				bound := absent.estimateBound(index)
+				leaderCount := bound * step / opposingStepCount
+				packets = append(packets, r.newOpposingPacket(leader, rival, leaderCount, bound-leaderCount))
+			}
+			if newLeader, _ := newRanking(r.methodVersion, r.fit.FitWithPackets(packets), r.standings).findLeader(); newLeader != leader {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// listOpposingRivals returns the allowed therapies whose order with leader rests on few comparisons.
+// Those without courses differ only by their standing, so it returns the first of each standing.
+func (r *ranking) listOpposingRivals(leader int) (rivals []int) {
+	hasFewComparisons := !r.hasComparisons(leader, ampleSiteCount, amplePatientCount)
+	var unusedStandings []string
+	for rival, standing := range r.standings {
+		switch {
+		case rival == leader || !r.isAllowed(standing):
+		case !hasFewComparisons && (!r.ranked.Contains(rival) || r.hasComparisons(rival, rareSiteCount, 0)):
+		case r.candidates.Contains(rival):
+			rivals = append(rivals, rival)
+		case !slices.Contains(unusedStandings, standing):
+			rivals, unusedStandings = append(rivals, rival), append(unusedStandings, standing)
+		}
+	}
+	return rivals
+}
+
+// hasComparisons reports whether at least minSiteCount packets can compare therapy, and have minPatientCount patients together.
+func (r *ranking) hasComparisons(therapy int, minSiteCount, minPatientCount int64) bool {
+	var siteCount, patientCount int64
+	for _, packet := range r.fit.Packets {
+		if canCompare(packet, therapy) {
+			siteCount, patientCount = siteCount+1, patientCount+int64(packet.PatientCount)
+		}
+	}
+	return siteCount >= minSiteCount && patientCount >= minPatientCount
+}
+
+// newOpposingPacket returns an exact packet of one stratum. Of its leaderCount courses of leader, deviantFailureRate succeed,
+// and of its rivalCount courses of rival, that share fails. Both counts are rounded down.
+func (r *ranking) newOpposingPacket(leader, rival int, leaderCount, rivalCount int32) *evidence.Packet {
+	newCounts := func(leaderValue, rivalValue int32) []int32 {
+		counts := make([]int32, len(r.standings))
+		counts[leader], counts[rival] = leaderValue, rivalValue
+		return counts
+	}
+	leaderResponders, rivalResponders := int32(deviantFailureRate*float64(leaderCount)), rivalCount-int32(deviantFailureRate*float64(rivalCount))
+	patientCount := leaderCount + rivalCount
+	overlap := int32(evidence.StratumScale * int64(leaderCount) * int64(rivalCount) / int64(patientCount))
+	excess := int32(evidence.StratumScale * (int64(rivalResponders)*int64(leaderCount) - int64(leaderResponders)*int64(rivalCount)) / int64(patientCount))
+	return &evidence.Packet{
+		PatientCount: patientCount, Responders: newCounts(leaderResponders, rivalResponders), NonResponders: newCounts(leaderCount-leaderResponders, rivalCount-rivalResponders),
+		Excess: newCounts(-excess, excess), Overlap: newCounts(overlap, overlap),
+	}
+}
