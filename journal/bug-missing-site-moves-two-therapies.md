@@ -4,7 +4,7 @@ Found by the `core` tester, a model, in 1 of 5,324 unflagged answers of a load r
 
 **Cause.** Deviant sites were allowed to move one therapy at a time. A comparison within a site moves both, and weighs much where few sites compare.
 
-**Fix.** The leader's drop and a ranked rival's rise are tested together. That is partial: [other such sites are still unflagged](bug-missing-site-outweighs-few-comparisons.md).
+**Fix.** The leader's drop and a ranked rival's rise are tested together. That was partial: [other such sites needed a refit](bug-missing-site-outweighs-few-comparisons.md).
 
 **Cost.** In networks of 5 to 80 sites, 17.5% of the answers with figures are flagged instead of 16.6%. 0.402% escalate needlessly instead of 0.400%, and 0.002% change without a flag instead of 0.003%.
 
