@@ -57,6 +57,8 @@ With random outages, on new seeds (202 for the uneven networks, and 8103 with 5,
 | 50 sites, up to 1,500 | 29.9 → 35.2% | 8.2 → 10.9% | 1.04 → 1.04% | 0.029% → 0 |
 | 400 sites, up to 500 | 21.5 → 35.2% | 5.0 → 12.0% | 0.62 → 0.62% | 0 → 0 |
 
+The full `evaluate` on seed 7301 meets every target: 5.7 → 6.2% flagged, 0.93 → 1.27% waits, 0.097 → 0.098% needless escalations, and 0.00666% unflagged differences as before.
+
 A suggestion with few comparisons and a missing holder costs up to 9 more fits per rival. A decision with all sites is unchanged, so three small sites find a strong therapy as often.
 
 **Still open.** The refit tries one rival at a time, with the same split at every site, and not beside ample comparisons. So several extreme sites can still change a suggestion without a flag;
