@@ -10,7 +10,10 @@
 
 Elsewhere in a cell, a part of the label such as `4217`, `17B` or `PT-7` is withheld, unless it is in a listed name, or its context makes it a position, a score or a dose.
 
-**Cost.** Each number of three or four digits in five of the parsers' corpora was made its own text's label. Of these 723 worst cases, 7 are newly withheld, such as `EGFR 790 negative` in the row `790`.
+The number also counts without the label's leading letters and zeros, as in `MRN4217`, and one that resembles a year counts in parentheses.
+`PSMA-617` and `lutetium-177` are exempt; 68ec70a had withheld them in a row with that number. The `web` tester, a model, found these cases.
+
+**Cost.** Measured before those additions. Each number of three or four digits in five of the parsers' corpora was made its own text's label. Of these 723 worst cases, 7 are newly withheld, such as `EGFR 790 negative` in the row `790`.
 
 **Open.** `TestKnownIssueLabelInTheFormOfATermIsSent`. `A12` has the form of a term, and `24-17` that of a range.
 

@@ -36,3 +36,8 @@ func TestKnownIssueNucleotideRangeIsWithheld(t *testing.T) {
 	_, problems := LoadBuiltinWords().WithholdUnknownCells(client.BoardRow{Findings: "EGFR del2235-2249"}, "Ann Lee")
 	require.KnownIssue(t, problems == nil, true, false)
 }
+
+func TestKnownIssuePositiveStainWithoutAMethodIsDropped(t *testing.T) {
+	_, err := Read(strings.NewReader("Dx,Biomarker,Result\nIDC,GATA3,Positive\n"))
+	require.KnownIssue(t, err == nil, false, true)
+}

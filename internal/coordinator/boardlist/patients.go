@@ -34,11 +34,22 @@ var (
 	alterationPattern = regexp.MustCompile(`(?i)^\s*(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|confirmed|actionable|(likely )?(pathogenic|oncogenic)( variant| mutation)?|tier (ii?|[12])[a-d]?|class [45])( \(((VAF )?[\d.]+ ?%|tier (ii?|[12])[a-d]?|class [45]|(likely )?pathogenic|ngs|pcr|fish|ihc)\)| (by|on) (ngs|pcr|fish|ihc)|(,| -) (VAF [1-9][\d.]* ?%|somatic|(likely )?pathogenic))?\s*$`)
 	// stainPattern matches a text that names a stain or an in situ hybridization, and stainHeadingPattern a folded heading or cell that names nothing else.
 	stainPattern        = regexp.MustCompile(`(?i)\b(ihc|fish)\b`)
-	stainHeadingPattern = regexp.MustCompile(`^(results?(by)?)?(ihc|immunohistochemistry|f?ish)(results?|status)?$`)
+	stainHeadingPattern = regexp.MustCompile(`^(results?(by)?)?(ihc|immunohistochemistry|f?ish|expression)(results?|status)?$`)
 	// assayHeadingPattern matches the folded heading of a column of methods.
-	assayHeadingPattern = regexp.MustCompile(`^(test(ing)?|assay|method|technique|platform|type)+$`)
+	assayHeadingPattern = regexp.MustCompile(`^(test(ing)?|assay|detection|method(s|ology)?|technique|platform|type)+$`)
 	// describedFindingPattern matches a text that names the kind of its alteration.
-	describedFindingPattern = regexp.MustCompile(`(?i)fus(ion|ed)|rearrang|transloc|\bamp|gain|loss|del|express|mut|\bpos|high|deficien|dmmr|msi-h|[+%]|::|\w{3}-(alk|ros1|ret|ntrk\d)\b|[a-z]\d{2,4}[a-z*]`)
+	describedFindingPattern = regexp.MustCompile(`(?i)fus(ion|ed)|rearrang|transloc|\bamp|gain|loss|del|express|mut|\bpos|high|deficien|dmmr|msi-h|[+%]|::|\w{3}-(abl|alk|ros1|ret|ntrk\d)\b|[a-z]\d{2,4}[a-z*]`)
+	// narrowingPatterns are pairs of a confirmation and the names alone that it narrows to a fusion, a mutation or a stain.
+	narrowingPatterns = [][2]*regexp.Regexp{
+		{regexp.MustCompile(`(?i)\bmut`), regexp.MustCompile(`(?i)^(her-?2(/neu)?|erbb2|alk|ros-?1|ret|(c-?)?met|(fgfr|ntrk)\d?)$`)},
+		{regexp.MustCompile(`(?i)^(\+|pos)`), regexp.MustCompile(`(?i)^(alk|ros-?1|nrg1|ntrk\d?|(c-?)?(met|kit|myc)|ar|mgmt|pten|mlh1|msh[26]|pms2|mdm2|cdk4|bcl[26])$`)},
+		{regexp.MustCompile(`(?i)^(\+|pos|detected|present|y|true|confirmed)`), regexp.MustCompile(`(?i)^(her-?2(/neu)?|erbb2|pd-?l1|cd(20|30|117|274)|tmb|mmr|p16|p53|cldn18(\.2)?|folr1|dll3|trop-?2|psma|nectin-?4)$`)},
+	}
+	// stainNamePattern matches the name of a stain that is no gene symbol.
+	stainNamePattern = regexp.MustCompile(`(?i)^(c-?(met|kit|myc)|p16|p53|cd117|her-?2/neu|ros-1)$`)
+	// stainMethodPattern matches a method that includes a stain or a hybridization, and sequencingPattern one that includes a test for mutations.
+	stainMethodPattern = regexp.MustCompile(`(?i)\b(ihc|immunohistochemistry|f?ish)\b`)
+	sequencingPattern  = regexp.MustCompile(`(?i)\b(ngs|pcr|sequencing)\b`)
 	// receptorPattern matches a marker that has no alteration but a positive stain.
 	receptorPattern = regexp.MustCompile(`(?i)^(er|pr)$`)
 	// valueHeadingPattern matches the folded heading of a column of results that names no test of its own, as "HPV status" does.
@@ -272,19 +283,28 @@ func canBeResult(cell workbook.Cell, row workbook.Row, h *header, resultIndexes 
 
 // confirmsFinding reports whether the result text adds nothing to test. A stain or a hybridization confirms only a described finding.
 func confirmsFinding(text, test string) bool {
-	return alterationPattern.MatchString(text) &&
-		(!stainPattern.MatchString(text) || receptorPattern.MatchString(test) || describedFindingPattern.MatchString(test[strings.LastIndexAny(test, ",;\n")+1:]))
+	text = strings.TrimSpace(text)
+	finding := strings.TrimSuffix(strings.TrimSpace(test[strings.LastIndexAny(test, ",;\n")+1:]), " gene")
+	narrowsFinding := func(pair [2]*regexp.Regexp) bool { return pair[0].MatchString(text) && pair[1].MatchString(finding) }
+	if !alterationPattern.MatchString(text) || slices.ContainsFunc(narrowingPatterns, narrowsFinding) {
+		return false
+	} else if strings.HasPrefix(strings.ToLower(text), "fusion") {
+		return !isNameAlone(finding)
+	}
+	first, second, _ := strings.Cut(finding, "-")
+	return !stainPattern.MatchString(text) || receptorPattern.MatchString(test) || describedFindingPattern.MatchString(finding) || isGeneSymbol(first) && isGeneSymbol(second)
 }
 
 // isStainOfGene reports whether cell, which is not read, names a stain or a hybridization as the method of a gene alone, or is positive under such a heading.
 func isStainOfGene(cell workbook.Cell, row workbook.Row, h *header) bool {
 	heading := foldHeading(h.headings[cell.Column])
-	isStain := assayHeadingPattern.MatchString(heading) && stainHeadingPattern.MatchString(foldHeading(cell.Value)) || stainHeadingPattern.MatchString(heading) && alterationPattern.MatchString(cell.Value)
-	if !isStain {
+	isStainMethod := assayHeadingPattern.MatchString(heading) && stainMethodPattern.MatchString(cell.Value) && !sequencingPattern.MatchString(cell.Value)
+	if !isStainMethod && !alterationPattern.MatchString(cell.Value) {
 		return false
 	}
 	test := strings.TrimSpace(row.FindCell(h.findTestIndex(cell.Column)).Value)
-	return isTestName(test) && !receptorPattern.MatchString(test)
+	isStain := isStainMethod || stainHeadingPattern.MatchString(heading) || stainHeadingPattern.MatchString(strings.Replace(heading, foldHeading(test), "", 1))
+	return isStain && isNameAlone(test) && !receptorPattern.MatchString(test)
 }
 
 // canDenyFinding reports whether cell can say that the test in a column to its left found nothing or has no result.
@@ -361,9 +381,13 @@ func canDenyDistantTest(cell workbook.Cell, row workbook.Row, h *header) bool {
 	return isNormal || isNamedTest && (noResultPattern.MatchString(text) || absencePattern.MatchString(text))
 }
 
-func isTestName(word string) bool {
-	return LoadBuiltinWords()[symbolsKey][strings.ToUpper(word)] != "" || markerPattern.MatchString(word)
+func isGeneSymbol(word string) bool {
+	return LoadBuiltinWords()[symbolsKey][strings.ToUpper(word)] != ""
 }
+
+func isTestName(word string) bool { return isGeneSymbol(word) || markerPattern.MatchString(word) }
+
+func isNameAlone(text string) bool { return isTestName(text) || stainNamePattern.MatchString(text) }
 
 func listUppercaseWords(text string) []string {
 	return wordPattern.FindAllString(strings.ToUpper(text), -1)

@@ -69,8 +69,10 @@ var (
 	// shortLabelPattern matches a label such as 4217, 17B or PT-7. 17p is a chromosome arm.
 	shortLabelPattern = regexp.MustCompile(`(?i)^(\d{3,4}|\d{2,4}[a-or-z]|([a-z]|pt|pat|patient|case|id|no)[ .#_-]+\d{1,4})$`)
 	yearPattern       = regexp.MustCompile(`^(19|20)\d\d$`)
-	// measurePattern matches a number that its context identifies as a position, a score or a dose.
-	measurePattern = regexp.MustCompile(`(?i)\b(codons?|exons?|position|[tc]ps|score|tmb|pd-?l1|cn|number|depth|lu)[\s:=<>≥≤(]*\d+|\d+([._/]\d+)+|\d{3,}[-+]\d+|\d+ ?(%|(mg|mcg|g|gy|mut[a-z]*|cop[a-z]+|reads|bp)\b)`)
+	// labelPrefixPattern matches a short number with its leading letters and zeros, as in MRN004217.
+	labelPrefixPattern = regexp.MustCompile(`(?i)\b[a-z]*0*(\d{3,4})\b`)
+	// measurePattern matches a number that its context identifies as a position, a score, a dose or part of a radioligand's name.
+	measurePattern = regexp.MustCompile(`(?i)\b(codons?|exons?|position|[tc]ps|score|tmb|pd-?l1|cn|number|depth|lu)[\s:=<>≥≤(]*\d+|\d+([._/]\d+)+|\d{3,}[-+]\d+|\d+ ?(%|(mg|mcg|g|gy|mut[a-z]*|cop[a-z]+|reads|bp)\b)|\b(psma[ -]617|(lu|lutetium)[ -]177)\b`)
 	// digitGroupsPattern matches at least five digits, which single spaces, hyphens or slashes can divide.
 	digitGroupsPattern = regexp.MustCompile(`\d(?:[ ./-]?\d){4,}`)
 	digitRunPattern    = regexp.MustCompile(`\d{5,}`)
@@ -315,8 +317,9 @@ func (w Words) findLabelText(column, text, label string) string {
 func (w Words) findShortLabel(text, label string) string {
 	formatKey := func(run string) string { return strings.Join(listUppercaseWords(run), " ") }
 	isInLabel := map[string]bool{}
-	for _, run := range listWordRuns(normalizeText(label)) {
-		if shortLabelPattern.MatchString(run) && (run == label || !yearPattern.MatchString(run)) {
+	for _, run := range slices.Concat(listWordRuns(normalizeText(label)), listWordRuns(normalizeText(labelPrefixPattern.ReplaceAllString(label, "$1")))) {
+		isWholeLabel := run == label || slices.Contains(strings.Split(label, " "), run) && strings.Contains(text, "("+run+")")
+		if shortLabelPattern.MatchString(run) && (isWholeLabel || !yearPattern.MatchString(run)) {
 			isInLabel[formatKey(run)] = true
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/xuri/excelize/v2"
 
 	"tolvera.example/oncopool/internal/coordinator/api"
@@ -249,5 +250,23 @@ func TestExportedLinkAvoidsFailedCoordinator(t *testing.T) {
 	b.waitUntil(`window.link?.startsWith(%q) || void import("/assets/answer.js").then((module) => (window.link = module.getPermanentLink("q")))`, c.servers[1].URL)
 	if row := strings.Join(b.exportList()[1], " "); !strings.Contains(row, c.servers[1].URL+"/#query=") {
 		t.Errorf("the exported row is %q, expected a link to %s", row, c.servers[1].URL)
+	}
+}
+
+func TestPartlyEditedIdentifierIsNotSent(t *testing.T) {
+	for _, test := range []struct{ label, identifier, part string }{{"Ann Lee", "943 476 5919", "943 476"}, {"Ann Lee", "12/03/1961", "12/03"}, {"48213", "48213", "R 4821"}, {"A12", "(A12)", "(A12"}} {
+		t.Run(test.identifier, func(t *testing.T) {
+			c, b := openForm(t, "board")
+			b.readListText(fmt.Sprintf("Label,Dx,Findings\n%s,LUAD,EGFR L858R %s", test.label, test.identifier))
+			b.waitForText("#board-status", "Not understood")
+			b.evaluate(`((cell) => (cell.focus(), cell.selectionStart = cell.value.length))(document.querySelector('[aria-label="Findings"]'))`)
+			b.typeKeys(strings.Repeat(kb.Backspace, len(test.identifier)), kb.Tab)
+			b.waitForText("#board-status", "all understood")
+			c.expectNoRequestWith(test.part)
+
+			b.typeKeys("IV 123-45-6789", kb.Tab)
+			b.waitForText("#board-status", "Not understood")
+			c.expectNoRequestWith("IV 123")
+		})
 	}
 }

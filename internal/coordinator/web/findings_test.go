@@ -7,6 +7,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // These tests check which findings are matched, and that a correction changes one word.
@@ -167,19 +169,25 @@ func TestInsertedLinesAreReadAsPastedLines(t *testing.T) {
 func TestEntryCompletesAReopenedFinding(t *testing.T) {
 	_, b := openForm(t, "cancer_type=IDC&biomarker=ERBB2:negative&biomarker=PIK3CA")
 	b.waitForText(".criteria", "ERBB2 negative")
-	b.fillInput("#finding", "wild type"+kb.Enter+"HER2 2+")
-	b.waitForText(".criteria", "ERBB2 low", "PIK3CA wildtype")
+	b.fillInput("#finding", "HER2 2+")
+	b.waitForText(".criteria", "ERBB2 low", "PIK3CA (any alteration)")
 }
 
 // expectFindingItems enters entries, which "|" separates, and waits for the expected items. "!" marks an invalid one.
 func expectFindingItems(b *tab, entries, expected string) {
 	b.fillInput("#finding", strings.ReplaceAll(entries, "|", kb.Enter))
+	waitForFindingItems(b, expected)
+}
+
+func waitForFindingItems(b *tab, expected string) {
 	b.waitUntil(`!document.querySelector("#finding-items").innerText.includes("Reading") &&
 		[...document.querySelectorAll("#finding-items .item-text")].map((item) => (item.closest(".invalid") ? "!" : "") + item.innerText).join() === %q`, expected)
 }
 
 func TestEntryDoesNotReverseAReopenedFinding(t *testing.T) {
-	for entry, expected := range map[string]string{"NGS negative": "EGFR,NGS negative", "negative": "negative,!EGFR alteration"} {
+	for entry, expected := range map[string]string{
+		"NGS negative": "EGFR,NGS negative", "negative": "negative,!EGFR alteration", "wild type": "wild type,!EGFR alteration", "WT|ALK": "WT,!EGFR alteration,ALK", "ALK|negative": "EGFR,ALK negative",
+	} {
 		t.Run(entry, func(t *testing.T) {
 			_, b := openForm(t, "cancer_type=LUAD&biomarker=EGFR")
 			b.waitForText(".criteria", "EGFR")
@@ -191,7 +199,7 @@ func TestEntryDoesNotReverseAReopenedFinding(t *testing.T) {
 func TestEntryKeepsTheKindOfAReopenedGene(t *testing.T) {
 	for _, test := range []struct{ gene, entry, expected string }{
 		{"ERBB2", "IHC 3+", "ERBB2 positive"}, {"ERBB2", "IHC 1+", "ERBB2 low"}, {"ERBB2", "TP53 R175H", "ERBB2,TP53 R175H"},
-		{"ALK", "no other mutations found", "ALK,no other mutations found"}, {"KRAS", "BRAF wild type", "KRAS,BRAF wildtype"},
+		{"ALK", "no other mutations found", "ALK,no other mutations found"}, {"KRAS", "BRAF wild type", "KRAS,BRAF wildtype"}, {"EGFR", "IHC 3+", "EGFR,!IHC 3+"},
 	} {
 		t.Run(test.entry, func(t *testing.T) {
 			_, b := openForm(t, "cancer_type=LUAD&biomarker="+test.gene)
@@ -211,6 +219,12 @@ func TestSeparateResultMarksEarlierGenes(t *testing.T) {
 		"MSS, KRAS and NRAS|no mutations detected": "no mutations detected,!MSS, KRAS and NRAS",
 		"KRAS/NRAS|BRAF wild type":                 "BRAF wildtype,!KRAS/NRAS",
 		"Detected: KRAS, EGFR|NGS negative":        "NGS negative,!Detected: KRAS, EGFR",
+		"KRAS|NRAS|BRAF V600E not detected":        "BRAF V600E not detected,!KRAS,!NRAS",
+		"BRCA1|BRCA2 germline negative":            "BRCA2 germline negative,!BRCA1",
+		"EGFR|ALK|ROS1 not tested":                 "ROS1 not tested,!EGFR,!ALK",
+		"BRAF V600|no mutations detected":          "no mutations detected,!BRAF V600",
+		"EGFR ex19|no mutations detected":          "no mutations detected,!EGFR ex19",
+		"EGFR L858R exon 21|NGS pending":           "EGFR L858R,NGS pending",
 		"APC|TP53|KRAS wild type":                  "APC,TP53,KRAS wildtype",
 		"KRAS mutation|BRAF wild type":             "KRAS,BRAF wildtype",
 		"KRAS exon 2|no other mutations found":     "KRAS exon2,no other mutations found",
@@ -231,4 +245,54 @@ func TestMarkedGeneIsAskedAfterItsCorrection(t *testing.T) {
 	b.waitForText(".criteria", "BRAF wildtype", "KRAS")
 	b.submitForm()
 	c.expectSubmittedProfiles("LUAD|BRAF:wildtype;KRAS|| [] []")
+}
+
+func TestNegativeFusionResultAppliesToATrailingGene(t *testing.T) {
+	for entries, expected := range map[string]string{
+		"PD-L1 positive: TPS 60%, ALK|no fusions detected": "PD-L1 high,ALK negative",
+		"Detected: KRAS G12C, ALK|no fusions detected":     "KRAS G12C,ALK,no fusions detected",
+		"CLDN18 positive: 80%, ALK|no fusions detected":    "no fusions detected,!CLDN18 positive: 80%, ALK",
+		"KRAS G12C, EGFR|no mutations or fusions detected": "no mutations or fusions detected,!KRAS G12C, EGFR",
+	} {
+		t.Run(entries, func(t *testing.T) {
+			_, b := openLungForm(t)
+			expectFindingItems(b, entries, expected)
+		})
+	}
+}
+
+func TestCorrectedEntryTakesTheNextResult(t *testing.T) {
+	for _, test := range []struct{ entries, before, after string }{
+		{"EGRF|not detected", "!EGRF,not detected", "EGFR wildtype"},
+		{"EGRF L858R|not detected", "!EGRF L858R,not detected", "not detected,!EGFR L858R"},
+		{"BRAC2 T1915M|VUS", "!BRAC2 T1915M,VUS", "VUS,!BRCA2 T1915M"},
+		{"KRSA|EGFR|wild type", "!KRSA,EGFR wildtype", "EGFR wildtype,!KRAS"},
+		{"EGRF|not detected|KRSA|not detected", "!EGRF,not detected,!KRSA,not detected", "!KRSA,not detected,EGFR wildtype"},
+		{"EGRF L858R|ALK|negative", "!EGRF L858R,ALK negative", "ALK negative,EGFR L858R"},
+	} {
+		t.Run(test.entries, func(t *testing.T) {
+			_, b := openLungForm(t)
+			expectFindingItems(b, test.entries, test.before)
+			b.waitForRoundTrips()
+			b.click("#finding-error button")
+			waitForFindingItems(b, test.after)
+		})
+	}
+}
+
+func TestUnchangedEditKeepsAFindingComplete(t *testing.T) {
+	_, b := openLungForm(t)
+	expectFindingItems(b, "EGFR mutation", "EGFR")
+	b.waitForText(".criteria", "EGFR")
+	b.click(`[aria-label="Edit EGFR"]`)
+	b.typeKeys(kb.Enter)
+	expectFindingItems(b, "NGS negative", "EGFR,NGS negative")
+}
+
+func TestKnownIssueReopenedDiagnosisFindingKeepsItsMatch(t *testing.T) {
+	_, b := openForm(t, "cancer_type=BREAST&biomarker=ESR1&biomarker=HORMONE-RECEPTOR:positive&context=ERBB2:negative")
+	b.waitForText(".criteria", "ESR1")
+	b.fillInput("#finding", "PIK3CA H1047R")
+	b.waitForText("#interpretation", "PIK3CA H1047R")
+	require.KnownIssue(t, strings.Contains(b.evaluate(`document.querySelector(".criteria").innerText`), "PIK3CA"), true, false)
 }

@@ -551,11 +551,12 @@ func TestShortLabelOutsideParenthesesIsWithheld(t *testing.T) {
 		true: {
 			{"4217", "4217: EGFR L858R"}, {"4217", "EGFR L858R #4217"}, {"Ann Lee 4217", "4217-EGFR L858R"}, {"4217 (row 3)", "EGFR L858R; 4217"},
 			{"042", "EGFR L858R 042"}, {"17B", "17b EGFR L858R"}, {"PT-7", "EGFR L858R, pt 7"}, {"2024", "2024: EGFR L858R"},
+			{"00004217", "EGFR L858R (4217)"}, {"MRN4217", "EGFR L858R (4217)"}, {"Jane Roe 2041", "EGFR L858R (2041)"},
 		},
 		false: {
 			{"600", "BRAF V600E"}, {"600", "BRAF codon 600"}, {"100", "PD-L1 100%"}, {"100", "PD-L1 CPS = 100"}, {"2235", "EGFR c.2235_2249del"}, {"750", "EGFR del746-750"},
 			{"1821", "EGFR exons 18-21"}, {"125", "KRAS G12C VAF 0.125"}, {"102", "KRAS G12C, TAS-102"}, {"200", "KRAS G12C, 200 mg"}, {"17p", "17p loss"}, {"19", "EGFR del 19"},
-			{"L-1", "PD-L1 high"}, {"2024-017", "EGFR T790M in 2024"},
+			{"L-1", "PD-L1 high"}, {"2024-017", "EGFR T790M in 2024"}, {"2024-017", "EGFR T790M (2024)"}, {"Room 617", "BRCA2, 177Lu-PSMA-617"}, {"177", "BRCA2, lutetium-177"},
 		},
 	} {
 		for _, test := range tests {
@@ -578,6 +579,24 @@ func TestStainOfAGeneAloneIsRefused(t *testing.T) {
 		{"EGFR", "Method", "NGS"}, {"EGFR", "Plan", "IHC"}, {"ER", "Result", "Positive by IHC"}, {"EGFR", "ALK IHC", "Positive"}, {"ER", "IHC result", "Positive"}, {"ALK fusion", "Method", "FISH"},
 	} {
 		expectedByContent[fmt.Sprintf("Dx,Findings,%s\nLUAD,%s,%s", cells[1], cells[0], cells[2])] = fmt.Sprintf("Row 2|LUAD|%s||Not read: %q.", cells[0], cells[1])
+	}
+	expectLists(t, expectedByContent)
+}
+
+func TestResultThatNarrowsAGeneIsRefused(t *testing.T) {
+	expectedByContent := map[string]string{}
+	for _, cells := range [][3]string{
+		{"BRAF", "Result", "Fusion detected"}, {"HER2", "Result", "Mutated"}, {"PD-L1", "Result", "Positive"}, {"ALK", "Result", "Positive"}, {"HER2/neu", "Result", "Detected"},
+		{"EGFR", "Method", "IHC (3C6)"}, {"c-MET", "Method", "IHC"}, {"c-KIT", "Method", "IHC"}, {"p53", "Method", "IHC"}, {"HER2/neu", "Method", "IHC/FISH"},
+		{"EGFR", "Methodology", "IHC"}, {"EGFR", "Detection method", "IHC"}, {"EGFR", "EGFR IHC", "Positive"}, {"EGFR", "Expression", "Positive"},
+	} {
+		expectedByContent[fmt.Sprintf("Dx,Biomarker,%s\nLUAD,%s,%s", cells[1], cells[0], cells[2])] = "error: can be the result of"
+	}
+	for _, cells := range [][2]string{
+		{"BCR-ABL1", "Positive (FISH)"}, {"EWSR1-FLI1", "Positive (FISH)"}, {"FGFR2-BICC1", "Detected by FISH"}, {"EML4-ALK", "Fusion detected"}, {"ALK fusion", "Positive"},
+		{"KRAS", "Mutated"}, {"EGFR", "Positive"}, {"p53", "Mutated"}, {"MLH1", "Pathogenic"},
+	} {
+		expectedByContent[fmt.Sprintf("Dx,Biomarker,Result\nLUAD,%s,%s", cells[0], cells[1])] = fmt.Sprintf(`Row 2|LUAD|%s||Not read: "Result".`, cells[0])
 	}
 	expectLists(t, expectedByContent)
 }

@@ -2,11 +2,15 @@
 
 import { renderNotes } from "./board-results.js";
 import { createAlert, createButton, html, setChildren } from "./dom.js";
+import { waitForPointerRelease } from "./fields.js";
 import { renderUnmatchedFields } from "./form.js";
 import { listCriteria } from "./format.js";
 import { maxFileSize, parseListText, readListFile } from "./table.js";
+import { withholdUnknownCells } from "./words.js";
 
 const maxSuggestionCount = 3;
+/** A text with a number that can be an incomplete record number or date. */
+const partialNumberPattern = /\b\d{3}|\b\d+[./-]\d/;
 const columnLabels = { cancer_type: "Cancer type", findings: "Findings", stage: "Stage", line: "Line", prior_therapies: "Prior therapies" };
 const exampleText = `Label,Cancer type,Findings,Stage,Line,Prior therapies
 Bed 4,lung adenocarcinoma,EGFR L858R; TP53 R273H,IV,2,osimertinib
@@ -48,17 +52,37 @@ function createCellInput(label, value, onInput) {
   return html.textarea({ rows: 1, "aria-label": label, spellcheck: "false", autocomplete: "off", oninput: (event) => onInput(event.target.value) }, value);
 }
 
-/** Returns the editable row of patient. onValueEdit receives the row. */
-export function createEditorRow(patient, onLabelEdit, onValueEdit) {
+/** Returns the editable row of patient. onValueEdit is called after each change of a value, and checkRow with the row when its values may be sent. */
+export function createEditorRow(patient, onLabelEdit, onValueEdit, checkRow) {
   let checkNumber = 0; // the result for an earlier text is dropped
   let shownCheckNumber = 0;
   const preview = html.div();
   const setValue = (column, value) => {
     patient.values[column] = value;
-    onValueEdit(row);
+    onValueEdit();
   };
-  const inputs = Object.fromEntries(Object.entries({ ...columnLabels, endpoint: "Endpoint" })
-    .map(([column, label]) => [column, createCellInput(label, patient.values[column], (value) => setValue(column, value))]));
+
+  /** A partly typed or deleted identifier passes withholdUnknownCells, so a cell that can have one is checked only when it loses the focus. */
+  function createValueInput(column, label) {
+    let initialValue, isDeferred; // of the current edit
+    const input = createCellInput(label, patient.values[column], (value) => {
+      initialValue ??= patient.values[column];
+      isDeferred ||= document.activeElement === input && (partialNumberPattern.test(value) || withholdUnknownCells({ [column]: initialValue }, patient.label).errors.length > 0);
+      setValue(column, value);
+      if (!isDeferred) return checkRow(row);
+      checkNumber++;
+      setChildren(preview, renderNotes(["The row is checked when you leave the cell."]));
+    });
+    input.addEventListener("blur", async () => {
+      await waitForPointerRelease();
+      if (!input.isConnected || document.activeElement === input) return; // the input stays active while another window has the focus
+      if (isDeferred) checkRow(row);
+      initialValue = isDeferred = undefined;
+    });
+    return input;
+  }
+
+  const inputs = Object.fromEntries(Object.entries({ ...columnLabels, endpoint: "Endpoint" }).map(([column, label]) => [column, createValueInput(column, label)]));
   const labelInput = createCellInput("Label", patient.label, (value) => {
     patient.label = value;
     onLabelEdit();
@@ -67,6 +91,7 @@ export function createEditorRow(patient, onLabelEdit, onValueEdit) {
     suggestions.length > 0 && html.p({ class: "suggestions" }, "Did you mean ", suggestions.slice(0, field === "stage" ? undefined : maxSuggestionCount).map((suggestion) => createButton(suggestion, () => {
       if (shownCheckNumber !== checkNumber) return; // the suggestion would replace the cell by its earlier text
       setValue(field, (inputs[field].value = suggestion));
+      checkRow(row);
       inputs[field].focus();
     }))));
 

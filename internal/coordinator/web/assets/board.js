@@ -84,11 +84,10 @@ export function createBoard(drafts) {
   function showEditor() {
     list.isEditing = true;
     const status = html.div({ id: "board-status", role: "status" }, html.p({ class: "notice" }, "Reading the list…"));
-    const rows = list.patients.map((patient) => createEditorRow(patient, saveList, (row) => {
+    const rows = list.patients.map((patient) => createEditorRow(patient, saveList, () => {
       patient.queryId = patient.unusedItems = undefined; // another profile needs another id
       saveList();
-      checkRows([row]);
-    }));
+    }, (row) => checkRows([row])));
 
     async function checkRows(checked) {
       const callbacks = checked.map((row) => row.beginCheck());

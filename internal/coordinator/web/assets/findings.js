@@ -1,7 +1,7 @@
 // The findings field. The coordinator reads all text; an item is a finding {gene, variant, rank, isImplied, isMatched, isOverruled, isPinned, savedMatches},
 // a recognized non-alteration {text, reason}, text that was not understood {text, message},
-// or text that the coordinator has not read yet {text, isUnparsed}, with a message if its request has failed.
-// The items of one entered text share a sourceId and a source {text, keys, previousId, isResult, isBareResult, reopenedGene}. A heading or a list gives an item its meaning, so a correction reads that whole text again.
+// or text that the coordinator has not read yet {text, isUnparsed, isReread}, with a message if its request has failed.
+// The items of one entered text share a sourceId and a source {text, keys, previousId, isResult, isBareResult, isCompleted, reopenedGene}. A heading or a list gives an item its meaning, so a correction reads that whole text again.
 
 import { listTerms, parseFindings } from "./api.js";
 import { createButton, html } from "./dom.js";
@@ -28,11 +28,12 @@ async function listFindingOptions(text) {
 
 const listItems = (response) => [...response.findings, ...response.non_alterations, ...response.errors];
 const listLostKeys = (keys, response) => keys.filter((key) => !listItems(response).some((item) => getItemKey(item) === key));
+const isAbsentOrFailed = ({ reason }) => ["absent", "failed"].includes(reason);
 const isResultWithoutGene = (text, response) => response.findings.length + response.errors.length === 0 && !hasGeneSymbol(text);
 /** A text whose last item is one word. */
 const lastWordPattern = /(^|[,;\n])\s*[\w-]+$/;
-/** A text with a heading that gives its genes a result. */
-const detectedHeadingPattern = /\b(detected|identified|found|positive)\s*:/i;
+/** A text with a heading that gives its genes a result. "PD-L1 positive:" is only that marker's result. */
+const detectedHeadingPattern = /(?<!\b(?:pd-?l1|her-?2|er|pr)[ -])\b(detected|identified|found|positive)\s*:/i;
 /** A text that needs a gene after it. */
 const openEndPattern = /\b(in|for|of)\W*$/i;
 /** The words after a result that only say how it was obtained. */
@@ -41,11 +42,10 @@ const methodSuffixPattern = /(\b(by|on|in|via|with|using|per)\b|[(,]).*/is;
 const mutationTestPattern = /\b(ngs|dna|panel|sequencing|mutations|alterations)\b/i;
 /** Another specimen, marker or kind of alteration. */
 const otherTestPattern = /\b(ct[dr]na|rna|germline|plasma|liquid|amplifications|fusions|other|her-?2|pd-?l1|msi|mmr|tmb|hrd|er|pr)\b/i;
-/** A text that ends with a region of a gene. "MET exon 14" is an alteration. */
-const regionEndPattern = /(?<!\bMET )\b(exon|codon)s? ?\d+$/i;
-const wildTypePattern = /^(wild.?type|wt)$/i;
+/** A variant that is only a region of its gene. */
+const regionPattern = /^(exon|codon|[A-Z])\d+$/;
 /** The groups of genes that a report usually gives one result. */
-const geneGroupPatterns = [/^([KNH]?RAS|BRAF)$/, /^BRCA[12]$/, /^IDH[12]$/, /^NTRK[123]$/, /^(KIT|PDGFRA)$/, /^(ER|PR|ERBB2)$/, /^(MLH1|MSH[26]|PMS2)$/];
+const geneGroupPatterns = [/^([KNH]?RAS|BRAF)$/, /^BRCA[12]$/, /^IDH[12]$/, /^NTRK[123]$/, /^(KIT|PDGFRA)$/, /^(ER|PR|ERBB2|HER2)$/, /^(MLH1|MSH[26]|PMS2)$/];
 /** The drivers of which a tumor seldom has two. */
 const driverPattern = /^([KNH]RAS|BRAF|EGFR|ALK|ROS1|RET|MET|ERBB2|KIT|NTRK[123]?)$/;
 
@@ -58,7 +58,7 @@ function getBareGene(key) {
 /** Returns whether a result without a gene names its own test or subject, so that it is complete. A classification never is. */
 function hasOwnSubject(text, response) {
   const subject = text.replace(methodSuffixPattern, "");
-  return (mutationTestPattern.test(subject) || otherTestPattern.test(subject)) && !openEndPattern.test(text) && response.non_alterations.every(({ reason }) => ["absent", "failed"].includes(reason));
+  return (mutationTestPattern.test(subject) || otherTestPattern.test(subject)) && !openEndPattern.test(text) && response.non_alterations.every(isAbsentOrFailed);
 }
 
 /** Returns whether text, whose items have keys, has only the names of genes. */
@@ -75,9 +75,26 @@ function listTrailingGenes(source) {
   return genes.slice(genes.findLastIndex((gene, index) => !gene || !/^[\w-]+$/.test(parts.at(index - genes.length) ?? "")) + 1);
 }
 
-/** Returns whether resultText, which names its own test, can also be the result of the genes or the exon that end source. */
+/** Returns whether the last finding of source is an exon or a codon without a result after it. */
+function endsWithRegion({ text, keys }) {
+  const [, variant] = keys.map((key) => JSON.parse(key)).findLast(([gene]) => gene) ?? [];
+  return /\d\)?$/.test(text) && regionPattern.test(variant ?? "");
+}
+
+/** Returns whether resultText, which names its own test, can also be the result of the genes or the region that end source. */
 function canDenyTrailingGenes(source, resultText) {
-  return hasOnlyGenes(source) || (!otherTestPattern.test(resultText) && (listTrailingGenes(source).length > 0 || regionEndPattern.test(source.text)));
+  const subject = /\bmutations\b/i.test(resultText) ? resultText.replace(/fusions|amplifications/gi, "") : resultText;
+  return hasOnlyGenes(source) || (!otherTestPattern.test(subject) && (listTrailingGenes(source).length > 0 || endsWithRegion(source)));
+}
+
+/** Returns the gene with which a reading starts, if its result is normal, absent or missing. */
+function findUnalteredGene({ text, response }) {
+  const [{ gene, variant } = {}] = response.findings;
+  if (["wildtype", "negative", "proficient"].includes(variant)) return gene;
+  const getFirstWord = (other) => /^\w*/.exec(other)[0].toUpperCase();
+  const word = getFirstWord(text);
+  const isUnaltered = response.non_alterations.some((item) => isAbsentOrFailed(item) && getFirstWord(item.text) === word);
+  return isUnaltered && (hasGeneSymbol(word) || geneGroupPatterns.some((pattern) => pattern.test(word))) && !response.findings.some((item) => item.gene === word) ? word : undefined;
 }
 
 /** Returns whether genes, which were entered without a result directly before a finding of gene, can be a list that ends with it. */
@@ -85,11 +102,11 @@ function canShareResult(genes, gene) {
   return geneGroupPatterns.some((pattern) => pattern.test(gene) && pattern.test(genes.at(-1))) || genes.filter((other) => driverPattern.test(other)).length > 1;
 }
 
-/** Returns source with only the gene as its text, if it is a reopened finding without a variant. */
+/** Returns source with only the gene as its text, if it is a reopened gene that a score can complete. */
 const stripReopenedSource = (source) => ({ ...source, text: source.reopenedGene ?? source.text });
 
-/** Returns whether an entry has no meaning without a gene before it, as "IHC 3+" and "wild type". */
-const requiresGene = ({ text, response }) => wildTypePattern.test(text) || (response.findings.length + response.non_alterations.length === 0 && !hasGeneSymbol(text));
+/** Returns whether an entry has no meaning without a gene before it, as "IHC 3+". */
+const requiresGene = ({ text, response }) => response.findings.length + response.non_alterations.length === 0 && !hasGeneSymbol(text);
 
 /**
  * Returns {text, response} of the entry source and the later entry text as one text, or undefined if that has the meaning of the separate entries.
@@ -110,12 +127,13 @@ async function loadJointReading(source, { text, response }, isAdjacent) {
   }
   if (!isResultWithoutGene(text, response) || !hasNewItem(joint.response.errors)) return undefined;
   // Only a gene alone takes the result. A complete finding is never reversed.
-  const statement = lastWordPattern.test(source.text) && !detectedHeadingPattern.test(source.text) && await parseJoined(" ");
+  const statement = lastWordPattern.test(source.text) && await parseJoined(" ");
   if (statement && hasNewItem(statement.response.findings) && !hasNewItem(statement.response.errors) &&
-    listLostKeys(source.keys, statement.response).every(getBareGene)) return { ...statement, isCompleted: true };
+    listLostKeys(source.keys, statement.response).every(getBareGene)) return detectedHeadingPattern.test(source.text) ? joint : { ...statement, isCompleted: true };
   return hasOwnSubject(text, response) && !canDenyTrailingGenes(source, text) ? undefined : joint;
 }
 
+const formatAlteration = (gene) => `${gene} alteration`;
 const formatParameter = ({ gene, variant }) => [gene, variant].filter(Boolean).join(":");
 
 /** Sets the rank of a finding from a link or a saved answer. */
@@ -140,6 +158,7 @@ async function loadOrder(findings) {
 export function createFindingsField(onChange) {
   let pendingTexts = Promise.resolve();
   let lastSourceId;
+  let editedGene; // of a complete finding that Edit shows as a gene alone
   const field = createListField({
     id: "finding", label: "Findings", hint: "Enter the whole report. Up to two are matched, drivers first; the rest are context.", placeholder: "e.g. BRAF V600E, MSI-H",
     listOptions: listFindingOptions, formatItem, renderControls, addText, onRemove: handleRemoval,
@@ -190,17 +209,17 @@ export function createFindingsField(onChange) {
   /** Returns reading together with the entries of genes alone that directly precede it, if a later result has completed its gene. They can share that result. */
   async function joinListedGenes(reading, itemsBySourceId) {
     const items = itemsBySourceId.get(reading.previousId);
-    const source = items && stripReopenedSource(items[0].source);
+    const source = items?.[0].source;
     if (!reading.isCompleted || !source || !hasOnlyGenes(source) || listRemovedKeys(source).length > 0) return reading;
     const text = `${source.text}; ${reading.text}`;
     itemsBySourceId.delete(reading.previousId);
     return joinListedGenes({ ...reading, text, response: await parseFindings(text), previousId: source.previousId, joinedItems: [...items, ...reading.joinedItems] }, itemsBySourceId);
   }
 
-  /** Returns reading, which starts with a normal result, together with the preceding entries whose last genes can share it, if the coordinator then marks them. */
+  /** Returns reading, which starts with an unaltered gene, together with the preceding entries whose last genes can share it, if the coordinator then marks them. */
   async function joinRelatedGenes(reading, itemsBySourceId) {
-    const [{ gene, variant } = {}] = reading.response.findings;
-    if (!["wildtype", "negative", "proficient"].includes(variant)) return reading;
+    const gene = findUnalteredGene(reading);
+    if (!gene) return reading;
     const genes = [];
     let { text, previousId, joinedItems } = reading;
     for (let items; (items = itemsBySourceId.get(previousId)) && !joinedItems.includes(items[0]);) {
@@ -225,21 +244,41 @@ export function createFindingsField(onChange) {
   }
 
   /** Replaces the item unparsed, the items of its text's earlier version and joinedItems by the items of response. */
-  function applyReading(unparsed, { text, sourceId, previousId, response, removedKeys, joinedItems }) {
-    if (joinedItems.some((item) => !field.items.includes(item))) return parseItem(unparsed); // one was removed during the requests
+  function applyReading(unparsed, { text, sourceId, previousId, response, removedKeys, joinedItems, isCompleted }) {
     const items = listItems(response);
     const isResult = isResultWithoutGene(text, response);
-    const source = { text, keys: items.map(getItemKey), previousId, isResult, isBareResult: isResult && !hasOwnSubject(text, response) };
+    const source = { text, keys: items.map(getItemKey), previousId, isResult, isBareResult: isResult && !hasOwnSubject(text, response), isCompleted };
+    if (unparsed.isReread && joinedItems.some((item) => item.sourceId === lastSourceId)) lastSourceId = sourceId;
     const earlierItems = field.items.filter((item) => item.sourceId === sourceId || joinedItems.includes(item));
     for (const item of earlierItems) Object.assign(item, { sourceId, source });
     field.items = field.items.filter((item) => item !== unparsed && (!earlierItems.includes(item) || (!item.message && source.keys.includes(getItemKey(item)))));
     for (const item of items.filter((other) => !removedKeys.includes(getItemKey(other)))) {
-      if (item.message || !field.items.map(getItemKey).includes(getItemKey(item))) field.items.push({ ...item, sourceId, source });
+      // Equal results without a gene can belong to different entries.
+      if (item.message || (isResult && earlierItems.length === 1) || !field.items.map(getItemKey).includes(getItemKey(item))) field.items.push({ ...item, sourceId, source });
     }
     // An entry that only repeats earlier items takes them over, so that the next entry can describe it.
     if (!field.items.some((item) => item.sourceId === sourceId)) {
       for (const item of field.items.filter((other) => !other.message && source.keys.includes(getItemKey(other)))) Object.assign(item, { sourceId, source });
     }
+  }
+
+  /** Reads the entry after unparsed again, because it was read before unparsed was corrected or retried. visitedIds ends a cycle, which a join of distant entries can create. */
+  function rereadNextEntry(unparsed) {
+    const [previousId, visitedIds] = [unparsed.sourceId, [...unparsed.visitedIds ?? [], unparsed.sourceId]];
+    const { sourceId, source } = field.items.find((item) => item.source?.previousId === previousId && !visitedIds.includes(item.sourceId)) ?? {};
+    if (!source || field.items.some((item) => item.isUnparsed && item.sourceId === sourceId)) return;
+    field.items.push({ text: source.text, isUnparsed: true, isReread: true, isCompleted: source.isCompleted, sourceId, previousId, visitedIds, removedKeys: listRemovedKeys(source) });
+    parseItem(field.items.at(-1));
+  }
+
+  /** Applies reading, unless it only repeats that of an entry that is already shown. */
+  function handleReading(unparsed, reading) {
+    if (reading.joinedItems.some((item) => !field.items.includes(item))) return parseItem(unparsed); // one was removed during the requests
+    const source = field.items.find((item) => item.source && item.sourceId === unparsed.sourceId)?.source;
+    if (!unparsed.isReread) applyReading(unparsed, reading);
+    else if (source && reading.joinedItems.length > 0) applyReading(unparsed, { ...reading, removedKeys: [...reading.removedKeys, ...listRemovedKeys(source)] });
+    else field.items = field.items.filter((item) => item !== unparsed);
+    rereadNextEntry(unparsed);
   }
 
   function parseItem(unparsed) {
@@ -248,7 +287,7 @@ export function createFindingsField(onChange) {
       const [reading, error] = await loadReading(unparsed).then((loaded) => [loaded], (cause) => [undefined, cause]);
       if (!field.items.includes(unparsed)) return; // it was removed, or entered for an earlier profile
       if (error) unparsed.message = error.message;
-      else applyReading(unparsed, reading);
+      else handleReading(unparsed, reading);
       handleChange();
     });
   }
@@ -263,14 +302,15 @@ export function createFindingsField(onChange) {
   /** Reads correctedText instead of the text that invalid came from. The items that the user has removed stay removed. */
   function correctSource(invalid, correctedText) {
     const removedKeys = listRemovedKeys(invalid.source);
-    field.items = field.items.filter((item) => !item.message || item.sourceId !== invalid.sourceId);
+    field.items = field.items.filter((item) => !(item.message || item.isReread) || item.sourceId !== invalid.sourceId);
     appendText(correctedText, invalid.sourceId, invalid.source.previousId, removedKeys);
   }
 
   function addText(text) {
     const edited = field.items.find((item) => item.isEdited);
     if (edited) correctSource(edited, edited.source.text.replace(edited.text, () => text));
-    else appendText(text, crypto.randomUUID(), lastSourceId, []);
+    else appendText(text === editedGene ? formatAlteration(text) : text, crypto.randomUUID(), lastSourceId, []);
+    editedGene = undefined;
   }
 
   function retryFailedTexts() {
@@ -282,6 +322,7 @@ export function createFindingsField(onChange) {
   function editItem(item) {
     for (const other of field.items) other.isEdited = false;
     field.input.value = formatItem(item);
+    editedGene = item.gene && !item.variant && item.source && hasGeneSymbol(item.gene) && !listTrailingGenes(item.source).includes(item.gene) ? item.gene : undefined;
     if (!item.message) return field.removeItem(item);
     item.isEdited = true;
     field.input.focus();
@@ -323,10 +364,12 @@ export function createFindingsField(onChange) {
     setFindings(biomarkers = [], context = []) {
       const matched = biomarkers.map((item) => ({ ...item, isMatched: true }));
       field.setItems([...matched, ...context.map((item) => ({ ...item, isMatched: false, isPinned: true, savedMatches: matched.length === maxMatchedCount ? matched : undefined }))]);
-      // Each finding is a complete entry, which a later result can refine or mark. Only an entry that requires a gene completes one without a variant. A link's gene can be a whole text.
-      lastSourceId = undefined;
+      // Each finding is a complete entry, which a later result can refine or mark. A link's gene can be a whole text.
+      // The saved order is not the order of entry, so a score completes HER2 or PD-L1 only if no other gene lacks a variant.
+      lastSourceId = editedGene = undefined;
+      const reopenedGene = ["ERBB2", "CD274"].find((marker) => field.items.every(({ gene, variant }) => variant || gene === marker));
       for (const item of field.items.filter(({ gene }) => /^[A-Z\d-]+$/.test(gene))) {
-        const entry = item.variant ? { text: formatParameter(item) } : { text: `${item.gene} alteration`, reopenedGene: item.gene };
+        const entry = item.variant ? { text: formatParameter(item) } : { text: formatAlteration(item.gene), reopenedGene };
         Object.assign(item, { sourceId: crypto.randomUUID(), source: { ...entry, keys: [getItemKey(item)], previousId: lastSourceId } });
         lastSourceId = item.sourceId;
       }

@@ -17,11 +17,21 @@ const absencePattern = /^(no?|nd|false|0|[-−–]ve|normal|equivocal|indetermin
 /** A result that only confirms the finding to its left, and does not narrow it. */
 const alterationPattern = /^(\+|\+ve|pos(itive)?|(mutation |fusion )?detected|present|y(es)?|true|mut(ated|ant|ation)?|confirmed|actionable|(likely )?(pathogenic|oncogenic)( variant| mutation)?|tier (ii?|[12])[a-d]?|class [45])( \(((VAF )?[\d.]+ ?%|tier (ii?|[12])[a-d]?|class [45]|(likely )?pathogenic|ngs|pcr|fish|ihc)\)| (by|on) (ngs|pcr|fish|ihc)|(,| -) (VAF [1-9][\d.]* ?%|somatic|(likely )?pathogenic))?$/i;
 /** A text that names a stain or an in situ hybridization, and a folded heading or cell that names nothing else. */
-const [stainPattern, stainHeadingPattern] = [/\b(ihc|fish)\b/i, /^(results?(by)?)?(ihc|immunohistochemistry|f?ish)(results?|status)?$/];
+const [stainPattern, stainHeadingPattern] = [/\b(ihc|fish)\b/i, /^(results?(by)?)?(ihc|immunohistochemistry|f?ish|expression)(results?|status)?$/];
 /** The folded heading of a column of methods. */
-const assayHeadingPattern = /^(test(ing)?|assay|method|technique|platform|type)+$/;
+const assayHeadingPattern = /^(test(ing)?|assay|detection|method(s|ology)?|technique|platform|type)+$/;
 /** A text that names the kind of its alteration. */
-const describedFindingPattern = /fus(ion|ed)|rearrang|transloc|\bamp|gain|loss|del|express|mut|\bpos|high|deficien|dmmr|msi-h|[+%]|::|\w{3}-(alk|ros1|ret|ntrk\d)\b|[a-z]\d{2,4}[a-z*]/i;
+const describedFindingPattern = /fus(ion|ed)|rearrang|transloc|\bamp|gain|loss|del|express|mut|\bpos|high|deficien|dmmr|msi-h|[+%]|::|\w{3}-(abl|alk|ros1|ret|ntrk\d)\b|[a-z]\d{2,4}[a-z*]/i;
+/** Pairs of a confirmation and the names alone that it narrows to a fusion, a mutation or a stain. */
+const narrowingPatterns = [
+  [/\bmut/i, /^(her-?2(\/neu)?|erbb2|alk|ros-?1|ret|(c-?)?met|(fgfr|ntrk)\d?)$/i],
+  [/^(\+|pos)/i, /^(alk|ros-?1|nrg1|ntrk\d?|(c-?)?(met|kit|myc)|ar|mgmt|pten|mlh1|msh[26]|pms2|mdm2|cdk4|bcl[26])$/i],
+  [/^(\+|pos|detected|present|y|true|confirmed)/i, /^(her-?2(\/neu)?|erbb2|pd-?l1|cd(20|30|117|274)|tmb|mmr|p16|p53|cldn18(\.2)?|folr1|dll3|trop-?2|psma|nectin-?4)$/i],
+];
+/** The name of a stain that is no gene symbol. */
+const stainNamePattern = /^(c-?(met|kit|myc)|p16|p53|cd117|her-?2\/neu|ros-1)$/i;
+/** A method that includes a stain or a hybridization, and one that includes a test for mutations. */
+const [stainMethodPattern, sequencingPattern] = [/\b(ihc|immunohistochemistry|f?ish)\b/i, /\b(ngs|pcr|sequencing)\b/i];
 /** A marker that has no alteration but a positive stain. */
 const receptorPattern = /^(er|pr)$/i;
 /** The folded heading of a column of results that names no test of its own, as "HPV status" does. */
@@ -116,16 +126,21 @@ function groupRows(rows, header) {
 
 /** Returns whether the result text adds nothing to test. A stain or a hybridization confirms only a described finding. */
 function confirmsFinding(text, test) {
-  return alterationPattern.test(text) && (!stainPattern.test(text) || receptorPattern.test(test) || describedFindingPattern.test(test.split(/[,;\n]/).at(-1)));
+  const finding = test.split(/[,;\n]/).at(-1).trim().replace(/ gene$/, "");
+  if (!alterationPattern.test(text) || narrowingPatterns.some(([result, name]) => result.test(text) && name.test(finding))) return false;
+  if (/^fusion/i.test(text)) return !isNameAlone(finding);
+  const partners = finding.toUpperCase().split("-");
+  return !stainPattern.test(text) || receptorPattern.test(test) || describedFindingPattern.test(finding) || (partners.length === 2 && partners.every(isGeneSymbol));
 }
 
 /** Returns whether a cell, which is not read, names a stain or a hybridization as the method of a gene alone, or is positive under such a heading. */
 function isStainOfGene({ column: index, text }, row, header) {
   const heading = foldHeading(header.headings.get(index) ?? "");
-  const isStain = (assayHeadingPattern.test(heading) && stainHeadingPattern.test(foldHeading(text))) || (stainHeadingPattern.test(heading) && alterationPattern.test(text));
-  if (!isStain) return false;
+  const isStainMethod = assayHeadingPattern.test(heading) && stainMethodPattern.test(text) && !sequencingPattern.test(text);
+  if (!isStainMethod && !alterationPattern.test(text)) return false;
   const test = findCell(row, findTestIndex(index, header))?.text ?? "";
-  return isTestName(test) && !receptorPattern.test(test);
+  const isStain = isStainMethod || [heading, heading.replace(foldHeading(test), "")].some((other) => stainHeadingPattern.test(other));
+  return isStain && isNameAlone(test) && !receptorPattern.test(test);
 }
 
 /** Returns whether the cell at index can say that the test in a column to its left found nothing or has no result. The coordinator reads a negative result in a column of findings itself. */
@@ -179,6 +194,7 @@ function canDenyDistantTest({ column: index, text }, row, header) {
 }
 
 const isTestName = (word) => isGeneSymbol(word.toUpperCase()) || markerPattern.test(word);
+const isNameAlone = (text) => isTestName(text) || stainNamePattern.test(text);
 const listWords = (text) => text.toUpperCase().match(/[\p{L}\p{N}]+/gu) ?? [];
 
 /** Returns whether text is a negative result under a heading that names only a result, a method or test itself. */

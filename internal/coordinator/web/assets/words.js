@@ -27,8 +27,9 @@ const longNotationPattern = new RegExp([
 const recordNumberPattern = /[a-z]*\d{5,}\w*|\b[a-z]{2,}-?\d{4}\b|\b[a-z]+\d\d-\d{4}\b|\b\d{3}[ .-]\d{2,3}[ .-]\d{4}\b|\b\d\d?[./-]\d\d?[./-](19|20)\d\d\b|\b(19|20)\d\d[./-]\d\d?[./-]\d\d?\b/i;
 const labelCodePattern = /^\p{L}+[ _/-]?\d{2,}\p{L}?$|^\p{L}+\d$|^\p{Lu}([. ]*\p{Lu}){1,2}$/u;
 const shortLabelPattern = /^(\d{3,4}|\d{2,4}[a-or-z]|([a-z]|pt|pat|patient|case|id|no)[ .#_-]+\d{1,4})$/i;
+const labelPrefixPattern = /\b[a-z]*0*(\d{3,4})\b/gi;
 const yearPattern = /^(19|20)\d\d$/;
-const measurePattern = /\b(codons?|exons?|position|[tc]ps|score|tmb|pd-?l1|cn|number|depth|lu)[\s:=<>≥≤(]*\d+|\d+([._/]\d+)+|\d{3,}[-+]\d+|\d+ ?(%|(mg|mcg|g|gy|mut[a-z]*|cop[a-z]+|reads|bp)\b)/gi;
+const measurePattern = /\b(codons?|exons?|position|[tc]ps|score|tmb|pd-?l1|cn|number|depth|lu)[\s:=<>≥≤(]*\d+|\d+([._/]\d+)+|\d{3,}[-+]\d+|\d+ ?(%|(mg|mcg|g|gy|mut[a-z]*|cop[a-z]+|reads|bp)\b)|\b(psma[ -]617|(lu|lutetium)[ -]177)\b/gi;
 const digitGroupsPattern = /\d(?:[ ./-]?\d){4,}/g;
 const wordlessPattern = /^[^\p{L}\p{N}]*(n\W?a[^\p{L}\p{N}]*)?$/iu;
 const valuePatterns = {
@@ -159,7 +160,9 @@ function findLabelText(column, cell, label) {
 function findShortLabel(cell, label) {
   const listCodes = (text) => listWordRuns(text).filter((run) => shortLabelPattern.test(run));
   const formatKey = (run) => listMatches(run.toUpperCase(), wordPattern).join(" ");
-  const labelKeys = new Set(listCodes(normalizeText(label)).filter((run) => run === label || !yearPattern.test(run)).map(formatKey));
+  const labelCodes = [label, label.replace(labelPrefixPattern, "$1")].map(normalizeText).flatMap(listCodes);
+  const isYear = (run) => yearPattern.test(run) && run !== label && !(label.split(" ").includes(run) && cell.includes(`(${run})`));
+  const labelKeys = new Set(labelCodes.filter((run) => !isYear(run)).map(formatKey));
   return listCodes(removeNotation(normalizeText(cell).replace(measurePattern, ";"))).find((run) => labelKeys.has(formatKey(run)));
 }
 
