@@ -61,11 +61,16 @@ type replyCache struct {
 
 // selectDefinition returns the cache that answers under a definition, or nil. c may be nil. A pause applies under any definition.
 func (c *replyCache) selectDefinition(id wire.DefinitionID) *replyCache {
+	if c = c.findDefinition(id); c != nil && !c.isPaused && c.version.ListChangedTerms() != nil {
+		return nil
+	}
+	return c
+}
+
+// findDefinition is selectDefinition, but also returns a cache whose version needs an import.
+func (c *replyCache) findDefinition(id wire.DefinitionID) *replyCache {
 	for c != nil && c.definitionID != id && !c.isPaused {
 		c = c.paired
-	}
-	if c != nil && !c.isPaused && c.version.ListChangedTerms() != nil {
-		return nil
 	}
 	return c
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/definitions"
@@ -15,12 +16,57 @@ import (
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
+// definitionDeferralTimeout bounds how long a site that cannot complete a reconciliation defers the requests under a definition that it lacks.
+const definitionDeferralTimeout = 2 * time.Minute
+
+// definitionProgress tracks how far the site has followed a change of the definition.
+type definitionProgress struct {
+	mutex sync.Mutex
+	// announced is the last state that a relay sent.
+	announced wire.DefinitionState
+	// reconciled is the state of the last reconciliation that needs no retry.
+	reconciled wire.DefinitionState
+	// firstDeferredAt is the time of the first deferral since reconciled changed, or zero.
+	firstDeferredAt time.Time
+}
+
+func (p *definitionProgress) recordReconciled(state wire.DefinitionState) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if state != p.reconciled {
+		p.reconciled, p.firstDeferredAt = state, time.Time{}
+	}
+}
+
+// isDefinitionChanging reports whether the site lacks the definition with id only because a change is in progress,
+// so that a retry of the query will get a packet: the site has yet to build under id, or the network has just left it.
+func (s *site) isDefinitionChanging(id wire.DefinitionID, now time.Time) bool {
+	progress := &s.definitionProgress
+	progress.mutex.Lock()
+	defer progress.mutex.Unlock()
+	if s.current.Load().findDefinition(id) != nil { // a reconciliation has ended since the caller's lookup
+		return true
+	}
+	state := s.definitions.Load().State
+	hasFailed := id == state.Active.ID && state.Active == progress.reconciled.Active
+	if hasFailed || !state.Contains(id) && !progress.announced.Contains(id) {
+		return false
+	}
+	if progress.firstDeferredAt.IsZero() {
+		progress.firstDeferredAt = now
+	}
+	return now.Sub(progress.firstDeferredAt) < definitionDeferralTimeout
+}
+
 // handleDefinitionState takes the payload of a wire.KindDefinitionState message.
 func (s *site) handleDefinitionState(payload []byte) {
 	var state wire.DefinitionState
 	if wire.Unmarshal(payload, &state) != nil || state != s.definitions.Load().State {
 		s.requestReconcile()
 	}
+	s.definitionProgress.mutex.Lock()
+	defer s.definitionProgress.mutex.Unlock()
+	s.definitionProgress.announced = state
 }
 
 func (s *streams) newDefinitionReader(ctx context.Context) func(wire.DefinitionKey) ([]byte, error) {

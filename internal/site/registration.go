@@ -32,6 +32,9 @@ func (s *site) publish(ctx context.Context) error {
 		return followErr
 	}
 	err = s.publishVersion(ctx, record.Registration, record.StoreRestoreID)
+	if err == nil && followErr == nil || errors.Is(err, node.ErrNeedsOperator) {
+		s.definitionProgress.recordReconciled(record.Definitions)
+	}
 	if definitionErr := errors.Join(followErr, s.nextVersionErr); definitionErr != nil {
 		s.logger.Error("the site is not prepared for the network's next definition; it retries every minute", "error", definitionErr)
 	}

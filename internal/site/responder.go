@@ -22,6 +22,8 @@ type responder struct {
 	replyDelay func() time.Duration // nil without injected faults
 	// onDefinitionState takes the payload of a wire.KindDefinitionState message. It may be nil.
 	onDefinitionState func(payload []byte)
+	// shouldDefer reports whether to defer the requests under a definition that current lacks. It may be nil.
+	shouldDefer func(id wire.DefinitionID, now time.Time) bool
 	// catalogKey is nil until the site has the key.
 	catalogKey atomic.Pointer[[]byte]
 	// current is nil while the site does not answer.
@@ -41,7 +43,15 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 		r.metrics.countResults(results)
 		return
 	}
-	if cache = cache.selectDefinition(requests[0].Definition); cache != nil {
+	definitionID := requests[0].Definition
+	if cache.findDefinition(definitionID) == nil && r.shouldDefer != nil && r.shouldDefer(definitionID, now) {
+		r.metrics.countResults(results)
+		for index := range requests {
+			sendDeferral(writer, requests[index].ID)
+		}
+		return
+	}
+	if cache = cache.selectDefinition(definitionID); cache != nil {
 		r.prepareResults(cache, requests, results, now)
 	}
 	r.metrics.countResults(results)

@@ -55,6 +55,7 @@ type site struct {
 	registeredNumber atomic.Uint64
 	// attachedEnrolmentID is the enrolment under which the site started or last attached a stream.
 	attachedEnrolmentID atomic.Pointer[big.Int]
+	definitionProgress  definitionProgress
 
 	// syncPath is durable.SyncPath.
 	syncPath func(path string) error
@@ -134,7 +135,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 		credentials: runtime.Credentials, pause: loadLocalPause(cfg), ownsProcess: runtime.OwnsProcess, syncPath: durable.SyncPath,
 	}
 	s.definitions.Store(definitions.NewSet(runtime.Definition))
-	s.onDefinitionState = s.handleDefinitionState
+	s.onDefinitionState, s.shouldDefer = s.handleDefinitionState, s.isDefinitionChanging
 	s.recordEnrolmentID()
 	if s.settings, err = versions.ReadSettings(cfg); err != nil {
 		s.logger.Warn("the local copy of the settings is unreadable; using the store's", "error", err)

@@ -41,6 +41,11 @@ func (s DefinitionState) Allows(key DefinitionKey) bool {
 	return s.Active.IsZero() || key.ID == s.Active.ID || key.ID == s.Previous.ID
 }
 
+// Contains reports whether id is that of Active, Next or Previous.
+func (s DefinitionState) Contains(id DefinitionID) bool {
+	return !id.IsZero() && (id == s.Active.ID || id == s.Next.ID || id == s.Previous.ID)
+}
+
 // SiteRecord is the result of KindReadRegistration.
 type SiteRecord struct {
 	Registration

@@ -85,6 +85,11 @@ func Import(ctx context.Context, cfg *config.Site, configured *profile.Definitio
 		options.OnStage = func(string) {}
 	}
 	set, err := readDefinitions(cfg, configured)
+	if err == nil && !set.State.Next.IsZero() && !options.IsDryRun {
+		// The network may have switched before a relay has told the site. A stopped site leaves the copy as it is.
+		_, _ = control.SendCommand(ctx, cfg, control.Command{})
+		set, err = readDefinitions(cfg, configured)
+	}
 	if err != nil {
 		return nil, err
 	}
