@@ -13,3 +13,14 @@ every enrolled site since the command began. That takes up to 5 s in a healthy n
 is still judged by its roster.
 
 **Test.** `internal/identity/authority/versions_test.go`.
+
+## It exited before the sites had the version
+
+**Found by** the `operator` tester, a model. An import in the 6 s after the command still used the earlier rules, and `site status` asked for another import only seconds later.
+
+**Cause.** An import reads the version from the site's copy of the network file, and the command did not wait for its distribution. The warning was true.
+
+**Fix.** The command waits until every enrolled site has reported the digest of the current files, which takes up to two of its 5 s polls. After 24 s it names the other sites in a warning.
+With `--force` it does not wait.
+
+**Test.** `TestWaitForSiteFilesNamesASiteWithoutTheCurrentFiles`.

@@ -41,12 +41,13 @@ func newNetworkRaiseVersionCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		var client *authority.Client
 		if network.AuthorityAddress != "" && len(outdated) == 0 && !*isForced {
 			credentials, err := pki.LoadCredentials(filepath.Join(directory, authority.OperatorDirName))
 			if err != nil {
 				return err
 			}
-			client := authority.NewClient(network.AuthorityAddress, transport.DialTCP, credentials)
+			client = authority.NewClient(network.AuthorityAddress, transport.DialTCP, credentials)
 			defer client.Close()
 			outdated = client.ListOutdated(ctx, authority.ContactTimeout)
 		}
@@ -57,11 +58,17 @@ func newNetworkRaiseVersionCommand() *cobra.Command {
 		if err := replayUnlimitedRequesters(ctx, command, store); err != nil {
 			return err
 		}
-		err = authority.RaiseNetworkVersion(directory)
-		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "The network's version is %d.\n", transport.NewestVersion)
+		if err := authority.RaiseNetworkVersion(directory); err != nil {
+			return err
 		}
-		return err
+		fmt.Fprintf(command.OutOrStdout(), "The network's version is %d.\n", transport.NewestVersion)
+		// An import reads the version from its site's copy of the network file.
+		if client != nil {
+			if err := client.WaitForSiteFiles(ctx, 2*authority.ContactTimeout); err != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: an import may still use the earlier version: %v\n", err)
+			}
+		}
+		return nil
 	})
 }
 

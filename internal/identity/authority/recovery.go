@@ -11,8 +11,8 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
-// A registry from a backup lacks the later enrolments and revocations. The nodes hold
-// both under the root's signature, as certificates and revocation lists, and return them.
+// A registry from a backup lacks the later enrolments, renewals and revocations. The nodes hold
+// them under the root's signature, as certificates and revocation lists, and return them.
 
 // recoverRevocations adds the entries of PEM lists to the registry, and reports whether it lacked
 // any. Every enrolment adds an entry too, so this also voids the tokens used since the backup.
@@ -81,6 +81,24 @@ func (d *Directory) recoverEnrolment(certificate *x509.Certificate) (isChanged b
 		}
 		if state.RevokedIDs.Add(new(big.Int).Sub(id, big.NewInt(1))) {
 			state.advanceRevocationNumber()
+		}
+		return nil
+	})
+	return isChanged, err
+}
+
+// lacksRenewal reports whether a verified certificate is from a recorded enrolment, and was issued after its recorded certificate.
+func (r *registry) lacksRenewal(certificate *x509.Certificate) bool {
+	member := r.Members[certificate.Subject.CommonName]
+	return member != nil && member.EnrolmentID != nil && member.EnrolmentID.Cmp(pki.GetEnrolmentID(certificate)) == 0 &&
+		pki.GetIssueTime(certificate).After(member.IssuedAt)
+}
+
+// recoverRenewal records the validity period of a verified certificate, if the registry lacks it.
+func (d *Directory) recoverRenewal(certificate *x509.Certificate) (isChanged bool, err error) {
+	err = d.updateMember(certificate.Subject.CommonName, func(state *registry, member *Member) error {
+		if isChanged = state.lacksRenewal(certificate); isChanged {
+			member.IssuedAt, member.ExpiresAt = pki.GetIssueTime(certificate), certificate.NotAfter
 		}
 		return nil
 	})

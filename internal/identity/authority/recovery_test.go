@@ -157,3 +157,15 @@ func TestRestoredAuthorityRecoversRemovals(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredAuthorityRecoversARenewal(t *testing.T) {
+	f := newFixture(t)
+	site, directory := f.connect(require.Value(f.addSite("st-mary", "north")))
+	expected := f.describeMembers()["st-mary"]
+	// A backup holds the same enrolment with an earlier certificate.
+	require.NoError(t, f.updateMember("st-mary", func(_ *registry, member *Member) error {
+		member.IssuedAt, member.ExpiresAt = time.Now().Add(-2*time.Hour), time.Now().Add(-time.Hour)
+		return nil
+	}))
+	f.updateUntil(site, directory, func([]string) bool { return f.describeMembers()["st-mary"] == expected })
+}

@@ -180,7 +180,7 @@ func (s *server) renew(peer *x509.Certificate, request certificateRequest) (*cer
 }
 
 func (s *server) getUpdate(peer *x509.Certificate, held updateRequest) (*update, error) {
-	s.recordContact(peer, held.NewestVersion)
+	s.recordContact(peer, held)
 	current, err := s.getSnapshot(maxSnapshotAge)
 	if err != nil {
 		return nil, err
@@ -192,6 +192,14 @@ func (s *server) getUpdate(peer *x509.Certificate, held updateRequest) (*update,
 		}
 		if isChanged {
 			s.logger.Warn("recovered an enrolment that the registry lacked", "node", peer.Subject.CommonName, "fingerprint", pki.ComputeFingerprint(peer))
+		}
+	}
+	if current.registry.lacksRenewal(peer) {
+		// A failure must not withhold the revocations from the node.
+		if isChanged, err := s.directory.recoverRenewal(peer); err != nil {
+			s.logger.Error("a renewal that the registry lacks was not recorded", "node", peer.Subject.CommonName, "error", err)
+		} else if isChanged {
+			s.logger.Warn("recovered a renewal that the registry lacked", "node", peer.Subject.CommonName, "fingerprint", pki.ComputeFingerprint(peer))
 		}
 	}
 	return current.buildUpdate(peer, held), nil

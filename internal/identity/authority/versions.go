@@ -23,6 +23,7 @@ const (
 
 type contact struct {
 	newestVersion int
+	filesDigest   string
 	receivedAt    time.Time
 }
 
@@ -35,12 +36,14 @@ type versionsResponse struct {
 	NewestVersion int `json:"newest_version"`
 	// SiteVersions has each enrolled site, with its newest version, or nil without a contact.
 	SiteVersions map[string]*int `json:"site_versions"`
+	// PendingSites has the enrolled sites that have not reported the current shared files.
+	PendingSites []string `json:"pending_sites,omitempty"`
 }
 
-func (s *server) recordContact(peer *x509.Certificate, newestVersion int) {
+func (s *server) recordContact(peer *x509.Certificate, held updateRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.contacts[peer.Subject.CommonName] = contact{newestVersion, time.Now()}
+	s.contacts[peer.Subject.CommonName] = contact{held.NewestVersion, held.FilesDigest, time.Now()}
 }
 
 func (s *server) getVersions(peer *x509.Certificate, request versionsRequest) (*versionsResponse, error) {
@@ -57,6 +60,9 @@ func (s *server) getVersions(peer *x509.Certificate, request versionsRequest) (*
 	for name, member := range current.registry.Members {
 		if member.Role != transport.RoleSite || member.EnrolmentID == nil {
 			continue
+		}
+		if s.contacts[name].filesDigest != current.filesDigest {
+			response.PendingSites = append(response.PendingSites, name)
 		}
 		if response.SiteVersions[name] = nil; time.Since(s.contacts[name].receivedAt) <= request.MaxAge {
 			response.SiteVersions[name] = new(s.contacts[name].newestVersion)
@@ -87,6 +93,20 @@ func (c *Client) ListOutdated(ctx context.Context, timeout time.Duration) (descr
 		if hasAllContacts || time.Since(startedAt) >= timeout {
 			slices.Sort(descriptions)
 			return descriptions
+		}
+	}
+}
+
+// WaitForSiteFiles returns nil once every enrolled site has reported the current shared files. c must have the operator's credentials.
+func (c *Client) WaitForSiteFiles(ctx context.Context, timeout time.Duration) error {
+	for startedAt := time.Now(); ; time.Sleep(contactPollInterval) {
+		var response versionsResponse
+		if err := c.post(ctx, versionsPath, versionsRequest{}, &response); err != nil || len(response.PendingSites) == 0 {
+			return err
+		}
+		if time.Since(startedAt) >= timeout {
+			slices.Sort(response.PendingSites)
+			return fmt.Errorf("the sites %q have not reported the current %s within %v", response.PendingSites, config.NetworkFileName, timeout)
 		}
 	}
 }

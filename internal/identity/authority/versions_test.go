@@ -56,3 +56,16 @@ func TestRaisingTheVersionLosesNoConcurrentCoordinator(t *testing.T) {
 		t.Errorf("got %+v, expected %d coordinators and the newest version", network, addedCount+1)
 	}
 }
+
+func TestWaitForSiteFilesNamesASiteWithoutTheCurrentFiles(t *testing.T) {
+	f := newFixture(t)
+	site, directory := f.connect(require.Value(f.addSite("st-mary", "north")))
+	require.Value(f.addSite("invited", "north"))
+	operator := NewClient(f.address, transport.DialTCP, require.Value(pki.LoadCredentials(filepath.Join(f.path, OperatorDirName))))
+	defer operator.Close()
+	for index := range 2 {
+		f.addCoordinator(fmt.Sprint("added-", index), "north")
+		require.ErrorContains(t, operator.WaitForSiteFiles(t.Context(), 0), `["st-mary"]`)
+		f.updateUntil(site, directory, func([]string) bool { return operator.WaitForSiteFiles(t.Context(), 0) == nil })
+	}
+}
