@@ -16,9 +16,12 @@ just after `network define` in 2 of 2. Some of those imports failed.
 query that needs the site gets its packet or 503. The site replies `unavailable` again once a reconciliation under that active definition has ended and needs no retry,
 or 2 minutes after its first deferral. A site that needs an import is `unavailable` as before. While a definition is proposed, an import first makes the site read the store.
 
+With the deferral alone, 2 of 10 queries after such an import got 503 too late for a retry. So `network define` also exits only 1.5 s after the switch.
+The revert script then had no `unavailable` site and no 503 in 527 queries over 12 changes, in one run.
+
 **Rejected.** A longer delay before the switch only moves the race, because a rebuild has no time limit. Naming the proposal in each registration would change a stored format.
 
 **Cost.** Those queries get 503 until the rebuild ends. A site whose rebuild hangs, or fails with an error that it retries, causes 503 for 2 minutes.
 A rebuild that takes longer counts as a fault of the site. A site of an earlier release behaves as before.
 
-**Tests.** `internal/site/definition_deferral_test.go`.
+**Tests.** `internal/site/definition_deferral_test.go` and `TestIdleCoordinatorHasTheDefinitionWhenAwaitDefinitionReturns`.

@@ -18,6 +18,8 @@ import (
 
 const (
 	pollInterval = 250 * time.Millisecond
+	// propagationDelay exceeds the interval at which an idle coordinator reads the roster.
+	propagationDelay = 1500 * time.Millisecond
 	// spreadPerSite holds the catalogs' uploads to about 4 MB/s.
 	spreadPerSite = 250 * time.Millisecond
 )
@@ -71,7 +73,8 @@ func ProposeDefinition(ctx context.Context, store kv.Client, proposed *definitio
 	}
 }
 
-// AwaitDefinition returns once the definition with key is active, and meanwhile writes the progress to output.
+// AwaitDefinition returns once the definition with key is active and the coordinators have had time to read that.
+// It meanwhile writes the progress to output.
 func AwaitDefinition(ctx context.Context, store kv.Client, key wire.DefinitionKey, isForced bool, output io.Writer) (err error) {
 	current, reportedCount := roster.NewEmpty(), -1
 	for ; ; time.Sleep(pollInterval) {
@@ -80,6 +83,9 @@ func AwaitDefinition(ctx context.Context, store kv.Client, key wire.DefinitionKe
 		}
 		switch state := current.DefinitionState; {
 		case state.Active == key:
+			if !state.Previous.IsZero() {
+				time.Sleep(propagationDelay)
+			}
 			return nil
 		case state.Next != key:
 			return fmt.Errorf("another change replaced the proposal of definition %s", key.FormatHex())
