@@ -17,7 +17,8 @@ query that needs the site gets its packet or 503. The site replies `unavailable`
 or 2 minutes after its first deferral. A site that needs an import is `unavailable` as before. While a definition is proposed, an import first makes the site read the store.
 
 With the deferral alone, 2 of 10 queries after such an import got 503 too late for a retry. So `network define` also exits only 1.5 s after the switch.
-The revert script then had no `unavailable` site and no 503 in 527 queries over 12 changes, in one run.
+The revert script then had no `unavailable` site and no 503 in 1,641 queries over 36 changes, in three runs.
+With one site's import lock held through a forced switch, coordinators of both releases gave 503 for 2 minutes, then listed it as missing, and included it after its rebuild.
 
 **Rejected.** A longer delay before the switch only moves the race, because a rebuild has no time limit. Naming the proposal in each registration would change a stored format.
 
