@@ -111,7 +111,8 @@ func interpretClause(gene string, tokens []token) (reading, *FieldError) {
 
 // hasOtherTestBesideMutation reports whether tokens have a sequence change and the result of a test that cannot show it, as in "HER2 S310F, IHC 3+".
 func hasOtherTestBesideMutation(gene string, tokens []token) bool {
-	return (gene == "ERBB2" || gene == "MET") && containsValue(tokens, labelToken, "ihc", "ish") && hasVerdict(tokens) && hasOnlyClasses(tokens, "mutation", "insertion", "skipping") &&
+	hasStatus := containsValue(tokens, labelToken, "ihc", "ish") && hasVerdict(tokens) || gene != "MET" && slices.Index(tokens, plusSign) == 0
+	return (gene == "ERBB2" || gene == "MET" || rearrangedGenes[gene]) && hasStatus && hasOnlyClasses(tokens, "mutation", "insertion", "duplication", "skipping", "splice") &&
 		(containsKind(tokens, changeToken, exonToken) || containsValue(tokens, classToken, "mutation"))
 }
 
@@ -273,7 +274,7 @@ func interpretClasses(gene string, tokens []token) (reading, *FieldError) {
 		return reading{}, newFieldError("variant", []string{"amp", "gain", "loss"}, "a copy number change of %s can be a gain or a loss", gene)
 	case phrase == "promoter" && (gene == "MGMT" || gene == "MLH1"):
 		return reading{}, newFieldError("variant", []string{"methylated", "unmethylated"}, "the promoter of %s is tested for methylation; give the result", gene)
-	case phrase == "insertion" && needsIndelPosition(gene, tokens), (gene == "EGFR" || gene == "KIT") && slices.Equal(words, []string{"deletion"}):
+	case phrase == "insertion" && needsIndelPosition(gene, tokens), (gene == "EGFR" || gene == "KIT" || gene == "CALR") && slices.Equal(words, []string{"deletion"}):
 		return reading{}, newFieldError("variant", nil, "%s %s is incomplete; give the exon or the protein change, or write \"loss\" for the whole gene", gene, words[0])
 	case (gene == "ERBB2" || gene == "CD274") && phrase == "loss" && !containsValue(tokens, classToken, "deletion") && !containsValue(tokens, labelToken, "measure"):
 		return reading{}, newFieldError("variant", []string{"negative", "deletion"}, "a loss of %s can be a negative stain or a deletion", gene)

@@ -124,7 +124,7 @@ func hasUncertainBoundary(list []clause, start int) bool {
 	case start > 0 && start < last && (list[start].isAdditive || isAfterComma && hasResult(suffix) || hasSpecificSubject(suffix) && !hasOnlyClasses(prefix, "mutation", "alteration")):
 		return true // "intact MLH1 and PMS2, MSH2, PTEN lost"
 	case startsDenial(prefix) && hasVerdict(suffix) && !deniesAlteration(suffix): // "no fusions in ALK or ROS1, RET fusion present"
-		return containsKind(prefix, negatorToken) && containsValue(suffix, resultToken, "detected") && (start > 0 || hasSubject(prefix) && hasSubject(suffix) && list[last].joiner != "or")
+		return containsKind(prefix, negatorToken) && containsValue(suffix, resultToken, "detected") && (start > 0 || last == 1 && isAfterComma || hasSubject(prefix) && hasSubject(suffix) && list[last].joiner != "or")
 	}
 	return isAfterComma && introducesKind(prefix) && containsValue(suffix, classToken, "truncating", "splice") && // "mutation in TP53, APC frameshift"
 		!containsValue(prefix, classToken, "truncating", "splice") && !hasSpecificSubject(suffix)

@@ -285,7 +285,7 @@ func checkSegments(segments []clause) *FieldError {
 		if isAlternative || isOtherTestMissing(gene, previous, segment) || segment.joiner == "comma" && namesAlteration(gene, previous) && isOtherTestDenied {
 			return newScopeError(gene)
 		}
-		if canBeLostProtein(gene, previous, segment) || addsKindToList(segments[:index], segment) {
+		if canBeLostProtein(gene, previous, segment) || addsChangeToStatus(gene, previous, segment) || addsKindToList(segments[:index], segment) {
 			return newScopeError(gene)
 		}
 	}
@@ -299,6 +299,12 @@ func canBeLostProtein(gene string, previous []token, next clause) bool {
 		return false
 	}
 	return isStained(previous) || listMethods(previous) == nil && (!containsKind(previous, resultToken) || containsValue(next.tokens, classToken, "methylated"))
+}
+
+// addsChangeToStatus reports whether next has a sequence change after a positive result that alone means a fusion or a stain, as in "ALK-positive with L1196M".
+func addsChangeToStatus(gene string, previous []token, next clause) bool {
+	return (gene == "ERBB2" || rearrangedGenes[gene]) && containsValue(previous, resultToken, "positive") && !hasSubject(previous) && !isNegated(next.tokens) &&
+		(containsKind(next.tokens, changeToken) || containsValue(next.tokens, classToken, "mutation", "insertion")) && !containsValue(next.tokens, classToken, "fusion")
 }
 
 // isOtherTestMissing reports whether previous states a finding of gene and next a test without a result, as in "ER positive, NGS pending".
