@@ -198,6 +198,10 @@ func (s *site) prepareVersion(ctx context.Context) (err error) {
 		if s.heldAt.Load() == nil || changed.Published.Number >= changed.HeldFor.Number {
 			changed.HeldFor = control.VersionName{}
 		}
+	} else if s.loaded.Head.HasLoggedRebuild(changed.Published) { // The log of a later import does not lead to Published.
+		if err := s.saveRebuildLog(ctx); err != nil { // This must not fail a pause or a leave.
+			s.logger.Warn("the rebuild log was not saved; the next reconciliation retries", "error", err)
+		}
 	}
 	if changed.IsEqual(&s.settings) {
 		return nil

@@ -134,10 +134,7 @@ func TestBackupRestoresAfterTheRebuildLogOutgrowsOneRegister(t *testing.T) {
 	expected := n.expectPatientCount(getGroupKey(0), 20)
 	s.stop()
 
-	n.restoreSnapshot("")
-	require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
-	n.launchSite(n.cfg, nil).getBudget()
-	n.sendCommand(control.Command{Mode: control.ModeEnabled})
+	n.restoreAndEnable(backupPath)
 	if packet := n.expectPatientCount(getGroupKey(0), 20); !reflect.DeepEqual(packet, expected) {
 		t.Errorf("got %+v, expected %+v", packet, expected)
 	}
@@ -166,11 +163,40 @@ func TestBackupRestoresAfterTheStoreLostADefinition(t *testing.T) {
 	lostKey := kv.DirectoryPrefix + "definition-files/" + applied[0].Key.FormatHex()
 	require.Value(kv.UpdateRegister(t.Context(), n.store, lostKey, func([]byte) ([]byte, error) { return []byte{0}, nil }))
 
-	n.restoreSnapshot("")
-	require.Value(archive.Restore(t.Context(), n.cfg, backupPath))
-	n.launchSite(n.cfg, nil).getBudget()
-	n.sendCommand(control.Command{Mode: control.ModeEnabled})
+	n.restoreAndEnable(backupPath)
 	if packet := n.requestPacket(applied[2], 0, 20); !reflect.DeepEqual(packet, expected) {
 		t.Errorf("got %+v, expected %+v", packet, expected)
 	}
+}
+
+func TestSiteThatIsNotEnabledWritesItsRebuildLogBack(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []control.Mode{control.ModePaused, control.ModeLeft} {
+		n := newTestNetwork(t)
+		n.importCases(formatCases(20))
+		s := n.startSite()
+		backupPath := n.writeBackup()
+		require.Value(versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0)}, false))
+		n.sendCommand(control.Command{Mode: mode})
+		// A store that was restored to before the withdrawal has no log.
+		calls := require.Value(connectForStoreCalls(t.Context(), n.cfg, s.runtime))
+		writer := &site{streams: calls, settingsRegister: newSettingsRegister(calls, require.Value(n.cfg.ReadSecret()))}
+		require.NoError(t, writer.saveRebuildPage(t.Context(), rebuildLogName, versions.RebuildLog{}, nil))
+		n.sendCommand(control.Command{})
+		// The log of an unpublished import must not replace that of the published version.
+		n.importCases(formatCases(20, 6))
+		n.sendCommand(control.Command{Floor: new(5)})
+		s.stop()
+
+		n.restoreAndEnable(backupPath)
+		n.expectPatientCount(getGroupKey(0), 17)
+	}
+}
+
+func (n *testNetwork) restoreAndEnable(backupPath string) {
+	n.t.Helper()
+	n.restoreSnapshot("")
+	require.Value(archive.Restore(n.t.Context(), n.cfg, backupPath))
+	n.launchSite(n.cfg, nil).getBudget()
+	n.sendCommand(control.Command{Mode: control.ModeEnabled})
 }

@@ -89,6 +89,20 @@ func (l *RebuildLog) PrependPage(page RebuildLog) {
 	l.Rebuilds, l.Definitions = slices.Concat(page.Rebuilds, l.Rebuilds), definitions
 }
 
+// mergeRebuildLogs returns the entries of every page.
+func (h *Head) mergeRebuildLogs() RebuildLog {
+	log := h.RebuildLog
+	for _, page := range slices.Backward(h.EarlierRebuildLogs) {
+		log.PrependPage(page)
+	}
+	return log
+}
+
+// HasLoggedRebuild reports whether a page of the log has the entry of version name.
+func (h *Head) HasLoggedRebuild(name control.VersionName) bool {
+	return slices.ContainsFunc(h.mergeRebuildLogs().Rebuilds, func(r Rebuild) bool { return r.Name == name })
+}
+
 // readDefinitionFiles returns the encoded definition files under which the site builds, or nil.
 func (v *Store) readDefinitionFiles() []byte {
 	if isStored(v.definitionKey) {
