@@ -134,3 +134,26 @@ func TestAuditExportNamesWhoActed(t *testing.T) {
 		t.Errorf("got\n%s\nexpected\n%s", rows, expected)
 	}
 }
+
+func TestRequesterFilterSelectsEverySpellingAndUser(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(40))
+	n.startSite()
+	requesters := []string{"north/Anna.Berg", "north/anna.berg", "north/anna.berger", "north/Portal#ada", "north/portal#bob", "north/Jos\u00e9", "northeast/anna.berg"}
+	for _, requester := range requesters {
+		n.awaitReply(n.startRequest(testRequest{profileKey: getGroupKey(0), requester: requester, queryID: requester}))
+	}
+	for filter, expected := range map[string][]string{
+		"north/anna.berg": requesters[:2], "North / ANNA.BERG": requesters[:2], "North": requesters[:6], "north/anna": nil, "anna.berg": nil,
+		"north/portal": requesters[3:5], "north/portal#ada": requesters[3:4], "north/jose\u0301": requesters[5:6],
+	} {
+		var actual []string
+		for _, event := range n.listEvents(archive.AuditFilter{Requester: filter}) {
+			actual = append(actual, event.Requester)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("the filter %q selects %q, expected %q", filter, actual, expected)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/audit"
@@ -35,6 +36,14 @@ type AuditFilter struct {
 
 func (f *AuditFilter) overlapsPeriod(first, last time.Time) bool {
 	return !last.Before(f.Since) && (f.Until.IsZero() || first.Before(f.Until))
+}
+
+// matchesRequester compares names as limits and blocks do. The holder of a per-user token matches each of its users.
+func (f *AuditFilter) matchesRequester(requester string) bool {
+	folded := auth.FoldRequester(f.Requester)
+	var holder auth.Session
+	holder.Hospital, holder.Subject, _ = strings.Cut(folded, "/")
+	return strings.HasPrefix(auth.FoldRequester(requester), strings.TrimSuffix(folded, "/")+"/") || holder.IsSubmitter(requester)
 }
 
 // ExportAudit calls visit for the selected events, in order of time. It works with
@@ -71,7 +80,7 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 				return ctx.Err()
 			}
 		case event.Kind == audit.KindSuspectedResume, !filter.overlapsPeriod(event.Time, event.Time),
-			filter.Requester != "" && event.Requester != filter.Requester && !strings.HasPrefix(event.Requester, filter.Requester+"/"),
+			filter.Requester != "" && !filter.matchesRequester(event.Requester),
 			filter.QueryID != "" && event.QueryHash != [16]byte(queryDigest[:]):
 			return ctx.Err()
 		case filter.PatientID != "":
