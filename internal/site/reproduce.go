@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -20,14 +21,23 @@ func (s *site) newRebuildRegister(name string) *sealedRegister[versions.RebuildL
 // saveRebuildLog copies the log of s.loaded to the store. It precedes the version's publication,
 // and every reconciliation repeats it, because a restore of the store can lose the copy.
 func (s *site) saveRebuildLog(ctx context.Context) error {
-	log, pages := s.loaded.Head.RebuildLog, s.loaded.Head.EarlierRebuildLogs
+	head := s.loaded.Head
+	log, pages := head.RebuildLog, head.EarlierRebuildLogs
 	if len(log.Rebuilds) == 0 {
+		s.backupWarnings.Store(nil)
 		return nil
 	}
 	log.EarlierPageCount = len(pages)
 	err := s.saveRebuildPage(ctx, rebuildLogName, log, pages)
 	if err != nil && len(pages) > 0 && config.GetNetworkVersion() < 3 { // A coordinator of the earlier release must not block a withdrawal.
-		return s.saveRebuildPage(ctx, rebuildLogName, s.loaded.Head.RebuildLog, nil)
+		head.CompactRebuildLog(0)
+		err = s.saveRebuildPage(ctx, rebuildLogName, head.RebuildLog, nil)
+	}
+	if err == nil {
+		warnings := head.ListBackupWarnings()
+		if previous := s.backupWarnings.Swap(&warnings); len(warnings) > 0 && (previous == nil || !slices.Equal(*previous, warnings)) {
+			s.logger.Warn("the site needs a new backup", "warnings", warnings)
+		}
 	}
 	return err
 }

@@ -1,15 +1,20 @@
 package site
 
 import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
-	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
+	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
@@ -43,16 +48,7 @@ func TestEveryBackupSinceTheImportRestores(t *testing.T) {
 	n.importCases(formatCases(20, 20) + "a,LUAD,IV,1,met_inhibitor,PR,TP53:R100H\nb,LUAD,IV,1,met_inhibitor,PD,TP53:R100H\nc,LUAD,IV,2,met_inhibitor,PR,TP53:R100H\n")
 	s := n.startSite()
 	var active *definitions.Loaded
-	switchTherapies := func(text string) {
-		path := filepath.Join(t.TempDir(), "therapies.txt")
-		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-		active = require.Value(definitions.ReadFiles(&config.Network{TherapiesFile: path}))
-		require.NoError(t, definitions.Propose(t.Context(), n.store, active, time.Nanosecond, 0))
-		for range 2 {
-			require.NoError(t, definitions.Advance(t.Context(), n.store, require.Value(definitions.ReadState(t.Context(), n.store))))
-		}
-		n.sendCommand(control.Command{})
-	}
+	switchTherapies := func(text string) { active = n.activateTherapies(text, "") }
 	withdrawPatient := func(index int) {
 		require.Value(versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(1, index)}, false))
 	}
@@ -148,14 +144,7 @@ func TestBackupRestoresAfterTheStoreLostADefinition(t *testing.T) {
 	backupPath := n.writeBackup()
 	var applied []*definitions.Loaded
 	for _, text := range []string{"taxane\nplatinum\n", "platinum\n", "met_inhibitor MET\nplatinum\n"} {
-		path := filepath.Join(t.TempDir(), "therapies.txt")
-		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-		applied = append(applied, require.Value(definitions.ReadFiles(&config.Network{TherapiesFile: path})))
-		require.NoError(t, definitions.Propose(t.Context(), n.store, applied[len(applied)-1], time.Nanosecond, 0))
-		for range 2 {
-			require.NoError(t, definitions.Advance(t.Context(), n.store, require.Value(definitions.ReadState(t.Context(), n.store))))
-		}
-		n.sendCommand(control.Command{})
+		applied = append(applied, n.activateTherapies(text, ""))
 	}
 	expected := n.requestPacket(applied[2], 0, 20)
 	s.stop()
@@ -199,4 +188,50 @@ func (n *testNetwork) restoreAndEnable(backupPath string) {
 	require.Value(archive.Restore(n.t.Context(), n.cfg, backupPath))
 	n.launchSite(n.cfg, nil).getBudget()
 	n.sendCommand(control.Command{Mode: control.ModeEnabled})
+}
+
+func (n *testNetwork) activateTherapies(therapies, geneAliasesPath string) *definitions.Loaded {
+	path := filepath.Join(n.t.TempDir(), "therapies.txt")
+	require.NoError(n.t, os.WriteFile(path, []byte(therapies), 0o600))
+	return n.activateDefinition(&config.Network{TherapiesFile: path, GeneAliasesFile: geneAliasesPath})
+}
+
+func TestBackupRestoresAfterLargeDefinitionsOverflowTheLog(t *testing.T) {
+	t.Parallel()
+	aliases, aliasesPath := []byte("symbol,aliases,note\nTP53,ZQX1,"), filepath.Join(t.TempDir(), "aliases.csv")
+	for len(aliases) < 600<<10 { // more than half a page, and incompressible
+		aliases = append(aliases, rand.Text()...)
+	}
+	require.NoError(t, os.WriteFile(aliasesPath, aliases, 0o600))
+	for changeCount, isCoordinatorOld := range map[int]bool{2: true, wire.EarlierRebuildLogCount + 2: false} {
+		t.Run(fmt.Sprint(changeCount, " changes"), func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t)
+			intercept := func(_ string, _ transport.Call, payload []byte, execute func()) {
+				if isCoordinatorOld { // It refuses the register of an earlier page as an unknown name.
+					copy(payload, bytes.Replace(payload, []byte(wire.FormatEarlierRebuildLogName(0)), []byte("unknown--0"), 1))
+				}
+				execute()
+			}
+			n.interceptCall.Store(&intercept)
+			n.importCases(formatCases(20))
+			s := n.startSite()
+			backupPath := n.writeBackup()
+			var active *definitions.Loaded
+			for index := range changeCount {
+				active = n.activateTherapies(fmt.Sprintf("met_inhibitor MET\nplatinum\ntrial_%d\n", index), aliasesPath)
+				warnings := strings.Join(n.sendCommand(control.Command{IsReadOnly: true}).Warnings, "\n")
+				if strings.Contains(warnings, "site backup") != (index == changeCount-1) {
+					t.Errorf("after %d changes the warnings are %q, expected one about backups only after the last", index+1, warnings)
+				}
+			}
+			expected := n.requestPacket(active, 0, 20)
+			s.stop()
+
+			n.restoreAndEnable(backupPath)
+			if packet := n.requestPacket(active, 0, 20); !reflect.DeepEqual(packet, expected) {
+				t.Errorf("got %+v, expected %+v", packet, expected)
+			}
+		})
+	}
 }

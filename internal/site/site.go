@@ -51,6 +51,8 @@ type site struct {
 	view atomic.Pointer[siteView]
 	// loadedHead is the head of loaded, for the status, also while the site does not answer.
 	loadedHead atomic.Pointer[versions.Head]
+	// backupWarnings is nil, or describes what the store's copy of the rebuild log lacks.
+	backupWarnings atomic.Pointer[[]string]
 	// registeredNumber is the registered evidence version while the site answers. A paused site may hold a newer one.
 	registeredNumber atomic.Uint64
 	// attachedEnrolmentID is the enrolment under which the site started or last attached a stream.

@@ -34,6 +34,9 @@ func (s *site) getStatus() control.Status {
 	if s.isOutdated(s.current.Load()) {
 		status.Warnings = append(status.Warnings, "the latest withdrawal or setting is not in effect until the site has rebuilt its evidence")
 	}
+	if warnings := s.backupWarnings.Load(); warnings != nil {
+		status.Warnings = append(status.Warnings, *warnings...)
+	}
 	if s.pause.isPending() {
 		status.Mode = control.ModePaused
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -78,7 +79,50 @@ func (h *Head) addRebuild(rebuild Rebuild, encodedFiles []byte) {
 			pages = append(pages, page)
 		}
 	}
-	h.RebuildLog, h.EarlierRebuildLogs = log, pages[max(len(pages)-wire.EarlierRebuildLogCount, 0):]
+	if h.RebuildLog, h.EarlierRebuildLogs = log, pages; len(pages) > wire.EarlierRebuildLogCount {
+		h.CompactRebuildLog(wire.EarlierRebuildLogCount)
+	}
+}
+
+// CompactRebuildLog omits the files of the definitions that the store holds, and merges adjacent pages that then fit one.
+// Only after that does it drop the oldest pages above maxEarlierPageCount. It changes no copy of h.
+func (h *Head) CompactRebuildLog(maxEarlierPageCount int) {
+	var pages []RebuildLog
+	for _, page := range slices.Backward(append(slices.Clip(h.EarlierRebuildLogs), h.RebuildLog)) {
+		page.Definitions = maps.Clone(page.Definitions)
+		for _, rebuild := range page.Rebuilds {
+			if isStored(rebuild.Definition) {
+				delete(page.Definitions, rebuild.Definition.FormatHex())
+			}
+		}
+		if len(pages) > 0 {
+			merged := pages[0]
+			if merged.PrependPage(page); !merged.isOversized() {
+				page, pages = merged, pages[1:]
+			}
+		}
+		pages = slices.Insert(pages, 0, page)
+	}
+	last := len(pages) - 1
+	h.RebuildLog, h.EarlierRebuildLogs = pages[last], pages[max(last-maxEarlierPageCount, 0):last]
+}
+
+// ListBackupWarnings names the backups since the last import that the log alone does not bring to the newest version.
+func (h *Head) ListBackupWarnings() (warnings []string) {
+	const format = "the rebuild log is incomplete, so a backup of an evidence version below %d %s; run `oncopool site backup` unless you have a later one"
+	log := h.mergeRebuildLogs()
+	if len(log.Rebuilds) > 0 && len(h.Imports) > 0 {
+		if parentNumber := log.Rebuilds[0].Name.Number - 1; parentNumber > h.Imports[len(h.Imports)-1].EvidenceVersion {
+			warnings = append(warnings, fmt.Sprintf(format, parentNumber, "does not restore"))
+		}
+	}
+	for _, rebuild := range slices.Backward(log.Rebuilds) {
+		// The release with format 3 logged no stored definition, whatever its size.
+		if rebuild.FileFormat != 0 && isStored(rebuild.Definition) && log.Definitions[rebuild.Definition.FormatHex()] == nil {
+			return append(warnings, fmt.Sprintf(format, rebuild.Name.Number, "may not restore after a restore of the store"))
+		}
+	}
+	return warnings
 }
 
 // PrependPage adds the entries of an earlier page before those of l.

@@ -154,3 +154,20 @@ func TestKnownIssueLargestDefinitionIsNotLogged(t *testing.T) {
 	require.NoError(t, repeatRebuild(wire.MaxRegisterDataBytes-12<<10))
 	require.KnownIssue(t, fmt.Sprint(repeatRebuild(wire.MaxRegisterDataBytes-4<<10)), "<nil>", errLost.Error())
 }
+
+func TestFullLogKeepsOwnFilesAndNamesTheBackupsThatItDrops(t *testing.T) {
+	head, encodedFiles := Head{Imports: []ImportRecord{{EvidenceVersion: 1}}}, []byte("own files")
+	key, withdrawn := wire.DefinitionKey{ID: wire.DefinitionID{1}}, slices.Repeat([]uint64{1 << 63}, 60_000)
+	for index := range wire.EarlierRebuildLogCount + 2 {
+		if warnings := head.ListBackupWarnings(); warnings != nil {
+			t.Fatalf("%d entries gave the warnings %q, expected none", index, warnings)
+		}
+		head.addRebuild(Rebuild{Name: control.VersionName{Number: uint64(index + 2)}, Definition: key, Withdrawn: withdrawn, FileFormat: disclosure.FileFormat}, encodedFiles)
+	}
+	if log := head.mergeRebuildLogs(); len(log.Rebuilds) != wire.EarlierRebuildLogCount+1 || len(log.Definitions) != 1 {
+		t.Errorf("the log has %d entries and %d definitions, expected one entry per page and 1 definition", len(log.Rebuilds), len(log.Definitions))
+	}
+	if warnings := head.ListBackupWarnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "below 2 does not restore") {
+		t.Errorf("got the warnings %q, expected one for backups below version 2", warnings)
+	}
+}
