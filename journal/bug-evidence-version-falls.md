@@ -6,3 +6,8 @@ A packet named the version that first held it, and a profile can return to an ea
 Between two such versions every sent packet stays with its profile. Naming the served version would also work, but an unchanged import would then change each packet's bytes. The cost is one field in the evidence file.
 
 Test: `TestListedEvidenceVersionDoesNotFall`.
+
+## It fell between two restores
+
+The `site` tester, a model, saw this once in a random lifecycle across the upgrade. A file of af72ff6 records no last change, but a restore that repeated its rebuild recorded one. A later backup with the original file then listed a lower version.
+A repeated rebuild of format 3 now records none either. Test: `TestRepeatedRebuildOfFormat3RecordsNoLastChange`.

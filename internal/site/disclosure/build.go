@@ -261,7 +261,9 @@ func finishVersion(stored *storedVersion, input *BuildInput, previousTable *coho
 	if input.Reverted != nil {
 		stored.Table.RestoreGenerations(input.Reverted.stored.Table)
 	}
-	if stored.ChangedGeneration = stored.Table.Generation; input.Previous != nil && stored.hasSameMatches(input.Previous.stored) {
+	if input.IsFormat3 { // The repeated rebuild must list the same evidence version as the original file.
+		stored.ChangedGeneration = 0
+	} else if stored.ChangedGeneration = stored.Table.Generation; input.Previous != nil && stored.hasSameMatches(input.Previous.stored) {
 		stored.ChangedGeneration = input.Previous.stored.ChangedGeneration
 	}
 	version, err := newVersion(stored, input.Key)

@@ -171,3 +171,15 @@ func TestFullLogKeepsOwnFilesAndNamesTheBackupsThatItDrops(t *testing.T) {
 		t.Errorf("got the warnings %q, expected one for backups below version 2", warnings)
 	}
 }
+
+// A file of format 3 has no last change. A backup with that file would list a lower version than the repeated rebuild did.
+func TestRepeatedRebuildOfFormat3RecordsNoLastChange(t *testing.T) {
+	store, parent := importPatients(t, profile.DefaultDefinition(), "taxane,PR,")
+	rules := parent.Head.Rules
+	rules.Floor = 5
+	for fileFormat, expected := range map[int]uint64{0: 1, disclosure.FileFormat: 2} {
+		if actual := require.Value(store.applyRebuild(parent, nil, Rebuild{Rules: rules, FileFormat: fileFormat}, nil)).GetLastChangeNumber(); actual != expected {
+			t.Errorf("FileFormat %d gives the last change %d, expected %d", fileFormat, actual, expected)
+		}
+	}
+}
