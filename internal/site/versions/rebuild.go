@@ -271,6 +271,11 @@ func (v *Store) RepeatRebuild(ctx context.Context, loaded *Loaded, log *RebuildL
 func (v *Store) openParent(head Head, number uint64) (*Loaded, error) {
 	rebuilds := head.RebuildLog.Rebuilds
 	index := slices.IndexFunc(rebuilds, func(r Rebuild) bool { return r.Name.Number == number+1 })
+	if last := len(head.EarlierRebuildLogs) - 1; index < 0 && last >= 0 {
+		head.Lineage = head.Lineage[:len(head.Lineage)-len(rebuilds)]
+		head.RebuildLog, head.EarlierRebuildLogs = head.EarlierRebuildLogs[last], head.EarlierRebuildLogs[:last]
+		return v.openParent(head, number)
+	}
 	if index < 0 {
 		return nil, ErrNotReproducible
 	}

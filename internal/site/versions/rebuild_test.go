@@ -183,3 +183,20 @@ func TestRepeatedRebuildOfFormat3RecordsNoLastChange(t *testing.T) {
 		}
 	}
 }
+
+func TestParentOpensAcrossPagesOfTheLog(t *testing.T) {
+	store, loaded := importPatients(t, profile.DefaultDefinition(), "taxane,PR,")
+	var names []control.VersionName
+	for index := range byte(3) { // Each definition takes a page.
+		names = append(names, loaded.Head.GetName())
+		rebuild := Rebuild{Definition: wire.DefinitionKey{ID: wire.DefinitionID{1}, FilesHash: [8]byte{index + 1}}, Rules: loaded.Head.Rules, FileFormat: disclosure.FileFormat}
+		loaded = require.Value(store.applyRebuild(loaded, nil, rebuild, make([]byte, maxRebuildLogBytes/2)))
+	}
+	for rebuildCount, name := range names {
+		parent, err := store.openParent(loaded.Head, name.Number)
+		require.NoError(t, err)
+		if actual := len(parent.Head.mergeRebuildLogs().Rebuilds); parent.Head.GetName() != name || actual != rebuildCount {
+			t.Errorf("got version %v with %d rebuilds, expected %v with %d", parent.Head.GetName(), actual, name, rebuildCount)
+		}
+	}
+}
