@@ -177,6 +177,12 @@ func (r *Round) Receive(operation protocol.Operation, nodeIndex int, reply *prot
 	return status
 }
 
+// IsStalled reports whether a quorum has replied to the write-back without deciding the round. A node refuses
+// an entry that it lacks and that the client may not write, and the remaining nodes may be silent.
+func (r *Round) IsStalled() bool {
+	return !r.isEnded && r.operation == protocol.OperationPublish && r.succeeded.Len()+r.failed.Len() >= protocol.GetQuorumSize(r.GetNodeCount())
+}
+
 func (r *Round) evaluate(reply *protocol.Reply) RoundStatus {
 	m, quorumSize := r.mirror, protocol.GetQuorumSize(r.GetNodeCount())
 	hasQuorum := r.succeeded.Len() >= quorumSize

@@ -181,13 +181,19 @@ func (c *Client) GetNodeStatus() []kv.NodeStatus {
 	links := c.ListLinks()
 	statuses := make([]kv.NodeStatus, len(links))
 	for index, link := range links {
-		conn, calledAt := link.Conn(), time.Duration(c.unansweredSince[index].Load())
+		conn := link.Conn()
 		statuses[index] = kv.NodeStatus{
 			Name: link.Peer().Name, IsReachable: conn != nil,
-			IsSilent: conn != nil && calledAt != 0 && time.Since(c.createdAt)-calledAt > conn.RoundTrip()+silenceMargin,
+			IsSilent: conn != nil && c.isSilentFor(index, conn.RoundTrip()+silenceMargin),
 		}
 	}
 	return statuses
+}
+
+// isSilentFor reports whether no reply has followed a call to the node at nodeIndex for longer than duration.
+func (c *Client) isSilentFor(nodeIndex int, duration time.Duration) bool {
+	calledAt := time.Duration(c.unansweredSince[nodeIndex].Load())
+	return calledAt != 0 && time.Since(c.createdAt)-calledAt > duration
 }
 
 func (c *Client) run(ctx context.Context, proposal *proposer.Proposal) *proposer.Result {

@@ -46,6 +46,8 @@ type testCluster struct {
 	shouldDrop func(nodeIndex int, request *protocol.Request) bool
 	// replyDelay is how long each node holds a reply back.
 	replyDelay time.Duration
+	// deniedName is a key that no client may write.
+	deniedName string
 }
 
 type testNode struct {
@@ -147,7 +149,7 @@ func (c *testCluster) newHandler(nodeIndex int, node *testNode) transport.Handle
 			defer c.mutex.Unlock()
 			if c.shouldDrop == nil || !c.shouldDrop(nodeIndex, request) {
 				node.requests = append(node.requests, request)
-				reply, _ := node.acceptor.HandleRequest(request, acceptor.AllowEveryWrite)
+				reply, _ := node.acceptor.HandleRequest(request, func(_ protocol.Space, name string) bool { return c.deniedName == "" || name != c.deniedName })
 				reply.AcceptRate = c.acceptRate.Load()
 				if payload := protocol.AppendReply(nil, reply); c.replyDelay == 0 {
 					call.Respond(payload)

@@ -1,6 +1,7 @@
 package storeclient
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -38,18 +39,33 @@ type sharedRound struct {
 	done       chan struct{}
 	isEnded    bool
 	isComplete bool
+	// retryDue is closed unavailableRoundInterval after isStalled is set.
+	retryDue  chan struct{}
+	isStalled bool
 }
 
+// sync joins rounds until one completes. After a stalled round it joins the next one, because the remaining
+// nodes may be silent. It also keeps waiting for its oldest pending round, because they may only be slow.
 func (d *directorySync) sync(ctx context.Context) (directory *kv.Directory, hasLoss bool, err error) {
+	var oldest *sharedRound
 	for ctx.Err() == nil {
-		shared := d.joinRound()
+		latest := d.joinRound()
+		oldest = cmp.Or(oldest, latest)
+		var ended *sharedRound
 		select {
-		case <-shared.done:
-			if shared.isComplete {
-				directory, hasLoss = d.getState()
-				return directory, hasLoss, nil
-			}
+		case <-oldest.done:
+			ended = oldest
+		case <-latest.done:
+			ended = latest
+		case <-latest.retryDue:
 		case <-ctx.Done():
+		}
+		if ended != nil && ended.isComplete {
+			directory, hasLoss = d.getState()
+			return directory, hasLoss, nil
+		}
+		if ended == oldest {
+			oldest = nil
 		}
 	}
 	return nil, false, d.client.explain(ctx)
@@ -67,7 +83,7 @@ func (d *directorySync) joinRound() *sharedRound {
 	if d.nextRound != nil {
 		return d.nextRound
 	}
-	shared := &sharedRound{calls: &callGroup{}, done: make(chan struct{})}
+	shared := &sharedRound{calls: &callGroup{}, done: make(chan struct{}), retryDue: make(chan struct{})}
 	if delay := time.Until(d.nextStartAt); delay > 0 {
 		d.nextRound = shared
 		time.AfterFunc(delay, func() {
@@ -115,6 +131,10 @@ func (d *directorySync) broadcast(shared *sharedRound) {
 func (d *directorySync) receive(shared *sharedRound, operation protocol.Operation, nodeIndex int, reply *protocol.Reply) {
 	switch shared.round.Receive(operation, nodeIndex, reply) {
 	case proposer.RoundPending:
+		if !shared.isStalled && shared.round.IsStalled() {
+			shared.isStalled = true
+			time.AfterFunc(unavailableRoundInterval, func() { close(shared.retryDue) })
+		}
 	case proposer.RoundContinues:
 		d.broadcast(shared)
 	case proposer.RoundComplete:

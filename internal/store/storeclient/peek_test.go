@@ -28,3 +28,16 @@ func TestPeekAsksOnlyTheNearestNode(t *testing.T) {
 		}
 	})
 }
+
+func TestPeekAvoidsASilentNode(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		client := c.newClientAt(ringRoundTrips)
+		c.silenceNodes(0)
+		_, _, err := client.CompareAndSwap(c.ctx, "part", 0, []byte("data"))
+		require.NoError(t, err)
+		time.Sleep(attemptTimeout)
+		if register, err := client.PeekRegister(c.newContext(time.Second), "part"); string(register.Data) != "data" {
+			t.Errorf("PeekRegister returned %q and error %v", register.Data, err)
+		}
+	})
+}
