@@ -82,19 +82,25 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 	return nil, fmt.Errorf("unknown or malformed call of kind %d", kind)
 }
 
-// delegateAdmission is a quota.Delegate. It chooses among the connected coordinators by rendezvous hashing.
+// delegateAdmission is a quota.Delegate. It chooses among the connected coordinators that are not silent by rendezvous hashing.
 func (s *services) delegateAdmission(ctx context.Context, requesterName, profileKey string) (verdict quota.Verdict, err error) {
-	chosen := s.mesh.Name
-	for name := range s.mesh.MapRoundTrips() {
-		if xxhash.Sum64String(name+" "+requesterName) > xxhash.Sum64String(chosen+" "+requesterName) {
-			chosen = name
+	candidates := s.mesh.MapRoundTrips()
+	for {
+		chosen := s.mesh.Name
+		for name := range candidates {
+			if xxhash.Sum64String(name+" "+requesterName) > xxhash.Sum64String(chosen+" "+requesterName) {
+				chosen = name
+			}
 		}
+		if chosen == s.mesh.Name {
+			return verdict, errors.New("this coordinator is the requester's delegate")
+		}
+		err = s.mesh.CallUnlessSilent(ctx, chosen, wire.KindAdmitProfile, wire.AdmitRequest{Requester: requesterName, ProfileKey: profileKey}, &verdict)
+		if !errors.Is(err, mesh.ErrSilent) {
+			return verdict, err
+		}
+		delete(candidates, chosen)
 	}
-	if chosen == s.mesh.Name {
-		return verdict, errors.New("this coordinator is the requester's delegate")
-	}
-	err = s.mesh.Call(ctx, chosen, wire.KindAdmitProfile, wire.AdmitRequest{Requester: requesterName, ProfileKey: profileKey}, &verdict)
-	return verdict, err
 }
 
 // recallLeases is a quota.Recall. A holder whose call fails returns its lease through the store.

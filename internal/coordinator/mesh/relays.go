@@ -7,11 +7,18 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
+
+// silenceMargin plus the round trip is how long CallUnlessSilent waits for any message. It allows for one TCP retransmission.
+const silenceMargin = 300 * time.Millisecond
+
+// ErrSilent is the error of CallUnlessSilent for a coordinator that sends nothing.
+var ErrSilent = errors.New("the coordinator is silent")
 
 // callMessage is a call or its result. Those of package transport cannot cross a forwarder.
 type callMessage struct {
@@ -37,6 +44,17 @@ type relayConn struct {
 	mutex   sync.Mutex
 	handler transport.Handler
 	done    chan struct{}
+	// isSilent is the result of the entry's latest CheckLiveness.
+	isSilent atomic.Bool
+	// unansweredSince is the time of the first CallUnlessSilent after the latest message, or nil.
+	unansweredSince atomic.Pointer[time.Time]
+}
+
+// CheckLiveness implements Conn. It records the result, because only the entry may poll a direct connection.
+func (r *relayConn) CheckLiveness() transport.Liveness {
+	liveness := r.Conn.CheckLiveness()
+	r.isSilent.Store(liveness.IsSilent)
+	return liveness
 }
 
 // addRelay gives the entry conn, after ending its previous Conn to the relay.
@@ -53,9 +71,10 @@ func (n *Node) addRelay(name string, conn Conn) transport.Handler {
 		previous.Close(errReplaced)
 		previous.closeHandler(errReplaced)
 	}
-	added.handler = n.AcceptRelay(name, conn)
+	added.handler = n.AcceptRelay(name, added)
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
+			added.unansweredSince.Store(nil)
 			if kind == kindResult {
 				return table.completeCall(added, payload)
 			}
@@ -171,8 +190,36 @@ func (n *Node) Call(ctx context.Context, name string, kind transport.Kind, reque
 	case <-conn.done:
 		return transport.ErrClosed
 	case <-ctx.Done():
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
+}
+
+// CallUnlessSilent is Call for a request that another coordinator can serve too. It returns ErrSilent if the heartbeats
+// show silence, or once no message has followed this call or an earlier one for the round trip plus silenceMargin.
+func (n *Node) CallUnlessSilent(ctx context.Context, name string, kind transport.Kind, request, result any) error {
+	n.relays.mutex.Lock()
+	conn := n.relays.byName[name]
+	n.relays.mutex.Unlock()
+	if conn == nil || conn.isSilent.Load() {
+		return ErrSilent
+	}
+	isFirst := conn.unansweredSince.CompareAndSwap(nil, new(time.Now()))
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if since := conn.unansweredSince.Load(); since != nil {
+		timeout := conn.RoundTrip() + silenceMargin - time.Since(*since)
+		// The first call is always sent, because its result ends the silence.
+		if timeout <= 0 && !isFirst {
+			return ErrSilent
+		}
+		timer := time.AfterFunc(timeout, func() {
+			if conn.unansweredSince.Load() == since {
+				cancel(ErrSilent)
+			}
+		})
+		defer timer.Stop()
+	}
+	return n.Call(ctx, name, kind, request, result)
 }
 
 // MapRoundTrips returns the round trip to each connected coordinator, by name.

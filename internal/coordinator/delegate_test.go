@@ -1,0 +1,45 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// listSlowDelegations delegates for 40 requesters in turn, and returns the durations above 100 ms.
+// The coordinators of a cluster have no limiter, so a delegate that responds returns an error.
+func (c *cluster) listSlowDelegations() (durations []time.Duration) {
+	for index := range 40 {
+		startedAt := time.Now()
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		_, _ = c.coordinators[0].delegateAdmission(ctx, fmt.Sprint("requester-", index), "profile")
+		if cancel(); time.Since(startedAt) > 100*time.Millisecond {
+			durations = append(durations, time.Since(startedAt))
+		}
+	}
+	return durations
+}
+
+func TestSilentCoordinatorIsNoDelegate(t *testing.T) {
+	for name, layout := range map[string]topology{"direct": {regionCount: 4, sitesPerRegion: sitesPerRegion}, "forwarders": forwardedLayout} {
+		// Until the heartbeats show the silence, one call has to detect it.
+		for pauseDuration, expectedCount := range map[time.Duration]int{100 * time.Millisecond: 1, 6 * time.Second: 0} {
+			t.Run(fmt.Sprint(name, " ", pauseDuration), func(t *testing.T) {
+				runTopology(t, layout, func(t *testing.T, c *cluster) {
+					c.findCoordinator("r1-c0").pause()
+					time.Sleep(pauseDuration)
+					if durations := c.listSlowDelegations(); len(durations) != expectedCount || expectedCount > 0 && durations[0] > 400*time.Millisecond {
+						t.Errorf("the slow calls took %v, expected %d of at most 400 ms", durations, expectedCount)
+					}
+					c.findCoordinator("r1-c0").resume()
+					time.Sleep(time.Second)
+					require.NoError(t, c.coordinators[0].mesh.CallUnlessSilent(c.ctx, "r1-c0", wire.KindFindGene, "NOSUCHGENE", &wire.GeneResult{}))
+				})
+			})
+		}
+	}
+}
