@@ -24,8 +24,10 @@ A first version of that rule also refused 10 of 265 trial cells that are definit
 The `imports` tester, a model, found five more cells that counted a drug that was not given. In `carboplatin + paclitaxel; bevacizumab + olaparib (maintenance not started)`, the denial stayed in its parentheses,
 although it can describe the whole second clause. `FOLFOX -oxaliplatin`, `FOLFOX; oxaliplatin omitted due to neuropathy`, `FOLFOX x12, declined` and `pembrolizumab 0 mg` matched no denial.
 All are ambiguous now, and count for no therapy. Of the tester's 141 cells, 13 changed, all of these kinds.
+The tester then found `pembrolizumab IV 0 mg`, `pembrolizumab 0.0 mg`, `pembrolizumab (Keytruda) 0 mg` and `FOLFOX -oxaliplatin x6`: the patterns allowed no route, decimals, brand or count. These and `FOLFOX; cancelled` count for no therapy too.
 
 **Open.** `FOLFOX + Mvasi; Avastin not given` counts for nothing, with a note (`TestKnownIssueDeniedBrandDropsItsBiosimilar`). No fix was tried: the dictionary resolves both brands to one drug, and a rule on spellings would count `pembrolizumab; Keytruda not given`.
-A denial in unlisted words, such as `FOLFOX, cancelled`, is reported as an unknown drug, and the regimen counts (`TestKnownIssueUnlistedDenialCountsItsRegimen`). The list was not extended further, since each extension refused definite cells.
+`FOLFOX x12; oxaliplatin omitted due to neuropathy` loses its fluorouracil too, with a note (`TestKnownIssueOmittedDrugDropsItsWholeRegimen`).
+A denial in unlisted words, such as `FOLFOX; rescinded`, is reported as an unknown drug, and the regimen counts (`TestKnownIssueUnlistedDenialCountsItsRegimen`). The list was not extended further, since each extension refused definite cells.
 
 **Test.** `TestRemarkInRegimenCountsNoAbsentDrug`, `TestOmittedBolusOrDayKeepsTheOtherDrugs`.

@@ -11,4 +11,12 @@ Two texts can describe one sample, so a correction with another text makes the e
 
 **Cost.** A laboratory that rewords a specimen or method in a correction gets a review instead of the correction. The time and memory cost was not measured.
 
-**Test.** `TestVersionsNeedOneSampleAndMethod`.
+**Regression.** The same tester found that HER2 2+, corrected to 0 with a reworded method, gave both low and negative beside a negative hybridization, and that a final 0 replaced a final 3+ of another contained Specimen.
+Also, a preliminary L858R survived a correction with its accession and another identifier, and a final 3+ survived its reissue as 2+.
+The score 2+ is no finding, so the checks for conflicts skipped it, and the other results of a workup counted although they depended on the conflict.
+All four are uncertain now, by the invariant of `markUncertain`. No new reading was chosen, since each such choice had caused a regression.
+A score 2+ beside another score of its date, without an order, still yields to that score, and has only its own note.
+
+**Open.** A final negative reissue with a reworded method keeps a variant (`TestKnownIssueReissueWithRewordedMethodKeepsItsVariant`). No fix was tried: only free text distinguishes it from a second assay.
+
+**Test.** `TestVersionsNeedOneSampleAndMethod`, `TestConflictLeavesTheMarkerUncertain`, `TestRandomResultsNeverDisagreeSilently`.

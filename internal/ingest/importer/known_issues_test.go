@@ -35,7 +35,13 @@ func TestKnownIssueGenePairDropsATargetedCourse(t *testing.T) {
 }
 
 func TestKnownIssueUnlistedDenialCountsItsRegimen(t *testing.T) {
-	result, err := readCaseText(t, "patient_id,cancer_type,stage,line,biomarkers,regimen,outcome\na,COAD,IV,1,,FOLFOX; cancelled,PR\n", "")
+	result, err := readCaseText(t, "patient_id,cancer_type,stage,line,biomarkers,regimen,outcome\na,COAD,IV,1,,FOLFOX; rescinded,PR\n", "")
 	require.NoError(t, err)
 	require.KnownIssue(t, strings.Contains(strings.Join(result.Courses[0].Drugs, "+"), "oxaliplatin"), false, true)
+}
+
+func TestKnownIssueOmittedDrugDropsItsWholeRegimen(t *testing.T) {
+	result, err := readCaseText(t, "patient_id,cancer_type,stage,line,biomarkers,regimen,outcome\na,COAD,IV,1,,FOLFOX x12; oxaliplatin omitted due to neuropathy,PR\n", "")
+	require.NoError(t, err)
+	require.KnownIssue(t, strings.Contains(strings.Join(result.Courses[0].Drugs, "+"), "fluorouracil"), true, false)
 }

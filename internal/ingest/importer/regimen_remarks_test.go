@@ -34,6 +34,8 @@ func TestRemarkInRegimenCountsNoAbsentDrug(t *testing.T) {
 		"carboplatin + paclitaxel; bevacizumab + olaparib (maintenance not started)": "(other)", "carboplatin/paclitaxel, pembrolizumab/pemetrexed (maintenance declined)": "(other)",
 		"FOLFOX -oxaliplatin": "(other)", "FOLFOX - oxaliplatin + bevacizumab": "(other)", "carboplatin + pembrolizumab 0 mg": "(other)", "FOLFOX x12, declined": "(other)",
 		"FOLFOX; oxaliplatin omitted due to neuropathy": "(other)", "FOLFOX; oxaliplatin was not given": "(other)", "FOLFOX; oxaliplatin never given": "(other)",
+		"pembrolizumab IV 0 mg": "(other)", "pembrolizumab 0.0 mg": "(other)", "pembrolizumab (Keytruda) 0 mg": "(other)", "FOLFOX -oxaliplatin x6": "(other)",
+		"FOLFOX; cancelled": "(other)", "FOLFOX, canceled": "(other)",
 		"docetaxel, no trastuzumab": "docetaxel+no trastuzumab", "FOLFOX, surgery planned": "fluorouracil+oxaliplatin+surgery planned",
 		"carboplatin + pemetrexed, then pemetrexed alone": "carboplatin+pemetrexed",
 	} {
@@ -62,6 +64,8 @@ func TestOmittedBolusOrDayKeepsTheOtherDrugs(t *testing.T) {
 		"FOLFOX + G-CSF (not given)": "oxaliplatin", "capecitabine; CAPOX declined": "capecitabine", "dabrafenib; MEK inhibitor declined": "dabrafenib",
 		"FOLFOX - bevacizumab": "oxaliplatin", "FOLFOX - oxaliplatin, 5-FU, leucovorin": "oxaliplatin", "carboplatin + pembrolizumab - Keytruda": "pembrolizumab",
 		"FOLFOX; oxaliplatin omitted due to neuropathy after cycle 8": "oxaliplatin", "carboplatin, pemetrexed, pembrolizumab (maintenance planned)": "carboplatin",
+		"carboplatin + gemcitabine day 8 cancelled": "carboplatin", "FOLFOX; surgery cancelled": "oxaliplatin", "FOLFOX; last cycle cancelled": "oxaliplatin",
+		"trametinib PO 0.5 mg": "trametinib", "trametinib 2.0 mg": "trametinib", "FOLFOX - bevacizumab x6": "oxaliplatin",
 		"FOLFOX; bevacizumab omitted": "oxaliplatin", "carboplatin + paclitaxel as planned": "carboplatin",
 		"FOLFOX (without bevacizumab), cetuximab": "cetuximab", "carboplatin + gemcitabine (day 8 omitted)": "carboplatin",
 	} {

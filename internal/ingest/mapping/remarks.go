@@ -83,7 +83,7 @@ func hasOpenAbsence(name string) bool {
 }
 
 const (
-	definiteDenial = `(?:(?:not|never) (?:given|started|administered)|declined|refused|omitted)`
+	definiteDenial = `(?:(?:not|never) (?:given|started|administered)|declined|refused|omitted|cancell?ed)`
 	trailingDenial = `(?:` + definiteDenial + `|planned|recommended)`
 )
 
@@ -92,7 +92,7 @@ var denialPattern = regexp.MustCompile(`(?i)\b(?:without|no|not|minus|except|dec
 	`^(.+?)[\s(]+` + trailingDenial + `(?: by [\w ]+)?\)?\.?$`)
 
 // scheduleDenialPattern matches a denial of only a day or a cycle, or their planned count.
-var scheduleDenialPattern = regexp.MustCompile(`(?i)\b((?:days?|d|cycles?|c|weeks?) ?\d+|cycles?|doses?|as)\s+(?:not given|planned|omitted|declined|refused)\b`)
+var scheduleDenialPattern = regexp.MustCompile(`(?i)\b((?:days?|d|cycles?|c|weeks?) ?\d+|cycles?|doses?|as)\s+(?:not given|planned|omitted|declined|refused|cancell?ed)\b`)
 
 // deniedDosesPattern matches a denial of uncounted doses. Its groups are the earlier items, the subject, the subject's last word, and the text from the denial on.
 var deniedDosesPattern = regexp.MustCompile(`(?is)^(.*[+/,;&|\n])?([^+/,;&|\n]*?([\w-]+)\)?)(?:[\s(]+all)?\s+(?:doses|cycles)(?: were)?(\s+` + trailingDenial + `\b.*)$`)
@@ -145,9 +145,9 @@ var (
 	// clauseSeparatorPattern matches the end of a clause. A comma is one only if drugJoinerPattern matches another separator of drugs.
 	clauseSeparatorPattern = regexp.MustCompile(`(?i)[;,\n>→]|\b(?:then|followed by)\b`)
 	drugJoinerPattern      = regexp.MustCompile(`(?i)[+&]|[a-z]{3} ?/ ?[a-z]{3}`)
-	// subtractionPattern matches a dash before one word. Its groups are the earlier text, the word and the later items.
-	subtractionPattern = regexp.MustCompile(`^(.+)\s[-−–] ?([\w-]+)\s*(?:[+,;](.*))?$`)
-	zeroDosePattern    = regexp.MustCompile(`(?i)([\w-]+) \(?0 ?mg\b`)
+	// subtractionPattern matches a dash before one word and an optional count of cycles. Its groups are the earlier text, the word and the later items.
+	subtractionPattern = regexp.MustCompile(`^(.+)\s[-−–] ?([\w-]+)(?i: \(?(?:[x×] ?\d+(?: cycles)?|(?:for )?\d+ cycles)\)?)?\s*(?:[+,;](.*))?$`)
+	zeroDosePattern    = regexp.MustCompile(`(?i)([\w-]+)(?: \([a-z-]+\))?(?: (?:IV|PO|SC|SQ|IM))? \(?0(?:\.0+)? ?mg\b`)
 	// denialReasonPattern matches a last denial, which is its first group, with an auxiliary verb or a reason.
 	denialReasonPattern = regexp.MustCompile(`(?i)\b(?:(?:was|were) )?(` + definiteDenial + `)(?: (?:due to|because of|owing to|secondary to) [\w -]+)?(\)?\.?)$`)
 	// finalCountPattern matches a count of cycles before a last remark, which is its group. The count can be the planned one.

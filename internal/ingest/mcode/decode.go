@@ -118,7 +118,7 @@ func (c *Collector) decodeUsedResource(document []byte, envelope *envelope, pare
 	if id, isContained := strings.CutPrefix(item.Specimen.Reference, "#"); isContained {
 		specimen := findContained(envelope.Contained, id)
 		item.Collection, item.Type, item.AccessionIdentifier = specimen.Collection, specimen.Type, specimen.AccessionIdentifier
-		item.Specimen.Reference = "" // The id of a contained resource identifies nothing outside its container.
+		item.Specimen.Reference, item.Specimen.localID = "", id // The id of a contained resource identifies nothing outside its container.
 		if specimen.Identifier != nil {
 			item.Specimen.Identifier = specimen.Identifier
 		}

@@ -80,7 +80,7 @@ type finding struct {
 	isPlasma, isSequencing                     bool
 	hasOnlyIssueDate                           bool
 	isReplaced, isContradicted, mayBeCorrected bool
-	mayBeReplaced                              bool
+	mayBeReplaced, isUncertain                 bool
 }
 
 func (b *chartBuilder) addFindings(item *record, read *content) {

@@ -146,6 +146,8 @@ type reference struct {
 }
 
 type specimenReference struct {
+	// localID is the id of a contained Specimen.
+	localID    string
 	Reference  string          `json:"reference"`
 	Display    string          `json:"display"`
 	Identifier json.RawMessage `json:"identifier"`

@@ -14,6 +14,8 @@ type sampleDescription struct {
 	// identifiers holds a system and a value for each identifier.
 	identifiers                     stringList
 	display, specimenType, bodySite string
+	// localID is the id of a contained Specimen. It identifies no sample, but two values leave open whether there is only one.
+	localID string
 }
 
 func (r *resource) describeSample() sampleDescription {
@@ -33,7 +35,7 @@ func (r *resource) describeSample() sampleDescription {
 	}
 	return sampleDescription{
 		identifiers: newStringList(identifiers), display: mapping.Fold(r.Specimen.Display), specimenType: foldConcepts(decodeList[concept](r.Type)...),
-		bodySite: cmp.Or(foldConcepts(r.Collection.BodySite), foldConcepts(decodeList[concept](r.BodySite)...)),
+		bodySite: cmp.Or(foldConcepts(r.Collection.BodySite), foldConcepts(decodeList[concept](r.BodySite)...)), localID: r.Specimen.localID,
 	}
 }
 
@@ -51,7 +53,10 @@ func foldConcepts(concepts ...concept) string {
 
 // mergeWith returns d with the elements of other that it lacks.
 func (d sampleDescription) mergeWith(other sampleDescription) sampleDescription {
-	return sampleDescription{cmp.Or(d.identifiers, other.identifiers), cmp.Or(d.display, other.display), cmp.Or(d.specimenType, other.specimenType), cmp.Or(d.bodySite, other.bodySite)}
+	return sampleDescription{
+		cmp.Or(d.identifiers, other.identifiers), cmp.Or(d.display, other.display), cmp.Or(d.specimenType, other.specimenType), cmp.Or(d.bodySite, other.bodySite),
+		cmp.Or(d.localID, other.localID),
+	}
 }
 
 // hasOtherText reports whether both descriptions have texts, and differ in an element or share no text.
@@ -100,6 +105,8 @@ func (f *finding) compareSample(other *finding) sampleRelation {
 	hasSharedValue, hasConflict := sample.compareIdentifiers(otherSample)
 	hasSameDate := f.Date == other.Date || f.hasOnlyIssueDate && other.Date <= f.Date && f.Date <= other.reportDate
 	switch {
+	case hasConflict && hasSharedValue && hasSameDate && f.isPlasma == other.isPlasma && f.statusRank != other.statusRank:
+		return sampleUncertain // A correction can renumber a specimen of one accession.
 	case hasConflict, f.isPlasma != other.isPlasma, !hasSameDate && !hasSharedValue:
 		return sampleDifferent
 	case !hasSameDate, sample.hasOtherText(otherSample), !hasSharedValue && areKnownToDiffer(sample.identifiers, otherSample.identifiers):

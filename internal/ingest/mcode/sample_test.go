@@ -50,25 +50,26 @@ func TestVersionsNeedOneSampleAndMethod(t *testing.T) {
 	absentCopyNumber := fhir.NewObservation(variantCode, date, "", "Absent").With("status", "amended").
 		With("component", objects{fhir.NewComponent(geneCode, "", "EGFR"), fhir.NewComponent(changeTypeCode, "", "copy number variation")})
 	checkResultsInBothOrders(t, map[string]resultsCase{
-		"one local id, plasma":     {objects{addSpecimen(variant, "s", "Lung tissue", date, ""), addSpecimen(absent, "s", "Plasma", laterDate, "")}, "[EGFR:L858R]"},
-		"one local id, two dates":  {objects{addSpecimen(correction, "s", "Biopsy", date, ""), addSpecimen(positive, "s", "Biopsy", laterDate, "")}, "[ERBB2:positive]"},
-		"one local id, unread":     {objects{addSpecimen(retraction, "s", "Plasma", date, ""), addSpecimen(unread, "s", "Lung tissue", laterDate, "")}, "[] note[EGFR]"},
-		"two local ids":            {objects{addSpecimen(positive, "a", "Biopsy", date, ""), addSpecimen(correction, "b", "Biopsy", date, "")}, "[ERBB2:negative]"},
-		"two accessions":           {objects{addSpecimen(positive, "s", "Biopsy", date, "1A"), addSpecimen(correction, "s", "Biopsy", date, "1B")}, "[ERBB2:positive]"},
-		"one accession, two dates": {objects{addSpecimen(variant, "s", "Biopsy", date, "1A"), addSpecimen(retraction, "s", "Biopsy", laterDate, "1A")}, "[] note[EGFR EGFR]"},
-		"two identifiers":          {objects{addIdentifier(positive, "urn:a", "1A"), addIdentifier(negative, "urn:a", "1B")}, "[ERBB2:positive]"},
-		"one identifier":           {objects{addIdentifier(positive, "urn:a", "1A"), addIdentifier(negative, "urn:a", "1A")}, "[ERBB2:negative]"},
-		"two systems":              {objects{addIdentifier(variant, "urn:a", "1A"), addIdentifier(retraction, "urn:b", "7")}, "[] note[EGFR EGFR]"},
-		"two sites":                {objects{addText(variant, "bodySite", "Lung"), addText(absent, "bodySite", "Liver")}, "[EGFR:L858R]"},
-		"two sites, amended":       {objects{addText(variant, "bodySite", "Lung"), addText(retraction, "bodySite", "Left lung")}, "[] note[EGFR EGFR]"},
-		"two sites, unread":        {objects{addText(unread, "bodySite", "Lung"), addText(retraction, "bodySite", "Liver")}, "[] note[EGFR]"},
-		"two sites, marker":        {objects{addText(positive, "bodySite", "Lung"), addText(negative, "bodySite", "Liver")}, "[] note[ERBB2] note[ERBB2]"},
-		"two methods":              {objects{addText(laterPreliminary, "method", "NGS"), addText(absent, "method", "PCR")}, "[EGFR:L858R]"},
-		"only one method":          {objects{variant, addText(absent, "method", "PCR")}, "[] note[EGFR EGFR]"},
-		"correction adds a method": {objects{variant, addText(retraction, "method", "PCR")}, "[]"},
-		"preliminary after final":  {objects{laterPreliminary, absent}, "[] note[EGFR EGFR]"},
-		"copy number and mutation": {objects{fhir.NewVariant(date, "EGFR", "p.L858R"), absentCopyNumber}, "[EGFR:L858R]"},
-		"copy number retracted":    {objects{fhir.NewVariant(date, "EGFR", "amplification"), absentCopyNumber}, "[]"},
+		"one local id, plasma":      {objects{addSpecimen(variant, "s", "Lung tissue", date, ""), addSpecimen(absent, "s", "Plasma", laterDate, "")}, "[EGFR:L858R]"},
+		"one local id, two dates":   {objects{addSpecimen(correction, "s", "Biopsy", date, ""), addSpecimen(positive, "s", "Biopsy", laterDate, "")}, "[ERBB2:positive]"},
+		"one local id, unread":      {objects{addSpecimen(retraction, "s", "Plasma", date, ""), addSpecimen(unread, "s", "Lung tissue", laterDate, "")}, "[] note[EGFR]"},
+		"two local ids":             {objects{addSpecimen(positive, "a", "Biopsy", date, ""), addSpecimen(correction, "b", "Biopsy", date, "")}, "[ERBB2:negative]"},
+		"two accessions":            {objects{addSpecimen(positive, "s", "Biopsy", date, "1A"), addSpecimen(correction, "s", "Biopsy", date, "1B")}, "[ERBB2:positive]"},
+		"one accession, two dates":  {objects{addSpecimen(variant, "s", "Biopsy", date, "1A"), addSpecimen(retraction, "s", "Biopsy", laterDate, "1A")}, "[] note[EGFR EGFR]"},
+		"two local ids, one status": {objects{addSpecimen(positive, "1A", "Biopsy", date, ""), addSpecimen(negative, "1B", "Biopsy", date, "")}, "[] note[ERBB2] note[ERBB2]"},
+		"two identifiers":           {objects{addIdentifier(positive, "urn:a", "1A"), addIdentifier(negative, "urn:a", "1B")}, "[ERBB2:positive]"},
+		"one identifier":            {objects{addIdentifier(positive, "urn:a", "1A"), addIdentifier(negative, "urn:a", "1A")}, "[ERBB2:negative]"},
+		"two systems":               {objects{addIdentifier(variant, "urn:a", "1A"), addIdentifier(retraction, "urn:b", "7")}, "[] note[EGFR EGFR]"},
+		"two sites":                 {objects{addText(variant, "bodySite", "Lung"), addText(absent, "bodySite", "Liver")}, "[EGFR:L858R]"},
+		"two sites, amended":        {objects{addText(variant, "bodySite", "Lung"), addText(retraction, "bodySite", "Left lung")}, "[] note[EGFR EGFR]"},
+		"two sites, unread":         {objects{addText(unread, "bodySite", "Lung"), addText(retraction, "bodySite", "Liver")}, "[] note[EGFR]"},
+		"two sites, marker":         {objects{addText(positive, "bodySite", "Lung"), addText(negative, "bodySite", "Liver")}, "[] note[ERBB2] note[ERBB2]"},
+		"two methods":               {objects{addText(laterPreliminary, "method", "NGS"), addText(absent, "method", "PCR")}, "[EGFR:L858R]"},
+		"only one method":           {objects{variant, addText(absent, "method", "PCR")}, "[] note[EGFR EGFR]"},
+		"correction adds a method":  {objects{variant, addText(retraction, "method", "PCR")}, "[]"},
+		"preliminary after final":   {objects{laterPreliminary, absent}, "[] note[EGFR EGFR]"},
+		"copy number and mutation":  {objects{fhir.NewVariant(date, "EGFR", "p.L858R"), absentCopyNumber}, "[EGFR:L858R]"},
+		"copy number retracted":     {objects{fhir.NewVariant(date, "EGFR", "amplification"), absentCopyNumber}, "[]"},
 	})
 }
 
@@ -82,8 +83,13 @@ func TestDenialsInASpecimenDescription(t *testing.T) {
 		"[ER:negative]": {
 			"Breast cancer, no DCIS", "Breast cancer, no DCIS, no lymphovascular invasion", "Resection, no lymphovascular invasion", "Ductal carcinoma, in situ and invasive",
 			"Breast cancer, margins negative for carcinoma, nodes negative for carcinoma", "Biopsy, no tumor necrosis", "Invasive carcinoma; nipple negative for carcinoma",
+			"Breast tumor excision: margins free of tumor", "Breast tumor, all surgical resection margins are negative for carcinoma", "Breast Ca with DCIS", "IMC with DCIS",
+			"Tumor bed", "Invasive carcinoma and fibroadenoma", "Adenocarcinoma arising in an adenoma", "Breast cancer, fibrocystic change",
 		},
-		"[] note[ER]": {"Breast biopsy, no invasion of stroma", "Breast cancer, DCIS present", "Lumpectomy, margins negative for carcinoma", "Breast biopsy, no DCIS", "Tumor bed, left breast: no invasive carcinoma"},
+		"[] note[ER]": {
+			"Breast biopsy, no invasion of stroma", "Breast cancer, DCIS present", "Lumpectomy, margins negative for carcinoma", "Breast biopsy, no DCIS", "Tumor bed, left breast: no invasive carcinoma",
+			"Mastectomy: margins negative for carcinoma", "Tumor bed, no residual DCIS", "Breast Ca, DCIS present", "Fibroadenoma", "Left breast, fibrocystic change",
+		},
 	} {
 		for _, description := range descriptions {
 			later := newNamedTest("2020-09-01", "Estrogen receptor", "Negative").With("specimen", fhir.Object{"display": description})

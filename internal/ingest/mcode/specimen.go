@@ -12,14 +12,14 @@ var (
 	tissuePattern      = regexp.MustCompile(`(?i)\btissue\b|\bFFPE\b|plasma cell`)
 	nonInvasivePattern = regexp.MustCompile(`(?i)\b(?:[DL]CIS|(?:adeno)?carcinoma in[- ]situ|(?:no|without|negative for|non)[- ]?invasi(?:ve|on)(?: (?:\w+ )?(?:carcinoma|cancer))?|in[- ]situ (?:component|(?:ductal |lobular )?carcinoma|lesion)|(?:benign|non-?neoplastic) (?:\w+ )?(?:tissue|ducts?|glands?|epithelium))\b|` +
 		`\b(?:adeno)?carcinoma(?:, | \()in[- ]situ\)? *(?:$|[\n,;.])`)
-	invasivePattern   = regexp.MustCompile(`(?i)invasi|infiltrating|\bI[DL]C\b|SCLC\b|(?:carcin|melan|sarc)oma|cancer (?:and|with)\b|metasta|\btumou?r (?:and|with)\b|blood|plasma|liquid|c[tf]DNA`)
+	invasivePattern   = regexp.MustCompile(`(?i)invasi|infiltrating|\bI[DL]C\b|SCLC\b|(?:carcin|melan|sarc)oma|(?:cancer|\bbreast Ca|\bIMC) (?:and|with)\b|metasta|\btumou?r (?:and|with)\b|blood|plasma|liquid|c[tf]DNA`)
 	sequencingPattern = regexp.MustCompile(`(?i)\bNGS\b|sequencing`)
 	// localDenialPattern matches a denied invasion of one structure, such as the pleura or the margins, which an invasive tumor can have as well as an in situ lesion.
 	localDenialPattern = regexp.MustCompile(`(?i)\b(?:no|without|negative for) (?:invasion (?:of|into|through|beyond)|evidence of invasion|(?:evidence of )?(?:[\w-]+ or )?(?:[\w-]+ |micro-?)invasion)\b|` +
 		`\b(?:margins|pleura|capsule|serosa|vessels|chest wall)(?::| is| are)? (?:no|without|negative for) invasi(?:on|ve (?:carcinoma|cancer))\b`)
 	// tumorDenialPattern matches a denied tumor. partDenialPattern matches one whose subject is a further structure, as in "Mastectomy, nodes negative for carcinoma".
 	tumorDenialPattern = regexp.MustCompile(`(?i)` + tumorDenial)
-	partDenialPattern  = regexp.MustCompile(`(?i)(?:[,;.(]| - |\b(?:with|and)\b) *(?:[\w/-]+:? +){1,4}` + tumorDenial)
+	partDenialPattern  = regexp.MustCompile(`(?i)(?:[,;.(:]| - |\b(?:with|and)\b) *(?:[\w/-]+:? +)+` + tumorDenial)
 	// structureDenialPattern matches the start of a denial in a structure that a report on an invasive tumor assesses.
 	structureDenialPattern = regexp.MustCompile(`(?i)\b(?:margins?|nodes|pleura|capsule|serosa|vessels)(?::| is| are)? (?:no|without|negative for|free of)\b`)
 	// otherDenialPattern matches a denied in situ lesion or metastasis, which says nothing of the primary tumor.
@@ -27,8 +27,12 @@ var (
 	// stromalDenialPattern matches a denial of the invasion that distinguishes a cancer from an in situ lesion.
 	stromalDenialPattern = regexp.MustCompile(`(?i)` + leadingDenial + `(?:(?:stromal |micro-?)invasion|invasion \w+ (?:the )?(?:stroma|basement membrane|dermis)|invasion` + phraseEnd + `)|(?:^|[\n,;]) *invasion` + trailingDenial)
 	// cancerNounPattern and tumorNounPattern match a lesion that can be invasive or in situ.
-	cancerNounPattern = regexp.MustCompile(`(?i)\b(?:cancer|NST)\b`)
+	cancerNounPattern = regexp.MustCompile(`(?i)\b(?:cancer|Ca|IMC|NST)\b`)
 	tumorNounPattern  = regexp.MustCompile(cancerNounPattern.String() + `|\btumou?r\b`)
+	// tumorBedPattern matches the former site of a tumor, which need not contain any.
+	tumorBedPattern = regexp.MustCompile(`(?i)\btumou?r (?:bed|cavity)\b`)
+	// benignLesionPattern matches a benign diagnosis, which can describe the whole specimen or a lesion beside the tumor.
+	benignLesionPattern = regexp.MustCompile(`(?i)\b(?:(?:fibroadenoma|adenoma|hamartoma|lipoma|leiomyoma|intraductal papilloma)s?|fibrocystic|adenosis|radial scar|fat necrosis|(?:ductal|lobular) hyperplasia|na?evus)\b`)
 )
 
 // Parts of the patterns for the denials in a specimen's description.
@@ -75,7 +79,8 @@ func classifyTissueNames(names string) tissueClass {
 		affirmed = pattern.ReplaceAllString(affirmed, ";")
 	}
 	remainder := nonInvasivePattern.ReplaceAllString(affirmed, "")
-	if remainder == names || invasivePattern.MatchString(remainder) {
+	namesBenignLesion := benignLesionPattern.MatchString(remainder) && !cancerNounPattern.MatchString(remainder)
+	if remainder == names && !namesBenignLesion || invasivePattern.MatchString(remainder) {
 		return tissueTumor
 	}
 	firstDenial := tumorDenialPattern.FindStringIndex(names)
@@ -88,7 +93,8 @@ func classifyTissueNames(names string) tissueClass {
 		return tissueUncertain
 	case namesOtherTissue:
 		return tissueOther
-	case isDenied(structureDenialPattern.ReplaceAllString(names, ";")), !tumorNounPattern.MatchString(remainder) && (isDenied(names) || otherDenialPattern.MatchString(names)):
+	case namesBenignLesion, isDenied(structureDenialPattern.ReplaceAllString(names, ";")),
+		!tumorNounPattern.MatchString(tumorBedPattern.ReplaceAllString(remainder, "")) && (isDenied(names) || otherDenialPattern.MatchString(names)):
 		return tissueUncertain
 	}
 	return tissueTumor
@@ -102,16 +108,11 @@ func (r *resource) isSequencing() bool {
 // removeOtherAssayResults removes each marker result that is not positive and would replace a result of another kind of specimen or test.
 // It needs b.findings in order of date.
 func (b *chartBuilder) removeOtherAssayResults() {
-	type cancerGene struct {
-		cancer *Cancer
-		gene   string
-	}
-	getKey := func(item *finding) cancerGene { return cancerGene{item.Cancers[0], item.biomarker.Gene} }
 	isMarker := func(item *finding) bool { return item.isMarkerResult && len(item.Cancers) > 0 }
 	hasOtherResult := map[cancerGene]bool{} // a result that one of plasma must not replace
 	for index := range b.findings {
 		if item := &b.findings[index]; isMarker(item) && !item.hasNoFinding && (!item.isPlasma || item.biomarker.IsAlteration()) {
-			hasOtherResult[getKey(item)] = true
+			hasOtherResult[item.getMarkerKey()] = true
 		}
 	}
 	lastResults := map[cancerGene]finding{}
@@ -119,7 +120,7 @@ func (b *chartBuilder) removeOtherAssayResults() {
 		if !isMarker(&item) {
 			return false
 		}
-		key, isPositive := getKey(&item), !item.hasNoFinding && item.biomarker.IsAlteration()
+		key, isPositive := item.getMarkerKey(), !item.hasNoFinding && item.biomarker.IsAlteration()
 		earlier := lastResults[key]
 		switch {
 		case item.isPlasma && !isPositive:

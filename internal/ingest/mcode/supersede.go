@@ -63,8 +63,20 @@ func (f *finding) isReplacedBy(later *finding) bool {
 
 // mayBeReplacedBy reports whether later can be a version that makes f invalid, as well as the result of another sample or test.
 func (f *finding) mayBeReplacedBy(later *finding) bool {
-	return (later.statusRank > f.statusRank || later.statusRank == rankCorrected || f.hasSameSource(later)) && f.isValueReplacedBy(later) &&
+	return f.isValueReplacedBy(later) && f.mayBeVersionOf(later)
+}
+
+func (f *finding) mayBeVersionOf(later *finding) bool {
+	return (later.statusRank > f.statusRank || later.statusRank == rankCorrected || f.hasSameSource(later)) &&
 		f.compareSample(later) != sampleDifferent && (!f.isIssuedAfter(later) || f.hasSameSource(later))
+}
+
+// mayBeRescoredBy reports whether later can be a version of the stain f that changes the score from 2+ to 0, or from another score to 2+.
+func (f *finding) mayBeRescoredBy(later *finding) bool {
+	if f.isEquivocalStain {
+		return !later.hasNoFinding && later.biomarker.Variant == resultNegative && !later.resolvesAsLow(f) && f.mayBeReplacedBy(later)
+	}
+	return !f.hasNoFinding && later.isEquivocalStain && !later.isReplaced && f.testCode == later.testCode && later.isLaterVersion(f) && f.mayBeVersionOf(later)
 }
 
 // isValueReplacedBy is isReplacedBy for two results that are taken to be of one sample.
@@ -111,20 +123,17 @@ func (f *finding) mayBeCorrectedBy(later *finding) bool {
 	return !f.isMarkerResult && !later.hasNoFinding && later.statusRank > f.statusRank && later.biomarker != f.biomarker && later.testCode == f.testCode && f.compareSample(later) != sampleDifferent
 }
 
-// removeReplacedResults removes each result that a final or corrected one replaces. Opposite results of a marker
-// that nothing orders both lose their finding. It needs b.findings in order of date.
+// removeReplacedResults removes each result that a final or corrected one replaces. It needs b.findings in order of date.
+// Results of a marker that nothing orders go to markUncertain.
 func (b *chartBuilder) removeReplacedResults() {
 	type cancerTest struct {
 		gene, method string
 		cancer       *Cancer
 	}
-	resultsByTest, lastDates := map[cancerTest][]*finding{}, map[string]string{}
+	resultsByTest := map[cancerTest][]*finding{}
 	for index := range b.findings {
 		if item := &b.findings[index]; item.Key != "" && len(item.Cancers) > 0 {
 			key := cancerTest{item.biomarker.Gene, item.method, item.Cancers[0]}
-			if item.isMarkerResult {
-				lastDates[key.gene] = item.Date
-			}
 			resultsByTest[key] = append(resultsByTest[key], item)
 		}
 	}
@@ -133,7 +142,8 @@ func (b *chartBuilder) removeReplacedResults() {
 			item.isReplaced = (!item.hasNoFinding || item.isEquivocalStain) && slices.ContainsFunc(listNeighbors(results, index), item.isReplacedBy)
 		}
 		for index, item := range results {
-			item.mayBeReplaced = !item.hasNoFinding && slices.ContainsFunc(listNeighbors(results, index), item.mayBeReplacedBy)
+			item.mayBeReplaced = !item.hasNoFinding && slices.ContainsFunc(listNeighbors(results, index), item.mayBeReplacedBy) ||
+				item.isMarkerResult && slices.ContainsFunc(listNeighbors(results, index), item.mayBeRescoredBy)
 			item.mayBeCorrected = !item.hasNoFinding && slices.ContainsFunc(listNeighbors(results, index), item.mayBeCorrectedBy) &&
 				!slices.ContainsFunc(listNeighbors(results, index), func(other *finding) bool {
 					return other.biomarker == item.biomarker && other.statusRank > item.statusRank
@@ -144,24 +154,25 @@ func (b *chartBuilder) removeReplacedResults() {
 			})
 		}
 	}
+	markers := b.groupMarkerResults()
 	for index := range b.findings {
 		switch item := &b.findings[index]; {
 		case item.isReplaced:
 			b.addResultNote(item, "a final or corrected result of the same sample replaces the result", false)
-		case item.mayBeReplaced && !item.isContradicted:
+		case item.mayBeReplaced && !item.isMarkerResult:
 			item.hasNoFinding = true
-			b.addResultNote(item, "a final or corrected result differs, and can be of the same sample and test or of another; the result is not used", item.isMarkerResult && lastDates[item.biomarker.Gene] == item.Date)
-			if note := &b.Notes[len(b.Notes)-1]; !item.isMarkerResult {
-				note.UnreadGenes, note.Date = []string{item.biomarker.Gene}, toRange(item.Date)
-				note.ConflictGene = item.biomarker.Gene
-			}
+			b.addResultNote(item, reasonUncertainVersion, true)
+			note := &b.Notes[len(b.Notes)-1]
+			note.UnreadGenes, note.Date = []string{item.biomarker.Gene}, toRange(item.Date)
+		case item.mayBeReplaced && !item.isContradicted:
+			b.markUncertain(item, markers, reasonUncertainVersion)
 		case item.mayBeCorrected:
 			b.addResultNote(item, "a corrected result of the same sample states another variant of the gene; both are kept", true)
 		case item.isContradicted:
-			item.hasNoFinding = true
-			b.addResultNote(item, "another result of the same date and test is the opposite, so neither is used", lastDates[item.biomarker.Gene] == item.Date)
+			b.markUncertain(item, markers, "another result of the same date and test is the opposite, so neither is used")
 		}
 	}
+	b.markDependentResults(markers)
 	b.findings = slices.DeleteFunc(b.findings, func(item finding) bool { return item.isReplaced || item.hasNoFinding && !item.isMarkerResult })
 }
 
