@@ -11,3 +11,4 @@ Test: `TestListedEvidenceVersionDoesNotFall`.
 
 The `site` tester, a model, saw this once in a random lifecycle across the upgrade. A file of af72ff6 records no last change, but a restore that repeated its rebuild recorded one. A later backup with the original file then listed a lower version.
 A repeated rebuild of format 3 now records none either. Test: `TestRepeatedRebuildOfFormat3RecordsNoLastChange`.
+With the tester's seed, the version fell for 43 profiles at that restore before the fix, and for none after it (one run each). It still fell for 9 while a downgraded site ran af72ff6.
