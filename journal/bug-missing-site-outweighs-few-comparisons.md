@@ -61,6 +61,15 @@ The full `evaluate` on seed 7301 meets every target: 5.7 → 6.2% flagged, 0.93 
 
 A suggestion with few comparisons and a missing holder costs up to 9 more fits per rival. A decision with all sites is unchanged, so three small sites find a strong therapy as often.
 
+## Second repair
+
+A further `answers` tester, a model, found two faults in the refit. The tables above precede their repair.
+
+- Each fit is cubic in the therapies. With 64 of them and one stopped site, a query took about 240 ms of CPU instead of 6 ms, and 116 to 134 of 200 failed at 50 per second.
+  Above 256 rivals times candidates, the result now counts as changed without a fit. The default 12 therapies never reach that.
+- The bound counts patients, and each can have both therapies. 34 of 82 changes by such a site had no flag. A tenth step gives both therapies the whole bound.
+  The exhaustive test now has that content too, and failed in 200 of its networks before. Its example of three sites that cannot change a result was wrong for the same reason.
+
 **Still open.** The refit tries one rival at a time, with the same split at every site, and not beside ample comparisons. So several extreme sites can still change a suggestion without a flag;
 see [the remaining issue](bug-unflagged-missing-sites.md). It does not apply to an answer without a suggestion, where 39 of 20,200 changes had no flag, before and after.
 

@@ -220,9 +220,12 @@ class Ranking:
         sizes = sorted(bounds, reverse=True)
         if remaining := sizes[3:]:
             sizes[3:] = [(sum(remaining) + len(remaining) - 1) // len(remaining)] * len(remaining)
-        for u in self.list_opposing_rivals(leader):
-            for j in range(9):
-                added = [self.build_opposing_packet(leader, u, B * j // 8, B - B * j // 8) for B in sizes]
+        rivals = self.list_opposing_rivals(leader)
+        if len(rivals) * len(self.candidates) > 256:
+            return True
+        for u in rivals:
+            for j in range(10):
+                added = [self.build_opposing_packet(leader, u, B, j) for B in sizes]
                 new_leader = Ranking(Pool(self.pool.document, self.pool.packets + added), self.is_single_stratum).find_leader()
                 if new_leader is None or new_leader.index != leader.index:
                     return True
@@ -241,12 +244,13 @@ class Ranking:
         first_unused = {self.standings[u.index]: u for u in reversed(self.pool.therapies) if u not in self.candidates}
         return [u for u in self.candidates if u is not leader] + [u for standing, u in first_unused.items() if standing in CANDIDATE_STANDINGS[3]]
 
-    def build_opposing_packet(self, leader: Therapy, u: Therapy, x: int, y: int) -> JsonObject:
+    def build_opposing_packet(self, leader: Therapy, u: Therapy, B: int, j: int) -> JsonObject:
+        x, y = (B, B) if j == 9 else (B * j // 8, B - B * j // 8)
         p, q = floor(0.1 * x), y - floor(0.1 * y)
         overlap, excess = 16 * x * y // (x + y), 16 * (q * x - p * y) // (x + y)
         pairs = {"responders": (p, q), "non_responders": (x - p, y - q), "overlap": (overlap, overlap), "excess": (-excess, excess), "combination_courses": (0, 0)}
         counts = {name: [a if t is leader else b if t is u else 0 for t in self.pool.therapies] for name, (a, b) in pairs.items()}
-        return {"patient_count": x + y, "noise_variance": 0, **counts}
+        return {"patient_count": B, "noise_variance": 0, **counts}
 
     def is_specialized(self, t: Therapy, bounds: list[int]) -> bool:
         holder_count, adjusted = len(self.pool.packets) + len(bounds), self.case_mix.adjusted

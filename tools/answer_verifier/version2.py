@@ -21,7 +21,8 @@ ADDED_CONSTANTS_3 = json.loads("""
  "min_leader_support":0.25, "support_penalty":0.2, "even_support":0.85, "noise_z":4, "min_visible_percent":70, "deviant_site_count":3,
  "deviant_rate":0.9, "deviant_failure_rate":0.1, "min_deviant_percent":5, "noisy_sites_z":3, "pooled_comparison_weight":40, "min_specialized_courses":3,
  "noisy_share_factor":2, "secure_sites_z":4.5, "confounding_z":0.5, "confounding_tolerance":0.02, "few_sites_correction":32, "dispersion_step_count":8,
- "outperforming_z":2.5, "majority_percent":50, "ample_site_count":20, "ample_patient_count":1000, "opposing_step_count":8}""")
+ "outperforming_z":2.5, "majority_percent":50, "ample_site_count":20, "ample_patient_count":1000, "opposing_step_count":8,
+ "max_opposing_pair_count":256}""")
 METHODS = {2: METHOD_2, 3: METHOD_2 | {"version": 3} | ADDED_CONSTANTS_3}
 COMBINATION_SENTENCE = "It was mostly given in combination."
 REASON_SENTENCES_BY_VERSION = {

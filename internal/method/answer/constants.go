@@ -107,6 +107,8 @@ const (
 	ampleSiteCount    = 20
 	amplePatientCount = 1000
 	opposingStepCount = 8
+	// maxOpposingPairCount limits the rivals times the candidates, and so the time of those fits. Above it, the result counts as changed.
+	maxOpposingPairCount = 256
 )
 
 // minAwaitedPercent is the share of the patients or of the weight that pending sites must be able to hold to delay a
@@ -154,6 +156,7 @@ var version3Constants = []document.Constant{
 	{Name: "ample_site_count", Value: ampleSiteCount},
 	{Name: "ample_patient_count", Value: amplePatientCount},
 	{Name: "opposing_step_count", Value: opposingStepCount},
+	{Name: "max_opposing_pair_count", Value: maxOpposingPairCount},
 }
 
 var version2Constants = []document.Constant{

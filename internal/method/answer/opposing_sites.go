@@ -1,6 +1,7 @@
 package answer
 
 import (
+	"math/bits"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -9,13 +10,21 @@ import (
 // couldOpposingSitesChange reports whether the sites of absent would end the suggestion of leader, if they had its failures and a rival's responses.
 // It decides again with such packets: where few sites compare two therapies, one more weighs far more than its share of the courses.
 func (r *ranking) couldOpposingSitesChange(leader int, absent siteGroup) bool {
-	for _, rival := range r.listOpposingRivals(leader) {
-		for step := range int32(opposingStepCount + 1) {
+	rivals := r.listOpposingRivals(leader)
+	if len(rivals)*bits.OnesCount64(uint64(r.candidates)) > maxOpposingPairCount {
+		return true
+	}
+	for _, rival := range rivals {
+		for step := range int32(opposingStepCount + 2) {
 			var packets []*evidence.Packet
 			for index := range absent.holderCount {
 				bound := absent.estimateBound(index)
 				leaderCount := bound * step / opposingStepCount
-				packets = append(packets, r.newOpposingPacket(leader, rival, leaderCount, bound-leaderCount))
+				rivalCount := bound - leaderCount
+				if step > opposingStepCount { // each patient had both therapies
+					leaderCount, rivalCount = bound, bound
+				}
+				packets = append(packets, r.newOpposingPacket(leader, rival, bound, leaderCount, rivalCount))
 			}
 			if newLeader, _ := newRanking(r.methodVersion, r.fit.FitWithPackets(packets), r.standings).findLeader(); newLeader != leader {
 				return true
@@ -56,16 +65,16 @@ func (r *ranking) hasComparisons(therapy int, minSiteCount, minPatientCount int6
 
 // newOpposingPacket returns an exact packet of one stratum. Of its leaderCount courses of leader, deviantFailureRate succeed,
 // and of its rivalCount courses of rival, that share fails. Both counts are rounded down.
-func (r *ranking) newOpposingPacket(leader, rival int, leaderCount, rivalCount int32) *evidence.Packet {
+func (r *ranking) newOpposingPacket(leader, rival int, patientCount, leaderCount, rivalCount int32) *evidence.Packet {
 	newCounts := func(leaderValue, rivalValue int32) []int32 {
 		counts := make([]int32, len(r.standings))
 		counts[leader], counts[rival] = leaderValue, rivalValue
 		return counts
 	}
 	leaderResponders, rivalResponders := int32(deviantFailureRate*float64(leaderCount)), rivalCount-int32(deviantFailureRate*float64(rivalCount))
-	patientCount := leaderCount + rivalCount
-	overlap := int32(evidence.StratumScale * int64(leaderCount) * int64(rivalCount) / int64(patientCount))
-	excess := int32(evidence.StratumScale * (int64(rivalResponders)*int64(leaderCount) - int64(leaderResponders)*int64(rivalCount)) / int64(patientCount))
+	courseCount := leaderCount + rivalCount
+	overlap := int32(evidence.StratumScale * int64(leaderCount) * int64(rivalCount) / int64(courseCount))
+	excess := int32(evidence.StratumScale * (int64(rivalResponders)*int64(leaderCount) - int64(leaderResponders)*int64(rivalCount)) / int64(courseCount))
 	return &evidence.Packet{
 		PatientCount: patientCount, Responders: newCounts(leaderResponders, rivalResponders), NonResponders: newCounts(leaderCount-leaderResponders, rivalCount-rivalResponders),
 		Excess: newCounts(-excess, excess), Overlap: newCounts(overlap, overlap),

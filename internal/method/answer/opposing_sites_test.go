@@ -1,6 +1,7 @@
 package answer_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/answergen"
 )
 
 // drawSparseSites returns 10 to 59 sites of 3 to 8 patients. Each site prefers one therapy.
@@ -28,7 +30,7 @@ func drawSparseSites(random *rand.Rand) (sites []evidence.SiteResult) {
 	return sites
 }
 
-// The late site divides its patients in every way between failures of the leader and responses to one rival.
+// The late site divides its patients in every way between failures of the leader and responses to one rival, or each of them has both.
 func TestFlagFollowsALateSiteThatOpposesTheLeader(t *testing.T) {
 	var changedCount, stableCount, flaggedStableCount int
 	for trial := range uint64(1500) {
@@ -46,10 +48,16 @@ func TestFlagFollowsALateSiteThatOpposesTheLeader(t *testing.T) {
 		leaderName, isChanged := partial.Ranking[0].Therapy, false
 		leader := slices.IndexFunc(testTherapies, func(therapy profile.Therapy) bool { return therapy.Name == leaderName })
 		for rival := range testTherapies {
-			for failureCount := range bound + 1 {
+			changesLeader := func(failureCount, responseCount int32) bool {
 				stratum := newStratum()
-				stratum.NonResponders[leader], stratum.Responders[rival] = failureCount, bound-failureCount
-				isChanged = isChanged || rival != leader && getLeader(newInputsWith(newStratified(1, stratum))) != leaderName
+				stratum.NonResponders[leader], stratum.Responders[rival] = failureCount, responseCount
+				site := newStratified(1, stratum)
+				site[0].Packet.PatientCount = bound
+				return rival != leader && getLeader(newInputsWith(site)) != leaderName
+			}
+			isChanged = isChanged || changesLeader(bound, bound)
+			for failureCount := range bound + 1 {
+				isChanged = isChanged || changesLeader(failureCount, bound-failureCount)
 			}
 		}
 		if !isChanged {
@@ -67,11 +75,17 @@ func TestFlagFollowsALateSiteThatOpposesTheLeader(t *testing.T) {
 
 func TestFlagFollowsSeveralSitesThatOpposeTheLeader(t *testing.T) {
 	heard := slices.Concat(newIncluded(50, 4, 0), newIncluded(50, 0, 0, 1, 3), newIncluded(4, 2, 0, 0, 2))
+	twoCourseSites := newIncluded(3, 0, 4, 4, 0)
+	for _, site := range twoCourseSites {
+		site.Packet.PatientCount = 4
+	}
 	runDecisionTests(t, []decisionTest{
 		{"five sites create a disagreement", newLungInputs(heard, newIncluded(5, 0, 2, 2, 0)), "[no_clear_benefit sites -platinum -taxane]"},
 		{"they are late", newLungInputs(heard, newUnheard(5, evidence.ReasonLate, 4)), "[platinum taxane close case_mix flagged waits]"},
 		{"they are shed", newLungInputs(heard, newUnheard(5, evidence.ReasonShed, 4)), "[platinum taxane close case_mix flagged shed]"},
-		{"three cannot change the result", newLungInputs(heard, newUnheard(3, evidence.ReasonLate, 4)), "[platinum taxane close case_mix]"},
+		{"so do three whose patients had both therapies", newLungInputs(heard, twoCourseSites), "[no_clear_benefit sites -platinum -taxane]"},
+		{"those are late", newLungInputs(heard, newUnheard(3, evidence.ReasonLate, 4)), "[platinum taxane close case_mix flagged waits]"},
+		{"one cannot change the result", newLungInputs(heard, newUnheard(1, evidence.ReasonLate, 4)), "[platinum taxane close case_mix]"},
 	})
 }
 
@@ -80,5 +94,20 @@ func TestFlagFollowsASiteThatComparesAnIsolatedRival(t *testing.T) {
 	partial, complete := newLungInputs(heard, newUnheard(1, evidence.ReasonOffline, 16)), newLungInputs(heard, newIncluded(1, 0, 8, 0, 0, 0, 0, 8, 0))
 	if getLeader(partial) != "platinum" || getLeader(complete) == "platinum" || !answer.Decide(partial).MissingCouldChangeTop {
 		t.Errorf("decision = %s, and %s with all sites; expected platinum with the flag, and another result", summarize(answer.Decide(partial)), summarize(answer.Decide(complete)))
+	}
+}
+
+func TestManyRivalsSetTheFlagWithoutARefit(t *testing.T) {
+	for therapyCount, expected := range map[int]bool{16: false, 17: true} {
+		therapies, stratum := make([]profile.Therapy, therapyCount), answergen.NewStrata(1, therapyCount)[0]
+		for index := range therapies {
+			therapies[index].Name, stratum.NonResponders[index] = fmt.Sprint("therapy_", index), 4
+		}
+		stratum.Responders[0] = 40
+		inputs := newInputs(egfrProfile, newStratified(18, stratum), newUnheard(1, evidence.ReasonOffline, 4))
+		inputs.Therapies = therapies
+		if decision := answer.Decide(inputs); len(decision.Ranking) == 0 || decision.MissingCouldChangeTop != expected {
+			t.Errorf("%d therapies: decision = %s, expected a suggestion with the flag %t", therapyCount, summarize(decision), expected)
+		}
 	}
 }

@@ -174,7 +174,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"6aee8d3c5b3b654cbe6cbc7b4cea544015a535c3fec4f9b278e4a4cd2a181358": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion2, 1, index).AnswerJSON()
 		},
-		"5e79a9b243378481410e1d989188731475f2486f9734fe63a60be3390517db0b": func(index int) []byte {
+		"77a57692d991723c712d92eedec502821fe84b65e0278460507b1568b7736cfd": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {
