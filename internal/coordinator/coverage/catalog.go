@@ -3,6 +3,7 @@ package coverage
 
 import (
 	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -57,5 +58,16 @@ func (c *Catalog) GetBound(lookup *Lookup, tokens *evidence.TokenPair) (bound in
 	if reduced.CancerType == "" && len(reduced.Biomarkers) == 0 {
 		return c.bounds.Total, true
 	}
-	return c.bounds.Coarse.Bound(reduced), true
+	return c.bounds.Coarse.Bound(replaceExonsByGenes(reduced)), true
+}
+
+// replaceExonsByGenes widens each exon of p. Any rebuild assigns more findings to an exon than the release with evidence format 3 did.
+func replaceExonsByGenes(p profile.Profile) profile.Profile {
+	p.Biomarkers = slices.Clone(p.Biomarkers)
+	for index, criterion := range p.Biomarkers {
+		if strings.HasPrefix(criterion.Variant, "exon") && criterion.Variant != "exon14skip" {
+			p.Biomarkers[index].Variant = ""
+		}
+	}
+	return p
 }

@@ -40,3 +40,17 @@ func TestPairThatFormat3OmittedGetsTheCoarseBound(t *testing.T) {
 		}
 	}
 }
+
+func TestExonOfAnotherDefinitionGetsTheBoundOfItsGene(t *testing.T) {
+	definition := &definitions.Loaded{Definition: &profile.Definition{Vocabulary: profile.BuiltinVocabulary()}, HexDigest: "new"}
+	patientCounts := map[evidence.CatalogKey]int{}
+	for _, criterion := range profile.ListFormat3Criteria(profile.Biomarker{Gene: "KIT", Variant: "X550_splice"}) {
+		patientCounts[evidence.CatalogKey{Biomarker: criterion}] = 80
+	}
+	catalog := NewCatalog(&evidence.Bounds{Coarse: evidence.BuildCatalog(patientCounts), Total: 1024, DefinitionDigest: "old", Vocabulary: definition.Vocabulary.EncodeSummary()})
+	for criterion, expected := range map[profile.Biomarker]int32{{Gene: "KIT", Variant: "exon11"}: 128, {Gene: "KIT", Variant: "D816V"}: 0, {Gene: "EGFR", Variant: "exon19del"}: 0} {
+		if bound, _ := catalog.GetBound(NewLookup(profile.Profile{Biomarkers: []profile.Biomarker{criterion}}, definition), nil); bound != expected {
+			t.Errorf("%v: got the bound %d, expected %d", criterion, bound, expected)
+		}
+	}
+}

@@ -281,7 +281,7 @@ func openPrevious(versions *Store, current *control.Settings, canDiscardHistory 
 		head.Lineage, head.Pruned = append(head.Lineage, current.Published), control.VersionName{}
 	}
 	if err != nil && !canDiscardHistory {
-		return head, nil, isHeadLost, fmt.Errorf("%w: %w; %s", ErrHistoryLost, err, HistoryLostAdvice)
+		return head, nil, isHeadLost, fmt.Errorf("%w: %w; if the site has not run since a restore, start the site and import again; otherwise %s", ErrHistoryLost, err, HistoryLostAdvice)
 	}
 	return head, previous, isHeadLost, nil
 }
