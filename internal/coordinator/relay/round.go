@@ -141,7 +141,8 @@ func (m *Machine) advanceScatter(s *scatter, isRound bool, now time.Duration) {
 	if now > s.sentAt || s.awaitedCount == 0 {
 		m.respond(s, now)
 	}
-	if now >= s.deadline {
+	// Tick frees a scatter without pending sites, so its slot must be empty by then.
+	if now >= s.deadline || s.pendingCount == 0 {
 		m.closeScatter(s)
 	}
 }

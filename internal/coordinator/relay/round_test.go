@@ -267,3 +267,14 @@ func TestSiteThatDefersEveryRequestNeverTimesOut(t *testing.T) {
 		f.requireStatus(sent, 0, wire.ItemShed, gatherTime)
 	}
 }
+
+func TestRelayServesAfterTheScatterIDsOfABacklogWrapAround(t *testing.T) {
+	f := newFixture(t)
+	f.attachSite("site", 1).stream.backlogEndsAt = f.now + backlogDuration
+	withheld := f.sendGather(wire.SlotSecondPath, wire.ModeWait, "site")
+	f.advanceTime(roundInterval)
+	f.requireStatus(withheld, 0, wire.ItemExpired, roundInterval)
+	for _, sent := range f.sendLoad("site", maxScatterCount+1, 2*siteRoundTrip) {
+		f.requireStatus(sent, 0, wire.ItemReply, 2*siteRoundTrip)
+	}
+}
