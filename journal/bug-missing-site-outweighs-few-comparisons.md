@@ -69,6 +69,8 @@ A further `answers` tester, a model, found two faults in the refit. The tables a
   Above 256 rivals times candidates, the result now counts as changed without a fit. The default 12 therapies never reach that.
 - The bound counts patients, and each can have both therapies. 34 of 82 changes by such a site had no flag. A tenth step gives both therapies the whole bound.
   The exhaustive test now has that content too, and failed in 200 of its networks before. Its example of three sites that cannot change a result was wrong for the same reason.
+  Awaiting every such site made 10.6% of the queries of `TestClosingRuleDropsNothingSilently` wait, above its 10%, so sites under 3% of the patients only set the flag.
+  3 of the tester's 15 cohorts still change without a flag.
 
 **Still open.** The refit tries one rival at a time, with the same split at every site, and not beside ample comparisons. So several extreme sites can still change a suggestion without a flag;
 see [the remaining issue](bug-unflagged-missing-sites.md). It does not apply to an answer without a suggestion, where 39 of 20,200 changes had no flag, before and after.

@@ -188,7 +188,7 @@ func decide(methodVersion int, sites []evidence.SiteResult, therapies []string, 
 	if leader < 0 || isPendingShareLarge {
 		d.ShouldWait = couldChange && r.couldChange(leader, &c, c.pending)
 	} else {
-		d.ShouldWait = couldChange && r.couldDeviantSitesChange(leader, &c, c.pending)
+		d.ShouldWait = couldChange && r.couldDeviantSitesChange(leader, &c, c.pending, opposingStepCount)
 	}
 	d.ShedCouldChangeResult = couldChange && r.couldChange(leader, &c, c.shed)
 	if hasDisagreement {

@@ -11,7 +11,7 @@ import (
 //
 // If absent is a small part of the holders and of the patients, the heard sites show well enough how sites prescribe. The test then applies only
 // to the therapies of specialized sites. couldOpposingSitesChange applies whatever that part.
-func (r *ranking) couldDeviantSitesChange(leader int, c *coverage, absent siteGroup) bool {
+func (r *ranking) couldDeviantSitesChange(leader int, c *coverage, absent siteGroup, lastOpposingStep int32) bool {
 	if r.methodVersion == MethodVersion2 || absent.bound == 0 {
 		return false
 	}
@@ -24,7 +24,7 @@ func (r *ranking) couldDeviantSitesChange(leader int, c *coverage, absent siteGr
 			return true
 		}
 	}
-	return leader >= 0 && r.couldOpposingSitesChange(leader, absent)
+	return leader >= 0 && r.couldOpposingSitesChange(leader, absent, lastOpposingStep)
 }
 
 // couldBecomeRare reports whether the share of therapy would be too small for a rank among holderCount sites with patientCount patients.

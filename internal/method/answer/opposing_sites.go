@@ -7,21 +7,24 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 )
 
+// twoCourseStep follows the steps that divide a site's patients between two therapies. In it, each patient had both.
+const twoCourseStep = opposingStepCount + 1
+
 // couldOpposingSitesChange reports whether the sites of absent would end the suggestion of leader, if they had its failures and a rival's responses.
 // It decides again with such packets: where few sites compare two therapies, one more weighs far more than its share of the courses.
-func (r *ranking) couldOpposingSitesChange(leader int, absent siteGroup) bool {
+func (r *ranking) couldOpposingSitesChange(leader int, absent siteGroup, lastStep int32) bool {
 	rivals := r.listOpposingRivals(leader)
 	if len(rivals)*bits.OnesCount64(uint64(r.candidates)) > maxOpposingPairCount {
 		return true
 	}
 	for _, rival := range rivals {
-		for step := range int32(opposingStepCount + 2) {
+		for step := range lastStep + 1 {
 			var packets []*evidence.Packet
 			for index := range absent.holderCount {
 				bound := absent.estimateBound(index)
 				leaderCount := bound * step / opposingStepCount
 				rivalCount := bound - leaderCount
-				if step > opposingStepCount { // each patient had both therapies
+				if step == twoCourseStep {
 					leaderCount, rivalCount = bound, bound
 				}
 				packets = append(packets, r.newOpposingPacket(leader, rival, bound, leaderCount, rivalCount))

@@ -45,7 +45,7 @@ func TestFlagFollowsALateSiteThatOpposesTheLeader(t *testing.T) {
 		if len(partial.Ranking) == 0 {
 			continue
 		}
-		leaderName, isChanged := partial.Ranking[0].Therapy, false
+		leaderName, isChanged, isChangedByTwoCourses := partial.Ranking[0].Therapy, false, false
 		leader := slices.IndexFunc(testTherapies, func(therapy profile.Therapy) bool { return therapy.Name == leaderName })
 		for rival := range testTherapies {
 			changesLeader := func(failureCount, responseCount int32) bool {
@@ -55,16 +55,16 @@ func TestFlagFollowsALateSiteThatOpposesTheLeader(t *testing.T) {
 				site[0].Packet.PatientCount = bound
 				return rival != leader && getLeader(newInputsWith(site)) != leaderName
 			}
-			isChanged = isChanged || changesLeader(bound, bound)
+			isChangedByTwoCourses = isChangedByTwoCourses || changesLeader(bound, bound)
 			for failureCount := range bound + 1 {
 				isChanged = isChanged || changesLeader(failureCount, bound-failureCount)
 			}
 		}
-		if !isChanged {
+		if !isChanged && !isChangedByTwoCourses {
 			if stableCount++; partial.MissingCouldChangeTop {
 				flaggedStableCount++
 			}
-		} else if changedCount++; !partial.MissingCouldChangeTop || !partial.ShouldWait {
+		} else if changedCount++; !partial.MissingCouldChangeTop || isChanged && !partial.ShouldWait {
 			t.Errorf("trial %d: decision = %s, expected the flag and a wait", trial, summarize(partial))
 		}
 	}

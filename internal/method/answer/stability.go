@@ -9,7 +9,7 @@ import (
 // couldChange reports whether the patients of absent could plausibly replace leader, the suggested
 // therapy or -1, by another one or by none.
 func (r *ranking) couldChange(leader int, c *coverage, absent siteGroup) bool {
-	return absent.bound > 0 && (r.couldSimilarSitesChange(leader, c, absent) || r.couldDeviantSitesChange(leader, c, absent))
+	return absent.bound > 0 && (r.couldSimilarSitesChange(leader, c, absent) || r.couldDeviantSitesChange(leader, c, absent, twoCourseStep))
 }
 
 // couldSimilarSitesChange is couldChange for sites like the heard ones. Adding a share f of the patients, or of
