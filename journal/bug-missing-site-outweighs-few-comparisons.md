@@ -71,6 +71,8 @@ A further `answers` tester, a model, found two faults in the refit. The tables a
   The exhaustive test now has that content too, and failed in 200 of its networks before. Its example of three sites that cannot change a result was wrong for the same reason.
   Awaiting every such site made 10.6% of the queries of `TestClosingRuleDropsNothingSilently` wait, above its 10%, so sites under 3% of the patients only set the flag.
   3 of the tester's 15 cohorts still change without a flag.
+  With that step `evaluate` (seed 7301) flags 6.3%, and 1.31% wait. 0.101% escalate needlessly instead of 0.098%, which misses the target of 0.1%.
+  The step stays, since an unflagged change is worse than an escalation.
 
 **Still open.** The refit tries one rival at a time, with the same split at every site, and not beside ample comparisons. So several extreme sites can still change a suggestion without a flag;
 see [the remaining issue](bug-unflagged-missing-sites.md). It does not apply to an answer without a suggestion, where 39 of 20,200 changes had no flag, before and after.
