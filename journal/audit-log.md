@@ -39,7 +39,7 @@ saved answers held. With the staging file they lost 0 of 277, 311 and 359, in an
 
 The first objections to a mapping were weak. `debug.SetPanicOnFault` turns SIGBUS into a refused replay. A row is published by one atomic store of the
 frame's length and running CRC-32C, so a torn slot is ignored. The file is sparse and never synced, and each frame starts at the beginning of its
-slot, so a page faults only at its first use and after the kernel's own writeback. Such a fault can wait for a stalled file system, and then blocks its thread. [That stopped whole sites](bug-frozen-file-system.md), so the mapping was replaced by writes.
+slot, so a page faults only at its first use and after the kernel's own writeback. Such a fault can wait for a stalled file system, and then blocks its thread. [That stopped whole sites](bugs/bug-frozen-file-system.md), so the mapping was replaced by writes.
 A run id and a sequence number make a frame's staged copy a harmless duplicate.
 
 Sites of all four builds ran in one cluster at 80 ms (`--node-binary`), and the builds rotated over the sites in four runs from a cold start, on 5

@@ -60,7 +60,7 @@ and a restore is refused if the file has that key and no limit is known. A file 
 | "imported findings match no profile" | An ambiguous symbol is not guessed. The changelog has the step. |
 | An ignored setting of the network file | The authority already withholds an invalid file. |
 | Incomplete recent lists, timings and site history | They are hints; the answers are saved. |
-| `administration.log` lacks a command. | A full disk must not block a revocation; the command says so, and a block or revocation [exits with 1](bug-unlogged-block-is-lost.md). |
+| `administration.log` lacks a command. | A full disk must not block a revocation; the command says so, and a block or revocation [exits with 1](bugs/bug-unlogged-block-is-lost.md). |
 | The admin port has no authentication. | It listens on loopback. |
 
 ## Tests that the first release had eased

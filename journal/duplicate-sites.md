@@ -37,7 +37,7 @@ evidence from two releases compares equal. The sketch has 512 bits, and sites wi
 
 A sketch of 200,000 patients takes 0.4 s on one core.
 
-[bug-duplicate-sketch.md](bug-duplicate-sketch.md) adds an extension for common records, and [bug-duplicate-hides-holder.md](bug-duplicate-hides-holder.md) says which site counts.
+[bug-duplicate-sketch.md](bugs/bug-duplicate-sketch.md) adds an extension for common records, and [bug-duplicate-hides-holder.md](bugs/bug-duplicate-hides-holder.md) says which site counts.
 
 ## Limits
 

@@ -19,7 +19,7 @@ Only the last was built, so the others have no numbers.
 | **a log of the inputs in its own sealed register** | one store write per publication of a rebuild |
 
 An entry has the version's name, the definition's key, the policy and the added withdrawals. The definition's files are
-in the log too, since [a restored store can lack them](bug-store-restore-breaks-site-backup.md). The site saves the log before it publishes the version.
+in the log too, since [a restored store can lack them](bugs/bug-store-restore-breaks-site-backup.md). The site saves the log before it publishes the version.
 
 A name is a keyed digest of the parent and of all decisions, so a repeated rebuild is committed only if it releases exactly the same.
 
@@ -28,7 +28,7 @@ A name is a keyed digest of the parent and of all decisions, so a repeated rebui
 - A backup from before the last import lacks courses that only the hospital has.
 - Rebuilds by the first release have random names and no log. A backup must follow the last of them, as it had to then.
 - A later release that changes the guard's decisions or the built-in vocabulary cannot repeat this release's rebuilds. Its upgrade needs a current backup.
-- The log drops its oldest entries at [16 MB](bug-full-rebuild-log.md).
+- The log drops its oldest entries at [16 MB](bugs/bug-full-rebuild-log.md).
 
 `TestEveryBackupSinceTheImportRestores` restores backups that are one to six rebuilds behind.
 `TestStoredSiteBackupRestoresAfterDefinitionChanges` restores the first release's backup after the upgrade and three definitions.

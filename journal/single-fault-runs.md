@@ -6,8 +6,8 @@
 A site, a coordinator, a store node, a region, and a region with a store node were killed, paused, or cut off from the other nodes or from the clients too, for 1.5, 4 and 12 s.
 None of 48,681 calls failed or took over 3 s, 46 attempts got 503, and no escalation named a healthy site.
 
-Other layouts and durations found three bugs: [two regions](bug-one-of-two-regions-fails-calls.md), [both coordinators of a network](bug-coordinators-cut-off-together.md) and
-[late heartbeats](bug-late-heartbeats-expire-gathers.md). After their fixes, 56 cuts of a region for 3 to 13 s failed none of 52,315 calls, and 54 attempts got 503.
+Other layouts and durations found three bugs: [two regions](bugs/bug-one-of-two-regions-fails-calls.md), [both coordinators of a network](bugs/bug-coordinators-cut-off-together.md) and
+[late heartbeats](bugs/bug-late-heartbeats-expire-gathers.md). After their fixes, 56 cuts of a region for 3 to 13 s failed none of 52,315 calls, and 54 attempts got 503.
 
 The first series was then repeated on 1c2034c: none of 48,737 calls failed or took over 3 s, 25 attempts got 503, and no escalation named a healthy site.
 An earlier repeat failed hundreds of calls. It shared 5 cores with other fault tests, and its build still made queries wait for the write to Recent. The two causes were not separated.

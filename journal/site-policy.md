@@ -17,7 +17,7 @@ A first `budget_limit` replaced the default without a confirmation; see bug-budg
 
 A pause waited for an fsync of its audit row and then for the store, so either outage left the site answering. It now changes memory first. A marker file and
 the store follow independently. Other settings still need the store: merging them later could override a confirmed change, whereas a late pause only withholds.
-A pause that only the markers hold is lost with [both their directories](bug-backup-does-not-restore.md). `site status` says when that is so.
+A pause that only the markers hold is lost with [both their directories](bugs/bug-backup-does-not-restore.md). `site status` says when that is so.
 
 ## A lost ledger file
 

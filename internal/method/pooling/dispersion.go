@@ -3,7 +3,7 @@ package pooling
 import "math"
 
 // A few sites cannot move τ² far from its prior, and leave it uncertain. From method version 3 on, the sampling variance behind an
-// interval is therefore scaled by the observed dispersion, as in the Hartung-Knapp method. See journal/bug-narrow-intervals.md.
+// interval is therefore scaled by the observed dispersion, as in the Hartung-Knapp method. See journal/bugs/bug-narrow-intervals.md.
 
 // Constants of that scale.
 const (

@@ -19,4 +19,4 @@ Every setting that meets the target saves suggestions that the one missing holde
 
 **Test.** `TestKnownIssueNeedlessEscalationsInSmallNetworks`.
 
-With [method 4](missing-sites.md) the target depends on the size of the network, and `TestUnevenNetworksChangeNoAnswerSilently` asserts it.
+With [method 4](../missing-sites.md) the target depends on the size of the network, and `TestUnevenNetworksChangeNoAnswerSilently` asserts it.

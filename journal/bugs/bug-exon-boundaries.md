@@ -1,6 +1,6 @@
 # Changes at an exon's boundary were outside the exon
 
-[An earlier comparison](independent-corpus.md#exon-ranges-and-therapy-rules) found KIT and PDGFRA ranges one codon shorter than OncoKB's and CGI's. The `clients` tester, a model,
+[An earlier comparison](../independent-corpus.md#exon-ranges-and-therapy-rules) found KIT and PDGFRA ranges one codon shorter than OncoKB's and CGI's. The `clients` tester, a model,
 found that `KIT X550_splice`, an in-frame exon 11 deletion that starts in the intron, was `truncating`.
 
 **Cause.** A codon that spans two exons was left to the unlisted neighbor, a range was placed by its first codon alone, and every splice change truncated.

@@ -24,4 +24,4 @@ The strictest rule above gives up a quarter of the right suggestions at 30 sites
 
 **Tests.** `TestLeadWithinTheUncertaintyOfCaseMixIsNoSuggestion`, `TestAdjustmentCorrectsRecordedConfounders` and `TestKnownIssueWrongLeaders`.
 
-**Closed** by [method version 4](posterior.md). The known-issue test became `TestWrongSetsAreRareWithLittleEvidenceAndConfinedTherapies`.
+**Closed** by [method version 4](../posterior.md). The known-issue test became `TestWrongSetsAreRareWithLittleEvidenceAndConfinedTherapies`.

@@ -21,7 +21,7 @@ Latency alone would not rule it out, so it was also run with 400 sites at 200 qu
 | blocks, kept | 0, 0, 0 | 0, 0, 0 | 1.0% | 9.2 to 9.9 |
 | a swap before each paid reply | 1, 2, 2 | 0, 1, 0 | 2.7% | 18.7 to 18.9 |
 
-All failures came in the half with the pause. The prototype thus broke the deadline under one ordinary fault, to prevent a loss whose trigger [the manual forbids](../docs/store.md#memory-snapshots).
+All failures came in the half with the pause. The prototype thus broke the deadline under one ordinary fault, to prevent a loss whose trigger [the manual forbids](../../docs/store.md#memory-snapshots).
 
 A second prototype hedged the swap. It ran beside the fsync, without a ping, and went through a further coordinator after each 200 ms without a result.
 24 new sites on three cores of a shared machine got 6,000 queries at 200/s, while a coordinator and then a store node paused for 8 s. Three alternating runs each:
@@ -48,6 +48,6 @@ Tests: `TestKnownIssuePauseWithoutTheStoreIsLostWithTheDisk`, `TestKnownIssueBac
 
 **The keyed catalog.** An answer must never overstate its coverage, so it needs a bound of the packet of a site that it did not hear. A site that is switched off takes no part in that lookup, and so can neither charge nor log it.
 Whatever a coordinator can learn about such a site, it can also learn about a paused one, by ignoring its replies. Withholding the paused site's token changes nothing, since every other site computes the same one.
-Nor does withdrawing its table, of which the coordinators have copies. A key for each site would leave only the coarse bound for an offline one, with which [suggestions fell from 55% to 35%](online-definitions.md),
+Nor does withdrawing its table, of which the coordinators have copies. A key for each site would leave only the coarse bound for an offline one, with which [suggestions fell from 55% to 35%](../online-definitions.md),
 against the target of 0.1% needless escalations.
 Test: `TestKnownIssuePausedSiteSendsCatalogTokens`.

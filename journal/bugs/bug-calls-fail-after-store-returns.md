@@ -1,6 +1,6 @@
 # Calls failed after the store had returned from a power loss
 
-**Found by** the independent fault check: 1 and 60 calls that began after the store was ready ([figures](independent-fault-check.md)).
+**Found by** the independent fault check: 1 and 60 calls that began after the store was ready ([figures](../independent-fault-check.md)).
 
 **Reproduction.** One machine with 3 cores and a network namespace for each node: 5 store nodes, 6 coordinators, 6 sites, 80 ms between regions, 300 calls a second through the Go client.
 Three or five store nodes lost their packets, were killed and had their sockets destroyed, for 4 to 30 s. In 7 such outages, 168 calls that began within 0.9 s after the store was ready failed.

@@ -80,4 +80,4 @@ see [the remaining issue](bug-unflagged-missing-sites.md). It does not apply to 
 **Tests.** `TestMissingSiteThatOutweighsFewComparisonsIsFlagged`, `TestFlagFollowsSeveralSitesThatOpposeTheLeader`, `TestFlagFollowsASiteThatComparesAnIsolatedRival`,
 and `TestFlagFollowsALateSiteThatOpposesTheLeader`, which tries every split in 1,500 random networks. 121 of those fail without the fix.
 
-Method 4 replaces these tests by [one analysis](missing-sites.md), which also covers a site with 6 to 8% of the patients.
+Method 4 replaces these tests by [one analysis](../missing-sites.md), which also covers a site with 6 to 8% of the patients.

@@ -4,7 +4,7 @@ A fixer, a model, found it by reading its own fixes, and it was then reproduced 
 restored site stayed at 503. It took a KIT change at an exon's boundary, or an item such as `ZQX1 negative in plasma` that was deferred until the network added its gene.
 With a renamed cancer code it started, since the version's name does not cover a code's ancestors, which the two releases resolve differently.
 
-**Cause.** A restore [repeats the logged rebuilds](rebuild-log.md), and the corrected grammar, exon classes, cancer codes and therapy names give another result.
+**Cause.** A restore [repeats the logged rebuilds](../rebuild-log.md), and the corrected grammar, exon classes, cancer codes and therapy names give another result.
 
 **Fix.** The log records the evidence format of the release that made a rebuild, and one without it is repeated by the rules of format 3. Trying those rules only after a mismatch would have missed the renamed code.
 

@@ -1,6 +1,6 @@
 # A site that is offline across a definition change escalates more queries
 
-The [measurement of online changes](online-definitions.md) found it: with 1 of 50 sites offline, suggestions fell from 55% to 35%. It is still open. The answers are right, since the
+The [measurement of online changes](../online-definitions.md) found it: with 1 of 50 sites offline, suggestions fell from 55% to 35%. It is still open. The answers are right, since the
 site's bound is true, but it is coarse.
 
 **Cause.** The keyed table holds the sizes of the site's packets under the earlier definition, with 0 where the guard abstains. Only the coarse catalog holds under another one.

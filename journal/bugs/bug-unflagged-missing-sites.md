@@ -36,4 +36,4 @@ complete the 5%. On 100 synthetic sites, flags rose from 22.2 to 22.4% (`TestUnt
 (`TestKnownIssueFewMissingSitesPrescribeUnlikeTheOthers`). Testing every therapy of under 10 sites raised the flags to 38% and the waits for the deadline from 4.7 to 11.1%.
 Testing those below the 5% gave 27.5% and 6.1%. Both still miss a therapy that more heard sites give rarely.
 
-Method 4 flags such sites up to about 100 packets; see [its analysis](missing-sites.md).
+Method 4 flags such sites up to about 100 packets; see [its analysis](../missing-sites.md).

@@ -15,7 +15,7 @@ Coverage in that regime, and in one of 10 confounded sites whose limit is 98%, o
 | the common dispersion, times a t quantile | 92.5% | 98.0% |
 | the common dispersion, with a correction that grows with its excess (kept) | 93.7% | 97.1% |
 
-The correction's constant was fitted there, and is larger than a t quantile because the sites' sizes are unequal. [Evaluation](../docs/evaluation.md) has a new seed.
+The correction's constant was fitted there, and is larger than a t quantile because the sites' sizes are unequal. [Evaluation](../../docs/evaluation.md) has a new seed.
 The cost is wider intervals and more ties in such networks. No leader changes.
 
 **Still open.** A therapy that was never given in a cancer type can have any effect there, and its packets look like those of ordinary confounding. The uncertainty from extrapolation
@@ -27,4 +27,4 @@ A second model took that for sampling error, since seeds 1 to 6 give 93.4 to 94.
 
 **Tests.** `TestIntervalFollowsTheDispersionOfFewSites`, `TestIntervalsCoverWhereFewSitesDifferMuch` and `TestKnownIssueNarrowIntervals`.
 
-**Closed** by [method version 4](posterior.md). The known-issue test became `TestIntervalsCoverAndClearIsRightWithConfinedTherapies`.
+**Closed** by [method version 4](../posterior.md). The known-issue test became `TestIntervalsCoverAndClearIsRightWithConfinedTherapies`.
