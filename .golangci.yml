@@ -32,13 +32,28 @@ linters:
             - "**/internal/store/**"
             - "**/internal/platform/wire/**"
             - "**/internal/platform/transport/**"
-            - "**/internal/platform/node/**"
+            - "**/internal/node/**"
             - "**/client/**"
           deny:
             - pkg: tolvera.example/oncopool/internal/site
               desc: patient records must have no import path out of the site process
             - pkg: tolvera.example/oncopool/internal/ingest/importer
               desc: patient records must have no import path out of the site process
+        platform-excludes-roles:
+          files:
+            - "**/internal/platform/**"
+            - "!$test"
+          deny:
+            - pkg: tolvera.example/oncopool/internal/coordinator
+              desc: platform is below every role
+            - pkg: tolvera.example/oncopool/internal/identity/authority
+              desc: platform is below every role
+            - pkg: tolvera.example/oncopool/internal/node
+              desc: platform is below every role
+            - pkg: tolvera.example/oncopool/internal/site
+              desc: platform is below every role
+            - pkg: tolvera.example/oncopool/internal/store
+              desc: platform is below every role
         roles-exclude-testbed:
           files:
             - "**/internal/**"

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"tolvera.example/oncopool/internal/identity/authority"
-	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/node"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/cdshooks"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/profile"
-	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/node"
 )
 
 func init() {

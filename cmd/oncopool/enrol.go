@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/identity/authority"
-	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/proxy"
 	"tolvera.example/oncopool/internal/platform/transport"
 )

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 

@@ -17,8 +17,8 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/identity/authority"
 	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
 )

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store"
 )

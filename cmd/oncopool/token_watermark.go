@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/storeclient"
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/node"
 )
 
 func init() {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/coordinator/status"
-	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
@@ -41,7 +41,7 @@ func (s *services) advanceDefinitions(ctx context.Context, logger *slog.Logger) 
 			observed, dueAt = state, time.Now().Add(delay)
 		} else if time.Now().After(dueAt) {
 			storeContext, cancel := context.WithTimeout(ctx, requestTimeout)
-			if err := definitions.Advance(storeContext, s.entry.Store, state); err != nil {
+			if err := definitionstore.Advance(storeContext, s.entry.Store, state); err != nil {
 				logger.Warn("the change of the definition did not advance; retrying", "error", err)
 			}
 			cancel()

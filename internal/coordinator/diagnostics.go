@@ -8,7 +8,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/coordinator/status"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/store/storeclient"
 )
 

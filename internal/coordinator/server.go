@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/node"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/identity/pki/pkitest"
-	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/testbed/require"
 )

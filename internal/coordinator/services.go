@@ -17,8 +17,8 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/timing"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
 )

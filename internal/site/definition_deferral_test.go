@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -18,8 +19,8 @@ import (
 // advanceDefinition takes one step of the change without telling the site, and returns the new state.
 func (n *testNetwork) advanceDefinition() wire.DefinitionState {
 	ctx := n.t.Context()
-	require.NoError(n.t, definitions.Advance(ctx, n.store, require.Value(definitions.ReadState(ctx, n.store))))
-	return require.Value(definitions.ReadState(ctx, n.store))
+	require.NoError(n.t, definitionstore.Advance(ctx, n.store, require.Value(definitionstore.ReadState(ctx, n.store))))
+	return require.Value(definitionstore.ReadState(ctx, n.store))
 }
 
 func (n *testNetwork) expectDeferral(definition *definitions.Loaded) {
@@ -53,7 +54,7 @@ func TestSiteDefersADefinitionThatReturnsDuringItsRetirement(t *testing.T) {
 			execute()
 		}()
 	}))
-	require.NoError(t, definitions.Propose(t.Context(), n.store, first, time.Hour, 0))
+	require.NoError(t, definitionstore.Propose(t.Context(), n.store, first, time.Hour, 0))
 	require.NoError(t, n.getConn("c0").Send(wire.KindDefinitionState, wire.Marshal(n.advanceDefinition())))
 	n.expectDeferral(first)
 	close(mayRegister)
@@ -83,7 +84,7 @@ func TestImportUsesADefinitionThatNoRelayHasAnnounced(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("symbol,aliases\nTP53,MYGENE\n"), 0o600))
 	proposed := require.Value(definitions.ReadFiles(&config.Network{GeneAliasesFile: path}))
 	for _, definition := range []*definitions.Loaded{require.Value(definitions.ReadFiles(&config.Network{})), proposed} {
-		require.NoError(t, definitions.Propose(t.Context(), n.store, definition, time.Nanosecond, 0))
+		require.NoError(t, definitionstore.Propose(t.Context(), n.store, definition, time.Nanosecond, 0))
 	}
 	n.sendCommand(control.Command{})
 	n.advanceDefinition()

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/definitions"
-	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"

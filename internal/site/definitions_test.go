@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -26,7 +27,7 @@ func (n *testNetwork) proposeTherapies(text string) (active, proposed *definitio
 	require.NoError(n.t, os.WriteFile(path, []byte(text), 0o600))
 	active, proposed = require.Value(definitions.ReadFiles(&config.Network{})), require.Value(definitions.ReadFiles(&config.Network{TherapiesFile: path}))
 	for _, definition := range []*definitions.Loaded{active, proposed} {
-		require.NoError(n.t, definitions.Propose(n.t.Context(), n.store, definition, time.Nanosecond, 0))
+		require.NoError(n.t, definitionstore.Propose(n.t.Context(), n.store, definition, time.Nanosecond, 0))
 	}
 	n.sendCommand(control.Command{})
 	return active, proposed
@@ -83,7 +84,7 @@ func TestSiteServesTwoDefinitionsUnderOneGuardAndBudget(t *testing.T) {
 	}
 
 	for range 2 {
-		require.NoError(t, definitions.Advance(t.Context(), n.store, require.Value(definitions.ReadState(t.Context(), n.store))))
+		require.NoError(t, definitionstore.Advance(t.Context(), n.store, require.Value(definitionstore.ReadState(t.Context(), n.store))))
 	}
 	n.sendCommand(control.Command{})
 	n.requestPacket(active, 2, 0)
@@ -117,7 +118,7 @@ func TestCancelledRetirementChargesNothing(t *testing.T) {
 	_, proposed := n.proposeTherapies("platinum\n")
 	n.requestPacket(proposed, 1, 20)
 	spent := s.getBudget().Spent
-	require.NoError(t, definitions.Propose(t.Context(), n.store, active, 0, 0))
+	require.NoError(t, definitionstore.Propose(t.Context(), n.store, active, 0, 0))
 	n.sendCommand(control.Command{})
 	if later := n.requestPacket(active, 0, 20); later.ReleaseID != earlier.ReleaseID || s.getBudget().Spent != spent || n.readRegistration().EvidenceVersion != 3 {
 		t.Errorf("%+v is not a free replay of %+v in version 3", later, earlier)

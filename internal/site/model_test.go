@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
@@ -116,9 +117,9 @@ func (m *siteModel) changeDefinition() {
 	m.random.Shuffle(len(drugs), func(i, j int) { drugs[i], drugs[j] = drugs[j], drugs[i] })
 	require.NoError(m.t, os.WriteFile(path, []byte(strings.Join(drugs[1:], "\n")), 0o600))
 	m.definition = require.Value(definitions.ReadFiles(&config.Network{TherapiesFile: path}))
-	require.NoError(m.t, definitions.Propose(m.t.Context(), m.store, m.definition, time.Nanosecond, 0))
+	require.NoError(m.t, definitionstore.Propose(m.t.Context(), m.store, m.definition, time.Nanosecond, 0))
 	for range 2 {
-		require.NoError(m.t, definitions.Advance(m.t.Context(), m.store, require.Value(definitions.ReadState(m.t.Context(), m.store))))
+		require.NoError(m.t, definitionstore.Advance(m.t.Context(), m.store, require.Value(definitionstore.ReadState(m.t.Context(), m.store))))
 	}
 	m.sendCommand(control.Command{})
 }

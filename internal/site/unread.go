@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"tolvera.example/oncopool/internal/method/definition"
-	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/site/versions"
 )

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
@@ -18,10 +19,10 @@ import (
 
 func (n *testNetwork) activateDefinition(network *config.Network) *definitions.Loaded {
 	t, definition := n.t, require.Value(definitions.ReadFiles(network))
-	require.NoError(t, definitions.Propose(t.Context(), n.store, definition, time.Nanosecond, 0))
+	require.NoError(t, definitionstore.Propose(t.Context(), n.store, definition, time.Nanosecond, 0))
 	for range 2 {
 		n.sendCommand(control.Command{})
-		require.NoError(t, definitions.Advance(t.Context(), n.store, require.Value(definitions.ReadState(t.Context(), n.store))))
+		require.NoError(t, definitionstore.Advance(t.Context(), n.store, require.Value(definitionstore.ReadState(t.Context(), n.store))))
 	}
 	n.sendCommand(control.Command{})
 	return definition

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/authority"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/acceptor"
 )

@@ -8,4 +8,4 @@
 
 **Fix.** nginx sends that name in its handshake, and a coordinator answers it with its own certificate.
 
-**Test.** `TestAPIPresentsTheNodeCertificateToALoadBalancer` in `internal/platform/node`.
+**Test.** `TestAPIPresentsTheNodeCertificateToALoadBalancer` in `internal/node`.

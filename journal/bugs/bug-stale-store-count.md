@@ -8,4 +8,4 @@
 
 **Fix.** It follows each applied network file.
 
-**Test.** `TestStoreCountFollowsTheNetworkFile` in `internal/platform/node`.
+**Test.** `TestStoreCountFollowsTheNetworkFile` in `internal/node`.

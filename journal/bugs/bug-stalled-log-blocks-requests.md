@@ -10,4 +10,4 @@
 
 **Cost.** One goroutine start per record. During a stall, records beyond 16 MB are dropped and counted, and an exit loses the queued ones. The sites' audit logs are separate and unchanged.
 
-**Test.** `TestStalledLogOutputBlocksNoCaller` in `internal/platform/node`.
+**Test.** `TestStalledLogOutputBlocksNoCaller` in `internal/node`.

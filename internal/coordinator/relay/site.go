@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/coordinator/roster"
-	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -154,7 +154,7 @@ func (c *SiteCalls) readRecord(ctx context.Context) (record wire.SiteRecord, err
 		return record, err
 	}
 	record.StoreRestoreID = directory.Registers[kv.RestoreKey].Version
-	record.Definitions, err = definitions.GetState(directory)
+	record.Definitions, err = definitionstore.GetState(directory)
 	return record, err
 }
 
@@ -167,7 +167,7 @@ func (c *SiteCalls) readDefinition(ctx context.Context, payload []byte) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	return definitions.GetEncoded(directory, key)
+	return definitionstore.GetEncoded(directory, key)
 }
 
 // checkDefinition accepts any digest once the store holds a definition, which the site then follows by itself.
@@ -175,7 +175,7 @@ func (c *SiteCalls) checkDefinition(ctx context.Context, digest string) error {
 	if digest == c.DefinitionDigest {
 		return nil
 	}
-	if state, err := definitions.ReadState(ctx, c.Store); err != nil || !state.Active.IsZero() {
+	if state, err := definitionstore.ReadState(ctx, c.Store); err != nil || !state.Active.IsZero() {
 		return err
 	}
 	return fmt.Errorf("the site's therapies or vocabulary (digest %.64s) differ from the network's (digest %s)", digest, c.DefinitionDigest)

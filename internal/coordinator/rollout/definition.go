@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
@@ -57,7 +58,7 @@ func StoreFirstDefinition(ctx context.Context, store kv.Client, network *config.
 		return fmt.Errorf("%d of %d sites serve other therapies or another vocabulary than this directory's; "+
 			"restore the files that they use, and pass the new ones to `oncopool network define`", otherCount, len(current.Sites))
 	}
-	return definitions.Propose(ctx, store, first, 0, 0)
+	return definitionstore.Propose(ctx, store, first, 0, 0)
 }
 
 // ProposeDefinition starts a change to proposed, after an earlier switch has ended. A spread of 0 selects the default.
@@ -67,7 +68,7 @@ func ProposeDefinition(ctx context.Context, store kv.Client, proposed *definitio
 		return err
 	}
 	for ; ; time.Sleep(pollInterval) {
-		if err := definitions.Propose(ctx, store, proposed, spread, spreadPerSite*time.Duration(len(current.Sites))); !errors.Is(err, definitions.ErrSwitching) {
+		if err := definitionstore.Propose(ctx, store, proposed, spread, spreadPerSite*time.Duration(len(current.Sites))); !errors.Is(err, definitionstore.ErrSwitching) {
 			return err
 		}
 	}
@@ -90,7 +91,7 @@ func AwaitDefinition(ctx context.Context, store kv.Client, key wire.DefinitionKe
 		case state.Next != key:
 			return fmt.Errorf("another change replaced the proposal of definition %s", key.FormatHex())
 		case isForced:
-			if err := definitions.Advance(ctx, store, state); err != nil {
+			if err := definitionstore.Advance(ctx, store, state); err != nil {
 				return err
 			}
 		}

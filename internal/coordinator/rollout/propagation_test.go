@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
@@ -21,8 +22,8 @@ func TestIdleCoordinatorHasTheDefinitionWhenAwaitDefinitionReturns(t *testing.T)
 	first, proposed := require.Value(definitions.ReadFiles(&config.Network{})), require.Value(definitions.ReadFiles(&config.Network{TherapiesFile: path}))
 	synctest.Test(t, func(t *testing.T) {
 		store := kvmemory.New()
-		require.NoError(t, definitions.Propose(t.Context(), store, first, 0, 0))
-		require.NoError(t, definitions.Propose(t.Context(), store, proposed, 0, 0))
+		require.NoError(t, definitionstore.Propose(t.Context(), store, first, 0, 0))
+		require.NoError(t, definitionstore.Propose(t.Context(), store, proposed, 0, 0))
 		mirror := roster.NewMirror(store, first.Definition, slog.New(slog.DiscardHandler))
 		go mirror.Run(t.Context(), func(*roster.Roster) {})
 		synctest.Wait()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/transport"
@@ -45,7 +46,7 @@ func RestoreDefinition(ctx context.Context, store kv.Client, expected *definitio
 		})
 		if awaitedCount > 0 || 2*reportedCount < len(current.Sites) {
 			time.Sleep(pollInterval)
-		} else if err := definitions.Advance(ctx, store, current.DefinitionState); err != nil {
+		} else if err := definitionstore.Advance(ctx, store, current.DefinitionState); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -145,7 +146,7 @@ func (m *Mirror) load(ctx context.Context, directory *kv.Directory) (err error) 
 	roster := previous.roster.ApplyDirectory(directory, time.Now(), m.logger)
 	set := previous.definitions
 	if state := roster.DefinitionState; state != set.State {
-		if set, err = set.Resolve(state, func(key wire.DefinitionKey) ([]byte, error) { return definitions.GetEncoded(directory, key) }); err != nil {
+		if set, err = set.Resolve(state, func(key wire.DefinitionKey) ([]byte, error) { return definitionstore.GetEncoded(directory, key) }); err != nil {
 			m.logger.Error("a definition is unreadable; this coordinator refuses queries while it is active", "error", err)
 		}
 		m.logger.Info("definition", "active", state.Active.FormatHex(), "next", state.Next.FormatHex(), "previous", state.Previous.FormatHex())

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/duplicates"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
@@ -110,7 +110,7 @@ func (r *Roster) ApplyDirectory(directory *kv.Directory, now time.Time, logger *
 	}
 	state, definitionVersion := r.DefinitionState, r.definitionVersion
 	if r.hasOlderDefinition(directory) {
-		stored, err := definitions.GetState(directory)
+		stored, err := definitionstore.GetState(directory)
 		if err != nil {
 			logger.Error("the state of the network's definition is unreadable", "error", err)
 		} else {

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/definitions"
@@ -203,7 +204,7 @@ func TestSwitchSelectsThePairedCatalogAndKeepsTheLoadTime(t *testing.T) {
 	first, second := buildCatalog("first"), buildCatalog("second")
 	for index, catalog := range []*wire.CatalogDescription{first, second} {
 		catalog.Definition = wire.DefinitionID{byte(index + 1)}
-		require.NoError(t, definitions.Propose(t.Context(), store, &definitions.Loaded{Key: wire.DefinitionKey{ID: catalog.Definition}}, 0, 0))
+		require.NoError(t, definitionstore.Propose(t.Context(), store, &definitions.Loaded{Key: wire.DefinitionKey{ID: catalog.Definition}}, 0, 0))
 	}
 	mustRegister(t, store, wire.RegisterRequest{Incarnation: 1, EvidenceVersion: 2, Catalog: second, PairedCatalog: *first})
 	for index, expected := range []*wire.CatalogDescription{first, second, second} {
@@ -214,7 +215,7 @@ func TestSwitchSelectsThePairedCatalogAndKeepsTheLoadTime(t *testing.T) {
 		if isAllowed := current.DefinitionState.Allows(wire.DefinitionKey{ID: first.Definition}); isAllowed != (index < 2) {
 			t.Errorf("step %d: the first definition has Allows = %v", index, isAllowed)
 		}
-		require.NoError(t, definitions.Advance(t.Context(), store, current.DefinitionState))
+		require.NoError(t, definitionstore.Advance(t.Context(), store, current.DefinitionState))
 	}
 }
 

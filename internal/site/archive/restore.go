@@ -13,10 +13,10 @@ import (
 	"slices"
 	"time"
 
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/platform/encryption"
-	"tolvera.example/oncopool/internal/platform/node"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"

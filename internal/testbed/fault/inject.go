@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
-	"tolvera.example/oncopool/internal/platform/node"
 )
 
 // Inject applies the network delays, reply stalls and release trace of faults to runtime. It is a node.Options.InjectFaults.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"tolvera.example/oncopool/internal/platform/node"
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/testbed/manifest"
 )
 

@@ -16,7 +16,7 @@ var NextRelease = []Patch{
 	{"internal/site/streams.go", "s.onAttach()", "s.onAttach()\n_ = opened.conn.Send(31, []byte{1})"},
 	{"internal/site/batch.go", "if kind == wire.KindDefinitionState", "if kind == 30 { println(string(payload)) }\nif kind == wire.KindDefinitionState"},
 	{"internal/platform/config/network.go", "type Network struct {", "type Network struct {\nContact string `toml:\"contact,omitempty\"`"},
-	{"internal/platform/node/node.go", `"starting", `, `"starting", "contact", shared.Network.Contact, `},
+	{"internal/node/node.go", `"starting", `, `"starting", "contact", shared.Network.Contact, `},
 	{"internal/site/datadir/datadir.go", "import (", "import (\n\"tolvera.example/oncopool/internal/platform/config\""},
 	{"internal/site/datadir/datadir.go", "const fileFormat = 2", "const fileFormat = 3"},
 	{"internal/site/datadir/datadir.go", "{fileFormat, value}", "{min(fileFormat, config.GetNetworkVersion()-2), value}"},

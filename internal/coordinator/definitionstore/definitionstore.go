@@ -1,4 +1,5 @@
-package definitions
+// Package definitionstore reads and changes the definitions that the store holds.
+package definitionstore
 
 import (
 	"cmp"
@@ -7,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
 )
@@ -55,7 +57,7 @@ func ReadState(ctx context.Context, store kv.Client) (wire.DefinitionState, erro
 	return GetState(directory)
 }
 
-// GetEncoded returns Loaded.Encoded of the definition with key.
+// GetEncoded returns definitions.Loaded.Encoded of the definition with key.
 func GetEncoded(directory *kv.Directory, key wire.DefinitionKey) ([]byte, error) {
 	register, isStored := directory.Registers[filesKeyPrefix+key.FormatHex()]
 	if !isStored {
@@ -82,7 +84,7 @@ func updateState(ctx context.Context, store kv.Client, update func(wire.Definiti
 // Propose makes the sites prepare definition within spread, in place of an earlier proposal. Proposing
 // the active definition cancels that. The first definition of a store becomes active at once.
 // A spread of 0 keeps that of a repeated proposal, and otherwise selects defaultSpread.
-func Propose(ctx context.Context, store kv.Client, definition *Loaded, spread, defaultSpread time.Duration) error {
+func Propose(ctx context.Context, store kv.Client, definition *definitions.Loaded, spread, defaultSpread time.Duration) error {
 	if _, _, err := store.CompareAndSwap(ctx, filesKeyPrefix+definition.Key.FormatHex(), 0, definition.Encoded); err != nil {
 		return err
 	}
