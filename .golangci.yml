@@ -54,6 +54,12 @@ linters:
               desc: platform is below every role
             - pkg: tolvera.example/oncopool/internal/store
               desc: platform is below every role
+        entry-and-relay-are-below-http:
+          files:
+            - "**/internal/coordinator/{backend,entry,relay,flow,mesh}/*.go"
+          deny:
+            - pkg: tolvera.example/oncopool/internal/coordinator/api
+              desc: the HTTP layer and the entry share only package backend
         roles-exclude-testbed:
           files:
             - "**/internal/**"

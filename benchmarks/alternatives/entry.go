@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	productentry "tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/flow"
 	"tolvera.example/oncopool/internal/coordinator/roster"
@@ -27,7 +27,7 @@ const (
 
 // entry replaces Submit of the product's backend, and makes the same store calls.
 type entry struct {
-	api.Backend
+	backend.Backend
 	store    kv.Client
 	mirror   *roster.Mirror
 	topology *topology
@@ -47,7 +47,7 @@ type plan struct {
 	online, offline map[string][]int
 }
 
-func newEntry(product api.Backend, store kv.Client, mirror *roster.Mirror, siteRelay *relay) *entry {
+func newEntry(product backend.Backend, store kv.Client, mirror *roster.Mirror, siteRelay *relay) *entry {
 	e := &entry{Backend: product, store: store, mirror: mirror, topology: siteRelay.topology, relay: siteRelay, latencies: map[string]*flow.LatencyEstimate{}}
 	for region := range e.topology.relays {
 		e.latencies[region] = new(flow.LatencyEstimate)
@@ -56,17 +56,17 @@ func newEntry(product api.Backend, store kv.Client, mirror *roster.Mirror, siteR
 	return e
 }
 
-func (e *entry) Submit(ctx context.Context, submitted api.Query) (*answer.Record, error) {
+func (e *entry) Submit(ctx context.Context, submitted backend.Query) (*answer.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, submitted.Timeout)
 	defer cancel()
 	record, err := e.answerQuery(ctx, &submitted)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", api.ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: %w", backend.ErrUnavailable, err)
 	}
 	return record, nil
 }
 
-func (e *entry) answerQuery(ctx context.Context, submitted *api.Query) (*answer.Record, error) {
+func (e *entry) answerQuery(ctx context.Context, submitted *backend.Query) (*answer.Record, error) {
 	deadline := time.Now().Add(gather.GetDeadline(submitted.Timeout))
 	write := e.store.Begin(ctx, answerKeyPrefix+submitted.ID)
 	write.PrefetchBases(answer.ListChunkFamilies(submitted.Profile, len(e.mirror.GetRoster().Sites)))
@@ -109,7 +109,7 @@ func (e *entry) getPlan() *plan {
 	return built
 }
 
-func (e *entry) startQuery(ctx context.Context, submitted *api.Query) *query {
+func (e *entry) startQuery(ctx context.Context, submitted *backend.Query) *query {
 	q := newQuery(e.getPlan(), submitted)
 	digest := sha256.Sum256([]byte(submitted.ID))
 	body := wire.AppendRequestBody(nil, &wire.Request{

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator"
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/node"
@@ -118,7 +118,7 @@ func runCoordinator(ctx context.Context, configPath string, t tuning) error {
 			return err
 		}
 		close(siteRelay.started)
-		return coordinator.RunWithBackend(ctx, settings, network.Runtime, func(product api.Backend, store kv.Client, mirror *roster.Mirror) api.Backend {
+		return coordinator.RunWithBackend(ctx, settings, network.Runtime, func(product backend.Backend, store kv.Client, mirror *roster.Mirror) backend.Backend {
 			if slices.Contains(network.listOwnRelays(), network.ownPeer) {
 				go siteRelay.loadCatalogs(ctx, mirror, coverage.NewHolder(store, network.Logger))
 			}

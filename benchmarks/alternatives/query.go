@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
@@ -36,7 +36,7 @@ type query struct {
 	isWaiting, isClosed bool
 }
 
-func newQuery(planned *plan, submitted *api.Query) *query {
+func newQuery(planned *plan, submitted *backend.Query) *query {
 	sites := planned.roster
 	q := &query{
 		plan: planned, therapyCount: len(submitted.Definition.Therapies), changed: make(chan struct{}, 1), waiting: make(chan struct{}),

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/entry"
 )
 
@@ -27,7 +27,7 @@ func TestQueryWithoutCreditIsRefusedAfterABoundedWait(t *testing.T) {
 		canceled, cancel := context.WithCancel(c.ctx)
 		cancel()
 		startedAt := time.Now()
-		if _, err := c.coordinators[1].entry.Submit(canceled, c.newQuery(commonProfile)); !errors.Is(err, api.ErrUnavailable) || time.Since(startedAt) != 0 {
+		if _, err := c.coordinators[1].entry.Submit(canceled, c.newQuery(commonProfile)); !errors.Is(err, backend.ErrUnavailable) || time.Since(startedAt) != 0 {
 			t.Errorf("a canceled query returned %v after %v, expected ErrUnavailable at once", err, time.Since(startedAt))
 		}
 	})

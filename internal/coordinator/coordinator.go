@@ -12,6 +12,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/probe"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/web"
@@ -26,13 +27,13 @@ const leaseReturnTimeout = 2 * time.Second
 
 // Run serves until ctx is done and the queries in flight have finished.
 func Run(ctx context.Context, settings *config.Coordinator, runtime node.Runtime) error {
-	return RunWithBackend(ctx, settings, runtime, func(backend api.Backend, _ kv.Client, _ *roster.Mirror) api.Backend {
+	return RunWithBackend(ctx, settings, runtime, func(backend backend.Backend, _ kv.Client, _ *roster.Mirror) backend.Backend {
 		return backend
 	})
 }
 
 // BackendWrapper returns the backend that the API uses in place of the coordinator's own.
-type BackendWrapper func(api.Backend, kv.Client, *roster.Mirror) api.Backend
+type BackendWrapper func(backend.Backend, kv.Client, *roster.Mirror) backend.Backend
 
 // RunWithBackend is Run with another way to gather, for benchmarks/alternatives.
 func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime node.Runtime, wrapBackend BackendWrapper) error {

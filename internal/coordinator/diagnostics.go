@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/status"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/node"
@@ -14,12 +14,12 @@ import (
 
 // monitoredBackend keeps the history of a backend's answers, and adds it and the nodes' measurements to its status.
 type monitoredBackend struct {
-	api.Backend
+	backend.Backend
 	monitor *status.Monitor
 }
 
 // startDiagnostics starts what `status` and `explain` need. The caller calls saveState after the last query, and before ctx is done.
-func (s *services) startDiagnostics(ctx context.Context, backend api.Backend, store *storeclient.Client, runtime node.Runtime) (monitored api.Backend, saveState func(context.Context)) {
+func (s *services) startDiagnostics(ctx context.Context, backend backend.Backend, store *storeclient.Client, runtime node.Runtime) (monitored backend.Backend, saveState func(context.Context)) {
 	monitor := &status.Monitor{GetEntryView: backend.GetStatus, History: &status.History{}, Prober: s.prober, Store: store, Logger: runtime.Logger}
 	s.prober.ListStoreLinks = store.ListLinks
 	s.prober.MapSiteRoundTrips, s.prober.SummarizeHistory = s.relay.MapRoundTrips, monitor.History.Summarize
@@ -39,7 +39,7 @@ func (s *services) startDiagnostics(ctx context.Context, backend api.Backend, st
 	}
 }
 
-func (b monitoredBackend) Submit(ctx context.Context, query api.Query) (*answer.Record, error) {
+func (b monitoredBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
 	submittedAt := time.Now()
 	record, err := b.Backend.Submit(ctx, query)
 	if err == nil && record.Inputs.CreatedAt.Unix() >= submittedAt.Unix() { // otherwise it repeats a saved query

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
 )
@@ -148,7 +148,7 @@ func TestSiteThatNoRelayAskedCausesNoSavedEscalation(t *testing.T) {
 
 func TestShortTimeoutSavesNothingThatALateSiteCouldChange(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
-		submitWithTimeout := func(query api.Query, timeout time.Duration) outcome {
+		submitWithTimeout := func(query backend.Query, timeout time.Duration) outcome {
 			query.Timeout = timeout
 			return <-c.startQuery(1, query)
 		}
@@ -179,7 +179,7 @@ func TestUnavailableStoreGivesNoAnswer(t *testing.T) {
 		c.requireUnavailable(<-beforeSave)
 		c.requireUnavailable(c.submit(commonProfile))
 		for _, queryID := range []string{saved.queryID, "unknown"} {
-			if _, err := c.coordinators[0].entry.Get(c.ctx, queryID); !errors.Is(err, api.ErrUnavailable) {
+			if _, err := c.coordinators[0].entry.Get(c.ctx, queryID); !errors.Is(err, backend.ErrUnavailable) {
 				t.Errorf("Get(%q) returned %v, expected ErrUnavailable", queryID, err)
 			}
 		}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -190,7 +190,7 @@ func TestGeneIsUndecidedBeforeTheRosterLoads(t *testing.T) {
 		coordinator.kill()
 		time.Sleep(promptLatency)
 		coordinator.start()
-		if _, err := coordinator.entry.IsKnownGene(t.Context(), "UNLISTED1"); !errors.Is(err, api.ErrUnavailable) {
+		if _, err := coordinator.entry.IsKnownGene(t.Context(), "UNLISTED1"); !errors.Is(err, backend.ErrUnavailable) {
 			t.Errorf("error = %v before the first load, expected ErrUnavailable", err)
 		}
 		time.Sleep(offlineTime)

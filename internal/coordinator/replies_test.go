@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -51,7 +51,7 @@ func TestEverySiteIsAskedOncePerPathAndEveryCoordinatorReadsTheAnswer(t *testing
 				t.Errorf("%s returned another answer, or the error %v", coordinator.identity.Name, err)
 			}
 		}
-		if _, err := c.coordinators[0].entry.Get(c.ctx, "unknown"); !errors.Is(err, api.ErrNotFound) {
+		if _, err := c.coordinators[0].entry.Get(c.ctx, "unknown"); !errors.Is(err, backend.ErrNotFound) {
 			t.Errorf("Get of an unknown id returned %v, expected ErrNotFound", err)
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/readlog"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
@@ -97,7 +98,7 @@ func TestReadinessAndStatusFailDuringAnOutage(t *testing.T) {
 		checkReadiness("")
 
 		// A late site fails only the queries that need it, so the coordinator stays in the load balancer.
-		f.backend.failure = markUnavailable(GatherError{errors.New("a site was shed")})
+		f.backend.failure = markUnavailable(backend.GatherError{Cause: errors.New("a site was shed")})
 		submitQueries(formatQuery("q", "V600E"))
 		require.NoError(t, f.handlers[0].(*Handler).CheckReady())
 		f.expect(http.StatusOK, f.auditor, "GET /v1/status", "", "a site was shed")
@@ -128,7 +129,7 @@ func TestFormerServiceCannotReadOwnPackets(t *testing.T) {
 		"per-user": {Hospital: "north", Requester: "north/d#user-1"}, "other-user": {Hospital: "north", Requester: "north/e#d"},
 		"first-release": {Hospital: "north"}, "other-hospital": {Hospital: "south"},
 	} {
-		record := buildRecord(Query{ID: queryID})
+		record := buildRecord(backend.Query{ID: queryID})
 		record.Inputs.Hospital, record.Inputs.Requester, f.backend.records[queryID] = inputs.Hospital, inputs.Requester, record
 	}
 	require.Value(auth.RevokeToken(t.Context(), f.store, auth.ComputeTokenID(f.gateway)))

@@ -3,7 +3,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -17,71 +16,25 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/readlog"
 	"tolvera.example/oncopool/internal/coordinator/recent"
-	"tolvera.example/oncopool/internal/coordinator/timing"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
-	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
-// Errors of a Backend.
-var (
-	// ErrNotFound means that the query id is certainly not saved.
-	ErrNotFound = errors.New("no answer is saved under this query id")
-	// ErrUnavailable wraps a temporary failure, after which the client retries with the same query id.
-	ErrUnavailable = errors.New("temporarily unavailable")
-)
-
 // maxBodyBytes is several times the largest valid request.
 const maxBodyBytes = 64 << 10
-
-// Query is an authorized request with a canonical profile.
-type Query struct {
-	ID        string
-	Principal auth.Principal
-	Profile   profile.Profile
-	// RequestDigest identifies the profile as the request wrote it. The record keeps it.
-	RequestDigest string
-	// Definition is the one under which Profile is canonical. Every packet of the answer uses it.
-	Definition *definitions.Loaded
-	// Timeout is the time that remains to gather and save.
-	Timeout time.Duration
-	// Phases is nil, or holds the durations before PhaseAdmission. Submit sets the others before it returns.
-	Phases *timing.Phases
-	// OnStart may be nil. Submit calls it at most once, when the query is admitted and the store has no answer under its id.
-	OnStart func()
-	// MaySave is nil, or is closed once a new answer may be saved.
-	MaySave <-chan struct{}
-	// GetIndexName is nil, or returns the argument of kv.Write.SetIndexName for a new answer.
-	GetIndexName func() string
-	// MinGatherTime is 0, or the shortest gather after which a silent site counts as late and not as shed.
-	MinGatherTime time.Duration
-}
-
-// Backend computes, saves and reads answers.
-type Backend interface {
-	// CheckCapacity returns ErrUnavailable if Submit would refuse a query at once.
-	CheckCapacity() error
-	// Submit returns the record that is saved under query.ID, which can be an earlier query's. The caller may release it.
-	Submit(ctx context.Context, query Query) (*answer.Record, error)
-	// Get returns the saved record of queryID, or ErrNotFound.
-	Get(ctx context.Context, queryID string) (*answer.Record, error)
-	// IsKnownGene reports whether some site's catalog holds gene. It returns
-	// ErrUnavailable until the catalogs are loaded.
-	IsKnownGene(ctx context.Context, gene string) (bool, error)
-	GetStatus() client.NetworkStatus
-}
 
 // Options configures NewHandler. Only TokenFile, Metrics, GetOrFence and RecordFailure are optional.
 type Options struct {
 	// Name is the coordinator's name.
 	Name           string
-	Backend        Backend
+	Backend        backend.Backend
 	GetDefinitions func() *definitions.Set
 	// Store holds issued tokens, requester limits and the log of auditors' reads.
 	Store kv.Client
@@ -216,7 +169,7 @@ type caller struct {
 	// authenticationTime counts against the request's timeout. The time that its body takes to arrive does not.
 	authenticationTime time.Duration
 	// adjustQuery is nil, or completes the Query of a part of a consultation.
-	adjustQuery func(*Query)
+	adjustQuery func(*backend.Query)
 }
 
 type callerKey struct{}

@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
@@ -63,10 +64,10 @@ func (s *server) submitConsultation(ctx context.Context, input *struct{ Body con
 		exactSaved := make(chan struct{})
 		return consultation.Build(ctx, request, func(partContext context.Context, queryID string, tumor client.Profile) (_ *client.Answer, err error) {
 			if queryID != exactID { // The loser of a race on the exact id must not take the derived ids.
-				return s.submitPart(partContext, queryID, newProfileInput(tumor), func(query *Query) { query.MaySave = exactSaved })
+				return s.submitPart(partContext, queryID, newProfileInput(tumor), func(query *backend.Query) { query.MaySave = exactSaved })
 			}
 			if exact == nil {
-				if exact, err = s.submitPart(partContext, exactID, input.Body.Profile, func(query *Query) { query.OnStart = func() { close(exactStarted) } }); err != nil {
+				if exact, err = s.submitPart(partContext, exactID, input.Body.Profile, func(query *backend.Query) { query.OnStart = func() { close(exactStarted) } }); err != nil {
 					return nil, err
 				}
 				listing.Go(func() { s.saveRecentQuery(ctx, exactID) })
@@ -96,11 +97,11 @@ func (s *server) submitConsultation(ctx context.Context, input *struct{ Body con
 }
 
 // submitPart submits a query as POST /v1/queries does, until the deadline of ctx. Its error is a *client.Problem.
-func (s *server) submitPart(ctx context.Context, queryID string, input profileInput, adjustQuery func(*Query)) (*client.Answer, error) {
+func (s *server) submitPart(ctx context.Context, queryID string, input profileInput, adjustQuery func(*backend.Query)) (*client.Answer, error) {
 	partCaller := *getCaller(ctx)
 	partCaller.receivedAt, partCaller.authenticationTime = time.Now(), 0 // the earlier parts do not belong to this query's timings
 	deadline, _ := ctx.Deadline()
-	partCaller.adjustQuery = func(query *Query) {
+	partCaller.adjustQuery = func(query *backend.Query) {
 		query.Timeout, query.MinGatherTime = time.Until(deadline), minPartGatherTime
 		adjustQuery(query)
 	}
@@ -155,7 +156,7 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 // isAbsentOrForbidden reports whether readRecord has found that the caller has no answer under the id.
 func isAbsentOrForbidden(err error) bool {
 	refusal, isRefusal := errors.AsType[*problem](err)
-	return errors.Is(err, ErrNotFound) || isRefusal && refusal.Status == http.StatusForbidden
+	return errors.Is(err, backend.ErrNotFound) || isRefusal && refusal.Status == http.StatusForbidden
 }
 
 func newProfileInput(p client.Profile) profileInput {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -18,10 +19,10 @@ import (
 // gatheringBackend follows the contract of Query, and takes getLatency for each new query.
 type gatheringBackend struct {
 	*fakeBackend
-	getLatency func(Query) time.Duration
+	getLatency func(backend.Query) time.Duration
 }
 
-func (b gatheringBackend) Submit(ctx context.Context, query Query) (*answer.Record, error) {
+func (b gatheringBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
 	if record, err := b.Get(ctx, query.ID); err == nil {
 		return record, nil
 	}
@@ -46,7 +47,7 @@ func (b gatheringBackend) Submit(ctx context.Context, query Query) (*answer.Reco
 	return b.fakeBackend.Submit(ctx, query)
 }
 
-func newGatheringFixture(t *testing.T, getLatency func(Query) time.Duration) *fixture {
+func newGatheringFixture(t *testing.T, getLatency func(backend.Query) time.Duration) *fixture {
 	f := newFixture(t, config.Network{})
 	for index := range f.handlers {
 		f.handlers[index] = require.Value(NewHandler(t.Context(), Options{
@@ -63,7 +64,7 @@ const postConsultation = "POST /v1/consultations"
 func TestConsultationReturnsItsSavedPartsByTheDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		latency := 4 * time.Second
-		f := newGatheringFixture(t, func(query Query) time.Duration {
+		f := newGatheringFixture(t, func(query backend.Query) time.Duration {
 			if strings.HasSuffix(query.ID, ":alive_12m") {
 				return latency
 			}
@@ -81,7 +82,7 @@ func TestConsultationReturnsItsSavedPartsByTheDeadline(t *testing.T) {
 
 func TestLoserOfARaceSavesNoDerivedID(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newGatheringFixture(t, func(query Query) time.Duration {
+		f := newGatheringFixture(t, func(query backend.Query) time.Duration {
 			if query.Principal.Hospital == "south" && query.ID == "q" {
 				return time.Second
 			} else if query.Principal.Hospital == "south" {

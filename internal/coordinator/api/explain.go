@@ -8,6 +8,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/timing"
 	"tolvera.example/oncopool/internal/identity/auth"
 )
@@ -29,7 +30,7 @@ func (s *server) explainQuery(ctx context.Context, input *queryPath) (*output[cl
 	explanation := client.Explanation{QueryID: input.QueryID, Attempts: attempts}
 	if record, err := s.readRecord(ctx, input.QueryID, "timings"); err == nil {
 		explanation.AnsweredAt = record.Inputs.CreatedAt.UTC()
-	} else if !errors.Is(err, ErrNotFound) || len(attempts) == 0 {
+	} else if !errors.Is(err, backend.ErrNotFound) || len(attempts) == 0 {
 		return nil, err
 	} else if err := s.readLog.Append(ctx, getSession(ctx).Requester(), input.QueryID, "timings"); err != nil { // readRecord logs only a saved query
 		return nil, markUnavailable(err)

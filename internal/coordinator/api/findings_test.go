@@ -3,6 +3,7 @@ package api
 import (
 	"testing"
 
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
@@ -17,7 +18,7 @@ func TestParseFindingsAccountsForEveryItem(t *testing.T) {
 func TestRepeatedQueryMatchesAProfileSavedByVersion1(t *testing.T) {
 	f := newFixture(t, config.Network{})
 	saved := profile.Profile{Biomarkers: []profile.Biomarker{{Gene: "APC", Variant: "Y628Tfs*3"}}}
-	f.backend.records["old"] = buildRecord(Query{ID: "old", Principal: auth.Principal{Hospital: "north"}, Profile: saved})
+	f.backend.records["old"] = buildRecord(backend.Query{ID: "old", Principal: auth.Principal{Hospital: "north"}, Profile: saved})
 	const request = `{"query_id": "old", "profile": {"biomarkers": [{"gene": "APC", "variant": "p.Tyr628ThrfsTer3"}]`
 	f.expect(200, f.clinician, postQuery, request+`}}`, "Y628Tfs*3")
 	f.expect(200, f.clinician, postQuery, request+`, "endpoint": "response"}}`, "Y628Tfs*3")
@@ -27,7 +28,7 @@ func TestRepeatedQueryMatchesAProfileSavedByVersion1(t *testing.T) {
 func TestRepeatedQueryMatchesAProfileSavedWithoutImpliedFailures(t *testing.T) {
 	f := newFixture(t, config.Network{})
 	saved := profile.Profile{CancerType: "LUAD", Endpoint: profile.EndpointResponse, PriorTherapies: []string{"entrectinib"}}
-	f.backend.records["old"] = buildRecord(Query{ID: "old", Principal: auth.Principal{Hospital: "north"}, Profile: saved})
+	f.backend.records["old"] = buildRecord(backend.Query{ID: "old", Principal: auth.Principal{Hospital: "north"}, Profile: saved})
 	const request = `", "profile": {"cancer_type": "LUAD", "prior_therapies": ["Rozlytrek"]}}`
 	f.expect(200, f.clinician, postQuery, `{"query_id": "old`+request, `"prior_therapies":["entrectinib"]`)
 	f.expect(200, f.clinician, postQuery, `{"query_id": "new`+request, `"prior_therapies":["entrectinib"]`)

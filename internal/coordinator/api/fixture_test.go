@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
@@ -28,13 +29,13 @@ type fakeBackend struct {
 	capacityErr error
 	mutex       sync.Mutex
 	records     map[string]*answer.Record
-	scattered   []Query // the queries that would have reached the sites
+	scattered   []backend.Query // the queries that would have reached the sites
 	failure     error
 	// store takes the index entries.
 	store kv.Client
 }
 
-func (b *fakeBackend) Submit(ctx context.Context, query Query) (*answer.Record, error) {
+func (b *fakeBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
 	if query.GetIndexName != nil {
 		write := b.store.Begin(ctx, query.ID)
 		write.SetIndexName(query.GetIndexName())
@@ -53,7 +54,7 @@ func (b *fakeBackend) Get(_ context.Context, queryID string) (*answer.Record, er
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.failure == nil && b.records[queryID] == nil {
-		return nil, ErrNotFound
+		return nil, backend.ErrNotFound
 	}
 	return b.records[queryID], b.failure
 }
@@ -69,7 +70,7 @@ func (*fakeBackend) GetStatus() client.NetworkStatus {
 }
 
 // buildRecord returns a record with a site in each state, so that it has every optional member.
-func buildRecord(query Query) *answer.Record {
+func buildRecord(query backend.Query) *answer.Record {
 	inputs := &answer.Inputs{
 		QueryID: query.ID, Hospital: query.Principal.Hospital, Requester: query.Principal.Requester(), CreatedAt: time.Now(), Profile: query.Profile, Therapies: eligibility.DefaultTherapies(),
 		RequestDigest: query.RequestDigest,

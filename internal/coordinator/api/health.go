@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/status"
 	"tolvera.example/oncopool/internal/method/answer"
 )
@@ -26,23 +26,6 @@ const (
 	// minObservedTimeout keeps a client's short timeout_ms from counting as a failure.
 	minObservedTimeout = time.Second
 )
-
-// coverageReasons are the reasons of an escalation that missing or refusing sites caused.
-var coverageReasons = []string{answer.ReasonSiteCoverage, answer.ReasonEvidenceCoverage, answer.ReasonBudgetExhausted, answer.ReasonDecisiveSiteMissing}
-
-// LacksCoverage reports whether record escalates because sites were missing or refused.
-func LacksCoverage(record *answer.Record) bool {
-	return slices.ContainsFunc(record.Decision.Reasons, func(reason string) bool { return slices.Contains(coverageReasons, reason) })
-}
-
-// GatherError is the cause of a query that failed for lack of its sites. Another profile
-// or timeout may succeed, so it says nothing about the coordinator.
-type GatherError struct{ Cause error }
-
-func (e GatherError) Error() string { return e.Cause.Error() }
-
-// Unwrap returns Cause.
-func (e GatherError) Unwrap() error { return e.Cause }
 
 // queryHealth observes the results of queries. It finds the outages that a probe
 // misses, such as a store that can read and cannot write.
@@ -83,12 +66,12 @@ func (h *queryHealth) recordResult(timeout time.Duration, record *answer.Record,
 		if time.Since(record.Inputs.CreatedAt) > 2*client.MaxTimeout { // the repeat of a saved query
 			return
 		}
-		if LacksCoverage(record) {
+		if backend.LacksCoverage(record) {
 			h.coverageEscalationCount.Inc()
 		}
-	case errors.Is(err, ErrUnavailable) && timeout >= minObservedTimeout:
+	case errors.Is(err, backend.ErrUnavailable) && timeout >= minObservedTimeout:
 		h.allFailures.add(err)
-		if _, isGatherError := errors.AsType[GatherError](err); !isGatherError {
+		if _, isGatherError := errors.AsType[backend.GatherError](err); !isGatherError {
 			h.nodeFailures.add(err)
 		}
 	}

@@ -13,18 +13,19 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 type delayedBackend struct {
-	Backend
+	backend.Backend
 	latency    time.Duration
 	queryCount atomic.Int64
 }
 
-func (b *delayedBackend) Submit(ctx context.Context, query Query) (*answer.Record, error) {
+func (b *delayedBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
 	b.queryCount.Add(1)
 	time.Sleep(b.latency)
 	return b.Backend.Submit(ctx, query)

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"tolvera.example/oncopool/internal/coordinator/backend"
 )
 
 // This file bounds the work of reading a request's text.
@@ -22,7 +24,7 @@ const (
 	maxCorrectionBytes = 1 << 20
 )
 
-var errInterpretationTimeout = fmt.Errorf("%w: the text was not read within %v", ErrUnavailable, interpretationTimeout)
+var errInterpretationTimeout = fmt.Errorf("%w: the text was not read within %v", backend.ErrUnavailable, interpretationTimeout)
 
 // parserSlots keeps long texts from taking more than half of the cores from queries.
 var parserSlots = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))

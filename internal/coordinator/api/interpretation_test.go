@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/notation"
@@ -64,7 +65,7 @@ func TestParserDoesNotRunAfterTheClientHasLeft(t *testing.T) {
 
 // slowCatalogBackend takes one round trip for each gene.
 type slowCatalogBackend struct {
-	Backend
+	backend.Backend
 	roundTripTime time.Duration
 	lookupCount   atomic.Int32
 }
@@ -75,13 +76,13 @@ func (b *slowCatalogBackend) IsKnownGene(ctx context.Context, gene string) (bool
 	case <-time.After(b.roundTripTime):
 		return gene == "QQZ7", nil
 	case <-ctx.Done():
-		return false, ErrUnavailable
+		return false, backend.ErrUnavailable
 	}
 }
 
 func TestUnknownWordsAreSearchedOnceAndConcurrently(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		backend, text := &slowCatalogBackend{roundTripTime: 200 * time.Millisecond}, ""
+		catalog, text := &slowCatalogBackend{roundTripTime: 200 * time.Millisecond}, ""
 		for index := range 60 {
 			text += fmt.Sprintf("QQZ%d:amp;", index%30)
 		}
@@ -90,13 +91,13 @@ func TestUnknownWordsAreSearchedOnceAndConcurrently(t *testing.T) {
 			parsed = notation.ParseFindings(vocabulary.BuiltinVocabulary(), text, isKnownGene)
 			return nil
 		}
-		s, start := &server{Options: Options{Backend: backend}}, time.Now()
+		s, start := &server{Options: Options{Backend: catalog}}, time.Now()
 		require.NoError(t, s.parseWithCatalogGenes(t.Context(), parse))
-		if time.Since(start) != backend.roundTripTime || backend.lookupCount.Load() != 30 || !slices.Contains(parsed.Findings, profile.Biomarker{Gene: "QQZ7", Variant: "amp"}) {
-			t.Errorf("%d lookups took %v and gave %v; expected 30 in one round trip", backend.lookupCount.Load(), time.Since(start), parsed.Findings)
+		if time.Since(start) != catalog.roundTripTime || catalog.lookupCount.Load() != 30 || !slices.Contains(parsed.Findings, profile.Biomarker{Gene: "QQZ7", Variant: "amp"}) {
+			t.Errorf("%d lookups took %v and gave %v; expected 30 in one round trip", catalog.lookupCount.Load(), time.Since(start), parsed.Findings)
 		}
-		backend.roundTripTime, start = time.Minute, time.Now()
-		if err := s.parseWithCatalogGenes(t.Context(), parse); !errors.Is(err, ErrUnavailable) || time.Since(start) != interpretationTimeout {
+		catalog.roundTripTime, start = time.Minute, time.Now()
+		if err := s.parseWithCatalogGenes(t.Context(), parse); !errors.Is(err, backend.ErrUnavailable) || time.Since(start) != interpretationTimeout {
 			t.Errorf("without a response of the catalogs, the result is %v after %v", err, time.Since(start))
 		}
 	})

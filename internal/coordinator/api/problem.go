@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -89,7 +90,7 @@ func markUnavailable(err error) error { return &unavailableError{err} }
 
 type unavailableError struct{ error }
 
-func (e *unavailableError) Unwrap() []error { return []error{e.error, ErrUnavailable} }
+func (e *unavailableError) Unwrap() []error { return []error{e.error, backend.ErrUnavailable} }
 
 func (s *server) convertError(err error) *problem {
 	if result, ok := errors.AsType[*problem](err); ok {
@@ -110,11 +111,11 @@ func (s *server) convertError(err error) *problem {
 		return newProblem(http.StatusUnauthorized, "Authorization: %v", err)
 	case errors.Is(err, auth.ErrNoAccess):
 		return newProblem(http.StatusForbidden, "%v", err)
-	case errors.Is(err, ErrUnavailable):
+	case errors.Is(err, backend.ErrUnavailable):
 		result := newProblem(http.StatusServiceUnavailable, "%v; retry, with the same query_id if there is one", err)
 		result.RetryAfter = unavailableRetryDelay
 		return result
-	case errors.Is(err, ErrNotFound):
+	case errors.Is(err, backend.ErrNotFound):
 		return newProblem(http.StatusNotFound, "query_id: %v", err)
 	}
 	s.Logger.Error("request failed", "error", err)

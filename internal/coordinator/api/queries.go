@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/timing"
 	"tolvera.example/oncopool/internal/identity/auth"
@@ -80,7 +81,7 @@ func (s *server) registerQueryOperations() {
 
 func (s *server) submitQuery(ctx context.Context, input *submission) (*documentOutput, error) {
 	startedAt := time.Now().Add(-getCaller(ctx).authenticationTime)
-	query := Query{
+	query := backend.Query{
 		Principal: getSession(ctx).Principal, Definition: s.GetDefinitions().Active, Timeout: client.MaxTimeout,
 		RequestDigest: input.Body.Profile.computeDigest(), Phases: &timing.Phases{},
 	}
@@ -145,7 +146,7 @@ func (s *server) leaseQuota(ctx context.Context, timeout time.Duration) {
 }
 
 // submitWithinLimits counts the profile before any site is asked, because asking spends budget.
-func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.Record, error) {
+func (s *server) submitWithinLimits(ctx context.Context, query backend.Query) (*answer.Record, error) {
 	now := time.Now()
 	query.Phases[timing.PhaseRequest] = now.Sub(getCaller(ctx).receivedAt)
 	if query.Principal.Unlimited {
@@ -160,7 +161,7 @@ func (s *server) submitWithinLimits(ctx context.Context, query Query) (*answer.R
 	err := s.limiter.Admit(admissionContext, query.Principal.Requester(), quota.FormatProfileKey(query.Profile))
 	if _, isExceeded := errors.AsType[*quota.ExceededError](err); isExceeded {
 		// A saved answer discloses nothing new, so the limit does not apply to it.
-		if record, getError := s.Backend.Get(admissionContext, query.ID); !errors.Is(getError, ErrNotFound) {
+		if record, getError := s.Backend.Get(admissionContext, query.ID); !errors.Is(getError, backend.ErrNotFound) {
 			return record, getError
 		}
 		return nil, err

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/readlog"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -125,7 +126,7 @@ func TestInvalidRequestNamesField(t *testing.T) {
 
 func TestBackendFailureIsNeverNotFound(t *testing.T) {
 	f := newFixture(t, config.Network{})
-	f.backend.failure = fmt.Errorf("%w: no quorum", ErrUnavailable)
+	f.backend.failure = fmt.Errorf("%w: no quorum", backend.ErrUnavailable)
 	for _, route := range []string{postQuery, "GET /v1/queries/q"} {
 		if response := f.expect(503, f.clinician, route, formatQuery("q", "V600E"), "no quorum"); response.Header().Get("Retry-After") != "1" {
 			t.Errorf("%s: Retry-After is %q", route, response.Header().Get("Retry-After"))
@@ -137,7 +138,7 @@ func TestBackendFailureIsNeverNotFound(t *testing.T) {
 
 func TestFullCoordinatorRefusesBeforeItReadsTheRequest(t *testing.T) {
 	f := newFixture(t, config.Network{})
-	f.backend.capacityErr = fmt.Errorf("%w: window is full", ErrUnavailable)
+	f.backend.capacityErr = fmt.Errorf("%w: window is full", backend.ErrUnavailable)
 	if response := f.expect(503, f.clinician, postQuery, "not JSON", "window is full"); response.Header().Get("Retry-After") != "1" || response.Header().Get(client.OverloadHeader) == "" {
 		t.Errorf("the headers are %v", response.Header())
 	}
@@ -306,7 +307,7 @@ func TestUnlistedGeneIsRetriedWhileCatalogsAreNotLoaded(t *testing.T) {
 	f := newFixture(t, config.Network{})
 	const body = `{"profile": {"biomarkers": [{"gene": "UNLISTED1"}]}}`
 	f.expect(http.StatusUnprocessableEntity, f.clinician, postQuery, body)
-	f.backend.failure = ErrUnavailable
+	f.backend.failure = backend.ErrUnavailable
 	f.expect(http.StatusServiceUnavailable, f.clinician, postQuery, body)
 	f.expect(http.StatusServiceUnavailable, f.clinician, "POST /v1/interpretations", body)
 	f.expect(http.StatusOK, f.clinician, "POST /v1/interpretations", `{"profile": {"biomarkers": [{"gene": "EGFR"}]}}`)

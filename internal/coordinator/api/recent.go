@@ -11,6 +11,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/coordinator/recent"
 	"tolvera.example/oncopool/internal/identity/auth"
@@ -43,7 +44,7 @@ func (s *server) registerRecentOperation() {
 
 // recordRecentQuery lists a consultation once, under its exact query. A client can submit the further queries
 // itself, so only the store tells them from a query whose id merely has their form.
-func (s *server) recordRecentQuery(ctx context.Context, query *Query, record *answer.Record) {
+func (s *server) recordRecentQuery(ctx context.Context, query *backend.Query, record *answer.Record) {
 	requester, queryID := query.Principal.Requester(), query.ID
 	switch {
 	case query.MaySave != nil: // a further query of this coordinator's consultation
@@ -67,7 +68,7 @@ func (s *server) isFurtherQuery(ctx context.Context, part *answer.Inputs) bool {
 }
 
 // prepareIndexName returns Query.GetIndexName, which lists a new answer by the rules of recordRecentQuery. Its read overlaps with the gather.
-func (s *server) prepareIndexName(ctx context.Context, query *Query) func() string {
+func (s *server) prepareIndexName(ctx context.Context, query *backend.Query) func() string {
 	if query.MaySave != nil {
 		return nil
 	}
@@ -130,7 +131,7 @@ func (s *server) readRecentAnswer(ctx context.Context, queryID string, mustBeSub
 		return client.RecentAnswer{}, err
 	}
 	if mustBeSubmitter && !auth.IsSameRequester(getSession(ctx).Requester(), record.Inputs.Requester) {
-		return client.RecentAnswer{}, ErrNotFound
+		return client.RecentAnswer{}, backend.ErrNotFound
 	}
 	saved, err := decodeAnswer(record.AnswerJSON())
 	if err != nil {

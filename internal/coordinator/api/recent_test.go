@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/recent"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -72,7 +73,7 @@ func TestRecentAfterRacingSubmissions(t *testing.T) {
 		synctest.Wait()
 		f.expect(http.StatusOK, f.clinician, postQuery, formatQuery("first", "V600E"))
 		f.expect(http.StatusOK, f.colleague, postQuery, formatQuery("raced", "V600E"))
-		f.backend.records["crashed"] = buildRecord(Query{ID: "crashed", Principal: f.backend.scattered[0].Principal, Profile: f.backend.scattered[0].Profile})
+		f.backend.records["crashed"] = buildRecord(backend.Query{ID: "crashed", Principal: f.backend.scattered[0].Principal, Profile: f.backend.scattered[0].Profile})
 		// Each submission that sends an accept leaves an index entry, also one that loses.
 		for number, queryID := range append([]string{"crashed", "raced"}, slices.Repeat([]string{"first"}, recent.MaxEntryCount-1)...) {
 			write := f.store.Begin(t.Context(), strconv.Itoa(number))

@@ -8,6 +8,7 @@ import (
 	"errors"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -37,18 +38,18 @@ func hasSource(ctx context.Context, saved *answer.Inputs) bool {
 }
 
 // findRepeatedRecord returns the saved answer that query repeats, or else refusal, the error for its profile.
-func (s *server) findRepeatedRecord(ctx context.Context, query *Query, refusal error) (*answer.Record, error) {
+func (s *server) findRepeatedRecord(ctx context.Context, query *backend.Query, refusal error) (*answer.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, query.Timeout)
 	defer cancel()
 	record, err := s.Backend.Get(ctx, query.ID)
-	if errors.Is(err, ErrNotFound) || err == nil && (record.Inputs.Hospital != query.Principal.Hospital || !isRepeat(record.Inputs, query)) {
+	if errors.Is(err, backend.ErrNotFound) || err == nil && (record.Inputs.Hospital != query.Principal.Hospital || !isRepeat(record.Inputs, query)) {
 		return nil, refusal
 	}
 	return record, err
 }
 
 // isRepeat reports whether query has the profile of saved. query.Profile is zero if the request's profile is refused.
-func isRepeat(saved *answer.Inputs, query *Query) bool {
+func isRepeat(saved *answer.Inputs, query *backend.Query) bool {
 	if saved.RequestDigest == query.RequestDigest || saved.Profile.Equal(query.Profile) {
 		return true
 	}

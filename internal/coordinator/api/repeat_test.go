@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
@@ -112,7 +113,7 @@ func TestOtherProfileDoesNotMatchARecordWithoutRequestDigest(t *testing.T) {
 		{profile.Profile{CancerType: "LUAD"}, `"cancer_type": "LUAD", "stage": "0"`, 422},
 	} {
 		f := newFixture(t, config.Network{})
-		f.backend.records["old"] = buildRecord(Query{ID: "old", Principal: auth.Principal{Hospital: "north"}, Profile: test.saved})
+		f.backend.records["old"] = buildRecord(backend.Query{ID: "old", Principal: auth.Principal{Hospital: "north"}, Profile: test.saved})
 		for _, route := range []string{postQuery, postConsultation} {
 			if status := f.send(f.gateway, route, formatRequest("old", test.members)).Code; status != test.expectedStatus {
 				t.Errorf("%s %s: status is %d, expected %d", route, test.members, status, test.expectedStatus)
@@ -123,7 +124,7 @@ func TestOtherProfileDoesNotMatchARecordWithoutRequestDigest(t *testing.T) {
 
 func submitRepeatWithoutDigest(t *testing.T, defaultEndpoint profile.Endpoint, saved profile.Profile, members string) int {
 	f := newFixture(t, config.Network{DefaultEndpoint: defaultEndpoint})
-	f.backend.records["old"] = buildRecord(Query{ID: "old", Principal: auth.Principal{Hospital: "north"}, Profile: saved})
+	f.backend.records["old"] = buildRecord(backend.Query{ID: "old", Principal: auth.Principal{Hospital: "north"}, Profile: saved})
 	return f.send(f.gateway, postQuery, formatRequest("old", members)).Code
 }
 
@@ -164,7 +165,7 @@ func TestRepeatOfAnInterpretedProfileReturnsItsAnswer(t *testing.T) {
 // abstainingBackend saves answers without a packet, so that a consultation takes every step.
 type abstainingBackend struct{ *fakeBackend }
 
-func (b abstainingBackend) Submit(ctx context.Context, query Query) (*answer.Record, error) {
+func (b abstainingBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
 	inputs := buildRecord(query).Inputs
 	inputs.Sites = inputs.Sites[:1]
 	b.mutex.Lock()

@@ -15,11 +15,15 @@ const (
 	maxRequestCount = 2048
 	// MaxAdmissionWait is how long a burst may wait for the credit to grow.
 	MaxAdmissionWait = 600 * time.Millisecond
+	// backgroundQueryLimit is the number of open queries from which a background query is refused: half of the initial credit.
+	backgroundQueryLimit = 32
 )
 
 var (
 	errRequestLimit = fmt.Errorf("this coordinator is at its limit of %d open requests", maxRequestCount)
 	errNoCredit     = errors.New("earlier queries are queueing at the relays, the sites or the store (a fault, or load)")
+
+	errNoSpareCapacity = errors.New("live queries need this coordinator's capacity")
 )
 
 // admission holds the queries that have no credit yet. They wait briefly if nothing queues, and are refused at once otherwise.
@@ -43,8 +47,15 @@ func (a *admission) CheckCapacity(now time.Duration) error {
 	return nil
 }
 
+func (a *admission) hasSpareCapacity(now time.Duration) bool {
+	return a.queryCount < backgroundQueryLimit && len(a.queue) == 0 && now >= a.overloadEndsAt && a.window.HasCredit(now)
+}
+
 // Admit gives q credit now or later. Unless it returns an error, the caller must call Finish.
 func (a *admission) Admit(q *Query, now time.Duration) error {
+	if q.IsBackground && !a.hasSpareCapacity(now) {
+		return errNoSpareCapacity
+	}
 	if err := a.CheckCapacity(now); err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
@@ -29,7 +29,7 @@ func (discardingSender) Close(error)                          {}
 type benchmarkNetwork struct {
 	*Machine
 	sites *roster.Roster
-	query api.Query
+	query backend.Query
 	// items holds the response of each relay.
 	items [][]byte
 	now   time.Duration
@@ -44,7 +44,7 @@ func newBenchmarkNetwork(b *testing.B) *benchmarkNetwork {
 	})
 	n := &benchmarkNetwork{
 		Machine: NewMachine(Settings{PeerCount: regionCount}), sites: &roster.Roster{}, items: make([][]byte, regionCount), now: time.Minute,
-		query: api.Query{ID: "benchmark", Profile: inputs.Profile, Definition: definition, Timeout: 3 * time.Second},
+		query: backend.Query{ID: "benchmark", Profile: inputs.Profile, Definition: definition, Timeout: 3 * time.Second},
 	}
 	presences := make([]wire.Presence, regionCount)
 	for index, result := range inputs.Sites {

@@ -41,7 +41,7 @@ type Options struct {
 	Metrics      prometheus.Registerer
 }
 
-// Entry connects a Machine to sockets, timers and the store. It implements api.Backend.
+// Entry connects a Machine to sockets, timers and the store. It implements backend.Backend.
 type Entry struct {
 	Options
 	metrics    *metrics

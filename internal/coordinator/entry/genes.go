@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/method/gather"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
@@ -48,5 +48,5 @@ func (e *Entry) IsKnownGene(ctx context.Context, gene string) (bool, error) {
 			return result.IsFound, nil
 		}
 	}
-	return false, fmt.Errorf("%w: gene %q is not in the vocabulary, and the sites' catalogs are not loaded yet", api.ErrUnavailable, gene)
+	return false, fmt.Errorf("%w: gene %q is not in the vocabulary, and the sites' catalogs are not loaded yet", backend.ErrUnavailable, gene)
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/gather"
@@ -21,7 +21,7 @@ import (
 //  5. NewRecord, and saves the record;
 //  6. Finish, also after leaving out any of steps 2 to 5.
 type Query struct {
-	api.Query
+	backend.Query
 	CreatedAt time.Time
 	// MethodVersion is that of answer.Inputs.
 	MethodVersion int

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/gather"
@@ -36,7 +36,7 @@ func TestHeartbeatsThatAPartitionDelayedLeaveTheSitesTheirTime(t *testing.T) {
 	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 5 * time.Second} {
 		m.SetLiveness(relay, transport.Liveness{RoundTrip: roundTrip}, now)
 	}
-	q := &Query{Query: api.Query{Definition: definitions.NewSet(definition.DefaultDefinition()).Active, Timeout: 3 * time.Second}, Notify: func() {}}
+	q := &Query{Query: backend.Query{Definition: definitions.NewSet(definition.DefaultDefinition()).Active, Timeout: 3 * time.Second}, Notify: func() {}}
 	require.NoError(t, m.Admit(q, now))
 	m.Start(q, &roster.Roster{Sites: []*roster.Site{{Name: "site"}}}, now)
 	if remaining := require.Value(wire.ParseGather(sender.payload)).Remaining; remaining < gather.MinSiteTimeout {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/timing"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/platform/config"
@@ -32,16 +32,16 @@ func (e *Entry) CheckCapacity() error {
 
 func (e *Entry) failQuery(result string, cause error) error {
 	e.metrics.countResult(result)
-	return fmt.Errorf("%w: %w", api.ErrUnavailable, cause)
+	return fmt.Errorf("%w: %w", backend.ErrUnavailable, cause)
 }
 
 // Submit returns the answer that is saved under the query's id, and computes and saves one if there is none.
-func (e *Entry) Submit(ctx context.Context, submitted api.Query) (record *answer.Record, err error) {
+func (e *Entry) Submit(ctx context.Context, submitted backend.Query) (record *answer.Record, err error) {
 	ctx, cancel := context.WithTimeout(ctx, submitted.Timeout)
 	defer cancel()
 	// Asking the sites would spend their budget on packets that cannot be saved.
 	if e.savedIDs.contains(submitted.ID) {
-		if record, err := e.Get(ctx, submitted.ID); !errors.Is(err, api.ErrNotFound) {
+		if record, err := e.Get(ctx, submitted.ID); !errors.Is(err, backend.ErrNotFound) {
 			return record, err
 		}
 	}
@@ -109,7 +109,7 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 		select {
 		case <-q.MaySave:
 		case <-ctx.Done():
-			return nil, api.GatherError{Cause: fmt.Errorf("wait for the consultation's exact query: %w", ctx.Err())}
+			return nil, backend.GatherError{Cause: fmt.Errorf("wait for the consultation's exact query: %w", ctx.Err())}
 		}
 	}
 	if q.GetIndexName != nil {
@@ -138,7 +138,7 @@ func (e *Entry) awaitClose(ctx context.Context, q *Query, notified <-chan struct
 				return "", err
 			}
 		case progress.Err != nil:
-			return "", api.GatherError{Cause: progress.Err}
+			return "", backend.GatherError{Cause: progress.Err}
 		case progress.WakeAt == 0:
 			return progress.ClosedBy, nil
 		default:
@@ -150,7 +150,7 @@ func (e *Entry) awaitClose(ctx context.Context, q *Query, notified <-chan struct
 			case <-notified:
 			case <-timer.C:
 			case <-ctx.Done():
-				return "", api.GatherError{Cause: fmt.Errorf("gather: %w", ctx.Err())}
+				return "", backend.GatherError{Cause: fmt.Errorf("gather: %w", ctx.Err())}
 			}
 		}
 	}
@@ -185,16 +185,16 @@ func (e *Entry) readAnswer(ctx context.Context, queryID string, getValue func(co
 	case e.readSlots <- struct{}{}:
 		defer func() { <-e.readSlots }()
 	default:
-		return nil, fmt.Errorf("%w: %w", api.ErrUnavailable, errRequestLimit)
+		return nil, fmt.Errorf("%w: %w", backend.ErrUnavailable, errRequestLimit)
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	saved, err := getValue(ctx, answerKeyPrefix+queryID)
 	if errors.Is(err, kv.ErrNotFound) {
-		return nil, api.ErrNotFound
+		return nil, backend.ErrNotFound
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: read the store: %w", api.ErrUnavailable, err)
+		return nil, fmt.Errorf("%w: read the store: %w", backend.ErrUnavailable, err)
 	}
 	e.savedIDs.add(queryID)
 	return answer.DecodeRecord(saved.Body, saved.Chunks)

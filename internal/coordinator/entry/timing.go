@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/timing"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/platform/wire"
@@ -63,7 +63,7 @@ func (e *Entry) finishQuery(q *Query, record *answer.Record, isCanceled bool) {
 	result := timing.ResultAnswered
 	if record == nil {
 		result = timing.ResultFailed
-	} else if api.LacksCoverage(record) {
+	} else if backend.LacksCoverage(record) {
 		result = timing.ResultEscalated
 	}
 	// A client cancels the slower of two hedged attempts, which is no failure.

@@ -16,6 +16,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/coordinator/web/wasm"
 	"tolvera.example/oncopool/internal/identity/auth"
@@ -48,7 +49,7 @@ func newScenario() scenario {
 	return scenario{siteCount: 24, regionCount: 4, offlineCount: 1, responders: []int32{7, 5, 4, 3, 6, 15}}
 }
 
-func (s scenario) listSites(query api.Query, therapyCount int) []evidence.SiteResult {
+func (s scenario) listSites(query backend.Query, therapyCount int) []evidence.SiteResult {
 	packet := evidence.Packet{
 		EvidenceVersion: 3, PatientCount: int32(20 * len(s.responders)), Responders: make([]int32, therapyCount), NonResponders: make([]int32, therapyCount),
 	}
@@ -86,10 +87,10 @@ type fakeBackend struct {
 	scenario   scenario
 	store      *kvmemory.Store
 	records    map[string]*answer.Record
-	queries    []api.Query
+	queries    []backend.Query
 	errorCount int // of the next submissions that fail with 503 after saving
 	// beforeSubmit is nil, or can change the scenario for a query or refuse it.
-	beforeSubmit func(api.Query) error
+	beforeSubmit func(backend.Query) error
 }
 
 func (b *fakeBackend) update(change func()) {
@@ -99,13 +100,13 @@ func (b *fakeBackend) update(change func()) {
 }
 
 // listQueries returns the submissions of exact queries.
-func (b *fakeBackend) listQueries() []api.Query {
+func (b *fakeBackend) listQueries() []backend.Query {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(b.queries), func(query api.Query) bool { return consultation.IsDerivedID(query.ID) })
+	return slices.DeleteFunc(slices.Clone(b.queries), func(query backend.Query) bool { return consultation.IsDerivedID(query.ID) })
 }
 
-func (b *fakeBackend) Submit(ctx context.Context, query api.Query) (*answer.Record, error) {
+func (b *fakeBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.queries = append(b.queries, query)
@@ -131,7 +132,7 @@ func (b *fakeBackend) Submit(ctx context.Context, query api.Query) (*answer.Reco
 	}
 	if b.errorCount > 0 {
 		b.errorCount--
-		return nil, api.ErrUnavailable
+		return nil, backend.ErrUnavailable
 	}
 	return b.records[query.ID], nil
 }
@@ -140,7 +141,7 @@ func (b *fakeBackend) Get(_ context.Context, queryID string) (*answer.Record, er
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.records[queryID] == nil {
-		return nil, api.ErrNotFound
+		return nil, backend.ErrNotFound
 	}
 	return b.records[queryID], nil
 }
@@ -158,7 +159,7 @@ func (b *fakeBackend) GetStatus() client.NetworkStatus {
 		Coordinators: []client.NodeStatus{{Name: "r00-c0", Reachable: true}, {Name: "r00-c1", Reachable: true, Unresponsive: true}},
 		Stores:       []client.NodeStatus{{Name: "store-0", Reachable: true}, {Name: "store-1"}, {Name: "store-2", Reachable: true}},
 	}
-	for _, site := range b.scenario.listSites(api.Query{}, len(b.therapies)) {
+	for _, site := range b.scenario.listSites(backend.Query{}, len(b.therapies)) {
 		status.Sites = append(status.Sites, client.SiteStatus{
 			Name: site.Name, Region: site.Region, EvidenceVersion: 3, ImportedAt: time.Unix(site.ImportedAt, 0), Online: site.State != evidence.Missing,
 		})
@@ -313,7 +314,7 @@ func (c *testCoordinator) revokeTokens() {
 
 // saveAnswer saves the answer to a canonical profile under the query id "q1".
 func (c *testCoordinator) saveAnswer(tumor profile.Profile) *answer.Record {
-	record, err := c.Submit(c.t.Context(), api.Query{ID: "q1", Principal: auth.Principal{Hospital: "north"}, Profile: tumor})
+	record, err := c.Submit(c.t.Context(), backend.Query{ID: "q1", Principal: auth.Principal{Hospital: "north"}, Profile: tumor})
 	require.NoError(c.t, err)
 	return record
 }

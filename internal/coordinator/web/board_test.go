@@ -12,7 +12,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/xuri/excelize/v2"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/identity/auth"
@@ -204,7 +204,7 @@ func TestNameInAColumnOfTheProfileIsNotSent(t *testing.T) {
 func TestRetryIncludesRowWhoseBroadeningMetAnOutage(t *testing.T) {
 	c, b := openForm(t, "board")
 	c.update(func() {
-		c.beforeSubmit = func(query api.Query) error {
+		c.beforeSubmit = func(query backend.Query) error {
 			if c.scenario.offlineCount = 0; strings.Contains(query.ID, ":parent_type") {
 				c.scenario.offlineCount = 12
 			}
@@ -393,7 +393,7 @@ func TestBackFromAnAnswerReturnsToItsRow(t *testing.T) {
 
 func TestDailyLimitIsShownAboveTheList(t *testing.T) {
 	c, b := openForm(t, "board")
-	c.update(func() { c.beforeSubmit = func(api.Query) error { return &quota.ExceededError{} } })
+	c.update(func() { c.beforeSubmit = func(backend.Query) error { return &quota.ExceededError{} } })
 	b.askList(lungList)
 	b.waitForText("#board-status", "Your daily limit is reached")
 	b.waitUntil(`!document.querySelector("#board-retry")`)

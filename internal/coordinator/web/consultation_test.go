@@ -7,7 +7,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -30,7 +30,7 @@ func askRareProfile(t *testing.T) (*testCoordinator, *tab, string) {
 // failBroadening makes the step any_line fail with err.
 func (c *testCoordinator) failBroadening(err error) {
 	c.update(func() {
-		c.scenario.offlineCount, c.beforeSubmit = 0, func(query api.Query) error {
+		c.scenario.offlineCount, c.beforeSubmit = 0, func(query backend.Query) error {
 			if !strings.HasSuffix(query.ID, ":any_line") {
 				return nil
 			}
@@ -43,7 +43,7 @@ func TestIncompleteConsultationIsShownAndContinued(t *testing.T) {
 	for route, selector := range map[string]string{rareLink: "#answer", "board": ".board-results"} {
 		c, b := openForm(t, route)
 		gate := c.holdRequests(consultationsPath)
-		c.failBroadening(api.ErrUnavailable)
+		c.failBroadening(backend.ErrUnavailable)
 		if route == "board" {
 			b.askList(rareList)
 		} else {
@@ -62,7 +62,7 @@ func TestIncompleteConsultationIsShownAndContinued(t *testing.T) {
 
 func TestContinuationIsBounded(t *testing.T) {
 	c, b := openForm(t, "board")
-	c.failBroadening(api.ErrUnavailable)
+	c.failBroadening(backend.ErrUnavailable)
 	b.askList(rareList)
 	b.waitForText("#board-retry", "Ask again")
 	b.click(".board-results a")
@@ -97,7 +97,7 @@ func TestAuditCardVerifiesTheAnswerAboveIt(t *testing.T) {
 func TestFurtherEndpointKeepsItsWarning(t *testing.T) {
 	c, b := openForm(t, "cancer_type=LUAD&biomarker=EGFR:L858R")
 	c.update(func() {
-		c.beforeSubmit = func(query api.Query) error {
+		c.beforeSubmit = func(query backend.Query) error {
 			c.scenario.isLastTherapyAtOneSite = query.Profile.Endpoint == profile.EndpointAlive
 			return nil
 		}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -18,7 +18,7 @@ var errCoordinatorDown = errors.New("the coordinator is down")
 
 // query is one query id, which clients may submit and read several times.
 type query struct {
-	api.Query
+	backend.Query
 	profileIndex int
 	// registeredVersions holds each hospital's registeredVersion before the first submission.
 	registeredVersions []uint8
@@ -34,7 +34,7 @@ type response struct {
 }
 
 func (c *cluster) newQuery(profileIndex int) *query {
-	q := &query{profileIndex: profileIndex, Query: api.Query{
+	q := &query{profileIndex: profileIndex, Query: backend.Query{
 		Definition: definitionSet.Active,
 		ID:         fmt.Sprint("query-", len(c.queries)), Profile: profiles[profileIndex], Timeout: queryTimeout,
 		Principal: auth.Principal{Subject: "clinician", Hospital: c.hospitals[0].name},

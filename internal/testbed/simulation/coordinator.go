@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"tolvera.example/oncopool/internal/coordinator/api"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/mesh"
@@ -237,7 +237,7 @@ func (c *coordinatorProcess) loadCatalog(site *roster.Site) {
 }
 
 // submitQuery makes the calls that entry.Query prescribes.
-func (c *coordinatorProcess) submitQuery(t *task, submitted api.Query) (*answer.Record, error) {
+func (c *coordinatorProcess) submitQuery(t *task, submitted backend.Query) (*answer.Record, error) {
 	ctx, notified := context.Background(), &signal{}
 	t.deadline = t.now + submitted.Timeout
 	q := &entry.Query{Query: submitted, CreatedAt: c.getWallTime(), Notify: notified.set}

@@ -1,0 +1,80 @@
+// Package backend is the contract between a coordinator's HTTP API and the entry that answers its queries.
+package backend
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/timing"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/definitions"
+)
+
+// Errors of a Backend.
+var (
+	// ErrNotFound means that the query id is certainly not saved.
+	ErrNotFound = errors.New("no answer is saved under this query id")
+	// ErrUnavailable wraps a temporary failure, after which the client retries with the same query id.
+	ErrUnavailable = errors.New("temporarily unavailable")
+)
+
+// Query is an authorized request with a canonical profile.
+type Query struct {
+	ID        string
+	Principal auth.Principal
+	Profile   profile.Profile
+	// RequestDigest identifies the profile as the request wrote it. The record keeps it.
+	RequestDigest string
+	// Definition is the one under which Profile is canonical. Every packet of the answer uses it.
+	Definition *definitions.Loaded
+	// Timeout is the time that remains to gather and save.
+	Timeout time.Duration
+	// Phases is nil, or holds the durations before PhaseAdmission. Submit sets the others before it returns.
+	Phases *timing.Phases
+	// OnStart may be nil. Submit calls it at most once, when the query is admitted and the store has no answer under its id.
+	OnStart func()
+	// MaySave is nil, or is closed once a new answer may be saved.
+	MaySave <-chan struct{}
+	// GetIndexName is nil, or returns the argument of kv.Write.SetIndexName for a new answer.
+	GetIndexName func() string
+	// MinGatherTime is 0, or the shortest gather after which a silent site counts as late and not as shed.
+	MinGatherTime time.Duration
+	// IsBackground marks a query that no user waits for. It is refused, and never queued, unless the backend has capacity to spare.
+	IsBackground bool
+}
+
+// Backend computes, saves and reads answers.
+type Backend interface {
+	// CheckCapacity returns ErrUnavailable if Submit would refuse a query at once.
+	CheckCapacity() error
+	// Submit returns the record that is saved under query.ID, which can be an earlier query's. The caller may release it.
+	Submit(ctx context.Context, query Query) (*answer.Record, error)
+	// Get returns the saved record of queryID, or ErrNotFound.
+	Get(ctx context.Context, queryID string) (*answer.Record, error)
+	// IsKnownGene reports whether some site's catalog holds gene. It returns
+	// ErrUnavailable until the catalogs are loaded.
+	IsKnownGene(ctx context.Context, gene string) (bool, error)
+	GetStatus() client.NetworkStatus
+}
+
+// coverageReasons are the reasons of an escalation that missing or refusing sites caused.
+var coverageReasons = []string{answer.ReasonSiteCoverage, answer.ReasonEvidenceCoverage, answer.ReasonBudgetExhausted, answer.ReasonDecisiveSiteMissing}
+
+// LacksCoverage reports whether record escalates because sites were missing or refused.
+func LacksCoverage(record *answer.Record) bool {
+	return slices.ContainsFunc(record.Decision.Reasons, func(reason string) bool { return slices.Contains(coverageReasons, reason) })
+}
+
+// GatherError is the cause of a query that failed for lack of its sites. Another profile
+// or timeout may succeed, so it says nothing about the coordinator.
+type GatherError struct{ Cause error }
+
+func (e GatherError) Error() string { return e.Cause.Error() }
+
+// Unwrap returns Cause.
+func (e GatherError) Unwrap() error { return e.Cause }
