@@ -32,3 +32,9 @@ A name is a keyed digest of the parent and of all decisions, so a repeated rebui
 
 `TestEveryBackupSinceTheImportRestores` restores backups that are one to six rebuilds behind.
 `TestStoredSiteBackupRestoresAfterDefinitionChanges` restores the first release's backup after the upgrade and three definitions.
+
+## Pages
+
+At first each page had the files of its own entries, and an entry that fitted no page with them lost them. That needed three special cases, and still
+dropped a definition within 8 KiB of the size limit, or one beside a large withdrawal.
+Now the files are logged once, in chunks, and one function splits the whole log into pages. A further entry changes only the last page.

@@ -1,7 +1,6 @@
 package site
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -41,7 +40,7 @@ func (s *site) saveRebuildLog(ctx context.Context) error {
 func (s *site) saveRebuildPage(ctx context.Context, name string, page versions.RebuildLog, earlierPages []versions.RebuildLog) error {
 	register := s.newRebuildRegister(name)
 	stored, version, err := register.Load(ctx)
-	if err != nil || stored.EarlierPageCount == page.EarlierPageCount && bytes.Equal(wire.Marshal(stored.Rebuilds), wire.Marshal(page.Rebuilds)) {
+	if err != nil || stored.Equal(page) {
 		return err
 	}
 	for index, earlier := range earlierPages {

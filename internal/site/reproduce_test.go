@@ -117,21 +117,28 @@ func TestBackupRestoresAfterTheRebuildLogOutgrowsOneRegister(t *testing.T) {
 		withdrawn[index] = 1<<63 + uint64(index)
 	}
 	n.sendCommand(control.Command{Withdrawn: withdrawn})
+	active := n.activateTherapies("platinum\ntaxane\n", writeIncompressibleAliases(t))
+	expected := n.requestPacket(active, 0, 20)
 	s.stop()
-	// This stands for the site's own definition files, which the test's sites do not have.
-	headPath := filepath.Join(n.cfg.DataDir, datadir.HeadFileName)
-	head := require.Value(datadir.ReadStateFile[versions.Head](headPath))
-	head.RebuildLog.Definitions = map[string][]byte{"own": make([]byte, 200<<10)}
-	require.NoError(t, datadir.WriteStateFile(headPath, head))
-	s = n.startSite()
-	n.sendCommand(control.Command{Floor: new(5)})
-	expected := n.expectPatientCount(getGroupKey(0), 20)
-	s.stop()
+	head := require.Value(datadir.ReadStateFile[versions.Head](filepath.Join(n.cfg.DataDir, datadir.HeadFileName)))
+	if len(head.EarlierRebuildLogs) == 0 {
+		t.Fatal("the log has one page, expected more")
+	}
 
 	n.restoreAndEnable(backupPath)
-	if packet := n.expectPatientCount(getGroupKey(0), 20); !reflect.DeepEqual(packet, expected) {
+	if packet := n.requestPacket(active, 0, 20); !reflect.DeepEqual(packet, expected) {
 		t.Errorf("got %+v, expected %+v", packet, expected)
 	}
+}
+
+// writeIncompressibleAliases returns the path of a file that takes more than half a page of the rebuild log.
+func writeIncompressibleAliases(t *testing.T) string {
+	aliases, aliasesPath := []byte("symbol,aliases,note\nTP53,ZQX1,"), filepath.Join(t.TempDir(), "aliases.csv")
+	for len(aliases) < 600<<10 { // more than half a page, and incompressible
+		aliases = append(aliases, rand.Text()...)
+	}
+	require.NoError(t, os.WriteFile(aliasesPath, aliases, 0o600))
+	return aliasesPath
 }
 
 func TestBackupRestoresAfterTheStoreLostADefinition(t *testing.T) {
@@ -196,11 +203,7 @@ func (n *testNetwork) activateTherapies(therapies, geneAliasesPath string) *defi
 
 func TestBackupRestoresAfterLargeDefinitionsOverflowTheLog(t *testing.T) {
 	t.Parallel()
-	aliases, aliasesPath := []byte("symbol,aliases,note\nTP53,ZQX1,"), filepath.Join(t.TempDir(), "aliases.csv")
-	for len(aliases) < 600<<10 { // more than half a page, and incompressible
-		aliases = append(aliases, rand.Text()...)
-	}
-	require.NoError(t, os.WriteFile(aliasesPath, aliases, 0o600))
+	aliasesPath := writeIncompressibleAliases(t)
 	const changeCount = wire.EarlierRebuildLogCount + 2
 	n := newTestNetwork(t)
 	n.importCases(formatCases(20))

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 
 	"tolvera.example/oncopool/internal/platform/config"
@@ -15,137 +13,8 @@ import (
 	"tolvera.example/oncopool/internal/site/disclosure"
 )
 
-// maxRebuildLogBytes leaves room for the padding and the encryption of a register.
-const maxRebuildLogBytes = wire.MaxRegisterDataBytes - 8<<10
-
 // ErrNotReproducible means that the logged rebuilds do not lead from the version on disk to the published one.
 var ErrNotReproducible = errors.New("the published evidence version is no rebuild of the one on disk")
-
-// RebuildLog holds the inputs of the rebuilds since the last import. A site keeps a copy in the store. A rebuild
-// is deterministic, so any backup since that import can repeat them. See journal/rebuild-log.md.
-type RebuildLog struct {
-	Rebuilds []Rebuild
-	// Definitions holds, by DefinitionKey.FormatHex, the encoded files of the definitions, which the store may lack or lose in a restore.
-	Definitions map[string][]byte
-	// EarlierPageCount is the length of Head.EarlierRebuildLogs. Only the copy in the store has it.
-	EarlierPageCount int `cbor:",omitempty"`
-}
-
-// Rebuild is what determines a version, besides its parent.
-type Rebuild struct {
-	Name       control.VersionName
-	Definition wire.DefinitionKey
-	Rules      control.BuildRules
-	// Withdrawn holds the pseudonyms that the parent does not exclude.
-	Withdrawn []uint64
-	// RevertedNumber is 0, or the number of disclosure.BuildInput.Reverted.
-	RevertedNumber uint64 `cbor:",omitempty"`
-	// FileFormat is the evidence format of the rebuild. The release with format 3 left it 0,
-	// and after a downgrade also drops it from the earlier entries.
-	FileFormat int `cbor:",omitempty"`
-}
-
-// appendRebuild returns the log with rebuild, and with the encodedFiles of its definition unless they are nil.
-func (l RebuildLog) appendRebuild(rebuild Rebuild, encodedFiles []byte) RebuildLog {
-	next := RebuildLog{Rebuilds: append(slices.Clip(l.Rebuilds), rebuild), Definitions: map[string][]byte{}}
-	if maps.Copy(next.Definitions, l.Definitions); encodedFiles != nil {
-		next.Definitions[rebuild.Definition.FormatHex()] = encodedFiles
-	}
-	return next
-}
-
-func (l RebuildLog) isOversized() bool { return len(wire.Marshal(l)) > maxRebuildLogBytes }
-
-// addRebuild logs rebuild. Above maxRebuildLogBytes, the oldest entries move to EarlierRebuildLogs.
-func (h *Head) addRebuild(rebuild Rebuild, encodedFiles []byte) {
-	log, pages := h.RebuildLog.appendRebuild(rebuild, encodedFiles), slices.Clone(h.EarlierRebuildLogs)
-	for log.isOversized() {
-		oldest := log.Rebuilds[0]
-		files := log.Definitions[oldest.Definition.FormatHex()]
-		page := RebuildLog{}.appendRebuild(oldest, files)
-		if isStored(oldest.Definition) && page.isOversized() {
-			page, files = RebuildLog{}.appendRebuild(oldest, nil), nil // The entry then relies on another page, or on the store's copy.
-		}
-		if len(log.Rebuilds) == 1 && !page.isOversized() { // No page is saved while the newest one is empty.
-			log = page
-			break
-		}
-		if log.Rebuilds = log.Rebuilds[1:]; !slices.ContainsFunc(log.Rebuilds, func(r Rebuild) bool { return r.Definition == oldest.Definition }) {
-			delete(log.Definitions, oldest.Definition.FormatHex())
-		}
-		if last := len(pages) - 1; last >= 0 && !pages[last].appendRebuild(oldest, files).isOversized() {
-			pages[last] = pages[last].appendRebuild(oldest, files)
-		} else if !page.isOversized() {
-			pages = append(pages, page)
-		}
-	}
-	if h.RebuildLog, h.EarlierRebuildLogs = log, pages; len(pages) > wire.EarlierRebuildLogCount {
-		h.CompactRebuildLog(wire.EarlierRebuildLogCount)
-	}
-}
-
-// CompactRebuildLog omits the files of the definitions that the store holds, and merges adjacent pages that then fit one.
-// Only after that does it drop the oldest pages above maxEarlierPageCount. It changes no copy of h.
-func (h *Head) CompactRebuildLog(maxEarlierPageCount int) {
-	var pages []RebuildLog
-	for _, page := range slices.Backward(append(slices.Clip(h.EarlierRebuildLogs), h.RebuildLog)) {
-		page.Definitions = maps.Clone(page.Definitions)
-		for _, rebuild := range page.Rebuilds {
-			if isStored(rebuild.Definition) {
-				delete(page.Definitions, rebuild.Definition.FormatHex())
-			}
-		}
-		if len(pages) > 0 {
-			merged := pages[0]
-			if merged.PrependPage(page); !merged.isOversized() {
-				page, pages = merged, pages[1:]
-			}
-		}
-		pages = slices.Insert(pages, 0, page)
-	}
-	last := len(pages) - 1
-	h.RebuildLog, h.EarlierRebuildLogs = pages[last], pages[max(last-maxEarlierPageCount, 0):last]
-}
-
-// ListBackupWarnings names the backups since the last import that the log alone does not bring to the newest version.
-func (h *Head) ListBackupWarnings() (warnings []string) {
-	const format = "the rebuild log is incomplete, so a backup of an evidence version below %d %s; run `oncopool site backup` unless you have a later one"
-	log := h.mergeRebuildLogs()
-	if len(log.Rebuilds) > 0 && len(h.Imports) > 0 {
-		if parentNumber := log.Rebuilds[0].Name.Number - 1; parentNumber > h.Imports[len(h.Imports)-1].EvidenceVersion {
-			warnings = append(warnings, fmt.Sprintf(format, parentNumber, "does not restore"))
-		}
-	}
-	for _, rebuild := range slices.Backward(log.Rebuilds) {
-		// The release with format 3 logged no stored definition, whatever its size.
-		if rebuild.FileFormat != 0 && isStored(rebuild.Definition) && log.Definitions[rebuild.Definition.FormatHex()] == nil {
-			return append(warnings, fmt.Sprintf(format, rebuild.Name.Number, "may not restore after a restore of the store"))
-		}
-	}
-	return warnings
-}
-
-// PrependPage adds the entries of an earlier page before those of l.
-func (l *RebuildLog) PrependPage(page RebuildLog) {
-	definitions := map[string][]byte{}
-	maps.Copy(definitions, page.Definitions)
-	maps.Copy(definitions, l.Definitions)
-	l.Rebuilds, l.Definitions = slices.Concat(page.Rebuilds, l.Rebuilds), definitions
-}
-
-// mergeRebuildLogs returns the entries of every page.
-func (h *Head) mergeRebuildLogs() RebuildLog {
-	log := h.RebuildLog
-	for _, page := range slices.Backward(h.EarlierRebuildLogs) {
-		log.PrependPage(page)
-	}
-	return log
-}
-
-// HasLoggedRebuild reports whether a page of the log has the entry of version name.
-func (h *Head) HasLoggedRebuild(name control.VersionName) bool {
-	return slices.ContainsFunc(h.mergeRebuildLogs().Rebuilds, func(r Rebuild) bool { return r.Name == name })
-}
 
 // readDefinitionFiles returns the encoded definition files under which the site builds, or nil.
 func (v *Store) readDefinitionFiles() []byte {
@@ -242,7 +111,7 @@ func (v *Store) RepeatRebuild(ctx context.Context, loaded *Loaded, log *RebuildL
 		return nil, ErrNotReproducible
 	}
 	rebuild := log.Rebuilds[index]
-	state, encodedFiles := wire.DefinitionState{Active: rebuild.Definition}, log.Definitions[rebuild.Definition.FormatHex()]
+	state, encodedFiles := wire.DefinitionState{Active: rebuild.Definition}, log.getFiles(rebuild.Definition)
 	if encodedFiles != nil {
 		readEncoded = func(wire.DefinitionKey) ([]byte, error) { return encodedFiles, nil }
 	} else if !isStored(rebuild.Definition) {

@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -118,7 +119,9 @@ func TestRebuildIsRepeatedAfterADowngradeDroppedItsFormat(t *testing.T) {
 	}
 }
 
-func TestLogKeepsAnEntryThatFitsOnlyWithoutItsDefinition(t *testing.T) {
+func isOversized(page RebuildLog) bool { return len(wire.Marshal(page)) > maxRebuildLogBytes }
+
+func TestLogKeepsAnEntryAndADefinitionThatShareNoPage(t *testing.T) {
 	const largeCount = 60_000
 	key, encodedFiles := wire.DefinitionKey{FilesHash: [8]byte{1}}, make([]byte, maxRebuildLogBytes/2)
 	for _, withdrawnCounts := range [][]int{{0, largeCount}, {largeCount, 0}, {0, largeCount, 0, largeCount, largeCount, 0}} {
@@ -126,20 +129,20 @@ func TestLogKeepsAnEntryThatFitsOnlyWithoutItsDefinition(t *testing.T) {
 		for index, withdrawnCount := range withdrawnCounts {
 			head.addRebuild(Rebuild{Name: control.VersionName{Number: uint64(index)}, Definition: key, Withdrawn: slices.Repeat([]uint64{1 << 63}, withdrawnCount)}, encodedFiles)
 			log := head.RebuildLog
-			if len(log.Rebuilds) == 0 || log.isOversized() || slices.ContainsFunc(head.EarlierRebuildLogs, RebuildLog.isOversized) {
+			if len(log.Rebuilds) == 0 || isOversized(log) || slices.ContainsFunc(head.EarlierRebuildLogs, isOversized) {
 				t.Fatalf("withdrawals of %v: the newest page is empty, or a page is oversized", withdrawnCounts[:index+1])
 			}
 			for _, page := range slices.Backward(head.EarlierRebuildLogs) {
 				log.PrependPage(page)
 			}
-			if len(log.Rebuilds) != index+1 || slices.Contains(withdrawnCounts[:index+1], 0) && log.Definitions[key.FormatHex()] == nil {
+			if len(log.Rebuilds) != index+1 || !bytes.Equal(log.getFiles(key), encodedFiles) {
 				t.Fatalf("withdrawals of %v: the log has %d entries and %d definitions", withdrawnCounts[:index+1], len(log.Rebuilds), len(log.Definitions))
 			}
 		}
 	}
 }
 
-func TestKnownIssueLargestDefinitionIsNotLogged(t *testing.T) {
+func TestLargestDefinitionIsLogged(t *testing.T) {
 	// repeatRebuild logs a rebuild under a definition of about byteCount bytes, and repeats it without the store's copy.
 	errLost := errors.New("the store has no such definition")
 	repeatRebuild := func(byteCount int) error {
@@ -150,12 +153,12 @@ func TestKnownIssueLargestDefinitionIsNotLogged(t *testing.T) {
 		store, parent := importPatients(t, definition.DefaultDefinition(), "taxane,PR,")
 		published := require.Value(store.WithDefinition(networkDefinition).applyRebuild(parent, nil,
 			Rebuild{Definition: networkDefinition.Key, Rules: parent.Head.Rules, FileFormat: disclosure.FileFormat}, networkDefinition.Encoded))
-		_, err := store.RepeatRebuild(t.Context(), parent, &published.Head.RebuildLog, definitions.NewSet(definition.DefaultDefinition()),
+		_, err := store.RepeatRebuild(t.Context(), parent, new(published.Head.mergeRebuildLogs()), definitions.NewSet(definition.DefaultDefinition()),
 			func(wire.DefinitionKey) ([]byte, error) { return nil, errLost })
 		return err
 	}
 	require.NoError(t, repeatRebuild(wire.MaxRegisterDataBytes-12<<10))
-	require.KnownIssue(t, fmt.Sprint(repeatRebuild(wire.MaxRegisterDataBytes-4<<10)), "<nil>", errLost.Error())
+	require.NoError(t, repeatRebuild(wire.MaxRegisterDataBytes-4<<10))
 }
 
 func TestFullLogKeepsOwnFilesAndNamesTheBackupsThatItDrops(t *testing.T) {
