@@ -1,16 +1,22 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/gofrs/flock"
 
 	"tolvera.example/oncopool/internal/platform/durable"
 )
+
+// lockTimeout outlasts the shared lock that FindLockHolder takes.
+const lockTimeout = time.Second
 
 // LockDirectory creates directory, takes an exclusive lock on fileName in it and
 // records the process id there. The lock ends with Close or with the process.
@@ -19,8 +25,10 @@ func LockDirectory(directory, fileName string) (io.Closer, error) {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(directory, fileName))
-	isLocked, err := lock.TryLock()
-	if err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
+	defer cancel()
+	isLocked, err := lock.TryLockContext(ctx, lockTimeout/50)
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("lock %s: %w", directory, err)
 	}
 	if !isLocked {

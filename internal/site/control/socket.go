@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
@@ -20,10 +21,16 @@ import (
 const (
 	maxCommandSize     = 4 << 20
 	commandReadTimeout = 10 * time.Second
+	// connectTimeout covers the time in which a starting or stopping site holds the lock without listening.
+	connectTimeout = 5 * time.Second
 )
 
 // ErrNotRunning reports that no site process uses the configured data_dir.
 var ErrNotRunning = errors.New("the site is not running")
+
+// ErrUnreachable reports a process that holds the lock of data_dir, and accepts no command from this one.
+var ErrUnreachable = errors.New("a process uses data_dir but accepts no command; " +
+	"run site commands in the site's own container or network namespace")
 
 type commandResult struct {
 	Status Status
@@ -33,7 +40,7 @@ type commandResult struct {
 // SendCommand has the running site carry out command. If it returns nil, the
 // change is durable and in effect. Repeating a command is safe.
 func SendCommand(ctx context.Context, cfg *config.Site, command Command) (Status, error) {
-	conn, err := dialForCommands(ctx, cfg.DataDir)
+	conn, err := connectToSite(ctx, cfg.DataDir)
 	if err != nil {
 		return Status{}, err
 	}
@@ -51,6 +58,22 @@ func SendCommand(ctx context.Context, cfg *config.Site, command Command) (Status
 		return result.Status, errors.New(result.Error)
 	}
 	return result.Status, nil
+}
+
+// connectToSite returns ErrNotRunning only if dataDirectory is unlocked. Unlike the socket, the lock is visible in every namespace.
+func connectToSite(ctx context.Context, dataDirectory string) (net.Conn, error) {
+	retryContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	backoff := transport.Backoff{MaxDelay: 100 * time.Millisecond}
+	for {
+		conn, err := dialForCommands(ctx, dataDirectory)
+		if !errors.Is(err, ErrNotRunning) || node.FindLockHolder(dataDirectory, node.LockFileName) == 0 {
+			return conn, err
+		}
+		if !backoff.Wait(retryContext.Done()) {
+			return nil, ErrUnreachable
+		}
+	}
 }
 
 // Handler carries out a command. Its status is valid also with an error.

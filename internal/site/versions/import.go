@@ -140,6 +140,9 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	// A pruned version holds the site's first releases until it is served, so the site must be able to
 	// publish without a second build. The command precedes the lock because it can start a rebuild.
 	status, statusErr := control.SendCommand(ctx, versions.cfg, control.Command{IsReadOnly: options.IsDryRun})
+	if errors.Is(statusErr, control.ErrUnreachable) && !options.IsDryRun {
+		return nil, statusErr
+	}
 	if isRunning := statusErr == nil || status.Mode != ""; isRunning && status.EvidenceFormat < selectFileFormat(nil) && !options.IsDryRun {
 		return nil, errors.New("the running site is an earlier release, which cannot read this one's evidence; restart it, and then import")
 	}
