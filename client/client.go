@@ -39,6 +39,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tolvera.example/oncopool/internal/platform/dialer"
 )
 
 const (
@@ -157,7 +159,9 @@ func NewTransport(rootCAs *x509.CertPool) *http.Transport {
 		Proxy:               http.ProxyFromEnvironment,
 		TLSClientConfig:     &tls.Config{RootCAs: rootCAs, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
 		TLSHandshakeTimeout: MaxTimeout,
-		DialContext:         (&net.Dialer{Timeout: MaxTimeout}).DialContext,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dialer.DialTCP(ctx, address)
+		},
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     time.Minute,
 		ForceAttemptHTTP2:   true,

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"tolvera.example/oncopool/internal/platform/dialer"
 )
 
 const (
@@ -157,7 +159,7 @@ func (e *Endpoint) dialPeer(ctx context.Context, peer Peer) (*Conn, error) {
 	if dial == nil {
 		dial = DialTCP
 	}
-	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, dialer.Timeout)
 	stream, err := dial(dialContext, peer)
 	cancel()
 	if err != nil {
