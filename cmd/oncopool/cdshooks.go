@@ -40,6 +40,7 @@ func init() {
 		if *certificateFile != "" && options.BaseURL == "" {
 			return errors.New("--tls-certificate needs --base-url, the https URL at which the CDS client reaches the service")
 		}
+		ignoreTerminalSignals()
 		var err error
 		if options.Endpoint, err = profile.NormalizeEndpoint(*endpoint); err != nil {
 			return fmt.Errorf("--%w", err)

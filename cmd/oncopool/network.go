@@ -135,7 +135,7 @@ func newNetworkServeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ignoreClosedLog()
+		ignoreTerminalSignals()
 		logger := node.NewLogger(os.Stderr, slog.LevelInfo).With("role", "authority")
 		go proposeEditedDefinitions(command.Context(), filepath.Dir(directory.GetNetworkFile()), logger)
 		var watching sync.WaitGroup

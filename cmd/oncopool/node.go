@@ -26,7 +26,7 @@ func runNode(command *cobra.Command, settings *config.Node, role transport.Role,
 	if err := node.CheckOwner(settings.CredentialsDir); err != nil {
 		return err
 	}
-	ignoreClosedLog()
+	ignoreTerminalSignals()
 	options := node.Options{Config: settings, Role: role, LogOutput: os.Stderr}
 	if isAllowed, _ := command.Flags().GetBool(allowFaultsFlag); isAllowed {
 		options.InjectFaults = fault.Inject
@@ -34,5 +34,6 @@ func runNode(command *cobra.Command, settings *config.Node, role transport.Role,
 	return node.Run(command.Context(), options, runRole)
 }
 
-// ignoreClosedLog keeps a service running after the reader of its standard error has gone. systemd counts an end by SIGPIPE as clean, and would not restart it.
-func ignoreClosedLog() { signal.Ignore(syscall.SIGPIPE) }
+// ignoreTerminalSignals keeps a service running after the reader of its standard error has gone, or a log rotation
+// has sent SIGHUP. systemd counts an end by either signal as clean, and would not restart the service.
+func ignoreTerminalSignals() { signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP) }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/platform/config"
 )
 
@@ -25,15 +26,11 @@ func Listen(address, certificateFile, keyFile string) (net.Listener, error) {
 		}
 		return net.Listen("tcp", address)
 	}
-	// Each handshake reads the files, so a renewed certificate needs no restart.
-	getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		pair, err := tls.LoadX509KeyPair(certificateFile, keyFile)
-		return &pair, err
-	}
-	if _, err := getCertificate(nil); err != nil {
+	files, err := pki.OpenCertificateFiles(certificateFile, keyFile)
+	if err != nil {
 		return nil, fmt.Errorf("load the TLS certificate: %w", err)
 	}
-	return tls.Listen("tcp", address, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: getCertificate})
+	return tls.Listen("tcp", address, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: files.GetCertificate})
 }
 
 // Serve serves handler until ctx is canceled, and then completes the requests in progress.

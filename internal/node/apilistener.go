@@ -14,16 +14,15 @@ import (
 func ListenCoordinator(settings *config.Coordinator, credentials *pki.Credentials) (peerListener, apiListener net.Listener, err error) {
 	getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return credentials.KeyPair(), nil }
 	if settings.APICertificateFile != "" {
-		// Each handshake reads the files, so a renewed certificate needs no restart.
+		files, err := pki.OpenCertificateFiles(settings.APICertificateFile, settings.APIKeyFile)
+		if err != nil {
+			return nil, nil, fmt.Errorf("api_certificate_file and api_key_file: %w", err)
+		}
 		getCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			if hello.ServerName == pki.ServerName { // a load balancer that verifies one name for all coordinators
 				return credentials.KeyPair(), nil
 			}
-			pair, err := tls.LoadX509KeyPair(settings.APICertificateFile, settings.APIKeyFile)
-			return &pair, err
-		}
-		if _, err := getCertificate(&tls.ClientHelloInfo{}); err != nil {
-			return nil, nil, fmt.Errorf("api_certificate_file and api_key_file: %w", err)
+			return files.GetCertificate(hello)
 		}
 	}
 	if peerListener, err = net.Listen("tcp", settings.ListenAddress); err != nil {

@@ -123,19 +123,25 @@ func (m *maintainer) refresh(ctx context.Context) error {
 		// The open connection presents the previous certificate.
 		m.client.Close()
 	}
-	_, err := m.client.Update(ctx, filepath.Dir(m.networkFile))
+	_, updateError := m.client.Update(ctx, filepath.Dir(m.networkFile))
 	// A list that could not be stored is still in force.
 	closeRevokedConnections(m.Runtime)
-	if err != nil {
-		return errors.Join(reloadError, err)
+	if updateError == nil {
+		m.lastContact.SetToCurrentTime()
 	}
-	m.lastContact.SetToCurrentTime()
-	if time.Now().After(m.Credentials.GetRenewalTime()) {
-		if err = m.client.Renew(ctx); err == nil {
-			m.Logger.Info("certificate renewed", "expires_at", m.Credentials.KeyPair().Leaf.NotAfter)
-		}
+	// The steps are independent: a shared file that cannot be replaced must not let the certificate expire.
+	return errors.Join(reloadError, updateError, m.renewCertificateIfDue(ctx))
+}
+
+func (m *maintainer) renewCertificateIfDue(ctx context.Context) error {
+	if time.Now().Before(m.Credentials.GetRenewalTime()) {
+		return nil
 	}
-	return errors.Join(reloadError, err)
+	if err := m.client.Renew(ctx); err != nil {
+		return err
+	}
+	m.Logger.Info("certificate renewed", "expires_at", m.Credentials.KeyPair().Leaf.NotAfter)
+	return nil
 }
 
 func closeRevokedConnections(shared Runtime) {

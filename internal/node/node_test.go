@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -20,6 +21,7 @@ import (
 	"tolvera.example/oncopool/internal/identity/pki"
 	"tolvera.example/oncopool/internal/identity/pki/pkitest"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/durable"
 	"tolvera.example/oncopool/internal/platform/proxy/proxytest"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/testbed/require"
@@ -203,6 +205,16 @@ func TestCertificateRenewsWhileConnected(t *testing.T) {
 	if later := require.Value(site.Endpoint.Connect(t.Context(), peer, nil)); later.Certificate().Equal(first) || conn.Err() != nil {
 		t.Errorf("a new connection saw the old certificate, or the open one failed: %v", conn.Err())
 	}
+}
+
+func TestCertificateRenewsWhileSharedFilesFail(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t, 15*time.Second)
+	first := require.Value(pki.LoadCredentials(network.site.CredentialsDir)).KeyPair().Leaf
+	withoutRegion := bytes.ReplaceAll(require.Value(os.ReadFile(network.site.NetworkFile)), []byte("north"), []byte("south"))
+	require.NoError(t, durable.WriteFile(network.authority.GetNetworkFile(), withoutRegion, 0o600))
+	site := startNode(t, network.site, transport.RoleSite)
+	require.WaitUntil(t, testTimeout, "the certificate is renewed", func() bool { return !site.Credentials.KeyPair().Leaf.Equal(first) })
 }
 
 func TestListenAPI(t *testing.T) {
