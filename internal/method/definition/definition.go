@@ -13,6 +13,7 @@ import (
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/regimen"
 	"tolvera.example/oncopool/internal/method/vocabulary"
 )
 
@@ -20,6 +21,8 @@ import (
 type Definition struct {
 	Therapies  []eligibility.Therapy
 	Vocabulary *vocabulary.Vocabulary
+	// OwnRegimens is nil unless the network has a regimens file. The built-in lists never change, so Digest omits them.
+	OwnRegimens *regimen.Lists
 	// DefaultEndpoint applies to a profile without one. A client leaves it empty, so that the coordinator decides.
 	// It does not change how cases match, so it is not part of Digest.
 	DefaultEndpoint profile.Endpoint
@@ -58,6 +61,9 @@ func (d *Definition) Digest() string {
 		if symbol := d.Vocabulary.GeneSpellings[spelling]; symbol != spelling {
 			text = fmt.Appendln(text, "alias", spelling, symbol)
 		}
+	}
+	if d.OwnRegimens != nil && d.OwnRegimens.Digest != regimen.LoadBuiltin().Digest {
+		text = fmt.Appendln(text, "regimens", d.OwnRegimens.Digest)
 	}
 	digest := sha256.Sum256(text)
 	return hex.EncodeToString(digest[:])

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
@@ -18,6 +19,9 @@ import (
 
 // MaxTherapyCount is the most therapies that a network can define.
 const MaxTherapyCount = 64
+
+// OtherName names the row for the courses that match no regimen of a list.
+const OtherName = "other"
 
 const maxTherapiesFileSize = 256 << 10
 
@@ -31,6 +35,13 @@ type Therapy struct {
 	Indication *Indication `json:"-"`
 	// FormerName is empty, or the first name of a renamed therapy.
 	FormerName string `json:"-"`
+
+	// Slots is nil except in a row of a regimen list, whose courses have a drug of each slot.
+	// SlotTargetGenes divides TargetGenes among them.
+	Slots           [][]drug.Drug `json:"-"`
+	SlotTargetGenes [][]string    `json:"-"`
+	// IsRemainder is set only in the row OtherName of a regimen list.
+	IsRemainder bool `json:"-"`
 
 	// Vocabulary is set by NewDefinition. Without it, the rules know only the built-in cancer types.
 	Vocabulary *vocabulary.Vocabulary

@@ -1,0 +1,28 @@
+package definition
+
+import (
+	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/regimen"
+)
+
+// GetRegimenLists returns the network's own lists, or else the built-in ones.
+func (d *Definition) GetRegimenLists() *regimen.Lists {
+	if d.OwnRegimens != nil {
+		return d.OwnRegimens
+	}
+	return regimen.LoadBuiltin()
+}
+
+// FindRegimenList returns the list for a profile that matches cancerType, which can be empty.
+func (d *Definition) FindRegimenList(cancerType string) *regimen.List {
+	return d.GetRegimenLists().FindList(d.Vocabulary.Lineage(cancerType))
+}
+
+// ListRows returns the therapies that the packets for the canonical profile p count. The caller must not modify them.
+func (d *Definition) ListRows(p profile.Profile) []eligibility.Therapy {
+	if p.IsRegimenLevel() {
+		return d.FindRegimenList(p.CancerType).Rows
+	}
+	return d.Therapies
+}
