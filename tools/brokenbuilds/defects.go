@@ -100,7 +100,7 @@ var defects = []defect{
 	{
 		name: "ignored-shedding", promise: "closing",
 		// The entry saves an answer that a shed site could change.
-		bug: []patch{{"internal/coordinator/entry/closing.go", "!decision.ShedCouldChangeResult", "true"}},
+		bug: []patch{{"internal/coordinator/entry/wait_rule.go", "!decision.ShedCouldChangeResult", "true"}},
 	},
 	{
 		name: "timeout-while-waiting-for-store", promise: "load",

@@ -1,0 +1,59 @@
+package entry
+
+import (
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/gather"
+)
+
+// MinFirstRound is how long a query waits for a site that has only just become late. The most distant
+// regions take that long anyway, and on a fast network it keeps scheduling noise from omitting sites.
+const MinFirstRound = 125 * time.Millisecond
+
+// getOverdueTime returns when the planned relays should have reported the sites that still lack a status.
+func (q *Query) getOverdueTime() (overdueAt time.Duration) {
+	for index := range q.routes.plans {
+		sent := &q.requests[index]
+		if dueAt := sent.sentAt + sent.relay.getTimeout(); q.unreportedCount > 0 && sent.sentAt != 0 && dueAt > overdueAt &&
+			slices.ContainsFunc(sent.siteIndexes, func(siteIndex int) bool { return !q.sites[siteIndex].isReported }) {
+			overdueAt = dueAt
+		}
+	}
+	// A request to another relay must leave its sites the time that a timeout requires.
+	return min(overdueAt, q.startedAt+(q.getDeadline()-q.startedAt)/8)
+}
+
+// isReceivingBacklog reports whether over 3% of the sites are outstanding and replies keep arriving. Closing then would
+// omit many patients, and a survey for each response would raise the cost of a query just when the processor is short.
+func (q *Query) isReceivingBacklog(now time.Duration) bool {
+	return now < min(q.nextReplyDueAt, q.getDeadline()) && 32*(q.expectedReplyCount-q.repliedCount) > len(q.sites) && (q.isWaiting || q.unreportedCount > 0)
+}
+
+func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
+	deadline, nextCheckAt := q.getDeadline(), now+2*gather.RetransmissionGrace
+	if now < min(sites.firstRoundEndsAt, deadline) {
+		return Progress{WakeAt: min(sites.firstRoundEndsAt, nextCheckAt)}
+	}
+	decision, closedBy := q.gather.TryClose(now >= deadline)
+	lacksBound := false
+	if decision == nil && 2*q.repliedCount >= len(q.sites) || decision != nil && (!decision.HasFigures() || decision.MissingCouldChangeTop) {
+		// Below the site coverage, a lower bound would not change the result.
+		lacksBound = m.requestBounds(q, now) && decision != nil && decision.SiteCoverage >= answer.RequiredSiteCoverage
+	}
+	// A final status may be a little late. The save keeps most of its quarter of the timeout.
+	switch statusDeadline := deadline + q.Timeout/16; {
+	case closedBy != "" && !decision.ShedCouldChangeResult && !lacksBound:
+		return Progress{ClosedBy: closedBy}
+	case now >= deadline && now < statusDeadline && sites.expectsStatus:
+		return Progress{WakeAt: statusDeadline}
+	case now >= deadline || !sites.canChange && !lacksBound:
+		return Progress{Err: m.explainFailure(q, sites, now)}
+	}
+	// A query that only waits for a few late sites is no load.
+	if q.isWaiting = true; !sites.hasBacklog && sites.unresolvedCount <= q.repliedCount {
+		m.returnCredit(q, true, now)
+	}
+	return Progress{WakeAt: nextCheckAt}
+}
