@@ -138,6 +138,7 @@ func assessRegimen(components []evaluation) Assessment {
 		if regimen.Standing.IsRankable() {
 			regimen.appendNote(part.Note)
 			regimen.RequiredFor, regimen.UnstatedFinding = cmp.Or(regimen.RequiredFor, part.RequiredFor), cmp.Or(regimen.UnstatedFinding, part.UnstatedFinding)
+			regimen.UnconfirmedFinding = cmp.Or(regimen.UnconfirmedFinding, part.UnconfirmedFinding)
 		}
 	}
 	return regimen

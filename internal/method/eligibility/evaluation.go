@@ -106,9 +106,13 @@ func (e *evaluation) isSelected() bool { return e.selected != 0 }
 
 func (e *evaluation) isStandard() bool { return e.standard != 0 }
 
+func (e *evaluation) getIndicatedMembers() memberSet {
+	return cmp.Or(e.selected, e.standard, e.majority, e.getAllMembers())
+}
+
 // assessComponent starts from the members that are given for such a tumor, and removes those that a failure or a negative predictor bars.
 func (e *evaluation) assessComponent() (assessment Assessment) {
-	indicated := cmp.Or(e.selected, e.standard, e.majority, e.getAllMembers())
+	indicated := e.getIndicatedMembers()
 	failed, failedNames := e.findFailedMembers()
 	predicted, predictorNote := e.findPredictedMembers(indicated &^ failed)
 	switch available := indicated &^ failed &^ predicted; {
@@ -122,13 +126,13 @@ func (e *evaluation) assessComponent() (assessment Assessment) {
 		assessment = Assessment{Standing: StandingNegativePredictor, Note: predictorNote}
 	default:
 		assessment = e.assessCohort()
-		if required, isUnmet := e.findUnmetResult(available, func(r boundRule) bool { return !r.IsPresumed }); isUnmet && assessment.Standing.IsRankable() {
+		if required, isUnmet := e.findUnmetResult(available, false); isUnmet && assessment.Standing.IsRankable() {
 			assessment = describeUnmetResult(required)
 		} else {
 			e.setRequirement(&assessment, available, failedNames)
 		}
-		if decisive, isUnmet := e.findUnmetResult(available, func(r boundRule) bool { return r.IsPreferred }); isUnmet && assessment.Standing.IsRankable() {
-			assessment.UnconfirmedFinding = decisive.Findings[0].String()
+		if assessment.Standing.IsRankable() {
+			assessment.UnconfirmedFinding = e.findUnconfirmedFinding(available)
 		}
 		e.setUnstatedFinding(&assessment)
 		e.setCombination(&assessment, available)
@@ -142,12 +146,36 @@ func (e *evaluation) isContinuedBeside(partner Therapy, backbone boundRule) bool
 	return e.isRowFor(backbone) && backbone.appliesTo(e.patient) && (len(backbone.Partners) == 0 || partner.hasPartner(backbone))
 }
 
-// findUnmetResult returns a selected rule by which each available member needs a result that the profile lacks.
+// findUnmetResult returns a rule with the given IsPresumed by which each available member needs a result that the profile lacks.
 // The counted patients were selected by that result, whether or not their records have it.
-func (e *evaluation) findUnmetResult(available memberSet, isSelected func(boundRule) bool) (boundRule, bool) {
+func (e *evaluation) findUnmetResult(available memberSet, isPresumed bool) (boundRule, bool) {
 	return findFirst(e.requiredResults, func(required boundRule) bool {
-		return isSelected(required) && available&^required.covered == 0 && required.isUnmetBy(e.patient)
+		return required.IsPresumed == isPresumed && available&^required.covered == 0 && required.isUnmetBy(e.patient)
 	})
+}
+
+// findUnconfirmedFinding returns a result that the available members need, and that the profile neither states nor implies, or "".
+func (e *evaluation) findUnconfirmedFinding(available memberSet) string {
+	if required, isUnmet := e.findUnmetResult(available, true); isUnmet {
+		return required.Findings[0].String()
+	}
+	// An earlier drug of the class was given for that result.
+	if slices.ContainsFunc(e.patient.failedDrugs, func(prior drug.Drug) bool { return prior.Class == e.members[0].Class }) {
+		return ""
+	}
+	// A presumed result of the cancer type also knows what implies it, so it replaces the prerequisites.
+	hasPresumedResult := slices.ContainsFunc(e.requiredResults, func(r boundRule) bool { return r.IsPresumed && r.containsType(e.patient) })
+	if !hasPresumedResult && e.lacksPrerequisite() {
+		return e.therapy.joinPrerequisites()
+	}
+	isConfirmed := func(use boundRule) bool { return slices.ContainsFunc(e.patient.findings, use.namesFinding) }
+	if !e.isSelected() || e.isStandard() || slices.ContainsFunc(e.uses, isConfirmed) {
+		return ""
+	}
+	// A gene alone, or its exon, can be the variant of a use without being so for certain.
+	use, _ := findFirst(e.uses, func(use boundRule) bool { return use.canNameFinding(e.target, nil) })
+	variant, _ := findFirst(use.Findings, func(f ruleFinding) bool { return overlapsGene(f.Gene, e.target.Gene) })
+	return variant.String()
 }
 
 func describeUnmetResult(required boundRule) Assessment {

@@ -13,7 +13,7 @@ import (
 )
 
 // RulesVersion identifies rules.toml and its evaluation. The packets document records it beside the assessments.
-const RulesVersion = "3"
+const RulesVersion = "4"
 
 //go:embed rules.toml
 var rulesText string

@@ -154,28 +154,9 @@ func (e *evaluation) reportPrerequisites(addWarning warningSink, isRanked bool) 
 	case e.isRuledOut():
 		addWarning(WarningPrerequisiteNotMet, "", "%s is not ranked: it requires %s, which the profile contradicts.", t.Name, t.joinPrerequisites())
 	case !isRanked:
-	case e.lacksPrerequisite():
-		addWarning(WarningPrerequisiteUnconfirmed, "",
-			"%s has the prerequisite %s, which the profile does not state. Add the result as a finding.", t.Name, t.joinPrerequisites())
 	default:
-		e.reportPresumedResults(addWarning)
-	}
-}
-
-// reportPresumedResults reports the results that a ranked component needs, and that the profile leaves open.
-func (e *evaluation) reportPresumedResults(addWarning warningSink) {
-	const format = "Here %s is only for %s, which the profile does not confirm. Add the result as a finding."
-	for _, required := range e.requiredResults {
-		if required.IsPresumed && required.isUnmetBy(e.patient) {
-			addWarning(WarningPrerequisiteUnconfirmed, "", format, e.therapy.Name, required.Tumors)
+		if finding := e.findUnconfirmedFinding(e.getIndicatedMembers()); finding != "" {
+			addWarning(WarningPrerequisiteUnconfirmed, "", "%s needs %s, which the profile does not state. Add the result as a finding.", t.Name, finding)
 		}
 	}
-	isConfirmed := func(use boundRule) bool { return slices.ContainsFunc(e.patient.findings, use.namesFinding) }
-	if !e.isSelected() || slices.ContainsFunc(e.uses, isConfirmed) {
-		return
-	}
-	// A gene alone, or its codon, can be the variant of a use without being so for certain.
-	use, _ := findFirst(e.uses, func(use boundRule) bool { return use.canNameFinding(e.target, nil) })
-	variant, _ := findFirst(use.Findings, func(f ruleFinding) bool { return overlapsGene(f.Gene, e.target.Gene) })
-	addWarning(WarningPrerequisiteUnconfirmed, variant.Gene, format, e.therapy.Name, "certain variants, such as "+variant.String())
 }
