@@ -180,7 +180,7 @@ func TestAuthenticationCountsAgainstTheDeadlineAndAFailureHasTimings(t *testing.
 			if elapsed := time.Since(startedAt); elapsed > client.MaxTimeout {
 				t.Errorf("%s took %v", route, elapsed)
 			}
-			if route == postQuery && (len(failures) != 1 || failures[0].QueryID != "failed" || failures[0].TotalMS != 2950) {
+			if route == postQuery && (len(failures) != 1 || failures[0].QueryID != "failed" || failures[0].TotalMS != 2900) {
 				t.Errorf("the recorded failures are %+v", failures)
 			}
 			time.Sleep(time.Second)

@@ -214,7 +214,7 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 		}
 		if !rule.asksSites { // the others have their own deadlines
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, client.MaxTimeout-getCaller(ctx).authenticationTime)
+			ctx, cancel = context.WithTimeout(ctx, subtractResponseMargin(client.MaxTimeout)-getCaller(ctx).authenticationTime)
 			defer cancel()
 		}
 		output, err := handler(ctx, input)

@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// consultationTimeout leaves time to send the response within client.MaxTimeout of the request's arrival.
-	consultationTimeout = client.MaxTimeout - responseMargin
 	// minPartGatherTime keeps a part that starts late from saving an answer without a slow site. It is below
 	// a query's 2 s, so that a repeated request has time to read the saved parts first.
 	minPartGatherTime = 1500 * time.Millisecond
@@ -52,7 +50,7 @@ func (s *server) registerConsultationOperations() {
 }
 
 func (s *server) submitConsultation(ctx context.Context, input *struct{ Body consultationRequest }) (*consultationOutput, error) {
-	deadline := getCaller(ctx).receivedAt.Add(consultationTimeout)
+	deadline := getCaller(ctx).receivedAt.Add(subtractResponseMargin(client.MaxTimeout))
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var listing sync.WaitGroup
@@ -117,8 +115,6 @@ func (s *server) submitPart(ctx context.Context, queryID string, input profileIn
 }
 
 func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consultationOutput, error) {
-	ctx, cancel := context.WithTimeout(ctx, consultationTimeout)
-	defer cancel()
 	exact, err := s.readRecord(ctx, input.QueryID, "answer")
 	if err != nil {
 		return nil, err

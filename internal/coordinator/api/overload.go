@@ -2,12 +2,14 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
 	"slices"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/backend"
 )
 
 // encodedRefusal is the response to every query that is refused for cause.
@@ -18,7 +20,7 @@ type encodedRefusal struct {
 	body   []byte
 }
 
-// refuseExcessQuery responds to a query for which the backend has no capacity, before routing, authentication and parsing.
+// refuseExcessQuery responds to a query that the backend would refuse, before routing, authentication and parsing.
 func (s *server) refuseExcessQuery(w http.ResponseWriter, request *http.Request) (isRefused bool) {
 	if request.Method != http.MethodPost || !slices.Contains(s.queryPaths, request.URL.Path) {
 		return false
@@ -32,7 +34,9 @@ func (s *server) refuseExcessQuery(w http.ResponseWriter, request *http.Request)
 		response := s.convertError(err)
 		refusal = &encodedRefusal{cause: err.Error(), status: response.Status, header: response.GetHeaders()}
 		refusal.header.Set("Content-Type", problemContentType)
-		refusal.header.Set(client.OverloadHeader, "1")
+		if errors.Is(err, backend.ErrOverloaded) {
+			refusal.header.Set(client.OverloadHeader, "1")
+		}
 		refusal.body, _ = json.Marshal(response) // a problem has only strings and numbers
 		s.lastRefusal.Store(refusal)
 	}

@@ -21,8 +21,8 @@ import (
 // packetsDocumentName is the readlog.Read.Document of an answer's packets.
 const packetsDocumentName = "packets"
 
-// responseMargin is the time before a request's deadline that is left for sending the response.
-const responseMargin = 50 * time.Millisecond
+// subtractResponseMargin returns the part of a request's timeout that is not left for sending the response: 2.9 s of 3.
+func subtractResponseMargin(timeout time.Duration) time.Duration { return timeout - timeout/30 }
 
 type queryPath struct {
 	QueryID string `path:"query_id" pattern:"^[A-Za-z0-9._:-]+$" maxLength:"128"`
@@ -82,7 +82,7 @@ func (s *server) registerQueryOperations() {
 func (s *server) submitQuery(ctx context.Context, input *submission) (*documentOutput, error) {
 	startedAt := time.Now().Add(-getCaller(ctx).authenticationTime)
 	query := backend.Query{
-		Principal: getSession(ctx).Principal, Definition: s.GetDefinitions().Active, Timeout: client.MaxTimeout,
+		Principal: getSession(ctx).Principal, Definition: s.GetDefinitions().Active, Timeout: subtractResponseMargin(client.MaxTimeout),
 		RequestDigest: input.Body.Profile.computeDigest(), Phases: &timing.Phases{},
 	}
 	if input.SourceDigest != "" {
@@ -97,7 +97,7 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 		query.ID = client.NewQueryID()
 	}
 	if input.Body.TimeoutMS != nil {
-		query.Timeout = time.Duration(*input.Body.TimeoutMS) * time.Millisecond
+		query.Timeout = subtractResponseMargin(time.Duration(*input.Body.TimeoutMS) * time.Millisecond)
 	}
 	lookupContext, cancel := context.WithDeadline(ctx, startedAt.Add(query.Timeout))
 	defer cancel()
@@ -155,13 +155,10 @@ func (s *server) submitWithinLimits(ctx context.Context, query backend.Query) (*
 	deadline := now.Add(query.Timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	admissionDeadline := deadline.Add(-min(responseMargin, query.Timeout/10))
-	admissionContext, cancelAdmission := context.WithDeadline(ctx, admissionDeadline)
-	defer cancelAdmission()
-	err := s.limiter.Admit(admissionContext, query.Principal.Requester(), quota.FormatProfileKey(query.Profile))
+	err := s.limiter.Admit(ctx, query.Principal.Requester(), quota.FormatProfileKey(query.Profile))
 	if _, isExceeded := errors.AsType[*quota.ExceededError](err); isExceeded {
 		// A saved answer discloses nothing new, so the limit does not apply to it.
-		if record, getError := s.Backend.Get(admissionContext, query.ID); !errors.Is(getError, backend.ErrNotFound) {
+		if record, getError := s.Backend.Get(ctx, query.ID); !errors.Is(getError, backend.ErrNotFound) {
 			return record, getError
 		}
 		return nil, err
@@ -173,10 +170,7 @@ func (s *server) submitWithinLimits(ctx context.Context, query backend.Query) (*
 		}
 		return nil, markUnavailable(err)
 	}
-	if time.Since(now) > query.Timeout/2 { // The backend may need all of the remaining time.
-		deadline = admissionDeadline
-	}
-	query.Timeout, query.Phases[timing.PhaseQuota] = time.Until(deadline), time.Since(now)
+	query.Timeout, query.Phases[timing.PhaseQuota] = max(time.Until(deadline), time.Millisecond), time.Since(now)
 	return s.Backend.Submit(ctx, query)
 }
 

@@ -61,7 +61,7 @@ func checkDefaultsAndTimeout(t *testing.T) {
 	for _, query := range f.backend.scattered {
 		actual = append(actual, fmt.Sprint(query.ID[:2], " ", query.Profile.Key(), " ", query.Timeout))
 	}
-	if expected := []string{"q- LUAD||IV|2 3s", "q- |CATALOGED1|| 1.5s", "q- GB||| 3s"}; !slices.Equal(actual, expected) {
+	if expected := []string{"q- LUAD||IV|2 2.9s", "q- |CATALOGED1|| 1.45s", "q- GB||| 2.9s"}; !slices.Equal(actual, expected) {
 		t.Errorf("queries are %q, expected %q", actual, expected)
 	}
 }
@@ -138,7 +138,7 @@ func TestBackendFailureIsNeverNotFound(t *testing.T) {
 
 func TestFullCoordinatorRefusesBeforeItReadsTheRequest(t *testing.T) {
 	f := newFixture(t, config.Network{})
-	f.backend.capacityErr = fmt.Errorf("%w: window is full", backend.ErrUnavailable)
+	f.backend.capacityErr = fmt.Errorf("%w: window is full", backend.ErrOverloaded)
 	if response := f.expect(503, f.clinician, postQuery, "not JSON", "window is full"); response.Header().Get("Retry-After") != "1" || response.Header().Get(client.OverloadHeader) == "" {
 		t.Errorf("the headers are %v", response.Header())
 	}

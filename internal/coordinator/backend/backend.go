@@ -4,6 +4,7 @@ package backend
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ var (
 	ErrNotFound = errors.New("no answer is saved under this query id")
 	// ErrUnavailable wraps a temporary failure, after which the client retries with the same query id.
 	ErrUnavailable = errors.New("temporarily unavailable")
+	// ErrOverloaded is the ErrUnavailable of a query for which the backend had no capacity.
+	ErrOverloaded = fmt.Errorf("%w", ErrUnavailable)
 )
 
 // Query is an authorized request with a canonical profile.

@@ -49,7 +49,8 @@ type Entry struct {
 	savedIDs   savedIDs
 	knownGenes *lru.Cache[string, struct{}]
 	// readSlots admits reads, which slow sites must not delay.
-	readSlots chan struct{}
+	readSlots    chan struct{}
+	availability *availability
 
 	mutex   sync.Mutex
 	machine *Machine
@@ -61,7 +62,7 @@ type Entry struct {
 func Start(ctx context.Context, options Options) *Entry {
 	e := &Entry{
 		Options: options, conns: map[mesh.Conn]*RelayConn{}, probes: map[string]peerProbe{},
-		startedAt: time.Now(), readSlots: make(chan struct{}, maxRequestCount),
+		startedAt: time.Now(), readSlots: make(chan struct{}, maxRequestCount), availability: newAvailability(),
 	}
 	e.knownGenes, _ = lru.New[string, struct{}](geneCacheSize) // fails only for a size below 1
 	log := rate.Sometimes{Interval: 10 * time.Second}
@@ -82,6 +83,7 @@ func Start(ctx context.Context, options Options) *Entry {
 			}
 			e.machine.detectCutOff(e.Mirror.GetRoster(), now)
 			e.askWitnesses(ctx, now)
+			e.availability.recordPoll(findOutageCause(e.Mirror.GetStoreDelay(), e.machine.areMostRelaysSilent(now)))
 		})
 	})
 	return e

@@ -24,6 +24,9 @@ const (
 
 // CheckCapacity returns the error with which Submit would refuse a query at once, or nil.
 func (e *Entry) CheckCapacity() error {
+	if err := e.checkAvailability(); err != nil {
+		return e.failQuery(resultUnavailable, err)
+	}
 	if err := callMachine(e, e.machine.CheckCapacity); err != nil {
 		return e.failQuery(resultOverloaded, err)
 	}
@@ -32,13 +35,16 @@ func (e *Entry) CheckCapacity() error {
 
 func (e *Entry) failQuery(result string, cause error) error {
 	e.metrics.countResult(result)
+	if result == resultOverloaded {
+		return fmt.Errorf("%w: %w", backend.ErrOverloaded, cause)
+	}
 	return fmt.Errorf("%w: %w", backend.ErrUnavailable, cause)
 }
 
 // Submit returns the answer that is saved under the query's id, and computes and saves one if there is none.
-func (e *Entry) Submit(ctx context.Context, submitted backend.Query) (record *answer.Record, err error) {
-	ctx, cancel := context.WithTimeout(ctx, submitted.Timeout)
-	defer cancel()
+func (e *Entry) Submit(clientContext context.Context, submitted backend.Query) (record *answer.Record, err error) {
+	ctx, finish := e.startRequest(clientContext, submitted.Timeout)
+	defer func() { err = finish(err) }()
 	// Asking the sites would spend their budget on packets that cannot be saved.
 	if e.savedIDs.contains(submitted.ID) {
 		if record, err := e.Get(ctx, submitted.ID); !errors.Is(err, backend.ErrNotFound) {
@@ -55,7 +61,7 @@ func (e *Entry) Submit(ctx context.Context, submitted backend.Query) (record *an
 	if err := callMachine(e, func(now time.Duration) error { return e.machine.Admit(q, now) }); err != nil {
 		return nil, e.failQuery(resultOverloaded, err)
 	}
-	defer func() { e.finishQuery(q, record, errors.Is(ctx.Err(), context.Canceled)) }()
+	defer func() { e.finishQuery(q, record, errors.Is(clientContext.Err(), context.Canceled)) }()
 	select {
 	case <-notified:
 	case <-ctx.Done():
@@ -180,15 +186,15 @@ func (e *Entry) GetOrFence(ctx context.Context, queryID string) (*answer.Record,
 	return e.readAnswer(ctx, queryID, e.Store.GetOrFence)
 }
 
-func (e *Entry) readAnswer(ctx context.Context, queryID string, getValue func(context.Context, string) (kv.Value, error)) (*answer.Record, error) {
+func (e *Entry) readAnswer(ctx context.Context, queryID string, getValue func(context.Context, string) (kv.Value, error)) (_ *answer.Record, err error) {
 	select {
 	case e.readSlots <- struct{}{}:
 		defer func() { <-e.readSlots }()
 	default:
 		return nil, fmt.Errorf("%w: %w", backend.ErrUnavailable, errRequestLimit)
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
+	ctx, finish := e.startRequest(ctx, readTimeout)
+	defer func() { err = finish(err) }()
 	saved, err := getValue(ctx, answerKeyPrefix+queryID)
 	if errors.Is(err, kv.ErrNotFound) {
 		return nil, backend.ErrNotFound

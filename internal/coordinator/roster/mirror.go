@@ -36,6 +36,9 @@ type Mirror struct {
 	mutex         sync.Mutex
 	syncedAt      time.Time
 	outageEndedAt time.Time
+	// unansweredSince is since when reads of the directory have been pending without a reply, or zero.
+	unansweredSince  time.Time
+	pendingReadCount int
 }
 
 // snapshot is a roster that holds every registration in source.
@@ -69,14 +72,38 @@ func (m *Mirror) GetTimeSinceOutage() time.Duration {
 	return time.Since(m.outageEndedAt)
 }
 
-func (m *Mirror) syncDirectory(ctx context.Context) (*kv.Directory, error) {
-	directory, err := m.store.SyncDirectory(ctx)
-	if err != nil {
-		return nil, err
+// GetStoreDelay returns for how long the store has answered none of the mirror's reads.
+func (m *Mirror) GetStoreDelay() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.unansweredSince.IsZero() {
+		return 0
 	}
+	return time.Since(m.unansweredSince)
+}
+
+func (m *Mirror) syncDirectory(ctx context.Context) (*kv.Directory, error) {
+	m.mutex.Lock()
+	m.pendingReadCount++
+	if m.unansweredSince.IsZero() {
+		m.unansweredSince = time.Now()
+	}
+	m.mutex.Unlock()
+	directory, err := m.store.SyncDirectory(ctx)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
+	m.pendingReadCount--
+	if err == nil {
+		m.unansweredSince = now
+	}
+	// A read that its caller abandoned early says nothing about the store.
+	if m.pendingReadCount == 0 && now.Sub(m.unansweredSince) < pollInterval {
+		m.unansweredSince = time.Time{}
+	}
+	if err != nil {
+		return nil, err
+	}
 	if now.Sub(m.syncedAt) >= minOutageDuration {
 		m.outageEndedAt = now
 	}
@@ -117,7 +144,7 @@ func (m *Mirror) Run(ctx context.Context, onChange func(*Roster)) {
 		case directory = <-m.offers:
 		case <-poll.C:
 		}
-		previous, wasLoaded := m.GetRoster(), m.IsLoaded()
+		previous, wasLoaded, startedAt := m.GetRoster(), m.IsLoaded(), time.Now()
 		if err := m.load(ctx, directory); err != nil {
 			if ctx.Err() == nil {
 				m.logger.Warn("roster is not current", "error", err)
@@ -126,7 +153,7 @@ func (m *Mirror) Run(ctx context.Context, onChange func(*Roster)) {
 		} else if roster := m.GetRoster(); roster != previous || !wasLoaded {
 			onChange(roster)
 		}
-		poll.Reset(pollInterval)
+		poll.Reset(pollInterval - time.Since(startedAt))
 	}
 }
 
