@@ -56,15 +56,24 @@ An export without a death withheld `alive_12m` from 11 courses with short follow
 Without a mapping, that withholds the endpoint at 41 TCGA sites, with 136 of 5,794 courses, all successes. With the declaration, every count equals the reference.
 We did not exempt an export whose patients were all seen after the landmark, because an export that omits deceased patients looks the same.
 
-For `no_next_treatment_6m` we measured two ways to delete the remaining thresholds, on the 6,041 courses of the 157 TCGA sites.
+For `no_next_treatment_6m` we measured three ways to delete the remaining thresholds, on the 6,041 courses of the 157 TCGA sites.
 
 | an export without deaths needs the declaration | sites withheld | their courses | successes |
 |---|---|---|---|
 | always | 35 | 164 | 147 |
 | if over 15% of its successes end before the landmark | 7 | 64 | 55 |
-| the same, from 20 such courses or 3 in stage IV (kept) | 0 | 0 | 0 |
+| the same, from 20 such courses or 3 in stage IV | 0 | 0 | 0 |
+| if an omitted death would make any course a failure (chosen) | 17 | 112 | 96 |
 
-Unlike `alive_12m`, this endpoint has failures without any death, and both alternatives change right counts of ordinary files. A small export that omits its deaths therefore still overstates it.
+We first kept the thresholds, because the alternatives change right counts of ordinary files. A small export that omitted its deaths then overstated the endpoint, and
+[no rule on the content](bugs/bug-small-export-without-deaths.md) can tell it from a complete one. The chosen rule asks exactly where the answer changes an outcome, and costs 1.9% of the courses until
+the sites declare. It does not detect an export that omits its deceased patients and has followed all others to the landmark.
+
+## Unknown headings
+
+An unread column can say that a course was given elsewhere. Each unread heading is now an item of `[headings]`, and a note of every import until it is resolved.
+It counts toward no limit, because most extra columns are harmless and an ordinary file must import. Guessing from the heading would need a word list,
+and a column of yes and no is as often a smoker's flag.
 
 ## Size
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -9,6 +10,7 @@ import (
 
 	"tolvera.example/oncopool/internal/ingest/importer"
 	"tolvera.example/oncopool/internal/ingest/mapping"
+	"tolvera.example/oncopool/internal/ingest/review"
 )
 
 func init() {
@@ -27,6 +29,16 @@ func init() {
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
 	reviewPath := command.Flags().String("review", "", "mapping `file` to use, and to create or extend with the unresolved terms")
 	command.MarkFlagsMutuallyExclusive("mapping", "review")
+	updateReviewFile := func(entries []review.Entry) error {
+		if *reviewPath == "" {
+			return nil
+		}
+		addedCount, err := mapping.UpdateReviewFile(*reviewPath, entries, options.Definition)
+		if err == nil {
+			command.PrintErrf("Review items added to %s: %d\n", *reviewPath, addedCount)
+		}
+		return err
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.Definition, err = loadDefinition(); err != nil {
 			return err
@@ -37,6 +49,9 @@ func init() {
 		bar := newImportProgressBar(command.Context(), &options, 100)
 		result, err := importer.Read(arguments[0], options)
 		_ = bar.Clear()
+		if headerErr, isHeaderError := errors.AsType[*importer.HeaderError](err); isHeaderError {
+			return errors.Join(err, updateReviewFile(headerErr.ReviewEntries))
+		}
 		if err != nil {
 			return err
 		}
@@ -46,11 +61,8 @@ func init() {
 		} else {
 			report.WriteText(command.OutOrStdout())
 		}
-		if err == nil && *reviewPath != "" {
-			var addedCount int
-			if addedCount, err = mapping.UpdateReviewFile(*reviewPath, report.ReviewItems, options.Definition); err == nil {
-				command.PrintErrf("Review items added to %s: %d\n", *reviewPath, addedCount)
-			}
+		if err == nil {
+			err = updateReviewFile(report.ReviewItems)
 		}
 		// A study or FHIR export is expected to need a mapping at first, so only its report says so.
 		if err == nil && !report.CanImport && (result.Format == importer.FormatCSV || len(result.Errors) > 0 && len(result.MissingMappings) == 0) {

@@ -37,6 +37,7 @@ func readCSV(input io.Reader, fileSize int64, terms *mapping.Mapping, result *Re
 	if err != nil {
 		return err
 	}
+	header.reportUnreadHeadings(terms, result)
 	meanRowSize := max(len(head)/(1+bytes.Count(head, []byte("\n"))), minRowSize)
 	table := newCourseTable("", header.columns, int(min(fileSize/int64(meanRowSize)*9/8, cohort.MaxCourseCount)), terms, result)
 	_, _ = buffered.Discard(header.bodyOffset) // the bytes are buffered
@@ -78,7 +79,7 @@ func findCSVLayout(head []byte, terms *mapping.Mapping) (*layout, error) {
 	if len(bytes.TrimSpace(head)) == 0 {
 		return nil, fmt.Errorf("file is empty, expected the header %s", expectedHeader)
 	}
-	best, row, offset := newEmptyLayout(), 0, 0
+	best, row, offset := newEmptyLayout(terms), 0, 0
 	for line := range bytes.Lines(head) {
 		if row++; row > maxHeaderRow || best.err == nil {
 			break

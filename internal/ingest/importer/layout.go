@@ -24,6 +24,8 @@ type layout struct {
 	positions    [columnCount]int
 	columns      columnSet
 	foundCount   int
+	// unreadHeadings lists the headings that name no column of a case file.
+	unreadHeadings []string
 	// err says why the header is not complete.
 	err error
 	// separator and bodyOffset apply to CSV.
@@ -32,9 +34,21 @@ type layout struct {
 }
 
 // newEmptyLayout returns the result for a file without a header. Its error does not quote a row, which is a patient's.
-func newEmptyLayout() *layout {
-	return &layout{err: fmt.Errorf("no header in the first %d rows, expected %s; if the file is not UTF-8 CSV or .xlsx, save it as one, and name other columns in [columns] of a mapping file",
-		maxHeaderRow, expectedHeader)}
+func newEmptyLayout(terms *mapping.Mapping) *layout {
+	message := fmt.Sprintf("no header in the first %d rows, expected %s; if the file is not UTF-8 CSV or .xlsx, save it as one, "+
+		"and name other columns in [columns] of a mapping file", maxHeaderRow, expectedHeader)
+	return &layout{err: newHeaderError(message, new(columnSet).listMissingColumns(terms), nil)}
+}
+
+// listMissingColumns returns the columns that a case file with the columns c also needs.
+func (c *columnSet) listMissingColumns(terms *mapping.Mapping) (missingColumns []int) {
+	for column, name := range mapping.ColumnNames {
+		isRequired := c.requiresColumn(column) || terms.Columns[name] != ""
+		if isRequired && !c[column] && !isDeclaredAbsent(terms, column) {
+			missingColumns = append(missingColumns, column)
+		}
+	}
+	return missingColumns
 }
 
 // newLayout matches the candidate header on the given row with the case file's columns.
@@ -48,15 +62,15 @@ func newLayout(header []string, row int, terms *mapping.Mapping) *layout {
 			l.foundCount++
 		}
 	}
-	var missingNames []string
-	for column, name := range mapping.ColumnNames {
-		if isRequired := l.columns.requiresColumn(column) || terms.Columns[name] != ""; isRequired && !l.columns[column] && !isDeclaredAbsent(terms, column) {
+	l.unreadHeadings = l.listUnreadHeadings(header, terms)
+	if missingColumns := l.columns.listMissingColumns(terms); len(missingColumns) > 0 {
+		var missingNames []string
+		for _, column := range missingColumns {
 			missingNames = append(missingNames, strconv.Quote(listColumnNames(terms, column)[0]))
 		}
-	}
-	if len(missingNames) > 0 {
-		l.err = fmt.Errorf(`the header lacks %s, expected %s; [columns] in a mapping file can name another column, or "" for none`,
+		message := fmt.Sprintf(`the header lacks %s, expected %s; [columns] in a mapping file can name another column, or "" for none`,
 			strings.Join(missingNames, ", "), expectedHeader)
+		l.err = newHeaderError(message, missingColumns, l.unreadHeadings)
 	}
 	if l.err != nil {
 		l.err = fmt.Errorf("row %d: %w", row, l.err)

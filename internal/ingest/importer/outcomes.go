@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 
+	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
@@ -17,10 +18,8 @@ var (
 const (
 	// maxPresumedPercent is the share of the successes that short follow-up can reach without a note.
 	maxPresumedPercent = 15
-	// minUnverifiedCount is the number of courses with short follow-up from which an export without any death, or any visit, has an endpoint withheld.
-	minUnverifiedCount = 20
-	// minMetastaticCount replaces it for stage IV, in which an export without any death is much less plausible.
-	minMetastaticCount   = 3
+	// minUnverifiedCount is the number of courses with short follow-up from which an export without any visit has alive_12m withheld.
+	minUnverifiedCount   = 20
 	adviceDeathsComplete = "; the site withholds this endpoint until [dates] deaths_complete = true in the mapping file confirms that every death is recorded"
 )
 
@@ -50,13 +49,12 @@ func (r *Result) completeCourse(course *cohort.Course, followUp timeline.FollowU
 		if result == timeline.PresumedSuccess {
 			r.presumedCounts[index]++
 		}
-		isLost := index == aliveIndex && result == timeline.Undecided && followUp.IsLostEarly()
-		if isLost {
+		if index == aliveIndex && result == timeline.Undecided && followUp.IsLostEarly() {
 			r.lostCount++
 		}
-		if course.Stage == "IV" && (isLost || result == timeline.PresumedSuccess) {
-			r.metastaticShortCounts[index]++
-		}
+	}
+	if followUp.CanDeathChangeNoNextTreatment() {
+		r.deathDependentCount++
 	}
 	if course.Outcomes != (cohort.Outcomes{}) {
 		return ""
@@ -73,7 +71,7 @@ func (r *Result) checkPresumedSuccesses() {
 	const minCount = 100
 	r.checkAbsentDeaths()
 	for index, presumedCount := range r.presumedCounts {
-		if presumedCount == 0 || r.dates.AreDeathsComplete || r.isEndpointUnrecorded[index] {
+		if presumedCount == 0 || bool(r.dates.AreDeathsComplete) || r.isEndpointUnrecorded[index] {
 			continue
 		}
 		successCount := r.countSuccesses(index)
@@ -82,7 +80,7 @@ func (r *Result) checkPresumedSuccesses() {
 		}
 		reason := fmt.Sprintf("%d of %d successes of %s have their last contact before the landmark, so an unrecorded death would count as a success",
 			presumedCount, successCount, profile.Endpoints[index])
-		if presumedCount >= minCount || (presumedCount >= minUnverifiedCount || r.metastaticShortCounts[index] >= minMetastaticCount) && !r.hasRecordedDeath {
+		if presumedCount >= minCount {
 			r.withholdEndpoint(index)
 			reason += adviceDeathsComplete
 		}
@@ -90,12 +88,26 @@ func (r *Result) checkPresumedSuccesses() {
 	}
 }
 
-// checkAbsentDeaths withholds alive_12m if the export neither shows a death nor declares that it would. Only survivors would have an outcome.
+// checkAbsentDeaths withholds each endpoint that an omitted death can change, if the export neither shows a death nor declares that it would.
 func (r *Result) checkAbsentDeaths() {
-	if !r.hasRecordedDeath && !r.dates.AreDeathsComplete && r.countSuccesses(aliveIndex) > 0 {
-		r.withholdEndpoint(aliveIndex)
-		r.addNote("export", fmt.Sprintf("the export has no death, so %s would have only successes%s", profile.EndpointAlive, adviceDeathsComplete))
+	if r.hasRecordedDeath || bool(r.dates.AreDeathsComplete) {
+		return
 	}
+	if r.countSuccesses(aliveIndex) > 0 {
+		r.withholdUntilDeclared(aliveIndex, fmt.Sprintf("the export has no death, so %s would have only successes", profile.EndpointAlive))
+	}
+	if r.deathDependentCount > 0 && r.countSuccesses(noNextTreatmentIndex) > 0 {
+		r.withholdUntilDeclared(noNextTreatmentIndex, fmt.Sprintf(
+			"the export has no death, and an omitted death would be a failure of %s in %s with the last contact before the landmark",
+			profile.EndpointNoNextTreatment, formatCount(r.deathDependentCount, "course")))
+	}
+}
+
+func (r *Result) withholdUntilDeclared(endpointIndex int, reason string) {
+	r.withholdEndpoint(endpointIndex)
+	r.addNote("export", reason+adviceDeathsComplete)
+	hint := `true if the export would show every death, and none has occurred; otherwise "unknown"`
+	r.Review.Add(&review.Item{Table: "dates", Key: "deaths_complete", Hint: hint}, "export", "")
 }
 
 // checkAbsentVisits guards alive_12m in an export that has deaths but lacks visits, so that mostly the dead have an outcome.

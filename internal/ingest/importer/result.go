@@ -77,9 +77,8 @@ type Result struct {
 	hasValidCourse bool
 	// presumedCounts holds the number of successes per endpoint whose follow-up ends before the landmark.
 	presumedCounts [profile.EndpointCount]int
-	// metastaticShortCounts holds the number of stage IV courses per endpoint that have no event, and whose follow-up ends before the landmark.
-	// no_next_treatment_6m counts only successes.
-	metastaticShortCounts [profile.EndpointCount]int
+	// deathDependentCount is the number of courses that an omitted death would make a failure of no_next_treatment_6m.
+	deathDependentCount int
 	// lostCount is the number of courses whose follow-up is too short for alive_12m.
 	lostCount            int
 	hasRecordedDeath     bool

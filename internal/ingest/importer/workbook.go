@@ -65,6 +65,7 @@ func readWorkbook(path string, files *inputFiles, terms *mapping.Mapping, result
 	if err != nil {
 		return err
 	}
+	header.reportUnreadHeadings(terms, result)
 	reader := sheetReader{sheetLayout: header, book: book, table: newCourseTable("", header.columns, len(header.rows), terms, result), unnamedColumns: map[int]bool{}}
 	for index := range header.rows {
 		if err := reader.addSheetRow(&header.rows[index]); err != nil {

@@ -22,7 +22,7 @@ type sheetLayout struct {
 }
 
 func findSheetLayout(sheet *workbook.Sheet, terms *mapping.Mapping) *sheetLayout {
-	best := &sheetLayout{layout: newEmptyLayout(), sheet: sheet}
+	best := &sheetLayout{layout: newEmptyLayout(terms), sheet: sheet}
 	for index, row := range sheet.Rows {
 		if row.Number > maxHeaderRow || best.err == nil {
 			break
@@ -50,7 +50,7 @@ func (s *sheetLayout) findPrecedingColumn(sheetColumn int) int {
 
 // selectCourseSheet returns the one sheet with a complete header. It refuses another sheet that can hold courses, and notes the rest.
 func selectCourseSheet(book *workbook.Workbook, terms *mapping.Mapping, result *Result) (*sheetLayout, error) {
-	best := &sheetLayout{layout: newEmptyLayout()}
+	best := &sheetLayout{layout: newEmptyLayout(terms)}
 	var layouts []*sheetLayout
 	for index := range book.Sheets {
 		candidate := findSheetLayout(&book.Sheets[index], terms)

@@ -18,7 +18,7 @@ type Dates struct {
 	// AreShifted is set if each patient's dates are moved by a secret offset.
 	AreShifted bool `toml:"shifted"`
 	// AreDeathsComplete confirms that every death is recorded, also after the last contact.
-	AreDeathsComplete bool `toml:"deaths_complete"`
+	AreDeathsComplete Declaration `toml:"deaths_complete"`
 }
 
 // maxShiftDayCount is how far into the future a shifted date can lie. Placeholders such as 2999 lie beyond it.
@@ -48,4 +48,20 @@ func (d *Dates) normalizeOrder() error {
 		}
 	}
 	return fmt.Errorf("[dates] order is %q, expected %q, %q or %q", d.Order, timeline.DayFirst, timeline.MonthFirst, timeline.YearFirst)
+}
+
+// Declaration is a TOML boolean that can also be a string, as the value of a review item is.
+type Declaration bool
+
+// UnmarshalText reads "" and "unknown" as false.
+func (d *Declaration) UnmarshalText(text []byte) error {
+	switch Fold(string(text)) {
+	case "true":
+		*d = true
+	case "false", "unknown", "":
+		*d = false
+	default:
+		return fmt.Errorf("value is %.128q, expected true or false", text)
+	}
+	return nil
 }

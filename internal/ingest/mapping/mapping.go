@@ -147,6 +147,9 @@ func Parse(input io.Reader, definition *definition.Definition) (*Mapping, error)
 		err = errors.Join(err, normalizeTable(table.Name, &entries, review.FoldKey, func(text string) (string, error) { return table.normalizeValue(m, text) }))
 		m.entries[table.Name] = entries
 	}
+	if err == nil {
+		err = m.addHeadingsToColumns()
+	}
 	if err != nil {
 		return nil, err
 	}

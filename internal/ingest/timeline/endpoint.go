@@ -57,6 +57,20 @@ func (f *FollowUp) DecideNoNextTreatment() LandmarkResult {
 	return f.decideAtLandmark(noNextTreatmentLandmark, SelectEarlier(f.NextTreatment, f.narrowDeath()))
 }
 
+// CanDeathChangeNoNextTreatment reports whether an unrecorded death would turn no_next_treatment_6m into a failure.
+func (f *FollowUp) CanDeathChangeNoNextTreatment() bool {
+	if f.Death.IsKnown || f.DecideNoNextTreatment() == Failure {
+		return false
+	}
+	deceased := *f
+	deceased.Death = f.Start
+	if f.LastContact.IsKnown {
+		earliestDay := max(f.LastContact.First+1, f.Start.First)
+		deceased.Death = Date{earliestDay, earliestDay, true}
+	}
+	return deceased.DecideNoNextTreatment() == Failure
+}
+
 // DecideAlive returns the result for alive_12m.
 func (f *FollowUp) DecideAlive() LandmarkResult {
 	return f.decideAtLandmark(aliveLandmark, f.narrowDeath())

@@ -56,6 +56,20 @@ func decideOutcomes(fields []string) (outcomes [profile.EndpointCount]outcome, e
 	return [...]outcome{response, decideAtLandmark(182, nextTreatment, death), decideAtLandmark(365, death)}, err
 }
 
+// isOpenAtSixMonths reports whether a death on the day after the row's last contact would change no_next_treatment_6m to a failure.
+func isOpenAtSixMonths(fields []string) bool {
+	deathDay, _ := strconv.Atoi(fields[startColumn])
+	if lastContact, err := strconv.Atoi(fields[lastContactColumn]); err == nil {
+		deathDay = max(deathDay, lastContact+1)
+	}
+	deceased := slices.Clone(fields)
+	deceased[deathColumn] = strconv.Itoa(deathDay)
+	recorded, _ := decideOutcomes(fields) // addRow reports the errors.
+	assumed, _ := decideOutcomes(deceased)
+	index := profile.EndpointNoNextTreatment.Index()
+	return recorded[index] != failure && assumed[index] == failure
+}
+
 // listTherapies returns the indexes of the row's stated therapy, or else of the therapies in its regimen.
 func (c *Cases) listTherapies(stated, regimen string) ([]int, error) {
 	key := [2]string{stated, regimen}

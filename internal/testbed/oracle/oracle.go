@@ -100,7 +100,7 @@ func ReadCases(input io.Reader, definition *definition.Definition, isExcluded fu
 		cases.parsedFields[index] = map[string]parsedField{}
 	}
 	mergedIntoColumn := slices.Index(header, "merged_into")
-	fields, hasDeath := make([]string, len(columns)), false
+	fields, hasDeath, hasOpenCourse := make([]string, len(columns)), false, false
 	for {
 		record, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -115,6 +115,7 @@ func ReadCases(input io.Reader, definition *definition.Definition, isExcluded fu
 			}
 		}
 		hasDeath = hasDeath || fields[deathColumn] != ""
+		hasOpenCourse = hasOpenCourse || !hasDeath && isOpenAtSixMonths(fields)
 		isDeclaration := mergedIntoColumn >= 0 && record[mergedIntoColumn] == "deleted"
 		if isDeclaration || isExcluded != nil && isExcluded(fields[patientColumn]) {
 			continue
@@ -124,9 +125,12 @@ func ReadCases(input io.Reader, definition *definition.Definition, isExcluded fu
 			return nil, fmt.Errorf("row %d: %w", rowNumber, err)
 		}
 	}
-	// A case file without any death has no survival outcome.
+	// A case file without any death has no outcome that an omitted death could change.
 	for index := 0; index < len(cases.rows) && !hasDeath; index++ {
 		cases.rows[index].outcomes[profile.EndpointAlive.Index()] = noOutcome
+		if hasOpenCourse {
+			cases.rows[index].outcomes[profile.EndpointNoNextTreatment.Index()] = noOutcome
+		}
 	}
 	const unknownLineRank = 4
 	slices.SortStableFunc(cases.rows, func(a, b row) int {
