@@ -21,6 +21,7 @@ func newWritePermission(client transport.Identity) acceptor.WritePermission {
 		registerPatterns = []string{
 			"quota/", "recent/", "site/", "coverage/", kv.DirectoryPrefix + "site/", kv.DirectoryPrefix + "auditor-read/" + client.Name, kv.RestoreKey,
 			kv.DirectoryPrefix + "quota-recall/" + client.Name, "timing/", "site-history/" + client.Name, kv.DefinitionKey,
+			"provider-keys/" + client.Name + "/",
 		}
 	case transport.RoleOperator:
 		valuePatterns = []string{"auditor-read/"}

@@ -112,7 +112,7 @@ func TestRestoreDoesNotUndoTokenRevocation(t *testing.T) {
 	node, principal := c.nodes[0], auth.Principal{Subject: "subject", Hospital: "north", Role: auth.RoleClinician}
 	expectResult := func(token string, expectedError error) {
 		t.Helper()
-		authenticator, err := auth.NewAuthenticator(t.Context(), c.newClient(), "", nil, slog.New(slog.DiscardHandler))
+		authenticator, err := auth.NewAuthenticator(t.Context(), c.newClient(), "c0", "", nil, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		require.WaitUntil(t, time.Minute, fmt.Sprint("Authenticate returns ", expectedError), func() bool {
 			_, err := authenticator.Authenticate(t.Context(), token)
@@ -184,7 +184,7 @@ func TestSnapshotsOfMajoritySuspendAccess(t *testing.T) {
 	}
 	c.start(c.nodes...)
 	c.expectSaved("kept")
-	authenticator, err := auth.NewAuthenticator(t.Context(), c.newClient(), "", nil, slog.New(slog.DiscardHandler))
+	authenticator, err := auth.NewAuthenticator(t.Context(), c.newClient(), "c0", "", nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	require.WaitUntil(t, testTimeout, "access is suspended", func() bool {
 		_, err := authenticator.Authenticate(t.Context(), token)

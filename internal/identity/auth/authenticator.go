@@ -37,10 +37,11 @@ const (
 
 // Authenticator checks bearer tokens. It is safe for concurrent use.
 type Authenticator struct {
-	store      kv.Client
-	logger     *slog.Logger
-	fileTokens []TokenRecord
-	issuers    atomic.Pointer[[]*issuer]
+	coordinatorName string
+	store           kv.Client
+	logger          *slog.Logger
+	fileTokens      []TokenRecord
+	issuers         atomic.Pointer[[]*issuer]
 
 	refreshMutex sync.Mutex // orders the writes of snapshot
 	snapshot     atomic.Pointer[registrySnapshot]
@@ -48,8 +49,10 @@ type Authenticator struct {
 
 // NewAuthenticator returns an authenticator for the tokens in tokenFile (which can
 // be empty), in store's registry and from issuers. It follows the registry until ctx is done.
-func NewAuthenticator(ctx context.Context, store kv.Client, tokenFile string, issuers []config.OIDCIssuer, logger *slog.Logger) (*Authenticator, error) {
-	a := &Authenticator{store: store, logger: logger}
+func NewAuthenticator(
+	ctx context.Context, store kv.Client, coordinatorName, tokenFile string, issuers []config.OIDCIssuer, logger *slog.Logger,
+) (*Authenticator, error) {
+	a := &Authenticator{coordinatorName: coordinatorName, store: store, logger: logger}
 	if tokenFile != "" {
 		var err error
 		if a.fileTokens, err = LoadTokenFile(tokenFile); err != nil {
@@ -73,7 +76,7 @@ func (a *Authenticator) SetIssuers(ctx context.Context, issuers []config.OIDCIss
 		if index := slices.IndexFunc(known, func(other *issuer) bool { return other.URL == settings.URL }); index >= 0 {
 			next = &issuer{settings, known[index].providerCache}
 		} else {
-			next = newIssuer(ctx, settings)
+			next = newIssuer(ctx, settings, newStoredKeys(a.store, a.coordinatorName, settings.URL))
 			go next.prefetchProvider()
 		}
 		if _, err := next.readClientSecret(); err != nil {

@@ -20,7 +20,7 @@ var clinician = Principal{Subject: "subject", Hospital: "north", Role: RoleClini
 
 func startAuthenticator(t *testing.T, store kv.Client, tokenFile string, issuers ...config.OIDCIssuer) *Authenticator {
 	t.Helper()
-	authenticator, err := NewAuthenticator(t.Context(), store, tokenFile, issuers, slog.New(slog.DiscardHandler))
+	authenticator, err := NewAuthenticator(t.Context(), store, "c0", tokenFile, issuers, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return authenticator
 }

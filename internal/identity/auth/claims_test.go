@@ -109,7 +109,7 @@ func (c *cancellingTransport) RoundTrip(request *http.Request) (*http.Response, 
 func TestDiscoveryOutlivesTheRequest(t *testing.T) {
 	_, settings := startProvider(t, "north")
 	ctx, cancel := context.WithCancel(t.Context())
-	issuer, transport := newIssuer(t.Context(), settings), &cancellingTransport{cancel: cancel}
+	issuer, transport := newIssuer(t.Context(), settings, newStoredKeys(kvmemory.New(), "c0", settings.URL)), &cancellingTransport{cancel: cancel}
 	issuer.httpClient = &http.Client{Transport: transport}
 	_, _ = issuer.discoverProvider(ctx)
 	require.Value(issuer.discoverProvider(t.Context()))

@@ -39,6 +39,9 @@ type providerCache struct {
 	// provider is discovered in the background, so that one hospital's outage does not stop a coordinator.
 	provider  atomic.Pointer[provider]
 	discovery singleflight.Group
+	// storedKeys stand in for the provider's from when it hasFailed a request until this process hasFetchedKeys.
+	storedKeys                *storedKeys
+	hasFailed, hasFetchedKeys atomic.Bool
 	// lifetime ends the refreshing of the provider's keys.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -50,9 +53,9 @@ type provider struct {
 	keySet   *jwks.Remote
 }
 
-func newIssuer(ctx context.Context, settings config.OIDCIssuer) *issuer {
+func newIssuer(ctx context.Context, settings config.OIDCIssuer, stored *storedKeys) *issuer {
 	ctx, cancel := context.WithCancel(ctx)
-	return &issuer{settings, &providerCache{httpClient: jwks.NewHTTPClient(providerTimeout), lifetime: ctx, cancel: cancel}}
+	return &issuer{settings, &providerCache{httpClient: jwks.NewHTTPClient(providerTimeout), storedKeys: stored, lifetime: ctx, cancel: cancel}}
 }
 
 // readClientSecret is called for each sign-in, so a missing file affects only this issuer, and only until it is in place.
@@ -107,6 +110,10 @@ func (i *issuer) fetchProvider() error {
 	if err != nil {
 		return fmt.Errorf("discover issuer %q: %w", i.Name, err)
 	}
+	keySet.OnFetch = func(keyDocument []byte) {
+		i.hasFetchedKeys.Store(true)
+		go func() { _ = i.storedKeys.saveDocument(i.lifetime, keyDocument) }() // The next fetch repeats a failed write.
+	}
 	i.provider.Store(&provider{document.Endpoint(), keySet})
 	go keySet.RefreshPeriodically(i.lifetime)
 	return nil
@@ -154,13 +161,40 @@ func (a *Authenticator) selectIssuer(claims routingClaims) (*issuer, error) {
 	return nil, err
 }
 
-// verifyToken checks the signature, issuer, validity period and audience of rawToken.
-func (i *issuer) verifyToken(ctx context.Context, rawToken string) (*oidc.IDToken, error) {
+// VerifySignature implements oidc.KeySet.
+func (i *issuer) VerifySignature(ctx context.Context, rawToken string) ([]byte, error) {
+	if payload, isVerified := i.verifyWithStoredKeys(ctx, rawToken); isVerified {
+		return payload, nil
+	}
+	payload, err := i.verifyWithProviderKeys(ctx, rawToken)
+	if errors.Is(err, jwks.ErrUnavailable) {
+		i.hasFailed.Store(true)
+		if payload, isVerified := i.verifyWithStoredKeys(ctx, rawToken); isVerified {
+			return payload, nil
+		}
+	}
+	return payload, err
+}
+
+func (i *issuer) verifyWithProviderKeys(ctx context.Context, rawToken string) ([]byte, error) {
 	provider, err := i.discoverProvider(ctx)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", jwks.ErrUnavailable, err)
 	}
-	token, err := jwks.Verify(ctx, provider.keySet, i.URL, rawToken, time.Now())
+	return provider.keySet.VerifySignature(ctx, rawToken)
+}
+
+func (i *issuer) verifyWithStoredKeys(ctx context.Context, rawToken string) (payload []byte, isVerified bool) {
+	if !i.hasFailed.Load() || i.hasFetchedKeys.Load() {
+		return nil, false
+	}
+	payload, err := i.storedKeys.VerifySignature(ctx, rawToken)
+	return payload, err == nil
+}
+
+// verifyToken checks the signature, issuer, validity period and audience of rawToken.
+func (i *issuer) verifyToken(ctx context.Context, rawToken string) (*oidc.IDToken, error) {
+	token, err := jwks.Verify(ctx, i, i.URL, rawToken, time.Now())
 	if err != nil {
 		if expired, ok := errors.AsType[*oidc.TokenExpiredError](err); ok {
 			return nil, fmt.Errorf("%w: it expired at %s", ErrInvalidToken, expired.Expiry.UTC().Format(time.RFC3339))

@@ -3,7 +3,9 @@ package auth
 import (
 	"crypto/rand"
 	"crypto/rsa"
+	"encoding/json"
 	"errors"
+	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -14,7 +16,9 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/oauth2-proxy/mockoidc"
 
+	"tolvera.example/oncopool/internal/identity/jwks"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -163,11 +167,24 @@ func TestEditedIssuerKeepsItsKeysWhileTheProviderIsDown(t *testing.T) {
 	checkToken(t, signToken(t, provider, nil), ErrNoAccess, authenticator)
 }
 
-func TestKnownIssueRestartDuringAProviderOutage(t *testing.T) {
+func TestRestartDuringAProviderOutageUsesTheStoredKeys(t *testing.T) {
 	provider, settings := startProvider(t, "north")
 	store, token := kvmemory.New(), signToken(t, provider, nil)
-	checkToken(t, token, nil, startAuthenticator(t, store, "", settings))
+	first := startAuthenticator(t, store, "", settings)
+	checkToken(t, token, nil, first)
+	key := (*first.issuers.Load())[0].storedKeys.key
+	var stored storedKeySet
+	for deadline := time.Now().Add(10 * time.Second); stored.Document == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		_ = json.Unmarshal(require.Value(store.ReadRegister(t.Context(), key)).Data, &stored) // The write runs in the background.
+	}
 	require.NoError(t, provider.Server.Close())
-	_, err := startAuthenticator(t, store, "", settings).Authenticate(t.Context(), token)
-	require.KnownIssue(t, err == nil, true, false)
+	restarted := startAuthenticator(t, store, "", settings)
+	checkToken(t, token, nil, restarted)
+	checkToken(t, token[:len(token)-10]+"AAAAAAAAAA", jwks.ErrUnavailable, restarted)
+
+	other := require.Value(NewAuthenticator(t.Context(), store, "other", "", []config.OIDCIssuer{settings}, slog.New(slog.DiscardHandler)))
+	checkToken(t, token, jwks.ErrUnavailable, other)
+	stored.FetchedAt = stored.FetchedAt.Add(-maxStoredKeyAge)
+	require.Value(kv.UpdateRegister(t.Context(), store, key, func([]byte) ([]byte, error) { return json.Marshal(stored) }))
+	checkToken(t, token, jwks.ErrUnavailable, startAuthenticator(t, store, "", settings))
 }

@@ -18,7 +18,7 @@ func TestBlockIgnoresLetterCaseAndIsLogged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log strings.Builder
 		store := kvmemory.New()
-		authenticator := require.Value(NewAuthenticator(t.Context(), store, "", nil, slog.New(slog.NewTextHandler(&log, nil))))
+		authenticator := require.Value(NewAuthenticator(t.Context(), store, "c0", "", nil, slog.New(slog.NewTextHandler(&log, nil))))
 		synctest.Wait()
 		token, record, err := IssueToken(t.Context(), store, Principal{Hospital: "north", Subject: "Müller", Role: RoleClinician}, time.Now(), time.Hour)
 		require.NoError(t, err)

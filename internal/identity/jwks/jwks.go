@@ -98,6 +98,9 @@ func Parse(data []byte) (*oidc.StaticKeySet, error) {
 
 // Remote is the oidc.KeySet at a URL. It keeps its keys while the URL is unreachable.
 type Remote struct {
+	// OnFetch may be set before the first use. It takes each valid JWK Set that the URL returns, and must not block.
+	OnFetch func(document []byte)
+
 	url        string
 	httpClient *http.Client
 	limiter    *rate.Limiter
@@ -178,8 +181,12 @@ func (r *Remote) fetchKeys() error {
 		return err
 	}
 	keys, err := Parse(data)
-	if err == nil {
-		r.keys.Store(keys)
+	if err != nil {
+		return err
 	}
-	return err
+	r.keys.Store(keys)
+	if r.OnFetch != nil {
+		r.OnFetch(data)
+	}
+	return nil
 }
