@@ -99,13 +99,9 @@ func (c *Client) call(ctx context.Context, r request, timeout time.Duration) (*R
 			}
 			if watched != nil {
 				wait, estimator := c.computeHedgeWait(r, watchedProgress)
-				// A coordinator that completes other calls of this kind is slow, not lost, and a hedge would only add load.
-				if responseCount := watched.successCounts[r.kind].Load(); responseCount != watchedResponseCount {
-					watchedResponseCount, wait = responseCount, max(wait, time.Since(watchedProgress.startedAt)/2)
-				}
-				if c.isOverloaded() {
-					wait = max(wait, watchedProgress.getSilenceWait())
-				}
+				responseCount := watched.successCounts[r.kind].Load()
+				wait = max(wait, c.computeLoadWait(watchedProgress, responseCount != watchedResponseCount))
+				watchedResponseCount = responseCount
 				if wait > 0 {
 					timer.Reset(wait)
 					continue

@@ -13,8 +13,12 @@ import (
 
 const (
 	// HeartbeatHeader and "Expect: 100-continue" ask a coordinator to repeat "100 Continue"
-	// while the query runs and the store responds. Those responses have the header too.
+	// while the query runs and the store responds. Those responses have the header too, with one of the two values below.
 	HeartbeatHeader = "Oncopool-Heartbeat"
+	// HeartbeatReady says that no query is queueing, so a slow one waits for a site.
+	HeartbeatReady = "ready"
+	// HeartbeatOverloaded says that queries are queueing or refused, so a hedge would take another query's turn.
+	HeartbeatOverloaded = "overloaded"
 	// HeartbeatInterval is the time between those responses.
 	HeartbeatInterval = 150 * time.Millisecond
 
@@ -90,6 +94,8 @@ type progress struct {
 	acknowledgementLatency atomic.Int64
 	// heartbeatAfter is the time from startedAt to the latest of heartbeatCount heartbeats.
 	heartbeatAfter, heartbeatCount atomic.Int64
+	// heartbeatValue holds the string in the latest HeartbeatHeader.
+	heartbeatValue atomic.Value
 	// receivedAfter is the time from startedAt to the latest part of the final response, or 0.
 	receivedAfter atomic.Int64
 	cancel        context.CancelFunc
@@ -116,7 +122,8 @@ func (p *progress) attachTrace(ctx context.Context) context.Context {
 		ConnectDone:      func(string, string, error) { recordStep() },
 		TLSHandshakeDone: func(tls.ConnectionState, error) { recordStep() },
 		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
-			if header.Get(HeartbeatHeader) != "" {
+			if value := header.Get(HeartbeatHeader); value != "" {
+				p.heartbeatValue.Store(value)
 				p.heartbeatAfter.Store(int64(time.Since(p.startedAt)))
 				p.heartbeatCount.Add(1)
 			}
@@ -149,6 +156,23 @@ func (c *Client) computeHedgeWait(r request, p *progress) (time.Duration, *laten
 		return time.Duration(p.advancedAfter.Load()) + acknowledgement.getHedgeDelay() - elapsed, acknowledgement
 	}
 	return r.latency.getHedgeDelay() - elapsed, r.latency
+}
+
+// computeLoadWait returns how long the load postpones the hedge of p. hasCompletedCalls reports that
+// its coordinator has just completed other calls of the same kind: it is then slow, and not lost.
+func (c *Client) computeLoadWait(p *progress, hasCompletedCalls bool) (wait time.Duration) {
+	elapsed, heartbeat := time.Since(p.startedAt), p.heartbeatValue.Load()
+	if hasCompletedCalls {
+		wait = elapsed / 2
+	}
+	// If the coordinator were lost later, no other would have the time to wait for the same site.
+	if heartbeat == HeartbeatReady {
+		wait = min(wait, maxHedgeDelay-elapsed)
+	}
+	if heartbeat == HeartbeatOverloaded || c.isOverloaded() {
+		wait = max(wait, p.getSilenceWait())
+	}
+	return wait
 }
 
 // recordLatencies takes the attempt p of r, which has just succeeded.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 const usualLatency = 170 * time.Millisecond
@@ -21,9 +20,9 @@ const usualLatency = 170 * time.Millisecond
 // pipeServer is a real HTTP server behind in-memory connections, so that it runs on a virtual clock.
 type pipeServer struct {
 	net.Listener
-	conns                                             chan net.Conn
-	isPaused, isLinkSlow, isRefusing, sendsHeartbeats atomic.Bool
-	latency, queryCount, signInCount                  atomic.Int64
+	conns                                                           chan net.Conn
+	isPaused, isLinkSlow, isRefusing, sendsHeartbeats, isOverloaded atomic.Bool
+	latency, queryCount, signInCount                                atomic.Int64
 }
 
 func (s *pipeServer) Accept() (net.Conn, error) {
@@ -53,7 +52,10 @@ func (s *pipeServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.Header.Get(client.HeartbeatHeader) != "" && s.sendsHeartbeats.Load() {
 		for remaining := time.Duration(s.latency.Load()); remaining > 0; remaining -= client.HeartbeatInterval {
-			w.Header().Set(client.HeartbeatHeader, "1")
+			w.Header().Set(client.HeartbeatHeader, client.HeartbeatReady)
+			if s.isOverloaded.Load() {
+				w.Header().Set(client.HeartbeatHeader, client.HeartbeatOverloaded)
+			}
 			w.WriteHeader(http.StatusContinue)
 			time.Sleep(min(remaining, client.HeartbeatInterval))
 		}
@@ -240,21 +242,23 @@ func TestOverloadGetsFewAttemptsAndOnlySilenceIsHedged(t *testing.T) {
 }
 
 // If home is lost after 1.2 s, a call without a hedge has too little time left to wait for the late site elsewhere.
-func TestKnownIssueSharedClientSkipsTheHedge(t *testing.T) {
-	var isHedged bool
-	runWithServers(t, func(t *testing.T, apiClient *client.Client, home, standby *pipeServer) {
-		for _, server := range []*pipeServer{home, standby} {
-			server.sendsHeartbeats.Store(true)
-			server.latency.Store(int64(2 * time.Second)) // the wait for a late site
-		}
-		const callCount = 60
-		for range callCount {
-			go func() { _, _ = apiClient.Submit(t.Context(), client.Query{}) }()
-			time.Sleep(101 * time.Millisecond)
-		}
-		time.Sleep(client.MaxTimeout)
-		isHedged = standby.queryCount.Load() == callCount
-		t.Logf("%d of %d calls were hedged", standby.queryCount.Load(), callCount)
-	})
-	require.KnownIssue(t, isHedged, true, false)
+func TestSharedClientHedgesAWaitForASiteButNoOverload(t *testing.T) {
+	const callCount = 60
+	for isOverloaded, expectedCount := range map[bool]int64{false: callCount, true: 0} {
+		runWithServers(t, func(t *testing.T, apiClient *client.Client, home, standby *pipeServer) {
+			for _, server := range []*pipeServer{home, standby} {
+				server.sendsHeartbeats.Store(true)
+				server.isOverloaded.Store(isOverloaded)
+				server.latency.Store(int64(2 * time.Second))
+			}
+			for range callCount {
+				go func() { _, _ = apiClient.Submit(t.Context(), client.Query{}) }()
+				time.Sleep(101 * time.Millisecond)
+			}
+			time.Sleep(client.MaxTimeout)
+			if hedgeCount := standby.queryCount.Load(); hedgeCount != expectedCount {
+				t.Errorf("isOverloaded %t: %d of %d calls were hedged, expected %d", isOverloaded, hedgeCount, callCount, expectedCount)
+			}
+		})
+	}
 }

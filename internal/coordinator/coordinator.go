@@ -60,7 +60,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	apiHandler, err := api.NewHandler(connectionContext, api.Options{
 		Name: runtime.Credentials.Identity().Name, Backend: backend, GetDefinitions: parts.mirror.GetDefinitions, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger, Metrics: runtime.Metrics,
-		GetOrFence: parts.entry.GetOrFence,
+		GetOrFence: parts.entry.GetOrFence, IsOverloaded: parts.entry.IsOverloaded, WatchAvailability: parts.entry.WatchAvailability,
 		RecordFailure: func(failure *client.Timing) {
 			parts.entry.Timings.Record(false, func() *client.Timing { return failure })
 		},

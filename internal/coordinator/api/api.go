@@ -30,7 +30,7 @@ import (
 // maxBodyBytes is several times the largest valid request.
 const maxBodyBytes = 64 << 10
 
-// Options configures NewHandler. Only TokenFile, Metrics, GetOrFence and RecordFailure are optional.
+// Options configures NewHandler. Only TokenFile, Metrics, and the fields from GetOrFence on are optional.
 type Options struct {
 	// Name is the coordinator's name.
 	Name           string
@@ -45,6 +45,10 @@ type Options struct {
 	Metrics   prometheus.Registerer
 	// GetOrFence is Backend.Get, but after its ErrNotFound no submission that has ended can still be saved.
 	GetOrFence func(ctx context.Context, queryID string) (*answer.Record, error)
+	// IsOverloaded reports whether Backend is queueing or refusing queries.
+	IsOverloaded func() bool
+	// WatchAvailability returns a context that is canceled with the cause once Backend can answer no query.
+	WatchAvailability func() context.Context
 	// RecordFailure takes the timing of a query that failed before it reached Backend.
 	RecordFailure func(*client.Timing)
 }
@@ -73,7 +77,7 @@ type Handler struct {
 
 // NewHandler returns the API's handler. Its background work ends when ctx is done.
 func NewHandler(ctx context.Context, options Options) (*Handler, error) {
-	authenticator, err := auth.NewAuthenticator(ctx, options.Store, options.TokenFile, options.Network.OIDCIssuers, options.Logger)
+	authenticator, err := auth.NewAuthenticator(ctx, options.Store, options.Name, options.TokenFile, options.Network.OIDCIssuers, options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +208,7 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 		authorized := &caller{session: session, request: request, receivedAt: receivedAt, authenticationTime: time.Since(receivedAt)}
 		if rule.asksSites && acceptsHeartbeats(request) {
 			authorized.heartbeatWriter = writer
-			sendHeartbeat(writer)
+			s.sendHeartbeat(writer)
 		}
 		next(huma.WithValue(ctx, callerKey{}, authorized))
 	}}

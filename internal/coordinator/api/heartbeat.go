@@ -18,8 +18,12 @@ func acceptsHeartbeats(request *http.Request) bool {
 	return request.Header.Get(client.HeartbeatHeader) != "" && (request.ProtoMajor == 2 || strings.EqualFold(request.Header.Get("Expect"), "100-continue"))
 }
 
-func sendHeartbeat(w http.ResponseWriter) {
-	w.Header().Set(client.HeartbeatHeader, "1")
+func (s *server) sendHeartbeat(w http.ResponseWriter) {
+	state := client.HeartbeatReady
+	if s.IsOverloaded != nil && s.IsOverloaded() {
+		state = client.HeartbeatOverloaded
+	}
+	w.Header().Set(client.HeartbeatHeader, state)
 	// On a canceled HTTP/2 stream, WriteHeader returns while the server still reads the header map. It copies
 	// that map only to remove a Content-Length, which no version of HTTP sends in an interim response.
 	w.Header().Set("Content-Length", "0")
@@ -41,7 +45,7 @@ func (s *server) startHeartbeats(w http.ResponseWriter) (stop func()) {
 			return
 		}
 		if timer.Reset(client.HeartbeatInterval); s.isStoreResponding() {
-			sendHeartbeat(w)
+			s.sendHeartbeat(w)
 		}
 	})
 	return func() {

@@ -52,6 +52,7 @@ func TestHeartbeatsSeparateASlowCoordinatorFromOneThatIsCutOff(t *testing.T) {
 		expectedHedgeCount            int64
 	}{
 		"slow":                   {nil, 1100 * time.Millisecond, 1100 * time.Millisecond, 0},
+		"overloaded":             {nil, 2 * time.Second, 2 * time.Second, 0},
 		"cut off":                {errors.New("no quorum"), time.Minute, 200*time.Millisecond + usualLatency, 1},
 		"cut off from the sites": {nil, time.Minute, 1200*time.Millisecond + usualLatency, 1},
 	} {
@@ -62,6 +63,7 @@ func TestHeartbeatsSeparateASlowCoordinatorFromOneThatIsCutOff(t *testing.T) {
 				backends := [2]*delayedBackend{{Backend: f.backend, latency: test.homeLatency}, {Backend: f.backend, latency: usualLatency}}
 				for index, handler := range f.handlers {
 					handler.(*Handler).server.Backend = backends[index]
+					handler.(*Handler).server.IsOverloaded = func() bool { return name == "overloaded" }
 				}
 				transport := &http.Transport{DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
 					local, remote := net.Pipe()
@@ -130,7 +132,7 @@ func TestHeartbeatToACanceledStreamSharesNoHeaders(t *testing.T) {
 		select {
 		case cancel := <-cancels:
 			for cancel(); request.Context().Err() == nil; {
-				sendHeartbeat(w)
+				(&server{}).sendHeartbeat(w)
 			}
 			finished <- struct{}{}
 		default: // a hedge

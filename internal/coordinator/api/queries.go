@@ -155,7 +155,7 @@ func (s *server) submitWithinLimits(ctx context.Context, query backend.Query) (*
 	deadline := now.Add(query.Timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	err := s.limiter.Admit(ctx, query.Principal.Requester(), quota.FormatProfileKey(query.Profile))
+	err := s.admitProfile(ctx, &query)
 	if _, isExceeded := errors.AsType[*quota.ExceededError](err); isExceeded {
 		// A saved answer discloses nothing new, so the limit does not apply to it.
 		if record, getError := s.Backend.Get(ctx, query.ID); !errors.Is(getError, backend.ErrNotFound) {
@@ -172,6 +172,18 @@ func (s *server) submitWithinLimits(ctx context.Context, query backend.Query) (*
 	}
 	query.Timeout, query.Phases[timing.PhaseQuota] = max(time.Until(deadline), time.Millisecond), time.Since(now)
 	return s.Backend.Submit(ctx, query)
+}
+
+// admitProfile is quota.Limiter.Admit, but stops waiting for the store when the backend does.
+func (s *server) admitProfile(ctx context.Context, query *backend.Query) error {
+	if s.WatchAvailability != nil {
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		availability := s.WatchAvailability()
+		defer context.AfterFunc(availability, func() { cancel(context.Cause(availability)) })()
+	}
+	return s.limiter.Admit(ctx, query.Principal.Requester(), quota.FormatProfileKey(query.Profile))
 }
 
 // readRecord returns a record that the caller may read, or an ErrNotFound that holds until the next submission of queryID.

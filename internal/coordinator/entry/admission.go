@@ -47,8 +47,12 @@ func (a *admission) CheckCapacity(now time.Duration) error {
 	return nil
 }
 
+func (a *admission) isOverloaded(now time.Duration) bool {
+	return len(a.queue) > 0 || now < a.overloadEndsAt
+}
+
 func (a *admission) hasSpareCapacity(now time.Duration) bool {
-	return a.queryCount < backgroundQueryLimit && len(a.queue) == 0 && now >= a.overloadEndsAt && a.window.HasCredit(now)
+	return a.queryCount < backgroundQueryLimit && !a.isOverloaded(now) && a.window.HasCredit(now)
 }
 
 // Admit gives q credit now or later. Unless it returns an error, the caller must call Finish.

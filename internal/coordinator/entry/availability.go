@@ -94,10 +94,13 @@ func (m *Machine) areMostRelaysSilent(now time.Duration) bool {
 	return 2*respondingCount <= m.peerCount
 }
 
+// WatchAvailability returns a context that is canceled with the cause once the entry can answer no query.
+func (e *Entry) WatchAvailability() context.Context { return e.availability.getPeriod() }
+
 // startRequest returns a context that ends after timeout, or when the entry becomes unavailable.
 // The caller must pass the request's error to finish, which returns it with the cause of that outage.
 func (e *Entry) startRequest(ctx context.Context, timeout time.Duration) (_ context.Context, finish func(error) error) {
-	period := e.availability.getPeriod()
+	period := e.WatchAvailability()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	stopWatching := context.AfterFunc(period, cancel)
 	return ctx, func(err error) error {

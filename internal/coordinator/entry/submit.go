@@ -33,6 +33,9 @@ func (e *Entry) CheckCapacity() error {
 	return nil
 }
 
+// IsOverloaded reports whether queries are queueing, or one was refused within the last deadline.
+func (e *Entry) IsOverloaded() bool { return callMachine(e, e.machine.isOverloaded) }
+
 func (e *Entry) failQuery(result string, cause error) error {
 	e.metrics.countResult(result)
 	if result == resultOverloaded {

@@ -184,7 +184,7 @@ func awaitResult(ctx context.Context, waiting *waiter) error {
 	case err := <-waiting.result:
 		return err
 	case <-ctx.Done():
-		return fmt.Errorf("update the requester's profile count in the store: %w", ctx.Err())
+		return fmt.Errorf("update the requester's profile count in the store: %w", context.Cause(ctx))
 	}
 }
 
