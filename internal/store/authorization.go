@@ -17,7 +17,7 @@ func newWritePermission(client transport.Identity) acceptor.WritePermission {
 	var valuePatterns, registerPatterns []string
 	switch client.Role {
 	case transport.RoleCoordinator:
-		valuePatterns = []string{"answer/", "catalog/", "recent/", "auditor-read/" + client.Name + "/"}
+		valuePatterns = []string{"answer/", "catalog/", "recent/", "follow-up/", "auditor-read/" + client.Name + "/"}
 		registerPatterns = []string{
 			"quota/", "recent/", "site/", "coverage/", kv.DirectoryPrefix + "site/", kv.DirectoryPrefix + "auditor-read/" + client.Name, kv.RestoreKey,
 			kv.DirectoryPrefix + "quota-recall/" + client.Name, "timing/", "site-history/" + client.Name, kv.DefinitionKey,

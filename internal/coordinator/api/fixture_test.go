@@ -13,6 +13,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
+	"tolvera.example/oncopool/internal/coordinator/backend/backendtest"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
@@ -36,16 +37,13 @@ type fakeBackend struct {
 }
 
 func (b *fakeBackend) Submit(ctx context.Context, query backend.Query) (*answer.Record, error) {
-	if query.GetIndexName != nil {
-		write := b.store.Begin(ctx, query.ID)
-		write.SetIndexName(query.GetIndexName())
-		_, _ = write.Commit(ctx, kv.Value{})
-	}
+	record := buildRecord(query)
+	_ = backendtest.SaveIndexNames(ctx, b.store, query, record) // only b.failure fails a query
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.failure == nil && b.records[query.ID] == nil {
 		b.scattered = append(b.scattered, query)
-		b.records[query.ID] = buildRecord(query)
+		b.records[query.ID] = record
 	}
 	return b.records[query.ID], b.failure
 }

@@ -115,7 +115,8 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 		return newDocumentOutput(record.AnswerJSON()), nil
 	}
 	query.Profile = canonical
-	query.GetIndexName = s.prepareIndexName(lookupContext, &query)
+	listRecentNames := s.prepareRecentNames(lookupContext, &query)
+	query.PrepareSave = func(*answer.Record) ([]string, error) { return listRecentNames(), nil }
 	record, err := s.submitWithinLimits(ctx, query)
 	if ctx.Err() == nil { // otherwise the client has disconnected
 		s.health.recordResult(query.Timeout, record, err)

@@ -67,10 +67,11 @@ func (s *server) isFurtherQuery(ctx context.Context, part *answer.Inputs) bool {
 	return origin != nil
 }
 
-// prepareIndexName returns Query.GetIndexName, which lists a new answer by the rules of recordRecentQuery. Its read overlaps with the gather.
-func (s *server) prepareIndexName(ctx context.Context, query *backend.Query) func() string {
+// prepareRecentNames returns a function for the index names that list a new answer by the rules of recordRecentQuery.
+// Its read overlaps with the gather.
+func (s *server) prepareRecentNames(ctx context.Context, query *backend.Query) func() []string {
 	if query.MaySave != nil {
-		return nil
+		return func() []string { return nil }
 	}
 	requester, queryID, isFurther := query.Principal.Requester(), query.ID, make(chan bool, 1)
 	if query.OnStart == nil && consultation.IsDerivedID(queryID) {
@@ -79,11 +80,11 @@ func (s *server) prepareIndexName(ctx context.Context, query *backend.Query) fun
 	} else {
 		isFurther <- false
 	}
-	return func() string {
+	return func() []string {
 		if <-isFurther {
-			return ""
+			return nil
 		}
-		return recent.FormatIndexName(requester, queryID, time.Now())
+		return []string{recent.FormatIndexName(requester, queryID, time.Now())}
 	}
 }
 

@@ -77,7 +77,7 @@ func TestRecentAfterRacingSubmissions(t *testing.T) {
 		// Each submission that sends an accept leaves an index entry, also one that loses.
 		for number, queryID := range append([]string{"crashed", "raced"}, slices.Repeat([]string{"first"}, recent.MaxEntryCount-1)...) {
 			write := f.store.Begin(t.Context(), strconv.Itoa(number))
-			write.SetIndexName(recent.FormatIndexName("north/a", queryID, time.Now().Add(time.Duration(number)*time.Second)))
+			write.SetIndexNames(recent.FormatIndexName("north/a", queryID, time.Now().Add(time.Duration(number)*time.Second)))
 			require.Value(write.Commit(t.Context(), kv.Value{}))
 		}
 		if body := f.expect(http.StatusOK, f.clinician, getRecent, "").Body.String(); strings.Contains(body, `"raced"`) || !strings.Contains(body, `"crashed"`) {

@@ -24,6 +24,8 @@ var (
 	ErrUnavailable = errors.New("temporarily unavailable")
 	// ErrOverloaded is the ErrUnavailable of a query for which the backend had no capacity.
 	ErrOverloaded = fmt.Errorf("%w", ErrUnavailable)
+	// ErrDiscarded means that Query.PrepareSave has rejected the answer, which is therefore not saved.
+	ErrDiscarded = errors.New("the answer was discarded")
 )
 
 // Query is an authorized request with a canonical profile.
@@ -43,8 +45,8 @@ type Query struct {
 	OnStart func()
 	// MaySave is nil, or is closed once a new answer may be saved.
 	MaySave <-chan struct{}
-	// GetIndexName is nil, or returns the argument of kv.Write.SetIndexName for a new answer.
-	GetIndexName func() string
+	// PrepareSave is nil, or returns the arguments of kv.Write.SetIndexNames for a new answer. Its only error is ErrDiscarded.
+	PrepareSave func(*answer.Record) (indexNames []string, err error)
 	// MinGatherTime is 0, or the shortest gather after which a silent site counts as late and not as shed.
 	MinGatherTime time.Duration
 	// IsBackground marks a query that no user waits for. It is refused, and never queued, unless the backend has capacity to spare.

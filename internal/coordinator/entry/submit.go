@@ -64,7 +64,10 @@ func (e *Entry) Submit(clientContext context.Context, submitted backend.Query) (
 	if err := callMachine(e, func(now time.Duration) error { return e.machine.Admit(q, now) }); err != nil {
 		return nil, e.failQuery(resultOverloaded, err)
 	}
-	defer func() { e.finishQuery(q, record, errors.Is(clientContext.Err(), context.Canceled)) }()
+	defer func() {
+		isCanceled := errors.Is(clientContext.Err(), context.Canceled) || errors.Is(err, backend.ErrDiscarded)
+		e.finishQuery(q, record, isCanceled)
+	}()
 	select {
 	case <-notified:
 	case <-ctx.Done():
@@ -73,6 +76,9 @@ func (e *Entry) Submit(clientContext context.Context, submitted backend.Query) (
 	}
 	q.startPhase(timing.PhaseStoreRead)
 	record, err = e.answerQuery(ctx, q, notified)
+	if errors.Is(err, backend.ErrDiscarded) {
+		return nil, err
+	}
 	if err != nil {
 		return nil, e.failQuery(resultUnavailable, err)
 	}
@@ -121,8 +127,12 @@ func (e *Entry) answerQuery(ctx context.Context, q *Query, notified <-chan struc
 			return nil, backend.GatherError{Cause: fmt.Errorf("wait for the consultation's exact query: %w", ctx.Err())}
 		}
 	}
-	if q.GetIndexName != nil {
-		write.SetIndexName(q.GetIndexName())
+	if q.PrepareSave != nil {
+		indexNames, err := q.PrepareSave(record)
+		if err != nil {
+			return nil, err
+		}
+		write.SetIndexNames(indexNames...)
 	}
 	defer prometheus.NewTimer(e.metrics.saveDuration).ObserveDuration()
 	return SaveRecord(ctx, write, record)

@@ -57,7 +57,7 @@ func TestCrashOmitsNoRecentAnswer(t *testing.T) {
 		saveAnswer := func(requester, queryID string) {
 			time.Sleep(time.Millisecond)
 			write := store.Begin(ctx, queryID)
-			write.SetIndexName(FormatIndexName(requester, queryID, time.Now()))
+			write.SetIndexNames(FormatIndexName(requester, queryID, time.Now()))
 			require.Value(write.Commit(ctx, kv.Value{}))
 			index.AddQuery(requester, queryID)
 		}

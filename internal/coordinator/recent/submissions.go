@@ -19,7 +19,7 @@ func formatIndexPrefix(requester string) string {
 	return fmt.Sprintf("%s%x/", keyPrefix, digest[:12])
 }
 
-// FormatIndexName returns the name for kv.Write.SetIndexName that lists the answer of queryID for requester.
+// FormatIndexName returns the name for kv.Write.SetIndexNames that lists the answer of queryID for requester.
 func FormatIndexName(requester, queryID string, now time.Time) string {
 	return fmt.Sprintf("%s%x/%s", formatIndexPrefix(requester), maxMillis-now.UnixMilli(), queryID)
 }

@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/coordinator/backend"
+	"tolvera.example/oncopool/internal/coordinator/backend/backendtest"
 	"tolvera.example/oncopool/internal/coordinator/consultation"
 	"tolvera.example/oncopool/internal/coordinator/web/wasm"
 	"tolvera.example/oncopool/internal/identity/auth"
@@ -28,7 +29,6 @@ import (
 	"tolvera.example/oncopool/internal/method/vocabulary"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
-	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -121,14 +121,11 @@ func (b *fakeBackend) Submit(ctx context.Context, query backend.Query) (*answer.
 			Therapies: b.therapies, Sites: b.scenario.listSites(query, len(b.therapies)),
 			IsSingleStratum: vocabulary.BuiltinVocabulary().IsSingleStratum(query.Profile),
 		}
-		b.records[query.ID] = answer.NewRecord(inputs, answer.Decide(inputs), "complete")
-		if query.GetIndexName != nil {
-			write := b.store.Begin(ctx, query.ID)
-			write.SetIndexName(query.GetIndexName())
-			if _, err := write.Commit(ctx, kv.Value{}); err != nil {
-				return nil, err
-			}
+		record := answer.NewRecord(inputs, answer.Decide(inputs), "complete")
+		if err := backendtest.SaveIndexNames(ctx, b.store, query, record); err != nil {
+			return nil, err
 		}
+		b.records[query.ID] = record
 	}
 	if b.errorCount > 0 {
 		b.errorCount--

@@ -227,12 +227,13 @@ func (a *Acceptor) execute(request *protocol.Request, mayWrite WritePermission) 
 	if refusal := a.admit(request.Vector); refusal != nil {
 		return refusal, storedHeader{}
 	}
+	isIndexNameDenied := func(indexName string) bool { return !mayWrite(protocol.SpaceValue, indexName) }
 	switch {
 	case request.Operation == protocol.OperationSyncDirectory:
 		return a.listDirectory(request.Position), storedHeader{}
 	case request.Operation == protocol.OperationPublish:
 		return a.handlePublish(request.Directory, mayWrite), storedHeader{}
-	case !mayWrite(request.Key.Space(), request.Key.Name()) || request.IndexName != "" && !mayWrite(protocol.SpaceValue, request.IndexName):
+	case !mayWrite(request.Key.Space(), request.Key.Name()) || slices.ContainsFunc(request.IndexNames, isIndexNameDenied):
 		return &protocol.Reply{Status: protocol.StatusDenied}, storedHeader{}
 	case !a.isPublishable(request):
 		return &protocol.Reply{Status: protocol.StatusUnavailable}, storedHeader{}
@@ -276,8 +277,10 @@ func (a *Acceptor) vote(request *protocol.Request) (*protocol.Reply, storedHeade
 		a.apply([]Write{a.setHeader(key, header)})
 	}
 	delete(a.promises, key)
-	if indexKey := protocol.NewKey(protocol.SpaceValue, request.IndexName); request.IndexName != "" && a.getHeader(indexKey).logIndex == 0 {
-		a.storeMark(indexKey)
+	for _, indexName := range request.IndexNames {
+		if indexKey := protocol.NewKey(protocol.SpaceValue, indexName); a.getHeader(indexKey).logIndex == 0 {
+			a.storeMark(indexKey)
+		}
 	}
 	return &protocol.Reply{Status: protocol.StatusOK, Header: header.Header}, header
 }

@@ -76,7 +76,7 @@ type Client interface {
 	PeekRegister(ctx context.Context, key string) (Register, error)
 	// ListRegisters returns the sorted keys with prefix of all written registers, and possibly of unfinished writes.
 	ListRegisters(ctx context.Context, prefix string) ([]string, error)
-	// ListIndex returns the first maxCount names with prefix, in ascending order, that writes have passed to Write.SetIndexName.
+	// ListIndex returns the first maxCount names with prefix, in ascending order, that writes have passed to Write.SetIndexNames.
 	// They include that of each Commit that has saved its own value, and possibly those of others.
 	ListIndex(ctx context.Context, prefix string, maxCount int) ([]string, error)
 	// CompareAndSwap stores data if the version of key is expectedVersion. At most one
@@ -99,9 +99,9 @@ type Write interface {
 	PrefetchBases(families []uint64)
 	// GetBase returns such a chunk, or nil if none is known yet. A value that includes it costs almost nothing to send or store.
 	GetBase(family uint64) []byte
-	// SetIndexName makes Commit store indexName, which is the key of no value, in the same requests and fsyncs as
+	// SetIndexNames makes Commit store indexNames, which are the keys of no values, in the same requests and fsyncs as
 	// the value.
-	SetIndexName(indexName string)
+	SetIndexNames(indexNames ...string)
 	// Commit proposes value and returns the value that is durably saved under the key,
 	// which is another one if another writer came first. Call it at most once.
 	Commit(ctx context.Context, value Value) (Value, error)

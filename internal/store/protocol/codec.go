@@ -190,8 +190,8 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 	buffer = appendBallot(varint.AppendBytes(buffer, request.Key), request.Ballot)
 	buffer = appendPosition(appendFlags(buffer, request.IsValueRequested, request.IsPromiseRequested), request.Position)
 	buffer = appendDirectory(AppendValue(buffer, &request.Value), request.Directory)
-	if request.IndexName != "" {
-		buffer = varint.AppendBytes(append(buffer, indexNameTag), request.IndexName)
+	for _, indexName := range request.IndexNames {
+		buffer = varint.AppendBytes(append(buffer, indexNameTag), indexName)
 	}
 	return buffer
 }
@@ -207,7 +207,7 @@ func ParseRequest(data []byte) (*Request, error) {
 	flags := d.ReadUint()
 	request.IsValueRequested, request.IsPromiseRequested = flags&1 != 0, flags&2 != 0
 	request.Position, request.Value, request.Directory = d.readPosition(), d.readValue(), d.readDirectory()
-	request.IndexName = d.readExtensions()
+	request.IndexNames = d.readExtensions()
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("request: %w", err)
 	}
@@ -242,7 +242,11 @@ func (r *Request) validate() error {
 	if r.Key == "" || r.Key.Space() != SpaceValue && r.Key.Space() != SpaceRegister {
 		return fmt.Errorf("key %q names neither a value nor a register", r.Key)
 	}
-	return errors.Join(CheckLimits(r.Key.Name(), r.Value.Body, r.Value.Chunks), CheckLimits(r.IndexName, nil, nil))
+	err := CheckLimits(r.Key.Name(), r.Value.Body, r.Value.Chunks)
+	for _, indexName := range r.IndexNames {
+		err = errors.Join(err, CheckLimits(indexName, nil, nil))
+	}
+	return err
 }
 
 // CheckLimits returns an error if a key name or a value is too large for the store.

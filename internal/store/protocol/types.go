@@ -188,8 +188,8 @@ type Request struct {
 	Value              Value
 	Position           Position
 	Directory          []DirectoryEntry
-	// IndexName, unless it is empty, is a write-once name under which a node stores a record without a value when it grants an accept.
-	IndexName string
+	// IndexNames are write-once names, under each of which a node stores a record without a value when it grants an accept.
+	IndexNames []string
 }
 
 // Status is the outcome of a Request at one node.

@@ -21,16 +21,16 @@ func CheckVersions(minVersion, maxVersion uint64) error {
 	return nil
 }
 
-// indexNameTag is the extension field of Request.IndexName.
+// indexNameTag is the extension field of each of Request.IndexNames.
 const indexNameTag = 2
 
-// readExtensions reads the fields that follow the fixed ones of a Request or Reply, and returns that of indexNameTag.
+// readExtensions reads the fields that follow the fixed ones of a Request or Reply, and returns those of indexNameTag.
 // Each is a numeric tag and a byte string.
-func (d *decoder) readExtensions() (indexName string) {
+func (d *decoder) readExtensions() (indexNames []string) {
 	for d.Len() > 0 {
 		if tag, data := d.ReadUint(), d.ReadBytes(); tag == indexNameTag {
-			indexName = string(data)
+			indexNames = append(indexNames, string(data))
 		}
 	}
-	return indexName
+	return indexNames
 }

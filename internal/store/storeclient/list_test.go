@@ -17,7 +17,7 @@ func TestIndexEntryTakesNoRoundTripAndSurvivesItsDisks(t *testing.T) {
 		c.dropRequests(func(nodeIndex int, _ *protocol.Request) bool { return nodeIndex > 2 })
 		expectValue(t, "answer", 2, func() (kv.Value, error) {
 			write := client.Begin(ctx, "answer")
-			write.SetIndexName("recent/a")
+			write.SetIndexNames("recent/a")
 			return write.Commit(ctx, kvtest.NewValue("answer"))
 		})
 		c.restart(map[int]*acceptortest.Disk{0: acceptortest.NewDisk(nil), 1: acceptortest.NewDisk(nil)})

@@ -43,9 +43,9 @@ func (w *write) AwaitExisting(ctx context.Context) (kv.Value, error) {
 	}
 }
 
-func (w *write) SetIndexName(indexName string) {
+func (w *write) SetIndexNames(indexNames ...string) {
 	w.operation.advance(func(proposal *proposer.Proposal) proposer.Step {
-		proposal.SetIndexName(indexName)
+		proposal.SetIndexNames(indexNames)
 		return proposer.Step{}
 	})
 }

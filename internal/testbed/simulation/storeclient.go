@@ -274,5 +274,5 @@ func (*operation) PrefetchBases([]uint64) {}
 
 func (o *operation) GetBase(family uint64) []byte { return o.client.bases[family] }
 
-// SetIndexName has no caller in the simulated code.
-func (*operation) SetIndexName(string) {}
+// SetIndexNames has no caller in the simulated code.
+func (*operation) SetIndexNames(...string) {}

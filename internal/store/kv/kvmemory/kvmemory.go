@@ -77,6 +77,7 @@ func (s *Store) ListIndex(_ context.Context, prefix string, maxCount int) ([]str
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	names := slices.DeleteFunc(slices.Sorted(slices.Values(s.indexNames)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	names = slices.Compact(names)
 	return names[:min(len(names), maxCount)], s.failure
 }
 
@@ -110,8 +111,9 @@ func (s *Store) GetNodeStatus() []kv.NodeStatus {
 }
 
 type write struct {
-	store          *Store
-	key, indexName string
+	store      *Store
+	key        string
+	indexNames []string
 }
 
 func (w *write) AwaitExisting(ctx context.Context) (kv.Value, error) { return w.store.Get(ctx, w.key) }
@@ -120,16 +122,14 @@ func (*write) PrefetchBases([]uint64) {}
 
 func (*write) GetBase(uint64) []byte { return nil }
 
-func (w *write) SetIndexName(indexName string) { w.indexName = indexName }
+func (w *write) SetIndexNames(indexNames ...string) { w.indexNames = indexNames }
 
 func (w *write) Commit(_ context.Context, value kv.Value) (kv.Value, error) {
 	s := w.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if _, isFound := s.values[w.key]; !isFound && s.failure == nil {
-		if s.values[w.key] = value; w.indexName != "" {
-			s.indexNames = append(s.indexNames, w.indexName)
-		}
+		s.values[w.key], s.indexNames = value, append(s.indexNames, w.indexNames...)
 	}
 	return s.values[w.key], s.failure
 }

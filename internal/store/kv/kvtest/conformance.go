@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -236,10 +237,10 @@ func checkListRegisters(ctx context.Context, t *testing.T, clients []kv.Client) 
 }
 
 func checkListIndex(ctx context.Context, t *testing.T, clients []kv.Client) {
-	for _, indexName := range []string{"index/c", "index", "index/a", "", "index0", "index/b"} {
-		value := NewValue(indexName)
-		write := clients[0].Begin(ctx, "indexed/"+indexName)
-		write.SetIndexName(indexName)
+	for _, indexNames := range []string{"index/c index/a", "index", "", "index0", "index/b index/c"} {
+		value := NewValue(indexNames)
+		write := clients[0].Begin(ctx, "indexed/"+indexNames)
+		write.SetIndexNames(strings.Fields(indexNames)...)
 		expectValue(t, value)(write.Commit(ctx, value))
 	}
 	expected := []string{"index/a", "index/b", "index/c"}
