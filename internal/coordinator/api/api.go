@@ -86,7 +86,7 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 		Options:       options,
 		api:           humago.New(mux, newHumaConfig()),
 		authenticator: authenticator,
-		limiter:       quota.NewLimiter(ctx, options.Store, options.Name, options.Network.RequesterLimits),
+		limiter:       quota.NewLimiter(ctx, options.Store, options.Network.RequesterLimits),
 		readLog:       readlog.NewWriter(options.Store, options.Name),
 		recent:        recent.NewIndex(ctx, options.Store, options.Logger),
 		refusalLog:    newRefusalLog(options.Logger, options.Metrics),

@@ -14,6 +14,7 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/backend/backendtest"
+	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
@@ -120,6 +121,12 @@ func newFixture(t testing.TB, network config.Network) *fixture {
 			Network: &network, Logger: slog.New(slog.DiscardHandler),
 		}); err != nil {
 			t.Fatal(err)
+		}
+	}
+	for index, handler := range f.handlers {
+		holder := f.handlers[1-index].(*Handler).server.limiter
+		handler.(*Handler).server.limiter.Recall = func(_ context.Context, request quota.SurrenderRequest, onSurrender func(quota.Surrender)) {
+			onSurrender(holder.SurrenderLease(request))
 		}
 	}
 	return f

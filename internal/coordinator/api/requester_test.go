@@ -57,11 +57,11 @@ func TestRefusalDuringARecallPrecedesTheDeadline(t *testing.T) {
 		limits := config.RequesterLimits{ProfilesPerDay: 2}
 		f := newFixture(t, config.Network{RequesterLimits: limits})
 		ctx, stopHolder := context.WithCancel(t.Context())
-		holder := quota.NewLimiter(ctx, f.store, "stopped", limits)
+		holder := quota.NewLimiter(ctx, f.store, limits)
 		require.NoError(t, holder.Admit(ctx, "north/a", "profile"))
 		<-holder.RequestLease("north/a")
 		stopHolder()
-		// The delegate stays undecided while it waits for the lease. This coordinator then starts its own wait.
+		// The delegate responds, and stays undecided.
 		f.handlers[1] = f.handlers[0]
 		f.handlers[0].(*Handler).ShareLimiter(func(context.Context, string, string) (quota.Verdict, error) { return quota.Verdict{}, nil }, nil, time.Now)
 		startedAt := time.Now()
@@ -69,7 +69,7 @@ func TestRefusalDuringARecallPrecedesTheDeadline(t *testing.T) {
 		if elapsed := time.Since(startedAt); elapsed >= client.MaxTimeout {
 			t.Errorf("the refusal took %v, expected less than %v", elapsed, client.MaxTimeout)
 		}
-		time.Sleep(time.Second)
+		f.handlers[0].(*Handler).server.limiter.Delegate = nil
 		f.expect(http.StatusTooManyRequests, f.clinician, postQuery, formatQuery("q", "V600E"))
 		time.Sleep(time.Second) // ends the exchanges in flight
 	})

@@ -53,13 +53,14 @@ type account struct {
 	// calledIDs are the leases of other processes whose surrender was requested, and surrendered those that the next swap removes.
 	calledIDs   []uint64
 	surrendered []surrenderedLease
+	// calledAt is when the last recall ended. recallEnded is nil unless one is running, and is closed at its end.
+	calledAt    time.Time
+	recallEnded chan struct{}
 
 	demand  leaseDemand
 	waiters []*waiter
 	// delegated holds the waiter of each profile for which other coordinators are polling.
 	delegated map[digest]*waiter
-	// blockedAt is when a waiter first found this version of the register full, or zero.
-	blockedAt time.Time
 	// delegatesUntil is the end of the period in which a waiter that canDelegate starts no exchange.
 	delegatesUntil time.Time
 	isSyncing      bool
@@ -82,9 +83,7 @@ type waiter struct {
 type exchange struct {
 	version uint64
 	data    []byte
-	// isPoll marks a repeated read that waits for recalled leases.
-	isPoll bool
-	demand leaseDemand
+	demand  leaseDemand
 	// lease is the account's lease in data, or zero. addedCount is by how much it raises unusedCount.
 	lease      lease
 	addedCount int
@@ -131,24 +130,27 @@ func (a *account) buildSettledHistory(now time.Time) *history {
 
 // planExchange writes the admitted profiles, admits as many waiters as fit, and renews or returns the lease.
 func (a *account) planExchange(now time.Time) *exchange {
-	planned := &exchange{version: a.version, demand: a.demand, writtenCount: len(a.unwritten), isPoll: len(a.waiters) > 0}
+	planned := &exchange{version: a.version, demand: a.demand, writtenCount: len(a.unwritten)}
 	next := a.buildSettledHistory(now)
 	// Admit keeps spending unusedCount during the exchange, so that much stays leased.
 	availableCount := max(next.countAvailable(a.windows, now)-a.unusedCount, 0)
 	for _, w := range a.waiters {
-		planned.isPoll, w.isPlanned = planned.isPoll && w.isPlanned, true
+		w.isPlanned = true
 		if availableCount > 0 && !containsProfile(next.admissions, w.profile, now, repeatPeriod) {
 			next.admissions = append(next.admissions, admission{w.profile, now})
 			availableCount--
 		}
 	}
-	if availableCount < reserveCount {
-		planned.recalledIDs = a.selectUncalledLeases(next.leases)
+	isInUse := len(a.waiters)+len(a.unwritten) > 0
+	if isInUse && availableCount < reserveCount {
+		planned.recalledIDs = a.listUncalledLeases(next.leases, now)
+	} else if len(next.leases) >= maxLeaseCount && a.demand != demandNone {
+		planned.recalledIDs = a.listUncalledLeases(next.leases[:len(next.leases)-maxLeaseCount+1], now)
 	}
 	if a.lease.isRecalled {
 		planned.demand = min(a.demand, demandRenewal) // a sign-in gets a new lease in the next exchange
 	} else {
-		planned.addedCount = a.allocateLease(next.leases, availableCount)
+		planned.addedCount = a.allocateLease(len(next.leases), availableCount)
 	}
 	if size := a.unusedCount + planned.addedCount; size > 0 {
 		if a.lease.id == 0 {
@@ -164,22 +166,11 @@ func (a *account) planExchange(now time.Time) *exchange {
 	return planned
 }
 
-// allocateLease returns how much of availableCount to add to the lease, and marks those of others that must be returned.
-func (a *account) allocateLease(others []lease, availableCount int) (addedCount int) {
-	var active []*lease
-	for index := range others {
-		if availableCount < reserveCount {
-			others[index].isRecalled = true
-		} else if !others[index].isRecalled {
-			active = append(active, &others[index])
-		}
-	}
+// allocateLease returns how much of availableCount to add to the lease.
+func (a *account) allocateLease(otherLeaseCount, availableCount int) (addedCount int) {
 	// Queries that rotate over the coordinators would otherwise recall each other's leases.
-	if a.demand == demandNone && a.lease.size == 0 && (len(active) >= maxLeaseCount || availableCount < 4*initialLeaseSize) {
+	if a.demand == demandNone && a.lease.size == 0 && (otherLeaseCount >= maxLeaseCount || availableCount < 4*initialLeaseSize) {
 		return 0
-	}
-	if len(active) >= maxLeaseCount {
-		active[0].isRecalled = true
 	}
 	targetSize := initialLeaseSize
 	if len(a.unwritten)+len(a.waiters) >= reserveCount {
@@ -193,9 +184,6 @@ func (a *account) finishExchange(planned *exchange, register kv.Register, isAppl
 	stored, err := parseHistory(register.Data)
 	if err != nil {
 		return err
-	}
-	if register.Version != a.version {
-		a.blockedAt = time.Time{}
 	}
 	isBusy := slices.ContainsFunc(stored.admissions, func(admitted admission) bool {
 		return now.Sub(admitted.time).Abs() < delegationPeriod && !slices.Contains(a.stored.admissions, admitted)
@@ -237,12 +225,13 @@ func (a *account) decideWaiters(now time.Time) {
 	if exceeded == nil {
 		return
 	}
-	if a.blockedAt.IsZero() {
-		a.blockedAt = now
+	if a.recallEnded != nil || len(a.listUncalledLeases(settled.leases, now)) > 0 {
+		return
 	}
-	if len(settled.leases) == 0 || now.Sub(a.blockedAt) >= recallTimeout {
-		a.endWaiters(exceeded, func(w *waiter) bool { return w.isPlanned })
+	if len(settled.leases) > 0 { // Their holders did not respond, and may return.
+		exceeded.RetryAfter = min(exceeded.RetryAfter, unreachableHolderRetryDelay)
 	}
+	a.endWaiters(exceeded, func(w *waiter) bool { return w.isPlanned })
 }
 
 // delegateWaiters ends each selected waiter that canDelegate with errContended.
@@ -269,14 +258,4 @@ func (a *account) endWaiters(result error, isSelected func(*waiter) bool) {
 		w.result <- result
 		return true
 	})
-}
-
-// listRecalledIDs returns the recalled leases of other processes.
-func (a *account) listRecalledIDs() (leaseIDs []uint64) {
-	for _, l := range a.stored.leases {
-		if l.isRecalled && l.id != a.lease.id {
-			leaseIDs = append(leaseIDs, l.id)
-		}
-	}
-	return leaseIDs
 }

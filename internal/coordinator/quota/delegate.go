@@ -15,9 +15,8 @@ const (
 	maxConflictCount = 2
 	// slowExchangeTimeout exceeds the duration of a swap that no other one preempts.
 	slowExchangeTimeout = time.Second
-	// delegateTimeout bounds one call, and verdictTimeout the polls of a delegate that responds. That allows for a recall of the leases.
+	// delegateTimeout bounds one call. A delegate that responds is polled until it decides.
 	delegateTimeout      = time.Second
-	verdictTimeout       = 1500 * time.Millisecond
 	delegatePollInterval = 50 * time.Millisecond
 	// For delegationPeriod after contention and after each verdict, new profiles go to the delegate at once, so that its swaps meet no contention.
 	delegationPeriod = 3 * time.Second
@@ -61,7 +60,7 @@ func (l *Limiter) TryAdmit(requesterName, profileKey string) Verdict {
 		a.delegated = map[digest]*waiter{}
 	}
 	a.delegated[hashed] = waiting
-	time.AfterFunc(verdictTimeout, func() {
+	time.AfterFunc(storeTimeout, func() {
 		cancel()
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -74,8 +73,6 @@ func (l *Limiter) TryAdmit(requesterName, profileKey string) Verdict {
 
 // awaitVerdict polls the delegate. After an undecided result, this process decides.
 func (l *Limiter) awaitVerdict(ctx context.Context, requesterName, profileKey string) Verdict {
-	ctx, cancel := context.WithTimeout(ctx, verdictTimeout)
-	defer cancel()
 	for {
 		callContext, cancelCall := context.WithTimeout(ctx, delegateTimeout)
 		verdict, err := l.Delegate(callContext, requesterName, profileKey)
@@ -88,24 +85,6 @@ func (l *Limiter) awaitVerdict(ctx context.Context, requesterName, profileKey st
 		case <-ctx.Done():
 			return Verdict{}
 		case <-time.After(delegatePollInterval):
-		}
-	}
-}
-
-// awaitLateVerdict polls the delegate again once the register has stayed full and unchanged, because the delegate's
-// recallTimeout started earlier than that of this process. Before that, a poll would make both contend for the register.
-func (l *Limiter) awaitLateVerdict(ctx context.Context, accountName, requesterName, profileKey string) Verdict {
-	for {
-		select {
-		case <-ctx.Done():
-			return Verdict{}
-		case <-time.After(delegatePollInterval):
-		}
-		l.mutex.Lock()
-		blockedAt := l.getAccount(accountName).blockedAt
-		l.mutex.Unlock()
-		if !blockedAt.IsZero() && l.readClock().Sub(blockedAt) >= recallTimeout-verdictTimeout {
-			return l.awaitVerdict(ctx, requesterName, profileKey)
 		}
 	}
 }

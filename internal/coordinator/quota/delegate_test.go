@@ -136,7 +136,7 @@ func TestDelegatedBurstIsDecidedInTimeAfterAHolderStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiters := newDelegatingLimiters(t, 6)
 		ctx, stopHolder := context.WithCancel(t.Context())
-		<-NewLimiter(ctx, limiters[0].store, "stopped", config.RequesterLimits{}).RequestLease(requesterName)
+		<-NewLimiter(ctx, limiters[0].store, config.RequesterLimits{}).RequestLease(requesterName)
 		stopHolder()
 		admittedCount := 0
 		for burstIndex := range 8 {

@@ -40,7 +40,7 @@ type lease struct {
 	id        uint64
 	expiresAt time.Time
 	size      int
-	// isRecalled asks the holder to return the lease. Nobody else knows how much of it is unused.
+	// isRecalled marks the holder's own lease while it is returned. In the register, only network version 3 sets it.
 	isRecalled bool
 }
 

@@ -79,7 +79,7 @@ func TestOnlyACrashForfeitsALease(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			store := slowStore{kvmemory.New()}
 			ctx, stop := context.WithCancel(t.Context())
-			stopped, other := NewLimiter(ctx, store, "stopped", config.RequesterLimits{}), signIn(t, store)
+			stopped, other := NewLimiter(ctx, store, config.RequesterLimits{}), signIn(t, store)
 			<-stopped.RequestLease(requesterName)
 			countAdmitted(t, 3, stopped)
 			test.beforeStop(ctx, stopped)
@@ -222,21 +222,31 @@ func TestPartitionCostsNoProfile(t *testing.T) {
 	})
 }
 
-// No lease holder is called here, as if each were unreachable.
-func TestKnownIssueRecallOutlastsTheDeadline(t *testing.T) {
-	var isLate bool
+func TestBurstIsDecidedInTimeWhileNoHolderResponds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := slowStore{slowStore{slowStore{slowStore{kvmemory.New()}}}} // 320 ms: the two phases of a swap at a round trip of 160 ms
 		for range maxLeaseCount - 1 {
 			signIn(t, store)
 		}
 		limiter, startedAt := signIn(t, store), time.Now()
-		if count := countAdmitted(t, DefaultProfilesPerDay, limiter); count != DefaultProfilesPerDay {
-			t.Errorf("%d profiles were admitted, expected %d", count, DefaultProfilesPerDay)
+		recall := limiter.Recall
+		limiter.Recall = func(ctx context.Context, _ SurrenderRequest, _ func(Surrender)) { <-ctx.Done() }
+		const heldCount = (maxLeaseCount - 1) * initialLeaseSize
+		count := countAdmitted(t, DefaultProfilesPerDay, limiter)
+		duration := time.Since(startedAt)
+		t.Logf("the burst took %v", duration)
+		if count != DefaultProfilesPerDay-heldCount || duration > 1500*time.Millisecond {
+			t.Errorf("%d profiles were admitted in %v, expected %d within 1.5s", count, duration, DefaultProfilesPerDay-heldCount)
 		}
-		isLate = time.Since(startedAt) > 3*time.Second
-		t.Logf("the burst took %v", time.Since(startedAt))
+		exceeded, _ := errors.AsType[*ExceededError](limiter.Admit(t.Context(), requesterName, "one more"))
+		if exceeded == nil || exceeded.RetryAfter > time.Minute {
+			t.Fatalf("the refusal is %v, expected a retry within a minute", exceeded)
+		}
+		time.Sleep(exceeded.RetryAfter)
+		limiter.Recall = recall
+		if count := countAdmitted(t, DefaultProfilesPerDay, limiter); count != heldCount {
+			t.Errorf("%d profiles were admitted after the holders returned, expected %d", count, heldCount)
+		}
 		time.Sleep(storeTimeout) // ends the exchanges in flight
 	})
-	require.KnownIssue(t, isLate, false, true)
 }

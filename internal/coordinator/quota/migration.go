@@ -41,7 +41,7 @@ func (l *Limiter) runMigration() {
 			return
 		}
 		select {
-		case <-time.After(recallPollInterval):
+		case <-time.After(storePollInterval):
 		case <-l.ctx.Done():
 		}
 	}

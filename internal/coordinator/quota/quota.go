@@ -70,7 +70,6 @@ type Limiter struct {
 	store     kv.Client
 	windows   []window
 	readClock func() time.Time
-	recalls   *recallWriter
 	// migrated is closed once migrateSpellings has returned spellings.
 	migrated  chan struct{}
 	spellings spellingIndex
@@ -80,10 +79,10 @@ type Limiter struct {
 	accounts map[string]*account
 }
 
-// NewLimiter returns the limiter of the coordinator nodeName. Its background work ends when ctx is done.
-func NewLimiter(ctx context.Context, store kv.Client, nodeName string, limits config.RequesterLimits) *Limiter {
+// NewLimiter returns a coordinator's limiter. Its background work ends when ctx is done.
+func NewLimiter(ctx context.Context, store kv.Client, limits config.RequesterLimits) *Limiter {
 	l := &Limiter{
-		ctx: ctx, store: store, accounts: map[string]*account{}, recalls: &recallWriter{store: store, key: recallKeyPrefix + nodeName},
+		ctx: ctx, store: store, accounts: map[string]*account{},
 		migrated: make(chan struct{}), windows: newWindows(limits), readClock: func() time.Time { return time.Now().Round(0) },
 	}
 	go l.runMigration()
@@ -122,26 +121,12 @@ func (l *Limiter) Admit(ctx context.Context, requesterName, profileKey string) e
 	if !errors.Is(err, errContended) {
 		return err
 	}
-	delegatedAt := time.Now()
 	verdict := l.awaitVerdict(ctx, requesterName, profileKey)
 	if verdict == (Verdict{}) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		lateVerdicts := make(chan Verdict, 1)
-		if time.Since(delegatedAt) >= verdictTimeout { // The delegate responds.
-			go func() {
-				if lateVerdict := l.awaitLateVerdict(ctx, accountName, requesterName, profileKey); lateVerdict != (Verdict{}) {
-					lateVerdicts <- lateVerdict
-					cancel()
-				}
-			}()
-		}
-		if err := awaitResult(ctx, l.startAdmission(ctx, accountName, profileKey, false)); err == nil || len(lateVerdicts) == 0 {
-			return err
-		}
-		verdict = <-lateVerdicts
+		return awaitResult(ctx, l.startAdmission(ctx, accountName, profileKey, false))
 	}
-	if l.extendDelegation(accountName); verdict.Exceeded != nil {
+	l.extendDelegation(accountName)
+	if verdict.Exceeded != nil {
 		return verdict.Exceeded
 	}
 	return nil
@@ -282,7 +267,14 @@ func (l *Limiter) startSync(a *account) {
 		defer l.mutex.Unlock()
 		for a.needsExchange() {
 			planned := a.planExchange(l.readClock())
-			l.recallLeases(a, planned.recalledIDs)
+			l.startRecall(a, planned.recalledIDs)
+			if planned.data == nil && a.recallEnded != nil { // Only the recall can make room.
+				recallEnded := a.recallEnded
+				l.mutex.Unlock()
+				<-recallEnded
+				l.mutex.Lock()
+				continue
+			}
 			l.mutex.Unlock()
 			slowExchange := time.AfterFunc(slowExchangeTimeout, func() {
 				l.mutex.Lock()
@@ -300,7 +292,6 @@ func (l *Limiter) startSync(a *account) {
 				a.surrendered, a.calledIDs = nil, nil
 				break // maintainAccounts repeats a failed return, and the next query a failed renewal
 			}
-			l.recalls.announce(l.ctx, a.listRecalledIDs())
 		}
 		a.isSyncing = false
 		close(a.synced)
@@ -316,9 +307,6 @@ func (l *Limiter) runExchange(key string, planned *exchange) (register kv.Regist
 	}
 	if planned.data != nil {
 		return l.store.CompareAndSwap(ctx, key, planned.version, planned.data)
-	}
-	if planned.isPoll {
-		time.Sleep(recallPollInterval)
 	}
 	register, err = l.store.ReadRegister(ctx, key)
 	return register, register.Version == planned.version, err

@@ -34,10 +34,28 @@ func (s slowStore) CompareAndSwap(ctx context.Context, key string, version uint6
 	}
 }
 
-var lastProfileNumber, lastNodeNumber atomic.Int64
+var lastProfileNumber atomic.Int64
+
+// storesByLimiter holds the limiters of the running tests. Those with the same store can call each other.
+var storesByLimiter sync.Map
 
 func newLimiter(t *testing.T, store kv.Client, limits config.RequesterLimits) *Limiter {
-	return NewLimiter(t.Context(), store, fmt.Sprint("c", lastNodeNumber.Add(1)), limits)
+	limiter := NewLimiter(t.Context(), store, limits)
+	storesByLimiter.Store(limiter, store)
+	t.Cleanup(func() { storesByLimiter.Delete(limiter) })
+	limiter.Recall = func(ctx context.Context, request SurrenderRequest, onSurrender func(Surrender)) {
+		select {
+		case <-time.After(roundTrip):
+		case <-ctx.Done():
+			return
+		}
+		for holder, holderStore := range storesByLimiter.Range {
+			if holder != limiter && holderStore == store {
+				onSurrender(holder.(*Limiter).SurrenderLease(request))
+			}
+		}
+	}
+	return limiter
 }
 
 // countAdmitted offers attemptCount new profiles at once, spread over limiters.

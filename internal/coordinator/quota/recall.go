@@ -1,72 +1,28 @@
 package quota
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
 const (
-	// recallKeyPrefix and a node's name form the directory entry that lists the ids of the leases that it has recalled
-	// lately, 8 bytes each. A holder thus watches all its leases with one directory round.
+	// recallKeyPrefix is the directory entry in which Reset, which cannot call the holders, lists the ids of the leases
+	// that it recalls, 8 bytes each. Coordinators of network version 3 write such entries too, under their names.
 	recallKeyPrefix     = kv.DirectoryPrefix + "quota-recall/"
-	maxAnnouncedCount   = 256
-	maintenanceInterval = 400 * time.Millisecond
-	// recallTimeout is how long a register must stay unchanged before its remaining holders count as failed.
-	recallTimeout      = 2 * time.Second
-	recallPollInterval = 50 * time.Millisecond
+	maintenanceInterval = time.Second
+	// resetRecallTimeout is how long Reset waits before the remaining holders count as failed.
+	resetRecallTimeout = 3 * time.Second
+	storePollInterval  = 50 * time.Millisecond
 	// maxExpiriesPerRound spreads the returns of leases that were taken together.
-	maxExpiriesPerRound = 64
+	maxExpiriesPerRound = 160
 )
-
-// recallWriter publishes one node's recalls. Concurrent ones share a write.
-type recallWriter struct {
-	store kv.Client
-	key   string
-
-	mutex              sync.Mutex
-	leaseIDs           []uint64
-	isDirty, isWriting bool
-}
-
-// announce publishes leaseIDs in the background. The next call with an id repeats a failed write.
-func (w *recallWriter) announce(ctx context.Context, leaseIDs []uint64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, id := range leaseIDs {
-		if !slices.Contains(w.leaseIDs, id) {
-			w.leaseIDs, w.isDirty = append(w.leaseIDs[max(0, len(w.leaseIDs)+1-maxAnnouncedCount):], id), true
-		}
-		if w.isDirty && !w.isWriting {
-			w.isWriting = true
-			go w.writeEntry(ctx)
-		}
-	}
-}
-
-func (w *recallWriter) writeEntry(ctx context.Context) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	var err error
-	for w.isDirty && err == nil {
-		var data []byte
-		for _, id := range w.leaseIDs {
-			data = binary.BigEndian.AppendUint64(data, id)
-		}
-		w.isDirty = false
-		w.mutex.Unlock()
-		_, err = kv.UpdateRegister(ctx, w.store, w.key, func([]byte) ([]byte, error) { return data, nil })
-		w.mutex.Lock()
-	}
-	w.isDirty, w.isWriting = err != nil, false
-}
 
 // readRecalls returns the announced lease ids, or none while the store is unavailable.
 func (l *Limiter) readRecalls() map[uint64]bool {
@@ -115,21 +71,52 @@ func (l *Limiter) maintainAccounts() {
 	}
 }
 
-// readCompleteHistory recalls the leases of requesterName, so that their profiles are written.
-// The leases in the result are those that no holder returned within recallTimeout.
-func (w *recallWriter) readCompleteHistory(ctx context.Context, requesterName string, now time.Time) (history, error) {
-	for deadline := time.Now().Add(recallTimeout); ; time.Sleep(recallPollInterval) {
-		register, err := w.store.ReadRegister(ctx, keyPrefix+requesterName)
-		if err != nil {
-			return history{}, fmt.Errorf("read the requester's profiles: %w", err)
-		}
-		stored, err := parseHistory(register.Data)
-		stored.forfeitLeases(now.Add(-forfeitDelay))
+func readHistory(ctx context.Context, store kv.Client, accountName string, now time.Time) (history, error) {
+	register, err := store.ReadRegister(ctx, keyPrefix+accountName)
+	if err != nil {
+		return history{}, fmt.Errorf("read the requester's profiles: %w", err)
+	}
+	stored, err := parseHistory(register.Data)
+	stored.forfeitLeases(now.Add(-forfeitDelay))
+	return stored, err
+}
+
+// readCompleteHistory includes the profiles that the leases have admitted. The leases in the result are those of holders that did not respond.
+func (l *Limiter) readCompleteHistory(ctx context.Context, accountName string) (history, error) {
+	earlier, err := readHistory(ctx, l.store, accountName, l.readClock())
+	if err != nil || len(earlier.leases) == 0 {
+		return earlier, err
+	}
+	var leaseIDs []uint64
+	for _, held := range earlier.leases {
+		leaseIDs = append(leaseIDs, held.id)
+	}
+	surrendered := l.recallLeases(ctx, accountName, leaseIDs)
+	// A holder may have written profiles, or returned its lease, before the call reached it.
+	stored, err := readHistory(ctx, l.store, accountName, l.readClock())
+	for _, other := range surrendered {
+		stored.settleLease(other.id, other.unwritten)
+	}
+	return stored, err
+}
+
+// awaitLeaseReturns recalls the leases of accountName through the store, and returns its history afterwards.
+func awaitLeaseReturns(ctx context.Context, store kv.Client, accountName string) (history, error) {
+	var announced []byte
+	for deadline := time.Now().Add(resetRecallTimeout); ; time.Sleep(storePollInterval) {
+		stored, err := readHistory(ctx, store, accountName, time.Now())
 		if err != nil || len(stored.leases) == 0 || time.Now().After(deadline) {
 			return stored, err
 		}
-		for _, l := range stored.leases {
-			w.announce(ctx, []uint64{l.id})
+		var leaseIDs []byte
+		for _, held := range stored.leases {
+			leaseIDs = binary.BigEndian.AppendUint64(leaseIDs, held.id)
+		}
+		if !bytes.Equal(leaseIDs, announced) {
+			announced = leaseIDs
+			if _, err := kv.UpdateRegister(ctx, store, recallKeyPrefix, func([]byte) ([]byte, error) { return leaseIDs, nil }); err != nil {
+				return stored, err
+			}
 		}
 	}
 }
@@ -141,7 +128,7 @@ func (l *Limiter) HasQueried(ctx context.Context, requesterName, profileKey stri
 		return false, false, err
 	}
 	for _, name := range l.spellings.listNames(requesterName) {
-		stored, err := l.recalls.readCompleteHistory(ctx, name, l.readClock())
+		stored, err := l.readCompleteHistory(ctx, name)
 		if containsProfile(stored.admissions, hashProfile(name, profileKey), time.Now(), math.MaxInt64) {
 			return true, false, nil
 		} else if err != nil {
@@ -158,10 +145,9 @@ func Reset(ctx context.Context, store kv.Client, requesterName string) (admissio
 	if err != nil {
 		return 0, err
 	}
-	recalls := &recallWriter{store: store, key: recallKeyPrefix}
 	for _, name := range index.listNames(requesterName) {
 		// An unreadable history is cleared too, and the update reports an unavailable store.
-		stored, _ := recalls.readCompleteHistory(ctx, name, time.Now())
+		stored, _ := awaitLeaseReturns(ctx, store, name)
 		admissionCount = max(admissionCount, len(stored.admissions)) // The folded name's history includes the others.
 		if _, err := kv.UpdateRegister(ctx, store, keyPrefix+name, func(data []byte) ([]byte, error) {
 			if len(data) <= 1 {

@@ -25,6 +25,9 @@ func signInAll(t *testing.T, store kv.Client, isReplyLost func() bool) []*Limite
 		caller.Recall = func(_ context.Context, request SurrenderRequest, onSurrender func(Surrender)) {
 			var calls sync.WaitGroup
 			for _, holder := range limiters {
+				if holder == caller {
+					continue
+				}
 				calls.Go(func() {
 					time.Sleep(roundTrip)
 					surrender := holder.SurrenderLease(request)
