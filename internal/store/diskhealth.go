@@ -1,13 +1,18 @@
 package store
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
-const syncWindow = 3 * time.Second
+const (
+	syncWindow = 3 * time.Second
+	// maxReadySync is the duration of an fsync from which the node is not ready. It is the deadline of a query.
+	maxReadySync = 3 * time.Second
+)
 
 // syncTimer measures the fsyncs of a node, which do not overlap. The zero value is ready for use.
 type syncTimer struct {
@@ -59,4 +64,12 @@ func (s *Server) syncDatabase() {
 	s.syncTimer.recordStart(time.Now())
 	s.database.sync()
 	s.syncTimer.recordEnd(time.Now())
+}
+
+// checkDisk returns an error during an fsync of maxReadySync or longer, and for up to two syncWindow after it.
+func (s *Server) checkDisk() error {
+	if longest := s.syncTimer.getHealth(time.Now()).LongestSync; longest >= maxReadySync {
+		return fmt.Errorf("the disk is stalled, so the node cannot vote: an fsync has taken %s", longest.Round(time.Second))
+	}
+	return nil
 }

@@ -51,8 +51,10 @@ func (s *Server) accept(ctx context.Context, conn *transport.Conn) (transport.Ha
 	case peer.Role == transport.RoleCoordinator || peer.Role == transport.RoleOperator:
 		mayWrite := s.newWritePermission(peer)
 		return transport.Handler{
-			OnCall:    func(call transport.Call, payload []byte) { s.handleClientCall(call, payload, mayWrite) },
-			OnMessage: func(kind transport.Kind, payload []byte) error { return s.handleClientMessage(kind, payload, mayWrite) },
+			OnCall: func(call transport.Call, payload []byte) { s.handleClientCall(call, payload, mayWrite) },
+			OnMessage: func(kind transport.Kind, payload []byte) error {
+				return s.handleClientMessage(peer.Name, kind, payload, mayWrite)
+			},
 		}, nil
 	case peer.Role == transport.RoleStore && peer.Name == s.options.Name:
 		return transport.Handler{OnCall: s.handleBackupCall}, nil
@@ -65,6 +67,8 @@ func (s *Server) accept(ctx context.Context, conn *transport.Conn) (transport.Ha
 				s.syncer.respond(call, wire.Marshal(reply), writeCount)
 			case !s.acceptor.GetMembership().MayCopy(peer.Name):
 				s.handleOutsiderCall(peer.Name, call, payload)
+			case call.Kind == protocol.KindStopNotice:
+				call.Respond(wire.Marshal(s.handleStopNotice(peer.Name)))
 			case call.Kind == protocol.KindPull && !lease.tryAcquire(ctx, conn):
 				call.Fail(errDuplicateProcess)
 			default:
@@ -129,12 +133,13 @@ func (s *Server) execute(call transport.Call, request *protocol.Request, mayWrit
 }
 
 // handleClientMessage skips the messages that a later release adds.
-func (s *Server) handleClientMessage(kind transport.Kind, payload []byte, mayWrite acceptor.WritePermission) error {
+func (s *Server) handleClientMessage(clientName string, kind transport.Kind, payload []byte, mayWrite acceptor.WritePermission) error {
 	if kind != protocol.KindLearn {
 		return nil
 	}
 	entries, err := protocol.ParseEntries(payload)
-	if err == nil {
+	if err == nil && len(entries) > 0 {
+		s.acceptor.SetConfirmedWrite(clientName, entries[len(entries)-1])
 		// The marks are optional, so a corrupt header does not close the connection.
 		_ = acceptor.CatchCorruption(func() error {
 			s.acceptor.Learn(entries, mayWrite)

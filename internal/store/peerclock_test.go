@@ -47,7 +47,7 @@ func TestNodeWhoseClockLostTimeDoesNotCompleteABareMajority(t *testing.T) {
 	pauseNodes(false, c.nodes[1:3]...)
 	require.WaitUntil(t, testTimeout, "the node waits for a further peer", func() bool {
 		err := c.nodes[0].CheckReady()
-		return err != nil && strings.Contains(err.Error(), "needs the logs of 3 recovered peers or of all peers")
+		return err != nil && strings.Contains(err.Error(), "needs 3 nodes that vote or have not restarted (has [store-1 store-2])")
 	})
 	c.start(c.nodes[3:]...)
 	c.awaitReady(c.nodes...)

@@ -212,7 +212,7 @@ func (p *puller) finishPage(page *acceptor.Page) {
 			s.options.OnRecovered()
 		}
 	}
-	s.resumeGuard.startMinorityTimeout()
+	s.startSilentPeerTimeout()
 	s.syncer.requestSync()
 }
 

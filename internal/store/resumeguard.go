@@ -15,9 +15,6 @@ const (
 	// probeTimeout is how long a new connection waits for silent peers before it is refused or the node recovers.
 	probeTimeout       = 2 * time.Second
 	probeRetryInterval = 100 * time.Millisecond
-	// minorityTimeout is how long an interrupted node that has reached a bare majority waits for a further peer.
-	// It covers the longest redial delay and a handshake.
-	minorityTimeout = 1500 * time.Millisecond
 )
 
 // resumeGuard keeps a node that resumed from a memory snapshot from using its old state. Such a node cannot
@@ -27,8 +24,6 @@ type resumeGuard struct {
 	acceptor *acceptor.Acceptor
 	logger   *slog.Logger
 	peers    *peerTable
-	// waitingSessionID is the latest session for which minorityTimeout has started.
-	waitingSessionID atomic.Uint64
 }
 
 // admitConn returns once a connection to a peer that is open by now may be used: the
@@ -95,11 +90,4 @@ func (g *resumeGuard) probeQuorum(ctx context.Context) bool {
 		}
 	}
 	return missingCount == 0
-}
-
-// startMinorityTimeout starts minorityTimeout, once in each session that has reached a majority.
-func (g *resumeGuard) startMinorityTimeout() {
-	if sessionID := g.acceptor.GetWaitingSession(); sessionID != 0 && g.waitingSessionID.Swap(sessionID) != sessionID {
-		time.AfterFunc(minorityTimeout, func() { g.acceptor.AllowMajorityRecovery(sessionID) })
-	}
 }

@@ -43,8 +43,20 @@ func Run(ctx context.Context, settings *config.Store, runtime node.Runtime, abse
 		}
 		defer listener.Close()
 		runtime.SetReadinessCheck(server.CheckReady)
-		return server.Run(ctx, runtime.Endpoint, listener)
+		return server.runUntilDispensable(ctx, runtime.Endpoint, listener)
 	})
+}
+
+// runUntilDispensable is Run, but continues after ctx is done until waitUntilDispensable returns.
+func (s *Server) runUntilDispensable(ctx context.Context, endpoint *transport.Endpoint, listener net.Listener) error {
+	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	stopWatching := context.AfterFunc(ctx, func() {
+		s.waitUntilDispensable(runContext)
+		cancel()
+	})
+	defer stopWatching()
+	return s.Run(runContext, endpoint, listener)
 }
 
 // needsOtherDisk reports whether err ends a run, so that runWithRefills replaces the database.

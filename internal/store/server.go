@@ -28,6 +28,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -139,6 +140,9 @@ type Server struct {
 	resumeGuard        *resumeGuard
 	newWritePermission func(client transport.Identity) acceptor.WritePermission
 	runID              uint64
+	stopGate           stopGate
+	// latestWait is the latest acceptor.Wait whose timeout has started, or nil.
+	latestWait atomic.Pointer[acceptor.Wait]
 	// getUptime reads the monotonic clock.
 	getUptime func() time.Duration
 	// checkpointMutex is held by the puller that copies its peer's files. checkpointTasks serve the peers that copy this node's.
@@ -220,6 +224,10 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 // CheckReady returns nil once the node votes, and until then what it waits for.
 // The error wraps node.ErrNeedsOperator if waiting cannot help.
 func (s *Server) CheckReady() error {
+	// A stalled write can hold the acceptor's mutex.
+	if err := s.checkDisk(); err != nil {
+		return err
+	}
 	err := s.acceptor.CheckRecovered()
 	for _, name := range s.acceptor.GetMembership().Members {
 		if s.peers.getPeer(name).servesDuplicate.Load() {

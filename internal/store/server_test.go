@@ -9,7 +9,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,9 +20,11 @@ import (
 
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/store/collection"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/kv/kvtest"
 	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/store/storeclient"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -79,26 +83,100 @@ func TestEmptyNodeDoesNotCompleteQuorum(t *testing.T) {
 	c.expectSaved("answer")
 }
 
-func TestColdStartWaitsForEveryNodeUnlessOperatorExcludesIt(t *testing.T) {
+func TestBareMajorityWaitsUnlessOperatorExcludesTheOthers(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.put(c.newClient(), "answer")
 	c.stop(c.nodes...)
-	running := c.nodes[:4]
+	running := c.nodes[:3]
 	c.start(running...)
-	require.WaitUntil(c.test, testTimeout, "the node names the missing peer", func() bool { return strings.HasSuffix(running[0].CheckReady().Error(), "[store-4]") })
+	require.WaitUntil(c.test, testTimeout, "the node names the missing peers", func() bool {
+		return strings.HasSuffix(running[0].CheckReady().Error(), "[store-3 store-4]")
+	})
+	time.Sleep(silentPeerTimeouts[collection.BasisSpareDisk] + time.Second)
 	c.expectUnavailable("answer")
 	client := c.newClient()
 	require.WaitUntil(c.test, testTimeout, "the client's error names the causes", func() bool {
 		_, err := client.Get(c.newContext(100*time.Millisecond), "answer")
-		return strings.HasSuffix(err.Error(), "store-3: recovering; store-4: not connected")
+		return strings.HasSuffix(err.Error(), "store-2: recovering; store-3: not connected; store-4: not connected")
 	})
 
 	c.stop(running...)
 	for _, node := range running {
-		node.options.AbsentNodes = []string{"store-4"}
+		node.options.AbsentNodes = []string{"store-3", "store-4"}
 	}
 	c.start(running...)
 	c.expectSaved("answer")
+}
+
+func TestFourIntactDisksRecoverWithoutTheFifth(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	client := c.newClient()
+	c.put(client, "answer")
+	c.stop(c.nodes...)
+	c.start(c.nodes[:4]...)
+	c.expectSaved("answer")
+	c.put(client, "later")
+
+	c.start(c.nodes[4])
+	c.awaitReady(c.nodes...)
+	c.stop(c.nodes[:2]...)
+	c.expectSaved("later")
+}
+
+func TestClientThatKnowsOfALostWriteKeepsTheStoreWaiting(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	watermarkPath := filepath.Join(t.TempDir(), storeclient.WatermarkFileName)
+	startClient := func() (client *storeclient.Client, stop func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		client = storeclient.New(ctx, c.newEndpoint(transport.RoleCoordinator, "writer"), c.peers)
+		stopWatermark := client.KeepWatermark(watermarkPath, slog.Default())
+		return client, func() { stopWatermark(); cancel() }
+	}
+	c.stop(c.nodes[2:4]...)
+	rollBackFirst, rollBackSecond := c.snapshotDisk(c.nodes[0]), c.snapshotDisk(c.nodes[1])
+	client, stopClient := startClient()
+	require.Value(client.SyncDirectory(c.newContext(testTimeout)))
+	c.put(client, "answer")
+	stopClient()
+	c.stop(c.nodes...)
+	rollBackFirst()
+	rollBackSecond()
+
+	_, stopClient = startClient()
+	defer stopClient()
+	c.start(c.nodes[:4]...)
+	require.WaitUntil(t, testTimeout, "the node names the client", func() bool {
+		return strings.Contains(fmt.Sprint(c.nodes[0].CheckReady()), "a write that writer saw confirmed")
+	})
+	time.Sleep(silentPeerTimeouts[collection.BasisSpareDisk] + time.Second)
+	c.expectUnavailable("answer")
+	c.start(c.nodes[4])
+	c.expectSaved("answer")
+}
+
+func TestNodeIsNotReadyWhileItsDiskStalls(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	node := c.nodes[0]
+	var stall sync.RWMutex
+	node.options.FileSystem = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			stall.RLock()
+			defer stall.RUnlock()
+		}
+		return nil
+	}))
+	c.create()
+	stall.Lock()
+	endStall := sync.OnceFunc(stall.Unlock)
+	defer endStall()
+	c.put(c.newClient(), "answer")
+	require.WaitUntil(t, testTimeout, "the node reports the stall", func() bool { return strings.Contains(fmt.Sprint(node.CheckReady()), "stalled") })
+	endStall()
+	c.awaitReady(node)
 }
 
 func TestEmptyMajorityNeedsInitialize(t *testing.T) {

@@ -76,9 +76,9 @@ var defects = []defect{
 		}},
 		// A store node trusts its disk and skips recovery.
 		bug: []patch{{
-			"internal/store/acceptor/recovery.go",
-			"case progress.recoveredCount >= protocol.GetQuorumSize(len(r.peers)):",
-			"case len(r.peers)-len(progress.silentPeers) >= protocol.GetQuorumSize(len(r.peers)):",
+			"internal/store/collection/collection.go",
+			"case counts[StateVoting] >= quorumSize:",
+			"case len(sources)-counts[StateSilent] >= quorumSize:",
 		}},
 	},
 	{

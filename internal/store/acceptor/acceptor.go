@@ -82,8 +82,12 @@ type Acceptor struct {
 	promises map[protocol.Key]protocol.Ballot
 	// unmarkedKeys holds the write-once keys of promises that have no record.
 	unmarkedKeys map[protocol.Key]struct{}
-	headerCache  *cache.Cache[protocol.Key, storedHeader]
-	chunkCache   *cache.Cache[protocol.Hash, struct{}]
+	// hasAllMarks is the result of collection.HasAllMarks in the latest recovery, and false before the first one.
+	hasAllMarks bool
+	// confirmedWrites holds the argument of each client's latest SetConfirmedWrite.
+	confirmedWrites map[string]protocol.Entry
+	headerCache     *cache.Cache[protocol.Key, storedHeader]
+	chunkCache      *cache.Cache[protocol.Hash, struct{}]
 	// baseCache holds stored bases by family key.
 	baseCache   *cache.Cache[protocol.Key, *base]
 	deltaBuffer []byte
@@ -111,10 +115,11 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 	a := &Acceptor{
 		options: options, selfIndex: slices.Index(state.Members, options.Name), storage: storage, metadata: state,
 		originEnd: state.Origin.Next, nextLogIndex: findLogEnd(storage), promises: map[protocol.Key]protocol.Ballot{}, unmarkedKeys: map[protocol.Key]struct{}{},
-		recovery:    recovery{pullsOutdated: make(chan struct{}), peers: make([]peerState, nodeCount)},
-		headerCache: cache.New[protocol.Key, storedHeader](options.Limits.CacheEntryCount),
-		chunkCache:  cache.New[protocol.Hash, struct{}](4 * options.Limits.CacheEntryCount),
-		baseCache:   cache.New[protocol.Key, *base](1 + options.Limits.CacheEntryCount/32),
+		confirmedWrites: map[string]protocol.Entry{},
+		recovery:        recovery{pullsOutdated: make(chan struct{}), peers: make([]peerState, nodeCount)},
+		headerCache:     cache.New[protocol.Key, storedHeader](options.Limits.CacheEntryCount),
+		chunkCache:      cache.New[protocol.Hash, struct{}](4 * options.Limits.CacheEntryCount),
+		baseCache:       cache.New[protocol.Key, *base](1 + options.Limits.CacheEntryCount/32),
 	}
 	a.loadDirectory()
 	a.logEndsAtPull = slices.Repeat([]uint64{a.nextLogIndex}, nodeCount)
@@ -192,7 +197,7 @@ func (a *Acceptor) handleRead(request *protocol.Request) (*protocol.Reply, uint6
 	partial := a.recovery.partial
 	var promised protocol.Ballot
 	if request.IsPromiseRequested {
-		promised = a.promises[request.Key] // before the header, because an accept moves the ballot from here to there
+		promised = a.getPromise(request.Key) // before the header, because an accept moves the ballot from here to there
 	}
 	a.mutex.Unlock()
 	if reply != nil {

@@ -58,9 +58,10 @@ type PullReply struct {
 	// Cursor follows Entries.
 	Cursor Cursor
 	// PeerCursors are the peer's own cursors from before it read the page.
-	PeerCursors []Cursor
-	History     History
-	Grants      []Grant
+	PeerCursors  []Cursor
+	History      History
+	Grants       []Grant
+	Presumptions []Presumption `cbor:",omitempty"`
 	// UnixMillis is the peer's clock, which the caller of HandlePull sets. A node of the second release omits it.
 	UnixMillis int64 `cbor:",omitempty"`
 }
@@ -153,6 +154,7 @@ func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
 	if !a.hasMembership(request.Membership) {
 		return a.newMembershipReply()
 	}
+	a.checkPresumptions(request.SenderIndex, request.History.HighWaterMarks)
 	// From here on the node votes for no ballot that was prepared under an older vector.
 	a.mergeVector(request.Vector)
 	if isCollected := a.recordCollection(request); isFromMember && a.mergeGrant(request.SenderIndex, request.Claim) || isCollected {
@@ -160,7 +162,7 @@ func (a *Acceptor) admitPull(request *PullRequest) *PullReply {
 	}
 	return &PullReply{
 		Status: a.getOwnStatus(), IsDamaged: a.refill.damage != nil, Vector: a.metadata.Vector, History: a.getHistory(), Grants: slices.Clone(a.metadata.Grants),
-		Membership: a.metadata.Membership, PeerCursors: slices.Clone(a.metadata.Cursors),
+		Membership: a.metadata.Membership, PeerCursors: slices.Clone(a.metadata.Cursors), Presumptions: a.metadata.Presumptions,
 		Cursor: request.Cursor.resume(a.metadata.Sessions).skipOrigin(a.metadata.Origin, request.HeldLogs),
 	}
 }

@@ -15,7 +15,7 @@ func (a *Acceptor) Clone(storage Storage) *Acceptor {
 		originEnd: a.originEnd, nextLogIndex: a.nextLogIndex, sessionID: a.sessionID, logEndsAtPull: slices.Clone(a.logEndsAtPull), promises: maps.Clone(a.promises),
 		headerCache: cache.New[protocol.Key, storedHeader](1), chunkCache: cache.New[protocol.Hash, struct{}](16), baseCache: cache.New[protocol.Key, *base](2),
 		directory: directoryIndex{slices.Clone(a.directory.records), a.directory.writeCount, a.directory.restoreVersion}, recovery: a.recovery, peersAtHead: a.peersAtHead,
-		unmarkedKeys: maps.Clone(a.unmarkedKeys),
+		unmarkedKeys: maps.Clone(a.unmarkedKeys), hasAllMarks: a.hasAllMarks, confirmedWrites: maps.Clone(a.confirmedWrites),
 	}
 	clone.writeCount.Store(a.writeCount.Load())
 	clone.recovery.peers, clone.recovery.pullsOutdated = slices.Clone(a.recovery.peers), make(chan struct{})
@@ -28,3 +28,9 @@ func (a *Acceptor) SkipRecovery(vector protocol.Vector) {
 	a.mergeVector(vector)
 	a.recovery.isComplete, a.recovery.incarnation = true, a.metadata.Vector[a.selfIndex]
 }
+
+// ClaimAllMarks makes the node forget that it may lack marks.
+func (a *Acceptor) ClaimAllMarks() { a.hasAllMarks = true }
+
+// ClaimInterruption makes a restarted node take its disk for its memory.
+func (a *Acceptor) ClaimInterruption() { a.recovery.isInterrupted = !a.recovery.isComplete }

@@ -25,26 +25,6 @@ func (a *Acceptor) Interrupt(sessionID uint64) bool {
 	return true
 }
 
-// GetWaitingSession returns the ID of a session that AllowMajorityRecovery would advance, or 0.
-func (a *Acceptor) GetWaitingSession() uint64 {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if !a.recovery.isInterrupted || !a.getProgress().hasRunningQuorum {
-		return 0
-	}
-	return a.sessionID
-}
-
-// AllowMajorityRecovery lets the interrupted session sessionID count its own state toward a quorum,
-// unless a peer proves a rollback. The store then serves after a long pause while a minority is down.
-func (a *Acceptor) AllowMajorityRecovery(sessionID uint64) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if sessionID == a.sessionID && a.recovery.isInterrupted {
-		a.recovery.isMajoritySufficient = true
-	}
-}
-
 // DistrustMemory makes an interrupted node recover as after a restart, because its memory is probably from a snapshot.
 // It reports whether the node was interrupted.
 func (a *Acceptor) DistrustMemory() bool {

@@ -5,6 +5,7 @@ import (
 
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
+	"tolvera.example/oncopool/internal/store/collection"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -16,12 +17,19 @@ func (s *script) snapshotMemory(index int) (resume func()) {
 	return func() { s.disks[index], s.nodes[index] = disk, node }
 }
 
+// endWait lets the timeout of node pass, unless the node would then recover on a basis above maxBasis.
+func endWait(node *acceptor.Acceptor, maxBasis collection.Basis) {
+	if wait, isWaiting := node.GetWait(); isWaiting && wait.Basis <= maxBasis {
+		node.EndWait(wait)
+	}
+}
+
 // recoverAmong lets nodes copy each other's logs, without waiting for the others.
 func (s *script) recoverAmong(nodes ...int) {
 	for range 10 {
 		for _, index := range nodes {
 			s.pull(index, nodes...)
-			s.nodes[index].AllowMajorityRecovery(s.nodes[index].GetWaitingSession())
+			endWait(s.nodes[index], collection.BasisSpareDisk)
 		}
 	}
 }
@@ -122,7 +130,7 @@ func (s *simulation) interruptNode(n *node) {
 	if run == nil || !run.Interrupt(run.GetVotingSession()) || n.hasLostDisk {
 		return
 	}
-	s.schedule(s.random.Int64N(60), func() { run.AllowMajorityRecovery(run.GetWaitingSession()) })
+	s.schedule(s.random.Int64N(60), func() { endWait(run, collection.BasisMemory) })
 }
 
 // injectSnapshot interrupts one node, or takes its snapshot and resumes that later.

@@ -43,6 +43,9 @@ type metadata struct {
 	Grants []Grant
 	// Origin is zero, or the end of the peer's log that this log continues.
 	Origin Cursor
+	// Presumptions has an element for each member, from a recovery without a silent node until every log has been copied.
+	// It is never modified in place.
+	Presumptions []Presumption `cbor:",omitempty"`
 }
 
 // Initialize marks storage as a founding member of a new store. The caller syncs it.

@@ -79,6 +79,10 @@ func (a *Acceptor) admitPage(request *PullRequest, reply *PullReply) error {
 	if a.selfIndex >= 0 {
 		a.checkOwnHighWaterMark(reply.History.HighWaterMarks[a.selfIndex])
 	}
+	if !a.recovery.isComplete {
+		a.mergePresumptions(reply.Presumptions)
+	}
+	a.checkPresumptions(request.peerIndex, reply.History.HighWaterMarks)
 	if limit := a.options.Limits.LongBacklogEntryCount; limit > 0 && reply.Cursor.Head >= reply.Cursor.Next+limit {
 		a.hasLongBacklog = true
 	}
@@ -207,7 +211,9 @@ func (p *Page) admitToCollection() bool {
 	a := p.acceptor
 	a.mergeVector(p.reply.Vector)
 	a.logEndsAtPull[p.request.peerIndex] = max(a.logEndsAtPull[p.request.peerIndex], p.request.ownLogEnd)
-	if a.recovery.isComplete || a.selfIndex < 0 || a.refill.decision != nil || p.request.outdated != a.recovery.pullsOutdated {
+	// A node that may lack marks continues its second collection while it votes.
+	isCollecting := a.selfIndex >= 0 && (!a.recovery.isComplete || !a.hasAllMarks)
+	if !isCollecting || a.refill.decision != nil || p.request.outdated != a.recovery.pullsOutdated {
 		return false
 	}
 	if claim := p.request.Claim; claim.Incarnation != 0 && p.reply.Grants[a.selfIndex] != claim {

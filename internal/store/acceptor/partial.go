@@ -19,6 +19,8 @@ type KeySummary func(key protocol.Key) bool
 // partialRecovery is the progress of the current collection of summaries.
 type partialRecovery struct {
 	collectedPeers protocol.NodeSet
+	// mayLackMarks is set if one of collectedPeers reported PeerStatus.MayLackMarks.
+	mayLackMarks bool
 	// summaries is never modified in place.
 	summaries []KeySummary
 	// isServing is set from the end of the second collection until the recovery is complete.
@@ -104,6 +106,8 @@ func (p *Page) FinishSummary(summary KeySummary) {
 	hasQuorum := partial.collectedPeers.Len() >= a.getQuorumSize()
 	if p.NeedsSummary() {
 		partial.summaries, partial.isServing = append(slices.Clip(partial.summaries), summary), hasQuorum
+		partial.mayLackMarks = partial.mayLackMarks || p.reply.Status.MayLackMarks
+		a.hasAllMarks = hasQuorum && !partial.mayLackMarks
 	} else if hasQuorum {
 		a.claimIncarnation()
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tolvera.example/oncopool/internal/store/collection"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -21,11 +22,25 @@ type PeerStatus struct {
 	RestoreID     uint64
 	// HighWaterMark is the state in which the node stopped voting. It does not change during a recovery.
 	HighWaterMark HighWaterMark
+	// MayLackMarks is collection.Source.MayLackMarks. A node of network version 3 omits it.
+	MayLackMarks bool `cbor:",omitempty"`
 }
 
-// isIntact reports whether the disk of a node that does not vote is neither empty, newly initialized, from a backup nor below seen.
-func (s PeerStatus) isIntact(seen HighWaterMark) bool {
-	return s.IsInitialized && !s.IsFounding && s.RestoreID == 0 && !s.HighWaterMark.isBelow(seen)
+// getState classifies the node. seen is the highest of its high-water marks that any node has listed.
+func (s PeerStatus) getState(seen HighWaterMark) collection.State {
+	switch {
+	case s.SessionID == 0:
+		return collection.StateSilent
+	case s.IsRecovered:
+		return collection.StateVoting
+	case !s.IsInitialized:
+		return collection.StateEmpty
+	case s.IsFounding || s.RestoreID != 0 || s.HighWaterMark.isBelow(seen):
+		return collection.StateOutdated
+	case s.IsInterrupted:
+		return collection.StateInterrupted
+	}
+	return collection.StateRestarted
 }
 
 // recovery is the progress of one run toward voting. It consists of two collections.
@@ -38,11 +53,14 @@ type recovery struct {
 	isComplete  bool
 	partial     partialRecovery
 	// isInterrupted is set from Interrupt until the recovery ends or a peer proves a rollback.
-	// isMajoritySufficient is set once such a node has stopped waiting for further peers.
-	isInterrupted, isMajoritySufficient bool
+	isInterrupted bool
+	// maxBasis is collection.BasisAllDisks until EndWait raises it.
+	maxBasis collection.Basis
+	// refutingClient is the result of findRefutingClient at the latest page that could have led to a presumption.
+	refutingClient string
 	// pullsOutdated is closed and replaced whenever the pages requested so far stop counting.
 	pullsOutdated chan struct{}
-	// isConfirming is set in a cold start, while every peer is asked a second time.
+	// isConfirming is set while the peers are asked a second time.
 	isConfirming bool
 	// seenHighWaterMarks is a copy from when isConfirming was set. A later high-water mark may be from a peer
 	// that has recovered since it reported its status.
@@ -77,7 +95,7 @@ func (r *recovery) restartCollection() {
 
 // startRecovery stops voting, and starts a session and its first collection. The caller holds the mutex.
 func (a *Acceptor) startRecovery() {
-	a.recovery = recovery{pullsOutdated: a.recovery.pullsOutdated, peers: a.recovery.peers}
+	a.recovery = recovery{pullsOutdated: a.recovery.pullsOutdated, peers: a.recovery.peers, maxBasis: collection.BasisAllDisks}
 	a.recovery.restartCollection()
 	a.freezeHighWaterMark()
 	a.sessionID = a.options.NewSessionID()
@@ -102,15 +120,37 @@ func checkAbsentMembers(options Options, members []string) error {
 func (a *Acceptor) getOwnStatus() PeerStatus {
 	return PeerStatus{
 		SessionID: a.sessionID, IsRecovered: a.recovery.isComplete, IsInterrupted: a.recovery.isInterrupted,
-		IsInitialized: a.metadata.IsInitialized, IsFounding: a.metadata.IsFounding, RestoreID: a.metadata.RestoreID, HighWaterMark: a.metadata.HighWaterMark,
+		IsInitialized: a.metadata.IsInitialized, IsFounding: a.metadata.IsFounding, RestoreID: a.metadata.RestoreID,
+		HighWaterMark: a.metadata.HighWaterMark, MayLackMarks: !a.hasAllMarks,
 	}
+}
+
+// getPeerState returns the collected state of the member at index, which may be the node itself. The caller holds the mutex.
+func (a *Acceptor) getPeerState(index int) peerState {
+	if index == a.selfIndex {
+		return peerState{status: a.getOwnStatus(), isConfirmed: true}
+	}
+	return a.recovery.peers[index]
+}
+
+// listSources returns the current collection. The caller holds the mutex.
+func (a *Acceptor) listSources() []collection.Source {
+	sources := make([]collection.Source, len(a.metadata.Members))
+	for index, name := range a.metadata.Members {
+		peer := a.getPeerState(index)
+		sources[index] = collection.Source{
+			State: peer.status.getState(a.metadata.SeenHighWaterMarks[index]), IsConfirmed: peer.isConfirmed,
+			IsExcluded: a.isAbsent(name), MayLackMarks: peer.status.MayLackMarks,
+		}
+	}
+	return sources
 }
 
 // collectPeer records that the node holds the peer's whole log. The caller holds the mutex.
 func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus, collections []Collection) {
 	r := &a.recovery
-	if previous := r.peers[peerIndex].status; r.isConfirming && previous != status && previous != (PeerStatus{}) {
-		// A peer that restarted or recovered may have had other data between the two pages.
+	if r.isConfirming && r.peers[peerIndex].status != status {
+		// A peer that restarted or recovered may have had other data between the two pages. A new peer has sent only one.
 		r.invalidatePulls()
 		r.isConfirming = false
 		for index := range r.peers {
@@ -119,19 +159,20 @@ func (a *Acceptor) collectPeer(peerIndex int, status PeerStatus, collections []C
 	}
 	r.peers[peerIndex] = peerState{status: status, collections: collections, isConfirmed: r.isConfirming}
 
-	switch progress := a.getProgress(); {
-	case progress.recoveredCount >= protocol.GetQuorumSize(len(r.peers)):
-		a.finishCollection()
-	case r.isMajoritySufficient && progress.hasRunningQuorum:
-		a.finishCollection()
-	case len(progress.silentPeers) > 0 || !progress.hasInitializedQuorum || a.coldStartScope.AwaitsOutsiders:
-	case !r.isConfirming:
-		// Two equal statuses from each peer show an instant at which all of them held what was
-		// copied. Without that, a lost disk could move from peer to peer ahead of the pages.
+	sources := a.listSources()
+	basis, confirmedBasis := collection.FindBasis(sources), collection.FindConfirmedBasis(sources)
+	r.refutingClient = ""
+	if basis.IsPresumption() || confirmedBasis.IsPresumption() {
+		r.refutingClient = a.findRefutingClient()
+	}
+	switch maxBasis := a.getMaxBasis(); {
+	case r.isComplete && collection.HasAllMarks(sources, collection.BasisAllDisks):
+		a.hasAllMarks, a.metadata.Presumptions = true, nil
+	case !r.isComplete && confirmedBasis <= maxBasis:
+		a.finishCollection(sources, confirmedBasis)
+	case !r.isConfirming && (r.isComplete || basis <= maxBasis):
 		r.invalidatePulls()
 		r.isConfirming, r.seenHighWaterMarks = true, a.listHighWaterMarks()
-	case progress.unconfirmedCount == 0:
-		a.finishCollection()
 	}
 }
 
@@ -142,17 +183,24 @@ func (a *Acceptor) claimIncarnation() {
 	a.mergeVector(vector)
 }
 
-func (a *Acceptor) finishCollection() {
+func (a *Acceptor) finishCollection(sources []collection.Source, basis collection.Basis) {
 	if a.recovery.incarnation == 0 {
 		a.claimIncarnation()
 		return
 	}
-	progress := a.getProgress()
-	isLossPossible := a.publishPossibleLoss(progress)
-	isColdStart := a.recovery.isConfirming && progress.recoveredCount < a.getQuorumSize()
-	// An operator who names absent nodes states that the others are current. A new generation would exclude the absent disks.
-	if isColdStart && (len(a.options.AbsentMembers) == 0 || isLossPossible || len(a.metadata.Generations) == 0) {
-		a.beginGeneration()
+	if basis == collection.BasisAllDisks {
+		isLossPossible := a.publishPossibleLoss()
+		// An operator who names absent nodes states that the others are current. A new generation would exclude the absent disks.
+		if len(a.options.AbsentMembers) == 0 || isLossPossible || len(a.metadata.Generations) == 0 {
+			a.beginGeneration()
+		}
+	}
+	if basis == collection.BasisSpareDisk {
+		a.recordPresumptions(sources)
+	}
+	a.hasAllMarks = collection.HasAllMarks(sources, basis)
+	if a.hasAllMarks {
+		a.metadata.Presumptions = nil
 	}
 	for _, peer := range a.recovery.peers {
 		if peer.status.IsRecovered {
@@ -162,74 +210,20 @@ func (a *Acceptor) finishCollection() {
 	a.metadata.HighWaterMark = HighWaterMark{Incarnation: a.recovery.incarnation, SessionID: a.sessionID}
 	a.recovery.isComplete, a.recovery.isInterrupted, a.metadata.IsInitialized = true, false, true
 	a.metadata.IsFounding, a.metadata.RestoreID = false, 0
+	// A cold start may have given up some of these writes.
+	clear(a.confirmedWrites)
 	a.options.AbsentMembers, a.recovery.partial = nil, partialRecovery{}
 	a.saveMetadata()
 }
 
-// progress summarizes the current collection.
-type progress struct {
-	recoveredCount       int
-	unconfirmedCount     int
-	silentPeers          []string
-	absentPeers          []string
-	foreignPeers         []string
-	uninitializedNodes   []string
-	hasInitializedQuorum bool
-	// hasRunningQuorum is set if a quorum of the nodes is recovered or only interrupted.
-	hasRunningQuorum bool
-	// intactCount is the number of disks that are not empty, newly initialized, from a backup or known to be rolled back.
-	intactCount       int
-	foundingCount     int
-	rolledBackIndexes []int
-	// restoreID is the highest among the disks.
-	restoreID uint64
-}
-
-func (a *Acceptor) getProgress() progress {
-	var result progress
-	initializedCount, interruptedCount := 0, 0
-	for index, peer := range a.recovery.peers {
-		name := a.metadata.Members[index]
-		if index == a.selfIndex {
-			peer = peerState{status: a.getOwnStatus(), isConfirmed: true}
-		}
-		if a.refill.foreignPeers.Contains(index) {
-			result.foreignPeers = append(result.foreignPeers, name)
-		}
-		if peer.status.IsRecovered {
-			result.recoveredCount++
-		} else if peer.status.IsInterrupted {
-			interruptedCount++
-		}
-		switch status := peer.status; {
-		case !status.IsInitialized:
-		case a.recovery.isConfirming && !status.IsRecovered && status.HighWaterMark.isBelow(a.recovery.seenHighWaterMarks[index]):
-			result.rolledBackIndexes = append(result.rolledBackIndexes, index)
-		case status.IsFounding:
-			result.foundingCount++
-		case status.RestoreID == 0:
-			result.intactCount++
-		}
-		result.restoreID = max(result.restoreID, peer.status.RestoreID)
-		switch {
-		case a.isAbsent(name) && (peer.status == PeerStatus{} || a.recovery.isConfirming && !peer.isConfirmed):
-			// An absent node that has returned counts like any other, but the cold start never waits for it.
-			result.absentPeers = append(result.absentPeers, name)
-			continue
-		case peer.status == PeerStatus{}:
-			result.silentPeers = append(result.silentPeers, name)
-		case peer.status.IsInitialized:
-			initializedCount++
-		default:
-			result.uninitializedNodes = append(result.uninitializedNodes, name)
-		}
-		if !peer.isConfirmed {
-			result.unconfirmedCount++
+// listMembers returns the names of the members whose index passes isListed. The caller holds the mutex.
+func (a *Acceptor) listMembers(isListed func(index int) bool) (names []string) {
+	for index, name := range a.metadata.Members {
+		if isListed(index) {
+			names = append(names, name)
 		}
 	}
-	result.hasInitializedQuorum = initializedCount >= protocol.GetQuorumSize(len(a.recovery.peers))
-	result.hasRunningQuorum = result.recoveredCount+interruptedCount >= protocol.GetQuorumSize(len(a.recovery.peers))
-	return result
+	return names
 }
 
 // CheckRecovered returns nil once the node votes on every key, and until then an error that says what it waits for.
@@ -242,28 +236,39 @@ func (a *Acceptor) CheckRecovered() error {
 	if err := a.checkMember(); err != nil {
 		return err
 	}
-	progress, quorumSize := a.getProgress(), a.getQuorumSize()
-	if len(progress.silentPeers) == 0 && a.coldStartScope.AwaitsOutsiders {
+	return a.describeWait()
+}
+
+// describeWait returns the error of CheckRecovered for a recovering member. The caller holds the mutex.
+func (a *Acceptor) describeWait() error {
+	sources, quorumSize := a.listSources(), a.getQuorumSize()
+	basis := collection.FindBasis(sources)
+	isSilent := func(index int) bool { return sources[index].State == collection.StateSilent }
+	awaitedPeers := a.listMembers(func(index int) bool { return isSilent(index) && !sources[index].IsExcluded })
+	foreignPeers := a.listMembers(a.refill.foreignPeers.Contains)
+	awaitsOnlyForeignPeers := !slices.ContainsFunc(awaitedPeers, func(name string) bool { return !slices.Contains(foreignPeers, name) })
+	switch {
+	case len(awaitedPeers) == 0 && a.coldStartScope.AwaitsOutsiders:
 		return errors.New("recovering: asks the configured nodes that are not members whether the members have changed")
-	}
-	if len(progress.silentPeers) == 0 && !progress.hasInitializedQuorum && !a.recovery.isConfirming {
+	case len(awaitedPeers) == 0 && basis == collection.BasisNone:
+		emptyNodes := a.listMembers(func(index int) bool { return sources[index].State == collection.StateEmpty })
 		return fmt.Errorf("%w: nodes %v are empty and %v are absent, but %d nodes must hold data: start every node that still has its disk; "+
 			"only if those are too few, follow \"Restore the whole store\" in docs/recovery.md, which can lose answers",
-			ErrTooFewDisks, progress.uninitializedNodes, progress.absentPeers, quorumSize)
-	}
-	if len(progress.foreignPeers) > 0 && !slices.ContainsFunc(progress.silentPeers, func(name string) bool { return !slices.Contains(progress.foreignPeers, name) }) {
+			ErrTooFewDisks, emptyNodes, a.listMembers(isSilent), quorumSize)
+	case len(foreignPeers) > 0 && awaitsOnlyForeignPeers:
 		return fmt.Errorf("cannot recover with nodes %v: %w; stop the nodes that got a wrong backup or that a restore left out, "+
-			"rename their data_dir and start them empty; delete nothing, because the other disks hold the only copy of the latest answers", progress.foreignPeers, ErrForeignHistory)
+			"rename their data_dir and start them empty; delete nothing, because the other disks hold the only copy of the latest answers",
+			foreignPeers, ErrForeignHistory)
+	case a.recovery.partial.isServing:
+		return fmt.Errorf("recovering: votes on new and copied keys, and still counts as a lost disk; waits for the logs of %v", awaitedPeers)
+	case a.recovery.refutingClient != "":
+		return fmt.Errorf("recovering: the reachable disks lack a write that %s saw confirmed, so some of them are rolled back; waits for %v",
+			a.recovery.refutingClient, awaitedPeers)
 	}
-	if a.recovery.partial.isServing {
-		return fmt.Errorf("recovering: votes on new and copied keys, and still counts as a lost disk; waits for the logs of %v", progress.silentPeers)
-	}
-	if a.recovery.isInterrupted {
-		return fmt.Errorf("recovering after a loss of its connections: needs the logs of %d peers that are recovered or have not restarted, or of all peers; waits for %v",
-			quorumSize-1, progress.silentPeers)
-	}
-	return fmt.Errorf("recovering: needs the logs of %d recovered peers or of all peers; has %d recovered, and waits for %v",
-		quorumSize, progress.recoveredCount, progress.silentPeers)
+	intactNodes := a.listMembers(func(index int) bool { return sources[index].State >= collection.StateRestarted })
+	runningNodes := a.listMembers(func(index int) bool { return sources[index].State >= collection.StateInterrupted })
+	return fmt.Errorf("recovering: needs %d nodes that vote or have not restarted (has %v), %d intact disks (has %v), or all nodes; waits for %v",
+		quorumSize, runningNodes, quorumSize+1, intactNodes, awaitedPeers)
 }
 
 // IsRecovering reports whether the node is a member that has yet to recover.

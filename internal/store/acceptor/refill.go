@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tolvera.example/oncopool/internal/store/collection"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -57,7 +58,8 @@ func (a *Acceptor) evaluateRefill(request *PullRequest, reply *PullReply, isFore
 	// Of two damaged nodes the lower index goes first. Its pull has told the other one, which then waits.
 	isPeerFirst := peerIndex < a.selfIndex && (reply.IsDamaged || r.damageReportCounts[peerIndex] != request.damageReportCount)
 	r.foreignPeers.Set(peerIndex, isForeign)
-	isCurrent := reply.Status.IsRecovered || !isForeign && !reply.IsDamaged && reply.Status.isIntact(a.metadata.SeenHighWaterMarks[peerIndex])
+	isIntact := reply.Status.getState(a.metadata.SeenHighWaterMarks[peerIndex]) >= collection.StateRestarted
+	isCurrent := reply.Status.IsRecovered || !isForeign && !reply.IsDamaged && isIntact
 	r.sources.Set(peerIndex, isCurrent && (isForeign || request.IsDamaged && !isPeerFirst))
 	r.votingPeers.Set(peerIndex, reply.Status.IsRecovered)
 	r.undamagedPeers.Set(peerIndex, !reply.IsDamaged)

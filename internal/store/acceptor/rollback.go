@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/store/collection"
 	"tolvera.example/oncopool/internal/store/kv"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
@@ -59,12 +60,27 @@ func (a *Acceptor) mergeHighWaterMarks(highWaterMarks []HighWaterMark) (isChange
 // publishPossibleLoss raises kv.RestoreKey, which suspends the API until an operator's command, if a confirmed write
 // may be on none of the merged disks. The entry holds the high-water marks that show the loss, so that a node which recovers later
 // does not report it again: that would undo the operator's command. The caller holds the mutex.
-func (a *Acceptor) publishPossibleLoss(progress progress) (isPublished bool) {
-	var version uint64
+func (a *Acceptor) publishPossibleLoss() (isPublished bool) {
+	var intactCount, foundingCount int
+	var restoreID, version uint64
+	hasUnreportedRollback := false
+	for index, seen := range a.recovery.seenHighWaterMarks {
+		status := a.getPeerState(index).status
+		restoreID = max(restoreID, status.RestoreID)
+		switch state := status.getState(seen); {
+		case state > collection.StateOutdated:
+			intactCount++
+		case state < collection.StateOutdated:
+		case status.HighWaterMark.isBelow(seen):
+			hasUnreportedRollback = hasUnreportedRollback || a.isRollbackUnreported(index)
+		case status.IsFounding:
+			foundingCount++
+		}
+	}
 	switch quorumSize := a.getQuorumSize(); {
-	case progress.restoreID != 0 && progress.intactCount < quorumSize:
-		version = progress.restoreID
-	case progress.intactCount+progress.foundingCount < quorumSize && slices.ContainsFunc(progress.rolledBackIndexes, a.isRollbackUnreported):
+	case restoreID != 0 && intactCount < quorumSize:
+		version = restoreID
+	case intactCount+foundingCount < quorumSize && hasUnreportedRollback:
 		// A founding disk that had voted would count as rolled back.
 		version = a.getPublishedVersion(kv.RestoreKey) + 1
 	}

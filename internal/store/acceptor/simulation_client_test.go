@@ -185,6 +185,9 @@ func (o *operation) execute(step proposer.Step) {
 	if o.isEnded {
 		return
 	}
+	if step.Chosen != nil && o.isAbsenceDue && !o.abandonsAccepts {
+		o.startDueAbsence(pick(o.simulation, o.nodes...))
+	}
 	if step.Chosen != nil && o.random.IntN(2) == 0 {
 		for _, n := range o.nodes {
 			o.send(o.index, n.index, func() {

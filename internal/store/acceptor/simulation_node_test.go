@@ -24,7 +24,9 @@ type node struct {
 	// backups holds the journals of all earlier runs. Any prefix of one can be restored.
 	backups [][][]acceptor.Write
 	// hasLostDisk is set from a wipe or a rollback until the recovered state is durable.
-	hasLostDisk       bool
+	hasLostDisk bool
+	// isRolledBack is set if hasLostDisk is, and the disk may look intact.
+	isRolledBack      bool
 	isRecoverySkipped bool
 	limits            acceptor.Limits
 	// The longest fsync, and the longest interval between the pulls of a recovered node.
@@ -76,6 +78,9 @@ func (n *node) start() {
 		return
 	}
 	n.isRecoverySkipped = n.defect == votesFromEmptyDisk && isEmpty || n.defect == votesFromOldDisk && n.hasLostDisk && !isEmpty
+	if n.defect == trustsBareMajority {
+		n.acceptor.ClaimInterruption()
+	}
 	n.startPullers()
 }
 
@@ -109,6 +114,11 @@ func (n *node) crash() {
 			restored := acceptortest.NewDisk(n.foreignBackup)
 			require.Value(0, acceptor.MarkRestored(restored, n.members[n.index], n.members, uint64(n.now)))
 			journal = restored.Journal
+		case !n.canRollBack():
+			journal = nil
+		case n.limitsRollbacks:
+			// The peers notice a long rollback.
+			n.isRolledBack, journal = true, journal[:max(0, len(journal)-n.random.IntN(pick(n.simulation, 8, 40)))]
 		default:
 			journal = pick(n.simulation, nil, backup[:n.random.IntN(len(backup)+1)])
 		}
@@ -131,6 +141,7 @@ func (n *node) runAfterSync(writeCount uint64, run func()) {
 	n.schedule(1+n.random.Int64N(n.syncLimit), func() {
 		if n.acceptor == current {
 			n.syncedLength, n.hasLostDisk = max(n.syncedLength, length), n.hasLostDisk && !isRecovered
+			n.isRolledBack = n.isRolledBack && n.hasLostDisk
 			run()
 		}
 	})
@@ -148,6 +159,9 @@ func (n *node) call(from int, request protocol.Request, onReply func(*protocol.R
 			if n.isRecoverySkipped || n.shouldJoinWithoutRecovery(request.Vector) {
 				n.acceptor.SkipRecovery(request.Vector)
 			}
+			if n.defect == claimsAllMarks {
+				n.acceptor.ClaimAllMarks()
+			}
 			completesWithoutCorruption(func() {
 				reply, writeCount = n.acceptor.HandleRequest(require.Value(protocol.ParseRequest(payload)), acceptor.AllowEveryWrite)
 			})
@@ -155,6 +169,10 @@ func (n *node) call(from int, request protocol.Request, onReply func(*protocol.R
 		parsed := require.Value(protocol.ParseReply(protocol.AppendReply(nil, reply)))
 		respond := func() {
 			n.send(n.index, from, func() { onReply(parsed) })
+			hasVoted := reply.Status == protocol.StatusOK && request.Operation == protocol.OperationAccept
+			if n.abandonsAccepts && hasVoted && request.Key.Space() == protocol.SpaceValue {
+				n.startDueAbsence(n)
+			}
 			if reply.Status == protocol.StatusOK && request.Ballot != (protocol.Ballot{}) {
 				n.crashAfterReply(n)
 			}

@@ -48,6 +48,8 @@ const (
 	votesFromCheckpoint
 	omitsFences
 	omitsMarks
+	trustsBareMajority
+	claimsAllMarks
 )
 
 func TestMain(m *testing.M) {
@@ -166,8 +168,16 @@ type simulation struct {
 	// hasCorruptFiles adds gaps and unreadable keys to the ways in which a disk is lost.
 	hasCorruptFiles    bool
 	hasPartialRecovery bool
-	lossProbability    float64
-	faultInterval      int64
+	// absentNodes are cut off or dead, while the other nodes stop waiting for them.
+	absentNodes  []*node
+	isAbsenceDue bool
+	// extraFaultDuration gives the clients time after the recovery without absentNodes.
+	extraFaultDuration int64
+	// limitsRollbacks allows one rolled-back disk at a time, as collection.BasisSpareDisk assumes.
+	limitsRollbacks bool
+	lossProbability float64
+	maxLostCount    int
+	faultInterval   int64
 	// delayLimits bounds the delay of a message by sender and receiver. Clients follow
 	// the nodes, and a limit of 0 is a cut link.
 	delayLimits [][]int64
@@ -176,6 +186,7 @@ type simulation struct {
 
 func newSimulation(seed uint64, bug defect) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), defect: bug, history: history{savedValues: map[string]bool{}, endTimes: map[int]int64{}}}
+	s.maxLostCount = protocol.MaxNodeCount / 2
 	s.lossProbability = pick(s, 0, 0, 0.02, 0.1)
 	s.faultInterval = pick[int64](s, 200, 1000, 3000)
 	for index := range pick(s, 3, 5) {
@@ -201,7 +212,7 @@ func (s *simulation) addClients(count int) {
 
 func pick[T any](s *simulation, choices ...T) T { return choices[s.random.IntN(len(choices))] }
 
-func (s *simulation) isFaulty() bool { return s.now < faultDuration }
+func (s *simulation) isFaulty() bool { return s.now < faultDuration+s.extraFaultDuration }
 
 func (s *simulation) schedule(delay int64, run func()) {
 	s.eventCount++
@@ -210,6 +221,9 @@ func (s *simulation) schedule(delay int64, run func()) {
 
 // send loses, delays, reorders and duplicates a message. It also delivers it after its sender has crashed.
 func (s *simulation) send(from, to int, deliver func()) {
+	if s.isAbsent(from) || s.isAbsent(to) {
+		return
+	}
 	limit := int64(10)
 	if s.isFaulty() {
 		if limit = s.delayLimits[from][to]; limit == 0 || s.random.Float64() < s.lossProbability {
@@ -286,7 +300,9 @@ func (s *simulation) changeLinks() {
 			limits[to] = 10
 		}
 		slowCount := len(s.nodes) / 2
-		if from < len(s.nodes) {
+		if len(s.absentNodes) > 0 {
+			slowCount = 0
+		} else if from < len(s.nodes) {
 			slowCount = s.random.IntN(slowCount + 1)
 		}
 		for _, to := range s.random.Perm(len(s.nodes))[:slowCount] {
@@ -337,5 +353,5 @@ func (s *simulation) hasIntactQuorum(membership protocol.Membership, victim *nod
 			lostCount++
 		}
 	}
-	return lostCount <= len(membership.Members)/2
+	return lostCount <= s.maxLostCount && lostCount <= len(membership.Members)/2
 }

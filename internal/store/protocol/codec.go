@@ -28,6 +28,8 @@ const (
 	// KindOpenCheckpoint and KindCheckpointPart are the calls by which an empty node copies a peer's files.
 	KindOpenCheckpoint
 	KindCheckpointPart
+	// KindStopNotice is the empty call by which a node that was asked to stop learns whether a peer keeps voting.
+	KindStopNotice
 )
 
 // decoder reads the fields of a message. Every slice that it returns aliases the input.

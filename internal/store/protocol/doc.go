@@ -6,6 +6,7 @@
 //   - "Not found" needs a majority that holds nothing, or nothing above a fence.
 //   - A fencing read also gets a majority's votes for a fence, so that no abandoned write of the key can complete later.
 //     It needs none if a majority holds neither a promise nor a record. A node stores a mark for a promise that it discards.
+//     A node that may have lost a promise without a mark reports a mark for every key, until it has copied every peer's log.
 //   - A second writer of a key preempts nobody until it has its value. A preempted writer polls twice for the other's
 //     value, then uses a higher ballot, and backs off after further conflicts.
 //   - A confirmation of the roster takes one round trip, which concurrent queries share, or two while an entry is being written.
@@ -27,6 +28,8 @@
 //  6. A cold start asks every peer twice. Equal replies show an instant at which a majority of the disks was intact.
 //  7. A name keeps its index in the vector, and the vector's length sets the majority. A new member first copies the data
 //     without voting. It then recovers as in step 2, which ends the earlier majorities.
+//  8. After a timeout, four of five disks suffice if each seems intact in two replies. One of them may be rolled back, since
+//     the other three are a majority. Package collection has the rule and its model.
 //
 // # Detection of a rollback
 //

@@ -41,6 +41,8 @@ type Client struct {
 	membershipRegisterVersion atomic.Uint64
 	// unverifiedWatermark is that of the previous run, until the store has been compared with it.
 	unverifiedWatermark atomic.Pointer[watermark]
+	// latestChosen is the latest write of this run or the previous one that a quorum has confirmed, or nil.
+	latestChosen atomic.Pointer[protocol.Entry]
 
 	heldChunks  *chunkIndex
 	bases       baseCache
@@ -90,6 +92,10 @@ func (c *Client) acceptConn(conn *transport.Conn) (transport.Handler, error) {
 	conn.SetQueueLimit(sendQueueBytes)
 	conn.SetUserTimeout(userTimeout)
 	c.guard.requestCheck()
+	// A recovering node that lacks this write waits for the silent nodes.
+	if latest := c.latestChosen.Load(); latest != nil {
+		sendChosen(conn, protocol.AppendEntry(nil, *latest))
+	}
 	return transport.Handler{}, nil
 }
 

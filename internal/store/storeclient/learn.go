@@ -12,6 +12,7 @@ const learnDelay = 100 * time.Millisecond
 
 // announceChosen queues entry for the nodes.
 func (c *Client) announceChosen(entry protocol.Entry) {
+	c.latestChosen.Store(&entry)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.chosenEntries == nil {

@@ -37,6 +37,8 @@ type watermark struct {
 	LatestDigest []byte                              `json:"latest_digest,omitempty"`
 	Registers    map[string]proposer.RegisterVersion `json:"registers"`
 	Witness      witness                             `json:"witness"`
+	// LatestChosen is empty, or the encoding of Client.latestChosen.
+	LatestChosen []byte `json:"latest_chosen,omitempty"`
 }
 
 func computeDigest(value kv.Value) []byte {
@@ -65,6 +67,9 @@ func (c *Client) openWatermark(path string, logger *slog.Logger) *watermarkFile 
 		c.unverifiedWatermark.Store(&file.previous)
 	} else if file.previous = (watermark{}); !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("a rollback of the store since the last run can go unnoticed", "error", err)
+	}
+	if entries, err := protocol.ParseEntries(file.previous.LatestChosen); err == nil && len(entries) > 0 {
+		c.announceChosen(entries[0])
 	}
 	c.guard.mutex.Lock()
 	defer c.guard.mutex.Unlock()
@@ -169,6 +174,9 @@ func (g *rollbackGuard) encodeWatermark(previous watermark) []byte {
 		current.LatestKey, current.LatestDigest = []byte(key), computeDigest(value)
 	} else if previous.RestoreVersion == restoreVersion {
 		current.LatestKey, current.LatestDigest = previous.LatestKey, previous.LatestDigest
+	}
+	if latest := g.client.latestChosen.Load(); latest != nil {
+		current.LatestChosen = protocol.AppendEntry(nil, *latest)
 	}
 	for name, register := range directory.Registers {
 		current.Registers[name] = proposer.NewRegisterVersion(register.Version, register.Data)

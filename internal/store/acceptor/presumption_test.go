@@ -1,0 +1,130 @@
+package acceptor_test
+
+import (
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/store/acceptor"
+	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
+	"tolvera.example/oncopool/internal/store/protocol"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+// applyFaults saves "answer" on the first three nodes, and gives each node the fault of its letter: none (v),
+// interrupted, restarted, old disk, empty disk, or absent (-). It returns the nodes that are present.
+func (s *script) applyFaults(faults string) (present []int) {
+	oldDisks := s.snapshotDisks()
+	s.accept("answer", 1, 0, 1, 2)
+	for index, letter := range faults {
+		switch letter {
+		case '-':
+			continue
+		case 'i':
+			s.interrupt(index)
+		case 'r':
+			s.start(index, s.disks[index])
+		case 'o':
+			s.start(index, oldDisks[index])
+		case 'e':
+			s.start(index, acceptortest.NewDisk(nil))
+		}
+		present = append(present, index)
+	}
+	return present
+}
+
+// listMultisets returns the strings of length letters from alphabet, in its order.
+func listMultisets(alphabet string, length int) (multisets []string) {
+	if length == 0 {
+		return []string{""}
+	}
+	for index, letter := range alphabet {
+		for _, rest := range listMultisets(alphabet[index:], length-1) {
+			multisets = append(multisets, string(letter)+rest)
+		}
+	}
+	return multisets
+}
+
+func TestEveryCombinationOfFaults(t *testing.T) {
+	for _, voterFaults := range listMultisets("viroe-", 3) {
+		// Outside the quorum, an old disk is a current one.
+		for _, otherFaults := range listMultisets("vire-", 2) {
+			faults := voterFaults + otherFaults
+			oldCount, emptyCount, absentCount := strings.Count(faults, "o"), strings.Count(faults, "e"), strings.Count(faults, "-")
+			if oldCount+emptyCount > 2 || oldCount == 2 && absentCount == 1 {
+				continue
+			}
+			s := newScript(100)
+			present := s.applyFaults(faults)
+			s.recoverAmong(present...)
+			mustRecover := absentCount == 0 || absentCount == 1 && oldCount+emptyCount == 0
+			for _, index := range present {
+				isRecovered := s.nodes[index].IsRecovered()
+				if isRecovered && index < 3 && !s.holds(index, "answer") {
+					t.Errorf("faults %s: node %d votes without the value", faults, index)
+				}
+				if mustRecover && !isRecovered {
+					t.Errorf("faults %s: node %d: %v", faults, index, s.nodes[index].CheckRecovered())
+				}
+			}
+			s.recoverAmong(0, 1, 2, 3, 4)
+			s.expectLossReport(t, false)
+		}
+	}
+}
+
+func TestConfirmedWriteRefutesPresumption(t *testing.T) {
+	s := newScript(100)
+	write := protocol.Entry{Key: "vanswer", Ballot: protocol.Ballot{Epoch: s.getVector(0).Epoch(), Round: 1, ProposerID: 1}}
+	present := s.applyFaults("oo-rr")
+	for _, index := range present {
+		s.nodes[index].SetConfirmedWrite("coordinator", write)
+	}
+	s.recoverAmong(present...)
+	for _, index := range present {
+		require.ErrorContains(t, s.nodes[index].CheckRecovered(), "a write that coordinator saw confirmed")
+	}
+	s.recoverAll()
+	s.expectLossReport(t, false)
+	require.Equal(t, s.holds(0, "answer"), true)
+}
+
+func TestReturningNodeRefutesPresumption(t *testing.T) {
+	s := newScript(100)
+	s.accept("seen", 1, 0, 1, 2, 3, 4)
+	s.recoverAll()
+	oldDisks := s.snapshotDisks()
+	s.accept("answer", 1, 0, 1, 2)
+	s.pull(2, 0, 1)
+	for _, index := range []int{0, 1, 3, 4} {
+		s.start(index, oldDisks[index])
+	}
+	s.recoverAmong(0, 1, 3, 4)
+	require.Equal(t, s.nodes[0].IsRecovered(), true)
+	s.start(2, s.disks[2])
+	s.pull(2, 0, 1, 3, 4)
+	s.recoverAll()
+	s.expectLossReport(t, true)
+	require.Equal(t, s.holds(0, "answer"), true)
+}
+
+func TestNodesReportMarksUntilTheAbsentNodeReturns(t *testing.T) {
+	s := newScript(100)
+	countMarkReports := func() (count int) {
+		for index, node := range s.nodes[:4] {
+			request := &protocol.Request{Operation: protocol.OperationRead, Vector: s.getVector(index), Key: "vunknown", IsPromiseRequested: true}
+			if reply, _ := node.HandleRequest(request, acceptor.AllowEveryWrite); reply.Promised.IsFence() {
+				count++
+			}
+		}
+		return count
+	}
+	s.recoverAmong(s.applyFaults("rrrr-")...)
+	require.Equal(t, countMarkReports(), 4)
+	s.start(0, s.disks[0])
+	s.recoverAmong(0, 1, 2, 3)
+	require.Equal(t, countMarkReports(), 4)
+	s.recoverAll()
+	require.Equal(t, countMarkReports(), 0)
+}

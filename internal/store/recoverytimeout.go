@@ -1,0 +1,27 @@
+package store
+
+import (
+	"time"
+
+	"tolvera.example/oncopool/internal/store/collection"
+)
+
+// silentPeerTimeouts holds how long a recovery waits for the silent peers once it could end on a Basis without them.
+var silentPeerTimeouts = map[collection.Basis]time.Duration{
+	// This covers the longest redial delay and a handshake.
+	collection.BasisMemory: 1500 * time.Millisecond,
+	// This also lets the clients notice a power loss, connect again, and report their latest writes.
+	collection.BasisSpareDisk: 6 * time.Second,
+}
+
+// startSilentPeerTimeout starts the timeout of the recovery's current acceptor.Wait, unless it has started.
+func (s *Server) startSilentPeerTimeout() {
+	wait, isWaiting := s.acceptor.GetWait()
+	if !isWaiting {
+		return
+	}
+	previous := s.latestWait.Swap(&wait)
+	if previous == nil || *previous != wait {
+		time.AfterFunc(silentPeerTimeouts[wait.Basis], func() { s.acceptor.EndWait(wait) })
+	}
+}
