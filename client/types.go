@@ -259,16 +259,19 @@ type SiteStatus struct {
 
 // NodeStatus describes a coordinator or a store node.
 type NodeStatus struct {
-	Name         string  `json:"name"`
-	Region       string  `json:"region"`
-	Reachable    bool    `json:"reachable"`
-	Unresponsive bool    `json:"unresponsive,omitempty" doc:"Whether the node is connected, but did not respond to a probe within 1 s."`
-	RoundTripMS  int64   `json:"round_trip_ms,omitempty"`
-	StallShare   float64 `json:"stall_share,omitempty" doc:"Share of the last 10 s in which a coordinator's process did not run."`
-	Recovering   bool    `json:"recovering,omitempty" doc:"The store node runs, but has yet to copy what it lacks from its peers."`
-	SyncMS       int64   `json:"sync_ms,omitempty" doc:"How long an fsync takes at a store node."`
-	Problem      string  `json:"problem,omitempty"`
-	Warning      string  `json:"warning,omitempty"`
+	Name         string    `json:"name"`
+	Region       string    `json:"region"`
+	Reachable    bool      `json:"reachable"`
+	Unresponsive bool      `json:"unresponsive,omitempty" doc:"Whether the node is connected, but did not respond to a probe within 1 s."`
+	RoundTripMS  int64     `json:"round_trip_ms,omitempty"`
+	StallShare   float64   `json:"stall_share,omitempty" doc:"Share of the last 10 s in which a coordinator's process did not run."`
+	Recovering   bool      `json:"recovering,omitempty" doc:"The store node runs, but has yet to copy what it lacks from its peers."`
+	SyncMS       int64     `json:"sync_ms,omitempty" doc:"How long an fsync takes at a store node."`
+	DiskFreeMiB  uint64    `json:"disk_free_mib,omitempty" doc:"Free space on a store node's volume."`
+	DiskLow      bool      `json:"disk_low,omitempty" doc:"The store node's volume must be enlarged."`
+	LastBackupAt time.Time `json:"last_backup_at,omitzero" doc:"When a store node's latest backup ended."`
+	Problem      string    `json:"problem,omitempty"`
+	Warning      string    `json:"warning,omitempty"`
 }
 
 // LinkStatus describes the connection from a coordinator to another node.

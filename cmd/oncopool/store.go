@@ -49,6 +49,8 @@ func newStoreBackupCommand() *cobra.Command {
 		Long:  "Verify a consistent state of a running node, and write it to a new directory in encrypted form. Run it on the node's host.",
 		Args:  cobra.ExactArgs(1),
 	}
+	keptCount := command.Flags().Int("keep", 0,
+		"write to a subdirectory named by the node and the time, then delete all but the node's latest `count` backups there")
 	return setStoreDirectoryAction(command, backupLockFileName, func(settings *config.Store, options store.Options, arguments []string) error {
 		credentials, err := pki.LoadCredentials(settings.CredentialsDir)
 		if err != nil {
@@ -58,10 +60,16 @@ func newStoreBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := store.Backup(command.Context(), options, &transport.Endpoint{Credentials: credentials}, arguments[0], secret); err != nil {
+		endpoint, outputDirectory := &transport.Endpoint{Credentials: credentials}, arguments[0]
+		if command.Flags().Changed("keep") {
+			outputDirectory, err = store.RotateBackups(command.Context(), options, endpoint, outputDirectory, *keptCount, secret)
+		} else {
+			err = store.Backup(command.Context(), options, endpoint, outputDirectory, secret)
+		}
+		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote and verified the backup of %s in %s.\n", settings.Name, arguments[0])
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote and verified the backup of %s in %s.\n", settings.Name, outputDirectory)
 		return err
 	})
 }

@@ -45,6 +45,27 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has a corrupt file, and too few peers to repair it"
+      - alert: OncopoolStoreDiskLow
+        expr: oncopool_store_disk_free_bytes < oncopool_store_disk_required_free_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of disk space"
+      # Equal disks fill together, and every node then exits.
+      - alert: OncopoolStoreDiskFilling
+        expr: >-
+          oncopool_store_disk_free_bytes < oncopool_store_disk_required_free_bytes
+          and predict_linear(oncopool_store_disk_free_bytes[6h], 3 * 86400) < 2^30
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within three days"
+      - alert: OncopoolStoreBackupOld
+        expr: time() - oncopool_store_last_backup_timestamp_seconds > 36 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no backup from the last 36 hours"
       - alert: OncopoolStoreWriteDenied
         expr: increase(oncopool_store_denied_writes_total[15m]) > 0
         labels: {severity: critical}

@@ -18,6 +18,38 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The store has no quorum, or loses it with one more node"}
+  - name: one store disk has room, one is low but steady, and one is low and filling
+    interval: 1m
+    input_series:
+      - {series: 'oncopool_store_disk_free_bytes{instance="a"}', values: 5e10-1e7x30}
+      - {series: 'oncopool_store_disk_free_bytes{instance="b"}', values: 9e9+0x30}
+      - {series: 'oncopool_store_disk_free_bytes{instance="c"}', values: 9e9-1e7x30}
+      - {series: 'oncopool_store_disk_required_free_bytes{instance="a"}', values: 1e10+0x30}
+      - {series: 'oncopool_store_disk_required_free_bytes{instance="b"}', values: 1e10+0x30}
+      - {series: 'oncopool_store_disk_required_free_bytes{instance="c"}', values: 1e10+0x30}
+    alert_rule_test:
+      - eval_time: 30m
+        alertname: OncopoolStoreDiskLow
+        exp_alerts:
+          - {exp_labels: {severity: warning, instance: b}, exp_annotations: {summary: "b is short of disk space"}}
+          - {exp_labels: {severity: warning, instance: c}, exp_annotations: {summary: "c is short of disk space"}}
+      - eval_time: 30m
+        alertname: OncopoolStoreDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: c}
+            exp_annotations: {summary: "The disk of c is nearly full, or will be within three days"}
+  - name: one store node misses its second daily backup
+    interval: 1m
+    input_series:
+      - {series: 'oncopool_store_last_backup_timestamp_seconds{instance="a"}', values: 1+0x1440 86400+0x1440}
+      - {series: 'oncopool_store_last_backup_timestamp_seconds{instance="b"}', values: 1+0x2880}
+    alert_rule_test:
+      - {eval_time: 35h, alertname: OncopoolStoreBackupOld, exp_alerts: []}
+      - eval_time: 40h
+        alertname: OncopoolStoreBackupOld
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "b has no backup from the last 36 hours"}
   - name: one query in ten fails from the tenth minute
     interval: 1m
     input_series:

@@ -21,6 +21,8 @@ import (
 // checkpointName is the subdirectory of the data directory that holds hard links during a backup.
 const checkpointName = "checkpoint"
 
+const verificationCacheBytes = 32 << 20
+
 // maxClockSkew is how far the clocks of a network's hosts may differ.
 const maxClockSkew = 24 * time.Hour
 
@@ -57,6 +59,9 @@ func Backup(ctx context.Context, options Options, endpoint *transport.Endpoint, 
 		}
 		return writeChecksums(options.FileSystem, directory)
 	})
+	if err == nil {
+		err = recordBackup(options)
+	}
 	return errors.Join(err, options.FileSystem.RemoveAll(checkpoint))
 }
 
@@ -84,6 +89,9 @@ func Restore(ctx context.Context, options Options, backupDirectory string, secre
 	})
 }
 
+// getPartialSuffix names an unfinished directory. A node runs one command that creates one at a time, so no other process uses the name.
+func (o *Options) getPartialSuffix() string { return "." + o.Name + ".partial" }
+
 // createDirectory creates target only if fill succeeds, and all that it wrote is durable. fill syncs its files.
 // Of several nodes that create the same target, only one succeeds.
 func createDirectory(options Options, target string, fill func(directory string) error) error {
@@ -91,8 +99,7 @@ func createDirectory(options Options, target string, fill func(directory string)
 	if _, err := fileSystem.Stat(target); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s already exists; move it away first", target), err)
 	}
-	// A node runs one such command at a time, so no other process uses this name.
-	partial := target + "." + options.Name + ".partial"
+	partial := target + options.getPartialSuffix()
 	if err := fileSystem.RemoveAll(partial); err != nil {
 		return err
 	}
@@ -123,6 +130,8 @@ func syncDirectory(fileSystem vfs.FS, path string) error {
 
 // verifyDatabase reads every block, which checks its checksum. The database must hold the batches up to minBatchNumber.
 func verifyDatabase(ctx context.Context, options Options, members []string, directory string, minBatchNumber uint64) error {
+	// A backup runs beside the node, and must not double its memory.
+	options.CacheBytes = verificationCacheBytes
 	database, err := openDatabase(options, directory, readOnly)
 	if err != nil {
 		return err

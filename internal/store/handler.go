@@ -86,6 +86,7 @@ func (s *Server) handleClientCall(call transport.Call, payload []byte, mayWrite 
 	if call.Kind == protocol.KindDiskHealth {
 		health := s.syncTimer.getHealth(time.Now())
 		health.IsRecovering, health.UnixMillis = !s.acceptor.IsRecovered(), time.Now().UnixMilli()
+		health.DiskSpace, health.LastBackupUnixSeconds = *s.diskSpace.Load(), s.lastBackupUnixSeconds.Load()
 		call.Respond(wire.Marshal(health))
 		return
 	}

@@ -34,8 +34,16 @@ func newMetrics(server *Server) *metrics {
 	addBooleanGauge("oncopool_store_recovered", "1 if the node has caught up and votes.", server.acceptor.IsRecovered)
 	addBooleanGauge("oncopool_store_serving", "1 if the node votes, at least on the keys on which it has caught up.", server.acceptor.IsServing)
 	addBooleanGauge("oncopool_store_damaged", "1 if the node has a corrupt file, and waits for enough peers to repair it.", func() bool { return damage.Err() != nil })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "oncopool_store_disk_bytes", Help: "Size of the database."}, func() float64 {
-		return float64(server.getDiskBytes())
+	addGauge := func(name, help string, getValue func() uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("oncopool_store_disk_bytes", "Size of the database.", server.getDiskBytes)
+	addGauge("oncopool_store_disk_free_bytes", "Free space on the volume of data_dir.", func() uint64 { return server.diskSpace.Load().FreeBytes })
+	addGauge("oncopool_store_disk_required_free_bytes", "Free space below which the node warns.", func() uint64 {
+		return server.diskSpace.Load().RequiredFreeBytes
+	})
+	addGauge("oncopool_store_last_backup_timestamp_seconds", "End of the node's latest verified backup, or 0.", func() uint64 {
+		return uint64(max(0, server.lastBackupUnixSeconds.Load()))
 	})
 	requests := factory.NewCounterVec(prometheus.CounterOpts{Name: "oncopool_store_requests_total", Help: "Client requests."}, []string{"operation"})
 	return &metrics{

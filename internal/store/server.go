@@ -143,6 +143,9 @@ type Server struct {
 	stopGate           stopGate
 	// latestWait is the latest acceptor.Wait whose timeout has started, or nil.
 	latestWait atomic.Pointer[acceptor.Wait]
+	// watchDiskSpace sets diskSpace, which is never nil, and lastBackupUnixSeconds.
+	diskSpace             atomic.Pointer[protocol.DiskSpace]
+	lastBackupUnixSeconds atomic.Int64
 	// getUptime reads the monotonic clock.
 	getUptime func() time.Duration
 	// checkpointMutex is held by the puller that copies its peer's files. checkpointTasks serve the peers that copy this node's.
@@ -188,6 +191,7 @@ func Open(options Options) (*Server, error) {
 	s.acceptor.SetColdStartScope(acceptor.ColdStartScope{AwaitsOutsiders: len(outsiders) > 0})
 	s.database.filter.startLoading(s.database)
 	s.resumeGuard = &resumeGuard{acceptor: s.acceptor, logger: s.logger, peers: &s.peers}
+	s.diskSpace.Store(&protocol.DiskSpace{})
 	s.metrics = newMetrics(s)
 	options.Metrics.MustRegister(s.metrics.registry)
 	s.syncer = &syncer{
@@ -205,6 +209,7 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	workers.Go(func() { s.scrubUntilDamaged(ctx) })
+	workers.Go(func() { s.watchDiskSpace(ctx) })
 	workers.Go(func() { s.syncer.run(ctx) })
 	for range readWorkerCount {
 		workers.Go(func() { runTasks(ctx, s.reads) })

@@ -19,6 +19,7 @@ const (
 	maxSlowLinkCount  = 20
 	warningSyncMS     = 50
 	problemSyncMS     = 1000
+	problemFreeMiB    = 1024
 	warningStallShare = 0.1
 	problemStallShare = 0.5
 )
@@ -65,6 +66,10 @@ func addNodeMeasurements(view *client.NetworkStatus, results probe.Results) {
 		node := &view.Stores[index]
 		health, hasResponded := results.Stores[node.Name]
 		node.SyncMS, node.Recovering = probe.CeilMilliseconds(health.TypicalSync), health.IsRecovering
+		node.DiskFreeMiB, node.DiskLow = health.FreeBytes>>20, health.IsLow()
+		if health.LastBackupUnixSeconds != 0 {
+			node.LastBackupAt = time.Unix(health.LastBackupUnixSeconds, 0).UTC()
+		}
 		addResponse(node, hasResponded)
 	}
 	for index := range view.Coordinators {
@@ -131,8 +136,12 @@ func assessNode(node client.NodeStatus) (problem, warning string) {
 		return fmt.Sprintf("no response within %v", probe.Timeout), ""
 	case node.Recovering:
 		return "recovering; its /readyz says what it waits for", ""
+	case node.DiskLow && node.DiskFreeMiB < problemFreeMiB:
+		return fmt.Sprintf("disk nearly full: %d MiB free", node.DiskFreeMiB), ""
 	case node.SyncMS >= warningSyncMS:
 		warning = fmt.Sprintf("slow disk: fsync takes %d ms", node.SyncMS)
+	case node.DiskLow:
+		warning = fmt.Sprintf("disk space low: %d MiB free", node.DiskFreeMiB)
 	case node.StallShare >= warningStallShare:
 		warning = fmt.Sprintf("stalled for %.0f%% of the last %v", 100*node.StallShare, probe.StallWindow)
 	}

@@ -48,6 +48,8 @@ type Row struct {
 	Budget        string    `json:"budget,omitempty"`
 	StallShare    float64   `json:"stall_share,omitempty"`
 	SyncMS        int64     `json:"sync_ms,omitempty"`
+	DiskFreeMiB   uint64    `json:"disk_free_mib,omitempty"`
+	LastBackupAt  time.Time `json:"last_backup_at,omitzero"`
 
 	isOnline bool
 }
@@ -60,6 +62,7 @@ func ListRows(view *client.NetworkStatus) []Row {
 			rows = append(rows, Row{
 				Name: peer.Name, Role: role, Region: peer.Region, Problem: peer.Problem, Warning: peer.Warning,
 				RoundTripMS: peer.RoundTripMS, StallShare: peer.StallShare, SyncMS: peer.SyncMS,
+				DiskFreeMiB: peer.DiskFreeMiB, LastBackupAt: peer.LastBackupAt,
 			})
 		}
 	}
