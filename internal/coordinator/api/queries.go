@@ -156,16 +156,6 @@ func (s *server) submitWithinLimits(ctx context.Context, query backend.Query) (*
 	deadline := now.Add(query.Timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	if query.MaySave == nil {
-		admitted := make(chan struct{})
-		query.MaySave = admitted
-		go func() {
-			if s.admitProfile(ctx, &query) == nil {
-				close(admitted)
-			}
-		}()
-		return s.Backend.Submit(ctx, query)
-	}
 	err := s.admitProfile(ctx, &query)
 	if _, isExceeded := errors.AsType[*quota.ExceededError](err); isExceeded {
 		// A saved answer discloses nothing new, so the limit does not apply to it.

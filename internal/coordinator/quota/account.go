@@ -176,7 +176,7 @@ func (a *account) allocateLease(otherLeaseCount, availableCount int) (addedCount
 	if len(a.unwritten)+len(a.waiters) >= reserveCount {
 		targetSize = maxLeaseSize
 	}
-	return min(targetSize, 0)
+	return max(min(targetSize-a.unusedCount, (availableCount+1)/2), 0)
 }
 
 // finishExchange takes the register after planned, and ends the waiters that it decides.
