@@ -75,3 +75,24 @@ One run on a busy machine, with 400 sites and up to 80 ms between regions:
 The price: a crash forfeits the lease and the digests of the profiles that it admitted. Such a requester cannot later read packets as an
 auditor, since any profile may have been theirs. Forfeiting at each new store connection would also stop a resumed memory snapshot from
 spending a lease twice. It was rejected, because every store outage would then cost every requester up to 32 profiles.
+
+## A recall in bounded time
+
+Near the limit, a recall through the store made each of up to seven holders return its lease in its own swap. At a round trip of 160 ms that outlasted a query.
+The plan was to replace leases by one owner per requester, whose swap overlaps the gather. The commit "Prototype counting each profile during the gather, without leases"
+is its best case, without the hop to the owner. One cold run of 8 s per cell, with 104 sites on 8 cores:
+
+| design | 200/s: p50, p99, CPU ms | 1,500/s |
+|---|---|---|
+| leases (kept) | 159, 192, 18.7 | 281, 399, 4.5 |
+| a swap for each new profile, during the gather | 163, 205, 21.4 | 292, 425, 4.8 |
+
+The median rose less than we had guessed. But the store's CPU rose by a quarter to a third, and a requester over the limit would spend the sites' budgets. So leases stay, and the recall is simpler:
+a coordinator only calls the holders, for at most 1 s. The polls of the register, the coordinators' recall entries and the delegate's late verdicts are gone.
+On a fake clock, with seven silent holders and swaps of 320 ms, a burst is decided in under 1.5 s instead of over 3 s.
+
+The price: a holder that reaches the store but cannot be called no longer returns its lease. The requester gets 429 early, with a `Retry-After` of a minute, until it responds.
+`token reset-limit` cannot call coordinators, and still recalls through the store.
+
+The first version called each holder once. With a third of the replies lost, it refused 16 profiles too early in 2 of 3 runs. Calls are now repeated, and a holder whose lease
+is still in the register 500 ms after its surrender returns it itself.
