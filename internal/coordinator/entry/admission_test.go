@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -101,4 +102,36 @@ func TestQueueIsNoLongerThanTheCreditOnceThatGrowsSlowly(t *testing.T) {
 	if err := m.Admit(&Query{}, now); !errors.Is(err, errNoCredit) {
 		t.Errorf("Admit returned %v, expected errNoCredit", err)
 	}
+}
+
+func TestBackgroundQueriesYieldToLiveOnes(t *testing.T) {
+	m, now := NewMachine(Settings{}), time.Duration(1)
+	var open []*Query
+	admitBackground := func() error {
+		q := &Query{Query: backend.Query{IsBackground: true}, Notify: func() {}}
+		err := m.Admit(q, now)
+		if err == nil {
+			open = append(open, q)
+		}
+		return err
+	}
+	for range backgroundQueryLimit {
+		require.NoError(t, admitBackground())
+	}
+	if err := admitBackground(); !errors.Is(err, errNoSpareCapacity) || m.isOverloaded(now) {
+		t.Fatalf("a background query above the limit got %v, or counted as an overload", err)
+	}
+	live := exhaustCredit(t, m, now)
+	if len(live) < backgroundQueryLimit {
+		t.Errorf("background queries left credit for %d live ones, expected at least %d", len(live), backgroundQueryLimit)
+	}
+	m.Finish(admitQuery(t, m, now), now) // It got no credit.
+	for _, q := range append(open, live...) {
+		m.Finish(q, now)
+	}
+	if err := admitBackground(); !errors.Is(err, errNoSpareCapacity) {
+		t.Errorf("a background query got %v just after a live one was refused", err)
+	}
+	now += 3 * time.Second
+	require.NoError(t, admitBackground())
 }
