@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/internal/identity/pki"
@@ -35,6 +36,7 @@ import (
 var (
 	historyAnswerCount = flag.Int("history-answers", 1_000_000, "answers that BenchmarkStoreHistory saves")
 	historySiteCount   = flag.Int("history-sites", 400, "sites in each answer of BenchmarkStoreHistory")
+	historyCacheMiB    = flag.Uint("history-cache-mib", 0, "cache_mib of the nodes of BenchmarkStoreHistory")
 )
 
 const (
@@ -45,7 +47,7 @@ const (
 	fillWriterCount = 128
 )
 
-// BenchmarkStoreHistory fills five store processes with answers. It then measures their size,
+// BenchmarkStoreHistory fills five store processes with answers, and logs their memory. It then measures their size,
 // re-reads from restarted nodes, and new writes while one node is replaced. Pass -benchtime 1x.
 func BenchmarkStoreHistory(b *testing.B) {
 	source := newAnswerSource(b, *historySiteCount)
@@ -55,7 +57,6 @@ func BenchmarkStoreHistory(b *testing.B) {
 	require.NoError(b, err)
 	b.Cleanup(cluster.Stop)
 	stores := cluster.Manifest.ListNodes(manifest.RoleStore)
-	fillStore(b, connectToStore(b, cluster.Manifest, 0), source)
 
 	// restart returns how long the node took to vote again.
 	restart := func(store manifest.Node, isReplaced bool) time.Duration {
@@ -70,6 +71,18 @@ func BenchmarkStoreHistory(b *testing.B) {
 		}
 		return time.Since(startedAt)
 	}
+	for _, store := range stores {
+		settings := require.Value(config.LoadStore(store.ConfigFile))
+		settings.CacheMiB = uint32(*historyCacheMiB)
+		require.NoError(b, config.WriteFile(store.ConfigFile, settings))
+		restart(store, false)
+	}
+	process := require.Value(procfs.NewProc(node.FindLockHolder(stores[0].DataDir, node.LockFileName)))
+	fillStore(b, connectToStore(b, cluster.Manifest, 0), source, func(answerCount int64) {
+		if status, err := process.NewStatus(); err == nil {
+			fmt.Fprintf(b.Output(), "peak memory after %d answers: %d MiB\n", answerCount, status.VmHWM>>20)
+		}
+	})
 	for _, store := range stores {
 		b.Logf("restart of %s: %v", store.Name, restart(store, false))
 	}
@@ -118,13 +131,17 @@ func connectToStore(b *testing.B, cluster *manifest.Manifest, roundTrip time.Dur
 	return client
 }
 
-func fillStore(b *testing.B, client kv.Client, source *answerSource) {
+// fillStore calls onProgress after each tenth of the answers.
+func fillStore(b *testing.B, client kv.Client, source *answerSource, onProgress func(answerCount int64)) {
 	var startedCount, bodyBytes, chunkBytes atomic.Int64
 	var writers errgroup.Group
 	startedAt := time.Now()
 	for range fillWriterCount {
 		writers.Go(func() error {
-			for startedCount.Add(1) <= int64(*historyAnswerCount) {
+			for count := startedCount.Add(1); count <= int64(*historyAnswerCount); count = startedCount.Add(1) {
+				if count%int64(max(1, *historyAnswerCount/10)) == 0 {
+					onProgress(count)
+				}
 				queryID, value := source.createAnswer()
 				bodyBytes.Add(int64(len(value.Body)))
 				for _, chunk := range value.Chunks {
