@@ -21,7 +21,8 @@ func TestCatchUpLeaseExpiresWithoutProgress(t *testing.T) {
 		expectTakeover(0, 0)
 		for range 5 {
 			time.Sleep(minCatchUpLeaseTimeout / 2)
-			if slot.renew("store-0"); slot.tryAcquire("store-1") {
+			slot.renew("store-0")
+			if slot.tryAcquire("store-1") {
 				t.Fatal("a second peer acquired a renewed slot")
 			}
 		}

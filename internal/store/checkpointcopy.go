@@ -71,7 +71,8 @@ func (p *puller) tryCheckpoint(ctx context.Context, reply *acceptor.PullReply) e
 		p.stopServer(acceptor.ErrCheckpointCopied)
 		return acceptor.ErrCheckpointCopied
 	}
-	if p.checkpointFailedAt = time.Now(); err != nil && ctx.Err() == nil {
+	p.checkpointFailedAt = time.Now()
+	if err != nil && ctx.Err() == nil {
 		s.logger.Warn("cannot copy the peer's files", "peer", p.peerName, "error", err)
 	}
 	return errors.Join(acceptor.ErrPageOutdated, s.options.FileSystem.RemoveAll(transfer.directory))

@@ -37,7 +37,8 @@ func (p *puller) compareLog(ctx context.Context, pagePause time.Duration) {
 		if err != nil {
 			continue
 		}
-		if cursor = reply.Cursor; reply.IsAtHead() {
+		cursor = reply.Cursor
+		if reply.IsAtHead() {
 			return
 		}
 	}

@@ -31,7 +31,8 @@ func TestComparisonFillsGapBehindTheCursors(t *testing.T) {
 		return nil
 	}))
 	c.start(damaged)
-	if c.awaitReady(damaged); damaged.database.Get(headerKey) != nil {
+	c.awaitReady(damaged)
+	if damaged.database.Get(headerKey) != nil {
 		t.Fatal("the node has no gap")
 	}
 	(&puller{server: damaged.Server, peerName: "store-1", link: damaged.peers.getPeer("store-1").link.Load()}).compareLog(c.newContext(testTimeout), 0)

@@ -180,7 +180,8 @@ func (d *database) commit() uint64 {
 
 // commitBatch is commit for a caller that holds the mutex.
 func (d *database) commitBatch() {
-	if d.appendJournal(); !d.batch.Empty() {
+	d.appendJournal()
+	if !d.batch.Empty() {
 		d.commitNumberedBatch()
 	}
 }

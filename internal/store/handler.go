@@ -66,7 +66,7 @@ func (s *Server) accept(ctx context.Context, conn *transport.Conn) (transport.Ha
 				reply, writeCount := s.acceptor.DescribeMembership()
 				s.syncer.respond(call, wire.Marshal(reply), writeCount)
 			case !s.acceptor.GetMembership().MayCopy(peer.Name):
-				s.handleOutsiderCall(peer.Name, call, payload)
+				s.handleNonMemberCall(peer.Name, call, payload)
 			case call.Kind == protocol.KindStopNotice:
 				call.Respond(wire.Marshal(s.handleStopNotice(peer.Name)))
 			case call.Kind == protocol.KindPull && !lease.tryAcquire(ctx, conn):

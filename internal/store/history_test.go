@@ -124,7 +124,8 @@ func TestSecondProcessWaitsUntilFirstStops(t *testing.T) {
 		t.Error("the clone forced the original into a recovery")
 	}
 	c.stop(original)
-	if c.awaitReady(clone); clone.database.Get([]byte("hvanswer")) == nil {
+	c.awaitReady(clone)
+	if clone.database.Get([]byte("hvanswer")) == nil {
 		t.Error("the clone votes without the saved value")
 	}
 }

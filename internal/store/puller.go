@@ -208,7 +208,8 @@ func (p *puller) finishPage(page *acceptor.Page) {
 	wasRecovered := s.acceptor.IsRecovered()
 	page.Finish()
 	if !wasRecovered && s.acceptor.IsRecovered() {
-		if s.logger.Info("recovered"); s.options.OnRecovered != nil {
+		s.logger.Info("recovered")
+		if s.options.OnRecovered != nil {
 			s.options.OnRecovered()
 		}
 	}

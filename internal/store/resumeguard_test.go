@@ -83,8 +83,8 @@ func TestNewClientDoesNotStopNodeThatReachesNoPeer(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the first connection is served", func() bool { return getEarlierStatus() != protocol.StatusUnavailable })
 	sessionID := node.acceptor.GetVotingSession()
 	pauseNodes(true, c.nodes[1:]...)
-	if outsider, err := c.newEndpoint(transport.RoleStore, "store-9").Connect(t.Context(), c.peers[0], nil); err == nil {
-		_, err = outsider.Call(c.newContext(testTimeout), protocol.KindMembership, nil)
+	if nonMember, err := c.newEndpoint(transport.RoleStore, "store-9").Connect(t.Context(), c.peers[0], nil); err == nil {
+		_, err = nonMember.Call(c.newContext(testTimeout), protocol.KindMembership, nil)
 		require.ErrorContains(t, err, "does not reach a majority")
 	}
 	getLaterStatus := connect()

@@ -187,8 +187,8 @@ func Open(options Options) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), s.database.close())
 	}
-	outsiders, _ := s.listOutsiders()
-	s.acceptor.SetColdStartScope(acceptor.ColdStartScope{AwaitsOutsiders: len(outsiders) > 0})
+	nonMembers, _ := s.listNonMembers()
+	s.acceptor.SetColdStartScope(acceptor.ColdStartScope{AwaitsNonMembers: len(nonMembers) > 0})
 	s.database.filter.startLoading(s.database)
 	s.resumeGuard = &resumeGuard{acceptor: s.acceptor, logger: s.logger, peers: &s.peers}
 	s.diskSpace.Store(&protocol.DiskSpace{})
@@ -217,7 +217,7 @@ func (s *Server) Run(ctx context.Context, endpoint *transport.Endpoint, listener
 	for range peerWorkerCount {
 		workers.Go(func() { runTasks(ctx, s.peerCalls) })
 	}
-	workers.Go(func() { s.pollOutsiders(ctx, endpoint) })
+	workers.Go(func() { s.pollNonMembers(ctx, endpoint) })
 	workers.Go(func() { s.runPullers(ctx, endpoint, cancel) })
 	err := endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) { return s.acceptGuarded(ctx, conn) })
 	if cause := context.Cause(ctx); needsOtherDisk(cause) {

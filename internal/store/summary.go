@@ -21,7 +21,8 @@ func (p *puller) collectSummaries(ctx context.Context) {
 		if conn, request := p.link.Conn(), node.NewSummaryRequest(p.peerName); conn != nil && request != nil {
 			err := acceptor.CatchCorruption(func() error { return p.copySummary(ctx, conn, request) })
 			if err != nil && ctx.Err() == nil && !errors.Is(err, acceptor.ErrPageOutdated) {
-				if interval = summaryRetryInterval; err.Error() != lastFailure {
+				interval = summaryRetryInterval
+				if err.Error() != lastFailure {
 					lastFailure = err.Error()
 					p.server.logger.Warn("cannot copy the peer's key summary", "peer", p.peerName, "error", err)
 				}

@@ -207,7 +207,8 @@ func (a *Acceptor) handleRead(request *protocol.Request) (*protocol.Reply, uint6
 	var header storedHeader
 	if request.IsValueRequested {
 		var content []byte
-		if header, content = a.loadRecord(request.Key); content != nil {
+		header, content = a.loadRecord(request.Key)
+		if content != nil {
 			reply.Value = a.decodeContent(request.Key, content)
 		}
 	} else {

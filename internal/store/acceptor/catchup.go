@@ -108,7 +108,8 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 	if request.Vector.GetNodeCount() != len(members) || request.SenderIndex < -1 || request.SenderIndex >= len(members) {
 		return nil, 0, fmt.Errorf("pull has the sender index %d and the vector %v in a store of nodes %v", request.SenderIndex, request.Vector, members)
 	}
-	if reply = a.admitPull(request); reply.IsForeign {
+	reply = a.admitPull(request)
+	if reply.IsForeign {
 		return reply, 0, nil
 	} else if !reply.Membership.Equal(request.Membership) {
 		return reply, a.writeCount.Load(), nil
@@ -122,7 +123,8 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 	cursor := &reply.Cursor
 	entryCount, isAtHead := 0, true
 	a.storage.Scan(encodeIndexKey(prefixLog, cursor.Next), []byte{prefixLog + 1}, func(key, entry []byte) bool {
-		if isAtHead = entryCount < a.options.Limits.PageEntryCount; isAtHead {
+		isAtHead = entryCount < a.options.Limits.PageEntryCount
+		if isAtHead {
 			reply.Entries = append(reply.Entries, entry...)
 			cursor.Next = binary.BigEndian.Uint64(key[1:]) + 1
 			entryCount++
@@ -131,7 +133,8 @@ func (a *Acceptor) HandlePull(request *PullRequest) (reply *PullReply, writeCoun
 	})
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if cursor.Head = a.nextLogIndex; isAtHead {
+	cursor.Head = a.nextLogIndex
+	if isAtHead {
 		cursor.Head, cursor.Complete = cursor.Next, cursor.Next
 	}
 	return reply, a.writeCount.Load(), nil
@@ -187,7 +190,8 @@ func (a *Acceptor) HandleFetch(request *FetchRequest) *FetchReply {
 	for _, key := range request.Keys {
 		header, content := a.loadRecord(protocol.Key(key))
 		reply.Records = append(reply.Records, FetchedRecord{Header: protocol.AppendHeader(nil, header.Header), Content: content})
-		if byteCount += len(content); byteCount >= a.options.Limits.ReplyBytes {
+		byteCount += len(content)
+		if byteCount >= a.options.Limits.ReplyBytes {
 			break
 		}
 	}

@@ -46,7 +46,8 @@ func (d *directoryIndex) replace(previousLogIndex, logIndex uint64, entry protoc
 }
 
 func (d *directoryIndex) add(logIndex uint64, entry protocol.DirectoryEntry) {
-	if d.records = append(d.records, directoryRecord{logIndex, entry}); entry.Name == kv.RestoreKey {
+	d.records = append(d.records, directoryRecord{logIndex, entry})
+	if entry.Name == kv.RestoreKey {
 		d.restoreVersion = entry.Version
 	}
 }
@@ -88,7 +89,8 @@ func (a *Acceptor) listDirectory(position protocol.Position) *protocol.Reply {
 	firstIndex, _ := a.directory.search(position.Index)
 	byteCount := 0
 	for _, record := range a.directory.records[firstIndex:] {
-		if reply.IsTruncated = byteCount >= a.options.Limits.ReplyBytes; reply.IsTruncated {
+		reply.IsTruncated = byteCount >= a.options.Limits.ReplyBytes
+		if reply.IsTruncated {
 			break
 		}
 		reply.Directory = append(reply.Directory, record.entry)

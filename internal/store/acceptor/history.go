@@ -99,7 +99,8 @@ func (a *Acceptor) getHistory() History {
 
 // mergeHistory extends the node's history to cover a peer's that passed canMerge. The caller holds the mutex, and saves the metadata.
 func (a *Acceptor) mergeHistory(peer History) (isChanged bool) {
-	if isChanged = getGenerationNumber(a.metadata.Generations) < getGenerationNumber(peer.Generations); isChanged {
+	isChanged = getGenerationNumber(a.metadata.Generations) < getGenerationNumber(peer.Generations)
+	if isChanged {
 		a.metadata.Generations = peer.Generations
 	}
 	return a.mergeHighWaterMarks(peer.HighWaterMarks) || isChanged
@@ -116,7 +117,8 @@ func (a *Acceptor) shouldDeferPage(peerIndex int, reply *PullReply) bool {
 		r.restoredSessionIDs[peerIndex], r.respondedPeers = status.SessionID, 0
 	}
 	isHistoryInDoubt := !a.hasHistory() && !status.IsRecovered && a.metadata.Version > 0
-	if r.respondedPeers.Set(peerIndex, true); status.RestoreID == 0 && !isHistoryInDoubt {
+	r.respondedPeers.Set(peerIndex, true)
+	if status.RestoreID == 0 && !isHistoryInDoubt {
 		return false
 	}
 	for index, name := range a.metadata.Members {

@@ -77,7 +77,8 @@ func TestEmptyNodeDoesNotAdoptForeignBackup(t *testing.T) {
 	require.NoError(t, acceptor.MarkRestored(foreignDisk, s.members[0], s.members, 1))
 	s.start(0, foreignDisk)
 	s.start(1, acceptortest.NewDisk(nil))
-	if s.pull(1, 0, 2, 3, 4, 2, 3, 4, 2, 3, 4); !s.nodes[1].IsRecovered() {
+	s.pull(1, 0, 2, 3, 4, 2, 3, 4, 2, 3, 4)
+	if !s.nodes[1].IsRecovered() {
 		t.Error(s.nodes[1].CheckRecovered())
 	}
 	s.expectForeign(t, 0, 1)

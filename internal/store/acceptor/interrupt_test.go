@@ -43,7 +43,8 @@ func (s *script) interrupt(nodes ...int) {
 func TestInterruptedMajorityRecoversWithoutTheOthers(t *testing.T) {
 	s := newScript(100)
 	s.interrupt(0, 1, 2)
-	if s.recoverAmong(0, 1); s.nodes[0].IsRecovered() {
+	s.recoverAmong(0, 1)
+	if s.nodes[0].IsRecovered() {
 		t.Fatal("a minority recovered by itself")
 	}
 	s.recoverAmong(0, 1, 2)
@@ -62,10 +63,12 @@ func TestHighWaterMarkOfLostHistoryRequiresFullRecovery(t *testing.T) {
 			s.accept("answer", 1, 0, 3, 4)
 			resume()
 			s.interrupt(interruptedNodes...)
-			if s.recoverAmong(0, 1, 2); s.nodes[0].IsRecovered() {
+			s.recoverAmong(0, 1, 2)
+			if s.nodes[0].IsRecovered() {
 				t.Fatal("the node votes without the value that it had accepted")
 			}
-			if s.recoverAmong(0, 1, 2, 3); !s.nodes[0].IsRecovered() || !s.holds(0, "answer") {
+			s.recoverAmong(0, 1, 2, 3)
+			if !s.nodes[0].IsRecovered() || !s.holds(0, "answer") {
 				t.Errorf("beside three recovered peers: %v", s.nodes[0].CheckRecovered())
 			}
 		})
@@ -87,10 +90,12 @@ func resumeWithoutVote(t *testing.T) *script {
 func TestNodeThatDistrustsItsMemoryRecoversItsVote(t *testing.T) {
 	s := resumeWithoutVote(t)
 	s.nodes[0].DistrustMemory()
-	if s.recoverAmong(0, 1, 2); s.nodes[0].IsRecovered() {
+	s.recoverAmong(0, 1, 2)
+	if s.nodes[0].IsRecovered() {
 		t.Fatal("the node votes without the value that it had accepted")
 	}
-	if s.recoverAmong(0, 1, 2, 3); !s.nodes[0].IsRecovered() || !s.holds(0, "answer") {
+	s.recoverAmong(0, 1, 2, 3)
+	if !s.nodes[0].IsRecovered() || !s.holds(0, "answer") {
 		t.Errorf("beside three recovered peers: %v", s.nodes[0].CheckRecovered())
 	}
 }
@@ -119,7 +124,8 @@ func TestPeerRereadsLogIndexesThatResumedNodeReused(t *testing.T) {
 	// Node 2 stands for a peer in the same group snapshot, whose connection still works.
 	s.pull(0, 2)
 	s.interrupt(0)
-	if s.pull(1, 0); !s.holds(1, "queued") {
+	s.pull(1, 0)
+	if !s.holds(1, "queued") {
 		t.Error("the peer skipped the entry at a log index that it had read in the lost history")
 	}
 }

@@ -28,7 +28,8 @@ func (a *Acceptor) handleList(request *protocol.Request) *protocol.Reply {
 		if !strings.HasPrefix(string(key), string(prefix)) {
 			return false
 		}
-		if reply.IsTruncated = entryCount == maxEntryCount; !reply.IsTruncated {
+		reply.IsTruncated = entryCount == maxEntryCount
+		if !reply.IsTruncated {
 			reply.Value.Body, entryCount = protocol.AppendEntry(reply.Value.Body, protocol.Entry{Key: key}), entryCount+1
 		}
 		return !reply.IsTruncated

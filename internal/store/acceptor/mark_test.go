@@ -22,7 +22,8 @@ func TestPromisesAreMarkedAtTheLimitAndOnlyIfClientsKnowFences(t *testing.T) {
 			t.Errorf("mayStoreMarks=%t: key 2 is marked: %t, key 3: %t", mayStoreMarks, s.holds(0, "2"), s.holds(0, "3"))
 		}
 		s.wipe(1)
-		if s.recoverAll(); s.holds(1, "4") != mayStoreMarks {
+		s.recoverAll()
+		if s.holds(1, "4") != mayStoreMarks {
 			t.Errorf("mayStoreMarks=%t: after a recovery, key 4 is marked: %t", mayStoreMarks, s.holds(1, "4"))
 		}
 	}

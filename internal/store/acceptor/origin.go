@@ -45,7 +45,8 @@ func AdoptCheckpoint(storage Storage, peerName, name string) error {
 	if peerIndex < 0 || highWaterMark.Incarnation == 0 || highWaterMark.LogEnd != 0 {
 		return fmt.Errorf("node %q did not vote at the time of its checkpoint", peerName)
 	}
-	if highWaterMark.LogEnd = logEnd; state.SeenHighWaterMarks[peerIndex].isBelow(highWaterMark) {
+	highWaterMark.LogEnd = logEnd
+	if state.SeenHighWaterMarks[peerIndex].isBelow(highWaterMark) {
 		state.SeenHighWaterMarks[peerIndex] = highWaterMark
 	}
 	origin := newCursorAtHead(state.Sessions, logEnd)

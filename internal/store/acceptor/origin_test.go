@@ -49,7 +49,8 @@ func TestPeersSkipOnlyTheEntriesThatTheyHaveReadFromTheSource(t *testing.T) {
 
 func TestRecoveredNodeKeepsItsDisk(t *testing.T) {
 	s := newScript(100)
-	if s.wipe(0); s.nodes[1].AbandonDisk() || !s.nodes[0].AbandonDisk() {
+	s.wipe(0)
+	if s.nodes[1].AbandonDisk() || !s.nodes[0].AbandonDisk() {
 		t.Error("expected AbandonDisk to succeed only on the empty node")
 	}
 	s.start(1, s.disks[1])

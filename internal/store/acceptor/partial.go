@@ -66,7 +66,8 @@ func (a *Acceptor) listRegisters(start []byte) (entries, nextStart []byte) {
 		}
 		a.storage.Scan(append([]byte{PrefixHeader}, lower...), append([]byte{PrefixHeader}, upper...), func(storageKey, data []byte) bool {
 			key := protocol.Key(storageKey[1:])
-			if entryCount++; len(start) > 0 && entryCount > a.options.Limits.PageEntryCount {
+			entryCount++
+			if len(start) > 0 && entryCount > a.options.Limits.PageEntryCount {
 				nextStart = []byte(key)
 				return false
 			}

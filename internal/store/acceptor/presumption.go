@@ -70,7 +70,7 @@ func (a *Acceptor) findRefutingClient() (clientName string) {
 // getMaxBasis returns the highest Basis on which the current collection may end. The caller holds the mutex.
 func (a *Acceptor) getMaxBasis() collection.Basis {
 	switch {
-	case a.coldStartScope.AwaitsOutsiders:
+	case a.coldStartScope.AwaitsNonMembers:
 		return collection.BasisVoters
 	case a.recovery.refutingClient != "":
 		return collection.BasisAllDisks

@@ -111,7 +111,8 @@ func (a *Acceptor) hasContent(key protocol.Key, header storedHeader, value *prot
 // loadRecord returns the current record of key. It needs no lock.
 func (a *Acceptor) loadRecord(key protocol.Key) (header storedHeader, content []byte) {
 	for content == nil {
-		if header = a.loadHeader(key); header.logIndex == 0 {
+		header = a.loadHeader(key)
+		if header.logIndex == 0 {
 			break
 		}
 		content = a.loadContent(key, header)

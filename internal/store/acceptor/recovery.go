@@ -248,7 +248,7 @@ func (a *Acceptor) describeWait() error {
 	foreignPeers := a.listMembers(a.refill.foreignPeers.Contains)
 	awaitsOnlyForeignPeers := !slices.ContainsFunc(awaitedPeers, func(name string) bool { return !slices.Contains(foreignPeers, name) })
 	switch {
-	case len(awaitedPeers) == 0 && a.coldStartScope.AwaitsOutsiders:
+	case len(awaitedPeers) == 0 && a.coldStartScope.AwaitsNonMembers:
 		return errors.New("recovering: asks the configured nodes that are not members whether the members have changed")
 	case len(awaitedPeers) == 0 && basis == collection.BasisNone:
 		emptyNodes := a.listMembers(func(index int) bool { return sources[index].State == collection.StateEmpty })

@@ -118,7 +118,8 @@ func TestPageFromBeforeNewIncarnationDoesNotCount(t *testing.T) {
 	if s.nodes[0].IsRecovered() {
 		t.Fatal("the node votes without the value")
 	}
-	if s.pull(0, 4); !s.nodes[0].IsRecovered() || !s.holds(0, "answer") {
+	s.pull(0, 4)
+	if !s.nodes[0].IsRecovered() || !s.holds(0, "answer") {
 		t.Errorf("after a current page: %v", s.nodes[0].CheckRecovered())
 	}
 }
@@ -133,7 +134,8 @@ func TestLostDiskThatMovesDuringColdStart(t *testing.T) {
 		s.pull(index, 2, 3, 4)
 	}
 	// Both nodes have taken a new incarnation, but not announced it.
-	if voteCount += s.accept("answer", 1, 2); voteCount != 3 {
+	voteCount += s.accept("answer", 1, 2)
+	if voteCount != 3 {
 		t.Fatalf("got %d votes", voteCount)
 	}
 	s.pull(0, 1, 1, 3, 4)
@@ -142,10 +144,12 @@ func TestLostDiskThatMovesDuringColdStart(t *testing.T) {
 		t.Fatal(s.nodes[1].CheckRecovered())
 	}
 	s.start(2, backup)
-	if s.pull(0, 2); s.nodes[0].IsRecovered() {
+	s.pull(0, 2)
+	if s.nodes[0].IsRecovered() {
 		t.Error("the node recovered from pages that were not current at one instant")
 	}
-	if s.pull(0, 1); !s.nodes[0].IsRecovered() || !s.holds(0, "answer") {
+	s.pull(0, 1)
+	if !s.nodes[0].IsRecovered() || !s.holds(0, "answer") {
 		t.Error(s.nodes[0].CheckRecovered())
 	}
 }
@@ -158,11 +162,13 @@ func TestRollbackRevivesEntryBelowCursor(t *testing.T) {
 	backup := acceptortest.NewDisk(s.disks[1].Journal)
 	s.accept("first", 2, 1)
 	// The reader passes the index of the replaced entry, but does not reach its replacement.
-	if s.pull(0, 1); s.holds(0, "first") || !s.holds(0, "second") {
+	s.pull(0, 1)
+	if s.holds(0, "first") || !s.holds(0, "second") {
 		t.Fatal("the first page is not the second entry")
 	}
 	s.start(1, backup)
-	if s.pull(0, 1, 1, 1); !s.holds(0, "first") || !s.holds(0, "third") {
+	s.pull(0, 1, 1, 1)
+	if !s.holds(0, "first") || !s.holds(0, "third") {
 		t.Error("the reader skipped an entry of the restored log")
 	}
 }
@@ -246,7 +252,8 @@ func TestIncarnationOfPeerDoesNotRestartFirstCollection(t *testing.T) {
 	s.pull(0, 2, 3)
 	s.pull(1, 2, 3, 4, 4)
 	request := s.nodes[0].NewPullRequest(s.members[2])
-	if s.pull(0, 4, 2, 3, 4); !s.nodes[0].IsRecovered() {
+	s.pull(0, 4, 2, 3, 4)
+	if !s.nodes[0].IsRecovered() {
 		t.Error(s.nodes[0].CheckRecovered())
 	}
 	select {

@@ -46,7 +46,8 @@ func (a *Acceptor) DropRefillSource(peerName string) {
 // on the strength of the reply, so its earlier pages stop counting. The caller holds the mutex.
 func (a *Acceptor) recordDamageReport(peerIndex int) {
 	if r := &a.refill; peerIndex < a.selfIndex {
-		if r.damageReportCounts[peerIndex]++; !r.foreignPeers.Contains(peerIndex) {
+		r.damageReportCounts[peerIndex]++
+		if !r.foreignPeers.Contains(peerIndex) {
 			r.sources.Set(peerIndex, false)
 		}
 	}

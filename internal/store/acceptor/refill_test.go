@@ -103,7 +103,8 @@ func TestPageFromBeforeADamageReportAllowsNoRefill(t *testing.T) {
 			t.Fatalf("node 0 returned %v, expected ErrRefillRequired", err)
 		}
 		s.start(0, acceptortest.NewDisk(nil))
-		if requestPage(0, 1); isPageDelayed {
+		requestPage(0, 1)
+		if isPageDelayed {
 			require.NoError(t, openEarlierPage())
 		}
 		if err := errors.Join(requestPage(1, 2)(), requestPage(1, 3)()); err != nil {

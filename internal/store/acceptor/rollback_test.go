@@ -95,7 +95,8 @@ func TestRollbacksWithRecoveriesBetweenThemAreNotReported(t *testing.T) {
 		s.start(index, disk)
 	}
 	s.recoverAll()
-	if s.expectLossReport(t, false); !s.holds(0, "answer") {
+	s.expectLossReport(t, false)
+	if !s.holds(0, "answer") {
 		t.Error("the value is lost")
 	}
 }

@@ -60,7 +60,8 @@ func (c *client) call(nodeIndex int, request protocol.Request, onReply func(*pro
 func (c *client) startOperation() {
 	options := proposer.Options{ID: c.random.Uint64() | 1, Vector: c.vector, SourceIndex: c.random.IntN(len(c.nodes))}
 	if !c.isFaulty() {
-		if c.isFinished = len(c.finalReads) == 0; !c.isFinished {
+		c.isFinished = len(c.finalReads) == 0
+		if !c.isFinished {
 			key := c.finalReads[0]
 			c.finalReads = c.finalReads[1:]
 			c.runProposal(proposer.NewRead(key, options), input{key: key})

@@ -67,7 +67,8 @@ func runWithAbandonedAccepts(seed uint64, bug defect) error {
 // runFenced adds memory snapshots to a third of the seeds, and changes of the members to another third.
 func runFenced(s *simulation, seed uint64) error {
 	s.hasFences = true
-	if s.hasSnapshots = seed%3 == 1; s.hasSnapshots {
+	s.hasSnapshots = seed%3 == 1
+	if s.hasSnapshots {
 		s.schedule(200, s.injectSnapshot)
 	} else if seed%3 == 2 {
 		s.addMembershipChanges(seed)
@@ -94,7 +95,7 @@ func TestDiscardedPromiseWithoutAMarkLetsAnAbandonedWriteComplete(t *testing.T) 
 }
 
 // In this schedule an empty node assumes members of which none holds records, so only a node that it does not list can correct it.
-func TestEmptyNodeLearnsTheMembersFromAnOutsider(t *testing.T) {
+func TestEmptyNodeLearnsTheMembersFromANonMember(t *testing.T) {
 	if err := runWithFences(703433, noDefect); err != nil {
 		t.Error(err)
 	}

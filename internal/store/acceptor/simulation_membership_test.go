@@ -83,7 +83,8 @@ func (o *operator) finishChange() {
 		return
 	}
 	o.memberships, o.remaining = o.memberships[1:], o.remaining[1:]
-	if o.isChangingMembers = len(o.remaining) > 0; o.isChangingMembers {
+	o.isChangingMembers = len(o.remaining) > 0
+	if o.isChangingMembers {
 		o.startChange()
 	}
 }

@@ -236,7 +236,7 @@ func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*accepto
 		// A recovering node also asks the nodes that it does not list. A late start leaves the other ways of learning the members under test.
 		if p.now > 3*faultDuration && p.peer.acceptor != nil {
 			reply, _ := p.peer.acceptor.DescribeMembership()
-			p.run.MergeOutsiderReply(reply)
+			p.run.MergeNonMemberReply(reply)
 		}
 		p.schedule(20, p.guard(p.callID, p.pull))
 		return
@@ -265,7 +265,8 @@ func (p *puller) requestPage(request *acceptor.PullRequest, openPages []*accepto
 			if p.run.PrefersCheckpoint(reply) {
 				p.copyCheckpoint()
 			}
-			if openPages = append(openPages, page); !reply.IsAtHead() && !p.isSummary && p.random.IntN(2) == 0 {
+			openPages = append(openPages, page)
+			if !reply.IsAtHead() && !p.isSummary && p.random.IntN(2) == 0 {
 				p.requestPage(page.NewNextPullRequest(), openPages)
 			} else {
 				p.fetch(openPages, reply.IsAtHead())

@@ -226,7 +226,8 @@ func (s *simulation) send(from, to int, deliver func()) {
 	}
 	limit := int64(10)
 	if s.isFaulty() {
-		if limit = s.delayLimits[from][to]; limit == 0 || s.random.Float64() < s.lossProbability {
+		limit = s.delayLimits[from][to]
+		if limit == 0 || s.random.Float64() < s.lossProbability {
 			return
 		}
 		if s.random.IntN(30) == 0 {
@@ -248,7 +249,8 @@ func (s *simulation) run() error {
 	for s.failure == nil && !s.isFinished() {
 		next := heap.Pop(&s.events).(event)
 		// A search for a defect needs only safety violations, so it leaves a stalled schedule sooner.
-		if s.now = next.time; s.now > maxDuration || s.defect != noDefect && s.now > 3*faultDuration {
+		s.now = next.time
+		if s.now > maxDuration || s.defect != noDefect && s.now > 3*faultDuration {
 			s.failure = s.describeStall()
 		}
 		next.run()

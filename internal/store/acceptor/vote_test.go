@@ -12,7 +12,8 @@ import (
 func (s *script) deliverRequest(proposal *proposer.Proposal, step proposer.Step, nodeIndexes ...int) (next proposer.Step) {
 	for _, index := range nodeIndexes {
 		reply, _ := s.nodes[index].HandleRequest(new(proposal.GetRequestFor(step.Request, index)), acceptor.AllowEveryWrite)
-		if next = proposal.Receive(step.Request, index, reply); next.Result != nil {
+		next = proposal.Receive(step.Request, index, reply)
+		if next.Result != nil {
 			break
 		}
 	}

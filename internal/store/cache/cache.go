@@ -16,8 +16,10 @@ func New[Key comparable, Value any](generationSize int) *Cache[Key, Value] {
 
 // Get returns the value of key and marks it as used.
 func (c *Cache[Key, Value]) Get(key Key) (value Value, isFound bool) {
-	if value, isFound = c.current[key]; !isFound {
-		if value, isFound = c.previous[key]; isFound {
+	value, isFound = c.current[key]
+	if !isFound {
+		value, isFound = c.previous[key]
+		if isFound {
 			c.Set(key, value)
 		}
 	}
@@ -26,7 +28,8 @@ func (c *Cache[Key, Value]) Get(key Key) (value Value, isFound bool) {
 
 // Set adds or replaces the value of key.
 func (c *Cache[Key, Value]) Set(key Key, value Value) {
-	if c.current[key] = value; len(c.current) >= c.generationSize {
+	c.current[key] = value
+	if len(c.current) >= c.generationSize {
 		clear(c.previous)
 		c.current, c.previous = c.previous, c.current
 	}

@@ -41,7 +41,8 @@ func (p *Proposal) prepareFence() Step {
 	ballot := protocol.Ballot{Epoch: p.vector.Epoch(), Round: 1}
 	for _, other := range [...]protocol.Ballot{p.highestSeen, p.ballot} {
 		if ballot.IsBelow(other) {
-			if ballot.Round = other.Round; !other.IsFence() {
+			ballot.Round = other.Round
+			if !other.IsFence() {
 				ballot.Round++
 			}
 		}

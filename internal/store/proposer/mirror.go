@@ -189,7 +189,8 @@ func (r *Round) evaluate(reply *protocol.Reply) RoundStatus {
 	switch {
 	case hasQuorum && r.operation == protocol.OperationSyncDirectory:
 		r.detectLoss()
-		if r.collectWriteBack(); len(r.writeBack) == 0 {
+		r.collectWriteBack()
+		if len(r.writeBack) == 0 {
 			return RoundComplete
 		}
 		r.operation, r.succeeded, r.failed = protocol.OperationPublish, 0, 0
@@ -226,7 +227,8 @@ func (r *Round) collectWriteBack() {
 		if newest.Version == 0 {
 			continue
 		}
-		if r.isWriteBackTruncated = byteCount >= maxWriteBackBytes; r.isWriteBackTruncated {
+		r.isWriteBackTruncated = byteCount >= maxWriteBackBytes
+		if r.isWriteBackTruncated {
 			break
 		}
 		r.writeBack = append(r.writeBack, newest)

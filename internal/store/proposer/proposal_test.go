@@ -84,7 +84,8 @@ func TestRegisterReadBacksOffTwiceOnCopies(t *testing.T) {
 	p := NewRead("rid", testOptions)
 	step := p.Start()
 	for range 2 {
-		if step = deliverToQuorum(p, expectRequest(t, step, protocol.OperationRead), reply); !step.ShouldBackOff {
+		step = deliverToQuorum(p, expectRequest(t, step, protocol.OperationRead), reply)
+		if !step.ShouldBackOff {
 			t.Fatalf("got step %+v after three copies", step)
 		}
 		step = p.Retry()

@@ -308,7 +308,8 @@ func ParseReply(data []byte) (*Reply, error) {
 		if err != nil {
 			return nil, fmt.Errorf("reply: %w", err)
 		}
-		if reply.Membership = &membership; reply.Vector.GetNodeCount() != len(membership.Members) {
+		reply.Membership = &membership
+		if reply.Vector.GetNodeCount() != len(membership.Members) {
 			return nil, fmt.Errorf("reply has the vector of a store of %d nodes, expected %d", reply.Vector.GetNodeCount(), len(membership.Members))
 		}
 	}

@@ -16,7 +16,8 @@ func (s NodeSet) With(nodeIndex int) NodeSet { return s | 1<<nodeIndex }
 
 // Set adds the node at nodeIndex to s, or removes it.
 func (s *NodeSet) Set(nodeIndex int, isMember bool) {
-	if *s &^= 1 << nodeIndex; isMember {
+	*s &^= 1 << nodeIndex
+	if isMember {
 		*s = s.With(nodeIndex)
 	}
 }

@@ -22,7 +22,8 @@ func TestUnansweredCallRetainsNoValue(t *testing.T) {
 		// The rollback check keeps the latest value.
 		require.Value(c.put(client, "latest"))
 		time.Sleep(2 * lateReplyTimeout)
-		if runtime.GC(); reference.Value() != nil {
+		runtime.GC()
+		if reference.Value() != nil {
 			t.Error("the client retains the chunk of a completed save")
 		}
 	})

@@ -43,7 +43,8 @@ func (c *testCluster) runDuel(key string, writers [2]duelWriter) (firstAnswerWai
 			endTimes[index], bodies[index] = time.Since(startedAt), string(require.Value(saved, err).Body)
 		})
 	}
-	if writing.Wait(); bodies[0] != bodies[1] {
+	writing.Wait()
+	if bodies[0] != bodies[1] {
 		c.test.Errorf("the writers of key %q returned different values: %q", key, bodies)
 	}
 	return min(endTimes[0], endTimes[1]) - min(writers[0].gatherEndTime, writers[1].gatherEndTime),

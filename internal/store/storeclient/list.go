@@ -69,7 +69,8 @@ func (c *Client) listNodeNames(ctx context.Context, calls *callGroup, nodeIndex 
 			names, request.Key = append(names, entry.Key.Name()), entry.Key
 		}
 		// A page starts with the last name of the previous one.
-		if names = slices.Compact(names); err != nil || !reply.IsTruncated || len(names) >= maxCount {
+		names = slices.Compact(names)
+		if err != nil || !reply.IsTruncated || len(names) >= maxCount {
 			return names, err == nil
 		}
 	}

@@ -98,7 +98,8 @@ func (g *rollbackGuard) observeDirectory(directory *kv.Directory, hasLoss bool) 
 	} else if version > g.restoreVersion {
 		g.err = kv.ErrRolledBack
 	}
-	if g.directory = directory; hasLoss {
+	g.directory = directory
+	if hasLoss {
 		g.reportLoss()
 	}
 }
@@ -166,7 +167,8 @@ func (g *rollbackGuard) finishCheck(isLost bool) {
 	for _, check := range g.startedChecks {
 		close(check)
 	}
-	if g.startedChecks = nil; g.isCheckStarted {
+	g.startedChecks = nil
+	if g.isCheckStarted {
 		g.latestCheck = nil
 	}
 }

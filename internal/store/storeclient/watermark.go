@@ -137,7 +137,8 @@ func (c *Client) WatchForRollback(ctx context.Context, path string, logger *slog
 		if err == nil {
 			err = c.guard.advanceWitness(roundContext)
 		}
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return
 		}
 		if data := c.guard.encodeWatermark(file.previous); data != nil {

@@ -199,7 +199,8 @@ func (w *Workload) StopAndCheck() {
 				}
 			})
 		}
-		if readers.Wait(); ctx.Err() != nil {
+		readers.Wait()
+		if ctx.Err() != nil {
 			w.test.Fatalf("the final reads did not finish within %v", testTimeout)
 		}
 	}

@@ -8,16 +8,16 @@ import (
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
-// An outsider is a configured store node that a node's membership does not list. If the node's disk is from
-// before a change of the members, an outsider may be a later member, and hold the only record of the later writes.
+// A non-member is a configured store node that a node's membership does not list. If the node's disk is from
+// before a change of the members, a non-member may be a later member, and hold the only record of the later writes.
 
 // ErrMayNotCopy refuses the log to a node that is neither a member nor a candidate.
 var ErrMayNotCopy = errors.New("a node that is neither a member nor a candidate may not call the store; `oncopool store set-members` adds it")
 
 // ColdStartScope adjusts which nodes a cold start waits for.
 type ColdStartScope struct {
-	// AwaitsOutsiders holds a cold start back, so that an outsider can tell the node of later members.
-	AwaitsOutsiders bool
+	// AwaitsNonMembers holds a cold start back, so that a non-member can tell the node of later members.
+	AwaitsNonMembers bool
 	// UnlistedMembers are no longer configured. A node from a backup does not wait for them, since they were replaced after it.
 	UnlistedMembers []string
 }
@@ -34,15 +34,15 @@ func (a *Acceptor) isAbsent(name string) bool {
 	return slices.Contains(a.options.AbsentMembers, name) || a.metadata.RestoreID != 0 && slices.Contains(a.coldStartScope.UnlistedMembers, name)
 }
 
-// DescribeMembership returns the argument of another node's MergeOutsiderReply, and the write count that must be durable first.
+// DescribeMembership returns the argument of another node's MergeNonMemberReply, and the write count that must be durable first.
 func (a *Acceptor) DescribeMembership() (reply *PullReply, writeCount uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.newMembershipReply(), a.writeCount.Load()
 }
 
-// MergeOutsiderReply adopts the membership of an outsider that has a later state of the recovering node's history.
-func (a *Acceptor) MergeOutsiderReply(reply *PullReply) {
+// MergeNonMemberReply adopts the membership of a non-member that has a later state of the recovering node's history.
+func (a *Acceptor) MergeNonMemberReply(reply *PullReply) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.recovery.isComplete || a.hasMembership(reply.Membership) || !canMerge(a.getHistory(), reply.History) ||
@@ -50,16 +50,17 @@ func (a *Acceptor) MergeOutsiderReply(reply *PullReply) {
 		return
 	}
 	// The members come with their history, so that the peers refuse both if a restore has abandoned it.
-	if a.mergeRepliedMembership(reply); a.hasHistory() && a.hasMembership(reply.Membership) {
+	a.mergeRepliedMembership(reply)
+	if a.hasHistory() && a.hasMembership(reply.Membership) {
 		a.startRecovery()
 		a.mergeHistory(reply.History)
 		a.saveMetadata()
 	}
 }
 
-// HandleOutsiderPull answers the pull of the node called senderName, which may not copy the log.
+// HandleNonMemberPull answers the pull of the node called senderName, which may not copy the log.
 // The reply tells it the membership, or that its disk is from an abandoned history.
-func (a *Acceptor) HandleOutsiderPull(senderName string, request *PullRequest) (reply *PullReply, writeCount uint64, err error) {
+func (a *Acceptor) HandleNonMemberPull(senderName string, request *PullRequest) (reply *PullReply, writeCount uint64, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	switch {
