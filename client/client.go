@@ -214,7 +214,8 @@ func (c *Client) Submit(ctx context.Context, query Query) (*Response, error) {
 			QueryID   string  `json:"query_id"`
 			TimeoutMS int64   `json:"timeout_ms"`
 			Profile   Profile `json:"profile"`
-		}{query.ID, max(remaining.Round(time.Millisecond).Milliseconds(), 1), query.Profile})
+			FollowUp  bool    `json:"follow_up,omitempty"`
+		}{query.ID, max(remaining.Round(time.Millisecond).Milliseconds(), 1), query.Profile, query.FollowUp})
 	}
 	submission := request{
 		kind: kindSubmission, queryID: query.ID, method: http.MethodPost, path: "/v1/queries", encodeBody: encodeBody,

@@ -15,6 +15,7 @@ type RecentAnswer struct {
 	Endpoint       string    `json:"endpoint" doc:"In plain words."`
 	Headline       string    `json:"headline"`
 	Therapies      []string  `json:"therapies" doc:"The ranked therapies, best first."`
+	FollowUpLinks
 }
 
 // ListRecentAnswers returns the latest answers of the token's holder, newest first.

@@ -32,6 +32,9 @@ type Query struct {
 	Profile Profile
 	// Timeout covers every attempt. Zero means MaxTimeout.
 	Timeout time.Duration
+	// FollowUp has the network ask again once missing sites that matter have returned; see Client.GetFollowUp.
+	// It needs Session.HasFollowUps.
+	FollowUp bool
 }
 
 // Values of Answer.Status.
@@ -294,6 +297,8 @@ type Session struct {
 	Hospital  string    `json:"hospital"`
 	Role      string    `json:"role" enum:"clinician,auditor"`
 	ExpiresAt time.Time `json:"expires_at"`
+	// HasFollowUps is false before network version 4, when a coordinator of the earlier release refuses Query.FollowUp.
+	HasFollowUps bool `json:"has_follow_ups,omitempty" doc:"Whether every coordinator accepts follow_up."`
 }
 
 // Interpretation is how a coordinator reads a profile.

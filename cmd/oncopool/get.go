@@ -52,7 +52,11 @@ func newGetCommand() *cobra.Command {
 			}
 			return saved.WriteText(command.OutOrStdout())
 		}
-		return printResponse(command.OutOrStdout(), response, *isJSON || *isPackets)
+		isDocument := *isJSON || *isPackets
+		if err := printResponse(command.OutOrStdout(), response, isDocument); err != nil || isDocument {
+			return err
+		}
+		return printFollowUp(command, apiClient, response)
 	}
 	return command
 }
@@ -68,6 +72,9 @@ func printRecentAnswers(command *cobra.Command, apiClient *client.Client, isJSON
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "Saved\tQuery\tProfile\tAnswer")
 	for _, answer := range answers {
+		if len(answer.FollowUps) > 0 {
+			answer.Headline += " [" + answertext.SummarizeFollowUps(answer.FollowUps) + "]"
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", answer.CreatedAt.Format(time.RFC3339), answer.QueryID, answer.Profile, answer.Headline)
 	}
 	_ = table.Flush() // a bytes.Buffer does not fail

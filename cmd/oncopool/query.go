@@ -52,6 +52,7 @@ func newQueryCommand() *cobra.Command {
 	flags.StringVar(&query.Profile.ContextCancerType, "context-cancer-type", "", "the patient's own OncoTree `code`, if --cancer-type is a broader one")
 	flags.StringVar(&query.ID, "query-id", "", "`id` to save the answer under (default: random)")
 	flags.DurationVar(&query.Timeout, "timeout", client.MaxTimeout, "time for all attempts")
+	isFollowUpRequested := flags.Bool("follow-up", false, "if missing sites matter, have the network ask again once they return (default with --file)")
 	isJSON := flags.Bool("json", false, "print the answer document")
 	shouldBroaden := flags.Bool("broaden", false, "if too few patients match, also print the closest broader answer")
 	hasAllEndpoints := flags.Bool("all-endpoints", false, "also ask the other endpoints, and print them side by side")
@@ -85,10 +86,14 @@ func newQueryCommand() *cobra.Command {
 		if err == nil {
 			err = parser.lookUpGenes(command.Context(), *genes)
 		}
+		isFollowUpDefault := *listPath != "" && !flags.Changed("follow-up")
+		if err == nil && (*isFollowUpRequested || isFollowUpDefault) {
+			query.FollowUp, err = checkFollowUpSupport(command, apiClient)
+		}
 		switch {
 		case err != nil:
 		case *listPath != "":
-			run := boardRun{command, parser, consultation.NewClientFetch(apiClient, query.Timeout), query.ID, writeResultsText}
+			run := boardRun{command, parser, consultation.NewClientFetch(apiClient, query), query.ID, query.FollowUp, writeResultsText}
 			if *isCSV {
 				run.writeResults = writeResultsCSV
 			} else if *isJSON {
@@ -123,6 +128,11 @@ func queryProfile(command *cobra.Command, parser *localParser, query client.Quer
 	if err := printResponse(command.OutOrStdout(), response, options.isJSON); err != nil || options.isJSON {
 		return err
 	}
+	if query.FollowUp {
+		if err := printFollowUp(command, parser.apiClient, response); err != nil {
+			return err
+		}
+	}
 	return printBroaderProfiles(command, parser.apiClient, response)
 }
 
@@ -138,7 +148,7 @@ func isRepeatedQuery(command *cobra.Command, apiClient *client.Client, queryID s
 type consultationOptions struct{ shouldBroaden, hasAllEndpoints, isJSON bool }
 
 func printConsultation(command *cobra.Command, apiClient *client.Client, query client.Query, response *client.Response, options consultationOptions) error {
-	submit := consultation.NewClientFetch(apiClient, query.Timeout)
+	submit := consultation.NewClientFetch(apiClient, query)
 	exact, err := response.DecodeAnswer()
 	if err != nil {
 		return err
@@ -154,6 +164,9 @@ func printConsultation(command *cobra.Command, apiClient *client.Client, query c
 	result, err := consultation.Build(command.Context(), request, skipSavedQuery(submit, exact))
 	if err != nil {
 		return err
+	}
+	if query.FollowUp {
+		result.FollowUps = readFollowUps(command, apiClient, result.ListQueryIDs()...)
 	}
 	output := command.OutOrStdout()
 	if options.isJSON {

@@ -32,6 +32,7 @@ type boardRun struct {
 	fetch   consultation.Fetch
 	// idPrefix and a row's number form its query id.
 	idPrefix     string
+	hasFollowUps bool
 	writeResults func(io.Writer, []boardResult) error
 }
 
@@ -137,6 +138,9 @@ func (b *boardRun) queryPatient(ctx context.Context, patient boardlist.Patient, 
 	if err != nil {
 		result.Profile, result.Error = tumor.String(), err.Error()
 		return result, fmt.Errorf("row %d: %w", patient.RowNumber, err)
+	}
+	if b.hasFollowUps {
+		result.FollowUp = answertext.SummarizeFollowUps(readFollowUps(b.command, b.parser.apiClient, built.ListQueryIDs()...))
 	}
 	if result.Summary = built.Summary; built.IsIncomplete {
 		return result, fmt.Errorf("row %d: %w", patient.RowNumber, errIncomplete)

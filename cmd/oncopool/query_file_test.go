@@ -22,7 +22,7 @@ func serveDefinition(t *testing.T, definitionStatus int) (url string, getRequest
 		case r.URL.Path == "/v1/definition":
 			w.WriteHeader(definitionStatus)
 			w.Write(require.Value(json.Marshal(client.Definition{Files: [][]byte{[]byte("localprotocol\nplatinum\n"), nil, nil}})))
-		case r.URL.Path == "/v1/interpretations" && strings.Contains(body, "CATALOGED1"):
+		case r.URL.Path == "/v1/session", r.URL.Path == "/v1/interpretations" && strings.Contains(body, "CATALOGED1"):
 			w.Write([]byte("{}"))
 		default:
 			w.WriteHeader(http.StatusUnprocessableEntity)

@@ -19,7 +19,8 @@ type boardResult struct {
 	consultation.Summary
 	Error string `json:"error,omitempty"`
 	// NotRead names the cells and items of the list that are not in the profile.
-	NotRead string `json:"not_read,omitempty"`
+	NotRead  string `json:"not_read,omitempty"`
+	FollowUp string `json:"follow_up,omitempty"`
 }
 
 func writeResultsJSON(writer io.Writer, results []boardResult) error {
@@ -27,9 +28,9 @@ func writeResultsJSON(writer io.Writer, results []boardResult) error {
 }
 
 func writeResultsCSV(writer io.Writer, results []boardResult) error {
-	records := [][]string{slices.Concat([]string{"label"}, consultation.SummaryColumns, []string{"error", "not_read", "not_matched"})}
+	records := [][]string{slices.Concat([]string{"label"}, consultation.SummaryColumns, []string{"error", "not_read", "not_matched", "follow_up"})}
 	for _, result := range results {
-		records = append(records, slices.Concat([]string{result.Label}, result.ListCells(), []string{result.Error, result.NotRead, result.NotMatched}))
+		records = append(records, slices.Concat([]string{result.Label}, result.ListCells(), []string{result.Error, result.NotRead, result.NotMatched, result.FollowUp}))
 	}
 	_, err := io.WriteString(writer, table.FormatCSV(records))
 	return err
@@ -44,7 +45,7 @@ func writeResultsText(writer io.Writer, results []boardResult) error {
 			{"Profile:", result.Profile}, {"Prior:", result.PriorTherapies}, {"Omitted:", result.NotRead},
 			{"Endpoint:", result.Endpoint}, {"Answer:", result.Headline},
 			{"Relaxed:", result.Relaxed}, {"Broader:", result.BroaderHeadline}, {"Figures:", result.Leader}, {"Cautions:", result.Cautions},
-			{"Query:", result.QueryID}, {"Error:", result.Error},
+			{"Query:", result.QueryID}, {"Later:", result.FollowUp}, {"Error:", result.Error},
 		} {
 			if line[1] != "" {
 				fmt.Fprintf(text, "  %-9s %s\n", line[0], line[1])

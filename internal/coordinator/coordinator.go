@@ -13,6 +13,7 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/api"
 	"tolvera.example/oncopool/internal/coordinator/backend"
+	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/coordinator/probe"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/web"
@@ -57,10 +58,12 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	}
 	runtime.Admin.HandleFunc("GET /readyz/catalogs", parts.serveCatalogState)
 	backend, saveDiagnostics := parts.startDiagnostics(connectionContext, wrapBackend(parts.entry, store, parts.mirror), store, runtime)
+	storeClock := probe.NewStoreClock(parts.prober.ProbeStores)
 	apiHandler, err := api.NewHandler(connectionContext, api.Options{
 		Name: runtime.Credentials.Identity().Name, Backend: backend, GetDefinitions: parts.mirror.GetDefinitions, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger, Metrics: runtime.Metrics,
 		GetOrFence: parts.entry.GetOrFence, IsOverloaded: parts.entry.IsOverloaded, WatchAvailability: parts.entry.WatchAvailability,
+		GetTime: storeClock.GetTime,
 		RecordFailure: func(failure *client.Timing) {
 			parts.entry.Timings.Record(false, func() *client.Timing { return failure })
 		},
@@ -68,7 +71,6 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	if err != nil {
 		return err
 	}
-	storeClock := probe.NewStoreClock(parts.prober.ProbeStores)
 	go storeClock.Run(connectionContext)
 	parts.limiter = apiHandler.ShareLimiter(parts.delegateAdmission, parts.recallLeases, storeClock.GetTime)
 	runtime.Endpoint.WatchContinuity(func() {
@@ -93,7 +95,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		return err
 	}
 	server := &apiServer{handler: handler, runtime: runtime, shutdownDelay: settings.ShutdownDelay}
-	runtime.SetReadinessCheck(func() error {
+	parts.checkServing = func() error {
 		if server.isStopping.Load() {
 			return errStopping
 		}
@@ -105,10 +107,15 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 			return err
 		}
 		return parts.checkReady()
-	})
+	}
+	runtime.SetReadinessCheck(parts.checkServing)
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	go parts.prepareHeap(connectionContext)
+	go apiHandler.RunFollowUps(ctx, followup.WorkerOptions{
+		Name: parts.mesh.Name, Peers: meshPeers{parts.mesh}, Logger: runtime.Logger, Metrics: runtime.Metrics,
+		ListSites: func() []client.SiteStatus { return parts.entry.GetStatus().Sites },
+	})
 	tasks.Go(func() error { return parts.servePeers(connectionContext, peerListener) })
 	tasks.Go(func() error {
 		defer closeConnections()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/coordinator/probe"
 	"tolvera.example/oncopool/internal/coordinator/quota"
@@ -74,6 +75,8 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 		return s.limiter.TryAdmit(admission.Requester, admission.ProfileKey), nil
 	case kind == wire.KindSurrenderLease && s.limiter != nil && wire.Unmarshal(payload, &recall) == nil:
 		return s.limiter.SurrenderLease(recall), nil
+	case kind == wire.KindCheckFollowUpWorker && s.checkServing != nil:
+		return followup.IsSupported() && s.checkServing() == nil, nil
 	case kind == wire.KindFindGene && wire.Unmarshal(payload, &gene) == nil:
 		return s.relay.FindGene(gene), nil
 	case kind == wire.KindProbe && wire.Unmarshal(payload, &request) == nil:

@@ -34,6 +34,8 @@ type services struct {
 	hadCatalogs atomic.Bool
 	// limiter serves wire.KindAdmitProfile and wire.KindSurrenderLease. It is set before setNetwork, or is nil.
 	limiter *quota.Limiter
+	// checkServing is the whole readiness check, with that of the API. It is set before servePeers, or is nil.
+	checkServing func() error
 	// wrapSiteHandler is node.Runtime.WrapSiteHandler.
 	wrapSiteHandler func(string, transport.Handler) transport.Handler
 }

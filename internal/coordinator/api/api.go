@@ -17,6 +17,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
+	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/readlog"
 	"tolvera.example/oncopool/internal/coordinator/recent"
@@ -49,6 +50,8 @@ type Options struct {
 	IsOverloaded func() bool
 	// WatchAvailability returns a context that is canceled with the cause once Backend can answer no query.
 	WatchAvailability func() context.Context
+	// GetTime is nil for time.Now, or returns a time on which the coordinators agree.
+	GetTime func() time.Time
 	// RecordFailure takes the timing of a query that failed before it reached Backend.
 	RecordFailure func(*client.Timing)
 }
@@ -62,6 +65,7 @@ type server struct {
 	limiter       *quota.Limiter
 	readLog       *readlog.Writer
 	recent        *recent.Index
+	followUps     *followup.Service
 	refusalLog    *refusalLog
 	health        *queryHealth
 	// queryPaths are those of the operations that ask the sites.
@@ -81,6 +85,9 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.GetTime == nil {
+		options.GetTime = time.Now
+	}
 	mux := http.NewServeMux()
 	s := &server{
 		Options:       options,
@@ -92,10 +99,14 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 		refusalLog:    newRefusalLog(options.Logger, options.Metrics),
 		health:        newQueryHealth(options.Metrics),
 	}
+	s.followUps = &followup.Service{
+		Store: s.Store, Backend: s.Backend, Authenticator: authenticator, GetDefinitions: s.GetDefinitions, GetTime: s.GetTime,
+	}
 	s.readLog.GetRestoreID = authenticator.GetRestoreID
 	s.network.Store(options.Network)
 	s.registerQueryOperations()
 	s.registerViewOperation()
+	s.registerFollowUpOperation()
 	s.registerConsultationOperations()
 	s.registerRecentOperation()
 	s.registerRowsOperation()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/errgroup"
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
@@ -31,8 +32,9 @@ const (
 var errInterpretationChanged = errors.New("the saved profile differs from the interpretation")
 
 type consultationRequest struct {
-	QueryID string       `json:"query_id" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"90" doc:"The id of the exact query. The other ids start with it."`
-	Profile profileInput `json:"profile"`
+	QueryID  string       `json:"query_id" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"90" doc:"The id of the exact query. The other ids start with it."`
+	Profile  profileInput `json:"profile"`
+	FollowUp bool         `json:"follow_up,omitempty" doc:"Request a follow-up for the exact query and each broader one, but not for their other endpoints."`
 }
 
 type consultationOutput = output[*consultation.Consultation]
@@ -57,15 +59,27 @@ func (s *server) submitConsultation(ctx context.Context, input *struct{ Body con
 	defer listing.Wait()
 	exactID, exactStarted := input.Body.QueryID, make(chan struct{})
 	var exact *client.Answer
+	var links client.FollowUpLinks
+	submit := func(ctx context.Context, queryID string, tumor profileInput, adjustQuery func(*backend.Query)) (*client.Answer, error) {
+		hasFollowUp := input.Body.FollowUp && !consultation.IsOtherEndpointID(exactID, queryID)
+		document, err := s.submitPart(ctx, queryRequest{QueryID: &queryID, Profile: tumor, FollowUp: hasFollowUp}, adjustQuery)
+		if err != nil {
+			return nil, err
+		}
+		if document.followUp != nil { // only the other endpoints are concurrent
+			links.FollowUps = append(links.FollowUps, *document.followUp)
+		}
+		return decodeAnswer(document.Body)
+	}
 	build := func(request consultation.Request) (*consultation.Consultation, error) {
 		request.QueryID, request.HasAllEndpoints = exactID, true
 		exactSaved := make(chan struct{})
 		return consultation.Build(ctx, request, func(partContext context.Context, queryID string, tumor client.Profile) (_ *client.Answer, err error) {
 			if queryID != exactID { // The loser of a race on the exact id must not take the derived ids.
-				return s.submitPart(partContext, queryID, newProfileInput(tumor), func(query *backend.Query) { query.MaySave = exactSaved })
+				return submit(partContext, queryID, newProfileInput(tumor), func(query *backend.Query) { query.MaySave = exactSaved })
 			}
 			if exact == nil {
-				if exact, err = s.submitPart(partContext, exactID, input.Body.Profile, func(query *backend.Query) { query.OnStart = func() { close(exactStarted) } }); err != nil {
+				if exact, err = submit(partContext, exactID, input.Body.Profile, func(query *backend.Query) { query.OnStart = func() { close(exactStarted) } }); err != nil {
 					return nil, err
 				}
 				listing.Go(func() { s.saveRecentQuery(ctx, exactID) })
@@ -90,12 +104,15 @@ func (s *server) submitConsultation(ctx context.Context, input *struct{ Body con
 	}
 	if refusal, isRefusal := errors.AsType[*client.Problem](err); isRefusal {
 		return nil, &problem{*refusal}
+	} else if err != nil {
+		return nil, err
 	}
-	return &consultationOutput{result}, err
+	result.FollowUpLinks = links
+	return &consultationOutput{result}, nil
 }
 
 // submitPart submits a query as POST /v1/queries does, until the deadline of ctx. Its error is a *client.Problem.
-func (s *server) submitPart(ctx context.Context, queryID string, input profileInput, adjustQuery func(*backend.Query)) (*client.Answer, error) {
+func (s *server) submitPart(ctx context.Context, body queryRequest, adjustQuery func(*backend.Query)) (*documentOutput, error) {
 	partCaller := *getCaller(ctx)
 	partCaller.receivedAt, partCaller.authenticationTime = time.Now(), 0 // the earlier parts do not belong to this query's timings
 	deadline, _ := ctx.Deadline()
@@ -103,7 +120,7 @@ func (s *server) submitPart(ctx context.Context, queryID string, input profileIn
 		query.Timeout, query.MinGatherTime = time.Until(deadline), minPartGatherTime
 		adjustQuery(query)
 	}
-	ctx, body := context.WithValue(ctx, callerKey{}, &partCaller), queryRequest{QueryID: &queryID, Profile: input}
+	ctx = context.WithValue(ctx, callerKey{}, &partCaller)
 	document, err := s.submitQuery(ctx, &submission{client.GetSourceDigest(ctx), body})
 	if err != nil {
 		if ctx.Err() != nil {
@@ -111,7 +128,7 @@ func (s *server) submitPart(ctx context.Context, queryID string, input profileIn
 		}
 		return nil, &s.convertError(err).Problem
 	}
-	return decodeAnswer(document.Body)
+	return document, nil
 }
 
 func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consultationOutput, error) {
@@ -142,11 +159,21 @@ func (s *server) getConsultation(ctx context.Context, input *queryPath) (*consul
 	if err != nil {
 		return nil, err
 	}
+	var links client.FollowUpLinks
+	var linkReader errgroup.Group
+	linkReader.Go(func() (err error) {
+		links, err = s.readFollowUpLinks(ctx, exact)
+		return err
+	})
 	result, err := consultation.Build(ctx, request, readPart)
-	if err == nil && relaxed != "" {
+	if err := cmp.Or(err, linkReader.Wait()); err != nil {
+		return nil, err
+	}
+	if relaxed != "" {
 		result.Origin, result.Exact.Relaxed = origin, relaxed
 	}
-	return &consultationOutput{result}, err
+	result.FollowUpLinks = links
+	return &consultationOutput{result}, nil
 }
 
 // isAbsentOrForbidden reports whether readRecord has found that the caller has no answer under the id.

@@ -39,6 +39,8 @@ type documentOutput struct {
 	ContentLength int    `header:"Content-Length" hidden:"true"`
 	ServerTiming  string `header:"Server-Timing" hidden:"true"`
 	Body          []byte
+	// followUp is nil unless a submission has requested one, and its answer needs it.
+	followUp *client.FollowUp
 }
 
 func newDocumentOutput(document []byte) *documentOutput {
@@ -101,6 +103,7 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 	}
 	lookupContext, cancel := context.WithDeadline(ctx, startedAt.Add(query.Timeout))
 	defer cancel()
+	followUp := s.newFollowUpRequest(ctx, input.Body.FollowUp)
 	canonical, err := s.normalizeProfile(lookupContext, query.Definition, &input.Body.Profile)
 	// The backend requires a positive timeout.
 	if query.Timeout = max(query.Timeout-time.Since(startedAt), time.Millisecond); err != nil {
@@ -111,12 +114,13 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 		if err != nil {
 			return nil, err
 		}
-		s.recordRecentQuery(ctx, &query, record)
-		return newDocumentOutput(record.AnswerJSON()), nil
+		return s.completeSubmission(lookupContext, &query, followUp, record)
 	}
 	query.Profile = canonical
 	listRecentNames := s.prepareRecentNames(lookupContext, &query)
-	query.PrepareSave = func(*answer.Record) ([]string, error) { return listRecentNames(), nil }
+	query.PrepareSave = func(proposed *answer.Record) ([]string, error) {
+		return append(listRecentNames(), followUp.listIndexNames(proposed)...), nil
+	}
 	record, err := s.submitWithinLimits(ctx, query)
 	if ctx.Err() == nil { // otherwise the client has disconnected
 		s.health.recordResult(query.Timeout, record, err)
@@ -129,10 +133,21 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 	case !isRepeat(record.Inputs, &query):
 		return nil, newProblem(http.StatusConflict, "query_id: %q is saved with a different profile; choose another id", query.ID)
 	}
-	s.recordRecentQuery(ctx, &query, record)
+	return s.completeSubmission(lookupContext, &query, followUp, record)
+}
+
+// completeSubmission returns the response to query, whose answer is record.
+func (s *server) completeSubmission(
+	ctx context.Context, query *backend.Query, request *followUpRequest, record *answer.Record,
+) (*documentOutput, error) {
+	s.recordRecentQuery(ctx, query, record)
+	followUp, err := request.confirmRequest(ctx, record)
+	if err != nil {
+		return nil, err
+	}
 	record.Release()
 	result := newDocumentOutput(record.AnswerJSON())
-	result.ServerTiming = query.Phases.FormatHeader()
+	result.ServerTiming, result.followUp = query.Phases.FormatHeader(), followUp
 	return result, nil
 }
 

@@ -21,7 +21,7 @@ import (
 const (
 	recentPageSize       = 60
 	maxRecentOffset      = 540
-	maxRecentReaderCount = 20
+	maxRecentReaderCount = 30
 	recentWriteTimeout   = time.Second
 )
 
@@ -138,13 +138,17 @@ func (s *server) readRecentAnswer(ctx context.Context, queryID string, mustBeSub
 	if err != nil {
 		return client.RecentAnswer{}, err
 	}
+	links, err := s.readFollowUpLinks(ctx, record)
+	if err != nil {
+		return client.RecentAnswer{}, err
+	}
 	view, therapies := answertext.NewView(saved), []string{}
 	for _, row := range saved.Ranking {
 		therapies = append(therapies, row.Therapy)
 	}
 	return client.RecentAnswer{
 		QueryID: queryID, CreatedAt: saved.CreatedAt, Profile: saved.Profile, CancerTypeName: s.GetDefinitions().Active.Vocabulary.GetCancerTypeName(saved.Profile.CancerType),
-		Endpoint: view.Endpoint, Headline: view.Headline, Therapies: therapies,
+		Endpoint: view.Endpoint, Headline: view.Headline, Therapies: therapies, FollowUpLinks: links,
 	}, nil
 }
 

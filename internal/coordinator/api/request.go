@@ -20,6 +20,7 @@ type queryRequest struct {
 	QueryID   *string      `json:"query_id,omitempty" pattern:"^[A-Za-z0-9._:-]+$" minLength:"1" maxLength:"128" doc:"Generated if absent. Choose one to make retries safe. It is stored, so do not put a patient identifier in it."`
 	TimeoutMS *int         `json:"timeout_ms,omitempty" minimum:"1" maximum:"3000" doc:"Defaults to 3000. A retry passes what is left."`
 	Profile   profileInput `json:"profile"`
+	FollowUp  bool         `json:"follow_up,omitempty" doc:"If missing sites cause an escalation or could change the result, ask again once they return within seven days."`
 }
 
 // profileInput is a profile as a clinician writes it.

@@ -51,6 +51,8 @@ type Consultation struct {
 	CanRetry     bool    `json:"can_retry,omitempty" doc:"Whether a consultation under a new id may get further, once the sites that were not heard are back."`
 	Origin       *Origin `json:"origin,omitempty" doc:"Present if the id that was read is a broader query of another consultation. exact.relaxed then says how it differs."`
 	Summary      Summary `json:"summary"`
+	// Build leaves FollowUpLinks to its caller.
+	client.FollowUpLinks
 }
 
 // Origin is the exact query of a consultation.
@@ -98,6 +100,12 @@ func ParseDerivedID(queryID string) (exactID, stepName string, endpoint profile.
 func IsDerivedID(queryID string) bool {
 	exactID, _, _ := ParseDerivedID(queryID)
 	return exactID != ""
+}
+
+// IsOtherEndpointID reports whether queryID, of the consultation of exactID, repeats a profile under another endpoint.
+func IsOtherEndpointID(exactID, queryID string) bool {
+	_, _, endpoint := ParseDerivedID(queryID)
+	return endpoint != "" && queryID != exactID
 }
 
 type builder struct {
@@ -301,3 +309,12 @@ func (b *builder) recordFailure(subject string, err error) {
 
 // GetClosest returns the result that a reader should see first.
 func (c *Consultation) GetClosest() *Result { return cmp.Or(c.Broader, c.Exact) }
+
+// ListQueryIDs returns the ids of the exact query and of the broader ones.
+func (c *Consultation) ListQueryIDs() []string {
+	queryIDs := []string{c.Exact.Answer.QueryID}
+	for _, step := range c.Steps {
+		queryIDs = append(queryIDs, step.QueryID)
+	}
+	return queryIDs
+}

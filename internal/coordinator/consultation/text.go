@@ -101,6 +101,7 @@ func (c *Consultation) WriteText(writer io.Writer) error {
 	for _, note := range c.Notes {
 		fmt.Fprintf(text, "\n%s\n", note)
 	}
+	text.WriteString(answertext.FormatFollowUpLinks(c.FollowUpLinks))
 	return answertext.WritePrintable(writer, text)
 }
 

@@ -119,7 +119,7 @@ func (b *fakeBackend) Submit(ctx context.Context, query backend.Query) (*answer.
 		inputs := &answer.Inputs{
 			QueryID: query.ID, Hospital: query.Principal.Hospital, Requester: query.Principal.Requester(), CreatedAt: time.Now(), Profile: query.Profile,
 			Therapies: b.therapies, Sites: b.scenario.listSites(query, len(b.therapies)),
-			IsSingleStratum: vocabulary.BuiltinVocabulary().IsSingleStratum(query.Profile),
+			IsSingleStratum: vocabulary.BuiltinVocabulary().IsSingleStratum(query.Profile), RequestDigest: query.RequestDigest, MethodVersion: answer.MethodVersion,
 		}
 		record := answer.NewRecord(inputs, answer.Decide(inputs), "complete")
 		if err := backendtest.SaveIndexNames(ctx, b.store, query, record); err != nil {
@@ -167,10 +167,11 @@ func (b *fakeBackend) GetStatus() client.NetworkStatus {
 // testCoordinator serves the page and the API of two coordinators on loopback ports. url is the first one's.
 type testCoordinator struct {
 	*fakeBackend
-	t        testing.TB
-	url      string
-	servers  [2]*httptest.Server
-	tokenIDs []string
+	t          testing.TB
+	url        string
+	servers    [2]*httptest.Server
+	tokenIDs   []string
+	apiHandler *api.Handler
 	// isPaused makes the first coordinator accept requests without responding.
 	isPaused atomic.Bool
 	// requestLog holds every byte of every request. The backend's mutex guards it.
@@ -265,6 +266,7 @@ func startNetwork(t testing.TB, replies scenario, definition *definition.Definit
 			Network: &network, Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
+		c.apiHandler = apiHandler
 		handler := newHandler(apiHandler, require.Value(loadCurrentAssets()))
 		server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			dump, _ := httputil.DumpRequest(r, true) // fails only for an aborted request

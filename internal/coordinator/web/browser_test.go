@@ -17,6 +17,8 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -33,6 +35,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	config.RaiseNetworkVersion(transport.NewestVersion)
 	m.Run()
 	stopBrowser()
 }

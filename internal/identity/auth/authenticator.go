@@ -144,7 +144,7 @@ func (a *Authenticator) Authenticate(ctx context.Context, token string) (session
 			return Session{}, fmt.Errorf("%w: %w", errStaleRegistry, err)
 		}
 	}
-	if strings.Contains(token, ".") {
+	if isJWT(token) {
 		session, err = a.verifyJWT(ctx, token)
 	} else {
 		session, err = a.findIssuedToken(ctx, token)
@@ -170,6 +170,8 @@ func (a *Authenticator) Authenticate(ctx context.Context, token string) (session
 	}
 	return session, nil
 }
+
+func isJWT(token string) bool { return strings.Contains(token, ".") }
 
 // CheckReady returns why Authenticate accepts no token, or nil. It does not block.
 func (a *Authenticator) CheckReady() error {

@@ -25,11 +25,16 @@ func (a *Authenticator) SelectUser(session Session, user string) (Session, error
 	return session, nil
 }
 
+// trimUser returns requester without the suffix that SelectUser adds.
+func trimUser(requester string) string {
+	if index := strings.LastIndex(requester, "#"); index >= 0 && userPattern.MatchString(requester[index+1:]) {
+		return requester[:index]
+	}
+	return requester
+}
+
 // IsSubmitter reports whether the holder of s is requester, or held the per-user token that named requester.
 func (s *Session) IsSubmitter(requester string) bool {
-	holder := requester
-	if index := strings.LastIndex(requester, "#"); index >= 0 && userPattern.MatchString(requester[index+1:]) {
-		holder = requester[:index]
-	}
+	holder := trimUser(requester)
 	return slices.ContainsFunc(s.ListNames(), func(name string) bool { return IsSameRequester(name, requester) || IsSameRequester(name, holder) })
 }

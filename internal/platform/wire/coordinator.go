@@ -31,6 +31,8 @@ const (
 	KindProbePeers
 	// KindSurrenderLease is a call from the entry: a quota.SurrenderRequest, with a quota.Surrender.
 	KindSurrenderLease
+	// KindCheckFollowUpWorker is a call from the entry: no request, with whether the callee completes its share of the follow-ups.
+	KindCheckFollowUpWorker
 )
 
 // AdmitRequest asks a coordinator to count a profile against a requester's limits.

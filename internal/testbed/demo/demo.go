@@ -86,7 +86,7 @@ func (s *step) showAnswer(ctx context.Context, apiClient *client.Client, queryID
 		return err
 	}
 	request := consultation.Request{QueryID: queryID, Interpretation: *interpretation, HasAllEndpoints: s.hasAllEndpoints}
-	result, err := consultation.Build(ctx, request, consultation.NewClientFetch(apiClient, client.MaxTimeout))
+	result, err := consultation.Build(ctx, request, consultation.NewClientFetch(apiClient, client.Query{}))
 	if err != nil {
 		return err
 	}

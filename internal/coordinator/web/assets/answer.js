@@ -4,6 +4,7 @@ import { renderCoverage } from "./coverage.js";
 import { createButton, createTitle, html } from "./dom.js";
 import { renderEndpoints } from "./endpoints.js";
 import { getLiveOrigin } from "./failover.js";
+import { renderFollowUpLinks } from "./follow-up.js";
 import { createNameFormatter, formatBiomarker, formatTherapy, formatTime, listCriteria } from "./format.js";
 import { renderForestPlot } from "./plot.js";
 
@@ -82,8 +83,10 @@ function renderSteps(steps, formatNames) {
  * Returns the exact answer and then the broader one. In a printed pack, the elements have no id.
  * continuation follows the notes of an incomplete consultation, and renderAudit(answer, idPrefix) returns the card below each answer.
  */
-export function renderConsultation({ exact, broader, steps, notes, origin }, { isInPack, nextSteps, continuation, renderAudit }) {
-  const notice = [renderSteps(steps, createNameFormatter(exact, broader)), notes.length > 0 && html.div({ class: "notice" }, notes.map((note) => html.p(note)), continuation)];
+export function renderConsultation(consultation, { isInPack, nextSteps, continuation, renderAudit }) {
+  const { exact, broader, steps, notes, origin } = consultation;
+  const notice = [renderFollowUpLinks(consultation, exact.answer.query_id, getAnswerHash),
+    renderSteps(steps, createNameFormatter(exact, broader)), notes.length > 0 && html.div({ class: "notice" }, notes.map((note) => html.p(note)), continuation)];
   return [
     renderAnswer(exact, { id: !isInPack && "answer", origin, notice, closing: !broader && nextSteps, hasCoverage: !broader || hasFigures(exact.view) || exact.view.can_retry }),
     renderAudit && renderAudit(exact.answer, ""),

@@ -7,6 +7,7 @@ const lookupHedgeDelayMs = 700;
 const consultationHedgeDelayMs = 1500; // above six fast queries in sequence
 
 let sessionController = new AbortController();
+let hasFollowUps; // undefined while a coordinator may refuse the member follow_up
 
 export function hasToken() {
   return sessionStorage.getItem(tokenKey) !== null;
@@ -61,7 +62,8 @@ export const interpretProfile = (profile) => requestJSON("POST", "/v1/interpreta
 export const listRecentAnswers = (offset) => requestJSON("GET", `/v1/recent-answers?offset=${offset}`, undefined, consultationHedgeDelayMs);
 export const getAnswerText = (queryId) => requestText("GET", getQueryPath(queryId));
 export const getConsultation = (queryId) => requestJSON("GET", `${getQueryPath(queryId)}/consultation`, undefined, consultationHedgeDelayMs);
-export const submitConsultation = (queryId, profile) => requestJSON("POST", "/v1/consultations", { query_id: queryId, profile }, consultationHedgeDelayMs);
+export const submitConsultation = (queryId, profile) => requestJSON("POST", "/v1/consultations", { query_id: queryId, profile, follow_up: hasFollowUps }, consultationHedgeDelayMs);
+export const getFollowUp = (queryId) => requestJSON("GET", `${getQueryPath(queryId)}/follow-up`, undefined, consultationHedgeDelayMs);
 export const getPacketsText = (queryId) => requestText("GET", `${getQueryPath(queryId)}/packets`);
 export const verifyAnswer = (queryId) => requestJSON("POST", `${getQueryPath(queryId)}/verification`);
 
@@ -71,6 +73,7 @@ export const prepareStandby = () => probeStandby("/v1/session", { headers: creat
 /** Also adds the coordinators that later calls can fail over to. */
 export async function getSession() {
   const session = await requestJSON("GET", "/v1/session");
+  hasFollowUps = session.has_follow_ups;
   addFailoverOrigins(document.querySelector("meta[name=failover-origins]").content.split(" ").filter(Boolean));
   return session;
 }

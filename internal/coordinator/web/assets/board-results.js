@@ -2,6 +2,7 @@
 
 import { getAnswerHash, getPermanentLink, getVerdictClass, renderConsultation, renderNotMatched, splitHeadline } from "./answer.js";
 import { downloadText, html } from "./dom.js";
+import { renderFollowUpLinks, summarizeFollowUps } from "./follow-up.js";
 import { createNameFormatter, formatTherapy, listCriteria } from "./format.js";
 import { loadModule } from "./parser.js";
 
@@ -23,7 +24,8 @@ function renderCells({ patient, consultation, error, isFinished }) {
     html.td(html.p(listCriteria(exact.answer.profile, exact.cancer_type_name).join(" · ")), renderNotMatched(exact.answer.profile), renderNotes(patient.notes)),
     html.td(html.p(renderHeadline(exact)),
       broader && html.p(html.span({ class: "tag caution" }, "Broader"), ` With ${summary.relaxed}: `, renderHeadline(broader)),
-      summary.leader && html.p(`${summary.endpoint}. ${formatNames(summary.leader)}`), html.p({ class: "hint" }, formatNames(summary.cautions), !isFinished && " Still asking…")),
+      summary.leader && html.p(`${summary.endpoint}. ${formatNames(summary.leader)}`), html.p({ class: "hint" }, formatNames(summary.cautions), !isFinished && " Still asking…"),
+      renderFollowUpLinks(consultation, summary.query_id, getAnswerHash)),
   ];
 }
 
@@ -55,10 +57,11 @@ function listSummaryCells(consultation) {
 export async function exportResults(rows, notesOfList = []) {
   const callParser = await loadModule("parser");
   downloadText(`board-${new Date().toLocaleDateString("sv")}.csv`, "text/csv", callParser("formatCSV", [
-    ["label", ...summaryColumns, "error", "link", "not_read", "not_matched"],
+    ["label", ...summaryColumns, "error", "link", "not_read", "not_matched", "follow_up"],
     ...rows.map(({ patient, consultation, error }) => [
       patient.label, ...listSummaryCells(consultation), error?.message ?? "", consultation ? getPermanentLink(consultation.summary.query_id) : "",
       [...patient.notes ?? [], ...notesOfList].join(" "), consultation?.summary.not_matched?.replace(/(?<=prior therapy: )[^;]+/g, formatTherapy) ?? "",
+      summarizeFollowUps(consultation?.follow_ups),
     ]),
   ]));
 }

@@ -5,6 +5,7 @@ import { cancelPendingWork, clearToken, getSession, hasToken, setToken } from ".
 import { createBoard } from "./board.js";
 import { createButton, html, setChildren, setDocumentTitle } from "./dom.js";
 import { clearDrafts, openDrafts } from "./drafts.js";
+import { pollFollowUps } from "./follow-up.js";
 import { readLinkedProfile } from "./link.js";
 import { createNetworkView } from "./network.js";
 import { loadModule, resetParser } from "./parser.js";
@@ -72,6 +73,7 @@ async function startSession() {
   workspace = createWorkspace(session, openDrafts(session));
   setChildren(account, html.span(html.bdi(session.subject), " · ", html.bdi(session.hospital), " ", html.span({ class: "tag" }, session.role)),
     createButton("Sign out", signOut, { id: "sign-out" }));
+  if (session.role === "clinician") pollFollowUps(); // each read of an auditor is saved in the store
   showRoute();
 }
 

@@ -3,13 +3,14 @@
 import { getAnswerHash } from "./answer.js";
 import { listRecentAnswers } from "./api.js";
 import { createAlert, createButton, createTitle, html, setChildren } from "./dom.js";
+import { renderFollowUpLinks } from "./follow-up.js";
 import { renderUnmatchedFields } from "./form.js";
 import { formatTherapiesIn, formatTime, listCriteria } from "./format.js";
 
 function renderRow(answer) {
   return html.tr(
     html.th({ scope: "row" }, html.a({ href: getAnswerHash(answer.query_id) }, listCriteria(answer.profile, answer.cancer_type_name).join(" · ")), renderUnmatchedFields(answer.profile)),
-    html.td(html.p(formatTherapiesIn(answer.headline, answer.therapies)), html.p({ class: "hint" }, answer.endpoint)),
+    html.td(html.p(formatTherapiesIn(answer.headline, answer.therapies)), html.p({ class: "hint" }, answer.endpoint), renderFollowUpLinks(answer, answer.query_id, getAnswerHash)),
     html.td({ class: "hint" }, formatTime(answer.created_at)));
 }
 

@@ -119,7 +119,7 @@ export function createWorkspace(session, drafts) {
   }
 
   function showConsultation(consultation, parts) {
-    const exactId = (consultation.origin ?? consultation.exact.answer).query_id;
+    const exactId = consultation.follow_up_of?.split(":")[0] ?? (consultation.origin ?? consultation.exact.answer).query_id; // the page's own ids have no colon
     const patient = drafts.load("board")?.patients.find(({ queryId }) => queryId === exactId);
     showResult(consultation.exact.answer.query_id, patient && html.p({ class: "notice patient-label" }, "Board list: ", html.bdi(patient.label)),
       renderConsultation(consultation, { ...parts, renderAudit: !isClinician && renderAudit }));
@@ -130,7 +130,7 @@ export function createWorkspace(session, drafts) {
     const { answer, view } = consultation.exact;
     // The answer is complete without the interpretation, which fails if the vocabulary has changed since.
     const interpretation = view.can_broaden ? await interpretProfile(answer.profile).catch(() => undefined) : undefined;
-    return renderNextSteps(consultation, interpretation, submitFollowUp);
+    return renderNextSteps(consultation, interpretation, submitNextStep);
   }
 
   /** Submits queryId if it is unresolved, and otherwise reads it. Returns the patient's profile, or undefined after a failure or if another view replaced it. */
@@ -180,7 +180,7 @@ export function createWorkspace(session, drafts) {
   }
 
   /** As in openAnswer, an unsent profile stays in the form. */
-  function submitFollowUp(profile) {
+  function submitNextStep(profile) {
     if (!isFormEdited) replaceForm(profile);
     submitQuery(consultations.createQuery(profile));
   }

@@ -1,0 +1,149 @@
+package followup
+
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/tally"
+)
+
+// minMethodVersion is that of the answers from minNetworkVersion on.
+const minMethodVersion = answer.MethodVersion4
+
+// severity is what the absence of sites that can return costs an answer.
+type severity int
+
+const (
+	severityNone severity = iota
+	// severityUncertain means that they could change the result.
+	severityUncertain
+	// severityEscalated means that their absence is the cause of an escalation.
+	severityEscalated
+)
+
+// gap describes the sites that an answer lacks and that can return.
+type gap struct {
+	severity severity
+	// siteNames is sorted. It omits the sites without matching patients, unless the site coverage needs them.
+	siteNames []string
+}
+
+// canReturn excludes a duplicate and a refusal for budget, which no return ends.
+func canReturn(site *evidence.SiteResult) bool {
+	return site.State == evidence.Missing || site.Reason == evidence.ReasonPaused
+}
+
+func findFailures(sites []evidence.SiteResult) document.Failures {
+	sums := tally.New(minMethodVersion, sites, 0)
+	return sums.FindFailures()
+}
+
+func isCoverageLow(failures document.Failures) bool {
+	return failures.IsSiteCoverageLow || failures.IsEvidenceCoverageLow
+}
+
+// listAbsentSites returns the value of gap.siteNames.
+func listAbsentSites(sites []evidence.SiteResult, failures document.Failures) (names []string) {
+	for index := range sites {
+		if site := &sites[index]; canReturn(site) && (site.Bound > 0 || failures.IsSiteCoverageLow) {
+			names = append(names, site.Name)
+		}
+	}
+	return names
+}
+
+// projectSites returns the best case of asking again: each available site that was absent sends its whole bound.
+func projectSites(sites []evidence.SiteResult, isAvailable func(siteName string) bool) []evidence.SiteResult {
+	projected := slices.Clone(sites)
+	for index := range projected {
+		switch site := &projected[index]; {
+		case canReturn(site) && isAvailable(site.Name) && site.Bound == 0:
+			site.Reply = evidence.Reply{State: evidence.Abstained}
+		case canReturn(site) && isAvailable(site.Name):
+			site.Reply = evidence.Reply{State: evidence.Included, Packet: evidence.Packet{PatientCount: site.Bound}}
+		case site.IsHeard() && !isAvailable(site.Name):
+			site.Reply, site.Bound = evidence.Reply{State: evidence.Missing}, site.Packet.PatientCount
+		}
+	}
+	return projected
+}
+
+// findGap reads only what a stored record holds.
+func findGap(record *answer.Record) gap {
+	decision, sites := record.Decision, record.Inputs.Sites
+	if decision.HasFigures() && !decision.MissingCouldChangeTop {
+		return gap{}
+	}
+	failures := findFailures(sites)
+	siteNames := listAbsentSites(sites, failures)
+	if len(siteNames) == 0 {
+		return gap{}
+	}
+	if decision.HasFigures() {
+		return gap{severityUncertain, siteNames}
+	}
+	bestCase := findFailures(projectSites(sites, func(string) bool { return true }))
+	switch {
+	case isCoverageLow(bestCase):
+		return gap{}
+	case isCoverageLow(failures) || slices.Contains(decision.Reasons, document.ReasonDecisiveSiteMissing):
+		return gap{severityEscalated, siteNames}
+	case bestCase.HasTooFewSites:
+		return gap{}
+	}
+	return gap{severityUncertain, siteNames}
+}
+
+// IsNeeded reports whether sites that can return caused the escalation of record, or could change its result.
+func IsNeeded(record *answer.Record) bool {
+	return record.Inputs.MethodVersion >= minMethodVersion && findGap(record).severity != severityNone
+}
+
+// isChanged reports whether the answers suggest different therapies. An escalation suggests none.
+func isChanged(first, further *answer.Record) bool {
+	listSuggested := func(record *answer.Record) []string {
+		return slices.Sorted(slices.Values(record.Decision.ListLeadingSet()))
+	}
+	return !slices.Equal(listSuggested(first), listSuggested(further))
+}
+
+// verdict says how far a new answer closes the gap of the first.
+type verdict int
+
+const (
+	// verdictNoProgress means that no site of the gap has returned, or that absent sites still cause an escalation.
+	verdictNoProgress verdict = iota
+	// verdictPartial means that some have returned, and that others could still change the result.
+	verdictPartial
+	// verdictSuggestion is verdictPartial, for a suggestion in place of an escalation that the gap caused.
+	verdictSuggestion
+	verdictComplete
+)
+
+// judgeCandidate also returns the sites whose return is a reason to ask again.
+func judgeCandidate(first gap, candidate *answer.Record) (_ verdict, awaitedSites []string) {
+	current := findGap(candidate)
+	if current.severity == severityEscalated {
+		return verdictNoProgress, current.siteNames
+	}
+	for index := range candidate.Inputs.Sites {
+		site := &candidate.Inputs.Sites[index]
+		if _, wasAbsent := slices.BinarySearch(first.siteNames, site.Name); wasAbsent && canReturn(site) {
+			awaitedSites = append(awaitedSites, site.Name)
+		}
+	}
+	couldChangeResult := func(siteName string) bool { return slices.Contains(current.siteNames, siteName) }
+	switch {
+	case len(awaitedSites) == len(first.siteNames):
+		return verdictNoProgress, awaitedSites
+	case current.severity != severityNone && !candidate.Decision.HasFigures():
+		return verdictPartial, current.siteNames
+	case !slices.ContainsFunc(awaitedSites, couldChangeResult):
+		return verdictComplete, awaitedSites
+	case first.severity == severityEscalated && candidate.Decision.Status == document.StatusSuggestion:
+		return verdictSuggestion, awaitedSites
+	}
+	return verdictPartial, awaitedSites
+}

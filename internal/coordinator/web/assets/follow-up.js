@@ -1,0 +1,56 @@
+// The follow-ups of an answer, in any view. One loop refreshes the pending ones that are in the document.
+
+import { getFollowUp, waitInSession } from "./api.js";
+import { html, setChildren } from "./dom.js";
+import { formatDate, formatTherapiesIn } from "./format.js";
+
+/** @typedef {{state: string, first_query_id: string, message: string, query_id?: string, headline?: string, therapies?: string[], expires_at?: string}} FollowUp */
+
+const pollIntervalMs = 5000;
+const requestIntervalMs = 250; // limits the load of a board list
+const titles = { none: "No follow-up", pending: "Follow-up pending", unchanged: "Follow-up: unchanged", changed: "Follow-up: changed", expired: "Follow-up expired" };
+
+/** @type {WeakMap<Element, (current: FollowUp) => void>} */
+const updatersByElement = new WeakMap();
+
+/** An update changes followUp too, so that an export has it. @param {FollowUp} followUp @param {boolean} isBroader @param {(queryId: string) => string} getHash */
+function renderFollowUp(followUp, isBroader, getHash) {
+  const element = html.div({ "aria-live": "polite", "data-query-id": followUp.first_query_id });
+  const updateState = (current) => {
+    const { state, message, headline, therapies = [], query_id: queryId, expires_at: expiresAt } = Object.assign(followUp, current);
+    element.className = `follow-up ${state}`;
+    setChildren(element,
+      html.p(html.strong(titles[state], isBroader ? " (broader profile). " : ". "), message, state === "pending" && ` It waits until ${formatDate(expiresAt)}.`),
+      queryId && html.p(html.a({ href: getHash(queryId) }, formatTherapiesIn(headline, therapies))));
+  };
+  updatersByElement.set(element, updateState);
+  updateState(followUp);
+  return element;
+}
+
+/** @param {{follow_ups?: FollowUp[], follow_up_of?: string}} links @param {string} exactId @param {(queryId: string) => string} getHash */
+export function renderFollowUpLinks({ follow_ups: followUps = [], follow_up_of: firstId }, exactId, getHash) {
+  return [
+    firstId && html.div({ class: "follow-up" }, html.p("The network asked again after missing sites returned. ", html.a({ href: getHash(firstId) }, "Open the first answer."))),
+    followUps.map((followUp) => renderFollowUp(followUp, followUp.first_query_id !== exactId, getHash)),
+  ];
+}
+
+/** Returns the cell of an export, as `oncopool query --file` writes it. @param {FollowUp[]} followUps */
+export function summarizeFollowUps(followUps = []) {
+  return followUps.map(({ state, query_id: queryId }) => `follow-up ${state}${queryId ? `: ${queryId}` : ""}`).join("; ");
+}
+
+/** Runs until the session ends. */
+export async function pollFollowUps() {
+  const listPending = () => [...document.querySelectorAll(".follow-up.pending")];
+  for (;;) {
+    await waitInSession(pollIntervalMs);
+    for (const queryId of new Set(listPending().map((element) => element.dataset.queryId))) {
+      const listElements = () => listPending().filter((element) => element.dataset.queryId === queryId);
+      if (document.hidden || listElements().length === 0) continue;
+      const [{ value: current }] = await Promise.allSettled([getFollowUp(queryId), waitInSession(requestIntervalMs)]); // the next round repeats a failure
+      if (current && current.state !== "pending") listElements().forEach((element) => updatersByElement.get(element)(current));
+    }
+  }
+}
