@@ -204,7 +204,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"77a57692d991723c712d92eedec502821fe84b65e0278460507b1568b7736cfd": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion3, 1, index).AnswerJSON()
 		},
-		"3e3b5c65676f2b6511b2c63f21e3a72685e86c0b727648dd41ae6c44b054b855": func(index int) []byte {
+		"1f88c4ac541a48f204fc3c35a6f625e6bb94645e4f19df7540f862629b84f8aa": func(index int) []byte {
 			return answergen.DrawRecord(version4.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

@@ -98,6 +98,20 @@ const (
 	maxPartnerCorrelation = 0.98
 )
 
+// Constants of a therapy's reach. journal/confined-therapies.md has the measurements behind them.
+const (
+	// A block with fewer than minConcentrationCourses courses says nearly nothing about a reach.
+	minConcentrationCourses = 10
+	// A block is assumed to have priorStratumCount strata where no two other therapies show their number.
+	priorStratumCount, stratumPriorWeight = 4, 1.0 / 128
+	// concentrationZ is the number of standard deviations of a concentration that chance can explain.
+	concentrationZ = 2
+	// minGeneralReach is the reach below which a therapy counts as confined.
+	minGeneralReach = 0.5
+	// Below minOrdinaryReach, a rate gets a further standard deviation, which grows to confinedDeviation log odds.
+	minOrdinaryReach, confinedDeviation = 0.33, 1.5
+)
+
 // Numerical constants.
 const (
 	// fixedPointScale is the number of integer units in 1.
@@ -152,5 +166,11 @@ var Constants = []document.Constant{
 	{Name: "max_ordinary_shift", Value: maxOrdinaryShift},
 	{Name: "shared_error_share", Value: sharedErrorShare},
 	{Name: "max_partner_correlation", Value: maxPartnerCorrelation},
+	{Name: "min_concentration_courses", Value: minConcentrationCourses},
+	{Name: "prior_stratum_count", Value: priorStratumCount},
+	{Name: "concentration_z", Value: concentrationZ},
+	{Name: "min_general_reach", Value: minGeneralReach},
+	{Name: "min_ordinary_reach", Value: minOrdinaryReach},
+	{Name: "confined_deviation", Value: confinedDeviation},
 	{Name: "draw_count", Value: drawCount},
 }

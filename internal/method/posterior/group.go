@@ -17,7 +17,8 @@ type cell struct {
 	// squaredPairs is the square of w²·c·(c−1), which gives the degrees of freedom of those three.
 	squaredPairs int64
 	// score is the information vector of the comparisons within strata.
-	score int64
+	score         int64
+	concentration concentration
 }
 
 func (c *cell) getWeightedCount() float64 { return convertToFloat(max(c.courses, 0)) }
@@ -70,6 +71,7 @@ func (g *groupSums) addBlock(block, packet *evidence.Packet) {
 		c.squaredPairs += convertToFixed(pairs * pairs)
 	}
 	g.addComparisons(block)
+	g.addConcentrations(block)
 }
 
 // addComparisons replaces the strata of block by one virtual stratum with about their overlaps, and adds

@@ -72,7 +72,7 @@ func TestFrozenArithmetic(t *testing.T) {
 		fit := posterior.Fit(posterior.Summarize(q.packets, q.scope))
 		fmt.Fprintln(digest, fit.Estimates, fit.Covariance, fit.Observed, fit.Shown, fit.SiteCorrelation, fit.ChooseLeadingSet(q.constraints))
 	}
-	const expected = "9ef3b77fd44bedbfc96cc946b4555eac800725527ed6453f6382e1c2b8169ca1"
+	const expected = "a603db43ce5b52bd44fc040e3f6fa94f554ef9987a612549c1262888525e925f"
 	if actual := hex.EncodeToString(digest.Sum(nil)); actual != expected {
 		t.Errorf("digest = %s, expected %s", actual, expected)
 	}

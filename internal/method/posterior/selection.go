@@ -15,6 +15,8 @@ type Constraints struct {
 	Allowed document.TherapySet
 	// Rivals holds further therapies, which are never suggested but can be the best.
 	Rivals document.TherapySet
+	// Followers holds the therapies that may only join a leading set after another.
+	Followers document.TherapySet
 	// Partners is nil, or holds for each therapy those that must join a leading set with it.
 	// A therapy with a partner that is not allowed counts as not allowed.
 	Partners []document.TherapySet
@@ -61,12 +63,14 @@ func (p *Posterior) ChooseLeadingSet(constraints Constraints) (selection Selecti
 		s.rivals.AddIf(therapy, s.regimens[therapy]&^constraints.Allowed == 0 || constraints.Rivals.Contains(therapy))
 		s.candidates.AddIf(therapy, s.regimens[therapy]&^(constraints.Allowed&p.Shown) == 0)
 	}
-	if !s.hasSignificantDifference() {
+	additions := s.candidates &^ constraints.Followers
+	if additions == 0 || !s.hasSignificantDifference() {
 		return selection
 	}
 	set := p.newGrowingSet(s.rivals & p.Observed)
 	for size := 1; size <= MaxSetSize && s.candidates&^set.members != 0; size++ {
-		next, addedDraws := set.findBestAddition(s.candidates)
+		next, addedDraws := set.findBestAddition(additions)
+		additions = s.candidates
 		lacksRunnerUp := size == 2 && float64(addedDraws)/drawCount < minRunnerUpGain
 		if selection.IsTentative && (lacksRunnerUp || p.Estimates[next].CourseCount < minAdditionCourses) {
 			break

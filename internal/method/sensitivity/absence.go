@@ -46,6 +46,8 @@ type severity struct {
 	z float64
 	// unusualCount is the number of patients who may have any therapies and outcomes.
 	unusualCount float64
+	// allowsFirstUse lets a site report the first course of a therapy in the patient's own cancer type.
+	allowsFirstUse bool
 }
 
 // absence is what a group of unheard sites can add to the evidence.

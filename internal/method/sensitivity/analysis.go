@@ -49,7 +49,8 @@ func Analyze(fit *posterior.Posterior, sites []evidence.SiteResult, contenders d
 	for _, therapy := range leading {
 		a.leading.AddIf(therapy, true)
 	}
-	possible, likely := severity{z: flagZ, unusualCount: a.heard.countUnusualPatients()}, severity{z: waitZScale / math.Sqrt(a.heard.packetCount)}
+	possible := severity{z: flagZ, unusualCount: a.heard.countUnusualPatients(), allowsFirstUse: true}
+	likely := severity{z: waitZScale / math.Sqrt(a.heard.packetCount)}
 	isRare := a.heard.packetCount < rarePacketCount
 	isSmallNetworkEscalation := a.leading == 0 && len(sites) <= smallNetworkSiteCount
 	if isRare || isSmallNetworkEscalation {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/posterior"
 )
 
@@ -126,6 +127,7 @@ func (c *Completion) addCourses(fit *posterior.Posterior, therapy int) {
 	estimate, courseCount := &fit.Estimates[therapy], shiftCount(c.exposures[therapy].courseCount, c.z)
 	if c.hasUnusualPatients {
 		courseCount += c.unusualCount
+		fit.GivenInOwnType.AddIf(therapy, c.allowsFirstUse && c.bounds[0] >= evidence.MinBlockPatientCount)
 	}
 	estimate.CourseCount += int64(min(courseCount, c.patientCount) + 0.5)
 	if estimate.CourseCount < posterior.MinCourseCount {

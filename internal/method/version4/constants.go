@@ -65,6 +65,9 @@ const (
 // ReasonPartnerNotRanked is the reason of a row whose results are those of a combination that cannot be suggested.
 const ReasonPartnerNotRanked = "partner_not_ranked"
 
+// reasonOtherCancer is also a standing. The method gives it to the rows of rules.foreign.
+const reasonOtherCancer = "other_cancer"
+
 // The codes of the warnings that follow from the sites' replies.
 const (
 	WarningEndpointNotRecorded    = "endpoint_not_recorded"

@@ -22,6 +22,8 @@ type Inputs struct {
 	Sites     []evidence.SiteResult
 	Therapies []string
 	Endpoint  string
+	// SpansTissues reports that the profile has no cancer type.
+	SpansTissues bool
 	Guidance
 }
 
@@ -66,7 +68,7 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 	// Below these minimums nothing in the answer depends on an outcome.
 	if failures.AllowFigures() {
 		chosen = r.chooseTherapies()
-		analysis = sensitivity.Analyze(r.fit, inputs.Sites, r.rankable|r.targeted, chosen.Therapies, func(completion *sensitivity.Completion) []int {
+		analysis = sensitivity.Analyze(r.fit, inputs.Sites, r.rankable|r.targeted|r.foreign, chosen.Therapies, func(completion *sensitivity.Completion) []int {
 			return newRules(inputs, r.pool, completion).chooseTherapies().Therapies
 		})
 		failures.IsDecisiveSiteMissing = analysis.IsDecisive
@@ -93,7 +95,7 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 // setFigures sets the rows, and the status with its qualifications.
 func (d *Decision) setFigures(r *rules, chosen *choice) {
 	d.setRows(r, chosen.Therapies)
-	d.isForOwnType = r.fit.IsForOwnType
+	d.isForOwnType, d.foreign = r.fit.IsForOwnType, r.foreign&r.fit.Shown
 	if r.fit.HasDisagreement() {
 		d.ReversalPossible = []string{document.ReversalSites}
 	}
@@ -105,10 +107,15 @@ func (d *Decision) setFigures(r *rules, chosen *choice) {
 	d.Status, d.Separation, d.IsTentative = document.StatusSuggestion, document.SeparationClose, chosen.IsTentative
 	d.LeadingProbability = min(math.Floor(float64(chosen.Probability*probabilityStepCount))/probabilityStepCount, maxProbability)
 	isSureSingle := len(chosen.Therapies) == 1 && d.LeadingProbability == maxProbability
-	hasDoubt := len(d.ReversalPossible) > 0 || len(d.Ranking) == 1
+	d.isLeaderConfined = r.fit.Confined.Contains(chosen.Therapies[0])
+	isExtrapolated := d.isLeaderConfined || d.lacksOwnTypeRates()
+	hasDoubt := len(d.ReversalPossible) > 0 || len(d.Ranking) == 1 || isExtrapolated
 	leader := &r.fit.Estimates[chosen.Therapies[0]]
 	isAmple := leader.EffectiveCount >= ampleCourseCount && leader.SiteCount >= ampleSiteCount
 	if isSureSingle && isAmple && !hasDoubt {
 		d.Separation = document.SeparationClear
 	}
 }
+
+// lacksOwnTypeRates reports that the patient's own cancer type is known, and the rates are those of a mixture of types.
+func (d *Decision) lacksOwnTypeRates() bool { return d.guidance.PatientBlock != "" && !d.isForOwnType }

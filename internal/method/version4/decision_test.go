@@ -107,8 +107,12 @@ type testDecision struct {
 	headline string
 }
 
-// decide treats every therapy without an assessment as eligible.
 func decide(endpoint string, assessments assessmentsByName, sites []evidence.SiteResult) testDecision {
+	return decideInputs(newInputs(endpoint, assessments, sites))
+}
+
+// newInputs treats every therapy without an assessment as eligible.
+func newInputs(endpoint string, assessments assessmentsByName, sites []evidence.SiteResult) *Inputs {
 	inputs := &Inputs{Sites: sites, Therapies: testTherapies, Endpoint: endpoint}
 	for _, name := range testTherapies {
 		assessment, isAssessed := assessments[name]
@@ -117,8 +121,12 @@ func decide(endpoint string, assessments assessmentsByName, sites []evidence.Sit
 		}
 		inputs.Assessments = append(inputs.Assessments, assessment)
 	}
+	return inputs
+}
+
+func decideInputs(inputs *Inputs) testDecision {
 	d := new(FitCache).Decide(inputs)
-	return testDecision{d, d.formatHeadline(&document.Query{Sites: sites, Therapies: testTherapies, Profile: document.Profile{Endpoint: endpoint}})}
+	return testDecision{d, d.formatHeadline(&document.Query{Sites: inputs.Sites, Therapies: testTherapies, Profile: document.Profile{Endpoint: inputs.Endpoint}})}
 }
 
 // summarize lists the reasons or the leading set, the barred rows, and the warnings about one therapy.

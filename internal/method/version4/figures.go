@@ -113,6 +113,8 @@ func (r *rules) getUnrankedReason(therapy int) string {
 	switch {
 	case r.rankable.Contains(therapy):
 		return document.ReasonNoClearBenefit
+	case r.foreign.Contains(therapy):
+		return reasonOtherCancer
 	case r.eligible.Contains(therapy):
 		return ReasonPartnerNotRanked
 	}

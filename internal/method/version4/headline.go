@@ -93,6 +93,10 @@ func (d *Decision) explainUncertainty() string {
 		return "some patients may count several times"
 	case len(d.ReversalPossible) > 0:
 		return "the sites disagree strongly"
+	case d.isLeaderConfined:
+		return first.Therapy + " was given in only some of the stages, lines or cancer types of these patients, and may act differently in the others"
+	case d.lacksOwnTypeRates():
+		return "too few of these patients have the cancer type " + d.guidance.PatientBlock + ", so the rates are those of all matching types"
 	case first.PatientCount < ampleCourseCount:
 		return fmt.Sprintf("only about %d patients received %s", first.PatientCount, first.Therapy)
 	case first.SiteCount < ampleSiteCount:
@@ -130,6 +134,14 @@ func (r *rules) explainEmptySelection() string {
 		return ranked.ListNames(r.Therapies)[0] + " is the only eligible therapy with figures, and the evidence does not show it to be better than an alternative"
 	}
 	return "the evidence does not show any eligible therapy, or small set of them, to be better than the others"
+}
+
+// describeForeignRow returns the sentence of a row of foreign, or "".
+func (d *Decision) describeForeignRow(therapy int) string {
+	if !d.foreign.Contains(therapy) {
+		return ""
+	}
+	return "No site reports a course of it in " + d.guidance.PatientBlock + ", so its rate comes from other cancer types."
 }
 
 // describeCombination returns the sentence of a row that says how therapy was combined, or "".

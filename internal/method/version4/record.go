@@ -23,6 +23,10 @@ type Decision struct {
 	equalPacketCount int
 	// isForOwnType reports figures that are estimated for guidance.PatientBlock.
 	isForOwnType bool
+	// foreign holds the rows of rules.foreign.
+	foreign document.TherapySet
+	// isLeaderConfined reports that the first therapy of a suggestion is in posterior.Posterior.Confined.
+	isLeaderConfined bool
 }
 
 // GetMethodJSON implements document.Renderer.
@@ -41,7 +45,7 @@ func (d *Decision) AppendDecision(buffer []byte, q *document.Query) []byte {
 	buffer = document.AppendStringsMember(buffer, "not_matched", d.guidance.NotMatched)
 	return d.AppendMembers(buffer, q, d.formatHeadline(q), func(row *document.Row) string {
 		therapy := slices.Index(q.Therapies, row.Therapy)
-		return joinSentences(d.guidance.Assessments[therapy].Note, d.describeCombination(row, therapy, q))
+		return joinSentences(d.guidance.Assessments[therapy].Note, d.describeForeignRow(therapy), d.describeCombination(row, therapy, q))
 	})
 }
 
@@ -53,11 +57,11 @@ func (d *Decision) ListWarnings(q *document.Query) []document.Warning {
 // AppendStored implements document.Decision.
 func (d *Decision) AppendStored(buffer []byte, q *document.Query) []byte {
 	buffer = document.AppendTexts(d.guidance.appendStored(buffer, q), d.escalation)
-	for _, set := range slices.Concat(d.companions, []document.TherapySet{d.excluded, d.singleSite, d.scarce}) {
+	for _, set := range slices.Concat(d.companions, []document.TherapySet{d.excluded, d.singleSite, d.scarce, d.foreign}) {
 		buffer = binary.AppendUvarint(buffer, uint64(set))
 	}
 	buffer = document.AppendFlag(document.AppendMillionths(varint.AppendCount(buffer, d.equalPacketCount), d.LeadingProbability), d.IsTentative)
-	return d.AppendResult(document.AppendFlag(buffer, d.isForOwnType), q)
+	return d.AppendResult(document.AppendFlag(document.AppendFlag(buffer, d.isForOwnType), d.isLeaderConfined), q)
 }
 
 // Method reads and recomputes the answers of this version.
@@ -70,8 +74,10 @@ func (Method) ReadDecision(reader *varint.Reader, q *document.Query) (document.R
 	for range q.Therapies {
 		d.companions = append(d.companions, readSet())
 	}
-	d.excluded, d.singleSite, d.scarce, d.equalPacketCount = readSet(), readSet(), readSet(), int(reader.ReadUint())
+	d.excluded, d.singleSite, d.scarce, d.foreign = readSet(), readSet(), readSet(), readSet()
+	d.equalPacketCount = int(reader.ReadUint())
 	d.LeadingProbability, d.IsTentative, d.isForOwnType = document.ReadRate(reader), reader.ReadUint() != 0, reader.ReadUint() != 0
+	d.isLeaderConfined = reader.ReadUint() != 0
 	return d, d.ReadResult(reader, q)
 }
 
@@ -81,5 +87,7 @@ func (Method) Recompute(q *document.Query, packetsJSON []byte) (document.Rendere
 	if err != nil {
 		return nil, err
 	}
-	return new(FitCache).Decide(&Inputs{Sites: q.Sites, Therapies: q.Therapies, Endpoint: q.Profile.Endpoint, Guidance: guidance}), nil
+	return new(FitCache).Decide(&Inputs{
+		Sites: q.Sites, Therapies: q.Therapies, Endpoint: q.Profile.Endpoint, SpansTissues: q.Profile.CancerType == "", Guidance: guidance,
+	}), nil
 }

@@ -15,6 +15,8 @@ type rules struct {
 	fit        *posterior.Posterior
 	// eligible holds the therapies that suit the patient, and rankable those of them whose regimen does too.
 	eligible, rankable document.TherapySet
+	// foreign holds the eligible therapies whose results are those of other cancer types than the patient's.
+	foreign document.TherapySet
 	// targeted holds the eligible therapies that target a matched finding.
 	targeted document.TherapySet
 	// companions holds, for each therapy, those from whose results its own cannot be separated.
@@ -30,6 +32,7 @@ func newRules(inputs *Inputs, p *pool, completion *sensitivity.Completion) *rule
 		r.targeted.AddIf(therapy, r.Assessments[therapy].Standing == standingTargeted)
 	}
 	r.applyCombinations()
+	r.restrictForeignTherapies()
 	return r
 }
 
@@ -45,7 +48,7 @@ func (r *rules) isEligible(therapy int) bool {
 
 // getConstraints keeps a targeted therapy as a rival if only its regimen is barred, so that no worse therapy takes its place.
 func (r *rules) getConstraints() posterior.Constraints {
-	return posterior.Constraints{Allowed: r.rankable, Rivals: r.targeted, Partners: r.partners}
+	return posterior.Constraints{Allowed: r.rankable, Rivals: r.targeted, Followers: r.foreign, Partners: r.partners}
 }
 
 // getRanked returns the rankable therapies that have a row.

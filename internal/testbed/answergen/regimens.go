@@ -11,8 +11,10 @@ import (
 // regimenNetwork describes sites whose patients each receive one of a few regimens. Its rates are close
 // to each other, so that decisions are near their thresholds.
 type regimenNetwork struct {
-	therapyCount int
-	regimens     [][]int
+	// isFirstConfined gives the first regimen only in the last cancer type.
+	isFirstConfined bool
+	therapyCount    int
+	regimens        [][]int
 	// percentRates holds the rate of each regimen, for the first cancer types of blockTypes.
 	percentRates [][]int
 	// minTypePatientCount is the lowest number of a site's patients with one cancer type.
@@ -27,6 +29,7 @@ func drawRegimenNetwork(random *rand.Rand, inputs *answer.Inputs) {
 	network := regimenNetwork{
 		therapyCount: 2 + random.IntN(6), maxSiteShift: choose(random, 0, 5, 10, 35),
 		minTypePatientCount: choose(random, evidence.MinPatientCount, evidence.MinBlockPatientCount),
+		isFirstConfined:     random.IntN(3) == 0,
 	}
 	hasCommonBackbone := random.IntN(4) == 0
 	for range 2 + random.IntN(6) {
@@ -69,6 +72,9 @@ func (n *regimenNetwork) drawPacket(random *rand.Rand, siteSize int) evidence.Pa
 		patients := make([]patient, n.minTypePatientCount+random.IntN(siteSize))
 		for index := range patients {
 			regimenIndex := random.IntN(len(n.regimens))
+			if n.isFirstConfined && typeIndex < len(n.percentRates)-1 {
+				regimenIndex = max(regimenIndex, 1)
+			}
 			patients[index] = patient{n.regimens[regimenIndex], random.IntN(100) < n.percentRates[typeIndex][regimenIndex]+siteShift}
 		}
 		strata = append(strata, patients)

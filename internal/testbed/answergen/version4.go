@@ -57,7 +57,8 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		guidance.Assessments = append(guidance.Assessments, assessment)
 	}
 	decision := answer.NewDecision(new(version4.FitCache).Decide(&version4.Inputs{
-		Sites: query.Sites, Therapies: query.Therapies, Endpoint: query.Profile.Endpoint, Guidance: guidance,
+		SpansTissues: inputs.Profile.CancerType == "",
+		Sites:        query.Sites, Therapies: query.Therapies, Endpoint: query.Profile.Endpoint, Guidance: guidance,
 	}))
 	for range random.IntN(3) {
 		code := choose(random, "no_targeted_therapy", "resistance_variant", "prerequisite_unconfirmed", "unlisted_standard")

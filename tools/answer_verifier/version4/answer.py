@@ -9,12 +9,14 @@ from .constants import METHOD
 from .decision import Decision, Therapy
 from .figures import Row, build_rows
 from .result import Result
-from .texts import build_headline, describe_combination, generate_warnings, join_texts, list_members
+from .texts import build_headline, describe_combination, describe_foreign_row, generate_warnings, join_texts, list_members
 
 
 def get_unranked_reason(decision: Decision, t: Therapy) -> str:
     if t.index in decision.rankable:
         return "no_clear_benefit"
+    if t.index in decision.foreign:
+        return "other_cancer"
     return "partner_not_ranked" if t.index in decision.eligible else t.standing
 
 
@@ -26,7 +28,7 @@ def build_row_members(decision: Decision, row: Row, position: int) -> JsonObject
     else:
         members["rank"] = position if row.tier == 2 else 1
     members["combination_share"] = round_to_step(t.combined / max(t.exact, 1), 10)
-    if note := join_texts([t.note, describe_combination(decision, t)]):
+    if note := join_texts([t.note, describe_foreign_row(decision, t), describe_combination(decision, t)]):
         members["note"] = note
     return members
 

@@ -104,13 +104,18 @@ class Decision:
         backbones = {t.index for t in therapies if t.backbone}
         while barred := {t for t in self.rankable if self.is_barred(therapies[t], self.rankable | backbones)}:
             self.rankable -= barred
+        self.foreign: set[int] = set()
+        if evidence.document.get("patient_block"):
+            self.foreign = {t for t in self.rankable - evidence.fit.given_in_own if not self.can_borrow_evidence(therapies[t])}
+            if not evidence.document["profile"].get("cancer_type"):
+                self.rankable -= self.foreign | {t.index for t in therapies if t.add_on and self.companions[t.index] <= self.foreign}
         self.ranked = sorted(self.rankable & evidence.fit.shown)
 
         self.selection = Selection()
         self.veto = next(self.generate_count_vetoes(), None)
         if self.veto is None:
             partners = [companions & self.rankable for companions in self.companions]
-            selection = Selector(evidence.fit, self.rankable, self.targeted, partners).select_leading_set()
+            selection = Selector(evidence.fit, self.rankable, self.targeted, partners).select_leading_set(self.foreign)
             self.veto = next(self.generate_set_vetoes(selection.members), None)
             if self.veto is None:
                 self.selection = selection
@@ -119,6 +124,11 @@ class Decision:
         if t.standing == "off_target" and t.majority_sufficient:
             return self.evidence.compute_share(self.evidence.fit.courses[t.index], self.patients) > 0.5
         return t.standing in ("eligible", "targeted")
+
+    def can_borrow_evidence(self, t: Therapy) -> bool:
+        fit = self.evidence.fit
+        is_usual_in_subtypes = bool(self.evidence.document["profile"].get("cancer_type")) and t.index not in fit.confined
+        return t.index in self.targeted or bool(t.required_for) or is_usual_in_subtypes and not fit.own_type
 
     def find_companions(self, t: Therapy) -> set[int]:
         companions = {b for b, count in enumerate(t.together) if count > 0 and self.evidence.compute_share(count, t.exact) > 0.5}

@@ -45,11 +45,15 @@ class Fit:
         self.own_type, self.correlation, self.residual = own_group is not None, 0.0, 0.0
         self.rate, self.log_odds, self.prior_variance, self.equivalent = ([0.0] * count for _ in range(4))
         self.covariance, self.R = build_zero_matrix(count, count), build_zero_matrix(count, count)
+        self.confined: set[int] = set()
+        self.given_in_own = {t for group in groups if group.code == sums.own for t in self.therapies if group.cells[t].N > 0}
         if groups:
             cells = Cells(groups, self.counts)
             shifts = Shifts(cells, self.counts)
             self.correlation, self.residual = cells.correlation, shifts.residual
-            self.set_estimates(Effects(cells, shifts), compute_target(cells, own_group))
+            target = compute_target(cells, own_group)
+            self.set_estimates(Effects(cells, shifts), target)
+            self.allow_for_confinement(cells, target)
             self.add_shared_errors(0.5 * cells.site_variance / self.counts.packet_count)
 
         self.weighted = [sum_in_order(group.cells[t].n for group in groups) for t in self.therapies]
@@ -96,6 +100,16 @@ class Fit:
             for j in range(i + 1):
                 self.covariance[t][modeled[j]] = dot(gradient[i], gradient[j]) - slope[i] * slope[j] * Q[i][j]
             self.covariance[t][t] += own_variance + sum_in_order(w) * slope[i]
+
+    def allow_for_confinement(self, cells: Cells, target: Vector) -> None:
+        for t in cells.therapies:
+            pairs = [(share, group.cells[t]) for share, group in zip(target, cells.groups)]
+            reach = sum_in_order(share * cell.compute_reach() for share, cell in pairs if cell.N > 0)
+            empty = sum_in_order(share for share, cell in pairs if cell.N <= 0)
+            if reach < 0.5:
+                self.confined.add(t)
+            d = 1.5 * max(1 - (reach + empty) / 0.33, 0)
+            self.covariance[t][t] += d * d
 
     def add_shared_errors(self, common: float) -> None:
         """Add the errors from shared sites and shared courses to covariance, make it symmetric, and set R and equivalent."""

@@ -57,7 +57,7 @@ class MissingSites:
 
     def __init__(self, decision: Decision, bounds: list[int]) -> None:
         self.heard, self.fit, self.bounds = decision.evidence, decision.evidence.fit, sorted(bounds, reverse=True)
-        self.leading, self.contenders = set(decision.selection.members), decision.rankable | decision.targeted
+        self.leading, self.contenders = set(decision.selection.members), decision.rankable | decision.targeted | decision.foreign
         self.packets: list[JsonObject] = self.heard.document["packets"]
         unusual = floor(max(480 / len(self.packets), 6000 / decision.patients))
         self.unusual = unusual if unusual >= 4 else 0
@@ -92,6 +92,8 @@ class MissingSites:
             for t in update.raised:
                 self.add_courses(fit, t, update.extra)
         if update.direction == 0:
+            if self.bounds[0] >= 10:
+                fit.given_in_own = fit.given_in_own | update.raised
             for t in update.lowered:
                 fit.courses[t] = max(fit.courses[t], 1)
         if not self.leading:

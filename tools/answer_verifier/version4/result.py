@@ -47,11 +47,14 @@ class Result:
                 self.decision, self.selection, self.could_change = decision, decision.selection, could_change
         self.reasons = minimums.list_reasons(is_decisive, lacks_benefit=self.decision is not None and not self.selection.members)
         self.disagree = self.decision is not None and self.fit.correlation > 0.12
+        self.lacks_own_rates = bool(document.get("patient_block")) and not self.fit.own_type
         self.leading_probability = min(floor(self.selection.probability * 20) / 20, 0.95)
 
     def classify_separation(self, ranking_row_count: int) -> str:
         if not self.selection.members:
             return "none"
         first, *others = self.selection.members
+        if first in self.fit.confined or self.lacks_own_rates:
+            return "close"
         is_certain = not others and self.leading_probability == 0.95 and ranking_row_count >= 2 and not self.disagree
         return "clear" if is_certain and self.fit.effective[first] >= 100 and self.fit.sites[first] >= 10 else "close"

@@ -79,14 +79,14 @@ class Selector:
         benefits = (comparison.benefit for a in members for comparison in self.list_comparisons(a, others))
         return max((cdf((benefit.mean + 0.02) / benefit.deviation) for benefit in benefits if benefit.mean >= 0.04), default=0)
 
-    def select_leading_set(self) -> Selection:
+    def select_leading_set(self, followers: set[int]) -> Selection:
         if not self.is_significant():
             return Selection()
         draws, fallback = self.find_covered_draws(), Selection()
         members: list[int] = []
         covered: set[int] = set()
         for step in range(6):
-            outside = [t for t in self.order if t in self.candidates and t not in members]
+            outside = [t for t in self.order if t in self.candidates and t not in members and (step or t not in followers)]
             if not outside:
                 break
             added = max(outside, key=lambda t: len(draws[t] - covered))

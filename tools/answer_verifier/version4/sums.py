@@ -87,10 +87,17 @@ class Cell:
     FF: int = 0
     PP: int = 0
     U: int = 0
+    E: int = 0
+    D: int = 0
+    DV: int = 0
 
     @property
     def n(self) -> float:
         return to_real(max(self.N, 0))
+
+    def compute_reach(self) -> float:
+        even = to_real(self.E) + 1
+        return even / (even + max(to_real(self.D) - 2 * sqrt(to_real(self.DV)), 0))
 
     def compute_size(self, a: float, b: float) -> float:
         return self.n * self.n / (to_real(max(self.B, 1)) + a * to_real(max(self.X, 0)) + b * to_real(self.S))
@@ -123,6 +130,24 @@ class Group:
             cell.FF += to_fixed(q * f * (f - 1))
             cell.PP += to_fixed(p * p)
         self.add_virtual_stratum(block)
+        self.add_concentrations(block)
+
+    def add_concentrations(self, block: JsonObject) -> None:
+        counts = {t: float(c) for t, c in enumerate(list_course_counts(block)) if c > 0}
+        total, squares = sum_in_order(counts.values()), sum_in_order(c * c for c in counts.values())
+        if total < 10 or len(counts) < 2:
+            return
+        between = {t: c * (total - c) / total - block["overlap"][t] / 16 for t, c in counts.items()}
+        between_total = sum_in_order(between.values())
+        for t, c in counts.items():
+            others = total - c
+            share, purity = others / total, (squares - c * c) / (others * others)
+            strata = (between_total - between[t] * (1 + purity) + 4 / 128) / (share * (1 - purity) + 1 / 128)
+            unit = c * share / total
+            chance = unit * min(max(strata, 1), total)
+            self.cells[t].E += to_fixed(c * c / total)
+            self.cells[t].D += to_fixed(between[t] - chance)
+            self.cells[t].DV += to_fixed(4 * unit * chance)
 
     def add_virtual_stratum(self, block: JsonObject) -> None:
         course_counts = list_course_counts(block)

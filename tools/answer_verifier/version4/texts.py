@@ -58,8 +58,14 @@ def generate_warnings(result: Result) -> Iterator[JsonObject]:
     yield from document["warnings"]
 
 
+def describe_foreign_row(decision: Decision, t: Therapy) -> str:
+    if t.index not in decision.foreign:
+        return ""
+    return f"No site reports a course of it in {decision.evidence.document['patient_block']}, so its rate comes from other cancer types."
+
+
 def describe_combination(decision: Decision, t: Therapy) -> str:
-    is_barred = t.index in decision.eligible - decision.rankable
+    is_barred = t.index in decision.eligible - decision.rankable - decision.foreign
     if companions := [decision.therapies[b] for b in sorted(decision.companions[t.index])]:
         if is_barred:
             return f"It was most often given together with {join_names(companions)}, in regimens that do not suit this patient."
@@ -77,6 +83,10 @@ def describe_limit(result: Result, ranking: list[Row]) -> str:
         return "some patients may count several times"
     if result.disagree:
         return "the sites disagree strongly"
+    if ranking[0].therapy.index in result.fit.confined:
+        return f"{name} was given in only some of the stages, lines or cancer types of these patients, and may act differently in the others"
+    if result.lacks_own_rates:
+        return f"too few of these patients have the cancer type {result.document['patient_block']}, so the rates are those of all matching types"
     if counts["patient_count"] < 100:
         return f"only about {counts['patient_count']} patients received {name}"
     if counts["site_count"] < 10:

@@ -1,0 +1,79 @@
+package posterior
+
+import (
+	"math"
+
+	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/method/evidence"
+)
+
+// concentration holds the fixed-point sums that measure how unevenly one therapy was given across the strata of a
+// group. It depends on no outcome.
+type concentration struct {
+	// even is the sum of courses²/stratum size under equal prescribing in all strata, and excess what is observed
+	// beyond it and beyond chance. variance is that of excess under equal prescribing.
+	even, excess, variance int64
+}
+
+// computeReach returns the share of the group's patients who are in strata that receive the therapy.
+func (c *concentration) computeReach() float64 {
+	excess := convertToFloat(c.excess) - float64(concentrationZ*math.Sqrt(convertToFloat(c.variance)))
+	even := convertToFloat(c.even) + 1
+	return even / (even + max(excess, 0))
+}
+
+// addConcentrations derives each therapy's sum of squares between the strata of block from its overlap.
+// Chance adds to that sum in proportion to the number of strata, which is estimated from the other therapies.
+func (g *groupSums) addConcentrations(block *evidence.Packet) {
+	var total, squareTotal, betweenTotal float64
+	for therapy := range g.cells {
+		count := float64(getCourseCount(block, therapy))
+		total, squareTotal = total+count, squareTotal+float64(count*count)
+	}
+	if total < minConcentrationCourses {
+		return
+	}
+	var between [document.MaxTherapyCount]float64
+	for therapy := range g.cells {
+		if count := float64(getCourseCount(block, therapy)); count > 0 {
+			overlap := float64(float64(evidence.GetCount(block.Overlap, therapy)) / evidence.StratumScale)
+			between[therapy] = count*(total-count)/total - overlap
+			betweenTotal += between[therapy]
+		}
+	}
+	for therapy := range g.cells {
+		count := float64(getCourseCount(block, therapy))
+		if count == 0 || count == total {
+			continue
+		}
+		otherCount := total - count
+		otherShare, otherPurity := otherCount/total, (squareTotal-float64(count*count))/(otherCount*otherCount)
+		otherBetween := betweenTotal - float64(between[therapy]*(1+otherPurity))
+		stratumCount := (otherBetween + stratumPriorWeight*priorStratumCount) /
+			(float64(otherShare*(1-otherPurity)) + stratumPriorWeight)
+		unit := count * otherShare / total
+		chance := float64(unit * min(max(stratumCount, 1), total))
+		c := &g.cells[therapy].concentration
+		c.even += convertToFixed(count * count / total)
+		c.excess += convertToFixed(between[therapy] - chance)
+		c.variance += convertToFixed(4 * unit * chance)
+	}
+}
+
+// allowForConfinement sets Confined, and widens the posterior of a therapy whose rate is mostly extrapolated to strata
+// that do not receive it. shares holds the weight of each group. The interactions already cover the empty cells.
+func (p *Posterior) allowForConfinement(m *model, shares []float64) {
+	for _, therapy := range m.therapies {
+		var reach, emptyShare float64
+		for group, share := range shares {
+			if c := &m.groups[group].cells[therapy]; c.courses > 0 {
+				reach += float64(share * c.concentration.computeReach())
+			} else {
+				emptyShare += share
+			}
+		}
+		p.Confined.AddIf(therapy, reach < minGeneralReach)
+		deviation := float64(confinedDeviation * max(1-(reach+emptyShare)/minOrdinaryReach, 0))
+		p.Covariance[therapy][therapy] += float64(deviation * deviation)
+	}
+}
