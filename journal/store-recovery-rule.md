@@ -14,7 +14,7 @@ So every rule that ends without a silent node assumes a limit on unnoticed rollb
 | A majority of intact disks, as plain Paxos has it | one rollback, while two nodes are merely down | rejected; the model finds the loss in 5 steps, the simulation at seed 57 |
 | Four disks, of which one may be empty | one rollback, one wipe, and one node down | rejected; 6 steps |
 | **Four intact disks** | two unnoticed rollbacks and one node down, for a write that the other two nodes never got | chosen |
-| A cleanly stopping node seals its disk with the peers that its next run must ask | on paper, no more than the chosen rule | not built. It would add a clean restart beside two dead nodes, or one of three. It needs a stored state, and a model with incarnations |
+| A cleanly stopping node seals its disk with the peers that its next run must ask | no rollback, unless a peer also resumed from a memory snapshot | added for a clean restart beside two dead nodes, or one of three. It needs no message: the peers' vectors show any later run |
 
 Three heuristics became one ordered function, `collection.FindBasis`: voters, all disks, nodes with their memory, and a spare disk. A timeout raises the allowed basis.
 The majority of interrupted nodes used to end after one pass, and now needs the second pass like the others.
@@ -39,8 +39,9 @@ Discarding the returning node's old votes would have cost nothing, but would mak
 | check | size | mutants that it catches |
 |---|---|---|
 | explicit-state model, which calls the production rule | four configurations of 20,340 to 108,589 states, 6 s of CPU with the mutants | 7 of 7, in 5 to 18 steps |
+| a model of seals, with four incarnations | 825,774 states | 3 of 3 |
 | every combination of six faults on real acceptors | one pass | |
-| simulation with absent nodes | 20,000 schedules, a quarter with partial refills | 2 of 2, at seeds 57 and 77 |
+| simulation with absent nodes | 20,000 schedules, a quarter with partial refills; then 12,000, two fifths of them with seals | 2 of 2, at seeds 57 and 5 |
 | the earlier simulations | 235,000 schedules | all of their earlier ones |
 
 The first model let all five nodes fail, and did not end in 100 s. A node outside the write's quorum is most dangerous when it votes, so those two now always do.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,13 +50,18 @@ func Run(ctx context.Context, settings *config.Store, runtime node.Runtime, abse
 
 // runUntilDispensable is Run, but continues after ctx is done until waitUntilDispensable returns.
 func (s *Server) runUntilDispensable(ctx context.Context, endpoint *transport.Endpoint, listener net.Listener) error {
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
 	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	stopWatching := context.AfterFunc(ctx, func() {
-		s.waitUntilDispensable(runContext)
-		cancel()
+	stopping.Go(func() {
+		select {
+		case <-ctx.Done():
+			s.waitUntilDispensable(runContext)
+			cancel()
+		case <-runContext.Done():
+		}
 	})
-	defer stopWatching()
 	return s.Run(runContext, endpoint, listener)
 }
 

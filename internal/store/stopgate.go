@@ -47,29 +47,39 @@ func (s *Server) handleStopNotice(peerName string) stopState {
 }
 
 // waitUntilDispensable returns once the store keeps its quorum without the node, has none to keep, or is stopping as a whole.
-// It also returns after peerReturnTimeout or maxStopDelay. The node must keep running meanwhile, and stop afterwards.
+// After peerReturnTimeout or maxStopDelay it seals the disk instead. The node must keep running meanwhile, and stop afterwards.
 func (s *Server) waitUntilDispensable(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, maxStopDelay)
 	defer cancel()
+	var votingPeers []string
 	for returnDeadline := time.Now().Add(peerReturnTimeout); s.acceptor.IsRecovered(); sleepUnlessDone(ctx, stopPollInterval) {
 		isOverdue := ctx.Err() != nil || time.Now().After(returnDeadline)
 		if isOverdue {
 			s.logger.Warn("stopping although the store needs this node for its majority")
+			s.acceptor.Seal(votingPeers)
 			return
 		}
-		states, hasLeft := s.tryLeave(ctx)
+		members := s.acceptor.GetMembership().Members
+		// A poll that maxStopDelay cut short would take every peer for absent.
+		states, hasLeft := s.tryLeave(context.WithoutCancel(ctx), members)
 		if hasLeft {
 			return
 		}
-		if slices.ContainsFunc(states, func(state stopState) bool { return state.IsRecovering }) {
-			returnDeadline = time.Now().Add(peerReturnTimeout)
+		votingPeers = nil
+		for index, state := range states {
+			if state.IsVoting {
+				votingPeers = append(votingPeers, members[index])
+			}
+			if state.IsRecovering {
+				returnDeadline = time.Now().Add(peerReturnTimeout)
+			}
 		}
 	}
 }
 
 // tryLeave polls the peers once, and returns the state of each member.
-func (s *Server) tryLeave(ctx context.Context) (states []stopState, hasLeft bool) {
-	members, gate := s.acceptor.GetMembership().Members, &s.stopGate
+func (s *Server) tryLeave(ctx context.Context, members []string) (states []stopState, hasLeft bool) {
+	gate := &s.stopGate
 	gate.mutex.Lock()
 	gate.isStopping, gate.noticeSenders = true, nil
 	gate.mutex.Unlock()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 
@@ -33,9 +34,7 @@ func TestSimultaneousRestartsBesideADeadNodeKeepTheQuorum(t *testing.T) {
 	c := startCluster(t, 5)
 	c.stop(c.nodes[4])
 	for _, node := range c.nodes[:4] {
-		require.WaitUntil(t, testTimeout, "the node is connected to its peers", func() bool {
-			return isDispensable(0, node.sendStopNotices(t.Context(), node.acceptor.GetMembership().Members))
-		})
+		c.waitUntilConnected(node, 3)
 	}
 	bystander := c.nodes[3].acceptor
 	sessionID := bystander.GetVotingSession()
@@ -51,4 +50,35 @@ func TestSimultaneousRestartsBesideADeadNodeKeepTheQuorum(t *testing.T) {
 	c.awaitReady(c.nodes[:4]...)
 	// A node that loses the connections to a majority recovers in a new session.
 	require.Equal(t, bystander.GetVotingSession(), sessionID)
+}
+
+func TestCleanRestartOfOneNodeOfABareMajority(t *testing.T) {
+	for _, nodeCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			c := startClusterOnRealDisks(t, nodeCount)
+			node := c.nodes[0]
+			c.waitUntilConnected(node, nodeCount-1)
+			c.stop(c.nodes[nodeCount/2+1:]...)
+			c.put(c.newClient(), "answer")
+			node.waitUntilDispensable(t.Context())
+			c.stop(node)
+			c.start(node)
+			c.put(c.newClient(), "later")
+			c.expectSaved("answer")
+		})
+	}
+}
+
+// waitUntilConnected waits until node has dialed peerCount running peers.
+func (c *testCluster) waitUntilConnected(node *testNode, peerCount int) {
+	require.WaitUntil(c.test, testTimeout, "the node is connected to its peers", func() bool {
+		connectedCount := 0
+		for _, peer := range c.peers {
+			if conn := node.peers.getPeer(peer.Name).admittedConn.Load(); conn != nil && conn.Err() == nil {
+				connectedCount++
+			}
+		}
+		return connectedCount == peerCount
+	})
 }

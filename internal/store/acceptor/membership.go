@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tolvera.example/oncopool/internal/store/collection"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -94,7 +95,7 @@ func (a *Acceptor) setMembership(membership protocol.Membership) {
 	case nodeCount < len(state.Members):
 		state.Vector = protocol.NewVector(nodeCount)
 	}
-	state.Membership = membership
+	state.Membership, state.Seal = membership, collection.Seal{}
 	state.Cursors, state.Grants = resize(state.Cursors, nodeCount, Cursor{}), resize(state.Grants, nodeCount, Grant{})
 	state.SeenHighWaterMarks = resize(state.SeenHighWaterMarks, nodeCount, HighWaterMark{})
 	a.logEndsAtPull = resize(a.logEndsAtPull, nodeCount, slices.Min(a.logEndsAtPull))

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/store/collection"
 	"tolvera.example/oncopool/internal/store/protocol"
 )
 
@@ -43,6 +44,8 @@ type metadata struct {
 	Grants []Grant
 	// Origin is zero, or the end of the peer's log that this log continues.
 	Origin Cursor
+	// Seal is that of the latest clean stop under these members, or zero.
+	Seal collection.Seal
 	// Presumptions has an element for each member, from a recovery without a silent node until every log has been copied.
 	// It is never modified in place.
 	Presumptions []Presumption `cbor:",omitempty"`

@@ -143,6 +143,7 @@ func (a *Acceptor) listSources() []collection.Source {
 			IsExcluded: a.isAbsent(name), MayLackMarks: peer.status.MayLackMarks,
 		}
 	}
+	a.applySeal(sources)
 	return sources
 }
 

@@ -69,7 +69,7 @@ func runWithAbsence(seed uint64, bug defect, abandonsAccepts bool) error {
 	for attempt := uint64(1); len(s.nodes) < protocol.MaxNodeCount && seed%3 > 0; attempt++ {
 		s = newSimulation(seed+attempt<<32, bug)
 	}
-	s.hasFences, s.abandonsAccepts = true, abandonsAccepts
+	s.hasFences, s.abandonsAccepts, s.sealsDisks = true, abandonsAccepts, seed%5 < 2
 	s.addAbsence()
 	if seed%8 < 2 {
 		s.enablePartialRecovery(seed)
@@ -102,4 +102,20 @@ func TestSimulationFindsDefectsWithAbsentNodes(t *testing.T) {
 // canRollBack reports whether the schedule allows the node an earlier copy of its disk.
 func (n *node) canRollBack() bool {
 	return !n.limitsRollbacks || !slices.ContainsFunc(n.nodes, func(other *node) bool { return other != n && other.isRolledBack })
+}
+
+// sealDisk makes half of the stops clean ones, with any set of peers.
+func (n *node) sealDisk() {
+	if n.random.IntN(2) == 0 {
+		return
+	}
+	var peerNames []string
+	for _, peer := range n.nodes {
+		if !n.isAbsent(peer.index) && n.random.IntN(4) > 0 {
+			peerNames = append(peerNames, n.members[peer.index])
+		}
+	}
+	n.hasLostDisk = n.hasLostDisk && !n.acceptor.IsRecovered()
+	n.acceptor.Seal(peerNames)
+	n.syncedLength, n.isRolledBack = len(n.disk.Journal), n.isRolledBack && n.hasLostDisk
 }

@@ -101,6 +101,9 @@ func (n *node) crash() {
 		return
 	}
 	n.crashCount++
+	if n.sealsDisks {
+		n.sealDisk()
+	}
 	n.acceptor = nil
 	journal := n.disk.Journal
 	n.backups = append(n.backups, journal)
@@ -116,6 +119,8 @@ func (n *node) crash() {
 			journal = restored.Journal
 		case !n.canRollBack():
 			journal = nil
+		case n.sealsDisks && n.random.IntN(2) == 0:
+			n.isRolledBack, journal = true, backup
 		case n.limitsRollbacks:
 			// The peers notice a long rollback.
 			n.isRolledBack, journal = true, journal[:max(0, len(journal)-n.random.IntN(pick(n.simulation, 8, 40)))]

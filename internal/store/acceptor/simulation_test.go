@@ -175,6 +175,8 @@ type simulation struct {
 	extraFaultDuration int64
 	// limitsRollbacks allows one rolled-back disk at a time, as collection.BasisSpareDisk assumes.
 	limitsRollbacks bool
+	// sealsDisks adds clean stops, and rollbacks to the end of an earlier run.
+	sealsDisks      bool
 	lossProbability float64
 	maxLostCount    int
 	faultInterval   int64

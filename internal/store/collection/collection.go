@@ -21,6 +21,7 @@ const (
 	// StateRestarted is a disk that is current unless it was rolled back without any source knowing it.
 	StateRestarted
 	// StateInterrupted is a process that has kept its memory since it voted, unless it resumed from a memory snapshot.
+	// A disk whose Seal applies counts as one.
 	StateInterrupted
 	// StateVoting is a node that has recovered, and so is current.
 	StateVoting

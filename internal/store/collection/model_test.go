@@ -2,10 +2,8 @@ package collection
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -84,8 +82,6 @@ var productionRule = rule{maxRollbackCount: 1, maxBasis: BasisSpareDisk}
 type model struct {
 	rule
 	followsPromise bool
-	parents        map[state]state
-	queue          []state
 }
 
 func (m *model) getInitialState() state {
@@ -102,23 +98,10 @@ func (m *model) getInitialState() state {
 	return initial
 }
 
-// findViolation returns a shortest path to a state that violates the invariant, or nil.
-func (m *model) findViolation() (path []state) {
-	initial := m.getInitialState()
-	m.parents, m.queue = map[state]state{initial: initial}, []state{initial}
-	for len(m.queue) > 0 {
-		current := m.queue[0]
-		m.queue = m.queue[1:]
-		if m.isViolated(current) {
-			for ; current != initial; current = m.parents[current] {
-				path = append(path, current)
-			}
-			slices.Reverse(path)
-			return path
-		}
-		m.visitSuccessors(current, func(next state) { m.addState(current, next) })
-	}
-	return nil
+func (m *model) findViolation() (path []state, stateCount int) {
+	return searchStates(m.getInitialState(), m.isViolated, func(current state, visit func(state)) {
+		m.visitSuccessors(current, func(next state) { visit(sortNodes(next)) })
+	})
 }
 
 func (m *model) isViolated(s state) bool {
@@ -132,17 +115,15 @@ func (m *model) isViolated(s state) bool {
 	return isConfirmed && slices.ContainsFunc(quorum, func(n node) bool { return n.state == StateVoting && n.record != recordValue })
 }
 
-// addState queues next unless it equals a known state, up to the order of the nodes inside and outside the quorum.
-func (m *model) addState(parent, next state) {
+// sortNodes returns one state for all that differ only in the order of the nodes inside and outside the quorum.
+func sortNodes(next state) state {
 	for _, pair := range [][2]byte{{0, 1}, {1, 2}, {0, 1}, {3, 4}} {
 		left, right := next.encodeNode(pair[0]), next.encodeNode(pair[1])
 		if bytes.Compare(left[:], right[:]) > 0 {
 			next.swapNodes(pair[0], pair[1])
 		}
 	}
-	if _, isKnown := m.parents[next]; !isKnown {
-		m.parents[next], m.queue = parent, append(m.queue, next)
-	}
+	return next
 }
 
 func (s *state) encodeNode(index byte) (encoded [4]byte) {
@@ -322,14 +303,6 @@ func (m *model) finishCollection(s state, index byte, sources [nodeCount]Source)
 	return s.withNode(index, node{state: StateVoting, record: s.nodes[index].record, mayLackMarks: mayLackMarks}), true
 }
 
-func formatPath(path []state) string {
-	var text strings.Builder
-	for _, step := range path {
-		fmt.Fprintf(&text, "\n%+v", step)
-	}
-	return text.String()
-}
-
 func TestModelHasNoViolation(t *testing.T) {
 	withoutSpareDisk := rule{maxRollbackCount: nodeCount - quorumSize, maxBasis: BasisMemory}
 	for name, m := range map[string]*model{
@@ -340,10 +313,11 @@ func TestModelHasNoViolation(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if path := m.findViolation(); path != nil {
+			path, stateCount := m.findViolation()
+			if path != nil {
 				t.Errorf("the invariant fails after these states:%s", formatPath(path))
 			}
-			t.Logf("%d states", len(m.parents))
+			t.Logf("%d states", stateCount)
 		})
 	}
 }
@@ -372,19 +346,19 @@ func TestModelFindsMutants(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			path := m.findViolation()
+			path, stateCount := m.findViolation()
 			if path == nil {
-				t.Errorf("none of %d states violates the invariant", len(m.parents))
+				t.Errorf("none of %d states violates the invariant", stateCount)
 			}
-			t.Logf("violation after %d steps, in %d states", len(path), len(m.parents))
+			t.Logf("violation after %d steps, in %d states", len(path), stateCount)
 		})
 	}
 }
 
 func TestFaultModelTwoUnnoticedRollbacksBesideASilentNode(t *testing.T) {
 	m := &model{rule: rule{maxRollbackCount: 2, maxBasis: BasisSpareDisk}}
-	if m.findViolation() == nil {
-		t.Errorf("none of %d states loses the value, so docs/fault-model.md is outdated", len(m.parents))
+	if path, stateCount := m.findViolation(); path == nil {
+		t.Errorf("none of %d states loses the value, so docs/fault-model.md is outdated", stateCount)
 	}
 }
 

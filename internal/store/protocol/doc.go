@@ -30,6 +30,7 @@
 //     without voting. It then recovers as in step 2, which ends the earlier majorities.
 //  8. After a timeout, four of five disks suffice if each seems intact in two replies. One of them may be rolled back, since
 //     the other three are a majority. Package collection has the rule and its model.
+//  9. A node of a bare majority seals its disk when it stops. Its next run counts that disk if the same peers know of no later incarnation.
 //
 // # Detection of a rollback
 //
