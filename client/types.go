@@ -8,8 +8,8 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// Profile describes one tumor. Sites match on CancerType, Biomarkers (at most two),
-// Stage and Line. Context and PriorTherapies only add warnings to the answer.
+// Profile describes one tumor. Sites match on CancerType, Biomarkers (at most two), Stage, Line,
+// After and ECOG. TherapyLevel selects the rows. Context and PriorTherapies are only for the clinical rules.
 type Profile = profile.Profile
 
 // Biomarker is a gene or marker, and optionally its variant.
@@ -23,6 +23,18 @@ const (
 	EndpointResponse        = profile.EndpointResponse
 	EndpointNoNextTreatment = profile.EndpointNoNextTreatment
 	EndpointAlive           = profile.EndpointAlive
+)
+
+// Values of Profile.TherapyLevel. An empty one means LevelClass.
+const (
+	LevelClass   = profile.LevelClass
+	LevelRegimen = profile.LevelRegimen
+)
+
+// Values of Profile.ECOG.
+const (
+	ECOGLow  = profile.ECOGLow
+	ECOGHigh = profile.ECOGHigh
 )
 
 // Query is a profile to submit.
@@ -123,10 +135,11 @@ type RankedTherapy struct {
 	SiteCount      int     `json:"site_count"`
 	TiedWithLeader bool    `json:"tied_with_leader"`
 	// Method version 1 lacks the remaining fields.
-	Rank             int     `json:"rank,omitempty" doc:"Only in ranking: 1 for the leader and its ties, and otherwise the row's position."`
-	Reason           string  `json:"reason,omitempty" doc:"Only in unranked." enum:"failed,prerequisite_not_met,other_variant,other_cancer,negative_predictor,off_target,few_patients,partner_not_ranked,no_clear_benefit"`
-	CombinationShare float64 `json:"combination_share,omitempty" doc:"Share of the courses that had several drugs, rounded to 0.1."`
-	Note             string  `json:"note,omitempty" doc:"Sentences to show with the row, such as why it is not ranked."`
+	Rank             int      `json:"rank,omitempty" doc:"Only in ranking: 1 for the leader and its ties, and otherwise the row's position."`
+	Reason           string   `json:"reason,omitempty" doc:"Only in unranked." enum:"failed,prerequisite_not_met,other_variant,other_cancer,negative_predictor,off_target,few_patients,partner_not_ranked,no_clear_benefit"`
+	CombinationShare float64  `json:"combination_share,omitempty" doc:"Share of the courses that had several drugs, rounded to 0.1."`
+	Note             string   `json:"note,omitempty" doc:"Sentences to show with the row, such as why it is not ranked."`
+	Drugs            []string `json:"drugs,omitzero" doc:"At regimen level, the sorted generic names, with every interchangeable one. Empty in the row other."`
 }
 
 // Warning is a caveat on an answer.
@@ -173,10 +186,11 @@ type UnheardSite struct {
 // Packets is the document that auditors read. The server's document also holds
 // every other input of the answer, so verification needs Response.Body.
 type Packets struct {
-	_         struct{} `additionalProperties:"true"`
-	QueryID   string   `json:"query_id"`
-	Therapies []string `json:"therapies"`
-	Packets   []Packet `json:"packets"`
+	_         struct{}   `additionalProperties:"true"`
+	QueryID   string     `json:"query_id"`
+	Therapies []string   `json:"therapies"`
+	Drugs     [][]string `json:"drugs,omitzero" doc:"At regimen level, the generic names of each therapy."`
+	Packets   []Packet   `json:"packets"`
 }
 
 // Packet is one site's release. Its arrays follow Packets.Therapies.

@@ -128,7 +128,7 @@ func addClusterFlags(command *cobra.Command, directory *string) *localcluster.Op
 	flags.BoolVar(&options.HasDensePanel, "dense-panel", false, densePanelUsage)
 	flags.IntVar(&options.StoreCount, "stores", options.StoreCount, "number of store nodes: 3 or 5")
 	flags.IntVar(&options.RequesterCount, "requesters", 0, "number of ordinary clinician tokens, which 'load' then uses")
-	addDefinitionFlags(flags, &options.TherapiesFile, &options.OncoTreeFile, &options.GeneAliasesFile)
+	addDefinitionFlags(flags, &options.TherapiesFile, &options.OncoTreeFile, &options.GeneAliasesFile, &options.RegimensFile)
 	flags.Int64Var(&options.Budget, "budget", 0, "every site's disclosure limit in `points` (default 25 per patient)")
 	flags.Float64Var(&options.StallProbability, "stall-probability", 0, "probability that a site's reply is delayed")
 	flags.DurationVar(&options.StallDuration, "stall-duration", options.StallDuration, "delay of a stalled reply")

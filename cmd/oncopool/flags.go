@@ -22,20 +22,23 @@ func addConfigFlag(command *cobra.Command) *string {
 	return path
 }
 
-func addDefinitionFlags(flags *pflag.FlagSet, therapiesFile, oncoTreeFile, geneAliasesFile *string) {
+func addDefinitionFlags(flags *pflag.FlagSet, therapiesFile, oncoTreeFile, geneAliasesFile, regimensFile *string) {
 	flags.StringVar(therapiesFile, "therapies", "", "`file` with one therapy per line, followed by its target genes")
 	flags.StringVar(oncoTreeFile, "oncotree", "", "OncoTree JSON `file` that replaces the built-in cancer types")
 	flags.StringVar(geneAliasesFile, "gene-aliases", "", "CSV `file` of genes and their aliases")
+	flags.StringVar(regimensFile, "regimens", "", "TOML `file` that changes the built-in regimen lists")
 }
 
 // addDefinitionLoaderFlags adds the flags that select the therapies and the vocabulary, and returns their loader.
 func addDefinitionLoaderFlags(command *cobra.Command) func() (*definition.Definition, error) {
 	networkFile := command.Flags().String("network", "", "network `file` that names the therapies and vocabulary (default: the built-in ones)")
 	therapiesFile := command.Flags().String("therapies", "", "`file` with one therapy per line, each followed by its target genes")
+	regimensFile := command.Flags().String("regimens", "", "TOML `file` that changes the built-in regimen lists")
 	command.MarkFlagsMutuallyExclusive("network", "therapies")
+	command.MarkFlagsMutuallyExclusive("network", "regimens")
 	return func() (*definition.Definition, error) {
 		if *networkFile == "" {
-			return (&config.Network{TherapiesFile: *therapiesFile}).Definition()
+			return (&config.Network{TherapiesFile: *therapiesFile, RegimensFile: *regimensFile}).Definition()
 		}
 		network, err := config.LoadDistributedNetwork(*networkFile)
 		if err != nil {

@@ -71,7 +71,7 @@ func newNetworkInitCommand() *cobra.Command {
 	var network config.Network
 	path, flags := addAuthorityDirFlag(command), command.Flags()
 	flags.StringVar(&network.AuthorityAddress, "authority", "", "`HOST:PORT` under which nodes reach 'network serve'")
-	addDefinitionFlags(flags, &network.TherapiesFile, &network.OncoTreeFile, &network.GeneAliasesFile)
+	addDefinitionFlags(flags, &network.TherapiesFile, &network.OncoTreeFile, &network.GeneAliasesFile, &network.RegimensFile)
 	lifetime := flags.Duration("certificate-lifetime", authority.DefaultCertificateLifetime, "validity of node certificates")
 	markRequired(command, "authority")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {

@@ -21,15 +21,15 @@ import (
 
 func newNetworkDefineCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "define --dir DIR [--therapies FILE] [--oncotree FILE] [--gene-aliases FILE]", Args: cobra.NoArgs,
-		Short: "Change the therapies or the vocabulary while the network answers",
+		Use: "define --dir DIR [--therapies FILE] [--oncotree FILE] [--gene-aliases FILE] [--regimens FILE]", Args: cobra.NoArgs,
+		Short: "Change the therapies, the regimen lists or the vocabulary while the network answers",
 		Long: "Copies the files into DIR and proposes them. Each site rebuilds its evidence, and the network switches once every\n" +
 			"online site and 90% of all sites and patients are prepared. The change continues if this command is interrupted.\n" +
 			"To cancel or revert it, define the earlier files.",
 	}
 	var given config.Network
 	flags := command.Flags()
-	addDefinitionFlags(flags, &given.TherapiesFile, &given.OncoTreeFile, &given.GeneAliasesFile)
+	addDefinitionFlags(flags, &given.TherapiesFile, &given.OncoTreeFile, &given.GeneAliasesFile, &given.RegimensFile)
 	spread := flags.Duration("spread", 0, "period within which the sites start to rebuild (default 0.25s per site)")
 	isForced := flags.Bool("force", false, "switch now; an unprepared site is missing from answers until it has rebuilt")
 	return setStoreAction(command, time.Hour, func(ctx context.Context, store kv.Client, _ []string) error {
@@ -41,6 +41,7 @@ func newNetworkDefineCommand() *cobra.Command {
 		changed := &config.Network{
 			TherapiesFile: cmp.Or(given.TherapiesFile, network.TherapiesFile), OncoTreeFile: cmp.Or(given.OncoTreeFile, network.OncoTreeFile),
 			GeneAliasesFile: cmp.Or(given.GeneAliasesFile, network.GeneAliasesFile),
+			RegimensFile:    cmp.Or(given.RegimensFile, network.RegimensFile), NetworkVersion: network.NetworkVersion,
 		}
 		proposed, err := definitions.ReadFiles(changed)
 		if err != nil {

@@ -38,7 +38,7 @@ func newLocalParser(ctx context.Context, apiClient *client.Client) (*localParser
 	default:
 		copy(files[:], served.Files)
 	}
-	p.Definition, err = definition.Parse(files, [3]string{}, "")
+	p.Definition, err = definition.Parse(files, definition.Paths{}, "")
 	return p, err
 }
 

@@ -186,6 +186,7 @@ func newProfileInput(p client.Profile) profileInput {
 	input := profileInput{
 		CancerType: p.CancerType, Biomarkers: p.Biomarkers, Stage: textOrInteger(p.Stage), Endpoint: string(p.Endpoint), Context: p.Context, PriorTherapies: p.PriorTherapies,
 		Qualifiers: p.Qualifiers, ContextCancerType: p.ContextCancerType,
+		After: p.After, ECOG: textOrInteger(p.ECOG), TherapyLevel: p.TherapyLevel,
 	}
 	if p.Line != 0 {
 		input.Line = textOrInteger(strconv.Itoa(p.Line))

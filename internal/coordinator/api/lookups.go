@@ -79,7 +79,7 @@ func (s *server) describeProfile(canonical profile.Profile) client.Interpretatio
 	getName := definition.Vocabulary.GetCancerTypeName
 	result := client.Interpretation{
 		Profile: canonical, Description: canonical.String(), CancerTypeName: getName(canonical.CancerType), Relaxations: definition.ListRelaxations(canonical),
-		Warnings: append([]client.Warning{}, eligibility.FindWarnings(canonical, definition.Therapies, nil)...), Broader: []client.BroaderProfile{},
+		Warnings: append([]client.Warning{}, eligibility.FindWarnings(canonical, definition.ListAssessedRows(canonical), nil)...), Broader: []client.BroaderProfile{},
 	}
 	for _, broader := range definition.ListBroaderProfiles(canonical) {
 		result.Broader = append(result.Broader, client.BroaderProfile{Description: broader.String(), Profile: broader, CancerTypeName: getName(broader.CancerType)})

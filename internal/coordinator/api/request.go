@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
 )
 
@@ -34,6 +35,9 @@ type profileInput struct {
 	PriorTherapies    []string            `json:"prior_therapies,omitempty" doc:"Therapies, drugs or regimens that have failed. The clinical rules read them, and they are not sent to sites."`
 	Qualifiers        []string            `json:"qualifiers,omitempty" maxItems:"1024" doc:"Vocabulary terms for what no other field holds, such as brain metastases. They are not sent to sites."`
 	ContextCancerType string              `json:"context_cancer_type,omitempty" doc:"The OncoTree code of the patient's tumor, if cancer_type is wider. The clinical rules read it, and it is not sent to sites."`
+	After             string              `json:"after,omitempty" doc:"One drug or class that the matched patients received in an earlier line. It has failed for this patient, and takes the place of line."`
+	ECOG              textOrInteger       `json:"ecog,omitempty" doc:"The performance status: 0-1 or 2+, or a score from 0 to 4. A profile has after or ecog, not both."`
+	TherapyLevel      string              `json:"therapy_level,omitempty" doc:"What the rows are: class, the default, or regimen."`
 }
 
 // textOrInteger is a JSON string or integer, kept as text.
@@ -56,6 +60,7 @@ func (p *profileInput) toProfile(line int) profile.Profile {
 		CancerType: p.CancerType, Biomarkers: p.Biomarkers, Stage: string(p.Stage), Line: line,
 		Endpoint: profile.Endpoint(p.Endpoint), Context: p.Context, PriorTherapies: p.PriorTherapies,
 		Qualifiers: p.Qualifiers, ContextCancerType: p.ContextCancerType,
+		After: p.After, ECOG: string(p.ECOG), TherapyLevel: p.TherapyLevel,
 	}
 }
 
@@ -69,7 +74,25 @@ func (s *server) normalizeProfile(ctx context.Context, definition *definitions.L
 		canonical, err = s.applyDefaultEndpoint(definition).NormalizeProfile(input.toProfile(line), isKnownGene)
 		return nil
 	})
-	return canonical, cmp.Or(lookupErr, err)
+	if err := cmp.Or(lookupErr, err, checkNetworkVersion(canonical)); err != nil {
+		return profile.Profile{}, err
+	}
+	return canonical, nil
+}
+
+// hasNamedDimensions reports whether every site can read the named fields of a profile's key.
+func hasNamedDimensions() bool {
+	return config.GetNetworkVersion() >= profile.NamedDimensionNetworkVersion
+}
+
+func checkNetworkVersion(canonical profile.Profile) error {
+	dimension, isFound := canonical.FindNamedDimension()
+	if !isFound || hasNamedDimensions() {
+		return nil
+	}
+	field := profile.Dimensions[dimension].Field
+	return profile.NewFieldError(field, nil, "%s needs network version %d; omit it until the operator has run network raise-version",
+		field, profile.NamedDimensionNetworkVersion)
 }
 
 // applyDefaultEndpoint returns definition with the current default_endpoint, which can change without a new definition.

@@ -180,7 +180,7 @@ func (m *Machine) startGather(q *Query) {
 	sites := q.routes.roster
 	q.gather = m.packets.NewGather(&answer.Inputs{
 		QueryID: q.ID, Hospital: q.Principal.Hospital, Requester: q.Principal.Requester(), RequestDigest: q.RequestDigest, CreatedAt: q.CreatedAt,
-		Profile: q.Profile, Therapies: q.Definition.Therapies, Sites: sites.EmptyResults, SiteTable: sites.SiteTable,
+		Profile: q.Profile, Therapies: q.Definition.ListAssessedRows(q.Profile), Sites: sites.EmptyResults, SiteTable: sites.SiteTable,
 		IsSingleStratum: q.Definition.Vocabulary.IsSingleStratum(q.Profile), PatientBlock: q.Definition.Vocabulary.FindPatientBlock(q.Profile),
 		MethodVersion: q.MethodVersion,
 	}, q.getBound)

@@ -175,7 +175,7 @@ func TestTabletNeedsNoHorizontalScrolling(t *testing.T) {
 
 func TestClientsGetTheNetworksOwnTerms(t *testing.T) {
 	files := definition.Files{[]byte("platinum\ntaxane\nzephyr_therapy ZEPH1\n"), nil, []byte("symbol,aliases\nZEPH1,ZPHR\n")}
-	c := startCoordinator(t, newScenario(), require.Value(definition.Parse(files, [3]string{}, profile.EndpointResponse)))
+	c := startCoordinator(t, newScenario(), require.Value(definition.Parse(files, definition.Paths{}, profile.EndpointResponse)))
 	apiClient := require.Value(client.New(client.Options{URLs: []string{c.url}, Token: c.issueToken(auth.RoleClinician)}))
 	words := require.Value(apiClient.GetProfileWords(t.Context())).Words
 	if actual, expected := fmt.Sprint(words), "map[findings:[zeph1 zphr] prior_therapies:[zephyr]]"; actual != expected {

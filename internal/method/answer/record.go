@@ -53,11 +53,14 @@ func NewQuery(inputs *Inputs, warnings []profile.Warning, closedBy string) docum
 		Profile: document.Profile{
 			CancerType: p.CancerType, Stage: p.Stage, Line: p.Line, Endpoint: inputs.getEndpoint(),
 			Biomarkers: convertItems(p.Biomarkers, convertBiomarker), Context: convertItems(p.Context, convertBiomarker), PriorTherapies: p.PriorTherapies,
-			Qualifiers: p.Qualifiers, ContextCancerType: p.ContextCancerType,
+			Qualifiers: p.Qualifiers, ContextCancerType: p.ContextCancerType, After: p.After, ECOG: p.ECOG, TherapyLevel: p.TherapyLevel,
 		},
 		Therapies: listTherapyNames(inputs.Therapies), Sites: inputs.Sites, SiteTable: inputs.SiteTable,
 		Requester: inputs.Requester, RequestDigest: inputs.RequestDigest,
 		Warnings: convertItems(warnings, func(w profile.Warning) document.Warning { return document.Warning(w) }),
+	}
+	if p.IsRegimenLevel() {
+		query.Drugs = convertItems(inputs.Therapies, eligibility.Therapy.ListDrugNames)
 	}
 	if query.SiteTable == nil {
 		query.SiteTable = NewSiteTable(inputs.Sites)
@@ -77,7 +80,7 @@ func (r *Record) setFieldsFromQuery() {
 		Profile: profile.Profile{
 			CancerType: p.CancerType, Stage: p.Stage, Line: p.Line, Endpoint: profile.Endpoint(p.Endpoint),
 			Biomarkers: convertItems(p.Biomarkers, convertBiomarker), Context: convertItems(p.Context, convertBiomarker), PriorTherapies: p.PriorTherapies,
-			Qualifiers: p.Qualifiers, ContextCancerType: p.ContextCancerType,
+			Qualifiers: p.Qualifiers, ContextCancerType: p.ContextCancerType, After: p.After, ECOG: p.ECOG, TherapyLevel: p.TherapyLevel,
 		},
 		Therapies: convertItems(q.Therapies, func(name string) eligibility.Therapy { return eligibility.Therapy{Name: name} }),
 	}

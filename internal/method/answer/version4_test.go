@@ -3,6 +3,7 @@ package answer_test
 import (
 	"bytes"
 	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -81,7 +82,7 @@ func TestTypeWithoutBlocksRedrawsNoOffset(t *testing.T) {
 	expected := readVersion4Answer(t, newTwoTypeInputs(profile.Profile{CancerType: "NSCLC"}, "LUAD", "LUSC")).Ranking
 	for _, ownType := range []string{"LCLC", "LUAS", "LUPC", "NSCLCPD"} {
 		inputs := newTwoTypeInputs(profile.Profile{CancerType: "NSCLC", ContextCancerType: ownType}, "LUAD", "LUSC")
-		if actual := readVersion4Answer(t, inputs).Ranking; inputs.PatientBlock != ownType || !slices.Equal(actual, expected) {
+		if actual := readVersion4Answer(t, inputs).Ranking; inputs.PatientBlock != ownType || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("block %q: ranking = %+v, expected %+v for %s", inputs.PatientBlock, actual, expected, ownType)
 		}
 	}

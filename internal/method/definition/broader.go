@@ -27,8 +27,9 @@ func (d *Definition) ListBroaderProfiles(p profile.Profile) []profile.Profile {
 			c.Context = append(slices.Clone(p.Context), p.Biomarkers[index])
 		})
 	}
-	addProfile(func(c *profile.Profile) { c.Line = 0 })
-	addProfile(func(c *profile.Profile) { c.Stage = "" })
+	for _, dimension := range listCriteria() {
+		addProfile(func(c *profile.Profile) { d.relaxDimension(dimension)(c) })
+	}
 	generalizeBiomarker := func(index int) {
 		if _, isMarker := profile.MarkerVariants[p.Biomarkers[index].Gene]; !isMarker && p.Biomarkers[index].IsAlteration() {
 			for _, criterion := range profile.MatchedCriteria(p.Biomarkers[index])[1:] {

@@ -7,14 +7,21 @@ import (
 
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/regimen"
 	"tolvera.example/oncopool/internal/method/vocabulary"
 )
 
-// Files holds the contents of a network's therapies, OncoTree and gene alias files, in that order. Nil selects the built-in one.
-type Files = [3][]byte
+// Files holds the contents of a network's therapies, OncoTree, gene alias and regimens files, in that order. Nil selects the built-in one.
+type Files = [4][]byte
+
+// RegimensIndex is the index of the regimens file in Files.
+const RegimensIndex = 3
+
+// Paths holds the path of each of Files.
+type Paths = [len(Files{})]string
 
 // Parse returns the definition of files. Its errors cite paths, which has the same order.
-func Parse(files Files, paths [3]string, defaultEndpoint profile.Endpoint) (*Definition, error) {
+func Parse(files Files, paths Paths, defaultEndpoint profile.Endpoint) (*Definition, error) {
 	var readers [len(files)]io.Reader
 	for index, data := range files {
 		if data != nil {
@@ -33,5 +40,10 @@ func Parse(files Files, paths [3]string, defaultEndpoint profile.Endpoint) (*Def
 	}
 	parsed := NewDefinition(therapies, terms, defaultEndpoint)
 	parsed.Files = files
+	if files[RegimensIndex] != nil {
+		if parsed.OwnRegimens, err = regimen.Parse(files[RegimensIndex], terms); err != nil {
+			return nil, fmt.Errorf("regimens_file %q: %w", paths[RegimensIndex], err)
+		}
+	}
 	return parsed, nil
 }

@@ -49,6 +49,10 @@ func (d *Definition) NormalizeReport(input profile.Profile, isKnownGene func(str
 		}
 		names = append(names, textNames...)
 	}
+	// Sites match "ADT" as its whole class, of which only a part has failed.
+	if canonical.After != "" && eligibility.FindSubclass(input.After) != "" {
+		names = append(names, eligibility.FindSubclass(input.After))
+	}
 	slices.Sort(names)
 	canonical.PriorTherapies = slices.Compact(names)
 	if count := max(len(input.PriorTherapies), len(canonical.PriorTherapies)); count > eligibility.MaxTherapyCount {
@@ -57,8 +61,11 @@ func (d *Definition) NormalizeReport(input profile.Profile, isKnownGene func(str
 	return d.omitIndifferentDrugs(canonical), nil
 }
 
-// omitIndifferentDrugs returns p without the prior drugs that it lists beside their therapies, unless they change an assessment.
+// omitIndifferentDrugs returns p without the prior drugs that it lists beside their therapies, unless they can change an assessment.
 func (d *Definition) omitIndifferentDrugs(p profile.Profile) profile.Profile {
+	if p.IsRegimenLevel() {
+		return p
+	}
 	brief := p
 	brief.PriorTherapies = slices.DeleteFunc(slices.Clone(p.PriorTherapies), func(name string) bool {
 		return d.findTherapy(name) == "" && isDrugOfAny(name, p.PriorTherapies)
@@ -147,6 +154,9 @@ func (d *Definition) normalizeTumor(input profile.Profile, isKnownGene func(stri
 		return profile.Profile{}, err
 	}
 	if canonical.ContextCancerType, err = d.normalizeContextCancerType(input.ContextCancerType, canonical.CancerType); err != nil {
+		return profile.Profile{}, err
+	}
+	if err := d.normalizeNamedDimensions(input, &canonical); err != nil {
 		return profile.Profile{}, err
 	}
 	if canonical.Qualifiers, err = notation.ListQualifiers(v, input, canonical); err != nil {

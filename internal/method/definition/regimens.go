@@ -1,6 +1,8 @@
 package definition
 
 import (
+	"slices"
+
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/regimen"
@@ -25,4 +27,16 @@ func (d *Definition) ListRows(p profile.Profile) []eligibility.Therapy {
 		return d.FindRegimenList(p.CancerType).Rows
 	}
 	return d.Therapies
+}
+
+// ListAssessedRows is ListRows with what the clinical rules need of the network.
+func (d *Definition) ListAssessedRows(p profile.Profile) []eligibility.Therapy {
+	if !p.IsRegimenLevel() {
+		return d.Therapies
+	}
+	rows := slices.Clone(d.ListRows(p))
+	for index := range rows {
+		rows[index].Vocabulary, rows[index].NetworkTherapies = d.Vocabulary, d.Therapies
+	}
+	return rows
 }

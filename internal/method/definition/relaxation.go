@@ -11,7 +11,8 @@ import (
 // RelaxationNames lists the steps of ListRelaxations in order. The steps that keep every finding
 // are ordered by the mean change in rates that each caused in real data; see journal/tumor-board.md.
 var RelaxationNames = [...]string{
-	RelaxationNoPassenger, "no_test_result", "parent_type", "variant_class", "one_finding", relaxationOtherTest, "no_finding", "any_line", "any_stage",
+	RelaxationNoPassenger, "any_ecog", "no_test_result", "parent_type", "variant_class", "any_history",
+	"one_finding", relaxationOtherTest, "no_finding", "any_line", "any_stage",
 }
 
 const (
@@ -23,7 +24,7 @@ const (
 
 // Relaxation is one step of automatic broadening.
 type Relaxation struct {
-	Name           string          `json:"name" enum:"no_passenger,no_test_result,parent_type,variant_class,one_finding,other_test,no_finding,any_line,any_stage"`
+	Name           string          `json:"name" enum:"no_passenger,any_ecog,no_test_result,parent_type,variant_class,any_history,one_finding,other_test,no_finding,any_line,any_stage"`
 	Changes        []string        `json:"changes" doc:"Every difference from the exact profile, in words."`
 	Profile        profile.Profile `json:"profile"`
 	CancerTypeName string          `json:"cancer_type_name,omitempty"`
@@ -34,7 +35,9 @@ type Relaxation struct {
 func (d *Definition) ListRelaxations(p profile.Profile) []Relaxation {
 	steps, changes := []Relaxation{}, []string{}
 	relaxations := [len(RelaxationNames)]func(*profile.Profile) []string{
-		d.relaxPassengers, d.relaxTestResults, d.relaxCancerType, relaxVariants, d.relaxSecondFinding, matchEquivalents, d.relaxLastFinding, relaxLine, relaxStage,
+		d.relaxPassengers, d.relaxDimension(profile.DimensionECOG), d.relaxTestResults, d.relaxCancerType, relaxVariants,
+		d.relaxDimension(profile.DimensionAfter), d.relaxSecondFinding, matchEquivalents, d.relaxLastFinding,
+		d.relaxDimension(profile.DimensionLine), d.relaxDimension(profile.DimensionStage),
 	}
 	for index, relax := range relaxations {
 		candidate := p
@@ -193,22 +196,6 @@ func relaxVariants(p *profile.Profile) (changes []string) {
 	return changes
 }
 
-func relaxLine(p *profile.Profile) []string {
-	if p.Line == 0 {
-		return nil
-	}
-	p.Line = 0
-	return []string{"any line of therapy"}
-}
-
-func relaxStage(p *profile.Profile) []string {
-	if p.Stage == "" {
-		return nil
-	}
-	p.Stage = ""
-	return []string{"any stage"}
-}
-
 // ListChanges is Relaxation.Changes for a step that was taken under another definition. It gives cancer types as codes.
 func ListChanges(exact, broader profile.Profile) (changes []string) {
 	if broader.CancerType != exact.CancerType {
@@ -224,11 +211,10 @@ func ListChanges(exact, broader profile.Profile) (changes []string) {
 			changes = append(changes, describeUnmatched(biomarker))
 		}
 	}
-	if broader.Line == 0 {
-		changes = append(changes, relaxLine(&exact)...)
-	}
-	if broader.Stage == "" {
-		changes = append(changes, relaxStage(&exact)...)
+	for _, dimension := range listCriteria() {
+		if exact.GetValue(dimension) != "" && broader.GetValue(dimension) == "" {
+			changes = append(changes, profile.Dimensions[dimension].Unrestricted)
+		}
 	}
 	return changes
 }

@@ -23,14 +23,18 @@ type DecisionReader func(reader *varint.Reader, q *Query) (Renderer, error)
 func (q *Query) Decode(body []byte, chunks [][]byte, readDecision DecisionReader) (renderer Renderer, answerJSON []byte, err error) {
 	reader := varint.NewReader(body)
 	format := reader.ReadUint()
-	if format != recordFormat && format != recordFormatWithDigest {
+	if format < recordFormat || format > recordFormatWithDimensions {
 		return nil, nil, fmt.Errorf("format %d is unknown to this release", format)
 	}
 	if len(chunks) == 0 || slices.ContainsFunc(chunks, func(chunk []byte) bool { return len(chunk) < familyBytes }) {
 		return nil, nil, errors.New("the roster chunk is absent, or a chunk is truncated")
 	}
-	if q.readHeader(&reader); format == recordFormatWithDigest {
+	q.readHeader(&reader)
+	if format >= recordFormatWithDigest {
 		q.RequestDigest = ReadText(&reader)
+	}
+	if format == recordFormatWithDimensions {
+		q.Profile.After, q.Profile.ECOG, q.Profile.TherapyLevel = ReadText(&reader), ReadText(&reader), ReadText(&reader)
 	}
 	if err := q.decodeRoster(chunks[0][familyBytes:]); err != nil {
 		return nil, nil, fmt.Errorf("roster: %w", err)
@@ -71,6 +75,9 @@ func (q *Query) readHeader(reader *varint.Reader) {
 func (q *Query) decodeRoster(chunk []byte) error {
 	reader := varint.NewReader(chunk)
 	q.Therapies = ReadList(&reader, ReadText)
+	for index := 0; q.hasDrugs() && index < len(q.Therapies); index++ {
+		q.Drugs = append(q.Drugs, ReadList(&reader, ReadText))
+	}
 	regions := ReadList(&reader, ReadText)
 	var err error
 	q.Sites = ReadList(&reader, func(reader *varint.Reader) evidence.SiteResult {

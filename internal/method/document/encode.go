@@ -13,11 +13,11 @@ import (
 // A stored record is a body and chunks. The store keeps each distinct chunk once, so a chunk holds
 // only what repeats between answers. Numbers are varints; strings and lists start with a length.
 //
-//	chunk 0  family 0; therapy names; regions; per site: name, region index, import time
+//	chunk 0  family 0; therapy names; at regimen level their drugs; regions; per site: name, region index, import time
 //	segment  family: a hash of the profile plus the segment's index; per packet of consecutive sites:
 //	         the number of sites skipped before it, and the packet, from method version 4 on with its sections
 //	body     format, method version, query id, hospital, closed_by, creation time, profile, requester,
-//	         in format 2 the request digest, the method's decision;
+//	         from format 2 on the request digest, in format 3 after, ecog and therapy_level; the method's decision;
 //	         per site with a reason: index, state, reason, bound;
 //	         sites per segment; per segment: 0 for the next chunk, 1 and the segment without its family, or 2 and a patch of the next chunk;
 //	         xxHash of the answer document, which contains the digest of the packets document
@@ -29,6 +29,8 @@ const (
 	recordFormat = 1
 	// recordFormatWithDigest is unknown to the releases before method version 3.
 	recordFormatWithDigest = 2
+	// recordFormatWithDimensions is unknown to the releases before method version 4.
+	recordFormatWithDimensions = 3
 	// familyBytes is kv.ChunkFamilyBytes. Readers skip the family.
 	familyBytes = 8
 	// A new chunk costs the store the same whatever its size, so segments are long, and short ones stay in the body.
@@ -68,6 +70,9 @@ func (q *Query) Encode(decision, answerJSON []byte, family uint64, getBase func(
 	scratch := scratchBuffers.Get().(*[]byte)
 	defer scratchBuffers.Put(scratch)
 	roster := AppendList(make([]byte, familyBytes, 256), q.Therapies, varint.AppendBytes)
+	for index := 0; q.hasDrugs() && index < len(q.Therapies); index++ {
+		roster = AppendList(roster, q.Drugs[index], varint.AppendBytes)
+	}
 	chunks = append(make([][]byte, 0, 2+len(q.Sites)/segmentSiteCount), append(roster, q.SiteTable.encoded...))
 	body = varint.AppendCount(body, segmentSiteCount)
 	for segmentSites := range slices.Chunk(q.Sites, segmentSiteCount) {
@@ -111,6 +116,9 @@ func (q *Query) appendHeader(buffer []byte) []byte {
 	p, format, submission := &q.Profile, byte(recordFormat), []string{q.Profile.Endpoint, q.Requester}
 	if q.RequestDigest != "" {
 		format, submission = recordFormatWithDigest, append(submission, q.RequestDigest)
+	}
+	if q.hasVersion4Layout() && p.After+p.ECOG+p.TherapyLevel != "" {
+		format, submission = recordFormatWithDimensions, append(submission[:2], q.RequestDigest, p.After, p.ECOG, p.TherapyLevel)
 	}
 	buffer = AppendTexts(varint.AppendCount(append(buffer, format), q.MethodVersion), q.QueryID, q.Hospital, q.ClosedBy)
 	buffer = binary.AppendVarint(buffer, q.CreatedAt.Unix())

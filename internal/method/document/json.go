@@ -148,7 +148,11 @@ func AppendOptionalMember(buffer []byte, key, text string) []byte {
 
 // AppendStringsMember appends an object member whose value is the array of texts.
 func AppendStringsMember(buffer []byte, key string, texts []string) []byte {
-	buffer = append(AppendKey(buffer, key), '[')
+	return appendStrings(AppendKey(buffer, key), texts)
+}
+
+func appendStrings(buffer []byte, texts []string) []byte {
+	buffer = append(buffer, '[')
 	for _, text := range texts {
 		buffer = AppendString(AppendSeparator(buffer), text)
 	}

@@ -25,7 +25,9 @@ type Query struct {
 	ClosedBy  string    `json:"closed_by"`
 	Profile   Profile   `json:"profile"`
 	Therapies []string  `json:"therapies"`
-	Warnings  []Warning `json:"warnings"`
+	// Drugs holds the generic names of each therapy at regimen level, and is otherwise nil.
+	Drugs    [][]string `json:"drugs"`
+	Warnings []Warning  `json:"warnings"`
 	// Requester and RequestDigest are stored, and are in neither document.
 	Requester     string `json:"-"`
 	RequestDigest string `json:"-"`
@@ -42,6 +44,9 @@ func (q *Query) isVersion1() bool { return q.MethodVersion == 1 }
 // qualifiers and context cancer type, and whether it stores words by index.
 func (q *Query) hasVersion4Layout() bool { return q.MethodVersion >= 4 }
 
+// hasDrugs reports whether q records Drugs.
+func (q *Query) hasDrugs() bool { return q.hasVersion4Layout() && q.Profile.TherapyLevel != "" }
+
 // Profile is the recorded form of a profile.Profile.
 type Profile struct {
 	CancerType     string      `json:"cancer_type"`
@@ -54,6 +59,9 @@ type Profile struct {
 	// Method versions before 4 ignore the remaining fields.
 	Qualifiers        []string `json:"qualifiers"`
 	ContextCancerType string   `json:"context_cancer_type"`
+	After             string   `json:"after"`
+	ECOG              string   `json:"ecog"`
+	TherapyLevel      string   `json:"therapy_level"`
 }
 
 // Biomarker is the recorded form of a profile.Biomarker.

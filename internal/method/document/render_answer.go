@@ -153,6 +153,9 @@ func (q *Query) appendProfile(buffer []byte) []byte {
 			buffer = AppendStringsMember(buffer, "qualifiers", p.Qualifiers)
 		}
 		buffer = AppendOptionalMember(buffer, "context_cancer_type", p.ContextCancerType)
+		buffer = AppendOptionalMember(buffer, "after", p.After)
+		buffer = AppendOptionalMember(buffer, "ecog", p.ECOG)
+		buffer = AppendOptionalMember(buffer, "therapy_level", p.TherapyLevel)
 	}
 	return append(buffer, '}')
 }

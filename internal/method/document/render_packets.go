@@ -18,7 +18,15 @@ func (q *Query) AppendPackets(buffer []byte, renderer Renderer) []byte {
 	buffer = appendTime(AppendKey(buffer, "created_at"), q.CreatedAt.Unix())
 	buffer = AppendStringMember(buffer, "closed_by", q.ClosedBy)
 	buffer = q.appendProfile(AppendKey(buffer, "profile"))
-	buffer = renderer.AppendGuidance(AppendStringsMember(buffer, "therapies", q.Therapies), q)
+	buffer = AppendStringsMember(buffer, "therapies", q.Therapies)
+	if q.hasDrugs() {
+		buffer = append(buffer, `,"drugs":[`...)
+		for _, names := range q.Drugs {
+			buffer = appendStrings(AppendSeparator(buffer), names)
+		}
+		buffer = append(buffer, ']')
+	}
+	buffer = renderer.AppendGuidance(buffer, q)
 	buffer = appendWarnings(AppendKey(buffer, "warnings"), q.Warnings)
 
 	buffer = append(buffer, `,"sites":[`...)

@@ -3,6 +3,7 @@ package document
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/varint"
@@ -67,7 +68,7 @@ func CountCombinations(packets []*evidence.Packet) (combinationCounts, courseCou
 	return combinationCounts, courseCounts
 }
 
-func appendRows(buffer []byte, rows []Row, formatNote func(*Row) string) []byte {
+func (q *Query) appendRows(buffer []byte, rows []Row, formatNote func(*Row) string) []byte {
 	buffer = append(buffer, '[')
 	for index := range rows {
 		row := &rows[index]
@@ -81,6 +82,9 @@ func appendRows(buffer []byte, rows []Row, formatNote func(*Row) string) []byte 
 			buffer = AppendInt(append(buffer, `,"rank":`...), index+1)
 		}
 		buffer = AppendRate(AppendKey(buffer, "combination_share"), row.CombinationShare)
+		if q.hasDrugs() {
+			buffer = AppendStringsMember(buffer, "drugs", q.Drugs[slices.Index(q.Therapies, row.Therapy)])
+		}
 		buffer = append(AppendOptionalMember(buffer, "note", formatNote(row)), '}')
 	}
 	return append(buffer, ']')

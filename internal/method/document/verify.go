@@ -68,6 +68,9 @@ func ParsePackets(packetsJSON []byte) (*Query, error) {
 	if len(d.Therapies) > MaxTherapyCount {
 		return nil, fmt.Errorf("%d therapies exceed the limit of %d", len(d.Therapies), MaxTherapyCount)
 	}
+	if d.hasDrugs() && len(d.Drugs) != len(d.Therapies) {
+		return nil, fmt.Errorf("drugs has %d items, expected %d", len(d.Drugs), len(d.Therapies))
+	}
 	packets := d.Packets
 	for index, entry := range d.SiteEntries {
 		if index > 0 && entry.Site <= d.SiteEntries[index-1].Site {

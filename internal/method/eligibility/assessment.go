@@ -23,6 +23,7 @@ const (
 	StandingOtherCancer        Standing = "other_cancer"         // treats other cancer types
 	StandingPrerequisiteNotMet Standing = "prerequisite_not_met" // the profile contradicts its prerequisites or its targets
 	StandingFailed             Standing = "failed"               // a prior therapy bars it
+	StandingUnlisted           Standing = "unlisted_regimens"    // is the remainder of a regimen list
 )
 
 // standingsByPrecedence orders the standings. A regimen has the last one that any of its drugs has.
@@ -69,12 +70,14 @@ func (a *Assessment) appendNote(sentence string) {
 func AssessTherapies(p profile.Profile, therapies []Therapy) []Assessment {
 	subject := newPatient(p, therapies)
 	assessments, evaluations := make([]Assessment, len(therapies)), make([][]evaluation, len(therapies))
-	for index, therapy := range therapies {
-		evaluations[index] = therapy.evaluateComponents(subject)
+	for index := range therapies {
+		evaluations[index] = therapies[index].evaluateComponents(subject)
 		assessments[index] = assessRegimen(evaluations[index])
 	}
 	shareRequirements(assessments, evaluations)
-	setContinuedPartners(assessments, evaluations, therapies)
+	if !p.IsRegimenLevel() { // a regimen has no partner outside its own row
+		setContinuedPartners(assessments, evaluations, therapies)
+	}
 	return assessments
 }
 
@@ -111,23 +114,25 @@ func shareRequirements(assessments []Assessment, evaluations [][]evaluation) {
 	}
 }
 
-// assessRegimen combines the assessments of a therapy's components. A failed backbone counts only if every component has failed.
+// assessRegimen combines the assessments of a therapy's components. A failed backbone is ignored beside a new drug that is no add-on.
 func assessRegimen(components []evaluation) Assessment {
-	if len(components) == 1 {
+	if components[0].therapy.IsRemainder {
+		return Assessment{Standing: StandingUnlisted, Note: remainderNote}
+	} else if len(components) == 1 {
 		return components[0].assessComponent()
 	}
-	var parts []Assessment
+	parts, hasActiveDrug := make([]Assessment, 0, len(components)), false
 	for index := range components {
-		part := components[index].assessComponent()
+		part := components[index].assessPart()
 		if part.Note != "" {
-			part.Note = components[index].members[0].Name + ": " + part.Note
+			part.Note = components[index].getName() + ": " + part.Note
 		}
 		if part.Standing != StandingFailed || !part.IsBackbone {
-			parts = append(parts, part)
+			parts, hasActiveDrug = append(parts, part), hasActiveDrug || !components[index].isAddOn()
 		}
 	}
-	if len(parts) == 0 {
-		return Assessment{Standing: StandingFailed, Note: failedNote}
+	if len(parts) < len(components) && !hasActiveDrug {
+		return Assessment{Standing: StandingFailed, Note: "Its main drugs have already failed for this patient."}
 	}
 	regimen := slices.MaxFunc(parts, func(a, b Assessment) int {
 		return slices.Index(standingsByPrecedence, a.Standing) - slices.Index(standingsByPrecedence, b.Standing)

@@ -54,19 +54,24 @@ func loadAssessmentCases(t testing.TB) (cases []assessmentCase) {
 	return cases
 }
 
+func formatAssessment(assessment eligibility.Assessment) string {
+	text := string(assessment.Standing)
+	if assessment.RequiredFor != "" {
+		text += ",required"
+	}
+	if assessment.UnconfirmedFinding != "" {
+		text += ",unconfirmed"
+	}
+	if assessment.IsAddOn {
+		text += ",add_on"
+	}
+	return text
+}
+
 func TestAssessments(t *testing.T) {
 	for _, test := range loadAssessmentCases(t) {
 		for index, assessment := range eligibility.AssessTherapies(test.profile, test.network.Therapies) {
-			name, actual := test.network.Therapies[index].Name, string(assessment.Standing)
-			if assessment.RequiredFor != "" {
-				actual += ",required"
-			}
-			if assessment.UnconfirmedFinding != "" {
-				actual += ",unconfirmed"
-			}
-			if assessment.IsAddOn {
-				actual += ",add_on"
-			}
+			name, actual := test.network.Therapies[index].Name, formatAssessment(assessment)
 			if expected, isListed := test.expectedByTherapy[name]; isListed && actual != expected {
 				t.Errorf("%s: %s is %s, expected %s; note %q", test.text, name, actual, expected, assessment.Note)
 			}

@@ -13,6 +13,8 @@ import (
 type component struct {
 	// members has the drug itself. For a class, that stands for the drugs that no rule names, and the named ones follow.
 	members []drug.Drug
+	// isSlot marks the interchangeable drugs of a regimen list's row, which are all named.
+	isSlot bool
 	// targetGenes are those that the therapies file gives, with each family replaced by its members.
 	targetGenes []string
 
@@ -32,9 +34,21 @@ func (c *component) getAllMembers() memberSet { return 1<<len(c.members) - 1 }
 
 func (c *component) isClass() bool { return c.members[0].IsUnspecified() }
 
-// joinMemberNames returns "" if members has the first one, because it is then no proper part of a class.
+// getName returns the drug, or the classes of several.
+func (c *component) getName() string {
+	if !c.isSlot || len(c.members) == 1 {
+		return c.members[0].Name
+	}
+	var classes []string
+	for _, member := range c.members {
+		classes = append(classes, member.Class)
+	}
+	return joinAlternatives(slices.Compact(classes))
+}
+
+// joinMemberNames returns "" unless members is a proper part of the component. The first member of a class stands for most of it.
 func (c *component) joinMemberNames(members memberSet) string {
-	if members&1 != 0 {
+	if members == c.getAllMembers() || c.isClass() && members&1 != 0 {
 		return ""
 	}
 	var names []string
@@ -77,13 +91,23 @@ func newComponent(d drug.Drug) component {
 			}
 		}
 	}
+	c.bindBuiltinRules()
+	return c
+}
+
+// bindBuiltinRules lets the members without any use be given anywhere.
+func (c *component) bindBuiltinRules() {
+	file := loadRules()
 	c.uses, c.negativePredictors, c.resistances = c.bindRules(file.Uses), c.bindRules(file.NegativePredictors), c.bindRules(file.Resistances)
 	c.orders, c.backbones, c.combinations = c.bindRules(file.Orders), c.bindRules(file.Backbones), c.bindRules(file.Combinations)
 	c.requiredResults = c.bindRules(file.RequiredResults)
-	if len(c.uses) == 0 {
-		c.uses = []boundRule{{&rule{}, c.getAllMembers()}}
+	withoutUse := c.getAllMembers()
+	for _, use := range c.uses {
+		withoutUse &^= use.covered
 	}
-	return c
+	if len(c.uses) == 0 || c.isSlot && withoutUse != 0 {
+		c.uses = slices.Clip(append(c.uses, boundRule{&rule{}, withoutUse}))
+	}
 }
 
 // bindRules returns those of rules that cover a member. The result has no spare capacity, so an append copies it.
@@ -104,6 +128,9 @@ func (c *component) bindRules(rules []*rule) (bound []boundRule) {
 
 // listDrugs returns the drugs and classes that the name of t spells. An unknown name is a class of its own.
 func (t Therapy) listDrugs() []drug.Drug {
+	if t.regimen != nil {
+		return t.loadRegimenRules().drugs
+	}
 	name := t.GetOriginalName()
 	if drugs := drug.ListTherapyDrugs(name); len(drugs) > 0 {
 		return drugs
@@ -114,6 +141,9 @@ func (t Therapy) listDrugs() []drug.Drug {
 // listComponents returns the components of t, with the built-in rules and those of its line. In a regimen, the line's target genes
 // and prerequisites belong to the first drug that is not given everywhere, as to cetuximab beside FOLFIRI.
 func (t Therapy) listComponents() (components []component) {
+	if t.regimen != nil {
+		return t.loadRegimenRules().components
+	}
 	for _, d := range t.listDrugs() {
 		components = append(components, getBuiltinComponent(d))
 	}
@@ -152,7 +182,8 @@ func (c *component) addTargetGenes(t Therapy) {
 	c.targetGenes = targets.appendGenes(nil)
 	targets = slices.DeleteFunc(targets, func(target ruleFinding) bool {
 		return slices.ContainsFunc(c.uses, func(use boundRule) bool {
-			return len(use.CancerTypes) == 0 && slices.ContainsFunc(use.Findings, func(f ruleFinding) bool { return f.Gene == target.Gene })
+			isSufficient := c.isSlot || len(use.CancerTypes) == 0
+			return isSufficient && slices.ContainsFunc(use.Findings, func(f ruleFinding) bool { return f.Gene == target.Gene })
 		})
 	})
 	if len(targets) > 0 {

@@ -17,7 +17,7 @@ const failedNote = "It has already failed for this patient."
 // evaluation is a component of therapy with only the uses that the patient's cancer type allows.
 type evaluation struct {
 	component
-	therapy Therapy
+	therapy *Therapy
 	patient *patient
 	// selected holds the members with a use for one of the patient's findings, and standard those with a use that needs no finding.
 	// majority and withoutRow hold those of the uses with NeedsMajority and NeedsOwnRow, which count as neither.
@@ -25,11 +25,13 @@ type evaluation struct {
 	// target is the finding of a use in selected. isPreferred reports whether that use is preferred, which it is if any is.
 	target      profile.Biomarker
 	isPreferred bool
+	// isFirstChoice reports that a finding of the patient is certainly that of a use with IsFirstChoice.
+	isFirstChoice bool
 	// isImplied reports that a use is for the finding that the cancer type implies. Its members are in standard.
 	isImplied bool
 }
 
-func (t Therapy) evaluateComponents(p *patient) []evaluation {
+func (t *Therapy) evaluateComponents(p *patient) []evaluation {
 	components := t.listComponents()
 	evaluations := make([]evaluation, len(components))
 	for index, c := range components {
@@ -95,6 +97,7 @@ func (e *evaluation) addUse(use boundRule) {
 			e.target, e.isPreferred = target, use.IsPreferred
 		}
 		e.selected |= use.covered
+		e.isFirstChoice = e.isFirstChoice || use.IsFirstChoice && use.namesFinding(target)
 	}
 	if implied := e.patient.implied; implied != nil && use.namesFinding(implied.Findings[0].Biomarker) {
 		e.standard, e.isImplied = e.standard|use.covered, true
@@ -137,7 +140,18 @@ func (e *evaluation) assessComponent() (assessment Assessment) {
 		e.setUnstatedFinding(&assessment)
 		e.setCombination(&assessment, available)
 	}
-	assessment.IsBackbone = slices.ContainsFunc(e.backbones, func(r boundRule) bool { return e.isContinuedBeside(e.therapy, r) })
+	assessment.IsBackbone = slices.ContainsFunc(e.backbones, func(r boundRule) bool { return e.isContinuedBeside(*e.therapy, r) })
+	return assessment
+}
+
+// assessPart is assessComponent for one of several components. A backbone is not continued against a negative predictor.
+func (e *evaluation) assessPart() Assessment {
+	assessment := e.assessComponent()
+	if assessment.Standing == StandingFailed && assessment.IsBackbone {
+		if predicted, note := e.findPredictedMembers(e.getAllMembers()); predicted == e.getAllMembers() {
+			return Assessment{Standing: StandingNegativePredictor, Note: note}
+		}
+	}
 	return assessment
 }
 
@@ -150,7 +164,8 @@ func (e *evaluation) isContinuedBeside(partner Therapy, backbone boundRule) bool
 // The counted patients were selected by that result, whether or not their records have it.
 func (e *evaluation) findUnmetResult(available memberSet, isPresumed bool) (boundRule, bool) {
 	return findFirst(e.requiredResults, func(required boundRule) bool {
-		return required.IsPresumed == isPresumed && available&^required.covered == 0 && required.isUnmetBy(e.patient)
+		coversTherapy := available&^required.covered == 0 && e.isRowFor(required) && !e.therapy.hasPartner(required)
+		return required.IsPresumed == isPresumed && coversTherapy && required.isUnmetBy(e.patient)
 	})
 }
 
@@ -202,6 +217,10 @@ func (e *evaluation) findFailedMembers() (failed memberSet, names []string) {
 			}
 		}
 	}
+	// The results of a slot include those of its failed member.
+	if e.isSlot && failed&e.getIndicatedMembers() != 0 {
+		failed = e.getAllMembers()
+	}
 	return failed, names
 }
 
@@ -222,15 +241,17 @@ func (e *evaluation) sharesClass(member drug.Drug, classes []string) bool {
 }
 
 func (e *evaluation) describeFailure() string {
-	own, failedDrugs := e.members[0], e.patient.failedDrugs
-	prior, isSameClass := findFirst(failedDrugs, func(d drug.Drug) bool { return d.Class == own.Class })
+	failedDrugs := e.patient.failedDrugs
+	prior, isSameClass := findFirst(failedDrugs, func(d drug.Drug) bool {
+		return slices.ContainsFunc(e.members, func(member drug.Drug) bool { return d.Class == member.Class })
+	})
 	hasSuccessors := slices.ContainsFunc(e.orders, func(order boundRule) bool { return e.findSuccessors(order) != 0 })
 	switch {
 	case !isSameClass:
 		return "A drug with the same target has already failed for this patient."
 	case prior.IsUnspecified() && hasSuccessors:
 		return "Its class has already failed for this patient. Name the drug, because another one can follow some of them."
-	case e.isClass() || slices.Contains(failedDrugs, own):
+	case e.isClass() || slices.ContainsFunc(failedDrugs, func(d drug.Drug) bool { return slices.Contains(e.members, d) }):
 		return failedNote
 	}
 	return "Its class has already failed for this patient."
@@ -270,11 +291,12 @@ func (e *evaluation) findPredictedMembers(candidates memberSet) (predicted membe
 // isInForce reports whether the negative predictor applies, and neither a matched finding nor another drug of the therapy lifts it.
 func (e *evaluation) isInForce(predictor boundRule) bool {
 	isMatched := predictor.UnlessMatched && slices.ContainsFunc(e.patient.Biomarkers, predictor.namesFinding)
-	return predictor.appliesTo(e.patient) && !isMatched && !e.therapy.hasPartner(predictor)
+	isLifted := isMatched || e.therapy.hasPartner(predictor)
+	return predictor.appliesTo(e.patient) && e.isRowFor(predictor) && !isLifted
 }
 
 func (t Therapy) hasPartner(r boundRule) bool {
-	return slices.ContainsFunc(t.listDrugs(), func(d drug.Drug) bool { return namesDrug(r.Partners, d) })
+	return len(r.Partners) > 0 && slices.ContainsFunc(t.listDrugs(), func(d drug.Drug) bool { return namesDrug(r.Partners, d) })
 }
 
 // setRequirement names the available members of a class, and requires the component if they follow a failed drug
@@ -287,12 +309,17 @@ func (e *evaluation) setRequirement(assessment *Assessment, available memberSet,
 	if !isTargeted && e.isPreferred {
 		assessment.appendNote(fmt.Sprintf("It is given for %s, which is not matched.", e.target))
 	}
+	if isTargeted && e.isSlot {
+		e.setSlotRequirement(assessment, len(failedNames) > 0)
+	}
 	if !assessment.Standing.IsRankable() || len(failedNames) == 0 && !isTargeted {
 		return
 	}
 	switch names, priors := e.joinMemberNames(available), strings.Join(failedNames, " and "); {
 	case priors != "" && names != "":
 		assessment.appendNote(fmt.Sprintf("Of this class, only %s can follow %s. Its results also include its other drugs.", names, priors))
+	case priors != "" && slices.Contains(failedNames, e.patient.After):
+		assessment.appendNote(fmt.Sprintf("It can follow %s.", priors))
 	case priors != "":
 		assessment.appendNote(fmt.Sprintf("It can follow %s. Its results also include patients without that history.", priors))
 	case names != "":

@@ -58,17 +58,25 @@ func ListDecisiveFindings(p profile.Profile) []profile.Biomarker {
 	})
 }
 
-func (p *patient) isPretreated() bool { return p.Line > 1 || len(p.PriorTherapies) > 0 }
+func (p *patient) isPretreated() bool {
+	return p.Line > 1 || p.After != "" || len(p.PriorTherapies) > 0
+}
 
 // statesAnyGene reports whether p has a finding, normal or not, in one of genes.
 func (p *patient) statesAnyGene(genes []string) bool {
 	return slices.ContainsFunc(p.findings, func(b profile.Biomarker) bool { return overlapsAnyGene(b, genes) })
 }
 
-// listPriorDrugs returns the drugs and classes that the prior therapies and the qualifiers of p name.
+// listPriorDrugs returns the drugs and classes that the prior therapies, After and the qualifiers of p name.
 // The canonical prior therapies can list a drug beside its class, which then stands only for that drug.
 func listPriorDrugs(p profile.Profile, therapies []Therapy) []drug.Drug {
+	if len(therapies) > 0 && therapies[0].regimen != nil {
+		therapies = therapies[0].NetworkTherapies
+	}
 	var named []drug.Drug
+	if p.After != "" {
+		named = append(named, drug.FindListedDrugs(p.After)...)
+	}
 	for _, name := range p.PriorTherapies {
 		named = append(named, findDrugs(name, therapies)...)
 	}

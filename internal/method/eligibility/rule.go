@@ -28,6 +28,7 @@ type rule struct {
 	WaivedPrerequisites findingSet `toml:"waived_prerequisites"`
 	IncludesWiderTypes  bool       `toml:"includes_wider_types"`
 	IsPreferred         bool       `toml:"is_preferred"`
+	IsFirstChoice       bool       `toml:"is_first_choice"`
 	IsAddOn             bool       `toml:"is_add_on"`
 	IsForLaterLines     bool       `toml:"is_for_later_lines"`
 	NeedsMajority       bool       `toml:"needs_majority"`

@@ -21,6 +21,7 @@ var rulesText string
 // ruleFile is the content of rules.toml. docs/clinical-rules.md describes its keys.
 type ruleFile struct {
 	UnrelatedClasses  []string            `toml:"unrelated_classes"`
+	DefiningClasses   []string            `toml:"defining_classes"`
 	OpenedSources     map[string]string   `toml:"opened_sources"`
 	RecalledSources   map[string]string   `toml:"recalled_sources"`
 	Groups            map[string][]string `toml:"groups"`

@@ -37,14 +37,15 @@ type Therapy struct {
 	FormerName string `json:"-"`
 
 	// Slots is nil except in a row of a regimen list, whose courses have a drug of each slot.
-	// SlotTargetGenes divides TargetGenes among them.
-	Slots           [][]drug.Drug `json:"-"`
-	SlotTargetGenes [][]string    `json:"-"`
+	Slots   [][]drug.Drug `json:"-"`
+	regimen *regimenRules
 	// IsRemainder is set only in the row OtherName of a regimen list.
 	IsRemainder bool `json:"-"`
 
 	// Vocabulary is set by NewDefinition. Without it, the rules know only the built-in cancer types.
 	Vocabulary *vocabulary.Vocabulary
+	// NetworkTherapies lets the rows of a regimen list resolve the prior therapies that only the network's therapies file names.
+	NetworkTherapies []Therapy `json:"-"`
 }
 
 // Indication holds a network's own rules for a therapy. They replace its built-in uses and resistances, and are not part of the digest.

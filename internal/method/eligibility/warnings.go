@@ -35,14 +35,21 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 		return !b.IsAlteration() || profile.MarkerVariants[b.Gene] != nil || b.Gene == "CD274"
 	})
 	unselecting := slices.Clone(subject.findings)
-	for _, therapy := range therapies {
+	for index := range therapies {
+		therapy := &therapies[index]
+		isRanked := slices.Contains(rankedNames, therapy.Name)
 		addWarning := func(code, gene, format string, arguments ...any) {
+			// Many rows of a regimen list share a drug or a target, so the first unranked one stands for all.
+			isSimilar := func(other profile.Warning) bool { return other.Code == code && other.Gene == gene }
+			if therapy.regimen != nil && !isRanked && slices.ContainsFunc(warnings, isSimilar) {
+				return
+			}
 			warning := profile.Warning{Code: code, Therapy: therapy.Name, Gene: gene, Message: fmt.Sprintf(format, arguments...)}
 			if !slices.Contains(warnings, warning) {
 				warnings = append(warnings, warning)
 			}
 		}
-		components, isRanked := therapy.evaluateComponents(subject), slices.Contains(rankedNames, therapy.Name)
+		components := therapy.evaluateComponents(subject)
 		for index := range components {
 			e := &components[index]
 			e.reportUnmatchedTargets(addWarning, isRanked)
@@ -144,7 +151,11 @@ func (e *evaluation) reportResistance(addWarning warningSink) {
 			return isListed && r.appliesTo(e.patient)
 		}
 		if slices.ContainsFunc(e.resistances, causesResistance) {
-			addWarning(WarningResistanceVariant, finding.Gene, "%s is a known cause of resistance to some or all %s drugs.", finding, e.therapy.Name)
+			drugs := "some or all " + e.therapy.Name + " drugs"
+			if e.isSlot {
+				drugs = e.getName()
+			}
+			addWarning(WarningResistanceVariant, finding.Gene, "%s is a known cause of resistance to %s.", finding, drugs)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -69,6 +70,11 @@ var loadQualifierTables = sync.OnceValue(func() qualifierTables {
 	for _, term := range [...]string{otherDiagnosisTerm, otherFindingTerm, substageTerm, laterLineTerm, scoreTerm, fractionTerm, copyNumberTerm, noMutationTerm} {
 		tables.terms[term] = true
 	}
+	for _, dimension := range [...]profile.Dimension{profile.DimensionLine, profile.DimensionECOG} {
+		for _, value := range profile.Dimensions[dimension].Values {
+			tables.terms[dimension.FormatQualifier(value)] = true
+		}
+	}
 	return tables
 })
 
@@ -95,6 +101,9 @@ func ListQualifiers(v *vocabulary.Vocabulary, input, canonical profile.Profile) 
 	}
 	if input.Stage != canonical.Stage && hasSubstage(input.Stage) {
 		terms = append(terms, substageTerm)
+	}
+	if input.Line > 0 && canonical.After != "" {
+		terms = append(terms, profile.DimensionLine.FormatQualifier(strconv.Itoa(min(input.Line, profile.MaxLine))))
 	}
 	if input.Line > profile.MaxLine {
 		terms = append(terms, laterLineTerm)

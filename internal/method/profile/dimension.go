@@ -3,6 +3,7 @@ package profile
 import (
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // Dimension identifies a field of a profile that has one value and reaches the sites. The empty value
@@ -21,6 +22,9 @@ const (
 	// firstNamedDimension and the later ones are "name=value" fields of a key, and need network version 4.
 	firstNamedDimension = DimensionAfter
 )
+
+// NamedDimensionNetworkVersion is the first network version with After, ECOG and TherapyLevel.
+const NamedDimensionNetworkVersion = 4
 
 // The values of Profile.TherapyLevel. The canonical form of LevelClass is empty.
 const (
@@ -138,4 +142,15 @@ func GetECOGValue(score int) string {
 		return ECOGLow
 	}
 	return ECOGHigh
+}
+
+// FormatQualifier returns the term of Profile.Qualifiers for a value that is stated and not matched.
+func (d Dimension) FormatQualifier(value string) string { return strings.ToLower(d.FormatValue(value)) }
+
+// FormatValue returns the canonical value for display.
+func (d Dimension) FormatValue(value string) string {
+	if d == DimensionLine && value == strconv.Itoa(MaxLine) {
+		value += " or later"
+	}
+	return Dimensions[d].Prefix + value
 }

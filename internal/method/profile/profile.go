@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/method/drug"
 )
 
 // Limits of a profile.
@@ -43,8 +45,16 @@ func (p Profile) GetPatientCancerType() string { return cmp.Or(p.ContextCancerTy
 // ListNotMatched returns every statement of the canonical profile p that selects no patients. Saved answers depend on its result.
 func (p Profile) ListNotMatched() []string {
 	statements := slices.Clone(p.Qualifiers)
+	var matchedNames []string
+	if p.After != "" {
+		for _, earlier := range drug.FindListedDrugs(p.After) {
+			matchedNames = earlier.AppendAfterValues(matchedNames)
+		}
+	}
 	for _, name := range p.PriorTherapies {
-		statements = append(statements, "prior therapy: "+name)
+		if !slices.Contains(matchedNames, name) {
+			statements = append(statements, "prior therapy: "+name)
+		}
 	}
 	for _, finding := range p.Context {
 		statements = append(statements, "context: "+finding.String())
@@ -77,10 +87,8 @@ func (p Profile) String() string {
 		parts = append(parts, biomarker.String())
 	}
 	for dimension := range DimensionCount {
-		if dimension == DimensionLine && p.Line >= MaxLine {
-			parts = append(parts, "line 3 or later")
-		} else if value := p.GetValue(dimension); value != "" {
-			parts = append(parts, Dimensions[dimension].Prefix+value)
+		if value := p.GetValue(dimension); value != "" {
+			parts = append(parts, dimension.FormatValue(value))
 		}
 	}
 	if p.Endpoint.Index() != 0 {

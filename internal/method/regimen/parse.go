@@ -262,8 +262,7 @@ func (f *file) parseRegimen(text string) (row eligibility.Therapy, optional []dr
 	if !isNamed {
 		name = strings.Join(requiredTerms, " + ")
 	}
-	row.Name = strings.TrimSpace(name)
-	f.setTargetGenes(&row)
+	row = eligibility.NewRegimen(strings.TrimSpace(name), row.Slots, f.listTargetGenes(row.Slots))
 	return row, optional, checkRow(row)
 }
 
@@ -281,17 +280,18 @@ func checkRow(row eligibility.Therapy) error {
 	return nil
 }
 
-func (f *file) setTargetGenes(row *eligibility.Therapy) {
-	row.SlotTargetGenes = make([][]string, len(row.Slots))
-	for index, slot := range row.Slots {
+// listTargetGenes returns the sorted target genes of each of slots.
+func (f *file) listTargetGenes(slots [][]drug.Drug) [][]string {
+	genes := make([][]string, len(slots))
+	for index, slot := range slots {
 		for gene, names := range f.Targets {
 			if slices.ContainsFunc(slot, func(d drug.Drug) bool { return slices.Contains(names, d.Name) }) {
-				row.SlotTargetGenes[index] = append(row.SlotTargetGenes[index], gene)
+				genes[index] = append(genes[index], gene)
 			}
 		}
-		slices.Sort(row.SlotTargetGenes[index])
+		slices.Sort(genes[index])
 	}
-	row.TargetGenes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(row.SlotTargetGenes...))))
+	return genes
 }
 
 // resolveDrugs returns the anticancer drugs of names, each of which is a group or a drug.

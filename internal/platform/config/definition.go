@@ -15,15 +15,18 @@ import (
 // NetworkFileName is the name that generated network files have.
 const NetworkFileName = "network.toml"
 
-// DefinitionFileNames are the names of the copies of TherapiesFile, OncoTreeFile
-// and GeneAliasesFile beside a generated network file.
-var DefinitionFileNames = [...]string{"therapies.txt", "oncotree.json", "gene-aliases.csv"}
+// DefinitionFileNames are the names of the copies of TherapiesFile, OncoTreeFile,
+// GeneAliasesFile and RegimensFile beside a generated network file.
+var DefinitionFileNames = [...]string{"therapies.txt", "oncotree.json", "gene-aliases.csv", "regimens.toml"}
 
-// GeneAliasesIndex is the index of the gene aliases in DefinitionFileNames.
-const GeneAliasesIndex = 2
+// Indexes in DefinitionFileNames.
+const (
+	GeneAliasesIndex = 2
+	RegimensIndex    = definition.RegimensIndex
+)
 
 func (n *Network) getDefinitionPaths() []*string {
-	return []*string{&n.TherapiesFile, &n.OncoTreeFile, &n.GeneAliasesFile}
+	return []*string{&n.TherapiesFile, &n.OncoTreeFile, &n.GeneAliasesFile, &n.RegimensFile}
 }
 
 // findDefinitionFiles sets each empty definition path whose standard file exists in directory.
@@ -108,5 +111,5 @@ func (n *Network) Definition() (*definition.Definition, error) {
 
 // ParseDefinition returns the definition of files. Its errors cite the network's file names.
 func (n *Network) ParseDefinition(files DefinitionFiles) (*definition.Definition, error) {
-	return definition.Parse(files, [...]string{n.TherapiesFile, n.OncoTreeFile, n.GeneAliasesFile}, cmp.Or(n.DefaultEndpoint, profile.EndpointResponse))
+	return definition.Parse(files, [...]string{n.TherapiesFile, n.OncoTreeFile, n.GeneAliasesFile, n.RegimensFile}, cmp.Or(n.DefaultEndpoint, profile.EndpointResponse))
 }

@@ -28,6 +28,8 @@ type Network struct {
 	TherapiesFile   string `toml:"therapies_file,omitempty"`
 	OncoTreeFile    string `toml:"oncotree_file,omitempty"`
 	GeneAliasesFile string `toml:"gene_aliases_file,omitempty"`
+	// RegimensFile changes the built-in regimen lists.
+	RegimensFile string `toml:"regimens_file,omitempty"`
 	// DefaultEndpoint applies to a profile without an endpoint. Empty means response.
 	DefaultEndpoint profile.Endpoint `toml:"default_endpoint,omitempty"`
 	Regions         []Region         `toml:"regions,omitempty"`

@@ -42,6 +42,10 @@ func ReadFiles(network *config.Network) (*Loaded, error) {
 	if err != nil {
 		return nil, err
 	}
+	if network.RegimensFile != "" && network.NetworkVersion < profile.NamedDimensionNetworkVersion {
+		return nil, fmt.Errorf("regimens_file %q needs network version %d; run network raise-version first",
+			network.RegimensFile, profile.NamedDimensionNetworkVersion)
+	}
 	if aliasCSV := &files[config.GeneAliasesIndex]; *aliasCSV != nil {
 		if *aliasCSV, err = vocabulary.MarkNewSymbols(*aliasCSV); err != nil {
 			return nil, fmt.Errorf("gene_aliases_file %q: %w", network.GeneAliasesFile, err)
@@ -64,7 +68,12 @@ func encodeFiles(network *config.Network, files config.DefinitionFiles) (*Loaded
 	if err != nil {
 		return nil, err
 	}
-	loaded, data := NewLoaded(definition), wire.Marshal(files)
+	// Without a regimens file, the encoding and the key are those of network version 3.
+	storedFiles := files[:]
+	if definition.OwnRegimens == nil {
+		storedFiles = files[:config.RegimensIndex]
+	}
+	loaded, data := NewLoaded(definition), wire.Marshal(storedFiles)
 	hash := sha256.Sum256(data)
 	copy(loaded.Key.FilesHash[:], hash[:])
 	if loaded.Encoded = s2.EncodeBest(nil, data); len(loaded.Encoded) > wire.MaxRegisterDataBytes {

@@ -63,7 +63,7 @@ func Start(ctx context.Context, options Options, start StartOptions) (*Cluster, 
 	if err != nil {
 		return nil, err
 	}
-	for _, path := range []*string{&options.CasesDir, &options.TherapiesFile, &options.OncoTreeFile, &options.GeneAliasesFile} {
+	for _, path := range []*string{&options.CasesDir, &options.TherapiesFile, &options.OncoTreeFile, &options.GeneAliasesFile, &options.RegimensFile} {
 		if *path != "" {
 			if *path, err = filepath.Abs(*path); err != nil {
 				return nil, err

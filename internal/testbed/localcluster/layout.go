@@ -94,6 +94,7 @@ func (p *plan) create(directory string) error {
 	}
 	source := config.Network{
 		TherapiesFile: p.Options.TherapiesFile, OncoTreeFile: p.Options.OncoTreeFile, GeneAliasesFile: p.Options.GeneAliasesFile,
+		RegimensFile: p.Options.RegimensFile,
 	}
 	if err := source.CopyDefinitionFiles(directory); err != nil {
 		return err
@@ -180,6 +181,7 @@ func (p *plan) buildNetwork() *config.Network {
 	network := &config.Network{
 		Version: config.FormatVersion, Name: networkName,
 		TherapiesFile: p.Options.TherapiesFile, OncoTreeFile: p.Options.OncoTreeFile, GeneAliasesFile: p.Options.GeneAliasesFile,
+		RegimensFile: p.Options.RegimensFile,
 	}
 	network.UseCopiedDefinitionFiles()
 	for _, region := range p.Regions {

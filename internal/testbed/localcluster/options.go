@@ -30,6 +30,7 @@ type Topology struct {
 	TherapiesFile   string `json:"therapies"`
 	OncoTreeFile    string `json:"oncotree"`
 	GeneAliasesFile string `json:"gene-aliases"`
+	RegimensFile    string `json:"regimens"`
 }
 
 // Options describes a cluster. The fields outside Topology can change on a resume.

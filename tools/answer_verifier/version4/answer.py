@@ -28,6 +28,8 @@ def build_row_members(decision: Decision, row: Row, position: int) -> JsonObject
     else:
         members["rank"] = position if row.tier == 2 else 1
     members["combination_share"] = round_to_step(t.combined / max(t.exact, 1), 10)
+    if t.drugs is not None:
+        members["drugs"] = t.drugs
     if note := join_texts([t.note, describe_foreign_row(decision, t), describe_combination(decision, t)]):
         members["note"] = note
     return members

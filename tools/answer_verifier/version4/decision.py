@@ -17,6 +17,7 @@ class Therapy:
 
     index: int
     name: str
+    drugs: list[str] | None
     standing: str
     note: str
     required_for: str
@@ -38,6 +39,7 @@ def read_therapy(document: JsonObject, fit: Fit, t: int) -> Therapy:
     return Therapy(
         index=t,
         name=document["therapies"][t],
+        drugs=document["drugs"][t] if "therapy_level" in document["profile"] else None,
         standing=document["standings"][t],
         note=document["therapy_notes"][t],
         required_for=assessment.get("required_for", ""),

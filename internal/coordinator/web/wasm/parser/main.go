@@ -73,7 +73,7 @@ func main() {
 	debug.SetGCPercent(400) // the collector shares the only thread, and the heap grows quickly while the vocabulary is built
 	bridge.Serve(map[string]bridge.Function{
 		"setDefinition": bridge.NewFunction(func(request definitionRequest) (bool, error) {
-			parsed, err := definition.Parse(request.Files, [3]string{}, request.DefaultEndpoint)
+			parsed, err := definition.Parse(request.Files, definition.Paths{}, request.DefaultEndpoint)
 			if err == nil {
 				parser.Definition = parsed
 			}

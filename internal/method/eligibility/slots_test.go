@@ -1,0 +1,84 @@
+package eligibility_test
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestRegimenAssessments(t *testing.T) {
+	network := definition.DefaultDefinition()
+	for line := range strings.Lines(string(require.Value(os.ReadFile("testdata/regimens.txt")))) {
+		text, expectations, isCase := strings.Cut(strings.TrimRight(line, "\n"), " => ")
+		if !isCase || line[0] == '#' {
+			continue
+		}
+		fields := strings.Split(text, "|")
+		input := profile.Profile{CancerType: fields[0], After: fields[2], TherapyLevel: profile.LevelRegimen}
+		if strings.TrimSpace(fields[1]) != "" {
+			input.Biomarkers = []profile.Biomarker{{Gene: fields[1]}}
+		}
+		if strings.TrimSpace(fields[3]) != "" {
+			input.PriorTherapies = strings.Split(fields[3], ";")
+		}
+		canonical, err := network.NormalizeProfile(input, nil)
+		if err != nil {
+			t.Fatalf("%s: %v", text, err)
+		}
+		rows := network.ListAssessedRows(canonical)
+		assessments := eligibility.AssessTherapies(canonical, rows)
+		for expectation := range strings.SplitSeq(expectations, "; ") {
+			name, expected, _ := strings.Cut(expectation, " = ")
+			index := slices.IndexFunc(rows, func(row eligibility.Therapy) bool { return row.Name == name })
+			if index < 0 {
+				t.Errorf("%s: the list has no row %q", text, name)
+			} else if actual := formatAssessment(assessments[index]); actual != expected {
+				t.Errorf("%s: %s is %s, expected %s; note %q", text, name, actual, expected, assessments[index].Note)
+			}
+		}
+		checkFailuresSurviveBroadening(t, network, canonical, assessments)
+	}
+}
+
+func checkFailuresSurviveBroadening(t *testing.T, network *definition.Definition, exact profile.Profile, assessments []eligibility.Assessment) {
+	t.Helper()
+	for _, step := range network.ListRelaxations(exact) {
+		broader := require.Value(network.NormalizeProfile(step.Profile, nil))
+		if !broader.Equal(step.Profile) {
+			t.Errorf("%s: step %s is %+v, and its canonical form is %+v", exact, step.Name, step.Profile, broader)
+		}
+		if network.FindRegimenList(broader.CancerType) != network.FindRegimenList(exact.CancerType) {
+			continue
+		}
+		rows := network.ListAssessedRows(broader)
+		for index, assessment := range eligibility.AssessTherapies(broader, rows) {
+			if assessments[index].Standing == eligibility.StandingFailed && assessment.Standing.IsRankable() {
+				t.Errorf("%s: step %s allows the failed %s", exact, step.Name, rows[index].Name)
+			}
+		}
+	}
+}
+
+func TestRenamedPriorTherapyBarsItsRegimens(t *testing.T) {
+	network := require.Value(definition.Parse(definition.Files{[]byte("platins formerly=platinum\ntaxane\n")}, definition.Paths{}, ""))
+	p := require.Value(network.NormalizeProfile(profile.Profile{CancerType: "PAAD", PriorTherapies: []string{"platins"}, TherapyLevel: "regimen"}, nil))
+	rows := network.ListAssessedRows(p)
+	if standing := eligibility.AssessTherapies(p, rows)[0].Standing; rows[0].Name != "FOLFIRINOX" || standing != eligibility.StandingFailed {
+		t.Errorf("%s is %s", rows[0].Name, standing)
+	}
+}
+
+func BenchmarkAssessRegimens(b *testing.B) {
+	p := profile.Profile{CancerType: "LUAD", Biomarkers: profile.SplitBiomarkers("EGFR:L858R TP53:R273H"), After: "erlotinib", TherapyLevel: profile.LevelRegimen}
+	rows := definition.DefaultDefinition().ListAssessedRows(p)
+	for b.Loop() {
+		eligibility.AssessTherapies(p, rows)
+		eligibility.FindWarnings(p, rows, []string{"osimertinib"})
+	}
+}
