@@ -29,7 +29,12 @@ func newVerifyCommand() *cobra.Command {
 	answerFile := command.Flags().String("answer", "", "`file` from get --json")
 	packetsFile := command.Flags().String("packets", "", "`file` from get --packets")
 	command.MarkFlagsRequiredTogether("answer", "packets")
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+	attest := addAttestFlags(command, connection)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		roots, err := attest.loadRoots()
+		if err != nil {
+			return err
+		}
 		var answerJSON, packetsJSON []byte
 		switch {
 		case (len(arguments) == 1) == (*answerFile != ""):
@@ -56,7 +61,10 @@ func newVerifyCommand() *cobra.Command {
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "verified: the packets of %d sites reproduce the answer of query %q byte for byte\n",
 			len(verified.Included), verified.QueryID)
-		return err
+		if err != nil || roots == nil {
+			return err
+		}
+		return attest.checkAttestations(command, verified, packetsJSON, roots)
 	}
 	return command
 }

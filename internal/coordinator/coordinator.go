@@ -63,7 +63,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		Name: runtime.Credentials.Identity().Name, Backend: backend, GetDefinitions: parts.mirror.GetDefinitions, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger, Metrics: runtime.Metrics,
 		GetOrFence: parts.entry.GetOrFence, IsOverloaded: parts.entry.IsOverloaded, WatchAvailability: parts.entry.WatchAvailability,
-		GetTime: storeClock.GetTime,
+		GetTime: storeClock.GetTime, CallCoordinator: parts.mesh.Call,
 		RecordFailure: func(failure *client.Timing) {
 			parts.entry.Timings.Record(false, func() *client.Timing { return failure })
 		},

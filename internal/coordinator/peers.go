@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"tolvera.example/oncopool/internal/coordinator/attestations"
 	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/coordinator/probe"
@@ -64,6 +65,7 @@ func (s *services) startPeerLink(ctx context.Context, peer transport.Peer, accep
 
 func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, error) {
 	var gene string
+	var poll attestations.Poll
 	var request probe.Request
 	var admission wire.AdmitRequest
 	var recall quota.SurrenderRequest
@@ -77,6 +79,8 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 		return s.limiter.SurrenderLease(recall), nil
 	case kind == wire.KindCheckFollowUpWorker && s.checkServing != nil:
 		return followup.IsSupported() && s.checkServing() == nil, nil
+	case kind == wire.KindPollAttestations && wire.Unmarshal(payload, &poll) == nil:
+		return s.attestationRelay.ServePoll(poll), nil
 	case kind == wire.KindFindGene && wire.Unmarshal(payload, &gene) == nil:
 		return s.relay.FindGene(gene), nil
 	case kind == wire.KindProbe && wire.Unmarshal(payload, &request) == nil:

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tolvera.example/oncopool/internal/coordinator/attestations"
 	"tolvera.example/oncopool/internal/coordinator/entry"
 	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/coordinator/probe"
@@ -25,13 +26,14 @@ import (
 
 // services is a coordinator without its HTTP API.
 type services struct {
-	endpoint    *transport.Endpoint
-	mirror      *roster.Mirror
-	relay       *relay.Relay
-	entry       *entry.Entry
-	mesh        *mesh.Node
-	prober      *probe.Prober
-	hadCatalogs atomic.Bool
+	endpoint         *transport.Endpoint
+	mirror           *roster.Mirror
+	relay            *relay.Relay
+	entry            *entry.Entry
+	mesh             *mesh.Node
+	prober           *probe.Prober
+	attestationRelay *attestations.Relay
+	hadCatalogs      atomic.Bool
 	// limiter serves wire.KindAdmitProfile and wire.KindSurrenderLease. It is set before setNetwork, or is nil.
 	limiter *quota.Limiter
 	// checkServing is the whole readiness check, with that of the API. It is set before servePeers, or is nil.
@@ -46,6 +48,7 @@ func startServices(ctx context.Context, store kv.Client, tuning config.RelayTuni
 	peers := listPeers(runtime.Network, heldRegions)
 	s := &services{endpoint: runtime.Endpoint, mirror: roster.NewMirror(store, runtime.Definition, runtime.Logger), wrapSiteHandler: runtime.WrapSiteHandler}
 	s.mesh = s.newMeshNode(ctx, tuning)
+	s.attestationRelay = attestations.NewRelay()
 	s.prober = &probe.Prober{Name: identity.Name, Mesh: s.mesh}
 	s.relay = relay.New(relay.Options{
 		Store: store, Definition: runtime.Definition, HeldRegions: heldRegions[identity.Region],
@@ -109,9 +112,10 @@ func (s *services) servePeers(ctx context.Context, listener net.Listener) error 
 			if s.wrapSiteHandler != nil {
 				handler = s.wrapSiteHandler(peer.Name, handler)
 			}
-			removeStream := handler.OnClose
+			removeStream, removeAttester := handler.OnClose, s.attestationRelay.AddSite(conn)
 			handler.OnClose = func(cause error) {
 				removeStream(cause)
+				removeAttester()
 				connections.remove(peer.Name)
 			}
 			return handler, nil

@@ -44,9 +44,10 @@ type site struct {
 	reconcileSignal  chan struct{}
 	holdSignal       chan struct{}
 	// heldAt is the start of the hold of first releases, or nil.
-	heldAt      atomic.Pointer[time.Time]
-	commitPacer commitPacer
-	ownsProcess bool
+	heldAt       atomic.Pointer[time.Time]
+	commitPacer  commitPacer
+	attestations attestationQueue
+	ownsProcess  bool
 	// view is the outcome of the last reconciliation.
 	view atomic.Pointer[siteView]
 	// loadedHead is the head of loaded, for the status, also while the site does not answer.
@@ -144,7 +145,7 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	}
 	s.streams = &streams{
 		endpoint: runtime.Endpoint, logger: runtime.Logger, changed: make(chan struct{}),
-		responder: &s.responder, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile,
+		responder: &s.responder, onAttach: s.recordEnrolmentID, onMismatch: s.requestReconcile, onCall: s.handleCall,
 	}
 	s.settingsRegister = newSettingsRegister(s.streams, versionStore.Secret)
 	options := ledger.Options{History: history, Journal: &auditedJournal{Journal: journal, auditLog: auditLog}, Register: newBudgetRegister(s.streams, versionStore.Secret), Now: time.Now}

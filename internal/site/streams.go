@@ -46,6 +46,7 @@ type streams struct {
 	onAttach  func()
 	// onMismatch reports that a coordinator's view of the registration differs from the site's.
 	onMismatch func()
+	onCall     func(ctx context.Context, call transport.Call, payload []byte)
 	// isOffRoster is set while the site has left or has published nothing.
 	isOffRoster atomic.Bool
 	// contactTime is the start of the last store call that succeeded, or nil.
@@ -124,6 +125,7 @@ func (s *streams) accept(ctx context.Context, opened *stream) (transport.Handler
 	}
 	go s.attach(ctx, opened)
 	handler := s.responder.newStreamHandler(streamWriter{opened.conn})
+	handler.OnCall = func(call transport.Call, payload []byte) { s.onCall(ctx, call, payload) }
 	handler.OnClose = func(error) {
 		s.update(func() { s.open = slices.DeleteFunc(s.open, func(other *stream) bool { return other == opened }) })
 	}

@@ -14,6 +14,8 @@ type defect struct {
 	bug               []patch
 	// faults are those of TestFaultSchedule. Without any, only the simulation runs.
 	faults string
+	// test is empty, or the only check of the defect: a test of package endtoend.
+	test string
 	// promise is the one that the checker must report as violated.
 	promise string
 }
@@ -111,4 +113,25 @@ var defects = []defect{
 		// The sites see, and log, one query for each profile.
 		bug: []patch{{"internal/coordinator/entry/query.go", "sha256.Sum256([]byte(q.ID))", "sha256.Sum256(q.Profile.AppendKey(nil))"}},
 	},
+	{
+		name: "forged-packet", test: "TestSitesAttestAnswers", promise: "attested",
+		// The packet is valid and keeps its release id, so the answer still follows from its packets.
+		bug: replaceFirstPacket(`evidence.Reply{State: evidence.Included, Packet: evidence.Packet{
+			EvidenceVersion: reply.Packet.EvidenceVersion, ReleaseID: reply.Packet.ReleaseID, PatientCount: reply.Packet.PatientCount,
+			Responders: reply.Packet.NonResponders, NonResponders: reply.Packet.Responders,
+		}}`),
+	},
+	{
+		name: "hidden-packet", test: "TestSitesAttestAnswers", promise: "attested",
+		bug: replaceFirstPacket("evidence.Reply{State: evidence.Abstained}"),
+	},
+}
+
+// replaceFirstPacket makes the entry record the expression replacement in place of the first site's packet.
+func replaceFirstPacket(replacement string) []patch {
+	const signature = "func (g *Gather) setReply(site *evidence.SiteResult, reply *evidence.Reply) {"
+	return []patch{{
+		"internal/method/gather/gather.go", signature,
+		signature + "\nif site == &g.inputs.Sites[0] && reply.State == evidence.Included { reply = &" + replacement + " }",
+	}}
 }

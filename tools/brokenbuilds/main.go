@@ -2,12 +2,13 @@
 // each one it runs them on a control build, which must pass, and on a broken build, which must
 // violate the expected promise. The builds use `go build -overlay`, so no source file changes.
 //
-//	go run ./tools/brokenbuilds [-only simulation|processes] [-- TEST_FLAG...]
+//	go run ./tools/brokenbuilds [-only simulation|processes] [-defect TEXT] [-- TEST_FLAG...]
 //
 // Run it in the repository's root. The test flags, such as -rate, go to TestFaultSchedule.
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -32,6 +33,7 @@ type checker func(ctx context.Context, current *defect, overlayPath string) ([]b
 
 func main() {
 	only := flag.String("only", "", "run only the `checker` simulation or processes")
+	namePart := flag.String("defect", "", "run only the defects whose name contains `text`")
 	flag.Parse()
 	if !slices.Contains([]string{"", "simulation", "processes"}, *only) {
 		flag.Usage()
@@ -49,10 +51,13 @@ func main() {
 		})
 	}
 	for _, current := range defects {
-		if *only != "simulation" && current.faults != "" {
+		if !strings.Contains(current.name, *namePart) {
+			continue
+		}
+		if *only != "simulation" && (current.faults != "" || current.test != "") {
 			startCheck(&current, "processes", slices.Concat(current.conditions, current.processConditions), runProcesses)
 		}
-		if *only != "processes" {
+		if *only != "processes" && current.test == "" {
 			startCheck(&current, "simulation", current.conditions, runSimulation)
 		}
 	}
@@ -84,7 +89,8 @@ func runProcesses(ctx context.Context, current *defect, overlayPath string) ([]b
 	if output, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlayPath, "-o", executable, "./cmd/oncopool").CombinedOutput(); err != nil {
 		return output, err
 	}
-	arguments := []string{"test", "./internal/testbed/endtoend", "-count=1", "-run", "^TestFaultSchedule$", "-executable", executable, "-faults", current.faults}
+	testName := cmp.Or(current.test, "TestFaultSchedule")
+	arguments := []string{"test", "./internal/testbed/endtoend", "-count=1", "-run", "^" + testName + "$", "-executable", executable, "-faults", current.faults}
 	return exec.CommandContext(ctx, "go", append(arguments, flag.Args()...)...).CombinedOutput()
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/attestations"
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/followup"
 	"tolvera.example/oncopool/internal/coordinator/quota"
@@ -52,6 +53,8 @@ type Options struct {
 	WatchAvailability func() context.Context
 	// GetTime is nil for time.Now, or returns a time on which the coordinators agree.
 	GetTime func() time.Time
+	// CallCoordinator reaches the relays of the sites that attest an answer.
+	CallCoordinator attestations.CallFunc
 	// RecordFailure takes the timing of a query that failed before it reached Backend.
 	RecordFailure func(*client.Timing)
 }
@@ -107,6 +110,7 @@ func NewHandler(ctx context.Context, options Options) (*Handler, error) {
 	s.registerQueryOperations()
 	s.registerViewOperation()
 	s.registerFollowUpOperation()
+	s.registerAttestationOperation()
 	s.registerConsultationOperations()
 	s.registerRecentOperation()
 	s.registerRowsOperation()

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/identity/attestation"
+	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/identity/pki"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/document"
+	"tolvera.example/oncopool/internal/platform/durable"
+	"tolvera.example/oncopool/internal/testbed/manifest"
+)
+
+// maxAttestationPollInterval limits the reads that the auditors' log gets while a site reads a long audit log.
+const maxAttestationPollInterval = 10 * time.Second
+
+// attestFlags selects the sites' statements with which `verify` compares an answer.
+type attestFlags struct {
+	connection                      *connectionFlags
+	shouldAskSites                  bool
+	inputFile, outputFile, rootFile string
+	timeout                         time.Duration
+}
+
+func addAttestFlags(command *cobra.Command, connection *connectionFlags) *attestFlags {
+	f, flags := &attestFlags{connection: connection}, command.Flags()
+	flags.BoolVar(&f.shouldAskSites, "attest", false, "also ask each site to confirm, with its signature, what it sent")
+	flags.DurationVar(&f.timeout, "attest-timeout", 10*time.Minute, "time after which a site that is still reading its log is unconfirmed")
+	flags.StringVar(&f.outputFile, "save-attestations", "", "with --attest, write the signed statements to this `file`")
+	flags.StringVar(&f.inputFile, "attestations", "", "check the statements in this `file` from --save-attestations, and ask no site")
+	flags.StringVar(&f.rootFile, "network-root", "", "`file` of the network's root certificate, ca.pem (default: --ca-file, or the cluster's)")
+	command.MarkFlagsMutuallyExclusive("attest", "attestations")
+	return f
+}
+
+// loadRoots returns nil if no statement is to be checked. The root never comes from a coordinator, whose honesty is in question.
+func (f *attestFlags) loadRoots() (*x509.CertPool, error) {
+	if f.outputFile != "" && !f.shouldAskSites {
+		return nil, errors.New("--save-attestations needs --attest")
+	}
+	if !f.shouldAskSites && f.inputFile == "" {
+		return nil, nil
+	}
+	if rootFile := cmp.Or(f.rootFile, f.connection.caFile); rootFile != "" {
+		return pki.LoadPool(rootFile)
+	}
+	if f.connection.clusterDirectory == "" {
+		return nil, errors.New("the sites' signatures need --network-root FILE; get ca.pem from the network's operator")
+	}
+	cluster, err := manifest.Read(f.connection.clusterDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return pki.LoadPool(cluster.CAFile)
+}
+
+// checkAttestations prints each site that is not confirmed, and returns an error if there is a discrepancy.
+func (f *attestFlags) checkAttestations(command *cobra.Command, verified *client.Answer, packetsJSON []byte, roots *x509.CertPool) error {
+	query, err := document.ParsePackets(packetsJSON)
+	if err != nil {
+		return err
+	}
+	bundle, err := f.loadBundle(command.Context(), verified.QueryID)
+	if err != nil {
+		return err
+	}
+	findings, err := bundle.CheckAnswer(query, verified.Profile.Key(), roots)
+	if err != nil {
+		return err
+	}
+	return errors.Join(reportFindings(command.OutOrStdout(), findings), f.saveBundle(bundle))
+}
+
+func (f *attestFlags) loadBundle(ctx context.Context, queryID string) (*attestation.Bundle, error) {
+	if !f.shouldAskSites {
+		bundle := &attestation.Bundle{}
+		return bundle, durable.ReadJSON(f.inputFile, attestation.BundleVersion, bundle)
+	}
+	apiClient, err := f.connection.newClient(auth.RoleAuditor)
+	if err != nil {
+		return nil, err
+	}
+	startedAt := time.Now()
+	bundle := &attestation.Bundle{Version: attestation.BundleVersion, QueryID: queryID, Nonce: rand.Text(), RequestedAt: startedAt.UTC()}
+	isPending := func(site client.SiteAttestation) bool { return site.IsPending }
+	for {
+		bundle.Sites, err = apiClient.GetAttestations(ctx, queryID, bundle.Nonce)
+		elapsed := time.Since(startedAt)
+		if err != nil || !slices.ContainsFunc(bundle.Sites, isPending) || elapsed >= f.timeout {
+			return bundle, err
+		}
+		select {
+		case <-time.After(min(elapsed/2, maxAttestationPollInterval, f.timeout-elapsed)):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (f *attestFlags) saveBundle(bundle *attestation.Bundle) error {
+	if f.outputFile == "" {
+		return nil
+	}
+	data, err := json.MarshalIndent(bundle, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(f.outputFile, append(data, '\n'), 0o600)
+}
+
+func reportFindings(output io.Writer, findings []attestation.Finding) error {
+	text, counts := &bytes.Buffer{}, map[attestation.Verdict]int{}
+	for _, finding := range findings {
+		counts[finding.Verdict]++
+		if finding.Verdict != attestation.VerdictConfirmed {
+			fmt.Fprintf(text, "%s: %s: %s\n", finding.Site, finding.Verdict, strings.Join(strings.Fields(finding.Detail), " "))
+		}
+	}
+	fmt.Fprintf(text, "attested: %d of %d sites confirm their part in the answer\n", counts[attestation.VerdictConfirmed], len(findings))
+	err := answertext.WritePrintable(output, text)
+	if count := counts[attestation.VerdictDiscrepancy]; count > 0 {
+		return fmt.Errorf("%w: there is a discrepancy at %d of %d sites", answer.ErrMismatch, count, len(findings))
+	}
+	return err
+}

@@ -1,0 +1,121 @@
+package archive
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/identity/attestation"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/versions"
+)
+
+// maxClockOffset is what certificates allow between the clocks of two nodes.
+const maxClockOffset = 24 * time.Hour
+
+// StatementSource is the data of a running site.
+type StatementSource struct {
+	DataDirectory string
+	Versions      *versions.Store
+	// IsAuditCurrent is that of control.Status.
+	IsAuditCurrent bool
+}
+
+// loggedPart identifies a row of a packet.
+type loggedPart struct {
+	id      evidence.ReleaseID
+	section string
+}
+
+// loggedSends is the rows of one query under one evidence version.
+type loggedSends struct {
+	times        []int64
+	countsByPart map[loggedPart]int
+}
+
+// BuildStatement reads the whole audit log. The caller sets ReceivedAt.
+func (s StatementSource) BuildStatement(ctx context.Context, request wire.AttestationRequest) (*attestation.Statement, error) {
+	asked, err := profile.ParseKey(request.ProfileKey)
+	if err != nil {
+		return nil, err
+	}
+	statement, sendsByVersion := &attestation.Statement{Request: request}, map[uint64]*loggedSends{}
+	createdAt := time.Unix(request.CreatedAt, 0)
+	period := AuditFilter{Since: createdAt.Add(-maxClockOffset), Until: createdAt.Add(maxClockOffset)}
+	_, err = readAuditEvents(s.DataDirectory, s.IsAuditCurrent, func(event *audit.Event) error {
+		if event.Kind == audit.KindGap && period.overlapsPeriod(event.MissingSince, event.Time) {
+			statement.Gaps = append(statement.Gaps, attestation.Period{Start: event.MissingSince.Unix(), End: event.Time.Unix()})
+		}
+		if event.QueryHash != request.QueryHash || event.Profile != request.ProfileKey {
+			return ctx.Err()
+		}
+		if sendsByVersion[event.EvidenceVersion] == nil {
+			sendsByVersion[event.EvidenceVersion] = &loggedSends{countsByPart: map[loggedPart]int{}}
+		}
+		sends := sendsByVersion[event.EvidenceVersion]
+		sends.countsByPart[loggedPart{event.ID, event.Section}]++
+		if event.Section == "" {
+			sends.times = append(sends.times, event.Time.Unix())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, number := range slices.Sorted(maps.Keys(sendsByVersion)) {
+		if sends := sendsByVersion[number]; len(sends.times) > 0 {
+			statement.Packets = append(statement.Packets, s.describeSends(number, asked, sends))
+		}
+	}
+	return statement, nil
+}
+
+// describeSends recomputes the packet, because the log holds only its release ids.
+func (s StatementSource) describeSends(versionNumber uint64, asked profile.Profile, sends *loggedSends) attestation.SentPacket {
+	sendCount := len(sends.times)
+	sent := attestation.SentPacket{SendTimes: slices.Compact(sends.times)}
+	version, err := s.Versions.OpenWithAnyDefinition(versionNumber)
+	if err != nil {
+		return sent
+	}
+	scratch := &disclosure.Scratch{}
+	reply := version.ComputeReply(asked, scratch)
+	if reply.State != evidence.Included || sends.countsByPart[loggedPart{id: reply.Packet.ReleaseID}] != sendCount {
+		return sent
+	}
+	// A section was sent as often as each of its parts.
+	earlierCount, blocksCount := sendCount, sendCount
+	for _, part := range scratch.ListParts() {
+		count := sends.countsByPart[loggedPart{part.ID, string(part.AppendName(nil))}]
+		if part.Kind == disclosure.PartEarlier {
+			earlierCount = min(earlierCount, count)
+		} else {
+			blocksCount = min(blocksCount, count)
+		}
+	}
+	sent.TotalsDigest = attestation.ComputeTotalsDigest(&reply.Packet)
+	for _, has := range []struct{ earlier, blocks bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		variant := reply.Packet
+		if !has.earlier {
+			variant.Earlier = nil
+		}
+		if !has.blocks {
+			variant.Blocks = nil
+		}
+		hasUnsentSection := has.earlier && earlierCount == 0 || has.blocks && blocksCount == 0
+		isReduced := !has.earlier && earlierCount == sendCount || !has.blocks && blocksCount == sendCount
+		switch digest := attestation.ComputeDigest(&variant); {
+		case hasUnsentSection || slices.Contains(sent.Digests, digest):
+		case isReduced:
+			sent.ReducedDigests = append(sent.ReducedDigests, digest)
+		default:
+			sent.Digests = append(sent.Digests, digest)
+		}
+	}
+	return sent
+}
