@@ -3,7 +3,7 @@
 ## Problem
 
 A connection between an entry and a relay carries about three gathers a second, so a lost packet waits for TCP's timeout of over 200 ms. A
-[prototype](query-path.md) found two cures with equal latency. Both are now in the product, and `second_connection` selects the second.
+[prototype](query-path.md) found two cures with equal latency. Both were built. The commit "Remove the second connection" deleted the second, and its setting `second_connection`.
 
 ## What was built
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -29,9 +28,8 @@ func (c *cluster) requireFullAnswers(entryIndex int, duration time.Duration) {
 
 func TestQueriesAndCallsUseEachKindOfConnection(t *testing.T) {
 	for name, layout := range map[string]topology{
-		"direct":            {regionCount: 4, sitesPerRegion: sitesPerRegion},
-		"second connection": {regionCount: 4, sitesPerRegion: sitesPerRegion, tuning: config.RelayTuning{SecondConnection: true}},
-		"forwarders":        forwardedLayout,
+		"direct":     {regionCount: 4, sitesPerRegion: sitesPerRegion},
+		"forwarders": forwardedLayout,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runTopology(t, layout, func(t *testing.T, c *cluster) {

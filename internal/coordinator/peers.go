@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -23,8 +22,7 @@ import (
 // newMeshNode connects a mesh.Node to sockets until ctx is done. s must be complete before the node gets a topology.
 func (s *services) newMeshNode(ctx context.Context, tuning config.RelayTuning) *mesh.Node {
 	return mesh.NewNode(mesh.Options{
-		Name: s.endpoint.Credentials.Identity().Name, HasSecondConnection: tuning.SecondConnection,
-		FirstSessionID: rand.Uint64(), WriteInterval: tuning.GetMinRoundInterval(),
+		Name: s.endpoint.Credentials.Identity().Name, WriteInterval: tuning.GetMinRoundInterval(),
 		StartLink: func(peer transport.Peer, accept func(mesh.Conn) transport.Handler) mesh.Link {
 			return s.startPeerLink(ctx, peer, accept)
 		},

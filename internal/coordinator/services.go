@@ -55,7 +55,7 @@ func startServices(ctx context.Context, store kv.Client, tuning config.RelayTuni
 		Tuning: tuning, Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	s.entry = entry.Start(ctx, entry.Options{
-		Store: store, Mirror: s.mirror, Definition: runtime.Definition, Mesh: s.mesh, HasOneRelayPerSite: tuning.SecondConnection,
+		Store: store, Mirror: s.mirror, Definition: runtime.Definition, Mesh: s.mesh,
 		Timings: timing.NewRecorder(store, s.prober, len(peers), runtime.Logger, runtime.Metrics),
 		Peers:   peers, StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})

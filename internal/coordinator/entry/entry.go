@@ -32,8 +32,6 @@ type Options struct {
 	Mesh *mesh.Node
 	// Peers lists every coordinator, this one included, until SetPeers.
 	Peers []Peer
-	// HasOneRelayPerSite is that of Settings.
-	HasOneRelayPerSite bool
 	// StoreRegions holds the region of each store node, by name.
 	StoreRegions map[string]string
 	Timings      *timing.Recorder
@@ -67,7 +65,7 @@ func Start(ctx context.Context, options Options) *Entry {
 	e.knownGenes, _ = lru.New[string, struct{}](geneCacheSize) // fails only for a size below 1
 	log := rate.Sometimes{Interval: 10 * time.Second}
 	e.machine = NewMachine(Settings{
-		Definition: wire.NewDefinitionID(options.Definition.Digest()), PeerCount: countEnrolled(options.Peers), HasOneRelayPerSite: options.HasOneRelayPerSite,
+		Definition: wire.NewDefinitionID(options.Definition.Digest()), PeerCount: countEnrolled(options.Peers),
 		OnInvalidReply: func(siteName string, cause error) {
 			e.metrics.invalidReplyCount.WithLabelValues(siteName).Inc()
 			log.Do(func() { e.Logger.Warn("reply is invalid and was excluded", "site", siteName, "error", cause) })

@@ -18,8 +18,6 @@ type Settings struct {
 	Definition wire.DefinitionID
 	// PeerCount is the number of enrolled coordinators, this one included.
 	PeerCount int
-	// HasOneRelayPerSite plans no second relay, because the connections provide the second path.
-	HasOneRelayPerSite bool
 	// OnInvalidReply reports a reply that was excluded.
 	OnInvalidReply func(siteName string, cause error)
 }
@@ -110,7 +108,7 @@ func (r *RelayConn) isResponsive(now time.Duration) bool {
 // NewMachine returns an entry without connections. Its time starts at 0, and every call passes a later one.
 func NewMachine(settings Settings) *Machine {
 	return &Machine{Settings: settings, loadedEntryCount: float64(settings.PeerCount), queries: map[uint64]*Query{}, router: router{
-		peerCount: settings.PeerCount, hasOneRelayPerSite: settings.HasOneRelayPerSite, streams: map[string]*siteStreams{}, witnessPeriods: map[string]witnessPeriod{},
+		peerCount: settings.PeerCount, streams: map[string]*siteStreams{}, witnessPeriods: map[string]witnessPeriod{},
 	}}
 }
 

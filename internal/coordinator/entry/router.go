@@ -29,7 +29,6 @@ type router struct {
 	routes  *routes
 	isStale bool
 
-	hasOneRelayPerSite        bool
 	peerCount, reachableCount int
 	// hasReachedMajority is false during start-up, which is no isolation.
 	hasReachedMajority bool
@@ -194,9 +193,6 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 		// A site without a stream is planned too: the relay reports its bound, and asks it if it attaches.
 		if relays = sortRelays(append(relays[:0], built.streams[index].relays...), site, now); len(relays) == 0 {
 			relays = r.listHolders(site, now)
-		}
-		if r.hasOneRelayPerSite {
-			relays = relays[:min(len(relays), 1)]
 		}
 		built.paths[index] = paths[pathCount*index:][:min(len(relays), pathCount):pathCount]
 		for slot := range built.paths[index] {

@@ -49,7 +49,7 @@ type testNetwork struct {
 	received    []string
 }
 
-func newTestNetwork(regionCount, maxDirectCount int, hasSecondConnection bool) *testNetwork {
+func newTestNetwork(regionCount, maxDirectCount int) *testNetwork {
 	n := &testNetwork{Network: config.Network{MaxDirectCoordinators: maxDirectCount}, nodes: map[string]*Node{}}
 	for index := range regionCount {
 		name := fmt.Sprint("r", index)
@@ -58,7 +58,7 @@ func newTestNetwork(regionCount, maxDirectCount int, hasSecondConnection bool) *
 	topology := NewTopology(&n.Network)
 	for _, own := range n.ListCoordinators() {
 		n.nodes[own.Name] = NewNode(Options{
-			Name: own.Name, HasSecondConnection: hasSecondConnection,
+			Name:     own.Name,
 			RunAfter: func(_ time.Duration, work func()) { n.timers = append(n.timers, work) },
 			StartLink: func(peer transport.Peer, accept func(Conn) transport.Handler) Link {
 				n.timers = append(n.timers, func() { n.openConn(own.Name, peer.Name, accept) })
@@ -135,7 +135,7 @@ func (n *testNetwork) requireReceived(t *testing.T, expected ...string) {
 
 func TestConnectionsAreLinearAbove64Coordinators(t *testing.T) {
 	for regionCount, expectedCount := range map[int]int{30: 60 * 60, 33: 66 * 22, 66: 132 * 22} {
-		n := newTestNetwork(regionCount, 0, false)
+		n := newTestNetwork(regionCount, 0)
 		if len(n.dialedConns) != expectedCount {
 			t.Errorf("%d regions have %d connections, expected %d", regionCount, len(n.dialedConns), expectedCount)
 		}
@@ -152,7 +152,7 @@ func TestConnectionsAreLinearAbove64Coordinators(t *testing.T) {
 }
 
 func TestInvalidMessageClosesOnlyItsChannel(t *testing.T) {
-	n := newTestNetwork(4, 1, false)
+	n := newTestNetwork(4, 1)
 	n.sendText("r0-c0", "r1-c0", "invalid")
 	n.sendText("r0-c0", "r1-c0", "after the error")
 	n.sendText("r2-c0", "r1-c0", "other entry")
@@ -163,7 +163,7 @@ func TestInvalidMessageClosesOnlyItsChannel(t *testing.T) {
 }
 
 func TestEntryReachesARelayWhileItsLinkToTheRelaysForwarderIsSilent(t *testing.T) {
-	n := newTestNetwork(4, 1, false)
+	n := newTestNetwork(4, 1)
 	homeName := n.nodes["r1-c0"].home.forwarderName
 	link := n.findConn("r3-c1", homeName, kindJoin)
 	for _, link.isStalled = range []bool{true, false} {
@@ -179,7 +179,7 @@ func TestEntryReachesARelayWhileItsLinkToTheRelaysForwarderIsSilent(t *testing.T
 }
 
 func TestMemberCannotSpeakForAnother(t *testing.T) {
-	n := newTestNetwork(4, 1, false)
+	n := newTestNetwork(4, 1)
 	victim := n.nodes["r0-c0"].relays.byName["r1-c0"].Conn.(*channel)
 	sender := n.findConn("r2-c0", victim.uplink.forwarderName, kindJoin)
 	for address := range uint32(len(n.nodes) + 1) {
@@ -196,55 +196,15 @@ func TestMemberCannotSpeakForAnother(t *testing.T) {
 	n.requireReceived(t, "r1-c0 to r0-c0: real")
 }
 
-func TestEitherConnectionDeliversEachMessageOnceAndInOrder(t *testing.T) {
-	n := newTestNetwork(2, 0, true)
-	originals, copies := n.findConn("r0-c0", "r1-c0", kindOriginals), n.findConn("r0-c0", "r1-c0", kindCopies)
-	for _, stalled := range []*testConn{originals, copies, originals} {
-		stalled.isStalled = true
-		n.sendText("r0-c0", "r1-c0", "first")
-		n.sendText("r0-c0", "r1-c0", "second")
-		n.requireReceived(t, "r1-c0 to r0-c0: first", "r1-c0 to r0-c0: second")
-		stalled.isStalled = false
-		n.requireReceived(t)
+func TestSecondConnectionOfAnEarlierReleaseIsRefused(t *testing.T) {
+	node := newTestNetwork(2, 0).nodes["r0-c0"]
+	for kind := kindDirect + 1; kind < kindJoin; kind++ {
+		require.ErrorContains(t, node.Accept("r1-c0", &testConn{}).OnMessage(kind, wire.Marshal(1)), "second_connection")
 	}
-}
-
-func TestCopyOfAnEarlierSessionIsDropped(t *testing.T) {
-	n := newTestNetwork(2, 0, true)
-	originals, copies := n.findConn("r0-c0", "r1-c0", kindOriginals), n.findConn("r0-c0", "r1-c0", kindCopies)
-	originals.isStalled, copies.isStalled = true, true
-	n.sendText("r0-c0", "r1-c0", "earlier")
-	n.openConn("r0-c0", "r1-c0", func(conn Conn) transport.Handler {
-		return n.nodes["r0-c0"].acceptDialed(&ownedLink{linkKey: linkKey{transport.Peer{Name: "r1-c0"}, kindOriginals}}, conn)
-	})
-	n.requireReceived(t)
-	copies.isStalled = false
-	n.requireReceived(t)
-	n.sendText("r0-c0", "r1-c0", "later")
-	n.requireReceived(t, "r1-c0 to r0-c0: later")
-}
-
-func TestCopiesStopAtAHighRateAndResume(t *testing.T) {
-	n := newTestNetwork(2, 0, true)
-	for range maxCopiesPerPoll + 1 {
-		n.sendText("r0-c0", "r1-c1", "load")
-	}
-	n.pollNodes()
-	n.received = nil
-	originals := n.findConn("r0-c0", "r1-c0", kindOriginals)
-	originals.isStalled = true
-	n.sendText("r0-c0", "r1-c0", "without a copy")
-	n.requireReceived(t)
-	originals.isStalled = false
-	n.requireReceived(t, "r1-c0 to r0-c0: without a copy")
-	n.pollNodes()
-	originals.isStalled = true
-	n.sendText("r0-c0", "r1-c0", "with a copy")
-	n.requireReceived(t, "r1-c0 to r0-c0: with a copy")
 }
 
 func TestKnownIssueForwarderSpeaksForAnotherRelay(t *testing.T) {
-	n := newTestNetwork(4, 1, false)
+	n := newTestNetwork(4, 1)
 	victim := n.nodes["r3-c1"].relays.byName["r1-c0"].Conn.(*channel)
 	header := append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, victim.remote.state.Load().Address), victim.id), byte(wire.KindResponse))
 	wire.SendOrClose(n.findConn("r3-c1", victim.uplink.forwarderName, kindJoin).peer, kindToEntry, append(header, "forged"...))

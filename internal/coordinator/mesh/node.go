@@ -7,6 +7,7 @@ package mesh
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,12 +17,12 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-// The first message on a connection gives its purpose by one of the first four kinds. Any other means kindDirect.
+// The first message on a connection gives its purpose by kindDirect or kindJoin. A kind outside that range means kindDirect.
 const (
 	kindDirect transport.Kind = iota + 96
-	// kindOriginals has a session id. See duplicate.go.
-	kindOriginals
-	kindCopies
+	// Network version 3 uses two kinds for second_connection.
+	_
+	_
 	// kindJoin makes the receiver a forwarder of the sender.
 	kindJoin
 	// kindMember is a message from a forwarder: a memberState.
@@ -56,10 +57,6 @@ type Link struct{ Redial, Stop func() }
 // Options holds a node's settings and its I/O. No function may call the node before it returns.
 type Options struct {
 	Name string
-	// HasSecondConnection sends every message to and from a directly dialed relay on two connections.
-	HasSecondConnection bool
-	// FirstSessionID is random.
-	FirstSessionID uint64
 	// WriteInterval is the time between the writes of a busy connection to or from a forwarder.
 	WriteInterval time.Duration
 
@@ -74,19 +71,16 @@ type Options struct {
 
 // Node is one coordinator's part of the mesh. It is safe for concurrent use.
 //
-// The lock order is Node.mutex, the mutex of a receiving uplink or duplicator, and then those of the
+// The lock order is Node.mutex, the mutex of a receiving uplink, and then those of the
 // handlers. The methods of a Conn take none of them, so a handler's owner may call them at any time.
 type Node struct {
 	Options
 	topology  atomic.Pointer[Topology]
 	forwarder forwarder
 	relays    relayTable
-	copyLimit copyLimit
 
-	mutex        sync.Mutex
-	links        []*ownedLink
-	duplicators  map[duplicatorKey]*duplicator
-	sessionCount uint64
+	mutex sync.Mutex
+	links []*ownedLink
 	uplinkSet
 }
 
@@ -105,7 +99,7 @@ type ownedLink struct {
 
 // NewNode returns a node without peers. Its owner calls SetTopology, and Poll as often as transport.PollLiveness would.
 func NewNode(options Options) *Node {
-	n := &Node{Options: options, duplicators: map[duplicatorKey]*duplicator{}, relays: relayTable{byName: map[string]*relayConn{}}}
+	n := &Node{Options: options, relays: relayTable{byName: map[string]*relayConn{}}}
 	n.topology.Store(&Topology{})
 	return n
 }
@@ -140,11 +134,7 @@ func (n *Node) SetTopology(topology *Topology) {
 }
 
 func (n *Node) listPurposes(topology *Topology, peerName string) (purposes []transport.Kind) {
-	switch {
-	case !topology.isDirect(n.Name, peerName):
-	case n.HasSecondConnection && peerName != n.Name:
-		purposes = append(purposes, kindOriginals, kindCopies)
-	default:
+	if topology.isDirect(n.Name, peerName) {
 		purposes = append(purposes, kindDirect)
 	}
 	if slices.Contains(topology.forwarders, peerName) {
@@ -159,23 +149,15 @@ func (n *Node) acceptDialed(link *ownedLink, conn Conn) transport.Handler {
 	if link.isRetired {
 		return transport.Handler{}
 	}
-	n.sessionCount++
-	sessionID := n.FirstSessionID + n.sessionCount*sessionIDStep
-	wire.SendOrClose(conn, link.purpose, wire.Marshal(sessionID))
-	acceptRelay := func(conn Conn) transport.Handler { return n.addRelay(link.Name, conn) }
-	switch link.purpose {
-	case kindOriginals:
-		return n.getDuplicator(duplicatorKey{link.Name, true}).acceptOriginals(conn, sessionID, acceptRelay)
-	case kindCopies:
-		return n.getDuplicator(duplicatorKey{link.Name, true}).acceptCopies(conn)
-	case kindJoin:
+	wire.SendOrClose(conn, link.purpose, wire.Marshal(0)) // Network version 3 expects a number.
+	if link.purpose == kindJoin {
 		return n.addUplink(link.Name, conn)
 	}
 	// A region's first relay carries the first path, so the others get the copies of the gathers.
 	if n.topology.Load().positions[link.Name].index > 0 {
 		conn = &delayedConn{Conn: conn, runAfter: n.RunAfter}
 	}
-	return acceptRelay(conn)
+	return n.addRelay(link.Name, conn)
 }
 
 // Accept returns the handler of a connection from the coordinator whose certificate has peerName.
@@ -190,10 +172,11 @@ func (n *Node) Accept(peerName string, conn Conn) transport.Handler {
 				handler = n.addEntry(conn)
 				return handler.OnMessage(kind, payload)
 			}
-			var sessionID uint64
-			err := wire.Unmarshal(payload, &sessionID)
-			handler = n.acceptPurpose(peerName, conn, kind, sessionID)
-			return err
+			if kind != kindDirect && kind != kindJoin {
+				return fmt.Errorf("%s uses second_connection; remove that setting from its configuration", peerName)
+			}
+			handler = n.acceptPurpose(peerName, conn, kind)
+			return nil
 		},
 		OnClose: func(cause error) {
 			if handler.OnClose != nil {
@@ -203,7 +186,7 @@ func (n *Node) Accept(peerName string, conn Conn) transport.Handler {
 	}
 }
 
-func (n *Node) acceptPurpose(peerName string, conn Conn, purpose transport.Kind, sessionID uint64) transport.Handler {
+func (n *Node) acceptPurpose(peerName string, conn Conn, purpose transport.Kind) transport.Handler {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, link := range n.links {
@@ -211,21 +194,15 @@ func (n *Node) acceptPurpose(peerName string, conn Conn, purpose transport.Kind,
 			link.Redial() // The peer is up.
 		}
 	}
-	switch purpose {
-	case kindOriginals:
-		return n.getDuplicator(duplicatorKey{peerName, false}).acceptOriginals(conn, sessionID, n.addEntry)
-	case kindCopies:
-		return n.getDuplicator(duplicatorKey{peerName, false}).acceptCopies(conn)
-	case kindJoin:
+	if purpose == kindJoin {
 		conn.SetPacing(transport.Pacing{Interval: n.WriteInterval})
 		return n.forwarder.addMember(peerName, conn)
 	}
 	return n.addEntry(conn)
 }
 
-// Poll follows the rate of the copies, and the liveness of the connections to and from forwarders.
+// Poll follows the liveness of the connections to and from forwarders.
 func (n *Node) Poll() {
-	n.copyLimit.endInterval()
 	n.forwarder.pollMembers()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -32,10 +32,6 @@ type RelayTuning struct {
 	MinRoundInterval Duration `toml:"min_round_interval,omitempty"`
 	// SecondPathRate is the network's number of queries a second up to which each site is asked on two paths.
 	SecondPathRate *float64 `toml:"second_path_rate,omitempty"`
-	// SecondConnection makes this entry's second path another TCP connection to the same relay, in place of the region's other relay.
-	// Sites then get each request once, which saves their CPU and bytes. It is off because it hides neither loss between a relay
-	// and its sites nor a stalled relay. Turn it on if the hospitals' links are reliable and metered. See journal/second-connection.md.
-	SecondConnection bool `toml:"second_connection,omitempty"`
 }
 
 // GetMinRoundInterval returns min_round_interval or its default.

@@ -73,7 +73,7 @@ func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 		process: p, heldRegions: node.peer.HeldRegions, startedAt: p.now, store: newStoreClient(p, c.stores), tickAt: relay.Never,
 		roster: roster.NewEmpty(), syncedAt: -never, catalogDigests: map[string]string{}, catalogs: map[coverage.Key]*coverage.Catalog{},
 		entry: entry.NewMachine(entry.Settings{
-			Definition: definitionID, PeerCount: len(c.coordinators), HasOneRelayPerSite: c.tuning.SecondConnection,
+			Definition: definitionID, PeerCount: len(c.coordinators),
 			OnInvalidReply: func(name string, cause error) { p.reportViolation("protocol", "invalid reply of %s: %v", name, cause) },
 		}),
 		relay: relay.NewMachine(relay.Settings{
@@ -83,7 +83,7 @@ func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 	}
 	node.current, p.accept, p.afterWork = started, started.acceptConn, started.scheduleTick
 	started.mesh = mesh.NewNode(mesh.Options{
-		Name: p.Name, HasSecondConnection: c.tuning.SecondConnection, FirstSessionID: p.random.Uint64(), WriteInterval: c.tuning.GetMinRoundInterval(),
+		Name: p.Name, WriteInterval: c.tuning.GetMinRoundInterval(),
 		RunAfter: p.runAfter, AcceptEntry: started.acceptEntry,
 		AcceptRelay: func(name string, opened mesh.Conn) transport.Handler {
 			return started.acceptRelay(c.findCoordinator(name).peer, opened)

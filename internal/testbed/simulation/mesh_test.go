@@ -33,36 +33,33 @@ func (c *cluster) measureOmittedPercent(queries []*query, responses []*response)
 	return 100 * shareSum / float64(len(responses))
 }
 
-// BenchmarkSecondPath reports simulated figures of both kinds of second path at the peak load. Run it with -benchtime 1x.
+// BenchmarkSecondPath reports simulated figures of the second path at the peak load. Run it with -benchtime 1x.
 func BenchmarkSecondPath(b *testing.B) {
 	for _, loss := range []conditions{{}, {lossProbability: 0.01}, {lossProbability: 0.01, lossBurstTime: 3 * time.Millisecond}, {lossProbability: 0.01, lossBurstTime: 30 * time.Millisecond}} {
-		for _, hasSecondConnection := range []bool{false, true} {
-			b.Run(fmt.Sprintf("loss=%v/burst=%v/second_connection=%v", loss.lossProbability, loss.lossBurstTime, hasSecondConnection), func(b *testing.B) {
-				c := newCluster(*firstSeed, *regionCount, *siteCount, nil)
-				c.tuning.SecondConnection = hasSecondConnection
-				require.NoError(b, c.runScenario(func(driver *task) {
-					warmUpCount := len(c.sendLoad(driver, peakRate, 3*time.Second))
-					for _, h := range c.hosts {
-						h.conditions, h.usage = loss, usage{}
-						h.isLossless = h.Role == transport.RoleStore // The model of the store's client has no second connection.
-					}
-					responses := c.sendLoad(driver, peakRate, *lossDuration)
-					total := c.sumUsage()
-					c.sendLoad(driver, peakRate, time.Second) // Later packets reveal the last queries' losses.
-					c.waitForResults(driver)
-					summary, count := summarizeLatency(responses), float64(len(responses))
-					for unit, value := range map[string]float64{
-						"p50-ms": summary.median.Seconds() * 1000, "p99-ms": summary.p99.Seconds() * 1000, "failures": float64(summary.failureCount),
-						"last-quarter-p99-ms": summarizeLatency(responses[len(responses)*3/4:]).p99.Seconds() * 1000,
-						"omitted-%":           c.measureOmittedPercent(c.queries[warmUpCount:], responses), "ns/op": 0,
-						"cpu-ms/query": total.processorTime.Seconds() * 1000 / count, "payload-kB/query": float64(total.byteCount) / 1000 / count,
-						"writes/query": float64(total.writeCount) / count,
-					} {
-						b.ReportMetric(value, unit)
-					}
-				}))
-			})
-		}
+		b.Run(fmt.Sprintf("loss=%v/burst=%v", loss.lossProbability, loss.lossBurstTime), func(b *testing.B) {
+			c := newCluster(*firstSeed, *regionCount, *siteCount, nil)
+			require.NoError(b, c.runScenario(func(driver *task) {
+				warmUpCount := len(c.sendLoad(driver, peakRate, 3*time.Second))
+				for _, h := range c.hosts {
+					h.conditions, h.usage = loss, usage{}
+					h.isLossless = h.Role == transport.RoleStore // The model of the store's client has no second connection.
+				}
+				responses := c.sendLoad(driver, peakRate, *lossDuration)
+				total := c.sumUsage()
+				c.sendLoad(driver, peakRate, time.Second) // Later packets reveal the last queries' losses.
+				c.waitForResults(driver)
+				summary, count := summarizeLatency(responses), float64(len(responses))
+				for unit, value := range map[string]float64{
+					"p50-ms": summary.median.Seconds() * 1000, "p99-ms": summary.p99.Seconds() * 1000, "failures": float64(summary.failureCount),
+					"last-quarter-p99-ms": summarizeLatency(responses[len(responses)*3/4:]).p99.Seconds() * 1000,
+					"omitted-%":           c.measureOmittedPercent(c.queries[warmUpCount:], responses), "ns/op": 0,
+					"cpu-ms/query": total.processorTime.Seconds() * 1000 / count, "payload-kB/query": float64(total.byteCount) / 1000 / count,
+					"writes/query": float64(total.writeCount) / count,
+				} {
+					b.ReportMetric(value, unit)
+				}
+			}))
+		})
 	}
 }
 

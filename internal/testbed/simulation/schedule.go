@@ -27,11 +27,7 @@ type schedule struct {
 // RunSchedule runs the schedule of seed. Unless log is nil, it receives the faults and the results of the requests.
 func RunSchedule(seed uint64, log io.Writer) Result {
 	s := &schedule{cluster: newCluster(seed, 3+int(seed%5/4), 6+int(seed%7), log)}
-	switch seed % 4 {
-	case 2:
-		s.tuning.SecondConnection = true
-		s.counts["second connection"]++
-	case 3:
+	if seed%4 == 3 {
 		s.network.MaxDirectCoordinators = 1
 		s.counts["forwarders"]++
 	}

@@ -57,7 +57,7 @@ func TestSchedules(t *testing.T) {
 		t.Logf("%12d %s", counts[name], name)
 	}
 	expectedNames := []string{
-		answer.StatusSuggestion, answer.StatusInsufficientEvidence, "failed submission", "re-read", "second connection", "forwarders", "answer without a healthy site",
+		answer.StatusSuggestion, answer.StatusInsufficientEvidence, "failed submission", "re-read", "forwarders", "answer without a healthy site",
 		"site budget_exhausted", "site late", "site offline", "site shed", "site unavailable", "closed by complete", "closed by stable", "closed by deadline",
 	}
 	for _, injected := range allFaults {
