@@ -35,6 +35,7 @@ func NewDefinition(therapies []eligibility.Therapy, vocabulary *vocabulary.Vocab
 	therapies = slices.Clone(therapies)
 	for index := range therapies {
 		therapies[index].Vocabulary = vocabulary
+		therapies[index].CacheRules()
 	}
 	return &Definition{Therapies: therapies, Vocabulary: vocabulary, DefaultEndpoint: defaultEndpoint}
 }

@@ -140,10 +140,19 @@ func (t Therapy) listDrugs() []drug.Drug {
 
 // listComponents returns the components of t, with the built-in rules and those of its line. In a regimen, the line's target genes
 // and prerequisites belong to the first drug that is not given everywhere, as to cetuximab beside FOLFIRI.
-func (t Therapy) listComponents() (components []component) {
-	if t.regimen != nil {
+// The caller must not modify the result.
+func (t Therapy) listComponents() []component {
+	switch {
+	case t.regimen != nil:
 		return t.loadRegimenRules().components
+	case t.cache == nil:
+		return t.bindComponents()
 	}
+	t.cache.once.Do(func() { t.cache.components = t.bindComponents() })
+	return t.cache.components
+}
+
+func (t Therapy) bindComponents() (components []component) {
 	for _, d := range t.listDrugs() {
 		components = append(components, getBuiltinComponent(d))
 	}

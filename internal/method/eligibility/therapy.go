@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -46,7 +47,18 @@ type Therapy struct {
 	Vocabulary *vocabulary.Vocabulary
 	// NetworkTherapies lets the rows of a regimen list resolve the prior therapies that only the network's therapies file names.
 	NetworkTherapies []Therapy `json:"-"`
+
+	cache *componentCache
 }
+
+// componentCache is shared by the copies of a therapy. once sets components.
+type componentCache struct {
+	once       sync.Once
+	components []component
+}
+
+// CacheRules makes t bind its rules once, and not for each query. The caller must not change t afterwards.
+func (t *Therapy) CacheRules() { t.cache = &componentCache{} }
 
 // Indication holds a network's own rules for a therapy. They replace its built-in uses and resistances, and are not part of the digest.
 type Indication struct {

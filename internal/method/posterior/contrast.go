@@ -68,6 +68,9 @@ func (p *Posterior) compareWithAverage(therapy int, others document.TherapySet) 
 	}
 	weights[therapy] = -1
 	for other, weight := range weights {
+		if weight == 0 {
+			continue
+		}
 		c.mean -= float64(weight * p.Estimates[other].LogOdds)
 		c.priorVariance += float64(weight * weight * p.priorVariances[other])
 		c.variance += float64(weight * computeDot(weights, p.Covariance[other]))

@@ -27,9 +27,9 @@ func (c *Constraints) getRegimen(therapy int) document.TherapySet {
 	regimen, previous := document.TherapySet(1)<<therapy, document.TherapySet(0)
 	for regimen != previous {
 		previous = regimen
-		for member, partners := range c.Partners {
-			if regimen.Contains(member) {
-				regimen |= partners
+		for member := range previous.All() {
+			if member < len(c.Partners) {
+				regimen |= c.Partners[member]
 			}
 		}
 	}

@@ -1,11 +1,11 @@
 package version4
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/platform/varint"
 )
 
 // countImprobablyEqual returns the size of the largest group of packets with equal counts that chance can hardly explain, or 0.
@@ -26,22 +26,28 @@ func countImprobablyEqual(packets []*evidence.Packet) (largestSize int) {
 	return largestSize
 }
 
-// countEqualPackets returns, for each group of packets with equal patient and outcome counts, its first packet and its size.
+// countEqualPackets returns, for each group of packets with equal patient and outcome counts, one packet and its size. It reorders packets.
 func countEqualPackets(packets []*evidence.Packet) map[*evidence.Packet]int {
-	firstByKey, sizes := make(map[string]*evidence.Packet, len(packets)), map[*evidence.Packet]int{}
-	var key []byte
-	for _, packet := range packets {
-		key = varint.AppendCount(key[:0], int(packet.PatientCount))
-		for therapy, responders := range packet.Responders {
-			key = varint.AppendCount(varint.AppendCount(key, int(responders)), int(packet.NonResponders[therapy]))
-		}
-		if first, isRepeated := firstByKey[string(key)]; isRepeated {
-			sizes[first] = max(sizes[first], 1) + 1
+	slices.SortFunc(packets, compareCounts)
+	sizes := map[*evidence.Packet]int{}
+	for first, index := 0, 1; index < len(packets); index++ {
+		if compareCounts(packets[first], packets[index]) == 0 {
+			sizes[packets[first]] = index - first + 1
 		} else {
-			firstByKey[string(key)] = packet
+			first = index
 		}
 	}
 	return sizes
+}
+
+func compareCounts(a, b *evidence.Packet) int {
+	if a.PatientCount != b.PatientCount {
+		return cmp.Compare(a.PatientCount, b.PatientCount)
+	}
+	if order := slices.Compare(a.Responders, b.Responders); order != 0 {
+		return order
+	}
+	return slices.Compare(a.NonResponders, b.NonResponders)
 }
 
 // boundPacketProbability returns about the highest probability that a site can have of sending the counts of packet:
