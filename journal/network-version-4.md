@@ -59,7 +59,7 @@ These go into the same file format version as the decisions on blocks.
 `Summarize → Fit → Decide`, and contains no drug or gene name: the packets document records what the clinical rules said about each therapy,
 with the version of the rules, so a later correction of a rule changes no saved answer.
 
-A follow-up is a register of its own that links two query ids, so the first answer keeps its bytes. An attestation signs audit log entries on request, so no packet is signed.
+A [follow-up](follow-ups.md) is a further answer under a derived id, so the first answer keeps its bytes. An attestation signs audit log entries on request, so no packet is signed.
 
 ### Upgrade
 

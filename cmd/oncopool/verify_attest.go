@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -101,6 +102,9 @@ func (f *attestFlags) loadBundle(ctx context.Context, queryID string) (*attestat
 	isPending := func(site client.SiteAttestation) bool { return site.IsPending }
 	for {
 		bundle.Sites, err = apiClient.GetAttestations(ctx, queryID, bundle.Nonce)
+		if hasStatus(err, http.StatusNotFound) {
+			return nil, fmt.Errorf("--attest needs a saved answer and a coordinator of this release: %w", err)
+		}
 		elapsed := time.Since(startedAt)
 		if err != nil || !slices.ContainsFunc(bundle.Sites, isPending) || elapsed >= f.timeout {
 			return bundle, err

@@ -148,10 +148,12 @@ func describeAbsent(first *answer.Record) client.FollowUp {
 func describeSaved(first, further *answer.Record) (client.FollowUp, error) {
 	state := client.FollowUp{
 		State: client.FollowUpUnchanged, FirstQueryID: first.Inputs.QueryID, QueryID: further.Inputs.QueryID,
-		Message: "Missing sites have returned, and the result is the same.",
+		Message: "Missing sites have returned, and the suggestion is the same.",
 	}
 	if isChanged(first, further) {
 		state.State, state.Message = client.FollowUpChanged, "Missing sites have returned, and the result has changed."
+	} else if len(further.Decision.Ranking) == 0 {
+		state.Message = "Missing sites have returned, but still no therapy is suggested."
 	}
 	decoded, err := (&client.Response{Body: further.AnswerJSON()}).DecodeAnswer()
 	if err != nil {

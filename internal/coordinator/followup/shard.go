@@ -90,7 +90,10 @@ func (s *shard) scanEvents(ctx context.Context) error {
 		}
 		s.isKnown[listed.queryID] = true
 	}
-	s.setTasks(slices.DeleteFunc(tasks, func(t *task) bool { return isClosed[t.firstID] || t.isLoaded() && now.After(t.expiresAt) }))
+	s.setTasks(slices.DeleteFunc(tasks, func(t *task) bool {
+		isTooOld := !s.isKnown[t.firstID] || t.isLoaded() && now.After(t.expiresAt)
+		return isClosed[t.firstID] || isTooOld
+	}))
 	return nil
 }
 

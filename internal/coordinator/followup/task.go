@@ -171,8 +171,11 @@ func (w *worker) prepareQuery(ctx context.Context, t *task, view siteView) (*bac
 			if !t.acceptCandidate(findGap(first), candidate, t.expiresAt.Sub(now)) {
 				return nil, backend.ErrDiscarded
 			}
-			recentName := recent.FormatIndexName(inputs.Requester, p.furtherID, now)
-			return []string{recentName, w.formatEventName(eventClosed, t.firstID)}, nil
+			indexNames := []string{w.formatEventName(eventClosed, t.firstID)}
+			if isChanged(first, candidate) { // the row of the first answer may be days old
+				indexNames = append(indexNames, recent.FormatIndexName(inputs.Requester, p.furtherID, now))
+			}
+			return indexNames, nil
 		},
 	}, nil
 }
