@@ -78,6 +78,8 @@ func (e cacheEntry) getOutcome() requestOutcome {
 		return outcomeAbstained
 	case state == evidence.Refused:
 		return outcomeRefused
+	case state == evidence.Missing:
+		return outcomeUnanswered
 	case e.isReleased():
 		return outcomeReplayed
 	}

@@ -239,7 +239,7 @@ func (c *replyCache) removeSections(message []byte, omitted sectionSet) ([]byte,
 		return message, nil
 	}
 	token, encoded := wire.SplitToken(message)
-	reply, err := evidence.ParseReply(encoded, c.version.CountTherapies())
+	reply, err := evidence.ParseReply(encoded, evidence.PeekTherapyCount(encoded))
 	if omitted[disclosure.PartEarlier] {
 		reply.Packet.Earlier = nil
 	}

@@ -14,7 +14,7 @@ import (
 var (
 	releaseIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 	// siteStatePattern matches "STATE/REASON".
-	siteStatePattern = regexp.MustCompile(`^(included/|abstained/(endpoint_not_recorded)?|(refused|missing)/[a-z_]{1,24})$`)
+	siteStatePattern = regexp.MustCompile(`^(included/|abstained/((endpoint|dimension)_not_recorded)?|(refused|missing)/[a-z_]{1,24})$`)
 )
 
 // A packetsDocument has exactly the members that the specifications in tools/answer_verifier list.

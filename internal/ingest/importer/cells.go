@@ -35,6 +35,8 @@ type cellParser struct {
 	parseDrugs       func(string) *drugCell
 	parseFindingItem func(string) findingsCell
 	isParsedAlone    func(string) bool
+	isNetworkTherapy func(string) bool
+	parseECOG        func(string) ecogCell
 	// parseDrugsOfType returns parseDrugs for a cancer type, in which an ambiguous acronym is an unknown drug.
 	parseDrugsOfType func(cancerType string) func(string) *drugCell
 	// The rows of a patient are usually adjacent and repeat the id and the findings.
@@ -98,6 +100,11 @@ func newCellParser(terms *mapping.Mapping) *cellParser {
 		parseOutcome: memoizeParser(func(text string) (string, error) { return terms.ResolveOutcome(mapping.NewTerm(text)) }),
 		parseSetting: memoizeParser(func(text string) (string, error) { return terms.ResolveSetting(mapping.NewTerm(text)) }),
 		parseDrugs:   memoizeFunction(func(text string) *drugCell { return parseDrugCell(terms, text, terms.ResolveDrugs) }),
+		parseECOG:    newECOGParser(terms),
+		isNetworkTherapy: memoizeFunction(func(name string) bool {
+			_, err := terms.Definition.NormalizeTherapy(name)
+			return err == nil
+		}),
 	}
 	p.parseDrugsOfType = memoizeFunction(func(cancerType string) func(string) *drugCell {
 		return memoizeFunction(func(text string) *drugCell {
@@ -110,6 +117,19 @@ func newCellParser(terms *mapping.Mapping) *cellParser {
 	p.isParsedAlone = memoizeFunction(func(text string) bool { return len(notation.ParseFindings(p.vocabulary, text, nil).Errors) == 0 })
 	p.parseFindingItem = memoizeFunction(p.parseFindingsText)
 	return p
+}
+
+// ecogCell holds the results of Mapping.ResolveECOG.
+type ecogCell struct {
+	value string
+	item  *review.Item
+}
+
+func newECOGParser(terms *mapping.Mapping) func(string) ecogCell {
+	return memoizeFunction(func(text string) ecogCell {
+		value, item := terms.ResolveECOG(mapping.NewTerm(text))
+		return ecogCell{value, item}
+	})
 }
 
 // parseDrugCell returns nil for a missing value.

@@ -33,6 +33,7 @@ const (
 	columnRegimen
 	columnGivenElsewhere
 	columnMergedInto
+	columnECOG
 	firstDayColumn
 	firstDateColumn = firstDayColumn + dateCount
 	columnCount     = firstDateColumn + dateCount
@@ -53,6 +54,7 @@ var columnSynonyms = [columnCount][]string{
 	columnLine:                        {"line_of_therapy"},
 	columnOutcome:                     {"best_response", "best_overall_response"},
 	columnSetting:                     {"treatment_setting"},
+	columnECOG:                        {"ecog_ps", "ecog_score", "ecog_status", "ecog_performance_status"},
 	firstDayColumn + dateEnd:          {"stop_day"},
 	firstDateColumn + dateStart:       {"treatment_start_date"},
 	firstDateColumn + dateEnd:         {"stop_date", "treatment_end_date"},

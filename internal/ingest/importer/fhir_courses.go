@@ -129,6 +129,7 @@ func (i chartImporter) buildHistory(chart *mcode.Chart, cancer *mcode.Cancer) *c
 	history := &cancerHistory{
 		patientID: chart.PatientID, cancerType: cancer.Type, getStage: func(start timeline.Date) string { return chart.GetStage(cancer, start) },
 		death: chart.Death, isDeathUndated: chart.IsDeceased && !chart.Death.IsKnown, lastContact: chart.LastContact, isDeathUnrecorded: !chart.HasPatient,
+		performanceStatuses: chart.PerformanceStatuses,
 	}
 	for _, dose := range chart.Doses {
 		if slices.Contains(dose.Cancers, cancer) {

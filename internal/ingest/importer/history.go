@@ -30,10 +30,11 @@ type cancerHistory struct {
 	// dropReason, if set, drops every course.
 	dropReason string
 	// administrations holds every anticancer drug, also unknown ones and those outside the network.
-	administrations []timeline.Administration
-	assessments     []timeline.Assessment
-	findings        []timeline.Finding
-	unreadResults   []unreadResult
+	administrations     []timeline.Administration
+	assessments         []timeline.Assessment
+	findings            []timeline.Finding
+	unreadResults       []unreadResult
+	performanceStatuses []timeline.PerformanceStatus
 	// getStage returns the stage at the start of a course.
 	getStage func(start timeline.Date) string
 	// lastContact need not cover the administrations and assessments.
@@ -131,11 +132,14 @@ func (r *Result) addHistory(history *cancerHistory) error {
 	for _, assessment := range history.assessments {
 		lastContact = timeline.SelectLater(lastContact, assessment.Date)
 	}
-	for _, regimen := range timeline.DeriveRegimens(history.administrations, history.assessments) {
+	regimens := timeline.DeriveRegimens(history.administrations, history.assessments)
+	for index, regimen := range regimens {
 		course := cohort.Course{
 			PatientID: history.patientID, CancerType: history.cancerType, Stage: history.getStage(regimen.Start),
 			Drugs: listDrugNames(regimen.Drugs), IsCombination: regimen.IsCombination,
+			ECOG: timeline.SelectECOG(history.performanceStatuses, regimen.Start),
 		}
+		r.setDrugLists(&course, regimens, index)
 		if !r.isLineAbsent {
 			course.Line = min(regimen.Line, profile.MaxLine)
 		}

@@ -49,6 +49,10 @@ type Report struct {
 	Refusal   string                                 `json:"refusal,omitempty"`
 	Therapies []TherapySummary                       `json:"therapies"`
 	Endpoints [profile.EndpointCount]EndpointSummary `json:"endpoints"`
+	// These three count each stored course once, whatever its therapies.
+	RegimenLists     []RegimenListSummary `json:"regimen_lists"`
+	AfterCourseCount int                  `json:"after_course_count"`
+	ECOGCourseCount  int                  `json:"ecog_course_count"`
 	// Drugs maps a drug to its number of stored regimens, also outside the network's therapies.
 	Drugs map[string]int `json:"drugs"`
 	// Each of these maps a value to its number of courses. "" is an unknown stage, and 0 an unknown line.
@@ -99,6 +103,7 @@ func NewReport(result *Result) *Report {
 			delete(uncountedIDs, course.PatientID)
 		}
 	}
+	report.addRegimens(result)
 	report.PatientCount = result.PatientCount - len(uncountedIDs)
 	for biomarker, count := range biomarkerCounts {
 		report.Biomarkers[biomarker.String()] = count
@@ -159,6 +164,7 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "\nCancer types: %s\nBiomarkers:   %s\nUnknown:      the stage of %d, the line of %d\n",
 			formatMostFrequent(r.CancerTypes), formatMostFrequent(r.Biomarkers), r.Stages[""], r.Lines[0])
 	}
+	r.writeRegimens(output)
 	WriteRemarks(output, r.Dropped, r.Notes)
 	writeRemarkGroups(output, "Errors", r.Errors)
 	r.writeReviewItems(output)

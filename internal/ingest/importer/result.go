@@ -84,6 +84,7 @@ type Result struct {
 	hasRecordedDeath     bool
 	isEndpointUnrecorded [profile.EndpointCount]bool
 	therapyMasks         map[string]uint64
+	drugSet              drugSet
 	// unresolvedCells lists the cells with a required review item. They become errors above the limit, and otherwise notes.
 	unresolvedCells []Remark
 	reviewErr       error

@@ -34,7 +34,9 @@ type study struct {
 	// unreadGenes maps a patient id to the genes of its unresolved findings.
 	unreadGenes map[string][]string
 	statusCells []statusCell
-	hasSurvival bool
+	// performanceStatuses is keyed by patient id. It is nil without such a timeline.
+	performanceStatuses map[string][]timeline.PerformanceStatus
+	hasSurvival         bool
 	// normalizeBiomarker takes a gene and a variant, joined by a tab.
 	normalizeBiomarker func(string) (profile.Biomarker, error)
 }

@@ -56,7 +56,7 @@ func isCourseColumn(column int) bool {
 	if column >= firstDayColumn {
 		return slices.Contains([]int{dateStart, dateNextTreatment, dateEnd}, (column-firstDayColumn)%dateCount)
 	}
-	return slices.Contains([]int{columnLine, columnTherapy, columnOutcome, columnSetting, columnRegimen}, column)
+	return slices.Contains([]int{columnLine, columnTherapy, columnOutcome, columnSetting, columnRegimen, columnECOG}, column)
 }
 
 // listLaterRows returns the rows of one patient that are not known to belong to the first regimen. The result is empty if there is only one regimen.
@@ -136,6 +136,7 @@ func (s *study) listColumns() (columns columnSet) {
 	for column := range columns {
 		columns[column] = slices.ContainsFunc(s.tables, func(table *clinicalTable) bool { return table.positions[column] != absentColumn })
 	}
+	columns[columnECOG] = columns[columnECOG] || s.performanceStatuses != nil
 	if s.hasSurvival && columns[firstDayColumn+dateStart] {
 		columns[firstDayColumn+dateDeath], columns[firstDayColumn+dateLastContact] = true, true
 	}
@@ -180,6 +181,9 @@ func (s *study) findColumnContaining(words ...string) string {
 func (s *study) addCourse(table *courseTable, row *clinicalRow, commonBiomarkers []profile.Biomarker) error {
 	values := record{columnPatientID: row.patientID}
 	row.fillRecord(&values)
+	if values[columnECOG] == "" {
+		values[columnECOG] = timeline.SelectECOG(s.performanceStatuses[row.patientID], parseDayOffset(values[firstDayColumn+dateStart]))
+	}
 	hasOwnStage := values[columnStage] != ""
 	s.patients[row.patientID].fillRecord(&values)
 	if stage, _ := table.parseStage(values[columnStage]); row.followsFirstRegimen && !hasOwnStage && stage != "" && stage != "IV" {

@@ -105,6 +105,9 @@ func (s *study) listFiles(directory *studyDirectory) (files []studyFile, err err
 		"data_timeline_specimen", "data_timeline_specimen_surgery", "data_timeline_sample_acquisition", "data_timeline_sequencing") {
 		files = append(files, studyFile{name, s.newSampleDateHandler})
 	}
+	if names := listValues(directory.namesByStem, "data_timeline_performance_status", "data_timeline_ecog"); len(names) > 0 {
+		files = append(files, studyFile{names[0], s.newPerformanceHandler})
+	}
 	return files, nil
 }
 

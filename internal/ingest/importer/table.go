@@ -41,6 +41,8 @@ type tableRow struct {
 	dropReason string
 	// drugs is the whole regimen, or nil.
 	drugs *drugCell
+	// furtherTherapy is the therapy cell if the regimen cell has no drug of it, or nil.
+	furtherTherapy *drugCell
 	// dates is nil in a table without a start column.
 	dates  *dateCells
 	number int32
@@ -52,6 +54,8 @@ type tableRow struct {
 	hasCellError     bool
 	// hasTherapy is set if the row counts for its therapy column alone.
 	hasTherapy bool
+	// namesOnlyTherapy is set for a class or a network therapy without a regimen, so that other drugs can be missing.
+	namesOnlyTherapy bool
 	// hasOutcome is set if the outcome cell has a value, which can be NE.
 	hasOutcome bool
 	// statesTreatment is set if a therapy, a line or a response shows that the row's drug was given for the cancer.
@@ -290,6 +294,7 @@ func (t *courseTable) parseTreatment(row *tableRow, fields *record) {
 	}
 	if therapy != nil {
 		row.hasTherapy = true
+		t.describeTherapyCell(row, therapy, regimen)
 		for _, item := range therapy.items {
 			t.addCellError(row, columnTherapy, item)
 			row.dropIf(true, "the therapy is unresolved; the row still ends the previous course")
@@ -362,6 +367,12 @@ func (t *courseTable) parseResults(row *tableRow, fields *record) {
 		t.addCellError(row, columnOutcome, err)
 	case outcome != mapping.NotEvaluable:
 		course.Outcomes[responseIndex], row.isProgression = cohort.NewOutcome(isResponse(outcome)), outcome == mapping.ProgressiveDisease
+	}
+	ecog := t.parseECOG(fields[columnECOG])
+	course.ECOG = ecog.value
+	if ecog.item != nil {
+		t.addCellNote(row, columnECOG, fmt.Sprintf("%.64q is not an ECOG score from 0 to 4; it is read as unknown", fields[columnECOG]))
+		t.addReviewItem(row, ecog.item)
 	}
 	findings, err := t.parseFindings(fields[columnBiomarkers])
 	t.addCellError(row, columnBiomarkers, err)

@@ -202,6 +202,9 @@ type datedRow struct {
 	start, end timeline.Date
 	// isUnreadable marks the cells that are not understood. Unlike an empty cell, each may hide an event.
 	isUnreadable [dateCount]bool
+	// regimen is nil for an undated row. concurrentDrugs holds its drugs, unless the export states where its courses end.
+	regimen         *timeline.Regimen
+	concurrentDrugs []timeline.Drug
 }
 
 // resolveDates validates the dates of row, and reports each one that it cannot use.

@@ -95,13 +95,18 @@ func areRelatedTypes(vocabulary *vocabulary.Vocabulary, a, b string) bool {
 
 // completePatient decides the outcomes of the rows of one patient.
 func (t *courseTable) completePatient(rows []datedRow) error {
-	if t.columns.hasDate(dateStart) && (len(rows) > 1 || !t.columns.hasDate(dateNextTreatment) || !t.columns[columnLine]) {
-		if len(rows) > maxPatientRowCount {
-			return fmt.Errorf("%s: the patient's row count exceeds the limit of %d", t.getLocation(int(rows[0].number)), maxPatientRowCount)
-		}
-		for _, cancerRows := range t.groupByCancer(rows) {
+	isDated := t.columns.hasDate(dateStart)
+	if len(rows) > maxPatientRowCount {
+		return fmt.Errorf("%s: the patient's row count exceeds the limit of %d", t.getLocation(int(rows[0].number)), maxPatientRowCount)
+	}
+	needsRegimens := isDated && (len(rows) > 1 || !t.columns.hasDate(dateNextTreatment) || !t.columns[columnLine])
+	for _, cancerRows := range t.groupByCancer(rows) {
+		if needsRegimens {
 			t.applyRegimens(cancerRows)
 		}
+		t.setDrugLists(cancerRows)
+	}
+	if needsRegimens {
 		applyUnnamedTreatments(rows)
 	}
 	// Some exports state the death and the last contact on one row of the patient only.

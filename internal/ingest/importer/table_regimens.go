@@ -38,6 +38,7 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 			continue
 		}
 		regimen := &regimens[index]
+		row.regimen = regimen
 		row.dropIf(regimen.MayBeSupportive, reasonUnclearUse)
 		if !t.columns[columnLine] && !t.result.isLineAbsent {
 			row.course.Line = min(regimen.Line, profile.MaxLine)
@@ -50,6 +51,7 @@ func (t *courseTable) applyRegimens(rows []*datedRow) {
 				row.followUp.Start = regimen.Start
 			}
 			row.course.IsCombination = row.course.IsCombination || regimen.IsCombination
+			row.concurrentDrugs = append(slices.Clip(regimen.Drugs), regimen.ContinuedDrugs...)
 		}
 		if row.dropReason == "" && !slices.ContainsFunc(rowsByRegimen[index], func(first *datedRow) bool { return row.mergeInto(first, regimen) }) {
 			rowsByRegimen[index] = append(rowsByRegimen[index], row)
@@ -105,6 +107,7 @@ func (row *datedRow) mergeInto(first *datedRow, regimen *timeline.Regimen) bool 
 	}
 	if first.start == row.start {
 		merged.Stage, merged.Biomarkers = cmp.Or(merged.Stage, own.Stage), mergeBiomarkers(merged.Biomarkers, own.Biomarkers)
+		merged.ECOG = cmp.Or(merged.ECOG, own.ECOG)
 	}
 	if !first.isProgression || first.start == row.start {
 		merged.Outcomes[responseIndex] = max(merged.Outcomes[responseIndex], own.Outcomes[responseIndex])

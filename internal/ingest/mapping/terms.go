@@ -61,7 +61,7 @@ var (
 	// Elsewhere has the values of the column given_elsewhere.
 	Elsewhere = newKeywordTable("given_elsewhere", "yes", "no")
 
-	textTables = []*Table{Headings, Lines, Calls, Elsewhere, Specimens, Methods, Tests, Results, Findings, Conditions, Reasons, StopReasons, Routes, Stages}
+	textTables = []*Table{Headings, Lines, Calls, Elsewhere, Specimens, Methods, Tests, Results, Findings, Conditions, Reasons, StopReasons, Routes, Stages, ECOG}
 )
 
 func newKeywordTable(name string, keywords ...string) *Table {

@@ -72,6 +72,7 @@ type Chart struct {
 	Cancers              []*Cancer
 	Doses                []Dose
 	Assessments          []Assessment
+	PerformanceStatuses  []timeline.PerformanceStatus
 	ExcludedDoses, Notes []Note
 	UnresolvedTerms      []UnresolvedTerm
 	// OtherMedications holds the product of each medication that is no cancer treatment.
@@ -211,6 +212,8 @@ func (b *chartBuilder) addFact(item *record) {
 			next.isCategory, next.isPathologic, next.statusRank = true, read.isPathologic, read.statusRank
 		}
 		b.spreads = append(b.spreads, next)
+	case kindPerformance:
+		b.addPerformanceStatus(origin, &read)
 	case kindDose:
 		b.addDose(item, &read)
 	case kindVariant, kindMarkerTest:

@@ -25,6 +25,7 @@ const (
 	kindVariant
 	kindMarkerTest // a test whose next result replaces this one
 	kindImplication
+	kindPerformance
 	kindSkipped // note says why
 )
 
@@ -35,7 +36,7 @@ type content struct {
 	term, reason storedTerm
 	// ingredients is the result of encodeIngredients.
 	ingredients string
-	stage       string
+	stage, ecog string
 	// reviewItems holds a table, a key and a hint for each unresolved term.
 	reviewItems stringList
 	// unresolvedNames holds the names of a primary cancer that need the diagnosis grammar, which is too slow to run before the limit of a chart applies.
@@ -105,6 +106,10 @@ func (c *Collector) readContent(item *resource, isTestData bool) (read content, 
 		return read, item.ResourceType != "Observation" || item.hasKnownCode()
 	case item.isVoid():
 		read = content{}
+	case read.kind == kindPerformance: // Unlike a skipped result, it can hide no finding.
+		if isTestData || len(item.ModifierExtension) > 0 || !slices.Contains(usableStatuses, item.Status) {
+			read = content{}
+		}
 	case isTestData:
 		read = content{kind: kindSkipped, note: "the resource is labelled as test data"}
 	case len(item.ModifierExtension) > 0:
@@ -127,6 +132,8 @@ func (c *Collector) readObservation(item *resource) content {
 			return content{}
 		}
 		return content{kind: kindAssessment, term: newStoredTerm(item.getValue().toTerm())}
+	case item.Code.hasCode(ecogCodes...):
+		return c.readECOG(item)
 	case item.Code.hasCode(stageGroupCodes...):
 		return c.readStageGroup(item)
 	case item.Code.hasCode(metastasisCategoryCodes...):

@@ -100,6 +100,10 @@ type Regimen struct {
 	MayBeSupportive bool
 	// IsCombination is also set if a drug of an earlier regimen continues.
 	IsCombination bool
+	// ContinuedDrugs holds the drugs of earlier regimens that are still given.
+	ContinuedDrugs []Drug
+	// MayHaveFurtherDrug is set if a treatment without a usable start can belong to the regimen.
+	MayHaveFurtherDrug bool
 	// NextTreatment and HasUndatedTreatment are the values for FollowUp.
 	NextTreatment       Date
 	HasUndatedTreatment bool
@@ -268,7 +272,7 @@ func deriveWithBound(administrations []Administration, assessments []Assessment,
 		regimen.IsAdjuvant, regimen.DropReason = regimen.IsAdjuvant || current.IsAdjuvant, cmp.Or(regimen.DropReason, current.DropReason)
 		regimen.statedLine, regimen.isAdvanced = cmp.Or(regimen.statedLine, current.Line), regimen.isAdvanced || current.IsAdvanced
 	}
-	var lineEpisodes []*episode
+	var lineEpisodes, activeEpisodes []*episode
 	var treatedUntil Date
 	lineCount, isLineCounted := 0, false
 	for index := range regimens {
@@ -284,12 +288,26 @@ func deriveWithBound(administrations []Administration, assessments []Assessment,
 		}
 		regimen.Line, lineEpisodes = lineCount, append(lineEpisodes, regimen.episodes...)
 		regimen.IsCombination = len(regimen.Drugs) > 1 || IsAfterRegimenWindow(regimen.Start, treatedUntil)
+		activeEpisodes = append(regimen.addContinuedDrugs(activeEpisodes), regimen.episodes...)
 		for _, current := range regimen.episodes {
 			treatedUntil = SelectLater(treatedUntil, NewDay(current.lastDate.Last))
 		}
 	}
 	setEnds(regimens)
 	return regimens
+}
+
+// addContinuedDrugs sets r.ContinuedDrugs, and returns those of the earlier episodes that have not ended before r.
+// A replaced drug can overlap the start of its successor, so it continues only if it outlasts regimenWindow.
+func (r *Regimen) addContinuedDrugs(earlier []*episode) []*episode {
+	earlier = slices.DeleteFunc(earlier, func(e *episode) bool { return e.lastDate.IsBefore(r.Start) })
+	changesRegimen := r.transition == substitution || r.transition == addition
+	for _, e := range earlier {
+		if !e.MayBeSupportive && (changesRegimen || IsAfterRegimenWindow(r.Start, NewDay(e.lastDate.Last))) {
+			r.ContinuedDrugs = append(r.ContinuedDrugs, e.Drug)
+		}
+	}
+	return earlier
 }
 
 func areDifferentLines(a, b int) bool { return a != b && a != 0 && b != 0 }
@@ -455,6 +473,10 @@ func setEnds(regimens []Regimen) {
 func (r *Regimen) applyUndatedTreatment(other Administration) {
 	if r.HasAnyDrug([]Drug{other.Drug}) {
 		return
+	}
+	isOver := cmp.Or(other.End, other.Start).IsBefore(r.Start)
+	if !other.MayBeSupportive && !isOver && !IsAfterRegimenWindow(r.Start, other.Start) {
+		r.MayHaveFurtherDrug = true
 	}
 	if !other.IsAdjuvant && !r.Start.IsBefore(other.Start) {
 		r.Line = 0

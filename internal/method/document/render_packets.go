@@ -50,7 +50,7 @@ func (q *Query) hasReason(site *evidence.SiteResult) bool {
 }
 
 func isAbstentionWithReason(state evidence.State, reason evidence.Reason) bool {
-	return state == evidence.Abstained && reason == evidence.ReasonEndpointNotRecorded
+	return state == evidence.Abstained && reason.IsAbstentionReason()
 }
 
 // appendSiteState completes a site's entry.

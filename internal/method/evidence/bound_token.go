@@ -48,6 +48,7 @@ func (p *TokenPair) IsComplete() bool { return p.Count == len(p.Tokens) }
 //
 // The hash is one AES block, of an HMAC of the cancer type and biomarkers followed by the stage, line
 // and endpoint. A table needs one HMAC for the up to 60 profiles that differ only in those three.
+// The HMAC of an "after" or "ecog" is added to it. The therapy level is not part of the hash.
 type Tokenizer struct {
 	mac    hash.Hash
 	cipher cipher.Block
@@ -86,12 +87,13 @@ func (t *Tokenizer) ComputeToken(profileKey []byte) (token Token) {
 	}
 	selector, rest := cutSelector(profileKey)
 	stage, rest, _ := bytes.Cut(rest, keySeparator)
-	lineText, endpoint, _ := bytes.Cut(rest, keySeparator)
+	lineText, rest, _ := bytes.Cut(rest, keySeparator)
+	endpoint, namedFields, _ := bytes.Cut(rest, keySeparator)
 	line := 0
 	if len(lineText) > 0 {
 		line = int(lineText[0] - '0')
 	}
-	digest := t.hashSelector(selector)
+	digest := t.hashSelector(selector).addDigest(t.hashRefinement(namedFields))
 	binary.BigEndian.PutUint64(token[keyIDBytes-1:], t.computeValue(&digest, string(stage), line, profile.Endpoint(endpoint))>>8)
 	binary.BigEndian.PutUint32(token[:], t.keyID)
 	return token
@@ -110,6 +112,27 @@ func (t *Tokenizer) hashSelector(selector []byte) selectorDigest {
 	t.mac.Reset()
 	t.mac.Write(selector)
 	return selectorDigest(t.mac.Sum(t.buffer[:0]))
+}
+
+var levelField = []byte(profile.Dimensions[profile.DimensionTherapyLevel].KeyName + "=" + profile.LevelRegimen)
+
+// hashRefinement returns the sum of the HMACs of the named fields of a key, without the therapy level.
+func (t *Tokenizer) hashRefinement(namedFields []byte) (digest selectorDigest) {
+	for len(namedFields) > 0 {
+		var field []byte
+		field, namedFields, _ = bytes.Cut(namedFields, keySeparator)
+		if bytes.IndexByte(field, '=') > 0 && !bytes.Equal(field, levelField) {
+			digest = digest.addDigest(t.hashSelector(field))
+		}
+	}
+	return digest
+}
+
+func (d selectorDigest) addDigest(other selectorDigest) selectorDigest {
+	for index := range d {
+		d[index] ^= other[index]
+	}
+	return d
 }
 
 // computeValue returns the result of Token.getValue. stage has at most 3 bytes.

@@ -27,6 +27,15 @@ type TableBuilder struct {
 	buffers     []*[]uint64
 	entries     []uint64
 	omittedCode uint8
+	// firstTable is nil until StartNamedTable.
+	firstTable *keyedTable
+}
+
+// StartNamedTable follows Finish, and makes b collect the profiles with a named dimension, which a
+// further Finish adds to bounds. It returns false if bounds has no table for the other profiles.
+func (b *TableBuilder) StartNamedTable(bounds *Bounds) bool {
+	b.buffers, b.entries, b.omittedCode, b.firstTable = nil, b.entries[:0], 0, &bounds.table
+	return b.firstTable.isPresent()
 }
 
 // NewVisitor returns a function that one goroutine calls for each profile that has a packet.
@@ -42,6 +51,10 @@ func (b *TableBuilder) NewVisitor() func(p profile.Profile, patientCount int) {
 	var selectors []selector
 	var flag uint64
 	var key []byte
+	// Consecutive profiles also share their refinement.
+	var refinement [2]string
+	var refinementDigest selectorDigest
+	refinementDigests := map[[2]string]selectorDigest{}
 	return func(p profile.Profile, patientCount int) {
 		if !slices.Equal(p.Biomarkers, biomarkers) {
 			if biomarkers, selectors, flag = append(biomarkers[:0], p.Biomarkers...), selectors[:0], 0; isOmissible(&p, b.PriorityGenes) {
@@ -57,8 +70,20 @@ func (b *TableBuilder) NewVisitor() func(p profile.Profile, patientCount int) {
 			text, _ := cutSelector(key)
 			index, selectors = len(selectors), append(selectors, selector{p.CancerType, tokenizer.hashSelector(text)})
 		}
-		entry := tokenizer.computeValue(&selectors[index].digest, p.Stage, p.Line, p.Endpoint) | uint64(encodeStep(patientCount)) | flag
-		if *buffer = append(*buffer, entry); len(*buffer) == visitorBufferLength {
+		if refinement != [2]string{p.After, p.ECOG} {
+			refinement = [2]string{p.After, p.ECOG}
+			if _, isKnown := refinementDigests[refinement]; !isKnown {
+				refinementDigests[refinement] = tokenizer.hashRefinement(profile.Profile{After: p.After, ECOG: p.ECOG}.AppendKey(nil))
+			}
+			refinementDigest = refinementDigests[refinement]
+		}
+		digest := selectors[index].digest.addDigest(refinementDigest)
+		value, code := tokenizer.computeValue(&digest, p.Stage, p.Line, p.Endpoint), encodeStep(patientCount)
+		if b.firstTable != nil && !isRefined(&p) && b.firstTable.getCode(value)-uint16(code) <= sharedCodeTolerance {
+			return
+		}
+		*buffer = append(*buffer, value|uint64(code)|flag)
+		if len(*buffer) == visitorBufferLength {
 			b.flushBuffer(buffer)
 		}
 	}
@@ -95,6 +120,10 @@ func (b *TableBuilder) Finish(bounds *Bounds, seed uint64) {
 	for index := range b.entries {
 		b.entries[index] &^= omissibleFlag
 	}
-	bounds.keyID, bounds.omittedCode, bounds.priorityGenes = NewTokenizer(b.CatalogKey).KeyID(), b.omittedCode, b.PriorityGenes
-	bounds.table = buildBoundTable(b.entries, seed)
+	table := keyedTable{buildBoundTable(b.entries, seed), b.omittedCode}
+	if b.firstTable != nil {
+		bounds.namedTable = table
+	} else {
+		bounds.table, bounds.keyID, bounds.priorityGenes = table, NewTokenizer(b.CatalogKey).KeyID(), b.PriorityGenes
+	}
 }

@@ -101,20 +101,27 @@ const (
 	ReasonShed
 	// ReasonEndpointNotRecorded marks an abstention by a site that can release no outcome of the endpoint, for any profile.
 	ReasonEndpointNotRecorded
+	// ReasonDimensionNotRecorded marks an abstention by a site whose records lack the regimens, earlier lines or ECOG that the profile needs.
+	ReasonDimensionNotRecorded
 )
 
 // ReasonNames holds the name of each Reason in answers.
 var ReasonNames = [...]string{
 	"", "budget_exhausted", "paused", "requester_limit", "offline", "late", "invalid_reply", "duplicate", "unavailable", "shed",
-	"endpoint_not_recorded",
+	"endpoint_not_recorded", "dimension_not_recorded",
 }
 
 func (r Reason) String() string { return ReasonNames[r] }
 
+// IsAbstentionReason reports whether r explains an abstention.
+func (r Reason) IsAbstentionReason() bool {
+	return r == ReasonEndpointNotRecorded || r == ReasonDimensionNotRecorded
+}
+
 // Reply is a site's response to one profile.
 type Reply struct {
 	State State
-	// Reason is set for Refused and Missing. For Abstained it is ReasonNone or ReasonEndpointNotRecorded.
+	// Reason is set for Refused and Missing. For Abstained it is ReasonNone, or IsAbstentionReason holds.
 	Reason Reason
 	// Packet is set for Included.
 	Packet Packet

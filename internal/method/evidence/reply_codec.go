@@ -25,6 +25,9 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 // PeekState returns the state of a reply that AppendReply encoded.
 func PeekState(data []byte) State { return State(data[0]) }
 
+// PeekTherapyCount returns the length of the arrays of a packet's reply that AppendReply encoded.
+func PeekTherapyCount(data []byte) int { return int(data[1]) } // MaxTherapyCount fits in a varint of one byte.
+
 // PeekReply decodes a packet's reply that AppendReply encoded, except for the counts by therapy.
 func PeekReply(data []byte) Reply {
 	reply := Reply{State: PeekState(data)}
@@ -98,10 +101,11 @@ func (p *ReplyParser) Parse(data []byte, therapyCount int) (*Reply, error) {
 	case uint64(Abstained):
 		reply.State = Abstained
 		if reader.Len() > 0 {
-			if reason := reader.ReadUint(); reason != uint64(ReasonEndpointNotRecorded) {
+			reason := reader.ReadUint()
+			reply.Reason = Reason(reason)
+			if uint64(reply.Reason) != reason || !reply.Reason.IsAbstentionReason() {
 				return nil, fmt.Errorf("unknown abstention reason %d", reason)
 			}
-			reply.Reason = ReasonEndpointNotRecorded
 		}
 	case uint64(Missing):
 		if reason := reader.ReadUint(); reason != uint64(ReasonUnavailable) {

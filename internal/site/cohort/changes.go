@@ -19,7 +19,7 @@ const (
 )
 
 // inheritGenerations copies the generation of each unchanged row from previous, unless its
-// patient was corrected for the row's endpoint.
+// patient was corrected for the row's endpoint and list.
 func (t *Table) inheritGenerations(previous *Table) Changes {
 	patientChanges := make([]patientChange, len(previous.Pseudonyms))
 	var current, earlier []*Row
@@ -29,11 +29,7 @@ func (t *Table) inheritGenerations(previous *Table) Changes {
 		for patient := range uint32(len(patientChanges)) {
 			current, rows = cutPatientRows(current[:0], rows, patient)
 			earlier, previousRows = cutPatientRows(earlier[:0], previousRows, patient)
-			if !inheritPatientGenerations(current, earlier, haveSamePartners) {
-				patientChanges[patient] = corrected
-			} else if len(current) > len(earlier) {
-				patientChanges[patient] = max(patientChanges[patient], extended)
-			}
+			patientChanges[patient] = max(patientChanges[patient], inheritListGenerations(current, earlier, haveSamePartners))
 		}
 	}
 	var changes Changes
@@ -74,6 +70,34 @@ func cutPatientRows(selected []*Row, rows []Row, patient uint32) (_ []*Row, rest
 		}
 	}
 	return selected, rows
+}
+
+// inheritListGenerations calls inheritPatientGenerations for each list, so that a change
+// of one list of regimens leaves the packets of the classes and of the other lists paid.
+func inheritListGenerations(current, previous []*Row, haveSamePartners func(row, previousRow *Row) bool) (change patientChange) {
+	if len(selectListRows(current, 0)) > len(selectListRows(previous, 0)) {
+		change = extended
+	}
+	for len(previous) > 0 {
+		listID := previous[0].GetListID()
+		listRows := selectListRows(previous, listID)
+		if !inheritPatientGenerations(selectListRows(current, listID), listRows, haveSamePartners) {
+			change = corrected
+		}
+		previous = previous[len(listRows):]
+	}
+	return change
+}
+
+// selectListRows returns the part of one patient's rows that has listID.
+func selectListRows(rows []*Row, listID uint8) []*Row {
+	for len(rows) > 0 && rows[0].GetListID() < listID {
+		rows = rows[1:]
+	}
+	for len(rows) > 0 && rows[len(rows)-1].GetListID() > listID {
+		rows = rows[:len(rows)-1]
+	}
+	return rows
 }
 
 // inheritPatientGenerations copies generations and returns true if, for every

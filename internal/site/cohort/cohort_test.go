@@ -107,7 +107,9 @@ func TestChangesAndGenerations(t *testing.T) {
 	if expected := (Changes{Added: 1, Extended: 1, Corrected: 2, Removed: 1, Unchanged: 1}); changes != expected {
 		t.Errorf("got %+v, expected %+v", changes, expected)
 	}
-	inherited := slices.DeleteFunc(slices.Clone(table.EndpointRows[0]), func(row Row) bool { return !slices.Contains(previous.EndpointRows[0], row) })
+	inherited := slices.DeleteFunc(slices.Clone(table.EndpointRows[0]), func(row Row) bool {
+		return !slices.ContainsFunc(previous.EndpointRows[0], func(earlier Row) bool { return earlier.GetHash() == row.GetHash() })
+	})
 	if len(inherited) != 2 {
 		t.Errorf("%d rows are identical in both generations, expected 2", len(inherited))
 	}

@@ -35,6 +35,13 @@ type Course struct {
 	// Drugs holds the regimen's generic drug names, or a class where only that is known.
 	// Courses can share the slice.
 	Drugs []string
+	// Regimen holds the sorted names of all anticancer drugs of the course, also those that the export lists in other rows.
+	// It is empty unless all are known. Courses can share the slice.
+	Regimen []string
+	// EarlierDrugs holds the sorted drugs and therapies of the patient's earlier lines of the same cancer. Courses can share the slice.
+	EarlierDrugs []string
+	// ECOG is profile.ECOGLow, profile.ECOGHigh, or "" for unknown.
+	ECOG string
 	// IsCombination is set if the regimen has several drugs.
 	IsCombination bool
 	Outcomes      Outcomes

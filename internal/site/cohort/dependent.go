@@ -17,7 +17,7 @@ type DependentTerms struct {
 	// UnknownSymbols are the words at which findings failed that are not deferred.
 	UnknownSymbols []string
 	// DroppedRegimens holds the treatments and unread genes of the courses that were dropped for an unread target.
-	DroppedRegimens []regimen
+	DroppedRegimens []treatment
 }
 
 // AddUnknownSymbols adds those of symbols that are not listed.
@@ -31,12 +31,12 @@ func (t *DependentTerms) AddUnknownSymbols(symbols []string) {
 
 // AddDroppedCourse records that course was dropped under definition, because one of unreadGenes is a target of its therapy.
 func (t *DependentTerms) AddDroppedCourse(definition *definition.Definition, course *Course, unreadGenes []string) {
-	added := regimen{Therapy: definition.GetOriginalName(course.Therapy)}
+	added := treatment{Therapy: definition.GetOriginalName(course.Therapy)}
 	for _, name := range course.Drugs {
 		added.Drugs = append(added.Drugs, definition.GetOriginalName(name))
 	}
 	added.UnreadGenes = slices.DeleteFunc(slices.Clone(unreadGenes), func(gene string) bool { return !definition.Vocabulary.HasGene(gene) })
-	index, isListed := slices.BinarySearchFunc(t.DroppedRegimens, added, func(a, b regimen) int {
+	index, isListed := slices.BinarySearchFunc(t.DroppedRegimens, added, func(a, b treatment) int {
 		return cmp.Or(strings.Compare(a.Therapy, b.Therapy), slices.Compare(a.Drugs, b.Drugs), slices.Compare(a.UnreadGenes, b.UnreadGenes))
 	})
 	if !isListed {

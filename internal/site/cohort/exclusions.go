@@ -58,7 +58,7 @@ func (e *Enumerator) CountExclusions(s *Selection, floor int, omitted []uint32) 
 		return Exclusions{}
 	}
 	excluded := counter.selectTherapies(int32(floor))
-	unnamed := excluded &^ e.getNamedTherapies(s.Query).named
+	unnamed := excluded &^ e.getNamedTherapies(s.Query).Named
 	if unnamed == 0 {
 		return Exclusions{Excluded: excluded}
 	}

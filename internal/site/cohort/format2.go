@@ -30,9 +30,9 @@ func (t *Table) UpgradeFormat2() {
 // patients. Rows that are built from the result keep their fingerprints.
 func (t *Table) RecoverSource(key []byte) *Source {
 	s := &Source{Pseudonyms: t.Pseudonyms, CancerTypes: t.CancerTypes, FindingLists: t.RowCriteria}
-	s.Regimens = make([]regimen, len(t.TherapyIDs))
+	s.Regimens = make([]treatment, len(t.TherapyIDs))
 	for id, name := range t.TherapyNames {
-		s.Regimens[id] = regimen{Therapy: name, ExcludedTherapies: slices.Delete(slices.Clone(t.TherapyNames), id, id+1)}
+		s.Regimens[id] = treatment{Therapy: name, ExcludedTherapies: slices.Delete(slices.Clone(t.TherapyNames), id, id+1)}
 	}
 	for criterion := range uint32(len(t.CriterionEnds)) {
 		s.Findings = append(s.Findings, t.getCriterion(criterion))

@@ -22,21 +22,50 @@ type Part []criterionList
 type criterionList struct {
 	postingList
 	criterion uint32
+	level     uint8
 }
 
-// ListParts divides the distinct posting lists, by ascending patient count of their criterion.
+// Scope selects queries by their level and by whether they have a refinement.
+type Scope uint8
+
+// The scopes, in the order in which the differencing guard decides on them. They can be combined.
+const (
+	ScopeClasses Scope = 1 << iota
+	ScopeRegimens
+	ScopeRefinedClasses
+	ScopeRefinedRegimens
+
+	// ScopeNamed holds the profiles for which FindNamedDimension finds one.
+	ScopeNamed = ScopeRegimens | ScopeRefinedClasses | ScopeRefinedRegimens
+	ScopeAll   = ScopeClasses | ScopeNamed
+)
+
+func (s Scope) hasUnrefined(level uint8) bool { return s&(ScopeClasses<<level) != 0 }
+
+func (s Scope) hasRefined(level uint8) bool { return s&(ScopeRefinedClasses<<level) != 0 }
+
+// ListParts divides the distinct posting lists of scope: by level, and then by ascending patient count of their criterion.
 //
 // The differencing guard first decides on the queries with at most one biomarker, in the order of SortSingles.
 // Those with two follow in the order of the parts, of VisitPairs and of GetRank, so a subset generally precedes its supersets.
-func (x *Index) ListParts() (parts []Part) {
+func (x *Index) ListParts(scope Scope) (parts []Part) {
+	for level := range uint8(levelCount) {
+		if scope.hasUnrefined(level) || scope.hasRefined(level) && len(x.Refinements) > 1 {
+			parts = x.appendParts(parts, level)
+		}
+	}
+	return parts
+}
+
+func (x *Index) appendParts(parts []Part, level uint8) []Part {
 	var part Part
 	postingCount := uint32(0)
 	for criterion := range uint32(len(x.CriterionEnds)) {
-		for _, list := range x.getDistinctLists(criterion) {
+		for _, list := range x.getDistinctLists(level, criterion) {
 			if postingCount >= partSize {
 				parts, part, postingCount = append(parts, part), nil, 0
 			}
-			part, postingCount = append(part, criterionList{list, criterion}), postingCount+list.end-list.start
+			part, postingCount = append(part, criterionList{list, criterion, level}), postingCount+list.end-list.start
 		}
 	}
 	return append(parts, part)
@@ -53,7 +82,7 @@ func (s *Selection) GetRank() uint64 {
 func (e *Enumerator) ListSingles(part Part, visit SelectionVisitor) []Selection {
 	e.singles = e.singles[:0]
 	for _, list := range part {
-		e.visitStrata(list.getQuery(0), e.getPostings(list.postingList), func(selections []Selection) {
+		e.visitQuery(e.getQuery(list, 0), e.getPostings(list.postingList), func(selections []Selection) {
 			visit(selections)
 			slices.SortFunc(selections, func(a, b Selection) int { return cmp.Compare(a.GetRank(), b.GetRank()) })
 			e.singles = append(e.singles, selections...)
@@ -92,9 +121,9 @@ func (x *Index) SortSingles(singles [][]Selection) []Selection {
 }
 
 // getSelectableLists returns the lists of criterion that some query selects.
-func (x *Index) getSelectableLists(criterion uint32) []postingList {
-	lists := x.getLists(criterion)
-	if criterion == 0 && len(lists) > 0 {
+func (x *Index) getSelectableLists(level uint8, criterion uint32) []postingList {
+	lists := x.getLists(level, criterion)
+	if criterion == 0 && len(lists) > 0 && lists[0].cancerType == 0 {
 		return lists[1:] // A profile has a cancer type or a biomarker.
 	}
 	return lists
@@ -102,8 +131,8 @@ func (x *Index) getSelectableLists(criterion uint32) []postingList {
 
 // getDistinctLists returns the selectable lists of criterion, without those that share
 // their postings, by ascending length.
-func (x *Index) getDistinctLists(criterion uint32) []postingList {
-	lists := slices.Clone(x.getSelectableLists(criterion))
+func (x *Index) getDistinctLists(level uint8, criterion uint32) []postingList {
+	lists := slices.Clone(x.getSelectableLists(level, criterion))
 	slices.SortFunc(lists, func(a, b postingList) int {
 		return cmp.Or(cmp.Compare(a.end-a.start, b.end-b.start), cmp.Compare(a.start, b.start))
 	})

@@ -29,10 +29,10 @@ func (p *Prefetcher) PrefetchLists(x *Index, profiles []profile.Profile) {
 		p.keys[index] = uint64(x.criterionOf[hash])
 	}
 	for _, criterion := range p.keys {
-		p.sum += x.listOffsets[criterion]
+		p.sum += x.listOffsets[levelCount*criterion]
 	}
 	for _, criterion := range p.keys {
-		lists := x.getLists(uint32(criterion))
+		lists := x.getLists(0, uint32(criterion))
 		for index := len(lists) - 1; index >= 0; index -= max(listsPerCacheLine, len(lists)/maxPrefetchedLines) {
 			p.sum += lists[index].start
 		}
@@ -41,8 +41,10 @@ func (p *Prefetcher) PrefetchLists(x *Index, profiles []profile.Profile) {
 
 // AddQuery includes query in the next PrefetchPostings.
 func (p *Prefetcher) AddQuery(x *Index, query Query) {
-	postings, others := x.selectPostings(query)
-	p.postings = append(p.postings, postings, others)
+	lists, listCount := x.selectPostings(query)
+	for _, list := range lists[:listCount] {
+		p.postings = append(p.postings, list.postings)
+	}
 }
 
 // PrefetchPostings precedes the calls of Match for the added queries.

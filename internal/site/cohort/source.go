@@ -21,23 +21,26 @@ type Source struct {
 	// Pseudonyms becomes Table.Pseudonyms.
 	Pseudonyms     []uint64
 	CancerTypes    []string
-	Regimens       []regimen
+	Regimens       []treatment
 	Findings       []profile.Biomarker
 	DependentTerms DependentTerms
 	// DefinitionDependentRowCount is the number of the export's rows that only a new import can read under another definition.
 	DefinitionDependentRowCount int
 	// ExcludesSecondTargets enables fullyTargetedBit. A reader of evidence format 3 would ignore that bit, and match sets of courses on which the guard has not ruled.
 	ExcludesSecondTargets bool
+	// Backgrounds is empty exactly if a release before evidence format 5 made the import.
+	Backgrounds []background
 	// Courses is sorted by patient, and then in file order.
 	Courses []sourceCourse
 	// FindingLists concatenates lists of indexes into Findings. Courses can share a list.
 	FindingLists []uint32
 }
 
-// regimen holds the fields of the same names in Course.
-type regimen struct {
+// treatment holds the fields of the same names in Course.
+type treatment struct {
 	Therapy     string
 	Drugs       []string
+	Regimen     []string
 	UnreadGenes []string
 	// ExcludedTherapies holds the therapies that a course of evidence format 2 did not count for. Only RecoverSource sets it.
 	ExcludedTherapies []string
@@ -48,10 +51,14 @@ type sourceCourse struct {
 	FingerprintOffset            uint64
 	Patient, CancerType, Regimen uint32
 	FindingStart, FindingEnd     uint32
+	Background                   uint32
 	// Attributes has no therapy or outcome. Only RecoverSource sets targetAlteredBit.
 	Attributes Attributes
 	Outcomes   Outcomes
 }
+
+// HasBackgrounds reports whether the import has read Course.Regimen, Course.EarlierDrugs and Course.ECOG.
+func (s *Source) HasBackgrounds() bool { return len(s.Backgrounds) > 0 }
 
 func (s *Source) getFindings(course *sourceCourse) []uint32 {
 	return s.FindingLists[course.FindingStart:course.FindingEnd]
@@ -63,7 +70,7 @@ func NewSource(courses []Course, definition *definition.Definition, hasher *Hash
 	if len(courses) > MaxCourseCount {
 		return nil, fmt.Errorf("course count %d exceeds the limit of %d", len(courses), MaxCourseCount)
 	}
-	s := &Source{DefinitionDigest: definition.Digest(), Courses: make([]sourceCourse, len(courses))}
+	s := &Source{DefinitionDigest: definition.Digest(), Courses: make([]sourceCourse, len(courses)), Backgrounds: []background{{}}}
 	if previous != nil {
 		s.Pseudonyms = slices.Clone(previous.Pseudonyms)
 	}
@@ -77,10 +84,11 @@ func NewSource(courses []Course, definition *definition.Definition, hasher *Hash
 	// A renamed therapy is stored under its first name, which a further renaming keeps.
 	for index := range s.Regimens {
 		stored := &s.Regimens[index]
-		stored.Therapy, stored.Drugs = definition.GetOriginalName(stored.Therapy), slices.Clone(stored.Drugs)
-		for drugIndex, name := range stored.Drugs {
-			stored.Drugs[drugIndex] = definition.GetOriginalName(name)
-		}
+		stored.Therapy = definition.GetOriginalName(stored.Therapy)
+		stored.Drugs, stored.Regimen = listOriginalNames(definition, stored.Drugs), listOriginalNames(definition, stored.Regimen)
+	}
+	for index := range s.Backgrounds {
+		s.Backgrounds[index].EarlierDrugs = listOriginalNames(definition, s.Backgrounds[index].EarlierDrugs)
 	}
 	// Counting sort: nextIndexes[p] is the index in s.Courses of the next course of patient p.
 	nextIndexes := make([]uint32, len(s.Pseudonyms)+1)
@@ -98,12 +106,29 @@ func NewSource(courses []Course, definition *definition.Definition, hasher *Hash
 	return s, nil
 }
 
+func listOriginalNames(definition *definition.Definition, names []string) []string {
+	names = slices.Clone(names)
+	for index, name := range names {
+		names[index] = definition.GetOriginalName(name)
+	}
+	return names
+}
+
+// appendKeyPart appends each of names after separator, which no name contains.
+func appendKeyPart(key []byte, separator byte, names []string) []byte {
+	for _, name := range names {
+		key = append(append(key, separator), name...)
+	}
+	return key
+}
+
 // internCourses adds the terms of courses to s, and returns the courses without their patients.
 func (s *Source) internCourses(courses []Course) ([]sourceCourse, error) {
 	interned := make([]sourceCourse, len(courses))
 	cancerTypeIndexes, regimenIndexes, findingIndexes := map[string]uint32{}, map[string]uint32{}, map[profile.Biomarker]uint32{}
 	var stored sourceCourse
-	var regimenKey []byte
+	var key []byte
+	backgroundIndexes := map[string]uint32{"": 0}
 	for index := range courses {
 		course := &courses[index]
 		var err error
@@ -117,14 +142,12 @@ func (s *Source) internCourses(courses []Course) ([]sourceCourse, error) {
 			}
 			stored.FindingEnd = uint32(len(s.FindingLists))
 		}
-		regimenKey = append(regimenKey[:0], course.Therapy...)
-		for _, drug := range course.Drugs {
-			regimenKey = append(append(regimenKey, 0), drug...)
-		}
-		for _, gene := range course.UnreadGenes {
-			regimenKey = append(append(regimenKey, 1), gene...)
-		}
-		stored.Regimen = internValue(&s.Regimens, regimenIndexes, string(regimenKey), regimen{Therapy: course.Therapy, Drugs: course.Drugs, UnreadGenes: course.UnreadGenes})
+		key = appendKeyPart(append(key[:0], course.Therapy...), 0, course.Drugs)
+		key = appendKeyPart(appendKeyPart(key, 1, course.UnreadGenes), 2, course.Regimen)
+		stored.Regimen = internValue(&s.Regimens, regimenIndexes, string(key),
+			treatment{Therapy: course.Therapy, Drugs: course.Drugs, Regimen: course.Regimen, UnreadGenes: course.UnreadGenes})
+		key = appendKeyPart(append(key[:0], course.ECOG...), 0, course.EarlierDrugs)
+		stored.Background = internValue(&s.Backgrounds, backgroundIndexes, string(key), background{course.EarlierDrugs, course.ECOG})
 		stored.CancerType = internValue(&s.CancerTypes, cancerTypeIndexes, course.CancerType, course.CancerType)
 		stored.Outcomes = course.Outcomes
 		interned[index] = stored
@@ -176,7 +199,11 @@ func (s *Source) ListPatients() iter.Seq2[uint64, []Course] {
 				CancerType: s.CancerTypes[stored.CancerType], Stage: stages[stored.Attributes&stageMask>>stageShift], Line: int(stored.Attributes & lineMask),
 				Therapy: s.Regimens[stored.Regimen].Therapy, Drugs: s.Regimens[stored.Regimen].Drugs,
 				IsCombination: stored.Attributes.IsCombination(), Outcomes: stored.Outcomes, Biomarkers: slices.Clip(findings[start:]),
+				Regimen: s.Regimens[stored.Regimen].Regimen,
 			})
+			if course := &courses[len(courses)-1]; s.HasBackgrounds() {
+				course.EarlierDrugs, course.ECOG = s.Backgrounds[stored.Background].EarlierDrugs, s.Backgrounds[stored.Background].ECOG
+			}
 			if index+1 == len(s.Courses) || s.Courses[index+1].Patient != stored.Patient {
 				if !yield(s.Pseudonyms[stored.Patient], courses) {
 					return

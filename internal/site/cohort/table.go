@@ -31,8 +31,9 @@ var stages = []string{"", "I", "II", "III", "IV"}
 
 // Attributes packs the small fields of a row: bits 0-1 hold the line, 2-4 the stage
 // index, 5-10 the therapy index, 11 the outcome, 12 whether the course has an alteration
-// in a target gene of the therapy, 13 whether its regimen has several drugs, and 14 whether
-// profile.Therapy.IsFullyTargeted holds for one of those alterations and IsPartlyTargeted for one of its criteria.
+// in a target gene of the therapy, 13 whether its regimen has several drugs, 14 whether
+// profile.Therapy.IsFullyTargeted holds for one of those alterations and IsPartlyTargeted for one of its criteria,
+// and 15 whether its ECOG is profile.ECOGHigh.
 type Attributes uint16
 
 const (
@@ -45,10 +46,15 @@ const (
 	targetAlteredBit  = 1 << 12
 	combinationBit    = 1 << 13
 	fullyTargetedBit  = 1 << 14
+	highECOGBit       = 1 << 15
 	therapyIndexLimit = 64
+
+	courseNumberBitCount = 5
+	maxCourseNumber      = 1<<courseNumberBitCount - 1
+	traitsIndexLimit     = 1 << (32 - courseNumberBitCount)
 )
 
-// GetTherapy returns the index of the row's therapy in the network's list.
+// GetTherapy returns the index of the row's therapy in the network's list, or in its list of regimens.
 func (a Attributes) GetTherapy() int { return int(a>>stratumBitCount) % therapyIndexLimit }
 
 // IsSuccess reports whether the outcome for the row's endpoint is OutcomeSuccess.
@@ -73,8 +79,8 @@ type Row struct {
 	// Generation is the one that added the row, or last corrected its patient for this endpoint.
 	Generation uint16
 	Attributes Attributes
-	// TraitsIndex indexes Table.Traits.
-	TraitsIndex uint32
+	// Details is an index into Table.Traits, followed by the course number.
+	Details uint32
 
 	// The remaining fields are not stored; Table.CompleteRows copies them from the table.
 	cancerType uint16
@@ -87,6 +93,15 @@ func (r *Row) isCounted() bool { return r.Fingerprint != 0 }
 // GetCancerType returns an index into Table.CancerTypes.
 func (r *Row) GetCancerType() uint16 { return r.cancerType }
 
+// GetCourseNumber returns a number from 1 to 31 that the rows of one course share, at both levels, and that differs
+// from those of the patient's 30 nearest courses. It is 0 before evidence format 5.
+func (r *Row) GetCourseNumber() uint32 { return r.Details & maxCourseNumber }
+
+// GetOutcomeCode returns a number below 8 that identifies the line, and has the outcome in its lowest bit.
+func (r *Row) GetOutcomeCode() uint32 {
+	return uint32(r.Attributes&lineMask)<<1 | uint32(r.Attributes/successBit&1)
+}
+
 // GetHash identifies the row. A correction of the patient changes it.
 func (r *Row) GetHash() uint64 { return r.Fingerprint * (2*uint64(r.Generation) + 1) }
 
@@ -97,11 +112,13 @@ func (r *Row) getStableAttributes(mask Attributes) uint16 {
 }
 
 // GetResultCode identifies the therapy, line and outcome in every generation.
-func (r *Row) GetResultCode() uint64 { return uint64(r.getStableAttributes(lineMask | successBit)) }
+func (r *Row) GetResultCode() uint64 {
+	return uint64(r.therapyID/therapyIDLimit)<<16 | uint64(r.getStableAttributes(lineMask|successBit))
+}
 
-// GetStratumCode identifies the therapy, cancer type, stage and line in every generation.
+// GetStratumCode identifies the therapy and the case-mix stratum in every generation.
 func (x *Index) GetStratumCode(r *Row) uint64 {
-	return uint64(x.cancerTypeHashes[r.cancerType])<<32 | uint64(r.therapyID)<<16 | uint64(r.Attributes.getStratum())
+	return uint64(x.cancerTypeHashes[r.cancerType])<<32 | uint64(r.therapyID)<<16 | uint64(r.Attributes&(highECOGBit|stageMask|lineMask))
 }
 
 // GetCombinationCode identifies the therapy and Attributes.IsCombination in every generation.
@@ -110,15 +127,17 @@ func (r *Row) GetCombinationCode() uint64 {
 }
 
 // GetCaseMixStratum returns a number below Table.CountCaseMixStrata that identifies the
-// cancer type, stage and line, and whether the stage and line are known.
+// cancer type, stage, line and whether ECOG is 2 or more, and whether the stage and line are known.
 func (r *Row) GetCaseMixStratum() (stratum int, isKnown bool) {
-	return int(r.cancerType)*stratumCount + int(r.Attributes.getStratum()), r.Attributes&stageMask != 0 && r.Attributes&lineMask != 0
+	stratum = (2*int(r.cancerType)+int(r.Attributes/highECOGBit))*stratumCount + int(r.Attributes.getStratum())
+	return stratum, r.Attributes&stageMask != 0 && r.Attributes&lineMask != 0
 }
 
 // Table is a cohort under one network definition. It holds no patient id.
 //
-// A course with any outcome has one row per therapy that it counts for, or a single row if there
-// is none. Rows are sorted by patient, therapy id, line (unknown last) and file order, so the
+// A course with any outcome has one row per class that it counts for, or a single row if there is none.
+// It also has one row for each list of regimens that its cancer type or an ancestor uses.
+// Rows are sorted by patient, therapy id, line (unknown last) and file order, so the
 // first matching row of a patient and therapy is the counted one.
 type Table struct {
 	// Generation counts the tables that precede this one.
@@ -156,8 +175,25 @@ type Table struct {
 	// Traits holds the distinct traits of the rows. It is empty exactly before evidence format 5.
 	Traits []Traits
 
-	// EndpointRows holds the rows by endpoint index. A slice is parallel to RowPatients,
-	// or empty if the endpoint counts no row.
+	// The next fields are empty unless HasNamedDimensions holds.
+	//
+	// Refinements is sorted, so it begins with the zero value. BackgroundRefinements holds the sorted
+	// indexes into it that each of Source.Backgrounds meets, and RowBackgrounds is parallel to RowPatients.
+	Refinements           []Refinement
+	BackgroundRefinements [][]uint16
+	RowBackgrounds        []uint32
+	// RefinementHash changes with the refinements that a course meets. Fingerprints do not, so other packets stay paid.
+	RefinementHash uint64
+	// RecordedPatientCounts holds, by named dimension, the patients who have a course with an outcome and a value of it.
+	RecordedPatientCounts []int
+	// RegimenLists is indexed by list id. CancerTypeLists holds the list id of each cancer type, and CriterionTargets
+	// an index into RegimenList.NamedRegimens for each criterion. Both are empty if no course has a known regimen.
+	RegimenLists     []RegimenList
+	CancerTypeLists  []uint8
+	CriterionTargets []uint32
+
+	// EndpointRows holds the rows by endpoint index. A slice is parallel to RowPatients and can be longer,
+	// or is empty if the endpoint counts no row.
 	EndpointRows   [profile.EndpointCount][]Row
 	RowPatients    []uint32
 	RowCancerTypes []uint16
@@ -182,11 +218,11 @@ func (t *Table) CompleteRows() {
 }
 
 func (t *Table) completeRow(row *Row, cancerType uint16) {
-	row.cancerType, row.therapyID = cancerType, t.TherapyIDs[row.Attributes.GetTherapy()]
+	row.cancerType, row.therapyID = cancerType, t.ListTherapyIDs(t.GetTraits(row).ListID)[row.Attributes.GetTherapy()]
 }
 
-// CountCaseMixStrata returns the number of combinations of cancer type, stage and line.
-func (t *Table) CountCaseMixStrata() int { return len(t.CancerTypes) * stratumCount }
+// CountCaseMixStrata returns the limit of Row.GetCaseMixStratum.
+func (t *Table) CountCaseMixStrata() int { return 2 * len(t.CancerTypes) * stratumCount }
 
 // CountImported returns the number of patients and courses in the Source, whether or not a packet can count them.
 func (t *Table) CountImported() (patientCount, courseCount int) {

@@ -32,7 +32,7 @@ func resolveNamedTherapies(definition *definition.Definition, therapy string, dr
 }
 
 // resolveTherapies returns the mask of ResolveTherapies that an import under definition would give a course with r.
-func (r *regimen) resolveTherapies(definition *definition.Definition) uint64 {
+func (r *treatment) resolveTherapies(definition *definition.Definition) uint64 {
 	mask := ResolveTherapies(definition, r.Therapy, r.Drugs)
 	for index, therapy := range definition.Therapies {
 		if slices.Contains(r.ExcludedTherapies, therapy.GetOriginalName()) {

@@ -12,6 +12,8 @@ type Traits struct {
 	Partners uint64
 	// AlteredTargets holds the therapies that target a gene in which the course has an alteration.
 	AlteredTargets uint64
+	// ListID is the result of Row.GetListID. The masks refer to that list.
+	ListID uint8
 }
 
 // HasTraits is false for a table of evidence format 4 or earlier.
@@ -22,7 +24,7 @@ func (t *Table) GetTraits(row *Row) Traits {
 	if !t.HasTraits() {
 		return Traits{}
 	}
-	return t.Traits[row.TraitsIndex]
+	return t.Traits[row.Details>>courseNumberBitCount]
 }
 
 // GetPartnerCode identifies the therapy and the partners of row in every generation.

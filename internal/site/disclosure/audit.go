@@ -81,7 +81,7 @@ func (m *Membership) ListIncludedByBlock(p profile.Profile) map[string][]string 
 		return nil
 	}
 	matched := v.index.Match(nil, query)
-	blocks, remainder := v.newSplitter().splitRows(matched, new(v.findDecision(matched, nil)), cancerType, &layout)
+	blocks, remainder := v.newSplitter().splitRows(matched, new(v.findDecision(matched, nil)), parentProfile{query, cancerType}, &layout)
 	patientIDs := map[string][]string{"": m.listPatientIDs(remainder)}
 	for _, block := range blocks {
 		patientIDs[v.stored.Table.CancerTypes[block.cancerType]] = m.listPatientIDs(block.rows)
@@ -109,7 +109,7 @@ func (m *Membership) matchProfile(p profile.Profile) (matched, released []cohort
 	matched = m.version.index.Match(nil, query)
 	var scratch Scratch
 	released, generation := m.version.selectReleasedRows(slices.Clone(matched), &scratch)
-	if _, isReleased := m.version.newPacket(m.version.newTally(released, generation, &scratch), &scratch); !isReleased {
+	if _, isReleased := m.version.newPacket(m.version.newTally(released, generation, &scratch), query, &scratch); !isReleased {
 		return matched, nil
 	}
 	return matched, released

@@ -11,8 +11,10 @@ type lookup struct {
 	query           cohort.Query
 	maxPatientCount int
 	// cancerType is the index of the profile's type, whereas query can have another one with the same rows.
-	cancerType       uint16
-	abstentionReason evidence.Reason
+	cancerType uint16
+	// emptyState and emptyReason are the results of getEmptyReply.
+	emptyState  evidence.State
+	emptyReason evidence.Reason
 	// tallyRecord is nil unless the tally is precomputed.
 	tallyRecord []byte
 	// The matched rows are Scratch.rows[rowStart:rowEnd].
@@ -33,10 +35,11 @@ func (v *Version) StartReplies(profiles []profile.Profile, scratch *Scratch) {
 	scratch.indexPrefetcher.PrefetchLists(v.index, profiles)
 	for index := range profiles {
 		query, maxPatientCount := v.index.Resolve(profiles[index])
-		if maxPatientCount < v.stored.Policy.Floor {
+		if maxPatientCount < v.getFloor(query) {
 			maxPatientCount = 0
 		}
-		l := lookup{query: query, maxPatientCount: maxPatientCount, abstentionReason: v.abstentionReasons[profiles[index].Endpoint.Index()]}
+		l := lookup{query: query, maxPatientCount: maxPatientCount}
+		l.emptyState, l.emptyReason = v.getEmptyReply(&profiles[index])
 		if maxPatientCount > 0 {
 			l.cancerType = v.index.GetCancerTypeIndex(profiles[index].CancerType)
 		}
@@ -79,14 +82,14 @@ func (v *Version) FinishReply(index int, scratch *Scratch) evidence.Reply {
 	var t tally
 	l := &scratch.lookups[index]
 	if l.tallyRecord != nil {
-		t = parseTally(l.tallyRecord, v.CountTherapies(), scratch)
+		t = parseTally(l.tallyRecord, v.countTherapies(l.query.GetListID()), scratch)
 	} else if rows, generation := v.selectReleasedRows(scratch.rows[l.rowStart:l.rowEnd:l.rowEnd], scratch); len(rows) > 0 {
 		t = v.newTally(rows, generation, scratch)
 	}
 	scratch.parts, scratch.retainedCounts = scratch.parts[:0], scratch.retainedCounts[:0]
-	packet, isReleased := v.newPacket(scratch.retainCounts(t), scratch)
+	packet, isReleased := v.newPacket(scratch.retainCounts(t), l.query, scratch)
 	if !isReleased {
-		return evidence.Reply{State: evidence.Abstained, Reason: l.abstentionReason}
+		return evidence.Reply{State: l.emptyState, Reason: l.emptyReason}
 	}
 	scratch.parts = append(scratch.parts, Part{Kind: PartTotal, ID: packet.ReleaseID, PatientCount: packet.PatientCount})
 	if v.HasSections() {

@@ -6,6 +6,7 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
+	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // BuildBounds returns the catalog that the site registers for the version, which was built under
@@ -22,8 +23,13 @@ func (v *Version) BuildBounds(networkVocabulary *vocabulary.Vocabulary, catalogK
 	}
 	if catalogKey != nil && v.stored.ChangedTerms == nil {
 		builder := evidence.TableBuilder{CatalogKey: catalogKey, PriorityGenes: profile.ListPriorityGenes(), MaxKeyCount: maxKeyCount}
-		v.VisitReleases(builder.NewVisitor)
-		builder.Finish(bounds, binary.BigEndian.Uint64(deriveKey(v.key, "bound table seed"))+v.Number()<<32)
+		seed := binary.BigEndian.Uint64(deriveKey(v.key, "bound table seed")) + v.Number()<<32
+		v.visitScope(cohort.ScopeClasses, builder.NewVisitor)
+		builder.Finish(bounds, seed)
+		if v.HasNamedDimensions() && builder.StartNamedTable(bounds) {
+			v.visitScope(cohort.ScopeNamed, builder.NewVisitor)
+			builder.Finish(bounds, ^seed)
+		}
 	}
 	return bounds
 }

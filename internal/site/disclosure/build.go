@@ -287,7 +287,8 @@ func finishVersion(stored *storedVersion, input *BuildInput, previousTable *coho
 
 func (s *storedVersion) hasSameMatches(other *storedVersion) bool {
 	hasSameRows := slices.EqualFunc(s.Table.EndpointRows[:], other.Table.EndpointRows[:], func(a, b []cohort.Row) bool { return hashCourses(a) == hashCourses(b) })
-	return hasSameRows && s.Table.RematchedRowCount == other.Table.RematchedRowCount && s.Policy.Floor == other.Policy.Floor
+	hasSameRules := s.Table.RematchedRowCount == other.Table.RematchedRowCount && s.Table.RefinementHash == other.Table.RefinementHash
+	return hasSameRows && hasSameRules && s.Policy.Floor == other.Policy.Floor
 }
 
 // Purposes of the keys derived from the site's secret.

@@ -3,21 +3,26 @@ package disclosure
 import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
 )
 
 // VisitReleases passes every canonical profile that the version sends a packet for to a visitor, with the
 // packet's patient count. newVisitor is called serially, once per goroutine, and the visitors run
 // concurrently. A visitor must not retain or modify the profile's biomarkers.
 func (v *Version) VisitReleases(newVisitor func() func(p profile.Profile, patientCount int)) {
-	for range collectFromReleases(v, func() releaseVisitor[struct{}] {
+	v.visitScope(cohort.ScopeAll, newVisitor)
+}
+
+func (v *Version) visitScope(scope cohort.Scope, newVisitor func() func(p profile.Profile, patientCount int)) {
+	for range collectFromReleases(v, scope, func() releaseVisitor[struct{}] {
 		visit := newVisitor()
 		var scratch Scratch
 		return func(_ []struct{}, r *releaseCursor, patientCount int) []struct{} {
 			if v.noise != nil {
 				patientCount += int(v.noise.drawNoise(r.getCourseHash(), patientCountPosition, &scratch))
 			}
-			if r.group.IsCanonical && patientCount >= v.stored.Policy.Floor {
-				p := r.group.GetProfile(r.matched.Query)
+			if r.group.IsCanonical && patientCount >= v.getFloor(r.matched.Query) {
+				p := v.index.GetProfile(&r.group, r.matched.Query)
 				for _, p.CancerType = range r.group.CancerTypes {
 					visit(p, patientCount)
 				}

@@ -55,7 +55,7 @@ type contribution [4]uint64
 func newContribution(course *cohort.Course, endpoint int) contribution {
 	return contribution{
 		xxhash.Sum64String(fmt.Sprintln(course.Therapy, course.Line, course.Outcomes[endpoint])),
-		xxhash.Sum64String(fmt.Sprintln(course.Therapy, course.CancerType, course.Stage, course.Line)),
+		xxhash.Sum64String(fmt.Sprintln(course.Therapy, course.CancerType, course.Stage, course.Line, course.ECOG == profile.ECOGHigh)),
 		xxhash.Sum64String(fmt.Sprintln(course.Therapy, course.IsCombination)),
 		xxhash.Sum64String(fmt.Sprintf("%s %d", course.Therapy, listPartners(course))),
 	}
@@ -68,6 +68,8 @@ type checkedRelease struct {
 	patients        []int
 	contributions   []contribution
 	hasSentPartners bool
+	// A namedChecker sets listName, and stores the distinct courses in the last element of a contribution.
+	listName string
 }
 
 // keptCounts measures what the guard costs in one version.
@@ -165,7 +167,7 @@ func (c *releaseChecker) addVersion(version *Version, courses []cohort.Course) k
 func listVisitedCounts(version *Version) map[string]int {
 	var mutex sync.Mutex
 	counts := map[string]int{}
-	version.VisitReleases(func() func(profile.Profile, int) {
+	version.visitScope(cohort.ScopeClasses, func() func(profile.Profile, int) {
 		return func(p profile.Profile, patientCount int) {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -305,8 +307,11 @@ func isViolation(a, b *checkedRelease) bool {
 		}
 	}
 	if patientDistance == 0 && a.profile.Endpoint.Index() == b.profile.Endpoint.Index() {
-		if !a.hasSentPartners || !b.hasSentPartners {
-			changedCounts = changedCounts[:len(changedCounts)-1]
+		switch last := len(changedCounts) - 1; {
+		case a.listName != b.listName:
+			changedCounts = changedCounts[last:]
+		case a.listName == "" && (!a.hasSentPartners || !b.hasSentPartners):
+			changedCounts = changedCounts[:last]
 		}
 		return slices.Contains(changedCounts, 1) || slices.Contains(changedCounts, 2)
 	}

@@ -22,6 +22,7 @@ func (v *Version) ComputeReleasesDigest(parentID [16]byte) []byte {
 	tables := []*recordTable{&v.stored.Exceptions, &v.stored.Tallies}
 	if v.HasSections() {
 		tables = append(tables, &v.stored.Sections)
+		fmt.Fprintln(output, v.stored.Table.RefinementHash)
 	}
 	for _, table := range tables {
 		fmt.Fprintln(output, len(table.Hashes))

@@ -49,11 +49,11 @@ func (k *exclusionKeeper) selectExclusions(r *releaseCursor, typeIndex int, coun
 }
 
 func (k *exclusionKeeper) resolveGroup(r *releaseCursor) {
-	if k.groupNumber == r.group.Number {
+	if k.groupNumber == r.enumerator.GetGroupNumber() {
 		return
 	}
-	k.groupNumber, k.previousQueries = r.group.Number, k.previousQueries[:0]
-	p := r.group.GetProfile(r.matched.Query)
+	k.groupNumber, k.previousQueries = r.enumerator.GetGroupNumber(), k.previousQueries[:0]
+	p := k.version.index.GetProfile(&r.group, r.matched.Query)
 	for _, p.CancerType = range r.group.CancerTypes {
 		query, maxPatientCount := k.previous.index.Resolve(p)
 		if maxPatientCount == 0 {
@@ -67,7 +67,7 @@ func (k *exclusionKeeper) resolveGroup(r *releaseCursor) {
 func (v *Version) hashPatientRows(query cohort.Query) map[uint32]uint64 {
 	matched := v.index.Match(nil, query)
 	d := v.findDecision(matched, nil)
-	if d.isAbstention {
+	if cohort.CountPatients(d.appendReleased(nil, matched)) < v.getFloor(query) {
 		return nil
 	}
 	hashes, omitted := map[uint32]uint64{}, d.appendOmitted(nil, matched)

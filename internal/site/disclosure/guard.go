@@ -25,7 +25,6 @@ type guard struct {
 	version, previousVersion *Version
 	history                  *history
 	generation               uint16
-	floor                    int
 	// splitter and previousSplitter are those of version and previousVersion.
 	splitter, previousSplitter *splitter
 	// previous holds the exceptions of the previous or the reverted generation, if it had the same floor.
@@ -52,14 +51,14 @@ type guard struct {
 func newGuard(next *Version, input *BuildInput, earlier *history) *guard {
 	g := &guard{
 		version: next, previousVersion: input.Previous, history: earlier, splitter: next.newSplitter(),
-		generation: next.stored.Table.Generation, floor: next.stored.Policy.Floor, isPruned: input.IsUnsent != nil,
+		generation: next.stored.Table.Generation, isPruned: input.IsUnsent != nil,
 		links: newLinkIndex(next.stored.Links, len(next.stored.Table.Pseudonyms)), walkResults: map[[2]uint32]walkResult{},
 	}
 	g.findException = g.exceptions.findRecord
 	if input.Previous != nil {
 		g.previousSplitter = input.Previous.newSplitter()
 	}
-	if previous := cmp.Or(input.Reverted, input.Previous); previous != nil && previous.stored.Policy.Floor == g.floor {
+	if previous := cmp.Or(input.Reverted, input.Previous); previous != nil && previous.stored.Policy.Floor == next.stored.Policy.Floor {
 		g.previous = previous.stored.Exceptions
 	}
 	return g
@@ -100,7 +99,7 @@ func (g *guard) getRows(m *match) []cohort.Row {
 // decideRelease decides what to release for m. Unless that is the default decision, it adds
 // an exception and returns its record, which is valid until the next call.
 func (g *guard) decideRelease(m *match) (exception []byte, isDefault bool) {
-	if int(m.PatientCount) < g.floor {
+	if int(m.PatientCount) < g.version.getFloor(m.Query) {
 		return nil, false
 	}
 	if record, isDecided := g.exceptions.findRecord(m.CourseHash); isDecided {
@@ -111,6 +110,7 @@ func (g *guard) decideRelease(m *match) (exception []byte, isDefault bool) {
 	if released != nil {
 		if !released.isCurrent && released.Generation < g.version.stored.SectionsGeneration {
 			g.checkPartners(released, m, omitted)
+			g.addCourseMoments(released, m, omitted)
 		}
 		released.isCurrent, d.generation = true, released.Generation
 		if released.CourseHash == m.CourseHash && d.generation == g.version.stored.getDefaultGeneration(m.MaxGeneration) {
@@ -122,13 +122,21 @@ func (g *guard) decideRelease(m *match) (exception []byte, isDefault bool) {
 	return g.record, false
 }
 
+// addCourseMoments completes the sketch of r, which is m without the omitted patients, and which precedes evidence format 5.
+func (g *guard) addCourseMoments(r *release, m *match, omitted []uint32) {
+	g.subset = (&decision{generation: r.Generation, omitted: omitted}).appendReleased(g.subset[:0], g.getRows(m))
+	r.CourseMoments = newSketch(g.subset, r.Endpoint, r.Generation).CourseMoments
+}
+
 // selectRelease returns an existing or new release that is m without the omitted patients, or nil.
+// It reaches the floor of m: the next build finds a current release only through a profile that sends it.
 func (g *guard) selectRelease(m *match) (released *release, omitted []uint32) {
 	switch previous := m.previous; {
 	case previous == nil:
 	case !previous.isAbstention:
 		// An unsent release is absent, or has been added again under the new generation.
-		if kept := g.history.findRelease(previous.courseHash); kept != nil && kept.Generation == previous.generation {
+		kept := g.history.findRelease(previous.courseHash)
+		if kept != nil && kept.Generation == previous.generation && g.reachesFloor(kept, m) {
 			return kept, previous.omitted
 		}
 	case !g.isPruned: // Otherwise the release that caused the abstention may be gone.
@@ -138,6 +146,10 @@ func (g *guard) selectRelease(m *match) (released *release, omitted []uint32) {
 		return existing, nil
 	}
 	return g.searchRelease(m)
+}
+
+func (g *guard) reachesFloor(r *release, m *match) bool {
+	return int(r.PatientCount) >= g.version.getFloor(m.Query)
 }
 
 // previousDecision is an exception of the previous generation, with the hashCourses of its release.
@@ -194,11 +206,13 @@ func (g *guard) searchRelease(m *match) (*release, []uint32) {
 		}
 		rows := g.getRemainingRows(m, omitted)
 		for index := range g.conflicts {
-			if c := &g.conflicts[index]; c.release.Endpoint == s.Endpoint && g.canReplay(rows, c) {
+			c := &g.conflicts[index]
+			isSameKind := c.release.Endpoint == s.Endpoint && c.release.ListID == s.ListID
+			if isSameKind && g.reachesFloor(c.release, m) && g.canReplay(rows, c) {
 				return c.release, slices.Concat(omitted, c.getExtra())
 			}
 		}
-		g.enqueueAlternatives(probeIndex, rows)
+		g.enqueueAlternatives(probeIndex, rows, g.version.getFloor(m.Query))
 	}
 	return nil, nil
 }
@@ -214,7 +228,7 @@ func (g *guard) findConflicts(s *sketch, getRows func() []cohort.Row) {
 // canReplay reports whether the conflicting release is rows without the extra
 // patients, either exactly or before fewer than minDistance patients gained courses by an import.
 func (g *guard) canReplay(rows []cohort.Row, c *conflict) bool {
-	if c.missingCount > 0 || int(c.release.PatientCount) < g.floor {
+	if c.missingCount > 0 {
 		return false
 	}
 	replay := decision{generation: c.release.Generation, omitted: c.getExtra()}
@@ -297,9 +311,9 @@ func (g *guard) getMoments(r *release) moments {
 }
 
 // enqueueAlternatives queues ways out of the conflicts of the probed rows.
-func (g *guard) enqueueAlternatives(probeIndex int, rows []cohort.Row) {
+func (g *guard) enqueueAlternatives(probeIndex int, rows []cohort.Row, floor int) {
 	omitted := g.queue[probeIndex]
-	spareCount := min(cohort.CountPatients(rows)-g.floor, maxOmittedCount-len(omitted))
+	spareCount := min(cohort.CountPatients(rows)-floor, maxOmittedCount-len(omitted))
 	isExploring := probeIndex < maxProbeCount
 	if !isExploring {
 		g.queue = g.queue[:probeIndex+1]

@@ -34,7 +34,8 @@ type retiredRelease struct {
 	Prefix, ClassHashes                [minDistance]uint32
 	NextPatients                       [minDistance - 1]uint32
 	Generation                         uint16
-	Endpoint                           uint8
+	Endpoint, ListID                   uint8
+	CourseMoments                      [5]uint32
 }
 
 // candidate is what a scan needs to reject a release without reading it.
@@ -142,8 +143,10 @@ func (h *history) addVersion(version *Version, retired []retiredRelease, isUnsen
 	var scratch Scratch
 	for index := range retired {
 		if r := &retired[index]; !canDrop(r.CourseHash, r.Generation, &scratch) {
-			h.addRetired(&sketch{r.CourseHash, r.Mask, r.IndexSquareSum, r.IndexSum, r.PatientCount, r.Prefix, r.NextPatients, r.ClassHashes, r.Generation, r.Endpoint},
-				moments{r.Moments, r.StratumMoments, r.CombinationMoments, r.PartnerMoments})
+			h.addRetired(&sketch{
+				r.CourseHash, r.Mask, r.IndexSquareSum, r.IndexSum, r.PatientCount, r.Prefix, r.NextPatients, r.ClassHashes,
+				r.CourseMoments, r.Generation, r.Endpoint, r.ListID,
+			}, moments{r.Moments, r.StratumMoments, r.CombinationMoments, r.PartnerMoments})
 			if first, isListed := h.firstRetiredGenerations[r.PatientCount]; !isListed || r.Generation < first {
 				h.firstRetiredGenerations[r.PatientCount] = r.Generation
 			}
@@ -155,7 +158,7 @@ func (h *history) addVersion(version *Version, retired []retiredRelease, isUnsen
 		rank        uint64
 		renumbered  *renumberedRelease
 	}
-	for releases := range collectFromReleases(version, func() releaseVisitor[rankedRelease] {
+	for releases := range collectFromReleases(version, cohort.ScopeAll, func() releaseVisitor[rankedRelease] {
 		var scratch Scratch
 		var recent, recentParts recentHashes
 		splitter := version.newSplitter()
@@ -166,11 +169,11 @@ func (h *history) addVersion(version *Version, retired []retiredRelease, isUnsen
 			insertRelease := func(rows []cohort.Row, generation, splitTypeEnd uint16) {
 				// The order of the history decides between equally near conflicts.
 				query, rank, position := r.matched.Query, r.matched.GetRank(), len(releases)
-				for position > 0 && releases[position-1].groupNumber == r.group.Number && releases[position-1].rank > rank {
+				for position > 0 && releases[position-1].groupNumber == r.enumerator.GetGroupNumber() && releases[position-1].rank > rank {
 					position--
 				}
 				added := release{sketch: newSketch(rows, query.GetEndpoint(), generation), query: query, splitTypeEnd: splitTypeEnd}
-				releases = slices.Insert(releases, position, rankedRelease{added, r.group.Number, rank, version.renumberRelease(&added.sketch, rows, successors)})
+				releases = slices.Insert(releases, position, rankedRelease{added, r.enumerator.GetGroupNumber(), rank, version.renumberRelease(&added.sketch, rows, successors)})
 			}
 			if recent.addHash(r.matched.CourseHash) && !canDrop(r.getCourseHash(), r.generation, &scratch) {
 				insertRelease(r.getRows(), r.generation, 0)
@@ -218,7 +221,7 @@ func (v *Version) renumberRelease(original *sketch, rows []cohort.Row, successor
 }
 
 // appendConflicts appends, nearest first, the releases whose patients differ from those of s by 1 or 2, and
-// those with the same patients and endpoint that areCoursesNear selects. Packets of two endpoints count
+// those with the same patients and endpoint that sketch.hasNearCourses selects. Packets of two endpoints count
 // different outcomes, so their difference does not isolate a course's outcome. s must not itself be a release.
 func (h *history) appendConflicts(conflicts []conflict, s *sketch, areCoursesNear func(*release) bool) []conflict {
 	h.overflowed = h.overflow.appendCandidates(h.overflowed[:0], s)
@@ -241,7 +244,7 @@ func (h *history) appendConflicts(conflicts []conflict, s *sketch, areCoursesNea
 				other := h.getRelease(index)
 				d, isNear := s.comparePatients(&other.sketch)
 				if isNear && d.getDistance() == 0 { // Equal patients have equal prefixes, so the first position finds them.
-					isNear = position == 0 && other.Endpoint == s.Endpoint && areCoursesNear(other)
+					isNear = position == 0 && other.Endpoint == s.Endpoint && s.hasNearCourses(other, areCoursesNear)
 				}
 				if isNear && !slices.Contains(conflicts, conflict{d, other}) {
 					conflicts = append(conflicts, conflict{d, other})
@@ -260,7 +263,7 @@ func (h *history) listRetired(getMoments func(*release) moments) (retired []reti
 			m := getMoments(r)
 			retired = append(retired, retiredRelease{
 				r.CourseHash, r.Mask, r.IndexSquareSum, m.results, m.strata, m.combinations, m.partners,
-				r.IndexSum, r.PatientCount, r.Prefix, r.ClassHashes, r.NextPatients, r.Generation, r.Endpoint,
+				r.IndexSum, r.PatientCount, r.Prefix, r.ClassHashes, r.NextPatients, r.Generation, r.Endpoint, r.ListID, r.CourseMoments,
 			})
 		}
 	}

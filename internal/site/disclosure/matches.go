@@ -12,12 +12,19 @@ import (
 const (
 	// broadCourseCount is the number of matched courses from which a profile's tally is precomputed.
 	broadCourseCount = 32
+	// namedBroadCourseCount replaces it for the profiles with a named dimension, which are several times as many.
+	namedBroadCourseCount = 128
 	// maxCopiedRowCount is the size above which a set conflicts so rarely that the guard matches it again.
 	maxCopiedRowCount = 128
 	// A batch ends with the pair that reaches one of these sizes.
 	matchesPerBatch, rowsPerBatch = 64, 2048
 	singlesPerTask                = 1024
 )
+
+// needsTally reports whether the version stores the tally of s.
+func needsTally(s *cohort.Selection) bool {
+	return s.RowCount >= namedBroadCourseCount || s.RowCount >= broadCourseCount && !s.Query.IsNamed()
+}
 
 // recentHashes is a direct-mapped cache of the sets of courses that a worker has seen.
 type recentHashes [1 << 12]uint64
@@ -74,7 +81,7 @@ func (v *Version) decideReleases(g *guard) recordTable {
 	var record []byte
 	var tallyOffsets hashMap // keyed by the hashCourses of a matched set
 	decideMatch := func(m *match) {
-		if m.RowCount < broadCourseCount {
+		if !needsTally(&m.Selection) {
 			g.decideRelease(m)
 			return
 		}
@@ -91,8 +98,17 @@ func (v *Version) decideReleases(g *guard) recordTable {
 		}
 		tallyOffsets.setValue(m.CourseHash, tallies.addRecord(m.Query.GetHash(), m.tally))
 	}
-	tasks, broadSingles := v.listMatchTasks(g)
-	for batches := range parallel.MapInOrder(tasks, func() func(matchTask) []*matchBatch { return v.newMatchWorker(g, broadSingles).runTask }) {
+	for scope := cohort.ScopeClasses; scope&cohort.ScopeAll != 0; scope <<= 1 {
+		v.visitMatches(g, scope, decideMatch)
+	}
+	return tallies.buildTable()
+}
+
+// visitMatches calls decideMatch for the queries of scope, in the order of priority.
+func (v *Version) visitMatches(g *guard, scope cohort.Scope, decideMatch func(*match)) {
+	tasks, broadSingles := v.listMatchTasks(g, scope)
+	newWorker := func() func(matchTask) []*matchBatch { return v.newMatchWorker(g, scope, broadSingles).runTask }
+	for batches := range parallel.MapInOrder(tasks, newWorker) {
 		for _, batch := range batches {
 			g.prefetchHistory(batch.matches)
 			for _, entry := range batch.order {
@@ -102,20 +118,19 @@ func (v *Version) decideReleases(g *guard) recordTable {
 			batchPool.Put(batch)
 		}
 	}
-	return tallies.buildTable()
 }
 
 // listMatchTasks also returns the matches of the broad queries with at most one biomarker, by CourseHash.
 // It prepares those while their rows are in the processor's cache, because their order of priority has no locality.
-func (v *Version) listMatchTasks(g *guard) (tasks []matchTask, broadSingles map[uint64]*match) {
+func (v *Version) listMatchTasks(g *guard, scope cohort.Scope) (tasks []matchTask, broadSingles map[uint64]*match) {
 	type partResult struct {
 		singles []cohort.Selection
 		broad   []match
 	}
 	var singles [][]cohort.Selection
-	parts, broadSingles := v.index.ListParts(), map[uint64]*match{}
+	parts, broadSingles := v.index.ListParts(scope), map[uint64]*match{}
 	for result := range parallel.MapInOrder(parts, func() func(cohort.Part) partResult {
-		w := v.newMatchWorker(g, nil)
+		w := v.newMatchWorker(g, scope, nil)
 		var broad []match
 		var record []byte
 		return func(part cohort.Part) partResult {
@@ -160,8 +175,8 @@ type matchWorker struct {
 	batch        *matchBatch
 }
 
-func (v *Version) newMatchWorker(g *guard, broadSingles map[uint64]*match) *matchWorker {
-	return &matchWorker{version: v, guard: g, broadSingles: broadSingles, enumerator: v.index.NewEnumerator(), batch: &matchBatch{}}
+func (v *Version) newMatchWorker(g *guard, scope cohort.Scope, broadSingles map[uint64]*match) *matchWorker {
+	return &matchWorker{version: v, guard: g, broadSingles: broadSingles, enumerator: v.index.NewEnumerator(scope), batch: &matchBatch{}}
 }
 
 func (w *matchWorker) runTask(task matchTask) (batches []*matchBatch) {
@@ -187,7 +202,15 @@ func (w *matchWorker) runTask(task matchTask) (batches []*matchBatch) {
 		}
 		finishGroup(matchesPerBatch)
 	}
-	w.enumerator.VisitPairs(task.part, w.addPairMatches, func() { finishGroup(matchesPerBatch) })
+	groupNumber := 0
+	w.enumerator.VisitPairs(task.part, func(selections []cohort.Selection) {
+		// Only within one group does the order of the ranks keep a repeated set after its first occurrence.
+		if groupNumber != w.enumerator.GetGroupNumber() {
+			groupNumber = w.enumerator.GetGroupNumber()
+			finishGroup(matchesPerBatch)
+		}
+		w.addPairMatches(selections)
+	})
 	finishGroup(1)
 	return batches
 }
@@ -196,7 +219,7 @@ func (w *matchWorker) addPairMatches(selections []cohort.Selection) {
 	for index := range selections {
 		if s := &selections[index]; w.recent.addHash(s.CourseHash) {
 			w.addMatch(s, w.enumerator.GetRows(s))
-		} else if s.RowCount >= broadCourseCount {
+		} else if needsTally(s) {
 			w.batch.matches = append(w.batch.matches, match{Selection: *s})
 		}
 	}
@@ -218,7 +241,7 @@ func (w *matchWorker) addMatch(s *cohort.Selection, rows []cohort.Row) {
 func (w *matchWorker) summarizeRows(m *match, rows []cohort.Row, tallies []byte) []byte {
 	m.sketch = newSketch(rows, m.Query.GetEndpoint(), w.guard.generation)
 	m.previous = w.guard.findPreviousDecision(rows, &w.scratch)
-	if len(rows) >= broadCourseCount {
+	if needsTally(&m.Selection) {
 		t, start := w.version.countRows(rows, m.CourseHash, m.PatientCount, w.version.stored.getDefaultGeneration(m.MaxGeneration), &w.scratch), len(tallies)
 		tallies = t.appendRecord(tallies)
 		m.tally = tallies[start:]

@@ -50,9 +50,9 @@ func (n *noiseSource) addTo(t *tally, positions []int, scratch *Scratch) {
 
 // listNoisePositions returns the position of each success count of a tally, and then of each failure count.
 // A count keeps its position under every therapy list: a draw that moved to another count would reveal both.
-func (s *storedVersion) listNoisePositions() []int {
+func (s *storedVersion) listNoisePositions(listID uint8) []int {
 	var successPositions, failurePositions []int
-	for _, therapyID := range s.Table.TherapyIDs {
+	for _, therapyID := range s.Table.ListTherapyIDs(listID) {
 		id := int(therapyID)
 		success, failure := 1+id, 1+s.Format2TherapyCount+id
 		if id >= s.Format2TherapyCount {

@@ -109,6 +109,7 @@ func checkCounts(t testing.TB, p profile.Profile, packet evidence.Packet, course
 	type stratum struct {
 		cancerType, stage string
 		line              int
+		hasHighECOG       bool
 	}
 	var expected [arrayCount][]int32
 	for array := range expected {
@@ -124,7 +125,7 @@ func checkCounts(t testing.TB, p profile.Profile, packet evidence.Packet, course
 			expected[successArray][therapy] += countSuccess(course)
 			expected[failureArray][therapy] += 1 - countSuccess(course)
 			expected[combinationArray][therapy] += countIf(course.IsCombination)
-			if key := (stratum{course.CancerType, course.Stage, course.Line}); key.stage != "" && key.line != 0 {
+			if key := (stratum{course.CancerType, course.Stage, course.Line, course.ECOG == profile.ECOGHigh}); key.stage != "" && key.line != 0 {
 				strata[key] = append(strata[key], course)
 			}
 		}

@@ -48,12 +48,12 @@ func (r *releaseCursor) countPatients() int {
 // releaseVisitor appends to results, and must not retain r. patientCount is that of the release, without noise.
 type releaseVisitor[T any] func(results []T, r *releaseCursor, patientCount int) []T
 
-// collectFromReleases passes the release of every group of profiles that has one to a visitor, and
+// collectFromReleases passes the release of every group of profiles in scope that has one to a visitor, and
 // yields what the visitors appended. newVisitor is called serially, once per goroutine.
-func collectFromReleases[T any](v *Version, newVisitor func() releaseVisitor[T]) iter.Seq[[]T] {
+func collectFromReleases[T any](v *Version, scope cohort.Scope, newVisitor func() releaseVisitor[T]) iter.Seq[[]T] {
 	exceptions := v.stored.Exceptions.newBuilder()
-	return parallel.MapInOrder(v.index.ListParts(), func() func(cohort.Part) []T {
-		r, visit := &releaseCursor{enumerator: v.index.NewEnumerator()}, newVisitor()
+	return parallel.MapInOrder(v.index.ListParts(scope), func() func(cohort.Part) []T {
+		r, visit := &releaseCursor{enumerator: v.index.NewEnumerator(scope)}, newVisitor()
 		return func(part cohort.Part) (results []T) {
 			r.enumerator.VisitProfiles(part, &r.group, func(selections []cohort.Selection) {
 				for index := range selections {
@@ -66,7 +66,7 @@ func collectFromReleases[T any](v *Version, newVisitor func() releaseVisitor[T])
 					} else if r.decision = parseDecision(record, r.omitted[:0]); r.isAbstention {
 						continue
 					}
-					if patientCount := r.countPatients(); patientCount >= v.stored.Policy.Floor {
+					if patientCount := r.countPatients(); patientCount >= v.getFloor(r.matched.Query) {
 						results = visit(results, r, patientCount)
 					}
 				}

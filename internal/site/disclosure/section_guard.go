@@ -9,10 +9,9 @@ import (
 
 // sectionProposal is what can be computed about the sections of a profile without the guard's history.
 type sectionProposal struct {
-	query      cohort.Query
-	cancerType uint16
+	parentProfile
 	exclusions cohort.Exclusions
-	// splitKey is equal for the profiles with the same rows and cancer type, and so with the same blocks.
+	// splitKey is equal for the profiles with the same rows, cancer type and floor, and so with the same blocks.
 	// Only the first of them needs the fields below. It is 0 for a profile that cannot have blocks.
 	splitKey uint64
 	// blocks follows splitter.listBlocks, and remainder is the release without all of them.
@@ -45,12 +44,12 @@ func (w *sectionWorker) appendProposals(proposals []sectionProposal, r *releaseC
 		if !r.isComplete() {
 			w.omittedPatients = r.appendOmitted(w.omittedPatients, r.enumerator.GetRows(r.matched))
 		}
-		counted = r.enumerator.CountExclusions(r.matched, v.stored.Policy.Floor, w.omittedPatients)
+		counted = r.enumerator.CountExclusions(r.matched, v.getFloor(r.matched.Query), w.omittedPatients)
 	}
 	for typeIndex, cancerType := range r.group.CancerTypeIndexes {
-		proposal := sectionProposal{query: r.matched.Query, cancerType: cancerType, exclusions: w.keeper.selectExclusions(r, typeIndex, counted)}
-		if patientCount >= v.getBlockFloor() && v.index.HasChildTypes(cancerType) {
-			proposal.splitKey = cohort.MixBits(r.matched.CourseHash + uint64(cancerType))
+		proposal := sectionProposal{parentProfile: parentProfile{r.matched.Query, cancerType}, exclusions: w.keeper.selectExclusions(r, typeIndex, counted)}
+		if v.mayHaveBlocks(proposal.parentProfile, patientCount) {
+			proposal.splitKey = cohort.MixBits(r.matched.CourseHash + uint64(cancerType) + uint64(v.getFloor(proposal.query))<<16)
 			w.proposeBlocks(&proposal, r)
 		}
 		if proposal.exclusions.Excluded != 0 || proposal.splitKey != 0 {
@@ -71,7 +70,7 @@ func (w *sectionWorker) proposeBlocks(proposal *sectionProposal, r *releaseCurso
 		}
 	}
 	matched := r.enumerator.GetRows(r.matched)
-	blocks := w.listBlocks(matched, &r.decision, proposal.cancerType)
+	blocks := w.listBlocks(matched, &r.decision, proposal.parentProfile)
 	if len(blocks) == 0 {
 		return
 	}
@@ -107,7 +106,7 @@ func (p *sectionProposal) getLayout() *blockLayout {
 func (g *guard) decideSections(previous *Version) recordTable {
 	v := g.version
 	var layouts recordBuilder // keyed by sectionProposal.splitKey
-	for proposals := range collectFromReleases(v, func() releaseVisitor[sectionProposal] {
+	for proposals := range collectFromReleases(v, cohort.ScopeAll, func() releaseVisitor[sectionProposal] {
 		return (&sectionWorker{splitter: v.newSplitter(), keeper: newExclusionKeeper(v, previous)}).appendProposals
 	}) {
 		for index := range proposals {
@@ -153,7 +152,7 @@ func (g *guard) resolveConflicts(proposal *sectionProposal) {
 	}
 	for len(proposal.blocks) > 0 && proposal.remainder.PatientCount > 0 && !g.canReleasePart(proposal, proposal.remainder) {
 		index := len(proposal.blocks) - 1
-		for index > 0 && !g.canTrim(&proposal.blocks[index]) {
+		for index > 0 && !g.canTrim(proposal, index) {
 			index--
 		}
 		if trimmed := g.trimBlock(proposal, index); trimmed != nil && g.canReleasePart(trimmed, trimmed.remainder) {
@@ -174,18 +173,18 @@ func (g *guard) mergeBlock(proposal *sectionProposal, index int) {
 	proposal.blocks = slices.Delete(proposal.blocks, index, index+1)
 }
 
-func (g *guard) canTrim(block *proposedBlock) bool {
-	return block.patientCount-minDistance >= g.version.getBlockFloor()
+func (g *guard) canTrim(proposal *sectionProposal, index int) bool {
+	return proposal.blocks[index].patientCount-minDistance >= g.version.getBlockFloor(proposal.query)
 }
 
 // trimBlock returns a copy of proposal in which the block at index has given minDistance
 // patients to the remainder, or nil if the block then cannot be released.
 func (g *guard) trimBlock(proposal *sectionProposal, index int) *sectionProposal {
-	if !g.canTrim(&proposal.blocks[index]) {
+	if !g.canTrim(proposal, index) {
 		return nil
 	}
 	matched, d := g.splitter.matchQuery(proposal.query)
-	blocks, _ := g.splitter.splitRows(matched, d, proposal.cancerType, proposal.getLayout())
+	blocks, _ := g.splitter.splitRows(matched, d, proposal.parentProfile, proposal.getLayout())
 	moved := blocks[index].trimPatients(blocks[index].patientCount - minDistance)
 	trimmed, endpoint := new(*proposal), proposal.query.GetEndpoint()
 	trimmed.blocks, trimmed.remainder = slices.Clone(proposal.blocks), new(newSketch(moved, endpoint, g.generation))
@@ -199,7 +198,7 @@ func (g *guard) trimBlock(proposal *sectionProposal, index int) *sectionProposal
 
 // canReleasePart reports whether s, a block or the remainder of proposal, reaches the floor, and is a release or near none.
 func (g *guard) canReleasePart(proposal *sectionProposal, s *sketch) bool {
-	if int(s.PatientCount) < g.floor {
+	if int(s.PatientCount) < g.version.getFloor(proposal.query) {
 		return false
 	}
 	if g.history.findRelease(s.CourseHash) != nil {
@@ -246,7 +245,7 @@ func (s *splitter) matchQuery(query cohort.Query) ([]cohort.Row, *decision) {
 // findPartRows returns the result of listOwnReleases that has courseHash.
 func (s *splitter) findPartRows(query cohort.Query, cancerType uint16, layout *blockLayout, courseHash uint64) []cohort.Row {
 	matched, d := s.matchQuery(query)
-	return selectByHash(s.listOwnReleases(matched, d, cancerType, layout), courseHash)
+	return selectByHash(s.listOwnReleases(matched, d, parentProfile{query, cancerType}, layout), courseHash)
 }
 
 func selectByHash(releases [][]cohort.Row, courseHash uint64) []cohort.Row {
@@ -260,7 +259,8 @@ func (s *splitter) visitOwnReleases(r *releaseCursor, isSkipped func(courseHash 
 ) {
 	v := s.version
 	for _, cancerType := range r.group.CancerTypeIndexes {
-		if int(r.matched.PatientCount) < v.getBlockFloor() || !v.index.HasChildTypes(cancerType) {
+		parent := parentProfile{r.matched.Query, cancerType}
+		if !v.mayHaveBlocks(parent, int(r.matched.PatientCount)) {
 			continue
 		}
 		record, _ := v.stored.Sections.findRecord(hashSectionKey(r.matched.Query, cancerType))
@@ -271,7 +271,7 @@ func (s *splitter) visitOwnReleases(r *releaseCursor, isSkipped func(courseHash 
 				continue
 			}
 			if releases == nil {
-				releases = s.listOwnReleases(r.enumerator.GetRows(r.matched), &r.decision, cancerType, &s.layout)
+				releases = s.listOwnReleases(r.enumerator.GetRows(r.matched), &r.decision, parent, &s.layout)
 			}
 			visit(selectByHash(releases, courseHash), generation, cancerType+1)
 		}

@@ -69,7 +69,7 @@ func (v *Version) addSections(packet *evidence.Packet, l *lookup, scratch *Scrat
 	}
 	if int(l.query.GetEndpoint()) == profile.EndpointAlive.Index() {
 		t := v.computeTally(l.query.WithEndpoint(profile.EndpointNoNextTreatment), scratch)
-		if earlier, isReleased := v.newPacket(t, scratch); isReleased {
+		if earlier, isReleased := v.newPacket(t, l.query, scratch); isReleased {
 			scratch.earlier, packet.Earlier = earlier, &scratch.earlier
 			scratch.parts = append(scratch.parts, Part{Kind: PartEarlier, ID: earlier.ReleaseID, PatientCount: earlier.PatientCount})
 		}
@@ -89,12 +89,12 @@ func (v *Version) addBlocks(packet *evidence.Packet, query cohort.Query, scratch
 	for _, stored := range scratch.layout.blocks {
 		var t tally
 		if len(stored.tally) > 0 {
-			t = scratch.retainCounts(parseTally(stored.tally, v.CountTherapies(), scratch))
+			t = scratch.retainCounts(parseTally(stored.tally, v.countTherapies(query.GetListID()), scratch))
 		} else {
 			t = v.computeTally(v.index.ResolveCancerType(query, stored.cancerType), scratch)
 		}
 		block := evidence.Block{CancerType: v.stored.Table.CancerTypes[stored.cancerType]}
-		block.Packet, _ = v.newPacket(t, scratch) // A block reaches the floor, and has no noise.
+		block.Packet, _ = v.newPacket(t, query, scratch) // A block reaches the floor, and has no noise.
 		if t.patientCount < packet.PatientCount {
 			scratch.parts = append(scratch.parts, Part{PartBlock, block.Packet.ReleaseID, t.patientCount, block.CancerType})
 		}
@@ -111,7 +111,7 @@ func (v *Version) addBlocks(packet *evidence.Packet, query cohort.Query, scratch
 // computeTally returns the tally of the release of query, without partners. It is valid until the next reply.
 func (v *Version) computeTally(query cohort.Query, scratch *Scratch) (t tally) {
 	if record, isPrecomputed := v.stored.Tallies.findRecord(query.GetHash()); isPrecomputed {
-		t = parseTally(record, v.CountTherapies(), scratch)
+		t = parseTally(record, v.countTherapies(query.GetListID()), scratch)
 	} else {
 		scratch.matched = v.index.Match(scratch.matched[:0], query)
 		rows, generation := v.selectReleasedRows(scratch.matched, scratch)

@@ -30,10 +30,28 @@ type sketch struct {
 	// disjoint classes. Both serve only overflowIndex, and are zero in a retired release of format 3.
 	NextPatients [minDistance - 1]uint32
 	ClassHashes  [minDistance]uint32
+	// CourseMoments is like moments.results, for the line and outcome of each distinct course, whatever therapies
+	// it counts for. It compares releases of different levels or lists, and is zero before evidence format 5.
+	CourseMoments [5]uint32
 	// Generation is the one that first made the set releasable.
 	Generation uint16
 	// Endpoint is the index of the endpoint whose outcomes the set holds.
 	Endpoint uint8
+	// ListID is that of the rows.
+	ListID uint8
+}
+
+// hasNearCourses reports whether 1 or 2 patients have other courses in s than in other, which has the same patients
+// and endpoint. areCoursesNear compares therapies too, so it applies only within one list. Two lists
+// that group the same courses differently reveal no more than one list with a row for every set of drugs.
+func (s *sketch) hasNearCourses(other *release, areCoursesNear func(*release) bool) bool {
+	if s.ListID == 0 && other.ListID == 0 {
+		return areCoursesNear(other)
+	}
+	if other.CourseMoments == [5]uint32{} || areMomentsNear(&s.CourseMoments, &other.CourseMoments) {
+		return true
+	}
+	return s.ListID == other.ListID && areCoursesNear(other)
 }
 
 // getMomentsKey also tells a release from its renumberedRelease.
@@ -64,6 +82,9 @@ func hashCourses(rows []cohort.Row) uint64 {
 // newSketch summarizes rows, which are sorted by patient.
 func newSketch(rows []cohort.Row, endpoint uint8, generation uint16) sketch {
 	s := sketch{Generation: generation, Endpoint: endpoint}
+	if len(rows) > 0 {
+		s.ListID = rows[0].GetListID()
+	}
 	s.addRows(rows, 1)
 	s.setPrefix(rows, nil)
 	return s
@@ -103,6 +124,10 @@ func (s *sketch) addDisjoint(other *sketch) {
 	for class, hash := range other.ClassHashes {
 		s.ClassHashes[class] += hash
 	}
+	for power, moment := range other.CourseMoments {
+		s.CourseMoments[power] += moment
+	}
+	s.ListID |= other.ListID // It is 0 for an empty set.
 }
 
 func (s *sketch) setPrefix(rows []cohort.Row, omitted []uint32) {
@@ -116,10 +141,20 @@ func (s *sketch) setPrefix(rows []cohort.Row, omitted []uint32) {
 	s.Prefix, s.NextPatients = [minDistance]uint32(lowest[:]), [minDistance - 1]uint32(lowest[minDistance:])
 }
 
+// outcomeWeights holds an odd pseudorandom number for each result of Row.GetOutcomeCode.
+var outcomeWeights = func() (weights [8]uint32) {
+	for code := range weights {
+		weights[code] = uint32(cohort.MixBits(uint64(code))) | 1
+	}
+	return weights
+}()
+
 // addRows adds whole patients to the sums if sign is 1, and removes them if it is −1. The
 // loop has no branch on a row, because the number of a patient's rows is unpredictable.
 func (s *sketch) addRows(rows []cohort.Row, sign int) {
 	var courseHash, patientCount, mask, sum, squareSum uint64
+	// countedCourses has a bit for each course number and outcome of the current patient. Number 0 never counts.
+	var countedCourses uint64
 	patientEnd := uint32(0)
 	for index := range rows {
 		row := &rows[index]
@@ -132,6 +167,14 @@ func (s *sketch) addRows(rows []cohort.Row, sign int) {
 		s.ClassHashes[uint16(patientHash>>32)%minDistance] += uint32(sign) * uint32(patientHash&firstRowMask)
 		sum += patient & firstRowMask
 		squareSum += patient * patient & firstRowMask
+
+		outcomeCode := row.GetOutcomeCode()
+		courseBit := (row.GetCourseNumber()<<1 | outcomeCode&1) % 64
+		countedCourses = countedCourses&^firstRowMask | 0b11
+		newCourseMask := uint32(countedCourses>>courseBit&1) - 1
+		countedCourses |= 1 << courseBit
+		weight := uint32(sign) * outcomeWeights[outcomeCode%8] * (uint32(patientHash>>32) | 1)
+		addPowers(&s.CourseMoments, weight&newCourseMask, uint32(patientHash))
 	}
 	s.CourseHash += uint64(sign) * courseHash
 	s.PatientCount += uint32(sign) * uint32(patientCount)

@@ -35,20 +35,36 @@ func (v *Version) newSplitter() *splitter {
 	return &splitter{version: v, blockEnds: make([]int, len(v.stored.Table.CancerTypes))}
 }
 
-func (v *Version) getBlockFloor() int {
-	return max(evidence.MinBlockPatientCount, v.stored.Policy.Floor)
+func (v *Version) getBlockFloor(query cohort.Query) int {
+	return max(evidence.MinBlockPatientCount, v.getFloor(query))
+}
+
+// mayHaveBlocks reports whether a release of patientCount patients can be divided. A profile with two biomarkers and
+// a named dimension has no blocks: those are rarely asked for, and took a third of an import (journal/refined-profiles.md).
+func (v *Version) mayHaveBlocks(parent parentProfile, patientCount int) bool {
+	if parent.query.IsNamed() && parent.query.HasTwoBiomarkers() {
+		return false
+	}
+	return patientCount >= v.getBlockFloor(parent.query) && v.index.HasChildTypes(parent.cancerType)
+}
+
+// parentProfile is a profile whose release is divided. query can have another cancer type with the same rows.
+type parentProfile struct {
+	query      cohort.Query
+	cancerType uint16
 }
 
 // listBlocks returns the blocks that the release of matched under d can have, largest first. They are valid until the next call.
 // Each holds every released row of its patients, so the blocks and the remainder have no patient in common.
-func (s *splitter) listBlocks(matched []cohort.Row, d *decision, parentType uint16) []blockRows {
-	s.groupRows(matched, parentType)
-	codes, floor, blockCount := s.version.stored.Table.CancerTypes, s.version.getBlockFloor(), 0
+func (s *splitter) listBlocks(matched []cohort.Row, d *decision, parent parentProfile) []blockRows {
+	s.groupRows(matched, parent.cancerType)
+	codes, floor, blockCount := s.version.stored.Table.CancerTypes, s.version.getBlockFloor(parent.query), 0
 	for index := range s.blocks {
 		block := &s.blocks[index]
-		if len(block.rows) < floor || !s.canBeBlock(block.cancerType, parentType) {
+		if len(block.rows) < floor || !s.canBeBlock(block.cancerType, parent.cancerType) {
 			continue
 		}
+		block.isChildRelease = block.isChildRelease && s.version.index.HasSameList(parent.query, block.cancerType)
 		s.selectReleasedRows(block, d)
 		if block.patientCount >= floor {
 			s.blocks[blockCount], s.blocks[index] = s.blocks[index], s.blocks[blockCount]
@@ -169,8 +185,8 @@ func (s *splitter) appendRemainder(rows, matched []cohort.Row, d *decision, bloc
 
 // splitRows returns the blocks in layout, which the guard decided on for these arguments, and the
 // remainder. The blocks are valid until the next call, and the remainder overwrites matched.
-func (s *splitter) splitRows(matched []cohort.Row, d *decision, parentType uint16, layout *blockLayout) ([]blockRows, []cohort.Row) {
-	blocks, keptCount := s.listBlocks(matched, d, parentType), 0
+func (s *splitter) splitRows(matched []cohort.Row, d *decision, parent parentProfile, layout *blockLayout) ([]blockRows, []cohort.Row) {
+	blocks, keptCount := s.listBlocks(matched, d, parent), 0
 	for index := range blocks {
 		position := slices.IndexFunc(layout.blocks, func(b storedBlock) bool { return b.cancerType == blocks[index].cancerType })
 		if position < 0 {
@@ -182,12 +198,12 @@ func (s *splitter) splitRows(matched []cohort.Row, d *decision, parentType uint1
 		blocks[keptCount], blocks[index] = blocks[index], blocks[keptCount]
 		keptCount++
 	}
-	return blocks[:keptCount], s.appendRemainder(matched[:0], matched, d, blocks[:keptCount], parentType)
+	return blocks[:keptCount], s.appendRemainder(matched[:0], matched, d, blocks[:keptCount], parent.cancerType)
 }
 
 // listOwnReleases returns the results of splitRows that need not be the release of any profile.
-func (s *splitter) listOwnReleases(matched []cohort.Row, d *decision, parentType uint16, layout *blockLayout) (releases [][]cohort.Row) {
-	blocks, remainder := s.splitRows(matched, d, parentType, layout)
+func (s *splitter) listOwnReleases(matched []cohort.Row, d *decision, parent parentProfile, layout *blockLayout) (releases [][]cohort.Row) {
+	blocks, remainder := s.splitRows(matched, d, parent, layout)
 	for _, block := range blocks {
 		if !block.isChildRelease {
 			releases = append(releases, block.rows)

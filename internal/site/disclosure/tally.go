@@ -56,7 +56,7 @@ type Scratch struct {
 	sectionBuffers
 }
 
-// stratumCounts counts the courses of one cancer type, stage and line.
+// stratumCounts counts the courses with one result of Row.GetCaseMixStratum.
 type stratumCounts struct {
 	stratum, patientCount int32
 	// patientEnd is the index of the last counted patient plus 1.
@@ -78,7 +78,14 @@ func (v *Version) newTally(rows []cohort.Row, generation uint16, scratch *Scratc
 
 // countRows is newTally for rows whose hash and patient count are known.
 func (v *Version) countRows(rows []cohort.Row, courseHash uint64, patientCount int32, generation uint16, scratch *Scratch) tally {
-	t := tally{courseHash, generation, patientCount, scratch.resetCounts(v.CountTherapies()), v.countPartners(rows, scratch)}
+	if len(rows) == 0 {
+		return tally{}
+	}
+	listID := rows[0].GetListID()
+	t := tally{courseHash, generation, patientCount, scratch.resetCounts(v.countTherapies(listID)), nil}
+	if listID == 0 {
+		t.partners = v.countPartners(rows, scratch)
+	}
 	if stratumCount := v.stored.Table.CountCaseMixStrata(); len(scratch.stratumNumbers) < stratumCount {
 		scratch.stratumNumbers = make([]int32, stratumCount)
 	}
@@ -102,7 +109,7 @@ func (v *Version) countRows(rows []cohort.Row, courseHash uint64, patientCount i
 }
 
 func (v *Version) countPartners(rows []cohort.Row, scratch *Scratch) []evidence.Partner {
-	therapyCount := v.CountTherapies()
+	therapyCount := v.countTherapies(0)
 	if len(scratch.partnerCounts) < therapyCount*therapyCount {
 		scratch.partnerCounts = make([]int32, therapyCount*therapyCount)
 	}

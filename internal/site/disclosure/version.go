@@ -3,13 +3,15 @@
 //
 // A release is the set of courses that a packet counts. docs/evidence.md states the guard's two invariants. The second holds
 // separately for therapy, line and outcome; for the stratum; for being a combination; and for the partners.
+// Between two levels or lists it holds for the line and outcome of the distinct courses.
 // Within a version the guard decides in this order:
 //
 //  1. A variant without stage or line that has 3 or 4 patients.
 //  2. Variants; genes, codons and exons; cancer types alone; then normal results. Within each, profiles that give more of
 //     cancer type, stage and line come first, then the smallest.
 //  3. Two biomarkers.
-//  4. The blocks and remainders of those packets.
+//  4. Steps 1 to 3 at regimen level; then with "after" or "ecog" at class level, and at regimen level.
+//  5. The blocks and remainders of those packets.
 //
 // An import drops unsent releases from the history, so that they do not block a new rare variant. The site then delays new
 // packets from the end of the build until it serves the version. The import keeps the whole history if the site is stopped,
@@ -41,7 +43,7 @@ type Version struct {
 	key            []byte
 	releaseCipher  cipher.Block
 	noise          *noiseSource // nil for exact counts
-	noisePositions []int
+	noisePositions [][]int      // by list id
 	patientCount   int
 	courseCount    int
 	// abstentionReasons is indexed by endpoint.
@@ -71,7 +73,9 @@ func newVersion(stored *storedVersion, key []byte) (*Version, error) {
 		clear(v.abstentionReasons[:])
 	}
 	if variance := stored.Policy.NoiseVariance; variance > 0 {
-		v.noisePositions = stored.listNoisePositions()
+		for listID := range max(len(stored.Table.RegimenLists), 1) {
+			v.noisePositions = append(v.noisePositions, stored.listNoisePositions(uint8(listID)))
+		}
 		if v.noise, err = newNoiseSource(deriveKey(key, noisePurpose), variance); err != nil {
 			return nil, err
 		}
@@ -143,8 +147,8 @@ func (v *Version) Release(p profile.Profile) (evidence.Packet, bool) {
 	return reply.Packet, reply.State == evidence.Included
 }
 
-// CountTherapies returns the length of the arrays of a packet.
-func (v *Version) CountTherapies() int { return len(v.stored.Table.TargetGenes) }
+// countTherapies returns the length of the arrays of a packet under listID.
+func (v *Version) countTherapies(listID uint8) int { return len(v.stored.Table.ListTherapyIDs(listID)) }
 
 // selectReleasedRows returns the part of the matched rows that the site releases,
 // none if it abstains, and the generation that first released it. It overwrites matched.
@@ -156,13 +160,13 @@ func (v *Version) selectReleasedRows(matched []cohort.Row, scratch *Scratch) ([]
 
 // newPacket returns the packet of t, or false if its patient count, before or after
 // noise, is below the floor. The packet takes over t.counts.
-func (v *Version) newPacket(t tally, scratch *Scratch) (evidence.Packet, bool) {
-	floor := v.stored.Policy.Floor
+func (v *Version) newPacket(t tally, query cohort.Query, scratch *Scratch) (evidence.Packet, bool) {
+	floor := v.getFloor(query)
 	if int(t.patientCount) < floor {
 		return evidence.Packet{}, false
 	}
 	if v.noise != nil {
-		if v.noise.addTo(&t, v.noisePositions, scratch); int(t.patientCount) < floor {
+		if v.noise.addTo(&t, v.noisePositions[query.GetListID()], scratch); int(t.patientCount) < floor {
 			return evidence.Packet{}, false
 		}
 	}

@@ -39,23 +39,22 @@ func (v *versionCounter) countBlocks(query profile.Profile, patients *roaring.Bi
 		return nil, nil
 	}
 	delete(patientIDs, "")
-	remainder := patients.Clone()
+	remainder, floor := patients.Clone(), oracle.GetFloor(query, v.floor)
 	for _, cancerType := range slices.Sorted(maps.Keys(patientIDs)) {
-		block, child, name := expectedBlock{cancerType: cancerType}, query, fmt.Sprintf("block %s of %s", cancerType, query.Key())
+		block, name := expectedBlock{cancerType: cancerType}, fmt.Sprintf("block %s of %s", cancerType, query.Key())
 		for _, export := range v.exports {
 			block.counts = append(block.counts, export.CountOnly(query, patientIDs[cancerType]))
 		}
-		child.CancerType = cancerType
 		members := v.getLatest().FindPatients(patientIDs[cancerType])
 		count := members.GetCardinality()
-		hasOwnPatients := remainder.AndCardinality(members) == count && uint64(v.getLatest().CountOnly(child, patientIDs[cancerType]).PatientCount) == count
-		if !hasOwnPatients || count < uint64(max(blockFloor, v.floor)) {
+		hasOwnPatients := remainder.AndCardinality(members) == count && v.getLatest().HasOnlyType(query, patientIDs[cancerType], cancerType)
+		if !hasOwnPatients || count < uint64(max(blockFloor, floor)) {
 			err = errors.Join(err, fmt.Errorf("%s has %d patients, who are too few, of another type, or in another block", name, count))
 		}
 		remainder.AndNot(members)
 		blocks, err = append(blocks, block), errors.Join(err, v.guard.addPacket(name, members))
 	}
-	if count := remainder.GetCardinality(); count > 0 && count < uint64(v.floor) {
+	if count := remainder.GetCardinality(); count > 0 && count < uint64(floor) {
 		err = errors.Join(err, fmt.Errorf("the blocks of %s leave %d patients", query.Key(), count))
 	}
 	return blocks, errors.Join(err, v.guard.addPacket("the remainder of "+query.Key(), remainder))
@@ -104,10 +103,15 @@ func (t *Truth) checkAbstentions(answer *Answer, document *PacketsDocument, viol
 			continue
 		}
 		indexes := t.siteIndexes[site.Site]
-		hasReason := func(reasons [profile.EndpointCount]string) bool {
-			return reasons[answer.Profile.Endpoint.Index()] == site.Reason
+		var reasons []string
+		for index := indexes[0]; index < indexes[1]; index++ {
+			reason := t.abstentionReasons[index][answer.Profile.Endpoint.Index()]
+			if reason == "" && !t.recordedDimensions[index].Covers(answer.Profile) {
+				reason = "dimension_not_recorded"
+			}
+			reasons = append(reasons, reason)
 		}
-		if !slices.ContainsFunc(t.abstentionReasons[indexes[0]:indexes[1]], hasReason) {
+		if !slices.Contains(reasons, site.Reason) {
 			violations.Addf(PromiseCountedOnce, answer.QueryID, "site %s abstained with the reason %q, which no case file gives", site.Site, site.Reason)
 		}
 	}

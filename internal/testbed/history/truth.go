@@ -29,8 +29,9 @@ type Truth struct {
 	// guardErrors holds a breach of the differencing guard, or nil, for each served version.
 	guardErrors []error
 	// abstentionReasons holds the reason by endpoint for each served version.
-	abstentionReasons [][profile.EndpointCount]string
-	mayLackSections   bool
+	abstentionReasons  [][profile.EndpointCount]string
+	recordedDimensions []oracle.RecordedDimensions
+	mayLackSections    bool
 }
 
 type profileTruth struct {
@@ -66,6 +67,7 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 	}
 	truth.isEstimated, truth.guardErrors = options.EstimatedSites, make([]error, servedCount)
 	truth.abstentionReasons, truth.mayLackSections = make([][profile.EndpointCount]string, servedCount), options.MayLackSections
+	truth.recordedDimensions = make([]oracle.RecordedDimensions, servedCount)
 	profiles = slices.Clip(profiles)
 	for _, query := range profiles {
 		if earlier, exists := getEarlierProfile(query); exists {
@@ -159,7 +161,7 @@ func (v *versionCounter) countPacket(query profile.Profile, counts oracle.Counts
 	if len(omitted) > 0 {
 		counts = v.getLatest().Count(query, omitted)
 	}
-	if int(counts.PatientCount) < v.floor {
+	if int(counts.PatientCount) < oracle.GetFloor(query, v.floor) {
 		return nil, nil
 	}
 	reply := v.version.ComputeReply(query, &disclosure.Scratch{})
@@ -183,10 +185,11 @@ func (t *Truth) countProfiles(counter *versionCounter, versionIndex int) {
 			t.abstentionReasons[versionIndex][index] = "endpoint_not_recorded"
 		}
 	}
+	t.recordedDimensions[versionIndex] = counter.getLatest().FindRecordedDimensions(counter.floor)
 	var matchedCount, releasedCount int64
 	for _, expected := range t.profiles {
 		counts := counter.getLatest().Count(expected.profile, nil)
-		if int(counts.PatientCount) < counter.floor {
+		if int(counts.PatientCount) < oracle.GetFloor(expected.profile, counter.floor) {
 			continue
 		}
 		if counter.version == nil {

@@ -25,6 +25,8 @@ type Options struct {
 	BurstShare float64
 	// ScarceShare of the queries have a profile that few sites hold. FirstSeenShare of the others have a new one.
 	ScarceShare, FirstSeenShare float64
+	// NamedShares applies to the queries outside ScarceShare.
+	NamedShares synth.NamedShares
 	// Nodes lists the processes to measure. It may be empty.
 	Nodes []manifest.Node
 	// Stop, if it is closed, ends the schedule early.
@@ -48,6 +50,9 @@ func (o *Options) CountQueries() (int, error) {
 		if !(share >= 0 && share <= 1) {
 			return 0, fmt.Errorf("--%s-share %v must be between 0 and 1", flag, share)
 		}
+	}
+	if err := o.NamedShares.Validate(); err != nil {
+		return 0, err
 	}
 	queryCount := o.Rate * o.Duration.Seconds()
 	if !(o.Rate > 0 && queryCount >= 1 && queryCount <= MaxQueryCount) {

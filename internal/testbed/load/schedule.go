@@ -32,7 +32,7 @@ func buildSchedule(queryCount int, options Options) []Query {
 	const runIDLength = 10
 	runID := rand.Text()[:runIDLength]
 	traffic, random := synth.NewTraffic(options.Seed), mathrand.New(mathrand.NewPCG(options.Seed, 0))
-	traffic.FirstSeenShare = options.FirstSeenShare
+	traffic.FirstSeenShare, traffic.NamedShares = options.FirstSeenShare, options.NamedShares
 	queries := make([]Query, queryCount)
 	for index, offset := range drawSendTimes(queryCount, options, random) {
 		drawn := traffic.DrawQuery()

@@ -1,6 +1,6 @@
 // Package oracle counts the matching courses of a case file in the plainest
-// way, as the reference for the packets of a site. It shares only the vocabulary and the drug
-// dictionary with the site. It reads canonical case files, whose dates are day offsets with a next_treatment_day.
+// way, as the reference for the packets of a site. It shares only the vocabulary, the drug dictionary
+// and the regimen lists with the site. It reads canonical case files, whose dates are day offsets with a next_treatment_day.
 package oracle
 
 import (
@@ -22,7 +22,7 @@ import (
 )
 
 var columnNames = []string{"patient_id", "cancer_type", "stage", "line", "therapy", "outcome", "biomarkers",
-	"setting", "regimen", "start_day", "next_treatment_day", "death_day", "last_contact_day", "report_day"}
+	"setting", "regimen", "start_day", "next_treatment_day", "death_day", "last_contact_day", "report_day", "ecog"}
 
 // Counts is the content of an exact packet. The slices follow the therapy order.
 type Counts struct {
@@ -43,21 +43,26 @@ func (c *Counts) String() string {
 
 // criterion is one condition of a profile. Exactly one field is set.
 type criterion struct {
-	cancerType string
-	biomarker  profile.Biomarker
-	stage      string
-	line       int
+	cancerType  string
+	biomarker   profile.Biomarker
+	stage       string
+	line        int
+	after, ecog string
 }
+
+// noTherapy is the therapy of the row of a course outside every class.
+const noTherapy = -1
 
 // row is a course of one therapy. A regimen gives one row per therapy.
 type row struct {
+	*course
 	patient, therapy, line int
 	outcomes               [profile.EndpointCount]outcome
-	hasTargetAlteration    bool    // in a target gene of therapy
-	hasSecondTarget        bool    // see partialClass.hasSecondTarget
-	criteria               []int32 // every criterion that the row meets
-	// targetedTherapies holds those whose target gene is altered. regimenTherapies is the result of listRegimenTherapies.
-	targetedTherapies, regimenTherapies []int
+	hasTargetAlteration    bool          // in a target gene of therapy
+	secondTargetClass      *partialClass // nil unless its hasSecondTarget holds
+	criteria               []int32       // every criterion that the row meets
+	// regimenTherapies is the result of listRegimenTherapies.
+	regimenTherapies []int
 }
 
 // Cases is a parsed case file. Count is safe for concurrent use.
@@ -68,11 +73,13 @@ type Cases struct {
 	criterionIDs   map[criterion]int32
 	rowsOf         []*roaring.Bitmap // by criterion id
 	// parsedFields caches parseField by column and text.
-	parsedFields [reportColumn + 1]map[string]parsedField
+	parsedFields [ecogColumn + 1]map[string]parsedField
 	// therapyIndexes caches listTherapies by therapy and regimen.
 	therapyIndexes map[[2]string][]int
 	// regimenTherapies caches listRegimenTherapies.
 	regimenTherapies map[string][]int
+	// treatments caches parseTreatment.
+	treatments map[[2]string]*treatment
 }
 
 type parsedField struct {
@@ -90,7 +97,8 @@ func ReadCases(input io.Reader, definition *definition.Definition, isExcluded fu
 		return nil, fmt.Errorf("read header: %w", err)
 	}
 	cases := &Cases{definition: definition, patientIndexes: map[string]int{}, criterionIDs: map[criterion]int32{}, therapyIndexes: map[[2]string][]int{}}
-	cases.regimenTherapies = map[string][]int{}
+	cases.regimenTherapies, cases.treatments = map[string][]int{}, map[[2]string]*treatment{}
+	var courses [][]*course // by patient
 	columns := make([]int, len(columnNames))
 	for index, name := range columnNames {
 		isRequired := index <= lineColumn || index == biomarkersColumn || index > startColumn && index < reportColumn && columns[startColumn] >= 0
@@ -120,7 +128,7 @@ func ReadCases(input io.Reader, definition *definition.Definition, isExcluded fu
 		if isDeclaration || isExcluded != nil && isExcluded(fields[patientColumn]) {
 			continue
 		}
-		if err := cases.addRow(fields); err != nil {
+		if err := cases.addRow(fields, &courses); err != nil {
 			rowNumber, _ := reader.FieldPos(0)
 			return nil, fmt.Errorf("row %d: %w", rowNumber, err)
 		}
@@ -132,6 +140,7 @@ func ReadCases(input io.Reader, definition *definition.Definition, isExcluded fu
 			cases.rows[index].outcomes[profile.EndpointNoNextTreatment.Index()] = noOutcome
 		}
 	}
+	cases.addRefinements(courses)
 	const unknownLineRank = 4
 	slices.SortStableFunc(cases.rows, func(a, b row) int {
 		return cmp.Or(cmp.Compare(a.patient, b.patient), cmp.Compare(cmp.Or(a.line, unknownLineRank), cmp.Or(b.line, unknownLineRank)))
@@ -163,21 +172,27 @@ const (
 	deathColumn
 	lastContactColumn
 	reportColumn
+	ecogColumn
 )
 
-func (c *Cases) addRow(fields []string) error {
+func (c *Cases) addRow(fields []string, courses *[][]*course) error {
 	therapies, therapyErr := c.listTherapies(fields[therapyColumn], fields[regimenColumn])
 	outcomes, err := decideOutcomes(fields)
-	if err = errors.Join(therapyErr, err); err != nil || outcomes == [profile.EndpointCount]outcome{} {
+	given, courseErr := c.parseCourse(fields)
+	if err := errors.Join(therapyErr, err, courseErr); err != nil {
 		return err
 	}
 	patient, isKnown := c.patientIndexes[fields[patientColumn]]
 	if !isKnown {
 		patient = len(c.patientIndexes)
 		c.patientIndexes[strings.Clone(fields[patientColumn])] = patient
+		*courses = append(*courses, nil)
 	}
-	added := row{patient: patient, outcomes: outcomes, criteria: make([]int32, 0, 12)}
-	var alterations []profile.Biomarker
+	(*courses)[patient] = append((*courses)[patient], given)
+	if outcomes == [profile.EndpointCount]outcome{} {
+		return nil
+	}
+	added := row{course: given, patient: patient, outcomes: outcomes, criteria: make([]int32, 0, 12)}
 	addField := func(column int, text string) error {
 		if text == "" {
 			return nil
@@ -185,7 +200,9 @@ func (c *Cases) addRow(fields []string) error {
 		parsed, err := c.parseField(column, text)
 		added.criteria = append(added.criteria, parsed.criteria...)
 		added.line = max(added.line, parsed.line)
-		alterations = append(alterations, parsed.alteration)
+		if parsed.alteration.Gene != "" {
+			given.alterations = append(given.alterations, parsed.alteration)
+		}
 		return err
 	}
 	err = errors.Join(addField(cancerTypeColumn, fields[cancerTypeColumn]), addField(stageColumn, fields[stageColumn]), addField(lineColumn, fields[lineColumn]))
@@ -193,16 +210,17 @@ func (c *Cases) addRow(fields []string) error {
 		err = errors.Join(err, addField(biomarkersColumn, item))
 	}
 	added.regimenTherapies = c.listRegimenTherapies(fields[regimenColumn])
-	for index, therapy := range c.definition.Therapies {
-		if slices.ContainsFunc(alterations, func(b profile.Biomarker) bool { return slices.Contains(therapy.TargetGenes, b.Gene) }) {
-			added.targetedTherapies = append(added.targetedTherapies, index)
-		}
+	if len(therapies) == 0 {
+		added.therapy = noTherapy
+		c.rows = append(c.rows, added)
 	}
 	for _, added.therapy = range therapies {
 		therapy := c.definition.Therapies[added.therapy]
-		added.hasTargetAlteration = slices.Contains(added.targetedTherapies, added.therapy)
+		added.hasTargetAlteration, added.secondTargetClass = given.altersTargetOf(therapy.TargetGenes), nil
 		class, isPartial := partialClassesByName[therapy.GetOriginalName()]
-		added.hasSecondTarget = isPartial && added.hasTargetAlteration && class.hasSecondTarget(alterations)
+		if isPartial && added.hasTargetAlteration && class.hasSecondTarget(given.alterations) {
+			added.secondTargetClass = new(class)
+		}
 		c.rows = append(c.rows, added)
 	}
 	return err
@@ -246,13 +264,17 @@ func (c *Cases) parseField(column int, text string) (parsedField, error) {
 		}
 	}
 	for _, met := range criteria {
-		if _, isKnown := c.criterionIDs[met]; !isKnown {
-			c.criterionIDs[met] = int32(len(c.criterionIDs)) //nolint:gosec // Bounded by the file's size.
-		}
-		parsed.criteria = append(parsed.criteria, c.criterionIDs[met])
+		parsed.criteria = append(parsed.criteria, c.internCriterion(met))
 	}
 	c.parsedFields[column][text] = parsed
 	return parsed, err
+}
+
+func (c *Cases) internCriterion(met criterion) int32 {
+	if _, isKnown := c.criterionIDs[met]; !isKnown {
+		c.criterionIDs[met] = int32(len(c.criterionIDs)) //nolint:gosec // Bounded by the file's size.
+	}
+	return c.criterionIDs[met]
 }
 
 // ListPatientIDs returns every distinct patient_id, in no order.
@@ -267,7 +289,7 @@ func (c *Cases) Count(query profile.Profile, omittedPatientIDs []string) Counts 
 // ListCountedPatients returns the indexes, within c, of the patients that Count counts.
 func (c *Cases) ListCountedPatients(query profile.Profile, omittedPatientIDs []string) *roaring.Bitmap {
 	patients := roaring.New()
-	c.countRows(query, omittedPatientIDs, false, patients)
+	c.countRows(query, omittedPatientIDs, false, func(counted *row) { patients.AddInt(counted.patient) })
 	return patients
 }
 
@@ -278,7 +300,7 @@ func (c *Cases) CountOnly(query profile.Profile, patientIDs []string) Counts {
 
 // listMatchingRows yields the rows with an outcome that meet the criteria of query, of the listed patients or of the others.
 func (c *Cases) listMatchingRows(query profile.Profile, listedPatientIDs []string, isListedCounted bool) iter.Seq[*row] {
-	criteria := []criterion{{cancerType: query.CancerType}, {stage: query.Stage}, {line: query.Line}}
+	criteria := []criterion{{cancerType: query.CancerType}, {stage: query.Stage}, {line: query.Line}, {after: query.After}, {ecog: query.ECOG}}
 	for _, biomarker := range query.Biomarkers {
 		criteria = append(criteria, criterion{biomarker: biomarker})
 	}
@@ -292,32 +314,39 @@ func (c *Cases) listMatchingRows(query profile.Profile, listedPatientIDs []strin
 	}
 	listed, endpoint := c.FindPatients(listedPatientIDs), query.Endpoint.Index()
 	return func(yield func(*row) bool) {
+		list := c.definition.FindRegimenList(query.CancerType)
+		var converted row
 		for _, index := range roaring.FastAnd(required...).ToArray() {
 			row := &c.rows[index]
-			if row.outcomes[endpoint] != noOutcome && listed.ContainsInt(row.patient) == isListedCounted && !yield(row) {
+			if row.outcomes[endpoint] == noOutcome || listed.ContainsInt(row.patient) != isListedCounted {
+				continue
+			}
+			if query.IsRegimenLevel() {
+				converted = row.convertToRegimen(list)
+				row = &converted
+			}
+			if row.therapy != noTherapy && !yield(row) {
 				return
 			}
 		}
 	}
 }
 
-// countRows adds each counted patient to patients, unless that is nil.
-func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isListedCounted bool, patients *roaring.Bitmap) Counts {
+// countRows passes each counted row to visit, unless that is nil.
+func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isListedCounted bool, visit func(*row)) Counts {
 	var counts Counts
 	var countedTherapies uint64 // of lastPatient
-	lastPatient := -1
+	lastPatient, therapies := -1, c.definition.ListRows(query)
 	for row := range c.listMatchingRows(query, listedPatientIDs, isListedCounted) {
-		if !row.passesTargetRule(query, c.definition.Therapies[row.therapy]) {
+		if !row.passesTargetRule(query, &therapies[row.therapy]) {
 			continue
 		}
 		if counts.PatientCount == 0 {
-			counts.Responders, counts.NonResponders = make([]int32, len(c.definition.Therapies)), make([]int32, len(c.definition.Therapies))
+			counts.Responders, counts.NonResponders = make([]int32, len(therapies)), make([]int32, len(therapies))
 		}
 		if row.patient != lastPatient {
 			lastPatient, countedTherapies = row.patient, 0
-			if counts.PatientCount++; patients != nil {
-				patients.AddInt(row.patient)
-			}
+			counts.PatientCount++
 		}
 		switch {
 		case countedTherapies&(1<<row.therapy) != 0:
@@ -328,6 +357,9 @@ func (c *Cases) countRows(query profile.Profile, listedPatientIDs []string, isLi
 			counts.NonResponders[row.therapy]++
 		}
 		counts.addPartners(row)
+		if visit != nil {
+			visit(row)
+		}
 		countedTherapies |= 1 << row.therapy
 	}
 	return counts

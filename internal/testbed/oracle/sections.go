@@ -14,23 +14,26 @@ type Exclusions struct{ Excluded, MostlyAltered []int }
 
 // CountExclusions returns the exclusions of a site with the given floor, over every patient except omittedPatientIDs.
 func (c *Cases) CountExclusions(query profile.Profile, omittedPatientIDs []string, floor int) (exclusions Exclusions) {
-	therapies, matching := c.definition.Therapies, roaring.New()
-	excluded, altered := make([]roaring.Bitmap, len(therapies)), make([]roaring.Bitmap, len(therapies))
+	therapies, matching := c.definition.ListRows(query), roaring.New()
+	excluded := make([]roaring.Bitmap, len(therapies))
 	for row := range c.listMatchingRows(query, omittedPatientIDs, false) {
 		matching.AddInt(row.patient)
-		if !row.passesTargetRule(query, therapies[row.therapy]) {
+		if !row.passesTargetRule(query, &therapies[row.therapy]) {
 			excluded[row.therapy].AddInt(row.patient)
-		}
-		for _, therapy := range row.targetedTherapies {
-			altered[therapy].AddInt(row.patient)
 		}
 	}
 	for index, therapy := range therapies {
-		if excluded[index].GetCardinality() < uint64(floor) {
+		if excluded[index].GetCardinality() < uint64(GetFloor(query, floor)) {
 			continue
 		}
 		exclusions.Excluded = append(exclusions.Excluded, index)
-		if 2*altered[index].GetCardinality() > matching.GetCardinality() && !slices.ContainsFunc(query.Biomarkers, therapy.IsTargetNamedBy) {
+		altered := roaring.New()
+		for row := range c.listMatchingRows(query, omittedPatientIDs, false) {
+			if row.altersTargetOf(therapy.TargetGenes) {
+				altered.AddInt(row.patient)
+			}
+		}
+		if 2*altered.GetCardinality() > matching.GetCardinality() && !slices.ContainsFunc(query.Biomarkers, therapy.IsTargetNamedBy) {
 			exclusions.MostlyAltered = append(exclusions.MostlyAltered, index)
 		}
 	}
@@ -86,4 +89,11 @@ func (c *Counts) addPartners(counted *row) {
 		}
 		c.Partners[index][2]++
 	}
+}
+
+// HasOnlyType reports whether every course that query counts for patientIDs is of cancerType or a descendant.
+func (c *Cases) HasOnlyType(query profile.Profile, patientIDs []string, cancerType string) bool {
+	id, hasOnlyType := c.criterionIDs[criterion{cancerType: cancerType}]
+	c.countRows(query, patientIDs, true, func(counted *row) { hasOnlyType = hasOnlyType && slices.Contains(counted.cancerTypes, id) })
+	return hasOnlyType
 }

@@ -76,9 +76,9 @@ func listMetCriteria(finding profile.Biomarker) []profile.Biomarker {
 }
 
 // passesTargetRule reports whether r counts for query.
-func (r *row) passesTargetRule(query profile.Profile, therapy eligibility.Therapy) bool {
-	if r.hasSecondTarget {
-		return slices.ContainsFunc(query.Biomarkers, partialClassesByName[therapy.GetOriginalName()].canBeTargeted)
+func (r *row) passesTargetRule(query profile.Profile, therapy *eligibility.Therapy) bool {
+	if r.secondTargetClass != nil {
+		return slices.ContainsFunc(query.Biomarkers, r.secondTargetClass.canBeTargeted)
 	}
 	return !r.hasTargetAlteration || slices.ContainsFunc(query.Biomarkers, therapy.IsTargetNamedBy)
 }

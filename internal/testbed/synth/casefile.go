@@ -50,7 +50,7 @@ func (site *Site) writeCaseFile(path string, month int) error {
 	return os.Rename(file.Name(), path)
 }
 
-const caseFileHeader = "patient_id,cancer_type,stage,line,therapy,outcome,biomarkers,regimen,start_day,next_treatment_day,death_day,last_contact_day,report_day"
+const caseFileHeader = "patient_id,cancer_type,stage,line,therapy,outcome,biomarkers,regimen,start_day,next_treatment_day,death_day,last_contact_day,report_day,ecog"
 
 // WriteCSV writes the site's export of the given month in the case file format. After month 0, its last rows declare the deleted patients.
 func (site *Site) WriteCSV(output io.Writer, month int) error {
@@ -103,6 +103,10 @@ func appendRow(row []byte, patient *Patient, courseIndex int) []byte {
 		if row = append(row, ','); day.IsKnown {
 			row = strconv.AppendInt(row, int64(day.First), 10)
 		}
+	}
+	row = append(row, ',')
+	if course.ECOG != UnknownECOG {
+		row = strconv.AppendInt(row, int64(course.ECOG), 10)
 	}
 	return row
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
 
@@ -13,13 +14,20 @@ func (site *Site) ListCourses(month int) []cohort.Course {
 	var courses []cohort.Course
 	for patient := range site.generatePatients(month) {
 		patientID, biomarkers := "P"+strconv.Itoa(patient.Number), slices.Clone(patient.Biomarkers)
+		var earlierDrugs []string
 		for index, course := range patient.Courses {
 			drugs, followUp := strings.Split(course.Regimen, "+"), patient.getFollowUp(index)
+			ecog := ""
+			if course.ECOG != UnknownECOG {
+				ecog = profile.GetECOGValue(course.ECOG)
+			}
 			courses = append(courses, cohort.Course{
+				Regimen: slices.Sorted(slices.Values(drugs)), EarlierDrugs: earlierDrugs, ECOG: ecog,
 				PatientID: patientID, CancerType: patient.CancerType, Stage: patient.Stage, Line: course.Line,
 				Therapy: course.Therapy, Drugs: drugs, IsCombination: len(drugs) > 1, Biomarkers: biomarkers,
 				Outcomes: cohort.Outcomes{cohort.NewOutcome(course.isResponse()), followUp.DecideNoNextTreatment().GetOutcome(), followUp.DecideAlive().GetOutcome()},
 			})
+			earlierDrugs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlierDrugs, drugs))))
 		}
 	}
 	return courses

@@ -19,31 +19,13 @@ const (
 	daysPerMonth             = 30
 )
 
-// regimenTable lists the regimens of each therapy. Their other drugs are outside
-// the default therapies, so that each course has one true response rate.
-var regimenTable = [therapyCount][]string{
-	platinum:         {"carboplatin+pemetrexed", "cisplatin+gemcitabine", "carboplatin+etoposide", "cisplatin"},
-	taxane:           {"paclitaxel", "docetaxel", "nab-paclitaxel+gemcitabine"},
-	fluoropyrimidine: {"capecitabine", "fluorouracil+irinotecan"},
-	antiPD1:          {"pembrolizumab", "nivolumab", "atezolizumab", "nivolumab+ipilimumab"},
-	antiVEGF:         {"bevacizumab+irinotecan", "sunitinib", "lenvatinib"},
-	egfrInhibitor:    {"osimertinib", "erlotinib"},
-	alkInhibitor:     {"alectinib", "crizotinib"},
-	brafMEKInhibitor: {"dabrafenib+trametinib", "vemurafenib"},
-	her2Therapy:      {"trastuzumab+vinorelbine", "trastuzumab deruxtecan"},
-	parpInhibitor:    {"olaparib", "niraparib"},
-	krasInhibitor:    {"sotorasib", "adagrasib"},
-	endocrine:        {"letrozole", "leuprolide", "fulvestrant+palbociclib"},
-}
-
 // drawFollowUp gives the courses of patient their regimens and days, as exported in month.
 // It consumes the same random values for every month.
 func drawFollowUp(patient *Patient, month int, random *rand.Rand) {
 	day := random.Int32N(maxFirstStartDay)
 	for index := range patient.Courses {
 		course := &patient.Courses[index]
-		regimens := regimenTable[course.therapyIndex]
-		course.Regimen, course.StartDay = regimens[random.IntN(len(regimens))], day
+		course.Regimen, course.StartDay = drawRegimen(patient, index, random), day
 		meanDuration := float64(meanNonResponderDuration)
 		if course.isResponse() {
 			meanDuration = meanResponderDuration

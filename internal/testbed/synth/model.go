@@ -38,6 +38,7 @@ type cancerTypeModel struct {
 	code            string
 	drivers, others []alterationSource
 	therapies       [therapyCount]therapyUse
+	regimens        [therapyCount][]regimenUse
 }
 
 // patientModel is the compiled form of the tables. It is immutable.
@@ -57,6 +58,7 @@ var getModel = sync.OnceValue(func() *patientModel {
 	model := &patientModel{}
 	for _, row := range cancerTypeTable {
 		compiled := cancerTypeModel{code: row.code, drivers: compileSources(row.drivers, getTail), others: compileSources(row.others, getTail)}
+		compiled.regimens = listRegimenUses(row.code)
 		for therapy := range therapyCount {
 			use, isListed := row.regimen[therapy]
 			if !isListed {

@@ -60,6 +60,7 @@ type Site struct {
 
 	regionIndex      int
 	seed, regionSeed uint64
+	recordsECOG      bool
 	hasTestResults   bool
 	hasDensePanel    bool
 	plantedIndexes   []int // into plantedTable
@@ -105,6 +106,7 @@ func NewNetwork(options Options) (*Network, error) {
 			Region:      region,
 			CaseCount:   int(math.Round(smallest * math.Pow(float64(maxCaseCount)/smallest, quantile))),
 			regionIndex: regionIndex, seed: random.Uint64(), regionSeed: regionSeeds[regionIndex],
+			recordsECOG:    index%3 == 0,
 			hasTestResults: options.HasTestResults, hasDensePanel: options.HasDensePanel,
 		})
 	}

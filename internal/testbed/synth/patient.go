@@ -51,7 +51,8 @@ type Patient struct {
 	ReportDay, LastContactDay int32
 	HasDied                   bool
 
-	driverCount int // leading elements of Biomarkers that are not passengers
+	driverCount     int // leading elements of Biomarkers that are not passengers
+	cancerTypeModel *cancerTypeModel
 }
 
 // Course is one treatment course.
@@ -60,6 +61,7 @@ type Course struct {
 	Therapy  string
 	Regimen  string // generic names joined by "+"
 	StartDay int32
+	ECOG     int    // 0 to 4, or UnknownECOG
 	Outcome  string // CR, PR, SD or PD
 	// TrueResponseRate is the ground truth: the probability of a response at a
 	// site with no site effect. Its mean over the courses that match a profile
@@ -111,7 +113,7 @@ func (site *Site) newGenerator() *patientGenerator {
 func (generator *patientGenerator) drawPatient(patient *Patient, random *rand.Rand) {
 	cancerType := &generator.model.cancerTypes[drawWeightedIndex(random, generator.cancerTypeWeights)]
 	stageIndex := drawWeightedIndex(random, stageWeights)
-	patient.CancerType, patient.Stage = cancerType.code, stageNames[stageIndex]
+	patient.cancerTypeModel, patient.CancerType, patient.Stage = cancerType, cancerType.code, stageNames[stageIndex]
 	if random.Float64() < unknownShare {
 		patient.Stage = ""
 	}
@@ -179,11 +181,13 @@ func (site *Site) generatePatients(month int) iter.Seq[*Patient] {
 		}
 		generator := site.newGenerator()
 		random, followUpRandom, panelRandom := rand.New(rand.NewPCG(site.seed, 4)), rand.New(rand.NewPCG(site.seed, 7)), rand.New(rand.NewPCG(site.seed, 8))
+		ecogRandom := rand.New(rand.NewPCG(site.seed, 9))
 		lastNumber := site.computeLastNumber(month)
 		for patient.Number < lastNumber {
 			patient.Number++
 			generator.drawPatient(patient, random)
 			drawFollowUp(patient, month, followUpRandom)
+			drawECOG(patient, site.getECOGShare(), ecogRandom)
 			if site.hasDensePanel {
 				addPanelFindings(patient, site.regionIndex, panelRandom)
 			}
@@ -201,11 +205,11 @@ func (site *Site) computeLastNumber(month int) int {
 
 func setPlantedPatient(patient *Patient, plantedIndex, courseIndex int) {
 	row, planted := plantedTable[plantedIndex], plantedCourses[courseIndex]
-	course := Course{Line: 2, therapyIndex: platinum, Outcome: planted.outcome, TrueResponseRate: 0.25}
+	course := Course{Line: 2, ECOG: UnknownECOG, therapyIndex: platinum, Outcome: planted.outcome, TrueResponseRate: 0.25}
 	if planted.isTargeted {
 		course.therapyIndex, course.TrueResponseRate = row.therapy, 5.0/6
 	}
-	course.Therapy, course.Regimen = therapyNames[course.therapyIndex], regimenTable[course.therapyIndex][0]
+	course.Therapy, course.Regimen = therapyNames[course.therapyIndex], regimenTable[course.therapyIndex][0].drugs
 	// Every endpoint has the same outcome.
 	if patient.LastContactDay, patient.HasDied = meanResponderDuration, !course.isResponse(); patient.HasDied {
 		patient.LastContactDay = meanNonResponderDuration

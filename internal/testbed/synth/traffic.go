@@ -50,11 +50,14 @@ type Query struct {
 type Traffic struct {
 	// FirstSeenShare is the probability that a query has ClassFirstSeen.
 	FirstSeenShare float64
+	// NamedShares changes no other field of the stream's profiles, except that "after" replaces the line.
+	NamedShares NamedShares
 
-	random    *rand.Rand
-	zipf      *rand.Zipf
-	generator *patientGenerator
-	usedKeys  map[string]bool
+	namedRandom *rand.Rand
+	random      *rand.Rand
+	zipf        *rand.Zipf
+	generator   *patientGenerator
+	usedKeys    map[string]bool
 }
 
 // getRecurringProfiles returns the profiles that patients of the model give
@@ -88,7 +91,8 @@ var getRecurringProfiles = sync.OnceValue(func() []profile.Profile {
 func NewTraffic(seed uint64) *Traffic {
 	random := rand.New(rand.NewPCG(seed, 6))
 	traffic := &Traffic{
-		random: random, zipf: rand.NewZipf(random, zipfExponent, 1, recurringProfileCount-1),
+		namedRandom: rand.New(rand.NewPCG(seed, 10)),
+		random:      random, zipf: rand.NewZipf(random, zipfExponent, 1, recurringProfileCount-1),
 		FirstSeenShare: FirstSeenShare, generator: newAverageGenerator(), usedKeys: map[string]bool{},
 	}
 	for _, recurring := range getRecurringProfiles() {
@@ -99,6 +103,12 @@ func NewTraffic(seed uint64) *Traffic {
 
 // DrawQuery returns the next query. Callers must not modify its biomarkers.
 func (traffic *Traffic) DrawQuery() Query {
+	query := traffic.drawClassQuery()
+	query.Profile = traffic.NamedShares.addNamedDimensions(query.Profile, traffic.namedRandom)
+	return query
+}
+
+func (traffic *Traffic) drawClassQuery() Query {
 	if traffic.random.Float64() >= traffic.FirstSeenShare {
 		rank := traffic.zipf.Uint64()
 		if rank < commonProfileCount {

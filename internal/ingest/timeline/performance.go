@@ -1,0 +1,36 @@
+package timeline
+
+// A performance status describes a course if it is from at most these numbers of days before or after its start.
+const (
+	maxPerformanceAge   = 30
+	maxPerformanceDelay = 7
+)
+
+// PerformanceStatus is a dated ECOG.
+type PerformanceStatus struct {
+	Date Date
+	// ECOG is profile.ECOGLow, profile.ECOGHigh, or "" if the value is not understood.
+	ECOG string
+}
+
+// SelectECOG returns the ECOG of a course: that of the latest status up to start, or else of the first one after it.
+// It returns "" if no status is certainly near start, or if those of the selected day disagree.
+func SelectECOG(statuses []PerformanceStatus, start Date) (ecog string) {
+	bestRank := int32(maxPerformanceAge + maxPerformanceDelay + 1)
+	for _, status := range statuses {
+		isNear := start.AddDays(-maxPerformanceAge).IsAtOrBefore(status.Date) && status.Date.IsAtOrBefore(start.AddDays(maxPerformanceDelay))
+		if !isNear {
+			continue
+		}
+		rank := start.First - status.Date.First
+		if rank < 0 {
+			rank = maxPerformanceAge - rank
+		}
+		if rank < bestRank {
+			bestRank, ecog = rank, status.ECOG
+		} else if rank == bestRank && status.ECOG != ecog {
+			ecog = ""
+		}
+	}
+	return ecog
+}
