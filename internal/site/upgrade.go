@@ -10,16 +10,19 @@ const secondTargetNetworkVersion = 3
 
 // listUpgradeWarnings names what the hospital must repeat after an upgrade. head and current are nil while they are unknown.
 func listUpgradeWarnings(head *versions.Head, current *control.Settings, networkVersion int) (warnings []string) {
-	importNetworkVersion := 0
+	var lastImport versions.ImportRecord
 	if head != nil && len(head.Imports) > 0 {
-		importNetworkVersion = head.Imports[len(head.Imports)-1].NetworkVersion
+		lastImport = head.Imports[len(head.Imports)-1]
 	}
 	switch {
 	case head == nil:
-	case importNetworkVersion == 0:
+	case lastImport.NetworkVersion == 0:
 		warnings = append(warnings, "an earlier release made the last import, and could misread courses and miss merged patients; import the latest export again")
-	case importNetworkVersion < secondTargetNetworkVersion && networkVersion >= secondTargetNetworkVersion:
+	case lastImport.NetworkVersion < secondTargetNetworkVersion && networkVersion >= secondTargetNetworkVersion:
 		warnings = append(warnings, "the last import preceded `network raise-version`, so courses that a second variant explains still count; import the latest export again")
+	case !lastImport.HasBackgrounds:
+		warnings = append(warnings, "the last import stored no regimens, earlier lines or ECOG, so the site counts as missing "+
+			"in queries by regimen, or with `after` or `ecog`; import the latest export again")
 	}
 	if current != nil && len(current.Withdrawn) > 0 && !current.AreWithdrawalsChecked {
 		warnings = append(warnings, "an earlier release could miss a withdrawn patient whose id changed or who has two ids, and such a patient is still counted, also after an import. "+

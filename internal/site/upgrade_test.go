@@ -61,9 +61,16 @@ func TestNewSiteHasNothingToRepeat(t *testing.T) {
 func TestImportBeforeRaiseVersionIsRepeated(t *testing.T) {
 	t.Parallel()
 	for networkVersions, expectedCount := range map[[2]int]int{{2, 2}: 0, {2, 3}: 1, {3, 3}: 0, {3, 4}: 0} {
-		head := versions.Head{Lineage: []control.VersionName{{Number: 1}}, Imports: []versions.ImportRecord{{NetworkVersion: networkVersions[0]}}}
+		head := versions.Head{Lineage: []control.VersionName{{Number: 1}}, Imports: []versions.ImportRecord{{NetworkVersion: networkVersions[0], HasBackgrounds: true}}}
 		if warnings := listUpgradeWarnings(&head, nil, networkVersions[1]); len(warnings) != expectedCount {
 			t.Errorf("the network versions %v gave the warnings %q, expected %d", networkVersions, warnings, expectedCount)
 		}
+	}
+}
+
+func TestImportWithoutRegimensIsRepeated(t *testing.T) {
+	head := &versions.Head{Imports: []versions.ImportRecord{{NetworkVersion: 3}}}
+	if warnings := listUpgradeWarnings(head, nil, 4); len(warnings) != 1 || !strings.Contains(warnings[0], "no regimens") {
+		t.Errorf("got the warnings %q, expected one about the regimens", warnings)
 	}
 }

@@ -29,10 +29,15 @@ const (
 	// fieldResponse is apart from the landmark outcomes, which many more patients can have.
 	fieldResponse
 	fieldOutcome
+	fieldRegimen
+	fieldEarlierLine
+	fieldECOG
 	fieldCount
 )
 
-var fieldNames = [fieldCount]string{"cancer type", "stage", "line", "therapy", "biomarker", "response outcome", "outcome"}
+var fieldNames = [fieldCount]string{
+	"cancer type", "stage", "line", "therapy", "biomarker", "response outcome", "outcome", "regimen", "earlier line", "ECOG",
+}
 
 // tolerance is how many of a group's patients may change: a constant, which suits small groups, plus a share.
 type tolerance struct{ patientCount, percent int }
@@ -80,7 +85,7 @@ type factTally struct {
 type factTable struct {
 	definition     *definition.Definition
 	ids            map[fact]factID
-	courseFacts    map[uint64][]factID // by hashCourse and hashDrugs
+	courseFacts    map[uint64][]factID // by a hash of the fields that listCourseFacts reads
 	therapyMasks   map[uint64]uint64   // by a hash of the therapy and drugs
 	biomarkerFacts map[profile.Biomarker][]factID
 
@@ -109,7 +114,8 @@ func (t *factTable) internFacts(facts []fact) []factID {
 }
 
 func (t *factTable) appendFacts(ids []factID, course *cohort.Course, courseHash uint64) []factID {
-	key := hashPair(courseHash, hashDrugs(course.Drugs))
+	dimensionHash := hashPair(xxhash.Sum64String(course.ECOG), uint64(2*min(len(course.Regimen), 1)+min(len(course.EarlierDrugs), 1)))
+	key := hashPair(hashPair(courseHash, hashDrugs(course.Drugs)), dimensionHash)
 	if t.courseFacts[key] == nil {
 		t.courseFacts[key] = t.internFacts(t.listCourseFacts(course))
 	}
@@ -140,6 +146,15 @@ func (t *factTable) listCourseFacts(course *cohort.Course) []fact {
 	}
 	if course.Line != 0 {
 		facts = append(facts, fact{field: fieldLine, value: strconv.Itoa(course.Line)})
+	}
+	if len(course.Regimen) > 0 {
+		facts = append(facts, fact{field: fieldRegimen, value: "with known drugs"})
+	}
+	if len(course.EarlierDrugs) > 0 {
+		facts = append(facts, fact{field: fieldEarlierLine, value: "with a known drug"})
+	}
+	if course.ECOG != "" {
+		facts = append(facts, fact{field: fieldECOG, value: course.ECOG})
 	}
 	outcomeScopes := []string{"", " in " + course.CancerType}
 	regimenHash := hashPair(xxhash.Sum64String(course.Therapy), hashDrugs(course.Drugs))

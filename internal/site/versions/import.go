@@ -226,7 +226,9 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	}
 	options.OnStage("writing the version")
 	head.PairedNumber, head.RebuildLog, head.EarlierRebuildLogs = 0, RebuildLog{}, nil
-	head.Imports = append(head.Imports, ImportRecord{version.Number(), time.Now().UnixMilli(), control.GetActor(), options.ConfirmationFlags, isHeadLost, networkVersion})
+	head.Imports = append(head.Imports, ImportRecord{
+		version.Number(), time.Now().UnixMilli(), control.GetActor(), options.ConfirmationFlags, isHeadLost, networkVersion, true,
+	})
 	// The site adds the further ids of withdrawn patients to its settings before it serves the version.
 	current.Withdrawn = version.ListWithdrawn()
 	if _, err := versions.commit(head, name, version, current.ComputeRules(versions.cfg)); err != nil {

@@ -21,6 +21,8 @@ type ImportRecord struct {
 	FollowsLoss bool `cbor:",omitempty"`
 	// NetworkVersion is that at the import. It is 0 if a release before network version 3 made the import, or has written the head since.
 	NetworkVersion int `cbor:",omitempty"`
+	// HasBackgrounds is the result of cohort.Source.HasBackgrounds.
+	HasBackgrounds bool `cbor:",omitempty"`
 }
 
 // ListImportEvents returns the head's rows of the audit export, oldest first.

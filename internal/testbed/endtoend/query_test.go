@@ -114,3 +114,14 @@ func TestLoadCommandChecksEveryAnswer(t *testing.T) {
 		t.Errorf("sites got %v requests, expected at least %v: every query goes to every site", report.SiteAskCount, expected)
 	}
 }
+
+func TestLoadCommandChecksRegimensAndRefinements(t *testing.T) {
+	const queryCount = 100
+	c := startCluster(t, newSmallOptions())
+	var report load.Report
+	require.NoError(t, json.Unmarshal(c.runCommand("load", "--rate", "50", "--duration", "2s", "--json",
+		"--regimen-share", "0.7", "--after-share", "0.3", "--ecog-share", "0.2"), &report))
+	if check := report.Check; check.VerifiedCount != queryCount || !check.HasCaseFiles || report.Overall.MissCount > 0 || report.SuggestionCount == 0 {
+		t.Errorf("expected %d answers compared with the case files, no miss and a suggestion, got %+v and %+v", queryCount, report, check)
+	}
+}

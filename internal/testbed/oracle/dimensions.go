@@ -35,6 +35,8 @@ var ecogValues = map[string]string{"": "", "0": "0-1", "1": "0-1", "2": "2+", "3
 type treatment struct {
 	// drugs is nil unless the regimen is fully known.
 	drugs []drug.Drug
+	// isSupportive is set if no drug is anticancer or unknown, so that the row is no course.
+	isSupportive bool
 	// afterCriteria holds the criteria that the patient's later lines meet.
 	afterCriteria []int32
 	// regimenRows is indexed by regimen.List.Index.
@@ -85,7 +87,7 @@ func (c *Cases) parseTreatment(therapy, regimenText string) *treatment {
 	if !drug.ContainsTherapy(drugs, therapy) {
 		drugs = append(drugs, drug.ParseNames(c.definition.GetOriginalName(therapy))...)
 	}
-	parsed := &treatment{}
+	parsed := &treatment{isSupportive: therapy == "" && len(drugs)+len(unknownNames) == 0}
 	if regimenText != "" && len(unknownNames) == 0 {
 		parsed.drugs = drugs
 	}

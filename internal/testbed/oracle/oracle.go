@@ -189,7 +189,7 @@ func (c *Cases) addRow(fields []string, courses *[][]*course) error {
 		*courses = append(*courses, nil)
 	}
 	(*courses)[patient] = append((*courses)[patient], given)
-	if outcomes == [profile.EndpointCount]outcome{} {
+	if given.isSupportive || outcomes == [profile.EndpointCount]outcome{} {
 		return nil
 	}
 	added := row{course: given, patient: patient, outcomes: outcomes, criteria: make([]int32, 0, 12)}
