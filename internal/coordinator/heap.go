@@ -3,6 +3,9 @@ package coordinator
 import (
 	"context"
 
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/eligibility"
+	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/hugepages"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
@@ -10,8 +13,16 @@ import (
 // settledPollCount is the number of polls without a new site after which a starting network counts as complete.
 const settledPollCount = 8
 
+// loadRuleTables builds the tables that are loaded on first use, which would delay a coordinator's first query by about 17 ms.
+func loadRuleTables(active *definition.Definition) {
+	example := profile.Profile{CancerType: "LUAD", Biomarkers: []profile.Biomarker{{Gene: "EGFR", Variant: "L858R"}}}
+	canonical, _ := active.NormalizeProfile(example, func(string) bool { return true }) // Only the side effect counts.
+	eligibility.AssessTherapies(canonical, active.Therapies)
+}
+
 // prepareHeap readies the heap for a burst after the catalogs of new sites have been read, until ctx is done.
 func (s *services) prepareHeap(ctx context.Context) {
+	loadRuleTables(s.mirror.GetDefinitions().Active.Definition)
 	var siteCount, unchangedPollCount int
 	transport.PollLiveness(ctx, func() {
 		if count := len(s.mirror.GetRoster().Sites); count > siteCount {

@@ -15,6 +15,14 @@ const (
 	maxRequestCount = 2048
 	// MaxAdmissionWait is how long a burst may wait for the credit to grow.
 	MaxAdmissionWait = 600 * time.Millisecond
+	// initialNetworkCredit is the number of requests to sites that all entries together may have open when
+	// the network becomes busy: 6,000 queries a second to 400 sites, for 400 ms each.
+	initialNetworkCredit = 960_000
+	// guaranteedNetworkCredit is a number of queries: the peak load of 200 a second, for their whole timeout.
+	guaranteedNetworkCredit = 600
+	minRepliesPerLateSite   = 7
+	// maxBacklogSilence is the longest time between the responses of a relay that is only congested.
+	maxBacklogSilence = 500 * time.Millisecond
 	// backgroundQueryLimit is the number of open queries from which a background query is refused: half of the initial credit.
 	backgroundQueryLimit = 32
 )
@@ -31,16 +39,21 @@ type admission struct {
 	window     flow.Window
 	queryCount int
 	queue      []*Query
+	// admissionTimes holds Query.admittedAt of each query with credit, in ascending order.
+	admissionTimes []time.Duration
 	// overloadEndsAt is one deadline after the last query that got no credit.
 	overloadEndsAt time.Duration
 }
 
 // CheckCapacity returns the error with which Admit would refuse a query, or nil.
 func (a *admission) CheckCapacity(now time.Duration) error {
+	if len(a.admissionTimes) > 0 {
+		a.window.LimitToThroughput(a.admissionTimes[0], now)
+	}
 	switch {
 	case a.queryCount >= maxRequestCount:
 		return errRequestLimit
-	case !a.window.HasCredit(now) && !a.window.CanQueue(len(a.queue)):
+	case !a.window.HasCredit(now) && !a.window.CanQueue(len(a.queue), now < a.overloadEndsAt):
 		a.overloadEndsAt = now + gather.MaxDeadline
 		return errNoCredit
 	}
@@ -74,6 +87,7 @@ func (a *admission) grantCredit(now time.Duration) {
 		q := a.queue[0]
 		a.queue = slices.Delete(a.queue, 0, 1)
 		q.admittedAt, q.hasCredit = now, true
+		a.admissionTimes = append(a.admissionTimes, now)
 		q.Notify()
 	}
 }
@@ -83,12 +97,51 @@ func (a *admission) returnCredit(q *Query, isComplete bool, now time.Duration) {
 	if !q.hasCredit {
 		return
 	}
-	if q.hasCredit = false; isComplete {
+	index, _ := slices.BinarySearch(a.admissionTimes, q.admittedAt)
+	q.hasCredit, a.admissionTimes = false, slices.Delete(a.admissionTimes, index, index+1)
+	if isComplete {
 		a.window.Complete(q.admittedAt, now)
 	} else {
 		a.window.Release()
 	}
 	a.grantCredit(now)
+}
+
+// updateShare follows each report of the network's load, for a query to siteCount sites.
+func (m *Machine) updateShare(siteCount int, now time.Duration) {
+	m.window.Share = flow.Share{}
+	// In an overload, the next report that the network is busy can take a whole gather.
+	if m.secondPathResumesAt == 0 || now >= m.secondPathResumesAt+gather.MaxDeadline {
+		return
+	}
+	entryCount := max(m.loadedEntryCount, 1)
+	initial := 1 + int(initialNetworkCredit/(entryCount*float64(siteCount)))
+	m.window.Share = flow.Share{Initial: initial, Guaranteed: min(int(guaranteedNetworkCredit/entryCount), initial)}
+}
+
+// isCongested reports that the network is busy, and that this entry runs more queries than the peak load explains.
+func (a *admission) isCongested() bool {
+	share := a.window.Share
+	return share.Initial > 0 && (len(a.admissionTimes) > share.Guaranteed || a.window.IsReduced())
+}
+
+// areFewSites reports whether q is no load while it waits for lateCount sites. In a congestion, many late sites are its queue.
+func (a *admission) areFewSites(lateCount int, q *Query) bool {
+	if a.isCongested() {
+		return minRepliesPerLateSite*lateCount <= q.repliedCount
+	}
+	return lateCount <= q.repliedCount
+}
+
+// isBehindBacklog reports that the network is congested, and that the first relay of a site still responds
+// to other queries and has not reached q. Its response will have the site's reply or bound.
+func (a *admission) isBehindBacklog(q *Query, siteIndex int, now time.Duration) bool {
+	paths := q.routes.paths[siteIndex]
+	if q.sites[siteIndex].isReported || len(paths) == 0 || now+maxBacklogSilence >= q.getDeadline() || !a.isCongested() {
+		return false
+	}
+	sent := &q.requests[paths[0].planIndex]
+	return sent.sentAt != 0 && !sent.isDeclined && now-sent.relay.respondedAt < maxBacklogSilence
 }
 
 // Finish ends q in any state: after its save, after a failure, or when its client has gone.
@@ -100,5 +153,6 @@ func (m *Machine) Finish(q *Query, now time.Duration) {
 		m.overloadEndsAt = now + gather.MaxDeadline
 		m.queue = slices.DeleteFunc(m.queue, func(other *Query) bool { return other == q })
 	}
-	m.returnCredit(q, q.isClosed, now)
+	// A query that its timeout has ended shows the load too.
+	m.returnCredit(q, q.isClosed || now-q.admittedAt >= gather.MaxDeadline, now)
 }

@@ -59,6 +59,7 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 	sent := &q.requests[response.RequestIndex]
 	if sent.scatterID == 0 && sent.slot != wire.SlotSingleUse {
 		m.recordFirstResponse(q, sent, response, now)
+		m.updateShare(len(q.sites), now)
 	}
 	if sent.scatterID = response.ScatterID; response.ScatterID == 0 && sent.slot == wire.SlotSecondPath {
 		sent.sentAt = 0

@@ -160,12 +160,21 @@ func (m *Machine) rerouteSites(q *Query, now time.Duration) {
 // without a packet. It asks one holder of each such site, and the next one after each timeout.
 func (m *Machine) requestBounds(q *Query, now time.Duration) (lacksBound bool) {
 	var plans []*plan
+	var holders []*RelayConn
+	var heldRegion string
 	for index, site := range q.routes.roster.Sites {
 		kind := q.sites[index].boundKind
 		if kind == wire.ItemBound || kind == wire.ItemCoarseBound && !q.tokens.IsComplete() || q.gather.IsHeard(index) || !site.IsCatalogCurrent || q.getBound(index) == 0 {
 			continue
 		}
-		if holders := m.listHolders(site, now); len(holders) > 0 {
+		if m.isBehindBacklog(q, index, now) {
+			lacksBound = true
+			continue
+		}
+		if site.Region != heldRegion {
+			holders, heldRegion = m.listHolders(site, now), site.Region
+		}
+		if len(holders) > 0 {
 			if now < q.nextBoundRequestAt {
 				return true
 			}
@@ -180,5 +189,5 @@ func (m *Machine) requestBounds(q *Query, now time.Duration) (lacksBound bool) {
 		q.nextBoundRequestAt = max(q.nextBoundRequestAt, now+plan.relay.getTimeout())
 	}
 	q.boundRequestCount += min(len(plans), 1)
-	return len(plans) > 0
+	return lacksBound || len(plans) > 0
 }

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -10,19 +11,32 @@ const (
 	initialCredit          = 64
 	initialCreditRoundTrip = 100 * time.Millisecond
 	minCredit              = 4
+	// creditPerQueuedQuery limits the wait for credit in an overload to about an eighth of a query's latency.
+	creditPerQueuedQuery = 8
 	// MaxQueueingDelay is the latency above the unloaded one at which the credit shrinks. It leaves room for the longest batching intervals.
 	MaxQueueingDelay = 300 * time.Millisecond
 )
+
+// Share is one entry's part of the concurrent queries of a busy network.
+type Share struct {
+	// Initial limits the credit until that has been tested under this load.
+	Initial int
+	// Guaranteed is the credit that only an epoch can take away, because a constant delay would need it at the peak load.
+	Guaranteed int
+}
 
 // Window grants the credit for concurrent queries from their queueing delay, wherever that arises:
 // at the entry, a link, the relays, the sites or the store. The zero value is ready for use.
 //
 // It adjusts the credit once per epoch, which ends with the first query to complete of those that started in it.
+// In a sudden overload an epoch takes seconds, so LimitToThroughput does not wait for one.
 type Window struct {
 	// RoundTrip is the longest unloaded round trip to a relay.
 	RoundTrip time.Duration
 	// IsShared is set while many entries load the network. If all doubled their credit, their queries would miss the deadline.
 	IsShared bool
+	// Share is zero unless the network is busy.
+	Share Share
 
 	credit, usedCredit int
 	epochStartedAt     time.Duration
@@ -33,10 +47,52 @@ type Window struct {
 	baseLatency, lastLatency time.Duration
 	// isQueueing is set if the last epoch reduced the credit, and wasReduced if one did since the credit last sufficed.
 	isQueueing, wasReduced bool
+	// isTested is set once an epoch has used up the credit while Share was set.
+	isTested bool
+	// completionTimes holds when the recent queries completed, oldest first. It omits those that took over twice the latency limit.
+	completionTimes []time.Duration
+}
+
+func (w *Window) getCredit() int {
+	if w.Share.Initial > 0 && !w.isTested {
+		return min(w.credit, max(w.Share.Initial, minCredit))
+	}
+	return w.credit
 }
 
 func (w *Window) getInitialCredit() int {
 	return int(initialCredit * max(w.RoundTrip, initialCreditRoundTrip) / initialCreditRoundTrip)
+}
+
+// getMaxBaseLatency returns the latency of a query with the longest batching intervals and no queue.
+func (w *Window) getMaxBaseLatency() time.Duration {
+	return 3 * max(w.RoundTrip, initialCreditRoundTrip)
+}
+
+func (w *Window) getLatencyLimit() time.Duration { return w.getMaxBaseLatency() + MaxQueueingDelay }
+
+func (w *Window) expireCompletions(now time.Duration) {
+	expiredCount, _ := slices.BinarySearch(w.completionTimes, now-w.getLatencyLimit())
+	w.completionTimes = w.completionTimes[expiredCount:]
+}
+
+// LimitToThroughput applies if the network is busy and the oldest query with credit, which acquired it at oldestStartedAt,
+// is overdue. It lowers the credit to the number of queries that have completed within the latency limit.
+// By Little's law, that is the concurrency which gives this latency at the present throughput.
+func (w *Window) LimitToThroughput(oldestStartedAt, now time.Duration) {
+	if w.Share.Initial == 0 || now-oldestStartedAt <= w.getLatencyLimit() {
+		return
+	}
+	w.expireCompletions(now)
+	credit := max(len(w.completionTimes), w.Share.Guaranteed, minCredit)
+	if credit >= min(w.credit, w.usedCredit) {
+		return
+	}
+	if !w.wasReduced {
+		w.baseLatency = min(cmp.Or(w.baseLatency, w.getMaxBaseLatency()), w.getMaxBaseLatency())
+	}
+	w.credit, w.isQueueing, w.wasReduced = credit, true, true
+	w.epochStartedAt, w.wasExhausted = now, true
 }
 
 // HasCredit reports whether Acquire would succeed.
@@ -45,7 +101,7 @@ func (w *Window) HasCredit(now time.Duration) bool {
 	if w.credit == 0 || now-max(w.exhaustedAt, w.epochStartedAt) > w.lastLatency+MaxQueueingDelay && w.usedCredit == 0 {
 		w.credit, w.isQueueing, w.wasReduced = max(w.credit, w.getInitialCredit()), false, false
 	}
-	if w.usedCredit < w.credit {
+	if w.usedCredit < w.getCredit() {
 		return true
 	}
 	// Only a query that starts behind a full window shows whether that window builds a queue.
@@ -67,8 +123,17 @@ func (w *Window) Acquire(now time.Duration) bool {
 
 // CanQueue reports whether a query behind queuedCount others will get credit soon: the credit is
 // still doubling, or the running queries will return enough. Any other would only hold a connection until its refusal.
-func (w *Window) CanQueue(queuedCount int) bool {
-	return !w.isQueueing && (w.canDouble(w.lastLatency) || queuedCount < w.credit)
+// In an overload the queue never drains, so it only keeps the credit in use.
+func (w *Window) CanQueue(queuedCount int, isOverloaded bool) bool {
+	switch {
+	case w.isQueueing:
+		return false
+	case w.canDouble(w.lastLatency):
+		return true
+	case isOverloaded:
+		return queuedCount <= w.getCredit()/creditPerQueuedQuery
+	}
+	return queuedCount < w.getCredit()
 }
 
 // canDouble is false after a reduction, or one entry would take whatever the others give up.
@@ -85,10 +150,18 @@ func (w *Window) Release() { w.usedCredit-- }
 // Complete returns the credit that a query acquired at startedAt.
 func (w *Window) Complete(startedAt, now time.Duration) {
 	defer w.Release()
+	latency := now - startedAt
+	w.expireCompletions(now)
+	if latency <= 2*w.getLatencyLimit() {
+		w.completionTimes = append(w.completionTimes, now)
+	}
 	if startedAt < w.epochStartedAt {
 		return
 	}
-	latency := now - startedAt
+	if w.wasExhausted {
+		w.credit = w.getCredit()
+	}
+	w.isTested = w.Share.Initial > 0 && (w.isTested || w.wasExhausted)
 	// A delay that remains at the least credits is not this entry's queue.
 	if w.credit <= minCredit && (latency-w.lastLatency).Abs() < latency/8 {
 		w.baseLatency = max(w.baseLatency, latency-MaxQueueingDelay/2)
@@ -107,7 +180,7 @@ func (w *Window) Complete(startedAt, now time.Duration) {
 		w.credit = max(int(factor*float64(min(w.credit, w.usedCredit))), lowestCredit)
 		// An entry that starts under overload has never seen the unloaded latency.
 		if !w.wasReduced {
-			w.wasReduced, w.baseLatency = true, min(w.baseLatency, 3*max(w.RoundTrip, initialCreditRoundTrip))
+			w.wasReduced, w.baseLatency = true, min(w.baseLatency, w.getMaxBaseLatency())
 		}
 	case !w.wasExhausted:
 		w.wasReduced, w.credit = false, max(w.credit, min(2*w.credit, w.getInitialCredit()))
