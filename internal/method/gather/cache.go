@@ -29,6 +29,7 @@ type PacketCache struct {
 
 type cachedProfile struct {
 	useCount int
+	rules    answer.RuleCache
 	// packets is nil, or holds the latest packet at each site index.
 	packets []cachedPacket
 }
@@ -54,12 +55,13 @@ func (c *PacketCache) NewGather(inputs *answer.Inputs, lookUpBound func(siteInde
 	memory.parser.Reset(len(inputs.Sites), len(inputs.Therapies))
 	inputs.Sites = memory.sites
 	g := New(inputs, lookUpBound)
-	g.memory, g.cachedPackets = memory, c.usePackets(inputs)
+	cached := c.useProfile(inputs)
+	g.memory, g.cachedPackets, g.fits.Rules = memory, cached.packets, &cached.rules
 	return g
 }
 
-// usePackets counts a query of the profile of inputs, and returns cachedProfile.packets.
-func (c *PacketCache) usePackets(inputs *answer.Inputs) []cachedPacket {
+// useProfile counts a query of the profile of inputs, and returns its entry.
+func (c *PacketCache) useProfile(inputs *answer.Inputs) *cachedProfile {
 	if c.profiles == nil {
 		c.profiles, _ = simplelru.NewLRU[uint64, *cachedProfile](1, nil) // fails only for a size below 1
 	}
@@ -73,7 +75,7 @@ func (c *PacketCache) usePackets(inputs *answer.Inputs) []cachedPacket {
 	if cached.useCount++; cached.useCount >= minCachedUseCount && len(cached.packets) != len(inputs.Sites) {
 		cached.packets = make([]cachedPacket, len(inputs.Sites))
 	}
-	return cached.packets
+	return cached
 }
 
 // ParseReply decodes and validates the reply of a site for Merge, in a gather from NewGather.

@@ -73,6 +73,17 @@ func TestCacheAndReusedMemoryChangeNoRecord(t *testing.T) {
 	}
 }
 
+func TestCachedRulesFollowWhatTheProfileKeyOmits(t *testing.T) {
+	var cache gather.PacketCache
+	source := answergen.DrawInputs(rand.New(rand.NewPCG(1, 1)), answergen.Shape{SiteCount: 20, TherapyCount: 12, MaxPatientCount: 300, FilterFactor: 1})
+	for _, therapy := range source.Therapies {
+		source.Profile.PriorTherapies = []string{therapy.Name}
+		if expected, actual := gatherReplies(nil, source), gatherReplies(&cache, source); !bytes.Equal(actual.AnswerJSON(), expected.AnswerJSON()) {
+			t.Fatalf("after %s the answer is %s, expected %s", therapy.Name, actual.AnswerJSON(), expected.AnswerJSON())
+		}
+	}
+}
+
 func TestCachedPacketIsValidatedAgainUnderOtherTherapies(t *testing.T) {
 	var cache gather.PacketCache
 	source := answergen.DrawInputs(rand.New(rand.NewPCG(1, 1)), answergen.Shape{SiteCount: 20, TherapyCount: 12, MaxPatientCount: 300, FilterFactor: 1})

@@ -96,7 +96,7 @@ func (g *Gather) setReply(site *evidence.SiteResult, reply *evidence.Reply) {
 		g.pendingCount--
 	}
 	if site.State == evidence.Included {
-		g.fits = answer.FitCache{}
+		g.fits = answer.FitCache{Rules: g.fits.Rules}
 	}
 	if site.Reply, site.CanReply, g.decision = *reply, reply.Reason == evidence.ReasonLate, nil; site.CanReply {
 		g.pendingCount++
