@@ -9,9 +9,10 @@ import (
 
 // Definition holds what a client needs to parse a profile as the network does.
 type Definition struct {
-	Version         string           `json:"version" doc:"Changes with any other member."`
-	DefaultEndpoint profile.Endpoint `json:"default_endpoint"`
-	Files           [][]byte         `json:"files,omitempty" doc:"The therapies, OncoTree and gene alias files in base64, or null for a built-in one."`
+	Version           string           `json:"version" doc:"Changes with any other member."`
+	DefaultEndpoint   profile.Endpoint `json:"default_endpoint"`
+	ConsultationLevel string           `json:"consultation_level" enum:"class,regimen" doc:"With regimen, the page and board lists ask for regimens first, and propose after."`
+	Files             [][]byte         `json:"files,omitempty" doc:"The therapies, OncoTree, gene alias and regimens files in base64, or null for a built-in one."`
 }
 
 // GetDefinition returns the network's active definition.

@@ -15,6 +15,7 @@ type BoardRow struct {
 	Line           string `json:"line,omitempty"`
 	PriorTherapies string `json:"prior_therapies,omitempty" doc:"The therapies, drugs or regimens that have failed, separated by commas or semicolons."`
 	Endpoint       string `json:"endpoint,omitempty"`
+	ECOG           string `json:"ecog,omitempty"`
 }
 
 // RowInterpretation has either an Interpretation or Errors.

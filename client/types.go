@@ -115,6 +115,8 @@ const (
 	WarningEndpointNotRecorded = "endpoint_not_recorded"
 	// WarningEndpointPartlyRecorded reports that fewer sites did so, in an answer without figures.
 	WarningEndpointPartlyRecorded = "endpoint_partly_recorded"
+	// WarningDimensionNotRecorded reports that over half of the sites abstained because their records lack regimens, earlier lines or ECOG.
+	WarningDimensionNotRecorded = "dimension_not_recorded"
 	// WarningTherapyNeedsPatients reports that nothing is suggested, whatever the outcomes, because Warning.Therapy has too few courses.
 	WarningTherapyNeedsPatients = "therapy_needs_more_patients"
 	// WarningFindingNeeded asks for the result of Warning.Gene, without which sites left out courses of Warning.Therapy.

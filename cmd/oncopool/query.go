@@ -37,6 +37,7 @@ func newQueryCommand() *cobra.Command {
 		Use: "query", Short: "Submit a tumor profile and print its saved answer", Args: cobra.NoArgs,
 		Example: `  oncopool query --cluster DIR --cancer-type LUAD --biomarker EGFR:L858R --stage IV --line 2
   oncopool query --cluster DIR --cancer-type IDC --biomarker HER2:amp --context ER:negative --prior-therapy taxane --broaden
+  oncopool query --cluster DIR --cancer-type LUAD --biomarker EGFR --after osimertinib --therapy-level regimen
   oncopool query --cluster DIR --file board.xlsx --csv > results.csv`,
 	}
 	connection, flags := addConnectionFlags(command), command.Flags()
@@ -48,6 +49,9 @@ func newQueryCommand() *cobra.Command {
 	line := flags.String("line", "", "`line` of therapy: 1, 2, or 3 for third and later")
 	flags.StringVar((*string)(&query.Profile.Endpoint), "endpoint", "", "`outcome` to count: response, no_next_treatment_6m or alive_12m (default: the network's)")
 	flags.StringSliceVar(&query.Profile.PriorTherapies, "prior-therapy", nil, "a `therapy`, drug or regimen that has already failed")
+	flags.StringVar(&query.Profile.After, "after", "", "match patients who had this `drug` or class in an earlier line; it takes the place of --line")
+	flags.StringVar(&query.Profile.ECOG, "ecog", "", "performance `status`, 0 to 4; not with --after")
+	flags.StringVar(&query.Profile.TherapyLevel, "therapy-level", "", "`level` of the rows: class or regimen (default class; with --file, the network's)")
 	flags.StringArrayVar(&query.Profile.Qualifiers, "qualifier", nil, "a `term` that no record holds, such as \"brain metastases\"; the answer names it as not matched")
 	flags.StringVar(&query.Profile.ContextCancerType, "context-cancer-type", "", "the patient's own OncoTree `code`, if --cancer-type is a broader one")
 	flags.StringVar(&query.ID, "query-id", "", "`id` to save the answer under (default: random)")
@@ -60,7 +64,7 @@ func newQueryCommand() *cobra.Command {
 	columns := flags.StringArray("column", nil, fmt.Sprintf("with --file, the role of a column as `HEADING=ROLE` or NUMBER=ROLE; the roles are %v", boardlist.Roles))
 	genes := flags.StringSlice("gene", nil, "a gene `symbol` that HGNC lacks, to look up in the sites' catalogs")
 	isCSV := flags.Bool("csv", false, "with --file, print the results as CSV")
-	for _, name := range strings.Fields("cancer-type biomarker context stage line endpoint prior-therapy qualifier context-cancer-type") {
+	for _, name := range strings.Fields("cancer-type biomarker context stage line after ecog endpoint prior-therapy qualifier context-cancer-type") {
 		command.MarkFlagsMutuallyExclusive("file", name)
 	}
 	command.MarkFlagsMutuallyExclusive("csv", "json")
@@ -85,6 +89,9 @@ func newQueryCommand() *cobra.Command {
 		parser, err := newLocalParser(command.Context(), apiClient)
 		if err == nil {
 			err = parser.lookUpGenes(command.Context(), *genes)
+		}
+		if err == nil && flags.Changed("therapy-level") {
+			err = parser.setTherapyLevel(query.Profile.TherapyLevel)
 		}
 		isFollowUpDefault := *listPath != "" && !flags.Changed("follow-up")
 		if err == nil && (*isFollowUpRequested || isFollowUpDefault) {
@@ -160,7 +167,7 @@ func printConsultation(command *cobra.Command, apiClient *client.Client, query c
 	if !options.shouldBroaden {
 		interpretation.Relaxations = nil
 	}
-	request := consultation.Request{QueryID: query.ID, Interpretation: *interpretation, HasAllEndpoints: options.hasAllEndpoints}
+	request := consultation.Request{QueryID: query.ID, Interpretation: *interpretation, HasAllEndpoints: options.hasAllEndpoints, HasFixedLevel: !options.shouldBroaden}
 	result, err := consultation.Build(command.Context(), request, skipSavedQuery(submit, exact))
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/input"
 	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -37,9 +38,17 @@ func newLocalParser(ctx context.Context, apiClient *client.Client) (*localParser
 		return nil, err
 	default:
 		copy(files[:], served.Files)
+		p.RefinesProfiles = served.ConsultationLevel == profile.LevelRegimen
 	}
 	p.Definition, err = definition.Parse(files, definition.Paths{}, "")
 	return p, err
+}
+
+// setTherapyLevel overrides the network's consultation_level.
+func (p *localParser) setTherapyLevel(text string) error {
+	level, err := notation.NormalizeTherapyLevel(text)
+	p.RefinesProfiles = level == profile.LevelRegimen
+	return err
 }
 
 func hasStatus(err error, status int) bool {

@@ -19,6 +19,10 @@ assert.deepEqual(submitted.data.profile.biomarkers, [{ gene: "EGFR", variant: "L
 const reread = await second.GET("/v1/queries/{query_id}", { params: { path: { query_id: submitted.data.query_id } } });
 assert.deepEqual(reread.data, submitted.data);
 
+const regimens = await first.POST("/v1/queries", { body: { profile: { cancer_type: "NSCLC", after: "Paraplatin", therapy_level: "regimen" } } });
+assert.ok(regimens.data, regimens.error?.detail);
+assert.deepEqual([regimens.data.profile.after, regimens.data.profile.therapy_level], ["carboplatin", "regimen"]);
+
 const rejected = await first.POST("/v1/queries", { body: { profile: { cancer_type: "LAUD" } } });
 assert.equal(rejected.error?.errors?.[0].suggestions?.[0], "LUAD");
 

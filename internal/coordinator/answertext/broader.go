@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // NeedsBroaderProfile reports whether a broader profile may get the suggestion that answer lacks.
@@ -47,9 +48,8 @@ func WriteBroaderProfiles(writer io.Writer, profiles []client.BroaderProfile) er
 		for _, biomarker := range p.Biomarkers {
 			writeFlag(text, "biomarker", biomarker.String())
 		}
-		writeFlag(text, "stage", p.Stage)
-		if p.Line != 0 {
-			writeFlag(text, "line", fmt.Sprint(p.Line))
+		for dimension, schema := range profile.Dimensions {
+			writeFlag(text, strings.ReplaceAll(schema.Field, "_", "-"), p.GetValue(profile.Dimension(dimension)))
 		}
 		writeFlag(text, "endpoint", string(p.Endpoint))
 		for _, biomarker := range p.Context { // in one flag, a gene alone would share the next one's result

@@ -60,14 +60,17 @@ func (s *server) submitConsultation(ctx context.Context, input *struct{ Body con
 	exactID, exactStarted := input.Body.QueryID, make(chan struct{})
 	var exact *client.Answer
 	var links client.FollowUpLinks
+	var linksMutex sync.Mutex
 	submit := func(ctx context.Context, queryID string, tumor profileInput, adjustQuery func(*backend.Query)) (*client.Answer, error) {
 		hasFollowUp := input.Body.FollowUp && !consultation.IsOtherEndpointID(exactID, queryID)
 		document, err := s.submitPart(ctx, queryRequest{QueryID: &queryID, Profile: tumor, FollowUp: hasFollowUp}, adjustQuery)
 		if err != nil {
 			return nil, err
 		}
-		if document.followUp != nil { // only the other endpoints are concurrent
+		if document.followUp != nil {
+			linksMutex.Lock()
 			links.FollowUps = append(links.FollowUps, *document.followUp)
+			linksMutex.Unlock()
 		}
 		return decodeAnswer(document.Body)
 	}
@@ -107,6 +110,8 @@ func (s *server) submitConsultation(ctx context.Context, input *struct{ Body con
 	} else if err != nil {
 		return nil, err
 	}
+	linksMutex.Lock()
+	defer linksMutex.Unlock()
 	result.FollowUpLinks = links
 	return &consultationOutput{result}, nil
 }

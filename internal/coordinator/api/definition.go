@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/profile"
 )
 
 type definitionInput struct {
@@ -33,7 +35,11 @@ func (s *server) getDefinition(ctx context.Context, input *definitionInput) (*ou
 	s.leaseQuota(ctx, 0) // a query usually follows
 	active := s.GetDefinitions().Active
 	result := client.Definition{DefaultEndpoint: s.applyDefaultEndpoint(active).DefaultEndpoint}
-	result.Version = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendln(nil, active.HexDigest, active.Key, result.DefaultEndpoint)))
+	result.ConsultationLevel = profile.LevelClass
+	if hasNamedDimensions() {
+		result.ConsultationLevel = cmp.Or(s.network.Load().ConsultationLevel, profile.LevelRegimen)
+	}
+	result.Version = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendln(nil, active.HexDigest, active.Key, result.DefaultEndpoint, result.ConsultationLevel)))
 	if result.Version != input.KnownVersion {
 		result.Files = active.Files[:]
 	}

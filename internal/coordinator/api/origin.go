@@ -31,6 +31,9 @@ func (s *server) findOrigin(part *answer.Inputs, getRecord func(queryID string) 
 	if hasSource(consultation.WithStepSource(context.Background(), exact.Inputs.Profile, stepName), part) && !definition.CanBeRecordedAs(expected, part.Profile) {
 		expected, relaxed = part.Profile, strings.Join(definition.ListChanges(exact.Inputs.Profile, part.Profile), ", ")
 	}
+	if consultation.IsClassLevelID(part.QueryID) {
+		expected.TherapyLevel = ""
+	}
 	if endpoint != "" {
 		expected.Endpoint = endpoint
 	}

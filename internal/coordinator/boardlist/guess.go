@@ -22,6 +22,7 @@ var headingHints = map[Role]*regexp.Regexp{
 	Stage:          regexp.MustCompile(`(?i)\bsta(g|d)`),
 	Line:           regexp.MustCompile(`(?i)\bline\b`),
 	PriorTherapies: regexp.MustCompile(`(?i)\b(prior|prev(ious)?|past|history|hx|failed|received)\b`),
+	ECOG:           regexp.MustCompile(`(?i)ecog|performance|\bps\b`),
 	Endpoint:       regexp.MustCompile(`(?i)endpoint`),
 }
 
@@ -72,7 +73,7 @@ func (s *Source) guessByHeading(column Column, columns []Column) Role {
 	case canCompleteTest && hasHint(Detail, column.Heading) && len(s.listJoinedTexts(column, test, " detected")) > 0:
 		return Detail
 	}
-	for _, role := range []Role{CancerType, Stage, Line, Endpoint, PriorTherapies, Findings} {
+	for _, role := range []Role{CancerType, Stage, Line, ECOG, Endpoint, PriorTherapies, Findings} {
 		// "Prior line" counts the earlier lines.
 		isExcluded := role.hasOneValue() && hasRole(columns, role) || role == Line && hasHint(PriorTherapies, column.Heading)
 		if !isExcluded && hasHint(role, column.Heading) && s.hasValuesOf(role, column, "", 0) {

@@ -141,7 +141,7 @@ func (l *layout) buildPatient(rows []table.Row) (Patient, error) {
 	patient.Label = joinTexts(Label, " ")
 	patient.Values = input.Row{
 		CancerType: joinTexts(CancerType, " "), Stage: joinTexts(Stage, "; "), Line: joinTexts(Line, "; "),
-		PriorTherapies: joinTexts(PriorTherapies, "; "), Endpoint: joinTexts(Endpoint, "; "),
+		PriorTherapies: joinTexts(PriorTherapies, "; "), Endpoint: joinTexts(Endpoint, "; "), ECOG: joinTexts(ECOG, "; "),
 	}
 	l.joinFindings(rows, &patient)
 	if len(patient.IgnoredCells) > 0 {

@@ -20,6 +20,7 @@ const (
 	Findings       Role = "findings" // whole findings, or the tests of a Result column
 	Stage          Role = "stage"
 	Line           Role = "line"
+	ECOG           Role = "ecog"
 	PriorTherapies Role = "prior_therapies"
 	Endpoint       Role = "endpoint"
 	Result         Role = "result" // completes the nearest Findings column, whose cells then need a result
@@ -29,7 +30,7 @@ const (
 )
 
 // Roles lists the roles that a user can assign.
-var Roles = []Role{Label, CancerType, Findings, Result, Detail, Marker, Stage, Line, PriorTherapies, Endpoint, Ignore}
+var Roles = []Role{Label, CancerType, Findings, Result, Detail, Marker, Stage, Line, ECOG, PriorTherapies, Endpoint, Ignore}
 
 // knownHeadings holds the headings that need no declaration, as foldHeading returns them. The list is closed: the user declares any other.
 var knownHeadings = map[Role][]string{
@@ -40,6 +41,7 @@ var knownHeadings = map[Role][]string{
 	Line:       strings.Fields("line lineoftherapy lineoftreatment therapyline treatmentline lot"),
 	PriorTherapies: strings.Fields(`priortherapies priortherapy priortreatments priortreatment previoustherapies previoustherapy
 		previoustreatments previoustreatment failedtherapies failedtherapy prior failed`),
+	ECOG:     strings.Fields("ecog ecogps ecogscore ecogstatus ecogperformancestatus"),
 	Endpoint: {"endpoint"},
 }
 
@@ -73,5 +75,5 @@ func (r Role) isJoined() bool { return r == Result || r == Detail }
 
 // hasOneValue reports whether a patient has at most one value of role r.
 func (r Role) hasOneValue() bool {
-	return slices.Contains([]Role{CancerType, Stage, Line, Endpoint}, r)
+	return slices.Contains([]Role{CancerType, Stage, Line, ECOG, Endpoint}, r)
 }

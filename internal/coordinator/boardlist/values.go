@@ -34,6 +34,8 @@ func (s *Source) canParse(role Role, text string) bool {
 		_, err = notation.NormalizeStage(text)
 	case Line:
 		_, err = notation.NormalizeLine(text)
+	case ECOG:
+		_, err = notation.NormalizeECOG(text)
 	case Endpoint:
 		_, err = profile.NormalizeEndpoint(text)
 	case Findings:

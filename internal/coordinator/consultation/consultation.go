@@ -34,12 +34,15 @@ type Request struct {
 	// Interpretation holds the exact profile. Without Relaxations, it is not broadened.
 	Interpretation  client.Interpretation
 	HasAllEndpoints bool
+	// HasFixedLevel keeps a profile at regimen level from being asked at class level too.
+	HasFixedLevel bool
 	// ExactStarted may be nil. It is closed if the exact query is within all limits and its id is unused.
 	ExactStarted <-chan struct{}
 }
 
 // Consultation is the evidence for one patient.
 type Consultation struct {
+	Profile        client.Profile     `json:"profile" doc:"The profile that was asked. If its regimens have too few patients, exact has its answer by drug class."`
 	Exact          *Result            `json:"exact"`
 	Broader        *Result            `json:"broader,omitempty" doc:"The closest evidence, if the exact profile has too few patients."`
 	Steps          []Step             `json:"steps" doc:"The broader queries that were saved, in order."`
@@ -68,6 +71,9 @@ type Result struct {
 	CancerTypeName string                 `json:"cancer_type_name,omitempty"`
 	Relaxed        string                 `json:"relaxed,omitempty" doc:"How the profile differs from the exact one."`
 	Endpoints      *answertext.Comparison `json:"endpoints,omitempty"`
+	OtherLevelID   string                 `json:"other_level_id,omitempty" doc:"The saved query of the same patients by drug class, or by regimen if this one is by class."`
+	// profile is part.profile.
+	profile client.Profile
 }
 
 // Step is a saved broader query.
@@ -85,15 +91,22 @@ func ParseDerivedID(queryID string) (exactID, stepName string, endpoint profile.
 			exactID, endpoint = rest, candidate
 		}
 	}
+	exactID, isClassLevel := strings.CutSuffix(exactID, classSuffix)
 	for _, name := range definition.RelaxationNames {
 		if rest, isFound := strings.CutSuffix(exactID, idSeparator+name); isFound {
 			return rest, name, endpoint
 		}
 	}
-	if endpoint == "" {
+	if endpoint == "" && !isClassLevel {
 		return "", "", ""
 	}
 	return exactID, "", endpoint
+}
+
+// IsClassLevelID reports whether the further query queryID repeats a profile at class level.
+func IsClassLevelID(queryID string) bool {
+	_, _, endpoint := ParseDerivedID(queryID)
+	return strings.HasSuffix(strings.TrimSuffix(queryID, idSeparator+string(endpoint)), classSuffix)
 }
 
 // IsDerivedID reports whether queryID has the form of a consultation's further query.
@@ -112,8 +125,6 @@ type builder struct {
 	Request
 	Consultation
 	fetch Fetch
-	// broaderProfile is the profile that gave Consultation.Broader. An answer of method version 3 records only a part of it.
-	broaderProfile client.Profile
 }
 
 // Build fetches the parts of a consultation. It fails only if the exact query does; another failure becomes a note.
@@ -121,34 +132,40 @@ func Build(ctx context.Context, request Request, fetch Fetch) (*Consultation, er
 	b := &builder{Request: request, Consultation: Consultation{Steps: []Step{}, Notes: []string{}}, fetch: fetch}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var exact *client.Answer
+	var exact part
 	var err error
 	exactEnded := make(chan struct{})
 	go func() {
 		defer close(exactEnded)
-		exact, err = fetch(ctx, request.QueryID, request.Interpretation.Profile)
+		exact, err = b.fetchPart(ctx, request.QueryID, request.Interpretation.Profile)
 	}()
 	// The further queries start no earlier, so that a refused or conflicting id saves nothing under its derived ids.
-	var waitForExact func(*Result)
+	asked := request.Interpretation.Profile
 	select {
 	case <-request.ExactStarted:
-		waitForExact = b.startEndpoints(ctx, request.QueryID, request.Interpretation.Profile)
 	case <-exactEnded:
+		if err != nil {
+			return nil, err
+		}
+		asked = exact.profile
 	}
-	if <-exactEnded; err != nil {
+	waitForEndpoints, chooseLevel := b.startEndpoints(ctx, request.QueryID, asked), b.startClassLevel(ctx, request.QueryID, asked)
+	<-exactEnded
+	if err != nil {
 		return nil, err
 	}
-	if waitForExact == nil {
-		waitForExact = b.startEndpoints(ctx, exact.QueryID, selectFullProfile(request.Interpretation.Profile, exact))
+	b.Profile, b.Exact = exact.answer.Profile, chooseLevel(exact)
+	b.Exact.CancerTypeName = request.Interpretation.CancerTypeName
+	if b.Exact.Answer != exact.answer {
+		waitForEndpoints = b.startEndpoints(ctx, b.Exact.Answer.QueryID, b.Exact.profile)
 	}
-	b.Exact = &Result{Answer: exact, View: answertext.NewView(exact), CancerTypeName: request.Interpretation.CancerTypeName}
 	b.broadenProfile(ctx)
 	if b.Broader != nil {
-		b.startEndpoints(ctx, b.Broader.Answer.QueryID, b.broaderProfile)(b.Broader)
+		b.startEndpoints(ctx, b.Broader.Answer.QueryID, b.Broader.profile)(b.Broader)
 	}
-	waitForExact(b.Exact)
+	waitForEndpoints(b.Exact)
 	b.CanRetry = b.CanRetry || b.GetClosest().View.CanRetry
-	b.Summary = b.buildSummary()
+	b.Summary = b.buildSummary(exact.answer.QueryID)
 	return &b.Consultation, nil
 }
 
@@ -183,21 +200,22 @@ func (b *builder) broadenProfile(ctx context.Context) {
 	if !b.needsMorePatients() || lacksEndpoint(b.Exact.Answer) {
 		return
 	}
+	answer := b.Exact.Answer
 	for _, step := range b.Interpretation.Relaxations {
-		relaxed := strings.Join(step.Changes, ", ")
-		answer, err := b.fetch(WithStepSource(ctx, b.Exact.Answer.Profile, step.Name), b.QueryID+idSeparator+step.Name, step.Profile)
+		if lacksDimension(answer, step.Profile) {
+			continue
+		}
+		result, err := b.fetchStep(ctx, step)
 		if err != nil {
-			b.recordFailure("The query with "+relaxed, err)
+			b.recordFailure("The query with "+strings.Join(step.Changes, ", "), err)
 			return
 		}
-		if answer.Profile.Key() != step.Profile.Key() { // saved under another definition
-			relaxed, step.CancerTypeName = strings.Join(definition.ListChanges(b.Exact.Answer.Profile, answer.Profile), ", "), ""
-		}
-		view, isRankable := answertext.NewView(answer), hasEnoughPatients(answer)
+		answer = result.Answer
+		view, relaxed, isRankable := result.View, result.Relaxed, hasEnoughPatients(answer)
 		b.Steps = append(b.Steps, Step{answer.QueryID, relaxed, view.Headline})
-		if isRankable || view.HasFigures() && b.Broader == nil && !b.Exact.View.HasFigures() {
-			b.Broader = &Result{Answer: answer, View: view, CancerTypeName: step.CancerTypeName, Relaxed: relaxed}
-			b.broaderProfile = selectFullProfile(step.Profile, answer)
+		hasFirstFigures := view.HasFigures() && b.Broader == nil && !b.Exact.View.HasFigures()
+		if isRankable || hasFirstFigures {
+			b.Broader = result
 		}
 		if isRankable {
 			return
@@ -215,6 +233,21 @@ func (b *builder) broadenProfile(ctx context.Context) {
 	if len(b.Interpretation.Profile.Biomarkers) > 1 && !slices.ContainsFunc(b.Interpretation.Relaxations, hasOneFinding) {
 		b.Notes = append(b.Notes, "Few patients have both findings. Try matching only one.")
 	}
+}
+
+func (b *builder) fetchStep(ctx context.Context, step definition.Relaxation) (*Result, error) {
+	ctx, queryID := WithStepSource(ctx, b.Profile, step.Name), b.QueryID+idSeparator+step.Name
+	chooseLevel := b.startClassLevel(ctx, queryID, step.Profile)
+	asked, err := b.fetchPart(ctx, queryID, step.Profile)
+	if err != nil {
+		return nil, err
+	}
+	if asked.answer.Profile.Key() != step.Profile.Key() { // saved under another definition
+		step.Changes, step.CancerTypeName = definition.ListChanges(b.Profile, asked.answer.Profile), ""
+	}
+	result := chooseLevel(asked)
+	result.Relaxed, result.CancerTypeName = strings.Join(step.Changes, ", "), step.CancerTypeName
+	return result, nil
 }
 
 // amplePatientCount is the size of a row whose 95% interval is about 10 points to either side.

@@ -32,7 +32,7 @@ func buildForProfile(t *testing.T, tumor client.Profile, outcomes map[string]str
 			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "platinum", Reason: outcome, PatientCount: amplePatientCount}}
 		case "failed", "no_clear_benefit":
 			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "anti_pd1", Reason: outcome}}
-		case client.WarningEndpointNotRecorded:
+		case client.WarningEndpointNotRecorded, client.WarningDimensionNotRecorded:
 			answer.Reasons, answer.Warnings = []string{"too_few_sites"}, []client.Warning{{Code: outcome}}
 		case client.WarningTherapyNeedsPatients:
 			answer.Reasons, answer.Unranked = []string{"no_clear_benefit"}, []client.RankedTherapy{{Therapy: "platinum", Reason: "no_clear_benefit"}}

@@ -34,12 +34,12 @@ func (s *Summary) ListCells() []string {
 	return []string{s.Profile, s.PriorTherapies, s.Endpoint, s.Status, s.Headline, s.Relaxed, s.BroaderHeadline, s.Leader, s.Cautions, s.QueryID}
 }
 
-func (c *Consultation) buildSummary() Summary {
+func (c *Consultation) buildSummary(queryID string) Summary {
 	exact, closest := c.Exact.Answer, c.GetClosest()
 	view := closest.View
 	summary := Summary{
 		Profile: exact.Profile.String(), PriorTherapies: strings.Join(exact.Profile.PriorTherapies, ", "), Endpoint: view.Endpoint,
-		Status: exact.Status, Headline: c.Exact.View.Headline, Relaxed: closest.Relaxed, QueryID: exact.QueryID,
+		Status: exact.Status, Headline: c.Exact.View.Headline, Relaxed: closest.Relaxed, QueryID: queryID,
 	}
 	unmatched := slices.Clone(exact.Profile.Qualifiers)
 	if len(exact.Profile.Context) > 0 {
@@ -110,5 +110,10 @@ func (r *Result) writeText(text *bytes.Buffer) {
 	_ = answertext.Write(text, r.Answer)
 	if r.Endpoints != nil {
 		_ = answertext.WriteComparison(text, r.Endpoints)
+	}
+	if r.OtherLevelID != "" && r.Answer.Profile.IsRegimenLevel() {
+		fmt.Fprintf(text, "\nThe same patients by drug class: %s\n", r.OtherLevelID)
+	} else if r.OtherLevelID != "" {
+		fmt.Fprintf(text, "\nThese are drug classes, because the regimens have too little evidence: %s\n", r.OtherLevelID)
 	}
 }

@@ -26,6 +26,8 @@ type Parser struct {
 	Definition *definition.Definition
 	// IsCatalogGene reports whether a symbol that the vocabulary lacks is a gene of a site's catalog. It must not be nil.
 	IsCatalogGene func(symbol string) bool
+	// RefinesProfiles makes NormalizeConsultation default to regimen level, and propose After.
+	RefinesProfiles bool
 }
 
 // Problem is a reason why a text has no profile.

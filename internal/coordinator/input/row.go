@@ -22,6 +22,7 @@ type Row struct {
 	Line           string `json:"line"`
 	PriorTherapies string `json:"prior_therapies"`
 	Endpoint       string `json:"endpoint"`
+	ECOG           string `json:"ecog"`
 }
 
 // RowResult has either a Profile or Problems, whose fields are the JSON names of the members of Row.
@@ -44,8 +45,11 @@ func (p *Parser) ParseRow(row Row) RowResult {
 	} else if text := strings.TrimSpace(row.CancerType); text != "" {
 		result.Unused = append(result.Unused, fmt.Sprintf("%q names no cancer type, so every cancer type is matched", text))
 	}
-	tumor.Biomarkers = p.parseFindingsCell(row.Findings, &result)
-	_, err := notation.NormalizeStage(tumor.Stage)
+	var err error
+	tumor.ECOG, err = notation.NormalizeECOG(normalizeCell(row.ECOG))
+	result.addError("ecog", err)
+	p.parseFindingsCell(row.Findings, &tumor, &result)
+	_, err = notation.NormalizeStage(tumor.Stage)
 	result.addChoiceError("stage", row.Stage, err)
 	tumor.Line, err = notation.ParseLineNumber(strings.TrimSuffix(normalizeCell(row.Line), "."))
 	result.addChoiceError("line", row.Line, err)
@@ -62,7 +66,11 @@ func (p *Parser) ParseRow(row Row) RowResult {
 		return result
 	}
 	tumor.Qualifiers = notation.ListFindingQualifiers(p.Definition.Vocabulary, normalizeCell(row.Findings))
-	canonical, err := p.Definition.NormalizeReport(tumor, p.IsCatalogGene)
+	if tumor.ECOG != "" && !p.RefinesProfiles {
+		result.Unused = append(result.Unused, "ECOG "+tumor.ECOG+" is not matched, because the list is asked by drug class")
+		tumor.ECOG = ""
+	}
+	canonical, err := p.NormalizeConsultation(tumor)
 	if err == nil {
 		result.Profile, result.CancerTypeName = &canonical, p.Definition.Vocabulary.GetCancerTypeName(canonical.CancerType)
 	} else if field := NewProblem(err).Field; slices.Contains([]string{"cancer_type", "stage", "prior_therapies"}, field) {
@@ -73,16 +81,20 @@ func (p *Parser) ParseRow(row Row) RowResult {
 	return result
 }
 
-func (p *Parser) parseFindingsCell(cell string, result *RowResult) []profile.Biomarker {
+func (p *Parser) parseFindingsCell(cell string, tumor *profile.Profile, result *RowResult) {
 	if length := utf8.RuneCountInString(cell); length > MaxFindingsLength {
 		result.addError("findings", fmt.Errorf("the cell has %d characters; the limit is %d", length, MaxFindingsLength))
-		return nil
+		return
 	}
 	var findings []profile.Biomarker
 	statements := p.ParseStatements(normalizeCell(cell))
 	// Without any gene, "negative" or "pending" is the result of the whole test.
 	namesGene := slices.ContainsFunc(statements, func(statement notation.Statement) bool { return statement.NamesGene })
 	for _, statement := range statements {
+		if ecog := FindECOG(statement.Text); ecog != "" {
+			result.addError("findings", MergeECOG(tumor, ecog))
+			continue
+		}
 		if statement.IsBareResult && namesGene {
 			statement.Error, statement.NonAlterations = NewUnattachedResultError(statement.Text), nil
 		}
@@ -94,7 +106,7 @@ func (p *Parser) parseFindingsCell(cell string, result *RowResult) []profile.Bio
 		}
 		findings = append(findings, statement.Findings...)
 	}
-	return profile.ListSpecificFindings(findings)
+	tumor.Biomarkers = profile.ListSpecificFindings(findings)
 }
 
 func normalizeCell(text string) string {

@@ -53,9 +53,9 @@ func (e *ExceededError) Error() string {
 		"queried remain available, and a new profile is accepted in %v", e.Limit, e.Period, e.RetryAfter.Round(time.Second))
 }
 
-// FormatProfileKey returns the key under which canonical counts. The endpoints of a profile share it.
+// FormatProfileKey returns the key under which canonical counts. The endpoints and the therapy levels of a profile share it.
 func FormatProfileKey(canonical profile.Profile) string {
-	canonical.Endpoint = profile.EndpointResponse
+	canonical.Endpoint, canonical.TherapyLevel = profile.EndpointResponse, ""
 	return canonical.Key()
 }
 

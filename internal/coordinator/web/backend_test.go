@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -116,9 +117,13 @@ func (b *fakeBackend) Submit(ctx context.Context, query backend.Query) (*answer.
 		}
 	}
 	if b.records[query.ID] == nil {
+		therapies := b.therapies
+		if query.Profile.IsRegimenLevel() {
+			therapies = query.Definition.ListAssessedRows(query.Profile)
+		}
 		inputs := &answer.Inputs{
 			QueryID: query.ID, Hospital: query.Principal.Hospital, Requester: query.Principal.Requester(), CreatedAt: time.Now(), Profile: query.Profile,
-			Therapies: b.therapies, Sites: b.scenario.listSites(query, len(b.therapies)),
+			Therapies: therapies, Sites: b.scenario.listSites(query, len(therapies)),
 			IsSingleStratum: vocabulary.BuiltinVocabulary().IsSingleStratum(query.Profile), RequestDigest: query.RequestDigest, MethodVersion: answer.MethodVersion,
 		}
 		record := answer.NewRecord(inputs, answer.Decide(inputs), "complete")
@@ -249,8 +254,9 @@ func startCoordinator(t testing.TB, replies scenario, definition *definition.Def
 	return startNetwork(t, replies, definition, config.Network{OIDCIssuers: issuers})
 }
 
-// startNetwork sets the regions of network.
+// startNetwork sets the regions of network. A scenario describes classes, so that is the default consultation level.
 func startNetwork(t testing.TB, replies scenario, definition *definition.Definition, network config.Network) *testCoordinator {
+	network.ConsultationLevel = cmp.Or(network.ConsultationLevel, profile.LevelClass)
 	c := &testCoordinator{
 		fakeBackend: &fakeBackend{therapies: definition.Therapies, scenario: replies, records: map[string]*answer.Record{}, store: kvmemory.New()}, t: t,
 	}

@@ -82,12 +82,6 @@ func (d *Definition) ProposeAfter(p profile.Profile, priorTherapies []string) st
 	return ""
 }
 
-// GetClassProfile returns the canonical profile p at class level.
-func (d *Definition) GetClassProfile(p profile.Profile) profile.Profile {
-	p.TherapyLevel = ""
-	return d.omitIndifferentDrugs(p)
-}
-
 // relaxDimension returns the function that makes a profile match every value of dimension, and returns the change in words.
 // What the clinical rules or the reader need of the value stays in the profile.
 func (d *Definition) relaxDimension(dimension profile.Dimension) func(*profile.Profile) []string {

@@ -10,16 +10,16 @@ import (
 // LastMethodWithoutQualifiers is the newest method version whose answers record neither Profile.Qualifiers nor Profile.ContextCancerType.
 const LastMethodWithoutQualifiers = 3
 
-// CanBeRecordedAs reports whether an answer to the canonical profile p can hold recorded. Up to LastMethodWithoutQualifiers,
-// that can lack the two fields, and a prior drug beside its therapy.
+// CanBeRecordedAs reports whether an answer to the profile p can hold recorded. That can lack a prior drug
+// beside its therapy, and up to LastMethodWithoutQualifiers also the two fields.
 func CanBeRecordedAs(p, recorded profile.Profile) bool {
+	p.PriorTherapies = slices.DeleteFunc(slices.Clone(p.PriorTherapies), func(name string) bool {
+		return !slices.Contains(recorded.PriorTherapies, name) && isDrugOfAny(name, recorded.PriorTherapies)
+	})
 	if p.Equal(recorded) {
 		return true
 	}
 	p.Qualifiers, p.ContextCancerType = nil, ""
-	p.PriorTherapies = slices.DeleteFunc(slices.Clone(p.PriorTherapies), func(name string) bool {
-		return !slices.Contains(recorded.PriorTherapies, name) && isDrugOfAny(name, recorded.PriorTherapies)
-	})
 	return p.Equal(recorded)
 }
 

@@ -14,7 +14,7 @@ import (
 var (
 	// neutralFieldPattern matches the whole of a field or remark that says nothing about a finding.
 	neutralFieldPattern = regexp.MustCompile(`(?i)^(?:(?:(?:estimated )?(?:tumou?r )?(?:purity|cellularity|(?:cell )?content)|tumou?r (?:fraction|size)|(?:mean |median )?coverage|` +
-		`age|ecog(?: ps)?|ps|kps|(?:nottingham |nuclear |histologic )?grade|g|gleason(?: score)?)[ :=~<>]*[1-9I][\dI.+= ]*(?:[%x]|[cm]m)?|ecog[ :]*0|` +
+		`age|ecog(?: ps)?|ps|kps|(?:nottingham |nuclear |histologic )?grade|g|gleason(?: score)?)[ :=~<>]*[1-9I][\dI.+= ]*(?:[%x]|[cm]m)?|ecog(?: ps)?[ :=≥>]*[0-4](?: ?[-–] ?[1-4])?|` +
 		`(?:synaptophysin|chromogranin|napsin(?: a)?|(?:pan-?)?(?:cyto)?keratin|vimentin|desmin|calretinin|mammaglobin|inhibin|melan-?a|(?:lymph[ -])?nodes?|margins?)[ :-]*(?:positive|negative|[+-])|` +
 		`(?:oncotype(?: dx)?|recurrence score)[ :]*\d+|(?:adeno|squamous cell )?carcinoma|foundation ?one(?: cdx)?|caris|tempus|` +
 		`(?:report |collection )?date[ :]+[\d./-]+|(?:never|non|ex|former|current)?[ -]?smoker|male|female|(?:pre|post)-?menopausal|` +

@@ -1,6 +1,7 @@
 package regimen
 
 import (
+	"strings"
 	"testing"
 
 	"tolvera.example/oncopool/internal/method/drug"
@@ -40,5 +41,81 @@ func TestCourseMatchesOneRow(t *testing.T) {
 		if actual := findRowName(t, LoadBuiltin(), c[0], c[1]); actual != c[2] {
 			t.Errorf("%s, %s: row %q, expected %q", c[0], c[1], actual, c[2])
 		}
+	}
+}
+
+// Each combination of one drug per slot must reach its own row, so no row is hidden by an earlier one.
+func TestEveryBuiltinRegimenIsReachable(t *testing.T) {
+	var checkCourses func(list *List, index int, given []drug.Drug)
+	checkCourses = func(list *List, index int, given []drug.Drug) {
+		if slots := list.Rows[index].Slots; len(given) < len(slots) {
+			for _, member := range slots[len(given)] {
+				checkCourses(list, index, append(given, member))
+			}
+		} else if actual := list.FindRow(given); actual != index {
+			t.Errorf("%s: %v is in %q, expected %q", list.Name, given, list.Rows[actual].Name, list.Rows[index].Name)
+		}
+	}
+	for _, list := range LoadBuiltin().All {
+		for index := range list.GetOtherIndex() {
+			checkCourses(list, index, nil)
+		}
+	}
+}
+
+func TestOwnFileChangesOnlyItsLists(t *testing.T) {
+	lists, err := Parse([]byte("\ufeff"+strings.ReplaceAll(`
+[groups]
+"My TKI" = ["Tagrisso", "lazertinib"]
+[[list]]
+name = "Pancreas"
+regimens = ["Mono = GEMZAR + [erlotinib]"]
+[[list]]
+name = "adenocarcinoma"
+cancer_types = ["luad"]
+regimens = ["my tki", "platinum + pemetrexed"]`, "\n", "\r\n")), vocabulary.BuiltinVocabulary())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range [][3]string{
+		{"PAAD", "gemcitabine + erlotinib", "Mono"}, {"PAAD", "FOLFIRINOX", "other"},
+		{"LUAD", "osimertinib", "my tki"}, {"LUSC", "osimertinib", "osimertinib"},
+	} {
+		if actual := findRowName(t, lists, c[0], c[1]); actual != c[2] {
+			t.Errorf("%s, %s: row %q, expected %q", c[0], c[1], actual, c[2])
+		}
+	}
+	if copied, err := Parse([]byte(BuiltinText), vocabulary.BuiltinVocabulary()); err != nil || copied.Digest != LoadBuiltin().Digest {
+		t.Errorf("a copy of the built-in file gives other lists, or the error %v", err)
+	}
+}
+
+func TestInvalidFileNamesItsCause(t *testing.T) {
+	for body, expected := range map[string]string{
+		`regimens = ["platinum + taxane", "cisplatin + paclitaxel"]`:            `both it and "platinum + taxane"`,
+		`regimens = ["gemcitabine + [cisplatin]", "cisplatin + [gemcitabine]"]`: `both it and "gemcitabine"`,
+		`regimens = ["A = cisplatin", "a = docetaxel"]`:                         "is repeated",
+		`regimens = ["other = cisplatin"]`:                                      "is reserved",
+		`regimens = ["cisplatinn"]`:                                             "neither one drug",
+		`regimens = ["FOLFOX"]`:                                                 "neither one drug",
+		`regimens = ["cisplatin + "]`:                                           "neither one drug",
+		`regimens = ["fluorouracil + leucovorin"]`:                              "supportive",
+		`regimens = ["[cisplatin]"]`:                                            "every drug is optional",
+		`regimens = ["alk_inhibitor"]`:                                          "only a class",
+		`regimens = ["platinum + cisplatin"]`:                                   "repeats a drug",
+		`regimens = []`:                                                         "expected 1 to 63",
+		`regimen = ["cisplatin"]`:                                               "regimen = ",
+		"regimens = ['cisplatin']\ncancer_types = ['NOPE']":                     "NOPE",
+	} {
+		_, err := Parse([]byte("[[list]]\nname = 'pancreas'\n"+body), vocabulary.BuiltinVocabulary())
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error %v, expected %q", body, err, expected)
+		}
+	}
+}
+
+func TestBuiltinListsAreFrozen(t *testing.T) {
+	if digest := LoadBuiltin().Digest[:16]; digest != "e6cfb4a98aa74eed" {
+		t.Errorf("lists.toml has the digest %s; nodes of two releases would disagree on the rows of a packet", digest)
 	}
 }

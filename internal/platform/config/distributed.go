@@ -49,6 +49,9 @@ func (n *Network) removeInvalidSettings() {
 	if isInvalid(Network{DefaultEndpoint: n.DefaultEndpoint}) {
 		n.DefaultEndpoint = ""
 	}
+	if isInvalid(Network{ConsultationLevel: n.ConsultationLevel}) {
+		n.ConsultationLevel = ""
+	}
 	if isInvalid(Network{RequesterLimits: n.RequesterLimits}) {
 		n.RequesterLimits = RequesterLimits{}
 	}

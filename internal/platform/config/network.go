@@ -32,8 +32,11 @@ type Network struct {
 	RegimensFile string `toml:"regimens_file,omitempty"`
 	// DefaultEndpoint applies to a profile without an endpoint. Empty means response.
 	DefaultEndpoint profile.Endpoint `toml:"default_endpoint,omitempty"`
-	Regions         []Region         `toml:"regions,omitempty"`
-	Stores          []StorePeer      `toml:"stores,omitempty"`
+	// ConsultationLevel is the therapy level that the page and board lists ask first. Empty means regimen.
+	// With class they also propose no after, which saves queries where the sites record no drugs.
+	ConsultationLevel string      `toml:"consultation_level,omitempty"`
+	Regions           []Region    `toml:"regions,omitempty"`
+	Stores            []StorePeer `toml:"stores,omitempty"`
 
 	// MaxDirectCoordinators and Forwarders replace the defaults of ListForwarders.
 	MaxDirectCoordinators int      `toml:"max_direct_coordinators,omitempty"`
@@ -151,6 +154,9 @@ func (n *Network) Validate() error {
 	}
 	if n.DefaultEndpoint != "" && !slices.Contains(profile.Endpoints[:], n.DefaultEndpoint) {
 		problems = append(problems, fmt.Errorf("default_endpoint %q must be one of %q", n.DefaultEndpoint, profile.Endpoints))
+	}
+	if !slices.Contains([]string{"", profile.LevelClass, profile.LevelRegimen}, n.ConsultationLevel) {
+		problems = append(problems, fmt.Errorf("consultation_level %q must be class or regimen", n.ConsultationLevel))
 	}
 	seen := map[[2]string]bool{}
 	checkUnique := func(kind, value string) {

@@ -39,11 +39,19 @@ function renderVerdict(result, formatNames) {
       html.p({ class: "disclaimer" }, "Refer the case for expert review. This is not evidence against any therapy.")]);
 }
 
-/** @param {{qualifiers?: string[], context?: object[], prior_therapies?: string[]}} profile */
-export function renderNotMatched({ qualifiers = [], context = [], prior_therapies: priorTherapies = [] }) {
+/** @param {{profile: {qualifiers?: string[], context?: object[], prior_therapies?: string[]}, not_matched?: string[]}} answer */
+export function renderNotMatched({ profile, not_matched: notMatched }) {
+  const { qualifiers = [], context = [] } = profile;
+  const priorTherapies = (profile.prior_therapies ?? []).filter((name) => !profile.after || notMatched.includes(`prior therapy: ${name}`));
   const statements = [...qualifiers, ...context.map(formatBiomarker)];
   if (priorTherapies.length > 0) statements.push(`prior therapies: ${priorTherapies.map(formatTherapy).join(", ")}`);
   return statements.length > 0 && html.p({ class: "unmatched" }, html.span("Not matched, so the counted patients can differ in: "), statements.join("; "));
+}
+
+/** @param {{answer: {profile: object}, view: object, other_level_id?: string}} result */
+function renderOtherLevel({ answer, view, other_level_id: queryId }) {
+  const [cause, label] = answer.profile.therapy_level ? ["", "Show the same patients by drug class."] : ["These are drug classes, because the regimens have too little evidence. ", "Show the regimens."];
+  return queryId && hasFigures(view) && html.p({ class: "hint other-level" }, cause, html.a({ class: "screen-only", href: getAnswerHash(queryId) }, label));
 }
 
 function renderToolbar(link) {
@@ -54,19 +62,19 @@ function renderToolbar(link) {
 }
 
 /** parts.notice follows the verdict, and parts.closing the figures. origin is the exact query of a broader answer that is shown alone. */
-export function renderAnswer(result, { id, origin, hasCoverage = true, ...parts }) {
+export function renderAnswer(result, { id, origin, linkedId = result.answer.query_id, hasCoverage = true, ...parts }) {
   const { answer, view, relaxed, endpoints } = result;
-  const link = getPermanentLink(answer.query_id);
+  const link = getPermanentLink(linkedId);
   const formatNames = createNameFormatter(result);
   return html.article({ id, class: relaxed ? "card answer broader" : "card answer" },
     relaxed && html.p({ class: "notice relaxed" }, html.strong("Closest evidence, not this patient's exact profile: "), `${relaxed}. `,
       origin && html.a({ class: "screen-only", href: getAnswerHash(origin.query_id) }, "Open the exact answer.")),
     html.header(html.p({ class: "hint" }, html.span({ class: "print-only" }, "oncopool · "), `Answer saved ${formatTime(answer.created_at)}`), id === "answer" && renderToolbar(link)),
-    createTitle(listCriteria(answer.profile, result.cancer_type_name).join(" · ")), renderNotMatched(answer.profile),
+    createTitle(listCriteria(answer.profile, result.cancer_type_name).join(" · ")), renderNotMatched(answer),
     renderVerdict(result, formatNames), parts.notice,
     view.warnings.length > 0 && html.ul({ class: "notice caveats", "aria-label": "Warnings" }, view.warnings.map((warning) => html.li(formatNames(warning)))),
     hasFigures(view) ? renderForestPlot(view, formatNames) : html.p({ class: "hint" }, `Endpoint: ${view.endpoint}`),
-    endpoints && renderEndpoints(endpoints, formatNames, getAnswerHash),
+    renderOtherLevel(result), endpoints && renderEndpoints(endpoints, formatNames, getAnswerHash),
     parts.closing, hasCoverage && renderCoverage(answer, view),
     html.footer({ class: "hint" },
       html.p("Query id ", html.code(answer.query_id)),
@@ -88,7 +96,7 @@ export function renderConsultation(consultation, { isInPack, nextSteps, continua
   const notice = [renderFollowUpLinks(consultation, exact.answer.query_id, getAnswerHash),
     renderSteps(steps, createNameFormatter(exact, broader)), notes.length > 0 && html.div({ class: "notice" }, notes.map((note) => html.p(note)), continuation)];
   return [
-    renderAnswer(exact, { id: !isInPack && "answer", origin, notice, closing: !broader && nextSteps, hasCoverage: !broader || hasFigures(exact.view) || exact.view.can_retry }),
+    renderAnswer(exact, { id: !isInPack && "answer", origin, linkedId: consultation.summary.query_id, notice, closing: !broader && nextSteps, hasCoverage: !broader || hasFigures(exact.view) || exact.view.can_retry }),
     renderAudit && renderAudit(exact.answer, ""),
     broader && [renderAnswer(broader, { id: !isInPack && "broader-answer", closing: nextSteps }), renderAudit && renderAudit(broader.answer, "broader-")],
   ];

@@ -37,7 +37,7 @@ function createCellInput(label, value, onInput) {
 export function createEditorRow(patient, callParser, { onEdit, onGeneFound }) {
   const preview = html.div();
   const ignoredColumnsNote = patient.annotations?.find(({ field }) => !field)?.message; // the preview shows their cells instead
-  const inputs = Object.fromEntries(Object.entries({ ...columnLabels, endpoint: "Endpoint" })
+  const inputs = Object.fromEntries(Object.entries({ ...columnLabels, endpoint: "Endpoint", ecog: "ECOG" })
     .map(([column, label]) => [column, createCellInput(label, patient.values[column], (value) => setValue(column, value))]));
   const labelInput = createCellInput("Label", patient.label, (value) => {
     patient.label = value;
@@ -80,7 +80,8 @@ export function createEditorRow(patient, callParser, { onEdit, onGeneFound }) {
     isValid: false,
     updatePreview,
     element: html.tr(html.td({ "data-label": "Label" }, labelInput), Object.entries(columnLabels).map(([column, label]) => html.td({ "data-label": label }, inputs[column])),
-      html.td({ "data-label": "Interpreted as" }, preview, patient.values.endpoint !== "" && inputs.endpoint)),
+      html.td({ "data-label": "Interpreted as" }, preview, patient.values.endpoint !== "" && inputs.endpoint,
+        Boolean(patient.values.ecog) && html.label({ class: "hint" }, "ECOG", inputs.ecog))),
   };
   return row;
 }

@@ -21,7 +21,7 @@ function renderCells({ patient, consultation, error, isFinished }) {
     return [html.a({ class: getVerdictClass(result), href: getAnswerHash(summary.query_id) }, verdict), explanation];
   };
   return [
-    html.td(html.p(listCriteria(exact.answer.profile, exact.cancer_type_name).join(" · ")), renderNotMatched(exact.answer.profile), renderNotes(patient.notes)),
+    html.td(html.p(listCriteria(exact.answer.profile, exact.cancer_type_name).join(" · ")), renderNotMatched(exact.answer), renderNotes(patient.notes)),
     html.td(html.p(renderHeadline(exact)),
       broader && html.p(html.span({ class: "tag caution" }, "Broader"), ` With ${summary.relaxed}: `, renderHeadline(broader)),
       summary.leader && html.p(`${summary.endpoint}. ${formatNames(summary.leader)}`), html.p({ class: "hint" }, formatNames(summary.cautions), !isFinished && " Still asking…"),

@@ -9,10 +9,10 @@ import { loadModule, loadParser } from "./parser.js";
 const maxFileSize = 2 << 20;
 const roleLabels = {
   label: "Label", cancer_type: "Cancer type", findings: "Findings, or the name of a test", result: "Result of that test", detail: "Method or other detail of that test",
-  marker: "Read after its heading, as in “PD-L1: 60%”", stage: "Stage", line: "Line of therapy", prior_therapies: "Prior therapies that have failed", endpoint: "Endpoint", ignore: "Ignore",
+  marker: "Read after its heading, as in “PD-L1: 60%”", stage: "Stage", line: "Line of therapy", ecog: "ECOG performance status", prior_therapies: "Prior therapies that have failed", endpoint: "Endpoint", ignore: "Ignore",
 };
 // A second heading, such as a title with the meeting's date, cannot reverse the cells of these roles.
-const titleIndependentRoles = ["label", "cancer_type", "stage", "line", "endpoint", "ignore"];
+const titleIndependentRoles = ["label", "cancer_type", "stage", "line", "ecog", "endpoint", "ignore"];
 const exampleText = `Label,Cancer type,Findings,Stage,Line,Prior therapies
 Bed 4,lung adenocarcinoma,EGFR L858R; TP53 R273H,IV,2,osimertinib
 Bed 7,melanoma,BRAF V600E,IV,1,`;

@@ -9,6 +9,7 @@ function describeRelaxation(profile, { profile: broader, cancer_type_name: cance
   const [before, after] = [listCriteria(profile), listCriteria(broader)];
   const removed = before.filter((criterion) => !after.includes(criterion)).join(", ");
   const added = after.filter((criterion) => !before.includes(criterion)).join(", ");
+  if (profile.after && !broader.after) return "Any earlier therapy";
   if (profile.line && !broader.line) return "Any line of therapy";
   if (profile.stage && !broader.stage) return "Any stage";
   if (profile.cancer_type !== broader.cancer_type) return broader.cancer_type ? `All of ${cancerTypeName}` : "Any cancer type";
@@ -16,12 +17,11 @@ function describeRelaxation(profile, { profile: broader, cancer_type_name: cance
 }
 
 /** interpretation is of the exact profile, or undefined. onSubmit starts a new query for a profile. */
-export function renderNextSteps({ exact, broader, steps, can_retry: canRetry, other_endpoints: otherEndpoints = [] }, interpretation, onSubmit) {
-  const { profile } = exact.answer;
+export function renderNextSteps({ profile, exact, broader, steps, can_retry: canRetry, other_endpoints: otherEndpoints = [] }, interpretation, onSubmit) {
   const createOption = (title, note, chosen) => createButton([html.strong(title), " ", html.span(note)], () => onSubmit(chosen));
   // An offer that relaxes nothing beyond the automatic steps has fewer patients than they had.
-  const widest = interpretation?.relaxations[steps.length - 1]?.profile;
-  const isCovered = (offered) => widest !== undefined && ["cancer_type", "biomarkers", "stage", "line"]
+  const widest = interpretation?.relaxations.find(({ name }) => steps.at(-1)?.query_id.split(":").includes(name))?.profile;
+  const isCovered = (offered) => widest !== undefined && ["cancer_type", "biomarkers", "stage", "line", "after", "ecog"]
     .every((name) => [profile, widest].some((asked) => JSON.stringify(asked[name]) === JSON.stringify(offered[name])));
   const offers = (broader ?? exact).view.can_broaden ? (interpretation?.broader ?? []).filter((offer) => !isCovered(offer.profile)) : [];
   const options = [

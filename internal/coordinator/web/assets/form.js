@@ -9,6 +9,16 @@ import { listTerms, loadParser, refreshParser } from "./parser.js";
 
 const endpointLabels = { response: "Response", no_next_treatment_6m: "No next treatment, 6 mo", alive_12m: "Alive, 12 mo" };
 
+const anyHistory = "any";
+/** The choices that a canonical profile with after keeps as qualifiers. */
+const choicesByQualifier = new Map([["line 2", { line: 2 }], ["line 3 or later", { line: 3 }], ["ecog 0-1", { ecog: "0-1" }], ["ecog 2+", { ecog: "2+" }]]);
+
+/** Returns profile with those qualifiers as choices again. @param {{qualifiers?: string[]}} profile */
+function restoreChoices(profile) {
+  const qualifiers = profile.qualifiers?.filter((qualifier) => !choicesByQualifier.has(qualifier));
+  return Object.assign({}, profile, { qualifiers }, ...(profile.qualifiers ?? []).map((qualifier) => choicesByQualifier.get(qualifier)));
+}
+
 export function renderUnmatchedFields({ qualifiers, context, prior_therapies: priorTherapies }) {
   return [
     qualifiers && html.p({ class: "unmatched" }, html.span("Not matched: "), qualifiers.join(", ")),
@@ -28,9 +38,12 @@ export function createProfileForm({ onSubmit, onEdit }) {
   }));
   const findings = createFindingsField(handleEdit);
   const priorTherapies = createListField({
-    id: "prior-therapy", label: "Prior therapies", hint: "Those that have failed. They are never suggested.", placeholder: "Drug, regimen or class",
+    id: "prior-therapy", label: "Prior therapies", hint: "Those that have failed, the latest last. They are never suggested.", placeholder: "Drug, regimen or class",
     listOptions: (text) => listTerms("therapies", text), addText: addPriorTherapies, formatItem: (item) => formatTherapy(item.name), onRemove: handleEdit,
   });
+  const after = createField({ label: "Compare patients after", hint: `One earlier drug or class, or “${anyHistory}”. It takes the place of the line.` }, createCombobox({
+    id: "after", placeholder: "From the latest prior therapy", listOptions: (text) => listTerms("therapies", text), onCommit: handleEdit,
+  }));
   const preview = html.div({ id: "interpretation", class: "interpretation", role: "status" });
   const canceledNotice = html.p({ id: "canceled-notice", class: "notice", role: "alert", hidden: true }, "Nothing was asked, because the form changed before the profile was sent.");
   // With no button of type submit, Enter in a field cannot send a partial profile, which would spend budget.
@@ -39,7 +52,10 @@ export function createProfileForm({ onSubmit, onEdit }) {
     html.h2({ id: "form-title" }, "Tumor profile"), cancerType.element, findings.element,
     html.div({ class: "choice-fields", onchange: handleEdit },
       createChoiceField("stage", "Stage", { I: "I", II: "II", III: "III", IV: "IV" }), createChoiceField("line", "Line of therapy", { 1: "1", 2: "2", 3: "3+" })),
-    priorTherapies.element, html.div({ class: "endpoint-field", onchange: handleEdit }, createChoiceField("endpoint", "Outcome", endpointLabels, "Network default")), preview, canceledNotice,
+    priorTherapies.element, after.element,
+    html.div({ class: "choice-fields", onchange: handleEdit },
+      createChoiceField("ecog", "ECOG", { "0-1": "0-1", "2+": "2+" }), createChoiceField("therapy_level", "Compare", { regimen: "Regimens", class: "Classes" }, "Default")),
+    html.div({ class: "endpoint-field", onchange: handleEdit }, createChoiceField("endpoint", "Outcome", endpointLabels, "Network default")), preview, canceledNotice,
     html.div({ class: "actions" }, submitButton, createButton("Clear", clearForm)));
   cancerType.input.addEventListener("input", () => {
     reopenedFields.context_cancer_type = undefined;
@@ -50,7 +66,8 @@ export function createProfileForm({ onSubmit, onEdit }) {
     if (isErrorDeferred) updatePreview();
   });
 
-  for (const { input } of [findings, priorTherapies]) input.addEventListener("input", onEdit);
+  after.input.addEventListener("change", handleEdit);
+  for (const { input } of [findings, priorTherapies, after]) input.addEventListener("input", onEdit);
 
   async function addPriorTherapies(text) {
     for (const name of text.split(/[,;\r\n]/).map((part) => part.trim())) {
@@ -66,10 +83,14 @@ export function createProfileForm({ onSubmit, onEdit }) {
     return {
       ...reopenedFields, cancer_type: cancerType.input.value.trim(), entries: findings.getState().entries, prior_therapies: priorTherapies.items.map((item) => item.name),
       stage: form.elements.stage.value, line: form.elements.line.value, endpoint: form.elements.endpoint.value,
+      after: after.input.value.trim(), ecog: form.elements.ecog.value, therapy_level: form.elements.therapy_level.value,
     };
   }
 
-  function setProfile(profile) {
+  function setProfile(stated) {
+    const profile = restoreChoices(stated);
+    // The prior therapies of a saved profile are sorted by name, so the last one need not be the latest.
+    after.input.value = profile.after ?? (profile.prior_therapies?.length > 0 ? anyHistory : "");
     canceledNotice.hidden = true;
     cancelSubmission();
     cancerType.input.value = profile.cancer_type ?? "";
@@ -108,7 +129,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
   }
 
   function showPreview(...children) {
-    for (const field of [cancerType, findings, priorTherapies]) field.clearError();
+    for (const field of [cancerType, findings, priorTherapies, after]) field.clearError();
     setChildren(preview, html.h3("Interpreted as"), children);
   }
 
@@ -122,6 +143,13 @@ export function createProfileForm({ onSubmit, onEdit }) {
         handleEdit();
       }, { loadName });
       return cancerType;
+    }
+    if (name === "after" || name === "line") {
+      after.showError(problem, (suggestion) => {
+        after.input.value = suggestion;
+        handleEdit();
+      });
+      return after;
     }
     if (name !== "prior_therapies") {
       findings.showError({ message: problem.message });

@@ -18,7 +18,9 @@ export function formatTherapiesIn(text, therapyNames) {
 /** Returns formatTherapiesIn for the therapies that the given results of a consultation mention. */
 export function createNameFormatter(...results) {
   const items = results.filter(Boolean).flatMap(({ answer, view, endpoints }) => [...view.ranked, ...view.unranked, ...answer.warnings, ...(endpoints?.rows ?? [])]);
-  const therapyNames = items.map((item) => item.therapy);
+  // The name of a regimen is already for display, and can contain that of another row.
+  const hasRegimens = results.some((result) => result?.answer.profile.therapy_level);
+  const therapyNames = items.map((item) => item.therapy).filter((name) => !hasRegimens || name?.includes("_"));
   return (text) => formatTherapiesIn(text, therapyNames);
 }
 
@@ -38,6 +40,8 @@ export function listCriteria(profile, cancerTypeName) {
     ...(profile.biomarkers ?? []).map((biomarker) => formatBiomarker(biomarker) + (biomarker.variant ? "" : " (any alteration)")),
     profile.stage && `stage ${profile.stage}`,
     profile.line && `line ${profile.line}${profile.line === 3 ? " or later" : ""}`,
+    profile.after && `after ${profile.after.includes("_") ? formatTherapy(profile.after) : profile.after}`,
+    profile.ecog && `ECOG ${profile.ecog}`,
   ].filter(Boolean);
 }
 

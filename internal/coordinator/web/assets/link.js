@@ -1,6 +1,6 @@
 // The profile in a link's fragment.
 
-const singleFields = ["cancer_type", "stage", "line", "endpoint", "context_cancer_type"];
+const singleFields = ["cancer_type", "stage", "line", "endpoint", "after", "ecog", "therapy_level", "context_cancer_type"];
 /** The parameters of each list of the profile: the command's flag and the API's member. */
 const parametersByListField = { biomarkers: ["biomarker", "biomarkers"], context: ["context"], prior_therapies: ["prior_therapy", "prior_therapies"], qualifiers: ["qualifier", "qualifiers"] };
 

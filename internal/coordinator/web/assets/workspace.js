@@ -119,7 +119,7 @@ export function createWorkspace(session, drafts) {
   }
 
   function showConsultation(consultation, parts) {
-    const exactId = consultation.follow_up_of?.split(":")[0] ?? (consultation.origin ?? consultation.exact.answer).query_id; // the page's own ids have no colon
+    const exactId = (consultation.follow_up_of ?? consultation.summary.query_id).split(":")[0]; // the page's own ids have no colon
     const patient = drafts.load("board")?.patients.find(({ queryId }) => queryId === exactId);
     showResult(consultation.exact.answer.query_id, patient && html.p({ class: "notice patient-label" }, "Board list: ", html.bdi(patient.label)),
       renderConsultation(consultation, { ...parts, renderAudit: !isClinician && renderAudit }));
@@ -127,9 +127,9 @@ export function createWorkspace(session, drafts) {
 
   async function loadNextSteps(consultation) {
     if (!isClinician || consultation.origin) return undefined;
-    const { answer, view } = consultation.exact;
+    const { view } = consultation.exact;
     // The answer is complete without the interpretation, which fails if the vocabulary has changed since.
-    const interpretation = view.can_broaden ? await interpretProfile(answer.profile).catch(() => undefined) : undefined;
+    const interpretation = view.can_broaden ? await interpretProfile(consultation.profile).catch(() => undefined) : undefined;
     return renderNextSteps(consultation, interpretation, submitNextStep);
   }
 
@@ -152,7 +152,7 @@ export function createWorkspace(session, drafts) {
       const nextSteps = await loadNextSteps(consultation);
       const continuation = consultation.is_incomplete && createButton("Retry", () => openAnswer(queryId), { class: "screen-only" });
       showOutcome(() => showConsultation(consultation, { nextSteps, continuation }));
-      return isShown() ? (consultation.origin ?? consultation.exact.answer).profile : undefined;
+      return isShown() ? (consultation.origin ?? consultation).profile : undefined;
     } catch (error) {
       showOutcome(() => showFailure(error, queryId));
       return undefined;

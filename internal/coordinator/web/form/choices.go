@@ -1,6 +1,7 @@
 package form
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 
@@ -11,9 +12,11 @@ import (
 
 // Choices holds the values of the form's radio buttons.
 type Choices struct {
-	Stage    string           `json:"stage"`
-	Line     string           `json:"line"`
-	Endpoint profile.Endpoint `json:"endpoint"`
+	Stage        string           `json:"stage"`
+	Line         string           `json:"line"`
+	Endpoint     profile.Endpoint `json:"endpoint"`
+	ECOG         string           `json:"ecog"`
+	TherapyLevel string           `json:"therapy_level"`
 	// Qualifiers names what the stated values have beyond these, such as a substage.
 	Qualifiers []string `json:"qualifiers,omitempty"`
 	// Messages says why a value is missing.
@@ -29,11 +32,16 @@ func NormalizeChoices(parser *input.Parser, stated Choices) Choices {
 	line, lineErr := notation.ParseLineNumber(stated.Line)
 	endpoint, endpointErr := profile.NormalizeEndpoint(string(stated.Endpoint))
 	qualifiers, qualifierErr := notation.ListQualifiers(parser.Definition.Vocabulary, profile.Profile{Stage: stated.Stage, Line: line, Qualifiers: stated.Qualifiers}, profile.Profile{Stage: stage})
-	choices := Choices{Qualifiers: qualifiers, Stage: stage, Endpoint: endpoint}
+	ecog, ecogErr := notation.NormalizeECOG(stated.ECOG)
+	level, levelErr := notation.NormalizeTherapyLevel(stated.TherapyLevel)
+	choices := Choices{Qualifiers: qualifiers, Stage: stage, Endpoint: endpoint, ECOG: ecog}
+	if levelErr == nil && stated.TherapyLevel != "" {
+		choices.TherapyLevel = cmp.Or(level, profile.LevelClass)
+	}
 	if line > 0 {
 		choices.Line = strconv.Itoa(min(line, profile.MaxLine))
 	}
-	for _, err := range []error{stageErr, lineErr, endpointErr, qualifierErr} {
+	for _, err := range []error{stageErr, lineErr, endpointErr, qualifierErr, ecogErr, levelErr} {
 		if err != nil {
 			choices.Messages = append(choices.Messages, input.NewProblem(err).Message)
 		}

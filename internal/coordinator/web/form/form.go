@@ -5,6 +5,7 @@
 package form
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -80,9 +81,14 @@ func Parse(parser *input.Parser, state State) View {
 		tumor.Qualifiers = append(tumor.Qualifiers, f.listQualifiers(item)...)
 	}
 	line, err := notation.NormalizeLine(state.Line)
+	for _, item := range f.items {
+		if item.Reason == reasonECOG {
+			err = cmp.Or(err, input.MergeECOG(&tumor, input.FindECOG(item.Text)))
+		}
+	}
 	if err == nil {
 		tumor.Line = line
-		tumor, err = parser.Definition.NormalizeReport(tumor, parser.IsCatalogGene)
+		tumor, err = parser.NormalizeConsultation(tumor)
 	}
 	if tickedCount := len(f.listFindings(true)); tickedCount > profile.MaxBiomarkerCount {
 		err = profile.NewFieldError("biomarkers", nil, "%d findings are ticked, but at most %d are matched", tickedCount, profile.MaxBiomarkerCount)
@@ -99,7 +105,7 @@ func Parse(parser *input.Parser, state State) View {
 		}
 	default:
 		f.showMatches(tumor)
-		view.Warnings = eligibility.FindWarnings(tumor, parser.Definition.Therapies, nil)
+		view.Warnings = eligibility.FindWarnings(tumor, parser.Definition.ListAssessedRows(tumor), nil)
 		view.Profile, view.CancerTypeName = &tumor, parser.Definition.Vocabulary.GetCancerTypeName(tumor.CancerType)
 	}
 	return view

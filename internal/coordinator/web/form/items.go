@@ -14,6 +14,9 @@ import (
 // tableHeaderPattern matches the row of headings of a pasted table of findings.
 var tableHeaderPattern = regexp.MustCompile(`(?i)^(gene|biomarker|test)([ \t]+(variant|alteration|mutation|protein change|result|vaf( ?%| \(%\))?))+[ \t\r]*\n`)
 
+// reasonECOG marks an item that states the performance status.
+const reasonECOG notation.NonAlterationReason = "performance status"
+
 // Item is a finding, a non-alteration with its Reason, or a text with its Problem.
 type Item struct {
 	// ID stays the same while other items change.
@@ -131,6 +134,10 @@ func (f *findingsField) formatFinding(finding profile.Biomarker) string {
 
 // addStatement adds the items of statement. isFirst is set if it starts its entry.
 func (f *findingsField) addStatement(statement notation.Statement, isFirst bool) {
+	if input.FindECOG(statement.Text) != "" {
+		f.addItem(Item{Text: statement.Text, Reason: reasonECOG, entryIndex: statement.CellIndex})
+		return
+	}
 	if statement.IsBareResult || isFirst && f.canDescribeFinding(statement) {
 		statement.Error, statement.NonAlterations = input.NewUnattachedResultError(statement.Text), nil
 	}

@@ -25,8 +25,9 @@ var (
 
 // definitionRequest is the response of GET /v1/definition.
 type definitionRequest struct {
-	Files           definition.Files
-	DefaultEndpoint profile.Endpoint `json:"default_endpoint"`
+	Files             definition.Files
+	DefaultEndpoint   profile.Endpoint `json:"default_endpoint"`
+	ConsultationLevel string           `json:"consultation_level"`
 }
 
 type completionRequest struct {
@@ -75,7 +76,7 @@ func main() {
 		"setDefinition": bridge.NewFunction(func(request definitionRequest) (bool, error) {
 			parsed, err := definition.Parse(request.Files, definition.Paths{}, request.DefaultEndpoint)
 			if err == nil {
-				parser.Definition = parsed
+				parser.Definition, parser.RefinesProfiles = parsed, request.ConsultationLevel == profile.LevelRegimen
 			}
 			return true, err
 		}),

@@ -1,0 +1,89 @@
+package consultation
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/coordinator/answertext"
+	"tolvera.example/oncopool/internal/method/eligibility"
+)
+
+// A consultation at regimen level asks each of its profiles at class level too, concurrently, and shows one of the two answers.
+
+const (
+	// classSuffix ends the id of such a query at class level. The longest derived id leaves room for only two bytes.
+	classSuffix = idSeparator + "c"
+	// minRegimenPatientCount is the size of a row whose 95% interval is about 20 points to either side.
+	minRegimenPatientCount = 20
+)
+
+// part is a query with its answer. An answer of method version 3 records only a part of profile.
+type part struct {
+	answer  *client.Answer
+	profile client.Profile
+}
+
+func (b *builder) fetchPart(ctx context.Context, queryID string, tumor client.Profile) (part, error) {
+	answer, err := b.fetch(ctx, queryID, tumor)
+	if err != nil {
+		return part{}, err
+	}
+	return part{answer, selectFullProfile(tumor, answer)}, nil
+}
+
+// startClassLevel fetches tumor at class level if it is at regimen level. The returned function
+// takes the query with queryID, waits for the other one, and returns the result that is shown.
+func (b *builder) startClassLevel(ctx context.Context, queryID string, tumor client.Profile) (chooseLevel func(asked part) *Result) {
+	if !tumor.IsRegimenLevel() || b.HasFixedLevel {
+		return newResult
+	}
+	tumor.TherapyLevel = ""
+	var task sync.WaitGroup
+	var classes part
+	var err error
+	task.Go(func() { classes, err = b.fetchPart(ctx, queryID+classSuffix, tumor) })
+	return func(regimens part) *Result {
+		task.Wait()
+		if err != nil {
+			b.recordFailure("The query by drug class", err)
+			return newResult(regimens)
+		}
+		shown, other := classes, regimens
+		if prefersRegimens(regimens.answer, classes.answer) {
+			shown, other = regimens, classes
+		}
+		result := newResult(shown)
+		result.OtherLevelID = other.answer.QueryID
+		return result
+	}
+}
+
+func newResult(shown part) *Result {
+	return &Result{Answer: shown.answer, View: answertext.NewView(shown.answer), profile: shown.profile}
+}
+
+// prefersRegimens reads no outcome, so the choice cannot select a chance result.
+func prefersRegimens(regimens, classes *client.Answer) bool {
+	var listedCount, otherCount, largestSuitableCount int
+	for _, row := range slices.Concat(regimens.Ranking, regimens.Unranked) {
+		if row.Therapy == eligibility.OtherName {
+			otherCount = row.PatientCount
+			continue
+		}
+		listedCount += row.PatientCount
+		if row.Reason == "" || row.Reason == "no_clear_benefit" {
+			largestSuitableCount = max(largestSuitableCount, row.PatientCount)
+		}
+	}
+	isAmple := largestSuitableCount >= minRegimenPatientCount && listedCount > otherCount
+	canClassesRank := hasEnoughPatients(classes) && answertext.HasRankableTherapy(classes)
+	return hasEnoughPatients(regimens) && (isAmple || !canClassesRank)
+}
+
+// lacksDimension reports whether step keeps a criterion that, by answer, most sites do not record.
+func lacksDimension(answer *client.Answer, step client.Profile) bool {
+	isCriterionUnrecorded := !answer.Profile.IsRegimenLevel() && hasWarning(answer, client.WarningDimensionNotRecorded)
+	return isCriterionUnrecorded && step.After+step.ECOG != ""
+}

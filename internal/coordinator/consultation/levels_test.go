@@ -1,0 +1,88 @@
+package consultation
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+var regimenProfile = client.Profile{CancerType: "LUAD", After: "osimertinib", TherapyLevel: client.LevelRegimen}
+
+func TestRegimensLeadOnlyWithEnoughPatients(t *testing.T) {
+	const few = "too_few_sites"
+	// Each key holds the outcomes by regimen and by class: of the exact profile, of its parent type, and of any history.
+	for outcomes, expected := range map[[6]string]string{
+		{"ample", "ample"}:                            "q q:c false",
+		{"taxane", "ample"}:                           "q:c q false",
+		{"taxane", "partner_not_ranked"}:              "q q:c false",
+		{client.WarningTherapyNeedsPatients, "ample"}: "q:c q false",
+		{"evidence_coverage", "ample"}:                "q:c q false",
+		{"ample", ""}:                                 "q  true",
+		{few, few, few, "taxane"}:                     "q:parent_type:c q:parent_type false",
+		{few, few, few, few, "ample", "ample"}:        "q:any_history q:any_history:c false",
+		{few, client.WarningDimensionNotRecorded, "", "", "ample", "ample"}: "q:any_history q:any_history:c false",
+	} {
+		result := buildForProfile(t, regimenProfile, map[string]string{
+			"q": outcomes[0], "q:c": outcomes[1], "q:parent_type": outcomes[2], "q:parent_type:c": outcomes[3],
+			"q:any_history": outcomes[4], "q:any_history:c": outcomes[5],
+		}, false)
+		closest := result.GetClosest()
+		if actual := fmt.Sprintf("%s %s %v", closest.Answer.QueryID, closest.OtherLevelID, result.IsIncomplete); actual != expected {
+			t.Errorf("outcomes %q give %q, expected %q", outcomes, actual, expected)
+		}
+		if result.Summary.QueryID != "q" || !result.Profile.Equal(regimenProfile) {
+			t.Errorf("outcomes %q: the consultation has the id %q and the profile %s", outcomes, result.Summary.QueryID, result.Profile)
+		}
+	}
+}
+
+func TestClassesLeadIfMostCoursesAreUnlisted(t *testing.T) {
+	classes := &client.Answer{Ranking: []client.RankedTherapy{{Therapy: "taxane", PatientCount: 500}}}
+	for otherCount, expected := range map[int]bool{90: true, 400: false} {
+		regimens := &client.Answer{
+			Ranking:  []client.RankedTherapy{{Therapy: "docetaxel", PatientCount: 100}},
+			Unranked: []client.RankedTherapy{{Therapy: "other", Reason: "unlisted_regimens", PatientCount: otherCount}},
+		}
+		if actual := prefersRegimens(regimens, classes); actual != expected {
+			t.Errorf("with %d other courses, prefersRegimens is %v", otherCount, actual)
+		}
+	}
+}
+
+func TestRegimenConsultationTakesOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		exactStarted, start := make(chan struct{}), time.Now()
+		close(exactStarted)
+		request := Request{QueryID: "q", Interpretation: client.Interpretation{Profile: regimenProfile}, HasAllEndpoints: true, ExactStarted: exactStarted}
+		result := require.Value(Build(t.Context(), request, func(_ context.Context, queryID string, tumor client.Profile) (*client.Answer, error) {
+			time.Sleep(time.Second)
+			return &client.Answer{QueryID: queryID, Profile: tumor, Ranking: []client.RankedTherapy{{Therapy: "docetaxel", PatientCount: 100}}}, nil
+		}))
+		if elapsed := time.Since(start); elapsed != time.Second || result.Exact.Endpoints == nil {
+			t.Errorf("the consultation took %v, and has the endpoints %v", elapsed, result.Exact.Endpoints)
+		}
+	})
+}
+
+func TestClassLevelIDsParseAndFit(t *testing.T) {
+	const maxExactIDLength, maxQueryIDLength = 90, 128
+	for _, name := range definition.RelaxationNames {
+		for _, endpoint := range profile.Endpoints {
+			suffix := idSeparator + name + classSuffix + idSeparator + string(endpoint)
+			exactID, stepName, parsedEndpoint := ParseDerivedID("q" + suffix)
+			if exactID != "q" || stepName != name || parsedEndpoint != endpoint || !IsClassLevelID("q"+suffix) {
+				t.Errorf("%s is parsed as %q, %q and %q", suffix, exactID, stepName, parsedEndpoint)
+			}
+			if maxExactIDLength+len(suffix) > maxQueryIDLength {
+				t.Errorf("%s is too long", suffix)
+			}
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package input
+
+import (
+	"slices"
+	"strings"
+
+	"tolvera.example/oncopool/internal/method/notation"
+	"tolvera.example/oncopool/internal/method/profile"
+)
+
+// AnyHistory, as the stated After, prevents a proposal.
+const AnyHistory = "any"
+
+// NormalizeConsultation is Definition.NormalizeReport for a profile that will be broadened if too few patients match.
+// stated has the latest prior therapy last. Of After and ECOG, the one that is not matched becomes a qualifier.
+func (p *Parser) NormalizeConsultation(stated profile.Profile) (profile.Profile, error) {
+	ecog, err := notation.NormalizeECOG(stated.ECOG)
+	if err != nil {
+		return profile.Profile{}, err
+	}
+	// A poor performance status changes the rates more than the history does.
+	needsProposal := p.RefinesProfiles && strings.TrimSpace(stated.After) == "" && ecog != profile.ECOGHigh
+	if IsPlaceholder(stated.After) || strings.EqualFold(strings.TrimSpace(stated.After), AnyHistory) {
+		stated.After = ""
+	}
+	if p.RefinesProfiles && stated.TherapyLevel == "" {
+		stated.TherapyLevel = profile.LevelRegimen
+	}
+	if needsProposal && len(stated.PriorTherapies) > 0 {
+		unrefined, err := p.Definition.NormalizeReport(stated, p.IsCatalogGene)
+		if err != nil {
+			return profile.Profile{}, err
+		}
+		stated.After = p.Definition.ProposeAfter(unrefined, stated.PriorTherapies)
+	}
+	if stated.After != "" && ecog != "" {
+		stated.ECOG, stated.Qualifiers = "", append(slices.Clone(stated.Qualifiers), profile.DimensionECOG.FormatQualifier(ecog))
+	}
+	return p.Definition.NormalizeReport(stated, p.IsCatalogGene)
+}
+
+// FindECOG returns the value of Profile.ECOG if a statement among the findings is one such as "ECOG 1", and otherwise "".
+func FindECOG(statement string) string {
+	if !strings.HasPrefix(strings.ToLower(statement), "ecog") {
+		return ""
+	}
+	value, _ := notation.NormalizeECOG(strings.TrimSuffix(statement, ".")) // the grammar reports any other text
+	return value
+}
+
+// MergeECOG sets tumor.ECOG to the canonical value, unless it has another one.
+func MergeECOG(tumor *profile.Profile, value string) error {
+	if tumor.ECOG != "" && tumor.ECOG != value {
+		return profile.NewFieldError("ecog", nil, "ECOG %s contradicts ECOG %s", value, tumor.ECOG)
+	}
+	tumor.ECOG = value
+	return nil
+}
