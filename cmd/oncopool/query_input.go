@@ -92,6 +92,7 @@ func (p *localParser) parseProfile(ctx context.Context, stated profile.Profile) 
 func (p *localParser) keepDrugNames(canonical *profile.Profile, priorTherapies []string) {
 	if p.lacksDefinition {
 		canonical.PriorTherapies = priorTherapies
+		canonical.Qualifiers = nil // such a coordinator refuses the member, and its rules read no qualifier
 	}
 }
 

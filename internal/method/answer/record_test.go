@@ -204,7 +204,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"77a57692d991723c712d92eedec502821fe84b65e0278460507b1568b7736cfd": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion3, 1, index).AnswerJSON()
 		},
-		"1f88c4ac541a48f204fc3c35a6f625e6bb94645e4f19df7540f862629b84f8aa": func(index int) []byte {
+		"98c433991171617f845b1c01f3b6792d02c825fd932f0ac152038455b27c3e96": func(index int) []byte {
 			return answergen.DrawRecord(version4.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

@@ -72,6 +72,7 @@ const reasonOtherCancer = "other_cancer"
 const (
 	WarningEndpointNotRecorded    = "endpoint_not_recorded"
 	WarningEndpointPartlyRecorded = "endpoint_partly_recorded"
+	WarningDimensionNotRecorded   = "dimension_not_recorded"
 	WarningTherapyNeedsPatients   = "therapy_needs_more_patients"
 	WarningFindingNeeded          = "finding_needed"
 	WarningSharedPatients         = "shared_patients"

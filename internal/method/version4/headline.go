@@ -52,7 +52,7 @@ func (d *Decision) formatHeadline(q *document.Query) string {
 func (d *Decision) isRepeatedInHeadline(warning *document.Warning) bool {
 	isEscalation, isOfMember := len(d.Ranking) == 0, slices.Contains(d.ListLeadingSet(), warning.Therapy)
 	switch warning.Code {
-	case WarningEndpointNotRecorded, WarningEndpointPartlyRecorded, WarningSharedPatients, warningUnlistedStandard:
+	case WarningEndpointNotRecorded, WarningEndpointPartlyRecorded, WarningDimensionNotRecorded, WarningSharedPatients, warningUnlistedStandard:
 		return true
 	case WarningSingleSiteTherapy:
 		return isEscalation

@@ -2,6 +2,8 @@ package version4
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -38,6 +40,11 @@ func (d *Decision) listOwnWarnings(q *document.Query) (warnings []document.Warni
 		message := fmt.Sprintf("The endpoint %s is not recorded at %d of the %d sites, so another endpoint may find more patients.", q.Profile.Endpoint, count, len(q.Sites))
 		warnings = append(warnings, document.Warning{Code: code, Message: message})
 	}
+	count = countAbstentions(q.Sites, evidence.ReasonDimensionNotRecorded)
+	if 2*count > len(q.Sites) {
+		message := fmt.Sprintf("%d of the %d sites do not record %s.", count, len(q.Sites), describeDimensions(&q.Profile))
+		warnings = append(warnings, document.Warning{Code: WarningDimensionNotRecorded, Message: message})
+	}
 	if d.equalPacketCount > 0 {
 		message := fmt.Sprintf("%d sites sent equal counts, which chance can hardly explain: they may share patients, who then count several times.", d.equalPacketCount)
 		warnings = append(warnings, document.Warning{Code: WarningSharedPatients, Message: message})
@@ -50,13 +57,27 @@ func (d *Decision) listOwnWarnings(q *document.Query) (warnings []document.Warni
 		message := "Too few of the matching patients received " + name + ". A broader profile may have enough."
 		warnings = append(warnings, document.Warning{Code: WarningTherapyNeedsPatients, Therapy: name, Message: message})
 	}
+	var neededFindings []string
 	for therapy, name := range q.Therapies {
-		if d.excluded.Contains(therapy) {
-			finding := d.guidance.Assessments[therapy].UnstatedFinding
+		finding := d.guidance.Assessments[therapy].UnstatedFinding
+		// Many regimens share a target.
+		isRepeated := q.Profile.TherapyLevel != "" && slices.Contains(neededFindings, finding)
+		if d.excluded.Contains(therapy) && !isRepeated {
+			neededFindings = append(neededFindings, finding)
 			warnings = append(warnings, document.Warning{Code: WarningFindingNeeded, Therapy: name, Gene: finding, Message: describeExclusion(finding, name)})
 		}
 	}
 	return warnings
+}
+
+func describeDimensions(p *document.Profile) string {
+	var names []string
+	for _, dimension := range [...][2]string{{p.TherapyLevel, "regimens"}, {p.After, "earlier lines"}, {p.ECOG, "ECOG"}} {
+		if dimension[0] != "" {
+			names = append(names, dimension[1])
+		}
+	}
+	return strings.Join(names, " or ")
 }
 
 func countAbstentions(sites []evidence.SiteResult, reason evidence.Reason) (count int) {

@@ -2,8 +2,11 @@ package answergen
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/drug"
+	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/version4"
@@ -31,6 +34,9 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 	if random.IntN(3) == 0 {
 		inputs.Profile.Qualifiers, inputs.Profile.ContextCancerType = []string{"brain metastases"}, "LUAD"
 		guidance.NotMatched, guidance.PatientBlock = []string{"brain metastases", "prior therapy: therapy_2"}, choose(random, blockTypes...)
+	}
+	if random.IntN(4) == 0 {
+		drawDimensions(random, inputs)
 	}
 	query := answer.NewQuery(inputs, nil, "")
 	// About one therapy in four queries has each of the rare properties.
@@ -65,6 +71,27 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		decision.Warnings = append(decision.Warnings, profile.Warning{Code: code, Therapy: choose(random, "", "therapy_0", "therapy_1"), Message: "A warning: " + code + "."})
 	}
 	return decision
+}
+
+// drawDimensions gives inputs a history or a performance status, which sites can lack, and can make its therapies regimens.
+func drawDimensions(random *rand.Rand, inputs *answer.Inputs) {
+	p := &inputs.Profile
+	p.After, p.TherapyLevel = choose(random, "", "osimertinib"), choose(random, "", profile.LevelRegimen, profile.LevelRegimen)
+	if p.After == "" {
+		p.ECOG = profile.ECOGHigh
+	}
+	if p.IsRegimenLevel() {
+		inputs.Therapies = slices.Clone(inputs.Therapies)
+		slots := [][]drug.Drug{drug.FindListedDrugs("pemetrexed"), drug.FindListedDrugs("carboplatin")}
+		for index, therapy := range inputs.Therapies {
+			inputs.Therapies[index] = eligibility.NewRegimen(therapy.Name, slots[:index%3], make([][]string, len(slots)))
+		}
+	}
+	for index := range inputs.Sites {
+		if site := &inputs.Sites[index]; site.Reason == evidence.ReasonEndpointNotRecorded {
+			site.Reason = evidence.ReasonDimensionNotRecorded
+		}
+	}
 }
 
 // shrinkBounds leaves few patients unheard, but at least one, so that the missing sites are analyzed more often than they fail the coverage.

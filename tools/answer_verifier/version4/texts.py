@@ -9,9 +9,11 @@ from .decision import Decision, Therapy, Veto
 from .figures import Row
 from .result import Result
 
-HEADLINE_WARNING_CODES = ("endpoint_not_recorded", "endpoint_partly_recorded", "shared_patients", "unlisted_standard")
+HEADLINE_WARNING_CODES = ("endpoint_not_recorded", "endpoint_partly_recorded", "dimension_not_recorded", "shared_patients", "unlisted_standard")
 ESCALATION_WARNING_CODES = ("single_site_therapy", "resistance_variant")
 MEMBER_WARNING_CODES = ("prerequisite_unconfirmed", "resistance_variant")
+
+DIMENSION_NAMES: dict[str, str] = {"therapy_level": "regimens", "after": "earlier lines", "ecog": "ECOG"}
 
 
 def join_texts(texts: Iterable[str]) -> str:
@@ -50,10 +52,18 @@ def generate_warnings(result: Result) -> Iterator[JsonObject]:
         yield {"code": "endpoint_not_recorded", "message": message}
     elif count > 0 and result.decision is None:
         yield {"code": "endpoint_partly_recorded", "message": message}
+    count = sum(site.get("reason") == "dimension_not_recorded" for site in document["sites"])
+    if 2 * count > site_count:
+        names = " or ".join(name for member, name in DIMENSION_NAMES.items() if member in document["profile"])
+        yield {"code": "dimension_not_recorded", "message": f"{count} of the {site_count} sites do not record {names}."}
     if result.decision:
         yield from generate_figure_warnings(result, result.decision)
+    needed_findings: set[str] = set()
     for t in result.therapies:
+        if "therapy_level" in document["profile"] and t.unstated_finding in needed_findings:
+            continue
         if t.unstated_finding and t.excluding > 0 and len(document["packets"]) >= 3:
+            needed_findings.add(t.unstated_finding)
             yield {"code": "finding_needed", "therapy": t.name, "gene": t.unstated_finding, "message": describe_needed_finding(t)}
     yield from document["warnings"]
 
