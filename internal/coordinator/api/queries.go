@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -114,11 +115,14 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 		if err != nil {
 			return nil, err
 		}
+		s.recordRecentQuery(lookupContext, &query, record)
 		return s.completeSubmission(lookupContext, &query, followUp, record)
 	}
 	query.Profile = canonical
 	listRecentNames := s.prepareRecentNames(lookupContext, &query)
+	var indexed atomic.Pointer[answer.Record]
 	query.PrepareSave = func(proposed *answer.Record) ([]string, error) {
+		indexed.Store(proposed)
 		return append(listRecentNames(), followUp.listIndexNames(proposed)...), nil
 	}
 	record, err := s.submitWithinLimits(ctx, query)
@@ -132,6 +136,8 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 		return nil, newProblem(http.StatusConflict, "query_id: another hospital has used %q; choose another id", query.ID)
 	case !isRepeat(record.Inputs, &query):
 		return nil, newProblem(http.StatusConflict, "query_id: %q is saved with a different profile; choose another id", query.ID)
+	case record != indexed.Load(): // otherwise the answer's own write has listed it
+		s.recordRecentQuery(lookupContext, &query, record)
 	}
 	return s.completeSubmission(lookupContext, &query, followUp, record)
 }
@@ -140,7 +146,6 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 func (s *server) completeSubmission(
 	ctx context.Context, query *backend.Query, request *followUpRequest, record *answer.Record,
 ) (*documentOutput, error) {
-	s.recordRecentQuery(ctx, query, record)
 	followUp, err := request.confirmRequest(ctx, record)
 	if err != nil {
 		return nil, err

@@ -1,8 +1,8 @@
-// Package recent keeps the ids of each requester's latest queries in one register of the store.
+// Package recent keeps the ids of each requester's latest queries in the store.
 //
-// A query only adds its id to memory. A background writer merges the ids into the register at a bounded rate, so
-// the store's load does not grow with the query rate. A crash loses the unwritten ids from the register.
-// A new answer is therefore also listed by an index entry in its own write. Other callers can use WaitForWrite.
+// A new answer is listed by an index entry in its own write. A repeated submission only adds its id to memory,
+// and a background writer merges those ids into one register for each requester, at a bounded rate.
+// A crash loses the unwritten ids, unless the caller has used WaitForWrite.
 package recent
 
 import (
