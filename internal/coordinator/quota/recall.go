@@ -28,12 +28,12 @@ const (
 func (l *Limiter) readRecalls() map[uint64]bool {
 	ctx, cancel := context.WithTimeout(l.ctx, storeTimeout)
 	defer cancel()
-	directory, err := l.store.SyncDirectory(ctx)
+	read, err := kv.ReadDirectory(ctx, l.store, kv.MaxPolledDirectoryAge)
 	if err != nil {
 		return nil
 	}
 	isRecalled := map[uint64]bool{}
-	for key, register := range directory.Registers {
+	for key, register := range read.Directory.Registers {
 		if strings.HasPrefix(key, recallKeyPrefix) {
 			for data := register.Data; len(data) >= 8; data = data[8:] {
 				isRecalled[binary.BigEndian.Uint64(data)] = true

@@ -34,6 +34,7 @@ type Mirror struct {
 	offers chan *kv.Directory
 
 	mutex         sync.Mutex
+	latestRead    kv.DirectoryRead
 	syncedAt      time.Time
 	outageEndedAt time.Time
 	// unansweredSince is since when reads of the directory have been pending without a reply, or zero.
@@ -89,6 +90,7 @@ func (m *Mirror) syncDirectory(ctx context.Context) (*kv.Directory, error) {
 		m.unansweredSince = time.Now()
 	}
 	m.mutex.Unlock()
+	startedAt := time.Now()
 	directory, err := m.store.SyncDirectory(ctx)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -107,7 +109,7 @@ func (m *Mirror) syncDirectory(ctx context.Context) (*kv.Directory, error) {
 	if now.Sub(m.syncedAt) >= minOutageDuration {
 		m.outageEndedAt = now
 	}
-	m.syncedAt = now
+	m.syncedAt, m.latestRead = now, kv.DirectoryRead{Directory: directory, StartedAt: startedAt}
 	return directory, nil
 }
 
@@ -143,6 +145,10 @@ func (m *Mirror) Run(ctx context.Context, onChange func(*Roster)) {
 			return
 		case directory = <-m.offers:
 		case <-poll.C:
+			if delay := m.getPollDelay(); delay > 0 {
+				poll.Reset(delay)
+				continue
+			}
 		}
 		previous, wasLoaded, startedAt := m.GetRoster(), m.IsLoaded(), time.Now()
 		if err := m.load(ctx, directory); err != nil {
@@ -155,6 +161,16 @@ func (m *Mirror) Run(ctx context.Context, onChange func(*Roster)) {
 		}
 		poll.Reset(pollInterval - time.Since(startedAt))
 	}
+}
+
+// getPollDelay returns for how much longer the read of a query, which has found the mirror current, replaces a poll.
+func (m *Mirror) getPollDelay() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.IsLoaded() || m.latestRead.Directory != m.current.Load().source {
+		return 0
+	}
+	return time.Until(m.latestRead.StartedAt.Add(pollInterval))
 }
 
 // load publishes a snapshot of directory, or of the store's directory if that is nil.

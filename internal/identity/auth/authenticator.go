@@ -27,7 +27,7 @@ var ErrSuspended = errors.New("access is suspended because the store was restore
 var errStaleRegistry = fmt.Errorf("no store quorum has returned the token registry in the last %v", MaxRevocationDelay)
 
 const (
-	refreshInterval = time.Second
+	refreshInterval = 500 * time.Millisecond
 	// MaxRevocationDelay is the oldest registry that Authenticate relies on. Reading
 	// the registry for each request would add a store round trip to every query.
 	MaxRevocationDelay = 5 * time.Second
@@ -96,7 +96,7 @@ func (a *Authenticator) followRegistry(ctx context.Context) {
 	ticker := time.NewTicker(refreshInterval)
 	defer ticker.Stop()
 	for {
-		_ = a.refreshRegistry(ctx) // Authenticate reports the failure once the snapshot is too old
+		_ = a.readRegistry(ctx, kv.MaxPolledDirectoryAge) // Authenticate reports the failure once the snapshot is too old
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -105,14 +105,17 @@ func (a *Authenticator) followRegistry(ctx context.Context) {
 	}
 }
 
-func (a *Authenticator) refreshRegistry(ctx context.Context) error {
+func (a *Authenticator) refreshRegistry(ctx context.Context) error { return a.readRegistry(ctx, 0) }
+
+// readRegistry brings the snapshot to a state of the store from at most maxAge before the call.
+func (a *Authenticator) readRegistry(ctx context.Context, maxAge time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	readAt := time.Now()
-	directory, err := a.store.SyncDirectory(ctx)
+	read, err := kv.ReadDirectory(ctx, a.store, maxAge)
 	if err != nil {
 		return fmt.Errorf("read the token registry from the store: %w", err)
 	}
+	directory, readAt := read.Directory, read.StartedAt
 	register := directory.Registers[registryKey]
 	a.refreshMutex.Lock()
 	defer a.refreshMutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 )
 
 // DirectoryPrefix starts the key of every register that each client mirrors.
@@ -59,6 +60,12 @@ type Directory struct {
 	Registers map[string]Register
 }
 
+// DirectoryRead is a Directory that holds every write that completed before StartedAt.
+type DirectoryRead struct {
+	Directory *Directory
+	StartedAt time.Time
+}
+
 // Client is a linearizable client of the store. Methods retry until ctx is done.
 type Client interface {
 	// Begin starts the write of key without blocking, so that the round trips that need
@@ -86,6 +93,8 @@ type Client interface {
 	// call. Concurrent calls share round trips, and no register's version ever decreases.
 	// It returns the same pointer until something changes.
 	SyncDirectory(ctx context.Context) (*Directory, error)
+	// GetLatestDirectory returns the latest result of any caller's SyncDirectory without blocking. It may return the zero value.
+	GetLatestDirectory() DirectoryRead
 	// GetNodeStatus reports each store node's reachability without blocking.
 	GetNodeStatus() []NodeStatus
 }
@@ -131,3 +140,16 @@ func UpdateRegister(ctx context.Context, client Client, key string, update func(
 
 // ReadFunc is Client.ReadRegister or Client.PeekRegister.
 type ReadFunc func(ctx context.Context, key string) (Register, error)
+
+// MaxPolledDirectoryAge lets a coordinator's pollers share the reads of its roster mirror, which starts one at least every second.
+const MaxPolledDirectoryAge = 1250 * time.Millisecond
+
+// ReadDirectory returns the latest directory of client if its read started less than maxAge ago, and otherwise calls SyncDirectory.
+func ReadDirectory(ctx context.Context, client Client, maxAge time.Duration) (DirectoryRead, error) {
+	if latest := client.GetLatestDirectory(); time.Since(latest.StartedAt) < maxAge {
+		return latest, nil
+	}
+	startedAt := time.Now()
+	directory, err := client.SyncDirectory(ctx)
+	return DirectoryRead{Directory: directory, StartedAt: startedAt}, err
+}

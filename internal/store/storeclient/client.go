@@ -41,6 +41,7 @@ type Client struct {
 	membershipRegisterVersion atomic.Uint64
 	// unverifiedWatermark is that of the previous run, until the store has been compared with it.
 	unverifiedWatermark atomic.Pointer[watermark]
+	latestDirectory     atomic.Pointer[kv.DirectoryRead]
 	// latestChosen is the latest write of this run or the previous one that a quorum has confirmed, or nil.
 	latestChosen atomic.Pointer[protocol.Entry]
 
@@ -83,6 +84,7 @@ func New(ctx context.Context, endpoint *transport.Endpoint, nodes []transport.Pe
 		return endpoint.StartLink(linkContext, node, c.acceptConn), endpoint.StartLink(linkContext, node, c.acceptConn), cancel
 	}
 	c.linkSet.Store(&linkSet{})
+	c.latestDirectory.Store(&kv.DirectoryRead{})
 	c.SetNodes(nodes)
 	go c.guard.runChecks(ctx)
 	return c
@@ -171,13 +173,18 @@ func (c *Client) SyncDirectory(ctx context.Context) (*kv.Directory, error) {
 		}
 		c.unverifiedWatermark.Store(nil)
 	}
+	startedAt := time.Now()
 	directory, hasLoss, err := c.directory.sync(ctx)
 	if err == nil {
 		c.guard.observeDirectory(directory, hasLoss)
 		c.observeMembership(directory)
+		c.latestDirectory.Store(&kv.DirectoryRead{Directory: directory, StartedAt: startedAt})
 	}
 	return directory, err
 }
+
+// GetLatestDirectory implements kv.Client.
+func (c *Client) GetLatestDirectory() kv.DirectoryRead { return *c.latestDirectory.Load() }
 
 // CheckRollback returns kv.ErrRolledBack once the client refuses values, and until then nil.
 func (c *Client) CheckRollback() error { return c.guard.getError() }

@@ -103,6 +103,9 @@ func (s *Store) SyncDirectory(context.Context) (*kv.Directory, error) {
 	return s.directory, s.failure
 }
 
+// GetLatestDirectory implements kv.Client.
+func (*Store) GetLatestDirectory() kv.DirectoryRead { return kv.DirectoryRead{} }
+
 // GetNodeStatus implements kv.Client.
 func (s *Store) GetNodeStatus() []kv.NodeStatus {
 	s.mutex.Lock()
