@@ -45,6 +45,7 @@ type Client struct {
 	// latestChosen is the latest write of this run or the previous one that a quorum has confirmed, or nil.
 	latestChosen atomic.Pointer[protocol.Entry]
 
+	chosen      chosenQueue
 	heldChunks  *chunkIndex
 	bases       baseCache
 	directory   directorySync
@@ -63,8 +64,6 @@ type Client struct {
 	mutex           sync.Mutex
 	vector          protocol.Vector
 	configuredNodes []transport.Peer
-	// chosenEntries is the payload of the next protocol.KindLearn message.
-	chosenEntries []byte
 }
 
 var _ kv.Client = (*Client)(nil)
@@ -96,7 +95,7 @@ func (c *Client) acceptConn(conn *transport.Conn) (transport.Handler, error) {
 	c.guard.requestCheck()
 	// A recovering node that lacks this write waits for the silent nodes.
 	if latest := c.latestChosen.Load(); latest != nil {
-		sendChosen(conn, protocol.AppendEntry(nil, *latest))
+		_ = conn.Send(protocol.KindLearn, protocol.AppendEntry(nil, *latest))
 	}
 	return transport.Handler{}, nil
 }

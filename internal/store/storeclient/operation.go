@@ -123,11 +123,10 @@ func (o *operation) broadcast(request *protocol.Request) {
 	}
 	o.conns, o.sentAt, o.hasReply = conns, time.Now(), false
 	o.scheduleRetry(attemptTimeout << min(o.proposal.GetRetryCount(), 2))
-	holders, chosenEntries := c.heldChunks.getHolders(request.Value.Hashes), c.takeChosen()
+	holders := c.heldChunks.getHolders(request.Value.Hashes)
 	var unreachableNodes []int
 	c.discoverMembership(o.calls)
 	for nodeIndex := range request.Vector.GetNodeCount() {
-		sendChosen(conns[nodeIndex], chosenEntries)
 		if o.proposal.HasReport(nodeIndex) {
 			continue
 		}
