@@ -27,6 +27,16 @@ func (c *Conn) GetCongestionWindow() (byteCount int) {
 	return byteCount
 }
 
+// GetRetransmissionCount returns how many segments TCP has sent again on the connection, if that is known.
+func (c *Conn) GetRetransmissionCount() (segmentCount uint32, isKnown bool) {
+	controlSocket(c.socket, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			segmentCount, isKnown = info.Total_retrans, true
+		}
+	})
+	return segmentCount, isKnown
+}
+
 // selectCongestionControl selects BBR. CUBIC, the usual default, takes random loss for congestion: at 1% loss its window
 // is about 4 segments, so that one save takes several round trips. A kernel without the tcp_bbr module keeps its default.
 func selectCongestionControl(socket net.Conn) {

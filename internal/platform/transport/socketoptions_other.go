@@ -9,3 +9,6 @@ func (*Conn) SetUserTimeout(time.Duration) {}
 
 // GetCongestionWindow returns 0, which means unknown.
 func (c *Conn) GetCongestionWindow() (byteCount int) { return 0 }
+
+// GetRetransmissionCount is known on Linux only.
+func (*Conn) GetRetransmissionCount() (segmentCount uint32, isKnown bool) { return 0, false }

@@ -46,6 +46,7 @@ type Client struct {
 	latestChosen atomic.Pointer[protocol.Entry]
 
 	chosen      chosenQueue
+	losses      lossMonitor
 	heldChunks  *chunkIndex
 	bases       baseCache
 	directory   directorySync

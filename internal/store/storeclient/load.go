@@ -36,6 +36,7 @@ func (o *operation) scheduleCopies(request *protocol.Request, holders []protocol
 		c.acceptRate.Load() > maxCopyAcceptRate || o.proposal.GetRetryCount() > 0 {
 		return
 	}
+	hasRecentLoss := c.losses.hasRecentLoss(&o.conns)
 	time.AfterFunc(copyDelay, func() {
 		o.advance(func(proposal *proposer.Proposal) proposer.Step {
 			// An index can have led to another node when the operation began.
@@ -46,7 +47,9 @@ func (o *operation) scheduleCopies(request *protocol.Request, holders []protocol
 				}
 				variant := *request
 				variant.Value.Chunks = omitHeldChunks(request.Value.Chunks, holders, nodeIndex)
-				if !isWorthCopying(countValueBytes(&variant.Value), getWindow(o.conns[nodeIndex]), getWindow(o.copyConns[nodeIndex])) {
+				valueBytes := countValueBytes(&variant.Value)
+				mayBeLost := hasRecentLoss && valueBytes <= maxCopyBytes
+				if !mayBeLost && !fitsOnlyCopyWindow(valueBytes, o.conns[nodeIndex], o.copyConns[nodeIndex]) {
 					continue
 				}
 				c.call(o.calls, o.copyConns[nodeIndex], nodeIndex, &variant, func(reply *protocol.Reply) {
@@ -60,10 +63,10 @@ func (o *operation) scheduleCopies(request *protocol.Request, holders []protocol
 	})
 }
 
-// isWorthCopying allows a large copy only if it fits its congestion window and the original does not. BBR
+// fitsOnlyCopyWindow reports whether valueBytes fit the congestion window of copyConn, but not that of original. BBR
 // shrinks a window to 4 segments for 200 ms of every 10 s. On a congested link both windows are small.
-func isWorthCopying(valueBytes, originalWindow, copyWindow int) bool {
-	return valueBytes <= maxCopyBytes || originalWindow < valueBytes && valueBytes <= copyWindow
+func fitsOnlyCopyWindow(valueBytes int, original, copyConn *transport.Conn) bool {
+	return getWindow(original) < valueBytes && valueBytes <= getWindow(copyConn)
 }
 
 func getWindow(conn *transport.Conn) int {
