@@ -276,3 +276,5 @@ func (o *operation) GetBase(family uint64) []byte { return o.client.bases[family
 
 // SetIndexNames has no caller in the simulated code.
 func (*operation) SetIndexNames(...string) {}
+
+func (*storeClient) GetLatestDirectory() kv.DirectoryRead { return kv.DirectoryRead{} }
