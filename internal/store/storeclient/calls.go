@@ -62,7 +62,7 @@ func (c *Client) call(group *callGroup, conn *transport.Conn, nodeIndex int, req
 	if conn == nil {
 		return false
 	}
-	c.chosen.send(conn, nodeIndex)
+	c.chosen.send(conn, nodeIndex, 0)
 	buffer := c.bufferPool.Get().(*[]byte)
 	defer c.bufferPool.Put(buffer)
 	*buffer = protocol.AppendRequest((*buffer)[:0], request)
