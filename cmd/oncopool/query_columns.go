@@ -12,7 +12,10 @@ import (
 )
 
 // plainHeadingPattern matches a heading that is one argument between double quotes, in a POSIX shell and on Windows.
-var plainHeadingPattern = regexp.MustCompile(`^\pL[\pL\pN ()+/.,:_-]{0,63}$`)
+var plainHeadingPattern = regexp.MustCompile(`^\pL[\pL\pN ()+/.,:_-]*$`)
+
+// maxPlainHeadingLength is in characters. As a repetition count, it would make the pattern take 2 MB in every process.
+const maxPlainHeadingLength = 64
 
 // assignRoles applies the values of --column, which have the form HEADING=ROLE or NUMBER=ROLE.
 // If a column with an unknown role remains, the error has the missing flags with their guessed roles.
@@ -34,7 +37,7 @@ func assignRoles(columns []boardlist.Column, declarations []string) error {
 			continue
 		}
 		key := strings.Join(strings.Fields(column.Heading), " ")
-		if !plainHeadingPattern.MatchString(key) || len(findColumns(columns, key)) > 1 {
+		if !plainHeadingPattern.MatchString(key) || len([]rune(key)) > maxPlainHeadingLength || len(findColumns(columns, key)) > 1 {
 			key = strconv.Itoa(column.Index + 1)
 		}
 		name := fmt.Sprintf("column %d, %.64q", column.Index+1, column.Heading)

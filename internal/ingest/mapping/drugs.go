@@ -62,7 +62,7 @@ func (m *Mapping) resolveNameList(text string) (drugs []timeline.Drug, items []*
 			knownNames = append(knownNames, name)
 			continue
 		}
-		if !singleNamePattern.MatchString(name) {
+		if !singleNamePattern.MatchString(name) || len([]rune(name)) > maxSingleNameLength {
 			return nil, nil
 		}
 		nameDrugs, nameItems := m.NewUnresolvedDrug(NewTerm(name))
@@ -75,7 +75,10 @@ func (m *Mapping) resolveNameList(text string) (drugs []timeline.Drug, items []*
 	return append(drugs, unknownDrugs...), items
 }
 
-var singleNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN-]{0,63}$`)
+var singleNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN-]*$`)
+
+// maxSingleNameLength is in characters. As a repetition count, it would make the pattern take 2 MB in every process.
+const maxSingleNameLength = 64
 
 // NewUnresolvedDrug returns the result of ResolveDrugs for a term that is not resolved.
 func (m *Mapping) NewUnresolvedDrug(term Term) ([]timeline.Drug, []*review.Item) {
