@@ -36,6 +36,7 @@ type Machine struct {
 	lastQueryID uint64
 	// secondPathResumesAt is in the future while the network has no spare credit.
 	secondPathResumesAt time.Duration
+	losses              lossHistory
 	// loadedEntryCount is the recent number of gathers that the relays received for each one of this entry.
 	loadedEntryCount float64
 	// rerouteBudget limits the requests to further relays without spare credit.
@@ -76,9 +77,9 @@ type RelayConn struct {
 	wasResponsive bool
 	// roundInterval is that of the sender's pacing, and slack that of the last planned request.
 	roundInterval, slack time.Duration
-	// lacksSpareCredit is the report of the last response.
-	lacksSpareCredit bool
-	isClosed         bool
+	// lacksSpareCredit and isSufficient are the reports of the last response.
+	lacksSpareCredit, isSufficient bool
+	isClosed                       bool
 }
 
 func (r *RelayConn) isReachable() bool {
@@ -163,6 +164,7 @@ func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte
 		if err != nil {
 			return fmt.Errorf("response of %s: %w", source.Name, err)
 		}
+		m.recordPathQuality(source, &response, now)
 		source.unansweredSince, source.respondedAt, source.lacksSpareCredit = 0, now, !response.HasSpareCredit
 		m.rerouteBudget.RecordResponse()
 		if response.RoundInterval != source.roundInterval {

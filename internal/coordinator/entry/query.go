@@ -2,7 +2,6 @@ package entry
 
 import (
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/backend"
@@ -124,7 +123,8 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 	}
 	m.queries[q.id] = q
 	for index, plan := range planned.plans {
-		if q.requests[index].plan = plan; plan.slot == wire.SlotFirstPath || m.hasSpareCredit(now) {
+		q.requests[index].plan = plan
+		if m.shouldSendPlan(planned, plan, now) {
 			m.sendRequest(q, index, now)
 			q.plannedCount++
 		}
@@ -149,8 +149,11 @@ func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 	sent := &q.requests[requestIndex]
 	relay := sent.relay
 	if previous := relay.plans[sent.slot]; previous != sent.plan {
-		if relay.plans[sent.slot] = sent.plan; previous == nil || !slices.Equal(previous.targets, sent.targets) || !slices.Equal(previous.boundTargets, sent.boundTargets) {
-			wire.SendOrClose(relay.sender, wire.KindPlan, wire.Marshal(wire.Plan{Slot: sent.slot, Targets: sent.targets, BoundTargets: sent.boundTargets}))
+		relay.plans[sent.slot] = sent.plan
+		if previous == nil || !previous.hasSameContent(sent.plan) {
+			wire.SendOrClose(relay.sender, wire.KindPlan, wire.Marshal(wire.Plan{
+				Slot: sent.slot, Targets: sent.targets, BoundTargets: sent.boundTargets, RosterSize: sent.rosterSize,
+			}))
 		}
 	}
 	if sent.sentAt = now; relay.unansweredSince == 0 {
@@ -162,18 +165,6 @@ func (m *Machine) sendRequest(q *Query, requestIndex int, now time.Duration) {
 		Remaining: q.getDeadline() - now - relay.getRoundTrip() - gather.RetransmissionGrace,
 		Slack:     m.assignSlack(sent.plan),
 	}))
-}
-
-// assignSlack returns how long a relay may hold a request, so that it shares the writes to the sites with later ones.
-// A query ends with its most distant relays. A nearer one may use half of its lead, and keeps the rest for a lost packet.
-// The second copy waits longer: it seldom counts, and simultaneous copies are lost together. See journal/round-slack.md.
-func (m *Machine) assignSlack(sent *plan) time.Duration {
-	if sent.slot == wire.SlotSingleUse {
-		return 0
-	}
-	farRoundTrip := min(m.window.RoundTrip, MinFirstRound)
-	sent.relay.slack = max(farRoundTrip-sent.relay.minRoundTrip, 0)/2 + max(farRoundTrip-gather.RetransmissionGrace, 0)/11*time.Duration(1+2*sent.slot)
-	return sent.relay.slack
 }
 
 func (m *Machine) startGather(q *Query) {

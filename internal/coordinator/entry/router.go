@@ -55,6 +55,12 @@ type plan struct {
 	// boundIndexes follows boundTargets, of which the relay reports only bounds.
 	boundTargets []wire.Target
 	boundIndexes []int
+	// rosterSize is wire.Plan.RosterSize.
+	rosterSize uint32
+}
+
+func (p *plan) hasSameContent(other *plan) bool {
+	return slices.Equal(p.targets, other.targets) && slices.Equal(p.boundTargets, other.boundTargets) && p.rosterSize == other.rosterSize
 }
 
 func newTarget(site *roster.Site) wire.Target {
@@ -199,6 +205,9 @@ func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 			built.plans, built.paths[index][slot] = addToPlans(built.plans, relays[slot], wire.PlanSlot(slot), index, site)
 		}
 		built.hasPreviousPlans[index] = index > 0 && haveSamePlans(built.paths[index], built.paths[index-1])
+	}
+	for _, added := range built.plans {
+		added.rosterSize = uint32(len(sites.Sites))
 	}
 	built.planBounds()
 	return built

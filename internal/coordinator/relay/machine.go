@@ -60,6 +60,8 @@ type EntryConn struct {
 	sender wire.Sender
 	// plans holds the Targets of each slot, and boundPlans its BoundTargets.
 	plans, boundPlans [wire.PlanSlotCount][]target
+	// rosterSizes holds the RosterSize of each slot.
+	rosterSizes [wire.PlanSlotCount]uint32
 	// roundInterval is that of the sender's pacing.
 	roundInterval time.Duration
 }
@@ -123,6 +125,7 @@ func (m *Machine) ReceiveFromEntry(source *EntryConn, kind transport.Kind, paylo
 			return err
 		}
 		source.plans[plan.Slot], source.boundPlans[plan.Slot] = m.resolveTargets(plan.Targets), m.resolveTargets(plan.BoundTargets)
+		source.rosterSizes[plan.Slot] = plan.RosterSize
 	case wire.KindGather:
 		gather, err := wire.ParseGather(payload)
 		if err != nil || gather.Slot >= wire.PlanSlotCount {

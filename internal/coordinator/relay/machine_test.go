@@ -33,8 +33,9 @@ type fixture struct {
 	// gathers is indexed by query id.
 	gathers      []*sentGather
 	lastPresence wire.Presence
-	// slack is that of later gathers.
-	slack time.Duration
+	// slack and rosterSize are those of later gathers.
+	rosterSize uint32
+	slack      time.Duration
 }
 
 type delivery struct {
@@ -92,7 +93,7 @@ func (f *fixture) recordMessage(kind transport.Kind, payload []byte) {
 }
 
 func (f *fixture) sendGather(slot wire.PlanSlot, mode wire.GatherMode, siteNames ...string) *sentGather {
-	plan := wire.Plan{Slot: slot}
+	plan := wire.Plan{Slot: slot, RosterSize: f.rosterSize}
 	for _, name := range siteNames {
 		plan.Targets = append(plan.Targets, wire.Target{Name: name, Incarnation: 1})
 	}

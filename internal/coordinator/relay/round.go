@@ -15,9 +15,8 @@ import (
 // round's replies. A write costs far more than a request, so slow receivers get larger batches.
 const intervalPerQueueingDelay = 8
 
-// From busyGatherCount gathers within busyPeriod, which is 4,500 a second, rounds have the longest interval. The
-// queueing delay alone settles at an interval that keeps the processor nearly saturated. See journal/site-query-cost.md.
-const busyGatherCount, busyPeriod = 450, 100 * time.Millisecond
+// maxRetransmissionWait is how much longer the first round of the only path may wait for the reply to a retransmission.
+const maxRetransmissionWait = 8 * time.Millisecond
 
 // rounds paces the writes to the sites. A round sends all new requests and retransmissions, so that each site gets one write.
 type rounds struct {
@@ -35,36 +34,29 @@ type rounds struct {
 	refilledAt  time.Duration
 	// The latest period without spare credit began at saturatedSince, and its last gather came at saturatedAt.
 	saturatedSince, saturatedAt time.Duration
-	// gatherCount gathers have arrived since countedSince. The relay is busy until busyUntil.
-	gatherCount             int
-	countedSince, busyUntil time.Duration
+	load                        networkLoad
 }
 
-func (m *Machine) recordQueueingDelay(delay, now time.Duration) {
+func (m *Machine) recordQueueingDelay(delay time.Duration) {
 	m.queueingDelay += time.Duration(cmp.Compare(delay, m.queueingDelay)) * max(m.queueingDelay/32, 50*time.Microsecond)
 	m.queueingDelay = min(m.queueingDelay, wire.MaxRoundInterval/intervalPerQueueingDelay)
-	m.roundInterval = max((intervalPerQueueingDelay * m.queueingDelay).Round(time.Millisecond), m.MinRoundInterval)
-	// With spare credit a small delay is the links' jitter, and only a congested link needs fewer writes.
-	if m.spareCredit >= 1 {
-		m.roundInterval = max(m.roundInterval/3, m.MinRoundInterval)
-	} else if now < m.busyUntil {
-		m.roundInterval = wire.MaxRoundInterval
-	}
+	m.updateRoundInterval()
 }
 
-func (m *Machine) countGather(now time.Duration) {
-	if m.gatherCount++; m.gatherCount == busyGatherCount {
-		if now-m.countedSince <= busyPeriod {
-			m.busyUntil = now + 5*busyPeriod
-		}
-		m.gatherCount, m.countedSince = 0, now
+// updateRoundInterval also follows the load, because the queueing delay alone
+// reacts late, and settles at an interval that keeps the processor nearly saturated.
+func (m *Machine) updateRoundInterval() {
+	interval := (intervalPerQueueingDelay * m.queueingDelay).Round(time.Millisecond)
+	// With spare credit a small delay is the links' jitter, and only a congested link needs fewer writes.
+	if m.spareCredit >= 1 {
+		interval /= 3
 	}
+	m.roundInterval = max(interval, m.load.getRoundInterval(), m.MinRoundInterval)
 }
 
 // spendSpareCredit counts a gather, and reports whether the relay has spare credit.
 // A sustained excess keeps the bucket in debt, so that the second path stays off.
 func (m *Machine) spendSpareCredit(now time.Duration) bool {
-	m.countGather(now)
 	// The bucket holds one tumor board's burst. In a larger one, the copies would queue on the links.
 	limit := m.SecondPathRate / 20
 	m.spareCredit = max(min(m.spareCredit+m.SecondPathRate*(now-m.refilledAt).Seconds(), limit)-1, -limit)
@@ -172,7 +164,11 @@ func (m *Machine) advanceTarget(s *scatter, position int, isRound bool, now time
 	}
 
 	// Longer rounds show that most sites queue, so a reply is late only by more than that.
-	switch lateAt := cmp.Or(s.sentAt, now) + stream.getFirstRound() + m.roundInterval - m.MinRoundInterval; {
+	lateAt := cmp.Or(s.sentAt, now) + stream.getFirstRound() + m.roundInterval - m.MinRoundInterval
+	if state.wasRetransmitted && state.requestCount == 2 && s.isSufficient {
+		lateAt = min(max(lateAt, state.lastSentAt+timeout), lateAt+maxRetransmissionWait)
+	}
+	switch {
 	case state.status == wire.ItemOffline, state.status == wire.ItemNone && stream.suspectedSince != 0 && now == s.sentAt:
 		s.setStatus(state, wire.ItemSuspected)
 	case state.status != wire.ItemNone:

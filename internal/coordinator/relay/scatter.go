@@ -20,6 +20,8 @@ type scatter struct {
 	mode                  wire.GatherMode
 	// isSecondPath is set if another relay asks the same sites. A site with a backlog then gets no request.
 	isSecondPath bool
+	// isSufficient is wire.Response.IsSufficient.
+	isSufficient bool
 	body         []byte
 	targets      []target
 	// states follows targets. awaitedCount counts those with ItemNone, and pendingCount those without a final status.
@@ -74,6 +76,8 @@ func (s *scatter) setStatus(state *targetState, status wire.ItemKind) {
 func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, now time.Duration) {
 	m.closeExpired(now)
 	hasSpareCredit := gather.Slot == wire.SlotSingleUse || m.spendSpareCredit(now)
+	m.load.recordGather(source.rosterSizes[gather.Slot], now)
+	m.updateRoundInterval()
 	targets := source.plans[gather.Slot]
 	if hasSpareCredit && gather.Slot != wire.SlotSingleUse && areMostRepliesLate(targets, now) {
 		m.spareCredit, hasSpareCredit = 0, false
@@ -94,6 +98,7 @@ func (m *Machine) startScatter(source *EntryConn, gather *wire.Gather, now time.
 		body: append(s.body[:0], gather.Body...), items: s.items[:0], startedAt: now, deadline: now + gather.Remaining,
 		targets: targets, states: append(s.states[:0], make([]targetState, len(targets))...), awaitedCount: len(targets), pendingCount: len(targets),
 		boundTargets: source.boundPlans[gather.Slot], isSecondPath: gather.Slot == wire.SlotSecondPath,
+		isSufficient: m.load.requestsPerSecond >= minOnePathLoad && !hasLossyStream(targets, now),
 	}
 	m.scatters[s.id%maxScatterCount] = s
 	if s.mode == wire.ModeBounds || len(targets) == 0 {
@@ -115,6 +120,15 @@ func areMostRepliesLate(targets []target, now time.Duration) bool {
 		}
 	}
 	return 2*lateCount > len(targets)
+}
+
+func hasLossyStream(targets []target, now time.Duration) bool {
+	for position := range targets {
+		if stream := targets[position].findStream(); stream != nil && now < stream.lossEndsAt {
+			return true
+		}
+	}
+	return false
 }
 
 // closeExpired closes the scatters that were kept only to forward late replies.
@@ -250,7 +264,7 @@ func (m *Machine) sendResponse(s *scatter, now time.Duration) {
 		entry.sender.SetPacing(wire.NewPacing(m.roundInterval - m.MinRoundInterval))
 	}
 	m.message.SendOrClose(s.entry.sender, wire.KindResponse, wire.AppendResponse(m.message.Reset(), &wire.Response{
-		QueryID: s.queryID, RequestIndex: s.requestIndex, ScatterID: s.id, HasSpareCredit: m.spareCredit >= 1,
+		QueryID: s.queryID, RequestIndex: s.requestIndex, ScatterID: s.id, HasSpareCredit: m.spareCredit >= 1, IsSufficient: s.isSufficient,
 		RoundInterval: m.roundInterval, Elapsed: now - s.startedAt, HoldTime: max(s.sentAt-s.startedAt, 0), Items: s.items,
 	}))
 	s.items = s.items[:0]

@@ -15,6 +15,13 @@ const requestHistoryCount = 4096
 // A constant delay does not, and the rounds behind a pause or a lost segment count once. The duration is several times that in which second copies build a backlog.
 const backlogRoundCount, backlogDuration = 4, 5 * time.Second
 
+// A stream is lossy for lossDuration after two delays within that time. A delay is a rise of the latency by over lossLatencyStep
+// from one round to the next: TCP needs over a round trip to repair a loss. A pause of the site causes only one.
+const (
+	lossDuration    = 3 * time.Second
+	lossLatencyStep = gather.RetransmissionGrace
+)
+
 // siteFlow is the flow control of one stream. Its requests are numbered from 1. A site reads
 // them in order, so a reply also acknowledges the earlier ones, whose replies may still follow.
 type siteFlow struct {
@@ -40,6 +47,8 @@ type siteFlow struct {
 	// queuedRoundCount counts the consecutive rounds that have queued at the site, which has a backlog until backlogEndsAt.
 	queuedRoundCount int
 	backlogEndsAt    time.Duration
+	// delayedAt is the time of the last delay, or 0. The stream is lossy until lossEndsAt.
+	delayedAt, lossEndsAt time.Duration
 }
 
 type sentRequest struct {
@@ -90,6 +99,9 @@ func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID u
 	}
 	isFirstOfRound, gap := request.sentAt != f.getRequest(f.acknowledgedID).sentAt, now-f.acknowledgedAt
 	isRising := now-request.sentAt > f.lastLatency
+	if isFirstOfRound && f.lastLatency != 0 && now-request.sentAt > f.lastLatency+lossLatencyStep {
+		f.recordDelay(now)
+	}
 	f.acknowledgedID, f.acknowledgedAt, f.lastLatency = requestID, now, max(now-request.sentAt, 1)
 	if !isFirstOfRound {
 		// One gap may be a write to the disk, so only a series of gaps raises the estimate.
@@ -105,6 +117,13 @@ func (f *siteFlow) recordReply(requestID uint64, now time.Duration) (scatterID u
 		f.backlogEndsAt = now + backlogDuration
 	}
 	return request.scatterID, queueingDelay
+}
+
+func (f *siteFlow) recordDelay(now time.Duration) {
+	if f.delayedAt != 0 && now-f.delayedAt < lossDuration {
+		f.lossEndsAt = now + lossDuration
+	}
+	f.delayedAt = now
 }
 
 // recordRound takes lastLatency as that of a round, and returns its excess over the lowest recent one.

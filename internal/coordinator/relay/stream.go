@@ -137,7 +137,7 @@ func (m *Machine) ReceiveFromSite(source *Stream, kind transport.Kind, payload [
 	}
 	scatterID, queueingDelay := source.recordReply(requestID, now)
 	if queueingDelay >= 0 {
-		m.recordQueueingDelay(queueingDelay, now)
+		m.recordQueueingDelay(queueingDelay)
 	}
 	if s := m.findScatter(scatterID); s != nil {
 		m.addReply(s, source, source.getRequest(requestID).position, reply[:min(len(reply), maxReplyBytes)], now)

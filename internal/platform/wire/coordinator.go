@@ -102,6 +102,8 @@ type Plan struct {
 	Targets []Target
 	// BoundTargets are not asked. The first response has their bounds, at the positions after those of Targets.
 	BoundTargets []Target `cbor:",omitempty"`
+	// RosterSize is the number of sites in the network. It is 0 in SlotSingleUse, and from an entry of network version 3.
+	RosterSize uint32 `cbor:",omitempty"`
 }
 
 // Target is a site as the entry's roster has it.
@@ -185,6 +187,8 @@ type Response struct {
 	ScatterID uint64
 	// HasSpareCredit is set while the relay could serve every query twice.
 	HasSpareCredit bool
+	// IsSufficient is set while the network is busy and the streams of the Gather's sites lose no packets, so that they need no second path.
+	IsSufficient bool
 	// RoundInterval is the time between the relay's writes, which more frequent gathers would not shorten.
 	RoundInterval time.Duration
 	// Elapsed is how long the relay has had the Gather, and HoldTime the part of that before its round.
@@ -196,7 +200,7 @@ type Response struct {
 // AppendResponse appends the encoding of response.
 func AppendResponse(buffer []byte, response *Response) []byte {
 	for _, number := range [...]uint64{
-		response.QueryID, response.RequestIndex, response.ScatterID, encodeFlag(response.HasSpareCredit),
+		response.QueryID, response.RequestIndex, response.ScatterID, encodeFlag(response.HasSpareCredit) | encodeFlag(response.IsSufficient)<<1,
 		uint64(response.RoundInterval.Milliseconds()), uint64(response.Elapsed.Milliseconds()), uint64(response.HoldTime.Milliseconds()),
 	} {
 		buffer = binary.AppendUvarint(buffer, number)
@@ -207,11 +211,11 @@ func AppendResponse(buffer []byte, response *Response) []byte {
 // ParseResponse decodes a KindResponse payload.
 func ParseResponse(payload []byte) (Response, error) {
 	reader := varint.NewReader(payload)
-	response := Response{
-		QueryID: reader.ReadUint(), RequestIndex: reader.ReadUint(), ScatterID: reader.ReadUint(), HasSpareCredit: reader.ReadUint()&1 != 0,
-		RoundInterval: readInterval(&reader),
-		Elapsed:       time.Duration(reader.ReadUint()) * time.Millisecond, HoldTime: readInterval(&reader), Items: reader.ReadBytes(),
-	}
+	response := Response{QueryID: reader.ReadUint(), RequestIndex: reader.ReadUint(), ScatterID: reader.ReadUint()}
+	flags := reader.ReadUint()
+	response.HasSpareCredit, response.IsSufficient = flags&1 != 0, flags&2 != 0
+	response.RoundInterval, response.Elapsed = readInterval(&reader), time.Duration(reader.ReadUint())*time.Millisecond
+	response.HoldTime, response.Items = readInterval(&reader), reader.ReadBytes()
 	return response, skipUnknownFields(&reader)
 }
 
