@@ -17,10 +17,15 @@ const causeMissingReleases = "a file of the ledger is damaged or was removed; on
 // DigestFrame returns the digest of a ledger frame.
 func DigestFrame(frame []byte) uint64 { return xxhash.Sum64(frame) }
 
-// RecordLedgerFrame records that a ledger frame, whose write began at start, is durable.
+// RecordLedgerFrame records that a ledger frame, whose write began at start, is durable. The record is staged with the next
+// one, which saves a write per commit. It is no row, and the gap of a kill that loses it covers the frame's time anyway.
 func (l *Log) RecordLedgerFrame(start, now time.Time, digest uint64) {
-	record := binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), tagLedgerFrame), digest)
-	l.addRecord(now, binary.AppendVarint(record, now.Sub(start).Milliseconds()))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.beginRecord(now)
+	l.buffer = binary.BigEndian.AppendUint64(append(l.buffer, tagLedgerFrame), digest)
+	l.buffer = binary.AppendVarint(l.buffer, now.Sub(start).Milliseconds())
+	l.lastMillis = -1 // A record of the next frame must not depend on a time that was never staged.
 }
 
 // RecordLedgerStart records the sum of the digests of the frames that a starting process found.
