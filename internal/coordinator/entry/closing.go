@@ -26,6 +26,8 @@ type Progress struct {
 type survey struct {
 	// firstRoundEndsAt is in the future while a site is awaited whether or not it matters.
 	firstRoundEndsAt time.Duration
+	// firstRoundCount counts the sites that are awaited until then.
+	firstRoundCount int
 	// unresolvedCount counts the sites that are not offline.
 	unresolvedCount int
 	// hasBacklog is set if a site lacks a status although its relay responds.
@@ -43,7 +45,7 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 	if state := q.routes.roster.DefinitionState; !state.Allows(q.Definition.Key) {
 		return Progress{Err: fmt.Errorf("the profile was read before the network switched to definition %s", state.Active.FormatHex())}
 	}
-	if overdueAt := q.getOverdueTime(); now < overdueAt {
+	if overdueAt := q.getOverdueTime(); now < overdueAt && !q.hasOnlyStragglers(now) {
 		return Progress{WakeAt: min(overdueAt, max(q.startedAt+MinFirstRound, now+gather.RetransmissionGrace))}
 	}
 	if q.isReceivingBacklog(now) {
@@ -57,7 +59,7 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 	if progress.WakeAt == 0 {
 		q.isClosed = true
 		delete(m.queries, q.id)
-	} else if now < q.getDeadline() {
+	} else if q.getOverdueTime() <= now && now < q.getDeadline() {
 		m.rerouteSites(q, now)
 		m.probeRelays(q, now)
 		progress.WakeAt = min(progress.WakeAt, q.getDeadline())
@@ -107,6 +109,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		sites.canChange = sites.canChange || paths.isOpen || reason == evidence.ReasonLate || !hasStream ||
 			slices.ContainsFunc(streams.relays, func(relay *RelayConn) bool { return !q.hasRequested(index, relay) })
 		if hasStream && !paths.isSuspected {
+			sites.firstRoundCount++
 			sites.firstRoundEndsAt = max(sites.firstRoundEndsAt, q.startedAt+MinFirstRound)
 		}
 		if hasStream && !paths.isPending && !paths.hasTimedOut {

@@ -80,7 +80,7 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 	if q.repliedCount > previousCount {
 		q.nextReplyDueAt = now + source.roundInterval + gather.RetransmissionGrace
 	}
-	if (q.unreportedCount == 0 || q.gather != nil) && !q.isReceivingBacklog(now) {
+	if (q.unreportedCount == 0 || q.gather != nil || q.hasOnlyStragglers(now)) && !q.isReceivingBacklog(now) {
 		q.Notify()
 	}
 	return err

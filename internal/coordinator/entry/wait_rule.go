@@ -6,11 +6,55 @@ import (
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // MinFirstRound is how long a query waits for a site that has only just become late. The most distant
 // regions take that long anyway, and on a fast network it keeps scheduling noise from omitting sites.
 const MinFirstRound = 125 * time.Millisecond
+
+// In a large network nearly every query has a straggler: a site whose reply needs a retransmission. From
+// minStragglerWait on, a query that they cannot change closes without up to one for every sitesPerStraggler sites.
+// See journal/stragglers.md.
+const (
+	minStragglerWait  = 100 * time.Millisecond
+	sitesPerStraggler = 80
+	// minStragglerCoverage is the evidence coverage that must remain.
+	minStragglerCoverage = 0.95
+)
+
+// hasOnlyStragglers reports whether the few sites without a status have a tight bound, and a relay that responds.
+func (q *Query) hasOnlyStragglers(now time.Duration) bool {
+	if now < q.startedAt+minStragglerWait || sitesPerStraggler*q.unreportedCount > len(q.sites) {
+		return false
+	}
+	hasResponded := func(p path) bool { return q.requests[p.planIndex].scatterID != 0 }
+	for index := range q.sites {
+		site := &q.sites[index]
+		if site.isReported || len(q.routes.paths[index]) == 0 {
+			continue
+		}
+		if site.boundKind != wire.ItemBound || !slices.ContainsFunc(q.routes.paths[index], hasResponded) {
+			return false
+		}
+	}
+	return true
+}
+
+// closeWithoutStragglers returns the closed_by of an answer that need not wait for the end of the first round, or "".
+func (q *Query) closeWithoutStragglers(sites *survey, now time.Duration) string {
+	if sitesPerStraggler*sites.firstRoundCount > len(q.sites) || !q.hasOnlyStragglers(now) {
+		return ""
+	}
+	decision, closedBy := q.gather.TryClose(false)
+	if closedBy == "" || decision.ShedCouldChangeResult || decision.MissingCouldChangeTop {
+		return ""
+	}
+	if decision.EvidenceCoverage < minStragglerCoverage || !decision.HasFigures() && closedBy != gather.ClosedByComplete {
+		return ""
+	}
+	return closedBy
+}
 
 // getOverdueTime returns when the planned relays should have reported the sites that still lack a status.
 func (q *Query) getOverdueTime() (overdueAt time.Duration) {
@@ -33,8 +77,11 @@ func (q *Query) isReceivingBacklog(now time.Duration) bool {
 
 func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
 	deadline, nextCheckAt := q.getDeadline(), now+2*gather.RetransmissionGrace
-	if now < min(sites.firstRoundEndsAt, deadline) {
-		return Progress{WakeAt: min(sites.firstRoundEndsAt, nextCheckAt)}
+	if firstRoundEndsAt := max(sites.firstRoundEndsAt, q.getOverdueTime()); now < min(firstRoundEndsAt, deadline) {
+		if closedBy := q.closeWithoutStragglers(&sites, now); closedBy != "" {
+			return Progress{ClosedBy: closedBy}
+		}
+		return Progress{WakeAt: min(firstRoundEndsAt, nextCheckAt)}
 	}
 	decision, closedBy := q.gather.TryClose(now >= deadline)
 	lacksBound := false

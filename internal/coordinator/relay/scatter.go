@@ -220,14 +220,16 @@ func (m *Machine) respond(s *scatter, now time.Duration) {
 }
 
 // appendStatuses adds the changed statuses to s.items, and the bound of each site that has a status but no packet.
+// Once most sites have replied it adds the bounds of the others, with which the entry can close without them.
 func (m *Machine) appendStatuses(s *scatter) {
+	hasOnlyStragglers := s.tokens.IsComplete() && 2*s.awaitedCount < len(s.states)
 	for position := range s.states {
 		state := &s.states[position]
 		if state.status != state.reportedStatus {
 			s.items, state.reportedStatus = wire.AppendItem(s.items, position, state.status, nil), state.status
 		}
 		canImprove := state.reportedBound == wire.ItemNone || state.reportedBound == wire.ItemCoarseBound && s.tokens.IsComplete()
-		if canImprove && (state.status != wire.ItemNone || s.mode == wire.ModeBounds) {
+		if canImprove && (state.status != wire.ItemNone || s.mode == wire.ModeBounds || hasOnlyStragglers) {
 			state.reportedBound = cmp.Or(m.appendBound(s, position, &s.targets[position]), state.reportedBound)
 		}
 	}
