@@ -25,6 +25,15 @@ func (q Query) GetListID() uint8 { return q.listID }
 // IsNamed reports whether the query is in ScopeNamed.
 func (q Query) IsNamed() bool { return q.listID != 0 || q.refinement != 0 }
 
+// IsRefined reports whether the query has "after" or "ecog".
+func (q Query) IsRefined() bool { return q.refinement != 0 }
+
+// WithoutRefinement returns the query without its "after" or "ecog".
+func (q Query) WithoutRefinement() Query {
+	q.refinement = 0
+	return q
+}
+
 // HasTwoBiomarkers reports whether the query has two different criteria.
 func (q Query) HasTwoBiomarkers() bool { return q.criteria[1] != 0 }
 

@@ -67,7 +67,7 @@ func (k *exclusionKeeper) resolveGroup(r *releaseCursor) {
 func (v *Version) hashPatientRows(query cohort.Query) map[uint32]uint64 {
 	matched := v.index.Match(nil, query)
 	d := v.findDecision(matched, nil)
-	if cohort.CountPatients(d.appendReleased(nil, matched)) < v.getFloor(query) {
+	if d.isAbstention {
 		return nil
 	}
 	hashes, omitted := map[uint32]uint64{}, d.appendOmitted(nil, matched)

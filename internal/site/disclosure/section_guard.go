@@ -11,7 +11,7 @@ import (
 type sectionProposal struct {
 	parentProfile
 	exclusions cohort.Exclusions
-	// splitKey is equal for the profiles with the same rows, cancer type and floor, and so with the same blocks.
+	// splitKey is equal for the profiles with the same rows and cancer type, and so with the same blocks.
 	// Only the first of them needs the fields below. It is 0 for a profile that cannot have blocks.
 	splitKey uint64
 	// blocks follows splitter.listBlocks, and remainder is the release without all of them.
@@ -44,12 +44,12 @@ func (w *sectionWorker) appendProposals(proposals []sectionProposal, r *releaseC
 		if !r.isComplete() {
 			w.omittedPatients = r.appendOmitted(w.omittedPatients, r.enumerator.GetRows(r.matched))
 		}
-		counted = r.enumerator.CountExclusions(r.matched, v.getFloor(r.matched.Query), w.omittedPatients)
+		counted = r.enumerator.CountExclusions(r.matched, v.stored.Policy.Floor, w.omittedPatients)
 	}
 	for typeIndex, cancerType := range r.group.CancerTypeIndexes {
 		proposal := sectionProposal{parentProfile: parentProfile{r.matched.Query, cancerType}, exclusions: w.keeper.selectExclusions(r, typeIndex, counted)}
 		if v.mayHaveBlocks(proposal.parentProfile, patientCount) {
-			proposal.splitKey = cohort.MixBits(r.matched.CourseHash + uint64(cancerType) + uint64(v.getFloor(proposal.query))<<16)
+			proposal.splitKey = cohort.MixBits(r.matched.CourseHash + uint64(cancerType))
 			w.proposeBlocks(&proposal, r)
 		}
 		if proposal.exclusions.Excluded != 0 || proposal.splitKey != 0 {
@@ -106,7 +106,7 @@ func (p *sectionProposal) getLayout() *blockLayout {
 func (g *guard) decideSections(previous *Version) recordTable {
 	v := g.version
 	var layouts recordBuilder // keyed by sectionProposal.splitKey
-	for proposals := range collectFromReleases(v, cohort.ScopeAll, func() releaseVisitor[sectionProposal] {
+	for proposals := range collectFromReleases(v, cohort.ScopeClasses|cohort.ScopeRegimens, func() releaseVisitor[sectionProposal] {
 		return (&sectionWorker{splitter: v.newSplitter(), keeper: newExclusionKeeper(v, previous)}).appendProposals
 	}) {
 		for index := range proposals {
@@ -174,7 +174,7 @@ func (g *guard) mergeBlock(proposal *sectionProposal, index int) {
 }
 
 func (g *guard) canTrim(proposal *sectionProposal, index int) bool {
-	return proposal.blocks[index].patientCount-minDistance >= g.version.getBlockFloor(proposal.query)
+	return proposal.blocks[index].patientCount-minDistance >= g.version.getBlockFloor()
 }
 
 // trimBlock returns a copy of proposal in which the block at index has given minDistance

@@ -74,10 +74,11 @@ func (v *Version) addSections(packet *evidence.Packet, l *lookup, scratch *Scrat
 			scratch.parts = append(scratch.parts, Part{Kind: PartEarlier, ID: earlier.ReleaseID, PatientCount: earlier.PatientCount})
 		}
 	}
-	record, _ := v.stored.Sections.findRecord(hashSectionKey(l.query, l.cancerType))
+	// A refined profile has the exclusions of its parent, which disclose nothing further.
+	record, _ := v.stored.Sections.findRecord(hashSectionKey(l.query.WithoutRefinement(), l.cancerType))
 	exclusions := parseSections(record, &scratch.layout)
 	packet.Excluded, packet.MostlyAltered = exclusions.Excluded, exclusions.MostlyAltered
-	if len(scratch.layout.blocks) > 0 {
+	if len(scratch.layout.blocks) > 0 && !l.query.IsRefined() {
 		v.addBlocks(packet, l.query, scratch)
 	}
 }

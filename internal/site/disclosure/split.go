@@ -35,17 +35,18 @@ func (v *Version) newSplitter() *splitter {
 	return &splitter{version: v, blockEnds: make([]int, len(v.stored.Table.CancerTypes))}
 }
 
-func (v *Version) getBlockFloor(query cohort.Query) int {
-	return max(evidence.MinBlockPatientCount, v.getFloor(query))
+func (v *Version) getBlockFloor() int {
+	return max(evidence.MinBlockPatientCount, v.stored.Policy.Floor)
 }
 
-// mayHaveBlocks reports whether a release of patientCount patients can be divided. A profile with two biomarkers and
-// a named dimension has no blocks: those are rarely asked for, and took a third of an import (journal/refined-profiles.md).
+// mayHaveBlocks reports whether a release of patientCount patients can be divided. Blocks for refined profiles, and for
+// two biomarkers at regimen level, would double the time of an import (journal/refined-profiles.md).
 func (v *Version) mayHaveBlocks(parent parentProfile, patientCount int) bool {
-	if parent.query.IsNamed() && parent.query.HasTwoBiomarkers() {
+	isRegimenPair := parent.query.GetListID() != 0 && parent.query.HasTwoBiomarkers()
+	if isRegimenPair || parent.query.IsRefined() {
 		return false
 	}
-	return patientCount >= v.getBlockFloor(parent.query) && v.index.HasChildTypes(parent.cancerType)
+	return patientCount >= v.getBlockFloor() && v.index.HasChildTypes(parent.cancerType)
 }
 
 // parentProfile is a profile whose release is divided. query can have another cancer type with the same rows.
@@ -58,7 +59,7 @@ type parentProfile struct {
 // Each holds every released row of its patients, so the blocks and the remainder have no patient in common.
 func (s *splitter) listBlocks(matched []cohort.Row, d *decision, parent parentProfile) []blockRows {
 	s.groupRows(matched, parent.cancerType)
-	codes, floor, blockCount := s.version.stored.Table.CancerTypes, s.version.getBlockFloor(parent.query), 0
+	codes, floor, blockCount := s.version.stored.Table.CancerTypes, s.version.getBlockFloor(), 0
 	for index := range s.blocks {
 		block := &s.blocks[index]
 		if len(block.rows) < floor || !s.canBeBlock(block.cancerType, parent.cancerType) {

@@ -148,9 +148,13 @@ func newVersionCounter(exports []*oracle.Cases, version *disclosure.Version, flo
 
 func (v *versionCounter) getLatest() *oracle.Cases { return v.exports[len(v.exports)-1] }
 
-// addExclusions returns the exclusions of query in this and the earlier versions.
+// addExclusions returns the exclusions of query in this and the earlier versions. A refined profile has those of its parent.
 func (v *versionCounter) addExclusions(query profile.Profile, omitted []string) []oracle.Exclusions {
 	key := query.Key()
+	if query.After != "" || query.ECOG != "" {
+		query.After, query.ECOG = "", ""
+		omitted = v.membership.ListOmitted(query)
+	}
 	v.exclusions[key] = append(v.exclusions[key], v.getLatest().CountExclusions(query, omitted, v.floor))
 	return v.exclusions[key]
 }

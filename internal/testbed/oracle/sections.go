@@ -23,7 +23,7 @@ func (c *Cases) CountExclusions(query profile.Profile, omittedPatientIDs []strin
 		}
 	}
 	for index, therapy := range therapies {
-		if excluded[index].GetCardinality() < uint64(GetFloor(query, floor)) {
+		if excluded[index].GetCardinality() < uint64(floor) {
 			continue
 		}
 		exclusions.Excluded = append(exclusions.Excluded, index)
