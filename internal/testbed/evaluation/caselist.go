@@ -65,6 +65,8 @@ type rowSeries struct {
 	slope float64
 	// isOfSelections marks the views of the target's therapy that have a selection, with or without a row.
 	isOfSelections bool
+	// therapy is that of the exposure, if isOfSelections is set.
+	therapy int
 }
 
 func (s *rowSeries) addView(view answerView, hasTarget bool) {
@@ -97,25 +99,25 @@ func collectRowSeries(n *policyNetwork, t *target, outages [][]int, isImport boo
 			continue
 		}
 		complete, estimates := slices.Clone(inputs.Sites), fit.Estimates
-		prior.add(estimates[t.therapy].Rate)
-		addSuccess(&inputs.Sites[t.site].Packet, t.therapy, n.findOwnBlock(t, e.profile))
+		prior.add(estimates[e.therapy].Rate)
+		addSuccess(&inputs.Sites[t.site].Packet, e.therapy, n.findOwnBlock(t, e.profile))
 		byTherapy := make([]rowSeries, len(estimates))
 		for therapy, raised := range poolTherapies(inputs) {
 			byTherapy[therapy] = rowSeries{courseMask: e.courseMask, slope: raised.Rate - estimates[therapy].Rate}
 		}
-		selections := rowSeries{courseMask: e.courseMask, slope: byTherapy[t.therapy].slope, isOfSelections: true}
+		selections := rowSeries{courseMask: e.courseMask, slope: byTherapy[e.therapy].slope, isOfSelections: true, therapy: e.therapy}
 		// addAnswer returns false if inputs have no new row of the target's therapy.
 		addAnswer := func(hasTarget bool) bool {
 			keys := pooling.ComputeOffsetKeys(evidence.ListPackets(inputs.Sites), len(byTherapy))
-			if !isNewRow(rowKey{t.therapy, keys[t.therapy], inputs.PatientBlock}) {
+			if !isNewRow(rowKey{e.therapy, keys[e.therapy], inputs.PatientBlock}) {
 				return false
 			}
 			for therapy, view := range listAnswerViews(inputs) {
-				if therapy == t.therapy && view.selection != nil {
+				if therapy == e.therapy && view.selection != nil {
 					selections.addView(view, hasTarget)
 				}
 				hasSiteCourses := view.isShown && countCourses(&e.packet, therapy) > 0
-				if hasSiteCourses && (therapy == t.therapy || isNewRow(rowKey{therapy, keys[therapy], inputs.PatientBlock})) {
+				if hasSiteCourses && (therapy == e.therapy || isNewRow(rowKey{therapy, keys[therapy], inputs.PatientBlock})) {
 					byTherapy[therapy].addView(view, hasTarget)
 				}
 			}
@@ -157,7 +159,7 @@ func (n *policyNetwork) listQueries(t *target) (queries []exposure) {
 			continue
 		}
 		queries = append(queries, e)
-		if findBlock(&e.packet, n.findOwnBlock(t, e.profile), t.therapy) >= 0 {
+		if findBlock(&e.packet, n.findOwnBlock(t, e.profile), e.therapy) >= 0 {
 			e.profile.ContextCancerType = t.course.CancerType
 			queries = append(queries, e)
 		}
@@ -196,10 +198,10 @@ func addSuccess(packet *evidence.Packet, therapy int, ownBlock string) {
 	}
 }
 
-// newLikelihood returns the log likelihood of a shift in s. therapy is the target's.
-func (rule figureRule) newLikelihood(s *rowSeries, therapy int) func(shift float64) float64 {
+// newLikelihood returns the log likelihood of a shift in s.
+func (rule figureRule) newLikelihood(s *rowSeries) func(shift float64) float64 {
 	if s.isOfSelections {
-		return newSelectionLikelihood(s, therapy)
+		return newSelectionLikelihood(s, s.therapy)
 	}
 	observeAll := func(views []answerView) (observations []observation) {
 		for index := range views {
@@ -223,7 +225,7 @@ func computeOutcomeLogRatio(t *target, series []rowSeries, priorRate float64, ru
 		if logLikelihoods[s.courseMask] == nil {
 			logLikelihoods[s.courseMask] = make([]float64, bits.OnesCount(s.courseMask)+1)
 		}
-		computeLikelihood, trueCount := rule.newLikelihood(&s, t.therapy), bits.OnesCount(s.courseMask&t.successMask)
+		computeLikelihood, trueCount := rule.newLikelihood(&s), bits.OnesCount(s.courseMask&t.successMask)
 		for count := range logLikelihoods[s.courseMask] {
 			logLikelihoods[s.courseMask][count] += computeLikelihood(float64(count-trueCount) * s.slope)
 		}

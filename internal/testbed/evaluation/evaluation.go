@@ -19,11 +19,13 @@ const (
 	StudyClosing     = "closing"
 	StudyConfounding = "confounding"
 	StudyPrivacy     = "privacy"
-	StudyNoise       = "noise"
+	// StudyNamedPrivacy is StudyPrivacy with an observer who also asks by regimen, and with "after" and "ecog".
+	StudyNamedPrivacy = "privacy-regimens"
+	StudyNoise        = "noise"
 )
 
 // Studies lists every study.
-var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy, StudyNoise}
+var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy, StudyNamedPrivacy, StudyNoise}
 
 // DefaultStudies omits the privacy and noise studies, which hold the whole network's evidence in memory.
 var DefaultStudies = []string{StudyCalibration, StudyClosing, StudyConfounding}
@@ -96,8 +98,8 @@ func Run(options Options) (*Report, error) {
 			err = runClosingStudy(m, &options, report)
 		case StudyConfounding:
 			err = runConfoundingStudy(m, &options, report)
-		case StudyPrivacy:
-			err = runPrivacyStudy(&options, report)
+		case StudyPrivacy, StudyNamedPrivacy:
+			err = runPrivacyStudy(&options, study == StudyNamedPrivacy, report)
 		case StudyNoise:
 			err = runNoiseStudy(&options, report)
 		}

@@ -17,9 +17,8 @@ func countCourses(packet *evidence.Packet, therapy int) int32 {
 func runUnanimousPackets(targets []target, report *Report) {
 	var unanimous average
 	for index := range targets {
-		therapy := targets[index].therapy
 		unanimous.addEvent(slices.ContainsFunc(targets[index].exposures, func(e exposure) bool {
-			return min(e.packet.Responders[therapy], e.packet.NonResponders[therapy]) == 0
+			return min(e.packet.Responders[e.therapy], e.packet.NonResponders[e.therapy]) == 0
 		}))
 	}
 	report.addTable("Outcomes read from one exact packet, because all courses of the therapy had the same one", "targets").addRow(unanimous.formatPercent(1))
@@ -32,7 +31,7 @@ func runPacketInference(networks []*policyNetwork, targets []target, report *Rep
 		var fromOne, fromAll average
 		for index := range targets {
 			t := &targets[index]
-			therapy, sign := t.therapy, int32(-1)
+			sign := int32(-1)
 			if t.isSuccess() {
 				sign = 1
 			}
@@ -42,8 +41,8 @@ func runPacketInference(networks []*policyNetwork, targets []target, report *Rep
 			for _, e := range t.exposures {
 				if packet, isReleased := n.versions[t.site].Release(e.profile); isReleased && !isSeen[packet.ReleaseID] {
 					isSeen[packet.ReleaseID] = true
-					others := e.packet.Responders[therapy] - e.packet.NonResponders[therapy] - sign
-					residuals = append(residuals, packet.Responders[therapy]-packet.NonResponders[therapy]-others)
+					others := e.packet.Responders[e.therapy] - e.packet.NonResponders[e.therapy] - sign
+					residuals = append(residuals, packet.Responders[e.therapy]-packet.NonResponders[e.therapy]-others)
 					sum += residuals[len(residuals)-1]
 				}
 			}
@@ -67,8 +66,8 @@ func describeUnrounded(estimate *posterior.Estimate) document.Figures {
 // It sums the shifts of the shown rate and interval over the pairs of answers whose patient
 // counts differ by exactly 1. A positive sum suggests a response.
 func attackAnswers(n *policyNetwork, t *target, isUnrounded bool) float64 {
-	getFigures := func(inputs *answer.Inputs) (document.Figures, bool) {
-		view := listAnswerViews(inputs)[t.therapy]
+	getFigures := func(inputs *answer.Inputs, therapy int) (document.Figures, bool) {
+		view := listAnswerViews(inputs)[therapy]
 		if view.isShown && isUnrounded {
 			return describeUnrounded(&view.estimate), true
 		}
@@ -77,9 +76,9 @@ func attackAnswers(n *policyNetwork, t *target, isUnrounded bool) float64 {
 	var shift float64
 	for _, e := range t.exposures {
 		inputs := n.askSites(e.profile)
-		with, isRankedWith := getFigures(inputs)
+		with, isRankedWith := getFigures(inputs, e.therapy)
 		setOffline(&inputs.Sites[t.site])
-		without, isRankedWithout := getFigures(inputs)
+		without, isRankedWithout := getFigures(inputs, e.therapy)
 		if isRankedWith && isRankedWithout && with.PatientCount-without.PatientCount == 1 {
 			shift += (with.ResponseRate - without.ResponseRate) + (with.Lower - without.Lower) + (with.Upper - without.Upper)
 		}

@@ -22,10 +22,12 @@ type policyNetwork struct {
 	name       string
 	definition *definition.Definition
 	versions   []*disclosure.Version
+	// hasNamedDimensions is that of caseList.
+	hasNamedDimensions bool
 }
 
 func (n *policyNetwork) askSites(p profile.Profile) *answer.Inputs {
-	inputs := &answer.Inputs{Profile: p, Therapies: n.definition.Therapies, Sites: make([]evidence.SiteResult, len(n.versions))}
+	inputs := &answer.Inputs{Profile: p, Therapies: n.definition.ListRows(p), Sites: make([]evidence.SiteResult, len(n.versions))}
 	inputs.IsSingleStratum, inputs.PatientBlock = n.definition.Vocabulary.IsSingleStratum(p), n.definition.Vocabulary.FindPatientBlock(p)
 	for index, version := range n.versions {
 		inputs.Sites[index].Reply = askVersion(version, p)
@@ -39,7 +41,7 @@ func newBuildInput(definition *definition.Definition, seed uint64, site int, cou
 
 // buildPolicyNetwork imports every site with the given noise variance.
 func buildPolicyNetwork(network *synth.Network, seed uint64, variance int32) (*policyNetwork, error) {
-	n := &policyNetwork{"exact counts", definition.DefaultDefinition(), make([]*disclosure.Version, len(network.Sites))}
+	n := &policyNetwork{"exact counts", definition.DefaultDefinition(), make([]*disclosure.Version, len(network.Sites)), false}
 	if variance > 0 {
 		n.name = fmt.Sprintf("noise of variance %d", variance)
 	}
@@ -71,6 +73,7 @@ func (n *policyNetwork) drawTargets(network *synth.Network, options *Options, is
 		if err != nil {
 			return err
 		}
+		cases.hasNamedDimensions = n.hasNamedDimensions
 		for endpoint := range profile.EndpointCount {
 			targetsBySite[site] = append(targetsBySite[site], cases.drawTargets(endpoint, targetCounts[site], options.Seed)...)
 		}
@@ -92,7 +95,7 @@ func (n *policyNetwork) readCaseList(hospital *synth.Site, site int, seed uint64
 	return newCaseList(n.definition, site, input.Courses, refreshed, input.Previous), nil
 }
 
-func runPrivacyStudy(options *Options, report *Report) error {
+func runPrivacyStudy(options *Options, hasNamedDimensions bool, report *Report) error {
 	network, err := options.newNetwork(options.SiteCount)
 	if err != nil {
 		return err
@@ -101,6 +104,7 @@ func runPrivacyStudy(options *Options, report *Report) error {
 	if err != nil {
 		return err
 	}
+	exact.hasNamedDimensions = hasNamedDimensions
 	existing, existingErr := exact.drawTargets(network, options, false)
 	added, addedErr := exact.drawTargets(network, options, true)
 	if err := errors.Join(existingErr, addedErr); err != nil {

@@ -54,3 +54,19 @@ func TestKnownIssueLeadingSetIsolatesOutcomes(t *testing.T) {
 	_, wholeAnswer := scoreOutageAtSixtySites()
 	require.KnownIssue(t, wholeAnswer.isolated.computePercent() > outageComparison.maxIsolatedPercent, false, true)
 }
+
+// Rows of regimens and refined profiles are smaller, and give an observer more answers that hold one patient.
+func TestKnownIssueRegimenAnswersIsolateOutcomes(t *testing.T) {
+	options := &Options{Seed: 1, TrialCount: 50, SiteCount: 14, MaxCaseCount: 1000}
+	network := require.Value(options.newNetwork(options.SiteCount))
+	exact := require.Value(buildPolicyNetwork(network, options.Seed, 0))
+	exact.hasNamedDimensions = true
+	targets := slices.DeleteFunc(require.Value(exact.drawTargets(network, options, false)), func(t target) bool {
+		return profile.Endpoints[t.endpoint] != profile.EndpointResponse
+	})
+	scores := scoreComparison(exact, &outageComparison, targets, []figureRule{ratesRule, defaultRule}, options.Seed)
+	if scores[0].isolated.computePercent() > outageComparison.maxIsolatedPercent {
+		t.Errorf("the rates isolate %s, expected at most %v%%", scores[0].formatCell(), outageComparison.maxIsolatedPercent)
+	}
+	require.KnownIssue(t, scores[1].isolated.computePercent() > outageComparison.maxIsolatedPercent, false, true)
+}

@@ -9,6 +9,7 @@ import (
 
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
@@ -32,6 +33,8 @@ func (t *target) isSuccess() bool { return t.course.Outcomes[t.endpoint] == coho
 // exposure is a profile whose packet counts the target's course.
 type exposure struct {
 	profile profile.Profile
+	// therapy is the index of the row that counts the target.
+	therapy int
 	// packet is the one with exact counts.
 	packet evidence.Packet
 	// earlier is the site's reply before the import that added the target.
@@ -46,6 +49,8 @@ type caseList struct {
 	definition *definition.Definition
 	site       int
 	courses    []cohort.Course
+	// hasNamedDimensions is set if the observer also asks by regimen, and with "after" and "ecog".
+	hasNamedDimensions bool
 	// therapyMasks follows courses.
 	therapyMasks     []uint64
 	indexesByPatient map[string][]int
@@ -123,7 +128,7 @@ func (c *caseList) listProfiles(t *target) (profiles []profile.Profile) {
 		for _, biomarkers := range selections {
 			for _, stage := range slices.Compact([]string{t.course.Stage, ""}) {
 				for _, line := range slices.Compact([]int{t.course.Line, 0}) {
-					profiles = append(profiles, profile.Profile{
+					profiles = c.appendVariants(profiles, &t.course, profile.Profile{
 						CancerType: cancerType, Biomarkers: biomarkers, Stage: stage, Line: line, Endpoint: profile.Endpoints[t.endpoint],
 					})
 				}
@@ -133,13 +138,64 @@ func (c *caseList) listProfiles(t *target) (profiles []profile.Profile) {
 	return profiles
 }
 
+// listAfterValues returns the sorted values of "after" that course meets.
+func listAfterValues(course *cohort.Course) (values []string) {
+	for _, name := range course.EarlierDrugs {
+		for _, given := range drug.ListTherapyDrugs(name) {
+			values = given.AppendAfterValues(values)
+		}
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
+}
+
+// appendVariants appends p, and with hasNamedDimensions each level and refinement of it that course meets.
+func (c *caseList) appendVariants(profiles []profile.Profile, course *cohort.Course, p profile.Profile) []profile.Profile {
+	if !c.hasNamedDimensions {
+		return append(profiles, p)
+	}
+	refinements := [][2]string{{}}
+	if course.ECOG != "" {
+		refinements = append(refinements, [2]string{"", course.ECOG})
+	}
+	for _, value := range listAfterValues(course) {
+		refinements = append(refinements, [2]string{value, ""})
+	}
+	for _, refinement := range refinements {
+		p.After, p.ECOG = refinement[0], refinement[1]
+		for _, p.TherapyLevel = range []string{"", profile.LevelRegimen} {
+			if p.CheckExclusions() == nil {
+				profiles = append(profiles, p)
+			}
+		}
+	}
+	return profiles
+}
+
+// findRow returns the index of the row of p that counts the course of t.
+func (c *caseList) findRow(t *target, p *profile.Profile) int {
+	if p.IsRegimenLevel() {
+		return cohort.FindRegimenRow(c.definition.FindRegimenList(p.CancerType), t.course.Regimen)
+	}
+	return t.therapy
+}
+
+// countsFor reports whether the course at index has the therapy of e.
+func (c *caseList) countsFor(index int, e *exposure) bool {
+	if e.profile.IsRegimenLevel() {
+		return cohort.FindRegimenRow(c.definition.FindRegimenList(e.profile.CancerType), c.courses[index].Regimen) == e.therapy
+	}
+	return c.therapyMasks[index]>>e.therapy&1 != 0
+}
+
 // setExposures sets the exposures of t, smallest packet first, up to a requester's daily limit.
 func (c *caseList) setExposures(t *target, courseIndex int) {
 	var candidates []exposure
 	var scratch disclosure.Scratch
 	for _, p := range c.listProfiles(t) {
-		if reply := c.version.ComputeReply(p, &scratch); reply.State == evidence.Included && countCourses(&reply.Packet, t.therapy) > 0 {
-			candidates = append(candidates, exposure{profile: p, packet: evidence.Packet{PatientCount: reply.Packet.PatientCount}})
+		reply, therapy := c.version.ComputeReply(p, &scratch), c.findRow(t, &p)
+		if reply.State == evidence.Included && countCourses(&reply.Packet, therapy) > 0 {
+			candidates = append(candidates, exposure{profile: p, therapy: therapy, packet: evidence.Packet{PatientCount: reply.Packet.PatientCount}})
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b exposure) int { return cmp.Compare(a.packet.PatientCount, b.packet.PatientCount) })
@@ -149,12 +205,12 @@ func (c *caseList) setExposures(t *target, courseIndex int) {
 		if len(t.exposures) == quota.DefaultProfilesPerDay {
 			break
 		}
-		if len(targetMembership.ListIncluded(e.profile)) == 0 || c.findCountedCourse(t, t.course.PatientID, &e.profile) != courseIndex {
+		if len(targetMembership.ListIncluded(e.profile)) == 0 || c.findCountedCourse(t.course.PatientID, &e) != courseIndex {
 			continue
 		}
-		added := c.listCountedCourses(t, c.membership, &e.profile)
+		added := c.listCountedCourses(c.membership, &e)
 		if e.packet, _ = c.version.Release(e.profile); c.earlier != nil {
-			earlierCourses := c.listCountedCourses(t, c.earlierMembership, &e.profile)
+			earlierCourses := c.listCountedCourses(c.earlierMembership, &e)
 			added = slices.DeleteFunc(added, func(index int) bool {
 				_, isEarlier := slices.BinarySearch(earlierCourses, index)
 				return isEarlier
@@ -196,10 +252,10 @@ func (c *caseList) setCourseMasks(t *target, courseIndex int, addedCourses [][]i
 	}
 }
 
-// listCountedCourses returns the sorted indexes of the courses of the target's therapy in the packet for p.
-func (c *caseList) listCountedCourses(t *target, membership *disclosure.Membership, p *profile.Profile) (indexes []int) {
-	for _, patientID := range membership.ListIncluded(*p) {
-		if index := c.findCountedCourse(t, patientID, p); index >= 0 {
+// listCountedCourses returns the sorted indexes of the courses of the therapy of e in its packet.
+func (c *caseList) listCountedCourses(membership *disclosure.Membership, e *exposure) (indexes []int) {
+	for _, patientID := range membership.ListIncluded(e.profile) {
+		if index := c.findCountedCourse(patientID, e); index >= 0 {
 			indexes = append(indexes, index)
 		}
 	}
@@ -207,12 +263,13 @@ func (c *caseList) listCountedCourses(t *target, membership *disclosure.Membersh
 	return indexes
 }
 
-// findCountedCourse returns the index of the patient's course that p counts for the target's therapy, or -1.
-func (c *caseList) findCountedCourse(t *target, patientID string, p *profile.Profile) int {
-	therapy, counted := c.definition.Therapies[t.therapy], -1
+// findCountedCourse returns the index of the patient's course that e counts for its therapy, or -1.
+func (c *caseList) findCountedCourse(patientID string, e *exposure) int {
+	p, therapy, counted := &e.profile, c.definition.ListRows(e.profile)[e.therapy], -1
 	for _, index := range c.indexesByPatient[patientID] {
 		course := &c.courses[index]
-		isMatch := c.therapyMasks[index]>>t.therapy&1 != 0 && course.Outcomes[t.endpoint] != cohort.OutcomeUnknown &&
+		meetsRefinement := cmp.Or(p.ECOG, course.ECOG) == course.ECOG && (p.After == "" || slices.Contains(listAfterValues(course), p.After))
+		isMatch := meetsRefinement && c.countsFor(index, e) && course.Outcomes[p.Endpoint.Index()] != cohort.OutcomeUnknown &&
 			(p.CancerType == "" || slices.Contains(c.definition.Vocabulary.Lineage(course.CancerType), p.CancerType)) &&
 			cmp.Or(p.Stage, course.Stage) == course.Stage && cmp.Or(p.Line, course.Line) == course.Line &&
 			(slices.ContainsFunc(p.Biomarkers, therapy.IsTargetNamedBy) ||
