@@ -163,3 +163,20 @@ func measureReplies(b *testing.B, version *Version, profiles []profile.Profile) 
 	b.ReportMetric(partCount/packetCount, "parts/packet")
 	b.ReportMetric(points, "points")
 }
+
+// BenchmarkNamedDimensions is BenchmarkSections for traffic that also asks by regimen, and with "after" and "ecog".
+func BenchmarkNamedDimensions(b *testing.B) {
+	for _, patientCount := range []int{2_000, 20_000, 200_000} {
+		b.Run(fmt.Sprintf("patients=%d", patientCount), func(b *testing.B) {
+			version := buildVersion(b, nil, generateExport(b, patientCount, 0))
+			for _, shares := range []synth.NamedShares{{}, {Regimen: 1}, {Regimen: 1, After: 1}, {Regimen: 0.5, After: 0.3, ECOG: 0.1}} {
+				traffic, profiles := synth.NewTraffic(1), make([]profile.Profile, 60_000)
+				traffic.NamedShares = shares
+				for index := range profiles {
+					profiles[index] = traffic.DrawQuery().Profile
+				}
+				b.Run(fmt.Sprintf("%+v", shares), func(b *testing.B) { measureReplies(b, version, profiles) })
+			}
+		})
+	}
+}

@@ -28,7 +28,7 @@ type guard struct {
 	// splitter and previousSplitter are those of version and previousVersion.
 	splitter, previousSplitter *splitter
 	// previous holds the exceptions of the previous or the reverted generation, if it had the same floor.
-	previous recordTable
+	previous recordBuilder
 	// isPruned is set if the history lacks the unsent releases of the previous generation.
 	isPruned             bool
 	exceptions, sections recordBuilder
@@ -59,7 +59,7 @@ func newGuard(next *Version, input *BuildInput, earlier *history) *guard {
 		g.previousSplitter = input.Previous.newSplitter()
 	}
 	if previous := cmp.Or(input.Reverted, input.Previous); previous != nil && previous.stored.Policy.Floor == next.stored.Policy.Floor {
-		g.previous = previous.stored.Exceptions
+		g.previous = *previous.stored.Exceptions.newBuilder()
 	}
 	return g
 }
@@ -163,7 +163,7 @@ type previousDecision struct {
 // held a corrected or removed patient has another hash and finds no exception. The exception must pass isExact.
 // It is safe for concurrent use.
 func (g *guard) findPreviousDecision(matched []cohort.Row, scratch *Scratch) *previousDecision {
-	if len(g.previous.Hashes) == 0 {
+	if g.previous.offsetOf.entryCount == 0 {
 		return nil
 	}
 	previousHash, isUnchanged := uint64(0), true

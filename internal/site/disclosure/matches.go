@@ -173,6 +173,8 @@ type matchWorker struct {
 	scratch      Scratch
 	rows         []cohort.Row
 	batch        *matchBatch
+	// prefetchSum keeps the compiler from removing the loads of the previous exceptions.
+	prefetchSum uint64
 }
 
 func (v *Version) newMatchWorker(g *guard, scope cohort.Scope, broadSingles map[uint64]*match) *matchWorker {
@@ -216,6 +218,9 @@ func (w *matchWorker) runTask(task matchTask) (batches []*matchBatch) {
 }
 
 func (w *matchWorker) addPairMatches(selections []cohort.Selection) {
+	for index := range selections {
+		w.prefetchSum += w.guard.previous.offsetOf.prefetchSlot(selections[index].CourseHash)
+	}
 	for index := range selections {
 		if s := &selections[index]; w.recent.addHash(s.CourseHash) {
 			w.addMatch(s, w.enumerator.GetRows(s))

@@ -1,4 +1,4 @@
-// Package demo shows a clear answer, a failed therapy and a broadened variant on a small synthetic cluster.
+// Package demo shows a clear answer, a failed therapy, a broadened variant and regimens on a small synthetic cluster.
 package demo
 
 import (
@@ -52,6 +52,13 @@ var steps = []step{
 		"A variant that too few patients share, and the closest evidence: a rare EGFR exon 19 deletion", newLungProfile("L747_A755delinsSKG"), false,
 		func(c *consultation.Consultation) bool {
 			return c.Exact.Answer.Status == client.StatusInsufficientEvidence && c.GetClosest().Answer.Status == client.StatusSuggestion
+		},
+	},
+	{
+		"Regimens in patients with the same history: lung adenocarcinoma with EGFR L858R after erlotinib",
+		client.Profile{CancerType: "LUAD", Biomarkers: newLungProfile("L858R").Biomarkers, After: "erlotinib", TherapyLevel: client.LevelRegimen}, false,
+		func(c *consultation.Consultation) bool {
+			return slices.Contains(c.Exact.Answer.LeadingSet, "osimertinib")
 		},
 	},
 }

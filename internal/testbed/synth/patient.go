@@ -209,7 +209,7 @@ func setPlantedPatient(patient *Patient, plantedIndex, courseIndex int) {
 	if planted.isTargeted {
 		course.therapyIndex, course.TrueResponseRate = row.therapy, 5.0/6
 	}
-	course.Therapy, course.Regimen = therapyNames[course.therapyIndex], regimenTable[course.therapyIndex][0].drugs
+	course.Therapy, course.Regimen = therapyNames[course.therapyIndex], listRegimenUses(row.cancerType)[course.therapyIndex][0].drugs
 	// Every endpoint has the same outcome.
 	if patient.LastContactDay, patient.HasDied = meanResponderDuration, !course.isResponse(); patient.HasDied {
 		patient.LastContactDay = meanNonResponderDuration

@@ -94,6 +94,18 @@ var typeRegimens = []struct {
 			{"carboplatin+gemcitabine", 2, 3, 1}, {"carboplatin", 2, 2, 0.6},
 		},
 	}},
+	{"STAD ESCA", map[int][]regimenUse{
+		platinum:    {{"cisplatin+irinotecan", 3, 3, 0.9}, {"carboplatin+paclitaxel", 2, 2, 1}, {"capecitabine+oxaliplatin", 2, 1, 1.2}},
+		antiVEGF:    {{"ramucirumab", 3, 3, 0.5}, {"paclitaxel+ramucirumab", 2, 2, 1.8}},
+		her2Therapy: {{"trastuzumab", 3, 1, 0.5}, {"capecitabine+oxaliplatin+trastuzumab", 3, 1, 1.3}, {"trastuzumab deruxtecan", 2, 5, 1.2}},
+	}},
+	{"GB ASTR ODG", map[int][]regimenUse{
+		antiVEGF: {{"bevacizumab", 4, 5, 0.9}, {"bevacizumab+temozolomide", 4, 1, 1.1}, {"bevacizumab+lomustine", 1, 3, 1.2}},
+		platinum: {{"carboplatin", 1, 1, 1}},
+	}},
+	{"HCC THPA", map[int][]regimenUse{antiVEGF: {{"lenvatinib", 5, 2, 1.6}, {"sorafenib", 4, 2, 0.6}, {"cabozantinib", 0.5, 4, 0.7}}}},
+	{"CCRCC PRCC", map[int][]regimenUse{antiVEGF: {{"sunitinib", 4, 1, 1}, {"pazopanib", 3, 1, 1}, {"cabozantinib", 2, 5, 1.3}}}},
+	{"GIST", map[int][]regimenUse{antiVEGF: {{"sunitinib", 4, 2, 1.1}, {"regorafenib", 1, 3, 0.8}}}},
 	{"SEM", map[int][]regimenUse{platinum: {{"bleomycin+etoposide+cisplatin", 3, 1, 1.1}, {"etoposide+cisplatin", 2, 1, 0.9}}}},
 }
 
