@@ -72,6 +72,28 @@ func TestEveryPartOfAPacketIsChargedOnceAndLoggedEachTime(t *testing.T) {
 	}
 }
 
+func TestRegimenPacketsAreChargedAndLogged(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	cases := "patient_id,cancer_type,biomarkers,stage,line,regimen,outcome\n"
+	for patient := range 10 {
+		cases += fmt.Sprintf("p%d,LUAD,,IV,1,%s,\np%[1]d,LUAD,,IV,2,docetaxel,PR\n", patient, []string{"cisplatin", "pembrolizumab"}[patient%2])
+	}
+	n.importCases(cases)
+	site := n.startSite()
+	for _, fields := range []string{"level=regimen", "after=platinum|level=regimen", "after=cisplatin|level=regimen"} {
+		n.awaitReply(n.startRequest(testRequest{profileKey: "LUAD||||response|" + fields}))
+	}
+	for patientID, expected := range map[string]string{"p0": "release//10/3, release//5/6, replay//5/0", "p1": "release//10/3"} {
+		if actual := n.describeAuditRows(archive.AuditFilter{PatientID: patientID}); actual != expected {
+			t.Errorf("patient %s has the audit rows %q, expected %q", patientID, actual, expected)
+		}
+	}
+	if spent := site.getBudget().Spent; spent != 9 {
+		t.Errorf("spent is %d, expected 9", spent)
+	}
+}
+
 func TestSectionsBeyondTheirShareOfTheBudgetAreLeftOut(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {

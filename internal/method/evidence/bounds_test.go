@@ -116,3 +116,50 @@ func FuzzDecodeBounds(f *testing.F) {
 		}
 	})
 }
+
+func TestNamedBoundsAreNeverTooLow(t *testing.T) {
+	const profileCount = 3000
+	// visitProfiles gives each variant of a profile another patient count, which can exceed that at class level.
+	visitProfiles := func(isNamed bool, visit func(profile.Profile, int)) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for index := range profileCount {
+			p, patientCount := newPairProfile(index)
+			for _, values := range [][3]string{{}, {"regimen"}, {"", "platinum"}, {"regimen", "platinum"}, {"", "taxane"}, {"regimen", "", "2+"}} {
+				p.TherapyLevel, p.After, p.ECOG = values[0], values[1], values[2]
+				if count := patientCount + random.IntN(20); isNamed == (values != [3]string{}) {
+					visit(p, count)
+				}
+			}
+		}
+	}
+	for _, maxKeyCount := range []int{MaxTableKeyCount, profileCount, profileCount / 2, profileCount / 5} {
+		builder := TableBuilder{CatalogKey: testCatalogKey, PriorityGenes: []string{"EGFR", "KRAS"}, MaxKeyCount: maxKeyCount}
+		patientCounts := map[CatalogKey]int{}
+		visitProfiles(false, func(p profile.Profile, _ int) {
+			patientCounts[CatalogKey{Biomarker: p.Biomarkers[0]}], patientCounts[CatalogKey{Biomarker: p.Biomarkers[1]}] = 1000, 1000
+		})
+		built := &Bounds{Coarse: BuildCatalog(patientCounts), Total: 1024}
+		visitProfiles(false, builder.NewVisitor())
+		builder.Finish(built, 7)
+		builder.StartNamedTable(built)
+		visitProfiles(true, builder.NewVisitor())
+		builder.Finish(built, 8)
+		bounds, err := DecodeBounds(built.Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		tokenizer, looseCount := NewTokenizer(testCatalogKey), 0
+		visitProfiles(true, func(p profile.Profile, patientCount int) {
+			bound := int(lookUpBound(bounds, p, slices.Repeat([]Token{tokenizer.ComputeToken([]byte(p.Key()))}, 2)...))
+			if bound < patientCount {
+				t.Fatalf("%v with at most %d keys: got the bound %d for %d patients", p, maxKeyCount, bound, patientCount)
+			}
+			if bound > int(RoundUpToStep(patientCount+20)) {
+				looseCount++
+			}
+		})
+		if maxKeyCount == MaxTableKeyCount && looseCount > profileCount/100 {
+			t.Errorf("%d bounds exceed the largest packet among the variants of their profile", looseCount)
+		}
+	}
+}

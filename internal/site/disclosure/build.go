@@ -275,10 +275,17 @@ func finishVersion(stored *storedVersion, input *BuildInput, previousTable *coho
 	}
 	historyLoad.Wait()
 	g := newGuard(version, input, earlier)
-	stored.Tallies = version.decideReleases(g)
-	stored.Exceptions, g.findException = g.exceptions.buildTable(), stored.Exceptions.findRecord
-	if version.HasSections() && version.noise == nil {
-		stored.Sections = g.decideSections(cmp.Or(input.Reverted, input.Previous))
+	// The class level is complete before any named dimension, so that a first version's packets at that level do not depend on them.
+	for _, scope := range [...]cohort.Scope{cohort.ScopeClasses, cohort.ScopeNamed} {
+		version.decideReleases(g, scope)
+		stored.Exceptions = g.exceptions.buildTable()
+		if version.HasSections() && version.noise == nil {
+			g.decideSections(scope, cmp.Or(input.Reverted, input.Previous))
+		}
+	}
+	stored.Tallies = g.tallies.buildTable()
+	if version.HasSections() {
+		stored.Sections = g.sections.buildTable()
 	}
 	state.retired = g.history.listRetired(g.getMoments)
 	version.loadBuildState = func() (buildState, error) { return state, nil }

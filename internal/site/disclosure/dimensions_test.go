@@ -416,3 +416,16 @@ func TestListChangeKeepsOtherPacketsPaid(t *testing.T) {
 		t.Errorf("got %+v, expected the rows osimertinib and other", packet)
 	}
 }
+
+func TestNamedDimensionsChangeNoOtherReplyOfAFirstVersion(t *testing.T) {
+	t.Parallel()
+	courses := generateExport(t, 500, 0)
+	complete, reduced := buildVersion(t, nil, courses), buildVersion(t, nil, synth.KeepClassLevel(slices.Clone(courses)))
+	var scratch, reducedScratch Scratch
+	for key := range listProfiles(courses) {
+		actual, expected := complete.ComputeReply(parseKey(t, key), &scratch), reduced.ComputeReply(parseKey(t, key), &reducedScratch)
+		if !slices.Equal(evidence.AppendReply(nil, &actual), evidence.AppendReply(nil, &expected)) {
+			t.Fatalf("%s: got %+v, expected %+v", key, actual, expected)
+		}
+	}
+}

@@ -30,12 +30,10 @@ type guard struct {
 	// previous holds the exceptions of the previous or the reverted generation, if it had the same floor.
 	previous recordBuilder
 	// isPruned is set if the history lacks the unsent releases of the previous generation.
-	isPruned             bool
-	exceptions, sections recordBuilder
-	// findException reads exceptions, and then the table that has consumed it.
-	findException func(courseHash uint64) ([]byte, bool)
-	links         linkIndex
-	walkResults   map[[2]uint32]walkResult
+	isPruned                      bool
+	exceptions, tallies, sections recordBuilder
+	links                         linkIndex
+	walkResults                   map[[2]uint32]walkResult
 
 	record                          []byte
 	matched, rows, subset, released []cohort.Row
@@ -54,7 +52,6 @@ func newGuard(next *Version, input *BuildInput, earlier *history) *guard {
 		generation: next.stored.Table.Generation, isPruned: input.IsUnsent != nil,
 		links: newLinkIndex(next.stored.Links, len(next.stored.Table.Pseudonyms)), walkResults: map[[2]uint32]walkResult{},
 	}
-	g.findException = g.exceptions.findRecord
 	if input.Previous != nil {
 		g.previousSplitter = input.Previous.newSplitter()
 	}
@@ -288,7 +285,7 @@ func (g *guard) getMoments(r *release) moments {
 	if isKnown {
 		return m
 	}
-	version, splitter, findException, findSections := g.version, g.splitter, g.findException, g.sections.findRecord
+	version, splitter, findException, findSections := g.version, g.splitter, g.exceptions.findRecord, g.sections.findRecord
 	if r.Generation != g.generation && !r.hasCurrentQuery {
 		version, splitter = g.previousVersion, g.previousSplitter
 		findException, findSections = version.stored.Exceptions.findRecord, version.stored.Sections.findRecord

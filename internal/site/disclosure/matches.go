@@ -73,10 +73,9 @@ type matchTask struct {
 	part    cohort.Part
 }
 
-// decideReleases passes every query through g in the order of priority, and returns the
-// tallies of the broad ones. Only the decisions are sequential.
-func (v *Version) decideReleases(g *guard) recordTable {
-	var tallies recordBuilder
+// decideReleases passes every query of scopes through g in the order of priority, and adds the
+// tallies of the broad ones to g.tallies. Only the decisions are sequential.
+func (v *Version) decideReleases(g *guard, scopes cohort.Scope) {
 	var scratch Scratch
 	var record []byte
 	var tallyOffsets hashMap // keyed by the hashCourses of a matched set
@@ -86,7 +85,7 @@ func (v *Version) decideReleases(g *guard) recordTable {
 			return
 		}
 		if offset, isKnown := tallyOffsets.getValue(m.CourseHash); isKnown {
-			tallies.offsetOf.setValue(m.Query.GetHash(), offset)
+			g.tallies.offsetOf.setValue(m.Query.GetHash(), offset)
 			return
 		}
 		if exception, isDefault := g.decideRelease(m); !isDefault {
@@ -96,12 +95,13 @@ func (v *Version) decideReleases(g *guard) recordTable {
 			record = t.appendRecord(record[:0])
 			m.tally = record
 		}
-		tallyOffsets.setValue(m.CourseHash, tallies.addRecord(m.Query.GetHash(), m.tally))
+		tallyOffsets.setValue(m.CourseHash, g.tallies.addRecord(m.Query.GetHash(), m.tally))
 	}
 	for scope := cohort.ScopeClasses; scope&cohort.ScopeAll != 0; scope <<= 1 {
-		v.visitMatches(g, scope, decideMatch)
+		if scope&scopes != 0 {
+			v.visitMatches(g, scope, decideMatch)
+		}
 	}
-	return tallies.buildTable()
 }
 
 // visitMatches calls decideMatch for the queries of scope, in the order of priority.

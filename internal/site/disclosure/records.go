@@ -88,9 +88,9 @@ func (b *recordBuilder) addRecord(hash uint64, record []byte) uint32 {
 	return offset
 }
 
-// buildTable consumes b.
+// buildTable returns the records that b has so far.
 func (b *recordBuilder) buildTable() recordTable {
-	slots := slices.DeleteFunc(b.offsetOf.slots, func(slot hashSlot) bool { return slot.valueEnd == 0 })
+	slots := slices.DeleteFunc(slices.Clone(b.offsetOf.slots), func(slot hashSlot) bool { return slot.valueEnd == 0 })
 	slices.SortStableFunc(slots, func(x, y hashSlot) int { return cmp.Compare(x.getHash(), y.getHash()) }) // linear on nearly sorted input
 	table := recordTable{Hashes: make([]uint64, len(slots)), Offsets: make([]uint32, len(slots)), Records: b.records}
 	for position, slot := range slots {

@@ -100,13 +100,13 @@ func (p *sectionProposal) getLayout() *blockLayout {
 	return layout
 }
 
-// decideSections returns storedVersion.Sections. It runs after every other decision
-// of the version, so no block or remainder displaces a packet of its own generation.
+// decideSections adds the records of the unrefined profiles of scope to g.sections. It follows
+// decideReleases, so no block or remainder displaces a packet of its own scope and generation.
 // The version continues the exclusions of previous, which can be nil.
-func (g *guard) decideSections(previous *Version) recordTable {
+func (g *guard) decideSections(scope cohort.Scope, previous *Version) {
 	v := g.version
 	var layouts recordBuilder // keyed by sectionProposal.splitKey
-	for proposals := range collectFromReleases(v, cohort.ScopeClasses|cohort.ScopeRegimens, func() releaseVisitor[sectionProposal] {
+	for proposals := range collectFromReleases(v, scope&(cohort.ScopeClasses|cohort.ScopeRegimens), func() releaseVisitor[sectionProposal] {
 		return (&sectionWorker{splitter: v.newSplitter(), keeper: newExclusionKeeper(v, previous)}).appendProposals
 	}) {
 		for index := range proposals {
@@ -118,7 +118,6 @@ func (g *guard) decideSections(previous *Version) recordTable {
 			}
 		}
 	}
-	return g.sections.buildTable()
 }
 
 // decideBlocks returns the record of the blockLayout of proposal, which is valid until the next call.

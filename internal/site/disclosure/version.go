@@ -10,8 +10,9 @@
 //  2. Variants; genes, codons and exons; cancer types alone; then normal results. Within each, profiles that give more of
 //     cancer type, stage and line come first, then the smallest.
 //  3. Two biomarkers.
-//  4. Steps 1 to 3 at regimen level; then with "after" or "ecog" at class level, and at regimen level.
-//  5. The blocks and remainders of those packets.
+//  4. The blocks and remainders of those packets.
+//  5. Steps 1 to 3 at regimen level; then with "after" or "ecog" at class level, and at regimen level.
+//  6. The blocks and remainders at regimen level.
 //
 // An import drops unsent releases from the history, so that they do not block a new rare variant. The site then delays new
 // packets from the end of the build until it serves the version. The import keeps the whole history if the site is stopped,

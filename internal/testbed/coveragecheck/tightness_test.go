@@ -94,7 +94,7 @@ func TestBoundIsTightOnSyntheticSites(t *testing.T) {
 		network.profiles = append(network.profiles, drawn)
 	}
 	network.buildSites(t, len(sites), func(index int) siteInput {
-		return siteInput{courses: sites[index].ListCourses(0), maxKeyCount: evidence.MaxTableKeyCount}
+		return siteInput{courses: synth.KeepClassLevel(sites[index].ListCourses(0)), maxKeyCount: evidence.MaxTableKeyCount}
 	})
 	network.requireTightBound(t)
 }

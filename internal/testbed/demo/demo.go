@@ -55,10 +55,10 @@ var steps = []step{
 		},
 	},
 	{
-		"Regimens in patients with the same history: lung adenocarcinoma with EGFR L858R after erlotinib",
-		client.Profile{CancerType: "LUAD", Biomarkers: newLungProfile("L858R").Biomarkers, After: "erlotinib", TherapyLevel: client.LevelRegimen}, false,
+		"Regimens in patients with the same history: pancreatic cancer with a KRAS alteration, after gemcitabine",
+		client.Profile{CancerType: "PAAD", Biomarkers: []client.Biomarker{{Gene: "KRAS"}}, After: "gemcitabine", TherapyLevel: client.LevelRegimen}, false,
 		func(c *consultation.Consultation) bool {
-			return slices.Contains(c.Exact.Answer.LeadingSet, "osimertinib")
+			return slices.Contains(c.Exact.Answer.LeadingSet, "FOLFIRINOX")
 		},
 	},
 }

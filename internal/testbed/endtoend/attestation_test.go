@@ -19,6 +19,7 @@ func TestSitesAttestAnswers(t *testing.T) {
 	s := &shell{t: t, directory: c.directory}
 	for queryID, flags := range map[string]string{
 		"sections": "--cancer-type NSCLC --endpoint alive_12m", "rare": "--cancer-type LUAD --biomarker BRAF:V600E --line 2",
+		"regimens": "--cancer-type NSCLC --therapy-level regimen --after platinum",
 	} {
 		s.run(fmt.Sprintf("query --cluster . --query-id %s %s", queryID, flags))
 		output, err := s.try("verify --cluster . --attest " + queryID)

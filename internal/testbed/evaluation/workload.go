@@ -128,7 +128,8 @@ func newCohortWorkload(network *synth.Network, definition *definition.Definition
 		return nil, err
 	}
 	err = errors.Join(mapInParallel(len(w.sites), func(index int) error {
-		version, err := disclosure.Build(disclosure.BuildInput{Number: 1, Courses: w.sites[index].ListCourses(0), Definition: definition, Key: make([]byte, 32)})
+		courses := synth.KeepClassLevel(w.sites[index].ListCourses(0))
+		version, err := disclosure.Build(disclosure.BuildInput{Number: 1, Courses: courses, Definition: definition, Key: make([]byte, 32)})
 		if err != nil {
 			return fmt.Errorf("site %s: %w", w.sites[index].Name, err)
 		}

@@ -29,7 +29,7 @@ func newNetworkWithSections(endpoint profile.Endpoint) func(*testing.T) (CaseFil
 		}
 		files, inputs := newTestNetwork(t)
 		require.NoError(t, os.WriteFile(files["s0"][0], content, 0o600))
-		version := require.Value((&versionSource{path: files["s0"][0]}).buildVersion(definition.DefaultDefinition(), nil))
+		version := require.Value((&versionSource{path: files["s0"][0]}).buildVersion(definition.DefaultDefinition(), nil, false))
 		inputs.Profile = profile.Profile{CancerType: "NSCLC", Endpoint: endpoint}
 		for index := range inputs.Sites {
 			inputs.Sites[index].Reply = version.ComputeReply(inputs.Profile, &disclosure.Scratch{})
@@ -79,7 +79,7 @@ func TestCheckFindsAWrongAbstentionReasonOrLeadingSet(t *testing.T) {
 func TestBlocksMustKeepTheFloorsAndTheDistance(t *testing.T) {
 	files, inputs := newNetworkWithSections(profile.EndpointAlive)(t)
 	source := versionSource{path: files["s0"][0]}
-	cases, version := require.Value(source.readCases(definition.DefaultDefinition())), require.Value(source.buildVersion(definition.DefaultDefinition(), nil))
+	cases, version := require.Value(source.readCases(definition.DefaultDefinition())), require.Value(source.buildVersion(definition.DefaultDefinition(), nil, false))
 	for expected, change := range map[string]func(*versionCounter, *roaring.Bitmap){
 		"who are too few":  func(counter *versionCounter, _ *roaring.Bitmap) { counter.floor = 13 },
 		"leave 1 patients": func(_ *versionCounter, patients *roaring.Bitmap) { patients.Add(1000) },

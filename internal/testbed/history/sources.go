@@ -12,6 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/site/disclosure"
 	"tolvera.example/oncopool/internal/testbed/oracle"
+	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
 // CaseFiles maps each enrolled site to the case files of its evidence versions, from version 1.
@@ -93,13 +94,16 @@ func (o *CheckOptions) listVersionSources(site string) (sources []versionSource,
 	return sources, 0
 }
 
-func (s *versionSource) buildVersion(definition *definition.Definition, previous *disclosure.Version) (*disclosure.Version, error) {
+func (s *versionSource) buildVersion(definition *definition.Definition, previous *disclosure.Version, needsOnlyClasses bool) (*disclosure.Version, error) {
 	if s.OpenStored != nil {
 		return s.OpenStored()
 	}
 	export, err := importer.Read(s.path, importer.Options{Definition: definition})
 	if err != nil {
 		return nil, err
+	}
+	if needsOnlyClasses {
+		synth.KeepClassLevel(export.Courses)
 	}
 	// The omitted patients do not depend on the key.
 	input := disclosure.BuildInput{

@@ -79,6 +79,10 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 			truth.profiles[key] = &profileTruth{query, make([]*expectedPacket, servedCount)}
 		}
 	}
+	hasNamedDimension := slices.ContainsFunc(profiles, func(query profile.Profile) bool {
+		_, isFound := query.FindNamedDimension()
+		return isFound
+	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for site, sources := range sourcesBySite {
@@ -95,7 +99,7 @@ func computeTruth(ctx context.Context, options *CheckOptions, profiles []profile
 					return ctx.Err()
 				}
 				if !truth.isEstimated[site] {
-					if version, err = source.buildVersion(definition, version); err != nil {
+					if version, err = source.buildVersion(definition, version, len(sources) == 1 && !hasNamedDimension); err != nil {
 						return err
 					}
 				}

@@ -32,3 +32,16 @@ func (site *Site) ListCourses(month int) []cohort.Course {
 	}
 	return courses
 }
+
+// KeepClassLevel removes from courses what only the profiles with a named dimension need. A site's first
+// evidence version then gives the same replies for all other profiles, and builds in a third of the time.
+func KeepClassLevel(courses []cohort.Course) []cohort.Course {
+	for index := range courses {
+		course := &courses[index]
+		course.Regimen, course.EarlierDrugs = nil, nil
+		if course.ECOG == profile.ECOGLow { // profile.ECOGHigh defines strata.
+			course.ECOG = ""
+		}
+	}
+	return courses
+}
