@@ -47,8 +47,6 @@ After 12 imports that keep the whole history, the class level of 1,000 patients 
 In the first version, sections took 53 s. Of that, 20 s matched a set again to move 3 patients out of a block, mostly by galloping through the long list of ECOG 0 to 1.
 The bitmaps and the fewer blocks together took all matching from 27.8 s to 8.7 s. No function has over a tenth now.
 
-IMPORT_TABLE
-
 | 200,000 patients | before | after |
 |---|---|---|
 | file MB; heap MB while serving | 70; 79 | 177; 238 |

@@ -197,10 +197,15 @@ func (n *testNetwork) startRequest(request testRequest) <-chan []byte {
 
 func (n *testNetwork) awaitReply(channel <-chan []byte) evidence.Reply {
 	n.t.Helper()
+	return n.awaitReplyWithRows(channel, len(testDefinition().Therapies))
+}
+
+func (n *testNetwork) awaitReplyWithRows(channel <-chan []byte, rowCount int) evidence.Reply {
+	n.t.Helper()
 	select {
 	case message := <-channel:
 		_, encoded := wire.SplitToken(message)
-		reply, err := evidence.ParseReply(encoded, len(testDefinition().Therapies))
+		reply, err := evidence.ParseReply(encoded, rowCount)
 		require.NoError(n.t, err)
 		return reply
 	case <-time.After(testTimeout):

@@ -82,7 +82,8 @@ func TestRegimenPacketsAreChargedAndLogged(t *testing.T) {
 	n.importCases(cases)
 	site := n.startSite()
 	for _, fields := range []string{"level=regimen", "after=platinum|level=regimen", "after=cisplatin|level=regimen"} {
-		n.awaitReply(n.startRequest(testRequest{profileKey: "LUAD||||response|" + fields}))
+		request := testRequest{profileKey: "LUAD||||response|" + fields}
+		n.awaitReplyWithRows(n.startRequest(request), len(testDefinition().FindRegimenList("LUAD").Rows))
 	}
 	for patientID, expected := range map[string]string{"p0": "release//10/3, release//5/6, replay//5/0", "p1": "release//10/3"} {
 		if actual := n.describeAuditRows(archive.AuditFilter{PatientID: patientID}); actual != expected {
