@@ -11,6 +11,7 @@ import (
 
 	"tolvera.example/oncopool/internal/cdshooks"
 	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/notation"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/node"
 )
@@ -34,6 +35,7 @@ func init() {
 	keySetLocation := flags.String("jwks", "", "JWK Set `file` or URL with the CDS client's public keys")
 	mappingFile := flags.String("mapping", "", "TOML `file` that translates the hospital's diagnoses and drugs")
 	endpoint := flags.String("endpoint", "", "the outcome to count: response, no_next_treatment_6m or alive_12m (default: the network's default_endpoint)")
+	therapyLevel := flags.String("therapy-level", "", "class, the default, or regimen, which also matches the latest prior therapy or ECOG, and broadens")
 	markRequired(command, "issuer", "jwks")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -44,6 +46,9 @@ func init() {
 		var err error
 		if options.Endpoint, err = profile.NormalizeEndpoint(*endpoint); err != nil {
 			return fmt.Errorf("--%w", err)
+		}
+		if options.TherapyLevel, err = notation.NormalizeTherapyLevel(*therapyLevel); err != nil {
+			return err
 		}
 		if options.GetMapping, err = cdshooks.FollowDefinition(command.Context(), *mappingFile, loadDefinition, options.Logger); err != nil {
 			return err

@@ -28,7 +28,7 @@ var networkCommand = &cobra.Command{Use: "network", Short: "Create a network, an
 func init() {
 	networkCommand.AddCommand(newNetworkServeCommand(), newNetworkListCommand())
 	networkCommand.AddCommand(logAdministration(
-		newNetworkInitCommand(), newNetworkReplaceRootCommand(), newNetworkDefineCommand(),
+		newNetworkInitCommand(), newNetworkReplaceRootCommand(), newNetworkDefineCommand(), newNetworkRegimensCommand(),
 		newNetworkAddCommand(transport.RoleStore), newNetworkAddCommand(transport.RoleCoordinator), newNetworkAddCommand(transport.RoleSite),
 		newNetworkInviteCommand(), newNetworkRevokeCommand(), newNetworkRemoveCommand())...)
 	rootCommand.AddCommand(networkCommand)

@@ -96,8 +96,10 @@ func withFormLink(base card, webURL string, subject tumor) card {
 	parameters := url.Values{"cancer_type": {subject.profile.CancerType},
 		"biomarker": listBiomarkerNames(subject.profile.Biomarkers), "context": listBiomarkerNames(subject.profile.Context),
 		"prior_therapy": subject.profile.PriorTherapies, "qualifier": subject.profile.Qualifiers}
-	if subject.profile.Stage != "" {
-		parameters.Set("stage", subject.profile.Stage)
+	for dimension, schema := range profile.Dimensions {
+		if value := subject.profile.GetValue(profile.Dimension(dimension)); value != "" {
+			parameters.Set(schema.Field, value)
+		}
 	}
 	if subject.profile.Endpoint != "" {
 		parameters.Set("endpoint", string(subject.profile.Endpoint))
@@ -133,6 +135,9 @@ func newFailureCard(webURL string, subject tumor, err error) card {
 
 func newAnswerCard(webURL string, subject tumor, answer *client.Answer) card {
 	view := answertext.NewView(answer)
+	if subject.relaxed != "" {
+		view.Summary, view.Headline = "In a broader profile, "+view.Summary, "With "+subject.relaxed+", "+view.Headline
+	}
 	verdict := strings.Join(append([]string{view.Headline + "."}, view.Caveats...), " ")
 	paragraphs := []string{"**" + escapeMarkdown(verdict) + "**"}
 	addText := func(text string) { paragraphs = append(paragraphs, escapeMarkdown(text)) }

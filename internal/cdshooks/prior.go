@@ -2,10 +2,12 @@ package cdshooks
 
 import (
 	"slices"
+	"strings"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/mcode"
 	"tolvera.example/oncopool/internal/ingest/timeline"
+	"tolvera.example/oncopool/internal/method/drug"
 )
 
 const (
@@ -48,6 +50,27 @@ func listPriorDrugs(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Map
 			names = append(names, name)
 		}
 	}
+	return joinLatestRegimen(names, firstDays)
+}
+
+// joinLatestRegimen returns names with the drugs that began within a cycle of the latest one joined into the last item.
+func joinLatestRegimen(names []string, firstDays map[string]timeline.Date) []string {
+	var latestDay timeline.Date
+	for _, name := range names {
+		latestDay = timeline.SelectLater(latestDay, firstDays[name])
+	}
 	slices.Sort(names)
-	return names
+	var earlier, latest []string
+	for _, name := range names {
+		// A regimen can hold only the names of the dictionary.
+		if firstDays[name].AddDays(cycleDayCount).IsBefore(latestDay) || drug.FindListedDrugs(name) == nil {
+			earlier = append(earlier, name)
+		} else {
+			latest = append(latest, name)
+		}
+	}
+	if latest == nil {
+		return earlier
+	}
+	return append(earlier, strings.Join(latest, " + "))
 }

@@ -43,8 +43,10 @@ type Options struct {
 	GetMapping func() *mapping.Mapping
 	// Endpoint is the outcome that the answers count. If it is empty, the coordinator applies the network's default.
 	Endpoint client.Endpoint
-	Client   *client.Client
-	Logger   *slog.Logger
+	// TherapyLevel is canonical. At regimen level, the chart's latest prior regimen or its ECOG is matched too.
+	TherapyLevel string
+	Client       *client.Client
+	Logger       *slog.Logger
 }
 
 // descriptor is one service of the discovery document.
@@ -156,7 +158,7 @@ func (s *service) listCards(writer http.ResponseWriter, request *http.Request, h
 	if err != nil {
 		return nil, err
 	}
-	tumors := listTumors(chart, terms, s.Endpoint, selected)
+	tumors := listTumors(chart, terms, client.Profile{Endpoint: s.Endpoint, TherapyLevel: s.TherapyLevel}, selected)
 	if unknownDrug != nil && len(tumors) > 0 {
 		return []card{newUnreadableCard("The selected drug is not known, so the network was not asked", unknownDrug)}, nil
 	}
@@ -178,16 +180,14 @@ func (s *service) listCards(writer http.ResponseWriter, request *http.Request, h
 	return cards, nil
 }
 
-// submitQuery uses a random query id: one derived from the call could link the answer to the patient.
 func (s *service) submitQuery(ctx context.Context, subject tumor) card {
-	var answer *client.Answer
-	response, err := s.Client.Submit(ctx, client.Query{Profile: subject.profile})
-	if err == nil {
-		answer, err = response.DecodeAnswer()
-	}
+	answer, relaxed, err := s.fetchAnswer(ctx, subject.profile)
 	if err != nil {
 		s.Logger.Warn("query failed", "cause", err)
 		return newFailureCard(s.WebURL, subject, err)
+	}
+	if subject.profile.IsRegimenLevel() {
+		subject.profile, subject.relaxed = answer.Profile, relaxed
 	}
 	return newAnswerCard(s.WebURL, subject, answer)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tolvera.example/oncopool/internal/coordinator/input"
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/mcode"
 	"tolvera.example/oncopool/internal/ingest/timeline"
@@ -27,6 +28,8 @@ type tumor struct {
 	// unsentBiomarkers holds the findings that no network therapy depends on.
 	unsentBiomarkers []profile.Biomarker
 	unsentQualifiers []string
+	// relaxed is empty, or says how profile has been broadened.
+	relaxed string
 	// notes names the resources that were not used as written, each with the reason.
 	notes []string
 	// reviewReason, if set, says why profile may be wrong. Such a profile is not submitted.
@@ -34,8 +37,9 @@ type tumor struct {
 	err          error
 }
 
-// listTumors returns the active cancers of chart. selected holds the drugs of the draft orders.
-func listTumors(chart *mcode.Chart, terms *mapping.Mapping, endpoint profile.Endpoint, selected []string) []tumor {
+// listTumors returns the active cancers of chart. selected holds the drugs of the draft orders,
+// and settings the endpoint and the therapy level.
+func listTumors(chart *mcode.Chart, terms *mapping.Mapping, settings profile.Profile, selected []string) []tumor {
 	if chart.Exclusion != "" {
 		return []tumor{{err: errors.New(chart.Exclusion)}}
 	}
@@ -48,7 +52,7 @@ func listTumors(chart *mcode.Chart, terms *mapping.Mapping, endpoint profile.End
 	for _, cancer := range cancers {
 		next := tumor{err: cancer.Err}
 		if cancer.Err == nil {
-			next = readTumor(chart, cancer, terms, endpoint, selected)
+			next = readTumor(chart, cancer, terms, settings, selected)
 		}
 		if cancer.IsVisitOnly && hasProblemList {
 			next.reviewReason = "Only the diagnosis of a visit records this cancer, and the problem list has another."
@@ -68,15 +72,19 @@ func listTumors(chart *mcode.Chart, terms *mapping.Mapping, endpoint profile.End
 	return tumors
 }
 
-func readTumor(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mapping, endpoint profile.Endpoint, selected []string) tumor {
+func readTumor(chart *mcode.Chart, cancer *mcode.Cancer, terms *mapping.Mapping, settings profile.Profile, selected []string) tumor {
 	results := chart.ListFindings(cancer)
 	findings, _ := timeline.SelectFindings(results, mcode.Now)
-	base := profile.Profile{CancerType: cancer.Type, Stage: chart.GetStage(cancer, mcode.Now)}
+	base := profile.Profile{CancerType: cancer.Type, Stage: chart.GetStage(cancer, mcode.Now), TherapyLevel: settings.TherapyLevel}
 	var unsentQualifiers []string
 	base.Qualifiers, unsentQualifiers = listQualifiers(terms.Definition, cancer.Names, base)
-	base.PriorTherapies = listPriorDrugs(chart, cancer, terms, selected, timeline.NewCalendarDay(time.Now()))
+	today := timeline.NewCalendarDay(time.Now())
+	base.PriorTherapies = listPriorDrugs(chart, cancer, terms, selected, today)
+	if base.IsRegimenLevel() {
+		base.ECOG = timeline.SelectECOG(chart.PerformanceStatuses, today)
+	}
 	read := newTumor(terms.Definition, base, findings)
-	read.profile.Endpoint, read.unsentQualifiers = endpoint, unsentQualifiers
+	read.profile.Endpoint, read.unsentQualifiers = settings.Endpoint, unsentQualifiers
 	read.checkWithdrawnResults(terms.Definition, results, findings)
 	read.addNotes(terms.Definition, chart, cancer, results, findings)
 	read.notes = append(describeUnresolvedTerms(chart), read.notes...)
@@ -206,6 +214,7 @@ func newTumor(definition *definition.Definition, base profile.Profile, findings 
 		findingsByUse[use] = append(findingsByUse[use], finding)
 	}
 	base.Biomarkers, base.Context = slices.Concat(findingsByUse[useDriver], findingsByUse[usePredictive]), findingsByUse[useContext]
-	canonical, err := definition.NormalizeReport(base, func(string) bool { return true })
+	parser := input.Parser{Definition: definition, IsCatalogGene: func(string) bool { return true }, RefinesProfiles: base.IsRegimenLevel()}
+	canonical, err := parser.NormalizeConsultation(base)
 	return tumor{profile: canonical, unsentBiomarkers: findingsByUse[useNone], err: err}
 }

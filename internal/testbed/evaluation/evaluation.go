@@ -153,5 +153,5 @@ func runConfoundingStudy(m *model, options *Options, report *Report) error {
 		return err
 	}
 	runTargetGeneRule(withRule, withoutRule, report)
-	return nil
+	return runRegimens(options, report)
 }
