@@ -43,3 +43,8 @@ Right, needless and wrong answers. The questions are the same in all three cohor
 
 "After" includes the changes of the posterior; the gain of each change alone was not measured.
 Three wrong answers in each run suggest a therapy and state its unconfirmed condition. Rules version 3 bars those three in the tests of the assessments; the trial was not repeated. Most remaining escalations have small rows or close rates.
+
+## A warning is not enough
+
+Until rules version 4, only endocrine therapy in breast cancer escalated when it led. A checkpoint inhibitor without PD-L1, a BRAF inhibitor for a gene without its variant, and a network's own `requires` only warned.
+One function now gives both the warning and the veto, so they cannot differ. A regimen had also lost the veto of every drug but one. The share of queries that now escalate was not measured.

@@ -82,8 +82,8 @@ func prefersRegimens(regimens, classes *client.Answer) bool {
 	return hasEnoughPatients(regimens) && (isAmple || !canClassesRank)
 }
 
-// lacksDimension reports whether step keeps a criterion that, by answer, most sites do not record.
+// lacksDimension reports whether step keeps a criterion that most sites do not record, and for which answer has no packet.
 func lacksDimension(answer *client.Answer, step client.Profile) bool {
 	isCriterionUnrecorded := !answer.Profile.IsRegimenLevel() && hasWarning(answer, client.WarningDimensionNotRecorded)
-	return isCriterionUnrecorded && step.After+step.ECOG != ""
+	return isCriterionUnrecorded && len(answer.Included) == 0 && step.After+step.ECOG != ""
 }

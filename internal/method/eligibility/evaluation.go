@@ -343,7 +343,8 @@ func (e *evaluation) setUnstatedFinding(assessment *Assessment) {
 // setCombination applies the combinations that cover every available member, unless the therapy has the partner.
 func (e *evaluation) setCombination(assessment *Assessment, available memberSet) {
 	for _, combination := range e.combinations {
-		if available&^combination.covered == 0 && combination.appliesTo(e.patient) && !e.therapy.hasPartner(combination) {
+		hasPartner := e.therapy.hasPartner(combination) || combination.IsAddOn && len(e.therapy.Slots) > 1
+		if available&^combination.covered == 0 && combination.appliesTo(e.patient) && !hasPartner {
 			assessment.IsAddOn = assessment.IsAddOn || combination.IsAddOn
 			assessment.appendNote("It is usually given together with " + joinAlternatives(combination.Partners) + ".")
 		}

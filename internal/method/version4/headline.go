@@ -156,7 +156,7 @@ func (d *Decision) describeCombination(row *document.Row, therapy int, q *docume
 		return "It is only added to another therapy, and the records show none that can be ranked."
 	case isBarred:
 		return "It was mostly given in combinations that do not suit this patient."
-	case row.IsMostlyCombined:
+	case row.IsMostlyCombined && q.Profile.TherapyLevel == "":
 		return document.CombinationNote
 	}
 	return ""

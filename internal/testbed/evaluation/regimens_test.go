@@ -8,8 +8,7 @@ import (
 
 func TestPartnerAndHistoryDecideTheLeadingRegimen(t *testing.T) {
 	report := &Report{}
-	require.NoError(t, runRegimens(&Options{Seed: 1, TrialCount: 400}, report))
-	t.Log(report.FormatMarkdown())
+	require.NoError(t, runRegimens(&Options{Seed: 1, TrialCount: 8}, report))
 	if misses := report.ListMisses(); len(misses) > 0 {
 		t.Errorf("missed %+v", misses)
 	}

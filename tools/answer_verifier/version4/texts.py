@@ -84,7 +84,7 @@ def describe_combination(decision: Decision, t: Therapy) -> str:
         return "It is only added to another therapy, and the records show none that can be ranked."
     if is_barred:
         return "It was mostly given in combinations that do not suit this patient."
-    return "It was mostly given in combination." if 2 * t.combined > t.exact else ""
+    return "It was mostly given in combination." if 2 * t.combined > t.exact and t.drugs is None else ""
 
 
 def describe_limit(result: Result, ranking: list[Row]) -> str:
