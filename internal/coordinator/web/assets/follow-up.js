@@ -8,19 +8,20 @@ import { formatDate, formatTherapiesIn } from "./format.js";
 
 const pollIntervalMs = 5000;
 const requestIntervalMs = 250; // limits the load of a board list
+const classSuffix = /:c$/;
 const titles = { none: "No follow-up", pending: "Follow-up pending", unchanged: "Follow-up: unchanged", changed: "Follow-up: changed", expired: "Follow-up expired" };
 
 /** @type {WeakMap<Element, (current: FollowUp) => void>} */
 const updatersByElement = new WeakMap();
 
-/** An update changes followUp too, so that an export has it. @param {FollowUp} followUp @param {boolean} isBroader @param {(queryId: string) => string} getHash */
-function renderFollowUp(followUp, isBroader, getHash) {
+/** An update changes followUp too, so that an export has it. @param {FollowUp} followUp @param {string} scope @param {(queryId: string) => string} getHash */
+function renderFollowUp(followUp, scope, getHash) {
   const element = html.div({ "aria-live": "polite", "data-query-id": followUp.first_query_id });
   const updateState = (current) => {
     const { state, message, headline, therapies = [], query_id: queryId, expires_at: expiresAt } = Object.assign(followUp, current);
     element.className = `follow-up ${state}`;
     setChildren(element,
-      html.p(html.strong(titles[state], isBroader ? " (broader profile). " : ". "), message, state === "pending" && ` It waits until ${formatDate(expiresAt)}.`),
+      html.p(html.strong(titles[state], scope ? ` (${scope}). ` : ". "), message, state === "pending" && ` It waits until ${formatDate(expiresAt)}.`),
       queryId && html.p(html.a({ href: getHash(queryId) }, formatTherapiesIn(headline, therapies))));
   };
   updatersByElement.set(element, updateState);
@@ -28,11 +29,17 @@ function renderFollowUp(followUp, isBroader, getHash) {
   return element;
 }
 
+/** Returns how a query of a consultation differs from the asked profile. @param {string} queryId @param {string} exactId */
+function describeScope(queryId, exactId) {
+  const isBroader = queryId.replace(classSuffix, "") !== exactId.replace(classSuffix, "");
+  return [isBroader && "broader profile", classSuffix.test(queryId) && "by drug class"].filter(Boolean).join(", ");
+}
+
 /** @param {{follow_ups?: FollowUp[], follow_up_of?: string}} links @param {string} exactId @param {(queryId: string) => string} getHash */
 export function renderFollowUpLinks({ follow_ups: followUps = [], follow_up_of: firstId }, exactId, getHash) {
   return [
     firstId && html.div({ class: "follow-up" }, html.p("The network asked again after missing sites returned. ", html.a({ href: getHash(firstId) }, "Open the first answer."))),
-    followUps.map((followUp) => renderFollowUp(followUp, followUp.first_query_id !== exactId, getHash)),
+    followUps.map((followUp) => renderFollowUp(followUp, describeScope(followUp.first_query_id, exactId), getHash)),
   ];
 }
 
