@@ -11,6 +11,9 @@ import (
 
 // SaveIndexNames applies query.PrepareSave to a new record. After an error the caller must not keep the record.
 func SaveIndexNames(ctx context.Context, store kv.Client, query backend.Query, record *answer.Record) error {
+	if query.PrepareSave == nil {
+		return nil
+	}
 	indexNames, err := query.PrepareSave(record)
 	if err != nil {
 		return err
