@@ -190,7 +190,7 @@ func (c *Conn) reject(cause error) {
 func (c *Conn) run(handler Handler) {
 	go c.writeFrames()
 	c.sendPing()
-	time.AfterFunc(heartbeatInterval, c.endHeartbeatInterval)
+	time.AfterFunc(c.heartbeat.alignDelay(heartbeatInterval), c.endHeartbeatInterval)
 	c.Close(c.readFrames(handler))
 	c.calls.failAll(c.Err())
 	if handler.OnClose != nil {

@@ -83,10 +83,11 @@ type Endpoint struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
-	mutex       sync.Mutex
-	connections map[*Conn]struct{}
-	checkPeer   func(*Conn) error
-	continuity  continuity
+	mutex         sync.Mutex
+	connections   map[*Conn]struct{}
+	checkPeer     func(*Conn) error
+	continuity    continuity
+	firstOpenedAt time.Time
 }
 
 // SetPeerCheck applies checkPeer to every open and future connection, and
@@ -256,8 +257,9 @@ func (e *Endpoint) register(conn *Conn) error {
 		}
 	}
 	if e.connections == nil {
-		e.connections = map[*Conn]struct{}{}
+		e.connections, e.firstOpenedAt = map[*Conn]struct{}{}, conn.heartbeat.openedAt
 	}
+	conn.heartbeat.timerOffset = max(conn.heartbeat.openedAt.Sub(e.firstOpenedAt), 0)
 	e.connections[conn] = struct{}{}
 	e.continuity.addConn(conn, e.Credentials.Identity())
 	return nil

@@ -26,6 +26,8 @@ var errPeerSilent = errors.New("peer sent nothing for 10 s")
 // sender's clock, the clock in the last one that it received, and how long it has held that one.
 type heartbeat struct {
 	openedAt time.Time
+	// timerOffset is the time from the opening of the endpoint's first connection to openedAt.
+	timerOffset time.Duration
 	// readCount stops growing while the peer is silent.
 	readCount atomic.Uint64
 	roundTrip atomic.Int64
@@ -53,6 +55,11 @@ type heartbeat struct {
 // RoundTrip returns the shortest recent round trip, or 0 before the first measurement.
 func (c *Conn) RoundTrip() time.Duration { return time.Duration(c.heartbeat.roundTrip.Load()) }
 
+// alignDelay returns the time until the endpoint's next multiple of interval, so that its connections' timers share one wakeup.
+func (h *heartbeat) alignDelay(interval time.Duration) time.Duration {
+	return interval - (time.Since(h.openedAt)+h.timerOffset)%interval
+}
+
 // endHeartbeatInterval schedules its next call until the connection closes.
 func (c *Conn) endHeartbeatInterval() {
 	h := &c.heartbeat
@@ -69,7 +76,7 @@ func (c *Conn) endHeartbeatInterval() {
 	isOpen := c.cause == nil && h.silentIntervals < maxSilentIntervals
 	c.mutex.Unlock()
 	if isOpen {
-		time.AfterFunc(heartbeatInterval, c.endHeartbeatInterval)
+		time.AfterFunc(h.alignDelay(heartbeatInterval), c.endHeartbeatInterval)
 	} else {
 		c.Close(errPeerSilent)
 	}

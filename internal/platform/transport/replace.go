@@ -21,11 +21,7 @@ const (
 	minOutageTime = 900 * time.Millisecond
 )
 
-var (
-	errReplaced = errors.New("the connection was silent while a new one worked, as when a NAT or firewall has lost its state")
-	// processStart aligns the polls of a process's links, so that they share one wakeup.
-	processStart = time.Now()
-)
+var errReplaced = errors.New("the connection was silent while a new one worked, as when a NAT or firewall has lost its state")
 
 // awaitReplacement returns when conn is closed. If conn falls silent although a new connection to peer works, it closes conn and
 // returns the new one, which is not admitted yet. A paused or unreachable peer completes no handshake, and so keeps its connection.
@@ -35,7 +31,7 @@ func (e *Endpoint) awaitReplacement(ctx context.Context, peer Peer, conn *Conn) 
 		select {
 		case <-conn.Done():
 			return nil
-		case <-time.After(silencePollInterval - time.Since(processStart)%silencePollInterval):
+		case <-time.After(conn.heartbeat.alignDelay(silencePollInterval)):
 		}
 		switch readCount := conn.heartbeat.readCount.Load(); {
 		case readCount != lastReadCount:
