@@ -56,15 +56,18 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 	}
 	r.metrics.countResults(results)
 	for index, result := range results {
+		if result.outcome == outcomeUnanswered {
+			r.writeReply(writer, requests[index].ID, unavailableMessage)
+		} else if result.outcome != outcomeReleased {
+			r.writeReply(writer, requests[index].ID, result.entry.getMessage())
+		}
+	}
+	// The goroutine that was woken last runs first. On one processor, a fast commit
+	// therefore ends before the stream's writer starts, and the round's replies share one write.
+	for index, result := range results {
 		if result.outcome == outcomeReleased {
 			r.chargeAndSend(writer, &requests[index], now, cache, result.entry)
-			continue
 		}
-		encoded := unavailableMessage
-		if result.outcome != outcomeUnanswered {
-			encoded = result.entry.getMessage()
-		}
-		r.writeReply(writer, requests[index].ID, encoded)
 	}
 }
 
