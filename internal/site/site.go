@@ -109,6 +109,7 @@ func run(ctx context.Context, cfg *config.Site, runtime node.Runtime, beforeServ
 	if err != nil {
 		return err
 	}
+	_ = journal.Preallocate() // A site starts on a full disk too, and its first commit reports the error.
 	auditLog, err := audit.OpenLog(filepath.Join(cfg.DataDir, datadir.AuditDirectoryName))
 	if err != nil {
 		return errors.Join(err, journal.Close())

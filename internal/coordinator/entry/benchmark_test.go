@@ -35,7 +35,7 @@ type benchmarkNetwork struct {
 	now   time.Duration
 }
 
-func newBenchmarkNetwork(b *testing.B) *benchmarkNetwork {
+func newBenchmarkNetwork(b testing.TB) *benchmarkNetwork {
 	const siteCount, regionCount = 400, 30
 	set := definitions.NewSet(definition.DefaultDefinition())
 	definition := set.Find(set.GetRequiredID())

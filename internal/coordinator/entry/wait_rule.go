@@ -13,19 +13,9 @@ import (
 // regions take that long anyway, and on a fast network it keeps scheduling noise from omitting sites.
 const MinFirstRound = 125 * time.Millisecond
 
-// In a large network nearly every query has a straggler: a site whose reply needs a retransmission. From
-// minStragglerWait on, a query that they cannot change closes without up to one for every sitesPerStraggler sites.
-// See journal/stragglers.md.
-const (
-	minStragglerWait  = 100 * time.Millisecond
-	sitesPerStraggler = 80
-	// minStragglerCoverage is the evidence coverage that must remain.
-	minStragglerCoverage = 0.95
-)
-
 // hasOnlyStragglers reports whether the few sites without a status have a tight bound, and a relay that responds.
 func (q *Query) hasOnlyStragglers(now time.Duration) bool {
-	if now < q.startedAt+minStragglerWait || sitesPerStraggler*q.unreportedCount > len(q.sites) {
+	if now < q.startedAt+gather.MinStragglerWait || !gather.AreFewStragglers(q.unreportedCount, len(q.sites)) {
 		return false
 	}
 	hasResponded := func(p path) bool { return q.requests[p.planIndex].scatterID != 0 }
@@ -43,14 +33,11 @@ func (q *Query) hasOnlyStragglers(now time.Duration) bool {
 
 // closeWithoutStragglers returns the closed_by of an answer that need not wait for the end of the first round, or "".
 func (q *Query) closeWithoutStragglers(sites *survey, now time.Duration) string {
-	if sitesPerStraggler*sites.firstRoundCount > len(q.sites) || !q.hasOnlyStragglers(now) {
+	if !gather.AreFewStragglers(sites.firstRoundCount, len(q.sites)) || !q.hasOnlyStragglers(now) {
 		return ""
 	}
 	decision, closedBy := q.gather.TryClose(false)
-	if closedBy == "" || decision.ShedCouldChangeResult || decision.MissingCouldChangeTop {
-		return ""
-	}
-	if decision.EvidenceCoverage < minStragglerCoverage || !decision.HasFigures() && closedBy != gather.ClosedByComplete {
+	if !q.gather.CanOmitStragglers(decision, closedBy) {
 		return ""
 	}
 	return closedBy

@@ -85,6 +85,22 @@ func (w *Writer) openNext() error {
 	return nil
 }
 
+// Preallocate gives an empty segment its first blocks, so that the Sync of its first frame need not allocate them.
+// The Writer stays usable after an error.
+func (w *Writer) Preallocate() error {
+	content := make([]byte, growthSize)
+	copy(content, fileHeader)
+	_, err := w.file.WriteAt(content, 0)
+	if err == nil {
+		err = syncData(w.file)
+	}
+	if err != nil {
+		return errors.Join(err, w.file.Truncate(0))
+	}
+	w.zerosEnd = growthSize
+	return nil
+}
+
 // Append writes payload as one frame, which is durable once Sync returns nil.
 // After an error the next frame overwrites the failed one, so it must be at least as long.
 func (w *Writer) Append(payload []byte) error {

@@ -23,6 +23,8 @@ const (
 	maxPauseDuration   = 10 * time.Second
 	gatherDeadline     = gather.MaxDeadline
 	lateDelay          = time.Second
+	// stragglerTime is when the most distant relay has forwarded the replies that needed no retransmission.
+	stragglerTime = maxRegionRoundTrip + gather.RetransmissionGrace
 	// firstRoundTime is when the most distant relay has reported its late sites.
 	firstRoundTime  = maxRegionRoundTrip + 2*gather.RetransmissionGrace
 	fixedCutOffTime = 205 * time.Millisecond
@@ -153,7 +155,7 @@ func (s *simulation) run(rule *closingRule) outcome {
 			g.SetMissing(index, evidence.ReasonOffline)
 		}
 	}
-	arrivals, timers := s.arrivals, []time.Duration{firstRoundTime, fixedCutOffTime, gatherDeadline}
+	arrivals, timers := s.arrivals, []time.Duration{stragglerTime, firstRoundTime, fixedCutOffTime, gatherDeadline}
 	for {
 		elapsed := timers[0]
 		if len(arrivals) > 0 && arrivals[0].at <= elapsed {
@@ -164,10 +166,27 @@ func (s *simulation) run(rule *closingRule) outcome {
 		for ; len(arrivals) > 0 && arrivals[0].at <= elapsed; arrivals = arrivals[1:] {
 			g.Merge(arrivals[0].siteIndex, arrivals[0].reply)
 		}
+		if elapsed == stragglerTime && rule == &productRule && s.hasFewStragglers(arrivals) {
+			decision, closedBy := g.TryClose(false)
+			if g.CanOmitStragglers(decision, closedBy) {
+				return outcome{inputs, decision, elapsed}
+			}
+		}
 		if decision := rule.tryClose(g, inputs, elapsed); decision != nil {
 			return outcome{inputs, decision, elapsed}
 		}
 	}
+}
+
+// hasFewStragglers applies gather.AreFewStragglers to outstanding. The relays already suspect the faulty sites.
+func (s *simulation) hasFewStragglers(outstanding []arrival) bool {
+	stragglerCount := 0
+	for _, next := range outstanding {
+		if s.faults[next.siteIndex] == noFault {
+			stragglerCount++
+		}
+	}
+	return gather.AreFewStragglers(stragglerCount, len(s.faults))
 }
 
 // computeBound returns the bound of the site that would send packet: its patient count,

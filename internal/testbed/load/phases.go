@@ -37,8 +37,8 @@ type Breakdown struct {
 // tracedQuery holds the durations of a query, in the order of phaseNames.
 type tracedQuery struct {
 	*Query
-	durations  []time.Duration
-	isUnleased bool
+	durations             []time.Duration
+	isUnleased, hasWaited bool
 }
 
 func (q *Query) getLatency() time.Duration { return q.Operation.End - q.Scheduled }
@@ -55,10 +55,21 @@ func (r *Run) listTracedQueries() (queries []tracedQuery) {
 			outside -= duration
 		}
 		durations := append([]time.Duration{query.Operation.Start - query.Scheduled, outside}, phases[:]...)
-		queries = append(queries, tracedQuery{query, durations, phases[timing.PhaseQuota] >= minUnleasedQuotaTime})
+		isUnleased := phases[timing.PhaseQuota] >= minUnleasedQuotaTime
+		queries = append(queries, tracedQuery{query, durations, isUnleased, phases[timing.PhaseWait] > 0})
 	}
 	slices.SortFunc(queries, func(a, b tracedQuery) int { return cmp.Compare(a.getLatency(), b.getLatency()) })
 	return queries
+}
+
+func (r *Run) computeWaitingShare() float64 {
+	queries, waitingCount := r.listTracedQueries(), 0
+	for _, query := range queries {
+		if query.hasWaited {
+			waitingCount++
+		}
+	}
+	return float64(waitingCount) / float64(max(len(queries), 1))
 }
 
 // listBreakdowns covers all queries, those without a quota lease, and the slowest 1% of the run and of each window.

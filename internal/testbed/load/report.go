@@ -38,6 +38,8 @@ type Report struct {
 	Windows []Window           `json:"windows"`
 	// Breakdowns is empty if the coordinators send no Server-Timing header.
 	Breakdowns []Breakdown `json:"breakdowns"`
+	// WaitingShare is that of the queries with such a header that waited for a late site after the first round.
+	WaitingShare float64 `json:"waiting_share"`
 
 	SuggestionCount int            `json:"suggestion_count"`
 	EscalationCount int            `json:"escalation_count"`
@@ -109,7 +111,8 @@ func NewReport(run *Run, result *history.Result, windowLength time.Duration) *Re
 		Rate: run.Options.Rate, DurationSeconds: run.Options.Duration.Seconds(), Seed: run.Options.Seed,
 		FirstSeenShare: run.Options.FirstSeenShare, BurstShare: run.Options.BurstShare, PauseShare: run.Options.PauseShare,
 		TokenCount: run.tokenCount, Cost: newCost(result), Breakdowns: run.listBreakdowns(windowLength),
-		Misses: map[string]int{MissError: 0, MissBudgetRefusal: 0, MissNeedlessEscalation: 0}, Errors: map[string]int{},
+		WaitingShare: run.computeWaitingShare(),
+		Misses:       map[string]int{MissError: 0, MissBudgetRefusal: 0, MissNeedlessEscalation: 0}, Errors: map[string]int{},
 		Usage: run.usage, SiteAskCount: run.asks.total, RepeatedAskCount: run.asks.repeated, DownNodes: run.DownNodes,
 		Check: CheckSummary{
 			RereadCount: len(result.Verdicts), HasCaseFiles: result.HasCaseFiles, OmittedShare: result.OmittedShare,

@@ -49,9 +49,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, count := range r.Check.Violations.Counts {
 		violationCount += count
 	}
-	fmt.Fprintf(&text, "p50_ms=%s p99_ms=%s max_ms=%.1f misses=%d violations=%d cpu_ms_per_query=%.2f answered_per_s=%.0f late_patient_percent=%.2f different=%d unflagged=%d\n",
+	fmt.Fprintf(&text, "p50_ms=%s p99_ms=%s max_ms=%.1f misses=%d violations=%d cpu_ms_per_query=%.2f answered_per_s=%.0f late_patient_percent=%.2f different=%d unflagged=%d waiting_percent=%.2f\n",
 		r.Overall.formatP50(), r.Overall.FormatP99(), r.Overall.Max, r.Overall.MissCount, violationCount, r.CPUMillisPerQuery,
-		r.AnsweredRate, 100*r.Cost.LatePatientShare, r.Cost.DifferentCount, r.Cost.UnflaggedCount)
+		r.AnsweredRate, 100*r.Cost.LatePatientShare, r.Cost.DifferentCount, r.Cost.UnflaggedCount, 100*r.WaitingShare)
 	_, err := io.WriteString(output, text.String())
 	return err
 }

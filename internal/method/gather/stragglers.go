@@ -1,0 +1,34 @@
+package gather
+
+import (
+	"time"
+
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+)
+
+// In a large network nearly every query has a straggler: a site whose reply needs a retransmission.
+// See journal/stragglers.md.
+const (
+	// MinStragglerWait is the time from which a gather may close without its stragglers.
+	MinStragglerWait = 100 * time.Millisecond
+	// It may lack one for every sitesPerStraggler sites, and must keep minStragglerCoverage of the evidence.
+	sitesPerStraggler    = 80
+	minStragglerCoverage = 0.95
+	// With fewer than minStragglerPacketCount packets, it awaits every straggler that may hold cases.
+	minStragglerPacketCount = 40
+)
+
+// AreFewStragglers reports whether a gather of siteCount sites may close without stragglerCount of them.
+func AreFewStragglers(stragglerCount, siteCount int) bool {
+	return sitesPerStraggler*stragglerCount <= siteCount
+}
+
+// CanOmitStragglers reports whether a result of TryClose is safe to save before the first round is over.
+func (g *Gather) CanOmitStragglers(decision *answer.Decision, closedBy string) bool {
+	if closedBy == "" || decision.ShedCouldChangeResult || decision.MissingCouldChangeTop {
+		return false
+	}
+	isCommon := decision.HasFigures() && len(evidence.ListPackets(g.decided.Sites)) >= minStragglerPacketCount
+	return decision.EvidenceCoverage >= minStragglerCoverage && (isCommon || closedBy == ClosedByComplete)
+}
