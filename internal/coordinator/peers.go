@@ -70,7 +70,7 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 	var names []string
 	switch {
 	case kind == wire.KindProbePeers && wire.Unmarshal(payload, &names) == nil:
-		return s.entry.ProbePeers(names), nil
+		return s.entry.ListRespondingPeers(names), nil
 	case kind == wire.KindAdmitProfile && s.limiter != nil && wire.Unmarshal(payload, &admission) == nil:
 		return s.limiter.TryAdmit(admission.Requester, admission.ProfileKey), nil
 	case kind == wire.KindSurrenderLease && s.limiter != nil && wire.Unmarshal(payload, &recall) == nil:

@@ -22,6 +22,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/liveness"
 )
 
 // services is a coordinator without its HTTP API.
@@ -42,8 +43,14 @@ type services struct {
 	wrapSiteHandler func(string, transport.Handler) transport.Handler
 }
 
+// storeClient is what a coordinator needs of the store.
+type storeClient interface {
+	kv.Client
+	liveness.Asker
+}
+
 // startServices returns services that run until ctx is done. The caller must call setNetwork and servePeers.
-func startServices(ctx context.Context, store kv.Client, tuning config.RelayTuning, runtime node.Runtime) *services {
+func startServices(ctx context.Context, store storeClient, tuning config.RelayTuning, runtime node.Runtime) *services {
 	identity, heldRegions := runtime.Endpoint.Credentials.Identity(), mapHeldRegions(runtime.Network)
 	peers := listPeers(runtime.Network, heldRegions)
 	s := &services{endpoint: runtime.Endpoint, mirror: roster.NewMirror(store, runtime.Definition, runtime.Logger), wrapSiteHandler: runtime.WrapSiteHandler}
@@ -55,7 +62,7 @@ func startServices(ctx context.Context, store kv.Client, tuning config.RelayTuni
 		Tuning: tuning, Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	s.entry = entry.Start(ctx, entry.Options{
-		Store: store, Mirror: s.mirror, Definition: runtime.Definition, Mesh: s.mesh,
+		Store: store, Witnesses: store, Mirror: s.mirror, Definition: runtime.Definition, Mesh: s.mesh,
 		Timings: timing.NewRecorder(store, s.prober, len(peers), runtime.Logger, runtime.Metrics),
 		Peers:   peers, StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
@@ -154,7 +161,7 @@ func listPeers(network *config.Network, heldRegions map[string][]string) []entry
 		for _, coordinator := range region.Coordinators {
 			peers = append(peers, entry.Peer{
 				Peer: transport.Peer{Name: coordinator.Name, Address: coordinator.Address}, Region: region.Name, HeldRegions: heldRegions[region.Name],
-				IsPending: coordinator.IsPending,
+				BackupRegion: region.BackupRegion, IsPending: coordinator.IsPending,
 			})
 		}
 	}

@@ -41,6 +41,9 @@ func (s *Server) acceptGuarded(ctx context.Context, conn *transport.Conn) (trans
 	case s.acceptor.IsServing() && !s.resumeGuard.probeQuorum(ctx):
 		err = errors.New("the store node does not reach a majority of the nodes")
 	}
+	if err == nil && conn.Peer().Role == transport.RoleCoordinator {
+		handler = s.witness.wrapHandler(conn, handler, s.getUptime)
+	}
 	return handler, err
 }
 

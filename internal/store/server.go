@@ -138,6 +138,7 @@ type Server struct {
 	catchUpLease       catchUpLease
 	peers              peerTable
 	resumeGuard        *resumeGuard
+	witness            coordinatorWitness
 	newWritePermission func(client transport.Identity) acceptor.WritePermission
 	runID              uint64
 	stopGate           stopGate

@@ -27,7 +27,7 @@ func exhaustCredit(t *testing.T, m *Machine, now time.Duration) (admitted []*Que
 }
 
 func TestQueuedQueriesAreAdmittedInOrder(t *testing.T) {
-	m := NewMachine(Settings{})
+	m := NewMachine(Settings{}, nil)
 	admitted := exhaustCredit(t, m, 1)
 	var queued []*Query
 	var notifiedIndexes []int
@@ -47,7 +47,7 @@ func TestQueuedQueriesAreAdmittedInOrder(t *testing.T) {
 func TestOpenQueriesAreBounded(t *testing.T) {
 	for name, waitsForLateSite := range map[string]bool{"waiting for credit": false, "waiting for a late site": true} {
 		t.Run(name, func(t *testing.T) {
-			m := NewMachine(Settings{})
+			m := NewMachine(Settings{}, nil)
 			var open []*Query
 			for range maxRequestCount {
 				if open = append(open, admitQuery(t, m, 1)); waitsForLateSite {
@@ -60,7 +60,7 @@ func TestOpenQueriesAreBounded(t *testing.T) {
 			for _, q := range slices.Backward(open) {
 				m.Finish(q, 3)
 			}
-			if m.queryCount != 0 || len(m.queue) != 0 || len(exhaustCredit(t, m, 4)) != len(exhaustCredit(t, NewMachine(Settings{}), 4)) {
+			if m.queryCount != 0 || len(m.queue) != 0 || len(exhaustCredit(t, m, 4)) != len(exhaustCredit(t, NewMachine(Settings{}, nil), 4)) {
 				t.Error("finished queries still count, are queued or hold credit")
 			}
 		})
@@ -68,7 +68,7 @@ func TestOpenQueriesAreBounded(t *testing.T) {
 }
 
 func TestQueueingRefusesAtOnceUntilItEnds(t *testing.T) {
-	m, now := NewMachine(Settings{}), time.Duration(1)
+	m, now := NewMachine(Settings{}, nil), time.Duration(1)
 	var admitted []*Query
 	for _, latency := range []time.Duration{100 * time.Millisecond, time.Second} {
 		admitted = append(exhaustCredit(t, m, now), admitted...)
@@ -88,7 +88,7 @@ func TestQueueingRefusesAtOnceUntilItEnds(t *testing.T) {
 }
 
 func TestQueueIsNoLongerThanTheCreditOnceThatGrowsSlowly(t *testing.T) {
-	m, now := NewMachine(Settings{}), time.Duration(1)
+	m, now := NewMachine(Settings{}, nil), time.Duration(1)
 	var admitted []*Query
 	for _, latency := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond} {
 		admitted = append(exhaustCredit(t, m, now), admitted...)
@@ -105,7 +105,7 @@ func TestQueueIsNoLongerThanTheCreditOnceThatGrowsSlowly(t *testing.T) {
 }
 
 func TestBackgroundQueriesYieldToLiveOnes(t *testing.T) {
-	m, now := NewMachine(Settings{}), time.Duration(1)
+	m, now := NewMachine(Settings{}, nil), time.Duration(1)
 	var open []*Query
 	admitBackground := func() error {
 		q := &Query{Query: backend.Query{IsBackground: true}, Notify: func() {}}

@@ -43,7 +43,7 @@ func newBenchmarkNetwork(b testing.TB) *benchmarkNetwork {
 		SiteCount: siteCount, TherapyCount: len(definition.Therapies), MaxPatientCount: 300, UnheardPercent: 2, FilterFactor: 1,
 	})
 	n := &benchmarkNetwork{
-		Machine: NewMachine(Settings{PeerCount: regionCount}), sites: &roster.Roster{}, items: make([][]byte, regionCount), now: time.Minute,
+		Machine: NewMachine(Settings{}, make([]Peer, regionCount)), sites: &roster.Roster{}, items: make([][]byte, regionCount), now: time.Minute,
 		query: backend.Query{ID: "benchmark", Profile: inputs.Profile, Definition: definition, Timeout: 3 * time.Second},
 	}
 	presences := make([]wire.Presence, regionCount)

@@ -8,6 +8,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // Progress is the result of Advance. Exactly one field is set.
@@ -51,8 +52,8 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 	if q.isReceivingBacklog(now) {
 		return Progress{WakeAt: min(q.nextReplyDueAt, q.getDeadline())}
 	}
-	if m.mergeReplies(q); len(q.unconfirmed) > 0 || q.needsStoreProbe(now) {
-		q.rosterRequestedAt = now
+	m.mergeReplies(q)
+	if len(q.unconfirmed) > 0 {
 		return Progress{NeedsRoster: true}
 	}
 	progress := m.tryClose(q, m.surveySites(q, storeReturnedAt, now), now)
@@ -69,45 +70,35 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 
 // surveySites gives the gather the reason of each site that has not replied.
 func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sites survey) {
-	q.markUnansweredRequests()
-	m.detectInterruption(q, now)
-	m.detectEvenSplit(q, storeReturnedAt, now)
-	m.recordRunningRegions(q, now)
-	isExpired, isIsolated := now >= q.getDeadline(), m.isIsolated(q.routes.roster, now)
-	// A site that had less time does not time out, also if it was silent before the query.
-	// Nor does any if the entry could not reach the store: the same partition may have cut off the site.
-	// Nor does any in an overload: the same load may have silenced it.
-	hasHadTime := q.hasTimeForLateSites() && !q.wasInterrupted && !q.wasStoreSlow && q.submittedAt >= storeReturnedAt && q.submittedAt >= m.overloadEndsAt
+	isExpired := now >= q.getDeadline()
+	isEverySiteShed := m.getEntryState(now) == entryIsolated || isExpired && !m.areTimeoutsValid(q, storeReturnedAt, now)
 	var paths pathSummary
-	for index, site := range q.routes.roster.Sites {
-		if q.sites[index].replyNumber != 0 {
+	for index, site := range q.routes.streams {
+		received := &q.sites[index]
+		if received.replyNumber != 0 {
 			continue
 		}
 		if !q.hasPreviousRequests(index) {
 			paths = q.summarizePaths(index, now)
 		}
-		streams := q.routes.streams[index]
-		hasStream := len(streams.relays) > 0
-		reason, isAttaching := evidence.ReasonLate, !hasStream && m.mayBeAttaching(site)
-		isCutOff := isIsolated || m.isPathBroken(q, site.Region, now)
-		// A region returns to each entry at another time, so a retry elsewhere would not reach its sites either.
-		wasAbsent := &q.sites[index].wasAbsent
-		*wasAbsent = *wasAbsent || !hasStream && !isCutOff && !isAttaching && now >= q.startedAt+gather.MinSiteTimeout && !m.isRegionHeard(site.Region, now)
-		isAttaching = isAttaching && !*wasAbsent
-		hasTimedOut := (paths.hasTimedOut || *wasAbsent) && !q.lacksRegionalTimeout(index)
-		switch {
-		// A site attaches after it registers, and only while the store is up.
-		case !hasStream && !isCutOff && !isAttaching && now >= max(streams.offlineAt, max(storeReturnedAt, q.convertTime(site.LoadedAt))+offlineDelay):
+		state, hasStream := m.updateSite(site, now), len(site.relays) > 0
+		// A site attaches only while the store is up.
+		if state == siteOffline && now >= storeReturnedAt+offlineDelay {
 			q.setMissing(index, evidence.ReasonOffline)
 			continue
-		case isCutOff, isAttaching, isExpired && !hasHadTime, hasStream && !hasTimedOut && (isExpired || !paths.isPending):
-			reason, sites.shedSite = evidence.ReasonShed, cmp.Or(sites.shedSite, site.Name)
+		}
+		if state >= siteFailed && now-max(site.workedAt, q.startedAt) >= gather.MinSiteTimeout {
+			received.hasFailed = true
+		}
+		reason := evidence.ReasonLate
+		if isEverySiteShed || !m.isSiteLate(q, index, state, paths, now) {
+			reason, sites.shedSite = evidence.ReasonShed, cmp.Or(sites.shedSite, site.name)
 			sites.expectsStatus = sites.expectsStatus || paths.isOpen
 		}
 		q.setMissing(index, reason)
 		sites.unresolvedCount++
 		sites.canChange = sites.canChange || paths.isOpen || reason == evidence.ReasonLate || !hasStream ||
-			slices.ContainsFunc(streams.relays, func(relay *RelayConn) bool { return !q.hasRequested(index, relay) })
+			slices.ContainsFunc(site.relays, func(relay *RelayConn) bool { return !q.hasRequested(index, relay) })
 		if hasStream && !paths.isSuspected {
 			sites.firstRoundCount++
 			sites.firstRoundEndsAt = max(sites.firstRoundEndsAt, q.startedAt+MinFirstRound)
@@ -117,10 +108,60 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 			sites.hasBacklog = sites.hasBacklog || paths.isResponsive
 		}
 	}
-	// A load balancer retries only a prompt refusal at another coordinator. A new process is still connecting.
-	sites.canChange = sites.canChange && (now < offlineDelay || !m.isCutOffFromSites(q.routes.roster))
+	// A load balancer retries only a prompt refusal at another coordinator.
+	sites.canChange = sites.canChange && !m.hasLostQuorum(now)
 	q.expectedReplyCount = q.repliedCount + sites.unresolvedCount
 	return sites
+}
+
+// areTimeoutsValid reports whether q gave its sites enough time, and the entry was neither isolated nor overloaded
+// meanwhile. The same fault or load may otherwise have silenced them.
+func (m *Machine) areTimeoutsValid(q *Query, storeReturnedAt, now time.Duration) bool {
+	lastFaultAt := max(m.isolatedAt, storeReturnedAt, m.overloadEndsAt)
+	return q.hasTimeForLateSites() && q.submittedAt >= lastFaultAt && m.getEntryState(now) == entryConnected
+}
+
+// isSiteLate reports whether the site itself is the reason that q lacks its reply.
+func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pathSummary, now time.Duration) bool {
+	site := q.routes.streams[siteIndex]
+	switch {
+	case state >= siteFailed && len(site.relays) == 0, q.sites[siteIndex].hasFailed && !paths.isShed:
+		return true
+	case paths.hasTimedOut:
+		return m.isTimeoutConclusive(q, siteIndex, state, now)
+	}
+	return paths.isPending && state != siteUnknown && now < q.getDeadline()
+}
+
+// isTimeoutConclusive reports whether a relay of the site's region has reported its timeout, or none of them has a
+// stream. The stream to the backup region crosses the path that may have delayed their reports.
+func (m *Machine) isTimeoutConclusive(q *Query, siteIndex int, state siteState, now time.Duration) bool {
+	site := q.routes.streams[siteIndex]
+	for sent, status := range q.listRequests(siteIndex) {
+		if sent.relay.Region == site.region && status == wire.ItemTimeout {
+			return true
+		}
+	}
+	return state != siteUnknown && !m.hasHomeStream(site, now)
+}
+
+// probeRelays sends an empty request to each idle relay of the sites that q waits for. Only an unanswered request
+// shows that a relay has failed since its last response.
+func (m *Machine) probeRelays(q *Query, now time.Duration) {
+	if !q.isWaiting {
+		return
+	}
+	for index, site := range q.routes.streams {
+		if q.sites[index].replyNumber != 0 || q.sites[index].reason == evidence.ReasonOffline {
+			continue
+		}
+		for _, relay := range site.workingRelays {
+			if relay.unansweredSince == 0 && now-max(relay.respondedAt, q.startedAt) >= responseTimeout {
+				q.requests = append(q.requests, request{plan: &plan{relay: relay, slot: wire.SlotSingleUse}, mode: wire.ModeBounds})
+				m.sendRequest(q, len(q.requests)-1, now)
+			}
+		}
+	}
 }
 
 // setMissing touches the gather's large site entry only if the reason has changed.
@@ -131,21 +172,14 @@ func (q *Query) setMissing(siteIndex int, reason evidence.Reason) {
 	}
 }
 
-// convertTime returns the machine's time at the wall time instant.
-func (q *Query) convertTime(instant time.Time) time.Duration {
-	return q.submittedAt + instant.Sub(q.CreatedAt)
-}
-
 func (m *Machine) explainFailure(q *Query, sites survey, now time.Duration) error {
 	switch {
-	case m.isInMinority():
-		return fmt.Errorf("this coordinator reaches only %d of %d coordinators", m.reachableCount, m.peerCount)
-	case m.isIsolated(q.routes.roster, now):
-		return fmt.Errorf("sites are missing, and this coordinator reached at most half of the %d coordinators within the last %v", m.peerCount, isolationRecoveryTime)
+	case m.isolationCause != nil:
+		return fmt.Errorf("sites are missing, and %w", m.isolationCause)
+	case m.getEntryState(now) == entryRecovering, q.submittedAt < m.isolatedAt:
+		return fmt.Errorf("sites are missing, and this coordinator was cut off from the store or most coordinators within the last %v", maxRecoveryTime)
 	case !q.hasTimeForLateSites():
 		return fmt.Errorf("timeout_ms left only %d ms to wait for late sites", gather.GetDeadline(q.Timeout).Milliseconds())
-	case q.wasStoreSlow:
-		return fmt.Errorf("sites are missing, and the store did not respond to this coordinator for over %v meanwhile", maxStoreDelay)
 	case sites.shedSite != "":
 		return fmt.Errorf("sites that could change the answer, such as %s, were shed under load, or their relays did not respond in time", sites.shedSite)
 	}

@@ -21,11 +21,13 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/liveness"
 )
 
 // Options holds an entry's dependencies.
 type Options struct {
 	Store      kv.Client
+	Witnesses  liveness.Asker
 	Mirror     *roster.Mirror
 	Definition *definition.Definition
 	// Mesh carries the calls to other coordinators. Its owner passes its connections to AcceptRelay.
@@ -53,24 +55,23 @@ type Entry struct {
 	mutex   sync.Mutex
 	machine *Machine
 	conns   map[mesh.Conn]*RelayConn
-	probes  map[string]peerProbe
 }
 
 // Start returns an entry that follows the liveness of its connections until ctx is done.
 func Start(ctx context.Context, options Options) *Entry {
 	e := &Entry{
-		Options: options, conns: map[mesh.Conn]*RelayConn{}, probes: map[string]peerProbe{},
+		Options: options, conns: map[mesh.Conn]*RelayConn{},
 		startedAt: time.Now(), readSlots: make(chan struct{}, maxRequestCount), availability: newAvailability(),
 	}
 	e.knownGenes, _ = lru.New[string, struct{}](geneCacheSize) // fails only for a size below 1
 	log := rate.Sometimes{Interval: 10 * time.Second}
 	e.machine = NewMachine(Settings{
-		Definition: wire.NewDefinitionID(options.Definition.Digest()), PeerCount: countEnrolled(options.Peers),
+		Definition: wire.NewDefinitionID(options.Definition.Digest()),
 		OnInvalidReply: func(siteName string, cause error) {
 			e.metrics.invalidReplyCount.WithLabelValues(siteName).Inc()
 			log.Do(func() { e.Logger.Warn("reply is invalid and was excluded", "site", siteName, "error", cause) })
 		},
-	})
+	}, options.Peers)
 	e.metrics = newMetrics(options.Metrics, func() float64 {
 		return callMachine(e, func(time.Duration) float64 { return float64(e.machine.ReroutedCount) })
 	})
@@ -79,12 +80,20 @@ func Start(ctx context.Context, options Options) *Entry {
 			for conn, relay := range e.conns {
 				e.machine.SetLiveness(relay, conn.CheckLiveness(), now)
 			}
-			e.machine.detectCutOff(e.Mirror.GetRoster(), now)
-			e.askWitnesses(ctx, now)
+			e.pollDetector(now)
 			e.availability.recordPoll(findOutageCause(e.Mirror.GetStoreDelay(), e.machine.areMostRelaysSilent(now)))
 		})
 	})
 	return e
+}
+
+// pollDetector requires the mutex.
+func (e *Entry) pollDetector(now time.Duration) {
+	if names, shouldAsk := e.machine.Poll(e.Mirror.GetRoster(), now); shouldAsk {
+		e.Witnesses.AskWitnesses(names, func(report liveness.Report) {
+			e.runLocked(func(time.Duration) { e.machine.AddWitnessReport(report, now) })
+		})
+	}
 }
 
 // runLocked gives step the machine, and its time, which is positive and never decreases.
@@ -107,12 +116,12 @@ func (e *Entry) CheckReady() error {
 	}
 	return callMachine(e, func(now time.Duration) error {
 		// A new process gives its links as long as a site gets before it counts as offline.
-		if count := e.machine.reachableCount; e.machine.isInMinority() || e.machine.isCutOffFromSites(e.Mirror.GetRoster()) || count < e.machine.peerCount && now < offlineDelay {
+		if count := e.machine.reachableCount; e.machine.hasLostQuorum(now) || count < e.machine.peerCount && now < offlineDelay {
 			return fmt.Errorf("connected to %d of %d coordinators with the same therapies and vocabulary", count, e.machine.peerCount)
 		}
 		// In a rolling restart, a site that has not dialed this process yet would lose its last stream, and so its budget block.
 		if now < offlineDelay {
-			return e.machine.checkSitesAttached(e.Mirror.GetRoster(), e.Mesh.Name)
+			return e.machine.checkSitesAttached(e.Mirror.GetRoster(), e.Mesh.Name, now)
 		}
 		return nil
 	})

@@ -34,8 +34,8 @@ type siteInbox struct {
 	bound       int32
 	boundKind   wire.ItemKind
 	isReported  bool
-	// wasAbsent is set if the site had no stream and its region was down once the query had lasted gather.MinSiteTimeout.
-	wasAbsent bool
+	// hasFailed is set once the site has been siteFailed for gather.MinSiteTimeout of the query. A later return does not clear it.
+	hasFailed bool
 	// reason is the last one that the gather was given for a site without a reply.
 	reason evidence.Reason
 }

@@ -16,8 +16,6 @@ import (
 type Settings struct {
 	// Definition is that of the coordinator's files. Each query names the one that it uses.
 	Definition wire.DefinitionID
-	// PeerCount is the number of enrolled coordinators, this one included.
-	PeerCount int
 	// OnInvalidReply reports a reply that was excluded.
 	OnInvalidReply func(siteName string, cause error)
 }
@@ -48,7 +46,8 @@ type Machine struct {
 // Peer is a coordinator that can relay for the entry, which includes the entry's own process.
 type Peer struct {
 	transport.Peer
-	Region string
+	// BackupRegion is that of Region, or empty.
+	Region, BackupRegion string
 	// HeldRegions are those whose catalogs it holds.
 	HeldRegions []string
 	// IsPending is config.CoordinatorPeer.IsPending.
@@ -107,17 +106,20 @@ func (r *RelayConn) isResponsive(now time.Duration) bool {
 }
 
 // NewMachine returns an entry without connections. Its time starts at 0, and every call passes a later one.
-func NewMachine(settings Settings) *Machine {
-	return &Machine{Settings: settings, loadedEntryCount: float64(settings.PeerCount), queries: map[uint64]*Query{}, router: router{
-		peerCount: settings.PeerCount, streams: map[string]*siteStreams{}, witnessPeriods: map[string]witnessPeriod{},
-	}}
+func NewMachine(settings Settings, peers []Peer) *Machine {
+	m := &Machine{Settings: settings, queries: map[uint64]*Query{}}
+	m.sitesByName = map[string]*siteTracker{}
+	m.SetPeers(peers)
+	m.loadedEntryCount = float64(m.peerCount)
+	return m
 }
 
 // AddRelay starts to use a connection to peer.
 func (m *Machine) AddRelay(peer Peer, sender wire.Sender) *RelayConn {
 	added := &RelayConn{Peer: peer, sender: sender}
-	index, _ := slices.BinarySearchFunc(m.relays, peer.Name, func(other *RelayConn, name string) int { return cmp.Compare(other.Name, name) })
+	index, _ := slices.BinarySearchFunc(m.relays, peer.Name, compareRelayName)
 	m.relays = slices.Insert(m.relays, index, added)
+	m.updatePeerConn(peer.Name)
 	return added
 }
 
@@ -125,6 +127,7 @@ func (m *Machine) AddRelay(peer Peer, sender wire.Sender) *RelayConn {
 func (m *Machine) RemoveRelay(removed *RelayConn, now time.Duration) {
 	m.changeRelay(removed, now, func() { removed.isClosed = true })
 	m.relays = slices.DeleteFunc(m.relays, func(other *RelayConn) bool { return other == removed })
+	m.updatePeerConn(removed.Name)
 }
 
 // SetLiveness takes what the heartbeats of a connection show. The owner calls it several times a second.
@@ -132,7 +135,6 @@ func (m *Machine) SetLiveness(relay *RelayConn, liveness transport.Liveness, now
 	if liveness.IsSilent != relay.liveness.IsSilent {
 		m.changeRelay(relay, now, func() { relay.liveness = liveness })
 	}
-	m.detectPartition(relay, now)
 	if relay.liveness = liveness; liveness.RoundTrip > 0 {
 		relay.latency.Initialize(liveness.RoundTrip + gather.RetransmissionGrace)
 	}
@@ -154,7 +156,7 @@ func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte
 			return fmt.Errorf("%s has other therapies or another vocabulary (digest %x) than this coordinator (%x)", source.Name, presence.Definition, m.Definition)
 		}
 		// Late sites change several times a second, and do not affect the routes.
-		if source.presence != nil && slices.Equal(source.presence.Sites, presence.Sites) {
+		if source.presence != nil && source.presence.HasSameStreams(&presence) {
 			source.presence = &presence
 			break
 		}

@@ -21,23 +21,21 @@ func (e *Entry) listPeers() []Peer {
 	return callMachine(e, func(time.Duration) []Peer { return e.Peers })
 }
 
-func countEnrolled(peers []Peer) (count int) {
-	for _, peer := range peers {
-		if !peer.IsPending {
-			count++
-		}
-	}
-	return max(count, 1)
+// ListRespondingPeers returns those of names that respond to this entry. It serves wire.KindProbePeers.
+func (e *Entry) ListRespondingPeers(names []string) []string {
+	return callMachine(e, func(now time.Duration) []string {
+		return slices.DeleteFunc(names, func(name string) bool {
+			relay := e.machine.findRelay(name)
+			return relay == nil || !relay.isResponding(now)
+		})
+	})
 }
 
 // SetPeers replaces Peers.
 func (e *Entry) SetPeers(peers []Peer) {
 	e.runLocked(func(time.Duration) {
 		e.Peers = peers
-		for _, relay := range e.machine.relays {
-			relay.HeldRegions = e.findPeer(relay.Name).HeldRegions
-		}
-		e.machine.PeerCount, e.machine.peerCount, e.machine.isStale = countEnrolled(peers), countEnrolled(peers), true
+		e.machine.SetPeers(peers)
 	})
 }
 

@@ -31,9 +31,6 @@ type Query struct {
 	hasCredit, isClosed     bool
 	// confirmed is the newest roster passed to ConfirmRoster.
 	confirmed *roster.Roster
-	// rosterRequestedAt is when the owner began the latest read of the roster. wasStoreSlow is set if one took over maxStoreDelay.
-	rosterRequestedAt            time.Duration
-	wasStoreSlow, hasProbedStore bool
 	phaseTimer
 	scatter
 }
@@ -55,10 +52,6 @@ type scatter struct {
 	gather *gather.Gather
 	// isWaiting is set once the closing rule has found that the query needs a late site.
 	isWaiting bool
-	// wasInterrupted is set by detectInterruption.
-	wasInterrupted bool
-	// runningRegions is set by recordRunningRegions.
-	runningRegions []string
 	// expectedReplyCount is the number of sites that were not offline at the last survey.
 	expectedReplyCount int
 	// boundRequestCount requests for bounds have been sent, and another may follow at nextBoundRequestAt.
@@ -110,7 +103,6 @@ func (q *Query) NewRecord(closedBy string) *answer.Record { return q.gather.NewR
 // Start sends q to every site of sites, which may be outdated.
 func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 	delete(m.queries, q.id)
-	q.rosterRequestedAt = now
 	m.lastQueryID++
 	digest, planned := sha256.Sum256([]byte(q.ID)), m.getRoutes(sites, now)
 	q.scatter = scatter{
@@ -134,7 +126,6 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 // ConfirmRoster takes a roster that the store has confirmed since the query was submitted, or since Advance asked
 // for one. If the first is not the one that q started with, it starts again, so that no site is judged by an old catalog.
 func (m *Machine) ConfirmRoster(q *Query, current *roster.Roster, now time.Duration) {
-	q.wasStoreSlow = q.wasStoreSlow || now-q.rosterRequestedAt > maxStoreDelay
 	if q.confirmed == nil && current != q.routes.roster {
 		m.Start(q, current, now)
 	}

@@ -30,7 +30,7 @@ func (r *gatherRecorder) Send(kind transport.Kind, parts ...[]byte) error {
 
 func TestHeartbeatsThatAPartitionDelayedLeaveTheSitesTheirTime(t *testing.T) {
 	const now = time.Minute
-	m, sender := NewMachine(Settings{PeerCount: 1}), &gatherRecorder{}
+	m, sender := NewMachine(Settings{}, nil), &gatherRecorder{}
 	relay := m.AddRelay(Peer{}, sender)
 	require.NoError(t, m.Receive(relay, wire.KindPresence, wire.Marshal(wire.Presence{Sites: []string{"site"}}), now))
 	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 5 * time.Second} {

@@ -20,8 +20,8 @@ type pathSummary struct {
 	isResponsive bool
 	// isPending is set if such a relay has asked the site and reported it late. isSuspected is set if it was late before.
 	isPending, isSuspected bool
-	// hasTimedOut is set if a relay reports a timeout and none a backlog.
-	hasTimedOut bool
+	// isShed is set if a relay reports a backlog, and hasTimedOut if one reports a timeout and none a backlog.
+	isShed, hasTimedOut bool
 }
 
 // listRequests yields each sent request that asks for the reply of a site, with the site's status in it.
@@ -66,10 +66,9 @@ func (q *Query) hasRequested(siteIndex int, relay *RelayConn) bool {
 }
 
 func (q *Query) summarizePaths(siteIndex int, now time.Duration) (summary pathSummary) {
-	isShed := false
 	for sent, status := range q.listRequests(siteIndex) {
-		isShed = isShed || status == wire.ItemShed
-		summary.hasTimedOut = (summary.hasTimedOut || status == wire.ItemTimeout) && !isShed
+		summary.isShed = summary.isShed || status == wire.ItemShed
+		summary.hasTimedOut = (summary.hasTimedOut || status == wire.ItemTimeout) && !summary.isShed
 		if status == wire.ItemTimeout || status == wire.ItemShed || status == wire.ItemExpired || !sent.relay.isReachable() {
 			continue
 		}

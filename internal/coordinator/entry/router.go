@@ -10,39 +10,19 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-const (
-	// offlineDelay is how long a site without a stream is still waited for. It covers
-	// a restart of the site, and its move to the backup region.
-	offlineDelay = 3 * time.Second
-	// isolationRecoveryTime is how long the sites' streams may take to recover after the entry's own.
-	isolationRecoveryTime = 5 * time.Second
-	// pathCount is the number of relays through which a site is asked at once.
-	pathCount = 2
-)
+// pathCount is the number of relays through which a site is asked at once.
+const pathCount = 2
 
 // router knows which relays are reachable, and which of them have a stream of each site.
 type router struct {
+	detector
 	// relays is sorted by name.
-	relays  []*RelayConn
-	streams map[string]*siteStreams
+	relays []*RelayConn
 	// routes is the last result of getRoutes. isStale is set once a relay has changed.
 	routes  *routes
 	isStale bool
 
 	peerCount, reachableCount int
-	// hasReachedMajority is false during start-up, which is no isolation.
-	hasReachedMajority bool
-	isolationEndsAt    time.Duration
-	// witnessPeriods holds the latest period of each region.
-	witnessPeriods map[string]witnessPeriod
-	// nextProbeAt limits the rate of probeRelays.
-	nextProbeAt time.Duration
-}
-
-type siteStreams struct {
-	relays []*RelayConn
-	// offlineAt is from when the site is offline if it has no relay.
-	offlineAt time.Duration
 }
 
 // plan is an immutable list of sites that one relay is to ask.
@@ -86,59 +66,45 @@ type routes struct {
 	plans  []*plan
 	// paths, streams and hasPreviousPlans follow roster.Sites. The streams themselves do change.
 	paths   [][]path
-	streams []*siteStreams
+	streams []*siteTracker
 	// hasPreviousPlans is set for a site that is in the same plans as the site before it.
 	hasPreviousPlans []bool
 }
 
 // changeRelay runs change, which may alter the relay's presence and reachability.
 func (r *router) changeRelay(relay *RelayConn, now time.Duration, change func()) {
-	if r.isInMinority() && r.hasReachedMajority {
-		r.isolationEndsAt = now + isolationRecoveryTime
+	wasReachable, previous := relay.isReachable(), relay.presence
+	change()
+	if wasReachable {
+		r.reachableCount--
+		r.removeStreams(relay, previous.Sites, now)
 	}
 	if relay.isReachable() {
-		r.reachableCount--
-		for _, name := range relay.presence.Sites {
-			site := r.streams[name]
-			site.relays, site.offlineAt = slices.DeleteFunc(site.relays, func(other *RelayConn) bool { return other == relay }), now+offlineDelay
-		}
-	}
-	if change(); relay.isReachable() {
 		r.reachableCount++
-		for _, name := range relay.presence.Sites {
-			site := r.getStreams(name)
-			site.relays = append(site.relays, relay)
-		}
+		r.addStreams(relay, now)
 	}
-	r.isStale = true
-	r.hasReachedMajority = r.hasReachedMajority || 2*r.reachableCount > r.peerCount
+	hasSameStreams := wasReachable && relay.isReachable() && slices.Equal(previous.Sites, relay.presence.Sites)
+	r.isStale = r.isStale || !hasSameStreams
 }
 
-func (r *router) isInMinority() bool { return 2*r.reachableCount < r.peerCount }
-
-// isIsolated reports whether a missing site may be due to the entry's own connectivity.
-func (r *router) isIsolated(sites *roster.Roster, now time.Duration) bool {
-	return r.isInMinority() || r.isCutOffFromSites(sites) || now < r.isolationEndsAt
-}
-
-// getStreams returns the reachable relays that have a stream of the named site, and from when it is offline without any.
-func (r *router) getStreams(siteName string) *siteStreams {
-	site := r.streams[siteName]
-	if site == nil {
-		site = &siteStreams{offlineAt: offlineDelay}
-		r.streams[siteName] = site
+// findRelay returns the connection to the named coordinator, or nil.
+func (r *router) findRelay(name string) *RelayConn {
+	if index, isFound := slices.BinarySearchFunc(r.relays, name, compareRelayName); isFound {
+		return r.relays[index]
 	}
-	return site
+	return nil
 }
+
+func compareRelayName(relay *RelayConn, name string) int { return cmp.Compare(relay.Name, name) }
 
 // checkSitesAttached returns an error if a site in the region of the named relay has streams, but none to that relay.
-func (r *router) checkSitesAttached(sites *roster.Roster, relayName string) error {
+func (r *router) checkSitesAttached(sites *roster.Roster, relayName string, now time.Duration) error {
 	for _, relay := range r.relays {
 		for _, site := range sites.Sites {
 			if relay.Name != relayName || site.Region != relay.Region {
 				continue
 			}
-			if relays := r.getStreams(site.Name).relays; len(relays) > 0 && !slices.Contains(relays, relay) {
+			if relays := r.getSite(site.Name, now).relays; len(relays) > 0 && !slices.Contains(relays, relay) {
 				return fmt.Errorf("site %s has not connected to this process yet", site.Name)
 			}
 		}
@@ -187,12 +153,7 @@ func (r *router) getRoutes(sites *roster.Roster, now time.Duration) *routes {
 
 func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 	built := &routes{roster: sites, paths: make([][]path, len(sites.Sites)), hasPreviousPlans: make([]bool, len(sites.Sites))}
-	if r.routes != nil && r.routes.roster == sites {
-		built.streams = r.routes.streams
-	}
-	for _, site := range sites.Sites[len(built.streams):] {
-		built.streams = append(built.streams, r.getStreams(site.Name))
-	}
+	built.streams = r.trackRoster(sites, now)
 	paths := make([]path, pathCount*len(sites.Sites))
 	var relays []*RelayConn
 	for index, site := range sites.Sites {

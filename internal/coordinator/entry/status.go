@@ -13,9 +13,9 @@ func (e *Entry) GetStatus() client.NetworkStatus {
 	status := client.NetworkStatus{Sites: make([]client.SiteStatus, len(current.Sites))}
 	status.Definition, status.NextDefinition = current.DefinitionState.Active.FormatHex(), current.DefinitionState.Next.FormatHex()
 	isReachable := map[string]bool{}
-	e.runLocked(func(time.Duration) {
+	e.runLocked(func(now time.Duration) {
 		for index, site := range current.Sites {
-			relays := e.machine.getStreams(site.Name).relays
+			relays := e.machine.getSite(site.Name, now).relays
 			isTimely := slices.ContainsFunc(relays, func(relay *RelayConn) bool {
 				return !slices.Contains(relay.presence.LateSites, site.Name) && relay.Region == site.Region
 			})

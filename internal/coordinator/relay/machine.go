@@ -107,7 +107,7 @@ func (m *Machine) SetDefinitions(set *definitions.Set, now time.Duration) {
 	for _, name := range slices.Sorted(maps.Keys(m.sites)) {
 		m.sendDefinitionState(m.sites[name].stream)
 	}
-	m.UpdatePresence(now)
+	m.updatePresence(now)
 }
 
 func (m *Machine) sendDefinitionState(stream *Stream) {

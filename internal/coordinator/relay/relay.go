@@ -129,7 +129,7 @@ func (r *Relay) Run(ctx context.Context) {
 		for site := range r.attached {
 			site.stream.SetRoundTrip(site.conn.RoundTrip())
 		}
-		r.machine.UpdatePresence(now)
+		r.machine.Poll(now)
 	})
 }
 

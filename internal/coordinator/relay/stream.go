@@ -29,6 +29,9 @@ type Stream struct {
 	sender      wire.Sender
 	incarnation uint64
 	health      wire.SiteHealth
+	// unansweredPollCount polls in a row have found unansweredSince at polledUnansweredSince.
+	unansweredPollCount   int
+	polledUnansweredSince time.Duration
 
 	siteFlow
 }
@@ -82,11 +85,31 @@ func (m *Machine) handleStreamChange(now time.Duration) {
 	for _, s := range m.active {
 		m.activate(s, now)
 	}
-	m.UpdatePresence(now)
+	m.updatePresence(now)
 }
 
-// UpdatePresence sends the entries the presence if it has changed. The owner calls it about once a second.
-func (m *Machine) UpdatePresence(now time.Duration) {
+// isUnresponsive reports whether the site has owed a reply, and sent none, for gather.MinSiteTimeout in which this
+// process was running. A stall of the relay skips polls, and so neither proves a site's silence nor resets it.
+func (s *Stream) isUnresponsive(now time.Duration) bool {
+	const minPollCount = 4
+	return s.isSilent(now) && s.unansweredSince == s.polledUnansweredSince && s.unansweredPollCount >= minPollCount
+}
+
+// Poll classifies the sites. The owner calls it four times a second.
+func (m *Machine) Poll(now time.Duration) {
+	for _, polled := range m.sites {
+		if stream := polled.stream; stream != nil {
+			if stream.unansweredSince != stream.polledUnansweredSince {
+				stream.unansweredPollCount, stream.polledUnansweredSince = 0, stream.unansweredSince
+			}
+			stream.unansweredPollCount++
+		}
+	}
+	m.updatePresence(now)
+}
+
+// updatePresence sends the entries the presence if it has changed.
+func (m *Machine) updatePresence(now time.Duration) {
 	presence := wire.Presence{Definition: m.Definitions.GetRequiredID(), IsRecovering: now < m.recoveryEndsAt}
 	for _, name := range slices.Sorted(maps.Keys(m.sites)) {
 		if stream := m.sites[name].stream; stream != nil {
@@ -99,6 +122,9 @@ func (m *Machine) UpdatePresence(now time.Duration) {
 			}
 			if stream.isSilent(now) || stream.hasTimedOut {
 				presence.SilentSites = append(presence.SilentSites, name)
+			}
+			if stream.isUnresponsive(now) {
+				presence.UnresponsiveSites = append(presence.UnresponsiveSites, name)
 			}
 		} else if presence.IsRecovering && m.recoveredSites[m.sites[name]] {
 			presence.LostSites = append(presence.LostSites, name)

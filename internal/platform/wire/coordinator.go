@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -27,7 +28,8 @@ const (
 	KindFindGene
 	// KindAdmitProfile is a call from the entry: an AdmitRequest, with a quota.Verdict.
 	KindAdmitProfile
-	// KindProbePeers is a call from the entry: names of coordinators, with those of them that have just responded to the callee.
+	// KindProbePeers is a call from an entry of network version 3: names of coordinators, with those that respond to the callee.
+	// Without it, such an entry would take a failure of its own path for a region's outage.
 	KindProbePeers
 	// KindSurrenderLease is a call from the entry: a quota.SurrenderRequest, with a quota.Surrender.
 	KindSurrenderLease
@@ -80,8 +82,15 @@ type Presence struct {
 	Sites, LateSites []string
 	// SilentSites are among Sites. Their streams have owed a reply for so long that a request times out.
 	SilentSites []string `cbor:",omitempty"`
+	// UnresponsiveSites are the SilentSites that still send no reply at all, not even a late one.
+	UnresponsiveSites []string `cbor:",omitempty"`
 	// ImpairedSites are among Sites. Only status displays use them.
 	ImpairedSites []ImpairedSite
+}
+
+// HasSameStreams reports whether p and other have the same Sites and UnresponsiveSites.
+func (p *Presence) HasSameStreams(other *Presence) bool {
+	return slices.Equal(p.Sites, other.Sites) && slices.Equal(p.UnresponsiveSites, other.UnresponsiveSites)
 }
 
 // PlanSlot names one of the lists of sites that a relay keeps for each entry.

@@ -75,7 +75,7 @@ func newCluster(seed uint64, regionCount, siteCount int, log io.Writer) *cluster
 	for index := range regionCount * coordinatorsPerRegion {
 		regionIndex := index / coordinatorsPerRegion
 		node := &coordinatorNode{host: c.addHost(transport.RoleCoordinator, fmt.Sprint(formatRegion(regionIndex), "-c", index%coordinatorsPerRegion), regionIndex)}
-		node.peer = entry.Peer{Peer: transport.Peer{Name: node.Name}, Region: node.Region}
+		node.peer = entry.Peer{Peer: transport.Peer{Name: node.Name}, Region: node.Region, BackupRegion: formatRegion((regionIndex + 1) % regionCount)}
 		for offset := range heldRegionCount {
 			node.peer.HeldRegions = append(node.peer.HeldRegions, formatRegion((regionIndex-offset+regionCount)%regionCount))
 		}

@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/store/kv"
+	"tolvera.example/oncopool/internal/store/liveness"
 )
 
 const (
@@ -73,9 +74,9 @@ func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 		process: p, heldRegions: node.peer.HeldRegions, startedAt: p.now, store: newStoreClient(p, c.stores), tickAt: relay.Never,
 		roster: roster.NewEmpty(), syncedAt: -never, catalogDigests: map[string]string{}, catalogs: map[coverage.Key]*coverage.Catalog{},
 		entry: entry.NewMachine(entry.Settings{
-			Definition: definitionID, PeerCount: len(c.coordinators),
+			Definition: definitionID,
 			OnInvalidReply: func(name string, cause error) { p.reportViolation("protocol", "invalid reply of %s: %v", name, cause) },
-		}),
+		}, c.listPeers()),
 		relay: relay.NewMachine(relay.Settings{
 			Definitions: definitionSet, MinRoundInterval: c.tuning.GetMinRoundInterval(), SecondPathRate: c.tuning.GetSecondPathRate(),
 			OnUnrequestedReply: func(name string) { p.logf("%s excludes an unrequested reply of %s", p.Name, name) },
@@ -104,6 +105,13 @@ func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 
 // getTime returns the time of the machines.
 func (c *coordinatorProcess) getTime() time.Duration { return c.now - c.startedAt + 1 }
+
+func (c *cluster) listPeers() (peers []entry.Peer) {
+	for _, node := range c.coordinators {
+		peers = append(peers, node.peer)
+	}
+	return peers
+}
 
 func (c *cluster) findCoordinator(name string) *coordinatorNode {
 	return c.coordinators[slices.IndexFunc(c.coordinators, func(node *coordinatorNode) bool { return node.Name == name })]
@@ -198,7 +206,11 @@ func (c *coordinatorProcess) pollLiveness() {
 	for _, stream := range c.streams {
 		stream.state.SetRoundTrip(stream.RoundTrip())
 	}
-	c.relay.UpdatePresence(c.getTime())
+	now := c.getTime()
+	c.relay.Poll(now)
+	if names, shouldAsk := c.entry.Poll(c.roster, now); shouldAsk {
+		c.store.AskWitnesses(names, func(report liveness.Report) { c.entry.AddWitnessReport(report, now) })
+	}
 }
 
 func (c *coordinatorProcess) syncRoster() (*roster.Roster, error) {

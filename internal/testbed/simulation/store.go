@@ -6,6 +6,7 @@ import (
 
 	"tolvera.example/oncopool/internal/store/acceptor"
 	"tolvera.example/oncopool/internal/store/acceptor/acceptortest"
+	"tolvera.example/oncopool/internal/store/liveness"
 	"tolvera.example/oncopool/internal/store/protocol"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -27,6 +28,7 @@ type storeProcess struct {
 	*process
 	node     *storeNode
 	acceptor *acceptor.Acceptor
+	witness  liveness.Witness
 	// startLength is the length of the disk's journal when the process started.
 	startLength int
 }
@@ -50,7 +52,7 @@ func (n *storeNode) startStore(p *process) {
 	s.acceptor = require.Value(acceptor.Open(n.disk, acceptor.Options{
 		Name: n.Name, Members: n.cluster.storeNames, NewSessionID: func() uint64 { return n.random.Uint64() | 1 }, Limits: limits,
 	}))
-	n.current, p.accept = s, func(c *conn) { c.service = s }
+	n.current, p.accept = s, s.acceptConn
 	for peerIndex, peer := range n.cluster.stores {
 		if peer != n {
 			p.startLink(peer.host, func(c *conn) { p.startTask(func(t *task) { s.runPuller(t, c, peerIndex) }) })

@@ -1,0 +1,201 @@
+package entry
+
+import (
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/method/gather"
+)
+
+const (
+	// offlineDelay is how long a failed site is still awaited. It covers a restart, and a move to the backup region.
+	offlineDelay = 3 * time.Second
+	// A hospital pauses by itself. Unresponsive sites are in an outage if they are at least minOutageSiteCount, and
+	// most of a region or more than one in outageShareDivisor of the network.
+	minOutageSiteCount, outageShareDivisor = 3, 20
+)
+
+// siteState is the entry's knowledge of one site, across queries.
+type siteState uint8
+
+const (
+	// siteOnline: a responding relay has a working stream. Only that relay's status for a query can time the site out.
+	siteOnline siteState = iota
+	// siteUnknown: the network may hide a healthy site, which is behind an unreachable relay or has had no time to
+	// attach. It counts as shed.
+	siteUnknown
+	// siteFailed: each relay that could serve the site is down, lacks its stream or reports it unresponsive.
+	// Queries await it, and count it as late after gather.MinSiteTimeout.
+	siteFailed
+	// siteOffline: the site was failed for offlineDelay, without a stream or in an outage. No query awaits it. It stays
+	// offline until it is online, or unknown for maxRecoveryTime, so a returning region is as available as a dead one.
+	siteOffline
+)
+
+// siteTracker holds what the relays report about a site.
+type siteTracker struct {
+	name, region string
+	// relays are reachable and have a stream. workingRelays are those among them that do not report it unresponsive.
+	relays, workingRelays []*RelayConn
+	// workedAt is the latest time at which a stream that is now closed, unresponsive or at a down relay still worked.
+	workedAt time.Duration
+	// offlineUntil is in the future while the state is siteOffline. Each new proof of the failure renews it.
+	offlineUntil time.Duration
+}
+
+// getSite returns the tracker of the named site. A new site has offlineDelay to attach.
+func (d *detector) getSite(name string, now time.Duration) *siteTracker {
+	site := d.sitesByName[name]
+	if site == nil {
+		site = &siteTracker{name: name, workedAt: now}
+		d.sitesByName[name] = site
+	}
+	return site
+}
+
+// trackRoster returns the trackers of sites, in a slice that is never modified.
+func (d *detector) trackRoster(sites *roster.Roster, now time.Duration) []*siteTracker {
+	if sites != d.trackedRoster {
+		d.trackedRoster, d.trackedSites = sites, make([]*siteTracker, len(sites.Sites))
+		for index, site := range sites.Sites {
+			d.trackedSites[index] = d.getSite(site.Name, now)
+			d.trackedSites[index].region = site.Region
+		}
+	}
+	return d.trackedSites
+}
+
+// addStreams records the presence of a reachable relay.
+func (d *detector) addStreams(relay *RelayConn, now time.Duration) {
+	for _, name := range relay.presence.Sites {
+		site := d.getSite(name, now)
+		site.relays = append(site.relays, relay)
+		if !slices.Contains(relay.presence.UnresponsiveSites, name) {
+			site.workingRelays, site.offlineUntil = append(site.workingRelays, relay), 0
+		}
+	}
+}
+
+// removeStreams undoes addStreams for the sites of the relay's previous presence. The relay has its new state.
+func (d *detector) removeStreams(relay *RelayConn, siteNames []string, now time.Duration) {
+	isRelay := func(other *RelayConn) bool { return other == relay }
+	for _, name := range siteNames {
+		site := d.sitesByName[name]
+		if slices.Contains(site.workingRelays, relay) {
+			site.workedAt = max(site.workedAt, relay.getFailureTime(name, now))
+		}
+		site.relays, site.workingRelays = slices.DeleteFunc(site.relays, isRelay), slices.DeleteFunc(site.workingRelays, isRelay)
+	}
+}
+
+// getFailureTime returns when the relay's stream of the named site stopped working, or 0 if it still works.
+func (r *RelayConn) getFailureTime(siteName string, now time.Duration) time.Duration {
+	switch {
+	case r.isOverdue(responseTimeout+r.getRoundTrip(), now):
+		return r.unansweredSince
+	case !r.isReachable() || !slices.Contains(r.presence.Sites, siteName):
+		return now
+	case slices.Contains(r.presence.UnresponsiveSites, siteName):
+		return now - gather.MinSiteTimeout
+	}
+	return 0
+}
+
+// hasWorkingStream reports whether the state is siteOnline.
+func (s *siteTracker) hasWorkingStream(now time.Duration) bool {
+	return slices.ContainsFunc(s.workingRelays, func(relay *RelayConn) bool { return relay.isResponding(now) })
+}
+
+// observeSite returns the state that the current reports show, which is never siteOffline.
+func (d *detector) observeSite(site *siteTracker, now time.Duration) siteState {
+	if site.hasWorkingStream(now) {
+		return siteOnline
+	}
+	for _, relay := range site.workingRelays {
+		if d.getRelayState(relay, now) != peerDown {
+			return siteUnknown
+		}
+		site.workedAt = max(site.workedAt, relay.unansweredSince)
+	}
+	// A site that has just lost all its relays has not dialed another one yet.
+	isMoving := len(site.relays) > 0 && len(site.workingRelays) == len(site.relays)
+	hasTestified := func(peer *peerTracker) bool {
+		return !isMoving && d.getPeerState(peer, now) == peerResponding && !peer.conn.isAwaitingSite(site)
+	}
+	isInDoubt := func(peer *peerTracker) bool { return !hasTestified(peer) && d.getPeerState(peer, now) != peerDown }
+	isUnreachable := func(peer *peerTracker) bool { return d.getPeerState(peer, now) == peerUnreachable }
+	// A site attaches to every coordinator of its region, and to any one of the backup region.
+	switch region := d.regions[site.region]; {
+	case slices.ContainsFunc(region.home, hasTestified):
+		return siteFailed
+	// The stream to the backup region may cross the path that separates the entry from the site's region.
+	case slices.ContainsFunc(region.home, isUnreachable), slices.ContainsFunc(region.backup, isInDoubt):
+		return siteUnknown
+	case slices.ContainsFunc(region.home, isInDoubt) && !slices.ContainsFunc(region.backup, hasTestified):
+		return siteUnknown
+	}
+	return siteFailed
+}
+
+// isAwaitingSite reports whether the relay is recovering, and site has not attached to it since.
+func (r *RelayConn) isAwaitingSite(site *siteTracker) bool {
+	hasAttached := slices.Contains(site.relays, r) || slices.Contains(r.presence.LostSites, site.name)
+	return r.presence.IsRecovering && !hasAttached
+}
+
+// updateSite returns the state of site, and makes it offline if it has lacked a stream for offlineDelay.
+func (d *detector) updateSite(site *siteTracker, now time.Duration) siteState {
+	state := d.observeSite(site, now)
+	switch {
+	case state == siteOnline:
+		site.offlineUntil = 0
+	case state == siteUnknown, d.getEntryState(now) == entryIsolated:
+	case now < site.offlineUntil, d.isFailureConfirmed(site, now) && !d.hasHomeStream(site, now):
+		site.offlineUntil = now + maxRecoveryTime
+	}
+	if now < site.offlineUntil {
+		return siteOffline
+	}
+	return state
+}
+
+// isFailureConfirmed reports whether a failed site has been so for offlineDelay, in the view of a connected entry.
+func (d *detector) isFailureConfirmed(site *siteTracker, now time.Duration) bool {
+	return now-site.workedAt >= offlineDelay && d.getEntryState(now) == entryConnected
+}
+
+// hasHomeStream reports whether a relay of the site's region that is not down has a stream of it, so that the site may
+// only be paused. A stream to the backup region alone is unresponsive because the site's region has failed.
+func (d *detector) hasHomeStream(site *siteTracker, now time.Duration) bool {
+	return slices.ContainsFunc(site.relays, func(relay *RelayConn) bool {
+		return relay.Region == site.region && d.getRelayState(relay, now) != peerDown
+	})
+}
+
+// updateSites updates every site, and makes those offline that are unresponsive together.
+func (m *Machine) updateSites(now time.Duration) {
+	var unresponsive []*siteTracker
+	for _, site := range m.trackedSites {
+		if m.updateSite(site, now) >= siteFailed && len(site.relays) > 0 {
+			unresponsive = append(unresponsive, site)
+		}
+	}
+	// An overload silences many sites too.
+	if len(unresponsive) < minOutageSiteCount || now < m.overloadEndsAt {
+		return
+	}
+	surplusByRegion := map[string]int{}
+	for _, site := range m.trackedSites {
+		surplusByRegion[site.region]--
+	}
+	for _, site := range unresponsive {
+		surplusByRegion[site.region] += 2
+	}
+	isWidespread := outageShareDivisor*len(unresponsive) > len(m.trackedSites)
+	for _, site := range unresponsive {
+		if isInOutage := isWidespread || surplusByRegion[site.region] > 0; isInOutage && m.isFailureConfirmed(site, now) {
+			site.offlineUntil = now + maxRecoveryTime
+		}
+	}
+}

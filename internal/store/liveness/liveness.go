@@ -1,0 +1,133 @@
+// Package liveness lets the store nodes witness whether a coordinator is alive.
+//
+// A coordinator cannot tell another one's outage from a failure of the path between them. Every working coordinator
+// reaches a majority of the store nodes, and majorities intersect. A coordinator that is silent at a majority is
+// therefore down for the whole network. The nodes probe only on request, so a healthy network sends nothing.
+//
+// Witness is a store node's state and Tally a coordinator's. Neither has I/O or a clock, or is safe for concurrent use.
+package liveness
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// KindAsk is a call from a coordinator: the names of coordinators in CBOR, with the sorted names of the silent ones.
+	KindAsk = 80
+	// KindProbe is a call from a store node. Coordinators serve no calls of the store, so its response is a failure.
+	KindProbe = 81
+)
+
+const (
+	// silenceTimeout is how long a probe may exceed the round trip. It allows for one TCP retransmission.
+	silenceTimeout = 400 * time.Millisecond
+	// probeInterval limits the probes of one coordinator, however many others ask about it.
+	probeInterval = 100 * time.Millisecond
+	// minProbeCount keeps a node that was itself paused from reporting a response that it has not read yet as silence.
+	minProbeCount = 3
+	// maxCoordinatorCount bounds the memory that calls with unknown names can take.
+	maxCoordinatorCount = 4096
+	// ReportLifetime is how long a report counts, from the start of its call.
+	ReportLifetime = time.Second
+)
+
+// Witness holds a store node's probes. The zero value is ready for use.
+type Witness struct{ probesByName map[string]probeState }
+
+type probeState struct {
+	// unansweredCount probes were sent since the last response, the first of them at unansweredSince.
+	unansweredCount int
+	unansweredSince time.Duration
+	nextProbeAt     time.Duration
+	roundTrip       time.Duration
+}
+
+// ListSilent returns those of names that have ignored their probes, sorted. It calls sendProbe for each probe that is
+// due. sendProbe returns the round trip of the coordinator's connections, or 0 without any, and must not block.
+func (w *Witness) ListSilent(names []string, now time.Duration, sendProbe func(name string) time.Duration) []string {
+	if w.probesByName == nil || len(w.probesByName) > maxCoordinatorCount {
+		w.probesByName = map[string]probeState{}
+	}
+	var silentNames []string
+	for _, name := range names {
+		state := w.probesByName[name]
+		if now >= state.nextProbeAt {
+			if state.unansweredCount == 0 {
+				state.unansweredSince = now
+			}
+			state.unansweredCount++
+			state.nextProbeAt, state.roundTrip = now+probeInterval, sendProbe(name)
+			w.probesByName[name] = state
+		}
+		if state.unansweredCount >= minProbeCount && now-state.unansweredSince >= silenceTimeout+state.roundTrip {
+			silentNames = append(silentNames, name)
+		}
+	}
+	slices.Sort(silentNames)
+	return silentNames
+}
+
+// RecordResponse takes a response to a probe, or a new connection, of the named coordinator.
+func (w *Witness) RecordResponse(name string) {
+	if state, isProbed := w.probesByName[name]; isProbed {
+		state.unansweredCount = 0
+		w.probesByName[name] = state
+	}
+}
+
+// Report is one store node's response to KindAsk.
+type Report struct {
+	// NodeIndex is below NodeCount, the size of the store.
+	NodeIndex, NodeCount int
+	// SilentNames is sorted. It is empty for a node that is no witness, which so never declares a coordinator down.
+	SilentNames []string
+}
+
+// Asker calls the store nodes.
+type Asker interface {
+	// AskWitnesses sends KindAsk to each node, and passes each response within ReportLifetime to onReport.
+	// It does not block, and runs onReport on other goroutines.
+	AskWitnesses(names []string, onReport func(Report))
+}
+
+// Tally holds the latest report of each store node. The zero value is ready for use.
+type Tally struct{ reports []timedReport }
+
+type timedReport struct {
+	silentNames []string
+	expiresAt   time.Duration
+}
+
+// Add takes the report of a call that started at askedAt.
+func (t *Tally) Add(report Report, askedAt time.Duration) {
+	if len(t.reports) != report.NodeCount {
+		t.reports = make([]timedReport, report.NodeCount)
+	}
+	if expiresAt := askedAt + ReportLifetime; expiresAt > t.reports[report.NodeIndex].expiresAt {
+		t.reports[report.NodeIndex] = timedReport{report.SilentNames, expiresAt}
+	}
+}
+
+// HasQuorum reports whether a majority of the nodes has a current report.
+func (t *Tally) HasQuorum(now time.Duration) bool {
+	return t.hasMajority(now, func([]string) bool { return true })
+}
+
+// IsDown reports whether the current reports of a majority list the named coordinator as silent.
+func (t *Tally) IsDown(name string, now time.Duration) bool {
+	return t.hasMajority(now, func(silentNames []string) bool {
+		_, isSilent := slices.BinarySearch(silentNames, name)
+		return isSilent
+	})
+}
+
+func (t *Tally) hasMajority(now time.Duration, isCounted func(silentNames []string) bool) bool {
+	count := 0
+	for _, report := range t.reports {
+		if now < report.expiresAt && isCounted(report.silentNames) {
+			count++
+		}
+	}
+	return 2*count > len(t.reports)
+}
