@@ -21,12 +21,21 @@ type Result struct {
 // schedule is random faults and requests on a small cluster, and then its recovery.
 type schedule struct {
 	*cluster
-	faultsEndAt time.Duration
+	faultsEndAt    time.Duration
+	hasRegionFault bool
 }
 
 // RunSchedule runs the schedule of seed. Unless log is nil, it receives the faults and the results of the requests.
 func RunSchedule(seed uint64, log io.Writer) Result {
-	s := &schedule{cluster: newCluster(seed, 3+int(seed%5/4), 6+int(seed%7), log)}
+	return (&schedule{cluster: newCluster(seed, 3+int(seed%5/4), 6+int(seed%7), log)}).run(seed)
+}
+
+// RunRegionSchedule is RunSchedule on more regions, and with one of regionFaults before the other faults.
+func RunRegionSchedule(seed uint64, log io.Writer) Result {
+	return (&schedule{cluster: newCluster(seed, 5+int(seed%3/2), 10+int(seed%7), log), hasRegionFault: true}).run(seed)
+}
+
+func (s *schedule) run(seed uint64) Result {
 	if seed%4 == 3 {
 		s.network.MaxDirectCoordinators = 1
 		s.counts["forwarders"]++
@@ -48,21 +57,31 @@ func RunSchedule(seed uint64, log io.Writer) Result {
 
 func (s *schedule) runFaults(t *task) {
 	duration := drawChoice(s.simulator, 3*time.Second, 6*time.Second, 6*time.Second, 14*time.Second)
+	maxFaultCount := 7
+	if s.hasRegionFault {
+		duration, maxFaultCount = 14*time.Second, 3
+		s.schedule(s.drawDuration(4*time.Second), func() { s.injectFault(drawChoice(s.simulator, regionFaults...)) })
+		for range 30 {
+			s.schedule(s.drawDuration(duration-1), s.sendRandomRequest)
+		}
+	}
 	s.faultsEndAt = s.now + duration
 	// Few kinds in one schedule make faults of one kind overlap.
 	enabled := drawChoice(s.simulator, allFaults, allFaults, loadFaults, []fault{drawChoice(s.simulator, allFaults...), drawChoice(s.simulator, allFaults...)})
-	for range 1 + s.random.IntN(7) {
+	for range 1 + s.random.IntN(maxFaultCount) {
 		chosen := drawChoice(s.simulator, enabled...)
-		s.runDuringFaults(s.drawDuration(duration*3/4), func() {
-			s.logf("%s", chosen.name)
-			s.counts["fault "+chosen.name]++
-			chosen.inject(s)
-		})
+		s.runDuringFaults(s.drawDuration(duration*3/4), func() { s.injectFault(chosen) })
 	}
 	for range 30 {
 		s.runDuringFaults(s.drawDuration(duration), s.sendRandomRequest)
 	}
 	t.sleep(duration)
+}
+
+func (s *schedule) injectFault(chosen fault) {
+	s.logf("%s", chosen.name)
+	s.counts["fault "+chosen.name]++
+	chosen.inject(s)
 }
 
 func (s *schedule) sendRandomRequest() {

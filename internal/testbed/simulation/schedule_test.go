@@ -22,6 +22,19 @@ var (
 )
 
 func TestSchedules(t *testing.T) {
+	expectedNames := []string{
+		answer.StatusSuggestion, answer.StatusInsufficientEvidence, "failed submission", "re-read", "forwarders", "answer without a healthy site",
+		"site budget_exhausted", "site late", "site offline", "site shed", "site unavailable", "closed by complete", "closed by stable", "closed by deadline",
+	}
+	runSchedules(t, RunSchedule, *scheduleCount, allFaults, expectedNames)
+}
+
+// A region schedule takes about four times as long as another one.
+func TestRegionSchedules(t *testing.T) {
+	runSchedules(t, RunRegionSchedule, (*scheduleCount+3)/4, regionFaults, []string{"site late", "site offline", "site shed"})
+}
+
+func runSchedules(t *testing.T, run func(uint64, io.Writer) Result, count uint64, faults []fault, expectedNames []string) {
 	// A schedule has a small live heap, so the default spends most of the time collecting.
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var log io.Writer
@@ -37,9 +50,9 @@ func TestSchedules(t *testing.T) {
 		defer mutex.Unlock()
 		return counts["failed schedule"] >= *maxFailureCount
 	}
-	for seed := *firstSeed; seed < *firstSeed+*scheduleCount && !isStopped(); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count && !isStopped(); seed++ {
 		workers.Go(func() error {
-			result := RunSchedule(seed, log)
+			result := run(seed, log)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, count := range result.Counts {
@@ -56,15 +69,11 @@ func TestSchedules(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%12d %s", counts[name], name)
 	}
-	expectedNames := []string{
-		answer.StatusSuggestion, answer.StatusInsufficientEvidence, "failed submission", "re-read", "forwarders", "answer without a healthy site",
-		"site budget_exhausted", "site late", "site offline", "site shed", "site unavailable", "closed by complete", "closed by stable", "closed by deadline",
-	}
-	for _, injected := range allFaults {
+	for _, injected := range faults {
 		expectedNames = append(expectedNames, "fault "+injected.name)
 	}
 	for _, name := range expectedNames {
-		if counts[name] == 0 && counts["schedule"] >= 200 {
+		if counts[name] == 0 && *scheduleCount >= 200 && !t.Failed() {
 			t.Errorf("no schedule had %q", name)
 		}
 	}

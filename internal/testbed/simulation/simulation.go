@@ -35,6 +35,8 @@ type simulator struct {
 	// events is a binary heap. container/heap would allocate for each event.
 	events     []event
 	eventCount uint64
+	// cutPaths holds the pairs of region indexes between which every packet is lost.
+	cutPaths map[[2]int]bool
 	// currentTask is the running coroutine, or nil.
 	currentTask *task
 	// traceHash covers the time of every event, every encoded message and every answer.

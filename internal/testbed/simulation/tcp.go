@@ -43,6 +43,9 @@ func (h *host) drawLoss(other *host) bool {
 	if h.partitionID != other.partitionID || h.isPoweredOff || other.isPoweredOff {
 		return true
 	}
+	if h.cutPaths[[2]int{h.regionIndex, other.regionIndex}] {
+		return true
+	}
 	if h.isLossless || other.isLossless {
 		return false
 	}

@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+var outageRate = flag.Float64("outage-rate", 30, "queries a second in TestOutageFailsNoQuery")
+
+const (
+	// The failed region has a store node, and its neighbours have the others.
+	outageRegionCount, outageSiteCount, failedRegionIndex = 6, 24, 1
+	// settleTime after a failure, the 99th percentile is within maxOutageLatency again.
+	settleTime, maxOutageLatency = 4 * time.Second, 300 * time.Millisecond
+)
+
+// outage is a failure at time 0 and the return from it.
+type outage struct {
+	*cluster
+	kind outageKind
+	// failedAt is the time of the last step of the failure, and endsAt that of the return.
+	failedAt, endsAt time.Duration
+	affectedHosts    []*host
+}
+
+// scheduleSteps fails hosts, and repairs them after duration, with interval between two hosts.
+func (o *outage) scheduleSteps(hosts []*host, interval, duration time.Duration) {
+	o.affectedHosts, o.failedAt = append(o.affectedHosts, hosts...), time.Duration(len(hosts)-1)*interval
+	o.endsAt = 2*o.failedAt + duration
+	for index, h := range hosts {
+		h.hadFault = true
+		o.schedule(time.Duration(index)*interval, func() { o.kind.fail(h) })
+		o.schedule(o.failedAt+duration+time.Duration(index)*interval, func() { o.kind.repair(h) })
+	}
+}
+
+var outageScenarios = map[string]func(*outage){
+	"region":      func(o *outage) { o.scheduleSteps(o.listRegionHosts(failedRegionIndex), 0, 7*time.Second) },
+	"long outage": func(o *outage) { o.scheduleSteps(o.listRegionHosts(failedRegionIndex), 0, 16*time.Second) },
+	"coordinators first": func(o *outage) {
+		o.scheduleSteps(o.listRegionHosts(failedRegionIndex), 700*time.Millisecond, 6*time.Second)
+	},
+	"sites first": func(o *outage) {
+		hosts := o.listRegionHosts(failedRegionIndex)
+		slices.Reverse(hosts)
+		o.scheduleSteps(hosts, 700*time.Millisecond, 6*time.Second)
+	},
+	"stalling backup": func(o *outage) {
+		o.scheduleSteps(o.listRegionHosts(failedRegionIndex), 0, 10*time.Second)
+		stalling := o.coordinators[(failedRegionIndex+1)*coordinatorsPerRegion].host
+		o.affectedHosts = append(o.affectedHosts, stalling)
+		for resumesAt := 2 * time.Second; resumesAt <= settleTime; resumesAt += 2 * time.Second {
+			o.schedule(resumesAt-300*time.Millisecond, func() { stalling.setPaused(true) })
+			o.schedule(resumesAt, func() { stalling.setPaused(false) })
+		}
+	},
+	"region and backup": func(o *outage) {
+		o.scheduleSteps(o.listRegionHosts(failedRegionIndex, failedRegionIndex+1), 0, 7*time.Second)
+	},
+	"third of the sites": func(o *outage) {
+		var hosts []*host
+		for _, h := range o.hospitals[:len(o.hospitals)/3] {
+			hosts = append(hosts, h.node.host)
+		}
+		o.scheduleSteps(hosts, 0, 7*time.Second)
+	},
+}
+
+func TestOutageFailsNoQuery(t *testing.T) {
+	for name, scheduleOutage := range outageScenarios {
+		for _, kind := range outageKinds {
+			t.Run(name+"/"+kind.name, func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(*firstSeed, max(*regionCount, outageRegionCount), max(*siteCount, outageSiteCount), nil)
+				o := &outage{cluster: c, kind: kind}
+				var responses []*response
+				var startedAt time.Duration
+				require.NoError(t, c.runScenario(func(driver *task) {
+					c.sendLoad(driver, *outageRate, 4*time.Second)
+					startedAt = c.now
+					scheduleOutage(o)
+					avoided := slices.DeleteFunc(slices.Clone(c.coordinators), func(node *coordinatorNode) bool {
+						return !slices.Contains(o.affectedHosts, node.host)
+					})
+					responses = c.sendLoad(driver, *outageRate, o.endsAt+7*time.Second, avoided...)
+					c.waitForResults(driver)
+				}))
+				checkOutageResponses(t, responses, startedAt, o.failedAt)
+			})
+		}
+	}
+}
+
+func checkOutageResponses(t *testing.T, responses []*response, startedAt, failedAt time.Duration) {
+	t.Helper()
+	failures := slices.DeleteFunc(slices.Clone(responses), func(result *response) bool { return result.err == nil })
+	if len(failures) > 0 {
+		first, last := failures[0], failures[len(failures)-1]
+		t.Errorf("%d of %d queries failed, from %v to %v: %v", len(failures), len(responses), first.sentAt-startedAt, last.sentAt-startedAt, first)
+	}
+	if !slices.ContainsFunc(responses, func(result *response) bool { return strings.Contains(result.String(), "offline") }) {
+		t.Error("no answer names an offline site")
+	}
+	if last := responses[len(responses)-1].String(); strings.Contains(last, "offline") {
+		t.Errorf("the last answer is %s, expected no offline site", last)
+	}
+	settled := slices.DeleteFunc(responses, func(result *response) bool { return result.sentAt < startedAt+failedAt+settleTime })
+	var slowTimes []string
+	for _, result := range settled {
+		if latency := result.endedAt - result.sentAt; latency > maxOutageLatency {
+			slowTimes = append(slowTimes, fmt.Sprintf("%.1fs:%d", (result.sentAt-startedAt).Seconds(), latency.Milliseconds()))
+		}
+	}
+	summary := summarizeLatency(settled)
+	t.Logf("median %v, p99 %v of %d", summary.median, summary.p99, summary.count)
+	if summary.p99 > maxOutageLatency {
+		t.Errorf("expected a p99 of at most %v; send times and milliseconds of the slow queries: %v", maxOutageLatency, slowTimes)
+	}
+}
