@@ -97,7 +97,7 @@ var defects = []defect{
 	{
 		name: "outdated-catalog", promise: "coverage",
 		// A query keeps the roster that it started with, although the store has a newer one.
-		bug: []patch{{"internal/coordinator/entry/query.go", "q.confirmed == nil && current != q.routes.roster", "q.confirmed == nil && len(current.Sites) != len(q.routes.roster.Sites)"}},
+		bug: []patch{{"internal/coordinator/entry/query.go", "q.confirmed == nil && !q.routes.areValidUnder(current)", "q.confirmed == nil && len(current.Sites) != len(q.routes.roster.Sites)"}},
 	},
 	{
 		name: "ignored-shedding", promise: "closing",

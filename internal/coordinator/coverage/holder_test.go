@@ -39,7 +39,7 @@ func registerSites(t *testing.T, store kv.Client, evidenceVersion uint64) []*ros
 		bounds := &evidence.Bounds{Coarse: evidence.BuildCatalog(nil), Total: 100*int32(evidenceVersion) + index}
 		rostertest.Register(t, store, transport.Identity{Name: fmt.Sprint("s", index)}, wire.RegisterRequest{EvidenceVersion: evidenceVersion}, bounds)
 	}
-	return roster.NewEmpty().ApplyDirectory(require.Value(store.SyncDirectory(t.Context())), time.Now(), slog.Default()).Sites
+	return roster.NewEmpty().ApplyDirectory(require.Value(store.SyncDirectory(t.Context())), slog.Default()).Sites
 }
 
 // loadCatalogs returns the simulated time that holder takes for the catalogs of sites.

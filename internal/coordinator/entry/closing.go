@@ -35,8 +35,22 @@ type survey struct {
 	hasBacklog bool
 	// canChange is set if a site can still reply, and expectsStatus if a relay may still report a timeout.
 	canChange, expectsStatus bool
+	// expectsWitness is set if a report of the witnesses may still show that a site has failed.
+	expectsWitness bool
 	// shedSite is the name of a site that counts as shed, or empty.
 	shedSite string
+}
+
+// getStatusGrace returns how long after its deadline a query with timeout awaits a verdict on its shed sites.
+// The save keeps at least half of its quarter of the timeout.
+func (s *survey) getStatusGrace(timeout time.Duration) time.Duration {
+	switch {
+	case s.expectsWitness:
+		return timeout / 8
+	case s.expectsStatus:
+		return timeout / 16
+	}
+	return 0
 }
 
 // Advance applies the closing rule to q, and sends the further requests that it needs.
@@ -87,13 +101,12 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 			q.setMissing(index, evidence.ReasonOffline)
 			continue
 		}
-		if state >= siteFailed && now-max(site.workedAt, q.startedAt) >= gather.MinSiteTimeout {
-			received.hasFailed = true
-		}
+		received.failure = m.updateFailure(q, index, state, now)
 		reason := evidence.ReasonLate
 		if isEverySiteShed || !m.isSiteLate(q, index, state, paths, now) {
 			reason, sites.shedSite = evidence.ReasonShed, cmp.Or(sites.shedSite, site.name)
 			sites.expectsStatus = sites.expectsStatus || paths.isOpen
+			sites.expectsWitness = sites.expectsWitness || state == siteUnknown
 		}
 		q.setMissing(index, reason)
 		sites.unresolvedCount++
@@ -121,11 +134,36 @@ func (m *Machine) areTimeoutsValid(q *Query, storeReturnedAt, now time.Duration)
 	return q.hasTimeForLateSites() && q.submittedAt >= lastFaultAt && m.getEntryState(now) == entryConnected
 }
 
+// siteFailure is a query's memory of a site that was siteFailed for gather.MinSiteTimeout of it.
+type siteFailure uint8
+
+const (
+	failureNone siteFailure = iota
+	// failureUntilReturn: the site lacked a stream in a running region. If it attaches, a retry would reach it.
+	failureUntilReturn
+	// failureFinal: the site was unresponsive, or its region was down. Both return to each entry at another time.
+	failureFinal
+)
+
+// updateFailure returns the next siteFailure of a site of q.
+func (m *Machine) updateFailure(q *Query, siteIndex int, state siteState, now time.Duration) siteFailure {
+	site, failure := q.routes.streams[siteIndex], q.sites[siteIndex].failure
+	switch {
+	case state == siteOnline && failure != failureFinal:
+		return failureNone
+	case state < siteFailed, now-max(site.workedAt, q.startedAt) < gather.MinSiteTimeout:
+		return failure
+	case len(site.relays) == 0 && m.isRegionResponding(site.region, now):
+		return max(failure, failureUntilReturn)
+	}
+	return failureFinal
+}
+
 // isSiteLate reports whether the site itself is the reason that q lacks its reply.
 func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pathSummary, now time.Duration) bool {
 	site := q.routes.streams[siteIndex]
 	switch {
-	case state >= siteFailed && len(site.relays) == 0, q.sites[siteIndex].hasFailed && !paths.isShed:
+	case state >= siteFailed && len(site.relays) == 0, q.sites[siteIndex].failure != failureNone && !paths.isShed:
 		return true
 	case paths.hasTimedOut:
 		return m.isTimeoutConclusive(q, siteIndex, state, now)

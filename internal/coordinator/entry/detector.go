@@ -108,6 +108,10 @@ func (d *detector) getRelayState(relay *RelayConn, now time.Duration) peerState 
 	return d.getPeerState(&peerTracker{relay.Name, relay}, now)
 }
 
+func (d *detector) isRegionResponding(region string, now time.Duration) bool {
+	return slices.ContainsFunc(d.regions[region].home, func(peer *peerTracker) bool { return d.getPeerState(peer, now) == peerResponding })
+}
+
 func (d *detector) getEntryState(now time.Duration) entryState {
 	switch {
 	case d.isolationCause != nil:

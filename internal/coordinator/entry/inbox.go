@@ -34,8 +34,7 @@ type siteInbox struct {
 	bound       int32
 	boundKind   wire.ItemKind
 	isReported  bool
-	// hasFailed is set once the site has been siteFailed for gather.MinSiteTimeout of the query. A later return does not clear it.
-	hasFailed bool
+	failure     siteFailure
 	// reason is the last one that the gather was given for a site without a reply.
 	reason evidence.Reason
 }

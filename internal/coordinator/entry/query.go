@@ -126,7 +126,7 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 // ConfirmRoster takes a roster that the store has confirmed since the query was submitted, or since Advance asked
 // for one. If the first is not the one that q started with, it starts again, so that no site is judged by an old catalog.
 func (m *Machine) ConfirmRoster(q *Query, current *roster.Roster, now time.Duration) {
-	if q.confirmed == nil && current != q.routes.roster {
+	if q.confirmed == nil && !q.routes.areValidUnder(current) {
 		m.Start(q, current, now)
 	}
 	q.confirmed = current

@@ -69,6 +69,16 @@ type routes struct {
 	streams []*siteTracker
 	// hasPreviousPlans is set for a site that is in the same plans as the site before it.
 	hasPreviousPlans []bool
+	// minIncarnations holds each site's getMinIncarnation when the routes were built.
+	minIncarnations []uint64
+}
+
+// areValidUnder reports whether current differs from the routes' roster only by restarts of sites whose former
+// process has no stream, and so cannot reply. The return of many sites would otherwise restart every query.
+func (r *routes) areValidUnder(current *roster.Roster) bool {
+	return current == r.roster || current.IsRestartOf(r.roster, func(index int) bool {
+		return min(r.minIncarnations[index], r.streams[index].getMinIncarnation()) >= current.Sites[index].Incarnation
+	})
 }
 
 // changeRelay runs change, which may alter the relay's presence and reachability.
@@ -81,7 +91,7 @@ func (r *router) changeRelay(relay *RelayConn, now time.Duration, change func())
 	}
 	if relay.isReachable() {
 		r.reachableCount++
-		r.addStreams(relay, now)
+		r.addStreams(relay, previous, now)
 	}
 	hasSameStreams := wasReachable && relay.isReachable() && slices.Equal(previous.Sites, relay.presence.Sites)
 	r.isStale = r.isStale || !hasSameStreams
@@ -154,9 +164,11 @@ func (r *router) getRoutes(sites *roster.Roster, now time.Duration) *routes {
 func (r *router) buildRoutes(sites *roster.Roster, now time.Duration) *routes {
 	built := &routes{roster: sites, paths: make([][]path, len(sites.Sites)), hasPreviousPlans: make([]bool, len(sites.Sites))}
 	built.streams = r.trackRoster(sites, now)
+	built.minIncarnations = make([]uint64, len(sites.Sites))
 	paths := make([]path, pathCount*len(sites.Sites))
 	var relays []*RelayConn
 	for index, site := range sites.Sites {
+		built.minIncarnations[index] = built.streams[index].getMinIncarnation()
 		// A site without a stream is planned too: the relay reports its bound, and asks it if it attaches.
 		if relays = sortRelays(append(relays[:0], built.streams[index].relays...), site, now); len(relays) == 0 {
 			relays = r.listHolders(site, now)

@@ -1,16 +1,21 @@
 package entry
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const (
 	// offlineDelay is how long a failed site is still awaited. It covers a restart, and a move to the backup region.
 	offlineDelay = 3 * time.Second
+	// stalePresenceTime is how long a relay that returns from a fault may need to find one of its streams unresponsive.
+	// Until then, its unchanged presence does not show that an offline site is back.
+	stalePresenceTime = gather.MaxDeadline
 	// A hospital pauses by itself. Unresponsive sites are in an outage if they are at least minOutageSiteCount, and
 	// most of a region or more than one in outageShareDivisor of the network.
 	minOutageSiteCount, outageShareDivisor = 3, 20
@@ -38,6 +43,8 @@ type siteTracker struct {
 	name, region string
 	// relays are reachable and have a stream. workingRelays are those among them that do not report it unresponsive.
 	relays, workingRelays []*RelayConn
+	// incarnation is at most that of each stream in relays.
+	incarnation uint64
 	// workedAt is the latest time at which a stream that is now closed, unresponsive or at a down relay still worked.
 	workedAt time.Duration
 	// offlineUntil is in the future while the state is siteOffline. Each new proof of the failure renews it.
@@ -66,13 +73,22 @@ func (d *detector) trackRoster(sites *roster.Roster, now time.Duration) []*siteT
 	return d.trackedSites
 }
 
-// addStreams records the presence of a reachable relay.
-func (d *detector) addStreams(relay *RelayConn, now time.Duration) {
-	for _, name := range relay.presence.Sites {
+// addStreams records the presence of a reachable relay. previous is its last one on this connection, or nil.
+func (d *detector) addStreams(relay *RelayConn, previous *wire.Presence, now time.Duration) {
+	for index, name := range relay.presence.Sites {
 		site := d.getSite(name, now)
+		site.incarnation = min(site.getMinIncarnation(), relay.presence.GetIncarnation(index))
 		site.relays = append(site.relays, relay)
-		if !slices.Contains(relay.presence.UnresponsiveSites, name) {
-			site.workingRelays, site.offlineUntil = append(site.workingRelays, relay), 0
+		if !relay.presence.HasWorkingStream(name) {
+			continue
+		}
+		site.workingRelays = append(site.workingRelays, relay)
+		isNewStream := relay.presence.IsRecovering
+		if previous != nil {
+			isNewStream = !previous.HasWorkingStream(name)
+		}
+		if isNewStream {
+			site.offlineUntil = 0
 		}
 	}
 }
@@ -102,6 +118,14 @@ func (r *RelayConn) getFailureTime(siteName string, now time.Duration) time.Dura
 	return 0
 }
 
+// getMinIncarnation returns the oldest incarnation that may have a stream, or the largest number without any.
+func (s *siteTracker) getMinIncarnation() uint64 {
+	if len(s.relays) == 0 {
+		return math.MaxUint64
+	}
+	return s.incarnation
+}
+
 // hasWorkingStream reports whether the state is siteOnline.
 func (s *siteTracker) hasWorkingStream(now time.Duration) bool {
 	return slices.ContainsFunc(s.workingRelays, func(relay *RelayConn) bool { return relay.isResponding(now) })
@@ -118,30 +142,52 @@ func (d *detector) observeSite(site *siteTracker, now time.Duration) siteState {
 		}
 		site.workedAt = max(site.workedAt, relay.unansweredSince)
 	}
-	// A site that has just lost all its relays has not dialed another one yet.
-	isMoving := len(site.relays) > 0 && len(site.workingRelays) == len(site.relays)
-	hasTestified := func(peer *peerTracker) bool {
-		return !isMoving && d.getPeerState(peer, now) == peerResponding && !peer.conn.isAwaitingSite(site)
-	}
-	isInDoubt := func(peer *peerTracker) bool { return !hasTestified(peer) && d.getPeerState(peer, now) != peerDown }
-	isUnreachable := func(peer *peerTracker) bool { return d.getPeerState(peer, now) == peerUnreachable }
-	// A site attaches to every coordinator of its region, and to any one of the backup region.
-	switch region := d.regions[site.region]; {
-	case slices.ContainsFunc(region.home, hasTestified):
+	region := d.regions[site.region]
+	home := d.collectVerdicts(region.home, site, now)
+	switch {
+	case home.hasFailure:
 		return siteFailed
-	// The stream to the backup region may cross the path that separates the entry from the site's region.
-	case slices.ContainsFunc(region.home, isUnreachable), slices.ContainsFunc(region.backup, isInDoubt):
-		return siteUnknown
-	case slices.ContainsFunc(region.home, isInDoubt) && !slices.ContainsFunc(region.backup, hasTestified):
+	case home.hasDoubt:
+		// The stream to the backup region may cross the path that separates the entry from the site's region.
 		return siteUnknown
 	}
-	return siteFailed
+	// A site has one stream to its backup region, and dials every coordinator there once its other streams have closed.
+	backup := d.collectVerdicts(region.backup, site, now)
+	if isAnyVerdictEnough := !home.hasConn; !backup.hasDoubt || backup.hasFailure && isAnyVerdictEnough {
+		return siteFailed
+	}
+	return siteUnknown
 }
 
-// isAwaitingSite reports whether the relay is recovering, and site has not attached to it since.
+// regionVerdicts is what the coordinators of one region show about a site without a working stream.
+type regionVerdicts struct {
+	// hasFailure is set if one of them confirms the failure, and hasDoubt if one that is not down cannot.
+	hasFailure, hasDoubt bool
+	// hasConn is set if the connection to one of them is still open.
+	hasConn bool
+}
+
+func (d *detector) collectVerdicts(peers []*peerTracker, site *siteTracker, now time.Duration) (verdicts regionVerdicts) {
+	for _, peer := range peers {
+		verdicts.hasConn = verdicts.hasConn || peer.conn != nil
+		switch state := d.getPeerState(peer, now); {
+		case state == peerDown:
+		case slices.Contains(site.relays, peer.conn): // Its last presence lists the site as unresponsive.
+			verdicts.hasFailure = true
+		case state == peerUnreachable, peer.conn.isAwaitingSite(site):
+			verdicts.hasDoubt = true
+		default:
+			verdicts.hasFailure = true
+		}
+	}
+	return verdicts
+}
+
+// isAwaitingSite reports whether site, which has no stream to the relay, has had no time to attach. Either the relay
+// is recovering, or the site's streams all worked until their relays went down, and are still open.
 func (r *RelayConn) isAwaitingSite(site *siteTracker) bool {
-	hasAttached := slices.Contains(site.relays, r) || slices.Contains(r.presence.LostSites, site.name)
-	return r.presence.IsRecovering && !hasAttached
+	isMoving := len(site.relays) > 0 && len(site.workingRelays) == len(site.relays)
+	return isMoving || r.presence.IsRecovering && !slices.Contains(r.presence.LostSites, site.name)
 }
 
 // updateSite returns the state of site, and makes it offline if it has lacked a stream for offlineDelay.
@@ -149,8 +195,13 @@ func (d *detector) updateSite(site *siteTracker, now time.Duration) siteState {
 	state := d.observeSite(site, now)
 	switch {
 	case state == siteOnline:
-		site.offlineUntil = 0
-	case state == siteUnknown, d.getEntryState(now) == entryIsolated:
+		site.offlineUntil = min(site.offlineUntil, now+stalePresenceTime)
+	case d.getEntryState(now) == entryIsolated:
+	case state == siteUnknown:
+		// A recovering relay cannot show that a site has failed, but it does show that the site is not back.
+		if now < site.offlineUntil && len(site.workingRelays) == 0 && d.isRegionResponding(site.region, now) {
+			site.offlineUntil = now + maxRecoveryTime
+		}
 	case now < site.offlineUntil, d.isFailureConfirmed(site, now) && !d.hasHomeStream(site, now):
 		site.offlineUntil = now + maxRecoveryTime
 	}

@@ -76,12 +76,11 @@ func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
 		// Below the site coverage, a lower bound would not change the result.
 		lacksBound = m.requestBounds(q, now) && decision != nil && decision.SiteCoverage >= answer.RequiredSiteCoverage
 	}
-	// A final status may be a little late. The save keeps most of its quarter of the timeout.
-	switch statusDeadline := deadline + q.Timeout/16; {
+	switch statusDeadline := deadline + sites.getStatusGrace(q.Timeout); {
 	case closedBy != "" && !decision.ShedCouldChangeResult && !lacksBound:
 		return Progress{ClosedBy: closedBy}
-	case now >= deadline && now < statusDeadline && sites.expectsStatus:
-		return Progress{WakeAt: statusDeadline}
+	case now >= deadline && now < statusDeadline:
+		return Progress{WakeAt: min(statusDeadline, nextCheckAt)}
 	case now >= deadline || !sites.canChange && !lacksBound:
 		return Progress{Err: m.explainFailure(q, sites, now)}
 	}

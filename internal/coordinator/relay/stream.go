@@ -113,7 +113,7 @@ func (m *Machine) updatePresence(now time.Duration) {
 	presence := wire.Presence{Definition: m.Definitions.GetRequiredID(), IsRecovering: now < m.recoveryEndsAt}
 	for _, name := range slices.Sorted(maps.Keys(m.sites)) {
 		if stream := m.sites[name].stream; stream != nil {
-			presence.Sites = append(presence.Sites, name)
+			presence.Sites, presence.Incarnations = append(presence.Sites, name), append(presence.Incarnations, stream.incarnation)
 			if stream.health != (wire.SiteHealth{}) {
 				presence.ImpairedSites = append(presence.ImpairedSites, wire.ImpairedSite{Name: name, SiteHealth: stream.health})
 			}

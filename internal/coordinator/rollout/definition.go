@@ -30,7 +30,7 @@ func readRoster(ctx context.Context, store kv.Client, previous *roster.Roster) (
 	if err != nil {
 		return nil, err
 	}
-	return previous.ApplyDirectory(directory, time.Now(), slog.Default()), nil
+	return previous.ApplyDirectory(directory, slog.Default()), nil
 }
 
 func countSites(current *roster.Roster, isCounted func(*roster.Site) bool) (siteCount int) {

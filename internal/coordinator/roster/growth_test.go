@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
-	"time"
 
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/store/kv"
@@ -30,8 +29,8 @@ func TestUpdatedRosterHasTheDuplicateGroupsOfANewOne(t *testing.T) {
 		for range 1 + random.IntN(3) {
 			registerSketch(directory, random.IntN(30), random.Uint64N(30))
 		}
-		updated = updated.ApplyDirectory(directory, time.Time{}, slog.Default())
-		if expected := NewEmpty().ApplyDirectory(directory, time.Time{}, slog.Default()).DuplicatesBySite; !reflect.DeepEqual(updated.DuplicatesBySite, expected) {
+		updated = updated.ApplyDirectory(directory, slog.Default())
+		if expected := NewEmpty().ApplyDirectory(directory, slog.Default()).DuplicatesBySite; !reflect.DeepEqual(updated.DuplicatesBySite, expected) {
 			t.Fatalf("got the groups %v, expected %v", updated.DuplicatesBySite, expected)
 		}
 	}
@@ -46,13 +45,13 @@ func BenchmarkApplyDirectory(b *testing.B) {
 		for index := range siteCount {
 			registerSketch(directory, index, uint64(index))
 		}
-		loaded := NewEmpty().ApplyDirectory(directory, time.Time{}, slog.Default())
+		loaded := NewEmpty().ApplyDirectory(directory, slog.Default())
 		registerSketch(directory, 0, uint64(siteCount))
 		for name, previous := range map[string]*Roster{"start": NewEmpty(), "import": loaded} {
 			b.Run(fmt.Sprintf("%s/sites=%d", name, siteCount), func(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
-					previous.ApplyDirectory(directory, time.Time{}, slog.Default())
+					previous.ApplyDirectory(directory, slog.Default())
 				}
 			})
 		}

@@ -186,7 +186,7 @@ func (m *Mirror) load(ctx context.Context, directory *kv.Directory) (err error) 
 	if previous.source == directory {
 		return nil
 	}
-	roster := previous.roster.ApplyDirectory(directory, time.Now(), m.logger)
+	roster := previous.roster.ApplyDirectory(directory, m.logger)
 	set := previous.definitions
 	if state := roster.DefinitionState; state != set.State {
 		if set, err = set.Resolve(state, func(key wire.DefinitionKey) ([]byte, error) { return definitionstore.GetEncoded(directory, key) }); err != nil {

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/method/answer"
@@ -28,8 +27,6 @@ type Site struct {
 	// IsCatalogCurrent is false if the site may hold anything: it has no readable
 	// registration, or it has not confirmed its evidence version since a restore of the store.
 	IsCatalogCurrent bool
-	// LoadedAt is when this process read the registration.
-	LoadedAt time.Time
 
 	registerVersion uint64
 }
@@ -104,7 +101,7 @@ func NewEmpty() *Roster { return newRoster(map[string]*Site{}, 0) }
 
 // ApplyDirectory returns r if it holds every registration in directory, and otherwise a
 // roster that does. It contains an unreadable registration to its site.
-func (r *Roster) ApplyDirectory(directory *kv.Directory, now time.Time, logger *slog.Logger) *Roster {
+func (r *Roster) ApplyDirectory(directory *kv.Directory, logger *slog.Logger) *Roster {
 	if r.isCurrent(directory) {
 		return r
 	}
@@ -127,13 +124,8 @@ func (r *Roster) ApplyDirectory(directory *kv.Directory, now time.Time, logger *
 		if !state.Active.IsZero() && registration.PairedCatalog.Definition == state.Active.ID {
 			registration.CatalogDescription, registration.PairedCatalog = registration.PairedCatalog, registration.CatalogDescription
 		}
-		// Queries wait for a site that has just registered, which a change of the definition's state does not imply.
-		loadedAt := now
-		if known := r.byName[name]; known != nil && known.registerVersion == register.Version && restoreID == r.restoreID {
-			loadedAt = known.LoadedAt
-		}
 		byName[name] = &Site{
-			Name: name, Registration: registration, LoadedAt: loadedAt, registerVersion: register.Version,
+			Name: name, Registration: registration, registerVersion: register.Version,
 			IsCatalogCurrent: registration.CatalogDigest != "" && registration.RestoreID >= restoreID,
 		}
 	}
@@ -141,6 +133,24 @@ func (r *Roster) ApplyDirectory(directory *kv.Directory, now time.Time, logger *
 	updated.DuplicatesBySite = r.listDuplicates(updated.Sites)
 	updated.DefinitionState, updated.definitionVersion = state, definitionVersion
 	return updated
+}
+
+// IsRestartOf reports whether r equals previous, except for new incarnations of the sites for which mayRestart holds.
+func (r *Roster) IsRestartOf(previous *Roster, mayRestart func(siteIndex int) bool) bool {
+	if len(r.Sites) != len(previous.Sites) || r.definitionVersion != previous.definitionVersion {
+		return false
+	}
+	for index, site := range r.Sites {
+		if site == previous.Sites[index] {
+			continue
+		}
+		restarted := *previous.Sites[index]
+		restarted.Incarnation, restarted.Sequence, restarted.registerVersion = site.Incarnation, site.Sequence, site.registerVersion
+		if restarted != *site || !mayRestart(index) {
+			return false
+		}
+	}
+	return true
 }
 
 // listDuplicates returns the DuplicatesBySite of sites, without comparing again those that have no duplicate in r.

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/definitionstore"
 	"tolvera.example/oncopool/internal/method/definition"
@@ -199,7 +198,7 @@ func TestSiteUploadsOnlyIntoItsUnregisteredSlot(t *testing.T) {
 	}
 }
 
-func TestSwitchSelectsThePairedCatalogAndKeepsTheLoadTime(t *testing.T) {
+func TestSwitchSelectsThePairedCatalog(t *testing.T) {
 	store, current := kvmemory.New(), NewEmpty()
 	first, second := buildCatalog("first"), buildCatalog("second")
 	for index, catalog := range []*wire.CatalogDescription{first, second} {
@@ -208,9 +207,9 @@ func TestSwitchSelectsThePairedCatalogAndKeepsTheLoadTime(t *testing.T) {
 	}
 	mustRegister(t, store, wire.RegisterRequest{Incarnation: 1, EvidenceVersion: 2, Catalog: second, PairedCatalog: *first})
 	for index, expected := range []*wire.CatalogDescription{first, second, second} {
-		current = current.ApplyDirectory(require.Value(store.SyncDirectory(t.Context())), time.Unix(int64(index), 0), slog.Default())
-		if site := current.Sites[0]; site.CatalogDescription != *expected || site.LoadedAt.Unix() != 0 {
-			t.Errorf("step %d: got the catalog of %x loaded at %v, expected that of %x and the first load time", index, site.Definition, site.LoadedAt, expected.Definition)
+		current = current.ApplyDirectory(require.Value(store.SyncDirectory(t.Context())), slog.Default())
+		if site := current.Sites[0]; site.CatalogDescription != *expected {
+			t.Errorf("step %d: got the catalog of %x, expected that of %x", index, site.Definition, expected.Definition)
 		}
 		if isAllowed := current.DefinitionState.Allows(wire.DefinitionKey{ID: first.Definition}); isAllowed != (index < 2) {
 			t.Errorf("step %d: the first definition has Allows = %v", index, isAllowed)

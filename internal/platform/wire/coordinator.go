@@ -80,12 +80,27 @@ type Presence struct {
 	Definition DefinitionID
 	// Sites have a stream. LateSites are those among them that have been late for a while.
 	Sites, LateSites []string
+	// Incarnations follows Sites. A relay of network version 3 omits it.
+	Incarnations []uint64 `cbor:",omitempty"`
 	// SilentSites are among Sites. Their streams have owed a reply for so long that a request times out.
 	SilentSites []string `cbor:",omitempty"`
 	// UnresponsiveSites are the SilentSites that still send no reply at all, not even a late one.
 	UnresponsiveSites []string `cbor:",omitempty"`
 	// ImpairedSites are among Sites. Only status displays use them.
 	ImpairedSites []ImpairedSite
+}
+
+// GetIncarnation returns that of the stream of Sites[index], or 0 if it is unknown.
+func (p *Presence) GetIncarnation(index int) uint64 {
+	if index >= len(p.Incarnations) {
+		return 0
+	}
+	return p.Incarnations[index]
+}
+
+// HasWorkingStream reports whether the named site has a stream, and is not unresponsive.
+func (p *Presence) HasWorkingStream(siteName string) bool {
+	return slices.Contains(p.Sites, siteName) && !slices.Contains(p.UnresponsiveSites, siteName)
 }
 
 // HasSameStreams reports whether p and other have the same Sites and UnresponsiveSites.

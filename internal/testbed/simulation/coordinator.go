@@ -224,7 +224,7 @@ func (c *coordinatorProcess) syncRoster() (*roster.Roster, error) {
 	if c.syncedAt = c.getTime(); directory == c.directory {
 		return c.roster, nil
 	}
-	c.directory, c.roster = directory, c.roster.ApplyDirectory(directory, c.getWallTime(), slog.Default())
+	c.directory, c.roster = directory, c.roster.ApplyDirectory(directory, slog.Default())
 	for _, stream := range c.streams {
 		if err := c.roster.CheckIncarnation(stream.peer.Name, stream.incarnation); err != nil {
 			stream.Close(err)
