@@ -129,3 +129,40 @@ func TestUnreachableRegionThatCannotMatterCostsNoFurtherRoundTrip(t *testing.T) 
 		c.requireFullAnswer(<-c.startQuery(remoteEntryIndex, c.newQuery(commonProfile)), promptLatency)
 	})
 }
+
+func TestRegionWhoseSitesReturnOneByOneDelaysNoQuery(t *testing.T) {
+	runTopology(t, hostTopology, func(t *testing.T, c *cluster) {
+		c.makeFirstSiteDecisive()
+		for _, node := range c.listRegionNodes(0) {
+			node.kill()
+		}
+		time.Sleep(offlineTime)
+		c.coordinators[0].start()
+		c.coordinators[1].start()
+		// Each site prolongs the recovery of the relays, and the decisive one is the last.
+		const interval = 2500 * time.Millisecond
+		for index, site := range c.sites[:sitesPerRegion] {
+			time.AfterFunc(time.Duration(sitesPerRegion-index)*interval, site.start)
+		}
+		for _, result := range c.sendLoad(rareProfile, 5, (sitesPerRegion+1)*interval, remoteEntryIndex) {
+			if actual := <-result; actual.err != nil || actual.latency > promptLatency {
+				t.Fatalf("error %v after %v, expected an answer within %v", actual.err, actual.latency, promptLatency)
+			}
+		}
+		c.requireFullAnswer(<-c.startQuery(remoteEntryIndex, c.newQuery(rareProfile)), promptLatency)
+	})
+}
+
+func TestStallOfTheStoreDuringAHostOutageFailsNoQuery(t *testing.T) {
+	runTopology(t, hostTopology, func(t *testing.T, c *cluster) {
+		c.makeFirstSiteDecisive()
+		for _, node := range c.listRegionNodes(0) {
+			node.pause()
+		}
+		time.AfterFunc(5*time.Second, c.store.pause)
+		time.AfterFunc(6300*time.Millisecond, c.store.resume)
+		if counts := c.countResults(c.sendLoad(rareProfile, 10, 9*time.Second, remoteEntryIndex)); len(counts) != 1 || counts[escalation] == 0 {
+			t.Errorf("results are %v, expected only escalations", counts)
+		}
+	})
+}

@@ -74,7 +74,7 @@ func TestOverloadKeepsGoodputAndLatency(t *testing.T) {
 			t.Run(fmt.Sprint(capacity, " ", retryDelay), func(t *testing.T) {
 				o := &overloadModel{serviceTime: time.Second / time.Duration(capacity), retryDelay: retryDelay, eventsByTime: map[time.Duration][]func(){}}
 				for range entryCount {
-					o.entries = append(o.entries, NewMachine(Settings{PeerCount: entryCount}))
+					o.entries = append(o.entries, NewMachine(Settings{}, make([]Peer, entryCount)))
 				}
 				random, sentCount := rand.New(rand.NewPCG(1, 0)), 0
 				for o.now = time.Millisecond; o.now < modelDuration || len(o.eventsByTime) > 0; o.now += time.Millisecond {

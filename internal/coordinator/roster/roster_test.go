@@ -242,3 +242,23 @@ func TestSiteThatHasLeftReturnsWithTheCatalogOfAnotherRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANewIncarnationIsARestart(t *testing.T) {
+	store, current := kvmemory.New(), NewEmpty()
+	for index, step := range []struct {
+		request                wire.RegisterRequest
+		mayRestart, isExpected bool
+	}{
+		{wire.RegisterRequest{Incarnation: 1, EvidenceVersion: 1, Catalog: buildCatalog("first")}, true, false},
+		{wire.RegisterRequest{Incarnation: 2, EvidenceVersion: 1, Catalog: buildCatalog("first")}, true, true},
+		{wire.RegisterRequest{Incarnation: 3, EvidenceVersion: 1, Catalog: buildCatalog("first")}, false, false},
+		{wire.RegisterRequest{Incarnation: 4, EvidenceVersion: 2, Catalog: buildCatalog("second")}, true, false},
+	} {
+		mustRegister(t, store, step.request)
+		previous := current
+		current = previous.ApplyDirectory(require.Value(store.SyncDirectory(t.Context())), slog.Default())
+		if actual := current.IsRestartOf(previous, func(int) bool { return step.mayRestart }); actual != step.isExpected {
+			t.Errorf("step %d: IsRestartOf is %t, expected %t", index, actual, step.isExpected)
+		}
+	}
+}

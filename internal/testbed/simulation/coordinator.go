@@ -74,7 +74,7 @@ func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 		process: p, heldRegions: node.peer.HeldRegions, startedAt: p.now, store: newStoreClient(p, c.stores), tickAt: relay.Never,
 		roster: roster.NewEmpty(), syncedAt: -never, catalogDigests: map[string]string{}, catalogs: map[coverage.Key]*coverage.Catalog{},
 		entry: entry.NewMachine(entry.Settings{
-			Definition: definitionID,
+			Definition:     definitionID,
 			OnInvalidReply: func(name string, cause error) { p.reportViolation("protocol", "invalid reply of %s: %v", name, cause) },
 		}, c.listPeers()),
 		relay: relay.NewMachine(relay.Settings{

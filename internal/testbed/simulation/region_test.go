@@ -123,3 +123,27 @@ func checkOutageResponses(t *testing.T, responses []*response, startedAt, failed
 		t.Errorf("expected a p99 of at most %v; send times and milliseconds of the slow queries: %v", maxOutageLatency, slowTimes)
 	}
 }
+
+// Only the regions of three store nodes keep a path to the region of a needed site. The checker rejects an escalation.
+func TestRegionThatFewOfManyCoordinatorsReachCausesNoEscalation(t *testing.T) {
+	t.Parallel()
+	const largeRegionCount, cutRegionIndex, rareProfileIndex = 36, 4, 10
+	c := newCluster(*firstSeed, largeRegionCount, datasetCount, nil)
+	var results []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		driver.sleep(4 * time.Second)
+		for otherIndex := storeNodeCount/2 + 1; otherIndex < largeRegionCount; otherIndex++ {
+			c.setPathCut(cutRegionIndex, otherIndex, otherIndex != cutRegionIndex)
+		}
+		for range 5 {
+			for _, regionIndex := range []int{cutRegionIndex + 1, largeRegionCount - 1} {
+				results = append(results, c.submitQuery(c.coordinators[regionIndex*coordinatorsPerRegion], c.newQuery(rareProfileIndex)))
+			}
+			driver.sleep(4 * time.Second)
+		}
+		c.waitForResults(driver)
+	}))
+	if summary := summarizeLatency(results); summary.failureCount == 0 {
+		t.Error("no query was refused, so every entry reached the region")
+	}
+}

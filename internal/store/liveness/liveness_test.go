@@ -1,0 +1,67 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+)
+
+const roundTrip = 80 * time.Millisecond
+
+// probedWitness counts the probes of one coordinator.
+type probedWitness struct {
+	Witness
+	probeCount int
+}
+
+func (w *probedWitness) isSilent(now time.Duration) bool {
+	return len(w.ListSilent([]string{"relay"}, now, func(string) time.Duration {
+		w.probeCount++
+		return roundTrip
+	})) == 1
+}
+
+func TestManyAskersShareTheProbesOfASilentCoordinator(t *testing.T) {
+	var w probedWitness
+	for now := time.Duration(0); now < time.Second; now += time.Millisecond {
+		if actual, expected := w.isSilent(now), now >= silenceTimeout+roundTrip; actual != expected {
+			t.Fatalf("isSilent is %t at %v, expected %t", actual, now, expected)
+		}
+	}
+	if expected := int(time.Second / probeInterval); w.probeCount != expected {
+		t.Errorf("%d probes were sent, expected %d", w.probeCount, expected)
+	}
+	w.RecordResponse("relay")
+	if w.isSilent(time.Second) {
+		t.Error("the coordinator is silent after its response")
+	}
+}
+
+func TestPauseOfTheWitnessIsNoSilence(t *testing.T) {
+	var w probedWitness
+	w.isSilent(0)
+	for range 100 {
+		if w.isSilent(time.Minute) {
+			t.Fatal("a call that waited for the witness found the coordinator silent")
+		}
+	}
+}
+
+func TestCoordinatorIsDownOnlyWhileAMajorityReportsIt(t *testing.T) {
+	var tally Tally
+	for nodeIndex := range 3 {
+		if tally.IsDown("relay", 1) || tally.HasQuorum(1) {
+			t.Fatalf("%d of 5 reports count as a majority", nodeIndex)
+		}
+		for range 3 {
+			tally.Add(Report{NodeIndex: nodeIndex, NodeCount: 5, SilentNames: []string{"relay"}}, 0)
+		}
+	}
+	if !tally.IsDown("relay", 1) || tally.IsDown("other", 1) || tally.IsDown("relay", ReportLifetime) {
+		t.Error("expected only the listed coordinator to be down, and only until the reports expire")
+	}
+	tally.Add(Report{NodeCount: 5}, 2)
+	tally.Add(Report{NodeCount: 5, SilentNames: []string{"relay"}}, 1)
+	if tally.IsDown("relay", 3) || !tally.HasQuorum(3) {
+		t.Error("expected the report of the latest call to end the verdict, and to keep the quorum")
+	}
+}
