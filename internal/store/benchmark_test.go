@@ -59,7 +59,7 @@ func readProcessCPU() time.Duration {
 // BenchmarkWrites reports the CPU of all nodes and clients together.
 func BenchmarkWrites(b *testing.B) {
 	for _, newPercent := range []int{10, 100} {
-		for _, rate := range []int{200, 1000, 2500, 5000, 10000} {
+		for _, rate := range []int{200, 1000, 2500, 6000, 10000} {
 			b.Run(fmt.Sprintf("new=%d/rate=%d", newPercent, rate), func(b *testing.B) {
 				_, clients := startDistantCluster(b, 8)
 				load := kvtest.Load{WritesPerSecond: rate, Duration: 10 * time.Second, GatherDelay: 100 * time.Millisecond, NewValueShare: float64(newPercent) / 100}

@@ -10,9 +10,6 @@ import (
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
-// membershipPollInterval is how long after a change of the membership a node dials its new peers.
-const membershipPollInterval = 50 * time.Millisecond
-
 // peer is a node's state for one other node.
 type peer struct {
 	lease peerLease
@@ -42,7 +39,7 @@ func (s *Server) getNodes() []transport.Peer {
 // runPullers keeps a link and a puller for each other member, at its current address, until ctx is done.
 func (s *Server) runPullers(ctx context.Context, endpoint *transport.Endpoint, stopServer context.CancelCauseFunc) {
 	stopByPeer := map[transport.Peer]func(){}
-	for ticks := time.Tick(membershipPollInterval); ; {
+	for {
 		var peers []transport.Peer
 		membership := s.acceptor.GetMembership()
 		for _, name := range membership.Members {
@@ -71,7 +68,8 @@ func (s *Server) runPullers(ctx context.Context, endpoint *transport.Endpoint, s
 			}
 		}
 		select {
-		case <-ticks:
+		case <-s.acceptor.MembershipChanges():
+		case <-time.After(s.getPullDelay()): // an address may have changed
 		case <-ctx.Done():
 		}
 	}

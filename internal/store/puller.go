@@ -41,6 +41,11 @@ type puller struct {
 	clock              peerClock
 }
 
+// getPullDelay returns the time until the next multiple of pullInterval, so that one wake-up of the process serves all its pullers.
+func (s *Server) getPullDelay() time.Duration {
+	return pullInterval - (s.getUptime() % pullInterval).Abs()
+}
+
 func (p *puller) run(ctx context.Context) {
 	lastFailure := ""
 	for ctx.Err() == nil {
@@ -72,7 +77,7 @@ func (p *puller) run(ctx context.Context) {
 		}
 		isRefused := isRemoteError && remoteError.Message == errDuplicateProcess.Error()
 		p.server.peers.getPeer(p.peerName).servesDuplicate.Store(isRefused)
-		interval := pullInterval
+		interval := p.server.getPullDelay()
 		if p.server.acceptor.IsRecovering() && !isRefused && !errors.Is(err, acceptor.ErrForeignHistory) {
 			interval = recoveringPullInterval
 		}

@@ -67,7 +67,8 @@ type Acceptor struct {
 	writeCount atomic.Uint64
 	// originEnd is the log index below which the records are from a peer's checkpoint, and so are no votes.
 	// None becomes one, because the node's recovery ends their ballots.
-	originEnd uint64
+	originEnd         uint64
+	membershipChanges chan struct{}
 
 	mutex              sync.Mutex
 	metadata           *metadata
@@ -115,11 +116,11 @@ func Open(storage Storage, options Options) (*Acceptor, error) {
 	a := &Acceptor{
 		options: options, selfIndex: slices.Index(state.Members, options.Name), storage: storage, metadata: state,
 		originEnd: state.Origin.Next, nextLogIndex: findLogEnd(storage), promises: map[protocol.Key]protocol.Ballot{}, unmarkedKeys: map[protocol.Key]struct{}{},
-		confirmedWrites: map[string]protocol.Entry{},
-		recovery:        recovery{pullsOutdated: make(chan struct{}), peers: make([]peerState, nodeCount)},
-		headerCache:     cache.New[protocol.Key, storedHeader](options.Limits.CacheEntryCount),
-		chunkCache:      cache.New[protocol.Hash, struct{}](4 * options.Limits.CacheEntryCount),
-		baseCache:       cache.New[protocol.Key, *base](1 + options.Limits.CacheEntryCount/32),
+		confirmedWrites: map[string]protocol.Entry{}, membershipChanges: make(chan struct{}, 1),
+		recovery:    recovery{pullsOutdated: make(chan struct{}), peers: make([]peerState, nodeCount)},
+		headerCache: cache.New[protocol.Key, storedHeader](options.Limits.CacheEntryCount),
+		chunkCache:  cache.New[protocol.Hash, struct{}](4 * options.Limits.CacheEntryCount),
+		baseCache:   cache.New[protocol.Key, *base](1 + options.Limits.CacheEntryCount/32),
 	}
 	a.loadDirectory()
 	a.logEndsAtPull = slices.Repeat([]uint64{a.nextLogIndex}, nodeCount)

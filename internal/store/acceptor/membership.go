@@ -27,6 +27,9 @@ func (a *Acceptor) GetMembership() protocol.Membership {
 	return a.metadata.Membership
 }
 
+// MembershipChanges receives after each change of GetMembership. It is for one reader.
+func (a *Acceptor) MembershipChanges() <-chan struct{} { return a.membershipChanges }
+
 // GetNodeState returns what an operator checks before a change of the membership.
 func (a *Acceptor) GetNodeState() protocol.NodeState {
 	a.mutex.Lock()
@@ -112,6 +115,10 @@ func (a *Acceptor) setMembership(membership protocol.Membership) {
 		a.startRecovery()
 	}
 	a.saveMetadata()
+	select {
+	case a.membershipChanges <- struct{}{}:
+	default:
+	}
 }
 
 // resize returns a copy of list that is cut to length, or extended with padding.
