@@ -28,10 +28,11 @@ func (c *Conn) GetCongestionWindow() (byteCount int) {
 }
 
 // GetRetransmissionCount returns how many segments TCP has sent again on the connection, if that is known.
+// It omits those that the peer reported as duplicates, since a delayed acknowledgement also causes a probe.
 func (c *Conn) GetRetransmissionCount() (segmentCount uint32, isKnown bool) {
 	controlSocket(c.socket, func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			segmentCount, isKnown = info.Total_retrans, true
+			segmentCount, isKnown = info.Total_retrans-min(info.Total_retrans, info.Dsack_dups), true
 		}
 	})
 	return segmentCount, isKnown

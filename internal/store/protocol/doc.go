@@ -10,7 +10,8 @@
 //   - A second writer of a key preempts nobody until it has its value. A preempted writer polls twice for the other's
 //     value, then uses a higher ballot, and backs off after further conflicts.
 //   - A confirmation of the roster takes one round trip, which concurrent queries share, or two while an entry is being written.
-//   - At a low rate, a small accept is repeated over a second connection. At a high rate, requests and fsyncs wait for batches.
+//   - At a low rate and on a lossy path, a small accept is repeated over a second connection.
+//     At a high rate, requests and fsyncs wait for batches.
 //   - Chunks are stored once by hash, as a delta from a similar chunk where that saves three quarters.
 //
 // # Safety after a lost disk
