@@ -8,7 +8,7 @@ import (
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
-// AnyHistory, as the stated After, prevents a proposal.
+// AnyHistory is the stated After that prevents a proposal.
 const AnyHistory = "any"
 
 // NormalizeConsultation is Definition.NormalizeReport for a profile that will be broadened if too few patients match.
