@@ -45,3 +45,6 @@ The evaluation draws 20 sites of 100 patients, 400 times with seed 1. In both re
 | the same | line 2, with the drug only as a prior therapy | 12.8% |
 
 The leads are large, so this shows that the right patients are compared, not the method's power.
+
+`BenchmarkRegimenQuery` decides and renders one answer of 400 sites, without a cache, in 2.4, 3.3 and 5.9 ms with 12, 30 and 60 used rows of the lung list.
+Twelve classes take 0.8 ms. These are single runs on two cores of a shared machine.

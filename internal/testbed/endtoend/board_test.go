@@ -22,12 +22,12 @@ func TestBoardListIsSavedAndListed(t *testing.T) {
 	s.requireFailure("get monday-2"+connection, "no answer is saved")
 
 	s.writeFile("board.csv", header+"=1+1,LUAD,EGFR L858R,\n007,LUAD,EGFR L747_A755delinsSKG,\n")
-	export := s.run("query --file board.csv --csv --query-id monday" + connection)
+	export := s.run("query --file board.csv --therapy-level class --csv --query-id monday" + connection)
 	records := require.Value(csv.NewReader(strings.NewReader(export)).ReadAll())
 	if len(records) != 3 || records[1][0] != "'=1+1" || records[2][0] != "'007" || records[2][4] != "insufficient_evidence" || !strings.Contains(records[2][6], "any EGFR exon19del") {
 		t.Errorf("the export is %q", records)
 	}
-	if repeated := s.run("query --file board.csv --csv --query-id monday" + connection); repeated != export {
+	if repeated := s.run("query --file board.csv --therapy-level class --csv --query-id monday" + connection); repeated != export {
 		t.Errorf("the same id gives another export:\n%s", repeated)
 	}
 	asked := s.run("query --cancer-type LUAD --biomarker EGFR:L747_A755delinsSKG --broaden --all-endpoints --query-id monday-3" + connection)
@@ -41,6 +41,21 @@ func TestBoardListIsSavedAndListed(t *testing.T) {
 		t.Errorf("another hospital's list is:\n%s", list)
 	}
 	s.requireFailure("get monday-3 --all --cluster cluster --token-file south", "another hospital")
+
+	// By default, a list is asked by regimen after its latest therapy, and by class too.
+	s.writeFile("board.csv", "Label,Cancer type,Findings,Line,Prior therapies\nA,LUAD,EGFR L747_A755delinsSKG,2,erlotinib\n")
+	export = s.run("query --file board.csv --csv --query-id tuesday" + connection)
+	records = require.Value(csv.NewReader(strings.NewReader(export)).ReadAll())
+	relaxed, read := records[1][6], s.run("get tuesday-2 --all"+connection)
+	if !strings.Contains(records[1][1], "after erlotinib") || relaxed == "" || !strings.Contains(read, "exact profile: "+relaxed+" ---") {
+		t.Errorf("the export is %q, and get --all prints:\n%s", records, read)
+	}
+	s.run("verify --cluster cluster tuesday-2:variant_class")
+	s.run("verify --cluster cluster tuesday-2:variant_class:c")
+	s.waitForOutput("get --recent"+connection, "tuesday-2")
+	if list := s.run("get --recent" + connection); strings.Contains(list, "tuesday-2:") {
+		t.Errorf("the recent answers include a further query:\n%s", list)
+	}
 
 	// An answer to another profile under a derived id is no part of the consultation.
 	s.run("query --cancer-type LUAD --query-id plain" + connection)
