@@ -76,9 +76,9 @@ type RelayConn struct {
 	wasResponsive bool
 	// roundInterval is that of the sender's pacing, and slack that of the last planned request.
 	roundInterval, slack time.Duration
-	// lacksSpareCredit and isSufficient are the reports of the last response.
-	lacksSpareCredit, isSufficient bool
-	isClosed                       bool
+	// lacksSpareCredit, isSufficient and isCongested are the reports of the last response.
+	lacksSpareCredit, isSufficient, isCongested bool
+	isClosed                                    bool
 }
 
 func (r *RelayConn) isReachable() bool {

@@ -49,7 +49,10 @@ func (h *lossHistory) recordTimelyResponse(requestCount int) {
 // recordPathQuality takes each response before it changes any other state. A response that
 // the other path has overtaken finds its query closed, so only the relay's silence shows its delay.
 func (m *Machine) recordPathQuality(source *RelayConn, response *wire.Response, now time.Duration) {
-	source.isSufficient = response.IsSufficient
+	source.isSufficient, source.isCongested = response.IsSufficient, response.IsCongested
+	if response.IsCongested { // Its delays are no losses.
+		return
+	}
 	if source.unansweredSince != 0 && now-source.unansweredSince > source.getTimeout()+lossDelay {
 		m.losses.recordLoss()
 	}
@@ -65,16 +68,20 @@ func (m *Machine) recordPathQuality(source *RelayConn, response *wire.Response, 
 	}
 }
 
-// shouldSendPlan reports whether a new query sends a plan of planned. The second path is
-// left out without spare credit, and where every site's first relay reports that one path suffices.
+// usesOnePath reports whether the sites whose first path is relay get no second copy of a request.
+func (m *Machine) usesOnePath(relay *RelayConn) bool {
+	return relay.isCongested || relay.isSufficient && !m.losses.isOnProbation()
+}
+
+// shouldSendPlan reports whether a new query sends candidate, which is a plan of planned.
 func (m *Machine) shouldSendPlan(planned *routes, candidate *plan, now time.Duration) bool {
 	if candidate.slot == wire.SlotFirstPath {
 		return true
 	}
 	needsCopy := func(siteIndex int) bool {
-		return !planned.plans[planned.paths[siteIndex][0].planIndex].relay.isSufficient
+		return !m.usesOnePath(planned.plans[planned.paths[siteIndex][0].planIndex].relay)
 	}
-	return m.hasSpareCredit(now) && (m.losses.isOnProbation() || slices.ContainsFunc(candidate.siteIndexes, needsCopy))
+	return m.hasSpareCredit(now) && slices.ContainsFunc(candidate.siteIndexes, needsCopy)
 }
 
 // getLead returns by how much relay is nearer than the most distant ones, with which a query ends.
@@ -83,7 +90,7 @@ func (m *Machine) getLead(relay *RelayConn) time.Duration {
 }
 
 // assignSlack returns how long a relay may hold a request, so that it shares the writes to the sites with later ones.
-// It may use half of its lead, and keeps the rest for a lost packet.
+// On the only path it uses nearly all of its lead. Otherwise it keeps half for a lost packet.
 // The second copy waits longer: it seldom counts, and simultaneous copies are lost together. See journal/round-slack.md.
 func (m *Machine) assignSlack(sent *plan) time.Duration {
 	if sent.slot == wire.SlotSingleUse {
@@ -92,12 +99,13 @@ func (m *Machine) assignSlack(sent *plan) time.Duration {
 	relay, lead := sent.relay, m.getLead(sent.relay)
 	// baseSlack is 5 ms at a round trip of 80 ms, and 0 on a fast network.
 	baseSlack := max(min(m.window.RoundTrip, MinFirstRound)-gather.RetransmissionGrace, 0) / 11
-	relay.slack = lead/2 + baseSlack
-	if sent.slot == wire.SlotSecondPath {
-		relay.slack += 2 * baseSlack
-	} else if relay.isSufficient && !m.losses.isOnProbation() {
-		// Only a retransmission can replace a stalled reply, so the relay keeps the time for one.
-		relay.slack = max(min(lead/2, lead-gather.RetransmissionGrace)+baseSlack, 0)
+	switch {
+	case sent.slot == wire.SlotSecondPath:
+		relay.slack = lead/2 + 3*baseSlack
+	case m.usesOnePath(relay):
+		relay.slack = lead * 7 / 8
+	default:
+		relay.slack = lead/2 + baseSlack
 	}
 	return relay.slack
 }

@@ -13,6 +13,9 @@ const (
 	loadTimeConstant = 400 * time.Millisecond
 	// Below minOnePathLoad, the second path costs too little to be left out.
 	minOnePathLoad = 10_000
+	// A busy network is congested from congestedLoad, or if the median reply queues for congestedDelay. Losses delay only a few replies.
+	congestedLoad  = 240_000
+	congestedDelay = 6 * time.Millisecond
 	// Rounds last referenceInterval at referenceLoad. They grow with the square root of the load, in
 	// steps of intervalStep, which minimizes the sum of the cost of the writes and that of the wait.
 	referenceLoad     = 60_000
@@ -36,4 +39,10 @@ func (l *networkLoad) recordGather(siteCount uint32, now time.Duration) {
 func (l *networkLoad) getRoundInterval() time.Duration {
 	interval := float64(referenceInterval) * math.Sqrt(l.requestsPerSecond/referenceLoad)
 	return time.Duration(min(interval, float64(wire.MaxRoundInterval))).Truncate(intervalStep)
+}
+
+// isCongested returns wire.Response.IsCongested.
+func (r *rounds) isCongested() bool {
+	isQueueing := r.load.requestsPerSecond >= minOnePathLoad && r.queueingDelay >= congestedDelay
+	return isQueueing || r.load.requestsPerSecond >= congestedLoad
 }

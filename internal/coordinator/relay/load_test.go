@@ -55,3 +55,22 @@ func TestOnePathSufficesOnlyUnderLoadAndWithoutLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestNetworkIsCongestedByItsLoadOrByQueueing(t *testing.T) {
+	for _, test := range []struct {
+		siteCount uint32
+		// delayStep is the delay that each request adds to the later ones.
+		delayStep time.Duration
+		expected  bool
+	}{{400, 0, false}, {400, 200 * time.Microsecond, true}, {20, 200 * time.Microsecond, false}, {2000, 0, true}} {
+		f := newFixture(t)
+		site := f.attachSite("a", 1)
+		site.onRequest = func(id uint64) { site.sendReply(id, siteRoundTrip+time.Duration(id)*test.delayStep) }
+		f.rosterSize = test.siteCount
+		gathers := f.sendLoad("a", 500, 5*time.Millisecond)
+		f.advanceTime(time.Second)
+		if actual := gathers[len(gathers)-1].responses[0].IsCongested; actual != test.expected {
+			t.Errorf("%+v: IsCongested is %t", test, actual)
+		}
+	}
+}

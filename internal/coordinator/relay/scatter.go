@@ -266,7 +266,8 @@ func (m *Machine) sendResponse(s *scatter, now time.Duration) {
 		entry.sender.SetPacing(wire.NewPacing(m.roundInterval - m.MinRoundInterval))
 	}
 	m.message.SendOrClose(s.entry.sender, wire.KindResponse, wire.AppendResponse(m.message.Reset(), &wire.Response{
-		QueryID: s.queryID, RequestIndex: s.requestIndex, ScatterID: s.id, HasSpareCredit: m.spareCredit >= 1, IsSufficient: s.isSufficient,
+		QueryID: s.queryID, RequestIndex: s.requestIndex, ScatterID: s.id, HasSpareCredit: m.spareCredit >= 1,
+		IsSufficient: s.isSufficient, IsCongested: m.isCongested(),
 		RoundInterval: m.roundInterval, Elapsed: now - s.startedAt, HoldTime: max(s.sentAt-s.startedAt, 0), Items: s.items,
 	}))
 	s.items = s.items[:0]

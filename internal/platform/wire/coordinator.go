@@ -213,6 +213,8 @@ type Response struct {
 	HasSpareCredit bool
 	// IsSufficient is set while the network is busy and the streams of the Gather's sites lose no packets, so that they need no second path.
 	IsSufficient bool
+	// IsCongested is set while a second path would delay the replies by more than lost packets do.
+	IsCongested bool
 	// RoundInterval is the time between the relay's writes, which more frequent gathers would not shorten.
 	RoundInterval time.Duration
 	// Elapsed is how long the relay has had the Gather, and HoldTime the part of that before its round.
@@ -223,8 +225,9 @@ type Response struct {
 
 // AppendResponse appends the encoding of response.
 func AppendResponse(buffer []byte, response *Response) []byte {
+	flags := encodeFlag(response.HasSpareCredit) | encodeFlag(response.IsSufficient)<<1 | encodeFlag(response.IsCongested)<<2
 	for _, number := range [...]uint64{
-		response.QueryID, response.RequestIndex, response.ScatterID, encodeFlag(response.HasSpareCredit) | encodeFlag(response.IsSufficient)<<1,
+		response.QueryID, response.RequestIndex, response.ScatterID, flags,
 		uint64(response.RoundInterval.Milliseconds()), uint64(response.Elapsed.Milliseconds()), uint64(response.HoldTime.Milliseconds()),
 	} {
 		buffer = binary.AppendUvarint(buffer, number)
@@ -237,7 +240,7 @@ func ParseResponse(payload []byte) (Response, error) {
 	reader := varint.NewReader(payload)
 	response := Response{QueryID: reader.ReadUint(), RequestIndex: reader.ReadUint(), ScatterID: reader.ReadUint()}
 	flags := reader.ReadUint()
-	response.HasSpareCredit, response.IsSufficient = flags&1 != 0, flags&2 != 0
+	response.HasSpareCredit, response.IsSufficient, response.IsCongested = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	response.RoundInterval, response.Elapsed = readInterval(&reader), time.Duration(reader.ReadUint())*time.Millisecond
 	response.HoldTime, response.Items = readInterval(&reader), reader.ReadBytes()
 	return response, skipUnknownFields(&reader)
