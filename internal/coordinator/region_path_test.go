@@ -136,3 +136,21 @@ func TestRegionThatReturnsAtTheDeadlineFailsNoQuery(t *testing.T) {
 		}
 	})
 }
+
+// The entry has given up the silent relays of r0, and the backup relay's timeout precedes its next presence.
+func TestLongPathFailureSavesNoEscalationWithAShortTimeout(t *testing.T) {
+	for timeout := 1400 * time.Millisecond; timeout <= 1700*time.Millisecond; timeout += 100 * time.Millisecond {
+		t.Run(timeout.String(), func(t *testing.T) {
+			runTopology(t, topology{regionCount: 4, sitesPerRegion: sitesPerRegion}, func(_ *testing.T, c *cluster) {
+				c.makeFirstSiteDecisive()
+				path := c.addPaths(1)
+				path.pause()
+				defer path.resume()
+				time.Sleep(6 * time.Second)
+				query := c.newQuery(rareProfile)
+				query.Timeout = timeout
+				c.requireUnavailable(<-c.startQuery(2, query))
+			})
+		})
+	}
+}

@@ -171,8 +171,8 @@ func (m *Machine) isSiteLate(q *Query, siteIndex int, state siteState, paths pat
 	return paths.isPending && state != siteUnknown && now < q.getDeadline()
 }
 
-// isTimeoutConclusive reports whether a relay of the site's region has reported its timeout, or none of them has a
-// stream. The stream to the backup region crosses the path that may have delayed their reports.
+// isTimeoutConclusive reports whether a relay of the site's region has reported its timeout, or they are known to
+// have no stream. The stream to the backup region crosses the path that may have delayed their reports.
 func (m *Machine) isTimeoutConclusive(q *Query, siteIndex int, state siteState, now time.Duration) bool {
 	site := q.routes.streams[siteIndex]
 	for sent, status := range q.listRequests(siteIndex) {
@@ -180,7 +180,9 @@ func (m *Machine) isTimeoutConclusive(q *Query, siteIndex int, state siteState, 
 			return true
 		}
 	}
-	return state != siteUnknown && !m.hasHomeStream(site, now)
+	home := m.collectVerdicts(m.regions[site.region].home, site, now)
+	isRegionKnown := home.hasFailure || !home.hasDoubt
+	return isRegionKnown && state != siteUnknown && !m.hasHomeStream(site, now)
 }
 
 // probeRelays sends an empty request to each idle relay of the sites that q waits for. Only an unanswered request

@@ -122,9 +122,12 @@ func (c *cluster) checkCoverage(q *query, record *answer.Record) {
 	}
 }
 
-// isHealthy reports whether neither the site nor all of its coordinators had a fault other than load.
+// isHealthy reports whether neither the site nor all of its routes had a fault other than load.
 func (h *hospital) isHealthy() bool {
-	return !h.node.hadFault && slices.ContainsFunc(h.routes, func(route *coordinatorNode) bool { return !route.hadFault })
+	return !h.node.hadFault && slices.ContainsFunc(h.routes, func(route *coordinatorNode) bool {
+		_, wasPathCut := h.node.cutPaths[[2]int{h.node.regionIndex, route.regionIndex}]
+		return !route.hadFault && !wasPathCut
+	})
 }
 
 // decideWithReplies decides again, with the replies of the missing sites for which isAdded holds. It returns nil if there is none.

@@ -174,7 +174,9 @@ func (s *schedule) wipeDiskInColdStart() {
 // endFaults does what the operators would: it stops the clones, repeats the lost imports and starts every process.
 func (s *schedule) endFaults() {
 	s.logf("the faults end")
-	s.cutPaths = nil
+	for path := range s.cutPaths {
+		s.cutPaths[path] = false
+	}
 	for _, h := range s.hosts {
 		h.conditions = conditions{}
 		h.setPaused(false)

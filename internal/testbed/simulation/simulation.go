@@ -35,7 +35,7 @@ type simulator struct {
 	// events is a binary heap. container/heap would allocate for each event.
 	events     []event
 	eventCount uint64
-	// cutPaths holds the pairs of region indexes between which every packet is lost.
+	// cutPaths is true for the pairs of region indexes between which every packet is lost, and false after their repair.
 	cutPaths map[[2]int]bool
 	// currentTask is the running coroutine, or nil.
 	currentTask *task
