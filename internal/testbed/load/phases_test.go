@@ -48,3 +48,14 @@ func TestNeedlessEscalationNamesPausedSites(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingShareCountsOnlyQueriesWithTimings(t *testing.T) {
+	run := &Run{Queries: []Query{{Operation: &history.Operation{}}}}
+	for _, wait := range []time.Duration{0, 0, 0, 5 * time.Millisecond} {
+		phases := timing.Phases{timing.PhaseGather: 70 * time.Millisecond, timing.PhaseWait: wait}
+		run.Queries = append(run.Queries, Query{Operation: &history.Operation{ServerTiming: phases.FormatHeader()}})
+	}
+	if actual := run.computeWaitingShare(); actual != 0.25 {
+		t.Errorf("computeWaitingShare() = %v, expected 0.25", actual)
+	}
+}
