@@ -49,9 +49,14 @@ The bitmaps and the fewer blocks together took all matching from 27.8 s to 8.7 s
 
 | 200,000 patients | before | after |
 |---|---|---|
+| first `site import`: CPU s; peak MiB | 19.2, 19.8; 566 | 53.4, 53.6, 59.0; 1,575 |
+| the next month's | 24.8, 28.3; 723 | 76.8, 79.8, 80.8; 2,114 |
 | file MB; heap MB while serving | 70; 79 | 177; 238 |
 | catalog MB; seconds to build it | 6.3; 1.8 | 14.2; 7.5 |
 | µs per uncached reply: class; regimen; regimen with `after` | | 2.1; 3.1; 5.9 |
+
+A later import misses the target. It enumerates the whole previous version again, only to find the few thousand releases that were sent.
+A history that stores the sent releases would remove that pass.
 
 The catalog has a second table. Both levels of a profile share a token, and the table omits a regimen-level profile whose bound equals that of its classes or is one step lower.
 

@@ -25,7 +25,8 @@ func TestPooledAnswersIsolateNoPatient(t *testing.T) {
 
 // scoreOutageAtSixtySites returns the scores of the rates alone and of the whole answer, for the endpoint that discloses most.
 var scoreOutageAtSixtySites = sync.OnceValues(func() (rates, wholeAnswer isolationScore) {
-	options := &Options{Seed: 1, TrialCount: 300, SiteCount: 60, MaxCaseCount: 2500}
+	// These are the options of the small network in docs/privacy.md.
+	options := &Options{Seed: 3, TrialCount: 300, SiteCount: 60, MaxCaseCount: 2500}
 	network := require.Value(options.newNetwork(options.SiteCount))
 	exact := require.Value(buildPolicyNetwork(network, options.Seed, 0))
 	targets := slices.DeleteFunc(require.Value(exact.drawTargets(network, options, false)), func(t target) bool {
