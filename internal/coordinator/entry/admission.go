@@ -125,15 +125,6 @@ func (a *admission) isCongested() bool {
 	return share.Initial > 0 && (len(a.admissionTimes) > share.Guaranteed || a.window.IsReduced())
 }
 
-// getWriteInterval returns the time between writes to a relay whose rounds have roundInterval.
-// While queries are refused, the processor time that fewer writes save is worth more than their latency.
-func (a *admission) getWriteInterval(roundInterval, now time.Duration) time.Duration {
-	if now < a.overloadEndsAt && a.window.Share.Initial > 0 {
-		return roundInterval * 5 / 2
-	}
-	return roundInterval
-}
-
 // areFewSites reports whether q is no load while it waits for lateCount sites. In a congestion, many late sites are its queue.
 func (a *admission) areFewSites(lateCount int, q *Query) bool {
 	if a.isCongested() {

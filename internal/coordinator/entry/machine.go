@@ -169,9 +169,9 @@ func (m *Machine) Receive(source *RelayConn, kind transport.Kind, payload []byte
 		m.recordPathQuality(source, &response, now)
 		source.unansweredSince, source.respondedAt, source.lacksSpareCredit = 0, now, !response.HasSpareCredit
 		m.rerouteBudget.RecordResponse()
-		if interval := m.getWriteInterval(response.RoundInterval, now); interval != source.roundInterval {
-			source.roundInterval = interval
-			source.sender.SetPacing(wire.NewPacing(interval))
+		if response.RoundInterval != source.roundInterval {
+			source.roundInterval = response.RoundInterval
+			source.sender.SetPacing(wire.NewPacing(response.RoundInterval))
 		}
 		if q := m.queries[response.QueryID]; q != nil {
 			return m.addResponse(q, source, &response, now)
