@@ -18,6 +18,7 @@ The first three follow from the code and the phases of the answered queries. The
 | Each coordinator built its rule tables in its first query: about 17 ms. | It builds them at its start. |
 
 Wrong guesses: probes and witness calls took about 4%, and under 1% of the requests to sites were repeats. Fsyncs took 13% of the sites' CPU, and the cores were busy and not waiting for the disk.
+At 1,000/s on those 16 cores they did wait for it about 13% of the time, and only 3,584 of 6,000 queries were answered. The old build was not run there.
 
 ## Each change by itself
 
@@ -50,6 +51,18 @@ In the last run the machine waited 72 CPU-seconds for its host, and the generato
 
 **Both targets are missed.** The capacity is about 4,200/s and not 6,000, at about 7 ms of CPU per answer. At 3.6 times that, the later seconds answered about 80% of it and not 90%.
 The first second answers under 500 queries at any of these rates, and the next three about 3,000 each, so the first cut of the credit may be too deep.
+
+## A wider throughput window
+
+104 sites on 8 cores, one cold run of 8 s per cell. The last two rows include the changes of paths, stragglers and the store.
+
+| build | answered of 20,000 at 2,500/s | of 48,000 at 6,000/s, retries after 100 ms |
+|---|---|---|
+| before, while profiled | 17,380 | 10,900 |
+| completions of the last 600 ms (kept) | 19,779 | 16,142 |
+| of the last 900 ms | 19,995 | 15,742 |
+
+The wider window refuses less just at the capacity, and adds 100 ms in an overload. One run does not separate them. The change is one constant, so it has no commit.
 
 ## Longer write intervals
 
