@@ -35,6 +35,14 @@ An entry also watches for overdue responses. [The architecture](../docs/architec
 | closes without harmless ones, 7 | 162.2 / 233 / 56.5 | 158.3 / 260 / 48.6 |
 | the same, 1 | 161.5 / 286 / 54.6 | 158.5 / 201 / 48.4 |
 
+The final slack and the smaller changes below were measured with 104 sites on 8 cores, in two alternating runs of 13 s, without a check of the answers.
+The later build also has the new wait rule, so the latencies show only that nothing got slower. Other figures are per query.
+
+| build | site CPU ms | coordinator CPU ms | site write calls | coordinator write calls | p50 ms | p99 ms |
+|---|---|---|---|---|---|---|
+| before | 7.8, 7.5 | 7.7, 7.6 | 192, 188 | 99, 99 | 162, 161 | 206, 201 |
+| after | 6.2, 5.8 | 6.4, 5.7 | 95, 93 | 60, 58 | 160, 155 | 202, 190 |
+
 Simulated, 400 sites at 200/s. The loss begins suddenly in a busy network, and lasts 60 s. Cells are p99 overall / in the last 15 s, in ms.
 
     go test ./internal/testbed/simulation -run NONE -bench SecondPath -benchtime 1x -sites 400 -regions 30 -loss-duration 60s
@@ -45,6 +53,7 @@ Simulated, 400 sites at 200/s. The loss begins suddenly in a busy network, and l
 | bursts of 30 ms | 278 / 276 | 339 / 290 |
 
 The price is mostly the onset: over only 10 s of independent loss, p99 was 272 ms against 218.
+The final version had 229 / 205 ms under independent loss, and omitted 0.67% of the patients instead of 0.17%. It includes the new wait rule, whose share was not separated.
 
 Three smaller changes were not measured alone: a ledger frame's digest is staged with the next audit record, a round's commit starts before its writer, and a node's heartbeat timers share one wakeup.
 
@@ -67,4 +76,4 @@ Three smaller changes were not measured alone: a ledger frame's digest is staged
 
 ## Distance left
 
-The next candidates are asynchronous disk calls, which would avoid the monitor thread, and a commit that waits for the next round when none of its requests is urgent.
+No run has reached 35 ms. The next candidates are asynchronous disk calls, which would avoid the monitor thread, and a commit that waits for the next round when none of its requests is urgent.
