@@ -36,8 +36,17 @@ func main() {
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "oncopool:", err)
+		if failure, hasCode := errors.AsType[exitCodeError](err); hasCode {
+			os.Exit(failure.exitCode)
+		}
 		os.Exit(1)
 	}
+}
+
+// exitCodeError is the error of a command that documents its exit codes.
+type exitCodeError struct {
+	error
+	exitCode int
 }
 
 // rejectUnknownSubcommands makes each command group of root fail on a mistyped

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site"
@@ -40,21 +41,12 @@ func init() {
 	var options versions.ImportOptions
 	flags := command.Flags()
 	addExportFlags(command, &options.Reader)
-	flags.BoolVar(&options.IsDryRun, "dry-run", false, "preview the added, changed and removed patients, and store nothing")
-	flags.BoolVar(&options.ConfirmRemovals, "confirm-removals", false, "declare that the absent patients have no other id, also if they are more than 10%")
-	flags.BoolVar(&options.ConfirmRekeyedIDs, "confirm-rekeyed-ids", false,
-		"accept an export that replaces more than 10% of the patient ids, or has an id or record like a withdrawn patient's")
-	flags.BoolVar(&options.ConfirmChanges, "confirm-changes", false, "accept an export that changes the biomarkers, outcomes or another column of many patients")
-	flags.BoolVar(&options.ConfirmDuplicates, "confirm-duplicates", false, "accept added patients who look like copies of others")
+	addImportFlags(flags, &options)
 	flags.BoolVar(&options.DiscardGuardHistory, "discard-guard-history", false,
 		"publish although the record of earlier releases is lost; new packets may then differ from earlier ones by one patient")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	setSiteAction(command, addConfigFlag(command), func(settings *config.Site, arguments []string) error {
-		network, err := config.LoadDistributedNetwork(settings.NetworkFile)
-		if err != nil {
-			return err
-		}
-		definition, err := network.Definition()
+		definition, err := prepareImport(flags, settings, &options)
 		if err != nil {
 			return err
 		}
@@ -62,25 +54,12 @@ func init() {
 		bar := newImportProgressBar(command.Context(), &options.Reader, readStepCount)
 		stageCount := 0
 		options.Path = arguments[0]
-		flags.Visit(func(flag *pflag.Flag) {
-			if flag.Value.String() == "true" && (strings.HasPrefix(flag.Name, "confirm-") || strings.HasPrefix(flag.Name, "discard-")) {
-				options.ConfirmationFlags = append(options.ConfirmationFlags, "--"+flag.Name)
-			}
-		})
 		options.OnStage = func(name string) {
 			bar.Describe(name)
 			if stageCount++; stageCount > 1 {
 				_ = bar.Set(readStepCount + (100-readStepCount)*(stageCount-2)/(versions.ImportStageCount-1))
 			}
 		}
-		options.RegisterBounds = func(ctx context.Context) error {
-			runtime, err := node.NewSiteCommandRuntime(&settings.Node)
-			if err != nil {
-				return err
-			}
-			return site.RegisterStoredBounds(ctx, settings, runtime)
-		}
-		options.ReadStoredSettings = newSettingsReader(settings)
 		report, err := versions.Import(command.Context(), settings, definition, options)
 		_ = bar.Finish()
 		switch {
@@ -92,6 +71,38 @@ func init() {
 		report.WriteText(command.OutOrStdout())
 		return err
 	})
+}
+
+// addImportFlags adds the flags that `site import` and `site refresh` share.
+func addImportFlags(flags *pflag.FlagSet, options *versions.ImportOptions) {
+	flags.BoolVar(&options.IsDryRun, "dry-run", false, "preview the added, changed and removed patients, and store nothing")
+	flags.BoolVar(&options.ConfirmRemovals, "confirm-removals", false, "declare that the absent patients have no other id, also if they are more than 10%")
+	flags.BoolVar(&options.ConfirmRekeyedIDs, "confirm-rekeyed-ids", false,
+		"accept an export that replaces more than 10% of the patient ids, or has an id or record like a withdrawn patient's")
+	flags.BoolVar(&options.ConfirmChanges, "confirm-changes", false, "accept an export that changes the biomarkers, outcomes or another column of many patients")
+	flags.BoolVar(&options.ConfirmDuplicates, "confirm-duplicates", false, "accept added patients who look like copies of others")
+}
+
+// prepareImport sets the audited flags and the store calls of options, and returns the definition of the network file.
+func prepareImport(flags *pflag.FlagSet, settings *config.Site, options *versions.ImportOptions) (*definition.Definition, error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		if flag.Value.String() == "true" && (strings.HasPrefix(flag.Name, "confirm-") || strings.HasPrefix(flag.Name, "discard-")) {
+			options.ConfirmationFlags = append(options.ConfirmationFlags, "--"+flag.Name)
+		}
+	})
+	options.RegisterBounds = func(ctx context.Context) error {
+		runtime, err := node.NewSiteCommandRuntime(&settings.Node)
+		if err != nil {
+			return err
+		}
+		return site.RegisterStoredBounds(ctx, settings, runtime)
+	}
+	options.ReadStoredSettings = newSettingsReader(settings)
+	network, err := config.LoadDistributedNetwork(settings.NetworkFile)
+	if err != nil {
+		return nil, err
+	}
+	return network.Definition()
 }
 
 func newSettingsReader(settings *config.Site) versions.SettingsReader {

@@ -150,3 +150,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses queries: it is paused, or a budget is exhausted"
+      - alert: OncopoolSiteRefreshFailed
+        expr: oncopool_site_last_refresh_result{result!="succeeded"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last refresh of {{ $labels.instance }} ended as {{ $labels.result }}"
+      - alert: OncopoolSiteEvidenceOld
+        expr: time() - (oncopool_site_evidence_timestamp_seconds > 0) > 45 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has imported no new data for 45 days"
+      - alert: OncopoolSiteBackupOld
+        expr: >-
+          oncopool_site_last_backup_timestamp_seconds < oncopool_site_evidence_timestamp_seconds
+          or (oncopool_site_last_backup_timestamp_seconds > 0) < time() - 45 * 86400
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no backup since its last import, or none from the last 45 days"

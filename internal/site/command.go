@@ -26,6 +26,7 @@ func (s *site) handleCommand(ctx context.Context, command *control.Command) (con
 	err := s.executeCommand(ctx, command)
 	status := s.getStatus()
 	if command.IsReadOnly {
+		status.Freshness = s.readFreshness()
 		status.Warnings = append(status.Warnings, listUpgradeWarnings(s.loadedHead.Load(), s.view.Load().settings, config.GetNetworkVersion())...)
 	}
 	if cache := s.current.Load(); cache != nil && command.IsReadOnly {

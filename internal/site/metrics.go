@@ -75,6 +75,9 @@ func (s *site) registerGauges(registerer prometheus.Registerer) {
 			return getValue(status.Budget)
 		})
 	}
+	if registerer != nil {
+		registerer.MustRegister(prometheus.CollectorFunc(s.collectFreshness))
+	}
 	addGauge("evidence_version", "The evidence version being served.", func(status control.Status) float64 { return float64(status.EvidenceVersion) })
 	addGauge("attached_streams", "Streams that receive requests.", func(status control.Status) float64 { return float64(status.AttachedStreamCount) })
 	addBudgetGauge("limit_points", "The cumulative disclosure limit.", func(budget *control.Budget) float64 { return float64(budget.Limit) })

@@ -26,6 +26,7 @@ import (
 	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/segment"
+	"tolvera.example/oncopool/internal/site/unattended"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -161,6 +162,9 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 	s.view.Store(&siteView{err: ledger.ErrNotAcquired})
 
 	s.registerGauges(runtime.Metrics)
+	if err := unattended.RemoveAbandonedExport(cfg); err != nil {
+		runtime.Logger.Warn("cannot delete the export of a killed refresh", "error", err)
+	}
 	runtime.Admin.HandleFunc("GET /v1/budget", s.serveBudget)
 	runtime.SetReadinessCheck(s.checkReadiness)
 	return s, nil

@@ -27,7 +27,7 @@ func readCaseFile(path string, files *inputFiles, terms *mapping.Mapping, result
 }
 
 func readCSV(input io.Reader, fileSize int64, terms *mapping.Mapping, result *Result) error {
-	limited := &io.LimitedReader{R: input, N: MaxRowSize}
+	limited := &io.LimitedReader{R: rowEndReader{input, &result.ColumnUsage.LastRowEnd}, N: MaxRowSize}
 	buffered := bufio.NewReaderSize(limited, readBufferSize)
 	head, err := buffered.Peek(readBufferSize)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -65,6 +65,24 @@ func readCSV(input io.Reader, fileSize int64, terms *mapping.Mapping, result *Re
 		}
 	}
 	return errTooManyRows
+}
+
+// rowEndReader sets end to describe the last byte that it has read.
+type rowEndReader struct {
+	input io.Reader
+	end   *RowEnd
+}
+
+func (r rowEndReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.input.Read(buffer)
+	switch {
+	case byteCount == 0:
+	case buffer[byteCount-1] == '\n':
+		*r.end = RowTerminated
+	default:
+		*r.end = RowUnterminated
+	}
+	return byteCount, err
 }
 
 func newCSVReader(input io.Reader, separator rune) *csv.Reader {

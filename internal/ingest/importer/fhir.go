@@ -16,10 +16,12 @@ import (
 )
 
 func isNDJSON(path string) bool {
-	return getExtension(path) == ".ndjson" || getExtension(path) == ".jsonl"
+	return getContentExtension(path) == ".ndjson" || getContentExtension(path) == ".jsonl"
 }
 
-func hasFHIRExtension(path string) bool { return isNDJSON(path) || getExtension(path) == ".json" }
+func hasFHIRExtension(path string) bool {
+	return isNDJSON(path) || getContentExtension(path) == ".json"
+}
 
 func readFHIR(root string, files *inputFiles, terms *mapping.Mapping, result *Result) error {
 	paths, err := listFHIRFiles(root, result)
@@ -70,8 +72,8 @@ func listFHIRFiles(root string, result *Result) ([]string, error) {
 		case err != nil || entry.IsDir() || strings.HasPrefix(entry.Name(), "."):
 		case hasFHIRExtension(name):
 			paths = append(paths, filepath.Join(root, name))
-		case getExtension(name) == ".gz":
-			return fmt.Errorf("%s is compressed; decompress it first", name)
+		case getExtension(name) == gzipExtension:
+			return fmt.Errorf("%s is compressed, and is not named *.json.gz or *.ndjson.gz; decompress it first", name)
 		default:
 			result.addNote(name, "the file is not read")
 		}

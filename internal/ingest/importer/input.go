@@ -3,10 +3,12 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -20,12 +22,24 @@ const (
 	MaxBundleSize   = 256 << 20 // one JSON file
 )
 
-const readBufferSize = 64 << 10
+// ErrExportTooLarge reports an export above MaxExportSize, before or after decompression.
+var ErrExportTooLarge = fmt.Errorf("export size exceeds the limit of %d GiB", MaxExportSize>>30)
+
+const (
+	readBufferSize = 64 << 10
+	gzipExtension  = ".gz"
+)
+
+// getContentExtension returns the extension that path has after decompression.
+func getContentExtension(path string) string {
+	return getExtension(strings.TrimSuffix(strings.ToLower(path), gzipExtension))
+}
 
 // inputFiles opens the files of one export and reports the progress over all of them.
 type inputFiles struct {
 	onProgress                    func(readByteCount, totalByteCount int64) error
 	readByteCount, totalByteCount int64
+	decompressedByteCount         int64
 }
 
 // addSizes adds the files at paths to the total size of the export.
@@ -36,7 +50,7 @@ func (f *inputFiles) addSizes(paths ...string) error {
 			return err
 		}
 		if f.totalByteCount += info.Size(); f.totalByteCount > MaxExportSize {
-			return fmt.Errorf("export size exceeds the limit of %d GiB", MaxExportSize>>30)
+			return ErrExportTooLarge
 		}
 	}
 	return nil
@@ -49,7 +63,15 @@ func (f *inputFiles) readFile(path string, read func(io.Reader) error) error {
 		return err
 	}
 	defer file.Close()
-	text := bufio.NewReaderSize(transform.NewReader(&progressReader{f, file}, unicode.BOMOverride(transform.Nop)), readBufferSize)
+	var content io.Reader = &progressReader{f, file}
+	if getExtension(path) == gzipExtension {
+		decompressor, err := gzip.NewReader(content)
+		if err != nil {
+			return fmt.Errorf("read the gzip header: %w", err)
+		}
+		content = gzipReader{f, decompressor}
+	}
+	text := bufio.NewReaderSize(transform.NewReader(content, unicode.BOMOverride(transform.Nop)), readBufferSize)
 	head, err := text.Peek(readBufferSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -66,6 +88,24 @@ type carriageReturnReader struct{ input io.Reader }
 func (r carriageReturnReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.input.Read(buffer)
 	copy(buffer, bytes.ReplaceAll(buffer[:byteCount], []byte("\r"), []byte("\n")))
+	return byteCount, err
+}
+
+// gzipReader applies MaxExportSize to the decompressed files.
+type gzipReader struct {
+	files        *inputFiles
+	decompressor *gzip.Reader
+}
+
+func (r gzipReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.decompressor.Read(buffer)
+	r.files.decompressedByteCount += int64(byteCount)
+	if r.files.decompressedByteCount > MaxExportSize {
+		return 0, ErrExportTooLarge
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.New("the gzip file is truncated")
+	}
 	return byteCount, err
 }
 

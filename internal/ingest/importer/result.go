@@ -36,7 +36,18 @@ type ColumnUsage struct {
 	RowCount int
 	// ValueCounts is indexed by the column's name, without the suffix of a date.
 	ValueCounts map[string]int
+	// LastRowEnd is 0 unless the export is a CSV file.
+	LastRowEnd RowEnd `cbor:",omitempty"`
 }
+
+// RowEnd says whether a line break follows a row.
+type RowEnd int
+
+// The values of RowEnd. They are stored.
+const (
+	RowTerminated RowEnd = iota + 1
+	RowUnterminated
+)
 
 // Result is the content of an export.
 type Result struct {

@@ -87,6 +87,8 @@ func describeDocument(target document) string {
 	switch target.(type) {
 	case *Site:
 		return "a site's node.toml"
+	case *Refresh:
+		return "a site's " + RefreshFileName
 	case *Coordinator:
 		return "a coordinator's node.toml"
 	case *Store:

@@ -69,6 +69,8 @@ func Backup(ctx context.Context, cfg *config.Site, path string, readStored versi
 	if err := durable.WriteStream(path, func(output io.Writer) error { return writeEncryptedArchive(ctx, cfg, output) }); err != nil {
 		return 0, err
 	}
+	// A full or read-only data_dir must not fail its backup. The backup then seems older than it is.
+	_ = os.WriteFile(filepath.Join(cfg.DataDir, datadir.LastBackupFileName), nil, 0o600)
 	return number, nil
 }
 

@@ -43,6 +43,8 @@ type Status struct {
 	IsAuditCurrent bool `json:"is_audit_current"`
 	// EvidenceFormat is the newest format of evidence files that the process reads. It is 0 for format 3 and earlier.
 	EvidenceFormat int `json:"evidence_format"`
+	// Freshness is set only for a read-only Command.
+	Freshness *Freshness `json:"freshness,omitempty"`
 }
 
 // WriteText prints the status for a privacy officer.
@@ -56,6 +58,9 @@ func (s *Status) WriteText(output io.Writer) {
 	}
 	if s.EvidenceVersion > 0 {
 		printLine("Evidence", "version %d, %d patients", s.EvidenceVersion, s.PatientCount)
+	}
+	if s.Freshness != nil {
+		s.Freshness.printLines(printLine)
 	}
 	for _, warning := range s.Warnings {
 		printLine("Warning", "%s", warning)

@@ -26,6 +26,12 @@ const (
 	DefinitionsFileName   = "definitions.cbor"
 	PauseFileName         = "pause-pending"
 	PauseWitnessFileName  = "pause-witness"
+	RefreshFileName       = "refresh.cbor"
+	RefreshLockFileName   = "refresh.lock"
+	// RefreshExportDirectoryName holds a downloaded export during its import.
+	RefreshExportDirectoryName = "refresh-export"
+	// LastBackupFileName is an empty file, whose modification time is the end of the last backup.
+	LastBackupFileName = "last-backup"
 )
 
 // fileFormat 2 only adds fields to format 1.

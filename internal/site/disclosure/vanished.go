@@ -25,6 +25,8 @@ type IdentityCheck struct {
 	UndeclaredWithdrawnCount int
 	// SimilarIndexes holds the sorted index in BuildInput.Courses of the first course of each patient who resembles a withdrawn or removed one.
 	SimilarIndexes []int
+	// AbsentCount is the number of patients of the previous version who have left the export without a declaration, and have no other id yet.
+	AbsentCount int
 }
 
 // listVanished returns the patients without courses who had some since their last declaration.
@@ -72,6 +74,9 @@ func (m *patientMatcher) checkDeclarations(declared Declarations) (confirmed []u
 			confirmed = append(confirmed, patient)
 		case isUncounted[patient] || !mayHaveOtherID:
 			s.Undeclared = append(s.Undeclared, patient)
+			if !isUncounted[patient] && m.previousCounts[patient] > 0 {
+				m.check.AbsentCount++
+			}
 		case s.isWithdrawn(patient):
 			m.check.UndeclaredWithdrawnCount++
 		default:

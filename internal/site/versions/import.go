@@ -45,6 +45,10 @@ type ImportOptions struct {
 	ConfirmDuplicates   bool
 	ConfirmRekeyedIDs   bool
 	DiscardGuardHistory bool
+	// IsUnattended adds the checks of ErrTruncated, because nobody reads the report.
+	IsUnattended bool
+	// OnExportRead, if set, receives the export and its definition before any check. Its error aborts Import.
+	OnExportRead func(*importer.Result, *definition.Definition) error
 	// ConfirmationFlags names the flags that override a check, for the audit export.
 	ConfirmationFlags []string
 	// OnStage, if set, receives the name of each of ImportStageCount stages as it begins.
@@ -102,10 +106,15 @@ func Import(ctx context.Context, cfg *config.Site, configured *definition.Defini
 	options.Reader.Definition = set.Active.Definition
 	export, err := importer.Read(options.Path, options.Reader)
 	if err != nil {
-		return nil, err
+		return nil, invalidExportError{err}
+	}
+	if options.OnExportRead != nil {
+		if err := options.OnExportRead(export, set.Active.Definition); err != nil {
+			return nil, err
+		}
 	}
 	if err := export.CheckImportable(); err != nil {
-		return nil, fmt.Errorf("%s: %w; `oncopool site check` prints the details", options.Path, err)
+		return nil, invalidExportError{fmt.Errorf("%s: %w; `oncopool site check` prints the details", options.Path, err)}
 	}
 	report, err := buildVersion(ctx, versions, export, &options, set.Other == nil)
 	if err != nil || !report.IsStored {
@@ -180,6 +189,7 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	}
 	// These two checks are the last to need the courses, which take several times the draft's memory.
 	report := &ImportReport{Dropped: export.Dropped, Notes: export.Notes}
+	previousUsage := head.ColumnUsage
 	respelledIndex, refreshErr := draft.FindRespelledID(input.Courses), versions.checkRefresh(&head, export.ColumnUsage, &input, draft, options, report)
 	input.Courses, export.Courses = nil, nil
 	defer lowerGCPercent()()
@@ -207,6 +217,9 @@ func buildVersion(ctx context.Context, versions *Store, export *importer.Result,
 	changesErr := checkChanges(report.Changes, options)
 	if changesErr == nil && !options.ConfirmRekeyedIDs {
 		changesErr = versions.checkUndeclared(previous, draft.Identities.Undeclared, report)
+	}
+	if changesErr == nil && options.IsUnattended && !options.ConfirmRemovals {
+		changesErr = checkTruncation(previousUsage, export.ColumnUsage, report.Changes.Removed, draft.Identities.AbsentCount)
 	}
 	if err := errors.Join(changesErr, refreshErr); err != nil || options.IsDryRun {
 		return report, err
