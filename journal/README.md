@@ -1,0 +1,173 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its numbers, and the wrong guesses. Its figures are those of its time; the [manual](../README.md#documentation) has the current ones.
+A decision is *current* if the code still follows it, although a later entry may refine it. [bugs/](bugs) has the history of each fixed bug.
+
+## Method
+
+| decision | status |
+|---|---|
+| [Method version 4: composition and generic rules](method-version-4.md) | current |
+| [One posterior for the rates and the leading set](posterior.md) | current |
+| [Therapies that only some of the patients could receive](confined-therapies.md) | current |
+| [One analysis of missing sites](missing-sites.md) | current |
+| [Coverage as a bound](coverage-bound.md) | current |
+| [Clinical rules as data](clinical-rules.md) | current |
+| [Unstated results and broadening](unstated-results.md) | current |
+| [Regimens as rows](regimens.md) | current |
+| [Duplicate sites](duplicate-sites.md) | current |
+| [Checking method version 4 with a second implementation](verifier-version-4.md) | current |
+| [Pooling, and what to do about confounding](pooling.md) | superseded by [posterior](posterior.md) |
+| [Method version 2](method-version-2.md) | superseded by [method-version-4](method-version-4.md) |
+| [Method version 2 against the alternatives](method-comparisons.md) | superseded by [posterior](posterior.md) |
+| [A stricter requirement for a leader](stricter-leader.md) | superseded by [posterior](posterior.md) |
+
+## Privacy
+
+| decision | status |
+|---|---|
+| [The differencing guard](differencing-guard.md) | current |
+| [The speed of the guard and of the catalog](guard-speed.md) | current |
+| [The sections of a packet, under the guard and the budget](packet-sections.md) | current |
+| [Regimens, `after` and `ecog` at a site](refined-profiles.md) | current |
+| [Exact counts or noise](noise.md) | current |
+| [What pooled answers reveal](pooled-inference.md) | current |
+| [An offset that follows the evidence, and noise in the selection](offset-by-evidence.md) | current |
+| [Budget ledger](budget-ledger.md) | current |
+| [Requester limits](requester-limits.md) | current |
+| [Bounding every requester's total in the store](requester-totals.md) | current |
+| [Audit log](audit-log.md) | current |
+| [Sites attest on request](attestation.md) | current |
+| [The offset in small networks, and what the leading set discloses](offset-in-small-networks.md) | superseded by [offset-by-evidence](offset-by-evidence.md) |
+
+## Input
+
+| decision | status |
+|---|---|
+| [Unresolved terms go to a review file](review-file.md) | current |
+| [Reading hospitals' exports](import.md) | current |
+| [Courses from drugs and dates](course-derivation.md) | current |
+| [Attributing FHIR facts to a patient, cancer and drug](fhir-attribution.md) | current |
+| [FHIR: a lexicon of known words in place of lists of harmful ones](fhir-lexicon.md) | current |
+| [Refresh plausibility](refresh-plausibility.md) | current |
+| [The hospital declares what became of a vanished id](declared-patient-identity.md) | current |
+| [One grammar for findings](findings-grammar.md) | current |
+| [Profile normalization](profile-normalization.md) | current |
+| [Report notation and the demo's patients](report-notation.md) | current |
+| [Qualifiers: accounting for every word](qualifiers.md) | current |
+
+## Interfaces
+
+| decision | status |
+|---|---|
+| [The web page](web-page.md) | current |
+| [A tumor board's list](tumor-board.md) | current |
+| [Parsing in the client](client-side-parsing.md) | current |
+| [Column roles](column-roles.md) | current |
+| [When the CDS Hooks service asks the network](cds-hooks.md) | current |
+| [Client failover](client-failover.md) | current |
+| [Follow-ups without mutable state](follow-ups.md) | current |
+
+## Query path
+
+| decision | status |
+|---|---|
+| [The query path: close on time, two paths, credits](query-path.md) | current |
+| [Stragglers and the first half second](stragglers.md) | current |
+| [One path while nothing is lost](adaptive-paths.md) | current |
+| [The cost of a query: wake-ups, cold memory and fsyncs](batching.md) | current |
+| [Rounds, timeouts and bounds: the last 100 ms](round-slack.md) | current |
+| [Standby stream to the backup region](standby-stream.md) | current |
+| [Forwarders: a linear number of connections](forwarding.md) | current |
+| [Moving catalogs between sites, the store and coordinators](catalog-loading.md) | current |
+| [Credit for sites, the entry's window, and what counts as a timeout](load-control.md) | current |
+| [A backlog that fed itself](saturation.md) | current |
+| [Refusing early](early-refusal.md) | current |
+| [The collapse of a cold overload](cold-overload.md) | current |
+| [Unary gRPC and NATS request-many as the transport](transport-alternatives.md) | current |
+| [When a gather closes](closing-rule.md) | superseded by [missing-sites](missing-sites.md) |
+| [Overload, and when a gather is fair](overload.md) | superseded by [load-control](load-control.md) |
+| [The second path: both relays, or two connections to one](second-connection.md) | superseded by [adaptive-paths](adaptive-paths.md) |
+
+## Cost and capacity
+
+| decision | status |
+|---|---|
+| [Benchmark conditions](benchmark-conditions.md) | current |
+| [From 2,000 to 5,000 queries a second on 32 cores](capacity.md) | current |
+| [CPU per query, and the latency of reads](query-cpu.md) | current |
+| [The cost of an answer, apart from its gather](answer-cpu.md) | current |
+| [The cost of a query at the sites and in the transport](site-query-cost.md) | current |
+| [Wake-ups of a mostly idle site](site-wakeups.md) | current |
+| [Measurements on separate machines](field-measurements.md) | current |
+| [Growth to 2,000 sites, and more machines](growth.md) | current |
+| [The baseline](baseline.md) | superseded by [benchmark-conditions](benchmark-conditions.md) |
+| [Performance of the first release](first-release-performance.md) | superseded by [second-release-performance](second-release-performance.md) |
+| [Performance of the second release](second-release-performance.md) | superseded by [stragglers](stragglers.md) |
+| [Measurements of the first release's site](site-measurements.md) | superseded by [site-query-cost](site-query-cost.md) |
+
+## Sites
+
+| decision | status |
+|---|---|
+| [The cohort's index](cohort-index.md) | current |
+| [Evidence per endpoint, and rebuilds without an export](evidence-per-endpoint.md) | current |
+| [Restoring a backup that lacks rebuilds](rebuild-log.md) | current |
+| [Keeping a hospital's policy](site-policy.md) | current |
+| [Old state without a restart](memory-snapshots.md) | current |
+
+## Store
+
+| decision | status |
+|---|---|
+| [Store design: a Raft log or one register per key](store-design.md) | current |
+| [The stored form of an answer](stored-record.md) | current |
+| [Recovering the store without a dead node](store-recovery-rule.md) | current |
+| [Store requests per answer](store-requests.md) | current |
+| [The latency and size of a save](store-latency.md) | current |
+| [The store's CPU per saved answer](store-cpu.md) | current |
+| [Two writers of one id](store-duels.md) | current |
+| [What a client may do to the store](store-authorization.md) | current |
+| [A store node that runs twice](store-clones.md) | current |
+| [Corrupt files in the store](store-corruption.md) | current |
+| [Backups of another history](store-generations.md) | current |
+| [Changing the store's nodes online](store-membership.md) | current |
+| [Serving during a refill](store-partial-refill.md) | current |
+| [Raft store](raft-store.md) | superseded by [store-design](store-design.md) |
+| [Store measurements of the first release](store-measurements.md) | superseded by [store-requests](store-requests.md) |
+
+## Operations
+
+| decision | status |
+|---|---|
+| [Network version 4: one format revision](network-version-4.md) | current |
+| [What remains for old releases](minimum-network-version.md) | current |
+| [Overlapping releases and live settings](rolling-upgrades.md) | current |
+| [Changing the definition online](online-definitions.md) | current |
+| [Enrolment, renewal and revocation](enrolment-and-revocation.md) | current |
+| [Token revocation and the log of auditors' reads](token-revocation.md) | current |
+| [What a restore must not undo](rollback-of-revocations.md) | current |
+| [Roles, blocks and health](access-and-health.md) | current |
+| [Hospital networks](hospital-networks.md) | current |
+| [Explaining slow queries, and the health of sites](diagnostics.md) | current |
+
+## Tests and reviews
+
+| decision | status |
+|---|---|
+| [Running hundreds of nodes on one machine](local-cluster.md) | current |
+| [A seeded simulation of the whole cluster](cluster-simulation.md) | current |
+| [Checking every answer, and what the fault tests found](history-checker.md) | current |
+| [Fault and upgrade check of network version 4](fault-check-version-4.md) | current |
+| [An independent check under faults](independent-fault-check.md) | current |
+| [The Go client under single faults](single-fault-runs.md) | current |
+| [Independent check of diagnostics, the board list, the upgrade and the checkers](independent-check.md) | current |
+| [Independent checks of the grammar and the method pages](independent-corpus.md) | current |
+| [Operating a network from its documents alone](operator-check.md) | current |
+| [Checks that had been eased](restored-checks.md) | current |
+| [Review of every caveat](caveats.md) | current |
+| [Design review](design-review.md) | current |
+| [Audit of the code against what it relies on](dependency-audit.md) | current |
+| [Review of the site's speed changes](site-review.md) | current |
+| [Bugs in the entry, relay and roster](coordinator-bugs.md) | current |
+| [Faults on ten machines, first release](first-release-faults.md) | superseded by [independent-fault-check](independent-fault-check.md) |
