@@ -73,8 +73,8 @@ func TestConfoundingStudyChecksEveryTargetRepeatably(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(report.Checks) != 12 || !report.Checks[11].IsMet {
-		t.Errorf("expected 12 targets, and that of the target-gene rule to be met:\n%s", report.FormatMarkdown())
+	if len(report.Checks) != 14 || !report.Checks[11].IsMet {
+		t.Errorf("expected 14 targets, and that of the target-gene rule to be met:\n%s", report.FormatMarkdown())
 	}
 	options.IsTuning = true
 	first, _ := Run(options)
