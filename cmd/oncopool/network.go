@@ -28,9 +28,10 @@ var networkCommand = &cobra.Command{Use: "network", Short: "Create a network, an
 func init() {
 	networkCommand.AddCommand(newNetworkServeCommand(), newNetworkListCommand())
 	networkCommand.AddCommand(logAdministration(
-		newNetworkInitCommand(), newNetworkReplaceRootCommand(), newNetworkDefineCommand(), newNetworkRegimensCommand(),
+		newNetworkInitCommand(), newNetworkReplaceRootCommand(), newNetworkDefineCommand(),
 		newNetworkAddCommand(transport.RoleStore), newNetworkAddCommand(transport.RoleCoordinator), newNetworkAddCommand(transport.RoleSite),
 		newNetworkInviteCommand(), newNetworkRevokeCommand(), newNetworkRemoveCommand())...)
+	networkCommand.AddCommand(newNetworkRegimensCommand())
 	rootCommand.AddCommand(networkCommand)
 }
 
