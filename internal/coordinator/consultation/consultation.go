@@ -191,7 +191,8 @@ func WithStepSource(ctx context.Context, exact client.Profile, stepName string) 
 
 // needsMorePatients reports whether the exact answer has too few patients, and the sites that were not heard cannot supply them.
 func (b *builder) needsMorePatients() bool {
-	return (!hasEnoughPatients(b.Exact.Answer) || b.isThinnedByPassenger()) && !hasUnheardEvidence(b.Exact.Answer)
+	isThinned := b.isThinnedByPassenger() || isThinnedByTestResult(b.Exact, b.Interpretation.Relaxations)
+	return (!hasEnoughPatients(b.Exact.Answer) || isThinned) && !hasUnheardEvidence(b.Exact.Answer)
 }
 
 // broadenProfile stops at the first rankable therapy. Going on to the first suggestion would select a chance result.
@@ -201,7 +202,7 @@ func (b *builder) broadenProfile(ctx context.Context) {
 		return
 	}
 	answer := b.Exact.Answer
-	for _, step := range b.Interpretation.Relaxations {
+	for index, step := range b.Interpretation.Relaxations {
 		if lacksDimension(answer, step.Profile) {
 			continue
 		}
@@ -217,7 +218,7 @@ func (b *builder) broadenProfile(ctx context.Context) {
 		if isRankable || hasFirstFigures {
 			b.Broader = result
 		}
-		if isRankable {
+		if isRankable && !isThinnedByTestResult(result, b.Interpretation.Relaxations[index+1:]) {
 			return
 		}
 		if hasUnheardEvidence(answer) {
@@ -260,6 +261,21 @@ func (b *builder) isThinnedByPassenger() bool {
 	exact, steps := b.Exact.Answer, b.Interpretation.Relaxations
 	hasPassenger := len(exact.Profile.Context) > 0 && len(steps) > 0 && steps[0].Name == definition.RelaxationNoPassenger
 	return hasPassenger && !slices.ContainsFunc(slices.Concat(exact.Ranking, exact.Unranked), isAmple)
+}
+
+// thinPatientCount is the size of a row whose 95% interval is about 14 points to either side.
+const thinPatientCount = 50
+
+// isThinnedByTestResult reports whether every row of result is below thinPatientCount, and the next of laterSteps
+// keeps a finding and drops only a test result beside it, such as PD-L1 beside EGFR. It reads no outcome.
+func isThinnedByTestResult(result *Result, laterSteps []definition.Relaxation) bool {
+	if len(laterSteps) == 0 || laterSteps[0].Name != definition.RelaxationNoTestResult {
+		return false
+	}
+	// Regimens divide the patients among more rows than classes do.
+	next, rows := laterSteps[0].Profile, slices.Concat(result.Answer.Ranking, result.Answer.Unranked)
+	isLarge := func(row client.RankedTherapy) bool { return row.PatientCount >= thinPatientCount }
+	return next.IsRegimenLevel() && len(next.Biomarkers) > 0 && !slices.ContainsFunc(rows, isLarge)
 }
 
 // hasEnoughPatients reports whether answer can rank a therapy, and does not escalate for want of patients with a required one. It reads no outcome.

@@ -86,3 +86,18 @@ func TestClassLevelIDsParseAndFit(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallRegimenRowsAreAskedWithoutTheTestResult(t *testing.T) {
+	for _, test := range []struct{ findings, outcome, expectedID string }{
+		{"CD274:high EGFR:L858R", "taxane", "q:no_test_result"},
+		{"CD274:high EGFR:L858R", "ample", "q"},
+		{"ALK:negative EGFR:wildtype", "taxane", "q:c"},
+	} {
+		tumor := regimenProfile
+		tumor.Biomarkers = profile.SplitBiomarkers(test.findings)
+		result := buildForProfile(t, tumor, map[string]string{"q": test.outcome, "q:c": test.outcome, "q:no_test_result": "ample", "q:no_test_result:c": "ample"}, false)
+		if actual := result.GetClosest().Answer.QueryID; actual != test.expectedID {
+			t.Errorf("%+v: the closest answer is %s", test, actual)
+		}
+	}
+}

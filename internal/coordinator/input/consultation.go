@@ -41,7 +41,7 @@ func (p *Parser) NormalizeConsultation(stated profile.Profile) (profile.Profile,
 
 // FindECOG returns the value of Profile.ECOG if a statement among the findings is one such as "ECOG 1", and otherwise "".
 func FindECOG(statement string) string {
-	if !strings.HasPrefix(strings.ToLower(statement), "ecog") {
+	if !notation.IsECOGField(statement) {
 		return ""
 	}
 	value, _ := notation.NormalizeECOG(strings.TrimSuffix(statement, ".")) // the grammar reports any other text

@@ -29,6 +29,10 @@ func TestRowGetsItsHistoryAndECOG(t *testing.T) {
 		{CancerType: "COAD", Findings: "ECOG 2; KRAS G12D", ECOG: "n/a"}:                 "KRAS:G12D, ECOG 2+",
 		{CancerType: "COAD", Findings: "ECOG 2", ECOG: "0"}:                              "ECOG 2+ contradicts ECOG 0-1",
 		{CancerType: "COAD", ECOG: "1-2"}:                                                `ECOG "1-2" spans both groups; choose one`,
+		{CancerType: "COAD", Findings: "KRAS G12D, ECOG 1"}:                              "KRAS:G12D, ECOG 0-1",
+		{CancerType: "COAD", Findings: "PS 0, KRAS G12D"}:                                "KRAS:G12D, ECOG 0-1",
+		{CancerType: "COAD", Findings: "KRAS mutation, performance status 2+."}:          "KRAS, ECOG 2+",
+		{CancerType: "LUAD", PriorTherapies: "crizotinib, then alectinib"}:               "after alectinib",
 		{CancerType: "COAD", ECOG: "80"}:                                                 `"80" is no ECOG performance status from 0 to 4`,
 	} {
 		var actual string
@@ -40,6 +44,29 @@ func TestRowGetsItsHistoryAndECOG(t *testing.T) {
 		}
 		if actual != expected {
 			t.Errorf("%+v gives %q, expected %q", row, actual, expected)
+		}
+	}
+}
+
+func TestRowKeepsWhatTheRulesRead(t *testing.T) {
+	parser := &Parser{Definition: definition.DefaultDefinition(), IsCatalogGene: func(string) bool { return false }, RefinesProfiles: true}
+	for findings, expected := range map[string]string{
+		"KRAS G12D, ECOG 2, MSS":           "",
+		"EGFR L858R; EGFR T790M negative":  "absence of t790m",
+		"EGFR L858R; no EGFR T790M":        "absence of t790m",
+		"EGFR T790M; no EGFR C797S":        "",
+		"PD-L1 CPS 2":                      "cps under 10, exact score",
+		"PD-L1 CPS 1-9":                    "cps under 10, exact score",
+		"PD-L1 CPS >= 1":                   "exact score",
+		"PD-L1 CPS 10":                     "exact score",
+		"HER2 1+, PD-L1 CPS 20":            "exact score",
+		"PD-L1 CPS positive, TMB 4 mut/Mb": "exact score",
+	} {
+		result := parser.ParseRow(Row{CancerType: "LUAD", Findings: findings})
+		if result.Profile == nil {
+			t.Errorf("%q has the problems %v", findings, result.Problems)
+		} else if actual := strings.Join(result.Profile.Qualifiers, ", "); actual != expected {
+			t.Errorf("%q has the qualifiers %q, expected %q", findings, actual, expected)
 		}
 	}
 }

@@ -80,6 +80,7 @@ func (d *Definition) omitIndifferentDrugs(p profile.Profile) profile.Profile {
 // ParsePriorTherapy returns the network therapies of a therapy, drug or regimen, and the generic name of each of its
 // anticancer drugs, because the order of use depends on the drug. The result can have repetitions.
 func (d *Definition) ParsePriorTherapy(text string) ([]string, *profile.FieldError) {
+	text = sequenceWordPattern.ReplaceAllString(text, "")
 	if name := d.findTherapy(text); name != "" && (name == text || !drug.HasDividedName(text)) {
 		return []string{name}, nil
 	}
@@ -234,7 +235,7 @@ func (d *Definition) arrangeFindings(p profile.Profile, diagnosisFindings []prof
 	if err := notation.FindTypeContradiction(d.Vocabulary, p.GetPatientCancerType(), stated); err != nil {
 		return profile.Profile{}, err
 	}
-	matched, others := d.ChooseFindings(p.GetPatientCancerType(), p.Biomarkers, diagnosisFindings)
+	matched, others := d.withRowsOf(p).ChooseFindings(p.GetPatientCancerType(), p.Biomarkers, diagnosisFindings)
 	p.Biomarkers, p.Context = matched, append(p.Context, others...)
 	p = d.resolvePartialNegatives(p)
 	slices.SortFunc(p.Biomarkers, profile.CompareBiomarkers)

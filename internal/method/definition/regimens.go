@@ -40,3 +40,12 @@ func (d *Definition) ListAssessedRows(p profile.Profile) []eligibility.Therapy {
 	}
 	return rows
 }
+
+// withRowsOf returns the definition that rates the findings of p. At regimen level, a finding can select a row that no class
+// of the network covers, as a RET fusion does. The result only rates findings: its therapies are no rows of a packet.
+func (d *Definition) withRowsOf(p profile.Profile) *Definition {
+	if !p.IsRegimenLevel() {
+		return d
+	}
+	return &Definition{Vocabulary: d.Vocabulary, Therapies: slices.Concat(d.Therapies, d.ListAssessedRows(p))}
+}

@@ -11,20 +11,24 @@ import (
 // RelaxationNames lists the steps of ListRelaxations in order. The steps that keep every finding
 // are ordered by the mean change in rates that each caused in real data; see journal/tumor-board.md.
 var RelaxationNames = [...]string{
-	RelaxationNoPassenger, "any_ecog", "no_test_result", "parent_type", "variant_class", "any_history",
+	RelaxationNoPassenger, relaxationOnlyECOG, "any_ecog", RelaxationNoTestResult, "parent_type", "variant_class", "any_history",
 	"one_finding", relaxationOtherTest, "no_finding", "any_line", "any_stage",
 }
 
 const (
 	// RelaxationNoPassenger names the step that leaves only findings unmatched that decide no therapy.
 	RelaxationNoPassenger = "no_passenger"
+	// RelaxationNoTestResult names the step that leaves the results unmatched that records often omit.
+	RelaxationNoTestResult = "no_test_result"
+	// relaxationOnlyECOG gives up findings for a poor performance status. The later steps give up the status instead.
+	relaxationOnlyECOG = "only_ecog"
 	// relaxationOtherTest matches other patients instead of more, so the later steps do not build on it.
 	relaxationOtherTest = "other_test"
 )
 
 // Relaxation is one step of automatic broadening.
 type Relaxation struct {
-	Name           string          `json:"name" enum:"no_passenger,any_ecog,no_test_result,parent_type,variant_class,any_history,one_finding,other_test,no_finding,any_line,any_stage"`
+	Name           string          `json:"name" enum:"no_passenger,only_ecog,any_ecog,no_test_result,parent_type,variant_class,any_history,one_finding,other_test,no_finding,any_line,any_stage"`
 	Changes        []string        `json:"changes" doc:"Every difference from the exact profile, in words."`
 	Profile        profile.Profile `json:"profile"`
 	CancerTypeName string          `json:"cancer_type_name,omitempty"`
@@ -34,9 +38,11 @@ type Relaxation struct {
 // clinician's choice. Unlike ListBroaderProfiles, they never reach a whole organ or gene, and keep matching a finding that selects a standard of care.
 func (d *Definition) ListRelaxations(p profile.Profile) []Relaxation {
 	steps, changes := []Relaxation{}, []string{}
+	rater := d.withRowsOf(p)
 	relaxations := [len(RelaxationNames)]func(*profile.Profile) []string{
-		d.relaxPassengers, d.relaxDimension(profile.DimensionECOG), d.relaxTestResults, d.relaxCancerType, relaxVariants,
-		d.relaxDimension(profile.DimensionAfter), d.relaxSecondFinding, matchEquivalents, d.relaxLastFinding,
+		rater.relaxPassengers, rater.relaxFindingsForECOG, d.relaxDimension(profile.DimensionECOG), rater.relaxTestResults,
+		d.relaxCancerType, relaxVariants, d.relaxDimension(profile.DimensionAfter),
+		rater.relaxSecondFinding, matchEquivalents, rater.relaxLastFinding,
 		d.relaxDimension(profile.DimensionLine), d.relaxDimension(profile.DimensionStage),
 	}
 	for index, relax := range relaxations {
@@ -51,7 +57,7 @@ func (d *Definition) ListRelaxations(p profile.Profile) []Relaxation {
 		}
 		step := Relaxation{RelaxationNames[index], slices.Concat(changes, stepChanges), canonical, d.Vocabulary.GetCancerTypeName(canonical.CancerType)}
 		steps = append(steps, step)
-		if step.Name != relaxationOtherTest {
+		if step.Name != relaxationOtherTest && step.Name != relaxationOnlyECOG {
 			p, changes = step.Profile, step.Changes
 		}
 	}
@@ -69,6 +75,16 @@ func (d *Definition) relaxPassengers(p *profile.Profile) []string {
 	return d.unmatchFindings(p, func(b profile.Biomarker, relevance eligibility.Relevance) bool {
 		isMinor := b.IsAlteration() && d.RankFinding(b) >= rankFrequentGene && profile.MarkerVariants[b.Gene] == nil
 		return isMinor && relevance == eligibility.Relevance{}
+	})
+}
+
+// relaxFindingsForECOG moves the findings that decide less than a poor performance status to the context.
+func (d *Definition) relaxFindingsForECOG(p *profile.Profile) []string {
+	if p.ECOG != profile.ECOGHigh || p.CancerType == "" {
+		return nil
+	}
+	return d.unmatchFindings(p, func(b profile.Biomarker, relevance eligibility.Relevance) bool {
+		return isDispensableAlone(b, relevance) && !relevance.IsRequiredResult
 	})
 }
 
@@ -95,7 +111,9 @@ func (d *Definition) relaxSecondFinding(p *profile.Profile) []string {
 	}
 	cancerType, relaxed := p.GetPatientCancerType(), *p
 	sorted := d.sortFindings(cancerType, p.Biomarkers)
-	if sorted[0].Gene == sorted[1].Gene && d.rateFinding(cancerType, sorted[1]).IsPreferred { // it can select another drug of the class
+	second := d.rateFinding(cancerType, sorted[1])
+	selectsOtherDrugOfClass := sorted[0].Gene == sorted[1].Gene && second.IsPreferred
+	if selectsOtherDrugOfClass || second.IsFirstChoice && !eligibility.AreEquivalent(sorted[0], sorted[1]) {
 		return nil
 	}
 	change := moveToContext(&relaxed, sorted[1])
@@ -106,7 +124,7 @@ func (d *Definition) relaxSecondFinding(p *profile.Profile) []string {
 		}
 		hasTargeted = hasTargeted || assessment.Standing == eligibility.StandingTargeted
 	}
-	if losesSubtype := d.rateFinding(cancerType, sorted[1]).IsSubtype && !d.rateFinding(cancerType, sorted[0]).IsSubtype; losesSubtype && !hasTargeted {
+	if losesSubtype := second.IsSubtype && !d.rateFinding(cancerType, sorted[0]).IsSubtype; losesSubtype && !hasTargeted {
 		return d.unmatchFindings(p, func(b profile.Biomarker, _ eligibility.Relevance) bool { return b == sorted[0] })
 	}
 	*p = relaxed
@@ -130,10 +148,12 @@ func (d *Definition) relaxLastFinding(p *profile.Profile) []string {
 	if len(p.Biomarkers) != 1 || !isWholeReport(*p) {
 		return nil
 	}
-	return d.unmatchFindings(p, func(b profile.Biomarker, relevance eligibility.Relevance) bool {
-		isDecisive := relevance.IsPreferred || relevance.IsSelecting && !profile.IsSequenceChange(b)
-		return !isDecisive && !relevance.IsSubtype
-	})
+	return d.unmatchFindings(p, isDispensableAlone)
+}
+
+func isDispensableAlone(b profile.Biomarker, relevance eligibility.Relevance) bool {
+	isDecisive := relevance.IsPreferred || relevance.IsSelecting && !profile.IsSequenceChange(b)
+	return !isDecisive && !relevance.IsSubtype
 }
 
 // unmatchFindings moves the biomarkers that are dispensable to the context. If only findings of

@@ -76,3 +76,46 @@ func TestRelaxationsOfAReportAllowForUnrecordedResults(t *testing.T) {
 		}
 	}
 }
+
+func TestRegimenLevelKeepsTheDecisiveCriterion(t *testing.T) {
+	definition := DefaultDefinition()
+	// expected holds the biomarkers and the ECOG of the exact profile, and then of each step.
+	for _, test := range []struct{ cancerType, report, ecog, expected string }{
+		{"COADREAD", "dMMR; BRAF V600E", "", "BRAF:V600E MMR:deficient, BRAF:V600E MSI:high"},
+		{"OVT", "BRCA1 wildtype; FOLR1 positive", "", "BRCA1:wildtype FOLR1:positive, FOLR1:positive"},
+		{"EGC", "HER2 negative; PD-L1 CPS 0; CLDN18.2 positive; MSS", "", "CD274:negative CLDN18:positive, CLDN18:positive"},
+		{"NSCLC", "RET fusion; TP53 R175H", "", "RET:fusion TP53:R175H, RET:fusion"},
+		{"PAAD", "KRAS G12D", "2", "KRAS:G12D 2+, 2+, KRAS:G12D"},
+		{"PAAD", "KRAS G12D", "1", "KRAS:G12D 0-1, KRAS:G12D"},
+		{"NSCLC", "EGFR L858R", "2", "EGFR:L858R 2+, EGFR:L858R"},
+		{"NSCLC", "PD-L1 TPS 70%", "2", "CD274:high 2+, CD274:high, CD274:positive"},
+	} {
+		input := profile.Profile{CancerType: test.cancerType, Biomarkers: []profile.Biomarker{{Gene: test.report}}, ECOG: test.ecog, TherapyLevel: profile.LevelRegimen}
+		canonical, err := definition.NormalizeProfile(input, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var criteria []string
+		for _, step := range append([]Relaxation{{Profile: canonical}}, definition.ListRelaxations(canonical)...) {
+			criteria = append(criteria, strings.TrimSpace(profile.JoinBiomarkers(step.Profile.Biomarkers, " ")+" "+step.Profile.ECOG))
+		}
+		if actual := strings.Join(criteria, ", "); actual != test.expected {
+			t.Errorf("%+v: the criteria are %q", test, actual)
+		}
+	}
+}
+
+func BenchmarkRegimenRelaxations(b *testing.B) {
+	definition := DefaultDefinition()
+	input := profile.Profile{CancerType: "LUAD", Biomarkers: splitList("CD274:high EGFR:L858R"), Stage: "IV", After: "osimertinib", TherapyLevel: profile.LevelRegimen}
+	b.Run("normalize", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = definition.NormalizeProfile(input, nil)
+		}
+	})
+	b.Run("relax", func(b *testing.B) {
+		for b.Loop() {
+			definition.ListRelaxations(input)
+		}
+	})
+}

@@ -34,14 +34,18 @@ func (c *component) getAllMembers() memberSet { return 1<<len(c.members) - 1 }
 
 func (c *component) isClass() bool { return c.members[0].IsUnspecified() }
 
-// getName returns the drug, or the classes of several.
+// getName returns the drugs, or the classes of more than maxNameCount.
 func (c *component) getName() string {
-	if !c.isSlot || len(c.members) == 1 {
+	const maxNameCount = 3
+	if !c.isSlot {
 		return c.members[0].Name
 	}
-	var classes []string
+	var names, classes []string
 	for _, member := range c.members {
-		classes = append(classes, member.Class)
+		names, classes = append(names, member.Name), append(classes, member.Class)
+	}
+	if len(names) <= maxNameCount {
+		return joinAlternatives(names)
 	}
 	return joinAlternatives(slices.Compact(classes))
 }

@@ -201,7 +201,7 @@ func describeUnmetResult(required boundRule) Assessment {
 func (e *evaluation) findFailedMembers() (failed memberSet, names []string) {
 	for _, prior := range e.patient.failedDrugs {
 		priorClasses := slices.DeleteFunc(prior.ListClasses(), func(class string) bool { return slices.Contains(loadRules().UnrelatedClasses, class) })
-		if slices.Contains(priorClasses, e.members[0].Class) {
+		if slices.Contains(priorClasses, e.members[0].Class) && !slices.Contains(names, prior.Name) { // After can repeat a prior therapy
 			names = append(names, prior.Name)
 		}
 		var successors memberSet
@@ -226,7 +226,8 @@ func (e *evaluation) findFailedMembers() (failed memberSet, names []string) {
 
 // findSuccessors returns the indicated members that order lists as later drugs for the patient.
 func (e *evaluation) findSuccessors(order boundRule) memberSet {
-	if !e.isRowFor(order) || !order.appliesTo(e.patient) {
+	lacksHistory := e.isSlot && order.NeedsHistory && !slices.Contains(order.After, e.patient.After)
+	if lacksHistory || !e.isRowFor(order) || !order.appliesTo(e.patient) {
 		return 0
 	}
 	return order.covered & (e.selected | e.standard)
@@ -246,6 +247,9 @@ func (e *evaluation) describeFailure() string {
 		return slices.ContainsFunc(e.members, func(member drug.Drug) bool { return d.Class == member.Class })
 	})
 	hasSuccessors := slices.ContainsFunc(e.orders, func(order boundRule) bool { return e.findSuccessors(order) != 0 })
+	needsHistory := slices.ContainsFunc(e.orders, func(order boundRule) bool {
+		return e.isSlot && order.NeedsHistory && namesDrug(order.After, prior) && order.appliesTo(e.patient) && e.findSuccessors(order) == 0
+	})
 	switch {
 	case !isSameClass:
 		return "A drug with the same target has already failed for this patient."
@@ -253,6 +257,8 @@ func (e *evaluation) describeFailure() string {
 		return "Its class has already failed for this patient. Name the drug, because another one can follow some of them."
 	case e.isClass() || slices.ContainsFunc(failedDrugs, func(d drug.Drug) bool { return slices.Contains(e.members, d) }):
 		return failedNote
+	case needsHistory:
+		return fmt.Sprintf("Its results are mostly those of a first drug of its class. To rank it, compare patients after %s.", prior.Name)
 	}
 	return "Its class has already failed for this patient."
 }
@@ -291,8 +297,7 @@ func (e *evaluation) findPredictedMembers(candidates memberSet) (predicted membe
 // isInForce reports whether the negative predictor applies, and neither a matched finding nor another drug of the therapy lifts it.
 func (e *evaluation) isInForce(predictor boundRule) bool {
 	isMatched := predictor.UnlessMatched && slices.ContainsFunc(e.patient.Biomarkers, predictor.namesFinding)
-	isLifted := isMatched || e.therapy.hasPartner(predictor)
-	return predictor.appliesTo(e.patient) && e.isRowFor(predictor) && !isLifted
+	return predictor.appliesTo(e.patient) && e.isRowFor(predictor) && !isMatched && predictor.holdsInTherapy(e.therapy)
 }
 
 func (t Therapy) hasPartner(r boundRule) bool {

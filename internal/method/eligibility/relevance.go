@@ -11,7 +11,9 @@ import (
 type Relevance struct {
 	// IsSelecting reports that a therapy is given for the finding, and IsPreferred that this is a standard of care.
 	IsSelecting, IsPreferred bool
-	IsNegativePredictor      bool
+	// IsFirstChoice reports that no other therapy may lead unless that one is ranked.
+	IsFirstChoice       bool
+	IsNegativePredictor bool
 	// IsRequiredResult reports that a therapy is given only after such a result.
 	IsRequiredResult bool
 	// IsSubtype reports that the other tumors of the cancer type are treated too differently to stand in for this one.
@@ -29,6 +31,7 @@ func RateFindings(cancerType string, findings []profile.Biomarker, therapies []T
 				for _, use := range c.uses {
 					if use.canNameFinding(finding, nil) && c.isRowFor(use) && subject.canHaveUse(use) {
 						relevance.IsSelecting, relevance.IsPreferred = true, relevance.IsPreferred || use.IsPreferred
+						relevance.IsFirstChoice = relevance.IsFirstChoice || use.IsFirstChoice && use.namesFinding(finding)
 					}
 				}
 				namesFinding := func(r boundRule) bool { return r.namesFinding(finding) && r.appliesTo(subject) }

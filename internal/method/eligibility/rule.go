@@ -14,14 +14,16 @@ type rule struct {
 	ExceptDrugs []string `toml:"except_drugs"`
 	After       []string `toml:"after"`
 	Partners    []string `toml:"partners"`
+	OnlyWith    []string `toml:"only_with"`
 
-	CancerTypes    []string   `toml:"cancer_types"`
-	ExceptStages   []string   `toml:"except_stages"`
-	Qualifiers     []string   `toml:"qualifiers"`
-	Findings       findingSet `toml:"findings"`
-	ExceptFindings findingSet `toml:"except_findings"`
-	Beside         findingSet `toml:"beside"`
-	Unless         findingSet `toml:"unless"`
+	CancerTypes      []string   `toml:"cancer_types"`
+	ExceptStages     []string   `toml:"except_stages"`
+	Qualifiers       []string   `toml:"qualifiers"`
+	ExceptQualifiers []string   `toml:"except_qualifiers"`
+	Findings         findingSet `toml:"findings"`
+	ExceptFindings   findingSet `toml:"except_findings"`
+	Beside           findingSet `toml:"beside"`
+	Unless           findingSet `toml:"unless"`
 	// IsPretreated is nil, or the required result of patient.isPretreated.
 	IsPretreated *bool `toml:"is_pretreated"`
 
@@ -30,7 +32,9 @@ type rule struct {
 	IsPreferred         bool       `toml:"is_preferred"`
 	IsFirstChoice       bool       `toml:"is_first_choice"`
 	IsAddOn             bool       `toml:"is_add_on"`
+	IsAlone             bool       `toml:"is_alone"`
 	IsForLaterLines     bool       `toml:"is_for_later_lines"`
+	NeedsHistory        bool       `toml:"needs_history"`
 	NeedsMajority       bool       `toml:"needs_majority"`
 	NeedsOwnRow         bool       `toml:"needs_own_row"`
 	IsPresumed          bool       `toml:"is_presumed"`
@@ -57,6 +61,26 @@ func (r *rule) coversDrug(d drug.Drug) bool {
 	return namesDrug(r.Drugs, d) && !namesDrug(r.ExceptDrugs, d)
 }
 
+// holdsInTherapy reports whether the drugs of t meet r.Partners, r.OnlyWith and r.IsAlone.
+func (r *rule) holdsInTherapy(t *Therapy) bool {
+	if len(r.Partners)+len(r.OnlyWith) == 0 && !r.IsAlone {
+		return true
+	}
+	drugs := t.listDrugs()
+	hasAny := func(names []string) bool {
+		return slices.ContainsFunc(drugs, func(d drug.Drug) bool { return namesDrug(names, d) })
+	}
+	isOtherDrug := func(d drug.Drug) bool { return !r.coversDrug(d) }
+	switch {
+	case hasAny(r.Partners):
+	case len(r.OnlyWith) > 0 && !hasAny(r.OnlyWith):
+	case r.IsAlone && (t.regimen == nil || slices.ContainsFunc(drugs, isOtherDrug)): // any other row also counts combinations
+	default:
+		return true
+	}
+	return false
+}
+
 // containsType reports whether the tumor of p is certainly of one of r.CancerTypes.
 func (r *rule) containsType(p *patient) bool {
 	return len(r.CancerTypes) == 0 || slices.ContainsFunc(p.lineage, func(code string) bool { return slices.Contains(r.CancerTypes, code) })
@@ -72,6 +96,9 @@ func (r *rule) hasSubtypeOf(p *patient) bool {
 // meetsConditions reports whether p meets every condition of r other than its cancer types and Findings.
 func (r *rule) meetsConditions(p *patient) bool {
 	isStated := func(qualifier string) bool { return slices.Contains(p.Qualifiers, qualifier) }
+	isStatedOrMatched := func(qualifier string) bool {
+		return isStated(qualifier) || p.ECOG != "" && qualifier == profile.DimensionECOG.FormatQualifier(p.ECOG)
+	}
 	hasFinding := func(set findingSet) bool {
 		return slices.ContainsFunc(p.findings, func(b profile.Biomarker) bool { return r.isInSet(b, set) })
 	}
@@ -79,6 +106,7 @@ func (r *rule) meetsConditions(p *patient) bool {
 	case slices.Contains(r.ExceptStages, p.Stage):
 	case r.IsPretreated != nil && *r.IsPretreated != p.isPretreated():
 	case len(r.Qualifiers) > 0 && !slices.ContainsFunc(r.Qualifiers, isStated):
+	case slices.ContainsFunc(r.ExceptQualifiers, isStatedOrMatched):
 	case len(r.Beside) > 0 && !hasFinding(r.Beside):
 	case len(r.Unless) > 0 && hasFinding(r.Unless):
 	default:

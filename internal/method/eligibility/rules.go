@@ -13,7 +13,7 @@ import (
 )
 
 // RulesVersion identifies rules.toml and its evaluation. The packets document records it beside the assessments.
-const RulesVersion = "4"
+const RulesVersion = "5"
 
 //go:embed rules.toml
 var rulesText string
@@ -48,7 +48,7 @@ var loadRules = sync.OnceValue(func() *ruleFile {
 		panic(fmt.Sprintf("rules.toml: %v", err))
 	}
 	for _, r := range file.listRules() {
-		for _, names := range [...]*[]string{&r.Drugs, &r.ExceptDrugs, &r.After, &r.Partners, &r.CancerTypes} {
+		for _, names := range [...]*[]string{&r.Drugs, &r.ExceptDrugs, &r.After, &r.Partners, &r.OnlyWith, &r.CancerTypes} {
 			*names = file.expandGroups(*names...)
 		}
 		for _, findings := range r.listFindingSets() {

@@ -18,7 +18,7 @@ func TestRulesUseOnlyCanonicalNames(t *testing.T) {
 	file, builtin := loadRules(), vocabulary.BuiltinVocabulary()
 	drugNames, qualifiers := slices.Collect(maps.Values(file.FailureQualifiers)), slices.Collect(maps.Keys(file.FailureQualifiers))
 	for _, r := range file.listRules() {
-		drugNames, qualifiers = slices.Concat(drugNames, r.Drugs, r.ExceptDrugs, r.After, r.Partners), append(qualifiers, r.Qualifiers...)
+		drugNames, qualifiers = slices.Concat(drugNames, r.Drugs, r.ExceptDrugs, r.After, r.Partners, r.OnlyWith), slices.Concat(qualifiers, r.Qualifiers, r.ExceptQualifiers)
 		for _, code := range r.CancerTypes {
 			if builtin.Lineage(code) == nil {
 				t.Errorf("unknown cancer type %s", code)
@@ -76,7 +76,7 @@ func TestMembersOfEachClassFitAMemberSet(t *testing.T) {
 }
 
 func TestChangedRulesHaveANewVersion(t *testing.T) {
-	digestsByVersion := map[string]string{"1": "4aabf3fe9ec5ff4c", "2": "7558dc15a2738e32", "3": "41794d435ec401c7", "4": "30a274b3b218adeb"}
+	digestsByVersion := map[string]string{"1": "4aabf3fe9ec5ff4c", "2": "7558dc15a2738e32", "3": "41794d435ec401c7", "4": "30a274b3b218adeb", "5": "0cf48c1441765507"}
 	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(rulesText))); digest != digestsByVersion[RulesVersion] {
 		t.Errorf("rules.toml has the digest %s: raise RulesVersion, and add both to digestsByVersion", digest)
 	}

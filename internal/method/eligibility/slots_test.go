@@ -20,7 +20,7 @@ func TestRegimenAssessments(t *testing.T) {
 			continue
 		}
 		fields := strings.Split(text, "|")
-		input := profile.Profile{CancerType: fields[0], After: fields[2], TherapyLevel: profile.LevelRegimen}
+		input := profile.Profile{CancerType: fields[0], After: fields[2], TherapyLevel: profile.LevelRegimen, Qualifiers: fields[4:]}
 		if strings.TrimSpace(fields[1]) != "" {
 			input.Biomarkers = []profile.Biomarker{{Gene: fields[1]}}
 		}
@@ -71,6 +71,45 @@ func TestRenamedPriorTherapyBarsItsRegimens(t *testing.T) {
 	rows := network.ListAssessedRows(p)
 	if standing := eligibility.AssessTherapies(p, rows)[0].Standing; rows[0].Name != "FOLFIRINOX" || standing != eligibility.StandingFailed {
 		t.Errorf("%s is %s", rows[0].Name, standing)
+	}
+}
+
+func assessRow(p profile.Profile, name string) eligibility.Assessment {
+	p.TherapyLevel = profile.LevelRegimen
+	rows := definition.DefaultDefinition().ListAssessedRows(p)
+	return eligibility.AssessTherapies(p, rows)[slices.IndexFunc(rows, func(row eligibility.Therapy) bool { return row.Name == name })]
+}
+
+func TestMatchedECOGAllowsTripletsAndReducedRegimens(t *testing.T) {
+	for _, name := range []string{"FOLFOXIRI", "capecitabine + bevacizumab"} {
+		require.Equal(t, assessRow(profile.Profile{CancerType: "COAD", ECOG: profile.ECOGHigh}, name).Standing, eligibility.StandingEligible)
+	}
+}
+
+func TestNoteNamesEachPriorDrugOnce(t *testing.T) {
+	p := profile.Profile{CancerType: "COAD", After: "bevacizumab", PriorTherapies: []string{"bevacizumab"}}
+	require.Equal(t, assessRow(p, "FOLFIRI + aflibercept or ramucirumab").Note, "aflibercept or ramucirumab: It can follow bevacizumab.")
+}
+
+func TestRegimenForAResistanceVariantHasNoWarning(t *testing.T) {
+	for _, test := range []struct{ cancerType, findings, activeRow, resistantRow string }{
+		{"LUAD", "ALK:fusion ALK:G1202R", "lorlatinib", "alectinib"},
+		{"LUAD", "ROS1:fusion ROS1:G2032R", "repotrectinib or taletrectinib", "entrectinib"},
+		{"LUAD", "EGFR:L858R EGFR:C797S", "amivantamab + platinum + pemetrexed", "osimertinib"},
+		{"LUAD", "EGFR:L858R MET:amp", "osimertinib + MET inhibitor", "osimertinib"},
+		{"COAD", "BRAF:V600E", "encorafenib + EGFR antibody", "EGFR antibody"},
+		{"COAD", "KRAS:G12C", "sotorasib + EGFR antibody", "EGFR antibody"},
+	} {
+		p := profile.Profile{CancerType: test.cancerType, Biomarkers: profile.SplitBiomarkers(test.findings), TherapyLevel: profile.LevelRegimen}
+		warnings := eligibility.FindWarnings(p, definition.DefaultDefinition().ListAssessedRows(p), []string{test.activeRow, test.resistantRow})
+		hasWarning := func(row string) bool {
+			return slices.ContainsFunc(warnings, func(w profile.Warning) bool {
+				return w.Therapy == row && w.Code == eligibility.WarningResistanceVariant
+			})
+		}
+		if hasWarning(test.activeRow) || !hasWarning(test.resistantRow) {
+			t.Errorf("%+v: the warnings are %v", test, warnings)
+		}
 	}
 }
 

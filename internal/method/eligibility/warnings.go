@@ -148,7 +148,7 @@ func (e *evaluation) reportResistance(addWarning warningSink) {
 	for _, finding := range e.patient.findings {
 		causesResistance := func(r boundRule) bool {
 			isListed := r.namesFinding(finding) || r.canNameFinding(finding, nil) && profile.IsCodon(finding)
-			return isListed && r.appliesTo(e.patient)
+			return isListed && r.appliesTo(e.patient) && r.holdsInTherapy(e.therapy)
 		}
 		if slices.ContainsFunc(e.resistances, causesResistance) {
 			drugs := "some or all " + e.therapy.Name + " drugs"

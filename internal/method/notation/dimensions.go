@@ -50,3 +50,9 @@ func NormalizeTherapyLevel(text string) (string, error) {
 	levels := []string{profile.LevelClass, profile.LevelRegimen}
 	return "", profile.NewFieldError("therapy_level", levels, "unknown therapy level %s", profile.QuoteTerm(text))
 }
+
+// ecogFieldPattern matches a performance status at the start of a text, up to the end of its statement.
+var ecogFieldPattern = regexp.MustCompile(`(?i)^ *(?:ecog(?:[ -]?ps)?|(?:who )?ps|performance status)[ :=≥>]*[0-4](?: ?[-–] ?[1-4]|\+)? *(?:[,;\n]|\.?$|\. )`)
+
+// IsECOGField reports whether text starts with a statement such as "ECOG 1" or "PS 2".
+func IsECOGField(text string) bool { return ecogFieldPattern.MatchString(text) }

@@ -14,7 +14,7 @@ import (
 var (
 	// neutralFieldPattern matches the whole of a field or remark that says nothing about a finding.
 	neutralFieldPattern = regexp.MustCompile(`(?i)^(?:(?:(?:estimated )?(?:tumou?r )?(?:purity|cellularity|(?:cell )?content)|tumou?r (?:fraction|size)|(?:mean |median )?coverage|` +
-		`age|ecog(?: ps)?|ps|kps|(?:nottingham |nuclear |histologic )?grade|g|gleason(?: score)?)[ :=~<>]*[1-9I][\dI.+= ]*(?:[%x]|[cm]m)?|ecog(?: ps)?[ :=≥>]*[0-4](?: ?[-–] ?[1-4])?|` +
+		`age|ecog(?: ps)?|ps|kps|(?:nottingham |nuclear |histologic )?grade|g|gleason(?: score)?)[ :=~<>]*[1-9I][\dI.+= ]*(?:[%x]|[cm]m)?|` +
 		`(?:synaptophysin|chromogranin|napsin(?: a)?|(?:pan-?)?(?:cyto)?keratin|vimentin|desmin|calretinin|mammaglobin|inhibin|melan-?a|(?:lymph[ -])?nodes?|margins?)[ :-]*(?:positive|negative|[+-])|` +
 		`(?:oncotype(?: dx)?|recurrence score)[ :]*\d+|(?:adeno|squamous cell )?carcinoma|foundation ?one(?: cdx)?|caris|tempus|` +
 		`(?:report |collection )?date[ :]+[\d./-]+|(?:never|non|ex|former|current)?[ -]?smoker|male|female|(?:pre|post)-?menopausal|` +
@@ -144,7 +144,7 @@ func (p *textParser) cutBeforeGene(text string) string {
 
 // isNeutralRemark reports whether text is a known field, a stage or the name of a cancer.
 func (p *textParser) isNeutralRemark(text string) bool {
-	if neutralFieldPattern.MatchString(text) {
+	if neutralFieldPattern.MatchString(text) || IsECOGField(text) {
 		return true
 	}
 	name, _ := cutStage(strings.TrimSuffix(text, "."))

@@ -44,7 +44,7 @@ var statementStartPattern = regexp.MustCompile(`(?i)^, (?:while |whereas |(?:and
 // as in t(9;22), does not end a statement, and neither does a line break in a list or the "| " in a table's row.
 func cutStatement(text string) (current *statement, rest string) {
 	current = &statement{}
-	end := 0
+	end, isECOG := 0, IsECOGField(text)
 	for ; end < len(text); end++ {
 		letter := text[end]
 		if letter == '(' {
@@ -55,6 +55,7 @@ func cutStatement(text string) (current *statement, rest string) {
 		}
 		if letter == ';' && !conjunctionPattern.MatchString(text[end+1:min(end+profile.MaxTermLength, len(text))]) ||
 			letter == ',' && end > 0 && statementStartPattern.MatchString(text[end:min(end+profile.MaxTermLength, len(text))]) ||
+			letter == ',' && end > 0 && (isECOG || IsECOGField(text[end+1:])) ||
 			letter == '|' && !strings.HasPrefix(text[end:], "| ") || letter == '\n' && !isWrappedLine(text[max(end-profile.MaxTermLength, 0):end], text[end+1:]) ||
 			letter == '.' && end > 2 && isBeforeSentence(text[end+1:]) && !isPrefixLetter(text[end-2:end]) {
 			current.terminator, rest = letter, text[end+1:]

@@ -25,6 +25,9 @@ const (
 	fractionTerm       = "allele frequency"
 	copyNumberTerm     = "copy number"
 	noMutationTerm     = "absence of a mutation"
+	// The clinical rules read these two.
+	noT790MTerm = "absence of t790m"
+	lowCPSTerm  = "cps under 10"
 )
 
 var (
@@ -67,7 +70,7 @@ var loadQualifierTables = sync.OnceValue(func() qualifierTables {
 	for _, modifier := range loadNameModifiers() {
 		tables.terms[modifier.term] = true
 	}
-	for _, term := range [...]string{otherDiagnosisTerm, otherFindingTerm, substageTerm, laterLineTerm, scoreTerm, fractionTerm, copyNumberTerm, noMutationTerm} {
+	for _, term := range [...]string{otherDiagnosisTerm, otherFindingTerm, substageTerm, laterLineTerm, scoreTerm, fractionTerm, copyNumberTerm, noMutationTerm, noT790MTerm, lowCPSTerm} {
 		tables.terms[term] = true
 	}
 	for _, dimension := range [...]profile.Dimension{profile.DimensionLine, profile.DimensionECOG} {
@@ -215,14 +218,29 @@ func ListFindingQualifiers(v *vocabulary.Vocabulary, text string) (terms []strin
 	for rest := foldCharacters(text); rest != ""; {
 		var current *statement
 		current, rest = cutStatement(rest)
+		if IsECOGField(current.text) {
+			continue
+		}
 		scanner := tokenizer{vocabulary: v, onPhrase: addPhrase}
 		_ = scanner.scanText(current.text) // it continues after an unknown word, which ParseFindings reports
 		terms = append(terms, listMeasurementTerms(scanner.tokens)...)
 		if deniesOnlyMutation(scanner.tokens) && profile.MutationClassGenes[scanner.lastGene] {
 			terms = append(terms, noMutationTerm)
 		}
+		if containsValue(scanner.tokens, changeToken, t790m.Variant) && deniesT790M(v, current.text) {
+			terms = append(terms, noT790MTerm)
+		}
 	}
 	return terms
+}
+
+var t790m = profile.Biomarker{Gene: "EGFR", Variant: "T790M"}
+
+// deniesT790M reports whether statement, which names that change, says that it is absent.
+func deniesT790M(v *vocabulary.Vocabulary, statement string) bool {
+	parsed := ParseFindings(v, statement, nil)
+	isAbsent := func(item NonAlteration) bool { return item.Reason == ReasonAbsent }
+	return slices.ContainsFunc(parsed.NonAlterations, isAbsent) && !slices.Contains(parsed.Findings, t790m)
 }
 
 // listMeasurementTerms names the kinds of numbers in tokens. The variant expresses the score of a stain, such as 3+.
@@ -238,6 +256,12 @@ func listMeasurementTerms(tokens []token) (terms []string) {
 	}
 	if terms == nil || containsValue(tokens, labelToken, "tps", "cps", "burden", "allred") {
 		terms = append(terms, scoreTerm)
+	}
+	if index := slices.Index(tokens, token{kind: labelToken, value: "cps"}); index >= 0 {
+		next := filterTokens(tokens[index:], numberToken, geneToken)
+		if len(next) > 0 && next[0].kind == numberToken && next[0].upper >= 1 && next[0].upper < 10 { // a lower score is CD274:negative
+			terms = append(terms, lowCPSTerm)
+		}
 	}
 	return terms
 }

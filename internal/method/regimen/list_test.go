@@ -34,6 +34,9 @@ func TestCourseMatchesOneRow(t *testing.T) {
 		{"PRAD", "ADT + abiraterone + prednisone + zoledronic acid", "abiraterone"},
 		{"IDC", "goserelin + letrozole + ribociclib", "ribociclib + aromatase inhibitor"},
 		{"IDC", "docetaxel + Phesgo", "taxane + trastuzumab + pertuzumab"},
+		{"IDC", "Enhertu + pertuzumab", "trastuzumab deruxtecan + pertuzumab"},
+		{"SKCM", "cyclophosphamide + fludarabine + lifileucel + aldesleukin", "lifileucel"},
+		{"BLCA", "gemcitabine + cisplatin + nivolumab", "gemcitabine + cisplatin + PD-(L)1 inhibitor"},
 		{"IDC", "zoledronic acid", "other"},
 		{"", "pembrolizumab", "PD-(L)1 inhibitor"},
 		{"THYM", "cisplatin + doxorubicin + cyclophosphamide", "CAP"},
@@ -115,7 +118,7 @@ func TestInvalidFileNamesItsCause(t *testing.T) {
 }
 
 func TestBuiltinListsAreFrozen(t *testing.T) {
-	if digest := LoadBuiltin().Digest[:16]; digest != "e6cfb4a98aa74eed" {
+	if digest := LoadBuiltin().Digest[:16]; digest != "48cba3f46656ef67" {
 		t.Errorf("lists.toml has the digest %s; nodes of two releases would disagree on the rows of a packet", digest)
 	}
 }

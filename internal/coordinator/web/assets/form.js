@@ -53,7 +53,7 @@ export function createProfileForm({ onSubmit, onEdit }) {
     html.div({ class: "choice-fields", onchange: handleEdit },
       createChoiceField("stage", "Stage", { I: "I", II: "II", III: "III", IV: "IV" }), createChoiceField("line", "Line of therapy", { 1: "1", 2: "2", 3: "3+" })),
     priorTherapies.element, after.element,
-    html.div({ onchange: handleEdit },
+    html.div({ class: "stacked-fields", onchange: handleEdit },
       createChoiceField("ecog", "ECOG", { "0-1": "0-1", "2+": "2+" }), createChoiceField("therapy_level", "Compare", { regimen: "Regimens", class: "Classes" }, "Default")),
     html.div({ class: "endpoint-field", onchange: handleEdit }, createChoiceField("endpoint", "Outcome", endpointLabels, "Network default")), preview, canceledNotice,
     html.div({ class: "actions" }, submitButton, createButton("Clear", clearForm)));
