@@ -226,6 +226,9 @@ func (b *builder) broadenProfile(ctx context.Context) {
 			b.CanRetry = view.CanRetry
 			return
 		}
+		if hasEnoughPatients(b.GetClosest().Answer) { // the step has not improved on a thin answer
+			return
+		}
 	}
 	if len(b.Steps) > 0 {
 		b.Notes = append(b.Notes, "Even with "+b.Steps[len(b.Steps)-1].Relaxed+", no therapy that could be suggested for this patient has enough patients.")

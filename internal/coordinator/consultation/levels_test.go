@@ -87,6 +87,15 @@ func TestClassLevelIDsParseAndFit(t *testing.T) {
 	}
 }
 
+func TestThinAnswerIsKeptIfTheNextStepCannotRank(t *testing.T) {
+	tumor := regimenProfile
+	tumor.Biomarkers = profile.SplitBiomarkers("CD274:high EGFR:L858R")
+	result := buildForProfile(t, tumor, map[string]string{
+		"q": "taxane", "q:c": "taxane", "q:no_test_result": "failed", "q:no_test_result:c": "failed", "q:parent_type": "ample", "q:parent_type:c": "ample",
+	}, false)
+	require.Equal(t, result.GetClosest().Answer.QueryID, "q:c")
+}
+
 func TestSmallRegimenRowsAreAskedWithoutTheTestResult(t *testing.T) {
 	for _, test := range []struct{ findings, outcome, expectedID string }{
 		{"CD274:high EGFR:L858R", "taxane", "q:no_test_result"},

@@ -212,6 +212,9 @@ func collectQueryFindings(field string, texts []notation.ParsedFindings) (findin
 		}
 		if len(parsed.Errors) > 0 {
 			err := parsed.Errors[0]
+			if notation.IsECOGField(err.Text) {
+				err = profile.NewFieldError("gene", nil, "%s is no finding; give it as ecog", profile.QuoteTerm(err.Text))
+			}
 			err.Field = fmt.Sprintf("%s[%d].%s", field, index, err.Field)
 			return nil, err
 		}
@@ -235,7 +238,11 @@ func (d *Definition) arrangeFindings(p profile.Profile, diagnosisFindings []prof
 	if err := notation.FindTypeContradiction(d.Vocabulary, p.GetPatientCancerType(), stated); err != nil {
 		return profile.Profile{}, err
 	}
-	matched, others := d.withRowsOf(p).ChooseFindings(p.GetPatientCancerType(), p.Biomarkers, diagnosisFindings)
+	rater := d
+	if len(p.Biomarkers)+len(diagnosisFindings) > profile.MaxBiomarkerCount { // otherwise all are matched
+		rater = d.withRowsOf(p)
+	}
+	matched, others := rater.ChooseFindings(p.GetPatientCancerType(), p.Biomarkers, diagnosisFindings)
 	p.Biomarkers, p.Context = matched, append(p.Context, others...)
 	p = d.resolvePartialNegatives(p)
 	slices.SortFunc(p.Biomarkers, profile.CompareBiomarkers)

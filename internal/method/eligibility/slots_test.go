@@ -113,6 +113,14 @@ func TestRegimenForAResistanceVariantHasNoWarning(t *testing.T) {
 	}
 }
 
+func TestOnlyARegimensOwnVariantInTheContextIsWarnedAbout(t *testing.T) {
+	for finding, expected := range map[string]bool{"KRAS:G12C": true, "KRAS:G12D": false} {
+		p := profile.Profile{CancerType: "LUAD", Context: profile.SplitBiomarkers(finding), TherapyLevel: profile.LevelRegimen}
+		warnings := eligibility.FindWarnings(p, definition.DefaultDefinition().ListAssessedRows(p), nil)
+		require.Equal(t, slices.ContainsFunc(warnings, func(w profile.Warning) bool { return w.Code == eligibility.WarningTargetInContext }), expected)
+	}
+}
+
 func BenchmarkAssessRegimens(b *testing.B) {
 	p := profile.Profile{CancerType: "LUAD", Biomarkers: profile.SplitBiomarkers("EGFR:L858R TP53:R273H"), After: "erlotinib", TherapyLevel: profile.LevelRegimen}
 	rows := definition.DefaultDefinition().ListAssessedRows(p)

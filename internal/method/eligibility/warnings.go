@@ -119,7 +119,8 @@ func (e *evaluation) reportUnmatchedTargets(addWarning warningSink, isRanked boo
 	name, p := e.therapy.Name, e.patient
 	for _, gene := range e.therapy.TargetGenes {
 		isAltered := func(b profile.Biomarker) bool { return b.IsAlteration() && overlapsGene(b.Gene, gene) }
-		if slices.ContainsFunc(p.Context, isAltered) && !slices.ContainsFunc(p.Biomarkers, isAltered) {
+		isForOtherVariant := e.isSlot && !e.isSelected() // such as sotorasib beside KRAS:G12D
+		if !isForOtherVariant && slices.ContainsFunc(p.Context, isAltered) && !slices.ContainsFunc(p.Biomarkers, isAltered) {
 			addWarning(WarningTargetInContext, gene,
 				"%s targets %s, which is only in the context, so this answer does not reflect it. Query again with %s as a matched biomarker.", name, gene, gene)
 		}
