@@ -91,7 +91,7 @@ func TestOnlyChangedListsChangeTheDigest(t *testing.T) {
 }
 
 func TestECOGAmongTheBiomarkersNamesItsField(t *testing.T) {
-	_, err := DefaultDefinition().NormalizeProfile(profile.Profile{Biomarkers: []profile.Biomarker{{Gene: "KRAS G12D, ECOG 1"}}}, nil)
+	_, err := definition.DefaultDefinition().NormalizeProfile(profile.Profile{Biomarkers: []profile.Biomarker{{Gene: "KRAS G12D, ECOG 1"}}}, nil)
 	if expected := `biomarkers[0].gene: "ECOG 1" is no finding; give it as ecog`; err == nil || err.Error() != expected {
 		t.Errorf("the error is %v, expected %s", err, expected)
 	}
