@@ -62,7 +62,7 @@ func TestShortFaultSchedule(t *testing.T) {
 // TestFaultSchedule has five store nodes, 80 ms between regions and 1% of the replies stalled.
 func TestFaultSchedule(t *testing.T) {
 	if *faultNames == "" {
-		t.Skip("give -faults to run this test; -faults all takes about 3 minutes")
+		t.Skip("give -faults to run this test; -faults all takes about 5 minutes")
 	}
 	round := faultrun.ListFaults()
 	if *faultNames != "all" {

@@ -10,7 +10,8 @@
 // Absent: HTTP, tokens and quotas, TLS, the officer's settings, audit files, and restores of the whole store.
 //
 // Faults: packet loss, delay, partitions, pauses, slow processors, slow and full disks, kills, power loss, disk rollbacks,
-// cloned sites, imports and bursts. Besides the five promises, the checks require that no query escalates for lack of a healthy
+// cloned sites, imports, bursts, outages of regions in steps, and cut paths between regions.
+// Besides the five promises, the checks require that no query escalates for lack of a healthy
 // site. After the faults, every coordinator must give a complete answer, and every answer is read again without two store nodes.
 //
 // Test flags: `-schedules 1 -seed N` prints a run's faults and results. `-v -run 'Latency|Messages' -sites N -regions N`

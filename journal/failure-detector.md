@@ -1,0 +1,67 @@
+# One failure detector
+
+## Problem
+
+An entry may save an answer without a site only if the silence is the site's own. It had nine heuristics for that, each added after a bug, and they
+conflicted. With 100 sites at 50 queries/s and packets dropped between network namespaces:
+
+| fault | 503s at healthy coordinators, release 26a3691 | with the detector, one run |
+|---|---|---|
+| a region is cut off, and a backup relay stalls for 300 ms every 2 s | 367 of 944, 347 of 932 | 0 of 670 |
+| a region is cut off, and the store stalls for 1.3 s | 35, 45, 49 | 0 of 659 |
+| a killed region's sites return one a second | 286, 296 | 0 of 912 |
+| a region's paths fail 100 ms apart | 43, 41, 59 | 0 of 548 |
+| a region and its backup region are cut off | 37, 35, 32 | 0 of 483 |
+
+The slowest response with the detector took 2.35 s. The common cause was that every query proved every failure again, from messages that had to
+arrive within 200 ms of its deadline. The detector keeps a state for each site, each coordinator and the entry itself;
+[the architecture](../docs/architecture.md#failure-detection) has the rules.
+
+## Who witnesses a region
+
+| option | calls a second with 200 coordinators, healthy / one region down | |
+|---|---|---|
+| up to 64 other coordinators (before) | 0 / 51,000 | misses the few that keep a path; was outside the state machine, so the simulation never ran it |
+| heartbeats to the store nodes (not built) | 4,000 / 4,000 | costs CPU in health, and a coordinator of the earlier release sends none |
+| **the store nodes probe on request** | 0 / 4,000, and up to 200 probes | any release answers the probe, because a refused call is a response; a verdict takes about 1 s |
+
+The figures are computed from the intervals. A query that lasts over 250 ms also makes its entry ask, which replaces its second read of the roster.
+
+In a rolling upgrade, a store node of the earlier release refuses the call. That counts as a working path and never as a verdict, so the error is a 503.
+New coordinators still answer the earlier release's witness call, from their own state. Neither case was run with both releases.
+
+## Simulation
+
+`TestOutageFailsNoQuery` has 7 scenarios, each as a kill, a power loss, a pause and a partition, with 24 sites at 30 queries/s.
+Before, 23 of the 28 failed: every silent fault had a p99 of over 2 s from 4 s on, and up to 36 queries got 503. All pass now, with no 503 and a p99 within 300 ms.
+The earlier code ran there without its witness calls, which only add refusals.
+
+Each of these changes fixed the failures in its row:
+
+| first version | symptom | change |
+|---|---|---|
+| A responding relay with a stream ends `offline`. | Coordinators that returned before their sites brought back an old presence: p99 2,043 ms. | Only a new or resumed stream ends it at once, and an unchanged presence after 2 s. |
+| Any change of the roster restarts the query. | Each returning site registers: p99 304 to 316 ms. | No restart if only incarnations changed, and no former process has a stream. The presence carries the incarnations, because an idle entry sees the stream before the roster. |
+| A verdict must arrive by the deadline. | 1 or 2 queries failed when the last relay of a region died just before it. | A query remembers a failure that lasted 1 s, a relay's last report of silence counts, and the query awaits the witnesses for an eighth of its timeout. |
+| The backup's timeout counts if the site's region has no known stream. | 3 of 6,000 region schedules saved an escalation across a cut path. | The region must be down, or say that it lacks the stream. |
+
+Two further schedules of that run failed because the checker counted a route over a cut path as healthy. The same 6,000 pass now. 27,000 ordinary schedules passed before that last change.
+
+## Wrong guesses
+
+- **Any site that is silent for 3 s is offline.** That is the simplest rule, but a hospital that pauses for up to 10 s would be dropped from queries that need it. Only correlated silence counts.
+- **A running backup region can vouch for a recovering one.** After a restart of all coordinators, the backup finishes first while sites are still attaching, and a test saved an escalation. A restarted entry therefore still sheds its own region's sites until they attach.
+- **A site that missed 1 s of a query is late whatever follows.** One that then attaches to a running region would be reached by a retry, so it gets a full timeout.
+
+## At the peak: not shown
+
+400 sites of up to 5,000 patients ran under the benchmark's conditions on **16** cores of a shared machine. A region was paused for 7 s, then a region with its backup region,
+and then 133 sites were killed and started together. No promise was violated.
+
+| rate | failed calls | p99 of the 10 s before any fault | p99 from 4 to 14 s after each fault |
+|---|---|---|---|
+| 200/s for 140 s | 92 of 28,000 | 1,344 ms | over 2 s |
+| 200/s for 70 s | 81 of 14,000 | 2,421 ms | over 2 s |
+
+Bursts saturate 16 cores without any fault, so these runs cannot show a p99 of 300 ms. In the first run, no call failed before the sites were killed. The failures were not traced.
+While a region is missing, the coverage is near its limit, so probably more queries need one of the sites that pause independently, and wait for it.
