@@ -36,6 +36,9 @@ New coordinators still answer the earlier release's witness call, from their own
 Before, 23 of the 28 failed: every silent fault had a p99 of over 2 s from 4 s on, and up to 36 queries got 503. All pass now, with no 503 and a p99 within 300 ms.
 The earlier code ran there without its witness calls, which only add refusals.
 
+With `-sites 400 -regions 30 -outage-rate 200` (one seed, no independent pauses), no query failed in any of the 28, and 25 had a p99 of 176 to 294 ms.
+Three miss 300 ms, with slow queries when many processes restart at once: a third of the sites after a kill (342 ms) or a power loss (371 ms), and two killed regions (322 ms).
+
 Each of these changes fixed the failures in its row:
 
 | first version | symptom | change |
@@ -63,5 +66,5 @@ and then 133 sites were killed and started together. No promise was violated.
 | 200/s for 140 s | 92 of 28,000 | 1,344 ms | over 2 s |
 | 200/s for 70 s | 81 of 14,000 | 2,421 ms | over 2 s |
 
-Bursts saturate 16 cores without any fault, so these runs cannot show a p99 of 300 ms. In the first run, no call failed before the sites were killed. The failures were not traced.
+Bursts saturate 16 cores without any fault, so these runs cannot show a p99 of 300 ms. The window with the most misses was that in which the killed sites started. The failures were not traced.
 While a region is missing, the coverage is near its limit, so probably more queries need one of the sites that pause independently, and wait for it.
