@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -26,6 +27,7 @@ type course struct {
 	patientID, therapy, line      string
 	isResponder, hasAlteredTarget bool
 	alteredGenes                  []string // spelled as criteria
+	regimen                       string
 }
 
 // A caseFile indexes its courses by each criterion that they meet, spelled as in listCriteria. The indexes ascend.
@@ -72,6 +74,7 @@ func readCaseFile(path string) (*caseFile, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	file := &caseFile{indexesByCriterion: map[string][]int{}}
+	regimenIndex := slices.Index(rows[0], "regimen")
 	for _, row := range rows[1:] {
 		patientID, cancerType, stage, line, therapy, outcome, biomarkers := row[0], row[1], row[2], row[3], row[4], row[5], strings.Split(row[6], ";")
 		if outcome == "" {
@@ -90,6 +93,9 @@ func readCaseFile(path string) (*caseFile, error) {
 			patientID: patientID, therapy: therapy, line: cmp.Or(line, "unknown"), // which sorts after every digit
 			isResponder: outcome == "CR" || outcome == "PR", hasAlteredTarget: namesTarget(alteredGenes, therapy), alteredGenes: alteredGenes,
 		})
+		if regimenIndex >= 0 {
+			file.courses[len(file.courses)-1].regimen = row[regimenIndex]
+		}
 	}
 	return file, nil
 }
@@ -133,6 +139,6 @@ func (f *caseFile) countMatches(criteria, therapies []string, isWithdrawn map[st
 		}
 	}
 	excluded, mostlyAltered := countExclusions(matching, criteria, therapies)
-	// No synthetic regimen has two therapies.
-	return expectedPacket{patientCount: len(patients), countsHash: hashCounts(responders, nonResponders), sectionsHash: hashSections(nil, excluded, mostlyAltered)}
+	sectionsHash := hashSections(countPartners(maps.Values(counted), therapies), excluded, mostlyAltered)
+	return expectedPacket{patientCount: len(patients), countsHash: hashCounts(responders, nonResponders), sectionsHash: sectionsHash}
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tolvera.example/oncopool/internal/testbed/require"
 )
 
 // writeCaseFile writes patientCount patients who match LUAD with one platinum response each, and rows that must not count.
@@ -27,6 +29,24 @@ func writeCaseFile(t *testing.T, directory, site string, patientCount int) strin
 		t.Fatal(err)
 	}
 	return path
+}
+
+func TestPartnersFollowTheRegimenColumn(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "s0.csv")
+	content := strings.Join(caseFileColumns, ",") + `,regimen
+P0,LUAD,IV,1,platinum,PR,,carboplatin+paclitaxel
+P0,LUAD,IV,2,platinum,PD,,carboplatin+paclitaxel
+P1,LUAD,IV,1,platinum,PR,,carboplatin+paclitaxel
+P2,LUAD,IV,1,platinum,PR,,carboplatin+pemetrexed+pembrolizumab
+P3,LUAD,IV,1,taxane,PR,,paclitaxel
+`
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	file, err := readCaseFile(path)
+	require.NoError(t, err)
+	packet := file.countMatches([]string{"type=LUAD"}, []string{"taxane", "platinum"}, nil)
+	if expected := [][]int{{1, 0, 2}}; packet.sectionsHash != hashSections(expected, nil, nil) {
+		t.Errorf("sectionsHash = %d, expected that of the partners %v", packet.sectionsHash, expected)
+	}
 }
 
 func TestCaseFileChecks(t *testing.T) {

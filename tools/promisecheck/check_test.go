@@ -70,6 +70,16 @@ func TestEndpointsAreSeparateProfiles(t *testing.T) {
 	}
 }
 
+func TestRefinementsAndLevelsAreSeparateProfiles(t *testing.T) {
+	keys := map[string]bool{}
+	for _, profile := range []tumorProfile{{}, {TherapyLevel: "class"}, {TherapyLevel: "regimen"}, {After: "platinum"}, {ECOG: "2+"}} {
+		keys[profile.formatKey()] = true
+	}
+	if len(keys) != 4 {
+		t.Errorf("keys = %v, expected 4, because therapy_level defaults to class", keys)
+	}
+}
+
 func TestCoverageIgnoresDuplicateSites(t *testing.T) {
 	in := buildValidInput()
 	summary, err := summarizeAnswer("q", []byte(`{"refused": [{"site": "s4", "reason": "duplicate"}]}`), in.sites)

@@ -34,6 +34,7 @@ type packetsDocument struct {
 	Hospital    string
 	Profile     tumorProfile
 	Therapies   []string
+	Drugs       [][]string
 	Warnings    []struct{ Code, Message, Therapy, Gene string }
 	Packets     []sitePacket
 	Sites       []struct {

@@ -8,6 +8,12 @@ import (
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
+func TestPacketsDocumentMayListDrugs(t *testing.T) {
+	_, schemaErr, err := decodePackets([]byte(`{"therapies": ["CAPOX"], "drugs": [["capecitabine", "oxaliplatin"]]}`), nil)
+	require.NoError(t, err)
+	require.NoError(t, schemaErr)
+}
+
 func TestBoundOfADuplicateFollowsTheSpecification(t *testing.T) {
 	for _, test := range []struct {
 		methodVersion, patientCount, unheardBound, bound int

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 const blockFloor = 10
@@ -153,6 +155,32 @@ func identifyParts(releases, tracedReleases []*release) {
 
 func hashSections(partners [][]int, excluded, mostlyAltered []int) uint32 {
 	return crc32.ChecksumIEEE(fmt.Append(nil, partners, excluded, mostlyAltered))
+}
+
+// therapyByPartnerDrug holds the drugs that a synthetic regimen combines with one of another default therapy.
+var therapyByPartnerDrug = map[string]string{
+	"carboplatin": "platinum", "oxaliplatin": "platinum", "paclitaxel": "taxane", "docetaxel": "taxane",
+	"fluorouracil": "fluoropyrimidine", "capecitabine": "fluoropyrimidine", "cetuximab": "egfr_inhibitor",
+	"pembrolizumab": "anti_pd1", "atezolizumab": "anti_pd1", "ramucirumab": "anti_vegf",
+}
+
+// countPartners returns the member "partners" for the counted courses, whose therapies must be listed.
+func countPartners(counted iter.Seq[*course], therapies []string) (partners [][]int) {
+	courseCounts := make([]int, len(therapies)*len(therapies))
+	for row := range counted {
+		for drug := range strings.SplitSeq(row.regimen, "+") {
+			partnerIndex := slices.Index(therapies, therapyByPartnerDrug[drug])
+			if partnerIndex >= 0 && therapies[partnerIndex] != row.therapy {
+				courseCounts[slices.Index(therapies, row.therapy)*len(therapies)+partnerIndex]++
+			}
+		}
+	}
+	for index, courseCount := range courseCounts {
+		if courseCount > 0 {
+			partners = append(partners, []int{index / len(therapies), index % len(therapies), courseCount})
+		}
+	}
+	return partners
 }
 
 // countExclusions returns the members "excluded" and "mostly_altered" for the courses that meet criteria.

@@ -38,6 +38,9 @@ type tumorProfile struct {
 	Stage      string
 	Line       int
 	Endpoint   string
+
+	After, ECOG  string
+	TherapyLevel string `json:"therapy_level"`
 }
 
 func (p *tumorProfile) formatKey() string {
@@ -46,7 +49,12 @@ func (p *tumorProfile) formatKey() string {
 		biomarkers = append(biomarkers, biomarker.Gene+":"+biomarker.Variant)
 	}
 	slices.Sort(biomarkers)
-	return fmt.Sprintf("%s|%s|%s|%d|%s", p.CancerType, strings.Join(biomarkers, ";"), p.Stage, p.Line, cmp.Or(p.Endpoint, "response"))
+	key := fmt.Sprintf("%s|%s|%s|%d|%s", p.CancerType, strings.Join(biomarkers, ";"), p.Stage, p.Line, cmp.Or(p.Endpoint, "response"))
+	level := cmp.Or(p.TherapyLevel, "class")
+	if level == "class" && p.After == "" && p.ECOG == "" {
+		return key
+	}
+	return fmt.Sprintf("%s|%s|%s|%s", key, p.After, p.ECOG, level)
 }
 
 type rankedTherapy struct {
