@@ -224,3 +224,43 @@ func TestRetransmissionDoesNotEndTheSlackOfNewRequests(t *testing.T) {
 		t.Errorf("the sites had requests at %v and %v, expected a retransmission and one request at %v", silent.requestTimes, prompt.requestTimes, held.sentAt+f.slack)
 	}
 }
+
+func TestRepeatedAttachKeepsTheRequestIDs(t *testing.T) {
+	f := newFixture(t)
+	site := f.attachSite("a", 1)
+	site.onRequest = func(requestID uint64) { site.sendReply(requestID, 3*roundInterval) }
+	first := f.sendGather(wire.SlotFirstPath, wire.ModeWait, "a")
+	f.advanceTime(roundInterval)
+	site.stream, site.onRequest = require.Value(f.Attach("a", 1, site, f.now)), ignoreRequest
+	second := f.sendGather(wire.SlotFirstPath, wire.ModeWait, "a")
+	f.advanceTime(gatherTime)
+	f.requireStatus(first, 0, wire.ItemReply, gatherTime)
+	if second.statuses[0] == wire.ItemReply {
+		t.Error("the reply to the first gather counts for the second")
+	}
+}
+
+func TestSiteThatDefersEveryRequestNeverTimesOut(t *testing.T) {
+	f := newFixture(t)
+	site := f.attachSite("a", 1)
+	site.onRequest = func(requestID uint64) {
+		site.sendMessage(wire.KindDeferral, wire.Marshal(requestID), siteRoundTrip)
+		site.sendReply(requestID, 3*time.Second)
+	}
+	gathers := f.sendLoad("a", 200, 50*time.Millisecond)
+	f.advanceTime(gatherTime)
+	for _, sent := range gathers {
+		f.requireStatus(sent, 0, wire.ItemShed, gatherTime)
+	}
+}
+
+func TestRelayServesAfterTheScatterIDsOfABacklogWrapAround(t *testing.T) {
+	f := newFixture(t)
+	f.attachSite("site", 1).stream.backlogEndsAt = f.now + backlogDuration
+	withheld := f.sendGather(wire.SlotSecondPath, wire.ModeWait, "site")
+	f.advanceTime(roundInterval)
+	f.requireStatus(withheld, 0, wire.ItemExpired, roundInterval)
+	for _, sent := range f.sendLoad("site", maxScatterCount+1, 2*siteRoundTrip) {
+		f.requireStatus(sent, 0, wire.ItemReply, 2*siteRoundTrip)
+	}
+}
