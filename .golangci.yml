@@ -89,10 +89,11 @@ linters:
           list-mode: lax
           files:
             - "**/internal/method/**"
-            - "**/internal/platform/varint/**"
+            - "**/internal/platform/{lazyregexp,varint}/**"
             - "!$test"
           allow:
             - tolvera.example/oncopool/internal/method
+            - tolvera.example/oncopool/internal/platform/lazyregexp
             - tolvera.example/oncopool/internal/platform/varint
           deny:
             - pkg: tolvera.example/oncopool/

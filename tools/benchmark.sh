@@ -3,7 +3,8 @@
 #
 #   tools/benchmark.sh BINARY [LOAD_FLAG...]
 #
-# SITES, REGIONS and CLUSTER_FLAGS change the cluster. DURING_LOAD is a command that runs beside
+# SITES, REGIONS and CLUSTER_FLAGS change the cluster. A network of over 400 sites has 20 in each region, and
+# 100 to 5,000 patients at each site. DURING_LOAD is a command that runs beside
 # the load with CLUSTER set to the cluster's directory, for example to kill a node; it starts with the first query.
 # NODE_BINARY runs the nodes from another release, under the traffic and pauses of BINARY.
 # RATES is a list of rates, each of which gets one load with a new seed, in order and on the same cluster.
@@ -18,9 +19,15 @@ load_flags=(--pause-share 0.01 --burst-share 0.2)
 if [ -n "${NODE_BINARY:-}" ]; then
   load_flags+=(--other-release)
 fi
+site_count=${SITES:-400}
+if ((site_count > 400)); then
+  size_flags=(--regions "${REGIONS:-$((site_count / 20))}" --max-cases 5000)
+else
+  size_flags=(--regions "${REGIONS:-30}")
+fi
 start_cluster() {
   # shellcheck disable=SC2086 # CLUSTER_FLAGS is a list of words.
-  "$binary" cluster up --dir "$CLUSTER" --sites "${SITES:-400}" --regions "${REGIONS:-30}" --requesters 20000 \
+  "$binary" cluster up --dir "$CLUSTER" --sites "$site_count" "${size_flags[@]}" --requesters 20000 \
     --node-binary "$(realpath "${NODE_BINARY:-$binary}")" \
     --max-region-rtt 80ms --stall-probability 0.01 --stall-duration 5s --offline-share 0.02 ${CLUSTER_FLAGS:-} &
   cluster_pid=$!

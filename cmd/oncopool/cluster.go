@@ -29,7 +29,7 @@ func newClusterUpCommand() *cobra.Command {
 			"when every site is answering. On an existing DIR it resumes, and omitted flags keep their earlier values.\n\n" +
 			"The cases, seed, store nodes, requesters and definition files are fixed at creation. The budget, injected faults and\n" +
 			"processor settings can change on a resume. --node-binary is not stored. Edits to node.toml and network.toml survive\n" +
-			"a resume unless a flag or a port changes. --sites is at most 2000, and the site names in --cases must be unique.\n\n" +
+			"a resume unless a flag or a port changes. --sites is at most 10000, and the site names in --cases must be unique.\n\n" +
 			"Regions lie evenly on a ring whose opposite points are --max-region-rtt apart. A site is a quarter of that from its\n" +
 			"coordinators, and its backup region is the next on the ring. Store nodes are spread evenly. Clients have no added delay.",
 		Example: "  oncopool cluster up --dir /tmp/pool --sites 12 --regions 3 --max-cases 5000",

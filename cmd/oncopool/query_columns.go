@@ -3,16 +3,17 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/coordinator/boardlist"
 )
 
 // plainHeadingPattern matches a heading that is one argument between double quotes, in a POSIX shell and on Windows.
-var plainHeadingPattern = regexp.MustCompile(`^\pL[\pL\pN ()+/.,:_-]*$`)
+var plainHeadingPattern = lazyregexp.New(`^\pL[\pL\pN ()+/.,:_-]*$`)
 
 // maxPlainHeadingLength is in characters. As a repetition count, it would make the pattern take 2 MB in every process.
 const maxPlainHeadingLength = 64

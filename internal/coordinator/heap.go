@@ -7,6 +7,7 @@ import (
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/hugepages"
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
@@ -15,6 +16,7 @@ const settledPollCount = 8
 
 // loadRuleTables builds the tables that are loaded on first use, which would delay a coordinator's first query by about 17 ms.
 func loadRuleTables(active *definition.Definition) {
+	lazyregexp.CompileAll()
 	example := profile.Profile{CancerType: "LUAD", Biomarkers: []profile.Biomarker{{Gene: "EGFR", Variant: "L858R"}}}
 	canonical, _ := active.NormalizeProfile(example, func(string) bool { return true }) // Only the side effect counts.
 	eligibility.AssessTherapies(canonical, active.Therapies)

@@ -18,6 +18,9 @@ const (
 	cacheSlotCount  = 1 << 16
 	maxCacheEntries = cacheSlotCount * 3 / 4
 	cacheLineBytes  = 64
+	// The arena grows on demand, so an idle site has none.
+	minArenaBytes     = 256 << 10
+	arenaGrowthFactor = 4
 
 	// An entry is its header, its profile key, its cachedPart values and its message: the token and the encoded reply.
 	entryKeyLengthOffset   = 0
@@ -144,7 +147,7 @@ func (c *replyCache) findEntries(requests []wire.Request, results []result) (mis
 
 // removeEntries does not reuse the arena, because replies that wait to be sent still refer to it.
 func (c *replyCache) removeEntries() {
-	c.slots, c.arena, c.entryCount = make([]uint32, cacheSlotCount), make([]byte, 1, cmp.Or(c.arenaBytes, cacheArenaBytes)), 0
+	c.slots, c.arena, c.entryCount = make([]uint32, cacheSlotCount), make([]byte, 1), 0
 }
 
 // setCatalogKey empties the cache if the key has changed.
@@ -158,7 +161,8 @@ func (c *replyCache) setCatalogKey(key *[]byte) {
 
 // add stores the reply of key and the result of appendParts, unless it has an entry.
 func (c *replyCache) add(key, reply, parts []byte) cacheEntry {
-	if c.slots == nil || c.entryCount == maxCacheEntries || len(c.arena)+entryHeaderBytes+len(key)+len(parts)+len(reply) > cap(c.arena) {
+	entryBytes, maxBytes := entryHeaderBytes+len(key)+len(parts)+len(reply), cmp.Or(c.arenaBytes, cacheArenaBytes)
+	if c.slots == nil || c.entryCount == maxCacheEntries || len(c.arena)+entryBytes > maxBytes {
 		c.removeEntries()
 	}
 	entry, slot, tag := c.probe(key, maphash.Bytes(cacheSeed, key))
@@ -166,6 +170,10 @@ func (c *replyCache) add(key, reply, parts []byte) cacheEntry {
 		return entry
 	}
 	offset := len(c.arena)
+	if offset+entryBytes > cap(c.arena) {
+		// An entry that is in use stays valid in the previous arena. Only its later marks are lost, which the next request sets again.
+		c.arena = append(make([]byte, 0, min(max(arenaGrowthFactor*(offset+entryBytes), minArenaBytes), maxBytes)), c.arena...)
+	}
 	var header [entryHeaderBytes]byte
 	binary.LittleEndian.PutUint16(header[entryKeyLengthOffset:], uint16(len(key)))
 	binary.LittleEndian.PutUint16(header[entryReplyLengthOffset:], uint16(len(reply)))

@@ -249,10 +249,6 @@ func (s *site) replaceCache(selectVersion func(*replyCache) (version *versions.L
 
 func newReplyCache(version *versions.Loaded, isPaused bool) *replyCache {
 	cache := &replyCache{version: version, isPaused: isPaused, definitionID: wire.NewDefinitionID(version.DefinitionDigest())}
-	// The first requests would otherwise wait for these allocations and page faults.
-	cache.removeEntries()
-	clear(cache.slots)
-	clear(cache.arena[:cap(cache.arena)/2])
 	if version.Paired != nil {
 		cache.paired = newReplyCache(&versions.Loaded{Version: version.Paired}, isPaused)
 	}

@@ -2,9 +2,10 @@ package boardlist
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/coordinator/boardlist/table"
 	"tolvera.example/oncopool/internal/coordinator/input"
@@ -14,9 +15,9 @@ import (
 // This file joins a patient's cells of findings, tests and results into one text. Only the grammar interprets that text.
 
 // sectionPattern matches a text that has a heading on its own line.
-var sectionPattern = regexp.MustCompile(`:\s*\n`)
+var sectionPattern = lazyregexp.New(`:\s*\n`)
 
-var percentUnitPattern = regexp.MustCompile(`(\S)( %| ?\(%\))$`)
+var percentUnitPattern = lazyregexp.New(`(\S)( %| ?\(%\))$`)
 
 func (p *Patient) blockFindings(format string, arguments ...any) {
 	p.Annotations = append(p.Annotations, Annotation{Findings, fmt.Sprintf(format, arguments...), true})

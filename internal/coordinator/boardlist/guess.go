@@ -1,9 +1,10 @@
 package boardlist
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/coordinator/boardlist/table"
 	"tolvera.example/oncopool/internal/coordinator/input"
@@ -13,17 +14,17 @@ import (
 // This file proposes roles. The user confirms each one, so a wrong guess costs a correction and changes no profile by itself.
 
 // headingHints match the headings that suggest a role.
-var headingHints = map[Role]*regexp.Regexp{
-	Label:          regexp.MustCompile(`(?i)^(full|pt|patient'?s?|family|given)\W*(name|no|number|initials|#)|^pt$|\b(mrn|bed)\b|^(study|hospital|subject)\W*(id|no|number)`),
-	CancerType:     regexp.MustCompile(`(?i)diagnos|histolog|disease|cancer|tumou?r|primary`),
-	Findings:       regexp.MustCompile(`(?i)finding|marker|molecul|mutation|variant|alteration|\bgen(e|om)|\bngs\b|\btests?\b`),
-	Result:         regexp.MustCompile(`(?i)^(test |final )?(results?|findings|variant|mutation|alteration|(protein )?change|score|value|detected)\b\W*(\d*|\(.*|summary|details|by .*)$`),
-	Detail:         regexp.MustCompile(`(?i)method|assay|^(acmg )?class|significance|pathogenic|interpretation|\bvaf\b|allele|exon`),
-	Stage:          regexp.MustCompile(`(?i)\bsta(g|d)`),
-	Line:           regexp.MustCompile(`(?i)\bline\b`),
-	PriorTherapies: regexp.MustCompile(`(?i)\b(prior|prev(ious)?|past|history|hx|failed|received)\b`),
-	ECOG:           regexp.MustCompile(`(?i)ecog|performance|\bps\b`),
-	Endpoint:       regexp.MustCompile(`(?i)endpoint`),
+var headingHints = map[Role]*lazyregexp.Regexp{
+	Label:          lazyregexp.New(`(?i)^(full|pt|patient'?s?|family|given)\W*(name|no|number|initials|#)|^pt$|\b(mrn|bed)\b|^(study|hospital|subject)\W*(id|no|number)`),
+	CancerType:     lazyregexp.New(`(?i)diagnos|histolog|disease|cancer|tumou?r|primary`),
+	Findings:       lazyregexp.New(`(?i)finding|marker|molecul|mutation|variant|alteration|\bgen(e|om)|\bngs\b|\btests?\b`),
+	Result:         lazyregexp.New(`(?i)^(test |final )?(results?|findings|variant|mutation|alteration|(protein )?change|score|value|detected)\b\W*(\d*|\(.*|summary|details|by .*)$`),
+	Detail:         lazyregexp.New(`(?i)method|assay|^(acmg )?class|significance|pathogenic|interpretation|\bvaf\b|allele|exon`),
+	Stage:          lazyregexp.New(`(?i)\bsta(g|d)`),
+	Line:           lazyregexp.New(`(?i)\bline\b`),
+	PriorTherapies: lazyregexp.New(`(?i)\b(prior|prev(ious)?|past|history|hx|failed|received)\b`),
+	ECOG:           lazyregexp.New(`(?i)ecog|performance|\bps\b`),
+	Endpoint:       lazyregexp.New(`(?i)endpoint`),
 }
 
 func hasHint(role Role, heading string) bool {

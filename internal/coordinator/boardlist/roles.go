@@ -1,10 +1,11 @@
 package boardlist
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -46,7 +47,7 @@ var knownHeadings = map[Role][]string{
 }
 
 // minusSignPattern matches the sign of "Biomarkers (-)", whose cells are not alterations, but not that of "Biomarkers (+/-)".
-var minusSignPattern = regexp.MustCompile(`(^|[^+/\s])\s*[-−–](\s*[)\]]|[\s:]*$)`)
+var minusSignPattern = lazyregexp.New(`(^|[^+/\s])\s*[-−–](\s*[)\]]|[\s:]*$)`)
 
 // foldHeading keeps only the letters and a minus sign, so that "Biomarker 2" is another column of findings.
 func foldHeading(heading string) string {

@@ -3,9 +3,10 @@ package boardlist
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/coordinator/boardlist/table"
 	"tolvera.example/oncopool/internal/coordinator/input"
@@ -15,7 +16,7 @@ import (
 // This file decides which rows are patients, and refuses a row whose cells may not be under their headings.
 
 // totalPattern matches the joined cells of a row that counts the patients.
-var totalPattern = regexp.MustCompile(`(?i)^(grand |sub-?)?total\b[^\t]*(\t\d+( patients?)?)*$`)
+var totalPattern = lazyregexp.New(`(?i)^(grand |sub-?)?total\b[^\t]*(\t\d+( patients?)?)*$`)
 
 // layout is a Source with a role for each column.
 type layout struct {

@@ -3,9 +3,10 @@ package input
 
 import (
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/notation"
@@ -19,7 +20,7 @@ const MaxFindingsLength = 8192
 var placeholders = []string{"", "-", "–", "—", "n/a", "na", "none", "nil", "null", "unknown"}
 
 // untreatedPattern matches the statement that there is no prior therapy.
-var untreatedPattern = regexp.MustCompile(`(?i)^(((treatment|therapy|tx)[ -])?na[iï]ve|(previously )?untreated|no prior (therapy|treatment))$`)
+var untreatedPattern = lazyregexp.New(`(?i)^(((treatment|therapy|tx)[ -])?na[iï]ve|(previously )?untreated|no prior (therapy|treatment))$`)
 
 // Parser parses text with a network's definition.
 type Parser struct {

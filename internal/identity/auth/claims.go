@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4/jwt"
@@ -18,7 +19,7 @@ import (
 var identifyingClaims = []string{"sub", "uid", "oid", "preferred_username", "upn", "email"}
 
 // integerPattern matches a JSON integer of any size, also from a provider that holds it as a float.
-var integerPattern = regexp.MustCompile(`^(-?[0-9]+)(\.0+)?$`)
+var integerPattern = lazyregexp.New(`^(-?[0-9]+)(\.0+)?$`)
 
 // maxExpiry is the last time that RFC 3339 can express. An exp in milliseconds is later.
 var maxExpiry = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
@@ -46,7 +47,7 @@ func (c claimSet) listIdentifiers(path string) (identifiers []string) {
 	}
 	for _, value := range values {
 		var text string
-		if integer := integerPattern.FindSubmatch(value); integer != nil {
+		if integer := integerPattern.Get().FindSubmatch(value); integer != nil {
 			identifiers = append(identifiers, string(integer[1]))
 		} else if json.Unmarshal(value, &text) == nil && text != "" {
 			identifiers = append(identifiers, text)

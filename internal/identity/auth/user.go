@@ -2,14 +2,15 @@ package auth
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/client"
 )
 
-var userPattern = regexp.MustCompile(`^[a-z0-9._-]{1,32}$`)
+var userPattern = lazyregexp.New(`^[a-z0-9._-]{1,32}$`)
 
 // SelectUser returns the session of the person whom the holder of a per-user token names. Any other token keeps its session.
 func (a *Authenticator) SelectUser(session Session, user string) (Session, error) {

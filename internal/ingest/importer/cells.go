@@ -3,11 +3,12 @@ package importer
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -210,12 +211,12 @@ func isResponse(outcome string) bool {
 }
 
 // roundedNumberPattern matches a long number that a spreadsheet has rounded, such as 1.23457E+11.
-var roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
+var roundedNumberPattern = lazyregexp.New(`^\d([.,]\d+)?[Ee]\+\d+$`)
 
 var errRoundedID = errors.New("the id is in exponent notation, so a spreadsheet has rounded it; export the column as text")
 
 // placeholderIDPattern matches the error values of spreadsheets, the null values of other programs, and text without a letter or digit.
-var placeholderIDPattern = regexp.MustCompile(`(?i)^(#[\pL/_ ]+0?[!?]|#N/?[ADVB]|Err:\d+|<?(na|null|none|nil|missing|undefined|redacted|tbd|tba|pending)>?|\(?(blank|empty)\)?|\\N|[^\pL\pN]*)$`)
+var placeholderIDPattern = lazyregexp.New(`(?i)^(#[\pL/_ ]+0?[!?]|#N/?[ADVB]|Err:\d+|<?(na|null|none|nil|missing|undefined|redacted|tbd|tba|pending)>?|\(?(blank|empty)\)?|\\N|[^\pL\pN]*)$`)
 
 // isPlaceholderID reports whether text stands for a missing id. Rows with it are not one patient.
 func isPlaceholderID(text string) bool {

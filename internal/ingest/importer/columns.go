@@ -2,8 +2,9 @@ package importer
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 )
@@ -95,7 +96,7 @@ func (c *columnSet) requiresColumn(column int) bool {
 }
 
 // minusSuffixPattern matches the end of a heading such as "Biomarkers (-)", whose column lists negative results.
-var minusSuffixPattern = regexp.MustCompile(`-[\s)\]]*$`)
+var minusSuffixPattern = lazyregexp.New(`-[\s)\]]*$`)
 
 func foldHeading(name string) string {
 	if folded := mapping.Fold(name); folded != "" && minusSuffixPattern.MatchString(name) {

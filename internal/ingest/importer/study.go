@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/timeline"
@@ -241,7 +242,7 @@ func (s *study) newCourseHandler(table *studyTable) (func(studyRow) error, error
 }
 
 // treatmentKindPattern matches a whole folded type, subtype, indication or intent of cBioPortal and TCGA that states no setting.
-var treatmentKindPattern = regexp.MustCompile(`^(?:medical|medication|drug|systemic|pharmaceutical|chemo|cytotoxic|hormon(?:e|al|o)|endocrine|targeted|molecular|immuno|biologic(?:al)?|antibody|vaccine|` +
+var treatmentKindPattern = lazyregexp.New(`^(?:medical|medication|drug|systemic|pharmaceutical|chemo|cytotoxic|hormon(?:e|al|o)|endocrine|targeted|molecular|immuno|biologic(?:al)?|antibody|vaccine|` +
 	`radiation|radio|investigational|clinicaltrial|bone|ancillary|supportive|primary|initial|progression|recurrence|therapy|treatment|other|specify|innotes|nos|and|[,+])+$`)
 
 // canBeAdjuvant reports whether the type, subtype, indication or intent of a treatment is adjuvant or unresolved. It is then the course's setting.
@@ -284,7 +285,7 @@ func (s *study) newSampleHandler(table *studyTable) (func(studyRow) error, error
 }
 
 // sampleEventPattern matches a whole folded EVENT_TYPE that dates a sample or its report.
-var sampleEventPattern = regexp.MustCompile(`^(?:specimen|sample|acquisition|collection|surgery|biopsy|pathology|sequencing)*$`)
+var sampleEventPattern = lazyregexp.New(`^(?:specimen|sample|acquisition|collection|surgery|biopsy|pathology|sequencing)*$`)
 
 // newSampleDateHandler reads a timeline of the days on which samples were taken or sequenced.
 func (s *study) newSampleDateHandler(table *studyTable) (func(studyRow) error, error) {

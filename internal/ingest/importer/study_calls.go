@@ -2,10 +2,11 @@ package importer
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/mcode"
@@ -140,7 +141,7 @@ func (s *study) resolveCall(row *studyRow, position int, text string) bool {
 }
 
 // descriptionWordPattern matches the words that describe the kind and the position of a variant. None of them can deny or doubt it.
-var descriptionWordPattern = regexp.MustCompile(`(?i)^(?:protein|transcript|genes?|antisense|fusion|rearrangement|translocation|inv(?:ersion)?|del(?:etion)?|ins(?:ertion)?|dup(?:lication)?|` +
+var descriptionWordPattern = lazyregexp.New(`(?i)^(?:protein|transcript|genes?|antisense|fusion|rearrangement|translocation|inv(?:ersion)?|del(?:etion)?|ins(?:ertion)?|dup(?:lication)?|` +
 	`missense|nonsense|nonstop|splice|site|region|mutation|variant|in|out|of|to|(?:in)?frame(?:shift)?|shift|mid|within|exons?|introns?|inter|intra|(?:inter|intra)?genic|unknown|(?:egfr)?viii|` +
 	`[cgptxy]|chr[xy]|nm|note|the|this|an?|and|with|between|which|that|is|are|be|one|predicted|results?|resulting|includes?|involves|involving|reciprocal|canonical|breakpoints?|kinase|domain)$`)
 
@@ -158,7 +159,7 @@ func listDescriptionWords(text string, genes []string) []string {
 }
 
 // eventSuffixPattern matches the kind of event after the gene of a breakpoint, as in "c.3173-456:ALKinv".
-var eventSuffixPattern = regexp.MustCompile(`(?:inv|del|dup)$`)
+var eventSuffixPattern = lazyregexp.New(`(?:inv|del|dup)$`)
 
 func isDescription(text string) bool {
 	return !slices.ContainsFunc(listDescriptionWords(text, nil), func(word string) bool { return !descriptionWordPattern.MatchString(word) })

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/review"
@@ -27,7 +28,7 @@ var nonCodingClasses = []string{"silent", "intron", "igr", "rna", "lincrna", "3'
 	"noncodingtranscriptvariant", "stopretainedvariant"}
 
 // codingClassPattern matches the start of a folded MAF classification or VEP consequence that changes the protein.
-var codingClassPattern = regexp.MustCompile(`^(?:missense|nonsense|nonstop|frameshift|inframe|splice|translationstart|st(?:art|op)(?:lost|gained)|proteinaltering)`)
+var codingClassPattern = lazyregexp.New(`^(?:missense|nonsense|nonstop|frameshift|inframe|splice|translationstart|st(?:art|op)(?:lost|gained)|proteinaltering)`)
 
 // hasOnlyNonCodingClasses reads a folded list of consequences, which VEP joins with "," or "&".
 func hasOnlyNonCodingClasses(list string) bool {
@@ -198,10 +199,10 @@ func (s *study) newCopyNumberHandler(table *studyTable) (func(studyRow) error, e
 
 var (
 	// noFusionPattern matches the description of a join that makes no fusion protein.
-	noFusionPattern = regexp.MustCompile(`(?i)antisense|inter-?genic|intra-?genic|out[ _-]of[ _-]frame|frame[ _-]?shift`)
-	egfrVIIIPattern = regexp.MustCompile(`(?i)vIII\b|deletion of exons 2 ?(-|to) ?7\b`)
+	noFusionPattern = lazyregexp.New(`(?i)antisense|inter-?genic|intra-?genic|out[ _-]of[ _-]frame|frame[ _-]?shift`)
+	egfrVIIIPattern = lazyregexp.New(`(?i)vIII\b|deletion of exons 2 ?(-|to) ?7\b`)
 	// partnerPairPattern matches the genes with which the name of a fusion starts.
-	partnerPairPattern = regexp.MustCompile(`^[\w.]+(?: - [\w.]+|(?:[-:]+[\w.]+)+)`)
+	partnerPairPattern = lazyregexp.New(`^[\w.]+(?: - [\w.]+|(?:[-:]+[\w.]+)+)`)
 )
 
 // addRearrangement adds a fusion of both genes if description allows one, and else an alteration of each gene.

@@ -3,8 +3,9 @@ package importer
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/review"
@@ -14,9 +15,9 @@ import (
 
 // These match the whole folded values of SAMPLE_TYPE and SAMPLE_CLASS in cBioPortal and TCGA.
 var (
-	tumorSamplePattern = regexp.MustCompile(`^(?:(?:primary|metastasis|metastatic|distantmetastasis|(?:local)?recurrence|recurrent|relapse|unknown|unspecified|nototherwisespecified)?(?:solid)?(?:tumou?r)?|` +
+	tumorSamplePattern = lazyregexp.New(`^(?:(?:primary|metastasis|metastatic|distantmetastasis|(?:local)?recurrence|recurrent|relapse|unknown|unspecified|nototherwisespecified)?(?:solid)?(?:tumou?r)?|` +
 		`c[ft]dna|dna|ffpe|tissue)$`)
-	normalSamplePattern = regexp.MustCompile(`^(?:(?:matched|(?:tumou?r)?adjacent|bloodderived|solidtissue)?normal|germline)$`)
+	normalSamplePattern = lazyregexp.New(`^(?:(?:matched|(?:tumou?r)?adjacent|bloodderived|solidtissue)?normal|germline)$`)
 )
 
 // resolveSpecimen returns mapping.SpecimenTumor, mapping.SpecimenOther or "" for the sample of row.

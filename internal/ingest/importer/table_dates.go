@@ -3,9 +3,10 @@ package importer
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -65,7 +66,7 @@ func (d *dateReader) isCalendar() bool { return d.firstColumn == firstDateColumn
 func (d *dateReader) getColumnName(kind int) string { return mapping.ColumnNames[d.firstColumn+kind] }
 
 // dayOffsetPattern matches a whole number as a spreadsheet writes it. It rejects 1.234 and 1.000, which can be fractions.
-var dayOffsetPattern = regexp.MustCompile(`^([-+]?(?:\d{1,8}|[1-9]\d{0,2}[, ']\d{3}))(?:[.,]00?)?$`)
+var dayOffsetPattern = lazyregexp.New(`^([-+]?(?:\d{1,8}|[1-9]\d{0,2}[, ']\d{3}))(?:[.,]00?)?$`)
 
 func (d *dateReader) newCell(text string) *dateCell {
 	if mapping.IsMissingValue(text) || mapping.Fold(text) == "none" || mapping.Fold(text) == "nat" {
@@ -92,9 +93,9 @@ func (d *dateReader) newCell(text string) *dateCell {
 	return cell
 }
 
-var shortYearPattern = regexp.MustCompile(`^(?:\pL{3,9}[.,]* )?\d\d?[-/.](\d\d?|\pL{3,9})[-/.]\d\d?($|\D)`)
+var shortYearPattern = lazyregexp.New(`^(?:\pL{3,9}[.,]* )?\d\d?[-/.](\d\d?|\pL{3,9})[-/.]\d\d?($|\D)`)
 
-var numericMonthPattern = regexp.MustCompile(`^\PN*\pN+\PL\pN`)
+var numericMonthPattern = lazyregexp.New(`^\PN*\pN+\PL\pN`)
 
 // checkYearPosition sets isYearAmbiguous if the dates with a two-digit year fit better with the year first. Where the month
 // is a number, an equal fit is enough. A date does not fit if it is invalid, follows latestDay, or is an event before the start.

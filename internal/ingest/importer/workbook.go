@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"github.com/xuri/excelize/v2"
 
@@ -135,7 +136,7 @@ func (s *sheetReader) isSubheadingRow(row *workbook.Row) bool {
 }
 
 // findingsSubheadingPattern matches a subheading under which a cell means the same as under biomarkers alone.
-var findingsSubheadingPattern = regexp.MustCompile(`(?i)^((positive|detected|altered|mutated|other|(finding|mutation|variant|alteration|(bio)?marker)s?)\s*)*(gene\s*#?\d+|#?\d*)$`)
+var findingsSubheadingPattern = lazyregexp.New(`(?i)^((positive|detected|altered|mutated|other|(finding|mutation|variant|alteration|(bio)?marker)s?)\s*)*(gene\s*#?\d+|#?\d*)$`)
 
 // checkSubheading refuses a finding in one of several columns under biomarkers whose subheading, such as Negative, can change its meaning.
 func (s *sheetReader) checkSubheading(sheetColumn int, text string) {

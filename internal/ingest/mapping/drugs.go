@@ -3,9 +3,10 @@ package mapping
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -75,7 +76,7 @@ func (m *Mapping) resolveNameList(text string) (drugs []timeline.Drug, items []*
 	return append(drugs, unknownDrugs...), items
 }
 
-var singleNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN-]*$`)
+var singleNamePattern = lazyregexp.New(`^[\pL\pN][\pL\pN-]*$`)
 
 // maxSingleNameLength is in characters. As a repetition count, it would make the pattern take 2 MB in every process.
 const maxSingleNameLength = 64

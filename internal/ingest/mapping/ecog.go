@@ -1,9 +1,10 @@
 package mapping
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/review"
 	"tolvera.example/oncopool/internal/method/profile"
@@ -13,7 +14,7 @@ import (
 var ECOG = newKeywordTable("ecog", "0", "1", "2", "3", "4")
 
 // ecogPattern matches a whole result of review.FoldKey: the name of the scale, and a score, a lower limit or a range.
-var ecogPattern = regexp.MustCompile(`^(?:(?:ecog|who|zubrod|ps|performance|status|score|grade)[ :=_-]*)*` +
+var ecogPattern = lazyregexp.New(`^(?:(?:ecog|who|zubrod|ps|performance|status|score|grade)[ :=_-]*)*` +
 	`(≥ ?|>= ?)?([0-4])(?:[.,]0*)?(?:( ?\+)| ?(?:[-–/]|to|or) ?([0-4]))?$`)
 
 // ResolveECOG returns profile.ECOGLow, profile.ECOGHigh, or "" for a missing value. item is set if term is not understood.

@@ -2,8 +2,9 @@ package mapping
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/drug"
@@ -28,11 +29,11 @@ var methotrexateTissues = []string{"LYMPH", "MYELOID", "BONE", "BRAIN", "HEAD_NE
 
 var (
 	// neuroendocrinePattern matches the names of the cancer types, or of their ancestors, that a somatostatin analog treats.
-	neuroendocrinePattern = regexp.MustCompile(`(?i)neuroendocrine|carcinoid|merkel|pheochromocytoma|paraganglioma|pituitary|thym|meningi|medullary thyroid`)
+	neuroendocrinePattern = lazyregexp.New(`(?i)neuroendocrine|carcinoid|merkel|pheochromocytoma|paraganglioma|pituitary|thym|meningi|medullary thyroid`)
 	// appetiteProductPattern matches megestrol as a suspension, or in a dose of at least 400 mg. Its tablets treat cancer at up to 320 mg.
-	appetiteProductPattern = regexp.MustCompile(`(?i)\b(megestrol|megace)\b[^+,;a-z]*((acetate|oral)\b[^+,;a-z]*)*(susp|es\b|mg ?/ ?\d* ?ml|\b[4-9]\d\d ?mg)`)
+	appetiteProductPattern = lazyregexp.New(`(?i)\b(megestrol|megace)\b[^+,;a-z]*((acetate|oral)\b[^+,;a-z]*)*(susp|es\b|mg ?/ ?\d* ?ml|\b[4-9]\d\d ?mg)`)
 	// otherPurposePattern matches one drug with a purpose that is not the cancer. Its groups are the drug, the preposition and the purpose.
-	otherPurposePattern = regexp.MustCompile(`(?i)^([^+,;(]+?)[\s,(-]+((?:for|as)\s+(?:an?\s+)?)?` +
+	otherPurposePattern = lazyregexp.New(`(?i)^([^+,;(]+?)[\s,(-]+((?:for|as)\s+(?:an?\s+)?)?` +
 		`((?:poor )?appetite(?: stimula\w+)?|cachexia|anorexia|weight (?:loss|gain)|hot fl[au]shes|(?:rheumatoid )?arthritis|psoriasis|contraception|osteoporosis|acne)\)?\s*$`)
 )
 
@@ -51,9 +52,9 @@ func statesOtherPurpose(name string) bool {
 	return groups[2] != "" || usualPurpose != nil && usualPurpose.MatchString(groups[3])
 }
 
-var usualPurposePatterns = map[string]*regexp.Regexp{
-	"megestrol":    regexp.MustCompile(`(?i)appetite|cachexia|anorexia|weight loss`),
-	"methotrexate": regexp.MustCompile(`(?i)arthritis|psoriasis`),
+var usualPurposePatterns = map[string]*lazyregexp.Regexp{
+	"megestrol":    lazyregexp.New(`(?i)appetite|cachexia|anorexia|weight loss`),
+	"methotrexate": lazyregexp.New(`(?i)arthritis|psoriasis`),
 }
 
 // findTissue returns the OncoTree tissue of cancerType. It returns "" if that is unknown, or if [drugs] names given and so makes it a treatment.

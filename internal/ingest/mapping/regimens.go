@@ -1,8 +1,9 @@
 package mapping
 
 import (
-	"regexp"
 	"slices"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/timeline"
 	"tolvera.example/oncopool/internal/method/drug"
@@ -10,11 +11,11 @@ import (
 
 var (
 	// noTreatmentPattern matches a whole text that states that no drug was given.
-	noTreatmentPattern = regexp.MustCompile(`(?i)^\s*(none|no (further )?(treatment|therapy|chemo(therapy)?)|untreated|observation|(active )?surveillance|watch(ful waiting| and wait)|` +
+	noTreatmentPattern = lazyregexp.New(`(?i)^\s*(none|no (further )?(treatment|therapy|chemo(therapy)?)|untreated|observation|(active )?surveillance|watch(ful waiting| and wait)|` +
 		`follow[- ]?up|f/u|bsc|(best )?supportive care|hospice)( only)?\.?\s*$`)
 	// These match the first and a later phase of one planned treatment.
-	firstPhasePattern = regexp.MustCompile(`(?i)induction|sequential|neo-?adjuvant|pre-?operative`)
-	laterPhasePattern = regexp.MustCompile(`(?i)maintenance|consolidation|sequential|adjuvant|operative`)
+	firstPhasePattern = lazyregexp.New(`(?i)induction|sequential|neo-?adjuvant|pre-?operative`)
+	laterPhasePattern = lazyregexp.New(`(?i)maintenance|consolidation|sequential|adjuvant|operative`)
 )
 
 // resolveRegimen returns the anticancer drugs of a text that is no key of m.Drugs.

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -67,7 +68,7 @@ func Fold(text string) string {
 }
 
 // numericCodePattern does not match an ICD-9 code such as 174.9, which is also written without its dot.
-var numericCodePattern = regexp.MustCompile(`^\s*(?:[-−–](\d+)|(\d{1,2}))(\.\d+)?\s*$`)
+var numericCodePattern = lazyregexp.New(`^\s*(?:[-−–](\d+)|(\d{1,2}))(\.\d+)?\s*$`)
 
 // IsMissingValue reports whether text is a conventional spelling of an empty cell.
 func IsMissingValue(text string) bool {
@@ -109,8 +110,8 @@ func (m *Mapping) ResolveSetting(term Term) (string, error) {
 }
 
 var (
-	adjuvantPattern    = regexp.MustCompile(`(?i)(?:\b|_)(?:adjuvant|post-? ?operative)(?:\b|_)`)
-	neoadjuvantPattern = regexp.MustCompile(`(?i)(?:\b|_)(?:neo[\pP ]*adjuvant|pre-? ?operative)(?:\b|_)`)
+	adjuvantPattern    = lazyregexp.New(`(?i)(?:\b|_)(?:adjuvant|post-? ?operative)(?:\b|_)`)
+	neoadjuvantPattern = lazyregexp.New(`(?i)(?:\b|_)(?:neo[\pP ]*adjuvant|pre-? ?operative)(?:\b|_)`)
 )
 
 // MentionsAdjuvant reports whether text has a word for the adjuvant setting, and none for the neoadjuvant one.
@@ -124,7 +125,7 @@ func StatesAdjuvant(text string) bool {
 	return MentionsAdjuvant(text) && statesSetting(text, adjuvantPattern)
 }
 
-func statesSetting(text string, setting *regexp.Regexp) bool {
+func statesSetting(text string, setting *lazyregexp.Regexp) bool {
 	return slices.ContainsFunc(strings.Split(text, "\n"), func(line string) bool {
 		rest := setting.ReplaceAllString(line, " ")
 		isGeneric := slices.Contains([]string{"", "therapy", "treatment", "chemotherapy", "immunotherapy", "intent"}, Fold(rest))

@@ -3,9 +3,10 @@ package mcode
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/method/notation"
@@ -30,12 +31,12 @@ type conditionState struct {
 
 var (
 	// ICD-10 codes, without the dot.
-	secondaryCodePattern    = regexp.MustCompile(`^(C7[789B]|C800|J910|R180)`)
-	neoplasmCodePattern     = regexp.MustCompile(`^(C\d|D[0-3]|D4[0-9]|Z51[01])`)
-	nonMalignantCodePattern = regexp.MustCompile(`^(Z|D[0-2]|D3[0-6])`) // a history, a screening, or a tumor that is in situ or benign
-	otherDiseaseCodePattern = regexp.MustCompile(`^(?:[ABE-Q]|D[5-8])\d\d`)
-	lateralSiteCodePattern  = regexp.MustCompile(`^C(?:34[0-9]|50[0-9][12]|56|64)([12])$`)
-	organCodePattern        = regexp.MustCompile(`^(?:C78[0-37]|C79[2-57]|C7B0[23]|J910)`)
+	secondaryCodePattern    = lazyregexp.New(`^(C7[789B]|C800|J910|R180)`)
+	neoplasmCodePattern     = lazyregexp.New(`^(C\d|D[0-3]|D4[0-9]|Z51[01])`)
+	nonMalignantCodePattern = lazyregexp.New(`^(Z|D[0-2]|D3[0-6])`) // a history, a screening, or a tumor that is in situ or benign
+	otherDiseaseCodePattern = lazyregexp.New(`^(?:[ABE-Q]|D[5-8])\d\d`)
+	lateralSiteCodePattern  = lazyregexp.New(`^C(?:34[0-9]|50[0-9][12]|56|64)([12])$`)
+	organCodePattern        = lazyregexp.New(`^(?:C78[0-37]|C79[2-57]|C7B0[23]|J910)`)
 )
 
 // unspecifiedSiteCode is the ICD-10 category of a malignant neoplasm without a site.

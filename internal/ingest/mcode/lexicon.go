@@ -2,9 +2,10 @@ package mcode
 
 import (
 	_ "embed"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 //go:embed lexicon.txt
@@ -15,17 +16,17 @@ type lexicon struct {
 	// roles is indexed by the entries of lexicon.txt, which documents the roles.
 	roles map[string]string
 	// neutralPattern matches further neutral words, such as numbers. It may be nil.
-	neutralPattern *regexp.Regexp
+	neutralPattern *lazyregexp.Regexp
 }
 
 var (
-	numberPattern = regexp.MustCompile(`^\d+$`)
+	numberPattern = lazyregexp.New(`^\d+$`)
 	// editionPattern matches the year of a guideline or the version of an assay.
-	editionPattern = regexp.MustCompile(`^(?:20[012]\d|v\d)$`)
+	editionPattern = lazyregexp.New(`^(?:20[012]\d|v\d)$`)
 	// labelPattern matches a part of an accession number, a date or the label of a block.
-	labelPattern = regexp.MustCompile(`^(?:[a-z]{0,3}\d{2,}[a-z]?\d*|[a-z]?[1-9][a-z]?|[a-z])$`)
+	labelPattern = lazyregexp.New(`^(?:[a-z]{0,3}\d{2,}[a-z]?\d*|[a-z]?[1-9][a-z]?|[a-z])$`)
 	// tokenPattern matches a word, or a symbol that can have a meaning.
-	tokenPattern = regexp.MustCompile(`[\pL\pN]+|[^\s\pZ\pP®™]|[,;(&?!%#*]`)
+	tokenPattern = lazyregexp.New(`[\pL\pN]+|[^\s\pZ\pP®™]|[,;(&?!%#*]`)
 
 	specimenLexicon       = newLexicon(labelPattern, "anatomy", "specimen")
 	methodLexicon         = newLexicon(editionPattern, "specimen", "method")
@@ -43,7 +44,7 @@ var (
 )
 
 // newLexicon returns the entries of the section common and of sectionNames.
-func newLexicon(neutralPattern *regexp.Regexp, sectionNames ...string) *lexicon {
+func newLexicon(neutralPattern *lazyregexp.Regexp, sectionNames ...string) *lexicon {
 	roles := map[string]string{}
 	for _, name := range append([]string{"common"}, sectionNames...) {
 		_, section, _ := strings.Cut(lexiconText, "\n["+name+"]\n")

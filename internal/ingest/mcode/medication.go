@@ -2,9 +2,10 @@ package mcode
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/timeline"
@@ -119,7 +120,7 @@ func (r *resource) readOrderDates() dates {
 }
 
 // oralDrugPattern matches the stems and generic names of the drugs that are normally taken by mouth.
-var oralDrugPattern = regexp.MustCompile(`(nib|rasib|parib|ciclib|lisib|degib|sertib|toclax|lutamide|domide|rozole|ifene?)\b|` +
+var oralDrugPattern = lazyregexp.New(`(nib|rasib|parib|ciclib|lisib|degib|sertib|toclax|lutamide|domide|rozole|ifene?)\b|` +
 	`capecitabine|tegafur|trifluridine|temozolomide|lomustine|procarbazine|chlorambucil|hydroxyurea|mitotane|everolimus|abiraterone|exemestane|elacestrant|relugolix|` +
 	`megestrol|ixazomib|belzutifan|selinexor|tazemetostat|vorinostat`)
 

@@ -4,18 +4,19 @@ import (
 	"maps"
 	"net/url"
 	"path"
-	"regexp"
 	"slices"
 	"strconv"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // FHIR leaves the parameters of a page's URL to the server, and a server can spell its first page in two ways.
 var (
-	offsetNamePattern = regexp.MustCompile(`(?i)^_*(getpages|search-?|page-?)?(offset|skip)$`)
-	numberNamePattern = regexp.MustCompile(`(?i)^_*(page([-_]?(number|num|no|index))?|start-?index)$`)
-	cursorNamePattern = regexp.MustCompile(`(?i)^_*(ct|cursor|(page|next|continuation)[-_]?token)$`)
+	offsetNamePattern = lazyregexp.New(`(?i)^_*(getpages|search-?|page-?)?(offset|skip)$`)
+	numberNamePattern = lazyregexp.New(`(?i)^_*(page([-_]?(number|num|no|index))?|start-?index)$`)
+	cursorNamePattern = lazyregexp.New(`(?i)^_*(ct|cursor|(page|next|continuation)[-_]?token)$`)
 	// numberedPathPattern matches the last segment of a path such as /search/page2. Its groups are the prefix and the number.
-	numberedPathPattern = regexp.MustCompile(`^(\D*)(\d{1,9})$`)
+	numberedPathPattern = lazyregexp.New(`^(\D*)(\d{1,9})$`)
 )
 
 // isLaterPage reports whether the self link of a Bundle states a position after that of its first link, which can be empty.

@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // patient is what a Collector keeps of a Patient resource.
@@ -28,7 +29,7 @@ type patientLink struct {
 }
 
 // testNamePattern matches the family names that health record systems reserve for test patients.
-var testNamePattern = regexp.MustCompile(`(?i)^(z{2,}[ _-]?test|zzz|test[ _-]?patient)`)
+var testNamePattern = lazyregexp.New(`(?i)^(z{2,}[ _-]?test|zzz|test[ _-]?patient)`)
 
 func decodePatient(document []byte, item *resource, parent bundleContext) (*patient, error) {
 	var elements struct {

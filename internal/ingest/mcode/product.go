@@ -3,10 +3,11 @@ package mcode
 import (
 	"cmp"
 	"encoding/json"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/review"
@@ -29,7 +30,7 @@ type Medication struct {
 }
 
 // anticancerNamePattern matches the stems of the generic names of anticancer drugs, and words of their formulary entries.
-var anticancerNamePattern = regexp.MustCompile(`(?i)([^c]itinib|[^i]tinib|[ae]nib|mab|platin|taxel|rubicin|tecan|parib|ciclib|lisib|rasib|zomib|degib|sertib|toclax|lutamide|estrant|` +
+var anticancerNamePattern = lazyregexp.New(`(?i)([^c]itinib|[^i]tinib|[ae]nib|mab|platin|taxel|rubicin|tecan|parib|ciclib|lisib|rasib|zomib|degib|sertib|toclax|lutamide|estrant|` +
 	`domide|citabine|leucel|dotin)\b|\bchemo|investigational|study drug|clinical trial`)
 
 // minDrugWordLength excludes the acronyms of regimens, which are also ordinary words.

@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 )
@@ -179,7 +180,7 @@ func (c concept) isEmpty() bool {
 }
 
 // semanticTag matches the suffix of a SNOMED CT fully specified name.
-var semanticTag = regexp.MustCompile(` \((disorder|finding|qualifier value|morphologic abnormality|product|substance)\)$`)
+var semanticTag = lazyregexp.New(` \((disorder|finding|qualifier value|morphologic abnormality|product|substance)\)$`)
 
 // appendName appends name without its semantic tag, unless it is empty.
 func appendName(names []string, name string) []string {

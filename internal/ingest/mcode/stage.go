@@ -3,10 +3,11 @@ package mcode
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/ingest/timeline"
@@ -19,7 +20,7 @@ var (
 	// metastasisCategoryCodes are the SNOMED CT and LOINC codes of the clinical, pathologic and unspecified M category.
 	metastasisCategoryCodes = []string{"399387003", "371497001", "277208005", "21907-1", "21901-4"}
 	// categoryPattern matches an M category with any prefix and subcategory, alone or in a TNM formula. Its group is 0, 1 or X.
-	categoryPattern = regexp.MustCompile(`(?i)^(?:(?:[yr]{0,2}[cpa]?[TN](?:\d[a-d]?\d?|is|x)(?:mi)?,? ?){0,2}[yr]{0,2}[cpa]?M|[cp]?)([01X])(?:[a-d]\d?)?(?: ?\((?:i\+|[01])\))?(?: category)?$`)
+	categoryPattern = lazyregexp.New(`(?i)^(?:(?:[yr]{0,2}[cpa]?[TN](?:\d[a-d]?\d?|is|x)(?:mi)?,? ?){0,2}[yr]{0,2}[cpa]?M|[cp]?)([01X])(?:[a-d]\d?)?(?: ?\((?:i\+|[01])\))?(?: category)?$`)
 	// stagePrefixReplacer removes the name of a staging system whose groups are those of TNM.
 	stagePrefixReplacer = strings.NewReplacer("American Joint Committee on Cancer ", "", "AJCC ", "", "UICC ", "", "FIGO ", "")
 )

@@ -1,10 +1,11 @@
 package mcode
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -106,7 +107,7 @@ func areCompatibleResults(first, second string) bool {
 	return pair == [2]string{"low", resultNegative} || pair == [2]string{"high", resultPositive}
 }
 
-var codonPattern = regexp.MustCompile(`^[A-Z]\d+`)
+var codonPattern = lazyregexp.New(`^[A-Z]\d+`)
 
 func (f *finding) isVariantReplacedBy(later *finding) bool {
 	// A test of a whole gene has one result. Otherwise each variant is an Observation of its own.

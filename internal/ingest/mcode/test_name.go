@@ -2,10 +2,11 @@ package mcode
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/method/notation"
@@ -31,7 +32,7 @@ var namedTestCodes = []string{"58483-9", "81711-4", "81747-8", "90927-5", "97025
 var methodRoles = []string{mapping.MethodIHC, mapping.MethodISH, mapping.MethodSequencing, mapping.MethodPCR, "sanger", "digital", "karyotype"}
 
 // proteinChangePattern matches a token such as "l858r".
-var proteinChangePattern = regexp.MustCompile(`^(?:[a-z]\d{2,}[a-z]|[a-z]{3}\d{2,}[a-z]{3})$`)
+var proteinChangePattern = lazyregexp.New(`^(?:[a-z]\d{2,}[a-z]|[a-z]{3}\d{2,}[a-z]{3})$`)
 
 const digits = "0123456789"
 

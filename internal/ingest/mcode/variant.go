@@ -3,9 +3,10 @@ package mcode
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/method/notation"
@@ -39,13 +40,13 @@ const reasonUnspecified = "no protein change or variant class is stated; kept as
 
 var (
 	// dnaChangePattern matches a whole HGVS description of DNA, which the grammar translates only for known hotspots.
-	dnaChangePattern = regexp.MustCompile(`^(?:[\w.]+(?:\(\w+\))?:)?[cgnm]\.(?:[-\d_+*?()\[\];>=ACGTN]|del|ins|dup|inv)+$`)
+	dnaChangePattern = lazyregexp.New(`^(?:[\w.]+(?:\(\w+\))?:)?[cgnm]\.(?:[-\d_+*?()\[\];>=ACGTN]|del|ins|dup|inv)+$`)
 	// emptyChangePattern matches an unknown protein effect, and the id of a database entry.
-	emptyChangePattern = regexp.MustCompile(`^(?:(?:[\w.]+:)?p\.\(?\?\)?|(?:rs|COS[MV]|[VR]CV|CA)?[\d.]+)$`)
+	emptyChangePattern = lazyregexp.New(`^(?:(?:[\w.]+:)?p\.\(?\?\)?|(?:rs|COS[MV]|[VR]CV|CA)?[\d.]+)$`)
 	// intronicChangePattern matches a substitution in an intron, beyond the two bases of a splice site.
-	intronicChangePattern = regexp.MustCompile(`\bc\.\d+[+-]([3-9]|\d\d+)[ACGT]>`)
+	intronicChangePattern = lazyregexp.New(`\bc\.\d+[+-]([3-9]|\d\d+)[ACGT]>`)
 	// substitutionPattern matches a single base change, which can be synonymous.
-	substitutionPattern = regexp.MustCompile(`\bc\.\d+[ACGT]>[ACGT]\b`)
+	substitutionPattern = lazyregexp.New(`\bc\.\d+[ACGT]>[ACGT]\b`)
 	// alleleReplacer turns the changes of an HGVS allele, "(Leu858Arg);(Thr790Met)]", into a list.
 	alleleReplacer = strings.NewReplacer("(", "", ")", "", "]", "", ";", ", ")
 )

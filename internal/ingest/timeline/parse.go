@@ -1,9 +1,10 @@
 package timeline
 
 import (
-	"regexp"
 	"strings"
 	"time"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // DateOrder is the order of the day and the month in a date such as 03/04/2021.
@@ -18,9 +19,9 @@ const (
 )
 
 var (
-	timeOfDayPattern = regexp.MustCompile(`(?i)((T|:|,?\s+)\d{1,2}:\d\d(:\d\d([.,]\d+)?)?|\s+\d{1,2}\.\d\d\.\d\d([.,]\d+)?)\s*([ap]m)?\s*(z|utc|gmt)?\s*([+-]\d\d(:?\d\d)?)?$`)
-	weekdayPattern   = regexp.MustCompile(`(?i)^(mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,]*`)
-	datePartPattern  = regexp.MustCompile(`(?i)(\d+)(?:(?:st|nd|rd|th)\b|[年月日])?|(\pL+|[^\s,./-])`)
+	timeOfDayPattern = lazyregexp.New(`(?i)((T|:|,?\s+)\d{1,2}:\d\d(:\d\d([.,]\d+)?)?|\s+\d{1,2}\.\d\d\.\d\d([.,]\d+)?)\s*([ap]m)?\s*(z|utc|gmt)?\s*([+-]\d\d(:?\d\d)?)?$`)
+	weekdayPattern   = lazyregexp.New(`(?i)^(mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,]*`)
+	datePartPattern  = lazyregexp.New(`(?i)(\d+)(?:(?:st|nd|rd|th)\b|[年月日])?|(\pL+|[^\s,./-])`)
 )
 
 // dateLayouts apply after the parts of a date are joined by single spaces.

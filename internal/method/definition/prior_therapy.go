@@ -1,14 +1,14 @@
 package definition
 
 import (
-	"regexp"
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
 // sequenceWordPattern matches the word that joins an item to the earlier ones of a list, as in "crizotinib, then alectinib".
-var sequenceWordPattern = regexp.MustCompile(`(?i)^\s*(?:and )?(?:then|followed by) `)
+var sequenceWordPattern = lazyregexp.New(`(?i)^\s*(?:and )?(?:then|followed by) `)
 
 // newPriorTherapyError says why drug.ResolveRegimen refuses text.
 func (d *Definition) newPriorTherapyError(text string) *profile.FieldError {

@@ -1,10 +1,11 @@
 package definition
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/notation"
@@ -12,7 +13,7 @@ import (
 )
 
 // drugWordPattern matches the words that are long enough to be a misspelled drug.
-var drugWordPattern = regexp.MustCompile(`\pL{5,}`)
+var drugWordPattern = lazyregexp.New(`\pL{5,}`)
 
 // loadDrugSpellings maps the lowercase form of each one-word name to a name that ParseRegimen reads.
 var loadDrugSpellings = sync.OnceValue(func() map[string]string {

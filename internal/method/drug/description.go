@@ -1,9 +1,10 @@
 package drug
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // Knowledge bases write a drug with its mechanism. Read as a class, that description could
@@ -13,26 +14,26 @@ const mechanismPattern = `(?:[\w/-]+ +){1,6}?(?:inhibitor|antagonist|agonist|ant
 
 var (
 	// leadingDescriptionPattern matches "PI3K/mTOR inhibitor BEZ235".
-	leadingDescriptionPattern = regexp.MustCompile(`(?i)^\s*(` + mechanismPattern + `) +([\w -]+)$`)
+	leadingDescriptionPattern = lazyregexp.New(`(?i)^\s*(` + mechanismPattern + `) +([\w -]+)$`)
 	// trailingDescriptionPattern matches "dasatinib (BCR-ABL inhibitor 2nd gen)".
-	trailingDescriptionPattern = regexp.MustCompile(`(?i)\s\(((?:(?:` + mechanismPattern + `s?|chemotherapy)(?: +[1-4](?:st|nd|rd|th) gen(?:eration)?)?(?: ?[+&,;] ?)?)+)\)`)
+	trailingDescriptionPattern = lazyregexp.New(`(?i)\s\(((?:(?:` + mechanismPattern + `s?|chemotherapy)(?: +[1-4](?:st|nd|rd|th) gen(?:eration)?)?(?: ?[+&,;] ?)?)+)\)`)
 	// restatementPattern matches "carboplatin and gemcitabine (GC)" and "Lonsurf (trifluridine and tipiracil)".
-	restatementPattern     = regexp.MustCompile(`^([^()]+) \(([^()]+)\)(.*)$`)
-	developmentCodePattern = regexp.MustCompile(`^[A-Z]{1,5}[ -]?\d{3,}[A-Za-z]?$`)
-	chemotherapyPattern    = regexp.MustCompile(`(?i)chemo|platinum|taxane|anthracycline|therapy|radiation`)
-	initialPattern         = regexp.MustCompile(`[A-Z](?:lb|b|e)?|d`)
-	articlePattern         = regexp.MustCompile(`(?i)^an? `)
+	restatementPattern     = lazyregexp.New(`^([^()]+) \(([^()]+)\)(.*)$`)
+	developmentCodePattern = lazyregexp.New(`^[A-Z]{1,5}[ -]?\d{3,}[A-Za-z]?$`)
+	chemotherapyPattern    = lazyregexp.New(`(?i)chemo|platinum|taxane|anthracycline|therapy|radiation`)
+	initialPattern         = lazyregexp.New(`[A-Z](?:lb|b|e)?|d`)
+	articlePattern         = lazyregexp.New(`(?i)^an? `)
 	// initialismPattern matches the "(AI)" of "aromatase inhibitor (AI)".
-	initialismPattern = regexp.MustCompile(` \(([A-Z]{2,6})s?\)`)
+	initialismPattern = lazyregexp.New(` \(([A-Z]{2,6})s?\)`)
 	// introductionPattern matches "adjuvant chemotherapy with", and the list after it.
-	introductionPattern = regexp.MustCompile(`(?i)^([a-z ]*?)\bchemotherapy(?: regimen)?(?::| with| of| consisting of| using) +(.+)$`)
-	listItemPattern     = regexp.MustCompile(`[^+,;&|\n]+`)
+	introductionPattern = lazyregexp.New(`(?i)^([a-z ]*?)\bchemotherapy(?: regimen)?(?::| with| of| consisting of| using) +(.+)$`)
+	listItemPattern     = lazyregexp.New(`[^+,;&|\n]+`)
 	// classSuffixPattern matches a final word that repeats the class: "PARP inhibitor therapy", "ALK inhibitors (TKIs)".
-	classSuffixPattern = regexp.MustCompile(`(?:(inhibitors?) tkis?| therapy| treatment)$`)
+	classSuffixPattern = lazyregexp.New(`(?:(inhibitors?) tkis?| therapy| treatment)$`)
 	// targetingPattern matches the end of the key of "FGFR-targeted therapies".
-	targetingPattern = regexp.MustCompile(`(?:targeted|targeting|directed)(?:therapies)?$`)
+	targetingPattern = lazyregexp.New(`(?:targeted|targeting|directed)(?:therapies)?$`)
 	// classNoisePattern matches the words that do not change which class a name means.
-	classNoisePattern = regexp.MustCompile(`\b(?:(?:first|second|third|next|1st|2nd|3rd) gen(?:eration)?|tyrosine|kinase|tk|mab|monoclonal|allosteric|novel|irreversible|reversible)\b`)
+	classNoisePattern = lazyregexp.New(`\b(?:(?:first|second|third|next|1st|2nd|3rd) gen(?:eration)?|tyrosine|kinase|tk|mab|monoclonal|allosteric|novel|irreversible|reversible)\b`)
 )
 
 // canAccompany reports whether word, which follows drugs in its item, names no further treatment.

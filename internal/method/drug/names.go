@@ -1,10 +1,11 @@
 package drug
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // The functions of this file are stricter than ParseRegimen. That function also reads the names of a
@@ -80,9 +81,9 @@ func (d *dictionary) canExtendAcronym(item, acronym string, nameCount int) bool 
 
 var (
 	// lonePrepositionPattern matches an item that is only "AT". The qualifier needs an object, so this is an unlisted acronym.
-	lonePrepositionPattern = regexp.MustCompile(`(?:^|[+/,;&|])\s*AT\s*(?:$|[+/,;&|x×])`)
+	lonePrepositionPattern = lazyregexp.New(`(?:^|[+/,;&|])\s*AT\s*(?:$|[+/,;&|x×])`)
 	// nonAcronymPattern matches a short word with a dose, of which a regimen has no single one, and a lower-case one after a comma: "ac" is "before meals".
-	nonAcronymPattern = regexp.MustCompile(`(?:^|[ ,;(])([A-Za-z]{2,4}) \d[\d.]* ?(?:mg|mcg|g)\b|, ([a-z]{2,3})\b`)
+	nonAcronymPattern = lazyregexp.New(`(?:^|[ ,;(])([A-Za-z]{2,4}) \d[\d.]* ?(?:mg|mcg|g)\b|, ([a-z]{2,3})\b`)
 )
 
 // hasUnclearAcronym reports whether text has an acronym that SplitRegimen omits, that can be another abbreviation, or whose drugs a parenthesis changes.

@@ -1,10 +1,11 @@
 package drug
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -18,10 +19,10 @@ const (
 
 var (
 	// separatorPattern matches the text between two drugs of a regimen.
-	separatorPattern = regexp.MustCompile(`(?i)[+/,;&|\n]|\s(and|plus|(?:in combination |combined |together |along )?with|followed by|then)\s`)
+	separatorPattern = lazyregexp.New(`(?i)[+/,;&|\n]|\s(and|plus|(?:in combination |combined |together |along )?with|followed by|then)\s`)
 	// These two make a drug uncertain. They are rewritten to words that no item accepts.
-	optionalPattern = regexp.MustCompile(`(?i)\+\s*/?\s*-|±|\bwith or without\b|\bw/o\b`)
-	placeboPattern  = regexp.MustCompile(`(?i)\s*/\s*placebo|placebo\s*/\s*`)
+	optionalPattern = lazyregexp.New(`(?i)\+\s*/?\s*-|±|\bwith or without\b|\bw/o\b`)
+	placeboPattern  = lazyregexp.New(`(?i)\s*/\s*placebo|placebo\s*/\s*`)
 )
 
 // ParseRegimen reads one drug, a regimen's acronym, or a list of them. A name

@@ -1,9 +1,10 @@
 package drug
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // A regimen is phases, a phase is a list of items, and an item is names with their doses and schedules.
@@ -13,13 +14,13 @@ import (
 const maxPhaseCount = 16
 
 var (
-	phaseSeparatorPattern = regexp.MustCompile(`(?i)\b(?:then|followed by)\b|[-=]*>|[→⇒]`)
+	phaseSeparatorPattern = lazyregexp.New(`(?i)\b(?:then|followed by)\b|[-=]*>|[→⇒]`)
 	// restrictionPattern matches the qualifiers that say that no other drug was given, and a minus sign in a parenthesis.
-	restrictionPattern = regexp.MustCompile(`(?i)\b(?:only|alone|monotherapy|single)\b|\(\s*[-−–]`)
+	restrictionPattern = lazyregexp.New(`(?i)\b(?:only|alone|monotherapy|single)\b|\(\s*[-−–]`)
 	// remarkPattern matches the start of a remark on earlier items.
-	remarkPattern = regexp.MustCompile(`\(|\s[-−–]`)
+	remarkPattern = lazyregexp.New(`\(|\s[-−–]`)
 	// absencePattern matches the signs and qualifiers by which a drug was not given, or is only planned.
-	absencePattern = regexp.MustCompile(`(?i)\( ?- ?\)|[ :]-$|^for `)
+	absencePattern = lazyregexp.New(`(?i)\( ?- ?\)|[ :]-$|^for `)
 )
 
 // LocalNames looks up a name that the caller defines, such as a key of a mapping file. It precedes the dictionary. drugNames identifies

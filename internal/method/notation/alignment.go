@@ -1,9 +1,10 @@
 package notation
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -199,11 +200,11 @@ func alignToFlanks(c *profile.ProteinChange) {
 }
 
 var (
-	spliceSitePattern = regexp.MustCompile(`\d[-+][12](?:\D|$)`)
+	spliceSitePattern = lazyregexp.New(`\d[-+][12](?:\D|$)`)
 	// MET exon 14 spans c.2888 to c.3028, or c.2942 to c.3082 in the longer transcript. It is skipped after a change
 	// of a splice site, or a deletion in the polypyrimidine tract before it.
-	metExon14Pattern    = regexp.MustCompile(`(?:^|_)(?:(?:3028|3082)\+[1-3]\D|(?:3028|3082)G>|(?:2888|2942)-[12]\D|(?:2888|2942)-[1-3]?\d(?:_.*)?DEL)|^30\d\d_(?:3028|3082)\+\d+DEL|^(?:2888|2942)-\d+_2\d{3}DEL`)
-	tertPromoterPattern = regexp.MustCompile(`^(?:1)?-(?:57|124|125|138|139|146)\D`)
+	metExon14Pattern    = lazyregexp.New(`(?:^|_)(?:(?:3028|3082)\+[1-3]\D|(?:3028|3082)G>|(?:2888|2942)-[12]\D|(?:2888|2942)-[1-3]?\d(?:_.*)?DEL)|^30\d\d_(?:3028|3082)\+\d+DEL|^(?:2888|2942)-\d+_2\d{3}DEL`)
+	tertPromoterPattern = lazyregexp.New(`^(?:1)?-(?:57|124|125|138|139|146)\D`)
 )
 
 // translateDNAChange returns the canonical variant for the text of a dnaToken, or "" if its effect is unknown.

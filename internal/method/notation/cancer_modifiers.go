@@ -2,10 +2,11 @@ package notation
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/vocabulary"
 )
@@ -122,7 +123,7 @@ func filterCodes(v *vocabulary.Vocabulary, codes []string, modifiers []nameModif
 }
 
 // changedByMalignancyPattern matches the names of the tumors whose malignant form is another type.
-var changedByMalignancyPattern = regexp.MustCompile(`(?i)(?:adeno|papillo|myo|lipo|oncocyto|melanocyto|schwanno|meningio|angio|fibro|myxo|poro|neuro)ma$|nevus|benign|borderline|in situ|histiocytic and`)
+var changedByMalignancyPattern = lazyregexp.New(`(?i)(?:adeno|papillo|myo|lipo|oncocyto|melanocyto|schwanno|meningio|angio|fibro|myxo|poro|neuro)ma$|nevus|benign|borderline|in situ|histiocytic and`)
 
 func canModify(v *vocabulary.Vocabulary, modifier nameModifier, code string) bool {
 	switch modifier.words[0] {

@@ -2,9 +2,10 @@ package notation
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"github.com/agnivade/levenshtein"
 
@@ -88,8 +89,8 @@ func deriveSynonyms(v *vocabulary.Vocabulary, _ map[string][]string) map[string]
 }
 
 var (
-	tumorNamePattern   = regexp.MustCompile(`(?:oma| Tumor)$`)
-	parenthesisPattern = regexp.MustCompile(` \([^()]+\)`)
+	tumorNamePattern   = lazyregexp.New(`(?:oma| Tumor)$`)
+	parenthesisPattern = lazyregexp.New(` \([^()]+\)`)
 )
 
 // deriveSubtypeNames adds the words that distinguish a type from an ancestor, such as "malignant" or
@@ -159,17 +160,17 @@ const metastaticSitePattern = `(?:multiple|bulky|extensive|solitary|distant|sync
 
 var (
 	// spreadPattern matches a final phrase about a tumor's spread. It is no modifier, because its organs must not select the code.
-	spreadPattern = regexp.MustCompile(`(?i),? (?:with (?:(?:` + metastaticSitePattern + `,? )*(?:metastas[ei]s|mets|carcinomatosis)|(?:lymphovascular|vascular|perineural) invasion|(?:lymph node|nodal) involvement)|` +
+	spreadPattern = lazyregexp.New(`(?i),? (?:with (?:(?:` + metastaticSitePattern + `,? )*(?:metastas[ei]s|mets|carcinomatosis)|(?:lymphovascular|vascular|perineural) invasion|(?:lymph node|nodal) involvement)|` +
 		`(?:metastatic|with metastas[ei]s) to(?:,? ` + metastaticSitePattern + `)+)$`)
 	// gradePattern matches a grade with its system and scale, as in "Nottingham grade II (of III)". The groups are its level and number.
-	gradePattern = regexp.MustCompile(`(?i)\b((?:low|intermediate|high)[ -])?(?:(?:nottingham|combined|histologic(?:al)?|nuclear|modified|sbr|bloom[ -]richardson|fuhrman|who/isup|isup|figo|fnclcc) )*` +
+	gradePattern = lazyregexp.New(`(?i)\b((?:low|intermediate|high)[ -])?(?:(?:nottingham|combined|histologic(?:al)?|nuclear|modified|sbr|bloom[ -]richardson|fuhrman|who/isup|isup|figo|fnclcc) )*` +
 		`grade( (?:[1-4]|IV|I{1,3})\b)?(?: of (?:3|4|III|IV)\b| \(of (?:3|III)\))?(?: \((?:\d\+\d\+\d ?= ?\d|score \d(?:/9)?)\))?`)
-	inSituPattern = regexp.MustCompile(`(?i)in situ`)
+	inSituPattern = lazyregexp.New(`(?i)in situ`)
 	// invasivePattern matches the words of splitName with which a text names an invasive or a second tumor beside one in situ.
-	invasivePattern = regexp.MustCompile(`\b(?:invasive|infiltrating|metastatic|and|with)\b|(?:carcinoma|cancer)\b.*(?:carcinoma|cancer)\b`)
-	pluralPattern   = regexp.MustCompile(`\b([A-Z]{3,})s\b`) // GISTs
+	invasivePattern = lazyregexp.New(`\b(?:invasive|infiltrating|metastatic|and|with)\b|(?:carcinoma|cancer)\b.*(?:carcinoma|cancer)\b`)
+	pluralPattern   = lazyregexp.New(`\b([A-Z]{3,})s\b`) // GISTs
 	// gleasonPattern matches the grades of prostate cancer, which select no code.
-	gleasonPattern = regexp.MustCompile(`(?i)\bgleason(?: score| grade| sum)?(?::| of)? ?(?:[3-5] ?\+ ?[3-5](?: ?= ?\d\d?)?|\d\d?(?: ?\([3-5] ?\+ ?[3-5]\))?)|\b(?:isup )?grade group [1-5]\b`)
+	gleasonPattern = lazyregexp.New(`(?i)\bgleason(?: score| grade| sum)?(?::| of)? ?(?:[3-5] ?\+ ?[3-5](?: ?= ?\d\d?)?|\d\d?(?: ?\([3-5] ?\+ ?[3-5]\))?)|\b(?:isup )?grade group [1-5]\b`)
 )
 
 // findAbbreviatedName reads a name that repeats itself in parentheses, as in "Lung Adenocarcinoma (LUAD)".

@@ -1,9 +1,10 @@
 package notation
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"github.com/agnivade/levenshtein"
 
@@ -11,7 +12,7 @@ import (
 	"tolvera.example/oncopool/internal/method/vocabulary"
 )
 
-var longWordPattern = regexp.MustCompile(`\b[A-Za-z]{4,}\b`)
+var longWordPattern = lazyregexp.New(`\b[A-Za-z]{4,}\b`)
 
 // suggestDiagnoses returns replacements for the whole of text, which is no diagnosis. None omits a stage
 // or a finding of text. codes are the suggestions for its name.

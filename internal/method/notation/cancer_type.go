@@ -1,9 +1,10 @@
 package notation
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
@@ -83,4 +84,4 @@ func IsCancerTypeName(v *vocabulary.Vocabulary, text string) bool {
 }
 
 // benignNamePattern matches the names of OncoTree's common entries that are not cancers.
-var benignNamePattern = regexp.MustCompile(`(?i)^[^ ]*(?: [^ ]*)? ?(?:adenoma|papilloma|leiomyoma|nevus|angiomyolipoma|oncocytoma)\b|benign|undetermined significance|workup|pregnancy`)
+var benignNamePattern = lazyregexp.New(`(?i)^[^ ]*(?: [^ ]*)? ?(?:adenoma|papilloma|leiomyoma|nevus|angiomyolipoma|oncocytoma)\b|benign|undetermined significance|workup|pregnancy`)

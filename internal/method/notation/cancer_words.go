@@ -3,11 +3,12 @@ package notation
 import (
 	_ "embed"
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -46,7 +47,7 @@ var loadWordSpellings = sync.OnceValue(func() map[string][]string {
 var nameReplacer = strings.NewReplacer("'s", "", "gastro-oe", "gastroe", "gastro-", "gastro", "gastroe", "gastroe", "non-", "non", "non ", "non", "aemi", "emi", "haem", "hem", "oesoph", "esoph", "tumour", "tumor")
 
 // minusSignPattern matches a hyphen that joins no words, with the word before it. The groups are that word and what follows the hyphen.
-var minusSignPattern = regexp.MustCompile(`([\w)]*) ?(?:[(\[] ?- ?[)\]]()|-($|[ ,;/)]))`)
+var minusSignPattern = lazyregexp.New(`([\w)]*) ?(?:[(\[] ?- ?[)\]]()|-($|[ ,;/)]))`)
 
 // spellMinusSigns replaces each hyphen that can be a negative result by a word. After an ordinary word, a dash is punctuation.
 func spellMinusSigns(name string) string {

@@ -1,10 +1,11 @@
 package notation
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -421,7 +422,7 @@ func interpretSpecificSubject(gene string, tokens []token) (reading, *profile.Fi
 }
 
 // codingSubstitutionPattern matches the text of a dnaToken that changes one coding base. Its group is the position.
-var codingSubstitutionPattern = regexp.MustCompile(`^(\d{1,6})[ACGT]>[ACGT]$`)
+var codingSubstitutionPattern = lazyregexp.New(`^(\d{1,6})[ACGT]>[ACGT]$`)
 
 // parseSubstitutionPosition returns the position of a base change such as 35G>A, or 0.
 func parseSubstitutionPosition(text string) (position int) {
@@ -472,7 +473,7 @@ func findOtherDNAChange(gene string, variants []string, tokens []token) string {
 var (
 	// proteinLengths has the residue count of each gene in exonRanges.
 	proteinLengths      = map[string]int{"EGFR": 1210, "ERBB2": 1255, "KIT": 976, "PDGFRA": 1089}
-	deletedBasesPattern = regexp.MustCompile(`(?i)\d(?:DEL|DUP)[ACGT]+$`)
+	deletedBasesPattern = lazyregexp.New(`(?i)\d(?:DEL|DUP)[ACGT]+$`)
 )
 
 // canCountBases reports whether the change in text, whose canonical form is variant, has no residue, and lists bases or lies beyond the protein.

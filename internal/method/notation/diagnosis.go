@@ -2,9 +2,10 @@ package notation
 
 import (
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
@@ -59,24 +60,24 @@ func parseDiagnosis(v *vocabulary.Vocabulary, text string) (Diagnosis, error) {
 
 var (
 	// biopsySitePattern matches a pathology report's line "SITE: metastatic HISTOLOGY".
-	biopsySitePattern = regexp.MustCompile(`(?i)^(.+?)(?:[,:;(]| [-–—] )\s*([^,:;(]*\bmetastatic [^,;()]*(?:oma|cancer|tumou?r|scc|ca)\b.*)`)
+	biopsySitePattern = lazyregexp.New(`(?i)^(.+?)(?:[,:;(]| [-–—] )\s*([^,:;(]*\bmetastatic [^,;()]*(?:oma|cancer|tumou?r|scc|ca)\b.*)`)
 	// nonMetastaticPattern matches a histology that starts with the denial of metastases.
-	nonMetastaticPattern = regexp.MustCompile(`(?i)^non[- ]metastatic `)
+	nonMetastaticPattern = lazyregexp.New(`(?i)^non[- ]metastatic `)
 	// tumorWordPattern matches the name of a tumor, unlike that of an organ.
-	tumorWordPattern = regexp.MustCompile(`(?i)oma\b|cancer|tumou?r|neoplasm|primary|\b(?:n?sclc|crc|hcc|rcc|pdac|tnbc)\b`)
+	tumorWordPattern = lazyregexp.New(`(?i)oma\b|cancer|tumou?r|neoplasm|primary|\b(?:n?sclc|crc|hcc|rcc|pdac|tnbc)\b`)
 )
 
 var (
-	metastasisPattern = regexp.MustCompile(`(?i)\bmetasta|\bmets\b|carcinomatosis|\bdisseminated|\boligometasta`)
+	metastasisPattern = lazyregexp.New(`(?i)\bmetasta|\bmets\b|carcinomatosis|\bdisseminated|\boligometasta`)
 	// regionalSpreadPattern matches the mentions of metastases that stages I to III allow.
-	regionalSpreadPattern = regexp.MustCompile(`(?i)\bnon[- ]?metastatic|with (?:multiple )?(?:lymph nodes?|nodal) (?:metastas[ei]s|mets)|metastatic to (?:the )?lymph nodes?$`)
+	regionalSpreadPattern = lazyregexp.New(`(?i)\bnon[- ]?metastatic|with (?:multiple )?(?:lymph nodes?|nodal) (?:metastas[ei]s|mets)|metastatic to (?:the )?lymph nodes?$`)
 	// metastaticPrefixPattern matches "mCRC".
-	metastaticPrefixPattern = regexp.MustCompile(`\bm[A-Z]{3,}\b`)
+	metastaticPrefixPattern = lazyregexp.New(`\bm[A-Z]{3,}\b`)
 )
 
 var (
-	peritonealSpreadPattern = regexp.MustCompile(`(?i)with peritoneal (?:carcinomatosis|metastas[ei]s|mets)$`)
-	metastaticWordPattern   = regexp.MustCompile(`(?i)^metastatic `)
+	peritonealSpreadPattern = lazyregexp.New(`(?i)with peritoneal (?:carcinomatosis|metastas[ei]s|mets)$`)
+	metastaticWordPattern   = lazyregexp.New(`(?i)^metastatic `)
 )
 
 // removeRegionalSpread returns name without the metastases that define stage III of code: peritoneal ones in FIGO's
@@ -98,14 +99,14 @@ func statesDistantMetastasis(name string) bool {
 
 var (
 	// namedStagePattern matches a stage group in a name. The third group is the start of a range, as in "stage III/IV".
-	namedStagePattern = regexp.MustCompile(`(?i)(?:\b(?:(?:in|at|ajcc|figo|uicc|tnm|ann arbor|clinical|pathologic(?:al)?) )*(?:[cp]?stage[ :-]*|figo )` +
+	namedStagePattern = lazyregexp.New(`(?i)(?:\b(?:(?:in|at|ajcc|figo|uicc|tnm|ann arbor|clinical|pathologic(?:al)?) )*(?:[cp]?stage[ :-]*|figo )` +
 		`((?:IV|I{1,3}|[1-4])(?:[A-CE][1-3]?)?)|^((?:IV|I{1,3})[A-C][1-3]?))\b( ?(?:[-/,+]|or|to|and) ?(?:IV|I{1,3}|[1-4]|[A-C])[A-C]?\b)?`)
 	// figoGradePattern matches what can be a stage or the grade of an endometrioid carcinoma.
-	figoGradePattern = regexp.MustCompile(`(?i)figo (?:I{1,3}|[1-3])$`)
+	figoGradePattern = lazyregexp.New(`(?i)figo (?:I{1,3}|[1-3])$`)
 	// tnmPattern matches the TNM categories that a stage group summarizes.
-	tnmPattern = regexp.MustCompile(`\b(?:in )?y?[cp]?T[0-4Xx][a-d]?,? ?[cp]?N[0-3Xx][a-c]?(?:,? ?[cp]?M([01Xx])[a-d]?)?\b`)
+	tnmPattern = lazyregexp.New(`\b(?:in )?y?[cp]?T[0-4Xx][a-d]?,? ?[cp]?N[0-3Xx][a-c]?(?:,? ?[cp]?M([01Xx])[a-d]?)?\b`)
 	// emptyParenthesisPattern matches what remains of "(stage IV)".
-	emptyParenthesisPattern = regexp.MustCompile(`\([ ,;]*\)`)
+	emptyParenthesisPattern = lazyregexp.New(`\([ ,;]*\)`)
 )
 
 // cutStage returns text without its one stage group, and that stage. It returns any other text unchanged,
@@ -123,7 +124,7 @@ func cutStage(text string) (name, stage string) {
 	if categories := tnmPattern.FindStringSubmatch(name); err != nil || categories != nil && categories[1] == "1" && stage != "IV" {
 		return text, ""
 	}
-	for _, pattern := range [...]*regexp.Regexp{namedStagePattern, tnmPattern, emptyParenthesisPattern} {
+	for _, pattern := range [...]*lazyregexp.Regexp{namedStagePattern, tnmPattern, emptyParenthesisPattern} {
 		name = pattern.ReplaceAllString(name, " ")
 	}
 	if name = strings.Trim(strings.Join(strings.Fields(name), " "), " ,;"); name == "" {
@@ -141,7 +142,7 @@ func cutStage(text string) (name, stage string) {
 // maxDiagnosisLength is the limit in bytes of a cancer's name with its stage and findings.
 const maxDiagnosisLength = 2 * profile.MaxTermLength
 
-var tripleNegativePattern = regexp.MustCompile(`(?i)\btriple[- ]?(?:receptor[- ])?negative\b|\(m?TNBC\)|\b(m?TNBC)\b`)
+var tripleNegativePattern = lazyregexp.New(`(?i)\btriple[- ]?(?:receptor[- ])?negative\b|\(m?TNBC\)|\b(m?TNBC)\b`)
 
 // cancerName is a diagnosis without a stage, split into the name of code and the words of findings.
 type cancerName struct {
@@ -192,7 +193,7 @@ func splitDiagnosis(v *vocabulary.Vocabulary, words []string) cancerName {
 	return cancerName{}
 }
 
-var nameJoinerPattern = regexp.MustCompile(`(?i)^(?:and|or|[-/]|unspecified|nos)(?: |$)`)
+var nameJoinerPattern = lazyregexp.New(`(?i)^(?:and|or|[-/]|unspecified|nos)(?: |$)`)
 
 // parseNamedFindings reads the words before or after a cancer's name. A modifier of the name, such as "metastatic", ends a finding.
 func parseNamedFindings(v *vocabulary.Vocabulary, words []string, isBeforeName bool) (findings []profile.Biomarker, isRead bool) {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
+
 	"tolvera.example/oncopool/internal/method/profile"
 )
 
@@ -52,7 +54,7 @@ func NormalizeTherapyLevel(text string) (string, error) {
 }
 
 // ecogFieldPattern matches a performance status at the start of a text, up to the end of its statement.
-var ecogFieldPattern = regexp.MustCompile(`(?i)^ *(?:ecog(?:[ -]?ps)?|(?:who )?ps|performance status)[ :=≥>]*[0-4](?: ?[-–] ?[1-4]|\+)? *(?:[,;\n]|\.?$|\. )`)
+var ecogFieldPattern = lazyregexp.New(`(?i)^ *(?:ecog(?:[ -]?ps)?|(?:who )?ps|performance status)[ :=≥>]*[0-4](?: ?[-–] ?[1-4]|\+)? *(?:[,;\n]|\.?$|\. )`)
 
 // IsECOGField reports whether text starts with a statement such as "ECOG 1" or "PS 2".
 func IsECOGField(text string) bool { return ecogFieldPattern.MatchString(text) }

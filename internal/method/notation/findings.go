@@ -2,9 +2,10 @@
 package notation
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
@@ -72,7 +73,7 @@ func ParseFindings(v *vocabulary.Vocabulary, text string, isKnownGene func(strin
 }
 
 // mutationListPattern matches a case file's list of GENE:protein change, in which a change can be empty.
-var mutationListPattern = regexp.MustCompile(`^(?:[A-Z][\w.-]*:(?:[^;\s\d]*\d[^;\s]*)?(?:;|$))+$`)
+var mutationListPattern = lazyregexp.New(`^(?:[A-Z][\w.-]*:(?:[^;\s\d]*\d[^;\s]*)?(?:;|$))+$`)
 
 // removeEmptyVariants rewrites "TP53:" as "TP53" in a list of mutations, which is how a mutation file's row without a protein
 // change is exported. In any other text, it is a field that was not filled in.

@@ -1,9 +1,10 @@
 package notation
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -100,7 +101,7 @@ func hasPluralDenial(words []token) bool {
 	return index >= 0 && deniesAlteration(words[index:])
 }
 
-var nonePattern = regexp.MustCompile(`(?i)\bnone\b`)
+var nonePattern = lazyregexp.New(`(?i)\bnone\b`)
 
 // endsInCollectiveDenial reports whether "none" follows a list of alterations that have no labels of their own, as in "EGFR L858R, ALK fusion: none detected".
 func endsInCollectiveDenial(text string, clauses []clause) bool {

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
 
 // numericNotation is a tokenizer rule for text with numbers in it.
@@ -121,7 +122,7 @@ func (t *tokenizer) scanNotation(minLength int) bool {
 	return false
 }
 
-var exonRangePattern = regexp.MustCompile(`^(\d{3})_(\d{3})(DEL|INS|MUT|INDEL)\b`)
+var exonRangePattern = lazyregexp.New(`^(\d{3})_(\d{3})(DEL|INS|MUT|INDEL)\b`)
 
 // scanExonRange scans OncoKB's name for any change in an exon, such as 729_761del. A codon that two exons share can be given for either.
 func (t *tokenizer) scanExonRange() bool {
@@ -142,7 +143,7 @@ func (t *tokenizer) scanExonRange() bool {
 	return false
 }
 
-var numberPattern = regexp.MustCompile(`^(>=|<=|>|<|~|LESS THAN|MORE THAN|GREATER THAN|AT LEAST)? ?(\d{1,6}(?:\.\d+)?)(?:%? ?(?:-|TO) ?(\d{1,3})\b)?( ?%|\+|/8|X\b)?`)
+var numberPattern = lazyregexp.New(`^(>=|<=|>|<|~|LESS THAN|MORE THAN|GREATER THAN|AT LEAST)? ?(\d{1,6}(?:\.\d+)?)(?:%? ?(?:-|TO) ?(\d{1,3})\b)?( ?%|\+|/8|X\b)?`)
 
 // scanNumber scans a number, a range or a comparison, with its unit.
 func (t *tokenizer) scanNumber() bool {

@@ -2,9 +2,10 @@ package notation
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -13,7 +14,7 @@ import (
 
 var (
 	// neutralFieldPattern matches the whole of a field or remark that says nothing about a finding.
-	neutralFieldPattern = regexp.MustCompile(`(?i)^(?:(?:(?:estimated )?(?:tumou?r )?(?:purity|cellularity|(?:cell )?content)|tumou?r (?:fraction|size)|(?:mean |median )?coverage|` +
+	neutralFieldPattern = lazyregexp.New(`(?i)^(?:(?:(?:estimated )?(?:tumou?r )?(?:purity|cellularity|(?:cell )?content)|tumou?r (?:fraction|size)|(?:mean |median )?coverage|` +
 		`age|ecog(?: ps)?|ps|kps|(?:nottingham |nuclear |histologic )?grade|g|gleason(?: score)?)[ :=~<>]*[1-9I][\dI.+= ]*(?:[%x]|[cm]m)?|` +
 		`(?:synaptophysin|chromogranin|napsin(?: a)?|(?:pan-?)?(?:cyto)?keratin|vimentin|desmin|calretinin|mammaglobin|inhibin|melan-?a|(?:lymph[ -])?nodes?|margins?)[ :-]*(?:positive|negative|[+-])|` +
 		`(?:oncotype(?: dx)?|recurrence score)[ :]*\d+|(?:adeno|squamous cell )?carcinoma|foundation ?one(?: cdx)?|caris|tempus|` +
@@ -21,7 +22,7 @@ var (
 		`(?:method|platform|panel|lab|laboratory) ?:.*|(?:specimen|sample|site) ?:(?:[ ,]+(?:left|right|lung|liver|breast|colon|skin|bone|marrow|brain|pleural|fluid|lymph|node|` +
 		`core|needle|biopsy|resection|excision|cytology|ffpe|block|tumou?r|tissue|blood|primary|metastasis|[A-Z]{0,3}\d[\dA-Z-]*))+)\.?$`)
 	// otherSubjectPattern matches the words that give the following results to another person, tumor or time.
-	otherSubjectPattern = regexp.MustCompile(`(?i)\b(?:famil(?:y|ial)|fhx?|relatives?|mother|mom|father|dad|parents?|sisters?|brothers?|siblings?|daughters?|sons?|aunts?|uncles?|` +
+	otherSubjectPattern = lazyregexp.New(`(?i)\b(?:famil(?:y|ial)|fhx?|relatives?|mother|mom|father|dad|parents?|sisters?|brothers?|siblings?|daughters?|sons?|aunts?|uncles?|` +
 		`cousins?|nieces?|grand(?:mother|father)|[mp]aternal|spouse|wife|husband|donor|(?:wrong|another|different) patient|controls?|history|hx|prior|previous(?:ly)?|formerly|eligibility|inclusion|exclusion|if)\b`)
 )
 

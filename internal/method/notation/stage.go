@@ -1,10 +1,11 @@
 package notation
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -27,14 +28,14 @@ func isUnknownValue(text string) bool {
 }
 
 // stagePattern matches a stage group with its system, its basis (clinical, pathologic, after therapy) and its substage.
-var stagePattern = regexp.MustCompile(`^(?:(?:AJCC|FIGO|UICC|ANN ARBOR|LUGANO|CLINICAL|PATHOLOGIC(?:AL)?) )*(?:Y?[CP] ?)?(?:(?:STAGE|STADIUM|STADE)[ :_-]*)?(?:Y?[CP])?` +
+var stagePattern = lazyregexp.New(`^(?:(?:AJCC|FIGO|UICC|ANN ARBOR|LUGANO|CLINICAL|PATHOLOGIC(?:AL)?) )*(?:Y?[CP] ?)?(?:(?:STAGE|STADIUM|STADE)[ :_-]*)?(?:Y?[CP])?` +
 	`(?:(IV|I{1,3}|[1-4])(?:\.0|[ -]?(?:[A-ES][1-3]?|[AB][ESX]|NOS))?|0(?:A|IS)?|X|OCCULT|IN SITU|UNSTAGED|NOT STAGED|UNKNOWN)$`)
 
 // astlerCollerPattern matches the stages C1 to C3 of Dukes, Astler-Coller and Jewett, whose C is not the prefix of a clinical stage.
-var astlerCollerPattern = regexp.MustCompile(`(?:^|[ :_-])C ?[1-3]$`)
+var astlerCollerPattern = lazyregexp.New(`(?:^|[ :_-])C ?[1-3]$`)
 
 // neuroblastomaStagePattern matches the special stage 4S, which is favorable and no substage of IV.
-var neuroblastomaStagePattern = regexp.MustCompile(`(?:4|IV)[ -]?S[1-3]?$`)
+var neuroblastomaStagePattern = lazyregexp.New(`(?:4|IV)[ -]?S[1-3]?$`)
 
 // NormalizeStage returns I, II, III or IV for spellings such as "IVB", "4", "pIIIA" and "Stage IIIA1".
 // It returns "" for an unknown stage, and for stage 0, which no profile can ask for.
@@ -60,9 +61,9 @@ func NormalizeStage(text string) (string, error) {
 
 var (
 	// linePattern has no plural, because "2 lines of therapy" counts the earlier lines.
-	linePattern = regexp.MustCompile(`^(>= ?)?(?:(?:LINE|LOT|L)[ :_#-]*)?(\d+|[A-Z]+)(?:\.0|ST|ND|RD|TH)?(\+)?(?:[ _-]*(?:L|LINE(?: OF)?(?: THERAPY| TREATMENT)?))?( ?\+| (?:OR|AND) (?:LATER|BEYOND|MORE))?$`)
+	linePattern = lazyregexp.New(`^(>= ?)?(?:(?:LINE|LOT|L)[ :_#-]*)?(\d+|[A-Z]+)(?:\.0|ST|ND|RD|TH)?(\+)?(?:[ _-]*(?:L|LINE(?: OF)?(?: THERAPY| TREATMENT)?))?( ?\+| (?:OR|AND) (?:LATER|BEYOND|MORE))?$`)
 	// lineCountPattern matches the singular of that count.
-	lineCountPattern = regexp.MustCompile(`^1[ _-]+LINE OF`)
+	lineCountPattern = lazyregexp.New(`^1[ _-]+LINE OF`)
 	ordinals         = strings.Fields("FIRST SECOND THIRD FOURTH FIFTH SIXTH SEVENTH EIGHTH NINTH TENTH")
 )
 

@@ -3,9 +3,10 @@ package notation
 import (
 	"cmp"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -510,7 +511,7 @@ func interpretQualifiedWords(text string, words []token) (statementReading, *pro
 }
 
 // suspendedReceptorPattern matches a hormone whose hyphen stands for a later "receptor", which the lexicon reads as part of another name.
-var suspendedReceptorPattern = regexp.MustCompile(`(?i)(?:estrogen|progesterone)-[ ,/].*receptor`)
+var suspendedReceptorPattern = lazyregexp.New(`(?i)(?:estrogen|progesterone)-[ ,/].*receptor`)
 
 // checkSigns refuses a minus sign that can be punctuation before the result, as in "MMR- deficient", and a genotype, as in "BRCA2 -/-".
 func checkSigns(text string, words []token) *profile.FieldError {

@@ -1,9 +1,10 @@
 package notation
 
 import (
-	"regexp"
 	"strings"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -30,7 +31,7 @@ func foldCharacters(text string) string {
 	}, norm.NFKC.String(symbolReplacer.Replace(bulletPattern.ReplaceAllString(text, "\n* "))))
 }
 
-var bulletPattern = regexp.MustCompile(`\s*[•◦▪■●○‣·▸►\x{f0b7}]`)
+var bulletPattern = lazyregexp.New(`\s*[•◦▪■●○‣·▸►\x{f0b7}]`)
 
 var symbolReplacer = strings.NewReplacer("\r\n", "\n", "≥", ">=", "≤", "<=", "→", ">", "∷", "::", "α", "alpha", "β", "beta", "Δ", "del", "®", "", "™", "",
 	// A footnote mark is not a digit of the word before it.
@@ -38,7 +39,7 @@ var symbolReplacer = strings.NewReplacer("\r\n", "\n", "≥", ">=", "≤", "<=",
 
 // statementStartPattern matches a comma that ends a statement. A Ki-67 percentage has no canonical form,
 // and as its own statement it is reported without rejecting the receptors before it.
-var statementStartPattern = regexp.MustCompile(`(?i)^, (?:while |whereas |(?:and )?ki-?67(?: index)?(?: was| of)?[ :(]+\d\d? ?%\)?(?:[.;\n]|$))`)
+var statementStartPattern = lazyregexp.New(`(?i)^, (?:while |whereas |(?:and )?ki-?67(?: index)?(?: was| of)?[ :(]+\d\d? ?%\)?(?:[.;\n]|$))`)
 
 // cutStatement splits the first statement, without its list marker, off text. A semicolon between parentheses,
 // as in t(9;22), does not end a statement, and neither does a line break in a list or the "| " in a table's row.
@@ -80,12 +81,12 @@ func cutStatement(text string) (current *statement, rest string) {
 }
 
 var (
-	listMarkerPattern  = regexp.MustCompile(`^[ \n]*(?:[-*>]|\d\d?[.)] )`)
-	conjunctionPattern = regexp.MustCompile(`(?i)^[ \n]*(?:and|or|nor|&) `)
+	listMarkerPattern  = lazyregexp.New(`^[ \n]*(?:[-*>]|\d\d?[.)] )`)
+	conjunctionPattern = lazyregexp.New(`(?i)^[ \n]*(?:and|or|nor|&) `)
 	// lineEndPattern matches the words that no statement ends with, and lineStartPattern those that none starts with.
-	lineEndPattern = regexp.MustCompile(`(?i)(?:[,/&(]|(?:^|[ \n(])(?:and|or|nor|neither|but|for|in|of|by|on|to|with|without|no|not|the|an|any|is|are|was|were|has|have|had|` +
+	lineEndPattern = lazyregexp.New(`(?i)(?:[,/&(]|(?:^|[ \n(])(?:and|or|nor|neither|but|for|in|of|by|on|to|with|without|no|not|the|an|any|is|are|was|were|has|have|had|` +
 		`exons?|codons?|as well|as|non-?|(?:and|or|no|for|of|with)[ \n](?:high|low|pathogenic|activating|deleterious|oncogenic|germline|somatic))) *$`)
-	lineStartPattern = regexp.MustCompile(`^ *(?:[,/&(]|(?:(?i:and|or|nor)|but|for|in|of|by|on|to|with|without|is|are|was|were|has|have|had|as|along|together)(?:[ /\n]|$))`)
+	lineStartPattern = lazyregexp.New(`^ *(?:[,/&(]|(?:(?i:and|or|nor)|but|for|in|of|by|on|to|with|without|is|are|was|were|has|have|had|as|along|together)(?:[ /\n]|$))`)
 )
 
 func startsWithListMarker(text string) bool {

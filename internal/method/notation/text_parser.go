@@ -1,9 +1,10 @@
 package notation
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
@@ -93,9 +94,9 @@ func parseText(v *vocabulary.Vocabulary, text string, isKnownGene func(string) b
 }
 
 var (
-	tableRowPattern  = regexp.MustCompile(`\S\t+\S`)
-	lastRowPattern   = regexp.MustCompile(`\S\t+\S[^\n]*\n([\w/ -]+)$`)
-	emptyCellPattern = regexp.MustCompile(`(?im)^([\w/-]+(?: [A-Z]\d+[A-Z]| exon \d+)?(?: (?:mutation|fusion|rearrangement|amplification|deletion|insertion|skipping)s?)?) *\t[\t ]*\r?$`)
+	tableRowPattern  = lazyregexp.New(`\S\t+\S`)
+	lastRowPattern   = lazyregexp.New(`\S\t+\S[^\n]*\n([\w/ -]+)$`)
+	emptyCellPattern = lazyregexp.New(`(?im)^([\w/-]+(?: [A-Z]\d+[A-Z]| exon \d+)?(?: (?:mutation|fusion|rearrangement|amplification|deletion|insertion|skipping)s?)?) *\t[\t ]*\r?$`)
 )
 
 // markEmptyCells rewrites a row of a pasted table that has a name and an empty result as the empty field "NAME:".
@@ -534,7 +535,7 @@ func (p *textParser) parseStatementWithoutGene(current *statement, isAfterHeadin
 }
 
 // numberedHeadingPattern matches a heading with the number of its first item, as in "Lost: 1. MLH1".
-var numberedHeadingPattern = regexp.MustCompile(`: 1\.?$`)
+var numberedHeadingPattern = lazyregexp.New(`: 1\.?$`)
 
 // applyRemark applies the test that current, which is neither a finding nor certainly a heading, names.
 // "Method: IHC" and "Germline panel" can be about the statements on either side.

@@ -1,9 +1,10 @@
 package notation
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/method/vocabulary"
@@ -269,7 +270,7 @@ func (t *tokenizer) scanProteinChange() bool {
 }
 
 // tumorCategoryPattern matches the TNM categories that also spell a substitution.
-var tumorCategoryPattern = regexp.MustCompile(`^(?:T[1-4]|N[1-3]|M1)[A-D]$`)
+var tumorCategoryPattern = lazyregexp.New(`^(?:T[1-4]|N[1-3]|M1)[A-D]$`)
 
 // isTumorCategory reports whether the next word, whose last byte in the original is lastLetter, can be a category such as M1a.
 func (t *tokenizer) isTumorCategory(word string, lastLetter byte) bool {

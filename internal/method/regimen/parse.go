@@ -6,10 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -228,7 +229,7 @@ func (l *List) addRow(row eligibility.Therapy, optional []drug.Drug) error {
 	return nil
 }
 
-var alternativePattern = regexp.MustCompile(`(?i) or `)
+var alternativePattern = lazyregexp.New(`(?i) or `)
 
 // parseRegimen reads "NAME = drug + drug or drug + [optional drug]". Without "NAME =", the required terms are the name.
 func (f *file) parseRegimen(text string) (row eligibility.Therapy, optional []drug.Drug, _ error) {

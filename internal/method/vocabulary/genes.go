@@ -2,9 +2,10 @@ package vocabulary
 
 import (
 	_ "embed"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/profile"
 )
@@ -44,9 +45,9 @@ func FindHGNCSymbol(name string) string {
 
 var (
 	// locusPattern matches the names that annotation pipelines give to genes without a symbol, and chromosomes and their arms.
-	locusPattern = regexp.MustCompile(`^(?:(?:RP\d+|CT[A-D]|XXBAC|LA16C)-[A-Z0-9]+\.\d+|[A-Z]{1,2}\d{5,6}\.\d+|(?:LOC|KIAA|FLJ|MGC|ENSG)\d{4,11}|[A-Z0-9]+-(?:AS|IT|OT)\d|CHR(?:[1-9]|1\d|2[0-2]|X|Y)[PQ]?)$`)
+	locusPattern = lazyregexp.New(`^(?:(?:RP\d+|CT[A-D]|XXBAC|LA16C)-[A-Z0-9]+\.\d+|[A-Z]{1,2}\d{5,6}\.\d+|(?:LOC|KIAA|FLJ|MGC|ENSG)\d{4,11}|[A-Z0-9]+-(?:AS|IT|OT)\d|CHR(?:[1-9]|1\d|2[0-2]|X|Y)[PQ]?)$`)
 	// DatePattern matches what a spreadsheet makes of symbols such as SEPT9 and MARCH1.
-	DatePattern = regexp.MustCompile(`^(?:JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC)-\d+$`)
+	DatePattern = lazyregexp.New(`^(?:JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC)-\d+$`)
 )
 
 // IsListedGene reports whether text is a symbol, alias or marker of the vocabulary's cancer genes, in any letter case.

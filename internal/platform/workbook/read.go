@@ -8,10 +8,11 @@ import (
 	"fmt"
 	"io"
 	"path"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"golang.org/x/net/html/charset"
 )
@@ -204,7 +205,7 @@ func (s *xmlString) isStruck() bool {
 }
 
 // escapePattern matches the escape of ST_Xstring for a character that XML cannot hold, such as _x000D_.
-var escapePattern = regexp.MustCompile(`_x[0-9A-Fa-f]{4}_`)
+var escapePattern = lazyregexp.New(`_x[0-9A-Fa-f]{4}_`)
 
 func unescapeText(text string) string {
 	if !strings.Contains(text, "_x") {

@@ -6,10 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/cohort"
@@ -28,11 +29,11 @@ const maxIDLength = 256
 
 var (
 	// wellFormedID excludes the quotes, separators and spaces that remain of a misread list.
-	wellFormedID = regexp.MustCompile(`^[\pL\pN_+/-][\pL\pM\pN_+/.:=#@^-]*$`)
+	wellFormedID = lazyregexp.New(`^[\pL\pN_+/-][\pL\pM\pN_+/.:=#@^-]*$`)
 	// roundedNumber is how a spreadsheet saves a long numeric id.
-	roundedNumber = regexp.MustCompile(`(?i)^\d(\.\d+)?e\+\d+$`)
+	roundedNumber = lazyregexp.New(`(?i)^\d(\.\d+)?e\+\d+$`)
 	// idDecoration is what a FHIR reference, a label or a spreadsheet adds around an id.
-	idDecoration = regexp.MustCompile(`^.*[/:#=]|(\.0*|\^.*)$`)
+	idDecoration = lazyregexp.New(`^.*[/:#=]|(\.0*|\^.*)$`)
 )
 
 // Withdraw permanently excludes patients from every packet that the running site

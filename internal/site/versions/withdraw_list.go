@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -20,9 +21,9 @@ const maxPatientListSize = 64 << 20
 
 var (
 	// idColumnPatterns match the header of the id column, best first.
-	idColumnPatterns = []*regexp.Regexp{regexp.MustCompile(`(?i)^patient[ _.-]?ids?$`), regexp.MustCompile(`(?i)^(id|mrn|patient)s?$`)}
+	idColumnPatterns = []*lazyregexp.Regexp{lazyregexp.New(`(?i)^patient[ _.-]?ids?$`), lazyregexp.New(`(?i)^(id|mrn|patient)s?$`)}
 	// separatorHint is the first line that some spreadsheets write.
-	separatorHint = regexp.MustCompile(`(?i)^sep=.\n`)
+	separatorHint = lazyregexp.New(`(?i)^sep=.\n`)
 )
 
 // NormalizePatientID returns the form in which an import stores the id, without the

@@ -1,6 +1,8 @@
 package localcluster
 
 import (
+	"errors"
+	"os"
 	"os/exec"
 	"runtime"
 	"syscall"
@@ -50,4 +52,20 @@ func startChild(command *exec.Cmd, cores []int) error {
 		defer func() { _ = unix.SchedSetaffinity(0, &previous) }()
 	}
 	return command.Start()
+}
+
+// waitForExit returns when the child pid has exited, and does not reap it. It waits in the network poller,
+// whereas os.Process.Wait occupies one thread for each child. It returns at once before Linux 5.10.
+func waitForExit(pid int) {
+	descriptor, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
+	if err != nil {
+		return
+	}
+	file := os.NewFile(uintptr(descriptor), "pidfd")
+	defer file.Close()
+	if raw, err := file.SyscallConn(); err == nil {
+		_ = raw.Read(func(uintptr) bool {
+			return !errors.Is(unix.Waitid(unix.P_PIDFD, descriptor, nil, unix.WEXITED|unix.WNOWAIT, nil), unix.EAGAIN)
+		})
+	}
 }

@@ -16,3 +16,6 @@ func listCores() []int { return nil }
 
 // startChild starts command. Only Linux has a timer slack.
 func startChild(command *exec.Cmd, _ []int) error { return command.Start() }
+
+// waitForExit leaves the wait to os.Process.Wait.
+func waitForExit(int) {}

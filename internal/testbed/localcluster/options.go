@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
 const (
-	maxSiteCount      = 2000
+	maxSiteCount      = synth.MaxSiteCount
 	maxRequesterCount = 200_000
 )
 

@@ -70,6 +70,7 @@ func (p *process) start() error {
 	}
 	p.child, p.PID, p.exited = command.Process, command.Process.Pid, make(chan struct{})
 	go func() {
+		waitForExit(p.child.Pid)
 		p.exitError = command.Wait()
 		close(p.exited)
 	}()

@@ -20,8 +20,9 @@ import (
 const (
 	// DefaultMaxCaseCount gives site sizes from 2,000 to 200,000 with a mean of about 43,000.
 	DefaultMaxCaseCount = 200_000
-	maxSiteCount        = 10_000
-	maxSiteCaseCount    = 10_000_000
+	// MaxSiteCount is the limit of Options.SiteCount.
+	MaxSiteCount     = 10_000
+	maxSiteCaseCount = 10_000_000
 
 	sizeRatio        = 100 // largest site / smallest site
 	minCaseCount     = 100
@@ -79,8 +80,8 @@ type PlantedVariant struct {
 func NewNetwork(options Options) (*Network, error) {
 	maxCaseCount := cmp.Or(options.MaxCaseCount, DefaultMaxCaseCount)
 	switch {
-	case options.SiteCount < 1 || options.SiteCount > maxSiteCount:
-		return nil, fmt.Errorf("site count %d is outside 1 to %d", options.SiteCount, maxSiteCount)
+	case options.SiteCount < 1 || options.SiteCount > MaxSiteCount:
+		return nil, fmt.Errorf("site count %d is outside 1 to %d", options.SiteCount, MaxSiteCount)
 	case options.RegionCount < 1 || options.RegionCount > options.SiteCount:
 		return nil, fmt.Errorf("region count %d is outside 1 to the site count %d", options.RegionCount, options.SiteCount)
 	case maxCaseCount < minCaseCount || maxCaseCount > maxSiteCaseCount:

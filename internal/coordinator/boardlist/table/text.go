@@ -2,9 +2,10 @@ package table
 
 import (
 	"encoding/csv"
-	"regexp"
 	"strings"
 	"unicode/utf8"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
@@ -51,7 +52,7 @@ func SplitText(text string, separator byte, maxRowCount int) Sheet {
 	return sheet
 }
 
-var quotedFieldPattern = regexp.MustCompile(`^"([^"]*(?:""[^"]*)*)" *`)
+var quotedFieldPattern = lazyregexp.New(`^"([^"]*(?:""[^"]*)*)" *`)
 
 // cutQuotedField returns the value and the length of the quoted field that starts text, or a length of 0.
 func cutQuotedField(text string, separator byte) (value string, length int) {
@@ -69,7 +70,7 @@ func cutQuotedField(text string, separator byte) (value string, length int) {
 }
 
 // convertiblePattern matches text that a spreadsheet would run as a formula, or convert to a number, a truth value, a time or a date, as it does MAR1.
-var convertiblePattern = regexp.MustCompile(`(?i)^\s*[-=+@]|^\d[\d\s.,:/e+%-]*([ap]m?)?$|^(true|false)$|` +
+var convertiblePattern = lazyregexp.New(`(?i)^\s*[-=+@]|^\d[\d\s.,:/e+%-]*([ap]m?)?$|^(true|false)$|` +
 	`^[\d\s./-]*(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[\d\s.,/-]*$`)
 
 // FormatCSV returns records for a spreadsheet. An apostrophe keeps a cell text, and the byte-order mark declares UTF-8 to Excel.

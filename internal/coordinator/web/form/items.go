@@ -2,9 +2,10 @@ package form
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"unicode/utf8"
+
+	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/coordinator/input"
 	"tolvera.example/oncopool/internal/method/notation"
@@ -12,7 +13,7 @@ import (
 )
 
 // tableHeaderPattern matches the row of headings of a pasted table of findings.
-var tableHeaderPattern = regexp.MustCompile(`(?i)^(gene|biomarker|test)([ \t]+(variant|alteration|mutation|protein change|result|vaf( ?%| \(%\))?))+[ \t\r]*\n`)
+var tableHeaderPattern = lazyregexp.New(`(?i)^(gene|biomarker|test)([ \t]+(variant|alteration|mutation|protein change|result|vaf( ?%| \(%\))?))+[ \t\r]*\n`)
 
 // reasonECOG marks an item that states the performance status.
 const reasonECOG notation.NonAlterationReason = "performance status"
