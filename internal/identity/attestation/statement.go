@@ -47,7 +47,7 @@ type Statement struct {
 // Period includes both of its ends.
 type Period struct{ Start, End int64 }
 
-// SentPacket stands for the sends of one evidence version. It has only SendTimes if the site cannot recompute the packet.
+// SentPacket stands for the sends of one release under one evidence version. It has only SendTimes if the site cannot recompute the packet.
 type SentPacket struct {
 	SendTimes    []int64
 	TotalsDigest Digest

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/auth"
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/audit"
@@ -160,8 +161,7 @@ type patientFilter struct {
 	// The open version: events arrive in order of version, except around a switch.
 	number     uint64
 	membership *disclosure.Membership
-	// byPart is keyed by profile and section.
-	byPart map[[2]string]bool
+	byRelease  map[evidence.ReleaseID]bool
 }
 
 func (f *patientFilter) isIncluded(event *audit.Event) (bool, error) {
@@ -173,17 +173,16 @@ func (f *patientFilter) isIncluded(event *audit.Event) (bool, error) {
 		if err != nil {
 			return false, fmt.Errorf("the export by patient needs evidence version %d: %w", event.EvidenceVersion, err)
 		}
-		f.number, f.membership, f.byPart = event.EvidenceVersion, version.NewPatientMembership(f.patientID, f.pseudonyms), map[[2]string]bool{}
+		f.number, f.membership, f.byRelease = event.EvidenceVersion, version.NewPatientMembership(f.patientID, f.pseudonyms), map[evidence.ReleaseID]bool{}
 	}
-	key := [2]string{event.Profile, event.Section}
-	isIncluded, isKnown := f.byPart[key]
+	isIncluded, isKnown := f.byRelease[event.ID]
 	if !isKnown {
 		asked, err := profile.ParseKey(event.Profile)
 		if err != nil {
 			return false, err
 		}
-		isIncluded = len(f.membership.ListIncludedInPart(asked, event.Section)) > 0
-		f.byPart[key] = isIncluded
+		isIncluded = len(f.membership.ListIncludedInRelease(asked, event.Section, event.ID)) > 0
+		f.byRelease[event.ID] = isIncluded
 	}
 	f.hasMatched = f.hasMatched || isIncluded
 	return isIncluded, nil

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -34,7 +35,8 @@ type loggedPart struct {
 
 // loggedSends is the rows of one query under one evidence version.
 type loggedSends struct {
-	times        []int64
+	// timesByID is keyed by the release of the totals, which is the profile's packet or an earlier, paid state of it.
+	timesByID    map[evidence.ReleaseID][]int64
 	countsByPart map[loggedPart]int
 }
 
@@ -55,12 +57,12 @@ func (s StatementSource) BuildStatement(ctx context.Context, request wire.Attest
 			return ctx.Err()
 		}
 		if sendsByVersion[event.EvidenceVersion] == nil {
-			sendsByVersion[event.EvidenceVersion] = &loggedSends{countsByPart: map[loggedPart]int{}}
+			sendsByVersion[event.EvidenceVersion] = &loggedSends{timesByID: map[evidence.ReleaseID][]int64{}, countsByPart: map[loggedPart]int{}}
 		}
 		sends := sendsByVersion[event.EvidenceVersion]
 		sends.countsByPart[loggedPart{event.ID, event.Section}]++
 		if event.Section == "" {
-			sends.times = append(sends.times, event.Time.Unix())
+			sends.timesByID[event.ID] = append(sends.timesByID[event.ID], event.Time.Unix())
 		}
 		return nil
 	})
@@ -68,24 +70,28 @@ func (s StatementSource) BuildStatement(ctx context.Context, request wire.Attest
 		return nil, err
 	}
 	for _, number := range slices.Sorted(maps.Keys(sendsByVersion)) {
-		if sends := sendsByVersion[number]; len(sends.times) > 0 {
-			statement.Packets = append(statement.Packets, s.describeSends(number, asked, sends))
+		sends := sendsByVersion[number]
+		for _, id := range slices.SortedFunc(maps.Keys(sends.timesByID), func(a, b evidence.ReleaseID) int { return bytes.Compare(a[:], b[:]) }) {
+			statement.Packets = append(statement.Packets, s.describeSends(number, asked, id, sends))
 		}
 	}
 	return statement, nil
 }
 
 // describeSends recomputes the packet, because the log holds only its release ids.
-func (s StatementSource) describeSends(versionNumber uint64, asked profile.Profile, sends *loggedSends) attestation.SentPacket {
-	sendCount := len(sends.times)
-	sent := attestation.SentPacket{SendTimes: slices.Compact(sends.times)}
+func (s StatementSource) describeSends(versionNumber uint64, asked profile.Profile, id evidence.ReleaseID, sends *loggedSends) attestation.SentPacket {
+	sendCount := len(sends.timesByID[id])
+	sent := attestation.SentPacket{SendTimes: slices.Compact(sends.timesByID[id])}
 	version, err := s.Versions.OpenWithAnyDefinition(versionNumber)
 	if err != nil {
 		return sent
 	}
 	scratch := &disclosure.Scratch{}
 	reply := version.ComputeReply(asked, scratch)
-	if reply.State != evidence.Included || sends.countsByPart[loggedPart{id: reply.Packet.ReleaseID}] != sendCount {
+	if reply.Packet.ReleaseID != id {
+		reply, _ = version.ComputePaidReply(asked, func(other evidence.ReleaseID) bool { return other == id }, scratch)
+	}
+	if reply.State != evidence.Included {
 		return sent
 	}
 	// A section was sent as often as each of its parts.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
 	"tolvera.example/oncopool/internal/site/cohort"
 )
@@ -52,26 +53,72 @@ func (m *Membership) ListKnown() []string { return slices.Sorted(maps.Values(m.p
 
 // ListIncluded returns those of the patients that the packet for p counts.
 func (m *Membership) ListIncluded(p profile.Profile) []string {
-	_, released := m.matchProfile(p)
+	_, released := m.version.matchProfile(p)
 	return m.listPatientIDs(released)
 }
 
-// ListIncludedInPart is ListIncluded for the part of that packet that Part.AppendName gives partName.
-func (m *Membership) ListIncludedInPart(p profile.Profile, partName string) []string {
-	kindName, code, _ := strings.Cut(partName, " ")
-	switch kindName {
-	case PartNames[PartBlock], PartNames[PartRemainder]:
-		return m.ListIncludedByBlock(p)[code]
-	case PartNames[PartEarlier]:
-		p.Endpoint = profile.EndpointNoNextTreatment
-	}
-	return m.ListIncluded(p)
+// ListIncludedInRelease returns those of the patients that the arguments of Version.ListReleaseRows count.
+func (m *Membership) ListIncludedInRelease(p profile.Profile, partName string, id evidence.ReleaseID) []string {
+	return m.listPatientIDs(m.version.ListReleaseRows(p, partName, id))
 }
 
 // ListIncludedByBlock divides the result of ListIncluded by the cancer type of
 // its block, with the remainder under "". It returns nil for a packet without blocks.
 func (m *Membership) ListIncludedByBlock(p profile.Profile) map[string][]string {
-	v := m.version
+	rowsByBlock := m.version.listRowsByBlock(p)
+	if rowsByBlock == nil {
+		return nil
+	}
+	patientIDs := map[string][]string{}
+	for code, rows := range rowsByBlock {
+		patientIDs[code] = m.listPatientIDs(rows)
+	}
+	return patientIDs
+}
+
+// ListOmitted returns those of the patients that match p but are not in its
+// packet. It may return nothing if fewer than DefaultFloor patients match.
+func (m *Membership) ListOmitted(p profile.Profile) []string {
+	matched, released := m.version.matchProfile(p)
+	return m.listPatientIDs(slices.DeleteFunc(matched, func(row cohort.Row) bool {
+		_, isReleased := slices.BinarySearchFunc(released, row.Patient, func(row cohort.Row, patient uint32) int {
+			return int(row.Patient) - int(patient)
+		})
+		return isReleased
+	}))
+}
+
+// ListReleaseRows returns the rows of the release that the version sent under id, as the part of the
+// reply for p that Part.AppendName gives partName. A total can be that of ComputePaidReply.
+func (v *Version) ListReleaseRows(p profile.Profile, partName string, id evidence.ReleaseID) []cohort.Row {
+	switch kindName, code, _ := strings.Cut(partName, " "); kindName {
+	case PartNames[PartBlock], PartNames[PartRemainder]:
+		return v.listRowsByBlock(p)[code]
+	case PartNames[PartEarlier]:
+		p.Endpoint = profile.EndpointNoNextTreatment
+	default:
+		if _, rows := v.findPaidRelease(p, func(other evidence.ReleaseID) bool { return other == id }, &Scratch{}); rows != nil {
+			return rows
+		}
+	}
+	_, released := v.matchProfile(p)
+	return released
+}
+
+// CountMatchingPatients returns the number of patients who match p, before the guard, or 0 if that is below the floor of p.
+func (v *Version) CountMatchingPatients(p profile.Profile, scratch *Scratch) int {
+	query, maxPatientCount := v.index.Resolve(p)
+	if maxPatientCount == 0 {
+		return 0
+	}
+	scratch.matched = v.index.Match(scratch.matched[:0], query)
+	if patientCount := cohort.CountPatients(scratch.matched); patientCount >= v.getFloor(query) {
+		return patientCount
+	}
+	return 0
+}
+
+func (v *Version) listRowsByBlock(p profile.Profile) map[string][]cohort.Row {
 	var layout blockLayout
 	query, maxPatientCount := v.index.Resolve(p)
 	cancerType := v.index.GetCancerTypeIndex(p.CancerType)
@@ -82,34 +129,22 @@ func (m *Membership) ListIncludedByBlock(p profile.Profile) map[string][]string 
 	}
 	matched := v.index.Match(nil, query)
 	blocks, remainder := v.newSplitter().splitRows(matched, new(v.findDecision(matched, nil)), parentProfile{query, cancerType}, &layout)
-	patientIDs := map[string][]string{"": m.listPatientIDs(remainder)}
+	rowsByBlock := map[string][]cohort.Row{"": remainder}
 	for _, block := range blocks {
-		patientIDs[v.stored.Table.CancerTypes[block.cancerType]] = m.listPatientIDs(block.rows)
+		rowsByBlock[v.stored.Table.CancerTypes[block.cancerType]] = block.rows
 	}
-	return patientIDs
+	return rowsByBlock
 }
 
-// ListOmitted returns those of the patients that match p but are not in its
-// packet. It may return nothing if fewer than DefaultFloor patients match.
-func (m *Membership) ListOmitted(p profile.Profile) []string {
-	matched, released := m.matchProfile(p)
-	return m.listPatientIDs(slices.DeleteFunc(matched, func(row cohort.Row) bool {
-		_, isReleased := slices.BinarySearchFunc(released, row.Patient, func(row cohort.Row, patient uint32) int {
-			return int(row.Patient) - int(patient)
-		})
-		return isReleased
-	}))
-}
-
-func (m *Membership) matchProfile(p profile.Profile) (matched, released []cohort.Row) {
-	query, maxPatientCount := m.version.index.Resolve(p)
+func (v *Version) matchProfile(p profile.Profile) (matched, released []cohort.Row) {
+	query, maxPatientCount := v.index.Resolve(p)
 	if maxPatientCount == 0 {
 		return nil, nil
 	}
-	matched = m.version.index.Match(nil, query)
+	matched = v.index.Match(nil, query)
 	var scratch Scratch
-	released, generation := m.version.selectReleasedRows(slices.Clone(matched), &scratch)
-	if _, isReleased := m.version.newPacket(m.version.newTally(released, generation, &scratch), query, &scratch); !isReleased {
+	released, generation := v.selectReleasedRows(slices.Clone(matched), &scratch)
+	if _, isReleased := v.newPacket(v.newTally(released, generation, &scratch), query, &scratch); !isReleased {
 		return matched, nil
 	}
 	return matched, released

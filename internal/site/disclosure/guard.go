@@ -179,7 +179,7 @@ func (g *guard) findPreviousDecision(matched []cohort.Row, scratch *Scratch) *pr
 		return &previousDecision{decision: d}
 	}
 	scratch.rows = slices.DeleteFunc(append(scratch.rows[:0], matched...), func(row cohort.Row) bool { return row.Generation <= d.generation })
-	if !isUnchanged && cohort.CountPatients(scratch.rows) >= minDistance || !g.isExact(&d, matched) {
+	if !isUnchanged && cohort.CountPatients(scratch.rows) >= minDistance || !g.version.isExact(&d, matched) {
 		return nil
 	}
 	scratch.rows = d.appendReleased(scratch.rows[:0], matched)
@@ -230,7 +230,7 @@ func (g *guard) canReplay(rows []cohort.Row, c *conflict) bool {
 	}
 	replay := decision{generation: c.release.Generation, omitted: c.getExtra()}
 	g.subset = replay.appendReleased(g.subset[:0], rows)
-	if hashCourses(g.subset) != c.release.CourseHash || !g.isExact(&replay, rows) {
+	if hashCourses(g.subset) != c.release.CourseHash || !g.version.isExact(&replay, rows) {
 		return false
 	}
 	replayedCount := len(g.subset)
@@ -243,8 +243,8 @@ func (g *guard) canReplay(rows []cohort.Row, c *conflict) bool {
 // isExact reports whether the packet of d counts every course in matched that its patients had in its evidence
 // version. d drops the rows of later generations. That is exact for a course that was imported later, but
 // the row of a redefined generation can be an old course whose therapy the preceding definition lacked.
-func (g *guard) isExact(d *decision, matched []cohort.Row) bool {
-	redefinedGenerations := g.version.stored.RedefinedGenerations
+func (v *Version) isExact(d *decision, matched []cohort.Row) bool {
+	redefinedGenerations := v.stored.RedefinedGenerations
 	if len(redefinedGenerations) == 0 || slices.Max(redefinedGenerations) <= d.generation {
 		return true
 	}

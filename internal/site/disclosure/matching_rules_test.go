@@ -25,7 +25,7 @@ func listSentPackets(version *Version, profiles []profile.Profile, patientIDs []
 	packets, membership := make([]sentPacket, len(profiles)), version.NewMembership(patientIDs...)
 	for index, p := range profiles {
 		if packet, isReleased := version.Release(p); isReleased {
-			matched, _ := membership.matchProfile(p)
+			matched, _ := membership.version.matchProfile(p)
 			sent := sentPacket{Packet: packet, patientIDs: membership.ListIncluded(p), listedNumber: max(packet.EvidenceVersion, version.GetLastChangeNumber())}
 			for _, row := range matched {
 				sent.matchedHash += cohort.MixBits(uint64(row.Patient)<<32 + row.GetResultCode() + cohort.MixBits(version.index.GetStratumCode(&row)))

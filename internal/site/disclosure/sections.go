@@ -74,13 +74,17 @@ func (v *Version) addSections(packet *evidence.Packet, l *lookup, scratch *Scrat
 			scratch.parts = append(scratch.parts, Part{Kind: PartEarlier, ID: earlier.ReleaseID, PatientCount: earlier.PatientCount})
 		}
 	}
-	// A refined profile has the exclusions of its parent, which disclose nothing further.
-	record, _ := v.stored.Sections.findRecord(hashSectionKey(l.query.WithoutRefinement(), l.cancerType))
-	exclusions := parseSections(record, &scratch.layout)
-	packet.Excluded, packet.MostlyAltered = exclusions.Excluded, exclusions.MostlyAltered
+	v.addExclusions(packet, l.query, l.cancerType, &scratch.layout)
 	if len(scratch.layout.blocks) > 0 && !l.query.IsRefined() {
 		v.addBlocks(packet, l.query, scratch)
 	}
+}
+
+// addExclusions also sets layout. A refined profile has the exclusions of its parent, which disclose nothing further.
+func (v *Version) addExclusions(packet *evidence.Packet, query cohort.Query, cancerType uint16, layout *blockLayout) {
+	record, _ := v.stored.Sections.findRecord(hashSectionKey(query.WithoutRefinement(), cancerType))
+	exclusions := parseSections(record, layout)
+	packet.Excluded, packet.MostlyAltered = exclusions.Excluded, exclusions.MostlyAltered
 }
 
 // addBlocks adds the blocks of scratch.layout.

@@ -1,0 +1,65 @@
+package disclosure
+
+import (
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+// ComputePaidReply returns the newest release that isPaid selects among the earlier states of the packet for p, without
+// blocks or an earlier endpoint, or false if there is none. It has no more patients than that packet, so the catalog bounds it.
+// It never has a withdrawn, removed or corrected patient, because it is recomputed from the current courses.
+//
+// isPaid must select only releases that the site has sent, since only those are sure to be in the guard's history.
+// The packet's counts are valid until the next use of scratch, whose ListParts returns the release.
+func (v *Version) ComputePaidReply(p profile.Profile, isPaid func(evidence.ReleaseID) bool, scratch *Scratch) (evidence.Reply, bool) {
+	scratch.parts = scratch.parts[:0]
+	packet, rows := v.findPaidRelease(p, isPaid, scratch)
+	if rows == nil {
+		return evidence.Reply{}, false
+	}
+	scratch.parts = append(scratch.parts, Part{Kind: PartTotal, ID: packet.ReleaseID, PatientCount: packet.PatientCount})
+	return evidence.Reply{State: evidence.Included, Packet: packet}, true
+}
+
+// findPaidRelease returns the packet of ComputePaidReply and its rows, or nil rows. For each generation it
+// tries the rows that the profile matched in it, with and without the patients whom the guard now omits.
+func (v *Version) findPaidRelease(p profile.Profile, isPaid func(evidence.ReleaseID) bool, scratch *Scratch) (evidence.Packet, []cohort.Row) {
+	query, maxPatientCount := v.index.Resolve(p)
+	if maxPatientCount == 0 {
+		return evidence.Packet{}, nil
+	}
+	matched := v.index.Match(nil, query)
+	current := v.findDecision(matched, nil)
+	rows := current.appendReleased(nil, matched)
+	currentPacket, hasPacket := v.newPacket(v.newTally(rows, current.generation, scratch), query, scratch)
+	if !hasPacket {
+		return evidence.Packet{}, nil
+	}
+	omissions := [][]uint32{nil}
+	if len(current.omitted) > 0 {
+		omissions = append(omissions, current.omitted)
+	}
+	for generation := range slices.Backward(v.stored.Numbers) {
+		for _, omitted := range omissions {
+			candidate := decision{generation: uint16(generation), omitted: omitted}
+			rows = candidate.appendReleased(rows[:0], matched)
+			id, _ := v.identifyRelease(hashCourses(rows), candidate.generation, scratch)
+			if len(rows) == 0 || !isPaid(id) || !v.isExact(&candidate, matched) {
+				continue
+			}
+			packet, reachesFloor := v.newPacket(v.newTally(rows, candidate.generation, scratch), query, scratch)
+			if !reachesFloor || packet.PatientCount > currentPacket.PatientCount {
+				continue
+			}
+			if candidate.generation < v.stored.SectionsGeneration { // The guard has checked the partners of current releases only.
+				packet.Partners = nil
+			}
+			v.addExclusions(&packet, query, v.index.GetCancerTypeIndex(p.CancerType), &scratch.layout)
+			return packet, rows
+		}
+	}
+	return evidence.Packet{}, nil
+}

@@ -1,0 +1,54 @@
+package disclosure
+
+import (
+	"slices"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/site/cohort"
+)
+
+func TestPaidReplyHasOnlyUnchangedPatients(t *testing.T) {
+	t.Parallel()
+	asked, patientIDs := parseKey(t, "COAD|APC||"), []string{"a", "b", "c", "d", "e", "f", "g", "h"}
+	var lines []string
+	for _, patientID := range patientIDs {
+		lines = append(lines, patientID+" COAD - APC")
+	}
+	first := buildVersion(t, nil, parseCourses(lines[:4]...))
+	paid, _ := first.Release(asked)
+	isPaid := func(id evidence.ReleaseID) bool { return id == paid.ReleaseID }
+	for name, test := range map[string]struct {
+		editCourses func([]cohort.Course) []cohort.Course
+		isExpected  bool
+	}{
+		"grown":                     {slices.Clip[[]cohort.Course], true},
+		"a new patient is removed":  {func(courses []cohort.Course) []cohort.Course { return courses[:7] }, true},
+		"a paid patient is removed": {func(courses []cohort.Course) []cohort.Course { return courses[1:] }, false},
+		"a paid patient is corrected": {func(courses []cohort.Course) []cohort.Course {
+			courses[0].Outcomes[0] = cohort.OutcomeFailure
+			return courses
+		}, false},
+	} {
+		second := buildVersion(t, first, test.editCourses(parseCourses(lines...)))
+		if current, _ := second.Release(asked); current.PatientCount < 7 {
+			t.Fatalf("%s: the current packet has %d patients, expected at least 7", name, current.PatientCount)
+		}
+		var scratch Scratch
+		reply, isFound := second.ComputePaidReply(asked, isPaid, &scratch)
+		if isFound != test.isExpected {
+			t.Fatalf("%s: isFound is %t, expected %t", name, isFound, test.isExpected)
+		}
+		if !isFound {
+			continue
+		}
+		expectedParts := []Part{{Kind: PartTotal, ID: paid.ReleaseID, PatientCount: 4}}
+		if !slices.Equal(reply.Packet.Responders, paid.Responders) || !slices.Equal(scratch.ListParts(), expectedParts) {
+			t.Errorf("%s: got %+v with parts %v, expected %+v", name, reply.Packet, scratch.ListParts(), paid)
+		}
+		included := second.NewMembership(patientIDs...).ListIncludedInRelease(asked, "", paid.ReleaseID)
+		if slices.Sort(included); !slices.Equal(included, patientIDs[:4]) {
+			t.Errorf("%s: the audit export lists %v, expected %v", name, included, patientIDs[:4])
+		}
+	}
+}
