@@ -103,19 +103,21 @@ const (
 	ReasonEndpointNotRecorded
 	// ReasonDimensionNotRecorded marks an abstention by a site whose records lack the regimens, earlier lines or ECOG that the profile needs.
 	ReasonDimensionNotRecorded
+	// ReasonWithheld marks an abstention by a site with an unpaid packet of at most MaxWithheldBound patients that the query did not need.
+	ReasonWithheld
 )
 
 // ReasonNames holds the name of each Reason in answers.
 var ReasonNames = [...]string{
 	"", "budget_exhausted", "paused", "requester_limit", "offline", "late", "invalid_reply", "duplicate", "unavailable", "shed",
-	"endpoint_not_recorded", "dimension_not_recorded",
+	"endpoint_not_recorded", "dimension_not_recorded", "withheld",
 }
 
 func (r Reason) String() string { return ReasonNames[r] }
 
 // IsAbstentionReason reports whether r explains an abstention.
 func (r Reason) IsAbstentionReason() bool {
-	return r == ReasonEndpointNotRecorded || r == ReasonDimensionNotRecorded
+	return r == ReasonEndpointNotRecorded || r == ReasonDimensionNotRecorded || r == ReasonWithheld
 }
 
 // Reply is a site's response to one profile.
@@ -123,8 +125,34 @@ type Reply struct {
 	State State
 	// Reason is set for Refused and Missing. For Abstained it is ReasonNone, or IsAbstentionReason holds.
 	Reason Reason
+	// Retry is set for ReasonWithheld and ReasonBudgetExhausted. No answer records it.
+	Retry Retry
+	// WithheldBound is set for ReasonWithheld, to the result of RoundUpWithheld.
+	WithheldBound int32
 	// Packet is set for Included.
 	Packet Packet
+}
+
+// IsWithheld reports whether the site has a packet that it did not send because the query did not need it.
+func (r *Reply) IsWithheld() bool { return r.State == Abstained && r.Reason == ReasonWithheld }
+
+// Retry says for which second request a site would pay for the packet that it has withheld or refused.
+type Retry byte
+
+// The values of Retry.
+const (
+	RetryNever Retry = iota
+	// RetryIfRare means that only the site's reserve for rare profiles is left.
+	RetryIfRare
+	RetryAlways
+)
+
+// MaxWithheldBound is the largest patient count of a withheld packet.
+const MaxWithheldBound = 10
+
+// RoundUpWithheld returns the bound of a withheld packet of patientCount: that of the catalog, but at most MaxWithheldBound.
+func RoundUpWithheld(patientCount int32) int32 {
+	return min(RoundUpToStep(int(patientCount)), MaxWithheldBound)
 }
 
 // SiteResult is one enrolled site's part in a gather.
@@ -146,7 +174,10 @@ func (s *SiteResult) IsHeard() bool { return s.State == Included || s.State == A
 
 // GetUnheardBound returns the most patients that an answer of methodVersion lacks because of the site.
 func (s *SiteResult) GetUnheardBound(methodVersion int) int32 {
-	if s.IsHeard() || s.Reason == ReasonDuplicate && methodVersion < 3 {
+	switch {
+	case s.IsWithheld():
+		return s.WithheldBound
+	case s.IsHeard(), s.Reason == ReasonDuplicate && methodVersion < 3:
 		return 0
 	}
 	return s.Bound

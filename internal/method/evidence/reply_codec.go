@@ -10,6 +10,7 @@ import (
 //
 //	state
 //	Refused, Missing, and Abstained with a reason: reason
+//	ReasonWithheld: the bound and the retry; ReasonBudgetExhausted: the retry, unless it is RetryNever
 //	Included: therapy count, AppendPacket, the sections
 func AppendReply(buffer []byte, reply *Reply) []byte {
 	buffer = append(buffer, byte(reply.State))
@@ -18,6 +19,10 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 		return appendSections(AppendPacket(varint.AppendCount(buffer, len(reply.Packet.Responders)), &reply.Packet), &reply.Packet)
 	case reply.State == Abstained && reply.Reason == ReasonNone:
 		return buffer
+	case reply.IsWithheld():
+		return append(buffer, byte(reply.Reason), byte(reply.WithheldBound), byte(reply.Retry))
+	case reply.Retry != RetryNever:
+		return append(buffer, byte(reply.Reason), byte(reply.Retry))
 	}
 	return append(buffer, byte(reply.Reason))
 }
@@ -107,6 +112,10 @@ func (p *ReplyParser) Parse(data []byte, therapyCount int) (*Reply, error) {
 				return nil, fmt.Errorf("unknown abstention reason %d", reason)
 			}
 		}
+		if reply.IsWithheld() {
+			reply.WithheldBound = int32(min(reader.ReadUint(), UnknownBound))
+			reply.Retry, err = readRetry(&reader), ValidateWithheldBound(reply.WithheldBound)
+		}
 	case uint64(Missing):
 		if reason := reader.ReadUint(); reason != uint64(ReasonUnavailable) {
 			return nil, fmt.Errorf("unknown reason %d of a missing reply", reason)
@@ -118,6 +127,9 @@ func (p *ReplyParser) Parse(data []byte, therapyCount int) (*Reply, error) {
 			return nil, fmt.Errorf("unknown refusal reason %d", reason)
 		}
 		reply.State, reply.Reason = Refused, Reason(reason)
+		if reply.Reason == ReasonBudgetExhausted && reader.Len() > 0 {
+			reply.Retry = min(readRetry(&reader), RetryIfRare)
+		}
 	case uint64(Included):
 		if count := reader.ReadUint(); count != uint64(therapyCount) {
 			return nil, fmt.Errorf("packet has %d therapies, expected %d", count, therapyCount)
@@ -134,6 +146,18 @@ func (p *ReplyParser) Parse(data []byte, therapyCount int) (*Reply, error) {
 		return nil, err
 	}
 	return reply, nil
+}
+
+func readRetry(reader *varint.Reader) Retry {
+	return Retry(min(reader.ReadUint(), uint64(RetryAlways)))
+}
+
+// ValidateWithheldBound returns an error unless a withheld packet can have bound.
+func ValidateWithheldBound(bound int32) error {
+	if bound < MinPatientCount || bound > MaxWithheldBound {
+		return fmt.Errorf("the bound %d of a withheld packet is outside %d to %d", bound, MinPatientCount, MaxWithheldBound)
+	}
+	return nil
 }
 
 func (p *ReplyParser) parsePacket(data []byte, packet *Packet, therapyCount int) error {

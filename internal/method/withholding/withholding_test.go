@@ -1,0 +1,142 @@
+package withholding
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+)
+
+// newTestNetwork has 20 sites of each size from 2,048 to 262,144 patients. Its samples are every tenth site, at one prevalence.
+func newTestNetwork(patientsPerMatch int) (*Network, []Sample) {
+	var totalBounds []int32
+	var samples []Sample
+	for index := range 160 {
+		total := 2048 << (index / 20)
+		totalBounds = append(totalBounds, int32(total))
+		if index%10 == 0 {
+			samples = append(samples, Sample{int32(total), evidence.RoundUpToBound(total / patientsPerMatch)})
+		}
+	}
+	return NewNetwork(totalBounds), samples
+}
+
+func TestDemandFollowsTheCoarseBounds(t *testing.T) {
+	network, samples := newTestNetwork(100)
+	if demand := network.StateDemand(samples); !demand.IsCommon || demand.Floor != 11 || demand.MaxTotalBound < 4096 || demand.MaxTotalBound > 16384 {
+		t.Errorf("a common profile has the demand %+v", demand)
+	}
+	network, samples = newTestNetwork(20_000)
+	if demand := network.StateDemand(samples); demand != (Demand{}) {
+		t.Errorf("a rare profile has the demand %+v", demand)
+	}
+	samples[0].CoarseBound = 512
+	if demand := network.StateDemand(samples); demand != (Demand{}) {
+		t.Errorf("a rare profile with one referral center has the demand %+v", demand)
+	}
+	if demand := network.StateDemand(nil); demand != (Demand{}) {
+		t.Errorf("an entry without catalogs has the demand %+v", demand)
+	}
+}
+
+func TestChooseAction(t *testing.T) {
+	common := Demand{IsCommon: true, Floor: 11, MaxTotalBound: 4096, MaxCoarseBound: 8}
+	for _, test := range []struct {
+		name                                  string
+		demand                                Demand
+		patientCount, totalBound, coarseBound int32
+		spent                                 uint64
+		hasPaidPacket                         bool
+		action                                Action
+		retry                                 evidence.Retry
+	}{
+		{"minor site", common, 10, 4096, 64, 0, true, ActionWithhold, evidence.RetryAlways},
+		{"minor holder", common, 3, 1 << 17, 8, 0, false, ActionWithhold, evidence.RetryAlways},
+		{"packet at the floor", common, 11, 4096, 64, 0, false, ActionSend, 0},
+		{"floor above the maximum", Demand{IsCommon: true, Floor: 99, MaxTotalBound: 4096}, 11, 4096, 64, 0, false, ActionSend, 0},
+		{"major site", common, 3, 5120, 16, 0, true, ActionSend, 0},
+		{"rare profile", Demand{}, 3, 2048, 4, 0, false, ActionSend, 0},
+		{"major site near its limit", common, 3, 1 << 17, 64, 10 * nearLimitPercent, false, ActionWithhold, evidence.RetryAlways},
+		{"replay near the limit", common, 20, 1 << 17, 64, 10 * nearLimitPercent, true, ActionReplay, 0},
+		{"second request near the limit", Demand{IsCommon: true}, 3, 2048, 4, 10 * nearLimitPercent, false, ActionSend, 0},
+		{"small packet at the reserve", common, 3, 2048, 4, 10 * maxSmallPercent, false, ActionWithhold, evidence.RetryIfRare},
+		{"large packet before the reserve", common, 11, 2048, 16, 10 * maxSmallPercent, false, ActionSend, 0},
+		{"large packet at the reserve", common, 11, 2048, 16, 10 * MaxCommonPercent, false, ActionRefuse, evidence.RetryIfRare},
+		{"rare profile spends the last points", Demand{}, 3, 2048, 4, 990, true, ActionSend, 0},
+		{"exhausted, common", common, 3, 1 << 17, 64, 1000, false, ActionWithhold, evidence.RetryNever},
+		{"exhausted, rare", Demand{}, 3, 2048, 4, 991, false, ActionRefuse, evidence.RetryNever},
+		{"exhausted, rare, with a paid packet", Demand{}, 6, 2048, 8, 1000, true, ActionReplay, 0},
+		{"free packet above the limit", common, 31, 2048, 32, 2000, true, ActionSend, 0},
+	} {
+		action, reply := test.demand.ChooseAction(&Site{
+			PatientCount: test.patientCount, Cost: uint64(30 / test.patientCount), TotalBound: test.totalBound, CoarseBound: test.coarseBound,
+			Spent: test.spent, Limit: 1000, HasPaidPacket: func() bool { return test.hasPaidPacket },
+		})
+		if action != test.action || reply.Retry != test.retry || reply.IsWithheld() != (action == ActionWithhold) {
+			t.Errorf("%s: got action %d and %+v, expected action %d and retry %d", test.name, action, reply, test.action, test.retry)
+		}
+		if reply.IsWithheld() && reply.WithheldBound < test.patientCount {
+			t.Errorf("%s: the bound %d is below %d patients", test.name, reply.WithheldBound, test.patientCount)
+		}
+	}
+}
+
+func newIncluded(count int, patientCount int32) []evidence.SiteResult {
+	return slices.Repeat([]evidence.SiteResult{{Reply: evidence.Reply{State: evidence.Included, Packet: evidence.Packet{PatientCount: patientCount}}}}, count)
+}
+
+func newWithheld(count int, bound int32, retry evidence.Retry) []evidence.SiteResult {
+	reply := evidence.Reply{State: evidence.Abstained, Reason: evidence.ReasonWithheld, WithheldBound: bound, Retry: retry}
+	return slices.Repeat([]evidence.SiteResult{{Reply: reply}}, count)
+}
+
+func TestReview(t *testing.T) {
+	common, payable := newIncluded(100, 20), newWithheld(10, 8, evidence.RetryAlways)
+	reserved := []evidence.SiteResult{{Reply: evidence.Reply{State: evidence.Refused, Reason: evidence.ReasonBudgetExhausted, Retry: evidence.RetryIfRare}, Bound: 12}}
+	abstaining := slices.Repeat([]evidence.SiteResult{{Reply: evidence.Reply{State: evidence.Abstained}}}, 300)
+	for _, test := range []struct {
+		name                       string
+		sites                      [][]evidence.SiteResult
+		isChangeLikely, isRare     bool
+		requestCount, refusalCount int
+	}{
+		{name: "within the limit", sites: [][]evidence.SiteResult{common, payable, reserved}},
+		{name: "likely change", sites: [][]evidence.SiteResult{common, payable}, isChangeLikely: true, requestCount: 10},
+		{name: "over the limit", sites: [][]evidence.SiteResult{common, payable, payable}, requestCount: 8},
+		{name: "over the limit, exhausted", sites: [][]evidence.SiteResult{common, payable, newWithheld(5, 8, evidence.RetryNever)}, refusalCount: 3},
+		{name: "coverage within reach", sites: [][]evidence.SiteResult{common, payable, {{Bound: 160}}}, requestCount: 3},
+		{name: "coverage out of reach", sites: [][]evidence.SiteResult{common, payable, {{Bound: 640}}}},
+		{name: "coverage needs a late site", sites: [][]evidence.SiteResult{common, payable, {{Bound: 640, CanReply: true}}}},
+		{
+			name: "few patients", isRare: true, requestCount: 2, refusalCount: 1,
+			sites: [][]evidence.SiteResult{newIncluded(45, 20), newWithheld(1, 4, evidence.RetryIfRare), newWithheld(1, 4, evidence.RetryNever), reserved},
+		},
+		{name: "few holders", sites: [][]evidence.SiteResult{newIncluded(5, 900), payable, abstaining}, isRare: true, requestCount: 10},
+	} {
+		revision := Review(slices.Concat(test.sites...), test.isChangeLikely)
+		if len(revision.RequestIndexes) != test.requestCount || len(revision.RefusalIndexes) != test.refusalCount || revision.Demand != (Demand{IsCommon: !test.isRare}) {
+			t.Errorf("%s: got %+v, expected %d requests and %d refusals", test.name, revision, test.requestCount, test.refusalCount)
+		}
+	}
+}
+
+func TestOneRevisionMeetsTheWithheldLimit(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for trial := range 2000 {
+		sites := newIncluded(random.IntN(80), int32(3+random.IntN(60)))
+		for range random.IntN(60) {
+			sites = append(sites, newWithheld(1, evidence.RoundUpWithheld(int32(3+random.IntN(8))), evidence.Retry(random.IntN(3)))...)
+		}
+		revision := Review(sites, false)
+		for _, index := range revision.RequestIndexes {
+			sites[index] = newIncluded(1, map[int32]int32{4: 3, 8: 5, 10: 9}[sites[index].WithheldBound])[0]
+		}
+		for _, index := range revision.RefusalIndexes {
+			sites[index] = evidence.SiteResult{Reply: evidence.Reply{State: evidence.Refused}, Bound: sites[index].WithheldBound}
+		}
+		if revised, _ := sumSites(sites); revised.exceedsWithheldLimit() || revised.isRare() && revised.withheldBound > 0 {
+			t.Fatalf("trial %d: %+v after %+v", trial, revised, revision)
+		}
+	}
+}
