@@ -55,6 +55,8 @@ Two further schedules of that run failed because the checker counted a route ove
 - **Any site that is silent for 3 s is offline.** That is the simplest rule, but a hospital that pauses for up to 10 s would be dropped from queries that need it. Only correlated silence counts.
 - **A running backup region can vouch for a recovering one.** After a restart of all coordinators, the backup finishes first while sites are still attaching, and a test saved an escalation. A restarted entry therefore still sheds its own region's sites until they attach.
 - **A site that missed 1 s of a query is late whatever follows.** One that then attaches to a running region would be reached by a retry, so it gets a full timeout.
+- **The recovery from an isolation applies to every site.** After all store nodes had been paused for 3 s, no site could time out for 5 s, so a region that was killed 1 s later failed a query in the fault schedule (1 of 5 repetitions).
+  Skipping the recovery after a silent store would be unsound, because a partition can separate the store and some sites from all coordinators. A reply proves that a site's connections are back, so the recovery now ends for each site with its next reply.
 
 ## At the peak: not shown
 

@@ -84,12 +84,15 @@ func (m *Machine) Advance(q *Query, storeReturnedAt, now time.Duration) Progress
 
 // surveySites gives the gather the reason of each site that has not replied.
 func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sites survey) {
-	isExpired := now >= q.getDeadline()
-	isEverySiteShed := m.getEntryState(now) == entryIsolated || isExpired && !m.areTimeoutsValid(q, storeReturnedAt, now)
+	isExpired, entryState := now >= q.getDeadline(), m.getEntryState(now)
+	isEverySiteShed := entryState == entryIsolated || isExpired && !m.areTimeoutsValid(q, storeReturnedAt)
 	var paths pathSummary
 	for index, site := range q.routes.streams {
 		received := &q.sites[index]
 		if received.replyNumber != 0 {
+			if entryState == entryRecovering {
+				site.recoveredAt = max(site.recoveredAt, q.startedAt)
+			}
 			continue
 		}
 		if !q.hasPreviousRequests(index) {
@@ -103,7 +106,7 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 		}
 		received.failure = m.updateFailure(q, index, state, now)
 		reason := evidence.ReasonLate
-		if isEverySiteShed || !m.isSiteLate(q, index, state, paths, now) {
+		if isEverySiteShed || isExpired && m.mayIsolationHide(site, now) || !m.isSiteLate(q, index, state, paths, now) {
 			reason, sites.shedSite = evidence.ReasonShed, cmp.Or(sites.shedSite, site.name)
 			sites.expectsStatus = sites.expectsStatus || paths.isOpen
 			sites.expectsWitness = sites.expectsWitness || state == siteUnknown
@@ -129,9 +132,9 @@ func (m *Machine) surveySites(q *Query, storeReturnedAt, now time.Duration) (sit
 
 // areTimeoutsValid reports whether q gave its sites enough time, and the entry was neither isolated nor overloaded
 // meanwhile. The same fault or load may otherwise have silenced them.
-func (m *Machine) areTimeoutsValid(q *Query, storeReturnedAt, now time.Duration) bool {
+func (m *Machine) areTimeoutsValid(q *Query, storeReturnedAt time.Duration) bool {
 	lastFaultAt := max(m.isolatedAt, storeReturnedAt, m.overloadEndsAt)
-	return q.hasTimeForLateSites() && q.submittedAt >= lastFaultAt && m.getEntryState(now) == entryConnected
+	return q.hasTimeForLateSites() && q.submittedAt >= lastFaultAt
 }
 
 // siteFailure is a query's memory of a site that was siteFailed for gather.MinSiteTimeout of it.

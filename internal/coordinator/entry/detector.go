@@ -42,12 +42,13 @@ const (
 type entryState uint8
 
 const (
-	// entryConnected is the only state in which a site times out or becomes offline.
+	// entryConnected: any site can time out or become offline.
 	entryConnected entryState = iota
 	// entryIsolated: at the last poll, the entry lacked a quorum of the store nodes or of the coordinators.
 	entryIsolated
 	// entryRecovering: both quorums are back, but other connections may not be. TCP and the dialers back off
 	// exponentially, so this lasts twice as long as the isolation did, and at most maxRecoveryTime.
+	// A site can time out once it has replied again, which shows that its connections are back.
 	entryRecovering
 )
 
@@ -120,6 +121,12 @@ func (d *detector) getEntryState(now time.Duration) entryState {
 		return entryRecovering
 	}
 	return entryConnected
+}
+
+// mayIsolationHide reports whether the fault that isolated the entry may still explain the silence of site.
+func (d *detector) mayIsolationHide(site *siteTracker, now time.Duration) bool {
+	state := d.getEntryState(now)
+	return state == entryIsolated || state == entryRecovering && site.recoveredAt <= d.isolatedAt
 }
 
 // hasLostQuorum reports whether the entry has lacked a quorum of the coordinators for a whole gather, so that it is

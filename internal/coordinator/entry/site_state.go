@@ -47,6 +47,8 @@ type siteTracker struct {
 	incarnation uint64
 	// workedAt is the latest time at which a stream that is now closed, unresponsive or at a down relay still worked.
 	workedAt time.Duration
+	// recoveredAt is the start of the latest query whose reply the entry saw in the state entryRecovering.
+	recoveredAt time.Duration
 	// offlineUntil is in the future while the state is siteOffline. Each new proof of the failure renews it.
 	offlineUntil time.Duration
 }
@@ -213,7 +215,7 @@ func (d *detector) updateSite(site *siteTracker, now time.Duration) siteState {
 
 // isFailureConfirmed reports whether a failed site has been so for offlineDelay, in the view of a connected entry.
 func (d *detector) isFailureConfirmed(site *siteTracker, now time.Duration) bool {
-	return now-site.workedAt >= offlineDelay && d.getEntryState(now) == entryConnected
+	return now-site.workedAt >= offlineDelay && !d.mayIsolationHide(site, now)
 }
 
 // hasHomeStream reports whether a relay of the site's region that is not down has a stream of it, so that the site may

@@ -95,6 +95,8 @@ func ListFaults() []Fault {
 		[]Fault{
 			{"kill-region-in-steps", true, func(r *runner) { failRegionInSteps(r, r.kill, r.start) }},
 			{"pause-region-in-steps", true, func(r *runner) { failRegionInSteps(r, r.pause, r.resume) }},
+			{"restart-whole-region", true, restartWholeRegion},
+			{"restart-beside-paused-coordinator", true, restartBesidePausedCoordinator},
 			{"pause-region-and-stall-backup", true, pauseRegionAndStallBackup},
 			{"pause-region-and-stall-store", false, pauseRegionAndStallStore},
 			{"kill-all-sites", false, killAllSites},

@@ -57,6 +57,25 @@ func failRegionInSteps(r *runner, fail, repair func(...manifest.Node)) {
 	runSteps(repair)
 }
 
+// restartWholeRegion returns the region while queries still await its sites.
+func restartWholeRegion(r *runner) {
+	nodes := selectWholeRegion(r)
+	r.kill(nodes...)
+	r.sleep(r.options.HoldDuration / 3)
+	r.start(nodes...)
+}
+
+func restartBesidePausedCoordinator(r *runner) {
+	coordinators := selectRegionCoordinators(r)
+	r.pause(coordinators[0])
+	r.holdFault()
+	r.kill(coordinators[1])
+	r.start(coordinators[1])
+	r.holdFault()
+	r.holdFault()
+	r.resume(coordinators[0])
+}
+
 func pauseRegionAndStallBackup(r *runner) {
 	region, backupRegion := r.drawStoreRegion()
 	nodes, backupNodes := r.listRegionNodes(region), r.listRegionNodes(backupRegion)

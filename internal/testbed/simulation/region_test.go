@@ -124,6 +124,35 @@ func checkOutageResponses(t *testing.T, responses []*response, startedAt, failed
 	}
 }
 
+// An entry recovers from a silent store for 5 s, but not a site that has replied since.
+func TestSitesThatFailAfterAStoreOutageFailNoQuery(t *testing.T) {
+	t.Parallel()
+	c := newCluster(*firstSeed, outageRegionCount, outageSiteCount, nil)
+	var responses []*response
+	require.NoError(t, c.runScenario(func(driver *task) {
+		c.sendLoad(driver, *outageRate, 4*time.Second)
+		for _, isPaused := range []bool{true, false} {
+			for _, node := range c.stores {
+				node.host.hadFault = true
+				node.host.setPaused(isPaused)
+			}
+			if isPaused {
+				c.sendLoad(driver, *outageRate, 5*time.Second)
+			}
+		}
+		c.sendLoad(driver, *outageRate, time.Second)
+		for _, h := range c.hospitals[:len(c.hospitals)/3] {
+			h.node.host.hadFault = true
+			h.node.host.killProcess()
+		}
+		responses = c.sendLoad(driver, *outageRate, 4*time.Second)
+		c.waitForResults(driver)
+	}))
+	if summary := summarizeLatency(responses); summary.failureCount > 0 {
+		t.Errorf("%d of %d queries failed", summary.failureCount, summary.count)
+	}
+}
+
 // Only the regions of three store nodes keep a path to the region of a needed site. The checker rejects an escalation.
 func TestRegionThatFewOfManyCoordinatorsReachCausesNoEscalation(t *testing.T) {
 	t.Parallel()
