@@ -21,7 +21,6 @@ func init() {
 		name, description string
 		mode              control.Mode
 	}{
-		{"enable", "Publish the catalog and start answering", control.ModeEnabled},
 		{"pause", "Refuse every query, and stay on the roster", control.ModePaused},
 		{"leave", "Leave the roster; saved answers remain", control.ModeLeft},
 	} {
@@ -40,19 +39,36 @@ func init() {
 			request.NoiseVariance, err = parseCount[int32]("VARIANCE", arguments[0])
 			return err
 		})
+	addOfficerCommand(&cobra.Command{Use: "deny REQUESTER...", Short: "Refuse every query of a HOSPITAL/SUBJECT, or of a whole HOSPITAL", Args: cobra.MinimumNArgs(1)},
+		func(request *control.Command, requesters []string) error {
+			request.Denied = requesters
+			return nil
+		})
+	addOfficerCommand(&cobra.Command{Use: "allow REQUESTER...", Short: "Answer a denied requester again", Args: cobra.MinimumNArgs(1)},
+		func(request *control.Command, requesters []string) error {
+			request.Allowed = requesters
+			return nil
+		})
 	addBudgetCommand()
 	addWithdrawCommand()
 }
 
 // addOfficerCommand adds a command that sends what fillRequest sets to the running site, and prints its status.
 func addOfficerCommand(command *cobra.Command, fillRequest func(request *control.Command, arguments []string) error) {
+	addConfiguredOfficerCommand(command, func(_ *config.Site, request *control.Command, arguments []string) error {
+		return fillRequest(request, arguments)
+	})
+}
+
+// addConfiguredOfficerCommand is addOfficerCommand for a fillRequest that needs the site's configuration.
+func addConfiguredOfficerCommand(command *cobra.Command, fillRequest func(settings *config.Site, request *control.Command, arguments []string) error) {
 	if command.Args == nil {
 		command.Args = cobra.NoArgs
 	}
 	isJSON := command.Flags().Bool("json", false, "print the status as JSON")
 	setSiteAction(command, addConfigFlag(command), func(settings *config.Site, arguments []string) error {
 		var request control.Command
-		if err := fillRequest(&request, arguments); err != nil {
+		if err := fillRequest(settings, &request, arguments); err != nil {
 			return err
 		}
 		request.IsReadOnly = !request.HasChanges()
@@ -70,18 +86,31 @@ func addOfficerCommand(command *cobra.Command, fillRequest func(request *control
 
 func addBudgetCommand() {
 	command := &cobra.Command{Use: "budget", Short: "Show the disclosure budget and its forecast, or set it"}
-	limit := command.Flags().String("limit", "", "set the cumulative limit to `POINTS`, or to \"default\"")
+	fillLimit := addLimitFlags(command)
 	share := command.Flags().String("requester-share", "", "set the `PERCENT` of the limit that one requester may spend")
 	addOfficerCommand(command, func(request *control.Command, _ []string) error {
-		var limitErr, shareErr error
-		if request.ResetBudgetLimit = *limit == "default"; *limit != "" && !request.ResetBudgetLimit {
-			request.BudgetLimit, limitErr = parseCount[uint64]("--limit", *limit)
-		}
+		var shareErr error
 		if *share != "" {
 			request.RequesterSharePercent, shareErr = parseCount[uint64]("--requester-share", strings.TrimSuffix(*share, "%"))
 		}
-		return cmp.Or(limitErr, shareErr)
+		return cmp.Or(fillLimit(request), shareErr)
 	})
+}
+
+// addLimitFlags adds the flags that set the limit and its growth. fillLimit copies their values to a request.
+func addLimitFlags(command *cobra.Command) (fillLimit func(*control.Command) error) {
+	limit := command.Flags().String("limit", "", "set the cumulative limit to `POINTS`, or to \"default\"; this removes all earlier allowances")
+	allowance := command.Flags().String("yearly-allowance", "", "add `POINTS` to the limit for this year and for each later one; 0 ends that")
+	return func(request *control.Command) error {
+		var limitErr, allowanceErr error
+		if request.ResetBudgetLimit = *limit == "default"; *limit != "" && !request.ResetBudgetLimit {
+			request.BudgetLimit, limitErr = parseCount[uint64]("--limit", *limit)
+		}
+		if *allowance != "" {
+			request.YearlyAllowance, allowanceErr = parseCount[uint64]("--yearly-allowance", *allowance)
+		}
+		return cmp.Or(limitErr, allowanceErr)
+	}
 }
 
 func addWithdrawCommand() {

@@ -8,6 +8,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/platform/wire"
+	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -37,6 +38,8 @@ var cacheSeed = maphash.MakeSeed()
 type replyCache struct {
 	version  *versions.Loaded
 	isPaused bool
+	// denied is set before the cache is served. A change replaces the cache, which also stops the packets that wait for the ledger.
+	denied control.Denials
 	// definitionID is that of version. paired is the cache of version.Paired, or nil.
 	definitionID wire.DefinitionID
 	paired       *replyCache

@@ -79,6 +79,8 @@ type testNetwork struct {
 	cfg     *config.Site
 	// syncPath, if set, replaces that of the sites that start later.
 	syncPath func(string) error
+	// uptime, if set, replaces the monotonic clock of the sites that start later.
+	uptime *atomic.Int64
 	// output holds every payload and log line that the site emitted.
 	output synchronizedBuffer
 
@@ -335,6 +337,9 @@ func (n *testNetwork) launchSiteWithCredentials(cfg *config.Site, replyDelay fun
 		result <- run(ctx, cfg, s.runtime, func(started *site) error {
 			if s.streams = started.streams; n.syncPath != nil {
 				started.syncPath = n.syncPath
+			}
+			if uptime := n.uptime; uptime != nil {
+				started.getUptime = func() time.Duration { return time.Duration(uptime.Load()) }
 			}
 			return nil
 		})

@@ -11,7 +11,6 @@ import (
 	"tolvera.example/oncopool/internal/site/archive"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/control"
-	"tolvera.example/oncopool/internal/site/ledger"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
@@ -202,19 +201,6 @@ func TestAuditExportFilters(t *testing.T) {
 	}
 	if _, err := archive.ExportAudit(t.Context(), n.cfg, archive.AuditFilter{PatientID: "mistyped"}, nil); !errors.Is(err, versions.ErrUnknownPatient) {
 		t.Errorf("got %v, expected ErrUnknownPatient", err)
-	}
-}
-
-func TestForecastWarnsBeforeTheBudgetRunsOut(t *testing.T) {
-	for _, test := range []struct {
-		spent       uint64
-		dailyPoints float64
-		warning     string
-	}{{100, 0, ""}, {100, 30, ""}, {100, 31, "30 days"}, {801, 1, "20%"}, {1200, 0, "exhausted"}} {
-		budget := forecastBudget(ledger.Status{Limits: ledger.Limits{SitePoints: 1000}, Spent: test.spent}, test.dailyPoints)
-		if !strings.Contains(budget.Warning, test.warning) || (test.warning == "") != (budget.Warning == "") {
-			t.Errorf("%+v: got warning %q", test, budget.Warning)
-		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"tolvera.example/oncopool/internal/node"
@@ -101,6 +102,7 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 	}
 	if s.loaded != nil {
 		s.loadedHead.Store(new(s.loaded.Head))
+		s.loadedPatientCount.Store(int64(s.loaded.PatientCount()))
 	}
 	s.view.Store(&siteView{s.view.Load().settings, err})
 	return err
@@ -138,6 +140,7 @@ func (s *site) recoverSettings(ctx context.Context) error {
 	s.settingsVersion = version
 	merged := control.MergeSettings(stored, s.settings)
 	merged.RetainPolicy(s.cfg)
+	s.allowanceClock.Advance(&merged.Allowance, s.getUptime())
 	s.pause.witnessCheck.Do(func() { s.pauseIfStateIsLost(merged.HasPauseWitness) })
 	merged.HasPauseWitness = merged.HasPauseWitness || s.pause.hasWitness
 	if merged.IsEqual(&stored) {
@@ -234,9 +237,12 @@ func (s *site) replaceCache(selectVersion func(*replyCache) (version *versions.L
 	version, isPaused := selectVersion(cache)
 	// A pause enters the view before it stops being pending, so the view is read second.
 	isPaused = isPaused || s.pause.isPending() || s.view.Load().settings.GetMode(s.cfg) != control.ModeEnabled
-	isChanged := version != nil && !s.isStopping && (cache == nil || cache.version != version || cache.isPaused != isPaused)
+	denied := s.view.Load().getDenied()
+	isChanged := version != nil && !s.isStopping && (cache == nil || cache.version != version || cache.isPaused != isPaused || !slices.Equal(cache.denied, denied))
 	if isChanged {
-		s.current.Store(newReplyCache(version, isPaused))
+		next := newReplyCache(version, isPaused)
+		next.denied = denied
+		s.current.Store(next)
 	}
 	s.servingMutex.Unlock()
 	if isChanged {

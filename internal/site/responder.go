@@ -44,6 +44,10 @@ func (r *responder) answerRequests(writer ReplyWriter, requests []wire.Request, 
 		return
 	}
 	definitionID := requests[0].Definition
+	if len(cache.denied) > 0 {
+		requests = r.refuseDeniedRequests(writer, cache.denied, requests)
+		results = results[:len(requests)]
+	}
 	if cache.findDefinition(definitionID) == nil && r.shouldDefer != nil && r.shouldDefer(definitionID, now) {
 		r.metrics.countResults(results)
 		for index := range requests {

@@ -53,6 +53,8 @@ type site struct {
 	view atomic.Pointer[siteView]
 	// loadedHead is the head of loaded, for the status, also while the site does not answer.
 	loadedHead atomic.Pointer[versions.Head]
+	// loadedPatientCount is the size of loaded, also before its publication.
+	loadedPatientCount atomic.Int64
 	// backupWarnings is nil, or describes what the store's copy of the rebuild log lacks.
 	backupWarnings atomic.Pointer[[]string]
 	// registeredNumber is the registered evidence version while the site answers. A paused site may hold a newer one.
@@ -63,6 +65,9 @@ type site struct {
 
 	// syncPath is durable.SyncPath.
 	syncPath func(path string) error
+
+	// getUptime reads the monotonic clock.
+	getUptime func() time.Duration
 
 	pause *localPause
 	tasks sync.WaitGroup
@@ -89,6 +94,7 @@ type site struct {
 	lastSequence          uint64
 	isRegistrationInDoubt bool
 	excess                boundExcess
+	allowanceClock        control.AllowanceClock
 }
 
 // Run serves the site until ctx is done. Every start is a recovery: the site
@@ -139,6 +145,8 @@ func newSite(cfg *config.Site, runtime node.Runtime, journal ledger.Journal, aud
 		cfg:       cfg, logger: runtime.Logger, versions: versionStore, reconcileSignal: make(chan struct{}, 1), holdSignal: make(chan struct{}, 1),
 		credentials: runtime.Credentials, pause: loadLocalPause(cfg), ownsProcess: runtime.OwnsProcess, syncPath: durable.SyncPath,
 	}
+	startedAt := time.Now()
+	s.getUptime = func() time.Duration { return time.Since(startedAt) }
 	s.definitions.Store(definitions.NewSet(runtime.Definition))
 	s.onDefinitionState, s.shouldDefer = s.handleDefinitionState, s.isDefinitionChanging
 	s.recordEnrolmentID()

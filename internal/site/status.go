@@ -11,13 +11,6 @@ import (
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/disclosure"
-	"tolvera.example/oncopool/internal/site/ledger"
-)
-
-// A budget gets a warning below this share of its limit, or this many days of use.
-const (
-	warningPercent  = 20
-	warningDayCount = 30
 )
 
 func (s *site) getStatus() control.Status {
@@ -29,11 +22,13 @@ func (s *site) getStatus() control.Status {
 	if current := s.view.Load().settings; current != nil {
 		status.Mode, status.WithdrawnCount = current.GetMode(s.cfg), len(current.Withdrawn)
 		status.Floor, status.NoiseVariance = current.GetFloor(s.cfg), current.NoiseVariance
+		status.DeniedRequesters = current.Denied
 		status.Warnings = current.ListPolicyWarnings(s.cfg)
 	}
 	if s.isOutdated(s.current.Load()) {
 		status.Warnings = append(status.Warnings, "the latest withdrawal or setting is not in effect until the site has rebuilt its evidence")
 	}
+	status.ImportedPatientCount = int(s.loadedPatientCount.Load())
 	if warnings := s.backupWarnings.Load(); warnings != nil {
 		status.Warnings = append(status.Warnings, *warnings...)
 	}
@@ -88,35 +83,12 @@ func (s *site) checkReadiness() error {
 
 // getBudget returns nil while the limit or the points spent are unknown.
 func (s *site) getBudget() *control.Budget {
-	if s.view.Load().settings == nil {
-		return nil
-	}
+	current := s.view.Load().settings
 	status, err := s.ledger.GetStatus()
-	if err != nil {
+	if current == nil || err != nil {
 		return nil
 	}
-	return forecastBudget(status, s.ledger.GetDailyRate())
-}
-
-func forecastBudget(status ledger.Status, dailyPoints float64) *control.Budget {
-	budget := &control.Budget{
-		Limit: status.SitePoints, Spent: status.Spent, Forfeited: status.Forfeited, Reserved: status.Reserved,
-		RequesterLimit: status.RequesterPoints, DailyPoints: dailyPoints,
-	}
-	remaining := float64(budget.Limit - min(budget.Spent, budget.Limit))
-	if dailyPoints > 0 {
-		budget.DaysLeft = new(remaining / dailyPoints)
-	}
-	switch {
-	case budget.Limit == 0 && budget.Spent == 0: // the default limit before the first import
-	case remaining == 0:
-		budget.Warning = "the disclosure budget is exhausted"
-	case 100*remaining < warningPercent*float64(budget.Limit):
-		budget.Warning = fmt.Sprintf("less than %d%% of the disclosure budget remains", warningPercent)
-	case remaining < warningDayCount*dailyPoints:
-		budget.Warning = fmt.Sprintf("at the recent rate the disclosure budget lasts less than %d days", warningDayCount)
-	}
-	return budget
+	return control.NewBudget(status, s.ledger.GetTrend(), current.ComputeGrowth(s.cfg))
 }
 
 func (s *site) serveBudget(response http.ResponseWriter, _ *http.Request) {

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"math"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"tolvera.example/oncopool/internal/identity/auth"
@@ -37,14 +36,6 @@ type AuditFilter struct {
 
 func (f *AuditFilter) overlapsPeriod(first, last time.Time) bool {
 	return !last.Before(f.Since) && (f.Until.IsZero() || first.Before(f.Until))
-}
-
-// matchesRequester compares names as limits and blocks do. The holder of a per-user token matches each of its users.
-func (f *AuditFilter) matchesRequester(requester string) bool {
-	folded := auth.FoldRequester(f.Requester)
-	var holder auth.Session
-	holder.Hospital, holder.Subject, _ = strings.Cut(folded, "/")
-	return strings.HasPrefix(auth.FoldRequester(requester), strings.TrimSuffix(folded, "/")+"/") || holder.IsSubmitter(requester)
 }
 
 // ExportAudit calls visit for the selected events, in order of time. It works with
@@ -81,7 +72,7 @@ func ExportAudit(ctx context.Context, cfg *config.Site, filter AuditFilter, visi
 				return ctx.Err()
 			}
 		case event.Kind == audit.KindSuspectedResume, !filter.overlapsPeriod(event.Time, event.Time),
-			filter.Requester != "" && !filter.matchesRequester(event.Requester),
+			filter.Requester != "" && !auth.MatchesRequester(event.Requester, auth.FoldRequester(filter.Requester)),
 			filter.QueryID != "" && event.QueryHash != [16]byte(queryDigest[:]):
 			return ctx.Err()
 		case filter.PatientID != "":

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -15,9 +16,15 @@ type Command struct {
 	// contacting the store.
 	IsReadOnly bool
 	Mode       Mode
-	// BudgetLimit sets the limit; ResetBudgetLimit returns to the configured or default one.
-	BudgetLimit           *uint64
-	ResetBudgetLimit      bool
+	// BudgetLimit sets the limit; ResetBudgetLimit returns to the configured or default one. Both remove all earlier allowances.
+	BudgetLimit      *uint64
+	ResetBudgetLimit bool
+	// YearlyAllowance sets Allowance.YearlyPoints.
+	YearlyAllowance *uint64
+	// ConfirmGrowth sets Settings.IsGrowthConfirmed.
+	ConfirmGrowth bool
+	// Denied and Allowed are added to and removed from Settings.Denied.
+	Denied, Allowed       []string
 	RequesterSharePercent *uint64
 	Floor                 *int
 	NoiseVariance         *int32
@@ -44,12 +51,19 @@ func (c *Command) Validate(cfg *config.Site) error {
 		return fmt.Errorf("floor %d is below the configured floor of %d", *c.Floor, cfg.Floor)
 	case c.NoiseVariance != nil && (*c.NoiseVariance < 0 || *c.NoiseVariance > evidence.MaxNoiseVariance):
 		return fmt.Errorf("noise variance %d is outside 0 to %d", *c.NoiseVariance, evidence.MaxNoiseVariance)
+	case c.YearlyAllowance != nil && *c.YearlyAllowance > maxYearlyPoints:
+		return fmt.Errorf("yearly allowance %d is outside 0 to %d", *c.YearlyAllowance, maxYearlyPoints)
 	}
-	return nil
+	return validateDenials(c.Denied, c.Allowed)
 }
 
 // HasChanges reports whether the command sets anything.
 func (c *Command) HasChanges() bool { return c.DescribeAction() != "" }
+
+// hasFieldsUnknownToEarlierRelease reports whether the command sets a field that a process which reports no Budget.Growth ignores.
+func (c *Command) hasFieldsUnknownToEarlierRelease() bool {
+	return c.YearlyAllowance != nil || len(c.Denied)+len(c.Allowed) > 0
+}
 
 // IsOnlyPause reports whether the command pauses the site and sets nothing else.
 func (c *Command) IsOnlyPause() bool {
@@ -70,6 +84,18 @@ func (c *Command) DescribeAction() string {
 	}
 	if c.BudgetLimit != nil {
 		addChange("budget limit %d", *c.BudgetLimit)
+	}
+	if c.YearlyAllowance != nil {
+		addChange("yearly allowance %d", *c.YearlyAllowance)
+	}
+	if c.ConfirmGrowth {
+		addChange("growth of the limit %s", "confirmed")
+	}
+	for _, requester := range c.Denied {
+		addChange("requester denied %s", requester)
+	}
+	for _, requester := range c.Allowed {
+		addChange("requester allowed %s", requester)
 	}
 	if c.RequesterSharePercent != nil {
 		addChange("requester share %d%%", *c.RequesterSharePercent)
@@ -98,6 +124,15 @@ func (c *Command) ApplyTo(current *Settings, cfg *config.Site) error {
 	if c.BudgetLimit != nil || c.ResetBudgetLimit {
 		current.BudgetLimit = c.BudgetLimit
 		current.Retained.BudgetLimit, current.Retained.IsDefaultBinding = getConfiguredPolicy(cfg).BudgetLimit, false
+		current.Allowance.YearlyPoints, current.Allowance.PastPoints = 0, 0
+	}
+	assignIfSet(&current.Allowance.YearlyPoints, c.YearlyAllowance)
+	current.IsGrowthConfirmed = current.IsGrowthConfirmed || c.ConfirmGrowth || c.ResetBudgetLimit
+	if current.Denied = current.Denied.update(c.Denied, c.Allowed); len(current.Denied) > maxDeniedCount {
+		return fmt.Errorf("%d denied requesters exceed the limit of %d; deny a whole hospital instead", len(current.Denied), maxDeniedCount)
+	}
+	if index := slices.IndexFunc(c.Allowed, current.Denied.Contains); index >= 0 {
+		return fmt.Errorf("requester %q is denied through its hospital or token; allow that entry of `oncopool site status`", c.Allowed[index])
 	}
 	assignIfSet(&current.RequesterSharePercent, c.RequesterSharePercent)
 	if c.Floor != nil {

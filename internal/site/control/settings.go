@@ -70,6 +70,10 @@ type Settings struct {
 	AreWithdrawalsChecked bool `cbor:",omitempty"`
 	// HasPauseWitness says that credentials_dir has had datadir.PauseWitnessFileName, so its absence shows a loss of that directory.
 	HasPauseWitness bool `cbor:",omitempty"`
+	// IsGrowthConfirmed says that the officer has confirmed that the default limit rises with each imported patient.
+	IsGrowthConfirmed bool      `cbor:",omitempty"`
+	Allowance         Allowance `cbor:",omitzero"`
+	Denied            Denials   `cbor:",omitempty"`
 }
 
 // MergeSettings returns the later of stored and local, with the withdrawals of both.
@@ -124,6 +128,7 @@ func (s *Settings) ComputeLimits(cfg *config.Site) ledger.Limits {
 	if chosen := s.GetBudgetLimit(cfg); chosen != nil {
 		limit = *chosen
 	}
+	limit += s.Allowance.SumPoints()
 	share := ledger.ComputeShare(limit, s.getRequesterSharePercent())
 	// Every requester can afford one packet of the highest cost.
 	return ledger.Limits{SitePoints: limit, RequesterPoints: max(share, ledger.ComputeCost(config.MinFloor)), IsPaused: s.GetMode(cfg) != ModeEnabled}

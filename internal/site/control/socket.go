@@ -46,7 +46,7 @@ func SendCommand(ctx context.Context, cfg *config.Site, command Command) (Status
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	command.Actor = GetActor()
+	command.Actor = selectActor(ctx)
 	var result commandResult
 	if err = json.NewEncoder(conn).Encode(command); err == nil {
 		err = json.NewDecoder(conn).Decode(&result)
@@ -56,6 +56,9 @@ func SendCommand(ctx context.Context, cfg *config.Site, command Command) (Status
 	}
 	if result.Error != "" {
 		return result.Status, errors.New(result.Error)
+	}
+	if budget := result.Status.Budget; command.hasFieldsUnknownToEarlierRelease() && (budget == nil || budget.Growth == nil) {
+		return result.Status, errors.New("the running site is an earlier release, which ignores allowances and denials; restart it and repeat the command")
 	}
 	return result.Status, nil
 }

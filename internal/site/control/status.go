@@ -6,23 +6,6 @@ import (
 	"io"
 )
 
-// Budget is the body of GET /v1/budget.
-type Budget struct {
-	Limit uint64 `json:"limit"`
-	// Spent includes forfeited blocks, and never decreases.
-	Spent uint64 `json:"spent"`
-	// Forfeited is the part of Spent that crashes and outages cost.
-	Forfeited uint64 `json:"forfeited"`
-	// Reserved is what Spent becomes if the process crashes.
-	Reserved uint64 `json:"reserved"`
-	// RequesterLimit is the most that one limited requester can spend.
-	RequesterLimit uint64 `json:"requester_limit"`
-	// DailyPoints is the mean over the last 30 days, and DaysLeft the forecast at that rate.
-	DailyPoints float64  `json:"daily_points"`
-	DaysLeft    *float64 `json:"days_left,omitempty"`
-	Warning     string   `json:"warning,omitempty"`
-}
-
 // Status is the result of a Command. Mode is empty, and Budget is nil, until the
 // site has read its settings from the store.
 type Status struct {
@@ -37,6 +20,9 @@ type Status struct {
 	NoiseVariance       int32   `json:"noise_variance"`
 	AttachedStreamCount int     `json:"attached_stream_count"`
 	Budget              *Budget `json:"budget,omitempty"`
+	// ImportedPatientCount is the size of the newest version, which a paused site has not published.
+	ImportedPatientCount int      `json:"imported_patient_count"`
+	DeniedRequesters     []string `json:"denied_requesters,omitempty"`
 	// Warnings name what the officer should review, such as an ignored configuration value.
 	Warnings []string `json:"warnings,omitempty"`
 	// IsAuditCurrent says that the audit log holds this process's epoch, and so shows whether the disk is old.
@@ -69,10 +55,14 @@ func (s *Status) WriteText(output io.Writer) {
 		return
 	}
 	printLine("Policy", "floor %d, noise variance %d, %d patients withdrawn", s.Floor, s.NoiseVariance, s.WithdrawnCount)
-	printLine("Budget", "%d of %d points spent; one requester may spend %d", s.Budget.Spent, s.Budget.Limit, s.Budget.RequesterLimit)
-	if s.Budget.DaysLeft != nil {
-		printLine("Forecast", "%.0f days left at %.1f points a day", *s.Budget.DaysLeft, s.Budget.DailyPoints)
+	for _, requester := range s.DeniedRequesters {
+		printLine("Denied", "%s", requester)
 	}
+	printLine("Budget", "%d of %d points spent; one requester may spend %d", s.Budget.Spent, s.Budget.Limit, s.Budget.RequesterLimit)
+	if s.Budget.Growth != nil {
+		printLine("Limit growth", "%s", s.Budget.Growth.Describe())
+	}
+	printLine("Forecast", "%s", s.Budget.DescribeForecast())
 	if s.Budget.Warning != "" {
 		printLine("Warning", "%s", s.Budget.Warning)
 	}

@@ -1,16 +1,9 @@
 package ledger
 
 import (
-	"time"
-
 	"tolvera.example/oncopool/internal/platform/varint"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/segment"
-)
-
-const (
-	secondsPerDay    = 24 * 60 * 60
-	forecastDayCount = 30
 )
 
 // History is the state that a journal's records add up to. A record is the
@@ -51,21 +44,6 @@ func (h *History) addCost(event *audit.Event) {
 		h.journalPoints[hash] += event.Cost
 		h.dailyPoints[event.Time.Unix()/secondsPerDay] += event.Cost
 	}
-}
-
-// computeDailyRate returns the mean points per day over the last forecastDayCount
-// days, or over the days since the first charge if those are fewer.
-func (h *History) computeDailyRate(now time.Time) float64 {
-	today := now.Unix() / secondsPerDay
-	var points uint64
-	dayCount := int64(1)
-	for day, dayPoints := range h.dailyPoints {
-		if today-day < forecastDayCount {
-			points += dayPoints
-		}
-		dayCount = max(dayCount, min(today-day+1, forecastDayCount))
-	}
-	return float64(points) / float64(dayCount)
 }
 
 // ReadEvents calls visit for each first release in directory, oldest first. It

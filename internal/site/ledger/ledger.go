@@ -322,13 +322,6 @@ func (l *Ledger) GetStatus() (Status, error) {
 	}, l.stateErr
 }
 
-// GetDailyRate returns the points per day that recent first releases cost.
-func (l *Ledger) GetDailyRate() float64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.history.computeDailyRate(l.options.Now())
-}
-
 func sendSignal(channel chan struct{}) {
 	select {
 	case channel <- struct{}{}:

@@ -277,7 +277,7 @@ func TestDailyRateCoversTheLastThirtyDays(t *testing.T) {
 	}{{1, 5, 50.0 / 2}, {29, 6, 20.0 / 30}} {
 		f.now = f.now.UTC().AddDate(0, 0, step.elapsedDays)
 		f.submit(step.packetNumber)
-		if rate := f.GetDailyRate(); rate != step.expected {
+		if rate := f.GetTrend().DailyPoints; rate != step.expected {
 			t.Errorf("got %v points a day, expected %v", rate, step.expected)
 		}
 	}
