@@ -41,6 +41,7 @@ func newClusterUpCommand() *cobra.Command {
 	flags.StringVar(&start.Host, "host", "", "run only this host's share of a cluster from 'cluster plan'")
 	flags.StringVar(&start.Executable, "node-binary", "", "absolute `path` of the program that runs the nodes (default: this one)")
 	flags.DurationVar(&start.ReadyTimeout, "ready-timeout", 0, "how long to wait while no further node becomes ready (default 30s, or 5m with --host)")
+	flags.BoolVar(&start.IsCreateOnly, "create-only", false, "exit after the imports, without starting a node")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := applyStoredOptions(flags, start.Directory, options); err != nil {
 			return err
@@ -52,6 +53,10 @@ func newClusterUpCommand() *cobra.Command {
 		}
 		defer cluster.Stop()
 		output := command.OutOrStdout()
+		if start.IsCreateOnly {
+			fmt.Fprintf(output, "Created in %.1f s. Start it with: oncopool cluster up --dir %s\n", time.Since(startedAt).Seconds(), start.Directory)
+			return nil
+		}
 		fmt.Fprintf(output, "Ready in %.1f s: %s/%s\n", time.Since(startedAt).Seconds(), start.Directory, manifest.FileName)
 		fmt.Fprintf(output, "Try: oncopool status --cluster %s\nPress Ctrl-C to stop.\n", start.Directory)
 		<-command.Context().Done()

@@ -35,6 +35,8 @@ type StartOptions struct {
 	Host string
 	// ReadyTimeout is how long to wait while no further node becomes ready. Zero selects a default.
 	ReadyTimeout time.Duration
+	// IsCreateOnly makes Start return after the imports, without a running node or cluster.json.
+	IsCreateOnly bool
 	// Progress receives one line per step.
 	Progress io.Writer
 }
@@ -76,7 +78,7 @@ func Start(ctx context.Context, options Options, start StartOptions) (*Cluster, 
 	}
 	c := &Cluster{directory: directory, lock: lock, ports: portReservation{}, progress: start.Progress}
 	if err = c.prepare(options, start); err == nil {
-		err = c.launch(ctx)
+		err = c.launch(ctx, start.IsCreateOnly)
 	}
 	if err != nil {
 		c.Stop()

@@ -19,8 +19,8 @@ import (
 	"tolvera.example/oncopool/internal/testbed/synth"
 )
 
-// launch initializes the new nodes, starts all nodes, waits for them and writes the manifest.
-func (c *Cluster) launch(ctx context.Context) error {
+// launch initializes the new nodes. Unless isCreateOnly is set, it then starts all nodes, waits for them and writes the manifest.
+func (c *Cluster) launch(ctx context.Context, isCreateOnly bool) error {
 	c.Manifest.Tokens, c.Manifest.RequesterTokens = c.plan.Tokens, c.plan.RequesterTokens
 	c.isResume = !slices.ContainsFunc(c.processes, func(p *process) bool { return !p.isInitialized() })
 	stores, coordinators, sites := c.listProcesses(manifest.RoleStore), c.listProcesses(manifest.RoleCoordinator), c.listProcesses(manifest.RoleSite)
@@ -29,14 +29,20 @@ func (c *Cluster) launch(ctx context.Context) error {
 		assignCores(c.processes, listCores())
 	}
 
-	err := startProcesses(ctx, stores, func(ctx context.Context, p *process) error { return p.runSubcommand(ctx, 1, "init") })
-	if err != nil {
+	// No node runs during the imports, because each new site would change every coordinator's roster.
+	if err := c.importCases(ctx, sites); err != nil {
 		return err
 	}
-	if err := startProcesses(ctx, coordinators, func(context.Context, *process) error { return nil }); err != nil {
+	if err := initializeProcesses(ctx, stores, initializeStore); err != nil {
 		return err
 	}
-	if err := c.startSites(ctx, sites); err != nil {
+	if err := initializeProcesses(ctx, coordinators, func(context.Context, *process) error { return nil }); err != nil {
+		return err
+	}
+	if isCreateOnly {
+		return nil
+	}
+	if err := forEachProcess(ctx, c.processes, func(_ context.Context, p *process) error { return p.start() }); err != nil {
 		return err
 	}
 	if err := c.waitUntilReady(ctx, c.processes, probeReadiness); err != nil {
@@ -54,9 +60,15 @@ func (c *Cluster) launch(ctx context.Context) error {
 	return c.Manifest.Write(c.directory)
 }
 
-func (c *Cluster) startSites(ctx context.Context, sites []*process) error {
+func initializeStore(ctx context.Context, p *process) error { return p.runSubcommand(ctx, 1, "init") }
+
+// importCases initializes each site that has never run.
+func (c *Cluster) importCases(ctx context.Context, sites []*process) error {
 	newSites := slices.DeleteFunc(slices.Clone(sites), (*process).isInitialized)
-	if len(newSites) > 0 && c.Manifest.Synthetic != nil {
+	if len(newSites) == 0 {
+		return nil
+	}
+	if c.Manifest.Synthetic != nil {
 		startedAt := time.Now()
 		if err := c.writeSyntheticCases(newSites); err != nil {
 			return err
@@ -70,14 +82,14 @@ func (c *Cluster) startSites(ctx context.Context, sites []*process) error {
 			sizes[p] = info.Size()
 		}
 	}
-	slices.SortStableFunc(sites, func(a, b *process) int { return cmp.Compare(sizes[b], sizes[a]) })
+	slices.SortStableFunc(newSites, func(a, b *process) int { return cmp.Compare(sizes[b], sizes[a]) })
 	startedAt := time.Now()
 	// Concurrent imports share the cores, because threads that wait for one cost CPU time and memory.
-	procCount := max(runtime.GOMAXPROCS(0)/max(len(newSites), 1), 1)
-	err := startProcesses(ctx, sites, func(ctx context.Context, p *process) error {
+	procCount := max(runtime.GOMAXPROCS(0)/len(newSites), 1)
+	err := initializeProcesses(ctx, newSites, func(ctx context.Context, p *process) error {
 		return p.runSubcommand(ctx, procCount, "import", listImportArguments(p.caseFile)...)
 	})
-	if err == nil && len(newSites) > 0 {
+	if err == nil {
 		c.report("Imported %d sites in %.1f s", len(newSites), time.Since(startedAt).Seconds())
 	}
 	return err
@@ -108,8 +120,26 @@ func (c *Cluster) writeSyntheticCases(sites []*process) error {
 	return synth.WriteCaseFiles(c.Manifest.CasesDir, selected, 0)
 }
 
-// startProcesses starts each process, after initialize if the node has never run.
-func startProcesses(ctx context.Context, processes []*process, initialize func(context.Context, *process) error) error {
+// initializeProcesses calls initialize for each node that has never run.
+func initializeProcesses(ctx context.Context, processes []*process, initialize func(context.Context, *process) error) error {
+	return forEachProcess(ctx, processes, func(ctx context.Context, p *process) error {
+		if p.isInitialized() {
+			return nil
+		}
+		// The node has never run, so any data is from an interrupted initialization.
+		if err := os.RemoveAll(p.DataDir); err != nil {
+			return err
+		}
+		if err := initialize(ctx, p); err != nil {
+			return err
+		}
+		// If a power loss removed the marker, the next run would delete the node's data.
+		return durable.WriteFile(p.getMarkerPath(), nil, 0o600)
+	})
+}
+
+// forEachProcess calls visit in the order of processes, once for each core at a time, until a call fails.
+func forEachProcess(ctx context.Context, processes []*process, visit func(context.Context, *process) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, p := range processes {
@@ -117,20 +147,7 @@ func startProcesses(ctx context.Context, processes []*process, initialize func(c
 			if err := groupContext.Err(); err != nil {
 				return err
 			}
-			if !p.isInitialized() {
-				// The node has never run, so any data is from an interrupted initialization.
-				if err := os.RemoveAll(p.DataDir); err != nil {
-					return err
-				}
-				if err := initialize(groupContext, p); err != nil {
-					return err
-				}
-				// If a power loss removed the marker, the next run would delete the node's data.
-				if err := durable.WriteFile(p.getMarkerPath(), nil, 0o600); err != nil {
-					return err
-				}
-			}
-			return p.start()
+			return visit(groupContext, p)
 		})
 	}
 	err := group.Wait()
