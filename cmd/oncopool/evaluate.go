@@ -41,6 +41,12 @@ func init() {
 	flags.IntVar(&options.QueryCount, "queries", 100_000, "simulated queries per traffic mix; each other outage gets a fifth")
 	flags.IntVar(&options.SiteCount, "sites", 400, "sites of the simulated network")
 	flags.IntVar(&options.MaxCaseCount, "max-cases", synth.DefaultMaxCaseCount, "patients at its largest site")
+	lifetime, defaults := &options.Lifetime, evaluation.DefaultLifetimeOptions
+	flags.IntVar(&lifetime.MonthCount, "months", defaults.MonthCount, "monthly imports of the lifetime study")
+	flags.IntVar(&lifetime.DailyQuestionCount, "daily-questions", defaults.DailyQuestionCount, "questions a day in the lifetime study, each under every endpoint")
+	flags.IntSliceVar(&lifetime.SiteSizes, "site-sizes", defaults.SiteSizes, "patients at each site of the lifetime study; 0 for none")
+	flags.IntSliceVar(&lifetime.DenseSiteSizes, "dense-site-sizes", defaults.DenseSiteSizes, "the same for sites with a dense panel")
+	flags.IntSliceVar(&lifetime.CrashingSiteSizes, "crashing-site-sizes", defaults.CrashingSiteSizes, "the same for sites that crash once a year")
 	flags.StringVar(&referenceDirectory, "reference", "", "`directory` with reference.csv and real data sets to compare with")
 	flags.StringVar(&documentDirectory, "write-documents", "", "instead of the studies, write 1,000 varied answers of each method version with their packets to `directory`")
 	rootCommand.AddCommand(command)
@@ -54,7 +60,7 @@ func runEvaluation(command *cobra.Command, options evaluation.Options, reference
 	if referenceDirectory != "" {
 		options.Reference = os.DirFS(referenceDirectory)
 	}
-	options.OnProgress = func(step string) { command.PrintErrf("running the %s study\n", step) }
+	options.OnProgress = func(step string) { command.PrintErrln(step) }
 	report, err := evaluation.Run(options)
 	if err != nil {
 		return err

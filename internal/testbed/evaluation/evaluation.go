@@ -22,12 +22,14 @@ const (
 	// StudyNamedPrivacy is StudyPrivacy with an observer who also asks by regimen, and with "after" and "ecog".
 	StudyNamedPrivacy = "privacy-regimens"
 	StudyNoise        = "noise"
+	// StudyLifetime runs the guard and the budget of single sites through years of imports and traffic.
+	StudyLifetime = "lifetime"
 )
 
 // Studies lists every study.
-var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy, StudyNamedPrivacy, StudyNoise}
+var Studies = []string{StudyCalibration, StudyClosing, StudyConfounding, StudyPrivacy, StudyNamedPrivacy, StudyNoise, StudyLifetime}
 
-// DefaultStudies omits the privacy and noise studies, which hold the whole network's evidence in memory.
+// DefaultStudies omits the privacy and noise studies, which hold the whole network's evidence in memory, and the slow lifetime study.
 var DefaultStudies = []string{StudyCalibration, StudyClosing, StudyConfounding}
 
 // Options selects the studies and their size. Equal options give equal reports.
@@ -40,9 +42,10 @@ type Options struct {
 	TrialCount, QueryCount int
 	// SiteCount and MaxCaseCount size the network of the closing study.
 	SiteCount, MaxCaseCount int
+	Lifetime                LifetimeOptions
 	// Reference, if not nil, holds real data sets and their reference fits.
 	Reference fs.FS
-	// OnProgress, if not nil, receives the name of each step as it starts.
+	// OnProgress, if not nil, receives a line about each step.
 	OnProgress func(step string)
 }
 
@@ -88,7 +91,7 @@ func Run(options Options) (*Report, error) {
 	}
 	for _, study := range options.Studies {
 		if options.OnProgress != nil {
-			options.OnProgress(study)
+			options.OnProgress("running the " + study + " study")
 		}
 		var err error
 		switch study {
@@ -102,6 +105,8 @@ func Run(options Options) (*Report, error) {
 			err = runPrivacyStudy(&options, study == StudyNamedPrivacy, report)
 		case StudyNoise:
 			err = runNoiseStudy(&options, report)
+		case StudyLifetime:
+			err = runLifetimeStudy(&options, report)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s study: %w", study, err)

@@ -1,0 +1,185 @@
+package evaluation
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+// LifetimeOptions sizes the lifetime study.
+type LifetimeOptions struct {
+	MonthCount, DailyQuestionCount int
+	// The lists hold the first export's patient count of each simulated site: with an ordinary
+	// panel, with a dense one, and with an ordinary one and a gap in the audit log each year. A 0 is ignored.
+	SiteSizes, DenseSiteSizes, CrashingSiteSizes []int
+}
+
+// DefaultLifetimeOptions takes about two CPU-hours, of which the largest site needs more than half.
+var DefaultLifetimeOptions = LifetimeOptions{
+	MonthCount: 60, DailyQuestionCount: 25_000,
+	SiteSizes: []int{2_000, 20_000, 200_000}, DenseSiteSizes: []int{2_000, 20_000}, CrashingSiteSizes: []int{20_000},
+}
+
+// The targets of the lifetime study, in percent.
+const (
+	maxBudgetEscalationPercent = 0.1
+	minRetainedPercent         = 85
+)
+
+// referenceShare is the size of the referenceCohort, as a share of the network's patients.
+const referenceShare = 1.0 / 40
+
+func (o *LifetimeOptions) listSiteKinds() (kinds []siteKind) {
+	for _, size := range o.SiteSizes {
+		kinds = append(kinds, siteKind{patientCount: size})
+	}
+	for _, size := range o.DenseSiteSizes {
+		kinds = append(kinds, siteKind{patientCount: size, hasDensePanel: true})
+	}
+	for _, size := range o.CrashingSiteSizes {
+		kinds = append(kinds, siteKind{patientCount: size, hasYearlyGap: true})
+	}
+	return slices.DeleteFunc(kinds, func(kind siteKind) bool { return kind.patientCount == 0 })
+}
+
+func runLifetimeStudy(options *Options, report *Report) error {
+	network, err := options.newNetwork(options.SiteCount)
+	if err != nil {
+		return err
+	}
+	sites, err := simulateLifetime(options, network)
+	if err != nil {
+		return err
+	}
+	addLifetimeTables(sites, report)
+	addLifetimeChecks(sites, network, report)
+	return nil
+}
+
+// simulateLifetime runs each site through the same months of traffic.
+func simulateLifetime(options *Options, network *synth.Network) ([]*lifetimeSite, error) {
+	lifetime, networkDefinition, model := &options.Lifetime, definition.DefaultDefinition(), newNetworkModel(network.Sites)
+	if lifetime.MonthCount < 1 || lifetime.MonthCount > synth.MaxMonth || lifetime.DailyQuestionCount < 1 || lifetime.DailyQuestionCount > maxCount {
+		return nil, fmt.Errorf("month count %d must be 1 to %d, and daily question count %d must be 1 to %d",
+			lifetime.MonthCount, synth.MaxMonth, lifetime.DailyQuestionCount, maxCount)
+	}
+	var sites []*lifetimeSite
+	for _, kind := range lifetime.listSiteKinds() {
+		site, err := newLifetimeSite(kind, options.Seed, networkDefinition, model)
+		if err != nil {
+			return nil, err
+		}
+		sites = append(sites, site)
+	}
+	reference, err := newReferenceCohort(options.Seed, int(referenceShare*float64(model.patientCount)), networkDefinition)
+	if err != nil {
+		return nil, err
+	}
+	traffic := &lifetimeTraffic{
+		seed: options.Seed, monthlyQuestionCount: lifetime.DailyQuestionCount * daysPerYear / monthsPerYear,
+		definition: networkDefinition, reference: reference, recurring: map[string][]monthlyQuery{},
+	}
+	for month := range lifetime.MonthCount {
+		queries, err := traffic.drawMonth(month)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(mapInParallel(len(sites), func(index int) error { return sites[index].runMonth(queries) })...); err != nil {
+			return nil, fmt.Errorf("month %d: %w", month+1, err)
+		}
+		if options.OnProgress != nil {
+			options.OnProgress(describeMonth(sites, month))
+		}
+	}
+	return sites, nil
+}
+
+func describeMonth(sites []*lifetimeSite, month int) string {
+	text := fmt.Sprintf("month %d", month+1)
+	for _, site := range sites {
+		m := &site.months[month]
+		text += fmt.Sprintf("; %s: %d of %d points, %d refused, %.1f%% retained", site.formatName(), m.spent, m.limit, m.refusedCount, m.computeRetainedPercent())
+	}
+	return text
+}
+
+// addLifetimeTables shows the first month, the last one of each year, and the last of all.
+func addLifetimeTables(sites []*lifetimeSite, report *Report) {
+	if len(sites) == 0 {
+		return
+	}
+	header, shownMonths := []string{"patients at the first import"}, []int{}
+	for month := range sites[0].months {
+		if month == 0 || (month+1)%monthsPerYear == 0 || month+1 == len(sites[0].months) {
+			header, shownMonths = append(header, fmt.Sprint("month ", month+1)), append(shownMonths, month)
+		}
+	}
+	addMonthlyTable := func(title string, formatCell func(*siteMonth) string) {
+		table := report.addTable(title, header...)
+		for _, site := range sites {
+			row := []string{site.formatName()}
+			for _, month := range shownMonths {
+				row = append(row, formatCell(&site.months[month]))
+			}
+			table.addRow(row...)
+		}
+	}
+	addMonthlyTable("Points spent, % of the limit", func(m *siteMonth) string { return fmt.Sprintf("%.1f", 100*float64(m.spent)/float64(m.limit)) })
+	addMonthlyTable("Queries refused for budget, %: all; rare profiles", func(m *siteMonth) string {
+		return fmt.Sprintf("%.3f; %.3f", 100*float64(m.refusedCount)/float64(m.queryCount), 100*float64(m.refusedRareCount)/float64(m.queryCount))
+	})
+	addMonthlyTable("Patients retained where the answer asks for 3 to 9 matches, %", func(m *siteMonth) string { return fmt.Sprintf("%.1f", m.computeRetainedPercent()) })
+	table := report.addTable("Points per patient at the end: a packet's cost, divided among its patients", header[0], "mean", "99th percentile", "most exposed")
+	for _, site := range sites {
+		patientCount := site.version.PatientCount()
+		exposures := slices.Sorted(maps.Values(site.exposures))
+		exposures = append(make([]float64, patientCount), exposures...)[len(exposures):]
+		table.addRow(site.formatName(), fmt.Sprintf("%.1f", computeMean(exposures)), fmt.Sprintf("%.0f", exposures[patientCount*99/100]), fmt.Sprintf("%.0f", exposures[patientCount-1]))
+	}
+}
+
+func addLifetimeChecks(sites []*lifetimeSite, network *synth.Network, report *Report) {
+	var ordinarySites []*lifetimeSite
+	for _, site := range sites {
+		var refusedCount, refusedRareCount int
+		retainedPercent := math.Inf(1)
+		for _, m := range site.months {
+			refusedCount, refusedRareCount = refusedCount+m.refusedCount, refusedRareCount+m.refusedRareCount
+			retainedPercent = min(retainedPercent, m.computeRetainedPercent())
+		}
+		if site.hasDensePanel {
+			report.requireAtMost(site.formatName()+": rare profiles refused", float64(refusedRareCount), 0)
+		} else {
+			report.requireAtMost(site.formatName()+": queries refused", float64(refusedCount), 0)
+		}
+		report.requireAtLeast(site.formatName()+": patients retained in the worst month, %", retainedPercent, minRetainedPercent)
+		if site.siteKind == (siteKind{patientCount: site.patientCount}) {
+			ordinarySites = append(ordinarySites, site)
+		}
+	}
+	if len(ordinarySites) > 0 {
+		report.requireAtMost("queries that can escalate for budget in the worst month, %", computeRefusedPercent(ordinarySites, network), maxBudgetEscalationPercent)
+	}
+}
+
+// computeRefusedPercent bounds the queries that any site of network refuses in the worst month. Each
+// of those sites refuses as many as the simulated one of the nearest size, and no two refuse the same query.
+func computeRefusedPercent(sites []*lifetimeSite, network *synth.Network) float64 {
+	percents := make([]float64, len(sites[0].months))
+	for _, member := range network.Sites {
+		getDistance := func(site *lifetimeSite) float64 {
+			return math.Abs(math.Log(float64(site.patientCount) / float64(member.CaseCount)))
+		}
+		nearest := slices.MinFunc(sites, func(a, b *lifetimeSite) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+		for month, m := range nearest.months {
+			percents[month] += 100 * float64(m.refusedCount) / float64(m.queryCount)
+		}
+	}
+	return min(slices.Max(percents), 100)
+}

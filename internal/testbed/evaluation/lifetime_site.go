@@ -1,0 +1,205 @@
+package evaluation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/site/audit"
+	"tolvera.example/oncopool/internal/site/control"
+	"tolvera.example/oncopool/internal/site/disclosure"
+	"tolvera.example/oncopool/internal/site/ledger"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+// maxFewMatchCount is the most matches of a site in the target for retention.
+const maxFewMatchCount = 9
+
+// studyKey is the secret of every simulated site. No result depends on it.
+var studyKey = make([]byte, 32)
+
+// memoryStorage is a ledger's journal and register without faults.
+type memoryStorage struct{ reservation ledger.Reservation }
+
+func (*memoryStorage) Append([]byte) error { return nil }
+func (*memoryStorage) Sync() error         { return nil }
+
+func (s *memoryStorage) Load(context.Context) (ledger.Reservation, uint64, error) {
+	return s.reservation, 1, nil
+}
+
+func (s *memoryStorage) CompareAndSwap(_ context.Context, _ uint64, reservation ledger.Reservation) (uint64, error) {
+	s.reservation = reservation
+	return 1, nil
+}
+
+// siteKind describes one simulated site.
+type siteKind struct {
+	patientCount  int
+	hasDensePanel bool
+	// hasYearlyGap gives the audit log a gap in the sixth month of each year, as after a crash.
+	hasYearlyGap bool
+}
+
+func (k siteKind) formatName() string {
+	switch {
+	case k.hasDensePanel:
+		return fmt.Sprintf("%d, dense panel", k.patientCount)
+	case k.hasYearlyGap:
+		return fmt.Sprintf("%d, a crash each year", k.patientCount)
+	}
+	return fmt.Sprint(k.patientCount)
+}
+
+// siteMonth holds a site's figures for one month. Queries are counted as often as they are asked.
+type siteMonth struct {
+	spent, limit                      uint64
+	queryCount                        int
+	refusedCount, refusedRareCount    int
+	fewMatchedCount, fewRetainedCount int
+}
+
+func (m *siteMonth) computeRetainedPercent() float64 {
+	return 100 * float64(m.fewRetainedCount) / float64(m.fewMatchedCount)
+}
+
+// lifetimeSite runs the product's guard and ledger for one site.
+type lifetimeSite struct {
+	siteKind
+	hospital   synth.Site
+	definition *definition.Definition
+	network    *networkModel
+	version    *disclosure.Version
+	settings   control.Settings
+	ledger     *ledger.Ledger
+	scratch    disclosure.Scratch
+	// isSent has the first releases of the ledger, and completeSince is versions.SentReleases.CompleteSince.
+	isSent        map[evidence.ReleaseID]bool
+	completeSince uint64
+	// exposures holds, by patient index, the sum over the patient's releases of the cost divided by the patient count.
+	exposures map[uint32]float64
+	months    []siteMonth
+}
+
+func newLifetimeSite(kind siteKind, seed uint64, networkDefinition *definition.Definition, network *networkModel) (*lifetimeSite, error) {
+	generated, err := synth.NewNetwork(synth.Options{SiteCount: 1, RegionCount: 1, Seed: seed, MaxCaseCount: kind.patientCount, HasDensePanel: kind.hasDensePanel})
+	if err != nil {
+		return nil, err
+	}
+	storage := &memoryStorage{}
+	s := &lifetimeSite{
+		siteKind: kind, hospital: generated.Sites[0], definition: networkDefinition, network: network,
+		ledger: ledger.New(ledger.Options{History: ledger.NewHistory(), Journal: storage, Register: storage, Owner: [16]byte{1}, Now: func() time.Time { return time.Time{} }}),
+		isSent: map[evidence.ReleaseID]bool{}, exposures: map[uint32]float64{},
+	}
+	return s, s.ledger.Acquire(context.Background())
+}
+
+// runMonth imports the next month's export, and answers queries.
+func (s *lifetimeSite) runMonth(queries []monthlyQuery) (err error) {
+	month := len(s.months)
+	s.version, err = disclosure.Build(disclosure.BuildInput{
+		Number: uint64(month + 1), Courses: s.hospital.ListCourses(month), Previous: s.version, Definition: s.definition, Key: studyKey,
+		IsUnsent: func(id evidence.ReleaseID, number uint64) bool { return !s.isSent[id] && number >= s.completeSince },
+	})
+	if err != nil {
+		return err
+	}
+	s.settings.MaxPatientCount = max(s.settings.MaxPatientCount, uint64(s.version.PatientCount()))
+	s.ledger.SetLimits(s.settings.ComputeLimits(&config.Site{}))
+	var result siteMonth
+	for index := range queries {
+		if err := s.answerQuery(&queries[index], month, &result); err != nil {
+			return err
+		}
+	}
+	if s.hasYearlyGap && month%monthsPerYear == 5 {
+		s.completeSince = s.version.Number() + 1
+	}
+	status, err := s.ledger.GetStatus()
+	result.spent, result.limit = status.Spent, status.SitePoints
+	s.months = append(s.months, result)
+	return err
+}
+
+func (s *lifetimeSite) answerQuery(q *monthlyQuery, month int, result *siteMonth) error {
+	result.queryCount += q.count
+	reply := s.version.ComputeReply(q.profile, &s.scratch)
+	parts, sentCount := slices.Clone(s.scratch.ListParts()), int(reply.Packet.PatientCount)
+	if sentCount > 0 && !s.isSent[reply.Packet.ReleaseID] {
+		outcome, err := s.sendNewPacket(q, month, parts[0])
+		if err != nil {
+			return err
+		}
+		if sentCount = outcome.patientCount; outcome.isRefused {
+			result.refusedCount += q.count
+			if s.network.isRare(q, month) {
+				result.refusedRareCount += q.count
+			}
+		}
+	}
+	if s.isSent[reply.Packet.ReleaseID] {
+		if err := s.chargeSections(q.profile, parts); err != nil {
+			return err
+		}
+	}
+	if reply.Packet.PatientCount > maxFewMatchCount {
+		return nil
+	}
+	if matchedCount := s.version.CountMatchingPatients(q.profile, &s.scratch); matchedCount > 0 && matchedCount <= maxFewMatchCount && s.network.needsPacket(q, month, matchedCount) {
+		result.fewMatchedCount += q.count * matchedCount
+		result.fewRetainedCount += q.count * sentCount
+	}
+	return nil
+}
+
+// chargeSections follows the site's responder: the earlier endpoint, and then all blocks with their remainder.
+func (s *lifetimeSite) chargeSections(p profile.Profile, parts []disclosure.Part) error {
+	totalID, sections := parts[0].ID, parts[1:]
+	submitSection := func(parts []disclosure.Part, limitPercent uint64) error {
+		return s.chargeParts(p, parts, func(charges []*ledger.Charge) { s.ledger.SubmitOptional(totalID, charges, limitPercent) })
+	}
+	if len(sections) > 0 && sections[0].Kind == disclosure.PartEarlier {
+		return errors.Join(submitSection(sections[:1], earlierLimitPercent), submitSection(sections[1:], blocksLimitPercent))
+	}
+	return submitSection(sections, blocksLimitPercent)
+}
+
+// chargeParts passes the unsent ones of parts to submit, and records those that the ledger releases.
+func (s *lifetimeSite) chargeParts(p profile.Profile, parts []disclosure.Part, submit func([]*ledger.Charge)) error {
+	var charges []*ledger.Charge
+	for _, part := range parts {
+		if !s.isSent[part.ID] {
+			charges = append(charges, &ledger.Charge{Release: audit.Release{ID: part.ID, PatientCount: uint64(part.PatientCount)}, Done: func(outcome ledger.Outcome) {
+				if outcome == ledger.Released {
+					s.recordRelease(p, &part)
+				}
+			}})
+		}
+	}
+	if len(charges) == 0 {
+		return nil
+	}
+	submit(charges)
+	return errors.Join(s.ledger.Reserve(context.Background()), s.ledger.Commit())
+}
+
+func (s *lifetimeSite) recordRelease(p profile.Profile, part *disclosure.Part) {
+	s.isSent[part.ID] = true
+	cost := ledger.ComputeCost(uint64(part.PatientCount))
+	if cost == 0 {
+		return
+	}
+	rows := s.version.ListReleaseRows(p, string(part.AppendName(nil)), part.ID)
+	for index, row := range rows {
+		if index == 0 || row.Patient != rows[index-1].Patient {
+			s.exposures[row.Patient] += float64(cost) / float64(part.PatientCount)
+		}
+	}
+}

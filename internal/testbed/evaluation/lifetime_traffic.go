@@ -1,0 +1,137 @@
+package evaluation
+
+import (
+	"sync"
+
+	"tolvera.example/oncopool/internal/method/definition"
+	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/site/cohort"
+	"tolvera.example/oncopool/internal/testbed/synth"
+)
+
+const (
+	monthsPerYear = 12
+	daysPerYear   = 365
+)
+
+// lifetimeShares is the mix of named dimensions in the lifetime study.
+var lifetimeShares = synth.NamedShares{Regimen: 0.5, After: 0.3, ECOG: 0.1}
+
+// monthlyQuery is a profile with one endpoint, and how often one month asks for it.
+type monthlyQuery struct {
+	profile profile.Profile
+	count   int
+	// isFirstSeen is set if no earlier month has asked for the profile.
+	isFirstSeen bool
+	// getNetworkMatches returns the estimate of the first month in which the profile was asked.
+	getNetworkMatches func() networkMatches
+}
+
+// lifetimeTraffic draws the questions of successive months. A question is asked under every endpoint.
+type lifetimeTraffic struct {
+	seed                 uint64
+	monthlyQuestionCount int
+	definition           *definition.Definition
+	reference            *referenceCohort
+	generator            *synth.Traffic
+	// recurring holds, by the drawn profile's key, the queries of each recurring question that has been asked.
+	recurring map[string][]monthlyQuery
+}
+
+// drawMonth returns the queries of month in the order of their first occurrence.
+func (t *lifetimeTraffic) drawMonth(month int) ([]monthlyQuery, error) {
+	if month%monthsPerYear == 0 { // A generator keeps every first-seen profile, and slows as it exhausts them.
+		t.generator = synth.NewTraffic(t.seed<<8 + uint64(month/monthsPerYear))
+		t.generator.NamedShares = lifetimeShares
+	}
+	var queries []monthlyQuery
+	startByKey := map[string]int{}
+	for range t.monthlyQuestionCount {
+		drawn := t.generator.DrawQuery()
+		key := drawn.Profile.Key()
+		start, isListed := startByKey[key]
+		if !isListed {
+			start, startByKey[key] = len(queries), len(queries)
+			added, err := t.listQueries(drawn, key)
+			if err != nil {
+				return nil, err
+			}
+			queries = append(queries, added...)
+		}
+		for index := range profile.EndpointCount {
+			queries[start+index].count++
+		}
+	}
+	return queries, nil
+}
+
+// listQueries returns a query without a count for each endpoint of drawn.
+func (t *lifetimeTraffic) listQueries(drawn synth.Query, key string) ([]monthlyQuery, error) {
+	if queries := t.recurring[key]; queries != nil {
+		for index := range queries {
+			queries[index].isFirstSeen = false
+		}
+		return queries, nil
+	}
+	canonical, err := t.definition.NormalizeProfile(drawn.Profile, nil)
+	var queries []monthlyQuery
+	for _, endpoint := range profile.Endpoints {
+		p := canonical
+		p.Endpoint = endpoint
+		queries = append(queries, monthlyQuery{
+			profile: p, isFirstSeen: true, getNetworkMatches: sync.OnceValue(func() networkMatches { return t.reference.estimateMatches(p) }),
+		})
+	}
+	if drawn.Class != synth.ClassFirstSeen {
+		t.recurring[key] = queries
+	}
+	return queries, err
+}
+
+// networkMatches holds the shares of all patients who match a profile, and who count toward its coarse catalog bound.
+type networkMatches struct{ share, coarseShare float64 }
+
+// referenceCohort is a sample of the network's patients.
+type referenceCohort struct {
+	index        *cohort.Index
+	patientCount int
+	rowPool      sync.Pool
+}
+
+// newReferenceCohort samples about patientCount patients, equally from every region.
+func newReferenceCohort(seed uint64, patientCount int, networkDefinition *definition.Definition) (*referenceCohort, error) {
+	const siteCount = 30
+	network, err := synth.NewNetwork(synth.Options{SiteCount: siteCount, RegionCount: siteCount, Seed: ^seed})
+	if err != nil {
+		return nil, err
+	}
+	var courses []cohort.Course
+	for _, site := range network.Sites {
+		site.CaseCount = patientCount / siteCount
+		for _, course := range site.ListCourses(0) {
+			course.PatientID += site.Name
+			courses = append(courses, course)
+		}
+	}
+	source, err := cohort.NewSource(courses, networkDefinition, cohort.NewHasher(studyKey), nil)
+	if err != nil {
+		return nil, err
+	}
+	table, _, err := cohort.Build(source, networkDefinition, studyKey, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &referenceCohort{index: cohort.NewIndex(table), patientCount: len(table.Pseudonyms), rowPool: sync.Pool{New: func() any { return new([]cohort.Row) }}}, nil
+}
+
+func (r *referenceCohort) estimateMatches(p profile.Profile) networkMatches {
+	_, coarseCount := r.index.Resolve(profile.Profile{CancerType: p.CancerType, Biomarkers: p.Biomarkers, Endpoint: p.Endpoint})
+	matches := networkMatches{coarseShare: float64(coarseCount) / float64(r.patientCount)}
+	if query, maxPatientCount := r.index.Resolve(p); maxPatientCount > 0 {
+		rows, _ := r.rowPool.Get().(*[]cohort.Row)
+		*rows = r.index.Match((*rows)[:0], query)
+		matches.share = float64(cohort.CountPatients(*rows)) / float64(r.patientCount)
+		r.rowPool.Put(rows)
+	}
+	return matches
+}
