@@ -32,65 +32,80 @@ const (
 	minRetainedPercent         = 85
 )
 
-// referenceShare is the size of the referenceCohort, as a share of the network's patients.
-const referenceShare = 1.0 / 40
+// patientsPerReference is the number of the network's patients for whom one of the referenceCohort stands.
+const patientsPerReference = 40
 
-func (o *LifetimeOptions) listSiteKinds() (kinds []siteKind) {
+// listSiteKinds returns the sites of the network with ordinary panels, or of that with dense ones.
+func (o *LifetimeOptions) listSiteKinds(hasDensePanel bool) (kinds []siteKind) {
 	for _, size := range o.SiteSizes {
 		kinds = append(kinds, siteKind{patientCount: size})
-	}
-	for _, size := range o.DenseSiteSizes {
-		kinds = append(kinds, siteKind{patientCount: size, hasDensePanel: true})
 	}
 	for _, size := range o.CrashingSiteSizes {
 		kinds = append(kinds, siteKind{patientCount: size, hasYearlyGap: true})
 	}
-	return slices.DeleteFunc(kinds, func(kind siteKind) bool { return kind.patientCount == 0 })
+	for _, size := range o.DenseSiteSizes {
+		kinds = append(kinds, siteKind{patientCount: size, hasDensePanel: true})
+	}
+	return slices.DeleteFunc(kinds, func(kind siteKind) bool { return kind.patientCount == 0 || kind.hasDensePanel != hasDensePanel })
 }
 
 func runLifetimeStudy(options *Options, report *Report) error {
+	if o := &options.Lifetime; o.MonthCount < 1 || o.MonthCount > synth.MaxMonth || o.DailyQuestionCount < 1 || o.DailyQuestionCount > maxCount {
+		return fmt.Errorf("month count %d must be 1 to %d, and daily question count %d must be 1 to %d", o.MonthCount, synth.MaxMonth, o.DailyQuestionCount, maxCount)
+	}
 	network, err := options.newNetwork(options.SiteCount)
 	if err != nil {
 		return err
 	}
-	sites, err := simulateLifetime(options, network)
-	if err != nil {
+	var sitesByPanel [2][]*lifetimeSite
+	if err := errors.Join(mapInParallel(len(sitesByPanel), func(index int) (err error) {
+		sitesByPanel[index], err = simulateLifetime(options, network, index == 1)
 		return err
+	})...); err != nil {
+		return err
+	}
+	sites := slices.Concat(sitesByPanel[:]...)
+	if len(sites) == 0 {
+		return errors.New("every site size is 0")
 	}
 	addLifetimeTables(sites, report)
 	addLifetimeChecks(sites, network, report)
 	return nil
 }
 
-// simulateLifetime runs each site through the same months of traffic.
-func simulateLifetime(options *Options, network *synth.Network) ([]*lifetimeSite, error) {
-	lifetime, networkDefinition, model := &options.Lifetime, definition.DefaultDefinition(), newNetworkModel(network.Sites)
-	if lifetime.MonthCount < 1 || lifetime.MonthCount > synth.MaxMonth || lifetime.DailyQuestionCount < 1 || lifetime.DailyQuestionCount > maxCount {
-		return nil, fmt.Errorf("month count %d must be 1 to %d, and daily question count %d must be 1 to %d",
-			lifetime.MonthCount, synth.MaxMonth, lifetime.DailyQuestionCount, maxCount)
-	}
+// simulateLifetime runs each site through the same months of traffic. hasDensePanel applies to the whole network and to its questions.
+func simulateLifetime(options *Options, network *synth.Network, hasDensePanel bool) ([]*lifetimeSite, error) {
+	lifetime, networkDefinition := &options.Lifetime, definition.DefaultDefinition()
 	var sites []*lifetimeSite
-	for _, kind := range lifetime.listSiteKinds() {
-		site, err := newLifetimeSite(kind, options.Seed, networkDefinition, model)
+	for _, kind := range lifetime.listSiteKinds(hasDensePanel) {
+		site, err := newLifetimeSite(kind, options.Seed, networkDefinition)
 		if err != nil {
 			return nil, err
 		}
 		sites = append(sites, site)
 	}
-	reference, err := newReferenceCohort(options.Seed, int(referenceShare*float64(model.patientCount)), networkDefinition)
+	if len(sites) == 0 {
+		return nil, nil
+	}
+	patientCount := 0
+	for _, member := range network.Sites {
+		patientCount += member.CaseCount
+	}
+	reference, err := newReferenceCohort(options.Seed, patientCount/patientsPerReference, hasDensePanel, networkDefinition)
 	if err != nil {
 		return nil, err
 	}
 	traffic := &lifetimeTraffic{
 		seed: options.Seed, monthlyQuestionCount: lifetime.DailyQuestionCount * daysPerYear / monthsPerYear,
-		definition: networkDefinition, reference: reference, recurring: map[string][]monthlyQuery{},
+		hasDensePanel: hasDensePanel, definition: networkDefinition, reference: reference, recurring: map[string][]monthlyQuery{},
 	}
 	for month := range lifetime.MonthCount {
 		queries, err := traffic.drawMonth(month)
 		if err != nil {
 			return nil, err
 		}
-		if err := errors.Join(mapInParallel(len(sites), func(index int) error { return sites[index].runMonth(queries) })...); err != nil {
+		model := newNetworkModel(network.Sites, options.Seed, month)
+		if err := errors.Join(mapInParallel(len(sites), func(index int) error { return sites[index].runMonth(queries, model) })...); err != nil {
 			return nil, fmt.Errorf("month %d: %w", month+1, err)
 		}
 		if options.OnProgress != nil {
@@ -104,16 +119,13 @@ func describeMonth(sites []*lifetimeSite, month int) string {
 	text := fmt.Sprintf("month %d", month+1)
 	for _, site := range sites {
 		m := &site.months[month]
-		text += fmt.Sprintf("; %s: %d of %d points, %d refused, %.1f%% retained", site.formatName(), m.spent, m.limit, m.refusedCount, m.computeRetainedPercent())
+		text += fmt.Sprintf("; %s: %d of %d points, %d refused, %d of %d retained", site.formatName(), m.spent, m.limit, m.refusedCount, m.fewRetainedCount, m.fewMatchedCount)
 	}
 	return text
 }
 
 // addLifetimeTables shows the first month, the last one of each year, and the last of all.
 func addLifetimeTables(sites []*lifetimeSite, report *Report) {
-	if len(sites) == 0 {
-		return
-	}
 	header, shownMonths := []string{"patients at the first import"}, []int{}
 	for month := range sites[0].months {
 		if month == 0 || (month+1)%monthsPerYear == 0 || month+1 == len(sites[0].months) {

@@ -10,6 +10,7 @@ import (
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/evidence"
 	"tolvera.example/oncopool/internal/method/profile"
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/control"
@@ -20,6 +21,12 @@ import (
 
 // maxFewMatchCount is the most matches of a site in the target for retention.
 const maxFewMatchCount = 9
+
+// The shares of its limit up to which a site pays for a section.
+const (
+	earlierLimitPercent = 70
+	blocksLimitPercent  = 50
+)
 
 // studyKey is the secret of every simulated site. No result depends on it.
 var studyKey = make([]byte, 32)
@@ -74,7 +81,6 @@ type lifetimeSite struct {
 	siteKind
 	hospital   synth.Site
 	definition *definition.Definition
-	network    *networkModel
 	version    *disclosure.Version
 	settings   control.Settings
 	ledger     *ledger.Ledger
@@ -87,14 +93,14 @@ type lifetimeSite struct {
 	months    []siteMonth
 }
 
-func newLifetimeSite(kind siteKind, seed uint64, networkDefinition *definition.Definition, network *networkModel) (*lifetimeSite, error) {
+func newLifetimeSite(kind siteKind, seed uint64, networkDefinition *definition.Definition) (*lifetimeSite, error) {
 	generated, err := synth.NewNetwork(synth.Options{SiteCount: 1, RegionCount: 1, Seed: seed, MaxCaseCount: kind.patientCount, HasDensePanel: kind.hasDensePanel})
 	if err != nil {
 		return nil, err
 	}
 	storage := &memoryStorage{}
 	s := &lifetimeSite{
-		siteKind: kind, hospital: generated.Sites[0], definition: networkDefinition, network: network,
+		siteKind: kind, hospital: generated.Sites[0], definition: networkDefinition,
 		ledger: ledger.New(ledger.Options{History: ledger.NewHistory(), Journal: storage, Register: storage, Owner: [16]byte{1}, Now: func() time.Time { return time.Time{} }}),
 		isSent: map[evidence.ReleaseID]bool{}, exposures: map[uint32]float64{},
 	}
@@ -102,7 +108,7 @@ func newLifetimeSite(kind siteKind, seed uint64, networkDefinition *definition.D
 }
 
 // runMonth imports the next month's export, and answers queries.
-func (s *lifetimeSite) runMonth(queries []monthlyQuery) (err error) {
+func (s *lifetimeSite) runMonth(queries []monthlyQuery, network *networkModel) (err error) {
 	month := len(s.months)
 	s.version, err = disclosure.Build(disclosure.BuildInput{
 		Number: uint64(month + 1), Courses: s.hospital.ListCourses(month), Previous: s.version, Definition: s.definition, Key: studyKey,
@@ -115,7 +121,7 @@ func (s *lifetimeSite) runMonth(queries []monthlyQuery) (err error) {
 	s.ledger.SetLimits(s.settings.ComputeLimits(&config.Site{}))
 	var result siteMonth
 	for index := range queries {
-		if err := s.answerQuery(&queries[index], month, &result); err != nil {
+		if err := s.answerQuery(&queries[index], network, index, &result); err != nil {
 			return err
 		}
 	}
@@ -128,35 +134,85 @@ func (s *lifetimeSite) runMonth(queries []monthlyQuery) (err error) {
 	return err
 }
 
-func (s *lifetimeSite) answerQuery(q *monthlyQuery, month int, result *siteMonth) error {
+// answerQuery asks q at as many entries as its count allows, from entryIndex on, until one makes the site pay.
+func (s *lifetimeSite) answerQuery(q *monthlyQuery, network *networkModel, entryIndex int, result *siteMonth) (err error) {
 	result.queryCount += q.count
 	reply := s.version.ComputeReply(q.profile, &s.scratch)
-	parts, sentCount := slices.Clone(s.scratch.ListParts()), int(reply.Packet.PatientCount)
-	if sentCount > 0 && !s.isSent[reply.Packet.ReleaseID] {
-		outcome, err := s.sendNewPacket(q, month, parts[0])
-		if err != nil {
-			return err
-		}
-		if sentCount = outcome.patientCount; outcome.isRefused {
-			result.refusedCount += q.count
-			if s.network.isRare(q, month) {
-				result.refusedRareCount += q.count
-			}
+	parts, outcome := slices.Clone(s.scratch.ListParts()), sendOutcome{patientCount: int(reply.Packet.PatientCount)}
+	getGather := func(offset int) *modelGather { return network.getGathers(q)[(entryIndex+offset)%network.regionCount] }
+	for offset := 0; len(parts) > 0 && !s.isSent[parts[0].ID] && offset < min(q.count, network.regionCount) && err == nil; offset++ {
+		if ledger.ComputeCost(uint64(parts[0].PatientCount)) == 0 { // No demand withholds it, so the model can skip its gather.
+			outcome, err = s.chargeTotal(q.profile, parts[0])
+		} else {
+			outcome, err = s.runGather(q.profile, getGather(offset), parts[0])
 		}
 	}
-	if s.isSent[reply.Packet.ReleaseID] {
-		if err := s.chargeSections(q.profile, parts); err != nil {
-			return err
+	if outcome.isRefused {
+		result.refusedCount += q.count
+		if getGather(0).isRare() {
+			result.refusedRareCount += q.count
 		}
+	}
+	if len(parts) > 0 && s.isSent[parts[0].ID] && err == nil {
+		err = s.chargeSections(q.profile, parts)
 	}
 	if reply.Packet.PatientCount > maxFewMatchCount {
-		return nil
+		return err
 	}
-	if matchedCount := s.version.CountMatchingPatients(q.profile, &s.scratch); matchedCount > 0 && matchedCount <= maxFewMatchCount && s.network.needsPacket(q, month, matchedCount) {
+	matchedCount := s.version.CountMatchingPatients(q.profile, &s.scratch)
+	if matchedCount > 0 && matchedCount <= maxFewMatchCount && s.isPacketNeeded(q.profile, getGather(0), matchedCount) {
 		result.fewMatchedCount += q.count * matchedCount
-		result.fewRetainedCount += q.count * sentCount
+		result.fewRetainedCount += q.count * outcome.patientCount
 	}
-	return nil
+	return err
+}
+
+// isPacketNeeded reports whether gather asks this site for a new packet of patientCount, while the site has the points.
+func (s *lifetimeSite) isPacketNeeded(p profile.Profile, gather *modelGather, patientCount int) bool {
+	action, reply := gather.demand.ChooseAction(new(newUnspentSite(patientCount, s.version.PatientCount(), s.version.GetCoarseBound(p))))
+	return action == withholding.ActionSend || gather.reviewReply(&reply).isRequested
+}
+
+// sendOutcome is the site's part in a saved answer.
+type sendOutcome struct {
+	patientCount int
+	isRefused    bool
+}
+
+// runGather makes the first request for total, which the site has not sent, and the second one if the entry's review needs it.
+func (s *lifetimeSite) runGather(p profile.Profile, gather *modelGather, total disclosure.Part) (sendOutcome, error) {
+	status, err := s.ledger.GetStatus()
+	if err != nil {
+		return sendOutcome{}, err
+	}
+	var paid evidence.Reply
+	site := newUnspentSite(int(total.PatientCount), s.version.PatientCount(), s.version.GetCoarseBound(p))
+	site.Spent, site.Limit, site.HasPaidPacket = status.Spent, status.SitePoints, func() (isFound bool) {
+		paid, isFound = s.version.ComputePaidReply(p, func(id evidence.ReleaseID) bool { return s.isSent[id] }, &s.scratch)
+		return isFound
+	}
+	action, reply := gather.demand.ChooseAction(&site)
+	var review siteReview
+	if action == withholding.ActionWithhold || action == withholding.ActionRefuse {
+		if review = gather.reviewReply(&reply); review.isRequested {
+			action, _ = review.demand.ChooseAction(&site)
+		}
+	}
+	switch action {
+	case withholding.ActionSend:
+		return s.chargeTotal(p, total)
+	case withholding.ActionReplay:
+		return sendOutcome{patientCount: int(paid.Packet.PatientCount)}, nil
+	}
+	return sendOutcome{isRefused: action == withholding.ActionRefuse || review.isRefused}, nil
+}
+
+func (s *lifetimeSite) chargeTotal(p profile.Profile, total disclosure.Part) (sendOutcome, error) {
+	err := s.chargeParts(p, []disclosure.Part{total}, func(charges []*ledger.Charge) { s.ledger.Submit(charges[0]) })
+	if !s.isSent[total.ID] {
+		return sendOutcome{isRefused: true}, err
+	}
+	return sendOutcome{patientCount: int(total.PatientCount)}, err
 }
 
 // chargeSections follows the site's responder: the earlier endpoint, and then all blocks with their remainder.

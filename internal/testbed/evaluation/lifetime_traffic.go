@@ -21,9 +21,7 @@ var lifetimeShares = synth.NamedShares{Regimen: 0.5, After: 0.3, ECOG: 0.1}
 type monthlyQuery struct {
 	profile profile.Profile
 	count   int
-	// isFirstSeen is set if no earlier month has asked for the profile.
-	isFirstSeen bool
-	// getNetworkMatches returns the estimate of the first month in which the profile was asked.
+	// getNetworkMatches computes its result on demand, because most queries never need it.
 	getNetworkMatches func() networkMatches
 }
 
@@ -31,6 +29,7 @@ type monthlyQuery struct {
 type lifetimeTraffic struct {
 	seed                 uint64
 	monthlyQuestionCount int
+	hasDensePanel        bool
 	definition           *definition.Definition
 	reference            *referenceCohort
 	generator            *synth.Traffic
@@ -42,7 +41,7 @@ type lifetimeTraffic struct {
 func (t *lifetimeTraffic) drawMonth(month int) ([]monthlyQuery, error) {
 	if month%monthsPerYear == 0 { // A generator keeps every first-seen profile, and slows as it exhausts them.
 		t.generator = synth.NewTraffic(t.seed<<8 + uint64(month/monthsPerYear))
-		t.generator.NamedShares = lifetimeShares
+		t.generator.NamedShares, t.generator.HasDensePanel = lifetimeShares, t.hasDensePanel
 	}
 	var queries []monthlyQuery
 	startByKey := map[string]int{}
@@ -68,9 +67,6 @@ func (t *lifetimeTraffic) drawMonth(month int) ([]monthlyQuery, error) {
 // listQueries returns a query without a count for each endpoint of drawn.
 func (t *lifetimeTraffic) listQueries(drawn synth.Query, key string) ([]monthlyQuery, error) {
 	if queries := t.recurring[key]; queries != nil {
-		for index := range queries {
-			queries[index].isFirstSeen = false
-		}
 		return queries, nil
 	}
 	canonical, err := t.definition.NormalizeProfile(drawn.Profile, nil)
@@ -79,7 +75,7 @@ func (t *lifetimeTraffic) listQueries(drawn synth.Query, key string) ([]monthlyQ
 		p := canonical
 		p.Endpoint = endpoint
 		queries = append(queries, monthlyQuery{
-			profile: p, isFirstSeen: true, getNetworkMatches: sync.OnceValue(func() networkMatches { return t.reference.estimateMatches(p) }),
+			profile: p, getNetworkMatches: sync.OnceValue(func() networkMatches { return t.reference.estimateMatches(p) }),
 		})
 	}
 	if drawn.Class != synth.ClassFirstSeen {
@@ -99,9 +95,9 @@ type referenceCohort struct {
 }
 
 // newReferenceCohort samples about patientCount patients, equally from every region.
-func newReferenceCohort(seed uint64, patientCount int, networkDefinition *definition.Definition) (*referenceCohort, error) {
+func newReferenceCohort(seed uint64, patientCount int, hasDensePanel bool, networkDefinition *definition.Definition) (*referenceCohort, error) {
 	const siteCount = 30
-	network, err := synth.NewNetwork(synth.Options{SiteCount: siteCount, RegionCount: siteCount, Seed: ^seed})
+	network, err := synth.NewNetwork(synth.Options{SiteCount: siteCount, RegionCount: siteCount, Seed: ^seed, HasDensePanel: hasDensePanel})
 	if err != nil {
 		return nil, err
 	}

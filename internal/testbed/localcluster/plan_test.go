@@ -85,7 +85,7 @@ func TestPlanFromCaseFiles(t *testing.T) {
 func TestOptionsValidation(t *testing.T) {
 	for expected, damage := range map[string]func(*Options){
 		"either --cases":        func(o *Options) { o.CasesDir = "cases" },
-		"--sites 10001":          func(o *Options) { o.SiteCount = 10001 },
+		"--sites 10001":         func(o *Options) { o.SiteCount = 10001 },
 		"--regions 5":           func(o *Options) { o.RegionCount = 5 },
 		"--stores 4":            func(o *Options) { o.StoreCount = 4 },
 		"--budget -1":           func(o *Options) { o.Budget = -1 },

@@ -52,6 +52,8 @@ type Traffic struct {
 	FirstSeenShare float64
 	// NamedShares changes no other field of the stream's profiles, except that "after" replaces the line.
 	NamedShares NamedShares
+	// HasDensePanel draws the first-seen profiles from patients with Options.HasDensePanel.
+	HasDensePanel bool
 
 	namedRandom *rand.Rand
 	random      *rand.Rand
@@ -70,7 +72,7 @@ var getRecurringProfiles = sync.OnceValue(func() []profile.Profile {
 	generator, random := newAverageGenerator(), rand.New(rand.NewPCG(0, 5))
 	entries := map[string]*entry{}
 	for index := range popularitySampleCount {
-		drawn := generator.drawProfile(random)
+		drawn := generator.drawProfile(random, false)
 		key := drawn.Key()
 		if entries[key] == nil {
 			entries[key] = &entry{profile: drawn, firstIndex: index}
@@ -117,7 +119,7 @@ func (traffic *Traffic) drawClassQuery() Query {
 		return Query{getRecurringProfiles()[rank], ClassRare}
 	}
 	for {
-		drawn := traffic.generator.drawProfile(traffic.random)
+		drawn := traffic.generator.drawProfile(traffic.random, traffic.HasDensePanel)
 		if key := drawn.Key(); !traffic.usedKeys[key] {
 			traffic.usedKeys[key] = true
 			return Query{drawn, ClassFirstSeen}
@@ -126,10 +128,13 @@ func (traffic *Traffic) drawClassQuery() Query {
 }
 
 // drawProfile draws a patient and returns what a clinician would ask about that patient.
-func (generator *patientGenerator) drawProfile(random *rand.Rand) profile.Profile {
+func (generator *patientGenerator) drawProfile(random *rand.Rand, hasDensePanel bool) profile.Profile {
 	var patient Patient
 	generator.regionIndex = random.IntN(trafficRegionCount)
 	generator.drawPatient(&patient, random)
+	if hasDensePanel {
+		addPanelFindings(&patient, generator.regionIndex, random)
+	}
 
 	drawn := profile.Profile{CancerType: patient.CancerType}
 	candidates := patient.Biomarkers
