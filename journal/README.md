@@ -50,6 +50,8 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Attributing FHIR facts to a patient, cancer and drug](fhir-attribution.md) | current |
 | [FHIR: a lexicon of known words in place of lists of harmful ones](fhir-lexicon.md) | current |
 | [Refresh plausibility](refresh-plausibility.md) | current |
+| [ICD codes and OMOP databases](icd-and-omop.md) | current |
+| [Refreshing without an operator](unattended-refresh.md) | current |
 | [The hospital declares what became of a vanished id](declared-patient-identity.md) | current |
 | [One grammar for findings](findings-grammar.md) | current |
 | [Profile normalization](profile-normalization.md) | current |

@@ -137,7 +137,8 @@ func TestUnattendedRefreshesPublishOnlyCompleteExports(t *testing.T) {
 	checkRefresh(useServer(files, "/files/3", http.StatusOK, formatBulkFiles(96)[3].Content), refused, "its manifest lists at least 300", 90)
 	errorFile := bulkdatatest.File{Type: "OperationOutcome", Content: `{"resourceType": "OperationOutcome", "issue": [{"severity": "error"}]}` + "\n"}
 	checkRefresh(useServer(append(files, errorFile), "", 0, ""), refused, "OperationOutcome", 90)
-	checkRefresh(useServer(files, "", 0, ""), succeeded, "", 100)
+	require.Value(versions.Withdraw(t.Context(), n.cfg, []string{getPatientID(0, 0), getPatientID(0, 1)}, false))
+	checkRefresh(useServer(formatBulkFiles(110), "", 0, ""), succeeded, "", 108)
 
 	for _, name := range []string{"evidence", "last_backup", "last_refresh"} {
 		age := time.Since(time.Unix(int64(running.readMetric("oncopool_site_"+name+"_timestamp_seconds")), 0))

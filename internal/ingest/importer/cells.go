@@ -29,6 +29,7 @@ type cellParser struct {
 	vocabulary       *vocabulary.Vocabulary
 	aliasRecorder    *notation.AliasRecorder
 	parseDiagnosis   func(string) (notation.Diagnosis, error)
+	parseICDCells    func(string) (mapping.CodedDiagnosis, error)
 	parseStage       func(string) (string, error)
 	parseLine        func(string) (int, error)
 	parseOutcome     func(string) (string, error)
@@ -92,6 +93,7 @@ func newCellParser(terms *mapping.Mapping) *cellParser {
 		parseDiagnosis: memoizeParser(func(text string) (notation.Diagnosis, error) {
 			return terms.ParseDiagnosis(mapping.NewTerm(text))
 		}),
+		parseICDCells: memoizeParser(func(text string) (mapping.CodedDiagnosis, error) { return resolveICDCells(terms, text), nil }),
 		parseStage: memoizeParser(func(text string) (string, error) {
 			return notation.NormalizeStage(translateCell(terms, mapping.Stages, text))
 		}),

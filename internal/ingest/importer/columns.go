@@ -35,6 +35,7 @@ const (
 	columnGivenElsewhere
 	columnMergedInto
 	columnECOG
+	columnMorphology
 	firstDayColumn
 	firstDateColumn = firstDayColumn + dateCount
 	columnCount     = firstDateColumn + dateCount

@@ -149,12 +149,12 @@ func TestResourcesWithoutProfilesAreRecognized(t *testing.T) {
 	newCondition := func(code string) fhir.Object {
 		return fhir.NewCancer(code, "").With("meta", nil).With("code", fhir.Object{"coding": []fhir.Object{{"system": "http://hl7.org/fhir/sid/icd-10-cm", "code": code}}})
 	}
-	files := map[string]string{"a.json": string(fhir.NewBundle(newCondition("C34.9"), newCondition("C79.31"), newCondition("I10"), response,
+	files := map[string]string{"a.json": string(fhir.NewBundle(newCondition("C39.9"), newCondition("C79.31"), newCondition("I10"), response,
 		fhir.NewAdministration("2020-01-10", "Taxane").With("meta", nil), fhir.NewAdministration("2020-03-01", "aspirin").With("meta", nil)).Encode())}
 	result, err := readFiles(t, files, "", "")
 	require.NoError(t, err)
-	requireError(t, result.CheckImportable(), `lacks 1 key, such as [diagnoses] "C34.9"`)
-	result, err = readFiles(t, files, "", `diagnoses."C34.9" = "LUNG"`)
+	requireError(t, result.CheckImportable(), `lacks 1 key, such as [diagnoses] "C39.9"`)
+	result, err = readFiles(t, files, "", `diagnoses."C39.9" = "LUNG"`)
 	requireRegimens(t, result, err, "LUNG /1 taxane S?? []")
 	requireRemark(t, result.Notes, "aspirin", "not read as an anticancer drug")
 }

@@ -84,8 +84,8 @@ func TestOnlyManyUnresolvedTermsStopAnImport(t *testing.T) {
 		affectedCount, totalCount int
 		isRefused                 bool
 	}{
-		{"C61,IV,1,cisplatin,PR,", "", 5, 100, false}, {"C61,IV,1,cisplatin,PR,", "", 6, 100, true},
-		{"C61,IV,1,cisplatin,PR,", "diagnoses.C61 = 'unknown'", 50, 100, false}, {"C61,IV,1,cisplatin,PR,", "diagnoses.C61 = ''", 50, 100, true},
+		{"C80,IV,1,cisplatin,PR,", "", 5, 100, false}, {"C80,IV,1,cisplatin,PR,", "", 6, 100, true},
+		{"C80,IV,1,cisplatin,PR,", "diagnoses.C80 = 'unknown'", 50, 100, false}, {"C80,IV,1,cisplatin,PR,", "diagnoses.C80 = ''", 50, 100, true},
 		{"LUAD,IV,1,cisplatin,better,", "", 5, 100, false}, {"LUAD,IV,1,cisplatin,better,", "", 1, 3, true},
 		{"LUAD,IV,1,arm B,PR,", "", 33, 100, false}, {"LUAD,IV,1,arm B,PR,", "", 34, 100, true}, {"LUAD,IV,1,arm B,PR,", "", 19, 20, false},
 	} {

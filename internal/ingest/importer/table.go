@@ -202,7 +202,7 @@ func (t *courseTable) parseSubject(row *tableRow, fields *record) {
 	if fields[columnCancerType] == "" || row.course.PatientID == "" {
 		return
 	}
-	diagnosis, err := t.parseDiagnosis(fields[columnCancerType])
+	diagnosis, err := t.resolveDiagnosis(row, fields)
 	if err != nil && mapping.IsMissingValue(fields[columnCancerType]) {
 		row.dropIf(true, "cancer_type is empty")
 		return

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tolvera.example/oncopool/internal/ingest/icd"
 	"tolvera.example/oncopool/internal/ingest/mapping"
 	"tolvera.example/oncopool/internal/platform/workbook"
 )
@@ -97,8 +98,9 @@ func (s *sheetLayout) matchesRows(rows []workbook.Row, parser *cellParser) bool 
 		}
 		drugs := parser.parseDrugs(cmp.Or(getText(columnRegimen), getText(columnTherapy)))
 		_, err := parser.parseDiagnosis(getText(columnCancerType))
+		_, isICDCode := icd.Parse(getText(columnCancerType))
 		// A sheet of the values for drop-down lists has no ids.
-		return err == nil && drugs != nil && drugs.items == nil && getText(columnPatientID) != ""
+		return (err == nil || isICDCode) && drugs != nil && drugs.items == nil && getText(columnPatientID) != ""
 	})
 }
 

@@ -84,7 +84,7 @@ func IsMissingValue(text string) bool {
 
 // ResolveDiagnosis returns an OncoTree code, Ignore or a *review.Item.
 func (m *Mapping) ResolveDiagnosis(term Term) (string, error) {
-	return resolveTerm("diagnoses", m.Diagnoses, term, func(text string) (string, error) { return notation.NormalizeCancerType(m.Definition.Vocabulary, text) }, `an OncoTree code or "ignore"`)
+	return resolveTerm("diagnoses", m.Diagnoses, term, func(text string) (string, error) { return notation.NormalizeCancerType(m.Definition.Vocabulary, text) }, diagnosisValues)
 }
 
 // ParseDiagnosis is ResolveDiagnosis for a name that can also state a stage and findings, as "stage IV triple-negative breast cancer" does.

@@ -117,6 +117,8 @@ func (c *Cancer) hasRelatedDiagnosis(other *Cancer) bool {
 		return newStoredTerm(c.Diagnosis) == newStoredTerm(other.Diagnosis) || hasSameSite && (other.IsVisitOnly || other.condition.isSpread)
 	case other.IsVisitOnly && !c.IsVisitOnly: // A billing code names the organ, not the histology.
 		return hasSameSite || c.lineage[len(c.lineage)-1] == other.lineage[len(other.lineage)-1]
+	case hasSameSite && len(other.lineage) == 1 && (other.IsVisitOnly || other.condition.isSpread):
+		return true
 	}
 	return slices.Contains(c.lineage, other.Type) || slices.Contains(other.lineage, c.Type)
 }

@@ -189,6 +189,9 @@ func (c *Collector) readCondition(item *resource) (read content) {
 		return read
 	}
 	read.term, read.unresolvedNames = newStoredTerm(diagnosis), newStringList(unresolvedNames)
+	if kind == kindCancer { // The codes of a metastasis do not describe its primary cancer.
+		read.term.coded = c.translateICDCodes(item)
+	}
 	read.nameItem, read.reviewItems = read.reviewItems, ""
 	read.condition.readStatus(item)
 	c.readConditionStage(&read, item.Stage)

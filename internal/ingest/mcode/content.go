@@ -70,10 +70,14 @@ type variantReading struct {
 }
 
 // storedTerm is a comparable mapping.Term.
-type storedTerm struct{ codes, names stringList }
+type storedTerm struct {
+	codes, names stringList
+	// coded is set only for the diagnosis of a Condition.
+	coded codedType
+}
 
 func newStoredTerm(term mapping.Term) storedTerm {
-	return storedTerm{newStringList(term.Codes), newStringList(term.Names)}
+	return storedTerm{codes: newStringList(term.Codes), names: newStringList(term.Names)}
 }
 
 func (t storedTerm) toTerm() mapping.Term {

@@ -83,7 +83,7 @@ func encodeIngredients(ingredients []ingredient) string {
 // resolveMixture returns the translation of product, or that of its ingredients if they name more anticancer drugs.
 // It returns nil if neither has a code or a name.
 func (c *Collector) resolveMixture(product mapping.Term, encodedIngredients string) *Medication {
-	key := storedTerm{newStringList(append(slices.Clone(product.Codes), encodedIngredients)), newStringList(product.Names)}
+	key := storedTerm{codes: newStringList(append(slices.Clone(product.Codes), encodedIngredients)), names: newStringList(product.Names)}
 	if cached := c.mixtures[key]; cached != nil {
 		return cached
 	}

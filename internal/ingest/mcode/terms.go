@@ -194,12 +194,12 @@ type diagnosisTranslation struct {
 	err error
 }
 
-// resolveDiagnosis returns the entry of [diagnoses], or else the most specific type that a name states: the display of a billing code names only the organ.
+// resolveDiagnosis returns the entry of [diagnoses], or else the most specific type that a name or the ICD codes state.
 func (c *Collector) resolveDiagnosis(diagnosis storedTerm) diagnosisTranslation {
 	return c.diagnoses.getValue(diagnosis, func() (resolved diagnosisTranslation) {
 		term := diagnosis.toTerm()
 		resolved.Diagnosis, resolved.err = c.mapping.ParseDiagnosis(term)
-		if _, isMapped := mapping.Lookup(c.mapping.Diagnoses, term); isMapped || resolved.err != nil {
+		if _, isMapped := mapping.Lookup(c.mapping.Diagnoses, term); isMapped {
 			return resolved
 		}
 		terms := c.mapping.Definition.Vocabulary
@@ -209,7 +209,7 @@ func (c *Collector) resolveDiagnosis(diagnosis storedTerm) diagnosisTranslation 
 				resolved.CancerType = stated.CancerType
 			}
 		}
-		return resolved
+		return c.applyCodedType(resolved, diagnosis.coded, term)
 	})
 }
 

@@ -85,6 +85,7 @@ func TestEveryFailureIsRecorded(t *testing.T) {
 		{commandSettings + "kept_backup_count = 0", control.RefreshFailed, "kept_backup_count 0"},
 		{"backup_dir = 'b'\n[fhir]\nexport_url = 'http://fhir.example'", control.RefreshFailed, "must be an https URL"},
 		{"backup_dir = 'cases.csv'\ncommand = ['cat', 'cases.csv']", control.RefreshBackupFailed, "not a directory"},
+		{"backup_dir = 'b'\ncommand = ['sh', '-c', 'cat cases.csv; echo a; echo b']", control.RefreshRefused, "\nrow 43: 1 field"},
 		{"backup_dir = 'b'\ncommand = ['true']", control.RefreshRefused, "file is empty"},
 		{"backup_dir = 'b'\ntimeout = '50ms'\ncommand = ['sh', '-c', 'cat cases.csv; sleep 600']", control.RefreshSourceFailed, "timeout of 50ms"},
 	} {

@@ -114,7 +114,7 @@ func Import(ctx context.Context, cfg *config.Site, configured *definition.Defini
 		}
 	}
 	if err := export.CheckImportable(); err != nil {
-		return nil, invalidExportError{fmt.Errorf("%s: %w; `oncopool site check` prints the details", options.Path, err)}
+		return nil, describeInvalidExport(err, export, &options)
 	}
 	report, err := buildVersion(ctx, versions, export, &options, set.Other == nil)
 	if err != nil || !report.IsStored {

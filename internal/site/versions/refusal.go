@@ -18,6 +18,19 @@ type invalidExportError struct{ error }
 
 func (e invalidExportError) Unwrap() error { return e.error }
 
+// describeInvalidExport completes err, the result of export.CheckImportable, which names the first error.
+// An unattended import lists further ones, because it keeps no export for `site check`.
+func describeInvalidExport(err error, export *importer.Result, options *ImportOptions) error {
+	const maxListedErrorCount = 20
+	if !options.IsUnattended {
+		return invalidExportError{fmt.Errorf("%s: %w; `oncopool site check` prints the details", options.Path, err)}
+	}
+	for index := 1; index < min(len(export.Errors), maxListedErrorCount); index++ {
+		err = fmt.Errorf("%w\n%s: %s", err, export.Errors[index].Location, export.Errors[index].Reason)
+	}
+	return invalidExportError{err}
+}
+
 // IsRefusal reports whether Import returned err because the export is invalid, incomplete or implausible.
 func IsRefusal(err error) bool {
 	if _, isInvalid := errors.AsType[invalidExportError](err); isInvalid {
