@@ -254,24 +254,29 @@ type NetworkStatus struct {
 
 // SiteStatus describes an enrolled site.
 type SiteStatus struct {
-	Name            string    `json:"name"`
-	Region          string    `json:"region"`
-	EvidenceVersion uint64    `json:"evidence_version"`
-	ImportedAt      time.Time `json:"imported_at"`
-	Prepared        bool      `json:"prepared,omitempty" doc:"The site can answer under next_definition."`
-	Online          bool      `json:"online"`
-	Paused          bool      `json:"paused" doc:"Whether the site's privacy officer has paused it, so that it refuses every query."`
-	Late            bool      `json:"late,omitempty" doc:"Whether the site is connected, but has not replied in time to its recent queries."`
-	Duplicates      []string  `json:"duplicates,omitempty" doc:"The other sites that hold nearly the same records. An answer counts the packet of this site or of one of those, never both."`
-	DiskFailing     bool      `json:"disk_failing,omitempty" doc:"Whether the site's writes fail or hang, so that it releases no new packet."`
-	NeedsImport     bool      `json:"needs_import,omitempty" doc:"Whether the site is missing from answers until it imports its export under the changed definition."`
-	Budget          string    `json:"budget,omitempty" enum:"ok,low,spent" doc:"The state of the disclosure budget. Absent while the site is offline."`
-	RoundTripMS     int64     `json:"round_trip_ms,omitempty" doc:"To the site's nearest coordinator."`
-	HeardLastHour   *float64  `json:"heard_last_hour,omitempty" doc:"Share of the answers to which the site replied in time while it was not paused and its disk worked. Absent without answers."`
-	HeardLastWeek   *float64  `json:"heard_last_week,omitempty"`
-	LastSeenAt      time.Time `json:"last_seen_at,omitzero" required:"false"`
-	Problem         string    `json:"problem,omitempty" doc:"Why answers lack the site."`
-	Warning         string    `json:"warning,omitempty"`
+	Name                string    `json:"name"`
+	Region              string    `json:"region"`
+	EvidenceVersion     uint64    `json:"evidence_version"`
+	ImportedAt          time.Time `json:"imported_at"`
+	Prepared            bool      `json:"prepared,omitempty" doc:"The site can answer under next_definition."`
+	Online              bool      `json:"online"`
+	Paused              bool      `json:"paused" doc:"Whether the site's privacy officer has paused it, so that it refuses every query."`
+	Late                bool      `json:"late,omitempty" doc:"Whether the site is connected, but has not replied in time to its recent queries."`
+	Duplicates          []string  `json:"duplicates,omitempty" doc:"The other sites that hold nearly the same records. An answer counts the packet of this site or of one of those, never both."`
+	DiskFailing         bool      `json:"disk_failing,omitempty" doc:"Whether the site's writes fail or hang, so that it releases no new packet."`
+	NeedsImport         bool      `json:"needs_import,omitempty" doc:"Whether the site is missing from answers until it imports its export under the changed definition."`
+	Budget              string    `json:"budget,omitempty" enum:"ok,low,spent" doc:"The state of the disclosure budget. Absent while the site is offline."`
+	RoundTripMS         int64     `json:"round_trip_ms,omitempty" doc:"To the site's nearest coordinator."`
+	HeardLastHour       *float64  `json:"heard_last_hour,omitempty" doc:"Share of the answers to which the site replied in time while it was not paused and its disk worked. Absent without answers."`
+	HeardLastWeek       *float64  `json:"heard_last_week,omitempty"`
+	LastSeenAt          time.Time `json:"last_seen_at,omitzero" required:"false"`
+	Release             string    `json:"release,omitempty" doc:"The version of the site's program. Absent while the site is offline, and for a release that does not report it."`
+	LastBackupAt        time.Time `json:"last_backup_at,omitzero" required:"false" doc:"When the site's last backup ended. Absent if it has none, or if release is absent."`
+	RefreshFailed       bool      `json:"refresh_failed,omitempty" doc:"Whether the site's last unattended refresh failed."`
+	EscalationsLastHour *uint64   `json:"escalations_last_hour,omitempty" doc:"Answers that escalated for a coverage to which this missing or refusing site could have added. Only for auditors."`
+	EscalationsLastWeek *uint64   `json:"escalations_last_week,omitempty"`
+	Problem             string    `json:"problem,omitempty" doc:"Why answers lack the site."`
+	Warning             string    `json:"warning,omitempty"`
 	// PatientBound is the site's rounded total of patients. It stays within the coordinator, for its metrics.
 	PatientBound int `json:"-"`
 }
@@ -282,6 +287,7 @@ type NodeStatus struct {
 	Region       string    `json:"region"`
 	Reachable    bool      `json:"reachable"`
 	Unresponsive bool      `json:"unresponsive,omitempty" doc:"Whether the node is connected, but did not respond to a probe within 1 s."`
+	Release      string    `json:"release,omitempty" doc:"The version of a coordinator's program."`
 	RoundTripMS  int64     `json:"round_trip_ms,omitempty"`
 	StallShare   float64   `json:"stall_share,omitempty" doc:"Share of the last 10 s in which a coordinator's process did not run."`
 	Recovering   bool      `json:"recovering,omitempty" doc:"The store node runs, but has yet to copy what it lacks from its peers."`

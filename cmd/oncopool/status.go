@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,9 @@ func init() {
 			"ROUND TRIP is to a site's nearest coordinator, and otherwise from the asked coordinator. Links from 200 ms are listed too.\n" +
 			"HEARD is the share of answers to which a site replied in time, while it was not paused and its disk worked. A packet,\n" +
 			"an abstention and a refusal for budget count alike, so the share does not show who holds a profile.\n" +
-			"It covers the reachable coordinators. A coordinator's crash loses up to 10 minutes of its counts.",
+			"ESCALATIONS counts the answers that escalated for a coverage to which the missing or refusing site could have added.\n" +
+			"Only an auditor's token shows it. Both cover the reachable coordinators, whose crash loses up to 10 minutes of counts.\n" +
+			"A site reports BACKUP AGE and RELEASE while it is online.",
 	}
 	connection := addConnectionFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
@@ -57,7 +60,7 @@ func init() {
 			})
 		} else {
 			fmt.Fprint(command.OutOrStdout(), status.DescribeDefinition(view))
-			err = status.WriteTable(command.OutOrStdout(), rows, view.SlowLinks)
+			err = status.WriteTable(command.OutOrStdout(), rows, view.SlowLinks, time.Now())
 		}
 		if count := status.CountProblems(rows); err == nil && *isCheck && count > 0 {
 			err = fmt.Errorf("%d of %d nodes are unhealthy", count, len(rows))

@@ -170,3 +170,42 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no backup since its last import, or none from the last 45 days"
+
+  # Coordinators export these metrics, so the network's operator gets the alerts without scraping a hospital.
+  - name: oncopool-site-reports
+    rules:
+      - alert: OncopoolSiteCausesEscalations
+        expr: sum by (site) (oncopool_site_escalations{period="hour"}) >= 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} answers of the last hour escalated for a coverage to which site {{ $labels.site }} could have added"
+      - alert: OncopoolSiteReportsOldEvidence
+        expr: time() - max by (site) (oncopool_site_imported_timestamp_seconds) > 45 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} has published no new data for 45 days"
+      - alert: OncopoolSiteReportsNoBackup
+        expr: >-
+          max by (site) (oncopool_site_reported_backup_timestamp_seconds)
+          < (max by (site) (oncopool_site_imported_timestamp_seconds) < time() - 86400)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} has taken no backup since its last import, over a day ago"
+      - alert: OncopoolSiteReportsFailedRefresh
+        expr: max by (site) (oncopool_site_reported_refresh_failed) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The last refresh of site {{ $labels.site }} failed"
+      # The range keeps a short disconnection from restarting the 14 days.
+      - alert: OncopoolSiteReleaseDiffers
+        expr: >-
+          group by (site, version) (last_over_time(oncopool_site_release_info[6h]))
+          unless on (version) last_over_time(oncopool_node_info{role="coordinator"}[6h])
+        for: 14d
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} has run release {{ $labels.version }} for 14 days, and no coordinator does"

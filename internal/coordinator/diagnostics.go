@@ -20,10 +20,13 @@ type monitoredBackend struct {
 
 // startDiagnostics starts what `status` and `explain` need. The caller calls saveState after the last query, and before ctx is done.
 func (s *services) startDiagnostics(ctx context.Context, backend backend.Backend, store *storeclient.Client, runtime node.Runtime) (monitored backend.Backend, saveState func(context.Context)) {
-	monitor := &status.Monitor{GetEntryView: backend.GetStatus, History: &status.History{}, Prober: s.prober, Store: store, Logger: runtime.Logger}
+	monitor := &status.Monitor{
+		GetEntryView: backend.GetStatus, ListSiteNames: func() []string { return s.mirror.GetRoster().Names },
+		History: &status.History{}, SiteReports: &s.siteReports, Prober: s.prober, Store: store, Logger: runtime.Logger,
+	}
 	s.prober.ListStoreLinks = store.ListLinks
-	s.prober.MapSiteRoundTrips, s.prober.SummarizeHistory = s.relay.MapRoundTrips, monitor.History.Summarize
-	runtime.Metrics.MustRegister(status.CoverageCollector(monitor.GetLocalView))
+	s.prober.MapSiteRoundTrips, s.prober.NewStatusReport = s.relay.MapRoundTrips, monitor.NewStatusReport
+	runtime.Metrics.MustRegister(status.CoverageCollector(monitor.GetLocalView), status.ConnectionCollector{MapRoundTrips: s.relay.MapRoundTrips, Reports: &s.siteReports})
 	go s.prober.Run(ctx)
 	go s.entry.Timings.Run(ctx)
 	monitorContext, stopMonitor := context.WithCancel(ctx)
@@ -43,7 +46,7 @@ func (b monitoredBackend) Submit(ctx context.Context, query backend.Query) (*ans
 	submittedAt := time.Now()
 	record, err := b.Backend.Submit(ctx, query)
 	if err == nil && record.Inputs.CreatedAt.Unix() >= submittedAt.Unix() { // otherwise it repeats a saved query
-		b.monitor.History.RecordAnswer(record.Inputs.Sites, submittedAt)
+		b.monitor.History.RecordAnswer(record.Inputs.Sites, backend.ListCoverageReasons(record), submittedAt)
 	}
 	return record, err
 }

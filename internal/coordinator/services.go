@@ -17,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/quota"
 	"tolvera.example/oncopool/internal/coordinator/relay"
 	"tolvera.example/oncopool/internal/coordinator/roster"
+	"tolvera.example/oncopool/internal/coordinator/status"
 	"tolvera.example/oncopool/internal/coordinator/timing"
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
@@ -34,6 +35,7 @@ type services struct {
 	mesh             *mesh.Node
 	prober           *probe.Prober
 	attestationRelay *attestations.Relay
+	siteReports      status.SiteReports
 	hadCatalogs      atomic.Bool
 	// limiter serves wire.KindAdmitProfile and wire.KindSurrenderLease. It is set before setNetwork, or is nil.
 	limiter *quota.Limiter
@@ -115,7 +117,7 @@ func (s *services) servePeers(ctx context.Context, listener net.Listener) error 
 			if err := connections.add(peer.Name); err != nil {
 				return transport.Handler{}, err
 			}
-			handler := s.relay.AcceptSite(ctx, conn)
+			handler := s.siteReports.WrapHandler(peer.Name, s.relay.AcceptSite(ctx, conn))
 			if s.wrapSiteHandler != nil {
 				handler = s.wrapSiteHandler(peer.Name, handler)
 			}

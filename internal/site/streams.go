@@ -30,8 +30,9 @@ type stream struct {
 	peer       transport.Peer
 	isBackup   bool
 	isAttached bool
-	// reportedHealth is what the coordinator knows.
+	// reportedHealth and sentReport are what the coordinator knows.
 	reportedHealth wire.SiteHealth
+	sentReport     wire.SiteReport
 }
 
 // isOpen is false for a closed stream, which stays listed until its OnClose has run.

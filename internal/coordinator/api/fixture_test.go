@@ -65,7 +65,7 @@ func (b *fakeBackend) IsKnownGene(_ context.Context, gene string) (bool, error) 
 }
 
 func (*fakeBackend) GetStatus() client.NetworkStatus {
-	return client.NetworkStatus{Sites: []client.SiteStatus{{Name: "s00", Online: true}}}
+	return client.NetworkStatus{Sites: []client.SiteStatus{{Name: "s00", Online: true, EscalationsLastWeek: new(uint64(7))}}}
 }
 
 // buildRecord returns a record with a site in each state, so that it has every optional member.

@@ -13,6 +13,7 @@ import (
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/backend"
 	"tolvera.example/oncopool/internal/coordinator/status"
+	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/method/answer"
 )
 
@@ -96,9 +97,12 @@ func (s *server) checkReady() error {
 }
 
 // getStatus returns the backend's view of the network, with what the recent queries show.
-func (s *server) getStatus() client.NetworkStatus {
+func (s *server) getStatus(role auth.Role) client.NetworkStatus {
 	view := s.Backend.GetStatus()
-	status.AssessView(&view)
+	status.AssessView(&view, time.Now())
+	if role != auth.RoleAuditor {
+		status.HideEscalations(&view)
+	}
 	if err := cmp.Or(s.checkReady(), s.health.checkOutage(&s.health.allFailures)); err != nil {
 		view.Problem = "coordinator " + s.Name + " cannot answer queries: " + err.Error()
 	}

@@ -49,8 +49,8 @@ func (s *server) registerLookupOperations() {
 	}, s.completeTerm)
 	register(s, access{}, huma.Operation{
 		OperationID: "getStatus", Method: http.MethodGet, Path: "/v1/status", Summary: "Read this coordinator's view of the network",
-	}, func(context.Context, *struct{}) (*output[client.NetworkStatus], error) {
-		return &output[client.NetworkStatus]{s.getStatus()}, nil
+	}, func(ctx context.Context, _ *struct{}) (*output[client.NetworkStatus], error) {
+		return &output[client.NetworkStatus]{s.getStatus(getSession(ctx).Role)}, nil
 	})
 	register(s, access{}, huma.Operation{
 		OperationID: "getSession", Method: http.MethodGet, Path: "/v1/session", Summary: "Describe the holder of the token",

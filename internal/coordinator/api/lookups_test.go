@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"reflect"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,5 +64,13 @@ func checkSchema[T any](t *testing.T, document []byte) {
 	}
 	for _, err := range huma.NewModelValidator().Validate(reflect.TypeFor[T](), parsed) {
 		t.Errorf("%T: %.200s", *new(T), err.Error())
+	}
+}
+
+func TestOnlyAuditorsSeeTheEscalationsOfASite(t *testing.T) {
+	f := newFixture(t, config.Network{})
+	f.expect(200, f.auditor, "GET /v1/status", "", `"escalations_last_week":7`)
+	if view := f.expect(200, f.clinician, "GET /v1/status", "").Body.String(); strings.Contains(view, "escalations") {
+		t.Errorf("a clinician got %s", view)
 	}
 }

@@ -70,10 +70,13 @@ type Backend interface {
 // coverageReasons are the reasons of an escalation that missing or refusing sites caused.
 var coverageReasons = []string{answer.ReasonSiteCoverage, answer.ReasonEvidenceCoverage, answer.ReasonBudgetExhausted, answer.ReasonDecisiveSiteMissing}
 
-// LacksCoverage reports whether record escalates because sites were missing or refused.
-func LacksCoverage(record *answer.Record) bool {
-	return slices.ContainsFunc(record.Decision.Reasons, func(reason string) bool { return slices.Contains(coverageReasons, reason) })
+// ListCoverageReasons returns those among the reasons of record.
+func ListCoverageReasons(record *answer.Record) []string {
+	return slices.DeleteFunc(slices.Clone(record.Decision.Reasons), func(reason string) bool { return !slices.Contains(coverageReasons, reason) })
 }
+
+// LacksCoverage reports whether record escalates because sites were missing or refused.
+func LacksCoverage(record *answer.Record) bool { return len(ListCoverageReasons(record)) > 0 }
 
 // GatherError is the cause of a query that failed for lack of its sites. Another profile
 // or timeout may succeed, so it says nothing about the coordinator.

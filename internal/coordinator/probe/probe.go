@@ -19,37 +19,22 @@ import (
 const Timeout = time.Second
 
 // Request is the payload of a wire.KindProbe call.
-type Request struct{ IncludesHistory bool }
+type Request struct {
+	// IsForStatus adds Report.Status. SiteNamesDigest then identifies the sites of the requester's roster.
+	IsForStatus     bool   `cbor:",omitempty"`
+	SiteNamesDigest uint64 `cbor:",omitempty"`
+	// MinPeerRoundTrip leaves the faster coordinators out of Report.RoundTrips.
+	MinPeerRoundTrip time.Duration `cbor:",omitempty"`
+}
 
 // Report is one coordinator's result of a probe.
 type Report struct {
 	Stalls []Stall
 	// RoundTrips holds the heartbeat round trip to each connected site, coordinator and store node, by name.
 	RoundTrips map[string]time.Duration
-	// History is by site name.
-	History map[string]SiteHistory
+	Status     StatusReport `cbor:",omitzero"`
 	// CreatedAt is on the receiver's clock.
 	CreatedAt time.Time `cbor:"-"`
-}
-
-// SiteHistory is what one entry has seen of a site.
-type SiteHistory struct {
-	_          struct{} `cbor:",toarray"`
-	Hour, Week Tally
-	// LastSeenAt is a Unix time in seconds, or 0.
-	LastSeenAt int64
-}
-
-// Tally counts the answers that list a site, and those among them that heard it.
-type Tally struct {
-	_                       struct{} `cbor:",toarray"`
-	AnswerCount, HeardCount uint64
-}
-
-// Add adds the counts of other.
-func (t *Tally) Add(other Tally) {
-	t.AnswerCount += other.AnswerCount
-	t.HeardCount += other.HeardCount
 }
 
 // SumStalls returns how long the coordinator did not run between start and end.
@@ -72,7 +57,7 @@ type Prober struct {
 	Mesh              *mesh.Node
 	ListStoreLinks    func() []*transport.Link
 	MapSiteRoundTrips func() map[string]time.Duration
-	SummarizeHistory  func(now time.Time) map[string]SiteHistory
+	NewStatusReport   func(siteNamesDigest uint64) StatusReport
 
 	stalls stallDetector
 }
@@ -84,23 +69,25 @@ func (p *Prober) Run(ctx context.Context) { p.stalls.run(ctx) }
 func (p *Prober) NewReport(request Request) Report {
 	now := time.Now()
 	report := Report{Stalls: p.stalls.listStalls(now), RoundTrips: p.Mesh.MapRoundTrips(), CreatedAt: now}
+	maps.DeleteFunc(report.RoundTrips, func(_ string, roundTrip time.Duration) bool { return roundTrip < request.MinPeerRoundTrip })
 	maps.Copy(report.RoundTrips, p.MapSiteRoundTrips())
 	for _, link := range p.ListStoreLinks() {
 		if conn := link.Conn(); conn != nil {
 			report.RoundTrips[link.Peer().Name] = conn.RoundTrip()
 		}
 	}
-	if request.IncludesHistory {
-		report.History = p.SummarizeHistory(now)
+	if request.IsForStatus {
+		report.Status = p.NewStatusReport(request.SiteNamesDigest)
 	}
 	return report
 }
 
-// ProbeNodes asks the store nodes and the selected coordinators. The results always hold this coordinator's report.
+// ProbeNodes asks the store nodes and the selected coordinators. The results always hold this coordinator's
+// report, with all its round trips and without a status.
 func (p *Prober) ProbeNodes(ctx context.Context, request Request, isSelected func(coordinator string) bool) Results {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	results := Results{Coordinators: map[string]Report{p.Name: p.NewReport(request)}}
+	results := Results{Coordinators: map[string]Report{p.Name: p.NewReport(Request{})}}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for name := range p.Mesh.MapRoundTrips() {

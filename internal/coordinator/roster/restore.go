@@ -24,7 +24,7 @@ func (r *Roster) HaveSitesConfirmed(enrolled []transport.Identity) bool {
 		}
 	}
 	for _, identity := range enrolled {
-		if site := r.byName[identity.Name]; site == nil || site.RestoreID < r.restoreID {
+		if site := r.FindSite(identity.Name); site == nil || site.RestoreID < r.restoreID {
 			return false
 		}
 	}

@@ -60,7 +60,8 @@ func (s *Site) IsPrepared(key wire.DefinitionKey) bool {
 type Roster struct {
 	// Sites is sorted by name, and has no site that has left.
 	Sites []*Site
-	// EmptyResults follows Sites. A gather starts from a copy of it.
+	// Names and EmptyResults follow Sites. A gather starts from a copy of EmptyResults.
+	Names        []string
 	EmptyResults []evidence.SiteResult
 	SiteTable    *answer.SiteTable
 	// DuplicatesBySite is nil, or follows Sites and lists the indexes of those with nearly the same records.
@@ -72,67 +73,103 @@ type Roster struct {
 	definitionVersion uint64
 	// restoreID is the version of kv.RestoreKey against which the registrations were read.
 	restoreID uint64
-	// byName also holds the sites that have left.
-	byName map[string]*Site
+	// departed holds the sites that have left, by name.
+	departed map[string]*Site
 	// indexByName holds each site's index in Sites.
 	indexByName map[string]int
 }
 
-func newRoster(byName map[string]*Site, restoreID uint64) *Roster {
-	roster := &Roster{byName: byName, restoreID: restoreID}
-	for _, site := range byName {
-		if !site.HasLeft {
-			roster.Sites = append(roster.Sites, site)
-		}
-	}
-	slices.SortFunc(roster.Sites, func(a, b *Site) int { return strings.Compare(a.Name, b.Name) })
-	roster.indexByName = make(map[string]int, len(roster.Sites))
-	roster.EmptyResults = make([]evidence.SiteResult, 0, len(roster.Sites))
-	for index, site := range roster.Sites {
-		roster.indexByName[site.Name] = index
-		roster.EmptyResults = append(roster.EmptyResults, evidence.SiteResult{Name: site.Name, Region: site.Region, ImportedAt: site.ImportedAt})
-	}
-	roster.SiteTable = answer.NewSiteTable(roster.EmptyResults)
-	return roster
-}
-
 // NewEmpty returns a roster without sites.
-func NewEmpty() *Roster { return newRoster(map[string]*Site{}, 0) }
+func NewEmpty() *Roster {
+	empty := &Roster{departed: map[string]*Site{}}
+	empty.buildIndex()
+	empty.buildResults()
+	return empty
+}
 
 // ApplyDirectory returns r if it holds every registration in directory, and otherwise a
 // roster that does. It contains an unreadable registration to its site.
 func (r *Roster) ApplyDirectory(directory *kv.Directory, logger *slog.Logger) *Roster {
-	if r.isCurrent(directory) {
+	registers := r.findNewerRegisters(directory)
+	if len(registers) == 0 && !r.hasOlderDefinition(directory) {
 		return r
 	}
-	state, definitionVersion := r.DefinitionState, r.definitionVersion
+	updated := *r
+	updated.restoreID = max(r.restoreID, getRestoreID(directory))
 	if r.hasOlderDefinition(directory) {
 		stored, err := definitionstore.GetState(directory)
 		if err != nil {
 			logger.Error("the state of the network's definition is unreadable", "error", err)
 		} else {
-			state = stored
+			updated.DefinitionState = stored
 		}
-		definitionVersion = directory.Registers[kv.DefinitionKey].Version
+		updated.definitionVersion = directory.Registers[kv.DefinitionKey].Version
 	}
-	byName, restoreID := maps.Clone(r.byName), max(r.restoreID, getRestoreID(directory))
-	for name, register := range r.findNewerRegisters(directory) {
+	changed, active := make([]*Site, 0, len(registers)), updated.DefinitionState.Active
+	for name, register := range registers {
 		registration, err := decodeRegistration(register.Data)
 		if err != nil {
 			logger.Error("a registration is unreadable; queries escalate while its site is missing", "site", name, "error", err)
 		}
-		if !state.Active.IsZero() && registration.PairedCatalog.Definition == state.Active.ID {
+		if !active.IsZero() && registration.PairedCatalog.Definition == active.ID {
 			registration.CatalogDescription, registration.PairedCatalog = registration.PairedCatalog, registration.CatalogDescription
 		}
-		byName[name] = &Site{
+		changed = append(changed, &Site{
 			Name: name, Registration: registration, registerVersion: register.Version,
-			IsCatalogCurrent: registration.CatalogDigest != "" && registration.RestoreID >= restoreID,
-		}
+			IsCatalogCurrent: registration.CatalogDigest != "" && registration.RestoreID >= updated.restoreID,
+		})
 	}
-	updated := newRoster(byName, restoreID)
-	updated.DuplicatesBySite = r.listDuplicates(updated.Sites)
-	updated.DefinitionState, updated.definitionVersion = state, definitionVersion
-	return updated
+	updated.replaceSites(r, changed)
+	return &updated
+}
+
+// replaceSites applies changed to r, which is a shallow copy of previous. It rebuilds only the tables that depend on
+// a changed field, so the restart or pause of a site costs one copy of Sites.
+func (r *Roster) replaceSites(previous *Roster, changed []*Site) {
+	r.Sites, r.departed = slices.Clone(previous.Sites), maps.Clone(previous.departed)
+	var hasOtherMembers, hasOtherResults, hasOtherSketches bool
+	for _, site := range changed {
+		if delete(r.departed, site.Name); site.HasLeft {
+			r.departed[site.Name] = site
+		}
+		index, wasEnrolled := previous.FindIndex(site.Name)
+		if hasOtherMembers = hasOtherMembers || wasEnrolled == site.HasLeft; !wasEnrolled {
+			r.Sites = append(r.Sites, site)
+			continue
+		}
+		earlier := previous.Sites[index]
+		r.Sites[index] = site
+		hasOtherResults = hasOtherResults || earlier.Region != site.Region || earlier.ImportedAt != site.ImportedAt
+		hasOtherSketches = hasOtherSketches || !slices.Equal(earlier.getSketch(), site.getSketch())
+	}
+	r.Sites = slices.DeleteFunc(r.Sites, func(site *Site) bool { return site.HasLeft })
+	if hasOtherMembers {
+		r.buildIndex()
+	}
+	if hasOtherMembers || hasOtherResults {
+		r.buildResults()
+	}
+	if hasOtherMembers || hasOtherSketches {
+		r.DuplicatesBySite = previous.listDuplicates(r.Sites)
+	}
+}
+
+// buildIndex sorts Sites, and sets Names and indexByName.
+func (r *Roster) buildIndex() {
+	slices.SortFunc(r.Sites, func(a, b *Site) int { return strings.Compare(a.Name, b.Name) })
+	r.Names, r.indexByName = make([]string, len(r.Sites)), make(map[string]int, len(r.Sites))
+	for index, site := range r.Sites {
+		r.Names[index], r.indexByName[site.Name] = site.Name, index
+	}
+}
+
+// buildResults sets EmptyResults and SiteTable.
+func (r *Roster) buildResults() {
+	r.EmptyResults = make([]evidence.SiteResult, len(r.Sites))
+	for index, site := range r.Sites {
+		r.EmptyResults[index] = evidence.SiteResult{Name: site.Name, Region: site.Region, ImportedAt: site.ImportedAt}
+	}
+	r.SiteTable = answer.NewSiteTable(r.EmptyResults)
 }
 
 // IsRestartOf reports whether r equals previous, except for new incarnations of the sites for which mayRestart holds.
@@ -202,14 +239,19 @@ func (r *Roster) FindIndex(name string) (index int, isEnrolled bool) {
 }
 
 // FindSite returns the named site, which may have left, or nil if it never registered.
-func (r *Roster) FindSite(name string) *Site { return r.byName[name] }
+func (r *Roster) FindSite(name string) *Site {
+	if index, isEnrolled := r.indexByName[name]; isEnrolled {
+		return r.Sites[index]
+	}
+	return r.departed[name]
+}
 
 // findNewerRegisters returns the site registers of directory that r lacks, by site name.
 func (r *Roster) findNewerRegisters(directory *kv.Directory) map[string]kv.Register {
 	newer, areAllOutdated := map[string]kv.Register{}, r.restoreID < getRestoreID(directory) || r.hasOlderDefinition(directory)
 	for key, register := range directory.Registers {
 		name, isSite := strings.CutPrefix(key, siteKeyPrefix)
-		if site := r.byName[name]; isSite && (site == nil || site.registerVersion < register.Version || areAllOutdated) {
+		if site := r.FindSite(name); isSite && (site == nil || site.registerVersion < register.Version || areAllOutdated) {
 			newer[name] = register
 		}
 	}

@@ -22,38 +22,29 @@ const (
 	problemFreeMiB    = 1024
 	warningStallShare = 0.1
 	problemStallShare = 0.5
+	// maxEvidenceAge is a monthly refresh with two weeks to spare.
+	maxEvidenceAge = 45 * day
+	// maxBackupDelay is how long a site's newest evidence may lack a backup.
+	maxBackupDelay = day
+	// maxStoreBackupAge is a daily backup with half a day to spare.
+	maxStoreBackupAge = 36 * time.Hour
 )
 
-// addSiteMeasurements sums the coordinators' histories, and takes each site's shortest round trip.
-func addSiteMeasurements(sites []client.SiteStatus, reports map[string]probe.Report, now time.Time) {
-	for index := range sites {
-		site := &sites[index]
-		var total probe.SiteHistory
-		for _, report := range reports {
-			history := report.History[site.Name]
-			total.Hour.Add(history.Hour)
-			total.Week.Add(history.Week)
-			total.LastSeenAt = max(total.LastSeenAt, history.LastSeenAt)
-			if roundTrip := probe.CeilMilliseconds(report.RoundTrips[site.Name]); roundTrip > 0 {
-				site.RoundTripMS = min(cmp.Or(site.RoundTripMS, roundTrip), roundTrip)
+// addSiteConnections takes each site's shortest round trip in reports, and what the site has reported to those coordinators.
+func addSiteConnections(sites []client.SiteStatus, indexByName map[string]int, reports map[string]probe.Report) {
+	for _, report := range reports {
+		for name, roundTrip := range report.RoundTrips {
+			if index, isSite := indexByName[name]; isSite && roundTrip > 0 {
+				roundTripMS := probe.CeilMilliseconds(roundTrip)
+				sites[index].RoundTripMS = min(cmp.Or(sites[index].RoundTripMS, roundTripMS), roundTripMS)
 			}
 		}
-		site.HeardLastHour, site.HeardLastWeek = computeShare(total.Hour), computeShare(total.Week)
-		if site.Online {
-			total.LastSeenAt = now.Unix()
-		}
-		if total.LastSeenAt != 0 {
-			site.LastSeenAt = time.Unix(total.LastSeenAt, 0).UTC()
+		for name, own := range report.Status.Sites {
+			if index, isEnrolled := indexByName[name]; isEnrolled {
+				sites[index].Release, sites[index].LastBackupAt, sites[index].RefreshFailed = own.Release, convertUnixTime(own.BackedUpAt), own.HasRefreshFailed
+			}
 		}
 	}
-}
-
-// computeShare rounds down to 0.001. It returns nil without answers.
-func computeShare(tally probe.Tally) *float64 {
-	if tally.AnswerCount == 0 {
-		return nil
-	}
-	return new(float64(1000*tally.HeardCount/tally.AnswerCount) / 1000)
 }
 
 func addNodeMeasurements(view *client.NetworkStatus, results probe.Results) {
@@ -67,14 +58,13 @@ func addNodeMeasurements(view *client.NetworkStatus, results probe.Results) {
 		health, hasResponded := results.Stores[node.Name]
 		node.SyncMS, node.Recovering = probe.CeilMilliseconds(health.TypicalSync), health.IsRecovering
 		node.DiskFreeMiB, node.DiskLow = health.FreeBytes>>20, health.IsLow()
-		if health.LastBackupUnixSeconds != 0 {
-			node.LastBackupAt = time.Unix(health.LastBackupUnixSeconds, 0).UTC()
-		}
+		node.LastBackupAt = convertUnixTime(health.LastBackupUnixSeconds)
 		addResponse(node, hasResponded)
 	}
 	for index := range view.Coordinators {
 		node := &view.Coordinators[index]
 		report, hasResponded := results.Coordinators[node.Name]
+		node.Release = report.Status.Release
 		stalled := report.SumStalls(report.CreatedAt.Add(-probe.StallWindow), report.CreatedAt)
 		node.StallShare = math.Round(100*stalled.Seconds()/probe.StallWindow.Seconds()) / 100
 		addResponse(node, hasResponded)
@@ -103,18 +93,18 @@ func discountStalledCoordinators(view *client.NetworkStatus) {
 }
 
 // AssessView sets each node's Problem and Warning from its other fields, and sorts the sites and the slow links worst first.
-func AssessView(view *client.NetworkStatus) {
+func AssessView(view *client.NetworkStatus, now time.Time) {
 	slices.SortFunc(view.SlowLinks, func(a, b client.LinkStatus) int {
 		return cmp.Or(cmp.Compare(b.RoundTripMS, a.RoundTripMS), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
 	})
 	view.SlowLinks = view.SlowLinks[:min(len(view.SlowLinks), maxSlowLinkCount)]
 	for _, nodes := range [...][]client.NodeStatus{view.Stores, view.Coordinators} {
 		for index := range nodes {
-			nodes[index].Problem, nodes[index].Warning = assessNode(nodes[index])
+			nodes[index].Problem, nodes[index].Warning = assessNode(nodes[index], now)
 		}
 	}
 	for index, site := range view.Sites {
-		view.Sites[index].Problem, view.Sites[index].Warning = describeSiteProblem(site), describeSiteWarning(site)
+		view.Sites[index].Problem, view.Sites[index].Warning = describeSiteProblem(site), describeSiteWarning(site, now)
 	}
 	getRank := func(site client.SiteStatus) float64 {
 		rank := *cmp.Or(site.HeardLastHour, new(1.0))
@@ -128,7 +118,14 @@ func AssessView(view *client.NetworkStatus) {
 	slices.SortStableFunc(view.Sites, func(a, b client.SiteStatus) int { return cmp.Compare(getRank(a), getRank(b)) })
 }
 
-func assessNode(node client.NodeStatus) (problem, warning string) {
+// HideEscalations removes the counts that depend on which sites hold a profile.
+func HideEscalations(view *client.NetworkStatus) {
+	for index := range view.Sites {
+		view.Sites[index].EscalationsLastHour, view.Sites[index].EscalationsLastWeek = nil, nil
+	}
+}
+
+func assessNode(node client.NodeStatus, now time.Time) (problem, warning string) {
 	switch {
 	case !node.Reachable:
 		return "unreachable", ""
@@ -144,6 +141,8 @@ func assessNode(node client.NodeStatus) (problem, warning string) {
 		warning = fmt.Sprintf("disk space low: %d MiB free", node.DiskFreeMiB)
 	case node.StallShare >= warningStallShare:
 		warning = fmt.Sprintf("stalled for %.0f%% of the last %v", 100*node.StallShare, probe.StallWindow)
+	case !node.LastBackupAt.IsZero() && now.Sub(node.LastBackupAt) > maxStoreBackupAge:
+		warning = "backup old"
 	}
 	if node.SyncMS >= problemSyncMS || node.StallShare >= problemStallShare {
 		return warning, ""
@@ -170,7 +169,12 @@ func describeSiteProblem(site client.SiteStatus) string {
 	return ""
 }
 
-func describeSiteWarning(site client.SiteStatus) string {
+// lacksBackup is false for a site that has not reported, and so has no Release.
+func lacksBackup(site client.SiteStatus, now time.Time) bool {
+	return site.Release != "" && site.LastBackupAt.Before(site.ImportedAt) && now.Sub(site.ImportedAt) > maxBackupDelay
+}
+
+func describeSiteWarning(site client.SiteStatus, now time.Time) string {
 	switch {
 	case site.RoundTripMS > gather.MaxAwaitedLatency.Milliseconds():
 		return "slow link"
@@ -178,6 +182,12 @@ func describeSiteWarning(site client.SiteStatus) string {
 		return "budget low"
 	case site.HeardLastHour != nil && *site.HeardLastHour < minHeardShare && describeSiteProblem(site) == "":
 		return "often missing"
+	case site.RefreshFailed:
+		return "refresh failed"
+	case site.EvidenceVersion > 0 && now.Sub(site.ImportedAt) > maxEvidenceAge:
+		return "evidence old"
+	case lacksBackup(site, now):
+		return "backup old"
 	}
 	return ""
 }

@@ -1,22 +1,21 @@
 package status
 
 import (
-	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"tolvera.example/oncopool/client"
-	"tolvera.example/oncopool/internal/coordinator/probe"
+	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/evidence"
-	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 const (
-	historyFormatVersion = 1
-	// bucketCount buckets make a period, so the oldest twelfth of a period expires at once.
-	bucketCount = 12
-	week        = 7 * 24 * time.Hour
+	// intervalCount intervals make a period, so the oldest twelfth of a period expires at once.
+	intervalCount = 12
+	day           = 24 * time.Hour
+	week          = 7 * day
 
 	// A site is late once it has missed minLateAnswerCount consecutive answers that span minLateDuration.
 	minLateAnswerCount = 5
@@ -25,118 +24,135 @@ const (
 	lateExpiry = time.Minute
 )
 
+// The indexes of periods.
+const (
+	periodHour = iota
+	periodWeek
+)
+
+var periods = [...]time.Duration{periodHour: time.Hour, periodWeek: week}
+
 // History counts, for each site, the answers of one entry that heard it. The zero value is ready for concurrent use.
 //
-// It must not show which sites hold a profile. So it reads no bound, and a packet, an abstention,
+// The heard share must not show which sites hold a profile. So it depends on no bound, and a packet, an abstention,
 // and the replies that only a holder can give (over budget, unavailable) all count alike.
+// The escalations do depend on bounds, so only auditors see them.
 type History struct {
 	mutex sync.Mutex
-	sites map[string]*siteRecord
-	// ordered follows the sites of the last answer, which saves the next one a lookup for each.
-	ordered []*siteRecord
+	// records only grows, so an index into it stays valid.
+	records     []siteRecord
+	indexByName map[string]int
+	// answerIndexes holds the index of each site of the last answer, which saves the next one a lookup for each.
+	answerIndexes []int
+	// intervals follows periods.
+	intervals [len(periods)]intervalTallies
 }
 
-// siteRecord is stored without its unexported fields.
-type siteRecord struct {
-	Hour, Week buckets
-	LastSeenAt int64
+// intervalTallies holds tallies by the Unix time at which their interval starts. Each slice follows a prefix of History.records.
+type intervalTallies map[int64][]tally
 
-	name string
-	// pending is not in the buckets yet.
-	pending       probe.Tally
+type siteRecord struct {
+	name       string
+	lastSeenAt int64
+	// pending is in no interval yet.
+	pending       tally
 	isUnavailable bool
 	// The site was connected and missed the last missCount answers.
 	missCount               int
 	firstMissAt, lastMissAt time.Time
 }
 
-// buckets holds tallies by the Unix time at which their interval starts.
-type buckets map[int64]probe.Tally
-
-func (b buckets) addTally(start int64, added probe.Tally) {
-	added.Add(b[start])
-	b[start] = added
+// getIndex adds a record for a new name.
+func (h *History) getIndex(name string) int {
+	index, isKnown := h.indexByName[name]
+	if !isKnown {
+		if h.indexByName == nil {
+			h.indexByName = map[string]int{}
+		}
+		index, h.records = len(h.records), append(h.records, siteRecord{name: name})
+		h.indexByName[name] = index
+	}
+	return index
 }
 
-// sumPeriod also deletes the buckets that start before the period.
-func (b buckets) sumPeriod(period time.Duration, now time.Time) (sum probe.Tally) {
-	limit := now.Add(-period).Unix()
-	maps.DeleteFunc(b, func(start int64, _ probe.Tally) bool { return start < limit })
-	for _, tally := range b {
-		sum.Add(tally)
+// addTally adds to the interval of periodIndex that starts at the Unix time start.
+func (h *History) addTally(periodIndex int, start int64, recordIndex int, added tally) {
+	if h.intervals[periodIndex] == nil {
+		h.intervals[periodIndex] = intervalTallies{}
 	}
-	return sum
+	tallies := h.intervals[periodIndex][start]
+	if recordIndex >= len(tallies) {
+		tallies = append(tallies, make([]tally, len(h.records)-len(tallies))...)
+		h.intervals[periodIndex][start] = tallies
+	}
+	tallies[recordIndex].add(added)
 }
 
-func (h *History) getRecord(name string) *siteRecord {
-	if h.sites == nil {
-		h.sites = map[string]*siteRecord{}
-	}
-	if h.sites[name] == nil {
-		h.sites[name] = &siteRecord{name: name, Hour: buckets{}, Week: buckets{}}
-	}
-	return h.sites[name]
-}
-
-// RecordAnswer takes the sites of a new answer.
-func (h *History) RecordAnswer(sites []evidence.SiteResult, now time.Time) {
+// RecordAnswer takes the sites of a new answer. coverageReasons are its reasons that missing or refusing sites caused.
+func (h *History) RecordAnswer(sites []evidence.SiteResult, coverageReasons []string, now time.Time) {
+	lacksSites := slices.Contains(coverageReasons, answer.ReasonSiteCoverage)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(h.ordered) != len(sites) {
-		h.ordered = make([]*siteRecord, len(sites))
+	if len(h.answerIndexes) != len(sites) {
+		h.answerIndexes = make([]int, len(sites))
 	}
 	for index := range sites {
-		site, record := &sites[index], h.ordered[index]
-		if record == nil || record.name != site.Name {
-			record = h.getRecord(site.Name)
-			h.ordered[index] = record
+		site := &sites[index]
+		if recordIndex := h.answerIndexes[index]; recordIndex >= len(h.records) || h.records[recordIndex].name != site.Name {
+			h.answerIndexes[index] = h.getIndex(site.Name)
 		}
-		hasReplied := site.State != evidence.Missing || site.Reason == evidence.ReasonUnavailable
-		if record.pending.AnswerCount++; hasReplied && !record.isUnavailable && site.Reason != evidence.ReasonPaused {
-			record.pending.HeardCount++
+		record := &h.records[h.answerIndexes[index]]
+		record.countAnswer(site, now)
+		if len(coverageReasons) > 0 && !site.IsHeard() && site.Reason != evidence.ReasonDuplicate && (lacksSites || site.Bound != 0) {
+			record.pending.escalationCount++
 		}
-		if hasReplied || site.Reason == evidence.ReasonOffline {
-			record.missCount = 0
-			continue
-		}
-		if record.missCount == 0 {
-			record.firstMissAt = now
-		}
-		record.missCount, record.lastMissAt = record.missCount+1, now
 	}
+}
+
+func (r *siteRecord) countAnswer(site *evidence.SiteResult, now time.Time) {
+	hasReplied := site.State != evidence.Missing || site.Reason == evidence.ReasonUnavailable
+	if r.pending.answerCount++; !hasReplied || r.isUnavailable || site.Reason == evidence.ReasonPaused {
+		r.pending.unheardCount++
+	}
+	if hasReplied || site.Reason == evidence.ReasonOffline {
+		r.missCount = 0
+		return
+	}
+	if r.missCount == 0 {
+		r.firstMissAt = now
+	}
+	r.missCount, r.lastMissAt = r.missCount+1, now
 }
 
 // RecordView takes the current state of the sites. The owner calls it every few seconds.
 func (h *History) RecordView(sites []client.SiteStatus, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for _, site := range sites {
-		record := h.getRecord(site.Name)
+	for index := range sites {
+		site := &sites[index]
+		recordIndex := h.getIndex(site.Name)
+		record := &h.records[recordIndex]
 		if record.isUnavailable = site.DiskFailing || site.NeedsImport; site.Online {
-			record.LastSeenAt = now.Unix()
+			record.lastSeenAt = now.Unix()
 		}
-		record.flushPending(now)
 	}
+	h.advanceIntervals(now)
 }
 
-func (r *siteRecord) flushPending(now time.Time) {
-	if r.pending.AnswerCount > 0 {
-		r.Hour.addTally(now.Truncate(time.Hour/bucketCount).Unix(), r.pending)
-		r.Week.addTally(now.Truncate(week/bucketCount).Unix(), r.pending)
-		r.pending = probe.Tally{}
+// advanceIntervals moves the pending tallies to the current intervals, and deletes those that start before their period.
+func (h *History) advanceIntervals(now time.Time) {
+	for periodIndex, period := range periods {
+		start, oldestStart := now.Truncate(period/intervalCount).Unix(), now.Add(-period).Unix()
+		for recordIndex := range h.records {
+			if pending := h.records[recordIndex].pending; pending.answerCount > 0 {
+				h.addTally(periodIndex, start, recordIndex, pending)
+			}
+		}
+		maps.DeleteFunc(h.intervals[periodIndex], func(start int64, _ []tally) bool { return start < oldestStart })
 	}
-}
-
-// Summarize returns the history of each site, by name.
-func (h *History) Summarize(now time.Time) map[string]probe.SiteHistory {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	summary := make(map[string]probe.SiteHistory, len(h.sites))
-	for name, record := range h.sites {
-		record.flushPending(now)
-		summary[name] = probe.SiteHistory{Hour: record.Hour.sumPeriod(time.Hour, now), Week: record.Week.sumPeriod(week, now), LastSeenAt: record.LastSeenAt}
+	for recordIndex := range h.records {
+		h.records[recordIndex].pending = tally{}
 	}
-	return summary
 }
 
 // MarkLateSites sets Late in the connected sites that the recent answers lack.
@@ -145,49 +161,10 @@ func (h *History) MarkLateSites(sites []client.SiteStatus, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index := range sites {
-		record := h.getRecord(sites[index].Name)
+		recordIndex := h.getIndex(sites[index].Name)
+		record := &h.records[recordIndex]
 		if record.missCount >= minLateAnswerCount && record.lastMissAt.Sub(record.firstMissAt) >= minLateDuration && now.Sub(record.lastMissAt) < lateExpiry {
 			sites[index].Late = true
 		}
 	}
-}
-
-type storedHistory struct {
-	Version int
-	Sites   map[string]siteRecord
-}
-
-func (h *History) encodeRecords(now time.Time) []byte {
-	h.Summarize(now) // flushes and expires
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	stored := storedHistory{historyFormatVersion, make(map[string]siteRecord, len(h.sites))}
-	for name, record := range h.sites {
-		stored.Sites[name] = *record
-	}
-	return wire.Marshal(stored)
-}
-
-// mergeRecords adds the result of an earlier process's encodeRecords.
-func (h *History) mergeRecords(data []byte) error {
-	var stored storedHistory
-	if err := wire.Unmarshal(data, &stored); err != nil {
-		return err
-	}
-	if stored.Version != historyFormatVersion {
-		return fmt.Errorf("the site history has version %d; this program reads version %d", stored.Version, historyFormatVersion)
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for name, earlier := range stored.Sites {
-		record := h.getRecord(name)
-		record.LastSeenAt = max(record.LastSeenAt, earlier.LastSeenAt)
-		for start, tally := range earlier.Hour {
-			record.Hour.addTally(start, tally)
-		}
-		for start, tally := range earlier.Week {
-			record.Week.addTally(start, tally)
-		}
-	}
-	return nil
 }

@@ -15,8 +15,11 @@ var (
 		"1 if the site is offline, paused or late, or has a failing disk or a spent budget, otherwise 0.", []string{"site"}, nil)
 	siteConditionMetric = prometheus.NewDesc("oncopool_site_condition",
 		"1 while the site has the condition disk_failing, budget_low or budget_spent, otherwise 0.", []string{"site", "condition"}, nil)
-	siteRoundTripMetric = prometheus.NewDesc("oncopool_site_round_trip_seconds",
-		"Heartbeat round trip of a site that is connected to this coordinator.", []string{"site"}, nil)
+	siteImportMetric = prometheus.NewDesc("oncopool_site_imported_timestamp_seconds",
+		"When the site's registered evidence was imported.", []string{"site"}, nil)
+	siteEscalationsMetric = prometheus.NewDesc("oncopool_site_escalations",
+		"This coordinator's answers of the last hour or week that escalated for a coverage to which the absent site could have added.",
+		[]string{"site", "period"}, nil)
 	siteHeardMetric = prometheus.NewDesc("oncopool_site_heard_ratio",
 		"Share of this coordinator's answers of the last hour or week that heard the site.", []string{"site", "period"}, nil)
 	siteLastSeenMetric = prometheus.NewDesc("oncopool_site_last_seen_timestamp_seconds",
@@ -33,7 +36,8 @@ func (CoverageCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- patientCoverageMetric
 	descriptions <- unavailableSiteMetric
 	descriptions <- siteConditionMetric
-	descriptions <- siteRoundTripMetric
+	descriptions <- siteImportMetric
+	descriptions <- siteEscalationsMetric
 	descriptions <- siteHeardMetric
 	descriptions <- siteLastSeenMetric
 }
@@ -70,17 +74,25 @@ func collectSiteHealth(metrics chan<- prometheus.Metric, site client.SiteStatus)
 	for condition, isActive := range map[string]bool{
 		"disk_failing": site.DiskFailing, "budget_low": site.Budget == client.BudgetLow, "budget_spent": site.Budget == client.BudgetSpent,
 	} {
-		value := 0.0
-		if isActive {
-			value = 1
-		}
-		collectIf(true, siteConditionMetric, value, condition)
+		collectIf(true, siteConditionMetric, convertFlag(isActive), condition)
 	}
-	collectIf(site.RoundTripMS > 0, siteRoundTripMetric, float64(site.RoundTripMS)/1000)
+	for period, count := range map[string]*uint64{"hour": site.EscalationsLastHour, "week": site.EscalationsLastWeek} {
+		if count != nil {
+			collectIf(true, siteEscalationsMetric, float64(*count), period)
+		}
+	}
+	collectIf(site.EvidenceVersion > 0, siteImportMetric, float64(site.ImportedAt.Unix()))
 	collectIf(!site.LastSeenAt.IsZero(), siteLastSeenMetric, float64(site.LastSeenAt.Unix()))
 	for period, share := range map[string]*float64{"hour": site.HeardLastHour, "week": site.HeardLastWeek} {
 		if share != nil {
 			collectIf(true, siteHeardMetric, *share, period)
 		}
 	}
+}
+
+func convertFlag(isSet bool) float64 {
+	if isSet {
+		return 1
+	}
+	return 0
 }

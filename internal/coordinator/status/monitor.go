@@ -9,6 +9,8 @@ import (
 
 	"tolvera.example/oncopool/client"
 	"tolvera.example/oncopool/internal/coordinator/probe"
+	"tolvera.example/oncopool/internal/node"
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
@@ -25,37 +27,95 @@ const (
 // Monitor adds measurements and history to an entry's view of the network. Its owner sets the exported fields and calls Run.
 type Monitor struct {
 	GetEntryView func() client.NetworkStatus
-	History      *History
-	Prober       *probe.Prober
-	Store        kv.Client
-	Logger       *slog.Logger
+	// ListSiteNames returns those of the roster, in its order.
+	ListSiteNames func() []string
+	History       *History
+	SiteReports   *SiteReports
+	Prober        *probe.Prober
+	Store         kv.Client
+	Logger        *slog.Logger
 
 	mutex    sync.Mutex
-	results  probe.Results
-	probedAt time.Time
+	measured *measurements
 }
 
-// GetLocalView uses only what this coordinator has measured, and sends nothing.
+// measurements is the immutable result of one round of probes.
+type measurements struct {
+	probe.Results
+	// indexByName locates the sites of history.
+	indexByName map[string]int
+	history     *summary
+	measuredAt  time.Time
+}
+
+// NewStatusReport implements probe.Prober.NewStatusReport.
+func (m *Monitor) NewStatusReport(siteNamesDigest uint64) probe.StatusReport {
+	return probe.StatusReport{
+		Release: node.GetVersion(), Sites: m.SiteReports.MapReports(), History: m.History.NewReport(m.ListSiteNames(), siteNamesDigest, time.Now()),
+	}
+}
+
+// sumHistories adds the histories in results, which were requested for names, to that of this coordinator.
+func (m *Monitor) sumHistories(names []string, results probe.Results, now time.Time) *measurements {
+	measured := &measurements{Results: results, indexByName: make(map[string]int, len(names)), measuredAt: now}
+	for index, name := range names {
+		measured.indexByName[name] = index
+	}
+	measured.history, _ = m.History.summarizeSites(names, now)
+	for name, report := range results.Coordinators {
+		if report.Status.History == nil {
+			continue
+		}
+		if err := measured.history.addReport(report.Status.History, measured.indexByName); err != nil {
+			m.Logger.Warn("a coordinator's site history is unreadable", "coordinator", name, "error", err)
+		}
+	}
+	return measured
+}
+
+// describeSites adds the measurements to sites, whose roster may differ from that of the probes.
+func (m *measurements) describeSites(sites []client.SiteStatus, now time.Time) {
+	indexByName := make(map[string]int, len(sites))
+	for index := range sites {
+		indexByName[sites[index].Name] = index
+		if historyIndex, isKnown := m.indexByName[sites[index].Name]; isKnown {
+			m.history.describeSite(historyIndex, &sites[index], now)
+		}
+	}
+	addSiteConnections(sites, indexByName, m.Coordinators)
+}
+
+// GetLocalView has only this coordinator's history, and sends nothing.
 func (m *Monitor) GetLocalView() client.NetworkStatus {
-	view := m.GetEntryView()
-	m.History.MarkLateSites(view.Sites, time.Now())
-	addSiteMeasurements(view.Sites, map[string]probe.Report{m.Prober.Name: m.Prober.NewReport(probe.Request{IncludesHistory: true})}, time.Now())
+	view, now := m.GetEntryView(), time.Now()
+	m.History.MarkLateSites(view.Sites, now)
+	m.sumHistories(m.ListSiteNames(), probe.Results{}, now).describeSites(view.Sites, now)
 	return view
+}
+
+// getMeasurements probes the nodes, unless it has done so within maxViewAge.
+func (m *Monitor) getMeasurements(ctx context.Context) *measurements {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.measured == nil || time.Since(m.measured.measuredAt) > maxViewAge {
+		names := m.ListSiteNames()
+		request := probe.Request{IsForStatus: true, SiteNamesDigest: digestNames(names), MinPeerRoundTrip: slowLinkRoundTrip}
+		results := m.Prober.ProbeNodes(ctx, request, func(string) bool { return true })
+		own := results.Coordinators[m.Prober.Name]
+		own.Status = probe.StatusReport{Release: node.GetVersion(), Sites: m.SiteReports.MapReports()}
+		results.Coordinators[m.Prober.Name] = own
+		m.measured = m.sumHistories(names, results, time.Now())
+	}
+	return m.measured
 }
 
 // GetNetworkView uses the measurements of every node that responds within probe.Timeout.
 func (m *Monitor) GetNetworkView(ctx context.Context) client.NetworkStatus {
-	m.mutex.Lock()
-	if time.Since(m.probedAt) > maxViewAge {
-		m.results = m.Prober.ProbeNodes(ctx, probe.Request{IncludesHistory: true}, func(string) bool { return true })
-		m.probedAt = time.Now()
-	}
-	results := m.results
-	m.mutex.Unlock()
+	measured := m.getMeasurements(ctx)
 	view := m.GetEntryView()
 	view.Coordinator = m.Prober.Name
-	addSiteMeasurements(view.Sites, results.Coordinators, time.Now())
-	addNodeMeasurements(&view, results)
+	measured.describeSites(view.Sites, time.Now())
+	addNodeMeasurements(&view, measured.Results)
 	discountStalledCoordinators(&view)
 	m.History.MarkLateSites(view.Sites, time.Now())
 	return view
@@ -94,7 +154,7 @@ func (m *Monitor) loadHistory(ctx context.Context) bool {
 func (m *Monitor) saveHistory(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	data := m.History.encodeRecords(time.Now())
+	data := m.History.encodeRecords(config.GetNetworkVersion(), time.Now())
 	if _, err := kv.UpdateRegister(ctx, m.Store, historyKeyPrefix+m.Prober.Name, func([]byte) ([]byte, error) { return data, nil }); err != nil {
 		m.Logger.Warn("the site history was not saved", "error", err)
 	}

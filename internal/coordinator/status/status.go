@@ -40,16 +40,20 @@ type Row struct {
 	Duplicates []string `json:"duplicates,omitempty"`
 
 	// client.SiteStatus and client.NodeStatus describe the remaining fields.
-	Warning       string    `json:"warning,omitempty"`
-	RoundTripMS   int64     `json:"round_trip_ms,omitempty"`
-	HeardLastHour *float64  `json:"heard_last_hour,omitempty"`
-	HeardLastWeek *float64  `json:"heard_last_week,omitempty"`
-	LastSeenAt    time.Time `json:"last_seen_at,omitzero"`
-	Budget        string    `json:"budget,omitempty"`
-	StallShare    float64   `json:"stall_share,omitempty"`
-	SyncMS        int64     `json:"sync_ms,omitempty"`
-	DiskFreeMiB   uint64    `json:"disk_free_mib,omitempty"`
-	LastBackupAt  time.Time `json:"last_backup_at,omitzero"`
+	Warning             string    `json:"warning,omitempty"`
+	RoundTripMS         int64     `json:"round_trip_ms,omitempty"`
+	HeardLastHour       *float64  `json:"heard_last_hour,omitempty"`
+	HeardLastWeek       *float64  `json:"heard_last_week,omitempty"`
+	LastSeenAt          time.Time `json:"last_seen_at,omitzero"`
+	Budget              string    `json:"budget,omitempty"`
+	StallShare          float64   `json:"stall_share,omitempty"`
+	SyncMS              int64     `json:"sync_ms,omitempty"`
+	DiskFreeMiB         uint64    `json:"disk_free_mib,omitempty"`
+	LastBackupAt        time.Time `json:"last_backup_at,omitzero"`
+	Release             string    `json:"release,omitempty"`
+	RefreshFailed       bool      `json:"refresh_failed,omitempty"`
+	EscalationsLastHour *uint64   `json:"escalations_last_hour,omitempty"`
+	EscalationsLastWeek *uint64   `json:"escalations_last_week,omitempty"`
 
 	isOnline bool
 }
@@ -62,7 +66,7 @@ func ListRows(view *client.NetworkStatus) []Row {
 			rows = append(rows, Row{
 				Name: peer.Name, Role: role, Region: peer.Region, Problem: peer.Problem, Warning: peer.Warning,
 				RoundTripMS: peer.RoundTripMS, StallShare: peer.StallShare, SyncMS: peer.SyncMS,
-				DiskFreeMiB: peer.DiskFreeMiB, LastBackupAt: peer.LastBackupAt,
+				DiskFreeMiB: peer.DiskFreeMiB, LastBackupAt: peer.LastBackupAt, Release: peer.Release,
 			})
 		}
 	}
@@ -73,6 +77,8 @@ func ListRows(view *client.NetworkStatus) []Row {
 			Name: site.Name, Role: string(transport.RoleSite), Region: site.Region, Problem: site.Problem, Warning: site.Warning,
 			EvidenceVersion: site.EvidenceVersion, ImportedAt: site.ImportedAt, Duplicates: site.Duplicates, RoundTripMS: site.RoundTripMS,
 			HeardLastHour: site.HeardLastHour, HeardLastWeek: site.HeardLastWeek, LastSeenAt: site.LastSeenAt, Budget: site.Budget, isOnline: site.Online,
+			Release: site.Release, LastBackupAt: site.LastBackupAt, RefreshFailed: site.RefreshFailed,
+			EscalationsLastHour: site.EscalationsLastHour, EscalationsLastWeek: site.EscalationsLastWeek,
 		})
 	}
 	return rows
@@ -92,9 +98,13 @@ func AddReadiness(ctx context.Context, rows []Row, nodes []Node) []Row {
 		group.Go(func() error { causes[index] = node.ProbeReadiness(ctx, httpClient, entry.AdminURL); return nil })
 	}
 	_ = group.Wait()
+	rowIndexes := make(map[string]int, len(rows))
+	for index := range rows {
+		rowIndexes[rows[index].Name] = index
+	}
 	for index, entry := range nodes {
-		rowIndex := slices.IndexFunc(rows, func(row Row) bool { return row.Name == entry.Name })
-		if rowIndex < 0 {
+		rowIndex, isListed := rowIndexes[entry.Name]
+		if !isListed {
 			rowIndex, rows = len(rows), append(rows, Row{Name: entry.Name, Role: entry.Role})
 		}
 		rows[rowIndex].Region = entry.Region
@@ -119,7 +129,26 @@ func formatPercent(share *float64) string {
 	return fmt.Sprintf("%.1f%%", *share*100)
 }
 
-func (r *Row) listCells() []string {
+// formatAge returns whole hours for two days, and then whole days.
+func formatAge(event, now time.Time) string {
+	switch age := max(now.Sub(event), 0); {
+	case event.IsZero():
+		return "-"
+	case age < 2*day:
+		return fmt.Sprintf("%dh", age/time.Hour)
+	default:
+		return fmt.Sprintf("%dd", age/day)
+	}
+}
+
+func (r *Row) listCells(now time.Time) []string {
+	escalationCount, backupAge := "-", formatAge(r.LastBackupAt, now)
+	if r.EscalationsLastWeek != nil {
+		escalationCount = fmt.Sprint(*r.EscalationsLastWeek)
+	}
+	if r.Role == string(transport.RoleSite) && r.Release != "" && r.LastBackupAt.IsZero() {
+		backupAge = "never"
+	}
 	version, importedAt, lastSeen := "-", "-", "-"
 	if r.EvidenceVersion > 0 {
 		version, importedAt = fmt.Sprint(r.EvidenceVersion), r.ImportedAt.Format(time.DateOnly)
@@ -138,17 +167,19 @@ func (r *Row) listCells() []string {
 	}
 	return []string{
 		r.Name, r.Role, cmp.Or(r.Region, "-"), version, importedAt, probe.FormatMilliseconds(r.RoundTripMS),
-		formatPercent(r.HeardLastHour), formatPercent(r.HeardLastWeek), lastSeen, cmp.Or(r.Budget, "-"), health,
+		formatPercent(r.HeardLastHour), formatPercent(r.HeardLastWeek), lastSeen, cmp.Or(r.Budget, "-"),
+		escalationCount, formatAge(r.ImportedAt, now), backupAge, cmp.Or(r.Release, "-"), health,
 	}
 }
 
 // WriteTable prints one line per node and slow link, and the number of healthy nodes per role.
-func WriteTable(output io.Writer, rows []Row, slowLinks []client.LinkStatus) error {
+func WriteTable(output io.Writer, rows []Row, slowLinks []client.LinkStatus, now time.Time) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tROLE\tREGION\tEVIDENCE VERSION\tIMPORTED\tROUND TRIP\tHEARD 1H\tHEARD 7D\tLAST SEEN\tBUDGET\tHEALTH")
+	fmt.Fprintln(table, "NAME\tROLE\tREGION\tEVIDENCE VERSION\tIMPORTED\tROUND TRIP\tHEARD 1H\tHEARD 7D\tLAST SEEN\tBUDGET\t"+
+		"ESCALATIONS 7D\tEVIDENCE AGE\tBACKUP AGE\tRELEASE\tHEALTH")
 	totalCounts, healthyCounts := map[string]int{}, map[string]int{}
 	for _, row := range rows {
-		fmt.Fprintln(table, strings.Join(row.listCells(), "\t"))
+		fmt.Fprintln(table, strings.Join(row.listCells(now), "\t"))
 		totalCounts[row.Role]++
 		if row.Problem == "" {
 			healthyCounts[row.Role]++

@@ -164,6 +164,7 @@ func (b *fakeBackend) GetStatus() client.NetworkStatus {
 	for _, site := range b.scenario.listSites(backend.Query{}, len(b.therapies)) {
 		status.Sites = append(status.Sites, client.SiteStatus{
 			Name: site.Name, Region: site.Region, EvidenceVersion: 3, ImportedAt: time.Unix(site.ImportedAt, 0), Online: site.State != evidence.Missing,
+			Release: "v9.1",
 		})
 	}
 	return status

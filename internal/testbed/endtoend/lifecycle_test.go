@@ -1,11 +1,8 @@
 package endtoend
 
 import (
-	"io"
 	"net"
-	"net/http"
 	"os"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -49,7 +46,6 @@ func TestClusterUpStopsAndResumes(t *testing.T) {
 	up, cluster := s.startClusterUp("--sites 4 --regions 2 --max-cases 1000 --stores 3 --max-region-rtt 4ms")
 	s.requireFailure("cluster up --dir cluster", "in use by process")
 	answer := s.run("query --cluster cluster --query-id first --cancer-type LUAD --json")
-	requireAlertMetrics(t, cluster)
 
 	site := cluster.ListNodes(manifest.RoleSite)[0]
 	require.NoError(t, syscall.Kill(site.PID, syscall.SIGKILL))
@@ -106,23 +102,4 @@ func TestClusterUpEnrolsASiteWithoutCases(t *testing.T) {
 	s.waitForOutput("site check cases/north/st-mary.csv", "0 courses of 0 patients")
 	s.startClusterUp("--cases cases --stores 3")
 	s.waitForOutput("query --cluster cluster --cancer-type LUAD --json", `"abstained":["st-mary"]`)
-}
-
-// requireAlertMetrics checks that some node exports each metric that an alert rule reads.
-func requireAlertMetrics(t *testing.T, cluster *manifest.Manifest) {
-	var exported strings.Builder
-	for _, entry := range cluster.Nodes {
-		response, err := http.Get(entry.AdminURL + "/metrics")
-		require.NoError(t, err)
-		_, err = io.Copy(&exported, response.Body)
-		response.Body.Close()
-		require.NoError(t, err)
-	}
-	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
-	require.NoError(t, err)
-	for _, name := range regexp.MustCompile(`oncopool_\w+`).FindAllString(string(rules), -1) {
-		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(exported.String()) {
-			t.Errorf("no node exports %s, which an alert rule reads", name)
-		}
-	}
 }

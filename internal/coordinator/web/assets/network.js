@@ -29,13 +29,24 @@ function needsAttention(site) {
   return Boolean(site.problem ?? site.warning);
 }
 
+function formatBackup({ last_backup_at: backedUpAt, release }) {
+  if (backedUpAt) return `${formatDate(backedUpAt)} (${formatAge(backedUpAt, Date.now())})`;
+  return release ? "never" : "–";
+}
+
 function renderSites(caption, sites) {
-  const headings = ["Site", "State", "Evidence version", "Imported", "Round trip", "Heard, last hour", "Heard, last week", "Last seen", "Budget"];
+  // Only auditors get the escalations.
+  const hasEscalations = sites.some((site) => site.escalations_last_week !== undefined);
+  const headings = [
+    "Site", "State", "Evidence version", "Imported", "Round trip", "Heard, last hour", "Heard, last week", "Last seen", "Budget", "Backup", "Release",
+    ...(hasEscalations ? ["Escalations while absent, last week"] : []),
+  ];
   return createTable(caption, headings, sites.map((site) => [
     site.name, renderState(!needsAttention(site), site.problem ?? site.warning ?? "online"), site.evidence_version,
     `${formatDate(site.imported_at)} (${formatAge(site.imported_at, Date.now())})`, site.round_trip_ms ? `${site.round_trip_ms} ms` : "–",
     formatShare(site.heard_last_hour), formatShare(site.heard_last_week),
-    site.online ? "now" : site.last_seen_at ? formatTime(site.last_seen_at) : "–", site.budget ?? "–",
+    site.online ? "now" : site.last_seen_at ? formatTime(site.last_seen_at) : "–", site.budget ?? "–", formatBackup(site), site.release ?? "–",
+    ...(hasEscalations ? [String(site.escalations_last_week ?? "–")] : []),
   ]));
 }
 
