@@ -80,7 +80,8 @@ A decision is *current* if the code still follows it, although a later entry may
 | [The cost of a query: wake-ups, cold memory and fsyncs](batching.md) | current |
 | [Rounds, timeouts and bounds: the last 100 ms](round-slack.md) | current |
 | [Standby stream to the backup region](standby-stream.md) | current |
-| [Forwarders: a linear number of connections](forwarding.md) | current |
+| [Forwarders: a linear number of connections](forwarding.md) | replaced by the entry tier |
+| [An entry tier](entry-tier.md) | current |
 | [Moving catalogs between sites, the store and coordinators](catalog-loading.md) | current |
 | [Credit for sites, the entry's window, and what counts as a timeout](load-control.md) | current |
 | [A backlog that fed itself](saturation.md) | current |

@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -62,8 +63,8 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	apiHandler, err := api.NewHandler(connectionContext, api.Options{
 		Name: runtime.Credentials.Identity().Name, Backend: backend, GetDefinitions: parts.mirror.GetDefinitions, Store: store,
 		Network: runtime.Network, TokenFile: settings.TokenFile, Logger: runtime.Logger, Metrics: runtime.Metrics,
-		GetOrFence: parts.entry.GetOrFence, IsOverloaded: parts.entry.IsOverloaded, WatchAvailability: parts.entry.WatchAvailability,
-		GetTime: storeClock.GetTime, CallCoordinator: parts.mesh.Call,
+		GetOrFence: parts.entry.GetOrFence, IsOverloaded: parts.isOverloaded, WatchAvailability: parts.entry.WatchAvailability,
+		GetTime: storeClock.GetTime, CallCoordinator: parts.mesh.Call, Entries: parts.mesh,
 		RecordFailure: func(failure *client.Timing) {
 			parts.entry.Timings.Record(false, func() *client.Timing { return failure })
 		},
@@ -72,6 +73,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		return err
 	}
 	go storeClock.Run(connectionContext)
+	parts.serveForwarded = apiHandler.ServeForwarded
 	parts.limiter = apiHandler.ShareLimiter(parts.delegateAdmission, parts.recallLeases, storeClock.GetTime)
 	runtime.Endpoint.WatchContinuity(func() {
 		parts.relay.StartRecovery()
@@ -95,7 +97,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 		return err
 	}
 	server := &apiServer{handler: handler, runtime: runtime, shutdownDelay: settings.ShutdownDelay}
-	parts.checkServing = func() error {
+	parts.checkAPI = func() error {
 		if server.isStopping.Load() {
 			return errStopping
 		}
@@ -103,12 +105,9 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 			return fmt.Errorf("%w: %w", node.ErrNeedsOperator, err)
 		}
 		// A suspension ends without a restart, so it does not wrap ErrNeedsOperator and a probe keeps waiting.
-		if err := apiHandler.CheckReady(); err != nil {
-			return err
-		}
-		return parts.checkReady()
+		return apiHandler.CheckReady()
 	}
-	runtime.SetReadinessCheck(parts.checkServing)
+	runtime.SetReadinessCheck(func() error { return cmp.Or(parts.checkAPI(), parts.checkReady()) })
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	go parts.prepareHeap(connectionContext)
@@ -120,6 +119,7 @@ func RunWithBackend(ctx context.Context, settings *config.Coordinator, runtime n
 	tasks.Go(func() error {
 		defer closeConnections()
 		err := server.serveRequests(ctx, apiListener)
+		parts.drainForwarded()
 		returnContext, cancel := context.WithTimeout(connectionContext, leaseReturnTimeout)
 		defer cancel()
 		apiHandler.ReturnLeases(returnContext)

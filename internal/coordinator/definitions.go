@@ -20,7 +20,7 @@ const (
 )
 
 // advanceDefinitions switches the network to a proposed definition once its sites are ready, and then retires
-// the previous one. Every coordinator runs it, and a compare-and-swap lets one of them take each step.
+// the previous one. Every entry runs it, and a compare-and-swap lets one of them take each step.
 func (s *services) advanceDefinitions(ctx context.Context, logger *slog.Logger) {
 	ticker := time.NewTicker(definitionPollInterval)
 	defer ticker.Stop()
@@ -35,7 +35,7 @@ func (s *services) advanceDefinitions(ctx context.Context, logger *slog.Logger) 
 		state := s.mirror.GetRoster().DefinitionState
 		canAdvance, delay := !state.Previous.IsZero(), retirementDelay
 		if !state.Next.IsZero() {
-			canAdvance, delay = s.checkReady() == nil && status.MeasurePreparation(s.entry.GetStatus().Sites).IsSufficient(), switchDelay
+			canAdvance, delay = s.hasNetworkView() && s.checkReady() == nil && status.MeasurePreparation(s.entry.GetStatus().Sites).IsSufficient(), switchDelay
 		}
 		if !canAdvance || state != observed {
 			observed, dueAt = state, time.Now().Add(delay)

@@ -25,7 +25,7 @@ func (c *cluster) listSlowDelegations() (durations []time.Duration) {
 }
 
 func TestSilentCoordinatorIsNoDelegate(t *testing.T) {
-	for name, layout := range map[string]topology{"direct": {regionCount: 4, sitesPerRegion: sitesPerRegion}, "forwarders": forwardedLayout} {
+	for name, layout := range map[string]topology{"direct": {regionCount: 4, sitesPerRegion: sitesPerRegion}, "tier": tieredLayout} {
 		// Until the heartbeats show the silence, one call has to detect it.
 		for pauseDuration, expectedCount := range map[time.Duration]int{100 * time.Millisecond: 1, 6 * time.Second: 0} {
 			t.Run(fmt.Sprint(name, " ", pauseDuration), func(t *testing.T) {

@@ -20,8 +20,14 @@ type monitoredBackend struct {
 
 // startDiagnostics starts what `status` and `explain` need. The caller calls saveState after the last query, and before ctx is done.
 func (s *services) startDiagnostics(ctx context.Context, backend backend.Backend, store *storeclient.Client, runtime node.Runtime) (monitored backend.Backend, saveState func(context.Context)) {
+	getEntryView := func() client.NetworkStatus {
+		if !s.mesh.HasRelayLinks() {
+			return client.NetworkStatus{}
+		}
+		return backend.GetStatus()
+	}
 	monitor := &status.Monitor{
-		GetEntryView: backend.GetStatus, ListSiteNames: func() []string { return s.mirror.GetRoster().Names },
+		GetEntryView: getEntryView, ListSiteNames: func() []string { return s.mirror.GetRoster().Names },
 		History: &status.History{}, SiteReports: &s.siteReports, Prober: s.prober, Store: store, Logger: runtime.Logger,
 	}
 	s.prober.ListStoreLinks = store.ListLinks

@@ -228,7 +228,7 @@ func TestPendingCoordinatorsAreNoPartition(t *testing.T) {
 		for index := range 10 {
 			peers = append(peers, entry.Peer{Peer: transport.Peer{Name: fmt.Sprint("added-", index)}, Region: "r0", IsPending: true})
 		}
-		c.coordinators[1].entry.SetPeers(peers)
+		c.coordinators[1].entry.SetPeers(peers, len(c.coordinators))
 		require.NoError(t, c.coordinators[1].checkReady())
 		c.sites[rareHolder].kill()
 		c.requireAnswer(c.submit(rareProfile), expectation{escalation, "deadline", markMissing(evidence.ReasonLate, rareHolder), queryTimeout})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,15 +15,15 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/coordinator/probe"
 	"tolvera.example/oncopool/internal/coordinator/quota"
-	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // newMeshNode connects a mesh.Node to sockets until ctx is done. s must be complete before the node gets a topology.
-func (s *services) newMeshNode(ctx context.Context, tuning config.RelayTuning) *mesh.Node {
+func (s *services) newMeshNode(ctx context.Context) *mesh.Node {
+	startedAt := time.Now()
 	return mesh.NewNode(mesh.Options{
-		Name: s.endpoint.Credentials.Identity().Name, WriteInterval: tuning.GetMinRoundInterval(),
+		Name: s.endpoint.Credentials.Identity().Name, GetTime: func() time.Duration { return time.Since(startedAt) + 1 },
 		StartLink: func(peer transport.Peer, accept func(mesh.Conn) transport.Handler) mesh.Link {
 			return s.startPeerLink(ctx, peer, accept)
 		},
@@ -30,6 +31,9 @@ func (s *services) newMeshNode(ctx context.Context, tuning config.RelayTuning) *
 		AcceptRelay: func(name string, conn mesh.Conn) transport.Handler { return s.entry.AcceptRelay(name, conn) },
 		AcceptEntry: s.acceptEntry,
 		ServeCall:   s.servePeerCall,
+		ServeRequest: func(payload []byte, age time.Duration, respond func(mesh.Response)) func() {
+			return s.startForwarded(ctx, payload, age, respond)
+		},
 	})
 }
 
@@ -75,8 +79,8 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 		return s.limiter.TryAdmit(admission.Requester, admission.ProfileKey), nil
 	case kind == wire.KindSurrenderLease && s.limiter != nil && wire.Unmarshal(payload, &recall) == nil:
 		return s.limiter.SurrenderLease(recall), nil
-	case kind == wire.KindCheckFollowUpWorker && s.checkServing != nil:
-		return followup.IsSupported() && s.checkServing() == nil, nil
+	case kind == wire.KindCheckFollowUpWorker && s.checkAPI != nil:
+		return followup.IsSupported() && s.hasNetworkView() && s.checkAPI() == nil && s.checkReady() == nil, nil
 	case kind == wire.KindPollAttestations && wire.Unmarshal(payload, &poll) == nil:
 		return s.attestationRelay.ServePoll(poll), nil
 	case kind == wire.KindFindGene && wire.Unmarshal(payload, &gene) == nil:
@@ -87,12 +91,12 @@ func (s *services) servePeerCall(kind transport.Kind, payload []byte) (any, erro
 	return nil, fmt.Errorf("unknown or malformed call of kind %d", kind)
 }
 
-// delegateAdmission is a quota.Delegate. It chooses among the connected coordinators that are not silent by rendezvous hashing.
+// delegateAdmission is a quota.Delegate. It chooses among the connected entries that are not silent by rendezvous hashing.
 func (s *services) delegateAdmission(ctx context.Context, requesterName, profileKey string) (verdict quota.Verdict, err error) {
-	candidates := s.mesh.MapRoundTrips()
+	candidates := s.mesh.ListEntries()
 	for {
 		chosen := s.mesh.Name
-		for name := range candidates {
+		for _, name := range candidates {
 			if xxhash.Sum64String(name+" "+requesterName) > xxhash.Sum64String(chosen+" "+requesterName) {
 				chosen = name
 			}
@@ -104,14 +108,14 @@ func (s *services) delegateAdmission(ctx context.Context, requesterName, profile
 		if !errors.Is(err, mesh.ErrSilent) {
 			return verdict, err
 		}
-		delete(candidates, chosen)
+		candidates = slices.DeleteFunc(candidates, func(name string) bool { return name == chosen })
 	}
 }
 
 // recallLeases is a quota.Recall. A holder whose call fails returns its lease through the store.
 func (s *services) recallLeases(ctx context.Context, request quota.SurrenderRequest, onSurrender func(quota.Surrender)) {
 	var calls sync.WaitGroup
-	for name := range s.mesh.MapRoundTrips() {
+	for _, name := range s.mesh.ListEntries() {
 		calls.Go(func() {
 			var surrender quota.Surrender
 			if name != s.mesh.Name && s.mesh.Call(ctx, name, wire.KindSurrenderLease, request, &surrender) == nil {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tolvera.example/oncopool/internal/coordinator/attestations"
 	"tolvera.example/oncopool/internal/coordinator/entry"
@@ -39,8 +41,10 @@ type services struct {
 	hadCatalogs      atomic.Bool
 	// limiter serves wire.KindAdmitProfile and wire.KindSurrenderLease. It is set before setNetwork, or is nil.
 	limiter *quota.Limiter
-	// checkServing is the whole readiness check, with that of the API. It is set before servePeers, or is nil.
-	checkServing func() error
+	// checkAPI is the part of the readiness check that checkReady lacks. It is set before servePeers, or is nil.
+	checkAPI func() error
+	// serveForwarded is set before setNetwork.
+	serveForwarded func(ctx context.Context, payload []byte, age time.Duration) mesh.Response
 	// wrapSiteHandler is node.Runtime.WrapSiteHandler.
 	wrapSiteHandler func(string, transport.Handler) transport.Handler
 }
@@ -56,7 +60,7 @@ func startServices(ctx context.Context, store storeClient, tuning config.RelayTu
 	identity, heldRegions := runtime.Endpoint.Credentials.Identity(), mapHeldRegions(runtime.Network)
 	peers := listPeers(runtime.Network, heldRegions)
 	s := &services{endpoint: runtime.Endpoint, mirror: roster.NewMirror(store, runtime.Definition, runtime.Logger), wrapSiteHandler: runtime.WrapSiteHandler}
-	s.mesh = s.newMeshNode(ctx, tuning)
+	s.mesh = s.newMeshNode(ctx)
 	s.attestationRelay = attestations.NewRelay()
 	s.prober = &probe.Prober{Name: identity.Name, Mesh: s.mesh}
 	s.relay = relay.New(relay.Options{
@@ -65,7 +69,7 @@ func startServices(ctx context.Context, store storeClient, tuning config.RelayTu
 	})
 	s.entry = entry.Start(ctx, entry.Options{
 		Store: store, Witnesses: store, Mirror: s.mirror, Definition: runtime.Definition, Mesh: s.mesh,
-		Timings: timing.NewRecorder(store, s.prober, len(peers), runtime.Logger, runtime.Metrics),
+		Timings: timing.NewRecorder(store, s.prober, mesh.NewTopology(runtime.Network).CountEntries(), runtime.Logger, runtime.Metrics),
 		Peers:   peers, StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	return s
@@ -75,20 +79,32 @@ func startServices(ctx context.Context, store storeClient, tuning config.RelayTu
 func (s *services) setNetwork(ctx context.Context, network *config.Network) {
 	heldRegions := mapHeldRegions(network)
 	s.relay.SetHeldRegions(ctx, heldRegions[s.endpoint.Credentials.Identity().Region])
-	s.entry.SetPeers(listPeers(network, heldRegions))
-	s.mesh.SetTopology(mesh.NewTopology(network))
+	topology := mesh.NewTopology(network)
+	s.entry.SetPeers(listPeers(network, heldRegions), topology.CountEntries())
+	s.mesh.SetTopology(topology)
 }
 
 // checkReady returns why the coordinator should get no queries, or nil. A later import does not make it unready again.
 func (s *services) checkReady() error {
-	if err := s.entry.CheckReady(); err != nil {
+	checkEntry := s.entry.CheckReady
+	if !s.mesh.HasRelayLinks() || s.mesh.CheckEntries() == nil {
+		checkEntry = s.entry.CheckForwarding
+	}
+	if err := cmp.Or(checkEntry(), s.mesh.CheckUpgrade()); err != nil {
 		return err
 	}
-	if !s.hadCatalogs.Load() && !s.relay.HasCatalogs() {
+	if !s.hasCatalogs() {
 		return errors.New("the sites' catalogs are not loaded yet")
 	}
-	s.hadCatalogs.Store(true)
 	return nil
+}
+
+// hasCatalogs reports whether the relay has once had all its catalogs. The roster must be loaded.
+func (s *services) hasCatalogs() bool {
+	if !s.hadCatalogs.Load() && s.relay.HasCatalogs() {
+		s.hadCatalogs.Store(true)
+	}
+	return s.hadCatalogs.Load()
 }
 
 // serveCatalogState responds with 503 while a catalog is being read, also after a later import.
@@ -109,7 +125,7 @@ func (s *services) servePeers(ctx context.Context, listener net.Listener) error 
 	})
 	tasks.Go(func() { s.advanceDefinitions(ctx, s.entry.Logger) })
 	tasks.Go(func() { s.relay.Run(ctx) })
-	tasks.Go(func() { transport.PollLiveness(ctx, s.mesh.Poll) })
+	tasks.Go(func() { transport.PollLiveness(ctx, s.pollMesh) })
 	connections := siteConnections{counts: map[string]int{}}
 	return s.endpoint.Serve(ctx, listener, func(conn *transport.Conn) (transport.Handler, error) {
 		switch peer := conn.Peer(); peer.Role {

@@ -1,4 +1,4 @@
-# A forwarder can speak for another relay (open)
+# A forwarder can speak for another relay
 
 **Found by** a review of the forwarding code, by a model.
 
@@ -6,7 +6,7 @@
 
 **Cause.** TLS ends at the forwarder, and messages are not signed.
 
-**Fix.** None. The design trusts every coordinator to forward packets faithfully, and one that lies can already save any answer as an entry. Protecting this hop
-alone would therefore protect no answer. Only signed packets would.
+**Fix.** The [entry tier](../entry-tier.md) replaced the forwarders. An entry has its own TLS connection to each relay, so no coordinator carries another's replies.
+A compromised entry can still save any answer to the queries that it takes.
 
-**Test.** `TestKnownIssueForwarderSpeaksForAnotherRelay` in `internal/coordinator/mesh`.
+**Test.** `TestCoordinatorThatCallsItselfAnEntryGetsNoRequest` in `internal/coordinator/mesh` covers the new way to attract queries.

@@ -55,6 +55,8 @@ type Options struct {
 	GetTime func() time.Time
 	// CallCoordinator reaches the relays of the sites that attest an answer.
 	CallCoordinator attestations.CallFunc
+	// Entries takes the requests that need an entry, if this coordinator is none.
+	Entries Forwarder
 	// RecordFailure takes the timing of a query that failed before it reached Backend.
 	RecordFailure func(*client.Timing)
 }
@@ -176,6 +178,8 @@ type access struct {
 	role auth.Role // empty for either role
 	// asksSites marks an operation that asks the sites.
 	asksSites bool
+	// needsEntry marks any other that calls the relays, reads their state or leases a requester's allowance.
+	needsEntry bool
 }
 
 // caller is the context value of an authenticated request.
@@ -187,6 +191,8 @@ type caller struct {
 	receivedAt      time.Time
 	// authenticationTime counts against the request's timeout. The time that its body takes to arrive does not.
 	authenticationTime time.Duration
+	// forwarded is nil unless another coordinator has received and authorized the request.
+	forwarded *forwardedRequest
 	// adjustQuery is nil, or completes the Query of a part of a consultation.
 	adjustQuery func(*backend.Query)
 }
@@ -214,6 +220,10 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 	}
 	operation.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
 		request, writer := humago.Unwrap(ctx)
+		if authorized := findForwardedCaller(request); authorized != nil {
+			next(huma.WithValue(ctx, callerKey{}, authorized))
+			return
+		}
 		receivedAt := time.Now()
 		session, err := s.authorizeRequest(request, rule)
 		if err != nil {
@@ -224,6 +234,10 @@ func register[I, O any](s *server, rule access, operation huma.Operation, handle
 		if rule.asksSites && acceptsHeartbeats(request) {
 			authorized.heartbeatWriter = writer
 			s.sendHeartbeat(writer)
+		}
+		if (rule.asksSites || rule.needsEntry) && s.Entries != nil && s.Entries.ShouldForward() {
+			s.forwardRequest(writer, authorized)
+			return
 		}
 		next(huma.WithValue(ctx, callerKey{}, authorized))
 	}}

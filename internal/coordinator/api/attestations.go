@@ -22,7 +22,7 @@ type attestationList struct {
 }
 
 func (s *server) registerAttestationOperation() {
-	register(s, access{role: auth.RoleAuditor}, huma.Operation{
+	register(s, access{role: auth.RoleAuditor, needsEntry: true}, huma.Operation{
 		OperationID: "getAttestations", Method: http.MethodGet, Path: "/v1/queries/{query_id}/attestations",
 		Summary:     "Ask each site to sign what it sent for a query (auditors)",
 		Description: "`oncopool verify --attest` compares the statements with the answer.", Errors: []int{http.StatusNotFound},

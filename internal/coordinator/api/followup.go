@@ -59,9 +59,7 @@ func (s *server) newFollowUpRequest(ctx context.Context, isRequested bool) *foll
 	if !isRequested {
 		return nil
 	}
-	session := getSession(ctx)
-	grant := s.authenticator.NewGrant(getBearerToken(getCaller(ctx).request), session)
-	return &followUpRequest{service: s.followUps, requester: session.Requester(), grant: grant}
+	return &followUpRequest{service: s.followUps, requester: getSession(ctx).Requester(), grant: s.newGrant(getCaller(ctx))}
 }
 
 // listIndexNames returns the index names that save the request together with the new answer proposed.

@@ -35,24 +35,24 @@ type completions struct {
 // registerLookupOperations adds the operations that ask no site and spend no budget.
 func (s *server) registerLookupOperations() {
 	s.registerDefinitionOperations()
-	register(s, access{}, huma.Operation{
+	register(s, access{needsEntry: true}, huma.Operation{
 		OperationID: "interpretProfile", Method: http.MethodPost, Path: "/v1/interpretations", Summary: "Show how a profile is interpreted",
 		Description: "Returns the canonical form, or the error that a query would get. No site is asked and nothing is saved.",
 		Errors:      []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge},
 	}, s.interpretProfile)
-	register(s, access{}, huma.Operation{
+	register(s, access{needsEntry: true}, huma.Operation{
 		OperationID: "parseFindings", Method: http.MethodPost, Path: "/v1/interpretations/findings", Summary: "Read the findings of a report's text",
 		Description: "No site is asked and nothing is saved.", Errors: []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge},
 	}, s.parseFindings)
 	register(s, access{}, huma.Operation{
 		OperationID: "completeTerm", Method: http.MethodGet, Path: "/v1/vocabulary/{kind}", Summary: "Complete a term of the vocabulary",
 	}, s.completeTerm)
-	register(s, access{}, huma.Operation{
+	register(s, access{needsEntry: true}, huma.Operation{
 		OperationID: "getStatus", Method: http.MethodGet, Path: "/v1/status", Summary: "Read this coordinator's view of the network",
 	}, func(ctx context.Context, _ *struct{}) (*output[client.NetworkStatus], error) {
 		return &output[client.NetworkStatus]{s.getStatus(getSession(ctx).Role)}, nil
 	})
-	register(s, access{}, huma.Operation{
+	register(s, access{needsEntry: true}, huma.Operation{
 		OperationID: "getSession", Method: http.MethodGet, Path: "/v1/session", Summary: "Describe the holder of the token",
 		Description: "Also prepares this coordinator for a clinician's queries, which makes the first one faster.",
 	}, func(ctx context.Context, _ *struct{}) (*output[client.Session], error) {

@@ -61,11 +61,15 @@ func (p *problem) write(w http.ResponseWriter) {
 	_ = json.NewEncoder(w).Encode(p) // fails only if the client is gone
 }
 
+func newIncompleteBodyProblem() *problem {
+	return newProblem(http.StatusBadRequest, "body: it is incomplete, or did not arrive within 5 s")
+}
+
 // newValidationProblem converts huma's own errors. It does not echo the request's values.
 func newValidationProblem(status int, message string, causes ...error) huma.StatusError {
 	if status == http.StatusRequestTimeout || message == "cannot read request body" {
 		// huma reports a late body as 408, and a truncated one as 500.
-		return newProblem(http.StatusBadRequest, "body: it is incomplete, or did not arrive within 5 s")
+		return newIncompleteBodyProblem()
 	}
 	result := newProblem(status, "%s", message)
 	var details []string

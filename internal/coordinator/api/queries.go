@@ -97,7 +97,7 @@ func (s *server) submitQuery(ctx context.Context, input *submission) (*documentO
 	if input.Body.QueryID != nil {
 		query.ID = *input.Body.QueryID
 	} else {
-		query.ID = client.NewQueryID()
+		query.ID = getCaller(ctx).newQueryID()
 	}
 	if input.Body.TimeoutMS != nil {
 		query.Timeout = subtractResponseMargin(time.Duration(*input.Body.TimeoutMS) * time.Millisecond)

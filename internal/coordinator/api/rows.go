@@ -20,7 +20,7 @@ type rowsResponse struct {
 }
 
 func (s *server) registerRowsOperation() {
-	register(s, access{}, huma.Operation{
+	register(s, access{needsEntry: true}, huma.Operation{
 		OperationID: "interpretRows", Method: http.MethodPost, Path: "/v1/interpretations/rows", Summary: "Read the rows of a board list",
 		Description: "Returns each row's profile or all of its errors. No site is asked and nothing is saved.",
 		Errors:      []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge},

@@ -80,6 +80,11 @@ func Start(ctx context.Context, options Options) *Entry {
 			for conn, relay := range e.conns {
 				e.machine.SetLiveness(relay, conn.CheckLiveness(), now)
 			}
+			if !e.Mesh.HasRelayLinks() {
+				e.machine.Suspend(now)
+				e.availability.recordPoll(findOutageCause(e.Mirror.GetStoreDelay(), e.Mesh.CheckEntries() != nil))
+				return
+			}
 			e.pollDetector(now)
 			e.availability.recordPoll(findOutageCause(e.Mirror.GetStoreDelay(), e.machine.areMostRelaysSilent(now)))
 		})

@@ -35,6 +35,8 @@ type Machine struct {
 	// secondPathResumesAt is in the future while the network has no spare credit.
 	secondPathResumesAt time.Duration
 	losses              lossHistory
+	// suspendedAt is the time of the last Suspend, or 0.
+	suspendedAt time.Duration
 	// loadedEntryCount is the recent number of gathers that the relays received for each one of this entry.
 	loadedEntryCount float64
 	// rerouteBudget limits the requests to further relays without spare credit.

@@ -31,11 +31,12 @@ func (e *Entry) ListRespondingPeers(names []string) []string {
 	})
 }
 
-// SetPeers replaces Peers.
-func (e *Entry) SetPeers(peers []Peer) {
+// SetPeers replaces Peers, of which entryCount are entries.
+func (e *Entry) SetPeers(peers []Peer, entryCount int) {
 	e.runLocked(func(time.Duration) {
 		e.Peers = peers
 		e.machine.SetPeers(peers)
+		e.machine.SetEntryCount(entryCount)
 	})
 }
 

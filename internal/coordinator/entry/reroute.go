@@ -8,7 +8,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-// maxRedundantPlanCount covers all other relays of two regions. A failed forwarder affects many more at once.
+// maxRedundantPlanCount covers all other relays of two regions.
 const maxRedundantPlanCount = 6
 
 // pathSummary is what the requests that name a site say about it.

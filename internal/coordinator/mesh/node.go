@@ -1,8 +1,8 @@
-// Package mesh gives a coordinator's entry an ordered, reliable Conn to every relay. In a small network that
-// is a TCP connection. In a large one it is a channel through one of a fixed number of forwarders, so that
-// the number of connections grows linearly. See journal/forwarding.md.
+// Package mesh connects the coordinators. An entry dials every relay. In a small network each coordinator is an entry.
+// In a large one a few are, and the others forward their requests to them, so that connections and the work of
+// failure detection grow linearly. See journal/entry-tier.md.
 //
-// The package has no socket, clock, randomness or goroutine, so the simulation runs it unchanged.
+// The package has no socket, randomness or goroutine, and takes its time from Options, so the simulation runs it unchanged.
 package mesh
 
 import (
@@ -17,71 +17,86 @@ import (
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
-// The first message on a connection gives its purpose by kindDirect or kindJoin. A kind outside that range means kindDirect.
+// The first message on a connection gives its purpose, from kindGathers to kindRequests. A kind outside that range means kindGathers.
 const (
-	kindDirect transport.Kind = iota + 96
+	// kindGathers starts a connection from an entry to a relay.
+	kindGathers transport.Kind = iota + 96
 	// Network version 3 uses two kinds for second_connection.
 	_
 	_
-	// kindJoin makes the receiver a forwarder of the sender.
+	// kindJoin starts a connection to a forwarder of network version 3.
 	kindJoin
-	// kindMember is a message from a forwarder: a memberState.
-	kindMember
-	// kindToEntry and kindToRelay carry a message of a channel, which may have kindOpen or kindClose.
-	kindToEntry
-	kindToRelay
-	kindOpen
-	kindClose
+	// kindRequests starts a connection from an entry, on which the receiver may forward requests. It is separate
+	// from that of the gathers, whose writes are paced and must not wait behind an answer.
+	kindRequests
+	// kindEntryStatus and kindResponse are messages from the entry, and kindRequest and kindCancel messages to it.
+	kindEntryStatus
+	kindRequest
+	kindCancel
+	kindResponse
 	// kindCall and kindResult each hold a callMessage.
 	kindCall
 	kindResult
-	// kindRequestOpen asks a relay to open a channel through the forwarder that carries the request.
-	kindRequestOpen
 )
 
-// retirementDelay keeps an obsolete link until the other coordinators have read the new topology too.
+// retirementDelay is how long a former role keeps its links: until its requests have ended, and the other
+// coordinators have read a new topology too.
 const retirementDelay = 30 * time.Second
 
-var errReplaced = errors.New("a newer connection to the relay has opened")
+var errReplaced = errors.New("a newer connection to the coordinator has opened")
 
-// Conn is a *transport.Conn, or a stream of messages that is built on some.
+// Conn is the part of a *transport.Conn that the mesh and the entry use.
 type Conn interface {
 	wire.Sender
 	CheckLiveness() transport.Liveness
 	RoundTrip() time.Duration
+	SetQueueLimit(byteCount int)
 }
 
 // Link keeps a connection open, as a transport.Link does.
 type Link struct{ Redial, Stop func() }
 
-// Options holds a node's settings and its I/O. No function may call the node before it returns.
+// Options holds a node's settings and its I/O. No function may call the node before it returns, except ServeRequest.
 type Options struct {
 	Name string
-	// WriteInterval is the time between the writes of a busy connection to or from a forwarder.
-	WriteInterval time.Duration
 
-	StartLink func(peer transport.Peer, accept func(Conn) transport.Handler) Link
+	// GetTime returns a positive time that never decreases.
+	GetTime   func() time.Duration
 	RunAfter  func(delay time.Duration, work func())
+	StartLink func(peer transport.Peer, accept func(Conn) transport.Handler) Link
 	// AcceptRelay and AcceptEntry return the entry's and the relay's handler of a new Conn. Only OnMessage and OnClose are used.
 	AcceptRelay func(name string, conn Conn) transport.Handler
 	AcceptEntry func(conn Conn) transport.Handler
 	// ServeCall returns the result of a peer's Call. It must not block.
 	ServeCall func(kind transport.Kind, request []byte) (any, error)
+	// ServeRequest starts the payload of a peer's Forward, whose timeout began age ago. It must not block. It must call
+	// respond once, also after cancel.
+	ServeRequest func(payload []byte, age time.Duration, respond func(Response)) (cancel func())
 }
 
 // Node is one coordinator's part of the mesh. It is safe for concurrent use.
 //
-// The lock order is Node.mutex, the mutex of a receiving uplink, and then those of the
-// handlers. The methods of a Conn take none of them, so a handler's owner may call them at any time.
+// The lock order is Node.mutex, and then those of its tables and of the handlers.
+// The methods of a Conn take none of them, so a handler's owner may call them at any time.
 type Node struct {
 	Options
-	topology  atomic.Pointer[Topology]
-	forwarder forwarder
-	relays    relayTable
+	topology atomic.Pointer[Topology]
+	relays   relayTable
+	entries  entryTable
+	served   servedTable
+	// isEntry is the result of the election. hasRelayLinks lasts retirementDelay longer.
+	isEntry, hasRelayLinks atomic.Bool
+	// health is that of the last Poll.
+	health atomic.Pointer[Health]
+	// dialerCount counts the open connections from entries to this relay.
+	dialerCount atomic.Int64
 
 	mutex sync.Mutex
 	links []*ownedLink
-	uplinkSet
+	// The links for gathers to other regions last until gatherLinksEndAt, and those for requests until requestLinksEndAt.
+	gatherLinksEndAt, requestLinksEndAt time.Duration
+	hasRequestLinks                     bool
+	election
 }
 
 // linkKey identifies a link. purpose is the kind of the first message on its connections.
@@ -93,14 +108,13 @@ type linkKey struct {
 type ownedLink struct {
 	linkKey
 	Link
-	// isRetired keeps the current connection, and leaves later ones unused. Node.mutex guards it.
-	isRetired bool
 }
 
 // NewNode returns a node without peers. Its owner calls SetTopology, and Poll as often as transport.PollLiveness would.
 func NewNode(options Options) *Node {
 	n := &Node{Options: options, relays: relayTable{byName: map[string]*relayConn{}}}
 	n.topology.Store(&Topology{})
+	n.health.Store(&Health{})
 	return n
 }
 
@@ -108,55 +122,84 @@ func NewNode(options Options) *Node {
 func (n *Node) SetTopology(topology *Topology) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.topology.Store(topology)
-	previous := n.links
+	now, previous := n.GetTime(), n.topology.Swap(topology)
+	if topology.hasTier() && !previous.hasTier() {
+		n.election = election{shortageSince: now + startupDelay}
+		n.isEntry.Store(false)
+	}
+	n.updateRole(now)
+	n.updateLinks()
+	n.relays.closeUnlisted(topology)
+}
+
+// Poll runs the election, and tells the other coordinators the health of this one.
+func (n *Node) Poll(health Health) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	now := n.GetTime()
+	if n.health.Store(&health); n.updateRole(now) {
+		n.updateLinks()
+	}
+	n.served.sendStatus(entryStatus{IsEntry: n.IsEntry(), Health: health}, now)
+}
+
+// updateRole reports whether the node needs other links than before.
+func (n *Node) updateRole(now time.Duration) (isChanged bool) {
+	topology := n.topology.Load()
+	if n.isEntry.Store(n.decideIsEntry(topology, now)); n.IsEntry() {
+		n.gatherLinksEndAt = now + retirementDelay
+		if topology.hasTier() {
+			n.requestLinksEndAt = now + retirementDelay
+		}
+	}
+	hasRelayLinks, hasRequestLinks := now < n.gatherLinksEndAt, now < n.requestLinksEndAt
+	isChanged = n.hasRelayLinks.Swap(hasRelayLinks) != hasRelayLinks || n.hasRequestLinks != hasRequestLinks
+	n.hasRequestLinks = hasRequestLinks
+	return isChanged
+}
+
+func (n *Node) updateLinks() {
+	topology, obsolete := n.topology.Load(), n.links
 	n.links = nil
 	for _, peer := range topology.peers {
 		for _, purpose := range n.listPurposes(topology, peer.Name) {
 			link := &ownedLink{linkKey: linkKey{peer, purpose}}
-			if index := slices.IndexFunc(previous, func(other *ownedLink) bool { return other.linkKey == link.linkKey }); index >= 0 {
-				link = previous[index]
-				previous = slices.Delete(previous, index, index+1)
+			if index := slices.IndexFunc(obsolete, func(other *ownedLink) bool { return other.linkKey == link.linkKey }); index >= 0 {
+				link = obsolete[index]
+				obsolete = slices.Delete(obsolete, index, index+1)
 			} else {
-				link.Link = n.StartLink(peer, func(conn Conn) transport.Handler { return n.acceptDialed(link, conn) })
+				link.Link = n.StartLink(peer, func(conn Conn) transport.Handler { return n.acceptDialed(link.linkKey, conn) })
 			}
 			n.links = append(n.links, link)
 		}
 	}
-	for _, link := range previous {
-		if link.isRetired = true; slices.Contains(topology.peers, link.Peer) {
-			n.RunAfter(retirementDelay, link.Stop)
-		} else {
-			link.Stop()
-		}
+	for _, link := range obsolete {
+		link.Stop()
 	}
-	n.relays.closeUnlisted(topology)
 }
 
+// listPurposes always connects a region's coordinators, which tells a restarted one the sites that it must expect.
 func (n *Node) listPurposes(topology *Topology, peerName string) (purposes []transport.Kind) {
-	if topology.isDirect(n.Name, peerName) {
-		purposes = append(purposes, kindDirect)
+	if n.HasRelayLinks() || topology.isSameRegion(n.Name, peerName) {
+		purposes = append(purposes, kindGathers)
 	}
-	if slices.Contains(topology.forwarders, peerName) {
-		purposes = append(purposes, kindJoin)
+	if n.hasRequestLinks {
+		purposes = append(purposes, kindRequests)
 	}
 	return purposes
 }
 
-func (n *Node) acceptDialed(link *ownedLink, conn Conn) transport.Handler {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if link.isRetired {
-		return transport.Handler{}
-	}
+func (n *Node) acceptDialed(link linkKey, conn Conn) transport.Handler {
 	wire.SendOrClose(conn, link.purpose, wire.Marshal(0)) // Network version 3 expects a number.
-	if link.purpose == kindJoin {
-		return n.addUplink(link.Name, conn)
+	if link.purpose == kindRequests {
+		return n.addServedConn(conn)
 	}
 	// A region's first relay carries the first path, so the others get the copies of the gathers.
 	if n.topology.Load().positions[link.Name].index > 0 {
 		conn = &delayedConn{Conn: conn, runAfter: n.RunAfter}
 	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	return n.addRelay(link.Name, conn)
 }
 
@@ -165,18 +208,23 @@ func (n *Node) Accept(peerName string, conn Conn) transport.Handler {
 	var handler transport.Handler
 	return transport.Handler{
 		OnMessage: func(kind transport.Kind, payload []byte) error {
-			if handler.OnMessage != nil {
-				return handler.OnMessage(kind, payload)
-			}
-			if kind < kindDirect || kind > kindJoin {
+			switch {
+			case handler.OnMessage != nil:
+			case kind == kindGathers:
+				n.redialPeer(peerName)
 				handler = n.addEntry(conn)
-				return handler.OnMessage(kind, payload)
-			}
-			if kind != kindDirect && kind != kindJoin {
+				return nil
+			case kind == kindRequests:
+				handler = n.addEntryConn(peerName, conn)
+				return nil
+			case kind == kindJoin:
+				return fmt.Errorf("%s: %w", peerName, errForwarders)
+			case kind > kindGathers && kind < kindJoin:
 				return fmt.Errorf("%s uses second_connection; remove that setting from its configuration", peerName)
+			default:
+				handler = n.addEntry(conn)
 			}
-			handler = n.acceptPurpose(peerName, conn, kind)
-			return nil
+			return handler.OnMessage(kind, payload)
 		},
 		OnClose: func(cause error) {
 			if handler.OnClose != nil {
@@ -186,25 +234,24 @@ func (n *Node) Accept(peerName string, conn Conn) transport.Handler {
 	}
 }
 
-func (n *Node) acceptPurpose(peerName string, conn Conn, purpose transport.Kind) transport.Handler {
+// redialPeer ends the backoff of the links to a coordinator that is up.
+func (n *Node) redialPeer(name string) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, link := range n.links {
-		if link.Name == peerName {
-			link.Redial() // The peer is up.
+		if link.Name == name {
+			link.Redial()
 		}
 	}
-	if purpose == kindJoin {
-		conn.SetPacing(transport.Pacing{Interval: n.WriteInterval})
-		return n.forwarder.addMember(peerName, conn)
-	}
-	return n.addEntry(conn)
 }
 
-// Poll follows the liveness of the connections to and from forwarders.
-func (n *Node) Poll() {
-	n.forwarder.pollMembers()
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.pollUplinks()
+var errForwarders = errors.New("coordinators of the earlier release use forwarders, which this release lacks; " +
+	"for the upgrade, remove forwarders from network.toml and set max_direct_coordinators to the number of coordinators")
+
+// CheckUpgrade returns an error if most coordinators cannot reach this relay, because they expect a forwarder.
+func (n *Node) CheckUpgrade() error {
+	if n.topology.Load().mayHaveForwarders && 2*int(n.dialerCount.Load()) < len(n.MapRoundTrips()) {
+		return errForwarders
+	}
+	return nil
 }

@@ -20,7 +20,7 @@ const silenceMargin = 300 * time.Millisecond
 // ErrSilent is the error of CallUnlessSilent for a coordinator that sends nothing.
 var ErrSilent = errors.New("the coordinator is silent")
 
-// callMessage is a call or its result. Those of package transport cannot cross a forwarder.
+// callMessage is a call or its result. Network version 3 defines this form.
 type callMessage struct {
 	_       struct{} `cbor:",toarray"`
 	ID      uint64
@@ -50,7 +50,7 @@ type relayConn struct {
 	unansweredSince atomic.Pointer[time.Time]
 }
 
-// CheckLiveness implements Conn. It records the result, because only the entry may poll a direct connection.
+// CheckLiveness implements Conn. It records the result, because only the entry may poll the connection.
 func (r *relayConn) CheckLiveness() transport.Liveness {
 	liveness := r.Conn.CheckLiveness()
 	r.isSilent.Store(liveness.IsSilent)
@@ -107,18 +107,6 @@ func (r *relayConn) closeHandler(cause error) {
 	}
 }
 
-// hasWorkingConn checks only a channel's liveness, because the entry polls that of a direct connection.
-func (t *relayTable) hasWorkingConn(name string) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	conn := t.byName[name]
-	if conn == nil {
-		return false
-	}
-	forwarded, isForwarded := conn.Conn.(*channel)
-	return !isForwarded || !forwarded.CheckLiveness().IsSilent
-}
-
 func (t *relayTable) closeUnlisted(topology *Topology) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -146,7 +134,12 @@ func (t *relayTable) completeCall(source *relayConn, payload []byte) error {
 // addEntry gives the relay conn, and serves the calls on it.
 func (n *Node) addEntry(conn Conn) transport.Handler {
 	handler := n.AcceptEntry(conn)
-	return transport.Handler{OnClose: handler.OnClose, OnMessage: func(kind transport.Kind, payload []byte) error {
+	n.dialerCount.Add(1)
+	onClose := func(cause error) {
+		n.dialerCount.Add(-1)
+		handler.OnClose(cause)
+	}
+	return transport.Handler{OnClose: onClose, OnMessage: func(kind transport.Kind, payload []byte) error {
 		if kind != kindCall {
 			return handler.OnMessage(kind, payload)
 		}

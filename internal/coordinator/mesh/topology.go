@@ -1,18 +1,19 @@
 package mesh
 
 import (
-	"slices"
-
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
 )
 
-// Topology says which coordinators connect to which. It is immutable.
+// Topology says which coordinators exist, and in which order they become entries. It is immutable.
 type Topology struct {
 	peers     []transport.Peer
 	positions map[string]position
-	// forwarders is empty if every coordinator dials every other.
-	forwarders []string
+	// ranks is empty if every coordinator is an entry. Otherwise the entryCount running ones of the lowest ranks are.
+	ranks      map[string]int
+	entryCount int
+	// mayHaveForwarders is config.Network.MayHaveForwarders.
+	mayHaveForwarders bool
 }
 
 // position is a coordinator's region, and its index among the coordinators there.
@@ -23,37 +24,38 @@ type position struct {
 
 // NewTopology returns the topology of network.
 func NewTopology(network *config.Network) *Topology {
-	t := &Topology{positions: map[string]position{}, forwarders: network.ListForwarders()}
+	names, entryCount := network.RankEntries()
+	t := &Topology{positions: map[string]position{}, ranks: map[string]int{}, entryCount: entryCount, mayHaveForwarders: network.MayHaveForwarders()}
+	for rank, name := range names {
+		t.ranks[name] = rank
+	}
 	for _, region := range network.Regions {
 		for index, coordinator := range region.Coordinators {
 			t.peers = append(t.peers, transport.Peer{Name: coordinator.Name, Address: coordinator.Address})
 			t.positions[coordinator.Name] = position{region.Name, index}
 		}
 	}
+	if !t.hasTier() {
+		t.entryCount = len(t.peers)
+	}
 	return t
 }
 
+// CountEntries returns the number of entries while no coordinator has failed.
+func (t *Topology) CountEntries() int { return t.entryCount }
+
+func (t *Topology) hasTier() bool { return len(t.ranks) > 0 }
+
 func (t *Topology) hasPeer(name string) bool { return t.positions[name].region != "" }
 
-func (t *Topology) isDirect(entryName, relayName string) bool {
-	return len(t.forwarders) == 0 || t.isSameRegion(entryName, relayName)
+func (t *Topology) isSameRegion(a, b string) bool {
+	return t.positions[a].region == t.positions[b].region
 }
 
-func (t *Topology) isSameRegion(entryName, relayName string) bool {
-	return t.positions[entryName].region == t.positions[relayName].region
-}
-
-// rankForwarder is lower for a forwarder that the relay prefers. The two relays of a region prefer disjoint
-// halves of the forwarders, and neither prefers the other, so one failure leaves a path to each site.
-func (t *Topology) rankForwarder(relayName, forwarderName string) int {
-	relay := t.positions[relayName]
-	switch index := slices.Index(t.forwarders, forwarderName); {
-	case index < 0:
-		return 3
-	case forwarderName == relayName:
-		return 0
-	case index%2 == relay.index%2 && t.positions[forwarderName].region != relay.region:
-		return 1
+// getRank returns the last rank for a coordinator that was not enrolled when the topology was written.
+func (t *Topology) getRank(name string) int {
+	if rank, isRanked := t.ranks[name]; isRanked {
+		return rank
 	}
-	return 2
+	return len(t.ranks)
 }

@@ -142,7 +142,7 @@ func (d *Directory) clearPending(name string) error {
 }
 
 func removeFromNetwork(network *config.Network, name string) {
-	network.RemoveForwarder(name)
+	network.RemoveEntry(name)
 	network.Stores = slices.DeleteFunc(network.Stores, func(store config.StorePeer) bool { return store.Name == name })
 	for index := range network.Regions {
 		region := &network.Regions[index]

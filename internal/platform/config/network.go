@@ -38,9 +38,11 @@ type Network struct {
 	Regions           []Region    `toml:"regions,omitempty"`
 	Stores            []StorePeer `toml:"stores,omitempty"`
 
-	// MaxDirectCoordinators and Forwarders replace the defaults of ListForwarders.
+	// MaxDirectCoordinators and Entries replace the defaults of RankEntries.
 	MaxDirectCoordinators int      `toml:"max_direct_coordinators,omitempty"`
-	Forwarders            []string `toml:"forwarders,omitempty"`
+	Entries               []string `toml:"entries,omitempty"`
+	// Forwarders affects only coordinators of network version 3.
+	Forwarders []string `toml:"forwarders,omitempty"`
 
 	OIDCIssuers     []OIDCIssuer    `toml:"oidc_issuers,omitempty"`
 	RequesterLimits RequesterLimits `toml:"requester_limits,omitempty"`
@@ -142,7 +144,7 @@ func (n *Network) getPaths() []*string {
 // Validate reports every invalid setting. A network that is still being set up,
 // with nodes missing, is valid; see ValidateComplete.
 func (n *Network) Validate() error {
-	problems := []error{validateVersion(n.Version), ValidateName("name", n.Name), n.validateIdentity(), n.validateForwarders()}
+	problems := []error{validateVersion(n.Version), ValidateName("name", n.Name), n.validateIdentity(), n.validateEntries()}
 	if n.NetworkVersion < 0 || n.NetworkVersion > transport.NewestVersion {
 		problems = append(problems, fmt.Errorf("network_version is %d, and this release supports %d to %d", n.NetworkVersion, transport.OldestVersion, transport.NewestVersion))
 	}

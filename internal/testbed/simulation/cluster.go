@@ -38,6 +38,8 @@ type cluster struct {
 	// hospitals is sorted by name, as the sites of an answer are.
 	hospitals []*hospital
 	queries   []*query
+	// forwardedCalls holds what the payloads of the forwarded requests and their responses stand for.
+	forwardedCalls []forwardedCall
 	// openCount counts the submissions and reads without a result.
 	openCount int
 	// counts shows what a schedule exercised, by name.
@@ -66,11 +68,13 @@ func formatRegion(index int) string { return fmt.Sprintf("r%03d", index) }
 // newCluster returns a cluster without processes. regionCount is at least heldRegionCount.
 func newCluster(seed uint64, regionCount, siteCount int, log io.Writer) *cluster {
 	c := &cluster{simulator: &simulator{random: rand.New(rand.NewPCG(seed, 0)), log: log}, counts: map[string]int{}}
+	c.network.NetworkVersion = transport.NewestVersion
 	for index := range storeNodeCount {
 		c.storeNames = append(c.storeNames, fmt.Sprint("store-", index))
 	}
 	for index, name := range c.storeNames {
 		c.addStoreNode(c.addHost(transport.RoleStore, name, index))
+		c.network.Stores = append(c.network.Stores, config.StorePeer{Name: name, Region: formatRegion(index)})
 	}
 	for index := range regionCount * coordinatorsPerRegion {
 		regionIndex := index / coordinatorsPerRegion

@@ -37,6 +37,7 @@ type coordinatorNode struct {
 // coordinatorProcess models entry.Entry, relay.Relay, roster.Mirror and coverage.Holder around the real machines.
 type coordinatorProcess struct {
 	*process
+	cluster     *cluster
 	heldRegions []string
 	startedAt   time.Duration
 	store       *storeClient
@@ -71,7 +72,7 @@ type siteStream struct {
 
 func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 	started := &coordinatorProcess{
-		process: p, heldRegions: node.peer.HeldRegions, startedAt: p.now, store: newStoreClient(p, c.stores), tickAt: relay.Never,
+		process: p, cluster: c, heldRegions: node.peer.HeldRegions, startedAt: p.now, store: newStoreClient(p, c.stores), tickAt: relay.Never,
 		roster: roster.NewEmpty(), syncedAt: -never, catalogDigests: map[string]string{}, catalogs: map[coverage.Key]*coverage.Catalog{},
 		entry: entry.NewMachine(entry.Settings{
 			Definition:     definitionID,
@@ -84,16 +85,17 @@ func (c *cluster) startCoordinator(node *coordinatorNode, p *process) {
 	}
 	node.current, p.accept, p.afterWork = started, started.acceptConn, started.scheduleTick
 	started.mesh = mesh.NewNode(mesh.Options{
-		Name: p.Name, WriteInterval: c.tuning.GetMinRoundInterval(),
+		Name: p.Name, GetTime: started.getTime, ServeRequest: started.serveRequest,
 		RunAfter: p.runAfter, AcceptEntry: started.acceptEntry,
 		AcceptRelay: func(name string, opened mesh.Conn) transport.Handler {
 			return started.acceptRelay(c.findCoordinator(name).peer, opened)
 		},
 		StartLink: func(peer transport.Peer, accept func(mesh.Conn) transport.Handler) mesh.Link {
-			p.startLink(c.findCoordinator(peer.Name).host, func(opened *conn) { opened.handler = accept(opened) })
-			return mesh.Link{Redial: func() {}} // The topology is fixed, so no link stops.
+			opened := p.startLink(c.findCoordinator(peer.Name).host, func(opened *conn) { opened.handler = accept(opened) })
+			return mesh.Link{Redial: func() {}, Stop: opened.stop}
 		},
 	})
+	started.entry.SetEntryCount(c.topology.CountEntries())
 	started.mesh.SetTopology(c.topology)
 	p.runPeriodically(livenessPollInterval, started.pollLiveness)
 	p.startTask(func(t *task) {
@@ -199,7 +201,9 @@ func (c *coordinatorProcess) scheduleTick() {
 }
 
 func (c *coordinatorProcess) pollLiveness() {
-	c.mesh.Poll()
+	health := c.entry.GetHealth(c.getTime())
+	health.IsReady = health.IsReady && c.getTime()-c.syncedAt < 3*time.Second
+	c.mesh.Poll(health)
 	for _, peer := range c.relays {
 		c.entry.SetLiveness(peer.state, peer.CheckLiveness(), c.getTime())
 	}
@@ -208,7 +212,9 @@ func (c *coordinatorProcess) pollLiveness() {
 	}
 	now := c.getTime()
 	c.relay.Poll(now)
-	if names, shouldAsk := c.entry.Poll(c.roster, now); shouldAsk {
+	if !c.mesh.HasRelayLinks() {
+		c.entry.Suspend(now)
+	} else if names, shouldAsk := c.entry.Poll(c.roster, now); shouldAsk {
 		c.store.AskWitnesses(names, func(report liveness.Report) { c.entry.AddWitnessReport(report, now) })
 	}
 }
@@ -248,8 +254,8 @@ func (c *coordinatorProcess) loadCatalog(site *roster.Site) {
 	}
 }
 
-// submitQuery makes the calls that entry.Query prescribes.
-func (c *coordinatorProcess) submitQuery(t *task, submitted backend.Query) (*answer.Record, error) {
+// answerQuery makes the calls that entry.Query prescribes.
+func (c *coordinatorProcess) answerQuery(t *task, submitted backend.Query) (*answer.Record, error) {
 	ctx, notified := context.Background(), &signal{}
 	t.deadline = t.now + submitted.Timeout
 	q := &entry.Query{Query: submitted, CreatedAt: c.getWallTime(), Notify: notified.set}

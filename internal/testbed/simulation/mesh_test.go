@@ -63,8 +63,8 @@ func BenchmarkSecondPath(b *testing.B) {
 	}
 }
 
-// A forwarder of each half fails in turn, for longer than its relays need to move. The other coordinators take the queries.
-func TestFailedForwarderFailsNoQuery(t *testing.T) {
+// Two entries fail in turn. The other coordinators take the queries.
+func TestFailedEntryFailsNoQuery(t *testing.T) {
 	for name, injected := range map[string]struct{ apply, revert func(*host) }{
 		"kill":       {(*host).killProcess, (*host).startProcess},
 		"power loss": {(*host).cutPower, (*host).startProcess},
@@ -79,15 +79,16 @@ func TestFailedForwarderFailsNoQuery(t *testing.T) {
 				require.NoError(t, c.runScenario(func(driver *task) {
 					driver.sleep(4 * time.Second)
 					c.sendLoad(driver, rate, 2*time.Second)
-					for _, forwarderName := range c.network.ListForwarders()[:2] {
-						failed := c.findCoordinator(forwarderName)
+					entryNames, _ := c.network.RankEntries()
+					for _, entryName := range entryNames[:2] {
+						failed := c.findCoordinator(entryName)
 						injected.apply(failed.host)
 						responses := c.sendLoad(driver, rate, 5*time.Second, failed)
 						injected.revert(failed.host)
 						responses = append(responses, c.sendLoad(driver, rate, 4*time.Second, failed)...)
 						c.waitForResults(driver)
 						summary := summarizeLatency(responses)
-						t.Logf("%s: median %v, p99 %v, %d of %d failed", forwarderName, summary.median, summary.p99, summary.failureCount, summary.count)
+						t.Logf("%s: median %v, p99 %v, %d of %d failed", entryName, summary.median, summary.p99, summary.failureCount, summary.count)
 						for _, result := range responses {
 							if result.err != nil {
 								t.Errorf("a query %v after the fault failed after %v: %v", result.sentAt-responses[0].sentAt, result.endedAt-result.sentAt, result.err)
@@ -98,5 +99,40 @@ func TestFailedForwarderFailsNoQuery(t *testing.T) {
 				}))
 			})
 		}
+	}
+}
+
+func TestLossOfEveryEntryCostsOnlyTime(t *testing.T) {
+	for _, kind := range outageKinds {
+		t.Run(kind.name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(*firstSeed, max(*regionCount, 8), max(*siteCount, 16), nil)
+			c.network.Entries = []string{"r000-c1", "r002-c1", "r004-c1"}
+			var responses []*response
+			var failedAt time.Duration
+			require.NoError(t, c.runScenario(func(driver *task) {
+				c.sendLoad(driver, *outageRate, 4*time.Second)
+				var failed []*coordinatorNode
+				for _, name := range c.network.Entries {
+					failed = append(failed, c.findCoordinator(name))
+					failed[len(failed)-1].hadFault = true
+					kind.fail(failed[len(failed)-1].host)
+				}
+				failedAt = c.now
+				responses = c.sendLoad(driver, *outageRate, 10*time.Second, failed...)
+				for _, node := range failed {
+					kind.repair(node.host)
+				}
+				responses = append(responses, c.sendLoad(driver, *outageRate, 10*time.Second, failed...)...)
+				c.waitForResults(driver)
+			}))
+			t.Logf("%d of %d failed", summarizeLatency(responses).failureCount, len(responses))
+			// A silent entry is missed after about 2 s, and its successor starts 1 s later.
+			for _, result := range responses {
+				if sentAt := result.sentAt - failedAt; result.err != nil && sentAt > 2*time.Second || result.endedAt-result.sentAt > time.Second && sentAt > settleTime {
+					t.Errorf("a query %v after the fault took %v: %v", sentAt, result.endedAt-result.sentAt, result)
+				}
+			}
+		})
 	}
 }

@@ -161,6 +161,9 @@ func (c *conn) sendPing() {
 	}})
 }
 
+// SetQueueLimit implements mesh.Conn. The model has no limit.
+func (*conn) SetQueueLimit(int) {}
+
 // RoundTrip implements mesh.Conn.
 func (c *conn) RoundTrip() time.Duration {
 	if len(c.roundTrips) == 0 {
@@ -207,7 +210,16 @@ func (t *task) waitOnConn(c *conn, deadline time.Duration, condition func() bool
 }
 
 // link models transport.Link.
-type link struct{ conn *conn }
+type link struct {
+	conn      *conn
+	isStopped bool
+}
+
+func (l *link) stop() {
+	if l.isStopped = true; l.isOpen() {
+		l.conn.Close(errClosed)
+	}
+}
 
 func (l *link) isOpen() bool { return l.conn != nil && !l.conn.isClosed }
 
@@ -215,12 +227,14 @@ func (l *link) isOpen() bool { return l.conn != nil && !l.conn.isClosed }
 func (p *process) startLink(target *host, onOpen func(*conn)) *link {
 	started := &link{}
 	p.startTask(func(t *task) {
-		for !t.isDead {
+		for !t.isDead && !started.isStopped {
 			t.retryUntilDone(maxRedialDelay, func() bool {
 				started.conn = t.dialHost(target)
-				return started.conn != nil
+				return started.conn != nil || started.isStopped
 			})
-			if started.isOpen() {
+			if started.isStopped {
+				started.stop()
+			} else if started.isOpen() {
 				onOpen(started.conn)
 				t.waitOnConn(started.conn, never, func() bool { return false })
 				t.sleep(t.drawBackoff(0, maxRedialDelay))

@@ -72,12 +72,24 @@ var outageScenarios = map[string]func(*outage){
 	},
 }
 
+// tierSuffix marks a scenario with an entry tier, in which each failed region has an entry.
+const tierSuffix = " with a tier"
+
+func init() {
+	for _, name := range []string{"region", "coordinators first"} {
+		outageScenarios[name+tierSuffix] = outageScenarios[name]
+	}
+}
+
 func TestOutageFailsNoQuery(t *testing.T) {
 	for name, scheduleOutage := range outageScenarios {
 		for _, kind := range outageKinds {
 			t.Run(name+"/"+kind.name, func(t *testing.T) {
 				t.Parallel()
 				c := newCluster(*firstSeed, max(*regionCount, outageRegionCount), max(*siteCount, outageSiteCount), nil)
+				if strings.HasSuffix(name, tierSuffix) {
+					c.network.MaxDirectCoordinators = 1
+				}
 				o := &outage{cluster: c, kind: kind}
 				var responses []*response
 				var startedAt time.Duration
@@ -133,8 +145,8 @@ func TestSitesThatFailAfterAStoreOutageFailNoQuery(t *testing.T) {
 		c.sendLoad(driver, *outageRate, 4*time.Second)
 		for _, isPaused := range []bool{true, false} {
 			for _, node := range c.stores {
-				node.host.hadFault = true
-				node.host.setPaused(isPaused)
+				node.hadFault = true
+				node.setPaused(isPaused)
 			}
 			if isPaused {
 				c.sendLoad(driver, *outageRate, 5*time.Second)
@@ -142,8 +154,8 @@ func TestSitesThatFailAfterAStoreOutageFailNoQuery(t *testing.T) {
 		}
 		c.sendLoad(driver, *outageRate, time.Second)
 		for _, h := range c.hospitals[:len(c.hospitals)/3] {
-			h.node.host.hadFault = true
-			h.node.host.killProcess()
+			h.node.hadFault = true
+			h.node.killProcess()
 		}
 		responses = c.sendLoad(driver, *outageRate, 4*time.Second)
 		c.waitForResults(driver)

@@ -38,7 +38,7 @@ func RunRegionSchedule(seed uint64, log io.Writer) Result {
 func (s *schedule) run(seed uint64) Result {
 	if seed%4 == 3 {
 		s.network.MaxDirectCoordinators = 1
-		s.counts["forwarders"]++
+		s.counts["entry tier"]++
 	}
 	budgetLimit := drawChoice[uint64](s.simulator, 40, 80, unlimitedBudget, unlimitedBudget)
 	for _, h := range s.hospitals {

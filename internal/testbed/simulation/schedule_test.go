@@ -23,7 +23,7 @@ var (
 
 func TestSchedules(t *testing.T) {
 	expectedNames := []string{
-		answer.StatusSuggestion, answer.StatusInsufficientEvidence, "failed submission", "re-read", "forwarders", "answer without a healthy site",
+		answer.StatusSuggestion, answer.StatusInsufficientEvidence, "failed submission", "re-read", "entry tier", "answer without a healthy site",
 		"site budget_exhausted", "site late", "site offline", "site shed", "site unavailable", "closed by complete", "closed by stable", "closed by deadline",
 	}
 	runSchedules(t, RunSchedule, *scheduleCount, allFaults, expectedNames)

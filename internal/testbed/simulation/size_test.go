@@ -65,8 +65,7 @@ func runPeakLoad(t *testing.T) (coordinatorStates []any) {
 		totalCount += messageCounts[role] / len(responses)
 	}
 	// Two paths have a request and a reply for each site, and for each relay. The store takes about 40 messages.
-	hopCount := 1 + min(len(c.network.ListForwarders()), 1)
-	if limit := (4**siteCount + 2*hopCount*len(c.coordinators) + 40) * 5 / 4; summary.failureCount > 0 || totalCount > limit {
+	if limit := (4**siteCount + 2*len(c.coordinators) + 40) * 5 / 4; summary.failureCount > 0 || totalCount > limit {
 		t.Errorf("%d failures and %d messages per query, expected none and at most %d", summary.failureCount, totalCount, limit)
 	}
 	for _, closed := range conns {

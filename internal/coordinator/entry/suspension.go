@@ -1,0 +1,57 @@
+package entry
+
+import (
+	"errors"
+	"time"
+
+	"tolvera.example/oncopool/internal/coordinator/mesh"
+)
+
+var errSuspended = errors.New("this coordinator is not an entry")
+
+// Suspend replaces Poll while the coordinator does not dial every relay. The machine then counts as isolated, so it saves no
+// answer that a missing site could change, and it judges the sites afterwards as a new process does.
+func (m *Machine) Suspend(now time.Duration) {
+	m.isolationCause, m.isolatedSince, m.isolatedAt, m.suspendedAt, m.askingSince = errSuspended, now, now, now, 0
+	for _, site := range m.sitesByName {
+		site.workedAt, site.offlineUntil = now, 0
+	}
+}
+
+// SetEntryCount takes the number of entries that share the network's load, until the relays' responses show it.
+func (m *Machine) SetEntryCount(entryCount int) { m.loadedEntryCount = float64(entryCount) }
+
+// GetHealth returns what other coordinators need to choose an entry.
+func (m *Machine) GetHealth(now time.Duration) mesh.Health {
+	return mesh.Health{
+		IsReady: !m.hasLostQuorum(now), IsOverloaded: m.isOverloaded(now),
+		IsRecovering: now < m.suspendedAt+offlineDelay || m.getEntryState(now) != entryConnected,
+	}
+}
+
+// GetHealth is Machine.GetHealth with the readiness of the whole entry.
+func (e *Entry) GetHealth() mesh.Health {
+	health := callMachine(e, e.machine.GetHealth)
+	health.IsReady = e.CheckReady() == nil && e.checkAvailability() == nil
+	return health
+}
+
+// CheckForwarding is CheckReady for a coordinator whose queries another one takes.
+func (e *Entry) CheckForwarding() error {
+	if !e.Mirror.IsLoaded() {
+		return errStarting
+	}
+	if err := e.Mesh.CheckEntries(); err != nil {
+		return err
+	}
+	hasAllEntries := e.Mesh.HasAllEntries()
+	return callMachine(e, func(now time.Duration) error {
+		switch {
+		case now >= offlineDelay:
+			return nil
+		case !hasAllEntries:
+			return errors.New("some entries have not connected to this process yet")
+		}
+		return e.machine.checkSitesAttached(e.Mirror.GetRoster(), e.Mesh.Name, now)
+	})
+}

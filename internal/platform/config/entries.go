@@ -1,0 +1,99 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// maxDirectCoordinatorCount is the size up to which every coordinator is an entry by default.
+	maxDirectCoordinatorCount = 64
+	defaultEntryCount         = 10
+	// entryTierVersion is the first network version whose coordinators forward requests.
+	entryTierVersion = 4
+)
+
+// RankEntries returns the enrolled coordinators in the order in which they become entries, and the number of entries.
+// It returns no names if every coordinator is an entry.
+//
+// Entries come first. The regions of the store nodes follow, because the operator has spread those over the network,
+// and then the other regions by hash, which keeps the order when some are added. A region's further coordinators come last.
+func (n *Network) RankEntries() (names []string, entryCount int) {
+	if n.NetworkVersion < entryTierVersion || len(n.Entries) == 0 && !n.exceedsDirectLimit() {
+		return nil, 0
+	}
+	getDistance := func(region Region) int {
+		if slices.ContainsFunc(n.Stores, func(store StorePeer) bool { return store.Region == region.Name }) {
+			return 0
+		}
+		return 1
+	}
+	regions := slices.SortedFunc(slices.Values(n.Regions), func(a, b Region) int {
+		return cmp.Or(getDistance(a)-getDistance(b), cmp.Compare(xxhash.Sum64String(a.Name), xxhash.Sum64String(b.Name)))
+	})
+	var preferred, others []string
+	for _, region := range regions {
+		coordinators := region.ListEnrolled()
+		for index, coordinator := range coordinators {
+			switch {
+			case slices.Contains(n.Entries, coordinator.Name):
+			// Under high load a region's first coordinator relays alone, so its second has CPU to spare.
+			case index == min(len(coordinators)-1, 1):
+				preferred = append(preferred, coordinator.Name)
+			default:
+				others = append(others, coordinator.Name)
+			}
+		}
+	}
+	return slices.Concat(n.Entries, preferred, others), cmp.Or(len(n.Entries), min(defaultEntryCount, len(preferred)))
+}
+
+func (n *Network) exceedsDirectLimit() bool {
+	coordinatorCount := 0
+	for _, region := range n.Regions {
+		coordinatorCount += len(region.ListEnrolled())
+	}
+	return coordinatorCount > cmp.Or(n.MaxDirectCoordinators, maxDirectCoordinatorCount)
+}
+
+// MayHaveForwarders reports whether a coordinator of network version 3 would reach other regions only through forwarders.
+func (n *Network) MayHaveForwarders() bool {
+	return n.NetworkVersion < entryTierVersion && (len(n.Forwarders) > 0 || n.exceedsDirectLimit())
+}
+
+// RemoveEntry removes name from Entries and Forwarders. If too few would remain, the default applies.
+func (n *Network) RemoveEntry(name string) {
+	for _, names := range []*[]string{&n.Entries, &n.Forwarders} {
+		if *names = slices.DeleteFunc(*names, func(other string) bool { return other == name }); n.validateEntryNames(*names) != nil {
+			*names = nil
+		}
+	}
+}
+
+func (n *Network) validateEntries() error {
+	if n.MaxDirectCoordinators < 0 {
+		return errors.New("max_direct_coordinators must not be negative")
+	}
+	return n.validateEntryNames(n.Entries)
+}
+
+func (n *Network) validateEntryNames(names []string) error {
+	regionIndexes := map[int]bool{}
+	for index, name := range names {
+		regionIndex := slices.IndexFunc(n.Regions, func(region Region) bool {
+			return slices.ContainsFunc(region.Coordinators, func(peer CoordinatorPeer) bool { return peer.Name == name })
+		})
+		if regionIndex < 0 || slices.Index(names, name) != index {
+			return fmt.Errorf("entries: %q is not a coordinator, or is listed twice", name)
+		}
+		regionIndexes[regionIndex] = true
+	}
+	if len(regionIndexes) == 1 {
+		return errors.New("entries must be in at least two regions")
+	}
+	return nil
+}
