@@ -10,6 +10,7 @@
 # RATES is a list of rates, each of which gets one load with a new seed, in order and on the same cluster.
 # TEMPLATE is a directory on the file system of TMPDIR. The first run saves the cluster there before any query, and later
 # runs start a copy of it without importing. They need the same sites, stored formats and vocabulary.
+# Over 400 sites, it is saved before the first start, because the store would hold several gigabytes of catalogs.
 set -euo pipefail
 binary=$(realpath "$1")
 shift
@@ -25,11 +26,12 @@ if ((site_count > 400)); then
 else
   size_flags=(--regions "${REGIONS:-30}")
 fi
+# shellcheck disable=SC2206 # CLUSTER_FLAGS is a list of words.
+cluster_up=("$binary" cluster up --dir "$CLUSTER" --sites "$site_count" "${size_flags[@]}" --requesters 20000
+  --node-binary "$(realpath "${NODE_BINARY:-$binary}")"
+  --max-region-rtt 80ms --stall-probability 0.01 --stall-duration 5s --offline-share 0.02 ${CLUSTER_FLAGS:-})
 start_cluster() {
-  # shellcheck disable=SC2086 # CLUSTER_FLAGS is a list of words.
-  "$binary" cluster up --dir "$CLUSTER" --sites "$site_count" "${size_flags[@]}" --requesters 20000 \
-    --node-binary "$(realpath "${NODE_BINARY:-$binary}")" \
-    --max-region-rtt 80ms --stall-probability 0.01 --stall-duration 5s --offline-share 0.02 ${CLUSTER_FLAGS:-} &
+  "${cluster_up[@]}" &
   cluster_pid=$!
   trap 'kill "$cluster_pid"; wait "$cluster_pid" || true; rm -rf "$CLUSTER"' EXIT
   until [ -f "$CLUSTER/cluster.json" ]; do
@@ -39,9 +41,13 @@ start_cluster() {
 }
 if [ -n "${TEMPLATE:-}" ]; then
   if [ ! -e "$TEMPLATE" ]; then
-    start_cluster
-    kill "$cluster_pid"
-    wait "$cluster_pid"
+    if ((site_count > 400)); then
+      "${cluster_up[@]}" --create-only
+    else
+      start_cluster
+      kill "$cluster_pid"
+      wait "$cluster_pid"
+    fi
     mv "$CLUSTER" "$TEMPLATE"
   fi
   # Only the files that no node modifies in place stay hard links.

@@ -2,6 +2,7 @@ package localcluster
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"tolvera.example/oncopool/internal/testbed/manifest"
@@ -42,5 +43,29 @@ func TestRegionsGetSeparateCoresOnlyIfTheyDivideEvenly(t *testing.T) {
 				t.Errorf("%s: a site of %s has cores %v, expected %v", name, p.Region, p.cores, expected)
 			}
 		}
+	}
+}
+
+func TestRegionsShareCoresEvenlyInALargeNetwork(t *testing.T) {
+	var cores []int
+	for core := range 32 {
+		cores = append(cores, core)
+	}
+	var processes []*process
+	for index := range 2000 {
+		processes = append(processes, &process{Node: &manifest.Node{Role: manifest.RoleSite, Region: fmt.Sprintf("r%03d", index%100)}})
+	}
+	assignCores(processes, cores)
+	regionCounts := make([]int, len(cores))
+	for _, p := range processes[:100] {
+		if len(p.cores) < 1 || len(p.cores) > 2 {
+			t.Fatalf("%s has cores %v, expected 1 or 2", p.Region, p.cores)
+		}
+		for _, core := range p.cores {
+			regionCounts[core]++
+		}
+	}
+	if slices.Min(regionCounts[:30]) < 4 || slices.Max(regionCounts[:30]) > 5 || slices.Max(regionCounts[30:]) > 0 {
+		t.Errorf("the regions per core are %v, expected 4 or 5, and none on the last two", regionCounts)
 	}
 }
