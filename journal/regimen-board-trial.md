@@ -88,10 +88,15 @@ These ran after the changes.
 - With the only holder of a RET fusion stopped, the query escalated with a pending follow-up. Within 25 s of the restart that was `unchanged`, because an answer needs three sites.
 - Five questions on the 30 largest TCGA sites all escalated with figures.
 
-## Left open
+## What the trial left, and its repair
 
-- A row of about 5 patients can join a leading set (15), or be a tentative suggestion (5).
-- A regimen that is given for an unstated finding, as platinum is for BRCA2, can still lead.
-- `after` mixes lines: third-line drugs dilute a second-line question (11), and unmarked adjuvant gemcitabine brings in first-line patients (2).
-- Answers by class still rank maintenance courses, and say that no therapy targets FOLR1 although a regimen does.
-- In prostate cancer, ADT makes every class a combination, so the fallback to classes suggests nothing (21).
+| left open | change | rejected |
+|---|---|---|
+| A regimen for an unstated finding led: platinum for BRCA2 (1) | A `required_result`, as for other tested drugs | Detecting it from packets: they do not say which findings a row's patients had |
+| Answers by class ranked maintenance | `parp_inhibitor` is barred once the profile has a line or a prior therapy | Barring it always: no answer could then name the standard drug for a BRCA-mutant ovarian cancer. That case is a known issue |
+| They said that no therapy of the network targets FOLR1 | The warning now speaks of the compared therapies | |
+| `EGFR L858R; T790M negative` was refused (5) | A denied change without a gene takes that of its hotspot or of the previous statement. A denial gives no finding, so a wrong gene selects nobody | |
+| `carbo/pem/pembro` was refused (7) | One cut-off name is completed if exactly one drug makes the list a listed regimen. `carbo/pem` stays refused, as two do | A further spelling would change the dictionary's digest, and so every definition |
+| The fallback to classes suggested nothing in prostate cancer (21) | None. The cause that was given, ADT in every course, is wrong: a test with such records suggests a class. The trial's records were not kept, so the true cause is unknown | |
+
+`after` still mixes lines: third-line drugs dilute a second-line question (11), and unmarked adjuvant gemcitabine brings in first-line patients (2).

@@ -75,7 +75,7 @@ func TestEachStatedChangeAndOnlyThatIsAFinding(t *testing.T) {
 		"allele":            {newVariant("NP_1.1:p.[(Leu858Arg);(Thr790Met)]"), both, ""},
 		"components":        {newVariant("p.Gln787=", "p.L858R", "p.T790M"), both, ""},
 		"list as a value":   {newResult("21665-5", "", "L858R, T790M"), both, ""},
-		"denied change":     {newVariant("p.L858R; T790M not detected"), "[]", "not understood"},
+		"denied change":     {newVariant("p.L858R; T790M not detected"), "[EGFR:L858R]", "absent"},
 		"denied list":       {newVariant("p.L858R; T790M and C797S not detected"), "[]", "not understood"},
 		"leading denial":    {newVariant("p.L858R, negative for T790M, C797S"), "[]", "not understood"},
 		"wild type":         {newVariant("p.L858R and T790M wild type"), "[]", "present and absent"},

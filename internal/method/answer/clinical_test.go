@@ -236,7 +236,7 @@ func TestVariantsRuleWithTheUsualKITVariantKeepsTheUsualTarget(t *testing.T) {
 func TestUsualTargetIsNamedOnlyAsACause(t *testing.T) {
 	runCasesWithBothMethods(t, []clinicalCase{
 		{kitTherapy, 0, "CML", "", "", "abl_kit_inhibitor", "platinum", "!Query again"},
-		{brafTherapy, 20, "ECD", "MAP2K1 K57N", "", "", "braf_mek_inhibitor", "!No therapy in this network targets"},
+		{brafTherapy, 20, "ECD", "MAP2K1 K57N", "", "", "braf_mek_inhibitor", "!None of the compared therapies targets"},
 	})
 	inputs := newInputs(profile.Profile{CancerType: "GIST"}, newIncluded(12, 10, 10, 10, 10, 10, 10))
 	inputs.Therapies = require.Value(eligibility.ParseTherapies(strings.NewReader("platinum\ntaxane\n" + kitTherapy + "\nanti_pd1")))

@@ -84,9 +84,9 @@ func (d *Definition) ParsePriorTherapy(text string) ([]string, *profile.FieldErr
 	if name := d.findTherapy(text); name != "" && (name == text || !drug.HasDividedName(text)) {
 		return []string{name}, nil
 	}
-	var drugs []drug.Drug
-	for _, mention := range drug.ResolveRegimen(text, nil) {
-		drugs = append(drugs, mention.Drugs...)
+	drugs := resolveDrugs(text)
+	if drugs == nil {
+		drugs = d.completeAbbreviation(text)
 	}
 	if drugs == nil {
 		return nil, d.newPriorTherapyError(text)

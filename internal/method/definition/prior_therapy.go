@@ -1,6 +1,10 @@
 package definition
 
 import (
+	"regexp"
+	"slices"
+	"strings"
+
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
 
 	"tolvera.example/oncopool/internal/method/drug"
@@ -16,6 +20,41 @@ func (d *Definition) newPriorTherapyError(text string) *profile.FieldError {
 		return profile.NewFieldError("prior_therapies", d.suggestPriorTherapies(text, unknownNames), "%s is not one of the network's therapies, or a known drug or regimen", profile.QuoteTerm(text))
 	}
 	return profile.NewFieldError("prior_therapies", nil, "it is unclear which drugs of %s were given; list only those, without an abbreviation", profile.QuoteTerm(text))
+}
+
+// minAbbreviationLength is that of the usual abbreviations, such as "gem" and "pem".
+const minAbbreviationLength = 3
+
+// completeAbbreviation reads a list of drugs of which one is cut short, as in "carbo/pem/pembro". It returns
+// nil unless exactly one generic name with that beginning makes the drugs a regimen of the network's lists.
+func (d *Definition) completeAbbreviation(text string) (completed []drug.Drug) {
+	named, unknownNames := drug.ParseRegimen(text)
+	if len(unknownNames) != 1 || len(unknownNames[0]) < minAbbreviationLength || !slices.ContainsFunc(named, func(given drug.Drug) bool { return !given.IsSupportive() }) {
+		return nil
+	}
+	abbreviation := unknownNames[0]
+	wordPattern := regexp.MustCompile(`\b` + regexp.QuoteMeta(strings.ToValidUTF8(abbreviation, "")) + `\b`)
+	for _, candidate := range drug.ListDrugs() {
+		if !strings.HasPrefix(candidate.Name, strings.ToLower(abbreviation)) || candidate.IsSupportive() || slices.Contains(named, candidate) {
+			continue
+		}
+		drugs := resolveDrugs(wordPattern.ReplaceAllLiteralString(text, candidate.Name))
+		if drugs == nil || !d.GetRegimenLists().HasRegimen(drugs) {
+			continue
+		} else if completed != nil {
+			return nil
+		}
+		completed = drugs
+	}
+	return completed
+}
+
+// resolveDrugs returns the drugs of drug.ResolveRegimen.
+func resolveDrugs(text string) (drugs []drug.Drug) {
+	for _, mention := range drug.ResolveRegimen(text, nil) {
+		drugs = append(drugs, mention.Drugs...)
+	}
+	return drugs
 }
 
 // FindGivenTherapy returns the network therapy that name spells in a regimen, or "". A name that the drug dictionary reads

@@ -111,3 +111,16 @@ func TestLeaderWithoutItsTargetIsWarnedAbout(t *testing.T) {
 		}
 	}
 }
+
+func TestAbbreviationIsReadOnlyIfOneListedRegimenFits(t *testing.T) {
+	for text, expected := range map[string]string{
+		"carbo/pem/pembro": "pemetrexed", "Carbo + Pem + Bev": "pemetrexed", "carbo/eto/atezo": "etoposide", "FOLFOX/pan": "panitumumab",
+		// Pemetrexed and pembrolizumab both fit the first. The others are too short, uncertain, alone, and no regimen.
+		"carbo/pem": "", "carbo/pe/pembro": "", "carbo/pembro +/- pem": "", "peme": "", "imatinib/peme": "",
+	} {
+		names, err := DefaultDefinition().ParsePriorTherapy(text)
+		if (err != nil) != (expected == "") || err == nil && !slices.Contains(names, expected) {
+			t.Errorf("%q is %q with the error %v, expected %q", text, names, err, expected)
+		}
+	}
+}

@@ -64,7 +64,7 @@ func FindWarnings(p profile.Profile, therapies []Therapy, rankedNames []string) 
 	warnings = append(warnings, subject.listUnlistedStandards(unselecting)...)
 	for _, b := range slices.CompactFunc(untargeted, func(a, b profile.Biomarker) bool { return a.Gene == b.Gene }) {
 		warnings = append(warnings, profile.Warning{Code: WarningNoTargetedTherapy, Gene: b.Gene, Message: fmt.Sprintf(
-			"No therapy in this network targets %s. A targeted drug or trial may exist outside this comparison.", b.Gene)})
+			"None of the compared therapies targets %s. A targeted drug or trial may exist outside this comparison.", b.Gene)})
 	}
 	if code := p.GetPatientCancerType(); notation.IsAmbiguousCode(code) && slices.Contains(subject.lineage, code) {
 		warnings = append(warnings, profile.Warning{Code: WarningAmbiguousCode, Message: fmt.Sprintf(

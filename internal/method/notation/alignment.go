@@ -27,6 +27,16 @@ var renumberedCodons = map[profile.Biomarker]int{
 // histoneCodons are the H3 codons that clinicians number without the initial methionine.
 var histoneCodons = profile.NewWordSet("K27 G34 K36")
 
+// findHotspotGene returns the gene in which equivalentChanges has the canonical variant, or "". It has none in two genes.
+func findHotspotGene(variant string) string {
+	for source, equivalent := range equivalentChanges {
+		if equivalent == variant {
+			return source.Gene
+		}
+	}
+	return ""
+}
+
 // equivalentChanges maps a DNA change, or a change in a traditional notation, to its canonical variant.
 var equivalentChanges = map[profile.Biomarker]string{
 	{Gene: "TERT", Variant: "C228T"}: "promoter", {Gene: "TERT", Variant: "C250T"}: "promoter", {Gene: "TERT", Variant: "C228A"}: "promoter", {Gene: "TERT", Variant: "C228"}: "promoter", {Gene: "TERT", Variant: "C250"}: "promoter",

@@ -261,3 +261,11 @@ func TestDefiniteTextOutsideTheGrammarIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestDeniedT790MIsAQualifierWithoutItsGene(t *testing.T) {
+	for _, text := range []string{"EGFR L858R; T790M negative", "no T790M"} {
+		if terms := notation.ListFindingQualifiers(vocabulary.BuiltinVocabulary(), text); !slices.Contains(terms, "absence of t790m") {
+			t.Errorf("%q has the qualifiers %q, expected the absence of T790M", text, terms)
+		}
+	}
+}

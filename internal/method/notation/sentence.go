@@ -134,5 +134,29 @@ func (p *textParser) continueStatement(current *statement) bool {
 	return true
 }
 
+// findOmittedGene returns the gene of current if that only denies one protein change, as in "EGFR L858R; T790M negative", or else "". It is
+// the gene of which the change is a hotspot, or that of the previous statement. Such a denial gives no finding, so a wrong gene selects no patient.
+func (p *textParser) findOmittedGene(current *statement) string {
+	changes := listValues(current.words, changeToken)
+	if current.err != nil || current.namesGene() || len(changes) != 1 || !isNegated(current.words) || current.endsWithColon() {
+		return ""
+	}
+	gene := findHotspotGene(changes[0])
+	if count := len(p.statements); count > 0 {
+		previous := p.statements[count-1]
+		// After a gene without its own change or result, or after a line break, current can be the rest of previous.
+		if previous.terminator != ';' || previous.err != nil || !hasSpecificSubject(previous.words) && !hasVerdict(previous.words) {
+			return ""
+		}
+		if gene == "" && previous.namesGene() {
+			gene = previous.getFirstGene()
+		}
+	}
+	if alone := p.readAlone(gene + " " + current.text); alone.err != nil || len(alone.findings) > 0 {
+		return ""
+	}
+	return gene
+}
+
 // continuationLabels maps a stain to the labels of the tests and scores that reports give in a statement of their own.
 var continuationLabels = map[string][]string{"ERBB2": {"ihc", "ish"}, "CD274": {"tps", "cps"}, "ER": {"allred"}, "PR": {"allred"}}

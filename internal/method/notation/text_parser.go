@@ -265,6 +265,9 @@ func (p *textParser) parseStatement(current *statement) {
 	}
 	p.emptyHeading, p.isAfterHeading = "", false
 	current.words, current.err = p.scanStatement(current.text)
+	if gene := p.findOmittedGene(current); gene != "" {
+		current.words, current.err = p.scanStatement(gene + " " + current.text)
+	}
 	switch {
 	case p.continueStatement(current):
 		return

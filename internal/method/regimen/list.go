@@ -70,6 +70,11 @@ func (l *Lists) FindList(lineage []string) *List {
 	return l.All[0]
 }
 
+// HasRegimen reports whether a course with the given drugs matches a regimen of any list.
+func (l *Lists) HasRegimen(given []drug.Drug) bool {
+	return slices.ContainsFunc(l.All, func(list *List) bool { return list.FindRow(given) != list.GetOtherIndex() })
+}
+
 func (l *Lists) computeDigest() string {
 	var text []byte
 	for _, list := range l.All {
