@@ -118,6 +118,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Restoring a backup that lacks rebuilds](rebuild-log.md) | current |
 | [Keeping a hospital's policy](site-policy.md) | current |
 | [The limit's growth and the yearly allowance](yearly-allowance.md) | current |
+| [The privacy officer's page](officer-page.md) | current |
 | [The budget's forecast](budget-forecast.md) | current |
 | [Old state without a restart](memory-snapshots.md) | current |
 

@@ -37,6 +37,7 @@ import (
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/versions"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/testbed/browser"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -50,6 +51,7 @@ var testDefinition = sync.OnceValue(definition.DefaultDefinition)
 func TestMain(m *testing.M) {
 	config.RaiseNetworkVersion(transport.NewestVersion)
 	m.Run()
+	browser.Stop()
 }
 
 type synchronizedBuffer struct {
@@ -81,6 +83,8 @@ type testNetwork struct {
 	syncPath func(string) error
 	// uptime, if set, replaces the monotonic clock of the sites that start later.
 	uptime *atomic.Int64
+	// clockOffset, if set, is added to the wall clock of the sites that start later.
+	clockOffset *atomic.Int64
 	// output holds every payload and log line that the site emitted.
 	output synchronizedBuffer
 
@@ -337,6 +341,9 @@ func (n *testNetwork) launchSiteWithCredentials(cfg *config.Site, replyDelay fun
 		result <- run(ctx, cfg, s.runtime, func(started *site) error {
 			if s.streams = started.streams; n.syncPath != nil {
 				started.syncPath = n.syncPath
+			}
+			if offset := n.clockOffset; offset != nil {
+				started.getTime = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
 			}
 			if uptime := n.uptime; uptime != nil {
 				started.getUptime = func() time.Duration { return time.Duration(uptime.Load()) }

@@ -102,8 +102,8 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 	}
 	if s.loaded != nil {
 		s.loadedHead.Store(new(s.loaded.Head))
-		s.loadedPatientCount.Store(int64(s.loaded.PatientCount()))
 	}
+	s.reconciled.Store(s.loaded)
 	s.view.Store(&siteView{s.view.Load().settings, err})
 	return err
 }

@@ -53,8 +53,8 @@ type site struct {
 	view atomic.Pointer[siteView]
 	// loadedHead is the head of loaded, for the status, also while the site does not answer.
 	loadedHead atomic.Pointer[versions.Head]
-	// loadedPatientCount is the size of loaded, also before its publication.
-	loadedPatientCount atomic.Int64
+	// reconciled is loaded as of the last reconciliation, for the officer's review before its publication.
+	reconciled atomic.Pointer[versions.Loaded]
 	// backupWarnings is nil, or describes what the store's copy of the rebuild log lacks.
 	backupWarnings atomic.Pointer[[]string]
 	// registeredNumber is the registered evidence version while the site answers. A paused site may hold a newer one.
@@ -182,6 +182,9 @@ func (s *site) serve(ctx context.Context, runtime node.Runtime) error {
 	listener, err := control.ListenForCommands(s.cfg.DataDir)
 	if err != nil {
 		return err
+	}
+	if err := s.startOfficerPage(ctx); err != nil {
+		return errors.Join(err, listener.Close())
 	}
 	// The streams outlive ctx, because they carry the return of the block.
 	streamContext, closeStreams := context.WithCancel(context.WithoutCancel(ctx))

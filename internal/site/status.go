@@ -28,7 +28,9 @@ func (s *site) getStatus() control.Status {
 	if s.isOutdated(s.current.Load()) {
 		status.Warnings = append(status.Warnings, "the latest withdrawal or setting is not in effect until the site has rebuilt its evidence")
 	}
-	status.ImportedPatientCount = int(s.loadedPatientCount.Load())
+	if loaded := s.reconciled.Load(); loaded != nil {
+		status.ImportedPatientCount = loaded.PatientCount()
+	}
 	if warnings := s.backupWarnings.Load(); warnings != nil {
 		status.Warnings = append(status.Warnings, *warnings...)
 	}

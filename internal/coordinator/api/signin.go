@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"html"
 	"net/http"
@@ -19,9 +17,7 @@ import (
 const (
 	// callbackPath is followed by the issuer's name. With one path for all, a provider could send the
 	// browser on to another provider and be handed that one's code (RFC 9700, section 4.4).
-	callbackPath        = "/auth/callback/"
-	signInCookieName    = "oncopool_sign_in"
-	signInCookieSeconds = 600
+	callbackPath = "/auth/callback/"
 )
 
 type issuerList struct {
@@ -65,11 +61,8 @@ func getCallbackURL(r *http.Request, issuerName string) string {
 	return getOrigin(r) + callbackPath + url.PathEscape(issuerName)
 }
 
-func setSignInCookie(w http.ResponseWriter, r *http.Request, name, value string, maxAge int) {
-	http.SetCookie(w, &http.Cookie{
-		Name: name, Value: value, Path: callbackPath, MaxAge: maxAge,
-		HttpOnly: true, Secure: strings.HasPrefix(getOrigin(r), "https:"), SameSite: http.SameSiteLaxMode,
-	})
+func newSignInCookies(r *http.Request) auth.SignInCookies {
+	return auth.SignInCookies{Path: callbackPath, IsSecure: strings.HasPrefix(getOrigin(r), "https:")}
 }
 
 // redirectWithError passes message to the web page in the URL fragment, which browsers send to no server.
@@ -92,22 +85,17 @@ func writeTokenDocument(w http.ResponseWriter, token string) {
 func (s *server) beginSignIn(w http.ResponseWriter, r *http.Request) {
 	issuerName := r.URL.Query().Get("issuer")
 	providerURL, signIn, err := s.authenticator.BeginSignIn(r.Context(), issuerName, getCallbackURL(r, issuerName))
-	var encoded []byte
-	if err == nil {
-		encoded, err = json.Marshal(signIn)
-	}
 	if err != nil {
 		redirectWithError(w, err.Error())
 		return
 	}
-	// Each tab has its own cookie.
-	setSignInCookie(w, r, signInCookieName+"_"+signIn.State, base64.RawURLEncoding.EncodeToString(encoded), signInCookieSeconds)
+	newSignInCookies(r).Save(w, signIn)
 	http.Redirect(w, r, providerURL, http.StatusSeeOther)
 }
 
 func (s *server) finishSignIn(w http.ResponseWriter, r *http.Request) {
 	parameters := r.URL.Query()
-	signIn := takeSignInCookie(w, r, parameters.Get("state"))
+	signIn := newSignInCookies(r).Take(w, r)
 	if parameters.Has("error") {
 		redirectWithError(w, "the provider refused the sign-in: "+parameters.Get("error"))
 		return
@@ -122,16 +110,4 @@ func (s *server) finishSignIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	writeTokenDocument(w, token)
-}
-
-// takeSignInCookie returns and deletes the cookie of the sign-in with state. Without one, it returns the zero SignIn, which matches no issuer.
-func takeSignInCookie(w http.ResponseWriter, r *http.Request, state string) auth.SignIn {
-	for _, cookie := range r.CookiesNamed(signInCookieName + "_" + state) {
-		var signIn auth.SignIn
-		if encoded, err := base64.RawURLEncoding.DecodeString(cookie.Value); err == nil && json.Unmarshal(encoded, &signIn) == nil && signIn.State == state {
-			setSignInCookie(w, r, cookie.Name, "", -1)
-			return signIn
-		}
-	}
-	return auth.SignIn{}
 }

@@ -31,6 +31,7 @@ import (
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/definitions"
 	"tolvera.example/oncopool/internal/store/kv/kvmemory"
+	"tolvera.example/oncopool/internal/testbed/browser"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -241,7 +242,7 @@ func (c *testCoordinator) expectNoRequestWith(text string) {
 // loadCurrentAssets is loadAssets with modules that are built from the current source, so that no test depends on when go generate ran.
 var loadCurrentAssets = sync.OnceValues(func() (map[string]func() *asset, error) {
 	assets, err := loadAssets()
-	if err != nil || findBrowser() == "" {
+	if err != nil || browser.FindExecutable() == "" {
 		return assets, err
 	}
 	files, err := wasm.BuildFiles()

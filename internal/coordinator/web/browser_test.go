@@ -6,10 +6,8 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -19,6 +17,7 @@ import (
 	"tolvera.example/oncopool/internal/identity/auth"
 	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/platform/transport"
+	"tolvera.example/oncopool/internal/testbed/browser"
 	"tolvera.example/oncopool/internal/testbed/require"
 )
 
@@ -29,37 +28,11 @@ const (
 	pollInterval = 10 * time.Millisecond
 )
 
-var (
-	browserContext context.Context
-	stopBrowser    = func() {}
-)
-
 func TestMain(m *testing.M) {
 	config.RaiseNetworkVersion(transport.NewestVersion)
 	m.Run()
-	stopBrowser()
+	browser.Stop()
 }
-
-func findBrowser() string {
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	return ""
-}
-
-// startBrowser starts the browser that all tests share. chromedp adds --no-sandbox only for root.
-var startBrowser = sync.OnceValue(func() error {
-	allocatorContext, stop := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(findBrowser()), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))...)
-	browserContext, _ = chromedp.NewContext(allocatorContext)
-	stopBrowser = func() {
-		_ = chromedp.Cancel(browserContext) // stop kills the process if this fails
-		stop()
-	}
-	return chromedp.Do(browserContext)
-})
 
 // tab is a browser tab with its own session storage.
 type tab struct {
@@ -69,30 +42,7 @@ type tab struct {
 
 // openTab navigates to url. The test fails on any uncaught exception or policy violation in the tab.
 func openTab(t testing.TB, url string) *tab {
-	if findBrowser() == "" {
-		t.Skip("no chromium, chromium-browser or google-chrome is on PATH")
-	}
-	require.NoError(t, startBrowser())
-	ctx, closeTab := chromedp.NewContext(browserContext)
-	messages, isDone := chromedp.Console(ctx), make(chan struct{})
-	go func() {
-		defer close(isDone)
-		for message, err := range messages {
-			if err != nil {
-				return
-			}
-			// The browser logs every response with an error status, which several tests provoke.
-			isError := message.Type == chromedp.ConsoleError && !strings.HasPrefix(message.Text, "Failed to load resource")
-			if isError || message.Type == chromedp.ConsoleException {
-				t.Errorf("console %s at %s:%d: %s", message.Type, message.URL, message.Line+1, message.Text)
-			}
-		}
-	}()
-	t.Cleanup(func() {
-		closeTab()
-		<-isDone
-	})
-	b := &tab{t, ctx}
+	b := &tab{t, browser.OpenTab(t)}
 	b.run(chromedp.EmulateViewport(1360, 900), chromedp.Navigate(url))
 	return b
 }

@@ -39,7 +39,7 @@ type providerCache struct {
 	// provider is discovered in the background, so that one hospital's outage does not stop a coordinator.
 	provider  atomic.Pointer[provider]
 	discovery singleflight.Group
-	// storedKeys stand in for the provider's from when it hasFailed a request until this process hasFetchedKeys.
+	// storedKeys stand in for the provider's from when it hasFailed a request until this process hasFetchedKeys. A RelyingParty has none.
 	storedKeys                *storedKeys
 	hasFailed, hasFetchedKeys atomic.Bool
 	// lifetime ends the refreshing of the provider's keys.
@@ -112,7 +112,9 @@ func (i *issuer) fetchProvider() error {
 	}
 	keySet.OnFetch = func(keyDocument []byte) {
 		i.hasFetchedKeys.Store(true)
-		go func() { _ = i.storedKeys.saveDocument(i.lifetime, keyDocument) }() // The next fetch repeats a failed write.
+		if i.storedKeys != nil {
+			go func() { _ = i.storedKeys.saveDocument(i.lifetime, keyDocument) }() // The next fetch repeats a failed write.
+		}
 	}
 	i.provider.Store(&provider{document.Endpoint(), keySet})
 	go keySet.RefreshPeriodically(i.lifetime)
@@ -185,7 +187,7 @@ func (i *issuer) verifyWithProviderKeys(ctx context.Context, rawToken string) ([
 }
 
 func (i *issuer) verifyWithStoredKeys(ctx context.Context, rawToken string) (payload []byte, isVerified bool) {
-	if !i.hasFailed.Load() || i.hasFetchedKeys.Load() {
+	if i.storedKeys == nil || !i.hasFailed.Load() || i.hasFetchedKeys.Load() {
 		return nil, false
 	}
 	payload, err := i.storedKeys.VerifySignature(ctx, rawToken)

@@ -34,6 +34,8 @@ type Site struct {
 	StartEnabled bool `toml:"start_enabled,omitempty"`
 	// EnrolledAt is when `oncopool enrol` created the file with the default policy. The first release did not record it.
 	EnrolledAt *time.Time `toml:"enrolled_at,omitempty"`
+	// OfficerPage is nil for a site that serves no page.
+	OfficerPage *OfficerPage `toml:"officer_page,omitempty"`
 }
 
 // LoadSite reads and validates a site's configuration file.
@@ -51,10 +53,19 @@ func (s *Site) Validate() error {
 	if s.BudgetLimit != nil && *s.BudgetLimit < 0 {
 		problems = append(problems, fmt.Errorf("budget_limit %d must not be negative", *s.BudgetLimit))
 	}
+	if s.OfficerPage != nil {
+		problems = append(problems, s.OfficerPage.validate())
+	}
 	return errors.Join(problems...)
 }
 
-func (s *Site) getPaths() []*string { return append(s.Node.getPaths(), &s.SecretFile) }
+func (s *Site) getPaths() []*string {
+	paths := append(s.Node.getPaths(), &s.SecretFile)
+	if page := s.OfficerPage; page != nil {
+		paths = append(paths, &page.CertificateFile, &page.KeyFile, &page.ClientSecretFile)
+	}
+	return paths
+}
 
 // CreateSecret writes a new SecretFile, unless the file exists.
 func (s *Site) CreateSecret() error {

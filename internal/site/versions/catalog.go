@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"text/tabwriter"
 
@@ -35,6 +34,33 @@ func (v *Store) ComputeSketch(version *disclosure.Version, catalogKey []byte) (d
 	return refresh.ComputeSketch(catalogKey, patients), nil
 }
 
+// CoarseCatalog is the part of a catalog that coordinators can read without its key.
+type CoarseCatalog struct {
+	EvidenceVersion uint64
+	PatientBound    int32
+	// Entries is sorted by cancer type and biomarker. An empty one of those stands for any.
+	Entries []CoarseEntry
+}
+
+// CoarseEntry is one rounded patient count of a CoarseCatalog.
+type CoarseEntry struct {
+	evidence.CatalogKey
+	PatientBound int32
+}
+
+// NewCoarseCatalog returns the coarse catalog of version.
+func NewCoarseCatalog(version *disclosure.Version) *CoarseCatalog {
+	patientCounts, total := version.CountCatalogPatients()
+	coarse := &CoarseCatalog{EvidenceVersion: version.Number(), PatientBound: evidence.RoundUpToBound(total)}
+	for key, patientCount := range patientCounts {
+		coarse.Entries = append(coarse.Entries, CoarseEntry{key, evidence.RoundUpToBound(patientCount)})
+	}
+	slices.SortFunc(coarse.Entries, func(a, b CoarseEntry) int {
+		return cmp.Or(cmp.Compare(a.CancerType, b.CancerType), profile.CompareBiomarkers(a.Biomarker, b.Biomarker))
+	})
+	return coarse
+}
+
 // WriteCatalog prints the catalog of the newest evidence version on disk. With
 // hasProfiles it also lists the content of the keyed table, which can have millions of rows.
 func WriteCatalog(output io.Writer, cfg *config.Site, hasProfiles bool) error {
@@ -50,15 +76,13 @@ func WriteCatalog(output io.Writer, cfg *config.Site, hasProfiles bool) error {
 	if err != nil {
 		return err
 	}
-	patientCounts, total := version.CountCatalogPatients()
+	coarse := NewCoarseCatalog(version)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Evidence version %d has %d catalog entries.\n\nCANCER TYPE\tBIOMARKER\tPATIENTS, AT MOST\n", version.Number(), len(patientCounts))
-	for _, key := range slices.SortedFunc(maps.Keys(patientCounts), func(a, b evidence.CatalogKey) int {
-		return cmp.Or(cmp.Compare(a.CancerType, b.CancerType), profile.CompareBiomarkers(a.Biomarker, b.Biomarker))
-	}) {
-		fmt.Fprintf(table, "%s\t%s\t%d\n", cmp.Or(key.CancerType, "any"), cmp.Or(key.Biomarker.String(), "any"), evidence.RoundUpToBound(patientCounts[key]))
+	fmt.Fprintf(table, "Evidence version %d has %d catalog entries.\n\nCANCER TYPE\tBIOMARKER\tPATIENTS, AT MOST\n", coarse.EvidenceVersion, len(coarse.Entries))
+	for _, entry := range coarse.Entries {
+		fmt.Fprintf(table, "%s\t%s\t%d\n", cmp.Or(entry.CancerType, "any"), cmp.Or(entry.Biomarker.String(), "any"), entry.PatientBound)
 	}
-	fmt.Fprintf(table, "\nCoordinators also learn that the site has at most %d patients.\n", evidence.RoundUpToBound(total))
+	fmt.Fprintf(table, "\nCoordinators also learn that the site has at most %d patients.\n", coarse.PatientBound)
 	if catalogKey == nil {
 		fmt.Fprintln(table, "The site has no catalog key yet, so it registers no keyed table.")
 		return table.Flush()

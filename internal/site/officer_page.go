@@ -1,0 +1,22 @@
+package site
+
+import (
+	"context"
+
+	"tolvera.example/oncopool/internal/site/officerpage"
+)
+
+// startOfficerPage does nothing unless the page is configured.
+func (s *site) startOfficerPage(ctx context.Context) error {
+	if s.cfg.OfficerPage == nil {
+		return nil
+	}
+	serve, err := officerpage.Listen(ctx, officerpage.Options{
+		Site: s.cfg, Logger: s.logger, GetVersion: s.reconciled.Load, GetTime: s.getTime, ActionTimeout: officerpage.DefaultActionTimeout,
+		GetCancerTypeName: func(code string) string { return s.definitions.Load().Active.Vocabulary.GetCancerTypeName(code) },
+	})
+	if err == nil {
+		s.tasks.Go(serve)
+	}
+	return err
+}
