@@ -44,7 +44,7 @@ func (g ViewSiteGroup) String() string {
 }
 
 var siteReasonLabels = map[string]string{
-	"budget_exhausted": "Disclosure budget spent", "paused": "Paused by the hospital", "requester_limit": "Your share of the site's budget is spent",
+	"budget_exhausted": "Disclosure budget spent", "paused": "Paused by the hospital", "requester_limit": "The hospital's limit for you is reached",
 	"offline": "Offline", "late": "No reply in time", "invalid_reply": "Invalid reply", "unavailable": "Temporarily unavailable", "shed": "Left out because of load",
 }
 
