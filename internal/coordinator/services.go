@@ -69,8 +69,9 @@ func startServices(ctx context.Context, store storeClient, tuning config.RelayTu
 	})
 	s.entry = entry.Start(ctx, entry.Options{
 		Store: store, Witnesses: store, Mirror: s.mirror, Definition: runtime.Definition, Mesh: s.mesh,
-		Timings: timing.NewRecorder(store, s.prober, mesh.NewTopology(runtime.Network).CountEntries(), runtime.Logger, runtime.Metrics),
-		Peers:   peers, StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
+		Catalogs: s.relay.GetHolder(),
+		Timings:  timing.NewRecorder(store, s.prober, mesh.NewTopology(runtime.Network).CountEntries(), runtime.Logger, runtime.Metrics),
+		Peers:    peers, StoreRegions: mapStoreRegions(runtime.Network), Logger: runtime.Logger, Metrics: runtime.Metrics,
 	})
 	return s
 }

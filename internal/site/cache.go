@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 	"sync"
 
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -27,7 +28,8 @@ const (
 	entryKeyLengthOffset   = 0
 	entryReplyLengthOffset = 2
 	entryPartsLengthOffset = 4
-	entryHeaderBytes       = 6
+	entryCoarseBoundOffset = 6
+	entryHeaderBytes       = 7
 )
 
 var cacheSeed = maphash.MakeSeed()
@@ -95,6 +97,14 @@ func (e cacheEntry) getMessage() []byte {
 
 func (e cacheEntry) getEncodedParts() []byte {
 	return e[entryHeaderBytes+len(e.getKey()):][:binary.LittleEndian.Uint16(e[entryPartsLengthOffset:])]
+}
+
+// getCoarseBound returns the profile's bound in the site's coarse catalog, if the entry holds a packet that can be withheld.
+func (e cacheEntry) getCoarseBound() int32 { return 1 << e[entryCoarseBoundOffset] }
+
+// setCoarseBound takes a power of two.
+func (e cacheEntry) setCoarseBound(bound int32) {
+	e[entryCoarseBoundOffset] = byte(bits.Len32(uint32(max(bound, 1) - 1)))
 }
 
 // isReleased reports whether the ledger is known to hold the durable charge of every part.
@@ -177,12 +187,16 @@ func (c *replyCache) add(key, reply, parts []byte) cacheEntry {
 		// An entry that is in use stays valid in the previous arena. Only its later marks are lost, which the next request sets again.
 		c.arena = append(make([]byte, 0, min(max(arenaGrowthFactor*(offset+entryBytes), minArenaBytes), maxBytes)), c.arena...)
 	}
+	c.arena = appendEntry(c.arena, key, reply, parts)
+	*slot = tag | uint32(offset)
+	c.entryCount++
+	return c.arena[offset:]
+}
+
+func appendEntry(buffer, key, reply, parts []byte) []byte {
 	var header [entryHeaderBytes]byte
 	binary.LittleEndian.PutUint16(header[entryKeyLengthOffset:], uint16(len(key)))
 	binary.LittleEndian.PutUint16(header[entryReplyLengthOffset:], uint16(len(reply)))
 	binary.LittleEndian.PutUint16(header[entryPartsLengthOffset:], uint16(len(parts)))
-	c.arena = append(append(append(append(c.arena, header[:]...), key...), parts...), reply...)
-	*slot = tag | uint32(offset)
-	c.entryCount++
-	return c.arena[offset:]
+	return append(append(append(append(buffer, header[:]...), key...), parts...), reply...)
 }

@@ -47,6 +47,9 @@ func (e cacheEntry) listParts() iter.Seq[cachedPart] {
 	}
 }
 
+// getTotal returns the first part of an entry that holds a packet.
+func (e cacheEntry) getTotal() cachedPart { return e.getEncodedParts()[:partNameOffset] }
+
 // isReleased is set once the ledger is known to hold the part's durable charge.
 func (p cachedPart) isReleased() bool { return p[partReleasedOffset] != 0 }
 
@@ -58,12 +61,16 @@ func (p cachedPart) getAuditReference() *audit.Reference {
 
 func (p cachedPart) getKind() disclosure.PartKind { return disclosure.PartKind(p[partKindOffset]) }
 
+func (p cachedPart) getPatientCount() uint64 {
+	return uint64(binary.LittleEndian.Uint32(p[partPatientCountOffset:]))
+}
+
 func (p cachedPart) getID() [16]byte { return [16]byte(p[partIDOffset:]) }
 
 // describePart returns the audit record's view of a part of entry.
 func (c *replyCache) describePart(entry cacheEntry, part cachedPart) audit.Release {
 	return audit.Release{
-		ID: part.getID(), EvidenceVersion: c.version.Number(), PatientCount: uint64(binary.LittleEndian.Uint32(part[partPatientCountOffset:])),
+		ID: part.getID(), EvidenceVersion: c.version.Number(), PatientCount: part.getPatientCount(),
 		Profile: viewAsString(entry.getKey()), Section: viewAsString(part[partNameOffset:]),
 	}
 }

@@ -16,11 +16,12 @@ const (
 	outcomeReplayed
 	outcomeAbstained
 	outcomeRefused
+	outcomeWithheld
 )
 
 var outcomeLabels = [...]string{
 	outcomeUnanswered: "unanswered", outcomeReleased: "released", outcomeReplayed: "replayed",
-	outcomeAbstained: "abstained", outcomeRefused: "refused",
+	outcomeAbstained: "abstained", outcomeRefused: "refused", outcomeWithheld: "withheld",
 }
 
 // metrics count requests. No label holds a profile, a requester or a patient.

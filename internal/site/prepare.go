@@ -33,6 +33,8 @@ type batchScratch struct {
 	replayedParts []cachedPart
 	replayIndexes []int
 	replays       []audit.Replay
+	// substitutes backs the entries of addSubstitute.
+	substitutes []byte
 }
 
 // prepareResults sets the result of each request, and records the replays among them in the audit log.
@@ -45,6 +47,7 @@ func (r *responder) prepareResults(cache *replyCache, requests []wire.Request, r
 		cache.addMissingEntries(requests, results)
 	}
 	r.markReleasedParts(&cache.scratch, results)
+	r.replaceUnpaidPackets(cache, requests, results)
 
 	scratch := &cache.scratch
 	scratch.replayIndexes, scratch.replayedParts, scratch.replays = scratch.replayIndexes[:0], scratch.replayedParts[:0], scratch.replays[:0]
@@ -74,6 +77,8 @@ func (e cacheEntry) getOutcome() requestOutcome {
 		return outcomeUnanswered
 	}
 	switch state := evidence.PeekState(e.getReply()); {
+	case evidence.PeekIsWithheld(e.getReply()):
+		return outcomeWithheld
 	case state == evidence.Abstained:
 		return outcomeAbstained
 	case state == evidence.Refused:
@@ -109,15 +114,13 @@ func (c *replyCache) addMissingEntries(requests []wire.Request, results []result
 			reply = c.version.FinishReply(profileIndex, &scratch.Scratch)
 			scratch.encodedParts = appendParts(scratch.encodedParts, scratch.ListParts())
 		}
-		if reply.State == evidence.Included { // The version that first held the packet can fall, as after a withdrawal.
-			reply.Packet.EvidenceVersion = max(reply.Packet.EvidenceVersion, c.version.GetLastChangeNumber())
-		}
-		if earlier := reply.Packet.Earlier; earlier != nil {
-			earlier.EvidenceVersion = max(earlier.EvidenceVersion, c.version.GetLastChangeNumber())
-		}
+		c.version.RenumberReply(&reply)
 		token := c.tokenizer.ComputeToken(requests[index].ProfileKey)
 		scratch.message = evidence.AppendReply(append(scratch.message[:0], token[:]...), &reply)
 		results[index].entry = c.add(requests[index].ProfileKey, scratch.message, scratch.encodedParts)
+		if reply.State == evidence.Included && reply.Packet.PatientCount <= evidence.MaxWithheldBound {
+			results[index].entry.setCoarseBound(c.version.GetCoarseBound(scratch.profiles[profileIndex]))
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/platform/wire"
 	"tolvera.example/oncopool/internal/site/audit"
 	"tolvera.example/oncopool/internal/site/disclosure"
@@ -13,6 +14,7 @@ import (
 )
 
 // A site pays for a section only up to these shares of its limit and of the requester's, and keeps the rest for totals.
+// For a common profile it also stops at withholding.NearLimitPercent.
 // The earlier endpoint prevents wrong suggestions, whereas blocks only refine the rates. See journal/packet-sections.md.
 const (
 	earlierLimitPercent = 90
@@ -35,6 +37,7 @@ type pendingRequest struct {
 	responder *responder
 	writer    ReplyWriter
 	requestID uint64
+	demand    withholding.Demand
 	cache     *replyCache
 	entry     cacheEntry
 	partCount int
@@ -73,7 +76,7 @@ func newPendingRelease() *pendingRelease {
 // chargeAndSend sends a packet of which a part is new, once the ledger allows its total. It leaves out the sections that the ledger does not allow.
 func (r *responder) chargeAndSend(writer ReplyWriter, request *wire.Request, now time.Time, cache *replyCache, entry cacheEntry) {
 	p := newPendingRelease()
-	p.pendingRequest = pendingRequest{responder: r, writer: writer, requestID: request.ID, cache: cache, entry: entry}
+	p.pendingRequest = pendingRequest{responder: r, writer: writer, requestID: request.ID, demand: request.Demand, cache: cache, entry: entry}
 	audited := audit.Request{Time: now, QueryHash: request.QueryHash, Requester: string(request.Requester)}
 	cache.mutex.Lock()
 	for cached := range entry.listParts() {
@@ -125,6 +128,9 @@ func (p *pendingRelease) submitSection(parts []pendingPart, limitPercent uint64)
 	}
 	if len(charges) == 0 {
 		return
+	}
+	if p.demand.IsCommon {
+		limitPercent = min(limitPercent, withholding.NearLimitPercent)
 	}
 	p.waitCount.Add(int32(len(charges)))
 	isAdmitted, isBlocked := p.responder.ledger.SubmitOptional(p.parts[0].cached.getID(), charges, limitPercent)
@@ -254,7 +260,7 @@ func (p *pendingRelease) repeatRequest() {
 	charge := &p.parts[0].charge
 	p.responder.answerRequest(p.writer, &wire.Request{
 		ID: p.requestID, QueryHash: charge.QueryHash, Definition: p.cache.definitionID, IsUnlimited: !charge.IsLimited,
-		Requester: []byte(charge.Requester), ProfileKey: p.entry.getKey(),
+		Requester: []byte(charge.Requester), ProfileKey: p.entry.getKey(), Demand: p.demand,
 	})
 }
 

@@ -8,8 +8,22 @@ UNKNOWN_BOUND = 16777217
 
 def get_unheard_bound(document: JsonObject, site: JsonObject) -> int:
     """Return the part of U that site contributes, apart from the 2^44 of an unknown bound."""
+    if site.get("reason") == "withheld":
+        return next(int(entry["bound"]) for entry in document["withheld"] if entry["site"] == site["site"])
     is_ignored = site["state"] in HEARD_STATES or site["reason"] == "duplicate" and document["method_version"] < 3
     return 0 if is_ignored else int(site["catalog_bound"])
+
+
+def check_withheld(document: JsonObject) -> None:
+    """Raise ValueError unless the member withheld lists the withholding sites, within the limits of its bounds."""
+    names = [site["site"] for site in document["sites"] if site["state"] == "abstained" and site.get("reason") == "withheld"]
+    if [entry["site"] for entry in document["withheld"]] != names:
+        raise ValueError("the sites of withheld differ from the abstaining sites whose reason is withheld")
+    bounds = [entry["bound"] for entry in document["withheld"]]
+    if not all(3 <= bound <= 10 for bound in bounds):
+        raise ValueError("a bound in withheld is outside 3 to 10")
+    if 20 * sum(bounds) > sum(packet["patient_count"] for packet in document["packets"]):
+        raise ValueError("the bounds in withheld total over 5% of the patients in packets")
 
 
 class Coverage:

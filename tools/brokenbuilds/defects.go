@@ -114,6 +114,17 @@ var defects = []defect{
 		bug: []patch{{"internal/coordinator/entry/query.go", "sha256.Sum256([]byte(q.ID))", "sha256.Sum256(q.Profile.AppendKey(nil))"}},
 	},
 	{
+		name: "withheld-rare-holder", faults: "kill-coordinator", promise: "coverage",
+		// The catalogs mislead the entry into thinking that no profile needs a small packet, so nearly every query asks again.
+		conditions: []patch{{
+			"internal/method/withholding/demand.go",
+			"	var holders histogram\n",
+			"if len(samples) > 0 { return Demand{IsCommon: true, Floor: 11, MaxTotalBound: evidence.MaxPatientCount} }\nvar holders histogram\n",
+		}},
+		// The entry keeps only the limit of 5%, which the verifier checks too.
+		bug: []patch{{"internal/method/withholding/review.go", "	if t.isRare() {\n", "if false {\n"}},
+	},
+	{
 		name: "forged-packet", test: "TestSitesAttestAnswers", promise: "attested",
 		// The packet is valid and keeps its release id, so the answer still follows from its packets.
 		bug: replaceFirstPacket(`evidence.Reply{State: evidence.Included, Packet: evidence.Packet{

@@ -104,6 +104,7 @@ func checkPromises(in *checkInput) violations {
 		checkFairGather(found, id, history)
 		for _, packets := range history.packets {
 			checkPackets(found, history.answer, packets)
+			checkWithheld(found, history.answer, packets)
 		}
 	}
 	for _, answer := range in.answers {
@@ -281,8 +282,16 @@ func checkAcrossAnswers(found violations, in *checkInput, isRefreshed []bool) {
 		}
 	}
 	for _, answer := range in.answers {
+		abstainingCount := 0
 		for index, isHolder := range holders[answer.Profile] {
-			if state := answer.States[index]; isHolder && !isRefreshed[index] && (state == stateAbstained || state == stateMissingNoCases) {
+			state := answer.States[index]
+			if !isHolder || isRefreshed[index] {
+				continue
+			}
+			if state == stateAbstained {
+				abstainingCount++
+			}
+			if state == stateMissingNoCases || state == stateAbstained && abstainingCount > answer.WithheldSiteCount {
 				found.add("coverage/holder", "%s: %s is %c, but has sent a packet for %s", answer.QueryID, in.sites[index], state, answer.Profile)
 			}
 		}

@@ -56,6 +56,27 @@ func addAnswerWithLastSite(in *checkInput, profile string) {
 	in.packets = append(in.packets, &packets)
 }
 
+// addWithheldSites lets site s3 withhold bound, beside packets of patientCount.
+func addWithheldSites(in *checkInput, patientCount, bound int) {
+	in.answers[0].WithheldSiteCount, in.answers[0].EvidenceCoverage = 1, 0.95
+	in.packets[0].PatientCount, in.packets[0].UnheardBound, in.packets[0].WithheldBounds = patientCount, bound, map[int]int{3: bound}
+}
+
+func TestWithheldBoundMustCoverALaterPacket(t *testing.T) {
+	for laterCount, isViolation := range map[int32]bool{4: false, 5: true} {
+		in := buildValidInput()
+		addLaterAnswer(in, 1, 1)
+		in.answers[0].RefreshedSites, in.answers[1].RefreshedSites, in.answers[1].States = nil, nil, "iiiim"
+		packets := *in.packets[0]
+		packets.QueryID, packets.States, packets.SitePatientCounts = "later", "iiii.", []int32{0, 0, 0, laterCount, 0}
+		in.packets = append(in.packets, &packets)
+		addWithheldSites(in, 1000, 4)
+		if found := checkPromises(in); len(found) > 1 || (len(found["coverage/holder"]) > 0) != isViolation {
+			t.Errorf("with a later packet of %d patients, violations = %v", laterCount, found)
+		}
+	}
+}
+
 func TestEndpointsAreSeparateProfiles(t *testing.T) {
 	formatKey := func(endpoint string) string {
 		return (&tumorProfile{CancerType: "LUAD", Endpoint: endpoint}).formatKey()
@@ -156,6 +177,10 @@ func TestEachCheckCanFail(t *testing.T) {
 			in.answers[0].ExhaustedSites, in.budgets[5].Spent = []int{3}, 10
 		},
 		"budget/unreadable": func(in *checkInput) { in.budgets = in.budgets[:len(in.budgets)-1] },
+
+		"withheld/listed": func(in *checkInput) { in.answers[0].WithheldSiteCount = 1 },
+		"withheld/share":  func(in *checkInput) { addWithheldSites(in, 1000, 51) },
+		"withheld/rare":   func(in *checkInput) { addWithheldSites(in, 999, 4) },
 
 		"coverage/site":       func(in *checkInput) { in.answers[0].SiteCoverage = 1 },
 		"coverage/evidence":   func(in *checkInput) { in.packets[0].UnheardBound = 4 },

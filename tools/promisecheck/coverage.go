@@ -23,8 +23,12 @@ func checkTrueCoverage(found violations, isRefreshed []bool, histories map[strin
 		}
 		answer, heardCount, unheardCount := history.answer, history.packets[0].PatientCount, 0
 		for index, count := range countsByProfile[answer.Profile] {
-			if state := answer.States[index]; state == stateRefused || state == stateMissingHolder || state == stateMissingNoCases {
+			state := answer.States[index]
+			if state != stateIncluded && state != stateDuplicate {
 				unheardCount += int(count)
+			}
+			if bound := history.packets[0].WithheldBounds[index]; state == stateAbstained && int(count) > bound {
+				found.add("coverage/holder", "%s: site %d abstained with the bound %d, but has sent %d patients for %s", id, index, bound, count, answer.Profile)
 			}
 		}
 		if answer.EvidenceCoverage*float64(heardCount+unheardCount) > float64(heardCount)+1e-6 {

@@ -70,7 +70,7 @@ func checkRefusals(found violations, in *checkInput, histories map[string]*query
 			if nextIndex == len(samples) || samples[max(earlierCount-1, 0)].Limit != samples[nextIndex].Limit {
 				continue
 			}
-			if next := samples[nextIndex]; next.Limit-next.Spent >= computeCost(patientFloor) {
+			if next := samples[nextIndex]; getSpendableLimit(history, next.Limit)-next.Spent >= computeCost(patientFloor) {
 				found.add("budget/refusal", "%s: %s refused, but had spent %d of %d at %d", id, next.Site, next.Spent, next.Limit, next.Start)
 			}
 		}

@@ -14,7 +14,7 @@ import (
 var (
 	releaseIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
 	// siteStatePattern matches "STATE/REASON".
-	siteStatePattern = regexp.MustCompile(`^(included/|abstained/((endpoint|dimension)_not_recorded)?|(refused|missing)/[a-z_]{1,24})$`)
+	siteStatePattern = regexp.MustCompile(`^(included/|abstained/((endpoint|dimension)_not_recorded|withheld)?|(refused|missing)/[a-z_]{1,24})$`)
 )
 
 // A packetsDocument has exactly the members that the specifications in tools/answer_verifier list.
@@ -37,7 +37,11 @@ type packetsDocument struct {
 	Drugs       [][]string
 	Warnings    []struct{ Code, Message, Therapy, Gene string }
 	Packets     []sitePacket
-	Sites       []struct {
+	Withheld    []struct {
+		Site  string
+		Bound int
+	}
+	Sites []struct {
 		Site, Region, State, Reason string
 		ImportedAt                  int64 `json:"imported_at"`
 		CatalogBound                int   `json:"catalog_bound"`
@@ -70,6 +74,11 @@ func decodePackets(body []byte, sites []string) (document packetsDocument, schem
 		}
 		if !isKnown || !siteStatePattern.MatchString(site.State+"/"+site.Reason) || !isBoundValid {
 			return document, fmt.Errorf("site entry %+v needs a known site, a known state and a catalog_bound that the method allows", site), nil
+		}
+	}
+	for _, withheld := range document.Withheld {
+		if _, isKnown := slices.BinarySearch(sites, withheld.Site); !isKnown || !slices.Contains(withheldBounds, withheld.Bound) {
+			return document, fmt.Errorf("withheld entry %+v needs a known site and one of the bounds %v", withheld, withheldBounds), nil
 		}
 	}
 	for _, packet := range document.Packets {

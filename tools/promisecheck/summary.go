@@ -79,6 +79,7 @@ type answerSummary struct {
 	EvidenceCoverage  float64
 	States            string
 	UnknownSiteCount  int
+	WithheldSiteCount int
 	RefreshedSites    map[int]int // evidence versions above 1, by site index
 	ExhaustedSites    []int       // indexes of sites that refused with "budget_exhausted"
 	PacketsDigest     string
@@ -101,9 +102,10 @@ type packetsSummary struct {
 	PatientCount       int
 	HeardBound         int
 	UnheardBound       int
-	SitePatientCounts  []int32  // by site index
-	SiteCountsHashes   []uint32 // hashCounts of each packet, by site index
-	SiteSectionsHashes []uint32 // hashSections of each packet, by site index; nil before method version 4
+	WithheldBounds     map[int]int // by site index; UnheardBound includes them
+	SitePatientCounts  []int32     // by site index
+	SiteCountsHashes   []uint32    // hashCounts of each packet, by site index
+	SiteSectionsHashes []uint32    // hashSections of each packet, by site index; nil before method version 4
 	Therapies          []string
 	SchemaError        string
 }
@@ -139,6 +141,7 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 		ClosedBy                   string   `json:"closed_by"`
 		LeadingSet                 []string `json:"leading_set"`
 		Reasons, Abstained         []string
+		WithheldSiteCount          int `json:"withheld_site_count"`
 		Ranking, Unranked          []rankedTherapy
 		Coverage                   struct{ Site, Evidence float64 }
 		PacketsSHA256              string `json:"packets_sha256"`
@@ -156,7 +159,7 @@ func summarizeAnswer(queryID string, body []byte, sites []string) (*answerSummar
 		Reasons: document.Reasons, Ranking: document.Ranking, Unranked: document.Unranked, SiteCoverage: document.Coverage.Site, RefreshedSites: map[int]int{},
 		EvidenceCoverage: document.Coverage.Evidence, PacketsDigest: fmt.Sprintf("%.*s", digestLength, document.PacketsSHA256), Digest: computeDigest(body),
 	}
-	summary.Criteria, summary.LeadingSet = document.Profile, document.LeadingSet
+	summary.Criteria, summary.LeadingSet, summary.WithheldSiteCount = document.Profile, document.LeadingSet, document.WithheldSiteCount
 	if document.Status != statusSuggestion {
 		summary.Message = document.Message
 	}
@@ -209,6 +212,13 @@ func summarizePackets(queryID string, body []byte, sites []string) (*packetsSumm
 		} else if site.Reason != "duplicate" || document.MethodVersion >= 3 {
 			summary.UnheardBound += site.CatalogBound
 		}
+	}
+	summary.WithheldBounds = map[int]int{}
+	for _, withheld := range document.Withheld {
+		if index, isKnown := slices.BinarySearch(sites, withheld.Site); isKnown {
+			summary.WithheldBounds[index] = withheld.Bound
+		}
+		summary.UnheardBound += withheld.Bound
 	}
 	builder := newStateBuilder(sites)
 	var releases []release

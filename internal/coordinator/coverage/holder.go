@@ -31,6 +31,8 @@ type Holder struct {
 	mutex sync.Mutex
 	// loads is nil until the first SetSites.
 	loads map[Key]*load
+	// estimator is nil after a change of loads.
+	estimator *Estimator
 }
 
 // load is the read of one registered catalog.
@@ -54,7 +56,7 @@ func (h *Holder) SetSites(ctx context.Context, sites []*roster.Site, onLoad func
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	previous := h.loads
-	h.loads = make(map[Key]*load, len(sites))
+	h.loads, h.estimator = make(map[Key]*load, len(sites)), nil
 	for _, site := range sites {
 		for _, description := range site.ListCatalogs() {
 			key := Key{site.Name, description.CatalogDigest}
@@ -76,7 +78,7 @@ func (h *Holder) startLoad(ctx context.Context, site *roster.Site, onLoad func()
 		defer cancel()
 		if catalog := h.loadCatalog(ctx, site); catalog != nil {
 			h.mutex.Lock()
-			started.catalog = catalog
+			started.catalog, h.estimator = catalog, nil
 			h.mutex.Unlock()
 			onLoad()
 			_ = h.runOnDisk(func() error {
@@ -115,6 +117,10 @@ func (h *Holder) loadCatalog(ctx context.Context, site *roster.Site) *Catalog {
 func (h *Holder) ListCatalogs() map[Key]*Catalog {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	return h.listCatalogs()
+}
+
+func (h *Holder) listCatalogs() map[Key]*Catalog {
 	catalogs := make(map[Key]*Catalog, len(h.loads))
 	for key, held := range h.loads {
 		catalogs[key] = held.catalog

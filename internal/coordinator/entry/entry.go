@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"tolvera.example/oncopool/internal/coordinator/coverage"
 	"tolvera.example/oncopool/internal/coordinator/mesh"
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/coordinator/timing"
@@ -30,6 +31,8 @@ type Options struct {
 	Witnesses  liveness.Asker
 	Mirror     *roster.Mirror
 	Definition *definition.Definition
+	// Catalogs holds those of the coordinator's relay.
+	Catalogs *coverage.Holder
 	// Mesh carries the calls to other coordinators. Its owner passes its connections to AcceptRelay.
 	Mesh *mesh.Node
 	// Peers lists every coordinator, this one included, until SetPeers.
@@ -75,6 +78,7 @@ func Start(ctx context.Context, options Options) *Entry {
 	e.metrics = newMetrics(options.Metrics, func() float64 {
 		return callMachine(e, func(time.Duration) float64 { return float64(e.machine.ReroutedCount) })
 	})
+	e.registerWithheldMetric()
 	go transport.PollLiveness(ctx, func() {
 		e.runLocked(func(now time.Duration) {
 			for conn, relay := range e.conns {

@@ -31,10 +31,12 @@ type inbox struct {
 type siteInbox struct {
 	// replyNumber is 1 more than the index of the site's first reply, or 0.
 	replyNumber int32
-	bound       int32
-	boundKind   wire.ItemKind
-	isReported  bool
-	failure     siteFailure
+	// firstRequestIndex is 0 until the site is asked again for a withheld packet. Earlier requests then count only with a packet.
+	firstRequestIndex int32
+	bound             int32
+	boundKind         wire.ItemKind
+	isReported        bool
+	failure           siteFailure
 	// reason is the last one that the gather was given for a site without a reply.
 	reason evidence.Reason
 }
@@ -71,7 +73,7 @@ func (m *Machine) addResponse(q *Query, source *RelayConn, response *wire.Respon
 	previousCount := q.repliedCount
 	err := wire.VisitItems(bytes.Clone(response.Items), len(sent.targets)+len(sent.boundTargets), func(position int, kind wire.ItemKind, data []byte) {
 		if position < len(sent.targets) {
-			q.addItem(sent, position, kind, data)
+			q.addItem(sent, int(response.RequestIndex), position, kind, data)
 		} else if kind == wire.ItemBound || kind == wire.ItemCoarseBound {
 			q.sites[sent.boundIndexes[position-len(sent.targets)]].setBound(kind, data)
 		}
@@ -105,7 +107,7 @@ func (m *Machine) recordFirstResponse(q *Query, sent *request, response *wire.Re
 	}
 }
 
-func (b *inbox) addItem(sent *request, position int, kind wire.ItemKind, data []byte) {
+func (b *inbox) addItem(sent *request, requestIndex, position int, kind wire.ItemKind, data []byte) {
 	siteIndex := sent.siteIndexes[position]
 	site := &b.sites[siteIndex]
 	switch kind {
@@ -115,7 +117,7 @@ func (b *inbox) addItem(sent *request, position int, kind wire.ItemKind, data []
 	case wire.ItemBound, wire.ItemCoarseBound:
 		site.setBound(kind, data)
 	case wire.ItemReply:
-		if sent.mode == wire.ModeBounds || site.replyNumber != 0 && bytes.Equal(b.replies[site.replyNumber-1].data, data) {
+		if sent.mode == wire.ModeBounds || site.isSuperseded(requestIndex, data) || site.replyNumber != 0 && bytes.Equal(b.replies[site.replyNumber-1].data, data) {
 			return
 		}
 		if b.replies = append(b.replies, encodedReply{siteIndex, data}); site.replyNumber == 0 {
@@ -165,6 +167,9 @@ func (m *Machine) mergeReply(q *Query, encoded encodedReply, isRosterNewer bool)
 		if registered := q.confirmed.FindSite(site.Name).EvidenceVersion; version > registered {
 			err = fmt.Errorf("evidence version %d is above the registered version %d", version, registered)
 		}
+	}
+	if err == nil {
+		err = q.acceptWithheld(encoded.siteIndex, reply)
 	}
 	if err != nil {
 		m.OnInvalidReply(site.Name, err)

@@ -26,6 +26,8 @@ type Machine struct {
 	Settings
 	// ReroutedCount counts the sites that were asked through a relay other than their planned ones.
 	ReroutedCount uint64
+	// SecondRequestQueryCount counts the queries that asked again for a withheld packet.
+	SecondRequestQueryCount uint64
 
 	router
 	admission

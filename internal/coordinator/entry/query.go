@@ -8,13 +8,14 @@ import (
 	"tolvera.example/oncopool/internal/coordinator/roster"
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/gather"
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/platform/wire"
 )
 
 // Query is one query in a Machine. Its owner sets the exported fields and calls, in this order:
 //
 //  1. Admit, and waits until IsAdmitted;
-//  2. Start, and meanwhile reads the current roster from the store;
+//  2. StateDemand and Start, and meanwhile reads the current roster from the store;
 //  3. ConfirmRoster;
 //  4. Advance, until the Progress has a result;
 //  5. NewRecord, and saves the record;
@@ -29,6 +30,8 @@ type Query struct {
 
 	submittedAt, admittedAt time.Duration
 	hasCredit, isClosed     bool
+	// demand is that of the first requests.
+	demand withholding.Demand
 	// confirmed is the newest roster passed to ConfirmRoster.
 	confirmed *roster.Roster
 	phaseTimer
@@ -52,6 +55,8 @@ type scatter struct {
 	gather *gather.Gather
 	// isWaiting is set once the closing rule has found that the query needs a late site.
 	isWaiting bool
+	// hasSecondRequests is set once a site has been asked again for a packet that it withheld.
+	hasSecondRequests bool
 	// expectedReplyCount is the number of sites that were not offline at the last survey.
 	expectedReplyCount int
 	// boundRequestCount requests for bounds have been sent, and another may follow at nextBoundRequestAt.
@@ -104,14 +109,11 @@ func (q *Query) NewRecord(closedBy string) *answer.Record { return q.gather.NewR
 func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 	delete(m.queries, q.id)
 	m.lastQueryID++
-	digest, planned := sha256.Sum256([]byte(q.ID)), m.getRoutes(sites, now)
+	planned := m.getRoutes(sites, now)
 	q.scatter = scatter{
 		id: m.lastQueryID, routes: planned, startedAt: now, requests: make([]request, len(planned.plans)),
 		inbox: inbox{sites: make([]siteInbox, len(sites.Sites)), unreportedCount: len(sites.Sites)},
-		body: wire.AppendRequestBody(nil, &wire.Request{
-			QueryHash: wire.QueryHash(digest[:]), Definition: q.Definition.ID, IsUnlimited: q.Principal.Unlimited,
-			Requester: []byte(q.Principal.Requester()), ProfileKey: q.Profile.AppendKey(nil),
-		}),
+		body:  q.encodeBody(q.demand),
 	}
 	m.queries[q.id] = q
 	for index, plan := range planned.plans {
@@ -121,6 +123,14 @@ func (m *Machine) Start(q *Query, sites *roster.Roster, now time.Duration) {
 			q.plannedCount++
 		}
 	}
+}
+
+func (q *Query) encodeBody(demand withholding.Demand) []byte {
+	digest := sha256.Sum256([]byte(q.ID))
+	return wire.AppendRequestBody(nil, &wire.Request{
+		QueryHash: wire.QueryHash(digest[:]), Definition: q.Definition.ID, IsUnlimited: q.Principal.Unlimited,
+		Requester: []byte(q.Principal.Requester()), ProfileKey: q.Profile.AppendKey(nil), Demand: demand,
+	})
 }
 
 // ConfirmRoster takes a roster that the store has confirmed since the query was submitted, or since Advance asked

@@ -29,7 +29,8 @@ func (q *Query) listRequests(siteIndex int) iter.Seq2[*request, wire.ItemKind] {
 	return func(yield func(*request, wire.ItemKind) bool) {
 		for _, paths := range [...][]path{q.routes.paths[siteIndex], q.getExtraPaths(siteIndex)} {
 			for _, path := range paths {
-				if sent := &q.requests[path.planIndex]; sent.sentAt != 0 && !sent.isWithheld(path.position) && !yield(sent, sent.getStatus(path.position)) {
+				sent, isCurrent := &q.requests[path.planIndex], path.planIndex >= int(q.sites[siteIndex].firstRequestIndex)
+				if isCurrent && sent.sentAt != 0 && !sent.isWithheld(path.position) && !yield(sent, sent.getStatus(path.position)) {
 					return
 				}
 			}
@@ -143,16 +144,21 @@ func (m *Machine) rerouteSites(q *Query, now time.Duration) {
 		if planIndex >= len(replacements) && !m.hasSpareCredit(now) && !m.rerouteBudget.TrySpend() {
 			continue
 		}
-		if q.extraPaths == nil {
-			q.extraPaths = make([][]path, len(q.sites))
-		}
-		for position, siteIndex := range plan.siteIndexes {
-			q.extraPaths[siteIndex] = append(q.extraPaths[siteIndex], path{len(q.requests), position})
-		}
 		m.ReroutedCount += uint64(len(plan.targets))
-		q.requests = append(q.requests, request{plan: plan})
-		m.sendRequest(q, len(q.requests)-1, now)
+		m.sendExtraRequest(q, plan, now)
 	}
+}
+
+// sendExtraRequest asks for the replies of the sites of a single-use plan.
+func (m *Machine) sendExtraRequest(q *Query, plan *plan, now time.Duration) {
+	if q.extraPaths == nil {
+		q.extraPaths = make([][]path, len(q.sites))
+	}
+	for position, siteIndex := range plan.siteIndexes {
+		q.extraPaths[siteIndex] = append(q.extraPaths[siteIndex], path{len(q.requests), position})
+	}
+	q.requests = append(q.requests, request{plan: plan})
+	m.sendRequest(q, len(q.requests)-1, now)
 }
 
 // requestBounds reports whether a reachable relay could lower the bound of a site

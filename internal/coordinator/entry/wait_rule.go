@@ -33,7 +33,7 @@ func (q *Query) hasOnlyStragglers(now time.Duration) bool {
 
 // closeWithoutStragglers returns the closed_by of an answer that need not wait for the end of the first round, or "".
 func (q *Query) closeWithoutStragglers(sites *survey, now time.Duration) string {
-	if !gather.AreFewStragglers(sites.firstRoundCount, len(q.sites)) || !q.hasOnlyStragglers(now) {
+	if q.hasSecondRequests || !gather.AreFewStragglers(sites.firstRoundCount, len(q.sites)) || !q.hasOnlyStragglers(now) {
 		return ""
 	}
 	decision, closedBy := q.gather.TryClose(false)
@@ -71,6 +71,10 @@ func (m *Machine) tryClose(q *Query, sites survey, now time.Duration) Progress {
 		return Progress{WakeAt: min(firstRoundEndsAt, nextCheckAt)}
 	}
 	decision, closedBy := q.gather.TryClose(now >= deadline)
+	// The replies of a few sites say little about what the query needs, but a second request must leave them the time to reply.
+	if (decision != nil || now >= q.startedAt+(deadline-q.startedAt)/8) && m.reviseWithheld(q, decision, now) {
+		return Progress{WakeAt: now}
+	}
 	lacksBound := false
 	if decision == nil && 2*q.repliedCount >= len(q.sites) || decision != nil && (!decision.HasFigures() || decision.MissingCouldChangeTop) {
 		// Below the site coverage, a lower bound would not change the result.

@@ -191,6 +191,8 @@ func (c comparison) judgeOmission(site *evidence.SiteResult, statement *Statemen
 		return VerdictNotIncluded, fmt.Sprintf("the answer lists the site as missing (%s)", site.Reason)
 	case site.Reason == evidence.ReasonDuplicate:
 		return VerdictNotIncluded, "the answer lists the site as a duplicate of another"
+	case site.IsWithheld(): // Another query can pay for the packet between two copies of one request.
+		return VerdictNotIncluded, "the answer lists the packet as withheld"
 	case !slices.ContainsFunc(sendTimes, isInGather):
 		sentAt := time.Unix(sendTimes[0], 0).UTC().Format(time.RFC3339)
 		return VerdictNotIncluded, "the site sent its packet for another submission of the query id, at " + sentAt

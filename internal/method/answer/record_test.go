@@ -204,7 +204,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"77a57692d991723c712d92eedec502821fe84b65e0278460507b1568b7736cfd": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion3, 1, index).AnswerJSON()
 		},
-		"eb606228c1e4920935a69ab17bce125b5f6ee4e0b7e98c6ba9752fa3d4da78ed": func(index int) []byte {
+		"8645cc2dd7930d69c3fb8cdcd42a896cac4a0f119903f2959e314961e32e2e89": func(index int) []byte {
 			return answergen.DrawRecord(version4.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

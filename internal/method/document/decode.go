@@ -135,8 +135,12 @@ func (q *Query) readReplies(reader *varint.Reader, chunks [][]byte) error {
 		if site.index >= uint64(len(sites)) || site.reason >= uint64(len(evidence.ReasonNames)) || !hasValidState {
 			return fmt.Errorf("site index %d, state %d or reason %d is out of range", site.index, site.state, site.reason)
 		}
-		sites[site.index].State, sites[site.index].Reason = evidence.State(site.state), evidence.Reason(site.reason)
-		sites[site.index].Bound = max(sites[site.index].Bound, int32(site.bound))
+		result := &sites[site.index]
+		if result.State, result.Reason = evidence.State(site.state), evidence.Reason(site.reason); result.IsWithheld() {
+			result.WithheldBound = int32(site.bound)
+		} else {
+			result.Bound = max(result.Bound, int32(site.bound))
+		}
 	}
 	return nil
 }

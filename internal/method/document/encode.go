@@ -64,7 +64,7 @@ func (q *Query) Encode(decision, answerJSON []byte, family uint64, getBase func(
 	}
 	body = AppendList(body, reasonIndexes, func(buffer []byte, index int) []byte {
 		site := &q.Sites[index]
-		return varint.AppendCount(append(varint.AppendCount(buffer, index), byte(site.State), byte(site.Reason)), int(site.Bound))
+		return varint.AppendCount(append(varint.AppendCount(buffer, index), byte(site.State), byte(site.Reason)), int(getStoredBound(site)))
 	})
 
 	scratch := scratchBuffers.Get().(*[]byte)
@@ -92,6 +92,13 @@ func (q *Query) Encode(decision, answerJSON []byte, family uint64, getBase func(
 		}
 	}
 	return binary.BigEndian.AppendUint64(body, xxhash.Sum64(answerJSON)), chunks
+}
+
+func getStoredBound(site *evidence.SiteResult) int32 {
+	if site.IsWithheld() {
+		return site.WithheldBound
+	}
+	return site.Bound
 }
 
 func (q *Query) appendSegment(buffer []byte, sites []evidence.SiteResult) []byte {

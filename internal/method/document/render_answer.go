@@ -95,6 +95,9 @@ func (q *Query) appendAnswer(buffer []byte, renderer Renderer, packetsDigest [sh
 	for _, state := range [...]evidence.State{evidence.Included, evidence.Abstained, evidence.Refused, evidence.Missing} {
 		buffer = q.appendSitesInState(AppendKey(buffer, stateNames[state]), state)
 	}
+	if q.hasVersion4Layout() {
+		buffer = AppendInt(AppendKey(buffer, "withheld_site_count"), q.countWithheld())
+	}
 	buffer = append(AppendKey(buffer, "method"), renderer.GetMethodJSON()...)
 	buffer = hex.AppendEncode(append(buffer, `,"packets_sha256":"`...), packetsDigest[:])
 	return append(buffer, '"', '}')

@@ -34,6 +34,9 @@ func (q *Query) AppendPackets(buffer []byte, renderer Renderer) []byte {
 		buffer = append(AppendSeparator(buffer), q.SiteTable.getEntryStart(index)...)
 		buffer = q.appendSiteState(buffer, &q.Sites[index])
 	}
+	if q.hasVersion4Layout() {
+		buffer = q.appendWithheld(append(buffer, `],"withheld":[`...))
+	}
 	buffer = append(buffer, `],"packets":[`...)
 	for index := range q.Sites {
 		if site := &q.Sites[index]; site.State == evidence.Included {

@@ -62,6 +62,8 @@ type Advice struct {
 	ShouldWait bool
 	// ShedCouldChangeResult reports that the sites with evidence.ReasonShed could give the answer figures or change its result.
 	ShedCouldChangeResult bool
+	// NeedsWithheld reports that the withheld packets are likely enough to change the result.
+	NeedsWithheld bool
 }
 
 // GetResult returns r. It implements a part of Decision.

@@ -59,8 +59,9 @@ type siteEntry struct {
 func ParsePackets(packetsJSON []byte) (*Query, error) {
 	var d struct {
 		Query
-		SiteEntries []siteEntry   `json:"sites"`
-		Packets     []packetEntry `json:"packets"`
+		SiteEntries []siteEntry     `json:"sites"`
+		Withheld    []withheldEntry `json:"withheld"`
+		Packets     []packetEntry   `json:"packets"`
 	}
 	if err := json.Unmarshal(packetsJSON, &d); err != nil {
 		return nil, err
@@ -93,7 +94,7 @@ func ParsePackets(packetsJSON []byte) (*Query, error) {
 		return nil, fmt.Errorf("the packet of site %q is repeated or its site is not included", packets[0].Site)
 	}
 	d.SiteTable = NewSiteTable(d.Sites)
-	return &d.Query, nil
+	return &d.Query, d.setWithheldBounds(d.Withheld)
 }
 
 func (e *siteEntry) parse() (evidence.SiteResult, error) {

@@ -30,6 +30,11 @@ func AppendReply(buffer []byte, reply *Reply) []byte {
 // PeekState returns the state of a reply that AppendReply encoded.
 func PeekState(data []byte) State { return State(data[0]) }
 
+// PeekIsWithheld is Reply.IsWithheld for a reply that AppendReply encoded.
+func PeekIsWithheld(data []byte) bool {
+	return PeekState(data) == Abstained && len(data) > 1 && Reason(data[1]) == ReasonWithheld
+}
+
 // PeekTherapyCount returns the length of the arrays of a packet's reply that AppendReply encoded.
 func PeekTherapyCount(data []byte) int { return int(data[1]) } // MaxTherapyCount fits in a varint of one byte.
 

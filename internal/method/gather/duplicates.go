@@ -62,7 +62,7 @@ func rankMember(site *evidence.SiteResult) int {
 // getMaxPatientCount returns the patient count of the site's packet, or its bound.
 func getMaxPatientCount(site *evidence.SiteResult) int32 {
 	if site.IsHeard() {
-		return site.Packet.PatientCount
+		return site.Packet.PatientCount + site.WithheldBound
 	}
 	return site.Bound
 }
@@ -74,7 +74,8 @@ func countUncoveredPatients(site, counted *evidence.SiteResult, isExactCopy bool
 	case evidence.Included:
 		return countSurplusCourses(&site.Packet, &counted.Packet), true
 	case evidence.Abstained:
-		return 0, counted.IsHeard()
+		// A withheld packet keeps its bound, so that the entry can still ask for it.
+		return 0, counted.IsHeard() && !site.IsWithheld()
 	}
 	// The bound of an exact copy exceeds the packet only by its rounding, unless the sites' privacy rules omit different patients.
 	if isExactCopy && counted.State == evidence.Included && site.Bound <= evidence.RoundUpToStep(int(counted.Packet.PatientCount)) {

@@ -103,11 +103,14 @@ func (g *Gather) setReply(site *evidence.SiteResult, reply *evidence.Reply) {
 	}
 }
 
-// isPreferred is a total order of one site's replies: a packet, an abstention, a refusal and then a
+// isPreferred is a total order of one site's replies: a packet, a withheld one, another abstention, a refusal and then a
 // failure; among packets the newer evidence version; and otherwise the order of their encodings.
 func isPreferred(a, b *evidence.Reply) bool {
 	if a.State != b.State {
 		return b.State == evidence.Missing || a.State != evidence.Missing && a.State < b.State
+	}
+	if a.IsWithheld() != b.IsWithheld() {
+		return a.IsWithheld()
 	}
 	if a.Packet.EvidenceVersion != b.Packet.EvidenceVersion {
 		return a.Packet.EvidenceVersion > b.Packet.EvidenceVersion

@@ -29,6 +29,9 @@ func (g *Gather) CanOmitStragglers(decision *answer.Decision, closedBy string) b
 	if closedBy == "" || decision.ShedCouldChangeResult || decision.MissingCouldChangeTop {
 		return false
 	}
+	if revision := g.reviewWithheld(decision); !revision.IsEmpty() {
+		return false
+	}
 	isCommon := decision.HasFigures() && len(evidence.ListPackets(g.decided.Sites)) >= minStragglerPacketCount
 	return decision.EvidenceCoverage >= minStragglerCoverage && (isCommon || closedBy == ClosedByComplete)
 }

@@ -2,6 +2,9 @@ package sensitivity
 
 import "tolvera.example/oncopool/internal/method/document"
 
+// methodVersion is the first one that uses this package.
+const methodVersion = 4
+
 // Constants on which saved answers depend. journal/missing-sites.md has the measurements behind them.
 const (
 	// flagZ is the number of standard deviations by which a completion for the flag moves each therapy's outcomes.

@@ -60,6 +60,8 @@ type Tally struct {
 	heardSiteCount, PacketCount int
 	HeardPatientCount           int64
 	heardWeight                 float64
+	// withheldBound sums the bounds of the withheld packets. Their sites are heard.
+	withheldBound int64
 	// Pending and Shed are disjoint parts of Unheard. awaitable is their union.
 	Unheard, Pending, Shed, awaitable Group
 	hasBudgetRefusal                  bool
@@ -81,6 +83,7 @@ func New(methodVersion int, sites []evidence.SiteResult, maxWeight float64) (t T
 			t.heardWeight += ComputeSiteWeight(site.Packet.PatientCount, maxWeight)
 		case evidence.Abstained:
 			t.heardSiteCount++
+			t.withheldBound += int64(site.WithheldBound)
 		default:
 			bound, isDuplicate := site.GetUnheardBound(methodVersion), site.Reason == evidence.ReasonDuplicate
 			weight := ComputeSiteWeight(bound, maxWeight)
@@ -113,10 +116,11 @@ func (t *Tally) computeSiteCoverage(arriving Group) float64 {
 // step, so a comparison with it has the result that it has for the exact share.
 func (t *Tally) computeEvidenceCoverage(arriving Group) float64 {
 	const stepCount = 20
-	if t.Unheard.Bound == 0 {
+	lackingBound := t.Unheard.Bound + t.withheldBound
+	if lackingBound == 0 {
 		return 1
 	}
-	return float64(stepCount*(t.HeardPatientCount+arriving.Bound)/(t.HeardPatientCount+t.Unheard.Bound)) / stepCount
+	return float64(stepCount*(t.HeardPatientCount+arriving.Bound)/(t.HeardPatientCount+lackingBound)) / stepCount
 }
 
 func (t *Tally) isSiteCoverageLow() bool {

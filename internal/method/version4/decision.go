@@ -76,7 +76,7 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 	if failures.AllowFigures() {
 		failures.HasNoBenefit = len(chosen.Therapies) == 0
 		d.MissingCouldChangeTop = analysis.CouldChange
-		d.Advice = document.Advice{ShouldWait: analysis.ShouldWait, ShedCouldChangeResult: analysis.ShedCouldChange}
+		d.Advice = document.Advice{ShouldWait: analysis.ShouldWait, ShedCouldChangeResult: analysis.ShedCouldChange, NeedsWithheld: analysis.NeedsWithheld}
 		d.setFigures(r, &chosen)
 	} else {
 		d.Advice = sites.AdviseWithoutFigures()

@@ -2,14 +2,14 @@ package withholding
 
 import "tolvera.example/oncopool/internal/method/evidence"
 
-// Shares of a site's limit. What lies above MaxCommonPercent is the reserve for rare profiles.
+// Shares of a site's limit. What lies above maxCommonPercent is the reserve for rare profiles.
 const (
-	// Beyond nearLimitPercent a site counts as minor for every common profile, and prefers a replay to paying.
-	nearLimitPercent = 70
-	// A site pays for a common profile up to maxSmallPercent if it could withhold the packet, and otherwise up to MaxCommonPercent.
+	// Beyond NearLimitPercent a site counts as minor for every common profile, and prefers a replay to paying.
+	NearLimitPercent = 70
+	// A site pays for a common profile up to maxSmallPercent if it could withhold the packet, and otherwise up to maxCommonPercent.
 	// A larger packet costs 1 or 2 points, and its refusal would lower the site coverage.
 	maxSmallPercent  = 80
-	MaxCommonPercent = 90
+	maxCommonPercent = 90
 )
 
 // Action is what a site does with a packet that it has not paid for.
@@ -46,7 +46,7 @@ func (s *Site) isWithin(percent uint64) bool {
 func (s *Site) getRetry() evidence.Retry {
 	isSmall := s.PatientCount <= evidence.MaxWithheldBound
 	switch {
-	case s.isWithin(maxSmallPercent), !isSmall && s.isWithin(MaxCommonPercent):
+	case s.isWithin(maxSmallPercent), !isSmall && s.isWithin(maxCommonPercent):
 		return evidence.RetryAlways
 	case s.isWithin(100):
 		return evidence.RetryIfRare
@@ -59,7 +59,7 @@ func (d Demand) ChooseAction(site *Site) (Action, evidence.Reply) {
 	if site.Cost == 0 {
 		return ActionSend, evidence.Reply{}
 	}
-	retry, isNearLimit := site.getRetry(), !site.isWithin(nearLimitPercent)
+	retry, isNearLimit := site.getRetry(), !site.isWithin(NearLimitPercent)
 	canPay := retry == evidence.RetryAlways || retry == evidence.RetryIfRare && !d.IsCommon
 	isMinor := isNearLimit || site.TotalBound <= d.MaxTotalBound || site.CoarseBound <= d.MaxCoarseBound
 	switch prefersReplay := !canPay || isNearLimit && d.IsCommon; {

@@ -28,7 +28,7 @@ const (
 
 // Demand is the part of a request that says which new packets the query needs. The zero value needs all, and may spend a site's reserve.
 type Demand struct {
-	// IsCommon is set unless the entry knows that the profile is rare.
+	// IsCommon is set unless the entry knows that the profile is rare. The other fields are 0 without it.
 	IsCommon bool
 	// Floor is the patient count from which the query needs the packet of every site. It is at most evidence.MaxWithheldBound + 1.
 	Floor int32

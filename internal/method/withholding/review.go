@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// MaxWithheldPercent limits the withheld bounds of an answer, as a share of the patients in its packets.
-	MaxWithheldPercent = 5
 	// A profile is also rare with fewer than rareHolderCount holders, if they are under a quarter of the sites.
 	rareHolderCount = 40
 	// Review turns withheld packets into refusals in preference to a second request only down to this site coverage.
@@ -63,7 +61,7 @@ func (t *totals) isRare() bool {
 }
 
 func (t *totals) exceedsWithheldLimit() bool {
-	return 100*t.withheldBound > MaxWithheldPercent*t.patientCount
+	return 100*t.withheldBound > document.MaxWithheldPercent*t.patientCount
 }
 
 // hasCoverage reports whether the evidence coverage is met, once sites with arrivingBound have sent that many patients.
@@ -80,7 +78,7 @@ func (t *totals) addPacket(bound int32) {
 // Review examines the replies of a gather whose first round is over. isChangeLikely is document.Advice.NeedsWithheld of their decision.
 //
 // A rare profile needs every packet, and so does a result that the withheld packets are likely to change. Any other one needs
-// as few as keep the withheld bounds within MaxWithheldPercent and give it the evidence coverage. The largest cost the least.
+// as few as keep the withheld bounds within document.MaxWithheldPercent and give it the evidence coverage. The largest cost the least.
 func Review(sites []evidence.SiteResult, isChangeLikely bool) Revision {
 	t, candidateIndexes := sumSites(sites)
 	revision := Revision{Demand: Demand{IsCommon: !t.isRare()}}

@@ -10,6 +10,7 @@ import (
 
 	"tolvera.example/oncopool/internal/method/duplicates"
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/platform/varint"
 )
@@ -70,6 +71,8 @@ type Request struct {
 	IsUnlimited bool
 	// ProfileKey is the Key of the canonical profile.
 	ProfileKey []byte
+	// Demand is zero before network version 4.
+	Demand withholding.Demand
 }
 
 // AppendRequest appends the encoding of request: its ID, and then its body.
@@ -80,8 +83,14 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 // AppendRequestBody appends the fields of request that a relay passes on unchanged.
 func AppendRequestBody(buffer []byte, request *Request) []byte {
 	buffer = append(append(buffer, request.QueryHash[:]...), request.Definition[:]...)
-	buffer = binary.AppendUvarint(buffer, encodeFlag(request.IsUnlimited))
-	return varint.AppendBytes(varint.AppendBytes(buffer, request.Requester), request.ProfileKey)
+	buffer = binary.AppendUvarint(buffer, encodeFlag(request.IsUnlimited)|encodeFlag(request.Demand.IsCommon)<<1)
+	buffer = varint.AppendBytes(varint.AppendBytes(buffer, request.Requester), request.ProfileKey)
+	if demand := request.Demand; demand.IsCommon {
+		for _, value := range [...]int32{demand.Floor, demand.MaxTotalBound, demand.MaxCoarseBound} {
+			buffer = binary.AppendUvarint(buffer, uint64(value))
+		}
+	}
+	return buffer
 }
 
 // ParseRequest decodes the payload of a KindRequest message.
@@ -98,8 +107,13 @@ func ParseRequestBody(body []byte) (request Request, err error) {
 	reader := varint.NewReader(body)
 	copy(request.QueryHash[:], reader.ReadFixed(uint64(len(request.QueryHash))))
 	copy(request.Definition[:], reader.ReadFixed(uint64(len(request.Definition))))
-	request.IsUnlimited = reader.ReadUint()&1 != 0
+	flags := reader.ReadUint()
+	request.IsUnlimited = flags&1 != 0
 	request.Requester, request.ProfileKey = reader.ReadBytes(), reader.ReadBytes()
+	if flags&2 != 0 {
+		readBound := func() int32 { return int32(min(reader.ReadUint(), evidence.UnknownBound)) }
+		request.Demand = withholding.Demand{IsCommon: true, Floor: readBound(), MaxTotalBound: readBound(), MaxCoarseBound: readBound()}
+	}
 	return request, skipUnknownFields(&reader)
 }
 

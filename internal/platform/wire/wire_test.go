@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/method/withholding"
 )
 
 var (
@@ -38,6 +39,9 @@ func checkCodec[Message any](t *testing.T, payload []byte, parse func([]byte) (M
 
 func TestMessagesSkipUnknownFieldsAndRefuseTruncation(t *testing.T) {
 	checkCodec(t, AppendRequest(nil, &sampleRequest), ParseRequest, sampleRequest)
+	demanding := sampleRequest
+	demanding.Demand = withholding.Demand{IsCommon: true, Floor: 9, MaxTotalBound: 5000, MaxCoarseBound: 16}
+	checkCodec(t, AppendRequest(nil, &demanding), ParseRequest, demanding)
 	checkCodec(t, AppendGather(nil, &sampleGather), ParseGather, sampleGather)
 	checkCodec(t, AppendResponse(nil, &sampleResponse), ParseResponse, sampleResponse)
 	checkCodec(t, append(AppendReplyPrefix(nil, 300, 5), "reply"...), func(payload []byte) ([]any, error) {

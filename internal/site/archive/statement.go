@@ -88,7 +88,7 @@ func (s StatementSource) describeSends(versionNumber uint64, asked profile.Profi
 	}
 	scratch := &disclosure.Scratch{}
 	reply := version.ComputeReply(asked, scratch)
-	if reply.Packet.ReleaseID != id {
+	if version.RenumberReply(&reply); reply.Packet.ReleaseID != id {
 		reply, _ = version.ComputePaidReply(asked, func(other evidence.ReleaseID) bool { return other == id }, scratch)
 	}
 	if reply.State != evidence.Included {

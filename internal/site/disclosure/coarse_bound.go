@@ -16,3 +16,8 @@ func (v *Version) GetCoarseBound(p profile.Profile) int32 {
 	}
 	return evidence.RoundUpToBound(patientCount)
 }
+
+// GetTotalBound returns the number of the site's patients, in the steps of the keyed table.
+func (v *Version) GetTotalBound() int32 {
+	return evidence.RoundUpToStep(v.index.CountIndexedPatients())
+}

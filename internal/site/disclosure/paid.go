@@ -11,6 +11,7 @@ import (
 // ComputePaidReply returns the newest release that isPaid selects among the earlier states of the packet for p, without
 // blocks or an earlier endpoint, or false if there is none. It has no more patients than that packet, so the catalog bounds it.
 // It never has a withdrawn, removed or corrected patient, because it is recomputed from the current courses.
+// Its evidence version is the last one in which it was the profile's packet.
 //
 // isPaid must select only releases that the site has sent, since only those are sure to be in the guard's history.
 // The packet's counts are valid until the next use of scratch, whose ListParts returns the release.
@@ -58,6 +59,7 @@ func (v *Version) findPaidRelease(p profile.Profile, isPaid func(evidence.Releas
 				packet.Partners = nil
 			}
 			v.addExclusions(&packet, query, v.index.GetCancerTypeIndex(p.CancerType), &scratch.layout)
+			packet.EvidenceVersion = max(packet.EvidenceVersion, v.stored.Numbers[v.findLastGeneration(matched, candidate.generation)])
 			return packet, rows
 		}
 	}

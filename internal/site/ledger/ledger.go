@@ -195,6 +195,14 @@ func (l *Ledger) VisitReleased(releaseIDs [][16]byte, visit func(index int)) {
 	}
 }
 
+// IsReleased reports whether the first release of a packet is durable.
+func (l *Ledger) IsReleased(releaseID [16]byte) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	_, isReleased := l.history.released[releaseID]
+	return isReleased
+}
+
 // Submit decides charge, now or after a Commit or Reserve. It reports whether charge waits for the store or for the end of a hold.
 func (l *Ledger) Submit(charge *Charge) (isBlocked bool) {
 	l.mutex.Lock()

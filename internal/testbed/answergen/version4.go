@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/document"
 	"tolvera.example/oncopool/internal/method/drug"
 	"tolvera.example/oncopool/internal/method/eligibility"
 	"tolvera.example/oncopool/internal/method/evidence"
@@ -29,6 +30,9 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 	drawOtherSections(random, inputs)
 	if random.IntN(2) == 0 {
 		shrinkBounds(random, inputs.Sites)
+	}
+	if random.IntN(3) == 0 {
+		withholdPackets(random, inputs.Sites)
 	}
 	guidance := version4.Guidance{RulesVersion: "generated", IsSingleStratum: inputs.IsSingleStratum}
 	if random.IntN(3) == 0 {
@@ -101,6 +105,21 @@ func shrinkBounds(random *rand.Rand, sites []evidence.SiteResult) {
 			sites[index].Reply = evidence.Reply{Reason: evidence.ReasonOffline}
 		}
 		sites[index].Bound = 1 + random.Int32N(1+min(sites[index].Bound, 256)/4)
+	}
+}
+
+// withholdPackets gives abstaining sites a withheld packet, as long as an answer allows their bounds.
+func withholdPackets(random *rand.Rand, sites []evidence.SiteResult) {
+	var patientCount, boundSum int64
+	for _, packet := range evidence.ListPackets(sites) {
+		patientCount += int64(packet.PatientCount)
+	}
+	for index := range sites {
+		bound := choose[int32](random, 4, 8, 10)
+		if sites[index].State == evidence.Abstained && 100*(boundSum+int64(bound)) <= document.MaxWithheldPercent*patientCount {
+			sites[index].Reason, sites[index].WithheldBound = evidence.ReasonWithheld, bound
+			boundSum += int64(bound)
+		}
 	}
 }
 

@@ -96,19 +96,14 @@ func (a *Answer) hasValidLeadingSet() bool {
 // A site with several possible packets counts with the one that favors the answer.
 func (c *checker) checkTrueCoverage(answer *Answer) {
 	expected := c.truth.profiles[answer.Profile.Key()]
-	var heardCount, unheardCount int32
-	for _, included := range answer.Included {
-		var maxCount int32
-		for _, counts := range c.truth.listCandidates(expected, included.Site, included.EvidenceVersion) {
-			maxCount = max(maxCount, counts.PatientCount)
-		}
-		heardCount += maxCount
-	}
+	heardCount, unheardCount := c.truth.countMostIncluded(answer), 0
 	for _, absent := range slices.Concat(answer.Refused, answer.Missing) {
-		versions := c.truth.getVersions(expected, absent.Site)
-		if absent.Reason != reasonDuplicate && !c.truth.isEstimated[absent.Site] && len(versions) > 0 && !slices.Contains(versions, nil) {
-			unheardCount += slices.MinFunc(versions, func(a, b *expectedPacket) int { return int(a.current.PatientCount - b.current.PatientCount) }).current.PatientCount
+		if absent.Reason != reasonDuplicate {
+			unheardCount += c.truth.countFewestPatients(expected, absent.Site)
 		}
+	}
+	for _, site := range answer.Abstained {
+		unheardCount += c.truth.countFewestPatients(expected, site)
 	}
 	if answer.Coverage.Evidence*float64(heardCount+unheardCount) > float64(heardCount)+1e-6 {
 		c.violations.Addf(PromiseCoverage, answer.QueryID, "coverage.evidence is %v, but the case files have %d heard and %d unheard patients",
@@ -130,11 +125,7 @@ func (c *checker) checkRoster(answer *Answer, listCounts map[string]int) {
 			violations.Addf(PromiseCountedOnce, id, "site %s is listed, but it is not enrolled", site)
 		}
 	}
-	for _, site := range answer.Abstained {
-		if !truth.isEstimated[site] && !slices.Contains(truth.getVersions(expected, site), nil) {
-			violations.Addf(PromiseCountedOnce, id, "site %s abstained, but its cases match %s", site, answer.Profile.Key())
-		}
-	}
+	truth.checkAbstainingHolders(answer, violations)
 	for _, missing := range answer.Missing {
 		if !missing.MayHoldCases && !truth.isEstimated[missing.Site] && !slices.Contains(truth.getVersions(expected, missing.Site), nil) {
 			violations.Addf(PromiseCoverage, id, "missing site %s has may_hold_cases false, but its cases match %s", missing.Site, answer.Profile.Key())
@@ -156,6 +147,7 @@ func checkPackets(answer *Answer, document *PacketsDocument, packetsJSON []byte,
 	if truth != nil {
 		expected = truth.profiles[answer.Profile.Key()]
 	}
+	checkWithheldBounds(answer, document, truth, violations)
 	hasSections := truth != nil && document.MethodVersion >= sectionsMethodVersion
 	if hasSections {
 		truth.checkAbstentions(answer, document, violations)

@@ -89,11 +89,15 @@ type Verdict struct {
 	IsPacketChecked bool
 	// HasFigures is set when the answer shows a therapy, and IsFlagged when it has missing_could_change_top.
 	HasFigures, IsFlagged bool
+	// HasWithheld is set when a site withheld its packet.
+	HasWithheld bool
 
 	// The remaining fields need case files. HasPatients is set when any site has a packet for the profile.
 	HasPatients bool
 	// LatePatientShare is the share of those packets' patients who are at missing sites outside DownNodes.
 	LatePatientShare float64
+	// WithheldPatientShare is the share of those who are at abstaining sites.
+	WithheldPatientShare float64
 	// IsCompared is set for a sampled answer that was compared with the answer of all sites.
 	IsCompared bool
 	// IsDifferent is set for figures with another status than that answer has, or that do not suggest its leader.
@@ -281,12 +285,13 @@ func newVerdict(saved *Answer, downSites []string) *Verdict {
 	couldMatter := func(site AbsentSite) bool { return site.MayHoldCases || isSiteCoverageLow }
 	verdict := &Verdict{ClosedBy: saved.ClosedBy, IsSuggestion: saved.IsSuggestion(), IsSettled: !saved.MissingCouldChangeTop}
 	verdict.HasFigures, verdict.IsFlagged = saved.HasFigures(), saved.MissingCouldChangeTop
+	verdict.HasWithheld = saved.WithheldSiteCount > 0
 	verdict.IsRefused = slices.ContainsFunc(saved.Refused, func(site AbsentSite) bool { return site.Reason != "paused" && site.Reason != reasonDuplicate })
 	if !verdict.IsSuggestion {
 		verdict.IsSettled = !slices.ContainsFunc(saved.Missing, couldMatter)
 		verdict.IsNeedless = slices.ContainsFunc(saved.Missing, func(site AbsentSite) bool {
 			return couldMatter(site) && !slices.Contains(downSites, site.Site)
-		})
+		}) || verdict.HasWithheld && !saved.HasFigures()
 	}
 	return verdict
 }

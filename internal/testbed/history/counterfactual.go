@@ -9,9 +9,9 @@ import (
 	"tolvera.example/oncopool/internal/method/evidence"
 )
 
-// compareWithAllSites sets the fields of verdict that depend on what the missing sites would have replied.
+// compareWithAllSites sets the fields of verdict that depend on what the missing and the withholding sites would have replied.
 func (t *Truth) compareWithAllSites(verdict *Verdict, actual *Answer, packetsJSON []byte, downSites []string) error {
-	if len(actual.Missing) == 0 {
+	if len(actual.Missing)+actual.WithheldSiteCount == 0 {
 		return nil
 	}
 	query, err := document.ParsePackets(packetsJSON)
@@ -36,14 +36,15 @@ func (t *Truth) compareWithAllSites(verdict *Verdict, actual *Answer, packetsJSO
 }
 
 // computeAnswerWithReplies returns the answer that query would have had, under its own method version,
-// if every missing site outside downSites had replied from its latest evidence version.
+// if every withholding site, and every missing one outside downSites, had sent the reply of its latest evidence version.
 func (t *Truth) computeAnswerWithReplies(query document.Query, actual *Answer, packetsJSON []byte, downSites []string) (*Answer, error) {
 	expected := t.profiles[actual.Profile.Key()]
 	query.Sites = slices.Clone(query.Sites)
 	for index := range query.Sites {
 		site := &query.Sites[index]
 		versions := t.getVersions(expected, site.Name)
-		if site.State != evidence.Missing || len(versions) == 0 || slices.Contains(downSites, site.Name) {
+		isAdded := site.IsWithheld() || site.State == evidence.Missing && !slices.Contains(downSites, site.Name)
+		if !isAdded || len(versions) == 0 {
 			continue
 		}
 		site.Reply = evidence.Reply{State: evidence.Abstained}
@@ -92,4 +93,7 @@ func (t *Truth) measureOmission(verdict *Verdict, actual *Answer, downNodes []st
 		}
 	}
 	verdict.HasPatients, verdict.LatePatientShare = totalCount > 0, float64(lateCount)/float64(max(totalCount, 1))
+	for index := 0; verdict.HasWithheld && index < len(actual.Abstained); index++ {
+		verdict.WithheldPatientShare += float64(t.countPatients(expected, actual.Abstained[index])) / float64(max(totalCount, 1))
+	}
 }

@@ -38,10 +38,11 @@ type Answer struct {
 		Site            string `json:"site"`
 		EvidenceVersion uint64 `json:"evidence_version"`
 	} `json:"included"`
-	Abstained     []string     `json:"abstained"`
-	Refused       []AbsentSite `json:"refused"`
-	Missing       []AbsentSite `json:"missing"`
-	PacketsSHA256 string       `json:"packets_sha256"`
+	Abstained         []string     `json:"abstained"`
+	WithheldSiteCount int          `json:"withheld_site_count"`
+	Refused           []AbsentSite `json:"refused"`
+	Missing           []AbsentSite `json:"missing"`
+	PacketsSHA256     string       `json:"packets_sha256"`
 }
 
 // Row is an element of Answer.Ranking or Answer.Unranked.
@@ -67,6 +68,10 @@ type PacketsDocument struct {
 	MethodVersion int                                    `json:"method_version"`
 	Packets       []Packet                               `json:"packets"`
 	Sites         []struct{ Site, State, Reason string } `json:"sites"`
+	Withheld      []struct {
+		Site  string `json:"site"`
+		Bound int    `json:"bound"`
+	} `json:"withheld"`
 }
 
 // Packet is one site's counts.

@@ -99,7 +99,7 @@ func (p *Packet) hasBlocksOf(expected *expectedPacket) bool {
 // checkAbstentions compares the reason of each abstention with the case files.
 func (t *Truth) checkAbstentions(answer *Answer, document *PacketsDocument, violations *Violations) {
 	for _, site := range document.Sites {
-		if site.State != "abstained" || t.isEstimated[site.Site] || t.mayLackSections && site.Reason == "" {
+		if site.State != "abstained" || site.Reason == reasonWithheld || t.isEstimated[site.Site] || t.mayLackSections && site.Reason == "" {
 			continue
 		}
 		indexes := t.siteIndexes[site.Site]

@@ -17,6 +17,8 @@ const (
 	requiredPatientPercent = 90
 	minPacketPatientCount  = 3
 	costNumerator          = 30
+	maxWithheldPercent     = 5
+	rarePatientCount       = 1000
 )
 
 // sentReply is a packet, or with a zero releaseID an abstention, that left a site for a query.
@@ -74,6 +76,7 @@ func (c *cluster) checkAnswer(q *query, record *answer.Record) {
 		c.reportViolation("counted_once", "%s cannot be recomputed: %v", q.ID, err)
 	}
 	c.checkCoverage(q, record)
+	c.checkWithheld(q, record)
 	c.checkClosing(q, record)
 	c.checkLoadIndependence(q, record)
 }
@@ -108,6 +111,7 @@ func (c *cluster) checkCoverage(q *query, record *answer.Record) {
 		if site.IsHeard() {
 			heardSiteCount++
 			heardPatientCount += int(site.Packet.PatientCount)
+			unheardPatientCount += int(site.WithheldBound)
 			continue
 		}
 		patientCount := h.versions[q.registeredVersions[index]-1].counts[q.profileIndex].patientCount
@@ -119,6 +123,25 @@ func (c *cluster) checkCoverage(q *query, record *answer.Record) {
 	if (record.Decision.Status == answer.StatusSuggestion || record.Decision.HasFigures()) &&
 		(100*heardSiteCount < requiredSitePercent*len(c.hospitals) || 100*heardPatientCount < requiredPatientPercent*totalPatientCount) {
 		c.reportViolation("coverage", "%s has figures from %d of %d sites and %d of %d patients", q.ID, heardSiteCount, len(c.hospitals), heardPatientCount, totalPatientCount)
+	}
+}
+
+// checkWithheld requires true bounds within their limit, and that no holder of a rare profile withholds or abstains.
+func (c *cluster) checkWithheld(q *query, record *answer.Record) {
+	var includedCount, boundSum int32
+	for index, h := range c.hospitals {
+		site := &record.Inputs.Sites[index]
+		includedCount, boundSum = includedCount+site.Packet.PatientCount, boundSum+site.WithheldBound
+		if site.IsWithheld() {
+			c.counts["site withheld"]++
+		}
+		// A later version only adds patients, and a restored disk can serve the first.
+		if patientCount := h.versions[0].counts[q.profileIndex].patientCount; site.State == evidence.Abstained && site.WithheldBound < patientCount {
+			c.reportViolation("coverage", "%s lists %s as abstained with the bound %d, and it has %d patients", q.ID, h.name, site.WithheldBound, patientCount)
+		}
+	}
+	if boundSum > 0 && (includedCount < rarePatientCount || 100*boundSum > maxWithheldPercent*includedCount) {
+		c.reportViolation("coverage", "%s has withheld bounds of %d beside %d patients", q.ID, boundSum, includedCount)
 	}
 }
 

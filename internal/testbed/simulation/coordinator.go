@@ -267,6 +267,7 @@ func (c *coordinatorProcess) answerQuery(t *task, submitted backend.Query) (*ans
 		return nil, errors.New("no credit")
 	}
 	write := c.store.Begin(ctx, answerKeyPrefix+q.ID)
+	q.StateDemand(coverage.NewEstimator(c.roster, c.catalogs))
 	c.entry.Start(q, c.roster, c.getTime())
 	if err := c.confirmRoster(q); err != nil {
 		return nil, err

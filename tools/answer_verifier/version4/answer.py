@@ -5,6 +5,7 @@ from operator import itemgetter
 from ..document import ESCALATION_MESSAGE, JsonObject, build_gather_members, build_query_members, build_site_members, check_sites
 from ..notes import list_notes
 from ..pooling import round_to_step
+from ..status import check_withheld
 from .constants import METHOD
 from .decision import Decision, Therapy
 from .figures import Row, build_rows
@@ -42,6 +43,7 @@ def build_table(decision: Decision | None, rows: list[Row]) -> list[JsonObject]:
 def build_answer(document: JsonObject) -> JsonObject:
     """Return the answer without its last member, packets_sha256."""
     check_sites(document)
+    check_withheld(document)
     result = Result(document)
     (ranking, unranked), warnings = build_rows(result), list(generate_warnings(result))
     headline = build_headline(result, ranking, warnings)
@@ -65,5 +67,6 @@ def build_answer(document: JsonObject) -> JsonObject:
         "missing_could_change_top": result.could_change,
         **build_gather_members(document | {"warnings": warnings}, result.coverage.site, result.coverage.evidence),
         **build_site_members(document, itemgetter("catalog_bound")),
+        "withheld_site_count": len(document["withheld"]),
         "method": METHOD,
     }

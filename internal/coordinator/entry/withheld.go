@@ -1,0 +1,79 @@
+package entry
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tolvera.example/oncopool/internal/coordinator/coverage"
+	"tolvera.example/oncopool/internal/method/answer"
+	"tolvera.example/oncopool/internal/method/evidence"
+	"tolvera.example/oncopool/internal/platform/wire"
+)
+
+// StateDemand lets the sites withhold the new packets that q probably does not need. Method versions before 4 cannot record
+// a withheld packet, so they need all. It does not use the machine, so it may run beside its calls.
+func (q *Query) StateDemand(estimator *coverage.Estimator) {
+	if q.MethodVersion == 0 || q.MethodVersion >= answer.MethodVersion4 {
+		q.demand = estimator.StateDemand(coverage.NewLookup(q.Profile, q.Definition))
+	}
+}
+
+// isSuperseded reports whether an encoded reply to the request with requestIndex is no packet, and the site has been asked again since.
+func (s *siteInbox) isSuperseded(requestIndex int, data []byte) bool {
+	return requestIndex < int(s.firstRequestIndex) && (len(data) == 0 || evidence.PeekState(data) != evidence.Included)
+}
+
+// acceptWithheld returns an error if a site withholds a packet that q demanded. It ensures that no site is asked a third time.
+func (q *Query) acceptWithheld(siteIndex int, reply *evidence.Reply) error {
+	site := &q.sites[siteIndex]
+	isDemanded := q.demand.Floor == 0 || site.firstRequestIndex > 0
+	if reply.IsWithheld() && isDemanded {
+		return errors.New("the site withheld a packet that the request demanded")
+	}
+	if reply.IsWithheld() {
+		site.bound, site.boundKind = reply.WithheldBound, wire.ItemBound
+	} else if reply.State == evidence.Refused && site.firstRequestIndex > 0 {
+		reply.Retry = evidence.RetryNever
+	}
+	return nil
+}
+
+// reviseWithheld asks again for the withheld packets that q needs after decision, and reports whether it changed the state of a site.
+// Such a site has not replied any more, so the closing rule awaits, reroutes and reports it like any other.
+func (m *Machine) reviseWithheld(q *Query, decision *answer.Decision, now time.Duration) (isChanged bool) {
+	if !q.demand.IsCommon {
+		return false
+	}
+	revision := q.gather.ReviseWithheld(decision)
+	if len(revision.RequestIndexes) == 0 {
+		return !revision.IsEmpty()
+	}
+	if !q.hasSecondRequests {
+		m.SecondRequestQueryCount++
+	}
+	q.hasSecondRequests, q.body = true, q.encodeBody(revision.Demand)
+	var plans []*plan
+	for _, index := range slices.Sorted(slices.Values(revision.RequestIndexes)) {
+		received, site := &q.sites[index], q.routes.roster.Sites[index]
+		received.replyNumber, received.firstRequestIndex, received.reason = 0, int32(len(q.requests)), evidence.ReasonLate
+		q.repliedCount--
+		if relays := sortRelays(slices.Clone(q.routes.streams[index].relays), site, now); len(relays) > 0 {
+			plans, _ = addToPlans(plans, relays[0], wire.SlotSingleUse, index, site)
+		}
+	}
+	for _, plan := range plans {
+		m.sendExtraRequest(q, plan, now)
+	}
+	return true
+}
+
+func (e *Entry) registerWithheldMetric() {
+	options := prometheus.CounterOpts{Name: "oncopool_second_round_queries_total", Help: "Queries that asked again for a withheld packet."}
+	promauto.With(e.Metrics).NewCounterFunc(options, func() float64 {
+		return callMachine(e, func(time.Duration) float64 { return float64(e.machine.SecondRequestQueryCount) })
+	})
+}

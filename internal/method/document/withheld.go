@@ -1,0 +1,61 @@
+package document
+
+import (
+	"fmt"
+
+	"tolvera.example/oncopool/internal/method/evidence"
+)
+
+// MaxWithheldPercent limits the bounds of an answer's withheld packets, as a share of the patients in its packets.
+const MaxWithheldPercent = 5
+
+type withheldEntry struct {
+	Site  string `json:"site"`
+	Bound int32  `json:"bound"`
+}
+
+// appendWithheld appends the items of the member "withheld" of the packets document.
+func (q *Query) appendWithheld(buffer []byte) []byte {
+	for index := range q.Sites {
+		if site := &q.Sites[index]; site.IsWithheld() {
+			buffer = append(AppendSeparator(buffer), q.SiteTable.getObjectStart(index)...)
+			buffer = append(AppendInt(append(buffer, `,"bound":`...), site.WithheldBound), '}')
+		}
+	}
+	return buffer
+}
+
+func (q *Query) countWithheld() (siteCount int) {
+	for index := range q.Sites {
+		if q.Sites[index].IsWithheld() {
+			siteCount++
+		}
+	}
+	return siteCount
+}
+
+// setWithheldBounds returns an error unless entries follows the withholding ones of q.Sites, and keeps MaxWithheldPercent.
+func (q *Query) setWithheldBounds(entries []withheldEntry) error {
+	var boundSum, patientCount int64
+	for index := range q.Sites {
+		site := &q.Sites[index]
+		if patientCount += int64(site.Packet.PatientCount); !site.IsWithheld() {
+			continue
+		}
+		if !q.hasVersion4Layout() || len(entries) == 0 || entries[0].Site != site.Name {
+			return fmt.Errorf("the bound of withholding site %q is absent or out of order", site.Name)
+		}
+		site.WithheldBound, entries = entries[0].Bound, entries[1:]
+		if err := evidence.ValidateWithheldBound(site.WithheldBound); err != nil {
+			return fmt.Errorf("site %q: %w", site.Name, err)
+		}
+		boundSum += int64(site.WithheldBound)
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("site %q is repeated in withheld, or did not withhold", entries[0].Site)
+	}
+	if 100*boundSum > MaxWithheldPercent*patientCount {
+		return fmt.Errorf("%w: the withheld bounds total %d, which is over %d%% of the %d patients in the packets", ErrMismatch, boundSum, MaxWithheldPercent, patientCount)
+	}
+	return nil
+}

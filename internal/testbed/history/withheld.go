@@ -1,0 +1,94 @@
+package history
+
+import "slices"
+
+// The documented limits of withheld packets.
+const (
+	reasonWithheld          = "withheld"
+	maxWithheldPatientCount = 10
+	maxWithheldPercent      = 5
+	// An answer with fewer than rarePatientCount patients in its packets has none.
+	rarePatientCount = 1000
+)
+
+// countFewestPatients returns the smallest patient count among the packets of site's evidence versions, or 0 if one abstains or the site is estimated.
+func (t *Truth) countFewestPatients(expected *profileTruth, site string) int {
+	versions := t.getVersions(expected, site)
+	if t.isEstimated[site] || len(versions) == 0 || slices.Contains(versions, nil) {
+		return 0
+	}
+	return int(slices.MinFunc(versions, func(a, b *expectedPacket) int { return int(a.current.PatientCount - b.current.PatientCount) }).current.PatientCount)
+}
+
+// countMostIncluded returns the most patients that the case files allow in the packets of answer.
+func (t *Truth) countMostIncluded(answer *Answer) (patientCount int) {
+	expected := t.profiles[answer.Profile.Key()]
+	for _, included := range answer.Included {
+		var maxCount int32
+		for _, counts := range t.listCandidates(expected, included.Site, included.EvidenceVersion) {
+			maxCount = max(maxCount, counts.PatientCount)
+		}
+		patientCount += int(maxCount)
+	}
+	return patientCount
+}
+
+// checkAbstainingHolders requires that each abstaining site with a packet in its case files is one that the answer may withhold.
+func (t *Truth) checkAbstainingHolders(answer *Answer, violations *Violations) {
+	id, expected := answer.QueryID, t.profiles[answer.Profile.Key()]
+	var holders []string
+	withheldCount := 0
+	for _, site := range answer.Abstained {
+		patientCount := t.countFewestPatients(expected, site)
+		if patientCount > maxWithheldPatientCount {
+			violations.Addf(PromiseCountedOnce, id, "site %s abstained, but its cases match %s with %d patients", site, answer.Profile.Key(), patientCount)
+		} else if patientCount > 0 {
+			holders, withheldCount = append(holders, site), withheldCount+patientCount
+		}
+	}
+	if len(holders) > answer.WithheldSiteCount {
+		violations.Addf(PromiseCountedOnce, id, "the sites %v abstained, but their cases match %s, and withheld_site_count is %d", holders, answer.Profile.Key(), answer.WithheldSiteCount)
+	}
+	if answer.WithheldSiteCount > 0 {
+		checkWithheldShare(id, withheldCount, t.countMostIncluded(answer), violations)
+	}
+}
+
+// checkWithheldShare checks an answer with a withheld packet.
+func checkWithheldShare(id string, withheldCount, includedCount int, violations *Violations) {
+	if includedCount < rarePatientCount {
+		violations.Addf(PromiseCoverage, id, "a holder of a rare profile, with %d included patients, withheld its packet", includedCount)
+	}
+	if 100*withheldCount > maxWithheldPercent*includedCount {
+		violations.Addf(PromiseCoverage, id, "the withheld packets count with %d patients, which is over %d%% of the %d included ones", withheldCount, maxWithheldPercent, includedCount)
+	}
+}
+
+// checkWithheldBounds compares the member "withheld" of document with answer, and with truth unless that is nil.
+func checkWithheldBounds(answer *Answer, document *PacketsDocument, truth *Truth, violations *Violations) {
+	id, boundSum, includedCount := answer.QueryID, 0, 0
+	if len(document.Withheld) != answer.WithheldSiteCount {
+		violations.Addf(PromiseCoverage, id, "withheld_site_count is %d, but the packets document lists %d", answer.WithheldSiteCount, len(document.Withheld))
+	}
+	for _, withheld := range document.Withheld {
+		boundSum += withheld.Bound
+		if !slices.Contains(answer.Abstained, withheld.Site) || withheld.Bound > maxWithheldPatientCount {
+			violations.Addf(PromiseCoverage, id, "site %s withheld with the bound %d, which is too large, or is not listed as abstained", withheld.Site, withheld.Bound)
+		}
+		if truth == nil || truth.isEstimated[withheld.Site] {
+			continue
+		}
+		isBounded := func(packet *expectedPacket) bool {
+			return packet != nil && int(packet.current.PatientCount) <= withheld.Bound
+		}
+		if !slices.ContainsFunc(truth.getVersions(truth.profiles[answer.Profile.Key()], withheld.Site), isBounded) {
+			violations.Addf(PromiseCoverage, id, "site %s withheld with the bound %d, but no case file gives such a packet", withheld.Site, withheld.Bound)
+		}
+	}
+	for _, packet := range document.Packets {
+		includedCount += int(packet.PatientCount)
+	}
+	if len(document.Withheld) > 0 {
+		checkWithheldShare(id, boundSum, includedCount, violations)
+	}
+}
