@@ -48,6 +48,9 @@ func TestCaseFileWithICDCodes(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, describeDiagnoses(result), test.expected)
 			require.Equal(t, result.CheckImportable() == nil, len(result.Courses) > 0)
+			if strings.HasPrefix(test.cells, "LUSC") {
+				requireRemark(t, result.Notes, "row 2", "morphology: it is not read")
+			}
 		})
 	}
 }

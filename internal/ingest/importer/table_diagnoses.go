@@ -18,6 +18,9 @@ func (t *courseTable) resolveDiagnosis(row *tableRow, fields *record) (notation.
 	coded, _ := t.parseICDCells(cells[0] + cellSeparator + cells[1])
 	switch {
 	case coded == mapping.CodedDiagnosis{}:
+		if err == nil && !mapping.IsMissingValue(cells[1]) {
+			t.addCellNote(row, columnMorphology, "it is not read, because cancer_type is not an ICD code")
+		}
 		return diagnosis, err
 	case coded.CancerType == "":
 		return notation.Diagnosis{}, coded.Item
