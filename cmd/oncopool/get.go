@@ -23,6 +23,9 @@ func newGetCommand() *cobra.Command {
 	isPackets := command.Flags().Bool("packets", false, "print the packets document; needs the auditor role")
 	isConsultation := command.Flags().Bool("all", false, "also print its saved broader queries and other endpoints")
 	isRecent := command.Flags().Bool("recent", false, "list your latest answers")
+	isTherapyCSV := command.Flags().Bool("therapy-csv", false, therapyCSVUsage)
+	command.MarkFlagsMutuallyExclusive("therapy-csv", "json")
+	command.MarkFlagsMutuallyExclusive("therapy-csv", "packets", "recent")
 	command.MarkFlagsMutuallyExclusive("packets", "all", "recent")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *isRecent != (len(arguments) == 0) {
@@ -50,7 +53,12 @@ func newGetCommand() *cobra.Command {
 			if err := json.Unmarshal(response.Body, &saved); err != nil {
 				return err
 			}
+			if *isTherapyCSV {
+				return writeConsultationTherapyCSV(command.OutOrStdout(), &saved)
+			}
 			return saved.WriteText(command.OutOrStdout())
+		} else if *isTherapyCSV {
+			return writeAnswerTherapyCSV(command.OutOrStdout(), response)
 		}
 		isDocument := *isJSON || *isPackets
 		if err := printResponse(command.OutOrStdout(), response, isDocument); err != nil || isDocument {

@@ -63,11 +63,13 @@ func newQueryCommand() *cobra.Command {
 	listPath := flags.String("file", "", "ask every patient of this CSV or .xlsx `file` (- for stdin), as with --broaden --all-endpoints")
 	columns := flags.StringArray("column", nil, fmt.Sprintf("with --file, the role of a column as `HEADING=ROLE` or NUMBER=ROLE; the roles are %v", boardlist.Roles))
 	genes := flags.StringSlice("gene", nil, "a gene `symbol` that HGNC lacks, to look up in the sites' catalogs")
-	isCSV := flags.Bool("csv", false, "with --file, print the results as CSV")
+	isCSV := flags.Bool("csv", false, "with --file, print a CSV table with one row per patient")
+	isTherapyCSV := flags.Bool("therapy-csv", false, therapyCSVUsage)
 	for _, name := range strings.Fields("cancer-type biomarker context stage line after ecog endpoint prior-therapy qualifier context-cancer-type") {
 		command.MarkFlagsMutuallyExclusive("file", name)
 	}
-	command.MarkFlagsMutuallyExclusive("csv", "json")
+	command.MarkFlagsMutuallyExclusive("csv", "therapy-csv", "json")
+	command.MarkFlagsMutuallyExclusive("therapy-csv", "all-endpoints")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		isConsultation := *shouldBroaden || *hasAllEndpoints || *listPath != ""
 		if (*isCSV || len(*columns) > 0) && *listPath == "" {
@@ -101,14 +103,17 @@ func newQueryCommand() *cobra.Command {
 		case err != nil:
 		case *listPath != "":
 			run := boardRun{command, parser, consultation.NewClientFetch(apiClient, query), query.ID, query.FollowUp, writeResultsText}
-			if *isCSV {
+			switch {
+			case *isCSV:
 				run.writeResults = writeResultsCSV
-			} else if *isJSON {
+			case *isTherapyCSV:
+				run.writeResults = writeTherapyCSV
+			case *isJSON:
 				run.writeResults = writeResultsJSON
 			}
 			return run.queryFile(*listPath, *columns)
 		default:
-			err = queryProfile(command, parser, query, consultationOptions{*shouldBroaden, *hasAllEndpoints, *isJSON})
+			err = queryProfile(command, parser, query, consultationOptions{*shouldBroaden, *hasAllEndpoints, *isJSON, *isTherapyCSV})
 		}
 		if errors.Is(err, client.ErrUnavailable) || errors.Is(err, errIncomplete) {
 			return fmt.Errorf("%w\nrun the command again with --query-id %s", err, query.ID)
@@ -132,6 +137,9 @@ func queryProfile(command *cobra.Command, parser *localParser, query client.Quer
 	} else if options.shouldBroaden || options.hasAllEndpoints {
 		return printConsultation(command, parser.apiClient, query, response, options)
 	}
+	if options.isTherapyCSV {
+		return writeAnswerTherapyCSV(command.OutOrStdout(), response)
+	}
 	if err := printResponse(command.OutOrStdout(), response, options.isJSON); err != nil || options.isJSON {
 		return err
 	}
@@ -152,7 +160,7 @@ func isRepeatedQuery(command *cobra.Command, apiClient *client.Client, queryID s
 	return err == nil
 }
 
-type consultationOptions struct{ shouldBroaden, hasAllEndpoints, isJSON bool }
+type consultationOptions struct{ shouldBroaden, hasAllEndpoints, isJSON, isTherapyCSV bool }
 
 func printConsultation(command *cobra.Command, apiClient *client.Client, query client.Query, response *client.Response, options consultationOptions) error {
 	submit := consultation.NewClientFetch(apiClient, query)
@@ -178,6 +186,8 @@ func printConsultation(command *cobra.Command, apiClient *client.Client, query c
 	output := command.OutOrStdout()
 	if options.isJSON {
 		err = json.NewEncoder(output).Encode(result)
+	} else if options.isTherapyCSV {
+		err = writeConsultationTherapyCSV(output, result)
 	} else if err = result.WriteText(output); err == nil && result.GetClosest().View.CanBroaden {
 		err = answertext.WriteBroaderProfiles(output, interpretation.Broader)
 	}

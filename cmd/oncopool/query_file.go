@@ -142,7 +142,8 @@ func (b *boardRun) queryPatient(ctx context.Context, patient boardlist.Patient, 
 	if b.hasFollowUps {
 		result.FollowUp = answertext.SummarizeFollowUps(readFollowUps(b.command, b.parser.apiClient, built.ListQueryIDs()...))
 	}
-	if result.Summary = built.Summary; built.IsIncomplete {
+	result.Summary, result.built = built.Summary, built
+	if built.IsIncomplete {
 		return result, fmt.Errorf("row %d: %w", patient.RowNumber, errIncomplete)
 	}
 	return result, nil

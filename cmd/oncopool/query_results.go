@@ -21,6 +21,8 @@ type boardResult struct {
 	// NotRead names the cells and items of the list that are not in the profile.
 	NotRead  string `json:"not_read,omitempty"`
 	FollowUp string `json:"follow_up,omitempty"`
+	// built is nil after an error.
+	built *consultation.Consultation
 }
 
 func writeResultsJSON(writer io.Writer, results []boardResult) error {

@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/csv"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -74,13 +75,15 @@ var convertiblePattern = lazyregexp.New(`(?i)^\s*[-=+@]|^\d[\d\s.,:/e+%-]*([ap]m
 	`^[\d\s./-]*(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[\d\s.,/-]*$`)
 
 // FormatCSV returns records for a spreadsheet. An apostrophe keeps a cell text, and the byte-order mark declares UTF-8 to Excel.
-func FormatCSV(records [][]string) string {
+// numberColumns names the headings, in records[0], whose cells are numbers that the caller has formatted.
+func FormatCSV(records [][]string, numberColumns ...string) string {
 	var text strings.Builder
 	text.WriteString("\ufeff")
 	escaped := make([][]string, len(records))
 	for index, record := range records {
-		for _, cell := range record {
-			if convertiblePattern.MatchString(cell) {
+		for column, cell := range record {
+			isNumber := column < len(records[0]) && slices.Contains(numberColumns, records[0][column])
+			if !isNumber && convertiblePattern.MatchString(cell) {
 				cell = "'" + cell
 			}
 			escaped[index] = append(escaped[index], cell)

@@ -1,0 +1,51 @@
+package endtoend
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tolvera.example/oncopool/client"
+	"tolvera.example/oncopool/internal/testbed/require"
+)
+
+func TestTherapyCSVHasTheFiguresOfTheSavedAnswers(t *testing.T) {
+	s := newShell(t)
+	s.startClusterUp("--sites 4 --regions 1 --max-cases 20000 --stores 3")
+	// readColumns returns the cells of the named columns of each row, joined by "|".
+	readColumns := func(commandLine, columns string) (rows []string) {
+		text := strings.TrimPrefix(s.run(commandLine+" --cluster cluster --therapy-csv"), "\ufeff")
+		records := require.Value(csv.NewReader(strings.NewReader(text)).ReadAll())
+		for _, record := range records[1:] {
+			var cells []string
+			for _, column := range strings.Fields(columns) {
+				cells = append(cells, record[slices.Index(records[0], column)])
+			}
+			rows = append(rows, strings.Join(cells, "|"))
+		}
+		return rows
+	}
+
+	const columns = "query_id therapy suggested rate lower upper patient_count site_count unranked_reason"
+	actual := readColumns("query --cancer-type LUAD --query-id 007", columns)
+	var answer client.Answer
+	require.NoError(t, json.Unmarshal([]byte(s.run("get 007 --json --cluster cluster")), &answer))
+	var expected []string
+	for _, row := range slices.Concat(answer.Ranking, answer.Unranked) {
+		suggested := map[bool]string{true: "yes", false: "no"}[slices.Contains(answer.LeadingSet, row.Therapy)]
+		expected = append(expected, fmt.Sprintf("'007|%s|%s|%g|%g|%g|%d|%d|%s", row.Therapy, suggested, row.ResponseRate, row.Lower, row.Upper, row.PatientCount, row.SiteCount, row.Reason))
+	}
+	require.Equal(t, len(expected) > 1, true)
+	require.Equal(t, fmt.Sprint(actual), fmt.Sprint(expected))
+	require.Equal(t, fmt.Sprint(readColumns("get 007", columns)), fmt.Sprint(expected))
+
+	s.writeFile("board.csv", "Label,Cancer type,Findings\n=1+1,LUAD,EGFR L747_A755delinsSKG\n")
+	const listCommand = "query --file board.csv --therapy-level class --query-id monday"
+	rows := readColumns(listCommand, "label relaxed status therapy")
+	require.Equal(t, rows[0], "'=1+1||insufficient_evidence|")
+	require.Equal(t, strings.HasPrefix(rows[1], "'=1+1|") && strings.Contains(rows[1], "any EGFR exon19del"), true)
+	require.Equal(t, fmt.Sprint(readColumns("get monday-2 --all", columns)), fmt.Sprint(readColumns(listCommand, columns)))
+}
