@@ -51,6 +51,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [FHIR: a lexicon of known words in place of lists of harmful ones](fhir-lexicon.md) | current |
 | [Refresh plausibility](refresh-plausibility.md) | current |
 | [ICD codes and OMOP databases](icd-and-omop.md) | current |
+| [A site in Kubernetes](kubernetes.md) | current |
 | [Refreshing without an operator](unattended-refresh.md) | current |
 | [The hospital declares what became of a vanished id](declared-patient-identity.md) | current |
 | [One grammar for findings](findings-grammar.md) | current |

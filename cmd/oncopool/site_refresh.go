@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,12 +37,16 @@ func init() {
 	var options versions.ImportOptions
 	addImportFlags(command.Flags(), &options)
 	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
+	isScheduled := command.Flags().Bool("if-due", false, "do nothing unless the monthly refresh or a retry is due; for an hourly job without systemd")
 	printsKeySet := command.Flags().Bool("print-jwks", false, "only print the public key of fhir.key_file, to register at the FHIR server")
 	configPath := addConfigFlag(command)
 	setSiteAction(command, configPath, func(settings *config.Site, _ []string) error {
 		refreshPath, output := filepath.Join(filepath.Dir(*configPath), config.RefreshFileName), command.OutOrStdout()
 		if *printsKeySet {
 			return writePublicKeySet(output, refreshPath)
+		}
+		if *isScheduled && !unattended.IsRefreshDue(settings.Name, unattended.ReadLastRefresh(settings), time.Now()) {
+			return nil
 		}
 		definition, err := prepareImport(command.Flags(), settings, &options)
 		if err != nil {
