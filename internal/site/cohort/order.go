@@ -141,7 +141,7 @@ func (x *Index) getDistinctLists(level uint8, criterion uint32) []postingList {
 
 // getPriority ranks a query with at most one biomarker; a lower value comes first. It is 0 for a rare
 // variant without stage or line. Then come variants, genes and their regions, cancer types alone and normal
-// results such as wildtype, each beginning with the queries that have a cancer type, and no stage or line.
+// results such as wildtype, each by the number of unspecified fields among cancer type, stage and line.
 func (x *Index) getPriority(s *Selection) uint64 {
 	query := s.Query
 	var tier uint64
@@ -157,14 +157,10 @@ func (x *Index) getPriority(s *Selection) uint64 {
 	default:
 		return 0
 	}
-	// isDeferred holds for cancer type, stage and line whether the field moves the query back. Most questions give only a cancer type.
-	isDeferred := [...]bool{query.cancerType == 0, query.stratum&stageMask != 0, query.stratum&lineMask != 0}
-	if !x.HasTraits() { // A logged rebuild of an earlier evidence format must repeat its decisions.
-		isDeferred[1], isDeferred[2] = !isDeferred[1], !isDeferred[2]
-	}
-	priority := tier * uint64(len(isDeferred)+1)
-	for _, isSet := range isDeferred {
-		if isSet {
+	fields := [...]uint16{query.cancerType, uint16(query.stratum & stageMask), uint16(query.stratum & lineMask)}
+	priority := tier * uint64(len(fields)+1)
+	for _, field := range fields {
+		if field == 0 {
 			priority++
 		}
 	}

@@ -7,8 +7,8 @@
 // Within a version the guard decides in this order:
 //
 //  1. A variant without stage or line that has 3 or 4 patients.
-//  2. Variants; genes, codons and exons; cancer types alone; then normal results. Within each, profiles with a
-//     cancer type and without stage or line come first, then the smallest.
+//  2. Variants; genes, codons and exons; cancer types alone; then normal results. Within each, profiles that give more of
+//     cancer type, stage and line come first, then the smallest.
 //  3. Two biomarkers.
 //  4. The blocks and remainders of those packets.
 //  5. Steps 1 to 3 at regimen level; then with "after" or "ecog" at class level, and at regimen level.
