@@ -103,6 +103,12 @@ func (s *site) rebuildVersions(ctx context.Context) (nextErr, err error) {
 	if err = s.rebuildVersion(ctx, set, set.Active); err != nil {
 		return nil, err
 	}
+	// A starting site first serves the active definition, and the next reconciliation builds the rest.
+	isStarting := !s.hasBuiltActiveVersion
+	if s.hasBuiltActiveVersion = true; isStarting && (s.loaded.NeedsSections() || !set.State.Next.IsZero()) {
+		s.requestReconcile()
+		return nil, nil
+	}
 	if set.State.Next.IsZero() {
 		return s.addSections(ctx, set.Active), nil
 	}

@@ -135,3 +135,21 @@ func TestRebuildAsksForTheRowsThatTheImportDropped(t *testing.T) {
 		t.Errorf("the warning is %q under the import's definition, and %q under another", same, other)
 	}
 }
+
+func TestStartingSiteAnswersBeforeItBuildsTheNextDefinition(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	n.importCases(formatCases(20))
+	path := filepath.Join(t.TempDir(), "therapies.txt")
+	require.NoError(t, os.WriteFile(path, []byte("platinum\n"), 0o600))
+	proposed := require.Value(definitions.ReadFiles(&config.Network{TherapiesFile: path}))
+	for _, definition := range []*definitions.Loaded{require.Value(definitions.ReadFiles(&config.Network{})), proposed} {
+		require.NoError(t, definitionstore.Propose(t.Context(), n.store, definition, time.Nanosecond, 0))
+	}
+	lock := require.Value(versions.LockImports(t.Context(), n.cfg)) // blocks every rebuild
+	n.startSite()
+	n.expectPatientCount(getGroupKey(0), 20)
+	require.NoError(t, lock.Close())
+	n.sendCommand(control.Command{})
+	n.requestPacket(proposed, 0, 20)
+}

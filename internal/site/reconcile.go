@@ -23,6 +23,9 @@ import (
 // reconcileInterval is the mean time between reconciliations that nothing asked for.
 const reconcileInterval = time.Minute
 
+// errPreparingEvidence is the site's problem from the recovery of its budget to the end of that reconciliation.
+var errPreparingEvidence = errors.New("the site is rebuilding or registering its evidence version")
+
 // siteView is what a reconciliation publishes to the goroutines that report status.
 type siteView struct {
 	// settings is nil until they have been read from the store.
@@ -85,6 +88,9 @@ func (s *site) reconcile(ctx context.Context, change func(*control.Settings) err
 		}
 	}
 	if err == nil {
+		if errors.Is(view.err, ledger.ErrNotAcquired) {
+			s.view.Store(&siteView{s.view.Load().settings, errPreparingEvidence})
+		}
 		if err = s.publish(ctx); err != nil && change != nil {
 			err = fmt.Errorf("the settings are saved, but the site could not publish under them: %w", err)
 		}

@@ -84,6 +84,8 @@ type site struct {
 	loaded *versions.Loaded
 	// outdatedVersion names a version whose rebuild was not the published one, so that it is tried once.
 	outdatedVersion control.VersionName
+	// hasBuiltActiveVersion is set once the process has had a version for the active definition and its settings.
+	hasBuiltActiveVersion bool
 	// prepareNextAt is when the site builds a version under a proposed definition.
 	prepareNextAt time.Time
 	// nextVersionErr says why that build failed.

@@ -242,6 +242,9 @@ func newStoredVersion(input BuildInput) (*storedVersion, error) {
 // finishVersion resolves state.source, and passes every profile through the differencing guard.
 // state.retired is that of input.Previous.
 func finishVersion(stored *storedVersion, input *BuildInput, previousTable *cohort.Table, state buildState, successors map[uint32]uint32) (*Version, error) {
+	if state.isArchived {
+		return nil, ErrArchived
+	}
 	earlier := newHistory(len(state.source.Pseudonyms))
 	var historyLoad sync.WaitGroup
 	defer historyLoad.Wait()

@@ -31,6 +31,8 @@ const (
 	// Formats 3 and 4 only lack fields, whose zero values are valid. A version without sections is written as format 4.
 	format4Header     = "oncopool evidence 4\n"
 	format3Header     = "oncopool evidence 3\n"
+	// archivedHeader marks a file of format 5 without tallies and retired releases.
+	archivedHeader = "oncopool archived 5\n"
 	encryptionPurpose = "site evidence"
 	retiredBatchSize  = 1 << 16
 )
@@ -40,6 +42,8 @@ var (
 	ErrCorrupt = errors.New("evidence file is corrupt")
 	// ErrKeyChanged means that a version was built under another site key.
 	ErrKeyChanged = errors.New("the evidence was built under another site key")
+	// ErrArchived means that ArchiveFile has removed the guard's history from the version.
+	ErrArchived = errors.New("the evidence version is archived, so no version can be built on it")
 )
 
 // storedVersion is the part of an evidence file that serving needs.
@@ -98,6 +102,8 @@ type buildState struct {
 	source *cohort.Source
 	// retired holds the releases that only earlier versions use.
 	retired []retiredRelease
+	// isArchived is set if ArchiveFile has removed retired.
+	isArchived bool
 }
 
 // fileIdentity is a hash of the plaintext of an evidence file.
@@ -117,7 +123,11 @@ func (s *storedVersion) checkKey(key []byte) error {
 // WriteFile stores the version at path. The file is replaced atomically, and both
 // it and its directory entry are durable when WriteFile returns nil.
 func (v *Version) WriteFile(path string) error {
-	if err := writeEncrypted(path, v.key, v.encode); err != nil {
+	state, err := v.loadBuildState()
+	if err == nil {
+		err = writeEncrypted(path, v.key, func(output io.Writer) error { return encodeFile(output, v.stored, state) })
+	}
+	if err != nil {
 		return fmt.Errorf("write evidence version %d: %w", v.Number(), err)
 	}
 	return nil
@@ -133,19 +143,17 @@ func writeEncrypted(path string, key []byte, writePlaintext func(io.Writer) erro
 	})
 }
 
-func (v *Version) encode(output io.Writer) error {
-	state, err := v.loadBuildState()
-	if err != nil {
-		return err
-	}
+func encodeFile(output io.Writer, stored *storedVersion, state buildState) error {
 	header := fileHeader
-	if !v.HasSections() {
+	if state.isArchived {
+		header = archivedHeader
+	} else if !stored.Table.HasTraits() {
 		header = format4Header
 	}
 	if _, err := io.WriteString(output, header); err != nil {
 		return err
 	}
-	values := []any{v.stored, state.source}
+	values := []any{stored, state.source}
 	for batch := range slices.Chunk(state.retired, retiredBatchSize) {
 		values = append(values, batch)
 	}
@@ -163,9 +171,9 @@ func (v *Version) encode(output io.Writer) error {
 // written elsewhere.
 func Open(path string, key []byte) (*Version, error) {
 	stored := &storedVersion{}
-	identity, err := readFile(path, key, func(decoder *gob.Decoder, isFormat2 bool) error {
+	identity, err := readFile(path, key, func(decoder *gob.Decoder, header string) error {
 		err := decoder.Decode(stored)
-		if err == nil && isFormat2 {
+		if err == nil && header == format2Header {
 			stored.upgradeFormat2()
 		}
 		return err
@@ -187,9 +195,10 @@ func Open(path string, key []byte) (*Version, error) {
 
 func readBuildState(path string, key []byte, expectedIdentity fileIdentity) (buildState, error) {
 	var state buildState
-	identity, err := readFile(path, key, func(decoder *gob.Decoder, isFormat2 bool) error {
+	identity, err := readFile(path, key, func(decoder *gob.Decoder, header string) error {
+		state.isArchived = header == archivedHeader
 		err := decoder.DecodeValue(reflect.Value{}) // discards the storedVersion
-		if err == nil && !isFormat2 {
+		if err == nil && header != format2Header {
 			err = decoder.Decode(&state.source)
 		}
 		for err == nil {
@@ -210,8 +219,30 @@ func readBuildState(path string, key []byte, expectedIdentity fileIdentity) (bui
 	return state, nil
 }
 
-// readFile passes the gob stream of an evidence file to decode, and verifies the whole file.
-func readFile(path string, key []byte, decode func(decoder *gob.Decoder, isFormat2 bool) error) (fileIdentity, error) {
+// ArchiveFile removes from the version at path the guard's history, which every later version repeats, and the precomputed
+// tallies. The version then gives the same packets, more slowly. An archived file and one of an earlier format stay unchanged.
+func ArchiveFile(path string, key []byte) error {
+	stored, state := &storedVersion{}, buildState{isArchived: true}
+	_, err := readFile(path, key, func(decoder *gob.Decoder, header string) error {
+		if header != fileHeader {
+			return errSkipFile
+		}
+		return errors.Join(decoder.Decode(stored), decoder.Decode(&state.source))
+	})
+	if errors.Is(err, errSkipFile) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	stored.Tallies = recordTable{}
+	return writeEncrypted(path, key, func(output io.Writer) error { return encodeFile(output, stored, state) })
+}
+
+// errSkipFile ends readFile before it has read the whole file.
+var errSkipFile = errors.New("the file is not needed")
+
+// readFile passes the header and the gob stream of an evidence file to decode, and verifies the whole file.
+func readFile(path string, key []byte, decode func(decoder *gob.Decoder, header string) error) (fileIdentity, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return 0, err
@@ -237,21 +268,23 @@ func readFile(path string, key []byte, decode func(decoder *gob.Decoder, isForma
 	return identity, nil
 }
 
-func decodePlaintext(plaintext *io.SectionReader, decode func(decoder *gob.Decoder, isFormat2 bool) error) (fileIdentity, error) {
-	isFormat2 := hasHeader(plaintext, format2Header)
-	if isFormat2 {
+func decodePlaintext(plaintext *io.SectionReader, decode func(decoder *gob.Decoder, header string) error) (fileIdentity, error) {
+	headers := []string{fileHeader, archivedHeader, format4Header, format3Header, format2Header}
+	index := slices.IndexFunc(headers, func(header string) bool { return hasHeader(plaintext, header) })
+	if index < 0 {
+		return 0, fmt.Errorf("expected the header %q", fileHeader)
+	}
+	if headers[index] == format2Header {
 		if err := verifyFormat2Checksum(plaintext); err != nil {
 			return 0, err
 		}
-	} else if !hasHeader(plaintext, fileHeader) && !hasHeader(plaintext, format4Header) && !hasHeader(plaintext, format3Header) {
-		return 0, fmt.Errorf("expected the header %q", fileHeader)
 	}
 	hash := xxhash.New()
 	stream := bufio.NewReaderSize(io.TeeReader(plaintext, hash), 1<<20)
 	if _, err := stream.Discard(len(fileHeader)); err != nil {
 		return 0, err
 	}
-	if err := decode(gob.NewDecoder(stream), isFormat2); err != nil {
+	if err := decode(gob.NewDecoder(stream), headers[index]); err != nil {
 		return 0, err
 	}
 	_, err := io.Copy(io.Discard, stream) // authenticates the rest

@@ -122,6 +122,9 @@ func Import(ctx context.Context, cfg *config.Site, configured *definition.Defini
 	}
 	options.OnStage("publishing")
 	status, err := control.SendCommand(ctx, cfg, control.Command{})
+	if archiveErr := versions.archiveSuperseded(ctx); archiveErr != nil {
+		report.Notes = append(report.Notes, importer.Remark{Location: "earlier evidence versions", Reason: "the next import retries to shrink them: " + archiveErr.Error()})
+	}
 	if err != nil {
 		report.PendingReason = err.Error()
 		return report, registerPendingBounds(ctx, cfg, report, options.RegisterBounds)

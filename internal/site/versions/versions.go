@@ -86,7 +86,7 @@ type Loaded struct {
 }
 
 // Store reads and appends the evidence versions in data_dir. Old versions
-// stay, because the audit export by patient needs them.
+// stay in archived form, because the audit export by patient and the attestation need them.
 type Store struct {
 	cfg        *config.Site
 	definition *definition.Definition
