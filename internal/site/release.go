@@ -13,14 +13,6 @@ import (
 	"tolvera.example/oncopool/internal/site/ledger"
 )
 
-// A site pays for a section only up to these shares of its limit and of the requester's, and keeps the rest for totals.
-// For a common profile it also stops at withholding.NearLimitPercent.
-// The earlier endpoint prevents wrong suggestions, whereas blocks only refine the rates. See journal/packet-sections.md.
-const (
-	earlierLimitPercent = 90
-	blocksLimitPercent  = 50
-)
-
 // maxPartCount counts the total, the earlier packet, the remainder and the blocks.
 const maxPartCount = 3 + evidence.MaxBlockCount
 
@@ -113,10 +105,10 @@ func sendDeferral(writer ReplyWriter, requestID uint64) {
 func (p *pendingRelease) submitSections() {
 	sections := p.parts[1:p.partCount]
 	if len(sections) > 0 && sections[0].cached.getKind() == disclosure.PartEarlier {
-		p.submitSection(sections[:1], earlierLimitPercent)
+		p.submitSection(sections[:1], p.demand.GetEarlierLimitPercent())
 		sections = sections[1:]
 	}
-	p.submitSection(sections, blocksLimitPercent)
+	p.submitSection(sections, withholding.BlocksLimitPercent)
 }
 
 func (p *pendingRelease) submitSection(parts []pendingPart, limitPercent uint64) {
@@ -128,9 +120,6 @@ func (p *pendingRelease) submitSection(parts []pendingPart, limitPercent uint64)
 	}
 	if len(charges) == 0 {
 		return
-	}
-	if p.demand.IsCommon {
-		limitPercent = min(limitPercent, withholding.NearLimitPercent)
 	}
 	p.waitCount.Add(int32(len(charges)))
 	isAdmitted, isBlocked := p.responder.ledger.SubmitOptional(p.parts[0].cached.getID(), charges, limitPercent)

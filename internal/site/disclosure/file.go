@@ -29,10 +29,10 @@ const (
 const (
 	fileHeader = "oncopool evidence 5\n"
 	// Formats 3 and 4 only lack fields, whose zero values are valid. A version without sections is written as format 4.
-	format4Header     = "oncopool evidence 4\n"
-	format3Header     = "oncopool evidence 3\n"
+	format4Header = "oncopool evidence 4\n"
+	format3Header = "oncopool evidence 3\n"
 	// archivedHeader marks a file of format 5 without tallies and retired releases.
-	archivedHeader = "oncopool archived 5\n"
+	archivedHeader    = "oncopool archived 5\n"
 	encryptionPurpose = "site evidence"
 	retiredBatchSize  = 1 << 16
 )

@@ -23,7 +23,7 @@ type LifetimeOptions struct {
 // DefaultLifetimeOptions takes about two CPU-hours, of which the largest site needs more than half.
 var DefaultLifetimeOptions = LifetimeOptions{
 	MonthCount: 60, DailyQuestionCount: 25_000,
-	SiteSizes: []int{2_000, 20_000, 200_000}, DenseSiteSizes: []int{2_000, 20_000}, CrashingSiteSizes: []int{20_000},
+	SiteSizes: []int{2_000, 6_000, 20_000, 200_000}, DenseSiteSizes: []int{2_000, 20_000}, CrashingSiteSizes: []int{20_000},
 }
 
 // The targets of the lifetime study, in percent.
@@ -146,13 +146,16 @@ func addLifetimeTables(sites []*lifetimeSite, report *Report) {
 	addMonthlyTable("Queries refused for budget, %: all; rare profiles", func(m *siteMonth) string {
 		return fmt.Sprintf("%.3f; %.3f", 100*float64(m.refusedCount)/float64(m.queryCount), 100*float64(m.refusedRareCount)/float64(m.queryCount))
 	})
-	addMonthlyTable("Patients retained where the answer asks for 3 to 9 matches, %", func(m *siteMonth) string { return fmt.Sprintf("%.1f", m.computeRetainedPercent()) })
-	table := report.addTable("Points per patient at the end: a packet's cost, divided among its patients", header[0], "mean", "99th percentile", "most exposed")
+	addMonthlyTable("Patients retained where the answer asks for 3 to 9 matches: % of the matches in all queries", func(m *siteMonth) string {
+		return fmt.Sprintf("%.1f of %d", m.computeRetainedPercent(), m.fewMatchedCount)
+	})
+	table := report.addTable("Points per patient at the end: a packet's cost, divided among its patients", header[0], "median", "mean", "99th percentile", "most exposed")
 	for _, site := range sites {
 		patientCount := site.version.PatientCount()
 		exposures := slices.Sorted(maps.Values(site.exposures))
 		exposures = append(make([]float64, patientCount), exposures...)[len(exposures):]
-		table.addRow(site.formatName(), fmt.Sprintf("%.1f", computeMean(exposures)), fmt.Sprintf("%.0f", exposures[patientCount*99/100]), fmt.Sprintf("%.0f", exposures[patientCount-1]))
+		table.addRow(site.formatName(), fmt.Sprintf("%.1f", exposures[patientCount/2]), fmt.Sprintf("%.1f", computeMean(exposures)),
+			fmt.Sprintf("%.0f", exposures[patientCount*99/100]), fmt.Sprintf("%.0f", exposures[patientCount-1]))
 	}
 }
 
@@ -160,38 +163,44 @@ func addLifetimeChecks(sites []*lifetimeSite, network *synth.Network, report *Re
 	var ordinarySites []*lifetimeSite
 	for _, site := range sites {
 		var refusedCount, refusedRareCount int
-		retainedPercent := math.Inf(1)
 		for _, m := range site.months {
 			refusedCount, refusedRareCount = refusedCount+m.refusedCount, refusedRareCount+m.refusedRareCount
-			retainedPercent = min(retainedPercent, m.computeRetainedPercent())
 		}
 		if site.hasDensePanel {
 			report.requireAtMost(site.formatName()+": rare profiles refused", float64(refusedRareCount), 0)
 		} else {
 			report.requireAtMost(site.formatName()+": queries refused", float64(refusedCount), 0)
 		}
-		report.requireAtLeast(site.formatName()+": patients retained in the worst month, %", retainedPercent, minRetainedPercent)
 		if site.siteKind == (siteKind{patientCount: site.patientCount}) {
 			ordinarySites = append(ordinarySites, site)
 		}
 	}
-	if len(ordinarySites) > 0 {
-		report.requireAtMost("queries that can escalate for budget in the worst month, %", computeRefusedPercent(ordinarySites, network), maxBudgetEscalationPercent)
+	if len(ordinarySites) == 0 {
+		return
 	}
+	// The bound holds if no two sites refuse the same query, and each refusal escalates it.
+	refusedPercent, retainedPercent := 0.0, 100.0
+	for _, m := range sumOverNetwork(ordinarySites, network) {
+		refusedPercent = max(refusedPercent, 100*float64(m.refusedCount*len(network.Sites))/float64(m.queryCount))
+		retainedPercent = min(retainedPercent, m.computeRetainedPercent())
+	}
+	report.requireAtMost("queries that can escalate for budget in the worst month, %", min(refusedPercent, 100), maxBudgetEscalationPercent)
+	report.requireAtLeast("patients retained at sites with 3 to 9 matches in the worst month, %", retainedPercent, minRetainedPercent)
 }
 
-// computeRefusedPercent bounds the queries that any site of network refuses in the worst month. Each
-// of those sites refuses as many as the simulated one of the nearest size, and no two refuse the same query.
-func computeRefusedPercent(sites []*lifetimeSite, network *synth.Network) float64 {
-	percents := make([]float64, len(sites[0].months))
+// sumOverNetwork returns the counts of each month if every site of network has those of the simulated one of the nearest size.
+func sumOverNetwork(sites []*lifetimeSite, network *synth.Network) []siteMonth {
+	sums := make([]siteMonth, len(sites[0].months))
 	for _, member := range network.Sites {
 		getDistance := func(site *lifetimeSite) float64 {
 			return math.Abs(math.Log(float64(site.patientCount) / float64(member.CaseCount)))
 		}
 		nearest := slices.MinFunc(sites, func(a, b *lifetimeSite) int { return cmp.Compare(getDistance(a), getDistance(b)) })
 		for month, m := range nearest.months {
-			percents[month] += 100 * float64(m.refusedCount) / float64(m.queryCount)
+			sum := &sums[month]
+			sum.queryCount, sum.refusedCount = sum.queryCount+m.queryCount, sum.refusedCount+m.refusedCount
+			sum.fewMatchedCount, sum.fewRetainedCount = sum.fewMatchedCount+m.fewMatchedCount, sum.fewRetainedCount+m.fewRetainedCount
 		}
 	}
-	return min(slices.Max(percents), 100)
+	return sums
 }

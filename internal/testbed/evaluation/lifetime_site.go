@@ -22,12 +22,6 @@ import (
 // maxFewMatchCount is the most matches of a site in the target for retention.
 const maxFewMatchCount = 9
 
-// The shares of its limit up to which a site pays for a section.
-const (
-	earlierLimitPercent = 70
-	blocksLimitPercent  = 50
-)
-
 // studyKey is the secret of every simulated site. No result depends on it.
 var studyKey = make([]byte, 32)
 
@@ -154,7 +148,7 @@ func (s *lifetimeSite) answerQuery(q *monthlyQuery, network *networkModel, entry
 		}
 	}
 	if len(parts) > 0 && s.isSent[parts[0].ID] && err == nil {
-		err = s.chargeSections(q.profile, parts)
+		err = s.chargeSections(q.profile, parts, getGather)
 	}
 	if reply.Packet.PatientCount > maxFewMatchCount {
 		return err
@@ -167,10 +161,22 @@ func (s *lifetimeSite) answerQuery(q *monthlyQuery, network *networkModel, entry
 	return err
 }
 
-// isPacketNeeded reports whether gather asks this site for a new packet of patientCount, while the site has the points.
+// describeSite returns the site's state for a new packet of p with patientCount, if it has no paid one.
+func (s *lifetimeSite) describeSite(p profile.Profile, patientCount int) withholding.Site {
+	status, _ := s.ledger.GetStatus() // runMonth returns its error.
+	site := newUnspentSite(patientCount, s.version.PatientCount(), s.version.GetCoarseBound(p))
+	site.Spent, site.Limit, site.HasPaidPacket = status.Spent, status.SitePoints, func() bool { return false }
+	return site
+}
+
+// isPacketNeeded is false if the site would withhold a new packet of patientCount, and the entry would accept that.
 func (s *lifetimeSite) isPacketNeeded(p profile.Profile, gather *modelGather, patientCount int) bool {
-	action, reply := gather.demand.ChooseAction(new(newUnspentSite(patientCount, s.version.PatientCount(), s.version.GetCoarseBound(p))))
-	return action == withholding.ActionSend || gather.reviewReply(&reply).isRequested
+	action, reply := gather.demand.ChooseAction(new(s.describeSite(p, patientCount)))
+	if action != withholding.ActionWithhold {
+		return true
+	}
+	review := gather.reviewReply(&reply)
+	return review.isRequested || review.isRefused
 }
 
 // sendOutcome is the site's part in a saved answer.
@@ -181,13 +187,9 @@ type sendOutcome struct {
 
 // runGather makes the first request for total, which the site has not sent, and the second one if the entry's review needs it.
 func (s *lifetimeSite) runGather(p profile.Profile, gather *modelGather, total disclosure.Part) (sendOutcome, error) {
-	status, err := s.ledger.GetStatus()
-	if err != nil {
-		return sendOutcome{}, err
-	}
 	var paid evidence.Reply
-	site := newUnspentSite(int(total.PatientCount), s.version.PatientCount(), s.version.GetCoarseBound(p))
-	site.Spent, site.Limit, site.HasPaidPacket = status.Spent, status.SitePoints, func() (isFound bool) {
+	site := s.describeSite(p, int(total.PatientCount))
+	site.HasPaidPacket = func() (isFound bool) {
 		paid, isFound = s.version.ComputePaidReply(p, func(id evidence.ReleaseID) bool { return s.isSent[id] }, &s.scratch)
 		return isFound
 	}
@@ -216,15 +218,19 @@ func (s *lifetimeSite) chargeTotal(p profile.Profile, total disclosure.Part) (se
 }
 
 // chargeSections follows the site's responder: the earlier endpoint, and then all blocks with their remainder.
-func (s *lifetimeSite) chargeSections(p profile.Profile, parts []disclosure.Part) error {
+func (s *lifetimeSite) chargeSections(p profile.Profile, parts []disclosure.Part, getGather func(offset int) *modelGather) error {
 	totalID, sections := parts[0].ID, parts[1:]
 	submitSection := func(parts []disclosure.Part, limitPercent uint64) error {
 		return s.chargeParts(p, parts, func(charges []*ledger.Charge) { s.ledger.SubmitOptional(totalID, charges, limitPercent) })
 	}
-	if len(sections) > 0 && sections[0].Kind == disclosure.PartEarlier {
-		return errors.Join(submitSection(sections[:1], earlierLimitPercent), submitSection(sections[1:], blocksLimitPercent))
+	if len(sections) == 0 || sections[0].Kind != disclosure.PartEarlier {
+		return submitSection(sections, withholding.BlocksLimitPercent)
 	}
-	return submitSection(sections, blocksLimitPercent)
+	var demand withholding.Demand
+	if earlier := &sections[0]; !s.isSent[earlier.ID] && ledger.ComputeCost(uint64(earlier.PatientCount)) > 0 {
+		demand = getGather(0).demand
+	}
+	return errors.Join(submitSection(sections[:1], demand.GetEarlierLimitPercent()), submitSection(sections[1:], withholding.BlocksLimitPercent))
 }
 
 // chargeParts passes the unsent ones of parts to submit, and records those that the ledger releases.
