@@ -157,6 +157,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Roles, blocks and health](access-and-health.md) | current |
 | [Hospital networks](hospital-networks.md) | current |
 | [Explaining slow queries, and the health of sites](diagnostics.md) | current |
+| [The operator's jobs at 2,000 sites](operator-scale.md) | current |
 
 ## Tests and reviews
 

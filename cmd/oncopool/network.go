@@ -30,7 +30,7 @@ func init() {
 	networkCommand.AddCommand(logAdministration(
 		newNetworkInitCommand(), newNetworkReplaceRootCommand(), newNetworkDefineCommand(),
 		newNetworkAddCommand(transport.RoleStore), newNetworkAddCommand(transport.RoleCoordinator), newNetworkAddCommand(transport.RoleSite),
-		newNetworkInviteCommand(), newNetworkRevokeCommand(), newNetworkRemoveCommand())...)
+		newNetworkAddSitesCommand(), newNetworkInviteCommand(), newNetworkRevokeCommand(), newNetworkRemoveCommand())...)
 	networkCommand.AddCommand(newNetworkRegimensCommand())
 	rootCommand.AddCommand(networkCommand)
 }

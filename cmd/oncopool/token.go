@@ -54,6 +54,8 @@ func newTokenIssueCommand() *cobra.Command {
 				return err
 			}
 		}
+		// This sets the network version. With an invalid file, the token goes where every version finds it.
+		_, _ = config.LoadDistributedNetwork(filepath.Join(command.Flag("dir").Value.String(), config.NetworkFileName))
 		token, record, err := auth.IssueToken(ctx, store, principal, time.Now(), *lifetime)
 		if err != nil {
 			return err

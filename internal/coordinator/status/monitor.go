@@ -61,7 +61,7 @@ func (m *Monitor) sumHistories(names []string, results probe.Results, now time.T
 	for index, name := range names {
 		measured.indexByName[name] = index
 	}
-	measured.history, _ = m.History.summarizeSites(names, now)
+	measured.history = m.History.summarizeSites(names, now)
 	for name, report := range results.Coordinators {
 		if report.Status.History == nil {
 			continue
@@ -88,6 +88,9 @@ func (m *measurements) describeSites(sites []client.SiteStatus, now time.Time) {
 // GetLocalView has only this coordinator's history, and sends nothing.
 func (m *Monitor) GetLocalView() client.NetworkStatus {
 	view, now := m.GetEntryView(), time.Now()
+	if len(view.Sites) == 0 { // Only an entry has a view.
+		return view
+	}
 	m.History.MarkLateSites(view.Sites, now)
 	m.sumHistories(m.ListSiteNames(), probe.Results{}, now).describeSites(view.Sites, now)
 	return view

@@ -26,9 +26,16 @@ func newSummary(siteCount int) *summary {
 	return created
 }
 
-// summarizeSites returns the history of the named sites, and whether it holds any answer.
-func (h *History) summarizeSites(names []string, now time.Time) (result *summary, hasAnswers bool) {
-	result = newSummary(len(names))
+func (h *History) hasAnswers(now time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.advanceIntervals(now)
+	return len(h.intervals[periodWeek]) > 0
+}
+
+// summarizeSites returns the history of the named sites.
+func (h *History) summarizeSites(names []string, now time.Time) *summary {
+	result := newSummary(len(names))
 	recordIndexes := make([]int, len(names))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -46,7 +53,7 @@ func (h *History) summarizeSites(names []string, now time.Time) (result *summary
 			}
 		}
 	}
-	return result, len(h.intervals[periodWeek]) > 0
+	return result
 }
 
 // digestNames identifies a list of site names, so that two coordinators with the same roster exchange none.
@@ -62,10 +69,10 @@ func digestNames(names []string) uint64 {
 // NewReport returns the history of the named sites for a coordinator whose own names have namesDigest.
 // It is nil if this coordinator has saved no answer within a week, so only entries add to the size of a status.
 func (h *History) NewReport(names []string, namesDigest uint64, now time.Time) *probe.HistoryReport {
-	own, hasAnswers := h.summarizeSites(names, now)
-	if !hasAnswers {
+	if !h.hasAnswers(now) {
 		return nil
 	}
+	own := h.summarizeSites(names, now)
 	report := &probe.HistoryReport{Hour: encodeTallies(own.tallies[periodHour]), Week: encodeTallies(own.tallies[periodWeek]), LastSeenAt: map[int]int64{}}
 	if digestNames(names) != namesDigest {
 		report.Names = names

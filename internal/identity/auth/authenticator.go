@@ -59,7 +59,7 @@ func NewAuthenticator(
 			return nil, err
 		}
 	}
-	a.snapshot.Store(&registrySnapshot{registryIndex: newRegistryIndex(&Registry{}, a.fileTokens)})
+	a.snapshot.Store(&registrySnapshot{registryIndex: newRegistryIndex(&Registry{}, a.fileTokens), root: &Registry{}})
 	a.issuers.Store(new([]*issuer))
 	a.SetIssuers(ctx, issuers)
 	go a.followRegistry(ctx)
@@ -120,16 +120,20 @@ func (a *Authenticator) readRegistry(ctx context.Context, maxAge time.Duration) 
 	a.refreshMutex.Lock()
 	defer a.refreshMutex.Unlock()
 	next := *a.snapshot.Load()
-	if register.Version > next.registerVersion {
-		registry, err := parseRegistry(register.Data)
-		if err != nil {
-			return err
-		}
-		index := newRegistryIndex(registry, a.fileTokens)
+	isChanged, err := next.shards.applyDirectory(directory)
+	if err == nil && register.Version > next.rootVersion {
+		next.root, err = parseRegistry(register.Data)
+		next.rootVersion, isChanged = register.Version, true
+	}
+	if err != nil {
+		return err
+	}
+	if isChanged {
+		index := newRegistryIndex(next.shards.addTokens(next.root), a.fileTokens)
 		if !next.readAt.IsZero() {
 			next.logChanges(a.logger, index)
 		}
-		next.registryIndex, next.registerVersion = index, register.Version
+		next.registryIndex = index
 	}
 	next.storeRestoreID = max(next.storeRestoreID, getRestoreID(directory))
 	if readAt.After(next.readAt) {

@@ -100,8 +100,8 @@ func TestStoredRecordsDoNotRevealTokens(t *testing.T) {
 	store := kvmemory.New()
 	token, record, err := IssueToken(t.Context(), store, clinician, time.Now(), time.Hour)
 	require.NoError(t, err)
-	register, err := store.ReadRegister(t.Context(), registryKey)
-	if err != nil || strings.Contains(string(register.Data), strings.TrimPrefix(token, tokenPrefix)) {
+	register, err := store.ReadRegister(t.Context(), findShardKey(clinician.Requester()))
+	if err != nil || register.Version == 0 || strings.Contains(string(register.Data), strings.TrimPrefix(token, tokenPrefix)) {
 		t.Errorf("register is %s, %v", register.Data, err)
 	}
 	checkToken(t, record.SHA256, ErrInvalidToken, startAuthenticator(t, store, ""))

@@ -9,18 +9,19 @@ import (
 	"strings"
 	"time"
 
+	"tolvera.example/oncopool/internal/platform/config"
 	"tolvera.example/oncopool/internal/store/kv"
 )
 
 const (
 	registryKey = kv.DirectoryPrefix + "tokens"
-	// maxIssuedTokenCount bounds the register, which every coordinator mirrors.
-	maxIssuedTokenCount = 2000
+	// maxRegisterTokenCount keeps a register, which every coordinator mirrors, under half of the store's limit.
+	maxRegisterTokenCount = 2000
 	// MaxTokenLifetime bounds how long a forgotten token stays usable.
 	MaxTokenLifetime = 366 * 24 * time.Hour
 )
 
-// Registry is the network-wide token state. It is one register of the store.
+// Registry is the network-wide token state. The store holds it in a root register, and the later tokens in shards.
 type Registry struct {
 	Version int `json:"version"`
 	// Tokens can hold records that fail CheckUsable. Such a record disables only its own token.
@@ -65,15 +66,41 @@ func (r *Registry) ListTokens(fileTokens []TokenRecord) []TokenRecord {
 func (r *Registry) listUnlimitedRequesters(fileTokens []TokenRecord) []string {
 	requesters := slices.Clone(r.UnlimitedRequesters)
 	for _, record := range slices.Concat(r.Tokens, fileTokens) {
-		if (record.Unlimited || record.PerUser) && record.Role == RoleClinician {
+		if record.isServiceToken() {
 			requesters = insertSorted(requesters, FoldRequester(record.Requester()))
 		}
 	}
 	return requesters
 }
 
-// ReadRegistry returns the current registry.
+func (p Principal) isServiceToken() bool {
+	return (p.Unlimited || p.PerUser) && p.Role == RoleClinician
+}
+
+// ReadRegistry returns the current registry, with the tokens of the shards.
 func ReadRegistry(ctx context.Context, store kv.Client) (*Registry, error) {
+	root, err := readRoot(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	shards, err := readShards(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	return shards.addTokens(root), nil
+}
+
+func readShards(ctx context.Context, store kv.Client) (*shardSet, error) {
+	directory, err := store.SyncDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var shards shardSet
+	_, err = shards.applyDirectory(directory)
+	return &shards, err
+}
+
+func readRoot(ctx context.Context, store kv.Client) (*Registry, error) {
 	register, err := store.ReadRegister(ctx, registryKey)
 	if err != nil {
 		return nil, err
@@ -97,7 +124,7 @@ func updateRegistry(ctx context.Context, store kv.Client, update func(*Registry)
 }
 
 // IssueToken creates a token that every coordinator accepts until now + lifetime.
-// It also removes the records of expired tokens.
+// It also removes the records of expired tokens from the register that it writes.
 func IssueToken(ctx context.Context, store kv.Client, principal Principal, now time.Time, lifetime time.Duration) (string, TokenRecord, error) {
 	if err := principal.Validate(); err != nil {
 		return "", TokenRecord{}, err
@@ -105,25 +132,45 @@ func IssueToken(ctx context.Context, store kv.Client, principal Principal, now t
 	if lifetime < time.Second || lifetime > MaxTokenLifetime {
 		return "", TokenRecord{}, fmt.Errorf("lifetime %v must be between 1s and %.0fh, which is a year", lifetime, MaxTokenLifetime.Hours())
 	}
+	token, record := GenerateToken(principal, now.Add(lifetime))
+	return token, record, storeToken(ctx, store, record, config.GetNetworkVersion(), now)
+}
+
+// storeToken adds record to the register that every coordinator of networkVersion reads.
+func storeToken(ctx context.Context, store kv.Client, record TokenRecord, networkVersion int, now time.Time) error {
 	directory, err := store.SyncDirectory(ctx)
 	if err != nil {
-		return "", TokenRecord{}, err
+		return err
 	}
-	token, record := GenerateToken(principal, now.Add(lifetime))
-	return token, record, updateRegistry(ctx, store, func(registry *Registry) error {
-		if registry.RestoreID < getRestoreID(directory) {
-			return ErrSuspended
-		}
-		registry.Tokens = slices.DeleteFunc(registry.Tokens, func(other TokenRecord) bool { return !now.Before(other.ExpiresAt) })
-		if len(registry.Tokens) >= maxIssuedTokenCount {
-			return fmt.Errorf("%d tokens are valid, which is the limit; use OpenID Connect for people", maxIssuedTokenCount)
-		}
-		if err := CheckSingleRole(principal, registry.ListTokens(nil), now); err != nil {
-			return err
-		}
-		registry.Tokens = append(registry.Tokens, record)
-		return nil
-	})
+	root, err := readRoot(ctx, store)
+	switch {
+	case err != nil:
+		return err
+	case root.RestoreID < getRestoreID(directory):
+		return ErrSuspended
+	case networkVersion >= shardedNetworkVersion:
+		return addToShard(ctx, store, root, record, now)
+	}
+	err = updateRegistry(ctx, store, func(root *Registry) error { return root.addToken(record, now) })
+	if errors.Is(err, errRegisterFull) {
+		return fmt.Errorf("%w; `oncopool network raise-version` lifts it", err)
+	}
+	return err
+}
+
+var errRegisterFull = fmt.Errorf("%d tokens are valid in the requester's register, which is the limit", maxRegisterTokenCount)
+
+// addToken also removes the expired tokens.
+func (r *Registry) addToken(record TokenRecord, now time.Time) error {
+	r.Tokens = slices.DeleteFunc(r.Tokens, func(other TokenRecord) bool { return !now.Before(other.ExpiresAt) })
+	if len(r.Tokens) >= maxRegisterTokenCount {
+		return errRegisterFull
+	}
+	if err := CheckSingleRole(record.Principal, r.ListTokens(nil), now); err != nil {
+		return err
+	}
+	r.Tokens = append(r.Tokens, record)
+	return nil
 }
 
 func getRestoreID(directory *kv.Directory) uint64 { return directory.Registers[kv.RestoreKey].Version }
@@ -139,7 +186,7 @@ func CheckResumable(ctx context.Context, store kv.Client) error {
 	if err != nil {
 		return err
 	}
-	registry, err := ReadRegistry(ctx, store)
+	registry, err := readRoot(ctx, store)
 	if err == nil && registry.RestoreID >= getRestoreID(directory) {
 		return errNotSuspended
 	}
@@ -156,11 +203,16 @@ func ResumeAccess(ctx context.Context, store kv.Client) (deleted []TokenRecord, 
 	if err != nil {
 		return nil, err
 	}
+	var shards shardSet
+	if _, err := shards.applyDirectory(directory); err != nil {
+		return nil, err
+	}
 	err = updateRegistry(ctx, store, func(registry *Registry) error {
 		if registry.RestoreID >= getRestoreID(directory) {
 			return errNotSuspended
 		}
-		deleted, registry.Tokens, registry.RestoreID = registry.Tokens, nil, getRestoreID(directory)
+		deleted = shards.addTokens(registry).Tokens
+		registry.Tokens, registry.RestoreID = nil, getRestoreID(directory)
 		return nil
 	})
 	return deleted, err
@@ -180,9 +232,13 @@ func RevokeToken(ctx context.Context, store kv.Client, id string) (wasIssued boo
 	if err := CheckTokenID(id); err != nil {
 		return false, err
 	}
+	shards, err := readShards(ctx, store)
+	if err != nil {
+		return false, err
+	}
 	err = updateRegistry(ctx, store, func(registry *Registry) error {
 		hasID := func(record TokenRecord) bool { return record.ID() == id }
-		wasIssued = slices.ContainsFunc(registry.Tokens, hasID)
+		wasIssued = slices.ContainsFunc(shards.addTokens(registry).Tokens, hasID)
 		registry.Tokens = slices.DeleteFunc(registry.Tokens, hasID)
 		registry.RevokedIDs = insertSorted(registry.RevokedIDs, id)
 		return nil
@@ -208,7 +264,7 @@ func RestoreBlock(ctx context.Context, store kv.Client, requester string) error 
 
 // AddUnlimitedRequesters adds requesters to Registry.UnlimitedRequesters. It writes only if one is missing.
 func AddUnlimitedRequesters(ctx context.Context, store kv.Client, requesters []string) error {
-	current, err := ReadRegistry(ctx, store)
+	current, err := readRoot(ctx, store)
 	isMissing := func(requester string) bool {
 		return !slices.Contains(current.UnlimitedRequesters, FoldRequester(requester))
 	}

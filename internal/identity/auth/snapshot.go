@@ -18,8 +18,11 @@ type registryIndex struct {
 // registrySnapshot is the registry as of one read of the store.
 type registrySnapshot struct {
 	*registryIndex
-	registerVersion uint64
-	storeRestoreID  uint64
+	// root, at rootVersion, and shards are the registers from which registryIndex was built.
+	root           *Registry
+	rootVersion    uint64
+	shards         shardSet
+	storeRestoreID uint64
 	// readAt is the start of the read, so the snapshot holds every earlier write. It is zero before the first read.
 	readAt time.Time
 }

@@ -49,11 +49,11 @@ func ReplaceRoot(path, tokenDirectory string, tokenLifetime time.Duration) (*x50
 				continue
 			}
 			*member = Member{Name: member.Name, Role: member.Role, Region: member.Region, Departure: departure}
-			token, err := d.issueToken(member, tokenLifetime)
+			token, err := d.newToken(network, member, tokenLifetime)
 			if err != nil {
 				return err
 			}
-			if err := durable.WriteFile(filepath.Join(tokenDirectory, member.Name+".token"), token, 0o600); err != nil {
+			if err := durable.WriteFile(getTokenPath(tokenDirectory, member.Name), token, 0o600); err != nil {
 				return err
 			}
 		}

@@ -38,12 +38,17 @@ func computeDigest(text string) string {
 }
 
 func (d *Directory) issueToken(member *Member, lifetime time.Duration) ([]byte, error) {
-	if lifetime <= 0 {
-		return nil, fmt.Errorf("token lifetime %v must be positive", lifetime)
-	}
 	network, err := config.LoadNetwork(d.GetNetworkFile())
 	if err != nil {
 		return nil, err
+	}
+	return d.newToken(network, member, lifetime)
+}
+
+// newToken is issueToken for a caller that has loaded the network file.
+func (d *Directory) newToken(network *config.Network, member *Member, lifetime time.Duration) ([]byte, error) {
+	if lifetime <= 0 {
+		return nil, fmt.Errorf("token lifetime %v must be positive", lifetime)
 	}
 	token := enrolmentToken{
 		Version: tokenFormatVersion, Name: member.Name, Address: network.AuthorityAddress, Root: d.root.Certificate.Raw, Secret: rand.Text(),

@@ -152,14 +152,16 @@ func (s *shell) removeIssuedTokenExpiry() {
 	defer cancel()
 	endpoint := &transport.Endpoint{Credentials: require.Value(pki.LoadCredentials(s.getPath("cluster/operator"))), Logger: slog.New(slog.DiscardHandler)}
 	store := storeclient.New(ctx, endpoint, require.Value(config.LoadStorePeers(s.getPath("cluster/network.toml"))))
-	require.Value(kv.UpdateRegister(ctx, store, kv.DirectoryPrefix+"tokens", func(data []byte) ([]byte, error) {
-		var registry auth.Registry
-		require.NoError(s.t, json.Unmarshal(data, &registry))
-		for index := range registry.Tokens {
-			registry.Tokens[index].ExpiresAt = validityEnd
-		}
-		return json.Marshal(registry)
-	}))
+	for _, key := range require.Value(store.ListRegisters(ctx, kv.DirectoryPrefix+"tokens")) {
+		require.Value(kv.UpdateRegister(ctx, store, key, func(data []byte) ([]byte, error) {
+			var registry auth.Registry
+			require.NoError(s.t, json.Unmarshal(data, &registry))
+			for index := range registry.Tokens {
+				registry.Tokens[index].ExpiresAt = validityEnd
+			}
+			return json.Marshal(registry)
+		}))
+	}
 }
 
 // removeCertificateExpiry signs each certificate under directories again with the key in rootFile, and changes only its validity.
