@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"runtime/debug"
 
 	"tolvera.example/oncopool/internal/method/definition"
 	"tolvera.example/oncopool/internal/method/eligibility"
@@ -34,8 +35,12 @@ func (s *services) prepareHeap(ctx context.Context) {
 			return
 		}
 		if unchangedPollCount++; unchangedPollCount == settledPollCount {
-			hugepages.GrowHeap()
-			hugepages.CollapseHeap()
+			if s.mesh.IsEntry() {
+				hugepages.GrowHeap()
+				hugepages.CollapseHeap()
+			} else { // A relay allocates little for a query, and a large network has hundreds.
+				debug.FreeOSMemory()
+			}
 		}
 	})
 }

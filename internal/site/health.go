@@ -41,7 +41,7 @@ func (s *site) reportHealth(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(healthInterval):
+		case <-time.After(s.streams.endpoint.AlignDelay(healthInterval)):
 		}
 		health := s.getHealth()
 		if time.Since(reportReadAt) >= reportInterval {

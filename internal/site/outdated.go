@@ -22,7 +22,7 @@ func (s *site) watchOutdatedVersion(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(healthInterval):
+		case <-time.After(s.streams.endpoint.AlignDelay(healthInterval)):
 		}
 		cache := s.current.Load()
 		if !s.isOutdated(cache) {

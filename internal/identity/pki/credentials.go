@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
@@ -37,6 +38,8 @@ type Credentials struct {
 	revocations atomic.Pointer[revocationList]
 	// updateMutex serializes changes of the files and of keyPair. A blocked disk can hold it, so no revocation waits for it.
 	updateMutex sync.Mutex
+	// keyPairContent is nil, or the file from which keyPair was parsed. updateMutex guards it.
+	keyPairContent []byte
 	// hasUnsavedRevocations is set while RevocationsFileName lacks revocations.
 	hasUnsavedRevocations atomic.Bool
 }
@@ -81,15 +84,27 @@ func (c *Credentials) Reload() error {
 		return err
 	}
 	path := filepath.Join(c.directory, KeyPairFileName)
-	pair, err := tls.LoadX509KeyPair(path, path)
-	if err == nil {
-		err = c.checkOwnCertificate(pair.Leaf)
-	}
-	if err != nil {
+	if err := c.loadKeyPair(path); err != nil {
 		return fmt.Errorf("load %s: %w", path, err)
 	}
-	c.keyPair.Store(&pair)
 	return c.saveRevocations()
+}
+
+func (c *Credentials) loadKeyPair(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil || c.keyPairContent != nil && bytes.Equal(content, c.keyPairContent) {
+		return err
+	}
+	pair, err := tls.X509KeyPair(content, content)
+	if err != nil {
+		return err
+	}
+	if err := c.checkOwnCertificate(pair.Leaf); err != nil {
+		return err
+	}
+	c.keyPair.Store(&pair)
+	c.keyPairContent = content
+	return nil
 }
 
 // ReplaceKeyPair stores a renewed certificate and uses it for later handshakes.
@@ -103,6 +118,7 @@ func (c *Credentials) ReplaceKeyPair(certificate *x509.Certificate, key crypto.S
 		return err
 	}
 	c.keyPair.Store(&tls.Certificate{Certificate: [][]byte{certificate.Raw}, PrivateKey: key, Leaf: certificate})
+	c.keyPairContent = nil
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"slices"
 	"strings"
+	"sync"
 
 	"tolvera.example/oncopool/internal/platform/lazyregexp"
 )
@@ -13,8 +14,8 @@ var lexiconText string
 
 // lexicon holds the words and codes of one field of a resource.
 type lexicon struct {
-	// roles is indexed by the entries of lexicon.txt, which documents the roles.
-	roles map[string]string
+	// loadRoles returns the role of each entry of lexicon.txt, which documents the roles.
+	loadRoles func() map[string]string
 	// neutralPattern matches further neutral words, such as numbers. It may be nil.
 	neutralPattern *lazyregexp.Regexp
 }
@@ -45,6 +46,10 @@ var (
 
 // newLexicon returns the entries of the section common and of sectionNames.
 func newLexicon(neutralPattern *lazyregexp.Regexp, sectionNames ...string) *lexicon {
+	return &lexicon{sync.OnceValue(func() map[string]string { return parseRoles(sectionNames) }), neutralPattern}
+}
+
+func parseRoles(sectionNames []string) map[string]string {
 	roles := map[string]string{}
 	for _, name := range append([]string{"common"}, sectionNames...) {
 		_, section, _ := strings.Cut(lexiconText, "\n["+name+"]\n")
@@ -57,7 +62,7 @@ func newLexicon(neutralPattern *lazyregexp.Regexp, sectionNames ...string) *lexi
 			}
 		}
 	}
-	return &lexicon{roles, neutralPattern}
+	return roles
 }
 
 // token is a word, a phrase or a code.
@@ -115,7 +120,7 @@ func (l *lexicon) tokenizeText(text string) (tokens tokenList) {
 	for first := 0; first < len(words); {
 		last := min(first+maxPhraseWordCount, len(words)) - 1
 		entry := strings.Join(words[first:last+1], "_")
-		for ; last > first && l.roles[entry] == roleUnknown; last-- {
+		for ; last > first && l.loadRoles()[entry] == roleUnknown; last-- {
 			entry = entry[:strings.LastIndexByte(entry, '_')]
 		}
 		tokens = append(tokens, token{l.getRole(entry), entry, bounds[first][0], bounds[last][1]})
@@ -125,9 +130,9 @@ func (l *lexicon) tokenizeText(text string) (tokens tokenList) {
 }
 
 func (l *lexicon) getRole(entry string) string {
-	role := l.roles[entry]
+	role := l.loadRoles()[entry]
 	for start := max(len(entry)-maxSuffixLength, 0); role == roleUnknown && start < len(entry); start++ {
-		role = l.roles["*"+entry[start:]]
+		role = l.loadRoles()["*"+entry[start:]]
 	}
 	if role == roleUnknown && l.neutralPattern != nil && l.neutralPattern.MatchString(entry) {
 		return roleNeutral

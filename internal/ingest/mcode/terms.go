@@ -66,7 +66,7 @@ func (c *Collector) tokenizeConcept(field *lexicon, value concept) (tokens token
 	term := value.toTerm()
 	tokens = c.tokenizeTexts(field, term.Names...)
 	for _, code := range term.Codes {
-		if role := field.roles["#"+code]; role != roleUnknown {
+		if role := field.loadRoles()["#"+code]; role != roleUnknown {
 			tokens = append(tokens, token{role: role})
 		}
 	}

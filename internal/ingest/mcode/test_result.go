@@ -239,7 +239,7 @@ func (r *testReader) listSpellings(value concept, flags tokenList) (spellings []
 		}
 	}
 	for _, code := range term.Codes {
-		if role := interpretationLexicon.roles["#"+code]; slices.Contains(categoryRoles, role) {
+		if role := interpretationLexicon.loadRoles()["#"+code]; slices.Contains(categoryRoles, role) {
 			spellings = append(spellings, role)
 		}
 	}

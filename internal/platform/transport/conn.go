@@ -30,8 +30,6 @@ const (
 	MaxPayloadBytes = 32 << 20
 	// defaultQueueLimit bounds the bytes that wait for one connection's writer.
 	defaultQueueLimit = 4 << 20
-	// maxRetainedBufferBytes is the largest buffer that is kept for reuse.
-	maxRetainedBufferBytes = 1 << 20
 )
 
 var (
@@ -201,6 +199,7 @@ func (c *Conn) run(handler Handler) {
 func (c *Conn) writeFrames() {
 	var batch []byte
 	var pacer Pacer
+	var usage bufferUsage
 	for range c.wakeWriter {
 		c.mutex.Lock()
 		batch, c.queue = c.heartbeat.appendDueFrame(c.queue), batch[:0]
@@ -216,7 +215,7 @@ func (c *Conn) writeFrames() {
 			c.Close(err)
 			return
 		}
-		if cap(batch) > maxRetainedBufferBytes {
+		if usage.recordUse(batch, c.heartbeat.intervalCount.Load()) {
 			batch = nil
 		}
 		if pacing.Interval > 0 {

@@ -265,6 +265,17 @@ func (e *Endpoint) register(conn *Conn) error {
 	return nil
 }
 
+// AlignDelay returns the time until the next multiple of interval on the clock of the heartbeats.
+// Periodic work that waits for it shares their wakeup, which costs an idle process more than the work.
+func (e *Endpoint) AlignDelay(interval time.Duration) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.firstOpenedAt.IsZero() {
+		return interval
+	}
+	return interval - time.Since(e.firstOpenedAt)%interval
+}
+
 func (e *Endpoint) unregister(conn *Conn) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -22,6 +22,7 @@ func appendHeader(buffer []byte, kind Kind, length int) []byte {
 func (c *Conn) readFrames(handler Handler) error {
 	// buffer holds the start of an incomplete frame.
 	buffer := make([]byte, 0, readBufferBytes)
+	var usage bufferUsage
 	for {
 		count, readErr := c.stream.Read(buffer[len(buffer):cap(buffer)])
 		if count > 0 {
@@ -30,6 +31,7 @@ func (c *Conn) readFrames(handler Handler) error {
 		}
 		buffer = buffer[:len(buffer)+count]
 		rest, frameBytes, err := c.dispatchFrames(handler, buffer)
+		shouldRelease := usage.recordUse(buffer, c.heartbeat.intervalCount.Load())
 		switch {
 		case err != nil:
 			return err
@@ -40,7 +42,7 @@ func (c *Conn) readFrames(handler Handler) error {
 		case len(rest) == cap(buffer):
 			// The buffer follows the bytes that have arrived, not the length that the header claims.
 			buffer = append(make([]byte, 0, min(4*len(rest), frameBytes+readBufferBytes)), rest...)
-		case cap(buffer) > maxRetainedBufferBytes && len(rest) < readBufferBytes:
+		case shouldRelease && len(rest) < readBufferBytes:
 			buffer = append(make([]byte, 0, readBufferBytes), rest...)
 		case len(rest) < len(buffer):
 			buffer = append(buffer[:0], rest...)

@@ -31,6 +31,8 @@ type heartbeat struct {
 	// readCount stops growing while the peer is silent.
 	readCount atomic.Uint64
 	roundTrip atomic.Int64
+	// intervalCount is the number of heartbeat intervals that have ended.
+	intervalCount atomic.Uint64
 	// answeredPingAt is when the latest answered heartbeat was sent, as a duration since openedAt.
 	answeredPingAt atomic.Int64
 
@@ -64,6 +66,7 @@ func (h *heartbeat) alignDelay(interval time.Duration) time.Duration {
 func (c *Conn) endHeartbeatInterval() {
 	h := &c.heartbeat
 	c.mutex.Lock()
+	h.intervalCount.Add(1)
 	h.silentIntervals++
 	if readCount := h.readCount.Load(); readCount != h.lastReadCount {
 		h.lastReadCount, h.silentIntervals = readCount, 0

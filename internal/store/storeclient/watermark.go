@@ -58,6 +58,9 @@ type watermarkFile struct {
 	previous  watermark
 	saved     []byte
 	hasFailed bool
+	// encoded is the last result of encodeWatermark. encodedDirectory has its registers, and encodedHead the other fields.
+	encoded, encodedHead []byte
+	encodedDirectory     *kv.Directory
 }
 
 // openWatermark makes SyncDirectory compare the store with the file at path before it first returns.
@@ -112,7 +115,7 @@ func (c *Client) KeepWatermark(path string, logger *slog.Logger) (stop func()) {
 				}
 				cancel()
 			}
-			file.save(c.guard.encodeWatermark(file.previous))
+			file.save(c.guard.encodeWatermark(file))
 		}
 	}()
 	return func() {
@@ -141,7 +144,7 @@ func (c *Client) WatchForRollback(ctx context.Context, path string, logger *slog
 		if err != nil {
 			return
 		}
-		if data := c.guard.encodeWatermark(file.previous); data != nil {
+		if data := c.guard.encodeWatermark(file); data != nil {
 			latest = data
 		}
 		select {
@@ -158,8 +161,9 @@ func (g *rollbackGuard) getDirectory() *kv.Directory {
 	return g.directory
 }
 
-// encodeWatermark returns nil before the first directory and after a rollback. It keeps the value and the witness in previous until there are later ones.
-func (g *rollbackGuard) encodeWatermark(previous watermark) []byte {
+// encodeWatermark returns nil before the first directory and after a rollback. It keeps the value and the witness in file.previous until there are later ones.
+func (g *rollbackGuard) encodeWatermark(file *watermarkFile) []byte {
+	previous := &file.previous
 	g.mutex.Lock()
 	directory, restoreVersion, key, value, hasWrite, err := g.directory, g.restoreVersion, g.latestKey, g.latestValue, g.hasWrite, g.err
 	currentWitness := g.witness
@@ -179,11 +183,17 @@ func (g *rollbackGuard) encodeWatermark(previous watermark) []byte {
 	if latest := g.client.latestChosen.Load(); latest != nil {
 		current.LatestChosen = protocol.AppendEntry(nil, *latest)
 	}
+	// There is a register for each site, and an idle client changes nothing.
+	head, _ := json.Marshal(current) // The type has nothing that fails.
+	if directory == file.encodedDirectory && bytes.Equal(head, file.encodedHead) {
+		return file.encoded
+	}
 	for name, register := range directory.Registers {
 		current.Registers[name] = proposer.NewRegisterVersion(register.Version, register.Data)
 	}
-	data, _ := json.Marshal(current) // The type has nothing that fails.
-	return data
+	file.encoded, _ = json.Marshal(current)
+	file.encodedHead, file.encodedDirectory = head, directory
+	return file.encoded
 }
 
 // verifyWatermark raises kv.RestoreKey if the store has lost a part of expected and does not know it. Concurrent calls raise it once.
