@@ -10,14 +10,16 @@ const (
 	// for one therapy with its partners and for several.
 	SingleProbability = 0.9
 	SetProbability    = 0.95
-	// TentativeProbability is the lowest one of a single therapy, if no set qualifies.
+	// TentativeProbability is the lowest one of any suggestion.
 	TentativeProbability = 0.8
 	// MaxSetSize counts a therapy and its partners as one.
 	MaxSetSize = 6
 	// minAdditionCourses is the number of courses from which a therapy may turn a tentative suggestion into a set.
 	// With fewer, it would join for its wide interval rather than for its results.
 	minAdditionCourses = 20
-	// minRunnerUpGain is the probability that the first such therapy must add. Below it, the set would be an arbitrary few of many unlikely therapies.
+	// Below minMemberCourses, a therapy that is behind a member with minAdditionCourses is left out of a set, which then states a lower probability.
+	minMemberCourses = 10
+	// minRunnerUpGain is the probability that a tentative suggestion's runner-up must add. Below it, the set would be an arbitrary few of many unlikely therapies.
 	minRunnerUpGain = 0.04
 	// MinBenefit is the lowest expected lead over the average course of the therapies outside the set.
 	MinBenefit = 0.04
@@ -139,6 +141,7 @@ var Constants = []document.Constant{
 	{Name: "tentative_probability", Value: TentativeProbability},
 	{Name: "max_set_size", Value: MaxSetSize},
 	{Name: "min_addition_courses", Value: minAdditionCourses},
+	{Name: "min_member_courses", Value: minMemberCourses},
 	{Name: "min_runner_up_gain", Value: minRunnerUpGain},
 	{Name: "min_benefit", Value: MinBenefit},
 	{Name: "significance_level", Value: significanceLevel},

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"tolvera.example/oncopool/internal/method/answer"
@@ -35,8 +34,8 @@ func listAnswerViews(inputs *answer.Inputs) []answerView {
 	}
 	rows, sums := slices.Concat(decision.Ranking, decision.Unranked), summarizeInputs(inputs)
 	fit := posterior.Fit(sums)
-	offsets := version4.ListOffsets(fit, evidence.ListPackets(inputs.Sites), inputs.PatientBlock)
-	selection := newSelectionView(inputs, decision, sums, fit)
+	offsets := version4.ListOffsets(fit, inputs.Sites, inputs.PatientBlock)
+	selection := newSelectionView(inputs, decision, sums, fit, offsets)
 	for therapy := range views {
 		views[therapy] = answerView{estimate: fit.Estimates[therapy], offset: offsets[therapy], selection: selection}
 	}
@@ -68,7 +67,13 @@ func setOffline(site *evidence.SiteResult) {
 
 // observation is what a shown rate implies about a candidate for the exact one: the candidate's
 // difference from the true rate, plus a normal error of the given deviation, lies between lower and upper.
-type observation struct{ lower, upper, deviation float64 }
+// variateSlope is what a unit of the variate of the target's site adds to that difference, while the site is missing.
+type observation struct{ lower, upper, deviation, variateSlope float64 }
+
+// computeProbability returns the probability of o if the exact rate were higher by difference.
+func (o observation) computeProbability(difference float64) float64 {
+	return max(distuv.UnitNormal.CDF((o.upper-difference)/o.deviation)-distuv.UnitNormal.CDF((o.lower-difference)/o.deviation), minProbability)
+}
 
 // computeRadius returns the largest difference that o makes plausible.
 func (o observation) computeRadius() float64 { return min(o.upper-o.lower, 0.1) + 4*o.deviation }
@@ -79,21 +84,23 @@ type figureRule struct {
 	observe func(view *answerView) observation
 	// readsSelection reports that the observer also inverts the status, the leading set and its probability.
 	readsSelection bool
+	joint          bool
+	mode           int
 }
 
 var (
 	// controlRule has a small deviation for the error of the observer's linear model.
 	controlRule = figureRule{"rounded to 0.01, without an offset", func(view *answerView) observation {
 		center := math.Round(100*view.estimate.Rate)/100 - view.estimate.Rate
-		return observation{center - 0.005, center + 0.005, 0.0005}
-	}, false}
-	ratesRule   = figureRule{"rates alone", observeShownRate, false}
-	defaultRule = figureRule{"whole answer", observeShownRate, true}
+		return observation{center - 0.005, center + 0.005, 0.0005, 0}
+	}, false, false, 0}
+	ratesRule   = figureRule{"rates alone", observeShownRate, false, false, 0}
+	defaultRule = figureRule{"whole answer", observeShownRate, true, false, 0}
 )
 
 func observeShownRate(view *answerView) observation {
-	center, halfStep := view.shown.ResponseRate-view.estimate.Rate, 0.5/view.offset.GetStepCount()
-	o := observation{center - halfStep, center + halfStep, view.offset.ComputeDeviation()}
+	center, halfStep := view.shown.ResponseRate-view.estimate.Rate-view.offset.Outage.Shift, 0.5/view.offset.GetStepCount()
+	o := observation{center - halfStep, center + halfStep, view.offset.ComputeDeviation(), view.offset.Outage.SiteDeviation}
 	if view.mayBeLowered || view.shown.ResponseRate == 1 {
 		o.upper = math.Inf(1)
 	}
@@ -101,33 +108,4 @@ func observeShownRate(view *answerView) observation {
 		o.lower = math.Inf(-1)
 	}
 	return o
-}
-
-// computeLogLikelihood returns the log probability of observations if every exact rate were higher by difference.
-func computeLogLikelihood(observations []observation, difference float64) float64 {
-	const minProbability = 1e-4 // allows for the error of the observer's linear model
-	product := 1.0
-	for _, o := range observations {
-		product *= max(distuv.UnitNormal.CDF((o.upper-difference)/o.deviation)-distuv.UnitNormal.CDF((o.lower-difference)/o.deviation), minProbability)
-	}
-	return math.Log(product)
-}
-
-// newShiftLikelihood returns the log likelihood, up to a constant, that the rates behind with are higher
-// than they truly are by a shift, relative to those behind without. It integrates over their common level, within radius.
-func newShiftLikelihood(with, without []observation, radius float64) func(shift float64) float64 {
-	const pointCount = 128
-	step := 2 * radius / (pointCount - 1)
-	var withLogs, withoutLogs, sums [pointCount]float64
-	for index := range pointCount {
-		difference := float64(index)*step - radius
-		withLogs[index], withoutLogs[index] = computeLogLikelihood(with, difference), computeLogLikelihood(without, difference)
-	}
-	return func(shift float64) float64 {
-		for index := range sums {
-			whole, fraction := math.Modf(min(max(float64(index)+shift/step, 0), pointCount-2))
-			sums[index] = withoutLogs[index] + (1-fraction)*withLogs[int(whole)] + fraction*withLogs[int(whole)+1]
-		}
-		return floats.LogSumExp(sums[:])
-	}
 }
