@@ -33,6 +33,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [Exact counts or noise](noise.md) | current |
 | [What pooled answers reveal](pooled-inference.md) | current |
 | [An offset that follows the evidence, and noise in the selection](offset-by-evidence.md) | current |
+| [Offsets in the leading set and the status](offset-in-the-selection.md) | current |
 | [Budget ledger](budget-ledger.md) | current |
 | [Requester limits](requester-limits.md) | current |
 | [Bounding every requester's total in the store](requester-totals.md) | current |

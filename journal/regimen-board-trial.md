@@ -92,6 +92,7 @@ These ran after the changes.
 
 | left open | change | rejected |
 |---|---|---|
+| A poor row of about 5 patients joined a leading set (15) | A row of under 10 courses that is behind a larger member is removed from the finished set, if that still reaches 90%, and the answer states the lower probability. The status never changes. A small row with the highest rate still leads, as three tiny sites require | Tentative sets from 80%, whose growth stops at such a row: among nearly equal therapies, suggestions rose from 8.7% to 16.3%. With a limit of 20 courses, wrong sets at 150 tiny sites rose from 4.0% to 5.7% (300 trials, seed 2) |
 | A regimen for an unstated finding led: platinum for BRCA2 (1) | A `required_result`, as for other tested drugs | Detecting it from packets: they do not say which findings a row's patients had |
 | Answers by class ranked maintenance | `parp_inhibitor` is barred once the profile has a line or a prior therapy | Barring it always: no answer could then name the standard drug for a BRCA-mutant ovarian cancer. That case is a known issue |
 | They said that no therapy of the network targets FOLR1 | The warning now speaks of the compared therapies | |

@@ -4,7 +4,8 @@
 figures hides a difference in the last bits. Such a difference would later fail an audit for a rare answer near a threshold.
 
 **The pages.** The Python verifier was written from the three pages of the specification, without the Go code. No page needed a correction.
-Three later changes were made in both languages at once, and their Python was then checked against the pages: the constant offset, two lines of the completions, and the veto for an unconfirmed finding.
+Four later changes were made in both languages at once, and their Python was then checked against the pages: the constant offset, two lines of the completions, the veto for an unconfirmed finding,
+and the reduced set. The generator got a network for the last, which two of its answers reach; the count of outcomes below is from before.
 
 **Last bits.** A temporary program printed the unrounded Go posterior of each generated answer: rates, log odds, counts, covariance and the selection among all therapies.
 Python gave the same doubles for 2,000 of 2,000 answers of two seeds, and for 1,000 of 1,000 after the last change. The fits under completions were compared only through the answers.

@@ -204,7 +204,7 @@ func TestDocumentsAreFrozen(t *testing.T) {
 		"77a57692d991723c712d92eedec502821fe84b65e0278460507b1568b7736cfd": func(index int) []byte {
 			return answergen.DrawRecord(answer.MethodVersion3, 1, index).AnswerJSON()
 		},
-		"8645cc2dd7930d69c3fb8cdcd42a896cac4a0f119903f2959e314961e32e2e89": func(index int) []byte {
+		"aa96015266132d6e0732783919b1c5cf930f88d96e81ce0028218d24a88db14c": func(index int) []byte {
 			return answergen.DrawRecord(version4.MethodVersion, 1, index).AnswerJSON()
 		},
 	} {

@@ -10,14 +10,14 @@ const (
 	// for one therapy with its partners and for several.
 	SingleProbability = 0.9
 	SetProbability    = 0.95
-	// TentativeProbability is the lowest one of any suggestion.
+	// TentativeProbability is the lowest one of a single therapy, if no set qualifies.
 	TentativeProbability = 0.8
 	// MaxSetSize counts a therapy and its partners as one.
 	MaxSetSize = 6
 	// minAdditionCourses is the number of courses from which a therapy may turn a tentative suggestion into a set.
 	// With fewer, it would join for its wide interval rather than for its results.
 	minAdditionCourses = 20
-	// Below minMemberCourses, a therapy that is behind a member with minAdditionCourses is left out of a set, which then states a lower probability.
+	// Below minMemberCourses, a therapy that is behind a member with minAdditionCourses is left out of a set that reaches SingleProbability without it.
 	minMemberCourses = 10
 	// minRunnerUpGain is the probability that a tentative suggestion's runner-up must add. Below it, the set would be an arbitrary few of many unlikely therapies.
 	minRunnerUpGain = 0.04

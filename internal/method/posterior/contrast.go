@@ -44,7 +44,7 @@ func (p *Posterior) newContrast(therapy int, otherRate, deviation float64) Contr
 
 // comparison is the difference of log odds between one therapy and the average course of some others.
 type comparison struct {
-	mean, variance, priorVariance, offsetVariance float64
+	mean, variance, priorVariance float64
 	// unitVariance is its variance if the therapies have a variance of 1, and only their shared courses correlate them.
 	unitVariance float64
 	otherRate    float64
@@ -71,9 +71,6 @@ func (p *Posterior) compareWithAverage(therapy int, others document.TherapySet) 
 		if weight == 0 {
 			continue
 		}
-		if p.offsetVariances != nil {
-			c.offsetVariance += weight * weight * p.offsetVariances[other]
-		}
 		c.mean -= float64(weight * p.Estimates[other].LogOdds)
 		c.priorVariance += float64(weight * weight * p.priorVariances[other])
 		c.variance += float64(weight * computeDot(weights, p.Covariance[other]))
@@ -86,12 +83,9 @@ func (p *Posterior) compareWithAverage(therapy int, others document.TherapySet) 
 
 // computeChanceDeviation returns the standard deviation of the mean of c among equal therapies without an unrecorded confounder.
 func (p *Posterior) computeChanceDeviation(c *comparison) float64 {
-	exact := *c
-	exact.variance = max(c.variance-c.offsetVariance, epsilon)
-	c = &exact
 	// The prior has shrunk the mean, and each of its errors, by the factor reliability.
 	reliability := max(1-c.variance/c.priorVariance, minVarianceShare)
 	// Half of the residual variance is taken for unrecorded confounders, and half for the error of the adjustment.
 	samplingShare := max(1-reliability*p.residualVariance*c.unitVariance/(2*c.variance), minVarianceShare)
-	return math.Sqrt(c.variance*reliability*samplingShare + c.offsetVariance)
+	return math.Sqrt(c.variance * reliability * samplingShare)
 }

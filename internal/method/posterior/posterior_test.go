@@ -201,3 +201,24 @@ func TestFewCoursesDoNotTurnATentativeSuggestionIntoASet(t *testing.T) {
 		t.Errorf("IsTentative = %t and Shown = %b, expected true and 111", selection.IsTentative, fit.Shown)
 	}
 }
+
+func TestSetOmitsAPoorRowOfFewCourses(t *testing.T) {
+	for name, test := range map[string]struct {
+		smallArms                      [2]arm
+		expected                       []int
+		minProbability, maxProbability float64
+	}{
+		"1 of 5 courses": {[2]arm{{1, 2}, {0, 2}}, []int{0, 1}, posterior.SingleProbability, 0.949},
+		"4 of 5 courses": {[2]arm{{2, 1}, {2, 0}}, []int{0, 1, 3}, posterior.SetProbability, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			packets := repeatPacket(18, newPacket(arm{5, 5}, arm{5, 5}, arm{1, 9}, arm{}))
+			for _, smallArm := range test.smallArms {
+				packets = append(packets, newPacket(arm{5, 5}, arm{5, 5}, arm{1, 9}, smallArm))
+			}
+			selection := fitPackets(packets).ChooseLeadingSet(unconstrained)
+			requireSet(t, selection, test.expected...)
+			requireWithin(t, "probability", selection.Probability, test.minProbability, test.maxProbability)
+		})
+	}
+}

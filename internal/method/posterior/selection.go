@@ -42,73 +42,61 @@ type Selection struct {
 	Therapies []int
 	// Probability is that of Therapies holding a therapy within Margin of the best.
 	Probability float64
-	// IsTentative reports that Probability reaches only TentativeProbability.
+	// IsTentative reports that Probability reaches only TentativeProbability. Therapies then has one element.
 	IsTentative bool
 }
 
 // selector applies Constraints to a posterior.
 type selector struct {
 	*Posterior
-	// rivals can be the best therapy, candidates can be suggested, and leaders can be first in a set.
-	rivals, candidates, leaders document.TherapySet
-	// minBenefit is the lowest expected lead that computeBenefitProbability counts.
-	minBenefit float64
+	// rivals can be the best therapy, and candidates can be suggested.
+	rivals, candidates document.TherapySet
 	// regimens holds the result of getRegimen for each therapy.
 	regimens [document.MaxTherapyCount]document.TherapySet
 }
 
-func (p *Posterior) newSelector(constraints *Constraints, minBenefit float64) *selector {
-	s := &selector{Posterior: p, minBenefit: minBenefit}
+// ChooseLeadingSet grows a set, each time by the therapy that most raises its probability, until it has the required probability and benefit.
+func (p *Posterior) ChooseLeadingSet(constraints Constraints) (selection Selection) {
+	s := &selector{Posterior: p}
 	for therapy := range p.Estimates {
 		s.regimens[therapy] = constraints.getRegimen(therapy)
 		s.rivals.AddIf(therapy, s.regimens[therapy]&^constraints.Allowed == 0 || constraints.Rivals.Contains(therapy))
 		s.candidates.AddIf(therapy, s.regimens[therapy]&^(constraints.Allowed&p.Shown) == 0)
 	}
-	s.leaders = s.candidates &^ constraints.Followers
-	return s
-}
-
-// ChooseLeadingSet returns a small set with the required probability and benefit, if the therapies differ significantly.
-func (p *Posterior) ChooseLeadingSet(constraints Constraints) Selection {
-	s := p.newSelector(&constraints, MinBenefit)
-	if s.leaders == 0 || !s.hasSignificantDifference() {
-		return Selection{}
+	additions := s.candidates &^ constraints.Followers
+	if additions == 0 || !s.hasSignificantDifference() {
+		return selection
 	}
-	selection, _ := s.growSet()
-	return selection
-}
-
-// growSet adds, in each step, the therapy that most raises the probability of the set. If no set
-// reaches its required probability and no single therapy is tentative, it returns only the last set.
-func (s *selector) growSet() (selection, last Selection) {
-	set := s.newGrowingSet(s.rivals & s.Observed)
-	// major is set without the additions for which isMinorRow holds.
-	major, majorSize, additions := *set, 0, s.leaders
-	for size := 1; size <= MaxSetSize && s.candidates&^set.members != 0; size++ {
+	set := p.newGrowingSet(s.rivals & p.Observed)
+	reducedSet := *set // It lacks the additions for which isMinorRow holds.
+	for set.regimenCount < MaxSetSize && s.candidates&^set.members != 0 {
 		next, addedDraws := set.findBestAddition(additions)
 		additions = s.candidates
-		lacksRunnerUp := size == 2 && float64(addedDraws)/drawCount < minRunnerUpGain
-		if selection.IsTentative && (lacksRunnerUp || s.Estimates[next].CourseCount < minAdditionCourses) {
+		lacksRunnerUp := set.regimenCount == 1 && float64(addedDraws)/drawCount < minRunnerUpGain
+		if selection.IsTentative && (lacksRunnerUp || p.Estimates[next].CourseCount < minAdditionCourses) {
 			break
 		}
-		if !s.isMinorRow(next, major.members) {
-			major.addRegimen(next, s.regimens[next])
-			majorSize++
+		if !s.isMinorRow(next, reducedSet.members) {
+			reducedSet.addRegimen(next, s.regimens[next])
 		}
 		set.addRegimen(next, s.regimens[next])
-		if last = s.evaluateSet(set, size); !last.IsTentative {
-			if majorSize < size {
-				if reduced := s.evaluateSet(&major, majorSize); reduced.Probability >= TentativeProbability {
-					return reduced, last
+		probability, requiredProbability := s.computeSetProbability(set), SetProbability
+		if set.regimenCount == 1 {
+			requiredProbability = SingleProbability
+		}
+		if probability >= requiredProbability {
+			if reducedSet.members != set.members {
+				if reducedProbability := s.computeSetProbability(&reducedSet); reducedProbability >= SingleProbability {
+					set, probability = &reducedSet, reducedProbability
 				}
 			}
-			return last, last
+			return Selection{Therapies: set.therapies, Probability: probability}
 		}
-		if last.Probability >= TentativeProbability && len(set.therapies) == 1 {
-			selection = last
+		if probability >= TentativeProbability && len(set.therapies) == 1 {
+			selection = Selection{Therapies: set.therapies, Probability: probability, IsTentative: true}
 		}
 	}
-	return selection, last
+	return selection
 }
 
 // isMinorRow reports whether therapy would join members for its wide interval: it has very few courses, and a well-supported member has a higher rate.
@@ -122,15 +110,13 @@ func (s *selector) isMinorRow(therapy int, members document.TherapySet) bool {
 	return false
 }
 
-// evaluateSet returns set, which has size regimens, as a selection. IsTentative is set for any probability below the required one.
-func (s *selector) evaluateSet(set *growingSet, size int) Selection {
-	alternatives, requiredProbability := s.rivals&^set.members, SetProbability
-	if size == 1 {
+func (s *selector) computeSetProbability(set *growingSet) float64 {
+	alternatives := s.rivals &^ set.members
+	if set.regimenCount == 1 {
 		// An add-on is also compared with the courses of its partners without it.
-		alternatives, requiredProbability = s.rivals, SingleProbability
+		alternatives = s.rivals
 	}
-	probability := min(float64(set.covered.countDraws())/drawCount, s.computeBenefitProbability(set.members, alternatives))
-	return Selection{Therapies: set.therapies, Probability: probability, IsTentative: probability < requiredProbability}
+	return min(float64(set.covered.countDraws())/drawCount, s.computeBenefitProbability(set.members, alternatives))
 }
 
 // listComparisons compares therapy with the others of alternatives. If it has no observed rival outside its regimen,
@@ -174,12 +160,12 @@ func (s *selector) hasSignificantDifference() bool {
 }
 
 // computeBenefitProbability returns the highest probability that one of members is within Margin of the average course of alternatives, or above it.
-// It counts only members with an expected lead of minBenefit. Unlike the draws, it covers the therapies with under MinCourseCount courses.
+// It counts only members with an expected lead of MinBenefit. Unlike the draws, it covers the therapies with under MinCourseCount courses.
 func (s *selector) computeBenefitProbability(members, alternatives document.TherapySet) (probability float64) {
 	for therapy := range members.All() {
 		for c := range s.listComparisons(therapy, alternatives) {
 			benefit := s.newContrast(therapy, c.otherRate, math.Sqrt(c.variance+float64(unrecordedVariance*c.unitVariance)))
-			if benefit.Mean >= s.minBenefit {
+			if benefit.Mean >= MinBenefit {
 				probability = max(probability, benefit.ComputeProbabilityAbove(-Margin))
 			}
 		}
@@ -196,6 +182,8 @@ type growingSet struct {
 	therapies []int
 	members   document.TherapySet
 	covered   drawSet
+	// regimenCount counts the calls of addRegimen.
+	regimenCount int
 }
 
 func (p *Posterior) newGrowingSet(rivals document.TherapySet) *growingSet {
@@ -218,6 +206,7 @@ func (s *growingSet) findBestAddition(candidates document.TherapySet) (best, add
 
 // addRegimen adds therapy, and then the further members of regimen in order.
 func (s *growingSet) addRegimen(therapy int, regimen document.TherapySet) {
+	s.regimenCount++
 	s.addTherapy(therapy)
 	for _, partner := range s.order {
 		if (regimen &^ s.members).Contains(partner) {

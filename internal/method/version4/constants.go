@@ -53,7 +53,6 @@ var methodJSON = document.FormatConstants(MethodVersion, slices.Concat(posterior
 	{Name: "interval_z", Value: pooling.IntervalZ},
 	{Name: "max_offset_courses", Value: maxOffsetCourses},
 	{Name: "offset_z", Value: offsetZ},
-	{Name: "outage_offset_ratio", Value: posterior.ExperimentRatio},
 }))
 
 // The standings to which the method responds. Any other one bars a therapy from the ranking, and is the reason of its row.

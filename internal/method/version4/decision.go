@@ -51,23 +51,10 @@ func (r *rules) chooseTherapies() choice {
 		return choice{veto: found}
 	}
 	selection := r.fit.ChooseLeadingSet(r.getConstraints())
-	if cause := r.findSetVeto(selection.Therapies); cause != "" {
+	if cause := cmp.Or(r.findUnconfirmedVeto(selection.Therapies), r.findSurvivalVeto(selection.Therapies)); cause != "" {
 		return choice{veto: &veto{cause: cause}}
 	}
 	return choice{Selection: selection}
-}
-
-// replaceExactSet returns the set that an answer shows in place of exact. Its outage offsets change no status.
-func (r *rules) replaceExactSet(exact posterior.Selection, offsets []Offset) posterior.Selection {
-	logOddsOffsets := ListLogOddsOffsets(offsets)
-	if len(exact.Therapies) == 0 || logOddsOffsets == nil || posterior.ExperimentMode == 10 {
-		return exact
-	}
-	shown := exact.PreferOffsetSet(r.fit.ChooseOffsetSet(r.getConstraints(), logOddsOffsets))
-	if r.findSetVeto(shown.Therapies) != "" {
-		return exact
-	}
-	return shown
 }
 
 // Decide applies the method. It clears the notes in inputs that the answer does not use, which keeps stored records small.
@@ -77,19 +64,11 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 	failures := sites.FindFailures()
 	failures.HasTooFewPatients = r.fit.Shown == 0
 	var chosen choice
-	var offsets []Offset
 	var analysis sensitivity.Result
 	// Below these minimums nothing in the answer depends on an outcome.
 	if failures.AllowFigures() {
-		chosen, offsets = r.chooseTherapies(), ListOffsets(r.fit, inputs.Sites, inputs.PatientBlock)
-		if posterior.ExperimentMode == 10 && chosen.veto == nil {
-			chosen.Selection = r.fit.ChooseFromOffsets(r.getConstraints(), ListLogOddsOffsets(offsets))
-		}
-		exact := slices.Clone(chosen.Therapies)
-		chosen.Selection = r.replaceExactSet(chosen.Selection, offsets)
-		// A member that only the offsets added is still a challenger, so that they cannot clear the flag.
-		common := slices.DeleteFunc(exact, func(therapy int) bool { return !slices.Contains(chosen.Therapies, therapy) })
-		analysis = sensitivity.Analyze(r.fit, inputs.Sites, r.rankable|r.targeted|r.foreign, common, func(completion *sensitivity.Completion) []int {
+		chosen = r.chooseTherapies()
+		analysis = sensitivity.Analyze(r.fit, inputs.Sites, r.rankable|r.targeted|r.foreign, chosen.Therapies, func(completion *sensitivity.Completion) []int {
 			return newRules(inputs, r.pool, completion).chooseTherapies().Therapies
 		})
 		failures.IsDecisiveSiteMissing = analysis.IsDecisive
@@ -98,7 +77,7 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 		failures.HasNoBenefit = len(chosen.Therapies) == 0
 		d.MissingCouldChangeTop = analysis.CouldChange
 		d.Advice = document.Advice{ShouldWait: analysis.ShouldWait, ShedCouldChangeResult: analysis.ShedCouldChange, NeedsWithheld: analysis.NeedsWithheld}
-		d.setFigures(r, &chosen, offsets)
+		d.setFigures(r, &chosen)
 	} else {
 		d.Advice = sites.AdviseWithoutFigures()
 	}
@@ -114,8 +93,8 @@ func (c *FitCache) Decide(inputs *Inputs) *Decision {
 }
 
 // setFigures sets the rows, and the status with its qualifications.
-func (d *Decision) setFigures(r *rules, chosen *choice, offsets []Offset) {
-	d.setRows(r, chosen.Therapies, offsets)
+func (d *Decision) setFigures(r *rules, chosen *choice) {
+	d.setRows(r, chosen.Therapies)
 	d.isForOwnType, d.foreign = r.fit.IsForOwnType, r.foreign&r.fit.Shown
 	if r.fit.HasDisagreement() {
 		d.ReversalPossible = []string{document.ReversalSites}

@@ -20,7 +20,7 @@ func setInterval(figures *document.Figures, estimate *posterior.Estimate, offset
 	center, strength := min(max(figures.ResponseRate, 0.25/stepCount), 1-0.25/stepCount), equivalentCount-1
 	lower, upper := pooling.Beta{Alpha: float64(strength * center), Beta: float64(strength * (1 - center))}.Interval()
 	// The offset and the rounding are symmetric, so they add to each side of the Beta interval in quadrature.
-	coarseningVariance := float64(deviation*deviation) + float64(offset.Outage.Deviation*offset.Outage.Deviation) + 1/(12*stepCount*stepCount)
+	coarseningVariance := float64(deviation*deviation) + 1/(12*stepCount*stepCount)
 	widenMargin := func(margin float64) float64 {
 		return math.Sqrt(float64(margin*margin) + float64(coarseningVariance*pooling.IntervalZ*pooling.IntervalZ))
 	}
@@ -28,7 +28,7 @@ func setInterval(figures *document.Figures, estimate *posterior.Estimate, offset
 	figures.Upper = document.RoundToStep(min(center+widenMargin(upper-center), 1), max(stepCount, 100))
 }
 
-// The tiers of the rows. The shown rates follow their order wherever the exact ones do, after their outage offsets.
+// The tiers of the rows. The shown rates follow their order wherever the exact ones do.
 const (
 	tierFirst = iota
 	tierLeading
@@ -48,6 +48,17 @@ func (r *rules) getTier(therapy int, leading []int) int {
 	return tierUnranked
 }
 
+// findFirstWithSameCourses returns the first therapy that has exactly the courses of therapy. They share a variate, or their average would have less offset.
+func (r *rules) findFirstWithSameCourses(therapy int) int {
+	courseCount := r.exactCourseCounts[therapy]
+	for other := range therapy {
+		if courseCount > 0 && r.exactCourseCounts[other] == courseCount && r.sums.CountPartnerCourses(therapy, other) == courseCount {
+			return other
+		}
+	}
+	return therapy
+}
+
 // drawShownRates returns the offset and rounded rate of each shown therapy. Where the offsets
 // reverse two ranked therapies of different tiers, the one with fewer courses gets the rate of the other.
 func (r *rules) drawShownRates(leading []int, offsets []Offset) []float64 {
@@ -55,12 +66,11 @@ func (r *rules) drawShownRates(leading []int, offsets []Offset) []float64 {
 	order := slices.SortedStableFunc(r.fit.Shown.All(), func(a, b int) int { return cmp.Compare(offsets[b].count, offsets[a].count) })
 	isAhead := func(therapy, other int) bool {
 		otherTier := r.getTier(other, leading)
-		isHigher := estimates[therapy].Rate+offsets[therapy].Outage.Shift >= estimates[other].Rate+offsets[other].Outage.Shift
-		return r.getTier(therapy, leading) < otherTier && otherTier != tierUnranked && isHigher
+		return r.getTier(therapy, leading) < otherTier && otherTier != tierUnranked && estimates[therapy].Rate >= estimates[other].Rate
 	}
 	rates := make([]float64, len(estimates))
 	for position, therapy := range order {
-		rates[therapy] = offsets[therapy].coarsenRate(estimates[therapy].Rate)
+		rates[therapy] = offsets[therapy].coarsenRate(estimates[therapy].Rate, r.findFirstWithSameCourses(therapy))
 		for _, other := range order[:position] {
 			if isAhead(therapy, other) {
 				rates[therapy] = max(rates[therapy], rates[other])
@@ -73,7 +83,8 @@ func (r *rules) drawShownRates(leading []int, offsets []Offset) []float64 {
 }
 
 // setRows sets Ranking and Unranked. Within a tier, the order follows from the shown figures alone.
-func (d *Decision) setRows(r *rules, leading []int, offsets []Offset) {
+func (d *Decision) setRows(r *rules, leading []int) {
+	offsets := ListOffsets(r.fit, r.packets, r.PatientBlock)
 	rates := r.drawShownRates(leading, offsets)
 	d.Ranking = make([]document.Row, len(leading))
 	for therapy := range r.fit.Shown.All() {

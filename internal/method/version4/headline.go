@@ -67,17 +67,14 @@ func (d *Decision) isRepeatedInHeadline(warning *document.Warning) bool {
 // describeSuggestion says in one sentence what is suggested, how sure that is, and why it is no surer.
 func (d *Decision) describeSuggestion(q *document.Query) string {
 	names := d.ListLeadingSet()
-	verb, subject, participle := "is suggested", "it", "suggested"
-	if d.IsTentative {
-		participle = "tentatively suggested"
-	}
+	verb, subject := "is suggested", "it"
 	switch {
-	case !d.isOneRegimen(names, q):
-		verb, subject = "are "+participle+" as a set, in no certain order", "one of them"
-	case len(names) > 1:
-		verb, subject = "are "+participle+" together, as they were given", "this combination, or a part of it,"
 	case d.IsTentative:
 		verb = "is a tentative suggestion"
+	case !d.isOneRegimen(names, q):
+		verb, subject = "are suggested as a set, in no certain order", "one of them"
+	case len(names) > 1:
+		verb, subject = "are suggested together, as they were given", "this combination, or a part of it,"
 	}
 	return fmt.Sprintf("%s %s: %s is at least %d%% likely to be the best eligible option or within 2 points of it; the answer is no surer because %s.",
 		joinNames(names), verb, subject, document.ToMillionths(d.LeadingProbability)/10_000, d.explainUncertainty())

@@ -21,37 +21,30 @@ const priorCourseCount = 3
 type Offset struct {
 	// key determines the variate. It is the same whenever the rate is, so that repeated queries give nothing to average.
 	key uint64
-	// variateIndex is shared by the therapies with the same courses, or their average would have less offset.
-	variateIndex int
 	// count is the therapy's effective course count.
 	count float64
-	// Outage is zero unless a site that may hold matching patients was not heard.
-	Outage OutageOffset
 }
 
-// ListOffsets returns the offset of each therapy in fit, which is the posterior of the packets of sites for patientBlock. The rates of one
+// ListOffsets returns the offset of each therapy in fit, which is the posterior of packets for patientBlock. The rates of one
 // cancer type have their own variates, which would otherwise show in the rates of the other types, and could be subtracted.
-func ListOffsets(fit *posterior.Posterior, sites []evidence.SiteResult, patientBlock string) []Offset {
+func ListOffsets(fit *posterior.Posterior, packets []*evidence.Packet, patientBlock string) []Offset {
 	var blockKey uint64
 	if fit.IsForOwnType {
 		digest := sha256.Sum256([]byte(patientBlock))
 		blockKey = binary.BigEndian.Uint64(digest[:])
 	}
-	offsets, packets := make([]Offset, len(fit.Estimates)), evidence.ListPackets(sites)
-	outage := newOutage(sites, packets, blockKey)
+	offsets := make([]Offset, len(fit.Estimates))
 	for therapy, key := range pooling.ComputeOffsetKeys(packets, len(offsets)) {
 		count := fit.Estimates[therapy].EffectiveCount
 		if fit.IsForOwnType { // The other types lessen the effect of one outcome too.
 			count = max(count, fit.Estimates[therapy].EquivalentCount-priorCourseCount)
 		}
-		offset := &offsets[therapy]
-		*offset = Offset{key: key + blockKey, count: count, variateIndex: fit.FindFirstWithSameCourses(therapy)}
-		offset.Outage = outage.drawOffset(offset.variateIndex, float64(posterior.ExperimentRatio*offset.ComputeDeviation()))
+		offsets[therapy] = Offset{key + blockKey, count}
 	}
 	return offsets
 }
 
-// ComputeDeviation returns the standard deviation of the offset, without Outage. One outcome moves an extreme
+// ComputeDeviation returns the standard deviation of the offset. One outcome moves an extreme
 // rate as far as any other, so it follows the sampling deviation of a rate of one half.
 func (o Offset) ComputeDeviation() float64 {
 	count := document.RoundCount(o.count + priorCourseCount)
@@ -61,7 +54,7 @@ func (o Offset) ComputeDeviation() float64 {
 // GetStepCount returns the number of steps between the shown rates 0 and 1.
 func (o Offset) GetStepCount() float64 { return document.GetStepCount(o.count) }
 
-func (o Offset) coarsenRate(rate float64) float64 {
-	shifted := rate + o.Outage.Shift + float64(o.ComputeDeviation()*pooling.DrawOffsetVariate(o.key, o.variateIndex))
+func (o Offset) coarsenRate(rate float64, variateIndex int) float64 {
+	shifted := rate + float64(o.ComputeDeviation()*pooling.DrawOffsetVariate(o.key, variateIndex))
 	return document.RoundToStep(min(max(shifted, 0), 1), o.GetStepCount())
 }

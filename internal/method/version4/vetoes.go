@@ -1,7 +1,6 @@
 package version4
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -72,11 +71,6 @@ func (r *rules) isLoneSmallRow(therapy int) bool {
 	courseCount := r.fit.Estimates[therapy].CourseCount
 	isExempt := r.fit.Shown == 1<<therapy && r.exceedsPatientShare(courseCount, minLoneShare)
 	return r.getRanked() == 1<<therapy && courseCount < minLoneCourseCount && !isExempt
-}
-
-// findSetVeto returns the cause of a veto of the leading set, or "".
-func (r *rules) findSetVeto(leading []int) string {
-	return cmp.Or(r.findUnconfirmedVeto(leading), r.findSurvivalVeto(leading))
 }
 
 // findUnconfirmedVeto returns the cause of a veto of a leading set whose member needs a result that the profile lacks, or "".

@@ -22,9 +22,12 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		sparse := DrawInputs(random, Shape{SiteCount: 8, TherapyCount: 12, MaxPatientCount: 6, FilterFactor: 1})
 		inputs.Therapies, inputs.Sites = sparse.Therapies, sparse.Sites
 	}
-	if random.IntN(5) < 2 {
+	switch isOfRegimens := random.IntN(5) < 2; {
+	case inputs.CreatedAt.Unix()%20 == 0:
+		drawMinorRowNetwork(random, inputs)
+	case isOfRegimens:
 		drawRegimenNetwork(random, inputs)
-	} else {
+	default:
 		drawPartnersAndBlocks(random, inputs)
 	}
 	drawOtherSections(random, inputs)
@@ -75,6 +78,21 @@ func drawVersion4Decision(random *rand.Rand, inputs *answer.Inputs) *answer.Deci
 		decision.Warnings = append(decision.Warnings, profile.Warning{Code: code, Therapy: choose(random, "", "therapy_0", "therapy_1"), Message: "A warning: " + code + "."})
 	}
 	return decision
+}
+
+// drawMinorRowNetwork gives inputs two tied leaders, a poor therapy, and a row of 6 courses that a leading set may leave out.
+func drawMinorRowNetwork(random *rand.Rand, inputs *answer.Inputs) {
+	network := DrawInputs(random, Shape{SiteCount: 20, TherapyCount: 4, MaxPatientCount: 30, FilterFactor: 1})
+	inputs.Therapies, inputs.Sites = network.Therapies, network.Sites
+	for index, stratum := range NewStrata(len(inputs.Sites), len(inputs.Therapies)) {
+		copy(stratum.Responders, []int32{5, 5, 1})
+		copy(stratum.NonResponders, []int32{4 + random.Int32N(3), 4 + random.Int32N(3), 5 + int32(index)})
+		if index < 2 {
+			stratum.Responders[3] = random.Int32N(2)
+			stratum.NonResponders[3] = 3 - stratum.Responders[3]
+		}
+		inputs.Sites[index].Reply = evidence.Reply{State: evidence.Included, Packet: NewPacket(stratum)}
+	}
 }
 
 // drawDimensions gives inputs a history or a performance status, which sites can lack, and can make its therapies regimens.

@@ -18,7 +18,6 @@ import (
 // The observer of this file knows which of the site's courses each packet counts, but not the outcomes of the target's
 // therapy. It compares answers with and without the target, and applies Bayes' rule to all their rates and selections jointly.
 // It is told the exact effect of every other difference between two answers, which overstates what a real one knows.
-// That includes the terms of the outage offset, except the one of the target's site in the row that it reads.
 const (
 	dayCount           = 365
 	offlineProbability = 0.02
@@ -66,36 +65,8 @@ type rowSeries struct {
 	slope float64
 	// isOfSelections marks the views of the target's therapy that have a selection, with or without a row.
 	isOfSelections bool
-	therapy        int
-	// trueVariate is that of the target's site in the outage offset of every view in without.
-	trueVariate float64
-}
-
-// variateGroup holds the series of one exposure whose answers without the target share a trueVariate.
-type variateGroup []rowSeries
-
-// groupByVariate divides series, which belong to one exposure. A therapy has another variate while the site with the key of the outage offset is missing too.
-func groupByVariate(series []rowSeries, siteName string) (groups []variateGroup) {
-	type groupKey struct {
-		therapy   int
-		outageKey uint64
-	}
-	groupIndexes := map[groupKey]int{}
-	for _, s := range series {
-		for remaining := s.without; len(remaining) > 0 && len(s.with) > 0; {
-			offset := remaining[0].offset
-			hasKey := func(view answerView) bool { return view.offset.Outage.Key == offset.Outage.Key }
-			s.trueVariate = offset.DrawSiteVariate(siteName)
-			s.without = slices.DeleteFunc(slices.Clone(remaining), func(view answerView) bool { return !hasKey(view) })
-			remaining = slices.DeleteFunc(remaining, hasKey)
-			key := groupKey{s.therapy, offset.Outage.Key}
-			if _, isKnown := groupIndexes[key]; !isKnown {
-				groupIndexes[key], groups = len(groups), append(groups, nil)
-			}
-			groups[groupIndexes[key]] = append(groups[groupIndexes[key]], s)
-		}
-	}
-	return groups
+	// therapy is that of the exposure, if isOfSelections is set.
+	therapy int
 }
 
 func (s *rowSeries) addView(view answerView, hasTarget bool) {
@@ -107,7 +78,7 @@ func (s *rowSeries) addView(view answerView, hasTarget bool) {
 }
 
 // collectRowSeries asks for each exposure of t under each outage. It also returns the mean rate of the target's therapy.
-func collectRowSeries(n *policyNetwork, t *target, outages [][]int, isImport bool) (groups []variateGroup, priorRate float64) {
+func collectRowSeries(n *policyNetwork, t *target, outages [][]int, isImport bool) (series []rowSeries, priorRate float64) {
 	var prior average
 	type rowKey struct {
 		therapy   int
@@ -132,7 +103,7 @@ func collectRowSeries(n *policyNetwork, t *target, outages [][]int, isImport boo
 		addSuccess(&inputs.Sites[t.site].Packet, e.therapy, n.findOwnBlock(t, e.profile))
 		byTherapy := make([]rowSeries, len(estimates))
 		for therapy, raised := range poolTherapies(inputs) {
-			byTherapy[therapy] = rowSeries{courseMask: e.courseMask, slope: raised.Rate - estimates[therapy].Rate, therapy: therapy}
+			byTherapy[therapy] = rowSeries{courseMask: e.courseMask, slope: raised.Rate - estimates[therapy].Rate}
 		}
 		selections := rowSeries{courseMask: e.courseMask, slope: byTherapy[e.therapy].slope, isOfSelections: true, therapy: e.therapy}
 		// addAnswer returns false if inputs have no new row of the target's therapy.
@@ -170,9 +141,9 @@ func collectRowSeries(n *policyNetwork, t *target, outages [][]int, isImport boo
 			inputs.Sites[t.site].Reply = e.earlier
 			addAnswer(false)
 		}
-		groups = append(groups, groupByVariate(append(byTherapy, selections), complete[t.site].Name)...)
+		series = append(series, slices.DeleteFunc(append(byTherapy, selections), func(s rowSeries) bool { return len(s.with) == 0 || len(s.without) == 0 })...)
 	}
-	return groups, prior.sum / float64(prior.count)
+	return series, prior.sum / float64(prior.count)
 }
 
 // findOwnBlock returns the block of p that holds the target's cancer type, or "".
@@ -227,78 +198,36 @@ func addSuccess(packet *evidence.Packet, therapy int, ownBlock string) {
 	}
 }
 
-func (rule figureRule) newLikelihood(s *rowSeries) *shiftLikelihood {
+// newLikelihood returns the log likelihood of a shift in s.
+func (rule figureRule) newLikelihood(s *rowSeries) func(shift float64) float64 {
 	if s.isOfSelections {
-		return newSelectionLikelihood(s)
+		return newSelectionLikelihood(s, s.therapy)
 	}
-	var with []observation
-	for index := range s.with {
-		with = append(with, rule.observe(&s.with[index]))
+	observeAll := func(views []answerView) (observations []observation) {
+		for index := range views {
+			observations = append(observations, rule.observe(&views[index]))
+		}
+		return observations
 	}
-	likelihood := newShiftLikelihood(with, with[0].computeRadius(), s.trueVariate)
-	for index := range s.without {
-		likelihood.addObservationWithout(rule.observe(&s.without[index]))
-	}
-	return likelihood
+	with := observeAll(s.with)
+	return newShiftLikelihood(with, observeAll(s.without), with[0].computeRadius())
 }
 
 // computeOutcomeLogRatio returns the log likelihood ratio of a success of t.
-func computeOutcomeLogRatio(t *target, groups []variateGroup, priorRate float64, rule figureRule) float64 {
+func computeOutcomeLogRatio(t *target, series []rowSeries, priorRate float64, rule figureRule) float64 {
 	logLikelihoods := map[uint][]float64{} // by course mask and success count
 	var allCourses uint
-	for _, group := range groups {
-		mask := group[0].courseMask
-		byCount, trueCount := make([]variateRow, bits.OnesCount(mask)+1), bits.OnesCount(mask&t.successMask)
-		for _, s := range group {
-			if s.isOfSelections && !rule.readsSelection || rule.joint && !s.isOfSelections && len(group) == 2 {
-				continue
-			}
-			if rule.mode != 0 && rule.mode != 9 && s.isOfSelections {
-				s.with, s.without = slices.Clone(s.with), slices.Clone(s.without)
-				for _, views := range [][]answerView{s.with, s.without} {
-					for i := range views {
-						c := *views[i].selection
-						c.offsets, c.mode = nil, rule.mode
-						views[i].selection = &c
-					}
-				}
-			}
-			var likelihood *shiftLikelihood
-			if rule.mode == 9 && s.isOfSelections {
-				likelihood = newJointLikelihood(&s)
-			} else if rule.joint && s.isOfSelections {
-				first := &s.with[0]
-				radius := 0.1 + 5*first.offset.ComputeDeviation() + 2*math.Abs(s.slope)
-				var with []observation
-				for _, view := range s.with {
-					with = append(with, view.selection.observeSelection(s.therapy, radius))
-				}
-				if len(group) == 2 {
-					for i := range group[0].with {
-						with = append(with, rule.observe(&group[0].with[i]))
-					}
-				}
-				likelihood = newShiftLikelihood(with, radius, s.trueVariate)
-				if len(group) == 2 {
-					for i := range group[0].without {
-						likelihood.addObservationWithout(rule.observe(&group[0].without[i]))
-					}
-				}
-				for index := range s.without {
-					likelihood.addSelectionWithout(&s.without[index], s.therapy)
-				}
-			} else {
-				likelihood = rule.newLikelihood(&s)
-			}
-			for count := range byCount {
-				likelihood.addLogLikelihoods(&byCount[count], float64(count-trueCount)*s.slope)
-			}
+	for _, s := range series {
+		if s.isOfSelections && !rule.readsSelection {
+			continue
 		}
-		if allCourses |= mask; logLikelihoods[mask] == nil {
-			logLikelihoods[mask] = make([]float64, len(byCount))
+		allCourses |= s.courseMask
+		if logLikelihoods[s.courseMask] == nil {
+			logLikelihoods[s.courseMask] = make([]float64, bits.OnesCount(s.courseMask)+1)
 		}
-		for count := range byCount {
-			logLikelihoods[mask][count] += byCount[count].integrateVariate()
+		computeLikelihood, trueCount := rule.newLikelihood(&s), bits.OnesCount(s.courseMask&t.successMask)
+		for count := range logLikelihoods[s.courseMask] {
+			logLikelihoods[s.courseMask][count] += computeLikelihood(float64(count-trueCount) * s.slope)
 		}
 	}
 	if allCourses == 0 {
@@ -326,9 +255,9 @@ func scoreComparison(n *policyNetwork, c *comparison, targets []target, rules []
 	scores := make([]isolationScore, len(rules))
 	for index, logRatios := range mapInParallel(len(targets), func(index int) (logRatios []float64) {
 		t := &targets[index]
-		groups, priorRate := collectRowSeries(n, t, c.drawOutages(t, len(n.versions), seed), c.isImport)
+		series, priorRate := collectRowSeries(n, t, c.drawOutages(t, len(n.versions), seed), c.isImport)
 		for _, rule := range rules {
-			logRatios = append(logRatios, computeOutcomeLogRatio(t, groups, priorRate, rule))
+			logRatios = append(logRatios, computeOutcomeLogRatio(t, series, priorRate, rule))
 		}
 		return logRatios
 	}) {

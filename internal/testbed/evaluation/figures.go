@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"tolvera.example/oncopool/internal/method/answer"
@@ -34,8 +35,8 @@ func listAnswerViews(inputs *answer.Inputs) []answerView {
 	}
 	rows, sums := slices.Concat(decision.Ranking, decision.Unranked), summarizeInputs(inputs)
 	fit := posterior.Fit(sums)
-	offsets := version4.ListOffsets(fit, inputs.Sites, inputs.PatientBlock)
-	selection := newSelectionView(inputs, decision, sums, fit, offsets)
+	offsets := version4.ListOffsets(fit, evidence.ListPackets(inputs.Sites), inputs.PatientBlock)
+	selection := newSelectionView(inputs, decision, sums, fit)
 	for therapy := range views {
 		views[therapy] = answerView{estimate: fit.Estimates[therapy], offset: offsets[therapy], selection: selection}
 	}
@@ -67,13 +68,7 @@ func setOffline(site *evidence.SiteResult) {
 
 // observation is what a shown rate implies about a candidate for the exact one: the candidate's
 // difference from the true rate, plus a normal error of the given deviation, lies between lower and upper.
-// variateSlope is what a unit of the variate of the target's site adds to that difference, while the site is missing.
-type observation struct{ lower, upper, deviation, variateSlope float64 }
-
-// computeProbability returns the probability of o if the exact rate were higher by difference.
-func (o observation) computeProbability(difference float64) float64 {
-	return max(distuv.UnitNormal.CDF((o.upper-difference)/o.deviation)-distuv.UnitNormal.CDF((o.lower-difference)/o.deviation), minProbability)
-}
+type observation struct{ lower, upper, deviation float64 }
 
 // computeRadius returns the largest difference that o makes plausible.
 func (o observation) computeRadius() float64 { return min(o.upper-o.lower, 0.1) + 4*o.deviation }
@@ -84,23 +79,21 @@ type figureRule struct {
 	observe func(view *answerView) observation
 	// readsSelection reports that the observer also inverts the status, the leading set and its probability.
 	readsSelection bool
-	joint          bool
-	mode           int
 }
 
 var (
 	// controlRule has a small deviation for the error of the observer's linear model.
 	controlRule = figureRule{"rounded to 0.01, without an offset", func(view *answerView) observation {
 		center := math.Round(100*view.estimate.Rate)/100 - view.estimate.Rate
-		return observation{center - 0.005, center + 0.005, 0.0005, 0}
-	}, false, false, 0}
-	ratesRule   = figureRule{"rates alone", observeShownRate, false, false, 0}
-	defaultRule = figureRule{"whole answer", observeShownRate, true, false, 0}
+		return observation{center - 0.005, center + 0.005, 0.0005}
+	}, false}
+	ratesRule   = figureRule{"rates alone", observeShownRate, false}
+	defaultRule = figureRule{"whole answer", observeShownRate, true}
 )
 
 func observeShownRate(view *answerView) observation {
-	center, halfStep := view.shown.ResponseRate-view.estimate.Rate-view.offset.Outage.Shift, 0.5/view.offset.GetStepCount()
-	o := observation{center - halfStep, center + halfStep, view.offset.ComputeDeviation(), view.offset.Outage.SiteDeviation}
+	center, halfStep := view.shown.ResponseRate-view.estimate.Rate, 0.5/view.offset.GetStepCount()
+	o := observation{center - halfStep, center + halfStep, view.offset.ComputeDeviation()}
 	if view.mayBeLowered || view.shown.ResponseRate == 1 {
 		o.upper = math.Inf(1)
 	}
@@ -108,4 +101,36 @@ func observeShownRate(view *answerView) observation {
 		o.lower = math.Inf(-1)
 	}
 	return o
+}
+
+// computeProbability returns that of observations if every exact rate were higher by difference.
+func computeProbability(observations []observation, difference float64) float64 {
+	const minProbability = 1e-4 // allows for the error of the observer's linear model
+	product := 1.0
+	for _, o := range observations {
+		product *= max(distuv.UnitNormal.CDF((o.upper-difference)/o.deviation)-distuv.UnitNormal.CDF((o.lower-difference)/o.deviation), minProbability)
+	}
+	return product
+}
+
+// newShiftLikelihood returns the log likelihood, up to a constant, that the rates behind with are higher
+// than they truly are by a shift, relative to those behind without. It integrates over their common level, within radius.
+func newShiftLikelihood(with, without []observation, radius float64) func(shift float64) float64 {
+	const pointCount = 128
+	step := 2 * radius / (pointCount - 1)
+	var withProbabilities, withoutProbabilities [pointCount]float64
+	for index := range pointCount {
+		difference := float64(index)*step - radius
+		withProbabilities[index], withoutProbabilities[index] = computeProbability(with, difference), computeProbability(without, difference)
+	}
+	floats.Scale(1/floats.Max(withProbabilities[:]), withProbabilities[:])
+	return func(shift float64) float64 {
+		sum := math.SmallestNonzeroFloat64
+		for index, probability := range withoutProbabilities {
+			// Interpolated logarithms would lose probability at every shift but the true one, which is 0, and so reveal it.
+			whole, fraction := math.Modf(min(max(float64(index)+shift/step, 0), pointCount-2))
+			sum += probability * ((1-fraction)*withProbabilities[int(whole)] + fraction*withProbabilities[int(whole)+1])
+		}
+		return math.Log(sum)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"tolvera.example/oncopool/internal/method/answer"
 	"tolvera.example/oncopool/internal/method/definition"
@@ -31,7 +30,7 @@ func (n *policyNetwork) askSites(p profile.Profile) *answer.Inputs {
 	inputs := &answer.Inputs{Profile: p, Therapies: n.definition.ListRows(p), Sites: make([]evidence.SiteResult, len(n.versions))}
 	inputs.IsSingleStratum, inputs.PatientBlock = n.definition.Vocabulary.IsSingleStratum(p), n.definition.Vocabulary.FindPatientBlock(p)
 	for index, version := range n.versions {
-		inputs.Sites[index].Name, inputs.Sites[index].Reply = strconv.Itoa(index), askVersion(version, p)
+		inputs.Sites[index].Reply = askVersion(version, p)
 	}
 	return inputs
 }

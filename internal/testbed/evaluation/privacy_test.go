@@ -1,6 +1,7 @@
 package evaluation
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -70,4 +71,20 @@ func TestKnownIssueRegimenAnswersIsolateOutcomes(t *testing.T) {
 		t.Errorf("the rates isolate %s, expected at most %v%%", scores[0].formatCell(), outageComparison.maxIsolatedPercent)
 	}
 	require.KnownIssue(t, scores[1].isolated.computePercent() > outageComparison.maxIsolatedPercent, false, true)
+}
+
+// Without an answer that lacks the target, no shift is more likely than the true one. A small excess would add up over an observer's hundreds of rows.
+func TestAnswersWithTheTargetAloneFavorNoShift(t *testing.T) {
+	const radius, deviation = 0.5, 0.1
+	for name, with := range map[string][]observation{
+		"64 rates":  slices.Repeat([]observation{{-0.05, 0.05, deviation}}, maxAnswerCount),
+		"selection": {{-0.02, 0.01, radius / 64}},
+	} {
+		computeLikelihood := newShiftLikelihood(with, nil, radius)
+		for _, shift := range []float64{-0.02, 0.003, 0.05} {
+			if logRatio := computeLikelihood(shift) - computeLikelihood(0); math.Abs(logRatio) > 1e-4 {
+				t.Errorf("%s: the shift %v has a log likelihood ratio of %v, expected 0", name, shift, logRatio)
+			}
+		}
+	}
 }

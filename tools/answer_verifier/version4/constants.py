@@ -4,7 +4,8 @@ import json
 
 METHOD = json.loads("""
 {"version":4, "margin":0.02, "single_probability":0.9, "set_probability":0.95, "tentative_probability":0.8, "max_set_size":6,
- "min_addition_courses":20, "min_runner_up_gain":0.04, "min_benefit":0.04, "significance_level":0.1, "unrecorded_deviation":0.1,
+ "min_addition_courses":20, "min_member_courses":10, "min_runner_up_gain":0.04, "min_benefit":0.04, "significance_level":0.1,
+ "unrecorded_deviation":0.1,
  "min_shown_count":5, "min_shown_sites":2, "min_effective_count":4.5, "min_own_type_sites":3, "other_type_courses":4, "noise_z":4,
  "min_visible_share":0.7, "working_correlation":0.08, "working_noise_ratio":3, "max_group_count":8, "prior_correlation":0.02,
  "correlation_prior_weight":200, "min_correlation":0.005, "few_sites_correction":8, "disagreement_correlation":0.12,

@@ -79,26 +79,44 @@ class Selector:
         benefits = (comparison.benefit for a in members for comparison in self.list_comparisons(a, others))
         return max((cdf((benefit.mean + 0.02) / benefit.deviation) for benefit in benefits if benefit.mean >= 0.04), default=0)
 
+    def compute_list_probability(self, members: list[int], step_count: int, draws: dict[int, set[int]]) -> float:
+        others = self.contestants.difference(members) if step_count > 1 else self.contestants
+        covered = set().union(*(draws[t] for t in members))
+        return min(len(covered) / (2 * VARIATE_COUNT), self.compute_benefit_probability(members, others))
+
+    def append_regimen(self, members: list[int], added: int) -> None:
+        members.append(added)
+        members += [t for t in self.order if t in self.regimens[added] and t not in members]
+
+    def is_minor(self, t: int, reduced: list[int]) -> bool:
+        fit = self.fit
+        return fit.courses[t] < 10 and any(fit.courses[a] >= 20 and fit.rate[a] > fit.rate[t] for a in reduced)
+
     def select_leading_set(self, followers: set[int]) -> Selection:
         if not self.is_significant():
             return Selection()
         draws, fallback = self.find_covered_draws(), Selection()
         members: list[int] = []
-        covered: set[int] = set()
+        reduced: list[int] = []
+        reduced_step_count = 0
         for step in range(6):
             outside = [t for t in self.order if t in self.candidates and t not in members and (step or t not in followers)]
             if not outside:
                 break
+            covered = set().union(*(draws[t] for t in members))
             added = max(outside, key=lambda t: len(draws[t] - covered))
             adds_little = self.fit.courses[added] < 20 or step == 1 and len(draws[added] - covered) <= 40
             if fallback.members and adds_little:
                 break
-            members.append(added)
-            members += [t for t in self.order if t in self.regimens[added] and t not in members]
-            covered.update(*(draws[t] for t in members))
-            others = self.contestants.difference(members) if step else self.contestants
-            probability = min(len(covered) / (2 * VARIATE_COUNT), self.compute_benefit_probability(members, others))
+            if not self.is_minor(added, reduced):
+                self.append_regimen(reduced, added)
+                reduced_step_count += 1
+            self.append_regimen(members, added)
+            probability = self.compute_list_probability(members, step + 1, draws)
             if probability >= (0.95 if step else 0.9):
+                reduced_probability = self.compute_list_probability(reduced, reduced_step_count, draws)
+                if len(reduced) < len(members) and reduced_probability >= 0.9:
+                    return Selection(tuple(reduced), reduced_probability)
                 return Selection(tuple(members), probability)
             if len(members) == 1 and probability >= 0.8:
                 fallback = Selection(tuple(members), probability, is_tentative=True)

@@ -1,0 +1,74 @@
+# Offsets in the leading set and the status
+
+## Problem
+
+At 60 sites, the observer of the privacy study who asks in all dimensions isolated 20.7% of outcomes across one outage and 62% over a year, against targets of 7% and 25%.
+The rates alone gave 27% over a year. [Three earlier designs](offset-by-evidence.md#the-selection) had failed.
+
+Privacy figures are percent of 150 outcomes of `response`, at 60 sites of up to 2,500 cases with seed 3 and all dimensions. Their standard error is up to 4 points, but all rows share their outcomes and outages.
+The rejected designs are in the commit "Try offsets in the choice of the leading set".
+
+## Which output carries the information
+
+| the observer reads | one outage | a year |
+|---|---|---|
+| the rates | 3.3 | 28.7 |
+| the whole answer | 22.7 | 60.0 |
+| everything but the rates | 20.7 | 50.0 |
+| the status | 2.0 | 5.3 |
+| the status and the first therapy | 6.0 | 32.0 |
+| the status and the members of the set | 17.3 | 46.7 |
+| the status and the probability | 6.7 | 20.0 |
+| the selection, where the row has 5 to 20, 20 to 80, or more effective courses | 11.3; 8.0; 2.0 | 18.0; 31.3; 18.7 |
+
+No single answer decides. A verdict is mostly a sum over dozens of profiles, each with a log likelihood ratio under 1. Intervals follow from the shown rate and a rounded count, and were not read.
+This table suggested that the status could stay exact. **It misled, because the observer had two faults.**
+
+## Two faults of the observer
+
+**It interpolated logarithms.** The likelihood of a shift was read from a grid of 128 levels. Interpolating a concave logarithm loses probability at every shift but 0, which is the true one.
+The loss is a few percent for each row with 64 answers, and an observer reads hundreds of rows. Finer grids converge on the result of interpolating probabilities:
+
+| over a year | rates | whole answer |
+|---|---|---|
+| logarithms, 128 levels, as before | 28.7 | 59.3 |
+| logarithms, 1,024 levels | 14.7 | 42.0 |
+| probabilities, 1,024 levels | 12.0 | 40.7 |
+| **probabilities, 128 levels** | 12.7 | 40.7 |
+
+One outage changes by at most 0.6 points. The sign had been there: the verdicts were always right, where a ratio of 10 promises 91%. A test now requires that answers with the target alone favor no shift.
+The yearly figures of the earlier entries have this fault, including those by which the offset was sized.
+
+**It missed thresholds.** It took a selection for unbounded if the far end of its range had the same one. But an escalation often lies between two suggestions. It now searches outward, which changed no figure of the whole answer.
+An observer that tabulates the status over all levels, and combines it with the rates in one likelihood, isolates **12.7%** across one outage from those two alone. From the rates alone it gets 2.7%.
+
+## The frontier
+
+The **outage offset** gives each missing site a variate of its own in every rate, keyed by the lowest release id. It is the same in all outages of that site, so a year cannot average it away. Its size is relative to the ordinary offset.
+An **offset set** is chosen from rates with offsets, whose variance its probability allows for. It is shown only if it holds the exact leader.
+
+| design | one outage (≤ 7) | a year (≤ 25) | a year, rates alone | cost |
+|---|---|---|---|---|
+| **exact selection** | 22.7 | 40.7 | 12.7 | |
+| outage offset of 0.6 in the rates | 21.3 | 38.0 | 10.0 | 17% more noise in nearly every answer of a large network |
+| outage offset of 1 | 18.0 | 37.3 | 4.7 | 41% more |
+| the same, and an offset set while a site is missing | 21.3 | 35.3 | 4.7 | not measured |
+| offset set in every answer, from the rates as shown; exact status | 13.3 | not run | | 0.128% of answers differ without the flag, up from 0. At 30 sites and 500 cases, the first therapy is wrong in 36% instead of 18%, and one is suggested alone in 10% instead of 24% |
+| no set at all: the limit of any exact status | 12.7 | not run | | |
+| the status too from the rates as shown | about that of the rates; not run | | | 0.71% differ without the flag, and 2.4% of queries wait, up from 0.47%. Three tiny sites find a strong therapy in 32.5% instead of 52% |
+
+The fifth and sixth rows are by the tabulating observer. The costs are from seed 2, with 300 trials, and 10,000 queries at 400 sites of up to 20,000 cases.
+The costs of the fifth and last rows were measured with offsets in log odds and in rates, respectively; in log odds, the fifth isolates 18.0%. The last prototype also understated the variance of low rates, so its wrong sets are not listed.
+
+- An offset only in answers with a missing site gains nothing. The complete answer's set locates the rate to a fraction of an outcome, and the exact status of the other answer does the rest.
+- Noise does not remove information as fast as I expected. It replaces a few certain verdicts by many weak ones, and the observer has over a hundred profiles to add up.
+- One variate for all profiles of a site would give no further looks. It was rejected on paper: a profile in which the site has no course of the therapy shows that variate.
+
+**The targets cannot be met together.** An exact status alone exceeds the target for one outage. An offset status loses the power of three tiny sites, and makes answers with and without a site disagree,
+which the target for the flag forbids. Every point between them misses the privacy targets and pays in wrong leaders or noisier rates, so the selection stays exact and the offset unchanged.
+
+## Not tried
+
+The attack needs about a hundred nested profiles during one outage, and an answer without the site. A lower daily limit for profiles with little evidence would attack the first.
+Answering from an offline site's last packet would remove the second for repeated profiles, but a site could then no longer stop its use by going offline.
+The observer reads neither `missing_could_change_top` nor `decisive_site_missing`, which are exact too.
