@@ -2,6 +2,7 @@ package disclosure
 
 import (
 	"bufio"
+	"compress/flate"
 	"crypto/hmac"
 	"encoding/gob"
 	"errors"
@@ -31,7 +32,7 @@ const (
 	// Formats 3 and 4 only lack fields, whose zero values are valid. A version without sections is written as format 4.
 	format4Header = "oncopool evidence 4\n"
 	format3Header = "oncopool evidence 3\n"
-	// archivedHeader marks a file of format 5 without tallies and retired releases.
+	// archivedHeader marks a file of format 5 without tallies and retired releases, whose gob stream is compressed with DEFLATE.
 	archivedHeader    = "oncopool archived 5\n"
 	encryptionPurpose = "site evidence"
 	retiredBatchSize  = 1 << 16
@@ -123,14 +124,23 @@ func (s *storedVersion) checkKey(key []byte) error {
 // WriteFile stores the version at path. The file is replaced atomically, and both
 // it and its directory entry are durable when WriteFile returns nil.
 func (v *Version) WriteFile(path string) error {
+	_, err := v.MoveToFile(path)
+	return err
+}
+
+// MoveToFile is WriteFile, and returns the equivalent of Open, which keeps neither the guard's history nor the imported courses in memory.
+func (v *Version) MoveToFile(path string) (*Version, error) {
+	hash := xxhash.New()
 	state, err := v.loadBuildState()
 	if err == nil {
-		err = writeEncrypted(path, v.key, func(output io.Writer) error { return encodeFile(output, v.stored, state) })
+		err = writeEncrypted(path, v.key, func(output io.Writer) error { return encodeFile(io.MultiWriter(output, hash), v.stored, state) })
 	}
 	if err != nil {
-		return fmt.Errorf("write evidence version %d: %w", v.Number(), err)
+		return nil, fmt.Errorf("write evidence version %d: %w", v.Number(), err)
 	}
-	return nil
+	moved, key, identity := *v, v.key, fileIdentity(hash.Sum64())
+	moved.loadBuildState = func() (buildState, error) { return readBuildState(path, key, identity) }
+	return &moved, nil
 }
 
 func writeEncrypted(path string, key []byte, writePlaintext func(io.Writer) error) error {
@@ -153,6 +163,14 @@ func encodeFile(output io.Writer, stored *storedVersion, state buildState) error
 	if _, err := io.WriteString(output, header); err != nil {
 		return err
 	}
+	if !state.isArchived {
+		return encodeValues(output, stored, state)
+	}
+	compressor, _ := flate.NewWriter(output, flate.BestSpeed) // It fails only for an invalid level.
+	return errors.Join(encodeValues(compressor, stored, state), compressor.Close())
+}
+
+func encodeValues(output io.Writer, stored *storedVersion, state buildState) error {
 	values := []any{stored, state.source}
 	for batch := range slices.Chunk(state.retired, retiredBatchSize) {
 		values = append(values, batch)
@@ -284,7 +302,11 @@ func decodePlaintext(plaintext *io.SectionReader, decode func(decoder *gob.Decod
 	if _, err := stream.Discard(len(fileHeader)); err != nil {
 		return 0, err
 	}
-	if err := decode(gob.NewDecoder(stream), headers[index]); err != nil {
+	var values io.Reader = stream
+	if headers[index] == archivedHeader {
+		values = flate.NewReader(stream)
+	}
+	if err := decode(gob.NewDecoder(values), headers[index]); err != nil {
 		return 0, err
 	}
 	_, err := io.Copy(io.Discard, stream) // authenticates the rest

@@ -207,10 +207,11 @@ func (v *Store) commit(head Head, name control.VersionName, version *disclosure.
 	if err := v.removePlaintext(); err != nil {
 		return nil, err
 	}
-	if err := version.WriteFile(v.getPath(name.Number)); err != nil {
+	stored, err := version.MoveToFile(v.getPath(name.Number))
+	if err != nil {
 		return nil, err
 	}
-	return &Loaded{Version: version, Head: head}, datadir.WriteStateFile(filepath.Join(v.cfg.DataDir, datadir.HeadFileName), head)
+	return &Loaded{Version: stored, Head: head}, datadir.WriteStateFile(filepath.Join(v.cfg.DataDir, datadir.HeadFileName), head)
 }
 
 // removePlaintext encrypts the evidence files of format 2, and deletes the temporary files of interrupted

@@ -105,7 +105,7 @@ func ListFaults() []Fault {
 			{"wipe-store-in-cold-start", false, func(r *runner) { loseAcknowledgingStore(r, false) }},
 			{"restore-store-in-cold-start", false, func(r *runner) { loseAcknowledgingStore(r, true) }},
 			{"wipe-site", true, wipeSite},
-			{"restore-site", true, restoreSite},
+			{"restore-site", true, func(r *runner) { r.restoreSite(r.shuffleNodes(manifest.RoleSite)[0]) }},
 			{"restore-site-to-old-version", true, restoreSiteToOldVersion},
 			{"clone-site", true, cloneSite},
 			{"import-version", true, func(r *runner) { r.importNextMonth(r.shuffleNodes(manifest.RoleSite)[0]) }},
@@ -207,8 +207,7 @@ func restoreSiteToOldVersion(r *runner) {
 }
 
 // restoreSite restores a snapshot that was taken under load, so in the middle of a budget block.
-func restoreSite(r *runner) {
-	site := r.shuffleNodes(manifest.RoleSite)[0]
+func (r *runner) restoreSite(site manifest.Node) {
 	snapshotPath := r.takeSnapshot(site)
 	r.holdFault()
 	r.kill(site)
