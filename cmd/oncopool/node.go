@@ -9,6 +9,7 @@ import (
 
 	"tolvera.example/oncopool/internal/node"
 	"tolvera.example/oncopool/internal/platform/config"
+	"tolvera.example/oncopool/internal/platform/hugepages"
 	"tolvera.example/oncopool/internal/platform/transport"
 	"tolvera.example/oncopool/internal/testbed/fault"
 )
@@ -27,6 +28,7 @@ func runNode(command *cobra.Command, settings *config.Node, role transport.Role,
 		return err
 	}
 	ignoreTerminalSignals()
+	go hugepages.CollapseProgram()
 	options := node.Options{Config: settings, Role: role, LogOutput: os.Stderr}
 	if isAllowed, _ := command.Flags().GetBool(allowFaultsFlag); isAllowed {
 		options.InjectFaults = fault.Inject

@@ -1,4 +1,4 @@
-// Package hugepages moves the Go heap to 2 MiB pages. A node wakes with a cold TLB, and in a virtual machine a
+// Package hugepages moves the Go heap and the program to 2 MiB pages. A node wakes with a cold TLB, and in a virtual machine a
 // dependent load then takes twice as long from a small page. See journal/site-query-cost.md.
 package hugepages
 
