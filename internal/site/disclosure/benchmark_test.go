@@ -49,7 +49,7 @@ func BenchmarkRefresh(b *testing.B) {
 		previous, courses := buildVersion(b, nil, generateExport(b, patientCount, 0)), generateExport(b, patientCount, 1)
 		var state buildState
 		for b.Loop() {
-			state, _ = buildVersion(b, previous, courses).loadBuildState()
+			state, _ = buildVersion(b, previous, courses).loadBuildState(true)
 		}
 		b.ReportMetric(float64(len(state.retired)), "retired")
 	})

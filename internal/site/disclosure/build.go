@@ -104,7 +104,7 @@ func NewDraft(input BuildInput) (*Draft, error) {
 	}
 	d := &Draft{input: input, stored: *stored}
 	if d.input.Courses = nil; input.Previous != nil {
-		if d.state, err = input.Previous.loadBuildState(); err != nil {
+		if d.state, err = input.Previous.loadBuildState(true); err != nil {
 			return nil, err
 		}
 		// Without the earlier names, therapies get their ids by index, as in format 2.
@@ -157,7 +157,7 @@ func Rebuild(input BuildInput) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, err := input.Previous.loadBuildState()
+	state, err := input.Previous.loadBuildState(true)
 	if err != nil {
 		return nil, err
 	}
@@ -291,7 +291,7 @@ func finishVersion(stored *storedVersion, input *BuildInput, previousTable *coho
 		stored.Sections = g.sections.buildTable()
 	}
 	state.retired = g.history.listRetired(g.getMoments)
-	version.loadBuildState = func() (buildState, error) { return state, nil }
+	version.loadBuildState = func(bool) (buildState, error) { return state, nil }
 	return version, nil
 }
 

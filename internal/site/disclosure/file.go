@@ -131,15 +131,15 @@ func (v *Version) WriteFile(path string) error {
 // MoveToFile is WriteFile, and returns the equivalent of Open, which keeps neither the guard's history nor the imported courses in memory.
 func (v *Version) MoveToFile(path string) (*Version, error) {
 	hash := xxhash.New()
-	state, err := v.loadBuildState()
+	state, err := v.loadBuildState(true)
 	if err == nil {
 		err = writeEncrypted(path, v.key, func(output io.Writer) error { return encodeFile(io.MultiWriter(output, hash), v.stored, state) })
 	}
 	if err != nil {
 		return nil, fmt.Errorf("write evidence version %d: %w", v.Number(), err)
 	}
-	moved, key, identity := *v, v.key, fileIdentity(hash.Sum64())
-	moved.loadBuildState = func() (buildState, error) { return readBuildState(path, key, identity) }
+	moved := *v
+	moved.loadBuildState = newBuildStateLoader(path, v.key, fileIdentity(hash.Sum64()))
 	return &moved, nil
 }
 
@@ -207,11 +207,15 @@ func Open(path string, key []byte) (*Version, error) {
 	if err != nil {
 		return nil, err
 	}
-	version.loadBuildState = func() (buildState, error) { return readBuildState(path, version.key, identity) }
+	version.loadBuildState = newBuildStateLoader(path, version.key, identity)
 	return version, nil
 }
 
-func readBuildState(path string, key []byte, expectedIdentity fileIdentity) (buildState, error) {
+func newBuildStateLoader(path string, key []byte, identity fileIdentity) func(needsHistory bool) (buildState, error) {
+	return func(needsHistory bool) (buildState, error) { return readBuildState(path, key, identity, needsHistory) }
+}
+
+func readBuildState(path string, key []byte, expectedIdentity fileIdentity, needsHistory bool) (buildState, error) {
 	var state buildState
 	identity, err := readFile(path, key, func(decoder *gob.Decoder, header string) error {
 		state.isArchived = header == archivedHeader
@@ -219,7 +223,7 @@ func readBuildState(path string, key []byte, expectedIdentity fileIdentity) (bui
 		if err == nil && header != format2Header {
 			err = decoder.Decode(&state.source)
 		}
-		for err == nil {
+		for err == nil && needsHistory {
 			var batch []retiredRelease
 			if err = decoder.Decode(&batch); len(batch) == 0 {
 				break
