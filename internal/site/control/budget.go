@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 
+	"tolvera.example/oncopool/internal/method/withholding"
 	"tolvera.example/oncopool/internal/site/ledger"
 )
 
@@ -71,6 +72,13 @@ func forecastDaysLeft(remaining float64, trend ledger.Trend, growth *Growth) flo
 
 // DescribeForecast returns the forecast in words.
 func (b *Budget) DescribeForecast() string {
+	if b.Spent < b.Limit && b.Spent > ledger.ComputeShare(b.Limit, withholding.NearLimitPercent) {
+		return b.describeTrend() + fmt.Sprintf(". Above %d%% of its limit the site saves points for rare profiles, so the rest can last for years", withholding.NearLimitPercent)
+	}
+	return b.describeTrend()
+}
+
+func (b *Budget) describeTrend() string {
 	if b.DaysLeft == nil {
 		return fmt.Sprintf("none until %d days after the first charge, because the first days cost far more than later ones", ledger.MinTrendDayCount)
 	}

@@ -55,6 +55,14 @@ func TestForecastWarnsBeforeTheBudgetRunsOut(t *testing.T) {
 	}
 }
 
+func TestForecastNamesTheReserveOnlyWhileItApplies(t *testing.T) {
+	for spent, isNamed := range map[uint64]bool{700: false, 701: true, 1000: false} {
+		if text := computeBudget([]uint64{spent}, 1000, Growth{}).DescribeForecast(); strings.Contains(text, "rare profiles") != isNamed {
+			t.Errorf("%d of 1000 points: got %q", spent, text)
+		}
+	}
+}
+
 func TestForecastCountsOnlyRenewalsThatComeInTime(t *testing.T) {
 	for _, test := range []struct {
 		growth   Growth
