@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"tolvera.example/oncopool/internal/platform/durable"
 )
@@ -39,6 +40,10 @@ type Writer struct {
 	// zerosEnd is the end of the zeros that follow offset.
 	zerosEnd int64
 	frame    []byte
+
+	direct      *os.File
+	sectors     []byte
+	frameLength int
 }
 
 // Create starts a new segment in directory. It first syncs the previous one, so
@@ -112,12 +117,19 @@ func (w *Writer) Append(payload []byte) error {
 	frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(payload, checksumTable))
 	frame = append(frame, payload...)
 	end := w.offset + int64(len(frame))
+	w.frameLength = len(frame)
 	if end > w.zerosEnd {
 		w.zerosEnd = (end/growthSize + 1) * growthSize
 		frame = append(frame, make([]byte, w.zerosEnd-end)...)
 	}
 	w.frame = frame
-	if _, err := w.file.WriteAt(frame, w.offset); err != nil {
+	if isDirect {
+		if err := w.writeDirect(frame); err != nil {
+			return err
+		}
+	} else if isRaw || isHandoff {
+		WriteRaw(w.file, frame, w.offset)
+	} else if _, err := w.file.WriteAt(frame, w.offset); err != nil {
 		w.zerosEnd = w.offset
 		return err
 	}
@@ -128,7 +140,12 @@ func (w *Writer) Append(payload []byte) error {
 // Sync makes the appended frames durable. After an error the caller must append
 // them again: the kernel may have dropped their pages and marked them clean.
 func (w *Writer) Sync() error {
-	if err := syncData(w.file); err != nil {
+	if isDirect {
+	} else if isRaw {
+		syscall.RawSyscall(syscall.SYS_FDATASYNC, w.file.Fd(), 0, 0)
+	} else if isHandoff {
+		syncWithHandoff(w.file.Fd())
+	} else if err := syncData(w.file); err != nil {
 		w.offset, w.zerosEnd = w.syncedOffset, w.syncedOffset
 		return err
 	}
