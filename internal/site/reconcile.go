@@ -17,7 +17,6 @@ import (
 	"tolvera.example/oncopool/internal/site/control"
 	"tolvera.example/oncopool/internal/site/datadir"
 	"tolvera.example/oncopool/internal/site/ledger"
-	"tolvera.example/oncopool/internal/site/segment"
 	"tolvera.example/oncopool/internal/site/versions"
 )
 
@@ -254,7 +253,7 @@ func (s *site) replaceCache(selectVersion func(*replyCache) (version *versions.L
 	s.servingMutex.Unlock()
 	if isChanged {
 		s.logger.Info("serving", "evidence_version", version.Number(), "is_paused", isPaused)
-		if s.ownsProcess && !segment.HasExperiment("smallpages") {
+		if s.ownsProcess {
 			go hugepages.CollapseHeap() // It can take seconds on a busy machine.
 		}
 	}

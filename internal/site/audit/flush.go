@@ -36,12 +36,7 @@ type segmentWriter interface {
 }
 
 // scheduleFlush subtracts a jitter, which spreads the sites that share a disk.
-func (l *Log) scheduleFlush() {
-	if isSlowSync {
-		l.syncDelay = time.Minute
-	}
-	l.timer.Reset(l.syncDelay - rand.N(l.syncDelay/4))
-}
+func (l *Log) scheduleFlush() { l.timer.Reset(l.syncDelay - rand.N(l.syncDelay/4)) }
 
 // Flush makes the buffered records durable. Replays continue into the next frame
 // meanwhile. After an error it keeps the records and retries on a timer.

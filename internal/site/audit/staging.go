@@ -11,8 +11,6 @@ import (
 	"os"
 	"slices"
 	"time"
-
-	"tolvera.example/oncopool/internal/site/segment"
 )
 
 // The staging file is sparse and has two slots: for the frame that is being filled, and for the
@@ -27,8 +25,6 @@ const (
 	stagingTimeoutStep      = 250 * time.Millisecond
 	stagingTimeoutStepCount = 4
 )
-
-var isRawStaging, isInlineStaging, isSlowSync = segment.HasExperiment("rawstage"), segment.HasExperiment("inline"), segment.HasExperiment("noaudit")
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -78,16 +74,6 @@ func (s *staging) mirrorFrame(sequence uint64, frame []byte) error {
 	}
 	s.added = append(s.added[:0], frame[s.length:]...)
 	s.length, s.checksum = len(frame), crc32.Update(s.checksum, checksumTable, s.added)
-	if isRawStaging {
-		offset := int64(s.sequence % slotCount * slotSize)
-		segment.WriteRaw(s.file.(*os.File), s.added, offset+int64(slotHeaderSize+s.length-len(s.added)))
-		binary.NativeEndian.PutUint64(s.header[:], formatSlotHeader(s.length, s.checksum))
-		segment.WriteRaw(s.file.(*os.File), s.header[:], offset)
-		return nil
-	}
-	if isInlineStaging {
-		return s.writeSlot()
-	}
 	go s.writeAdded()
 	defer s.timer.Stop()
 	for range stagingTimeoutStepCount {

@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"tolvera.example/oncopool/internal/platform/durable"
 )
@@ -40,10 +39,6 @@ type Writer struct {
 	// zerosEnd is the end of the zeros that follow offset.
 	zerosEnd int64
 	frame    []byte
-
-	direct      *os.File
-	sectors     []byte
-	frameLength int
 }
 
 // Create starts a new segment in directory. It first syncs the previous one, so
@@ -117,19 +112,12 @@ func (w *Writer) Append(payload []byte) error {
 	frame = binary.LittleEndian.AppendUint32(frame, crc32.Checksum(payload, checksumTable))
 	frame = append(frame, payload...)
 	end := w.offset + int64(len(frame))
-	w.frameLength = len(frame)
 	if end > w.zerosEnd {
 		w.zerosEnd = (end/growthSize + 1) * growthSize
 		frame = append(frame, make([]byte, w.zerosEnd-end)...)
 	}
 	w.frame = frame
-	if isDirect {
-		if err := w.writeDirect(frame); err != nil {
-			return err
-		}
-	} else if isRaw || isHandoff {
-		WriteRaw(w.file, frame, w.offset)
-	} else if _, err := w.file.WriteAt(frame, w.offset); err != nil {
+	if _, err := w.file.WriteAt(frame, w.offset); err != nil {
 		w.zerosEnd = w.offset
 		return err
 	}
@@ -140,12 +128,7 @@ func (w *Writer) Append(payload []byte) error {
 // Sync makes the appended frames durable. After an error the caller must append
 // them again: the kernel may have dropped their pages and marked them clean.
 func (w *Writer) Sync() error {
-	if isDirect {
-	} else if isRaw {
-		syscall.RawSyscall(syscall.SYS_FDATASYNC, w.file.Fd(), 0, 0)
-	} else if isHandoff {
-		syncWithHandoff(w.file.Fd())
-	} else if err := syncData(w.file); err != nil {
+	if err := syncData(w.file); err != nil {
 		w.offset, w.zerosEnd = w.syncedOffset, w.syncedOffset
 		return err
 	}
