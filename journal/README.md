@@ -104,6 +104,7 @@ A decision is *current* if the code still follows it, although a later entry may
 | [The cost of an answer, apart from its gather](answer-cpu.md) | current |
 | [The cost of a query at the sites and in the transport](site-query-cost.md) | current |
 | [Wake-ups of a mostly idle site](site-wakeups.md) | current |
+| [The size of a node, and its cost per round](node-size.md) | current |
 | [Measurements on separate machines](field-measurements.md) | current |
 | [Growth to 2,000 sites, and more machines](growth.md) | current |
 | [The baseline](baseline.md) | superseded by [benchmark-conditions](benchmark-conditions.md) |

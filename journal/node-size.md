@@ -1,10 +1,78 @@
-# The size of a node
+# The size of a node, and its cost per round
 
 ## Problem
 
-2,000 sites did not start on 32 cores under a limit of 32,768 threads. An idle site with 100 to 5,000 patients had 13.5 to 24.4 MB of private memory.
+2,000 sites did not start on 32 cores under a limit of 32,768 threads. They had to be ready in 120 s with 45 GB, and an idle small site could have 12 MB.
+Each query wakes each site, so the cost of one wakeup also decides whether that network serves 200 queries/s.
 
-## Changes
+Unless stated, sites have 100 to 5,000 patients, and the machine was busy with other work. Memory is `RssAnon`. Each figure is from one run.
 
-Package initialization compiled about 170 patterns that a serving site never uses, and allocated 6.4 MB. With lazy patterns it allocates 3.2 MB.
-The reply cache reserved 4 MiB and touched half of it; it now grows on demand. An idle site has 9.2 to 19.7 MB.
+## Threads and start
+
+| change | before | after |
+|---|---|---|
+| about 170 patterns compile on first use | initialization allocates 6.4 MB in 24 ms | 3.2 MB in 13 ms |
+| `cluster up` waits for its children's pidfds in the network poller | one thread for each node | 37 threads for 1,105 nodes |
+| all imports precede the first node | 200 coordinators and 870 sites used 3.6 cores during the remaining imports | none run |
+| regions share pinned cores where they outnumber them; 1,000 sites on 16 cores at 50 queries/s | 9.1 threads per site, 230 ms of CPU per query, p50 569 ms | 7.0 threads, 180 ms, 221 ms |
+
+A pinned process starts with one or two processors, so the runtime creates no threads for the others before `max_procs` applies.
+2,205 nodes ran with 18,000 threads. Seven is near the runtime's minimum: its monitor, two for signals, a template thread, and those that disk calls block.
+
+Wrong guess: that the patterns were most of the initialization. The largest remaining part, 1.3 MB, is the spreadsheet library's tables, which an importer cannot defer.
+
+## Memory
+
+| change | before | after |
+|---|---|---|
+| lazy patterns, and a reply arena that grows on demand; measured together on 39 idle sites | 13.5 to 24.4 MB, mean 17.3 | 9.2 to 19.7, mean 12.0 |
+| no huge pages for a site's heap (not kept) | 12.9 MB, 7.12 ms of CPU per second | 11.2 MB, 7.61 ms |
+
+A coordinator of 2,000 sites had 100 MB, twice its live heap of 52 MB. Of that, 15 MB were connection buffers that one catalog or directory had grown,
+and 12 MB the benchmark's 20,000 tokens. A buffer is now released after two heartbeat intervals of little use, and only entries grow their heap in advance.
+
+## The cost of a round
+
+A round costs a site 120 to 190 µs, and a request about 5. No function has over 14%, because the caches and the TLB are cold at each wakeup.
+Variants therefore ran side by side in one cluster of 200 sites at 200 queries/s, on 24 or 25 sites of matching sizes each. They are in the commit "Try cheaper disk calls at a site".
+
+| variant | CPU ms per second | context switches | safe | kept |
+|---|---|---|---|---|
+| none | 7.12 | 263 | | |
+| commits with `O_DIRECT` and `O_DSYNC` | 6.97 | 258 | yes, with a fallback for some file systems | no |
+| no sync of the audit log, which bounds **one file for the ledger and the log** | 6.90 | 245 | the bound is not | no |
+| staging on the reader's goroutine | 6.73 | 250 | no: a frozen disk stops the streams | no |
+| staging with raw system calls | 6.46 | 183 | no: it stops the process | no |
+| that, and `fdatasync` hands off its processor without the monitor thread | 6.29 | 167 | the handoff is, but needs the runtime's internals | no |
+| every disk call raw | 5.90 | 129 | no | no |
+
+Wrong guess: that the scheduler around the disk calls was a quarter of a site. All of it is 17%, and the safe variants save 2 to 3% each.
+One file would change two stored formats and every reader of the ledger for at most 3%. The replies of a round already share one write:
+the socket writes equalled the wakeups.
+
+The gain from a heap in huge pages suggested that TLB misses are the cost, so the program's code and constants now move there too. All processes of one file share those pages.
+An [earlier trial](site-query-cost.md#tried-and-not-kept) had shown too little. Side by side, on 39 or 40 sites each, in µs per socket read:
+
+| build | small pages | huge pages | also the first 2 MiB, after an `mprotect` |
+|---|---|---|---|
+| with cgo | 73.5 | 68.7 | 68.1; not kept |
+| static | 74.5 | 70.8 | |
+
+An idle site used 0.56 ms per second. 7% of it verified an unchanged key pair, and its two periodic checks had a wakeup of their own. An idle coordinator of 1,000 sites
+spent 11% on encoding an unchanged watermark. Those three are removed; their gains were not measured separately.
+
+## The shared disk
+
+500 threads committed 300 bytes each to one ext4 disk without a journal, in three alternating runs of a second.
+
+| commit | per second | CPU µs | waits for the device |
+|---|---|---|---|
+| write and `fdatasync` (kept) | 23,400 to 27,000 | 154 to 196 | 3 |
+| `O_DIRECT` and `O_DSYNC` | 27,700 to 32,400 | 105 to 111 | 3 |
+| `O_DIRECT`, then `fdatasync` of another, clean file | 33,400 to 39,000 | 80 to 102 | 2 |
+
+A single cold thread needed 128, 125 and 88 µs, which agrees with the 2% that `O_DIRECT` saved a site. The last row avoids the write of the inode's timestamp.
+It is durable only on some file systems, and one with a journal makes no such write anyway.
+
+**A fifth of 400 sites on a disk of 300 operations/s still miss p99 of 400 ms.** A first release must be on the disk before it is sent, and a new profile is one at most of those 80 sites.
+Even with one operation per commit, their turn takes 267 ms on top of the 165 ms of the network. This was calculated; the last measurement is [1,187 ms](site-query-cost.md#a-shared-disk-of-300-operations-a-second).
